@@ -11,13 +11,13 @@ to its own receipt is up to 15,000 entries, over 2 MB for each grant and quadrat
 |---|---|---|
 | The chain back to the receipt | up to 2 MB | worked out, not built |
 | A Merkle tree of the queue in each entry | about 400 more, and 13 more hashes for each step on every node | worked out, not built |
-| **A fixed summary in each entry, and the entry before** | 142 for the checkpoint; the largest whole proof found was 1,885 | built |
+| **A fixed summary in each entry, and the entry before** | 142 for the predecessor; the largest whole proof found was 1,885 | built |
 
 Tickets are granted strictly in order, even shared ones, so "is held" is just "is at most the highest granted". With the
 oldest open ticket and the oldest open exclusive one, that decides every grant. Checking one takes 1.76 µs with 50
 waiters and 1.77 µs with 5,000, and a whole proof with its signatures 207 and 204 µs (`go test -bench . ./internal/verify`).
 
-The checkpoint is always the single entry before the grant. A longer tail would only make a liar falsify one entry
+The predecessor is always the single entry before the grant. A longer tail would only make a liar falsify one entry
 earlier. Two summaries cannot show which ticket is oldest after one closes; that rests on the witnesses' replay.
 
 ## What the witnesses can prove

@@ -27,7 +27,7 @@ func jumpIn(v *evidence.Verdict) *jump {
 	case *evidence.BadDelivery:
 		_, fault := verify.Delivery(&e.Delivery)
 		if bad, ok := errors.AsType[*verify.EntryError](fault); ok {
-			return jumpBy(v.Charge, bad.Step, &bad.Checkpoint.After)
+			return jumpBy(v.Charge, bad.Step, &bad.Predecessor.After)
 		}
 	case *evidence.BadGrant:
 		if body, err := verify.Body(&e.Batch); err == nil {

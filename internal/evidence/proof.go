@@ -89,7 +89,7 @@ func (e *BadDelivery) check(f *cluster.File) (*Verdict, error) {
 		return nil, ErrNoCheat
 	}
 	if bad, ok := errors.AsType[*verify.EntryError](fault); ok {
-		return proven(f, &d.Header, chargeFor(fault, FalseEntry), bad.Name, brokenGrant(bad.Step, bad.Name, &bad.Checkpoint.After, bad.Err), "the delivery")
+		return proven(f, &d.Header, chargeFor(fault, FalseEntry), bad.Name, brokenGrant(bad.Step, bad.Name, &bad.Predecessor.After, bad.Err), "the delivery")
 	}
 	deed, record := fmt.Sprintf("sent %s a delivery that fails its checks: %v", recipient(d), fault), firstRecord(d)
 	if record != nil {

@@ -80,7 +80,7 @@ func (t *tracer) take(step *follow.Step) error {
 		}
 		err := verify.Step(&before, &e)
 		if e.Prev != before.Hash(t.name) {
-			err = verify.ErrCheckpoint
+			err = verify.ErrPredecessor
 		}
 		if err != nil {
 			return fmt.Errorf("batch %d, ticket %d: %w", step.Header.Index, e.Ticket, err)

@@ -122,18 +122,18 @@ func (n *lane) draw(t *task) {
 	c := t.claim
 	c.Owner.slot = n.table.ensure(t.bytes, t.hash)
 	r, undo := n.edit(c)
-	checkpoint := &undo.last
+	predecessor := &undo.last
 	if n.lapsed(r, n.l.age) {
 		// A new chain, whose tickets are above any that the name ever had.
 		n.undo.chains++
 		n.replaceValue(r, undo, nil)
-		r.last, r.head, checkpoint = wire.Link{After: lock.Summary{Next: t.first}}, sig.Hash{}, &wire.Link{}
+		r.last, r.head, predecessor = wire.Link{After: lock.Summary{Next: t.first}}, sig.Hash{}, &wire.Link{}
 	}
 	kind := n.queue(r).Join(&r.last.After, c, t.sent)
 	if kind == lock.Queued {
 		c.Owner.weight = r.valueLen
 	}
-	n.enter(r, kind, c, checkpoint, int(c.Owner.weight))
+	n.enter(r, kind, c, predecessor, int(c.Owner.weight))
 }
 
 func (n *lane) close(t *task) {
@@ -185,12 +185,12 @@ func (n *lane) replaceValue(r *record, u *stepUndo, value []byte) {
 }
 
 // enter makes the entry for a step that has changed r's summary.
-func (n *lane) enter(r *record, kind lock.Kind, c *claim, checkpoint *wire.Link, weight int) {
+func (n *lane) enter(r *record, kind lock.Kind, c *claim, predecessor *wire.Link, weight int) {
 	request, e := c.Owner.request, &r.last
 	e.Step = lock.Step{Kind: kind, Mode: c.Mode, Ticket: c.Ticket}
 	e.Session, e.Op, e.Prev = request.session.stamp.Session, request.op, r.head
-	made := entry{Encoded: n.encoder.Entry(e, n.table.name(r), checkpoint, n.table.value(r)), kind: kind, request: request, session: request.session, weight: weight}
-	if kind.Grants() && checkpoint.After.Oldest != 0 {
+	made := entry{Encoded: n.encoder.Entry(e, n.table.name(r), predecessor, n.table.value(r)), kind: kind, request: request, session: request.session, weight: weight}
+	if kind.Grants() && predecessor.After.Oldest != 0 {
 		made.contested = &wire.Contested{Prev: e.Prev, Step: e.Step}
 	}
 	n.entries = append(n.entries, made)

@@ -307,7 +307,7 @@ func (m *reference) enter(name []byte, r refRecord, kind lock.Kind, t refTicket)
 	link := wire.Link{Step: lock.Step{Kind: kind, Mode: t.Mode, Ticket: t.Number}, Session: t.Session, Op: t.op, Prev: r.last.Hash(name), After: after}
 	it := wire.Item{Entry: wire.Entry{Link: link, Name: name}}
 	if kind == lock.Taken || kind == lock.Granted {
-		it.Checkpoint, it.Value = r.last, r.value
+		it.Predecessor, it.Value = r.last, r.value
 	}
 	r.last, r.touched = link, m.age
 	m.records[string(name)] = r

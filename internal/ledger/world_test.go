@@ -240,7 +240,7 @@ func (w *world) notices() (notices []wire.Notice) {
 }
 
 func sameItem(a, b wire.Item) bool {
-	return a.Link == b.Link && a.Answer == b.Answer && a.Checkpoint == b.Checkpoint && bytes.Equal(a.Name, b.Name) && bytes.Equal(a.Value, b.Value)
+	return a.Link == b.Link && a.Answer == b.Answer && a.Predecessor == b.Predecessor && bytes.Equal(a.Name, b.Name) && bytes.Equal(a.Value, b.Value)
 }
 
 func (w *world) compareParts(b *ledgertest.Batch) {

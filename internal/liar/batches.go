@@ -32,7 +32,7 @@ func jump(mode lock.Mode) func(*draft) bool {
 			return false
 		}
 		writer := *found
-		first := d.follow(writer.Checkpoint, favoured, lock.Granted)
+		first := d.follow(writer.Predecessor, favoured, lock.Granted)
 		d.remove(writer)
 		d.add(first)
 		d.add(d.follow(first.Link, &writer.Entry, lock.Granted))
@@ -159,7 +159,7 @@ func alterEntry(d *draft) bool {
 
 func falseBusy(d *draft) bool {
 	it := d.find(func(it *wire.Item) bool {
-		return it.Kind == lock.Taken && it.Mode == lock.Exclusive && it.Checkpoint.After.Oldest == 0
+		return it.Kind == lock.Taken && it.Mode == lock.Exclusive && it.Predecessor.After.Oldest == 0
 	})
 	if it != nil {
 		it.Answer = wire.Busy

@@ -154,7 +154,7 @@ func (d *draft) follow(before wire.Link, drawn *wire.Entry, kind lock.Kind) wire
 	it.Kind, it.Prev, it.After = kind, before.Hash(drawn.Name), before.After
 	if kind.Grants() {
 		it.After.Granted, it.After.Holders = max(it.After.Granted, it.Ticket), it.After.Holders+1
-		it.Checkpoint, it.Value = before, bytes.Clone(d.record(drawn.Name).Value)
+		it.Predecessor, it.Value = before, bytes.Clone(d.record(drawn.Name).Value)
 	} else if it.After.Holds(it.Ticket) {
 		it.After.Holders--
 	}
@@ -192,7 +192,7 @@ func (p *part) encode() ([]byte, sig.Hash) {
 		if b = codec.Append(b, &it.Entry); !it.Kind.Grants() {
 			continue
 		}
-		if b = codec.Append(b, &it.Checkpoint); granted == nil || granted.After.Value != it.After.Value {
+		if b = codec.Append(b, &it.Predecessor); granted == nil || granted.After.Value != it.After.Value {
 			b = codec.Append(b, codec.Func(func(c *codec.Coder) { c.Bytes(&it.Value) }))
 		}
 		granted = it

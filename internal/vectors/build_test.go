@@ -123,7 +123,7 @@ func ticket(n uint64) uint64 {
 
 // grant is a step between two summaries, which it does not judge.
 func grant(before lock.Summary, kind lock.Kind, mode lock.Mode, n uint64, after lock.Summary) wire.Item {
-	it := wire.Item{Value: []byte("100"), Checkpoint: wire.Link{
+	it := wire.Item{Value: []byte("100"), Predecessor: wire.Link{
 		Step: lock.Step{Kind: lock.Released, Mode: lock.Shared, Ticket: ticket(1)}, Session: 5, Op: 1, Prev: label("older"), After: before,
 	}}
 	it.Name = []byte(record)
@@ -131,7 +131,7 @@ func grant(before lock.Summary, kind lock.Kind, mode lock.Mode, n uint64, after 
 	return with(it, rechain)
 }
 
-func rechain(it *wire.Item) { it.Prev = it.Checkpoint.Hash(it.Name) }
+func rechain(it *wire.Item) { it.Prev = it.Predecessor.Hash(it.Name) }
 
 func named(name string, it wire.Item) wire.Item {
 	it.Name = []byte(name)
@@ -149,7 +149,7 @@ var (
 		it.After.Write(label("75"))
 	})
 	first = with(taken, func(it *wire.Item) {
-		it.Checkpoint, it.Prev, it.Value, it.After.Version, it.After.Value = wire.Link{}, sig.Hash{}, nil, 0, [32]byte{}
+		it.Predecessor, it.Prev, it.Value, it.After.Version, it.After.Value = wire.Link{}, sig.Hash{}, nil, 0, [32]byte{}
 	})
 	busy = wire.Item{Entry: wire.Entry{Link: wire.Link{Op: 3}}, Answer: wire.Busy}
 )
@@ -182,8 +182,8 @@ var falseGrants = append([]falseGrant{
 	{"an altered value", "value", stale},
 	{"a value of a record never written", "value", with(first, func(it *wire.Item) { it.Value = []byte("1") })},
 	{"an old value with its own hash", "summary", with(stale, func(it *wire.Item) { it.After.Value = label("90") })},
-	{"another checkpoint", "checkpoint", with(taken, func(it *wire.Item) { it.Checkpoint.Op++ })},
-	{"a zero checkpoint in mid-chain", "checkpoint", with(first, func(it *wire.Item) { it.Prev = label("older") })},
+	{"another predecessor", "predecessor", with(taken, func(it *wire.Item) { it.Predecessor.Op++ })},
+	{"a zero predecessor in mid-chain", "predecessor", with(first, func(it *wire.Item) { it.Prev = label("older") })},
 	{"a miscounted holder", "summary", with(reader, func(it *wire.Item) { it.After.Holders-- })},
 	{"a send time that falls", "summary", with(taken, func(it *wire.Item) { it.After.LatestSend = -1 })},
 	{"a send time that rises without a request", "summary", with(waited, func(it *wire.Item) { it.After.LatestSend++ })},
@@ -224,7 +224,7 @@ func (p part) bytes() []byte {
 	b, last := encode(&p.stamp), (*wire.Item)(nil)
 	for _, it := range p.items {
 		if b = append(b, leafBytes(it)...); it.Kind.Grants() {
-			if b = codec.Append(b, &it.Checkpoint); last == nil || last.After.Value != it.After.Value {
+			if b = codec.Append(b, &it.Predecessor); last == nil || last.After.Value != it.After.Value {
 				b = codec.Append(b, codec.Func(func(c *codec.Coder) { c.Bytes(&it.Value) }))
 			}
 			last = &it

@@ -16,7 +16,7 @@ func grants() []piece {
 			body.Grants = append(body.Grants, contested(it))
 		}
 		last := items[len(items)-1]
-		return evidence.BadGrant{Batch: batch(body), Before: wire.Entry{Link: last.Checkpoint, Name: last.Name}}
+		return evidence.BadGrant{Batch: batch(body), Before: wire.Entry{Link: last.Predecessor, Name: last.Name}}
 	}
 	void := func(name string, e evidence.BadGrant, failure string) piece { return fails(name, &e, failure) }
 	lie := func(name string, e evidence.BadGrant, charge evidence.Charge) piece {

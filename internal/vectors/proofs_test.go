@@ -80,7 +80,7 @@ func TestProofs(t *testing.T) {
 	valid("a read beside a reader, ahead of a later write", one(reader))
 	valid("a request that raises the send time", one(with(taken, func(it *wire.Item) { it.After.LatestSend++ })))
 	valid("an empty value that was written", one(with(taken, func(it *wire.Item) {
-		it.Value, it.After.Value, it.Checkpoint.After.Value = nil, label(""), label("")
+		it.Value, it.After.Value, it.Predecessor.After.Value = nil, label(""), label("")
 	}, rechain)))
 	valid("a name that is not text", one(named("\x00\xff\n", taken)))
 	valid("a commit, with a second shard", one(taken), under(one(named("account/8", waited)), func(h *wire.Header) { h.Shard = 1 }), one(written))

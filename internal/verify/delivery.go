@@ -12,11 +12,11 @@ import (
 
 // Reasons for refusing a delivery. A broken lock rule is one of package lock's errors.
 var (
-	ErrRoot       = errors.New("the parts are not those under the header's root")
-	ErrChain      = errors.New("the parts do not follow one another")
-	ErrForeign    = errors.New("it belongs to another session")
-	ErrCheckpoint = errors.New("its checkpoint is not the entry before it")
-	ErrValue      = errors.New("its value is not the record's current one")
+	ErrRoot        = errors.New("the parts are not those under the header's root")
+	ErrChain       = errors.New("the parts do not follow one another")
+	ErrForeign     = errors.New("it belongs to another session")
+	ErrPredecessor = errors.New("it does not follow the predecessor shown with it")
+	ErrValue       = errors.New("its value is not the record's current one")
 )
 
 // EntryError says which entry failed a check.
@@ -94,12 +94,12 @@ func item(session wire.SessionID, it *wire.Item, hashed bool) (err error) {
 	case it.Session != session:
 		err = ErrForeign
 	case !it.Kind.Grants():
-	case it.Checkpoint.Hash(it.Name) != it.Prev:
-		err = ErrCheckpoint
+	case it.Predecessor.Hash(it.Name) != it.Prev:
+		err = ErrPredecessor
 	case it.After.Version == 0 && len(it.Value) > 0, it.After.Version > 0 && !hashed && wire.ValueHash(it.Value) != it.After.Value:
 		err = ErrValue
 	default:
-		err = Step(&it.Checkpoint, &it.Link)
+		err = Step(&it.Predecessor, &it.Link)
 	}
 	if err != nil {
 		return &EntryError{*it, err}

@@ -103,7 +103,7 @@ func TestProofOfGenuinePiecesThatDoNotBelongTogetherFails(t *testing.T) {
 		},
 		"item":              func(s *wire.Shown) { s.Item = old.Item },
 		"item and its path": func(s *wire.Shown) { s.Item, s.Path = old.Item, old.Path },
-		"checkpoint":        func(s *wire.Shown) { s.Checkpoint = old.Checkpoint },
+		"predecessor":       func(s *wire.Shown) { s.Predecessor = old.Predecessor },
 		"value":             func(s *wire.Shown) { s.Value = old.Value },
 		"path of the part":  func(s *wire.Shown) { s.PartPath = old.PartPath },
 	} {

@@ -109,7 +109,7 @@ func FuzzParsePart(f *testing.F) {
 			if it.Answer != 0 {
 				w.Add(new(e.Outcome(it.Op, it.Answer)))
 			} else {
-				w.Add(new(e.Entry(&it.Link, it.Name, &it.Checkpoint, it.Value)))
+				w.Add(new(e.Entry(&it.Link, it.Name, &it.Predecessor, it.Value)))
 			}
 			_ = verify.Item(p.Session, &it)
 		}

@@ -12,7 +12,7 @@ import (
 
 // A part is all that one batch has for one session: a Stamp, then its entries
 // and outcomes, which are the leaves of the part's tree. A grant is followed by
-// its checkpoint (the record's previous Link) and by the value, unless the
+// its predecessor (the record's previous Link) and by the value, unless the
 // part's previous grant had the same value hash.
 
 // Part is a parsed part.
@@ -35,15 +35,15 @@ type outcomes struct {
 // Item is an entry or, if Answer is set, an outcome of operation Op.
 type Item struct {
 	Entry
-	Answer     Answer
-	Checkpoint Link   // of a grant
-	Value      []byte // of a grant
+	Answer      Answer
+	Predecessor Link   // of a grant
+	Value       []byte // of a grant
 }
 
 // Encoded is an item on its way into a part.
 type Encoded struct {
 	Leaf  sig.Hash
-	bytes []byte // the leaf and, for a grant, its checkpoint
+	bytes []byte // the leaf and, for a grant, its predecessor
 	value []byte // of a grant, with its length
 }
 
@@ -63,13 +63,13 @@ func (e *Encoder) Reset() {
 	}
 }
 
-// Entry encodes an entry. Only a grant uses checkpoint and value.
-func (e *Encoder) Entry(l *Link, name []byte, checkpoint *Link, value []byte) Encoded {
+// Entry encodes an entry. Only a grant uses predecessor and value.
+func (e *Encoder) Entry(l *Link, name []byte, predecessor *Link, value []byte) Encoded {
 	start := len(e.buf)
 	e.buf = l.Append(e.buf, name)
 	item := Encoded{Leaf: merkle.Leaf(e.buf[start:]), bytes: e.buf[start:]}
 	if l.Kind.Grants() {
-		e.buf = checkpoint.appendFixed(e.buf)
+		e.buf = predecessor.appendFixed(e.buf)
 		item.bytes, start = e.buf[start:], len(e.buf)
 		// A write may free thousands of readers, who need only one copy.
 		if item.value = e.lastGrant.value; !item.sameValue(&e.lastGrant) {
@@ -238,7 +238,7 @@ func (r *partReader) Code(c *codec.Coder) {
 		if leaf(start); !it.Kind.Grants() {
 			continue
 		}
-		it.Checkpoint.Code(c)
+		it.Predecessor.Code(c)
 		if lastGrant >= 0 && r.Entries[lastGrant].After.Value == it.After.Value {
 			it.Value = r.Entries[lastGrant].Value
 		} else {

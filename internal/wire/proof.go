@@ -46,7 +46,7 @@ type Hop struct {
 // Code implements codec.Format.
 func (s *Shown) Code(c *codec.Coder) {
 	if s.Entry.Code(c); s.Kind.Grants() {
-		s.Checkpoint.Code(c)
+		s.Predecessor.Code(c)
 		c.Bytes(&s.Value)
 	}
 	CodePath(c, &s.Path)

@@ -34,7 +34,7 @@ export type Entry = ReturnType<typeof readEntry>;
 
 /** What comes with a grant. */
 export interface Backing {
-  checkpoint: Link;
+  predecessor: Link;
   value: Buffer;
 }
 
@@ -63,13 +63,13 @@ export function judge(before: Summary, { kind, mode, ticket: t }: Step): Summary
   return { ...s, granted: t, holders: (s.holders + 1) >>> 0 };
 }
 
-export function checkGrant(grant: Entry, { checkpoint, value }: Backing): void {
-  const prev = isZero(checkpoint.encoded) ? Buffer.alloc(32) : leaf(checkpoint.encoded, counted(grant.name));
-  must(prev.equals(grant.prev), "checkpoint", "the grant does not follow the entry shown before it");
+export function checkGrant(grant: Entry, { predecessor, value }: Backing): void {
+  const prev = isZero(predecessor.encoded) ? Buffer.alloc(32) : leaf(predecessor.encoded, counted(grant.name));
+  must(prev.equals(grant.prev), "predecessor", "the grant does not follow the entry shown before it");
   const { after } = grant;
   const current = after.version === 0n ? value.length === 0 : sha256(value).equals(after.value);
   must(current, "value", `the value served is not that of version ${after.version}`);
-  const s = judge(checkpoint.kind === 0 ? { ...checkpoint.after, next: grant.ticket } : checkpoint.after, grant);
+  const s = judge(predecessor.kind === 0 ? { ...predecessor.after, next: grant.ticket } : predecessor.after, grant);
   if (grant.kind === taken && after.latestSend > s.latestSend) s.latestSend = after.latestSend;
   must(isDeepStrictEqual(s, after), "summary", "the state after the grant is not the one that the rules give");
 }

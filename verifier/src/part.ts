@@ -27,9 +27,9 @@ export function readPart(r: Reader) {
       entries.push({ entry });
       continue;
     }
-    const checkpoint = readLink(r);
+    const predecessor = readLink(r);
     if (!latest?.hash.equals(entry.after.value)) latest = { hash: entry.after.value, value: r.bytes() };
-    entries.push({ entry, backing: { checkpoint, value: latest.value } });
+    entries.push({ entry, backing: { predecessor, value: latest.value } });
   }
   return { stamp, entries, root: treeRoot(leaves) };
 }

@@ -11,7 +11,7 @@ function readShown(r: Reader) {
   const entry = readEntry(r);
   return {
     entry,
-    backing: isGrant(entry) ? { checkpoint: readLink(r), value: r.bytes() } : undefined,
+    backing: isGrant(entry) ? { predecessor: readLink(r), value: r.bytes() } : undefined,
     path: readPath(r),
     later: r.list(() => ({ stamp: readStamp(r), path: readPath(r) })),
     partPath: readPath(r),
