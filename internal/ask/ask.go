@@ -24,8 +24,8 @@ func For[Reply wire.Message](ctx context.Context, conn *shell.Conn, request wire
 	if err != nil {
 		return none, err
 	}
-	if report, ok := m.(*wire.Report); ok && report.Problem != "" {
-		return none, Refusal(report.Problem)
+	if response, ok := m.(*wire.Response); ok && response.Problem != "" {
+		return none, Refusal(response.Problem)
 	}
 	reply, ok := m.(Reply)
 	if !ok {
@@ -34,11 +34,11 @@ func For[Reply wire.Message](ctx context.Context, conn *shell.Conn, request wire
 	return reply, nil
 }
 
-// Query decodes the report that answers q.
+// Query decodes the response that answers q.
 func Query(ctx context.Context, conn *shell.Conn, q wire.Query, answer any) error {
-	report, err := For[*wire.Report](ctx, conn, &q)
+	response, err := For[*wire.Response](ctx, conn, &q)
 	if err != nil {
 		return err
 	}
-	return json.Unmarshal(report.JSON, answer)
+	return json.Unmarshal(response.JSON, answer)
 }

@@ -132,7 +132,7 @@ type holding struct {
 
 func (w *Witnesses) survey(ctx context.Context) ([]holding, error) {
 	return poll(ctx, w, func(ctx context.Context, n int) (holding, error) {
-		report, err := askNth[*wire.Report](ctx, w, n, &wire.Query{Topic: "status"})
+		response, err := askNth[*wire.Response](ctx, w, n, &wire.Query{Topic: "status"})
 		if err != nil {
 			return holding{}, err
 		}
@@ -140,7 +140,7 @@ func (w *Witnesses) survey(ctx context.Context) ([]holding, error) {
 			Batch    uint64
 			Standing string
 		}
-		if err := json.Unmarshal(report.JSON, &status); err != nil {
+		if err := json.Unmarshal(response.JSON, &status); err != nil {
 			return holding{}, err
 		}
 		bounds, err := askNth[*wire.Fetched](ctx, w, n, &wire.Fetch{})

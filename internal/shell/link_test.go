@@ -174,7 +174,7 @@ func TestHungPeerLosesItsLinkAndDelaysNobody(t *testing.T) {
 	w := n.serve(n.Witness(0))
 	ask(t, n.dial(n.Coordinator(0), core.Witness(0))) // and never reads again
 	other := n.dial(n.Coordinator(1), core.Witness(0))
-	large, cause := &wire.Report{JSON: make([]byte, 1<<20)}, make(chan error, 1)
+	large, cause := &wire.Response{JSON: make([]byte, 1<<20)}, make(chan error, 1)
 	w.loop.Do(func() {
 		k := w.loop.linkTo(core.Coordinator(0))
 		for range 3 * maxQueued >> 20 {
@@ -198,7 +198,7 @@ func TestFloodingClientWaitsAndServersGoFirst(t *testing.T) {
 	const flood, size = 200, 16 << 10
 	var sent atomic.Int64
 	go func() {
-		for sent.Load() < flood && client.Send(&wire.Report{JSON: make([]byte, size)}) == nil {
+		for sent.Load() < flood && client.Send(&wire.Response{JSON: make([]byte, size)}) == nil {
 			sent.Add(1)
 		}
 	}()

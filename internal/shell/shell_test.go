@@ -22,7 +22,7 @@ type received struct {
 	m    wire.Message
 }
 
-// probe is a core that answers each Query with a Report of its argument, and
+// probe is a core that answers each Query with a Response of its argument, and
 // passes on all else.
 type probe struct {
 	env   core.Env
@@ -35,7 +35,7 @@ type probe struct {
 
 func (p *probe) Receive(from core.Peer, m wire.Message) {
 	if q, ok := m.(*wire.Query); ok {
-		p.env.Send(from, &wire.Report{JSON: q.Argument})
+		p.env.Send(from, &wire.Response{JSON: q.Argument})
 		if q.Topic == "hang up" {
 			p.env.Hangup(from)
 		}
@@ -132,7 +132,7 @@ func ask(t testing.TB, c *Conn) {
 	if err := c.Send(&wire.Query{Argument: []byte("ping")}); err != nil {
 		t.Fatal(err)
 	}
-	if r, _ := must(receive(t, c))(t).(*wire.Report); r == nil || string(r.JSON) != "ping" {
+	if r, _ := must(receive(t, c))(t).(*wire.Response); r == nil || string(r.JSON) != "ping" {
 		t.Fatalf("the answer is %v", r)
 	}
 }
@@ -151,9 +151,9 @@ func TestEveryKindOfLinkCarriesMessagesInOrder(t *testing.T) {
 		}
 		for i, size := range sizes {
 			r := next(t, pair.from.got)
-			report, _ := r.m.(*wire.Report)
-			if r.from != pair.to || !bytes.Equal(report.JSON, bytes.Repeat([]byte{byte(i)}, size)) {
-				t.Fatalf("answer %d from %v: came from %v with %d bytes", i, pair.to, r.from, len(report.JSON))
+			response, _ := r.m.(*wire.Response)
+			if r.from != pair.to || !bytes.Equal(response.JSON, bytes.Repeat([]byte{byte(i)}, size)) {
+				t.Fatalf("answer %d from %v: came from %v with %d bytes", i, pair.to, r.from, len(response.JSON))
 			}
 		}
 	}

@@ -52,7 +52,7 @@ func (l *Lead) Code(c *codec.Coder) {
 	codec.U64(c, &l.Refused)
 }
 
-// Query asks a server about itself. The answer is a Report.
+// Query asks a server about itself. The answer is a Response.
 type Query struct {
 	Topic    string
 	Argument []byte
@@ -64,14 +64,14 @@ func (q *Query) Code(c *codec.Coder) {
 	c.Bytes(&q.Argument)
 }
 
-// Report answers a Query, in JSON. Nothing that a worker trusts rests on one.
-type Report struct {
+// Response answers a Query, in JSON. Nothing that a worker trusts rests on one.
+type Response struct {
 	Problem string
 	JSON    []byte
 }
 
 // Code implements codec.Format.
-func (r *Report) Code(c *codec.Coder) {
+func (r *Response) Code(c *codec.Coder) {
 	c.String(&r.Problem)
 	c.Bytes(&r.JSON)
 }

@@ -17,7 +17,7 @@ var messages = []Message{
 	(*Batch)(nil), (*Echo)(nil), (*Countersigned)(nil), (*Notice)(nil),
 	(*Status)(nil), (*Offer)(nil), (*Seal)(nil),
 	(*Fetch)(nil), (*Fetched)(nil), (*FetchChunk)(nil), (*Chunk)(nil),
-	(*Evidence)(nil), (*Query)(nil), (*Report)(nil), (*Carried)(nil),
+	(*Evidence)(nil), (*Query)(nil), (*Response)(nil), (*Carried)(nil),
 	(*Custody)(nil), (*Uncertified)(nil),
 	(*FetchTimes)(nil), (*Times)(nil), (*MACs)(nil),
 }
@@ -66,7 +66,7 @@ func Size(m Message) int {
 		n += len(m.Bytes)
 	case *Evidence:
 		n += len(m.Piece)
-	case *Report:
+	case *Response:
 		n += len(m.JSON)
 	case *MACs:
 		n += 16 * len(m.List)

@@ -230,18 +230,18 @@ func (w *Witness) stored(b *replica.Batch) {
 	}
 }
 
-// reportEvidence lists the pieces, or gives the bytes of the one in a slot.
-func (w *Witness) reportEvidence(to core.Peer, slot string) {
+// respondEvidence lists the pieces, or gives the bytes of the one in a slot.
+func (w *Witness) respondEvidence(to core.Peer, slot string) {
 	var answer any
 	if k := w.evidence.bySlot[slot]; k != nil {
 		answer = k.Piece
 	} else if slot == "" {
 		answer = w.Evidence()
 	} else {
-		w.env.Send(to, &wire.Report{Problem: "no such evidence"})
+		w.env.Send(to, &wire.Response{Problem: "no such evidence"})
 		return
 	}
-	w.serve(to, func() (wire.Message, error) { return reportOf(answer), nil })
+	w.serve(to, func() (wire.Message, error) { return responseOf(answer), nil })
 }
 
 // Evidence lists what the witness holds, oldest first. It must be called in the core's turn.

@@ -81,8 +81,8 @@ func (w *Witness) scanLocks(found *Locks, next int) {
 		w.env.Go(func() {}, func() { w.scanLocks(found, next) })
 		return
 	}
-	w.report(found, w.reports.locks...)
-	w.reports.locks = nil
+	w.respond(found, w.askers.locks...)
+	w.askers.locks = nil
 }
 
 func measure(r *ledger.Record) (l Lock) {

@@ -50,7 +50,7 @@ type Witness struct {
 	carrier  carrier
 	serving  map[core.Peer]bool
 	signings signings
-	reports  reports
+	askers   askers
 	evidence evidenceState
 }
 
@@ -109,7 +109,7 @@ func (w *Witness) Receive(from core.Peer, m wire.Message) {
 	}
 	if from.Role.IsClient() && w.Ledger.Revoked(from.Key) {
 		if _, ok := m.(*wire.Appeal); !ok {
-			w.env.Send(from, &wire.Report{Problem: "this key has been revoked"})
+			w.env.Send(from, &wire.Response{Problem: "this key has been revoked"})
 			return
 		}
 	}

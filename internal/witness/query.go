@@ -50,9 +50,9 @@ type Disk struct {
 	Free int64 `json:"free"`
 }
 
-// reports holds who waits for an answer that takes more than one turn. They
+// askers holds who waits for an answer that takes more than one turn. They
 // share it, so no number of askers multiplies the work.
-type reports struct{ status, locks []core.Peer }
+type askers struct{ status, locks []core.Peer }
 
 const maxAskers = 256
 
@@ -93,34 +93,34 @@ func (w *Witness) Status() Status {
 func (w *Witness) answer(to core.Peer, q *wire.Query) {
 	switch q.Topic {
 	case "status":
-		if w.enlist(&w.reports.status, to) {
-			w.reportStatus()
+		if w.enlist(&w.askers.status, to) {
+			w.respondStatus()
 		}
 	case "evidence":
-		w.reportEvidence(to, string(q.Argument))
+		w.respondEvidence(to, string(q.Argument))
 	case "locks":
-		if w.enlist(&w.reports.locks, to) {
+		if w.enlist(&w.askers.locks, to) {
 			w.scanLocks(new(Locks), 0)
 		}
 	case "lock":
-		w.report(w.lockOf(q.Argument), to)
+		w.respond(w.lockOf(q.Argument), to)
 	default:
-		w.env.Send(to, &wire.Report{Problem: "unknown topic"})
+		w.env.Send(to, &wire.Response{Problem: "unknown topic"})
 	}
 }
 
 // enlist reports whether the asker is the first, for whom the work must start.
-func (w *Witness) enlist(askers *[]core.Peer, to core.Peer) bool {
-	if len(*askers) >= maxAskers {
-		w.env.Send(to, &wire.Report{Problem: "too many are asking"})
+func (w *Witness) enlist(waiting *[]core.Peer, to core.Peer) bool {
+	if len(*waiting) >= maxAskers {
+		w.env.Send(to, &wire.Response{Problem: "too many are asking"})
 		return false
 	}
-	*askers = append(*askers, to)
-	return len(*askers) == 1
+	*waiting = append(*waiting, to)
+	return len(*waiting) == 1
 }
 
-// reportStatus measures the disk beside the core, since that may block.
-func (w *Witness) reportStatus() {
+// respondStatus measures the disk beside the core, since that may block.
+func (w *Witness) respondStatus() {
 	var disk *Disk
 	store, measurable := w.Store.(interface{ Usage() (int64, int64, error) })
 	w.env.Go(func() {
@@ -133,23 +133,23 @@ func (w *Witness) reportStatus() {
 	}, func() {
 		s := w.Status()
 		s.Disk = disk
-		w.report(s, w.reports.status...)
-		w.reports.status = nil
+		w.respond(s, w.askers.status...)
+		w.askers.status = nil
 	})
 }
 
-func reportOf(v any) *wire.Report {
-	report := new(wire.Report)
+func responseOf(v any) *wire.Response {
+	response := new(wire.Response)
 	var err error
-	if report.JSON, err = json.Marshal(v); err != nil {
-		report.Problem = err.Error()
+	if response.JSON, err = json.Marshal(v); err != nil {
+		response.Problem = err.Error()
 	}
-	return report
+	return response
 }
 
-func (w *Witness) report(v any, to ...core.Peer) {
-	report := reportOf(v)
+func (w *Witness) respond(v any, to ...core.Peer) {
+	response := responseOf(v)
 	for _, p := range to {
-		w.env.Send(p, report)
+		w.env.Send(p, response)
 	}
 }
