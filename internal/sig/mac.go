@@ -45,11 +45,20 @@ func (k *PrivateKey) secret(peer PublicKey) []byte {
 	return secret
 }
 
+// mac is HMAC-SHA-256, spelt out because crypto/hmac allocates five times for each.
 func mac(secret []byte, c *Claim) MAC {
-	h := hmac.New(sha256.New, secret)
-	h.Write(c.Digest[:])
-	h.Write(c.Signature[:])
-	return MAC(h.Sum(nil))
+	inner := sha256.Sum256(append(append(padded(secret, 0x36), c.Digest[:]...), c.Signature[:]...))
+	outer := sha256.Sum256(append(padded(secret, 0x5c), inner[:]...))
+	return MAC(outer[:])
+}
+
+func padded(secret []byte, pad byte) []byte {
+	block := make([]byte, sha256.BlockSize, 160)
+	copy(block, secret)
+	for i := range block {
+		block[i] ^= pad
+	}
+	return block
 }
 
 // MAC tells a peer that k made a claim's signature.

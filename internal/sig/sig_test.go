@@ -2,6 +2,8 @@ package sig
 
 import (
 	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
 	"crypto/sha512"
 	"encoding/hex"
 	"math/rand/v2"
@@ -24,7 +26,12 @@ func agree(t *testing.T, c Claim, want bool) {
 		t.Fatalf("Verify(%x) is not %v", c, want)
 	}
 	honest := signed(1, 2)
+	earn(c.Key)
+	earn(honest.Key)
 	for _, batch := range [][]Claim{{c}, {c, honest}, {honest, honest, c}, {c, c}} {
+		if !slices.Equal(VerifyServers(batch...), VerifyEach(batch)) {
+			t.Fatalf("the tables disagree on %x", batch)
+		}
 		for i, got := range VerifyEach(batch) {
 			if got != (want || batch[i] == honest) {
 				t.Fatalf("claim %d of %x: %v", i, batch, got)
@@ -156,5 +163,14 @@ func TestDigestSeparatesDomainsAndClusters(t *testing.T) {
 	base := Digest("a", Hash{1}, []byte("m"))
 	if base == Digest("b", Hash{1}, []byte("m")) || base == Digest("a", Hash{2}, []byte("m")) || base == Digest("a", Hash{1}, nil) {
 		t.Fatal("digests collide")
+	}
+}
+
+func TestMACIsHMAC(t *testing.T) {
+	c, secret := signed(1, 2), Digest("secret", Hash{}, nil)
+	want := hmac.New(sha256.New, secret[:])
+	want.Write(slices.Concat(c.Digest[:], c.Signature[:]))
+	if got := mac(secret[:], &c); got != MAC(want.Sum(nil)) {
+		t.Fatalf("got %x", got)
 	}
 }

@@ -19,10 +19,15 @@ var (
 
 // Header checks that a coordinator signed h.
 func Header(f *cluster.File, h *wire.Header) error {
-	if int(h.Shard) >= len(f.Shards) || f.Coordinator(h.Leader) < 0 || !sig.Verify(h.Leader, h.Digest(f.ID), h.Signature) {
+	if int(h.Shard) >= len(f.Shards) || f.Coordinator(h.Leader) < 0 || !signed(h.Leader, h.Digest(f.ID), h.Signature) {
 		return ErrHeader
 	}
 	return nil
+}
+
+// signed is for a key that the cluster file lists.
+func signed(server sig.PublicKey, digest sig.Hash, s sig.Signature) bool {
+	return sig.VerifyServers(sig.Claim{Key: server, Digest: digest, Signature: s})[0]
 }
 
 // witnessKey is false for a shard or witness that the cluster does not have.
@@ -36,7 +41,7 @@ func witnessKey(f *cluster.File, shard uint16, n uint8) (sig.PublicKey, bool) {
 // Witness reports whether a shard's nth witness signed digest.
 func Witness(f *cluster.File, shard uint16, n uint8, digest sig.Hash, s sig.Signature) bool {
 	key, ok := witnessKey(f, shard, n)
-	return ok && sig.Verify(key, digest, s)
+	return ok && signed(key, digest, s)
 }
 
 // Certificate checks that f+1 of the shard's witnesses countersigned the batch
@@ -57,7 +62,7 @@ func Certificate(f *cluster.File, shard uint16, p wire.Position, t *wire.Certifi
 		}
 		claims[i] = sig.Claim{Key: key, Digest: s.Digest(f.ID, t.Epoch, p.Hash), Signature: s.Signature}
 	}
-	for i, valid := range sig.VerifyEach(claims) {
+	for i, valid := range sig.VerifyServers(claims...) {
 		if !valid {
 			return fmt.Errorf("%w: witness %d did not sign this batch in epoch %d", ErrCertificate, t.Signers[i].Witness, t.Epoch)
 		}
