@@ -40,6 +40,7 @@ type Coordinator struct {
 	sealed    wire.Epoch // the last for which it has had enough seals
 	opened    wire.Epoch // the last that this process signed an opening for
 	term      *term      // set while it leads
+	spare     spare
 	intake    intake
 	routes    routes
 }
@@ -70,6 +71,7 @@ func Load(cfg replica.Config) (*Coordinator, error) {
 func (c *Coordinator) Start(env core.Env) core.Core {
 	c.env, c.self = env, wire.Leader{Key: c.Member.Credential.Key, Boot: wire.Run(env.Rand() | 1)}
 	c.Attach(env, owner{c})
+	c.startSpare()
 	return c
 }
 
@@ -134,7 +136,7 @@ func (c *Coordinator) Disconnected(p core.Peer) {
 // Step implements core.Core.
 func (c *Coordinator) Step() time.Duration {
 	c.now = c.env.Now()
-	if c.term == nil && !c.tryOpening() {
+	if rests := c.rests(); c.term == nil && !c.tryOpening() && !rests {
 		c.follow()
 	}
 	c.checkFrames()
@@ -178,6 +180,7 @@ func (c *Coordinator) lead() *wire.Lead {
 // Status is a coordinator's account of itself.
 type Status struct {
 	Leading bool
+	Spare   bool // it does not follow the shard
 	Epoch   wire.Epoch
 	Batch   uint64
 	Clients int
@@ -189,7 +192,7 @@ type Status struct {
 
 // Status must be called in the core's turn.
 func (c *Coordinator) Status() Status {
-	s := Status{Leading: c.term != nil, Epoch: c.promised, Batch: c.Ledger.Tip().Index, Clients: len(c.routes.byPeer)}
+	s := Status{Leading: c.term != nil, Spare: c.spare.resting, Epoch: c.promised, Batch: c.Ledger.Tip().Index, Clients: len(c.routes.byPeer)}
 	if c.term != nil {
 		s.Round = c.term.pacer.Round()
 	}

@@ -74,6 +74,8 @@ func (s *Shard) coordinator(name string) Coordinator {
 		c.State = "leading"
 	case s.count(func(w *Seat) bool { return slices.Contains(w.Revoked, name) }) > 0:
 		c.State = "revoked"
+	case s.count(func(w *Seat) bool { return slices.Contains(w.Spares, name) }) >= s.Quorum:
+		c.State = "spare"
 	case heard:
 		c.State, c.Lag = "standby", s.Batch-min(tip, s.Batch)
 	}

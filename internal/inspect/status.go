@@ -61,13 +61,13 @@ type Seat struct {
 // Coordinator is one coordinator in one shard, as the witnesses see it.
 type Coordinator struct {
 	Name    string `json:"name"`
-	State   string `json:"state"` // leading, standby, revoked or unreachable
+	State   string `json:"state"` // leading, standby, spare, revoked or unreachable
 	Lag     uint64 `json:"lag"`
 	Cheated bool   `json:"cheated"`
 }
 
 // MayLead reports whether the coordinator is up and not revoked.
-func (c Coordinator) MayLead() bool { return c.State == "leading" || c.State == "standby" }
+func (c Coordinator) MayLead() bool { return c.State != "revoked" && c.State != Unreachable }
 
 // Witness gives a witness's worst figures over its shards.
 type Witness struct {

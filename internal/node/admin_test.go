@@ -14,6 +14,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 
 	"github.com/lockledger/lockledger/internal/cli"
+	"github.com/lockledger/lockledger/internal/cluster"
+	"github.com/lockledger/lockledger/internal/inspect"
 	"github.com/lockledger/lockledger/internal/local"
 )
 
@@ -96,6 +98,33 @@ func TestAdminPages(t *testing.T) {
 	if log := logOf(t, w); strings.Count(log, warning) != 1 {
 		t.Errorf("the outage is not logged exactly once:\n%s", log)
 	}
+}
+
+func TestSpareIsReadyAndTakesOver(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	c, err := local.Start(ctx, t.TempDir(), local.Options{
+		Witnesses: 3, Coordinators: 3, Shards: 2,
+		Command: func(_ string, argv []string) []string { return append(argv, "--admin", "127.0.0.1:0") },
+	})
+	must(t, err)
+	defer c.Close()
+	member, err := cluster.LoadMember(c.Profile())
+	must(t, err)
+	states := func() (list string) {
+		for _, seen := range inspect.ShardStatus(ctx, member, 0).Coordinators {
+			list += seen.State + " "
+		}
+		return list
+	}
+	spare := c.Coordinators[1]
+	await(ctx, t, "leading spare standby", states)
+	await(ctx, t, `lockledger_spare{.*shard="0"} 1`, func() string { return page(t, spare, "/metrics") })
+	await(ctx, t, "^200", func() string { return page(t, spare, "/readyz") })
+	c.Coordinators[0].Kill()
+	c.Coordinators[2].Kill()
+	must(t, c.Ready(ctx))
+	await(ctx, t, "unreachable leading unreachable", states)
 }
 
 // checkNames holds the metrics to Prometheus's conventions, and the alerts and the manual to the metrics.

@@ -65,6 +65,9 @@ func (s *shard) view(quorum int) view {
 		v.trouble, behind = v.witness.Trouble(quorum), v.witness.Behind
 	case interface{ Status() coordinator.Status }:
 		v.coordinator = new(c.Status())
+		if v.coordinator.Spare {
+			v.coordinator.Behind = 0 // nothing is asked of it
+		}
 		if behind = v.coordinator.Behind; v.coordinator.Witnesses < quorum {
 			v.trouble = "it hears too few witnesses"
 		}

@@ -77,6 +77,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		if c := v.coordinator; c != nil {
 			s.position(c.Epoch, c.Batch, c.Behind, c.Witnesses)
 			s.gauge("leading", "1 if this coordinator leads the shard.", flag(c.Leading))
+			s.gauge("spare", "1 if this coordinator does not follow the shard, because enough others do.", flag(c.Spare))
 			s.gauge("clients", "Connected clients.", float64(c.Clients))
 			s.gauge("round_seconds", "Recent time from cutting a batch to its certificate; 0 on a standby.", c.Round.Seconds())
 		}

@@ -40,6 +40,8 @@ type Status struct {
 	Answer    uint64
 	YourNonce uint64 // the last heard
 	Confirmed bool   // whether the sender vouches for the run that came with YourNonce
+
+	Spare bool // to a coordinator: enough others follow the shard
 }
 
 // Code implements codec.Format.
@@ -59,6 +61,7 @@ func (s *Status) Code(c *codec.Coder) {
 	codec.U64(c, &s.Answer)
 	codec.U64(c, &s.YourNonce)
 	c.Bool(&s.Confirmed)
+	c.Bool(&s.Spare)
 }
 
 // Offer is what a coordinator repeats to each witness.

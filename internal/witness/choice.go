@@ -25,6 +25,7 @@ const (
 
 type choice struct {
 	candidates []candidate
+	succession []int
 	deposals   int // epochs that ended under a charge, since the last long one
 	// shortest is how long the witness stays in this epoch, whatever happens.
 	shortest time.Duration
@@ -44,13 +45,15 @@ type candidate struct {
 	failed   wire.Epoch    // the last that it lost through a complaint
 	failures int
 	// cheated is set by a conviction or a finding. It then leads only when no other answers.
-	cheated bool
-	fitAt   time.Duration
+	cheated   bool
+	fitAt     time.Duration
+	spare     bool
+	excusedAt time.Duration // when it was last ready, or had no need to be
 }
 
-// blame counts the epoch against its leader.
+// blame counts the epoch against its leader, unless the witness has just started and is yet to hear it.
 func (w *Witness) blame() {
-	if n := w.File.Coordinator(w.epoch.leader.Key); n >= 0 {
+	if n := w.File.Coordinator(w.epoch.leader.Key); n >= 0 && w.choice.candidates[n].Boot != 0 {
 		c := &w.choice.candidates[n]
 		c.failed, c.fitAt = w.promise(), w.now
 		c.failures++
@@ -106,7 +109,7 @@ func (w *Witness) leaderCatchesUp() bool {
 }
 
 // home is the coordinator that leads the shard when all is well.
-func (w *Witness) home() int { return int(w.Shard) % len(w.choice.candidates) }
+func (w *Witness) home() int { return w.choice.succession[0] }
 
 // misplaced reports whether a working leader should make way: it is revoked, it
 // has cheated and another is ready, or it only stood in for the shard's own.
@@ -146,9 +149,7 @@ func (w *Witness) movesBack() bool {
 func (w *Witness) choose(complaint bool) *wire.Leader {
 	var best *wire.Leader
 	var bestRank []uint64
-	count := len(w.choice.candidates)
-	for i := range count {
-		n := (w.home() + i) % count
+	for i, n := range w.choice.succession {
 		c, key := &w.choice.candidates[n], w.File.Coordinators[n].Key
 		if !w.answers(n) {
 			continue
@@ -163,6 +164,7 @@ func (w *Witness) choose(complaint bool) *wire.Leader {
 			flag(!w.ready(n)),
 			flag(i != 0 || !w.movesBack()),
 			flag(!current),
+			flag(c.Tip.Index+MaxLag < w.Ledger.Tip().Index), // a spare may count as ready, yet have seconds to replay
 			uint64(c.failed),
 		}
 		if best == nil || slices.Compare(rank, bestRank) < 0 {

@@ -73,8 +73,11 @@ func (w *Witness) gossip() {
 			w.env.Send(core.Witness(n), &s)
 		}
 	}
+	w.chooseSpares()
 	for n := range w.choice.candidates {
-		w.env.Send(core.Coordinator(n), &status)
+		s := status
+		s.Spare = w.choice.candidates[n].spare
+		w.env.Send(core.Coordinator(n), &s)
 	}
 	if w.standing.Standing != wire.Resuming && w.promiseSaved() && seal.Epoch > w.disk.tip.Epoch {
 		w.toLeader(&seal)

@@ -20,6 +20,8 @@ type Status struct {
 	Sessions  int        `json:"sessions"`
 	// Coordinators gives the last batch of each coordinator that answers.
 	Coordinators map[string]uint64 `json:"coordinators"`
+	// Spares names those of them that need not follow the shard.
+	Spares []string `json:"spares,omitempty"`
 	// Cheats names the coordinators that a conviction or a finding stands against.
 	Cheats  []string `json:"cheats,omitempty"`
 	Revoked []string `json:"revoked,omitempty"` // coordinators
@@ -74,6 +76,9 @@ func (w *Witness) Status() Status {
 		node := w.File.Coordinators[n]
 		if w.answers(n) {
 			s.Coordinators[node.Name] = c.Tip.Index
+			if c.spare {
+				s.Spares = append(s.Spares, node.Name)
+			}
 		}
 		if c.cheated {
 			s.Cheats = append(s.Cheats, node.Name)

@@ -86,7 +86,7 @@ func Load(cfg replica.Config, vouched bool) (*Witness, error) {
 	w.disk.saved = saved{w.vote, w.Ledger.Tip()}
 	w.disk.index = w.Ledger.Tip().Index
 	w.peers = make([]peer, len(w.shard.Witnesses))
-	w.choice.candidates = make([]candidate, len(r.File.Coordinators))
+	w.choice = choice{candidates: make([]candidate, len(r.File.Coordinators)), succession: r.File.Succession(cfg.Shard)}
 	return w, w.loadEvidence()
 }
 
