@@ -18,7 +18,7 @@ func (s *Session) renew(sent time.Duration) {
 	}
 }
 
-// prod sends an empty frame, which renews the lease and brings any part that
+// prod sends a frame, which renews the lease and brings any part that
 // was missed. Once frames have been out for a whole lease, or ten seconds, it
 // does so only when the log is known to have moved.
 // Otherwise they would pile up in an outage, and a client that can send but
@@ -27,6 +27,14 @@ func (s *Session) prod() {
 	l := &s.link
 	if len(s.frames) == 0 || s.now-s.frames[0].at < min(s.Lease, 10*time.Second) || l.moved {
 		l.moved = false
+		// When rounds are long, renewals alone fill the pipeline, so they take the waiting
+		// operations along. But not in an outage: a commit that stays here has a known outcome.
+		if l.progress > s.outbox.pacer.Last() && s.mayPack() {
+			if ops := s.pack(); len(ops) > 0 {
+				s.send(s.frame(ops))
+				return
+			}
+		}
 		s.toLeader(s.frame(nil))
 	}
 }

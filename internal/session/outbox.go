@@ -57,7 +57,7 @@ func (s *Session) stepOutbox() time.Duration {
 	if o.urgent {
 		due, room = o.pacer.DueUrgent(due, room, len(s.frames))
 	}
-	if idle || !room || s.bytes >= maxUncertified || s.clock.behind(s) {
+	if idle || !room || !s.mayPack() {
 		if due = o.pacer.Last() + s.renewEvery(); len(s.heldBack) > 0 && len(s.frames) == 0 && s.stamp.Renewed == s.stamp.Frame {
 			due = 0
 		}
@@ -67,7 +67,7 @@ func (s *Session) stepOutbox() time.Duration {
 		}
 		return due
 	}
-	if s.now < due {
+	if due = min(due, o.pacer.Last()+s.renewEvery()); s.now < due {
 		return due
 	}
 	if ops := s.pack(); len(ops) > 0 {
@@ -75,6 +75,8 @@ func (s *Session) stepOutbox() time.Duration {
 	}
 	return s.now
 }
+
+func (s *Session) mayPack() bool { return s.bytes < maxUncertified && !s.clock.behind(s) }
 
 // pack encodes the oldest queued operations.
 func (s *Session) pack() []byte {

@@ -172,8 +172,7 @@ func TestNoStormOfEpochs(t *testing.T) {
 			if w.Now()-answered > 9*time.Second {
 				t.Errorf("no client has been answered for the last %v", w.Now()-answered)
 			}
-			// When every witness's jobs take 2 s, grants stop for as long as 21 s, and only parts are certified.
-			if w.Now()-s.last > 9*time.Second && w.Witnesses[1].Slow < 2*time.Second {
+			if w.Now()-s.last > 9*time.Second {
 				t.Errorf("no grant for the last %v", w.Now()-s.last)
 			}
 			each(w.Servers(), func(n *sim.Node) { n.Slow = 0 })

@@ -214,3 +214,16 @@ func TestLeaderCannotSpinThroughEpochs(t *testing.T) {
 		t.Errorf("%d epochs in 3 s", epochs)
 	}
 }
+
+// A round then takes about 3.5 s, which is longer than any of the leader's time-outs.
+func TestSlowWitnessesKeepTheirLeaderAndGoOnGranting(t *testing.T) {
+	for seed := range uint64(4) {
+		w := start(t, sim.Config{Seed: seed})
+		s, epoch := newSteady(w), w.Certified(0).Epoch
+		each(w.Witnesses, func(n *sim.Node) { n.Slow = 2 * time.Second })
+		w.Run(20 * time.Second)
+		if gap := max(s.gap, w.Now()-s.last); gap > 9*time.Second || w.Witnesses[0].Witness(0).Status().Epoch != epoch {
+			t.Errorf("seed %d: no grant for %v; %+v", seed, gap, w.Witnesses[0].Witness(0).Status())
+		}
+	}
+}

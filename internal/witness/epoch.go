@@ -28,6 +28,7 @@ type epoch struct {
 	settled time.Duration // when a certificate last entered it
 	sealing time.Duration // when a witness that is up had last yet to seal
 	wish    *wire.Leader
+	owed    owed
 	// failures counts the epochs in a row that have settled nothing, this one
 	// included. Each doubles the time allowed, so that overload does not feed on itself.
 	failures int
@@ -48,9 +49,7 @@ func (w *Witness) stepEpoch() {
 			w.raise(p.Promise, p.Leader, "a peer has promised it")
 		}
 	}
-	if w.round.busy() || w.disk.writing {
-		w.epoch.heard = w.now // the delay is ours, not the leader's
-	}
+	w.excuseLeader()
 	if !w.promiseSaved() || w.count(func(p *peer) bool { return w.up(p) && p.Promise < w.promise() }) > 0 {
 		w.epoch.sealing = w.now
 	}
@@ -93,7 +92,7 @@ func (w *Witness) raise(e wire.Epoch, leader wire.Leader, why string) {
 }
 
 func (w *Witness) enter(leader wire.Leader, failures int) {
-	w.epoch = epoch{leader: leader, began: w.now, heard: w.now, settled: w.now, sealing: w.now, failures: failures}
+	w.epoch = epoch{leader: leader, began: w.now, heard: w.now, settled: w.now, sealing: w.now, owed: owed{since: w.now}, failures: failures}
 	w.round.reset()
 }
 
@@ -116,7 +115,7 @@ func (w *Witness) complaint() string {
 		return fewSeals
 	case w.now-e.heard > silenceLimit<<patience:
 		return "it is silent"
-	case w.now-e.settled > unsettledLimit<<patience:
+	case w.now-e.settled > unsettledLimit<<patience && !w.checksFrom(e.settled+unsettledLimit<<patience):
 		return "it settles nothing"
 	case w.withholds():
 		return "it withholds another shard's outcome"

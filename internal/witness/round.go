@@ -3,6 +3,7 @@ package witness
 import (
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/ledger"
 	"github.com/lockledger/lockledger/internal/replica"
@@ -40,6 +41,7 @@ type round struct {
 
 type pending struct {
 	replica.Batch
+	came    time.Duration
 	checks  int // still running
 	refused bool
 	result  *ledger.Result
@@ -109,13 +111,14 @@ func (w *Witness) receiveOpening(b *pending) {
 
 // hold keeps a batch and starts its checks, which run while the echoes travel.
 func (w *Witness) hold(b *pending) {
-	w.round.pending[b.Position.Index] = b
+	w.round.pending[b.Position.Index], b.came = b, w.now
 	w.round.bytes += len(b.Body)
 	w.echo()
 	macs := w.round.macs
 	w.round.macs = wire.MACs{}
 	var body *wire.Body
 	var untold []wire.Frame
+	var told bool
 	w.check(b, func() (err error) {
 		if err = verify.Header(w.File, &b.Header); err != nil {
 			return err
@@ -126,13 +129,16 @@ func (w *Witness) hold(b *pending) {
 		if err = verify.Statements(w.File, &b.Header, body); err != nil {
 			return err
 		}
-		if macs.For != b.Header.Index || len(macs.List) != len(body.Frames) {
+		if told = macs.For == b.Header.Index && len(macs.List) == len(body.Frames); !told {
+			if len(body.Frames) <= framesPerJob {
+				return verify.AllFrames(w.File, w.Shard, body.Frames) // a second job would only add its wait
+			}
 			untold = body.Frames
 			return nil
 		}
 		return verify.ToldFrames(w.Member, w.Shard, body.Frames, macs.List)
 	}, func() {
-		if b.Parsed = body; untold == nil {
+		if b.Parsed = body; told {
 			w.sample(b)
 		}
 		for frames := range slices.Chunk(untold, max(framesPerJob, len(untold)/4+1)) {

@@ -227,3 +227,18 @@ func TestEpochThatCannotOpenIsLeft(t *testing.T) {
 	s.c.Crash()
 	s.end()
 }
+
+// Witnesses excuse a leader that waits for them, but not one that only keeps them busy.
+func TestLeaderThatSettlesNothingIsWishedAway(t *testing.T) {
+	s := newStage(t)
+	s.advance()
+	s.lets = func(p *sim.Packet) bool { return among(s.all...)(p) }
+	for b, began := s.base, s.Now(); s.a.Witness(0).Status().Epoch == 1; s.Run(90 * time.Millisecond) {
+		if s.Now()-began > 3500*time.Millisecond {
+			t.Fatal("it still leads")
+		}
+		b = s.cut(b, "", wire.Body{})
+		s.give(b, s.all...)
+	}
+	s.end()
+}
