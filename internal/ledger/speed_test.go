@@ -2,9 +2,14 @@ package ledger_test
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -15,39 +20,111 @@ import (
 	"github.com/lockledger/lockledger/internal/wire"
 )
 
-// traffic makes batches in which 16 sessions each release what they took in the batch before.
+var records = flag.Int("records", 3_000_000, "in the benchmarks' ledger")
+
+// traffic makes batches of harborline's mix: nine reads to one transfer between
+// two records, with Zipf 0.6 keys. A key that would have to wait is drawn again.
 type traffic struct {
 	*ledger.Ledger
-	frames uint64
-	ops    uint64
-	held   [16][]wire.Op
+	random   *rand.Rand
+	sessions [500]struct{ frames, ops uint64 }
+	turn     int
+	open     []job // oldest first
+	locks    map[int]int
 }
 
-func (t *traffic) next(grants int, pick func() (record int, write bool)) *wire.Body {
-	body := new(wire.Body)
-	t.frames++
-	for s := range t.held {
-		f := wire.Frame{Session: wire.SessionID(s + 1), Number: t.frames, Acked: t.frames - 1}
-		if t.frames == 1 {
-			f.Start = &wire.Start{Lease: time.Minute, Role: cluster.Worker}
-		}
-		for i := range t.held[s] {
-			f.Ops = codec.Append(f.Ops, &t.held[s][i])
-		}
-		t.held[s] = t.held[s][:0]
-		for range grants / len(t.held) {
-			t.ops++
-			record, write := pick()
-			claim, end := wire.Claim{Mode: lock.Shared, Name: fmt.Appendf(nil, "acct/%d", record)}, wire.Op{Verb: wire.Release, Number: t.ops}
-			if write {
-				claim.Mode, end.Verb, end.Writes = lock.Exclusive, wire.Commit, []wire.Write{{Value: bytes.Repeat([]byte{byte(t.ops)}, 128)}}
-			}
-			f.Ops = codec.Append(f.Ops, &wire.Op{Verb: wire.Acquire, Number: t.ops, Claims: []wire.Claim{claim}})
-			t.held[s] = append(t.held[s], end)
-		}
-		body.Frames = append(body.Frames, f)
+type job struct {
+	session int
+	op      uint64
+	keys    []int
+	mode    lock.Mode
+}
+
+// A writer counts as this many holders in traffic.locks.
+const writer = 1 << 30
+
+func (j *job) weight() int {
+	if j.mode == lock.Exclusive {
+		return writer
 	}
-	return body
+	return 1
+}
+
+func (t *traffic) draw() job {
+	j := job{mode: lock.Shared, keys: make([]int, 1, 2)}
+	if t.random.IntN(10) == 0 {
+		j.mode, j.keys = lock.Exclusive, j.keys[:2]
+	}
+	for i := 0; i < len(j.keys); {
+		key := int(math.Pow(t.random.Float64(), 2.5)*float64(*records)) * 7919 % *records
+		if t.locks[key]+j.weight() <= writer {
+			j.keys[i], i = key, i+1
+			t.locks[key] += j.weight()
+		}
+	}
+	return j
+}
+
+func (j *job) acquire() *wire.Op {
+	op := &wire.Op{Verb: wire.Acquire, Number: j.op}
+	for _, key := range j.keys {
+		op.Claims = append(op.Claims, wire.Claim{Mode: j.mode, Name: fmt.Appendf(nil, "acct/%d", key)})
+	}
+	slices.SortFunc(op.Claims, func(a, b wire.Claim) int { return bytes.Compare(a.Name, b.Name) })
+	return op
+}
+
+func (j *job) release() *wire.Op {
+	if j.mode == lock.Shared {
+		return &wire.Op{Verb: wire.Release, Number: j.op}
+	}
+	op := &wire.Op{Verb: wire.Commit, Number: j.op}
+	for i := range j.keys {
+		op.Writes = append(op.Writes, wire.Write{Claim: uint16(i), Value: bytes.Repeat([]byte{byte(j.op), byte(j.keys[i])}, 64)})
+	}
+	return op
+}
+
+// next returns a batch of operations, and the grants among them. It takes new
+// jobs until so many are open, and otherwise ends the oldest.
+func (t *traffic) next(ops, sessions, open int, draw func() job) (body *wire.Body, grants int) {
+	bySession := make([][]byte, len(t.sessions))
+	var ended []job
+	for range ops {
+		if len(t.open) > open {
+			j := t.open[0]
+			t.open, ended = t.open[1:], append(ended, j)
+			bySession[j.session] = codec.Append(bySession[j.session], j.release())
+			continue
+		}
+		j := draw()
+		t.turn++
+		j.session = t.turn % sessions
+		t.sessions[j.session].ops++
+		j.op = t.sessions[j.session].ops
+		t.open, grants = append(t.open, j), grants+len(j.keys)
+		bySession[j.session] = codec.Append(bySession[j.session], j.acquire())
+	}
+	for _, j := range ended {
+		for _, key := range j.keys {
+			if t.locks[key] -= j.weight(); t.locks[key] <= 0 {
+				delete(t.locks, key)
+			}
+		}
+	}
+	body = new(wire.Body)
+	for i, ops := range bySession {
+		if s := &t.sessions[i]; ops != nil {
+			s.frames++
+			f := wire.Frame{Session: wire.SessionID(i + 1), Number: s.frames, Acked: s.frames - min(s.frames, 4), Ops: ops}
+			if s.frames == 1 {
+				f.Start = &wire.Start{Lease: time.Minute, Role: cluster.Worker}
+			}
+			body.Frames = append(body.Frames, f)
+		}
+	}
+	t.random.Shuffle(len(body.Frames), func(i, j int) { body.Frames[i], body.Frames[j] = body.Frames[j], body.Frames[i] })
+	return body, grants
 }
 
 func (t *traffic) extend(b *testing.B, body *wire.Body) {
@@ -60,34 +137,67 @@ func (t *traffic) extend(b *testing.B, body *wire.Body) {
 	}
 }
 
-// BenchmarkExtend times a grant and its release among 3 million unevenly used records.
-func BenchmarkExtend(b *testing.B) {
-	const records = 3_000_000
-	t := &traffic{Ledger: ledger.New(cluster.Generate(1, 5, 2, 1).File, 0)}
+// filled returns a ledger in which each record has 128 bytes.
+func filled(b *testing.B) *traffic {
+	was := debug.SetGCPercent(25) // as in a node
+	b.Cleanup(func() { debug.SetGCPercent(was) })
+	t := &traffic{Ledger: ledger.New(cluster.Generate(1, 5, 2, 1).File, 0), random: rand.New(rand.NewPCG(1, 1)), locks: map[int]int{}}
 	t.extend(b, new(wire.Body))
-	for n := 0; n < records; {
-		t.extend(b, t.next(4096, func() (int, bool) { n++; return n, true }))
-	}
-	written := 0
-	random := rand.New(rand.NewPCG(1, 1))
-	for _, grants := range []int{16, 128, 1024, 4096} {
-		b.Run(fmt.Sprint("batch=", grants), func(b *testing.B) {
-			var spent time.Duration
-			done := 0
-			for ; done < b.N; done += grants {
-				body := t.next(grants, func() (int, bool) {
-					// Writes take odd records in turn and reads even ones, so that none waits.
-					if random.IntN(11) < 2 {
-						written++
-						return written*2*7919%records + 1, true
-					}
-					return int(math.Pow(random.Float64(), 2.5)*records) * 2 * 7919 % records, false
-				})
-				start := time.Now()
-				t.extend(b, body)
-				spent += time.Since(start)
+	for n := 0; n < *records; {
+		body, _ := t.next(512, 16, 0, func() job {
+			j := job{mode: lock.Exclusive}
+			for range 8 {
+				j.keys, n = append(j.keys, n%*records), n+1
 			}
-			b.ReportMetric(float64(spent.Nanoseconds())/float64(done), "ns/grant")
+			return j
+		})
+		t.extend(b, body)
+	}
+	return t
+}
+
+func usage(b *testing.B) (cpu time.Duration, u syscall.Rusage) {
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &u); err != nil {
+		b.Fatal(err)
+	}
+	return time.Duration(u.Utime.Nano() + u.Stime.Nano()), u
+}
+
+// BenchmarkExtend's operation is a grant with its release. cpu-ns/op counts all
+// threads, the collector's too. A lock is held for eight batches.
+func BenchmarkExtend(b *testing.B) {
+	t := filled(b)
+	for _, shape := range []struct{ ops, sessions int }{{2, 16}, {10, 16}, {250, 16}, {2000, 16}, {500, 500}} {
+		b.Run(fmt.Sprintf("ops=%d/sessions=%d", shape.ops, shape.sessions), func(b *testing.B) {
+			var bodies []*wire.Body
+			for done := 0; done < b.N; {
+				body, grants := t.next(shape.ops, shape.sessions, 4*shape.ops, t.draw)
+				bodies, done = append(bodies, body), done+grants
+			}
+			runtime.GC()
+			b.ReportAllocs()
+			b.ResetTimer()
+			before, _ := usage(b)
+			for _, body := range bodies {
+				t.extend(b, body)
+			}
+			after, _ := usage(b)
+			b.ReportMetric(float64(after-before)/float64(b.N), "cpu-ns/op")
 		})
 	}
+}
+
+// BenchmarkSnapshot's operation is a whole snapshot. peak-MiB is the process's, on Linux.
+func BenchmarkSnapshot(b *testing.B) {
+	t, size := filled(b), 0
+	for b.Loop() {
+		size = 0
+		if err := t.Save(func(chunk []byte) error { size += len(chunk); return nil }); err != nil {
+			b.Fatal(err)
+		}
+	}
+	_, u := usage(b)
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N**records), "ns/record")
+	b.ReportMetric(float64(size)/float64(*records), "bytes/record")
+	b.ReportMetric(float64(u.Maxrss>>10), "peak-MiB")
 }
