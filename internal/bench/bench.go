@@ -10,11 +10,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/lockledger/lockledger/internal/cluster"
 )
 
 const (
@@ -182,10 +185,11 @@ func (b *Bench) Finish(ctx context.Context) *Report {
 func (b *Bench) scan(ctx context.Context, what string, exclusive bool, visit func(context.Context, Grant, []holding) error) (int64, error) {
 	var money atomic.Int64
 	step := b.Workload.recordsThatFit()
-	err := b.each(ctx, what, len(b.books.accounts), step, func(ctx context.Context, from, to int) error {
+	order := b.byShard(step)
+	err := b.each(ctx, what, len(order), step, func(ctx context.Context, from, to int) error {
 		held, names := make([]holding, to-from), make([]string, to-from)
 		for i := range held {
-			held[i] = b.hold(from + i)
+			held[i] = b.hold(order[from+i])
 			names[i] = held[i].name
 		}
 		g, err := b.clients[from/step%len(b.clients)].Acquire(ctx, Request{Names: names, Exclusive: exclusive})
@@ -202,6 +206,24 @@ func (b *Bench) scan(ctx context.Context, what string, exclusive bool, visit fun
 		return err
 	})
 	return money.Load(), err
+}
+
+// byShard orders the records in runs of step from one shard. A request over all
+// shards would visit each in turn, and log every value in the lowest too.
+func (b *Bench) byShard(step int) []int {
+	order := make([]int, 0, len(b.books.accounts))
+	var runs [cluster.MaxShards][]int
+	router, sharded := b.clients[0].(interface{ shardOf(name string) uint16 })
+	for index := range b.books.accounts {
+		run := &runs[0]
+		if sharded {
+			run = &runs[router.shardOf(b.hold(index).name)]
+		}
+		if *run = append(*run, index); len(*run) == step {
+			order, *run = append(order, *run...), (*run)[:0]
+		}
+	}
+	return append(order, slices.Concat(runs[:]...)...)
 }
 
 // each covers 0 to n in parallel steps, and shows progress.

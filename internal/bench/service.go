@@ -2,8 +2,11 @@ package bench
 
 import (
 	"context"
+	"errors"
+	"path/filepath"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/cluster"
 )
 
 // Service is a lock service under load.
@@ -41,18 +44,27 @@ type Grant interface {
 	Lost() <-chan struct{}
 }
 
-// Lockledger is the cluster that a profile directory admits to, reached through the public API alone.
+// Lockledger is the cluster that a profile directory admits to, driven through the public API alone.
 func Lockledger(profile string) Service {
 	return Service{Open: func(ctx context.Context) (Client, error) {
 		c, err := lockledger.Open(ctx, profile)
 		if err != nil {
 			return nil, err
 		}
-		return publicClient{c}, nil
+		file, err := cluster.Load(filepath.Join(profile, cluster.FileName))
+		if err != nil {
+			return nil, errors.Join(err, c.Close())
+		}
+		return publicClient{c, file}, nil
 	}}
 }
 
-type publicClient struct{ *lockledger.Client }
+type publicClient struct {
+	*lockledger.Client
+	file *cluster.File
+}
+
+func (c publicClient) shardOf(name string) uint16 { return c.file.ShardOf([]byte(name)) }
 
 func (c publicClient) Acquire(ctx context.Context, r Request) (Grant, error) {
 	locks := make([]lockledger.Lock, 0, 3) // on the stack for a read or a plain transfer
