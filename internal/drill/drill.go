@@ -111,6 +111,9 @@ func faultsIn(ctx context.Context, dir string, config Config, s scenario) (*Repo
 	r.sleep(r.deadline - r.load.Now())
 	served.To = r.load.Now()
 	r.recover()
+	for _, c := range r.coordinators {
+		r.await(c, "did not catch up", r.checkFollowing)
+	}
 
 	r.say("reading every record back")
 	h, err := r.load.Finish(ctx, patience)

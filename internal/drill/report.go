@@ -24,7 +24,7 @@ const (
 
 // Report is the result of a drill.
 type Report struct {
-	// Held is true if no promise was broken and there were no Problems.
+	// Held is true if no rule was broken, no waiter displaced and there were no Problems.
 	Held     bool   `json:"held"`
 	Seed     uint64 `json:"seed"`
 	Scenario string `json:"scenario,omitempty"`
@@ -48,10 +48,12 @@ type Report struct {
 
 	Examples []history.Violation `json:"examples,omitempty"`
 	// Problems are failures to carry on: service that did not resume, a node that crashed.
-	Problems []string       `json:"problems,omitempty"`
-	Errors   map[string]int `json:"errors,omitempty"`
-	Phases   []Phase        `json:"phases,omitempty"`
-	Events   []string       `json:"events"`
+	Problems []string `json:"problems,omitempty"`
+	// Missed lists the targets that phases fell short of.
+	Missed []string       `json:"missed,omitempty"`
+	Errors map[string]int `json:"errors,omitempty"`
+	Phases []Phase        `json:"phases,omitempty"`
+	Events []string       `json:"events"`
 }
 
 // Service is what the workers got during some period. See history.Figures.
@@ -66,14 +68,29 @@ type Service struct {
 	LongestGapAt float64 `json:"longest_gap_at"`
 }
 
-// Phase is one stretch of a drill. Its target depends on the machine, and so
-// has no say in Report.Held.
+// Phase is one stretch of a drill. Its targets depend on the machine, and so
+// have no say in Report.Held.
 type Phase struct {
 	Name string `json:"name"`
 	Service
-	TargetGapMs float64 `json:"target_gap_ms,omitempty"`
+	TargetGapMs   float64 `json:"target_gap_ms,omitempty"`
+	TargetSeconds float64 `json:"target_seconds,omitempty"`
 
 	period history.Period
+}
+
+func (p *Phase) missed() (missed []string) {
+	miss := func(format string, args ...any) { missed = append(missed, p.Name+": "+fmt.Sprintf(format, args...)) }
+	if p.TargetGapMs > 0 && p.LongestGapMs > p.TargetGapMs {
+		miss("no grant for %.1f ms; the target is %.0f ms", p.LongestGapMs, p.TargetGapMs)
+	}
+	if p.TargetGapMs > 0 && p.FailedCalls+p.LostLocks > 0 {
+		miss("%d calls failed and %d locks were lost; the target is none", p.FailedCalls, p.LostLocks)
+	}
+	if p.TargetSeconds > 0 && p.Seconds > p.TargetSeconds {
+		miss("it took %.1f s; the target is %.0f s", p.Seconds, p.TargetSeconds)
+	}
+	return missed
 }
 
 func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
@@ -96,7 +113,7 @@ func (r *run) report(h *history.History, served history.Period) *Report {
 		r.problem(errors.New("nothing was granted, so nothing was checked"))
 	}
 	report := &Report{
-		Held: verdict.Violations == 0 && len(r.problems) == 0, Seed: r.config.Seed, Scenario: r.config.Scenario,
+		Seed: r.config.Seed, Scenario: r.config.Scenario,
 		Faults: r.faults, Violations: verdict.Violations, Service: service, DisplacedWaiters: r.displaced,
 		UnknownSaved: verdict.UnknownSaved, UnknownDropped: verdict.UnknownDropped, Complaints: r.complaints,
 		Examples: verdict.Examples, Problems: r.problems, Errors: r.load.Errors(), Events: r.events,
@@ -108,12 +125,20 @@ func (r *run) report(h *history.History, served history.Period) *Report {
 		p.Service = measure(h, p.period)
 		report.Phases = append(report.Phases, p)
 	}
+	report.judge()
 	for i := range h.Jobs {
 		if isDoomed(&h.Jobs[i]) {
 			report.DoomedClients++
 		}
 	}
 	return report
+}
+
+func (r *Report) judge() {
+	r.Held = r.Violations == 0 && r.DisplacedWaiters == 0 && len(r.Problems) == 0
+	for i := range r.Phases {
+		r.Missed = append(r.Missed, r.Phases[i].missed()...)
+	}
 }
 
 func (r *Report) save(dir string) error { return saveJSON(filepath.Join(dir, reportFile), r) }
@@ -176,13 +201,22 @@ func (r *Report) Print(w io.Writer) {
 	for _, v := range r.Examples {
 		fmt.Fprintf(w, "VIOLATION %s: %s\n", v.Rule, v.Detail)
 	}
+	if r.DisplacedWaiters > 0 {
+		fmt.Fprintf(w, "VIOLATION: %d waiters with certified receipts lost their place in the queue\n", r.DisplacedWaiters)
+	}
 	for _, problem := range r.Problems {
 		fmt.Fprintf(w, "PROBLEM: %s\n", problem)
 	}
-	if r.Held {
+	for _, missed := range r.Missed {
+		fmt.Fprintf(w, "MISSED %s\n", missed)
+	}
+	switch {
+	case !r.Held:
+		fmt.Fprintf(w, "FAILED: %d violations, %d problems (seed %d)\n", r.Violations+r.DisplacedWaiters, len(r.Problems), r.Seed)
+	case len(r.Missed) > 0:
+		fmt.Fprintf(w, "0 violations, and service resumed, but it MISSED %d of its targets (seed %d)\n", len(r.Missed), r.Seed)
+	default:
 		fmt.Fprintf(w, "passed: 0 violations, and service resumed (seed %d)\n", r.Seed)
-	} else {
-		fmt.Fprintf(w, "FAILED: %d violations, %d problems (seed %d)\n", r.Violations, len(r.Problems), r.Seed)
 	}
 	if r.Dir != "" {
 		fmt.Fprintf(w, "the report and the logs are in %s\n", r.Dir)

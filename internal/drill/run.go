@@ -79,24 +79,28 @@ func (r *run) within(limit time.Duration, problem string, wait func(context.Cont
 
 func (r *run) awaitService() { r.within(patience, "service did not resume", r.load.AwaitService) }
 
-// recover undoes every fault, and waits for service and for every node.
+// recover undoes every fault, and waits for service and for every witness.
 func (r *run) recover() {
 	r.healAll()
 	r.awaitService()
 	r.awaitStanding(r.witnesses...)
-	for _, c := range r.coordinators {
-		r.await(c, "did not catch up", r.checkFollowing)
-	}
 }
 
 // phase plays a stretch of the drill that is measured on its own. A target
 // other than 0 is the longest gap in grants that it should cause.
 func (r *run) phase(name string, target time.Duration, play func()) {
+	r.timedPhase(name, target, 0, play)
+}
+
+// timedPhase is phase with a target for its length too.
+func (r *run) timedPhase(name string, gap, length time.Duration, play func()) {
 	if r.failed() {
 		return
 	}
 	r.say("%s", name)
 	from := r.load.Now()
 	play()
-	r.phases = append(r.phases, Phase{Name: name, TargetGapMs: milliseconds(target), period: history.Period{From: from, To: r.load.Now()}})
+	r.phases = append(r.phases, Phase{
+		Name: name, TargetGapMs: milliseconds(gap), TargetSeconds: length.Seconds(), period: history.Period{From: from, To: r.load.Now()},
+	})
 }

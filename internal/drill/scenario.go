@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/lockledger/lockledger/internal/cluster"
 )
 
 type scenario struct {
@@ -22,6 +24,9 @@ const (
 	killedLeadGap = 500 * time.Millisecond
 	hungLeadGap   = time.Second
 )
+
+// refillLength is how long an empty witness should take to reach good standing.
+const refillLength = 30 * time.Second
 
 // faultLength is long enough for any time-out that a fault sets off.
 const faultLength = 3 * time.Second
@@ -150,7 +155,7 @@ func forgetMajority(r *run) {
 
 func refill(r *run) {
 	w := r.pickWitnesses(1)[0]
-	r.phase("a witness refills an empty disk", witnessGap, func() {
+	r.timedPhase("a witness refills an empty disk", witnessGap, refillLength, func() {
 		r.reboot(w)
 		r.spoilDisk(w)
 		r.revive(w)
@@ -161,7 +166,11 @@ func refill(r *run) {
 
 func rollingRestart(r *run) {
 	for _, n := range r.nodes() {
-		r.phase(n.Name+" restarts", 0, func() {
+		target := witnessGap
+		if n.Role == cluster.Coordinator {
+			target = killedLeadGap
+		}
+		r.phase(n.Name+" restarts", target, func() {
 			r.stop(n)
 			r.recover()
 			r.sleep(time.Second)
