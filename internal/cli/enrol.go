@@ -46,7 +46,9 @@ func (c *enrolCommand) Run() error {
 	}
 	entry := cluster.Node{Name: c.Name, Key: c.Key, Address: c.Address}
 	listed, known := f.Node(c.Key)
-	switch {
+	switch revoked := orderPath(c.Owner, c.Key); {
+	case exists(revoked):
+		return fmt.Errorf("the owner has revoked this key; enrol a new one. If the order was never submitted and never will be, delete %s", revoked)
 	case c.Name != "" && role != cluster.Coordinator:
 		return errors.New("--name and --address are for a new coordinator")
 	case role == cluster.Witness && !known:

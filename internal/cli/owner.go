@@ -41,6 +41,12 @@ func loadOwnerKey(dir string) (*sig.PrivateKey, error) {
 	return key, err
 }
 
+// orderPath is the owner's copy of its order against a key. The log forgets
+// revocations at a restore, so this is what keeps the key out of the next cluster.
+func orderPath(owner string, key sig.PublicKey) string {
+	return filepath.Join(owner, "revoked", key.String()+".json")
+}
+
 // checkOut keeps a certificate for key from spoiling a profile that is in dir.
 func checkOut(dir string, key sig.PublicKey) error {
 	if exists(filepath.Join(dir, cluster.CertificateName)) {

@@ -42,7 +42,7 @@ type restoreCommand struct {
 	Witness     []nodeFlag `sep:"none" placeholder:"NAME,HOST:PORT,KEY[,SITE]" help:"With --out: the witnesses, if they change."`
 	Coordinator []nodeFlag `sep:"none" placeholder:"NAME,HOST:PORT,KEY" help:"With --out: the coordinators, if they change."`
 	Shards      int        `placeholder:"N" help:"The number of shards, if it changes."`
-	Above       uint16     `placeholder:"N" help:"The highest incarnation so far, if the owner's directory has been lost since an earlier restore."`
+	Above       *uint16    `placeholder:"N" help:"With a new owner's directory: the highest incarnation that the lost one signed."`
 }
 
 // Validate is called by the parser.
@@ -50,7 +50,7 @@ func (c *restoreCommand) Validate() error {
 	signs := c.Local != "" || c.Out != ""
 	switch {
 	case signs && c.Owner == "":
-		return errors.New("give --owner, such as cluster/owner: it knows which tokens have been issued. If it is lost, make one with `lockledger keygen`")
+		return errors.New("give --owner, such as cluster/owner: it knows which tokens have been issued. If it is lost, make one with `lockledger keygen`, and give --above")
 	case !signs && (c.Owner != "" || c.Shards != 0):
 		return errors.New("--owner and --shards go with --local, for this machine, or --out, for real hosts")
 	case c.Out == "" && len(c.Witness)+len(c.Coordinator) > 0:
@@ -83,16 +83,31 @@ func (c *restoreCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	for _, f := range signed {
-		c.Above = max(c.Above, f.Incarnation)
-	}
-	if owner.Public() != s.File.Owner && len(signed) > 0 && c.Above == 0 {
-		return fmt.Errorf("%s owns another cluster than the backup's; give that cluster's owner, or a new directory from `lockledger keygen`", c.Owner)
+	if err := c.findHighest(s.File, owner.Public(), signed); err != nil {
+		return err
 	}
 	if c.Local != "" {
 		return c.local(s, owner)
 	}
 	return c.hosts(s, owner, signed)
+}
+
+// findHighest sets Above. It takes no directory's word that cannot know: a guess
+// that is too low would issue a second time the tokens of an earlier restore.
+func (c *restoreCommand) findHighest(backedUp *cluster.File, owner sig.PublicKey, signed []*cluster.File) error {
+	if c.Above == nil && len(signed) == 0 {
+		return fmt.Errorf("%s has signed no cluster, so it cannot know which tokens have been issued. Give the cluster's own owner or, if that is lost, "+
+			"--above with the highest incarnation so far: %d, unless there has been a restore since this backup", c.Owner, backedUp.Incarnation)
+	}
+	highest := *cmp.Or(c.Above, new(uint16))
+	for _, f := range signed {
+		highest = max(highest, f.Incarnation)
+	}
+	if owner != backedUp.Owner && len(signed) > 0 && highest == 0 {
+		return fmt.Errorf("%s owns another cluster than the backup's; give that cluster's owner, or a new directory from `lockledger keygen`", c.Owner)
+	}
+	c.Above = &highest
+	return nil
 }
 
 // signedSoFar returns the owner's cluster files, with the current one last.
@@ -133,7 +148,7 @@ func (c *restoreCommand) local(s *backup.Summary, owner *sig.PrivateKey) error {
 			dirs = append(dirs, filepath.Join(building, n.Name))
 		}
 		f.Retention, f.Tolerance = old.Retention, old.Tolerance
-		if err := s.Succeed(f, c.Above); err != nil {
+		if err := s.Succeed(f, *c.Above); err != nil {
 			return err
 		}
 		f.Sign(owner)
@@ -166,7 +181,7 @@ func (c *restoreCommand) hosts(s *backup.Summary, owner *sig.PrivateKey, signed 
 	if err != nil {
 		return err
 	}
-	if err := s.Succeed(f, c.Above); err != nil {
+	if err := s.Succeed(f, *c.Above); err != nil {
 		return err
 	}
 	f.Sign(owner)
@@ -205,9 +220,16 @@ func (c *restoreCommand) plan(old *cluster.File, revoked []sig.PublicKey) (*clus
 		}
 	}
 	for _, n := range old.Coordinators {
-		if len(c.Coordinator) == 0 && !slices.Contains(revoked, n.Key) {
+		switch {
+		case len(c.Coordinator) > 0:
+		case slices.Contains(revoked, n.Key) || exists(orderPath(c.Owner, n.Key)):
+			fmt.Printf("The coordinator %s is left out, since the owner has signed an order against it.\n", n.Name)
+		default:
 			like.Coordinator = append(like.Coordinator, nodeFlag{Node: n})
 		}
+	}
+	if len(like.Coordinator) == 0 {
+		return nil, errors.New("no coordinator is left; name one with --coordinator")
 	}
 	return like.plan()
 }

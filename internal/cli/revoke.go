@@ -1,14 +1,17 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/lockledger/lockledger/internal/cluster"
+	"github.com/lockledger/lockledger/internal/durable"
 	"github.com/lockledger/lockledger/internal/inspect"
 	"github.com/lockledger/lockledger/internal/order"
 	"github.com/lockledger/lockledger/internal/sig"
@@ -59,12 +62,18 @@ func (c *revokeCommand) sign() error {
 	if key == f.Owner || f.ServerRole(key) == cluster.Witness {
 		return errors.New("only a client or a coordinator can be revoked, not a witness or the owner")
 	}
-	out, err := os.OpenFile(c.Out, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
+	if err := refuseExisting(c.Out); err != nil {
 		return err
 	}
-	if err := errors.Join(order.WriteRevocation(out, f, f.Revoke(owner, key)), out.Close()); err != nil {
+	var text bytes.Buffer
+	kept := orderPath(c.Owner, key)
+	if err := errors.Join(order.WriteRevocation(&text, f, f.Revoke(owner, key)), durable.MakeDir(filepath.Dir(kept))); err != nil {
 		return err
+	}
+	for _, path := range []string{kept, c.Out} {
+		if err := durable.WriteFile(path, text.Bytes(), 0o600); err != nil {
+			return err
+		}
 	}
 	fmt.Printf("Signed an order against %s.\nIt takes effect once an operator runs: lockledger revoke --profile DIR %s\n", describeKey(f, key), c.Out)
 	return nil
