@@ -27,14 +27,15 @@ const (
 )
 
 // Audit is one pass over a cluster's log. A batch that breaks the rules ends it
-// with a *follow.Fault. A frame's false signature does not, and is the error at the end.
+// with a *follow.Fault. A frame's false signature does not: see Forged.
 type Audit struct {
 	// Proven, if set, is given the proof of each epoch's first batch with a false
 	// signature on a frame. Shards call it side by side.
 	Proven func(context.Context, *evidence.Verdict) error
 
-	file  *cluster.File
-	tally *tally
+	file   *cluster.File
+	tally  *tally
+	forged error
 }
 
 // New returns an audit that has read nothing.
@@ -43,6 +44,11 @@ func New(file *cluster.File, terms Terms) *Audit { return &Audit{file: file, tal
 // Report says what has been found so far. It may be called at any time.
 func (a *Audit) Report() *Report { return a.tally.report() }
 
+// Forged returns a *follow.Fault for each shard in which the pass met a frame with
+// a false signature. The report stands all the same, or a provider could void
+// the report on its delays by forging one frame.
+func (a *Audit) Forged() error { return a.forged }
+
 // auditor works on one shard.
 type auditor struct {
 	*Audit
@@ -50,7 +56,7 @@ type auditor struct {
 	meter  meter
 	run    *Run
 	writer *archive.Writer
-	forged *follow.Fault // the first of the latest epoch that has one
+	fault  *follow.Fault // the first forged frame of the latest epoch that has one
 	// unproven is why a proof could not be kept, which must not stop the archive.
 	unproven error
 }
@@ -64,8 +70,8 @@ func (a *Audit) eachShard(ctx context.Context, f func(context.Context, *auditor)
 	}
 	err := group.Wait()
 	for _, s := range auditors {
-		if s.forged != nil {
-			err = errors.Join(err, s.forged, s.unproven)
+		if s.fault != nil {
+			a.forged = errors.Join(a.forged, s.fault, s.unproven)
 		}
 	}
 	return err
@@ -176,8 +182,8 @@ func (s *auditor) replay(ctx context.Context, l *ledger.Ledger, source follow.So
 		if err != nil {
 			return err
 		}
-		if step.Forged != nil && (s.forged == nil || s.forged.Epoch != step.Forged.Epoch) {
-			s.forged, s.unproven = step.Forged, errors.Join(s.unproven, s.prove(ctx, step))
+		if step.Forged != nil && (s.fault == nil || s.fault.Epoch != step.Forged.Epoch) {
+			s.fault, s.unproven = step.Forged, errors.Join(s.unproven, s.prove(ctx, step))
 		}
 		s.meter.add(step)
 		s.note(step, l.Time())

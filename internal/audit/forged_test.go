@@ -31,8 +31,8 @@ func TestAFalseSignatureIsProvedAndStopsNoReplay(t *testing.T) {
 		return nil
 	}
 	err := a.Archive(t.Context(), followtest.Whole{Log: s.Log, Stretches: followtest.Source{stretch}})
-	if fault, ok := errors.AsType[*follow.Fault](err); !ok || fault.Batch != forged[0] || a.Report().Runs[0].Last != last {
-		t.Errorf("the audit covers %+v and ends with %v", a.Report().Runs, err)
+	if fault, ok := errors.AsType[*follow.Fault](a.Forged()); err != nil || !ok || fault.Batch != forged[0] || a.Report().Runs[0].Last != last {
+		t.Errorf("the audit covers %+v and ends with %v and %v", a.Report().Runs, err, a.Forged())
 	}
 	if len(proofs) != 1 || proofs[0].Charge != evidence.ForgedFrame || proofs[0].Batch != forged[0] || !proofs[0].Deposes {
 		t.Errorf("proofs: %+v", proofs)

@@ -101,10 +101,13 @@ func (c *auditCommand) Run(ctx context.Context) error {
 		a.Proven = prove
 		err = auditArchive(ctx, a, c.Archive, file)
 	}
-	report := a.Report()
+	report, finished := a.Report(), err == nil
+	err = errors.Join(err, a.Forged())
 	return errors.Join(err, c.report(newAudited(report, err), func() {
 		if printRuns(report.Runs); err == nil {
 			fmt.Println("Every signature and every step of the lock rules holds.")
+		}
+		if finished {
 			c.printDelays(report)
 		}
 	}))
@@ -167,7 +170,7 @@ func auditArchive(ctx context.Context, a *audit.Audit, dir string, file *cluster
 func (c *verifyCommand) verifyArchive(ctx context.Context, file *cluster.File) error {
 	a := audit.New(file, audit.Terms{})
 	err := auditArchive(ctx, a, c.File, file)
-	if err != nil {
+	if err = errors.Join(err, a.Forged()); err != nil {
 		err = fmt.Errorf("%s does not verify: %w", c.File, err)
 	}
 	result := newAudited(a.Report(), err)
