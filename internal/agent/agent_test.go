@@ -2,6 +2,7 @@ package agent_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"strings"
 	"sync"
@@ -25,7 +26,7 @@ func TestAgent(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *local.Cluster){
 		"values": testValues, "codes": testCodes, "bad commit": testBadCommit, "limit": testLimit, "many waiters": testManyWaiters,
 		"hung caller": testHungCaller, "age": testAge, "dead caller": testDeadCaller, "stopping": testStopping,
-		"curl": testCurl, "token": testToken,
+		"curl": testCurl, "token": testToken, "watch deadline": testWatchDeadline,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, c) })
 	}
@@ -132,6 +133,17 @@ func testHungCaller(t *testing.T, c *local.Cluster) {
 	expect(t, connect.CodeAborted, a.renew(g))
 	expect(t, connect.CodeAborted, a.commit(g, text("hung", "late")))
 	expect(t, ok, a.release(next))
+}
+
+func testWatchDeadline(t *testing.T, c *local.Cluster) {
+	a := startAgent(t, c.Profile(), roomy)
+	g := a.lock("timed", time.Minute)
+	brief, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	expect(t, connect.CodeDeadlineExceeded, second(a.Watch(brief, &agentpb.WatchRequest{Grant: g.Grant})))
+	time.Sleep(100 * time.Millisecond) // for the agent to notice
+	expect(t, connect.CodeFailedPrecondition, a.try("timed"))
+	expect(t, ok, a.commit(g, text("timed", "in time")))
 }
 
 func testAge(t *testing.T, c *local.Cluster) {

@@ -242,6 +242,11 @@ func (t *holds) watch(ctx context.Context, id string) (lost bool, _ error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if ctx.Err() != nil {
+		// Many gRPC clients give every call a deadline. When it passes, the caller
+		// is alive and has been promised time, so only its hold may end the grant.
+		if _, timed := ctx.Deadline(); timed {
+			return false, ctx.Err()
+		}
 		t.lose(h, 0)
 	}
 	return h.lost || t.byID[id] == h, nil

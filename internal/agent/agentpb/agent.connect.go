@@ -7,11 +7,12 @@
 package agentpb
 
 import (
-	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
 	http "net/http"
 	strings "strings"
+
+	connect "connectrpc.com/connect"
 )
 
 // This is a compile-time assertion to ensure that this generated file and the connect package are
@@ -61,7 +62,8 @@ type AgentClient interface {
 	// Renew starts the grant's hold again.
 	Renew(context.Context, *RenewRequest) (*RenewResponse, error)
 	// Watch answers when the grant is lost or has ended. Hanging up before that
-	// releases the grant, so a caller that dies frees its locks at once.
+	// releases the grant, so a caller that dies frees its locks at once. A Watch
+	// with a deadline releases nothing.
 	Watch(context.Context, *WatchRequest) (*WatchResponse, error)
 }
 
@@ -192,7 +194,8 @@ type AgentHandler interface {
 	// Renew starts the grant's hold again.
 	Renew(context.Context, *RenewRequest) (*RenewResponse, error)
 	// Watch answers when the grant is lost or has ended. Hanging up before that
-	// releases the grant, so a caller that dies frees its locks at once.
+	// releases the grant, so a caller that dies frees its locks at once. A Watch
+	// with a deadline releases nothing.
 	Watch(context.Context, *WatchRequest) (*WatchResponse, error)
 }
 
