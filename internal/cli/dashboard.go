@@ -11,7 +11,7 @@ func init() {
 	register(command{
 		name: "dashboard", group: groupOperate, order: 25, flags: &dashboardCommand{},
 		summary: "Serve a web page of health, hot records, a record's timeline and the evidence.",
-		detail:  "The page changes nothing, so a reader's profile is enough. It prints a line that starts with \"ready\".",
+		detail:  "The page changes nothing, so a reader's profile is enough. It prints \"ready\" and the page's address, which holds a secret.",
 		example: "lockledger dashboard --profile cluster/reader\nssh -L 7480:127.0.0.1:7480 that-machine   # to see it from another",
 	})
 }
@@ -30,6 +30,7 @@ func (c *dashboardCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("ready: http://%s/\n", listener.Addr())
-	return dashboard.Serve(ctx, listener, member, c.Profile)
+	private := dashboard.WithSecret(listener)
+	fmt.Println("ready:", private.URL())
+	return dashboard.Serve(ctx, private, member, c.Profile)
 }

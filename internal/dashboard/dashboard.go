@@ -6,6 +6,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
+	"crypto/subtle"
 	"embed"
 	"errors"
 	"fmt"
@@ -15,6 +17,7 @@ import (
 	"net/netip"
 	"net/url"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -43,9 +46,22 @@ type dashboard struct {
 	timelines *timelines
 }
 
+// Listener is where browsers connect, with what keeps the machine's other users out.
+type Listener struct {
+	net.Listener
+	// secret starts every path. A cookie would also go to their servers on other ports.
+	secret string
+}
+
+// WithSecret draws a secret for l.
+func WithSecret(l net.Listener) *Listener { return &Listener{l, rand.Text()} }
+
+// URL is the page's address.
+func (l *Listener) URL() string { return fmt.Sprintf("http://%v/%s/", l.Addr(), l.secret) }
+
 // Serve answers browsers on l until ctx ends. The cluster need not be up.
 // The member is the one in the profile directory.
-func Serve(ctx context.Context, l net.Listener, member *cluster.Member, profile string) error {
+func Serve(ctx context.Context, l *Listener, member *cluster.Member, profile string) error {
 	var background sync.WaitGroup
 	defer background.Wait()
 	ctx, stop := context.WithCancel(ctx)
@@ -64,12 +80,24 @@ func Serve(ctx context.Context, l net.Listener, member *cluster.Member, profile 
 	mux.HandleFunc("GET /evidence/{id}", d.download)
 	mux.Handle("GET /assets/style.css", http.FileServerFS(assets))
 	mux.Handle("GET /assets/live.js", http.FileServerFS(assets))
-	server := &http.Server{Handler: guard(mux), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 64 << 10}
+	server := &http.Server{Handler: l.admit(guard(mux)), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 64 << 10}
 	context.AfterFunc(ctx, func() { server.Close() })
 	if err := server.Serve(l); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
+}
+
+func (l *Listener) admit(next http.Handler) http.Handler {
+	next = http.StripPrefix("/"+l.secret, next)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		given, _, rooted := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
+		if !rooted || subtle.ConstantTimeCompare([]byte(given), []byte(l.secret)) != 1 {
+			http.Error(w, "Open the whole address that `lockledger dashboard` printed. It changes at each start.", http.StatusForbidden)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 // guard keeps out the other sites that are open in the same browser. One whose
@@ -89,6 +117,7 @@ func guard(next http.Handler) http.Handler {
 		w.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'self'; script-src 'self'; connect-src 'self'; "+
 			"img-src data:; form-action 'self'; base-uri 'none'; frame-ancestors 'none'")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
+		w.Header().Set("Referrer-Policy", "no-referrer")
 		w.Header().Set("Cache-Control", "no-store")
 		next.ServeHTTP(w, r)
 	})

@@ -2,7 +2,6 @@ package dashboard_test
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -41,7 +40,7 @@ func memberOf(profile string) *cluster.Member { return must(cluster.LoadMember(r
 func readerBeside(profile string) string { return filepath.Join(profile, "..", "reader") }
 
 func serve(t *testing.T, profile string) (address string, stop func()) {
-	l := must(net.Listen("tcp", "127.0.0.1:0"))
+	l := dashboard.WithSecret(must(net.Listen("tcp", "127.0.0.1:0")))
 	ctx, cancel := context.WithCancel(t.Context())
 	var serving sync.WaitGroup
 	serving.Go(func() {
@@ -51,7 +50,7 @@ func serve(t *testing.T, profile string) (address string, stop func()) {
 	})
 	stop = func() { cancel(); serving.Wait() }
 	t.Cleanup(stop)
-	return fmt.Sprintf("http://%v/", l.Addr()), stop
+	return l.URL(), stop
 }
 
 func get(t *testing.T, address string, header map[string]string) (status int, body string) {
@@ -93,6 +92,12 @@ func TestWithTheClusterDown(t *testing.T) {
 	} {
 		if status, body := get(t, address+want.path, want.header); status != want.status || !strings.Contains(body, want.text) {
 			t.Errorf("%s with %v gave %d, without %q:\n%s", want.path, want.header, status, want.text, body)
+		}
+	}
+	root := "http://" + must(url.Parse(address)).Host
+	for _, guess := range []string{root + "/", root + "/live", root + "/evidence/none", root + "/" + strings.Repeat("A", 26) + "/"} {
+		if status, _ := get(t, guess, nil); status != http.StatusForbidden {
+			t.Errorf("%s gave %d without the secret", guess, status)
 		}
 	}
 }

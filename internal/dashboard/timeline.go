@@ -86,7 +86,7 @@ func newReplay(h *history.History) *replay {
 			l.End = s
 		}
 		lanes[e.Ticket] = l
-		e.Value, e.ValueBase64 = nil, nil // every user of the machine can see the page
+		e.Value, e.ValueBase64 = nil, nil // the page shows none
 	}
 	return &replay{h, slices.SortedFunc(maps.Values(lanes), func(a, b lane) int { return cmp.Compare(a.Ticket, b.Ticket) })}
 }

@@ -14,7 +14,7 @@ function inUse(part) {
     return selected || part.querySelector("a:hover, a:focus-visible") !== null;
 }
 async function refresh() {
-    const parts = document.hidden ? [] : await load("/live", AbortSignal.timeout(5000)).catch(() => null);
+    const parts = document.hidden ? [] : await load("./live", AbortSignal.timeout(5000)).catch(() => null);
     document.getElementById("offline")?.toggleAttribute("hidden", parts !== null);
     for (const part of parts ?? []) {
         const shown = document.getElementById(part.id);

@@ -17,7 +17,7 @@ function inUse(part: Element): boolean {
 }
 
 async function refresh(): Promise<void> {
-  const parts = document.hidden ? [] : await load("/live", AbortSignal.timeout(5000)).catch(() => null);
+  const parts = document.hidden ? [] : await load("./live", AbortSignal.timeout(5000)).catch(() => null);
   document.getElementById("offline")?.toggleAttribute("hidden", parts !== null);
   for (const part of parts ?? []) {
     const shown = document.getElementById(part.id);
