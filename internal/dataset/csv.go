@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 )
@@ -66,9 +67,9 @@ func (r *reader) findLayout() (*layout, error) {
 			return nil, fmt.Errorf("line %d, %.80q, does not split into a name and a value in exactly one way; add a header line, such as name,value", number, first)
 		}
 	}
-	return nil, fmt.Errorf("no header has one column %q and one column %q; the file starts with %.80q. "+
+	return nil, fmt.Errorf("no header has exactly one column for names (%s) and one for values (%s); the file starts with %.80q. "+
 		"Choose the columns with --name-column and --value-column, or give --no-header if each row is a name and a value",
-		cmp.Or(r.Name, nameHeadings[0]), cmp.Or(r.Value, valueHeadings[0]), first)
+		cmp.Or(r.Name, strings.Join(nameHeadings, ", ")), cmp.Or(r.Value, strings.Join(valueHeadings, ", ")), first)
 }
 
 func (r *reader) readCSV() error {
@@ -79,7 +80,8 @@ func (r *reader) readCSV() error {
 	r.describe(l)
 	rows := r.text[l.start:]
 	c := newCSVReader(rows, l.separator)
-	empty := 0
+	empty, usual := 0, math.MaxInt // cells in a row
+	var wide []wideRow
 	for {
 		from := c.InputOffset()
 		cells, err := c.Read()
@@ -91,6 +93,7 @@ func (r *reader) readCSV() error {
 			continue
 		}
 		trim(cells, rows[from:c.InputOffset()])
+		width := len(cells)
 		for len(cells) > len(l.headings) && cells[len(cells)-1] == "" {
 			cells = cells[:len(cells)-1]
 		}
@@ -106,11 +109,27 @@ func (r *reader) readCSV() error {
 		if r.add(row); row.Value == "" {
 			empty++
 		}
+		if usual = min(usual, max(width, len(l.headings))); width > len(l.headings) && l.fillsLater(cells) {
+			wide = append(wide, wideRow{row.Line, width})
+		}
+	}
+	for _, w := range wide {
+		if w.cells > usual {
+			r.reject(w.line, "it has %d cells where others have %d; a value with %q in it must be in quotes", w.cells, usual, l.separator)
+		}
 	}
 	if empty > 0 {
 		r.note("%d rows have an empty value", empty)
 	}
 	return nil
+}
+
+// wideRow has empty cells beyond the header. Unless all rows have them, they may
+// have been pushed out by a separator inside a value, with the next column taking its rest.
+type wideRow struct{ line, cells int }
+
+func (l *layout) fillsLater(cells []string) bool {
+	return slices.ContainsFunc(cells[max(l.name.at, l.value.at)+1:], func(cell string) bool { return cell != "" })
 }
 
 func (r *reader) describe(l *layout) {

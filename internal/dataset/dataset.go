@@ -183,30 +183,26 @@ type column struct {
 	base64 bool
 }
 
-// The headings that need no flag. The first of each wins over the others.
+// The headings that need no flag. None wins over another: in account,name,balance
+// the name is a customer's, and a record that is loaded can never be removed.
 var (
 	nameHeadings  = []string{"name", "key", "record", "account", "id"}
 	valueHeadings = []string{"value", "balance"}
 )
 
 // find returns the one heading that is chosen or usual.
-func find(headings []string, chosen string, usual []string) (column, bool) {
-	choices := [][]string{usual[:1], {usual[0] + "_base64"}, usual[1:]}
-	if chosen != "" {
-		choices = [][]string{{chosen}}
+func find(headings []string, chosen string, usual []string) (found column, ok bool) {
+	wanted := []string{chosen}
+	if chosen == "" {
+		wanted = append([]string{usual[0] + "_base64"}, usual...)
 	}
-	for _, wanted := range choices {
-		found, n := 0, 0
-		for i, heading := range headings {
-			if slices.ContainsFunc(wanted, func(w string) bool { return strings.EqualFold(strings.TrimSpace(heading), w) }) {
-				found, n = i, n+1
-			}
-		}
-		if n > 0 {
-			return column{found, strings.HasSuffix(wanted[0], "_base64")}, n == 1
+	n := 0
+	for i, heading := range headings {
+		if w := slices.IndexFunc(wanted, func(w string) bool { return strings.EqualFold(strings.TrimSpace(heading), w) }); w >= 0 {
+			found, n = column{i, strings.HasSuffix(wanted[w], "_base64")}, n+1
 		}
 	}
-	return column{}, false
+	return found, n == 1
 }
 
 func decodeBase64(text string) (string, error) {

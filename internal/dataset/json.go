@@ -64,7 +64,7 @@ func (r *reader) object(object map[string]json.RawMessage) (row Row, err error) 
 		c, ok := find(keys, chosen, usual)
 		if !ok {
 			slices.Sort(keys)
-			return "", fmt.Errorf("it needs one field %q, and has %.30q; choose with --%s-column", cmp.Or(chosen, usual[0]), keys[:min(len(keys), 10)], usual[0])
+			return "", fmt.Errorf("it needs exactly one field of %s, and has %.30q; choose with --%s-column", cmp.Or(chosen, strings.Join(usual, ", ")), keys[:min(len(keys), 10)], usual[0])
 		}
 		text, err := jsonText(object[keys[c.at]])
 		if err != nil {
