@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -80,7 +81,7 @@ func (r *reader) readCSV() error {
 	r.describe(l)
 	rows := r.text[l.start:]
 	c := newCSVReader(rows, l.separator)
-	empty, usual := 0, math.MaxInt // cells in a row
+	usual := math.MaxInt // cells in a row
 	var wide []wideRow
 	for {
 		from := c.InputOffset()
@@ -106,9 +107,7 @@ func (r *reader) readCSV() error {
 			r.reject(row.Line, "%v", err)
 			continue
 		}
-		if r.add(row); row.Value == "" {
-			empty++
-		}
+		r.add(row)
 		if usual = min(usual, max(width, len(l.headings))); width > len(l.headings) && l.fillsLater(cells) {
 			wide = append(wide, wideRow{row.Line, width})
 		}
@@ -117,9 +116,6 @@ func (r *reader) readCSV() error {
 		if w.cells > usual {
 			r.reject(w.line, "it has %d cells where others have %d; a value with %q in it must be in quotes", w.cells, usual, l.separator)
 		}
-	}
-	if empty > 0 {
-		r.note("%d rows have an empty value", empty)
 	}
 	return nil
 }
@@ -187,5 +183,23 @@ func (l *layout) row(cells []string) (row Row, err error) {
 	if row.Name, err = cell(l.name); err == nil {
 		row.Value, err = cell(l.value)
 	}
+	if err == nil && l.escaped < 0 {
+		err = slip(row)
+	}
 	return row, err
+}
+
+var totals = regexp.MustCompile(`(?i)^((grand |sub-?)?totals?|sum):?$`)
+
+// slip finds a spreadsheet's rows that are no records. Once loaded, no import could
+// correct them. An export, known by its escaped column, holds only records.
+func slip(row Row) error {
+	switch {
+	case row.Name == "":
+	case row.Value == "":
+		return fmt.Errorf("the value of %.40q is blank; if that is meant, give the record in JSON Lines", row.Name)
+	case totals.MatchString(row.Name):
+		return fmt.Errorf("%q looks like a row of totals; delete it or, if it is a record, give it in JSON Lines", row.Name)
+	}
+	return nil
 }
