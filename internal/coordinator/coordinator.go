@@ -181,6 +181,7 @@ func (c *Coordinator) lead() *wire.Lead {
 type Status struct {
 	Leading bool
 	Spare   bool // it does not follow the shard
+	Needed  bool // it leads a working shard, and no standby could take over yet
 	Epoch   wire.Epoch
 	Batch   uint64
 	Clients int
@@ -196,10 +197,15 @@ func (c *Coordinator) Status() Status {
 	if c.term != nil {
 		s.Round = c.term.pacer.Round()
 	}
+	relieved := 0
 	for i := range c.witnesses {
 		if w := &c.witnesses[i]; c.up(w) {
 			s.Witnesses, s.Behind = s.Witnesses+1, max(s.Behind, w.Tip.Index-min(w.Tip.Index, s.Batch))
+			if w.Relief {
+				relieved++
+			}
 		}
 	}
+	s.Needed = s.Leading && len(c.File.Coordinators) > 1 && s.Witnesses >= c.shard.Quorum() && relieved < c.shard.Quorum()
 	return s
 }

@@ -141,8 +141,7 @@ func Run(ctx context.Context, dir string, o Options, load Load) error {
 	defer n.watch(ctx)()
 	select {
 	case <-ctx.Done():
-		n.log.Info("stopping")
-		return nil
+		return n.stop(sh)
 	case err := <-sh.Failed():
 		return fmt.Errorf("stopped, so as to sign nothing that may not be saved: %w", err)
 	}

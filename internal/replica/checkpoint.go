@@ -72,14 +72,7 @@ func (r *Replica) writeChunks() {
 	for _, chunk := range chunks {
 		c.due += time.Duration(len(chunk)) * time.Second / checkpointRate
 	}
-	r.onDisk(&c.busy, func() error {
-		for _, chunk := range chunks {
-			if err := c.writer.Write(chunk); err != nil {
-				return err
-			}
-		}
-		return nil
-	}, nil)
+	r.onDisk(&c.busy, func() error { return writeAll(c.writer, chunks) }, nil)
 }
 
 func (r *Replica) commitCheckpoint() {
@@ -94,6 +87,55 @@ func (r *Replica) commitCheckpoint() {
 func (r *Replica) endCheckpoint(how func() error) {
 	r.saving.snapshot.Abandon()
 	r.onDisk(&r.saving.busy, how, func() { r.saving = nil })
+}
+
+// SaveAtExit writes a checkpoint if that is quicker than the replay which it
+// spares the next start. It blocks. The core and its work must have ended for good.
+func (r *Replica) SaveAtExit() error {
+	newest, size := r.Store.Checkpoint()
+	index := r.Ledger.Fixed()
+	if r.refill != nil || index <= newest || r.saving == nil && r.logged < max(size, r.CheckpointAfter)/4 {
+		return nil
+	}
+	if c := r.saving; c != nil {
+		// It is older, and the log after it may be the longest of all.
+		if c.snapshot.Abandon(); c.writer != nil {
+			c.writer.Abort()
+		}
+	}
+	writer, err := r.Store.NewCheckpoint(index)
+	if err != nil {
+		return err
+	}
+	defer writer.Abort()
+	commit := r.owner.Commit(writer, index)
+	if commit == nil {
+		return nil
+	}
+	// Only certified state may be saved. A witness's log keeps the batches after it.
+	for r.Ledger.Tip().Index > index {
+		r.Ledger.Undo()
+	}
+	for snapshot := r.Ledger.Snapshot(); ; {
+		chunks, last, err := snapshot.Next()
+		if err == nil {
+			err = writeAll(writer, chunks)
+		}
+		if err != nil {
+			return err
+		} else if last {
+			return commit()
+		}
+	}
+}
+
+func writeAll(w core.CheckpointWriter, chunks [][]byte) error {
+	for _, chunk := range chunks {
+		if err := w.Write(chunk); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // onDisk runs work with *busy set. A disk that fails stops the node.

@@ -29,6 +29,7 @@ type fault struct {
 
 var allFaults = []fault{
 	{"kill", func(r *run, n *Node) { r.down(n, (*Node).Kill) }},
+	{"stop", func(r *run, n *Node) { r.down(n, (*Node).Stop) }},
 	{"power cut", func(r *run, n *Node) { r.down(n, (*Node).Crash) }},
 	{"kill several", func(r *run, _ *Node) { r.downAll(r.some(r.Servers()), (*Node).Kill) }},
 	{"power cut everywhere", func(r *run, _ *Node) { r.downAll(r.Servers(), (*Node).Crash) }},

@@ -191,6 +191,19 @@ func (n *Node) Kill() {
 	n.stop(true)
 }
 
+// Stop is Kill after the checkpoint that a process writes when it is told to end.
+func (n *Node) Stop() {
+	for _, l := range n.loops {
+		if c, ok := l.core.(interface{ SaveAtExit() error }); ok && !n.paused {
+			if err := c.SaveAtExit(); err != nil {
+				n.fail(err, false)
+				return
+			}
+		}
+	}
+	n.Kill()
+}
+
 // Crash cuts the machine's power. The marker and some unsynced writes go, and its peers see nothing.
 func (n *Node) Crash() {
 	n.w.logf("%s loses power", n)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/cluster"
+	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/sim"
 	"github.com/lockledger/lockledger/internal/wire"
 )
@@ -179,4 +180,50 @@ func TestNoStormOfEpochs(t *testing.T) {
 			put(t, w.AddClient(cluster.Worker, 0), "afterwards", "1")
 		})
 	}
+}
+
+func TestStoppedNodeRestartsWithLittleToReplay(t *testing.T) {
+	w := start(t, sim.Config{CheckpointAfter: 256 << 10})
+	s := newSteady(w)
+	w.Run(1500 * time.Millisecond)
+	for _, n := range []*sim.Node{w.Witnesses[0], w.Leader(0)} {
+		stoppedAt := w.Certified(0).Index
+		n.Stop()
+		n.Start()
+		var disk core.Store
+		if witness := n.Witness(0); witness != nil {
+			disk = witness.Store
+		} else {
+			disk = n.Coordinator(0).Store
+		}
+		if saved, _ := disk.Checkpoint(); saved+5 < stoppedAt {
+			t.Errorf("%s stopped at batch %d, and its checkpoint is of %d", n, stoppedAt, saved)
+		}
+		w.Run(100 * time.Millisecond)
+	}
+	s.check(t, 150*time.Millisecond)
+}
+
+func TestLeaderIsNeededUntilAStandbyHasCaughtUp(t *testing.T) {
+	w := start(t, sim.Config{})
+	newSteady(w)
+	leader := w.Leader(0)
+	standby := w.Coordinators[1-leader.Index]
+	needed := func(want bool, when string) {
+		t.Helper()
+		if w.Run(500 * time.Millisecond); leader.Coordinator(0).Status().Needed != want {
+			t.Errorf("Needed is not %v %s", want, when)
+		}
+	}
+	needed(false, "beside a standby")
+	standby.Wipe()
+	needed(true, "while the standby is down")
+	slow := w.Hold(sim.To(standby), sim.Is[*wire.Fetched])
+	standby.Start()
+	needed(true, "while it catches up")
+	slow.Release()
+	needed(false, "once it has")
+	standby.Kill()
+	each(w.Witnesses[:2], (*sim.Node).Kill)
+	needed(false, "when the shard has stopped anyway")
 }

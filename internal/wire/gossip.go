@@ -41,7 +41,8 @@ type Status struct {
 	YourNonce uint64 // the last heard
 	Confirmed bool   // whether the sender vouches for the run that came with YourNonce
 
-	Spare bool // to a coordinator: enough others follow the shard
+	Spare  bool // to a coordinator: enough others follow the shard
+	Relief bool // to a coordinator: another could take over at once
 }
 
 // Code implements codec.Format.
@@ -62,6 +63,7 @@ func (s *Status) Code(c *codec.Coder) {
 	codec.U64(c, &s.YourNonce)
 	c.Bool(&s.Confirmed)
 	c.Bool(&s.Spare)
+	c.Bool(&s.Relief)
 }
 
 // Offer is what a coordinator repeats to each witness.

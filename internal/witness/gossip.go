@@ -55,6 +55,16 @@ func (w *Witness) roll() []wire.Run {
 	return roll
 }
 
+// relieves reports whether a coordinator other than the nth could lead without a wait.
+func (w *Witness) relieves(n int) bool {
+	for other := range w.choice.candidates {
+		if other != n && w.answers(other) && w.choice.candidates[other].Tip.Index+MaxLag/2 >= w.Ledger.Tip().Index {
+			return true
+		}
+	}
+	return false
+}
+
 // gossip repeats everything whose loss would otherwise stop the shard.
 func (w *Witness) gossip() {
 	w.gossipAt = w.now + gossipEvery
@@ -76,7 +86,7 @@ func (w *Witness) gossip() {
 	w.chooseSpares()
 	for n := range w.choice.candidates {
 		s := status
-		s.Spare = w.choice.candidates[n].spare
+		s.Spare, s.Relief = w.choice.candidates[n].spare, w.relieves(n)
 		w.env.Send(core.Coordinator(n), &s)
 	}
 	if w.standing.Standing != wire.Resuming && w.promiseSaved() && seal.Epoch > w.disk.tip.Epoch {
