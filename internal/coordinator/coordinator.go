@@ -139,7 +139,6 @@ func (c *Coordinator) Step() time.Duration {
 	if rests := c.rests(); c.term == nil && !c.tryOpening() && !rests {
 		c.follow()
 	}
-	c.checkFrames()
 	next := c.now + followEvery
 	if c.term != nil {
 		next = min(next, c.stepTerm())

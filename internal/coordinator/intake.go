@@ -12,17 +12,11 @@ const (
 	// Frames beyond these bounds are dropped, and their clients send them again.
 	maxQueued        = 128 << 20
 	maxQueuedPerPeer = 8 << 20
-
-	maxChecks      = 4 // jobs at a time
-	framesPerCheck = 128
 )
 
-// intake holds frames from their arrival until a batch takes them. It keeps
-// their order of arrival, though several cores check their signatures.
+// intake holds frames from their arrival until a batch takes them.
 type intake struct {
-	unchecked []arrival
-	checking  []*check
-	ready     []arrival
+	ready []arrival
 	// Appealed frames skip the queue: witnesses are timing them.
 	appealed []arrival
 	queued   map[core.Peer]int
@@ -32,15 +26,19 @@ type intake struct {
 
 type arrival struct {
 	*wire.Frame
-	from   core.Peer
-	macs   []sig.MAC // one for each witness, or none
-	urgent bool
+	from core.Peer
+	macs []sig.MAC // one for each witness, or none
 }
 
-type check struct {
-	arrivals []arrival
-	valid    []bool
-	done     bool
+// Screen implements core.Screener. Stamping a frame that its worker did not sign would convict this coordinator.
+func (c *Coordinator) Screen(_ core.Peer, m wire.Message) error {
+	switch m := m.(type) {
+	case *wire.Frame:
+		return verify.AllFrames(c.File, c.Shard, []wire.Frame{*m})
+	case *wire.Appeal:
+		return verify.AllFrames(c.File, c.Shard, m.Frames)
+	}
+	return nil
 }
 
 func (c *Coordinator) admit(from core.Peer, f *wire.Frame) {
@@ -52,9 +50,13 @@ func (c *Coordinator) admit(from core.Peer, f *wire.Frame) {
 	in.bytes += f.Size()
 	a := arrival{Frame: f, from: from}
 	if r := c.routes.byPeer[from]; r != nil && r.macs.For == f.Number {
-		a.macs, a.urgent = r.macs.List, r.macs.Urgent
+		a.macs, in.urgent = r.macs.List, in.urgent || r.macs.Urgent
 	}
-	in.unchecked = append(in.unchecked, a)
+	if from.Role == cluster.Witness {
+		in.appealed = append(in.appealed, a)
+	} else {
+		in.ready = append(in.ready, a)
+	}
 }
 
 func (in *intake) release(a arrival) {
@@ -65,37 +67,6 @@ func (in *intake) release(a arrival) {
 }
 
 func (in *intake) drop() { *in = intake{queued: map[core.Peer]int{}} }
-
-func (c *Coordinator) checkFrames() {
-	in := &c.intake
-	for ; len(in.checking) > 0 && in.checking[0].done; in.checking = in.checking[1:] {
-		for i, a := range in.checking[0].arrivals {
-			switch {
-			case !in.checking[0].valid[i]:
-				in.release(a)
-				c.env.Log().Warn("dropped a frame that no enrolled worker signed", "session", a.Session)
-				c.env.Hangup(a.from)
-				c.routes.remove(a.from)
-			case a.from.Role == cluster.Witness:
-				in.appealed = append(in.appealed, a)
-			default:
-				in.ready, in.urgent = append(in.ready, a), in.urgent || a.urgent
-			}
-		}
-	}
-	for len(in.unchecked) > 0 && len(in.checking) < maxChecks {
-		n := min(len(in.unchecked), framesPerCheck)
-		job := &check{arrivals: in.unchecked[:n]}
-		in.unchecked, in.checking = in.unchecked[n:], append(in.checking, job)
-		c.env.Go(func() {
-			frames := make([]wire.Frame, n)
-			for i, a := range job.arrivals {
-				frames[i] = *a.Frame
-			}
-			job.valid = verify.Frames(c.File, c.Shard, frames)
-		}, func() { job.done = true })
-	}
-}
 
 func (in *intake) waiting() bool { return len(in.ready)+len(in.appealed) > 0 }
 

@@ -109,6 +109,9 @@ func (l *liar) lie() {
 	l.lied = true
 }
 
+// Screen implements core.Screener.
+func (l *liar) Screen(from core.Peer, m wire.Message) error { return l.honest.Screen(from, m) }
+
 // Receive implements core.Core.
 func (l *liar) Receive(from core.Peer, m wire.Message) {
 	l.plan.loot.take(l.file, l.honest.Shard, m)

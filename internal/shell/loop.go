@@ -23,8 +23,10 @@ type Loop struct {
 	inbox inbox
 	done  chan struct{}
 
-	// Only the loop's goroutine touches these.
 	core    core.Core
+	started chan struct{} // closed once core is set, which a link dialled in the first turn may precede
+
+	// Only the loop's goroutine touches these.
 	links   map[linkID]*link
 	retries map[linkID]*retry
 	alarm   *time.Timer
@@ -34,7 +36,7 @@ type Loop struct {
 
 func newLoop(s *Shell, shard uint16) *Loop {
 	l := &Loop{
-		shell: s, shard: shard, log: s.log.With("shard", shard), done: make(chan struct{}),
+		shell: s, shard: shard, log: s.log.With("shard", shard), done: make(chan struct{}), started: make(chan struct{}),
 		links: make(map[linkID]*link), retries: make(map[linkID]*retry),
 	}
 	l.inbox.init()

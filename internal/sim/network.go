@@ -177,7 +177,7 @@ func (w *World) arrive(p *Packet) {
 			if w.Trace {
 				w.logf("%s <- %s/%d %s", p.To, p.From, p.Shard, describe(m))
 			}
-			l.core.Receive(from, m)
+			l.receive(from, m)
 		}
 	})
 }
