@@ -41,13 +41,14 @@ func assess(file *cluster.File, number int, seats []Seat) Shard {
 }
 
 func (w *Seat) reachable() bool { return w.Standing != Unreachable }
-func (w *Seat) good() bool      { return w.Standing == wire.Good.String() }
+func (w *Seat) good() bool      { return w.Standing == wire.Good.String() && !w.full() }
+func (w *Seat) full() bool      { return w.Disk != nil && w.Disk.Free < fullBelow }
 
 // follows reports whether a witness countersigns for a leader that it has no quarrel with.
 func (s *Shard) follows(w *Seat) bool { return w.Epoch == s.Epoch && w.Trouble(s.Quorum) == "" }
 
 // carries reports whether a witness could be part of a bare quorum at once.
-func (s *Shard) carries(w *Seat) bool { return s.follows(w) && w.Lag <= witness.MaxLag }
+func (s *Shard) carries(w *Seat) bool { return s.follows(w) && !w.full() && w.Lag <= witness.MaxLag }
 
 func (s *Shard) count(f func(*Seat) bool) int { return len(s.names(f)) }
 
@@ -89,6 +90,7 @@ func (s *Shard) problem() string {
 	all := len(s.Witnesses)
 	down := s.names(func(w *Seat) bool { return !w.reachable() })
 	emptied := s.names(func(w *Seat) bool { return w.Emptied })
+	full := s.names((*Seat).full)
 	denied := slices.IndexFunc(s.Witnesses, func(w Seat) bool { return w.denied })
 	switch {
 	case denied >= 0 && all-len(down) < s.Quorum:
@@ -99,6 +101,8 @@ func (s *Shard) problem() string {
 	case len(emptied) >= s.Quorum:
 		return fmt.Sprintf("%d of %d witnesses have emptied disks (%s), so acknowledged writes may be missing from the rest. "+
 			"Put their data back, or make a new cluster with `lockledger restore`", len(emptied), all, list(emptied))
+	case s.Good < s.Quorum && len(full) > 0:
+		return fmt.Sprintf("%d witnesses are in good standing, and it needs %d. Free some disk space on %s", s.Good, s.Quorum, list(full))
 	case s.Good < s.Quorum && all-len(down) < s.Quorum:
 		return fmt.Sprintf("only %d of %d witnesses answer, and it needs %d. Start or reconnect %s", all-len(down), all, s.Quorum, list(down))
 	case s.Good < s.Quorum && len(down) > 0:

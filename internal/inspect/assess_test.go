@@ -9,7 +9,7 @@ import (
 )
 
 // seats reads one letter for each witness: good, lagging, recovering, emptied,
-// cut off from its peers, or - for down.
+// full, cut off from its peers, or - for down.
 func seats(letters string) []Seat {
 	var seats []Seat
 	peers := len(letters) - 1 - strings.Count(letters, "-") - strings.Count(letters, "c")
@@ -23,6 +23,8 @@ func seats(letters string) []Seat {
 			s.Batch = 10
 		case 'r', 'e':
 			s.Standing, s.Emptied = "recovering", letter == 'e'
+		case 'f':
+			s.Disk = &witness.Disk{Free: 4096}
 		case 'c':
 			s.Peers = 0
 		case '-':
@@ -42,6 +44,8 @@ func TestAssess(t *testing.T) {
 		{"gggl-", "nnnyy", ""},
 		{"gggre", "nnnyy", ""},
 		{"gggcc", "nnnyy", ""},
+		{"gggf-", "nnnyy", ""},
+		{"gf---", "nnnnn", "Free some disk space on witness-1"},
 		{"gg---", "nnnnn", "only 2 of 5 witnesses answer"},
 		{"-----", "nnnnn", "no witness answers"},
 		{"ggrr-", "nnnnn", "2 witnesses are in good standing"},

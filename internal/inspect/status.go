@@ -19,6 +19,14 @@ import (
 // Unreachable is the standing of a witness that does not answer.
 const Unreachable = "unreachable"
 
+// DiskFull is the standing of a witness with less than fullBelow free, whatever it
+// says of itself. It may countersign for a moment after each start, but stops
+// at its next log file or checkpoint.
+const (
+	DiskFull  = "disk full"
+	fullBelow = 64 << 20
+)
+
 // Cluster is the state of every shard and node.
 type Cluster struct {
 	ID        string    `json:"cluster"`
@@ -150,7 +158,9 @@ func combine(file *cluster.File, shards []Shard) *Cluster {
 func (w *Witness) add(s *Shard, n int) {
 	seat := &s.Witnesses[n]
 	if !seat.good() && w.Standing != Unreachable {
-		w.Standing, w.Error = seat.Standing, seat.Error
+		if w.Standing, w.Error = seat.Standing, seat.Error; seat.full() {
+			w.Standing = DiskFull
+		}
 	}
 	w.Lag = max(w.Lag, seat.Lag)
 	if d := seat.Disk; d != nil && w.Disk == nil {
