@@ -83,7 +83,8 @@ func (s *Session) receiveDelivery(from core.Peer, d *wire.Delivery) {
 // refuse acts on nothing in a delivery, and asks the witnesses for the truth.
 func (s *Session) refuse(from core.Peer, d *wire.Delivery, err error) {
 	s.caught(from, d, err)
-	if s.now-s.link.appealAt >= appealAfter {
+	// Later appeals are left to their timer, which also counts towards giving up.
+	if s.link.appeals == 0 && s.now-s.link.appealAt >= appealAfter {
 		s.appeal()
 	}
 }

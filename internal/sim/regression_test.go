@@ -227,3 +227,17 @@ func TestSlowWitnessesKeepTheirLeaderAndGoOnGranting(t *testing.T) {
 		}
 	}
 }
+
+func TestBadDeliveriesDoNotPutOffGivingUp(t *testing.T) {
+	w := start(t, sim.Config{})
+	c, cheat := w.AddClient(cluster.Worker, 0), w.Leader(0)
+	put(t, c, "a", "1")
+	each(w.Witnesses[:2], (*sim.Node).Kill)
+	for i := range 400 {
+		w.After(time.Duration(i)*100*time.Millisecond, func() { cheat.Send(0, c.Node, &wire.Delivery{Parts: [][]byte{{1}}}) })
+	}
+	call := c.Acquire(sim.Exclusive("a"))
+	if call.AwaitEnd(session.Patience + 2*time.Second); !errors.Is(call.Err, session.ErrUnavailable) {
+		t.Fatalf("the call has not failed: %v", call.Err)
+	}
+}
