@@ -28,9 +28,15 @@ type Func func(*Coder)
 // Code implements Format.
 func (f Func) Code(c *Coder) { f(c) }
 
+// Writer returns a Coder that appends to b. Unlike Append, it need not allocate.
+func Writer(b []byte) Coder { return Coder{buf: b} }
+
+// Reader returns a Coder that reads b.
+func Reader(b []byte) Coder { return Coder{buf: b, reading: true} }
+
 // Append appends v's encoding to b.
 func Append(b []byte, v Format) []byte {
-	c := Coder{buf: b}
+	c := Writer(b)
 	v.Code(&c)
 	return c.buf
 }
@@ -46,7 +52,7 @@ func Decode(b []byte, v Format) error {
 
 // DecodeFirst reads v from the start of b and returns the rest.
 func DecodeFirst(b []byte, v Format) ([]byte, error) {
-	c := Coder{buf: b, reading: true}
+	c := Reader(b)
 	v.Code(&c)
 	return c.buf, c.err
 }

@@ -89,7 +89,6 @@ func Complete(ledgers []*Ledger) {
 		}
 	}
 	for _, l := range ledgers {
-		l.flush()
 		l.finish()
 	}
 }

@@ -151,7 +151,7 @@ func (l *Ledger) bar(req *request, pin wire.Ref) {
 // unpin ends a pin by its own home's outcome.
 func (l *Ledger) unpin(f wire.Fact) {
 	req := l.request(f.Pin)
-	if req == nil || !l.pinned(req) || req.cross.home != f.Home || f.Kind == wire.Aborted && !req.isOrphan() {
+	if req == nil || !req.pinned() || req.cross.home != f.Home || f.Kind == wire.Aborted && !req.isOrphan() {
 		return
 	}
 	if l.touch(req.session); req.isOrphan() {

@@ -15,28 +15,25 @@ const maxAgeStep = int64(time.Second)
 // that were only ever locked lapse after the retention, or they would fill the
 // memory. A lapsed record behaves exactly like a missing one, so each node may
 // free it when it likes.
-func (n *lane) lapsed(r *record, now int64) bool {
+func (l *Ledger) lapsed(r *record, now int64) bool {
 	if r.last.Kind == 0 {
 		return true
 	}
-	return now-r.touched > int64(n.l.file.Retention) && r.queue == 0 &&
-		(r.last.After.Version == 0 || wire.IsOnce(n.table.name(r)))
+	return now-r.touched > int64(l.file.Retention) && r.queue == 0 &&
+		(r.last.After.Version == 0 || wire.IsOnce(l.table.name(r)))
 }
 
 // collect frees lapsed records, a few for each batch that settles, and more
 // when the batch made new ones. It judges by that batch's age, which no undo
 // can take back.
 func (l *Ledger) collect(settled *journal) {
-	for i := range l.lanes {
-		n := &l.lanes[i]
-		for range min(4*settled.lanes[i].chains+2, int(n.table.slots)) {
-			n.sweep = (n.sweep + 1) % n.table.slots
-			if r := n.table.at(n.sweep); r.nameLen != 0 && n.lapsed(r, settled.age) {
-				if l.snapshot != nil {
-					n.save(r) // at the snapshot's age it may not have lapsed
-				}
-				n.table.remove(n.sweep, l.hash(n.table.name(r)))
+	for range min(4*settled.chains+8, int(l.table.slots)) {
+		l.sweep = (l.sweep + 1) % l.table.slots
+		if r := l.table.at(l.sweep); r.nameLen != 0 && l.lapsed(r, settled.age) {
+			if l.snapshot != nil {
+				l.snapshot.save(r) // at the snapshot's age it may not have lapsed
 			}
+			l.table.remove(l.sweep, l.hash(l.table.name(r)))
 		}
 	}
 }

@@ -8,7 +8,6 @@ package ledger
 import (
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"hash/maphash"
 	"slices"
 
@@ -26,7 +25,10 @@ type Ledger struct {
 	// chain runs from the last settled batch to the tip.
 	chain    []wire.Position
 	seed     maphash.Seed
-	lanes    [lanes]lane
+	table    table
+	queues   []queue  // queues[0] stays empty
+	idle     []uint32 // queues that no record has
+	sweep    slot
 	sessions map[wire.SessionID]*session
 	revoked  map[sig.PublicKey]bool
 	carried  []uint64 // by shard, the latest batch from which a parcel has come
@@ -43,7 +45,6 @@ type counters struct {
 	time    int64  // log time
 	age     int64  // see maxAgeStep
 	floor   uint64 // a new session must cite this batch or a later one
-	largest uint32 // value ever written
 	tickets uint64 // above every ticket drawn
 	uptime  uptime
 }
@@ -55,23 +56,16 @@ func New(file *cluster.File, shard uint16) *Ledger {
 		counters: counters{tickets: uint64(file.Incarnation)<<48 + 1},
 		chain:    []wire.Position{{}},
 		seed:     maphash.MakeSeed(),
+		queues:   make([]queue, 1),
 		sessions: map[wire.SessionID]*session{},
 		revoked:  map[sig.PublicKey]bool{},
 	}
-	for i := range l.lanes {
-		l.lanes[i] = lane{l: l, queues: make([]queue, 1)}
-		l.lanes[i].table.init()
-	}
+	l.table.init()
 	return l
 }
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-// hash is keyed, so that nobody can choose names that collide, but for the bits
-// that pick the lane. Those order a snapshot, and a simulated run must repeat.
-func (l *Ledger) hash(name []byte) uint64 {
-	return maphash.Bytes(l.seed, name)&^(lanes-1) | uint64(crc32.Checksum(name, castagnoli)%lanes)
-}
+// hash is keyed, so that nobody can choose names that collide.
+func (l *Ledger) hash(name []byte) uint64 { return maphash.Bytes(l.seed, name) }
 
 // Tip is the last batch applied.
 func (l *Ledger) Tip() wire.Position { return l.chain[len(l.chain)-1] }

@@ -12,32 +12,33 @@ import (
 // would make every later request on the record look overtaken.
 const maxSendLead = int64(time.Second)
 
-// run does a frame's operations, up to the first that does not parse.
-func (l *Ledger) run(f *wire.Frame) {
-	s, sent, op := l.accept(f), f.Sent, &l.work.op
-	if sent > l.time+maxSendLead {
-		sent = 0
-	}
-	err := op.ReadEach(f.Ops, func() bool {
-		if answer := l.do(s, op, sent); answer != 0 {
-			l.answer(s, op.Number, answer)
+// take runs what has been read ahead.
+func (l *Ledger) take(u *upcoming) {
+	w := &l.work
+	switch {
+	case u.frame != nil:
+		if w.session, w.sent = l.accept(u.frame), u.frame.Sent; w.sent > l.time+maxSendLead {
+			w.sent = 0
 		}
-		return true
-	})
-	if err != nil {
-		l.answer(s, op.Number, wire.Nonsense)
+	case u.broken:
+		l.answer(w.session, u.op.Number, wire.Nonsense)
+	case u.op.Verb != 0:
+		if answer := l.do(w.session, &u.op, u.hashes); answer != 0 {
+			l.answer(w.session, u.op.Number, answer)
+		}
 	}
 }
 
-// do runs one operation. It returns zero if entries are the answer.
-func (l *Ledger) do(s *session, op *wire.Op, sent int64) wire.Answer {
+// do runs one operation, given the hashes of the names that it claims. It
+// returns zero if entries are the answer.
+func (l *Ledger) do(s *session, op *wire.Op, hashes []uint64) wire.Answer {
 	switch op.Verb {
 	case wire.Acquire, wire.Try:
-		return l.acquire(s, op, sent)
+		return l.acquire(s, op, hashes)
 	case wire.Release, wire.Commit:
 		return l.release(s, op)
 	case wire.Pin, wire.TryPin:
-		return l.pin(s, op, sent)
+		return l.pin(s, op, hashes)
 	case wire.Decide:
 		return l.decide(s, op)
 	case wire.Abandon:
@@ -57,12 +58,12 @@ func (l *Ledger) do(s *session, op *wire.Op, sent int64) wire.Answer {
 	}
 }
 
-func (l *Ledger) acquire(s *session, op *wire.Op, sent int64) wire.Answer {
+func (l *Ledger) acquire(s *session, op *wire.Op, hashes []uint64) wire.Answer {
 	if op.Number <= s.lastOp {
 		return wire.Nonsense
 	}
 	s.lastOp = op.Number
-	if refusal := l.refusal(s, op); refusal != 0 {
+	if refusal := l.refusal(s, op, hashes); refusal != 0 {
 		return refusal
 	}
 	req := &request{session: s, op: op.Number}
@@ -71,24 +72,18 @@ func (l *Ledger) acquire(s *session, op *wire.Op, sent int64) wire.Answer {
 	}
 	s.requests.Put(op.Number, req)
 	for i, wanted := range op.Claims {
-		c, hash := &req.claims[i], l.hash(wanted.Name)
-		c.Mode, c.Owner = wanted.Mode, owner{request: req, lane: uint8(hash % lanes)}
-		l.step(task{kind: lock.Queued, claim: c, bytes: wanted.Name, hash: hash, sent: sent, first: l.tickets})
-		l.tickets++
+		c := &req.claims[i]
+		c.Mode, c.Owner = wanted.Mode, owner{request: req, slot: l.table.ensure(wanted.Name, hashes[i])}
+		l.draw(c, l.work.sent)
 	}
-	s.part.drawing += len(op.Claims)
 	return 0
 }
 
-func (l *Ledger) refusal(s *session, op *wire.Op) wire.Answer {
-	// The backlog leaves out queued steps, so they may add only as much again.
-	if op.Verb.Tries() || (s.part.drawing+len(op.Claims))*(int(l.largest)+maxGrantBytes) > maxBacklog {
-		l.flush()
-	}
+func (l *Ledger) refusal(s *session, op *wire.Op, hashes []uint64) wire.Answer {
 	if s.backlog+s.part.Size() > maxBacklog {
 		return wire.Overloaded
 	}
-	for _, wanted := range op.Claims {
+	for i, wanted := range op.Claims {
 		if l.file.ShardOf(wanted.Name) != l.shard {
 			return wire.Nonsense
 		}
@@ -96,8 +91,7 @@ func (l *Ledger) refusal(s *session, op *wire.Op) wire.Answer {
 			return wire.Denied
 		}
 		if op.Verb.Tries() {
-			n, hash := l.laneOf(wanted.Name)
-			if r := n.table.find(wanted.Name, hash); r != nil && !r.last.After.Free(wanted.Mode) {
+			if r := l.table.find(wanted.Name, hashes[i]); r != nil && !r.last.After.Free(wanted.Mode) {
 				return wire.Busy
 			}
 		}
@@ -115,7 +109,7 @@ func (l *Ledger) release(s *session, op *wire.Op) wire.Answer {
 	}
 	var writes []wire.Write
 	if op.Verb == wire.Commit {
-		if refusal := l.commitRefusal(req, op.Writes); refusal != 0 && l.pinned(req) {
+		if refusal := l.commitRefusal(req, op.Writes); refusal != 0 && req.pinned() {
 			return l.abandon(s, op.Number) // its home may have committed
 		} else if refusal != 0 {
 			return refusal
@@ -130,7 +124,7 @@ func (l *Ledger) commitRefusal(req *request, writes []wire.Write) wire.Answer {
 	if l.barred(req.session) {
 		return wire.Denied
 	}
-	if !writable(req, writes) || !l.held(req) {
+	if !writable(req, writes) || !req.holds() {
 		return wire.Nonsense
 	}
 	return 0
@@ -145,37 +139,22 @@ func writable(req *request, writes []wire.Write) bool {
 	return true
 }
 
-// held reports whether all of a request's tickets are granted. A sound worker
-// has seen that in an earlier batch, so this seldom has to flush.
-func (l *Ledger) held(req *request) bool {
-	if req.held < len(req.claims) {
-		l.flush()
-	}
-	return req.held == len(req.claims)
-}
-
 // close ends a request's tickets. Only after an expiry must the caller wake their records.
 func (l *Ledger) close(req *request, writes []wire.Write, expired bool) {
 	req.session.requests.Delete(req.op)
 	for i := range req.claims {
-		t := task{kind: lock.Released, claim: &req.claims[i], wake: !expired && len(req.claims) == 1}
-		switch {
+		switch c := &req.claims[i]; {
 		case expired:
-			t.kind = lock.Expired
+			l.leave(c, lock.Expired, nil)
 		case len(writes) > 0 && int(writes[0].Claim) == i:
-			t.kind, t.bytes, writes = lock.Written, writes[0].Value, writes[1:]
+			l.leave(c, lock.Written, writes[0].Value)
+			writes = writes[1:]
+		default:
+			l.leave(c, lock.Released, nil)
 		}
-		l.step(t)
 	}
-	if !expired && len(req.claims) > 1 {
+	if !expired {
 		l.wake(req)
-	}
-}
-
-// wake grants all that closing a request has made possible.
-func (l *Ledger) wake(req *request) {
-	for i := range req.claims {
-		l.step(task{kind: lock.Granted, claim: &req.claims[i]})
 	}
 }
 

@@ -40,18 +40,18 @@ func (req *request) isOrphan() bool { return req.cross != nil && req.cross.orpha
 
 // pinned reports whether only the transfer's outcome may end a request. A
 // request that still waits cannot be part of a commit, and leaves like any other.
-func (l *Ledger) pinned(req *request) bool { return req.hasHome() && l.held(req) }
+func (req *request) pinned() bool { return req.hasHome() && req.holds() }
 
 func (l *Ledger) ref(req *request) wire.Ref {
 	return wire.Ref{Shard: l.shard, Session: req.session.stamp.Session, Op: req.op}
 }
 
 // pin is acquire for a request that names its home.
-func (l *Ledger) pin(s *session, op *wire.Op, sent int64) wire.Answer {
+func (l *Ledger) pin(s *session, op *wire.Op, hashes []uint64) wire.Answer {
 	if op.Across.Home.Shard >= l.shard {
 		return wire.Nonsense
 	}
-	answer := l.acquire(s, op, sent)
+	answer := l.acquire(s, op, hashes)
 	if answer == 0 {
 		s.requests.Get(op.Number).cross = &crossing{home: op.Across.Home, hasHome: true}
 	}
@@ -64,7 +64,7 @@ func (l *Ledger) decide(s *session, op *wire.Op) wire.Answer {
 	switch {
 	case req == nil:
 		return wire.NotOpen
-	case l.pinned(req):
+	case req.pinned():
 		return l.abandon(s, op.Number)
 	case !l.higher(legs):
 		return wire.Nonsense
@@ -116,7 +116,7 @@ func (l *Ledger) abandon(s *session, op uint64) wire.Answer {
 	switch {
 	case req == nil:
 		return wire.NotOpen
-	case !l.pinned(req):
+	case !req.pinned():
 		return wire.Nonsense
 	case !req.isOrphan():
 		req.cross.orphan = true

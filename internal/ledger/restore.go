@@ -27,13 +27,10 @@ func (k *Kept) Code(c *codec.Coder) {
 
 // Written yields each record that has been written, Once ids included, in no fixed order.
 func (l *Ledger) Written(yield func(Kept) bool) {
-	for i := range l.lanes {
-		n := &l.lanes[i]
-		for at := range n.table.slots {
-			r := n.table.at(at)
-			if r.last.After.Version > 0 && !n.lapsed(r, l.age) && !yield(Kept{n.table.name(r), n.table.value(r), r.last.After.Version, l.age - r.touched}) {
-				return
-			}
+	for at := range l.table.slots {
+		r := l.table.at(at)
+		if r.last.After.Version > 0 && !l.lapsed(r, l.age) && !yield(Kept{l.table.name(r), l.table.value(r), r.last.After.Version, l.age - r.touched}) {
+			return
 		}
 	}
 }
@@ -49,10 +46,8 @@ func Restored(file *cluster.File, shard uint16) *Ledger {
 
 // Restore adds a record as if the ticket before the incarnation's first had just written it.
 func (l *Ledger) Restore(k *Kept) {
-	n, hash := l.laneOf(k.Name)
-	r, ticket := n.table.at(n.table.ensure(k.Name, hash)), l.tickets-1
-	n.table.setValue(r, k.Value)
-	l.largest = max(l.largest, r.valueLen)
+	r, ticket := l.table.at(l.table.ensure(k.Name, l.hash(k.Name))), l.tickets-1
+	l.table.setValue(r, k.Value)
 	r.last = wire.Link{
 		Step:  lock.Step{Kind: lock.Written, Mode: lock.Exclusive, Ticket: ticket},
 		After: lock.Summary{Version: k.Version, Value: wire.ValueHash(k.Value), Next: ticket + 1, Granted: ticket},

@@ -12,8 +12,6 @@ import (
 const (
 	// A session's requests are refused while this many bytes are on their way to it.
 	maxBacklog = 16 << 20
-	// What a grant can add to a part besides its value.
-	maxGrantBytes = 2*wire.LinkSize + wire.MaxName + 8
 	// A session's frames are refused when it leaves this many parts unacknowledged.
 	maxUnacked = 1 << 18
 )
@@ -21,7 +19,7 @@ const (
 type session struct {
 	sessionState
 	requests   opmap.Map[request]
-	part       *partWork             // set while a batch that touches the session is applied
+	part       *wire.PartWriter      // set while a batch that touches the session is applied
 	remembered map[uint64]remembered // by the number of the home's request
 	cites      []uint64              // by shard, the latest batch cited
 }
@@ -46,10 +44,13 @@ type request struct {
 	session *session
 	op      uint64
 	claims  []claim
-	held    int       // claims whose grant has been gathered
+	held    int       // claims that are granted
 	cross   *crossing // nil unless another shard is involved
 	one     [1]claim  // most requests name one record, and need no second allocation
 }
+
+// holds reports whether all of a request's tickets are granted.
+func (req *request) holds() bool { return req.held == len(req.claims) }
 
 func (l *Ledger) barred(s *session) bool { return s.evicted || l.revoked[s.key] }
 
@@ -141,7 +142,7 @@ func (l *Ledger) expire(notices []wire.Notice) {
 			l.touch(s)
 			s.stamp.Generation++
 			for _, req := range s.requests.Sorted() {
-				if !l.pinned(req) {
+				if !req.pinned() {
 					l.close(req, nil, true)
 					ended = append(ended, req)
 				} else if !req.isOrphan() {

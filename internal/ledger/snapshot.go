@@ -31,9 +31,8 @@ const (
 type Snapshot struct {
 	Position wire.Position
 	l        *Ledger
-	lane     int
 	next     slot
-	sessions chunks
+	chunks   chunks
 }
 
 // chunks collects encoded items.
@@ -64,7 +63,7 @@ func (l *Ledger) Snapshot() *Snapshot {
 	s := &Snapshot{Position: l.Tip(), l: l}
 	l.snapshot = s
 	l.saves++
-	k := &s.sessions
+	k := &s.chunks
 	k.item.l = l
 	k.add(itemHead)
 	for _, id := range slices.Sorted(maps.Keys(l.sessions)) {
@@ -80,11 +79,11 @@ func (l *Ledger) Snapshot() *Snapshot {
 	return s
 }
 
-func (n *lane) save(r *record) {
-	if r.saved != n.l.saves {
-		if r.saved = n.l.saves; r.last.Kind != 0 {
-			n.saved.item.table, n.saved.item.record = &n.table, r
-			n.saved.add(itemRecord)
+func (s *Snapshot) save(r *record) {
+	if r.saved != s.l.saves {
+		if r.saved = s.l.saves; r.last.Kind != 0 {
+			s.chunks.item.record = r
+			s.chunks.add(itemRecord)
 		}
 	}
 }
@@ -98,19 +97,12 @@ func (s *Snapshot) Next() (taken [][]byte, last bool, err error) {
 	if s.l.snapshot != s {
 		return nil, false, ErrAbandoned
 	}
-	for s.lane < lanes && len(s.l.lanes[s.lane].saved.full) == 0 {
-		if n := &s.l.lanes[s.lane]; s.next < n.table.slots {
-			n.save(n.table.at(s.next))
-			s.next++
-		} else {
-			s.lane, s.next = s.lane+1, 0
-		}
+	t := &s.l.table
+	for ; s.next < t.slots && len(s.chunks.full) == 0; s.next++ {
+		s.save(t.at(s.next))
 	}
-	last = s.lane == lanes
-	taken = s.sessions.take(true)
-	for i := range s.l.lanes {
-		taken = append(taken, s.l.lanes[i].saved.take(last)...)
-	}
+	last = s.next == t.slots
+	taken = s.chunks.take(last)
 	if last {
 		taken = append(taken, []byte{itemEnd})
 	}
@@ -128,10 +120,7 @@ func (s *Snapshot) Kept() (bool, error) {
 // Abandon ends the snapshot, finished or not.
 func (s *Snapshot) Abandon() {
 	if s.l.snapshot == s {
-		s.l.snapshot = nil
-		for i := range s.l.lanes {
-			s.l.lanes[i].saved = chunks{}
-		}
+		s.l.snapshot, s.chunks = nil, chunks{}
 	}
 }
 
@@ -166,7 +155,7 @@ func (ld *Loader) Ledger() (*Ledger, error) {
 	slices.SortFunc(claims, func(a, b *claim) int { return cmp.Compare(a.Ticket, b.Ticket) })
 	for _, c := range claims {
 		r := l.record(c)
-		l.lanes[c.Owner.lane].queue(r).Restore(&r.last.After, c)
+		l.queue(r).Restore(&r.last.After, c)
 		if r.last.After.Holds(c.Ticket) {
 			c.Owner.request.held++
 		}
@@ -181,7 +170,6 @@ type item struct {
 	session *session
 	part    []byte
 	op      uint64
-	table   *table
 	record  *record
 }
 
@@ -217,7 +205,6 @@ func (it *item) head(c *codec.Coder) {
 	codec.U64(c, &l.age)
 	codec.U64(c, &l.floor)
 	codec.U64(c, &l.tickets)
-	codec.U32(c, &l.largest)
 	codec.U64(c, &l.uptime.total)
 	codec.U64(c, &l.uptime.last)
 	codec.List(c, &l.chain, (*wire.Position).Code)
@@ -270,33 +257,31 @@ func (it *item) codeRequest(c *codec.Coder, req *request) {
 		codec.U32(c, &cl.Owner.weight)
 		if c.Reading() {
 			cl.Owner.request = req
-			cl.Owner.lane, cl.Owner.slot = it.readName(c)
+			cl.Owner.slot = it.readName(c)
 		} else {
-			name := it.l.lanes[cl.Owner.lane].table.name(it.l.record(cl))
+			name := it.l.table.name(it.l.record(cl))
 			c.Bytes(&name)
 		}
 	})
 }
 
-func (it *item) readName(c *codec.Coder) (lane uint8, at slot) {
+func (it *item) readName(c *codec.Coder) slot {
 	var name []byte
 	c.Bytes(&name)
 	if c.Require(len(name) >= 1 && len(name) <= wire.MaxName, "bad name"); c.Err() != nil {
-		return 0, 0
+		return 0
 	}
-	n, hash := it.l.laneOf(name)
-	return uint8(hash % lanes), n.table.ensure(name, hash)
+	return it.l.table.ensure(name, it.l.hash(name))
 }
 
 func (it *item) codeRecord(c *codec.Coder) {
-	t, r := it.table, it.record
+	t, r := &it.l.table, it.record
 	var value []byte
 	if c.Reading() {
-		lane, at := it.readName(c)
+		at := it.readName(c)
 		if c.Err() != nil {
 			return
 		}
-		t = &it.l.lanes[lane].table
 		r = t.at(at)
 	} else {
 		name := t.name(r)

@@ -12,7 +12,8 @@ type record struct {
 	blob     blob // the name, then the value
 	valueLen uint32
 	nameLen  uint16 // zero in a free slot
-	queue    uint32 // in lane.queues; zero while no ticket is open
+	headless bool   // see Ledger.setHeads
+	queue    uint32 // in Ledger.queues; zero while no ticket is open
 	saved    uint32 // the last snapshot that has this record
 	touched  int64  // the log's age at the last entry
 	head     sig.Hash
@@ -32,8 +33,7 @@ type table struct {
 	free  []slot
 	arena arena
 	// Several indexes, so that growing one is a short pause.
-	indexes [8]index
-	warmth  uint64 // keeps warm's loads from being optimised away
+	indexes [256]index
 }
 
 // index is open addressing with linear probing. A cell is 32 bits of the hash
@@ -76,42 +76,17 @@ func (x *index) home(cell uint64) int { return int(cell>>32) & (len(x.cells) - 1
 
 func (x *index) next(i int) int { return (i + 1) & (len(x.cells) - 1) }
 
-func (t *table) index(hash uint64) *index { return &t.indexes[hash/lanes%uint64(len(t.indexes))] }
+func (t *table) index(hash uint64) *index { return &t.indexes[hash%uint64(len(t.indexes))] }
 
-// guess replaces names' hashes by the slots that they probably have. Finding a
-// record takes three cache misses in a row; in the loops here and in warm, the
-// misses of many records overlap.
-func (t *table) guess(hashes []uint64) (slots []uint64) {
-	for _, hash := range hashes {
-		x := t.index(hash)
-		t.warmth += x.cells[x.home(hash)]
-	}
-	slots = hashes[:0]
-	for _, hash := range hashes {
-		x := t.index(hash)
-		for i := x.home(hash); x.cells[i] != 0; i = x.next(i) {
-			if x.cells[i]>>32 == hash>>32 {
-				slots = append(slots, uint64(slot(x.cells[i])-1))
-				break
-			}
+// guess returns the slot that a name probably has, without looking at any record.
+func (t *table) guess(hash uint64) (slot, bool) {
+	x := t.index(hash)
+	for i := x.home(hash); x.cells[i] != 0; i = x.next(i) {
+		if x.cells[i]>>32 == hash>>32 {
+			return slot(x.cells[i]) - 1, true
 		}
 	}
-	return slots
-}
-
-// warm pulls records, with their names and small values, into the cache.
-func (t *table) warm(slots []uint64) {
-	var sum uint64
-	for _, at := range slots {
-		r := t.at(slot(at))
-		sum += uint64(r.blob) + r.last.Ticket + r.last.After.Version + r.last.After.Next + uint64(r.last.After.LatestSend)
-	}
-	for _, at := range slots {
-		r := t.at(slot(at))
-		b := t.arena.bytes(r.blob, int(r.nameLen)+int(r.valueLen))
-		sum += uint64(b[0]) + uint64(b[len(b)/2]) + uint64(b[len(b)-1])
-	}
-	t.warmth += sum
+	return 0, false
 }
 
 // probe returns the cell that has the name, or the empty one where it belongs.

@@ -12,15 +12,11 @@ import (
 type journal struct {
 	counters
 	chain    []wire.Position
-	lanes    [lanes]laneUndo
+	steps    []stepUndo
+	values   []byte // replaced values, in the order of steps
+	chains   int    // begun
 	sessions []sessionUndo
 	others   []func()
-}
-
-type laneUndo struct {
-	steps  []stepUndo
-	values []byte // replaced values, in the order of steps
-	chains int    // begun
 }
 
 type stepUndo struct {
@@ -43,24 +39,16 @@ func (l *Ledger) begin() {
 	}
 	j.counters, j.chain = l.counters, l.chain
 	l.journals, l.work.journal = append(l.journals, j), j
-	for i := range l.lanes {
-		l.lanes[i].undo = &j.lanes[i]
-	}
 }
 
 func (l *Ledger) onUndo(f func()) { l.work.journal.others = append(l.work.journal.others, f) }
 
 func (l *Ledger) recycle(j *journal) {
-	if len(l.spare) >= 64 {
+	if len(l.spare) >= 64 || cap(j.steps) > 1<<14 || cap(j.values) > 1<<20 {
 		return
 	}
-	for i, u := range j.lanes {
-		if j.lanes[i] = (laneUndo{}); cap(u.steps) <= 1<<11 && cap(u.values) <= 1<<17 {
-			j.lanes[i] = laneUndo{steps: u.steps[:0], values: u.values[:0]}
-		}
-	}
 	clear(j.sessions)
-	j.chain, j.sessions, j.others = nil, j.sessions[:0], nil
+	*j = journal{steps: j.steps[:0], values: j.values[:0], sessions: j.sessions[:0]}
 	l.spare = append(l.spare, j)
 }
 
@@ -82,10 +70,8 @@ func (l *Ledger) Undo() {
 	if l.snapshot != nil && l.Tip().Index <= l.snapshot.Position.Index {
 		l.snapshot.Abandon()
 	}
-	for n := range l.lanes {
-		for i := range slices.Backward(j.lanes[n].steps) {
-			l.lanes[n].undoStep(&j.lanes[n], &j.lanes[n].steps[i])
-		}
+	for i := range slices.Backward(j.steps) {
+		l.undoStep(j, &j.steps[i])
 	}
 	for _, u := range j.sessions {
 		u.session.sessionState = u.was
@@ -97,15 +83,15 @@ func (l *Ledger) Undo() {
 	l.recycle(j)
 }
 
-func (n *lane) undoStep(j *laneUndo, u *stepUndo) {
-	r, req := n.table.at(u.claim.Owner.slot), u.claim.Owner.request
+func (l *Ledger) undoStep(j *journal, u *stepUndo) {
+	r, req := l.record(u.claim), u.claim.Owner.request
 	kind := r.last.Kind
-	n.queue(r).Undo(&u.last.After, kind, u.claim)
-	n.returnQueue(r)
-	r.last, r.head, r.touched = u.last, u.last.Hash(n.table.name(r)), u.touched
+	l.queue(r).Undo(&u.last.After, kind, u.claim)
+	l.returnQueue(r)
+	r.last, r.head, r.touched = u.last, u.last.Hash(l.table.name(r)), u.touched
 	if u.replaced {
 		start := len(j.values) - int(u.valueLen)
-		n.table.setValue(r, j.values[start:])
+		l.table.setValue(r, j.values[start:])
 		j.values = j.values[:start]
 	}
 	if kind.Grants() {

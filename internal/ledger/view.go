@@ -32,28 +32,24 @@ func (r *Record) Tickets(yield func(Ticket) bool) {
 	}
 }
 
-func (n *lane) view(r *record) Record {
-	return Record{wire.Entry{Link: r.last, Name: n.table.name(r)}, n.table.value(r), &n.queues[r.queue]}
+func (l *Ledger) view(r *record) Record {
+	return Record{wire.Entry{Link: r.last, Name: l.table.name(r)}, l.table.value(r), &l.queues[r.queue]}
 }
 
 // Record looks a record up.
 func (l *Ledger) Record(name []byte) (Record, bool) {
-	n, hash := l.laneOf(name)
-	r := n.table.find(name, hash)
-	if r == nil || n.lapsed(r, l.age) {
+	r := l.table.find(name, l.hash(name))
+	if r == nil || l.lapsed(r, l.age) {
 		return Record{}, false
 	}
-	return n.view(r), true
+	return l.view(r), true
 }
 
 // Records yields every record, in no fixed order.
 func (l *Ledger) Records(yield func(Record) bool) {
-	for i := range l.lanes {
-		n := &l.lanes[i]
-		for at := range n.table.slots {
-			if r := n.table.at(at); !n.lapsed(r, l.age) && !yield(n.view(r)) {
-				return
-			}
+	for at := range l.table.slots {
+		if r := l.table.at(at); !l.lapsed(r, l.age) && !yield(l.view(r)) {
+			return
 		}
 	}
 }
@@ -68,20 +64,14 @@ func (l *Ledger) Locked(yield func(Record) bool) {
 }
 
 // Queues bounds the argument of Queued, so that Locked can be done in steps.
-func (l *Ledger) Queues() (most int) {
-	for i := range l.lanes {
-		most = max(most, len(l.lanes[i].queues))
-	}
-	return most * lanes
-}
+func (l *Ledger) Queues() int { return len(l.queues) }
 
 // Queued returns the record that has the ith queue, unless that is idle.
 func (l *Ledger) Queued(i int) (Record, bool) {
-	n := &l.lanes[i%lanes]
-	if i /= lanes; i >= len(n.queues) || n.queues[i].Empty() {
+	if i >= len(l.queues) || l.queues[i].Empty() {
 		return Record{}, false
 	}
-	return n.view(l.record(n.queues[i].Oldest())), true
+	return l.view(l.record(l.queues[i].Oldest())), true
 }
 
 // Drawn counts the tickets drawn in this incarnation: one for each record of each request.
@@ -105,8 +95,5 @@ func (l *Ledger) Holder(id wire.SessionID) (Holder, bool) {
 
 // Size counts records and sessions.
 func (l *Ledger) Size() (records, sessions int) {
-	for i := range l.lanes {
-		records += l.lanes[i].table.len()
-	}
-	return records, len(l.sessions)
+	return l.table.len(), len(l.sessions)
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/lockledger/lockledger/internal/lock"
+	"github.com/lockledger/lockledger/internal/merkle"
+	"github.com/lockledger/lockledger/internal/sig"
 	"github.com/lockledger/lockledger/internal/verify"
 	"github.com/lockledger/lockledger/internal/wire"
 )
@@ -14,7 +16,8 @@ import (
 // the same value and claim the same hash for it.
 func sharing(value []byte, hash [32]byte, versions []uint64) *wire.Delivery {
 	var w wire.PartWriter
-	var e wire.Encoder
+	var h merkle.Hasher
+	w.Begin(&h)
 	name := []byte("a")
 	for _, version := range versions {
 		before := wire.Link{Step: lock.Step{Kind: lock.Written}, After: lock.Summary{Version: version, Value: hash, Next: 2}}
@@ -22,10 +25,11 @@ func sharing(value []byte, hash [32]byte, versions []uint64) *wire.Delivery {
 			Step: lock.Step{Kind: lock.Taken, Mode: lock.Shared, Ticket: 2}, Prev: before.Hash(name),
 			After: lock.Summary{Version: version, Value: hash, Next: 3, Oldest: 2, Granted: 2, Holders: 1},
 		}
-		w.Add(new(e.Entry(&grant, name, &before, value)))
+		w.Entry(&grant, name, &before, value)
 	}
-	part, root := w.End(new(wire.Stamp))
-	return &wire.Delivery{Parts: [][]byte{part}, Header: wire.Header{Root: wire.PartLeaf(root)}}
+	part, leaves := w.End(new(wire.Stamp))
+	h.Roots([][]sig.Hash{leaves})
+	return &wire.Delivery{Parts: [][]byte{part}, Header: wire.Header{Root: wire.PartLeaf(leaves[0])}}
 }
 
 // Hashed once for each grant, this value would make 1.6 TB, and outlast the test's timeout.

@@ -9,6 +9,8 @@ import (
 	"github.com/lockledger/lockledger/internal/codec/codectest"
 	lt "github.com/lockledger/lockledger/internal/ledger/ledgertest"
 	"github.com/lockledger/lockledger/internal/lock"
+	"github.com/lockledger/lockledger/internal/merkle"
+	"github.com/lockledger/lockledger/internal/sig"
 	"github.com/lockledger/lockledger/internal/verify"
 	"github.com/lockledger/lockledger/internal/wire"
 )
@@ -104,16 +106,18 @@ func FuzzParsePart(f *testing.F) {
 			return
 		}
 		var w wire.PartWriter
-		var e wire.Encoder
+		var h merkle.Hasher
+		w.Begin(&h)
 		for _, it := range p.Items() {
 			if it.Answer != 0 {
-				w.Add(new(e.Outcome(it.Op, it.Answer)))
+				w.Outcome(it.Op, it.Answer)
 			} else {
-				w.Add(new(e.Entry(&it.Link, it.Name, &it.Predecessor, it.Value)))
+				w.Entry(&it.Link, it.Name, &it.Predecessor, it.Value)
 			}
 			_ = verify.Item(p.Session, &it)
 		}
-		if again, root := w.End(&p.Stamp); root != p.Tree.Root() || !bytes.Equal(again, b) {
+		again, leaves := w.End(&p.Stamp)
+		if h.Roots([][]sig.Hash{leaves}); leaves[0] != p.Tree.Root() || !bytes.Equal(again, b) {
 			t.Fatal("the part has two encodings")
 		}
 	})

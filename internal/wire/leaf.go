@@ -174,7 +174,13 @@ func (o *Outcome) Code(c *codec.Coder) {
 }
 
 // PartLeaf is the leaf hash under which a part's root enters its batch's tree.
-func PartLeaf(root sig.Hash) sig.Hash {
-	var b [33]byte
-	return merkle.Leaf(append(append(b[:0], tagPart), root[:]...))
+func PartLeaf(root sig.Hash) sig.Hash { return merkle.Leaf(partLeaf(&root)[:]) }
+
+// SetPartLeaf is PartLeaf through a Hasher.
+func SetPartLeaf(h *merkle.Hasher, leaf, root *sig.Hash) { h.Leaf(leaf, partLeaf(root)[:]) }
+
+func partLeaf(root *sig.Hash) *[33]byte {
+	b := [33]byte{tagPart}
+	*(*sig.Hash)(b[1:]) = *root
+	return &b
 }

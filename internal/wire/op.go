@@ -90,19 +90,26 @@ func (op *Op) Code(c *codec.Coder) {
 	}
 }
 
-// ReadEach reads a frame's operations into op, and calls more after each until
-// that is false. Operations count up to the first that is malformed; then op has
-// that one's number, or zero.
+// Next reads a frame's next operation, unless it has no more. Operations count up
+// to the first that is malformed; then c has an error, and op that one's number or zero.
+func (op *Op) Next(c *codec.Coder) bool {
+	if len(c.Rest()) == 0 {
+		return false
+	}
+	op.Number, op.Claims = 0, op.Claims[:0]
+	op.Code(c)
+	return c.Err() == nil
+}
+
+// ReadEach reads a frame's operations into op, and calls more after each until that is false.
 func (op *Op) ReadEach(ops []byte, more func() bool) error {
-	_, err := codec.DecodeFirst(ops, codec.Func(func(c *codec.Coder) {
-		for len(c.Rest()) > 0 {
-			op.Number, op.Claims = 0, op.Claims[:0]
-			if op.Code(c); c.Err() != nil || !more() {
-				return
-			}
+	c := codec.Reader(ops)
+	for op.Next(&c) {
+		if !more() {
+			break
 		}
-	}))
-	return err
+	}
+	return c.Err()
 }
 
 func (op *Op) across() *Across {

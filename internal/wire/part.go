@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 
@@ -38,93 +37,6 @@ type Item struct {
 	Answer      Answer
 	Predecessor Link   // of a grant
 	Value       []byte // of a grant
-}
-
-// Encoded is an item on its way into a part.
-type Encoded struct {
-	Leaf  sig.Hash
-	bytes []byte // the leaf and, for a grant, its predecessor
-	value []byte // of a grant, with its length
-}
-
-// valueHash is the one in an encoded entry's summary.
-func (e *Encoded) valueHash() []byte { return e.bytes[66:98] }
-
-// Encoder encodes and hashes items. They are valid until Reset.
-type Encoder struct {
-	buf       []byte
-	lastGrant Encoded
-}
-
-// Reset frees the encoder's memory for new items.
-func (e *Encoder) Reset() {
-	if *e = (Encoder{buf: e.buf[:0]}); cap(e.buf) > 4<<20 {
-		e.buf = nil
-	}
-}
-
-// Entry encodes an entry. Only a grant uses predecessor and value.
-func (e *Encoder) Entry(l *Link, name []byte, predecessor *Link, value []byte) Encoded {
-	start := len(e.buf)
-	e.buf = l.Append(e.buf, name)
-	item := Encoded{Leaf: merkle.Leaf(e.buf[start:]), bytes: e.buf[start:]}
-	if l.Kind.Grants() {
-		e.buf = predecessor.appendFixed(e.buf)
-		item.bytes, start = e.buf[start:], len(e.buf)
-		// A write may free thousands of readers, who need only one copy.
-		if item.value = e.lastGrant.value; !item.sameValue(&e.lastGrant) {
-			e.buf = append(be.AppendUint32(e.buf, uint32(len(value))), value...)
-			item.value = e.buf[start:]
-		}
-		e.lastGrant = item
-	}
-	return item
-}
-
-func (e *Encoded) sameValue(grant *Encoded) bool {
-	return grant.value != nil && bytes.Equal(e.valueHash(), grant.valueHash())
-}
-
-// Outcome encodes an outcome.
-func (e *Encoder) Outcome(op uint64, a Answer) Encoded {
-	start := len(e.buf)
-	e.buf = codec.Append(e.buf, &Outcome{op, a})
-	return Encoded{Leaf: merkle.Leaf(e.buf[start:]), bytes: e.buf[start:]}
-}
-
-// PartWriter builds one part after another.
-type PartWriter struct {
-	items  []*Encoded
-	size   int
-	leaves []sig.Hash
-}
-
-// Add adds an item, which must not change before End.
-func (w *PartWriter) Add(item *Encoded) {
-	w.items = append(w.items, item)
-	w.size += len(item.bytes) + len(item.value)
-}
-
-// Size is an upper bound on the items added so far.
-func (w *PartWriter) Size() int { return w.size }
-
-// End returns the part and its root.
-func (w *PartWriter) End(s *Stamp) ([]byte, sig.Hash) {
-	part := codec.Append(make([]byte, 0, StampSize+min(w.size, 1<<20)), s)
-	w.leaves = append(slices.Grow(w.leaves[:0], merkle.Room(1+len(w.items))), merkle.Leaf(part))
-	lastGrant := new(Encoded)
-	for _, item := range w.items {
-		part, w.leaves = append(part, item.bytes...), append(w.leaves, item.Leaf)
-		if item.value != nil {
-			if !item.sameValue(lastGrant) {
-				part = append(part, item.value...)
-			}
-			lastGrant = item
-		}
-	}
-	clear(w.items)
-	w.items, w.size = w.items[:0], 0
-	return part, merkle.New(w.leaves).Root()
 }
 
 // ParsePart parses and hashes a part. The result keeps references into b.
