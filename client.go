@@ -194,7 +194,7 @@ func (c *Client) submit(g *Grant) bool {
 		}
 	}
 	g.shard = c.shard(n)
-	return g.shard.loop.Do(func() { g.shard.session.Submit(&g.request) })
+	return g.shard.loop.Leave(func() { g.shard.session.Submit(&g.request) })
 }
 
 // sessions is a Client as package span sees it.
@@ -206,7 +206,7 @@ func (c *sessions) Session(n uint16) *session.Session { return c.shards[n].sessi
 
 func (c *Client) acquire(ctx context.Context, verb wire.Verb, locks []Lock) (*Grant, error) {
 	g := &Grant{client: c, events: make(chan struct{}, 2)}
-	wanted, err := claims(g.oneClaim[:0], locks)
+	wanted, err := claims(g.oneClaim[:0], g.names[:0], locks)
 	if err != nil {
 		return nil, err
 	}
@@ -224,6 +224,7 @@ func (c *Client) acquire(ctx context.Context, verb wire.Verb, locks []Lock) (*Gr
 	if !g.granted {
 		return nil, g.err
 	}
+	g.patient = !g.request.Awaited()
 	for i, claim := range wanted {
 		if wire.IsOnce(claim.Name) && g.record(i).Version > 0 {
 			g.drop()

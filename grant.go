@@ -23,15 +23,18 @@ import (
 // hold that record: a mistyped account must never read as empty.
 type Grant struct {
 	// The request goes to one shard, or else span splits it among several.
-	request  session.Request
-	shard    *shard
-	span     *span.Request
-	client   *Client
+	request session.Request
+	shard   *shard
+	span    *span.Request
+	client  *Client
+	// Room for a usual request, which then takes no allocations of its own.
 	oneClaim [1]wire.Claim
+	names    [32]byte
 	// events gets one token at the grant and one at the end. Each publishes its field below.
 	events  chan struct{}
 	granted bool
 	err     error
+	patient bool // it is held, and nobody was seen to wait behind it
 
 	mu        sync.Mutex
 	writes    []wire.Write
@@ -88,8 +91,16 @@ func (g *Grant) drop() {
 	if g.span != nil {
 		g.span.Release()
 	} else {
-		g.shard.loop.Do(func() { g.shard.session.Release(&g.request) })
+		g.end(func() { g.shard.session.Release(&g.request) })
 	}
+}
+
+// end passes a release or commit to the session, and hurries one that others wait for.
+func (g *Grant) end(f func()) bool {
+	if g.patient {
+		return g.shard.loop.Leave(f)
+	}
+	return g.shard.loop.Do(f)
 }
 
 func (g *Grant) record(i int) *session.Record {
@@ -171,7 +182,7 @@ func (g *Grant) Commit(ctx context.Context) error {
 	}
 	if g.span != nil {
 		g.span.Commit(g.writes)
-	} else if !g.shard.loop.Do(func() { g.shard.session.Commit(&g.request, g.writes) }) {
+	} else if !g.end(func() { g.shard.session.Commit(&g.request, g.writes) }) {
 		return ErrClosed
 	}
 	if err = g.await(ctx); err == nil {

@@ -27,37 +27,41 @@ func Exclusive(name string) Lock { return Lock{name: name, mode: lock.Exclusive}
 // this id within the cluster's retention, Acquire gives [ErrAlreadyCommitted].
 func Once(id string) Lock { return Lock{name: id, mode: lock.Exclusive, once: true} }
 
-func (l Lock) claim() (wire.Claim, error) {
-	name := l.name
+func (l Lock) prefix() string {
 	if l.once {
-		name = wire.OncePrefix + name
+		return wire.OncePrefix
 	}
-	switch {
+	return ""
+}
+
+func (l Lock) check() error {
+	switch limit := MaxName - len(l.prefix()); {
 	case l.name == "":
-		return wire.Claim{}, fmt.Errorf("%w: an empty name", ErrInvalid)
-	case len(name) > MaxName:
-		return wire.Claim{}, fmt.Errorf("%w: a name of %d bytes; the limit is %d", ErrTooLarge, len(l.name), MaxName-len(name)+len(l.name))
-	case !l.once && wire.IsOnce(name):
-		return wire.Claim{}, fmt.Errorf("%w: the name %q starts with a zero byte", ErrInvalid, name)
+		return fmt.Errorf("%w: an empty name", ErrInvalid)
+	case len(l.name) > limit:
+		return fmt.Errorf("%w: a name of %d bytes; the limit is %d", ErrTooLarge, len(l.name), limit)
+	case !l.once && wire.IsOnce(l.name):
+		return fmt.Errorf("%w: the name %q starts with a zero byte", ErrInvalid, l.name)
 	}
-	return wire.Claim{Mode: l.mode, Name: []byte(name)}, nil
+	return nil
 }
 
 // claims appends the locks in the order that a request needs. A record named
 // twice is taken once, in the stronger mode.
-func claims(into []wire.Claim, locks []Lock) ([]wire.Claim, error) {
+func claims(into []wire.Claim, names []byte, locks []Lock) ([]wire.Claim, error) {
 	if len(locks) == 0 {
 		return nil, fmt.Errorf("%w: no record is named", ErrInvalid)
 	}
 	if len(locks) > MaxRecords {
 		return nil, fmt.Errorf("%w: %d locks; the limit is %d", ErrTooLarge, len(locks), MaxRecords)
 	}
+	into = slices.Grow(into, len(locks))
 	for _, l := range locks {
-		c, err := l.claim()
-		if err != nil {
+		if err := l.check(); err != nil {
 			return nil, err
 		}
-		into = append(into, c)
+		names = append(append(names[len(names):], l.prefix()...), l.name...)
+		into = append(into, wire.Claim{Mode: l.mode, Name: names})
 	}
 	slices.SortFunc(into, func(a, b wire.Claim) int {
 		if order := bytes.Compare(a.Name, b.Name); order != 0 {

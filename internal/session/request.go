@@ -83,6 +83,9 @@ func (s *Session) close(r *Request, verb wire.Verb, writes []wire.Write) {
 	}
 }
 
+// Awaited reports whether others wait for the release. Any goroutine may call it after Granted.
+func (r *Request) Awaited() bool { return r.awaited }
+
 func (r *Request) finish(err error) {
 	if !r.finished {
 		r.finished = true

@@ -141,6 +141,15 @@ func (s *Session) Step() time.Duration {
 	return min(next, s.stepEvidence())
 }
 
+// GathersUntil implements shell.Gatherer, for all operations but awaited releases.
+func (s *Session) GathersUntil() time.Duration {
+	if len(s.outbox.ops) == 0 {
+		return 0
+	}
+	due, _ := s.outbox.pacer.DueFull(len(s.frames))
+	return due
+}
+
 // never is a deadline for when there is nothing to wait for.
 func (s *Session) never() time.Duration { return s.now + time.Hour }
 

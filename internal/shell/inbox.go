@@ -2,6 +2,7 @@ package shell
 
 import (
 	"sync"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/wire"
 )
@@ -21,6 +22,7 @@ type event struct {
 	call    func()
 	from    *link
 	message wire.Message
+	patient bool
 }
 
 // burst is the work of one turn. What concerns clients' links comes last.
@@ -35,6 +37,7 @@ type inbox struct {
 	turn        uint64
 	clientBytes int
 	closed      bool
+	quietUntil  time.Time // see Loop.Leave
 }
 
 // share is how much of the next turn one link has used. The inbox guards it.
@@ -56,12 +59,13 @@ func (in *inbox) add(e event, client bool) {
 // put adds an event without blocking, unless the inbox is closed.
 func (in *inbox) put(e event, client bool) bool {
 	in.mu.Lock()
-	open, wake := !in.closed, in.idle()
+	open := !in.closed
 	if open {
 		in.add(e, client)
 	}
+	quietUntil := in.quietUntil
 	in.mu.Unlock()
-	if wake {
+	if !e.patient || time.Until(quietUntil) <= 0 {
 		in.arrived.Signal()
 	}
 	return open
@@ -114,9 +118,10 @@ func (in *inbox) idle() bool {
 }
 
 // sleep waits until there is something to swap.
-func (in *inbox) sleep() {
+func (in *inbox) sleep(quietUntil time.Time) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
+	in.quietUntil = quietUntil
 	for in.idle() {
 		in.arrived.Wait()
 	}

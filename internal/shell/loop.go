@@ -49,6 +49,16 @@ func newLoop(s *Shell, shard uint16) *Loop {
 // Close, unless the core calls Fail first.
 func (l *Loop) Do(f func()) bool { return l.inbox.put(event{call: f}, false) }
 
+// Leave is Do, but lets a [Gatherer] sleep on while it could only queue the work.
+func (l *Loop) Leave(f func()) bool { return l.inbox.put(event{call: f, patient: true}, false) }
+
+// Gatherer is a core that sends its callers' work in lots.
+type Gatherer interface {
+	// GathersUntil is a time before which no lot can leave. It may lie ahead only
+	// if the core has a lot waiting, and so is sure to take another turn.
+	GathersUntil() time.Duration
+}
+
 // Done is closed once the core has had its last turn.
 func (l *Loop) Done() <-chan struct{} { return l.done }
 
@@ -95,5 +105,9 @@ func (l *Loop) wait(deadline time.Duration) {
 		l.alarmAt = deadline
 		l.alarm.Reset(deadline - now)
 	}
-	l.inbox.sleep()
+	var quietUntil time.Time
+	if g, ok := l.core.(Gatherer); ok {
+		quietUntil = time.Now().Add(g.GathersUntil() - now)
+	}
+	l.inbox.sleep(quietUntil)
 }
