@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lockledger/lockledger/internal/cluster"
+	"github.com/lockledger/lockledger/internal/hugepage"
 )
 
 const (
@@ -27,11 +29,6 @@ const (
 	patience = time.Minute
 	// hottest is how many of the most popular records are reported apart.
 	hottest = 100
-	// A collection scans every worker's stack, and stalls them all while it does.
-	// Real clients are separate processes that each scan a few, so the heap gets
-	// room in proportion to the workers, and collections get as rare as they get long.
-	roomPerWorker = 128 << 10
-	maxRoom       = 4 << 30
 )
 
 // Config says what to run, and against what.
@@ -55,7 +52,7 @@ type Bench struct {
 	errors  tally
 	money   int64 // the sum of all balances when loaded
 	report  Report
-	ballast []byte // never touched; the collector waits for as much garbage again
+	ballast [][]byte
 }
 
 // Run loads the records, drives the workload's phases and checks the books.
@@ -88,9 +85,10 @@ func Open(ctx context.Context, cfg Config) (*Bench, error) {
 	if b.workers == 0 || b.records < max(w.RecordsPerJob.Read, w.RecordsPerJob.Transfer) {
 		return nil, fmt.Errorf("the workload has too few workers or records for %d parts", part.count())
 	}
-	b.ballast = make([]byte, min(int64(b.workers)*roomPerWorker, maxRoom))
+	b.ballast = makeRoom(b.workers)
+	runtime.GC()
 	b.keys = newZipf(b.records, w.Keys.Zipf, float64(part.index+1)/float64(part.count()))
-	b.books.accounts, b.books.unordered = make([]account, b.records+1), cfg.Service.Unordered
+	b.books.accounts, b.books.unordered = hugepage.Make[account](b.records+1), cfg.Service.Unordered
 	b.clients = make([]Client, max(part.share(w.Clients), 1))
 	b.report = Report{Workload: w, Part: part}
 	err := b.each(ctx, "opening clients", len(b.clients), 1, func(ctx context.Context, i, _ int) (err error) {

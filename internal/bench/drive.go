@@ -17,7 +17,6 @@ import (
 const (
 	laneRate       = 250_000
 	laneMinWorkers = 64 // fewer would queue in one lane while another idles
-	laneBuffer     = 1024
 	// With more than a job a beat, all lanes wake together on the beat: waking
 	// the scheduler for each job costs more than the job. The wait counts as latency.
 	beat = 200 * time.Microsecond
@@ -32,6 +31,9 @@ type job struct {
 	seed  uint64
 	phase int
 }
+
+// dismissed is the phase of the job that ends a worker.
+const dismissed = -1
 
 // run is one call of Drive. Its times count from start.
 type run struct {
@@ -84,29 +86,32 @@ func (b *Bench) Drive(ctx context.Context, phases []Phase) ([]PhaseReport, error
 
 	jobs, abandon := context.WithCancel(ctx)
 	defer abandon()
-	lanes := make([]chan job, max(1, min(int(topRate/laneRate)+1, b.workers/laneMinWorkers)))
+	lanes := make([]chan *worker, max(1, min(int(topRate/laneRate)+1, b.workers/laneMinWorkers)))
 	for i := range lanes {
-		lanes[i] = make(chan job, laneBuffer)
+		lanes[i] = make(chan *worker, b.workers/len(lanes)+1)
 	}
-	var ready, busy sync.WaitGroup
+	var busy sync.WaitGroup
 	started := make(chan struct{})
-	ready.Add(b.workers + waiters)
 	for i := range b.workers + waiters {
+		// A context of its own, or every waiting worker would queue on one channel's lock.
+		ctx, cancel := context.WithCancel(jobs)
+		defer cancel() //nolint:gocritic // the worker lasts as long as this call
+		w := r.newWorker(ctx, i)
+		if i < b.workers {
+			busy.Add(1)
+			go w.serve(lanes[i%len(lanes)], &busy)
+			continue
+		}
 		busy.Go(func() {
-			// A context of its own, or every waiting worker would queue on one channel's lock.
-			ctx, cancel := context.WithCancel(jobs)
-			defer cancel()
-			w := r.newWorker(ctx, i)
-			ready.Done()
-			if i < b.workers {
-				w.serve(lanes[i%len(lanes)])
-				return
-			}
 			<-started
 			w.contend(i - b.workers)
 		})
 	}
-	ready.Wait()
+	for i, idle := range lanes {
+		for len(idle) < (Part{i, len(lanes) - 1}).share(b.workers) {
+			time.Sleep(time.Millisecond)
+		}
+	}
 	runtime.GC() // the load's garbage is no part of the first phase
 	r.start = time.Now()
 	close(started)
@@ -143,9 +148,13 @@ func (r *run) jobsPerS(phase int) float64 {
 
 // dispatch hands out one lane's jobs as they fall due. The schedule never
 // slips: when the workers are behind, a job keeps the time at which it was due.
-func (r *run) dispatch(ctx context.Context, jobs chan<- job, lane Part) {
-	defer close(jobs)
+func (r *run) dispatch(ctx context.Context, idle <-chan *worker, lane Part) {
 	workers := lane.share(r.workers)
+	defer func() {
+		for range workers {
+			(<-idle).give(job{phase: dismissed})
+		}
+	}()
 	for phase, end := range r.ends {
 		stream := uint64(len(r.report.Phases)+phase)<<40 | uint64(r.Part.index)<<20 | uint64(lane.index)
 		random := mathrand.New(mathrand.NewPCG(r.Workload.Seed, stream))
@@ -153,7 +162,7 @@ func (r *run) dispatch(ctx context.Context, jobs chan<- job, lane Part) {
 		if r.phases[phase].GrantsPerS == 0 {
 			r.sleepUntil(ctx, begin)
 			for range workers {
-				jobs <- job{begin, random.Uint64(), phase}
+				(<-idle).give(job{begin, random.Uint64(), phase})
 			}
 			continue
 		}
@@ -174,7 +183,7 @@ func (r *run) dispatch(ctx context.Context, jobs chan<- job, lane Part) {
 					nap.For(min(due.Truncate(grid)+grid-now, longestNap))
 				}
 			}
-			jobs <- job{due, random.Uint64(), phase}
+			(<-idle).give(job{due, random.Uint64(), phase})
 		}
 	}
 }

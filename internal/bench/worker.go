@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/lockledger/lockledger"
@@ -19,18 +20,28 @@ const errorPause = 10 * time.Millisecond
 
 // worker does one job at a time, in buffers that it keeps.
 type worker struct {
+	mu    sync.Mutex // held by the worker unless it is idle
+	given sync.Cond
+	job   job
+
 	*run
 	ctx     context.Context
 	number  int32 // from 1
 	client  Client
 	stripe  []phaseStats
 	source  rand.PCG
-	random  *rand.Rand
+	random  rand.Rand
 	held    []holding
 	request Request
 	values  []byte
 	ids     uint64        // Once ids used
 	free    time.Duration // when its last job ended
+
+	// Workers take turns, so each starts its job out of the cache. It helps to lie in one place.
+	room struct {
+		held  [2]holding
+		names [2]string
+	}
 }
 
 func (r *run) newWorker(ctx context.Context, i int) *worker {
@@ -38,44 +49,66 @@ func (r *run) newWorker(ctx context.Context, i int) *worker {
 	// Idle workers take jobs in turn. With a block of workers to each client, only
 	// a few clients would be busy at a time, and the run would sign too little.
 	w.client = r.clients[i%len(r.clients)]
-	w.random = rand.New(&w.source)
+	w.given.L, w.random, w.held, w.request.Names = &w.mu, *rand.New(&w.source), w.room.held[:0], w.room.names[:0]
 	return w
 }
 
 func (w *worker) stopped() bool { return w.late.Load() || w.ctx.Err() != nil }
 
-// serve does a lane's jobs.
-func (w *worker) serve(jobs <-chan job) {
-	for j := range jobs {
-		w.source.Seed(j.seed, 0)
-		now, s := w.now(), &w.stripe[j.phase]
-		if w.phases[j.phase].GrantsPerS == 0 {
-			for ; now < w.ends[j.phase] && !w.stopped(); now = w.free {
-				w.draw()
-				if !w.do(now, j.phase) {
-					time.Sleep(errorPause)
-					w.free = w.now()
-				}
-			}
-			continue
+// serve does a lane's jobs, and queues for the next after each.
+//
+// It waits on a Cond, in a frame with no variable whose address is taken. A
+// channel, a closure or a defer here would each send every idle stack through a
+// list that all the collector's threads share, and make a collection six times as long.
+func (w *worker) serve(idle chan<- *worker, busy *sync.WaitGroup) {
+	w.mu.Lock()
+	for {
+		idle <- w
+		if w.given.Wait(); w.job.phase == dismissed {
+			break
 		}
-		if w.free > j.due {
-			s.queued.Add(1)
-		}
-		if now >= w.ends[j.phase] && w.free > j.due {
-			s.backlog.Add(1)
-		}
-		w.draw()
-		if w.stopped() {
-			// Its age so far is the least that its latency would have been.
-			s.unserved.Add(1)
-			w.record(s, now-j.due, now-j.due)
-			w.free = now
-			continue
-		}
-		s.lateness.add(now - max(j.due, w.free))
-		w.do(j.due, j.phase)
+		w.work(w.job)
 	}
+	busy.Done()
+}
+
+// give is for a worker that has been taken from its lane.
+func (w *worker) give(j job) {
+	w.mu.Lock()
+	w.job = j
+	w.mu.Unlock()
+	w.given.Signal()
+}
+
+func (w *worker) work(j job) {
+	w.source.Seed(j.seed, 0)
+	now, s := w.now(), &w.stripe[j.phase]
+	if w.phases[j.phase].GrantsPerS == 0 {
+		for ; now < w.ends[j.phase] && !w.stopped(); now = w.free {
+			w.draw()
+			if !w.do(now, j.phase) {
+				time.Sleep(errorPause)
+				w.free = w.now()
+			}
+		}
+		return
+	}
+	if w.free > j.due {
+		s.queued.Add(1)
+	}
+	if now >= w.ends[j.phase] && w.free > j.due {
+		s.backlog.Add(1)
+	}
+	w.draw()
+	if w.stopped() {
+		// Its age so far is the least that its latency would have been.
+		s.unserved.Add(1)
+		w.record(s, now-j.due, now-j.due)
+		w.free = now
+		return
+	}
+	s.lateness.add(now - max(j.due, w.free))
+	w.do(j.due, j.phase)
 }
 
 // contend writes the hot record again and again, in the phases that have an i-th waiter.
