@@ -139,6 +139,7 @@ func (c *Coordinator) Step() time.Duration {
 	if rests := c.rests(); c.term == nil && !c.tryOpening() && !rests {
 		c.follow()
 	}
+	c.checkAppeals()
 	next := c.now + followEvery
 	if c.term != nil {
 		next = min(next, c.stepTerm())

@@ -18,10 +18,11 @@ const (
 type intake struct {
 	ready []arrival
 	// Appealed frames skip the queue: witnesses are timing them.
-	appealed []arrival
-	queued   map[core.Peer]int
-	bytes    int
-	urgent   bool // a ready frame is
+	appealed, unchecked []arrival
+	checking            bool
+	queued              map[core.Peer]int
+	bytes               int
+	urgent              bool // a ready frame is
 }
 
 type arrival struct {
@@ -31,16 +32,14 @@ type arrival struct {
 }
 
 // Screen implements core.Screener. Stamping a frame that its worker did not sign would convict this coordinator.
-func (c *Coordinator) Screen(_ core.Peer, m wire.Message) error {
-	switch m := m.(type) {
-	case *wire.Frame:
-		return verify.AllFrames(c.File, c.Shard, []wire.Frame{*m})
-	case *wire.Appeal:
-		return verify.AllFrames(c.File, c.Shard, m.Frames)
+func (c *Coordinator) Screen(m wire.Message) error {
+	if f, ok := m.(*wire.Frame); ok {
+		return verify.AllFrames(c.File, c.Shard, []wire.Frame{*f})
 	}
 	return nil
 }
 
+// admit takes a client's frame, which Screen has checked, or an appealed one.
 func (c *Coordinator) admit(from core.Peer, f *wire.Frame) {
 	in := &c.intake
 	if c.term == nil || in.queued[from] > maxQueuedPerPeer || in.bytes > maxQueued && from.Role != cluster.Witness {
@@ -49,14 +48,42 @@ func (c *Coordinator) admit(from core.Peer, f *wire.Frame) {
 	in.queued[from] += f.Size()
 	in.bytes += f.Size()
 	a := arrival{Frame: f, from: from}
+	if from.Role == cluster.Witness {
+		in.unchecked = append(in.unchecked, a)
+		return
+	}
 	if r := c.routes.byPeer[from]; r != nil && r.macs.For == f.Number {
 		a.macs, in.urgent = r.macs.List, in.urgent || r.macs.Urgent
 	}
-	if from.Role == cluster.Witness {
-		in.appealed = append(in.appealed, a)
-	} else {
-		in.ready = append(in.ready, a)
+	in.ready = append(in.ready, a)
+}
+
+// checkAppeals works beside the core. On the witnesses' links, a flood of appeals would hold up their countersignatures.
+func (c *Coordinator) checkAppeals() {
+	in, t := &c.intake, c.term
+	if in.checking || len(in.unchecked) == 0 {
+		return
 	}
+	arrivals, frames := in.unchecked, make([]wire.Frame, len(in.unchecked))
+	for i, a := range arrivals {
+		frames[i] = *a.Frame
+	}
+	in.unchecked, in.checking = nil, true
+	var valid []bool
+	c.env.Go(func() { valid = verify.Frames(c.File, c.Shard, frames) }, func() {
+		if c.term != t {
+			return
+		}
+		in.checking = false
+		for i, a := range arrivals {
+			if valid[i] {
+				in.appealed = append(in.appealed, a)
+			} else {
+				in.release(a)
+				c.env.Log().Warn("dropped a frame that no enrolled worker signed", "session", a.Session)
+			}
+		}
+	})
 }
 
 func (in *intake) release(a arrival) {
@@ -72,7 +99,7 @@ func (in *intake) waiting() bool { return len(in.ready)+len(in.appealed) > 0 }
 
 // take removes the oldest frames, up to about limit bytes from each queue.
 func (in *intake) take(limit int) (frames []wire.Frame, macs frameMACs) {
-	macs, in.urgent = frameMACs{}, false
+	macs = frameMACs{}
 	for _, queue := range []*[]arrival{&in.appealed, &in.ready} {
 		n := 0
 		for size := 0; n < len(*queue) && size < limit; n++ {
@@ -85,6 +112,7 @@ func (in *intake) take(limit int) (frames []wire.Frame, macs frameMACs) {
 		clear((*queue)[:n])
 		*queue = (*queue)[n:]
 	}
+	in.urgent = in.urgent && len(in.ready) > 0
 	return frames, macs
 }
 

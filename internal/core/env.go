@@ -47,13 +47,13 @@ type Core interface {
 	Step() time.Duration
 }
 
-// Screener is a core that wants messages checked on their way in. That is done
-// on each link's own goroutine, so it costs the core's turn nothing, and a peer
+// Screener is a core that wants clients' messages checked on their way in. That is done
+// on each link's own goroutine, so it costs the core's turn nothing, and a client
 // that sends much waits for its own checks.
 type Screener interface {
 	// Screen may run at any time, and must not touch the core's state. After an
 	// error the core gets neither m nor anything more from that link.
-	Screen(from Peer, m wire.Message) error
+	Screen(m wire.Message) error
 }
 
 // Env is all that a core can do. Only the core's own turn may call it.

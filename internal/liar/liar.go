@@ -110,7 +110,7 @@ func (l *liar) lie() {
 }
 
 // Screen implements core.Screener.
-func (l *liar) Screen(from core.Peer, m wire.Message) error { return l.honest.Screen(from, m) }
+func (l *liar) Screen(m wire.Message) error { return l.honest.Screen(m) }
 
 // Receive implements core.Core.
 func (l *liar) Receive(from core.Peer, m wire.Message) {

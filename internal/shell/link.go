@@ -97,16 +97,18 @@ func (k *link) serve(c *Conn) {
 }
 
 func (k *link) read(c *Conn) error {
-	<-k.loop.started
-	screener, _ := k.loop.core.(core.Screener)
+	var screener core.Screener
+	if k.peer.Role.IsClient() {
+		screener, _ = k.loop.core.(core.Screener)
+	}
 	for {
 		m, size, err := c.read()
 		if err != nil {
 			return err
 		}
 		if screener != nil {
-			if err := screener.Screen(k.peer, m); err != nil {
-				k.loop.log.Warn("hung up", "role", k.peer.Role, "err", err)
+			if err := screener.Screen(m); err != nil {
+				k.loop.log.Warn("hung up on a client", "key", k.peer.Key, "err", err)
 				return err
 			}
 		}

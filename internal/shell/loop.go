@@ -23,8 +23,7 @@ type Loop struct {
 	inbox inbox
 	done  chan struct{}
 
-	core    core.Core
-	started chan struct{} // closed once core is set, which a link dialled in the first turn may precede
+	core core.Core
 
 	// Only the loop's goroutine touches these.
 	links   map[linkID]*link
@@ -36,7 +35,7 @@ type Loop struct {
 
 func newLoop(s *Shell, shard uint16) *Loop {
 	l := &Loop{
-		shell: s, shard: shard, log: s.log.With("shard", shard), done: make(chan struct{}), started: make(chan struct{}),
+		shell: s, shard: shard, log: s.log.With("shard", shard), done: make(chan struct{}),
 		links: make(map[linkID]*link), retries: make(map[linkID]*retry),
 	}
 	l.inbox.init()

@@ -56,7 +56,6 @@ func (s *Shell) Run(shard uint16, newCore func(core.Env) core.Core) *Loop {
 		return l
 	}
 	l.core = newCore((*env)(l))
-	close(l.started)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.loops[shard] != nil {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/wire"
 )
 
 const (
@@ -143,3 +144,30 @@ func (w *World) Break(a, b *Node) {
 
 // Servers lists the witnesses and then the coordinators.
 func (w *World) Servers() []*Node { return slices.Concat(w.Witnesses, w.Coordinators) }
+
+// screening is a client's message on its way to the core. It has a verdict once its check is done.
+type screening struct{ verdict func() }
+
+// screen keeps a link's messages in order. A frame's check takes as long as any job, so a slow node is slow at it.
+func (k *link) screen(screener core.Screener, m wire.Message, receive func()) {
+	l, s := k.server, new(screening)
+	k.screening = append(k.screening, s)
+	done := func() {
+		s.verdict = receive
+		if err := screener.Screen(m); err != nil {
+			s.verdict = func() {
+				l.log.Warn("hung up on a client", "err", err)
+				l.Hangup(k.peer())
+				l.core.Disconnected(k.peer())
+			}
+		}
+		for ; len(k.screening) > 0 && k.screening[0].verdict != nil; k.screening = k.screening[1:] {
+			l.post(k.screening[0].verdict)
+		}
+	}
+	if _, frame := m.(*wire.Frame); frame {
+		l.Go(func() {}, done)
+	} else {
+		done()
+	}
+}

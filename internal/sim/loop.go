@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
-	"github.com/lockledger/lockledger/internal/wire"
 )
 
 const (
@@ -55,18 +54,6 @@ func (l *loop) after(d time.Duration, f func()) {
 func (l *loop) post(f func()) {
 	l.inbox = append(l.inbox, f)
 	l.wake()
-}
-
-func (l *loop) receive(from core.Peer, m wire.Message) {
-	if screener, ok := l.core.(core.Screener); ok {
-		if err := screener.Screen(from, m); err != nil {
-			l.log.Warn("hung up", "err", err)
-			l.Hangup(from)
-			l.core.Disconnected(from)
-			return
-		}
-	}
-	l.core.Receive(from, m)
 }
 
 func (l *loop) wake() {

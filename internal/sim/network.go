@@ -32,6 +32,7 @@ type Packet struct {
 
 // link is one connection between a client and a server.
 type link struct {
+	screening      []*screening
 	client, server *loop
 	number         int
 	// Each end stops hearing the link when it learns of the break.
@@ -172,12 +173,17 @@ func (w *World) arrive(p *Packet) {
 	} else if p.Abroad {
 		from = core.Peer{Role: core.Abroad}
 	}
-	l.post(func() {
+	receive := func() {
 		if p.link == nil || p.link.heardBy(l) {
 			if w.Trace {
 				w.logf("%s <- %s/%d %s", p.To, p.From, p.Shard, describe(m))
 			}
-			l.receive(from, m)
+			l.core.Receive(from, m)
 		}
-	})
+	}
+	if screener, ok := l.core.(core.Screener); ok && from.Role.IsClient() {
+		p.link.screen(screener, m, receive)
+	} else {
+		l.post(receive)
+	}
 }

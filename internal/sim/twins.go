@@ -59,6 +59,8 @@ func (t *twins) deal() {
 	t.hears[1] = ^t.hears[0] | pick(t.run, 0, t.rng.Uint64())
 }
 
+func (t *twins) Screen(m wire.Message) error { return t.cores[0].(core.Screener).Screen(m) }
+
 func (t *twins) Receive(from core.Peer, m wire.Message) {
 	if from.Role != cluster.Witness {
 		t.cores[t.clients>>(from.N%64)&1].Receive(from, m)
