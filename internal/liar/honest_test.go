@@ -90,6 +90,13 @@ func TestAnHonestCoordinatorIsNotAccused(t *testing.T) {
 				})
 			}
 		},
+		"a worker whose signature is false": func(w *world, _, _ []*sim.Client) {
+			c := w.AddClient(cluster.Worker, 0)
+			credential := c.Member.Credential
+			c.Send(0, w.Leader(0), &wire.Frame{Session: 1, Key: credential.Key, Number: 1, Sent: c.Wall(), Start: &wire.Start{
+				Cited: w.Certified(0).Index, Lease: time.Second, Role: credential.Role, Enrolment: credential.Signature,
+			}})
+		},
 		"a worker that signs nonsense": func(w *world, _, _ []*sim.Client) { w.nonsense() },
 	} {
 		t.Run(name, func(t *testing.T) {

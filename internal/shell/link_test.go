@@ -252,3 +252,17 @@ func TestCloseEndsEveryGoroutine(t *testing.T) {
 	w.shell.Close()
 	eventually(t, "the goroutines end", func() bool { return runtime.NumGoroutine() <= before })
 }
+
+func TestWhatFailsItsScreeningEndsTheLinkUnheard(t *testing.T) {
+	n := newNetwork(t)
+	c := n.serve(n.Coordinator(0))
+	client := n.dial(n.Client(cluster.Worker, 0), core.Coordinator(0))
+	ask(t, client)
+	if err := client.Send(&wire.Query{Topic: "false"}, &wire.Hello{}); err != nil {
+		t.Fatal(err)
+	}
+	next(t, c.down)
+	if m, err := receive(t, client); err == nil || len(c.got) > 0 {
+		t.Fatalf("the answer is %v, and the core got %d messages more", m, len(c.got))
+	}
+}

@@ -44,6 +44,13 @@ func (p *probe) Receive(from core.Peer, m wire.Message) {
 	p.got <- received{from, m}
 }
 
+func (p *probe) Screen(m wire.Message) error {
+	if q, ok := m.(*wire.Query); ok && q.Topic == "false" {
+		return errHungUp
+	}
+	return nil
+}
+
 func (p *probe) Disconnected(peer core.Peer) {
 	select {
 	case p.down <- peer:
