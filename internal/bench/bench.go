@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -52,7 +51,7 @@ type Bench struct {
 	errors  tally
 	money   int64 // the sum of all balances when loaded
 	report  Report
-	ballast [][]byte
+	ballast ballast
 }
 
 // Run loads the records, drives the workload's phases and checks the books.
@@ -85,8 +84,8 @@ func Open(ctx context.Context, cfg Config) (*Bench, error) {
 	if b.workers == 0 || b.records < max(w.RecordsPerJob.Read, w.RecordsPerJob.Transfer) {
 		return nil, fmt.Errorf("the workload has too few workers or records for %d parts", part.count())
 	}
-	b.ballast = makeRoom(b.workers)
-	runtime.GC()
+	b.ballast = newBallast(b.workers)
+	b.ballast.collect()
 	b.keys = newZipf(b.records, w.Keys.Zipf, float64(part.index+1)/float64(part.count()))
 	b.books.accounts, b.books.unordered = hugepage.Make[account](b.records+1), cfg.Service.Unordered
 	b.clients = make([]Client, max(part.share(w.Clients), 1))

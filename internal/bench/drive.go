@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	mathrand "math/rand/v2"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -112,7 +111,7 @@ func (b *Bench) Drive(ctx context.Context, phases []Phase) ([]PhaseReport, error
 			time.Sleep(time.Millisecond)
 		}
 	}
-	runtime.GC() // the load's garbage is no part of the first phase
+	b.ballast.collect() // the load's garbage is no part of the first phase
 	r.start = time.Now()
 	close(started)
 	for i, lane := range lanes {

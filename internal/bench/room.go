@@ -1,7 +1,8 @@
 package bench
 
 import (
-	"slices"
+	"runtime"
+	"sync"
 
 	"github.com/lockledger/lockledger/internal/hugepage"
 )
@@ -16,13 +17,31 @@ const (
 	piece = 16 << 20
 )
 
-// makeRoom returns ballast that is never touched. The collector waits for as much
-// garbage again, which goes where the other half of these pieces were: on huge
-// pages, or so wide a heap would cost a page fault for every third grant.
-func makeRoom(workers int) [][]byte {
-	pieces := make([][]byte, 2*min(int64(workers)*roomPerWorker, maxRoom)/piece)
-	for i := range pieces {
-		pieces[i] = hugepage.Make[byte](piece)
+// ballast is never touched. The collector waits for as much garbage again.
+type ballast [][]byte
+
+func newBallast(workers int) ballast {
+	b := make(ballast, min(int64(workers)*roomPerWorker, maxRoom)/piece)
+	for i := range b {
+		b[i] = make([]byte, piece)
 	}
-	return slices.Clone(pieces[len(pieces)/2:])
+	return b
+}
+
+// collect empties the heap and leaves the room for garbage resident, on huge
+// pages, as in a process that has run for a while. After a collection of a heap
+// that is not full, Go returns that room to the system, and jobs wait for it to come back.
+func (b ballast) collect() {
+	runtime.GC()
+	room := make([][]byte, len(b))
+	var wg sync.WaitGroup
+	for i := range room {
+		wg.Go(func() {
+			room[i] = hugepage.Make[byte](piece)
+			clear(room[i])
+		})
+	}
+	wg.Wait()
+	clear(room)
+	runtime.GC()
 }
