@@ -5,7 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
+	"sort"
 	"sync"
 	"time"
 
@@ -118,10 +118,9 @@ func (g *Grant) trustedUntil() time.Duration {
 }
 
 func (g *Grant) find(name string) int {
-	i, ok := slices.BinarySearchFunc(g.request.Op.Claims, name, func(c wire.Claim, name string) int {
-		return strings.Compare(string(c.Name), name)
-	})
-	if !ok || wire.IsOnce(name) {
+	claims := g.request.Op.Claims
+	i := sort.Search(len(claims), func(i int) bool { return string(claims[i].Name) >= name })
+	if i == len(claims) || string(claims[i].Name) != name || wire.IsOnce(name) {
 		panic(fmt.Sprintf("lockledger: the grant does not hold %q", name))
 	}
 	return i

@@ -24,7 +24,7 @@ func TestWhatIsKept(t *testing.T) {
 	l.Age(l.File.Retention + time.Second)
 	l.Stamp(l.Worker(2).Frame(
 		lt.Acquire(1, lock.Exclusive, wire.OncePrefix+"new", "x"), lt.Commit(1, "", "two"), lt.Acquire(2, lock.Exclusive, "held", "x"),
-		wire.Op{Verb: wire.Revoke, Number: 3, Revocation: l.File.Revoke(l.Owner, revoked)}))
+		wire.Op{Verb: wire.Revoke, Number: 3, Revocation: new(l.File.Revoke(l.Owner, revoked))}))
 	l.Age(time.Second)
 
 	path := filepath.Join(t.TempDir(), "backup")

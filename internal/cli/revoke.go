@@ -98,7 +98,7 @@ func (c *revokeCommand) submit(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := cmp.Or(order.Submit(ctx, member, wire.Op{Verb: wire.Revoke, Revocation: revocation})...); err != nil {
+	if err := cmp.Or(order.Submit(ctx, member, wire.Op{Verb: wire.Revoke, Revocation: &revocation})...); err != nil {
 		return fmt.Errorf("the order has not reached every shard, and is safe to repeat: %w", err)
 	}
 	fmt.Printf("Revoked %s in every shard.\n", describeKey(member.File, revocation.Key))

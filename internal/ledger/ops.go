@@ -54,7 +54,7 @@ func (l *Ledger) do(s *session, op *wire.Op, hashes []uint64) wire.Answer {
 	case wire.Evict:
 		return l.evict(s, op.Session)
 	default:
-		return l.revoke(op.Revocation)
+		return l.revoke(*op.Revocation)
 	}
 }
 

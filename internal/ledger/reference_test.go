@@ -167,7 +167,7 @@ func (m *reference) do(id wire.SessionID, op wire.Op, sent int64) wire.Answer {
 		}
 		m.edit(op.Session, func(s *refSession) { s.evicted = true })
 	default:
-		if !m.file.Ordered(op.Revocation) {
+		if !m.file.Ordered(*op.Revocation) {
 			return wire.Denied
 		}
 		m.revoked[op.Revocation.Key] = true

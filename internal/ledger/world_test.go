@@ -166,7 +166,7 @@ func (w *world) op(s *refSession) wire.Op {
 	case w.oneIn(40 * w.maxOps):
 		order := w.File.Revoke(w.Owner, pick(w, w.members).Credential.Key)
 		order.Signature[0] ^= byte(w.rand.IntN(3))
-		return wire.Op{Verb: wire.Revoke, Number: 8, Revocation: order}
+		return wire.Op{Verb: wire.Revoke, Number: 8, Revocation: &order}
 	case w.oneIn(25):
 		return pick(w, []wire.Op{
 			ledgertest.Release(w.rand.Uint64N(s.lastOp + 2)), ledgertest.Commit(w.rand.Uint64N(s.lastOp+2), "a", "b", "c"),

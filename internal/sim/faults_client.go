@@ -50,7 +50,7 @@ func (r *run) evict() { r.bar(r.someClient()) }
 func (r *run) bar(c *Client) {
 	operator := r.AddClient(cluster.Operator, time.Second)
 	r.load.barred[c] = true
-	op := wire.Op{Verb: wire.Revoke, Revocation: r.File.Revoke(r.Owner, c.Member.Credential.Key)}
+	op := wire.Op{Verb: wire.Revoke, Revocation: new(r.File.Revoke(r.Owner, c.Member.Credential.Key))}
 	revoke := r.oneIn(3)
 	for shard := range uint16(r.Shards) {
 		if !revoke {

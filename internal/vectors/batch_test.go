@@ -26,7 +26,7 @@ func everyVerb() []wire.Op {
 	writes, ref := []wire.Write{{Claim: 0, Value: []byte("75")}, {Claim: 2}}, wire.Ref{Shard: 1, Session: session, Op: 4}
 	return []wire.Op{
 		{Verb: wire.Release, Number: 1}, {Verb: wire.Commit, Number: 2, Writes: writes}, {Verb: wire.Evict, Number: 3, Session: 5},
-		{Verb: wire.Revoke, Number: 4, Revocation: x.File.Revoke(x.Owner, outsider.Public())},
+		{Verb: wire.Revoke, Number: 4, Revocation: new(x.File.Revoke(x.Owner, outsider.Public()))},
 		{Verb: wire.Decide, Number: 5, Writes: writes, Across: &wire.Across{Legs: wire.Legs{{Pin: ref, Writes: writes}}}},
 		{Verb: wire.Abandon, Number: 6}, {Verb: wire.Forget, Number: 7}, {Verb: wire.Cite, Number: 8, Shard: 1},
 		{Verb: wire.Pin, Number: 9, Across: &wire.Across{Home: ref}, Claims: acquire("pinned", "pinned too").Claims},

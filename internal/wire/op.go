@@ -43,11 +43,11 @@ type Op struct {
 	Verb       Verb
 	Shard      uint16 // Cite
 	Number     uint64
-	Claims     []Claim            // Acquire, Try, Pin, TryPin
-	Writes     []Write            // Commit, Decide
-	Across     *Across            // Pin, TryPin, Decide
-	Session    SessionID          // Evict
-	Revocation cluster.Revocation // Revoke
+	Claims     []Claim             // Acquire, Try, Pin, TryPin
+	Writes     []Write             // Commit, Decide
+	Across     *Across             // Pin, TryPin, Decide
+	Session    SessionID           // Evict
+	Revocation *cluster.Revocation // Revoke
 }
 
 // Claim names a record to lock. A request's claims ascend by name.
@@ -83,6 +83,9 @@ func (op *Op) Code(c *codec.Coder) {
 	case Evict:
 		codec.U64(c, &op.Session)
 	case Revoke:
+		if c.Reading() || op.Revocation == nil {
+			op.Revocation = new(cluster.Revocation)
+		}
 		c.Fixed(op.Revocation.Key[:])
 		c.Fixed(op.Revocation.Signature[:])
 	default:
