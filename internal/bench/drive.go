@@ -94,7 +94,7 @@ func (b *Bench) Drive(ctx context.Context, phases []Phase) ([]PhaseReport, error
 	for i := range b.workers + waiters {
 		// A context of its own, or every waiting worker would queue on one channel's lock.
 		ctx, cancel := context.WithCancel(jobs)
-		defer cancel() //nolint:gocritic // the worker lasts as long as this call
+		defer cancel()
 		w := r.newWorker(ctx, i)
 		if i < b.workers {
 			busy.Add(1)

@@ -55,7 +55,30 @@ type Claim struct {
 }
 
 // VerifyEach gives the answer of Verify for each claim, faster.
-func VerifyEach(claims []Claim) []bool {
+func VerifyEach(claims []Claim) []bool { return verifyWith(others, claims) }
+
+// VerifyServers is VerifyEach for the few keys of a cluster file, which are worth larger tables.
+func VerifyServers(claims ...Claim) []bool { return verifyWith(servers, claims) }
+
+// verifyWith leaves to the library all that the tables do not accept.
+func verifyWith(ts *tables, claims []Claim) []bool {
+	valid := ts.exact(claims)
+	var rest []Claim
+	for i := range claims {
+		if !valid[i] {
+			rest = append(rest, claims[i])
+		}
+	}
+	verdicts := verifyBatch(rest)
+	for i := range valid {
+		if !valid[i] {
+			valid[i], verdicts = verdicts[0], verdicts[1:]
+		}
+	}
+	return valid
+}
+
+func verifyBatch(claims []Claim) []bool {
 	if len(claims) == 0 {
 		return nil
 	}

@@ -29,7 +29,7 @@ func agree(t *testing.T, c Claim, want bool) {
 	earn(c.Key)
 	earn(honest.Key)
 	for _, batch := range [][]Claim{{c}, {c, honest}, {honest, honest, c}, {c, c}} {
-		if !slices.Equal(VerifyServers(batch...), VerifyEach(batch)) {
+		if !slices.Equal(VerifyServers(batch...), VerifyEach(batch)) || !slices.Equal(verifyBatch(batch), VerifyEach(batch)) {
 			t.Fatalf("the tables disagree on %x", batch)
 		}
 		for i, got := range VerifyEach(batch) {

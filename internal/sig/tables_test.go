@@ -3,6 +3,7 @@ package sig
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
@@ -11,8 +12,9 @@ import (
 
 // earn has a key checked often enough for a table.
 func earn(key PublicKey) {
-	for range tableAfter {
-		tableOf(key)
+	for range max(servers.after, others.after) {
+		servers.of(key)
+		others.of(key)
 	}
 }
 
@@ -24,7 +26,7 @@ func TestTablesMultiplyAsTheLibraryDoes(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		multiples := newTable(public)
+		multiples := newTable(public, 4<<(key%2))
 		for i := range 512 {
 			// The first 256 use every entry of the table, and every carry.
 			n := [32]byte(bytes.Repeat([]byte{byte(i)}, 32))
@@ -52,25 +54,32 @@ func TestHonestSignaturesNeedOnlyTheTables(t *testing.T) {
 		for _, c := range claims {
 			earn(c.Key)
 		}
-		if !exact(claims) {
+		if slices.Contains(append(servers.exact(claims), others.exact(claims)...), false) {
 			t.Fatalf("%x went to the library", claims)
 		}
 	}
 }
 
-func BenchmarkCertificate(b *testing.B) {
-	var certificates [256][]Claim
-	for i := range certificates {
-		for key := range 3 {
-			certificates[i] = append(certificates[i], signed(byte((i+key)%5), byte(i)))
-			earn(certificates[i][key].Key)
+func benchmark(b *testing.B, ts *tables, keys, together int) {
+	b.Helper()
+	claims := make([]Claim, 3000)
+	for i := range claims {
+		k, digest := NewPrivateKey([32]byte{byte(i % keys), byte(i % keys >> 8)}), Hash{byte(i), byte(i >> 8)}
+		claims[i] = Claim{k.Public(), digest, k.Sign(digest)}
+		for range ts.after {
+			ts.of(k.Public())
 		}
 	}
-	for name, verify := range map[string]func([]Claim) []bool{"batch": VerifyEach, "tables": func(c []Claim) []bool { return VerifyServers(c...) }} {
-		b.Run(name, func(b *testing.B) {
-			for i := 0; b.Loop(); i++ {
-				verify(certificates[i%len(certificates)])
+	for i, verify := range []func([]Claim) []bool{verifyBatch, func(c []Claim) []bool { return verifyWith(ts, c) }} {
+		b.Run([]string{"library", "tables"}[i], func(b *testing.B) {
+			for at := 0; b.Loop(); at = (at + together) % len(claims) {
+				verify(claims[at : at+together])
 			}
 		})
 	}
 }
+
+func BenchmarkCertificate(b *testing.B)        { benchmark(b, servers, 5, 3) }
+func BenchmarkFrameOfOneKey(b *testing.B)      { benchmark(b, others, 1, 1) }
+func BenchmarkFrameOf1000Keys(b *testing.B)    { benchmark(b, others, 1000, 1) }
+func Benchmark60FramesOf1000Keys(b *testing.B) { benchmark(b, others, 1000, 60) }

@@ -4,8 +4,8 @@ import (
 	fp "github.com/cloudflare/circl/math/fp25519"
 )
 
-// This file multiplies a fixed point of the curve in 32 additions and no
-// doubling. It takes variable time, so it is for public values only.
+// This file multiplies a fixed point of the curve by additions from a table, with
+// no doubling. It takes variable time, so it is for public values only.
 
 // point is x/z, y/z with t = xy/z, as in RFC 8032, section 5.1.4.
 type point struct{ x, y, z, t fp.Elt }
@@ -13,8 +13,12 @@ type point struct{ x, y, z, t fp.Elt }
 // addend is a point ready to be added: y+x, y-x and 2dxy.
 type addend struct{ sum, difference, product fp.Elt }
 
-// table has (j+1) × 256^i times a point in row i and column j. It takes 384 KiB.
-type table [32][128]addend
+// table has a row for each digit of a scalar, with the point's multiples by 1 to
+// half the radix times that digit's weight. Negative digits stand for the rest.
+type table struct {
+	bits    int // in a digit: 4 takes 48 KiB, and 8 takes 384
+	addends []addend
+}
 
 var (
 	one      = fp.Elt{1}
@@ -102,21 +106,23 @@ func (p *point) add(a *addend, subtract bool) {
 	fp.Mul(&p.t, &e, &h)
 }
 
-func newTable(encoded [32]byte) *table {
-	t, base := new(table), decode(encoded)
-	for i := range t {
-		var multiples [256]point
+func newTable(encoded [32]byte, bits int) *table {
+	t, base := &table{bits, make([]addend, 0, 256/bits<<(bits-1))}, decode(encoded)
+	row := make([]point, 1<<(bits-1))
+	for range 256 / bits {
 		p, step := identity, base.addend()
-		for j := range multiples {
+		for j := range row {
 			p.add(&step, false)
-			multiples[j] = p
+			row[j] = p
 		}
-		multiples[128] = multiples[255]
-		normalize(multiples[:129])
-		for j := range t[i] {
-			t[i][j] = multiples[j].addend()
+		normalize(row)
+		for j := range row {
+			t.addends = append(t.addends, row[j].addend())
 		}
-		base = multiples[128]
+		p.add(&t.addends[len(t.addends)-1], false)
+		row[0] = p
+		normalize(row[:1])
+		base = row[0]
 	}
 	return t
 }
@@ -124,19 +130,19 @@ func newTable(encoded [32]byte) *table {
 // addTimes adds or subtracts n times a table's point, for n below 2^254.
 func (p *point) addTimes(t *table, n *[32]byte, subtract bool) {
 	// Fetched first, the addends wait for memory together.
-	var addends [32]addend
-	var digits [32]int8
-	carry := 0
-	for i, b := range n {
-		digit := int(b) + carry
-		digits[i], carry = int8(digit), (digit+128)>>8
-		if digit -= carry << 8; digit != 0 {
-			addends[i] = t[i][max(digit, -digit)-1]
+	var addends [64]addend
+	var negative [64]bool
+	used, carry, half := 0, 0, 1<<(t.bits-1)
+	for row := range 256 / t.bits {
+		at := row * t.bits
+		digit := int(n[at/8])>>(at%8)&(2*half-1) + carry
+		carry = (digit + half) >> t.bits
+		if digit -= carry << t.bits; digit != 0 {
+			addends[used], negative[used] = t.addends[row*half+max(digit, -digit)-1], digit < 0
+			used++
 		}
 	}
-	for i, digit := range digits {
-		if digit != 0 {
-			p.add(&addends[i], subtract != (digit < 0))
-		}
+	for i := range used {
+		p.add(&addends[i], subtract != negative[i])
 	}
 }

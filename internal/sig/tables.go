@@ -1,0 +1,82 @@
+package sig
+
+import (
+	"crypto/sha512"
+	"sync"
+	"sync/atomic"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+)
+
+// tables keeps a table for each key that signs often. It holds no verdicts.
+type tables struct {
+	bits  int
+	after uint64 // uses, by when a table would have paid for itself
+	limit int64  // keys; then it starts again
+
+	signers sync.Map // by PublicKey
+	added   atomic.Int64
+}
+
+type signer struct {
+	uses  atomic.Uint64
+	table atomic.Pointer[table]
+}
+
+var (
+	servers   = &tables{bits: 8, after: 128, limit: 128} // 48 MiB at most
+	others    = &tables{bits: 4, after: 64, limit: 2048} // 96 MiB
+	baseTable = sync.OnceValue(func() *table { return newTable(*curve.ED25519_BASEPOINT_COMPRESSED, 8) })
+)
+
+// of is nil until the key has earned a table.
+func (ts *tables) of(key PublicKey) *table {
+	found, ok := ts.signers.Load(key)
+	if !ok {
+		if ts.added.Add(1)%ts.limit == 0 {
+			ts.signers.Clear()
+		}
+		found, _ = ts.signers.LoadOrStore(key, new(signer))
+	}
+	s, _ := found.(*signer)
+	if s.table.Load() == nil && s.uses.Add(1) == ts.after && key.Sound() {
+		s.table.Store(newTable(key, ts.bits))
+	}
+	return s.table.Load()
+}
+
+// exact reports for each claim whether the tables show R to be the canonical
+// encoding of sB - kA, as it is in an honest signature. ZIP-215 accepts all those
+// and a few more, so false decides nothing.
+func (ts *tables) exact(claims []Claim) []bool {
+	exact, sums := make([]bool, len(claims)), make([]point, 0, 8)
+	for i := range claims {
+		c := &claims[i]
+		if t, s := ts.of(c.Key), (*[32]byte)(c.Signature[32:]); t != nil && scalar.ScMinimalVartime(s[:]) {
+			sum := identity
+			sum.addTimes(baseTable(), s, false)
+			sum.addTimes(t, new(c.challenge()), true)
+			exact[i], sums = true, append(sums, sum)
+		}
+	}
+	if len(sums) > 0 {
+		normalize(sums)
+	}
+	for i := range claims {
+		if exact[i] {
+			exact[i], sums = sums[0].encode() == [32]byte(claims[i].Signature[:32]), sums[1:]
+		}
+	}
+	return exact
+}
+
+// challenge is the k of RFC 8032.
+func (c *Claim) challenge() (k [32]byte) {
+	message := append(append(append(make([]byte, 0, 96), c.Signature[:32]...), c.Key[:]...), c.Digest[:]...)
+	wide := sha512.Sum512(message)
+	// Both fail only for a wrong length.
+	reduced, _ := new(scalar.Scalar).SetBytesModOrderWide(wide[:])
+	_ = reduced.ToBytes(k[:])
+	return k
+}
