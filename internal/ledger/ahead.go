@@ -1,126 +1,129 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/lockledger/lockledger/internal/codec"
 	"github.com/lockledger/lockledger/internal/prefetch"
 	"github.com/lockledger/lockledger/internal/wire"
 )
 
 // An operation needs three places in memory, each found through the one before,
-// and a cache miss takes as long as running it. So operations are read some way
-// ahead of their turn, and each place is fetched while earlier ones run. Fetching
-// only guesses, and has no say in any result.
+// and each cache miss takes as long as running it. So operations are read in
+// groups, and a group's places are fetched together. Fetching only guesses, and
+// has no say in any result.
 
-const (
-	stride    = 4  // operations from one fetch to the one that needs it
-	readAhead = 16 // holds three strides
-)
+// A group's places fit the nearest two caches.
+const groupSize = 64
 
 // ahead holds what has been read and not yet run.
 type ahead struct {
-	ring  [readAhead]upcoming
-	read  uint
-	coder codec.Coder
+	group  []upcoming
+	coder  codec.Coder
+	hashes []uint64 // of the names that the group claims, in order
+	closed []*request
+	slots  []slot
+	places prefetch.List
 }
 
 // upcoming is an operation, or the start or the broken end of a frame.
 type upcoming struct {
-	frame  *wire.Frame // at its start
-	broken bool
-	op     wire.Op
-	hashes []uint64 // of the names that op claims
-	closes *request // probably
-	slots  []slot   // that op probably needs
+	frame   *wire.Frame // at its start
+	broken  bool
+	session *session // unless it is new
+	op      wire.Op
 }
 
 // run does each frame's operations, up to the first that does not parse.
 func (l *Ledger) run(frames []wire.Frame) {
 	a := &l.work.ahead
-	a.read = 0
 	for i := range frames {
 		f := &frames[i]
-		a.next().frame = f
-		l.advance()
 		s := l.sessions[f.Session]
-		a.coder = codec.Reader(f.Ops)
-		for len(a.coder.Rest()) > 0 {
-			u := a.next()
-			if u.broken = !u.op.Next(&a.coder); !u.broken {
-				l.fetchFirst(s, u)
-			}
-			l.advance()
+		l.upcoming().frame = f
+		for a.coder = codec.Reader(f.Ops); len(a.coder.Rest()) > 0; {
+			u := l.upcoming()
+			u.session, u.broken = s, !u.op.Next(&a.coder)
 		}
 	}
-	for end := a.read; a.read < end+3*stride; {
-		a.next()
-		l.advance()
-	}
+	l.runGroup()
 }
 
-// next returns a blank, which does nothing when it is run.
-func (a *ahead) next() *upcoming {
-	u := &a.ring[a.read%readAhead]
-	u.frame, u.broken, u.op.Verb, u.hashes, u.closes, u.slots = nil, false, 0, u.hashes[:0], nil, u.slots[:0]
+// upcoming adds a blank to the group, once there is room.
+func (l *Ledger) upcoming() *upcoming {
+	a := &l.work.ahead
+	if len(a.group) == groupSize {
+		l.runGroup()
+	}
+	a.group = slices.Grow(a.group, 1)[:len(a.group)+1]
+	u := &a.group[len(a.group)-1]
+	u.frame, u.broken, u.session, u.op.Claims = nil, false, nil, u.op.Claims[:0]
 	return u
 }
 
-// advance moves the pipeline on by one.
-func (l *Ledger) advance() {
+func (l *Ledger) runGroup() {
 	a := &l.work.ahead
-	if a.read >= stride {
-		l.fetchRecords(&a.ring[(a.read-stride)%readAhead])
+	l.fetchCells(a)
+	l.fetchRecords(a)
+	l.fetchContents(a)
+	hashes := a.hashes
+	for i := range a.group {
+		u := &a.group[i]
+		l.take(u, hashes[:len(u.op.Claims)])
+		hashes = hashes[len(u.op.Claims):]
 	}
-	if a.read >= 2*stride {
-		l.fetchContents(&a.ring[(a.read-2*stride)%readAhead])
-	}
-	if a.read >= 3*stride {
-		l.take(&a.ring[(a.read-3*stride)%readAhead])
-	}
-	a.read++
+	a.group, a.hashes, a.closed, a.slots = a.group[:0], a.hashes[:0], a.closed[:0], a.slots[:0]
 }
 
-func (l *Ledger) fetchFirst(s *session, u *upcoming) {
-	for _, c := range u.op.Claims {
-		hash := l.hash(c.Name)
-		u.hashes = append(u.hashes, hash)
-		x := l.table.index(hash)
-		prefetch.Value(&x.cells[x.home(hash)])
-	}
-	if s != nil && len(u.hashes) == 0 {
-		if u.closes = s.requests.Get(u.op.Number); u.closes != nil {
-			prefetch.Value(u.closes)
+// fetchCells fetches what leads to the records: index cells and open requests.
+func (l *Ledger) fetchCells(a *ahead) {
+	for i := range a.group {
+		u := &a.group[i]
+		for _, c := range u.op.Claims {
+			hash := l.hash(c.Name)
+			x := l.table.index(hash)
+			prefetch.Value(&a.places, &x.cells[x.home(hash)])
+			a.hashes = append(a.hashes, hash)
+		}
+		if u.session != nil && len(u.op.Claims) == 0 {
+			if req := u.session.requests.Get(u.op.Number); req != nil {
+				prefetch.Value(&a.places, req)
+				a.closed = append(a.closed, req)
+			}
 		}
 	}
+	a.places.Fetch()
 }
 
-func (l *Ledger) fetchRecords(u *upcoming) {
-	for _, hash := range u.hashes {
+func (l *Ledger) fetchRecords(a *ahead) {
+	for _, req := range a.closed {
+		for i := range req.claims {
+			a.slots = append(a.slots, req.claims[i].Owner.slot)
+		}
+	}
+	for _, hash := range a.hashes {
 		if at, ok := l.table.guess(hash); ok {
-			u.slots = append(u.slots, at)
+			a.slots = append(a.slots, at)
 		}
 	}
-	if u.closes != nil {
-		for i := range u.closes.claims {
-			u.slots = append(u.slots, u.closes.claims[i].Owner.slot)
-		}
+	for _, at := range a.slots {
+		prefetch.Value(&a.places, l.table.at(at))
 	}
-	for _, at := range u.slots {
-		prefetch.Value(l.table.at(at))
+	for _, q := range l.idle[max(len(l.idle)-len(a.hashes), 0):] {
+		prefetch.Value(&a.places, &l.queues[q])
 	}
+	a.places.Fetch()
 }
 
-func (l *Ledger) fetchContents(u *upcoming) {
+func (l *Ledger) fetchContents(a *ahead) {
 	// The processor fetches the rest of a long value by itself.
 	const most = 256
-	for _, at := range u.slots {
+	for _, at := range a.slots {
 		r := l.table.at(at)
-		size := int(r.nameLen)
-		if u.op.Verb != wire.Release {
-			size += min(int(r.valueLen), most)
-		}
-		prefetch.Bytes(l.table.arena.bytes(r.blob, size))
+		prefetch.Slice(&a.places, l.table.arena.bytes(r.blob, int(r.nameLen)+min(int(r.valueLen), most)))
 		if r.queue != 0 {
-			prefetch.Value(&l.queues[r.queue])
+			prefetch.Value(&a.places, &l.queues[r.queue])
 		}
 	}
+	a.places.Fetch()
 }

@@ -13,7 +13,7 @@ import (
 const maxSendLead = int64(time.Second)
 
 // take runs what has been read ahead.
-func (l *Ledger) take(u *upcoming) {
+func (l *Ledger) take(u *upcoming, hashes []uint64) {
 	w := &l.work
 	switch {
 	case u.frame != nil:
@@ -22,8 +22,8 @@ func (l *Ledger) take(u *upcoming) {
 		}
 	case u.broken:
 		l.answer(w.session, u.op.Number, wire.Nonsense)
-	case u.op.Verb != 0:
-		if answer := l.do(w.session, &u.op, u.hashes); answer != 0 {
+	default:
+		if answer := l.do(w.session, &u.op, hashes); answer != 0 {
 			l.answer(w.session, u.op.Number, answer)
 		}
 	}

@@ -33,7 +33,7 @@ func TestUndoneBatchesLeaveNoTrace(t *testing.T) {
 	}, "undone", "expired", "forgotten", "lapsed")
 }
 
-// Only large frames fill the pipeline, and close requests that it has yet to run.
+// Only large frames fill a group, and close requests that the group itself opens.
 func TestLargeBatchesAgreeWithNaiveReference(t *testing.T) {
 	eachWorld(t, *seeds/2, func(w *world) {
 		for range 30 {
