@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lockledger/lockledger/internal/codec"
+	"github.com/lockledger/lockledger/internal/lock"
 	"github.com/lockledger/lockledger/internal/prefetch"
 	"github.com/lockledger/lockledger/internal/wire"
 )
@@ -22,7 +23,7 @@ type ahead struct {
 	coder  codec.Coder
 	hashes []uint64 // of the names that the group claims, in order
 	closed []*request
-	slots  []slot
+	needs  []need
 	places prefetch.List
 }
 
@@ -32,6 +33,12 @@ type upcoming struct {
 	broken  bool
 	session *session // unless it is new
 	op      wire.Op
+}
+
+// need is a record that the group probably needs, and how much of its value.
+type need struct {
+	record *record
+	value  int
 }
 
 // run does each frame's operations, up to the first that does not parse.
@@ -72,7 +79,7 @@ func (l *Ledger) runGroup() {
 		l.take(u, hashes[:len(u.op.Claims)])
 		hashes = hashes[len(u.op.Claims):]
 	}
-	a.group, a.hashes, a.closed, a.slots = a.group[:0], a.hashes[:0], a.closed[:0], a.slots[:0]
+	a.group, a.hashes, a.closed, a.needs = a.group[:0], a.hashes[:0], a.closed[:0], a.needs[:0]
 }
 
 // fetchCells fetches what leads to the records: index cells and open requests.
@@ -96,18 +103,24 @@ func (l *Ledger) fetchCells(a *ahead) {
 }
 
 func (l *Ledger) fetchRecords(a *ahead) {
+	// The processor fetches the rest of a long value by itself.
+	const most = 256
 	for _, req := range a.closed {
 		for i := range req.claims {
-			a.slots = append(a.slots, req.claims[i].Owner.slot)
+			n := need{record: l.record(&req.claims[i])}
+			if req.claims[i].Mode == lock.Exclusive {
+				n.value = most
+			}
+			a.needs = append(a.needs, n)
 		}
 	}
 	for _, hash := range a.hashes {
 		if at, ok := l.table.guess(hash); ok {
-			a.slots = append(a.slots, at)
+			a.needs = append(a.needs, need{l.table.at(at), most})
 		}
 	}
-	for _, at := range a.slots {
-		prefetch.Value(&a.places, l.table.at(at))
+	for _, n := range a.needs {
+		prefetch.Value(&a.places, n.record)
 	}
 	for _, q := range l.idle[max(len(l.idle)-len(a.hashes), 0):] {
 		prefetch.Value(&a.places, &l.queues[q])
@@ -116,11 +129,9 @@ func (l *Ledger) fetchRecords(a *ahead) {
 }
 
 func (l *Ledger) fetchContents(a *ahead) {
-	// The processor fetches the rest of a long value by itself.
-	const most = 256
-	for _, at := range a.slots {
-		r := l.table.at(at)
-		prefetch.Slice(&a.places, l.table.arena.bytes(r.blob, int(r.nameLen)+min(int(r.valueLen), most)))
+	for _, n := range a.needs {
+		r := n.record
+		prefetch.Slice(&a.places, l.table.arena.bytes(r.blob, int(r.nameLen)+min(int(r.valueLen), n.value)))
 		if r.queue != 0 {
 			prefetch.Value(&a.places, &l.queues[r.queue])
 		}

@@ -29,3 +29,10 @@ func (l *List) Fetch() {
 		l.spans = l.spans[:0]
 	}
 }
+
+// Beyond fetches what later appends to s will overwrite: n elements, a kilobyte past its end.
+func Beyond[T any](s []T, n int) {
+	size := unsafe.Sizeof(s[0])
+	start := uintptr(unsafe.Pointer(unsafe.SliceData(s))) + uintptr(len(s))*size + 1024 //nolint:gosec // never dereferenced
+	fetch([]span{{start, start + uintptr(n)*size}})
+}
