@@ -2,7 +2,7 @@ package ledger
 
 import "math/bits"
 
-const arenaPage = 1 << 17
+const arenaPage = 1 << 20
 
 // blob is a place in an arena: page number and offset.
 type blob uint64

@@ -12,7 +12,7 @@ type pages[T any] struct {
 
 func (p *pages[T]) grow(size int) {
 	if len(p.spare) == 0 {
-		p.spare = hugepage.Make[T](size * min(len(p.all)+1, 256))
+		p.spare = hugepage.Make[T](size * min(len(p.all)+1, 32))
 	}
 	p.all, p.spare = append(p.all, p.spare[:size]), p.spare[size:]
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/lockledger/lockledger/internal/lock"
-	"github.com/lockledger/lockledger/internal/prefetch"
 	"github.com/lockledger/lockledger/internal/sig"
 	"github.com/lockledger/lockledger/internal/wire"
 )
@@ -82,7 +81,6 @@ func (l *Ledger) edit(c *claim) (*record, *stepUndo) {
 		l.snapshot.save(r)
 	}
 	j := l.work.journal
-	prefetch.Beyond(j.steps, 1)
 	j.steps = slices.Grow(j.steps, 1)[:len(j.steps)+1]
 	u := &j.steps[len(j.steps)-1]
 	u.claim, u.last, u.touched, u.replaced = c, r.last, r.touched, false

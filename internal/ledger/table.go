@@ -24,7 +24,7 @@ type record struct {
 // nothing in a batch's result may depend on it.
 type slot uint32
 
-const tablePage = 1 << 8
+const tablePage = 1 << 12
 
 // table finds records by name.
 type table struct {

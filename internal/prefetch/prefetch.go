@@ -1,38 +1,37 @@
-// Package prefetch starts to load memory into the cache, without waiting for it.
+// Package prefetch loads scattered memory into the cache. A miss takes 200 ns
+// in a virtual machine, but those of a tight loop overlap.
+//
+// The loads are ordinary ones: the processor drops prefetch instructions when it has many.
 package prefetch
 
 import "unsafe"
 
-// List collects places to fetch. Even a prefetch holds the processor up while it
-// misses the TLB, for some 200 ns in a virtual machine. Back to back, those waits overlap.
-type List struct{ spans []span }
+const line = 64
 
-// A span is only a hint, so it need not keep its memory alive or follow it.
-type span struct{ start, end uintptr }
-
-// Value adds *p to a list.
-func Value[T any](l *List, p *T) { l.add(unsafe.Pointer(p), unsafe.Sizeof(*p)) } //nolint:gosec // never dereferenced
-
-// Slice adds the elements of s to a list.
-func Slice[T any](l *List, s []T) {
-	l.add(unsafe.Pointer(unsafe.SliceData(s)), uintptr(len(s))*unsafe.Sizeof(s[0])) //nolint:gosec // never dereferenced
+// List collects places to fetch.
+type List struct {
+	lines []*byte
+	sum   byte // keeps the loads from being optimised away
 }
 
-func (l *List) add(p unsafe.Pointer, size uintptr) {
-	l.spans = append(l.spans, span{uintptr(p), uintptr(p) + size})
+// Value adds *p to a list.
+func Value[T any](l *List, p *T) {
+	l.Bytes(unsafe.Slice((*byte)(unsafe.Pointer(p)), unsafe.Sizeof(*p))) //nolint:gosec // read and thrown away
+}
+
+// Bytes adds b, which must not be empty.
+func (l *List) Bytes(b []byte) {
+	for i := 0; i < len(b)-1; i += line {
+		l.lines = append(l.lines, &b[i])
+	}
+	l.lines = append(l.lines, &b[len(b)-1])
 }
 
 // Fetch empties the list.
 func (l *List) Fetch() {
-	if len(l.spans) > 0 {
-		fetch(l.spans)
-		l.spans = l.spans[:0]
+	var sum byte
+	for _, p := range l.lines {
+		sum += *p
 	}
-}
-
-// Beyond fetches what later appends to s will overwrite: n elements, a kilobyte past its end.
-func Beyond[T any](s []T, n int) {
-	size := unsafe.Sizeof(s[0])
-	start := uintptr(unsafe.Pointer(unsafe.SliceData(s))) + uintptr(len(s))*size + 1024 //nolint:gosec // never dereferenced
-	fetch([]span{{start, start + uintptr(n)*size}})
+	l.lines, l.sum = l.lines[:0], sum
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/lockledger/lockledger/internal/codec"
 	"github.com/lockledger/lockledger/internal/merkle"
-	"github.com/lockledger/lockledger/internal/prefetch"
 	"github.com/lockledger/lockledger/internal/sig"
 )
 
@@ -48,7 +47,6 @@ func (w *PartWriter) leaf() *sig.Hash {
 // Entry adds an entry, and returns where its hash is once the Hasher has been
 // flushed. Only a grant uses predecessor and value.
 func (w *PartWriter) Entry(l *Link, name []byte, predecessor *Link, value []byte) *sig.Hash {
-	prefetch.Beyond(w.buf, 448)
 	leaf := w.leaf()
 	w.hasher.Leaf(leaf, l.Append(w.extend(LinkSize + 4 + len(name))[:0], name))
 	if !l.Kind.Grants() {
