@@ -222,6 +222,21 @@ func TestLateWritesAreFoundFromTheToleranceOn(t *testing.T) {
 	}
 }
 
+func TestAClientsClockStepAccusesNobody(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	writers, readers := w.contend(5 * ms)
+	for _, c := range []*sim.Client{writers[0], readers[0]} {
+		for _, step := range []time.Duration{-10 * time.Minute, 10 * time.Minute, 500 * ms, -500 * ms} {
+			w.need("commits", w.serves())
+			c.StepWall(step)
+			w.Run(200 * ms)
+		}
+	}
+	for c, made := range w.made {
+		t.Errorf("%s: %s", c, made[0].Summary)
+	}
+}
+
 func TestAStagedCrashLeavesTheVoidReceipt(t *testing.T) {
 	w := newWorld(t, sim.Config{})
 	c, leader := w.client(0), w.Leader(0)

@@ -120,9 +120,11 @@ func (s *Session) stamped(it Certified) {
 func (s *Session) overtaken(it Certified) {
 	d := it.delivery
 	// The request was sent no later than the last frame of its part.
-	sent := s.frames[min(max(stampOf(d.Parts[it.part]).Frame, s.frames[0].Number)-s.frames[0].Number, uint64(len(s.frames)-1))].Sent
+	last := s.frames[min(max(stampOf(d.Parts[it.part]).Frame, s.frames[0].Number)-s.frames[0].Number, uint64(len(s.frames)-1))]
+	// Whatever got ahead was sent before now. More than that is somebody's wrong wall clock.
+	lead := min(time.Duration(it.After.LatestSend-last.Sent), s.now-last.at)
 	// Only the last part is known to be the work of the header's leader.
-	if lead := time.Duration(it.After.LatestSend - sent); lead > s.file.Tolerance && int(it.part) == len(d.Parts)-1 {
+	if lead > s.file.Tolerance && int(it.part) == len(d.Parts)-1 {
 		s.report(evidence.Against(&d.Header, evidence.Overtaken), evidence.Account{Number: it.Ticket, Record: it.Name, Delay: lead}, d)
 	}
 }
