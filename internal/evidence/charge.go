@@ -100,7 +100,7 @@ var provenBy = []struct {
 	err    error
 	charge Charge
 }{
-	{lock.ErrJumped, JumpedQueue}, {lock.ErrOvertaken, PassedOver}, {lock.ErrConflict, Conflict},
+	{lock.ErrJumped, JumpedQueue}, {lock.ErrPassedOver, PassedOver}, {lock.ErrConflict, Conflict},
 	{verify.ErrCarried, ForgedOutcome}, // which may wrap ErrCertificate
 	{verify.ErrValue, StaleValue}, {verify.ErrCertificate, FalseCertificate}, {verify.ErrOrder, Reordered},
 	{verify.ErrFrame, ForgedFrame}, {verify.ErrNotice, ForgedNotice}, {verify.ErrOpening, FalseOpening},

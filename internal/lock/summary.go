@@ -79,12 +79,12 @@ type Summary struct {
 
 // The ways in which a step can break the rules.
 var (
-	ErrConflict  = errors.New("it was granted while a conflicting holder had the lock")
-	ErrJumped    = errors.New("it was granted ahead of an earlier request that still waited")
-	ErrOvertaken = errors.New("a later request had been granted before it")
-	ErrWithheld  = errors.New("it was made to wait for a free lock")
-	ErrTicket    = errors.New("its ticket is not one that could take this step")
-	ErrSummary   = errors.New("its summary does not follow from the one before")
+	ErrConflict   = errors.New("it was granted while a conflicting holder had the lock")
+	ErrJumped     = errors.New("it was granted ahead of an earlier request that still waited")
+	ErrPassedOver = errors.New("a later request had been granted before it")
+	ErrWithheld   = errors.New("it was made to wait for a free lock")
+	ErrTicket     = errors.New("its ticket is not one that could take this step")
+	ErrSummary    = errors.New("its summary does not follow from the one before")
 )
 
 // Holds reports whether an open ticket has been granted.
@@ -108,7 +108,7 @@ func (s *Summary) MayGrant(m Mode, ticket uint64) error {
 	blocker, _ := s.Blocker(m)
 	switch {
 	case s.Granted >= ticket:
-		return ErrOvertaken
+		return ErrPassedOver
 	case m == Exclusive && s.Holders > 0:
 		return ErrConflict
 	case blocker != 0 && blocker < ticket && s.Holds(blocker):

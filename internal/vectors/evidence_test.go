@@ -61,7 +61,7 @@ func (p piece) in(cluster string) piece {
 
 // grantCharge is the specification's table from a grant's failure to its charge.
 var grantCharge = map[string]evidence.Charge{
-	"jumped": evidence.JumpedQueue, "overtaken": evidence.PassedOver, "conflict": evidence.Conflict, "value": evidence.StaleValue,
+	"jumped": evidence.JumpedQueue, "passed-over": evidence.PassedOver, "conflict": evidence.Conflict, "value": evidence.StaleValue,
 	"ticket": evidence.FalseEntry, "summary": evidence.FalseEntry, "predecessor": evidence.FalseEntry,
 }
 

@@ -50,7 +50,7 @@ func must[T any](v T, err error) T {
 var failures = map[string]error{
 	"malformed": codec.ErrMalformed, "cluster": verify.ErrCluster, "chain": verify.ErrChain, "root": verify.ErrRoot,
 	"header": verify.ErrHeader, "certificate": verify.ErrCertificate, "predecessor": verify.ErrPredecessor, "value": verify.ErrValue,
-	"ticket": lock.ErrTicket, "overtaken": lock.ErrOvertaken, "conflict": lock.ErrConflict, "jumped": lock.ErrJumped, "summary": lock.ErrSummary,
+	"ticket": lock.ErrTicket, "passed-over": lock.ErrPassedOver, "conflict": lock.ErrConflict, "jumped": lock.ErrJumped, "summary": lock.ErrSummary,
 	"unsigned": evidence.ErrUnsigned, "no-cheat": evidence.ErrNoCheat,
 }
 

@@ -105,7 +105,7 @@ function checkSigned(cluster: Cluster, { header, body }: ReturnType<typeof readB
 
 const grantCharges: Record<string, Charge> = {
   jumped: "jumped-queue",
-  overtaken: "passed-over",
+  "passed-over": "passed-over",
   conflict: "conflict",
   value: "stale-value",
 };

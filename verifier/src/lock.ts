@@ -51,7 +51,7 @@ export function judge(before: Summary, { kind, mode, ticket: t }: Step): Summary
     if (mode === exclusive && s.oldestExclusive === 0n) s.oldestExclusive = t;
     s.next = successor(s.next);
   }
-  must(s.granted < t, "overtaken", `${grant} after ticket ${s.granted}`);
+  must(s.granted < t, "passed-over", `${grant} after ticket ${s.granted}`);
   must(mode === shared || s.holders === 0, "conflict", `${grant} while the lock was held`);
   const blocker = mode === exclusive ? s.oldest : s.oldestExclusive;
   if (0n < blocker && blocker < t) {
