@@ -8,7 +8,6 @@ import (
 	"github.com/lockledger/lockledger/internal/evidence"
 	"github.com/lockledger/lockledger/internal/history"
 	"github.com/lockledger/lockledger/internal/lock"
-	"github.com/lockledger/lockledger/internal/wire"
 )
 
 func TestPagingReachesEveryTicket(t *testing.T) {
@@ -62,12 +61,5 @@ func TestATicketDrawnAgainIsNotMarked(t *testing.T) {
 	w.mark(jumpBy(evidence.JumpedQueue, lock.Step{Mode: lock.Shared, Ticket: 8}, &lock.Summary{Oldest: 6, OldestExclusive: 7}), 1)
 	if marks := []string{w.Rows[0].Mark, w.Rows[1].Mark}; !slices.Equal(marks, []string{"jumped", ""}) {
 		t.Errorf("the marks are %q", marks)
-	}
-}
-
-func TestJumpAmongFrames(t *testing.T) {
-	j := jumpAmong([]wire.Frame{{Sent: 1, Number: 1}, {Sent: 3, Number: 3}, {Sent: 2, Number: 2}})
-	if j.Earlier.What[:7] != "Frame 2" || j.Later.What[:7] != "Frame 3" {
-		t.Errorf("the jump is %+v", j)
 	}
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/cluster"
 	"github.com/lockledger/lockledger/internal/codec"
+	"github.com/lockledger/lockledger/internal/lock"
 	"github.com/lockledger/lockledger/internal/sig"
 	"github.com/lockledger/lockledger/internal/verify"
 	"github.com/lockledger/lockledger/internal/wire"
@@ -140,6 +141,16 @@ type Verdict struct {
 
 	Piece   []byte  `json:"-"`
 	Exhibit Exhibit `json:"-"`
+	// Broken is set by a proof about one entry, and Swapped by one of reordering:
+	// the frame that was sent first, and the one that was stamped ahead of it.
+	Broken  *Broken  `json:"-"`
+	Swapped []string `json:"-"`
+}
+
+// Broken is a step that the record's state before it forbids.
+type Broken struct {
+	lock.Step
+	Before lock.Summary
 }
 
 // Slot is ID, and for a finding its witnesses. A store keeps one piece for each.

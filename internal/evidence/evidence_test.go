@@ -117,6 +117,19 @@ func TestEachFormVerifiesUntilAnyByteChanges(t *testing.T) {
 	}
 }
 
+func TestAVerdictNamesWhatWasOutOfTurn(t *testing.T) {
+	s := newScene(t)
+	examples := s.examples()
+	v, err := evidence.Make(s.File, examples["batch"].exhibit)
+	if err != nil || len(v.Swapped) != 2 || !strings.HasSuffix(v.Swapped[0], s.queued.Body.Frames[0].Session.String()) {
+		t.Errorf("a reordering: %+v, %v", v, err)
+	}
+	v, err = evidence.Make(s.File, examples["grant"].exhibit)
+	if err != nil || v.Broken == nil || v.Broken.Ticket != 3 || v.Broken.Before.OldestExclusive != 2 {
+		t.Errorf("a jumped queue: %+v, %v", v, err)
+	}
+}
+
 func TestNoProofCanBeMadeOfHonestMessages(t *testing.T) {
 	s := newScene(t)
 	var headers []wire.Header

@@ -89,7 +89,7 @@ func (e *BadDelivery) check(f *cluster.File) (*Verdict, error) {
 		return nil, ErrNoCheat
 	}
 	if bad, ok := errors.AsType[*verify.EntryError](fault); ok {
-		return proven(f, &d.Header, chargeFor(fault, FalseEntry), bad.Name, brokenGrant(bad.Step, bad.Name, &bad.Predecessor.After, bad.Err), "the delivery")
+		return (&Broken{bad.Step, bad.Predecessor.After}).proven(f, &d.Header, bad.Name, bad.Err, "the delivery")
 	}
 	deed, record := fmt.Sprintf("sent %s a delivery that fails its checks: %v", recipient(d), fault), firstRecord(d)
 	if record != nil {
@@ -115,6 +115,14 @@ func firstRecord(d *wire.Delivery) []byte {
 		}
 	}
 	return nil
+}
+
+func (b *Broken) proven(f *cluster.File, h *wire.Header, name []byte, fault error, signed string) (*Verdict, error) {
+	v, err := proven(f, h, chargeFor(fault, FalseEntry), name, brokenGrant(b.Step, name, &b.Before, fault), signed)
+	if err == nil {
+		v.Broken = b
+	}
+	return v, err
 }
 
 // brokenGrant puts a failed check of an entry into words.
@@ -163,6 +171,7 @@ func (e *BadBatch) check(f *cluster.File) (*Verdict, error) {
 		return nil, ErrNoCheat
 	}
 	charge, deed, record := chargeFor(fault, FalseBatch), fmt.Sprintf("signed a batch that fails its checks: %v", fault), []byte(nil)
+	var swapped []string
 	switch frames := body.Frames; charge {
 	case Reordered:
 		i := 1
@@ -170,16 +179,24 @@ func (e *BadBatch) check(f *cluster.File) (*Verdict, error) {
 			i++
 		}
 		deed = fmt.Sprintf("stamped %s ahead of %s, which by the workers' signed send times comes first", describe(&frames[i-1]), describe(&frames[i]))
-		record = FirstClaim(&frames[i], lock.Shared)
+		record, swapped = FirstClaim(&frames[i], lock.Shared), []string{frameName(&frames[i]), frameName(&frames[i-1])}
 	case ForgedFrame:
 		forged := &frames[slices.Index(verify.Frames(f, e.Header.Shard, frames), false)]
 		deed, record = fmt.Sprintf("stamped %s, which no enrolled worker signed for this shard", describe(forged)), FirstClaim(forged, lock.Shared)
 	}
-	return proven(f, &e.Header, charge, record, deed, "the batch")
+	v, err := proven(f, &e.Header, charge, record, deed, "the batch")
+	if err == nil {
+		v.Swapped = swapped
+	}
+	return v, err
+}
+
+func frameName(f *wire.Frame) string {
+	return fmt.Sprintf("frame %d of session %v", f.Number, f.Session)
 }
 
 func describe(f *wire.Frame) string {
-	text := fmt.Sprintf("frame %d of session %v", f.Number, f.Session)
+	text := frameName(f)
 	if name := FirstClaim(f, lock.Shared); name != nil {
 		text += fmt.Sprintf(" (it asks for %q)", name)
 	}
@@ -228,7 +245,7 @@ func (e *BadGrant) check(f *cluster.File) (*Verdict, error) {
 	before, prev := &e.Before, e.Before.Hash(e.Before.Name)
 	for _, g := range body.Grants {
 		if fault := Forbids(&before.Link, g.Step); g.Prev == prev && fault != nil {
-			return proven(f, &e.Batch.Header, chargeFor(fault, FalseEntry), before.Name, brokenGrant(g.Step, before.Name, &before.After, fault),
+			return (&Broken{g.Step, before.After}).proven(f, &e.Batch.Header, before.Name, fault,
 				"the batch, which lists the grant and the hash of the record's entry before it")
 		}
 	}
