@@ -118,7 +118,7 @@ func (c *benchCommand) measureLocal(ctx context.Context, w bench.Workload) error
 	// A quorum hides a crash from the workers, but the figures would be those of a smaller cluster.
 	for _, n := range running.Nodes() {
 		if n.PID() == 0 && ctx.Err() == nil {
-			fmt.Fprintf(os.Stderr, "warning: %s stopped during the run; --dir keeps its log\n", n.Name)
+			err = errors.Join(err, fmt.Errorf("%s stopped during the run; --dir keeps its log", n.Name))
 		}
 	}
 	return err
