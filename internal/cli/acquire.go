@@ -90,8 +90,3 @@ func (p ProofFlag) save(g *lockledger.Grant) error {
 	}
 	return os.WriteFile(p.Proof, g.Proof(), 0o600)
 }
-
-func isTerminal(f *os.File) bool {
-	info, err := f.Stat()
-	return err == nil && info.Mode()&os.ModeCharDevice != 0
-}

@@ -167,24 +167,6 @@ func auditArchive(ctx context.Context, a *audit.Audit, dir string, file *cluster
 	return a.Archive(ctx, opened)
 }
 
-func (c *verifyCommand) verifyArchive(ctx context.Context, file *cluster.File) error {
-	a := audit.New(file, audit.Terms{})
-	err := auditArchive(ctx, a, c.File, file)
-	if err = errors.Join(err, a.Forged()); err != nil {
-		err = fmt.Errorf("%s does not verify: %w", c.File, err)
-	}
-	result := newAudited(a.Report(), err)
-	result.Kind, result.Cluster, result.Report = "archive", newTrusted(file), nil
-	return errors.Join(err, c.report(result, func() {
-		if printRuns(result.Runs); err == nil {
-			fmt.Println("Valid archive. Every batch was signed by a coordinator, certified by a majority of witnesses, and keeps the lock rules.")
-			result.Cluster.print()
-		}
-	}))
-}
-
-const secondsLayout = "2006-01-02 15:04:05"
-
 func printRuns(runs []audit.Run) {
 	for _, r := range runs {
 		if r.Skipped > 0 {

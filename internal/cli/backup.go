@@ -49,13 +49,6 @@ func (f CutFlags) cut(ctx context.Context, member *cluster.Member) (*follow.Cut,
 	return cut, err
 }
 
-func refuseExisting(path string) error {
-	if exists(path) {
-		return fmt.Errorf("%s exists; choose another name", path)
-	}
-	return nil
-}
-
 type backupCommand struct {
 	File string `arg:"" help:"The file to make."`
 	CutFlags

@@ -50,12 +50,3 @@ func (c *evictCommand) Run(ctx context.Context) error {
 	fmt.Printf("Evicted %s. Its locks pass on when its lease has run out.\n", c.Session)
 	return nil
 }
-
-// client is member, for a command that opens a session.
-func (p ProfileFlag) client() (*cluster.Member, error) {
-	member, err := p.member()
-	if err == nil && !member.Credential.Role.IsClient() {
-		return nil, fmt.Errorf("%s is a %s's directory, not a client's", p.Profile, member.Credential.Role)
-	}
-	return member, err
-}

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"os"
 
 	"github.com/lockledger/lockledger"
@@ -34,4 +35,13 @@ func (j JSONFlag) report(v any, text func()) error {
 	out := json.NewEncoder(os.Stdout)
 	out.SetIndent("", "  ")
 	return out.Encode(v)
+}
+
+// client is member, for a command that opens a session.
+func (p ProfileFlag) client() (*cluster.Member, error) {
+	member, err := p.member()
+	if err == nil && !member.Credential.Role.IsClient() {
+		return nil, fmt.Errorf("%s is a %s's directory, not a client's", p.Profile, member.Credential.Role)
+	}
+	return member, err
 }

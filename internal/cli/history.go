@@ -12,6 +12,7 @@ import (
 	"github.com/lockledger/lockledger/internal/archive"
 	"github.com/lockledger/lockledger/internal/cluster"
 	"github.com/lockledger/lockledger/internal/history"
+	"github.com/lockledger/lockledger/internal/inspect"
 	"github.com/lockledger/lockledger/internal/verify"
 )
 
@@ -114,7 +115,7 @@ func (c *historyCommand) print(h *history.History) {
 			}
 		})
 	}
-	switch name := printableName(h.Name); {
+	switch name := inspect.Printable(h.Name); {
 	case h.Fault != nil:
 		return
 	case h.Total == 0:

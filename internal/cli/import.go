@@ -85,13 +85,11 @@ func (c *importCommand) Run(ctx context.Context) error {
 }
 
 func (c *importCommand) read(ctx context.Context) (table *dataset.Table, err error) {
-	in := os.Stdin
-	if c.File != "-" {
-		if in, err = os.Open(c.File); err != nil {
-			return nil, err
-		}
-		defer in.Close()
+	in, err := openInput(c.File)
+	if err != nil {
+		return nil, err
 	}
+	defer in.Close()
 	defer showProgress(func() string { return "checking " + c.File })()
 	type outcome struct {
 		table *dataset.Table

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"github.com/lockledger/lockledger/internal/cluster"
@@ -56,9 +55,4 @@ func checkOut(dir string, key sig.PublicKey) error {
 		return fmt.Errorf("%s holds another key than %s; choose another --out", dir, key)
 	}
 	return nil
-}
-
-func exists(path string) bool {
-	_, err := os.Lstat(path)
-	return err == nil
 }

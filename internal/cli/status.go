@@ -4,10 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -57,14 +55,6 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("%s is not safe to stop: wait until more of the others are in good standing and have caught up", c.SafeToStop)
 	}
 	return nil
-}
-
-// columns prints aligned rows, whose cells are separated by tabs.
-func columns(heading string, rows func(io.Writer)) {
-	out := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(out, heading)
-	rows(out)
-	_ = out.Flush() // as for any other printing
 }
 
 func printStatus(c *inspect.Cluster) {

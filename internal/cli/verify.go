@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/audit"
 	"github.com/lockledger/lockledger/internal/cluster"
 	"github.com/lockledger/lockledger/internal/evidence"
 	"github.com/lockledger/lockledger/internal/lock"
@@ -101,13 +102,11 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 }
 
 func (c *verifyCommand) read() (content []byte, err error) {
-	in := os.Stdin
-	if c.File != "-" {
-		if in, err = os.Open(c.File); err != nil {
-			return nil, err
-		}
-		defer in.Close()
+	in, err := openInput(c.File)
+	if err != nil {
+		return nil, err
 	}
+	defer in.Close()
 	if content, err = io.ReadAll(io.LimitReader(in, evidence.MaxSize+1)); len(content) > evidence.MaxSize {
 		return nil, fmt.Errorf("%s is larger than any evidence, %d MiB", c.File, evidence.MaxSize>>20)
 	}
@@ -169,4 +168,20 @@ func printEntries(entries []provenEntry) {
 			e.Coordinator, e.Shard, e.Epoch, e.Batch, strings.Join(e.Witnesses, ", "), e.Time.Format("2006-01-02 15:04:05.000 MST"))
 	}
 	fmt.Println("The order was checked against the entry before each grant. Older history rests on those witnesses' word.")
+}
+
+func (c *verifyCommand) verifyArchive(ctx context.Context, file *cluster.File) error {
+	a := audit.New(file, audit.Terms{})
+	err := auditArchive(ctx, a, c.File, file)
+	if err = errors.Join(err, a.Forged()); err != nil {
+		err = fmt.Errorf("%s does not verify: %w", c.File, err)
+	}
+	result := newAudited(a.Report(), err)
+	result.Kind, result.Cluster, result.Report = "archive", newTrusted(file), nil
+	return errors.Join(err, c.report(result, func() {
+		if printRuns(result.Runs); err == nil {
+			fmt.Println("Valid archive. Every batch was signed by a coordinator, certified by a majority of witnesses, and keeps the lock rules.")
+			result.Cluster.print()
+		}
+	}))
 }

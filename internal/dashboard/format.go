@@ -3,7 +3,6 @@ package dashboard
 import (
 	"html/template"
 	"math"
-	"strconv"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -13,7 +12,7 @@ import (
 )
 
 var formats = template.FuncMap{
-	"name":     printable,
+	"name":     inspect.Printable,
 	"count":    count,
 	"int":      func(n int) string { return count(float64(n)) },
 	"duration": duration,
@@ -26,15 +25,6 @@ var formats = template.FuncMap{
 
 func part(all []*evidence.Verdict, from, to int) []*evidence.Verdict {
 	return all[min(from, len(all)):min(to, len(all))]
-}
-
-// printable quotes a name that has invisible characters, which could make it
-// pass for another or turn the text beside it around.
-func printable(name string) string {
-	if quoted := strconv.Quote(name); quoted[1:len(quoted)-1] != name {
-		return quoted
-	}
-	return name
 }
 
 func count(n float64) string { return humanize.Comma(int64(math.Round(n))) }

@@ -6,6 +6,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -56,4 +58,13 @@ func (s *Shard) Err() error {
 		return nil
 	}
 	return fmt.Errorf("shard %d is not serving: %s", s.Number, s.Problem)
+}
+
+// Printable quotes a record's name if it could break a table, steer a terminal,
+// pass for another or turn the text beside it around.
+func Printable(name string) string {
+	if quoted := strconv.Quote(name); quoted[1:len(quoted)-1] != name || strings.Contains(name, " ") {
+		return quoted
+	}
+	return name
 }
