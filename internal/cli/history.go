@@ -12,7 +12,6 @@ import (
 	"github.com/lockledger/lockledger/internal/archive"
 	"github.com/lockledger/lockledger/internal/cluster"
 	"github.com/lockledger/lockledger/internal/history"
-	"github.com/lockledger/lockledger/internal/inspect"
 	"github.com/lockledger/lockledger/internal/verify"
 )
 
@@ -115,7 +114,7 @@ func (c *historyCommand) print(h *history.History) {
 			}
 		})
 	}
-	switch name := inspect.Printable(h.Name); {
+	switch name := oneWord(h.Name); {
 	case h.Fault != nil:
 		return
 	case h.Total == 0:

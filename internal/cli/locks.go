@@ -74,7 +74,7 @@ func printLocks(locks *witness.Locks) {
 	columns("RECORD\tMODE\tHOLDERS\tWAITERS\tOLDEST HOLDER'S SESSION", func(out io.Writer) {
 		for _, l := range locks.Records {
 			first := l.Tickets[0]
-			fmt.Fprintf(out, "%s\t%s\t%d\t%s\t%s\n", inspect.Printable(string(l.Name)), first.Mode, l.Holders, waiters(&l), sessionOf(first))
+			fmt.Fprintf(out, "%s\t%s\t%d\t%s\t%s\n", oneWord(string(l.Name)), first.Mode, l.Holders, waiters(&l), sessionOf(first))
 		}
 	})
 	if more := locks.Locked - len(locks.Records); more > 0 {
@@ -84,7 +84,7 @@ func printLocks(locks *witness.Locks) {
 
 func printQueue(locks *witness.Locks) {
 	l := &locks.Records[0]
-	fmt.Printf("%s: version %d, holders %d, waiters %s\n", inspect.Printable(string(l.Name)), l.Version, l.Holders, waiters(l))
+	fmt.Printf("%s: version %d, holders %d, waiters %s\n", oneWord(string(l.Name)), l.Version, l.Holders, waiters(l))
 	columns("TICKET\tSTATE\tMODE\tSESSION\tLEASE\tKEY", func(out io.Writer) {
 		for _, t := range l.Tickets {
 			state := "waits"
@@ -118,7 +118,7 @@ func (c *locksCommand) hottest(ctx context.Context, member *cluster.Member) erro
 	return c.report(hot, func() {
 		columns("RECORD\tSHARED/S\tEXCLUSIVE/S", func(out io.Writer) {
 			for _, h := range hot {
-				fmt.Fprintf(out, "%s\t%.0f\t%.0f\n", inspect.Printable(h.Name), h.Shared, h.Exclusive)
+				fmt.Fprintf(out, "%s\t%.0f\t%.0f\n", oneWord(h.Name), h.Shared, h.Exclusive)
 			}
 		})
 	})

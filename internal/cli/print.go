@@ -4,7 +4,11 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strconv"
+	"strings"
 	"text/tabwriter"
+
+	"github.com/lockledger/lockledger/internal/inspect"
 )
 
 // This file holds what several commands print with.
@@ -22,4 +26,12 @@ func columns(heading string, rows func(io.Writer)) {
 func isTerminal(f *os.File) bool {
 	info, err := f.Stat()
 	return err == nil && info.Mode()&os.ModeCharDevice != 0
+}
+
+// oneWord keeps a record's name in one column, for awk and the like.
+func oneWord(name string) string {
+	if strings.Contains(name, " ") {
+		return strconv.Quote(name)
+	}
+	return inspect.Printable(name)
 }

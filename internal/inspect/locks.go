@@ -60,10 +60,10 @@ func (s *Shard) Err() error {
 	return fmt.Errorf("shard %d is not serving: %s", s.Number, s.Problem)
 }
 
-// Printable quotes a record's name if it could break a table, steer a terminal,
+// Printable quotes a record's name if it could steer a terminal,
 // pass for another or turn the text beside it around.
 func Printable(name string) string {
-	if quoted := strconv.Quote(name); quoted[1:len(quoted)-1] != name || strings.Contains(name, " ") {
+	if quoted := strconv.Quote(name); quoted[1:len(quoted)-1] != name || strings.TrimSpace(name) != name {
 		return quoted
 	}
 	return name
