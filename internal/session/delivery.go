@@ -56,6 +56,9 @@ type partialKey struct {
 }
 
 func (s *Session) receiveDelivery(from core.Peer, d *wire.Delivery) {
+	if s.pestered(from, d) {
+		return
+	}
 	if from.Role == cluster.Witness {
 		if d = s.assemble(d); d == nil {
 			return

@@ -24,6 +24,14 @@ func (void) Rand() uint64                 { return 3 }
 func (void) Send(core.Peer, wire.Message) {}
 func (void) Log() *slog.Logger            { return slog.New(slog.DiscardHandler) }
 
+// hangups counts them.
+type hangups struct {
+	void
+	count *int
+}
+
+func (h hangups) Hangup(core.Peer) { *h.count++ }
+
 type deaf struct{}
 
 func (deaf) Granted()    {}
@@ -81,5 +89,20 @@ func TestReceiptsTakeBoundedMemory(t *testing.T) {
 	}
 	if n := len(s.evidence.receipts.open); n == 0 || (n-1)*wire.Size(d) > maxReceiptBytes {
 		t.Errorf("it keeps %d receipts of %d bytes", n, wire.Size(d))
+	}
+}
+
+func TestOnlyTheLeaderMayDeliverWithoutEnd(t *testing.T) {
+	l := lt.New(t, cluster.Generate(1, 3, 2, 1))
+	d := l.Stamp(l.Worker(2).Frame(lt.Acquire(1, lock.Shared, "a"))).Deliver(2, 0)
+	for from, want := range []int{0, 100 - maxStrays/leastStray} {
+		s, count := waiting(l.Fixture), 0
+		s.env = hangups{count: &count}
+		for range 100 {
+			s.Receive(core.Coordinator(from), d)
+		}
+		if count != want {
+			t.Errorf("it turned away %d of coordinator %d's deliveries, not %d", count, from, want)
+		}
 	}
 }

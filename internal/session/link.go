@@ -19,6 +19,10 @@ const (
 	// Following a leader costs a frame, and a resend of all others. A coordinator's
 	// own word can cause only this many between two appeals or certified frames.
 	maxHints = 8
+	// Coordinators that the session does not follow may have this many bytes of
+	// deliveries checked, and one more delivery, between two appeals or changes of leader.
+	maxStrays  = 1 << 20
+	leastStray = 16 << 10 // what a certificate's check is worth
 	// Patience is how long callers wait for a cluster that certifies nothing.
 	Patience = 30 * time.Second
 )
@@ -41,6 +45,7 @@ type link struct {
 	appealAt time.Duration
 	appeals  int // since the last progress
 	hints    int // see maxHints
+	strays   int // see maxStrays
 	// waited is the time between those appeals. It leaves out the client's own pauses.
 	waited time.Duration
 }
@@ -99,6 +104,21 @@ func (s *Session) receiveLead(from core.Peer, m *wire.Lead) {
 	}
 }
 
+// pestered hangs up on a coordinator that does not lead and keeps delivering.
+// Checking all that it sent would delay the leader's answers.
+func (s *Session) pestered(from core.Peer, d *wire.Delivery) bool {
+	l := &s.link
+	if from.Role != cluster.Coordinator || from.N == l.leader {
+		return false
+	}
+	if l.strays >= maxStrays {
+		s.env.Hangup(from)
+		return true
+	}
+	l.strays += max(wire.Size(d), leastStray)
+	return false
+}
+
 // date chooses the batch that the session's first frame will cite.
 func (s *Session) date(index uint64) {
 	if s.number == 0 {
@@ -116,7 +136,7 @@ func (s *Session) follow(leader int, epoch wire.Epoch) bool {
 	if leader == l.leader && epoch == l.epoch {
 		return false
 	}
-	l.leader, l.epoch, l.greeted = leader, epoch, true
+	l.leader, l.epoch, l.greeted, l.strays = leader, epoch, true, 0
 	s.resend()
 	if s.requests.Len()+len(s.frames) == 0 {
 		return false
@@ -177,7 +197,7 @@ func (s *Session) stepLink() time.Duration {
 // They answer with who leads, and with the part that stamps the new frame.
 func (s *Session) appeal() {
 	l := &s.link
-	l.appealAt, l.searching, l.hints = s.now, true, 0
+	l.appealAt, l.searching, l.hints, l.strays = s.now, true, 0, 0
 	l.appeals++
 	s.stalled.Store(true)
 	if l.cited {
