@@ -14,7 +14,6 @@ import (
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/session"
 	"github.com/lockledger/lockledger/internal/shell"
-	"github.com/lockledger/lockledger/internal/span"
 	"github.com/lockledger/lockledger/internal/wire"
 )
 
@@ -150,86 +149,4 @@ func (s *shard) close() {
 	case <-time.After(closeTimeout):
 	}
 	s.loop.Do(s.session.Abandon)
-}
-
-// Acquire waits for all the locks, and returns their records' values. Requests
-// are served in the order of their receipts, and one request joins all its
-// queues in a shard at once and takes shards in a fixed order, so requests
-// cannot deadlock; a caller that holds one grant while it waits for another can.
-// If ctx ends first, the request leaves the queues.
-func (c *Client) Acquire(ctx context.Context, locks ...Lock) (*Grant, error) {
-	return c.acquire(ctx, wire.Acquire, locks)
-}
-
-// TryAcquire is Acquire, but gives [ErrBusy] and takes nothing if it would have to wait.
-func (c *Client) TryAcquire(ctx context.Context, locks ...Lock) (*Grant, error) {
-	return c.acquire(ctx, wire.Try, locks)
-}
-
-// Get returns the records' values at one moment: nil for one never written.
-func (c *Client) Get(ctx context.Context, names ...string) ([][]byte, error) {
-	locks := make([]Lock, len(names))
-	for i, name := range names {
-		locks[i] = Shared(name)
-	}
-	g, err := c.Acquire(ctx, locks...)
-	if err != nil {
-		return nil, err
-	}
-	values := make([][]byte, len(names))
-	for i, name := range names {
-		values[i] = g.Value(name)
-	}
-	g.drop()
-	return values, nil
-}
-
-func (c *Client) submit(g *Grant) bool {
-	file, wanted := c.member.File, g.request.Op.Claims
-	n := file.ShardOf(wanted[0].Name)
-	for _, claim := range wanted[1:] {
-		if file.ShardOf(claim.Name) != n {
-			g.span = span.Submit((*sessions)(c), file, &g.request.Op, g.request.Watcher)
-			return true
-		}
-	}
-	g.shard = c.shard(n)
-	return g.shard.loop.Leave(func() { g.shard.session.Submit(&g.request) })
-}
-
-// sessions is a Client as package span sees it.
-type sessions Client
-
-func (c *sessions) Do(n uint16, f func()) bool { return (*Client)(c).shard(n).loop.Do(f) }
-
-func (c *sessions) Session(n uint16) *session.Session { return c.shards[n].session }
-
-func (c *Client) acquire(ctx context.Context, verb wire.Verb, locks []Lock) (*Grant, error) {
-	g := &Grant{client: c, events: make(chan struct{}, 2)}
-	wanted, err := claims(g.oneClaim[:0], g.names[:0], locks)
-	if err != nil {
-		return nil, err
-	}
-	if ctx.Err() != nil {
-		return nil, context.Cause(ctx)
-	}
-	g.request.Op, g.request.Watcher = wire.Op{Verb: verb, Claims: wanted}, (*watcher)(g)
-	if c.closed.Load() || !c.submit(g) {
-		return nil, ErrClosed
-	}
-	if err := g.await(ctx); err != nil {
-		g.drop()
-		return nil, err
-	}
-	if !g.granted {
-		return nil, g.err
-	}
-	g.patient = !g.request.Awaited()
-	for i, claim := range wanted {
-		if wire.IsOnce(claim.Name) && g.record(i).Version > 0 {
-			g.drop()
-			return nil, fmt.Errorf("%w: %q", ErrAlreadyCommitted, claim.Name[1:])
-		}
-	}
-	return g, nil
 }

@@ -10,13 +10,15 @@ import (
 	"os"
 	"strings"
 	"time"
+
+	"github.com/lockledger/lockledger"
 )
 
 // Limits of one request, as the public API states them, and of a workload.
 const (
-	maxRequestRecords = 256
-	maxValueBytes     = 64 << 10
-	maxRequestBytes   = 1 << 20
+	maxRequestRecords = lockledger.MaxRecords
+	maxValueBytes     = lockledger.MaxValue
+	maxRequestBytes   = lockledger.MaxCommit
 	maxRecords        = 1_000_000_000
 	maxWorkers        = 1_000_000
 	maxPhases         = 100

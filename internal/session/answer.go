@@ -16,7 +16,7 @@ func (s *Session) note(it Certified) (*Request, error) {
 	switch {
 	case r == nil && it.Answer == wire.NotOpen && it.Op <= s.lastOp:
 		return nil, nil // the release of a request that had already ended
-	case r == nil:
+	case r == nil || r.Op.Number != it.Op:
 		return nil, ErrUnasked
 	case it.Answer != 0:
 		if r.answer != 0 || r.over() {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/lockledger/lockledger/internal/cluster"
 	"github.com/lockledger/lockledger/internal/core"
-	"github.com/lockledger/lockledger/internal/sig"
 	"github.com/lockledger/lockledger/internal/verify"
 	"github.com/lockledger/lockledger/internal/wire"
 )
@@ -35,24 +34,9 @@ type Source struct {
 // Set reports whether the item has arrived.
 func (s Source) Set() bool { return s.delivery != nil }
 
-// Proof returns what shows the item to an outsider. Few are ever asked for, so
-// it parses the delivery again rather than have every grant keep a tree.
-func (s Source) Proof() wire.Shown {
-	parts, err := verify.Delivery(s.delivery)
-	if err != nil {
-		panic("session: a checked delivery has changed: " + err.Error())
-	}
-	return wire.Show(s.delivery, parts[s.part:], int(s.index))
-}
-
 type certified struct {
 	delivery *wire.Delivery
 	parts    []*wire.Part
-}
-
-type partialKey struct {
-	header sig.Hash
-	epoch  wire.Epoch
 }
 
 func (s *Session) receiveDelivery(from core.Peer, d *wire.Delivery) {
@@ -81,38 +65,6 @@ func (s *Session) receiveDelivery(from core.Peer, d *wire.Delivery) {
 	default:
 		s.accept(from, &certified{d, parts})
 	}
-}
-
-// refuse acts on nothing in a delivery, and asks the witnesses for the truth.
-func (s *Session) refuse(from core.Peer, d *wire.Delivery, err error) {
-	s.caught(from, d, err)
-	// Later appeals are left to their timer, which also counts towards giving up.
-	if s.link.appeals == 0 && s.now-s.link.appealAt >= appealAfter {
-		s.appeal()
-	}
-}
-
-// assemble joins witnesses' deliveries of one batch until they make a certificate.
-func (s *Session) assemble(d *wire.Delivery) *wire.Delivery {
-	if s.partial == nil || len(s.partial) > 16 {
-		s.partial = map[partialKey]*wire.Delivery{}
-	}
-	key := partialKey{d.Header.Digest(s.file.ID), d.Certificate.Epoch}
-	whole := *d
-	if before := s.partial[key]; before != nil {
-		if len(before.Parts) > len(d.Parts) {
-			whole.Parts = before.Parts
-		}
-		for _, signer := range before.Certificate.Signers {
-			whole.Certificate.Add(signer)
-		}
-	}
-	if len(whole.Certificate.Signers) < s.file.Shards[s.Shard].Quorum() {
-		s.partial[key] = &whole
-		return nil
-	}
-	s.partial = nil
-	return &whole
 }
 
 // accept moves the session along its chain of parts. Watchers hear nothing

@@ -1,6 +1,10 @@
 package session
 
-import "time"
+import (
+	"time"
+
+	"github.com/lockledger/lockledger/internal/wire"
+)
 
 // margin is how long before the lease ends a holder is told, to stop its work.
 func (s *Session) margin() time.Duration { return s.Lease / 10 }
@@ -70,3 +74,34 @@ func (s *Session) stepLease() time.Duration {
 	}
 	return next
 }
+
+type sentFrame struct {
+	*wire.Frame
+	at   time.Duration // when it was first sent, which is what a lease counts from
+	wall int64
+}
+
+// frame signs the session's next frame and keeps it until it is certified.
+func (s *Session) frame(ops []byte) *wire.Frame {
+	s.number++
+	credential, wall := &s.Member.Credential, s.env.Wall()
+	f := &wire.Frame{
+		Shard: s.Shard, Session: s.stamp.Session, Key: credential.Key, Number: s.number,
+		Sent: wall + s.clock.offset, Acked: s.stamp.Seq, Ops: ops,
+	}
+	if n := len(s.frames); n > 0 {
+		f.Sent = max(f.Sent, s.frames[n-1].Sent) // or they would sort out of order in one batch
+	} else {
+		s.link.progress = s.now
+	}
+	if f.Number == 1 {
+		f.Start = &wire.Start{Cited: s.link.index, Lease: s.Lease, Role: credential.Role, Enrolment: credential.Signature}
+	}
+	f.Signature = s.Member.Key.Sign(f.Digest(s.file.ID))
+	s.frames, s.bytes = append(s.frames, sentFrame{f, s.now, wall}), s.bytes+f.Size()
+	s.outbox.pacer.Started(s.now)
+	return f
+}
+
+// TrustedUntil is when grants can no longer be relied on, unless the lease is renewed. Any goroutine may call it.
+func (s *Session) TrustedUntil() time.Duration { return time.Duration(s.trust.Load()) }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/cluster"
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/sig"
 	"github.com/lockledger/lockledger/internal/wire"
 )
 
@@ -239,4 +240,41 @@ func (s *Session) giveUp() {
 			}
 		}
 	}
+}
+
+// refuse acts on nothing in a delivery, and asks the witnesses for the truth.
+func (s *Session) refuse(from core.Peer, d *wire.Delivery, err error) {
+	s.caught(from, d, err)
+	// Later appeals are left to their timer, which also counts towards giving up.
+	if s.link.appeals == 0 && s.now-s.link.appealAt >= appealAfter {
+		s.appeal()
+	}
+}
+
+type partialKey struct {
+	header sig.Hash
+	epoch  wire.Epoch
+}
+
+// assemble joins witnesses' deliveries of one batch until they make a certificate.
+func (s *Session) assemble(d *wire.Delivery) *wire.Delivery {
+	if s.partial == nil || len(s.partial) > 16 {
+		s.partial = map[partialKey]*wire.Delivery{}
+	}
+	key := partialKey{d.Header.Digest(s.file.ID), d.Certificate.Epoch}
+	whole := *d
+	if before := s.partial[key]; before != nil {
+		if len(before.Parts) > len(d.Parts) {
+			whole.Parts = before.Parts
+		}
+		for _, signer := range before.Certificate.Signers {
+			whole.Certificate.Add(signer)
+		}
+	}
+	if len(whole.Certificate.Signers) < s.file.Shards[s.Shard].Quorum() {
+		s.partial[key] = &whole
+		return nil
+	}
+	s.partial = nil
+	return &whole
 }

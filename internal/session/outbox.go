@@ -34,12 +34,6 @@ type queued struct {
 	closing bool
 }
 
-type sentFrame struct {
-	*wire.Frame
-	at   time.Duration // when it was first sent, which is what a lease counts from
-	wall int64
-}
-
 // stepOutbox sends the next frame when the pacer allows, or when the lease needs one.
 func (s *Session) stepOutbox() time.Duration {
 	o := &s.outbox
@@ -94,54 +88,6 @@ func (s *Session) pack() []byte {
 	clear(o.ops[rest:])
 	o.ops = o.ops[:rest]
 	return append([]byte(nil), o.buf...)
-}
-
-func (s *Session) operation(q queued) *wire.Op {
-	r := q.request
-	if !q.closing {
-		if r.finished {
-			return nil
-		}
-		s.lastOp++
-		r.Op.Number, r.framed = s.lastOp, true
-		s.requests.Put(s.lastOp, r)
-		return &r.Op
-	}
-	if s.requests.Get(r.Op.Number) != r {
-		return nil
-	}
-	if r.closing == wire.Commit && (r.lost || r.finished) && !r.isPin() {
-		r.closing, r.writes = wire.Release, nil
-		r.finish(ErrLost)
-	}
-	r.sent = true
-	s.outbox.op = wire.Op{Verb: r.closing, Number: r.Op.Number, Writes: r.writes}
-	if r.closing == wire.Commit && r.Op.Across != nil && !r.isPin() {
-		s.outbox.op.Verb, s.outbox.op.Across = wire.Decide, r.Op.Across
-	}
-	return &s.outbox.op
-}
-
-// frame signs the session's next frame and keeps it until it is certified.
-func (s *Session) frame(ops []byte) *wire.Frame {
-	s.number++
-	credential, wall := &s.Member.Credential, s.env.Wall()
-	f := &wire.Frame{
-		Shard: s.Shard, Session: s.stamp.Session, Key: credential.Key, Number: s.number,
-		Sent: wall + s.clock.offset, Acked: s.stamp.Seq, Ops: ops,
-	}
-	if n := len(s.frames); n > 0 {
-		f.Sent = max(f.Sent, s.frames[n-1].Sent) // or they would sort out of order in one batch
-	} else {
-		s.link.progress = s.now
-	}
-	if f.Number == 1 {
-		f.Start = &wire.Start{Cited: s.link.index, Lease: s.Lease, Role: credential.Role, Enrolment: credential.Signature}
-	}
-	f.Signature = s.Member.Key.Sign(f.Digest(s.file.ID))
-	s.frames, s.bytes = append(s.frames, sentFrame{f, s.now, wall}), s.bytes+f.Size()
-	s.outbox.pacer.Started(s.now)
-	return f
 }
 
 // send passes a new frame to the leader, with its MACs.

@@ -164,3 +164,30 @@ func (s *Session) resubmit(r *Request) {
 	*r = Request{Op: r.Op, Watcher: r.Watcher, finished: r.finished}
 	s.Submit(r)
 }
+
+// operation numbers a request, or marks its end as sent. It is nil for one that is over.
+func (s *Session) operation(q queued) *wire.Op {
+	r := q.request
+	if !q.closing {
+		if r.finished {
+			return nil
+		}
+		s.lastOp++
+		r.Op.Number, r.framed = s.lastOp, true
+		s.requests.Put(s.lastOp, r)
+		return &r.Op
+	}
+	if s.requests.Get(r.Op.Number) != r {
+		return nil
+	}
+	if r.closing == wire.Commit && (r.lost || r.finished) && !r.isPin() {
+		r.closing, r.writes = wire.Release, nil
+		r.finish(ErrLost)
+	}
+	r.sent = true
+	s.outbox.op = wire.Op{Verb: r.closing, Number: r.Op.Number, Writes: r.writes}
+	if r.closing == wire.Commit && r.Op.Across != nil && !r.isPin() {
+		s.outbox.op.Verb, s.outbox.op.Across = wire.Decide, r.Op.Across
+	}
+	return &s.outbox.op
+}

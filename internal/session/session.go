@@ -96,9 +96,6 @@ func (s *Session) begin(id wire.SessionID) {
 // Current returns the session's id, which changes if the cluster has forgotten it.
 func (s *Session) Current() wire.SessionID { return s.stamp.Session }
 
-// TrustedUntil is when grants can no longer be relied on, unless the lease is renewed. Any goroutine may call it.
-func (s *Session) TrustedUntil() time.Duration { return time.Duration(s.trust.Load()) }
-
 // Stalled reports whether an answer is overdue. Any goroutine may call it.
 func (s *Session) Stalled() bool { return s.stalled.Load() }
 

@@ -2,6 +2,7 @@ package sig
 
 import (
 	"bytes"
+	"crypto/subtle"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -10,12 +11,22 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
 
-// earn has a key checked often enough for a table.
+// earn returns once the key has its tables, if it can have any.
 func earn(key PublicKey) {
-	for range max(servers.after, others.after) {
-		servers.of(key)
-		others.of(key)
+	for ready := !key.Sound(); !ready; {
+		ready = servers.of(key) != nil && others.of(key) != nil
 	}
+}
+
+func FuzzTablesAgreeWithTheLibrary(f *testing.F) {
+	f.Add(byte(0), []byte{})
+	f.Add(byte(1), []byte{0, 1})
+	f.Add(byte(2), append(make([]byte, 63), 0x10))
+	f.Fuzz(func(t *testing.T, digest byte, flips []byte) {
+		c := signed(digest%4, digest)
+		subtle.XORBytes(c.Signature[:], c.Signature[:], flips)
+		agree(t, c, Verify(c.Key, c.Digest, c.Signature))
+	})
 }
 
 func TestTablesMultiplyAsTheLibraryDoes(t *testing.T) {

@@ -1,0 +1,25 @@
+package lockledger
+
+import (
+	"github.com/lockledger/lockledger/internal/codec"
+	"github.com/lockledger/lockledger/internal/verify"
+	"github.com/lockledger/lockledger/internal/wire"
+)
+
+// Proof returns what `lockledger verify` checks offline: the grant and, once
+// Commit has returned nil, the commit too. Across shards, it lacks the commit of
+// a shard that had not answered when Commit returned.
+func (g *Grant) Proof() []byte {
+	g.mu.Lock()
+	committed := g.committed
+	g.mu.Unlock()
+	proof := wire.Proof{Cluster: g.client.member.File.ID}
+	for i := range g.request.Op.Claims {
+		proof.Entries = append(proof.Entries, g.record(i).Grant.Proof())
+		if committed && (g.span == nil || g.span.Saved(i)) {
+			proof.Entries = append(proof.Entries, g.record(i).Ack.Proof())
+		}
+	}
+	verify.Mend(g.client.member.File, &proof)
+	return codec.Append(nil, &proof)
+}
