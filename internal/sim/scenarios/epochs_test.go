@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -176,6 +177,26 @@ func TestRivalOpeningUndoesNothingOfItsOwnEpoch(t *testing.T) {
 	s.never(!stored(o2, s.c), "C undid the certified opening after a restart")
 	s.seal(3, s.a, s.c)
 	s.certify(s.open("o3", 3, s.a, s.c), s.a, s.c)
+	s.end()
+}
+
+// Catching up waits for no echoes, so here the opening's epoch is all that protects the tip.
+func TestLateAnswerUndoesNothingOfALaterEpoch(t *testing.T) {
+	s := newStage(t)
+	s.seal(2, s.all...)
+	o2 := s.open("o2", 2, s.a, s.b)
+	s.plant(o2, s.b, s.a)
+	s.flow(100*time.Millisecond, func(p *sim.Packet) bool { return among(s.a, s.c)(p) && (sim.Is[*wire.Fetch](p) || without(p, wish)) }, nil)
+	answers := sent[*wire.Fetched](s, s.a)
+	s.need(len(answers) > 0 && !stored(o2, s.c), "C has asked A for o2, and the answer is on its way")
+	s.seal(3, s.b, s.c)
+	o3 := s.open("o3", 3, s.b, s.c)
+	s.certify(o3, s.b, s.c)
+	s.Deliver(s.said[slices.IndexFunc(s.said, func(p *sim.Packet) bool { return p.Message == answers[len(answers)-1] })])
+	s.Run(10 * time.Millisecond)
+	s.never(!stored(o3, s.c), "C undid the certified opening for an older one")
+	s.seal(4, s.all...)
+	s.certify(s.open("o4", 4, s.a, s.c), s.a, s.c)
 	s.end()
 }
 

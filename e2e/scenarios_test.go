@@ -1,0 +1,24 @@
+package e2e
+
+import (
+	"flag"
+	"testing"
+
+	drills "github.com/lockledger/lockledger/internal/drill"
+)
+
+var scenarios = flag.Bool("scenarios", false, "run every scenario of the fault drill, which takes a minute on two cores")
+
+// This holds each scenario to the promises. Their times are for a quiet machine, and fail nothing.
+func TestEveryScenario(t *testing.T) {
+	if !*scenarios {
+		t.Skip("needs -scenarios")
+	}
+	for _, name := range drills.Scenarios() {
+		t.Run(name, func(t *testing.T) {
+			if counts := drill(t, "--seconds", "1", "--records", "5000", "--scenario", name); counts.Faults == 0 {
+				t.Error("the drill made no faults")
+			}
+		})
+	}
+}
