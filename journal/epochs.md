@@ -75,13 +75,13 @@ Seeds are those of the commit before the fix. The tests are in `internal/sim`, b
 - No random run met bug 6. It needs a checkpoint to arrive within the few batches between certified and settled.
 - A run that passes can still be a bug. 3 and 14 showed only as the slowest run, in simulated and in real time.
 - `TestNoStormOfEpochs` first demanded a grant in the last 9 s. When every job takes up to 2 s, a grant takes about 10, so
-  that passed by luck until a change elsewhere shifted the timing. It now demands a certified part in that time, and a
-  commit once the overload ends.
+  that passed by luck until a change elsewhere shifted the timing. It was weakened to demand only a certified part.
+  That was wrong too: the 10 s came from [three faults of the system](slow-witnesses.md).
 
 ## Still open
 
 - A finding is never forgiven. A coordinator that earned one through overload stays second choice, and with several shards
   they no longer spread over both.
 - If f+1 witnesses' wall clocks jump ahead, log time stays there.
-- When the leader stops while the only standby is still catching up, the shard waits for it: 1.8 s in a rolling restart
-  that left 1 s between the two.
+- When the leader is killed while the only standby is still catching up, the shard waits for it. One that is
+  [told to stop](stopping.md) leads on meanwhile.

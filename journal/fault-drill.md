@@ -35,7 +35,8 @@ past their lease.
 **One proxy per pair of members.** A proxy in front of each node cuts only the connections dialled to it. Each member
 gets its own signed cluster file with its own proxies instead. The measuring scenarios run without proxies.
 
-**Gaps do not decide the exit status.** They depend on the machine. Promises, recovery and nodes that crash do.
+**Gaps do not decide the exit status.** They depend on the machine. Promises, displaced waiters, recovery and nodes
+that crash do. A miss is named in the last line, since a gap of 1.8 s once sat in the table above the word "passed".
 
 ## Can it fail?
 
@@ -80,8 +81,8 @@ scenario. The scenarios found slow recoveries. These figures are from the first 
 | 3 million records refilled | 47 ms, and it took 32.6 s | 50 ms, 30 s |
 | leader stopped 1 s after its standby restarted | 1,827 ms | |
 
-The last row was the scenario's fault as much as the system's: the standby was still catching up. `rolling-restart`
-now waits for that, as an operator should.
+In the last row the standby was still catching up. The scenario was first made to wait for it, which hid the fault.
+The wait has since moved [into the leader](stopping.md).
 
 ## Mistakes in the tests
 

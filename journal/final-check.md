@@ -75,17 +75,18 @@ simulator, where the lines removed held a number, a time or an assertion. What i
 
 | change | as strict? | what it no longer showed | now |
 |---|---|---|---|
-| d42e9e7: `rolling-restart` waits for the standby | no | The gap when the leader stops before its standby has caught up: 1,827 ms at full load, against 500 ms. The exit status never depended on it. | Not restored. The promise now names the condition. The random mix and `TestFailoverKeepsHoldersAndWaiters` still fail a leader without that wait. |
+| d42e9e7: `rolling-restart` waits for the standby | no | The gap when the leader stops before its standby has caught up: 1,827 ms at full load, against 500 ms. The exit status never depended on it. | Restored later, and [the system fixed](stopping.md). |
 | 02214de: each waiter's place is confirmed | for the promise, yes | A request that is passed before its receipt by one sent 100 ms later. That happened once, under overload, and the cause was never confirmed. | Left. The promise now says "certified receipt". |
 | 02214de: dead waiters are killed processes | yes | 100 sessions starting at once, which 3f3ee4f had added minutes before. They still die at once. | Left. |
 | 02214de, not in its message: `TestMassExpiry` went from closed links to silent ones | no | That a closed connection frees no lock before its live holder's `Lost` closes. | Both run, and pass. |
-| 3396e5f: `TestNoStormOfEpochs` demands a certified part, not a grant | no | That clients get grants, in all eleven cases, though one had failed. | Restored for ten. **With every witness's jobs taking 2 s, the system fails the old limit of 9 s:** grants stopped for 20.9 s, and a call later got `ErrLost`. |
+| 3396e5f: `TestNoStormOfEpochs` demands a certified part, not a grant | no | That clients get grants, in all eleven cases, though one had failed. | Restored for ten. **With every witness's jobs taking 2 s, the system fails the old limit of 9 s:** grants stopped for 20.9 s, and a call later got `ErrLost`. Restored later for all, and [the system fixed](slow-witnesses.md). |
 | fd2f8ea: the ledger's random tests keep records for 1.5 s, not 4 minutes | no | The new clock needed a short retention, but fewer records lapsed: 111, 241 and 13 in three tests, down from 176, 455 and 67. | Each seed also runs with 0.9 s: 321, 724 and 165. |
 | 641881f, not in its message: `TestLeaderIsNotBlamedForAnOutage` went from a hung majority to unheard witnesses | another fault | A bare majority after a pause. | Both run, and pass. |
 | 641881f: a third of the random runs aim at leases, and stage no first storm; 7ed4f26: clock steps go forward half the time, not two thirds | for each seed, no | Nothing in kind. Those faults are rarer. | Left. |
 | d5a420c: the commit model's worker spans two of three shards | no | An honest and a buggy worker both on all three shards. That search did not fit in memory. | Left. |
 | 6ca59a9: a false signature no longer ends a history | a change of design | It is reported, and `TestHistoryReportsAFalseSignatureAndGoesOn` demands that. | Left. |
-| e047fd4: CI runs `e2e` apart from the other packages | no | A healthy holder's lease of 2 s beside 45 packages under the race detector. It was lost there once. | **Cause unknown.** Reading the renewal code showed no bug. The 1,000 waiters of `TestDeadWaitersLeaveTogether` were in the same process at about that time, and still are. |
+| e047fd4: CI runs `e2e` apart from the other packages | no | A healthy holder's lease of 2 s beside 45 packages under the race detector. It was lost there once. | **Cause unknown.** Reading the renewal code showed no bug. The 1,000 waiters of `TestDeadWaitersLeaveTogether` were in the same process at about that time, and still are. [Reproduced later](starved-holder.md). |
 
 Every test that `docs/promises.md` names exists. But gaps and displaced waiters never fail the drill, and of its twelve
 scenarios CI runs only `restart-all`. So no test that can fail holds the refill's 30 s, or the gaps with real processes.
+Since then a displaced waiter fails the drill, a missed target is named, and CI runs all twelve.

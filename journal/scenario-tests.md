@@ -22,9 +22,15 @@ Each safeguard was removed in turn with `go test -overlay`, in 33 variants for t
 
 | outcome | schedules |
 |---|---|
-| fails with the safeguard removed | all but the five below |
-| fails only when a second guard goes too | promise ends countersigning; opening stored first (both: batches of old epochs are also dropped on arrival); undo's epoch guard (an undo also waits for f+1 echoes) |
+| fails with the safeguard removed | all but the four below |
+| fails only when a second guard goes too | promise ends countersigning; opening stored first (both: batches of old epochs are also dropped on arrival) |
 | fails against a stand-in | rank by promise (a seal has no earlier promise to rank by, so the variant picks the first seal); one epoch per certificate (no witness signs an old batch, so the test signs with its key) |
+
+The undo's epoch guard was a fifth, because an undo for an opening also waits for f+1 echoes. Catching up has the same guard
+and waits for none, so `TestLateAnswerUndoesNothingOfALaterEpoch` delays a peer's answer past the next epoch. Without that guard
+alone, it is the only scenario that fails. By reading, the other four cannot be sharpened. A witness owes countersignatures only for batches
+that came in its promised epoch, so no schedule reaches the second guard while the first stands. The formats have no field
+for the two stand-ins' mistakes.
 
 One variant of the schedule for a wiped witness, a marker written while recovering, also needs the empty-start flag and
 the vouch bit's check of standing removed before it fails.

@@ -66,7 +66,7 @@ between a leader and the witnesses or the client.
 - **Honest leaders collect reports.** Losing the leader or a quorum leaves `void-receipt`, and overload or a bad network
   leaves `overtaken`, up to about 30 ms past the 50 ms tolerance. Nobody should take a report alone for a sign of cheating.
 - **A witness with a full disk flaps.** It loads, counts as good for a moment, and stops again, so `status` may show it as
-  good. Nothing broke, but `--safe-to-stop` could then count on it.
+  good. Nothing broke, but `--safe-to-stop` could then count on it. It is now shown as `disk full`, and not counted (b9d96e8).
 
 ## Not tested
 

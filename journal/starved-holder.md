@@ -1,0 +1,35 @@
+# The healthy holder that lost its lock
+
+## Problem
+
+`TestLiveHolderOutlastsItsLease` failed once in CI, beside 45 packages under the race detector, and CI was then changed to run
+`e2e` apart (e047fd4). The log was lost. If renewals could starve behind pacing, a change of epoch, or the 1,000 waiters of
+another test in the same process, that change hid a fault.
+
+## Reproducing it
+
+A lease of 2 s is renewed every 0.4 s and trusted for 1.8, so a round of over 1.4 s can lose it. Probes were added to the test
+process: a sleep of 5 ms, a client that times rounds, and one more holder. Later runs had a second timing client in a process of
+its own, without the race detector. The probes were not kept. The machine had other work too, and each row is one run.
+
+| beside the tests | GOMAXPROCS | worst round inside | outside | worst sleep | a lease lost |
+|---|---|---|---|---|---|
+| nothing, on 2 cores | 2 | 145 ms | | 90 ms | no |
+| all other packages, `-race -p 32`, on 8 cores; two runs | 32 | 4.1 s; 5.9 s | | 420 ms | **this test, both times** |
+| 40 busy loops on 4 cores | 32 | 3.6 s | 475 ms | 934 ms | this test, and others |
+| 20 busy loops on 2 cores: this test alone | 32 | 157 ms | under 300 ms | 101 ms | no |
+| the same, with the light tests but not the 1,000 waiters | 32 | 2.1 s | 325 ms | 406 ms | the probe's |
+| the same | 2 | 518 ms | under 300 ms | 215 ms | no |
+
+## Finding
+
+The test process starves, and the cluster does not. The outside client got its grants six to eight times sooner from the same cluster. In the
+one failing run whose logs were read, the epoch never changed. In the third row the whole test process got 0.94 s of processor in 9 s.
+The waiters are not needed, and a holder that only renews is not paced. It is far worse with more threads than free cores,
+probably because the Go runtime then waits for threads that the kernel has set aside; that part was not confirmed.
+
+A client that cannot run for most of its lease must lose its lock: that is what a lease is. So the old scheduling demanded
+something that the system does not promise, and it stays replaced. The original failure cannot be shown to be this one.
+
+The search did find that pacing could delay a renewal, and renewals delay operations, once rounds take most of a second. That
+is [fixed](slow-witnesses.md), and all the runs above came after the fix.
