@@ -97,7 +97,7 @@ func (c *Coordinator) stepTerm() time.Duration {
 		due, room = t.pacer.DueUrgent(due, room, len(t.flight))
 	}
 	switch {
-	case len(t.flight) >= maxFlight || t.bytes >= maxFlightBytes || !dated && t.latest == nil:
+	case len(t.flight) >= maxFlight || t.bytes >= maxFlightBytes || c.Congested() || !dated && t.latest == nil:
 		return c.now + idleEvery
 	case !dated:
 		due = 0

@@ -16,9 +16,11 @@ type arena struct {
 }
 
 // class rounds a size up, by at most an eighth, so that freed space fits again.
+// Values are often a power of two long, so the steps leave room for a name above those.
 func class(n int) int {
-	step := max(16, 1<<bits.Len(uint(n))>>4)
-	return (n + step - 1) &^ (step - 1)
+	const name = 64
+	step := max(16, 1<<bits.Len(uint(max(n-name, 0)))>>4)
+	return (n-name+step-1)&^(step-1) + name
 }
 
 func (a *arena) alloc(n int) blob {

@@ -37,22 +37,29 @@ type Snapshot struct {
 
 // chunks collects encoded items.
 type chunks struct {
-	full [][]byte
-	open []byte
-	item item
+	full   [][]byte
+	queued int // bytes in full
+	open   []byte
+	item   item
+	coder  codec.Coder
 }
 
 func (k *chunks) add(tag uint8) {
-	k.item.tag = tag
-	if k.open = codec.Append(k.open, &k.item); len(k.open) >= chunkSize {
-		k.full, k.open = append(k.full, k.open), make([]byte, 0, chunkSize+1024)
+	k.item.tag, k.coder = tag, codec.Writer(k.open)
+	k.item.Code(&k.coder)
+	if k.open = k.coder.Rest(); len(k.open) >= chunkSize {
+		k.full, k.queued = append(k.full, k.open), k.queued+len(k.open)
+		k.open = make([]byte, 0, chunkSize+1024)
 	}
 }
 
-// take removes the full chunks and, if asked, the rest too.
-func (k *chunks) take(all bool) (taken [][]byte) {
-	if taken, k.full = k.full, nil; all && len(k.open) > 0 {
-		taken, k.open = append(taken, k.open), nil
+// take removes an eighth of the full chunks, so that a long queue leaves in large
+// writes and yet gets shorter after each.
+func (k *chunks) take() [][]byte {
+	taken := slices.Clone(k.full[:(len(k.full)+7)/8])
+	k.full = slices.Delete(k.full, 0, len(taken))
+	for _, chunk := range taken {
+		k.queued -= len(chunk)
 	}
 	return taken
 }
@@ -101,13 +108,17 @@ func (s *Snapshot) Next() (taken [][]byte, last bool, err error) {
 	for ; s.next < t.slots && len(s.chunks.full) == 0; s.next++ {
 		s.save(t.at(s.next))
 	}
-	last = s.next == t.slots
-	taken = s.chunks.take(last)
-	if last {
-		taken = append(taken, []byte{itemEnd})
+	k := &s.chunks
+	if taken = k.take(); s.next < t.slots || len(k.full) > 0 {
+		return taken, false, nil
 	}
-	return taken, last, nil
+	taken, k.open = append(taken, append(k.open, itemEnd)), nil
+	return taken, true, nil
 }
+
+// Queued is how many bytes wait for Next. Later batches add the records that they
+// change, so the caller must hold those back if it cannot keep up.
+func (s *Snapshot) Queued() int { return s.chunks.queued }
 
 // Kept reports whether the snapshot's batch is certified by now.
 func (s *Snapshot) Kept() (bool, error) {

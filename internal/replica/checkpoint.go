@@ -9,7 +9,7 @@ import (
 )
 
 // checkpointRate is in bytes a second. Faster would take the disk, and the
-// core's turn, from requests.
+// core's turn, from requests. It is exceeded only while records queue up in memory.
 const checkpointRate = 64 << 20
 
 // checkpoint is the node's own, while it is written.
@@ -33,7 +33,7 @@ func (r *Replica) stepCheckpoint() {
 		r.endCheckpoint(func() error { c.writer.Abort(); return nil })
 	case c.written:
 		r.commitCheckpoint()
-	case r.env.Now() >= c.due:
+	case r.env.Now() >= c.due || r.Queued() > r.CheckpointAfter:
 		r.writeChunks()
 	}
 }
@@ -45,6 +45,18 @@ func (r *Replica) due() bool {
 	threshold := max(r.CheckpointAfter, size/2)
 	return r.logged >= 3*threshold || r.logged >= threshold && r.owner.MaySave()
 }
+
+// Queued is the bytes of records that were saved because they changed, and wait for the disk.
+func (r *Replica) Queued() int64 {
+	if r.saving == nil {
+		return 0
+	}
+	return int64(r.saving.snapshot.Queued())
+}
+
+// Congested reports whether the owner should hold batches back. Records that change
+// faster than the disk takes their old state would otherwise double the memory.
+func (r *Replica) Congested() bool { return r.Queued() > 4*r.CheckpointAfter }
 
 // Saving reports whether the node is writing a checkpoint of its own.
 func (r *Replica) Saving() bool { return r.saving != nil }
@@ -67,8 +79,9 @@ func (r *Replica) writeChunks() {
 	if c.written = last || err != nil; err != nil {
 		return
 	}
-	// A little credit lets an idle core, which steps seldom, keep the rate.
-	c.due = max(c.due, r.env.Now()-20*time.Millisecond)
+	// A little credit lets an idle core, which steps seldom, keep the rate. What
+	// had to be written before it was due leaves no debt.
+	c.due = min(max(c.due, r.env.Now()-20*time.Millisecond), r.env.Now())
 	for _, chunk := range chunks {
 		c.due += time.Duration(len(chunk)) * time.Second / checkpointRate
 	}

@@ -31,7 +31,7 @@ type fetch struct {
 // does nothing while an earlier request may still be answered.
 func (r *Replica) Fetch(source core.Peer, tip wire.Position) {
 	f, now := &r.fetch, r.env.Now()
-	if r.refill != nil || now < f.deadline {
+	if r.refill != nil || now < f.deadline || r.Congested() {
 		return
 	}
 	if f.deadline != 0 {
@@ -87,7 +87,7 @@ func (r *Replica) fetched(from core.Peer, m *wire.Fetched) {
 			r.env.Log().Error("a witness sent a batch that does not parse", "witness", from.N, "err", err)
 			return
 		}
-		if !r.take(b) {
+		if !r.take(b) || !f.forked && r.Congested() {
 			return
 		}
 	}

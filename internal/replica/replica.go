@@ -19,6 +19,7 @@ type Config struct {
 	Shard  uint16
 	Store  core.Store
 	// CheckpointAfter is the least log, in bytes, between two checkpoints. Zero means 32 MiB.
+	// One that is being written may keep four times as much in memory.
 	CheckpointAfter int64
 }
 

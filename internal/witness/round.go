@@ -196,7 +196,7 @@ func (w *Witness) refuse(b *pending, err error) {
 func (w *Witness) stepRound() {
 	r := &w.round
 	w.echo()
-	for !w.Installing() && w.disk.bytes < maxUnsaved {
+	for !w.Installing() && !w.Congested() && w.disk.bytes < maxUnsaved {
 		b, tip := r.pending[w.Ledger.Tip().Index+1], w.Ledger.Tip()
 		if r.opening != nil && tip.Epoch < w.promise() {
 			b = r.opening
