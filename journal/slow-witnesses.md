@@ -17,6 +17,8 @@ One seed is luck, so each step ran 40, for 40 simulated seconds each, with three
 | 2. a small batch without MACs is checked in one job | 15 | 0 | 5.5, 9.1, 11.6 s |
 | 3. a renewal carries the operations that wait | 0 | 0 | 3.7, 4.1, 6.8 s |
 
+At 37ae1ea, with the bound described below and other changes to the client, the gaps were 3.5, 4.2 and 4.8 s.
+
 1. A witness stopped the 600 ms while it was busy itself, but not while its peers were, and it never stopped the 3 s. So
    witnesses deposed a leader for not settling what they had not yet signed, and the next for lacking seals that they had not
    yet saved. Gossip already says what each disk holds, so the clocks now run from when f+1 have what the leader needs.

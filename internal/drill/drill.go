@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/drill/history"
@@ -93,7 +94,14 @@ func faultsIn(ctx context.Context, dir string, config Config, s scenario) (*Repo
 		// With fixed names, a seed also fixes each record's shard.
 		workload.Profile, workload.Prefix = r.cluster.Profile(), "drill"
 	}
+	// A running cluster may hold proofs of real cheats from before.
+	var earlier []string
 	var err error
+	if config.Profile != "" {
+		if earlier, _, err = accusations(ctx, config.Profile, nil); err != nil {
+			return nil, err
+		}
+	}
 	if r.load, err = load.Open(ctx, workload); err != nil {
 		return nil, err
 	}
@@ -123,6 +131,7 @@ func faultsIn(ctx context.Context, dir string, config Config, s scenario) (*Repo
 	r.problem(err)
 	h.Outages = r.outages
 	h.Convictions, r.complaints, err = accusations(ctx, workload.Profile, r.cheats)
+	h.Convictions = slices.DeleteFunc(h.Convictions, func(proof string) bool { return slices.Contains(earlier, proof) })
 	r.problem(err)
 	r.noticeExits()
 

@@ -51,7 +51,7 @@ func (r *run) checkStanding(ctx context.Context, w *node) error {
 		if err != nil {
 			return err
 		}
-		if s.Standing != "good" {
+		if s.Standing != wire.Good.String() {
 			return fmt.Errorf("in shard %d its status is %+v", shard, s)
 		}
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"math/bits"
 	"slices"
 	"time"
@@ -82,7 +83,7 @@ func (a *audit) signedHeader(p *Packet, h *wire.Header) {
 	}
 	for _, other := range s.byIndex[h.Index] {
 		if o := s.headers[other]; o.Epoch == h.Epoch && a.honest(o) && a.honest(h) {
-			a.w.Failf("S2: %s signed a second header for batch %d of epoch %d", p.From, h.Index, h.Epoch)
+			a.w.Failf("%s signed a second header for batch %d of epoch %d", p.From, h.Index, h.Epoch)
 		}
 	}
 	if s.opened[h.Epoch] == 0 {
@@ -135,7 +136,7 @@ func (a *audit) onDisk(store core.Store, index uint64, hash sig.Hash) bool {
 	}
 	batches, err := store.Read(index, 0)
 	if err != nil {
-		return true // a disk that has failed since
+		return !errors.Is(err, core.ErrGone) // any other error is a disk that has failed since
 	}
 	var b wire.Logged
 	return len(batches) > 0 && codec.Decode(batches[0], &b) == nil && b.Header.Digest(a.w.File.ID) == hash
@@ -149,7 +150,7 @@ func (a *audit) certified(s *shardAudit, hash sig.Hash) {
 		added, at = append(added, at), s.headers[at].Prev
 	}
 	if index > uint64(len(s.chain)) || index > 0 && s.chain[index-1] != at {
-		a.w.Failf("S1: batch %d of epoch %d is certified, but differs from the certified chain at %d", tip.Index, tip.Epoch, index)
+		a.w.Failf("batch %d of epoch %d is certified, but differs from the certified chain at %d", tip.Index, tip.Epoch, index)
 		return
 	}
 	if slices.Reverse(added); len(added) > 0 {

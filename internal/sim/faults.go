@@ -63,7 +63,10 @@ var allFaults = []fault{
 // The messages at which a fault may strike, or that it may single out.
 var (
 	moments = []wire.Message{new(wire.Seal), new(wire.Seal), new(wire.Echo), new(wire.Batch), new(wire.Countersigned), new(wire.Chunk), new(wire.Notice), new(wire.Delivery), new(wire.Appeal)}
-	targets = append([]wire.Message{new(wire.Status), new(wire.Offer), new(wire.Fetched), new(wire.Frame), new(wire.Lead), new(wire.Hello)}, moments...)
+	targets = append([]wire.Message{
+		new(wire.Status), new(wire.Offer), new(wire.Fetched), new(wire.Frame), new(wire.Lead), new(wire.Hello),
+		new(wire.MACs), new(wire.Evidence), new(wire.Custody), new(wire.Uncertified),
+	}, moments...)
 )
 
 func like(m wire.Message) Match {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"github.com/lockledger/lockledger/internal/wire"
 	"math"
 	"slices"
 	"time"
@@ -23,7 +24,7 @@ func (r *run) good(n *Node) bool {
 		return false
 	}
 	for shard := range uint16(r.Shards) {
-		if n.Witness(shard).Status().Standing != "good" {
+		if n.Witness(shard).Status().Standing != wire.Good.String() {
 			return false
 		}
 	}

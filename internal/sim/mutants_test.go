@@ -51,7 +51,7 @@ var mutants = []mutant{
 	{"keep every echo", "witness/round.go", "delete(r.echoes, b.Position.Hash)", ""},
 	{"keep every echo", "witness/echo.go", "return t.Epoch < w.promise() || t.Rank(tip) <= 0", "return t.Rank(tip) < -1"},
 
-	{across + "expire a pin", "ledger/session.go", "if !l.pinned(req) {", "if true {"},
+	{across + "expire a pin", "ledger/session.go", "if !req.pinned() {", "if true {"},
 	{across + "commit with an aborted pin", "ledger/fact.go", "l.bar(req, pin)", "_ = req"},
 	{across + "close a pin whose commit is refused", "ledger/ops.go", "return l.abandon(s, op.Number) //", "l.close(req, nil, true)\nreturn 0 //"},
 	{across + "never restate", "ledger/apply.go", "l.restate()", ""},
@@ -116,5 +116,12 @@ func TestMutantsAreCaught(t *testing.T) {
 			}
 			t.Logf("no random run, but %s", failed)
 		})
+	}
+}
+
+// The full run is too slow for CI, and must not rot unseen.
+func TestMutantsStillApply(t *testing.T) {
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) { overlay(t, m.name) })
 	}
 }

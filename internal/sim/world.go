@@ -15,6 +15,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/cluster"
 	"github.com/lockledger/lockledger/internal/store"
+	"github.com/lockledger/lockledger/internal/wire"
 )
 
 // Config describes a World. A zero field takes its default.
@@ -127,7 +128,7 @@ func (w *World) Healthy() bool {
 				continue
 			}
 			s := n.Witness(shard).Status()
-			if s.Standing != "good" || s.Leader == "" || s.Epoch != w.Certified(shard).Epoch {
+			if s.Standing != wire.Good.String() || s.Leader == "" || s.Epoch != w.Certified(shard).Epoch {
 				return false
 			}
 		}
