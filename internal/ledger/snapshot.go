@@ -23,6 +23,7 @@ const (
 	itemRemembered // a commit of the session before it
 
 	chunkSize = 128 << 10
+	longValue = 4 << 10
 )
 
 // Snapshot is the state at one batch, written out while later batches apply. It
@@ -33,6 +34,8 @@ type Snapshot struct {
 	l        *Ledger
 	next     slot
 	chunks   chunks
+	// was has what records with long values were, so that a read need not copy one.
+	was map[*record]*record
 }
 
 // chunks collects encoded items.
@@ -67,7 +70,7 @@ func (k *chunks) take() [][]byte {
 // Snapshot begins a snapshot of the state at the tip. Only one runs at a time.
 func (l *Ledger) Snapshot() *Snapshot {
 	assert(l.snapshot == nil, "two snapshots at once")
-	s := &Snapshot{Position: l.Tip(), l: l}
+	s := &Snapshot{Position: l.Tip(), l: l, was: map[*record]*record{}}
 	l.snapshot = s
 	l.saves++
 	k := &s.chunks
@@ -86,12 +89,27 @@ func (l *Ledger) Snapshot() *Snapshot {
 	return s
 }
 
+// note must come before any change to r, and save too before one to its value.
+func (s *Snapshot) note(r *record) {
+	if r.valueLen < longValue {
+		s.save(r)
+	} else if r.saved != s.l.saves && s.was[r] == nil {
+		s.was[r] = new(*r)
+	}
+}
+
 func (s *Snapshot) save(r *record) {
-	if r.saved != s.l.saves {
-		if r.saved = s.l.saves; r.last.Kind != 0 {
-			s.chunks.item.record = r
-			s.chunks.add(itemRecord)
-		}
+	if r.saved == s.l.saves {
+		return
+	}
+	if r.saved = s.l.saves; r.valueLen >= longValue {
+		was := cmp.Or(s.was[r], r)
+		delete(s.was, r)
+		r = was
+	}
+	if r.last.Kind != 0 {
+		s.chunks.item.record = r
+		s.chunks.add(itemRecord)
 	}
 }
 
@@ -131,7 +149,7 @@ func (s *Snapshot) Kept() (bool, error) {
 // Abandon ends the snapshot, finished or not.
 func (s *Snapshot) Abandon() {
 	if s.l.snapshot == s {
-		s.l.snapshot, s.chunks = nil, chunks{}
+		s.l.snapshot, s.chunks, s.was = nil, chunks{}, nil
 	}
 }
 

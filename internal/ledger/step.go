@@ -78,7 +78,7 @@ func (l *Ledger) edit(c *claim) (*record, *stepUndo) {
 		l.setHeads()
 	}
 	if l.snapshot != nil {
-		l.snapshot.save(r)
+		l.snapshot.note(r)
 	}
 	j := l.work.journal
 	j.steps = slices.Grow(j.steps, 1)[:len(j.steps)+1]
@@ -89,6 +89,9 @@ func (l *Ledger) edit(c *claim) (*record, *stepUndo) {
 
 // replaceValue keeps the old value for the undo of step u.
 func (l *Ledger) replaceValue(r *record, u *stepUndo, value []byte) {
+	if l.snapshot != nil {
+		l.snapshot.save(r)
+	}
 	j := l.work.journal
 	j.values = append(j.values, l.table.value(r)...)
 	u.replaced, u.valueLen = true, r.valueLen

@@ -201,7 +201,7 @@ func (w *world) closing(s *refSession) wire.Op {
 		op.Verb = wire.Commit
 		for i, c := range s.requests[op.Number] {
 			if c.Mode == lock.Exclusive && !w.oneIn(4) {
-				value := bytes.Repeat([]byte{byte(w.rand.IntN(3))}, pick(w, []int{0, 1, 8, 8, 30, 700}))
+				value := bytes.Repeat([]byte{byte(w.rand.IntN(3))}, pick(w, []int{0, 1, 8, 8, 30, 700, 5000}))
 				op.Writes = append(op.Writes, wire.Write{Claim: uint16(i), Value: value})
 			}
 		}

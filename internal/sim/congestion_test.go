@@ -12,9 +12,9 @@ import (
 	"github.com/lockledger/lockledger/internal/wire"
 )
 
-// Each read of a record that a checkpoint has yet to reach puts it in the checkpoint's queue.
-func TestSlowCheckpointHoldsBatchesBack(t *testing.T) {
-	const records, after, inBatch = 128, 64 << 10, 2
+// Each write to a record that a checkpoint has yet to reach puts it in the checkpoint's queue.
+func TestStalledCheckpointHoldsBatchesBack(t *testing.T) {
+	const records, after = 64, 64 << 10
 	for _, role := range []string{"witness", "leader", "standby"} {
 		t.Run(role, func(t *testing.T) {
 			w := start(t, sim.Config{CheckpointAfter: after})
@@ -30,32 +30,38 @@ func TestSlowCheckpointHoldsBatchesBack(t *testing.T) {
 				r = n.Coordinator(0).Replica
 			}
 			w.Until(time.Second, func() bool { return !r.Saving() })
+			calls := make([]*sim.Call, records)
+			for i := 1; i < records; i++ {
+				if calls[i] = c.Acquire(sim.Exclusive(fmt.Sprint(i))); !calls[i].AwaitGrant(time.Second) {
+					t.Fatalf("no grant of record %d: %v", i, calls[i].Err)
+				}
+			}
 			for !r.Saving() {
 				put(t, c, "0", value)
 			}
-			n.Slow = 200 * time.Millisecond
-			var most int64
-			watch := func(d time.Duration) {
-				w.Until(d, func() bool { most = max(most, r.Queued()); return false })
+			// The node is idle, so what stalls is one write of its checkpoint.
+			n.Slow = 4 * time.Second
+			w.Run(5 * time.Millisecond)
+			n.Slow = 0
+			for i := records - 1; i > records/2; i-- {
+				calls[i].Commit("short")
+				w.Run(5 * time.Millisecond)
 			}
-			for i := records - 1; i >= 0; i -= inBatch {
-				call := c.Acquire(sim.Shared(fmt.Sprint(i)), sim.Shared(fmt.Sprint(i-1)))
-				for end := w.Now() + 10*time.Second; !call.Granted && w.Now() < end; {
-					watch(time.Millisecond)
+			const limit, chunk = 4 * after, 3 * wire.MaxValue
+			most := r.Queued()
+			saved := w.Until(5*time.Second, func() bool {
+				if role != "leader" { // which then cuts all that waits as one batch
+					most = max(most, r.Queued())
 				}
-				if !call.Granted || call.Value(0) != value {
-					t.Fatalf("no grant of record %d: %v", i, call.Err)
-				}
-				call.Release()
+				return !r.Saving()
+			})
+			if most <= limit || most > limit+chunk {
+				t.Errorf("%d bytes were queued, against a limit of %d and one chunk", most, limit)
 			}
-			watch(time.Second)
-			// Beyond the limit come one batch's records, and those of the chunk that they fill.
-			if limit := int64(4 * after); most <= limit || most > limit+(inBatch+2)*(wire.MaxValue+1024) {
-				t.Errorf("%d bytes were queued, against a limit of %d", most, limit)
-			}
-			if n.Slow = 0; !w.Until(5*time.Second, func() bool { return !r.Saving() }) || !w.Settle(5*time.Second) {
+			if !saved || !w.Settle(5*time.Second) {
 				t.Error("the node does not finish its checkpoint and catch up")
 			}
+			expect(t, c, fmt.Sprint(records/2+1), "short")
 		})
 	}
 }
