@@ -103,8 +103,7 @@ func Open(ctx context.Context, cfg Config) (*Bench, error) {
 
 // Close closes the clients.
 func (b *Bench) Close() {
-	var g errgroup.Group
-	g.SetLimit(parallelism)
+	var g errgroup.Group // all at once: each may wait two seconds for a cluster that is down
 	for _, c := range b.clients {
 		if c != nil {
 			g.Go(c.Close)

@@ -135,7 +135,7 @@ func (s *Session) receiveCustody(from core.Peer, m *wire.Custody) {
 	switch {
 	case i < 0 || from.Role != cluster.Witness:
 	case m.Step == wire.Wanted:
-		s.env.Send(from, &wire.Evidence{Piece: e.owed[i].Piece})
+		s.aside(from, &wire.Evidence{Piece: e.owed[i].Piece})
 	case m.Step == wire.Settled:
 		// The witnesses spread it, and one of any f+1 will be up.
 		if e.owed[i].settled |= 1 << from.N; bits.OnesCount16(e.owed[i].settled) >= s.file.Shards[s.Shard].Quorum() {
@@ -156,7 +156,7 @@ func (s *Session) stepEvidence() time.Duration {
 		e.offerAt = s.now + offerEvery
 		for n := range s.file.Shards[s.Shard].Witnesses {
 			if p.settled&(1<<n) == 0 {
-				s.env.Send(core.Witness(n), &wire.Custody{Step: wire.Offered, Piece: p.hash, Slot: p.Slot()})
+				s.aside(core.Witness(n), &wire.Custody{Step: wire.Offered, Piece: p.hash, Slot: p.Slot()})
 			}
 		}
 	}

@@ -92,6 +92,20 @@ func TestReceiptsTakeBoundedMemory(t *testing.T) {
 	}
 }
 
+func TestLinksBesideTheLeadersAreClosedOnceUnused(t *testing.T) {
+	s, count := waiting(cluster.Generate(1, 3, 2, 1)), 0
+	s.env = hangups{count: &count}
+	s.appeal()
+	s.now += asideFor
+	if s.stepAside(); count > 0 {
+		t.Fatal("it hung up before the appeal was answered")
+	}
+	s.progressed()
+	if s.stepAside(); count != 3+1 {
+		t.Errorf("it hung up on %d servers", count)
+	}
+}
+
 func TestOnlyTheLeaderMayDeliverWithoutEnd(t *testing.T) {
 	l := lt.New(t, cluster.Generate(1, 3, 2, 1))
 	d := l.Stamp(l.Worker(2).Frame(lt.Acquire(1, lock.Shared, "a"))).Deliver(2, 0)

@@ -24,6 +24,9 @@ const (
 	// deliveries checked, and one more delivery, between two appeals or changes of leader.
 	maxStrays  = 1 << 20
 	leastStray = 16 << 10 // what a certificate's check is worth
+	// Links to other servers than the leader are closed after this long unused,
+	// or one slow moment would leave every client connected to every node.
+	asideFor = 3 * time.Second
 	// Patience is how long callers wait for a cluster that certifies nothing.
 	Patience = 30 * time.Second
 )
@@ -33,14 +36,15 @@ type link struct {
 	greeted bool // the leader has been told where to deliver
 	// searching is set while the leader is in doubt. Only then may any
 	// coordinator's claim to lead draw the session away.
-	searching bool
-	searchAt  time.Duration
-	epoch     wire.Epoch // as the leader has it
-	certain   wire.Epoch // as witnesses have it
-	index     uint64
-	cited     bool   // index is recent enough for a new session
-	settled   uint64 // the highest batch that a witness has told of
-	moved     bool   // settled has risen since the last empty frame
+	searching  bool
+	searchAt   time.Duration
+	asideUntil time.Duration // see asideFor; zero if the leader's is the only link
+	epoch      wire.Epoch    // as the leader has it
+	certain    wire.Epoch    // as witnesses have it
+	index      uint64
+	cited      bool   // index is recent enough for a new session
+	settled    uint64 // the highest batch that a witness has told of
+	moved      bool   // settled has risen since the last empty frame
 
 	progress time.Duration // the last certified frame, or the start of waiting for one
 	appealAt time.Duration
@@ -56,6 +60,32 @@ func (s *Session) hello() *wire.Hello {
 }
 
 func (s *Session) toLeader(m wire.Message) { s.env.Send(core.Coordinator(s.link.leader), m) }
+
+// aside sends to a server that may not be the leader.
+func (s *Session) aside(to core.Peer, m wire.Message) {
+	s.link.asideUntil = s.now + asideFor
+	s.env.Send(to, m)
+}
+
+func (s *Session) stepAside() time.Duration {
+	l := &s.link
+	if l.asideUntil == 0 || l.appeals > 0 {
+		return s.never()
+	}
+	if s.now < l.asideUntil {
+		return l.asideUntil
+	}
+	l.asideUntil = 0
+	for n := range s.file.Shards[s.Shard].Witnesses {
+		s.env.Hangup(core.Witness(n))
+	}
+	for n := range s.file.Coordinators {
+		if n != l.leader {
+			s.env.Hangup(core.Coordinator(n))
+		}
+	}
+	return s.never()
+}
 
 // reach reports whether frames can be made, and otherwise asks for what is missing.
 func (s *Session) reach() bool {
@@ -171,7 +201,7 @@ func (s *Session) stepLink() time.Duration {
 		if s.now >= l.searchAt {
 			l.searchAt = s.now + searchEvery<<min(l.appeals, 3)
 			for n := range s.file.Coordinators {
-				s.env.Send(core.Coordinator(n), s.hello())
+				s.aside(core.Coordinator(n), s.hello())
 			}
 		}
 		next = l.searchAt
@@ -215,7 +245,7 @@ func (s *Session) appeal() {
 
 func (s *Session) toWitnesses(m wire.Message) {
 	for n := range s.file.Shards[s.Shard].Witnesses {
-		s.env.Send(core.Witness(n), m)
+		s.aside(core.Witness(n), m)
 	}
 }
 

@@ -135,7 +135,7 @@ func (s *Session) Step() time.Duration {
 	if len(s.across.forgets) > 0 && s.now < s.across.forgetBy {
 		next = min(next, s.across.forgetBy)
 	}
-	return min(next, s.stepEvidence())
+	return min(next, s.stepEvidence(), s.stepAside())
 }
 
 // GathersUntil implements shell.Gatherer, for all operations but awaited releases.

@@ -13,6 +13,9 @@ import (
 // machine is suspended, and leases do not.
 const MaxSleep = 500 * time.Millisecond
 
+// A core whose deadline is this far off waits for nothing, and is left asleep.
+const idle = 30 * time.Minute
+
 const never = time.Duration(math.MaxInt64)
 
 // Loop is the goroutine that runs one core.
@@ -99,7 +102,9 @@ func (l *Loop) wait(deadline time.Duration) {
 	if deadline <= now || l.failed {
 		return
 	}
-	deadline = min(deadline, now+MaxSleep)
+	if deadline-now < idle {
+		deadline = min(deadline, now+MaxSleep)
+	}
 	if deadline < l.alarmAt {
 		l.alarmAt = deadline
 		l.alarm.Reset(deadline - now)
