@@ -33,6 +33,8 @@ of the log in every round, not only after a lie. The hop is hidden behind the ch
 Sessions and queues are small and are encoded at the start. The snapshot begins at the tip, which is not yet certified,
 and is committed only once it is.
 
+`replay-cost.md` says how the records that were saved early are kept from filling the memory.
+
 ## What went wrong
 
 - Freeing lapsed records was skipped during a snapshot. Under heavy load snapshots run most of the time, so `Once` ids
