@@ -128,6 +128,7 @@ func (s *Session) advance(c *certified) {
 		}
 		if f.Number == last.Frame && f.Number > earlier {
 			s.outbox.pacer.Finished(f.at, s.now)
+			s.link.round = s.now - f.at
 			s.clock.correct(f.wall, s.env.Wall(), &c.delivery.Certificate)
 		}
 		s.frames[0], s.frames, s.bytes = sentFrame{}, s.frames[1:], s.bytes-f.Size()

@@ -15,6 +15,9 @@ import (
 const (
 	// With no certified progress for this long, or several usual rounds, the session appeals.
 	appealAfter = 300 * time.Millisecond
+	// With one request it first waits this long, or up to twice that after a slow
+	// round. Such sessions come in thousands, and a burst must not make all dial every witness.
+	loneAppealAfter = 600 * time.Millisecond
 	// It looks for a leader this often while it has none.
 	searchEvery = 100 * time.Millisecond
 	// Following a leader costs a frame, and a resend of all others. A coordinator's
@@ -47,6 +50,7 @@ type link struct {
 	moved      bool   // settled has risen since the last empty frame
 
 	progress time.Duration // the last certified frame, or the start of waiting for one
+	round    time.Duration // of that frame
 	appealAt time.Duration
 	appeals  int // since the last progress
 	hints    int // see maxHints
@@ -210,8 +214,7 @@ func (s *Session) stepLink() time.Duration {
 		s.stalled.Store(false)
 		return next
 	}
-	// A short lease must not run out before its appeal is heard.
-	wait := min(max(appealAfter, 8*s.outbox.pacer.Round())<<min(l.appeals, 2), max(appealAfter, s.Lease/4))
+	wait := s.appealWait()
 	due := max(l.progress, l.appealAt) + wait
 	if s.now < due {
 		return min(next, due)
@@ -222,6 +225,16 @@ func (s *Session) stepLink() time.Duration {
 		s.giveUp()
 	}
 	return s.now
+}
+
+func (s *Session) appealWait() time.Duration {
+	l := &s.link
+	wait := max(appealAfter, 8*s.outbox.pacer.Round()) << min(l.appeals, 2)
+	if l.appeals == 0 && s.requests.Len() == 1 {
+		wait = max(wait, loneAppealAfter, 2*min(l.round, loneAppealAfter))
+	}
+	// A short lease must not run out before its appeal is heard.
+	return min(wait, max(appealAfter, s.Lease/4))
 }
 
 // appeal sends the uncertified frames, and a new one, through the witnesses.
