@@ -43,7 +43,7 @@ A proof's size is now a formula in docs/design.md, with a test. A late delivery 
 ## Design
 
 The nine packages have 5,743 lines, 4,369 without comments and blanks. A worker also trusts shell's clock and TLS, and
-cluster: 2,100 more. That is not an hour's reading. The 1,069 lines that docs/design.md now names are.
+cluster: 2,100 more. That is not an hour's reading. The 1,069 lines that docs/design.md then named are; the second review found that list too short.
 
 - The client imported the ledger for one constant (f9b7e13). It now links no server package.
 - Written more than once, and now once: asking a witness (three times, 11a0d59), reading a frame's operations (four) and
@@ -58,8 +58,60 @@ cluster: 2,100 more. That is not an hour's reading. The 1,069 lines that docs/de
 - With MACs (be228d9), a coordinator and any enrolled key together can have a frame with a false signature certified.
   `follow.Replay` then stops at that batch. This is from reading, and was not run.
 - A client does not hang up on a coordinator whose deliveries keep failing. Each costs it time in proportion, and its appeals wait meanwhile.
-- "Checkpoint" is both the entry before a grant and a node's saved state, which the ledger calls a snapshot. "Report" is both a
-  kind of evidence and the answer to a query. The first of each is in the published formats.
 - wire imports spread, only for `SignDeliveries`, which is the coordinator's work.
 - The marker's identity is spelt in node and again in drill. Six test packages have the same five-line `TestMain`.
 - Two processes that make local clusters at the same moment can still choose the same port.
+
+# A second review: the manual, and the rest of the code
+
+It read liar, demo, cli, evidence, audit, dataset, dashboard, agent, follow, history, archive, backup, inspect, guard, bench,
+the top directories of sim and drill, and the worker's path again. It did not read drill/history, drill/load or evidence/gather.
+
+## Bugs and unsafe defaults
+
+Several of these had a note in the manual or the output where they needed a refusal.
+
+| found | how | mend | commit |
+|---|---|---|---|
+| A restore with a new owner's directory signed incarnation 1 a second time, so tokens would repeat. | run | It demands `--above`. | 09c055f |
+| A coordinator revoked after the backup came back with the restore, and a revoked client could be enrolled again. | run | The owner keeps its orders. One that was signed and never submitted counts too, and the message says so. | 09c055f |
+| The agent took a `Watch` that reached its gRPC deadline for a dead caller, and freed its locks within the promised time: two holders. | read, then a failing test | A `Watch` with a deadline releases nothing. | f584654 |
+| One forged frame in an archive suppressed the text report on the provider's delays. The audit's unit had nowhere to save the proof. | read | The fault no longer counts as the pass failing; the unit has a working directory. | 2e1ae75 |
+| Every user of the dashboard's machine could download evidence, which holds values. | the manual said so | A secret in the path. A cookie would go to every port of the host. | 9b92312 |
+| `account,name,balance` loaded customers' names as records. `a,1,234.50,7,` in an export loaded as 1. | read | Both are refused. | 904c9a2 |
+| A row of totals and a blank cell were loaded, and import cannot overwrite. | 49 variants of one CSV file | Refused, except in an export. | 48b2ab8 |
+| A step of any client's wall clock made writers report an honest leader. | separate-machines.md | A report claims no more than the writer's monotonic clock has seen pass. A wrong clock and a slow round together can still cause one. | 4fd26a5 |
+| `bench` exited 0 after a local node had died. | read | It fails. | 012f651 |
+| The port that Prometheus scrapes also served CPU profiles and traces to anybody. | read | Only to loopback. | |
+
+Variants of a JSON Lines file (23), a workload (45) and a cluster file (43) showed no misreading, and each refusal named its cause.
+
+## The manual
+
+Every command was run from a fresh clone, but for those below. deploy.md ran in a private mount namespace, on loopback
+addresses, with `setpriv` for `sudo`. Three examples failed: a site could not read the backup as the service's user, the
+agent's raced its start, and evidence.md verified a proof that an honest cluster does not have. The README's Go dropped its
+errors, and nothing said how to set up the audit's unit.
+
+- Not run: `systemctl` (the units pass `systemd-analyze verify`, and their commands ran by hand), `ssh -L`, the mutants, `.ci/run`.
+- Cut down: `harborline`, `peak`, `growth` (one part), the peers, the drills' rates and lengths, 24 seeds for 1,000, one run of the agent's benchmark.
+
+## Design
+
+- One word each: a grant's **predecessor** (e1c946f), a query's **response** (e350c63), and a ticket that is **passed over**,
+  since `overtaken` is a report (5163213). No signed byte changed. The ledger still calls a checkpoint in the making a snapshot,
+  and audit, bench and the drills each print a report in the plain sense.
+- The dashboard had its own copy of how to find the bad grant or the swapped frames in a proof (3237638). Quoting a name and
+  opening an input were written twice (e367e31). Sharing the first made the page quote inner spaces, which only the browser test saw.
+- `deadcode` finds only `WithEvidenceDir`, which is public. No test in these packages lacks an assertion.
+- docs/trust.md replaces the list of 1,069 lines. That left out where a lease's start is recorded, what decides
+  `ErrUnknownOutcome`, and the `Once` check. The decisions are 1,500 lines and rest on 2,500 more, so **an hour for all that a worker
+  trusts is missed**. 470 of those lines are curve arithmetic and paired hashing that were added for speed.
+
+## Left
+
+- A timeline at 3 million records takes 8.5 to 12.4 s and 2.3 GiB (three requests, at 40,000 grants a second, on 12 busy cores).
+  One record's entries follow only from the whole shard: sessions, expiry and back-pressure tie the records together, and values
+  cannot be dropped because their sizes feed back-pressure. Starting from the newest checkpoint would save time and show little
+  of a quiet record. The real mend is an index by record at the witnesses, which would be their word and no proof.
+- `backup` and `export` look for an existing file when they start, so of two that run at once under one name the later wins.
