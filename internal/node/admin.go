@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"net/netip"
 	"strings"
 	"time"
 
@@ -32,9 +33,9 @@ func (n *node) serveAdmin(ctx context.Context, address string) (stop func(), err
 		}
 		n.check(func(v *view) bool { return v.trouble != "" })(w, r)
 	})
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	mux.HandleFunc("/debug/pprof/", localOnly(pprof.Index))
+	mux.HandleFunc("/debug/pprof/profile", localOnly(pprof.Profile))
+	mux.HandleFunc("/debug/pprof/trace", localOnly(pprof.Trace))
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: 2 * time.Minute}
 	go func() { _ = server.Serve(listener) }()
 	return func() { _ = server.Close() }, nil
@@ -54,5 +55,16 @@ func (n *node) check(bad func(*view) bool) http.HandlerFunc {
 			return
 		}
 		fmt.Fprintln(w, "ok")
+	}
+}
+
+// localOnly keeps profiling, which slows the node, from whoever may scrape its metrics.
+func localOnly(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if from, _ := netip.ParseAddrPort(r.RemoteAddr); !from.Addr().IsLoopback() {
+			http.Error(w, "profiles are served only to this machine", http.StatusForbidden)
+			return
+		}
+		next(w, r)
 	}
 }
