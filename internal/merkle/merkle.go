@@ -10,9 +10,16 @@ import (
 )
 
 // Leaf returns the hash of a leaf.
-func Leaf(data []byte) sig.Hash {
+func Leaf(data []byte) (sum sig.Hash) {
 	var small [192]byte
-	return sha256.Sum256(append(small[:1], data...))
+	if len(data) < len(small) {
+		return sha256.Sum256(append(small[:1], data...))
+	}
+	h := sha256.New()
+	h.Write(small[:1])
+	h.Write(data)
+	h.Sum(sum[:0])
+	return sum
 }
 
 func node(left, right *sig.Hash) sig.Hash {
@@ -62,7 +69,10 @@ type Sibling struct {
 
 // Path returns the path of the ith leaf.
 func (t Tree) Path(i int) Path {
-	var p Path
+	if t.size <= 1 {
+		return nil
+	}
+	p := make(Path, 0, bits.Len(uint(t.size-1)))
 	for start, n := 0, t.size; n > 1; start, n, i = start+n, (n+1)/2, i/2 {
 		if i^1 < n {
 			p = append(p, Sibling{i%2 == 1, t.hashes[start+(i^1)]})

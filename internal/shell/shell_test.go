@@ -236,3 +236,24 @@ func TestFailStopsTheCoreAtOnce(t *testing.T) {
 	}
 	next(t, p.loop.Done())
 }
+
+// gatherer could send nothing before until.
+type gatherer struct{ until time.Duration }
+
+func (*gatherer) Receive(core.Peer, wire.Message) {}
+func (*gatherer) Disconnected(core.Peer)          {}
+func (*gatherer) Step() time.Duration             { return never }
+func (g *gatherer) GathersUntil() time.Duration   { return g.until }
+
+func TestWorkThatIsLeftRunsInOrderAtTheNextTurn(t *testing.T) {
+	s, g := New(newNetwork(t).Client(cluster.Worker, 0), nil), new(gatherer)
+	defer s.Close()
+	loop, ran := s.Run(0, func(core.Env) core.Core { return g }), make(chan int, 3)
+	loop.Leave(func() { g.until = Now() + time.Hour; ran <- 1 })
+	first := next(t, ran)
+	loop.Leave(func() { ran <- 2 })
+	loop.Do(func() { ran <- 3 })
+	if second, third := next(t, ran), next(t, ran); first != 1 || second != 2 || third != 3 {
+		t.Errorf("the order was %d, %d, %d", first, second, third)
+	}
+}
