@@ -66,6 +66,8 @@ bad signature triples the cost of a large batch (from its source and the figures
 
 ## Faster ways for a few fixed keys
 
+Tables did pay in the end, built another way: see `client-cost.md`.
+
 Each keeps ZIP-215's decoding and equation, and agreed with both libraries on all 13,508 cases above (the sum as a batch of one).
 
 | way | verify | to prepare a key |
