@@ -3,14 +3,21 @@ package ledger
 import (
 	"cmp"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/lockledger/lockledger/internal/merkle"
 	"github.com/lockledger/lockledger/internal/sig"
 	"github.com/lockledger/lockledger/internal/wire"
 )
 
-// maxSpareRoom bounds the bytes that writers keep between batches.
-const maxSpareRoom = 64 << 20
+const (
+	// maxSpareRoom bounds the bytes that writers keep between batches.
+	maxSpareRoom = 64 << 20
+	// Hashing so many entries takes as long as waking another thread to do it.
+	entriesPerHelper = 192
+	maxHelpers       = 2
+)
 
 // work is what applying one batch needs. Its memory serves the next batch too.
 type work struct {
@@ -18,12 +25,10 @@ type work struct {
 	ahead   ahead
 	session *session // whose frame is running
 	sent    int64    // that frame's send time
-	hasher  merkle.Hasher
 	heads   []head
 	parts   []partWork
 	spare   []*wire.PartWriter
 	room    int // in spare
-	trees   [][]sig.Hash
 	grants  []wire.Contested
 	parcels []parcel // by shard
 }
@@ -31,7 +36,6 @@ type work struct {
 type partWork struct {
 	id      wire.SessionID
 	session *session
-	leaves  []sig.Hash
 }
 
 func (l *Ledger) apply(body *wire.Body) *Result {
@@ -76,7 +80,7 @@ func (l *Ledger) beginPart(s *session) {
 		s.part = new(wire.PartWriter)
 	}
 	w.room -= s.part.Room()
-	s.part.Begin(&w.hasher)
+	s.part.Begin()
 	w.parts = append(w.parts, partWork{id: s.stamp.Session, session: s})
 }
 
@@ -86,42 +90,53 @@ func (l *Ledger) answer(s *session, op uint64, a wire.Answer) { l.touch(s).Outco
 // finish closes the batch's parts and builds its tree.
 func (l *Ledger) finish() *Result {
 	w := &l.work
-	l.setHeads()
 	slices.SortFunc(w.parts, func(a, b partWork) int { return cmp.Compare(a.id, b.id) })
 	result := &Result{Parts: make([]Part, len(w.parts)), Grants: w.grants, Parcels: w.takeParcels()}
-	w.trees = w.trees[:0]
-	for i := range w.parts {
-		p := &w.parts[i]
-		p.leaves = l.endPart(p.session)
-		result.Parts[i] = Part{p.session.stamp, p.session.key, p.session.unacked}
-		w.trees = append(w.trees, p.leaves)
-	}
-	w.hasher.Roots(w.trees)
 	leaves := make([]sig.Hash, len(w.parts), merkle.Room(len(w.parts)+len(result.Parcels)))
-	for i, p := range w.parts {
-		p.session.root = p.leaves[0]
-		wire.SetPartLeaf(&w.hasher, &leaves[i], &p.session.root)
+	share(len(w.parts), min(len(w.heads)/entriesPerHelper, maxHelpers), func(i int) {
+		s := w.parts[i].session
+		l.endPart(s)
+		result.Parts[i], leaves[i] = Part{s.stamp, s.key, s.unacked}, wire.PartLeaf(s.root)
+	})
+	l.setHeads()
+	for _, p := range w.parts {
+		w.spare, w.room, p.session.part = append(w.spare, p.session.part), w.room+p.session.part.Room(), nil
 	}
-	w.hasher.Flush()
 	for i := range result.Parcels {
 		leaves = append(leaves, result.Parcels[i].Leaf())
 	}
 	result.Tree = merkle.New(leaves)
 	if w.parts, w.grants = w.parts[:0], nil; w.room > maxSpareRoom {
-		w.parts, w.trees, w.spare, w.room = nil, nil, nil, 0
+		w.parts, w.spare, w.room = nil, nil, 0
 	}
 	return result
 }
 
-// endPart leaves s.root for the caller to set.
-func (l *Ledger) endPart(s *session) []sig.Hash {
-	w := &l.work
+// endPart changes only s.
+func (l *Ledger) endPart(s *session) {
 	s.stamp.Seq++
 	s.stamp.Prev = s.root
-	part, leaves := s.part.End(&s.stamp)
+	var part []byte
+	part, s.root = s.part.End(&s.stamp)
 	s.unacked = append(s.unacked, part)
 	s.backlog += len(part)
 	s.active = l.time
-	w.spare, w.room, s.part = append(w.spare, s.part), w.room+s.part.Room(), nil
-	return leaves
+}
+
+// share calls f for 0 to n-1. It starts at once, and never waits for a helper that has yet to wake.
+func share(n, helpers int, f func(i int)) {
+	var next atomic.Int64
+	var calls sync.WaitGroup
+	calls.Add(n)
+	work := func() {
+		for i := int(next.Add(1)); i <= n; i = int(next.Add(1)) {
+			f(i - 1)
+			calls.Done()
+		}
+	}
+	for range min(helpers, n-1) {
+		go work()
+	}
+	work()
+	calls.Wait()
 }

@@ -75,7 +75,7 @@ func (l *Ledger) wake(req *request) {
 func (l *Ledger) edit(c *claim) (*record, *stepUndo) {
 	r := l.record(c)
 	if r.headless {
-		l.setHeads()
+		r.head = r.last.Hash(l.table.name(r))
 	}
 	if l.snapshot != nil {
 		l.snapshot.note(r)
@@ -104,11 +104,9 @@ func (l *Ledger) enter(r *record, kind lock.Kind, c *claim, predecessor *wire.Li
 	w, req, e := &l.work, c.Owner.request, &r.last
 	e.Step = lock.Step{Kind: kind, Mode: c.Mode, Ticket: c.Ticket}
 	e.Session, e.Op, e.Prev = req.session.stamp.Session, req.op, r.head
-	leaf := l.touch(req.session).Entry(e, l.table.name(r), predecessor, l.table.value(r))
+	part := l.touch(req.session)
+	w.heads = append(w.heads, head{r, part, part.Entry(e, l.table.name(r), predecessor, l.table.value(r))})
 	r.touched, r.headless = l.age, true
-	if w.heads = append(w.heads, head{r, leaf}); len(w.heads) == maxHeadless {
-		l.setHeads()
-	}
 	req.session.backlog += weight
 	if kind.Grants() {
 		req.held++
@@ -118,21 +116,20 @@ func (l *Ledger) enter(r *record, kind lock.Kind, c *claim, predecessor *wire.Li
 	}
 }
 
-// head is where a record's next head will be. Entries are hashed in pairs, so it comes late.
+// head is where a record's next head will be once the batch's parts are hashed.
+// A second step on the record cannot wait for that, and hashes for itself.
 type head struct {
 	record *record
-	leaf   *sig.Hash
+	part   *wire.PartWriter
+	leaf   int
 }
-
-// maxHeadless is even, and so few records are still in the nearest cache.
-const maxHeadless = 16
 
 func (l *Ledger) setHeads() {
 	w := &l.work
-	w.hasher.Flush()
 	for _, h := range w.heads {
-		h.record.head, h.record.headless = *h.leaf, false
+		h.record.head, h.record.headless = h.part.Hash(h.leaf), false
 	}
+	clear(w.heads)
 	w.heads = w.heads[:0]
 }
 

@@ -4,7 +4,6 @@ package merkle
 import (
 	"crypto/sha256"
 	"math/bits"
-	"slices"
 
 	"github.com/lockledger/lockledger/internal/sig"
 )
@@ -40,11 +39,13 @@ func Room(n int) int { return 2*n + bits.Len(uint(n)) }
 // New builds the tree over leaf hashes. It appends to the slice and keeps it.
 func New(leaves []sig.Hash) Tree {
 	t := Tree{leaves, len(leaves)}
-	var h Hasher
 	for start, n := 0, t.size; n > 1; start, n = start+n, (n+1)/2 {
-		t.hashes = slices.Grow(t.hashes, (n+1)/2)[:start+n+(n+1)/2]
-		h.above(t.hashes[start+n:], t.hashes[start:start+n])
-		h.Flush()
+		for i := start; i+1 < start+n; i += 2 {
+			t.hashes = append(t.hashes, node(&t.hashes[i], &t.hashes[i+1]))
+		}
+		if n%2 == 1 {
+			t.hashes = append(t.hashes, t.hashes[start+n-1])
+		}
 	}
 	return t
 }

@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/lockledger/lockledger/internal/lock"
-	"github.com/lockledger/lockledger/internal/merkle"
-	"github.com/lockledger/lockledger/internal/sig"
 	"github.com/lockledger/lockledger/internal/verify"
 	"github.com/lockledger/lockledger/internal/wire"
 )
@@ -16,8 +14,7 @@ import (
 // the same value and claim the same hash for it.
 func sharing(value []byte, hash [32]byte, versions []uint64) *wire.Delivery {
 	var w wire.PartWriter
-	var h merkle.Hasher
-	w.Begin(&h)
+	w.Begin()
 	name := []byte("a")
 	for _, version := range versions {
 		before := wire.Link{Step: lock.Step{Kind: lock.Written}, After: lock.Summary{Version: version, Value: hash, Next: 2}}
@@ -27,9 +24,8 @@ func sharing(value []byte, hash [32]byte, versions []uint64) *wire.Delivery {
 		}
 		w.Entry(&grant, name, &before, value)
 	}
-	part, leaves := w.End(new(wire.Stamp))
-	h.Roots([][]sig.Hash{leaves})
-	return &wire.Delivery{Parts: [][]byte{part}, Header: wire.Header{Root: wire.PartLeaf(leaves[0])}}
+	part, root := w.End(new(wire.Stamp))
+	return &wire.Delivery{Parts: [][]byte{part}, Header: wire.Header{Root: wire.PartLeaf(root)}}
 }
 
 // Hashed once for each grant, this value would make 1.6 TB, and outlast the test's timeout.

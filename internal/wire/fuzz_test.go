@@ -9,8 +9,6 @@ import (
 	"github.com/lockledger/lockledger/internal/codec/codectest"
 	lt "github.com/lockledger/lockledger/internal/ledger/ledgertest"
 	"github.com/lockledger/lockledger/internal/lock"
-	"github.com/lockledger/lockledger/internal/merkle"
-	"github.com/lockledger/lockledger/internal/sig"
 	"github.com/lockledger/lockledger/internal/verify"
 	"github.com/lockledger/lockledger/internal/wire"
 )
@@ -106,8 +104,7 @@ func FuzzParsePart(f *testing.F) {
 			return
 		}
 		var w wire.PartWriter
-		var h merkle.Hasher
-		w.Begin(&h)
+		w.Begin()
 		for _, it := range p.Items() {
 			if it.Answer != 0 {
 				w.Outcome(it.Op, it.Answer)
@@ -116,8 +113,7 @@ func FuzzParsePart(f *testing.F) {
 			}
 			_ = verify.Item(p.Session, &it)
 		}
-		again, leaves := w.End(&p.Stamp)
-		if h.Roots([][]sig.Hash{leaves}); leaves[0] != p.Tree.Root() || !bytes.Equal(again, b) {
+		if again, root := w.End(&p.Stamp); root != p.Tree.Root() || !bytes.Equal(again, b) {
 			t.Fatal("the part has two encodings")
 		}
 	})

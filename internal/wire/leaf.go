@@ -174,13 +174,8 @@ func (o *Outcome) Code(c *codec.Coder) {
 }
 
 // PartLeaf is the leaf hash under which a part's root enters its batch's tree.
-func PartLeaf(root sig.Hash) sig.Hash { return merkle.Leaf(partLeaf(&root)[:]) }
-
-// SetPartLeaf is PartLeaf through a Hasher.
-func SetPartLeaf(h *merkle.Hasher, leaf, root *sig.Hash) { h.Leaf(leaf, partLeaf(root)[:]) }
-
-func partLeaf(root *sig.Hash) *[33]byte {
+func PartLeaf(root sig.Hash) sig.Hash {
 	b := [33]byte{tagPart}
-	*(*sig.Hash)(b[1:]) = *root
-	return &b
+	copy(b[1:], root[:])
+	return merkle.Leaf(b[:])
 }

@@ -131,15 +131,7 @@ func (p *Part) Items() (items []Item) {
 type partReader Part
 
 func (r *partReader) Code(c *codec.Coder) {
-	var hasher merkle.Hasher
-	defer hasher.Flush()
-	leaf := func(start []byte) {
-		if len(r.leaves) == cap(r.leaves) {
-			hasher.Flush() // before the leaves move
-		}
-		r.leaves = append(r.leaves, sig.Hash{})
-		hasher.Leaf(&r.leaves[len(r.leaves)-1], start[:len(start)-len(c.Rest())])
-	}
+	leaf := func(start []byte) { r.leaves = append(r.leaves, merkle.Leaf(start[:len(start)-len(c.Rest())])) }
 	start := c.Rest()
 	r.Stamp.Code(c)
 	leaf(start)

@@ -9,21 +9,22 @@ import (
 	"github.com/lockledger/lockledger/internal/sig"
 )
 
-// PartWriter builds one part after another, each from Begin to End. All writers
-// of a batch share a Hasher, so that their hashes can be paired.
+// PartWriter builds one part after another, each from Begin to End. All hashing
+// is left to End, so that a batch's parts can be hashed side by side.
 type PartWriter struct {
-	hasher  *merkle.Hasher
 	buf     []byte
+	spans   []span // the leaves' bytes
 	leaves  []sig.Hash
 	granted bool
 	value   [32]byte // hash in the last grant
 }
 
+type span struct{ start, end int }
+
 // Begin starts a part.
-func (w *PartWriter) Begin(h *merkle.Hasher) {
-	w.hasher, w.buf, w.leaves, w.granted = h, w.buf[:0], w.leaves[:0], false
-	w.extend(StampSize)
-	w.leaf()
+func (w *PartWriter) Begin() {
+	w.buf, w.spans, w.granted = w.buf[:0], w.spans[:0], false
+	w.leaf(StampSize)
 }
 
 // extend returns n more bytes. It doubles where append would add a quarter.
@@ -36,19 +37,16 @@ func (w *PartWriter) extend(n int) []byte {
 	return w.buf[start:]
 }
 
-func (w *PartWriter) leaf() *sig.Hash {
-	if len(w.leaves) == cap(w.leaves) {
-		w.hasher.Flush() // or it might write to where the leaves were
-	}
-	w.leaves = append(w.leaves, sig.Hash{})
-	return &w.leaves[len(w.leaves)-1]
+// leaf adds one, and returns an empty slice with room for its n bytes.
+func (w *PartWriter) leaf(n int) []byte {
+	w.spans = append(w.spans, span{len(w.buf), len(w.buf) + n})
+	return w.extend(n)[:0]
 }
 
-// Entry adds an entry, and returns where its hash is once the Hasher has been
-// flushed. Only a grant uses predecessor and value.
-func (w *PartWriter) Entry(l *Link, name []byte, predecessor *Link, value []byte) *sig.Hash {
-	leaf := w.leaf()
-	w.hasher.Leaf(leaf, l.Append(w.extend(LinkSize + 4 + len(name))[:0], name))
+// Entry adds an entry, and returns its leaf's number. Only a grant uses predecessor and value.
+func (w *PartWriter) Entry(l *Link, name []byte, predecessor *Link, value []byte) int {
+	leaf := len(w.spans)
+	l.Append(w.leaf(LinkSize+4+len(name)), name)
 	if !l.Kind.Grants() {
 		return leaf
 	}
@@ -64,7 +62,7 @@ func (w *PartWriter) Entry(l *Link, name []byte, predecessor *Link, value []byte
 
 // Outcome adds an outcome.
 func (w *PartWriter) Outcome(op uint64, a Answer) {
-	w.hasher.Leaf(w.leaf(), codec.Append(w.extend(outcomeSize)[:0], &Outcome{op, a}))
+	codec.Append(w.leaf(outcomeSize), &Outcome{op, a})
 }
 
 // Size is the length of the part so far.
@@ -73,10 +71,16 @@ func (w *PartWriter) Size() int { return len(w.buf) }
 // Room is about how much memory the writer keeps for its next part.
 func (w *PartWriter) Room() int { return cap(w.buf) + cap(w.leaves)*len(sig.Hash{}) }
 
-// End returns the part and its leaves. Those are for the Hasher's Roots, and last until Begin.
-func (w *PartWriter) End(s *Stamp) (part []byte, leaves []sig.Hash) {
+// End returns the part and its root.
+func (w *PartWriter) End(s *Stamp) (part []byte, root sig.Hash) {
 	c := codec.Writer(w.buf[:0])
 	s.Code(&c)
-	w.hasher.Leaf(&w.leaves[0], c.Rest())
-	return bytes.Clone(w.buf), w.leaves
+	w.leaves = slices.Grow(w.leaves[:0], merkle.Room(len(w.spans)))
+	for _, at := range w.spans {
+		w.leaves = append(w.leaves, merkle.Leaf(w.buf[at.start:at.end]))
+	}
+	return bytes.Clone(w.buf), merkle.New(w.leaves).Root()
 }
+
+// Hash returns a leaf's hash, from End until Begin.
+func (w *PartWriter) Hash(leaf int) sig.Hash { return w.leaves[leaf] }
