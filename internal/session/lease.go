@@ -3,6 +3,7 @@ package session
 import (
 	"time"
 
+	"github.com/lockledger/lockledger/internal/sig"
 	"github.com/lockledger/lockledger/internal/wire"
 )
 
@@ -35,7 +36,7 @@ func (s *Session) prod() {
 		// operations along. But not in an outage: a commit that stays here has a known outcome.
 		if l.progress > s.outbox.pacer.Last() && s.mayPack() {
 			if ops := s.pack(); len(ops) > 0 {
-				s.send(s.frame(ops))
+				s.send(ops)
 				return
 			}
 		}
@@ -77,8 +78,9 @@ func (s *Session) stepLease() time.Duration {
 
 type sentFrame struct {
 	*wire.Frame
-	at   time.Duration // when it was first sent, which is what a lease counts from
-	wall int64
+	digest sig.Hash
+	at     time.Duration // when it was first sent, which is what a lease counts from
+	wall   int64
 }
 
 // frame signs the session's next frame and keeps it until it is certified.
@@ -97,8 +99,9 @@ func (s *Session) frame(ops []byte) *wire.Frame {
 	if f.Number == 1 {
 		f.Start = &wire.Start{Cited: s.link.index, Lease: s.Lease, Role: credential.Role, Enrolment: credential.Signature}
 	}
-	f.Signature = s.Member.Key.Sign(f.Digest(s.file.ID))
-	s.frames, s.bytes = append(s.frames, sentFrame{f, s.now, wall}), s.bytes+f.Size()
+	digest := f.Digest(s.file.ID)
+	f.Signature = s.Member.Key.Sign(digest)
+	s.frames, s.bytes = append(s.frames, sentFrame{f, digest, s.now, wall}), s.bytes+f.Size()
 	s.outbox.pacer.Started(s.now)
 	return f
 }

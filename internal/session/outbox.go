@@ -65,7 +65,7 @@ func (s *Session) stepOutbox() time.Duration {
 		return due
 	}
 	if ops := s.pack(); len(ops) > 0 {
-		s.send(s.frame(ops))
+		s.send(ops)
 	}
 	return s.now
 }
@@ -91,13 +91,14 @@ func (s *Session) pack() []byte {
 }
 
 // send passes a new frame to the leader, with its MACs.
-func (s *Session) send(f *wire.Frame) {
-	witnesses, claim := s.file.Shards[s.Shard].Witnesses, f.Claim(s.file.ID)
+func (s *Session) send(ops []byte) {
+	f, witnesses := s.frame(ops), s.file.Shards[s.Shard].Witnesses
+	claim := sig.Claim{Key: f.Key, Digest: s.frames[len(s.frames)-1].digest, Signature: f.Signature}
 	macs := &wire.MACs{For: f.Number, List: make([]sig.MAC, len(witnesses))}
 	for n := range witnesses {
 		macs.List[n] = s.Member.Key.MAC(witnesses[n].Key, &claim)
 	}
-	macs.Urgent, s.outbox.urgent = s.outbox.urgent, false
+	macs.Urgent, s.outbox.urgent = s.outbox.urgent, s.outbox.urgent && len(s.outbox.ops) > 0
 	s.toLeader(macs)
 	s.toLeader(f)
 }
