@@ -35,7 +35,7 @@ var mutants = []mutant{
 	{"count a recovering seal as good", "witness/epoch.go", "Good: w.good(),", "Good: true,"},
 	{"rank by index", "verify/batch.go", "return a.Tip.Rank(b.Tip)", "return int(a.Tip.Index) - int(b.Tip.Index)"},
 	{"open on f seals", "verify/batch.go", "good >= shard.Quorum() ||", "good >= shard.Quorum()-1 ||"},
-	{"undo without the epoch guard", "witness/round.go", "w.echo()\n\tfor !w.Installing()", "w.echo()\nif o := r.opening; o != nil && !w.Installing() && !w.Ledger.Has(o.Position) { w.Rewind(verify.Highest(o.Parsed.Seals).Tip) }\nfor !w.Installing()"},
+	{"undo without the epoch guard", "witness/round.go", "b := w.next()", "if o := w.round.opening; o != nil && !w.Installing() && !w.Ledger.Has(o.Position) { w.Rewind(verify.Highest(o.Parsed.Seals).Tip) }\nb := w.next()"},
 	{"reuse a boot nonce", "coordinator/coordinator.go", "wire.Run(env.Rand() | 1)", "1"},
 	{"expire on one notice", "ledger/session.go", "len(witnesses[silent]) < l.file.Shards[l.shard].Quorum()", "false"},
 	{"expire on one notice", "coordinator/term.go", "agree[silent] == c.shard.Quorum()", "true"},

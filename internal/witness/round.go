@@ -193,27 +193,36 @@ func (w *Witness) refuse(b *pending, err error) {
 	w.accuse(&b.Batch, err)
 }
 
-func (w *Witness) stepRound() {
-	r := &w.round
+// stepRound replays one batch at most, and reports whether it did. A second
+// would hold up this one's sync, and the echoes and signatures that are due.
+func (w *Witness) stepRound() bool {
 	w.echo()
-	for !w.Installing() && !w.Congested() && w.disk.bytes < maxUnsaved {
-		b, tip := r.pending[w.Ledger.Tip().Index+1], w.Ledger.Tip()
-		if r.opening != nil && tip.Epoch < w.promise() {
-			b = r.opening
-		}
-		if b == nil || b.checks > 0 || b.refused || !w.echoed(b) {
-			break
-		}
-		// Only an opening of a higher epoch, already promised, may undo (rule 8).
-		if b == r.opening && !w.Rewind(verify.Highest(b.Parsed.Seals).Tip) || b.Header.Prev != w.Ledger.Tip().Hash {
-			break
-		}
+	b := w.next()
+	if b != nil {
 		if err := w.store(b); err != nil {
 			w.refuse(b, err)
 		}
+		w.echo()
 	}
-	w.echo()
 	w.countersign()
+	return b != nil
+}
+
+// next returns the batch to store now, if there is one.
+func (w *Witness) next() *pending {
+	r, tip := &w.round, w.Ledger.Tip()
+	b := r.pending[tip.Index+1]
+	if r.opening != nil && tip.Epoch < w.promise() {
+		b = r.opening
+	}
+	if w.Installing() || w.Congested() || w.disk.bytes >= maxUnsaved || b == nil || b.checks > 0 || b.refused || !w.echoed(b) {
+		return nil
+	}
+	// Only an opening of a higher epoch, already promised, may undo (rule 8).
+	if b == r.opening && !w.Rewind(verify.Highest(b.Parsed.Seals).Tip) || b.Header.Prev != w.Ledger.Tip().Hash {
+		return nil
+	}
+	return b
 }
 
 // echoed reports whether b is on its epoch's one chain (rule 7): f+1 witnesses

@@ -182,9 +182,10 @@ func (w *Witness) Step() time.Duration {
 	w.stepped = now
 
 	w.stepStanding()
+	more := false
 	if w.standing.Standing != wire.Resuming {
 		w.stepEpoch()
-		w.stepRound()
+		more = w.stepRound()
 		w.catchUp()
 		w.stepLeases()
 		w.stepAppeals()
@@ -195,6 +196,9 @@ func (w *Witness) Step() time.Duration {
 	w.flush()
 	if w.now >= w.gossipAt {
 		w.gossip()
+	}
+	if more {
+		return now
 	}
 	return now + w.gossipAt - w.now
 }
