@@ -20,7 +20,9 @@ const (
 	// A certificate goes into the log this often.
 	settleEvery = 10 * time.Millisecond
 	// When a certificate takes longer than this, receipts go out ahead of it.
-	slowAfter      = 20 * time.Millisecond
+	slowAfter = 20 * time.Millisecond
+	// A late batch is sent again at least this often: several tries fit before the witnesses find the leader silent.
+	resendEvery    = 150 * time.Millisecond
 	maxFlight      = 64
 	maxFlightBytes = 16 << 20
 )
@@ -171,17 +173,22 @@ func (c *Coordinator) chase() {
 			c.routes.queue(f, wire.Certificate{})
 		}
 	}
-	if len(t.flight) == 0 || c.now-t.flight[0].cut < 2*t.slow() || c.now < t.resendAt {
+	if len(t.flight) == 0 || c.now-t.flight[0].cut < min(2*t.slow(), resendEvery) || c.now < t.resendAt {
 		return
 	}
-	t.resendAt = c.now + 2*t.slow()<<min(t.resends, 2)
+	t.resendAt = c.now + min(2*t.slow()<<min(t.resends, 2), resendEvery)
 	t.resends++
 	for n := range c.witnesses {
+		size := 0
 		for _, f := range t.flight {
+			if size > batchBytes {
+				break // overload is the likelier cause, and the rest would add to it
+			}
 			signers := f.certificate.Signers
 			if c.up(&c.witnesses[n]) && len(signers) < c.shard.Quorum() &&
 				!slices.ContainsFunc(signers, func(s wire.Countersignature) bool { return int(s.Witness) == n }) {
 				c.env.Send(core.Witness(n), f.batch)
+				size += wire.Size(f.batch)
 			}
 		}
 	}
