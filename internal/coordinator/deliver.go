@@ -4,14 +4,15 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/sig"
 	"github.com/lockledger/lockledger/internal/wire"
 )
 
-// Up to this many bytes, signing takes less time than waiting for the core's next turn.
-const signInTurn = 192 << 10
+// Deliveries share a signature up to about this many bytes, whose hashing takes as long as signing.
+const lotBytes = 32 << 10
 
 // routes knows which link leads to each session, and holds deliveries until they are signed.
 type routes struct {
@@ -19,7 +20,6 @@ type routes struct {
 	byPeer    map[core.Peer]*route
 	to        []core.Peer
 	unsigned  []*wire.Delivery
-	signing   bool
 }
 
 // address includes the key, so that one worker cannot divert another's deliveries.
@@ -72,31 +72,22 @@ func (rs *routes) queue(f *flight, certificate wire.Certificate) {
 	}
 }
 
-// deliver signs and sends what is queued, one lot at a time to keep the order.
+// deliver sends what is queued. The links hash and sign it, in lots side by side.
 func (c *Coordinator) deliver() {
-	rs := &c.routes
-	if rs.signing || len(rs.unsigned) == 0 {
-		return
-	}
-	to, deliveries := rs.to, rs.unsigned
-	rs.to, rs.unsigned, rs.signing = nil, nil, true
-	sign := func() { wire.SignDeliveries(c.File.ID, c.Member.Key, deliveries) }
-	send := func() {
-		rs.signing = false
-		for i, d := range deliveries {
-			c.env.Send(to[i], d)
+	to, deliveries := c.routes.to, c.routes.unsigned
+	c.routes.to, c.routes.unsigned = nil, nil
+	for len(deliveries) > 0 {
+		n := 0
+		for size := 0; n < len(deliveries) && size < lotBytes; n++ {
+			size += wire.Size(deliveries[n])
 		}
+		lot := deliveries[:n]
+		sign := sync.OnceFunc(func() { wire.SignDeliveries(c.File.ID, c.Member.Key, lot) })
+		for i, d := range lot {
+			c.env.SendFinished(to[i], d, sign)
+		}
+		to, deliveries = to[n:], deliveries[n:]
 	}
-	size := 0
-	for _, d := range deliveries {
-		size += wire.Size(d)
-	}
-	if size > signInTurn {
-		c.env.Go(sign, send)
-		return
-	}
-	sign()
-	send()
 }
 
 // announce tells every client that the lead has changed.

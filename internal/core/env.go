@@ -66,6 +66,9 @@ type Env interface {
 	Rand() uint64
 	// Send never blocks and may lose m, which must not change afterwards.
 	Send(to Peer, m wire.Message)
+	// SendFinished is Send for a message that finish has yet to complete, beside
+	// the core. Messages to one peer still leave in order. It is not for Abroad.
+	SendFinished(to Peer, m wire.Message, finish func())
 	// Hangup closes the link to p. A later Send opens it again, if this side dials.
 	Hangup(p Peer)
 	// Go runs work beside the core, and then done in the core's turn. Work may

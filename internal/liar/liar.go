@@ -194,6 +194,12 @@ func (l *liar) Send(to core.Peer, m wire.Message) {
 	l.Env.Send(to, m)
 }
 
+// SendFinished implements core.Env.
+func (l *liar) SendFinished(to core.Peer, m wire.Message, finish func()) {
+	finish()
+	l.Send(to, m)
+}
+
 const everyone = 1<<16 - 1
 
 // cut is given each new batch of the honest core, before any witness is.

@@ -25,7 +25,9 @@ func (*env) Rand() uint64 {
 
 func (e *env) Log() *slog.Logger { return e.log }
 
-func (e *env) Send(to core.Peer, m wire.Message) {
+func (e *env) Send(to core.Peer, m wire.Message) { e.SendFinished(to, m, nil) }
+
+func (e *env) SendFinished(to core.Peer, m wire.Message, finish func()) {
 	if e.failed {
 		return
 	}
@@ -33,7 +35,7 @@ func (e *env) Send(to core.Peer, m wire.Message) {
 		return
 	}
 	if k := (*Loop)(e).linkTo(to); k != nil {
-		k.send(m)
+		k.send(m, finish)
 	}
 }
 

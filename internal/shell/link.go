@@ -37,6 +37,7 @@ type link struct {
 	mu        sync.Mutex
 	wake      sync.Cond
 	queue     []wire.Message
+	finishes  []func() // to call before the queue is written
 	queued    int
 	connected bool
 	ending    bool // the writer stops once the queue is empty
@@ -49,16 +50,18 @@ func newLink(l *Loop, p core.Peer, id linkID) *link {
 	return k
 }
 
-func (k *link) send(m wire.Message) {
+func (k *link) send(m wire.Message, finish func()) {
 	size := wire.Size(m)
 	k.mu.Lock()
 	full := len(k.queue) > 0 && k.queued+size > maxQueued
 	if full {
 		// Ending, so that nothing is sent after the gap.
-		k.queue, k.ending = nil, true
+		k.queue, k.finishes, k.ending = nil, nil, true
 	} else if !k.ending {
 		k.queue = append(k.queue, m)
-		k.queued += size
+		if k.queued += size; finish != nil {
+			k.finishes = append(k.finishes, finish)
+		}
 	}
 	k.mu.Unlock()
 	if full {
@@ -118,16 +121,22 @@ func (k *link) read(c *Conn) error {
 
 func (k *link) write(c *Conn) error {
 	var batch []wire.Message
+	var finishes []func()
 	for {
 		k.mu.Lock()
 		for len(k.queue) == 0 && !k.ending {
 			k.wake.Wait()
 		}
 		batch, k.queue, k.queued = k.queue, batch[:0], 0
+		finishes, k.finishes = k.finishes, finishes[:0]
 		k.mu.Unlock()
 		if len(batch) == 0 {
 			return errHungUp
 		}
+		for _, finish := range finishes {
+			finish()
+		}
+		clear(finishes)
 		if err := c.Send(batch...); err != nil {
 			return err
 		}

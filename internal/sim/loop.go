@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/wire"
 )
 
 const (
@@ -99,6 +100,11 @@ func (l *loop) Fail(err error) {
 	if !l.dead {
 		l.fail(err, false)
 	}
+}
+
+func (l *loop) SendFinished(to core.Peer, m wire.Message, finish func()) {
+	finish()
+	l.Send(to, m)
 }
 
 // Go runs work and done at two separate later times, so a crash can come between.
