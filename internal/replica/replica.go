@@ -97,6 +97,10 @@ func Load(cfg Config) (*Replica, error) {
 			b, err := Parse(r.File, logged)
 			if err == nil {
 				_, err = r.Replay(b)
+				// A witness syncs a batch while it replays it, and died before it could take this one back.
+				if _, last := r.Store.Bounds(); err != nil && b.Header.Index == last && b.follows(r.Ledger.Tip()) {
+					return r, r.Store.Write([]core.Change{{Cut: true, Index: last - 1}})
+				}
 			}
 			if err != nil {
 				return nil, fmt.Errorf("batch %d of the log: %w", r.Ledger.Tip().Index+1, err)

@@ -5,6 +5,8 @@ import (
 
 	"github.com/lockledger/lockledger/internal/codec"
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/ledger"
+	"github.com/lockledger/lockledger/internal/replica"
 	"github.com/lockledger/lockledger/internal/wire"
 )
 
@@ -36,7 +38,8 @@ type disk struct {
 	queue   []core.Change
 	bytes   int
 	writing bool
-	// limit is how far the write under way will still be the ledger's chain.
+	// next is what the write under way will have saved, and limit how far that will still be the ledger's chain.
+	next  saved
 	limit uint64
 	fresh bool // the queue holds an opening that gives good standing
 }
@@ -56,6 +59,30 @@ func (w *Witness) saveBatch(b *wire.Logged) {
 	w.disk.bytes += len(encoded)
 }
 
+// replayAndSave applies a child of the tip, and saves it if that succeeds. An
+// idle disk syncs it meanwhile, since the two take about as long. To everybody
+// else a batch that fails was never there: see Change.Keep and replica.Load.
+func (w *Witness) replayAndSave(b *replica.Batch) (*ledger.Result, error) {
+	d := &w.disk
+	// An opening's write carries the vote that it changes.
+	if d.writing || len(b.Parsed.Seals) > 0 {
+		result, err := w.Replay(b)
+		if err == nil {
+			w.saveBatch(&b.Logged)
+		}
+		return result, err
+	}
+	replayed := make(chan bool, 1)
+	w.saveBatch(&b.Logged)
+	d.queue[len(d.queue)-1].Keep = func() bool { return <-replayed }
+	w.flush()
+	result, err := w.Replay(b)
+	if replayed <- err == nil; err == nil {
+		d.next.tip, d.limit = b.Position, b.Position.Index
+	}
+	return result, err
+}
+
 func (w *Witness) saveCut() {
 	d, index := &w.disk, w.Ledger.Tip().Index
 	d.queue = append(d.queue, core.Change{Cut: true, Index: index})
@@ -70,8 +97,9 @@ func (w *Witness) flush() {
 	if d.writing || len(d.queue) == 0 {
 		return
 	}
-	changes, after, fresh := d.queue, saved{w.vote, w.Ledger.Tip()}, d.fresh
-	d.queue, d.bytes, d.fresh, d.writing, d.limit = nil, 0, false, true, after.tip.Index
+	changes, fresh := d.queue, d.fresh
+	d.next = saved{w.vote, w.Ledger.Tip()}
+	d.queue, d.bytes, d.fresh, d.writing, d.limit = nil, 0, false, true, d.next.tip.Index
 	installs := w.round.installs
 	var err error
 	w.env.Go(func() { err = w.Store.Write(changes) }, func() {
@@ -79,12 +107,12 @@ func (w *Witness) flush() {
 			w.env.Fail(fmt.Errorf("writing the log: %w", err))
 			return
 		}
-		if fresh || after.vote.Seal.Epoch != d.vote.Seal.Epoch || after.tip.Epoch != d.tip.Epoch {
+		if fresh || d.next.vote.Seal.Epoch != d.vote.Seal.Epoch || d.next.tip.Epoch != d.tip.Epoch {
 			w.gossipAt = 0
 		}
-		d.vote, d.writing = after.vote, false
+		d.vote, d.writing = d.next.vote, false
 		if installs == w.round.installs {
-			d.tip, d.index = after.tip, d.limit
+			d.tip, d.index = d.next.tip, d.limit
 		}
 		if fresh {
 			w.setStanding(wire.Good)

@@ -13,7 +13,7 @@ import (
 )
 
 // This file takes a batch from the leader to its countersignature: echo and
-// check at once, then replay, save and sign.
+// check at once, then replay and save, then sign.
 
 const (
 	// Batches further ahead of the tip than this are left to catching up.
@@ -247,10 +247,9 @@ func (w *Witness) echoed(b *pending) bool {
 // store replays a child of the tip and queues it for the disk.
 func (w *Witness) store(b *pending) (err error) {
 	settled := w.Ledger.Settled()
-	if b.result, err = w.Replay(&b.Batch); err != nil {
+	if b.result, err = w.replayAndSave(&b.Batch); err != nil {
 		return err
 	}
-	w.saveBatch(&b.Logged)
 	if !w.good() && w.fresh(b.Parsed.Seals) {
 		w.disk.fresh, w.vote.Emptied = true, false
 		w.saveVote()
