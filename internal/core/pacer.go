@@ -18,7 +18,7 @@ const (
 	// One more may be in flight for each perPath of the unloaded round.
 	perPath = 3 * time.Millisecond
 	// With enough waiting, one leaves this often, and up to maxFull are in flight.
-	fullEvery = 2 * time.Millisecond
+	fullEvery = time.Millisecond
 	maxFull   = 10
 )
 

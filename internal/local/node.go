@@ -164,5 +164,9 @@ func closed(c <-chan struct{}) bool {
 // each small job, which here took a third of all the processor time.
 func (n *Node) share() string {
 	cores := runtime.GOMAXPROCS(0)
-	return fmt.Sprintf("GOMAXPROCS=%d", min(cores, max(2, cores/5*n.shards)))
+	share := cores / 8
+	if n.Role == cluster.Coordinator {
+		share = cores / 4 // its links do the clients' signatures and TLS
+	}
+	return fmt.Sprintf("GOMAXPROCS=%d", min(cores, max(2, share*n.shards)))
 }
