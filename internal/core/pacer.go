@@ -6,6 +6,9 @@ import "time"
 // several signatures, so few are in flight and load makes them larger; a long
 // network path allows more, or it would sit empty.
 type Pacer struct {
+	// Among is how many pipelines share one allowance, as a client's sessions do. Zero means one.
+	Among int
+
 	last     time.Duration // when the last one started
 	smoothed time.Duration
 	// The least round in this span of time and the one before: the path without queues.
@@ -52,6 +55,7 @@ func (p *Pacer) Due(inFlight int) (time.Duration, bool) {
 		return 0, true
 	}
 	depth := 2 + min(min(p.least[0], p.least[1])/perPath, 14)
+	depth = max(2, depth/time.Duration(max(1, p.Among)))
 	return p.last + p.smoothed/depth, inFlight <= int(depth)
 }
 

@@ -35,6 +35,16 @@ func TestPacerFillsALongPathButNotWithoutBound(t *testing.T) {
 	}
 }
 
+func TestPacersThatShareAnAllowanceStillOverlap(t *testing.T) {
+	p, _ := paced(200 * time.Millisecond)
+	alone := depth(t, p)
+	p.Among = 2
+	halved := depth(t, p)
+	if p.Among = 64; halved > alone/2+1 || depth(t, p) < 2 {
+		t.Fatalf("%d in flight alone, %d as one of two, %d as one of 64", alone, halved, depth(t, p))
+	}
+}
+
 func TestPacerNeverDelaysAnEmptyPipeline(t *testing.T) {
 	p, now := paced(time.Second)
 	p.Started(now)

@@ -12,7 +12,8 @@ import (
 const (
 	// A frame takes operations up to about this size, and one more.
 	frameBytes = 64 << 10
-	// This many operations are worth a frame of their own.
+	// This many operations are worth a frame of their own, for each shard: every
+	// leader hears from every client, so its frames would otherwise grow with the cluster.
 	fullFrame = 8
 	// No operations are framed while this much is uncertified, so an appeal fits one message.
 	maxUncertified = 2 << 20
@@ -45,7 +46,7 @@ func (s *Session) stepOutbox() time.Duration {
 		return s.never()
 	}
 	due, room := o.pacer.Due(len(s.frames))
-	if len(o.ops) >= fullFrame {
+	if len(o.ops) >= fullFrame*len(s.file.Shards) {
 		due, room = o.pacer.DueFull(len(s.frames))
 	}
 	if o.urgent {

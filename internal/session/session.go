@@ -82,7 +82,7 @@ type log struct {
 // New returns a session that sends nothing until it has a request.
 func New(env core.Env, cfg Config) *Session {
 	s := &Session{Config: cfg, env: env, file: cfg.Member.File}
-	s.link.leader = int(cfg.Shard) % len(s.file.Coordinators)
+	s.link.leader, s.outbox.pacer.Among = s.file.Succession(cfg.Shard)[0], len(s.file.Shards)
 	s.begin(cfg.ID)
 	return s
 }
