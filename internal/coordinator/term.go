@@ -64,6 +64,7 @@ func (c *Coordinator) cut(body *wire.Body, macs frameMACs) {
 	t, tip := c.term, c.Ledger.Tip()
 	f := &flight{cut: c.now, certificate: wire.Certificate{Epoch: t.epoch}}
 	var err error
+	c.Ledger.Meanwhile = c.meanwhile
 	f.result, err = c.Ledger.Extend(body, func(r *ledger.Result) (wire.Position, error) {
 		body.Grants = r.Grants
 		encoded := codec.Append(make([]byte, 0, body.Size()), body)
@@ -74,7 +75,7 @@ func (c *Coordinator) cut(body *wire.Body, macs frameMACs) {
 		f.position = f.batch.Header.Position(c.File.ID)
 		return f.position, nil
 	})
-	if err != nil {
+	if c.Ledger.Meanwhile = nil; err != nil {
 		c.env.Fail(fmt.Errorf("cutting batch %d: %w", tip.Index+1, err))
 		return
 	}
@@ -82,8 +83,18 @@ func (c *Coordinator) cut(body *wire.Body, macs frameMACs) {
 	c.sendMACs(body.Frames, macs)
 	c.toWitnesses(f.batch)
 	c.Grew(f.batch)
-	t.pacer.Started(c.now)
+	t.pacer.Started(f.cut)
 	t.flight, t.bytes = append(t.flight, f), t.bytes+len(f.batch.Body)
+}
+
+// meanwhile keeps earlier batches' certificates from waiting for a cut.
+func (c *Coordinator) meanwhile() {
+	c.env.Interrupt(func(m wire.Message) bool {
+		_, urgent := m.(*wire.Countersigned)
+		return urgent
+	})
+	c.certify()
+	c.deliver()
 }
 
 // stepTerm returns when it next has something to do.
@@ -91,7 +102,7 @@ func (c *Coordinator) stepTerm() time.Duration {
 	t := c.term
 	c.certify()
 	c.chase()
-	c.deliver() // now, since a cut keeps the core for as long as its replay takes
+	c.deliver()
 	// Frames wait for the epoch's first certificate, so they never run on a stale log time.
 	dated := c.Ledger.Settled().Epoch == t.epoch
 	due, room := t.pacer.DueFull(len(t.flight))
@@ -155,7 +166,7 @@ func (c *Coordinator) certify() {
 	for len(t.flight) > 0 && len(t.flight[0].certificate.Signers) >= c.shard.Quorum() {
 		f := t.flight[0]
 		t.flight[0], t.flight, t.bytes = nil, t.flight[1:], t.bytes-len(f.batch.Body)
-		t.pacer.Finished(f.cut, c.now)
+		t.pacer.Finished(f.cut, c.env.Now())
 		t.latest, t.resends, t.resendAt = &wire.Settlement{Position: f.position, Certificate: f.certificate}, 0, 0
 		c.routes.queue(f, f.certificate)
 	}

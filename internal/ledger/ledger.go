@@ -19,6 +19,10 @@ import (
 
 // Ledger is one shard's state after the batch at its tip.
 type Ledger struct {
+	// Meanwhile, if set, is called every few dozen operations of a batch. It may
+	// ask which batches the ledger has, and nothing else.
+	Meanwhile func()
+
 	file  *cluster.File
 	shard uint16
 	counters

@@ -59,6 +59,10 @@ func (e *env) Go(work, done func()) {
 	})
 }
 
+func (e *env) Interrupt(urgent func(wire.Message) bool) {
+	(*Loop)(e).handle(e.inbox.pick(urgent))
+}
+
 func (e *env) Fail(err error) {
 	e.failed = true
 	e.shell.fail(err)

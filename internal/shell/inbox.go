@@ -1,6 +1,7 @@
 package shell
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -111,6 +112,20 @@ func (in *inbox) swap(b *burst) bool {
 	in.mu.Unlock()
 	in.taken.Broadcast()
 	return open
+}
+
+// pick takes some of the servers' messages out of the next turn.
+func (in *inbox) pick(wanted func(wire.Message) bool) (picked []event) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.pending.first = slices.DeleteFunc(in.pending.first, func(e event) bool {
+		if e.message == nil || !wanted(e.message) {
+			return false
+		}
+		picked = append(picked, e)
+		return true
+	})
+	return picked
 }
 
 func (in *inbox) idle() bool {

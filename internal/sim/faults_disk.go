@@ -1,10 +1,11 @@
 package sim
 
 import (
-	"github.com/lockledger/lockledger/internal/wire"
 	"math"
 	"slices"
 	"time"
+
+	"github.com/lockledger/lockledger/internal/wire"
 )
 
 // diskState is what a run knows of a server's disk, to stay within what the

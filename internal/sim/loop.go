@@ -23,7 +23,7 @@ type loop struct {
 	shard   uint16
 	core    core.Core
 	log     *slog.Logger
-	inbox   []func()
+	inbox   []task
 	turnDue bool
 	alarmAt time.Duration // by the node's clock; zero if none is set
 	spins   int
@@ -31,6 +31,12 @@ type loop struct {
 	// unprovenSince is when it started, if nothing then showed its disk to be current.
 	unprovenSince time.Duration
 	links         []*link // with clients, or a client's with servers
+}
+
+// task is a call to make in a turn. It has a message if that is a server's, which the call receives.
+type task struct {
+	call    func()
+	message wire.Message
 }
 
 func newLoop(n *Node, shard uint16) *loop {
@@ -52,9 +58,24 @@ func (l *loop) after(d time.Duration, f func()) {
 	})
 }
 
-func (l *loop) post(f func()) {
-	l.inbox = append(l.inbox, f)
+func (l *loop) post(f func()) { l.postTask(task{call: f}) }
+
+func (l *loop) postTask(e task) {
+	l.inbox = append(l.inbox, e)
 	l.wake()
+}
+
+// Interrupt finds the messages that turn has left for later.
+func (l *loop) Interrupt(urgent func(wire.Message) bool) {
+	waiting := l.inbox
+	l.inbox = nil
+	for _, e := range waiting {
+		if e.message == nil || !urgent(e.message) {
+			l.inbox = append(l.inbox, e)
+		} else if !l.dead {
+			e.call()
+		}
+	}
 }
 
 func (l *loop) wake() {
@@ -67,8 +88,13 @@ func (l *loop) wake() {
 func (l *loop) turn() {
 	burst := l.inbox
 	l.inbox, l.turnDue = nil, false
-	for _, f := range burst {
-		if f(); l.dead {
+	// A turn takes no time here, so the end of a burst sometimes stands for what would come during it.
+	if n := len(burst) - 1; n > 0 && burst[n].message != nil && l.w.chance(0.5) {
+		l.postTask(burst[n])
+		burst = burst[:n]
+	}
+	for _, e := range burst {
+		if e.call(); l.dead {
 			return
 		}
 	}

@@ -93,6 +93,8 @@ type twinEnv struct {
 
 func (e twinEnv) Rand() uint64 { return e.boot }
 
+func (twinEnv) Interrupt(func(wire.Message) bool) {}
+
 func (e twinEnv) Send(to core.Peer, m wire.Message) {
 	if _, batch := m.(*wire.Batch); !batch || e.twins.hears[e.twin]>>to.N&1 == 1 {
 		e.Env.Send(to, m)

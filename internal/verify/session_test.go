@@ -19,6 +19,7 @@ import (
 
 // asker is a session that has asked for one record, and its whole environment.
 type asker struct {
+	core.Env // for what sessions do not use
 	*session.Session
 	request session.Request
 	frame   *wire.Frame
@@ -51,11 +52,10 @@ func (a *asker) Send(_ core.Peer, m wire.Message) {
 	}
 }
 
-func (a *asker) Now() time.Duration                           { return time.Hour }
-func (a *asker) Wall() int64                                  { return a.wall }
-func (a *asker) Rand() uint64                                 { return 77 }
-func (a *asker) Hangup(core.Peer)                             {}
-func (a *asker) SendFinished(core.Peer, wire.Message, func()) { panic("sessions do not use it") }
+func (a *asker) Now() time.Duration { return time.Hour }
+func (a *asker) Wall() int64        { return a.wall }
+func (a *asker) Rand() uint64       { return 77 }
+func (a *asker) Hangup(core.Peer)   {}
 
 func (a *asker) Go(work, done func()) { work(); done() }
 func (a *asker) Fail(err error)       { panic(err) }

@@ -71,7 +71,7 @@ func (w owner) Adopt(b *replica.Batch) bool {
 
 func (w owner) MayInstall(tip wire.Position) bool {
 	// The source's gossip brings its promise, which is at least the checkpoint's epoch.
-	return tip.Epoch <= w.promise() && !w.disk.writing && len(w.disk.queue) == 0
+	return tip.Epoch <= w.promise() && w.disk.writing == nil && len(w.disk.queue) == 0
 }
 
 func (w owner) Installed() {

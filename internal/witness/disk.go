@@ -2,11 +2,10 @@ package witness
 
 import (
 	"fmt"
+	"sync/atomic"
 
 	"github.com/lockledger/lockledger/internal/codec"
 	"github.com/lockledger/lockledger/internal/core"
-	"github.com/lockledger/lockledger/internal/ledger"
-	"github.com/lockledger/lockledger/internal/replica"
 	"github.com/lockledger/lockledger/internal/wire"
 )
 
@@ -37,11 +36,18 @@ type disk struct {
 	index   uint64
 	queue   []core.Change
 	bytes   int
-	writing bool
+	writing *write
 	// next is what the write under way will have saved, and limit how far that will still be the ledger's chain.
 	next  saved
 	limit uint64
 	fresh bool // the queue holds an opening that gives good standing
+}
+
+type write struct {
+	fresh    bool
+	installs int
+	err      error
+	over     atomic.Bool // lets a replay notice the end, without waiting for the next turn
 }
 
 func (w *Witness) promise() wire.Epoch { return w.vote.Seal.Epoch }
@@ -59,30 +65,6 @@ func (w *Witness) saveBatch(b *wire.Logged) {
 	w.disk.bytes += len(encoded)
 }
 
-// replayAndSave applies a child of the tip, and saves it if that succeeds. An
-// idle disk syncs it meanwhile, since the two take about as long. To everybody
-// else a batch that fails was never there: see Change.Keep and replica.Load.
-func (w *Witness) replayAndSave(b *replica.Batch) (*ledger.Result, error) {
-	d := &w.disk
-	// An opening's write carries the vote that it changes.
-	if d.writing || len(b.Parsed.Seals) > 0 {
-		result, err := w.Replay(b)
-		if err == nil {
-			w.saveBatch(&b.Logged)
-		}
-		return result, err
-	}
-	replayed := make(chan bool, 1)
-	w.saveBatch(&b.Logged)
-	d.queue[len(d.queue)-1].Keep = func() bool { return <-replayed }
-	w.flush()
-	result, err := w.Replay(b)
-	if replayed <- err == nil; err == nil {
-		d.next.tip, d.limit = b.Position, b.Position.Index
-	}
-	return result, err
-}
-
 func (w *Witness) saveCut() {
 	d, index := &w.disk, w.Ledger.Tip().Index
 	d.queue = append(d.queue, core.Change{Cut: true, Index: index})
@@ -94,31 +76,39 @@ func (w *Witness) saveCut() {
 // any two leaves the disk ahead of all that was said, never behind.
 func (w *Witness) flush() {
 	d := &w.disk
-	if d.writing || len(d.queue) == 0 {
+	if d.writing != nil || len(d.queue) == 0 {
 		return
 	}
-	changes, fresh := d.queue, d.fresh
+	changes, job := d.queue, &write{fresh: d.fresh, installs: w.round.installs}
 	d.next = saved{w.vote, w.Ledger.Tip()}
-	d.queue, d.bytes, d.fresh, d.writing, d.limit = nil, 0, false, true, d.next.tip.Index
-	installs := w.round.installs
-	var err error
-	w.env.Go(func() { err = w.Store.Write(changes) }, func() {
-		if err != nil {
-			w.env.Fail(fmt.Errorf("writing the log: %w", err))
-			return
-		}
-		if fresh || d.next.vote.Seal.Epoch != d.vote.Seal.Epoch || d.next.tip.Epoch != d.tip.Epoch {
-			w.gossipAt = 0
-		}
-		d.vote, d.writing = d.next.vote, false
-		if installs == w.round.installs {
-			d.tip, d.index = d.next.tip, d.limit
-		}
-		if fresh {
-			w.setStanding(wire.Good)
-		}
-		if w.mark() {
-			w.countersign()
-		}
-	})
+	d.queue, d.bytes, d.fresh, d.writing, d.limit = nil, 0, false, job, d.next.tip.Index
+	w.env.Go(func() {
+		job.err = w.Store.Write(changes)
+		job.over.Store(true)
+	}, w.flushed)
+}
+
+// flushed acts on the write under way, if it has ended.
+func (w *Witness) flushed() {
+	d, job := &w.disk, w.disk.writing
+	if job == nil || !job.over.Load() {
+		return
+	}
+	if job.err != nil {
+		w.env.Fail(fmt.Errorf("writing the log: %w", job.err))
+		return
+	}
+	if job.fresh || d.next.vote.Seal.Epoch != d.vote.Seal.Epoch || d.next.tip.Epoch != d.tip.Epoch {
+		w.gossipAt = 0
+	}
+	d.vote, d.writing = d.next.vote, nil
+	if job.installs == w.round.installs {
+		d.tip, d.index = d.next.tip, d.limit
+	}
+	if job.fresh {
+		w.setStanding(wire.Good)
+	}
+	if w.mark() {
+		w.countersign()
+	}
 }

@@ -24,7 +24,7 @@ func (w *Witness) excuseLeader() {
 		e.owed = owed{tip, w.now}
 	}
 	recent := w.now-e.owed.since < excuseLimit
-	if w.round.busy() || w.disk.writing || recent && w.quorumLacks(tip) {
+	if w.round.busy() || w.disk.writing != nil || recent && w.quorumLacks(tip) {
 		e.heard = w.now
 	}
 	if recent && w.quorumLacks(e.owed.Position) {

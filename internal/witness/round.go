@@ -247,7 +247,7 @@ func (w *Witness) echoed(b *pending) bool {
 // store replays a child of the tip and queues it for the disk.
 func (w *Witness) store(b *pending) (err error) {
 	settled := w.Ledger.Settled()
-	if b.result, err = w.replayAndSave(&b.Batch); err != nil {
+	if b.result, err = w.replayAndSave(b); err != nil {
 		return err
 	}
 	if !w.good() && w.fresh(b.Parsed.Seals) {
