@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"sync/atomic"
 	"time"
 
@@ -104,7 +103,7 @@ func Run(ctx context.Context, dir string, o Options, load Load) error {
 	if err != nil {
 		return err
 	}
-	tuneCollector()
+	defer tuneCollector()()
 	n := &node{dir: dir, member: member, log: slog.New(slog.NewTextHandler(os.Stderr, nil))}
 	defer n.closeStores()
 	started := time.Now()
@@ -191,16 +190,4 @@ func (n *node) closeStores() {
 
 func shardDir(dir string, shard uint16) string {
 	return filepath.Join(dir, "data", fmt.Sprintf("shard-%d", shard))
-}
-
-var ballast []byte //nolint:unused // being there is its job
-
-// tuneCollector suits a heap that is mostly records, which hold no pointers: a
-// collection is cheap, and the default headroom would double the memory. The
-// ballast is never touched, and keeps a small node from collecting all the time.
-func tuneCollector() {
-	if os.Getenv("GOGC") == "" {
-		ballast = make([]byte, 256<<20)
-		debug.SetGCPercent(25)
-	}
 }
