@@ -266,3 +266,40 @@ func TestWhatFailsItsScreeningEndsTheLinkUnheard(t *testing.T) {
 		t.Fatalf("the answer is %v, and the core got %d messages more", m, len(c.got))
 	}
 }
+
+func TestMessageIsFinishedBeforeItLeavesAndKeepsItsPlace(t *testing.T) {
+	n := newNetwork(t)
+	w, c := n.serve(n.Witness(0)), n.start(n.Coordinator(0))
+	c.loop.Do(func() {
+		first := new(wire.Offer)
+		c.env.SendFinished(core.Witness(0), first, func() { first.Boot = 1 })
+		c.env.Send(core.Witness(0), &wire.Offer{Boot: 2})
+	})
+	for _, want := range []wire.Run{1, 2} {
+		if got, _ := next(t, w.got).m.(*wire.Offer); got.Boot != want {
+			t.Fatalf("got %d in place of %d", got.Boot, want)
+		}
+	}
+}
+
+func TestLongTurnTakesOnlyUrgentMessages(t *testing.T) {
+	n := newNetwork(t)
+	w := n.serve(n.Witness(0))
+	c := n.dial(n.Coordinator(0), core.Witness(0))
+	ask(t, c)
+	w.loop.Do(func() {
+		if err := c.Send(&wire.Offer{}, &wire.MACs{}); err != nil {
+			t.Error(err)
+		}
+		for len(w.got) == 0 && t.Context().Err() == nil {
+			w.env.Interrupt(func(m wire.Message) bool {
+				_, urgent := m.(*wire.MACs)
+				return urgent
+			})
+		}
+	})
+	_, urgent := next(t, w.got).m.(*wire.MACs)
+	if _, other := next(t, w.got).m.(*wire.Offer); !urgent || !other {
+		t.Fatal("the urgent message did not come first, and the other after it")
+	}
+}
