@@ -291,9 +291,10 @@ func TestLongTurnTakesOnlyUrgentMessages(t *testing.T) {
 		if err := c.Send(&wire.Offer{}, &wire.MACs{}); err != nil {
 			t.Error(err)
 		}
-		for len(w.got) == 0 && t.Context().Err() == nil {
+		for taken := false; !taken && t.Context().Err() == nil; {
 			w.env.Interrupt(func(m wire.Message) bool {
 				_, urgent := m.(*wire.MACs)
+				taken = taken || urgent
 				return urgent
 			})
 		}
