@@ -157,8 +157,8 @@ Power losses while flat out, which close no connection. No call failed:
 | the same | 348,000 | none lost | 239,000, 669 ms |
 
 **A standby cannot keep up with a shard at its peak** on these machines. It asks for 512 KiB of log, replays it, and only then asks again.
-Raising `logPerReply` to 2 MiB gave back the short failover, but one of its two runs had a gap of 3 s when the witnesses were lost. We did not
-find out whether the larger replies caused that, so the constant is unchanged. Asking for the next reply before replaying is the likelier cure.
+Raising `logPerReply` to 2 MiB gave back the short failover, but one of its two runs had a gap of 3 s when the witnesses were lost. One of the
+three left had already fallen behind, and had to catch up first. We did not find out whether the larger replies caused that, so the constant is unchanged. Asking for the next reply before replaying is the likelier cure.
 
 ## What crossing costs
 
