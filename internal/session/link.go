@@ -15,9 +15,11 @@ import (
 const (
 	// With no certified progress for this long, or several usual rounds, the session appeals.
 	appealAfter = 300 * time.Millisecond
-	// With one request it first waits this long, or up to twice that after a slow
+	// With one request it first waits this long, or twice a slow
 	// round. Such sessions come in thousands, and a burst must not make all dial every witness.
 	loneAppealAfter = 600 * time.Millisecond
+	// A finding can take the witnesses 1.1 s more, and slow rounds must not buy a cheat more than 2 s in all.
+	firstAppealBy = 800 * time.Millisecond
 	// It looks for a leader this often while it has none.
 	searchEvery = 100 * time.Millisecond
 	// Following a leader costs a frame, and a resend of all others. A coordinator's
@@ -231,7 +233,10 @@ func (s *Session) appealWait() time.Duration {
 	l := &s.link
 	wait := max(appealAfter, 8*s.outbox.pacer.Round()) << min(l.appeals, 2)
 	if l.appeals == 0 && s.requests.Len() == 1 {
-		wait = max(wait, loneAppealAfter, 2*min(l.round, loneAppealAfter))
+		wait = max(wait, loneAppealAfter, 2*l.round)
+	}
+	if l.appeals == 0 {
+		wait = min(wait, firstAppealBy)
 	}
 	// A short lease must not run out before its appeal is heard.
 	return min(wait, max(appealAfter, s.Lease/4))
