@@ -17,6 +17,7 @@ const (
 type fetch struct {
 	source   core.Peer
 	from     uint64
+	end      uint64        // of the source's log, as last heard
 	deadline time.Duration // zero with no request out
 	misses   int           // requests in a row that went unanswered
 	// forked is set once the source's log has turned out not to extend the tip.
@@ -31,7 +32,7 @@ type fetch struct {
 // does nothing while an earlier request may still be answered.
 func (r *Replica) Fetch(source core.Peer, tip wire.Position) {
 	f, now := &r.fetch, r.env.Now()
-	if r.refill != nil || now < f.deadline || r.Congested() {
+	if f.end = tip.Index; r.refill != nil || now < f.deadline || r.Congested() {
 		return
 	}
 	if f.deadline != 0 {
@@ -47,8 +48,13 @@ func (r *Replica) Fetch(source core.Peer, tip wire.Position) {
 	if f.source, f.from = source, mine.Index+1; f.forked {
 		f.from = f.next
 	}
-	f.deadline = now + fetchTimeout<<min(f.misses, 3)
-	r.env.Send(source, &wire.Fetch{From: f.from})
+	r.ask()
+}
+
+func (r *Replica) ask() {
+	f := &r.fetch
+	f.deadline = r.env.Now() + fetchTimeout<<min(f.misses, 3)
+	r.env.Send(f.source, &wire.Fetch{From: f.from})
 }
 
 // Source returns the witness that last answered, so that the owner can stay with it.
@@ -81,16 +87,28 @@ func (r *Replica) fetched(from core.Peer, m *wire.Fetched) {
 	if len(m.Batches) == 0 {
 		f.forked, f.branch = false, nil
 	}
-	for _, logged := range m.Batches {
+	// A replica that only replays while no request is out is slower than a busy leader, and never catches up.
+	if next := m.From + uint64(len(m.Batches)); r.AsksAhead && !f.forked && next > m.From && next <= f.end {
+		f.from = next
+		r.ask()
+	}
+	if !r.takeAll(from, m.Batches) {
+		f.deadline = 0 // what was asked for ahead no longer follows
+	}
+}
+
+func (r *Replica) takeAll(from core.Peer, batches [][]byte) bool {
+	for _, logged := range batches {
 		b, err := Parse(r.File, logged)
 		if err != nil {
 			r.env.Log().Error("a witness sent a batch that does not parse", "witness", from.N, "err", err)
-			return
+			return false
 		}
-		if !r.take(b) || !f.forked && r.Congested() {
-			return
+		if !r.take(b) || !r.fetch.forked && r.Congested() {
+			return false
 		}
 	}
+	return true
 }
 
 // take handles one fetched batch, and reports whether the next is of any use.

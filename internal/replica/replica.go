@@ -69,6 +69,11 @@ type Replica struct {
 	Config
 	Ledger *ledger.Ledger
 	File   *cluster.File
+	// AsksAhead lets it ask for more of the log before it replays what has come.
+	// That suits an owner with no disk to wait for.
+	AsksAhead bool
+	// TookBack is why Load cut off the log's last batch, if it did.
+	TookBack error
 
 	env    core.Env
 	owner  Owner
@@ -99,6 +104,7 @@ func Load(cfg Config) (*Replica, error) {
 				_, err = r.Replay(b)
 				// A witness syncs a batch while it replays it, and died before it could take this one back.
 				if _, last := r.Store.Bounds(); err != nil && b.Header.Index == last && b.follows(r.Ledger.Tip()) {
+					r.TookBack = err
 					return r, r.Store.Write([]core.Change{{Cut: true, Index: last - 1}})
 				}
 			}

@@ -2,7 +2,9 @@ package replica_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/cluster"
 	"github.com/lockledger/lockledger/internal/codec"
@@ -43,7 +45,7 @@ func TestLoadTakesBackALastBatchThatFailsItsReplay(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, last := r.Store.Bounds(); last != 2 || r.Ledger.Tip().Index != 2 {
+	if _, last := r.Store.Bounds(); last != 2 || !errors.Is(r.TookBack, ledger.ErrRoot) || r.Ledger.Tip().Index != 2 {
 		t.Fatalf("the log ends at %d, and the ledger at %d", last, r.Ledger.Tip().Index)
 	}
 }
@@ -51,5 +53,45 @@ func TestLoadTakesBackALastBatchThatFailsItsReplay(t *testing.T) {
 func TestLoadRefusesAnEarlierBatchThatFailsItsReplay(t *testing.T) {
 	if _, err := load(t, 2); !errors.Is(err, ledger.ErrRoot) {
 		t.Fatalf("got %v", err)
+	}
+}
+
+// standby is a replica's Env and Owner. It notes each request, and how much had been replayed by then.
+type standby struct {
+	core.Env
+	replica.Owner
+	r     *replica.Replica
+	asked [][2]uint64
+}
+
+func (*standby) Now() time.Duration { return time.Second }
+
+func (s *standby) Send(_ core.Peer, m wire.Message) {
+	if fetch, ok := m.(*wire.Fetch); ok {
+		s.asked = append(s.asked, [2]uint64{fetch.From, s.r.Ledger.Tip().Index})
+	}
+}
+
+func (s *standby) Adopt(b *replica.Batch) bool {
+	_, err := s.r.Replay(b)
+	return err == nil
+}
+
+func TestStandbyAsksForMoreBeforeItReplays(t *testing.T) {
+	source, err := load(t, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	batches, err := source.Store.Read(1, 1<<20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &standby{r: &replica.Replica{File: source.File, Ledger: ledger.New(source.File, 0), AsksAhead: true}}
+	s.r.Attach(s, s)
+	s.r.Fetch(core.Witness(0), source.Ledger.Tip())
+	s.r.Receive(core.Witness(0), &wire.Fetched{From: 1, Batches: batches[:2]})
+	s.r.Receive(core.Witness(0), &wire.Fetched{From: 3, Batches: batches[2:]})
+	if want := [][2]uint64{{1, 0}, {3, 0}}; !slices.Equal(s.asked, want) || s.r.Ledger.Tip() != source.Ledger.Tip() {
+		t.Fatalf("it asked %v, and stands at %d", s.asked, s.r.Ledger.Tip().Index)
 	}
 }

@@ -94,6 +94,9 @@ func Load(cfg replica.Config, vouched bool) (*Witness, error) {
 func (w *Witness) Start(env core.Env) core.Core {
 	w.env, w.stepped = env, env.Now()
 	w.Attach(env, owner{w})
+	if w.TookBack != nil {
+		env.Log().Warn("dropped the log's last batch, which fails its replay", "batch", w.Ledger.Tip().Index+1, "err", w.TookBack)
+	}
 	w.enter(w.vote.Seal.Leader, 0)
 	w.begin()
 	return w
