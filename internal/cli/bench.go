@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/lockledger/lockledger/internal/x"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -109,7 +110,7 @@ func (c *benchCommand) measureLocal(ctx context.Context, w bench.Workload) error
 	}
 	defer running.Close()
 	// Like each node, the load gets a share of the machine: see local.Node.
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(max(2, runtime.GOMAXPROCS(0)/2)))
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(x.I("PC", runtime.GOMAXPROCS(0)/2)))
 	service := bench.Lockledger(running.Profile())
 	for _, n := range running.Nodes() {
 		service.Nodes = append(service.Nodes, bench.Node{Name: n.Name, Role: n.Role.String(), PID: n.PID()})

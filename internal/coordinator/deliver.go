@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"cmp"
+	"github.com/lockledger/lockledger/internal/tr"
+	"github.com/lockledger/lockledger/internal/x"
 	"maps"
 	"slices"
 
@@ -84,12 +86,29 @@ func (c *Coordinator) deliver() {
 	send := func() {
 		rs.signing = false
 		for i, d := range deliveries {
+			tr.T("8signed", d.Header.Index)
 			c.env.Send(to[i], d)
 		}
 	}
 	size := 0
 	for _, d := range deliveries {
 		size += wire.Size(d)
+	}
+	if x.DIRECT > 0 && size > x.DIRECT {
+		var s []func(wire.Message)
+		for _, p := range to {
+			s = append(s, c.env.(interface {
+				Sender(core.Peer) func(wire.Message)
+			}).Sender(p))
+		}
+		c.env.Go(func() {
+			sign()
+			for i, d := range deliveries {
+				tr.T("8signed", d.Header.Index)
+				s[i](d)
+			}
+		}, func() { rs.signing = false })
+		return
 	}
 	if size > signInTurn {
 		c.env.Go(sign, send)
@@ -107,3 +126,5 @@ func (c *Coordinator) announce() {
 		c.env.Send(r.peer, lead)
 	}
 }
+
+var _ = tr.T

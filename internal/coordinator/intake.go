@@ -4,6 +4,7 @@ import (
 	"github.com/lockledger/lockledger/internal/cluster"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/sig"
+	"github.com/lockledger/lockledger/internal/tr"
 	"github.com/lockledger/lockledger/internal/verify"
 	"github.com/lockledger/lockledger/internal/wire"
 )
@@ -45,6 +46,7 @@ func (c *Coordinator) admit(from core.Peer, f *wire.Frame) {
 	if c.term == nil || in.queued[from] > maxQueuedPerPeer || in.bytes > maxQueued && from.Role != cluster.Witness {
 		return
 	}
+	tr.At("xarrive", 0, c.env.Wall()-f.Sent)
 	in.queued[from] += f.Size()
 	in.bytes += f.Size()
 	a := arrival{Frame: f, from: from}
@@ -138,3 +140,5 @@ func (c *Coordinator) sendMACs(frames []wire.Frame, macs frameMACs) {
 		c.env.Send(core.Witness(n), &wire.MACs{For: c.Ledger.Tip().Index, List: lists[n*len(frames):][:len(frames)]})
 	}
 }
+
+var _ = tr.T

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"github.com/lockledger/lockledger/internal/tr"
 	"slices"
 	"time"
 
@@ -60,6 +61,10 @@ func (c *Coordinator) open(seals []wire.Seal) {
 // cut is the only place that signs a header, and it only ever extends the tip.
 func (c *Coordinator) cut(body *wire.Body, macs frameMACs) {
 	t, tip := c.term, c.Ledger.Tip()
+	for _, x := range body.Frames {
+		tr.At("0sent", tip.Index+1, x.Sent)
+	}
+	tr.T("1cut", tip.Index+1)
 	f := &flight{cut: c.now, certificate: wire.Certificate{Epoch: t.epoch}}
 	var err error
 	f.result, err = c.Ledger.Extend(body, func(r *ledger.Result) (wire.Position, error) {
@@ -78,6 +83,7 @@ func (c *Coordinator) cut(body *wire.Body, macs frameMACs) {
 	}
 	f.batch.Header.Signature = c.Member.Key.Sign(f.position.Hash)
 	c.sendMACs(body.Frames, macs)
+	tr.T("2cutdone", tip.Index+1)
 	c.toWitnesses(f.batch)
 	c.Grew(f.batch)
 	t.pacer.Started(c.now)
@@ -153,6 +159,7 @@ func (c *Coordinator) certify() {
 	for len(t.flight) > 0 && len(t.flight[0].certificate.Signers) >= c.shard.Quorum() {
 		f := t.flight[0]
 		t.flight[0], t.flight, t.bytes = nil, t.flight[1:], t.bytes-len(f.batch.Body)
+		tr.T("7cert", f.position.Index)
 		t.pacer.Finished(f.cut, c.now)
 		t.latest, t.resends, t.resendAt = &wire.Settlement{Position: f.position, Certificate: f.certificate}, 0, 0
 		c.routes.queue(f, f.certificate)
@@ -219,3 +226,5 @@ func (t *term) takeNotices() (notices []wire.Notice) {
 	}
 	return notices
 }
+
+var _ = tr.T

@@ -1,6 +1,9 @@
 package core
 
-import "time"
+import (
+	"github.com/lockledger/lockledger/internal/x"
+	"time"
+)
 
 // Pacer decides when a pipeline takes its next batch or frame. Each costs
 // several signatures, so few are in flight and load makes them larger; a long
@@ -59,7 +62,11 @@ func (p *Pacer) Due(inFlight int) (time.Duration, bool) {
 // grows with its size at every stage of a round, so spacing by the round alone
 // would feed on itself: longer rounds, larger batches, longer rounds.
 func (p *Pacer) DueFull(inFlight int) (time.Duration, bool) {
-	full := p.last + max(fullEvery, p.smoothed/maxFull)
+	t, d := x.ST, x.SD
+	if x.Client {
+		t, d = x.CT, x.CD
+	}
+	full := p.last + max(time.Duration(t)*time.Microsecond, p.smoothed/time.Duration(d))
 	if due, room := p.Due(inFlight); room {
 		return min(due, full), true
 	}
@@ -72,5 +79,5 @@ func (p *Pacer) DueUrgent(due time.Duration, room bool, inFlight int) (time.Dura
 	if inFlight > maxFull {
 		return due, room
 	}
-	return min(due, p.last+p.smoothed/maxFull), true
+	return min(due, p.last+p.smoothed/time.Duration(x.U)), true
 }

@@ -3,6 +3,7 @@ package local
 import (
 	"bytes"
 	"fmt"
+	"github.com/lockledger/lockledger/internal/x"
 	"io"
 	"os"
 	"os/exec"
@@ -164,5 +165,8 @@ func closed(c <-chan struct{}) bool {
 // each small job, which here took a third of all the processor time.
 func (n *Node) share() string {
 	cores := runtime.GOMAXPROCS(0)
+	if p := x.I("PS", 0); p > 0 {
+		return fmt.Sprint("GOMAXPROCS=", p)
+	}
 	return fmt.Sprintf("GOMAXPROCS=%d", min(cores, max(2, cores/5*n.shards)))
 }

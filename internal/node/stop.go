@@ -37,7 +37,9 @@ func (n *node) stop(sh *shell.Shell) error {
 }
 
 func (n *node) awaitRelief() {
-	needed := func() bool { return slices.ContainsFunc(n.views(), func(v view) bool { return v.coordinator != nil && v.coordinator.Needed }) }
+	needed := func() bool {
+		return slices.ContainsFunc(n.views(), func(v view) bool { return v.coordinator != nil && v.coordinator.Needed })
+	}
 	if !needed() {
 		return
 	}

@@ -3,6 +3,7 @@ package session
 import (
 	"errors"
 	"fmt"
+	"github.com/lockledger/lockledger/internal/tr"
 
 	"github.com/lockledger/lockledger/internal/cluster"
 	"github.com/lockledger/lockledger/internal/core"
@@ -56,6 +57,8 @@ type partialKey struct {
 }
 
 func (s *Session) receiveDelivery(from core.Peer, d *wire.Delivery) {
+	tr.T("9crecv", d.Header.Index)
+	defer tr.T("Adone", d.Header.Index)
 	if from.Role == cluster.Witness {
 		if d = s.assemble(d); d == nil {
 			return
@@ -181,3 +184,5 @@ func (s *Session) advance(c *certified) {
 	s.stamp, s.root, s.across.batch = last.Stamp, last.Tree.Root(), c.delivery.Header.Index
 	s.link.certain = max(s.link.certain, c.delivery.Certificate.Epoch)
 }
+
+var _ = tr.T

@@ -13,7 +13,7 @@ const (
 	// A frame takes operations up to about this size, and one more.
 	frameBytes = 64 << 10
 	// This many operations are worth a frame of their own.
-	fullFrame = 16
+	fullFrame = 8
 	// No operations are framed while this much is uncertified, so an appeal fits one message.
 	maxUncertified = 2 << 20
 )

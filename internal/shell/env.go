@@ -52,7 +52,7 @@ func (e *env) Go(work, done func()) {
 	e.shell.goroutines.Go(func() {
 		work()
 		if done != nil {
-			(*Loop)(e).Do(done)
+			e.inbox.putRun(event{call: done})
 		}
 	})
 }
@@ -60,4 +60,11 @@ func (e *env) Go(work, done func()) {
 func (e *env) Fail(err error) {
 	e.failed = true
 	e.shell.fail(err)
+}
+
+func (e *env) Sender(to core.Peer) func(wire.Message) {
+	if k := (*Loop)(e).linkTo(to); k != nil {
+		return k.send
+	}
+	return func(wire.Message) {}
 }

@@ -1,6 +1,7 @@
 package shell
 
 import (
+	"github.com/lockledger/lockledger/internal/x"
 	"sync"
 	"time"
 
@@ -30,14 +31,16 @@ type burst struct{ first, clients []event }
 
 // inbox collects events for a loop, which takes them all at once.
 type inbox struct {
-	mu          sync.Mutex
-	arrived     sync.Cond // wakes the loop
-	taken       sync.Cond // wakes readers that were held back
-	pending     burst
-	turn        uint64
-	clientBytes int
-	closed      bool
-	quietUntil  time.Time // see Loop.Leave
+	mu                      sync.Mutex
+	arrived                 sync.Cond // wakes the loop
+	taken                   sync.Cond // wakes readers that were held back
+	pending                 burst
+	turn                    uint64
+	clientBytes             int
+	closed                  bool
+	asleep, borrowed, again bool
+	turnFn                  func() bool
+	quietUntil              time.Time // see Loop.Leave
 }
 
 // share is how much of the next turn one link has used. The inbox guards it.
@@ -80,7 +83,12 @@ func (in *inbox) deliver(from *link, m wire.Message, size int) {
 	}
 	client := from.peer.Role.IsClient()
 	in.add(event{from: from, message: m}, client)
-	in.arrived.Signal()
+	if in.borrow() {
+		return
+	}
+	if !in.borrowed {
+		in.arrived.Signal()
+	}
 
 	size += messageOverhead
 	used := &from.share
@@ -122,9 +130,11 @@ func (in *inbox) sleep(quietUntil time.Time) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.quietUntil = quietUntil
-	for in.idle() {
+	in.asleep = true
+	for in.idle() && !in.again || in.borrowed {
 		in.arrived.Wait()
 	}
+	in.asleep, in.again = false, false
 }
 
 func (in *inbox) close() {
@@ -133,4 +143,30 @@ func (in *inbox) close() {
 	in.mu.Unlock()
 	in.arrived.Signal()
 	in.taken.Broadcast()
+}
+
+func (in *inbox) borrow() bool {
+	if x.COMB == 0 || x.COMB == 1 && x.Client || !in.asleep || in.borrowed || in.again {
+		return false
+	}
+	in.borrowed = true
+	in.mu.Unlock()
+	again := in.turnFn()
+	in.mu.Lock()
+	in.borrowed, in.again = false, again
+	if again || !in.idle() {
+		in.arrived.Signal()
+	}
+	return true
+}
+func (in *inbox) putRun(e event) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.closed {
+		return
+	}
+	in.add(e, false)
+	if !in.borrow() && !in.borrowed {
+		in.arrived.Signal()
+	}
 }

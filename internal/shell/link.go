@@ -3,6 +3,7 @@ package shell
 import (
 	"context"
 	"errors"
+	"github.com/lockledger/lockledger/internal/x"
 	"sync"
 	"time"
 
@@ -39,6 +40,8 @@ type link struct {
 	queue     []wire.Message
 	queued    int
 	connected bool
+	conn      *Conn
+	writing   bool
 	ending    bool // the writer stops once the queue is empty
 }
 
@@ -52,6 +55,11 @@ func newLink(l *Loop, p core.Peer, id linkID) *link {
 func (k *link) send(m wire.Message) {
 	size := wire.Size(m)
 	k.mu.Lock()
+	if size <= x.INL && k.connected && !k.writing && len(k.queue) == 0 && !k.ending {
+		k.mu.Unlock()
+		k.conn.Send(m)
+		return
+	}
 	full := len(k.queue) > 0 && k.queued+size > maxQueued
 	if full {
 		// Ending, so that nothing is sent after the gap.
@@ -90,6 +98,7 @@ func (k *link) serve(c *Conn) {
 	context.AfterFunc(k.ctx, func() { c.Close() })
 	k.mu.Lock()
 	k.connected = true
+	k.conn = c
 	k.mu.Unlock()
 	k.loop.shell.goroutines.Go(func() { k.cancel(k.write(c)) })
 	k.cancel(k.read(c))
@@ -120,9 +129,11 @@ func (k *link) write(c *Conn) error {
 	var batch []wire.Message
 	for {
 		k.mu.Lock()
+		k.writing = false
 		for len(k.queue) == 0 && !k.ending {
 			k.wake.Wait()
 		}
+		k.writing = true
 		batch, k.queue, k.queued = k.queue, batch[:0], 0
 		k.mu.Unlock()
 		if len(batch) == 0 {

@@ -69,6 +69,27 @@ func (l *Loop) run() {
 	defer l.alarm.Stop()
 
 	var turn burst
+	l.inbox.mu.Lock()
+	l.inbox.turnFn = func() bool {
+		for range 2 {
+			l.inbox.swap(&turn)
+			l.handle(turn.first)
+			l.handle(turn.clients)
+			if l.failed {
+				return true
+			}
+			d, now := l.core.Step(), Now()
+			if d > now {
+				if d = min(d, now+MaxSleep); d < l.alarmAt {
+					l.alarmAt = d
+					l.alarm.Reset(d - now)
+				}
+				return false
+			}
+		}
+		return true
+	}
+	l.inbox.mu.Unlock()
 	for open := true; open && !l.failed; {
 		open = l.inbox.swap(&turn)
 		l.handle(turn.first)

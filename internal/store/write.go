@@ -2,6 +2,8 @@ package store
 
 import (
 	"errors"
+	"github.com/lockledger/lockledger/internal/tr"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
 )
@@ -16,6 +18,8 @@ const (
 
 // Write implements core.Store, with one sync.
 func (s *Store) Write(changes []core.Change) error {
+	t0 := time.Now()
+	defer func() { tr.At("xsync", 0, int64(time.Since(t0))) }()
 	records := make([]record, len(changes))
 	for i, c := range changes {
 		switch vote, batch := len(c.Vote) > 0, c.Batch != nil; {
@@ -125,3 +129,5 @@ func (s *Store) syncTail(g *segment, buf []byte, end int64) error {
 	s.tail = append(s.tail, buf[n-n%blockSize:n]...)
 	return nil
 }
+
+var _ = tr.T

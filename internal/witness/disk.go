@@ -36,6 +36,7 @@ type disk struct {
 	queue   []core.Change
 	bytes   int
 	writing bool
+	after   *saved
 	// limit is how far the write under way will still be the ledger's chain.
 	limit uint64
 	fresh bool // the queue holds an opening that gives good standing
@@ -72,6 +73,7 @@ func (w *Witness) flush() {
 	}
 	changes, after, fresh := d.queue, saved{w.vote, w.Ledger.Tip()}, d.fresh
 	d.queue, d.bytes, d.fresh, d.writing, d.limit = nil, 0, false, true, after.tip.Index
+	d.after = &after
 	installs := w.round.installs
 	var err error
 	w.env.Go(func() { err = w.Store.Write(changes) }, func() {

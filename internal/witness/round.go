@@ -1,6 +1,8 @@
 package witness
 
 import (
+	"github.com/lockledger/lockledger/internal/tr"
+	"github.com/lockledger/lockledger/internal/x"
 	"math/bits"
 	"slices"
 	"time"
@@ -37,6 +39,7 @@ type round struct {
 	repeated *pending // lastEcho at the last gossip
 	owed     []*pending
 	installs int
+	more     bool
 }
 
 type pending struct {
@@ -68,6 +71,7 @@ func (w *Witness) receiveBatch(from int, m *wire.Batch) {
 		return
 	}
 	b := &pending{Batch: replica.Batch{Logged: wire.Logged{Seen: w.env.Wall(), Batch: *m}, Position: h.Position(w.File.ID)}}
+	tr.T("3wrecv", h.Index)
 	w.saw(h, b.Position)
 	switch {
 	case h.Epoch < w.promise():
@@ -169,7 +173,11 @@ func (w *Witness) check(b *pending, work func() error, then func()) {
 	var err error
 	b.checks++
 	w.round.checking++
-	w.env.Go(func() { err = work() }, func() {
+	g := w.env.Go
+	if x.BRIEF > 0 {
+		g = func(a, b func()) { a(); b() }
+	}
+	g(func() { err = work() }, func() {
 		b.checks--
 		w.round.checking--
 		if err != nil {
@@ -211,6 +219,10 @@ func (w *Witness) stepRound() {
 		if err := w.store(b); err != nil {
 			w.refuse(b, err)
 		}
+		if x.ONE > 0 {
+			r.more = true
+			break
+		}
 	}
 	w.echo()
 	w.countersign()
@@ -237,15 +249,26 @@ func (w *Witness) echoed(b *pending) bool {
 
 // store replays a child of the tip and queues it for the disk.
 func (w *Witness) store(b *pending) (err error) {
+	tr.T("4replay", b.Header.Index)
 	settled := w.Ledger.Settled()
+	early := x.EARLY > 0 && !w.disk.writing && len(b.Parsed.Seals) == 0
+	if early {
+		w.saveBatch(&b.Logged)
+		w.flush()
+	}
 	if b.result, err = w.Replay(&b.Batch); err != nil {
 		return err
 	}
-	w.saveBatch(&b.Logged)
+	if early {
+		w.disk.after.tip, w.disk.limit = b.Position, b.Position.Index
+	} else {
+		w.saveBatch(&b.Logged)
+	}
 	if !w.good() && w.fresh(b.Parsed.Seals) {
 		w.disk.fresh, w.vote.Emptied = true, false
 		w.saveVote()
 	}
+	tr.T("5replayed", b.Header.Index)
 	w.learnLeader(&b.Header, b.Parsed.Seals)
 	if w.epoch.heard = w.now; w.Ledger.Settled() != settled {
 		if w.epoch.settled = w.now; w.Ledger.Settled().Epoch == w.promise() {
@@ -284,6 +307,7 @@ func (w *Witness) countersign() {
 		if b.Position.Index > w.disk.index {
 			return false
 		}
+		tr.T("6synced", b.Position.Index)
 		s := wire.Countersignature{Witness: uint8(w.me), Seen: b.Seen}
 		s.Signature = w.Member.Key.Sign(s.Digest(w.File.ID, w.promise(), b.Position.Hash))
 		w.toLeader(&wire.Countersigned{Epoch: w.promise(), Index: b.Position.Index, Countersignature: s})
@@ -292,3 +316,5 @@ func (w *Witness) countersign() {
 		return true
 	})
 }
+
+var _ = tr.T

@@ -196,6 +196,10 @@ func (w *Witness) Step() time.Duration {
 	if w.now >= w.gossipAt {
 		w.gossip()
 	}
+	if w.round.more {
+		w.round.more = false
+		return now
+	}
 	return now + w.gossipAt - w.now
 }
 
