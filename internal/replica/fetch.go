@@ -9,8 +9,8 @@ import (
 
 const (
 	fetchTimeout = 250 * time.Millisecond
-	// With this many batches to replay, a checkpoint is the shorter way.
-	refillBeyond = 100_000
+	// With this many batches to replay, a checkpoint is the shorter way. A busy shard cuts them in 10 s.
+	refillBeyond = 10_000
 )
 
 // fetch is the state of catching up from a witness's log.
