@@ -19,7 +19,7 @@ import (
 // connections, any of which could otherwise take the port of a stopped node.
 const (
 	lowestPort  = 10000
-	highestPort = 32767
+	highestPort = 16383 // some hosts start that range at 16384
 )
 
 const ownerDir = "owner"
