@@ -21,6 +21,37 @@ over all the clients, which makes the comparison slightly unkind to them.
 
 ## The baseline against the final version
 
+`bench --workload workloads/harborline.json`, alternately on a second, slower machine of the same kind with nothing else on it. Every answer was
+right. After 6c73db9 only appeals and catching up changed. The last column is how long the machine's cores waited for the host's.
+
+| run | commit | a transfer's p99 at 120,000 | grants/s in the burst | p99 in the burst | p99 after it | core-seconds waited |
+|---|---|---|---|---|---|---|
+| 1 | 6cece23 | 487 ms | 123,921 | 25.4 s | 30.7 s | 6 |
+| 2 | 6c73db9 | 17.9 ms | 317,088 | 3.3 s | 3.7 s | 83 |
+| 3 | 6cece23 | 170 ms | 147,053 | 19.9 s | 25.2 s | 1 |
+| 4 | 6c73db9 | 17.4 ms | 372,981 | 1.8 s | 0.8 s | 6 |
+| 5 | 6cece23 | 250 ms | 141,440 | 21.5 s | 26.7 s | 1 |
+| 6 | 6c73db9 | 17.4 ms | 384,169 | 1.6 s | 0.4 s | 2 |
+
+## Other workloads, before and after the last speed work
+
+On that machine, three alternate runs each of 8280725 and 2442f8c. The workloads had 700,000 records, phases of 3 s and another seed, and we had tuned
+to none of them but `many-clients`. The p99 is a transfer's at the workload's first rate, or a read's where there are none.
+
+| workload | p99 before, ms | after | flat out before, thousand grants/s | after |
+|---|---|---|---|---|
+| `only-reads` | 34, 14, 14 | 9, 9, 9 | 284, 372, 391 | 387, 391, 384 |
+| `only-writes` | 1,008, 122, 147 | 21, 21, 58 | 145, 181, 180 | 200, 205, 205 |
+| `many-records` | 33, 36, 30 | 19, 21, 19 | 228, 238, 248 | 236, 244, 222 |
+| `long-holds` | 69, 69, 76 | 55, 54, 55 | 281, 306, 298 | 320, 325, 324 |
+| `witnesses-2ms` | 49, 46, 43 | 31, 32, 35 | 289, 290, 294 | 341, 350, 319 |
+| `heavy-skew` | 2,261, 2,294, 2,195 | 1,098, 991, 1,212 | 12, 11, 11 | 16, 15, 15 |
+| `many-clients` | 254, 303, 274 | 122, 105, 127 | 151, 158, 143 | 170, 157, 158 |
+
+Flat out, `only-reads` and `many-records` gained nothing.
+
+## The baseline against 88d2b77
+
 `bench --drain 2s --workload workloads/harborline.json`, alternately on an otherwise idle machine of the same kind. p99 is from a
 transfer being due to its acknowledgement. Every answer was right in every run.
 

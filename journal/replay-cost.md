@@ -49,7 +49,7 @@ replays 500,000 to a million grants a second, however many cores there are.
 instructions of one message wait for each other, so a second fits between them. A timing model of sixteen lanes in AVX-512 took 52 ns
 against the pair's 54, and would run on fewer processors. The format stayed: an entry has two hashes and a name, and 159 bytes
 cannot become the 119 that would save a block. Workers now trust this assembly too. It is tested against `transparency-dev/merkle`
-for every pair of lengths, and the build tag `purego` leaves it out.
+for every pair of lengths, and the build tag `purego` leaves it out. It was taken out again in 42c2473: see [round.md](round.md).
 
 **Prefetching.** A small C loop prefetched four lines at random in 1 GiB, with 80 ns of other work for each place. Added time, in ns:
 

@@ -4,6 +4,9 @@ The baseline (`baseline.md`) just held 120,000 grants a second. This is each ste
 too. The machine is a 32-core AMD EPYC virtual machine, with all seven nodes and the load on it. Unless a row says "idle",
 it was also running other work, so single figures are rough; we trusted only changes that a profile explained.
 
+This file ends at 8280725. [replay-cost.md](replay-cost.md), [client-cost.md](client-cost.md) and [round.md](round.md) go on from there,
+and the last says what limits the current version.
+
 ## Replay
 
 The first profile put 8 µs of a witness's time on each grant, and a round waits for two replays, one after the other.
@@ -60,7 +63,7 @@ theirs off (c250dc4).
 
 See `frame-macs.md`.
 
-## What stops it now
+## What stopped it then
 
 - **Peak: the cores.** At 400,000 a second a grant costs about 60 µs: 20 in the load process, two fifths of that in waking 25,000
   goroutines three times for each job; 5.5 in each witness; 7 in the leader and 4.5 in the standby. That is 24 of 32
