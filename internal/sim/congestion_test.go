@@ -43,18 +43,18 @@ func TestStalledCheckpointHoldsBatchesBack(t *testing.T) {
 			n.Slow = 4 * time.Second
 			w.Run(5 * time.Millisecond)
 			n.Slow = 0
+			var most int64
+			watch := func(done func() bool) bool {
+				return w.Until(5*time.Second, func() bool { most = max(most, r.Queued()); return done() })
+			}
+			// One at a time, since the limit may be passed by a batch.
 			for i := records - 1; i > records/2; i-- {
-				calls[i].Commit("short")
-				w.Run(5 * time.Millisecond)
+				if calls[i].Commit("short"); !watch(func() bool { return calls[i].Ended }) || calls[i].Err != nil {
+					t.Fatalf("no commit of record %d: %v", i, calls[i].Err)
+				}
 			}
 			const limit, chunk = 4 * after, 3 * wire.MaxValue
-			most := r.Queued()
-			saved := w.Until(5*time.Second, func() bool {
-				if role != "leader" { // which then cuts all that waits as one batch
-					most = max(most, r.Queued())
-				}
-				return !r.Saving()
-			})
+			saved := watch(func() bool { return !r.Saving() })
 			if most <= limit || most > limit+chunk {
 				t.Errorf("%d bytes were queued, against a limit of %d and one chunk", most, limit)
 			}
