@@ -12,7 +12,7 @@ below, and ran again at 13c0804, which mends four of them. **No run broke P1 to 
 | 3 | **`late-writes` beside busy clients earns only a report,** in 0.15 to 0.7 s, and no finding in 5 s: four runs of four. The cheat keeps the lead. `drill lies` gets its finding with six added clients that only read or only write. Probably the busy clients' frames, late behind their own writes, outvote those; that was not confirmed. | **Open.** The report is signed evidence, so P4 holds. The README no longer says that such a coordinator is replaced (13c0804). |
 | 4 | After 0e3e266, a censored client with one request, in an idle shard, got its finding after 2.22 s if its last round had been slow; before, after 1.36 s. This is from the simulator. | 1.92 s (5727d32), held by `TestSlowRoundsDoNotPutOffAFinding`. |
 | 5 | `drill lies` stopped on "address already in use", on a host whose outgoing ports start at 16384. | Local clusters stay below that (c95d677). |
-| 6 | No test fails if a witness takes a batch of another epoch in the middle of a replay. The guard in `urgent` is right, and nothing holds it. | **Open.** |
+| 6 | No test failed if a witness took a batch of another epoch in the middle of a replay. The guard in `urgent` was right, and nothing held it. | `TestNoOpeningInterruptsAReplay` (a6bbc1c) fails without the epoch guard, and when `urgent` takes every message. It calls `urgent` alone and stages no replay. |
 | 7 | A witness dropped a last batch that fails its replay without a word. | It logs that (afc16a7). |
 
 ## A second record and checker
@@ -113,7 +113,7 @@ A fault test may be replaced only by one as strict. These are the changes from 8
 | Its audit no longer passes a batch that is gone from the disk. It has one more fault and four more targets. | Stricter. Each older fault is drawn slightly less often. |
 | Two reworded mutants | Yes. Both were run, and caught: "undo without the epoch guard" by three scenarios, and by none of 300 random runs. |
 | The store's model test | Stricter. It fails if a batch that was taken back is not cut on the disk. |
-| fe6bf4c rewrote the test of a stalled checkpoint. | For a witness, yes. **For the leader, no:** its queue is now measured only during the stall, since it then cuts all that waits as one batch. |
+| fe6bf4c rewrote the test of a stalled checkpoint. | For a witness, yes. **For the leader, no:** its queue was measured only during the stall. 09ae3bd watched it to the end, but in both forms the stall cost the leader its lead, so a leader that never cut another batch passed. **Since mended:** both forms run, beside a short stall and the first form's slow disk, now with writes since reads no longer queue. Those two demand that the lead is kept, and catch that fault. Removing any of the four uses of `Congested()` fails the stalled test and the slow one. |
 | CI runs `e2e` apart. | No, as before. [starved-holder.md](starved-holder.md) shows that the old way demanded what no lease can give. It cannot show that the first failure was that one. |
 | CI runs all twelve scenarios, and a displaced waiter fails the drill. | Stricter. Gaps and the refill's 30 s still fail nothing with real processes. |
 
