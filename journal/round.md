@@ -50,7 +50,7 @@ considered moving the replay to another goroutine, but every use of the ledger w
 | second machine, 978404f | 43.0, 17.9, 18.4 | 3,539, 1,835, 2,523 |
 | second machine, with 12318b4 | 19.7, 17.9, 35.3 | 2,425, 1,786, 2,687 |
 
-It does nothing for a machine that cannot replay 400,000 grants a second at all.
+Just before, while the host was busier, 978404f gave 118 and 340 ms in the burst. Interrupting does nothing for a machine that cannot replay 400,000 grants a second at all.
 
 ## What lost
 
@@ -109,7 +109,8 @@ Flat out, against 479,000 and 493,000 grants a second:
 | no helpers | 425,000, 433,000 |
 
 Splitting the rules over threads by record was built before, and was no faster on the cluster. Two shards are the way past this thread, and then
-the cores run out: a grant takes about 43 µs over all processes, so a million a second would need 43 cores. Three shards gave 497,000.
+the cores run out: a grant takes about 43 µs over all processes, so a million a second would need 43 cores. Two shards gave 592,000 and 557,000 in trials of 4 s,
+but 522,000 and 533,000 over 10 s. Three gave 497,000.
 
 **A hot record** changes hands once a round. At 200 grants a second a round takes 1.3 ms: five hops of about 0.12 ms, a sync of 0.4, and
 signatures. That caps it near 750 a second, so 1,000 needs faster wake-ups or a faster disk than this machine's.
