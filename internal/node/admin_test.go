@@ -62,14 +62,20 @@ func await(ctx context.Context, t *testing.T, pattern string, read func() string
 	}
 }
 
-func TestAdminPages(t *testing.T) {
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
+func startWithAdmin(ctx context.Context, t *testing.T, coordinators int) *local.Cluster {
+	t.Helper()
 	c, err := local.Start(ctx, t.TempDir(), local.Options{
-		Witnesses: 3, Coordinators: 1, Shards: 2,
+		Witnesses: 3, Coordinators: coordinators, Shards: 2,
 		Command: func(_ string, argv []string) []string { return append(argv, "--admin", "127.0.0.1:0") },
 	})
 	must(t, err)
+	return c
+}
+
+func TestAdminPages(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	c := startWithAdmin(ctx, t, 1)
 	defer c.Close()
 	w, leader := c.Witnesses[0], c.Coordinators[0]
 	expect := func(n *local.Node, path, pattern string) {
@@ -103,11 +109,7 @@ func TestAdminPages(t *testing.T) {
 func TestSpareIsReadyAndTakesOver(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	c, err := local.Start(ctx, t.TempDir(), local.Options{
-		Witnesses: 3, Coordinators: 3, Shards: 2,
-		Command: func(_ string, argv []string) []string { return append(argv, "--admin", "127.0.0.1:0") },
-	})
-	must(t, err)
+	c := startWithAdmin(ctx, t, 3)
 	defer c.Close()
 	member, err := cluster.LoadMember(c.Profile())
 	must(t, err)
