@@ -116,8 +116,8 @@ var (
 	claims   []net.PacketConn // kept until the process ends
 )
 
-// claim reserves a port against every local cluster on the machine. A TCP port
-// looks free until its node has started, and again whenever that is down, so
+// claim reserves a port against other local clusters on the same address. A TCP
+// port looks free until its node has started, and again whenever that is down, so
 // the claim is to hold the UDP port of the same number.
 func claim(address string) error {
 	udp, err := net.ListenPacket("udp", address)
@@ -138,9 +138,10 @@ func freeAddresses(n int) ([]string, error) {
 	var (
 		addresses []string
 		busy      error
+		host      = newHost()
 	)
 	for range 10 * n {
-		address := fmt.Sprintf("127.0.0.1:%d", lowestPort+rand.IntN(highestPort-lowestPort+1))
+		address := fmt.Sprintf("%s:%d", host, lowestPort+rand.IntN(highestPort-lowestPort+1))
 		if err := claim(address); err != nil {
 			busy = err
 		} else if addresses = append(addresses, address); len(addresses) == n {
