@@ -81,7 +81,8 @@ func (r *Replica) writeChunks() {
 	}
 	// A little credit lets an idle core, which steps seldom, keep the rate. What
 	// had to be written before it was due leaves no debt.
-	c.due = min(max(c.due, r.env.Now()-20*time.Millisecond), r.env.Now())
+	now := r.env.Now()
+	c.due = min(max(c.due, now-20*time.Millisecond), now)
 	for _, chunk := range chunks {
 		c.due += time.Duration(len(chunk)) * time.Second / checkpointRate
 	}

@@ -232,10 +232,10 @@ func (s *Session) stepLink() time.Duration {
 func (s *Session) appealWait() time.Duration {
 	l := &s.link
 	wait := max(appealAfter, 8*s.outbox.pacer.Round()) << min(l.appeals, 2)
-	if l.appeals == 0 && s.requests.Len() == 1 {
-		wait = max(wait, loneAppealAfter, 2*l.round)
-	}
 	if l.appeals == 0 {
+		if s.requests.Len() == 1 {
+			wait = max(wait, loneAppealAfter, 2*l.round)
+		}
 		wait = min(wait, firstAppealBy)
 	}
 	// A short lease must not run out before its appeal is heard.
