@@ -42,7 +42,8 @@ var (
 	keys = cache.NewVerifier(cache.NewLRUCache(1 << 14))
 )
 
-// Verify reports whether key signed digest.
+// Verify reports whether key signed digest. It is the rule that the faster ways
+// must match, and serves keys that sign too seldom to earn a table.
 func Verify(key PublicKey, digest Hash, s Signature) bool {
 	return keys.VerifyWithOptions(key[:], digest[:], s[:], rule)
 }
