@@ -16,6 +16,7 @@ import (
 	"github.com/lockledger/lockledger/internal/ledger"
 	lt "github.com/lockledger/lockledger/internal/ledger/ledgertest"
 	"github.com/lockledger/lockledger/internal/lock"
+	"github.com/lockledger/lockledger/internal/loopback"
 	"github.com/lockledger/lockledger/internal/shell"
 	"github.com/lockledger/lockledger/internal/wire"
 )
@@ -59,7 +60,7 @@ func serve(t *testing.T) (*lt.Log, *stock, *follow.Log) {
 	x := cluster.Generate(1, 3, 1, 1)
 	var ports []net.Listener
 	x.File = x.File.WithAddresses(func(cluster.Node) string {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
+		l, err := net.Listen("tcp", loopback.NewHost()+":0")
 		if err != nil {
 			t.Fatal(err)
 		}

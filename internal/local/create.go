@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/lockledger/lockledger/internal/cluster"
+	"github.com/lockledger/lockledger/internal/loopback"
 	"github.com/lockledger/lockledger/internal/node"
 	"github.com/lockledger/lockledger/internal/sig"
 )
@@ -138,7 +139,7 @@ func freeAddresses(n int) ([]string, error) {
 	var (
 		addresses []string
 		busy      error
-		host      = newHost()
+		host      = loopback.NewHost()
 	)
 	for range 10 * n {
 		address := fmt.Sprintf("%s:%d", host, lowestPort+rand.IntN(highestPort-lowestPort+1))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/cluster"
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/loopback"
 	"github.com/lockledger/lockledger/internal/wire"
 )
 
@@ -77,7 +78,7 @@ type network struct {
 func newNetwork(t testing.TB) *network {
 	n := &network{Fixture: cluster.Generate(1, 3, 2, 2), t: t, ports: make(map[string]net.Listener)}
 	n.File = n.File.WithAddresses(func(node cluster.Node) string {
-		port := must(net.Listen("tcp", "127.0.0.1:0"))(t)
+		port := must(net.Listen("tcp", loopback.NewHost()+":0"))(t)
 		t.Cleanup(func() { port.Close() })
 		n.ports[node.Name] = port
 		return port.Addr().String()
