@@ -62,7 +62,7 @@ func Load(cfg replica.Config) (*Coordinator, error) {
 		return nil, errors.New("this key is not a coordinator's")
 	}
 	c.witnesses = make([]witness, len(c.shard.Witnesses))
-	c.routes, c.AsksAhead = newRoutes(), true
+	c.routes = newRoutes()
 	c.intake.queued = map[core.Peer]int{}
 	return c, nil
 }

@@ -111,6 +111,7 @@ func (c *Coordinator) tryOpening() bool {
 // owner lets a standby take whatever the witnesses have: it promises nobody anything.
 type owner struct{ *Coordinator }
 
+func (c owner) Wants(uint64) bool                              { return true }
 func (c owner) MayRewind(wire.Position, []*replica.Batch) bool { return c.term == nil }
 func (c owner) Rewound()                                       {}
 func (c owner) MayInstall(wire.Position) bool                  { return c.term == nil }

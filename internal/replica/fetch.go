@@ -88,7 +88,7 @@ func (r *Replica) fetched(from core.Peer, m *wire.Fetched) {
 		f.forked, f.branch = false, nil
 	}
 	// A replica that only replays while no request is out is slower than a busy leader, and never catches up.
-	if next := m.From + uint64(len(m.Batches)); r.AsksAhead && !f.forked && next > m.From && next <= f.end {
+	if next := m.From + uint64(len(m.Batches)); !f.forked && next > m.From && next <= f.end && r.owner.Wants(next) {
 		f.from = next
 		r.ask()
 	}

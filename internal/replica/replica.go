@@ -46,6 +46,8 @@ func Parse(file *cluster.File, logged []byte) (*Batch, error) {
 
 // Owner is the core that a Replica serves.
 type Owner interface {
+	// Wants reports whether the log from an index on is needed, and has room.
+	Wants(from uint64) bool
 	// MayRewind reports whether the batches after parent may be undone to make
 	// way for branch. If not, it is asked again as the branch grows.
 	MayRewind(parent wire.Position, branch []*Batch) bool
@@ -69,9 +71,6 @@ type Replica struct {
 	Config
 	Ledger *ledger.Ledger
 	File   *cluster.File
-	// AsksAhead lets it ask for more of the log before it replays what has come.
-	// That suits an owner with no disk to wait for.
-	AsksAhead bool
 	// TookBack is why Load cut off the log's last batch, if it did.
 	TookBack error
 

@@ -65,6 +65,7 @@ type standby struct {
 }
 
 func (*standby) Now() time.Duration { return time.Second }
+func (*standby) Wants(uint64) bool  { return true }
 
 func (s *standby) Send(_ core.Peer, m wire.Message) {
 	if fetch, ok := m.(*wire.Fetch); ok {
@@ -86,7 +87,7 @@ func TestStandbyAsksForMoreBeforeItReplays(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &standby{r: &replica.Replica{File: source.File, Ledger: ledger.New(source.File, 0), AsksAhead: true}}
+	s := &standby{r: &replica.Replica{File: source.File, Ledger: ledger.New(source.File, 0)}}
 	s.r.Attach(s, s)
 	s.r.Fetch(core.Witness(0), source.Ledger.Tip())
 	s.r.Receive(core.Witness(0), &wire.Fetched{From: 1, Batches: batches[:2]})

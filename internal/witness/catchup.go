@@ -56,6 +56,11 @@ func (w *Witness) promiseFor(b *replica.Batch) {
 	}
 }
 
+// Wants lets the disk set the pace, and leaves to the round what the leader has sent.
+func (w owner) Wants(from uint64) bool {
+	return w.disk.bytes < maxUnsaved && w.round.pending[from] == nil
+}
+
 func (w owner) Rewound() { w.saveCut() }
 
 // Adopt stores a batch on a peer's word (rule 7). The replay still checks its root.
