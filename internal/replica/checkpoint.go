@@ -86,7 +86,14 @@ func (r *Replica) writeChunks() {
 	for _, chunk := range chunks {
 		c.due += time.Duration(len(chunk)) * time.Second / checkpointRate
 	}
-	r.onDisk(&c.busy, func() error { return writeAll(c.writer, chunks) }, nil)
+	r.onDisk(&c.busy, func() error {
+		for _, chunk := range chunks {
+			if err := c.writer.Write(chunk); err != nil {
+				return err
+			}
+		}
+		return nil
+	}, nil)
 }
 
 func (r *Replica) commitCheckpoint() {
@@ -117,40 +124,34 @@ func (r *Replica) SaveAtExit() error {
 			c.writer.Abort()
 		}
 	}
-	writer, err := r.Store.NewCheckpoint(index)
-	if err != nil {
-		return err
-	}
-	defer writer.Abort()
-	commit := r.owner.Commit(writer, index)
-	if commit == nil {
-		return nil
-	}
 	// Only certified state may be saved. A witness's log keeps the batches after it.
 	for r.Ledger.Tip().Index > index {
 		r.Ledger.Undo()
 	}
-	for snapshot := r.Ledger.Snapshot(); ; {
-		chunks, last, err := snapshot.Next()
-		if err == nil {
-			err = writeAll(writer, chunks)
-		}
-		if err != nil {
-			return err
-		} else if last {
-			return commit()
-		}
+	env := &exiting{Env: r.env}
+	r.env = env
+	if r.beginCheckpoint(); env.err != nil {
+		return env.err
 	}
+	c := r.saving
+	defer c.writer.Abort() // unless the owner lets it be committed
+	for env.err == nil && !c.written {
+		r.writeChunks()
+	}
+	if env.err == nil {
+		r.commitCheckpoint()
+	}
+	return env.err
 }
 
-func writeAll(w core.CheckpointWriter, chunks [][]byte) error {
-	for _, chunk := range chunks {
-		if err := w.Write(chunk); err != nil {
-			return err
-		}
-	}
-	return nil
+// exiting is the Env of a core that takes no more turns. It does work at once.
+type exiting struct {
+	core.Env
+	err error
 }
+
+func (e *exiting) Go(work, done func()) { work(); done() }
+func (e *exiting) Fail(err error)       { e.err = err }
 
 // onDisk runs work with *busy set. A disk that fails stops the node.
 func (r *Replica) onDisk(busy *bool, work func() error, done func()) {
