@@ -131,6 +131,7 @@ func (r *run) move(n *Node) {
 }
 
 // damage flips a bit. The node may come across it, and is restarted later if not.
+// Sometimes the power then fails while it sets the disk aside.
 func (r *run) damage(n *Node) {
 	disk := n.Disk(uint16(r.rng.IntN(r.Shards)))
 	files, err := disk.Mount().List()
@@ -140,6 +141,9 @@ func (r *run) damage(n *Node) {
 	if file := pick(r, files...); file.Size > 0 && r.mayDamage(n) {
 		disk.Flip(file.Name, r.rng.Int64N(8*file.Size))
 		r.faults.disks[n].corrupted = true
+		if r.oneIn(3) {
+			n.AsideCut = 1 + r.rng.IntN(2*len(files))
+		}
 		r.lasts(func() {
 			n.Kill()
 			r.start(n)

@@ -27,6 +27,10 @@ type mutant struct {
 var mutants = []mutant{
 	{"skip the echo", "witness/round.go", "bits.OnesCount16(witnesses) >= w.shard.Quorum()", "bits.OnesCount16(witnesses) >= 0"},
 	{"skip the sync", "store/write.go", "g.file.Sync()", "error(nil)"},
+	{"leave a checkpoint when setting aside", "store/aside.go", ", withPrefix(files, checkpointPrefix))", ")"},
+	{"set the newest file aside first", "store/aside.go", "for _, e := range moving {", "for _, e := range slices.Backward(moving) {"},
+	{"set aside without syncs", "store/aside.go", ", d.Sync())", ")"},
+	{"set intact evidence aside", "store/aside.go", "errors.Is(err, core.ErrDamaged) {", "err == nil || errors.Is(err, core.ErrDamaged) {"},
 	{"countersign before the write", "witness/round.go", "b.Position.Index > w.disk.index", "false"},
 	{"countersign while recovering", "witness/round.go", "!w.good() || w.disk.tip.Epoch != w.promise()", "w.disk.tip.Epoch != w.promise()"},
 	{"trust any disk at start", "witness/standing.go", "case s.vouched:", "case !w.vote.Emptied:"},

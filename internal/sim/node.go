@@ -27,6 +27,8 @@ type Node struct {
 	Markers [][]byte
 	// Slow is the longest that work beside the core takes on top of Config.Work.
 	Slow time.Duration
+	// AsideCut, unless it is 0, cuts the power at that step of the next setting aside of a damaged disk.
+	AsideCut int
 	// Failure is why the process last stopped by itself, or did not start.
 	Failure error
 
@@ -121,8 +123,13 @@ func (n *Node) start(vouched bool) {
 		start, err := n.load(shard, vouched)
 		if errors.Is(err, core.ErrDamaged) && !vouched {
 			n.w.logf("%s sets its disk aside: %v", n, err)
-			n.disks[shard] = memfs.New(n.w.rng.Uint64())
-			start, err = n.load(shard, vouched)
+			n.w.asides++
+			if err = n.setAside(n.disks[shard]); err == nil {
+				start, err = n.load(shard, vouched)
+			}
+			if errors.Is(err, core.ErrDamaged) {
+				n.w.Failf("%s is still damaged once it has set its disk aside: %w", n, err)
+			}
 		}
 		if err != nil {
 			n.fail(err, vouched)
@@ -137,6 +144,17 @@ func (n *Node) start(vouched bool) {
 			l.unprovenSince = n.w.now
 		}
 	}
+}
+
+func (n *Node) setAside(d *memfs.Disk) error {
+	if n.AsideCut == 0 {
+		return store.SetAsideIn(d.Mount(), "damaged-")
+	}
+	d.DownAfter(n.AsideCut - 1)
+	err := store.SetAsideIn(d.Mount(), "damaged-")
+	d.DownAfter(-1)
+	n.AsideCut, n.powerFails = 0, n.powerFails || errors.Is(err, memfs.ErrDown)
+	return err
 }
 
 func (n *Node) run(starts []func(core.Env) core.Core) {

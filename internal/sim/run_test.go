@@ -76,7 +76,7 @@ func TestRandomRuns(t *testing.T) {
 	}
 	t.Log(summary)
 	// Runs that no longer reach these would pass for nothing.
-	for _, event := range []string{"committed", "commit failed", "commit unknown", "lost", "expiries", "operator's word", "refilling from a checkpoint", "starting a new session", "evidence: proof"} {
+	for _, event := range []string{"committed", "commit failed", "commit unknown", "lost", "expiries", "operator's word", "disks set aside", "refilling from a checkpoint", "starting a new session", "evidence: proof"} {
 		if passed >= 500 && total.Counts[event] == 0 {
 			t.Errorf("%q never happened", event)
 		}

@@ -55,6 +55,7 @@ type World struct {
 	audit    audit
 	nodes    []*Node
 	problems []error
+	asides   int // disks that nodes have begun to set aside
 }
 
 // New returns a new cluster whose nodes have just started. No time has passed,

@@ -2,8 +2,7 @@ package store
 
 import (
 	"errors"
-	"os"
-	"path/filepath"
+	"path"
 	"slices"
 	"time"
 
@@ -14,12 +13,16 @@ import (
 // SetAside moves the log and checkpoints of a closed store into a new
 // subdirectory, damaged-TIME, so that the next Open finds an empty disk. Intact
 // evidence stays, and that store returns it. Nothing is deleted.
-func SetAside(dir string) (err error) {
+func SetAside(dir string) error {
 	d, err := vfs.OpenDir(dir)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, d.Close()) }()
+	return errors.Join(SetAsideIn(d, time.Now().UTC().Format("damaged-20060102-150405-")), d.Close())
+}
+
+// SetAsideIn is SetAside for any directory. The subdirectory's name starts with prefix.
+func SetAsideIn(d vfs.Dir, prefix string) error {
 	files, err := d.List()
 	if err != nil {
 		return err
@@ -37,12 +40,12 @@ func SetAside(dir string) (err error) {
 			return err
 		}
 	}
-	aside, err := os.MkdirTemp(dir, time.Now().UTC().Format("damaged-20060102-150405-"))
+	aside, err := d.MakeSubdir(prefix)
 	if err != nil {
 		return err
 	}
 	for _, e := range moving {
-		if err := errors.Join(d.Rename(e.Name, filepath.Join(filepath.Base(aside), e.Name)), d.Sync()); err != nil {
+		if err := errors.Join(d.Rename(e.Name, path.Join(aside, e.Name)), d.Sync()); err != nil {
 			return err
 		}
 	}

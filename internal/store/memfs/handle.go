@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/lockledger/lockledger/internal/store/vfs"
 )
@@ -85,11 +87,22 @@ func (h *dir) Open(name string) (f vfs.File, err error) {
 func (h *dir) List() (files []vfs.Entry, err error) {
 	err = h.look(func(d *Disk) error {
 		for _, name := range slices.Sorted(maps.Keys(d.names)) {
-			files = append(files, vfs.Entry{Name: name, Size: int64(len(d.names[name].cached))})
+			if !strings.Contains(name, "/") {
+				files = append(files, vfs.Entry{Name: name, Size: int64(len(d.names[name].cached))})
+			}
 		}
 		return nil
 	})
 	return files, err
+}
+
+// MakeSubdir only draws a name: a file in a subdirectory is one with a slash in its own.
+func (h *dir) MakeSubdir(prefix string) (name string, err error) {
+	err = h.step(func(d *Disk) error {
+		name = prefix + strconv.FormatUint(d.rng.Uint64(), 10)
+		return nil
+	})
+	return name, err
 }
 
 func (h *dir) Rename(from, to string) error {

@@ -51,6 +51,11 @@ func (d osDir) Open(name string) (File, error)   { return d.open(name, 0) }
 func (d osDir) Rename(from, to string) error     { return os.Rename(d.path(from), d.path(to)) }
 func (d osDir) Remove(name string) error         { return os.Remove(d.path(name)) }
 
+func (d osDir) MakeSubdir(prefix string) (string, error) {
+	path, err := os.MkdirTemp(d.Name(), prefix)
+	return filepath.Base(path), err
+}
+
 func (d osDir) List() ([]Entry, error) {
 	all, err := os.ReadDir(d.Name())
 	if err != nil {

@@ -12,7 +12,9 @@ type Dir interface {
 	Open(name string) (File, error)
 	// List returns the regular files, sorted by name.
 	List() ([]Entry, error)
-	// Rename is atomic.
+	// MakeSubdir makes a subdirectory whose name starts with prefix, and returns the name.
+	MakeSubdir(prefix string) (string, error)
+	// Rename is atomic. The new name may be SUBDIRECTORY/NAME.
 	Rename(from, to string) error
 	Remove(name string) error
 	Sync() error
