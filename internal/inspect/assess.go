@@ -27,7 +27,7 @@ func assess(file *cluster.File, number int, seats []Seat) Shard {
 			seat.Lag = s.Batch - seat.Batch
 		}
 	}
-	s.Good = s.count((*Seat).good)
+	s.Good = s.count(func(w *Seat) bool { return w.good() && !w.lags() })
 	for _, node := range file.Coordinators {
 		if s.count(func(w *Seat) bool { return s.follows(w) && w.Leader == node.Name }) >= s.Quorum {
 			s.Leader, s.Serving = node.Name, true
@@ -43,12 +43,13 @@ func assess(file *cluster.File, number int, seats []Seat) Shard {
 func (w *Seat) reachable() bool { return w.Standing != Unreachable }
 func (w *Seat) good() bool      { return w.Standing == wire.Good.String() && !w.full() }
 func (w *Seat) full() bool      { return w.Disk != nil && w.Disk.Free < fullBelow }
+func (w *Seat) lags() bool      { return w.Lag > witness.MaxLag }
 
 // follows reports whether a witness countersigns for a leader that it has no quarrel with.
 func (s *Shard) follows(w *Seat) bool { return w.Epoch == s.Epoch && w.Trouble(s.Quorum) == "" }
 
 // carries reports whether a witness could be part of a bare quorum at once.
-func (s *Shard) carries(w *Seat) bool { return s.follows(w) && !w.full() && w.Lag <= witness.MaxLag }
+func (s *Shard) carries(w *Seat) bool { return s.follows(w) && !w.full() && !w.lags() }
 
 func (s *Shard) count(f func(*Seat) bool) int { return len(s.names(f)) }
 
@@ -87,7 +88,7 @@ func (s *Shard) coordinator(name string) Coordinator {
 // standing, or with every witness and no quorum of emptied disks.
 func (s *Shard) problem() string {
 	list := func(names []string) string { return strings.Join(names, ", ") }
-	all := len(s.Witnesses)
+	all, good := len(s.Witnesses), s.count((*Seat).good) // one that lags can seal
 	down := s.names(func(w *Seat) bool { return !w.reachable() })
 	emptied := s.names(func(w *Seat) bool { return w.Emptied })
 	full := s.names((*Seat).full)
@@ -101,18 +102,18 @@ func (s *Shard) problem() string {
 	case len(emptied) >= s.Quorum:
 		return fmt.Sprintf("%d of %d witnesses have emptied disks (%s), so acknowledged writes may be missing from the rest. "+
 			"Put their data back, or make a new cluster with `lockledger restore`", len(emptied), all, list(emptied))
-	case s.Good < s.Quorum && len(full) > 0:
-		return fmt.Sprintf("%d witnesses are in good standing, and it needs %d. Free some disk space on %s", s.Good, s.Quorum, list(full))
-	case s.Good < s.Quorum && all-len(down) < s.Quorum:
+	case good < s.Quorum && len(full) > 0:
+		return fmt.Sprintf("%d witnesses are in good standing, and it needs %d. Free some disk space on %s", good, s.Quorum, list(full))
+	case good < s.Quorum && all-len(down) < s.Quorum:
 		return fmt.Sprintf("only %d of %d witnesses answer, and it needs %d. Start or reconnect %s", all-len(down), all, s.Quorum, list(down))
-	case s.Good < s.Quorum && len(down) > 0:
+	case good < s.Quorum && len(down) > 0:
 		return fmt.Sprintf("%d witnesses are in good standing, and it needs %d, or else all %d up: those that restarted cannot show that their disks are current. "+
-			"Start or reconnect %s; if that cannot be done, see --vouch in `lockledger witness --help`", s.Good, s.Quorum, all, list(down))
+			"Start or reconnect %s; if that cannot be done, see --vouch in `lockledger witness --help`", good, s.Quorum, all, list(down))
 	case !slices.ContainsFunc(s.Coordinators, Coordinator.MayLead):
 		return "no coordinator that may lead reaches the witnesses. Start one, or check its network"
 	case s.count(func(w *Seat) bool { return w.Peers >= s.Quorum-1 }) < s.Quorum:
 		return "the witnesses answer, but too few hear each other. Check the network between the sites"
-	case s.Good < s.Quorum:
+	case good < s.Quorum:
 		return "all witnesses are up, and are comparing their logs after a restart. Ask again shortly"
 	}
 	complaint := ""

@@ -81,3 +81,11 @@ func TestWitnessIsNeededIfAnyShardNeedsIt(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestWitnessThatLagsIsNotShownAsGood(t *testing.T) {
+	file := cluster.Generate(1, 3, 1, 3).File
+	got := combine(file, []Shard{assess(file, 0, seats("ggr")), assess(file, 1, seats("gll")), assess(file, 2, seats("ggg"))})
+	if w := got.Witnesses; w[0].Standing != "good" || w[1].Standing != CatchingUp || w[2].Standing != "recovering" || got.Shards[1].Good != 1 {
+		t.Errorf("got %+v", got)
+	}
+}

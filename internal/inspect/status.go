@@ -19,6 +19,9 @@ import (
 // Unreachable is the standing of a witness that does not answer.
 const Unreachable = "unreachable"
 
+// CatchingUp is the standing of a witness that is good but lags. Grants would wait if it were needed.
+const CatchingUp = "catching up"
+
 // DiskFull is the standing of a witness with less than fullBelow free, whatever it
 // says of itself. It may countersign for a moment after each start, but stops
 // at its next log file or checkpoint.
@@ -44,7 +47,7 @@ type Shard struct {
 	Problem      string        `json:"problem,omitempty"`
 	Leader       string        `json:"leader"`
 	Epoch        wire.Epoch    `json:"epoch"`
-	Good         int           `json:"good"`   // witnesses in good standing
+	Good         int           `json:"good"`   // witnesses in good standing that have caught up
 	Quorum       int           `json:"quorum"` // how many of those it needs
 	Batch        uint64        `json:"batch"`
 	Tickets      uint64        `json:"tickets"`
@@ -161,6 +164,8 @@ func (w *Witness) add(s *Shard, n int) {
 		if w.Standing, w.Error = seat.Standing, seat.Error; seat.full() {
 			w.Standing = DiskFull
 		}
+	} else if seat.lags() && w.Standing == wire.Good.String() {
+		w.Standing = CatchingUp
 	}
 	w.Lag = max(w.Lag, seat.Lag)
 	if d := seat.Disk; d != nil && w.Disk == nil {
