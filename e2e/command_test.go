@@ -95,7 +95,19 @@ func TestProofVerifiesOffline(t *testing.T) {
 	})
 }
 
-type drillCounts struct{ Faults, Grants, Violations int }
+type drillCounts struct {
+	Faults, Grants, Violations int
+	Held                       bool
+	Missed                     []string
+}
+
+// status is the exit status of a drill whose promises held. Its targets depend on the machine, and fail no test.
+func (c drillCounts) status() int {
+	if len(c.Missed) > 0 {
+		return 3
+	}
+	return 0
+}
 
 func drill(t *testing.T, flags ...string) (counts drillCounts) {
 	t.Helper()
@@ -104,7 +116,7 @@ func drill(t *testing.T, flags ...string) (counts drillCounts) {
 	ctx, cancel := context.WithTimeout(t.Context(), 6*patience)
 	defer cancel()
 	stdout, stderr, status := command(ctx, t, append([]string{"drill", "faults", "--json", "--rate", "1000"}, flags...)...)
-	if err := json.Unmarshal([]byte(stdout), &counts); err != nil || status != 0 || counts.Violations != 0 || counts.Grants == 0 {
+	if err := json.Unmarshal([]byte(stdout), &counts); err != nil || status != counts.status() || !counts.Held || counts.Violations != 0 || counts.Grants == 0 {
 		t.Fatalf("exit status %d, %v\n%s%s", status, err, stderr, stdout)
 	}
 	return counts
@@ -137,6 +149,8 @@ func TestDrillRefusesBadInput(t *testing.T) {
 		"kill-coordinator":  {"--scenario", "nonesuch"},
 		"above zero":        {"--seconds", "0"},
 		"--records":         {"--records", "1"},
+		"--round-trip":      {"--round-trip=-1ms"},
+		"delayed":           {"--round-trip", "2ms", "--profile", common.profile()},
 		"shorter":           {"--seconds", "1000000"},
 		"local cluster":     {"--scenario", "refill", "--profile", common.profile()},
 		"another directory": {"--out", reportedDir(t)},

@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"errors"
 	"os"
 	"regexp"
 	"testing"
+
+	"github.com/lockledger/lockledger/internal/drill"
 )
 
 func TestManualListsEveryCommand(t *testing.T) {
@@ -14,6 +17,23 @@ func TestManualListsEveryCommand(t *testing.T) {
 	for _, c := range commands {
 		if !regexp.MustCompile("(?m)^\\|[^|]*`" + c.name + "\\b").Match(manual) {
 			t.Errorf("docs/commands.md has no row for %s", c.name)
+		}
+	}
+}
+
+func TestDrillStatus(t *testing.T) {
+	missed := []string{"a gap"}
+	for _, c := range []struct {
+		report drill.Report
+		want   error
+	}{
+		{drill.Report{Held: true}, nil},
+		{drill.Report{Held: true, Missed: missed}, exitStatus(3)},
+		{drill.Report{}, exitStatus(1)},
+		{drill.Report{Missed: missed}, exitStatus(1)},
+	} {
+		if got := drillStatus(&c.report); !errors.Is(got, c.want) {
+			t.Errorf("held %v and missed %q give %v, want %v", c.report.Held, c.report.Missed, got, c.want)
 		}
 	}
 }

@@ -39,12 +39,13 @@ type DrillFlags struct {
 
 type drillFaultsCommand struct {
 	DrillFlags
-	Scenario     string `placeholder:"NAME" help:"Measure one named failure in place of the random mix."`
-	Rate         int    `default:"10000" help:"Grants a second to ask for."`
-	Records      int    `placeholder:"100000" help:"Accounts to spread the load over. The refill scenario has 3000000."`
-	Shards       int    `default:"1" help:"Shards of the local cluster."`
-	Witnesses    int    `default:"5" help:"Witnesses of the local cluster."`
-	Coordinators int    `default:"2" help:"Coordinators of the local cluster."`
+	Scenario     string        `placeholder:"NAME" help:"Measure one named failure in place of the random mix."`
+	Rate         int           `default:"10000" help:"Grants a second to ask for."`
+	Records      int           `placeholder:"100000" help:"Accounts to spread the load over. Scenarios that copy a shard have more."`
+	Shards       int           `default:"1" help:"Shards of the local cluster."`
+	Witnesses    int           `default:"5" help:"Witnesses of the local cluster."`
+	Coordinators int           `default:"2" help:"Coordinators of the local cluster."`
+	RoundTrip    time.Duration `placeholder:"2ms" help:"Add this to every link of the local cluster."`
 	// LOCKLEDGER_PROFILE is not read: nobody should load a real cluster by accident.
 	Profile string `placeholder:"DIR" help:"Load and check this running cluster, and harm no node. Leaves records under drill/ in it."`
 }
@@ -55,9 +56,15 @@ const (
 	maxDrillRecords = 30_000_000
 )
 
+const maxDrillRoundTrip = 200 * time.Millisecond
+
+// exitMissed says that every promise held, but a phase missed a target.
+const exitMissed = 3
+
 func (*drillFaultsCommand) Help() string {
 	return "Records what the clients sent and got back, and checks that against each promise. " +
-		"Exits 0 only if all held and service resumed. The record takes about 500 bytes of memory a grant.\n\n" +
+		"Exits 1 if one was broken or service did not resume, and otherwise 3 if a scenario missed a target. " +
+		"The record takes about 500 bytes of memory a grant.\n\n" +
 		"Scenarios: " + strings.Join(drill.Scenarios(), ", ") + ".\n\n" +
 		"Example:\n\n  lockledger drill faults --seconds 30 --seed 7\n  lockledger drill faults --scenario kill-coordinator --rate 120000"
 }
@@ -68,6 +75,8 @@ func (c *drillFaultsCommand) Validate() error {
 		return errors.New("--seconds, --rate, --shards, --witnesses and --coordinators must be above zero")
 	case c.Seconds > maxDrillGrants/c.Rate:
 		return fmt.Errorf("--seconds times --rate must not exceed %d grants; run several shorter drills", maxDrillGrants)
+	case c.RoundTrip < 0 || c.RoundTrip > maxDrillRoundTrip:
+		return fmt.Errorf("--round-trip must be from 0 to %v", maxDrillRoundTrip)
 	case c.Records != 0 && (c.Records < load.MinRecords || c.Records > maxDrillRecords):
 		return fmt.Errorf("--records must be from %d to %d", load.MinRecords, maxDrillRecords)
 	}
@@ -82,16 +91,26 @@ func (c *drillFaultsCommand) Run(ctx context.Context) error {
 	report, err := drill.Faults(ctx, drill.Config{
 		Profile: c.Profile, Scenario: c.Scenario, Out: c.Out, Progress: os.Stderr,
 		Cluster:  local.Options{Witnesses: c.Witnesses, Coordinators: c.Coordinators, Shards: c.Shards},
-		Duration: time.Duration(c.Seconds) * time.Second, Seed: c.Seed, Rate: c.Rate, Records: c.Records,
+		Duration: time.Duration(c.Seconds) * time.Second, Seed: c.Seed, Rate: c.Rate, Records: c.Records, RoundTrip: c.RoundTrip,
 		Doomed: func() *exec.Cmd { return exec.CommandContext(ctx, self, "drill", "doomed") },
 	})
 	if err != nil {
 		return err
 	}
-	if err := c.report(report, func() { report.Print(os.Stdout) }); err != nil || report.Held {
+	if err := c.report(report, func() { report.Print(os.Stdout) }); err != nil {
 		return err
 	}
-	return exitStatus(exitFailure)
+	return drillStatus(report)
+}
+
+func drillStatus(report *drill.Report) error {
+	switch {
+	case !report.Held:
+		return exitStatus(exitFailure)
+	case len(report.Missed) > 0:
+		return exitStatus(exitMissed)
+	}
+	return nil
 }
 
 type drillDoomedCommand struct{}

@@ -25,6 +25,8 @@ type Config struct {
 	// Profile, if set, names a running cluster, which is loaded and not harmed.
 	Profile string
 	Cluster local.Options // otherwise the cluster to start
+	// RoundTrip is added to each link of that cluster.
+	RoundTrip time.Duration
 	// Scenario is one of Scenarios, or empty for the seeded mix of faults.
 	Scenario string
 	Duration time.Duration // of the load; a scenario takes longer if it must
@@ -52,6 +54,8 @@ func Faults(ctx context.Context, config Config) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	config.Cluster.Shards = max(config.Cluster.Shards, s.shards)
+	config.Cluster.Coordinators = max(config.Cluster.Coordinators, s.coordinators)
 	dir, err := makeDir(config.Out)
 	if err != nil {
 		return nil, err
@@ -87,7 +91,7 @@ func faultsIn(ctx context.Context, dir string, config Config, s scenario) (*Repo
 		Rate: config.Rate, Records: cmp.Or(config.Records, s.fill, defaultRecords), Clients: min(4+config.Rate/10_000, 16),
 	}
 	if config.Profile == "" {
-		if err := r.startCluster(filepath.Join(dir, clusterDir), s.proxied); err != nil {
+		if err := r.startCluster(filepath.Join(dir, clusterDir), s.proxied || config.RoundTrip > 0); err != nil {
 			return nil, err
 		}
 		defer r.closeCluster()

@@ -77,6 +77,20 @@ type Phase struct {
 	TargetSeconds float64 `json:"target_seconds,omitempty"`
 
 	period history.Period
+	// If watched is set, the gap is that record's. With alone, so are the other figures.
+	watched uint32
+	alone   bool
+}
+
+func (p *Phase) measure(h *history.History) {
+	p.Service = measure(h, p.period, isDoomed)
+	if p.watched == 0 {
+		return
+	}
+	own := measure(h, p.period, func(j *history.Job) bool { return j.Locks[0].Record != p.watched })
+	if p.LongestGapMs, p.LongestGapAt = own.LongestGapMs, own.LongestGapAt; p.alone {
+		p.Service = own
+	}
 }
 
 func (p *Phase) missed() (missed []string) {
@@ -97,8 +111,8 @@ func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 
 
 func isDoomed(j *history.Job) bool { return j.Client == load.DoomedClient }
 
-func measure(h *history.History, p history.Period) Service {
-	f := history.Measure(h, p, isDoomed)
+func measure(h *history.History, p history.Period, skip func(*history.Job) bool) Service {
+	f := history.Measure(h, p, skip)
 	return Service{
 		Seconds: (p.To - p.From).Round(time.Millisecond).Seconds(),
 		Grants:  f.Grants, Commits: f.Commits, FailedCalls: f.FailedCalls, LostLocks: f.LostLocks,
@@ -108,7 +122,7 @@ func measure(h *history.History, p history.Period) Service {
 }
 
 func (r *run) report(h *history.History, served history.Period) *Report {
-	verdict, service := history.Check(h), measure(h, served)
+	verdict, service := history.Check(h), measure(h, served, isDoomed)
 	if service.Grants == 0 {
 		r.problem(errors.New("nothing was granted, so nothing was checked"))
 	}
@@ -122,7 +136,7 @@ func (r *run) report(h *history.History, served history.Period) *Report {
 		report.Unchecked = append(report.Unchecked, history.NoQuorum)
 	}
 	for _, p := range r.phases {
-		p.Service = measure(h, p.period)
+		p.measure(h)
 		report.Phases = append(report.Phases, p)
 	}
 	report.judge()

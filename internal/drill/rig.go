@@ -77,6 +77,7 @@ func (r *run) route(from, to, address string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	p.SetRoundTrip(r.config.RoundTrip)
 	r.links = append(r.links, link{from, to, p})
 	return p.Addr(), nil
 }

@@ -16,6 +16,8 @@ type scenario struct {
 	play    func(*run)
 	fill    int  // how many records to write first, by default
 	proxied bool // proxies cost time, so only a scenario that cuts links has them
+	// The least that it needs. A smaller cluster is raised to these.
+	shards, coordinators int
 }
 
 // The longest gaps in grants that a failure should cause.
@@ -23,6 +25,8 @@ const (
 	witnessGap    = 50 * time.Millisecond
 	killedLeadGap = 500 * time.Millisecond
 	hungLeadGap   = time.Second
+	// The next leader has to copy or replay first. After this long a holder with the default lease may lose its lock.
+	unreadyLeadGap = 3500 * time.Millisecond
 )
 
 // refillLength is how long an empty witness should take to reach good standing.
@@ -38,6 +42,8 @@ var scenarios = map[string]scenario{
 	"hang-coordinator":          {play: failLeader((*run).pause, hungLeadGap, false)},
 	"kill-coordinator-degraded": {play: failLeader((*run).kill, killedLeadGap, true)},
 	"hang-coordinator-degraded": {play: failLeader((*run).pause, hungLeadGap, true)},
+	"kill-coordinator-lagging":  {play: killLeaderOfLaggard, fill: 1_000_000, coordinators: 2},
+	"kill-followers":            {play: killFollowers, fill: 2_000_000, shards: 2, coordinators: 4},
 	"lose-quorum":               {play: loseQuorum((*run).kill)},
 	"vouch":                     {play: loseQuorum((*run).reboot, "--vouch")},
 	"restart-all":               {play: restartAll},
@@ -54,6 +60,8 @@ func chooseScenario(config Config) (scenario, error) {
 	switch {
 	case config.Profile != "" && config.Scenario != "":
 		return scenario{}, errors.New("a scenario needs a local cluster; leave out the profile")
+	case config.Profile != "" && config.RoundTrip > 0:
+		return scenario{}, errors.New("only a local cluster's links can be delayed; leave out the profile")
 	case config.Profile != "":
 		return scenario{play: func(*run) {}}, nil
 	case config.Scenario == "":
@@ -122,6 +130,60 @@ func failLeader(harm func(*run, *node), target time.Duration, degraded bool) fun
 		})
 		r.comeBack()
 	}
+}
+
+// killLeaderOfLaggard leaves only a standby that has just been started, after missing some of the log.
+func killLeaderOfLaggard(r *run) {
+	r.queueThrough(func() {
+		leader := r.leader()
+		others := slices.DeleteFunc(slices.Clone(r.coordinators), func(c *node) bool { return c == leader })
+		r.phase("the standbys fail", 0, func() {
+			for _, c := range others {
+				r.kill(c)
+			}
+			r.sleep(faultLength)
+		})
+		r.phase("one starts, and the leader fails", unreadyLeadGap, func() {
+			r.revive(others[0])
+			r.kill(leader)
+			r.sleep(faultLength)
+			r.awaitService()
+		})
+	})
+	r.comeBack()
+}
+
+// killFollowers leaves the queue's shard only its spares, and watches another, whose leader lives.
+func killFollowers(r *run) {
+	for _, c := range r.coordinators {
+		r.await(c, "did not take its place", r.checkPlace)
+	}
+	file := r.cluster.File
+	shard := file.ShardOf([]byte(r.load.QueueName()))
+	followers := file.Succession(shard)[:file.Followers()]
+	var other uint16
+	for int(other) < len(file.Shards)-1 && slices.Contains(followers, file.Succession(other)[0]) {
+		other++
+	}
+	stopped, working := r.load.Watch(shard, file.ShardOf), r.load.Watch(other, file.ShardOf)
+	r.queueThrough(func() {
+		r.phase(fmt.Sprintf("shard %d's leader and standby fail", shard), unreadyLeadGap, func() {
+			for _, n := range followers {
+				r.kill(r.coordinators[n])
+			}
+			r.sleep(faultLength)
+			r.awaitService()
+		})
+	})
+	if !r.failed() {
+		outage := &r.phases[len(r.phases)-1]
+		outage.watched = stopped
+		r.phases = append(r.phases, Phase{
+			Name: fmt.Sprintf("meanwhile, one reader of shard %d", other), TargetGapMs: milliseconds(killedLeadGap),
+			period: outage.period, watched: working, alone: true,
+		})
+	}
+	r.comeBack()
 }
 
 // loseQuorum fails f+1 witnesses and brings back the last, whose disk is current.

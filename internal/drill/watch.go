@@ -78,6 +78,20 @@ func (r *run) checkFollowing(ctx context.Context, c *node) error {
 	return nil
 }
 
+// checkPlace returns nil if the coordinator leads, stands by or rests in each shard as it does when all is well.
+func (r *run) checkPlace(ctx context.Context, c *node) error {
+	file, me := r.cluster.File, slices.Index(r.coordinators, c)
+	for n, shard := range inspect.Status(ctx, r.operator).Shards {
+		place := slices.Index(file.Succession(uint16(n)), me)
+		if !slices.ContainsFunc(shard.Coordinators, func(seen inspect.Coordinator) bool {
+			return seen.Name == c.Name && seen.MayLead() && (shard.Leader == c.Name) == (place == 0) && (seen.State == "spare") == (place >= file.Followers())
+		}) {
+			return fmt.Errorf("shard %d has %+v", n, shard.Coordinators)
+		}
+	}
+	return nil
+}
+
 // await polls a node until check passes, or the node ends.
 func (r *run) await(n *node, problem string, check func(context.Context, *node) error) {
 	r.within(2*patience, n.Name+" "+problem, func(ctx context.Context) error {

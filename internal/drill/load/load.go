@@ -188,7 +188,7 @@ func (l *Load) Finish(ctx context.Context, patience time.Duration) (*history.His
 }
 
 func (l *Load) namedRecords() []uint32 {
-	seen := make([]bool, firstCold+l.config.Records)
+	seen := make([]bool, firstCold+l.config.Records+watchedRecords)
 	for _, w := range l.workers {
 		for i := range w.jobs {
 			for _, lock := range w.jobs[i].Locks {

@@ -15,6 +15,7 @@ const (
 	queueRecord              = 12
 	firstProbe, probeRecords = 16, 240 // enough to reach every shard
 	firstCold                = 256
+	watchedRecords           = 2048 // after the cold ones
 )
 
 // Start sets the workers going, until Finish.
@@ -27,6 +28,17 @@ func (l *Load) Start() {
 	if l.config.Doomed != nil {
 		l.employ(doomedWorkers, 4, (*worker).doomedJob)
 	}
+}
+
+// Watch adds a worker that keeps reading a record of the shard, which no other names.
+// The others use every shard, so all of them soon wait for one that has stopped.
+func (l *Load) Watch(shard uint16, shardOf func(name []byte) uint16) (record uint32) {
+	first := uint32(firstCold + l.config.Records)
+	for record = first; record < first+watchedRecords-1 && shardOf([]byte(recordName(l.config.Prefix, record))) != shard; {
+		record++
+	}
+	l.employ(1, 500, func(w *worker) int { return w.do(plan{locks: shared(record)}) })
+	return record
 }
 
 // employ starts n workers that together ask for rate grants a second, in

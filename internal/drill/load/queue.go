@@ -8,6 +8,9 @@ import (
 	"github.com/lockledger/lockledger/internal/drill/history"
 )
 
+// QueueName is the name of Queue's record.
+func (l *Load) QueueName() string { return recordName(l.config.Prefix, queueRecord) }
+
 // Queue holds one record and lines up waiters behind it, each on the next
 // client and once queued says that the one before has its place. It then calls
 // disturb and lets go. It returns how many waiters were not granted in their turn.
@@ -26,7 +29,7 @@ func (l *Load) Queue(ctx context.Context, queued func(name string) int, disturb 
 	for i := range jobs {
 		w := l.newWorker()
 		wg.Go(func() { jobs[i] = w.run(ctx, w.newHand(), int32(w.client), p) })
-		for ctx.Err() == nil && queued(recordName(l.config.Prefix, queueRecord)) <= i {
+		for ctx.Err() == nil && queued(l.QueueName()) <= i {
 			time.Sleep(backoff)
 		}
 	}
