@@ -88,7 +88,7 @@ func (t *trial) play(r *run) {
 		t.problem(liar.Order(accused.Dir(), liar.Orders{Cheat: t.cheat.Accomplice}))
 	}
 	t.say("%s %s", leader.Name, t.cheat.Does)
-	t.problem(liar.Order(leader.Dir(), liar.Orders{Cheat: t.cheat, Delay: t.delay}))
+	t.problem(liar.Order(leader.Dir(), liar.Orders{Cheat: t.cheat, Delay: t.delay, WorkerProfile: t.cluster.Profile()}))
 	t.silence(t.cheat.Needs&(liar.SilentHolder|liar.DeadHolder) != 0)
 	var lied time.Time
 	t.within(trialPatience, accused.Name+" found no chance to cheat", func(ctx context.Context) (err error) {

@@ -66,6 +66,8 @@ var Cheats = []*Cheat{
 	{Name: "invent-request", Does: "adds a request to a worker's frame", Charge: evidence.ForgedFrame, batch: editOps(afterAcquire(wire.Acquire, 1))},
 	{Name: "invent-release", Does: "adds a release to a worker's frame", Charge: evidence.ForgedFrame, batch: editOps(afterAcquire(wire.Release, 0))},
 	{Name: "alter-value", Does: "alters a written value in a worker's frame", Charge: evidence.ForgedFrame, batch: editOps(alterWrite)},
+	{Name: "false-signature", Does: "has one frame of its own worker certified, on true MACs and a false signature", Charge: evidence.ForgedFrame, batch: falseSignature},
+	{Name: "false-signature-degraded", Does: "has one false signature certified, with a minority of witnesses down", Charge: evidence.ForgedFrame, Needs: MinorityDown, batch: falseSignature},
 	{Name: "release-unasked", Does: "enters a release that no frame asks for", Charge: evidence.WrongResult, batch: closeTicket(lock.Released, holder)},
 	{Name: "alter-entry", Does: "enters another value than the frame has", Charge: evidence.WrongResult, batch: alterEntry},
 	{Name: "false-busy", Does: "refuses a writer a free record", Charge: evidence.WrongResult, batch: falseBusy},

@@ -71,7 +71,7 @@ func TestEveryCheatLeavesTheStrongestEvidence(t *testing.T) {
 			w.Run(30 * ms)
 			leader := w.Leader(0)
 			accused := leader
-			if w.orders[leader] = (liar.Orders{Cheat: c}); c.Accomplice != nil {
+			if w.orders[leader] = (liar.Orders{Cheat: c, Worker: w.Clients[0].Member}); c.Accomplice != nil {
 				accused = w.otherThan(leader)
 				w.orders[accused] = liar.Orders{Cheat: c.Accomplice}
 			}

@@ -20,6 +20,9 @@ type Orders struct {
 	Cheat *Cheat
 	// Delay is for the cheats that sit on writes. Zero means twice the cluster's tolerance.
 	Delay time.Duration
+	// Worker is an enrolled key that the coordinator has got hold of, if any. A process is told its profile.
+	Worker        *cluster.Member
+	WorkerProfile string
 }
 
 // Plan is one lying process. Its functions are called in a core's turn.

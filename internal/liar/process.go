@@ -30,8 +30,9 @@ const (
 )
 
 type written struct {
-	Cheat string
-	Delay time.Duration
+	Cheat  string
+	Delay  time.Duration
+	Worker string // its profile
 }
 
 // Command is for local.Options.Command. Every coordinator then runs as a liar,
@@ -45,7 +46,7 @@ func Command(_ string, argv []string) []string {
 
 // Order tells the liar in a directory how to cheat from now on.
 func Order(dir string, o Orders) error {
-	w := written{Delay: o.Delay}
+	w := written{Delay: o.Delay, Worker: o.WorkerProfile}
 	if o.Cheat != nil {
 		w.Cheat = o.Cheat.Name
 	}
@@ -81,7 +82,11 @@ func Run(ctx context.Context, dir string, o node.Options) error {
 			var w written
 			if text, err := os.ReadFile(filepath.Join(dir, ordersFile)); err == nil && json.Unmarshal(text, &w) == nil {
 				cheat, _ := Find(w.Cheat) // no name means no cheat
-				orders.Store(&Orders{cheat, w.Delay})
+				worker := orders.Load().Worker
+				if worker == nil && w.Worker != "" {
+					worker, _ = cluster.LoadMember(w.Worker) // without it the cheat finds no chance, which the drill reports
+				}
+				orders.Store(&Orders{Cheat: cheat, Delay: w.Delay, Worker: worker})
 			}
 		}
 	})

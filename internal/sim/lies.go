@@ -16,7 +16,7 @@ func (r *run) lie() {
 	var orders liar.Orders
 	var change func()
 	change = func() {
-		if orders = (liar.Orders{Cheat: pick(r, liar.Cheats...)}); !r.faults.healed {
+		if orders = (liar.Orders{Cheat: pick(r, liar.Cheats...), Worker: r.Clients[0].Member}); !r.faults.healed {
 			r.After(r.between(50*time.Millisecond, time.Second), change)
 		}
 	}

@@ -41,6 +41,10 @@ type Status struct {
 	YourNonce uint64 // the last heard
 	Confirmed bool   // whether the sender vouches for the run that came with YourNonce
 
+	// Unchecked is for a witness: of all the batches that the sender has stored, only
+	// those at these indexes may have frames whose signatures no witness has checked.
+	Unchecked []uint64
+
 	Spare  bool // to a coordinator: enough others follow the shard
 	Relief bool // to a coordinator: another could take over at once
 }
@@ -62,6 +66,7 @@ func (s *Status) Code(c *codec.Coder) {
 	codec.U64(c, &s.Answer)
 	codec.U64(c, &s.YourNonce)
 	c.Bool(&s.Confirmed)
+	codec.U64s(c, &s.Unchecked)
 	c.Bool(&s.Spare)
 	c.Bool(&s.Relief)
 }

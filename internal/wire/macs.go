@@ -5,7 +5,7 @@ import (
 	"github.com/lockledger/lockledger/internal/sig"
 )
 
-// MACs spare witnesses the check of frames' signatures. A client sends them
+// MACs take the check of frames' signatures out of the round. A client sends them
 // just before a frame, one for each witness; the leader passes them on just
 // before a batch, one for each frame. They are neither signed nor stored: when
 // one is missing or wrong, the witness checks the signature.

@@ -70,6 +70,8 @@ func Size(m Message) int {
 		n += len(m.JSON)
 	case *MACs:
 		n += 16 * len(m.List)
+	case *Status:
+		n += 8 * len(m.Unchecked)
 	case *Notice:
 		n += 16 * len(m.Silent)
 	case *Delivery:

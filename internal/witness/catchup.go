@@ -65,6 +65,9 @@ func (w owner) Rewound() { w.saveCut() }
 
 // Adopt stores a batch on a peer's word (rule 7). The replay still checks its root.
 func (w owner) Adopt(b *replica.Batch) bool {
+	if !w.inherit(b) {
+		return false
+	}
 	w.promiseFor(b)
 	w.saw(&b.Header, b.Position)
 	if err := w.store(&pending{Batch: *b}); err != nil {
@@ -113,5 +116,5 @@ func (w owner) Commit(writer core.CheckpointWriter, index uint64) func() error {
 	if w.disk.index < index {
 		return nil
 	}
-	return writer.Commit
+	return w.commitChecked(writer, index)
 }

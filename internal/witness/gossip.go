@@ -37,6 +37,7 @@ func (w *Witness) receiveStatus(n int, s *wire.Status) {
 		w.gossipAt = 0
 	}
 	p.Status, p.heard = *s, w.now
+	w.signatures.strike(func(u *unchecked) bool { return u.checkedBy(s) })
 	switch {
 	case s.Standing == wire.Resuming:
 	case s.Run != p.run:
@@ -76,8 +77,10 @@ func (w *Witness) gossip() {
 	if w.promiseSaved() {
 		status.Leader, status.Wish = w.epoch.leader, w.epoch.wish
 	}
+	unchecked := w.signatures.listed()
 	for n := range w.peers {
 		if p, s := &w.peers[n], status; n != w.me {
+			s.Unchecked = unchecked
 			s.YourRun, s.Challenge, s.Answer = p.run, p.challenge, p.Challenge
 			s.YourNonce, s.Confirmed = p.Nonce, p.vouched && p.Run == p.run
 			w.env.Send(core.Witness(n), &s)

@@ -21,8 +21,6 @@ const (
 	maxPendingBytes = 64 << 20
 	// Frames' signatures are checked on several cores, this many to a job.
 	framesPerJob = 16
-	// Of the frames that it takes on their MACs, a witness checks the signature of one in so many.
-	sampleEvery = 32
 )
 
 type round struct {
@@ -138,29 +136,13 @@ func (w *Witness) hold(b *pending) {
 		}
 		return verify.ToldFrames(w.Member, w.Shard, body.Frames, macs.List)
 	}, func() {
-		if b.Parsed = body; told {
-			w.sample(b)
+		if b.Parsed = body; told && w.signatures.fits(&b.Batch) {
+			w.checkLater(b.Batch)
+		} else if told {
+			untold = body.Frames // which slows the leader down to the pace of the checks
 		}
 		for frames := range slices.Chunk(untold, max(framesPerJob, len(untold)/4+1)) {
 			w.check(b, func() error { return verify.AllFrames(w.File, w.Shard, frames) }, nil)
-		}
-	})
-}
-
-// sample checks a few signatures that MACs have stood in for. The round does not wait
-// for it: a false one breaks no lock, but the batch is a proof against its leader.
-func (w *Witness) sample(b *pending) {
-	var frames []wire.Frame
-	for i := int(w.env.Rand() % sampleEvery); i < len(b.Parsed.Frames); i += sampleEvery {
-		frames = append(frames, b.Parsed.Frames[i])
-	}
-	if len(frames) == 0 {
-		return
-	}
-	var err error
-	w.env.Go(func() { err = verify.AllFrames(w.File, w.Shard, frames) }, func() {
-		if err != nil {
-			w.accuse(&b.Batch, err)
 		}
 	})
 }
@@ -215,7 +197,8 @@ func (w *Witness) next() *pending {
 	if r.opening != nil && tip.Epoch < w.promise() {
 		b = r.opening
 	}
-	if w.Installing() || w.Congested() || w.disk.bytes >= maxUnsaved || b == nil || b.checks > 0 || b.refused || !w.echoed(b) {
+	if w.Installing() || w.Congested() || w.disk.bytes >= maxUnsaved || b == nil || b.checks > 0 || b.refused || !w.echoed(b) ||
+		w.signatures.holdsBack(b.Position.Index) {
 		return nil
 	}
 	// Only an opening of a higher epoch, already promised, may undo (rule 8).

@@ -52,6 +52,8 @@ type Witness struct {
 	signings signings
 	askers   askers
 	evidence evidenceState
+
+	signatures signatures
 }
 
 // Init writes the vote that tells a new cluster's witness from one whose disk was lost.
@@ -87,7 +89,7 @@ func Load(cfg replica.Config, vouched bool) (*Witness, error) {
 	w.disk.index = w.Ledger.Tip().Index
 	w.peers = make([]peer, len(w.shard.Witnesses))
 	w.choice = choice{candidates: make([]candidate, len(r.File.Coordinators)), succession: r.File.Succession(cfg.Shard)}
-	return w, w.loadEvidence()
+	return w, errors.Join(w.loadEvidence(), w.loadUnchecked())
 }
 
 // Start returns the running core.
@@ -198,6 +200,7 @@ func (w *Witness) Step() time.Duration {
 	w.stepEvidence()
 	w.flush()
 	if w.now >= w.gossipAt {
+		w.checkSignatures()
 		w.gossip()
 	}
 	if more {

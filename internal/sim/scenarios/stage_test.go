@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -103,10 +104,12 @@ func without(p *sim.Packet, erase func(*wire.Status)) bool {
 		return false
 	}
 	rest := *m
-	if erase(&rest); rest != *m {
+	erase(&rest)
+	same := reflect.DeepEqual(&rest, m)
+	if !same {
 		p.From.Send(0, p.To, &rest)
 	}
-	return rest == *m
+	return same
 }
 
 func wish(m *wire.Status)       { m.Wish = nil }
