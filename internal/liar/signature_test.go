@@ -2,17 +2,23 @@ package liar_test
 
 import (
 	"fmt"
+	"reflect"
+	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/codec"
+	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/evidence"
 	"github.com/lockledger/lockledger/internal/liar"
+	"github.com/lockledger/lockledger/internal/replica"
 	"github.com/lockledger/lockledger/internal/sig"
 	"github.com/lockledger/lockledger/internal/sim"
 	"github.com/lockledger/lockledger/internal/verify"
 	"github.com/lockledger/lockledger/internal/wire"
+	"github.com/lockledger/lockledger/internal/witness"
 )
 
 // sendAhead gives one witness a batch that is too far ahead to be replayed, so that only
@@ -80,6 +86,7 @@ func TestABatchTooLargeToWaitIsCheckedInTheRound(t *testing.T) {
 	const frames = 16<<10 + 1
 	w := serving(t, sim.Config{})
 	leader, witness := w.Leader(0), w.Witnesses[0]
+	w.Drop(sim.Is[*wire.Evidence]) // which each peer would take long to check
 	b := w.sendAhead(witness, frames, frames-1)
 	w.Tap(func(p *sim.Packet) {
 		if s, ok := p.Message.(*wire.Status); ok && slices.Contains(s.Unchecked, b.Header.Index) {
@@ -128,30 +135,60 @@ func TestAFalseSignatureIsProvedWhicheverWitnessesStop(t *testing.T) {
 	}
 }
 
-// The batch is still unchecked, and near the log's end or far enough in to be beyond undoing.
+// stalled is a witness's Env in which the checks after the round never end.
+type stalled struct{ core.Env }
+
+func (s stalled) Go(work, done func()) {
+	if !strings.Contains(runtime.FuncForPC(reflect.ValueOf(work).Pointer()).Name(), "checkSignatures") {
+		s.Env.Go(work, done)
+	}
+}
+
+// stall restarts the witnesses so, until their next start.
+func (w *world) stall(witnesses ...*sim.Node) {
+	for _, n := range witnesses {
+		n.Load = func(cfg replica.Config) (func(core.Env) core.Core, error) {
+			n.Load = nil
+			honest, err := witness.Load(cfg, false)
+			return func(env core.Env) core.Core { return honest.Start(stalled{env}) }, err
+		}
+		n.Restart()
+		w.need("good standing", w.Settle(5*time.Second))
+	}
+}
+
 func TestAFalseSignatureIsProvedAfterEveryWitnessStops(t *testing.T) {
-	for _, later := range []uint64{0, 8} {
-		tried := false
-		for seed := uint64(0); !tried && seed < 20; seed++ {
-			w := serving(t, sim.Config{Seed: seed})
+	for name, c := range map[string]struct {
+		runs time.Duration
+		stop func(*sim.Node)
+	}{
+		"at the log's end":          {0, (*sim.Node).Crash},
+		"as far back as it can be":  {3 * time.Second, (*sim.Node).Crash},
+		"and would be checkpointed": {300 * ms, (*sim.Node).Stop},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, sim.Config{})
+			w.CheckpointAfter = 1 << 10
+			w.stall(w.Witnesses...)
 			leader := w.Leader(0)
-			w.Witnesses[3].Pause() // the turns that are theirs buy the time
-			w.Witnesses[4].Pause()
+			w.client(0)
 			index := w.forge()
-			w.Until(100*ms, func() bool { return w.Certified(0).Index >= index+later })
-			tried = w.Certified(0).Index >= index+later && index%5 == 3
+			w.contend(10 * ms)
+			w.Run(c.runs)
+			if ahead := w.Certified(0).Index - index; ahead >= 1024 || c.runs > time.Second && ahead < 1000 {
+				t.Fatalf("the log went on for %d batches past an unchecked one", ahead)
+			}
 			for _, n := range w.Witnesses {
-				w.need("no proof yet", !tried || !w.proved(leader, n))
-				n.Crash()
+				w.need("no proof yet", !w.proved(leader, n))
+				c.stop(n)
 			}
 			for _, n := range w.Witnesses {
 				n.Start()
 			}
-			w.need("the proof", !tried || w.within(2*time.Second, func() bool { return w.proved(leader, w.Witnesses...) }))
-		}
-		if !tried {
-			t.Errorf("no run stopped %d batches after an unchecked one", later)
-		}
+			w.need("the proof", w.within(2*time.Second, func() bool { return w.proved(leader, w.Witnesses...) }))
+			w.need("service", w.serves())
+		})
 	}
 }
 
