@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/lockledger/lockledger/internal/shell"
 )
 
@@ -54,52 +56,69 @@ func catch() <-chan os.Signal {
 func Serve(pipe int, argv []string) (int, error) {
 	catch() // only the holder's word counts
 	syscall.CloseOnExec(pipe)
-	notes := receive(os.NewFile(uintptr(pipe), "holder"))
-	n, ok := <-notes
-	if !ok {
+	h := &holder{pipe: os.NewFile(uintptr(pipe), "holder")}
+	if h.read(); h.gone {
 		return Lost, errors.New("only `lockledger run` starts a guard")
 	}
-	if shell.Now() >= n.Until {
+	if now := h.catchUp(); h.gone || now >= h.Until {
 		return Lost, errors.New("the lock was lost before the command started")
 	}
-	f, err := startFamily(argv, os.Environ(), commandAttributes(int(n.Group)))
+	f, err := startFamily(argv, os.Environ(), commandAttributes(int(h.Group)))
 	if err != nil {
 		return StatusOf(err), err
 	}
+	stop := func() { f.stop(min(h.Until, shell.Now()) + h.Grace) }
 	for check := time.Tick(tick); ; {
 		select {
-		case next, ok := <-notes:
-			if !ok {
-				f.stop(min(n.Until, shell.Now()) + n.Grace)
-				return Lost, errors.New("the lock's holder has gone, so the command was stopped")
-			}
-			if n = next; n.Signal != 0 {
-				_ = f.head.Signal(syscall.Signal(n.Signal)) // fails only if it has ended
-			}
 		case status := <-f.exited:
-			late := shell.Now() >= n.Until+n.Grace
-			if f.stop(min(n.Until, shell.Now()) + n.Grace); late {
+			now := h.catchUp()
+			if stop(); now >= h.Until+h.Grace {
 				return Lost, errors.New("the command may have outlasted the lock")
 			}
 			return exitStatus(status), nil
 		case <-check:
-			if shell.Now() >= n.Until {
-				f.stop(n.Until + n.Grace)
-				return Lost, errors.New("the lock was lost, so the command was stopped")
-			}
 		}
+		switch now := h.catchUp(); {
+		case h.gone:
+			stop()
+			return Lost, errors.New("the lock's holder has gone, so the command was stopped")
+		case now >= h.Until:
+			stop()
+			return Lost, errors.New("the lock was lost, so the command was stopped")
+		}
+		for _, s := range h.signals {
+			_ = f.head.Signal(s) // fails only if it has ended
+		}
+		h.signals = nil
 	}
 }
 
-func receive(pipe *os.File) <-chan note {
-	notes := make(chan note)
-	go func() {
-		defer close(notes)
-		for n := new(note); binary.Read(pipe, binary.BigEndian, n) == nil; {
-			notes <- *n
+// holder is what the guard has heard through its pipe.
+type holder struct {
+	pipe    *os.File
+	note                     // the latest
+	signals []syscall.Signal // not yet passed on
+	gone    bool
+}
+
+// read waits for one note.
+func (h *holder) read() {
+	h.gone = binary.Read(h.pipe, binary.BigEndian, &h.note) != nil
+	if !h.gone && h.Signal != 0 {
+		h.signals = append(h.signals, syscall.Signal(h.Signal))
+	}
+}
+
+// catchUp returns the time, having read every note sent before it. A guard that
+// was slow to start, or kept from running, must not go by a deadline since renewed.
+func (h *holder) catchUp() time.Duration {
+	now := shell.Now()
+	for pipe := []unix.PollFd{{Fd: int32(h.pipe.Fd()), Events: unix.POLLIN}}; !h.gone; h.read() {
+		if ready, _ := unix.Poll(pipe, 0); ready <= 0 {
+			break
 		}
-	}()
-	return notes
+	}
+	return now
 }
 
 // StatusOf is a shell's exit status for a command that could not be started.
