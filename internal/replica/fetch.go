@@ -7,11 +7,7 @@ import (
 	"github.com/lockledger/lockledger/internal/wire"
 )
 
-const (
-	fetchTimeout = 250 * time.Millisecond
-	// With this many batches to replay, a checkpoint is the shorter way. A busy shard cuts them in 10 s.
-	refillBeyond = 10_000
-)
+const fetchTimeout = 250 * time.Millisecond
 
 // fetch is the state of catching up from a witness's log.
 type fetch struct {
@@ -20,6 +16,9 @@ type fetch struct {
 	end      uint64        // of the source's log, as last heard
 	deadline time.Duration // zero with no request out
 	misses   int           // requests in a row that went unanswered
+	larger   uint8         // see wire.Fetch
+	asked    time.Duration
+	idle     time.Duration // since when it has only waited for the reply
 	// forked is set once the source's log has turned out not to extend the tip.
 	// Fetching then starts over at the last certified batch, and collects the
 	// source's branch from where it parts with ours.
@@ -36,7 +35,7 @@ func (r *Replica) Fetch(source core.Peer, tip wire.Position) {
 		return
 	}
 	if f.deadline != 0 {
-		f.misses++
+		f.misses, f.larger = f.misses+1, 0
 	}
 	if source != f.source {
 		f.forked, f.branch = false, nil
@@ -53,8 +52,20 @@ func (r *Replica) Fetch(source core.Peer, tip wire.Position) {
 
 func (r *Replica) ask() {
 	f := &r.fetch
-	f.deadline = r.env.Now() + fetchTimeout<<min(f.misses, 3)
-	r.env.Send(f.source, &wire.Fetch{From: f.from})
+	f.asked = r.env.Now()
+	f.idle, f.deadline = f.asked, f.asked+fetchTimeout<<min(f.misses, 3)
+	r.env.Send(f.source, &wire.Fetch{From: f.from, Larger: f.larger})
+}
+
+// askAhead asks for the next reply, so that it travels while this one is replayed. Replies
+// grow until their replay covers the round trip, but only on a link that brings them well in time.
+func (r *Replica) askAhead(from uint64) {
+	f, now := &r.fetch, r.env.Now()
+	if took := now - f.asked; took < fetchTimeout/3 && now-f.idle > took/8 {
+		f.larger = min(f.larger+1, wire.MaxLarger)
+	}
+	f.from = from
+	r.ask()
 }
 
 // Source returns the witness that last answered, so that the owner can stay with it.
@@ -79,22 +90,37 @@ func (r *Replica) fetched(from core.Peer, m *wire.Fetched) {
 		return
 	}
 	f.deadline, f.misses = 0, 0
-	tip := r.Ledger.Tip().Index
-	if m.Checkpoint > r.certified() && (m.From < m.First || tip == 0 || m.Checkpoint > tip+refillBeyond) {
+	if m.Checkpoint > r.certified() && (m.From < m.First || r.Ledger.Tip().Index == 0 || r.refillIsShorter(m)) {
 		r.beginRefill(from, m.Checkpoint)
 		return
 	}
 	if len(m.Batches) == 0 {
 		f.forked, f.branch = false, nil
 	}
-	// A replica that only replays while no request is out is slower than a busy leader, and never catches up.
-	if next := m.From + uint64(len(m.Batches)); !f.forked && next > m.From && next <= f.end && r.owner.Wants(next) {
-		f.from = next
-		r.ask()
+	if next := m.From + uint64(len(m.Batches)); f.forked || next == m.From || next > f.end {
+		f.larger = 0
+	} else if r.owner.Wants(next) {
+		r.askAhead(next)
 	}
 	if !r.takeAll(from, m.Batches) {
 		f.deadline = 0 // what was asked for ahead no longer follows
 	}
+	f.idle = r.env.Now()
+}
+
+// refillIsShorter compares the log up to the source's checkpoint, going by the batches in m, with
+// a checkpoint, going by its own. A refill costs a witness its older log, so it must save seconds.
+func (r *Replica) refillIsShorter(m *wire.Fetched) bool {
+	tip := r.Ledger.Tip().Index
+	if len(m.Batches) == 0 || m.Checkpoint <= tip {
+		return false
+	}
+	bytes := 0
+	for _, b := range m.Batches {
+		bytes += len(b)
+	}
+	_, size := r.Store.Checkpoint()
+	return int64(bytes/len(m.Batches))*int64(m.Checkpoint-tip) > max(size/2, 4*r.CheckpointAfter)
 }
 
 func (r *Replica) takeAll(from core.Peer, batches [][]byte) bool {

@@ -4,6 +4,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/lockledger/lockledger/internal/cluster"
@@ -21,6 +22,8 @@ type Config struct {
 	// CheckpointAfter is the least log, in bytes, between two checkpoints. Zero means 32 MiB.
 	// One that is being written may keep four times as much in memory.
 	CheckpointAfter int64
+	// LogPerReply is the usual size of a witness's answer to a Fetch. Zero means 512 KiB.
+	LogPerReply int
 }
 
 // Batch is a batch with its body parsed.
@@ -86,9 +89,7 @@ type Replica struct {
 // Load reads the newest checkpoint and replays the log after it. It blocks.
 func Load(cfg Config) (*Replica, error) {
 	r := &Replica{Config: cfg, File: cfg.Member.File}
-	if r.CheckpointAfter == 0 {
-		r.CheckpointAfter = 32 << 20
-	}
+	r.CheckpointAfter, r.LogPerReply = cmp.Or(r.CheckpointAfter, 32<<20), cmp.Or(r.LogPerReply, 512<<10)
 	if err := r.loadCheckpoint(); err != nil {
 		return nil, fmt.Errorf("checkpoint: %w", err)
 	}

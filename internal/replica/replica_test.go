@@ -60,20 +60,25 @@ func TestLoadRefusesAnEarlierBatchThatFailsItsReplay(t *testing.T) {
 type standby struct {
 	core.Env
 	replica.Owner
-	r     *replica.Replica
-	asked [][2]uint64
+	r      *replica.Replica
+	asked  [][2]uint64
+	larger []uint8
+	now    time.Duration
+	replay time.Duration // that a batch takes
+	full   bool
 }
 
-func (*standby) Now() time.Duration { return time.Second }
-func (*standby) Wants(uint64) bool  { return true }
+func (s *standby) Now() time.Duration { return time.Second + s.now }
+func (s *standby) Wants(uint64) bool  { return !s.full }
 
 func (s *standby) Send(_ core.Peer, m wire.Message) {
 	if fetch, ok := m.(*wire.Fetch); ok {
-		s.asked = append(s.asked, [2]uint64{fetch.From, s.r.Ledger.Tip().Index})
+		s.asked, s.larger = append(s.asked, [2]uint64{fetch.From, s.r.Ledger.Tip().Index}), append(s.larger, fetch.Larger)
 	}
 }
 
 func (s *standby) Adopt(b *replica.Batch) bool {
+	s.now += s.replay
 	_, err := s.r.Replay(b)
 	return err == nil
 }
@@ -94,5 +99,37 @@ func TestStandbyAsksForMoreBeforeItReplays(t *testing.T) {
 	s.r.Receive(core.Witness(0), &wire.Fetched{From: 3, Batches: batches[2:]})
 	if want := [][2]uint64{{1, 0}, {3, 0}}; !slices.Equal(s.asked, want) || s.r.Ledger.Tip() != source.Ledger.Tip() {
 		t.Fatalf("it asked %v, and stands at %d", s.asked, s.r.Ledger.Tip().Index)
+	}
+}
+
+func TestRepliesGrowOnlyWhileTheyAreWaitedForAndInTime(t *testing.T) {
+	const ms = time.Millisecond
+	log := ledgertest.New(t, cluster.Generate(1, 3, 1, 1))
+	for len(log.Batches) < 10 {
+		log.Stamp()
+	}
+	for name, c := range map[string]struct {
+		standby
+		wait time.Duration // after a replay, for the next reply
+		want []uint8       // the last is for a request that has timed out
+	}{
+		"a far witness": {standby{replay: ms}, 20 * ms, []uint8{0, 1, 2, 3, 3, 3, 0}},
+		"a slow link":   {standby{replay: ms}, 100 * ms, []uint8{0, 0, 0, 0, 0, 0, 0}},
+		"a slow replay": {standby{replay: 20 * ms}, ms, []uint8{0, 1, 1, 1, 1, 1, 0}},
+		"a full owner":  {standby{full: true}, 20 * ms, []uint8{0, 0}},
+	} {
+		s, tip := &c.standby, wire.Position{Epoch: 1, Index: 10}
+		s.r = &replica.Replica{File: log.File, Ledger: ledger.New(log.File, 0)}
+		s.r.Attach(s, s)
+		s.r.Fetch(core.Witness(0), tip)
+		for _, b := range log.Batches[:5] {
+			s.now += c.wait
+			logged := wire.Logged{Batch: wire.Batch{Header: b.Header, Body: codec.Append(nil, &b.Body)}}
+			s.r.Receive(core.Witness(0), &wire.Fetched{From: b.Header.Index, Batches: [][]byte{codec.Append(nil, &logged)}})
+		}
+		s.now += time.Second
+		if s.r.Fetch(core.Witness(0), tip); !slices.Equal(s.larger, c.want) {
+			t.Errorf("%s: it asked for %v, want %v", name, s.larger, c.want)
+		}
 	}
 }

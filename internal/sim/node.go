@@ -178,7 +178,7 @@ func (n *Node) load(shard uint16, vouched bool) (func(core.Env) core.Core, error
 	if err != nil {
 		return nil, err
 	}
-	cfg := replica.Config{Member: n.Member, Shard: shard, Store: s, CheckpointAfter: n.w.CheckpointAfter}
+	cfg := replica.Config{Member: n.Member, Shard: shard, Store: s, CheckpointAfter: n.w.CheckpointAfter, LogPerReply: n.w.LogPerReply}
 	switch {
 	case n.Load != nil:
 		return n.Load(cfg)

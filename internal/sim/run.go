@@ -94,8 +94,8 @@ func (r *run) config() Config {
 	return Config{
 		Witnesses: pick(r, 3, 3, 3, 3, 3, 5, 5, 5, 7), Coordinators: pick(r, 1, 2, 2, 2, 3), Shards: pick(r, 1, 1, 1, 1, 1, 1, 1, 1, 1, 2),
 		Latency: pick(r, ms/4, ms, 3*ms, 15*ms), Work: pick(r, ms/4, ms, 5*ms),
-		CheckpointAfter: pick[int64](r, 2*kib, 8*kib, 32*kib, 1024*kib),
-		Store:           store.Options{SegmentBytes: pick[int64](r, 8*kib, 32*kib), RetainBytes: pick[int64](r, 1, 16*kib, 256*kib)},
+		CheckpointAfter: pick[int64](r, 2*kib, 8*kib, 32*kib, 1024*kib), LogPerReply: pick(r, 2*kib, 8*kib, 512*kib),
+		Store: store.Options{SegmentBytes: pick[int64](r, 8*kib, 32*kib), RetainBytes: pick[int64](r, 1, 16*kib, 256*kib)},
 	}
 }
 

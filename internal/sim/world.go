@@ -31,6 +31,8 @@ type Config struct {
 	// CheckpointAfter and Store default to sizes of a few dozen KiB.
 	CheckpointAfter int64
 	Store           store.Options
+	// LogPerReply defaults to the real size, at which one reply holds a whole log.
+	LogPerReply int
 	// Log gets the nodes' logs and the faults, with simulated times. With Trace
 	// it also gets each message.
 	Log   io.Writer

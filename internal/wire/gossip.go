@@ -104,10 +104,20 @@ func (m *Countersigned) Code(c *codec.Coder) {
 }
 
 // Fetch asks a witness for its log from a batch on.
-type Fetch struct{ From uint64 }
+type Fetch struct {
+	From uint64
+	// Larger asks for a reply of the usual size doubled this many times. Only nodes get one.
+	Larger uint8
+}
+
+// MaxLarger bounds Fetch.Larger.
+const MaxLarger = 3
 
 // Code implements codec.Format.
-func (f *Fetch) Code(c *codec.Coder) { codec.U64(c, &f.From) }
+func (f *Fetch) Code(c *codec.Coder) {
+	codec.U64(c, &f.From)
+	codec.U8(c, &f.Larger)
+}
 
 // Fetched answers a Fetch. It has no batches if From is outside the log.
 type Fetched struct {

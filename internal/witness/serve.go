@@ -11,7 +11,6 @@ import (
 // This file gives the log and checkpoints to whoever catches up or audits.
 
 const (
-	logPerReply        = 512 << 10
 	checkpointPerReply = 1 << 20
 	// Clients are served only while fewer reads than this run, so nodes come first.
 	maxServing = 16
@@ -37,9 +36,13 @@ func (w *Witness) serve(to core.Peer, read func() (wire.Message, error)) {
 }
 
 func (w *Witness) serveLog(to core.Peer, m *wire.Fetch) {
+	size := w.LogPerReply
+	if !to.Role.IsClient() {
+		size <<= min(m.Larger, wire.MaxLarger)
+	}
 	w.serve(to, func() (_ wire.Message, err error) {
 		reply := &wire.Fetched{From: m.From}
-		reply.Batches, err = w.Store.Read(m.From, logPerReply)
+		reply.Batches, err = w.Store.Read(m.From, size)
 		reply.First, _ = w.Store.Bounds()
 		reply.Checkpoint, _ = w.Store.Checkpoint()
 		return reply, err

@@ -1,0 +1,13 @@
+package witness
+
+import "testing"
+
+func TestAsksAheadOnlyForWhatItLacksAndCanSave(t *testing.T) {
+	w := owner{&Witness{round: round{pending: map[uint64]*pending{8: {}}}}}
+	if !w.Wants(7) || w.Wants(8) {
+		t.Error("it does not go by the leader's batches")
+	}
+	if w.disk.bytes = maxUnsaved; w.Wants(7) {
+		t.Error("it outruns its disk")
+	}
+}
