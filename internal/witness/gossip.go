@@ -37,6 +37,7 @@ func (w *Witness) receiveStatus(n int, s *wire.Status) {
 		w.gossipAt = 0
 	}
 	p.Status, p.heard = *s, w.now
+	w.signatures.strike(func(u *unchecked) bool { return u.checkedBy(s) })
 	switch {
 	case s.Standing == wire.Resuming:
 	case s.Run != p.run:

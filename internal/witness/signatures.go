@@ -15,9 +15,15 @@ import (
 
 // This file checks, after the round, the signatures that MACs stood in for. A
 // false one breaks no lock, but its batch is a proof against the leader.
-// Every witness checks them all.
+//
+// A witness lists each batch as unchecked until it has checked it, or a peer
+// that has stored it does not list it. Witnesses take turns to go first, so one
+// check serves them all; but each relies only on checks that have been made.
 
 const (
+	// A batch waits this long for each witness whose turn is earlier, and for maxTurns at most.
+	turnLasts = 150 * time.Millisecond
+	maxTurns  = 3
 	// Batches that do not fit are checked in the round. So many frames take a quarter of a second.
 	maxUncheckedFrames = 16 << 10
 	maxUncheckedBytes  = 64 << 20
@@ -41,6 +47,12 @@ type unchecked struct {
 	// Epoch is then the tip's, so that every log from that epoch on has it.
 	batch *replica.Batch
 	since time.Duration
+}
+
+// checkedBy reports whether a peer knows the batch to have been checked. An epoch has one stored chain.
+func (u *unchecked) checkedBy(s *wire.Status) bool {
+	stored := u.Index <= s.Tip.Index && (u.Epoch == s.Tip.Epoch || u.batch == nil && u.Epoch < s.Tip.Epoch)
+	return stored && !slices.Contains(s.Unchecked, u.Index)
 }
 
 func (s *signatures) fits(b *replica.Batch) bool {
@@ -121,8 +133,27 @@ func (w *Witness) inherit(b *replica.Batch) bool {
 	return true
 }
 
-func (w *Witness) due() []*unchecked {
-	return slices.Clone(w.signatures.unchecked[:min(len(w.signatures.unchecked), batchesPerJob)])
+// due returns the batches for which this witness's turn has come.
+func (w *Witness) due() (due []*unchecked) {
+	var before, all uint64 // of the witnesses that take turns
+	for n := range w.peers {
+		if n == w.me {
+			before = all
+		}
+		if p := &w.peers[n]; n == w.me || w.up(p) && p.Standing == wire.Good {
+			all++
+		}
+	}
+	for _, u := range w.signatures.unchecked {
+		turn := min((before+all-u.Index%all)%all, maxTurns)
+		if !w.good() {
+			turn = maxTurns
+		}
+		if w.now-u.since >= time.Duration(turn)*turnLasts || u.Index+uncheckedSpan/2 <= w.Ledger.Tip().Index {
+			due = append(due, u)
+		}
+	}
+	return due[:min(len(due), batchesPerJob)]
 }
 
 // checkSignatures runs at the pace of gossip, one job at a time.
@@ -160,17 +191,7 @@ func (w *Witness) checkSignatures() {
 // forgeries returns a proof for each batch with a false signature. It blocks. It does not
 // leave that to accuse, which a leader could have used up with a lesser fault.
 func (w *Witness) forgeries(batches []*unchecked) (map[*unchecked]*evidence.Verdict, error) {
-	var frames []wire.Frame
-	whole := true
-	for _, u := range batches {
-		if whole = whole && u.batch != nil; whole {
-			frames = append(frames, u.batch.Parsed.Frames...)
-		}
-	}
 	proofs := map[*unchecked]*evidence.Verdict{}
-	if whole && verify.AllFrames(w.File, w.Shard, frames) == nil { // all in one, which is cheapest
-		return proofs, nil
-	}
 	for _, u := range batches {
 		b, err := u.batch, error(nil)
 		if b == nil {
