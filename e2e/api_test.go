@@ -55,7 +55,7 @@ func TestValuesAndVersions(t *testing.T) {
 
 func TestReadersShare(t *testing.T) {
 	ctx := begin(t)
-	a, b, name := open(ctx, t, common.profile()), open(ctx, t, common.profile()), fresh()
+	a, b, name := open(ctx, t, common(t).profile()), open(ctx, t, common(t).profile()), fresh()
 	first, second := acquire(ctx, t, a, lockledger.Shared(name)), acquire(ctx, t, b, lockledger.Shared(name))
 	must(t, first.Release(ctx))
 	if !isBusy(ctx, t, a, lockledger.Exclusive(name)) {
@@ -172,7 +172,7 @@ func TestLimitsOfValues(t *testing.T) {
 
 func TestMisusingAGrantIsLoud(t *testing.T) {
 	ctx := begin(t)
-	c, held, read, other := open(ctx, t, common.profile()), fresh(), fresh(), fresh()
+	c, held, read, other := open(ctx, t, common(t).profile()), fresh(), fresh(), fresh()
 	// A getter has no way to be loud but to panic. Set may leave it to Commit.
 	for what, misuse := range map[string]func(*lockledger.Grant) error{
 		"Value":         func(g *lockledger.Grant) error { g.Value(other); return nil },
@@ -202,8 +202,8 @@ func panics(f func()) (panicked bool) {
 
 func TestReaderIsDeniedWrites(t *testing.T) {
 	ctx := begin(t)
-	reader, name := open(ctx, t, filepath.Join(common.dir, "reader")), fresh()
-	must(t, put(ctx, open(ctx, t, common.profile()), name, "v"))
+	reader, name := open(ctx, t, filepath.Join(common(t).dir, "reader")), fresh()
+	must(t, put(ctx, open(ctx, t, common(t).profile()), name, "v"))
 	wantError(t, put(ctx, reader, name, "w"), lockledger.ErrDenied)
 	wantValue(ctx, t, reader, name, "v")
 }
@@ -211,7 +211,7 @@ func TestReaderIsDeniedWrites(t *testing.T) {
 func TestOpenRefusesBadInput(t *testing.T) {
 	ctx := begin(t)
 	edited := filepath.Join(t.TempDir(), "edited")
-	copyProfile(t, common.profile(), edited)
+	copyProfile(t, common(t).profile(), edited)
 	file := filepath.Join(edited, "cluster.json")
 	text, err := os.ReadFile(file)
 	must(t, err)
@@ -223,7 +223,7 @@ func TestOpenRefusesBadInput(t *testing.T) {
 	}{
 		"an empty directory":     {t.TempDir(), 5 * time.Second},
 		"an edited cluster file": {edited, 5 * time.Second},
-		"a negative lease":       {common.profile(), -time.Second},
+		"a negative lease":       {common(t).profile(), -time.Second},
 	} {
 		if client, err := lockledger.Open(ctx, c.profile, lockledger.WithLease(c.lease)); err == nil {
 			t.Errorf("Open accepted %s", what)

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -56,6 +57,42 @@ func ownCluster(t *testing.T, dir string, flags ...string) *cluster {
 		}
 	})
 	return c
+}
+
+// shared returns the way to a cluster that runs only while some test uses it.
+// An idle one takes half a core, which on two cores the other tests need.
+func shared(flags ...string) func(*testing.T) *cluster {
+	var (
+		mu    sync.Mutex
+		c     *cluster
+		users = map[*testing.T]bool{}
+	)
+	return func(t *testing.T) *cluster {
+		t.Helper()
+		mu.Lock()
+		defer mu.Unlock()
+		if users[t] {
+			return c
+		}
+		if len(users) == 0 {
+			dir, err := os.MkdirTemp(filepath.Dir(binary), "shared-")
+			must(t, err)
+			c, err = up(dir, flags...)
+			must(t, err)
+		}
+		users[t] = true
+		t.Cleanup(func() {
+			mu.Lock()
+			defer mu.Unlock()
+			if t.Failed() {
+				t.Log(c.logs())
+			}
+			if delete(users, t); len(users) == 0 {
+				c.stop()
+			}
+		})
+		return c
+	}
 }
 
 // stop ends every process, and leaves the machine as a reboot would.

@@ -33,7 +33,7 @@ func TestProgramInAnotherModule(t *testing.T) {
 			t.Fatalf("go %q: %v\n%s", args, err, out)
 		}
 	}
-	for _, cl := range []*cluster{common, sharded} {
+	for _, cl := range []*cluster{common(t), sharded(t)} {
 		out, err := exec.CommandContext(deadline(t), filepath.Join(module, "settle"), cl.profile(), fresh()).CombinedOutput()
 		if want := "[90 -10 -10 -10 -10 -10 -10 -10 -10 -10]\n"; err != nil || string(out) != want {
 			t.Errorf("got %q and the error %v, want %q", out, err, want)
@@ -43,7 +43,7 @@ func TestProgramInAnotherModule(t *testing.T) {
 
 func TestRunStopsWhenCutOff(t *testing.T) {
 	ctx := begin(t)
-	profile, link := common.distantProfile(t)
+	profile, link := common(t).distantProfile(t)
 	name, work := fresh(), filepath.Join(t.TempDir(), "work")
 	// A child of the command does the work, and ignores SIGTERM.
 	const script = `(trap "" TERM; while echo >> "$0"; do sleep 0.02; done) & wait`
@@ -56,7 +56,7 @@ func TestRunStopsWhenCutOff(t *testing.T) {
 	eventually(ctx, t, "the command to start", func() bool { return done() > 0 })
 
 	link.Blackhole()
-	acquire(ctx, t, open(ctx, t, common.profile()), lockledger.Exclusive(name))
+	acquire(ctx, t, open(ctx, t, common(t).profile()), lockledger.Exclusive(name))
 	before := done()
 	time.Sleep(300 * time.Millisecond)
 	if after := done(); after != before {
@@ -86,7 +86,7 @@ func TestProofVerifiesOffline(t *testing.T) {
 		if output, status := verify(cl, proof); status != 0 || !strings.Contains(output, names[3]) {
 			t.Errorf("verify gave exit status %d: %s", status, output)
 		}
-		if output, status := verify(map[*cluster]*cluster{common: sharded, sharded: common}[cl], proof); status == 0 {
+		if output, status := verify(map[*cluster]*cluster{common(t): sharded(t), sharded(t): common(t)}[cl], proof); status == 0 {
 			t.Errorf("another cluster's file verified the proof: %s", output)
 		}
 		if output, status := verify(cl, bytes.Replace(proof, []byte("record-"), []byte("rekord-"), 1)); status == 0 {
@@ -109,9 +109,14 @@ func (c drillCounts) status() int {
 	return 0
 }
 
-func drill(t *testing.T, flags ...string) (counts drillCounts) {
+func drill(t *testing.T, flags ...string) drillCounts {
 	t.Helper()
 	t.Parallel()
+	return runDrill(t, flags...)
+}
+
+func runDrill(t *testing.T, flags ...string) (counts drillCounts) {
+	t.Helper()
 	// The drill has time limits of its own, and says more than a kill would.
 	ctx, cancel := context.WithTimeout(t.Context(), 6*patience)
 	defer cancel()
@@ -138,7 +143,8 @@ func TestDrillFaultsAcrossShards(t *testing.T) {
 func TestDrillPowerCut(t *testing.T) { drill(t, "--seconds", "1", "--scenario", "restart-all") }
 
 func TestDrillOfARunningCluster(t *testing.T) {
-	if counts := drill(t, "--seconds", "2", "--profile", sharded.profile()); counts.Faults != 0 {
+	t.Parallel()
+	if counts := runDrill(t, "--seconds", "2", "--profile", sharded(t).profile()); counts.Faults != 0 {
 		t.Errorf("the drill made %d faults in a cluster that is not its own", counts.Faults)
 	}
 }
@@ -150,9 +156,9 @@ func TestDrillRefusesBadInput(t *testing.T) {
 		"above zero":        {"--seconds", "0"},
 		"--records":         {"--records", "1"},
 		"--round-trip":      {"--round-trip=-1ms"},
-		"delayed":           {"--round-trip", "2ms", "--profile", common.profile()},
+		"delayed":           {"--round-trip", "2ms", "--profile", common(t).profile()},
 		"shorter":           {"--seconds", "1000000"},
-		"local cluster":     {"--scenario", "refill", "--profile", common.profile()},
+		"local cluster":     {"--scenario", "refill", "--profile", common(t).profile()},
 		"another directory": {"--out", reportedDir(t)},
 	} {
 		_, stderr, status := command(ctx, t, append([]string{"drill", "faults"}, flags...)...)

@@ -17,9 +17,9 @@ const shortLease = 2 * time.Second
 
 func TestLiveHolderOutlastsItsLease(t *testing.T) {
 	ctx := begin(t)
-	c, name := open(ctx, t, common.profile(), lockledger.WithLease(shortLease)), fresh()
+	c, name := open(ctx, t, common(t).profile(), lockledger.WithLease(shortLease)), fresh()
 	g := acquire(ctx, t, c, lockledger.Exclusive(name))
-	next := enqueue(ctx, t, open(ctx, t, common.profile(), lockledger.WithLease(shortLease)), lockledger.Shared(name))
+	next := enqueue(ctx, t, open(ctx, t, common(t).profile(), lockledger.WithLease(shortLease)), lockledger.Shared(name))
 	select {
 	case <-g.Lost():
 		t.Fatal("a healthy holder lost its lock")
@@ -66,8 +66,8 @@ func TestHolderCutOffSilently(t *testing.T) {
 
 func TestCommitWithoutAnAnswer(t *testing.T) {
 	ctx := begin(t)
-	profile, link := common.distantProfile(t)
-	c, other := open(ctx, t, profile), open(ctx, t, common.profile())
+	profile, link := common(t).distantProfile(t)
+	c, other := open(ctx, t, profile), open(ctx, t, common(t).profile())
 	name, once := fresh(), lockledger.Once(fresh())
 	g := acquire(ctx, t, c, lockledger.Exclusive(name), once)
 	add(g, name, 1)
@@ -89,7 +89,7 @@ func TestCommitWithoutAnAnswer(t *testing.T) {
 func waitersOn(ctx context.Context, t *testing.T, name string) int {
 	t.Helper()
 	var locks struct{ Records []struct{ Waiters int } }
-	stdout, stderr, _ := command(ctx, t, "locks", "--json", "--profile", common.profile(), name)
+	stdout, stderr, _ := command(ctx, t, "locks", "--json", "--profile", common(t).profile(), name)
 	if err := json.Unmarshal([]byte(stdout), &locks); err != nil || len(locks.Records) != 1 {
 		t.Fatalf("locks printed %q and %q", stdout, stderr)
 	}
@@ -98,7 +98,7 @@ func waitersOn(ctx context.Context, t *testing.T, name string) int {
 
 func TestDeadWaitersLeaveTogether(t *testing.T) {
 	ctx := begin(t)
-	c, name := open(ctx, t, common.profile()), fresh()
+	c, name := open(ctx, t, common(t).profile()), fresh()
 	held := acquire(ctx, t, c, lockledger.Exclusive(name))
 	churn := make([]*waiter, 1000)
 	for i := range churn {
@@ -117,7 +117,7 @@ func TestDeadWaitersLeaveTogether(t *testing.T) {
 	doomed, kill := context.WithCancel(ctx)
 	defer kill()
 	for started := 1; started <= dead; started++ {
-		cmd := exec.CommandContext(doomed, binary, "run", "--profile", common.profile(), name, "--", "true")
+		cmd := exec.CommandContext(doomed, binary, "run", "--profile", common(t).profile(), name, "--", "true")
 		must(t, cmd.Start())
 		t.Cleanup(func() { _ = cmd.Wait() }) // reports the kill
 		// Ten at a time, which a small machine can start without starving the cluster.

@@ -22,7 +22,7 @@ const patience = 45 * time.Second
 var (
 	binary string
 	// common has one shard and sharded three. Tests that harm no node share them.
-	common, sharded *cluster
+	common, sharded = shared(), shared("--shards", "3", "--witnesses", "3")
 )
 
 func TestMain(m *testing.M) {
@@ -42,17 +42,7 @@ func runTests(m *testing.M) error {
 	if out, err := exec.Command("go", "build", "-o", binary, "../cmd/lockledger").CombinedOutput(); err != nil {
 		return fmt.Errorf("go build: %w\n%s", err, out)
 	}
-	if common, err = up(filepath.Join(dir, "common")); err != nil {
-		return err
-	}
-	defer common.stop()
-	if sharded, err = up(filepath.Join(dir, "sharded"), "--shards", "3", "--witnesses", "3"); err != nil {
-		return err
-	}
-	defer sharded.stop()
-	if m.Run() != 0 {
-		return errors.New(common.logs() + sharded.logs())
-	}
+	m.Run()
 	return nil
 }
 
@@ -74,8 +64,8 @@ func deadline(t *testing.T) context.Context {
 func onBoth(t *testing.T, test func(context.Context, *testing.T, *cluster)) {
 	t.Helper()
 	t.Parallel()
-	t.Run("one shard", func(t *testing.T) { test(begin(t), t, common) })
-	t.Run("three shards", func(t *testing.T) { test(begin(t), t, sharded) })
+	t.Run("one shard", func(t *testing.T) { test(begin(t), t, common(t)) })
+	t.Run("three shards", func(t *testing.T) { test(begin(t), t, sharded(t)) })
 }
 
 // command runs the binary, and returns its output and exit status.

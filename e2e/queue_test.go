@@ -15,7 +15,7 @@ import (
 
 func TestCancelRacesTheGrant(t *testing.T) {
 	ctx := begin(t)
-	holder, canceller := open(ctx, t, common.profile()), open(ctx, t, common.profile())
+	holder, canceller := open(ctx, t, common(t).profile()), open(ctx, t, common(t).profile())
 	name, rng := fresh(), rand.New(rand.NewPCG(1, 1))
 	writes := 0
 	for range 100 {
@@ -44,7 +44,7 @@ func TestCancelRacesTheGrant(t *testing.T) {
 
 func TestCancelLeavesTheQueue(t *testing.T) {
 	ctx := begin(t)
-	c, name := open(ctx, t, common.profile()), fresh()
+	c, name := open(ctx, t, common(t).profile()), fresh()
 	acquire(ctx, t, c, lockledger.Shared(name))
 	waiting, cancel := context.WithCancel(ctx)
 	writer := enqueue(waiting, t, c, lockledger.Exclusive(name))
@@ -57,7 +57,7 @@ func TestCancelLeavesTheQueue(t *testing.T) {
 
 func TestSessionEndsWhileWaiting(t *testing.T) {
 	ctx := begin(t)
-	a, b, c := open(ctx, t, common.profile()), open(ctx, t, common.profile()), open(ctx, t, common.profile())
+	a, b, c := open(ctx, t, common(t).profile()), open(ctx, t, common(t).profile()), open(ctx, t, common(t).profile())
 	name := fresh()
 	held := acquire(ctx, t, a, lockledger.Exclusive(name))
 	second := enqueue(ctx, t, b, lockledger.Exclusive(name))
@@ -71,7 +71,7 @@ func TestSessionEndsWhileWaiting(t *testing.T) {
 
 func TestReaderBetweenWriters(t *testing.T) {
 	ctx := begin(t)
-	c, other := open(ctx, t, common.profile()), open(ctx, t, common.profile())
+	c, other := open(ctx, t, common(t).profile()), open(ctx, t, common(t).profile())
 	name := fresh()
 	w1 := acquire(ctx, t, c, lockledger.Exclusive(name))
 	r1 := enqueue(ctx, t, other, lockledger.Shared(name))
@@ -127,7 +127,7 @@ func TestOneNamePrefixesAnother(t *testing.T) {
 
 func TestTwoGoroutinesOneClient(t *testing.T) {
 	ctx := begin(t)
-	c, name := open(ctx, t, common.profile()), fresh()
+	c, name := open(ctx, t, common(t).profile()), fresh()
 	first := acquire(ctx, t, c, lockledger.Exclusive(name))
 	second := enqueue(ctx, t, c, lockledger.Exclusive(name))
 	wantWaiting(ctx, t, c, second)
