@@ -41,6 +41,7 @@ type Coordinator struct {
 	opened    wire.Epoch // the last that this process signed an opening for
 	term      *term      // set while it leads
 	spare     spare
+	borrowing borrowing
 	intake    intake
 	routes    routes
 }

@@ -86,10 +86,11 @@ func (c *Coordinator) tryOpening() bool {
 	if seals == nil {
 		return false
 	}
-	if c.sealed = c.promised; c.Refilling() {
+	c.sealed = c.promised
+	highest := verify.Highest(seals)
+	if c.borrow(highest.Tip); c.Refilling() {
 		return true
 	}
-	highest := verify.Highest(seals)
 	if c.Rewind(highest.Tip) {
 		c.open(seals)
 		return true
@@ -125,6 +126,8 @@ func (c owner) Adopt(b *replica.Batch) bool {
 		c.env.Fail(err)
 		return false
 	}
+	c.borrowing.batches++
+	c.borrowing.bytes += uint64(len(b.Body))
 	return true
 }
 

@@ -84,6 +84,7 @@ type Replica struct {
 	saving *checkpoint
 	fetch  fetch
 	refill *refill
+	loan   *loan
 }
 
 // Load reads the newest checkpoint and replays the log after it. It blocks.
@@ -182,5 +183,6 @@ func (r *Replica) Step() {
 	if r.refill != nil {
 		r.stepRefill()
 	}
+	r.stepLoan()
 	r.stepCheckpoint()
 }

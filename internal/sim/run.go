@@ -156,7 +156,7 @@ func (r *run) rest() {
 
 // logged counts what the cores report, and fails on what honest nodes never give cause for.
 func (r *run) logged(n *Node, line string) {
-	for _, event := range []string{"refilling from a checkpoint", "starting a new session"} {
+	for _, event := range []string{"refilling from a checkpoint", "lending the state", "starting a new session"} {
 		if strings.HasPrefix(line, event) {
 			r.counts[event]++
 		}

@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/lockledger/lockledger/internal/codec"
+import (
+	"math"
+
+	"github.com/lockledger/lockledger/internal/codec"
+)
 
 // This file holds the unsigned messages between servers.
 
@@ -134,6 +138,10 @@ func (f *Fetched) Code(c *codec.Coder) {
 	codec.U64(c, &f.First)
 	codec.U64(c, &f.Checkpoint)
 }
+
+// Loan takes the place of a checkpoint's index, to ask for the state that a witness has in memory.
+// The offsets of its chunks after the first are consecutive, so several can be asked for at once.
+const Loan = math.MaxUint64
 
 // FetchChunk asks a witness for a piece of a checkpoint.
 type FetchChunk struct {

@@ -15,8 +15,9 @@ const (
 	readyWithin = 2000
 	// A shard moves back to its own coordinator once that has been fit for this long.
 	moveBackAfter = 10 * time.Second
-	// A leader that is behind is waited for this long, if no other is ahead of it.
+	// A leader that is behind is waited for this long, and for a copy of the shard at slowCopy bytes a second.
 	catchUpLimit = 10 * time.Second
+	slowCopy     = 32 << 20
 	brief        = time.Second
 	// The least that a charged leader's epoch lasts when all the others have cheated too.
 	reprieve    = 2 * time.Second
@@ -93,15 +94,18 @@ func (w *Witness) ready(n int) bool {
 }
 
 // leaderCatchesUp reports whether the epoch waits for a leader that lacks part
-// of the log, and is no further behind than any other.
+// of the log, while no other is ready and ahead of it. Any other would have to copy the shard too.
 func (w *Witness) leaderCatchesUp() bool {
 	leader := w.File.Coordinator(w.epoch.leader.Key)
-	if w.epoch.opened || leader < 0 || !w.answers(leader) || w.now-w.epoch.began > catchUpLimit {
+	if w.epoch.opened || leader < 0 || !w.answers(leader) {
+		return false
+	}
+	if _, size := w.Store.Checkpoint(); w.now-w.epoch.began > catchUpLimit+time.Duration(size/slowCopy)*time.Second {
 		return false
 	}
 	tip := w.choice.candidates[leader].Tip
 	for n, other := range w.choice.candidates {
-		if w.answers(n) && other.Tip.Rank(tip) > 0 {
+		if w.ready(n) && other.Tip.Rank(tip) > 0 {
 			return false
 		}
 	}

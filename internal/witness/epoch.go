@@ -21,6 +21,7 @@ const fewSeals = "it has too few seals"
 type epoch struct {
 	leader  wire.Leader
 	opened  bool   // leader is the one that opened it, not only the one that the seal names
+	lent    bool   // the leader has had a loan of the state
 	fault   string // set for good once the leader has sent a bad batch
 	charge  string // likewise, once evidence from this epoch stands against it
 	began   time.Duration

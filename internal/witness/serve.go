@@ -5,16 +5,14 @@ import (
 	"fmt"
 
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/replica"
 	"github.com/lockledger/lockledger/internal/wire"
 )
 
 // This file gives the log and checkpoints to whoever catches up or audits.
 
-const (
-	checkpointPerReply = 1 << 20
-	// Clients are served only while fewer reads than this run, so nodes come first.
-	maxServing = 16
-)
+// Clients are served only while fewer reads than this run, so nodes come first.
+const maxServing = 16
 
 // serve reads beside the core. A peer has one read at a time, and asks again if
 // it is passed over.
@@ -50,9 +48,15 @@ func (w *Witness) serveLog(to core.Peer, m *wire.Fetch) {
 }
 
 func (w *Witness) serveChunk(to core.Peer, m *wire.FetchChunk) {
+	if e := &w.epoch; m.Checkpoint == wire.Loan {
+		// Only the leader that the shard waits for may take the core's time like this, and only once.
+		awaited := !e.opened && to == core.Coordinator(w.File.Coordinator(e.leader.Key))
+		e.lent = w.Lend(to, m, awaited && !e.lent) || e.lent
+		return
+	}
 	w.serve(to, func() (wire.Message, error) {
 		reply := &wire.Chunk{FetchChunk: *m, Next: m.Offset}
-		for len(reply.Bytes) < checkpointPerReply {
+		for len(reply.Bytes) < replica.ChunkBytes {
 			chunk, next, err := w.Store.ReadChunk(m.Checkpoint, reply.Next)
 			if err != nil {
 				return &wire.Chunk{FetchChunk: *m}, err
