@@ -103,7 +103,7 @@ func (r *Replica) fetched(from core.Peer, m *wire.Fetched) {
 		r.askAhead(next)
 	}
 	if !r.takeAll(from, m.Batches) {
-		f.deadline = 0 // what was asked for ahead no longer follows
+		f.deadline, f.larger = 0, 0 // what was asked for ahead no longer follows
 	}
 	f.idle = r.env.Now()
 }
