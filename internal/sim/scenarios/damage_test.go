@@ -38,7 +38,8 @@ func TestDamagedDiskComesBackEmptyOrWhole(t *testing.T) {
 	files, _ := sound[0].Mount().List()
 
 	cuts := 0
-	for _, file := range files {
+	// A cut keeps a random share of what was not synced, so each is tried several times.
+	for _, file := range slices.Repeat(files, 10) {
 		for step, cut := 1, true; cut; step++ {
 			n.Restore(sound)
 			n.Disk(0).Flip(file.Name, 8*20) // in the header
@@ -65,7 +66,7 @@ func TestDamagedDiskComesBackEmptyOrWhole(t *testing.T) {
 			}
 		}
 	}
-	if cuts < 50 {
+	if cuts < 500 {
 		t.Errorf("cannot stage: the power was cut only %d times", cuts)
 	}
 
