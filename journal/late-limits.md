@@ -15,13 +15,13 @@ the storm of appeals among 16,000 clients once a round passes 800 ms; that workl
 
 Flat out on separate machines, a failover took 1.8 and 2.0 s, because the standby asked for more log only after replaying the last reply. Replies
 of 2 MiB in place of 512 KiB gave 0.67 s twice, but one of those runs had an unexplained gap of 3 s ([scaling-out.md](scaling-out.md)). The standby now asks
-first and replays meanwhile. Witnesses do not, since their disks must set their pace. **The gain is unmeasured.** On one machine, afterwards, a failover
+first and replays meanwhile. Witnesses [followed later](catching-up.md). **The gain is unmeasured.** On one machine, afterwards, a failover
 at 400,000 grants a second took 92 ms twice, but there is no figure from before.
 
 ## Refilling at 10,000 batches behind, not 100,000
 
 Two witnesses on disks 80 to 90 s old took over a minute to replay their way back, while empty ones took seconds. They now rejoin in 5 to 7 s. We had
-sized the limit when batches were fewer. Counting bytes would fit an idle shard better, where 10,000 batches are eight quiet minutes; that is not built.
+sized the limit when batches were fewer. Counting bytes would fit an idle shard better, where 10,000 batches are eight quiet minutes; [that came later](catching-up.md#log-or-checkpoint).
 
 ## Room for garbage grows with the links (ea02937)
 
