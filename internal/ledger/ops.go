@@ -71,6 +71,7 @@ func (l *Ledger) acquire(s *session, op *wire.Op, hashes []uint64) wire.Answer {
 		req.claims = make([]claim, len(op.Claims))
 	}
 	s.requests.Put(op.Number, req)
+	s.tickets += len(req.claims)
 	for i, wanted := range op.Claims {
 		c := &req.claims[i]
 		c.Mode, c.Owner = wanted.Mode, owner{request: req, slot: l.table.ensure(wanted.Name, hashes[i])}
@@ -80,7 +81,7 @@ func (l *Ledger) acquire(s *session, op *wire.Op, hashes []uint64) wire.Answer {
 }
 
 func (l *Ledger) refusal(s *session, op *wire.Op, hashes []uint64) wire.Answer {
-	if s.backlog+s.part.Size() > maxBacklog {
+	if s.backlog+s.part.Size() > maxBacklog || s.tickets+len(op.Claims) > maxTickets {
 		return wire.Overloaded
 	}
 	for i, wanted := range op.Claims {
@@ -142,6 +143,7 @@ func writable(req *request, writes []wire.Write) bool {
 // close ends a request's tickets. Only after an expiry must the caller wake their records.
 func (l *Ledger) close(req *request, writes []wire.Write, expired bool) {
 	req.session.requests.Delete(req.op)
+	req.session.tickets -= len(req.claims)
 	for i := range req.claims {
 		switch c := &req.claims[i]; {
 		case expired:

@@ -12,6 +12,8 @@ import (
 const (
 	// A session's requests are refused while this many bytes are on their way to it.
 	maxBacklog = 16 << 20
+	// So they are while it has this many tickets open. An expiry closes them all in one batch and one part.
+	maxTickets = 100_000
 	// A session's frames are refused when it leaves this many parts unacknowledged.
 	maxUnacked = 1 << 18
 )
@@ -35,6 +37,7 @@ type sessionState struct {
 	active  int64 // log time of the last part
 	unacked [][]byte
 	backlog int   // bytes in unacked and remembered, and the weight of waiting claims
+	tickets int   // open
 	orphans int   // among requests
 	citedAt int64 // uptime at the last Cite
 }

@@ -21,6 +21,7 @@ const (
 	itemRecord
 	itemEnd
 	itemRemembered // a commit of the session before it
+	itemMore       // of the part before it, which may be longer than a message or a chunk on disk
 
 	chunkSize = 128 << 10
 	longValue = 4 << 10
@@ -79,8 +80,12 @@ func (l *Ledger) Snapshot() *Snapshot {
 	for _, id := range slices.Sorted(maps.Keys(l.sessions)) {
 		k.item.session = l.sessions[id]
 		k.add(itemSession)
-		for _, k.item.part = range k.item.session.unacked {
-			k.add(itemPart)
+		for _, part := range k.item.session.unacked {
+			tag := uint8(itemPart)
+			for k.item.part = range slices.Chunk(part, chunkSize) {
+				k.add(tag)
+				tag = itemMore
+			}
 		}
 		for _, k.item.op = range slices.Sorted(maps.Keys(k.item.session.remembered)) {
 			k.add(itemRemembered)
@@ -209,11 +214,8 @@ func (it *item) Code(c *codec.Coder) {
 		it.head(c)
 	case itemSession:
 		it.codeSession(c)
-	case itemPart:
-		c.Bytes(&it.part)
-		if c.Require(it.session != nil, "part without a session"); c.Reading() && c.Err() == nil {
-			it.session.unacked = append(it.session.unacked, bytes.Clone(it.part))
-		}
+	case itemPart, itemMore:
+		it.codePart(c)
 	case itemRemembered:
 		it.codeRemembered(c)
 	case itemRecord:
@@ -272,8 +274,22 @@ func (it *item) codeSession(c *codec.Coder) {
 		if c.Reading() {
 			c.Require(s.requests.Get((*req).op) == nil, "request repeated")
 			s.requests.Put((*req).op, *req)
+			s.tickets += len((*req).claims)
 		}
 	})
+}
+
+func (it *item) codePart(c *codec.Coder) {
+	s := it.session
+	c.Bytes(&it.part)
+	if c.Require(s != nil && (it.tag == itemPart || len(s.unacked) > 0), "part out of place"); !c.Reading() || c.Err() != nil {
+		return
+	}
+	if it.tag == itemPart {
+		s.unacked = append(s.unacked, nil)
+	}
+	last := &s.unacked[len(s.unacked)-1]
+	*last = append(*last, it.part...)
 }
 
 func (it *item) codeRequest(c *codec.Coder, req *request) {

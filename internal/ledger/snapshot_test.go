@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -165,5 +166,87 @@ func TestLoaderRefusesWhatIsNotThisShardsWholeSnapshot(t *testing.T) {
 		if _, err := load(w.File, 0, [][]byte{whole[:n]}); err == nil {
 			t.Fatalf("loaded the first %d of %d bytes", n, len(whole))
 		}
+	}
+}
+
+// mostNames returns as many names as a request may have.
+func mostNames() (names []string) {
+	for i := range wire.MaxRecords {
+		names = append(names, fmt.Sprintf("%03d", i))
+	}
+	return names
+}
+
+// stampRead stamps operations, and has their client acknowledge the answer.
+func stampRead(l *ledgertest.Log, c *ledgertest.Client, ops ...wire.Op) wire.Answer {
+	part := l.Stamp(c.Frame(ops...)).Part(c.ID)
+	c.Acked = part.Seq
+	return part.Items()[0].Answer
+}
+
+// All of a session's tickets end in one batch and one part, which every node must make and keep.
+func TestSessionThatNeverReleasesIsRefusedUntilItDoes(t *testing.T) {
+	l := newLog(t)
+	leaky, op := l.Worker(1), uint64(1)
+	acquire := func() wire.Answer {
+		op++
+		return stampRead(l, leaky, ledgertest.Acquire(op, lock.Shared, mostNames()...))
+	}
+	for acquire() != wire.Overloaded {
+		if op*wire.MaxRecords*(wire.LinkSize+wire.MaxName) > wire.MaxMessage {
+			t.Fatalf("%d tickets, and no refusal", op*wire.MaxRecords)
+		}
+	}
+	loaded, err := load(l.File, 0, save(t, l.Ledger))
+	if err != nil {
+		t.Fatal(err)
+	}
+	l.Stamp(leaky.Frame(ledgertest.Release(2)))
+	l.Undo()
+	if leaky.Number--; acquire() != wire.Overloaded {
+		t.Error("a release that was undone has made room")
+	}
+	if stampRead(l, leaky, ledgertest.Release(2)); acquire() != 0 {
+		t.Error("a release has made no room")
+	}
+	for _, b := range l.Batches[loaded.Tip().Index:] {
+		if _, err := loaded.Replay(&b.Header, &b.Body); err != nil {
+			t.Fatalf("batch %d: %v", b.Header.Index, err)
+		}
+	}
+}
+
+// Values may grow while a session waits for them, so nothing bounds the part that grants them.
+func TestLongPartIsSavedInShortChunks(t *testing.T) {
+	l := newLog(t)
+	writer, reader, names := l.Worker(1), l.Worker(2), mostNames()
+	var take, write []wire.Op
+	for i, name := range names {
+		take = append(take, ledgertest.Acquire(uint64(i+1), lock.Exclusive, name))
+		write = append(write, ledgertest.Commit(uint64(i+1), name+strings.Repeat("x", wire.MaxValue-len(name))))
+	}
+	stampRead(l, writer, append(take, ledgertest.Acquire(1000, lock.Exclusive, names...))...)
+	stampRead(l, reader, ledgertest.Acquire(1, lock.Shared, names...))
+	for some := range slices.Chunk(write, 16) {
+		stampRead(l, writer, some...)
+	}
+	stampRead(l, writer, ledgertest.Release(1000))
+	chunks := save(t, l.Ledger)
+	for _, chunk := range chunks {
+		if len(chunk) > wire.MaxRequest {
+			t.Fatalf("a chunk of %d bytes", len(chunk))
+		}
+	}
+	loaded, err := load(l.File, 0, chunks)
+	if err != nil {
+		t.Fatal(err)
+	}
+	b := l.Stamp(reader.Frame())
+	result, err := loaded.Replay(&b.Header, &b.Body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := result.Parts[0].Unacked; len(got[0]) < len(names)*wire.MaxValue || !slices.EqualFunc(got, b.Deliver(reader.ID, reader.Acked).Parts, bytes.Equal) {
+		t.Error("the loaded ledger does not deliver the grants")
 	}
 }
