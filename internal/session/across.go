@@ -54,7 +54,7 @@ func (s *Session) recall(r *Request) bool {
 	if !ok || !r.granted || r.lost || r.finished || !leg.Recall() {
 		return false
 	}
-	r.granted, s.heldBack = false, append(s.heldBack, r)
+	r.granted, r.recalled, s.heldBack = false, true, append(s.heldBack, r)
 	return true
 }
 

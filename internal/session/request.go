@@ -34,6 +34,7 @@ type Request struct {
 	framed   bool // Op is in a frame
 	sent     bool // so is closing
 	granted  bool // the watcher has heard
+	recalled bool // it had been granted, and its span has gone on to later shards
 	awaited  bool // it waited, and others wait behind it
 	lost     bool
 	expired  bool
@@ -144,14 +145,15 @@ func (s *Session) Abandon() {
 }
 
 // restart goes on under a new id, when the old session cannot. Requests that
-// were still waiting are asked again; the old session's tickets expire.
+// were still waiting are asked again; the old session's tickets expire. One that
+// was recalled is not, or it would lock its shard after a later one, and could deadlock.
 func (s *Session) restart(why error) {
 	s.env.Log().Warn("starting a new session", "old", s.stamp.Session, "why", why)
 	old, queue := s.requests.Sorted(), slices.DeleteFunc(s.outbox.ops, func(q queued) bool { return q.closing })
 	s.outbox.ops = nil
 	s.begin(s.newID())
 	for _, r := range old {
-		if r.granted || r.closing != 0 {
+		if r.granted || r.recalled || r.closing != 0 {
 			r.abandon(ErrLost)
 		} else {
 			s.resubmit(r)

@@ -235,3 +235,31 @@ func TestOutageCostsAWaiterOnALaterShardNothing(t *testing.T) {
 		t.Fatal(waiter.Err)
 	}
 }
+
+// Were it asked for again, its home would queue behind a transfer that waits for its pin.
+func TestTransferWhoseSessionsAreForgottenDeadlocksWithNobody(t *testing.T) {
+	w := start(t, sim.Config{Shards: 2})
+	names, away := onEachShard(w, ""), w.AddClient(cluster.Worker, time.Second)
+	holder := hold(t, w.AddClient(cluster.Worker, 0), names[1:])
+	first := away.Acquire(exclusive(names)...)
+	w.Run(100 * time.Millisecond)
+	cut := w.Isolate(away.Node)
+	w.Run(2 * time.Second)
+	holder.Release()
+	w.Run(time.Second)
+	w.Suspend(2 * wire.ForgetAfter)
+	w.Run(2 * time.Second)
+
+	c := w.AddClient(cluster.Worker, 0)
+	holder = hold(t, c, names[:1])
+	other := c.Acquire(exclusive(names)...)
+	w.Run(100 * time.Millisecond)
+	cut.Remove()
+	w.Run(3 * time.Second)
+	if holder.Release(); !other.AwaitGrant(time.Minute) {
+		t.Fatal("each transfer waits for the other")
+	}
+	if !errors.Is(first.Err, session.ErrLost) {
+		t.Errorf("the transfer that had lost its home ends with %v", first.Err)
+	}
+}

@@ -139,9 +139,6 @@ func (l *leg) Granted() {
 	l.held, l.latest = true, s.Latest()
 	switch {
 	case r.phase != acquiring:
-	case l.ref != s.Ref(&l.request):
-		// It was recalled, and a new session has asked again. Pins may name the old one.
-		r.release(session.ErrLost)
 	case first && r.asked < len(r.legs):
 		r.askNext()
 	case !r.all(func(l *leg) bool { return l.held }):
