@@ -120,3 +120,18 @@ func TestOnlyTheLeaderMayDeliverWithoutEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestCallsThatEndInAnOutageTakeNoMemory(t *testing.T) {
+	s := New(void{}, Config{Member: cluster.Generate(1, 3, 1, 1).Client(cluster.Worker, 0), ID: 1, Lease: 5 * time.Second})
+	kept := &Request{Op: lt.Acquire(0, lock.Shared, "a"), Watcher: deaf{}}
+	s.Submit(kept)
+	for range 100 {
+		r := &Request{Op: kept.Op, Watcher: deaf{}}
+		s.Submit(r)
+		s.Step()
+		s.Release(r)
+	}
+	if s.appeal(); len(s.outbox.ops) != 1 || s.outbox.ops[0].request != kept {
+		t.Errorf("%d requests wait to be sent", len(s.outbox.ops))
+	}
+}

@@ -249,6 +249,7 @@ func (s *Session) appeal() {
 	l.appealAt, l.searching, l.hints, l.strays = s.now, true, 0, 0
 	l.appeals++
 	s.stalled.Store(true)
+	s.outbox.sweep()
 	if l.cited {
 		s.resend()
 		s.prod()

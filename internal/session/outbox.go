@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/codec"
@@ -33,6 +34,11 @@ type outbox struct {
 type queued struct {
 	request *Request
 	closing bool
+}
+
+// sweep drops the requests that ended before they were sent. In an outage, callers with deadlines would pile them up.
+func (o *outbox) sweep() {
+	o.ops = slices.DeleteFunc(o.ops, func(q queued) bool { return !q.closing && q.request.finished })
 }
 
 // stepOutbox sends the next frame when the pacer allows, or when the lease needs one.
