@@ -172,7 +172,10 @@ func (g *Grant) Commit(ctx context.Context) error {
 		return err
 	}
 	if lost || ctx.Err() != nil {
-		if g.drop(); lost {
+		switch g.drop(); {
+		case g.client.closed.Load():
+			return ErrClosed
+		case lost:
 			return ErrLost
 		}
 		return context.Cause(ctx)

@@ -75,7 +75,7 @@ func TestCloseFreesAllThatItHolds(t *testing.T) {
 		if !isLost(g) {
 			t.Error("Lost is open after Close")
 		}
-		if err := g.Commit(ctx); err == nil || errors.Is(err, lockledger.ErrUnknownOutcome) {
+		if err := g.Commit(ctx); !errors.Is(err, lockledger.ErrClosed) || errors.Is(err, lockledger.ErrUnknownOutcome) {
 			t.Errorf("Commit after Close returned %v", err)
 		}
 		_, err := c.Acquire(ctx, lockledger.Shared(name))
