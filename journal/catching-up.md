@@ -51,7 +51,7 @@ The limit was 10,000 batches, which is 14 s of a busy shard and eight minutes of
 128 MiB of log, or half the node's own checkpoint if that is more. The log is estimated from the batches in each reply, which needs no new field. A few
 large batches among many small ones can so cause a needless refill.
 
-The half is a judgement from two rates, and was not tuned: log replays at roughly 50 MB a second, and a checkpoint arrives two to four times as fast. The floor
+The half is a judgement, and was not tuned. The rates above imply roughly 60 MB of log a second, and a checkpoint is copied at up to 192 MiB. The floor
 is there because a refill discards the witness's older log, which audits read. With a low one, a rolling restart would discard every copy.
 
 ## What an operator sees
