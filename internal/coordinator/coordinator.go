@@ -113,6 +113,8 @@ func (c *Coordinator) fromWitness(from core.Peer, m wire.Message) {
 		c.receiveNotice(from.N, m)
 	case *wire.Carried:
 		c.receiveCarried(m)
+	case *wire.Detour:
+		c.receiveDetour(m)
 	case *wire.Appeal:
 		for i := range m.Frames {
 			c.admit(from, &m.Frames[i])

@@ -20,6 +20,7 @@ type intake struct {
 	// Appealed frames skip the queue: witnesses are timing them.
 	appealed, unchecked []arrival
 	checking            bool
+	detoured            []wire.Frame
 	queued              map[core.Peer]int
 	bytes               int
 	urgent              bool // a ready frame is
@@ -95,7 +96,7 @@ func (in *intake) release(a arrival) {
 
 func (in *intake) drop() { *in = intake{queued: map[core.Peer]int{}} }
 
-func (in *intake) waiting() bool { return len(in.ready)+len(in.appealed) > 0 }
+func (in *intake) waiting() bool { return len(in.ready)+len(in.appealed)+len(in.detoured) > 0 }
 
 // take removes the oldest frames, up to about limit bytes from each queue.
 func (in *intake) take(limit int) (frames []wire.Frame, macs frameMACs) {

@@ -134,6 +134,7 @@ func (c *Coordinator) stepTerm() time.Duration {
 	if dated {
 		var frames []wire.Frame
 		frames, macs = c.intake.take(batchBytes)
+		frames = append(frames, c.takeDetoured()...)
 		slices.SortFunc(frames, wire.CompareFrames)
 		body.Frames, body.Notices = c.Ledger.Admit(frames), t.takeNotices()
 		body.Carried = t.parcels.take()

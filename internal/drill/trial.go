@@ -120,7 +120,7 @@ func (t *trial) play(r *run) {
 func (t *trial) prepare(ctx context.Context) {
 	// The load's clients mix reads and writes in each frame, so that delaying
 	// writes delays all alike. These keep them apart, which makes it pay.
-	for i := range 6 {
+	for i := 0; i < 6 && t.cheat.Needs&liar.BusyClients == 0; i++ {
 		t.bystander(ctx, i%2 == 0)
 	}
 	if t.cheat.Needs&liar.MinorityDown != 0 {

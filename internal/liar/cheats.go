@@ -37,6 +37,7 @@ const (
 	DeadHolder         // the holder of a record in each shard falls silent as the cheat begins
 	SilentHolder       // the same, but it listens again once the lie is told
 	MinorityDown       // the last f witnesses are down
+	BusyClients        // every client has many workers, which both read and write
 )
 
 var (
@@ -91,8 +92,12 @@ var Cheats = []*Cheat{
 	{Name: "fork-in-collusion", Does: "forks at a failover, and so does its successor", Charge: evidence.Forked, Needs: MinorityDown, batch: twoHistories, Accomplice: forkAgain},
 	{Name: "break-receipt", Does: "signs a receipt, and orders differently in the same epoch", Charge: evidence.Forked, delay: holdOneWrite, batch: breakReceipt},
 
-	{Name: "censor-writer", Does: "never stamps one client's write", Charge: evidence.WithheldFrame, ignores: censor},
-	{Name: "late-writes", Does: "stamps every write late, so that reads get ahead", Charge: evidence.LateWrites, delay: lateWrites},
+	{Name: "censor-writer", Does: "never stamps one client's write", Charge: evidence.WithheldFrame, ignores: censor(firstWriter)},
+	{Name: "late-writes", Does: "stamps every write late, so that reads get ahead", Charge: evidence.LateWrites, delay: late(everyWrite)},
+	{Name: "late-busy-writes", Does: "stamps every write of busy clients late, by any route", Charge: evidence.WithheldFrame, Needs: BusyClients, delay: late(everyWrite), ignores: noDetour(everyWrite)},
+	{Name: "late-most-writes", Does: "stamps eight writes in ten late, by any route", Charge: evidence.WithheldFrame, Needs: BusyClients, delay: late(mostWrites), ignores: noDetour(mostWrites)},
+	{Name: "late-client", Does: "stamps all of one client's frames late, by any route", Charge: evidence.WithheldFrame, Needs: BusyClients, delay: late(firstWriter), ignores: noDetour(firstWriter)},
+	{Name: "feign-slow-link", Does: "stamps all of one client's frames late, unless they come by a witness", Charge: evidence.Overtaken, Needs: BusyClients, delay: late(firstWriter)},
 	{Name: "staged-crash", Does: "signs a write's receipt and crashes, and its successor stamps reads first", Charge: evidence.WithheldFrame, batch: receiptAndCrash, Accomplice: stampReadsNow},
 
 	{Name: "swap-body", Does: "sends witnesses a body that it has not signed", Charge: evidence.WrongBatch, batch: swapBody},

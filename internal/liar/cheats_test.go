@@ -66,8 +66,12 @@ func TestEveryCheatLeavesTheStrongestEvidence(t *testing.T) {
 			if c.Needs&(liar.SilentHolder|liar.DeadHolder) != 0 {
 				think = 200 * ms
 			}
-			w.contend(think)
-			w.work(w.client(0), sim.Shared(w.record("cold", 0)), think)
+			if c.Needs&liar.BusyClients != 0 {
+				w.busy(4)
+			} else {
+				w.contend(think)
+				w.work(w.client(0), sim.Shared(w.record("cold", 0)), think)
+			}
 			w.Run(30 * ms)
 			leader := w.Leader(0)
 			accused := leader

@@ -142,6 +142,19 @@ func (w *world) contend(think time.Duration) (writers, readers []*sim.Client) {
 	return writers, readers
 }
 
+// busy starts clients whose workers all read and write the same few records, so that nearly every frame holds a write.
+func (w *world) busy(n int) (clients []*sim.Client) {
+	for range n {
+		c := w.client(0)
+		for i := range 8 {
+			w.work(c, sim.Exclusive(fmt.Sprint("busy", i)), 100*ms)
+			w.work(c, sim.Shared(fmt.Sprint("busy", i)), 100*ms)
+		}
+		clients = append(clients, c)
+	}
+	return clients
+}
+
 // serves reports whether writes still get saved.
 func (w *world) serves() bool {
 	enough := w.commits + 5

@@ -123,8 +123,12 @@ func (s *Session) overtaken(it Certified) {
 	last := s.frames[min(max(stampOf(d.Parts[it.part]).Frame, s.frames[0].Number)-s.frames[0].Number, uint64(len(s.frames)-1))]
 	// Whatever got ahead was sent before now. More than that is somebody's wrong wall clock.
 	lead := min(time.Duration(it.After.LatestSend-last.Sent), s.now-last.at)
+	if lead <= s.file.Tolerance {
+		return
+	}
+	s.lose(lead)
 	// Only the last part is known to be the work of the header's leader.
-	if lead > s.file.Tolerance && int(it.part) == len(d.Parts)-1 {
+	if int(it.part) == len(d.Parts)-1 {
 		s.report(evidence.Against(&d.Header, evidence.Overtaken), evidence.Account{Number: it.Ticket, Record: it.Name, Delay: lead}, d)
 	}
 }

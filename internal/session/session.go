@@ -48,6 +48,7 @@ type Session struct {
 	log
 	outbox   outbox
 	link     link
+	detour   detour
 	clock    clock
 	evidence evidenceState
 	parsed   wire.Part // reused for each delivery
@@ -69,6 +70,7 @@ type log struct {
 	frames   []sentFrame // not yet certified
 	bytes    int
 	number   uint64 // of the last frame made
+	detoured uint64 // the last frame that has gone round by the witnesses
 	// Grants may be relied on until trustUntil.
 	trustUntil time.Duration
 	trusting   bool
@@ -135,7 +137,7 @@ func (s *Session) Step() time.Duration {
 	if len(s.across.forgets) > 0 && s.now < s.across.forgetBy {
 		next = min(next, s.across.forgetBy)
 	}
-	return min(next, s.stepEvidence(), s.stepAside())
+	return min(next, s.stepDetour(), s.stepEvidence(), s.stepAside())
 }
 
 // GathersUntil implements shell.Gatherer, for all operations but awaited releases.

@@ -32,6 +32,16 @@ func (a *Appeal) Code(c *codec.Coder) {
 	codec.List(c, &a.Frames, (*Frame).Code)
 }
 
+// Detour takes consecutive frames of one session to the leader by way of a
+// witness, which times them. Nobody answers it.
+type Detour struct{ Frames []Frame }
+
+// FullBody is the size from which a batch may leave a Detour's frames to the next.
+const FullBody = 1 << 20
+
+// Code implements codec.Format.
+func (d *Detour) Code(c *codec.Coder) { codec.List(c, &d.Frames, (*Frame).Code) }
+
 // Lead answers a Hello or an Appeal. From a coordinator it is only a hint.
 type Lead struct {
 	Epoch  Epoch

@@ -20,6 +20,7 @@ var messages = []Message{
 	(*Evidence)(nil), (*Query)(nil), (*Response)(nil), (*Carried)(nil),
 	(*Custody)(nil), (*Uncertified)(nil),
 	(*FetchTimes)(nil), (*Times)(nil), (*MACs)(nil),
+	(*Detour)(nil),
 }
 
 var tags = func() map[reflect.Type]byte {
@@ -51,15 +52,16 @@ func Decode(b []byte) (Message, error) {
 func Size(m Message) int {
 	n := 512
 	var lists [][]byte
+	var frames []Frame
 	switch m := m.(type) {
 	case *Frame:
 		return m.Size()
 	case *Carried:
 		return m.Size()
 	case *Appeal:
-		for i := range m.Frames {
-			n += m.Frames[i].Size()
-		}
+		frames = m.Frames
+	case *Detour:
+		frames = m.Frames
 	case *Batch:
 		n += len(m.Body)
 	case *Chunk:
@@ -78,6 +80,9 @@ func Size(m Message) int {
 		lists = m.Parts
 	case *Fetched:
 		lists = m.Batches
+	}
+	for i := range frames {
+		n += frames[i].Size()
 	}
 	for _, b := range lists {
 		n += len(b)

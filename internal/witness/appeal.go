@@ -47,10 +47,7 @@ func (w *Witness) receiveAppeal(from core.Peer, m *wire.Appeal) {
 		lead.Refused = m.Session
 	}
 	w.env.Send(from, lead)
-	frames := m.Frames
-	for len(frames) > 0 && w.Ledger.Fit(&frames[0]) == ledger.Stamped {
-		frames = frames[1:]
-	}
+	frames := w.unstamped(m.Frames)
 	if len(frames) == 0 || lead.Refused != 0 || a.jobs >= maxAppealJobs || a.bytes >= maxAppealBytes ||
 		slices.ContainsFunc(frames, func(f wire.Frame) bool { return f.Session != m.Session || f.Key != from.Key }) {
 		return
@@ -62,6 +59,14 @@ func (w *Witness) receiveAppeal(from core.Peer, m *wire.Appeal) {
 			w.openAppeal(&appeal{Appeal: &wire.Appeal{Hello: m.Hello, Frames: frames}, client: from, heard: w.now})
 		}
 	})
+}
+
+// unstamped drops the first frames, as far as the log has them.
+func (w *Witness) unstamped(frames []wire.Frame) []wire.Frame {
+	for len(frames) > 0 && w.Ledger.Fit(&frames[0]) == ledger.Stamped {
+		frames = frames[1:]
+	}
+	return frames
 }
 
 func (w *Witness) openAppeal(a *appeal) {

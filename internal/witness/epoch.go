@@ -118,6 +118,8 @@ func (w *Witness) complaint() string {
 		return "it is silent"
 	case w.now-e.settled > unsettledLimit<<patience && !w.checksFrom(e.settled+unsettledLimit<<patience):
 		return "it settles nothing"
+	case w.unheard():
+		return "it stamps later frames ahead of those that this witness passes on"
 	case w.withholds():
 		return "it withholds another shard's outcome"
 	}

@@ -225,6 +225,7 @@ func (w *Witness) stored(b *replica.Batch) {
 	// Only a batch that came from the leader, in the epoch that runs, says anything about time.
 	if b.Seen != 0 && b.Position.Epoch == w.promise() {
 		w.checkWatches(b)
+		w.checkDetours(b)
 		w.checkParcels(b)
 		w.checkLateness(b)
 	}

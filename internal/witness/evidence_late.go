@@ -63,6 +63,9 @@ func (w *Witness) checkLateness(b *replica.Batch) {
 		if !late && l.spell == nil {
 			break // they ascend by send time
 		}
+		if _, ok := w.detours.lately[f.Session]; ok {
+			continue // it has two ways to the leader, so its frames do not compare
+		}
 		name := evidence.FirstClaim(f, lock.Exclusive)
 		if l.spell == nil && name != nil {
 			l.spell = &spell{epoch: b.Position.Epoch, start: w.now, lastLate: map[wire.SessionID]uint64{}}

@@ -55,9 +55,8 @@ func (w *Witness) watch(a *appeal) {
 	if len(ws.open) >= maxWatches || slices.ContainsFunc(ws.open, func(t *watch) bool { return t.frames[0].Session == a.Session }) {
 		return
 	}
-	// A leader owes only frames that one batch could take together.
-	frames, n := a.Frames, 1
-	for size := frames[0].Size(); n < len(frames) && frames[n].Number == frames[n-1].Number+1 && frames[n].Sent >= frames[n-1].Sent; n++ {
+	frames, n := a.Frames[:consecutive(a.Frames)], 1
+	for size := frames[0].Size(); n < len(frames); n++ {
 		if size += frames[n].Size(); size > maxWatchBytes {
 			break
 		}
@@ -65,18 +64,36 @@ func (w *Witness) watch(a *appeal) {
 	ws.open = append(ws.open, &watch{frames: frames[:n], epoch: w.promise(), after: w.Ledger.Tip().Index})
 }
 
-func (w *Witness) checkWatches(b *replica.Batch) {
-	ws, settles := &w.evidence.watches, b.Parsed.Settles
-	sighted := settles != nil && settles.Certificate.Epoch == w.promise() &&
+// consecutive counts the first frames that one batch could take together. A leader owes no others.
+func consecutive(frames []wire.Frame) int {
+	for n := 1; n < len(frames); n++ {
+		if f, before := &frames[n], &frames[n-1]; f.Session != before.Session || f.Key != before.Key || f.Number != before.Number+1 || f.Sent < before.Sent {
+			return n
+		}
+	}
+	return len(frames)
+}
+
+// sighted reports whether b logs a countersignature of this witness.
+func (w *Witness) sighted(b *replica.Batch) bool {
+	settles := b.Parsed.Settles
+	return settles != nil && settles.Certificate.Epoch == w.promise() &&
 		slices.ContainsFunc(settles.Certificate.Signers, func(s wire.Countersignature) bool { return int(s.Witness) == w.me })
+}
+
+// overtakes reports whether b has a frame sent after a time, by a clock that is not plainly fast.
+func overtakes(b *replica.Batch, wall int64) bool {
+	return slices.ContainsFunc(b.Parsed.Frames, func(f wire.Frame) bool { return f.Sent > wall && f.Sent <= b.Seen })
+}
+
+func (w *Witness) checkWatches(b *replica.Batch) {
+	ws, settles, sighted := &w.evidence.watches, b.Parsed.Settles, w.sighted(b)
 	flooded := ws.passedOn > maxPassedOn
 	if sighted {
 		ws.passedOn, ws.sightedAt = 0, w.now
 	}
 	ws.open = slices.DeleteFunc(ws.open, func(t *watch) bool {
-		for len(t.frames) > 0 && w.Ledger.Fit(&t.frames[0]) == ledger.Stamped {
-			t.frames = t.frames[1:]
-		}
+		t.frames = w.unstamped(t.frames)
 		if len(t.frames) == 0 || w.Ledger.Fit(&t.frames[0]) != ledger.Next {
 			return true
 		}
@@ -117,8 +134,7 @@ func (t *watch) withheld(b *replica.Batch, now time.Duration) bool {
 	if len(b.Parsed.Frames) == 0 {
 		return now-t.first >= idleGrace
 	}
-	return now-t.first >= overtakeGrace &&
-		slices.ContainsFunc(b.Parsed.Frames, func(f wire.Frame) bool { return f.Sent > t.had && f.Sent <= b.Seen })
+	return now-t.first >= overtakeGrace && overtakes(b, t.had)
 }
 
 // checkParcels signs a finding once another shard's parcel is overdue.

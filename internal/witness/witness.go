@@ -47,6 +47,7 @@ type Witness struct {
 	round    round
 	leases   leases
 	appeals  appeals
+	detours  detours
 	carrier  carrier
 	serving  map[core.Peer]bool
 	signings signings
@@ -138,6 +139,10 @@ func (w *Witness) Receive(from core.Peer, m wire.Message) {
 	case *wire.Appeal:
 		if from.Role.IsClient() {
 			w.receiveAppeal(from, m)
+		}
+	case *wire.Detour:
+		if from.Role.IsClient() {
+			w.receiveDetour(from, m)
 		}
 	default:
 		switch from.Role {

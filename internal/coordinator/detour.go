@@ -1,0 +1,39 @@
+package coordinator
+
+import (
+	"slices"
+
+	"github.com/lockledger/lockledger/internal/ledger"
+	"github.com/lockledger/lockledger/internal/verify"
+	"github.com/lockledger/lockledger/internal/wire"
+)
+
+// This file keeps the one rule that witnesses hold a leader to: the next batch
+// takes every frame that they have passed on in a Detour, or is full of them.
+// So none is shed, and none waits for a job. The witnesses bound how many come.
+
+func (c *Coordinator) receiveDetour(m *wire.Detour) {
+	if n := len(m.Frames); c.term != nil && n > 0 && c.Ledger.Fit(&m.Frames[n-1]) != ledger.Stamped {
+		c.intake.detoured = append(c.intake.detoured, m.Frames...)
+	}
+}
+
+// takeDetoured checks one copy of each frame, and only if the direct one has not got in first.
+func (c *Coordinator) takeDetoured() (taken []wire.Frame) {
+	in := &c.intake
+	if len(in.detoured) == 0 {
+		return nil
+	}
+	slices.SortFunc(in.detoured, wire.CompareFrames)
+	frames, n := c.Ledger.Admit(in.detoured), 0
+	for size := 0; n < len(frames) && size < wire.FullBody; n++ {
+		size += len(frames[n].Ops)
+	}
+	in.detoured = frames[n:]
+	for i, valid := range verify.Frames(c.File, c.Shard, frames[:n]) {
+		if valid {
+			taken = append(taken, frames[i])
+		}
+	}
+	return taken
+}

@@ -1,0 +1,205 @@
+package witness
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/evidence"
+	"github.com/lockledger/lockledger/internal/ledger"
+	"github.com/lockledger/lockledger/internal/replica"
+	"github.com/lockledger/lockledger/internal/verify"
+	"github.com/lockledger/lockledger/internal/wire"
+)
+
+// This file passes on the frames of sessions that have been overtaken, and holds
+// the leader to stamping them at once. An honest one, however slow, puts them in
+// the next batch that it cuts. So a batch that lacks them after a sighting (see
+// evidence_withheld.go) is a lapse, whatever any worker's clock or link does.
+
+const (
+	// The leader checks these frames in its own turn, so few may wait for it.
+	maxDetourFrames, maxDetourFramesEach = 1024, 32
+	maxDetourBytes                       = 8 << 20
+	maxDetourJobs                        = 64
+	// Frames wait this long for those before them, and a session counts as on a detour for as long.
+	detourLife = time.Second
+	// A link can lose messages as it reconnects, so the frames go before each of these.
+	detourSightings = 2
+	// This many lapses make a finding, if they are a tolerance apart and all within lapseMemory.
+	lapsesNeeded = 5
+	lapseMemory  = 30 * time.Second
+	// A leader can put off sightings by logging no certificate, which looks like a bad
+	// link. If frames sent this much later get ahead, it is asked to leave, and not accused.
+	unheardAfter = 200 * time.Millisecond
+	unheardFor   = 300 * time.Millisecond
+)
+
+type detours struct {
+	open          []*detour // ascending by session
+	frames, bytes int
+	jobs          int
+	lately        map[wire.SessionID]time.Duration
+	sweepAt       time.Duration
+
+	// These are of one epoch.
+	epoch        wire.Epoch
+	lapses       []time.Duration
+	unheardUntil time.Duration
+}
+
+// detour is a run of one session's frames that the log lacks.
+type detour struct {
+	frames []wire.Frame
+	heard  time.Duration
+	epoch  wire.Epoch // in which they were passed on; zero while the first is not the session's next
+	legs   []leg      // oldest first
+}
+
+// leg times the frames up to last, which were passed on together.
+type leg struct {
+	last      uint64
+	since     time.Duration
+	wall      int64
+	after     uint64 // the tip when they were last passed on
+	sightings int
+}
+
+func (w *Witness) receiveDetour(from core.Peer, m *wire.Detour) {
+	ds, frames := &w.detours, m.Frames
+	if !w.good() || len(frames) == 0 || len(frames) > maxDetourFramesEach || frames[0].Key != from.Key || consecutive(frames) < len(frames) {
+		return
+	}
+	if _, known := w.Ledger.Renewable(frames[0].Session, from.Key); known {
+		if ds.lately == nil {
+			ds.lately = map[wire.SessionID]time.Duration{}
+		}
+		ds.lately[frames[0].Session] = w.now
+	}
+	if frames = w.unstamped(frames); len(frames) == 0 || ds.jobs >= maxDetourJobs || ds.full() {
+		return
+	}
+	var err error
+	ds.jobs++
+	w.env.Go(func() { err = verify.AllFrames(w.File, w.Shard, frames) }, func() {
+		if ds.jobs--; err == nil {
+			w.extendDetour(w.unstamped(frames))
+		}
+	})
+}
+
+func (ds *detours) full() bool { return ds.frames >= maxDetourFrames || ds.bytes >= maxDetourBytes }
+
+// count adds frames to those that are held, or with -1 takes them away.
+func (ds *detours) count(frames []wire.Frame, sign int) {
+	for i := range frames {
+		ds.frames, ds.bytes = ds.frames+sign, ds.bytes+sign*frames[i].Size()
+	}
+}
+
+func (w *Witness) extendDetour(frames []wire.Frame) {
+	ds := &w.detours
+	if len(frames) == 0 || ds.full() || w.Ledger.Fit(&frames[0]) == ledger.Never {
+		return
+	}
+	i, found := slices.BinarySearchFunc(ds.open, frames[0].Session, func(d *detour, id wire.SessionID) int { return cmp.Compare(d.frames[0].Session, id) })
+	if !found {
+		ds.open = slices.Insert(ds.open, i, new(detour))
+	}
+	d := ds.open[i]
+	all := slices.Concat(d.frames, frames)
+	if len(all) > maxDetourFramesEach || consecutive(all) < len(all) {
+		return
+	}
+	ds.count(frames, 1)
+	if d.frames, d.heard = all, w.now; d.epoch == w.promise() {
+		w.passOn(d, frames)
+	} else {
+		w.beginDetour(d)
+	}
+}
+
+// beginDetour passes on all the frames and times them afresh, if the leader could take them.
+func (w *Witness) beginDetour(d *detour) {
+	if d.epoch, d.legs = 0, nil; w.epoch.opened && w.Ledger.Fit(&d.frames[0]) == ledger.Next {
+		d.epoch = w.promise()
+		w.passOn(d, d.frames)
+	}
+}
+
+func (w *Witness) passOn(d *detour, frames []wire.Frame) {
+	d.legs = append(d.legs, leg{last: frames[len(frames)-1].Number, since: w.now, wall: w.env.Wall(), after: w.Ledger.Tip().Index})
+	w.toLeader(&wire.Detour{Frames: frames})
+}
+
+func (w *Witness) checkDetours(b *replica.Batch) {
+	ds := &w.detours
+	if ds.epoch != w.promise() {
+		ds.epoch, ds.lapses, ds.unheardUntil = w.promise(), nil, 0
+	}
+	if w.now >= ds.sweepAt {
+		ds.sweepAt = w.now + detourLife
+		maps.DeleteFunc(ds.lately, func(_ wire.SessionID, heard time.Duration) bool { return w.now-heard > detourLife })
+	}
+	ds.open = slices.DeleteFunc(ds.open, func(d *detour) bool {
+		left := w.unstamped(d.frames)
+		if len(left) > 0 && w.Ledger.Fit(&left[0]) != ledger.Next {
+			if d.epoch = 0; w.now-d.heard > detourLife || w.Ledger.Fit(&left[0]) == ledger.Never {
+				left = nil
+			}
+		}
+		ds.count(d.frames[:len(d.frames)-len(left)], -1)
+		switch d.frames = left; {
+		case len(left) == 0:
+			return true
+		case d.epoch != w.promise():
+			w.beginDetour(d)
+		default:
+			w.timeDetour(d, b)
+		}
+		return false
+	})
+}
+
+// timeDetour is given a batch after which the first of d's frames is still the session's next.
+func (w *Witness) timeDetour(d *detour, b *replica.Batch) {
+	for d.legs[0].last < d.frames[0].Number {
+		d.legs = d.legs[1:]
+	}
+	sighted, again := w.sighted(b), false
+	for i := range d.legs {
+		if l := &d.legs[i]; sighted && b.Parsed.Settles.Position.Index > l.after {
+			l.sightings, l.after, again = l.sightings+1, b.Position.Index, true
+		}
+	}
+	if again {
+		w.toLeader(&wire.Detour{Frames: d.frames})
+	}
+	// The client waited the other half of the tolerance.
+	oldest := &d.legs[0]
+	waited, patience := w.now-oldest.since, max(unheardAfter, w.File.Tolerance)
+	if oldest.sightings >= detourSightings && waited > w.File.Tolerance/2 && len(b.Body) < wire.FullBody {
+		w.lapse(&d.frames[0], waited, &b.Header)
+	}
+	if waited > patience && overtakes(b, oldest.wall+int64(patience)) {
+		w.detours.unheardUntil = w.now + unheardFor
+	}
+}
+
+func (w *Witness) lapse(f *wire.Frame, waited time.Duration, h *wire.Header) {
+	ds := &w.detours
+	if n := len(ds.lapses); n > 0 && w.now-ds.lapses[n-1] < w.File.Tolerance {
+		return
+	}
+	ds.lapses = append(ds.lapses[max(0, len(ds.lapses)+1-lapsesNeeded):], w.now)
+	if len(ds.lapses) == lapsesNeeded && w.now-ds.lapses[0] < lapseMemory {
+		w.testify(evidence.Against(h, evidence.WithheldFrame), evidence.Account{Session: f.Session, Number: f.Number, Delay: waited}, h)
+	}
+}
+
+// unheard reports whether the leader goes on stamping as if it did not hear this witness.
+func (w *Witness) unheard() bool {
+	return w.detours.epoch == w.promise() && w.now < w.detours.unheardUntil
+}
