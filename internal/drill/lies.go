@@ -18,6 +18,9 @@ import (
 	"github.com/lockledger/lockledger/internal/local"
 )
 
+// At this many grants a second, nearly every frame of the load holds a write once writes are late.
+const busyRate = 5000
+
 // LiesConfig describes a drill in which coordinators cheat.
 type LiesConfig struct {
 	Cheats []*liar.Cheat
@@ -106,6 +109,9 @@ func playCheat(ctx context.Context, config LiesConfig, dir string, cheat *liar.C
 	}
 	if cheat.Needs&liar.SecondShard != 0 {
 		options.Shards = 2
+	}
+	if cheat.Needs&liar.BusyClients != 0 {
+		config.Rate = max(config.Rate, busyRate)
 	}
 	report, err := faultsIn(ctx, dir, Config{
 		Cluster: options, Duration: config.Duration / time.Duration(len(config.Cheats)), Seed: config.Seed, Rate: config.Rate,

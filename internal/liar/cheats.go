@@ -43,6 +43,8 @@ const (
 var (
 	forkAgain     = &Cheat{Name: "fork-again", batch: twoHistories}
 	stampReadsNow = &Cheat{Name: "reads-first", ignores: readsFirst}
+	// This one need leave no evidence, since detours take its gain away.
+	feignSlowLink = &Cheat{Name: "feign-slow-link", delay: late(firstWriter)}
 )
 
 // Cheats lists them all.
@@ -97,7 +99,6 @@ var Cheats = []*Cheat{
 	{Name: "late-busy-writes", Does: "stamps every write of busy clients late, by any route", Charge: evidence.WithheldFrame, Needs: BusyClients, delay: late(everyWrite), ignores: noDetour(everyWrite)},
 	{Name: "late-most-writes", Does: "stamps eight writes in ten late, by any route", Charge: evidence.WithheldFrame, Needs: BusyClients, delay: late(mostWrites), ignores: noDetour(mostWrites)},
 	{Name: "late-client", Does: "stamps all of one client's frames late, by any route", Charge: evidence.WithheldFrame, Needs: BusyClients, delay: late(firstWriter), ignores: noDetour(firstWriter)},
-	{Name: "feign-slow-link", Does: "stamps all of one client's frames late, unless they come by a witness", Charge: evidence.Overtaken, Needs: BusyClients, delay: late(firstWriter)},
 	{Name: "staged-crash", Does: "signs a write's receipt and crashes, and its successor stamps reads first", Charge: evidence.WithheldFrame, batch: receiptAndCrash, Accomplice: stampReadsNow},
 
 	{Name: "swap-body", Does: "sends witnesses a body that it has not signed", Charge: evidence.WrongBatch, batch: swapBody},
@@ -107,7 +108,7 @@ var Cheats = []*Cheat{
 
 // Find returns the cheat, or the accomplice's part, with this name.
 func Find(name string) (*Cheat, error) {
-	for _, c := range append(slices.Clone(Cheats), forkAgain, stampReadsNow) {
+	for _, c := range append(slices.Clone(Cheats), forkAgain, stampReadsNow, feignSlowLink) {
 		if c.Name == name {
 			return c, nil
 		}

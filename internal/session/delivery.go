@@ -3,6 +3,7 @@ package session
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/cluster"
 	"github.com/lockledger/lockledger/internal/core"
@@ -129,6 +130,7 @@ func (s *Session) advance(c *certified) {
 		if f.Number == last.Frame && f.Number > earlier {
 			s.outbox.pacer.Finished(f.at, s.now)
 			s.link.round = s.now - f.at
+			s.held(time.Duration(c.delivery.Certificate.Median()-f.Sent), s.link.round)
 			s.clock.correct(f.wall, s.env.Wall(), &c.delivery.Certificate)
 		}
 		s.frames[0], s.frames, s.bytes = sentFrame{}, s.frames[1:], s.bytes-f.Size()

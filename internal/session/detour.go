@@ -19,15 +19,18 @@ const (
 	// A session with one request first loses this much in all. Such sessions come in
 	// thousands, and witnesses can compare their writes with their other frames.
 	loneLoss = 1500 * time.Millisecond
+	// One stall makes all the frames in flight late, so it takes more than that.
+	heldFor = 200 * time.Millisecond
 )
 
 type detour struct {
 	lost        time.Duration // to later requests
 	lostAt      time.Duration
 	span, until time.Duration
+	heldSince   time.Duration // see held; zero if the last frame was not
 }
 
-// lose is told of each write that a request sent more than the tolerance later got ahead of.
+// lose begins a detour if one is due. Lead is how much later a request that got ahead of a write was sent.
 func (s *Session) lose(lead time.Duration) {
 	d := &s.detour
 	if s.now-d.lostAt > forgiveAfter {
@@ -37,6 +40,19 @@ func (s *Session) lose(lead time.Duration) {
 	if s.now >= d.until && (s.requests.Len() > 1 || d.lost >= loneLoss) {
 		d.span = min(max(2*d.span, firstDetour), longestDetour)
 		d.until = s.now + d.span
+	}
+}
+
+// held notices a leader that sits on the frames of every busy session, so that few are
+// overtaken. They spend most of their round unstamped. Overload and distance slow the rest of it too.
+func (s *Session) held(unstamped, round time.Duration) {
+	switch d := &s.detour; {
+	case min(unstamped, round) <= s.file.Tolerance || unstamped < round*3/4:
+		d.heldSince = 0
+	case d.heldSince == 0:
+		d.heldSince = s.now
+	case s.now-d.heldSince > heldFor:
+		s.lose(0)
 	}
 }
 

@@ -1,0 +1,178 @@
+package liar_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/cluster"
+	"github.com/lockledger/lockledger/internal/evidence"
+	"github.com/lockledger/lockledger/internal/liar"
+	"github.com/lockledger/lockledger/internal/sim"
+	"github.com/lockledger/lockledger/internal/wire"
+)
+
+// delay makes the matching packets take this much longer, and keeps their order.
+func (w *world) delay(d time.Duration, all ...sim.Match) {
+	w.Drop(append(all, func(p *sim.Packet) bool {
+		w.After(d, func() { w.Deliver(p) })
+		return true
+	})...)
+}
+
+// sent counts the matching packets from now on.
+func (w *world) sent(all ...sim.Match) *int {
+	n := new(int)
+	w.Drop(append(all, func(*sim.Packet) bool { *n++; return false })...)
+	return n
+}
+
+// pickOn has the leader cheat a busy client, and then starts others to overtake it.
+func (w *world) pickOn(cheat string, delay time.Duration) *sim.Client {
+	c, _ := liar.Find(cheat)
+	leader, victim := w.Leader(0), w.busy(1)[0]
+	w.orders[leader] = liar.Orders{Cheat: c, Delay: delay}
+	w.need("the lie", w.Until(time.Second, func() bool { return w.lied[leader] != 0 }))
+	w.busy(2)
+	return victim
+}
+
+func TestALateClientIsFoundFromTheToleranceOn(t *testing.T) {
+	for delay, found := range map[time.Duration]bool{45 * ms: false, 65 * ms: true} {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, sim.Config{})
+			leader := w.Leader(0)
+			w.pickOn("late-client", delay)
+			if deposed := w.Until(2*time.Second, func() bool { return w.Leader(0) != leader }); deposed != found {
+				t.Fatalf("deposed: %v", deposed)
+			}
+			if got := w.charged(w.Witnesses[0], leader, evidence.WithheldFrame) != nil; got != found {
+				t.Errorf("a finding: %v", got)
+			}
+		})
+	}
+}
+
+func TestAFeignedSlowLinkGainsNothing(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	leader, victim := w.Leader(0), w.pickOn("feign-slow-link", 200*ms)
+	w.Run(time.Second)
+	for i := range 20 {
+		if !victim.Acquire(sim.Exclusive(fmt.Sprint("free", i))).AwaitGrant(w.File.Tolerance) {
+			t.Fatalf("write %d waited longer than the tolerance", i)
+		}
+	}
+	if w.clears(); w.Leader(0) != leader {
+		t.Error("the lead changed")
+	}
+}
+
+// To the witnesses, late countersignatures are the same as a leader that keeps its certificates out of the log.
+func TestPuttingOffSightingsCostsTheLead(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	leader := w.Leader(0)
+	w.busy(1)
+	w.Run(100 * ms)
+	w.cheat(leader, "late-client")
+	w.orders[leader] = liar.Orders{Cheat: w.orders[leader].Cheat, Delay: 280 * ms}
+	w.delay(280*ms, sim.To(leader), sim.Is[*wire.Countersigned])
+	// These never wait for an answer, like readers who get theirs at once.
+	for i := range 100 {
+		w.After(time.Duration(i+5)*30*ms, func() { w.client(0).Acquire(sim.Shared(fmt.Sprint("busy", i%8))).Changed = func() {} })
+	}
+	w.need("another leader", w.Until(3*time.Second, func() bool { return w.Leader(0) != leader }))
+	w.clears()
+}
+
+// twoFaced has a worker give the leader and each witness its own version of every frame.
+func (w *world) twoFaced() {
+	c, number := w.AddClient(cluster.Worker, 0), uint64(1)
+	credential, cited := c.Member.Credential, w.Certified(0).Index
+	sign := func(n uint64, sent int64) wire.Frame {
+		f := wire.Frame{Session: 7, Key: credential.Key, Number: n, Sent: sent, Acked: n - 1}
+		if n == 1 {
+			f.Start = &wire.Start{Cited: cited, Lease: time.Minute, Role: credential.Role, Enrolment: credential.Signature}
+		}
+		f.Signature = c.Member.Key.Sign(f.Digest(w.File.ID))
+		return f
+	}
+	var again func()
+	again = func() {
+		c.Send(0, w.Leader(0), new(sign(number, c.Wall()+int64(time.Hour))))
+		for _, n := range w.Witnesses {
+			sent := c.Wall() + w.rng.Int64N(2e9) - 1e9
+			// The leader cannot take the next two together, since their times fall.
+			c.Send(0, n, &wire.Detour{Frames: []wire.Frame{sign(number, sent), sign(number+1, sent)}})
+			c.Send(0, n, &wire.Detour{Frames: []wire.Frame{sign(number+2, sent-1)}})
+			c.Send(0, n, &wire.Detour{Frames: []wire.Frame{sign(number+2, sent), sign(number+3, sent-1)}})
+		}
+		number += 2
+		w.After(30*ms, again)
+	}
+	again()
+}
+
+// In each of these a client on a slow link takes detours, and something else is wrong too.
+func TestDetoursCostAnHonestLeaderNothing(t *testing.T) {
+	for name, trouble := range map[string]func(w *world, slow *sim.Client){
+		"nothing else": func(*world, *sim.Client) {},
+		"overload":     func(w *world, _ *sim.Client) { w.Leader(0).Slow = 400 * ms },
+		"slow witnesses": func(w *world, _ *sim.Client) {
+			for _, n := range w.Witnesses {
+				n.Slow = 100 * ms
+			}
+		},
+		"a far leader":  func(w *world, _ *sim.Client) { w.delay(120*ms, sim.From(w.Witnesses...), sim.To(w.Coordinators...)) },
+		"a far witness": func(w *world, _ *sim.Client) { w.delay(500*ms, sim.From(w.Witnesses[0]), sim.To(w.Coordinators...)) },
+		"a far client":  func(w *world, slow *sim.Client) { w.delay(120*ms, sim.From(slow.Node), sim.To(w.Witnesses...)) },
+		"wrong clocks": func(w *world, _ *sim.Client) {
+			for i := range 20 {
+				w.After(time.Duration(i)*100*ms, func() { w.Clients[i%3].StepWall(time.Duration(i%2*2-1) * 70 * ms << (i % 10)) })
+			}
+			w.Witnesses[1].StepWall(-time.Second)
+		},
+		"lost detours": func(w *world, _ *sim.Client) {
+			for i := range 20 {
+				w.After(time.Duration(i)*100*ms, func() { w.After(10*ms, w.Drop(sim.To(w.Leader(0)), sim.Is[*wire.Detour]).Remove) })
+			}
+		},
+		"large writes": func(w *world, slow *sim.Client) {
+			for i := range 40 {
+				call := slow.Acquire(sim.Exclusive(fmt.Sprint("large", i)))
+				call.Changed = func() {
+					if call.Valid() {
+						call.Commit(strings.Repeat("x", wire.MaxValue))
+					}
+				}
+			}
+		},
+		"a two-faced worker": func(w *world, _ *sim.Client) { w.twoFaced() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, sim.Config{})
+			slow, epoch := w.busy(3)[0], w.Certified(0).Epoch
+			w.delay(200*ms, sim.From(slow.Node), sim.To(w.Coordinators...))
+			passed := w.sent(sim.From(w.Witnesses...), sim.Is[*wire.Detour])
+			w.need("a detour", w.Until(2*time.Second, func() bool { return *passed > 0 }))
+			trouble(w, slow)
+			w.Run(2 * time.Second)
+			if w.clears(); w.Certified(0).Epoch != epoch {
+				t.Error("the epoch changed")
+			}
+		})
+	}
+}
+
+func TestDistanceAloneCausesNoDetour(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	w.delay(60*ms, sim.From(w.Coordinators...))
+	w.delay(60*ms, sim.To(w.Coordinators...))
+	detours := w.sent(sim.Is[*wire.Detour])
+	w.busy(3)
+	if w.Run(3 * time.Second); *detours > 0 || w.commits == 0 {
+		t.Errorf("%d detours and %d commits", *detours, w.commits)
+	}
+}
