@@ -138,7 +138,7 @@ func TestDetoursCostAnHonestLeaderNothing(t *testing.T) {
 				w.After(time.Duration(i)*100*ms, func() { w.After(10*ms, w.Drop(sim.To(w.Leader(0)), sim.Is[*wire.Detour]).Remove) })
 			}
 		},
-		"large writes": func(w *world, slow *sim.Client) {
+		"large writes": func(_ *world, slow *sim.Client) {
 			for i := range 40 {
 				call := slow.Acquire(sim.Exclusive(fmt.Sprint("large", i)))
 				call.Changed = func() {
