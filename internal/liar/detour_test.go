@@ -59,7 +59,8 @@ func TestAFeignedSlowLinkGainsNothing(t *testing.T) {
 	w := newWorld(t, sim.Config{})
 	leader, victim := w.Leader(0), w.pickOn("feign-slow-link", 200*ms)
 	w.Run(time.Second)
-	for i := range 20 {
+	// This outlasts a first detour.
+	for i, end := 0, w.Now()+3*time.Second; w.Now() < end; i++ {
 		if !victim.Acquire(sim.Exclusive(fmt.Sprint("free", i))).AwaitGrant(w.File.Tolerance) {
 			t.Fatalf("write %d waited longer than the tolerance", i)
 		}
@@ -163,6 +164,21 @@ func TestDetoursCostAnHonestLeaderNothing(t *testing.T) {
 				t.Error("the epoch changed")
 			}
 		})
+	}
+}
+
+func TestADetourEndsWithItsCause(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	leader, victim := w.Leader(0), w.pickOn("feign-slow-link", 200*ms)
+	w.Run(time.Second)
+	w.orders[leader] = liar.Orders{}
+	// Rounds are now long enough for a detour to show, though nothing is held.
+	w.delay(30*ms, sim.From(leader), sim.To(victim.Node))
+	detours := w.sent(sim.Is[*wire.Detour], sim.From(victim.Node))
+	w.Run(2500 * ms)
+	before := *detours
+	if w.Run(500 * ms); before == 0 || *detours > before {
+		t.Errorf("%d detours, and then %d", before, *detours-before)
 	}
 }
 

@@ -3,7 +3,6 @@ package session
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/lockledger/lockledger/internal/cluster"
 	"github.com/lockledger/lockledger/internal/core"
@@ -127,10 +126,13 @@ func (s *Session) advance(c *certified) {
 		if f.Number == last.Renewed {
 			s.renew(f.at)
 		}
+		if f.Number > earlier {
+			s.prolong(&f, &c.delivery.Certificate)
+		}
 		if f.Number == last.Frame && f.Number > earlier {
 			s.outbox.pacer.Finished(f.at, s.now)
 			s.link.round = s.now - f.at
-			s.held(time.Duration(c.delivery.Certificate.Median()-f.Sent), s.link.round)
+			s.timeRound(&f, &c.delivery.Certificate)
 			s.clock.correct(f.wall, s.env.Wall(), &c.delivery.Certificate)
 		}
 		s.frames[0], s.frames, s.bytes = sentFrame{}, s.frames[1:], s.bytes-f.Size()

@@ -27,7 +27,7 @@ type detour struct {
 	lost        time.Duration // to later requests
 	lostAt      time.Duration
 	span, until time.Duration
-	heldSince   time.Duration // see held; zero if the last frame was not
+	heldSince   time.Duration // see timeRound; zero if the last frame was not held
 }
 
 // lose begins a detour if one is due. Lead is how much later a request that got ahead of a write was sent.
@@ -43,16 +43,29 @@ func (s *Session) lose(lead time.Duration) {
 	}
 }
 
-// held notices a leader that sits on the frames of every busy session, so that few are
-// overtaken. They spend most of their round unstamped. Overload and distance slow the rest of it too.
-func (s *Session) held(unstamped, round time.Duration) {
+// held reports whether a frame that has just been certified spent longer than least unstamped,
+// and most of its round. Overload and distance slow the rest of a round too.
+func (s *Session) held(f *sentFrame, c *wire.Certificate, least time.Duration) bool {
+	round := s.now - f.at
+	return round > least && time.Duration(c.Median()-f.Sent) > max(least, round*3/4)
+}
+
+// timeRound notices a leader that sits on the frames of every busy session, so that few are overtaken.
+func (s *Session) timeRound(f *sentFrame, c *wire.Certificate) {
 	switch d := &s.detour; {
-	case min(unstamped, round) <= s.file.Tolerance || unstamped < round*3/4:
+	case !s.held(f, c, s.file.Tolerance):
 		d.heldSince = 0
 	case d.heldSince == 0:
 		d.heldSince = s.now
 	case s.now-d.heldSince > heldFor:
 		s.lose(0)
+	}
+}
+
+// prolong keeps a detour going while the direct link still loses to it.
+func (s *Session) prolong(f *sentFrame, c *wire.Certificate) {
+	if d := &s.detour; s.now < d.until && s.held(f, c, s.file.Tolerance/2) {
+		d.until = max(d.until, s.now+firstDetour)
 	}
 }
 
