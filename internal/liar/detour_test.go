@@ -59,6 +59,7 @@ func TestLateWritesAreFoundWithNobodyAhead(t *testing.T) {
 	w := newWorld(t, sim.Config{})
 	leader := w.Leader(0)
 	w.busy(1)
+	w.work(w.client(0), sim.Shared("cold"), 10*ms) // keeps batches coming, and shares no record
 	w.cheat(leader, "late-busy-writes")
 	w.need("another leader", w.Until(2*time.Second, func() bool { return w.Leader(0) != leader }))
 	w.need("the finding", w.charged(w.Witnesses[0], leader, evidence.WithheldFrame) != nil)

@@ -19,7 +19,7 @@ const (
 	// A session with one request first loses this much in all. Such sessions come in
 	// thousands, and witnesses can compare their writes with their other frames.
 	loneLoss = 1500 * time.Millisecond
-	// One stall makes all the frames in flight late, so it takes more than that.
+	// Frames must be held for this long, and one stall counts for a third of it at most.
 	heldFor = 200 * time.Millisecond
 )
 
@@ -27,7 +27,8 @@ type detour struct {
 	lost        time.Duration // to later requests
 	lostAt      time.Duration
 	span, until time.Duration
-	heldSince   time.Duration // see timeRound; zero if the last frame was not held
+	held        time.Duration // time that ended in a held frame, less time that ended in another
+	timedAt     time.Duration
 }
 
 // lose begins a detour if one is due. Lead is how much later a request that got ahead of a write was sent.
@@ -52,12 +53,12 @@ func (s *Session) held(f *sentFrame, c *wire.Certificate, least time.Duration) b
 
 // timeRound notices a leader that sits on the frames of every busy session, so that few are overtaken.
 func (s *Session) timeRound(f *sentFrame, c *wire.Certificate) {
-	switch d := &s.detour; {
-	case !s.held(f, c, s.file.Tolerance):
-		d.heldSince = 0
-	case d.heldSince == 0:
-		d.heldSince = s.now
-	case s.now-d.heldSince > heldFor:
+	d := &s.detour
+	passed := s.now - d.timedAt
+	if d.timedAt = s.now; !s.held(f, c, s.file.Tolerance) {
+		d.held = max(0, d.held-passed)
+	} else if d.held += min(passed, heldFor/3); d.held > heldFor {
+		d.held = 0
 		s.lose(0)
 	}
 }
