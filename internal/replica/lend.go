@@ -40,8 +40,8 @@ type loan struct {
 
 // Lend answers a request for a chunk of a wire.Loan. The owner says whether one may begin, and learns if it did.
 func (r *Replica) Lend(to core.Peer, m *wire.FetchChunk, mayBegin bool) (began bool) {
-	if l := r.loan; l != nil && l.to == to && m.Offset == 0 && len(l.sent) > 0 && l.sent[0].Offset != 0 {
-		r.endLoan() // its borrower starts over
+	if l := r.loan; l != nil && m.Offset == 0 && (l.to != to && mayBegin || l.to == to && len(l.sent) > 0 && l.sent[0].Offset != 0) {
+		r.endLoan() // its borrower has been replaced, or starts over
 	}
 	l := r.loan
 	switch {

@@ -274,3 +274,17 @@ func TestSlowLoanKeepsItsEpochAndItsWaiters(t *testing.T) {
 		waiter.Release()
 	}
 }
+
+func TestLeaderThatSitsOnItsLoansKeepsNoneFromTheNext(t *testing.T) {
+	l := startLarge(t)
+	cheat := l.order[2]
+	l.Drop(sim.To(cheat), sim.Is[*wire.Chunk])
+	l.failFollowers()
+	l.Run(20 * time.Millisecond)
+	for _, w := range l.Witnesses {
+		cheat.Send(0, w, &wire.FetchChunk{Checkpoint: wire.Loan})
+	}
+	l.Run(20 * time.Millisecond)
+	cheat.Kill()
+	l.awaitLead(l.order[3], time.Second, len(l.Witnesses)+1)
+}
