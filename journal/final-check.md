@@ -9,7 +9,7 @@ below, and ran again at 13c0804, which mends four of them. **No run broke P1 to 
 |---|---|---|
 | 1 | **A witness on an old disk took over a minute to rejoin,** where an empty one takes seconds. Under 100,000 batches behind it replayed the log, at about 870 batches a second against 700 new ones. With two in that state and the other three killed, one that returned did not restore service: 20.5 s without a grant. | It refills beyond 10,000 (83a662e). In the same plan both were good 5 and 7 s after starting. |
 | 2 | Below that threshold a witness still gains slowly: it took 8 s to make up for 4 s away. If two others fail meanwhile, grants wait for it: 2.1 and 1.8 s. `status` does not count on a witness that lags. | It [catches up faster](catching-up.md), as measured on one machine. Grants still wait for its replay. |
-| 3 | **`late-writes` beside busy clients earns only a report,** in 0.15 to 0.7 s, and no finding in 5 s: four runs of four. The cheat keeps the lead. `drill lies` gets its finding with six added clients that only read or only write. Probably the busy clients' frames, late behind their own writes, outvote those; that was not confirmed. | **Open.** The report is signed evidence, so P4 holds. The README no longer says that such a coordinator is replaced (13c0804). |
+| 3 | **`late-writes` beside busy clients earns only a report,** in 0.15 to 0.7 s, and no finding in 5 s: four runs of four. The cheat keeps the lead. `drill lies` gets its finding with six added clients that only read or only write. Probably the busy clients' frames, late behind their own writes, outvote those; that was not confirmed. | Clients now take [detours](lateness.md) through the witnesses (70cc41b). These runs were not repeated. |
 | 4 | After 0e3e266, a censored client with one request, in an idle shard, got its finding after 2.22 s if its last round had been slow; before, after 1.36 s. This is from the simulator. | 1.92 s (5727d32), held by `TestSlowRoundsDoNotPutOffAFinding`. |
 | 5 | `drill lies` stopped on "address already in use", on a host whose outgoing ports start at 16384. | Local clusters stay below that (c95d677). |
 | 6 | No test failed if a witness took a batch of another epoch in the middle of a replay. The guard in `urgent` was right, and nothing held it. | `TestNoOpeningInterruptsAReplay` (a6bbc1c) fails without the epoch guard, and when `urgent` takes every message. It calls `urgent` alone and stages no replay. |
