@@ -7,12 +7,15 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/evidence"
+	"github.com/lockledger/lockledger/internal/evidence/gather"
 	"github.com/lockledger/lockledger/internal/inspect"
 	"github.com/lockledger/lockledger/internal/liar"
 	"github.com/lockledger/lockledger/internal/local"
@@ -28,7 +31,7 @@ func TestBrowser(t *testing.T) {
 	}
 	c := must(local.Start(t.Context(), t.TempDir(), local.Options{Witnesses: 3, Command: liar.Command}))
 	t.Cleanup(c.Close)
-	stopLoad := contend(t, c)
+	var stopLoad func()
 	url, stop := serve(t, c.Profile())
 
 	visit := exec.Command("node", "browser/dist/visit.js", url, markup)
@@ -39,11 +42,10 @@ func TestBrowser(t *testing.T) {
 	}
 	for asked.Scan() {
 		switch deed := asked.Text(); deed {
+		case "load":
+			stopLoad = contend(t, c)
 		case "cheat":
-			leader := c.Node(inspect.ShardStatus(t.Context(), memberOf(c.Profile()), 0).Leader)
-			if err := liar.Order(leader.Dir(), liar.Orders{Cheat: must(liar.Find("reads-jump-write"))}); err != nil {
-				t.Error(err)
-			}
+			cheat(t, c)
 		case "stop witnesses":
 			stopLoad()
 			c.Witnesses[0].Kill()
@@ -59,6 +61,38 @@ func TestBrowser(t *testing.T) {
 	}
 	if err := visit.Wait(); err != nil {
 		t.Fatal(err)
+	}
+}
+
+// cheat has whoever leads jump the queue, until one is caught. On a busy machine
+// the lead can change hands, or be nobody's for a moment.
+func cheat(t *testing.T, c *local.Cluster) {
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	reader := memberOf(c.Profile())
+	for ordered := ""; ; time.Sleep(50 * time.Millisecond) {
+		held, err := gather.All(ctx, reader)
+		if err == nil && slices.ContainsFunc(held.Verdicts, func(v *evidence.Verdict) bool { return v.Charge == evidence.JumpedQueue }) {
+			return
+		}
+		if ctx.Err() != nil {
+			t.Errorf("no cheat was caught; the last to be told was %q", ordered)
+			return
+		}
+		s := inspect.ShardStatus(ctx, reader, 0)
+		if !s.Serving || s.Leader == ordered {
+			continue
+		}
+		ordered = s.Leader
+		for _, n := range c.Coordinators {
+			var orders liar.Orders
+			if n.Name == ordered {
+				orders.Cheat = must(liar.Find("reads-jump-write"))
+			}
+			if err := liar.Order(n.Dir(), orders); err != nil {
+				t.Error(err)
+			}
+		}
 	}
 }
 

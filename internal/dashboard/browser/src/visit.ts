@@ -9,6 +9,9 @@ import { chromium } from "playwright-core";
 const [url, record] = process.argv.slice(2);
 assert.ok(url && record);
 
+// Or a test that dies would leave the browser running.
+process.stdin.on("end", () => process.exit(1)).resume();
+
 async function ask(deed: string): Promise<void> {
   console.log(deed);
   await once(process.stdin, "data");
@@ -27,9 +30,12 @@ try {
   await page.goto(url);
   await page.getByLabel("Record").fill("half typed");
   await see("#state.good", "Serving");
+  // Before any load, under which a slow machine earns its honest leader a report.
+  await see("#evidence", "None");
+
+  await ask("load");
   await see("#rate b", /[1-9]/);
   await see("#latency b", /\d m?s/);
-  await see("#evidence", "None");
 
   await ask("cheat");
   await see("#state.warn", "was caught cheating");
