@@ -176,7 +176,9 @@ func TestOutage(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	a := startAgent(t, c.Profile(), roomy, lockledger.WithLease(2*time.Second))
-	watched, sent := a.lock("a", time.Minute), a.lock("b", time.Minute)
+	// This lease must not run out before the commit is sent, however slowly curl starts.
+	patient := startAgent(t, c.Profile(), roomy, lockledger.WithLease(time.Minute))
+	sent, watched := patient.lock("b", time.Minute), a.lock("a", time.Minute)
 	if watched.ValidMs > 3000 {
 		t.Errorf("%d ms are promised, on a lease of 2 s", watched.ValidMs)
 	}
@@ -184,7 +186,7 @@ func TestOutage(t *testing.T) {
 		w.Kill()
 	}
 	// With curl, only the agent keeps the deadline, so its own answer is seen.
-	reply := curl(t, a.socket, "Commit", fmt.Sprintf(`{"grant":%q}`, sent.Grant), "-H", "Connect-Timeout-Ms: 300")
+	reply := curl(t, patient.socket, "Commit", fmt.Sprintf(`{"grant":%q}`, sent.Grant), "-H", "Connect-Timeout-Ms: 300")
 	if reply["code"] != "unknown" {
 		t.Errorf("a commit without an outcome gave %v", reply)
 	}
