@@ -31,20 +31,16 @@ type link struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 
-	// brief makes the writer end whenever it has nothing to send.
-	brief bool
-
 	share     share
 	forgotten bool // the core is to hear no more of it; only the loop touches this
 
-	mu       sync.Mutex
-	wake     sync.Cond
-	queue    []wire.Message
-	finishes []func() // to call before the queue is written
-	queued   int
-	conn     *Conn // nil until connected
-	writing  bool
-	ending   bool // the writer stops once the queue is empty
+	mu        sync.Mutex
+	wake      sync.Cond
+	queue     []wire.Message
+	finishes  []func() // to call before the queue is written
+	queued    int
+	connected bool
+	ending    bool // the writer stops once the queue is empty
 }
 
 func newLink(l *Loop, p core.Peer, id linkID) *link {
@@ -66,7 +62,6 @@ func (k *link) send(m wire.Message, finish func()) {
 		if k.queued += size; finish != nil {
 			k.finishes = append(k.finishes, finish)
 		}
-		k.startWriter()
 	}
 	k.mu.Unlock()
 	if full {
@@ -75,26 +70,13 @@ func (k *link) send(m wire.Message, finish func()) {
 	k.wake.Signal()
 }
 
-// startWriter needs the mutex.
-func (k *link) startWriter() {
-	if k.writing || k.conn == nil {
-		return
-	}
-	k.writing = true
-	k.loop.shell.goroutines.Go(func() {
-		if err := k.write(k.conn); err != nil {
-			k.cancel(err)
-		}
-	})
-}
-
 // end tells the writer to finish, and reports whether there is one.
 func (k *link) end() bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.ending = true
 	k.wake.Signal()
-	return k.writing
+	return k.connected
 }
 
 func (k *link) hangUp() {
@@ -110,9 +92,9 @@ func (k *link) serve(c *Conn) {
 	defer c.Close()
 	context.AfterFunc(k.ctx, func() { c.Close() })
 	k.mu.Lock()
-	k.conn = c
-	k.startWriter()
+	k.connected = true
 	k.mu.Unlock()
+	k.loop.shell.goroutines.Go(func() { k.cancel(k.write(c)) })
 	k.cancel(k.read(c))
 	k.end()
 }
@@ -143,11 +125,6 @@ func (k *link) write(c *Conn) error {
 	for {
 		k.mu.Lock()
 		for len(k.queue) == 0 && !k.ending {
-			if k.brief {
-				k.writing = false
-				k.mu.Unlock()
-				return nil
-			}
 			k.wake.Wait()
 		}
 		batch, k.queue, k.queued = k.queue, batch[:0], 0

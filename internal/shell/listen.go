@@ -25,9 +25,6 @@ const (
 	// Clients may not use the last of the process's open files, which the
 	// store and the links to other servers need.
 	reservedFiles = 2 * maxHandshakes
-	// A writer that waits is quicker to wake than a new one is to start, but each
-	// collection scans its stack. So only this many clients have one.
-	standingWriters = 1024
 
 	acceptPause = 50 * time.Millisecond
 	warnEvery   = 10 * time.Second
@@ -156,7 +153,7 @@ func (l *listener) admit(a arrival, raw net.Conn) {
 	}
 	switch {
 	case err == nil:
-		loop.accept(newConn(t, s, l.shell.member.Credential.Role, peer.Role), peer, peer.Role.IsClient() && len(l.clientSlots) > standingWriters)
+		loop.accept(newConn(t, s, l.shell.member.Credential.Role, peer.Role), peer)
 	case !errors.Is(err, io.EOF) && l.shell.ctx.Err() == nil: // EOF is a port probe, or a dial given up
 		l.warn("refused a connection", "from", raw.RemoteAddr().String(), "error", err)
 	}

@@ -99,9 +99,8 @@ func (l *Loop) dial(k *link, pause time.Duration) {
 }
 
 // accept runs on the link's own goroutine, until the link is over.
-func (l *Loop) accept(c *Conn, p core.Peer, brief bool) {
+func (l *Loop) accept(c *Conn, p core.Peer) {
 	k := newLink(l, p, idOf(p, false))
-	k.brief = brief
 	// These go through the same queue as the link's messages, to stay in order.
 	l.inbox.put(event{call: func() { l.adopt(k) }}, p.Role.IsClient())
 	k.serve(c)
