@@ -9,8 +9,8 @@ import (
 )
 
 // This file keeps the one rule that witnesses hold a leader to: the next batch
-// takes every frame that they have passed on in a Detour, or is full of them.
-// So none is shed, and none waits for a job. The witnesses bound how many come.
+// takes every frame that they have passed on in a Detour. So none is shed,
+// and none waits for a job. The witnesses bound how many come.
 
 func (c *Coordinator) receiveDetour(m *wire.Detour) {
 	if n := len(m.Frames); c.term != nil && n > 0 && c.Ledger.Fit(&m.Frames[n-1]) != ledger.Stamped {
@@ -25,12 +25,9 @@ func (c *Coordinator) takeDetoured() (taken []wire.Frame) {
 		return nil
 	}
 	slices.SortFunc(in.detoured, wire.CompareFrames)
-	frames, n := c.Ledger.Admit(in.detoured), 0
-	for size := 0; n < len(frames) && size < wire.FullBody; n++ {
-		size += len(frames[n].Ops)
-	}
-	in.detoured = frames[n:]
-	for i, valid := range verify.Frames(c.File, c.Shard, frames[:n]) {
+	frames := c.Ledger.Admit(in.detoured)
+	in.detoured = nil
+	for i, valid := range verify.Frames(c.File, c.Shard, frames) {
 		if valid {
 			taken = append(taken, frames[i])
 		}

@@ -202,3 +202,38 @@ func TestDistanceAloneCausesNoDetour(t *testing.T) {
 		t.Errorf("%d detours and %d commits", *detours, w.commits)
 	}
 }
+
+// Large frames with early send times must not crowd out one that the witnesses are timing.
+func TestOneWorkersLargeDetoursCostAnHonestLeaderNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, sim.Config{})
+	w.delay(80*ms, sim.From(w.Witnesses...), sim.To(w.Coordinators...))
+	for i := range 150 {
+		w.After(time.Duration(i)*20*ms, func() { w.client(0).Acquire(sim.Shared("cold")) })
+	}
+	w.Run(time.Second)
+	c, epoch, last := w.AddClient(cluster.Worker, 0), w.Certified(0).Epoch, wire.SessionID(0)
+	credential := c.Member.Credential
+	start := &wire.Start{Cited: w.Certified(0).Index, Lease: time.Minute, Role: credential.Role, Enrolment: credential.Signature}
+	send := func(sent int64, size int, to ...*sim.Node) {
+		last++
+		f := wire.Frame{Session: last, Key: credential.Key, Number: 1, Sent: sent, Start: start, Ops: make([]byte, size)}
+		f.Signature = c.Member.Key.Sign(f.Digest(w.File.ID))
+		for _, n := range to {
+			c.Send(0, n, &wire.Detour{Frames: []wire.Frame{f}})
+		}
+	}
+	for range 12 {
+		for _, n := range w.Witnesses {
+			send(1, 600<<10, n)
+		}
+	}
+	send(c.Wall(), 0, w.Witnesses...)
+	w.Run(time.Second)
+	if w.clears(); w.Certified(0).Epoch != epoch {
+		t.Error("the epoch changed")
+	}
+	if _, stamped := w.Witnesses[0].Witness(0).Ledger.Holder(1); !stamped {
+		t.Error("no large frame was passed on")
+	}
+}

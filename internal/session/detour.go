@@ -16,37 +16,37 @@ const (
 	firstDetour   = 2 * time.Second
 	longestDetour = time.Minute
 	forgiveAfter  = 10 * time.Minute
-	// A session with one request first loses this much in all. Such sessions come in
+	// A session with one request is first delayed this much in all. Such sessions come in
 	// thousands, and witnesses can compare their writes with their other frames.
-	loneLoss = 1500 * time.Millisecond
-	// Frames must be held for this long, and one stall counts for a third of it at most.
-	heldFor = 200 * time.Millisecond
+	loneDelay = 1500 * time.Millisecond
+	// Frames must be late for this long, and one stall counts for a third of it at most.
+	lateFor = 200 * time.Millisecond
 )
 
 type detour struct {
-	lost        time.Duration // to later requests
-	lostAt      time.Duration
+	delay       time.Duration // by later requests
+	delayedAt   time.Duration
 	span, until time.Duration
-	held        time.Duration // time that ended in a held frame, less time that ended in another
+	late        time.Duration // time that ended in a late frame, less time that ended in another
 	timedAt     time.Duration
 }
 
-// lose begins a detour if one is due. Lead is how much later a request that got ahead of a write was sent.
-func (s *Session) lose(lead time.Duration) {
+// delayed begins a detour if one is due. Lead is how much later a request that got ahead of a write was sent.
+func (s *Session) delayed(lead time.Duration) {
 	d := &s.detour
-	if s.now-d.lostAt > forgiveAfter {
+	if s.now-d.delayedAt > forgiveAfter {
 		*d = detour{}
 	}
-	d.lost, d.lostAt = d.lost+lead, s.now
-	if s.now >= d.until && (s.requests.Len() > 1 || d.lost >= loneLoss) {
+	d.delay, d.delayedAt = d.delay+lead, s.now
+	if s.now >= d.until && (s.requests.Len() > 1 || d.delay >= loneDelay) {
 		d.span = min(max(2*d.span, firstDetour), longestDetour)
 		d.until = s.now + d.span
 	}
 }
 
-// held reports whether a frame that has just been certified spent longer than least unstamped,
+// stampedLate reports whether a frame that has just been certified spent longer than least unstamped,
 // and most of its round. Overload and distance slow the rest of a round too.
-func (s *Session) held(f *sentFrame, c *wire.Certificate, least time.Duration) bool {
+func (s *Session) stampedLate(f *sentFrame, c *wire.Certificate, least time.Duration) bool {
 	round := s.now - f.at
 	return round > least && time.Duration(c.Median()-f.Sent) > max(least, round*3/4)
 }
@@ -55,17 +55,17 @@ func (s *Session) held(f *sentFrame, c *wire.Certificate, least time.Duration) b
 func (s *Session) timeRound(f *sentFrame, c *wire.Certificate) {
 	d := &s.detour
 	passed := s.now - d.timedAt
-	if d.timedAt = s.now; !s.held(f, c, s.file.Tolerance) {
-		d.held = max(0, d.held-passed)
-	} else if d.held += min(passed, heldFor/3); d.held > heldFor {
-		d.held = 0
-		s.lose(0)
+	if d.timedAt = s.now; !s.stampedLate(f, c, s.file.Tolerance) {
+		d.late = max(0, d.late-passed)
+	} else if d.late += min(passed, lateFor/3); d.late > lateFor {
+		d.late = 0
+		s.delayed(0)
 	}
 }
 
 // prolong keeps a detour going while the direct link still loses to it.
 func (s *Session) prolong(f *sentFrame, c *wire.Certificate) {
-	if d := &s.detour; s.now < d.until && s.held(f, c, s.file.Tolerance/2) {
+	if d := &s.detour; s.now < d.until && s.stampedLate(f, c, s.file.Tolerance/2) {
 		d.until = max(d.until, s.now+firstDetour)
 	}
 }

@@ -126,7 +126,7 @@ func (s *Session) overtaken(it Certified) {
 	if lead <= s.file.Tolerance {
 		return
 	}
-	s.lose(lead)
+	s.delayed(lead)
 	// Only the last part is known to be the work of the header's leader.
 	if int(it.part) == len(d.Parts)-1 {
 		s.report(evidence.Against(&d.Header, evidence.Overtaken), evidence.Account{Number: it.Ticket, Record: it.Name, Delay: lead}, d)

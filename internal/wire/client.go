@@ -36,9 +36,6 @@ func (a *Appeal) Code(c *codec.Coder) {
 // witness, which times them. Nobody answers it.
 type Detour struct{ Frames []Frame }
 
-// FullBody is the size from which a batch may leave a Detour's frames to the next.
-const FullBody = 1 << 20
-
 // Code implements codec.Format.
 func (d *Detour) Code(c *codec.Coder) { codec.List(c, &d.Frames, (*Frame).Code) }
 

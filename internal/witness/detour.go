@@ -17,20 +17,22 @@ import (
 // This file passes on the frames of sessions that have been overtaken, and holds
 // the leader to stamping them at once. An honest one, however slow, puts them in
 // the next batch that it cuts. So a batch that lacks them after a sighting (see
-// evidence_withheld.go) is a lapse, whatever any worker's clock or link does.
+// evidence_withheld.go) is a miss, whatever any worker's clock or link does.
 
 const (
 	// The leader checks these frames in its own turn, so few may wait for it.
 	maxDetourFrames, maxDetourFramesEach = 1024, 32
-	maxDetourBytes                       = 8 << 20
 	maxDetourJobs                        = 64
+	// All witnesses together hold no more than this, so one batch can take it all.
+	// If some had to wait, one worker's large frames could get an honest leader blamed.
+	maxDetourBytes = 2 << 20
 	// Frames wait this long for those before them, and a session counts as on a detour for as long.
 	detourLife = time.Second
 	// A link can lose messages as it reconnects, so the frames go before each of these.
 	detourSightings = 2
-	// This many lapses make a finding, if they are a tolerance apart and all within lapseMemory.
-	lapsesNeeded = 5
-	lapseMemory  = 30 * time.Second
+	// This many misses make a finding, if they are a tolerance apart and all within missMemory.
+	missesNeeded = 5
+	missMemory   = 30 * time.Second
 	// A leader can put off sightings by logging no certificate, which looks like a bad
 	// link. If frames sent this much later get ahead, it is asked to leave, and not accused.
 	unheardAfter = 200 * time.Millisecond
@@ -46,20 +48,20 @@ type detours struct {
 
 	// These are of one epoch.
 	epoch        wire.Epoch
-	lapses       []time.Duration
+	misses       []time.Duration
 	unheardUntil time.Duration
 }
 
 // detour is a run of one session's frames that the log lacks.
 type detour struct {
-	frames []wire.Frame
-	heard  time.Duration
-	epoch  wire.Epoch // in which they were passed on; zero while the first is not the session's next
-	legs   []leg      // oldest first
+	frames   []wire.Frame
+	heard    time.Duration
+	epoch    wire.Epoch // in which they were passed on; zero while the first is not the session's next
+	passings []passing  // oldest first
 }
 
-// leg times the frames up to last, which were passed on together.
-type leg struct {
+// passing times the frames up to last, which were passed on together.
+type passing struct {
 	last      uint64
 	since     time.Duration
 	wall      int64
@@ -78,7 +80,7 @@ func (w *Witness) receiveDetour(from core.Peer, m *wire.Detour) {
 		}
 		ds.lately[frames[0].Session] = w.now
 	}
-	if frames = w.unstamped(frames); len(frames) == 0 || ds.jobs >= maxDetourJobs || ds.full() {
+	if frames = w.unstamped(frames); len(frames) == 0 || ds.jobs >= maxDetourJobs || !w.detourFits(m.Frames) {
 		return
 	}
 	var err error
@@ -90,7 +92,10 @@ func (w *Witness) receiveDetour(from core.Peer, m *wire.Detour) {
 	})
 }
 
-func (ds *detours) full() bool { return ds.frames >= maxDetourFrames || ds.bytes >= maxDetourBytes }
+func (w *Witness) detourFits(frames []wire.Frame) bool {
+	ds := &w.detours
+	return ds.frames < maxDetourFrames && ds.bytes+wire.Size(&wire.Detour{Frames: frames}) <= maxDetourBytes/len(w.peers)
+}
 
 // count adds frames to those that are held, or with -1 takes them away.
 func (ds *detours) count(frames []wire.Frame, sign int) {
@@ -101,7 +106,7 @@ func (ds *detours) count(frames []wire.Frame, sign int) {
 
 func (w *Witness) extendDetour(frames []wire.Frame) {
 	ds := &w.detours
-	if len(frames) == 0 || ds.full() || w.Ledger.Fit(&frames[0]) == ledger.Never {
+	if len(frames) == 0 || !w.detourFits(frames) || w.Ledger.Fit(&frames[0]) == ledger.Never {
 		return
 	}
 	i, found := slices.BinarySearchFunc(ds.open, frames[0].Session, func(d *detour, id wire.SessionID) int { return cmp.Compare(d.frames[0].Session, id) })
@@ -123,21 +128,21 @@ func (w *Witness) extendDetour(frames []wire.Frame) {
 
 // beginDetour passes on all the frames and times them afresh, if the leader could take them.
 func (w *Witness) beginDetour(d *detour) {
-	if d.epoch, d.legs = 0, nil; w.epoch.opened && w.Ledger.Fit(&d.frames[0]) == ledger.Next {
+	if d.epoch, d.passings = 0, nil; w.epoch.opened && w.Ledger.Fit(&d.frames[0]) == ledger.Next {
 		d.epoch = w.promise()
 		w.passOn(d, d.frames)
 	}
 }
 
 func (w *Witness) passOn(d *detour, frames []wire.Frame) {
-	d.legs = append(d.legs, leg{last: frames[len(frames)-1].Number, since: w.now, wall: w.env.Wall(), after: w.Ledger.Tip().Index})
+	d.passings = append(d.passings, passing{last: frames[len(frames)-1].Number, since: w.now, wall: w.env.Wall(), after: w.Ledger.Tip().Index})
 	w.toLeader(&wire.Detour{Frames: frames})
 }
 
 func (w *Witness) checkDetours(b *replica.Batch) {
 	ds := &w.detours
 	if ds.epoch != w.promise() {
-		ds.epoch, ds.lapses, ds.unheardUntil = w.promise(), nil, 0
+		ds.epoch, ds.misses, ds.unheardUntil = w.promise(), nil, 0
 	}
 	if w.now >= ds.sweepAt {
 		ds.sweepAt = w.now + detourLife
@@ -165,36 +170,36 @@ func (w *Witness) checkDetours(b *replica.Batch) {
 
 // timeDetour is given a batch after which the first of d's frames is still the session's next.
 func (w *Witness) timeDetour(d *detour, b *replica.Batch) {
-	for d.legs[0].last < d.frames[0].Number {
-		d.legs = d.legs[1:]
+	for d.passings[0].last < d.frames[0].Number {
+		d.passings = d.passings[1:]
 	}
 	sighted, again := w.sighted(b), false
-	for i := range d.legs {
-		if l := &d.legs[i]; sighted && b.Parsed.Settles.Position.Index > l.after {
-			l.sightings, l.after, again = l.sightings+1, b.Position.Index, true
+	for i := range d.passings {
+		if p := &d.passings[i]; sighted && b.Parsed.Settles.Position.Index > p.after {
+			p.sightings, p.after, again = p.sightings+1, b.Position.Index, true
 		}
 	}
 	if again {
 		w.toLeader(&wire.Detour{Frames: d.frames})
 	}
 	// The client waited the other half of the tolerance.
-	oldest := &d.legs[0]
+	oldest := &d.passings[0]
 	waited, patience := w.now-oldest.since, max(unheardAfter, w.File.Tolerance)
-	if oldest.sightings >= detourSightings && waited > w.File.Tolerance/2 && len(b.Body) < wire.FullBody {
-		w.lapse(&d.frames[0], waited, &b.Header)
+	if oldest.sightings >= detourSightings && waited > w.File.Tolerance/2 {
+		w.miss(&d.frames[0], waited, &b.Header)
 	}
 	if waited > patience && overtakes(b, oldest.wall+int64(patience)) {
 		w.detours.unheardUntil = w.now + unheardFor
 	}
 }
 
-func (w *Witness) lapse(f *wire.Frame, waited time.Duration, h *wire.Header) {
+func (w *Witness) miss(f *wire.Frame, waited time.Duration, h *wire.Header) {
 	ds := &w.detours
-	if n := len(ds.lapses); n > 0 && w.now-ds.lapses[n-1] < w.File.Tolerance {
+	if n := len(ds.misses); n > 0 && w.now-ds.misses[n-1] < w.File.Tolerance {
 		return
 	}
-	ds.lapses = append(ds.lapses[max(0, len(ds.lapses)+1-lapsesNeeded):], w.now)
-	if len(ds.lapses) == lapsesNeeded && w.now-ds.lapses[0] < lapseMemory {
+	ds.misses = append(ds.misses[max(0, len(ds.misses)+1-missesNeeded):], w.now)
+	if len(ds.misses) == missesNeeded && w.now-ds.misses[0] < missMemory {
 		w.testify(evidence.Against(h, evidence.WithheldFrame), evidence.Account{Session: f.Session, Number: f.Number, Delay: waited}, h)
 	}
 }
