@@ -94,11 +94,11 @@ Three busy clients in the simulator, runs of five with the leader deposed within
 | `late-busy-writes` | 0 | 0 | 1 | 3 | 5 | 5 |
 | `late-most-writes` | 0 | 0 | 0 | 3 | 5 | 5 |
 
-With every client forced onto a detour after 3 ms, 2,537 random simulations gave no lapse against an honest leader.
+With every client forced onto a detour after 3 ms, 2,537 random simulations gave no miss against an honest leader.
 
 ## What is left
 
-- The leader decides when a countersignature enters the log, and may put that off for 3 s. A lapse cannot be shown meanwhile. So a witness
+- The leader decides when a countersignature enters the log, and may put that off for 3 s. A miss cannot be shown meanwhile. So a witness
   that sees a frame overtaken by 200 ms asks for a new leader without a finding. In those simulations that was a witness's
   complaint in 27 runs. I read 14, and each had a cut or a partition shortly before. Only readers know that their certificates came sooner.
 - An appeal's finding needs three sightings, so the same trick puts it off. A client that is never stamped sees no overtaking, and takes no detour.
