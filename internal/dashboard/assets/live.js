@@ -11,7 +11,7 @@ async function load(url, signal) {
 function inUse(part) {
     const selection = getSelection();
     const selected = selection?.type === "Range" && selection.containsNode(part, true);
-    return selected || part.querySelector("a:hover, a:focus-visible") !== null;
+    return selected || part.querySelector("a:hover, :focus-visible") !== null;
 }
 async function refresh() {
     const parts = document.hidden ? [] : await load("./live", AbortSignal.timeout(5000)).catch(() => null);
@@ -20,7 +20,9 @@ async function refresh() {
         const shown = document.getElementById(part.id);
         part.querySelector("details")?.toggleAttribute("open", shown?.querySelector("details")?.open ?? false);
         if (shown && !shown.isEqualNode(part) && !inUse(shown)) {
-            shown.replaceWith(part);
+            // The part itself stays, or a narrow one would lose its scroll position and the focus.
+            shown.className = part.className;
+            shown.replaceChildren(...part.childNodes);
         }
     }
     setTimeout(refresh, 1000);

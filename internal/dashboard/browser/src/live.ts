@@ -13,7 +13,7 @@ async function load(url: string, signal?: AbortSignal): Promise<Element[]> {
 function inUse(part: Element): boolean {
   const selection = getSelection();
   const selected = selection?.type === "Range" && selection.containsNode(part, true);
-  return selected || part.querySelector("a:hover, a:focus-visible") !== null;
+  return selected || part.querySelector("a:hover, :focus-visible") !== null;
 }
 
 async function refresh(): Promise<void> {
@@ -23,7 +23,9 @@ async function refresh(): Promise<void> {
     const shown = document.getElementById(part.id);
     part.querySelector("details")?.toggleAttribute("open", shown?.querySelector("details")?.open ?? false);
     if (shown && !shown.isEqualNode(part) && !inUse(shown)) {
-      shown.replaceWith(part);
+      // The part itself stays, or a narrow one would lose its scroll position and the focus.
+      shown.className = part.className;
+      shown.replaceChildren(...part.childNodes);
     }
   }
   setTimeout(refresh, 1000);

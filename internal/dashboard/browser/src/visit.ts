@@ -62,6 +62,14 @@ try {
 
   await page.setViewportSize({ width: 390, height: 800 });
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
+
+  // A table that is wider than the screen stays where the viewer has put it, through a refresh.
+  const nodes = page.locator("#nodes");
+  await nodes.focus();
+  await nodes.evaluate((card) => card.scrollTo(40, 0));
+  await (await page.$("#nodes table"))?.waitForElementState("hidden");
+  assert.deepEqual(await nodes.evaluate((card) => [card.scrollLeft, card === document.activeElement]), [40, true]);
+
   await page.getByLabel("Record").fill("no\u202esuch");
   await page.keyboard.press("Enter");
   await see("#record h2", '"no\\u202esuch"');
