@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -65,18 +66,29 @@ const (
 	exitUsage   = 2
 )
 
+var shortFlag = regexp.MustCompile(`^unknown flag -[^-]`)
+
 // Main runs the command line of this process, and exits.
 func Main() { os.Exit(execute(os.Args[1:])) }
 
 func execute(args []string) int {
-	if len(args) == 0 {
+	switch {
+	case len(args) == 0:
 		args = []string{"--help"}
+	case args[0] == "help":
+		args = append(args[1:], "--help")
+	case args[0] == "--version":
+		args = []string{"version"}
 	}
 	parsed, err := newParser().Parse(args)
 	if err != nil {
 		name := "lockledger"
 		if bad, ok := errors.AsType[*kong.ParseError](err); ok && bad.Context.Selected() != nil {
 			name = bad.Context.Selected().FullPath()
+			// No command has short flags, so this is a negative value, or belongs to the command of run.
+			if short := shortFlag.FindString(err.Error()); short != "" && len(bad.Context.Selected().Positional) > 0 {
+				err = fmt.Errorf("%s; flags have two dashes, and an argument that starts with one goes after --", short)
+			}
 		}
 		fmt.Fprintf(os.Stderr, "lockledger: %v\nRun `%s --help` for usage.\n", err, name)
 		return exitUsage

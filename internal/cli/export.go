@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/lockledger/lockledger/internal/cluster"
 	"github.com/lockledger/lockledger/internal/dataset"
@@ -32,6 +34,14 @@ type exportCommand struct {
 	Format dataset.Format `enum:",csv,jsonl" default:"" placeholder:"csv|jsonl" help:"By default the file's name decides, and otherwise it is CSV."`
 	JSON   bool           `name:"json" help:"The same as --format jsonl."`
 	Prefix verbatim       `placeholder:"TEXT" help:"Only records whose names start like this."`
+}
+
+// Validate is called by the parser.
+func (c *exportCommand) Validate() error {
+	if slices.Contains([]string{".xlsx", ".xls", ".ods"}, strings.ToLower(filepath.Ext(c.File))) {
+		return fmt.Errorf("%s would not be a workbook; give a name that ends in .csv, which spreadsheets open", c.File)
+	}
+	return nil
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {

@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"os"
+
+	"github.com/lockledger/lockledger/internal/evidence"
 )
 
 func exists(path string) bool {
@@ -18,10 +21,41 @@ func refuseExisting(path string) error {
 	return nil
 }
 
-// openInput takes a dash for standard input.
-func openInput(path string) (io.ReadCloser, error) {
-	if path == "-" {
-		return io.NopCloser(os.Stdin), nil
+// readInput gives read the file, or standard input for a dash. A terminal or a
+// pipe can block for ever, so it does not wait for read once ctx has ended.
+func readInput[T any](ctx context.Context, path string, read func(io.Reader) (T, error)) (none T, err error) {
+	var value T
+	done := make(chan error, 1)
+	go func() {
+		in, err := os.Stdin, error(nil)
+		if path != "-" {
+			if in, err = os.Open(path); err != nil {
+				done <- err
+				return
+			}
+			defer in.Close()
+		}
+		value, err = read(in)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return value, err
+	case <-ctx.Done():
+		return none, context.Cause(ctx)
 	}
-	return os.Open(path)
+}
+
+// readAtMost reads one byte beyond the limit, to show that there is more.
+func readAtMost(ctx context.Context, path string, limit int64) ([]byte, error) {
+	return readInput(ctx, path, func(in io.Reader) ([]byte, error) { return io.ReadAll(io.LimitReader(in, limit+1)) })
+}
+
+// readEvidence also reads a grant's proof.
+func readEvidence(ctx context.Context, path string) ([]byte, error) {
+	content, err := readAtMost(ctx, path, evidence.MaxSize)
+	if len(content) > evidence.MaxSize {
+		return nil, fmt.Errorf("%s is larger than any evidence, %d MiB", path, evidence.MaxSize>>20)
+	}
+	return content, err
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strconv"
 
 	"github.com/lockledger/lockledger/internal/archive"
@@ -58,13 +57,13 @@ type historyCommand struct {
 	Proof string `placeholder:"FILE" help:"A worker's proof of a grant on the record, to hold against the replay."`
 }
 
-func (c *historyCommand) query() (q history.Query, err error) {
+func (c *historyCommand) query(ctx context.Context) (q history.Query, err error) {
 	q.Name, q.Last = string(c.Name), int(c.Last)
 	if q.File, q.Member, err = c.load(); err != nil {
 		return q, err
 	}
 	if c.Proof != "" {
-		content, err := os.ReadFile(c.Proof)
+		content, err := readEvidence(ctx, c.Proof)
 		if err != nil {
 			return q, err
 		}
@@ -79,7 +78,7 @@ func (c *historyCommand) query() (q history.Query, err error) {
 }
 
 func (c *historyCommand) Run(ctx context.Context) error {
-	q, err := c.query()
+	q, err := c.query(ctx)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 
@@ -84,30 +85,13 @@ func (c *importCommand) Run(ctx context.Context) error {
 	}))
 }
 
-func (c *importCommand) read(ctx context.Context) (table *dataset.Table, err error) {
-	in, err := openInput(c.File)
-	if err != nil {
-		return nil, err
-	}
-	defer in.Close()
+func (c *importCommand) read(ctx context.Context) (*dataset.Table, error) {
 	defer showProgress(func() string { return "checking " + c.File })()
-	type outcome struct {
-		table *dataset.Table
-		err   error
-	}
-	done := make(chan outcome, 1)
-	go func() {
-		table, err := dataset.Read(in, dataset.Options{
+	table, err := readInput(ctx, c.File, func(in io.Reader) (*dataset.Table, error) {
+		return dataset.Read(in, dataset.Options{
 			Format: cmp.Or(c.Format, dataset.FormatOf(c.File)), Encoding: c.Encoding, Name: c.NameColumn, Value: c.ValueColumn, NoHeader: c.NoHeader,
 		})
-		done <- outcome{table, err}
-	}()
-	select {
-	case o := <-done:
-		table, err = o.table, o.err
-	case <-ctx.Done():
-		err = context.Cause(ctx)
-	}
+	})
 	if err != nil {
 		return nil, fmt.Errorf("nothing was loaded from %s:\n%w", c.File, err)
 	}

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"io"
 	"os"
 
 	"github.com/lockledger/lockledger"
@@ -57,17 +56,5 @@ func (c *putCommand) value(ctx context.Context) ([]byte, error) {
 	if isTerminal(os.Stdin) {
 		return nil, fmt.Errorf("give the value after %q, or pipe it in", c.Name)
 	}
-	var value []byte
-	read := make(chan error, 1)
-	go func() {
-		var err error
-		value, err = io.ReadAll(io.LimitReader(os.Stdin, lockledger.MaxValue+1))
-		read <- err
-	}()
-	select {
-	case err := <-read:
-		return value, err
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	}
+	return readAtMost(ctx, "-", lockledger.MaxValue)
 }

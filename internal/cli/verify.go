@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"strings"
 	"time"
@@ -82,7 +81,7 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 	if info, err := os.Stat(c.File); err == nil && info.IsDir() {
 		return c.verifyArchive(ctx, f)
 	}
-	content, err := c.read()
+	content, err := readEvidence(ctx, c.File)
 	if err != nil {
 		return err
 	}
@@ -99,18 +98,6 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 		}
 		result.Cluster.print()
 	})
-}
-
-func (c *verifyCommand) read() (content []byte, err error) {
-	in, err := openInput(c.File)
-	if err != nil {
-		return nil, err
-	}
-	defer in.Close()
-	if content, err = io.ReadAll(io.LimitReader(in, evidence.MaxSize+1)); len(content) > evidence.MaxSize {
-		return nil, fmt.Errorf("%s is larger than any evidence, %d MiB", c.File, evidence.MaxSize>>20)
-	}
-	return content, err
 }
 
 func verifyFile(f *cluster.File, content []byte) (*verified, error) {

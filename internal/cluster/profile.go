@@ -9,6 +9,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
+	"syscall"
 
 	"github.com/lockledger/lockledger/internal/durable"
 	"github.com/lockledger/lockledger/internal/sig"
@@ -37,14 +39,14 @@ type Member struct {
 
 // LoadMember reads a profile, and checks that its parts belong together.
 func LoadMember(dir string) (*Member, error) {
+	var key *sig.PrivateKey
 	f, err := Load(filepath.Join(dir, FileName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%q is not a profile, a directory with %s, %s and %s: %w", dir, FileName, KeyName, CertificateName, err)
+	if err == nil {
+		key, err = LoadKey(dir)
 	}
-	if err != nil {
-		return nil, err
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		return nil, fmt.Errorf("%q is not a profile, a directory with %s, %s and %s: %w%s", dir, FileName, KeyName, CertificateName, err, profilesIn(dir))
 	}
-	key, err := LoadKey(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -68,6 +70,21 @@ func LoadMember(dir string) (*Member, error) {
 		return nil, fmt.Errorf("%s is for the key %s, but the key beside it is %s", path, c.Key, key.Public())
 	}
 	return &Member{File: f, Key: key, Credential: c, certificate: func() ([]byte, error) { return der, nil }}, nil
+}
+
+// profilesIn helps whoever has given a local cluster's directory for one of its members'.
+func profilesIn(dir string) string {
+	var names []string
+	entries, _ := os.ReadDir(dir)
+	for _, e := range entries {
+		if _, err := os.Stat(filepath.Join(dir, e.Name(), CertificateName)); err == nil {
+			names = append(names, e.Name())
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return "\nThese directories in it are: " + strings.Join(names, ", ")
 }
 
 // Issue writes the public part of a profile into dir: the cluster file, and

@@ -53,6 +53,9 @@ type File struct {
 // Create starts a file for this user alone.
 func Create(path string) (*File, error) {
 	pending, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o600))
+	if failed, ok := errors.AsType[*fs.PathError](err); ok {
+		failed.Path = path // not the temporary name, which means nothing to the user
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -106,6 +106,9 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 }
 
 func (c *Cluster) open() error {
+	if _, err := os.Stat(filepath.Join(c.dir, cluster.KeyName)); err == nil {
+		return fmt.Errorf("%s has a key, so it is one member's directory and not a cluster's", c.dir)
+	}
 	if err := durable.MakeDir(c.dir); err != nil {
 		return err
 	}
