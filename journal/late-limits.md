@@ -32,4 +32,12 @@ With 16,000 connections each collection held up the leader for about 100 ms. One
 | 25% of the heap | 6 s | 74 ms | 3.1 GiB |
 | 25% more for each 6,000 goroutines | 25 s | 7 ms | 5.9 GiB |
 
-The pauses are rarer, not shorter. Starting a link's writer only when it has something to send would halve the stacks to scan, and was not built.
+The pauses are rarer, not shorter. We thought that ending a link's writer while it has nothing to send would halve the stacks to scan. We built that (5e78fd5), and
+took it out. One run each on five cores, with 16,000 clients, a million records, three witnesses and 1,500 grants a second:
+
+| the leader | stacks scanned | a collection under load | time between them | peak memory | a transfer's p99 |
+|---|---|---|---|---|---|
+| writers wait | 44 MB | 778 ms | 41 s | 2.5 GiB | 145 ms |
+| writers end | 38 MB | 688 and 636 ms | 28 and 22 s | 2.0 GiB | 145 ms |
+
+A waiting writer has a shallow stack. The memory fell mostly because fewer goroutines earn less room, which changing the constant would do as well.

@@ -42,6 +42,7 @@ pseudo-terminal.
   `/proc`. Under the race detector, on two cores of an overloaded machine, the next holder found the daemon in one run
   of three: 150 ms was not enough. Now only the family's `children` lists are read, and both signals come earlier, so
   SIGKILL has the whole margin. That costs a tenth of the lease in how long an outage the command survives.
+- The guard first took each deadline in the order sent, so after a stall it acted on one long since renewed ([chance-failures.md](chance-failures.md)).
 - The pipe was first passed as descriptor 3, which took that from the command (`3<file`). It is now inherited wherever it is.
 - The flag parser passes strings through JSON, which replaces bytes that are not UTF-8. Two different names could have
   shared a lock. Names, values and command lines now bypass it.

@@ -1,0 +1,43 @@
+# Tests that failed by chance
+
+## The problem
+
+A CI run failed because a stopped local cluster could not start again: another test's new cluster had taken one of its ports. An
+`e2e` test had also failed once under load, and its output was lost. One such failure blocks every change, so we looked for the rest.
+
+We read the tests that use processes, sockets or the real clock, and ran their packages about 300 times in all, with and without the race
+detector. Several ran at once on one to three cores, which left a package as little as a third of a core. Every failure's output was kept.
+
+## The port
+
+| cure | result |
+|---|---|
+| Hold the UDP port of the same number | The claim lasted only as long as the process that made the cluster, so a stopped cluster had none. It stays for macOS. |
+| Give each cluster one of 16 million loopback addresses (b9f739c) | Chosen. Nothing needs to be held. |
+
+Tests in `shell` and `follow` also free a port and take it again. In a network namespace with 1,000 ports and eight test processes,
+`TestLinkReturnsWithItsServer` failed 6 times in 600 on 127.0.0.1, and never on its own address (9ca8c23).
+
+## What else was found
+
+| seen | cause | cure |
+|---|---|---|
+| `run` exited with "the lock was lost before the command started", in four transcripts | **The product.** The guard went by the oldest deadline in its pipe, though renewals waited behind it. A guard that was slow to start, or kept from running, stopped a command whose lock was sound. | It reads all that waits before it looks at the deadline (9a3d078). |
+| The test of cuts and restores ran out of time, and the drill's evidence took over 2 s | An idle cluster of seven nodes takes half a core. The two that `e2e` shares ran throughout, even beside the scenarios, which use neither. | They run only while a test uses them, and `TestDrillLies` runs alone (5f6ebfe). On two cores the first test fell from 21 s to 6, of 45 allowed. |
+| `audit --reply-time 1ns` found a commit on time | The test. While an earlier batch awaits its certificate, all of a request's delay can be excused. | A commit is late unless the provider's share is zero, and some commit must be late (c466a57). |
+| The browser test panicked | The test. It took the leader from one status, which names none during a change. | Whoever leads is told to cheat, until there is a proof (69b815e). |
+| The dashboard never said that there was no evidence | Probably a report against a starved, honest leader; the page was not kept. | The test looks before it starts the load. |
+| The agent called a commit aborted, not unknown | The test. Its lease of 2 s ran out while `curl` started. | That commit has a long lease (f8a1a02). |
+
+## What is left
+
+A client that cannot run for most of its lease loses it, as [it should](starved-holder.md). So tests that hold leases on the real clock still fail on a
+machine that is overloaded several times over. The nearest to that edge are the two tests of mass expiry, whose 6,000 requests and
+redials share one process under the race detector. One failed on two cores that a compiler was also using. Their workload and lease are unchanged.
+
+An idle node's cost is spread over its timers: gossip and offers every 20 ms, a synced batch every 50. Failover's speed rests on those, so they stay.
+
+## Wrong guesses
+
+- We expected a refused client to miss the TLS alert now and then, behind a reset. It did not in 1,500 runs.
+- We expected a node that is started just after `kill -9` to find its key still locked. It already waits 2 s for that.
