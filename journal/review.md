@@ -115,3 +115,31 @@ errors, and nothing said how to set up the audit's unit.
   cannot be dropped because their sizes feed back-pressure. Starting from the newest checkpoint would save time and show little
   of a quiet record. The real mend is an index by record at the witnesses, which would be their word and no proof.
 - `backup` and `export` look for an existing file when they start, so of two that run at once under one name the later wins.
+
+# A third review: the worker's path again, and detours, loans and divided checks
+
+Each fault had a failing test before its mend. None gave a wrong value or a false "nothing was written".
+
+| found | mend | test |
+|---|---|---|
+| Nothing bounded a session's open tickets. A worker that leaked grants and died left one part, and so one item of a checkpoint, of any size. By the limits in the code, past 64 MiB no node could refill, and past 256 MiB every witness would stop. | 100,000 tickets, and a long part is saved in pieces. | `TestSessionThatNeverReleasesIsRefusedUntilItDoes`, `TestLongPartIsSavedInShortChunks` |
+| A transfer that waited on a later shard through ten minutes cut off asked for its home again while it held the pin. It deadlocked for good with another. | It ends with `ErrLost`. | `TestTransferWhoseSessionsAreForgottenDeadlocksWithNobody` |
+| In an outage, a client kept every call that had timed out unsent. | Each appeal drops them. | `TestCallsThatEndInAnOutageTakeNoMemory` |
+| A batch took 1 MiB of detoured frames, earliest first. One worker's burst kept another frame waiting, and an honest leader was deposed in 0.2 s. | Witnesses hold only what one batch can take. That also ends a cheat's gain from padding batches. | `TestOneWorkersLargeDetoursCostAnHonestLeaderNothing` |
+| One clock 230 ms fast, and 250 ms from leader to witnesses, gave 37 epochs in 20 s and a third of the commits. | A coordinator's allowance doubles each time that it loses the lead so: 2 epochs. | `TestAFastClockAndASlowLeaderCauseNoStormOfEpochs` |
+| A leader that took a loan from every witness and stopped left none for its successor. | The awaited leader's loan replaces it. | `TestLeaderThatSitsOnItsLoansKeepsNoneFromTheNext` |
+
+`Commit` after `Close` gave `ErrLost`, which says to try again, and now gives `ErrClosed`. That one was found by reading.
+
+A witness cannot tell a fast clock behind a slow link from a favoured client behind a feigned one. Demanding two sessions that get
+ahead was dropped on paper: two wrong clocks would still make a storm, and a cheat could favour one client without limit.
+
+Reading found no fault in Once ids, in what decides `ErrUnknownOutcome`, in the division of signature checks, or in asking ahead for log.
+A loan is a snapshot at the last certified batch, and only coordinators load one.
+
+## Left
+
+- Nothing bounds the sessions of one key. Each may leave 16 MiB or more unacknowledged on every node for ten minutes.
+- Values that grow while a session waits for them can make a part that no message holds. Only that session is stuck.
+- A transfer keeps its locks on healthy shards for as long as it waits, with a receipt, on a shard that is down or out of its reach.
+- A run of frames over a witness's share of 2 MiB takes no detour, so the delay of large commits is bounded only by appeals.

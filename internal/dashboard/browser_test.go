@@ -72,6 +72,9 @@ func cheat(t *testing.T, c *local.Cluster) {
 	reader := memberOf(c.Profile())
 	for ordered := ""; ; time.Sleep(50 * time.Millisecond) {
 		held, err := gather.All(ctx, reader)
+		if err == nil && ordered == "" && slices.ContainsFunc(held.Verdicts, func(v *evidence.Verdict) bool { return v.Kind == evidence.KindProof }) {
+			t.Error("an honest leader has been convicted under load")
+		}
 		if err == nil && slices.ContainsFunc(held.Verdicts, func(v *evidence.Verdict) bool { return v.Charge == evidence.JumpedQueue }) {
 			return
 		}

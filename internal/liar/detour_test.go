@@ -237,3 +237,18 @@ func TestOneWorkersLargeDetoursCostAnHonestLeaderNothing(t *testing.T) {
 		t.Error("no large frame was passed on")
 	}
 }
+
+// Behind a long backlog, the frames of a fast clock look like later ones that get ahead.
+func TestAFastClockAndASlowLeaderCauseNoStormOfEpochs(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, sim.Config{})
+	epoch := w.Certified(0).Epoch
+	w.delay(250*ms, sim.From(w.Coordinators...), sim.To(w.Witnesses...))
+	w.busy(3)[0].StepWall(230 * ms)
+	detours := w.sent(sim.From(w.Witnesses...), sim.Is[*wire.Detour])
+	w.Run(20 * time.Second)
+	// Each coordinator may lose the lead once, and on such a link a change takes two epochs.
+	if w.clears(); *detours == 0 || int(w.Certified(0).Epoch-epoch) > 2*len(w.Coordinators) {
+		t.Errorf("%d detours, and %d more epochs", *detours, w.Certified(0).Epoch-epoch)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/lockledger/lockledger/internal/evidence"
 	"github.com/lockledger/lockledger/internal/ledger"
 	"github.com/lockledger/lockledger/internal/replica"
+	"github.com/lockledger/lockledger/internal/sig"
 	"github.com/lockledger/lockledger/internal/verify"
 	"github.com/lockledger/lockledger/internal/wire"
 )
@@ -45,12 +46,16 @@ type detours struct {
 	jobs          int
 	lately        map[wire.SessionID]time.Duration
 	sweepAt       time.Duration
+	allowed       map[sig.PublicKey]allowance // by coordinator
 
 	// These are of one epoch.
 	epoch        wire.Epoch
 	misses       []time.Duration
 	unheardUntil time.Duration
 }
+
+// allowance stands in for unheardAfter, for a coordinator that has lately lost the lead by it.
+type allowance struct{ patience, until time.Duration }
 
 // detour is a run of one session's frames that the log lacks.
 type detour struct {
@@ -184,7 +189,7 @@ func (w *Witness) timeDetour(d *detour, b *replica.Batch) {
 	}
 	// The client waited the other half of the tolerance.
 	oldest := &d.passings[0]
-	waited, patience := w.now-oldest.since, max(unheardAfter, w.File.Tolerance)
+	waited, patience := w.now-oldest.since, w.detourPatience()
 	if oldest.sightings >= detourSightings && waited > w.File.Tolerance/2 {
 		w.miss(&d.frames[0], waited, &b.Header)
 	}
@@ -207,4 +212,23 @@ func (w *Witness) miss(f *wire.Frame, waited time.Duration, h *wire.Header) {
 // unheard reports whether the leader goes on stamping as if it did not hear this witness.
 func (w *Witness) unheard() bool {
 	return w.detours.epoch == w.promise() && w.now < w.detours.unheardUntil
+}
+
+func (w *Witness) detourPatience() time.Duration {
+	if a := w.detours.allowed[w.epoch.leader.Key]; w.now < a.until {
+		return a.patience
+	}
+	return max(unheardAfter, w.File.Tolerance)
+}
+
+// allowLonger is called as an epoch ends. Behind a slow link, a fast clock makes
+// every leader look unheard, and would otherwise end one epoch after another.
+func (w *Witness) allowLonger() {
+	if !w.unheard() {
+		return
+	}
+	if w.detours.allowed == nil {
+		w.detours.allowed = map[sig.PublicKey]allowance{}
+	}
+	w.detours.allowed[w.epoch.leader.Key] = allowance{2 * w.detourPatience(), w.now + lateAgainAfter}
 }

@@ -76,6 +76,7 @@ func (w *Witness) raise(e wire.Epoch, leader wire.Leader, why string) {
 	if w.asks() {
 		w.askedInVain()
 	}
+	w.allowLonger()
 	seal := wire.Seal{
 		Shard: w.Shard, Epoch: e, Witness: uint8(w.me), Leader: leader, Tip: w.Ledger.Tip(),
 		Good: w.good(), Emptied: w.vote.Emptied, Roll: w.roll(),
