@@ -65,7 +65,7 @@ func TestOneWitnessFindsOneFalseSignatureBehindMACs(t *testing.T) {
 		w.need("service", w.serves())
 		leader := w.Leader(0)
 		w.sendAhead(w.Witnesses[i], 32, forged)
-		w.Run(600 * ms)
+		w.Run(300 * ms)
 		if proved := w.proved(leader, w.Witnesses...); proved != (forged >= 0) || (w.Leader(0) != leader) != proved {
 			t.Errorf("false frame %d: proved %v, and %v leads after %v", forged, proved, w.Leader(0), leader)
 		}

@@ -148,12 +148,23 @@ func (w *Witness) due() (due []*unchecked) {
 		turn := min((before+all-u.Index%all)%all, maxTurns)
 		if !w.good() {
 			turn = maxTurns
+		} else if turn > 1 && !w.peerLists(u.Index) {
+			turn = 1 // by then any peer that has the batch has said so, and there is no other to wait for
 		}
 		if w.now-u.since >= time.Duration(turn)*turnLasts || u.Index+uncheckedSpan/2 <= w.Ledger.Tip().Index {
 			due = append(due, u)
 		}
 	}
 	return due[:min(len(due), batchesPerJob)]
+}
+
+func (w *Witness) peerLists(index uint64) bool {
+	for n := range w.peers {
+		if slices.Contains(w.peers[n].Unchecked, index) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkSignatures runs at the pace of gossip, one job at a time.
