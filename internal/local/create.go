@@ -42,7 +42,7 @@ func CreateAs(dir string, o Options, owner *sig.PrivateKey, amend func(*cluster.
 	if err := cluster.CheckSize(witnesses, coordinators, shards); err != nil {
 		return err
 	}
-	addresses, err := freeAddresses(witnesses + coordinators)
+	addresses, err := freeAddresses(loopback.NewHost(), witnesses+coordinators)
 	if err != nil {
 		return err
 	}
@@ -135,11 +135,10 @@ func claim(address string) error {
 	return tcp.Close()
 }
 
-func freeAddresses(n int) ([]string, error) {
+func freeAddresses(host string, n int) ([]string, error) {
 	var (
 		addresses []string
 		busy      error
-		host      = loopback.NewHost()
 	)
 	for range 10 * n {
 		address := fmt.Sprintf("%s:%d", host, lowestPort+rand.IntN(highestPort-lowestPort+1))

@@ -1,11 +1,16 @@
 package local
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/lockledger/lockledger/internal/loopback"
+)
 
 func TestClustersThatHaveNotStartedShareNoPort(t *testing.T) {
-	seen := map[string]bool{}
+	// One address for all, as on macOS. On their own addresses they could never clash.
+	host, seen := loopback.NewHost(), map[string]bool{}
 	for range 100 {
-		addresses, err := freeAddresses(7)
+		addresses, err := freeAddresses(host, 7)
 		if err != nil {
 			t.Fatal(err)
 		}
