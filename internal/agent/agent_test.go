@@ -178,12 +178,16 @@ func TestOutage(t *testing.T) {
 	a := startAgent(t, c.Profile(), roomy, lockledger.WithLease(2*time.Second))
 	// This lease must not run out before the commit is sent, however slowly curl starts.
 	patient := startAgent(t, c.Profile(), roomy, lockledger.WithLease(time.Minute))
-	sent, watched := patient.lock("b", time.Minute), a.lock("a", time.Minute)
+	sent, beside, watched := patient.lock("b", time.Minute), a.lock("c", time.Minute), a.lock("a", time.Minute)
 	if watched.ValidMs > 3000 {
 		t.Errorf("%d ms are promised, on a lease of 2 s", watched.ValidMs)
 	}
 	for _, w := range c.Witnesses {
 		w.Kill()
+	}
+	// The watcher must be told though a commit of its session has no outcome. On a slow machine the lease ends first.
+	if code := curl(t, a.socket, "Commit", fmt.Sprintf(`{"grant":%q}`, beside.Grant), "-H", "Connect-Timeout-Ms: 300")["code"]; code != "unknown" && code != "aborted" {
+		t.Errorf("a commit near the lease's end gave %v", code)
 	}
 	// With curl, only the agent keeps the deadline, so its own answer is seen.
 	reply := curl(t, patient.socket, "Commit", fmt.Sprintf(`{"grant":%q}`, sent.Grant), "-H", "Connect-Timeout-Ms: 300")
