@@ -338,6 +338,6 @@ func (it *item) codeRecord(c *codec.Coder) {
 	c.Bytes(&value)
 	if c.Require(len(value) <= wire.MaxValue, "value too large"); c.Reading() && c.Err() == nil {
 		t.setValue(r, value)
-		r.head = r.last.Hash(t.name(r))
+		r.headless = true // edit hashes it, so that a load need not hash every record
 	}
 }

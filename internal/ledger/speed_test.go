@@ -201,3 +201,15 @@ func BenchmarkSnapshot(b *testing.B) {
 	b.ReportMetric(float64(size)/float64(*records), "bytes/record")
 	b.ReportMetric(float64(u.Maxrss>>10), "peak-MiB")
 }
+
+// BenchmarkLoad's operation is loading a whole snapshot, as after a start or from a loan.
+func BenchmarkLoad(b *testing.B) {
+	t := filled(b)
+	file, chunks := cluster.Generate(1, 5, 2, 1).File, save(b, t.Ledger)
+	for b.Loop() {
+		if _, err := load(file, 0, chunks); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N**records), "ns/record")
+}
