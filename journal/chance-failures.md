@@ -27,6 +27,7 @@ Tests in `shell` and `follow` also free a port and take it again. In a network n
 | `audit --reply-time 1ns` found a commit on time | The test. While an earlier batch awaits its certificate, all of a request's delay can be excused. | A commit is late unless the provider's share is zero, and some commit must be late (c466a57). |
 | The browser test panicked | The test. It took the leader from one status, which names none during a change. | Whoever leads is told to cheat, until there is a proof (69b815e). |
 | The dashboard never said that there was no evidence | Probably a report against a starved, honest leader; the page was not kept. | The test looks before it starts the load. |
+| After that change the browser test failed 19 times in 24, on a fast machine only | The test. It followed the first of the hottest records, from a list up to 5 s old and so from before the load. | It waits for the loaded record to head the list, and prints the page when it fails. |
 | The agent called a commit aborted, not unknown | The test. Its lease of 2 s ran out while `curl` started. | That commit has a long lease (f8a1a02). |
 
 ## What is left

@@ -21,7 +21,14 @@ const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"
 const browser = await chromium.launch({ executablePath });
 try {
   const page = await browser.newPage();
-  const see = (selector: string, hasText: string | RegExp) => page.locator(selector, { hasText }).first().waitFor();
+  const see = async (selector: string, hasText: string | RegExp) => {
+    try {
+      await page.locator(selector, { hasText }).first().waitFor();
+    } catch (error) {
+      console.error(`${page.url()} shows:\n${await page.locator("body").innerText()}`);
+      throw error;
+    }
+  };
   const faults: string[] = [];
   page.on("pageerror", (error) => faults.push(error.message));
   page.on("console", (message) => message.type() === "error" && faults.push(message.text()));
@@ -52,6 +59,8 @@ try {
   await page.getByRole("link", { name: "Earlier" }).click();
   await see("#timeline", /wrote version \d+/);
 
+  // The list is seconds old, and may be from before the load.
+  await see("#hottest tr:nth-child(2) a", record);
   // The name is markup, and must be text wherever it appears.
   await page.locator("#hottest a").first().click();
   await see("#record h2", /at version [1-9]/);
