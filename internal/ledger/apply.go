@@ -17,6 +17,7 @@ const (
 	// Hashing so many entries takes as long as waking another thread to do it.
 	entriesPerHelper = 192
 	maxHelpers       = 2
+	entriesPerDraft  = 256
 )
 
 // work is what applying one batch needs. Its memory serves the next batch too.
@@ -26,6 +27,7 @@ type work struct {
 	session *session // whose frame is running
 	sent    int64    // that frame's send time
 	heads   []head
+	drafted int // how many of heads are in drafts
 	parts   []partWork
 	spare   []*wire.PartWriter
 	room    int // in spare
@@ -87,13 +89,34 @@ func (l *Ledger) beginPart(s *session) {
 // answer adds an outcome to s's part.
 func (l *Ledger) answer(s *session, op uint64, a wire.Answer) { l.touch(s).Outcome(op, a) }
 
+// hashDrafts has another goroutine hash the latest entries while the batch goes on.
+func (w *work) hashDrafts() {
+	if len(w.heads)-w.drafted < entriesPerDraft {
+		return
+	}
+	var drafts []wire.Draft
+	var last *wire.PartWriter
+	for _, h := range w.heads[w.drafted:] {
+		if h.part != last {
+			drafts, last = append(drafts, h.part.Draft()), h.part
+		}
+	}
+	w.drafted = len(w.heads)
+	go func() {
+		for i := range drafts {
+			drafts[i].Hash()
+		}
+	}()
+}
+
 // finish closes the batch's parts and builds its tree.
 func (l *Ledger) finish() *Result {
 	w := &l.work
 	slices.SortFunc(w.parts, func(a, b partWork) int { return cmp.Compare(a.id, b.id) })
 	result := &Result{Parts: make([]Part, len(w.parts)), Grants: w.grants, Parcels: w.takeParcels()}
 	leaves := make([]sig.Hash, len(w.parts), merkle.Room(len(w.parts)+len(result.Parcels)))
-	share(len(w.parts), min(len(w.heads)/entriesPerHelper, maxHelpers), func(i int) {
+	unhashed := len(w.heads) - w.drafted + 2*len(w.parts) // a stamp and a root for each
+	share(len(w.parts), min(unhashed/entriesPerHelper, maxHelpers), func(i int) {
 		s := w.parts[i].session
 		l.endPart(s)
 		result.Parts[i], leaves[i] = Part{s.stamp, s.key, s.unacked}, wire.PartLeaf(s.root)

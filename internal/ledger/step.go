@@ -130,7 +130,7 @@ func (l *Ledger) setHeads() {
 		h.record.head, h.record.headless = h.part.Hash(h.leaf), false
 	}
 	clear(w.heads)
-	w.heads = w.heads[:0]
+	w.heads, w.drafted = w.heads[:0], 0
 }
 
 // queue returns r's queue, which it may have to be lent first.

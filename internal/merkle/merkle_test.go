@@ -38,6 +38,21 @@ func TestAgreesWithTransparencyDev(t *testing.T) {
 	}
 }
 
+func TestGrowingAgreesWithNew(t *testing.T) {
+	var g merkle.Growing
+	var leaves []sig.Hash
+	for size := range 140 {
+		leaves = append(leaves, merkle.Leaf([]byte{byte(size)}))
+		g.Reset()
+		for _, leaf := range leaves[1:] {
+			g.Add(leaf)
+		}
+		if got, want := g.Root(leaves[0]), merkle.New(slices.Clone(leaves)).Root(); got != want {
+			t.Fatalf("%d leaves: root %v, want %v", len(leaves), got, want)
+		}
+	}
+}
+
 func TestPathFitsOnlyItsOwnLeafAndSides(t *testing.T) {
 	var leaves []sig.Hash
 	for i := range 21 {
