@@ -36,6 +36,8 @@ func (l Lock) prefix() string {
 
 func (l Lock) check() error {
 	switch limit := MaxName - len(l.prefix()); {
+	case l.name == "" && l.once:
+		return fmt.Errorf("%w: an empty Once id", ErrInvalid)
 	case l.name == "":
 		return fmt.Errorf("%w: an empty name", ErrInvalid)
 	case len(l.name) > limit:

@@ -46,6 +46,16 @@ func testCurl(t *testing.T, c *local.Cluster) {
 	if reply := fmt.Sprint(curl(t, socket, "Get", `{"names": ["curl"]}`)); !strings.Contains(reply, "bytes:MTAw") {
 		t.Errorf("read back %s", reply)
 	}
+	if reply := curl(t, socket, "get", `{}`); reply["code"] != "unimplemented" {
+		t.Errorf("a misspelt call gave %v", reply)
+	}
+	if reply := fmt.Sprint(curl(t, socket, "Acquire", `{"exclusive": ["curl"], "once": ""}`)); !strings.Contains(reply, "an empty Once id") {
+		t.Errorf("an empty id gave %s", reply)
+	}
+	asForm := exec.Command("curl", "-sS", "--unix-socket", socket, "http://agent/lockledger.v1.Agent/Get", "-d", `{"names": ["curl"]}`)
+	if out, err := asForm.CombinedOutput(); err != nil || !strings.Contains(string(out), "Content-Type: application/json") {
+		t.Errorf("without a content type: %v: %q", err, out)
+	}
 }
 
 func testDeadCaller(t *testing.T, c *local.Cluster) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/subtle"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"strings"
@@ -30,13 +31,12 @@ type Listener struct {
 // returns when the client can be closed without taking a lock from under one.
 func Serve(ctx context.Context, l *Listener, client *lockledger.Client, limits Limits) error {
 	s := &service{client, newHolds(limits)}
-	mux := http.NewServeMux()
-	mux.Handle(agentpb.NewAgentHandler(s,
+	_, calls := agentpb.NewAgentHandler(s,
 		connect.WithReadMaxBytes(maxMessage), connect.WithCompression("gzip", nil, nil),
 		connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(withCodes))))
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(withCodes)))
 	server := &http.Server{
-		Handler: l.guard(mux), ReadHeaderTimeout: 10 * time.Second, Protocols: new(http.Protocols),
+		Handler: l.guard(explain(calls)), ReadHeaderTimeout: 10 * time.Second, Protocols: new(http.Protocols),
 		// If waiters could use up a connection's streams, the holder's Commit would never get through.
 		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 3*limits.Grants + 100},
 	}
@@ -68,6 +68,29 @@ func (l *Listener) guard(next http.Handler) http.Handler {
 		}
 		w.Header().Set("Connection", "close")
 		_ = refuse.Write(w, r, connect.NewError(connect.CodeUnauthenticated, errors.New("send the agent's token as Authorization: Bearer TOKEN")))
+	})
+}
+
+// explain answers the two commonest mistakes by hand, for which connect gives no JSON.
+func explain(next http.Handler) http.Handler {
+	known := map[string]bool{}
+	var names []string
+	methods := agentpb.File_agent_proto.Services().Get(0).Methods()
+	for i := range methods.Len() {
+		names = append(names, string(methods.Get(i).Name()))
+		known["/"+agentpb.AgentName+"/"+names[i]] = true
+	}
+	unknown := fmt.Errorf("no such call; post to /%s/ and one of %s", agentpb.AgentName, strings.Join(names, ", "))
+	refuse := connect.NewErrorWriter()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch kind := r.Header.Get("Content-Type"); {
+		case !known[r.URL.Path]:
+			_ = refuse.Write(w, r, connect.NewError(connect.CodeUnimplemented, unknown))
+		case kind == "" || kind == "application/x-www-form-urlencoded" || strings.HasPrefix(kind, "text/plain"):
+			_ = refuse.Write(w, r, connect.NewError(connect.CodeInvalidArgument, errors.New("post JSON, with Content-Type: application/json")))
+		default:
+			next.ServeHTTP(w, r)
+		}
 	})
 }
 
