@@ -5,12 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/alecthomas/kong"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/cluster"
 	"github.com/lockledger/lockledger/internal/inspect"
+	"github.com/lockledger/lockledger/internal/witness"
 )
 
 // This file holds what get, put and run share.
@@ -31,25 +34,26 @@ func (v *verbatim) Decode(ctx *kong.DecodeContext) error {
 // WaitFlags is embedded by the commands that take one lock.
 type WaitFlags struct {
 	ProfileFlag
-	Timeout time.Duration `xor:"wait" placeholder:"DURATION" help:"Exit with 75 if the lock is not granted in this time. The default is to wait."`
-	NoWait  bool          `xor:"wait" help:"Exit with 75 if the lock cannot be granted at once."`
+	Timeout *time.Duration `xor:"wait" placeholder:"DURATION" help:"Exit with 75 if the lock is not granted in this time. The default is to wait."`
+	NoWait  bool           `xor:"wait" help:"Exit with 75 if the lock cannot be granted at once."`
 }
 
 var errTimeout = errors.New("timed out")
 
 // acquire returns a grant, and the client to close afterwards.
 func (f WaitFlags) acquire(ctx context.Context, name string, lock lockledger.Lock, options ...lockledger.Option) (*lockledger.Client, *lockledger.Grant, error) {
+	// Zero means "at once" to flock(1), and "never" to timeout(1).
+	if f.Timeout != nil && *f.Timeout <= 0 {
+		return nil, nil, errors.New("--timeout must be above zero; leave it out to wait, or give --no-wait")
+	}
 	member, err := f.member()
 	if err != nil {
 		return nil, nil, err
 	}
-	if f.Timeout < 0 {
-		return nil, nil, errors.New("--timeout cannot be negative")
-	}
 	ctx, stop := inspect.WhileServing(ctx, member, int(member.File.ShardOf([]byte(name))))
 	defer stop()
-	if f.Timeout > 0 {
-		ctx, stop = context.WithTimeoutCause(ctx, f.Timeout, errTimeout)
+	if f.Timeout != nil {
+		ctx, stop = context.WithTimeoutCause(ctx, *f.Timeout, errTimeout)
 		defer stop()
 	}
 	client, err := f.open(ctx, options...)
@@ -57,15 +61,32 @@ func (f WaitFlags) acquire(ctx context.Context, name string, lock lockledger.Loc
 		return nil, nil, explain(ctx, name, err)
 	}
 	take := client.Acquire
-	if f.NoWait {
+	enclosed := f.Timeout == nil && !f.NoWait && heldByEnclosingRun(ctx, member, name)
+	if f.NoWait || enclosed {
 		take = client.TryAcquire
 	}
 	grant, err := take(ctx, lock)
 	if err != nil {
 		client.Close()
+		if enclosed && errors.Is(err, lockledger.ErrBusy) {
+			return nil, nil, exitWith(exitBusy, fmt.Errorf("%q is held by the `lockledger run` that started this command, "+
+				"so it would wait for ever; give run a name of its own", name))
+		}
 		return nil, nil, explain(ctx, name, err)
 	}
 	return client, grant, nil
+}
+
+// heldByEnclosingRun asks a witness, since the variables of run may be from
+// another cluster, or have outlived their lock.
+func heldByEnclosingRun(ctx context.Context, member *cluster.Member, name string) bool {
+	if os.Getenv("LOCKLEDGER_NAME") != name {
+		return false
+	}
+	locks, err := inspect.Lock(ctx, member, name)
+	return err == nil && len(locks.Records) > 0 && slices.ContainsFunc(locks.Records[0].Tickets, func(t witness.Ticket) bool {
+		return t.Session == os.Getenv("LOCKLEDGER_SESSION")
+	})
 }
 
 func explain(ctx context.Context, name string, err error) error {
@@ -81,7 +102,16 @@ func explain(ctx context.Context, name string, err error) error {
 
 // ProofFlag is embedded by the commands that can save a proof.
 type ProofFlag struct {
-	Proof string `placeholder:"FILE" help:"Save the proof here, for lockledger verify."`
+	Proof string `placeholder:"FILE" help:"Save the proof in this new file, for lockledger verify."`
+}
+
+// check comes before the lock is asked for, so that a refusal has written nothing.
+// It lets through a device, and the empty file that mktemp makes.
+func (p ProofFlag) check() error {
+	if info, err := os.Stat(p.Proof); err == nil && (info.IsDir() || info.Mode().IsRegular() && info.Size() > 0) {
+		return refuseExisting(p.Proof)
+	}
+	return nil
 }
 
 func (p ProofFlag) save(g *lockledger.Grant) error {

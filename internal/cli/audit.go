@@ -67,6 +67,7 @@ func (c *auditCommand) Validate() error {
 
 // audited is the JSON of audit, and of verify for an archive.
 type audited struct {
+	File    string        `json:"file,omitempty"`
 	Valid   bool          `json:"valid"`
 	Kind    string        `json:"kind,omitempty"`
 	Cluster *trusted      `json:"cluster,omitempty"`

@@ -3,9 +3,13 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/lockledger/lockledger/internal/cluster"
+	"github.com/lockledger/lockledger/internal/durable"
 	"github.com/lockledger/lockledger/internal/sig"
 )
 
@@ -60,11 +64,31 @@ func (c *enrolCommand) Run() error {
 			return err
 		}
 	}
-	if err := f.Issue(c.Out, owner, c.Key, role); err != nil {
+	if err := c.issue(f, owner, role); err != nil {
 		return err
 	}
 	fmt.Printf("Enrolled the %s %s.\nCopy the files in %s beside its key.\n", role, c.Key, c.Out)
 	return nil
+}
+
+// issue notes a client's role in the owner's directory, and refuses to lower it.
+// Each incarnation has its own notes, since a restore voids all certificates.
+func (c *enrolCommand) issue(f *cluster.File, owner *sig.PrivateKey, role cluster.Role) error {
+	note := filepath.Join(c.Owner, fmt.Sprint("enrolled-", f.Incarnation), c.Key.String())
+	text, err := os.ReadFile(note)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if has, err := cluster.ParseRole(strings.TrimSpace(string(text))); err == nil && has > role {
+		return fmt.Errorf("this key has the role %s, which a new certificate would not cancel; bar it with `lockledger revoke`, and enrol a new key", has)
+	}
+	if err := f.Issue(c.Out, owner, c.Key, role); err != nil || !role.IsClient() {
+		return err
+	}
+	if err := durable.MakeDir(filepath.Dir(note)); err != nil {
+		return err
+	}
+	return durable.WriteFile(note, fmt.Appendln(nil, role), 0o600)
 }
 
 // addCoordinator appends, since the log knows coordinators by position. The

@@ -27,7 +27,8 @@ func readInput[T any](ctx context.Context, path string, read func(io.Reader) (T,
 	var value T
 	done := make(chan error, 1)
 	go func() {
-		in, err := os.Stdin, error(nil)
+		var err error
+		in := os.Stdin
 		if path != "-" {
 			if in, err = os.Open(path); err != nil {
 				done <- err

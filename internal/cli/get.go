@@ -36,6 +36,9 @@ type shownRecord struct {
 }
 
 func (c *getCommand) Run(ctx context.Context) error {
+	if err := c.check(); err != nil {
+		return err
+	}
 	name := string(c.Name)
 	client, g, err := c.acquire(ctx, name, lockledger.Shared(name))
 	if err != nil {

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -42,8 +41,8 @@ type initCommand struct {
 	Witness     []nodeFlag    `sep:"none" placeholder:"NAME,HOST:PORT,KEY[,SITE]" help:"A witness. Those with the same SITE split that site's shards between them. A cluster has an odd number of sites, from 3 to 15."`
 	Coordinator []nodeFlag    `sep:"none" placeholder:"NAME,HOST:PORT,KEY" help:"A coordinator."`
 	Shards      int           `default:"1" help:"From 1 to 64. It cannot be changed later."`
-	Retention   time.Duration `placeholder:"1h" help:"How long a Once id is remembered."`
-	Tolerance   time.Duration `placeholder:"50ms" help:"How far later requests may get ahead of a write before that counts against the coordinator."`
+	Retention   time.Duration `default:"1h" help:"How long a Once id is remembered."`
+	Tolerance   time.Duration `default:"50ms" help:"How far later requests may get ahead of a write before that counts against the coordinator."`
 
 	Dir string `placeholder:"DIR" help:"A witness's directory, in which to make the first data."`
 }
@@ -141,7 +140,7 @@ func (c *initCommand) plan() (*cluster.File, error) {
 		}
 	}
 	f := cluster.New(coordinators, sites, c.Shards)
-	f.Retention, f.Tolerance = cmp.Or(c.Retention, f.Retention), cmp.Or(c.Tolerance, f.Tolerance)
+	f.Retention, f.Tolerance = c.Retention, c.Tolerance
 	return f, nil
 }
 

@@ -26,6 +26,9 @@ type putCommand struct {
 }
 
 func (c *putCommand) Run(ctx context.Context) error {
+	if err := c.check(); err != nil {
+		return err
+	}
 	name := string(c.Name)
 	value, err := c.value(ctx)
 	if err != nil {
@@ -56,5 +59,10 @@ func (c *putCommand) value(ctx context.Context) ([]byte, error) {
 	if isTerminal(os.Stdin) {
 		return nil, fmt.Errorf("give the value after %q, or pipe it in", c.Name)
 	}
-	return readAtMost(ctx, "-", lockledger.MaxValue)
+	value, err := readAtMost(ctx, "-", lockledger.MaxValue)
+	if err == nil && len(value) == 0 {
+		// That is what a failed command leaves in a pipeline.
+		return nil, fmt.Errorf("standard input is empty, so nothing was written; to write an empty value, give '' after %q", c.Name)
+	}
+	return value, err
 }

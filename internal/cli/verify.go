@@ -22,19 +22,20 @@ func init() {
 	register(command{
 		name: "verify", group: groupDisputes, order: 20, flags: &verifyCommand{},
 		summary: "Check evidence, a grant's proof or an audit's archive offline, and say what it shows.",
-		detail:  "It needs only the cluster file, and talks to nobody. It exits 0 if the file verifies.",
-		example: "lockledger verify --cluster cluster/cluster.json evidence/proof-fork-8c0f3b1e52a7d694.evidence",
+		detail:  "It needs only the cluster file, and talks to nobody. It exits 0 if every file verifies.",
+		example: "lockledger verify --cluster cluster/cluster.json evidence/*",
 	})
 }
 
 type verifyCommand struct {
 	JSONFlag
-	Cluster string `required:"" placeholder:"FILE" help:"The cluster file."`
-	File    string `arg:"" help:"Evidence, the bytes of Grant.Proof, or an archive's directory. A dash reads standard input."`
+	Cluster string   `required:"" placeholder:"FILE" help:"The cluster file."`
+	Files   []string `arg:"" name:"file" sep:"none" help:"Evidence, the bytes of Grant.Proof, or an archive's directory. A dash reads standard input."`
 }
 
 // verified is the JSON of verify. A grant's proof has the kind "grant".
 type verified struct {
+	File    string   `json:"file"`
 	Valid   bool     `json:"valid"`
 	Problem string   `json:"problem,omitempty"`
 	Kind    string   `json:"kind,omitempty"`
@@ -78,18 +79,35 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if info, err := os.Stat(c.File); err == nil && info.IsDir() {
-		return c.verifyArchive(ctx, f)
+	var failed error
+	for n, path := range c.Files {
+		if len(c.Files) > 1 && !c.JSON {
+			fmt.Printf("\n%s:\n", oneWord(path))
+		}
+		err := c.verify(ctx, f, path)
+		if err != nil && (n == len(c.Files)-1 || ctx.Err() != nil) {
+			return err
+		}
+		if err != nil { // said at once, under the file's name
+			failed = exitWith(exitFailure, err)
+		}
 	}
-	content, err := readEvidence(ctx, c.File)
+	return failed
+}
+
+func (c *verifyCommand) verify(ctx context.Context, f *cluster.File, path string) error {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return c.verifyArchive(ctx, f, path)
+	}
+	content, err := readEvidence(ctx, path)
 	if err != nil {
 		return err
 	}
 	result, err := verifyFile(f, content)
 	if err != nil {
-		return errors.Join(c.report(verified{Problem: err.Error()}, func() {}), fmt.Errorf("%s does not verify: %w", c.File, err))
+		return errors.Join(c.report(verified{File: path, Problem: err.Error()}, func() {}), fmt.Errorf("%s does not verify: %w", path, err))
 	}
-	result.Cluster = newTrusted(f)
+	result.File, result.Cluster = path, newTrusted(f)
 	return c.report(result, func() {
 		if result.Verdict != nil {
 			printVerdict(result.Verdict)
@@ -157,14 +175,14 @@ func printEntries(entries []provenEntry) {
 	fmt.Println("The order was checked against the entry before each grant. Older history rests on those witnesses' word.")
 }
 
-func (c *verifyCommand) verifyArchive(ctx context.Context, file *cluster.File) error {
+func (c *verifyCommand) verifyArchive(ctx context.Context, file *cluster.File, path string) error {
 	a := audit.New(file, audit.Terms{})
-	err := auditArchive(ctx, a, c.File, file)
+	err := auditArchive(ctx, a, path, file)
 	if err = errors.Join(err, a.Forged()); err != nil {
-		err = fmt.Errorf("%s does not verify: %w", c.File, err)
+		err = fmt.Errorf("%s does not verify: %w", path, err)
 	}
 	result := newAudited(a.Report(), err)
-	result.Kind, result.Cluster, result.Report = "archive", newTrusted(file), nil
+	result.File, result.Kind, result.Cluster, result.Report = path, "archive", newTrusted(file), nil
 	return errors.Join(err, c.report(result, func() {
 		if printRuns(result.Runs); err == nil {
 			fmt.Println("Valid archive. Every batch was signed by a coordinator, certified by a majority of witnesses, and keeps the lock rules.")

@@ -2,6 +2,9 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"os"
+	"strconv"
 
 	"github.com/lockledger/lockledger/internal/cluster"
 	"github.com/lockledger/lockledger/internal/node"
@@ -22,6 +25,10 @@ type witnessCommand struct {
 }
 
 func (c *witnessCommand) Run(ctx context.Context) error {
+	// Children inherit the variable, so only a match shows that this is a unit's own command.
+	if c.Vouch && os.Getenv("SYSTEMD_EXEC_PID") == strconv.Itoa(os.Getpid()) {
+		return errors.New("--vouch is for one start, and a unit would repeat it on any disk; take it out of the unit, and run the witness by hand")
+	}
 	return c.serve(ctx, cluster.Witness, func() error {
 		return node.RunWitness(ctx, c.Dir, node.Options{Vouch: c.Vouch, Listen: c.Listen, Admin: c.Admin})
 	})

@@ -81,13 +81,9 @@ test("both agree on a real proof", async () => {
   const stopped = once(up, "exit");
   try {
     for await (const line of createInterface(up.stdout)) if (line.startsWith("ready")) break;
-    for (const value of ["100", "75"]) {
-      run(
-        lockledger,
-        ["put", "--profile", join(home, "worker"), "--timeout=30s", "--proof", proof, "acct/1", value],
-        0,
-      );
-    }
+    const put = ["put", "--profile", join(home, "worker"), "--timeout=30s", "acct/1"];
+    run(lockledger, [...put, "100"], 0);
+    run(lockledger, [...put, "75", "--proof", proof], 0);
   } finally {
     up.kill();
     await stopped;
