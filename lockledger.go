@@ -31,8 +31,8 @@ var (
 	ErrUnavailable = session.ErrUnavailable
 	// ErrTooLarge means that a request is beyond a limit.
 	ErrTooLarge = errors.New("lockledger: too large")
-	// ErrDenied means that the profile's role forbids the request, or that the
-	// session has been evicted or its key revoked.
+	// ErrDenied means that the profile's role forbids the request, that the
+	// session has been evicted or its key revoked, or that the key has too many sessions.
 	ErrDenied = session.ErrDenied
 	// ErrUnknownOutcome means that a commit was sent and its certified outcome
 	// has not arrived. It is saved whole or not at all; [Once] makes a retry safe.

@@ -137,9 +137,9 @@ ahead was dropped on paper: two wrong clocks would still make a storm, and a che
 Reading found no fault in Once ids, in what decides `ErrUnknownOutcome`, in the division of signature checks, or in asking ahead for log.
 A loan is a snapshot at the last certified batch, and only coordinators load one.
 
+The bounds on one key, and on values that grow under a waiter, came after this review: [bounds.md](bounds.md).
+
 ## Left
 
-- Nothing bounds the sessions of one key. Each may leave 16 MiB or more unacknowledged on every node for ten minutes.
-- Values that grow while a session waits for them can make a part that no message holds. Only that session is stuck.
 - A transfer keeps its locks on healthy shards for as long as it waits, with a receipt, on a shard that is down or out of its reach.
 - A run of frames over a witness's share of 2 MiB takes no detour, so the delay of large commits is bounded only by appeals.

@@ -59,7 +59,7 @@ func (rs *routes) queue(f *flight, certificate wire.Certificate) {
 	for i := range f.result.Parts {
 		p := &f.result.Parts[i]
 		r := rs.bySession[address{p.Session, p.Key}]
-		if r == nil || p.Seq <= r.sent {
+		if r == nil || p.Dropped || p.Seq <= r.sent {
 			continue
 		}
 		after := r.sent

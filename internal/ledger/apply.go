@@ -26,6 +26,7 @@ type work struct {
 	ahead   ahead
 	session *session // whose frame is running
 	sent    int64    // that frame's send time
+	full    bool     // that frame's key has no room for requests
 	heads   []head
 	drafted int // how many of heads are in drafts
 	parts   []partWork
@@ -42,13 +43,14 @@ type partWork struct {
 
 func (l *Ledger) apply(body *wire.Body) *Result {
 	l.begin()
-	before, was := l.time, l.uptime.total
+	before, age, was := l.time, l.age, l.uptime.total
 	if body.Settles != nil {
 		l.time = max(l.time, body.Settles.Certificate.Time())
 		l.age += min(l.time-before, maxAgeStep)
 		l.uptime.advance(body.Settles.Certificate.Time())
 	}
 	l.run(body.Frames)
+	l.work.session = nil
 	for i := range body.Carried {
 		l.unpack(&body.Carried[i])
 	}
@@ -57,6 +59,9 @@ func (l *Ledger) apply(body *wire.Body) *Result {
 	}
 	if len(body.Notices) > 0 {
 		l.expire(body.Notices)
+	}
+	if age/maxAgeStep != l.age/maxAgeStep {
+		l.dropSilent()
 	}
 	result := l.finish()
 	if every := int64(wire.ForgetAfter / 10); before/every != l.time/every {
@@ -119,11 +124,12 @@ func (l *Ledger) finish() *Result {
 	share(len(w.parts), min(unhashed/entriesPerHelper, maxHelpers), func(i int) {
 		s := w.parts[i].session
 		l.endPart(s)
-		result.Parts[i], leaves[i] = Part{s.stamp, s.key, s.unacked}, wire.PartLeaf(s.root)
+		result.Parts[i], leaves[i] = Part{Stamp: s.stamp, Key: s.key, Unacked: s.unacked}, wire.PartLeaf(s.root)
 	})
 	l.setHeads()
-	for _, p := range w.parts {
+	for i, p := range w.parts {
 		w.spare, w.room, p.session.part = append(w.spare, p.session.part), w.room+p.session.part.Room(), nil
+		result.Parts[i].Dropped = !p.session.weigh(0)
 	}
 	for i := range result.Parcels {
 		leaves = append(leaves, result.Parcels[i].Leaf())
@@ -143,6 +149,7 @@ func (l *Ledger) endPart(s *session) {
 	part, s.root = s.part.End(&s.stamp)
 	s.unacked = append(s.unacked, part)
 	s.backlog += len(part)
+	s.unread += len(part) + lengthOfAPart
 	s.active = l.time
 }
 

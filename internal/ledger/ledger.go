@@ -22,6 +22,8 @@ type Ledger struct {
 	// Meanwhile, if set, is called every few dozen operations of a batch. It may
 	// ask which batches the ledger has, and nothing else.
 	Meanwhile func()
+	// MaxSessions is wire.MaxSessions, which a test may lower on every node.
+	MaxSessions int
 
 	file  *cluster.File
 	shard uint16
@@ -34,6 +36,7 @@ type Ledger struct {
 	idle     []uint32 // queues that no record has
 	sweep    slot
 	sessions map[wire.SessionID]*session
+	accounts map[sig.PublicKey]*account
 	revoked  map[sig.PublicKey]bool
 	carried  []uint64 // by shard, the latest batch from which a parcel has come
 
@@ -56,12 +59,13 @@ type counters struct {
 // New returns the state before a shard's first batch.
 func New(file *cluster.File, shard uint16) *Ledger {
 	l := &Ledger{
-		file: file, shard: shard,
+		file: file, shard: shard, MaxSessions: wire.MaxSessions,
 		counters: counters{tickets: uint64(file.Incarnation)<<48 + 1},
 		chain:    []wire.Position{{}},
 		seed:     maphash.MakeSeed(),
 		queues:   make([]queue, 1),
 		sessions: map[wire.SessionID]*session{},
+		accounts: map[sig.PublicKey]*account{},
 		revoked:  map[sig.PublicKey]bool{},
 	}
 	l.table.init()
@@ -120,6 +124,8 @@ type Part struct {
 	Key sig.PublicKey
 	// Unacked holds the parts that the client has not acknowledged, ending with this one.
 	Unacked [][]byte
+	// Dropped parts must not be delivered. They may be too long, and their grants may lack their values.
+	Dropped bool
 }
 
 // Deliver returns the ith part, with those before it that come after seq.

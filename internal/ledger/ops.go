@@ -17,9 +17,13 @@ func (l *Ledger) take(u *upcoming, hashes []uint64) {
 	w := &l.work
 	switch {
 	case u.frame != nil:
+		if w.session != nil {
+			w.session.charge(0)
+		}
 		if w.session, w.sent = l.accept(u.frame), u.frame.Sent; w.sent > l.time+maxSendLead {
 			w.sent = 0
 		}
+		w.full = w.session.dropped || w.session.account.bytes > maxKeyBytes || w.session.account.tickets >= maxKeyTickets
 	case u.broken:
 		l.answer(w.session, u.op.Number, wire.Nonsense)
 	default:
@@ -81,7 +85,7 @@ func (l *Ledger) acquire(s *session, op *wire.Op, hashes []uint64) wire.Answer {
 }
 
 func (l *Ledger) refusal(s *session, op *wire.Op, hashes []uint64) wire.Answer {
-	if s.backlog+s.part.Size() > maxBacklog || s.tickets+len(op.Claims) > maxTickets {
+	if s.backlog+s.part.Size() > maxBacklog || s.tickets+len(op.Claims) > maxTickets || l.work.full {
 		return wire.Overloaded
 	}
 	for i, wanted := range op.Claims {

@@ -95,6 +95,7 @@ func (l *Ledger) remember(s *session, op uint64, at int64, legs wire.Legs) {
 	}
 	l.touch(s)
 	s.backlog += len(now.legs) - len(was.legs)
+	s.legs += len(now.legs) - len(was.legs)
 	s.keep(op, now)
 	l.onUndo(func() { s.keep(op, was) })
 }

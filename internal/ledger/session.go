@@ -20,6 +20,7 @@ const (
 
 type session struct {
 	sessionState
+	account    *account
 	requests   opmap.Map[request]
 	part       *wire.PartWriter      // set while a batch that touches the session is applied
 	remembered map[uint64]remembered // by the number of the home's request
@@ -37,6 +38,11 @@ type sessionState struct {
 	active  int64 // log time of the last part
 	unacked [][]byte
 	backlog int   // bytes in unacked and remembered, and the weight of waiting claims
+	unread  int   // bytes in unacked, as a delivery has them
+	legs    int   // bytes in remembered
+	charged usage // to its account
+	heard   int64 // the log's age at the last frame
+	dropped bool
 	tickets int   // open
 	orphans int   // among requests
 	citedAt int64 // uptime at the last Cite
@@ -68,6 +74,7 @@ const (
 	Early              // an earlier frame of its session is missing
 	Stamped            // the log has it
 	Never              // its session is forgotten or unusable
+	Crowded            // it would start a session, and its key has too many
 )
 
 // Fit places a frame.
@@ -80,8 +87,11 @@ func (l *Ledger) Fit(f *wire.Frame) Fit {
 	case s == nil && l.time == 0:
 		return Early
 	case s == nil:
+		if a := l.accounts[f.Key]; a != nil && a.sessions >= l.MaxSessions {
+			return Crowded
+		}
 		return Next
-	case s.key != f.Key || s.stamp.Seq > f.Acked+maxUnacked:
+	case s.key != f.Key || s.dropped || s.stamp.Seq > f.Acked+maxUnacked:
 		return Never
 	case f.Number <= s.stamp.Frame:
 		return Stamped
@@ -110,16 +120,17 @@ func (l *Ledger) accept(f *wire.Frame) *session {
 	if s == nil {
 		s = new(session)
 		s.stamp.Session, s.key, s.start = f.Session, f.Key, *f.Start
-		l.sessions[f.Session] = s
-		l.onUndo(func() { delete(l.sessions, s.stamp.Session) })
+		l.addSession(s)
+		l.onUndo(func() { l.removeSession(s) })
 	}
 	l.touch(s)
-	s.stamp.Frame = f.Number
+	s.stamp.Frame, s.heard = f.Number, l.age
 	if !l.barred(s) {
 		s.stamp.Renewed = f.Number
 	}
 	for len(s.unacked) > 0 && s.stamp.Seq-uint64(len(s.unacked)) < f.Acked {
 		s.backlog -= len(s.unacked[0])
+		s.unread -= len(s.unacked[0]) + lengthOfAPart
 		s.unacked = s.unacked[1:]
 	}
 	return s
@@ -186,10 +197,10 @@ func (l *Ledger) Renewable(id wire.SessionID, key sig.PublicKey) (wire.Silent, b
 
 // forget drops idle sessions, and raises the floor so that their frames cannot return.
 func (l *Ledger) forget() {
-	for id, s := range l.sessions {
+	for _, s := range l.sessions {
 		if s.requests.Len()+len(s.remembered) == 0 && l.time-s.active > int64(wire.ForgetAfter) && !l.citedLately(s) {
-			delete(l.sessions, id)
-			l.onUndo(func() { l.sessions[id] = s })
+			l.removeSession(s)
+			l.onUndo(func() { l.addSession(s) })
 			l.floor = max(l.floor, s.start.Cited+1)
 		}
 	}

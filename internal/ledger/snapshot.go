@@ -180,6 +180,13 @@ func (ld *Loader) Ledger() (*Ledger, error) {
 	}
 	var claims []*claim
 	for _, s := range l.sessions {
+		for _, part := range s.unacked {
+			s.unread += len(part) + lengthOfAPart
+		}
+		for _, m := range s.remembered {
+			s.legs += len(m.legs)
+		}
+		s.charge(0)
 		for _, req := range s.requests.Sorted() {
 			for i := range req.claims {
 				claims = append(claims, &req.claims[i])
@@ -258,11 +265,17 @@ func (it *item) codeSession(c *codec.Coder) {
 	c.Fixed(s.key[:])
 	s.start.Code(c)
 	c.Bool(&s.evicted)
+	c.Bool(&s.dropped)
+	codec.U64(c, &s.heard)
 	codec.U64(c, &s.lastOp)
 	codec.U64(c, &s.active)
 	backlog := int64(s.backlog)
 	codec.U64(c, &backlog)
-	s.backlog, it.l.sessions[s.stamp.Session] = int(backlog), s
+	if c.Reading() {
+		c.Require(it.l.sessions[s.stamp.Session] == nil, "session repeated")
+		s.backlog = int(backlog)
+		it.l.addSession(s)
+	}
 	it.codeCites(c, &s.cites)
 	codec.U64(c, &s.citedAt)
 	requests := s.requests.Sorted()

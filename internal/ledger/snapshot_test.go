@@ -216,7 +216,7 @@ func TestSessionThatNeverReleasesIsRefusedUntilItDoes(t *testing.T) {
 	}
 }
 
-// Values may grow while a session waits for them, so nothing bounds the part that grants them.
+// Values may grow while a session waits for them, so the part that grants them can fill a message.
 func TestLongPartIsSavedInShortChunks(t *testing.T) {
 	l := newLog(t)
 	writer, reader, names := l.Worker(1), l.Worker(2), mostNames()

@@ -19,7 +19,7 @@ type claim = lock.Place[owner]
 type owner struct {
 	request *request
 	slot    slot
-	weight  uint32 // what its grant will add to the session's parts, while it waits
+	weight  uint32 // what its grant will add to the session's parts, beyond a fixed size, while it waits
 }
 
 func (l *Ledger) record(c *claim) *record { return l.table.at(c.Owner.slot) }
@@ -36,9 +36,9 @@ func (l *Ledger) draw(c *claim, sent int64) {
 	l.tickets++
 	kind := l.queue(r).Join(&r.last.After, c, sent)
 	if kind == lock.Queued {
-		c.Owner.weight = r.valueLen
+		c.Owner.weight = r.valueLen + uint32(r.nameLen)
 	}
-	l.enter(r, kind, c, predecessor, int(c.Owner.weight))
+	l.enter(r, kind, c, predecessor, l.table.value(r), int(c.Owner.weight))
 }
 
 // leave closes a ticket. Only a Written step uses the value.
@@ -53,7 +53,7 @@ func (l *Ledger) leave(c *claim, kind lock.Kind, value []byte) {
 		weight = -int(c.Owner.weight)
 	}
 	l.queue(r).Leave(&r.last.After, c)
-	l.enter(r, kind, c, nil, weight)
+	l.enter(r, kind, c, nil, nil, weight)
 	l.returnQueue(r)
 }
 
@@ -65,7 +65,14 @@ func (l *Ledger) wake(req *request) {
 		for c := q.Due(&r.last.After); c != nil; c = q.Due(&r.last.After) {
 			_, undo := l.edit(c)
 			q.Grant(&r.last.After)
-			l.enter(r, lock.Granted, c, &undo.last, -int(c.Owner.weight))
+			value := l.table.value(r)
+			if len(value) > shortValue {
+				s := c.Owner.request.session
+				if l.touch(s); !s.weigh(len(value)) {
+					value = nil // no leaf has it, so the root is the same
+				}
+			}
+			l.enter(r, lock.Granted, c, &undo.last, value, -int(c.Owner.weight))
 		}
 	}
 }
@@ -100,12 +107,12 @@ func (l *Ledger) replaceValue(r *record, u *stepUndo, value []byte) {
 
 // enter makes the entry for a step that has changed r's summary. The weight is
 // the step's change to the session's backlog.
-func (l *Ledger) enter(r *record, kind lock.Kind, c *claim, predecessor *wire.Link, weight int) {
+func (l *Ledger) enter(r *record, kind lock.Kind, c *claim, predecessor *wire.Link, value []byte, weight int) {
 	w, req, e := &l.work, c.Owner.request, &r.last
 	e.Step = lock.Step{Kind: kind, Mode: c.Mode, Ticket: c.Ticket}
 	e.Session, e.Op, e.Prev = req.session.stamp.Session, req.op, r.head
 	part := l.touch(req.session)
-	w.heads = append(w.heads, head{r, part, part.Entry(e, l.table.name(r), predecessor, l.table.value(r))})
+	w.heads = append(w.heads, head{r, part, part.Entry(e, l.table.name(r), predecessor, value)})
 	r.touched, r.headless = l.age, true
 	req.session.backlog += weight
 	if kind.Grants() {

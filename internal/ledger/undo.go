@@ -74,6 +74,7 @@ func (l *Ledger) Undo() {
 		l.undoStep(j, &j.steps[i])
 	}
 	for _, u := range j.sessions {
+		u.session.account.replace(u.session.charged, u.was.charged)
 		u.session.sessionState = u.was
 	}
 	for _, undo := range slices.Backward(j.others) {

@@ -87,6 +87,7 @@ func (s *Session) accept(from core.Peer, c *certified) {
 	s.stepLease() // a lease that has run out stays lost, whatever renews it now
 	changed := s.outbox.changed[:0]
 	for i := skip; i < len(c.parts); i++ {
+		s.unacked += len(c.delivery.Parts[i])
 		for j, it := range c.parts[i].All {
 			item := Certified{it, Source{c.delivery, int32(i), int32(j)}}
 			r, err := s.note(item)

@@ -85,7 +85,7 @@ type sentFrame struct {
 
 // frame signs the session's next frame and keeps it until it is certified.
 func (s *Session) frame(ops []byte) *wire.Frame {
-	s.number++
+	s.number, s.unacked = s.number+1, 0
 	credential, wall := &s.Member.Credential, s.env.Wall()
 	f := &wire.Frame{
 		Shard: s.Shard, Session: s.stamp.Session, Key: credential.Key, Number: s.number,

@@ -2,6 +2,8 @@ package session
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/cluster"
@@ -35,6 +37,9 @@ const (
 	// Patience is how long callers wait for a cluster that certifies nothing.
 	Patience = 30 * time.Second
 )
+
+var errCrowded = fmt.Errorf("%w: this profile's key has %d sessions, and each is kept for %v after its last use; reuse clients, or enrol more keys",
+	ErrDenied, wire.MaxSessions, wire.ForgetAfter)
 
 type link struct {
 	leader  int
@@ -114,7 +119,7 @@ func (s *Session) Disconnected(p core.Peer) {
 func (s *Session) receiveLead(from core.Peer, m *wire.Lead) {
 	l := &s.link
 	if from.Role == cluster.Witness && m.Refused == s.stamp.Session {
-		s.refused(from.N)
+		s.refused(from.N, m.Crowded)
 	}
 	if from.Role == cluster.Witness && m.Index > l.settled {
 		l.settled, l.moved = m.Index, true
@@ -190,13 +195,23 @@ func (s *Session) resend() {
 }
 
 // refused needs f+1, because a witness that lags may not know the session yet.
-func (s *Session) refused(witness int) {
+func (s *Session) refused(witness int, crowded bool) {
 	if s.refusals == nil {
 		s.refusals = map[int]bool{}
 	}
-	if s.refusals[witness] = true; len(s.refusals) >= s.file.Shards[s.Shard].Quorum() {
-		s.restart(errors.New("the cluster does not know the session"))
+	if s.refusals[witness] = true; len(s.refusals) < s.file.Shards[s.Shard].Quorum() {
+		return
 	}
+	if !crowded {
+		s.restart(errors.New("the cluster has forgotten the session, or dropped it for leaving too much unread"))
+		return
+	}
+	s.restart(errCrowded)
+	// It never started, so its requests have no tickets, and are all back in the outbox.
+	for _, q := range slices.Clone(s.outbox.ops) {
+		q.request.finish(errCrowded)
+	}
+	s.outbox.sweep()
 }
 
 func (s *Session) stepLink() time.Duration {

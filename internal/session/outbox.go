@@ -18,6 +18,8 @@ const (
 	fullFrame = 8
 	// No operations are framed while this much is uncertified, so an appeal fits one message.
 	maxUncertified = 2 << 20
+	// This much of parts is worth a frame that only acknowledges them. Every node keeps them until then.
+	ackAfter = 1 << 20
 )
 
 type outbox struct {
@@ -59,7 +61,7 @@ func (s *Session) stepOutbox() time.Duration {
 		due, room = o.pacer.DueUrgent(due, room, len(s.frames))
 	}
 	if idle || !room || !s.mayPack() {
-		if due = o.pacer.Last() + s.renewEvery(); len(s.heldBack) > 0 && len(s.frames) == 0 && s.stamp.Renewed == s.stamp.Frame {
+		if due = o.pacer.Last() + s.renewEvery(); len(s.frames) == 0 && (s.unacked >= ackAfter || len(s.heldBack) > 0 && s.stamp.Renewed == s.stamp.Frame) {
 			due = 0
 		}
 		if s.now >= due {

@@ -69,6 +69,7 @@ type log struct {
 	lastOp   uint64
 	frames   []sentFrame // not yet certified
 	bytes    int
+	unacked  int    // bytes of parts accepted since the last frame
 	number   uint64 // of the last frame made
 	detoured uint64 // the last frame that has gone round by the witnesses
 	// Grants may be relied on until trustUntil.

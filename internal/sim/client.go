@@ -23,8 +23,15 @@ type Client struct {
 
 // AddClient starts a client with a key of its own. A lease of zero means 5 seconds.
 func (w *World) AddClient(role cluster.Role, lease time.Duration) *Client {
+	return w.addClient(w.Client(role, len(w.Clients)), lease)
+}
+
+// Another starts a client with the same key and lease.
+func (c *Client) Another() *Client { return c.w.addClient(c.Member, c.Lease) }
+
+func (w *World) addClient(member *cluster.Member, lease time.Duration) *Client {
 	index := len(w.Clients)
-	c := &Client{Node: w.newNode(fmt.Sprintf("client-%d", index), w.Client(role, index), index), Lease: cmp.Or(lease, 5*time.Second)}
+	c := &Client{Node: w.newNode(fmt.Sprintf("client-%d", index), member, index), Lease: cmp.Or(lease, 5*time.Second)}
 	w.Clients = append(w.Clients, c)
 	id := wire.SessionID(w.rng.Uint64() | 1)
 	var starts []func(core.Env) core.Core

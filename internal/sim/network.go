@@ -120,6 +120,10 @@ func (w *World) send(p *Packet) {
 	binary.BigEndian.PutUint64(stamp[:], uint64(w.now)<<16|uint64(p.From.id)<<8|uint64(p.To.id))
 	net.digest, net.sent = crc32.Update(crc32.Update(net.digest, castagnoli, stamp[:]), castagnoli, p.encoded), net.sent+1
 	w.audit.sent(p)
+	if len(p.encoded) > wire.MaxMessage {
+		w.logf("%s cannot send a %T of %d bytes", p.From, p.Message, len(p.encoded))
+		return
+	}
 	for _, r := range net.rules {
 		if !r.over && r.match(p) {
 			if r.keep {

@@ -46,8 +46,10 @@ type Lead struct {
 	Leader uint8  // position in the cluster file
 	Index  uint64 // a certified batch, for a new session to cite
 	// Refused is a session whose frames the log can never take: it has been
-	// forgotten, or its first frame cites the wrong batch.
+	// forgotten or dropped, or its first frame cites the wrong batch.
 	Refused SessionID
+	// Crowded says instead that the session cannot start, because its key has too many.
+	Crowded bool
 }
 
 // Code implements codec.Format.
@@ -57,6 +59,7 @@ func (l *Lead) Code(c *codec.Coder) {
 	codec.U8(c, &l.Leader)
 	codec.U64(c, &l.Index)
 	codec.U64(c, &l.Refused)
+	c.Bool(&l.Crowded)
 }
 
 // Query asks a server about itself. The answer is a Response.

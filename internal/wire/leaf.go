@@ -152,7 +152,7 @@ const (
 	Busy                         // a Try would have had to wait
 	NotOpen                      // no such request, or no such session to evict
 	Denied                       // the role forbids it, or the session is barred
-	Overloaded                   // too much is still on its way to this session
+	Overloaded                   // the session or its key has too much unread, or too many tickets
 	Nonsense                     // the operation breaks the format or the rules
 	Orphaned                     // the pin is an orphan; or, at home, one of the transfer's pins was and has been aborted
 )

@@ -28,6 +28,9 @@ const MaxUnsettled = 1024
 // ForgetAfter is how long, in log time, a session that holds nothing is kept.
 const ForgetAfter = 10 * time.Minute
 
+// MaxSessions is how many sessions one key may have in a shard. The batch that reaches it may pass it.
+const MaxSessions = 250_000
+
 // OncePrefix starts the name of the hidden record behind a Once id.
 const OncePrefix = "\x00"
 

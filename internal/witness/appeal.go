@@ -43,8 +43,10 @@ func (w *Witness) receiveAppeal(from core.Peer, m *wire.Appeal) {
 		return
 	}
 	lead, a := w.lead(), &w.appeals
-	if len(m.Frames) > 0 && w.Ledger.Fit(&m.Frames[0]) == ledger.Never {
-		lead.Refused = m.Session
+	if len(m.Frames) > 0 {
+		if fit := w.Ledger.Fit(&m.Frames[0]); fit == ledger.Never || fit == ledger.Crowded {
+			lead.Refused, lead.Crowded = m.Session, fit == ledger.Crowded
+		}
 	}
 	w.env.Send(from, lead)
 	frames := w.unstamped(m.Frames)
@@ -113,7 +115,9 @@ func (w *Witness) answerAppeals(b *pending, s wire.Countersignature) {
 	for i := range b.result.Parts {
 		p := &b.result.Parts[i]
 		if a := w.appeals.open[p.Session]; a != nil && a.client.Key == p.Key && p.Frame >= a.Frames[len(a.Frames)-1].Number {
-			w.env.Send(a.client, b.result.Deliver(i, a.Acked, &b.Header, wire.Certificate{Epoch: w.promise(), Signers: []wire.Countersignature{s}}))
+			if !p.Dropped { // the client's next appeal is refused
+				w.env.Send(a.client, b.result.Deliver(i, a.Acked, &b.Header, wire.Certificate{Epoch: w.promise(), Signers: []wire.Countersignature{s}}))
+			}
 			w.closeAppeal(p.Session)
 		}
 	}
