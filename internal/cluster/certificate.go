@@ -45,6 +45,9 @@ func claimed(cert *x509.Certificate) (Credential, error) {
 	return c, errors.Join(err, c.Signature.UnmarshalText([]byte(signature)))
 }
 
+// ErrForeign refuses a certificate from outside the cluster.
+var ErrForeign = errors.New("the certificate was not made by this cluster's owner for this cluster")
+
 // admit returns the credential in a certificate, if it is that of a member.
 func (f *File) admit(cert *x509.Certificate) (Credential, error) {
 	c, err := claimed(cert)
@@ -52,7 +55,7 @@ func (f *File) admit(cert *x509.Certificate) (Credential, error) {
 		return Credential{}, err
 	}
 	if !f.Enrolled(c) || !ed25519.Verify(f.Owner[:], cert.RawTBSCertificate, cert.Signature) {
-		return Credential{}, errors.New("the certificate was not made by this cluster's owner for this cluster")
+		return Credential{}, ErrForeign
 	}
 	if !c.Role.IsClient() && f.ServerRole(c.Key) != c.Role {
 		return Credential{}, fmt.Errorf("version %d of the cluster file lists no %s with the key %s", f.Version, c.Role, c.Key)

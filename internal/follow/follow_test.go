@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -168,4 +169,16 @@ func FuzzStretch(f *testing.F) {
 			t.Fatalf("accepted a log that ends at %+v", s.Settlement.Position)
 		}
 	})
+}
+
+func TestAnOldClusterFileIsNamed(t *testing.T) {
+	l, _ := sample(t)
+	old := *l.File
+	old.Version--
+	old.Coordinators = cluster.Generate(2, 3, 1, 1).File.Coordinators
+	r := follow.NewReplay(t.Context(), &old, 0, ledger.New(&old, 0), &followtest.Source{followtest.Stretch(l, 1, 3)})
+	defer r.Close()
+	if err := r.To(3); err == nil || !strings.Contains(err.Error(), "ask the owner for a newer one") {
+		t.Errorf("got %v", err)
+	}
 }

@@ -93,6 +93,9 @@ func (s *Stretch) authentic(file *cluster.File, shard uint16) error {
 			return fmt.Errorf("batch %d: %w", b.Header.Index, verify.ErrBody)
 		}
 		if err := verify.Header(file, &b.Header); err != nil {
+			if file.Coordinator(b.Header.Leader) < 0 && b.Header.FileVersion > file.Version {
+				err = fmt.Errorf("%w; it cites version %d of the cluster file, so ask the owner for a newer one than %d", err, b.Header.FileVersion, file.Version)
+			}
 			return fmt.Errorf("batch %d: %w", b.Header.Index, err)
 		}
 	}

@@ -93,17 +93,30 @@ func (s *Shard) problem() string {
 	emptied := s.names(func(w *Seat) bool { return w.Emptied })
 	full := s.names((*Seat).full)
 	denied := slices.IndexFunc(s.Witnesses, func(w Seat) bool { return w.denied })
+	unlisted := slices.IndexFunc(s.Witnesses, func(w Seat) bool {
+		return w.Leader != "" && !slices.ContainsFunc(s.Coordinators, func(c Coordinator) bool { return c.Name == w.Leader })
+	})
+	neverRan := s.Epoch == 0
 	switch {
+	case s.count(func(w *Seat) bool { return w.foreign }) >= s.Quorum:
+		return "the witnesses' addresses belong to another cluster than this profile's, as after a restore. Ask the owner to enrol this key again"
+	case unlisted >= 0:
+		return fmt.Sprintf("%s leads, and this profile's cluster.json does not list it. Get the current file from the owner", s.Witnesses[unlisted].Leader)
 	case denied >= 0 && all-len(down) < s.Quorum:
 		return fmt.Sprintf("the witnesses refuse this profile (%s). Ask the owner to enrol a new key", s.Witnesses[denied].Error)
 	case len(down) == all:
 		return fmt.Sprintf("no witness answers (%s: %s). Start them, for a local cluster with `lockledger up`, or check the network",
 			s.Witnesses[0].Name, s.Witnesses[0].Error)
+	case len(emptied) >= s.Quorum && neverRan:
+		return fmt.Sprintf("%d of %d witnesses have emptied disks (%s). Put their data back, or make a new cluster with `lockledger restore`. "+
+			"If this one has never run, stop them, move data/ away, and run `lockledger init --dir` on each", len(emptied), all, list(emptied))
 	case len(emptied) >= s.Quorum:
 		return fmt.Sprintf("%d of %d witnesses have emptied disks (%s), so acknowledged writes may be missing from the rest. "+
 			"Put their data back, or make a new cluster with `lockledger restore`", len(emptied), all, list(emptied))
 	case good < s.Quorum && len(full) > 0:
 		return fmt.Sprintf("%d witnesses are in good standing, and it needs %d. Free some disk space on %s", good, s.Quorum, list(full))
+	case neverRan && len(down) > 0 && len(emptied) == 0:
+		return fmt.Sprintf("a new cluster opens once all %d witnesses are up. Start or reconnect %s", all, list(down))
 	case good < s.Quorum && all-len(down) < s.Quorum:
 		return fmt.Sprintf("only %d of %d witnesses answer, and it needs %d. Start or reconnect %s", all-len(down), all, s.Quorum, list(down))
 	case good < s.Quorum && len(down) > 0:

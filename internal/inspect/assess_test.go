@@ -89,3 +89,26 @@ func TestWitnessThatLagsIsNotShownAsGood(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestAdviceFitsTheMistake(t *testing.T) {
+	file := cluster.Generate(1, 3, 1, 1).File
+	neverRan := func(s *Seat) { s.Epoch, s.Batch, s.Leader = 0, 0, "" }
+	for _, c := range []struct {
+		seats  string
+		change func(*Seat)
+		want   string
+	}{
+		{"eee", neverRan, "lockledger init --dir"},
+		{"rr-", neverRan, "a new cluster opens once all 3 witnesses are up. Start or reconnect witness-2"},
+		{"ggg", func(s *Seat) { s.Leader = "added" }, "added leads, and this profile's cluster.json does not list it"},
+		{"---", func(s *Seat) { s.foreign = true }, "another cluster"},
+	} {
+		all := seats(c.seats)
+		for n := range all {
+			c.change(&all[n])
+		}
+		if got := assess(file, 0, all).Problem; !strings.Contains(got, c.want) {
+			t.Errorf("%s: got %q, want %q", c.seats, got, c.want)
+		}
+	}
+}

@@ -66,7 +66,8 @@ type Seat struct {
 	Lag   uint64 `json:"lag"`             // batches
 	Error string `json:"error,omitempty"` // why it is unreachable
 
-	denied bool
+	denied  bool
+	foreign bool // another cluster's node has its address
 }
 
 // Coordinator is one coordinator in one shard, as the witnesses see it.
@@ -113,6 +114,7 @@ func ShardStatus(ctx context.Context, member *cluster.Member, shard int) Shard {
 			if err := Ask(ctx, member, shard, n, wire.Query{Topic: "status"}, &s.Status); err != nil {
 				_, refused := errors.AsType[ask.Refusal](err)
 				*s = Seat{Status: witness.Status{Standing: Unreachable}, Error: brief(err), denied: refused || errors.Is(err, shell.ErrDenied)}
+				s.foreign = errors.Is(err, cluster.ErrForeign)
 			}
 			s.Name = w.Name
 		})
