@@ -143,6 +143,9 @@ func (c *auditCommand) live(ctx context.Context, a *audit.Audit, member *cluster
 	}
 	if c.Follow {
 		fmt.Fprintln(os.Stderr, "Following the log. Stop with Ctrl-C for the report.")
+		if keeper == nil {
+			fmt.Fprintln(os.Stderr, "The log is not being kept; for that, give --archive.")
+		}
 	}
 	defer showProgress(func() string {
 		r := a.Report()

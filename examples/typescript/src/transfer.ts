@@ -40,6 +40,10 @@ async function attempt(agent: Agent, { id, from, to, amount }: Transfer): Promis
     if (text === undefined) {
       throw new Error(`there is no account ${name}`);
     }
+    // BigInt would read a blank as zero.
+    if (!/^-?\d+$/.test(text.trim())) {
+      throw new Error(`${name} does not hold a whole number`);
+    }
     return BigInt(text);
   };
   try {

@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { type ChildProcess, execFileSync, spawn } from "node:child_process";
+import { type ChildProcess, execFileSync, spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -80,6 +80,13 @@ test("each transfer is posted once, though a worker and the agent are killed", l
 
   const { records } = await agent.call("Get", { names, text: true });
   assert.deepEqual(new Map(names.map((name) => [name, Number(records[name]?.text)])), expected);
+});
+
+test("a blank line is skipped, and a blank balance is not zero", limit, async () => {
+  await (await agent.acquire({ exclusive: ["rich", "blank"] })).commit({ rich: "10", blank: "" });
+  const run = (input: string) => spawnSync("node", ["dist/worker.js", socket], { input, encoding: "utf8" });
+  assert.equal(run("\n").status, 0);
+  assert.match(run("job rich blank 1\n").stderr, /blank does not hold a whole number/);
 });
 
 test("a worker that dies frees its lock long before its hold ends", { timeout: 30_000 }, async () => {
