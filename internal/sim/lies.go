@@ -7,7 +7,9 @@ import (
 )
 
 // lie replaces a coordinator, for the rest of the faults, with one that keeps changing its cheat.
-func (r *run) lie() {
+func (r *run) lie() { r.lieWith(liar.Cheats) }
+
+func (r *run) lieWith(cheats []*liar.Cheat) {
 	n := r.Leader(0)
 	if n == nil || r.faults.cheat != nil {
 		return
@@ -16,7 +18,7 @@ func (r *run) lie() {
 	var orders liar.Orders
 	var change func()
 	change = func() {
-		if orders = (liar.Orders{Cheat: pick(r, liar.Cheats...), Worker: r.Clients[0].Member}); !r.faults.healed {
+		if orders = (liar.Orders{Cheat: pick(r, cheats...), Worker: r.Clients[0].Member}); !r.faults.healed {
 			r.After(r.between(50*time.Millisecond, time.Second), change)
 		}
 	}

@@ -39,6 +39,9 @@ func recordName(n uint32) string { return fmt.Sprintf("r%03d", n) }
 func (r *run) startLoad() {
 	l := &r.load
 	l.records, l.think, l.valueSize = pick(r, 2, 4, 8), r.millis(60, 200, 600), pick(r, 16, 16, 16, 2000)
+	if r.busy {
+		l.records *= 3
+	}
 	l.barred, l.aboutLeases = map[*Client]bool{}, r.oneIn(3)
 	if r.oneIn(25) {
 		r.fill()
@@ -65,7 +68,11 @@ func (r *run) addClient() {
 	c := r.AddClient(cluster.Worker, lease)
 	r.skew(c.Node)
 	r.load.clients = append(r.load.clients, c)
-	for range pick(r, 1, 1, 2, 3) {
+	workers := pick(r, 1, 1, 2, 3)
+	if r.busy {
+		workers *= 3
+	}
+	for range workers {
 		r.work(c)
 	}
 }

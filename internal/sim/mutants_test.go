@@ -55,6 +55,8 @@ var mutants = []mutant{
 	{"keep every echo", "witness/round.go", "delete(r.echoes, b.Position.Hash)", ""},
 	{"keep every echo", "witness/echo.go", "return t.Epoch < w.promise() || t.Rank(tip) <= 0", "return t.Rank(tip) < -1"},
 
+	{busy + "strike off a batch that a peer still lists", "witness/signatures.go", "stored && !slices.Contains(s.Unchecked, u.Index)", "stored"},
+
 	{across + "expire a pin", "ledger/session.go", "if !req.pinned() {", "if true {"},
 	{across + "commit with an aborted pin", "ledger/fact.go", "l.bar(req, pin)", "_ = req"},
 	{across + "close a pin whose commit is refused", "ledger/ops.go", "return l.abandon(s, op.Number) //", "l.close(req, nil, true)\nreturn 0 //"},
@@ -65,8 +67,8 @@ var mutants = []mutant{
 	{across + "leave a cut incomplete", "ledger/cut.go", "ledgers[f.To()].unpin(f)", "_ = f"},
 }
 
-// across starts the name of a mutant that needs requests across shards.
-const across = "across shards, "
+// These start the name of a mutant that needs requests across shards, or busy clients.
+const across, busy = "across shards, ", "when busy, "
 
 // overlay writes the changed files, and returns the argument for go test -overlay.
 func overlay(t *testing.T, name string) string {
@@ -106,6 +108,8 @@ func TestMutantsAreCaught(t *testing.T) {
 			from := *first
 			if strings.HasPrefix(m.name, across) {
 				from += sim.AcrossSeeds
+			} else if strings.HasPrefix(m.name, busy) {
+				from += sim.BusySeeds
 			}
 			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay(t, m.name), "-run", "TestRandomRuns$", ".",
 				"-first", strconv.FormatUint(from, 10), "-failures", "1", "-seeds", strconv.FormatUint(cmp.Or(*seeds, 3000), 10)).CombinedOutput()

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"github.com/lockledger/lockledger/internal/evidence"
+	"github.com/lockledger/lockledger/internal/verify"
 	"github.com/lockledger/lockledger/internal/wire"
 )
 
@@ -10,6 +11,10 @@ import (
 func (r *run) watchEvidence() {
 	seen := map[string]bool{}
 	r.Tap(func(p *Packet) {
+		r.noteSignatures(p)
+		if _, ok := p.Message.(*wire.Detour); ok && !p.From.role().IsClient() {
+			r.counts["detours"]++
+		}
 		m, ok := p.Message.(*wire.Evidence)
 		if !ok || seen[string(m.Piece)] {
 			return
@@ -23,6 +28,37 @@ func (r *run) watchEvidence() {
 			r.Failf("P7: %s is honest, but %s holds a proof: %s", v.Coordinator, p.From, v.Summary)
 		default:
 			r.counts["evidence: "+string(v.Kind)]++
+			r.forged.proved = r.forged.proved || v.Charge == evidence.ForgedFrame
 		}
 	})
+}
+
+// forged is what a run knows of false signatures on frames.
+type forged struct {
+	last    *wire.Batch
+	batches []wire.Header // that the cheat has sent with one
+	proved  bool
+}
+
+func (r *run) noteSignatures(p *Packet) {
+	b, ok := p.Message.(*wire.Batch)
+	if !ok || p.From.Load == nil || b == r.forged.last {
+		return
+	}
+	r.forged.last = b
+	if body, err := verify.Body(b); err == nil && verify.AllFrames(r.File, p.Shard, body.Frames) != nil {
+		r.forged.batches = append(r.forged.batches, b.Header)
+	}
+}
+
+// checkForged demands a proof if a false signature was certified, whatever befell the witnesses afterwards.
+func (r *run) checkForged() {
+	for _, h := range r.forged.batches {
+		if !r.IsCertified(h.Shard, h.Position(r.File.ID)) {
+			continue
+		}
+		if r.counts["false signatures certified"]++; !r.forged.proved {
+			r.Failf("P4: batch %d is certified with a false signature, and there is no proof", h.Index)
+		}
+	}
 }

@@ -41,12 +41,14 @@ type run struct {
 	faults faults
 	leases leases
 	across *across // nil unless requests span shards
+	busy   bool    // see BusySeeds
+	forged forged
 }
 
 // Run makes up a cluster, a load and faults from the seed, heals the faults,
 // and checks every promise. Log and trace are as in Config.
 func Run(seed uint64, log io.Writer, trace bool) (result Result, err error) {
-	r := &run{rng: rand.New(rand.NewPCG(seed, 2)), counts: map[string]int{}}
+	r := &run{rng: rand.New(rand.NewPCG(seed, 2)), counts: map[string]int{}, busy: seed%AcrossSeeds >= BusySeeds}
 	defer func() {
 		if p := recover(); p != nil {
 			err = fmt.Errorf("panic: %v\n%s", p, debug.Stack())
@@ -65,6 +67,7 @@ func Run(seed uint64, log io.Writer, trace bool) (result Result, err error) {
 	r.watchEvidence()
 	r.startLoad()
 	r.startFaults()
+	r.startBusy()
 	r.startAcross()
 	r.runFaults()
 	r.heal()
@@ -76,6 +79,7 @@ func Run(seed uint64, log io.Writer, trace bool) (result Result, err error) {
 	r.rest()
 	if r.Err() == nil {
 		r.checkHistory()
+		r.checkForged()
 	}
 	r.counts["disks set aside"] = r.asides
 	result.Digest, result.Messages, result.Time, result.Counts = r.Digest(), r.Sent(), r.now, r.counts

@@ -76,10 +76,17 @@ func TestRandomRuns(t *testing.T) {
 	}
 	t.Log(summary)
 	// Runs that no longer reach these would pass for nothing.
-	for _, event := range []string{"committed", "commit failed", "commit unknown", "lost", "expiries", "operator's word", "disks set aside", "refilling from a checkpoint", "starting a new session", "evidence: proof"} {
-		if passed >= 500 && total.Counts[event] == 0 {
-			t.Errorf("%q never happened", event)
+	events := []string{"committed", "commit failed", "commit unknown", "lost", "expiries", "operator's word", "disks set aside", "refilling from a checkpoint", "starting a new session", "evidence: proof"}
+	reached := func(runs int, events ...string) {
+		for _, event := range events {
+			if passed >= runs && total.Counts[event] == 0 {
+				t.Errorf("%q never happened", event)
+			}
 		}
+	}
+	reached(500, events...)
+	if *first%sim.AcrossSeeds >= sim.BusySeeds {
+		reached(50, "detours", "lending the state", "false signatures certified")
 	}
 }
 
