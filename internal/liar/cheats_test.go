@@ -58,43 +58,57 @@ func worldFor(t *testing.T, c *liar.Cheat, cfg sim.Config) *world {
 
 func TestEveryCheatLeavesTheStrongestEvidence(t *testing.T) {
 	for _, c := range liar.Cheats {
-		t.Run(c.Name, func(t *testing.T) {
-			t.Parallel()
-			w := worldFor(t, c, sim.Config{})
-			silence := w.prepare(c.Needs)
-			think := 10 * ms
-			if c.Needs&(liar.SilentHolder|liar.DeadHolder) != 0 {
-				think = 200 * ms
-			}
-			if c.Needs&liar.BusyClients != 0 {
-				w.busy(4)
-			} else {
-				w.contend(think)
-				w.work(w.client(0), sim.Shared(w.record("cold", 0)), think)
-			}
-			w.Run(30 * ms)
-			leader := w.Leader(0)
-			accused := leader
-			if w.orders[leader] = (liar.Orders{Cheat: c, Worker: w.Clients[0].Member}); c.Accomplice != nil {
-				accused = w.otherThan(leader)
-				w.orders[accused] = liar.Orders{Cheat: c.Accomplice}
-			}
-			w.need("the lie", w.Until(5*time.Second, func() bool { return w.lied[accused] != 0 }))
-			if silence != nil {
-				silence.Release()
-			}
-			report := c.Charge.Kind() == evidence.KindReport
-			w.need("the evidence", w.within(2*time.Second, func() bool {
-				v := w.charged(w.Witnesses[0], accused, c.Charge)
-				return v != nil && (v.Deposes || report)
-			}))
-			t.Log(w.Now()-w.lied[accused], w.charged(w.Witnesses[0], accused, c.Charge).Summary)
-			w.need("another leader", report || w.Until(time.Second, func() bool { return w.Leader(0) != leader && w.Leader(0) != accused }))
-			w.need("service", w.serves())
-			w.need("the dead holder's locks", c.Needs&liar.DeadHolder == 0 || w.client(0).Acquire(sim.Shared(w.record("idle", uint16(w.Shards-1)))).AwaitGrant(2*time.Second))
-			w.clears(leader, accused)
-		})
+		t.Run(c.Name, func(t *testing.T) { catch(t, c, 0) })
 	}
+}
+
+// These are the cheats of TestDrillLies in e2e, where a test cannot say how busy its machine is.
+func TestEvidenceComesInTimeOnStarvedMachines(t *testing.T) {
+	for _, name := range []string{"reads-jump-write", "few-signers", "expire-holder", "fork-at-failover"} {
+		c, _ := liar.Find(name)
+		t.Run(name, func(t *testing.T) { catch(t, c, 50*ms) })
+	}
+}
+
+// catch plays a cheat, while every job of a server takes up to slow longer.
+func catch(t *testing.T, c *liar.Cheat, slow time.Duration) {
+	t.Parallel()
+	w := worldFor(t, c, sim.Config{})
+	silence := w.prepare(c.Needs)
+	think := 10 * ms
+	if c.Needs&(liar.SilentHolder|liar.DeadHolder) != 0 {
+		think = 200 * ms
+	}
+	if c.Needs&liar.BusyClients != 0 {
+		w.busy(4)
+	} else {
+		w.contend(think)
+		w.work(w.client(0), sim.Shared(w.record("cold", 0)), think)
+	}
+	for _, n := range w.Servers() {
+		n.Slow = slow
+	}
+	w.Run(30 * ms)
+	leader := w.Leader(0)
+	accused := leader
+	if w.orders[leader] = (liar.Orders{Cheat: c, Worker: w.Clients[0].Member}); c.Accomplice != nil {
+		accused = w.otherThan(leader)
+		w.orders[accused] = liar.Orders{Cheat: c.Accomplice}
+	}
+	w.need("the lie", w.Until(5*time.Second, func() bool { return w.lied[accused] != 0 }))
+	if silence != nil {
+		silence.Release()
+	}
+	report := c.Charge.Kind() == evidence.KindReport
+	w.need("the evidence", w.within(2*time.Second, func() bool {
+		v := w.charged(w.Witnesses[0], accused, c.Charge)
+		return v != nil && (v.Deposes || report)
+	}))
+	t.Log(w.Now()-w.lied[accused], w.charged(w.Witnesses[0], accused, c.Charge).Summary)
+	w.need("another leader", report || w.Until(time.Second, func() bool { return w.Leader(0) != leader && w.Leader(0) != accused }))
+	w.need("service", w.serves())
+	w.need("the dead holder's locks", c.Needs&liar.DeadHolder == 0 || w.client(0).Acquire(sim.Shared(w.record("idle", uint16(w.Shards-1)))).AwaitGrant(2*time.Second))
+	w.clears(leader, accused)
 }
 
 // lazy is a witness that, once told to, countersigns whatever it is sent and does nothing else.
