@@ -16,6 +16,7 @@ type fetch struct {
 	end      uint64        // of the source's log, as last heard
 	deadline time.Duration // zero with no request out
 	misses   int           // requests in a row that went unanswered
+	useless  bool          // the request that is out was made ahead, and no longer follows
 	larger   uint8         // see wire.Fetch
 	asked    time.Duration
 	idle     time.Duration // since when it has only waited for the reply
@@ -52,7 +53,7 @@ func (r *Replica) Fetch(source core.Peer, tip wire.Position) {
 
 func (r *Replica) ask() {
 	f := &r.fetch
-	f.asked = r.env.Now()
+	f.asked, f.useless = r.env.Now(), false
 	f.idle, f.deadline = f.asked, f.asked+fetchTimeout<<min(f.misses, 3)
 	r.env.Send(f.source, &wire.Fetch{From: f.from, Larger: f.larger})
 }
@@ -89,7 +90,9 @@ func (r *Replica) fetched(from core.Peer, m *wire.Fetched) {
 	if from != f.source || m.From != f.from || f.deadline == 0 || r.refill != nil {
 		return
 	}
-	f.deadline, f.misses = 0, 0
+	if f.deadline, f.misses = 0, 0; f.useless {
+		return
+	}
 	if m.Checkpoint > r.certified() && (m.From < m.First || r.Ledger.Tip().Index == 0 || r.refillIsShorter(m)) {
 		r.beginRefill(from, m.Checkpoint)
 		return
@@ -103,7 +106,8 @@ func (r *Replica) fetched(from core.Peer, m *wire.Fetched) {
 		r.askAhead(next)
 	}
 	if !r.takeAll(from, m.Batches) {
-		f.deadline, f.larger = 0, 0 // what was asked for ahead no longer follows
+		// Its reply is still awaited, since the source would pass over another request while it reads.
+		f.useless, f.larger = f.deadline != 0, 0
 	}
 	f.idle = r.env.Now()
 }

@@ -241,3 +241,30 @@ func TestBadDeliveriesDoNotPutOffGivingUp(t *testing.T) {
 		t.Fatalf("the call has not failed: %v", call.Err)
 	}
 }
+
+// A witness serves a peer one read at a time. The request that starts over at the
+// fork was passed over each time, behind the one that had been made ahead.
+func TestWitnessOnADeadBranchCatchesUpFromFarBehind(t *testing.T) {
+	w := start(t, sim.Config{Latency: time.Millisecond / 4, Work: 20 * time.Millisecond, LogPerReply: 2 << 10, CheckpointAfter: 1 << 30})
+	c, alone, others := w.AddClient(cluster.Worker, 0), w.Witnesses[0], w.Witnesses[1:]
+	put(t, c, "a", "1")
+	tip := func(n *sim.Node) uint64 { return n.Witness(0).Ledger.Tip().Index }
+	unheard := w.Drop(sim.To(others...), func(p *sim.Packet) bool { return sim.Is[*wire.Echo](p) || sim.Is[*wire.Fetched](p) })
+	if !w.Until(time.Second, func() bool { return tip(alone) > max(tip(others[0]), tip(others[1])) }) {
+		t.Fatal("cannot stage: no batch is stored by one witness alone")
+	}
+	cut := w.Isolate(alone)
+	w.Leader(0).Restart()
+	w.Run(100 * time.Millisecond)
+	unheard.Remove()
+	for range 20 {
+		put(t, c, "a", "2")
+	}
+	if others[0].Witness(0).Ledger.Tip().Epoch == alone.Witness(0).Ledger.Tip().Epoch {
+		t.Fatal("cannot stage: the epoch has not changed")
+	}
+	cut.Remove()
+	if far := tip(others[0]); !w.Until(time.Second, func() bool { return tip(alone) >= far }) {
+		t.Fatalf("it stands at batch %d of %d", tip(alone), far)
+	}
+}
