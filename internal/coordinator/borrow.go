@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
@@ -12,34 +13,56 @@ const (
 	replayCost = 4
 	// A lender may be silent for this long, since another would have to start over.
 	lenderPatience = time.Second
+	// Witnesses that lack the last batches, or have yet to seal, get this long, so that they can lend a share too.
+	lendersGather = 100 * time.Millisecond
 )
 
 // borrowing is what a leader has done to catch up since its epoch was sealed.
 type borrowing struct {
 	epoch          wire.Epoch
 	batches, bytes uint64 // replayed since the last step
-	asked          uint16 // witnesses, a bit each
+	asked          uint16 // witnesses asked for the whole state, a bit each
+	split          bool   // it has asked for shares
+	began          time.Duration
 }
 
-// borrow turns to a witness's memory if the way to tip through checkpoint and log is longer.
+// borrow turns to the witnesses' memory if the way to tip through checkpoint and log is longer.
+// It first asks each for a share, since one link is slower than loading. If that fails, it asks one at a time.
 func (c *Coordinator) borrow(tip wire.Position) {
 	b := &c.borrowing
 	if b.epoch != c.promised {
-		*b = borrowing{epoch: c.promised}
+		*b = borrowing{epoch: c.promised, began: c.now}
 	}
 	longer := c.Refilling() || c.replayIsLonger(tip)
 	b.batches, b.bytes = 0, 0
-	lender, lent := c.Lender()
-	if heard := c.witnesses[lender.N].heard; lent && heard != 0 && c.now-heard < lenderPatience || !longer {
+	silent := func(p core.Peer) bool {
+		heard := c.witnesses[p.N].heard
+		return heard == 0 || c.now-heard >= lenderPatience
+	}
+	if lenders, lent := c.Lenders(); lent && !slices.ContainsFunc(lenders, silent) || !longer {
 		return
 	}
+	var able []core.Peer
+	var more bool
 	// From the last, since standbys read from the first.
 	for n := len(c.witnesses) - 1; n >= 0; n-- {
-		if w := &c.witnesses[n]; c.up(w) && w.Tip == tip && !w.Saving && b.asked&(1<<n) == 0 {
-			b.asked |= 1 << n
-			c.Borrow(core.Witness(n))
-			return
+		switch w := &c.witnesses[n]; {
+		case !c.up(w) || w.Saving || b.asked&(1<<n) != 0:
+		case w.Promise >= c.promised && w.Leader != c.self: // it would refuse
+		case w.Tip == tip && w.Leader == c.self:
+			able = append(able, core.Witness(n))
+		default:
+			more = true
 		}
+	}
+	switch {
+	case len(able) == 0 || more && c.now-b.began < lendersGather:
+	case len(able) > 1 && !b.split:
+		b.split = true
+		c.Borrow(able...)
+	default:
+		b.asked |= 1 << able[0].N
+		c.Borrow(able[0])
 	}
 }
 

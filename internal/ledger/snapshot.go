@@ -33,6 +33,7 @@ const (
 type Snapshot struct {
 	Position wire.Position
 	l        *Ledger
+	share    wire.Share
 	next     slot
 	chunks   chunks
 	// was has what records with long values were, so that a read need not copy one.
@@ -69,13 +70,19 @@ func (k *chunks) take() [][]byte {
 }
 
 // Snapshot begins a snapshot of the state at the tip. Only one runs at a time.
-func (l *Ledger) Snapshot() *Snapshot {
+func (l *Ledger) Snapshot() *Snapshot { return l.SnapshotOf(wire.Share{}) }
+
+// SnapshotOf begins a snapshot of one share. A Loader takes the chunks of all shares, interleaved
+// in any way. Its caller must see to it that they are of one batch, and that each has ended.
+func (l *Ledger) SnapshotOf(share wire.Share) *Snapshot {
 	assert(l.snapshot == nil, "two snapshots at once")
-	s := &Snapshot{Position: l.Tip(), l: l, was: map[*record]*record{}}
+	s := &Snapshot{Position: l.Tip(), l: l, share: share, was: map[*record]*record{}}
 	l.snapshot = s
 	l.saves++
 	k := &s.chunks
-	k.item.l = l
+	if k.item.l = l; share.N != 0 {
+		return s
+	}
 	k.add(itemHead)
 	for _, id := range slices.Sorted(maps.Keys(l.sessions)) {
 		k.item.session = l.sessions[id]
@@ -112,7 +119,7 @@ func (s *Snapshot) save(r *record) {
 		delete(s.was, r)
 		r = was
 	}
-	if r.last.Kind != 0 {
+	if r.last.Kind != 0 && s.share.Has(s.l.table.name(r)) {
 		s.chunks.item.record = r
 		s.chunks.add(itemRecord)
 	}

@@ -107,6 +107,40 @@ func TestSnapshotUnderChangeLoadsToTheSameLedger(t *testing.T) {
 	}, "loaded", "abandoned", "undone", "lapsed")
 }
 
+func TestSharesLoadToTheSameLedgerInAnyOrder(t *testing.T) {
+	eachWorld(t, *seeds, func(w *world) {
+		w.pad()
+		for !w.oneIn(20) {
+			w.step()
+		}
+		var shares [][][]byte
+		for n, of := uint8(0), uint8(2+w.rand.IntN(4)); n < of; n++ {
+			s := w.Ledger.SnapshotOf(wire.Share{N: n, Of: of})
+			chunks, err := drain(s, func() {})
+			if s.Abandon(); err != nil {
+				w.t.Fatal(err)
+			}
+			shares = append(shares, chunks)
+		}
+		var mixed [][]byte
+		for len(shares) > 0 {
+			n := w.rand.IntN(len(shares))
+			if mixed, shares[n] = append(mixed, shares[n][0]), shares[n][1:]; len(shares[n]) == 0 {
+				shares = slices.Delete(shares, n, n+1)
+			}
+		}
+		loaded, err := load(w.File, 0, mixed)
+		if err != nil || loaded.Tip() != w.Ledger.Tip() {
+			w.t.Fatalf("loading the shares: %v", err)
+		}
+		for range 20 {
+			w.step()
+		}
+		w.compareState(loaded)
+		w.replay(loaded)
+	})
+}
+
 // What waiters will be sent counts against their session, until they leave.
 func TestOverloadEndsAlikeAfterLoadingAndAfterUndo(t *testing.T) {
 	l := newLog(t)

@@ -94,7 +94,7 @@ func (r *Replica) fetched(from core.Peer, m *wire.Fetched) {
 		return
 	}
 	if m.Checkpoint > r.certified() && (m.From < m.First || r.Ledger.Tip().Index == 0 || r.refillIsShorter(m)) {
-		r.beginRefill(from, m.Checkpoint)
+		r.beginRefill(m.Checkpoint, from)
 		return
 	}
 	if len(m.Batches) == 0 {

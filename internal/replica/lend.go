@@ -18,7 +18,7 @@ import (
 const (
 	// ChunkBytes is about the size of a reply to a FetchChunk.
 	ChunkBytes = 1 << 20
-	// A borrower has at most this many chunks on their way, or waiting to be loaded.
+	// A borrower has at most this many chunks from each lender on their way, or waiting to be loaded.
 	loanWindow = 8
 	// A loan ends once its borrower has asked for nothing for this long.
 	loanPatience = 5 * time.Second
@@ -28,6 +28,7 @@ const (
 // so it neither slows a round nor puts off a checkpoint.
 type loan struct {
 	to       core.Peer
+	share    wire.Share
 	tip      wire.Position
 	snapshot *ledger.Snapshot // nil until the uncertified batches have been read
 	taken    [][]byte         // from the snapshot, and not yet sent
@@ -40,16 +41,18 @@ type loan struct {
 
 // Lend answers a request for a chunk of a wire.Loan. The owner says whether one may begin, and learns if it did.
 func (r *Replica) Lend(to core.Peer, m *wire.FetchChunk, mayBegin bool) (began bool) {
-	if l := r.loan; l != nil && m.Offset == 0 && (l.to != to && mayBegin || l.to == to && len(l.sent) > 0 && l.sent[0].Offset != 0) {
-		r.endLoan() // its borrower has been replaced, or starts over
-	}
 	l := r.loan
+	same := l != nil && l.to == to && l.share == m.Share
+	if m.Offset == 0 && (!same && mayBegin || same && len(l.sent) > 0 && l.sent[0].Offset != 0) {
+		r.endLoan() // its borrower has been replaced, or starts over
+		l, same = nil, false
+	}
 	switch {
-	case l != nil && l.to == to && (m.Offset == 0 || m.Offset>>32 == l.first>>32):
+	case same && (m.Offset == 0 || m.Offset>>32 == l.first>>32):
 		l.asked = r.env.Now()
 		r.lendChunk(m.Offset)
 	case l == nil && m.Offset == 0 && mayBegin && r.saving == nil && r.refill == nil:
-		r.beginLoan(to)
+		r.beginLoan(to, m.Share)
 		return true
 	default:
 		r.env.Send(to, &wire.Chunk{FetchChunk: *m})
@@ -57,8 +60,8 @@ func (r *Replica) Lend(to core.Peer, m *wire.FetchChunk, mayBegin bool) (began b
 	return false
 }
 
-func (r *Replica) beginLoan(to core.Peer) {
-	l := &loan{to: to, tip: r.Ledger.Tip(), first: int64(r.env.Rand()>>33|1) << 32, asked: r.env.Now()}
+func (r *Replica) beginLoan(to core.Peer, share wire.Share) {
+	l := &loan{to: to, share: share, tip: r.Ledger.Tip(), first: int64(r.env.Rand()>>33|1) << 32, asked: r.env.Now()}
 	r.loan = l
 	from := r.Ledger.Fixed() + 1
 	var logged [][]byte
@@ -69,10 +72,10 @@ func (r *Replica) beginLoan(to core.Peer) {
 		}
 		if err != nil || !r.snapshotCertified(logged) {
 			r.endLoan()
-			r.env.Send(to, &wire.Chunk{FetchChunk: wire.FetchChunk{Checkpoint: wire.Loan}})
+			r.env.Send(to, &wire.Chunk{FetchChunk: wire.FetchChunk{Checkpoint: wire.Loan, Share: share}})
 			return
 		}
-		r.env.Log().Info("lending the state", "coordinator", to.N, "batch", l.snapshot.Position.Index)
+		r.env.Log().Info("lending the state", "coordinator", to.N, "batch", l.snapshot.Position.Index, "share", share.N+1, "of", max(share.Of, 1))
 		r.lendChunk(0)
 	})
 }
@@ -94,7 +97,7 @@ func (r *Replica) snapshotCertified(logged [][]byte) bool {
 	for range batches {
 		r.Ledger.Undo()
 	}
-	r.loan.snapshot = r.Ledger.Snapshot()
+	r.loan.snapshot = r.Ledger.SnapshotOf(r.loan.share)
 	for _, b := range batches {
 		if _, err := r.Ledger.Replay(&b.Header, b.Parsed); err != nil {
 			r.env.Fail(fmt.Errorf("batch %d does not replay a second time: %w", b.Position.Index, err))
@@ -119,7 +122,8 @@ func (r *Replica) lendChunk(offset int64) {
 	if l.snapshot == nil || offset != next {
 		return
 	}
-	reply := &wire.Chunk{FetchChunk: wire.FetchChunk{Checkpoint: wire.Loan, Offset: offset}, Next: max(offset, l.first) + 1}
+	asked := wire.FetchChunk{Checkpoint: wire.Loan, Offset: offset, Share: l.share}
+	reply := &wire.Chunk{FetchChunk: asked, Next: max(offset, l.first) + 1, At: l.snapshot.Position}
 	var parts [][]byte
 	for size := 0; size < ChunkBytes && reply.Next != 0; {
 		if len(l.taken) == 0 {

@@ -20,7 +20,7 @@ type large struct {
 	names  []string
 	order  []*sim.Node
 	round  int
-	// Since the followers failed: the loans begun, and the bytes of log and checkpoints sent to coordinators.
+	// Since the followers failed: the loans begun (one in shares counts once), and the bytes of log and checkpoints sent to coordinators.
 	loans, fromDisk int
 }
 
@@ -58,7 +58,7 @@ func isLoan(p *sim.Packet) bool {
 
 func (l *large) failFollowers() {
 	l.Logged = func(_ *sim.Node, line string) {
-		if strings.Contains(line, "lending") {
+		if strings.Contains(line, "lending") && strings.Contains(line, "share=1,") {
 			l.loans++
 		}
 	}
@@ -96,6 +96,39 @@ func TestSpareBorrowsTheState(t *testing.T) {
 	l.failFollowers()
 	l.awaitLead(l.order[2], 200*time.Millisecond, 1)
 	l.replaysLittle()
+}
+
+func TestNoLinkCarriesTheWholeLoan(t *testing.T) {
+	l := startLarge(t)
+	sent, all := map[*sim.Node]int{}, 0
+	l.Tap(func(p *sim.Packet) {
+		if isLoan(p) {
+			size := len(p.Message.(*wire.Chunk).Bytes)
+			sent[p.From], all = sent[p.From]+size, all+size
+		}
+	})
+	l.failFollowers()
+	l.awaitLead(l.order[2], 200*time.Millisecond, 1)
+	state := len(l.names) * len(l.value())
+	for w, size := range sent {
+		if size > state*2/3 || all > state*11/10 {
+			t.Errorf("%v sent %d of %d bytes, for a state of %d", w, size, all, state)
+		}
+	}
+}
+
+func TestSharesOfDifferentBatchesAreNotJoined(t *testing.T) {
+	l := startLarge(t)
+	second := l.Hold(isLoan, func(p *sim.Packet) bool { return p.Message.(*wire.Chunk).Share.N == 1 })
+	l.failFollowers()
+	if !l.Until(time.Second, func() bool { return len(second.Held) > 0 }) {
+		t.Fatal("no second share is lent")
+	}
+	second.Remove()
+	other := *second.Held[0].Message.(*wire.Chunk)
+	other.At.Index--
+	second.Held[0].From.Send(0, l.order[2], &other)
+	l.awaitLead(l.order[2], 200*time.Millisecond, 2)
 }
 
 func TestStandbyBorrowsOnlyIfItIsFarBehind(t *testing.T) {
@@ -161,11 +194,15 @@ func TestBorrowerTurnsToAnotherWitness(t *testing.T) {
 func TestOnlyTheAwaitedLeaderGetsALoanAndOnlyOnce(t *testing.T) {
 	l := startLarge(t)
 	lenders := l.Witnesses
-	ask := func(n *sim.Node) {
+	askFor := func(n *sim.Node, share wire.Share) {
 		for _, w := range lenders {
-			n.Send(0, w, &wire.FetchChunk{Checkpoint: wire.Loan})
+			n.Send(0, w, &wire.FetchChunk{Checkpoint: wire.Loan, Share: share})
 		}
 		l.Run(20 * time.Millisecond)
+	}
+	ask := func(n *sim.Node) {
+		askFor(n, wire.Share{})
+		askFor(n, wire.Share{Of: 7})
 	}
 	lent := l.Hold(isLoan)
 	if ask(l.order[0]); len(lent.Held) > 0 {
@@ -180,15 +217,26 @@ func TestOnlyTheAwaitedLeaderGetsALoanAndOnlyOnce(t *testing.T) {
 	if ask(l.order[3]); l.loans != 0 {
 		t.Fatal("a spare that has not been chosen gets a loan")
 	}
+	var next int64
 	l.Tap(func(p *sim.Packet) {
 		if isLoan(p) {
-			lenders = []*sim.Node{p.From}
+			lenders, next = []*sim.Node{p.From}, p.Message.(*wire.Chunk).Next
 		}
 	})
 	requests.Release()
 	l.Run(200 * time.Millisecond)
-	if ask(l.order[2]); l.loans != 1 {
-		t.Fatalf("the leader gets %d loans", l.loans)
+	if askFor(l.order[2], wire.Share{Of: 7}); l.loans != 1 {
+		t.Fatalf("the leader gets %d shares", l.loans)
+	}
+	askFor(l.order[2], wire.Share{})
+	// With its first chunks gone, the lender would have to begin again.
+	for next != 0 {
+		l.order[2].Send(0, lenders[0], &wire.FetchChunk{Checkpoint: wire.Loan, Offset: next})
+		next = 0
+		l.Run(2 * time.Millisecond)
+	}
+	if ask(l.order[2]); l.loans != 2 {
+		t.Fatalf("the leader gets %d loans, want a share and the whole", l.loans)
 	}
 }
 
@@ -201,6 +249,8 @@ func TestLoanHoldsNoUncertifiedBatch(t *testing.T) {
 		l.Drop(sim.To(l.Witnesses[0]), sim.Is[*wire.Batch]), l.Drop(sim.To(l.Witnesses[:2]...), sim.Is[*wire.Echo]),
 		l.Drop(sim.From(lender), sim.To(l.Witnesses...), sim.Is[*wire.Status]),
 	}
+	// A checkpoint would arrive while the borrower waits for more lenders.
+	l.Drop(sim.To(borrower), sim.Is[*wire.Chunk], func(p *sim.Packet) bool { return !isLoan(p) })
 	l.client.Acquire(sim.Exclusive(l.names[0] + "/void"))
 	l.Run(10 * time.Millisecond)
 	l.Hold(sim.From(l.Witnesses[1]), sim.Is[*wire.Seal], func(p *sim.Packet) bool {
@@ -286,5 +336,5 @@ func TestLeaderThatSitsOnItsLoansKeepsNoneFromTheNext(t *testing.T) {
 	}
 	l.Run(20 * time.Millisecond)
 	cheat.Kill()
-	l.awaitLead(l.order[3], time.Second, len(l.Witnesses)+1)
+	l.awaitLead(l.order[3], time.Second, len(l.Witnesses)+2) // and the shares of each
 }

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"hash/crc32"
 	"math"
 
 	"github.com/lockledger/lockledger/internal/codec"
@@ -143,23 +144,38 @@ func (f *Fetched) Code(c *codec.Coder) {
 // The offsets of its chunks after the first are consecutive, so several can be asked for at once.
 const Loan = math.MaxUint64
 
+// Share is one of the parts into which a Loan is split, so that several links can carry it.
+// The zero Share is the whole.
+type Share struct{ N, Of uint8 }
+
+// Has reports whether a record belongs to the share. All that is not a record belongs to the first.
+func (s Share) Has(name []byte) bool {
+	return s.Of == 0 || crc32.Checksum(name, castagnoli)%uint32(s.Of) == uint32(s.N)
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
 // FetchChunk asks a witness for a piece of a checkpoint.
 type FetchChunk struct {
 	Checkpoint uint64
 	Offset     int64
+	Share      Share // of a Loan
 }
 
 // Code implements codec.Format.
 func (f *FetchChunk) Code(c *codec.Coder) {
 	codec.U64(c, &f.Checkpoint)
 	codec.U64(c, &f.Offset)
+	codec.U8(c, &f.Share.N)
+	codec.U8(c, &f.Share.Of)
 }
 
 // Chunk answers a FetchChunk. It has no bytes if the checkpoint is gone.
 type Chunk struct {
 	FetchChunk
 	Bytes []byte
-	Next  int64 // offset of the next chunk, or 0 after the last
+	Next  int64    // offset of the next chunk, or 0 after the last
+	At    Position // the batch at which a Loan's state stands
 }
 
 // Code implements codec.Format.
@@ -167,6 +183,7 @@ func (k *Chunk) Code(c *codec.Coder) {
 	k.FetchChunk.Code(c)
 	c.Bytes(&k.Bytes)
 	codec.U64(c, &k.Next)
+	k.At.Code(c)
 }
 
 // Evidence carries one encoded piece of evidence, from anyone to a witness.

@@ -21,7 +21,8 @@ const fewSeals = "it has too few seals"
 type epoch struct {
 	leader  wire.Leader
 	opened  bool   // leader is the one that opened it, not only the one that the seal names
-	lent    bool   // the leader has had a loan of the state
+	lent    bool   // the leader has had a loan of the whole state
+	shared  bool   // and of a share of it
 	fault   string // set for good once the leader has sent a bad batch
 	charge  string // likewise, once evidence from this epoch stands against it
 	began   time.Duration

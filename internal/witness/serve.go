@@ -49,9 +49,14 @@ func (w *Witness) serveLog(to core.Peer, m *wire.Fetch) {
 
 func (w *Witness) serveChunk(to core.Peer, m *wire.FetchChunk) {
 	if e := &w.epoch; m.Checkpoint == wire.Loan {
-		// Only the leader that the shard waits for may take the core's time like this, and only once.
+		// Only the leader that the shard waits for may take the core's time like this:
+		// once for a share, and once for the whole in case another share fails.
 		awaited := !e.opened && to == core.Coordinator(w.File.Coordinator(e.leader.Key))
-		e.lent = w.Lend(to, m, awaited && !e.lent) || e.lent
+		lent := &e.lent
+		if m.Share != (wire.Share{}) {
+			lent = &e.shared
+		}
+		*lent = w.Lend(to, m, awaited && !*lent) || *lent
 		return
 	}
 	w.serve(to, func() (wire.Message, error) {
