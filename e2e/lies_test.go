@@ -77,8 +77,8 @@ func TestAWorkerRefusesAStaleValueAndAnOutsiderChecksItsEvidence(t *testing.T) {
 }
 
 // The simulator runs every cheat; these take each way by which evidence comes about through real processes.
-// It runs alone, since only here is there a limit in real time: the 2 s in which evidence must come.
 func TestDrillLies(t *testing.T) {
+	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 6*patience)
 	defer cancel()
 	names := []string{"reads-jump-write", "few-signers", "expire-holder", "fork-at-failover"}

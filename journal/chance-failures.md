@@ -23,7 +23,7 @@ Tests in `shell` and `follow` also free a port and take it again. In a network n
 | seen | cause | cure |
 |---|---|---|
 | `run` exited with "the lock was lost before the command started", in four transcripts | **The product.** The guard went by the oldest deadline in its pipe, though renewals waited behind it. A guard that was slow to start, or kept from running, stopped a command whose lock was sound. | It reads all that waits before it looks at the deadline (9a3d078). |
-| The test of cuts and restores ran out of time, and the drill's evidence took over 2 s | An idle cluster of seven nodes takes half a core. The two that `e2e` shares ran throughout, even beside the scenarios, which use neither. | They run only while a test uses them, and `TestDrillLies` runs alone (5f6ebfe). On two cores the first test fell from 21 s to 6, of 45 allowed. |
+| The test of cuts and restores ran out of time, and the drill's evidence took over 2 s | An idle cluster of seven nodes takes half a core. The two that `e2e` shares ran throughout, even beside the scenarios, which use neither. | They run only while a test uses them (5f6ebfe). `TestDrillLies` ran alone for a while, which proved needless. On two cores the first test fell from 21 s to 6, of 45 allowed. |
 | `audit --reply-time 1ns` found a commit on time | The test. While an earlier batch awaits its certificate, all of a request's delay can be excused. | A commit is late unless the provider's share is zero, and some commit must be late (c466a57). |
 | The browser test panicked | The test. It took the leader from one status, which names none during a change. | Whoever leads is told to cheat, until there is a proof (69b815e). |
 | The dashboard never said that there was no evidence | Probably a report against a starved, honest leader; the page was not kept. | The test looks before it starts the load. |
