@@ -65,6 +65,16 @@ func TestLateWritesAreFoundWithNobodyAhead(t *testing.T) {
 	w.need("the finding", w.charged(w.Witnesses[0], leader, evidence.WithheldFrame) != nil)
 }
 
+// A miss takes two logged certificates, and a shard with no other work seldom logs two while a frame waits.
+func TestLateWritesOfTheOnlyClientAreFoundInTheEnd(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	leader := w.Leader(0)
+	w.busy(1)
+	w.cheat(leader, "late-busy-writes")
+	w.need("another leader", w.Until(15*time.Second, func() bool { return w.Leader(0) != leader }))
+	w.need("the finding", w.charged(w.Witnesses[0], leader, evidence.WithheldFrame) != nil)
+}
+
 func TestAFeignedSlowLinkGainsNothing(t *testing.T) {
 	w := newWorld(t, sim.Config{})
 	leader, victim := w.Leader(0), w.pickOn("feign-slow-link", 200*ms)
