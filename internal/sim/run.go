@@ -5,11 +5,13 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/drill/history"
 	"github.com/lockledger/lockledger/internal/store"
+	"github.com/lockledger/lockledger/internal/wire"
 )
 
 const (
@@ -138,7 +140,7 @@ func (r *run) demand(what string, ok bool) {
 	r.Failf("no progress: waited in vain for %s%s", what, state.String())
 }
 
-// rest demands that epochs stop changing and that queues and maps empty.
+// rest demands that epochs stop changing, that witnesses catch up, and that queues and maps empty.
 func (r *run) rest() {
 	epochs := func() (sum uint64) {
 		for shard := range uint16(r.Shards) {
@@ -148,14 +150,31 @@ func (r *run) rest() {
 	}
 	// A shard may still move back to its own coordinator, or away from a cheat.
 	for range 4 {
-		before := epochs()
-		if r.Run(restFor); r.Healthy() && epochs() == before {
+		before, caughtUp := epochs(), r.catchesUp()
+		if r.Run(restFor); r.Healthy() && epochs() == before && caughtUp() {
 			r.checkSizes()
 			r.counts["epochs"] += int(before)
 			return
 		}
 	}
-	r.demand("epochs to stop changing", false)
+	r.demand("epochs to stop changing, and every witness to catch up", false)
+}
+
+// catchesUp returns a test of whether every witness has got as far as the logs are certified now.
+// Good standing does not show that.
+func (r *run) catchesUp() func() bool {
+	var ends []wire.Position
+	for shard := range uint16(r.Shards) {
+		ends = append(ends, r.Certified(shard))
+	}
+	return func() bool {
+		for shard, end := range ends {
+			if slices.ContainsFunc(r.Witnesses, func(n *Node) bool { return n.Up() && n.Witness(uint16(shard)).Ledger.Tip().Rank(end) < 0 }) {
+				return false
+			}
+		}
+		return true
+	}
 }
 
 // logged counts what the cores report, and fails on what honest nodes never give cause for.
