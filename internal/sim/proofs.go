@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"slices"
+
 	"github.com/lockledger/lockledger/internal/evidence"
 	"github.com/lockledger/lockledger/internal/verify"
 	"github.com/lockledger/lockledger/internal/wire"
@@ -28,7 +30,6 @@ func (r *run) watchEvidence() {
 			r.Failf("P7: %s is honest, but %s holds a proof: %s", v.Coordinator, p.From, v.Summary)
 		default:
 			r.counts["evidence: "+string(v.Kind)]++
-			r.forged.proved = r.forged.proved || v.Charge == evidence.ForgedFrame
 		}
 	})
 }
@@ -37,7 +38,6 @@ func (r *run) watchEvidence() {
 type forged struct {
 	last    *wire.Batch
 	batches []wire.Header // that the cheat has sent with one
-	proved  bool
 }
 
 func (r *run) noteSignatures(p *Packet) {
@@ -51,14 +51,17 @@ func (r *run) noteSignatures(p *Packet) {
 	}
 }
 
-// checkForged demands a proof if a false signature was certified, whatever befell the witnesses afterwards.
+// checkForged demands that every witness has a proof if a false signature was certified, whatever befell them afterwards.
 func (r *run) checkForged() {
 	for _, h := range r.forged.batches {
 		if !r.IsCertified(h.Shard, h.Position(r.File.ID)) {
 			continue
 		}
-		if r.counts["false signatures certified"]++; !r.forged.proved {
-			r.Failf("P4: batch %d is certified with a false signature, and there is no proof", h.Index)
+		r.counts["false signatures certified"]++
+		for _, n := range r.Witnesses {
+			if n.Up() && !slices.ContainsFunc(n.Witness(h.Shard).Evidence(), func(v *evidence.Verdict) bool { return v.Charge == evidence.ForgedFrame }) {
+				r.Failf("P4: batch %d is certified with a false signature, and %s has no proof", h.Index, n)
+			}
 		}
 	}
 }
