@@ -117,6 +117,29 @@ A fault test may be replaced only by one as strict. These are the changes from 8
 | CI runs `e2e` apart. | No, as before. [starved-holder.md](starved-holder.md) shows that the old way demanded what no lease can give. It cannot show that the first failure was that one. |
 | CI runs all twelve scenarios, and a displaced waiter fails the drill. | Stricter. Gaps and the refill's 30 s still fail nothing with real processes. |
 
+A second model read the changes from 13c0804 to cf90618. "Caught" means that a fault was planted, and the new form failed.
+
+| change | as strict? |
+|---|---|
+| 6a4f6b0 replaced the test of sampled signatures. | It caught one false signature in 32, which the first could not. **But it allowed 600 ms for 300, under less load, and the first form failed:** a witness waited for the turns of peers that lacked the batch. It no longer does (bda642a). Both forms run, with 300 ms. |
+| 808c14a added a reader to `TestLateWritesAreFoundWithNobodyAhead`. | **No.** Without it the finding takes 3 to 11 s over twelve seeds, not 2, and the first form failed before that commit too. Nothing gets ahead there, so P4 is not at stake. That load now has its own test, with 15 s, and the manual states the limit. **The system was not changed.** |
+| 5f6ebfe: shared clusters stop when idle, and `TestDrillLies` ran alone. | The first, yes. **The second, no,** and it is undone. Beside the others on two cores it passed ten times of ten. Its cheats also run on starved machines in the simulator. |
+| b9f739c gave each cluster its own address. | **No.** On Linux the test of ports could see a clash only within a cluster. It now uses one address, and a lost claim is caught. |
+| f8a1a02: the outage's commit has a long lease. | For the commit, yes: caught. The watcher's session had lost its open commit, and has one again. |
+| 69b815e, 81dee76: the browser test | Nearly. Under load it demands no proof against the honest leader, where it demanded no evidence. An honest leader may earn a report. |
+| c466a57: a commit's delay may be all excused. | Yes. An audit that excuses every commit is caught. |
+| 9ca8c23: link tests have their own addresses. | Yes. They still free a port and take it again. |
+| The drill exits 3 for a missed target. | Yes. The tests accept 3 only with a miss, and now check `held` too. As before, a miss fails no test. |
+| Five more cheats, and the liar sees detours. | Yes. The older cheats keep their loads and limits. A random run draws each a tenth less often. |
+| The simulator varies the size of replies, sets disks aside with the real code, and drops a message that is too long. | Stricter, though every seed became another run. |
+| 09ae3bd, 48a75d6, 010adde, 986c518, cb7d4c2 | Stricter. A doubled limit on the checkpoint's queue is caught. |
+| cf90618: a leader gets a share and the whole, and one test drops checkpoints to set its stage. | Yes. A second share, a second whole, a loan to another and a loan of uncertified batches are each caught. |
+
+That reading added random runs with busy clients, since none of 300 others had a witness time a detour to a miss. Among the first 7,800 fresh seeds, two failed
+for one cause. **A witness on a dead branch, more than one reply behind, never caught up** short of a refill. It asked ahead, found the fork and asked
+again, and its source passes over a request while it reads. It now awaits the first reply (0035831). Good standing had hidden this from most runs,
+which now demand that every witness catches up.
+
 Every test that `docs/promises.md` names exists. They were not each shown to fail.
 
 ## The first check
