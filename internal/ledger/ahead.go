@@ -135,9 +135,7 @@ func (l *Ledger) fetchRecords(a *ahead) {
 func (l *Ledger) fetchContents(a *ahead) {
 	for _, n := range a.needs {
 		r := n.record
-		if contents := l.table.contents(r); len(contents) > inlineSize {
-			a.places.Bytes(contents[:min(len(contents), int(r.nameLen)+n.value)])
-		}
+		a.places.Bytes(l.table.arena.bytes(r.blob, int(r.nameLen)+min(int(r.valueLen), n.value)))
 		if r.queue != 0 {
 			prefetch.Value(&a.places, &l.queues[r.queue])
 		}

@@ -9,7 +9,7 @@ import (
 
 // record holds no pointer, so the collector never scans the table.
 type record struct {
-	blob     blob // where the name and value are, if they do not fit inline
+	blob     blob // the name, then the value
 	valueLen uint32
 	nameLen  uint16 // zero in a free slot
 	headless bool   // see Ledger.setHeads
@@ -18,12 +18,7 @@ type record struct {
 	touched  int64  // the log's age at the last entry
 	head     sig.Hash
 	last     wire.Link // zero until the first entry
-	inline   [inlineSize]byte
 }
-
-// A record is then six cache lines. A name and value elsewhere cost a page-table
-// walk each time, which in a virtual machine is slower than fetching all six.
-const inlineSize = 168
 
 // slot is a record's place in the table. It differs from node to node, so
 // nothing in a batch's result may depend on it.
@@ -59,36 +54,23 @@ func (t *table) at(s slot) *record { return &t.pages.all[s/tablePage][s%tablePag
 
 func (t *table) len() int { return int(t.slots) - len(t.free) }
 
-// contents returns r's name and then its value.
-func (t *table) contents(r *record) []byte {
-	n := int(r.nameLen) + int(r.valueLen)
-	if n <= inlineSize {
-		return r.inline[:n:n]
-	}
-	return t.arena.bytes(r.blob, n)
+func (t *table) name(r *record) []byte { return t.arena.bytes(r.blob, int(r.nameLen)) }
+
+func (t *table) value(r *record) []byte {
+	return t.arena.bytes(r.blob, int(r.nameLen)+int(r.valueLen))[r.nameLen:]
 }
 
-func (t *table) name(r *record) []byte { return t.contents(r)[:r.nameLen:r.nameLen] }
-
-func (t *table) value(r *record) []byte { return t.contents(r)[r.nameLen:] }
-
-// set gives r a name and a value, of which the name may be its own.
-func (t *table) set(r *record, name, value []byte) {
-	was, now := int(r.nameLen)+int(r.valueLen), len(name)+len(value)
-	if was <= inlineSize || now <= inlineSize || class(was) != class(now) {
-		if was > inlineSize {
-			defer t.arena.release(r.blob, was)
-		}
-		if now > inlineSize {
-			r.blob = t.arena.alloc(now)
-		}
+func (t *table) setValue(r *record, value []byte) {
+	was, now := int(r.nameLen)+int(r.valueLen), int(r.nameLen)+len(value)
+	if class(was) != class(now) {
+		moved := t.arena.alloc(now)
+		copy(t.arena.bytes(moved, now), t.name(r))
+		t.arena.release(r.blob, was)
+		r.blob = moved
 	}
-	r.nameLen, r.valueLen = uint16(len(name)), uint32(len(value))
-	contents := t.contents(r)
-	copy(contents[copy(contents, name):], value)
+	r.valueLen = uint32(len(value))
+	copy(t.value(r), value)
 }
-
-func (t *table) setValue(r *record, value []byte) { t.set(r, t.name(r), value) }
 
 func (x *index) home(cell uint64) int { return int(cell>>32) & (len(x.cells) - 1) }
 
@@ -138,7 +120,9 @@ func (t *table) ensure(name []byte, hash uint64) slot {
 	} else if t.slots++; s%tablePage == 0 {
 		t.pages.grow(tablePage)
 	}
-	t.set(t.at(s), name, nil)
+	r := t.at(s)
+	r.blob, r.nameLen = t.arena.alloc(len(name)), uint16(len(name))
+	copy(t.name(r), name)
 	x.cells[i] = hash>>32<<32 | uint64(s+1)
 	if x.used++; x.used*4 > len(x.cells)*3 || x.used+1 == len(x.cells) {
 		x.grow()
@@ -172,7 +156,7 @@ func (t *table) remove(s slot, hash uint64) {
 	}
 	x.cells[hole] = 0
 	x.used--
-	t.set(r, nil, nil)
+	t.arena.release(r.blob, int(r.nameLen)+int(r.valueLen))
 	*r = record{}
 	t.free = append(t.free, s)
 }
