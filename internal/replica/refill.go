@@ -16,7 +16,7 @@ const refillMisses = 8
 type refill struct {
 	checkpoint uint64
 	streams    []*stream
-	at         wire.Position // of a loan's first chunk
+	at         *wire.Position // of a loan's first chunk
 	loader     *ledger.Loader
 	writer     core.CheckpointWriter // none for a loan, which must not wait for a disk
 	loaded     *ledger.Ledger
@@ -101,11 +101,11 @@ func (r *Replica) refilled(from core.Peer, m *wire.Chunk) {
 		if from != s.source || m.FetchChunk != s.want || s.out == 0 || s.last {
 			continue
 		}
-		if f.at == (wire.Position{}) {
-			f.at = m.At
+		if f.at == nil {
+			f.at = new(m.At)
 		}
 		// Shares of different batches would add up to a state that never was.
-		if len(m.Bytes) == 0 || m.At != f.at {
+		if len(m.Bytes) == 0 || m.At != *f.at {
 			s.misses = refillMisses
 			return
 		}
