@@ -36,7 +36,7 @@ So a reply now doubles, up to 4 MiB, each time that the node had to wait for it.
 - The disk still sets the pace. A witness asks for nothing while 16 MiB wait for it, so at most two replies come on top.
 
 What counts under load is the surplus over the load. At 115,000 grants a second these rates would raise it from 83,000 to 201,000 at 3 ms, and from
-less than nothing to 147,000 at 20 ms. That is arithmetic: **the run on separate machines was not repeated.**
+less than nothing to 147,000 at 20 ms. That is arithmetic. The later runs on separate machines are in [spares.md](spares.md#a-witness-is-away-for-4-s).
 
 With five witnesses, 15,000 grants a second, 3 ms, 12 s away, and two others killed as it returned, the worst second's p99 fell from
 868, 893 and 958 ms to 549, 729 and 680 ms. **That wait cannot go.** The core is now busy for about 90% of the catching up, so the rest is

@@ -83,5 +83,5 @@ Seeds are those of the commit before the fix. The tests are in `internal/sim`, b
 - A finding is never forgiven. A coordinator that earned one through overload stays second choice, and with several shards
   they no longer spread over both.
 - If f+1 witnesses' wall clocks jump ahead, log time stays there.
-- When the leader is killed while the only standby is still catching up, the shard waits for it. One that is
+- When the leader is killed while the only standby is still catching up, the shard waits for it to [copy the state](spares.md). One that is
   [told to stop](stopping.md) leads on meanwhile.

@@ -58,7 +58,7 @@ cores gave 46,000. 150 simulated runs across shards with 3 to 5 coordinators pas
 | a shard's leader and standby together | 55 s without a leader. Within 5 s all workers waited on that shard, and 250,000 calls failed. |
 
 In those 55 s the witnesses gave up on six spares' epochs, and five spares copied from the same witness at once. Three followers would
-ride it out, for about 2 GiB and a quarter to a half of a core each. That was not measured, and deserves to be.
+ride it out, for about 2 GiB and a quarter to a half of a core each. That was not measured. The wait has since been [shortened](spares.md).
 
 ### Loading (fdd473a)
 

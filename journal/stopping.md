@@ -38,4 +38,4 @@ takes 2.6 s. It stays because it bounds the wait, and the time for which a witne
   and in a profile of five witnesses' starts the lock rules took 76% and the checkpoint 21%. Overlapping the rest would gain little.
 - **More frequent checkpoints** are the only help after a kill. At peak load one already takes about 7 s at its capped rate,
   and they would cost every second of service to shorten a rare start. So a killed node still replays for up to 15 s here, and a leader
-  that is killed while its only standby replays still leaves a gap.
+  that is killed while its only standby replays still leaves a gap, which is [now shorter](spares.md).
