@@ -28,6 +28,17 @@ type File struct {
 	// that counts against the coordinator.
 	Tolerance time.Duration
 	Signature sig.Signature
+	// Limits is for tests, and is neither signed nor saved. If set, it gives the
+	// limits for what follows a batch, and must always answer alike for that batch.
+	Limits func(shard uint16, tip uint64) Limits `json:"-"`
+}
+
+// Limits bound what one key takes in a shard. Package ledger has the real ones.
+type Limits struct {
+	Sessions, Tickets int
+	Bytes             int // unread by all its sessions, or kept for their transfers
+	Unread            int // by one session
+	Silence           time.Duration
 }
 
 // The settings of a new cluster.

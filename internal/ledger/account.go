@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/cluster"
 	"github.com/lockledger/lockledger/internal/wire"
 )
 
@@ -13,26 +14,32 @@ import (
 // its frames refused for good. Its locks leave by ordinary expiry, since the
 // holder may still trust its lease, and its client goes on in a new session.
 
-const (
-	// A key's requests are refused beyond these.
-	maxKeyBytes   = 256 << 20
-	maxKeyTickets = 1_000_000
-
-	// A key's sessions that are silent may leave this much unread, so the dead cannot
+var limits = cluster.Limits{
+	// A key's sessions and requests are refused beyond these.
+	Sessions: wire.MaxSessions, Tickets: 1_000_000, Bytes: 256 << 20,
+	// Values grow while tickets wait, which no refusal can foresee. So a session is dropped when one delivery cannot hold its parts.
+	Unread: wire.MaxMessage - 1<<20,
+	// A key's sessions that are silent may leave half of Bytes unread, so the dead cannot
 	// keep a restarted worker out. Silence lasts longer than a leader can withhold frames unfound.
-	maxSilentBytes = maxKeyBytes / 2
-	silentAfter    = int64(3 * time.Second)
+	Silence: 3 * time.Second,
+}
 
-	// Values grow while tickets wait, which no refusal can foresee. So a session is dropped
-	// when one delivery cannot hold its parts, or when it has more than a little of a key's excess.
-	maxUnread     = wire.MaxMessage - 1<<20
-	maxKeyBurst   = 4 * maxKeyBytes
+const (
+	// Beyond burst times its key's Bytes, a session is dropped if it has more than a little unread.
+	burst         = 4
 	littleUnread  = 1 << 10
 	lengthOfAPart = 4 // in a delivery
 
 	// A value up to this size takes less room than the rest of its grant, and the limits on tickets bound it.
 	shortValue = 256
 )
+
+func (l *Ledger) limits() cluster.Limits {
+	if l.file.Limits != nil {
+		return l.file.Limits(l.shard, l.Tip().Index)
+	}
+	return limits
+}
 
 // account is what one key's sessions take.
 type account struct {
@@ -82,9 +89,9 @@ func (s *session) charge(coming int) {
 }
 
 // weigh charges s, which the batch has touched, and reports whether its parts are still kept.
-func (s *session) weigh(coming int) bool {
+func (w *work) weigh(s *session, coming int) bool {
 	s.charge(coming)
-	if n := s.toRead() + coming; s.dropped || n > maxUnread || n > littleUnread && s.account.bytes > maxKeyBurst {
+	if n := s.toRead() + coming; s.dropped || n > w.limits.Unread || n > littleUnread && s.account.bytes > burst*w.limits.Bytes {
 		s.drop()
 	}
 	return !s.dropped
@@ -95,11 +102,17 @@ func (s *session) drop() {
 	s.charge(0)
 }
 
-// dropSilent drops the sessions that have left most unread, until their keys are within maxSilentBytes.
+// ageAt is the most that the log's age can be at a frame's send time. Log time may lag, since a leader can
+// hold certificates back, and catching up is no silence. A fast clock only puts off its own session's drop.
+func (l *Ledger) ageAt(sent int64) int64 {
+	return l.age + min(max(sent, l.time)-l.time, int64(wire.ForgetAfter))
+}
+
+// dropSilent drops the sessions that have left most unread, until their keys are within half their limit.
 func (l *Ledger) dropSilent() {
-	silent := map[*account]int{}
+	silent, most := map[*account]int{}, l.work.limits.Bytes/2
 	for _, a := range l.accounts {
-		if a.bytes > maxSilentBytes {
+		if a.bytes > most {
 			silent[a] = 0
 		}
 	}
@@ -108,17 +121,17 @@ func (l *Ledger) dropSilent() {
 	}
 	var sessions []*session
 	for _, s := range l.sessions {
-		if _, over := silent[s.account]; over && s.unread > 0 && l.age-s.heard > silentAfter {
+		if _, over := silent[s.account]; over && s.unread > 0 && l.age-s.heard > int64(l.work.limits.Silence) {
 			sessions = append(sessions, s)
 			silent[s.account] += s.unread
 		}
 	}
-	sessions = slices.DeleteFunc(sessions, func(s *session) bool { return silent[s.account] <= maxSilentBytes })
+	sessions = slices.DeleteFunc(sessions, func(s *session) bool { return silent[s.account] <= most })
 	slices.SortFunc(sessions, func(a, b *session) int {
 		return cmp.Or(cmp.Compare(b.unread, a.unread), cmp.Compare(a.stamp.Session, b.stamp.Session))
 	})
 	for _, s := range sessions {
-		if silent[s.account] > maxSilentBytes {
+		if silent[s.account] > most {
 			silent[s.account] -= s.unread
 			l.touch(s)
 			s.drop()

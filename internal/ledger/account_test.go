@@ -30,15 +30,6 @@ func fill(l *lt.Log, c *lt.Client, names []string) {
 	}
 }
 
-func dropped(b *lt.Batch) (ids []wire.SessionID) {
-	for _, p := range b.Result.Parts {
-		if p.Dropped {
-			ids = append(ids, p.Session)
-		}
-	}
-	return ids
-}
-
 func TestSessionsOfOneKeyShareALimitOnUnreadBytes(t *testing.T) {
 	l, names := newLog(t), mostNames()
 	fill(l, otherKey(l, 100), names)
@@ -76,13 +67,13 @@ func TestSessionsOfOneKeyShareALimitOnUnreadBytes(t *testing.T) {
 		t.Error("drops that were undone have made room")
 	}
 	l.Wait(time.Second)
-	gone := dropped(l.Batches[len(l.Batches)-1])
+	gone := dropped(l.Batches[len(l.Batches)-1].Result)
 	if len(gone) != 9 || acquire() != 0 {
 		t.Fatalf("dropped: %v; want the 9 beyond 128 MiB, and room", gone)
 	}
 	for _, b := range l.Batches[loaded.Tip().Index:] {
 		result, err := loaded.Replay(&b.Header, &b.Body)
-		if err != nil || !slices.Equal(dropped(&lt.Batch{Result: result}), dropped(b)) {
+		if err != nil || !slices.Equal(dropped(result), dropped(b.Result)) {
 			t.Fatalf("batch %d differs after loading: %v", b.Header.Index, err)
 		}
 	}
@@ -123,7 +114,7 @@ func TestPartStopsGrowingOnceNoMessageHoldsIt(t *testing.T) {
 	if size := len(slices.MaxFunc(b.Result.Parts[1].Unacked, func(a, b []byte) int { return len(a) - len(b) })); size > wire.MaxMessage {
 		t.Errorf("a part of %d MiB", size>>20)
 	}
-	if got := dropped(b); !slices.Equal(got, []wire.SessionID{reader.ID}) {
+	if got := dropped(b.Result); !slices.Equal(got, []wire.SessionID{reader.ID}) {
 		t.Errorf("dropped: %v", got)
 	}
 	expect(t, b, beside, "granted")
@@ -143,8 +134,8 @@ func TestOneCommitGrantsOneKeyNoMoreThanAGiB(t *testing.T) {
 		size += len(p.Unacked[len(p.Unacked)-1])
 	}
 	// A dropped session's part still has its entry.
-	if size > 1<<30+len(dropped(b))<<10 || len(dropped(b)) > 2000 {
-		t.Errorf("%d MiB of parts, and %d sessions dropped", size>>20, len(dropped(b)))
+	if size > 1<<30+len(dropped(b.Result))<<10 || len(dropped(b.Result)) > 2000 {
+		t.Errorf("%d MiB of parts, and %d sessions dropped", size>>20, len(dropped(b.Result)))
 	}
 }
 

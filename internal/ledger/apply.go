@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/lockledger/lockledger/internal/cluster"
 	"github.com/lockledger/lockledger/internal/merkle"
 	"github.com/lockledger/lockledger/internal/sig"
 	"github.com/lockledger/lockledger/internal/wire"
@@ -23,6 +24,7 @@ const (
 // work is what applying one batch needs. Its memory serves the next batch too.
 type work struct {
 	journal *journal
+	limits  cluster.Limits
 	ahead   ahead
 	session *session // whose frame is running
 	sent    int64    // that frame's send time
@@ -43,6 +45,7 @@ type partWork struct {
 
 func (l *Ledger) apply(body *wire.Body) *Result {
 	l.begin()
+	l.work.limits = l.limits()
 	before, age, was := l.time, l.age, l.uptime.total
 	if body.Settles != nil {
 		l.time = max(l.time, body.Settles.Certificate.Time())
@@ -129,7 +132,7 @@ func (l *Ledger) finish() *Result {
 	l.setHeads()
 	for i, p := range w.parts {
 		w.spare, w.room, p.session.part = append(w.spare, p.session.part), w.room+p.session.part.Room(), nil
-		result.Parts[i].Dropped = !p.session.weigh(0)
+		result.Parts[i].Dropped = !w.weigh(p.session, 0)
 	}
 	for i := range result.Parcels {
 		leaves = append(leaves, result.Parcels[i].Leaf())

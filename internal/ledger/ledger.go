@@ -22,8 +22,6 @@ type Ledger struct {
 	// Meanwhile, if set, is called every few dozen operations of a batch. It may
 	// ask which batches the ledger has, and nothing else.
 	Meanwhile func()
-	// MaxSessions is wire.MaxSessions, which a test may lower on every node.
-	MaxSessions int
 
 	file  *cluster.File
 	shard uint16
@@ -59,7 +57,7 @@ type counters struct {
 // New returns the state before a shard's first batch.
 func New(file *cluster.File, shard uint16) *Ledger {
 	l := &Ledger{
-		file: file, shard: shard, MaxSessions: wire.MaxSessions,
+		file: file, shard: shard,
 		counters: counters{tickets: uint64(file.Incarnation)<<48 + 1},
 		chain:    []wire.Position{{}},
 		seed:     maphash.MakeSeed(),

@@ -23,7 +23,7 @@ func (l *Ledger) take(u *upcoming, hashes []uint64) {
 		if w.session, w.sent = l.accept(u.frame), u.frame.Sent; w.sent > l.time+maxSendLead {
 			w.sent = 0
 		}
-		w.full = w.session.dropped || w.session.account.bytes > maxKeyBytes || w.session.account.tickets >= maxKeyTickets
+		w.full = w.session.dropped || w.session.account.bytes > w.limits.Bytes || w.session.account.tickets >= w.limits.Tickets
 	case u.broken:
 		l.answer(w.session, u.op.Number, wire.Nonsense)
 	default:

@@ -41,7 +41,7 @@ type sessionState struct {
 	unread  int   // bytes in unacked, as a delivery has them
 	legs    int   // bytes in remembered
 	charged usage // to its account
-	heard   int64 // the log's age at the last frame
+	heard   int64 // the log's age when the last frame was sent
 	dropped bool
 	tickets int   // open
 	orphans int   // among requests
@@ -87,7 +87,7 @@ func (l *Ledger) Fit(f *wire.Frame) Fit {
 	case s == nil && l.time == 0:
 		return Early
 	case s == nil:
-		if a := l.accounts[f.Key]; a != nil && a.sessions >= l.MaxSessions {
+		if a := l.accounts[f.Key]; a != nil && a.sessions >= l.limits().Sessions {
 			return Crowded
 		}
 		return Next
@@ -124,7 +124,7 @@ func (l *Ledger) accept(f *wire.Frame) *session {
 		l.onUndo(func() { l.removeSession(s) })
 	}
 	l.touch(s)
-	s.stamp.Frame, s.heard = f.Number, l.age
+	s.stamp.Frame, s.heard = f.Number, l.ageAt(f.Sent)
 	if !l.barred(s) {
 		s.stamp.Renewed = f.Number
 	}

@@ -68,7 +68,7 @@ func (l *Ledger) wake(req *request) {
 			value := l.table.value(r)
 			if len(value) > shortValue {
 				s := c.Owner.request.session
-				if l.touch(s); !s.weigh(len(value)) {
+				if l.touch(s); !l.work.weigh(s, len(value)) {
 					value = nil // no leaf has it, so the root is the same
 				}
 			}

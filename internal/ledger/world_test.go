@@ -29,7 +29,8 @@ type world struct {
 	foreign string
 	members []*cluster.Member
 	lastID  wire.SessionID
-	maxOps  int // in a frame
+	maxOps  int  // in a frame
+	limited bool // the limits are low, so the ledger is not compared with the reference
 	// seen counts the kinds of entry and answer, to show that a test reached them.
 	seen map[string]int
 }
@@ -85,6 +86,9 @@ func (w *world) step() {
 // play appends a body with these frames.
 func (w *world) play(body wire.Body, scripts []script) {
 	w.t.Helper()
+	if w.limited {
+		scripts = slices.DeleteFunc(scripts, w.refused())
+	}
 	for _, s := range scripts {
 		body.Frames = append(body.Frames, s.Frame)
 	}
@@ -101,6 +105,20 @@ func (w *world) play(body wire.Body, scripts []script) {
 		if _, kept := after.records[name]; !kept {
 			w.seen["lapsed"]++
 		}
+	}
+}
+
+// refused returns a test for the frames of sessions that the ledger does not take.
+func (w *world) refused() func(script) bool {
+	fits := map[wire.SessionID]ledger.Fit{}
+	return func(s script) bool {
+		if _, known := fits[s.Session]; !known {
+			fits[s.Session] = w.Ledger.Fit(&s.Frame)
+		}
+		if fits[s.Session] == ledger.Crowded {
+			w.seen["crowded"]++
+		}
+		return fits[s.Session] != ledger.Next
 	}
 }
 
@@ -245,6 +263,14 @@ func sameItem(a, b wire.Item) bool {
 
 func (w *world) compareParts(b *ledgertest.Batch) {
 	w.t.Helper()
+	if w.limited {
+		for _, p := range b.Result.Parts {
+			if !p.Dropped && slices.ContainsFunc(b.Part(p.Session).Items(), func(it wire.Item) bool { return it.Answer == wire.Overloaded }) {
+				w.seen["overloaded"]++
+			}
+		}
+		return
+	}
 	m := w.reference()
 	if len(b.Result.Parts) != len(m.items) {
 		w.t.Fatalf("batch %d has %d parts, want %d", b.Header.Index, len(b.Result.Parts), len(m.items))
@@ -278,6 +304,9 @@ func describe(it wire.Item) string {
 // compareState checks a ledger's views against the reference at its tip.
 func (w *world) compareState(l *ledger.Ledger) {
 	w.t.Helper()
+	if w.limited {
+		return
+	}
 	m, at := w.history[l.Tip().Index], l.Tip().Index
 	records, locked, leases := len(m.records), 0, 0
 	for name, want := range m.records {

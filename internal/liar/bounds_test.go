@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/cluster"
 	"github.com/lockledger/lockledger/internal/evidence"
 	"github.com/lockledger/lockledger/internal/session"
 	"github.com/lockledger/lockledger/internal/sim"
@@ -119,8 +120,8 @@ func TestWorkerInACrashLoopIsServedAtOnceAndLeavesLittle(t *testing.T) {
 }
 
 func (w *world) limitSessions(n int) {
-	for _, node := range w.Witnesses {
-		node.Witness(0).Ledger.MaxSessions = n
+	w.File.Limits = func(uint16, uint64) cluster.Limits {
+		return cluster.Limits{Sessions: n, Tickets: 1 << 20, Bytes: 1 << 20, Unread: 1 << 20, Silence: time.Hour}
 	}
 }
 
@@ -136,15 +137,6 @@ func TestKeyAtItsLimitOfSessionsIsNoExcuseToCensorIt(t *testing.T) {
 
 func TestKeyWithTooManySessionsIsToldSoAndNobodyIsBlamed(t *testing.T) {
 	w := newWorld(t, sim.Config{})
-	for _, n := range w.Coordinators {
-		n.Load = nil // the liar hides its ledger
-		n.Restart()
-	}
-	w.Run(time.Second)
-	w.need("a healthy cluster", w.Settle(5*time.Second))
-	for _, n := range w.Coordinators {
-		n.Coordinator(0).Ledger.MaxSessions = 2
-	}
 	w.limitSessions(2)
 	w.busy(2)
 	first := w.client(0)

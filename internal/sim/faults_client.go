@@ -51,7 +51,7 @@ func (r *run) bar(c *Client) {
 	operator := r.AddClient(cluster.Operator, time.Second)
 	r.load.barred[c] = true
 	op := wire.Op{Verb: wire.Revoke, Revocation: new(r.File.Revoke(r.Owner, c.Member.Credential.Key))}
-	revoke := r.oneIn(3)
+	revoke := r.oneIn(3) && !r.tight // others have the same key
 	for shard := range uint16(r.Shards) {
 		if !revoke {
 			op = wire.Op{Verb: wire.Evict, Session: c.Session(shard).Current()}

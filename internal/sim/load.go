@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/cluster"
@@ -42,6 +43,9 @@ func (r *run) startLoad() {
 	if r.busy {
 		l.records *= 3
 	}
+	if r.tight && !r.oneIn(4) {
+		l.valueSize = 2000
+	}
 	l.barred, l.aboutLeases = map[*Client]bool{}, r.oneIn(3)
 	if r.oneIn(25) {
 		r.fill()
@@ -65,7 +69,7 @@ func (r *run) addClient() {
 	if r.load.aboutLeases {
 		lease = wire.MinLease
 	}
-	c := r.AddClient(cluster.Worker, lease)
+	c := r.World.addClient(r.Client(cluster.Worker, r.nextKey()), lease)
 	r.skew(c.Node)
 	r.load.clients = append(r.load.clients, c)
 	workers := pick(r, 1, 1, 2, 3)
@@ -259,7 +263,7 @@ func (r *run) truthful(j *job, committing bool) bool {
 	case errors.Is(err, session.ErrUnknownOutcome):
 		return committing
 	case errors.Is(err, session.ErrDenied), errors.Is(err, session.ErrClosed):
-		return r.load.barred[j.client]
+		return r.load.barred[j.client] || r.tight && !j.Granted && strings.Contains(err.Error(), crowded)
 	default:
 		// No outage is long enough for ErrUnavailable.
 		return errors.Is(err, session.ErrLost)

@@ -44,7 +44,10 @@ type run struct {
 	leases leases
 	across *across // nil unless requests span shards
 	busy   bool    // see BusySeeds
+	tight  bool    // see TightSeeds
 	forged forged
+	// tightUntil is, by shard, the last batch after which the limits are low.
+	tightUntil []uint64
 }
 
 // Run makes up a cluster, a load and faults from the seed, heals the faults,
@@ -65,6 +68,9 @@ func Run(seed uint64, log io.Writer, trace bool) (result Result, err error) {
 	r.logf("%d witnesses, %d coordinators, %d shards, latency %v, work %v", cfg.Witnesses, cfg.Coordinators, cfg.Shards, cfg.Latency, cfg.Work)
 	r.File.Retention = pick(r, time.Second, time.Hour)
 	r.Logged = r.logged
+	if r.tight = seed%BusySeeds >= TightSeeds; r.tight {
+		r.tighten()
+	}
 	r.watchLeases()
 	r.watchEvidence()
 	r.startLoad()
@@ -76,6 +82,7 @@ func Run(seed uint64, log io.Writer, trace bool) (result Result, err error) {
 	healed := r.now
 	r.demand("a healthy cluster", r.Settle(recoverWithin))
 	result.Recovery = r.now - healed
+	r.loosen()
 	r.finishLoad()
 	r.finishAcross()
 	r.rest()
@@ -183,6 +190,11 @@ func (r *run) logged(n *Node, line string) {
 		if strings.HasPrefix(line, event) {
 			r.counts[event]++
 		}
+	}
+	if strings.Contains(line, crowded) {
+		r.counts["sessions refused"]++
+	} else if r.tight && strings.Contains(line, "dropped it") {
+		r.counts["sessions dropped or forgotten"]++
 	}
 	for _, alarm := range []string{"refused a batch", "a certified entry is wrong", "no enrolled worker signed", "does not parse"} {
 		if strings.Contains(line, alarm) && r.faults.cheat == nil {

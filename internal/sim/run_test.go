@@ -85,6 +85,9 @@ func TestRandomRuns(t *testing.T) {
 		}
 	}
 	reached(500, events...)
+	if *first%sim.BusySeeds >= sim.TightSeeds {
+		reached(20, "sessions refused", "sessions dropped or forgotten")
+	}
 	if *first%sim.AcrossSeeds >= sim.BusySeeds {
 		reached(50, "detours", "lending the state", "false signatures certified")
 	}
