@@ -89,10 +89,39 @@ passed the 600 ms after which witnesses find it silent. It now waits 150 ms at m
 
 Moving signature checks to the links also made them take no time in the simulator, so its slow coordinators were no longer slow. They are again since 74eae08.
 
+## Relieving the one thread
+
+These trials were on the second machine, which replays about 390,000 grants a second and so sits at the edge of the burst. Builds alternated,
+and runs are in order. Its host took much time from a few runs, which are marked *.
+
+**Drafts** (6eaeeba, kept). Every 256 entries the core hands the parts so far to another goroutine, which hashes and copies them while the rules go on.
+Before, all hashing began after the last operation.
+
+| harborline | before | with drafts |
+|---|---|---|
+| a transfer's p99 in the burst, ms | 2,523*, 1,999, 713, 901, 1,458 | 1,343, 170, 1,753*, 381, 868 |
+| achieved, thousand grants/s | 349*, 368, 394, 398, 390 | 394, 399, 379*, 395, 393 |
+| a transfer's p99 at 120,000, ms | 72*, 20, 16, 16, 18 | 18, 17, 26*, 18, 18 |
+| µs a grant in the burst, five witnesses | 19 to 23 | 24 to 25 |
+
+The ranges overlap, and the burst is still missed by far. It stays because four pairs of five favour it, as did an earlier trial flat out with 128
+entries a draft: 366, 380 and 392 thousand against 396, 402 and 425. The price is a quarter more processor time in a busy witness, and nothing at 120,000.
+
+| lost | commit | thousand grants/s flat out: without; with | why not |
+|---|---|---|---|
+| a short name and value inside the record, to save a cache miss | 7c29dfa | 355*, 402, 377, 367; 397, 402, 398, 377 | Within the noise, and a `Once` id would take 55% more memory. |
+| profile-guided compilation | cb193d1 | 362*, 376*, 406, 361*, 403; 332*, 358, 365, 406, 389 | It used 9% **more** processor time, in all five pairs. We did not find out why. |
+
+Edits of a few lines, never committed, gained nothing either. Cores that spin before they sleep cut the median by a tenth and lengthened the tail. A timer
+slack of 1 µs cut it by 7% for a tenth more processor time. More or fewer processors for each node made no difference.
+
+Sending a batch's frames before the leader has replayed them would overlap the two replays. By the table above that saves about a sixth of a round in the
+burst and a tenth at 120,000, and adds no capacity. It was not built: witnesses would hold state from an unsigned batch, which the rules of epochs do not cover.
+
 ## What stops it now
 
-**One thread replays a shard.** It takes 1.8 µs a grant on the first machine, and by its peak about 2.7 on the second. The leader's core at 470,000 a second,
-as a share of one processor:
+**One thread replays a shard.** It takes 1.8 µs a grant on the first machine, and by its peak about 2.7 on the second. The leader's core at 470,000 a second
+before drafts, as a share of one processor:
 
 | fetching records from memory | the rules, and writing entries | its share of hashing the parts | parsing | all else | idle |
 |---|---|---|---|---|---|
@@ -119,3 +148,4 @@ signatures. That caps it near 750 a second, so 1,000 needs faster wake-ups or a 
 
 - That thread wake-ups were the thing to remove. They are a third of a witness's time at 120,000, but three ways of avoiding them gained next to nothing.
 - That a burst which fits the cores would be served. With half the cores idle, one thread was the limit.
+- That a profile could only help the compiler.
