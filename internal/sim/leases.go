@@ -47,6 +47,10 @@ func (r *run) watchLeases() {
 			for i := range m.Frames {
 				note(&m.Frames[i])
 			}
+		case *wire.Detour: // the first sign of a frame, if the leader could not be dialled
+			for i := range m.Frames {
+				note(&m.Frames[i])
+			}
 		case *wire.Delivery:
 			r.delivered(p, m)
 		case *wire.Notice:
