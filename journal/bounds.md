@@ -37,5 +37,26 @@ A first version charged a waiter's value only at that session's next step. One c
 - Tickets of dead sessions count until their leases end. Ten crashes with 100,000 each keep the key waiting that long.
 - A key that leaves over 256 MiB unread within 4 s waits up to 4 s.
 - One key's 250,000 sessions can be used up by a loop that starts over 375 a second. Its older sessions go on working.
-- Silence goes by the log's age. A leader that holds certificates back and then logs them quickly can make live sessions look silent.
-  That drops some only if their key has over 128 MiB unread, and it costs them grants but no safety. This is from reading, and was not run.
+- A worker whose clock is fast puts off the drop of its dead sessions by as much, up to ten minutes.
+
+## Review
+
+No random run reached these limits, so tests can now lower them for every node through `File.Limits`. Over 6,000 such runs, of all four kinds,
+had about 17,000 sessions dropped or forgotten and 23,000 refused, and broke no promise. CI runs the kind that spans shards.
+The simulator has no `Once` ids. Each is a record in the same commit, so it rests on P6.
+
+| question | answer |
+|---|---|
+| Can a leader get live sessions dropped? | It could: it held six certificates back and then logged them at once. Silence now counts from a frame's signed send time. |
+| Do the new tests notice a break? | Six were made on purpose: in undo, in four fields of a checkpoint, and in delivering a dropped part. Each was caught. |
+| Is an honest leader blamed? | No proof. `withheld-frame` findings under faults were as rare as with the real limits, 5 against 4 in 1,000 runs. `withheld-expiry` came up in 18 runs, and in none once the simulator stopped holding back notices alone. |
+| Is 1 GiB plus 1 KiB for each dropped session right? | Yes, for what one batch builds: 945 bytes each. What is kept stays within 1 GiB, which the test now demands too. |
+| What does it cost with 16,000 keys? | 0.15 ms once a second, or 0.4 ms while a key is over 128 MiB. A batch visits only its own sessions. |
+| Do `audit` and `history` take a dropped part? | Yes. Neither reads a grant's value. |
+
+Three runs failed by the simulator's own fault. In two, the low limits outlasted the faults. In one, the check of leases missed
+that a frame can first leave by a detour, and dated it too late.
+
+One fault is older than these limits, and is open. Witnesses allow 3 s between two certificates in the log, and time findings and leases
+by them. A leader that logged one every 2.5 s kept its lead. Censoring a writer was then found after 5 to 6 s, and a dead holder's 5 s lease took 88 s.
+A lower limit needs the measurements of [slow-witnesses.md](slow-witnesses.md) again.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/cluster"
 	"github.com/lockledger/lockledger/internal/codec"
@@ -133,5 +134,18 @@ func TestOtherLies(t *testing.T) {
 		if f := q.read(t, history.Query{Name: "x"}).Fault; f == nil || !strings.Contains(f.Error(), want) {
 			t.Errorf("got %v, want %s", f, want)
 		}
+	}
+}
+
+func TestGrantsToDroppedSessionsAreInTheHistory(t *testing.T) {
+	q := newQueue(t)
+	q.File.Limits = func(uint16, uint64) cluster.Limits {
+		return cluster.Limits{Sessions: 10, Tickets: 10, Bytes: 1 << 20, Unread: 2000, Silence: time.Hour}
+	}
+	if b := q.Stamp(q.holder.Frame(lt.Commit(1, strings.Repeat("x", 3000)))); !b.Result.Parts[0].Dropped {
+		t.Fatal("the writer keeps its session")
+	}
+	if got, want := steps(q.read(t, history.Query{Name: "x"})), "3 taken v0, 2 queued v0, 1 queued v0, 3 written v1, 2 granted v1"; got != want {
+		t.Errorf("got %s, want %s", got, want)
 	}
 }

@@ -130,10 +130,19 @@ func TestOneCommitGrantsOneKeyNoMoreThanAGiB(t *testing.T) {
 	}
 	l.Stamp(frames...)
 	b, size := l.Stamp(writer.Frame(lt.Commit(1, strings.Repeat("x", wire.MaxValue)))), 0
+	kept := 0
 	for _, p := range b.Result.Parts {
 		size += len(p.Unacked[len(p.Unacked)-1])
+		for _, part := range p.Unacked {
+			if !p.Dropped && p.Session != writer.ID {
+				kept += len(part)
+			}
+		}
 	}
-	// A dropped session's part still has its entry.
+	if kept > 1<<30 {
+		t.Errorf("%d bytes are kept for one key", kept)
+	}
+	// While the batch is built, a dropped session's part still has its entry.
 	if size > 1<<30+len(dropped(b.Result))<<10 || len(dropped(b.Result)) > 2000 {
 		t.Errorf("%d MiB of parts, and %d sessions dropped", size>>20, len(dropped(b.Result)))
 	}

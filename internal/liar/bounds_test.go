@@ -7,6 +7,7 @@ package liar_test
 import (
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -40,6 +41,9 @@ func ask(c *sim.Client, claim func(string) wire.Claim, n, each int) (calls []*si
 
 // fill commits a full value to each record.
 func (w *world) fill(calls []*sim.Call) {
+	// Garbage would double what the test takes, on a machine that runs other packages' tests too.
+	before := debug.SetMemoryLimit(1 << 30)
+	w.t.Cleanup(func() { debug.SetMemoryLimit(before) })
 	for i, call := range calls {
 		w.need("a writer's grant", call.AwaitGrant(time.Second))
 		var values []string
