@@ -117,7 +117,7 @@ A fault test may be replaced only by one as strict. These are the changes from 8
 | CI runs `e2e` apart. | No, as before. [starved-holder.md](starved-holder.md) shows that the old way demanded what no lease can give. It cannot show that the first failure was that one. |
 | CI runs all twelve scenarios, and a displaced waiter fails the drill. | Stricter. Gaps and the refill's 30 s still fail nothing with real processes. |
 
-A second model read the changes from 13c0804 to cf90618. "Caught" means that a fault was planted, and the new form failed.
+A second model read the changes from 13c0804 to 08790c7. "Caught" means that a fault was planted, and the new form failed.
 
 | change | as strict? |
 |---|---|
@@ -134,11 +134,14 @@ A second model read the changes from 13c0804 to cf90618. "Caught" means that a f
 | The simulator varies the size of replies, sets disks aside with the real code, and drops a message that is too long. | Stricter, though every seed became another run. |
 | 09ae3bd, 48a75d6, 010adde, 986c518, cb7d4c2 | Stricter. A doubled limit on the checkpoint's queue is caught. |
 | cf90618: a leader gets a share and the whole, and one test drops checkpoints to set its stage. | Yes. A second share, a second whole, a loan to another and a loan of uncertified batches are each caught. |
+| a170ecc: the check of leases dates a frame by its detour too. | Yes. A frame's first sign still counts. One with no other sign was dated at zero, which failed two seeds wrongly. |
+| f39c024: runs with low limits allow refusals, and skip the reference model. | Yes, by reading. Only new runs and seeds do so. |
 
 That reading added random runs with busy clients, since none of 300 others had a witness time a detour to a miss. Among the first 7,800 fresh seeds, two failed
 for one cause. **A witness on a dead branch, more than one reply behind, never caught up** short of a refill. It asked ahead, found the fork and asked
 again, and its source passes over a request while it reads. It now awaits the first reply (0035831). Good standing had hidden this from most runs,
-which now demand that every witness catches up.
+which now demand that every witness catches up. Of 13,058 more seeds at 2cf71d3, only the two of a170ecc failed. All 36 mutants were caught at 3784212: 31 within
+400 seeds, and five by scenarios.
 
 Every test that `docs/promises.md` names exists. They were not each shown to fail.
 
