@@ -57,6 +57,4 @@ The simulator has no `Once` ids. Each is a record in the same commit, so it rest
 Three runs failed by the simulator's own fault. In two, the low limits outlasted the faults. In one, the check of leases missed
 that a frame can first leave by a detour, and dated it too late.
 
-One fault is older than these limits, and is open. Witnesses allow 3 s between two certificates in the log, and time findings and leases
-by them. A leader that logged one every 2.5 s kept its lead. Censoring a writer was then found after 5 to 6 s, and a dead holder's 5 s lease took 88 s.
-A lower limit needs the measurements of [slow-witnesses.md](slow-witnesses.md) again.
+The review also found an older fault: [rare certificates](rare-certificates.md).

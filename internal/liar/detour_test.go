@@ -262,3 +262,17 @@ func TestAFastClockAndASlowLeaderCauseNoStormOfEpochs(t *testing.T) {
 		t.Errorf("%d detours, and %d more epochs", *detours, w.Certified(0).Epoch-epoch)
 	}
 }
+
+// A censored frame is never stamped, so its client is never overtaken and takes no detour.
+func TestPuttingOffSightingsOfAnAppealCostsTheLead(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	leader, victim := w.Leader(0), w.client(0)
+	w.cheat(leader, "censor-writer")
+	w.delay(2*time.Second, sim.To(leader), sim.Is[*wire.Countersigned])
+	write := victim.Acquire(sim.Exclusive("censored"))
+	for i := range 30 {
+		w.After(time.Duration(i)*100*ms, func() { w.client(0).Acquire(sim.Shared("other")).Changed = func() {} })
+	}
+	w.need("the write", write.AwaitGrant(2*time.Second))
+	w.clears()
+}

@@ -44,7 +44,7 @@ var mutants = []mutant{
 	{"expire on one notice", "ledger/session.go", "len(witnesses[silent]) < l.file.Shards[l.shard].Quorum()", "false"},
 	{"expire on one notice", "coordinator/term.go", "agree[silent] == c.shard.Quorum()", "true"},
 	{"expire on a void notice", "ledger/session.go", "s.stamp.Renewed == silent.Renewed && ", ""},
-	{"give notice without allowing for drift", "witness/lease.go", "l.clock-start > lease+lease/100", "l.clock-start > lease-lease/8"},
+	{"give notice without allowing for drift", "witness/lease.go", "l.settled-start > lease+lease/100", "l.settled-start > lease-lease/8"},
 	{"trust a lease from the reply's arrival", "session/delivery.go", "s.renew(f.at)", "s.renew(s.now)"},
 	{"trust a frame that renewed nothing", "session/delivery.go", "f.Number == last.Renewed", "f.Number == last.Frame"},
 	{"accept a gap in parts", "session/delivery.go", "if first.Seq > s.stamp.Seq+1 {", "if first.Seq > s.stamp.Seq+1 {\ns.stamp.Seq, s.root = first.Seq-1, first.Prev\n} else if false {"},

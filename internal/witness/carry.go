@@ -43,7 +43,7 @@ type outgoing struct {
 type incoming struct {
 	*wire.Carried
 	epoch wire.Epoch    // in which the leader was last given it
-	since time.Duration // on the leases' clock, which runs only while the shard works
+	since time.Duration // by leases.grace, which runs only while the shard works
 	sent  time.Duration
 }
 
@@ -126,7 +126,7 @@ func (w *Witness) stepCarry() {
 			continue
 		}
 		if in.epoch != w.promise() {
-			in.epoch, in.since = w.promise(), w.leases.clock
+			in.epoch, in.since = w.promise(), w.leases.grace.total
 		}
 		in.sent = w.now
 		w.toLeader(in.Carried)
@@ -136,6 +136,6 @@ func (w *Witness) stepCarry() {
 // withholds reports whether the leader keeps a parcel out of the log.
 func (w *Witness) withholds() bool {
 	return slices.ContainsFunc(w.carrier.incoming, func(in *incoming) bool {
-		return w.epoch.opened && in.epoch == w.promise() && w.leases.clock-in.since > withheldAfter
+		return w.epoch.opened && in.epoch == w.promise() && w.leases.grace.total-in.since > withheldAfter
 	})
 }

@@ -9,7 +9,7 @@ import (
 const (
 	// A leader cuts a batch, and settles one, several times in this span even when idle.
 	silenceLimit = 600 * time.Millisecond
-	// How long it may cut batches without putting any certificate in the log.
+	// How long it may cut batches without putting the owed certificate in the log.
 	unsettledLimit = 3 * time.Second
 	// How long it may lack seals after all have been sent. Such an epoch will never open.
 	unsealedLimit = 150 * time.Millisecond
@@ -27,7 +27,7 @@ type epoch struct {
 	charge  string // likewise, once evidence from this epoch stands against it
 	began   time.Duration
 	heard   time.Duration // when the log last grew
-	settled time.Duration // when a certificate last entered it
+	settled time.Duration // when an owed certificate last entered it
 	sealing time.Duration // when a witness that is up had last yet to seal
 	wish    *wire.Leader
 	owed    owed
@@ -97,6 +97,7 @@ func (w *Witness) raise(e wire.Epoch, leader wire.Leader, why string) {
 func (w *Witness) enter(leader wire.Leader, failures int) {
 	w.epoch = epoch{leader: leader, began: w.now, heard: w.now, settled: w.now, sealing: w.now, owed: owed{since: w.now}, failures: failures}
 	w.round.reset()
+	w.leases.silence.total = w.leases.settled
 }
 
 // complaint says what is wrong with the epoch's leader, if anything.

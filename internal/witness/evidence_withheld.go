@@ -23,6 +23,8 @@ const (
 	// How long after the first sighting the leader may go on with later frames, or with none.
 	overtakeGrace = 100 * time.Millisecond
 	idleGrace     = time.Second
+	// An appealed frame may lack its sightings for this many times a detour's patience. See unheardAfter.
+	unsightedFor = 4
 	// A leader sheds appeals that come faster than this for each sighting, so then nothing counts.
 	maxPassedOn = 2 << 20
 
@@ -42,6 +44,8 @@ type watches struct {
 type watch struct {
 	frames    []wire.Frame
 	epoch     wire.Epoch
+	since     time.Duration
+	wall      int64  // at since
 	after     uint64 // the tip when they were last passed on
 	sightings int
 	first     time.Duration // of those
@@ -61,7 +65,11 @@ func (w *Witness) watch(a *appeal) {
 			break
 		}
 	}
-	ws.open = append(ws.open, &watch{frames: frames[:n], epoch: w.promise(), after: w.Ledger.Tip().Index})
+	ws.open = append(ws.open, new(w.beginWatch(frames[:n], w.Ledger.Tip().Index)))
+}
+
+func (w *Witness) beginWatch(frames []wire.Frame, after uint64) watch {
+	return watch{frames: frames, epoch: w.promise(), since: w.now, wall: w.env.Wall(), after: after}
 }
 
 // consecutive counts the first frames that one batch could take together. A leader owes no others.
@@ -100,13 +108,15 @@ func (w *Witness) checkWatches(b *replica.Batch) {
 		switch f := &t.frames[0]; {
 		case t.epoch != w.promise() || flooded:
 			// A successor is given them as it opens, and so is timed from its first certificate.
-			*t = watch{frames: t.frames, epoch: w.promise(), after: b.Position.Index - 1}
+			*t = w.beginWatch(t.frames, b.Position.Index-1)
 		case t.withheld(b, w.now):
 			account := evidence.Account{Session: f.Session, Number: f.Number, Delay: w.now - t.first}
 			w.testify(evidence.Against(&b.Header, evidence.WithheldFrame), account, &b.Header)
 			return true
 		case sighted && settles.Position.Index > t.after && ws.passedOn < maxPassedOn/2:
 			w.sight(t, &settles.Certificate)
+		case t.sightings < sightingsNeeded:
+			w.noteOvertaking(b, t.since, t.wall, unsightedFor*w.detourPatience())
 		}
 		return false
 	})
@@ -140,7 +150,7 @@ func (t *watch) withheld(b *replica.Batch, now time.Duration) bool {
 // checkParcels signs a finding once another shard's parcel is overdue.
 func (w *Witness) checkParcels(b *replica.Batch) {
 	for _, in := range w.carrier.incoming {
-		if waited := w.leases.clock - in.since; in.epoch == w.promise() && waited > parcelGrace && w.sightedLately() {
+		if waited := w.leases.grace.total - in.since; in.epoch == w.promise() && waited > parcelGrace && w.sightedLately() {
 			w.testify(evidence.Against(&b.Header, evidence.WithheldOutcome), evidence.Account{Number: in.Origin().Index, Delay: waited}, &b.Header)
 			return
 		}
@@ -153,7 +163,7 @@ func (w *Witness) sightedLately() bool { return w.now-w.evidence.watches.sighted
 // expiries times the sessions that this witness has told the leader are silent.
 type expiries struct {
 	epoch   wire.Epoch
-	since   map[wire.Silent]time.Duration // on the leases' clock
+	since   map[wire.Silent]time.Duration // by leases.grace
 	claimed []overdue                     // by peer
 }
 
@@ -166,7 +176,7 @@ type overdue struct {
 // noticed is given each silence notice. The leader owes an expiry only once it
 // has f+1, so a witness that has waited in vain first asks its peers.
 func (w *Witness) noticed(silent []wire.Silent) {
-	e, clock := &w.evidence.expiries, w.leases.clock
+	e, clock := &w.evidence.expiries, w.leases.grace.total
 	before, late := e.since, []wire.Silent(nil)
 	if e.epoch != w.promise() {
 		before = nil

@@ -18,6 +18,21 @@ type owed struct {
 	since time.Duration
 }
 
+// credit restarts the leader's clocks for a batch. Only the owed certificate
+// counts, or a leader could go on for minutes with older ones.
+func (w *Witness) credit(settles bool) {
+	e, settled := &w.epoch, w.Ledger.Settled()
+	if e.heard = w.now; !settles {
+		return
+	}
+	if settled.Index >= e.owed.Index {
+		e.settled = w.now
+	}
+	if settled.Epoch == w.promise() {
+		e.failures = 0
+	}
+}
+
 func (w *Witness) excuseLeader() {
 	e, tip := &w.epoch, w.Ledger.Tip()
 	if e.owed.Epoch < tip.Epoch || e.owed.Index <= w.Ledger.Settled().Index && e.owed.Position != tip {
@@ -48,11 +63,11 @@ func (w *Witness) quorumLacks(p wire.Position) bool {
 	return up >= w.shard.Quorum() && done < w.shard.Quorum()
 }
 
-// checksFrom reports whether a batch that came by then is still being checked.
-// It may hold the certificate that seems to be late.
+// checksFrom reports whether a batch that came by then is still being checked, or only
+// waits for its turn. It may hold the certificate that seems to be late.
 func (w *Witness) checksFrom(then time.Duration) bool {
 	for _, b := range w.round.pending {
-		if b.checks > 0 && b.came <= then {
+		if b.came <= then && (b.checks > 0 || !b.refused && b.Header.Prev == w.Ledger.Tip().Hash && w.echoed(b)) {
 			return true
 		}
 	}

@@ -9,29 +9,42 @@ import (
 )
 
 const (
-	// One certificate adds at most this to a silence, so an outage costs no session its locks.
-	maxPerCertificate = 150 * time.Millisecond
-	scanEvery         = 100 * time.Millisecond
-	maxSilent         = 1 << 14 // in one notice
+	// One step adds at most this to a clock, so an outage costs no session its locks.
+	maxPerStep = 150 * time.Millisecond
+	scanEvery  = 100 * time.Millisecond
+	maxSilent  = 1 << 14 // in one notice
 )
 
-// leases times silences, on a clock that runs only while the shard works and
-// never faster than real time.
-type leases struct {
-	clock       time.Duration
-	certifiedAt time.Duration // by Env.Now
-	scanned     time.Duration
-	since       map[wire.Silent]time.Duration
+// stepped is a clock that runs only while the shard works, and never faster than real time.
+type stepped struct {
+	total time.Duration
+	last  time.Duration // by Env.Now
 }
 
-func (l *leases) certified(now time.Duration) {
-	l.clock, l.certifiedAt = l.reading(now), now
-}
+func (c *stepped) step(now time.Duration) { c.total, c.last = c.reading(now), now }
 
-// reading includes what the next certificate will add, so a silence that starts
+// reading includes what the next step will add, so a span that starts
 // now is never credited with time before now.
-func (l *leases) reading(now time.Duration) time.Duration {
-	return l.clock + min(now-l.certifiedAt, maxPerCertificate)
+func (c *stepped) reading(now time.Duration) time.Duration {
+	return c.total + min(now-c.last, maxPerStep)
+}
+
+type leases struct {
+	// grace times what the leader owes, and steps with each certificate in the log.
+	grace stepped
+	// silence steps with each batch, or a leader could stretch every lease by logging
+	// few certificates. It counts only as far as settled: its total at the last of them.
+	silence stepped
+	settled time.Duration
+	scanned time.Duration
+	since   map[wire.Silent]time.Duration
+}
+
+func (l *leases) grew(now time.Duration, settles bool) {
+	if l.silence.step(now); settles {
+		l.grace.step(now)
+		l.settled = l.silence.total
+	}
 }
 
 // stepLeases signs a notice for the sessions that have been silent for their
@@ -39,11 +52,11 @@ func (l *leases) reading(now time.Duration) time.Duration {
 // is after the worker sent that frame and began to count.
 func (w *Witness) stepLeases() {
 	l := &w.leases
-	if l.clock-l.scanned < scanEvery {
+	if l.settled-l.scanned < scanEvery {
 		return
 	}
-	l.scanned = l.clock
-	now, since := l.reading(w.env.Now()), make(map[wire.Silent]time.Duration, len(l.since))
+	l.scanned = l.settled
+	now, since := l.silence.reading(w.env.Now()), make(map[wire.Silent]time.Duration, len(l.since))
 	notice := &wire.Notice{Shard: w.Shard, Witness: uint8(w.me)}
 	for silent, lease := range w.Ledger.Leases {
 		start, ok := l.since[silent]
@@ -51,7 +64,7 @@ func (w *Witness) stepLeases() {
 			start = now
 		}
 		// Clocks may differ in rate by 1%.
-		if since[silent] = start; l.clock-start > lease+lease/100 {
+		if since[silent] = start; l.settled-start > lease+lease/100 {
 			notice.Silent = append(notice.Silent, silent)
 		}
 	}

@@ -238,12 +238,9 @@ func (w *Witness) store(b *pending) (err error) {
 		w.saveVote()
 	}
 	w.learnLeader(&b.Header, b.Parsed.Seals)
-	if w.epoch.heard = w.now; w.Ledger.Settled() != settled {
-		if w.epoch.settled = w.now; w.Ledger.Settled().Epoch == w.promise() {
-			w.epoch.failures = 0
-		}
-		w.leases.certified(w.env.Now())
-	}
+	settles := w.Ledger.Settled() != settled
+	w.leases.grew(w.env.Now(), settles)
+	w.credit(settles)
 	w.stored(&b.Batch)
 	w.carry(b)
 
