@@ -1,26 +1,25 @@
 # The final check
 
-The check was made by a model that wrote none of the code or tests. It ran on separate machines at 6c73db9, found the faults
-below, and ran again at 13c0804, which mends four of them. **No run broke P1 to P7.** The [first check](#the-first-check) had no such machines.
+The check was made by a model that wrote none of the code or tests, on separate machines at 9d1b3a4. **No run broke P1 to P3 or P5 to P7.**
+Every cheat left its evidence within 2 s, except `late-writes`, which keeps the lead and gains about 20 ms. [Earlier checks](#earlier-checks) are at the end.
 
 ## What was found
 
 | | finding | now |
 |---|---|---|
-| 1 | **A witness on an old disk took over a minute to rejoin,** where an empty one takes seconds. Under 100,000 batches behind it replayed the log, at about 870 batches a second against 700 new ones. With two in that state and the other three killed, one that returned did not restore service: 20.5 s without a grant. | It refills beyond 10,000 (83a662e). In the same plan both were good 5 and 7 s after starting. |
-| 2 | Below that threshold a witness still gains slowly: it took 8 s to make up for 4 s away. If two others fail meanwhile, grants wait for it: 2.1 and 1.8 s. `status` does not count on a witness that lags. | It [catches up faster](catching-up.md), as measured on one machine. Grants still wait for its replay. |
-| 3 | **`late-writes` beside busy clients earns only a report,** in 0.15 to 0.7 s, and no finding in 5 s: four runs of four. The cheat keeps the lead. `drill lies` gets its finding with six added clients that only read or only write. Probably the busy clients' frames, late behind their own writes, outvote those; that was not confirmed. | Clients now take [detours](lateness.md) through the witnesses (70cc41b). These runs were not repeated. |
-| 4 | After 0e3e266, a censored client with one request, in an idle shard, got its finding after 2.22 s if its last round had been slow; before, after 1.36 s. This is from the simulator. | 1.92 s (5727d32), held by `TestSlowRoundsDoNotPutOffAFinding`. |
-| 5 | `drill lies` stopped on "address already in use", on a host whose outgoing ports start at 16384. | Local clusters stay below that (c95d677). |
-| 6 | No test failed if a witness took a batch of another epoch in the middle of a replay. The guard in `urgent` was right, and nothing held it. | `TestNoOpeningInterruptsAReplay` (a6bbc1c) fails without the epoch guard, and when `urgent` takes every message. It calls `urgent` alone and stages no replay. |
-| 7 | A witness dropped a last batch that fails its replay without a word. | It logs that (afc16a7). |
+| 1 | **An honest leader was deposed as it opened its epoch,** after a loan of 4.4 s: once in seven slow openings. Appeals made during the loan counted as seconds old at its first batch with frames. The next choice had no state, and the lead came back 0.65 s later. The simulator reproduces it at 9d1b3a4 and not before. | Open. |
+| 2 | **`late-writes` beside busy clients still keeps the lead,** in four runs of four, also with six quiet clients added. Detours cut its gain within 2 s: a writer's median wait was 31 ms with one shard, against 12 before the cheat and about 110 before detours began. With two it was 37, against 20. The load fell to 81,000 grants a second with one shard. It earned only `overtaken`. | The manual allows this. At 5,000 a second on one machine it got its finding in 1.2 s. |
+| 3 | **An empty witness took 37 s** to rejoin with 3 million records in one shard, against a target of 30. It copied two checkpoints in turn. With two shards it took 25 s. | Left. |
+| 4 | **After a power loss at every witness, 3 million records in one shard stood still for 26.7 s.** All five must load, and they took 8 to 23 s. Calls give up at 30. With two shards it was 12.9 s. | Left. |
+| 5 | Loans of 3 million records took 6.4 and 9.0 s from three lenders, and of half as many 2.7 to 5.2 s. Holders with the default lease lose their locks. | The manual says so. |
+| 6 | A witness that was 20,000 batches behind complained that the leader withheld an outcome. It was alone, and signed nothing. A new cluster can use up five epochs in 30 ms, while its links come up. | Left. Neither cost a grant. |
 
 ## A second record and checker
 
 The drill's checker should not be the only word. `scripts/secondcheck` in bd2fac7 shares no code with it, and uses the public API. It ran on
 two machines, each with 8 sessions and 64 workers and leases of 1 and 5 s, on the same 2,000 records, of which 16 are hot. It reads, transfers among
-up to four records, repeats `Once` ids, holds past a lease, and abandons calls and commits. Every value names the job that wrote it, and
-at the end all records are read. Times from different machines must differ by 100 ms to count.
+up to four records, repeats `Once` ids, holds past a lease, and abandons calls and commits. It also sends a read every 20 ms, so that some are
+sent during an outage. Every value names the job that wrote it, and at the end all records are read. Times from different machines must differ by 100 ms to count.
 
 | promise | what it demands |
 |---|---|
@@ -32,75 +31,70 @@ at the end all records are read. Times from different machines must differ by 10
 | P6 | A transfer is read in all its records or in none, and in none after an error other than `ErrUnknownOutcome`. A `Once` id is saved once, and refused only if saved. The balances add up. |
 | P7 | `evidence list` has no proof or finding against a coordinator that was not told to cheat. |
 
-It caught each of twelve faults planted in a true record, one for each rule of P1 to P3, P5 and P6. It had two faults of its own. One
-plant was at first no fault at all. And in the first two runs **its check of P5 was empty**, since every worker was already waiting when an
-outage began. From then on it also sent a read every 20 ms, and 2,721 requests were sent during marked outages.
+It caught each of twelve faults planted in the records of both power runs, one for each rule of P1 to P3, P5 and P6.
+
+For this check it also kept **5,000 writers waiting on one record** through every plan. The largest of their proofs had 1,339 bytes. Eleven of their 134,746 grants
+were passed by a request sent over 500 ms later, and each of those was sent as its machine was cut off. Waiters lost their places only while their machine was cut off or paused past its lease.
 
 ## Runs on separate machines
 
 Each plan hit two clusters at once, of one shard and of two. A cluster had five witness machines with 6 cores, and three coordinators
-and two client machines with 8. They were virtual AMD EPYC machines whose traffic passes through tunnels, about 3 ms a round trip. Each client
+and two client machines with 8. They were virtual machines whose traffic passes through tunnels, 2 to 3 ms a round trip. Each client
 machine ran `drill faults --profile --rate 60000` beside the second client, which gives about 115,000 grants a second between faults.
 A power loss drops unsynced writes. These are all the runs. Pairs are for one shard and for two.
 
-| plan | commit | seconds | grants, drill | grants, second client | violations | longest gap, s |
-|---|---|---|---|---|---|---|
-| power | 6c73db9 | 180 | 14,049,313; 17,673,355 | 273,847; 310,087 | 0, but see below | 20.5; 6.0 |
-| network | 6c73db9 | 175 | 18,038,914; 17,760,566 | 273,948; 273,747 | 0 | 8.1; 7.6 |
-| false roots | 6c73db9 | 85 | 8,273,315; 8,740,254 | 155,118; 173,550 | 0 | 5.3; 3.3 |
-| stopping and replacing | 6c73db9 | 215 | 23,492,769; 23,149,513 | 395,533; 489,630 | 0 | 4.3; 4.3 |
-| power | 13c0804 | 195 | 17,902,280; 19,479,440 | 337,095; 375,345 | 0 | 8.5; 5.4 |
-| random | 13c0804 | 150 | 15,567,034; 15,468,202 | 244,437; 285,836 | 0 | 5.2; 3.7 |
-| false roots | 13c0804 | 38 | 3,816,710; 4,041,023 | 68,612; 89,602 | 0 | 3.5; 2.0 |
+| plan | commit | seconds | grants, drill | grants, second client | sent without a quorum | violations | longest gap, s |
+|---|---|---|---|---|---|---|---|
+| power | 9d1b3a4 | 170 | 15,867,623; 16,144,995 | 446,614; 400,051 | 1,267; 1,257 | 0 | 9.8; 8.0 |
+| 3 million records | 9d1b3a4 | 185 | 16,473,970; 18,490,924 | 425,810; 414,234 | 196; 192 | 0 | 26.7; 12.9 |
+| network | 9d1b3a4 | 180 | 16,137,044; 15,624,298 | 342,543; 266,352 | 773; 770 | 0 | 5.3; 5.4 |
+| stopping | 9d1b3a4 | 165 | 17,128,654; 17,325,499 | 480,042; 399,823 | 776; 781 | 0 | 7.3; 5.8 |
 
-The longest gaps include the outages themselves. The drill's failed calls were all `ErrLost`, from outages near or beyond the 5 s lease, except
-in the first run. No node crashed. Honest coordinators got `void-receipt` and `overtaken` reports, and nothing more.
+The gaps are the second client's, and include the outages themselves. The drill's failed calls were all `ErrLost`. No node crashed. Honest coordinators got
+`void-receipt` and `overtaken` reports, and nothing more. Apart from finding 1, each change of leader followed a fault, or was a shard's return to its own coordinator.
 
-- **Power.** Witnesses lost power singly, in twos and threes, and five times all at once: with and without markers, with all coordinators, with two old
-  disks, and twice within 2 s. Coordinators lost power singly and two at once. A witness's and a coordinator's disks were emptied. Three witnesses were
-  killed and one brought back, and then the leader was killed.
-- **The first power run did not finish, by the check's own mistake.** Its script copied the old disks back without a sync, and the last power loss emptied
-  two witnesses' keys. The shard rightly stayed shut until they were restored, over two minutes later, and the drill then read everything back. The second client had
-  given up, so its checker flagged 1,796 acknowledged writes that nobody had read. Each was the last grant on its record.
-- **Network.** Two and then three witnesses were cut off, and the cluster was split with a coordinator and a client on each side. Three cuts were one-way. The leader, three
-  witnesses and a client machine were paused. Then witnesses sent with 10 ms of delay, and 1% of packets lost, reordered and repeated, while nodes failed.
-- **False roots.** A witness syncs a batch while it replays it, so a false one is on its disk for about a millisecond. A build for this plan waited 20 s there. Three times a
-  coordinator signed a false root, and all five witnesses lost power with it synced. All started again without it. Two more losses of power met the ordinary build.
-  Every coordinator cheated, so that run says nothing about P7. The second run had two false roots, and each witness logged dropping both.
-- **Stopping and replacing.** Every node got SIGTERM in turn, and then all witnesses at once. Three witnesses were cut off, and three paused. A witness's machine
-  was destroyed, and a new one with only its key was good 11 and 12 s after it started. Two others were then killed.
-- **Random.** 22 faults of those kinds were drawn, 1.5 to 4.5 s apart. Three were losses of power at all five witnesses.
+- **Power.** Witnesses lost power singly, in twos and threes, and five times all at once: with and without markers, with all coordinators, with an old and an empty
+  disk, and twice within 3 s. Two came back on old disks together. A leader and its standby lost power together, also with two witnesses down.
+- **3 million records.** Leader and standby lost power together, once with the third coordinator only just starting. Then all three came back empty. A witness came back empty, and at last all five lost power.
+- **Network.** Two and then three witnesses were cut off, and the cluster was split with coordinators and a client on each side. Three cuts were one-way, and
+  clients were cut off from all coordinators for 7 s. Then clients were 160 ms from the coordinators, coordinators 120 ms from the witnesses, and one client machine 90 ms
+  from all, none of which cost an epoch. Links had jitter, and lost, reordered and repeated packets while nodes lost power.
+- **Stopping.** Two witnesses and each coordinator got SIGTERM in turn, and then all witnesses at once. Three witnesses were killed, one came back, and the leader was killed. Three witnesses,
+  two coordinators and a client machine were paused. All coordinators were killed.
 
 ### Cheats
 
-Each of the 44 cheats had a fresh cluster on those machines, under the same load for 11 s: half with one shard, and half with two. Times are
-from the first lie until the expected charge was listed on another machine.
+Each cheat had a fresh cluster on such machines, under the same load for 9 s. Six need a second shard. Times are from the first lie until the expected charge was listed on another machine.
 
-| run | commit | strongest evidence within 2 s | median | slowest | grants | violations |
+| shards | commit | strongest evidence within 2 s | median | slowest | grants | violations |
 |---|---|---|---|---|---|---|
-| separate machines | 6c73db9 | 43 of 44 | 104 ms | 1,512 ms | 56,843,302 | 0 |
-| the same | 13c0804 | 43 of 44 | 87 ms | 1,702 ms | 56,908,661 | 0 |
-| `late-writes`, with one worker in each session of the second client | 6c73db9 | 0 of 2 | | | 2,281,847 | 0 |
-| `drill lies` on 8 cores | 6c73db9 | stopped after 2: finding 5 | | | | |
-| the same, in a network namespace with the usual ports | 6c73db9 | 44 of 44 | 44 ms | 1,156 ms | 217,390 | 0 |
-| `drill lies` on 8 cores | 13c0804 | 44 of 44 | 40 ms | 1,126 ms | 210,161 | 0 |
+| 1 | 9d1b3a4 | 42 of 43 | 47 ms | 705 ms, `withhold-expiry` | 47,432,992 | 0 |
+| 2 | 9d1b3a4 | 48 of 49 | 86 ms | 1,082 ms, `withhold-outcome` | 53,516,008 | 0 |
 
-The one that fell short is `late-writes`: finding 3. The 1,512 ms are `hide-expiry`, whose victim was paused for all but 64 ms of them. The 1,702 ms are
-`withhold-expiry`, which took 784 ms the first time. No call of the drill failed, no gap was over 225 ms, and no honest coordinator had a proof or a finding against it.
+The one that fell short is `late-writes`: finding 2. With two shards it left nothing new, since that leader already had an `overtaken` report from the start of the load. In that run one of
+the two drills was ended before it had checked its record. The grants include two more runs in each row: `late-writes` with quiet clients, and `feign-slow-link`, which need leave no evidence.
+`late-busy-writes`, `late-most-writes` and `late-client` got their findings in 385 to 653 ms, and lost the lead.
+
+No call of the drill failed, no gap was over 160 ms, and no honest coordinator had a proof or a finding against it. `verify` accepted all 166 pieces.
 With `--profile` the drill calls any new proof a violation of P7; those against the cheat are not counted here.
+
+The scripts were first rehearsed on four cores at 5,000 grants a second, where all 49 cheats were caught within 1.2 s. An earlier rehearsal found no evidence of `hide-expiry`.
+Its script woke the victim too soon, and the lie had probably gone to a paused client that the drill then killed. The power plan also ran there under the race detector, which found nothing.
 
 ### Not tested
 
-- The load had up to about 600,000 records, not 3 million, and no burst to 400,000 a second. A node with more to load restarts more slowly.
-- P5 was checked only in the plan for stopping and the second power run, where the outages were marked and reads sent during them.
+- Wrong clocks, slow or full disks and a random plan did not run, since finding 1 stopped the check.
+- No burst to 400,000 a second, and no more than two shards. No 4 KiB block was ever half written, and no machine was replaced.
+- No cheat met a power loss or a partition. [False roots](#the-second-check) last did at 13c0804.
+- No session came near the limits on tickets and unread bytes, and no value was large.
+- No cheat here keeps certificates out of the log. Only the simulator has that.
 - The cheating coordinator takes no messages in the middle of a cut. Only the other plans ran that code.
-- Wrong clocks and slow or full disks were [last met](separate-machines.md) at earlier commits. No 4 KiB block was ever half written.
-- The plans for the network and for stopping were not repeated at 13c0804, apart from what the random one drew.
 
 ## Reading the changes
 
-The newest code was read for safety: syncing a batch during its replay, messages taken in the middle of one, screening and signing on the links, stopping, spares, and
-the signature tables. No fault was found. Eight faults were then planted in it. Tests caught seven, and the eighth is finding 6.
+Detours, loans in shares, divided signature checks, catching up, a key's limits, hashing beside the replay and the leases' new clock were read for safety. No fault was found,
+and the reading missed finding 1. In 54 simulated runs, countersignatures that were held back for up to 2.8 s cost a waiter with a lease of 1 s nothing.
+Every test that `docs/promises.md` names exists. They were not each shown to fail. That page has eleven more rows, for promises that it lacked.
 
 A fault test may be replaced only by one as strict. These are the changes from 8280725 to 13c0804.
 
@@ -143,9 +137,48 @@ again, and its source passes over a request while it reads. It now awaits the fi
 which now demand that every witness catches up. Of 13,058 more seeds at 2cf71d3, only the two of a170ecc failed. All 36 mutants were caught at 3784212: 31 within
 400 seeds, and five by scenarios.
 
-Every test that `docs/promises.md` names exists. They were not each shown to fail.
+The checking model read the last four.
 
-## The first check
+| change | as strict? |
+|---|---|
+| b18a695 looks for the proof of a false signature at every witness. | Stricter. One witness's message was enough before. |
+| a170ecc dates a frame by its detour too. | Yes. A client's lease counts from the first sending by any route, so the later date was wrong. An early notice is still caught. |
+| 9d1b3a4 rewords the mutant that gives notice early. | Yes. It was run, and the second seed caught it. |
+| `TestLateWritesOfTheOnlyClientAreFoundInTheEnd` | No, as above: 15 s for 2. With one client nothing is reordered, so P4 is not at stake. |
+
+## Earlier checks
+
+### The second check
+
+It ran on such machines at 6c73db9, and again at 13c0804, with up to 600,000 records. No run broke P1 to P7.
+
+| plan | commit | grants, drill | longest gap, s |
+|---|---|---|---|
+| power | 6c73db9 | 14,049,313; 17,673,355 | 20.5; 6.0 |
+| network | 6c73db9 | 18,038,914; 17,760,566 | 8.1; 7.6 |
+| false roots | 6c73db9 | 8,273,315; 8,740,254 | 5.3; 3.3 |
+| stopping, and replacing a machine | 6c73db9 | 23,492,769; 23,149,513 | 4.3; 4.3 |
+| power | 13c0804 | 17,902,280; 19,479,440 | 8.5; 5.4 |
+| random | 13c0804 | 15,567,034; 15,468,202 | 5.2; 3.7 |
+| false roots | 13c0804 | 3,816,710; 4,041,023 | 3.5; 2.0 |
+
+For false roots, a special build kept a false batch on the disks for 20 s, and all five witnesses lost power with it synced. All started again without it.
+Of 44 cheats, 43 left their strongest evidence within 2 s at both commits: the medians were 104 and 87 ms, and the slowest 1,512 and 1,702. `drill lies` on 8 cores caught all 44.
+
+The check had faults of its own. Its first two runs sent nothing during an outage, so their check of P5 was empty, and one plant was at first no fault. In the first power run its script copied
+disks without a sync and lost two witnesses' keys. The second client gave up meanwhile, and flagged 1,796 writes that nobody had read; the drill read them all back.
+
+| finding | since |
+|---|---|
+| A witness on an old disk took over a minute to rejoin. With two such and the other three killed, one that returned left 20.5 s without a grant. | It refills sooner (83a662e), and took 5 and 7 s. |
+| A witness took 8 s to make up for 4 s away. If two others failed meanwhile, grants waited about 2 s. | It [catches up faster](catching-up.md). |
+| `late-writes` beside busy clients earned only a report, in four runs of four. | [Detours](lateness.md) (70cc41b), and finding 2 above. |
+| In the simulator, a censored client in an idle shard could wait 2.22 s for its finding. | 1.92 s (5727d32). |
+| `drill lies` stopped on "address already in use" where outgoing ports start at 16384. | Local clusters stay below that (c95d677). |
+| Of eight planted faults, no test caught a witness that took another epoch's batch in the middle of a replay. | `TestNoOpeningInterruptsAReplay` (a6bbc1c). |
+| A witness dropped a last batch that fails its replay without a word. | It logs that (afc16a7). |
+
+### The first check
 
 It ran at d53787f on two cores of one machine, at up to 5,000 grants a second, since no others could be had. An earlier second checker, which was not kept, caught
 eight planted faults. Two mixes of 250 faults in all, seven scenarios and all 44 cheats broke no promise; the slowest evidence took 1,203 ms. It found these fault tests
