@@ -21,10 +21,13 @@ No evidence of this is possible. To a witness it looks the same as a slow link t
 3. An appealed frame gets the rule that [detours](lateness.md) have: if frames sent 800 ms later get ahead while the witness's countersignatures
    stay out of the log, it asks for another leader and accuses nobody. An overloaded leader lets no later frame get ahead.
 
-## A wrong turn
+## Wrong turns
 
 The first form moved the one clock that also times withheld expiries and outcomes. One late certificate could then have used up a leader's whole
 grace before it had seen the notice, and earned an honest one a finding. Those keep a clock that steps only with certificates.
+
+The third rule first counted real time from the appeal (9d1b3a4). The [final check](final-check.md) then saw an honest leader deposed as it opened, after
+4.4 s spent borrowing the state. The 800 ms now run only while the log grows.
 
 ## Left
 

@@ -338,3 +338,35 @@ func TestLeaderThatSitsOnItsLoansKeepsNoneFromTheNext(t *testing.T) {
 	cheat.Kill()
 	l.awaitLead(l.order[3], time.Second, len(l.Witnesses)+2) // and the shares of each
 }
+
+// An appeal made while the leader borrows is seconds old when the epoch opens. The leader has had it for no time.
+func TestLeaderThatOpensLateIsNotBlamedForEarlierAppeals(t *testing.T) {
+	l := startLarge(t)
+	early, late, next := l.AddClient(cluster.Worker, 0), l.AddClient(cluster.Worker, 0), l.order[2]
+	put(t, early, l.names[0], "x")
+	put(t, late, l.names[1], "x")
+	loan := l.Hold(isLoan)
+	l.failFollowers()
+	first := early.Acquire(sim.Shared(l.names[0]))
+	l.Run(2 * time.Second)
+	late.Acquire(sim.Shared(l.names[1]))
+	l.Run(10 * time.Millisecond)
+	epoch := l.Witnesses[0].Witness(0).Status().Epoch
+	// The early client's frames reach the new leader 30 ms after the other's.
+	slow := l.Hold(sim.To(next), func(p *sim.Packet) bool {
+		a, ok := p.Message.(*wire.Appeal)
+		return p.From == early.Node || ok && a.Frames[0].Key == early.Member.Credential.Key
+	})
+	loan.Release()
+	if !l.Until(2*time.Second, func() bool { return l.Leader(0) == next }) {
+		t.Fatal("the spare does not lead")
+	}
+	l.Run(30 * time.Millisecond)
+	slow.Release()
+	if !first.AwaitGrant(2 * time.Second) {
+		t.Fatal(first.Err)
+	}
+	if l.Run(100 * time.Millisecond); l.Witnesses[0].Witness(0).Status().Epoch != epoch {
+		t.Errorf("epoch %d ended as it opened", epoch)
+	}
+}

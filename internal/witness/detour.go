@@ -189,15 +189,16 @@ func (w *Witness) timeDetour(d *detour, b *replica.Batch) {
 	}
 	// The client waited the other half of the tolerance.
 	oldest := &d.passings[0]
-	if waited := w.now - oldest.since; oldest.sightings >= detourSightings && waited > w.File.Tolerance/2 {
+	waited := w.now - oldest.since
+	if oldest.sightings >= detourSightings && waited > w.File.Tolerance/2 {
 		w.miss(&d.frames[0], waited, &b.Header)
 	}
-	w.noteOvertaking(b, oldest.since, oldest.wall, w.detourPatience())
+	w.noteOvertaking(b, waited, oldest.wall, w.detourPatience())
 }
 
-// noteOvertaking is given a batch that lacks frames which were passed on at these times.
-func (w *Witness) noteOvertaking(b *replica.Batch, since time.Duration, wall int64, patience time.Duration) {
-	if w.now-since > patience && overtakes(b, wall+int64(patience)) {
+// noteOvertaking is given a batch that lacks frames which were passed on at wall.
+func (w *Witness) noteOvertaking(b *replica.Batch, waited time.Duration, wall int64, patience time.Duration) {
+	if waited > patience && overtakes(b, wall+int64(patience)) {
 		w.detours.unheardUntil = w.now + unheardFor
 	}
 }

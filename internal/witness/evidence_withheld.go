@@ -44,9 +44,9 @@ type watches struct {
 type watch struct {
 	frames    []wire.Frame
 	epoch     wire.Epoch
-	since     time.Duration
-	wall      int64  // at since
-	after     uint64 // the tip when they were last passed on
+	since     time.Duration // by leases.silence, since a leader that could not cut has overtaken nobody
+	wall      int64         // at since
+	after     uint64        // the tip when they were last passed on
 	sightings int
 	first     time.Duration // of those
 	had       int64         // the wall clock at the last that was needed
@@ -69,7 +69,7 @@ func (w *Witness) watch(a *appeal) {
 }
 
 func (w *Witness) beginWatch(frames []wire.Frame, after uint64) watch {
-	return watch{frames: frames, epoch: w.promise(), since: w.now, wall: w.env.Wall(), after: after}
+	return watch{frames: frames, epoch: w.promise(), since: w.leases.silence.total, wall: w.env.Wall(), after: after}
 }
 
 // consecutive counts the first frames that one batch could take together. A leader owes no others.
@@ -116,7 +116,7 @@ func (w *Witness) checkWatches(b *replica.Batch) {
 		case sighted && settles.Position.Index > t.after && ws.passedOn < maxPassedOn/2:
 			w.sight(t, &settles.Certificate)
 		case t.sightings < sightingsNeeded:
-			w.noteOvertaking(b, t.since, t.wall, unsightedFor*w.detourPatience())
+			w.noteOvertaking(b, w.leases.silence.total-t.since, t.wall, unsightedFor*w.detourPatience())
 		}
 		return false
 	})
