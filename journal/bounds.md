@@ -58,3 +58,12 @@ Three runs failed by the simulator's own fault. In two, the low limits outlasted
 that a frame can first leave by a detour, and dated it too late.
 
 The review also found an older fault: [rare certificates](rare-certificates.md).
+
+## A regression that only a benchmark showed
+
+`client-per-worker` then collapsed, four times in four: 11,589 calls failed in the worst run. Each client had loaded 256 records and gone idle without
+acknowledging its last part, so live sessions were dropped as dead. Thousands learnt that by an appeal in the same second, and the load process, which has
+20,000 files for 16,000 clients, could not dial the witnesses. It never recovered. With a tenth of the records the limit was not reached.
+
+An idle client now acknowledges anything over 1 KiB within a second (`TestIdleClientsLeaveTooLittleUnreadToBeDropped`). We had taken silence to mean
+death, and the only run with many clients had been too small to contradict that.

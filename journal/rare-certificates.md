@@ -27,7 +27,8 @@ The first form moved the one clock that also times withheld expiries and outcome
 grace before it had seen the notice, and earned an honest one a finding. Those keep a clock that steps only with certificates.
 
 The third rule first counted real time from the appeal (9d1b3a4). The [final check](final-check.md) then saw an honest leader deposed as it opened, after
-4.4 s spent borrowing the state. The 800 ms now run only while the log grows.
+4.4 s spent borrowing the state. The 800 ms now run only while the log grows. The price: a censor that sends its batches in bursts 550 ms apart
+keeps the lead for 3.9 s in the simulator, not 1.8. It is then slow for everyone.
 
 ## Left
 

@@ -164,3 +164,30 @@ func TestKeyWithTooManySessionsIsToldSoAndNobodyIsBlamed(t *testing.T) {
 	w.Run(time.Second)
 	w.need("a grant once a session is forgotten", third.Acquire(sim.Shared("a")).AwaitGrant(5*time.Second))
 }
+
+// A dropped session costs its next request an appeal, and thousands of those at once are a storm.
+func TestIdleClientsLeaveTooLittleUnreadToBeDropped(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	w.File.Limits = func(uint16, uint64) cluster.Limits {
+		return cluster.Limits{Sessions: 100, Tickets: 1 << 20, Bytes: 64 << 10, Unread: 1 << 20, Silence: 3 * time.Second}
+	}
+	first := w.client(0)
+	var clients []*sim.Client
+	for range 10 {
+		c := first.Another()
+		call := c.Acquire(claims(sim.Shared, 0, 32)...)
+		w.need("a grant", call.AwaitGrant(time.Second))
+		call.Release()
+		w.need("its release", call.AwaitEnd(time.Second))
+		clients = append(clients, c)
+		w.Run(500 * ms)
+	}
+	w.Run(5 * time.Second)
+	frames := w.sent(sim.Is[*wire.Frame])
+	if w.Run(3 * time.Second); *frames > 0 {
+		t.Errorf("idle clients have sent %d more frames", *frames)
+	}
+	for _, c := range clients {
+		w.need("a grant after a rest", c.Acquire(sim.Shared("later")).AwaitGrant(50*ms))
+	}
+}

@@ -20,6 +20,8 @@ const (
 	maxUncertified = 2 << 20
 	// This much of parts is worth a frame that only acknowledges them. Every node keeps them until then.
 	ackAfter = 1 << 20
+	// An idle session leaves no more than this, or its key's idle sessions could be dropped as dead.
+	idleUnacked = 1 << 10
 )
 
 type outbox struct {
@@ -47,7 +49,7 @@ func (o *outbox) sweep() {
 func (s *Session) stepOutbox() time.Duration {
 	o := &s.outbox
 	idle := len(o.ops) == 0 && !s.across.due(s.now)
-	if idle && s.requests.Len() == 0 {
+	if idle && s.requests.Len() == 0 && (s.unacked <= idleUnacked || len(s.frames) > 0) {
 		return s.never()
 	}
 	if !s.reach() {
