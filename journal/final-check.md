@@ -1,18 +1,29 @@
 # The final check
 
-The check was made by a model that wrote none of the code or tests, on separate machines at 9d1b3a4. **No run broke P1 to P3 or P5 to P7.**
-Every cheat left its evidence within 2 s, except `late-writes`, which keeps the lead and gains about 20 ms. [Earlier checks](#earlier-checks) are at the end.
+The check was made on separate machines at 9d1b3a4, and repeated at 1bd06ef, each time by a model that wrote none of the code or tests. **No run broke P1 to P3 or P5 to P7.**
+Every cheat left its evidence within 2 s, except `late-writes`, which keeps the lead and gains about 20 ms. Each time a fault of liveness stopped the check:
+finding 1, then finding 3. [Earlier checks](#earlier-checks) are at the end.
 
 ## What was found
 
 | | finding | now |
 |---|---|---|
-| 1 | **An honest leader was deposed as it opened its epoch,** after a loan of 4.4 s: once in seven slow openings. Appeals made during the loan counted as seconds old at its first batch with frames. The next choice had no state, and the lead came back 0.65 s later. The simulator reproduces it at 9d1b3a4 and not before. | Open. |
-| 2 | **`late-writes` beside busy clients still keeps the lead,** in four runs of four, also with six quiet clients added. Detours cut its gain within 2 s: a writer's median wait was 31 ms with one shard, against 12 before the cheat and about 110 before detours began. With two it was 37, against 20. The load fell to 81,000 grants a second with one shard. It earned only `overtaken`. | The manual allows this. At 5,000 a second on one machine it got its finding in 1.2 s. |
-| 3 | **An empty witness took 37 s** to rejoin with 3 million records in one shard, against a target of 30. It copied two checkpoints in turn. With two shards it took 25 s. | Left. |
-| 4 | **After a power loss at every witness, 3 million records in one shard stood still for 26.7 s.** All five must load, and they took 8 to 23 s. Calls give up at 30. With two shards it was 12.9 s. | Left. |
-| 5 | Loans of 3 million records took 6.4 and 9.0 s from three lenders, and of half as many 2.7 to 5.2 s. Holders with the default lease lose their locks. | The manual says so. |
+| 1 | **An honest leader was deposed as it opened its epoch,** after a loan of 4.4 s: once in seven slow openings. Appeals made during the loan counted as seconds old at its first batch with frames. The next choice had no state, and the lead came back 0.65 s later. The simulator reproduces it at 9d1b3a4 and not before. | Mended in 1bd06ef. Its test fails without that, and none of seven more slow openings was deposed. But see finding 7. |
+| 2 | **`late-writes` beside busy clients still keeps the lead,** in four runs of four, also with six quiet clients added. Detours cut its gain within 2 s: a writer's median wait was 31 ms with one shard, against 12 before the cheat and about 110 before detours began. With two it was 37, against 20. The load fell to 81,000 grants a second with one shard. It earned only `overtaken`. Four runs at 1bd06ef gave the same: 31 ms against 12, and 35 to 40 against 17 to 23. | The manual allows this. At 5,000 a second on one machine it got its finding in 1.2 s. |
+| 3 | **An empty witness can refill for ever.** With 3 million records in one shard it copied two checkpoints in turn at 9d1b3a4, and took 37 s against a target of 30. At 1bd06ef it copied three, and was still out after 85 s, when the plan cut every witness's power. It rejoined after 114 s. With two shards it took 25 and 14 s. [The cause](#refills-that-do-not-end) is below. | Open. |
+| 4 | **After a power loss at every witness, 3 million records in one shard stood still for 26.7 s.** All five must load, and they took 8 to 23 s. Calls give up at 30. With two shards it was 12.9 s. At 1bd06ef these were 23.6 and 14.1 s. | Left. |
+| 5 | Loans of 3 million records took 6.4 and 9.0 s from three lenders, and of half as many 2.7 to 5.2 s. At 1bd06ef they took 5.9 and 6.1 s, and 2.3 to 3.3 s. Holders with the default lease lose their locks. | The manual says so. |
 | 6 | A witness that was 20,000 batches behind complained that the leader withheld an outcome. It was alone, and signed nothing. A new cluster can use up five epochs in 30 ms, while its links come up. | Left. Neither cost a grant. |
+| 7 | **The mend of finding 1 lets a censor lead for longer.** An appeal's 800 ms now gain at most 150 ms a batch, so a leader that sends its batches in bursts slows them. In the simulator, with bursts 550 ms apart, the censored write took 3.9 s. If certificates were prompt it took 3.3 s, and ended with a finding. At 9d1b3a4 it took at most 1.8 s, with no finding in either case. | Open. Real time, restarted as the epoch opens, passes finding 1's test and keeps the 1.8 s. |
+
+### Refills that do not end
+
+A witness writes a checkpoint once its log has grown by half a checkpoint's size. A node that is behind by half a checkpoint's size of log copies the checkpoint
+instead. So if the source finishes another during a copy, the node copies that one too. Each copy took 25.5 s, at 36 MiB a second, and the source
+wrote a checkpoint about every 37 s. The log between two would have replayed in about 10 s.
+
+If a copy takes longer than that interval, it never ends while the load lasts, and the shard has one witness less to lose. In the simulator, with 6 MB of records, one busy writer and
+an empty witness 70 ms further away than the others, it began 26 refills in 10 s and did not catch up. Without that rule it began one, and caught up in 0.86 s.
 
 ## A second record and checker
 
@@ -31,10 +42,11 @@ sent during an outage. Every value names the job that wrote it, and at the end a
 | P6 | A transfer is read in all its records or in none, and in none after an error other than `ErrUnknownOutcome`. A `Once` id is saved once, and refused only if saved. The balances add up. |
 | P7 | `evidence list` has no proof or finding against a coordinator that was not told to cheat. |
 
-It caught each of twelve faults planted in the records of both power runs, one for each rule of P1 to P3, P5 and P6.
+It caught each of twelve faults planted in the records of all four power runs, one for each rule of P1 to P3, P5 and P6.
 
 For this check it also kept **5,000 writers waiting on one record** through every plan. The largest of their proofs had 1,339 bytes. Eleven of their 134,746 grants
 were passed by a request sent over 500 ms later, and each of those was sent as its machine was cut off. Waiters lost their places only while their machine was cut off or paused past its lease.
+At 1bd06ef the largest proof had 1,298 bytes, and none of 132,089 grants was so passed.
 
 ## Runs on separate machines
 
@@ -49,9 +61,14 @@ A power loss drops unsynced writes. These are all the runs. Pairs are for one sh
 | 3 million records | 9d1b3a4 | 185 | 16,473,970; 18,490,924 | 425,810; 414,234 | 196; 192 | 0 | 26.7; 12.9 |
 | network | 9d1b3a4 | 180 | 16,137,044; 15,624,298 | 342,543; 266,352 | 773; 770 | 0 | 5.3; 5.4 |
 | stopping | 9d1b3a4 | 165 | 17,128,654; 17,325,499 | 480,042; 399,823 | 776; 781 | 0 | 7.3; 5.8 |
+| random | 1bd06ef | 170 | 15,658,238; 16,310,736 | 340,935; 347,451 | not marked | 0 | 5.4; 3.3 |
+| clocks and disks | 1bd06ef | 170 | 18,350,122; 18,220,012 | 488,336; 441,128 | no outage | 0 | 0.2; 0.2 |
+| 3 million records | 1bd06ef | 185 | 17,103,503; 18,670,490 | 477,709; 443,125 | 199; 200 | 0 | 23.6; 14.1 |
+| power | 1bd06ef | 170 | 15,258,422; 16,119,968 | 369,896; 401,773 | 1,270; 1,275 | 0 | 10.6; 9.1 |
 
-The gaps are the second client's, and include the outages themselves. The drill's failed calls were all `ErrLost`. No node crashed. Honest coordinators got
+The gaps are the second client's, and include the outages themselves. The drill's failed calls were all `ErrLost`. No node crashed, but those with full disks stopped, as they should. Honest coordinators got
 `void-receipt` and `overtaken` reports, and nothing more. Apart from finding 1, each change of leader followed a fault, or was a shard's return to its own coordinator.
+At 1bd06ef, a successor was twice replaced in turn after 0.6 s of silence: as a one-way cut healed, and as all coordinators came back empty. No witness said that a leader stamped later frames first.
 
 - **Power.** Witnesses lost power singly, in twos and threes, and five times all at once: with and without markers, with all coordinators, with an old and an empty
   disk, and twice within 3 s. Two came back on old disks together. A leader and its standby lost power together, also with two witnesses down.
@@ -61,6 +78,10 @@ The gaps are the second client's, and include the outages themselves. The drill'
   from all, none of which cost an epoch. Links had jitter, and lost, reordered and repeated packets while nodes lost power.
 - **Stopping.** Two witnesses and each coordinator got SIGTERM in turn, and then all witnesses at once. Three witnesses were killed, one came back, and the leader was killed. Three witnesses,
   two coordinators and a client machine were paused. All coordinators were killed.
+- **Random.** Of eleven kinds of fault, 23 were drawn, 2 to 6 s apart: twelve partitions, six of them one-way, seven power losses, three witnesses killed twice, and delay with loss twice.
+- **Clocks and disks.** One witness's clock was a day fast, the coordinators' an hour slow, and a client machine's ten minutes fast and then slow. Then all witnesses were ten minutes fast, and three were a second out.
+  One disk had 20 operations a second, then all had 200, then 8 MiB a second. A writer's median wait rose from 10 ms to about 95 and 200 under the last two. None of this cost an epoch or failed a call of the drill.
+  Then two witnesses' disks filled, and they were started again while full. Two coordinators' disks filled too, one of them a leader's. All rejoined once there was room.
 
 ### Cheats
 
@@ -70,12 +91,15 @@ Each cheat had a fresh cluster on such machines, under the same load for 9 s. Si
 |---|---|---|---|---|---|---|
 | 1 | 9d1b3a4 | 42 of 43 | 47 ms | 705 ms, `withhold-expiry` | 47,432,992 | 0 |
 | 2 | 9d1b3a4 | 48 of 49 | 86 ms | 1,082 ms, `withhold-outcome` | 53,516,008 | 0 |
+| 1 | 1bd06ef | 42 of 43 | 68 ms | 1,129 ms, `late-busy-writes` | 46,688,157 | 0 |
+| 2 | 1bd06ef | 48 of 49 | 51 ms | 1,037 ms, `withhold-outcome` | 52,774,991 | 0 |
 
-The one that fell short is `late-writes`: finding 2. With two shards it left nothing new, since that leader already had an `overtaken` report from the start of the load. In that run one of
+The one that fell short is `late-writes`: finding 2. At 9d1b3a4 with two shards it left nothing new, since that leader already had an `overtaken` report from the start of the load. In that run one of
 the two drills was ended before it had checked its record. The grants include two more runs in each row: `late-writes` with quiet clients, and `feign-slow-link`, which need leave no evidence.
-`late-busy-writes`, `late-most-writes` and `late-client` got their findings in 385 to 653 ms, and lost the lead.
+`late-busy-writes`, `late-most-writes` and `late-client` got their findings in 385 to 1,129 ms, and lost the lead.
+At 1bd06ef the script began 3 s late, so in the first cheat, `reads-jump-write`, three of the four drills were ended before they had checked their records. The second checker did check its own.
 
-No call of the drill failed, no gap was over 160 ms, and no honest coordinator had a proof or a finding against it. `verify` accepted all 166 pieces.
+No call of the drill failed, no gap was over 241 ms, and no honest coordinator had a proof or a finding against it. `verify` accepted all 336 pieces.
 With `--profile` the drill calls any new proof a violation of P7; those against the cheat are not counted here.
 
 The scripts were first rehearsed on four cores at 5,000 grants a second, where all 49 cheats were caught within 1.2 s. An earlier rehearsal found no evidence of `hide-expiry`.
@@ -83,7 +107,8 @@ Its script woke the victim too soon, and the lie had probably gone to a paused c
 
 ### Not tested
 
-- Wrong clocks, slow or full disks and a random plan did not run, since finding 1 stopped the check.
+- The network and stopping plans did not run again at 1bd06ef, since finding 3 stopped the check. Nothing ran at a later commit.
+- The random plan drew no pause, and marks no outages, so its check of P5 was empty. Clocks were stepped, and none ran at a wrong rate.
 - No burst to 400,000 a second, and no more than two shards. No 4 KiB block was ever half written, and no machine was replaced.
 - No cheat met a power loss or a partition. [False roots](#the-second-check) last did at 13c0804.
 - No session came near the limits on tickets and unread bytes, and no value was large.
