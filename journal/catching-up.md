@@ -54,6 +54,9 @@ large batches among many small ones can so cause a needless refill.
 The half is a judgement, and was not tuned. The rates above imply roughly 60 MB of log a second, and a checkpoint is copied at up to 192 MiB. The floor
 is there because a refill discards the witness's older log, which audits read. With a low one, a rolling restart would discard every copy.
 
+That half is also how often a source writes a checkpoint, which we overlooked. On a link of 77 MB/s the [final check](final-check.md) saw an empty witness copy
+three in turn, each out of date when it arrived. So after a refill a node now replays until it has caught up once, unless the log is gone.
+
 ## What an operator sees
 
 A witness that was only killed is in good standing at once, however far behind. `/readyz` and `--safe-to-stop` already allowed for lag, but `status` and

@@ -20,6 +20,9 @@ type fetch struct {
 	larger   uint8         // see wire.Fetch
 	asked    time.Duration
 	idle     time.Duration // since when it has only waited for the reply
+	// refilled is set from a refill until the replica has caught up. Another refill would
+	// leave it as far behind again, for ever if checkpoints come faster than it copies them.
+	refilled bool
 	// forked is set once the source's log has turned out not to extend the tip.
 	// Fetching then starts over at the last certified batch, and collects the
 	// source's branch from where it parts with ours.
@@ -32,6 +35,7 @@ type fetch struct {
 // does nothing while an earlier request may still be answered.
 func (r *Replica) Fetch(source core.Peer, tip wire.Position) {
 	f, now := &r.fetch, r.env.Now()
+	f.refilled = f.refilled && r.Ledger.Tip().Index < f.end
 	if f.end = tip.Index; r.refill != nil || now < f.deadline || r.Congested() {
 		return
 	}
@@ -116,7 +120,7 @@ func (r *Replica) fetched(from core.Peer, m *wire.Fetched) {
 // a checkpoint, going by its own. A refill costs a witness its older log, so it must save seconds.
 func (r *Replica) refillIsShorter(m *wire.Fetched) bool {
 	tip := r.Ledger.Tip().Index
-	if len(m.Batches) == 0 || m.Checkpoint <= tip {
+	if len(m.Batches) == 0 || m.Checkpoint <= tip || r.fetch.refilled {
 		return false
 	}
 	bytes := 0

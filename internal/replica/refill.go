@@ -135,7 +135,7 @@ func (r *Replica) stepRefill() {
 	case f.loaded != nil && r.owner.MayInstall(f.loaded.Tip()):
 		f.installing = true
 		r.endRefill(core.CheckpointWriter.Install, func() {
-			r.Ledger, r.logged = f.loaded, 0
+			r.Ledger, r.logged, r.fetch.refilled = f.loaded, 0, true
 			r.owner.Installed()
 		})
 	}

@@ -1,10 +1,12 @@
 package sim_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/cluster"
 	"github.com/lockledger/lockledger/internal/sim"
 	"github.com/lockledger/lockledger/internal/store"
 	"github.com/lockledger/lockledger/internal/wire"
@@ -59,4 +61,34 @@ func TestWitnessRefillsOnlyPastMuchLog(t *testing.T) {
 	if comeBack(t, w, 5*time.Second); !refilled {
 		t.Error("it replays a long log")
 	}
+}
+
+// The copy of a checkpoint takes longer than the source takes between two, and the log is there to replay.
+func TestEmptyWitnessRejoinsThoughCheckpointsComeFasterThanItCopies(t *testing.T) {
+	w := start(t, sim.Config{CheckpointAfter: 256 << 10, Store: store.Options{RetainBytes: 256 << 20}})
+	client, n, value, writes := w.AddClient(cluster.Worker, 0), w.Witnesses[0], strings.Repeat("x", 60_000), 0
+	write := func() { writes++; put(t, client, fmt.Sprint(writes%100), value) }
+	for range 200 {
+		write()
+	}
+	refills := 0
+	w.Logged = func(m *sim.Node, line string) {
+		if m == n && strings.HasPrefix(line, "refilling") {
+			refills++
+		}
+	}
+	// It is 70 ms further away than the others.
+	w.Drop(sim.To(n), func(p *sim.Packet) bool {
+		w.After(70*time.Millisecond, func() { w.Deliver(p) })
+		return true
+	})
+	n.Wipe()
+	n.Start()
+	began := w.Now()
+	for n.Witness(0).Ledger.Tip().Index+100 < w.Certified(0).Index {
+		if write(); w.Now()-began > 10*time.Second {
+			t.Fatalf("it has not caught up after 10 s, %d writes and %d refills", writes, refills)
+		}
+	}
+	t.Logf("caught up after %v, %d writes and %d refills", w.Now()-began, writes, refills)
 }
