@@ -25,6 +25,7 @@ func comeBack(t *testing.T, w *sim.World, away time.Duration) {
 }
 
 func TestFarWitnessCatchesUpInFewRoundTrips(t *testing.T) {
+	t.Parallel()
 	const usual = 2 << 10
 	w := start(t, sim.Config{Latency: 10 * time.Millisecond, LogPerReply: usual, CheckpointAfter: 1 << 20})
 	newSteady(w)
@@ -47,6 +48,7 @@ func TestFarWitnessCatchesUpInFewRoundTrips(t *testing.T) {
 }
 
 func TestWitnessRefillsOnlyPastMuchLog(t *testing.T) {
+	t.Parallel()
 	w := start(t, sim.Config{CheckpointAfter: 32 << 10, Store: store.Options{RetainBytes: 16 << 20}})
 	newSteady(w)
 	refilled := false
@@ -65,6 +67,7 @@ func TestWitnessRefillsOnlyPastMuchLog(t *testing.T) {
 
 // The copy of a checkpoint takes longer than the source takes between two, and the log is there to replay.
 func TestEmptyWitnessRejoinsThoughCheckpointsComeFasterThanItCopies(t *testing.T) {
+	t.Parallel()
 	w := start(t, sim.Config{CheckpointAfter: 256 << 10, Store: store.Options{RetainBytes: 256 << 20}})
 	client, n, value, writes := w.AddClient(cluster.Worker, 0), w.Witnesses[0], strings.Repeat("x", 60_000), 0
 	write := func() { writes++; put(t, client, fmt.Sprint(writes%100), value) }

@@ -74,6 +74,7 @@ func (w *congestion) finish(t *testing.T, slack int64) {
 }
 
 func TestStalledCheckpointHoldsBatchesBack(t *testing.T) {
+	t.Parallel()
 	const records, chunk = 64, 3 * wire.MaxValue
 	for _, c := range []struct {
 		name            string
@@ -123,6 +124,7 @@ func TestStalledCheckpointHoldsBatchesBack(t *testing.T) {
 
 // A disk that stays slow fills the queue again each time that it drains.
 func TestSlowCheckpointHoldsBatchesBack(t *testing.T) {
+	t.Parallel()
 	const records, inBatch = 128, 2
 	inEachRole(t, records, func(t *testing.T, w *congestion, _ string) {
 		leader := w.Leader(0)

@@ -217,6 +217,7 @@ func TestLeaderCannotSpinThroughEpochs(t *testing.T) {
 
 // A round then takes about 3.5 s, which is longer than any of the leader's time-outs.
 func TestSlowWitnessesKeepTheirLeaderAndGoOnGranting(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		w := start(t, sim.Config{Seed: seed})
 		s, epoch := newSteady(w), w.Certified(0).Epoch
