@@ -22,7 +22,42 @@ over all the clients, which makes the comparison slightly unkind to them.
 ## The baseline against the final version
 
 `bench --workload workloads/harborline.json`, alternately on a second, slower machine of the same kind with nothing else on it. Every answer was
-right. After 6c73db9 only appeals and catching up changed. The last column is how long the machine's cores waited for the host's.
+right. After 9d1b3a4 came three mends that a busy, healthy cluster does not reach. The last column is how long the machine's cores waited for the host's.
+
+| run | commit | a transfer's p99 at 120,000 | grants/s in the burst | p99 in the burst | p99 after it | core-seconds waited |
+|---|---|---|---|---|---|---|
+| 1 | 6cece23 | 1,130 ms | 119,667 | 26.7 s | 32.2 s | 2 |
+| 2 | 9d1b3a4 | 20.7 ms | 381,368 | 1.7 s | 0.5 s | 21 |
+| 3 | 6cece23 | 471 ms | 130,163 | 23.9 s | 29.4 s | 1 |
+| 4 | 9d1b3a4 | 20.0 ms | 332,271 | 2.9 s | 3.2 s | 48 |
+| 5 | 6cece23 | 319 ms | 126,278 | 23.6 s | 29.1 s | 1 |
+| 6 | 9d1b3a4 | 23.8 ms | 355,385 | 2.4 s | 1.5 s | 51 |
+| 7 | 6cece23 | 352 ms | 124,334 | 24.1 s | 29.9 s | 2 |
+| 8 | 9d1b3a4 | 21.8 ms | 371,403 | 1.9 s | 1.1 s | 39 |
+
+Five more runs of 9d1b3a4, alternating with 6eaeeba, showed that the limits on keys cost nothing. They gave 20.5, 17.9, 18.2, 17.2 and 17.7 ms, and in the burst
+2.8, 1.5, 0.4, 1.6 and 0.8 s. Those of 6eaeeba were 55.3, 19.7, 17.2, 17.7 and 17.9 ms, and 2.2, 2.5, 1.0, 0.7 and 0.9 s.
+
+### What the last changes cost
+
+Three alternate runs each, with 700,000 records, phases of 3 s and another seed. Between these commits came drafts, detours, limits on keys, and the check of every
+signature behind a MAC.
+
+| workload | measure | f046fa5 | 0281eef |
+|---|---|---|---|
+| `only-writes` | thousand grants/s flat out | 166, 195, 201 | 208, 205, 195 |
+| `small-values` | the same | 382, 387, 396 | 403, 388, 394 |
+| `peak` on two shards | the same | 407, 411, 409 | 383, 390, 375 |
+| `many-clients` | the same | 161, 171, 171 | 167, 144, 129 |
+| `many-clients` | p99 to a read's grant, ms | 62, 53, 57 | 65, 61, 69 |
+| `hot-record` | hand-offs/s with 5,000 waiting | 278, 276, 269 | 251, 252, 281 |
+
+**Two shards on one machine lost 6%, and many clients more.** Both are short of cores. We take the first for the price of drafts, and the second for
+that of the signatures, but did not separate them.
+
+## The baseline against 6c73db9
+
+The same, on the same kind of machine.
 
 | run | commit | a transfer's p99 at 120,000 | grants/s in the burst | p99 in the burst | p99 after it | core-seconds waited |
 |---|---|---|---|---|---|---|

@@ -52,6 +52,9 @@ One run with 3 million records, took 12 minutes. Peak grants a second: lockledge
 149,616, PostgreSQL 78,824, Valkey replicated 34,632, etcd 11,918. The aims were 4 times the first peer and 8 times the second; we have
 2.2 and 4.2. PostgreSQL's p99 jumps between 2 and 50 ms from one 3-second step to the next, which we did not look into.
 
+At 9d1b3a4 the peaks were 442,168, 136,102, 73,566, 39,908 and 11,455: 3.2 and 6.0 times. An earlier run had 453,000, 144,000 and 89,000 for the first three,
+so most of the second ratio's rise is PostgreSQL's variation.
+
 ## Not done
 
 ZooKeeper, failover of any peer, and hand-offs on a hot record.
