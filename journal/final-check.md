@@ -1,24 +1,43 @@
 # The final check
 
-The check was made on separate machines at 9d1b3a4, and repeated at 1bd06ef, each time by a model that wrote none of the code or tests. **No run broke P1 to P3 or P5 to P7.**
-Every cheat left its evidence within 2 s, except `late-writes`, which keeps the lead and gains about 20 ms. Each time a fault of liveness stopped the check:
-finding 1, then finding 3. [Earlier checks](#earlier-checks) are at the end.
+The check was made on separate machines at 9d1b3a4, and repeated at 1bd06ef and 0281eef, each time by a model that wrote none of the code or tests. **No run broke P1 to P3 or P5 to P7.**
+**At 0281eef one cheat, `late-client`, left no evidence at all,** against P4: finding 8. Every other cheat left its evidence within 2 s, except `late-writes`, which keeps the lead and gains about 20 ms.
+With 3 million records in one shard, an empty witness and a restart of all witnesses both take over 30 s: findings 3 and 4. A fault of liveness stopped each of the first two rounds:
+finding 1, then finding 3. The third had only the cluster of one shard. [Earlier checks](#earlier-checks) are at the end.
 
 ## What was found
 
 | | finding | now |
 |---|---|---|
-| 1 | **An honest leader was deposed as it opened its epoch,** after a loan of 4.4 s: once in seven slow openings. Appeals made during the loan counted as seconds old at its first batch with frames. The next choice had no state, and the lead came back 0.65 s later. The simulator reproduces it at 9d1b3a4 and not before. | Mended in 1bd06ef. Its test fails without that, and none of seven more slow openings was deposed. But see finding 7. |
-| 2 | **`late-writes` beside busy clients still keeps the lead,** in four runs of four, also with six quiet clients added. Detours cut its gain within 2 s: a writer's median wait was 31 ms with one shard, against 12 before the cheat and about 110 before detours began. With two it was 37, against 20. The load fell to 81,000 grants a second with one shard. It earned only `overtaken`. Four runs at 1bd06ef gave the same: 31 ms against 12, and 35 to 40 against 17 to 23. | The manual allows this. At 5,000 a second on one machine it got its finding in 1.2 s. |
-| 3 | **An empty witness can refill for ever.** With 3 million records in one shard it copied two checkpoints in turn at 9d1b3a4, and took 37 s against a target of 30. At 1bd06ef it copied three, and was still out after 85 s, when the plan cut every witness's power. It rejoined after 114 s. With two shards it took 25 and 14 s. [The cause](#refills-that-do-not-end) is below. | Open. |
-| 4 | **After a power loss at every witness, 3 million records in one shard stood still for 26.7 s.** All five must load, and they took 8 to 23 s. Calls give up at 30. With two shards it was 12.9 s. At 1bd06ef these were 23.6 and 14.1 s. | Left. |
-| 5 | Loans of 3 million records took 6.4 and 9.0 s from three lenders, and of half as many 2.7 to 5.2 s. At 1bd06ef they took 5.9 and 6.1 s, and 2.3 to 3.3 s. Holders with the default lease lose their locks. | The manual says so. |
+| 1 | **An honest leader was deposed as it opened its epoch,** after a loan of 4.4 s: once in seven slow openings. Appeals made during the loan counted as seconds old at its first batch with frames. The next choice had no state, and the lead came back 0.65 s later. The simulator reproduces it at 9d1b3a4 and not before. | Mended in 1bd06ef. Its test fails without that, and none of seven more slow openings was deposed, nor either of two at 0281eef. But see finding 7. |
+| 2 | **`late-writes` beside busy clients still keeps the lead,** in four runs of four, also with six quiet clients added. Detours cut its gain within 2 s: a writer's median wait was 31 ms with one shard, against 12 before the cheat and about 110 before detours began. With two it was 37, against 20. The load fell to 81,000 grants a second with one shard. It earned only `overtaken`. Four runs at 1bd06ef gave the same: 31 ms against 12, and 35 to 40 against 17 to 23. Two at 0281eef gave 37 to 42 against about 25, at 78,000 grants a second. | The manual allows this. At 5,000 a second on one machine it got its finding in 1.2 s. |
+| 3 | **An empty witness can refill for ever.** With 3 million records in one shard it copied two checkpoints in turn at 9d1b3a4, and took 37 s against a target of 30. At 1bd06ef it copied three, and was still out after 85 s, when the plan cut every witness's power. It rejoined after 114 s. With two shards it took 25 and 14 s. [The cause](#refills-that-do-not-end) is below. | The loop is mended in 0281eef, whose test fails without that. The witness then made one copy, in about 19 s, and replayed 74,000 batches in 31 s more. **Its 51 s still miss the target.** |
+| 4 | **After a power loss at every witness, 3 million records in one shard stood still for 26.7 s.** All five must load, and they took 8 to 23 s. Calls give up at 30. With two shards it was 12.9 s. At 1bd06ef these were 23.6 and 14.1 s. **At 0281eef one shard stood still for 37.2 s,** since the loads took 9.5 to 33.4 s. Calls did give up: 11,573 of the drill's failed, and 365 more commits had an unknown outcome. | Open. |
+| 5 | Loans of 3 million records took 6.4 and 9.0 s from three lenders, and of half as many 2.7 to 5.2 s. At 1bd06ef they took 5.9 and 6.1 s, and 2.3 to 3.3 s. At 0281eef they took 6.6 s, and 6.9 s from five lenders. Holders with the default lease lose their locks. | The manual says so. |
 | 6 | A witness that was 20,000 batches behind complained that the leader withheld an outcome. It was alone, and signed nothing. A new cluster can use up five epochs in 30 ms, while its links come up. | Left. Neither cost a grant. |
-| 7 | **The mend of finding 1 lets a censor lead for longer.** An appeal's 800 ms now gain at most 150 ms a batch, so a leader that sends its batches in bursts slows them. In the simulator, with bursts 550 ms apart, the censored write took 3.9 s. If certificates were prompt it took 3.3 s, and ended with a finding. At 9d1b3a4 it took at most 1.8 s, with no finding in either case. | Open. Real time, restarted as the epoch opens, passes finding 1's test and keeps the 1.8 s. |
+| 7 | **The mend of finding 1 lets a censor lead for longer.** An appeal's 800 ms now gain at most 150 ms a batch, so a leader that sends its batches in bursts slows them. In the simulator, with bursts 550 ms apart, the censored write took 3.9 s. If certificates were prompt it took 3.3 s, and ended with a finding. At 9d1b3a4 it took at most 1.8 s, with no finding in either case. | Left, and the manual now says so. Real time, restarted as the epoch opens, passes finding 1's test and keeps the 1.8 s. |
+| 8 | **A leader can delay a client unseen by 50 ms plus as much as that client's clock is fast.** `late-client` held one client's frames for 100 ms each, for 5.5 s. It earned no report or finding, and kept the lead. [The cause](#a-fast-clock-hides-a-delay) is below, and is as old as the client. | Open at 0281eef. |
+
+### A fast clock hides a delay
+
+A client corrects its send times by the witnesses' median. It drops that correction whenever a round agrees with its own clock, and a slow round agrees with more.
+So the leader's delay undoes the correction, and the client dates its frames late by its clock's error. Only the frames already in flight can show the whole delay, and only if they meet a rival.
+
+The run's records do not name the victim. The drill on one machine lost about 18,500 grants, which fits one of its ten clients. Three minutes later that machine's clock was 59 ms ahead of the
+witnesses' median, which leaves 41 ms to see. The simulator reproduces it, with rivals that start a moment after the cheat:
+
+| clock fast by, ms | delay, ms | at 0281eef | if a correction is kept while rounds agree with it |
+|---|---|---|---|
+| -60, 0, 30, 150 | 100 | a finding in 0.5 to 0.6 s | a finding in 0.5 s |
+| 60, 90 | 100 | nothing in 20 s | a finding in 0.5 s |
+| 30 | 70 | nothing in 20 s | a finding in 0.5 s |
+| 200; 260 | 230; 280 | nothing in 20 s | the lead changes within 2 s, with no finding |
+
+That change is one line, and met no other test. By reading, a session that is delayed from its first frame would still never learn its clock's error.
 
 ### Refills that do not end
 
-A witness writes a checkpoint once its log has grown by half a checkpoint's size. A node that is behind by half a checkpoint's size of log copies the checkpoint
+This is how it was before 0281eef. A witness writes a checkpoint once its log has grown by half a checkpoint's size. A node that is behind by half a checkpoint's size of log copies the checkpoint
 instead. So if the source finishes another during a copy, the node copies that one too. Each copy took 25.5 s, at 36 MiB a second, and the source
 wrote a checkpoint about every 37 s. The log between two would have replayed in about 10 s.
 
@@ -42,15 +61,15 @@ sent during an outage. Every value names the job that wrote it, and at the end a
 | P6 | A transfer is read in all its records or in none, and in none after an error other than `ErrUnknownOutcome`. A `Once` id is saved once, and refused only if saved. The balances add up. |
 | P7 | `evidence list` has no proof or finding against a coordinator that was not told to cheat. |
 
-It caught each of twelve faults planted in the records of all four power runs, one for each rule of P1 to P3, P5 and P6.
+It caught each of twelve faults planted in the records of all five power runs, one for each rule of P1 to P3, P5 and P6.
 
 For this check it also kept **5,000 writers waiting on one record** through every plan. The largest of their proofs had 1,339 bytes. Eleven of their 134,746 grants
 were passed by a request sent over 500 ms later, and each of those was sent as its machine was cut off. Waiters lost their places only while their machine was cut off or paused past its lease.
-At 1bd06ef the largest proof had 1,298 bytes, and none of 132,089 grants was so passed.
+At 1bd06ef the largest proof had 1,298 bytes, and none of 132,089 grants was so passed. At 0281eef it had 1,339, and none of 40,045 was.
 
 ## Runs on separate machines
 
-Each plan hit two clusters at once, of one shard and of two. A cluster had five witness machines with 6 cores, and three coordinators
+Each plan hit two clusters at once, of one shard and of two, but at 0281eef only the first. A cluster had five witness machines with 6 cores, and three coordinators
 and two client machines with 8. They were virtual machines whose traffic passes through tunnels, 2 to 3 ms a round trip. Each client
 machine ran `drill faults --profile --rate 60000` beside the second client, which gives about 115,000 grants a second between faults.
 A power loss drops unsynced writes. These are all the runs. Pairs are for one shard and for two.
@@ -65,10 +84,16 @@ A power loss drops unsynced writes. These are all the runs. Pairs are for one sh
 | clocks and disks | 1bd06ef | 170 | 18,350,122; 18,220,012 | 488,336; 441,128 | no outage | 0 | 0.2; 0.2 |
 | 3 million records | 1bd06ef | 185 | 17,103,503; 18,670,490 | 477,709; 443,125 | 199; 200 | 0 | 23.6; 14.1 |
 | power | 1bd06ef | 170 | 15,258,422; 16,119,968 | 369,896; 401,773 | 1,270; 1,275 | 0 | 10.6; 9.1 |
+| 3 million records | 0281eef | 185 | 14,640,921 | 319,175 | 193 | 0 | 37.2 |
+| network | 0281eef | 180 | 15,574,256 | 266,174 | 773 | 0 | 5.4 |
+| stopping | 0281eef | 165 | 16,835,463 | 315,944 | 769 | 0 | 7.4 |
+| power | 0281eef | 170 | 14,549,539 | 263,031 | 1,258 | 0 | 11.9 |
+| random | 0281eef | 170 | 14,516,020 | 242,581 | not marked | 0 | 8.9 |
 
-The gaps are the second client's, and include the outages themselves. The drill's failed calls were all `ErrLost`. No node crashed, but those with full disks stopped, as they should. Honest coordinators got
+The gaps are the second client's, and include the outages themselves. The drill's failed calls were all `ErrLost`, except in the 37.2 s of finding 4. No node crashed, but those with full disks stopped, as they should. Honest coordinators got
 `void-receipt` and `overtaken` reports, and nothing more. Apart from finding 1, each change of leader followed a fault, or was a shard's return to its own coordinator.
 At 1bd06ef, a successor was twice replaced in turn after 0.6 s of silence: as a one-way cut healed, and as all coordinators came back empty. No witness said that a leader stamped later frames first.
+Nor did any at 0281eef. There a successor was once replaced after 0.35 s for lack of seals, just as a one-way cut healed. Every other change of leader followed a fault.
 
 - **Power.** Witnesses lost power singly, in twos and threes, and five times all at once: with and without markers, with all coordinators, with an old and an empty
   disk, and twice within 3 s. Two came back on old disks together. A leader and its standby lost power together, also with two witnesses down.
@@ -93,13 +118,15 @@ Each cheat had a fresh cluster on such machines, under the same load for 9 s. Si
 | 2 | 9d1b3a4 | 48 of 49 | 86 ms | 1,082 ms, `withhold-outcome` | 53,516,008 | 0 |
 | 1 | 1bd06ef | 42 of 43 | 68 ms | 1,129 ms, `late-busy-writes` | 46,688,157 | 0 |
 | 2 | 1bd06ef | 48 of 49 | 51 ms | 1,037 ms, `withhold-outcome` | 52,774,991 | 0 |
+| 1 | 0281eef | 41 of 43 | 105 ms | 778 ms, `withhold-expiry` | 45,847,852 | 0 |
 
-The one that fell short is `late-writes`: finding 2. At 9d1b3a4 with two shards it left nothing new, since that leader already had an `overtaken` report from the start of the load. In that run one of
+`late-writes` fell short in every row: finding 2. So did `late-client` at 0281eef: finding 8. At 9d1b3a4 with two shards it left nothing new, since that leader already had an `overtaken` report from the start of the load. In that run one of
 the two drills was ended before it had checked its record. The grants include two more runs in each row: `late-writes` with quiet clients, and `feign-slow-link`, which need leave no evidence.
-`late-busy-writes`, `late-most-writes` and `late-client` got their findings in 385 to 1,129 ms, and lost the lead.
+Otherwise `late-busy-writes`, `late-most-writes` and `late-client` got their findings in 385 to 1,129 ms, and lost the lead.
 At 1bd06ef the script began 3 s late, so in the first cheat, `reads-jump-write`, three of the four drills were ended before they had checked their records. The second checker did check its own.
+At 0281eef one drill of two was so ended in `late-most-writes`, and in `late-writes` with quiet clients. Its grants are not counted. The clocks were up to 114 ms apart, which blurs that row's times: the machine that listed the evidence was 7 to 23 ms ahead of the coordinators.
 
-No call of the drill failed, no gap was over 241 ms, and no honest coordinator had a proof or a finding against it. `verify` accepted all 336 pieces.
+No call of the drill failed, no gap was over 241 ms, and no honest coordinator had a proof or a finding against it. `verify` accepted all 336 pieces, and 80 more at 0281eef.
 With `--profile` the drill calls any new proof a violation of P7; those against the cheat are not counted here.
 
 The scripts were first rehearsed on four cores at 5,000 grants a second, where all 49 cheats were caught within 1.2 s. An earlier rehearsal found no evidence of `hide-expiry`.
@@ -107,7 +134,8 @@ Its script woke the victim too soon, and the lie had probably gone to a paused c
 
 ### Not tested
 
-- The network and stopping plans did not run again at 1bd06ef, since finding 3 stopped the check. Nothing ran at a later commit.
+- At 0281eef nothing ran with two shards, so neither did the six cheats that need them, and the plan for clocks and disks did not run. With two shards, the network and stopping plans last ran at 9d1b3a4, and the rest at 1bd06ef. Nothing ran at a later commit.
+- No run had thousands of idle clients, which 7ed33eb is for. No cheat met a clock that was set wrong on purpose.
 - The random plan drew no pause, and marks no outages, so its check of P5 was empty. Clocks were stepped, and none ran at a wrong rate.
 - No burst to 400,000 a second, and no more than two shards. No 4 KiB block was ever half written, and no machine was replaced.
 - No cheat met a power loss or a partition. [False roots](#the-second-check) last did at 13c0804.
@@ -120,6 +148,9 @@ Its script woke the victim too soon, and the lie had probably gone to a paused c
 Detours, loans in shares, divided signature checks, catching up, a key's limits, hashing beside the replay and the leases' new clock were read for safety. No fault was found,
 and the reading missed finding 1. In 54 simulated runs, countersignatures that were held back for up to 2.8 s cost a waiter with a lease of 1 s nothing.
 Every test that `docs/promises.md` names exists. They were not each shown to fail. That page has eleven more rows, for promises that it lacked.
+
+7ed33eb and 0281eef were read too, and the test of each fails without it. The first sends an empty frame only from a session with no request and no frame out, so it prolongs no lock.
+The second only chooses a replay over a copy. A node still copies if the log is gone, and the rules for installing a copy and for good standing are unchanged.
 
 A fault test may be replaced only by one as strict. These are the changes from 8280725 to 13c0804.
 
@@ -162,7 +193,7 @@ again, and its source passes over a request while it reads. It now awaits the fi
 which now demand that every witness catches up. Of 13,058 more seeds at 2cf71d3, only the two of a170ecc failed. All 36 mutants were caught at 3784212: 31 within
 400 seeds, and five by scenarios.
 
-The checking model read the last four.
+The checking models read the last five.
 
 | change | as strict? |
 |---|---|
@@ -170,6 +201,7 @@ The checking model read the last four.
 | a170ecc dates a frame by its detour too. | Yes. A client's lease counts from the first sending by any route, so the later date was wrong. An early notice is still caught. |
 | 9d1b3a4 rewords the mutant that gives notice early. | Yes. It was run, and the second seed caught it. |
 | `TestLateWritesOfTheOnlyClientAreFoundInTheEnd` | No, as above: 15 s for 2. With one client nothing is reordered, so P4 is not at stake. |
+| 0281eef takes `sim`, `sim/scenarios` and `liar` out of CI's run under the race detector. | For their assertions, yes: all still run. **For races, not quite.** The ledger hashes large batches on other goroutines, and coverage shows that `liar` starts both kinds. Parallel worlds also share the signature tables. The ledger's own tests start both kinds under the detector, and `e2e` runs whole nodes under it. 2baaf3d has since put all three back. |
 
 ## Earlier checks
 
