@@ -289,3 +289,26 @@ func TestGarblingItsSignatureSpoilsNoWorkersProof(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// Neither history reaches a witness in its epoch, so only the workers' receipts can meet.
+func TestForkThatOnlyWorkersSeeIsProved(t *testing.T) {
+	for seed := range uint64(6) {
+		c, _ := liar.Find("fork-at-failover")
+		w := worldFor(t, c, sim.Config{Seed: seed})
+		w.prepare(c.Needs)
+		w.contend(10 * ms)
+		w.Run(30 * ms)
+		leader := w.Leader(0)
+		w.Drop(sim.From(leader), sim.Is[*wire.Batch], func(p *sim.Packet) bool {
+			w.After(0, func() {
+				if w.lied[leader] == 0 {
+					w.Deliver(p)
+				}
+			})
+			return true
+		})
+		w.orders[leader] = liar.Orders{Cheat: c}
+		w.need("the lie", w.Until(5*time.Second, func() bool { return w.lied[leader] != 0 }))
+		w.need("the proof", w.within(2*time.Second, func() bool { return w.charged(w.Witnesses[1], leader, evidence.Forked) != nil }))
+	}
+}

@@ -44,6 +44,7 @@ type evidenceState struct {
 	spread   []handover // by peer
 	abroad   []export   // by coordinator
 	headers  headers
+	shown    headers      // by workers, and signed
 	accusing []accusation // by coordinator
 	watches  watches
 	expiries expiries

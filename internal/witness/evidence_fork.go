@@ -83,8 +83,8 @@ func (w *Witness) usurps(h *wire.Header) bool {
 	return true
 }
 
-// receiveUncertified compares a worker's header with the log. It may be
-// anything, so it is never recorded and leads to no finding unless it is signed.
+// receiveUncertified compares a worker's header with the log, and with other workers'.
+// It may be anything, so it is not kept and leads to no finding unless it is signed.
 func (w *Witness) receiveUncertified(from core.Peer, h *wire.Header) {
 	hs, p := &w.evidence.headers, h.Position(w.File.ID)
 	if h.Shard != w.Shard || h.Epoch > w.promise() || h.Epoch == hs.forked {
@@ -92,7 +92,8 @@ func (w *Witness) receiveUncertified(from core.Peer, h *wire.Header) {
 	}
 	rival := hs.rival(h, p)
 	// An index that the ring has passed is read from the disk.
-	if passed := h.Index+maxAhead < w.disk.index; rival == nil && !passed && h.Leader == w.epoch.leader.Key || rival == nil && hs.at(h, h.Index) != nil {
+	passed, running := h.Index+maxAhead < w.disk.index, h.Epoch == w.promise() && h.Leader == w.epoch.leader.Key
+	if rival == nil && (running && !passed || hs.at(h, h.Index) != nil) {
 		return
 	}
 	var signed bool
@@ -105,6 +106,14 @@ func (w *Witness) receiveUncertified(from core.Peer, h *wire.Header) {
 			v, _ = evidence.Make(w.File, evidence.NewFork(w.File, rival.Header, *h)) // after a failover it is no fork
 		}
 	}, func() {
+		if v == nil && signed {
+			// Neither history need have reached a witness.
+			shown := &w.evidence.shown
+			if other := shown.rival(h, p); other != nil {
+				v, _ = evidence.Make(w.File, evidence.NewFork(w.File, other.Header, *h))
+			}
+			shown.record(h, p)
+		}
 		if v != nil {
 			w.keep(v, func() {})
 		} else if signed {
