@@ -276,3 +276,27 @@ func TestPuttingOffSightingsOfAnAppealCostsTheLead(t *testing.T) {
 	w.need("the write", write.AwaitGrant(2*time.Second))
 	w.clears()
 }
+
+// The client has corrected its clock by the witnesses' before the cheat begins.
+func TestALateClientIsFoundThoughItsClockIsFast(t *testing.T) {
+	for _, c := range [][2]time.Duration{{0, 100}, {-60, 100}, {30, 100}, {60, 100}, {90, 100}, {150, 100}, {30, 70}, {200, 230}, {260, 280}} {
+		fast, delay := c[0]*ms, c[1]*ms
+		t.Run(fmt.Sprint(fast, " fast, ", delay, " late"), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, sim.Config{})
+			leader, victim := w.Leader(0), w.busy(1)[0]
+			victim.StepWall(fast)
+			w.Run(time.Second)
+			cheat, _ := liar.Find("late-client")
+			w.orders[leader] = liar.Orders{Cheat: cheat, Delay: delay}
+			w.need("the lie", w.Until(time.Second, func() bool { return w.lied[leader] != 0 }))
+			began := w.Now()
+			// As with many records, its first late frames meet no rival.
+			w.Run(delay + 150*ms)
+			w.busy(2)
+			if !w.Until(began+2*time.Second-w.Now(), func() bool { return w.Leader(0) != leader }) {
+				t.Errorf("it still leads after 2 s, and a witness holds %d pieces of evidence", len(w.held(w.Witnesses[0])))
+			}
+		})
+	}
+}

@@ -11,13 +11,15 @@ import (
 type clock struct{ offset int64 }
 
 // correct uses a frame that was sent before the witnesses saw its batch and
-// certified after. The local clock stands as long as it agrees with that.
+// certified after. The offset stands as long as it agrees with that.
 func (c *clock) correct(sent, received int64, certificate *wire.Certificate) {
 	median := certificate.Median()
 	switch least, most := median-received, median-sent; {
+	case least <= c.offset && c.offset <= most:
+		// A slow round agrees with any clock. Forgetting the offset then would hide as much of a delay.
 	case least <= 0 && 0 <= most:
 		c.offset = 0
-	case c.offset < least || c.offset > most:
+	default:
 		// A coordinator can only lower this bound, which makes it look later, not sooner.
 		c.offset = least
 	}
