@@ -3,7 +3,7 @@
 The check was made on separate machines at 9d1b3a4, and repeated at 1bd06ef and 0281eef, each time by a model that wrote none of the code or tests. **No run broke P1 to P3 or P5 to P7.**
 **At 0281eef one cheat, `late-client`, left no evidence at all,** against P4: finding 8. Every other cheat left its evidence within 2 s, except `late-writes`, which keeps the lead and gains about 20 ms.
 With 3 million records in one shard, an empty witness and a restart of all witnesses both take over 30 s: findings 3 and 4. A fault of liveness stopped each of the first two rounds:
-finding 1, then finding 3. The third had only the cluster of one shard. [Earlier checks](#earlier-checks) are at the end.
+finding 1, then finding 3. The third had only the cluster of one shard. [A fourth](#the-round-on-one-machine), at 6a77e2f, had one machine, and found that **finding 8 is only partly mended.** [Earlier checks](#earlier-checks) are at the end.
 
 ## What was found
 
@@ -16,11 +16,11 @@ finding 1, then finding 3. The third had only the cluster of one shard. [Earlier
 | 5 | Loans of 3 million records took 6.4 and 9.0 s from three lenders, and of half as many 2.7 to 5.2 s. At 1bd06ef they took 5.9 and 6.1 s, and 2.3 to 3.3 s. At 0281eef they took 6.6 s, and 6.9 s from five lenders. Holders with the default lease lose their locks. | The manual says so. |
 | 6 | A witness that was 20,000 batches behind complained that the leader withheld an outcome. It was alone, and signed nothing. A new cluster can use up five epochs in 30 ms, while its links come up. | Left. Neither cost a grant. |
 | 7 | **The mend of finding 1 lets a censor lead for longer.** An appeal's 800 ms now gain at most 150 ms a batch, so a leader that sends its batches in bursts slows them. In the simulator, with bursts 550 ms apart, the censored write took 3.9 s. If certificates were prompt it took 3.3 s, and ended with a finding. At 9d1b3a4 it took at most 1.8 s, with no finding in either case. | Left, and the manual now says so. Real time, restarted as the epoch opens, passes finding 1's test and keeps the 1.8 s. |
-| 8 | **A leader can delay a client unseen by 50 ms plus as much as that client's clock is fast.** `late-client` held one client's frames for 100 ms each, for 5.5 s. It earned no report or finding, and kept the lead. [The cause](#a-fast-clock-hides-a-delay) is below, and is as old as the client. | Open at 0281eef. |
+| 8 | **A leader can delay a client unseen by 50 ms plus as much as that client's clock is fast.** `late-client` held one client's frames for 100 ms each, for 5.5 s. It earned no report or finding, and kept the lead. [The cause](#a-fast-clock-hides-a-delay) is below, and is as old as the client. | **Partly mended in 6a77e2f, and shown only in the simulator.** A leader can still [undo the correction](#a-fast-clock-hides-a-delay), so the bound stands as found. |
 
 ### A fast clock hides a delay
 
-A client corrects its send times by the witnesses' median. It drops that correction whenever a round agrees with its own clock, and a slow round agrees with more.
+A client corrects its send times by the witnesses' median. At 0281eef it drops that correction whenever a round agrees with its own clock, and a slow round agrees with more.
 So the leader's delay undoes the correction, and the client dates its frames late by its clock's error. Only the frames already in flight can show the whole delay, and only if they meet a rival.
 
 The run's records do not name the victim. The drill on one machine lost about 18,500 grants, which fits one of its ten clients. Three minutes later that machine's clock was 59 ms ahead of the
@@ -33,7 +33,14 @@ witnesses' median, which leaves 41 ms to see. The simulator reproduces it, with 
 | 30 | 70 | nothing in 20 s | a finding in 0.5 s |
 | 200; 260 | 230; 280 | nothing in 20 s | the lead changes within 2 s, with no finding |
 
-That change is one line, and met no other test. By reading, a session that is delayed from its first frame would still never learn its clock's error.
+6a77e2f makes that change, and five of its test's nine cases fail without it. By reading, a session that is delayed from its first frame still never learns its clock's error.
+
+**At 6a77e2f a leader can also undo a correction.** The client's offset comes from its quickest delivery so far. If a late round's delivery is quicker still, the offset no longer fits
+and zero does, so the client takes zero. In the simulator, deliveries took 1 ms longer until the cheat began. With the clock 60 or 90 ms fast and a delay of 100,
+the leader then kept its lead for the 5 s of the test, with no evidence, on three seeds of three. Jitter could do the same by chance.
+
+Without the rule that returns to zero, the leader lost its lead in all 36 such runs. But a far client whose clock was stepped and put back then sent 153 to 288 detours in 3 s,
+against 75 to 165 at 6a77e2f and 75 to 117 before. In none of the three forms did those steps cost an honest leader a finding or its epoch.
 
 ### Refills that do not end
 
@@ -134,7 +141,7 @@ Its script woke the victim too soon, and the lie had probably gone to a paused c
 
 ### Not tested
 
-- At 0281eef nothing ran with two shards, so neither did the six cheats that need them, and the plan for clocks and disks did not run. With two shards, the network and stopping plans last ran at 9d1b3a4, and the rest at 1bd06ef. Nothing ran at a later commit.
+- At 0281eef nothing ran with two shards, so neither did the six cheats that need them, and the plan for clocks and disks did not run. With two shards, the network and stopping plans last ran at 9d1b3a4, and the rest at 1bd06ef. No later commit ran on separate machines.
 - No run had thousands of idle clients, which 7ed33eb is for. No cheat met a clock that was set wrong on purpose.
 - The random plan drew no pause, and marks no outages, so its check of P5 was empty. Clocks were stepped, and none ran at a wrong rate.
 - No burst to 400,000 a second, and no more than two shards. No 4 KiB block was ever half written, and no machine was replaced.
@@ -142,6 +149,31 @@ Its script woke the victim too soon, and the lie had probably gone to a paused c
 - No session came near the limits on tickets and unread bytes, and no value was large.
 - No cheat here keeps certificates out of the log. Only the simulator has that.
 - The cheating coordinator takes no messages in the middle of a cut. Only the other plans ran that code.
+
+## The round on one machine
+
+These are all the runs of 6a77e2f. Each had real processes on four cores of a busy machine, with one clock. The plans had both checkers, at 5,000 grants a second from the drill.
+A kill stood in for a power loss, so no unsynced write was lost. The random plan was drawn anew, with 24 faults, pauses in place of partitions, and its outages marked.
+Only `drill faults` cut links. The network plan did not run.
+
+| run | shards | seconds | grants, drill | grants, second client | sent without a quorum | violations | longest gap, s |
+|---|---|---|---|---|---|---|---|
+| random plan | 1 | 170 | 734,413 | 227,120 | 1,029 | 0 | 3.8 |
+| random plan | 2 | 170 | 657,517 | 120,013 | 1,026 | 0 | 4.4 |
+| power plan | 1 | 170 | 716,675 | 228,588 | 1,128 | 0 | 5.9 |
+| `drill faults --seed 1`, 140 faults | 1 | 90 | 620,618 | | | 0 | 7.4 |
+| `drill faults --seed 2 --coordinators 3`, 149 faults | 2 | 120 | 789,769 | | | 0 | 8.0 |
+
+P7 held: the honest coordinators got reports only. The drill's failed calls were all `ErrLost`, and no node of the plans crashed. The second checker caught all twelve faults planted in the power run's record.
+`drill lies` caught 49 cheats of 49, with no violation or failed call in 277,957 grants. The median was 61 ms, and the slowest `late-writes`, at 1,149 ms.
+With one clock, its `late-client` says nothing of finding 8.
+
+| change | verdict |
+|---|---|
+| ef4d04b: witnesses compare the headers that workers show them | No honest coordinator can be blamed, by reading. The proof's check is unchanged: two signed headers of one leader and epoch, where an honest one signs one chain. Its test fails without it. With a liar changed to send its fork to workers only, real processes proved it in 29 to 86 ms, six times of six. |
+| ef4d04b: the liar waits ten times 1 ms before its crash | Every assertion and limit stays, and the least wait is still 10 ms. A starved liar now lives longer, so the drill less often meets a fork that reached no witness. The new test stages that on purpose, in the simulator. The first wait still passed nine runs of nine on two cores, so **the cause of the one failure is unconfirmed.** |
+| 6a77e2f: a clock's correction is kept | No lease depends on it. A clock that was stepped can leave the offset too low by a delivery's time. That costs detours and reports, and by reading `audit` books it to the provider. It mends finding 8 only in part. |
+| 2baaf3d: six simulator tests run in parallel | As strict. Each has its own world and simulated time, and no seed, limit or assertion changed. The race run is stricter. |
 
 ## Reading the changes
 
