@@ -279,8 +279,8 @@ func TestPuttingOffSightingsOfAnAppealCostsTheLead(t *testing.T) {
 
 // The client has corrected its clock by the witnesses' before the cheat begins.
 func TestALateClientIsFoundThoughItsClockIsFast(t *testing.T) {
-	for _, c := range [][2]time.Duration{{0, 100}, {-60, 100}, {30, 100}, {60, 100}, {90, 100}, {150, 100}, {30, 70}, {200, 230}, {260, 280}} {
-		fast, delay := c[0]*ms, c[1]*ms
+	for _, c := range [][2]int{{0, 100}, {-60, 100}, {30, 100}, {60, 100}, {90, 100}, {150, 100}, {30, 70}, {200, 230}, {260, 280}} {
+		fast, delay := time.Duration(c[0])*ms, time.Duration(c[1])*ms
 		t.Run(fmt.Sprint(fast, " fast, ", delay, " late"), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, sim.Config{})
