@@ -28,8 +28,17 @@ Tests in `shell` and `follow` also free a port and take it again. In a network n
 | The browser test panicked | The test. It took the leader from one status, which names none during a change. | Whoever leads is told to cheat, until there is a proof (69b815e). |
 | The dashboard never said that there was no evidence | Probably a report against a starved, honest leader; the page was not kept. | The test looks before it starts the load. |
 | After that change the browser test failed 19 times in 24, on a fast machine only | The test. It followed the first of the hottest records, from a list up to 5 s old and so from before the load. | It waits for the loaded record to head the list, and prints the page when it fails. |
-| On two busy cores, `TestDrillLies` got no evidence at all of `fork-at-failover` | Not reproduced in 24 runs. Probably the liar: it died 10 ms after its fork, perhaps before a starved link had written it. Reading also found a hole in **the product**: a fork that reached only workers was never proved. | The liar waits ten times 1 ms, so that its process must have run. Witnesses compare the headers that workers show them (`TestForkThatOnlyWorkersSeeIsProved`). |
+| On two busy cores, `TestDrillLies` got no evidence at all of `fork-at-failover` | Not reproduced in 24 runs. Probably the liar: it died 10 ms after its fork, perhaps before a starved link had written it. Reading also found a hole in **the product**: a fork that reached only workers was never proved. | A change to the liar's wait (ef4d04b) was undone, since it eased the test on a guess. Witnesses compare the headers that workers show them (`TestForkThatOnlyWorkersSeeIsProved`). |
 | The agent called a commit aborted, not unknown | The test. Its lease of 2 s ran out while `curl` started. | That commit has a long lease (f8a1a02). |
+
+## The simulator under the race detector
+
+| in the race run, on 32 cores from a cold cache | commit | result |
+|---|---|---|
+| everything | 7ed33eb | CI took 11.6 minutes: `sim` 262 s, and `liar` 102. |
+| not `sim`, `scenarios` or `liar` | 0281eef | 9.6 minutes, but we were wrong that the simulator has one goroutine: the ledger hashes on others. |
+| everything, with more of `sim` in parallel | 2baaf3d | We expected it to be quicker. `sim` was still running after 325 s, with 16 GB. |
+| all but `sim` | f403519 | Chosen, and not timed as a whole. `liar` takes the simulator to those goroutines, and `sim` runs in full without the detector. |
 
 ## What is left
 

@@ -222,15 +222,5 @@ func (l *liar) cut(b *wire.Batch) {
 // crash lets what has been sent get out first.
 func (l *liar) crash() {
 	l.cutOff = everyone
-	l.failAfter(10)
-}
-
-// failAfter waits a millisecond at a time. One longer wait could pass while the
-// whole process is kept from running, and its links would have written nothing.
-func (l *liar) failAfter(waits int) {
-	if waits == 0 {
-		l.Fail(errStagedCrash)
-		return
-	}
-	l.at(l.Now()+time.Millisecond, func() { l.failAfter(waits - 1) })
+	l.at(l.Now()+10*time.Millisecond, func() { l.Fail(errStagedCrash) })
 }
