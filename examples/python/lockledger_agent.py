@@ -19,6 +19,13 @@ T = TypeVar("T")
 # After these, a job has written nothing and may succeed if it is run again.
 _PASSING = ("aborted", "unavailable", "not_found")
 
+# time.monotonic stands still while the machine sleeps, and leases do not. On macOS this clock runs on too.
+_CLOCK = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
+
+
+def _now() -> float:
+    return time.clock_gettime(_CLOCK)
+
 
 class Locks(TypedDict, total=False):
     """The fields of Acquire."""
@@ -91,8 +98,8 @@ class Agent:
     def apply(self, changes: list[Change], once: str | None = None, retry_for: float = 60) -> dict[str, str | None]:
         """Makes all the changes or none, in one round, and returns the new values. It retries as update does."""
 
-        def attempt(_: _Attempts) -> dict[str, str | None]:
-            records = self.call("Apply", {"changes": changes, "once": once, "text": True})["records"]
+        def attempt(attempts: _Attempts) -> dict[str, str | None]:
+            records = self.call("Apply", dict(attempts.age(), changes=changes, once=once, text=True))["records"]
             return {name: _text(records, name) for name in records}
 
         return _Attempts(once, retry_for).run(attempt, "already_exists", "failed_precondition")
@@ -110,23 +117,27 @@ class Agent:
 
     def acquire(self, locks: Locks, timeout: float | None = None) -> Grant:
         """Waits for the locks. The grant renews itself until it is committed, released or lost."""
-        sent = time.monotonic()
-        reply = self.call("Acquire", dict(locks, text=True), timeout)
+        return self._acquire(dict(locks), timeout)
+
+    def _acquire(self, request: dict[str, object], timeout: float | None = None) -> Grant:
+        sent = _now()
+        reply = self.call("Acquire", dict(request, text=True), timeout)
         return Grant(self, reply["grant"], reply["records"], sent + int(reply["validMs"]) / 1000)
 
     def update(self, locks: Locks, job: Callable[[Grant], T], retry_for: float = 60) -> T:
         """Runs job under the locks and commits what it has set, or nothing if it raises.
 
-        After a passing failure it starts again, so job may run more than once.
-        A commit that may have been saved is retried only with `once`.
+        After a passing failure it starts again, so job may run more than once, unless it has itself committed
+        or released. A commit that may have been saved is retried only with `once`, and within the cluster's retention.
         """
 
         def attempt(attempts: _Attempts) -> T:
-            with self.acquire(locks) as grant:
-                attempts.doubt = None  # the id is still free, so no earlier commit was saved
+            sent = _now()
+            with self._acquire(dict(locks, **attempts.age())) as grant:
+                attempts.doubt, attempts.since = None, sent  # the id is still free, so no earlier commit was saved
                 attempts.in_job = True
                 result = job(grant)
-                attempts.in_job = False
+                attempts.in_job = grant.released
                 grant.commit()
                 return result
 
@@ -137,9 +148,16 @@ class _Attempts:
     """Repeats a job for as long as that is safe."""
 
     def __init__(self, once: str | None, retry_for: float) -> None:
-        self._once, self._give_up = once, time.monotonic() + retry_for
+        self.since = _now()  # a commit with the id may have been saved from then on
+        self._once, self._give_up, self._again = once, self.since + retry_for, False
         self.doubt: AgentError | None = None  # the outcome of a write that may have been saved
         self.in_job = False  # an error is the caller's own
+
+    def age(self) -> dict[str, int]:
+        """Lets the agent refuse a retry whose id may have lapsed. Only it knows when the retry arrives."""
+        if not self._again or self._once is None:
+            return {}
+        return {"first_tried_ms": int(1000 * (time.time() - (_now() - self.since)))}
 
     def run(self, attempt: Callable[[_Attempts], T], *settled: str) -> T:
         """The settled codes hold for every attempt under one id."""
@@ -150,8 +168,8 @@ class _Attempts:
                 if self.in_job or error.code in settled:
                     raise
                 self.doubt = error if error.code == "unknown" else self.doubt
-                retry = self._once is not None if error.code == "unknown" else error.code in _PASSING
-                if not retry or time.monotonic() > self._give_up:
+                self._again = self._once is not None if error.code == "unknown" else error.code in _PASSING
+                if not self._again or _now() > self._give_up:
                     raise self.doubt or error  # any other error would say that nothing was written
             time.sleep(0.1)
 
@@ -162,15 +180,34 @@ def _text(records: dict[str, dict[str, str]], name: str) -> str | None:
     return records[name].get("text")
 
 
+class _Loss(threading.Event):
+    """Reads the clock whenever it is asked: after a pause, the caller may run before the threads do."""
+
+    def __init__(self, at: float) -> None:
+        super().__init__()
+        self.at = at
+
+    def is_set(self) -> bool:
+        if _now() >= self.at:
+            self.set()
+        return super().is_set()
+
+    def wait(self, timeout: float | None = None) -> bool:
+        return self.is_set() or super().wait(timeout) or self.is_set()
+
+
 class Grant:
     """Locks that are held. Leaving a `with` block releases them, unless they were committed."""
 
     def __init__(self, agent: Agent, grant: str, records: dict[str, dict[str, str]], valid_until: float) -> None:
-        self._agent, self._grant, self._records, self._until = agent, {"grant": grant}, records, valid_until
+        self._agent, self._grant, self._records = agent, {"grant": grant}, records
         # A list, so that the agent sees and refuses a record that is set twice.
         self._writes: list[Change] = []
-        self._ended = False
-        self._lost = threading.Event()
+        self._ended = self._saved = False
+        self._doubt: AgentError | None = None  # of a commit that may have been saved
+        self._committing = threading.Lock()
+        self._lost = _Loss(valid_until)
+        self.released = False  # given back without a commit, before it was lost
         threading.Thread(target=self._watch, daemon=True).start()
         threading.Thread(target=self._renew, daemon=True).start()
 
@@ -182,22 +219,19 @@ class Grant:
     def _renew(self) -> None:
         # The timeouts cover an agent that hangs, and so never answers Watch.
         while not self._lost.wait(self.remaining() / 3) and (left := self.remaining()) > 0.01:
-            sent = time.monotonic()
+            sent = _now()
             with contextlib.suppress(AgentError):  # what was promised still stands
-                self._until = sent + int(self._agent.call("Renew", self._grant, left / 2)["validMs"]) / 1000
+                self._lost.at = sent + int(self._agent.call("Renew", self._grant, left / 2)["validMs"]) / 1000
         self._lost.set()
 
     def remaining(self) -> float:
         """Returns for how many seconds nobody else can have the records: zero once the grant is lost."""
-        left = self._until - time.monotonic()
-        if left <= 0:
-            self._lost.set()  # after a pause, the caller may run before the threads do
-        return 0 if self._lost.is_set() else left
+        left = self._lost.at - _now()
+        return 0 if self._lost.is_set() else max(0, left)
 
     @property
     def lost(self) -> threading.Event:
         """Is set before anyone else can have the records, or once the grant has ended."""
-        self.remaining()
         return self._lost
 
     def text(self, name: str) -> str | None:
@@ -217,20 +251,36 @@ class Grant:
         self._write({"name": name, "delete": True})
 
     def _write(self, write: Change) -> None:
-        if self._ended:
+        if self._ended or self._doubt:
             raise ValueError(f"{write['name']} is changed after the grant has ended")
         self._writes.append(write)
 
     def commit(self) -> None:
-        """Saves all that has been set, or none of it."""
-        self._agent.call("Commit", dict(self._grant, writes=self._writes))
-        self._ended = True
-        self._lost.set()
+        """Saves all that has been set, or none of it: none once `lost` is set. A repeat has the first one's outcome."""
+        with self._committing:
+            if self._doubt:
+                raise self._doubt
+            if self._saved:
+                return
+            if self.released:
+                raise AgentError("not_found", "the grant has been released, so nothing was written")
+            # The agent holds on for longer, and would save the part of a job that stopped for the loss.
+            if self._lost.is_set():
+                self.release()
+                raise AgentError("aborted", "the grant is lost")
+            self._doubt = AgentError("unknown", "the commit was interrupted")
+            try:
+                self._agent.call("Commit", dict(self._grant, writes=self._writes))
+            except AgentError as error:
+                self._doubt = error if error.code == "unknown" else None
+                raise
+            self._doubt, self._ended, self._saved = None, True, True
+            self._lost.set()
 
     def release(self) -> None:
         """Does nothing after a commit, and never fails: without renewals the locks go anyway."""
         if not self._ended:
-            self._ended = True
+            self._ended, self.released = True, not self._lost.is_set()
             self._lost.set()
             with contextlib.suppress(AgentError):
                 self._agent.call("Release", self._grant, 5)

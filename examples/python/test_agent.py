@@ -1,13 +1,16 @@
 """Tests the wrapper and the example against a local cluster."""
 
+import contextlib
 import signal
 import subprocess
 import tempfile
 import time
 import unittest
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 from lockledger_agent import Agent, AgentError, Change, Grant
 from transfer import Refused, post
@@ -40,6 +43,12 @@ def setUpModule() -> None:
 
 def put(name: str, text: str) -> None:
     agent.update({"exclusive": [name]}, lambda grant: grant.set(name, text))
+
+
+def suspended(seconds: float) -> contextlib.AbstractContextManager[object]:
+    """Moves the boot clock on, as a suspend does, and leaves the monotonic one."""
+    read = time.clock_gettime
+    return mock.patch("time.clock_gettime", lambda clock: read(clock) + seconds * (clock == time.CLOCK_BOOTTIME))
 
 
 class Deaf(Agent):
@@ -141,11 +150,64 @@ class AgentTest(unittest.TestCase):
             grant.set("slow", f"run {len(tokens)}")
             if len(tokens) == 1:
                 self.assertTrue(grant.lost.wait(10))
-                time.sleep(0.5)  # past the age, so that the commit is too late
 
         agent.update({"exclusive": ["slow"], "max_age_ms": 1000}, job)
         self.assertLess(*tokens)
         self.assertEqual(agent.get(["slow"]), ["run 2"])
+
+    def test_a_grant_that_is_reported_lost_is_never_committed(self) -> None:
+        with agent.acquire({"exclusive": ["half"], "once": "half", "hold_ms": 60_000}) as grant:
+            grant.set("half", "a job")
+            grant.lost.set()  # as when Watch fails, while the agent still holds the locks
+            with self.assertRaisesRegex(AgentError, "^aborted"):
+                grant.commit()
+        self.assertEqual(agent.get(["half"]), [None])
+        agent.update({"exclusive": ["half"], "once": "half"}, lambda grant: None)
+
+    def test_a_job_that_ends_its_own_grant_is_not_run_again(self) -> None:
+        runs = []
+
+        def job(end: str) -> Callable[[Grant], None]:
+            def run(grant: Grant) -> None:
+                runs.append(end)
+                grant.set("own", str(int(grant.text("own") or 0) + 10))
+                with contextlib.suppress(AgentError):
+                    getattr(grant, end)()
+
+            return run
+
+        agent.update({"exclusive": ["own"]}, job("commit"), retry_for=2)
+        with self.assertRaisesRegex(AgentError, "^not_found"):
+            agent.update({"exclusive": ["own"]}, job("release"), retry_for=2)
+        with self.assertRaisesRegex(AgentError, "^unknown"):
+            Deaf(SOCKET).update({"exclusive": ["own"]}, job("commit"), retry_for=2)
+        self.assertEqual((runs, agent.get(["own"])), (["commit", "release", "commit"], ["20"]))
+
+    def test_the_time_of_a_suspend_counts(self) -> None:
+        with agent.acquire({"exclusive": ["asleep"], "hold_ms": 60_000}) as grant, suspended(70):
+            self.assertTrue(grant.lost.is_set())
+            self.assertEqual(grant.remaining(), 0)
+
+    def test_an_event_that_was_taken_before_a_suspend_shows_the_loss(self) -> None:
+        with agent.acquire({"exclusive": ["asleep"], "hold_ms": 60_000}) as grant:
+            lost = grant.lost
+            with suspended(70):
+                self.assertTrue(lost.wait(0))
+
+    def test_no_retry_is_made_once_the_id_may_be_forgotten(self) -> None:
+        class Sleeper(Deaf):
+            def call(self, method: str, body: object, timeout: float | None = None) -> Any:
+                try:
+                    return super().call(method, body, timeout)
+                except AgentError:
+                    sleeps.enter_context(suspended(2 * 3600))
+                    raise
+
+        # A retry that reached the cluster would be told already_exists: here the id is still known.
+        with contextlib.ExitStack() as sleeps, self.assertRaisesRegex(AgentError, "^unknown"):
+            Sleeper(SOCKET).apply([{"name": "late", "add": 1}], once="late apply", retry_for=86_400)
+        with contextlib.ExitStack() as sleeps, self.assertRaisesRegex(AgentError, "^unknown"):
+            Sleeper(SOCKET).update({"exclusive": ["late"], "once": "late update"}, lambda _: None, retry_for=86_400)
 
     def test_the_agent_is_reached_on_tcp_with_its_token(self) -> None:
         tcp = Program("agent", "--profile", f"{CLUSTER}/worker", "--listen", "127.0.0.1:0")

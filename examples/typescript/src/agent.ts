@@ -2,6 +2,7 @@
 
 import { once } from "node:events";
 import { type IncomingMessage, type RequestOptions, request } from "node:http";
+import { uptime } from "node:os";
 import { json } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -32,10 +33,14 @@ interface Row {
 type Records = Record<string, Row>;
 type Write = { name: string } & ({ text: string } | { delete: true });
 
+interface Age {
+  firstTriedMs?: number;
+}
+
 interface Calls {
-  Acquire: [Locks & { text: true }, { grant: string; records: Records; validMs: string }];
+  Acquire: [Locks & Age & { text: true }, { grant: string; records: Records; validMs: string }];
   Get: [{ names: string[]; text: true }, { records: Records }];
-  Apply: [{ changes: Change[]; once: string | undefined; text: true }, { records: Records }];
+  Apply: [Age & { changes: Change[]; once: string | undefined; text: true }, { records: Records }];
   List: [{ prefix: string; after: string }, { names: string[]; binaryNames: string[]; next: string }];
   Commit: [{ grant: string; writes: Write[] }, object];
   Release: [{ grant: string }, object];
@@ -54,6 +59,16 @@ export class AgentError extends Error {
 
 /** After these, a job has written nothing and may succeed if it is run again. */
 const passing = ["aborted", "unavailable", "not_found"];
+
+let slept = Number.NEGATIVE_INFINITY;
+
+/** Milliseconds that run on while the machine sleeps, as leases do. The uptime counts that, but is too coarse alone. */
+function now(): number {
+  const up = uptime() * 1000;
+  const awake = performance.now();
+  slept = Math.max(slept, up - awake);
+  return awake + slept;
+}
 
 export class Agent {
   private readonly target: RequestOptions;
@@ -74,6 +89,7 @@ export class Agent {
       headers: { ...this.target.headers, "Content-Type": "application/json" },
       signal,
     }).end(JSON.stringify(body, (_, value) => (typeof value === "bigint" ? String(value) : value)));
+    sent.on("error", () => {}); // one that follows an early refusal would end the process
     let response: IncomingMessage;
     let reply: unknown;
     try {
@@ -97,8 +113,8 @@ export class Agent {
 
   /** Makes all the changes or none, in one round, and returns the new values. It retries as update does. */
   apply(changes: Change[], once?: string, retryForMs = 60_000): Promise<Map<string, string | undefined>> {
-    return repeat(once, retryForMs, ["already_exists", "failed_precondition"], async () => {
-      const { records } = await this.call("Apply", { changes, once, text: true });
+    return repeat(once, retryForMs, ["already_exists", "failed_precondition"], async (_, age) => {
+      const { records } = await this.call("Apply", { changes, once, ...age, text: true });
       return new Map(Object.keys(records).map((name) => [name, textOf(records, name)]));
     });
   }
@@ -118,23 +134,26 @@ export class Agent {
 
   /** Waits for the locks. The grant renews itself until it is committed, released or lost. */
   async acquire(locks: Locks, signal?: AbortSignal): Promise<Grant> {
-    const sent = performance.now();
+    const sent = now();
     const { grant, records, validMs } = await this.call("Acquire", { ...locks, text: true }, signal);
     return new Grant(this, grant, records, sent + Number(validMs));
   }
 
   /**
    * Runs job under the locks and commits what it has set, or nothing if it throws. After a passing failure it
-   * starts again, so job may run more than once. A commit that may have been saved is retried only with `once`.
+   * starts again, so job may run more than once, unless it has itself committed or released. A commit that may have
+   * been saved is retried only with `once`, and within the cluster's retention.
    */
   update<T>(locks: Locks, job: (grant: Grant) => T | Promise<T>, retryForMs = 60_000): Promise<T> {
-    return repeat(locks.once, retryForMs, ["already_exists"], async (attempts) => {
-      const grant = await this.acquire(locks);
+    return repeat(locks.once, retryForMs, ["already_exists"], async (attempts, age) => {
+      const sent = now();
+      const grant = await this.acquire({ ...locks, ...age });
       try {
         attempts.doubt = undefined; // the id is still free, so no earlier commit was saved
+        attempts.since = sent;
         attempts.inJob = true;
         const result = await job(grant);
-        attempts.inJob = false;
+        attempts.inJob = grant.released;
         await grant.commit();
         return result;
       } finally {
@@ -147,6 +166,8 @@ export class Agent {
 interface Attempts {
   /** The outcome of a write that may have been saved. */
   doubt: AgentError | undefined;
+  /** A commit with the id may have been saved from then on. */
+  since: number;
   /** An error is the caller's own. */
   inJob: boolean;
 }
@@ -156,22 +177,26 @@ async function repeat<T>(
   id: string | undefined,
   forMs: number,
   settled: string[],
-  attempt: (a: Attempts) => Promise<T>,
+  attempt: (a: Attempts, age: Age) => Promise<T>,
 ): Promise<T> {
-  const attempts: Attempts = { doubt: undefined, inJob: false };
-  for (const start = performance.now(); ; await sleep(100)) {
+  const start = now();
+  const attempts: Attempts = { doubt: undefined, since: start, inJob: false };
+  for (let again = false; ; again = true) {
+    // This lets the agent refuse a retry whose id may have lapsed. Only it knows when the retry arrives.
+    const age = again && id !== undefined ? { firstTriedMs: Math.floor(Date.now() - (now() - attempts.since)) } : {};
     try {
-      return await attempt(attempts);
+      return await attempt(attempts, age);
     } catch (error) {
       if (attempts.inJob || !(error instanceof AgentError) || settled.includes(error.code)) {
         throw error;
       }
       attempts.doubt = error.code === "unknown" ? error : attempts.doubt;
       const retry = error.code === "unknown" ? id !== undefined : passing.includes(error.code);
-      if (!retry || performance.now() - start > forMs) {
+      if (!retry || now() - start > forMs) {
         throw attempts.doubt ?? error; // any other error would say that nothing was written
       }
     }
+    await sleep(100);
   }
 }
 
@@ -196,6 +221,10 @@ export class Grant {
   // A list, so that the agent sees and refuses a record that is set twice.
   private readonly writes: Write[] = [];
   private ended = false;
+  /** The commit that is on its way, or is or may be saved. */
+  private committing: Promise<void> | undefined;
+  /** Given back without a commit, before it was lost. */
+  released = false;
   private stopAt = 0;
   private renewal?: NodeJS.Timeout;
   private expiry?: NodeJS.Timeout;
@@ -213,7 +242,7 @@ export class Grant {
 
   /** Aborts before anyone else can have the records, or once the grant has ended. */
   get lost(): AbortSignal {
-    if (performance.now() >= this.stopAt) {
+    if (now() >= this.stopAt) {
       this.lose(); // a busy event loop has not yet run the timer
     }
     return this.losing.signal;
@@ -221,7 +250,7 @@ export class Grant {
 
   // The timer covers an agent that hangs, and so never answers Watch.
   private trust(until: number): void {
-    const left = until - performance.now();
+    const left = until - now();
     clearTimeout(this.expiry);
     if (!this.losing.signal.aborted) {
       this.stopAt = until - left / 10;
@@ -231,7 +260,7 @@ export class Grant {
   }
 
   private renew(promised: number): void {
-    const sent = performance.now();
+    const sent = now();
     this.agent.call("Renew", { grant: this.grant }, this.losing.signal).then(
       ({ validMs }) => this.trust(sent + Number(validMs)),
       () => this.trust(promised), // which still stands, so there is time to try again
@@ -265,14 +294,32 @@ export class Grant {
   }
 
   private write(write: Write): void {
-    if (this.ended) {
+    if (this.ended || this.committing) {
       throw new Error(`${write.name} is changed after the grant has ended`);
     }
     this.writes.push(write);
   }
 
-  /** Saves all that has been set, or none of it. */
-  async commit(): Promise<void> {
+  /** Saves all that has been set, or none of it: none once `lost` has aborted. A repeat has the first one's outcome. */
+  commit(): Promise<void> {
+    this.committing ??= this.save().catch((error) => {
+      if (error instanceof AgentError && error.code !== "unknown") {
+        this.committing = undefined;
+      }
+      throw error;
+    });
+    return this.committing;
+  }
+
+  private async save(): Promise<void> {
+    if (this.released) {
+      throw new AgentError("not_found", "the grant has been released, so nothing was written");
+    }
+    // The agent holds on for longer, and would save the part of a job that stopped for the loss.
+    if (this.lost.aborted) {
+      await this.release();
+      throw new AgentError("aborted", "the grant is lost");
+    }
     await this.agent.call("Commit", { grant: this.grant, writes: this.writes });
     this.ended = true;
     this.lose();
@@ -282,6 +329,7 @@ export class Grant {
   async release(): Promise<void> {
     if (!this.ended) {
       this.ended = true;
+      this.released = !this.lost.aborted;
       this.lose();
       await this.agent.call("Release", { grant: this.grant }, AbortSignal.timeout(5000)).catch(() => {});
     }

@@ -2,7 +2,8 @@ import assert from "node:assert/strict";
 import { type ChildProcess, execFileSync, spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
-import { tmpdir } from "node:os";
+import { syncBuiltinESMExports } from "node:module";
+import os, { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { after, before, test } from "node:test";
@@ -189,6 +190,74 @@ test("a job that blocks past its hold sees the loss, and is run again with a hig
   assert.deepEqual(await agent.get(["slow"]), ["run 2"]);
 });
 
+test("a job that stops when its grant is lost is not committed, though the agent still holds on", limit, async () => {
+  let runs = 0;
+  await agent.update({ exclusive: ["half"], once: "half", holdMs: 3000 }, (grant) => {
+    grant.set("half", `run ${++runs}`);
+    while (runs === 1 && !grant.lost.aborted) {
+      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 1);
+    }
+  });
+  assert.deepEqual(await agent.get(["half"]), ["run 2"]);
+});
+
+test("a job that ends its own grant is not run again", limit, async () => {
+  let runs = 0;
+  const pay = (by: Agent, end: (grant: Grant) => unknown) => {
+    const job = (grant: Grant) => {
+      runs++;
+      grant.set("own", String(Number(grant.text("own") ?? 0) + 10));
+      return end(grant);
+    };
+    return by.update({ exclusive: ["own"] }, job, 2000);
+  };
+  await pay(agent, (grant) => grant.commit());
+  await pay(agent, (grant) => void grant.commit());
+  await assert.rejects(
+    pay(agent, (grant) => grant.release()),
+    { code: "not_found" },
+  );
+  await assert.rejects(
+    pay(new Deaf(socket), (grant) => grant.commit().catch(() => {})),
+    { code: "unknown" },
+  );
+  assert.deepEqual([runs, await agent.get(["own"])], [4, ["30"]]);
+});
+
+let asleep = 0;
+const uptime = os.uptime;
+
+/** Moves the boot clock on for good, as a suspend does, and leaves the monotonic one. */
+function suspend(seconds: number): void {
+  asleep += seconds;
+  os.uptime = () => uptime() + asleep;
+  syncBuiltinESMExports();
+}
+
+test("the time of a suspend counts", limit, async () => {
+  const grant = await agent.acquire({ exclusive: ["asleep"], holdMs: 60_000 });
+  suspend(70);
+  const lost = grant.lost.aborted;
+  await grant.release();
+  assert.ok(lost);
+});
+
+test("no retry is made once the id may be forgotten", limit, async () => {
+  const [sleeper, deaf] = [new Agent(socket), new Deaf(socket)];
+  sleeper.call = (method, body, signal) =>
+    deaf.call(method, body, signal).catch((error) => {
+      suspend(error.code === "unknown" ? 2 * 3600 : 0);
+      throw error;
+    });
+  // A retry that reached the cluster would be told already_exists: here the id is still known.
+  const [day, unknown] = [86_400_000, { code: "unknown" }];
+  await assert.rejects(sleeper.apply([{ name: "late", add: 1n }], "late apply", day), unknown);
+  await assert.rejects(
+    sleeper.update({ exclusive: ["late"], once: "late update" }, () => {}, day),
+    unknown,
+  );
+});
+
 test("names come in order over several pages", limit, async () => {
   const names = Array.from({ length: 1200 }, (_, n) => `member/${1000 + n}`);
   for (let first = 0; first < names.length; first += 200) {
@@ -209,4 +278,11 @@ test("the agent is reached on TCP with its token", limit, async (t) => {
   const token = readFileSync(join(dir, "c/worker/agent.token"), "utf8").trim();
   assert.deepEqual(await new Agent({ ...at, token }).get(["never written"]), [undefined]);
   await assert.rejects(new Agent({ ...at, token: "wrong" }).get(["never written"]), { code: "unauthenticated" });
+
+  // The refusal comes while a large request is still being written, and the write's failure must not be thrown.
+  const large = Array.from({ length: 16 }, (_, n) => ({ name: `large/${n}`, text: "\x01".repeat(65_536) }));
+  for (let n = 0; n < 5; n++) {
+    await assert.rejects(new Agent({ ...at, token: "wrong" }).apply(large), AgentError);
+  }
+  await sleep(1000);
 });

@@ -37,7 +37,7 @@ func TestAgent(t *testing.T) {
 		"curl": testCurl, "token": testToken, "watch deadline": testWatchDeadline, "impatient watcher": testImpatientWatcher,
 		"eviction": testEviction, "chosen age": testChosenAge, "written twice": testWrittenTwice, "compression": testCompression,
 		"large requests": testLargeRequests, "stalled uploads": testStalledUploads, "reflection": testReflection, "metrics": testMetrics,
-		"list": testList,
+		"list": testList, "own refusals": testOwnRefusalsAreMarked, "oversized by its id": testOversizedByItsID, "late retry": testRetryPastTheRetention,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, c) })
 	}

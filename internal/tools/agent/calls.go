@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
 )
 
@@ -48,9 +49,14 @@ func (a *Agent) Acquire(ctx context.Context, r *agentpb.AcquireRequest) (*agentp
 	if err != nil {
 		return nil, err
 	}
+	if err := a.checkRetry(r.FirstTriedMs); err != nil {
+		return nil, err
+	}
 	locks, acquire := locksOf(r.Shared, r.Exclusive), client.Acquire
+	may := writable{r.Exclusive, lockledger.MaxCommit}
 	if r.Once != nil {
 		locks = append(locks, lockledger.Once(*r.Once))
+		may.bytes -= len(wire.Memo{})
 	}
 	if r.NoWait {
 		acquire = client.TryAcquire
@@ -63,7 +69,7 @@ func (a *Agent) Acquire(ctx context.Context, r *agentpb.AcquireRequest) (*agentp
 	if r.Proof {
 		reply.Proof = g.Proof()
 	}
-	id, until, err := a.holds.add(g, r.Exclusive, length, age)
+	id, until, err := a.holds.add(g, may, length, age)
 	reply.Grant, reply.ValidMs = id, milliseconds(until.Sub(asked))
 	return reply, err
 }
@@ -164,9 +170,15 @@ func (a *Agent) Commit(ctx context.Context, r *agentpb.CommitRequest) (*agentpb.
 	return reply, err
 }
 
+// writable is what a grant's commit may write. A once id takes some of the bytes.
+type writable struct {
+	names []string
+	bytes int
+}
+
 // valuesOf checks every write before the first is Set, since none can be taken
 // back and the caller may mend its commit and try again. A deletion is nil.
-func valuesOf(writes []*agentpb.Write, writable []string) (map[string][]byte, error) {
+func valuesOf(writes []*agentpb.Write, may writable) (map[string][]byte, error) {
 	values, total := map[string][]byte{}, 0
 	for _, w := range writes {
 		value := []byte{}
@@ -178,15 +190,15 @@ func valuesOf(writes []*agentpb.Write, writable []string) (map[string][]byte, er
 		_, repeated := values[w.Name]
 		_, deletes := w.Value.(*agentpb.Write_Delete)
 		switch {
-		case !slices.Contains(writable, w.Name):
+		case !slices.Contains(may.names, w.Name):
 			return nil, fmt.Errorf("%w: the grant does not hold %.300q exclusively", lockledger.ErrInvalid, w.Name)
 		case w.Value == nil || deletes != w.GetDelete():
 			return nil, fmt.Errorf("%w: the write to %q has neither text nor bytes, and does not delete", lockledger.ErrInvalid, w.Name)
 		case repeated:
 			return nil, fmt.Errorf("%w: %q is written twice, and one write would hide the other", lockledger.ErrInvalid, w.Name)
-		case len(value) > lockledger.MaxValue || total > lockledger.MaxCommit:
-			return nil, fmt.Errorf("%w: %d bytes for %q; the limit is %d for a value and %d for a commit",
-				lockledger.ErrTooLarge, len(value), w.Name, lockledger.MaxValue, lockledger.MaxCommit)
+		case len(value) > lockledger.MaxValue || total > may.bytes:
+			return nil, fmt.Errorf("%w: %d bytes for %q; the limit is %d for a value and %d for this commit",
+				lockledger.ErrTooLarge, len(value), w.Name, lockledger.MaxValue, may.bytes)
 		}
 		values[w.Name] = value
 	}

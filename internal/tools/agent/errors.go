@@ -14,6 +14,7 @@ import (
 
 var (
 	errNoCall  = errors.New("no such call")
+	errTooLate = errors.New("the job was first tried longer ago than the cluster remembers a once id, so an earlier commit cannot be ruled out")
 	errNoToken = errors.New("send the agent's token as Authorization: Bearer TOKEN")
 )
 
@@ -38,6 +39,7 @@ var codes = []struct {
 	{errNoGrant, connect.CodeNotFound},
 	{errNoCall, connect.CodeUnimplemented},
 	{errNoToken, connect.CodeUnauthenticated},
+	{errTooLate, connect.CodeDeadlineExceeded},
 	{context.Canceled, connect.CodeCanceled},
 	{context.DeadlineExceeded, connect.CodeDeadlineExceeded},
 	{os.ErrDeadlineExceeded, connect.CodeDeadlineExceeded},
@@ -54,6 +56,10 @@ func withCode(err error) *connect.Error {
 		}
 	}
 	coded := connect.NewError(code, errors.New(strings.TrimPrefix(err.Error(), "lockledger: ")))
+	// A caller's gRPC library makes the same codes when a reply is lost, late or too large.
+	if code != connect.CodeUnknown && code != connect.CodeInternal {
+		coded.Meta().Set("Lockledger-Written", "no")
+	}
 	if e, ok := errors.AsType[*lockledger.ConditionError](err); ok {
 		unmet := &agentpb.Unmet{Name: e.Name, Record: record(e.Value, e.Version, true)}
 		if detail, err := connect.NewErrorDetail(unmet); err == nil { // it fails only on a name that is not UTF-8, and no request has one

@@ -32,7 +32,7 @@ var (
 type hold struct {
 	id       string
 	grant    *lockledger.Grant
-	writable []string
+	writable writable
 	length   time.Duration
 	over     chan struct{} // closed when it leaves the table
 
@@ -131,8 +131,8 @@ func (t *holds) discard(g *lockledger.Grant) {
 }
 
 // add returns the grant's id, and until when its caller can rely on it.
-func (t *holds) add(g *lockledger.Grant, writable []string, length, age time.Duration) (string, time.Time, error) {
-	h := &hold{id: rand.Text(), grant: g, writable: writable, length: length, over: make(chan struct{}), oldest: time.Now().Add(age)}
+func (t *holds) add(g *lockledger.Grant, may writable, length, age time.Duration) (string, time.Time, error) {
+	h := &hold{id: rand.Text(), grant: g, writable: may, length: length, over: make(chan struct{}), oldest: time.Now().Add(age)}
 	t.mu.Lock()
 	h.timer = time.AfterFunc(length, func() { t.lapse(h) })
 	t.byID[h.id] = h

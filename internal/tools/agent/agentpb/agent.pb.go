@@ -45,7 +45,11 @@ type AcquireRequest struct {
 	LeaseMs uint32 `protobuf:"varint,8,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
 	// The grant is lost this long after it was made, however often it is renewed.
 	// At least 100. Zero means the agent's --max-age, by default 600,000.
-	MaxAgeMs      uint64 `protobuf:"varint,9,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
+	MaxAgeMs uint64 `protobuf:"varint,9,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
+	// For a retry under `once`: when the job was first tried, in milliseconds since 1970. If that is
+	// longer ago than the cluster's retention, the call fails with deadline_exceeded, since an earlier
+	// commit may have been forgotten.
+	FirstTriedMs  uint64 `protobuf:"varint,10,opt,name=first_tried_ms,json=firstTriedMs,proto3" json:"first_tried_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -139,6 +143,13 @@ func (x *AcquireRequest) GetLeaseMs() uint32 {
 func (x *AcquireRequest) GetMaxAgeMs() uint64 {
 	if x != nil {
 		return x.MaxAgeMs
+	}
+	return 0
+}
+
+func (x *AcquireRequest) GetFirstTriedMs() uint64 {
+	if x != nil {
+		return x.FirstTriedMs
 	}
 	return 0
 }
@@ -434,9 +445,11 @@ type ApplyRequest struct {
 	Changes []*Change `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
 	// A repeat with this id fails with already_exists if the changes were made, and with
 	// failed_precondition if they were refused.
-	Once          *string `protobuf:"bytes,2,opt,name=once,proto3,oneof" json:"once,omitempty"`
-	Text          bool    `protobuf:"varint,3,opt,name=text,proto3" json:"text,omitempty"`
-	Proof         bool    `protobuf:"varint,4,opt,name=proof,proto3" json:"proof,omitempty"`
+	Once  *string `protobuf:"bytes,2,opt,name=once,proto3,oneof" json:"once,omitempty"`
+	Text  bool    `protobuf:"varint,3,opt,name=text,proto3" json:"text,omitempty"`
+	Proof bool    `protobuf:"varint,4,opt,name=proof,proto3" json:"proof,omitempty"`
+	// As in AcquireRequest.
+	FirstTriedMs  uint64 `protobuf:"varint,5,opt,name=first_tried_ms,json=firstTriedMs,proto3" json:"first_tried_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -497,6 +510,13 @@ func (x *ApplyRequest) GetProof() bool {
 		return x.Proof
 	}
 	return false
+}
+
+func (x *ApplyRequest) GetFirstTriedMs() uint64 {
+	if x != nil {
+		return x.FirstTriedMs
+	}
+	return 0
 }
 
 type Change struct {
@@ -1343,7 +1363,7 @@ var File_lockledger_v1_agent_proto protoreflect.FileDescriptor
 
 const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x19lockledger/v1/agent.proto\x12\rlockledger.v1\"\xfd\x01\n" +
+	"\x19lockledger/v1/agent.proto\x12\rlockledger.v1\"\xa3\x02\n" +
 	"\x0eAcquireRequest\x12\x1c\n" +
 	"\texclusive\x18\x01 \x03(\tR\texclusive\x12\x16\n" +
 	"\x06shared\x18\x02 \x03(\tR\x06shared\x12\x17\n" +
@@ -1354,7 +1374,9 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\x05proof\x18\a \x01(\bR\x05proof\x12\x19\n" +
 	"\blease_ms\x18\b \x01(\rR\aleaseMs\x12\x1c\n" +
 	"\n" +
-	"max_age_ms\x18\t \x01(\x04R\bmaxAgeMsB\a\n" +
+	"max_age_ms\x18\t \x01(\x04R\bmaxAgeMs\x12$\n" +
+	"\x0efirst_tried_ms\x18\n" +
+	" \x01(\x04R\ffirstTriedMsB\a\n" +
 	"\x05_once\"\x81\x02\n" +
 	"\x0fAcquireResponse\x12\x14\n" +
 	"\x05grant\x18\x01 \x01(\tR\x05grant\x12E\n" +
@@ -1382,12 +1404,13 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\fRecordsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +
 	"\x05value\x18\x02 \x01(\v2\x15.lockledger.v1.RecordR\x05value:\x028\x01B\b\n" +
-	"\x06_proof\"\x8b\x01\n" +
+	"\x06_proof\"\xb1\x01\n" +
 	"\fApplyRequest\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.lockledger.v1.ChangeR\achanges\x12\x17\n" +
 	"\x04once\x18\x02 \x01(\tH\x00R\x04once\x88\x01\x01\x12\x12\n" +
 	"\x04text\x18\x03 \x01(\bR\x04text\x12\x14\n" +
-	"\x05proof\x18\x04 \x01(\bR\x05proofB\a\n" +
+	"\x05proof\x18\x04 \x01(\bR\x05proof\x12$\n" +
+	"\x0efirst_tried_ms\x18\x05 \x01(\x04R\ffirstTriedMsB\a\n" +
 	"\x05_once\"\xff\x01\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
