@@ -41,9 +41,13 @@ func is(heading, word string) bool {
 	return strings.EqualFold(strings.TrimSpace(strings.TrimPrefix(heading, "\ufeff")), strings.TrimSpace(word))
 }
 
+const accountWords = `(iban|bban|acc(oun)?t|acc|a/c|konto|compte|cuenta|conto|rekening)[ _.-]*(no|nr|num|number|nummer|id|code|ref|#)?\.?$`
+
 var (
 	// accountNumber matches a heading that is as good a key as any.
-	accountNumber = regexp.MustCompile(`(?i)^(iban|bban|acc(oun)?t|acc|a/c|konto|compte|cuenta|conto|rekening)[ _.-]*(no|nr|num|number|nummer|id|code|ref|#)?\.?$`)
+	accountNumber = regexp.MustCompile(`(?i)^` + accountWords)
+	// someAccount matches one such as Bank Account, which only a plain account outranks.
+	someAccount = regexp.MustCompile(`(?i)` + accountWords)
 	// identifier matches one that is a better key than a column called name, which may be a person's.
 	identifier = regexp.MustCompile(`(?i:(^|[ _.-])(id|no|nr|num|ref|reference|uuid|key)|n[uú]mero|numéro|number|nummer|#)\.?$|[a-z](Id|ID|No|Nr)$`)
 )
@@ -51,7 +55,7 @@ var (
 // doubtKey fails if the column with the heading other may be the key, and not the one that was found.
 func doubtKey(found, other string) error {
 	other = strings.TrimSpace(other)
-	if accountNumber.MatchString(other) || is(found, "name") && identifier.MatchString(other) {
+	if accountNumber.MatchString(other) || !is(found, "account") && someAccount.MatchString(other) || is(found, "name") && identifier.MatchString(other) {
 		return eitherKey(found, other)
 	}
 	return nil
@@ -72,7 +76,7 @@ func (l *layout) doubtKey() error {
 		if err := doubtKey(found, other); err != nil {
 			return err
 		}
-		if i < l.name.at && is(found, "name") && !is(l.headings[l.value.at], "value") {
+		if i < l.name.at && is(found, "name") && i != l.version && i != l.escaped {
 			return eitherKey(found, other)
 		}
 	}

@@ -47,6 +47,9 @@ func (r *reader) findLayout() (*layout, error) {
 		if first == nil && len(bytes.TrimSpace(line)) > 0 {
 			first = bytes.TrimSpace(line)
 		}
+		if endsLinesWithCR(line) {
+			return nil, fmt.Errorf("line %d has carriage returns inside it, and the lines above end otherwise; save the file with one kind of line end", number)
+		}
 		offset += len(line)
 		var found []*layout
 		for _, separator := range separators {
@@ -98,12 +101,13 @@ func (r *reader) readCSV() error {
 			r.reject(l.line+bad.StartLine, "%v; a cell with a quote in it must be in quotes, and that quote doubled", bad.Err)
 			continue
 		}
-		trim(cells, rows[from:c.InputOffset()])
+		raw := rows[from:c.InputOffset()]
+		trim(cells, raw)
 		width := len(cells)
 		for len(cells) > len(l.headings) && cells[len(cells)-1] == "" {
 			cells = cells[:len(cells)-1]
 		}
-		if !slices.ContainsFunc(cells, filled) || l.repeatedBy(cells) {
+		if !slices.ContainsFunc(cells, filled) || l.repeatedBy(cells) || isRule(cells) {
 			continue
 		}
 		line, _ := c.FieldPos(0)
@@ -114,6 +118,9 @@ func (r *reader) readCSV() error {
 		next = last + strings.Count(cells[len(cells)-1], "\n") + 1
 		row, err := l.row(cells)
 		row.Line = l.line + line
+		if next > line+1 && !l.exported(cells) {
+			err = cmp.Or(l.swallowed(cells, raw), err)
+		}
 		if err != nil {
 			r.reject(row.Line, "%v", err)
 			continue
@@ -178,6 +185,27 @@ func cellAt(cells []string, i int) string {
 		return ""
 	}
 	return cells[i]
+}
+
+// isRule finds the line of dashes that database shells put under a header.
+func isRule(cells []string) bool {
+	return !slices.ContainsFunc(cells, func(cell string) bool { return strings.Trim(cell, "-=") != "" }) &&
+		slices.ContainsFunc(cells, func(cell string) bool { return len(cell) > 2 })
+}
+
+// swallowed finds rows that two stray quotes, such as ditto marks, have made into one cell. They
+// split as rows do, and either have an amount for a value or follow a quote that stood alone.
+func (l *layout) swallowed(cells []string, raw []byte) error {
+	alone := slices.ContainsFunc(cells, func(cell string) bool {
+		return strings.Contains(cell, "\n") && strings.IndexAny(strings.TrimLeft(cell, " "), "\n"+string(l.separator)) == 0
+	})
+	for _, line := range strings.Split(strings.Trim(string(raw), "\r\n"), "\n")[1:] {
+		split := strings.Split(line, string(l.separator))
+		if len(split) > max(l.name.at, l.value.at) && (alone || isAmount(strings.TrimSpace(split[l.value.at]))) {
+			return fmt.Errorf("a quote opens here and takes in %.60q, which looks like a row; delete the stray quotes %s", strings.TrimSpace(line), ifMeant)
+		}
+	}
+	return nil
 }
 
 // isHeader finds another header: two headings, and no number.

@@ -11,12 +11,6 @@ import (
 	"io"
 	"path/filepath"
 	"strings"
-	"unicode/utf8"
-
-	"golang.org/x/text/encoding"
-	"golang.org/x/text/encoding/htmlindex"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -95,28 +89,11 @@ type reader struct {
 
 // Read reads and checks a whole file, so that a bad row is found before any is loaded.
 func Read(in io.Reader, o Options) (*Table, error) {
-	fallback := encoding.Nop
-	if o.Encoding != "" {
-		var err error
-		if fallback, err = htmlindex.Get(o.Encoding); err != nil {
-			return nil, fmt.Errorf("there is no encoding %q; try windows-1252 or utf-16le", o.Encoding)
-		}
-	}
-	text, err := io.ReadAll(transform.NewReader(in, unicode.BOMOverride(fallback.NewDecoder())))
+	text, err := readText(in, o.Encoding)
 	if err != nil {
 		return nil, err
 	}
-	if err := checkText(text); err != nil {
-		return nil, err
-	}
-	if rest, found := bytes.CutSuffix(bytes.TrimRight(text, "\r\n"), []byte("\x1a")); found {
-		text = rest // DOS's end of file
-	}
-	lines := bytes.Count(text, newline)
-	if lines == 0 {
-		text = bytes.ReplaceAll(text, []byte("\r"), newline) // as Excel's "CSV (Macintosh)"
-	}
-	room := min(lines, len(text)/8)
+	room := min(bytes.Count(text, newline), len(text)/8)
 	r := &reader{Options: o, text: text, Table: Table{Rows: make([]Row, 0, room)}, byName: make(map[string]int, room)}
 	start := bytes.TrimSpace(text)
 	switch {
@@ -144,24 +121,6 @@ func Read(in io.Reader, o Options) (*Table, error) {
 		r.note("%d rows repeat an earlier one, and count once", r.repeated)
 	}
 	return &r.Table, nil
-}
-
-var newline = []byte("\n")
-
-func checkText(text []byte) error {
-	if utf8.Valid(text) && bytes.IndexByte(text, 0) < 0 {
-		return nil
-	}
-	number := 0
-	for line := range bytes.Lines(text) {
-		number++
-		if !utf8.Valid(line) {
-			break
-		} else if bytes.IndexByte(line, 0) >= 0 {
-			return fmt.Errorf("line %d has a zero byte; save a workbook as CSV, and give UTF-16 without a byte order mark as --encoding utf-16le", number)
-		}
-	}
-	return fmt.Errorf("line %d is not UTF-8 text; save the file as CSV UTF-8, or name its encoding, such as --encoding windows-1252", number)
 }
 
 func (r *reader) note(format string, args ...any) {

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // readJSON takes objects one after another, however they are spread over lines,
@@ -33,6 +35,7 @@ func (r *reader) readJSON() {
 	for decoder.More() {
 		clear(object)
 		line := lineAhead()
+		from := decoder.InputOffset()
 		err := decoder.Decode(&object)
 		if _, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
 			r.reject(line, `it is not an object, such as {"name": "acct/1", "value": "100"}`)
@@ -43,6 +46,9 @@ func (r *reader) readJSON() {
 		}
 		row, err := r.object(object)
 		row.Line = line
+		if repeatsField(r.text[from:decoder.InputOffset()], len(object)) {
+			err = errors.New("it has a field twice, and one would hide the other")
+		}
 		if err != nil {
 			r.reject(line, "%v", err)
 			continue
@@ -62,6 +68,11 @@ func (r *reader) readJSON() {
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		r.reject(last, "there is more after the last record")
 	}
+}
+
+// repeatsField reports whether an object names a field twice. It has so many distinct ones.
+func repeatsField(raw []byte, distinct int) bool {
+	return bytes.Count(raw, []byte(":")) > distinct && !jsontext.Value(bytes.TrimLeft(raw, ", \t\r\n")).IsValid(jsontext.AllowInvalidUTF8(true))
 }
 
 func (r *reader) object(object map[string]json.RawMessage) (row Row, err error) {

@@ -1,8 +1,12 @@
 package dataset
 
-import "math"
+import (
+	"math"
+	"strings"
+)
 
-// widths finds rows whose cells may not stand under their headings, by how many they have.
+// widths finds rows whose cells may not stand under their headings, by how many they have
+// and by what follows their values.
 type widths struct {
 	*layout
 	full  int // cells up to the last heading that a row must fill
@@ -10,6 +14,14 @@ type widths struct {
 	odd   []oddRow
 	// What rows hold after the name and the value.
 	laterText, laterAmounts bool
+	// The rows whose value and next cell read as one amount, and what the others have in that cell.
+	split                            []splitRow
+	nextText, nextBlank, nextAmounts bool
+}
+
+type splitRow struct {
+	line   int
+	amount string
 }
 
 type oddRow struct {
@@ -36,13 +48,34 @@ func (w *widths) add(line int, cells []string, width int) {
 			w.laterText, w.laterAmounts = true, isAmount(cell)
 		}
 	}
+	w.addNext(line, cells[w.value.at], cellAt(cells, w.value.at+1))
 	w.usual = min(w.usual, max(width, len(w.headings)))
 	if width < w.full || width > len(w.headings) && later {
 		w.odd = append(w.odd, oddRow{line, width, width < w.full && isAmount(cells[w.value.at])})
 	}
 }
 
+func (w *widths) addNext(line int, value, next string) {
+	switch {
+	case w.separator != ',' || w.nextAmounts:
+	case !filled(next):
+		w.nextBlank = true
+	case isAmount(value + "," + next):
+		w.split = append(w.split, splitRow{line, value + "," + next})
+	case isAmount(next):
+		w.nextAmounts = true
+	default:
+		w.nextText = true
+	}
+}
+
 func (w *widths) judge(reject func(line int, format string, args ...any)) {
+	// A row that also lacks its last cell has the right width. Any two whole numbers join, so beside blanks alone it takes decimals.
+	for _, row := range w.split {
+		if !w.nextAmounts && w.name.at != w.value.at+1 && (w.nextText || w.nextBlank && strings.Contains(row.amount, ".")) {
+			reject(row.line, "%q may be one amount, since no other row has a number in the next column; put it in quotes %s", row.amount, ifMeant)
+		}
+	}
 	// An amount cannot have slid in from columns that hold only text, such as notes.
 	onlyNotes := w.laterText && !w.laterAmounts && w.name.at < w.value.at
 	for _, row := range w.odd {
