@@ -19,7 +19,7 @@ func init() {
 		name: "add", group: groupLocks, order: 22, flags: &addCommand{},
 		summary: "Add amounts to records that hold integers, all or nothing, in one round.",
 		detail: "Prints each record's new value, one a line. A record without a value counts as 0. " +
-			"Exits with 65 if a condition refuses the amounts, and with 74 if they were sent and may or may not have been saved.",
+			"Exits with 65 if a condition refuses the amounts, and with 74 if they are or may be saved although something failed.",
 		example: "lockledger add --profile cluster/worker acct/1 100\nlockledger add acct/1 -25 acct/2 24 fees 1 --at-least 0 --once payment-7",
 	})
 }
@@ -102,17 +102,18 @@ func (c *addCommand) Run(ctx context.Context) error {
 	if err := c.check(); err != nil {
 		return err
 	}
-	first := string(c.Amounts.pairs[0].name)
-	w, err := WaitFlags{ProfileFlag: c.ProfileFlag, Timeout: c.Timeout, once: c.Once != nil}.connect(ctx, first)
+	var names []string
+	for _, a := range c.Amounts.pairs {
+		names = append(names, string(a.name))
+	}
+	w, err := WaitFlags{ProfileFlag: c.ProfileFlag, Timeout: c.Timeout, id: c.Once}.connect(ctx, names[0])
 	if err != nil {
 		return err
 	}
 	defer w.stop()
 	defer w.client.Close()
-	for _, a := range c.Amounts.pairs {
-		if heldByEnclosingRun(w.ctx, w.member, string(a.name)) {
-			return enclosedError(string(a.name))
-		}
+	if err := enclosed(w.ctx, w.member, withID(c.Once, names...)); err != nil {
+		return exitWith(exitBusy, err)
 	}
 	var result *lockledger.Result
 	switch err := w.insist(func() (err error) {
@@ -121,20 +122,20 @@ func (c *addCommand) Run(ctx context.Context) error {
 	}); {
 	case errors.Is(err, lockledger.ErrAlreadyCommitted):
 		fmt.Fprintf(os.Stderr, "lockledger: %q has been done already\n", *c.Once)
-		return c.report([]shownRecord{}, func() {})
+		return reportWrite(func() error { return c.report([]shownRecord{}, func() {}) })
 	case errors.Is(err, lockledger.ErrCondition):
 		return exitWith(exitRefused, err)
 	case errors.Is(err, lockledger.ErrUnknownOutcome):
-		return exitWith(exitUnrecorded, err)
+		return exitWith(exitMaybeSaved, err)
 	case err != nil:
-		return explain(w.ctx, first, err)
+		return explain(w.ctx, names[0], err)
 	}
-	if err := c.save(result); err != nil {
-		return fmt.Errorf("the amounts are saved, but their proof is not: %w", err)
-	}
+	return reportWrite(func() error { return errors.Join(c.save(result), c.print(result, names)) })
+}
+
+func (c *addCommand) print(result *lockledger.Result, names []string) error {
 	var records []shownRecord
-	for _, a := range c.Amounts.pairs {
-		name := string(a.name)
+	for _, name := range names {
 		records = append(records, shownRecord{name, new(string(result.Value(name))), result.Version(name), result.Token(name)})
 	}
 	return c.report(records, func() {

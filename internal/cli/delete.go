@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/lockledger/lockledger"
 )
@@ -34,14 +33,10 @@ func (c *deleteCommand) Run(ctx context.Context) error {
 	}
 	defer client.Close()
 	g.Delete(name)
-	if err := g.Commit(ctx); err != nil {
-		return err
-	}
-	if err := c.save(g); err != nil {
-		return fmt.Errorf("the record is deleted, but the proof is not saved: %w", err)
-	}
-	return c.report(struct {
-		Name    string `json:"name"`
-		Deleted bool   `json:"deleted"`
-	}{name, g.Value(name) != nil}, func() {})
+	return c.commit(ctx, g, func() error {
+		return c.report(struct {
+			Name    string `json:"name"`
+			Deleted bool   `json:"deleted"`
+		}{name, g.Value(name) != nil}, func() {})
+	})
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 
@@ -55,7 +56,14 @@ func (p ProofFlag) check() error {
 	if info, err := os.Stat(p.Proof); p.Proof == "-" || err == nil && (info.IsDir() || info.Mode().IsRegular() && info.Size() > 0) {
 		return refuseExisting(p.Proof)
 	}
-	return nil
+	if p.Proof == "" || exists(p.Proof) {
+		return nil
+	}
+	trial, err := os.OpenFile(p.Proof, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(trial.Close(), os.Remove(p.Proof))
 }
 
 func (p ProofFlag) save(g interface{ Proof() []byte }) error {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/lockledger/lockledger/internal/tools/inspect"
 )
@@ -21,7 +22,7 @@ func init() {
 type listCommand struct {
 	Prefix verbatim `arg:"" help:"What the names start with."`
 	ProfileFlag
-	Null bool `help:"Print each name byte for byte, and end it with a zero byte."`
+	Null bool `help:"Print each name byte for byte, and end it with a zero byte. A name that has one is left out, and the status is then 1."`
 }
 
 func (c *listCommand) Run(ctx context.Context) error {
@@ -32,9 +33,12 @@ func (c *listCommand) Run(ctx context.Context) error {
 	defer client.Close()
 	out := bufio.NewWriter(stdout)
 	defer out.Flush()
+	var split error
 	for name, err := range client.List(ctx, string(c.Prefix)) {
 		switch {
 		case err != nil:
+		case c.Null && strings.Contains(name, "\x00"):
+			split = exitWith(exitFailure, fmt.Errorf("%q is left out, since its zero byte would make two names of it", name))
 		case c.Null:
 			_, err = fmt.Fprint(out, name, "\x00")
 		default:
@@ -44,5 +48,5 @@ func (c *listCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	return split
 }

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -8,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"text/tabwriter"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/tools/inspect"
 )
@@ -23,17 +26,48 @@ const (
 // since it fails at its end if any of that was not written.
 var stdout = &checkedWriter{to: os.Stdout}
 
+// stderr is for a command's last words, which must not keep it from ending either.
+var stderr = &checkedWriter{to: os.Stderr}
+
 type checkedWriter struct {
 	to     io.Writer
+	stop   <-chan struct{}       // closed once a signal has come
 	failed atomic.Pointer[error] // the first
 }
 
-func (w *checkedWriter) Write(b []byte) (int, error) {
-	n, err := w.to.Write(b)
-	if err != nil {
-		w.failed.CompareAndSwap(nil, &err)
+// unreadAfter is how long a command that has been told to stop waits for its output to be read.
+const unreadAfter = time.Second
+
+var errUnread = errors.New("the output is not being read")
+
+// Write cannot use a deadline, which would make the descriptor non-blocking for all who share it.
+func (w *checkedWriter) Write(b []byte) (n int, err error) {
+	if failed := w.failed.Load(); failed != nil && errors.Is(*failed, errUnread) {
+		return 0, errUnread
 	}
-	return n, err
+	type result struct {
+		n   int
+		err error
+	}
+	done, kept := make(chan result, 1), bytes.Clone(b)
+	go func() {
+		n, err := w.to.Write(kept)
+		done <- result{n, err}
+	}()
+	var r result
+	select {
+	case r = <-done:
+	case <-w.stop:
+		select {
+		case r = <-done:
+		case <-time.After(unreadAfter):
+			r.err = errUnread
+		}
+	}
+	if r.err != nil {
+		w.failed.CompareAndSwap(nil, &r.err)
+	}
+	return r.n, r.err
 }
 
 // columns prints aligned rows, whose cells are separated by tabs.

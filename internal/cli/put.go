@@ -12,7 +12,7 @@ func init() {
 	register(command{
 		name: "put", group: groupLocks, order: 20, flags: &putCommand{},
 		summary: "Write a record's value under an exclusive lock.",
-		detail: "Exits with 0 once a majority of the witnesses has the value on disk. A value is 64 KiB at most. " +
+		detail: "Exits with 0 once a majority of the witnesses has the value on disk, and with 74 if it is or may be saved although something failed. A value is 64 KiB at most. " +
 			"An empty standard input is refused, since that is what a failed command leaves in a pipe. Give '' for an empty value.",
 		example: "lockledger put --profile cluster/worker acct/1 100\nlockledger put acct/2 -- -25\nlockledger put fx/rates < rates.json",
 	})
@@ -44,13 +44,9 @@ func (c *putCommand) Run(ctx context.Context) error {
 	}
 	defer client.Close()
 	g.Set(name, value)
-	if err := g.Commit(ctx); err != nil {
-		return err
-	}
-	if err := c.save(g); err != nil {
-		return fmt.Errorf("the value is saved, but its proof is not: %w", err)
-	}
-	return c.report(shownRecord{Name: name, Version: g.Version(name) + 1, Token: g.Token(name)}, func() {})
+	return c.commit(ctx, g, func() error {
+		return c.report(shownRecord{Name: name, Version: g.Version(name) + 1, Token: g.Token(name)}, func() {})
+	})
 }
 
 func (c *putCommand) value(ctx context.Context) ([]byte, error) {

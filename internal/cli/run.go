@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"os/signal"
 	"slices"
 	"strings"
 	"time"
@@ -27,16 +28,13 @@ func init() {
 			"It cannot stop work that another process does for the command, nor a child that it may not signal. Killing both run and the " +
 			"guard process that it starts ends the command but not its children, and pausing both stops nothing. On macOS, which is " +
 			"untested, it follows only the command's process group, which cannot read the terminal.\n\n" +
-			"The command also gets LOCKLEDGER_NAME and LOCKLEDGER_SESSION. Under systemd use KillMode=mixed, or a signal can reach it " +
+			"The command also gets LOCKLEDGER_NAME, LOCKLEDGER_SESSION and, for other lockledger commands, LOCKLEDGER_HELD. Under systemd use KillMode=mixed, or a signal can reach it " +
 			"twice. Under cron use `setsid -w lockledger run`, or the kernel may send SIGHUP to the job's process group if one of its " +
 			"processes is paused when the command ends.",
 		example: "lockledger run --profile cluster/worker jobs/end-of-day -- ./settle.sh\nlockledger run --shared --timeout 30s fx/eur -- sh -c 'echo $LOCKLEDGER_TOKEN'\n" +
 			"lockledger run --once interest/2027-01-06 jobs/interest -- ./interest.sh",
 	})
 }
-
-// exitUnrecorded is EX_IOERR. It is not guard.Lost, after which the job is unfinished and should be run again.
-const exitUnrecorded = 74
 
 type runCommand struct {
 	Name    verbatim   `arg:"" help:"The record to lock."`
@@ -45,6 +43,8 @@ type runCommand struct {
 	Shared bool          `help:"Take a shared lock, not an exclusive one."`
 	Lease  time.Duration `default:"5s" help:"How long the lock outlasts a silent holder: 1s to 5m. A tenth of it passes between SIGTERM and SIGKILL."`
 	Once   *verbatim     `placeholder:"ID" help:"Skip the command, with status 0, if one with this id has succeeded within the cluster's retention, by default an hour."`
+
+	outlived bool // the command ran on after a signal
 }
 
 // Run keeps its own failures apart from the command's, whose status is often 1.
@@ -75,10 +75,11 @@ func (c *runCommand) hold(ctx context.Context, argv []string) error {
 	if c.Shared {
 		locks[0] = lockledger.Shared(name)
 	}
-	c.once = c.Once != nil
-	if c.once {
+	if c.id = c.Once; c.Once != nil {
 		locks = append(locks, lockledger.Once(string(*c.Once)))
 	}
+	stops := catchStops(guard.Backlog) // before the grant, so that none falls between the wait and the command
+	defer signal.Stop(stops)
 	client, g, err := c.acquire(ctx, name, locks, lockledger.WithLease(c.Lease))
 	if err != nil {
 		return err
@@ -87,19 +88,25 @@ func (c *runCommand) hold(ctx context.Context, argv []string) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	env := environment(map[string]any{"LOCKLEDGER_NAME": name, "LOCKLEDGER_TOKEN": g.Token(name), "LOCKLEDGER_SESSION": client.Session()})
-	status, err := guard.Hold(argv, env, g.Remaining, c.Lease/10)
-	if status != 0 || c.Once == nil {
-		return exitWith(status, err)
+	session := client.Session()
+	env := environment(map[string]any{
+		"LOCKLEDGER_NAME": name, "LOCKLEDGER_TOKEN": g.Token(name), "LOCKLEDGER_SESSION": session, heldVariable: heldWith(session, withID(c.Once, name)),
+	})
+	end, err := guard.Hold(argv, env, stops, g.Remaining, c.Lease/10)
+	c.outlived = end.Outlived
+	if end.Status != 0 || c.Once == nil {
+		return exitWith(end.Status, err)
 	}
-	// A success counts even if a signal came, which the command has had and outlived.
+	// A success counts even if a signal came.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.Lease)
 	defer cancel()
 	if err := g.Commit(ctx); err != nil {
-		return exitWith(exitUnrecorded, fmt.Errorf("the command succeeded, but %q may not be recorded as done, so it may be run again: %w", *c.Once, err))
+		return exitWith(exitMaybeSaved, fmt.Errorf("the command succeeded, but %q may not be recorded as done, so it may be run again: %w", *c.Once, err))
 	}
 	return exitStatus(0)
 }
+
+func (c *runCommand) heededSignal() bool { return c.outlived }
 
 // environment replaces what an enclosing run has set.
 func environment(set map[string]any) []string {

@@ -4,8 +4,11 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 	"time"
+
+	"github.com/alecthomas/kong"
 )
 
 // stopped is the cause of a command's context ending.
@@ -15,29 +18,50 @@ func (s stopped) Error() string { return s.signal.String() + " signal received" 
 
 func (s stopped) Is(target error) bool { return target == context.Canceled }
 
-// untilStopped lets a command tidy up when it is asked to stop. A signal that
-// was ignored at the start, as under nohup or after a script's &, stays ignored.
-// After settle, the context shows any signal that has come.
-func untilStopped() (_ context.Context, settle func()) {
-	const last = syscall.SIGWINCH // pending signals are delivered in the order of their numbers
-	caught := make(chan os.Signal, 1)
+// catchStops catches the signals that ask a command to stop. One that was
+// ignored at the start, as under nohup or after a script's &, stays ignored.
+func catchStops(room int) chan os.Signal {
+	caught := make(chan os.Signal, room)
 	for _, s := range []os.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP} {
 		if !signal.Ignored(s) {
 			signal.Notify(caught, s)
 		}
 	}
+	return caught
+}
+
+// untilStopped lets a command tidy up when it is asked to stop. After settle, the
+// context shows any signal that has come, and a later one ends the process.
+func untilStopped() (_ context.Context, settle func()) {
+	caught := catchStops(1)
 	ctx, cancel := context.WithCancelCause(context.Background())
 	go func() {
-		if s, _ := (<-caught).(syscall.Signal); s != last {
+		if s, ok := (<-caught).(syscall.Signal); ok {
 			cancel(stopped{s})
 		}
 		cancel(nil)
 	}()
 	return ctx, func() {
-		signal.Notify(caught, last)
+		const last = syscall.SIGWINCH // pending signals are delivered in the order of their numbers
+		flushed := make(chan os.Signal, 1)
+		signal.Notify(flushed, last)
 		_ = syscall.Kill(os.Getpid(), last)
+		<-flushed
+		signal.Stop(caught)
+		close(caught)
 		<-ctx.Done()
 	}
+}
+
+// servers run until a signal comes, which is their success.
+var servers = []string{"agent", "archive", "coordinator", "dashboard", "up", "witness"}
+
+// interruptible reports whether SIGINT should end a command that has a status of its own to give.
+func interruptible(command *kong.Node) bool {
+	if c, ok := command.Target.Addr().Interface().(interface{ heededSignal() bool }); ok {
+		return !c.heededSignal()
+	}
+	return !slices.Contains(servers, command.Name)
 }
 
 func (s stopped) status() int { return 128 + int(s.signal) }

@@ -76,6 +76,7 @@ func TestSignals(t *testing.T) {
 	for name, command := range map[string]string{
 		"command":  `lockledger run $N -- sh -c 'echo in; exec sleep 50'`,
 		"trapping": `lockledger run $N -- sh -c 'trap "exit 1" INT; echo in; while :; do sleep 0.01; done'`,
+		"adding":   `lockledger run $N -- sh -c 'touch held; exec sleep 50' >&- 2>&- & until [ -e held ]; do sleep 0.01; done; (until lockledger locks $N | grep -q waits; do :; done; echo in) & lockledger add $N 1`,
 		"reading":  `mkfifo p; (exec 3>p; echo in; exec sleep 50 >&- 2>&-) & lockledger import --dry-run p`,
 	} {
 		run("Ctrl-C ends a loop, "+name, "for i in 1 2; do "+command+"; echo on; done", func(t *testing.T, j job, _ string) {
@@ -141,6 +142,24 @@ func TestSignals(t *testing.T) {
 		run(name, "RUN=$$ exec lockledger run $N -- sh -c 'echo in; "+kill+"'", func(t *testing.T, j job, _ string) {
 			j.expect(t, "signal: killed")
 			j.signalGroup(syscall.SIGKILL)
+		})
+	}
+
+	// The pipe stays full, and its reader says when the command has begun to write.
+	for name, command := range map[string]string{"output": `lockledger get --json $N >p`, "output and errors": `lockledger get --json $N >p 2>&1`} {
+		const stalled = `head -c 65536 /dev/zero | lockledger put $N; mkfifo p; (head -c 1 >/dev/null; echo in; exec sleep 100 >&- 2>&-) <p & exec `
+		run("a signal ends a command with unread "+name, stalled+command, func(t *testing.T, j job, _ string) {
+			_ = j.Process.Signal(syscall.SIGTERM)
+			j.expect(t, "signal: terminated")
+			j.signalGroup(syscall.SIGKILL)
+		})
+	}
+
+	// The stranger reads on after run has ended, however that ends.
+	for name, command := range map[string]string{"ends": `echo in`, "kills the guard": `echo in; kill -KILL $PPID; exec sleep 50`} {
+		const stranger = `mkfifo p; (cat <p; sleep 0.5; echo alive) & exec lockledger run $N -- sh -c '%s' >p`
+		run("a child from before is left alone when the command "+name, fmt.Sprintf(stranger, command), func(t *testing.T, j job, _ string) {
+			j.expect(t, "alive\nexit status "+map[string]string{"ends": "0", "kills the guard": "76"}[name])
 		})
 	}
 

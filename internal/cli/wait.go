@@ -4,12 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"slices"
 	"time"
 
 	"github.com/lockledger/lockledger"
-	"github.com/lockledger/lockledger/internal/core/listing"
 	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/tools/inspect"
@@ -26,7 +23,7 @@ type WaitFlags struct {
 	Timeout *time.Duration `xor:"wait" placeholder:"DURATION" help:"Exit with 75 if the lock is not granted in this time. The default is to wait."`
 	NoWait  bool           `xor:"wait" help:"Exit with 75 if the lock cannot be granted at once."`
 
-	once bool // the call has a Once id
+	id *verbatim // the call's Once id
 }
 
 var (
@@ -56,7 +53,7 @@ func (f WaitFlags) connect(ctx context.Context, name string, options ...lockledg
 	if w.member, err = f.member(); err != nil {
 		return w, err
 	}
-	if f.once && w.patient {
+	if f.id != nil && w.patient {
 		w.lapses = shell.Now() + w.member.File.Retention
 	}
 	// A timeout is the only limit on waiting. Without one, a cluster that is down from the start is more likely a mistake.
@@ -97,8 +94,11 @@ func (f WaitFlags) acquire(ctx context.Context, name string, locks []lockledger.
 	}
 	defer w.stop()
 	take := w.client.Acquire
-	enclosed := f.Timeout == nil && !f.NoWait && heldByEnclosingRun(w.ctx, w.member, name)
-	if f.NoWait || enclosed {
+	var deadlock error
+	if f.Timeout == nil && !f.NoWait {
+		deadlock = enclosed(w.ctx, w.member, withID(f.id, name))
+	}
+	if f.NoWait || deadlock != nil { // a shared lock can still be had inside another
 		take = w.client.TryAcquire
 	}
 	var grant *lockledger.Grant
@@ -107,29 +107,12 @@ func (f WaitFlags) acquire(ctx context.Context, name string, locks []lockledger.
 		return err
 	}); err != nil {
 		w.client.Close()
-		if enclosed && errors.Is(err, lockledger.ErrBusy) {
-			return nil, nil, enclosedError(name)
+		if deadlock != nil && errors.Is(err, lockledger.ErrBusy) {
+			return nil, nil, exitWith(exitBusy, deadlock)
 		}
 		return nil, nil, explain(w.ctx, name, err)
 	}
 	return w.client, grant, nil
-}
-
-func enclosedError(name string) error {
-	return exitWith(exitBusy, fmt.Errorf("%q is held by the `lockledger run` that started this command, "+
-		"so it would wait for ever; give run a name of its own", name))
-}
-
-// heldByEnclosingRun asks a witness, since the variables of run may be from
-// another cluster, or have outlived their lock.
-func heldByEnclosingRun(ctx context.Context, member *cluster.Member, name string) bool {
-	if os.Getenv("LOCKLEDGER_NAME") != name {
-		return false
-	}
-	locks, err := inspect.Lock(ctx, member, name)
-	return err == nil && len(locks.Records) > 0 && slices.ContainsFunc(locks.Records[0].Tickets, func(t listing.Ticket) bool {
-		return t.Session == os.Getenv("LOCKLEDGER_SESSION")
-	})
 }
 
 func explain(ctx context.Context, name string, err error) error {

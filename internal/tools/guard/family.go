@@ -3,6 +3,8 @@ package guard
 import (
 	"errors"
 	"os"
+	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -14,7 +16,10 @@ type family struct {
 	head   *os.Process
 	link   *os.File                // to the head
 	exited chan syscall.WaitStatus // yields the head's
-	empty  chan struct{}           // closed once this process has no child left
+	empty  chan struct{}           // closed once this process has no child left but strangers
+	// Strangers are the children from before this program, by id. A shell that runs it by exec leaves it
+	// its own, such as the filter of `> >(gzip)`.
+	strangers sync.Map
 }
 
 func startFamily(head role, argv, env []string, attributes *syscall.SysProcAttr) (_ *family, err error) {
@@ -22,24 +27,38 @@ func startFamily(head role, argv, env []string, attributes *syscall.SysProcAttr)
 		return nil, err
 	}
 	f := &family{exited: make(chan syscall.WaitStatus, 1), empty: make(chan struct{})}
+	strangers := children(os.Getpid())
+	for _, pid := range strangers {
+		f.strangers.Store(pid, true)
+	}
 	if f.head, f.link, err = head.start(argv, env, attributes); err != nil {
 		return nil, err
 	}
-	go f.reap(f.head.Pid)
+	go f.reap(f.head.Pid, len(strangers) == 0)
 	return f, nil
 }
 
-func (f *family) reap(head int) {
-	for {
+// kin are the children of this process that belong to the family.
+func (f *family) kin() []int {
+	return slices.DeleteFunc(children(os.Getpid()), func(pid int) bool {
+		_, stranger := f.strangers.Load(pid)
+		return stranger
+	})
+}
+
+func (f *family) reap(head int, alone bool) {
+	defer close(f.empty)
+	// Only reaping takes a child off the list, so kin misses none here.
+	for alone || head != 0 || len(f.kin()) > 0 {
 		var status syscall.WaitStatus
-		switch pid, err := syscall.Wait4(-1, &status, 0, nil); {
-		case errors.Is(err, syscall.ECHILD):
-			close(f.empty)
+		pid, err := syscall.Wait4(-1, &status, 0, nil)
+		if errors.Is(err, syscall.ECHILD) {
 			return
-		case pid == head:
+		} else if pid == head {
 			f.exited <- status
 			head = 0 // an orphan may get the same id
 		}
+		f.strangers.Delete(pid)
 	}
 }
 

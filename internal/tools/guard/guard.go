@@ -48,13 +48,22 @@ type received struct {
 	ToGroup bool // the sentinel got it too
 }
 
+// farewell is what the guard sends once the command and all that it started have ended.
+type farewell struct {
+	Outlived bool // the command was still running when word of a SIGINT came
+}
+
 // passed are the signals that go on to the command.
 var passed = []os.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGUSR1, syscall.SIGUSR2}
 
+// Backlog is how many signals can wait to be passed on.
+const Backlog = 16
+
 // catch leaves an ignored signal ignored, so that the command inherits that, as under nohup.
 // Go remembers that only of SIGHUP and SIGINT.
-func catch() chan os.Signal {
-	caught := make(chan os.Signal, 16)
+func catch() chan os.Signal { return catchIn(make(chan os.Signal, Backlog)) }
+
+func catchIn(caught chan os.Signal) chan os.Signal {
 	for _, s := range passed {
 		if !signal.Ignored(s) {
 			signal.Notify(caught, s)
@@ -96,7 +105,11 @@ func serve(link *os.File, argv []string) (int, error) {
 	}
 	tell(f.link)
 	own := map[os.Signal]bool{}
-	stop := func() { f.stop(min(h.Until, shell.Now()) + h.Grace) }
+	var last farewell
+	stop := func() {
+		f.stop(min(h.Until, shell.Now()) + h.Grace)
+		_ = binary.Write(link, binary.BigEndian, last) // fails only if the holder has gone
+	}
 	for check := time.Tick(tick); ; {
 		select {
 		case status := <-f.exited:
@@ -128,6 +141,7 @@ func serve(link *os.File, argv []string) (int, error) {
 				_ = f.head.Signal(s) // fails only if it has ended
 			}
 			delete(own, s)
+			last.Outlived = last.Outlived || s == syscall.SIGINT
 		}
 		h.signals = nil
 	}

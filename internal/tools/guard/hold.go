@@ -12,14 +12,20 @@ import (
 	"github.com/lockledger/lockledger/internal/host/shell"
 )
 
-// Hold runs a command under a guard, and returns its exit status. It gets SIGTERM when
-// remaining falls to grace, and SIGKILL when it reaches zero, which leaves it the
-// lease's whole margin to die in. The process must have no other children.
-func Hold(argv, env []string, remaining func() time.Duration, grace time.Duration) (int, error) {
-	caught := catch()
+// End is how a command has ended.
+type End struct {
+	Status   int
+	Outlived bool // it had a SIGINT while it ran, so its status is its answer to that
+}
+
+// Hold runs a command under a guard. It gets SIGTERM when remaining falls to grace, and SIGKILL when
+// it reaches zero, which leaves it the lease's whole margin to die in. It also gets the signals
+// that are already in caught, a channel with room for Backlog.
+func Hold(argv, env []string, caught chan os.Signal, remaining func() time.Duration, grace time.Duration) (End, error) {
+	catchIn(caught)
 	f, err := startFamily(asGuard, argv, env, nil)
 	if err != nil {
-		return Failed, err
+		return End{Status: Failed}, err
 	}
 	defer f.link.Close()
 	// The sentinel starts after the gate, so whatever the group gives it has reached the command's
@@ -28,7 +34,7 @@ func Hold(argv, env []string, remaining func() time.Duration, grace time.Duratio
 	s, err := startSentinel()
 	if err != nil {
 		f.stop(0)
-		return Failed, err
+		return End{Status: Failed}, err
 	}
 	defer s.close()
 	signals := make(chan received)
@@ -44,25 +50,32 @@ func Hold(argv, env []string, remaining func() time.Duration, grace time.Duratio
 		}
 		// A guard that has ended, or does not read, is dealt with below.
 		_ = f.link.SetWriteDeadline(time.Now().Add(tick))
-		_ = binary.Write(f.link, binary.BigEndian, n)
-		n.received = received{}
+		next := signals
+		if binary.Write(f.link, binary.BigEndian, n) == nil {
+			n.received = received{}
+		} else if n.Signal != 0 {
+			next = nil // it goes with the next note
+		}
 		select {
 		case <-renew:
-		case n.received = <-signals:
+		case n.received = <-next:
 		case <-overdue:
 			s.close()
 			f.stop(0)
-			return Lost, errors.New("the lock was lost, so the command was killed")
+			return End{Status: Lost}, errors.New("the lock was lost, so the command was killed")
 		case status := <-f.exited:
 			verdict := s.verdict(status.ExitStatus())
 			s.close()
-			f.stop(0)
-			if status.Signaled() && slices.Contains(passed, os.Signal(status.Signal())) {
-				return exitStatus(status), nil // it had not yet caught them, so it had started nothing
-			} else if status.Signaled() {
-				return Lost, fmt.Errorf("the command's guard ended (%v), so the command was killed", status.Signal())
+			var last farewell
+			if binary.Read(f.link, binary.BigEndian, &last) != nil {
+				f.stop(0)
 			}
-			return verdict, nil
+			if status.Signaled() && slices.Contains(passed, os.Signal(status.Signal())) {
+				return End{Status: exitStatus(status)}, nil // it had not yet caught them, so it had started nothing
+			} else if status.Signaled() {
+				return End{Status: Lost}, fmt.Errorf("the command's guard ended (%v), so the command was killed", status.Signal())
+			}
+			return End{verdict, last.Outlived}, nil
 		}
 	}
 }

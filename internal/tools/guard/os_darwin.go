@@ -9,6 +9,8 @@ import (
 
 func adoptOrphans() error { return nil }
 
+func children(int) []int { return nil }
+
 func commandAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
 func self() string {

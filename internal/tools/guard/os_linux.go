@@ -32,7 +32,7 @@ func (f *family) gone() bool { return f.childless() }
 // signal skips what it cannot read or reach: stop goes on until all have ended.
 // It reads only the family's part of /proc, since a busy host's whole takes too long.
 func (f *family) signal(s syscall.Signal) {
-	for queue := children(os.Getpid()); len(queue) > 0; queue = queue[1:] {
+	for queue := f.kin(); len(queue) > 0; queue = queue[1:] {
 		queue = append(queue, children(queue[0])...) // first, or they would move to another parent
 		_ = syscall.Kill(queue[0], s)
 	}

@@ -47,7 +47,7 @@ func (r role) start(argv, env []string, attributes *syscall.SysProcAttr) (*os.Pr
 	link := os.NewFile(uintptr(ours), string(r))
 	// For good: Linux sends the parent-death signal when the starting thread ends.
 	runtime.LockOSThread()
-	process, err := os.StartProcess(self(), append([]string{string(r), strconv.Itoa(theirs)}, argv...),
+	process, err := os.StartProcess(self(), append([]string{string(r), strconv.Itoa(theirs)}, argv...), //nolint:gosec // this program
 		&os.ProcAttr{Env: env, Files: []*os.File{os.Stdin, os.Stdout, os.Stderr}, Sys: attributes})
 	if err != nil {
 		link.Close()

@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/lockledger/lockledger/internal/core/listing"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+	"github.com/lockledger/lockledger/internal/tools/inspect"
+)
+
+// This file keeps a command from waiting for what a `run` around it holds.
+
+// heldVariable lists what all enclosing runs hold, as words of a name in hex, a colon and a session.
+const heldVariable = "LOCKLEDGER_HELD"
+
+// withID returns the names with that of the record which stands for a --once id, if there is one.
+func withID(id *verbatim, names ...string) []string {
+	if id == nil {
+		return names
+	}
+	return append(names, wire.OncePrefix+string(*id))
+}
+
+func heldWord(name, session string) string { return hex.EncodeToString([]byte(name)) + ":" + session }
+
+// heldWith is heldVariable for the command of a run that holds these names.
+func heldWith(session string, names []string) string {
+	words := strings.Fields(os.Getenv(heldVariable))
+	for _, name := range names {
+		words = append(words, heldWord(name, session))
+	}
+	return strings.Join(words, " ")
+}
+
+// enclosed names the first of these that an enclosing run holds. It asks a witness,
+// since the variable may be from another cluster, or have outlived its locks.
+func enclosed(ctx context.Context, member *cluster.Member, names []string) error {
+	held := strings.Fields(os.Getenv(heldVariable))
+	for _, name := range names {
+		if !slices.ContainsFunc(held, func(word string) bool { return strings.HasPrefix(word, heldWord(name, "")) }) {
+			continue
+		}
+		locks, err := inspect.Lock(ctx, member, name)
+		if err != nil || len(locks.Records) == 0 || !slices.ContainsFunc(locks.Records[0].Tickets, func(t listing.Ticket) bool {
+			return slices.Contains(held, heldWord(name, t.Session))
+		}) {
+			continue
+		}
+		if id, once := strings.CutPrefix(name, wire.OncePrefix); once {
+			return fmt.Errorf("the id %q is held by a `lockledger run` that started this command, so it would wait for ever; give this command an id of its own", id)
+		}
+		return fmt.Errorf("%q is held by a `lockledger run` that started this command, so it would wait for ever; give run a name of its own", name)
+	}
+	return nil
+}
