@@ -9,6 +9,7 @@ import (
 
 // known is what it answers from, besides its chain.
 type known struct {
+	rules             uint16
 	time              int64
 	tickets           uint64
 	revoked           map[sig.PublicKey]bool
@@ -23,7 +24,7 @@ func (l *Ledger) known() known {
 		return l.before
 	}
 	ids := int(l.spent - l.horizon)
-	return known{l.time, l.tickets, l.revoked, l.table.len() + ids, len(l.sessions), len(l.ready) > 0, l.room.full, l.table.footprint.measure() + int64(ids)*perID}
+	return known{l.rules, l.time, l.tickets, l.revoked, l.table.len() + ids, len(l.sessions), len(l.ready) > 0, l.room.full, l.table.footprint.measure() + int64(ids)*perID}
 }
 
 // Tip is the last batch applied.
@@ -61,6 +62,9 @@ func (l *Ledger) Heavy(settles *wire.Settlement) bool {
 	}
 	return load >= wire.HeavyBytes
 }
+
+// Rules are those of the batch at the tip.
+func (l *Ledger) Rules() uint16 { return l.known().rules }
 
 // Time is log time: the latest certificate's, in Unix nanoseconds.
 func (l *Ledger) Time() int64 { return l.known().time }

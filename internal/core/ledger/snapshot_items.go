@@ -75,9 +75,8 @@ func (it *item) head(c *codec.Coder) {
 	shard := l.shard
 	codec.U16(c, &shard)
 	c.Require(id == l.file.ID && shard == l.shard, "snapshot of another cluster or shard")
-	rules := uint16(wire.Rules)
-	codec.U16(c, &rules)
-	c.Require(rules == wire.Rules, "snapshot under other rules than this program's")
+	codec.U16(c, &l.rules)
+	c.Require(l.rules >= wire.FirstRules && l.rules <= wire.Rules, "snapshot under rules that need a newer release of this program")
 	codec.U64(c, &l.time)
 	codec.U64(c, &l.age)
 	codec.U64(c, &l.floor)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // This file decides when a witness gives up on its leader. A complaint leads at most to a pre-vote, so a wrong one costs only time.
@@ -22,6 +23,9 @@ const fewViewChanges = "it has too few view changes"
 // BadBatch is the complaint of a witness that has refused its leader's batch.
 const BadBatch = "it sent a batch that fails its checks"
 
+// OldRules is the complaint of a witness that has been upgraded before its leader.
+const OldRules = "it runs an earlier release, whose batches this witness does not countersign"
+
 // complaint says what is wrong with the epoch's leader, if anything. An empty case excuses it.
 // The limits double with each further epoch in a row that has failed, up to eightfold.
 func (w *Witness) complaint() string {
@@ -35,6 +39,8 @@ func (w *Witness) complaint() string {
 		return e.charge
 	case n < 0:
 		return "there is none"
+	case w.Ledger.Tip().Epoch == w.promise() && e.opened && w.Ledger.Rules() < wire.Rules:
+		return OldRules
 	case w.election.Candidate(n).Boot == 0 && w.now < firstNow+upFor/2:
 		// The witness has only just started, and the leader may be dialling it.
 	case w.election.Candidate(n).Heard == 0:

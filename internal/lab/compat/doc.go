@@ -19,6 +19,9 @@
 //	             The reader's key is revoked, a proof convicts coordinator-0, and two findings coordinator-1.
 //	queues.zip   the archive of a cluster whose requests had to wait, with its audit and history
 //
+// rules1.zip is a log of two shards under rules 1, which reaches every rule that rules 2 changes. It has the batches, states from
+// between them, the same as an archive, a job's exhibit, and the program that wrote all of those.
+//
 // Before the first release of a format, this writes its fixture:
 //
 //	go test ./internal/lab/compat -generate

@@ -3,6 +3,7 @@
 package ledgertest
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -19,6 +20,8 @@ type Log struct {
 	*cluster.Fixture
 	Shard  uint16
 	Ledger *ledger.Ledger
+	// Rules are those of the next batch. Zero is wire.Rules.
+	Rules uint16
 	// Now dates frames and certificates, in Unix nanoseconds.
 	Now int64
 	// Batches is the log so far: Batches[i] has index i+1.
@@ -39,7 +42,12 @@ func New(tb testing.TB, x *cluster.Fixture) *Log { return NewShard(tb, x, 0) }
 
 // NewShard is New for any shard.
 func NewShard(tb testing.TB, x *cluster.Fixture, shard uint16) *Log {
-	l := &Log{Fixture: x, Shard: shard, Ledger: ledger.New(x.File, shard), Now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano(), tb: tb}
+	return NewUnder(tb, x, shard, wire.Rules)
+}
+
+// NewUnder is NewShard for a log that begins under any rules.
+func NewUnder(tb testing.TB, x *cluster.Fixture, shard, rules uint16) *Log {
+	l := &Log{Fixture: x, Shard: shard, Rules: rules, Ledger: ledger.New(x.File, shard), Now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano(), tb: tb}
 	l.Ledger.Crew = new(Crew)
 	var newView wire.Body
 	for n := range x.File.Shards[0].Quorum() {
@@ -67,10 +75,11 @@ func (l *Log) ViewChange(n int, edit func(*wire.ViewChange)) wire.ViewChange {
 func (l *Log) Try(body wire.Body) (*Batch, error) {
 	tip := l.Ledger.Tip()
 	b := &Batch{Body: body, log: l}
-	result, err := l.Ledger.Extend(&b.Body, func(r *ledger.Result) (wire.Position, error) {
+	rules := cmp.Or(l.Rules, wire.Rules)
+	result, err := l.Ledger.ExtendUnder(rules, &b.Body, func(r *ledger.Result) (wire.Position, error) {
 		b.Body.Grants = slices.Clone(r.Grants)
 		b.Header = wire.Header{
-			FileVersion: l.File.Version, Rules: wire.Rules, Shard: l.Shard, Epoch: 1, Index: tip.Index + 1, Leader: l.File.Coordinators[0].Key,
+			FileVersion: l.File.Version, Rules: rules, Shard: l.Shard, Epoch: 1, Index: tip.Index + 1, Leader: l.File.Coordinators[0].Key,
 			Prev: tip.Hash, Body: b.Body.Hash(), Root: r.Tree.Root(),
 		}
 		b.Header.Signature = l.Coordinator(0).Key.Sign(b.Header.Digest(l.File.ID))

@@ -1,0 +1,65 @@
+package scenarios
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/core/coordinator"
+	"github.com/lockledger/lockledger/internal/core/ledger"
+	"github.com/lockledger/lockledger/internal/core/replica"
+	"github.com/lockledger/lockledger/internal/lab/sim"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// earlier is a coordinator that puts rules 1 in its new-view batches. Those have the same result under both.
+type earlier struct {
+	core.Env
+	member *cluster.Member
+	opened *int
+}
+
+func (e earlier) Send(to core.Peer, m wire.Message) {
+	var body wire.Body
+	if b, ok := m.(*wire.Batch); ok && codec.Decode(b.Body, &body) == nil && len(body.ViewChanges) > 0 {
+		old := *b
+		old.Header.Rules = 1
+		old.Header.Signature = e.member.Key.Sign(old.Header.Digest(e.member.File.ID))
+		m = &old
+		*e.opened++
+	}
+	e.Env.Send(to, m)
+}
+
+func TestALeaderUnderEarlierRulesIsReplacedAndNotAccused(t *testing.T) {
+	w, opened, signed := newWorld(t, sim.Config{Witnesses: 3}), 0, 0
+	old, upgraded := w.Coordinators[0], w.Coordinators[1]
+	old.Load = func(cfg replica.Config) (func(core.Env) core.Core, error) {
+		c, err := coordinator.Load(cfg)
+		return func(env core.Env) core.Core { return c.Start(earlier{env, cfg.Member, &opened}) }, err
+	}
+	old.Restart()
+	cut := w.Drop(func(p *sim.Packet) bool {
+		if sim.Is[*wire.Countersigned](p) {
+			signed++
+		}
+		return p.From == upgraded
+	})
+	var l *ledger.Ledger
+	if !w.Until(5*time.Second, func() bool { l = w.Witnesses[0].Witness(0).Ledger; return l.Tip().Index > 0 }) || opened == 0 {
+		t.Fatal("no epoch was opened")
+	}
+	if w.Run(100 * time.Millisecond); signed > 0 || l.Rules() != 1 {
+		t.Errorf("%d countersignatures under rules %d", signed, l.Rules())
+	}
+	cut.Remove()
+	old.Kill()
+	commit(t, hold(t, w.AddClient(cluster.Worker, 0), "afterwards"), "served")
+	for _, n := range w.Witnesses {
+		if found := n.Witness(0).Evidence(); len(found) > 0 || n.Witness(0).Ledger.Rules() != 2 {
+			t.Errorf("%s is under rules %d, with the evidence %v", n, n.Witness(0).Ledger.Rules(), found)
+		}
+	}
+}
