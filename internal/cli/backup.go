@@ -37,7 +37,7 @@ func (c *backupCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer out.Abort()
-	cut, err := c.show(func() (*follow.Cut, error) { return follow.RecordCut(ctx, member, c.Salvage, out) })
+	cut, err := c.show(member.File, func() (*follow.Cut, error) { return follow.RecordCut(ctx, member, c.Salvage, out) })
 	if err != nil {
 		return err
 	}

@@ -35,7 +35,7 @@ func (c *auditCommand) job(ctx context.Context, file *cluster.File, member *clus
 	encoded := codec.Append(nil, made)
 	job, err := exhibit.Check(file, encoded)
 	if err == nil && c.Out != "" {
-		err = durable.WriteFile(c.Out, encoded, 0o644)
+		err = durable.WriteNew(c.Out, encoded, 0o644)
 	}
 	if err != nil {
 		return err

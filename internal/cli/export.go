@@ -60,6 +60,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer out.Abort()
+	out.Exclusive = true
 	return c.write(ctx, member, out, out.Commit)
 }
 

@@ -68,7 +68,7 @@ func (c *revokeCommand) sign() error {
 	if err != nil {
 		return err
 	}
-	if err := durable.WriteFile(c.Out, text, 0o600); err != nil {
+	if err := durable.WriteNew(c.Out, text, 0o600); err != nil {
 		return err
 	}
 	fmt.Fprintf(stdout, "Signed an order against %s.\nIt takes effect once an operator runs: lockledger revoke --profile DIR %s\n", describeKey(f, key), c.Out)

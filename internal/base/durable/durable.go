@@ -42,6 +42,20 @@ func WriteFile(path string, data []byte, perm os.FileMode) error {
 	if err != nil {
 		return err
 	}
+	return f.fill(data)
+}
+
+// WriteNew is WriteFile for a name that must be free.
+func WriteNew(path string, data []byte, perm os.FileMode) error {
+	f, err := create(path, renameio.WithPermissions(perm))
+	if err != nil {
+		return err
+	}
+	f.Exclusive = true
+	return f.fill(data)
+}
+
+func (f *File) fill(data []byte) error {
 	defer f.Abort()
 	if _, err := f.Write(data); err != nil {
 		return err
@@ -51,6 +65,9 @@ func WriteFile(path string, data []byte, perm os.FileMode) error {
 
 // File appears under its name, whole, at Commit.
 type File struct {
+	// Exclusive makes Commit fail, with fs.ErrExist, if the name is taken by then.
+	Exclusive bool
+
 	pending *renameio.PendingFile
 	scratch *Scratch
 	path    string
@@ -87,13 +104,38 @@ func (f *File) Write(b []byte) (int, error) {
 	return n, err
 }
 
-// Commit replaces whatever had the name.
+// Commit replaces whatever had the name, unless the file is Exclusive.
 func (f *File) Commit() error {
 	defer f.Abort()
-	if err := f.pending.CloseAtomicallyReplace(); err != nil {
+	publish := f.pending.CloseAtomicallyReplace
+	if f.Exclusive {
+		publish = f.publishNew
+	}
+	if err := publish(); err != nil {
 		return err
 	}
 	return SyncName(f.path)
+}
+
+var link = os.Link
+
+// publishNew links, since NFS cannot rename without replacing. FAT and many
+// mounted buckets have no links, so there an empty file holds the name for the rename.
+func (f *File) publishNew() error {
+	if err := f.pending.Sync(); err != nil {
+		return err
+	}
+	if link(f.pending.Name(), f.path) == nil {
+		return nil
+	}
+	holder, err := os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	if err = errors.Join(holder.Close(), f.pending.CloseAtomicallyReplace()); err != nil {
+		os.Remove(f.path)
+	}
+	return err
 }
 
 // Abort discards the file, unless it has been committed.

@@ -4,7 +4,9 @@ package ask
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
@@ -23,13 +25,14 @@ type Link struct {
 	member  *cluster.Member
 	shard   int
 	server  core.Peer
-	timeout time.Duration
+	silence time.Duration
 	conn    *shell.Conn
 }
 
-// To returns a link on which each request, with any dialling, may take as long as timeout.
-func To(member *cluster.Member, shard int, server core.Peer, timeout time.Duration) *Link {
-	return &Link{member: member, shard: shard, server: server, timeout: timeout}
+// To returns a link that gives up on a server once that has been silent for so long. A witness's
+// reply that keeps coming may take any time. A coordinator is not trusted to end one, and gets no longer for the whole.
+func To(member *cluster.Member, shard int, server core.Peer, silence time.Duration) *Link {
+	return &Link{member: member, shard: shard, server: server, silence: silence}
 }
 
 // Close hangs up.
@@ -47,18 +50,29 @@ func (l *Link) address() string {
 	return l.member.File.Shards[l.shard].Witnesses[l.server.N].Address
 }
 
-func (l *Link) exchange(ctx context.Context, request wire.Message) (_ wire.Message, err error) {
-	if l.conn == nil {
-		if err := shell.Resolve(ctx, l.address()); err != nil { // a slow name server is not the server's fault
-			return nil, err
+// exchange repeats the request if a link that was kept turns out to have died in the meantime.
+func (l *Link) exchange(ctx context.Context, request wire.Message) (m wire.Message, err error) {
+	if l.conn != nil {
+		m, err = l.roundTrip(ctx, request)
+		if silent := errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded); err == nil || silent || ctx.Err() != nil {
+			return m, err
 		}
+		l.Close()
 	}
-	ctx, cancel := context.WithTimeout(ctx, l.timeout)
-	defer cancel()
-	if l.conn == nil {
-		if l.conn, err = shell.Dial(ctx, l.member, uint16(l.shard), l.server); err != nil {
-			return nil, err
-		}
+	if err := shell.Resolve(ctx, l.address()); err != nil { // a slow name server is not the server's fault
+		return nil, err
+	}
+	if l.conn, err = shell.DialHeard(ctx, l.member, uint16(l.shard), l.server, l.silence); err != nil {
+		return nil, err
+	}
+	return l.roundTrip(ctx, request)
+}
+
+func (l *Link) roundTrip(ctx context.Context, request wire.Message) (wire.Message, error) {
+	if l.server.Role == cluster.Coordinator {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, l.silence)
+		defer cancel()
 	}
 	if err := l.conn.Send(request); err != nil {
 		return nil, err
@@ -66,7 +80,7 @@ func (l *Link) exchange(ctx context.Context, request wire.Message) (_ wire.Messa
 	return l.conn.Receive(ctx)
 }
 
-// For sends a request and returns its reply.
+// For sends a request, which must be safe to repeat, and returns its reply.
 func For[Reply wire.Message](ctx context.Context, l *Link, request wire.Message) (none Reply, err error) {
 	defer func() {
 		if err != nil {

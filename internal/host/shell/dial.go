@@ -1,6 +1,7 @@
 package shell
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -60,6 +61,12 @@ func (a answer) err() error {
 
 // Dial connects to one server of a shard. The context bounds only the dial.
 func Dial(ctx context.Context, member *cluster.Member, shard uint16, peer core.Peer) (*Conn, error) {
+	return DialHeard(ctx, member, shard, peer, 0)
+}
+
+// DialHeard is Dial for a caller that reads only when it is owed an answer. The dial, and
+// each Receive, fails once the server has sent nothing for as long as silence, unless that is zero.
+func DialHeard(ctx context.Context, member *cluster.Member, shard uint16, peer core.Peer, silence time.Duration) (*Conn, error) {
 	var servers []cluster.Node
 	switch {
 	case int(shard) >= len(member.File.Shards):
@@ -76,7 +83,7 @@ func Dial(ctx context.Context, member *cluster.Member, shard uint16, peer core.P
 	if err != nil {
 		return nil, err
 	}
-	dialer := &net.Dialer{Timeout: connectTimeout, KeepAliveConfig: keepAlive, Control: dropAfter(deadAfter)}
+	dialer := &net.Dialer{Timeout: min(connectTimeout, cmp.Or(silence, connectTimeout)), KeepAliveConfig: keepAlive, Control: dropAfter(deadAfter)}
 	if !member.Credential.Role.IsClient() {
 		dialer.Control = dropAfter(serverDeadAfter)
 	}
@@ -85,6 +92,7 @@ func Dial(ctx context.Context, member *cluster.Member, shard uint16, peer core.P
 		return nil, fmt.Errorf("%s: %w", server.Name, err)
 	}
 	s := newSocket(raw)
+	s.silence = silence
 	t := tls.Client(s, config)
 	if err := handshake(ctx, raw, func() error { return greet(t, shard) }); err != nil {
 		return nil, fmt.Errorf("%s at %s: %w", server.Name, server.Address, err)

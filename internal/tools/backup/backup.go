@@ -59,7 +59,7 @@ func Open(path string) (*Backup, error) {
 func fromCut(file *cluster.File, cut *follow.Cut, sum sig.Hash) *Backup {
 	b := &Backup{Sum: sum, Time: cut.Time, Batches: cut.Batches, Salvaged: cut.Salvaged, Doubts: cut.Doubts, File: file, Witnesses: len(cut.Vouchers[0])}
 	for shard, l := range cut.Ledgers {
-		b.Witnesses, b.Revoked = min(b.Witnesses, len(cut.Vouchers[shard])), slices.AppendSeq(b.Revoked, l.Revocations())
+		b.Witnesses, b.Revoked = min(b.Witnesses, cut.Vouchers[shard].Having()), slices.AppendSeq(b.Revoked, l.Revocations())
 	}
 	slices.SortFunc(b.Revoked, func(a, b sig.PublicKey) int { return bytes.Compare(a[:], b[:]) })
 	b.Revoked = slices.Compact(b.Revoked)

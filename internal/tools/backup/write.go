@@ -28,7 +28,7 @@ func Create(path string, file *cluster.File) (*Writer, error) {
 		return nil, err
 	}
 	w := &Writer{file: file, content: newContent()}
-	if w.pack, err = pack.Create(path, kind); err != nil {
+	if w.pack, err = pack.CreateNew(path, kind); err != nil {
 		return nil, err
 	}
 	return w, w.add(&block{tag: tagCluster, cluster: text})

@@ -132,6 +132,28 @@ func (vs Vouchers) For(end wire.Position) bool {
 	return slices.ContainsFunc(vs, func(v wire.Voucher) bool { return v.Has && v.End == end })
 }
 
+// Having counts the witnesses that have the batch which they were asked about.
+func (vs Vouchers) Having() (n int) {
+	for _, v := range vs {
+		if v.Has {
+			n++
+		}
+	}
+	return n
+}
+
+// Unheard names the witnesses that gave no voucher.
+func (c *Cut) Unheard(file *cluster.File) (names []string) {
+	for shard, vouchers := range c.Vouchers {
+		for n, w := range file.Shards[shard].Witnesses {
+			if !slices.ContainsFunc(vouchers, func(v wire.Voucher) bool { return int(v.Witness) == n }) && !slices.Contains(names, w.Name) {
+				names = append(names, w.Name)
+			}
+		}
+	}
+	return names
+}
+
 // Written yields the records of all shards, Once ids included.
 func (c *Cut) Written(yield func(ledger.Kept) bool) {
 	for _, l := range c.Ledgers {

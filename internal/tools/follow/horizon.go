@@ -2,8 +2,10 @@ package follow
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -14,7 +16,7 @@ import (
 type Vouchers []wire.Voucher
 
 func (w *Witnesses) vouchers(ctx context.Context, about wire.FetchVoucher) (Vouchers, error) {
-	return poll(ctx, w, func(ctx context.Context, n int) (wire.Voucher, error) {
+	return poll(ctx, w, func(v wire.Voucher) bool { return v.Good }, func(ctx context.Context, n int) (wire.Voucher, error) {
 		v, err := askNth[*wire.Voucher](ctx, w, n, &about)
 		if err != nil {
 			return wire.Voucher{}, err
@@ -36,31 +38,98 @@ func (vs Vouchers) horizon(file *cluster.File) (_ wire.Voucher, sure bool) {
 	return slices.MaxFunc(vs, byTip), false
 }
 
+// lookout asks for one shard's vouchers, all through a cut. It remembers
+// what it has been told, so that a witness that lags never passes for the end of the log.
+type lookout struct {
+	salvage bool
+
+	mu      sync.Mutex // a replay reads ahead, beside the taker
+	seen    bool
+	highest wire.Position
+	// floor is the lowest sure horizon. Each has every write that was acknowledged before the cut began.
+	floor *uint64
+}
+
+// vouchers waits out an outage, unless that is there from the start.
+func (o *lookout) vouchers(ctx context.Context, w *Witnesses, about wire.FetchVoucher) (Vouchers, error) {
+	for began := time.Now(); ; {
+		vouchers, err := w.vouchers(ctx, about)
+		if err == nil {
+			err = o.accept(w.member.File, vouchers)
+		}
+		if err == nil || refused(err) || !o.begun() || time.Since(began) > outagePatience {
+			return vouchers, err
+		}
+		select {
+		case <-time.After(grace):
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+func (o *lookout) begun() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.seen
+}
+
+func (o *lookout) accept(file *cluster.File, vouchers Vouchers) error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	horizon, sure := vouchers.horizon(file)
+	switch tip := horizon.Tip; {
+	case !sure && !o.salvage:
+		return fmt.Errorf("shard %d: %w", horizon.Shard, ErrNoMajority)
+	case !sure && tip.Rank(o.highest) < 0:
+		return fmt.Errorf("the witnesses that had shard %d up to batch %d no longer answer; try again", horizon.Shard, o.highest.Index)
+	case sure && (o.floor == nil || tip.Index < *o.floor):
+		o.floor = &tip.Index
+	}
+	if o.seen = true; horizon.Tip.Rank(o.highest) > 0 {
+		o.highest = horizon.Tip
+	}
+	return nil
+}
+
+// least is the batch that a cut has to reach, unless it is a salvage.
+func (o *lookout) least() uint64 {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return *o.floor
+}
+
+// errUnread means that a tail could not be read this time.
+var errUnread = errors.New("its last batches could not be read")
+
 // tail returns the batches up to the horizon, of a log that has stalled. The log has a batch's
 // certificate only in a later batch, so its last acknowledged writes are among these. There are
 // none if the log has been handed out whole.
 func (l *Log) tail(ctx context.Context) (*Stretch, error) {
-	vouchers, err := l.w.vouchers(ctx, wire.FetchVoucher{})
+	vouchers, err := l.lookout.vouchers(ctx, l.w, wire.FetchVoucher{})
 	if err != nil {
 		return nil, err
 	}
-	horizon, _ := vouchers.horizon(l.w.member.File)
+	horizon, _ := vouchers.horizon(l.w.member.File) // the lookout has accepted it
 	end := horizon.Tip
 	if end.Rank(l.tip) <= 0 {
 		return nil, errEnd
 	}
-	l.source, l.held, l.w.links[horizon.Witness].retry = int(horizon.Witness), nil, time.Time{}
-	for l.last().Index < end.Index {
+	l.source, l.held = int(horizon.Witness), nil
+	for l.last().Index < end.Index && l.settles == nil {
 		if got, err := l.fetch(ctx); err != nil {
-			return nil, err
+			return nil, fmt.Errorf("shard %d: %w: %w", l.w.shard, errUnread, err)
 		} else if got == 0 {
 			break
 		}
 	}
+	if l.settles != nil {
+		return l.settled(ctx)
+	}
 	if !l.holds(end) {
-		return nil, fmt.Errorf("shard %d changed its leader, and dropped batches that were being read; try again", l.w.shard)
+		return nil, fmt.Errorf("shard %d: %w, since a new leader has dropped them; try again", l.w.shard, errUnread)
 	}
 	s := &Stretch{Batches: l.held[:end.Index-l.tip.Index], Settlement: wire.Settlement{Position: end}, uncertified: true}
-	l.tip, l.held, l.settles = end, nil, nil
+	l.tip, l.held = end, nil
 	return s, nil
 }

@@ -26,13 +26,13 @@ const pollEvery = 50 * time.Millisecond
 // batches that may yet be undone, so each is held back until a later one brings
 // a certificate that covers it.
 type Log struct {
-	// Patience is how long Next waits for a certificate. Zero means for ever.
+	// Patience is how long Next waits for a certificate, once it has read all that there is. Zero means for ever.
 	Patience time.Duration
 	// Timed adds the witnesses' signed times to each stretch.
 	Timed bool
 
-	// toHorizon makes a log that has stalled give its tail, and then errEnd.
-	toHorizon bool
+	// With a lookout, a log that has stalled gives its tail, and then errEnd.
+	lookout *lookout
 
 	w       *Witnesses
 	source  int
@@ -49,7 +49,9 @@ func (w *Witnesses) After(tip wire.Position) *Log { return &Log{w: w, tip: tip} 
 func (l *Log) Next(ctx context.Context) (*Stretch, error) {
 	var failure error
 	gone, foreign, tried := map[int]bool{}, map[int]bool{}, 0
-	for start := time.Now(); l.settles == nil; {
+	// A log has stalled only if every witness has had its turn, however long a silent one took.
+	start, turns, tails := time.Now(), 0, 0
+	for l.settles == nil {
 		if l.drained {
 			select {
 			case <-time.After(pollEvery):
@@ -59,11 +61,15 @@ func (l *Log) Next(ctx context.Context) (*Stretch, error) {
 		if ctx.Err() != nil {
 			return nil, context.Cause(ctx)
 		}
-		if l.Patience != 0 && time.Since(start) > l.Patience {
-			if l.toHorizon {
-				return l.tail(ctx)
+		if l.Patience != 0 && time.Since(start) > l.Patience && turns >= len(l.w.links) {
+			if l.lookout == nil {
+				return nil, errors.Join(fmt.Errorf("shard %d after batch %d: %w", l.w.shard, l.tip.Index, ErrStalled), failure)
 			}
-			return nil, errors.Join(fmt.Errorf("shard %d after batch %d: %w", l.w.shard, l.tip.Index, ErrStalled), failure)
+			if s, err := l.tail(ctx); !errors.Is(err, errUnread) || tails == len(l.w.links) {
+				return s, err
+			}
+			start, tails = time.Now(), tails+1
+			continue
 		}
 		held := len(l.held)
 		got, err := l.fetch(ctx)
@@ -80,19 +86,27 @@ func (l *Log) Next(ctx context.Context) (*Stretch, error) {
 		case err != nil:
 			failure = err
 		}
+		if !l.drained {
+			start, turns = time.Now(), 0
+		}
 		// After held batches are dropped, this witness is the one that has their rivals.
 		if got > 0 || len(l.held) < held {
 			clear(gone)
 			tried = 0
 			continue
 		}
-		l.source = (l.source + 1) % len(l.w.links)
+		l.source, turns = (l.source+1)%len(l.w.links), turns+1
 		// One witness that has just refilled must not cause a gap while those that have the log are away.
 		tried++
 		if len(gone) >= l.w.quorum() && tried >= 2*len(l.w.links) {
 			return nil, fmt.Errorf("shard %d after batch %d: %w", l.w.shard, l.tip.Index, ErrGone)
 		}
 	}
+	return l.settled(ctx)
+}
+
+// settled hands out the batches that have a certificate.
+func (l *Log) settled(ctx context.Context) (*Stretch, error) {
 	n := l.settles.Position.Index - l.tip.Index
 	s := &Stretch{Batches: l.held[:n:n], Settlement: *l.settles}
 	l.tip, l.held, l.settles = l.settles.Position, l.held[n:], nil

@@ -11,14 +11,19 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core/ledger"
+	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // This file takes a cut from the witnesses.
 
-// Long enough for a failover. After it a cut takes the log's tail without a certificate.
-var cutPatience = 5 * time.Second
+var (
+	// Long enough for a failover. After it a cut takes the log's tail without a certificate.
+	cutPatience = 5 * time.Second
+	// A cut that has begun waits for its witnesses as long as a client's call would.
+	outagePatience = session.Patience
+)
 
 const (
 	// True cites lead back in time, so following them ends within about a round for each shard.
@@ -57,9 +62,9 @@ func TakeCut(ctx context.Context, member *cluster.Member, salvage bool) (*Cut, e
 // RecordCut is TakeCut for a backup.
 func RecordCut(ctx context.Context, member *cluster.Member, salvage bool, recorder Recorder) (*Cut, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	t := &taking{file: member.File, salvage: salvage, recorder: recorder, cancel: cancel}
+	t := &taking{file: member.File, recorder: recorder, cancel: cancel}
 	for n := range uint16(len(t.file.Shards)) {
-		s := &shard{taking: t, n: n, asked: Connect(member, n), read: Connect(member, n)}
+		s := &shard{taking: t, n: n, asked: Connect(member, n), read: Connect(member, n), lookout: lookout{salvage: salvage}}
 		t.shards, t.cut.Ledgers, t.cut.Vouchers = append(t.shards, s), append(t.cut.Ledgers, ledger.New(t.file, n)), append(t.cut.Vouchers, nil)
 		defer s.close()
 	}
@@ -81,7 +86,6 @@ func RecordCut(ctx context.Context, member *cluster.Member, salvage bool, record
 
 type taking struct {
 	file     *cluster.File
-	salvage  bool
 	recorder Recorder
 	cancel   context.CancelCauseFunc
 	shards   []*shard
@@ -101,7 +105,6 @@ func (t *taking) take(ctx context.Context) error {
 	if err := t.vouch(ctx); err != nil {
 		return err
 	}
-	salvaged := t.horizons.salvaged()
 	if err := t.catchUp(ctx); err != nil {
 		return err
 	}
@@ -110,15 +113,9 @@ func (t *taking) take(ctx context.Context) error {
 			return err
 		}
 		needs, _ := t.cut.lacks(t.horizons)
-		switch {
-		case salvaged && !t.horizons.salvaged():
-			// Witnesses are back, and their vouchers would pass the cut off as complete.
-			salvaged = false
-			for n, index := range t.horizons.index {
-				needs = append(needs, ledger.Need{Shard: uint16(n), Index: index})
-			}
+		switch needs = append(needs, t.short()...); {
 		case len(needs) == 0:
-			return nil
+			return t.undropped()
 		case round >= maxRounds && needs[0].Session == wire.SessionID{}:
 			return fmt.Errorf("the witnesses of shard %d keep moving on from what has been read; try again", needs[0].Shard)
 		case round >= maxRounds:
@@ -132,6 +129,29 @@ func (t *taking) take(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// short returns the batches without which the last vouchers would pass the cut off as complete.
+func (t *taking) short() (needs []ledger.Need) {
+	if t.horizons.salvaged() {
+		return nil
+	}
+	for _, s := range t.shards {
+		if least := s.lookout.least(); s.ledger().Tip().Index < least {
+			needs = append(needs, ledger.Need{Shard: s.n, Index: least})
+		}
+	}
+	return needs
+}
+
+// undropped refuses a tail that only witnesses out of good standing still have, though a majority is back.
+func (t *taking) undropped() error {
+	for n, vouchers := range t.cut.Vouchers {
+		if t.horizons.sure[n] && !slices.ContainsFunc(vouchers, func(v wire.Voucher) bool { return v.Good && v.Has }) {
+			return fmt.Errorf("no witness of shard %d in good standing has batch %d, which was read; try again", n, vouchers[0].End.Index)
+		}
+	}
+	return nil
 }
 
 // each ends ctx with the first error. A replay outlasts the call, so it cannot have a context of the call's own.
@@ -161,15 +181,12 @@ func (t *taking) vouch(ctx context.Context) error {
 	}
 	content := t.recorder.Content()
 	if err := t.each(ctx, func(s *shard, ctx context.Context) (err error) {
-		t.cut.Vouchers[s.n], err = s.asked.vouchers(ctx, wire.FetchVoucher{End: s.ledger().Tip(), Content: content})
+		t.cut.Vouchers[s.n], err = s.lookout.vouchers(ctx, s.asked, wire.FetchVoucher{End: s.ledger().Tip(), Content: content})
 		return err
 	}); err != nil {
 		return err
 	}
 	t.horizons = t.cut.horizons(t.file)
-	if t.horizons.salvaged() && !t.salvage {
-		return fmt.Errorf("shard %d: %w", slices.Index(t.horizons.sure, false), ErrNoMajority)
-	}
 	return nil
 }
 

@@ -14,6 +14,7 @@ type shard struct {
 	*taking
 	n           uint16
 	asked, read *Witnesses // a replay takes over the links of read
+	lookout     lookout
 	replay      *Replay
 	last        *wire.Batch // applied, and not yet recorded
 	forged      *Fault
@@ -31,7 +32,7 @@ func (s *shard) reach(ctx context.Context, index uint64) error {
 	for l := s.ledger(); l.Tip().Index < index; {
 		if s.replay == nil {
 			log := s.read.After(l.Tip())
-			log.Patience, log.toHorizon = cutPatience, true
+			log.Patience, log.lookout = cutPatience, &s.lookout
 			s.replay = NewReplay(ctx, s.file, s.n, l, log)
 		}
 		step, err := s.replay.Step()

@@ -15,8 +15,9 @@ import (
 )
 
 const (
+	// A witness that is silent for this long has failed.
 	askTimeout = 3 * time.Second
-	// Once a majority has answered, the others get this much longer.
+	// Once a majority has given good answers, the others get this much longer.
 	grace = 250 * time.Millisecond
 )
 
@@ -29,7 +30,7 @@ type Witnesses struct {
 
 type link struct {
 	*ask.Link
-	// A witness that has failed is left out of polls until then.
+	// A witness that has failed is left out until then, if the others can do without it.
 	retry time.Time
 }
 
@@ -61,39 +62,46 @@ func askNth[Reply wire.Message](ctx context.Context, w *Witnesses, n int, reques
 	return reply, err
 }
 
-// poll calls f for every witness at once, without letting a silent minority
-// hold it up. It fails only if none answers.
-func poll[T any](ctx context.Context, w *Witnesses, f func(ctx context.Context, n int) (T, error)) ([]T, error) {
+// poll calls f for every witness at once. It stops waiting for the rest only when a
+// majority has given answers that are good. It fails only if none answers.
+func poll[T any](ctx context.Context, w *Witnesses, good func(T) bool, f func(ctx context.Context, n int) (T, error)) ([]T, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type outcome struct {
 		value T
 		err   error
 	}
-	outcomes := make(chan outcome)
-	resting := 0
-	for _, l := range w.links {
-		if time.Now().Before(l.retry) {
-			resting++
-		}
-	}
-	for n := range w.links {
+	outcomes, waiting := make(chan outcome), 0
+	start := func(n int) {
+		waiting++
 		go func() {
-			l := &w.links[n]
-			if resting < w.quorum() && time.Now().Before(l.retry) {
-				outcomes <- outcome{err: fmt.Errorf("%s did not answer", w.name(n))}
-				return
-			}
 			value, err := f(ctx, n)
-			if err != nil {
-				l.retry = time.Now().Add(askTimeout)
+			if w.links[n].retry = (time.Time{}); err != nil {
+				w.links[n].retry = time.Now().Add(askTimeout)
 			}
 			outcomes <- outcome{value, err}
 		}()
 	}
+	var resting []int
+	for n := range w.links {
+		if time.Now().Before(w.links[n].retry) {
+			resting = append(resting, n)
+		} else {
+			start(n)
+		}
+	}
 	var values []T
 	var failure error
-	for range w.links {
+	for counted := 0; ; waiting-- {
+		if counted+waiting < w.quorum() {
+			for _, n := range resting {
+				start(n)
+			}
+			resting = nil
+		}
+		if waiting == 0 {
+			break
+		}
 		o := <-outcomes
 		if o.err != nil {
 			if !refused(failure) {
@@ -101,9 +109,10 @@ func poll[T any](ctx context.Context, w *Witnesses, f func(ctx context.Context, 
 			}
 			continue
 		}
-		values = append(values, o.value)
-		if len(values) == w.quorum() {
-			time.AfterFunc(grace, cancel)
+		if values = append(values, o.value); good(o.value) {
+			if counted++; counted == w.quorum() {
+				time.AfterFunc(grace, cancel)
+			}
 		}
 	}
 	if len(values) == 0 && refused(failure) {
@@ -114,6 +123,8 @@ func poll[T any](ctx context.Context, w *Witnesses, f func(ctx context.Context, 
 	return values, nil
 }
 
+func always[T any](T) bool { return true }
+
 // holding is what one witness has on its disk.
 type holding struct {
 	witness                 int
@@ -122,7 +133,7 @@ type holding struct {
 }
 
 func (w *Witnesses) survey(ctx context.Context) ([]holding, error) {
-	return poll(ctx, w, func(ctx context.Context, n int) (holding, error) {
+	return poll(ctx, w, func(h holding) bool { return !h.doubtful }, func(ctx context.Context, n int) (holding, error) {
 		response, err := askNth[*wire.Response](ctx, w, n, &wire.Query{Topic: "status"})
 		if err != nil {
 			return holding{}, err
@@ -158,7 +169,7 @@ func (w *Witnesses) Horizon(ctx context.Context) (index uint64, sure bool, err e
 
 // Hand gives the witnesses a piece of evidence. It fails unless one has saved it, and so will spread it.
 func (w *Witnesses) Hand(ctx context.Context, piece []byte) error {
-	_, err := poll(ctx, w, func(ctx context.Context, n int) (*wire.Custody, error) {
+	_, err := poll(ctx, w, always, func(ctx context.Context, n int) (*wire.Custody, error) {
 		return askNth[*wire.Custody](ctx, w, n, &wire.Evidence{Piece: piece})
 	})
 	return err
@@ -168,7 +179,7 @@ func (w *Witnesses) Hand(ctx context.Context, piece []byte) error {
 // One that is down or behind gives none, or covers only its start.
 func (w *Witnesses) Times(ctx context.Context, s *Stretch) ([]wire.Times, error) {
 	first, last := s.Batches[0].Position.Index, s.Settlement.Position.Index
-	answers, err := poll(ctx, w, func(ctx context.Context, n int) (all []wire.Times, _ error) {
+	answers, err := poll(ctx, w, always, func(ctx context.Context, n int) (all []wire.Times, _ error) {
 		for from := first; from <= last; {
 			t, err := askNth[*wire.Times](ctx, w, n, &wire.FetchTimes{From: from, To: last})
 			if err != nil {

@@ -63,6 +63,15 @@ func Create(path, kind string) (*Writer, error) {
 	return w, err
 }
 
+// CreateNew is Create for a file that replaces no other.
+func CreateNew(path, kind string) (*Writer, error) {
+	w, err := Create(path, kind)
+	if err == nil {
+		w.file.Exclusive = true
+	}
+	return w, err
+}
+
 // Add appends a record.
 func (w *Writer) Add(record []byte) error {
 	if len(record) >= end {

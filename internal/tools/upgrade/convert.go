@@ -48,7 +48,7 @@ func Convert(ctx context.Context, f *cluster.File, dirs []string, vouched bool, 
 	if err != nil {
 		return nil, err
 	}
-	w, err := pack.Create(out, kind)
+	w, err := pack.CreateNew(out, kind)
 	if err != nil {
 		return nil, err
 	}

@@ -34,8 +34,7 @@ func NewBank(tb testing.TB) *Bank {
 
 // Put writes a record, in a new session.
 func (b *Bank) Put(shard uint16, session wire.ShortID, name, value string) {
-	d := b.Disks[shard]
-	d.Stamp(d.Worker(session).Frame(lt.Acquire(1, lock.Exclusive, name), lt.Commit(1, value)))
+	b.Disks[shard].Put(session, name, value)
 }
 
 // Transfer sends what an honest worker does to set both accounts to "after".

@@ -13,6 +13,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
 	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/loopback"
 )
@@ -42,6 +43,8 @@ type Disk struct {
 	*ledgertest.Log
 	// Asked, if set, is called before each answer, and may change the disk.
 	Asked func(wire.Message)
+	// Troubles, if set, is called after Asked, with the number of the witness.
+	Troubles func(witness int, m wire.Message) Trouble
 	// Since is what vouchers say of any batch but the last. Zero means a moment.
 	Since time.Duration
 
@@ -49,6 +52,26 @@ type Disk struct {
 	batches    []wire.Logged
 	checkpoint uint64
 	chunks     [][]byte
+}
+
+// NewDisk is that of a cluster with one shard and three witnesses, which has been placed.
+func NewDisk(tb testing.TB) *Disk {
+	x := cluster.Generate(1, 3, 1, 1)
+	Place(tb, x)
+	return &Disk{Log: ledgertest.New(tb, x)}
+}
+
+// Put writes a record, in a new session.
+func (d *Disk) Put(session wire.ShortID, name, value string) {
+	d.Stamp(d.Worker(session).Frame(ledgertest.Acquire(1, lock.Exclusive, name), ledgertest.Commit(1, value)))
+}
+
+// Trouble is how one witness differs from its Disk, for one answer.
+type Trouble struct {
+	Away       bool          // it gives no answer of use
+	Late       time.Duration // it answers after so long
+	Lacks      int           // so many of the last batches
+	Recovering bool
 }
 
 // Show makes the log's batches so far the witnesses'.
@@ -98,11 +121,22 @@ func (s standIn) Receive(from core.Peer, m wire.Message) {
 	if s.Asked != nil {
 		s.Asked(m)
 	}
-	s.env.Send(from, s.answer(m))
+	var trouble Trouble
+	if s.Troubles != nil {
+		trouble = s.Troubles(int(s.n), m)
+	}
+	reply := s.answer(m, trouble)
+	s.env.Go(func() { time.Sleep(trouble.Late) }, func() { s.env.Send(from, reply) })
 }
 
-func (s standIn) answer(m wire.Message) wire.Message {
-	id, last := s.member.File.ID, uint64(len(s.batches))
+func (s standIn) answer(m wire.Message, trouble Trouble) wire.Message {
+	if trouble.Away {
+		return new(wire.Custody)
+	}
+	id, last, standing := s.member.File.ID, uint64(len(s.batches)-trouble.Lacks), wire.Good
+	if trouble.Recovering {
+		standing = wire.Recovering
+	}
 	switch m := m.(type) {
 	case *wire.Fetch:
 		reply := &wire.Fetched{From: m.From, First: 1, Checkpoint: s.checkpoint}
@@ -117,7 +151,7 @@ func (s standIn) answer(m wire.Message) wire.Message {
 	case *wire.FetchTimes:
 		return new(wire.Times)
 	case *wire.FetchVoucher:
-		v := &wire.Voucher{FetchVoucher: *m, Shard: s.Shard, Witness: s.n, Tip: s.batches[last-1].Header.Position(id), Good: true}
+		v := &wire.Voucher{FetchVoucher: *m, Shard: s.Shard, Witness: s.n, Tip: s.batches[last-1].Header.Position(id), Good: !trouble.Recovering}
 		v.Has = m.End == v.Tip
 		if m.End.Index < last {
 			v.Has, v.Since = s.batches[m.End.Index].Header.Prev == m.End.Hash, max(s.Since, time.Millisecond)
@@ -125,5 +159,5 @@ func (s standIn) answer(m wire.Message) wire.Message {
 		v.Signature = s.member.Key.Sign(v.Digest(id))
 		return v
 	}
-	return &wire.Response{JSON: fmt.Appendf(nil, `{"batch": %d, "standing": "good"}`, last)}
+	return &wire.Response{JSON: fmt.Appendf(nil, `{"batch": %d, "standing": "%v"}`, last, standing)}
 }

@@ -1,0 +1,116 @@
+package ask_test
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/host/ask"
+	"github.com/lockledger/lockledger/internal/host/shell"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+const silence = time.Second
+
+// server answers any query but "nothing" with 30 KiB.
+type server struct{ env core.Env }
+
+func (s server) Disconnected(core.Peer) {}
+func (s server) Step() time.Duration    { return s.env.Now() + time.Hour }
+
+func (s server) Receive(from core.Peer, m wire.Message) {
+	if m.(*wire.Query).Topic != "nothing" {
+		s.env.Send(from, &wire.Response{JSON: make([]byte, 30<<10)})
+	}
+}
+
+func listen(t *testing.T) net.Listener {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { l.Close() })
+	return l
+}
+
+// connect returns a link to a witness, through a proxy that pauses after each KiB, and the proxy's connections.
+func connect(t *testing.T, pause time.Duration) (*ask.Link, <-chan net.Conn) {
+	t.Parallel()
+	x, front, back := cluster.Generate(1, 3, 1, 1), listen(t), listen(t)
+	x.File = x.File.WithAddresses(func(cluster.Node) string { return back.Addr().String() })
+	sh := shell.New(x.Witness(0), nil)
+	t.Cleanup(sh.Close)
+	sh.Run(0, func(env core.Env) core.Core { return server{env} })
+	back.Close()
+	if err := sh.Listen(); err != nil {
+		t.Fatal(err)
+	}
+	conns := make(chan net.Conn, 8)
+	go func() {
+		for {
+			in, err := front.Accept()
+			if err != nil {
+				return
+			}
+			conns <- in
+			go relay(in, back.Addr().String(), pause)
+		}
+	}()
+	x.File = x.File.WithAddresses(func(cluster.Node) string { return front.Addr().String() })
+	link := ask.To(x.Client(cluster.Reader, 0), 0, core.Witness(0), silence)
+	t.Cleanup(link.Close)
+	return link, conns
+}
+
+func relay(in net.Conn, address string, pause time.Duration) {
+	defer in.Close()
+	out, err := net.Dial("tcp", address)
+	if err != nil {
+		return
+	}
+	defer out.Close()
+	go func() { _, _ = io.Copy(out, in) }()
+	for b := make([]byte, 1<<10); ; time.Sleep(pause) {
+		n, err := out.Read(b)
+		if _, failed := in.Write(b[:n]); err != nil || failed != nil {
+			return
+		}
+	}
+}
+
+func query(t *testing.T, link *ask.Link, topic string) error {
+	_, err := ask.For[*wire.Response](t.Context(), link, &wire.Query{Topic: topic})
+	return err
+}
+
+func TestAReplyThatKeepsComingMayTakeAnyTime(t *testing.T) {
+	link, _ := connect(t, silence/20)
+	if err := query(t, link, "much"); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestASilentWitnessIsGivenUpOnce(t *testing.T) {
+	link, conns := connect(t, 0)
+	if err := query(t, link, "much"); err != nil {
+		t.Fatal(err)
+	}
+	if err := query(t, link, "nothing"); !errors.Is(err, os.ErrDeadlineExceeded) || len(conns) != 1 {
+		t.Fatalf("after %d dials: %v", len(conns), err)
+	}
+}
+
+func TestALinkThatDiedWhileIdleIsDialledAgain(t *testing.T) {
+	link, conns := connect(t, 0)
+	for range 3 {
+		if err := query(t, link, "much"); err != nil {
+			t.Fatal(err)
+		}
+		(<-conns).Close()
+	}
+}
