@@ -69,6 +69,12 @@ func (a *Agent) Acquire(ctx context.Context, r *agentpb.AcquireRequest) (*agentp
 	if r.Proof {
 		reply.Proof = g.Proof()
 	}
+	ctx, cancel := context.WithTimeoutCause(ctx, length, errUnread) // it has the locks meanwhile
+	defer cancel()
+	if err := downloadOf(ctx).await(ctx, a.replies.others, shareOf(reply)); err != nil {
+		a.holds.discard(g)
+		return nil, err
+	}
 	id, until, err := a.holds.add(g, may, length, age)
 	reply.Grant, reply.ValidMs = id, milliseconds(until.Sub(asked))
 	return reply, err
@@ -112,6 +118,25 @@ func (a *Agent) Get(ctx context.Context, r *agentpb.GetRequest) (*agentpb.GetRes
 	defer a.holds.leave()
 	ctx, cancel := a.holds.untilStopping(ctx, 0)
 	defer cancel()
+	for out := downloadOf(ctx); ; {
+		done := out.keep()
+		reply, err := a.read(ctx, r)
+		done()
+		if err != nil {
+			return nil, err
+		}
+		share := shareOf(reply)
+		if out.try(a.replies.reads, share) {
+			return reply, nil
+		}
+		// Only reading tells the size. To keep the values while waiting would bound nothing, so it reads again.
+		if err := out.await(ctx, a.replies.reads, share); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (a *Agent) read(ctx context.Context, r *agentpb.GetRequest) (*agentpb.GetResponse, error) {
 	result, err := a.sessions.usual.Read(ctx, r.Names...)
 	if err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpchealth"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/lockledger/lockledger"
@@ -33,16 +34,24 @@ func (h *health) ready() error {
 	_, err, _ := h.probing.Do("", func() (any, error) {
 		ctx, cancel := context.WithTimeoutCause(context.Background(), probeTimeout, fmt.Errorf("no grant within %v", probeTimeout))
 		defer cancel()
-		g, err := h.client.TryAcquire(ctx, h.probes...)
-		if err == nil {
-			return nil, g.Release(ctx)
+		var shards errgroup.Group
+		for _, lock := range h.probes {
+			shards.Go(func() error { return h.probe(ctx, lock) })
 		}
-		return nil, err
+		return nil, shards.Wait()
 	})
+	return err
+}
+
+// probe asks one shard, since a request for several would stop at the first that is busy.
+func (h *health) probe(ctx context.Context, lock lockledger.Lock) error {
+	g, err := h.client.TryAcquire(ctx, lock)
 	if errors.Is(err, lockledger.ErrBusy) {
 		return nil // an answer all the same
+	} else if err != nil {
+		return err
 	}
-	return err
+	return g.Release(ctx)
 }
 
 // Check implements grpchealth.Checker.

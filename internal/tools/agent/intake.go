@@ -24,8 +24,8 @@ const (
 	smallBody = 16 << 10
 	// intakeRoom is shared by all larger bodies, until they are decoded.
 	intakeRoom = 64 << 20
-	// uploadTimeout takes that room back from a caller that stops halfway.
-	uploadTimeout = 30 * time.Second
+	// transferTimeout takes room back from a caller that stops halfway.
+	transferTimeout = 30 * time.Second
 	// decoders is how many large or compressed bodies are expanded at once.
 	decoders = 4
 )
@@ -83,6 +83,9 @@ func (u *upload) release() {
 }
 
 func (u *upload) receive(w http.ResponseWriter, r *http.Request) error {
+	if err := checkFiles(r); err != nil {
+		return err
+	}
 	if _, err := u.body.ReadFrom(io.LimitReader(r.Body, smallBody+1)); err != nil {
 		return err
 	}
@@ -112,7 +115,7 @@ func (u *upload) receiveRest(w http.ResponseWriter, r *http.Request) error {
 		return errNoRoom
 	}
 	control := http.NewResponseController(w)
-	_ = control.SetReadDeadline(time.Now().Add(uploadTimeout)) // fails only on a closed connection
+	_ = control.SetReadDeadline(time.Now().Add(transferTimeout)) // fails only on a closed connection
 	if _, err := u.body.ReadFrom(io.LimitReader(r.Body, size+1-int64(u.body.Len()))); err != nil {
 		return err
 	}
@@ -125,7 +128,7 @@ func (u *upload) receiveRest(w http.ResponseWriter, r *http.Request) error {
 // reserve takes room for the whole body at once, or many could fill it with their first halves.
 func (u *upload) reserve(r *http.Request, size int64) (ok bool) {
 	if r.ProtoMajor == 1 {
-		ctx, cancel := context.WithTimeout(r.Context(), uploadTimeout)
+		ctx, cancel := context.WithTimeout(r.Context(), transferTimeout)
 		defer cancel()
 		ok = u.room.Acquire(ctx, size) == nil
 	} else {

@@ -39,7 +39,7 @@ func (a *Agent) Serve(ctx context.Context, l *Listener, admin net.Listener) erro
 		a.health.mount(mux) // needs no token, which few probes can send
 		mux.Handle("/", rest)
 		server := &http.Server{
-			Handler: mux, ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 64 << 10, Protocols: new(http.Protocols),
+			Handler: freeingFiles(mux), ConnContext: withFilesUsed, ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 64 << 10, Protocols: new(http.Protocols),
 			// If waiters could use up a connection's streams, the holder's Commit would never get through.
 			HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 3*a.holds.limits.Grants + 100},
 		}
@@ -72,7 +72,7 @@ func (a *Agent) routes() http.Handler {
 		connect.WithCompressMinBytes(math.MaxInt), // on one machine a reply gains nothing by compression
 		connect.WithCodec(protobuf{}), connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(a.answer)))
-	admitted, mux := asJSON(newIntake().admit(calls, a.refuse)), http.NewServeMux()
+	admitted, mux := asJSON(newIntake().admit(counted(calls), a.refuse)), http.NewServeMux()
 	var names []string
 	methods := agentpb.File_lockledger_v1_agent_proto.Services().Get(0).Methods()
 	for i := range methods.Len() {
@@ -136,6 +136,7 @@ func (a *Agent) answer(next connect.UnaryFunc) connect.UnaryFunc {
 			err = errManyItems
 		} else {
 			response, err = next(ctx, request)
+			downloadOf(ctx).sending()
 		}
 		if err != nil {
 			refusal := withCode(err)

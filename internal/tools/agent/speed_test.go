@@ -27,7 +27,7 @@ func BenchmarkGrant(b *testing.B) {
 	defer c.Close()
 	direct := must(lockledger.Open(b.Context(), c.Profile()))
 	defer direct.Close()
-	socket := spawnAgent(b, c)
+	socket := spawnAgent(b, c, "true")
 	through := func(clients int, http2 bool, protocol connect.ClientOption) locker {
 		var all []agentpb.AgentClient
 		for range clients {
@@ -80,9 +80,10 @@ func timeGrants(b *testing.B, callers int, acquire locker) {
 	b.ReportMetric(took[b.N*99/100].Seconds()*1000, "p99-ms")
 }
 
-func spawnAgent(b *testing.B, c *local.Cluster) (socket string) {
+// spawnAgent starts one in a process of its own, after a command of the shell.
+func spawnAgent(b testing.TB, c *local.Cluster, first string) (socket string) {
 	socket = socketPath(b)
-	command := exec.Command(os.Args[0], "agent", "--profile", c.Profile(), "--socket", socket)
+	command := exec.Command("sh", "-c", first+` && exec "$0" "$@"`, os.Args[0], "agent", "--profile", c.Profile(), "--socket", socket)
 	output := must(command.StdoutPipe())
 	if err := command.Start(); err != nil {
 		b.Fatal(err)

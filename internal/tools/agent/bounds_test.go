@@ -1,0 +1,120 @@
+package agent_test
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
+	"github.com/lockledger/lockledger/internal/tools/local"
+)
+
+// answer waits for a call's reply, and returns its status and size.
+type answer func() (status int, size int64)
+
+// send makes a call on a connection of its own. The reply stays unread until it is asked for.
+func send(t *testing.T, socket, call string, request any) answer {
+	conn, body := must(net.Dial("unix", socket)), must(json.Marshal(request))
+	t.Cleanup(func() { conn.Close() })
+	must(fmt.Fprintf(conn, "POST /lockledger.v1.Agent/%s HTTP/1.0\r\nContent-Length: %d\r\n\r\n%s", call, len(body), body))
+	return func() (int, int64) {
+		_ = conn.SetReadDeadline(time.Now().Add(time.Minute))
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		if err != nil {
+			t.Errorf("%s: %v", call, err)
+			return 0, 0
+		}
+		defer response.Body.Close()
+		size, _ := io.Copy(io.Discard, response.Body) // a failure shows in the size
+		return response.StatusCode, size
+	}
+}
+
+func testFewOpenFiles(t *testing.T, c *local.Cluster) {
+	socket := spawnAgent(t, c, "ulimit -n 128")
+	a := &caller{AgentClient: agentpb.NewAgentClient(unixClient(socket, false), "http://agent", connect.WithProtoJSON()), t: t}
+	g := a.lock("few files", time.Minute)
+	var waiters []answer
+	for range 200 {
+		waiters = append(waiters, send(t, socket, "Get", map[string]any{"names": []string{"few files"}}))
+	}
+	if got, _ := send(t, socket, "Commit", map[string]any{"grant": g.Grant})(); got != http.StatusOK {
+		t.Fatalf("the holder's commit gave %d", got)
+	}
+	answers := map[int]int{}
+	for _, reply := range waiters {
+		status, _ := reply()
+		answers[status]++
+	}
+	if served := answers[http.StatusOK]; served < 50 || served+answers[http.StatusServiceUnavailable] != len(waiters) {
+		t.Errorf("the waiters got %v", answers)
+	}
+}
+
+// TestUnreadReplies is not parallel, since it weighs the whole process.
+func TestUnreadReplies(t *testing.T) {
+	const callers, size = 20, 16 << 20
+	a := startAgent(t, startCluster(t).Profile(), withLease(time.Minute))
+	var names []string
+	for i := range size / lockledger.MaxValue {
+		names = append(names, fmt.Sprint("doc/", i))
+		expect(t, ok, a.commit(a.lock(names[i], time.Minute), text(names[i], strings.Repeat("x", lockledger.MaxValue))))
+	}
+	var replies []answer
+	reads := func() (n int) {
+		_, metrics := page(unixClient(a.socket, false), "http://agent/metrics")
+		_, count, _ := strings.Cut(metrics, `client_seconds_count{code="ok",step="acquire"} `)
+		_, _ = fmt.Sscan(count, &n)
+		return n
+	}
+	for range callers {
+		before := reads()
+		replies = append(replies, send(t, a.socket, "Get", map[string]any{"names": names}))
+		await(t, "the read", func() bool { return reads() > before })
+	}
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC() // which empties the pools
+	if runtime.ReadMemStats(&stats); stats.HeapAlloc > callers*size {
+		t.Errorf("%d unread replies keep %d MiB", callers, stats.HeapAlloc>>20)
+	}
+	expect(t, ok, a.release(a.lock(names[0], time.Minute))) // a holder's large reply does not wait for them
+	var reading sync.WaitGroup
+	for _, reply := range replies {
+		reading.Go(func() {
+			if status, n := reply(); n < size {
+				t.Errorf("status %d with %d bytes", status, n)
+			}
+		})
+	}
+	reading.Wait()
+}
+
+func TestEveryShardIsProbed(t *testing.T) {
+	t.Parallel()
+	c := must(local.Start(t.Context(), t.TempDir(), local.Options{Witnesses: 3, Coordinators: 1, Shards: 2}))
+	t.Cleanup(c.Close)
+	a, probes := startAgent(t, c.Profile(), roomy), c.File.Probes()
+	token := func() uint64 {
+		return must(a.Get(t.Context(), &agentpb.GetRequest{Names: []string{probes[1]}})).Records[probes[1]].Token
+	}
+	g, before := a.lock(probes[0], time.Minute), token()
+	if status, body := page(unixClient(a.socket, false), "http://agent/readyz"); status != http.StatusOK {
+		t.Errorf("/readyz gave %d %s", status, body)
+	}
+	if token() == before+1 {
+		t.Error("with the first shard's probe held, /readyz did not ask the second")
+	}
+	expect(t, ok, a.release(g))
+}
