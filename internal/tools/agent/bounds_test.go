@@ -16,6 +16,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/tools/agent"
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
@@ -64,7 +65,8 @@ func testFewOpenFiles(t *testing.T, c *local.Cluster) {
 
 // TestUnreadReplies is not parallel, since it weighs the whole process.
 func TestUnreadReplies(t *testing.T) {
-	const callers, size = 20, 16 << 20
+	const callers, size = 32, 1 << 20
+	agent.SetReplyRoom(t, 2*size)
 	a := startAgent(t, startCluster(t).Profile(), withLease(time.Minute))
 	var names []string
 	for i := range size / lockledger.MaxValue {
@@ -78,16 +80,21 @@ func TestUnreadReplies(t *testing.T) {
 		_, _ = fmt.Sscan(count, &n)
 		return n
 	}
+	heap := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.GC() // which empties the pools
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	idle := heap()
 	for range callers {
 		before := reads()
 		replies = append(replies, send(t, a.socket, "Get", map[string]any{"names": names}))
 		await(t, "the read", func() bool { return reads() > before })
 	}
-	var stats runtime.MemStats
-	runtime.GC()
-	runtime.GC() // which empties the pools
-	if runtime.ReadMemStats(&stats); stats.HeapAlloc > callers*size {
-		t.Errorf("%d unread replies keep %d MiB", callers, stats.HeapAlloc>>20)
+	if kept := heap() - idle; kept > callers*size/2 {
+		t.Errorf("%d unread replies keep %d MiB", callers, kept>>20)
 	}
 	expect(t, ok, a.release(a.lock(names[0], time.Minute))) // a holder's large reply does not wait for them
 	var reading sync.WaitGroup

@@ -129,8 +129,9 @@ func (a *Agent) Get(ctx context.Context, r *agentpb.GetRequest) (*agentpb.GetRes
 		if out.try(a.replies.reads, share) {
 			return reply, nil
 		}
-		// Only reading tells the size. To keep the values while waiting would bound nothing, so it reads again.
-		if err := out.await(ctx, a.replies.reads, share); err != nil {
+		// Only reading tells the size. To keep the values while waiting would bound nothing, so it
+		// reads again, with some room to spare for tokens and values that have grown.
+		if err := out.await(ctx, a.replies.reads, min(share+share/16, replyRoom)); err != nil {
 			return nil, err
 		}
 	}

@@ -12,7 +12,7 @@ import (
 
 // replyRoom is shared by the replies over smallBody, from before they are encoded until they are sent.
 // One that is larger takes all of it.
-const replyRoom = 64 << 20
+var replyRoom int64 = 64 << 20
 
 var errUnread = fmt.Errorf("%w: callers have not read %d MiB of replies", errFull, replyRoom>>20)
 
@@ -79,16 +79,13 @@ func (d *download) await(ctx context.Context, room *semaphore.Weighted, share in
 	return nil
 }
 
-// keptForRead is how long a read that is repeated keeps its share. If it waits for a lock, the holder may need the room.
-const keptForRead = time.Second
-
-// keep leaves the call its share only if done is called soon.
+// keep leaves the call its share only if done is called in time. If it waits for a lock, the holder may need the room.
 func (d *download) keep() (done func()) {
 	if d.reserved == 0 {
 		return func() {}
 	}
 	room, share := d.room, d.reserved
-	late := time.AfterFunc(keptForRead, func() { room.Release(share) })
+	late := time.AfterFunc(transferTimeout, func() { room.Release(share) })
 	return func() {
 		if !late.Stop() {
 			d.reserved = 0
