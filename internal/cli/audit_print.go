@@ -14,6 +14,9 @@ func printRuns(runs []audit.Run) {
 		if r.Skipped > 0 {
 			fmt.Fprintf(stdout, "Shard %d: GAP of %d batches, which were gone before they could be read.\n", r.Shard, r.Skipped)
 		}
+		if r.Stalled {
+			printStalled(r.Shard)
+		}
 		if r.Last < r.First {
 			continue
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/archive"
 	"github.com/lockledger/lockledger/internal/tools/audit"
+	"github.com/lockledger/lockledger/internal/tools/follow"
 )
 
 // job is `audit --job`. It prints what verify would.
@@ -32,7 +33,7 @@ func (c *auditCommand) job(ctx context.Context, file *cluster.File, member *clus
 	if err != nil {
 		return err
 	}
-	encoded := codec.Append(nil, made)
+	encoded := codec.Append(nil, &made.Exhibit)
 	job, err := exhibit.Check(file, encoded)
 	if err == nil && c.Out != "" {
 		err = durable.WriteNew(c.Out, encoded, 0o644)
@@ -40,12 +41,28 @@ func (c *auditCommand) job(ctx context.Context, file *cluster.File, member *clus
 	if err != nil {
 		return err
 	}
-	return c.report(job, func() {
+	result := struct {
+		*exhibit.Job
+		Gaps    []audit.Gap   `json:"gaps,omitempty"`
+		Stalled bool          `json:"stalled,omitempty"`
+		Forged  *follow.Fault `json:"forged,omitempty"`
+	}{job, made.Gaps, made.Stalled, made.Forged}
+	err = c.report(result, func() {
 		printJob(job)
+		for _, gap := range made.Gaps {
+			fmt.Fprintf(stdout, "GAP: batches %d to %d of shard %d could not be searched, and may have other attempts.\n", gap.First, gap.Last, job.Shard)
+		}
+		if made.Stalled {
+			printStalled(job.Shard)
+		}
 		if c.Out != "" {
 			fmt.Fprintf(stdout, "Saved the exhibit, of %d bytes, as %s.\n", len(encoded), c.Out)
 		}
 	})
+	if err != nil || made.Forged == nil {
+		return err
+	}
+	return made.Forged
 }
 
 // recordOrJob shows the record of a Once id as that id.
@@ -64,11 +81,21 @@ func printJob(job *exhibit.Job) {
 		}
 		columns("CERTIFIED (UTC)\tBATCH\tLEADER\tRECORD\tMODE\tTICKET\tSTEP\tVERSION\tORDER\tWORKER HAD IT", func(out io.Writer) {
 			for _, s := range a.Steps {
-				fmt.Fprintf(out, "%s\t%d\t%s\t%s\t%s\t%d\t%s\t%d\t%s\t%s\n", s.Certified.Format(millisLayout), s.Batch, s.Coordinator,
+				fmt.Fprintf(out, "%s\t%d\t%s\t%s\t%s\t%d\t%s\t%d\t%s\t%s\n", describeCertified(&s), s.Batch, s.Coordinator,
 					recordOrJob(s.Record), s.Mode, s.Ticket, s.Kind, s.Version, describePlace(&s), describeReply(&s))
 			}
 		})
+		if a.Unended() {
+			fmt.Fprintln(stdout, "The exhibit does not show its end. A request that gives up or is released leaves no entry for its worker.")
+		}
 	}
+}
+
+func describeCertified(s *exhibit.Step) string {
+	if s.AtLatest {
+		return s.Certified.Format(millisLayout) + " or earlier"
+	}
+	return s.Certified.Format(millisLayout)
 }
 
 func describePlace(s *exhibit.Step) string {
@@ -88,7 +115,7 @@ func describeReply(s *exhibit.Step) string {
 	switch {
 	case s.ReplyMS == nil:
 		return "unconfirmed"
-	case s.Kind == lock.Written.String() || s.Kind == lock.Released.String():
+	case !s.SinceCall && (s.Kind == lock.Written.String() || s.Kind == lock.Released.String()):
 		return fmt.Sprintf("%.1f ms or more after the commit", *s.ReplyMS)
 	}
 	return fmt.Sprintf("%.1f ms after the call", *s.ReplyMS)

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/format1"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
@@ -93,24 +94,27 @@ func (c *historyCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return c.report(w, func() { printWrites(w) })
+		if err := c.report(w, func() { printWrites(w, q.Period) }); err != nil || w.Forged == nil {
+			return err
+		}
+		return w.Forged
 	}
 	h, err := history.Read(ctx, q)
 	if err != nil {
 		return err
 	}
-	if err := c.report(h, func() { c.print(h) }); err != nil || h.Fault == nil && h.Forged == nil {
+	if err := c.report(h, func() { c.print(h, q.Period) }); err != nil || h.Fault == nil && h.Forged == nil {
 		return err
 	}
 	return cmp.Or(h.Fault, h.Forged)
 }
 
-func (c *historyCommand) print(h *history.History) {
+func (c *historyCommand) print(h *history.History, period history.Period) {
 	for i, s := range h.Spans {
 		switch {
 		case i > 0:
 			fmt.Fprintf(stdout, "GAP: batches %d to %d are gone. After them the record had version %d, by a witness's checkpoint.\n", h.Spans[i-1].To+1, s.From-1, s.Version)
-		case s.From > 1 && c.From.IsZero():
+		case s.From > 1 && period.Precedes(h.Began):
 			fmt.Fprintf(stdout, "This history starts at batch %d, as no older log can be replayed. The record then had version %d, by a witness's checkpoint.\n", s.From, s.Version)
 		}
 		fmt.Fprintf(stdout, "Replayed batches %d to %d of shard %d.\n", s.From, s.To, h.Shard)
@@ -122,7 +126,7 @@ func (c *historyCommand) print(h *history.History) {
 				if e.Disputed {
 					e.Kind += " (by the rules)"
 				}
-				fmt.Fprintf(out, "%s\t%d\t%d\t%s\t%s\t%s\t%s\t%d\t%d\t%s\n", e.Time.Format(millisLayout),
+				fmt.Fprintf(out, "%s\t%d\t%d\t%s\t%s\t%s\t%s\t%d\t%d\t%s\n", entryTime(&e),
 					e.Batch, e.Ticket, e.Mode, e.Kind, e.Label(), e.Session, e.Version, e.Holders, briefValue(&e))
 			}
 		})
@@ -140,19 +144,38 @@ func (c *historyCommand) print(h *history.History) {
 	if c.Proof != "" {
 		fmt.Fprintln(stdout, "The proof agrees with them.")
 	}
-	if !h.Current && c.Cluster == "" && c.To.IsZero() {
-		fmt.Fprintln(stdout, "The shard has no leader or no majority of witnesses, so its very last batches may be missing.")
+	if h.Stalled {
+		printStalled(h.Shard)
 	}
 }
 
-func printWrites(w *history.Writes) {
-	for _, r := range w.Replayed {
+func printStalled(shard uint16) {
+	fmt.Fprintf(stdout, "Shard %d has no leader or no majority of witnesses, so its last batches may be missing.\n", shard)
+}
+
+// entryTime gives the earliest that it can be, so that a restore until then leaves the entry out.
+func entryTime(e *history.Entry) string {
+	if e.OrEarlier {
+		return e.Time.Format(millisLayout) + " (or earlier)"
+	} else if e.Latest.IsZero() {
+		return e.Time.Format(millisLayout)
+	}
+	return fmt.Sprintf("%s (or up to %v later)", e.Time.Format(millisLayout), e.Latest.Sub(e.Time).Truncate(time.Millisecond)+time.Millisecond)
+}
+
+func printWrites(w *history.Writes, period history.Period) {
+	for i, r := range w.Replayed {
+		if i > 0 && w.Replayed[i-1].Shard == r.Shard {
+			fmt.Fprintf(stdout, "GAP: batches %d to %d of shard %d are gone, with any writes in them.\n", w.Replayed[i-1].Last+1, r.First-1, r.Shard)
+		} else if r.First > 1 && period.Precedes(r.From) {
+			fmt.Fprintf(stdout, "This history starts at batch %d of shard %d, as no older log can be replayed.\n", r.First, r.Shard)
+		}
 		fmt.Fprintf(stdout, "Replayed shard %d from %s to %s UTC.\n", r.Shard, r.From.Format(secondsLayout), r.To.Format(secondsLayout))
 	}
 	if len(w.Writes) > 0 {
 		columns("TIME (UTC)\tSHARD\tBATCH\tKEY\tSESSION\tRECORD\tVERSION\tVALUE", func(out io.Writer) {
 			for _, e := range w.Writes {
-				fmt.Fprintf(out, "%s\t%d\t%d\t%s\t%s\t%s\t%d\t%s\n", e.Time.Format(millisLayout), e.Shard, e.Batch, e.Label(), e.Session,
+				fmt.Fprintf(out, "%s\t%d\t%d\t%s\t%s\t%s\t%d\t%s\n", entryTime(&e.Entry), e.Shard, e.Batch, e.Label(), e.Session,
 					recordOrJob(cmp.Or(e.Record, wire.OncePrefix+e.Job)), e.Version, briefValue(&e.Entry))
 			}
 		})
@@ -160,6 +183,9 @@ func printWrites(w *history.Writes) {
 	fmt.Fprintf(stdout, "Writes by that key: %d.\n", w.Total)
 	if w.Total > len(w.Writes) {
 		fmt.Fprintf(stdout, "These are the last %d; see --last.\n", len(w.Writes))
+	}
+	for _, shard := range w.Stalled {
+		printStalled(shard)
 	}
 }
 

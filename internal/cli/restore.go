@@ -108,16 +108,23 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 }
 
 func (c *restoreCommand) open(ctx context.Context) (b *backup.Backup, err error) {
+	var f *cluster.File
+	var known []*cluster.File
+	if c.Cluster != "" {
+		if f, err = profiles.Load(c.Cluster); err != nil {
+			return nil, err
+		}
+		known = append(known, f)
+	}
 	if c.Archive == "" {
 		b, err = backup.Open(c.File)
 	} else {
-		b, err = backup.OpenUntil(ctx, c.File, c.Archive, c.Until)
+		if signed, err := ownerdir.LoadLineage(c.Owner); err == nil { // Run says what is wrong with an owner's directory
+			known = append(known, signed.All()...)
+		}
+		b, err = backup.OpenUntil(ctx, c.File, c.Archive, c.Until, known...)
 	}
-	if err != nil || c.Cluster == "" {
-		return b, err
-	}
-	f, err := profiles.Load(c.Cluster)
-	if err == nil && (f.ID != b.File.ID || f.Owner != b.File.Owner) {
+	if err == nil && f != nil && (f.ID != b.File.ID || f.Owner != b.File.Owner) {
 		err = fmt.Errorf("%s is not a backup of the cluster in %s, but of the cluster %v with the owner %v", c.File, c.Cluster, b.File.ID, b.File.Owner)
 	}
 	return b, err
@@ -133,6 +140,9 @@ func (c *restoreCommand) describe(b *backup.Backup, ours bool) {
 	}
 	if !ours {
 		fmt.Fprintf(stdout, "It is of the cluster %v,\nwith the owner %v.\nAnybody can make a cluster: to check that this is yours, give --cluster with any member's cluster.json.\n", b.File.ID, b.File.Owner)
+	}
+	for _, later := range b.Later {
+		fmt.Fprintf(stdout, "LATER WRITES are kept, as transfers from before that moment depend on them: %s.\n", later)
 	}
 	if b.Salvaged {
 		printSalvaged(stdout, b.Doubts)

@@ -33,6 +33,8 @@ type Saved struct {
 	Index uint64
 	// Truncations counts those that were ever queued.
 	Truncations int
+	// Emptied is as in a view change.
+	Emptied bool
 }
 
 // Store is the part of a [core.Store] that reads.

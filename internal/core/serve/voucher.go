@@ -25,7 +25,7 @@ func (s *Server) SignedChunk(to core.Peer, m *wire.FetchSigned) {
 
 // Voucher answers whether the log has the batch at which a backup ends, signed.
 func (s *Server) Voucher(to core.Peer, m *wire.FetchVoucher) {
-	tip := s.view.Saved().Tip
+	tip, emptied := s.view.Saved().Tip, s.view.Saved().Emptied
 	v := &wire.Voucher{FetchVoucher: *m, Shard: s.Shard, Witness: s.Witness, Has: m.End == tip, Tip: tip, Good: s.view.Good()}
 	now, read := s.env.Wall(), s.reader()
 	s.Reply(to, m, func() (_ wire.Message, err error) {
@@ -43,6 +43,9 @@ func (s *Server) Voucher(to core.Peer, m *wire.FetchVoucher) {
 			if b.Seen != 0 {
 				v.Since = time.Duration(now - b.Seen)
 			}
+		}
+		if !v.Good && !emptied {
+			v.Since = wire.DiskKept
 		}
 		v.Signature = s.Key.Sign(v.Digest(s.File.ID))
 		return v, err

@@ -28,7 +28,7 @@ func (v view) Revoked(key sig.PublicKey) bool { return v.w.Ledger.Revoked(key) }
 func (v view) Peer(n int) (wire.Run, bool)    { return v.w.peers[n].Run, v.w.up(&v.w.peers[n]) }
 
 func (v view) Saved() serve.Saved {
-	return serve.Saved{Tip: v.w.disk.tip, Index: v.w.disk.index, Truncations: v.w.disk.truncations}
+	return serve.Saved{Tip: v.w.disk.tip, Index: v.w.disk.index, Truncations: v.w.disk.truncations, Emptied: v.w.vote.Emptied}
 }
 
 func (v view) Epoch() wire.Epoch {

@@ -23,6 +23,8 @@ type Exhibit struct {
 	Cluster sig.Hash
 	Job     []byte // the record of its Once id
 	Parts   []Part // in the order of the log
+	// Times date the parts whose certificate is for a much later batch, as after an outage.
+	Times []wire.Times
 }
 
 // Part is a session's share of a batch, cut down to the job.
@@ -54,6 +56,10 @@ func (e *Exhibit) Code(c *codec.Coder) {
 	c.Fixed(e.Cluster[:])
 	wire.CodeName(c, &e.Job)
 	codec.List(c, &e.Parts, (*Part).code)
+	if len(e.Times) > 0 || c.Reading() && len(c.Rest()) > 0 {
+		codec.List(c, &e.Times, (*wire.Times).Code)
+		c.Require(len(e.Times) > 0, "no times")
+	}
 }
 
 func (p *Part) code(c *codec.Coder) {
@@ -110,6 +116,11 @@ func Check(f *cluster.File, b []byte) (*Job, error) {
 		}
 		if p.Headers[0].Shard != f.ShardOf(e.Job) || i > 0 && p.Headers[0].Index < e.Parts[i-1].Headers[0].Index {
 			return nil, errors.New("its parts are not in the order of the job's shard")
+		}
+	}
+	for i := range e.Times {
+		if t := &e.Times[i]; t.Shard != f.ShardOf(e.Job) || !verify.Witness(f, t.Shard, t.Witness, t.Digest(f.ID), t.Signature) {
+			return nil, errors.New("no witness signed its times")
 		}
 	}
 	return e.read(f)

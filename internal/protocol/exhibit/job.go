@@ -3,6 +3,7 @@ package exhibit
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -31,24 +32,32 @@ type Attempt struct {
 	op      uint64
 	called  *time.Duration // by its session's clock
 	named   bool
+	open    int // tickets
 }
+
+// Unended reports whether a ticket of the attempt has no end among its steps.
+func (a *Attempt) Unended() bool { return a.open > 0 }
 
 // Step is one entry of an attempt.
 type Step struct {
 	Batch       uint64    `json:"batch"`
 	Coordinator string    `json:"coordinator"`
-	Certified   time.Time `json:"certified"` // when witnesses saw the certificate's batch, which may be a little later
-	Record      string    `json:"record"`
-	Kind        string    `json:"step"`
-	Mode        string    `json:"mode"`
-	Ticket      uint64    `json:"ticket,string"`
-	Version     uint64    `json:"version"`
+	Certified   time.Time `json:"certified"` // when witnesses saw the batch
+	// AtLatest is set if the exhibit has only the time of a later batch.
+	AtLatest bool   `json:"at_latest,omitempty"`
+	Record   string `json:"record"`
+	Kind     string `json:"step"`
+	Mode     string `json:"mode"`
+	Ticket   uint64 `json:"ticket,string"`
+	Version  uint64 `json:"version"`
 	// Oldest is the oldest open ticket after a receipt: the one at the head of the queue.
 	Oldest uint64 `json:"oldest,string,omitempty"`
 	// OvertakenMS, on a receipt, is how much later the latest request ahead of it was sent.
 	OvertakenMS float64 `json:"overtaken_ms,omitempty"`
 	// ReplyMS is when the worker had it, if it has said: since the call or, for the end of a ticket, at least this long since it asked for that.
 	ReplyMS *float64 `json:"reply_ms,omitempty"`
+	// SinceCall is set for an end whose ReplyMS is since the call too, as when the rules end an Apply that has waited.
+	SinceCall bool `json:"since_call,omitempty"`
 }
 
 func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
@@ -58,17 +67,37 @@ func (e *Exhibit) read(f *cluster.File) (*Job, error) {
 	arrivals := e.arrivals()
 	for i := range e.Parts {
 		p := &e.Parts[i]
+		seen, exact := e.seen(f, p)
 		for j := range p.Entries {
 			entry := &p.Entries[j]
 			a := job.attempt(p.Stamp.Session, entry.Op)
 			a.named = a.named || bytes.Equal(entry.Name, e.Job)
-			a.add(f, p, entry, arrivals[p.Stamp.Session])
+			step := a.step(f, p, entry, arrivals[p.Stamp.Session])
+			step.Certified, step.AtLatest = time.Unix(0, seen).UTC(), !exact
+			a.Steps = append(a.Steps, step)
 		}
 	}
 	if !wire.IsOnce(e.Job) || len(job.Attempts) == 0 || slices.ContainsFunc(job.Attempts, func(a *Attempt) bool { return !a.named }) {
 		return nil, errors.New("it does not show that its requests are the job's")
 	}
 	return job, nil
+}
+
+// seen returns when the witnesses saw a part's batch, or else the later one that its certificate is for.
+func (e *Exhibit) seen(f *cluster.File, p *Part) (_ int64, exact bool) {
+	first, times := p.Headers[0].Index, map[uint8]int64{}
+	for i := range e.Times {
+		t := &e.Times[i]
+		if n := t.Last.Index - first; n < uint64(min(len(p.Headers), len(t.Batches))) && p.Headers[n].Position(f.ID) == t.Last {
+			if seen := t.Batches[len(t.Batches)-1-int(n)].Seen; seen != 0 {
+				times[t.Witness] = seen
+			}
+		}
+	}
+	if quorum := f.Shards[p.Headers[0].Shard].Quorum(); len(times) >= quorum {
+		return slices.Sorted(maps.Values(times))[quorum-1], true
+	}
+	return p.Certificate.Median(), len(p.Headers) == 1
 }
 
 func (e *Exhibit) arrivals() map[wire.SessionID][]wire.Arrival {
@@ -93,10 +122,10 @@ func (j *Job) attempt(session wire.SessionID, op uint64) *Attempt {
 	return j.Attempts[i]
 }
 
-func (a *Attempt) add(f *cluster.File, p *Part, e *Entry, arrivals []wire.Arrival) {
+func (a *Attempt) step(f *cluster.File, p *Part, e *Entry, arrivals []wire.Arrival) Step {
 	h := &p.Headers[0]
 	step := Step{
-		Batch: h.Index, Coordinator: f.Coordinators[f.Coordinator(h.Leader)].Name, Certified: time.Unix(0, p.Certificate.Median()).UTC(),
+		Batch: h.Index, Coordinator: f.Coordinators[f.Coordinator(h.Leader)].Name,
 		Record: string(e.Name), Kind: e.Kind.String(), Mode: e.Mode.String(), Ticket: e.Ticket, Version: e.After.Version,
 	}
 	var t wire.Timing
@@ -113,14 +142,22 @@ func (a *Attempt) add(f *cluster.File, p *Part, e *Entry, arrivals []wire.Arriva
 	if e.Kind.Draws() {
 		step.Oldest = e.After.Oldest
 	}
+	if e.Kind.Closes() {
+		a.open--
+	} else if e.Kind.Draws() && !e.Kind.Passes() {
+		a.open++
+	}
 	if i := slices.IndexFunc(arrivals, func(in wire.Arrival) bool { return in.Brought(p.Stamp.Seq) }); i >= 0 {
+		// An end that comes with the attempt's grant answers the call, whatever else the worker has sent.
+		granted := slices.ContainsFunc(p.Entries, func(o Entry) bool { return o.Op == a.op && o.Kind == lock.Granted })
 		switch in := arrivals[i]; {
-		case !e.Kind.Closes() && a.called != nil:
-			step.ReplyMS = new(milliseconds(in.At - *a.called))
-		case e.Kind.Closes() && e.Kind != lock.Expired && last != nil && in.Frame-last.Number < in.Frames:
+		case e.Kind == lock.Expired:
+		case e.Kind.Closes() && !granted && last != nil && in.Frame-last.Number < in.Frames:
 			// A head does not say which frame had the commit, but none was sent later than the last.
 			step.ReplyMS = new(milliseconds(in.At - t.Clock))
+		case a.called != nil:
+			step.ReplyMS, step.SinceCall = new(milliseconds(in.At-*a.called)), e.Kind.Closes()
 		}
 	}
-	a.Steps = append(a.Steps, step)
+	return step
 }

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"crypto/sha256"
+	"math"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
@@ -82,11 +83,18 @@ type Voucher struct {
 	Witness uint8
 	Has     bool // its log has that batch
 	// Since is how long ago, by its own clock, it saw the batch after that one; zero if it never did.
+	// Only a witness in good standing is believed on that, so another gives DiskKept if that is true.
 	Since     time.Duration
 	Tip       Position
 	Good      bool // in good standing
 	Signature sig.Signature
 }
+
+// DiskKept is the Since of a witness that is out of good standing, but has not lost its disk.
+const DiskKept = time.Duration(math.MinInt64)
+
+// Kept reports whether the witness says that its disk has not been emptied.
+func (v *Voucher) Kept() bool { return v.Good || v.Since == DiskKept }
 
 func (v *Voucher) signed(c *codec.Coder) {
 	v.FetchVoucher.Code(c)

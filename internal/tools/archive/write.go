@@ -60,7 +60,20 @@ func Keep(dir string, file *cluster.File) (*Keeper, error) {
 	} else if !ok {
 		return nil, fmt.Errorf("%s: %w", dir, ErrKept)
 	}
+	if err := k.refresh(); err != nil {
+		k.Close()
+		return nil, err
+	}
 	return k, nil
+}
+
+// refresh keeps the archive's copy of the cluster file as new as the keeper's, so that it names each coordinator in the log.
+func (k *Keeper) refresh() error {
+	path := filepath.Join(k.dir, cluster.FileName)
+	if own, err := profiles.Load(path); err != nil || own.Version >= k.file.Version {
+		return err
+	}
+	return profiles.Save(k.file, path)
 }
 
 func (k *Keeper) create() error {

@@ -51,14 +51,14 @@ func (a *Audit) Forged() error { return a.forged }
 // While a cluster runs, a live worker's request is stamped and its reply reported within this time.
 const reportedWithin = 15 * time.Second
 
-// stopwatch measures log time without the outages.
+// stopwatch measures the certificates' time without outages and jumps.
 type stopwatch struct {
 	last  int64
 	total time.Duration
 }
 
 func (w *stopwatch) at(l *ledger.Ledger) time.Duration {
-	w.total, w.last = w.total+min(time.Duration(l.Time()-w.last), time.Second), l.Time()
+	w.total, w.last = w.total+min(max(time.Duration(l.LastCertified()-w.last), 0), time.Second), l.LastCertified()
 	return w.total
 }
 
@@ -70,6 +70,7 @@ type auditor struct {
 	run     *Run
 	checked uint64 // the last batch
 	overrun stopwatch
+	over    bool // the range has been read
 	writer  *archive.Writer
 	fault   *follow.Fault // the first forged frame of the latest epoch that has one
 	// unproven is why a proof could not be kept, which must not stop the archive.
@@ -103,13 +104,16 @@ func (a *Audit) Archive(ctx context.Context, from follow.Archive, member *cluste
 			return err
 		}
 		var running *ledger.Ledger
-		_, err := follow.Scope{File: a.file, Member: member, Archive: from}.Walk(ctx, s.shard, func(l *ledger.Ledger, source follow.Source, until uint64) error {
+		current, err := follow.Scope{File: a.file, Member: member, Archive: from}.Walk(ctx, s.shard, func(l *ledger.Ledger, source follow.Source, until uint64) error {
 			if l != running {
 				running = l
 				s.begin(l)
 			}
 			return s.replay(ctx, l, source, until)
 		})
+		if err == nil && member != nil && !current {
+			s.stall()
+		}
 		if err == nil && s.checked == 0 {
 			err = fmt.Errorf("the archive holds no batch of shard %d", s.shard)
 		}
@@ -123,7 +127,7 @@ func (a *Audit) Live(ctx context.Context, member *cluster.Member, keeper *archiv
 	return a.eachShard(ctx, func(ctx context.Context, s *auditor) (err error) {
 		witnesses := follow.Connect(member, s.shard)
 		defer witnesses.Close()
-		until, _, err := witnesses.Horizon(ctx)
+		until, sure, err := witnesses.Horizon(ctx)
 		if err != nil {
 			return err
 		}
@@ -147,7 +151,10 @@ func (a *Audit) Live(ctx context.Context, member *cluster.Member, keeper *archiv
 			if following {
 				log.Patience, until = 0, math.MaxUint64
 			}
-			if err = s.end(ctx, l, s.replay(ctx, l, log, until)); !errors.Is(err, follow.ErrGone) {
+			if err = s.replay(ctx, l, log, until); err == nil && !sure || errors.Is(err, follow.ErrStalled) {
+				s.stall()
+			}
+			if err = s.end(ctx, l, err); !errors.Is(err, follow.ErrGone) {
 				return err
 			}
 			l = nil
@@ -187,6 +194,15 @@ func (s *auditor) end(ctx context.Context, l *ledger.Ledger, err error) error {
 	return s.writer.Save(l)
 }
 
+// stall notes that later batches may exist, unless those are not wanted.
+func (s *auditor) stall() {
+	s.tally.mu.Lock()
+	defer s.tally.mu.Unlock()
+	if s.run != nil && !s.over {
+		s.run.Stalled = true
+	}
+}
+
 func (s *auditor) begin(l *ledger.Ledger) { s.beginAfter(l.Tip().Index) }
 
 func (s *auditor) beginAfter(index uint64) {
@@ -221,7 +237,7 @@ func (s *auditor) replay(ctx context.Context, l *ledger.Ledger, source follow.So
 			if err := s.writer.Add(step.Stretch, l); err != nil {
 				return err
 			}
-		} else if s.enough(l) {
+		} else if s.over = s.enough(step); s.over {
 			return follow.ErrEnough
 		}
 		if step.Header.Index >= until {
@@ -231,11 +247,11 @@ func (s *auditor) replay(ctx context.Context, l *ledger.Ledger, source follow.So
 }
 
 // enough reports whether every request in the range has had its chance to be stamped and reported.
-func (s *auditor) enough(l *ledger.Ledger) bool {
-	if to := s.tally.To; to.IsZero() || time.Unix(0, l.Time()).Before(to) {
+func (s *auditor) enough(step *follow.Step) bool {
+	if to := s.tally.To; to.IsZero() || !step.Past(to) {
 		return false
 	}
-	past := s.overrun.at(l)
+	past := s.overrun.at(step.Ledger)
 	return past > maxOverrun || past > reportedWithin && len(s.meter.queued) == 0
 }
 
@@ -250,7 +266,7 @@ func (s *auditor) prove(ctx context.Context, step *follow.Step) error {
 func (s *auditor) note(step *follow.Step) {
 	s.tally.mu.Lock()
 	defer s.tally.mu.Unlock()
-	s.run.Last, s.checked, s.run.To = step.Header.Index, step.Header.Index, step.Time(s.file)
+	s.run.Last, s.checked, s.run.To = step.Header.Index, step.Header.Index, step.Earliest
 	for _, o := range step.Result.Orders {
 		if s.tally.covers(s.run.To.UnixNano()) {
 			s.tally.orders = append(s.tally.orders, newOrder(step, s.run.To, o))

@@ -2,10 +2,12 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -15,22 +17,48 @@ import (
 	"github.com/lockledger/lockledger/internal/tools/follow"
 )
 
+// Found is a job's exhibit, with the limits of the search for it.
+type Found struct {
+	exhibit.Exhibit
+	// Gaps could not be searched, and neither could the end of a log that has Stalled.
+	Gaps    []Gap
+	Stalled bool
+	// Forged is the first batch in the search with a false signature on a frame.
+	Forged *follow.Fault
+}
+
+// Gap is batches that neither the archive nor the witnesses have.
+type Gap struct {
+	First uint64 `json:"first_batch"`
+	Last  uint64 `json:"last_batch"`
+}
+
 // Job makes the exhibit of the job with a Once id. It needs an archive, a member or both.
-func Job(ctx context.Context, file *cluster.File, member *cluster.Member, kept *archive.Archive, id string) (_ *exhibit.Exhibit, err error) {
+func Job(ctx context.Context, file *cluster.File, member *cluster.Member, kept *archive.Archive, id string) (_ *Found, err error) {
 	name := []byte(wire.OncePrefix + id)
 	if id == "" || len(name) > wire.MaxName {
 		return nil, fmt.Errorf("a Once id has 1 to %d bytes", wire.MaxName-1)
 	}
-	var places []archive.Batches
+	shard := file.ShardOf(name)
+	var places, searched []archive.Batches
 	if kept != nil {
-		if places, err = kept.Job(name); err != nil {
+		// In this order, what a keeper adds meanwhile is not taken for searched.
+		if searched, err = kept.Held(shard); err == nil {
+			places, err = kept.Job(name)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
-	if len(places) == 0 && member != nil {
-		places = append(places, archive.Batches{First: math.MaxUint64, Last: math.MaxUint64}) // in what is not archived yet
+	if member != nil { // for what is not archived yet
+		rest := archive.Batches{First: 1, Last: math.MaxUint64}
+		if n := len(searched); n > 0 {
+			rest.First = searched[n-1].Last + 1
+		}
+		places = append(places, rest)
 	}
-	f := &finder{Exhibit: exhibit.Exhibit{Cluster: file.ID, Job: name}, open: map[ref]int{}, owed: map[wire.SessionID]uint64{}}
+	f := &finder{file: file, open: map[ref]int{}, owed: map[wire.SessionID]uint64{}}
+	f.Cluster, f.Job = file.ID, name
 	for _, place := range places {
 		if place.Last <= f.seen {
 			continue
@@ -39,20 +67,42 @@ func Job(ctx context.Context, file *cluster.File, member *cluster.Member, kept *
 		if kept != nil {
 			scope.Archive = kept.After(max(place.First-1, f.seen))
 		}
-		if _, err := scope.Steps(ctx, file.ShardOf(name), func(step *follow.Step) error { return f.step(step, place.Last) }); err != nil {
+		walked, err := scope.Steps(ctx, shard, func(step *follow.Step) error { return f.step(step, place.Last) })
+		if err != nil {
 			return nil, err
 		}
+		for _, run := range walked.Runs {
+			searched = append(searched, archive.Batches{First: run.First, Last: run.Last})
+		}
+		f.Forged, f.Stalled = cmp.Or(f.Forged, walked.Forged), member != nil && !walked.Current
 	}
 	if len(f.Parts) == 0 {
 		return nil, fmt.Errorf("no request in the log that could be read has the Once id %q. "+
 			"Give the whole id, and --archive unless the job has only just run. Log of format 1 is not searched", id)
 	}
-	return &f.Exhibit, nil
+	f.Gaps = gaps(searched)
+	return &f.Found, nil
 }
+
+func gaps(searched []archive.Batches) (missing []Gap) {
+	slices.SortFunc(searched, func(a, b archive.Batches) int { return cmp.Compare(a.First, b.First) })
+	var reached uint64
+	for _, run := range searched {
+		if run.First > reached+1 {
+			missing = append(missing, Gap{reached + 1, run.First - 1})
+		}
+		reached = max(reached, run.Last)
+	}
+	return missing
+}
+
+// An exhibit takes the witnesses' times, which are bulky, only for a step whose nearest certificate is this much later.
+const lateCertificate = 100 * time.Millisecond
 
 // finder picks one job out of a replay.
 type finder struct {
-	exhibit.Exhibit
+	Found
+	file  *cluster.File
 	seen  uint64                    // the last batch
 	open  map[ref]int               // tickets, by attempt
 	owed  map[wire.SessionID]uint64 // the last part of the job whose arrival is unreported
@@ -146,9 +196,29 @@ func (f *finder) part(step *follow.Step, i int) error {
 	}
 	if reports || len(p.Entries) > 0 {
 		p.Headers, p.Certificate = step.Stretch.Certify(step.Offset)
+		if len(p.Entries) > 0 && time.Unix(0, p.Certificate.Median()).Sub(step.Latest) > lateCertificate {
+			f.date(step, &p)
+		}
 		f.Parts = append(f.Parts, p)
 	}
 	return nil
+}
+
+// date adds the witnesses' times for a part's batch, if a majority has them. They name the stretch's last batch, so the headers must lead there.
+func (f *finder) date(step *follow.Step, p *exhibit.Part) {
+	s := step.Stretch
+	if s.Dates(step.Offset).Seen(f.file.Shards[step.Header.Shard].Quorum()) == 0 {
+		return
+	}
+	p.Headers, p.Certificate = nil, s.Settlement.Certificate
+	for _, b := range s.Batches[step.Offset:] {
+		p.Headers = append(p.Headers, b.Header)
+	}
+	for _, t := range s.Times {
+		if !slices.ContainsFunc(f.Times, func(o wire.Times) bool { return o.Signature == t.Signature }) {
+			f.Times = append(f.Times, t)
+		}
+	}
 }
 
 // reports says whether a frame gives the arrival of a part that has a step of the job.

@@ -47,7 +47,7 @@ func disputed(t *testing.T) (*scene, *exhibit.Exhibit) {
 	if _, err := audit.Job(t.Context(), s.File, nil, keeper.Archive, "pay-"); err == nil {
 		t.Error("a job that never ran is found")
 	}
-	return s, must(audit.Job(t.Context(), s.File, nil, keeper.Archive, "pay-7"))
+	return s, &must(audit.Job(t.Context(), s.File, nil, keeper.Archive, "pay-7")).Exhibit
 }
 
 func TestAnExhibitShowsAJobsTimesAndNoValue(t *testing.T) {

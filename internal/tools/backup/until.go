@@ -3,10 +3,13 @@ package backup
 import (
 	"context"
 	"errors"
+	"path/filepath"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/tools/archive"
 	"github.com/lockledger/lockledger/internal/tools/follow"
 	"github.com/lockledger/lockledger/internal/tools/pack"
@@ -14,7 +17,8 @@ import (
 
 // OpenUntil is Open, and then replays an archive from the backup up to a moment. The result rests on
 // the backup's signatures and the log's certificates, and on no state that the archive has.
-func OpenUntil(ctx context.Context, path, archiveDir string, moment time.Time) (*Backup, error) {
+// Coordinators may have been enrolled since the backup, so it goes by the newest of the cluster's files: the backup's, the archive's and any among known.
+func OpenUntil(ctx context.Context, path, archiveDir string, moment time.Time, known ...*cluster.File) (*Backup, error) {
 	if version, err := pack.VersionOf(path, kind); err != nil {
 		return nil, err
 	} else if version == 1 {
@@ -24,11 +28,20 @@ func OpenUntil(ctx context.Context, path, archiveDir string, moment time.Time) (
 	if err != nil {
 		return nil, err
 	}
-	kept, err := archive.Open(archiveDir, signed.file)
+	if own, err := profiles.Load(filepath.Join(archiveDir, cluster.FileName)); err == nil { // or else Open says what is wrong
+		known = append(known, own)
+	}
+	file := signed.file
+	for _, f := range known {
+		if f.ID == file.ID && f.Owner == file.Owner && f.Version > file.Version {
+			file = f
+		}
+	}
+	kept, err := archive.Open(archiveDir, file)
 	if err != nil {
 		return nil, err
 	}
-	cut, err := follow.CutAt(ctx, signed.file, signed.ledgers, signed.vouchers, kept.Log, moment)
+	cut, err := follow.CutAt(ctx, file, signed.ledgers, signed.vouchers, kept.Log, moment)
 	if err != nil {
 		return nil, err
 	}

@@ -28,6 +28,8 @@ type Cut struct {
 	Salvaged bool
 	// Doubts, which only a salvage has, says where a transfer may be half there.
 	Doubts []string
+	// Later, in a cut at a moment, says what it has from after that to keep transfers whole.
+	Later []string
 	// Forged holds each shard's first Step.Forged. The cut is good all the same.
 	Forged []*Fault
 }
@@ -61,7 +63,7 @@ func (vs Vouchers) current(file *cluster.File) bool {
 			n++
 		}
 	}
-	return n >= file.Shards[vs[0].Shard].Quorum()
+	return n >= file.Shards[vs[0].Shard].Quorum() || vs.unanimous(file) && !slices.ContainsFunc(vs, func(v wire.Voucher) bool { return v.Tip.Rank(v.End) > 0 })
 }
 
 // lacks returns the batches that must be replayed yet. An honest worker cites only what is
@@ -105,12 +107,13 @@ func (c *Cut) doubt(need ledger.Need) string {
 // have been checked. It completes the transfers that are under way.
 func NewCut(file *cluster.File, ledgers []*ledger.Ledger, vouchers []Vouchers) (*Cut, error) {
 	c := &Cut{Ledgers: ledgers, Vouchers: vouchers}
-	var latest int64
+	var latest, certified int64
 	for shard, l := range ledgers {
 		if !vouchers[shard].For(l.Tip()) {
 			return nil, fmt.Errorf("no witness of shard %d vouches for batch %d", shard, l.Tip().Index)
 		}
 		c.Batches, latest = append(c.Batches, l.Tip().Index), max(latest, l.Time())
+		certified = max(certified, l.LastCertified())
 	}
 	h := c.horizons(file)
 	needs, doubts := c.lacks(h)
@@ -122,7 +125,7 @@ func NewCut(file *cluster.File, ledgers []*ledger.Ledger, vouchers []Vouchers) (
 			doubts = append(doubts, fmt.Sprintf("shard %d ends %v before another, which may have forgotten transfers that depend on its lost batches", shard, early.Round(time.Second)))
 		}
 	}
-	c.Time, c.Salvaged, c.Doubts = time.Unix(0, latest).UTC(), h.salvaged(), doubts
+	c.Time, c.Salvaged, c.Doubts = time.Unix(0, certified).UTC(), h.salvaged(), doubts
 	ledger.Complete(ledgers)
 	return c, nil
 }

@@ -28,6 +28,7 @@ func (w *Witnesses) vouchers(ctx context.Context, about wire.FetchVoucher) (Vouc
 // horizon returns the voucher whose tip is the end of the log. It is sure if a majority is in
 // good standing. Every majority's highest tip has every certified batch, so it takes the lowest
 // such tip: when all answer, that leaves out what a minority alone has, and a new leader might undo.
+// It is also sure if all answer and a majority have their disks, by the rule that opens an epoch. Then it is the highest tip.
 func (vs Vouchers) horizon(file *cluster.File) (_ wire.Voucher, sure bool) {
 	byTip := func(a, b wire.Voucher) int { return a.Tip.Rank(b.Tip) }
 	good := slices.DeleteFunc(slices.Clone(vs), func(v wire.Voucher) bool { return !v.Good })
@@ -35,7 +36,17 @@ func (vs Vouchers) horizon(file *cluster.File) (_ wire.Voucher, sure bool) {
 		slices.SortFunc(good, byTip)
 		return good[quorum-1], true
 	}
-	return slices.MaxFunc(vs, byTip), false
+	return slices.MaxFunc(vs, byTip), vs.unanimous(file)
+}
+
+func (vs Vouchers) unanimous(file *cluster.File) bool {
+	shard, kept := &file.Shards[vs[0].Shard], 0
+	for i := range vs {
+		if vs[i].Kept() {
+			kept++
+		}
+	}
+	return len(vs) == len(shard.Witnesses) && kept >= shard.Quorum()
 }
 
 // lookout asks for one shard's vouchers, all through a cut. It remembers

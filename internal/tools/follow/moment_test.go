@@ -67,10 +67,10 @@ func TestALateCertificateOfAnOldBatchHalvesNoTransfer(t *testing.T) {
 	late := b.Disks[1].Ledger.Tip()
 	op := lt.Acquire(1, lock.Exclusive, b.Names[1])
 	op.Verb, op.Across = wire.Pin, &wire.Across{Home: wire.Ref{Session: home.ID, Op: 1}}
-	pinned := b.Disks[1].Append(wire.Body{Frames: []wire.Frame{pin.Frame(op)}}).Header.Index
+	pinned := b.Disks[1].Append(wire.Body{Frames: []wire.Frame{pin.Frame(op)}}).Position()
 	op = lt.Commit(1, "after")
 	op.Verb, op.Across = wire.Decide, &wire.Across{Legs: wire.Legs{{Pin: wire.Ref{Shard: 1, Session: pin.ID, Op: 1}, Writes: op.Writes}}}
-	b.Disks[0].Stamp(home.Frame(wire.Op{Verb: wire.Cite, Shard: 1, Number: pinned}, op))
+	b.Disks[0].Stamp(home.Frame(wire.Op{Verb: wire.Cite, Shard: 1, Number: pinned.Index, Hash: pinned.Hash}, op))
 
 	var stretches [2]followtest.Source
 	upTo := func(shard int, last uint64) {

@@ -28,18 +28,22 @@ type Replay struct {
 	stop    context.CancelFunc
 	current *checked
 	next    int
+	dater   *dater
+	lead    lead
 }
 
 type checked struct {
 	*Stretch
 	err    error
 	faults []error // by batch
+	spans  []span  // likewise
 	done   chan struct{}
 }
 
 // Step is one batch that has been applied.
 type Step struct {
 	*replica.Batch
+	When
 	Ledger  *ledger.Ledger // which stands after the batch until the next step
 	Result  *ledger.Result // valid until the next step
 	Stretch *Stretch
@@ -47,21 +51,22 @@ type Step struct {
 	// Forged is set if a frame's signature is false. Witnesses took it on its worker's
 	// MAC, so it is part of the log and the replay goes on. The batch is a proof.
 	Forged *Fault
+
+	lead time.Duration
 }
 
 // EndsStretch reports whether the batch has a certificate of its own at hand.
 func (s *Step) EndsStretch() bool { return s.Offset == len(s.Stretch.Batches)-1 }
 
-// Time is when the witnesses saw the batch or, if too few can say, log time.
-func (s *Step) Time(file *cluster.File) time.Time {
-	seen := s.Stretch.Dates(s.Offset).Seen(file.Shards[s.Header.Shard].Quorum())
-	return time.Unix(0, cmp.Or(seen, s.Seen, s.Ledger.Time())).UTC()
-}
+// Past reports whether the log has passed a time for good, even if each long
+// step that its clocks have made in this replay is an error that will be put right.
+func (s *Step) Past(t time.Time) bool { return !s.Earliest.Add(-s.lead).Before(t) }
 
 // NewReplay starts reading source, which must continue from l's tip.
 func NewReplay(ctx context.Context, file *cluster.File, shard uint16, l *ledger.Ledger, source Source) *Replay {
 	ctx, stop := context.WithCancel(ctx)
 	r := &Replay{Ledger: l, file: file, start: l.Tip().Index, stop: stop, ahead: make(chan *checked, min(runtime.GOMAXPROCS(0), 8))}
+	r.dater, r.lead.last = newDater(file.Shards[shard].Quorum(), l.LastCertified()), l.LastCertified()
 	go func() {
 		defer close(r.ahead)
 		for {
@@ -101,7 +106,9 @@ func (r *Replay) Close() {
 func (r *Replay) upcoming() *checked {
 	if r.current == nil || r.current.err == nil && r.next == len(r.current.Batches) {
 		r.current, r.next = <-r.ahead, 0
-		<-r.current.done
+		if <-r.current.done; r.current.err == nil {
+			r.current.spans = r.dater.date(r.current.Stretch)
+		}
 		// A saved state may lie inside a stretch.
 		for c := r.current; c.err == nil && r.next+1 < len(c.Batches) && c.Batches[r.next].Header.Index <= r.start; {
 			r.next++
@@ -123,7 +130,13 @@ func (r *Replay) Step() (*Step, error) {
 		c.err = fmt.Errorf("batch %d does not follow batch %d, where the replay stands", b.Header.Index, tip.Index)
 		return nil, c.err
 	}
-	step, broken := &Step{Batch: b, Ledger: r.Ledger, Stretch: c.Stretch, Offset: r.next}, c.faults[r.next]
+	if b.Header.Rules > wire.Rules {
+		c.err = fmt.Errorf("batch %d is run by rules %d, and this release of lockledger knows only those up to %d; use a newer one", b.Header.Index, b.Header.Rules, wire.Rules)
+		return nil, c.err
+	}
+	when, broken := c.spans[r.next], c.faults[r.next]
+	r.lead.add(when.earliest)
+	step := &Step{Batch: b, When: when.when(), Ledger: r.Ledger, Stretch: c.Stretch, Offset: r.next, lead: time.Duration(r.lead.ahead)}
 	if errors.Is(broken, verify.ErrFrame) {
 		step.Forged, broken = newFault(r.file, b, broken), nil
 		r.Forged = cmp.Or(r.Forged, step.Forged)
@@ -144,7 +157,7 @@ func (r *Replay) Step() (*Step, error) {
 		c.err = fault
 		return nil, fault
 	}
-	step.Result, c.err = r.Ledger.Extend(b.Parsed, func(*ledger.Result) (wire.Position, error) { return b.Position, nil })
+	step.Result, c.err = r.Ledger.ExtendUnder(b.Header.Rules, b.Parsed, func(*ledger.Result) (wire.Position, error) { return b.Position, nil })
 	if c.err != nil {
 		return nil, fault
 	}

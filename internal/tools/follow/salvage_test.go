@@ -1,6 +1,7 @@
 package follow_test
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"strconv"
@@ -57,7 +58,9 @@ func (r *ruin) cutPower(n *sim.Node) {
 }
 
 // salvage starts real witnesses on the disks that are left, and returns the records as `backup --salvage` would.
-func (r *ruin) salvage() (map[string]string, error) {
+func (r *ruin) salvage() (map[string]string, error) { return r.take(true) }
+
+func (r *ruin) take(salvage bool) (map[string]string, error) {
 	check := func(err error) {
 		if err != nil {
 			r.t.Fatal(err)
@@ -79,7 +82,7 @@ func (r *ruin) salvage() (map[string]string, error) {
 		defer sh.Close()
 		check(sh.Listen())
 	}
-	cut, err := follow.TakeCut(r.t.Context(), r.Client(cluster.Reader, 0), true)
+	cut, err := follow.TakeCut(r.t.Context(), r.Client(cluster.Reader, 0), salvage)
 	if err != nil {
 		return nil, err
 	}
@@ -181,3 +184,25 @@ func TestAnIdleClusterOfTwoShardsIsSalvaged(t *testing.T) {
 	salvageUnderTransfers(t, time.Second)
 }
 func TestABusyClusterOfTwoShardsIsSalvaged(t *testing.T) { salvageUnderTransfers(t, 0) }
+
+// No witness gets back into good standing without a coordinator. A majority of empty disks may lack a write, and one may not.
+func TestACutNeedsNoCoordinatorAfterAllWitnessesRestart(t *testing.T) {
+	for emptied := range 3 {
+		t.Run(fmt.Sprint(emptied, " emptied"), func(t *testing.T) {
+			r := newRuin(t, sim.Config{Witnesses: 3, Shards: 2})
+			call := r.AddClient(cluster.Worker, 0).Acquire(sim.Exclusive("x"))
+			r.need(call.AwaitGrant(20*time.Second), "x is granted")
+			call.Commit("acknowledged")
+			r.need(call.AwaitEnd(20*time.Second), "the write is acknowledged")
+			for n, w := range r.Witnesses {
+				if r.cutPower(w); n < emptied {
+					r.disks[n] = make([][]core.Change, r.Shards)
+				}
+			}
+			records, err := r.take(false)
+			if emptied < 2 && (err != nil || records["x"] != "acknowledged") || emptied == 2 && !errors.Is(err, follow.ErrNoMajority) {
+				t.Errorf("x is %q (%v)", records["x"], err)
+			}
+		})
+	}
+}

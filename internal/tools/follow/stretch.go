@@ -104,18 +104,25 @@ func (s *Stretch) covers(t *wire.Times) bool {
 // Authentic checks that these are the very batches that were signed and
 // certified. A failure blames whoever kept them, not a coordinator.
 func (s *Stretch) Authentic(file *cluster.File, shard uint16) error {
+	for _, b := range s.Batches {
+		if err := verify.Header(file, &b.Header); err != nil {
+			if file.Coordinator(b.Header.Leader) < 0 && b.Header.FileVersion > file.Version {
+				err = fmt.Errorf("%w; it cites version %d of the cluster file, so ask the owner for a newer one than %d", err, b.Header.FileVersion, file.Version)
+			}
+			return fmt.Errorf("batch %d: %w", b.Header.Index, err)
+		}
+	}
+	return s.certified(file, shard)
+}
+
+// certified is Authentic on the witnesses' word alone.
+func (s *Stretch) certified(file *cluster.File, shard uint16) error {
 	for i, b := range s.Batches {
 		switch {
 		case b.Header.Shard != shard || i > 0 && (b.Header.Prev != s.Batches[i-1].Position.Hash || b.Header.Index != s.Batches[i-1].Header.Index+1):
 			return fmt.Errorf("batch %d does not follow the one before it", b.Header.Index)
 		case b.Parsed.Hash() != b.Header.Body:
 			return fmt.Errorf("batch %d: %w", b.Header.Index, verify.ErrBody)
-		}
-		if err := verify.Header(file, &b.Header); err != nil {
-			if file.Coordinator(b.Header.Leader) < 0 && b.Header.FileVersion > file.Version {
-				err = fmt.Errorf("%w; it cites version %d of the cluster file, so ask the owner for a newer one than %d", err, b.Header.FileVersion, file.Version)
-			}
-			return fmt.Errorf("batch %d: %w", b.Header.Index, err)
 		}
 	}
 	last := s.Batches[len(s.Batches)-1].Position

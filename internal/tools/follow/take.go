@@ -147,7 +147,7 @@ func (t *taking) short() (needs []ledger.Need) {
 // undropped refuses a tail that only witnesses out of good standing still have, though a majority is back.
 func (t *taking) undropped() error {
 	for n, vouchers := range t.cut.Vouchers {
-		if t.horizons.sure[n] && !slices.ContainsFunc(vouchers, func(v wire.Voucher) bool { return v.Good && v.Has }) {
+		if horizon, sure := vouchers.horizon(t.file); sure && !horizon.Has && !slices.ContainsFunc(vouchers, func(v wire.Voucher) bool { return v.Good && v.Has }) {
 			return fmt.Errorf("no witness of shard %d in good standing has batch %d, which was read; try again", n, vouchers[0].End.Index)
 		}
 	}

@@ -24,7 +24,8 @@ func (t *tracer) format1(ctx context.Context) (err error) {
 		err = from.Format1(ctx, t.Shard, func(l *format1.Ledger) {
 			t.Spans = append(t.Spans, Span{From: l.Tip().Index + 1, To: l.Tip().Index, Version: l.Version(t.name)})
 		}, func(b *format1.Replayed) error {
-			t.Spans[len(t.Spans)-1].To, t.Forged = b.Index, cmp.Or(t.Forged, follow.Format1Fault(t.File, b.Forged))
+			t.reach(b.Index, time.Unix(0, b.Time).UTC())
+			t.Forged = cmp.Or(t.Forged, follow.Format1Fault(t.File, b.Forged))
 			for _, e := range b.Entries {
 				if bytes.Equal(e.Name, t.name) {
 					t.keep(format1Entry(b, &e))

@@ -22,11 +22,15 @@ type History struct {
 	// Spans are the parts of the log that were replayed. There are several only
 	// if an archive has gaps.
 	Spans []Span `json:"spans"`
+	// Began is the latest that the first batch can be from.
+	Began time.Time `json:"began,omitzero"`
 	// Entries are the last of Total, oldest first.
 	Entries []Entry `json:"entries"`
 	Total   int     `json:"total"`
 	// Current is false if later entries may exist: only an archive was read, or the cluster is stalled.
-	Current bool          `json:"current"`
+	Current bool `json:"current"`
+	// Stalled is set in the second case, unless the whole period was read.
+	Stalled bool          `json:"stalled,omitempty"`
 	Fault   *follow.Fault `json:"fault,omitempty"`
 	// Forged is the first batch with a false signature on a frame. The entries stand.
 	Forged *follow.Fault `json:"forged,omitempty"`
@@ -45,12 +49,16 @@ type Span struct {
 type Entry struct {
 	Batch uint64     `json:"batch"`
 	Epoch wire.Epoch `json:"epoch"`
-	// Time is when a witness saw the batch or, if that is unknown, log time.
-	Time    time.Time `json:"time"`
-	Kind    string    `json:"kind"`
-	Mode    string    `json:"mode"`
-	Ticket  uint64    `json:"ticket,string"`
-	Session string    `json:"session"`
+	// Time is when the witnesses saw the batch or, for a write that another shard decided, that decision.
+	Time time.Time `json:"time"`
+	// Latest is set if the time is in doubt. Time is then the earliest that it can be.
+	Latest time.Time `json:"latest,omitzero"`
+	// OrEarlier is set for a write that was decided before the log that could be read.
+	OrEarlier bool   `json:"or_earlier,omitempty"`
+	Kind      string `json:"kind"`
+	Mode      string `json:"mode"`
+	Ticket    uint64 `json:"ticket,string"`
+	Session   string `json:"session"`
 	follow.Author
 	Op      uint64 `json:"op"`
 	Version uint64 `json:"version"` // after the step
@@ -63,13 +71,35 @@ type Entry struct {
 	Deleted     bool    `json:"deleted,omitempty"`
 	// Disputed entries are what the rules give from the fault on. The coordinator signed others.
 	Disputed bool `json:"disputed,omitempty"`
+
+	pin *pin // for a write that another shard decided
+}
+
+func (e *Entry) when() follow.When {
+	if e.Latest.IsZero() {
+		return follow.When{Earliest: e.Time, Latest: e.Time}
+	}
+	return follow.When{Earliest: e.Time, Latest: e.Latest}
+}
+
+func (e *Entry) date(when follow.When) {
+	if e.Time, e.Latest = when.Earliest, (time.Time{}); when.Latest.After(when.Earliest) {
+		e.Latest = when.Latest
+	}
 }
 
 // Period bounds the times of the entries that are kept. Zero leaves an end open.
 type Period struct{ From, To time.Time }
 
-func (p Period) over(t time.Time) bool { return !p.To.IsZero() && !t.Before(p.To) }
-func (p Period) has(t time.Time) bool  { return !t.Before(p.From) && !p.over(t) }
+func (p Period) over(step *follow.Step) bool { return !p.To.IsZero() && step.Past(p.To) }
+
+// has keeps all that may be in the period.
+func (p Period) has(when follow.When) bool {
+	return !when.Latest.Before(p.From) && (p.To.IsZero() || when.Earliest.Before(p.To))
+}
+
+// Precedes reports whether the period may begin before a log whose first batch is from a time, if that is known.
+func (p Period) Precedes(first time.Time) bool { return first.IsZero() || !first.Before(p.From) }
 
 // Query says whose history is wanted, and from where.
 type Query struct {
@@ -112,12 +142,13 @@ func Read(ctx context.Context, q Query) (*History, error) {
 	}
 	t := &tracer{Query: q, name: []byte(q.Name), History: &History{Name: q.Name, Entries: []Entry{}}}
 	t.Shard = q.File.ShardOf(t.name)
+	scope := follow.Scope{File: q.File, Member: q.Member, Archive: q.Archive}
 	err := t.expect()
 	if err == nil {
 		err = t.format1(ctx)
 	}
 	if err == nil {
-		t.Current, err = follow.Scope{File: q.File, Member: q.Member, Archive: q.Archive}.Walk(ctx, t.Shard, func(l *ledger.Ledger, source follow.Source, until uint64) error {
+		t.Current, err = scope.Walk(ctx, t.Shard, func(l *ledger.Ledger, source follow.Source, until uint64) error {
 			return t.replay(ctx, l, source, until)
 		})
 	}
@@ -127,17 +158,22 @@ func Read(ctx context.Context, q Query) (*History, error) {
 	if len(t.unmet) > 0 && t.Fault == nil {
 		return nil, fmt.Errorf("the proof is from batch %d, which is outside the log that could be replayed", t.unmet[0].Header.Index)
 	}
+	t.Stalled = q.Member != nil && !t.Current && !t.ended && t.Fault == nil
 	t.trim(0)
-	return t.History, nil
+	var entries []*Entry
+	for i := range t.Entries {
+		entries = append(entries, &t.Entries[i])
+	}
+	return t.History, dateByDecisions(ctx, scope, entries)
 }
 
-func newEntry(file *cluster.File, step *follow.Step, e *ledger.Step) Entry {
+func newEntry(step *follow.Step, e *ledger.Step) Entry {
 	entry := Entry{
-		Batch: step.Header.Index, Epoch: step.Header.Epoch, Time: step.Time(file), Author: follow.AuthorOf(step.Ledger, e.Session),
+		Batch: step.Header.Index, Epoch: step.Header.Epoch, Author: follow.AuthorOf(step.Ledger, e.Session),
 		Kind: e.Kind.String(), Mode: e.Mode.String(), Ticket: e.Ticket, Session: e.Session.String(), Op: e.Op,
 		Version: e.After.Version, Holders: e.After.Holders,
 	}
-	if !e.Kind.Writes() {
+	if entry.date(step.When); !e.Kind.Writes() {
 		return entry
 	}
 	switch {

@@ -1,9 +1,9 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,13 +19,16 @@ type Writes struct {
 	// Writes are the last of Total, oldest first. A job's Once id is among them.
 	Writes []Write `json:"writes"`
 	Total  int     `json:"total"`
+	// Stalled has the shards whose last batches the witnesses could not give.
+	Stalled []uint16 `json:"stalled,omitempty"`
+	// Forged is the first batch with a false signature on a frame, whose writes may not be that key's.
+	Forged *follow.Fault `json:"forged,omitempty"`
 }
 
 // Replayed is a shard's batches between two times.
 type Replayed struct {
-	Shard uint16    `json:"shard"`
-	From  time.Time `json:"from"`
-	To    time.Time `json:"to"`
+	Shard uint16 `json:"shard"`
+	follow.Run
 }
 
 // Write is an entry with its record, or with the Once id that it spent.
@@ -39,27 +42,9 @@ type Write struct {
 // ByKey returns the last writes of the authors that key stands for, or all if last is zero.
 func ByKey(ctx context.Context, scope follow.Scope, key string, period Period, last int) (*Writes, error) {
 	shards := make([]Writes, len(scope.File.Shards))
-	group, ctx := errgroup.WithContext(ctx)
+	group, walking := errgroup.WithContext(ctx)
 	for shard := range uint16(len(shards)) {
-		group.Go(func() error {
-			w, before := &shards[shard], uint64(0)
-			_, err := scope.Steps(ctx, shard, func(step *follow.Step) error {
-				at := step.Time(scope.File)
-				if step.Header.Index != before+1 || before == 0 {
-					w.Replayed = append(w.Replayed, Replayed{shard, at, at})
-				}
-				before, w.Replayed[len(w.Replayed)-1].To = step.Header.Index, at
-				if period.over(at) {
-					return follow.ErrEnough
-				}
-				if period.has(at) {
-					w.add(scope, step, key)
-					w.Writes = newest(w.Writes, last)
-				}
-				return nil
-			})
-			return err
-		})
+		group.Go(func() error { return shards[shard].read(walking, scope, shard, key, period, last) })
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
@@ -67,10 +52,46 @@ func ByKey(ctx context.Context, scope follow.Scope, key string, period Period, l
 	all := &Writes{Replayed: []Replayed{}, Writes: []Write{}}
 	for _, w := range shards {
 		all.Replayed, all.Writes, all.Total = append(all.Replayed, w.Replayed...), append(all.Writes, w.Writes...), all.Total+w.Total
+		all.Stalled, all.Forged = append(all.Stalled, w.Stalled...), cmp.Or(all.Forged, w.Forged)
+	}
+	var entries []*Entry
+	for i := range all.Writes {
+		entries = append(entries, &all.Writes[i].Entry)
+	}
+	if err := dateByDecisions(ctx, scope, entries); err != nil {
+		return nil, err
 	}
 	slices.SortStableFunc(all.Writes, func(a, b Write) int { return a.Time.Compare(b.Time) })
 	all.Writes = newest(all.Writes, last)
 	return all, nil
+}
+
+func (w *Writes) read(ctx context.Context, scope follow.Scope, shard uint16, key string, period Period, last int) error {
+	var open pins
+	over := false
+	scope.Begin = func(l *ledger.Ledger) { open = openPins(l) }
+	walked, err := scope.Steps(ctx, shard, func(step *follow.Step) error {
+		if over = period.over(step); over {
+			return follow.ErrEnough
+		}
+		if step.Latest.Before(period.From) && shard == 0 { // which has no pins to note
+			return nil
+		}
+		steps := stepsBy(step, key)
+		if period.has(step.When) {
+			w.add(step, steps, open)
+			w.Writes = newest(w.Writes, last)
+		}
+		open.note(step, steps)
+		return nil
+	})
+	for _, run := range walked.Runs {
+		w.Replayed = append(w.Replayed, Replayed{shard, run})
+	}
+	if w.Forged = walked.Forged; scope.Member != nil && !walked.Current && !over {
+		w.Stalled = []uint16{shard}
+	}
+	return err
 }
 
 func newest(writes []Write, n int) []Write {
@@ -80,20 +101,24 @@ func newest(writes []Write, n int) []Write {
 	return writes[max(0, len(writes)-n):]
 }
 
-func (w *Writes) add(scope follow.Scope, step *follow.Step, key string) {
+// stepsBy returns the batch's steps of the authors that key stands for.
+func stepsBy(step *follow.Step, key string) []ledger.Step {
 	sessions := map[wire.SessionID]bool{}
 	for i := range step.Result.Parts {
 		if id := step.Result.Parts[i].Session; follow.AuthorOf(step.Ledger, id).Is(key) {
 			sessions[id] = true
 		}
 	}
-	var steps []ledger.Step
-	if len(sessions) > 0 {
-		steps = step.Ledger.Steps(nil)
+	if len(sessions) == 0 {
+		return nil
 	}
+	return slices.DeleteFunc(step.Ledger.Steps(nil), func(e ledger.Step) bool { return !sessions[e.Session] })
+}
+
+func (w *Writes) add(step *follow.Step, steps []ledger.Step, open pins) {
 	for i := range steps {
-		if e := &steps[i]; e.Kind.Writes() && sessions[e.Session] {
-			write := Write{Shard: step.Header.Shard, Record: string(e.Name), Entry: newEntry(scope.File, step, e)}
+		if e := &steps[i]; e.Kind.Writes() {
+			write := Write{Shard: step.Header.Shard, Record: string(e.Name), Entry: open.entry(step, e)}
 			if wire.IsOnce(e.Name) {
 				write.Record, write.Job = "", string(e.Name[1:])
 			}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
@@ -21,6 +22,8 @@ type tracer struct {
 	name   []byte
 	ledger *ledger.Ledger
 	last   wire.Entry
+	pins   pins
+	ended  bool // the period has
 	// unmet has the proof's entries for the record that the replay has not met yet.
 	unmet []wire.Shown
 }
@@ -43,7 +46,7 @@ func (t *tracer) expect() error {
 func (t *tracer) replay(ctx context.Context, l *ledger.Ledger, source follow.Source, until uint64) error {
 	if l != t.ledger {
 		record, _ := l.Record(t.name)
-		t.ledger, t.last = l, record.Entry
+		t.ledger, t.last, t.pins = l, record.Entry, openPins(l)
 		t.Spans = append(t.Spans, Span{From: l.Tip().Index + 1, To: l.Tip().Index, Version: record.After.Version})
 	}
 	r := follow.NewReplay(ctx, t.File, t.Shard, l, source)
@@ -57,7 +60,7 @@ func (t *tracer) replay(ctx context.Context, l *ledger.Ledger, source follow.Sou
 			return err
 		}
 		t.Forged = cmp.Or(t.Forged, step.Forged)
-		t.Spans[len(t.Spans)-1].To = step.Header.Index
+		t.reach(step.Header.Index, step.Latest)
 		if err := t.take(step); err != nil {
 			return err
 		}
@@ -65,24 +68,33 @@ func (t *tracer) replay(ctx context.Context, l *ledger.Ledger, source follow.Sou
 		if t.Fault != nil && len(t.unmet) == 0 {
 			return t.Fault
 		}
-		if step.EndsStretch() && len(t.unmet) == 0 && t.over(step.Time(t.File)) {
+		if step.EndsStretch() && len(t.unmet) == 0 && t.over(step) {
+			t.ended = true
 			return follow.ErrEnough
 		}
 	}
 	return nil
 }
 
+func (t *tracer) reach(batch uint64, latest time.Time) {
+	if t.Spans[len(t.Spans)-1].To = batch; batch == t.Spans[0].From {
+		t.Began = latest
+	}
+}
+
 // take checks the batch's entries for the record one by one, as a holder would.
 func (t *tracer) take(step *follow.Step) error {
-	for _, e := range t.ledger.Steps(t.name) {
+	steps := t.ledger.Steps(t.name)
+	for _, e := range steps {
 		if err := t.follows(&e.Entry); err != nil {
 			return fmt.Errorf("batch %d, ticket %d: %w", step.Header.Index, e.Ticket, err)
 		}
-		entry := newEntry(t.File, step, &e)
+		entry := t.pins.entry(step, &e)
 		entry.Why, entry.Disputed, t.last = why(t.ledger, &t.last, &e), t.Fault != nil, e.Entry
 		t.keep(entry)
 		t.unmet = slices.DeleteFunc(t.unmet, func(s wire.Shown) bool { return s.Entry == e.Entry && s.Stamp.Session == e.Session })
 	}
+	t.pins.note(step, steps)
 	i := slices.IndexFunc(t.unmet, func(s wire.Shown) bool { return s.Header.Index == step.Header.Index })
 	if i < 0 {
 		return nil
@@ -124,7 +136,7 @@ func (t *tracer) refute(s *wire.Shown) {
 }
 
 func (t *tracer) keep(e Entry) {
-	if t.has(e.Time) {
+	if t.has(e.when()) {
 		t.Entries, t.Total = append(t.Entries, e), t.Total+1
 		t.trim(t.Last)
 	}

@@ -1,0 +1,212 @@
+package follow_test
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/core/ledger"
+	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/lock"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+	"github.com/lockledger/lockledger/internal/tools/follow"
+	"github.com/lockledger/lockledger/internal/tools/follow/followtest"
+)
+
+const tick = 50 * time.Millisecond
+
+// timeline is one shard's archive, in which each batch counts x up, and each witness has a clock of its own.
+type timeline struct {
+	*lt.Log
+	worker *lt.Client
+	now    int64            // the true time
+	off    [3]time.Duration // each clock's error
+	// signers countersign, and only tellers give the archive their times.
+	signers, tellers []int
+	x                int
+	settles          *wire.Settlement
+	stretches        followtest.Source
+	open             *follow.Stretch
+}
+
+func newTimeline(t *testing.T) *timeline {
+	l := lt.New(t, cluster.Generate(1, 3, 1, 1))
+	return &timeline{Log: l, worker: l.Worker(1), now: l.Now, signers: []int{0, 1}, tellers: []int{0, 1, 2}, stretches: followtest.Source{followtest.Stretch(l, 1, 2)}}
+}
+
+// write adds a batch, which has no certificate of its own.
+func (l *timeline) write() {
+	l.now, l.x = l.now+int64(tick), l.x+1
+	op := uint64(l.x)
+	l.Append(wire.Body{Settles: l.settles, Frames: []wire.Frame{l.worker.Frame(lt.Acquire(op, lock.Exclusive, "x"), lt.Commit(op, strconv.Itoa(l.x)))}})
+	s := followtest.Stretch(l.Log, len(l.Batches), len(l.Batches))
+	for _, n := range l.tellers {
+		followtest.Time(l.Log, s, n, func(uint64) wire.Handled { return wire.Handled{Seen: l.now + int64(l.off[n])} })
+	}
+	if l.settles = nil; l.open != nil {
+		s.Batches, s.Times = append(l.open.Batches, s.Batches...), append(l.open.Times, s.Times...)
+	}
+	l.open = s
+}
+
+// run adds certified batches, and returns a moment just after the last, with the count by then.
+func (l *timeline) run(d time.Duration) (time.Time, int) {
+	for ; d > 0; d -= tick {
+		l.write()
+		l.settles = &wire.Settlement{Position: l.Ledger.Tip(), Certificate: wire.Certificate{Epoch: 1}}
+		for _, n := range l.signers {
+			l.Now = l.now + int64(l.off[n])
+			l.settles.Certificate.Add(l.Countersign(n, 1, l.Ledger.Tip().Hash))
+		}
+		l.open.Settlement = *l.settles
+		l.stretches, l.open = append(l.stretches, l.open), nil
+	}
+	return time.Unix(0, l.now).Add(tick / 2), l.x
+}
+
+func (l *timeline) shift(d time.Duration) { l.off = [3]time.Duration{d, d, d} }
+
+// wait is an outage. It returns a moment in the middle of it.
+func (l *timeline) wait(d time.Duration) (time.Time, int) {
+	l.now += int64(d)
+	return time.Unix(0, l.now).Add(-d / 2), l.x
+}
+
+func (l *timeline) until(t *testing.T, moment time.Time) (int, error) {
+	cut, err := follow.CutAt(t.Context(), l.File, []*ledger.Ledger{ledger.New(l.File, 0)}, nil,
+		func(uint16, uint64) (follow.Source, error) { return new(l.stretches), nil }, moment)
+	if err != nil {
+		return 0, err
+	}
+	r, _ := cut.Ledgers[0].Record([]byte("x"))
+	return strconv.Atoi(string(r.Value))
+}
+
+func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
+	const refused = -1
+	type story func(l *timeline) (moment time.Time, want int)
+	stories := map[string]story{
+		"one witness has a time for the last batch before an outage": func(l *timeline) (time.Time, int) {
+			l.run(time.Second)
+			l.tellers = []int{1}
+			l.write()
+			return l.wait(4 * time.Second)
+		},
+		"none has": func(l *timeline) (time.Time, int) {
+			l.run(time.Second)
+			l.tellers = nil
+			l.write()
+			moment, _ := l.wait(4 * time.Second)
+			return moment, refused
+		},
+		"one witness is down, and another is held up": func(l *timeline) (time.Time, int) {
+			l.tellers = []int{0, 1}
+			l.run(time.Second)
+			l.off[1] = 5 * time.Second
+			l.run(tick)
+			l.off[1] = 0
+			return l.wait(5 * time.Second)
+		},
+		"the only two clocks have never agreed": func(l *timeline) (time.Time, int) {
+			l.tellers, l.off[1] = []int{0, 1}, 3*time.Second
+			l.stretches[0] = followtest.Stretch(l.Log, 1, 1)
+			l.stretches[0].Settlement.Certificate = wire.Certificate{Epoch: 1}
+			for n := range 2 {
+				l.Now = l.now + int64(l.off[n])
+				l.stretches[0].Settlement.Certificate.Add(l.Countersign(n, 1, l.Batches[0].Position().Hash))
+			}
+			l.open = followtest.Stretch(l.Log, 2, 2)
+			moment, _ := l.run(4 * time.Second)
+			return moment, refused
+		},
+		"the clocks are set back over the moment for good": func(l *timeline) (time.Time, int) {
+			moment, _ := l.run(time.Second)
+			l.run(time.Second)
+			l.shift(-3 * time.Second)
+			return moment, refused
+		},
+		"the clocks fall behind after the moment, and are put right": func(l *timeline) (time.Time, int) {
+			moment, x := l.run(time.Second)
+			l.run(time.Second)
+			l.shift(-time.Hour)
+			l.run(time.Second)
+			l.shift(0)
+			return moment, x
+		},
+	}
+	for _, d := range []time.Duration{4 * time.Second, 24 * time.Hour} {
+		stories[fmt.Sprint("the clocks were twice ahead by ", d)] = func(l *timeline) (time.Time, int) {
+			for range 2 {
+				l.run(time.Second)
+				l.shift(d)
+				l.run(time.Second)
+				l.shift(0)
+			}
+			return l.run(time.Second)
+		}
+	}
+	for _, d := range []time.Duration{-20 * time.Second, -300 * time.Millisecond, 300 * time.Millisecond, 20 * time.Second} {
+		stories[fmt.Sprint("a clock is off by ", d, ", and then a witness goes down")] = func(l *timeline) (time.Time, int) {
+			l.off[1] = d
+			l.run(time.Second)
+			l.tellers = []int{0, 1}
+			return l.run(time.Second)
+		}
+		stories[fmt.Sprint("a witness is down, and then a clock jumps by ", d)] = func(l *timeline) (time.Time, int) {
+			l.tellers = []int{0, 1}
+			l.run(time.Second)
+			l.off[1] = d
+			return l.run(time.Second)
+		}
+	}
+	for name, story := range stories {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := newTimeline(t)
+			moment, want := story(l)
+			l.run(4 * time.Second)
+			got, err := l.until(t, moment)
+			if want == refused && (err == nil || !strings.Contains(err.Error(), "give a moment")) || want != refused && (err != nil || got != want) {
+				t.Errorf("the cut has %d writes, not %d (%v)", got, want, err)
+			}
+		})
+	}
+}
+
+func TestAStepIsNotPastAMomentByAJump(t *testing.T) {
+	l := newTimeline(t)
+	l.run(time.Second)
+	l.shift(time.Hour)
+	l.run(time.Second)
+	l.shift(0)
+	moment, x := l.run(time.Second)
+	l.run(time.Second)
+	r := follow.NewReplay(t.Context(), l.File, 0, ledger.New(l.File, 0), &l.stretches)
+	defer r.Close()
+	for batch := 1; ; batch++ {
+		step, err := r.Step()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if step.Past(moment) {
+			if writes := batch - 2; writes <= x || writes > x+3 {
+				t.Errorf("write %d is past a moment after write %d", writes, x)
+			}
+			return
+		}
+	}
+}
+
+func TestACutIsDatedByClocksThatWerePutRight(t *testing.T) {
+	b := followtest.NewBank(t)
+	d := b.Disks[0]
+	d.Wait(24 * time.Hour)
+	d.Wait(-24 * time.Hour)
+	b.Show()
+	if got := take(t, b, 3).Time; got.UnixNano() != d.Now {
+		t.Errorf("it is as of %v", got)
+	}
+}

@@ -1,0 +1,114 @@
+package follow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+)
+
+// This file finds where one shard's log passes a moment. Clocks that jump can make it do so more than once.
+
+// jump is a long step of the witnesses' time, up to a batch.
+type jump struct {
+	batch    uint64
+	from, to int64
+	// undone is set for a leap and a later fall of the same size.
+	undone bool
+}
+
+func (j *jump) size() int64 { return between(j.from, j.to).width() }
+
+// mirrors allows for the time that truly passed during each of the two.
+func (j *jump) mirrors(o *jump) bool {
+	return !j.undone && between(j.size(), o.size()).width() <= 2*longStep
+}
+
+// crossings is what a whole log says about a moment.
+type crossings struct {
+	moment int64
+	// cuts has the last batch before each crossing, and falls the steps back over the moment that follow them.
+	cuts  []uint64
+	falls []*jump
+	leaps []*jump
+	last  int64
+	// calm is how long the log has run on since the last crossing, in short steps.
+	calm int64
+	// doubt is why a batch may be on either side.
+	doubt error
+}
+
+func (c *crossings) crossed() bool { return len(c.cuts) > len(c.falls) }
+
+// add takes a batch that may be from the moment on for one that is.
+func (c *crossings) add(batch uint64, when span, busy bool) {
+	if busy && c.doubt == nil && when.earliest < c.moment && c.moment <= when.latest && when.width() > longStep {
+		c.doubt = fmt.Errorf("the witnesses' times do not show whether batch %d is before that moment, but only that it is from between %s and %s; "+
+			"give a moment at which their clocks agreed", batch, stamp(when.earliest), stamp(when.latest))
+	}
+	switch j := (&jump{batch: batch, from: c.last, to: when.latest}); {
+	case c.last == 0:
+	case j.size() <= longStep:
+		c.calm += j.to - j.from
+	case j.to > j.from:
+		c.leaps = append(c.leaps, j)
+	default:
+		for _, leap := range slices.Backward(c.leaps) {
+			if leap.mirrors(j) {
+				leap.undone, j.undone = true, true
+				break
+			}
+		}
+		if c.crossed() && j.to < c.moment {
+			c.falls = append(c.falls, j)
+		}
+	}
+	if c.last = when.latest; !c.crossed() && when.latest >= c.moment {
+		c.cuts, c.calm = append(c.cuts, batch-1), 0
+	}
+}
+
+// cut passes over a crossing by clocks that leapt ahead and fell back, and keeps one after which they fell behind and leapt back.
+func (c *crossings) cut() (uint64, error) {
+	if c.doubt != nil {
+		return 0, c.doubt
+	}
+	for i, fall := range c.falls {
+		wentBehind := slices.ContainsFunc(c.leaps, func(leap *jump) bool { return leap.batch > fall.batch && leap.mirrors(fall) })
+		if wentBehind == fall.undone {
+			return 0, fmt.Errorf("the witnesses' clocks passed that moment after batch %d, but were set back from %s to %s at batch %d, and nothing shows which was right; "+
+				"give a moment outside those times", c.cuts[i], stamp(fall.from), stamp(fall.to), fall.batch)
+		} else if wentBehind {
+			return c.cuts[i], nil
+		}
+	}
+	if !c.crossed() {
+		return 0, fmt.Errorf("the archive ends, or has a gap, at %s", stamp(c.last))
+	}
+	return c.cuts[len(c.falls)], nil
+}
+
+func stamp(t int64) string { return time.Unix(0, t).UTC().Format(time.RFC3339Nano) }
+
+// lastBefore returns the last batch before a moment. It reads the log to its end, where the scan then stands.
+func (s *scan) lastBefore(ctx context.Context, moment time.Time) (uint64, error) {
+	c, start := crossings{moment: moment.UnixNano(), last: s.dater.before}, s.at
+	for {
+		b, when, err := s.next(ctx)
+		if err == nil {
+			c.add(b.Header.Index, when, len(b.Parsed.Frames) > 0)
+			continue
+		}
+		// Damage well after the moment is only an earlier end.
+		if ctx.Err() != nil || !errors.Is(err, io.EOF) && (!c.crossed() || c.calm < longStep) {
+			return 0, err
+		}
+		cut, err := c.cut()
+		if err == nil && cut == start {
+			err = errors.New("the backup is not from before that moment; give an older one")
+		}
+		return cut, err
+	}
+}

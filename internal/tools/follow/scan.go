@@ -1,0 +1,48 @@
+package follow
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/lockledger/lockledger/internal/core/replica"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+)
+
+// scan reads a shard's certified batches without replaying them.
+type scan struct {
+	file   *cluster.File
+	shard  uint16
+	source Source
+	dater  *dater
+	at     uint64 // the last batch given
+	rest   []*replica.Batch
+	spans  []span
+}
+
+func newScan(file *cluster.File, logs Logs, shard uint16, after uint64, before int64) (*scan, error) {
+	source, err := logs(shard, after)
+	return &scan{file: file, shard: shard, source: source, dater: newDater(file.Shards[shard].Quorum(), before), at: after}, err
+}
+
+func (s *scan) next(ctx context.Context) (*replica.Batch, span, error) {
+	for {
+		if len(s.rest) == 0 {
+			stretch, err := s.source.Next(ctx)
+			if err == nil {
+				err = stretch.certified(s.file, s.shard)
+			}
+			if err != nil {
+				return nil, span{}, err
+			}
+			s.rest, s.spans = stretch.Batches, s.dater.date(stretch)
+		}
+		b, when := s.rest[0], s.spans[0]
+		s.rest, s.spans = s.rest[1:], s.spans[1:]
+		if b.Header.Index > s.at+1 {
+			return nil, span{}, fmt.Errorf("batch %d does not follow batch %d", b.Header.Index, s.at)
+		} else if b.Header.Index > s.at {
+			s.at++
+			return b, when, nil
+		}
+	}
+}

@@ -1,0 +1,191 @@
+package follow
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file dates batches. Nothing else turns the witnesses' times into a batch's.
+
+const (
+	// Clocks that are this close agree. It is above the time between two certificates of an idle shard.
+	near = int64(100 * time.Millisecond)
+	// A longer step from one batch to the next is an outage or a jump of the clocks.
+	longStep = int64(time.Second)
+)
+
+// When bounds the time at which the witnesses saw a batch. The two ends differ if no
+// witness has a time for it, or if their clocks disagree and nothing shows which is right.
+type When struct{ Earliest, Latest time.Time }
+
+// span is a When in Unix nanoseconds. Zero is unknown.
+type span struct{ earliest, latest int64 }
+
+func between(a, b int64) span { return span{min(a, b), max(a, b)} }
+func (s span) width() int64   { return s.latest - s.earliest }
+func (s span) when() When     { return When{time.Unix(0, s.earliest).UTC(), time.Unix(0, s.latest).UTC()} }
+
+// clocks has a time by the number of a witness.
+type clocks map[int]int64
+
+// dater dates one shard's stretches, in order. It learns from batches that a majority
+// agrees on whose clock is wrong, for those that fewer witnesses have seen.
+type dater struct {
+	quorum int
+	before int64  // the earliest time of the last batch that had one
+	last   clocks // the times of the last that had a quorum's
+	astray map[int]bool
+	logged int64 // the highest time in the last certificate in the log
+	// differ is set once a witness has seen a certificate before it was signed. Until then,
+	// times that lie far apart only show that a witness was held up.
+	differ bool
+}
+
+func newDater(quorum int, before int64) *dater {
+	return &dater{quorum: quorum, before: before, astray: map[int]bool{}}
+}
+
+// clocks returns all the times that there are for each batch.
+func (s *Stretch) clocks() []clocks {
+	all := make([]clocks, len(s.Batches))
+	for i := range all {
+		all[i] = clocks{}
+		for n, h := range s.Dates(i) {
+			if h.Seen != 0 {
+				all[i][n] = h.Seen
+			}
+		}
+	}
+	// A countersignature comes second, since a leader can have an old batch countersigned again.
+	add := func(settles *wire.Settlement) {
+		if settles == nil {
+			return
+		}
+		if i := settles.Position.Index - s.Batches[0].Position.Index; i < uint64(len(all)) {
+			for _, signer := range settles.Certificate.Signers {
+				if n := int(signer.Witness); all[i][n] == 0 && signer.Seen != 0 {
+					all[i][n] = signer.Seen
+				}
+			}
+		}
+	}
+	for _, b := range s.Batches {
+		add(b.Parsed.Settles)
+	}
+	add(&s.Settlement)
+	return all
+}
+
+func (d *dater) date(s *Stretch) []span {
+	spans, few := make([]span, len(s.Batches)), make([][]int64, len(s.Batches))
+	for i, times := range s.clocks() {
+		if settles := s.Batches[i].Parsed.Settles; settles != nil {
+			d.logged = 0
+			for _, signer := range settles.Certificate.Signers {
+				d.logged = max(d.logged, signer.Seen)
+			}
+		}
+		if len(times) >= d.quorum {
+			spans[i] = d.byQuorum(times)
+		} else {
+			few[i] = d.trusted(times)
+		}
+	}
+	// The rest lie between their neighbours: at a time that a witness gives, if that fits.
+	d.fill(spans, func(i int, bounds span) span {
+		for _, t := range few[i] {
+			if bounds.earliest-near <= t && t <= bounds.latest+near {
+				return span{t, t}
+			}
+		}
+		return span{}
+	})
+	d.before = d.fill(spans, func(_ int, bounds span) span { return bounds })
+	return spans
+}
+
+// fill offers each unknown span the bounds that the known ones give. It returns the earliest time of the last known.
+func (d *dater) fill(spans []span, choose func(i int, bounds span) span) int64 {
+	before := d.before
+	for i := 0; i < len(spans); i++ {
+		next := i
+		for next < len(spans) && spans[next] == (span{}) {
+			next++
+		}
+		bounds := span{before, before} // only a log's tail has no certificate after it
+		if next < len(spans) {
+			bounds, before = between(before, spans[next].latest), spans[next].earliest
+		}
+		if bounds.earliest == 0 { // the log has just begun
+			bounds.earliest = bounds.latest
+		}
+		for ; i < next; i++ {
+			spans[i] = choose(i, bounds)
+		}
+	}
+	return before
+}
+
+// byQuorum bounds the middle time of all witnesses, which a minority can neither raise nor lower. Where the
+// clocks are sound it takes the lower bound, which is after the batch's requests were sent and before any was answered.
+func (d *dater) byQuorum(times clocks) span {
+	sorted := slices.Sorted(maps.Values(times))
+	middle := between(sorted[len(sorted)-d.quorum], sorted[d.quorum-1])
+	defer func() { d.last = times }()
+	if middle.width() <= near {
+		for n, t := range times {
+			d.astray[n] = t < middle.earliest-near || t > middle.latest+near
+		}
+		d.differ = false
+		return span{middle.earliest, middle.earliest}
+	}
+	d.noteJumps(times)
+	d.differ = d.differ || sorted[0] < d.logged-near
+	if rest := d.trusted(times); len(rest) > 0 && rest[len(rest)-1]-rest[0] <= near {
+		return span{rest[0], rest[0]}
+	} else if !d.differ {
+		return span{middle.earliest, middle.earliest}
+	}
+	return middle
+}
+
+// noteJumps marks a clock that has moved since the last batch while another ran on evenly, if they agreed then.
+func (d *dater) noteJumps(times clocks) {
+	steps, even, from := clocks{}, longStep+1, int64(0)
+	for _, n := range slices.Sorted(maps.Keys(times)) {
+		if was, ok := d.last[n]; ok {
+			if steps[n] = times[n] - was; steps[n] >= 0 && steps[n] < even {
+				even, from = steps[n], was
+			}
+		}
+	}
+	for n, step := range steps {
+		if even <= longStep && between(step, even).width() > near && between(d.last[n], from).width() <= near {
+			d.astray[n] = true
+		}
+	}
+}
+
+// trusted returns the times of the witnesses that are not astray, lowest first.
+func (d *dater) trusted(times clocks) (rest []int64) {
+	for n, t := range times {
+		if !d.astray[n] {
+			rest = append(rest, t)
+		}
+	}
+	slices.Sort(rest)
+	return rest
+}
+
+// lead is how far the clocks may be ahead: their long steps forward, less the steps back since.
+type lead struct{ last, ahead int64 }
+
+func (l *lead) add(t int64) {
+	if step := t - l.last; l.last != 0 && (step > longStep || step < -longStep) {
+		l.ahead = max(0, l.ahead+step)
+	}
+	l.last = t
+}

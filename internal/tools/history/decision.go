@@ -1,0 +1,108 @@
+package history
+
+import (
+	"context"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/core/ledger"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+	"github.com/lockledger/lockledger/internal/tools/follow"
+)
+
+// A transfer happens when its home shard decides it, and a restore to any later moment has all its
+// writes. The other shards write a round or a whole lease later, so this file dates those writes by the decision.
+
+// pin is a request that another shard decides.
+type pin struct {
+	home wire.Ref
+	// granted is before the decision. It is zero if that was before the replay.
+	granted time.Time
+}
+
+// pins has the open ones that matter, by their session and operation.
+type pins map[wire.Ref]*pin
+
+func openPins(l *ledger.Ledger) pins {
+	p := pins{}
+	for ref, home := range l.Pins {
+		p[ref] = &pin{home: home}
+	}
+	return p
+}
+
+func refOf(step *follow.Step, e *ledger.Step) wire.Ref {
+	return wire.Ref{Shard: step.Header.Shard, Session: e.Session, Op: e.Op}
+}
+
+func (p pins) entry(step *follow.Step, e *ledger.Step) Entry {
+	entry := newEntry(step, e)
+	if e.Kind.Writes() {
+		entry.pin = p[refOf(step, e)]
+	}
+	return entry
+}
+
+// note comes after the entries of a batch's steps have been made.
+func (p pins) note(step *follow.Step, steps []ledger.Step) {
+	for i := range steps {
+		ref := refOf(step, &steps[i])
+		if home, open := step.Ledger.Home(ref); open {
+			p[ref] = &pin{home, step.Earliest}
+		} else {
+			delete(p, ref)
+		}
+	}
+}
+
+// dateByDecisions replays the homes of the entries that have one. If a decision cannot be read, the time is left in doubt.
+func dateByDecisions(ctx context.Context, scope follow.Scope, entries []*Entry) error {
+	homes := map[uint16]map[wire.Ref][]*Entry{}
+	for _, e := range entries {
+		if e.pin == nil {
+			continue
+		}
+		if homes[e.pin.home.Shard] == nil {
+			homes[e.pin.home.Shard] = map[wire.Ref][]*Entry{}
+		}
+		homes[e.pin.home.Shard][e.pin.home] = append(homes[e.pin.home.Shard][e.pin.home], e)
+	}
+	for shard, wanted := range homes {
+		// A home that is down or damaged must not hide the history of another shard.
+		_, _ = scope.Steps(ctx, shard, func(step *follow.Step) error { return decisions(step, wanted) })
+		for _, writes := range wanted {
+			for _, e := range writes {
+				if granted := e.pin.granted; !granted.IsZero() && granted.Before(e.Time) {
+					e.date(follow.When{Earliest: granted, Latest: e.when().Latest})
+				} else {
+					e.OrEarlier = granted.IsZero()
+				}
+			}
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// decisions dates the writes that a batch decides, and takes them from those wanted.
+func decisions(step *follow.Step, wanted map[wire.Ref][]*Entry) error {
+	var op wire.Op
+	for i := range step.Result.Frames {
+		frame := &step.Result.Frames[i]
+		_ = op.ReadEach(frame.Ops, func() bool { // nonsense was never run
+			home := wire.Ref{Shard: step.Header.Shard, Session: frame.Session, Op: op.Number}
+			if op.Verb != wire.Decide || !step.Ledger.Decided(home) {
+				return true
+			}
+			for _, e := range wanted[home] {
+				if step.Earliest.Before(e.Time) { // or else this shard's clocks are ahead
+					e.date(step.When)
+				}
+			}
+			delete(wanted, home)
+			return true
+		})
+	}
+	if len(wanted) == 0 {
+		return follow.ErrEnough
+	}
+	return nil
+}

@@ -1,0 +1,86 @@
+package history_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/core/ledger"
+	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/lock"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+	"github.com/lockledger/lockledger/internal/tools/follow"
+	"github.com/lockledger/lockledger/internal/tools/follow/followtest"
+	"github.com/lockledger/lockledger/internal/tools/history"
+)
+
+// shards is an archive of several, in which one may be lost.
+type shards []*lt.Log
+
+func (s shards) Runs(shard uint16, f func(*ledger.Ledger, follow.Source) error) error {
+	if s[shard] == nil {
+		return errors.New("it is lost")
+	}
+	return followtest.Whole{Log: s[shard]}.Runs(shard, f)
+}
+
+func TestATransfersWritesAreDatedByItsDecision(t *testing.T) {
+	b := followtest.NewBank(t)
+	var steps []time.Time
+	b.Transfer(func(shard int) {
+		steps = append(steps, time.Unix(0, b.Disks[shard].Now).UTC())
+		for _, d := range b.Disks {
+			d.Stamp()
+			d.Now += int64(time.Second)
+		}
+	})
+	granted, decided, written := steps[1], steps[2], steps[3]
+	both := shards{b.Disks[0].Log, b.Disks[1].Log}
+	w, err := history.ByKey(t.Context(), follow.Scope{File: b.File, Archive: both}, b.Client(cluster.Worker, 0).Credential.Key.String(), history.Period{}, 2)
+	if err != nil || !w.Writes[0].Time.Equal(decided) || !w.Writes[1].Time.Equal(decided) {
+		t.Errorf("decided at %v, but %+v (%v)", decided, w, err)
+	}
+	for _, c := range []struct {
+		archive shards
+		want    follow.When
+	}{{both, follow.When{Earliest: decided}}, {shards{nil, both[1]}, follow.When{Earliest: granted, Latest: written}}} {
+		h, err := history.Read(t.Context(), history.Query{Name: b.Names[1], File: b.File, Archive: c.archive, Last: 1})
+		if err != nil || !h.Entries[0].Time.Equal(c.want.Earliest) || !h.Entries[0].Latest.Equal(c.want.Latest) {
+			t.Errorf("want %+v, but %+v (%v)", c.want, h, err)
+		}
+	}
+}
+
+func TestAWriteAfterAnOutageIsNotDatedBeforeIt(t *testing.T) {
+	for _, told := range []bool{true, false} {
+		l := lt.New(t, cluster.Generate(1, 3, 1, 1))
+		began, before := time.Unix(0, l.Now), followtest.Stretch(l, 1, 2)
+		l.Now += int64(6 * time.Second)
+		called := time.Unix(0, l.Now)
+		l.Append(wire.Body{Frames: []wire.Frame{l.Worker(1).Frame(lt.Acquire(1, lock.Exclusive, "x"), lt.Commit(1, "v"))}})
+		l.Append(wire.Body{})
+		after, want := followtest.Stretch(l, 3, 4), follow.When{Earliest: began, Latest: called}
+		if told {
+			followtest.Time(l, after, 2, func(uint64) wire.Handled { return wire.Handled{Seen: l.Now} })
+			want = follow.When{Earliest: called}
+		}
+		h, err := history.Read(t.Context(), history.Query{
+			Name: "x", File: l.File, Period: history.Period{From: called}, Archive: followtest.Whole{Log: l, Stretches: followtest.Source{before, after}},
+		})
+		if err != nil || h.Total != 2 || !h.Entries[1].Time.Equal(want.Earliest) || !h.Entries[1].Latest.Equal(want.Latest) {
+			t.Errorf("want %+v, but %+v (%v)", want, h, err)
+		}
+	}
+}
+
+func TestAKeysHistoryReportsAForgery(t *testing.T) {
+	l := lt.New(t, cluster.Generate(1, 3, 1, 1))
+	frame := l.Worker(1).Frame(lt.Acquire(1, lock.Exclusive, "x"), lt.Commit(1, "v"))
+	frame.Signature[40] ^= 1
+	l.Stamp(frame)
+	w, err := history.ByKey(t.Context(), follow.Scope{File: l.File, Archive: shards{l}}, l.Client(cluster.Worker, 0).Credential.Key.String(), history.Period{}, 0)
+	if err != nil || w.Forged == nil || w.Forged.Batch != 3 {
+		t.Errorf("%+v (%v)", w, err)
+	}
+}
