@@ -194,3 +194,6 @@ func auditArchive(ctx context.Context, a *audit.Audit, dir string, file *cluster
 	}
 	return a.Archive(ctx, opened.Since(from), member)
 }
+
+// heededSignal is true with --follow, for which Ctrl-C asks for the report.
+func (c *auditCommand) heededSignal() bool { return c.Follow }

@@ -3,12 +3,9 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 
-	"github.com/lockledger/lockledger/internal/base/durable"
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -82,23 +79,16 @@ func (c *enrolCommand) Run() error {
 }
 
 // issue notes a client's role in the owner's directory, and refuses to lower it.
-// Each incarnation has its own notes, since a restore voids all certificates.
 func (c *enrolCommand) issue(f *cluster.File, owner *sig.PrivateKey, role cluster.Role) error {
-	note := filepath.Join(c.Owner, fmt.Sprint("enrolled-", f.Incarnation), c.Key.String())
-	text, err := os.ReadFile(note)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if has, err := ownerdir.Role(c.Owner, f, c.Key); err != nil {
 		return err
-	}
-	if has, err := cluster.ParseRole(strings.TrimSpace(string(text))); err == nil && has > role {
+	} else if has > role {
 		return fmt.Errorf("this key has the role %s, which a new certificate would not cancel; bar it with `lockledger revoke`, and enrol a new key", has)
 	}
 	if err := profiles.Issue(f, c.Out, owner, c.Key, role); err != nil || !role.IsClient() {
 		return err
 	}
-	if err := durable.MakeDir(filepath.Dir(note)); err != nil {
-		return err
-	}
-	return durable.WriteFile(note, fmt.Appendln(nil, role), 0o600)
+	return ownerdir.NoteRole(c.Owner, f, c.Key, role)
 }
 
 // addCoordinator appends, since the log knows coordinators by position. The

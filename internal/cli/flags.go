@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"reflect"
 
 	"github.com/alecthomas/kong"
 
@@ -42,6 +43,14 @@ type verbatim string
 func (v *verbatim) Decode(ctx *kong.DecodeContext) error {
 	token, err := ctx.Scan.PopValue("value")
 	*v = verbatim(fmt.Sprint(token.Value))
+	return err
+}
+
+// keepBytes reads every other string in that way too, such as a file's name.
+func keepBytes(ctx *kong.DecodeContext, target reflect.Value) error {
+	var v verbatim
+	err := v.Decode(ctx)
+	target.SetString(string(v))
 	return err
 }
 

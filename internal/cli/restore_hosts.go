@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/lockledger/lockledger/internal/base/durable"
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/host/node"
 	"github.com/lockledger/lockledger/internal/host/profiles"
@@ -35,18 +36,24 @@ func (c *restoreCommand) hosts(b *backup.Backup, owner *sig.PrivateKey, known *o
 		return err
 	}
 	f.Sign(owner)
+	if _, err := f.Marshal(); err != nil { // which checks it, before anything is changed
+		return err
+	}
 	for _, n := range f.Nodes() {
 		if err := checkOut(filepath.Join(c.Out, n.Name), n.Key); err != nil {
 			return err
 		}
 	}
+	if err := durable.MakeDir(c.Out); err != nil {
+		return err
+	}
 	if err := ownerdir.KeepOrders(c.Owner, f, owner, b.Revoked); err != nil {
 		return err
 	}
-	if err := known.Remember("cluster", old); err != nil {
+	if err := known.Replace(old, *c.Above); err != nil {
 		return err
 	}
-	if err := profiles.Save(f, path); err != nil {
+	if err := known.Remember("cluster", f); err != nil {
 		return err
 	}
 	for _, n := range f.Nodes() {
@@ -54,6 +61,10 @@ func (c *restoreCommand) hosts(b *backup.Backup, owner *sig.PrivateKey, known *o
 			return err
 		}
 		fmt.Fprintf(stdout, "  %s %s at %s\n", f.ServerRole(n.Key), n.Name, n.Address)
+	}
+	// Last, so that after a failure the owner still signs for the cluster that runs.
+	if err := profiles.Save(f, path); err != nil {
+		return err
 	}
 	fmt.Fprintf(stdout, "Signed the cluster %s, incarnation %d, with those nodes. The old cluster file is now cluster-%d.json in %s.\n"+
 		"Stop each node, move its data/ away, and copy the files in %s beside its key.\n"+

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/lockledger/lockledger/internal/base/durable"
 	"github.com/lockledger/lockledger/internal/base/sig"
@@ -21,16 +22,22 @@ import (
 const standInName = "stand-in"
 
 func (c *restoreCommand) local(b *backup.Backup, known *ownerdir.Lineage) error {
-	// Rename takes the place of an empty directory, and of nothing else.
-	if entries, err := os.ReadDir(c.Local); len(entries) > 0 || err != nil && exists(c.Local) {
-		return fmt.Errorf("%s is not empty; restore into a new directory", c.Local)
+	// It builds inside the directory, which may be a link's target or a mount point.
+	if err := durable.MakeDir(c.Local); err != nil {
+		return err
 	}
-	target := filepath.Clean(c.Local)
-	scratch, err := durable.NewScratch(filepath.Dir(target))
+	scratch, err := durable.NewScratch(c.Local)
 	if err != nil {
 		return err
 	}
 	defer scratch.Discard()
+	entries, err := os.ReadDir(c.Local)
+	if err != nil {
+		return err
+	}
+	if len(slices.DeleteFunc(entries, func(e os.DirEntry) bool { return e.Name() == "lost+found" })) > 1 {
+		return fmt.Errorf("%s is not empty; restore into a new directory", c.Local)
+	}
 	building := scratch.Dir
 	old, standIn := b.File, sig.GenerateKey()
 	options := local.Options{Witnesses: len(old.Shards[0].Witnesses), Coordinators: len(old.Coordinators), Shards: cmp.Or(c.Shards, len(old.Shards))}
@@ -47,7 +54,7 @@ func (c *restoreCommand) local(b *backup.Backup, known *ownerdir.Lineage) error 
 		f.Sign(standIn)
 		restored = f
 		if len(known.All()) == 0 {
-			if err := known.Remember("cluster", old); err != nil {
+			if err := known.Replace(old, *c.Above); err != nil {
 				return err
 			}
 		}
@@ -70,11 +77,7 @@ func (c *restoreCommand) local(b *backup.Backup, known *ownerdir.Lineage) error 
 	if err := b.Seed(dirs...); err != nil {
 		return err
 	}
-	_ = os.Remove(target) // os.Rename will not replace even an empty directory
-	if err := os.Rename(building, target); err != nil {
-		return err
-	}
-	if err := durable.SyncName(target); err != nil {
+	if err := local.Move(building, c.Local); err != nil {
 		return err
 	}
 	fmt.Fprintf(stdout, "Restored it as incarnation %d. Start it with `lockledger up --dir %s`.\n", restored.Incarnation, c.Local)

@@ -71,8 +71,9 @@ func (c *upCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer running.Close()
+	profile := running.Unrevoked(ctx, cluster.Worker, cluster.Operator, cluster.Reader)
 	fmt.Fprintf(stdout, "ready: witnesses %d, coordinators %d, shards %d; use --profile %s\n",
-		len(running.Witnesses), len(running.Coordinators), len(running.File.Shards), running.Profile())
+		len(running.Witnesses), len(running.Coordinators), len(running.File.Shards), profile)
 	if c.ArchiveSize > 0 {
 		defer c.archive(ctx, running)()
 	}
@@ -90,7 +91,8 @@ func (c *upCommand) Run(ctx context.Context) error {
 
 // archive keeps the log until ctx ends. The nodes must run until wait has returned.
 func (c *upCommand) archive(ctx context.Context, running *local.Cluster) (wait func()) {
-	keeper := &archiveCommand{ProfileFlag: ProfileFlag{running.ProfileOf(cluster.Reader)}, Dir: filepath.Join(c.Dir, "archive"), Size: c.ArchiveSize}
+	profile := running.Unrevoked(ctx, cluster.Reader, cluster.Operator, cluster.Worker)
+	keeper := &archiveCommand{ProfileFlag: ProfileFlag{profile}, Dir: filepath.Join(c.Dir, "archive"), Size: c.ArchiveSize}
 	if c.Admin {
 		keeper.Admin = "127.0.0.1:0"
 	}

@@ -249,6 +249,22 @@ func TestOnlyAMinorityOfDisksMayBeBad(t *testing.T) {
 			b[100]++
 			check(os.WriteFile(segments(dir)[0], b, 0o600))
 		},
+		"without headers": func(dir string) {
+			for _, path := range must(filepath.Glob(filepath.Join(dir, "*-0*"))) {
+				b := read(path)
+				clear(b[:min(len(b), 512)])
+				check(os.WriteFile(path, b, 0o600))
+			}
+		},
+		"cut to nothing": func(dir string) {
+			for _, path := range must(filepath.Glob(filepath.Join(dir, "*-0*"))) {
+				check(os.Truncate(path, 0))
+			}
+		},
+		"empty, and opened by this program": func(dir string) {
+			check(os.RemoveAll(dir))
+			check(must(store.Open(dir, store.Options{})).Close())
+		},
 		"old": func(dir string) {
 			for _, path := range segments(dir)[1:] {
 				check(os.Remove(path))
@@ -301,6 +317,44 @@ func TestALastBatchThatFailsItsReplayIsDropped(t *testing.T) {
 	}
 	must(upgrade.Local(t.Context(), k.dir, k.file))
 	k.expectLess(t)
+}
+
+func TestTwoConversionsAreNeverMixed(t *testing.T) {
+	t.Parallel()
+	k := newKilled(t)
+	first, again := must(k.convert(t, nil, allWitnesses...)), must(k.convert(t, nil, allWitnesses...))
+	if !bytes.Equal(read(first), read(again)) {
+		t.Error("the same disks gave two states")
+	}
+	other, dir := must(k.convert(t, []string{"--vouch"}, "witness-0", "witness-2")), k.node("witness-0")
+	for changes := int64(1); must(filepath.Glob(filepath.Join(dir, "data/*/upgraded"))) == nil; changes++ {
+		ctx := &fuse{Context: t.Context()}
+		ctx.left.Store(changes)
+		_, _ = upgrade.Install(ctx, dir, first) // it is cut off
+	}
+	_, err := upgrade.Install(t.Context(), dir, other)
+	expectRefusal(t, err, "has the state with the hash")
+	must(upgrade.Install(t.Context(), dir, first))
+	_, err = upgrade.Install(t.Context(), dir, other)
+	expectRefusal(t, err, "has the state with the hash")
+	if _, err := upgrade.Install(t.Context(), dir, first); !errors.Is(err, upgrade.ErrDone) {
+		t.Errorf("the same state again gave %v", err)
+	}
+}
+
+func TestAnUpgradeLeavesALaterIncarnationWithItsOwner(t *testing.T) {
+	t.Parallel()
+	k := newKilled(t)
+	owner := k.node("owner")
+	must(command(t, "restore", filepath.Join(k.root, "restarted.backup"), "--owner", owner, "--out", filepath.Join(k.root, "public")))
+	restored := read(owner, cluster.FileName)
+	must(upgrade.Local(t.Context(), k.dir, k.file))
+	if !bytes.Equal(read(owner, cluster.FileName), restored) {
+		t.Error("the owner's cluster file was replaced")
+	}
+	if k.file.Tolerance != cluster.DefaultTolerance {
+		t.Errorf("the local cluster has a tolerance of %v", k.file.Tolerance)
+	}
 }
 
 func TestMistakesInTheStepsAreRefused(t *testing.T) {

@@ -96,7 +96,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	for _, w := range c.File.Witnesses() {
 		c.Witnesses = append(c.Witnesses, newNode(c, cluster.Witness, w))
 	}
-	for _, leader := range c.File.Coordinators {
+	for _, leader := range c.ownCoordinators() {
 		c.Coordinators = append(c.Coordinators, newNode(c, cluster.Coordinator, leader))
 	}
 	for _, role := range clientRoles {
@@ -116,7 +116,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 }
 
 func (c *Cluster) open() error {
-	if _, err := os.Stat(filepath.Join(c.dir, cluster.KeyName)); err == nil {
+	if hasKey(c.dir) {
 		return fmt.Errorf("%s has a key, so it is one member's directory and not a cluster's", c.dir)
 	}
 	if err := durable.MakeDir(c.dir); err != nil {
@@ -137,8 +137,15 @@ func (c *Cluster) open() error {
 	if err != nil {
 		return err
 	}
-	c.File = f
-	witnesses, coordinators, shards := len(f.Witnesses()), len(f.Coordinators), len(f.Shards)
+	if c.File = latest(c.dir, f); c.File != f {
+		if err := profiles.Save(c.File, path); err != nil {
+			return err
+		}
+	}
+	if err := noteRoles(c.dir, f); err != nil {
+		return err
+	}
+	witnesses, coordinators, shards := len(f.Witnesses()), len(c.ownCoordinators()), len(f.Shards)
 	differs := func(asked, has int) bool { return asked != 0 && asked != has }
 	if differs(o.Witnesses, witnesses) || differs(o.Coordinators, coordinators) || differs(o.Shards, shards) {
 		return fmt.Errorf("the cluster in %s has another size (witnesses %d, coordinators %d, shards %d); reopen it as it is, or choose another directory",
@@ -148,6 +155,22 @@ func (c *Cluster) open() error {
 		return fmt.Errorf("the cluster in %s has a retention of %v, which cannot be changed; reopen it as it is, or choose another directory", c.dir, f.Retention)
 	}
 	return nil
+}
+
+// latest returns the highest version of a cluster file that the owner or any member in dir has.
+func latest(dir string, f *cluster.File) *cluster.File {
+	copies, _ := fs.Glob(os.DirFS(dir), "*/"+cluster.FileName) // it fails only on a bad pattern
+	for _, path := range copies {
+		if other, err := profiles.Load(filepath.Join(dir, path)); err == nil && other.ID == f.ID && other.Owner == f.Owner && other.Version > f.Version {
+			f = other
+		}
+	}
+	return f
+}
+
+// ownCoordinators leaves out those that were enrolled later, and run elsewhere.
+func (c *Cluster) ownCoordinators() []cluster.Node {
+	return slices.DeleteFunc(slices.Clone(c.File.Coordinators), func(n cluster.Node) bool { return !hasKey(filepath.Join(c.dir, n.Name)) })
 }
 
 // route gives one directory its copy of the cluster file. Doing so at every

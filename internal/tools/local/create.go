@@ -10,11 +10,13 @@ import (
 	"path/filepath"
 	"sync"
 
+	"github.com/lockledger/lockledger/internal/base/durable"
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/host/node"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/tools/loopback"
+	"github.com/lockledger/lockledger/internal/tools/ownerdir"
 )
 
 // Ports come from below the range that Linux and macOS give to outgoing
@@ -95,8 +97,49 @@ func write(dir string, f *cluster.File, owner *sig.PrivateKey, members []identit
 			return err
 		}
 	}
+	if err := noteRoles(dir, f); err != nil {
+		return err
+	}
 	// Last, so that a cluster that was only half made is never reopened.
 	return profiles.Save(f, filepath.Join(dir, cluster.FileName))
+}
+
+// noteRoles tells the owner of the clients that came with the cluster, unless either has been taken elsewhere.
+func noteRoles(dir string, f *cluster.File) error {
+	owner := filepath.Join(dir, OwnerDir)
+	for _, role := range clientRoles {
+		if m, err := profiles.LoadMember(filepath.Join(dir, role.String())); err == nil && hasKey(owner) {
+			if err := ownerdir.NoteRole(owner, f, m.Credential.Key, m.Credential.Role); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func hasKey(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, cluster.KeyName))
+	return err == nil
+}
+
+// Move puts a cluster that is not running into another directory of its file system. Its cluster file goes last, as it was made.
+func Move(from, to string) error {
+	entries, err := os.ReadDir(from)
+	move := func(name string) {
+		if err == nil {
+			err = os.Rename(filepath.Join(from, name), filepath.Join(to, name))
+		}
+		if err == nil {
+			err = durable.SyncName(filepath.Join(to, name))
+		}
+	}
+	for _, e := range entries {
+		if e.Name() != cluster.FileName {
+			move(e.Name())
+		}
+	}
+	move(cluster.FileName)
+	return err
 }
 
 func (m identity) write(dir string, f *cluster.File, owner *sig.PrivateKey) error {

@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/tools/inspect"
 )
 
 const (
@@ -48,10 +51,30 @@ func (n *Node) listening(ctx context.Context) error {
 	return conn.Close()
 }
 
-// Ready waits until a worker has acquired and released a lock on every shard.
+// Ready waits until a client has acquired and released a lock on every shard. If all the
+// clients' keys are revoked, their refusal shows that the cluster serves.
 func (c *Cluster) Ready(ctx context.Context) error {
+	for _, role := range []cluster.Role{cluster.Worker, cluster.Operator, cluster.Reader} {
+		if err := c.probe(ctx, c.ProfileOf(role)); !errors.Is(err, lockledger.ErrDenied) {
+			return err
+		}
+	}
+	return nil
+}
+
+// Unrevoked returns the profile of the first of these roles that the witnesses answer, or else of the first.
+func (c *Cluster) Unrevoked(ctx context.Context, roles ...cluster.Role) string {
+	for _, role := range roles {
+		if member, err := profiles.LoadMember(c.ProfileOf(role)); err == nil && inspect.ShardStatus(ctx, member, 0).Serving {
+			return c.ProfileOf(role)
+		}
+	}
+	return c.ProfileOf(roles[0])
+}
+
+func (c *Cluster) probe(ctx context.Context, profile string) error {
 	return poll(ctx, func() error {
-		client, err := lockledger.Open(ctx, c.Profile())
+		client, err := lockledger.Open(ctx, profile)
 		if err != nil {
 			return err
 		}

@@ -3,12 +3,15 @@
 package ownerdir
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
+	"github.com/lockledger/lockledger/internal/base/durable"
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -21,7 +24,11 @@ type Lineage struct {
 	Hosted []*cluster.File
 	// Local is each local-N.json. Those clusters' keys lie unguarded beside their data.
 	Local []*cluster.File
+	above uint16
 }
+
+// aboveName has the highest incarnation that a lost directory signed, as the operator gave it.
+const aboveName = "above"
 
 // LoadLineage reads the cluster files in an owner's directory.
 func LoadLineage(dir string) (*Lineage, error) {
@@ -30,6 +37,13 @@ func LoadLineage(dir string) (*Lineage, error) {
 		return nil, err
 	}
 	l := &Lineage{dir: dir}
+	text, err := os.ReadFile(filepath.Join(dir, aboveName))
+	if err == nil {
+		_, err = fmt.Sscan(string(text), &l.above)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s: %w", filepath.Join(dir, aboveName), err)
+	}
 	for _, e := range entries {
 		files := &l.Hosted
 		switch name := e.Name(); {
@@ -53,7 +67,8 @@ func LoadLineage(dir string) (*Lineage, error) {
 func (l *Lineage) All() []*cluster.File { return slices.Concat(l.Hosted, l.Local) }
 
 // Highest returns the latest incarnation of any.
-func (l *Lineage) Highest() (incarnation uint16) {
+func (l *Lineage) Highest() uint16 {
+	incarnation := l.above
 	for _, f := range l.All() {
 		incarnation = max(incarnation, f.Incarnation)
 	}
@@ -64,6 +79,17 @@ func (l *Lineage) Highest() (incarnation uint16) {
 // that no incarnation is signed twice.
 func (l *Lineage) Remember(kind string, f *cluster.File) error {
 	return profiles.Save(f, filepath.Join(l.dir, fmt.Sprintf("%s-%d.json", kind, f.Incarnation)))
+}
+
+// Replace remembers a cluster that a restore goes on from, and that incarnations up to above are spent.
+// The number comes first, since a directory that knows a cluster is trusted to count for it.
+func (l *Lineage) Replace(old *cluster.File, above uint16) error {
+	if above > l.Highest() {
+		if err := durable.WriteFile(filepath.Join(l.dir, aboveName), fmt.Appendln(nil, above), 0o600); err != nil {
+			return err
+		}
+	}
+	return l.Remember("cluster", old)
 }
 
 // Inherited reports whether the directory took its cluster over from another key than its own.

@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -201,8 +202,8 @@ func write(ctx context.Context, w *pack.Writer, f *cluster.File, s *Summary, sha
 	if err := w.Add(head); err != nil {
 		return err
 	}
-	// Conversions of different tips must not pass for one another.
-	name := sig.Digest("lockledger/2/upgraded", f.ID, head)
+	// Conversions of different tips must not pass for one another, nor for one whose ids are in no order.
+	name := sig.Digest("lockledger/2/upgraded-in-order", f.ID, head)
 	for n, o := range shards {
 		add := func(evidence bool, b []byte) error {
 			return errors.Join(ctx.Err(), w.Add(codec.Append(nil, &piece{uint16(n), evidence, b})))
@@ -225,7 +226,8 @@ func (o *old) upgraded(f *cluster.File, shard uint16, name sig.Hash) *ledger.Led
 	for _, key := range o.ledger.Revoked() {
 		l.RestoreRevocation(key)
 	}
-	for r := range o.ledger.Records {
+	// The order numbers the ids, and the same disks must give the same state.
+	for _, r := range slices.SortedFunc(o.ledger.Records, func(a, b format1.Record) int { return bytes.Compare(a.Name, b.Name) }) {
 		l.Restore(&ledger.Kept{Name: r.Name, Value: r.Value, Version: r.Version, Idle: r.Idle})
 	}
 	l.EndRestore()

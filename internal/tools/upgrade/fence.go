@@ -13,6 +13,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/durable"
 	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/format1"
 	"github.com/lockledger/lockledger/internal/host/node"
 	"github.com/lockledger/lockledger/internal/host/profiles"
@@ -56,6 +57,7 @@ type site struct {
 	name string
 	// shards has the directories that are not yet upgraded, by shard. An empty one counts.
 	shards map[uint16]string
+	done   []string // the others
 	locks  []io.Closer
 }
 
@@ -76,7 +78,13 @@ func withSite(ctx context.Context, dir string, check, then func(*site) error) er
 		}
 	}()
 	err = s.lock(dir)
-	for _, step := range []func(*site) error{check, func(s *site) error { return s.fence(ctx) }, then} {
+	finished := func(s *site) error {
+		if len(s.shards) == 0 {
+			return ErrDone
+		}
+		return nil
+	}
+	for _, step := range []func(*site) error{check, finished, func(s *site) error { return s.fence(ctx) }, then} {
 		if err == nil && step != nil {
 			err = step(s)
 		}
@@ -95,6 +103,7 @@ func (s *site) lock(dir string) error {
 			continue
 		}
 		path := node.ShardDir(dir, shard)
+		upgraded := s.upgraded(path)
 		lock, err := vfs.OpenDir(path)
 		if errors.Is(err, vfs.ErrInUse) {
 			return errors.New("the node is running; stop every node first")
@@ -102,14 +111,27 @@ func (s *site) lock(dir string) error {
 			return err
 		}
 		s.locks = append(s.locks, lock)
-		if segments, _ := fs.Glob(os.DirFS(path), "log-*"); len(segments) == 0 || store.Outdated(path) {
+		if upgraded {
+			s.done = append(s.done, path)
+		} else {
 			s.shards[shard] = path
 		}
 	}
-	if len(s.shards) == 0 {
-		return ErrDone
-	}
 	return nil
+}
+
+// upgraded takes a store that is damaged, or a witness's that has never held anything, for a lost disk of format 1.
+func (s *site) upgraded(dir string) bool {
+	if segments, _ := fs.Glob(os.DirFS(dir), "log-*"); len(segments) == 0 || store.Outdated(dir) {
+		return false
+	}
+	disk, err := store.Open(dir, store.Options{})
+	if err != nil {
+		return !errors.Is(err, core.ErrDamaged)
+	}
+	defer disk.Close()
+	_, last := disk.Bounds()
+	return !s.isWitness() || last > 0 || disk.Vote() != nil
 }
 
 func (s *site) fence(ctx context.Context) error {
@@ -118,7 +140,9 @@ func (s *site) fence(ctx context.Context) error {
 		if exists(path) {
 			continue
 		}
-		if s.isWitness() {
+		if segments, _ := fs.Glob(os.DirFS(dir), "log-*"); len(segments) > 0 && !store.Outdated(dir) {
+			f.Damaged = true // no header of format 1 is left
+		} else if s.isWitness() {
 			old, err := format1.OpenStore(os.DirFS(dir), s.File, shard)
 			f.Damaged = errors.Is(err, format1.ErrDamaged)
 			if err == nil {

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/lockledger/lockledger/internal/base/durable"
 	"github.com/lockledger/lockledger/internal/core"
@@ -22,16 +24,21 @@ const (
 	built    = "upgraded"  // the new store, once the old files have left
 	// AsideName is the directory in which the old files end up.
 	AsideName = "format1"
+	// sumName, in that directory, has the hash of the state that took their place.
+	sumName = "replaced-by"
 )
 
 // Install gives the stopped node in dir the state in the file from. A coordinator
 // may go without one, and then copies the state from the witnesses when it starts.
 func Install(ctx context.Context, dir, from string) (s *Summary, err error) {
 	err = withSite(ctx, dir, func(n *site) (err error) {
-		if from != "" || n.isWitness() {
-			s, err = readState(from, n.File, nil)
+		if from == "" && !n.isWitness() {
+			return nil
 		}
-		return err
+		if s, err = readState(from, n.File, nil); err != nil {
+			return err
+		}
+		return n.checkSum(s)
 	}, func(n *site) error {
 		for shard, dir := range n.shards {
 			if err := n.checkTip(dir, s, shard); err != nil {
@@ -43,7 +50,7 @@ func Install(ctx context.Context, dir, from string) (s *Summary, err error) {
 				if err := n.build(ctx, shard, s, from); err != nil {
 					return err
 				}
-				if err := setAside(ctx, dir); err != nil {
+				if err := setAside(ctx, dir, s); err != nil {
 					return err
 				}
 			}
@@ -91,6 +98,18 @@ func (n *site) build(ctx context.Context, shard uint16, s *Summary, from string)
 	return witness.InitAt(disk, wire.Epoch(s.Shards[shard].Epoch))
 }
 
+// checkSum refuses to go on with another state than the shards that are finished have.
+func (n *site) checkSum(s *Summary) error {
+	unbuilt := func(dir string) bool { return !exists(filepath.Join(dir, built)) }
+	for _, dir := range slices.Concat(n.done, slices.DeleteFunc(slices.Collect(maps.Values(n.shards)), unbuilt)) {
+		if sum, err := os.ReadFile(filepath.Join(dir, AsideName, sumName)); err == nil && string(sum) != s.Sum.String() {
+			return fmt.Errorf("%s has the state with the hash %s, and this file's is %v; every witness needs the same one. "+
+				"Install that state, which the same copies convert to again, or move this node's data/ away and start it, to be refilled", filepath.Base(dir), sum, s.Sum)
+		}
+	}
+	return nil
+}
+
 // checkTip refuses a state that was made before the witness last ran.
 func (n *site) checkTip(dir string, s *Summary, shard uint16) error {
 	if !n.isWitness() {
@@ -124,10 +143,15 @@ func fill(ctx context.Context, disk core.Store, n *site, shard uint16, s *Summar
 }
 
 // setAside moves the old files away, and then marks the new store as ready to take their place.
-func setAside(ctx context.Context, dir string) error {
+func setAside(ctx context.Context, dir string, s *Summary) error {
 	aside := filepath.Join(dir, AsideName)
 	if err := durable.MakeDir(aside); err != nil {
 		return err
+	}
+	if s != nil {
+		if err := durable.WriteFile(filepath.Join(aside, sumName), []byte(s.Sum.String()), 0o600); err != nil {
+			return err
+		}
 	}
 	if err := moveFiles(ctx, dir, aside); err != nil {
 		return err

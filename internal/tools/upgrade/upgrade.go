@@ -47,7 +47,10 @@ func Local(ctx context.Context, dir string, f *cluster.File) (*Summary, error) {
 	eachNode := func(nodes []cluster.Node, step func(dir string) error) error {
 		var group errgroup.Group
 		for _, n := range nodes {
-			group.Go(func() error { return step(filepath.Join(dir, n.Name)) })
+			// A coordinator that was enrolled later may run elsewhere.
+			if dir := filepath.Join(dir, n.Name); exists(dir) || f.ServerRole(n.Key) == cluster.Witness {
+				group.Go(func() error { return step(dir) })
+			}
 		}
 		return group.Wait()
 	}
@@ -100,10 +103,18 @@ func tighten(dir string, f *cluster.File) error {
 	} else if err != nil {
 		return err
 	}
+	path := filepath.Join(ownerDir, cluster.FileName)
+	owners, err := profiles.Load(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	f.Version, f.Tolerance = f.Version+1, cluster.DefaultTolerance
 	f.Sign(owner)
-	if err := profiles.Save(f, filepath.Join(ownerDir, cluster.FileName)); err != nil {
-		return err
+	// After a restore the owner's file is a later cluster's, and may be all that counts its incarnation.
+	if owners == nil || owners.ID == f.ID {
+		if err := profiles.Save(f, path); err != nil {
+			return err
+		}
 	}
 	return profiles.Save(f, filepath.Join(dir, cluster.FileName))
 }
