@@ -10,6 +10,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/base/durable"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
@@ -78,6 +79,12 @@ func (p ProofFlag) check() error {
 func (p ProofFlag) save(g interface{ Proof() []byte }) error {
 	if p.Proof == "" {
 		return nil
+	}
+	if !exists(p.Proof) {
+		return durable.WriteNew(p.Proof, g.Proof(), 0o600)
+	}
+	if err := p.check(); err != nil { // another command may have taken the name meanwhile
+		return err
 	}
 	return os.WriteFile(p.Proof, g.Proof(), 0o600)
 }
