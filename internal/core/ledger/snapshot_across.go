@@ -35,11 +35,11 @@ func (it *item) codeCites(c *codec.Coder, cites *[]wire.Citation) {
 
 // codeRemembered has an item to itself, since a session may have many large ones.
 func (it *item) codeRemembered(c *codec.Coder) {
-	if c.Require(it.session != nil, "commit without a session"); c.Err() != nil {
+	if c.Require(it.session != nil || !c.Reading(), "commit without a session"); c.Err() != nil {
 		return
 	}
 	codec.U64(c, &it.op)
-	m := it.session.remembered[it.op]
+	m := it.commit
 	codec.U64(c, &m.at)
 	if c.Bytes(&m.legs); !c.Reading() {
 		return

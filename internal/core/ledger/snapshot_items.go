@@ -33,6 +33,7 @@ type item struct {
 	unsettled unsettled // of its quota
 	part      []byte
 	op        uint64
+	commit    remembered
 	ready     wire.Ref
 	record    *record
 	ids       idWalk

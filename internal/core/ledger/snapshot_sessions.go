@@ -17,11 +17,18 @@ type sessionWalk struct {
 	queued    int            // bytes of their items
 }
 
-// savedSession keeps its parts as they are, since they never change and may be very long.
+// savedSession keeps its commits and parts as they are, since they never change and may be very long.
 type savedSession struct {
-	items  []byte
-	parts  []wire.Rope
-	offset int // how much of the first part has been written
+	item    []byte
+	commits []savedCommit
+	warned  []uint64
+	parts   []wire.Rope
+	offset  int // how much of the first part has been written
+}
+
+type savedCommit struct {
+	op uint64
+	remembered
 }
 
 func (w *sessionWalk) left() bool { return len(w.lists)+len(w.saved) > 0 }
@@ -39,24 +46,22 @@ func (l *Ledger) preserve(s *session) {
 		return
 	}
 	it := item{l: l, tag: itemSession, session: s, unsettled: w.unsettled[s.quota]}
-	items := codec.Append(make([]byte, 0, 512), &it)
-	for _, it.op = range slices.Sorted(maps.Keys(s.remembered)) {
-		it.tag = itemRemembered
-		items = codec.Append(items, &it)
+	// An undo may write over the end of the list of parts.
+	saved := savedSession{item: codec.Append(make([]byte, 0, 512), &it), parts: slices.Clone(s.unacked)}
+	for _, op := range slices.Sorted(maps.Keys(s.remembered)) {
+		saved.commits = append(saved.commits, savedCommit{op, s.remembered[op]})
 	}
 	if l.room.changed != 0 {
 		for _, req := range s.requests.Sorted() {
 			if req.hasHome() && req.cross.warned {
-				it.tag, it.op = itemWarned, req.op
-				items = codec.Append(items, &it)
+				saved.warned = append(saved.warned, req.op)
 			}
 		}
 	}
-	// An undo may write over the end of the list.
-	s.saved, w.saved, w.queued = l.saves, append(w.saved, savedSession{items: items, parts: slices.Clone(s.unacked)}), w.queued+len(items)
+	s.saved, w.saved, w.queued = l.saves, append(w.saved, saved), w.queued+len(saved.item)
 }
 
-// writeSessions takes one step, which adds no more than a session or a chunk of a part.
+// writeSessions takes one step, which adds no more than one item. So every chunk fits a message.
 func (s *Snapshot) writeSessions() {
 	w, k := &s.sessions, &s.chunks
 	if len(w.saved) == 0 {
@@ -69,9 +74,16 @@ func (s *Snapshot) writeSessions() {
 		return
 	}
 	switch next := &w.saved[0]; {
-	case next.items != nil:
-		k.grow(append(k.open, next.items...))
-		w.queued, next.items = w.queued-len(next.items), nil
+	case next.item != nil:
+		k.grow(append(k.open, next.item...))
+		w.queued, next.item = w.queued-len(next.item), nil
+	case len(next.commits) > 0:
+		k.item.op, k.item.commit = next.commits[0].op, next.commits[0].remembered
+		k.add(itemRemembered)
+		k.item.commit, next.commits[0], next.commits = remembered{}, savedCommit{}, next.commits[1:]
+	case len(next.warned) > 0:
+		k.item.op, next.warned = next.warned[0], next.warned[1:]
+		k.add(itemWarned)
 	case len(next.parts) > 0:
 		tag := uint8(itemPart)
 		if next.offset > 0 {

@@ -31,7 +31,7 @@ func Load(cfg Config) (*Replica, error) {
 }
 
 func (r *Replica) loadCheckpoint() (err error) {
-	index, _ := r.Store.Checkpoint()
+	index, size := r.Store.Checkpoint()
 	if index == 0 {
 		r.Ledger = ledger.New(r.File, r.Shard)
 		return nil
@@ -48,6 +48,10 @@ func (r *Replica) loadCheckpoint() (err error) {
 	for chunk := range ahead.Of(chunks, 64) {
 		if err := loader.Add(chunk); err != nil {
 			return err
+		}
+		// An earlier release could write a chunk that no message holds. Nobody can copy this checkpoint, so the next is due.
+		if len(chunk) > wire.MaxMessage-ChunkBytes {
+			r.logged = Overdue * max(size, r.CheckpointAfter)
 		}
 	}
 	if unread != nil {
