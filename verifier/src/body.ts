@@ -6,7 +6,7 @@ import { climb, leaf, readPath, sha256, verifies } from "./crypto.js";
 import { type Frame, readFrame } from "./frame.js";
 import { readStep } from "./lock.js";
 import { frameRecord, readRef, readWrites } from "./ops.js";
-import { ascend, firstBreak, type Read, type Reader, sessionName, successor } from "./reader.js";
+import { ascend, firstBreak, type Read, type Reader, sessionName, successor, within } from "./reader.js";
 
 const readViewChange = (r: Reader) =>
   r.signed(() => ({
@@ -25,8 +25,12 @@ type ViewChange = ReturnType<typeof readViewChange>;
 const readNotice = (r: Reader) =>
   r.signed(() => ({ shard: r.u16(), witness: r.u8(), silent: r.list(() => [r.session(), r.u64()]) }));
 
+function readRoom(r: Reader): void {
+  if (r.u8(0, 2) === 2) within(r.u64(), 1, 2 ** 48);
+}
+
 const readRoomNotice = (r: Reader) =>
-  r.signed(() => ({ shard: r.u16(), witness: r.u8(), full: r.flag(), batch: r.u64() }));
+  r.signed(() => ({ shard: r.u16(), witness: r.u8(), says: readRoom(r), batch: r.u64() }));
 
 function readFact(r: Reader): void {
   const [kind, _home, _pin] = [r.u8(1, 4), readRef(r), readRef(r)];

@@ -11,7 +11,7 @@ export const charges = {
   "withheld-frame": [49, "left an offered frame unstamped"],
   "withheld-expiry": [50, "let a session keep its locks after a quorum had found it silent"],
   "withheld-outcome": [51, "left a parcel from another shard unstamped"],
-  "withheld-room": [52, "left out a quorum's notices that the shard is full, or no longer is"],
+  "withheld-room": [52, "left out a quorum's notices of their memory or disk"],
   fork: [64, "signed two histories"],
   "jumped-queue": [65, "granted a ticket ahead of an earlier one"],
   "passed-over": [66, "granted a ticket only after a later one"],

@@ -344,12 +344,14 @@ func TestALeaderCannotHurryTheForgettingOfCites(t *testing.T) {
 func TestRememberedCommitsHoldTheirSessionBack(t *testing.T) {
 	s := newShards(t)
 	l, nobody := s.logs[0], wire.Ref{Shard: 1, Session: madeUp(9), Op: 1}
+	l.Allow(0, 256<<20)
 	p := s.party(0, 1)
 	for kept := 0; ; kept += wire.MaxValue {
 		acquire, decide := p.acquire(), p.decide("", nobody)
 		decide.Across.Legs[0].Writes = lt.Commit(0, strings.Repeat("x", wire.MaxValue)).Writes
 		part := l.Stamp(p.Frame(acquire, decide)).Part(p.Short)
-		if p.Acked = part.Seq; part.Items()[0].Answer == wire.Overloaded {
+		if p.Acked = part.Seq; part.Items()[len(part.Items())-1].Answer == wire.Overloaded {
+			l.Stamp(p.Frame(lt.Release(acquire.Number)))
 			break
 		} else if kept > 17<<20 {
 			t.Fatalf("%d bytes are remembered, and more are accepted", kept)
@@ -420,7 +422,9 @@ func TestFactsOfAnEarlierSessionDoNothingToOneWithItsShortID(t *testing.T) {
 	one.expire()
 	two.expire()
 	s.carry()
-	s.jump(2 * wire.ForgetAfter)
+	for range 2 * wire.ForgetAfter / time.Second {
+		s.jump(time.Second)
+	}
 	old := slices.Clone(s.ever)
 	if _, sessions := s.logs[1].Ledger.Size(); sessions > 0 || len(old) == 0 {
 		t.Fatalf("%d sessions are left, and there are %d parcels", sessions, len(old))

@@ -33,7 +33,7 @@ func (l *Ledger) cite(s *session, op *wire.Op) {
 }
 
 // citedLately keeps a session whose cites a cut may need. It goes by the log's age, which no leader
-// can hurry. Clocks that jump ahead make every session look long idle.
+// can hurry. Under rules 1, clocks that jump ahead make every session look long idle.
 func (l *Ledger) citedLately(s *session) bool {
 	return s.cites != nil && l.age-s.citedAt <= int64(wire.ForgetAfter)
 }

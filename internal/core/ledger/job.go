@@ -73,8 +73,7 @@ func (l *lane) startJob(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 	if op.Verb == wire.Apply {
 		waiting.apply = codec.Append(make([]byte, 0, 32*len(op.Claims)), op.Plan)
 	}
-	req := l.open(s, op.Number, op.Claims, hashes)
-	req.job = waiting
+	req := l.open(s, op.Number, op.Claims, hashes, waiting)
 	s.keepBytes(len(waiting.apply))
 	l.work.mayRun += req.cost()
 	return 0

@@ -85,7 +85,7 @@ func TestAJobThatWaitsIsDeniedOnceItsKeyIsRevoked(t *testing.T) {
 	log.Stamp(operator.Frame(ledgertest.Acquire(1, lock.Exclusive, "a")))
 	log.Stamp(c.Frame(ledgertest.Add(1, 1, "a"), ledgertest.Get(2, "a")))
 	revoke := wire.Op{Verb: wire.Revoke, Number: 2, Revocation: new(log.File.Revoke(log.Owner, c.Member.Credential.Key))}
-	wantSteps(t, log.Stamp(operator.Frame(revoke, ledgertest.Release(1))), c, "granted", "denied", "granted", "denied")
+	wantSteps(t, log.Stamp(operator.Frame(revoke, ledgertest.Release(1))), c, "denied", "expired", "denied", "expired")
 	wantValue(t, log.Ledger, "a", "")
 }
 

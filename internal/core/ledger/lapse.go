@@ -15,7 +15,7 @@ const (
 	maxIdleNames = 1 << 17
 )
 
-// wear rises by one for each chain that begins, and by maxIdleNames in each retention. Time alone
+// wear rises by one or more for each chain that begins, and by maxIdleNames in each retention. Time alone
 // would not bound the idle names, since any reader can lock new ones, and a count alone would never end them.
 func (l *Ledger) wear(at *counters) int64 {
 	return at.chains + at.age/(max(int64(l.file.Retention), maxAgeStep)/maxIdleNames)

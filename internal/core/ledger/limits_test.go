@@ -28,9 +28,19 @@ func dropped(r *ledger.Result) (ids []wire.SessionID) {
 
 // The reference knows no limits, so here it only makes up the frames.
 func TestLimitsActAlikeAfterUndoAndAfterLoading(t *testing.T) {
+	actAlike(t, func(w *world) {
+		limit(w.Log, cluster.Limits{Sessions: 12, Tickets: 20, Bytes: pick(w, []int{4 << 10, 32 << 10}), Unread: 12 << 10, Silence: time.Second / 2})
+	}, "dropped")
+}
+
+func TestAllowancesActAlikeAfterUndoAndAfterLoading(t *testing.T) {
+	actAlike(t, func(w *world) { w.allows = true })
+}
+
+func actAlike(t *testing.T, tighten func(*world), events ...string) {
 	eachWorld(t, *seeds, func(w *world) {
 		w.members, w.limited = w.members[:2], true
-		limit(w.Log, cluster.Limits{Sessions: 12, Tickets: 20, Bytes: pick(w, []int{4 << 10, 32 << 10}), Unread: 12 << 10, Silence: time.Second / 2})
+		tighten(w)
 		for range 400 {
 			if w.step(); w.oneIn(5) {
 				w.undo(1 + w.rand.IntN(6))
@@ -50,7 +60,7 @@ func TestLimitsActAlikeAfterUndoAndAfterLoading(t *testing.T) {
 				w.t.Fatal(err)
 			}
 		}
-	}, "undone", "dropped", "overloaded", "crowded")
+	}, append(events, "undone", "overloaded", "crowded")...)
 }
 
 func TestCertificatesThatComeLateMakeNoSessionSilent(t *testing.T) {

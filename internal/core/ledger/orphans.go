@@ -69,8 +69,12 @@ func (l *Ledger) askNext(home uint16, answered map[*session]int) {
 }
 
 // restate names the oldest orphans of every window, and every commit that its worker has not
-// finished within a lease, as far as the parcels have room.
+// finished within a lease, as far as the parcels have room. Commits that crowd their pool get only the shortest lease.
 func (l *Ledger) restate() {
+	patience := wire.MaxLease
+	if l.rules >= 2 && slices.Max(l.debts) > l.debtPool()/2 {
+		patience = wire.MinLease
+	}
 	var facts []wire.Fact
 	bytes := make([]int, len(l.file.Shards))
 	add := func(f wire.Fact) {
@@ -93,7 +97,7 @@ func (l *Ledger) restate() {
 		}
 		var overdue []uint64
 		for op, m := range s.remembered {
-			if l.uptime.total-m.at > int64(s.start.Lease) {
+			if l.uptime.total-m.at > int64(min(s.start.Lease, patience)) {
 				overdue = append(overdue, op)
 			}
 		}

@@ -23,8 +23,9 @@ type crossing struct {
 
 // remembered is a commit at home whose pins may not have their writes yet.
 type remembered struct {
-	at   int64  // uptime
-	legs []byte // encoded, so that it is one allocation and keeps no batch alive
+	at    int64  // uptime
+	legs  []byte // encoded, so that it is one allocation and keeps no batch alive
+	debts []debt
 }
 
 func (m remembered) decode() (legs wire.Legs) {
@@ -80,6 +81,10 @@ func (l *lane) decide(s *session, op *wire.Op) wire.Answer {
 	if refusal := l.commitRefusal(req, op.Writes); refusal != 0 {
 		return refusal
 	}
+	if !l.mayRemember(s, legs) {
+		l.answer(s, op.Number, wire.Full) // for a client of rules 1, which takes the first answer and would not know this one
+		return wire.Overloaded
+	}
 	l.remember(s, op.Number, l.uptime.total, legs)
 	l.close(req, committed, op.Writes)
 	return 0
@@ -90,15 +95,15 @@ func (l *Ledger) higher(legs wire.Legs) bool {
 	return legs[0].Pin.Shard > l.shard && int(legs[len(legs)-1].Pin.Shard) < len(l.file.Shards)
 }
 
-// remember replaces the legs kept for a commit; none drops it. They count
-// towards the session's backlog, so a worker that never finishes is held back.
+// remember replaces the legs kept for a commit; none drops it.
 func (l *Ledger) remember(s *session, op uint64, at int64, legs wire.Legs) {
-	was, now := s.remembered[op], remembered{at: at}
+	was, now := s.remembered[op], remembered{at: at, debts: debtsOf(legs)}
 	if len(legs) > 0 {
 		now.legs = codec.Append(make([]byte, 0, legs.Size()), &legs)
 	}
 	l.touch(s)
 	s.keepBytes(len(now.legs) - len(was.legs))
+	s.owed += len(now.legs) - len(was.legs)
 	if s.keep(op, now); now.legs != nil {
 		l.crossed[s] = true
 	}
@@ -106,6 +111,8 @@ func (l *Ledger) remember(s *session, op uint64, at int64, legs wire.Legs) {
 }
 
 func (s *session) keep(op uint64, m remembered) {
+	s.quota.owe(s.remembered[op], -1)
+	s.quota.owe(m, 1)
 	switch {
 	case m.legs == nil:
 		delete(s.remembered, op)

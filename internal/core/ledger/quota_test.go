@@ -179,9 +179,10 @@ func TestKeyStartsNoSessionBeyondItsLimit(t *testing.T) {
 	if len(l.Stamp(l.Worker(id).Frame()).Result.Parts) > 0 {
 		t.Error("a leader may start a session too many")
 	}
-	l.Wait(2 * wire.ForgetAfter)
-	if fit(l.Worker(id)) != ledger.Next {
-		t.Error("forgotten sessions still count")
+	for waited := time.Duration(0); fit(l.Worker(id)) != ledger.Next; waited += time.Second {
+		if l.Wait(time.Second); waited > 2*wire.ForgetAfter {
+			t.Fatal("forgotten sessions still count")
+		}
 	}
 	if l.Undo(); fit(l.Worker(id)) != ledger.Crowded {
 		t.Error("sessions that an undo brought back do not count")

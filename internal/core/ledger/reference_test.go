@@ -18,7 +18,9 @@ import (
 // packages ledger and lock: every answer comes from searching a list.
 type reference struct {
 	file      *cluster.File
+	rules     uint16
 	time, age int64
+	steady    int64 // by which sessions are forgotten
 	floor     uint64
 	drawn     uint64
 	index     uint64 // of the last batch
@@ -82,9 +84,13 @@ type script struct {
 	broken *wire.Op
 }
 
-func newReference(file *cluster.File, now int64) *reference {
+func newReference(file *cluster.File, rules uint16, now int64) *reference {
+	steady := int64(time.Second)
+	if rules == 1 {
+		steady = now
+	}
 	return &reference{
-		file: file, time: now, index: 2, dates: []refDate{{batch: 1}}, spent: map[string]refID{},
+		file: file, rules: rules, steady: steady, time: now, index: 2, dates: []refDate{{batch: 1}}, spent: map[string]refID{},
 		records: map[string]refRecord{}, sessions: map[wire.SessionID]refSession{}, revoked: map[sig.PublicKey]bool{}, jobs: map[refJob]wire.Op{},
 	}
 }
@@ -110,7 +116,7 @@ func (m *reference) edit(id wire.SessionID, change func(*refSession)) {
 	if _, has := m.items[id]; !has {
 		m.items[id] = nil
 		s.stamp.Seq++
-		s.active = m.time
+		s.active = m.steady
 	}
 	change(&s)
 	m.sessions[id] = s
@@ -134,10 +140,13 @@ func (m *reference) barred(id wire.SessionID) bool {
 func (m *reference) batch(body *wire.Body, scripts []script) {
 	m.items, m.steps, m.taken = map[wire.SessionID][]wire.Item{}, nil, [3]int{}
 	m.index++
-	before, keep := m.time, int64(m.file.Retention+time.Minute)
+	before, was, keep := m.time, m.steady, int64(m.file.Retention+time.Minute)
 	if body.Settles != nil {
 		m.time = max(m.time, body.Settles.Certificate.Signers[0].Seen)
 		m.age += min(m.time-before, int64(time.Second))
+		if m.steady += min(m.time-before, int64(time.Second)); m.rules == 1 {
+			m.steady = m.time
+		}
 		if m.undated == 0 && m.age-m.dates[len(m.dates)-1].age >= keep/1024 {
 			m.undated = m.index - 1
 		}
@@ -158,9 +167,9 @@ func (m *reference) batch(body *wire.Body, scripts []script) {
 	m.passes(ops)
 	m.expire(body.Notices)
 	m.runReady()
-	if tenth := int64(wire.ForgetAfter / 10); before/tenth != m.time/tenth {
+	if tenth := int64(wire.ForgetAfter / 10); was/tenth != m.steady/tenth {
 		for id, s := range m.sessions {
-			if len(s.requests) == 0 && m.time-s.active > int64(wire.ForgetAfter) {
+			if len(s.requests) == 0 && m.steady-s.active > int64(wire.ForgetAfter) {
 				delete(m.sessions, id)
 				m.floor = max(m.floor, s.start.Cited+1)
 			}
@@ -267,7 +276,7 @@ func (m *reference) do(id wire.SessionID, op wire.Op, sent int64) wire.Answer {
 		if _, known := m.sessions[op.Session]; !known {
 			return wire.NotOpen
 		}
-		m.edit(op.Session, func(s *refSession) { s.evicted = true })
+		m.evict(op.Session)
 	case wire.Look:
 		return m.look(id, op.Claims, op.Job)
 	default:
@@ -296,11 +305,33 @@ func (m *reference) revoke(id wire.SessionID, order cluster.Revocation) wire.Ans
 		return wire.Denied
 	}
 	if !m.revoked[order.Key] && !m.file.Ordered(order) {
-		m.edit(id, func(s *refSession) { s.evicted = true })
+		m.evict(id)
 		return wire.Denied
 	}
-	m.revoked[order.Key] = true
+	if !m.revoked[order.Key] {
+		m.revoked[order.Key] = true
+		m.dismiss(func(id wire.SessionID) bool { return m.sessions[id].key == order.Key })
+	}
 	return wire.Done
+}
+
+func (m *reference) evict(id wire.SessionID) {
+	was := m.sessions[id].evicted
+	m.edit(id, func(s *refSession) { s.evicted = true })
+	m.dismiss(func(other wire.SessionID) bool { return other == id && !was })
+}
+
+func (m *reference) dismiss(barred func(wire.SessionID) bool) {
+	var freed []wire.Claim
+	for _, id := range slices.SortedFunc(maps.Keys(m.sessions), wire.SessionID.Compare) {
+		for _, op := range slices.Sorted(maps.Keys(m.sessions[id].requests)) {
+			if m.rules >= 2 && barred(id) && !m.holds(id, op) {
+				m.answer(id, op, wire.Denied)
+				freed = append(freed, m.close(id, op, lock.Expired, nil)...)
+			}
+		}
+	}
+	m.wake(freed)
 }
 
 // compatible reports whether a ticket may be held with all those before it.

@@ -132,7 +132,7 @@ func (l *Ledger) RestoreHolder(short wire.ShortID, key sig.PublicKey, lease time
 	s, first := l.accept(&f), l.lanes[0]
 	first.frame = &framed{session: s}
 	for i, held := range locks {
-		first.open(s, uint64(i+1), []wire.Claim{held}, []hashed{l.hash(held.Name)})
+		first.open(s, uint64(i+1), []wire.Claim{held}, []hashed{l.hash(held.Name)}, nil)
 	}
 	l.finish()
 	s.drop()

@@ -92,7 +92,7 @@ func TestFramesOfAForgottenSessionCannotReturn(t *testing.T) {
 				t.Fatalf("a replay from frame %d has run", i+1)
 			}
 		}
-		l.Wait(2 * wire.ForgetAfter)
+		l.Age(wire.ForgetAfter + 2*time.Minute)
 	}
 	expect(t, l.Stamp(holder.Frame(lt.Commit(1))), holder, "released")
 	fresh := l.Worker(3)

@@ -45,6 +45,7 @@ func (it *item) codeRemembered(c *codec.Coder) {
 		return
 	}
 	var legs wire.Legs
-	c.Require(codec.Decode(m.legs, &legs) == nil && it.l.higher(legs), "bad legs")
-	it.session.keep(it.op, remembered{m.at, bytes.Clone(m.legs)})
+	if c.Require(codec.Decode(m.legs, &legs) == nil && it.l.higher(legs), "bad legs"); c.Err() == nil {
+		it.session.keep(it.op, remembered{m.at, bytes.Clone(m.legs), debtsOf(legs)})
+	}
 }

@@ -95,6 +95,12 @@ func (it *item) head(c *codec.Coder) {
 		c.Fixed(key[:])
 		l.revoked[*key] = true
 	})
+	if l.rules >= 2 {
+		l.clock.code(c)
+		l.allowance.code(c)
+	} else if c.Reading() {
+		l.clock = clock{reading: l.time, steady: l.time}
+	}
 }
 
 func (it *item) codeSession(c *codec.Coder) {

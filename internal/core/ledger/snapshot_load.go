@@ -50,15 +50,16 @@ func (ld *Loader) Ledger() (*Ledger, error) {
 			s.unread += part.Size() + lengthOfAPart
 		}
 		for _, m := range s.remembered {
-			s.legs += len(m.legs)
-		}
-		if s.charge(0); s.orphans+len(s.remembered) > 0 {
-			l.crossed[s] = true
+			s.legs, s.owed = s.legs+len(m.legs), s.owed+len(m.legs)
 		}
 		for _, req := range s.requests.Sorted() {
 			for i := range req.claims {
 				claims = append(claims, &req.claims[i])
+				s.names += int(l.record(&req.claims[i]).nameLen)
 			}
+		}
+		if s.charge(0); s.orphans+len(s.remembered) > 0 {
+			l.crossed[s] = true
 		}
 	}
 	slices.SortFunc(claims, func(a, b *claim) int { return cmp.Compare(a.Ticket, b.Ticket) })

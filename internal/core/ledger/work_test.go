@@ -37,7 +37,9 @@ func decision(op uint64, shard uint16, bytes int) wire.Op {
 // processorTime does not count the waits of a busy machine.
 func processorTime() time.Duration {
 	var usage syscall.Rusage
-	syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		panic(err)
+	}
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 

@@ -26,14 +26,16 @@ type world struct {
 	t    testing.TB
 	rand *rand.Rand
 	// history[i] is the reference after batch i.
-	history []*reference
-	names   []string // of this shard
-	foreign string
-	members []*cluster.Member
-	lastID  wire.ShortID
-	maxOps  int  // in a frame
-	prompt  bool // each certificate is for the tip
-	limited bool // the limits are low, so the ledger is not compared with the reference
+	history  []*reference
+	names    []string // of this shard
+	foreign  string
+	members  []*cluster.Member
+	lastID   wire.ShortID
+	maxOps   int  // in a frame
+	upgrades bool // it moves on to rules 2
+	allows   bool // its witnesses state low allowances
+	prompt   bool // each certificate is for the tip
+	limited  bool // the limits are low, so the ledger is not compared with the reference
 	// seen counts the kinds of entry and answer, to show that a test reached them.
 	seen map[string]int
 }
@@ -45,9 +47,10 @@ var retentions = []time.Duration{900 * time.Millisecond, 1500 * time.Millisecond
 func newWorld(t testing.TB, seed uint64, retention time.Duration) *world {
 	x := cluster.Generate(1, 3+2*int(seed%2), 1, 2)
 	x.File.Retention = retention - wire.OnceWindow
-	w := &world{Log: lt.New(t, x), t: t, rand: rand.New(rand.NewPCG(seed, 0)), seen: map[string]int{}, maxOps: 4}
+	// Half of the worlds begin under rules 1, and half of those move on.
+	w := &world{Log: lt.NewUnder(t, x, 0, uint16(1+seed/2%2)), upgrades: seed%8 >= 4, t: t, rand: rand.New(rand.NewPCG(seed, 0)), seen: map[string]int{}, maxOps: 4}
 	for range len(w.Batches) + 1 {
-		w.history = append(w.history, newReference(x.File, w.Now))
+		w.history = append(w.history, newReference(x.File, w.Rules, w.Now))
 	}
 	for i, n := 0, []int{3, 8, 40}[seed%3]; len(w.names) < n || w.foreign == ""; i++ {
 		name := fmt.Sprint([]string{"acct/", "acct/1", "acct/1/", wire.OncePrefix}[i%4], i)
@@ -73,6 +76,9 @@ func pick[T any](w *world, list []T) T { return list[w.rand.IntN(len(list))] }
 func (w *world) step() {
 	w.t.Helper()
 	var body wire.Body
+	if w.upgrades && w.oneIn(50) {
+		w.Rules = wire.Rules
+	}
 	if w.Now += int64(time.Millisecond); w.oneIn(3) {
 		if w.oneIn(5) {
 			w.Now += w.rand.Int64N(int64(wire.ForgetAfter))
@@ -86,6 +92,9 @@ func (w *world) step() {
 	}
 	if w.oneIn(3) {
 		body.Notices = w.notices()
+	}
+	if w.allows && w.oneIn(20) {
+		body.Room = []wire.RoomNotice{{Witness: uint8(w.rand.IntN(2)), Allowance: 32 << 10 << w.rand.IntN(6), Batch: w.Ledger.Tip().Index}}
 	}
 	w.play(body, w.scripts())
 }
@@ -101,6 +110,7 @@ func (w *world) play(body wire.Body, scripts []script) {
 	}
 	before := w.reference()
 	after := before.clone()
+	after.rules = w.Rules
 	after.batch(&body, scripts)
 	w.history = append(w.history, after)
 	b := w.Append(body)

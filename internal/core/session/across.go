@@ -26,14 +26,18 @@ type Leg interface {
 	// Pledged returns the pin's writes, once they may have been sent to the
 	// home. From then on the witnesses may save them before the session asks.
 	Pledged() ([]wire.Write, bool)
+	// Broken reports whether any of the legs has been lost.
+	Broken() bool
 }
 
 // across is what the next frame has to say about other shards.
 type across struct {
-	cites    []wire.Citation // by shard
-	forgets  []uint64
-	forgetBy time.Duration
-	latest   wire.Citation // see Latest
+	cites     []wire.Citation // by shard
+	forgets   []uint64
+	forgetBy  time.Duration
+	forgotIn  uint64 // the last frame that had any
+	postponed postponed
+	latest    wire.Citation // see Latest
 }
 
 func (r *Request) isPin() bool { return r.Op.Verb == wire.Pin || r.Op.Verb == wire.TryPin }
@@ -118,6 +122,7 @@ func (s *Session) Forget(home wire.Ref) {
 			a.forgetBy = s.now + forgetWithin
 		}
 		a.forgets = append(a.forgets, home.Op)
+		a.postponed.madeRoom(s.now)
 	}
 }
 
@@ -133,8 +138,14 @@ func (s *Session) Cite(shard uint16, batch wire.Citation) {
 
 func (a *across) due(now time.Duration) bool { return len(a.forgets) > 0 && now >= a.forgetBy }
 
+// forgotten hurries the Forgets of a session that is closing, and reports whether they are certified.
+func (s *Session) forgotten() bool {
+	s.across.forgetBy = 0
+	return len(s.across.forgets) == 0 && s.stamp.Frame >= s.across.forgotIn
+}
+
 // pack starts a frame.
-func (a *across) pack(c *codec.Coder, op *wire.Op) {
+func (a *across) pack(c *codec.Coder, op *wire.Op, frame uint64) {
 	for shard, batch := range a.cites {
 		if batch.Index != 0 {
 			*op = wire.Op{Verb: wire.Cite, Shard: uint16(shard), Number: batch.Index, Hash: batch.Hash}
@@ -144,7 +155,7 @@ func (a *across) pack(c *codec.Coder, op *wire.Op) {
 	clear(a.cites)
 	n := min(len(a.forgets), maxForgets)
 	for _, number := range a.forgets[:n] {
-		op.Verb, op.Number = wire.Forget, number
+		op.Verb, op.Number, a.forgotIn = wire.Forget, number, frame
 		op.Code(c)
 	}
 	a.forgets = append(a.forgets[:0], a.forgets[n:]...)

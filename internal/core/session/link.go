@@ -24,7 +24,8 @@ const (
 	leastStray = 16 << 10 // what a certificate's check is worth
 )
 
-var errCrowded = fmt.Errorf("%w: this profile's key has %d sessions, and each is kept for %v after its last use; reuse clients, or enrol more keys",
+var errCrowded = fmt.Errorf("%w: this profile's key has %d sessions, or as many as the witnesses have memory for. "+
+	"Each is kept for %v after its last use, so reuse clients",
 	ErrDenied, wire.MaxSessions, wire.ForgetAfter)
 
 type link struct {

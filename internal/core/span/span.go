@@ -195,6 +195,13 @@ func (l *leg) Pledged() ([]wire.Write, bool) {
 	return l.writes, l.whole.pledged
 }
 
+// Broken implements session.Leg.
+func (l *leg) Broken() bool {
+	l.whole.mu.Lock()
+	defer l.whole.mu.Unlock()
+	return l.whole.lost
+}
+
 // Ended implements session.Watcher.
 func (l *leg) Ended(err error) {
 	r := l.whole

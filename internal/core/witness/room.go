@@ -22,8 +22,9 @@ type room struct {
 }
 
 type roomRequest struct {
-	epoch wire.Epoch
-	full  bool
+	epoch     wire.Epoch
+	full      bool
+	allowance uint64
 }
 
 // judgeRoom gives notice if the log is wrong about the shard's room, and returns what to tell the peers.
@@ -42,18 +43,22 @@ func (w *Witness) judgeRoom() (own wire.Room) {
 		roomy++
 	}
 	want := short && roomy < quorum
-	if want == full || up < quorum || !w.good() || !w.epoch.opened {
+	notice := &wire.RoomNotice{Shard: w.Shard, Witness: uint8(w.me), Full: want, Batch: w.Ledger.Tip().Index}
+	// This goes first, since it needs no other witness's notice. A leader under rules 1 could not read it.
+	if allowance := min(uint64(r.fill.Allowance), wire.MaxAllowance); allowance != 0 && w.Ledger.Rules() >= 2 && allowance != w.Ledger.Allowance(w.me) {
+		notice.Full, notice.Allowance = false, allowance
+	}
+	if want == full && notice.Allowance == 0 || up < quorum || !w.good() || !w.epoch.opened {
 		r.asked = roomRequest{}
 		return own
 	}
-	notice := &wire.RoomNotice{Shard: w.Shard, Witness: uint8(w.me), Full: want, Batch: w.Ledger.Tip().Index}
 	notice.Signature = w.Member.Key.Sign(notice.Digest(w.File.ID))
 	w.toLeader(notice)
 
 	// The leader owes the change only once it has f+1 notices, so a witness that has waited in vain asks its peers.
 	// A later batch's certificate shows that the leader hears. From then on each batch counts, or it could gain by logging few.
 	clock := w.leases.Silence()
-	if asked := (roomRequest{w.promise(), want}); r.asked != asked {
+	if asked := (roomRequest{w.promise(), notice.Full, notice.Allowance}); r.asked != asked {
 		r.asked, r.after = asked, notice.Batch
 	}
 	if w.Ledger.Settled().Index <= r.after {

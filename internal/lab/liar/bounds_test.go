@@ -133,7 +133,7 @@ func TestKeyAtItsLimitOfSessionsIsNoExcuseToCensorIt(t *testing.T) {
 }
 
 func TestKeyWithTooManySessionsIsToldSoAndNobodyIsBlamed(t *testing.T) {
-	w := newWorld(t, sim.Config{})
+	w := newWorld(t, sim.Config{Hasty: true})
 	w.limitSessions(2)
 	w.busy(2)
 	first := w.client(0)

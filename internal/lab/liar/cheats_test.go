@@ -214,7 +214,7 @@ func TestWorkersCatchCheatsThatWitnessesCountersign(t *testing.T) {
 
 func TestFramesOfAForgottenSessionCannotReturn(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, sim.Config{})
+	w := newWorld(t, sim.Config{Hasty: true})
 	gone := w.client(0)
 	var first *wire.Frame
 	w.Tap(func(p *sim.Packet) {

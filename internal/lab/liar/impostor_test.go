@@ -86,7 +86,7 @@ func eachKey(t *testing.T, test func(w *world, provider, victim *sim.Client)) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t, sim.Config{})
+			w := newWorld(t, sim.Config{Hasty: true})
 			victim := w.client(0)
 			test(w, provider(w, victim), victim)
 		})
@@ -267,7 +267,7 @@ func TestNoticesOfAnotherLifeExpireNobody(t *testing.T) {
 // and 1. Once the provider's sessions are forgotten, the victim is granted such a transfer.
 func oldOutcome(t *testing.T, provoke func(w *world, home, pin *double)) (w *world, victim *sim.Client, call *sim.Call, stamp func()) {
 	t.Parallel()
-	w = newWorld(t, sim.Config{Shards: 2})
+	w = newWorld(t, sim.Config{Shards: 2, Hasty: true})
 	w.Run(3 * time.Second)
 	victim = w.client(0)
 	provider := victim.Another()

@@ -241,7 +241,7 @@ func TestOutageCostsAWaiterOnALaterShardNothing(t *testing.T) {
 
 // Were it asked for again, its home would queue behind a transfer that waits for its pin.
 func TestTransferWhoseSessionsAreForgottenDeadlocksWithNobody(t *testing.T) {
-	w := start(t, sim.Config{Shards: 2})
+	w := start(t, sim.Config{Shards: 2, Hasty: true})
 	names, away := onEachShard(w, ""), w.AddClient(cluster.Worker, time.Second)
 	holder := hold(t, w.AddClient(cluster.Worker, 0), names[1:])
 	first := away.Acquire(exclusive(names)...)

@@ -70,7 +70,7 @@ var mutants = []mutant{
 	{keyed + "let any key's pin abort a home", "core/ledger/fact.go", " && req.session.key == key", ""},
 	{keyed + "end a pin by any home's outcome", "core/ledger/fact.go", " || req.cross.home != f.Home", ""},
 	{keyed + "check any key's orders", "core/ledger/ops.go", "case by.start.Role < cluster.Operator:", "case false:"},
-	{keyed + "go on checking after a false order", "core/ledger/ops.go", "by.evicted = true", ""},
+	{keyed + "go on checking after a false order", "core/ledger/ops.go", "l.bar(by)", ""},
 	{keyed + "date an id by the age that its batch began with", "core/ledger/once.go", "l.undatedBatch <= certified", "certified != 0"},
 
 	{busy + "strike off a batch that a peer still lists", "core/witness/signatures.go", "stored && !slices.Contains(s.Unchecked, u.Index)", "stored"},

@@ -64,7 +64,7 @@ func Run(seed uint64, log io.Writer, trace bool) (result Result, err error) {
 	if seed >= AcrossSeeds {
 		r.across, cfg.Shards, cfg.Witnesses = new(across), pick(r, 2, 2, 3, 4), min(cfg.Witnesses, 5)
 	}
-	cfg.Seed, cfg.Log, cfg.Trace = seed, log, trace
+	cfg.Seed, cfg.Log, cfg.Trace, cfg.Hasty = seed, log, trace, true
 	r.World = New(cfg)
 	r.logf("%d witnesses, %d coordinators, %d shards, latency %v, work %v", cfg.Witnesses, cfg.Coordinators, cfg.Shards, cfg.Latency, cfg.Work)
 	r.File.Retention = pick(r, time.Second, time.Hour)

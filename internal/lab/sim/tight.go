@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -9,6 +10,9 @@ import (
 // TightSeeds can be added to the first seed of any kind of run. Its clients then
 // share keys, with limits so low that requests are refused and sessions dropped all the time.
 const TightSeeds = BusySeeds / 2
+
+// ample is an allowance that no run uses up.
+const ample = 1 << 40
 
 // crowded is in the error for a session too many.
 const crowded = "this profile's key has"
@@ -22,6 +26,9 @@ func (r *run) tighten() {
 		Unread: pick(r, 2*kib, 5*kib, 8*kib, 16*kib), Silence: r.millis(10, 200, 1000),
 	}
 	r.logf("limits: %+v", tight)
+	for _, n := range r.Witnesses {
+		n.Allowance = pick[int64](r, 64*kib, 256*kib, ample, ample, ample, ample, ample, ample)
+	}
 	until := make([]uint64, r.Shards)
 	r.tightUntil = until
 	r.File.Limits = func(shard uint16, tip uint64) cluster.Limits {
@@ -37,12 +44,22 @@ func (r *run) tighten() {
 
 // loosen waits until every shard is past its low limits, and their last refusals have been heard.
 func (r *run) loosen() {
+	if !r.tight {
+		return
+	}
+	for _, n := range r.Witnesses {
+		n.Allowance = ample
+	}
 	for shard, last := range r.tightUntil {
 		r.demand("the low limits to end", r.Until(recoverWithin, func() bool { return r.Certified(uint16(shard)).Index > last }))
 	}
-	if r.tight {
-		r.Run(restFor)
+	for shard := range r.tightUntil {
+		r.demand("the allowances to rise", r.Until(recoverWithin, func() bool {
+			l := r.Witnesses[0].Witness(uint16(shard)).Ledger
+			return !l.Busy() && !slices.ContainsFunc(r.Witnesses, func(n *Node) bool { return l.Allowance(n.Index) != ample })
+		}))
 	}
+	r.Run(restFor)
 }
 
 // nextKey numbers the key of the load's next client.

@@ -31,6 +31,8 @@ type File struct {
 	// Limits is for tests, and is neither signed nor saved. If set, it gives the
 	// limits for what follows a batch, and must always answer alike for that batch.
 	Limits func(shard uint16, tip uint64) Limits `json:"-"`
+	// Hasty is likewise for tests. It lets a jump of the clocks count towards forgetting idle sessions.
+	Hasty bool `json:"-"`
 }
 
 // Limits bound what one key takes in a shard. Package ledger has the real ones.

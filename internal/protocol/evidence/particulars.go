@@ -62,7 +62,7 @@ func (a *Particulars) deed(charge Charge) string {
 	case WithheldOutcome:
 		return fmt.Sprintf("left another shard's certified word on a transfer, from that shard's batch %d, unstamped for %v", a.Number, delay)
 	case WithheldRoom:
-		return fmt.Sprintf("kept out of the log for %v that a majority of witnesses had found the shard full, or no longer full", delay)
+		return fmt.Sprintf("kept out of the log for %v what a majority of witnesses had said of their memory or disk", delay)
 	case Usurped:
 		return "signed a header in an epoch that another coordinator leads"
 	case BadReply:

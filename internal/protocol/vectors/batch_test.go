@@ -67,6 +67,10 @@ func notice(n int, edits ...func(*wire.Notice)) wire.Notice {
 	return m
 }
 
+func allowance(bytes uint64) func(*wire.RoomNotice) {
+	return func(m *wire.RoomNotice) { m.Full, m.Allowance = false, bytes }
+}
+
 func roomNotice(n int, edits ...func(*wire.RoomNotice)) wire.RoomNotice {
 	m := with(wire.RoomNotice{Witness: uint8(n), Full: true, Batch: 8}, edits...)
 	m.Signature = x.Witness(n).Key.Sign(m.Digest(id))
@@ -141,6 +145,9 @@ func bodies() []piece {
 		badBatch("a notice for another shard", notices(notice(1, func(m *wire.Notice) { m.Shard = 1 })), evidence.ForgedNotice, ""),
 		badBatch("a notice in another's name", notices(notice(1, func(m *wire.Notice) { m.Witness = 2 })), evidence.ForgedNotice, ""),
 		voidBatch("an honest room notice", rooms(roomNotice(1)), "no-cheat"),
+		voidBatch("an honest allowance", rooms(roomNotice(1, allowance(1<<30))), "no-cheat"),
+		voidBatch("an allowance beyond the limit", rooms(roomNotice(1, allowance(wire.MaxAllowance+1))), "unsigned"),
+		badBatch("an allowance that its witness did not state", rooms(with(roomNotice(1, allowance(1<<30)), allowance(1<<31))), evidence.ForgedNotice, ""),
 		badBatch("a room notice for another shard", rooms(roomNotice(1, func(m *wire.RoomNotice) { m.Shard = 1 })), evidence.ForgedNotice, ""),
 		badBatch("a room notice in another's name", rooms(roomNotice(1, func(m *wire.RoomNotice) { m.Witness = 2 })), evidence.ForgedNotice, ""),
 		badBatch("a notice of an unknown witness", notices(notice(5)), evidence.ForgedNotice, ""),

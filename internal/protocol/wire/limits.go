@@ -39,7 +39,7 @@ const (
 	LightBytes = 2 * OfferBytes
 )
 
-// ForgetAfter is how long, in log time, a session that holds nothing is kept.
+// ForgetAfter is how long, in log age, a session that holds nothing is kept.
 const ForgetAfter = 10 * time.Minute
 
 // MaxSessions is how many sessions one key may have in a shard. The batch that reaches it may pass it.

@@ -203,3 +203,11 @@ func (l *Log) For(tb testing.TB) *Log {
 	c.tb = tb
 	return &c
 }
+
+// Allow appends a batch with the nth witness's allowance.
+func (l *Log) Allow(n int, bytes uint64) *Batch {
+	l.tb.Helper()
+	notice := wire.RoomNotice{Shard: l.Shard, Witness: uint8(n), Allowance: bytes, Batch: l.Ledger.Tip().Index}
+	notice.Signature = l.Witness(n).Key.Sign(notice.Digest(l.File.ID))
+	return l.Append(wire.Body{Room: []wire.RoomNotice{notice}})
+}

@@ -108,3 +108,28 @@ func TestALeaderOwesNothingForOneWitnessesNotices(t *testing.T) {
 		t.Errorf("after %d notices, the epoch has changed or the leader is accused", notices)
 	}
 }
+
+func TestAllowancesEnterTheLogWhateverTheLeaderWants(t *testing.T) {
+	w := newRoomy(t, 3)
+	leader := w.Leader(0)
+	w.Drop(sim.Is[*wire.RoomNotice], sim.To(leader))
+	for _, n := range w.Witnesses {
+		n.Allowance = 1<<30 + int64(n.Index)
+	}
+	w.Run(3 * time.Second)
+	notices := 0
+	w.Tap(func(p *sim.Packet) {
+		if sim.Is[*wire.RoomNotice](p) {
+			notices++
+		}
+	})
+	w.expectGrowth(nil)
+	l := w.Witnesses[0].Witness(0).Ledger
+	w.Run(time.Second)
+	w.Until(time.Second, func() bool { return !l.Busy() })
+	for _, n := range w.Witnesses {
+		if got := l.Allowance(n.Index); got != uint64(n.Allowance) || notices > 0 {
+			t.Errorf("the log has %d for %s, and %d more notices were sent", got, n, notices)
+		}
+	}
+}

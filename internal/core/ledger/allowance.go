@@ -1,0 +1,218 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file bounds what all keys together make a node keep, beside the records. Each witness states in the log
+// how much memory it has for that, and the least counts. Under rules 1 there are only the limits of quota.go.
+
+// The allowance is split into pools, so that nothing which holds locks waits for room that their waiters have taken.
+const (
+	forRequests = 8 // tickets, parts that are unread or to come, and their undo
+	forSessions = 4
+	forCommits  = 2 // that are remembered for other shards
+	forReserves = 1
+	forNames    = 1 // that were only locked
+	allPools    = forRequests + forSessions + forCommits + forReserves + forNames
+)
+
+const (
+	// About what these take, beside their names and values.
+	perTicket  = 512
+	perSession = 1 << 10
+	perLeg     = 1 << 10 // so that they are also few enough to restate
+
+	// The last request that its pool admits may pass it by this much.
+	largestRequest = wire.MaxGetBytes + wire.MaxGet*(perTicket+undoPerTicket+2*wire.MaxName)
+	// However large the witnesses are, remembered commits take no more than this.
+	maxCommits = 256 << 20
+	// A key may take this many times what it leaves free. So one alone gets most of a pool, and no few get all.
+	greed = 7
+	// A key with less than the requests' pool divided by this is not the one that has filled it.
+	modest = 64
+)
+
+// allowance is the log's word on that.
+type allowance struct {
+	stated    []statement // by witness; replaced, not changed
+	least     int         // zero until one has spoken
+	unsettled unsettled   // of all keys
+}
+
+type statement struct{ bytes, batch uint64 }
+
+func (a *allowance) code(c *codec.Coder) {
+	codec.List(c, &a.stated, func(s *statement, c *codec.Coder) {
+		codec.U64(c, &s.bytes)
+		codec.U64(c, &s.batch)
+	})
+	a.unsettled.code(c)
+	a.sum()
+}
+
+func (a *allowance) of(witness int) statement {
+	if witness < len(a.stated) {
+		return a.stated[witness]
+	}
+	return statement{}
+}
+
+func (a *allowance) sum() {
+	a.least = 0
+	for _, s := range a.stated {
+		if s.bytes != 0 && (a.least == 0 || int(s.bytes) < a.least) {
+			a.least = int(s.bytes)
+		}
+	}
+}
+
+// Allowance is what the log has of a witness's, or zero.
+func (l *Ledger) Allowance(witness int) uint64 {
+	l.assertIdle()
+	return l.allowance.of(witness).bytes
+}
+
+// restates reports whether a notice changes its witness's allowance.
+func (l *Ledger) restates(n wire.RoomNotice) bool {
+	was := l.allowance.of(int(n.Witness))
+	return l.rules >= 2 && n.Allowance != 0 && n.Allowance != was.bytes && l.recent(n, was.batch)
+}
+
+func (l *Ledger) allow(notices []wire.RoomNotice) {
+	for _, n := range notices {
+		if a := &l.allowance; l.restates(n) {
+			stated := make([]statement, max(len(a.stated), int(n.Witness)+1))
+			copy(stated, a.stated)
+			stated[n.Witness], a.stated = statement{n.Allowance, uint64(l.work.index)}, stated
+			a.sum()
+		}
+	}
+}
+
+// pool is in bytes. Without an allowance it is too large to matter.
+func (l *Ledger) pool(share int) int {
+	if l.allowance.least == 0 {
+		return wire.MaxAllowance / allPools * share
+	}
+	return max(l.allowance.least/allPools, 1) * share
+}
+
+// within reports whether a key that has some of all that is taken from a pool may take more.
+func within(pool, all, own int) bool { return own < greed*(pool-all) }
+
+func (l *Ledger) requested() int { return l.usage.requests + l.allowance.unsettled.size() }
+
+// outgrows reports whether a request has to wait for room. Its caller has the ledger to itself.
+func (l *Ledger) outgrows(s *session, op *wire.Op, hashes []hashed) bool {
+	if l.allowance.least == 0 {
+		return false
+	}
+	s.charge(0)
+	pool, all, own := l.pool(forRequests), l.requested(), s.quota.requests+s.quota.unsettled.size()
+	if within(pool, all, own) {
+		return false
+	}
+	// One large request can take all of a small pool. That must not stop other keys' small ones.
+	for i, wanted := range op.Claims {
+		own += perTicket + len(wanted.Name)
+		if r := l.table.find(wanted.Name, hashes[i]); r != nil {
+			own += int(r.valueLen)
+		}
+		if op.Verb == wire.Apply {
+			own += len(op.Plan.Changes[i].Value)
+		}
+	}
+	return own > pool/modest || all > pool+largestRequest
+}
+
+// roomBeside reports whether the second pass, which does not ask outgrows, could not be refused by it.
+func (l *Ledger) roomBeside() bool {
+	const most = perTicket + undoPerTicket + 2*(wire.MaxName+wire.LongValue)
+	all := l.requested()
+	for _, n := range l.lanes[:l.work.lanes] {
+		all += most * len(n.named)
+	}
+	return within(l.pool(forRequests), all, all)
+}
+
+// overflows reports whether a session must be dropped, since values have grown while tickets waited. Modest keys' go last.
+func (l *Ledger) overflows(s *session) bool {
+	pool := l.pool(forRequests)
+	over := l.usage.requests - largestRequest - pool
+	return over > pool/2 && s.quota.requests > pool/modest || over > pool/4*3
+}
+
+// dropUnread is dropSilent for all keys together: the dead may keep only a quarter of the pool.
+func (l *Ledger) dropUnread() {
+	most, silent := l.pool(forRequests)/4, 0
+	if l.usage.requests <= 2*most {
+		return
+	}
+	var sessions []*session
+	for _, s := range l.sessions {
+		if s.unread > 2*littleUnread && l.silent(s) {
+			sessions, silent = append(sessions, s), silent+s.unread
+		}
+	}
+	slices.SortFunc(sessions, mostUnreadFirst)
+	for _, s := range sessions {
+		if silent > most {
+			silent -= s.unread
+			l.touch(s)
+			s.drop()
+		}
+	}
+}
+
+// seats is how many more sessions the allowance lets a key start.
+func (l *Ledger) seats(key sig.PublicKey) int {
+	n := greed * (l.pool(forSessions)/perSession - len(l.sessions))
+	if a := l.quotas[key]; a != nil {
+		n -= len(a.sessions)
+	}
+	return (n + greed) / (greed + 1)
+}
+
+// debts has what remembered commits take, by the shard that they are for.
+type debts []int
+
+type debt struct {
+	shard uint16
+	bytes int
+}
+
+func debtsOf(legs wire.Legs) (owed []debt) {
+	for i := range legs {
+		owed = append(owed, debt{legs[i].Pin.Shard, perLeg + legs[i:i+1].Size()})
+	}
+	return owed
+}
+
+func (a *quota) owe(m remembered, sign int) {
+	for _, d := range m.debts {
+		a.debts[d.shard] += sign * d.bytes
+		a.allDebts[d.shard] += sign * d.bytes
+	}
+}
+
+// debtPool is for one shard, so that one which is down holds up no transfer to another.
+func (l *Ledger) debtPool() int {
+	return max(min(l.pool(forCommits), maxCommits)/max(len(l.file.Shards)-1-int(l.shard), 1), 1)
+}
+
+// mayRemember reports whether there is room for a commit's legs.
+func (l *Ledger) mayRemember(s *session, legs wire.Legs) bool {
+	return l.rules < 2 || !slices.ContainsFunc(legs, func(leg wire.Leg) bool {
+		return !within(l.debtPool(), l.debts[leg.Pin.Shard], s.quota.debts[leg.Pin.Shard])
+	})
+}
+
+// nameWear is what a new chain adds to the wear, so that the idle names fit their pool.
+func (l *Ledger) nameWear(r *record) int64 {
+	return int64(1 + maxIdleNames*(perRecord+int(r.nameLen))/max(l.pool(forNames), 1<<18))
+}

@@ -1,0 +1,278 @@
+//go:build !race
+
+package ledger_test
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/core/ledger"
+	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/lock"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// smallNode is the allowance of a witness with 400 MiB and two shards.
+const smallNode = 63 << 20
+
+// crowd is a shard of such witnesses, and clients that each have a key of their own.
+type crowd struct {
+	*lt.Log
+	keys int
+}
+
+func newCrowd(t *testing.T, shard uint16) *crowd {
+	c := &crowd{Log: lt.NewShard(t, cluster.Generate(1, 3, 1, 3), shard)}
+	c.Allow(0, 1<<40)
+	c.Allow(1, smallNode)
+	return c
+}
+
+func (c *crowd) client() *lt.Client {
+	c.keys++
+	return c.Open(wire.ShortID(c.keys), c.Client(cluster.Worker, c.keys))
+}
+
+// answer is the last that a frame gets, or zero if that is an entry.
+func (c *crowd) answer(client *lt.Client, ops ...wire.Op) wire.Answer {
+	part := c.Stamp(client.Frame(ops...)).Part(client.Short)
+	client.Acked = part.Seq
+	if items := part.Items(); len(items) > 0 {
+		return items[len(items)-1].Answer
+	}
+	return 0
+}
+
+// write gives records values of one length, which differ.
+func (c *crowd) write(names []string, bytes int) {
+	client := c.client()
+	for i, name := range names {
+		c.Append(wire.Body{Settles: c.Settle(c.Ledger.Tip()), Frames: []wire.Frame{
+			client.Frame(lt.Acquire(uint64(i+1), lock.Exclusive, name), lt.Commit(uint64(i+1), name+strings.Repeat("x", bytes-len(name)))),
+		}})
+		client.Acked++
+	}
+}
+
+func (c *crowd) everyKey(keys int, ops func(key int) []wire.Op) {
+	var frames []wire.Frame
+	for key := range keys {
+		frames = append(frames, c.client().Frame(ops(key)...))
+	}
+	c.Stamp(frames...)
+}
+
+func holds(names []string) (ops []wire.Op) {
+	for some := range slices.Chunk(names, wire.MaxRecords) {
+		ops = append(ops, lt.Acquire(uint64(len(ops)+1), lock.Shared, some...))
+	}
+	return ops
+}
+
+func TestAnyNumberOfKeysStaysWithinTheAllowance(t *testing.T) {
+	for name, load := range map[string]func(c *crowd, table []string){
+		"large reads": func(c *crowd, table []string) {
+			c.everyKey(200, func(int) []wire.Op { return []wire.Op{lt.Get(1, table...)} })
+		},
+		"reads of records that nobody else names": func(c *crowd, table []string) {
+			for range 200 {
+				c.everyKey(4, func(key int) []wire.Op { return []wire.Op{lt.Get(1, table[key*250:][:250]...)} })
+			}
+		},
+		"reads that wait": func(c *crowd, table []string) {
+			holder := c.client()
+			c.answer(holder, lt.Acquire(1, lock.Exclusive, table[:wire.MaxRecords]...))
+			c.everyKey(400, func(int) []wire.Op { return holds(table[:wire.MaxRecords]) })
+			c.answer(holder, lt.Release(1))
+		},
+		"values that grow while reads wait": func(c *crowd, _ []string) {
+			holder, names := c.client(), namesIn(c.Log, "grows", 100)
+			c.answer(holder, lt.Acquire(1, lock.Exclusive, names...))
+			c.everyKey(500, func(int) []wire.Op { return holds(names) })
+			c.answer(holder, lt.Commit(1, slices.Repeat([]string{strings.Repeat("x", 4000)}, len(names))...))
+		},
+		"locks": func(c *crowd, _ []string) {
+			for key := range 40 {
+				client := c.client()
+				c.answer(client, holds(namesIn(c.Log, fmt.Sprint(key, strings.Repeat("n", 200)), 6000))...)
+				c.answer(client)
+			}
+		},
+		"names that were only locked": func(c *crowd, _ []string) {
+			client := c.client()
+			for op := range uint64(1000) {
+				c.answer(client, lt.Acquire(op+1, lock.Shared, namesIn(c.Log, fmt.Sprint(op, strings.Repeat("n", 240)), wire.MaxRecords)...), lt.Release(op+1))
+			}
+			c.everyKey(20, func(int) []wire.Op { return []wire.Op{lt.Get(1, namesIn(c.Log, "", 1000)...)} })
+		},
+		"commits for a shard that is down": func(c *crowd, table []string) {
+			for key := range 150 {
+				c.answer(c.client(), lt.Acquire(1, lock.Exclusive, table[key]), decision(1, 1, wire.MaxRequest))
+			}
+		},
+		"sessions": func(c *crowd, _ []string) {
+			for range 8 {
+				frames := slices.Repeat([]wire.Frame{c.client().Frame()}, 20_000)
+				for i := range frames {
+					frames[i].Session = madeUp(c.keys<<20 + i) // the ledger checks no signature
+				}
+				c.Stamp(frames...)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCrowd(t, 0)
+			table := namesIn(c.Log, "", 1000)
+			c.write(table, 4000)
+			c.Batches = nil
+			before := heap()
+			load(c, table)
+			c.Batches = nil
+			// Only what no refusal could foresee may pass the allowance.
+			most := int64(smallNode)
+			if strings.Contains(name, "grow") {
+				most *= 2
+			}
+			if kept := heap() - before; kept > most {
+				t.Errorf("the node keeps %d MiB", kept>>20)
+			}
+			runtime.KeepAlive(c)
+		})
+	}
+}
+
+func TestAKeyThatFillsTheAllowanceStopsNoOther(t *testing.T) {
+	c := newCrowd(t, 0)
+	table := namesIn(c.Log, "", 512)
+	c.write(table, wire.MaxValue)
+	hog, other := c.client(), c.client()
+	if c.answer(hog, lt.Get(1, table...)) != 0 {
+		t.Fatal("the largest read is refused on an idle shard")
+	}
+	if twin := c.Open(100, hog.Member); c.answer(twin, lt.Get(1, table[0])) != wire.Overloaded {
+		t.Error("its key may take more")
+	}
+	if c.answer(other, lt.Get(1, table[0])) != 0 {
+		t.Error("another key's small read is refused")
+	}
+	if c.answer(other, lt.Get(2, table...)) != wire.Overloaded {
+		t.Error("another key's large read does not wait")
+	}
+	if c.Age(5 * time.Second); c.answer(other, lt.Get(3, table...)) != 0 {
+		t.Error("a dead client keeps the room")
+	}
+}
+
+func TestASmallNodeHasRoomFor5000Waiters(t *testing.T) {
+	c := newCrowd(t, 0)
+	hot := namesIn(c.Log, "", 1)
+	c.write(hot, 1000)
+	frames := slices.Repeat([]wire.Frame{c.client().Frame(lt.Acquire(1, lock.Exclusive, hot...))}, 5001)
+	for i := range frames {
+		frames[i].Session = madeUp(i + 1)
+	}
+	c.Stamp(frames...)
+	if r, _ := c.Ledger.Record([]byte(hot[0])); len(slices.Collect(r.Tickets)) != len(frames) {
+		t.Errorf("%d tickets are open", len(slices.Collect(r.Tickets)))
+	}
+}
+
+func TestReservationsOfAllKeysAreBounded(t *testing.T) {
+	c, reserved := newCrowd(t, 1), 0
+	var first *lt.Client
+	reserve := func(client *lt.Client, op uint64) wire.Answer {
+		return c.answer(client, wire.Op{Verb: wire.Reserve, Number: op, Across: &wire.Across{Pin: wire.Ref{Shard: 1, Session: client.ID, Op: 1}, Bytes: wire.MaxRequest}})
+	}
+	var last *lt.Client
+	for _, name := range namesIn(c.Log, "", 50) {
+		pin := lt.Acquire(1, lock.Exclusive, name)
+		pin.Verb, pin.Across, last = wire.Pin, new(wire.Across), c.client()
+		if c.answer(last, pin); reserve(last, 2) == wire.Done {
+			reserved, first = reserved+wire.MaxRequest, last
+		}
+	}
+	if reserved == 0 || reserved > smallNode/16+wire.MaxRequest {
+		t.Fatalf("%d MiB are reserved", reserved>>20)
+	}
+	if c.answer(first, lt.Release(1)); reserve(last, 3) != wire.Done {
+		t.Error("a pin's end has made no room")
+	}
+}
+
+func TestCommitsForAFailedShardHoldUpOnlyItsTransfers(t *testing.T) {
+	for _, allowance := range []uint64{smallNode, 1 << 40} {
+		c := newCrowd(t, 0)
+		c.Allow(1, allowance)
+		client, names, op := c.client(), namesIn(c.Log, "", 3), uint64(1)
+		for ; c.answer(client, lt.Acquire(op, lock.Exclusive, names[0]), decision(op, 1, wire.MaxRequest)) == 0; op++ {
+			if c.Batches = nil; op > 256 {
+				t.Fatal("there is no limit")
+			}
+		}
+		if c.answer(client, decision(op, 1, 1)) != wire.Overloaded || op < min(allowance>>20/32, 100) {
+			t.Fatalf("commit %d was refused, and not told to wait", op)
+		}
+		if c.answer(client, lt.Get(op+1, names[1])) != 0 || c.answer(client, lt.Acquire(op+2, lock.Exclusive, names[2]), decision(op+2, 2, wire.MaxRequest)) != 0 {
+			t.Error("what does not need that shard is refused")
+		}
+		if c.answer(client, wire.Op{Verb: wire.Forget, Number: 1}, decision(op, 1, wire.MaxRequest)) != 0 {
+			t.Error("the commit cannot go on once there is room")
+		}
+	}
+}
+
+func TestCommitsThatCrowdTheirPoolAreRestatedWithoutWaitingForALongLease(t *testing.T) {
+	c := newCrowd(t, 0)
+	for _, name := range namesIn(c.Log, "", 3) {
+		closed := c.client()
+		closed.Lease = wire.MaxLease
+		c.answer(closed, lt.Acquire(1, lock.Exclusive, name), decision(1, 1, wire.MaxRequest))
+	}
+	for range 20 {
+		if c.Wait(100 * time.Millisecond); len(c.Batches[len(c.Batches)-1].Result.Parcels) > 0 {
+			return
+		}
+	}
+	t.Error("they still wait")
+}
+
+func TestOnlyAWitnesssLatestAllowanceCounts(t *testing.T) {
+	l := newLog(t)
+	low := l.Allow(0, 1000).Body.Room
+	l.Stamp()
+	if l.Allow(0, 2000); l.Ledger.Heeds(low) {
+		t.Error("an old notice is heeded again")
+	}
+	if l.Append(wire.Body{Room: low}); l.Ledger.Allowance(0) != 2000 || l.Ledger.Full() {
+		t.Errorf("the allowance is %d", l.Ledger.Allowance(0))
+	}
+	l.Append(wire.Body{Room: l.RoomNotices(true)})
+	var stated []wire.RoomNotice
+	for n := range uint8(len(l.File.Shards[0].Witnesses)) {
+		stated = append(stated, wire.RoomNotice{Witness: n, Allowance: 3000, Batch: l.Ledger.Tip().Index})
+	}
+	if l.Append(wire.Body{Room: stated}); !l.Ledger.Full() {
+		t.Error("allowances have reopened a full shard")
+	}
+}
+
+func TestWaitingApplysAreRefusedBeforeTheirSessionOverflows(t *testing.T) {
+	c := &crowd{Log: newLog(t)}
+	names := namesIn(c.Log, "", 2)
+	c.write(names, wire.MaxValue)
+	holder, client := c.client(), c.client()
+	c.answer(holder, lt.Acquire(1, lock.Exclusive, names...))
+	var ops []wire.Op
+	for op := range uint64(600) {
+		ops = append(ops, lt.Add(op+1, c.Ledger.Tip().Index, names...))
+	}
+	c.answer(client, ops...)
+	if c.Stamp(holder.Frame(lt.Release(1))); c.Ledger.Fit(new(client.Frame())) != ledger.Next {
+		t.Error("the session is dropped")
+	}
+}

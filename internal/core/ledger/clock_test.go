@@ -1,0 +1,83 @@
+package ledger_test
+
+import (
+	"testing"
+	"time"
+
+	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+func known(l *lt.Log, c *lt.Client) bool {
+	_, ok := l.Ledger.Holder(c.ID)
+	return ok
+}
+
+func TestAStepOfTheClocksForgetsNoSession(t *testing.T) {
+	l := lt.NewUnder(t, cluster.Generate(1, 3, 1, 1), 0, 1)
+	old, recent := l.Worker(1), l.Worker(2)
+	l.Stamp(old.Frame())
+	l.Age(wire.ForgetAfter / 2)
+	l.Rules = 2
+	l.Stamp(recent.Frame())
+	if l.Wait(15 * time.Minute); !known(l, old) || !known(l, recent) {
+		t.Fatal("a session is forgotten")
+	}
+	if l.Age(wire.ForgetAfter/2 + 2*time.Minute); known(l, old) || !known(l, recent) {
+		t.Error("idleness does not go on from where it stood under rules 1")
+	}
+}
+
+func TestTheLogAgesAfterClocksAreSetBack(t *testing.T) {
+	l := onceLog(t)
+	idle := l.Worker(77)
+	l.Wait(24 * time.Hour)
+	l.Stamp(spend(l), idle.Frame())
+	l.Wait(-24 * time.Hour)
+	l.Ledger = reload(t, l)
+	if l.Age(l.File.Retention + wire.OnceWindow); look(l) != wire.Spent {
+		t.Error("the id lapsed early")
+	}
+	if l.Age(10 * time.Second); look(l) != wire.Done {
+		t.Error("the id does not lapse")
+	}
+	if l.Age(wire.ForgetAfter + 2*time.Minute); known(l, idle) {
+		t.Error("an idle session is not forgotten")
+	}
+}
+
+// Witnesses sign a repeated batch again, with a later time. So after a pause a leader has times from both its ends, for many batches.
+func TestOldCertificatesDoNotPassForClocksThatWereSetBack(t *testing.T) {
+	const span, rounds = 5, 100
+	l := onceLog(t)
+	l.Stamp(spend(l))
+	l.Age(2 * time.Second)
+	var hoard []*wire.Settlement
+	for n := range span * rounds {
+		l.Now += int64(n%span) * int64(time.Second)
+		hoard = append(hoard, l.Settle(l.Append(wire.Body{}).Position()))
+		l.Now -= int64(n%span) * int64(time.Second)
+	}
+	for _, s := range hoard {
+		l.Append(wire.Body{Settles: s})
+	}
+	if look(l) != wire.Spent {
+		t.Errorf("the id lapsed within %d true seconds", span)
+	}
+}
+
+func TestOneSlowClockDoesNotAgeTheLog(t *testing.T) {
+	l := onceLog(t)
+	l.Stamp(spend(l))
+	for range 200 {
+		for _, behind := range []time.Duration{3 * time.Second, 2 * time.Second, time.Second, 0} {
+			s := l.Settle(l.Ledger.Tip())
+			s.Certificate.Signers[0].Seen -= int64(behind)
+			l.Append(wire.Body{Settles: s})
+		}
+	}
+	if look(l) != wire.Spent {
+		t.Error("the id lapsed, and no time has passed")
+	}
+}

@@ -1,0 +1,64 @@
+package session
+
+import (
+	"time"
+
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// A home may have no room to remember a commit for its pins. The locks are then still held, and nothing is written.
+
+// Room comes with the next Forget, unless the pins' shard is down. So the pause doubles from forgetWithin up to this.
+const longestPostponement = time.Second
+
+// postponed has the commits that wait for that room, oldest first.
+type postponed struct {
+	requests []*Request
+	pause    time.Duration
+	at       time.Duration
+}
+
+func (r *Request) decides() bool {
+	return r.closing == wire.Commit && r.Op.Rest != nil && r.Op.Rest.Across != nil && !r.isPin()
+}
+
+func (s *Session) postpone(r *Request) {
+	p := &s.across.postponed
+	if len(p.requests) == 0 {
+		p.at = s.now + max(p.pause, forgetWithin)
+	}
+	r.sent, p.requests = false, append(p.requests, r)
+}
+
+// stepPostponed sends about one request's worth of bytes again after each pause, since the log keeps even what it refuses.
+func (s *Session) stepPostponed() time.Duration {
+	p := &s.across.postponed
+	if len(p.requests) == 0 {
+		return s.never()
+	}
+	if s.now < p.at {
+		return p.at
+	}
+	waiting, bytes := p.requests[:0], 0
+	for _, r := range p.requests {
+		if leg, ok := r.Watcher.(Leg); ok && leg.Broken() {
+			r.lose()
+		}
+		switch {
+		case r.lost || r.finished:
+			s.outbox.close(r) // as a release
+		case bytes < wire.MaxRequest:
+			bytes += r.Op.Rest.Across.Legs.Size()
+			s.outbox.close(r)
+		default:
+			waiting = append(waiting, r)
+		}
+	}
+	clear(p.requests[len(waiting):])
+	p.requests, p.pause = waiting, min(2*max(p.pause, forgetWithin), longestPostponement)
+	p.at = s.now + p.pause
+	return p.at
+}
+
+// madeRoom follows a Forget.
+func (p *postponed) madeRoom(now time.Duration) { p.pause, p.at = 0, min(p.at, now+forgetWithin) }
