@@ -11,6 +11,9 @@ import (
 
 const scratchPrefix = ".lockledger-scratch-"
 
+// IsScratch reports whether a name in a directory is that of a Scratch.
+func IsScratch(name string) bool { return strings.HasPrefix(name, scratchPrefix) }
+
 // Scratch is a directory for unfinished work. Its process holds a lock beside
 // it. So if that is killed, the next to make a Scratch in the same place can tell,
 // and removes it.
@@ -61,7 +64,7 @@ func occupy(outer string, flag int) (*Scratch, error) {
 func sweep(parent string) {
 	entries, _ := os.ReadDir(parent)
 	for _, e := range entries {
-		if !strings.HasPrefix(e.Name(), scratchPrefix) || !isOwnDir(e) {
+		if !IsScratch(e.Name()) || !isOwnDir(e) {
 			continue
 		}
 		outer := filepath.Join(parent, e.Name())

@@ -64,25 +64,33 @@ func (a *Archive) path(shard uint16, name string) string {
 	return filepath.Join(a.dir, fmt.Sprintf("shard-%d", shard), name)
 }
 
-// Runs implements follow.Archive.
+// Runs implements follow.Archive. Where rotation takes the log from under it, a run ends and the next starts at the oldest state left.
 func (a *Archive) Runs(shard uint16, f func(*ledger.Ledger, follow.Source) error) error {
 	runs, err := a.view(shard)
-	if err != nil {
+	if err != nil || len(runs) == 0 {
 		return err
 	}
-	for _, r := range runs {
-		if r.Format == 0 {
+	for end := runs[len(runs)-1].Last; len(runs) > 0; {
+		r := runs[0]
+		if runs = runs[1:]; r.Format == 0 {
 			continue
 		}
+		source := &reader{Archive: a, shard: shard, at: r.Base, last: r.Last, yields: true}
 		l, err := a.base(shard, r.Base)
+		if err == nil {
+			err = f(l, source)
+			source.close()
+		} else if errors.Is(err, fs.ErrNotExist) && source.overtaken() {
+			err = nil
+		}
 		if err != nil {
 			return err
 		}
-		source := &reader{Archive: a, shard: shard, at: r.Base, last: r.Last}
-		err = f(l, source)
-		source.close()
-		if err != nil {
-			return err
+		if source.rest != nil {
+			// A reader that is slower than the keeper must end too.
+			if runs = source.rest; source.at > end {
+				break
+			}
 		}
 	}
 	return nil
@@ -122,6 +130,17 @@ type reader struct {
 	open     *os.File
 	records  *pack.Reader
 	first    uint64 // batch of the file that was opened last
+	yields   bool   // it ends where rotation has overtaken it, and otherwise fails there
+	rest     []run  // what was left then
+}
+
+// overtaken reports whether rotation has dropped the log after at.
+func (r *reader) overtaken() bool {
+	runs, _ := r.index(r.shard)
+	if i := slices.IndexFunc(runs, func(r run) bool { return r.Format != 0 }); i >= 0 && runs[i].Base > r.at {
+		r.rest, r.last = runs[i:], r.at
+	}
+	return r.rest != nil
 }
 
 func (r *reader) close() {
@@ -162,6 +181,16 @@ func (r *reader) seek() error {
 	return err
 }
 
+func (r *reader) missing() error {
+	switch {
+	case !r.overtaken():
+		return fmt.Errorf("the file is missing, though the index goes up to batch %d", r.last)
+	case !r.yields:
+		return errors.New("the archive has dropped this log meanwhile, to keep to its limits")
+	}
+	return nil
+}
+
 // read returns nothing at the end of a file, or for a stretch that is not wanted.
 func (r *reader) read() (_ *follow.Stretch, err error) {
 	if r.open == nil {
@@ -169,7 +198,7 @@ func (r *reader) read() (_ *follow.Stretch, err error) {
 			return nil, err
 		}
 		if r.open, err = os.Open(r.path(r.shard, logName(r.first))); errors.Is(err, fs.ErrNotExist) {
-			return nil, fmt.Errorf("the file is missing, though the index goes up to batch %d", r.last)
+			return nil, r.missing()
 		} else if err != nil {
 			return nil, err
 		}

@@ -1,14 +1,18 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"math"
+	"os"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lockledger/lockledger/internal/host/ask"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/follow"
@@ -19,6 +23,8 @@ const (
 	stateRate = 64 << 20
 	// On being stopped, it goes on this long for what has been certified so far.
 	lastWithin = time.Second
+	// While the witnesses give nothing, it looks this often for something to save, drop or try again.
+	lookEvery = time.Second
 )
 
 // Follow copies the witnesses' log until ctx ends. It checks certificates but replays
@@ -31,13 +37,13 @@ func (k *Keeper) Follow(ctx context.Context, member *cluster.Member, limits Limi
 			if err != nil {
 				return err
 			}
-			c := &copier{w, follow.Connect(member, shard), limits, log.With("shard", shard)}
+			c := &copier{Writer: w, witnesses: follow.Connect(member, shard), limits: limits, log: log.With("shard", shard)}
 			defer c.witnesses.Close()
 			if err = c.follow(ctx); ctx.Err() != nil {
 				c.finish(ctx)
 				err = nil
 			}
-			return errors.Join(err, w.Flush())
+			return cmp.Or(err, w.Flush())
 		})
 	}
 	return group.Wait()
@@ -48,9 +54,17 @@ type copier struct {
 	witnesses *follow.Witnesses
 	limits    Limits
 	log       *slog.Logger
+	// coming is a state that has been saved before the log has reached it, or zero.
+	coming struct {
+		wire.Position
+		size int64
+	}
 }
 
 func (c *copier) follow(ctx context.Context) error {
+	if err := c.rotate(c.limits); err != nil { // first, since the disk may be full
+		return err
+	}
 	for {
 		if c.begun() {
 			if err := c.copyLog(ctx, math.MaxUint64); !errors.Is(err, follow.ErrGone) {
@@ -58,8 +72,28 @@ func (c *copier) follow(ctx context.Context) error {
 			}
 			c.log.Error("the witnesses have dropped log that the archive lacks, so it has a gap", "after", c.tip.Index)
 		}
-		if err := c.begin(ctx); err != nil {
+		if err := c.beginPatiently(ctx); err != nil {
 			return err
+		}
+	}
+}
+
+// beginPatiently waits out the witnesses' failures, but not the disk's.
+func (c *copier) beginPatiently(ctx context.Context) error {
+	for tries := 0; ; tries++ {
+		err := c.begin(ctx)
+		_, file := errors.AsType[*fs.PathError](err)
+		_, name := errors.AsType[*os.LinkError](err)
+		_, refused := errors.AsType[ask.Refusal](err)
+		if err == nil || file || name || refused || c.failed != nil || errors.Is(err, cluster.ErrForeign) || ctx.Err() != nil {
+			return err
+		}
+		if tries == 0 {
+			c.log.Warn("the witnesses give no state to start from, and will be asked again", "error", err)
+		}
+		select {
+		case <-time.After(lookEvery):
+		case <-ctx.Done():
 		}
 	}
 }
@@ -79,7 +113,7 @@ func (c *copier) begin(ctx context.Context) error {
 		return err
 	}
 	if c.begun() && oldest.Index <= c.tip.Index {
-		return follow.ErrGone
+		return nil // a witness that has the log is back
 	}
 	var base wire.Position
 	var size int64
@@ -88,21 +122,27 @@ func (c *copier) begin(ctx context.Context) error {
 			return err
 		}
 	}
+	c.coming.Index = 0
 	return c.beginRun(base, size)
 }
 
 func (c *copier) copyLog(ctx context.Context, until uint64) error {
-	log := c.witnesses.After(c.tip)
-	for log.Timed = true; c.tip.Index < until; {
-		s, err := log.Next(ctx)
+	var log *follow.Log
+	for read, tended := uint64(0), c.run().Last; c.tip.Index < until; {
+		if log == nil || read != c.tip.Index { // as when tend has skipped ahead
+			log = c.witnesses.After(c.tip)
+			log.Timed = true
+		}
+		s, err := c.next(ctx, log)
 		if err == nil {
-			err = s.Authentic(c.a.file, c.shard)
+			read, err = s.Settlement.Position.Index, s.Authentic(c.a.file, c.shard)
 		}
 		if err == nil {
 			err = c.add(s)
 		}
-		if err == nil && c.open == nil {
+		if err == nil && c.run().Last != tended {
 			err = c.tend(ctx)
+			tended = c.run().Last
 		}
 		if err != nil {
 			return err
@@ -111,18 +151,57 @@ func (c *copier) copyLog(ctx context.Context, until uint64) error {
 	return nil
 }
 
+// next waits for a stretch. In an outage it saves the log that has come, and drops what has grown old.
+func (c *copier) next(ctx context.Context, log *follow.Log) (s *follow.Stretch, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		s, err = log.Next(ctx)
+	}()
+	for look := time.Tick(lookEvery); ; {
+		select {
+		case <-done:
+			return s, err
+		case <-look:
+		}
+		if failed := cmp.Or(c.flushIfDue(), c.rotate(c.limits)); failed != nil {
+			cancel()
+			<-done
+			return nil, failed
+		}
+	}
+}
+
 // tend follows each file of log.
 func (c *copier) tend(ctx context.Context) error {
-	if c.wantsState(c.limits) {
-		newest, err := c.witnesses.Newest(ctx, c.span().Base, c.tip.Index)
-		var size int64
+	if err := c.rotate(c.limits); err != nil { // first, to make room for a state
+		return err
+	}
+	// Witnesses offer only their latest, which an archive that is behind has never passed.
+	if c.coming.Index == 0 && c.wantsState(c.limits) {
+		newest, err := c.witnesses.Newest(ctx, c.span().Base)
+		var base wire.Position
 		if err == nil {
-			_, size, err = c.copyState(ctx, newest)
+			base, c.coming.size, err = c.copyState(ctx, newest)
 		}
 		if err == nil {
-			c.beginSpan(newest.Index, size)
+			c.coming.Position = base
 		} else if !errors.Is(err, follow.ErrNoCheckpoint) && ctx.Err() == nil {
 			c.log.Warn("copying a checkpoint failed, and will be tried again", "error", err)
+		}
+	}
+	switch coming := c.coming; {
+	case coming.Index == 0:
+	case coming.Index <= c.run().Last:
+		c.coming.Index = 0
+		c.beginSpan(coming.Index, coming.size)
+	case coming.Index > c.tip.Index && c.oversized(c.limits):
+		// The log up to that state would be dropped as soon as it had been copied.
+		c.coming.Index = 0
+		if err := c.beginRun(coming.Position, coming.size); err != nil {
+			return err
 		}
 	}
 	return c.rotate(c.limits)

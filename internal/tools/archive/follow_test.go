@@ -10,11 +10,6 @@ import (
 )
 
 func TestTheLogAndACheckpointAreCopiedWithoutAReplay(t *testing.T) {
-	check := func(err error) {
-		if t.Helper(); err != nil {
-			t.Fatal(err)
-		}
-	}
 	b := followtest.NewBank(t)
 	d := b.Disks[0]
 	d.Checkpoint()
@@ -25,16 +20,16 @@ func TestTheLogAndACheckpointAreCopiedWithoutAReplay(t *testing.T) {
 	b.Show()
 	followtest.Serve(t, 3, b.Disks[:]...)
 	keeper, err := Keep(t.TempDir(), b.File)
-	check(err)
+	check(t, err)
 	defer keeper.Close()
 	w, err := keeper.writer(0)
-	check(err)
-	c := &copier{w, follow.Connect(b.Client(cluster.Reader, 0), 0), Limits{Size: 1}, slog.Default()}
+	check(t, err)
+	c := &copier{Writer: w, witnesses: follow.Connect(b.Client(cluster.Reader, 0), 0), limits: Limits{Size: 1}, log: slog.Default()}
 	defer c.witnesses.Close()
-	check(c.begin(t.Context()))
-	check(c.copyLog(t.Context(), certified))
-	check(c.Flush())
-	check(c.tend(t.Context()))
+	check(t, c.begin(t.Context()))
+	check(t, c.copyLog(t.Context(), certified))
+	check(t, c.Flush())
+	check(t, c.tend(t.Context()))
 	if first, last := replayed(t, keeper.Archive); first != saved+1 || last != certified {
 		t.Errorf("it has batches %d to %d, want those after %d up to %d", first, last, saved, certified)
 	}

@@ -1,10 +1,12 @@
 package archive
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
 	"slices"
+	"syscall"
 	"time"
 )
 
@@ -26,16 +28,12 @@ func sizeOf(runs []run) (total int64) {
 // rotate drops the oldest spans that are beyond the limits. The newest stays, and so does log of format 1.
 func (w *Writer) rotate(limits Limits) error {
 	i, dropped := slices.IndexFunc(w.runs, func(r run) bool { return r.Format != 0 }), false
-	for ; len(w.runs[i].Spans) > 1 || i+1 < len(w.runs); dropped = true {
-		r := &w.runs[i]
-		ends := r.Time
-		if len(r.Spans) > 1 {
-			ends = r.Spans[1].Time
-		}
-		old := limits.Keep > 0 && !ends.IsZero() && time.Since(ends) > limits.Keep
-		if !old && (limits.Size == 0 || sizeOf(w.runs) <= limits.Size/int64(len(w.a.file.Shards))) {
+	for ; i >= 0 && (len(w.runs[i].Spans) > 1 || i+1 < len(w.runs)); dropped = true {
+		ends := endOfOldest(w.runs[i:])
+		if old := limits.Keep > 0 && !ends.IsZero() && time.Since(ends) > limits.Keep; !old && !w.oversized(limits) {
 			break
 		}
+		r := &w.runs[i]
 		r.Spans = r.Spans[1:]
 		if len(r.Spans) > 0 {
 			r.Base = r.Spans[0].Base
@@ -46,14 +44,35 @@ func (w *Writer) rotate(limits Limits) error {
 	if !dropped {
 		return nil
 	}
-	if err := w.saveIndex(); err != nil {
-		return err
-	}
 	var from uint64
 	if i > 0 {
 		from = w.runs[i-1].Last
 	}
-	return w.remove(from, w.runs[i].Base)
+	// The index goes first, so that it never names a missing file, unless only their room lets it be written.
+	err := w.saveIndex()
+	if err != nil && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		return err
+	}
+	if removed := w.remove(from, w.runs[i].Base); err == nil || removed != nil {
+		return removed
+	}
+	return w.saveIndex()
+}
+
+func (w *Writer) oversized(limits Limits) bool {
+	return limits.Size > 0 && sizeOf(w.runs) > limits.Size/int64(len(w.a.file.Shards))
+}
+
+// endOfOldest returns a time after the first span's log, or zero. A crash can leave a span or a run without one of its own.
+func endOfOldest(runs []run) time.Time {
+	var later []time.Time
+	for _, r := range runs {
+		for _, s := range r.Spans {
+			later = append(later, s.Time)
+		}
+		later = append(later, r.Time)
+	}
+	return cmp.Or(later[1:]...)
 }
 
 // remove deletes the files that hold nothing but batches after one and up to another. It goes by

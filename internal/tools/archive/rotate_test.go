@@ -16,32 +16,27 @@ import (
 
 // spanned has files of four batches up to 14, an hour apart, and states inside them, at batches 4, 8 and 12.
 func spanned(t *testing.T) (*Writer, *lt.Log) {
-	check := func(err error) {
-		if t.Helper(); err != nil {
-			t.Fatal(err)
-		}
-	}
 	l := lt.New(t, cluster.Generate(1, 3, 1, 1))
 	keeper, err := Keep(t.TempDir(), l.File)
-	check(err)
+	check(t, err)
 	t.Cleanup(keeper.Close)
 	w, err := keeper.writer(0)
-	check(err)
-	check(w.Begin(ledger.New(l.File, 0)))
-	check(w.add(followtest.Stretch(l, 1, 2)))
-	check(w.Flush())
+	check(t, err)
+	check(t, w.Begin(ledger.New(l.File, 0)))
+	check(t, w.add(followtest.Stretch(l, 1, 2)))
+	check(t, w.Flush())
 	c := l.Worker(1)
 	for index := 3; index <= 14; index++ {
 		l.Stamp(c.Frame(lt.Acquire(uint64(index), lock.Exclusive, fmt.Sprint("\x00job-", index%10))))
 		switch index % 4 {
 		case 0:
 			size, err := w.write(stateName(uint64(index)), kindState, l.Ledger.Save)
-			check(err)
+			check(t, err)
 			w.beginSpan(uint64(index), size)
 		case 2:
 			l.Now += int64(time.Hour)
-			check(w.add(followtest.Stretch(l, index-3, index)))
-			check(w.Flush())
+			check(t, w.add(followtest.Stretch(l, index-3, index)))
+			check(t, w.Flush())
 		}
 	}
 	return w, l

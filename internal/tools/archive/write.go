@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -21,12 +23,13 @@ import (
 )
 
 const (
-	// A crash loses the open file at most, and the witnesses keep the log for far longer.
 	fileBytes = 64 << 20
-	fileAge   = 30 * time.Second
 	// A quiet cluster gets a new state this often, so that its old log can be dropped.
 	spanAge = 24 * time.Hour
 )
+
+// fileAge is how long a file stays open. A crash loses that one at most, and the witnesses keep the log for far longer.
+var fileAge = 30 * time.Second
 
 // ErrKept means that an archive has a keeper already.
 var ErrKept = errors.New("another process is adding to it")
@@ -42,13 +45,15 @@ func Keep(dir string, file *cluster.File) (*Keeper, error) {
 	if err := durable.MakeDir(dir); err != nil {
 		return nil, err
 	}
-	entries, err := os.ReadDir(dir)
+	k := &Keeper{&Archive{dir: dir, file: file}, flock.New(filepath.Join(dir, "lock"))}
+	blank, err := k.blank()
 	if err != nil {
 		return nil, err
 	}
-	k := &Keeper{&Archive{dir: dir, file: file}, flock.New(filepath.Join(dir, "lock"))}
-	if len(entries) == 0 || len(entries) == 1 && entries[0].Name() == "lost+found" {
-		err = k.create()
+	if blank {
+		if err := k.create(); err != nil {
+			return nil, err
+		}
 	} else if _, err = Open(dir, file); err == nil {
 		_, err = k.index(0) // a profile has a cluster file too
 	}
@@ -76,9 +81,28 @@ func (k *Keeper) refresh() error {
 	return profiles.Save(k.file, path)
 }
 
+// blank reports whether the directory has nothing, or only what a create that failed has left.
+func (k *Keeper) blank() (blank bool, _ error) {
+	left := regexp.MustCompile(`^(\.|shard-[0-9]+(/index)?)$`)
+	blank = true
+	err := fs.WalkDir(os.DirFS(k.dir), ".", func(path string, e fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case e.IsDir() && (path == "lost+found" || durable.IsScratch(e.Name())):
+			return fs.SkipDir
+		case !left.MatchString(path):
+			blank = false
+			return fs.SkipAll
+		}
+		return nil
+	})
+	return blank, err
+}
+
 func (k *Keeper) create() error {
 	for shard := range uint16(len(k.file.Shards)) {
-		if err := os.Mkdir(k.path(shard, ""), 0o700); err != nil {
+		if err := durable.MakeDir(k.path(shard, "")); err != nil {
 			return err
 		}
 		if err := (&Writer{a: k.Archive, shard: shard}).saveIndex(); err != nil {
@@ -103,6 +127,8 @@ type Writer struct {
 	first  uint64 // of the open file
 	jobs   []uint64
 	opened time.Time
+	// failed is why a file was lost. The tip is then beyond the archive's end, so nothing more may be added.
+	failed error
 }
 
 func (k *Keeper) writer(shard uint16) (*Writer, error) {
@@ -185,20 +211,29 @@ func (w *Writer) Add(s *follow.Stretch, l *ledger.Ledger) error {
 }
 
 func (w *Writer) add(s *follow.Stretch) (err error) {
+	if w.failed != nil {
+		return w.failed
+	}
 	if w.open == nil {
 		w.first, w.jobs, w.opened = s.Batches[0].Position.Index, w.jobs[:0], time.Now()
 		if w.open, err = pack.Create(w.a.path(w.shard, logName(w.first)), kindLog); err != nil {
 			return err
 		}
 	}
-	if err := w.open.Add(s.Encode()); err != nil {
-		return err
+	if w.failed = w.open.Add(s.Encode()); w.failed != nil {
+		w.open.Abort()
+		w.open = nil
+		return w.failed
 	}
 	w.tip, w.time, w.jobs = s.Settlement.Position, time.Unix(0, s.Settlement.Certificate.Median()).UTC(), jobKeys(w.jobs, w.first, s)
 	if span := w.span(); span.Time.IsZero() {
 		span.Time = w.time
 	}
-	if w.open.Size >= fileBytes || time.Since(w.opened) > fileAge {
+	return w.flushIfDue()
+}
+
+func (w *Writer) flushIfDue() error {
+	if w.open != nil && (w.open.Size >= fileBytes || time.Since(w.opened) > fileAge) {
 		return w.Flush()
 	}
 	return nil
@@ -207,11 +242,13 @@ func (w *Writer) add(s *follow.Stretch) (err error) {
 // Flush makes all that has been added durable. The index comes last, so it
 // never names what a crash has lost.
 func (w *Writer) Flush() error {
-	open := w.open
-	w.open = nil
-	if open == nil {
-		return nil
+	if open := w.open; open != nil {
+		w.open, w.failed = nil, w.commit(open)
 	}
+	return w.failed
+}
+
+func (w *Writer) commit(open *pack.Writer) error {
 	if _, err := open.Commit(); err != nil {
 		return err
 	}

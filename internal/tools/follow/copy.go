@@ -28,14 +28,14 @@ func (w *Witnesses) Oldest(ctx context.Context) (Checkpoint, error) {
 	return Checkpoint{holdings[0].earliest(), holdings[0].witness}, nil
 }
 
-// Newest returns the newest checkpoint that is after one batch, and not after another.
-func (w *Witnesses) Newest(ctx context.Context, after, upTo uint64) (Checkpoint, error) {
+// Newest returns the newest checkpoint, if that is after a batch.
+func (w *Witnesses) Newest(ctx context.Context, after uint64) (Checkpoint, error) {
 	holdings, err := w.candidates(ctx, newer)
 	if err != nil {
 		return Checkpoint{}, err
 	}
 	for _, h := range holdings {
-		if h.checkpoint > after && h.checkpoint <= upTo {
+		if h.checkpoint > after {
 			return Checkpoint{h.checkpoint, h.witness}, nil
 		}
 	}
