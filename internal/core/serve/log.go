@@ -16,10 +16,7 @@ func (s *Server) reader() func(from, to uint64, maxBytes int) ([][]byte, error) 
 
 // Batches answers with a stretch of the log.
 func (s *Server) Batches(to core.Peer, m *wire.Fetch) {
-	size, read := s.LogPerReply, s.reader()
-	if !to.Role.IsClient() {
-		size <<= min(m.Larger, wire.MaxLarger)
-	}
+	size, read := s.LogPerReply<<min(m.Larger, wire.MaxLarger), s.reader()
 	s.Reply(to, m, func() (_ wire.Message, err error) {
 		reply := &wire.Fetched{From: m.From}
 		reply.Batches, err = read(m.From, math.MaxUint64, size)

@@ -28,6 +28,7 @@ type witness struct {
 	saved   Saved
 	log     []wire.Logged // log[i] has index i+1
 	readErr error
+	asked   int // bytes, by the last read
 	jobs    []func()
 	sent    []wire.Message
 	retried int
@@ -45,7 +46,8 @@ func (w *witness) Go(work, done func())             { w.jobs = append(w.jobs, wo
 func (w *witness) Send(_ core.Peer, m wire.Message) { w.sent = append(w.sent, m) }
 func (w *witness) Fail(err error)                   { w.failed = err }
 
-func (w *witness) ReadTo(from, to uint64, _ int) (batches [][]byte, _ error) {
+func (w *witness) ReadTo(from, to uint64, maxBytes int) (batches [][]byte, _ error) {
+	w.asked = maxBytes
 	for i := from - 1; i < min(to, uint64(len(w.log))); i++ {
 		batches = append(batches, codec.Append(nil, &w.log[i]))
 	}
@@ -91,6 +93,15 @@ func TestTheLogIsServedOnlyAsFarAsItIsGood(t *testing.T) {
 		if got := len(w.run()[0].(*wire.Fetched).Batches); got != want {
 			t.Errorf("from %d: %d batches, not %d", from, got, want)
 		}
+	}
+}
+
+func TestAClientGetsALargerReplyWithinTheSameBound(t *testing.T) {
+	w := start()
+	w.LogPerReply = 1000
+	w.Batches(auditor, &wire.Fetch{From: 1, Larger: 200})
+	if w.run(); w.asked != 1000<<wire.MaxLarger {
+		t.Errorf("it read up to %d bytes", w.asked)
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 // Fetch asks a witness for its log from a batch on.
 type Fetch struct {
 	From uint64
-	// Larger asks for a reply of the usual size doubled this many times. Only nodes get one.
+	// Larger asks for a reply of the usual size doubled this many times.
 	Larger uint8
 }
 

@@ -87,7 +87,7 @@ func keeping(t *testing.T, k *Keeper, member *cluster.Member, limits Limits) (aw
 	ctx, cancel := context.WithCancel(t.Context())
 	ended := make(chan error, 1)
 	go func() { ended <- k.Follow(ctx, member, limits, slog.New(slog.DiscardHandler)) }()
-	t.Cleanup(func() { cancel(); <-ended })
+	t.Cleanup(func() { cancel(); check(t, <-ended) })
 	return func(what string, done func([]run) bool) {
 		t.Helper()
 		for start := time.Now(); ; time.Sleep(10 * time.Millisecond) {

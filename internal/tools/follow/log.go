@@ -40,6 +40,7 @@ type Log struct {
 	held    []*replica.Batch
 	settles *wire.Settlement // the newest certificate of a held batch
 	drained bool             // the last reply reached the end of the log
+	larger  uint8            // as in a Fetch
 }
 
 // After returns the log that follows a certified batch. It takes over w's links.
@@ -124,7 +125,9 @@ func (l *Log) fetch(ctx context.Context) (int, error) {
 		return 0, nil
 	}
 	file, from := l.w.member.File, l.last().Index+1
-	reply, err := askNth[*wire.Fetched](ctx, l.w, l.source, &wire.Fetch{From: from})
+	asked, larger := time.Now(), l.larger
+	l.larger = 0
+	reply, err := askNth[*wire.Fetched](ctx, l.w, l.source, &wire.Fetch{From: from, Larger: larger})
 	if err != nil {
 		l.w.links[l.source].retry = time.Now().Add(askTimeout)
 		return 0, err
@@ -151,6 +154,10 @@ func (l *Log) fetch(ctx context.Context) (int, error) {
 		}
 	}
 	l.drained = size < 128<<10 // or a busy shard would be asked all the time, for a few batches
+	// Each reply costs round trips, which only large ones make up for at a distance. A thin link gains nothing by them.
+	if !l.drained && time.Since(asked) < askTimeout/3 {
+		l.larger = wire.MaxLarger
+	}
 	return len(reply.Batches), nil
 }
 

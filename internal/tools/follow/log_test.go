@@ -1,0 +1,39 @@
+package follow_test
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/lockledger/lockledger/internal/core/ledger"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+	"github.com/lockledger/lockledger/internal/tools/follow"
+	"github.com/lockledger/lockledger/internal/tools/follow/followtest"
+)
+
+func TestAReaderThatIsBehindAsksForLargerReplies(t *testing.T) {
+	d := followtest.NewDisk(t)
+	var larger atomic.Uint32
+	session := wire.ShortID(1)
+	// The log grows by a full reply whenever it is asked for.
+	d.Asked = func(m wire.Message) {
+		if fetch, ok := m.(*wire.Fetch); ok {
+			larger.Store(uint32(fetch.Larger))
+			for range 8 {
+				session++
+				d.Put(session, "a", strings.Repeat("x", wire.MaxValue))
+			}
+			d.Show()
+		}
+	}
+	followtest.Serve(t, 3, d)
+	w := follow.Connect(d.Client(cluster.Reader, 0), 0)
+	defer w.Close()
+	log := w.After(ledger.New(d.File, 0).Tip())
+	for tries := 0; larger.Load() != wire.MaxLarger; tries++ {
+		if _, err := log.Next(t.Context()); err != nil || tries == 20 {
+			t.Fatalf("after %d replies it asks for the usual size: %v", tries, err)
+		}
+	}
+}
