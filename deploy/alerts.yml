@@ -121,9 +121,9 @@ groups:
         annotations:
           summary: "{{ $labels.node }} cannot write to /dev/shm, so a restart will count as a reboot."
 
-      # By the witnesses' word, since the provider's own ports may be out of reach.
+      # By most witnesses' word, since fewer elect nobody, and the provider's own ports may be out of reach.
       - alert: NoStandbyCoordinator
-        expr: sum by (shard) (max by (shard, coordinator) (lockledger_coordinator_up)) < 2
+        expr: sum by (shard) (avg by (shard, coordinator) (lockledger_coordinator_up) > bool 0.5) < 2
         for: 5m
         labels: {severity: ticket}
         annotations:

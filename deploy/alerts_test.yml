@@ -111,3 +111,16 @@ tests:
       - eval_time: 17m
         expr: count by (alertname) (ALERTS{alertname="ArchiveBehind", alertstate="firing"})
         exp_samples: [{labels: '{alertname="ArchiveBehind"}', value: 1}]
+
+  - name: from 10m only one witness of three hears the standby
+    interval: 1m
+    input_series:
+      - {series: 'lockledger_coordinator_up{node="oslo",shard="0",coordinator="provider-1"}', values: 1x20}
+      - {series: 'lockledger_coordinator_up{node="oslo",shard="0",coordinator="provider-2"}', values: 1x20}
+      - {series: 'lockledger_coordinator_up{node="rome",shard="0",coordinator="provider-2"}', values: 1x9 0x10}
+      - {series: 'lockledger_coordinator_up{node="bern",shard="0",coordinator="provider-2"}', values: 0x20}
+    promql_expr_test:
+      - {eval_time: 9m, expr: 'ALERTS{alertname="NoStandbyCoordinator"}', exp_samples: []}
+      - eval_time: 16m
+        expr: count by (alertname) (ALERTS{alertname="NoStandbyCoordinator", alertstate="firing"})
+        exp_samples: [{labels: '{alertname="NoStandbyCoordinator"}', value: 1}]

@@ -53,8 +53,8 @@ type Accuser struct {
 
 	chain headers // the log near its tip, and the batches that are to follow
 	loose headers // those that workers have shown, and those of epochs that have ended
-	// forked is the last epoch in which rivals were dealt with. Further ones would only cost time.
-	forked wire.Epoch
+	// forked is the last term in which a fork was proved. Further rivals would only cost time.
+	forked term
 	looks  []looks // by coordinator
 }
 

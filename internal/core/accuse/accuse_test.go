@@ -134,3 +134,32 @@ func TestBadBatchesCostOneLookForEachEpoch(t *testing.T) {
 		t.Errorf("%d looks, and %d pieces", w.jobs, len(w.kept))
 	}
 }
+
+// early is a witness that has yet to promise the epoch.
+type early struct{ *witness }
+
+func (early) Promise() wire.Epoch { return epoch - 1 }
+
+func TestNothingTurnsOffTheWatchForForks(t *testing.T) {
+	far := func(n int, variant byte) *wire.Header { return header(n, epoch, tip+3, variant) }
+	for name, trick := range map[string]func(*witness){
+		"a spoilt rival before the epoch": func(w *witness) {
+			w.view = early{w}
+			w.show(far(0, 0))
+			w.see(spoilt(far(0, 1)))
+			w.view = w
+		},
+		"a spoilt rival":             func(w *witness) { w.see(far(0, 0), spoilt(far(0, 1))) },
+		"another coordinator's fork": func(w *witness) { w.show(far(1, 0)); w.see(far(1, 1)) },
+	} {
+		for way, arrive := range map[string]func(*witness, ...*wire.Header){"the leader": (*witness).see, "a worker": (*witness).show} {
+			w := start()
+			trick(w)
+			w.see(header(0, epoch, tip+1, 0))
+			arrive(w, header(0, epoch, tip+1, 1))
+			if !slices.ContainsFunc(w.kept, func(v *evidence.Verdict) bool { return v.Deposes && v.Accused == w.Leader() }) {
+				t.Errorf("after %s, a rival from %s gives no proof", name, way)
+			}
+		}
+	}
+}

@@ -18,6 +18,14 @@ type headers struct {
 	stride uint64
 }
 
+// term is one coordinator's part in an epoch.
+type term struct {
+	epoch  wire.Epoch
+	leader sig.PublicKey
+}
+
+func termOf(h *wire.Header) term { return term{h.Epoch, h.Leader} }
+
 type seenHeader struct {
 	wire.Header
 	hash sig.Hash
@@ -80,11 +88,12 @@ func (a *Accuser) setAside(h *wire.Header, p wire.Position) {
 
 // Saw is given every header that comes from a coordinator or a peer, unchecked.
 func (a *Accuser) Saw(h *wire.Header, p wire.Position) {
-	if rival := cmp.Or(a.chain.rival(h, p), a.loose.rival(h, p)); rival != nil && h.Epoch != a.forked {
-		a.forked = h.Epoch
-		if proved := a.prove(rival, h); !proved {
+	if chained, loose := a.chain.rival(h, p), a.loose.rival(h, p); cmp.Or(chained, loose) != nil && termOf(h) != a.forked {
+		if proved := a.prove(chained, h) || a.prove(loose, h); !proved {
 			// The leader has spoilt one of the two, which came from it all the same.
 			a.testify(evidence.WrongBatch, h)
+		} else if h.Epoch == a.view.Promise() && a.view.Opened() {
+			a.forked = termOf(h) // an earlier proof could not end the epoch
 		}
 	}
 	switch base := a.view.Base(); {
@@ -125,7 +134,7 @@ func (a *Accuser) checkUsurper(h *wire.Header) {
 func (a *Accuser) Uncertified(from core.Peer, h *wire.Header) {
 	p := h.Position(a.File.ID)
 	settle := func() { a.env.Send(from, &wire.Custody{Step: wire.Settled, Piece: p.Hash}) }
-	if h.Shard != a.Shard || h.Epoch == a.forked || a.chain.has(h) || a.loose.has(h) {
+	if h.Shard != a.Shard || termOf(h) == a.forked || a.chain.has(h) || a.loose.has(h) {
 		settle()
 		return
 	}

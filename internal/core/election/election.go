@@ -36,7 +36,7 @@ const (
 	catchUpLimit = 10 * time.Second
 	slowCopy     = 32 << 20
 	brief        = time.Second
-	// The least that a charged leader's epoch lasts when all the others have cheated too.
+	// The least that a charged leader's epoch lasts when all the others have cheated too, or failed.
 	reprieve    = 2 * time.Second
 	maxReprieve = time.Minute
 )
@@ -73,6 +73,8 @@ type Candidate struct {
 
 	failed    wire.Epoch // the last that it lost through a complaint
 	failures  int
+	tries     int // of those, since the last conviction
+	failedAt  time.Duration
 	fitAt     time.Duration
 	excusedAt time.Duration // when it was last ready, or had no need to be
 }
@@ -94,7 +96,16 @@ func (e *Election) Hear(n int, offer wire.Offer) {
 func (e *Election) Lose(n int) { e.candidates[n].Heard = 0 }
 
 // Convict puts a coordinator last in every later choice.
-func (e *Election) Convict(n int) { e.candidates[n].Cheated = true }
+// The others get a fresh try, however they have failed before.
+func (e *Election) Convict(n int) {
+	if e.candidates[n].Cheated {
+		return
+	}
+	e.candidates[n].Cheated = true
+	for other := range e.candidates {
+		e.candidates[other].tries = 0
+	}
+}
 
 func (e *Election) leader() int { return e.file.Coordinator(e.view.Leader()) }
 
@@ -102,8 +113,9 @@ func (e *Election) leader() int { return e.file.Coordinator(e.view.Leader()) }
 func (e *Election) Blame(epoch wire.Epoch) {
 	if n := e.leader(); n >= 0 && e.candidates[n].Boot != 0 {
 		c := &e.candidates[n]
-		c.failed, c.fitAt = epoch, e.view.Now()
+		c.failed, c.fitAt, c.failedAt = epoch, e.view.Now(), e.view.Now()
 		c.failures++
+		c.tries++
 	}
 }
 
@@ -115,6 +127,10 @@ func (e *Election) EndEpoch(lasted time.Duration, charged bool) {
 	}
 	if lasted > 2*maxReprieve {
 		e.deposals = 0
+		if n := e.leader(); n >= 0 { // its earlier failures no longer say anything of it
+			c := &e.candidates[n]
+			c.failures, c.tries = min(c.failures, 1), min(c.tries, 1)
+		}
 	} else if charged {
 		e.deposals++
 	}
@@ -134,8 +150,10 @@ func (e *Election) Deposes(age time.Duration) bool {
 			return true
 		}
 	}
-	return age > min(reprieve<<min(e.deposals, 8), maxReprieve)
+	return age > reprieveAfter(e.deposals)
 }
+
+func reprieveAfter(changes int) time.Duration { return min(reprieve<<min(changes, 8), maxReprieve) }
 
 // Answers reports whether a coordinator is up and not revoked.
 func (e *Election) Answers(n int) bool {
@@ -180,22 +198,26 @@ func (e *Election) LeaderCatchesUp(age time.Duration, promisedTip wire.Position,
 // home is the coordinator that leads the shard when all is well.
 func (e *Election) home() int { return e.succession[0] }
 
-// Misplaced reports whether a working leader should make way: it is revoked, it
+// Misplaced reports whether a working leader should make way: it
 // has cheated and another is ready, or it only stood in for the shard's own.
 func (e *Election) Misplaced() bool {
 	leader, candidates := e.leader(), e.candidates
 	if leader < 0 {
 		return false
 	}
-	if e.view.Revoked(e.view.Leader()) {
-		return true
-	}
 	for n := range candidates {
-		if candidates[leader].Cheated && !candidates[n].Cheated && e.ready(n) && e.rested(n) {
+		if candidates[leader].Cheated && !candidates[n].Cheated && e.replacesCheat(n) {
 			return true
 		}
 	}
 	return e.movesBack() && leader != e.home()
+}
+
+// replacesCheat reports whether a coordinator should take over from a cheat now. One that keeps failing
+// waits a reprieve, or by answering and never leading it could stop the shard.
+func (e *Election) replacesCheat(n int) bool {
+	c := &e.candidates[n]
+	return e.ready(n) && (c.tries == 0 || e.view.Now()-c.failedAt > reprieveAfter(c.tries-1))
 }
 
 // rested reports whether a coordinator has been ready for long enough to be

@@ -138,3 +138,36 @@ func TestASpareIsCalledWhenAFollowerIsLost(t *testing.T) {
 		t.Error("it still rests")
 	}
 }
+
+func TestACheatMakesWayHoweverOftenTheOtherHasFailed(t *testing.T) {
+	w := newWitness(1)
+	fail := func() {
+		w.leading = 1
+		w.Blame(1)
+		w.leading = 0
+	}
+	w.revoked = []int{2}
+	for range 10 {
+		fail()
+	}
+	if w.Convict(0); !w.Misplaced() {
+		t.Fatal("failures from before the conviction keep the cheat in the lead")
+	}
+	for _, seconds := range []int{2, 4, 8, 16, 32, 60, 60} {
+		fail()
+		w.Convict(0) // the same news again
+		if w.pass(time.Duration(seconds) * time.Second); w.Misplaced() {
+			t.Errorf("one that keeps failing is tried within %d s", seconds)
+		}
+		if w.pass(1); !w.Misplaced() {
+			t.Errorf("the cheat leads for over %d s", seconds)
+		}
+	}
+	w.leading = 1
+	w.Blame(1)
+	w.EndEpoch(time.Hour, false)
+	w.leading = 0
+	if w.pass(reprieve + 1); !w.Misplaced() {
+		t.Error("an hour in the lead does not make up for earlier failures")
+	}
+}

@@ -69,7 +69,7 @@ type Rule struct {
 func New(file *cluster.File, shard uint16, n int, w Witness) *Rule {
 	return &Rule{
 		witness: w, file: file, shard: shard, me: n,
-		relays: relays{sessions: map[wire.SessionID]*session{}, byLink: map[int]*session{}, keys: map[sig.PublicKey]*key{}, forgers: map[sig.PublicKey]bool{}},
+		relays: relays{sessions: map[wire.SessionID][]*session{}, byLink: map[int]*session{}, keys: map[sig.PublicKey]*key{}, forgers: map[sig.PublicKey]bool{}},
 		offers: offers{share: wire.OfferBytes / len(file.Shards[shard].Witnesses)},
 	}
 }
@@ -109,9 +109,8 @@ func (r *Rule) Stored(b *replica.Batch, came time.Duration, result *ledger.Resul
 	r.tip, r.came, r.doubt = b.Position.Index, max(r.came, came), true
 	for i := range result.Parts {
 		p := &result.Parts[i]
-		s := r.sessions[p.Session]
-		r.reach.count(p, s)
-		if s != nil {
+		r.reach.count(p, r.sessions[p.Session])
+		for _, s := range r.sessions[p.Session] {
 			r.advance(s, &p.Stamp, p.Dropped || p.Renewed != p.Frame)
 		}
 	}
@@ -132,8 +131,10 @@ func (r *Rule) Undone() {
 	}
 	r.stamped = nil
 	slices.SortStableFunc(r.open, func(a, b *relay) int { return cmp.Compare(a.first, b.first) })
-	for _, s := range r.sessions {
-		s.placed, s.stamped = false, 0
+	for _, namesakes := range r.sessions {
+		for _, s := range namesakes {
+			s.placed, s.stamped = false, 0
+		}
 	}
 	for _, o := range r.open {
 		r.unplaced = append(r.unplaced, o.session)
@@ -202,7 +203,7 @@ func (r *Rule) check(o *relay, l *ledger.Ledger) {
 	}
 }
 
-// signed checks a frame's signature, and drops the session's relays if that is false.
+// signed checks a frame's signature, and drops its link's relays if that is false.
 func (r *Rule) signed(o *relay) bool {
 	s := o.session
 	if verify.AllFrames(r.file, r.shard, []wire.Frame{o.Frame}) == nil {

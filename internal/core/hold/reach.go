@@ -1,6 +1,7 @@
 package hold
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
@@ -34,10 +35,14 @@ func (c *reach) begin(now time.Duration) {
 	}
 }
 
-// count is given each part in the log, with its session if that relays. A barred one has no vote.
-func (c *reach) count(p *ledger.Part, s *session) {
+// count is given each part in the log, with what was relayed in its session's name. A barred session has
+// no vote, and only a link that had the frame before the log speaks for it.
+func (c *reach) count(p *ledger.Part, relayed []*session) {
 	if c.census != nil && p.Renewed == p.Frame {
-		c.census[p.Session] = voice{p.Key, s != nil && p.Frame <= s.unlinked}
+		c.census[p.Session] = voice{p.Key, slices.ContainsFunc(relayed, func(s *session) bool {
+			o := s.at(p.Frame)
+			return p.Frame <= s.unlinked && o != nil && o.Digest() == p.Digest
+		})}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -72,6 +73,25 @@ type timer struct {
 	wire.Silent
 	since, lease time.Duration
 	look         time.Duration // when it is next looked at, which renewals do not move
+	sign         *sign         // the latest, if it is yet to be checked
+	proved       uint64        // the last frame that has counted as one
+}
+
+// sign is a sign of life: a frame that the log lacks. Its signature is checked only if
+// the lease depends on it, since an overloaded shard has thousands of them a second.
+type sign struct {
+	sig.Statement
+	number uint64
+	link   int
+	at     time.Duration
+}
+
+// check starts the silence afresh from the sign, if that is true.
+func (t *timer) check() {
+	if s := t.sign; s != nil && sig.Verify(s.Key, s.Digest, s.Signature) {
+		t.since, t.proved = max(t.since, s.at), s.number
+	}
+	t.sign = nil
 }
 
 // end allows for clocks that differ in rate by 1%.
@@ -98,14 +118,22 @@ func (l *Timers) found(silent wire.Silent, lease, now time.Duration) {
 		t.look, l.timers[silent.Session] = t.end(), t
 		heap.Push(&l.due, t)
 	} else if t.Silent != silent {
-		t.Silent, t.since = silent, now
+		t.Silent, t.since, t.sign = silent, now, nil
 	}
 }
 
-// Alive starts a silence afresh.
-func (l *Timers) Alive(silent wire.Silent, now time.Duration) {
-	if t := l.timers[silent.Session]; t != nil && t.Silent == silent {
-		t.since = l.silence.reading(now)
+// Alive starts a silence afresh if f, which came on a link and names the session's signer, has
+// a true signature. No frame counts twice, since anyone who has seen one can repeat it.
+func (l *Timers) Alive(silent wire.Silent, link int, f *wire.Frame, now time.Duration) {
+	t := l.timers[silent.Session]
+	if t == nil || t.Silent != silent {
+		return
+	}
+	if t.sign != nil && t.sign.link != link {
+		t.check() // or a false sign could take a true one's place
+	}
+	if f.Number > t.proved && (t.sign == nil || f.Number > t.sign.number) {
+		t.sign = &sign{f.Statement(), f.Number, link, l.silence.reading(now)}
 	}
 }
 
@@ -147,6 +175,9 @@ func (l *Timers) Scan(sessions Ledger, now time.Duration) (expired []wire.Silent
 			delete(l.timers, t.Session)
 			heap.Pop(&l.due)
 			continue
+		}
+		if t.end() < l.settled {
+			t.check()
 		}
 		if t.end() < l.settled {
 			expired = append(expired, t.Silent)

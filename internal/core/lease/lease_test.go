@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -72,10 +73,29 @@ func TestARenewalOrASignOfLifeStartsTheLeaseAfresh(t *testing.T) {
 	s.grow(9, step, true)
 	s.renew()
 	s.grow(9, step, true)
-	s.Alive(s.silent, s.now)
+	s.Alive(s.silent, 1, signed(10), s.now)
 	s.grow(5, step, true)
-	s.Alive(wire.Silent{Renewed: s.silent.Renewed - 1}, s.now) // of an older silence
+	s.Alive(wire.Silent{Renewed: s.silent.Renewed - 1}, 1, signed(11), s.now) // of an older silence
 	s.expiresAfter(t, 6)
+}
+
+func signed(number uint64) *wire.Frame {
+	f := &wire.Frame{Number: number}
+	f.Sign(sig.NewPrivateKey([32]byte{1}))
+	return f
+}
+
+func TestOnlyANewFrameWithATrueSignatureIsASignOfLife(t *testing.T) {
+	forged := signed(1 << 40)
+	forged.Signature[0]++
+	for link, later := range []*wire.Frame{signed(10), signed(10), signed(9), forged} {
+		s := start()
+		s.grow(9, step, true)
+		s.Alive(s.silent, 0, signed(10), s.now)
+		s.grow(5, step, true)
+		s.Alive(s.silent, link, later, s.now)
+		s.expiresAfter(t, 6)
+	}
 }
 
 func TestAnOutageCountsAsOneStep(t *testing.T) {

@@ -39,6 +39,8 @@ func (w *Witness) complaint() string {
 		return e.charge
 	case n < 0:
 		return "there is none"
+	case w.Ledger.Revoked(e.leader.Key):
+		return "its key is revoked"
 	case w.Ledger.Tip().Epoch == w.promise() && e.opened && w.Ledger.Rules() < wire.Rules:
 		return OldRules
 	case w.election.Candidate(n).Boot == 0 && w.now < firstNow+upFor/2:

@@ -21,6 +21,7 @@ type epoch struct {
 	settled  time.Duration // when an owed certificate last entered it
 	changing time.Duration // the last time at which some live witness had not yet promised this epoch
 	expiry   time.Duration // extra time for the next batch, if it has many locks to expire
+	mandate  uint64        // the last batch that the leader is known to have cut before any revocation of its key
 	preVote  *wire.Leader
 	owed     owed
 	// failures counts the epochs in a row that have settled nothing, this one

@@ -13,9 +13,14 @@ import (
 // ruled is the witness as a hold.Rule sees it.
 type ruled struct{ w *Witness }
 
-func (r ruled) Now() time.Duration   { return r.w.instant() }
-func (r ruled) Wall() int64          { return r.w.env.Wall() }
-func (r ruled) Offer(m *wire.Offers) { r.w.toLeader(m) }
+func (r ruled) Now() time.Duration { return r.w.instant() }
+func (r ruled) Wall() int64        { return r.w.env.Wall() }
+
+func (r ruled) Offer(m *wire.Offers) {
+	if !r.w.Ledger.Revoked(r.w.epoch.leader.Key) {
+		r.w.toLeader(m)
+	}
+}
 
 func (r ruled) Hangup(client core.Peer) {
 	r.w.env.Hangup(client)

@@ -96,22 +96,23 @@ func (s *Shard) names(f func(*Seat) bool) (names []string) {
 
 func (s *Shard) coordinator(name string) Coordinator {
 	c := Coordinator{Name: name, State: Unreachable}
-	heard, tip, lag := false, uint64(0), uint64(0)
+	tip, lag := uint64(0), uint64(0)
 	for _, w := range s.Witnesses {
 		if batch, ok := w.Coordinators[name]; ok && batch >= tip {
 			then := w.Batch + w.Lag // the shard's last batch when this witness answered
-			heard, tip, lag = true, batch, then-min(batch, then)
+			tip, lag = batch, then-min(batch, then)
 		}
 		c.Cheated = c.Cheated || slices.Contains(w.Cheats, name)
 	}
+	hearers := s.count(func(w *Seat) bool { _, ok := w.Coordinators[name]; return ok })
 	switch {
-	case name == s.Leader:
-		c.State = "leading"
 	case s.count(func(w *Seat) bool { return slices.Contains(w.Revoked, name) }) > 0:
 		c.State = "revoked"
+	case name == s.Leader:
+		c.State = "leading"
 	case s.count(func(w *Seat) bool { return slices.Contains(w.Spares, name) }) >= s.Quorum:
 		c.State = "spare"
-	case heard:
+	case hearers > 0 && hearers >= min(s.Quorum, s.count((*Seat).reachable)): // fewer could not elect it
 		c.State, c.Lag = "standby", lag
 	}
 	return c

@@ -171,3 +171,18 @@ func TestAToleranceThatIsTooLowOrOldIsPointedOut(t *testing.T) {
 		t.Errorf("the tolerance is format 1's, and it says %q", advice())
 	}
 }
+
+func TestACoordinatorMayLeadOnlyIfAQuorumHearsItAndItIsNotRevoked(t *testing.T) {
+	file := cluster.Generate(1, 5, 2, 1).File
+	all := seats("ggggg")
+	for n, want := range []string{Unreachable, Unreachable, "standby"} {
+		all[n].Coordinators["coordinator-1"] = 9000
+		if got := assess(file, 0, all).Coordinators[1].State; got != want {
+			t.Errorf("heard by %d of 5, it is %s", n+1, got)
+		}
+	}
+	all[0].Revoked = []string{"coordinator-0"}
+	if got := assess(file, 0, all).Coordinators[0].State; got != "revoked" {
+		t.Errorf("a revoked leader is %s", got)
+	}
+}
