@@ -11,3 +11,5 @@ The largest item that remains is a session with its open requests. The limits on
 **Test.** `TestNoChunkHoldsManyRememberedCommits`. Without the fix it sees one chunk of 12 MiB.
 
 **Cost.** None. A snapshot no longer copies those commits.
+
+Real nodes of d2bb209 were also brought down in this way, and then started with the fix on the same data. The shards served within 5 s, all 370 transfers were whole, and a backup succeeded.

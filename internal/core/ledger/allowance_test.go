@@ -146,6 +146,40 @@ func TestAnyNumberOfKeysStaysWithinTheAllowance(t *testing.T) {
 	}
 }
 
+// An undo needs the values that a batch has replaced, and a deletion takes two bytes.
+func TestDeletingEverythingAtOnceStaysWithinTheAllowance(t *testing.T) {
+	for _, bytes := range []int{wire.LongValue - 1, wire.MaxValue} {
+		c := newCrowd(t, 0)
+		client, table := c.client(), namesIn(c.Log, "", 2*smallNode/bytes)
+		var acquires, deletes []wire.Op
+		for names := range slices.Chunk(table, wire.MaxRequest/wire.MaxValue) {
+			op := uint64(len(acquires) + 1)
+			c.answer(client, lt.Acquire(op, lock.Exclusive, names...), lt.Commit(op, slices.Repeat([]string{strings.Repeat("x", bytes)}, len(names))...))
+			acquires, c.Batches = append(acquires, lt.Acquire(op+1<<20, lock.Exclusive, names...)), nil
+		}
+		for _, acquire := range acquires {
+			commit := wire.Op{Verb: wire.Commit, Number: acquire.Number}
+			for i := range acquire.Claims {
+				commit.Writes = append(commit.Writes, wire.Write{Claim: uint16(i), Delete: true})
+			}
+			if c.answer(client, acquire) == 0 {
+				deletes = append(deletes, commit)
+			}
+		}
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		c.answer(client, deletes...)
+		runtime.ReadMemStats(&after)
+		// A list that grows by quarters allocates five times its size.
+		if made := after.TotalAlloc - before.TotalAlloc; made > 3*smallNode || len(deletes) == 0 {
+			t.Errorf("%d deletions of values of %d bytes have allocated %d MiB", len(deletes), bytes, made>>20)
+		}
+		if c.Undo(); len(slices.Collect(c.Ledger.Written)) != len(table) {
+			t.Error("the undo has lost records")
+		}
+	}
+}
+
 func TestAKeyThatFillsTheAllowanceStopsNoOther(t *testing.T) {
 	c := newCrowd(t, 0)
 	table := namesIn(c.Log, "", 512)

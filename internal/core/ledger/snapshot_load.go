@@ -55,10 +55,10 @@ func (ld *Loader) Ledger() (*Ledger, error) {
 		for _, req := range s.requests.Sorted() {
 			for i := range req.claims {
 				claims = append(claims, &req.claims[i])
-				s.names += int(l.record(&req.claims[i]).nameLen)
+				s.locked += int(l.record(&req.claims[i]).nameLen)
 			}
 		}
-		if s.charge(0); s.orphans+len(s.remembered) > 0 {
+		if s.orphans+len(s.remembered) > 0 {
 			l.crossed[s] = true
 		}
 	}
@@ -70,7 +70,11 @@ func (ld *Loader) Ledger() (*Ledger, error) {
 		l.lanes[0].queue(r).Restore(&after, c)
 		if after.Holds(c.Ticket) {
 			c.Owner.request.held++
+			c.Owner.request.session.locked += toCopy(c, r)
 		}
+	}
+	for _, s := range l.sessions {
+		s.charge(0)
 	}
 	return l, nil
 }
