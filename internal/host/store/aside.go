@@ -27,7 +27,7 @@ func SetAsideIn(d vfs.Dir, prefix string) error {
 	if err != nil {
 		return err
 	}
-	// Oldest segment first and checkpoints last: what a crash leaves behind is
+	// Oldest segment first, then checkpoints, and endFile last: what a crash leaves behind is
 	// then still damaged, or else whole. It is never an older log.
 	moving := slices.Concat(withPrefix(files, segmentPrefix), withPrefix(files, checkpointPrefix))
 	if err := checkVersions(d, moving); err != nil {
@@ -40,6 +40,7 @@ func SetAsideIn(d vfs.Dir, prefix string) error {
 			return err
 		}
 	}
+	moving = append(moving, withPrefix(files, endFile)...)
 	aside, err := d.MakeSubdir(prefix)
 	if err != nil {
 		return err

@@ -2,7 +2,7 @@
 // directory. It implements [core.Store].
 //
 // The log decides everything: votes, batches, truncations and the choice of checkpoint
-// are records in it, so each takes effect with one sync and in one order. It is
+// are records in it, so each takes effect in one step and in one order. It is
 // a series of segments, each of which starts by restating the vote and the
 // checkpoint, so the oldest can go at any time. Syncing over written blocks is
 // much cheaper than growing a file, so a goroutine prepares the next segment
@@ -12,6 +12,7 @@
 // # Files
 //
 //	log-N           a segment of the log, of up to 32 MiB
+//	end             how far the log is synced, which each Write records with a second sync
 //	checkpoint-X    the state after one batch; two are kept, and up to two more while peers read them
 //	evidence-N      one piece of evidence
 //	machine         the user and host that have the witness's marker
@@ -29,7 +30,7 @@
 //
 // The disk must honour flushes, and leave each sector either old or new when the power fails. A failed
 // write or sync stops the node. Every start and read checks for bad checksums and missing files. A bad
-// record is damage if a later record shows that it had been synced, and the store is then set aside,
+// record is damage if the file end, or a later record, shows that it had been synced. The store is then set aside,
 // all but its intact evidence. Otherwise it is the torn end of the log, which is dropped. A file of
 // another version is refused and left unchanged.
 //
@@ -62,7 +63,8 @@
 //	4  drops the batches after the index
 //	5  names the checkpoint, by its index, salt and size
 //	6  the same, and empties the log
-//	7  shows that the last sync finished; the next write replaces it
+//	7  in the file end, which has the last segment's header: how much of that is synced.
+//	   It may also follow a segment's last record
 //	8  a checkpoint's chunk, or a piece of evidence
 //
 // # Simulation

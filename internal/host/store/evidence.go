@@ -81,14 +81,11 @@ func (s *Store) SaveEvidence(piece []byte) error {
 	}
 	h, name := fileHeader{v.next, s.rand()}, fileName(evidencePrefix, v.next)
 	buf := record{kind: kindData, body: piece}.append(h.encode(), h.salt, fileHeaderSize)
-	f, err := s.dir.Create(fileName(scratchPrefix, h.salt))
+	f, err := s.create(name, h.salt, buf)
+	if err == nil {
+		err = f.Close()
+	}
 	if err != nil {
-		return s.fail(err)
-	}
-	if _, err = f.WriteAt(buf, 0); err == nil {
-		err = s.publish(f, h.salt, name)
-	}
-	if err := errors.Join(err, f.Close()); err != nil {
 		return s.fail(err)
 	}
 	v.files = append(v.files, vfs.Entry{Name: name, Size: int64(len(buf))})

@@ -53,16 +53,10 @@ func (s *Store) noteMachine() error {
 	if s.markedOn == s.opts.Machine {
 		return nil
 	}
-	salt := s.rand()
-	f, err := s.dir.Create(fileName(scratchPrefix, salt))
+	f, err := s.create(machineFile, s.rand(), []byte(s.opts.Machine))
 	if err != nil {
 		return err
 	}
-	if _, err = f.WriteAt([]byte(s.opts.Machine), 0); err == nil {
-		err = s.publish(f, salt, machineFile)
-	}
-	if err == nil {
-		s.markedOn = s.opts.Machine
-	}
-	return errors.Join(err, f.Close())
+	s.markedOn = s.opts.Machine
+	return f.Close()
 }

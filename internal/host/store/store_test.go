@@ -98,7 +98,7 @@ func TestReopen(t *testing.T) {
 
 func TestEmptyStoreIsSmall(t *testing.T) {
 	used, free, err := open(t, t.TempDir(), Options{}).Usage()
-	if err != nil || used != firstSegmentBytes || free <= 0 {
+	if err != nil || used != firstSegmentBytes+endFileSize || free <= 0 {
 		t.Fatalf("Usage() = %d, %d, %v", used, free, err)
 	}
 }

@@ -1,0 +1,57 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+)
+
+// endFile says how far the log has been synced. Within the log, damage to the last Write
+// looks just like a torn one, and whatever marked its end there could be lost with it.
+// It is written after the log's sync, so it never claims too much, and synced before
+// the Write returns, so it covers all that the caller may act on.
+const endFile = "end"
+
+const endFileSize = fileHeaderSize + recordHeaderSize // within one sector, so it is old or new
+
+// noteEnd durably records that g is synced up to end.
+func (s *Store) noteEnd(g *segment, end int64) (err error) {
+	b := record{kind: kindEnd, synced: end}.append(g.encode(), g.salt, fileHeaderSize)
+	if s.end == nil {
+		s.end, err = s.create(endFile, s.rand(), b)
+		return err
+	}
+	if _, err := s.end.WriteAt(b, 0); err != nil {
+		return err
+	}
+	return s.end.Sync()
+}
+
+// checkEnd holds the log to endFile, and returns how much of the current segment
+// that shows to be synced. A store has none if an earlier release wrote it.
+func (s *Store) checkEnd() (synced int64, err error) {
+	if s.end, err = s.dir.Open(endFile); errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	b, err := readAt(s.end, make([]byte, endFileSize), 0)
+	if err != nil {
+		return 0, err
+	}
+	h, err := decodeFileHeader(endFile, b)
+	if err != nil {
+		return 0, damaged(endFile, "bad header")
+	}
+	r, ok := decodeRecord(b[fileHeaderSize:], h.salt, fileHeaderSize)
+	if !ok {
+		return 0, damaged(endFile, "bad record")
+	}
+	if len(s.segments) > 0 {
+		if g := s.current(); g.number > h.number {
+			return 0, nil
+		} else if g.fileHeader == h && g.end >= r.synced {
+			return r.synced, nil
+		}
+	}
+	return 0, damaged(fileName(segmentPrefix, h.number), "it was synced up to offset %d, and the log breaks off before that", r.synced)
+}
