@@ -118,10 +118,10 @@ func (w *Witness) stepStanding() {
 	}
 }
 
-// lacks reports whether the disk is certainly older than p. A tip from an
-// earlier epoch than the promise shows nothing, since a new-view batch may have undone it.
+// lacks reports whether the disk is older than p: it has neither p's tip, nor a later one, nor has it undone one.
+// Its promise excuses nothing, since an old disk follows its peers' at its first start.
 func (w *Witness) lacks(p *wire.Progress) bool {
-	return p != nil && (w.promise() < p.Promise || w.promise() == p.Tip.Epoch && w.disk.tip.Rank(p.Tip) < 0)
+	return p != nil && (w.promise() < p.Promise || w.disk.tip.Rank(p.Tip) < 0 && w.vote.Undone.Rank(p.Tip) < 0)
 }
 
 // fresh reports whether every view change of a new-view batch knows of this run (rule 5).

@@ -69,14 +69,17 @@ func TestPeersRefuteTheWordForAnOldDisk(t *testing.T) {
 	s.Witnesses[1].Kill()
 	a.Crash()
 	a.Restore(disk)
-	a.Load = func(cfg replica.Config) (func(core.Env) core.Core, error) { // so that it may stop
-		w, err := witness.Load(cfg, true)
-		return w.Start, err
-	}
+	a.Load = vouched
 	for range 2 {
 		a.Start()
 		if s.Run(time.Second); a.Failure == nil || !strings.Contains(a.Failure.Error(), "old copy") {
 			t.Fatalf("the vouched start gave %v", a.Failure)
 		}
 	}
+}
+
+// vouched is a Node.Load, so that the witness may stop.
+func vouched(cfg replica.Config) (func(core.Env) core.Core, error) {
+	w, err := witness.Load(cfg, true)
+	return w.Start, err
 }
