@@ -88,8 +88,6 @@ func TestTutorialRuns(t *testing.T) {
 		switch step, prints, checked := strings.Cut(line, " # "); {
 		case line == "go build pay.go\n": // the reader's directory is inside the module, and this one is not
 			output(t.Context(), t, nil, "go", "build", "-o", filepath.Join(dir, "pay"), filepath.Join(dir, "pay.go"))
-		case strings.HasPrefix(line, "lockledger drill "): // its times depend on the machine
-			script += strings.TrimSpace(line) + " || [ $? = 3 ]\n"
 		case checked:
 			script, want = script+step+" >out\necho \"$(head -n 1 out)\" >>\"$IN/printed\"\n", want+prints
 		default:

@@ -33,7 +33,7 @@ func TestDrillStatus(t *testing.T) {
 		{drill.Report{}, exitStatus(1)},
 		{drill.Report{Missed: missed}, exitStatus(1)},
 	} {
-		if got := drillStatus(c.report.Held, c.report.Missed); !errors.Is(got, c.want) {
+		if got := drillStatus(&c.report); !errors.Is(got, c.want) {
 			t.Errorf("held %v and missed %q give %v, want %v", c.report.Held, c.report.Missed, got, c.want)
 		}
 	}

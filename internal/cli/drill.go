@@ -103,14 +103,14 @@ func (c *drillFaultsCommand) Run(ctx context.Context) error {
 	if err := c.report(report, func() { report.Print(stdout) }); err != nil {
 		return err
 	}
-	return drillStatus(report.Held, report.Missed)
+	return drillStatus(report)
 }
 
-func drillStatus(held bool, missed []string) error {
+func drillStatus(report *drill.Report) error {
 	switch {
-	case !held:
+	case !report.Held:
 		return exitStatus(exitFailure)
-	case len(missed) > 0:
+	case len(report.Missed) > 0:
 		return exitStatus(exitMissed)
 	}
 	return nil

@@ -29,8 +29,7 @@ func (*drillLiesCommand) Help() string {
 	}
 	return "Each cheat gets a cluster of its own under a recorded load, and a share of --seconds or as long as it needs. " +
 		"Exits 0 only if every promise held, each cheat left the strongest evidence that it allows within 2 seconds, " +
-		"and service went on. Exits 3 if only that time was missed. The last few cheats are harmless: they must be tried, and need leave no evidence. " +
-		"The evidence is always kept, in a temporary directory if there is no --out.\n\n" +
+		"and service went on. The last few are harmless: they must be tried, and need leave none. The evidence is always kept, in a temporary directory if there is no --out.\n\n" +
 		"Cheats:\n\n" + cheats.String() +
 		"\nExample:\n\n  lockledger drill lies --out lies\n  lockledger drill lies --cheat reads-jump-write --rate 120000"
 }
@@ -61,10 +60,10 @@ func (c *drillLiesCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := c.report(report, func() { report.Print(stdout) }); err != nil {
+	if err := c.report(report, func() { report.Print(stdout) }); err != nil || report.Held {
 		return err
 	}
-	return drillStatus(report.Held, report.Missed)
+	return exitStatus(exitFailure)
 }
 
 type drillLiarCommand struct{ ServerFlags }

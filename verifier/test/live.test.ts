@@ -19,9 +19,9 @@ const main = fileURLToPath(new URL("../src/main.js", import.meta.url));
 before(() => execFileSync("go", ["build", "-o", lockledger, "./cmd/lockledger"], { cwd: repository }));
 after(() => rmSync(dir, { recursive: true }));
 
-function run(command: string, args: string[], ...statuses: (number | null)[]): string {
+function run(command: string, args: string[], status: number): string {
   const result = spawnSync(command, args, { encoding: "utf8" });
-  assert.ok(statuses.includes(result.status), `${args.join(" ")}: ${result.status}\n${result.stdout}${result.stderr}`);
+  assert.equal(result.status, status, `${args.join(" ")}\n${result.stdout}${result.stderr}`);
   return result.stdout;
 }
 
@@ -57,7 +57,7 @@ const cheats = [
 
 test("both agree on a drill's evidence, in every form", () => {
   const args = ["--json", "--seconds=1", "--rate=1000", `--cheat=${cheats}`, `--out=${join(dir, "lies")}`];
-  const drill = JSON.parse(run(lockledger, ["drill", "lies", ...args], 0, 3)); // 3 is for a slow machine
+  const drill = JSON.parse(run(lockledger, ["drill", "lies", ...args], 0));
   const forms = new Set<number>();
   for (const { cluster, evidence } of drill.cheats) {
     forms.add(readFileSync(evidence).readUInt8("lockledger/2/evidence\n".length + 32));

@@ -41,17 +41,6 @@ type LiesReport struct {
 	Seed   uint64   `json:"seed"`
 	Dir    string   `json:"dir"`
 	Cheats []Caught `json:"cheats"`
-	// Missed lists the evidence that came late. That depends on the machine, and so has no say in Held.
-	Missed []string `json:"missed,omitempty"`
-}
-
-func (r *LiesReport) judge() {
-	r.Held = true
-	for _, c := range r.Cheats {
-		if r.Held = r.Held && c.Held; c.Evidence != "" && c.DetectedMs > milliseconds(detectWithin) {
-			r.Missed = append(r.Missed, fmt.Sprintf("%s: the evidence took %.0f ms; the target is %v", c.Name, c.DetectedMs, detectWithin))
-		}
-	}
 }
 
 // Caught is what came of one cheat.
@@ -74,8 +63,6 @@ type Caught struct {
 	FailedCalls  int      `json:"failed_calls"`
 	LongestGapMs float64  `json:"longest_gap_ms"`
 	Problems     []string `json:"problems,omitempty"`
-
-	untold bool // there was no evidence, but the lie is not known to have arrived either
 }
 
 // Lies runs each cheat against a cluster of its own. Its error means that the
@@ -89,7 +76,7 @@ func Lies(ctx context.Context, config LiesConfig) (*LiesReport, error) {
 	if dir, err = filepath.Abs(dir); err != nil {
 		return nil, err
 	}
-	report := &LiesReport{Seed: config.Seed, Dir: dir, Cheats: make([]Caught, len(config.Cheats))}
+	report := &LiesReport{Held: true, Seed: config.Seed, Dir: dir, Cheats: make([]Caught, len(config.Cheats))}
 	var mu sync.Mutex
 	stopped := ctx.Err
 	group, ctx := errgroup.WithContext(ctx)
@@ -98,11 +85,12 @@ func Lies(ctx context.Context, config LiesConfig) (*LiesReport, error) {
 	for i, cheat := range config.Cheats {
 		group.Go(func() error {
 			caught := &report.Cheats[i]
-			if err := playUntilTold(ctx, config, filepath.Join(dir, cheat.Name), cheat, caught); err != nil {
+			if err := playCheat(ctx, config, filepath.Join(dir, cheat.Name), cheat, caught); err != nil {
 				return fmt.Errorf("%s: %w", cheat.Name, err)
 			}
 			mu.Lock()
 			defer mu.Unlock()
+			report.Held = report.Held && caught.Held
 			fmt.Fprintln(config.Progress, caught.line())
 			return nil
 		})
@@ -112,22 +100,7 @@ func Lies(ctx context.Context, config LiesConfig) (*LiesReport, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("%w (logs are in %s)", err, dir)
 	}
-	report.judge()
 	return report, saveJSON(filepath.Join(dir, reportFile), report)
-}
-
-// playUntilTold starts afresh if all that went wrong is that a slow machine kept the lie from arriving.
-func playUntilTold(ctx context.Context, config LiesConfig, dir string, cheat *liar.Cheat, caught *Caught) error {
-	const tries = 3
-	for try := 1; ; try++ {
-		err := playCheat(ctx, config, dir, cheat, caught)
-		if err != nil || !caught.untold || len(caught.Problems) > 1 || caught.Violations > 0 || try == tries {
-			return err
-		}
-		if err := os.Rename(dir, fmt.Sprintf("%s.untold-%d", dir, try)); err != nil {
-			return err
-		}
-	}
 }
 
 func playCheat(ctx context.Context, config LiesConfig, dir string, cheat *liar.Cheat, caught *Caught) error {
@@ -202,14 +175,9 @@ func (r *LiesReport) Print(w io.Writer) {
 			failed++
 		}
 	}
-	verdict := "passed"
-	for _, missed := range r.Missed {
-		fmt.Fprintf(w, "\nMISSED %s\n", missed)
-		verdict = "late"
-	}
 	if r.Held {
 		caught := len(r.Cheats) - harmless
-		fmt.Fprintf(w, "\n%s: %d of %d cheats caught, %d more harmless, 0 violations (seed %d)\n", verdict, caught, caught, harmless, r.Seed)
+		fmt.Fprintf(w, "\npassed: %d of %d cheats caught, %d more harmless, 0 violations (seed %d)\n", caught, caught, harmless, r.Seed)
 		if caught > 0 {
 			fmt.Fprintf(w, "check one yourself:\n  lockledger verify --cluster %s %s\n", last.Cluster, last.Evidence)
 			fmt.Fprintf(w, "see them all:\n  lockledger dashboard --evidence %s\n", r.Dir)

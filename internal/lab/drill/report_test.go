@@ -1,8 +1,10 @@
 package drill
 
 import (
+	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/lab/drill/load"
 )
@@ -50,19 +52,11 @@ func TestOverloadGoesByItsWorstWindowAndItsLastBadTick(t *testing.T) {
 	}
 }
 
-func TestLateEvidenceIsMissedAndNoneIsAFailure(t *testing.T) {
-	for name, c := range map[string]struct {
-		caught Caught
-		held   bool
-		missed int
-	}{
-		"in time": {Caught{Held: true, Evidence: "file", DetectedMs: 2000}, true, 0},
-		"late":    {Caught{Held: true, Evidence: "file", DetectedMs: 2001}, true, 1},
-		"none":    {Caught{}, false, 0},
-	} {
-		report := LiesReport{Cheats: []Caught{c.caught, {Held: true, Harmless: true}}}
-		if report.judge(); report.Held != c.held || len(report.Missed) != c.missed {
-			t.Errorf("%s: held is %v, and it missed %q", name, report.Held, report.Missed)
+func TestEvidenceAfterTwoSecondsIsAProblem(t *testing.T) {
+	for took, late := range map[time.Duration]bool{2 * time.Second: false, 2001 * time.Millisecond: true} {
+		trial := trial{run: newRun(t.Context(), Config{Progress: io.Discard}), caught: &Caught{}}
+		if trial.detected(took); trial.failed() != late {
+			t.Errorf("evidence after %v gave the problems %q", took, trial.problems)
 		}
 	}
 }

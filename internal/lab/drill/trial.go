@@ -127,11 +127,7 @@ func (t *trial) play(r *run) {
 		}
 	default:
 		t.within(trialPatience, fmt.Sprintf("there was no %s of %v", t.cheat.Charge.Kind(), t.cheat.Charge), func(ctx context.Context) error {
-			err := t.awaitEvidence(ctx, accused, lied)
-			if t.caught.untold = err != nil && liar.Untold(accused.Dir()); t.caught.untold {
-				return fmt.Errorf("the lie was lost, or came when its epoch was over, and %w", err)
-			}
-			return err
+			return t.awaitEvidence(ctx, accused, lied)
 		})
 		t.within(trialPatience, "no other coordinator took over", t.awaitSuccessor)
 	}
@@ -296,9 +292,16 @@ func (t *trial) awaitEvidence(ctx context.Context, accused *node, lied time.Time
 
 func (t *trial) record(v *evidence.Verdict, took time.Duration) {
 	c := t.caught
-	c.DetectedMs, c.Kind, c.Summary = milliseconds(took), v.Kind, v.Summary
+	c.Kind, c.Summary = v.Kind, v.Summary
 	c.Evidence, c.Cluster = filepath.Join(t.dir, v.FileName()), filepath.Join(t.dir, cluster.FileName)
 	t.problem(errors.Join(os.WriteFile(c.Evidence, v.Piece, 0o600), profiles.Save(t.cluster.File, c.Cluster)))
+	t.detected(took)
+}
+
+func (t *trial) detected(took time.Duration) {
+	if t.caught.DetectedMs = milliseconds(took); took > detectWithin {
+		t.problem(fmt.Errorf("the evidence took %v", took))
+	}
 }
 
 // awaitSuccessor expects none after a cheat that is only recorded.

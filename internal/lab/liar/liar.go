@@ -31,8 +31,6 @@ type Plan struct {
 	Orders func() Orders
 	// Lied is called at the first lie of each epoch.
 	Lied func()
-	// Told, if set, is called once that lie has arrived where evidence must come of it.
-	Told func()
 
 	loot loot
 }
@@ -71,9 +69,6 @@ type term struct {
 	epoch  wire.Epoch
 	opened time.Duration
 	lied   bool
-	// reached has a bit for each witness that has had the lie. With enough of them it is told.
-	reached        uint16
-	told, crashing bool
 	// cutOff has a bit for each witness that gets no more of the honest core's batches.
 	cutOff uint16
 	forged *forgery // waits for a certificate
@@ -124,9 +119,6 @@ func (l *liar) lie() {
 	if !l.lied && l.plan.Lied != nil {
 		l.plan.Lied()
 	}
-	if !l.lied && l.plan.Told != nil {
-		l.askIfTold()
-	}
 	l.lied = true
 }
 
@@ -141,10 +133,6 @@ func (l *liar) Receive(from core.Peer, m wire.Message) {
 		l.clients[m.Session] = from
 	case *wire.Countersigned:
 		l.countersigned(m)
-	case *wire.Response:
-		if from.Role == cluster.Witness && l.plan.Told != nil {
-			l.answered(from, m)
-		}
 	case *wire.Frame:
 		if l.censored(m) || l.delayed(from, m) {
 			return
@@ -260,4 +248,10 @@ func (l *liar) cut(b *wire.Batch) {
 			l.lie()
 		}
 	}
+}
+
+// crash lets what has been sent get out first.
+func (l *liar) crash() {
+	l.cutOff = everyone
+	l.at(l.Now()+10*time.Millisecond, func() { l.Fail(errStagedCrash) })
 }

@@ -22,12 +22,11 @@ import (
 )
 
 // This file runs a liar as a process of a local cluster. It takes its orders
-// from one file in its directory, and notes in two others its first lie, and that it was told.
+// from one file in its directory, and notes its first lie in another.
 
 const (
 	ordersFile = "orders"
 	liedFile   = "lied"
-	toldFile   = "told"
 	pollEvery  = 5 * time.Millisecond
 )
 
@@ -71,12 +70,6 @@ func AwaitLie(ctx context.Context, dir string) (at time.Time, err error) {
 	return at, ctx.Err()
 }
 
-// Untold reports whether no lie of the liar in a directory is known to have arrived. See Plan.Told.
-func Untold(dir string) bool {
-	_, err := os.Stat(filepath.Join(dir, toldFile))
-	return errors.Is(err, fs.ErrNotExist)
-}
-
 // Run serves as the coordinator in dir until ctx ends.
 func Run(ctx context.Context, dir string, o node.Options) error {
 	var orders atomic.Pointer[Orders]
@@ -100,16 +93,13 @@ func Run(ctx context.Context, dir string, o node.Options) error {
 			}
 		}
 	})
-	note := func(file string) func() {
-		return sync.OnceFunc(func() {
-			now := time.Now().Format(time.RFC3339Nano)
-			work.Go(func() {
-				if err := renameio.WriteFile(filepath.Join(dir, file), []byte(now), 0o600); err != nil {
-					slog.Error("noting the lie", "err", err)
-				}
-			})
+	plan := &Plan{Orders: func() Orders { return *orders.Load() }, Lied: sync.OnceFunc(func() {
+		now := time.Now().Format(time.RFC3339Nano)
+		work.Go(func() {
+			if err := renameio.WriteFile(filepath.Join(dir, liedFile), []byte(now), 0o600); err != nil {
+				slog.Error("noting the lie", "err", err)
+			}
 		})
-	}
-	plan := &Plan{Orders: func() Orders { return *orders.Load() }, Lied: note(liedFile), Told: note(toldFile)}
+	})}
 	return node.Run(ctx, dir, o, func(cfg replica.Config) (node.Start, error) { return plan.Load(cfg) })
 }

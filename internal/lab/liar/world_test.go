@@ -24,7 +24,6 @@ type world struct {
 	t      *testing.T
 	rng    *rand.Rand
 	orders map[*sim.Node]liar.Orders
-	plans  map[*sim.Node]*liar.Plan
 	lied   map[*sim.Node]time.Duration
 	// made is the evidence that each client has told its application of.
 	made    map[*sim.Client][]*evidence.Verdict
@@ -39,8 +38,7 @@ func newWorld(t *testing.T, cfg sim.Config) *world {
 	cfg.Log, cfg.CheckpointAfter = t.Output(), 1<<30
 	w := &world{
 		World: sim.New(cfg), t: t, rng: rand.New(rand.NewPCG(cfg.Seed, 7)), orders: map[*sim.Node]liar.Orders{}, lied: map[*sim.Node]time.Duration{},
-		plans: map[*sim.Node]*liar.Plan{},
-		made:  map[*sim.Client][]*evidence.Verdict{}, holders: map[string][]*sim.Call{}, saved: map[string]int{}, honest: map[wire.ShortID]bool{},
+		made: map[*sim.Client][]*evidence.Verdict{}, holders: map[string][]*sim.Call{}, saved: map[string]int{}, honest: map[wire.ShortID]bool{},
 	}
 	t.Cleanup(func() {
 		if err := w.Err(); err != nil {
@@ -48,12 +46,11 @@ func newWorld(t *testing.T, cfg sim.Config) *world {
 		}
 	})
 	for _, n := range w.Coordinators {
-		w.plans[n] = &liar.Plan{Orders: func() liar.Orders { return w.orders[n] }, Lied: func() {
+		n.Load = (&liar.Plan{Orders: func() liar.Orders { return w.orders[n] }, Lied: func() {
 			if w.lied[n] == 0 {
 				w.lied[n] = w.Now()
 			}
-		}}
-		n.Load = w.plans[n].Load
+		}}).Load
 		n.Restart()
 	}
 	w.need("a healthy cluster", w.Settle(5*time.Second))

@@ -5,13 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/liar"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 )
 
-// The drill excuses a lie that was not told. So a lie on a calm cluster must count as told, and one that counts must be proved,
-// however long it was on its way while its leader was being replaced.
-func TestALieThatIsToldIsProved(t *testing.T) {
+// A lie that arrives must be proved, however long it was on its way while its leader was being replaced.
+func TestALieThatArrivesLateIsProved(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"reads-jump-write", "few-signers", "expire-holder", "fork-at-failover", "hold-writes"} {
 		for _, delay := range []time.Duration{0, 150 * ms, 600 * ms, 700 * ms, 1500 * ms} {
@@ -19,10 +19,6 @@ func TestALieThatIsToldIsProved(t *testing.T) {
 				t.Parallel()
 				c, _ := liar.Find(name)
 				w := worldFor(t, c, sim.Config{})
-				var told bool
-				for _, n := range w.Coordinators {
-					w.plans[n].Told = func() { told = true }
-				}
 				w.prepare(c.Needs)
 				w.contend(30 * ms)
 				w.Run(30 * ms)
@@ -47,10 +43,11 @@ func TestALieThatIsToldIsProved(t *testing.T) {
 				}
 				w.Run(2200 * ms)
 				v := w.charged(w.Witnesses[0], leader, c.Charge)
-				proved := v != nil && (v.Deposes || !c.Convicts())
-				t.Logf("told %v, proved %v", told, proved)
-				if mustBeTold := delay == 0 || name == "fork-at-failover"; told && !proved || mustBeTold && !told {
-					t.Fail()
+				// These two show only in a replay, which no witness makes of a batch whose epoch is over.
+				if (name == "expire-holder" || name == "hold-writes") && delay >= 700*ms {
+					knownbug.Shows(t, "late-lie-unproved", v == nil && w.Leader(0) != leader, "a lie that arrives after its epoch leaves no evidence")
+				} else if v == nil || !v.Deposes && c.Convicts() {
+					t.Errorf("the witness holds %v", v)
 				}
 			})
 		}
