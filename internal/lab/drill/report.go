@@ -112,21 +112,21 @@ func (r *Report) miss(format string, args ...any) {
 	r.Missed = append(r.Missed, fmt.Sprintf(format, args...))
 }
 
+// fail is for a target that is a count, which must be met on any machine.
+func (r *Report) fail(format string, args ...any) {
+	r.miss(format, args...)
+	r.Held = false
+}
+
 // judgeLosses goes by the whole drill, since a holder may learn of its loss long after the phase that caused it.
-// Losses are counts, which fail it on any machine, unless a gap explains them: that is a time.
 func (r *Report) judgeLosses() {
-	failed, gap, borne := r.FailedCalls, r.LongestGapMs, milliseconds(leaseGap)
+	failed := r.FailedCalls
 	if r.Overload != nil {
 		failed = 0
 	}
-	if failed+r.LostLocks == 0 {
-		return
+	if failed+r.LostLocks > 0 {
+		r.fail("%d calls failed and %d locks were lost; the target is none", failed, r.LostLocks)
 	}
-	for _, p := range r.Phases {
-		gap, borne = max(gap, p.LongestGapMs), max(borne, p.TargetGapMs) // one that is on target explains nothing
-	}
-	r.miss("%d calls failed and %d locks were lost, with a longest gap of %.0f ms; the target is none", failed, r.LostLocks, gap)
-	r.Held = r.Held && gap > borne
 }
 
 func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }

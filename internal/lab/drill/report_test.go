@@ -23,7 +23,7 @@ func TestVerdict(t *testing.T) {
 		"a long gap":         {Report{Phases: phase(Service{LongestGapMs: 51})}, true, "MISSED 1"},
 		"slow, and a loss":   {Report{lossless: true, Service: Service{LostLocks: 1}, Phases: phase(Service{Seconds: 31})}, false, "2 targets missed"},
 		"a failed call":      {Report{lossless: true, Service: Service{FailedCalls: 1, LongestGapMs: 2500}}, false, "1 targets missed"},
-		"a loss in a stall":  {Report{lossless: true, Service: Service{LostLocks: 1}, Phases: phase(Service{LongestGapMs: 2501})}, true, "MISSED 2"},
+		"a loss in a stall":  {Report{lossless: true, Service: Service{LostLocks: 1}, Phases: phase(Service{LongestGapMs: 2501})}, false, "2 targets missed"},
 		"a loss on target":   {Report{lossless: true, Service: Service{LostLocks: 1}, Phases: []Phase{{Service: Service{LongestGapMs: 3500}, TargetGapMs: 3500}}}, false, "1 targets missed"},
 		"a mild overload":    {Report{lossless: true, Overload: &Overload{1000, 3, 0.7, 2}, Service: Service{FailedCalls: 1}}, true, "passed"},
 		"a slow overload":    {Report{Overload: &Overload{1000, 2, 0.6, 2.5}}, true, "MISSED 3"},

@@ -31,9 +31,6 @@ const (
 	unreadyLeadGap = 3500 * time.Millisecond
 )
 
-// leaseGap is half the default lease. With slow rounds around it, a longer gap can cost a holder its lock.
-const leaseGap = 2500 * time.Millisecond
-
 // refillLength is how long an empty witness should take to reach good standing.
 const refillLength = 30 * time.Second
 
