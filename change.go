@@ -159,8 +159,11 @@ func overflow(name string) error {
 	return fmt.Errorf("%w: the sum for %q overflows a 64-bit integer", ErrInvalid, name)
 }
 
-// encodeChanges is what a Once id remembers a digest of.
+// encodeChanges is what a Once id remembers a digest of. It is nil for ids alone, which fit any job.
 func encodeChanges(changes []wire.Change) []byte {
+	if changes[len(changes)-1].Action == wire.Spend { // ids sort first
+		return nil
+	}
 	c := codec.Writer(make([]byte, 0, 32*len(changes)))
 	for i := range changes {
 		if changes[i].Action != wire.Spend {

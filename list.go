@@ -127,7 +127,7 @@ func (c *Client) nextPage(ctx context.Context, k *cursor) error {
 			err = c.askWitnesses(ctx, k)
 		}
 		if err != nil && ctx.Err() != nil {
-			return fmt.Errorf("%w (%w)", outage, context.Cause(ctx))
+			return fmt.Errorf("%w (%w)", outage, ended(ctx))
 		} else if !errors.Is(err, ErrUnavailable) {
 			return err
 		}
@@ -152,7 +152,7 @@ func (c *Client) askWitnesses(ctx context.Context, k *cursor) (err error) {
 			return nil
 		case ctx.Err() != nil:
 			link.Close()
-			return context.Cause(ctx)
+			return ended(ctx)
 		case err != nil:
 			link.Close()
 			link, passed, tries = nil, (passed+1)%witnesses, tries+1

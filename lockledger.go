@@ -5,8 +5,9 @@
 // the witnesses' signatures on them, before the caller sees them.
 //
 // A call whose context ends returns that error, which is also [ErrUnavailable] if the cluster had
-// stopped answering. A call without a deadline gives up after 30 seconds with no certified answer, but
-// a request that has its place in a queue keeps it through an outage.
+// stopped answering. The context's cause is wrapped too, unless it is one of this package's errors. A call
+// without a deadline gives up after 30 seconds with no certified answer, but a request that has its place in a
+// queue keeps it through an outage.
 package lockledger
 
 import (

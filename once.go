@@ -30,7 +30,7 @@ func (ids *onceIDs) watch(c *Client, claims []wire.Claim, job wire.Memo) {
 	}
 	// Their names start with a zero byte, so they sort first.
 	for i := 0; i < len(claims) && wire.IsOnce(claims[i].Name); i++ {
-		*ids = append(*ids, onceID{once.NewWatch(shell.Now(), c.member.File.Retention), i, job})
+		*ids = append(*ids, onceID{once.NewWatch(shell.Now(), c.member.File.Remembers()), i, job})
 	}
 }
 

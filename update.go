@@ -29,7 +29,7 @@ const maxAttempts = 10
 func (c *Client) Update(ctx context.Context, f func(*Tx) error, locks ...Lock) error {
 	var remembered time.Duration
 	if slices.ContainsFunc(locks, func(l Lock) bool { return l.once }) {
-		remembered = c.member.File.Retention
+		remembered = c.member.File.Remembers()
 	}
 	var ids onceIDs
 	return repeat(ctx, remembered, func() (stage, error) {

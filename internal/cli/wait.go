@@ -54,7 +54,7 @@ func (f WaitFlags) connect(ctx context.Context, name string, options ...lockledg
 		return w, err
 	}
 	if f.id != nil && w.patient {
-		w.lapses = shell.Now() + w.member.File.Retention
+		w.lapses = shell.Now() + w.member.File.Remembers()
 	}
 	// A timeout is the only limit on waiting. Without one, a cluster that is down from the start is more likely a mistake.
 	if w.patient {

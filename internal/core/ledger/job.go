@@ -71,7 +71,12 @@ func (l *lane) startJob(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 	}
 	waiting := new(waitingJob)
 	if op.Verb == wire.Apply {
-		waiting.apply = codec.Append(make([]byte, 0, 32*len(op.Claims)), op.Plan)
+		plan := *op.Plan
+		// Its ids cannot lapse while it has their tickets, so it waits by a window of its own, however old its cite.
+		if l.rules >= 2 {
+			plan.Cited = uint64(l.work.index)
+		}
+		waiting.apply = codec.Append(make([]byte, 0, 32*len(op.Claims)), &plan)
 	}
 	req := l.open(s, op.Number, op.Claims, hashes, waiting)
 	s.keepBytes(len(waiting.apply))

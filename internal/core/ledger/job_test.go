@@ -173,3 +173,15 @@ func TestADeletedRecordKeepsItsVersionAndIsInNoBackup(t *testing.T) {
 		t.Fatalf("after %+v came %+v", was.Entry, again)
 	}
 }
+
+func TestTheLongestRetentionKeepsIDs(t *testing.T) {
+	x := cluster.Generate(1, 3, 1, 1)
+	x.File.Retention = 1<<63 - 1
+	log := ledgertest.New(t, x)
+	c := log.Worker(1)
+	for op := range uint64(3) {
+		log.Stamp(c.Frame(ledgertest.Add(op+1, log.Ledger.Tip().Index, "\x00id", "paid")))
+		log.Age(5 * time.Second)
+	}
+	wantValue(t, log.Ledger, "paid", "1")
+}

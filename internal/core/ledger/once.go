@@ -48,7 +48,13 @@ func (r *retention) codeRetention(c *codec.Coder) {
 }
 
 // keep is how long a Once id is kept, and grain the distance between marks.
-func (l *Ledger) keep() int64  { return int64(l.file.Retention + wire.OnceWindow) }
+func (l *Ledger) keep() int64 {
+	if l.rules < 2 { // under which the longest retentions overflow
+		return int64(l.file.Retention + wire.OnceWindow)
+	}
+	return int64(l.file.Remembers() + wire.OnceWindow)
+}
+
 func (l *Ledger) grain() int64 { return l.keep() / maxMarks }
 
 // date is told of each certificate that enters the log, before its batch's frames run.

@@ -64,7 +64,7 @@ func TestACrowdDoesNotPutOffTheProofOfAFork(t *testing.T) {
 	stamp := func() *wire.Delivery {
 		s.Submit(&Request{Op: OpOf(lt.Acquire(0, lock.Exclusive, "a")), Watcher: deaf{}})
 		s.Step()
-		s.Receive(core.Witness(0), &wire.Lead{Epoch: 1, Known: true})
+		told(s, 0)
 		s.Step()
 		frames := []wire.Frame{*s.frames[0].Frame}
 		for range manySessions {
@@ -100,7 +100,7 @@ func TestInACrowdOnlyAHolderRenewsBehindUnansweredFrames(t *testing.T) {
 		r := &Request{Op: OpOf(lt.Acquire(0, lock.Exclusive, "a")), Watcher: deaf{}}
 		s.Submit(r)
 		s.Step()
-		s.Receive(core.Witness(0), &wire.Lead{Epoch: 1, Known: true})
+		told(s, 0)
 		for end := env.now + span; env.now < end; env.now += 10 * time.Millisecond {
 			if len(s.frames) > 0 && (s.stamp.Frame == 0 || env.now-s.frames[0].at >= delay) {
 				s.Receive(core.Coordinator(0), log.Stamp(*s.frames[0].Frame).Deliver(1, s.stamp.Seq))

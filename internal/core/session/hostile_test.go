@@ -39,12 +39,19 @@ func (deaf) Granted()    {}
 func (deaf) Lost()       {}
 func (deaf) Ended(error) {}
 
+// told has a majority of three witnesses name the leader and a batch.
+func told(s *Session, batch uint64) {
+	for n := range 2 {
+		s.Receive(core.Witness(n), &wire.Lead{Epoch: 1, Known: true, Index: batch})
+	}
+}
+
 // waiting returns a session that has sent one request to coordinator 0.
 func waiting(x *cluster.Fixture) *Session {
 	s := New(void{}, Config{Member: x.Client(cluster.Worker, 0), ID: 1, Lease: 5 * time.Second})
 	s.Submit(&Request{Op: OpOf(lt.Acquire(0, lock.Shared, "a")), Watcher: deaf{}})
 	s.Step()
-	s.Receive(core.Witness(0), &wire.Lead{Epoch: 1, Known: true})
+	told(s, 0)
 	s.Step()
 	return s
 }
@@ -71,7 +78,7 @@ func TestARefusedSessionStartsAgainFromAWitnessesBatch(t *testing.T) {
 	}
 	s.Step()
 	s.Receive(core.Coordinator(0), &wire.Lead{Epoch: 1, Known: true, Index: 1 << 60})
-	s.Receive(core.Witness(2), &wire.Lead{Epoch: 1, Known: true, Index: 4})
+	told(s, 4)
 	s.Step()
 	if f := s.frames[0]; f.Session == refused || f.Start.Cited != 5 {
 		t.Errorf("session %v cites batch %d", f.Session, f.Start.Cited)
@@ -125,5 +132,32 @@ func TestCallsThatEndInAnOutageTakeNoMemory(t *testing.T) {
 	}
 	if s.relayOverdue(); !slices.Equal(s.outbox.unsent(), []*Request{kept}) {
 		t.Errorf("%d requests wait to be sent", len(s.outbox.unsent()))
+	}
+}
+
+// A witness that is cut off from the others still answers, with a batch that may be too old to cite.
+func TestANewSessionCitesTheLatestBatchOfAMajority(t *testing.T) {
+	s := New(void{}, Config{Member: cluster.Generate(1, 3, 1, 1).Client(cluster.Worker, 0), ID: 1, Lease: 5 * time.Second})
+	s.Submit(&Request{Op: OpOf(lt.Acquire(0, lock.Shared, "a")), Watcher: deaf{}})
+	s.Step()
+	for _, answer := range [][2]int{{0, 5}, {0, 5}, {1, 9000}} {
+		s.Receive(core.Witness(answer[0]), &wire.Lead{Epoch: 1, Known: true, Index: uint64(answer[1])})
+		s.Step()
+	}
+	if cited := s.frames[0].Start.Cited; cited != 9000 {
+		t.Errorf("it cites batch %d", cited)
+	}
+}
+
+func TestASessionThatReachesOneWitnessStillStarts(t *testing.T) {
+	clock := new(dial)
+	s := New(clock, Config{Member: cluster.Generate(1, 3, 1, 1).Client(cluster.Worker, 0), ID: 1, Lease: 5 * time.Second})
+	s.Submit(&Request{Op: OpOf(lt.Acquire(0, lock.Shared, "a")), Watcher: deaf{}})
+	for ; len(s.frames) == 0; clock.now += overdueAfter {
+		s.Step()
+		s.Receive(core.Witness(0), &wire.Lead{Epoch: 1, Known: true})
+		if s.Step(); clock.now > overdueAfter {
+			t.Fatal("it has made no frame")
+		}
 	}
 }

@@ -33,13 +33,11 @@ func (rec *Record) State() job.State {
 }
 
 // cite gives an Apply the latest batch that is known to be certified, and reports whether it may.
-func (s *Session) cite(r *Request) bool { return s.citeAtLeast(r, 0) }
-
-func (s *Session) citeAtLeast(r *Request, certified uint64) bool {
+func (s *Session) cite(r *Request) bool {
 	if r.Job == nil || r.Job.CiteBy != 0 && s.now > r.Job.CiteBy {
 		return false
 	}
-	r.Job.Plan.Cited = max(certified, s.header.Index, s.link.settled)
+	r.Job.Plan.Cited = max(s.header.Index, s.link.settled)
 	return true
 }
 
@@ -104,14 +102,9 @@ func (s *Session) jobRefused(r *Request, answer wire.Answer) {
 	}
 }
 
-// citedTooEarly reports whether an Apply that was late is to be sent again. A session that has been
-// idle has no recent batch to cite until the Apply's receipt or refusal, so its window may have been nearly over.
-func (s *Session) citedTooEarly(r *Request) bool {
-	if first := &r.Records[0]; first.Ticket != 0 {
-		return s.now-first.Drawn < wire.JobWindow
-	}
-	return s.cite(r)
-}
+// citedTooEarly reports whether an Apply that was late is to be sent again. A session that has been idle
+// has no recent batch to cite until the refusal. One that has had its ticket would go behind later requests.
+func (s *Session) citedTooEarly(r *Request) bool { return r.Records[0].Ticket == 0 && s.cite(r) }
 
 // wrote reports whether an entry that ends the record's ticket has this write.
 func (rec *Record) wrote(w *wire.Write, e *wire.Item) bool {

@@ -33,15 +33,15 @@ type applying struct {
 
 func (a *applying) Ended(err error) { a.ended, a.err = true, err }
 
-// startApply sends an Apply that adds one to "a" and to "b", once a witness has told of a batch.
-func startApply(log *lt.Log, told uint64, citeBy time.Duration) *applying {
+// startApply sends an Apply that adds one to "a" and to "b", once the witnesses have told of a batch.
+func startApply(log *lt.Log, batch uint64, citeBy time.Duration) *applying {
 	a := &applying{log: log, clock: dial{now: time.Second}}
 	a.Session = New(&a.clock, Config{Member: log.Client(cluster.Worker, 0), ID: 1, Lease: 5 * time.Second, Observer: true})
 	op := lt.Add(0, 0, "a", "b")
 	a.request = Request{Op: OpOf(op), Job: &Job{Plan: *op.Plan, CiteBy: citeBy}, Watcher: a}
 	a.Submit(&a.request)
 	a.Step()
-	a.Receive(core.Witness(0), &wire.Lead{Epoch: 1, Known: true, Index: told})
+	told(a.Session, batch)
 	a.Step()
 	return a
 }

@@ -112,10 +112,12 @@ func (s *Session) receiveLead(from core.Peer, m *wire.Lead) {
 		if l.certain = m.Epoch; m.Epoch > l.epoch {
 			s.follow(int(m.Leader), m.Epoch)
 		}
-		if l.asked && !l.cited {
-			l.index, l.cited = l.settled, true
-			s.progressed()
-		}
+	}
+	// A witness that is cut off tells of a batch that may be too old to cite. So fewer than a majority do only once the rest are overdue.
+	enough := s.relays.answered >= s.file.Shards[s.Shard].Quorum() || s.relays.overdue > 0
+	if l.asked && !l.cited && l.epoch != 0 && enough {
+		l.index, l.cited = l.settled, true
+		s.progressed()
 	}
 }
 

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -40,6 +41,34 @@ func TestWhatAnOverloadedSessionFrames(t *testing.T) {
 		s.pack()
 		if o.packed != c.want || requests[0].framed != c.oldest {
 			t.Errorf("%s: %v reads and writes are framed, want %v; the oldest too: %v", name, o.packed, c.want, requests[0].framed)
+		}
+	}
+}
+
+func TestSkippedRequestsAreSentOrEnded(t *testing.T) {
+	const ms = time.Millisecond
+	for _, closes := range []bool{false, true} {
+		s := waiting(cluster.Generate(1, 3, 1, 1))
+		o := &s.outbox
+		o.pacer.Finished(0, 60*ms)
+		o.window, o.writeRound, s.open = window{size: leastWindow, base: 5 * ms}, 60*ms, [2]int{0, 1}
+		requests := make([]*Request, 1000)
+		for i := range requests {
+			requests[i] = &Request{Op: OpOf(lt.Acquire(0, lock.Exclusive, "a")), Watcher: deaf{}, Deadline: s.now + 250*ms}
+			s.Submit(requests[i])
+		}
+		if s.pack(); o.packed[writes] > 0 {
+			t.Fatal("the hurried writes were not skipped")
+		}
+		if closes {
+			s.Close(func() {})
+		}
+		for range requests { // each frame is answered at once
+			s.open, s.frames, s.bytes = [2]int{}, nil, 0
+			s.stepOutbox()
+		}
+		if i := slices.IndexFunc(requests, func(r *Request) bool { return r.finished != closes || r.framed == closes }); i >= 0 {
+			t.Errorf("closed %v: request %d is framed %v and ended %v", closes, i, requests[i].framed, requests[i].finished)
 		}
 	}
 }

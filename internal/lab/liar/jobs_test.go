@@ -102,3 +102,22 @@ func TestAShortWaitDoesNotMakeAnIdleClientsApplyLate(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIdleClientsApplyKeepsItsPlace(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, sim.Config{Witnesses: 3})
+	idle, reader := w.client(0), w.clientOf(w.Keys().Reader)
+	w.need("a read", idle.Get("a").AwaitEnd(time.Second))
+	w.Run(wire.JobWindow - 5*time.Second)
+	hold := reader.Acquire(sim.Shared("a"))
+	w.need("the reader's grant", hold.AwaitGrant(time.Second))
+	write := idle.Apply(sim.Add("a", 1, 0))
+	w.Run(wire.CiteWithin)
+	later := reader.Get("a")
+	w.Run(wire.CiteWithin)
+	hold.Release()
+	w.need("both to end", write.AwaitEnd(time.Second) && later.AwaitEnd(time.Second))
+	if write.Err != nil || later.Request.Records[0].Version != 1 {
+		t.Errorf("the Apply ended with %v, and the read behind it saw version %d", write.Err, later.Request.Records[0].Version)
+	}
+}

@@ -157,3 +157,6 @@ func (f *File) WithAddresses(address func(Node) string) *File {
 	}
 	return &c
 }
+
+// Remembers is the Retention, cut to a century so that a time can be added to it.
+func (f *File) Remembers() time.Duration { return min(f.Retention, 100*365*24*time.Hour) }

@@ -35,6 +35,7 @@ var codes = []struct {
 	{lockledger.ErrInvalid, connect.CodeInvalidArgument},
 	{lockledger.ErrUnavailable, connect.CodeUnavailable},
 	{lockledger.ErrClosed, connect.CodeUnavailable},
+	{errStopping, connect.CodeUnavailable},
 	{errFull, connect.CodeUnavailable},
 	{errNoGrant, connect.CodeNotFound},
 	{errNoCall, connect.CodeUnimplemented},

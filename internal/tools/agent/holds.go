@@ -23,7 +23,7 @@ const rememberedLosses = 1 << 16
 var (
 	// A grant that is unknown may have been committed, so this is never ErrLost.
 	errNoGrant  = errors.New("no such grant: it has been committed or released, or the agent has restarted since")
-	errStopping = fmt.Errorf("%w: the agent is stopping", lockledger.ErrClosed)
+	errStopping = errors.New("the agent is stopping")
 	errFull     = errors.New("the agent is full")
 	errGrants   = fmt.Errorf("%w: it has as many open grants as --max-grants allows", errFull)
 	errLapsed   = fmt.Errorf("%w: the grant was not renewed in time, or reached its maximum age", lockledger.ErrLost)
