@@ -21,11 +21,10 @@ func openWorker(t *testing.T) *lockledger.Client {
 // In an errgroup, the context's cause is the first job's error.
 func TestAnotherJobsErrorIsNeverACallsOwn(t *testing.T) {
 	c, own := openWorker(t), errors.New("the caller's own reason")
-	held, err := c.Acquire(t.Context(), lockledger.Exclusive("cause/held"))
+	_, err := c.Acquire(t.Context(), lockledger.Exclusive("cause/held"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer held.Release(t.Context())
 	calls := map[string]func(context.Context) error{
 		"Acquire": func(ctx context.Context) error { return readHeld(ctx, c, "cause/held", "") },
 		"Get":     func(ctx context.Context) error { return get(ctx, c, "cause/held", "") },
