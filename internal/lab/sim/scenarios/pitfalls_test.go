@@ -252,8 +252,10 @@ func TestClientActsOnNoDeliveryOfPiecesThatDoNotBelongTogether(t *testing.T) {
 func TestFullDisksLoseNoPlaceAndNoAcknowledgedWrite(t *testing.T) {
 	s := newService(t)
 	// This witness will meet the full disk in its log, and the others perhaps in a checkpoint.
+	usual := s.CheckpointAfter
 	s.CheckpointAfter = 1 << 30
 	s.Witnesses[2].Restart()
+	s.CheckpointAfter = usual // or the coordinator, which restarts too, may never write
 	s.Settle(soon)
 	c := s.AddClient(cluster.Worker, time.Minute)
 	calls := []*sim.Call{hold(t, c, "a"), s.queue(s.worker(), "a"), s.queue(s.worker(), "a")}
