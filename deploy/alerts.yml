@@ -73,8 +73,14 @@ groups:
         annotations:
           summary: Session {{ $labels.holder }} has kept others waiting for over a minute. `lockledger locks` shows the record.
 
+      # A witness that lags, or that needs every peer that it hears, is no spare.
       - alert: NoSpareWitness
-        expr: sum by (shard) (lockledger_ready{role="witness"}) == max by (shard) (lockledger_quorum)
+        expr: >
+          sum by (shard) (lockledger_ready{role="witness"}) >= max by (shard) (lockledger_quorum)
+          unless sum by (shard) (
+            lockledger_ready{role="witness"}
+            unless on (node, shard) (lockledger_lag_seconds > 0.2 or lockledger_witnesses_heard <= on (node, shard) lockledger_quorum)
+          ) > max by (shard) (lockledger_quorum)
         for: 2m
         labels: {severity: page}
         annotations:

@@ -124,3 +124,28 @@ tests:
       - eval_time: 16m
         expr: count by (alertname) (ALERTS{alertname="NoStandbyCoordinator", alertstate="firing"})
         exp_samples: [{labels: '{alertname="NoStandbyCoordinator"}', value: 1}]
+
+  - name: all three witnesses are ready, but a link is down from 5m to 10m, and one lags from 15m
+    interval: 1m
+    input_series:
+      - {series: 'lockledger_ready{role="witness",node="oslo",shard="0"}', values: 1x20}
+      - {series: 'lockledger_quorum{role="witness",node="oslo",shard="0"}', values: 2x20}
+      - {series: 'lockledger_witnesses_heard{role="witness",node="oslo",shard="0"}', values: 3x20}
+      - {series: 'lockledger_lag_seconds{role="witness",node="oslo",shard="0"}', values: 0x20}
+      - {series: 'lockledger_ready{role="witness",node="rome",shard="0"}', values: 1x20}
+      - {series: 'lockledger_quorum{role="witness",node="rome",shard="0"}', values: 2x20}
+      - {series: 'lockledger_witnesses_heard{role="witness",node="rome",shard="0"}', values: 3x4 2x4 3x10}
+      - {series: 'lockledger_lag_seconds{role="witness",node="rome",shard="0"}', values: 0x20}
+      - {series: 'lockledger_ready{role="witness",node="bern",shard="0"}', values: 1x20}
+      - {series: 'lockledger_quorum{role="witness",node="bern",shard="0"}', values: 2x20}
+      - {series: 'lockledger_witnesses_heard{role="witness",node="bern",shard="0"}', values: 3x4 2x4 3x10}
+      - {series: 'lockledger_lag_seconds{role="witness",node="bern",shard="0"}', values: 0x14 1x5}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="NoSpareWitness"}', exp_samples: []}
+      - eval_time: 9m
+        expr: count by (alertname) (ALERTS{alertname="NoSpareWitness", alertstate="firing"})
+        exp_samples: [{labels: '{alertname="NoSpareWitness"}', value: 1}]
+      - {eval_time: 14m, expr: 'ALERTS{alertname="NoSpareWitness"}', exp_samples: []}
+      - eval_time: 19m
+        expr: count by (alertname) (ALERTS{alertname="NoSpareWitness", alertstate="firing"})
+        exp_samples: [{labels: '{alertname="NoSpareWitness"}', value: 1}]

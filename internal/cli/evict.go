@@ -42,13 +42,16 @@ func (c *evictCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("not allowed: only an operator may evict, and %s is a %s's profile", c.Profile, member.Credential.Role)
 	}
 	sessions := slices.Repeat([]wire.SessionID{whole}, len(member.File.Shards))
+	var unanswered error
 	if notShort == nil {
-		if sessions, err = inspect.Sessions(ctx, member, wire.ShortID(short)); err != nil {
-			return err
+		if sessions, unanswered = inspect.Sessions(ctx, member, wire.ShortID(short)); sessions == nil {
+			return unanswered
 		}
 	}
 	answers := slices.DeleteFunc(order.Evict(ctx, member, sessions), order.Unknown)
-	switch err := cmp.Or(answers...); {
+	switch err := cmp.Or(unanswered, cmp.Or(answers...)); {
+	case err != nil && slices.Contains(answers, nil):
+		return fmt.Errorf("the session is evicted in the shards that answer, but the eviction is not complete, and is safe to repeat: %w", err)
 	case err != nil:
 		return fmt.Errorf("the eviction is not complete, and is safe to repeat: %w", err)
 	case len(answers) == 0:

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"os"
 
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 func exists(path string) bool {
@@ -57,11 +59,21 @@ func readAtMost(ctx context.Context, path string, limit int64) ([]byte, error) {
 	return readInput(ctx, path, func(in io.Reader) ([]byte, error) { return io.ReadAll(io.LimitReader(in, limit+1)) })
 }
 
-// readEvidence also reads a grant's proof.
+// readEvidence also reads a grant's proof, which may be larger.
 func readEvidence(ctx context.Context, path string) ([]byte, error) {
-	content, err := readAtMost(ctx, path, evidence.MaxSize)
-	if len(content) > evidence.MaxSize {
-		return nil, fmt.Errorf("%s is larger than any evidence, %d MiB", path, evidence.MaxSize>>20)
-	}
-	return content, err
+	return readInput(ctx, path, func(in io.Reader) ([]byte, error) {
+		what, limit, buffered := "evidence", evidence.MaxSize, bufio.NewReader(in)
+		magic, err := buffered.Peek(len(wire.ProofMagic))
+		if err != nil && !errors.Is(err, io.EOF) {
+			return nil, err
+		}
+		if string(magic) == wire.ProofMagic {
+			what, limit = "proof", wire.MaxProof
+		}
+		content, err := io.ReadAll(io.LimitReader(buffered, int64(limit)+1))
+		if len(content) > limit {
+			return nil, fmt.Errorf("%s is larger than any %s, %d MiB", path, what, limit>>20)
+		}
+		return content, err
+	})
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -17,7 +18,7 @@ func init() {
 		name: "locks", group: groupOperate, order: 20, flags: &locksCommand{},
 		summary: "Show who holds and who waits, on the longest waits or on one record.",
 		detail: "Lists 100 records, or the first 100 tickets of one. It takes no lock: this is a witness's view, not a proof. " +
-			"STALLED is how long the first waiter has been first, and may be 5 s short, or more after a restart. A queue is counted up to 10,000 tickets.",
+			"STALLED is how long the queue has stood still, whether or not waiters gave up meanwhile, and may be 5 s short, or more after a restart. A queue is counted up to 10,000 tickets.",
 		example: "lockledger locks --profile cluster/reader\nlockledger locks acct/1\nlockledger locks --hottest",
 	})
 }
@@ -53,22 +54,33 @@ func (c *locksCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("a name is 1 to %d bytes", lockledger.MaxName)
 	default:
 		locks, err = inspect.Lock(ctx, member, string(*c.Name))
+		if err != nil {
+			return err
+		}
 		show = printQueue
 	}
-	if err != nil {
+	if locks == nil {
 		return err
 	}
 	records := []shownLock{}
 	for _, l := range locks.Records {
 		records = append(records, shownLock{string(l.Name), l})
 	}
-	return c.report(map[string]any{"locked": locks.Locked, "records": records}, func() {
-		if locks.Locked == 0 {
-			fmt.Fprintln(stdout, "Nobody holds or waits.")
-		} else {
+	return errors.Join(leftOut(err), c.report(map[string]any{"locked": locks.Locked, "records": records}, func() {
+		if locks.Locked > 0 {
 			show(locks)
+		} else if err == nil {
+			fmt.Fprintln(stdout, "Nobody holds or waits.")
 		}
-	})
+	}))
+}
+
+// leftOut explains the error that comes with the answers of some shards.
+func leftOut(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("the list has only the shards that answer: %w", err)
 }
 
 func printLocks(locks *listing.Locks) {
@@ -113,14 +125,14 @@ func sessionOf(t listing.Ticket) string {
 
 func (c *locksCommand) hottest(ctx context.Context, member *cluster.Member) error {
 	hot, err := inspect.Hottest(ctx, member, 20)
-	if err != nil {
+	if hot == nil {
 		return err
 	}
-	return c.report(hot, func() {
+	return errors.Join(leftOut(err), c.report(hot, func() {
 		columns("RECORD\tSHARED/S\tEXCLUSIVE/S", func(out io.Writer) {
 			for _, h := range hot {
 				fmt.Fprintf(out, "%s\t%.0f\t%.0f\n", oneWord(h.Name), h.Shared, h.Exclusive)
 			}
 		})
-	})
+	}))
 }

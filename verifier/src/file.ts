@@ -6,14 +6,17 @@ import * as proof1 from "./format1/proof.js";
 import { checkProof, type Proven, proofMagic } from "./proof.js";
 import { must } from "./reader.js";
 
-export const maxFile = (64 << 20) + 1024;
+const maxOther = (64 << 20) + 1024;
+/** The proof of a large read shows up to 256 MiB of values, twice. */
+export const maxFile = 1 << 30;
 
 export type Verdict = ReturnType<typeof checkEvidence | typeof evidence1.checkEvidence>;
 
 export function checkFile(cluster: Cluster, input: Buffer): { entries: Proven[] } | { verdict: Verdict } {
-  must(input.length <= maxFile, "malformed", "the file is over 64 MiB and 1 KiB");
+  must(input.length <= maxFile, "malformed", "the file is over 1 GiB");
   const startsWith = (magic: string) => input.toString("latin1", 0, magic.length) === magic;
   if (startsWith(proofMagic)) return { entries: checkProof(cluster, input) };
+  must(input.length <= maxOther, "malformed", "the file is over 64 MiB and 1 KiB");
   if (startsWith(proof1.proofMagic)) return { entries: proof1.checkProof(cluster, input) };
   if (startsWith(evidence1.evidenceMagic)) return { verdict: evidence1.checkEvidence(cluster, input) };
   return { verdict: checkEvidence(cluster, input) };

@@ -1,4 +1,5 @@
 // The command. It exits with 0 if the input verifies, 1 if it does not, and 2 if it could not be checked.
+import { once } from "node:events";
 import { createReadStream } from "node:fs";
 import { buffer } from "node:stream/consumers";
 import { parseArgs } from "node:util";
@@ -16,7 +17,9 @@ const exhibitMagic = Buffer.from("lockledger/2/exhibit\n");
 /** Reads one byte past the limit at most, which is enough to refuse a larger file. */
 const read = (path: string, limit: number) => buffer(createReadStream(path, { end: limit }));
 
-function check(clusterFile: Buffer, input: Buffer | undefined): { result: object; lines: string[] } {
+type Result = { cluster: object; entries?: object[] };
+
+function check(clusterFile: Buffer, input: Buffer | undefined): { result: Result; lines: Iterable<string>[] } {
   const { cluster } = checkClusterFile(clusterFile);
   const file = { id: hex(cluster.id), version: cluster.version, owner: hex(cluster.owner) };
   const trust = [
@@ -24,10 +27,21 @@ function check(clusterFile: Buffer, input: Buffer | undefined): { result: object
     `  id    ${file.id}`,
     `  owner ${file.owner}`,
   ];
-  if (!input) return { result: { cluster: file }, lines: ["Valid cluster file.", ...trust] };
+  if (!input) return { result: { cluster: file }, lines: [["Valid cluster file."], trust] };
   const shown = checkFile(cluster, input);
   const lines = "entries" in shown ? tellProof(shown.entries) : tellVerdict(shown.verdict);
-  return { result: { cluster: file, ...shown }, lines: [...lines, ...trust] };
+  return { result: { cluster: file, ...shown }, lines: [lines, trust] };
+}
+
+/** Yields a proof's entries one at a time, since together they may be longer than a string can be. */
+function* asJSON({ entries, ...rest }: Result): Generator<string> {
+  const head = JSON.stringify({ valid: true, ...rest }, null, 2);
+  if (!entries) return yield head;
+  yield `${head.slice(0, -"\n}".length)},\n  "entries": [`;
+  for (const [i, entry] of entries.entries()) {
+    yield JSON.stringify(entry, null, 2).replace(/^/gm, "    ") + (i < entries.length - 1 ? "," : "");
+  }
+  yield "  ]\n}";
 }
 
 async function main(): Promise<number> {
@@ -54,7 +68,9 @@ async function main(): Promise<number> {
     console.log(values.json ? JSON.stringify({ valid: false, failure, reason }) : `Not valid (${failure}): ${reason}.`);
     return 1;
   }
-  console.log(values.json ? JSON.stringify({ valid: true, ...checked.result }, null, 2) : checked.lines.join("\n"));
+  for (const lines of values.json ? [asJSON(checked.result)] : checked.lines) {
+    for (const line of lines) if (!process.stdout.write(`${line}\n`)) await once(process.stdout, "drain");
+  }
   return 0;
 }
 

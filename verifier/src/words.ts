@@ -41,8 +41,10 @@ const happened = [
   "granted and closed at once, with a write",
 ];
 
-export function tellProof(entries: Proven[]): string[] {
-  const lines = entries.map((e) => {
+/** Yields a line at a time, since a large read's values, quoted, take gigabytes. */
+export function* tellProof(entries: Proven[]): Generator<string> {
+  yield "Valid grant proof. A quorum of witnesses certified each entry, and each grant kept the lock rules:";
+  for (const e of entries) {
     const ticket = `${["shared", "exclusive"][e.mode - 1] ?? `mode ${e.mode}`} ticket ${e.ticket} of session ${e.session.slice(0, 16)}`;
     const hash =
       /^0*$/.test(e.valueHash) || e.version === "0" ? ", no value" : `, a value with the SHA-256 ${e.valueHash}`;
@@ -51,10 +53,6 @@ export function tellProof(entries: Proven[]): string[] {
     const who = e.key ? `asked by the key ${e.key}, ` : "";
     const when = new Date(Number(BigInt(e.time) / 1_000_000n)).toISOString();
     const where = `shard ${e.shard}, epoch ${e.epoch}, batch ${e.batch}`;
-    return `  ${quote(e.record)}: ${ticket} was ${happened[e.kind - 1]}; version ${e.version}${value}${old}\n    ${who}witnessed at ${when} (${where})`;
-  });
-  return [
-    "Valid grant proof. A quorum of witnesses certified each entry, and each grant kept the lock rules:",
-    ...lines,
-  ];
+    yield `  ${quote(e.record)}: ${ticket} was ${happened[e.kind - 1]}; version ${e.version}${value}${old}\n    ${who}witnessed at ${when} (${where})`;
+  }
 }

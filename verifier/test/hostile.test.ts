@@ -43,6 +43,17 @@ test("a damaged cluster file is refused, or says the same", () => {
   }
 });
 
+test("only a grant's proof is read beyond 64 MiB", () => {
+  const v = loadBoth("proofs").find((v) => !v.failure) ?? assert.fail();
+  const tooLarge = (magic: string) => {
+    const input = Buffer.alloc(65 << 20);
+    input.write(magic);
+    const refusal = attempt(() => checkFile(clusterNamed(v.cluster), input));
+    return refusal instanceof Refusal && refusal.message.includes("the file is over");
+  };
+  assert.deepEqual([tooLarge("lockledger/2/proof\n"), tooLarge("lockledger/2/evidence\n")], [false, true]);
+});
+
 test("a name cannot steer the terminal", () => {
   assert.equal(quote(hex(Buffer.from("é\n\x1b[2J\x9b\u202e"))), String.raw`"é\n\u001b[2J\u{9b}\u{202e}"`);
   assert.equal(quote("ff00"), "0xff00");

@@ -51,6 +51,7 @@ type Timers struct {
 	silence stepped
 	settled time.Duration
 	scanned time.Duration
+	shared  time.Duration
 	// timers has one for each session that holds or waits, and for some that did. So has due, the earliest first.
 	timers map[wire.SessionID]*timer
 	due    queue
@@ -75,6 +76,7 @@ type timer struct {
 	look         time.Duration // when it is next looked at, which renewals do not move
 	sign         *sign         // the latest, if it is yet to be checked
 	proved       uint64        // the last frame that has counted as one
+	provedAt     time.Duration
 }
 
 // sign is a sign of life: a frame that the log lacks. Its signature is checked only if
@@ -89,7 +91,7 @@ type sign struct {
 // check starts the silence afresh from the sign, if that is true.
 func (t *timer) check() {
 	if s := t.sign; s != nil && sig.Verify(s.Key, s.Digest, s.Signature) {
-		t.since, t.proved = max(t.since, s.at), s.number
+		t.since, t.proved, t.provedAt = max(t.since, s.at), s.number, s.at
 	}
 	t.sign = nil
 }

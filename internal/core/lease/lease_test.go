@@ -124,3 +124,27 @@ func TestASilenceThatAnUndoBringsBackIsTimedFromThen(t *testing.T) {
 	s.Undone()
 	s.expiresAfter(t, 11)
 }
+
+func TestAPeersCountIsAdoptedOnlyForTheSameSilenceAndBackToASignOfLife(t *testing.T) {
+	for name, c := range map[string]struct {
+		renewed uint64
+		lasted  time.Duration
+		alive   bool
+		left    int
+	}{
+		"longer":            {renewed: 1, lasted: 8 * step, left: 3},
+		"shorter":           {renewed: 1, lasted: step, left: 8},
+		"of an earlier one": {lasted: time.Hour, left: 8},
+		"after a sign":      {renewed: 1, lasted: time.Hour, alive: true, left: 11},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := start()
+			if s.grow(3, step, true); c.alive {
+				s.Alive(s.silent, 0, signed(10), s.now)
+				s.Alive(s.silent, 1, signed(10), s.now) // which has the first checked
+			}
+			s.Adopt([]wire.Silence{{Silent: wire.Silent{Renewed: c.renewed}, Lasted: c.lasted}}, s.now)
+			s.expiresAfter(t, c.left)
+		})
+	}
+}

@@ -84,6 +84,24 @@ func TestAQueueIsStalledUntilItsFirstWaiterChanges(t *testing.T) {
 	}
 }
 
+func TestWaitersThatGiveUpDoNotEndAStall(t *testing.T) {
+	w := start(t)
+	waiter := w.log.Worker(2)
+	w.log.Stamp(w.log.Worker(1).Frame(lt.Acquire(1, lock.Exclusive, "hot")))
+	for n := range uint64(4) {
+		w.log.Stamp(waiter.Frame(lt.Acquire(n+1, lock.Exclusive, "hot")))
+		w.TimeQueues()
+		if l := w.LongestStall(); n > 0 && (l == nil || l.Stalled != time.Duration(n)*20*time.Second) {
+			t.Fatalf("at call %d the longest stall is %+v", n+1, l)
+		}
+		w.now += 20 * time.Second
+		w.log.Stamp(waiter.Frame(lt.Release(n + 1)))
+		if w.TimeQueues(); w.LongestStall() != nil {
+			t.Fatal("a record without waiters is stalled")
+		}
+	}
+}
+
 func TestAskersShareOneScanUpToTheirLimit(t *testing.T) {
 	w := start(t)
 	holder := w.log.Worker(1)

@@ -39,7 +39,7 @@ type Lock struct {
 	Version uint64 `json:"version"`
 	Holders int    `json:"holders"`
 	Waiters int    `json:"waiters"`
-	// Stalled is at least how long its first waiter has been first, in whole seconds.
+	// Stalled is at least how long its oldest holder has kept others waiting, or its first waiter has been first, in whole seconds.
 	Stalled time.Duration `json:"stalled_ns"`
 	Tickets []Ticket      `json:"tickets"` // the oldest, the first that waits, and those of a session that was asked for
 }

@@ -1,6 +1,7 @@
 package listing
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
@@ -9,36 +10,45 @@ import (
 // This file times the queues that stand still. The log keeps no time for a
 // ticket, so the witness compares each listing of all locks with the last.
 
-// stalls holds, by record, the first waiter that each of two listings saw.
+// stalls holds, by record, the stalls that each of two listings saw.
 type stalls struct {
 	last, next map[string]stall
 	longest    *Lock // in the last listing
 }
 
+// stall lasts while its oldest holder or its first waiter stays. So waiters that give up and call again do not end it.
 type stall struct {
-	ticket uint64
-	since  time.Duration
+	holder, waiter uint64 // tickets
+	since          time.Duration
 }
 
-// stalled returns for how long a record's first waiter has been seen to be first.
+// stalled returns for how long a record's queue has been seen to stand still, if it has waiters.
 func (s *Server) stalled(r *ledger.Record, l *Lock) time.Duration {
-	if l.Waiters == 0 {
+	seen, now := &s.stalls, stall{since: s.view.Now()}
+	before, known := seen.last[string(r.Name)]
+	if l.Waiters == 0 && !known {
 		return 0
 	}
-	seen, now := &s.stalls, stall{since: s.view.Now()}
 	for t := range r.Tickets {
-		now.ticket = t.Number
 		if !t.Held {
+			now.waiter = t.Number
+			break
+		}
+		if now.holder = cmp.Or(now.holder, t.Number); l.Waiters == 0 {
 			break
 		}
 	}
-	if before := seen.last[string(r.Name)]; before.ticket == now.ticket {
-		now = before
+	if known && (before.holder == now.holder || l.Waiters > 0 && before.waiter == now.waiter) {
+		now.since = before.since
+	} else if l.Waiters == 0 {
+		return 0
 	}
 	if seen.next == nil {
 		seen.next = map[string]stall{}
 	}
-	seen.next[string(r.Name)] = now
+	if seen.next[string(r.Name)] = now; l.Waiters == 0 {
+		return 0
+	}
 	return (s.view.Now() - now.since).Truncate(time.Second)
 }
 

@@ -34,6 +34,9 @@ func (w *Witness) stepLeases() {
 		return
 	}
 	silent := w.leases.Scan(w.Ledger, w.env.Now())
+	if long := w.leases.Share(w.Ledger); len(long) > 0 && w.Ledger.Rules() > wire.FirstRules {
+		w.toPeers(&wire.Silences{List: long})
+	}
 	w.expectExpiry(silent)
 	if len(silent) == 0 {
 		return

@@ -86,6 +86,8 @@ func (w *Witness) fromWitness(from core.Peer, m wire.Message) {
 		w.receiveStatus(from.N, m)
 	case *wire.Echo:
 		w.receiveEcho(from.N, &m.Header)
+	case *wire.Silences:
+		w.leases.Adopt(m.List, w.env.Now())
 	default:
 		w.Replica.Receive(from, m)
 	}

@@ -34,7 +34,9 @@ type Status struct {
 	Revoked []string `json:"revoked,omitempty"` // coordinators
 	Tickets uint64   `json:"tickets"`           // drawn so far
 	Peers   int      `json:"peers"`             // other witnesses that it hears
-	Behind  uint64   `json:"behind"`            // batches, against the foremost of those
+	// Hears names them. Earlier releases leave it out.
+	Hears  []string `json:"hears,omitempty"`
+	Behind uint64   `json:"behind"` // batches, against the foremost of them
 	// Late is the longest that it has lately taken to save what f+1 others had.
 	Late time.Duration `json:"late_ns"`
 	// Held is the share of its last few hundred countersignatures that waited for an offered write.
@@ -109,8 +111,9 @@ func (w *Witness) Status() Status {
 		}
 	}
 	for n := range w.peers {
-		if p := &w.peers[n]; w.up(p) && p.Tip.Index > s.Batch {
-			s.Behind = max(s.Behind, p.Tip.Index-s.Batch)
+		if p := &w.peers[n]; w.up(p) {
+			s.Hears = append(s.Hears, w.shard.Witnesses[n].Name)
+			s.Behind = max(s.Behind, p.Tip.Index-min(p.Tip.Index, s.Batch))
 		}
 	}
 	return s

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/lockledger/lockledger/internal/base/codec"
 )
 
@@ -100,6 +102,24 @@ type Progress struct {
 func (p *Progress) Code(c *codec.Coder) {
 	codec.U64(c, &p.Promise)
 	p.Tip.Code(c)
+}
+
+// Silences tells a witness for how long a peer has timed the sessions that are missing renewals. Nodes of rules 1 cannot read it.
+type Silences struct{ List []Silence }
+
+// Silence has lasted at least so long, by witnesses' clocks.
+type Silence struct {
+	Silent
+	Lasted time.Duration
+}
+
+// Code implements codec.Format.
+func (m *Silences) Code(c *codec.Coder) {
+	codec.List(c, &m.List, func(s *Silence, c *codec.Coder) {
+		s.Session.Code(c)
+		codec.U64(c, &s.Renewed)
+		codec.U64(c, &s.Lasted)
+	})
 }
 
 // Offer is what a coordinator repeats to each witness.

@@ -16,6 +16,9 @@ const (
 	MaxGet      = 4096     // records in one Get
 	MaxGetBytes = 32 << 20 // of their values in one shard
 
+	// MaxProof has room for MaxGet full values, each shown at its grant and at its end.
+	MaxProof = 1 << 30
+
 	MinLease = time.Second
 	MaxLease = 5 * time.Minute
 )

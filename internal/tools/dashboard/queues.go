@@ -25,7 +25,7 @@ type queues struct {
 type queue struct {
 	listing.Lock
 	Record string
-	Waited time.Duration // at least, by the first waiter
+	Waited time.Duration // at least, by the first waiter and those that gave up before it
 }
 
 // Uncounted reports whether there may be more waiters than the witness has counted.
@@ -67,7 +67,7 @@ func (t *waitTimer) time(locks *listing.Locks, asked, answered time.Time) *queue
 			if last := first + uint64(l.Waiters) - 1; len(seen) == 0 || seen[len(seen)-1].ticket < last {
 				seen = append(seen, sighting{last, answered})
 			}
-			drawn[q.Record], q.Waited = seen, asked.Sub(seen[0].at)
+			drawn[q.Record], q.Waited = seen, max(asked.Sub(seen[0].at), l.Stalled)
 		}
 		all.Longest = append(all.Longest, q)
 		if q.Waited >= longWait {

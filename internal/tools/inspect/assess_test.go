@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -184,5 +185,46 @@ func TestACoordinatorMayLeadOnlyIfAQuorumHearsItAndItIsNotRevoked(t *testing.T) 
 	all[0].Revoked = []string{"coordinator-0"}
 	if got := assess(file, 0, all).Coordinators[0].State; got != "revoked" {
 		t.Errorf("a revoked leader is %s", got)
+	}
+}
+
+func TestAWitnessIsSafeToStopOnlyIfTheRestKeepUpAndHearEachOther(t *testing.T) {
+	for name, c := range map[string]struct {
+		witnesses int
+		cuts      [][2]int
+		late      []int
+		countOnly bool
+		safe      string
+	}{
+		"all is well":            {witnesses: 3, safe: "yyy"},
+		"one link is down":       {witnesses: 3, cuts: [][2]int{{1, 2}}, safe: "nyy"},
+		"as an old node says it": {witnesses: 3, cuts: [][2]int{{1, 2}}, countOnly: true, safe: "nnn"},
+		"one is late":            {witnesses: 3, late: []int{1}, safe: "nyn"},
+		"one of five is late":    {witnesses: 5, late: []int{1}, safe: "yyyyy"},
+		"two pairs and a hub":    {witnesses: 5, cuts: [][2]int{{1, 3}, {1, 4}, {2, 3}, {2, 4}}, safe: "nyyyy"},
+		"a chain and a hub":      {witnesses: 5, cuts: [][2]int{{1, 3}, {1, 4}, {2, 4}}, safe: "nyyyy"},
+	} {
+		file, all := cluster.Generate(1, c.witnesses, 2, 1).File, seats(strings.Repeat("g", c.witnesses))
+		for n := range all {
+			w := &all[n]
+			for other := range all {
+				if other != n && !slices.Contains(c.cuts, [2]int{min(n, other), max(n, other)}) {
+					w.Hears = append(w.Hears, all[other].Name)
+				}
+			}
+			if w.Peers = len(w.Hears); c.countOnly {
+				w.Hears = nil
+			}
+			if slices.Contains(c.late, n) {
+				w.Late = time.Second
+			}
+		}
+		got, safe := combine(file, []Shard{assess(file, 0, all)}), ""
+		for _, w := range got.Witnesses {
+			safe += map[bool]string{true: "y", false: "n"}[w.SafeToStop]
+		}
+		if noted := strings.Contains(strings.Join(got.Advice, ""), "does not hear"); safe != c.safe || noted != (c.cuts != nil && !c.countOnly) {
+			t.Errorf("%s: safe to stop %s, want %s; notes %q", name, safe, c.safe, got.Advice)
+		}
 	}
 }

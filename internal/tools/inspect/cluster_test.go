@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -18,6 +20,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core/listing"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/inspect"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
@@ -162,5 +165,37 @@ func TestSurveyNoticesALeaderThatOnlyWitnessesReach(t *testing.T) {
 	}
 	if !strings.Contains(s.Shards[0].Slow, "coordinator-0, cannot be reached from here") {
 		t.Errorf("got %+v", s)
+	}
+}
+
+func TestAShardThatIsDownHidesNoOthersHolders(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	c := must(local.Start(ctx, t.TempDir(), local.Options{Witnesses: 3, Coordinators: 1, Shards: 2}))
+	defer c.Close()
+	client := must(lockledger.Open(ctx, c.Profile(), lockledger.WithLease(time.Minute)))
+	defer client.Close()
+	must(client.Acquire(ctx, lockledger.Exclusive("a")))
+
+	// The operator looks for the other shard's witnesses where nothing listens any more.
+	operator, gone := must(profiles.LoadMember(c.ProfileOf(cluster.Operator))), must(net.Listen("tcp", "127.0.0.1:0"))
+	gone.Close()
+	up := operator.File.ShardOf([]byte("a"))
+	down := &operator.File.Shards[1-up]
+	down.Witnesses = slices.Clone(down.Witnesses)
+	for n := range down.Witnesses {
+		down.Witnesses[n].Address = gone.Addr().String()
+	}
+
+	locks, err := inspect.Locks(ctx, operator)
+	if locks == nil || locks.Locked != 1 || err == nil {
+		t.Fatalf("the locks are %+v: %v", locks, err)
+	}
+	short := wire.ShortID(must(strconv.ParseUint(locks.Records[0].Tickets[0].Session, 16, 64)))
+	if ids, err := inspect.Sessions(ctx, operator, short); ids == nil || ids[up].Short() != short || err == nil {
+		t.Errorf("the sessions are %v: %v", ids, err)
+	}
+	if hot, err := inspect.Hottest(ctx, operator, 1); hot == nil || err == nil {
+		t.Errorf("the hottest are %v: %v", hot, err)
 	}
 }

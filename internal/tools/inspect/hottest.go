@@ -7,8 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/replica"
 	"github.com/lockledger/lockledger/internal/host/ask"
@@ -33,13 +31,11 @@ type Hot struct {
 }
 
 // Hottest returns the n records most asked for in about the last second, busiest first.
+// If only some shards answer, it returns theirs beside the error.
 func Hottest(ctx context.Context, member *cluster.Member, n int) ([]Hot, error) {
 	samples := make([]sample, len(member.File.Shards))
-	var asking errgroup.Group
-	for shard := range samples {
-		asking.Go(func() error { return samples[shard].take(ctx, member, shard) })
-	}
-	if err := asking.Wait(); err != nil {
+	answered, err := eachShard(member, func(shard int) error { return samples[shard].take(ctx, member, shard) })
+	if !answered {
 		return nil, err
 	}
 	hot := []Hot{}
@@ -52,7 +48,7 @@ func Hottest(ctx context.Context, member *cluster.Member, n int) ([]Hot, error) 
 	slices.SortFunc(hot, func(a, b Hot) int {
 		return cmp.Or(cmp.Compare(b.Shared+b.Exclusive, a.Shared+a.Exclusive), strings.Compare(a.Name, b.Name))
 	})
-	return hot[:min(n, len(hot))], nil
+	return hot[:min(n, len(hot))], err
 }
 
 type sample struct {

@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
 
 	"github.com/lockledger/lockledger/internal/core/listing"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -17,6 +17,7 @@ import (
 )
 
 // Locks lists the longest stalls and queues of the whole cluster, listing.MaxListed at most.
+// If only some shards answer, it returns theirs beside the error.
 func Locks(ctx context.Context, member *cluster.Member) (*listing.Locks, error) {
 	return list(ctx, member, wire.Query{Topic: "locks"})
 }
@@ -28,11 +29,8 @@ func LocksOf(ctx context.Context, member *cluster.Member, session string) (*list
 
 func list(ctx context.Context, member *cluster.Member, q wire.Query) (*listing.Locks, error) {
 	shards := make([]listing.Locks, len(member.File.Shards))
-	var asking errgroup.Group
-	for n := range shards {
-		asking.Go(func() error { return askFreshest(ctx, member, n, q, &shards[n]) })
-	}
-	if err := asking.Wait(); err != nil {
+	answered, err := eachShard(member, func(n int) error { return askFreshest(ctx, member, n, q, &shards[n]) })
+	if !answered {
 		return nil, err
 	}
 	all := new(listing.Locks)
@@ -43,7 +41,21 @@ func list(ctx context.Context, member *cluster.Member, q wire.Query) (*listing.L
 		return cmp.Or(a.Compare(&b), bytes.Compare(a.Name, b.Name))
 	})
 	all.Records = all.Records[:min(len(all.Records), listing.MaxListed)]
-	return all, nil
+	return all, err
+}
+
+// eachShard asks all shards at once, so one that has failed holds up no other. It reports whether any has answered.
+func eachShard(member *cluster.Member, ask func(shard int) error) (answered bool, err error) {
+	errs := make([]error, len(member.File.Shards))
+	var asking sync.WaitGroup
+	for n := range errs {
+		asking.Go(func() { errs[n] = ask(n) })
+	}
+	asking.Wait()
+	if !slices.Contains(errs, nil) {
+		return false, errs[0]
+	}
+	return true, errors.Join(errs...)
 }
 
 // Lock lists one record, or none if no request has ever named it.

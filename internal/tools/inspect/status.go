@@ -100,7 +100,7 @@ type Witness struct {
 	Error    string        `json:"error,omitempty"`
 	Lag      uint64        `json:"lag"`
 	Disk     *witness.Disk `json:"disk,omitempty"`
-	// SafeToStop means that each of its shards keeps a quorum without it.
+	// SafeToStop means that each of its shards keeps a quorum without it, of witnesses that keep up and hear each other.
 	SafeToStop bool `json:"safe_to_stop"`
 }
 
@@ -161,6 +161,7 @@ func combine(file *cluster.File, shards []Shard) *Cluster {
 	c.Serving = !slices.ContainsFunc(shards, func(s Shard) bool { return !s.Serving })
 	c.Advice = append(adviseOnRoom(shards), adviseOnTolerance(file, shards)...)
 	c.Advice = append(c.Advice, adviseOnSpares(shards)...)
+	c.Advice = append(c.Advice, adviseOnLinks(shards)...)
 	for _, node := range file.Witnesses() {
 		w := Witness{Name: node.Name, Address: node.Address, Standing: wire.Good.String(), SafeToStop: true}
 		for i := range shards {
@@ -191,6 +192,5 @@ func (w *Witness) add(s *Shard, n int) {
 	} else if d != nil {
 		w.Disk.Used, w.Disk.Free = w.Disk.Used+d.Used, min(w.Disk.Free, d.Free)
 	}
-	others := s.count(func(other *Seat) bool { return other != seat && s.carries(other) })
-	w.SafeToStop = w.SafeToStop && others >= s.Quorum
+	w.SafeToStop = w.SafeToStop && s.canSpare(seat)
 }

@@ -1,0 +1,48 @@
+package inspect
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// This file decides whether a shard could carry on without one of its witnesses.
+
+// canSpare reports whether a quorum of the others keep up and hear each other. A witness
+// stores a batch only with a quorum's echoes, so one that hears fewer of the rest is no help.
+func (s *Shard) canSpare(stopped *Seat) bool {
+	rest := s.names(func(w *Seat) bool { return w != stopped && s.carries(w) && !w.NoSpare() })
+	for len(rest) >= s.Quorum {
+		linked := s.names(func(w *Seat) bool { return slices.Contains(rest, w.Name) && s.heardAmong(w, rest) >= s.Quorum-1 })
+		if len(linked) == len(rest) {
+			return true
+		}
+		rest = linked
+	}
+	return false
+}
+
+// heardAmong returns how many of the named witnesses one is sure to hear.
+func (s *Shard) heardAmong(w *Seat, names []string) int {
+	if w.Hears == nil { // it gives only a count, which may include any other that hears somebody
+		return w.Peers - s.count(func(other *Seat) bool { return other.Peers > 0 && !slices.Contains(names, other.Name) })
+	}
+	return s.count(func(other *Seat) bool {
+		return slices.Contains(names, other.Name) && slices.Contains(w.Hears, other.Name)
+	})
+}
+
+// adviseOnLinks names the links that are down between working witnesses.
+func adviseOnLinks(shards []Shard) (advice []string) {
+	for i := range shards {
+		s := &shards[i]
+		for n := range s.Witnesses {
+			w := &s.Witnesses[n]
+			unheard := s.names(func(other *Seat) bool { return other != w && s.follows(other) && !slices.Contains(w.Hears, other.Name) })
+			if w.Hears != nil && s.follows(w) && len(unheard) > 0 {
+				advice = append(advice, fmt.Sprintf("%s does not hear %s in shard %d. Check the network between them", w.Name, strings.Join(unheard, ", "), s.Number))
+			}
+		}
+	}
+	return advice
+}
