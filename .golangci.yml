@@ -117,7 +117,7 @@ linters:
     rules:
       - path-except: ^internal/cli/
         linters: [forbidigo]
-      - path: _test\.go
+      - path: _test\.go|^test/known/
         linters: [gosec] # tests use seeded randomness and loose files on purpose
 
 formatters:

@@ -1,0 +1,28 @@
+# Three of five witnesses are restarted in turn, each once `status --safe-to-stop` succeeds. The nodes have 4 cores.
+# 7,500 clients post 1,200 transfers a second in all, and 300 also hold a lock, which they lose.
+# CONTROL=1 makes the restarts 15 s apart; even that loses a few locks now and then.
+#
+# Symptom: ^WRONG: [0-9]+ of 300 idle holders lost their locks
+# Seconds: 60
+# Cores: 12
+. "$KNOWN/lib/lib.sh"
+mapfile -t cores < <(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)), sep="\n")')
+WRAP="taskset -c $(IFS=, && echo "${cores[*]:0:4}")"
+cluster 5
+for part in 0 1 2; do # a client has seven connections, and a process only so many files
+	GOMAXPROCS=$((${#cores[@]} / 3 - 1)) taskset -c "$(IFS=, && echo "${cores[*]:4}")" "$CASE" $part >>events &
+done
+for part in 0 1 2; do await 90 grep -q "open $part" events || broken "the clients did not open: $(tail -n 1 events)"; done
+touch go && sleep 5
+! grep -m 1 -v ^open events || broken "unwell before the restarts"
+for node in w0 w1 w2; do
+	if control && [ $node != w0 ]; then sleep 15; fi
+	await 20 lockledger status --safe-to-stop $node || break
+	stop $node TERM && start $node
+done
+sleep 10
+! grep -q ^starved events || broken "the clients were starved, and lose locks by their own fault"
+lost=$(grep -c ^lost events) failed=$(grep -c ^failed events)
+((lost == 0)) || wrong "$lost of 300 idle holders lost their locks, and $failed calls failed"
+((failed == 0)) || wrong "$failed calls failed"
+right "no lock was lost, and no call failed"
