@@ -60,7 +60,7 @@ func (g *Grant) awaitJob(ctx context.Context) error {
 		g.withdraw(err)
 	}
 	g.committed = g.err == nil
-	return g.err
+	return g.failure()
 }
 
 // withdraw ends a job whose caller has given up. Only the session knows whether it has been sent.

@@ -21,9 +21,13 @@ import (
 // A witness that lives says something well within this time.
 const listTimeout = time.Second
 
+// What has to be asked again waits this long, which doubles up to listTimeout.
+const firstPause = listTimeout / 16
+
 // List yields the names that start with prefix and have a value, in the order of
 // their bytes. It has all that were written before the loop began, and may have
-// later ones. It waits for no lock. An error is the last thing that it yields.
+// later ones. It waits for no lock, but for a transfer across shards that is saved, makes or deletes
+// one of the names, and is not yet written. An error is the last thing that it yields.
 //
 // The names are one witness's word, and come with no proof. For values that show no half transfer,
 // read the names with one [Client.Get]. That misses a record made since the listing, which
@@ -57,20 +61,26 @@ func (c *Client) list(ctx context.Context, prefix, after string, yield func(stri
 	if longest := max(len(prefix), len(after)); longest > MaxName {
 		return fmt.Errorf("%w: a prefix or name of %d bytes; the limit is %d", ErrTooLarge, longest, MaxName)
 	}
-	cursors, failures := make([]*cursor, len(c.shards)), make([]error, len(c.shards))
-	var opening sync.WaitGroup
+	cursors := make([]*cursor, len(c.shards))
 	for n, probe := range c.member.File.Probes() {
-		k := &cursor{shard: n, probe: probe, wanted: wire.NamesWanted{Prefix: []byte(prefix), After: []byte(after)}}
-		cursors[n] = k
-		opening.Go(func() {
-			k.wanted.Certified, failures[n] = c.newBatch(ctx, n, probe)
-			if failures[n] == nil {
-				failures[n] = c.nextPage(ctx, k)
-			}
-		})
+		cursors[n] = &cursor{shard: n, probe: probe, wanted: wire.NamesWanted{Prefix: []byte(prefix), After: []byte(after)}}
 	}
-	opening.Wait()
-	if err := cmp.Or(failures...); err != nil {
+	first := make([]cursor, len(cursors))
+	if err := atOnce(cursors, func(k *cursor) (err error) {
+		k.wanted.Certified, err = c.newBatch(ctx, k.shard, k.probe)
+		first[k.shard] = *k
+		return err
+	}); err != nil {
+		return err
+	}
+	if err := atOnce(cursors, func(k *cursor) error {
+		if k.shard > 0 { // the first is the home of all its transfers
+			if err := c.awaitTransfers(ctx, k, first); err != nil {
+				return err
+			}
+		}
+		return c.nextPage(ctx, k)
+	}); err != nil {
 		return err
 	}
 	for {
@@ -91,6 +101,16 @@ func (c *Client) list(ctx context.Context, prefix, after string, yield func(stri
 	}
 }
 
+func atOnce(cursors []*cursor, f func(*cursor) error) error {
+	failures := make([]error, len(cursors))
+	var all sync.WaitGroup
+	for i, k := range cursors {
+		all.Go(func() { failures[i] = f(k) })
+	}
+	all.Wait()
+	return cmp.Or(failures...)
+}
+
 // newBatch returns a certified batch with a request that it has just made, so that batch follows all earlier writes.
 func (c *Client) newBatch(ctx context.Context, shard uint16, probe string) (wire.Position, error) {
 	g, err := c.newGrant(wire.Try, []Lock{Shared(probe)})
@@ -109,14 +129,25 @@ func (c *Client) newBatch(ctx context.Context, shard uint16, probe string) (wire
 	return <-certified, nil
 }
 
-// nextPage fetches a cursor's next names. It waits out an outage for as long as other calls do.
 func (c *Client) nextPage(ctx context.Context, k *cursor) error {
-	_, hasDeadline := ctx.Deadline()
-	began, outage := time.Now(), c.askWitnesses(ctx, k)
-	if !errors.Is(outage, ErrUnavailable) {
-		return outage
+	for {
+		page, err := askPatiently[wire.Names](ctx, c, k, wire.NamesTopic, &k.wanted)
+		if err != nil || !page.Building {
+			k.page, k.more = page.Names, len(page.Names) == wire.NamesPerPage
+			return err
+		}
 	}
-	for pause := listTimeout / 16; hasDeadline || time.Since(began) < session.Patience; pause = min(2*pause, listTimeout) {
+}
+
+// askPatiently asks a cursor's shard, and waits out an outage for as long as other calls do.
+func askPatiently[Answer any](ctx context.Context, c *Client, k *cursor, topic string, argument codec.Format) (answer Answer, _ error) {
+	_, hasDeadline := ctx.Deadline()
+	query := wire.Query{Topic: topic, Argument: codec.Append(nil, argument)}
+	began, outage := time.Now(), c.askWitnesses(ctx, k, query, &answer)
+	if !errors.Is(outage, ErrUnavailable) {
+		return answer, outage
+	}
+	for pause := firstPause; hasDeadline || time.Since(began) < session.Patience; pause = min(2*pause, listTimeout) {
 		select {
 		case <-time.After(pause):
 		case <-ctx.Done():
@@ -124,36 +155,33 @@ func (c *Client) nextPage(ctx context.Context, k *cursor) error {
 		// A request waits for the shard to serve again, and fails at once if the key has been revoked.
 		_, err := c.newBatch(ctx, k.shard, k.probe)
 		if err == nil {
-			err = c.askWitnesses(ctx, k)
+			err = c.askWitnesses(ctx, k, query, &answer)
 		}
 		if err != nil && ctx.Err() != nil {
-			return fmt.Errorf("%w (%w)", outage, ended(ctx))
+			return answer, fmt.Errorf("%w (%w)", outage, ended(ctx))
 		} else if !errors.Is(err, ErrUnavailable) {
-			return err
+			return answer, err
 		}
 	}
-	return outage
+	return answer, outage
 }
 
-// askWitnesses takes the page from the first that can give it.
-func (c *Client) askWitnesses(ctx context.Context, k *cursor) (err error) {
-	query := wire.Query{Topic: wire.NamesTopic, Argument: codec.Append(nil, &k.wanted)}
+// askWitnesses takes the answer from the first that can give it.
+func (c *Client) askWitnesses(ctx context.Context, k *cursor, query wire.Query, answer any) (err error) {
 	witnesses, lister := len(c.member.File.Shards[k.shard].Witnesses), &c.shards[k.shard].lister
 	passed, link := lister.borrow()
 	for tries := 0; tries < witnesses && !c.closed.Load(); {
 		if link == nil {
 			link = ask.To(c.member, int(k.shard), core.Witness((c.member.File.FirstLister(k.shard)+passed)%witnesses), listTimeout)
 		}
-		var answer wire.Names
-		switch err = link.Query(ctx, query, &answer); {
-		case err == nil && !answer.Building:
-			k.page, k.more = answer.Names, len(answer.Names) == wire.NamesPerPage
+		switch err = link.Query(ctx, query, answer); {
+		case err == nil:
 			lister.keep(passed, link)
 			return nil
 		case ctx.Err() != nil:
 			link.Close()
 			return ended(ctx)
-		case err != nil:
+		default:
 			link.Close()
 			link, passed, tries = nil, (passed+1)%witnesses, tries+1
 		}

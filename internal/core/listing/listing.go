@@ -28,6 +28,8 @@ type Ledger interface {
 	Record(name []byte) (ledger.Record, bool)
 	Queues() int
 	Queued(i int) (ledger.Record, bool)
+	Pinned(i int) (name []byte, _ wire.PinnedRecord, ok bool)
+	Owed(home wire.Ref) wire.Legs
 	Holder(wire.SessionID) (ledger.Holder, bool)
 	Sessions(wire.ShortID) []wire.SessionID
 	WatchNames() *ledger.Names
@@ -68,6 +70,10 @@ func (s *Server) Answer(to core.Peer, q *wire.Query) {
 		s.ListSessions(to, string(q.Argument))
 	case wire.NamesTopic:
 		s.ListNames(to, q.Argument)
+	case wire.PinsTopic:
+		s.ListPins(to, q.Argument)
+	case wire.DecidedTopic:
+		s.ListDecided(to, q.Argument)
 	default:
 		s.env.Send(to, &wire.Response{Problem: "unknown topic"})
 	}

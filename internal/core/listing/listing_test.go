@@ -155,3 +155,19 @@ func TestOnlyAnOperatorLooksASessionUp(t *testing.T) {
 		t.Fatalf("a worker is told %s", w.sent[0].JSON)
 	}
 }
+
+func TestAWitnessThatGetsNoCertificateStopsBuilding(t *testing.T) {
+	w := start(t)
+	certified := w.log.Ledger.Tip()
+	w.log.Stamp(w.log.Worker(1).Frame())
+	w.log.Stamp(w.log.Worker(2).Frame())
+	for range 10 {
+		w.ListNames(worker, codec.Append(nil, &wire.NamesWanted{Certified: certified}))
+		w.run()
+		w.now += listPatience
+		w.run()
+	}
+	if w.sent[0].Problem != "" || w.sent[9].Problem == "" {
+		t.Errorf("it first says %+v, and later %s", w.sent[0], w.sent[9].JSON)
+	}
+}

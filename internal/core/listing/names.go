@@ -17,11 +17,17 @@ import (
 // A lister hears something within this time, so that it can tell a busy witness from a dead one.
 const listPatience = 200 * time.Millisecond
 
+// A witness whose scan has had no certificate for this long is cut off, or its shard has stopped.
+const certainWithin = time.Second
+
+const behind = "the witness is behind"
+
 type names struct {
 	feed    *ledger.Names
 	index   nameset.Set // as of a certified batch
 	built   bool
 	working bool
+	scanned time.Duration // when the scan last moved
 	listers []lister
 }
 
@@ -36,7 +42,7 @@ type lister struct {
 // WantNames begins the index, unless there is one of this ledger.
 func (s *Server) WantNames() {
 	if n := &s.names; n.feed == nil || !s.view.Ledger().Feeds(n.feed) {
-		n.feed, n.index, n.built = s.view.Ledger().WatchNames(), nameset.Set{}, false
+		n.feed, n.index, n.built, n.scanned = s.view.Ledger().WatchNames(), nameset.Set{}, false, s.view.Now()
 	}
 }
 
@@ -73,7 +79,7 @@ func (s *Server) Step() {
 	switch {
 	case n.working:
 	case n.feed.Scan():
-		n.working = true
+		n.working, n.scanned = true, s.view.Now()
 		s.env.Go(func() {}, func() { n.working = false }) // for another turn
 	case n.feed.Certain():
 		s.serveListers()
@@ -86,10 +92,10 @@ func (s *Server) refuseListers() {
 		switch {
 		case s.view.Now() < l.giveUp:
 			return false
-		case s.reaches(l.Certified):
+		case s.reaches(l.Certified) && (n.feed.Certain() || s.view.Now()-n.scanned < certainWithin):
 			s.respond(wire.Names{Building: true}, l.peer)
 		default:
-			s.env.Send(l.peer, &wire.Response{Problem: "the witness is behind"})
+			s.env.Send(l.peer, &wire.Response{Problem: behind})
 		}
 		return true
 	})

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -27,10 +28,12 @@ func (c *clock) correct(sent, received int64, certificate *wire.Certificate) {
 }
 
 // behind reports whether the clock has been set well back since the last frame
-// in flight. Send times cannot fall while one is, so the next should wait.
+// in flight. Send times cannot fall while one is, so the next should wait. But not for
+// renewals alone, which go on meanwhile and may always keep one in flight.
 func (c *clock) behind(s *Session) bool {
 	n := len(s.frames)
-	return n > 0 && s.frames[n-1].Sent-(s.env.Wall()+c.offset) > int64(10*time.Millisecond)
+	return n > 0 && s.frames[n-1].Sent-(s.env.Wall()+c.offset) > int64(10*time.Millisecond) &&
+		slices.ContainsFunc(s.frames, func(f sentFrame) bool { return len(f.Ops) > 0 })
 }
 
 // overtaken reads from a receipt how much later than its request the latest one ahead was sent.

@@ -97,6 +97,8 @@ func (s *Session) jobRefused(r *Request, answer wire.Answer) {
 		r.finish(refusal(answer))
 	case r.closing != 0:
 		r.finish(r.withdrawn())
+	case answer == wire.Overloaded:
+		s.overloaded(r)
 	default:
 		s.resubmit(r)
 	}

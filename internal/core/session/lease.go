@@ -26,15 +26,18 @@ func (s *Session) holdsLock() bool {
 	return slices.ContainsFunc(s.requests.Sorted(), func(r *Request) bool { return (r.granted || r.recalled) && !r.sent && !r.lost })
 }
 
-// prod sends a frame, which renews the lease and brings any part that
-// was missed. Once frames have been out for a whole lease, or ten seconds, it
-// does so only when the log is known to have moved.
-// Otherwise they would pile up in an outage, and a client that can send but
-// not hear would keep locks that it knows nothing of.
+// deaf reports whether frames have been out for a whole lease, or ten seconds, and the log is not known
+// to have moved. No more are made then. They would pile up in an outage, and a client that can send
+// but not hear would keep locks that it knows nothing of.
+func (s *Session) deaf() bool {
+	return len(s.frames) > 0 && s.now-s.frames[0].at >= min(s.Lease, 10*time.Second) && !s.link.moved
+}
+
+// prod sends a frame, which renews the lease and brings any part that was missed.
 func (s *Session) prod() {
 	l := &s.link
-	if len(s.frames) == 0 || s.now-s.frames[0].at < min(s.Lease, 10*time.Second) || l.moved {
-		l.moved = false
+	if !s.deaf() {
+		defer func() { l.moved = false }()
 		// When rounds are long, renewals alone fill the pipeline, so they take the waiting
 		// operations along. But not in an outage: a commit that stays here has a known outcome.
 		if l.progress > s.outbox.pacer.Last() && s.mayPack() {

@@ -72,3 +72,15 @@ func TestSkippedRequestsAreSentOrEnded(t *testing.T) {
 		}
 	}
 }
+
+// Its renewals keep a frame in flight, and each has the send time of the one before.
+func TestAClockThatWasAheadHoldsNoOperationBehindRenewals(t *testing.T) {
+	s := waiting(cluster.Generate(1, 3, 1, 1))
+	if s.clock.offset = -int64(time.Minute); s.mayPack() {
+		t.Error("operations go out with a send time that is known to be wrong")
+	}
+	s.frame(nil)
+	if s.frames = s.frames[1:]; !s.mayPack() {
+		t.Error("they wait for a renewal")
+	}
+}

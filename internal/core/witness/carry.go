@@ -18,10 +18,11 @@ import (
 // way, so all that a leader can do is not stamp one, which its witnesses see.
 
 const (
-	// A parcel goes to the leader again this often.
+	// A parcel goes to the leader again this often, and a second later for each MiB that is on its way there.
 	remindEvery = 300 * time.Millisecond
-	// Beyond this, parcels are dropped. Their shards state the facts again.
-	maxParcelBytes = 64 << 20
+	// One shard's parcels are kept up to this size, and one more. It states the facts of the rest again.
+	// The leader is given as much at a time of all shards', so that they never crowd its countersignatures out.
+	parcelBytes = 1 << 20
 	// The other sites' copies of a stamped parcel arrive well within this time.
 	stampedFor = 2 * time.Second
 )
@@ -30,7 +31,7 @@ type carrier struct {
 	// outgoing runs from the oldest batch with parcels that has no certificate in the log, to the tip.
 	outgoing []outgoing
 	incoming []*incoming
-	bytes    int
+	bytes    map[uint16]int // of those, by their shard
 	stamped  map[wire.Origin]time.Duration
 }
 
@@ -42,6 +43,7 @@ type outgoing struct {
 
 type incoming struct {
 	*wire.Carried
+	size  int
 	epoch wire.Epoch // in which the leader was last given it
 	since debt
 	sent  time.Duration
@@ -100,34 +102,43 @@ func (k *carrier) done(o wire.Origin, now time.Duration) {
 	}
 	k.stamped[o] = now
 	if i := k.find(o); i >= 0 {
-		k.bytes -= k.incoming[i].Size()
+		k.bytes[o.Shard] -= k.incoming[i].size
 		k.incoming = slices.Delete(k.incoming, i, i+1)
 	}
 }
 
 func (w *Witness) receiveCarried(from core.Peer, m *wire.Carried) {
 	k := &w.carrier
-	if _, stamped := k.stamped[m.Origin()]; stamped || k.find(m.Origin()) >= 0 || k.bytes >= maxParcelBytes {
+	if _, stamped := k.stamped[m.Origin()]; stamped || k.find(m.Origin()) >= 0 || k.bytes[m.Origin().Shard] >= parcelBytes {
 		return
 	}
 	if err := verify.Carried(w.File, w.Shard, m); err != nil {
 		w.env.Log().Warn("dropped a parcel", "from", m.Origin().Shard, "err", err)
 		return
 	}
-	k.incoming, k.bytes = append(k.incoming, &incoming{Carried: m, alone: from.Role == core.Abroad}), k.bytes+m.Size()
+	if k.bytes == nil {
+		k.bytes = map[uint16]int{}
+	}
+	k.incoming = append(k.incoming, &incoming{Carried: m, size: m.Size(), alone: from.Role == core.Abroad})
+	k.bytes[m.Origin().Shard] += m.Size()
 }
 
 func (w *Witness) stepCarry() {
 	k := &w.carrier
 	maps.DeleteFunc(k.stamped, func(_ wire.Origin, at time.Duration) bool { return w.now-at > stampedFor })
-	for _, in := range k.incoming {
-		if !w.epoch.opened || in.epoch == w.promise() && w.now-in.sent < remindEvery {
+	given, bytes := 0, 0
+	for ; given < len(k.incoming) && bytes < parcelBytes; given++ {
+		bytes += k.incoming[given].size
+	}
+	travel := time.Duration(bytes) * time.Second >> 20
+	for _, in := range k.incoming[:given] {
+		if !w.epoch.opened || in.epoch == w.promise() && w.now-in.sent < remindEvery+travel {
 			continue
 		}
 		if in.epoch != w.promise() {
 			in.epoch, in.since = w.promise(), w.newDebt()
 		}
-		if waited := w.age(in.since); waited > hold.Patience {
+		if waited := w.age(in.since); waited > hold.Patience+travel {
 			w.rule.Ignored(evidence.WithheldOutcome, evidence.Particulars{Number: in.Origin().Index, Delay: waited})
 		}
 		// It takes f+1 to replace a leader. Telling them of every parcel would triple what parcels cost.

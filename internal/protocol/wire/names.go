@@ -29,3 +29,56 @@ type Names struct {
 	// Building means that the witness has no index yet, and should be asked again.
 	Building bool `json:"building,omitempty"`
 }
+
+// The Queries with a PinsWanted and a DecidedWanted. Each is answered with Pins.
+const (
+	PinsTopic    = "pins"
+	DecidedTopic = "decided"
+)
+
+// PinnedRecord is one that a transfer holds exclusively, away from its home.
+type PinnedRecord struct {
+	Home     Ref    `json:"home"`
+	Pin      Ref    `json:"pin"`
+	Claim    uint16 `json:"claim"`
+	HasValue bool   `json:"has_value"`
+}
+
+// Code implements codec.Format.
+func (p *PinnedRecord) Code(c *codec.Coder) {
+	p.Home.Code(c)
+	p.Pin.Code(c)
+	codec.U16(c, &p.Claim)
+	c.Bool(&p.HasValue)
+}
+
+// PinsWanted asks for the pinned records among some names, from a page's Next on.
+type PinsWanted struct {
+	NamesWanted
+	From uint64
+}
+
+// Code implements codec.Format.
+func (p *PinsWanted) Code(c *codec.Coder) {
+	p.NamesWanted.Code(c)
+	codec.U64(c, &p.From)
+}
+
+// DecidedWanted asks a home which of these records it has decided to make or delete, by a batch or since.
+type DecidedWanted struct {
+	Certified Position
+	Pins      []PinnedRecord
+}
+
+// Code implements codec.Format.
+func (d *DecidedWanted) Code(c *codec.Coder) {
+	d.Certified.Code(c)
+	codec.List(c, &d.Pins, (*PinnedRecord).Code)
+	c.Require(len(d.Pins) <= NamesPerPage, "too many pins")
+}
+
+// Pins is a page of them.
+type Pins struct {
+	Pins []PinnedRecord `json:"pins"`
+	Next uint64         `json:"next,omitempty"` // zero on the last
+}

@@ -1,0 +1,107 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/host/profiles"
+	clusters "github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/tools/local"
+)
+
+// onShard returns a name with the prefix that is in one shard.
+func onShard(t *testing.T, cl *cluster, prefix string, shard uint16) string {
+	member, err := profiles.LoadMember(cl.profile())
+	must(t, err)
+	for i := 0; ; i++ {
+		if name := fmt.Sprint(prefix, i); member.File.ShardOf([]byte(name)) == shard {
+			return name
+		}
+	}
+}
+
+// apart has two shards, and returns the witnesses of the second. The first can spare them.
+func apart(t *testing.T) (_ *cluster, second []string) {
+	dir := filepath.Join(t.TempDir(), "c")
+	must(t, local.CreateAs(dir, local.Options{Witnesses: 5, Coordinators: 1, Shards: 2}, sig.GenerateKey(), func(f *clusters.File) error {
+		w := f.Shards[0].Witnesses
+		f.Shards[0].Witnesses, f.Shards[1].Witnesses = w[:3], []clusters.Node{w[0], w[3], w[4]}
+		return nil
+	}))
+	return ownCluster(t, dir), []string{"witness-0", "witness-3", "witness-4"}
+}
+
+func TestAClientOpensWhileAShardIsDown(t *testing.T) {
+	ctx := begin(t)
+	cl, second := apart(t)
+	cl.kill(t, second...)
+	for range 10 {
+		must(t, put(ctx, open(ctx, t, cl.profile()), onShard(t, cl, "a", 0), "1"))
+	}
+}
+
+func TestListHasATransferWhoseOtherShardWasDown(t *testing.T) {
+	ctx := begin(t)
+	cl, second := apart(t)
+	c := open(ctx, t, cl.profile(), lockledger.WithLease(10*time.Second))
+	home, made, deleted, undecided := onShard(t, cl, "home", 0), onShard(t, cl, "acct/made", 1), onShard(t, cl, "acct/deleted", 1), onShard(t, cl, "acct/undecided", 1)
+	must(t, put(ctx, c, deleted, "1"))
+	acquire(ctx, t, open(ctx, t, cl.profile(), lockledger.WithLease(time.Minute)), lockledger.Exclusive(onShard(t, cl, "other", 0)), lockledger.Exclusive(undecided))
+	g := acquire(ctx, t, c, lockledger.Exclusive(home), lockledger.Exclusive(made), lockledger.Exclusive(deleted))
+	g.Set(made, []byte("1"))
+	g.Delete(deleted)
+	cl.kill(t, second...)
+	soon, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	must(t, errors.Join(g.Commit(soon), c.Close()))
+	cl.start(t, second...)
+	wantListed(ctx, t, open(ctx, t, cl.profile()), "acct/", []string{made})
+}
+
+func TestOpenNeedsALeaderThatLives(t *testing.T) {
+	ctx := begin(t)
+	cl := ownCluster(t, filepath.Join(t.TempDir(), "c"), "--witnesses", "3", "--coordinators", "1")
+	cl.kill(t, "coordinator-0")
+	soon, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	c, err := lockledger.Open(soon, cl.profile())
+	if err == nil {
+		c.Close()
+	}
+	wantError(t, err, lockledger.ErrUnavailable)
+}
+
+func TestCloseEndsCallsAcrossShardsWithErrClosed(t *testing.T) {
+	onBoth(t, func(ctx context.Context, t *testing.T, cl *cluster) {
+		member, err := profiles.LoadMember(cl.profile())
+		must(t, err)
+		first, last := onShard(t, cl, fresh()+"/first", 0), onShard(t, cl, fresh()+"/last", uint16(len(member.File.Shards)-1))
+		acquire(ctx, t, open(ctx, t, cl.profile()), lockledger.Exclusive(last))
+		for range 20 {
+			c := open(ctx, t, cl.profile())
+			var calls sync.WaitGroup
+			for range 10 {
+				calls.Go(func() {
+					if _, err := c.Acquire(ctx, lockledger.Shared(first), lockledger.Shared(last)); !errors.Is(err, lockledger.ErrClosed) {
+						t.Errorf("Acquire gave %v", err)
+					}
+				})
+				calls.Go(func() {
+					if _, err := c.Get(ctx, first, last); !errors.Is(err, lockledger.ErrClosed) {
+						t.Errorf("Get gave %v", err)
+					}
+				})
+			}
+			_, err := c.Get(ctx, first)
+			must(t, errors.Join(err, c.Close()))
+			calls.Wait()
+		}
+	})
+}

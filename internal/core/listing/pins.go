@@ -1,0 +1,74 @@
+package listing
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// A transfer is saved once its home has decided, and its other shards get their writes later.
+// This file lets a lister find the names that such a write is about to make or delete.
+
+// One answer looks at this many queues.
+const queuesPerAnswer = 16 * scanStep
+
+// asked decodes a client's query, and reports whether the ledger has the batch that it names. If not, it has been answered.
+func (s *Server) asked(from core.Peer, argument []byte, into codec.Format, certified *wire.Position) bool {
+	var problem string
+	switch err := codec.Decode(argument, into); {
+	case err != nil:
+		problem = err.Error()
+	case !from.Role.IsClient():
+		problem = "only a client may list names"
+	case !s.reaches(*certified):
+		problem = behind
+	default:
+		return true
+	}
+	s.env.Send(from, &wire.Response{Problem: problem})
+	return false
+}
+
+// ListPins answers with a page of the records that are pinned for a write.
+func (s *Server) ListPins(from core.Peer, argument []byte) {
+	var wanted wire.PinsWanted
+	if !s.asked(from, argument, &wanted, &wanted.Certified) {
+		return
+	}
+	var page wire.Pins
+	l := s.view.Ledger()
+	i := int(min(wanted.From, uint64(l.Queues())))
+	for end := min(i+queuesPerAnswer, l.Queues()); i < end && len(page.Pins) < wire.NamesPerPage; i++ {
+		if name, pin, ok := l.Pinned(i); ok && bytes.HasPrefix(name, wanted.Prefix) && bytes.Compare(name, wanted.After) > 0 {
+			page.Pins = append(page.Pins, pin)
+		}
+	}
+	if i < l.Queues() {
+		page.Next = uint64(i)
+	}
+	s.respond(page, from)
+}
+
+// ListDecided answers with those of some pins whose record this shard has decided to make or delete, and does not know to be written.
+func (s *Server) ListDecided(from core.Peer, argument []byte) {
+	var wanted wire.DecidedWanted
+	if !s.asked(from, argument, &wanted, &wanted.Certified) {
+		return
+	}
+	// A commit can be large, so each is read once.
+	homes := map[wire.Ref]wire.Legs{}
+	s.respond(wire.Pins{Pins: slices.DeleteFunc(wanted.Pins, func(p wire.PinnedRecord) bool {
+		legs, read := homes[p.Home]
+		if !read {
+			legs = s.view.Ledger().Owed(p.Home)
+			homes[p.Home] = legs
+		}
+		return !slices.ContainsFunc(legs, func(leg wire.Leg) bool {
+			at, written := slices.BinarySearchFunc(leg.Writes, int(p.Claim), wire.Write.Compare)
+			return leg.Pin == p.Pin && written && leg.Writes[at].Delete == p.HasValue
+		})
+	})}, from)
+}

@@ -1,0 +1,71 @@
+package session
+
+import (
+	"slices"
+	"time"
+)
+
+// A request that is over one of the shard's limits draws no ticket, and waits here. The log
+// keeps even what it refuses, so it is sent again only as fast as others like it are taken.
+
+// While none is taken, the pause doubles up to this.
+const longestRefusal = time.Second
+
+type refused struct {
+	requests []*Request // oldest refusal first
+	taken    int        // of those that were last sent again, how many have not come back
+	pause    time.Duration
+	at       time.Duration
+}
+
+// overloaded takes a request that the ledger has answered so. One that was not to wait has its answer.
+func (s *Session) overloaded(r *Request) {
+	if r.Op.Verb.Tries() {
+		r.finish(ErrBusy)
+		return
+	}
+	f := &s.outbox.refused
+	if len(f.requests) == 0 {
+		f.at = s.now + f.pause
+	}
+	if r.retried {
+		f.taken--
+	}
+	r.attempt, f.requests = attempt{finished: r.finished}, append(f.requests, r)
+}
+
+// stepRefused sends twice as many as were taken last time, and at least a frame's worth.
+func (s *Session) stepRefused() time.Duration {
+	f := &s.outbox.refused
+	if len(f.requests) == 0 {
+		return s.never()
+	}
+	if s.now < f.at {
+		return f.at
+	}
+	if answered := 2 * s.outbox.pacer.Round(); f.taken > 0 {
+		f.pause = answered
+	} else {
+		f.pause = max(min(2*f.pause, longestRefusal), answered)
+	}
+	f.requests = unfinished(f.requests)
+	n := 0
+	for bytes := 0; n < len(f.requests) && (n < 2*f.taken || bytes < frameBytes); n++ {
+		r := f.requests[n]
+		s.Submit(r)
+		r.retried, bytes = true, bytes+r.size()
+	}
+	f.requests, f.taken, f.at = slices.Delete(f.requests, 0, n), n, s.now+f.pause
+	return f.at
+}
+
+// size is about what a request takes in a frame.
+func (r *Request) size() int {
+	n := 32
+	for i, claim := range r.Op.Claims {
+		if n += len(claim.Name); r.Job != nil {
+			n += len(r.Job.Plan.Changes[i].Value)
+		}
+	}
+	return n
+}
