@@ -3,9 +3,11 @@ package e2e
 import (
 	"flag"
 	"runtime"
+	"strings"
 	"testing"
 
 	drills "github.com/lockledger/lockledger/internal/lab/drill"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 )
 
 var scenarios = flag.Bool("scenarios", false, "run every scenario of the fault drill, which takes a minute on two cores")
@@ -29,6 +31,9 @@ func TestEveryScenario(t *testing.T) {
 				t.Error("the drill made no faults")
 			}
 			for _, miss := range counts.Missed {
+				if name == "overload" && strings.Contains(miss, "of the capacity succeeded") {
+					knownbug.Met(t, "overload-collapse", miss) // TestOverloadKeepsItsGoodputAndEnds always shows it
+				}
 				t.Logf("MISSED in the scenario %s: %s", name, miss)
 			}
 		})

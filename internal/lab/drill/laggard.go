@@ -10,8 +10,12 @@ import (
 	"github.com/lockledger/lockledger/internal/tools/inspect"
 )
 
-// neededGap is the longest gap in grants when a witness is needed, unless status has said that it is no spare.
-const neededGap = 250 * time.Millisecond
+const (
+	// neededGap is the longest gap in grants when a witness is needed. One that status has called no spare may add its own pause.
+	neededGap = 250 * time.Millisecond
+	// A throttled node runs and pauses in turn.
+	throttledRun, throttledPause = 100 * time.Millisecond, 300 * time.Millisecond
+)
 
 // slowWitness slows one witness down, and then kills so many others that it is needed.
 func slowWitness(r *run) {
@@ -23,7 +27,7 @@ func slowWitness(r *run) {
 		advice := inspect.Status(r.ctx, r.operator).Advice
 		if i := slices.IndexFunc(advice, func(a string) bool { return strings.HasPrefix(a, slow.Name+" is no spare") }); i >= 0 {
 			r.say("  status says: %s", advice[i])
-			target = 0
+			target += throttledPause
 		}
 	})
 	r.phase("it is needed", target, func() {
@@ -39,15 +43,14 @@ func slowWitness(r *run) {
 
 // throttle lets a node run for only a quarter of the time, as a busy host would.
 func (r *run) throttle(n *node) (restore func()) {
-	const slice = 100 * time.Millisecond
 	ctx, cancel := context.WithCancel(r.ctx)
 	var throttling sync.WaitGroup
 	throttling.Go(func() {
 		for ctx.Err() == nil {
 			n.Pause()
-			time.Sleep(3 * slice)
+			time.Sleep(throttledPause)
 			n.Resume()
-			time.Sleep(slice)
+			time.Sleep(throttledRun)
 		}
 	})
 	r.fault("throttle %s", n.Name)

@@ -115,7 +115,7 @@ func measureOverload(capacity float64, surge, calm []load.Tally) *Overload {
 
 func (o *Overload) judge(r *Report) {
 	if r.Complaints > 0 {
-		r.miss("overload: %d pieces of evidence name an honest coordinator; the target is none", r.Complaints)
+		r.fail("overload: %d pieces of evidence name an honest coordinator; the target is none", r.Complaints)
 	}
 	if o.Offered < leastOffered {
 		r.miss("overload: only %.1f times the capacity could be offered; the target is %d", o.Offered, surgeLoad)

@@ -28,6 +28,7 @@ func TestVerdict(t *testing.T) {
 		"a mild overload":    {Report{lossless: true, Overload: &Overload{1000, 3, 0.7, 2}, Service: Service{FailedCalls: 1}}, true, "passed"},
 		"a slow overload":    {Report{Overload: &Overload{1000, 2, 0.6, 2.5}}, true, "MISSED 3"},
 		"a costly overload":  {Report{lossless: true, Overload: &Overload{1000, 3, 1, 0}, Complaints: 1, Service: Service{LostLocks: 1}}, false, "2 targets missed"},
+		"an accused leader":  {Report{Overload: &Overload{1000, 3, 1, 0}, Complaints: 1}, false, "1 targets missed"},
 		"a displaced waiter": {Report{DisplacedWaiters: 1}, false, "FAILED: 1 violations"},
 		"a violation":        {Report{Violations: 1}, false, "FAILED: 1 violations"},
 		"a problem":          {Report{Problems: []string{"stuck"}}, false, "FAILED: 0 violations, 1 problems"},

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/host/store"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -135,9 +136,19 @@ func TestSlowWitnessIsNeededWithoutAGapOrSaysThatItIsNoSpare(t *testing.T) {
 					t.Errorf("%s says that it is %v late", n, status.Late)
 				}
 			}
-			if !noSpare {
-				w.Witnesses[1].Kill()
+			// No quorum can avoid the needed witness's own delay. A round waits for two of its jobs in turn.
+			const bug, symptom = "lagging-witness-stops-shard", "grants stop for over 250 ms longer than the needed witness is slow"
+			w.Witnesses[1].Kill()
+			switch limit := 250*ms + slow; {
+			case !noSpare:
 				s.check(t, 250*ms)
+			case slow < time.Second:
+				if s.check(t, limit+slow); s.gap > limit {
+					knownbug.Met(t, bug, symptom)
+				}
+			default:
+				w.Run(4 * limit)
+				knownbug.Shows(t, bug, max(s.gap, w.Now()-s.last) > limit, symptom)
 			}
 		})
 	}

@@ -72,6 +72,12 @@ type Call struct {
 // Acquire asks for records.
 func (c *Client) Acquire(claims ...wire.Claim) *Call { return c.claim(wire.Acquire, claims) }
 
+// AcquireWithin asks for a record, and tells the session that its worker will give up after d.
+func (c *Client) AcquireWithin(d time.Duration, claim wire.Claim) *Call {
+	op := session.OpOf(wire.Op{Verb: wire.Acquire, Claims: []wire.Claim{claim}})
+	return c.submit(c.w.File.ShardOf(claim.Name), session.Request{Op: op, Deadline: c.Now() + d})
+}
+
 // Try is Acquire without waiting.
 func (c *Client) Try(claims ...wire.Claim) *Call { return c.claim(wire.Try, claims) }
 

@@ -12,7 +12,9 @@ import (
 
 const (
 	crowdDeadline = 10 * time.Second
-	crowdHolders  = 200
+	// A job on cold records can queue behind a doomed one, which waits for several holds of 7 s.
+	convoyDeadline = time.Minute
+	crowdHolders   = 200
 )
 
 // Crowd is a further load of many clients, each of which is one worker.
@@ -54,8 +56,12 @@ func (c *Crowd) work(ctx context.Context, pause time.Duration, disturb func()) {
 		w := c.surge.newWorker()
 		wg.Go(func() {
 			for time.Sleep(time.Duration(w.rng.Int64N(int64(pause)))); working.Err() == nil; time.Sleep(time.Duration(w.rng.Int64N(int64(2 * pause)))) {
-				p := plan{locks: exclusive(w.distinct(2, w.ofSurge)...), commit: true, once: w.rng.Uint64() | 1}
-				job, cancel := context.WithTimeout(ctx, crowdDeadline)
+				record, deadline := w.ofSurge, crowdDeadline
+				if w.rng.IntN(2) == 0 {
+					record, deadline = w.cold, convoyDeadline
+				}
+				p := plan{locks: exclusive(w.distinct(2, record)...), commit: true, once: w.rng.Uint64() | 1}
+				job, cancel := context.WithTimeout(ctx, deadline)
 				hand, number := c.surge.hand(client)
 				w.run(job, hand, number, p)
 				cancel()
