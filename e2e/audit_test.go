@@ -19,24 +19,19 @@ func TestTheAuditCountsWhatWorkersSawOfAPausedLeader(t *testing.T) {
 	c := ownCluster(t, t.TempDir(), "--witnesses", "3", "--coordinators", "1")
 	client := open(ctx, t, c.profile())
 	const replyTime = 100 * time.Millisecond
-	called, took, from := make([]time.Time, 2000), make([]time.Duration, 2000), time.Now()
-	midway, resumed := make(chan time.Time, 1), time.Time{}
+	took, from := make([]time.Duration, 2000), time.Now()
 	var calls sync.WaitGroup
 	for i := range took {
 		switch time.Sleep(time.Until(from.Add(time.Duration(i) * time.Millisecond))); i {
 		case 500:
 			c.signal(t, syscall.SIGSTOP, "coordinator-0")
 		case 1500:
-			time.Sleep(time.Until((<-midway).Add(4 * replyTime))) // in case this process has fallen behind
-			resumed = time.Now()
 			c.signal(t, syscall.SIGCONT, "coordinator-0")
 		}
 		calls.Go(func() {
-			if called[i] = time.Now(); i == 1000 {
-				midway <- called[i]
-			}
+			called := time.Now()
 			g, err := client.Acquire(ctx, lockledger.Exclusive(fmt.Sprint("r/", i)))
-			if took[i] = time.Since(called[i]); err == nil {
+			if took[i] = time.Since(called); err == nil {
 				err = g.Release(ctx)
 			}
 			if err != nil {
@@ -52,13 +47,12 @@ func TestTheAuditCountsWhatWorkersSawOfAPausedLeader(t *testing.T) {
 		t.Fatal(err, stderr)
 	}
 	// A caller's own time includes its goroutine's wait for a core, so it bounds the audit's from above.
-	// The wait for the leader to resume does not, and bounds it from below.
 	var late, farLate int64
-	for i, d := range took {
+	for _, d := range took {
 		if d > replyTime {
 			late++
 		}
-		if wait := resumed.Sub(called[i]); wait > 3*replyTime && d > wait {
+		if d > 3*replyTime {
 			farLate++
 		}
 	}

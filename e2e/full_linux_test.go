@@ -15,9 +15,6 @@ import (
 
 // The limit is the nine tenths that a node takes of a control group, whose killer would strike at the rest.
 func TestWritersWithoutEndKeepWitnessesWithinTheirMemory(t *testing.T) {
-	if os.Getenv("LOCKLEDGER_TEST_MEMORY") == "" {
-		t.Skip("set LOCKLEDGER_TEST_MEMORY=1 to run it: Go's limit is soft, so the peak depends on the machine")
-	}
 	const granted, size, writers = 400 << 20, 30_000, 32
 	t.Setenv("GOMEMLIMIT", fmt.Sprint(granted/10*9))
 	ctx, cancel := context.WithTimeout(t.Context(), 5*patience)

@@ -185,10 +185,9 @@ func massExpiry(t *testing.T, cutOff func(network)) {
 	t.Helper()
 	onBoth(t, func(ctx context.Context, t *testing.T, cl *cluster) {
 		const clients, workersEach = 10, 300
-		// The test's 6,000 goroutines can starve their own process, so the holder with the default lease is in another.
-		// TestAStarvedHeirOfAMassExpiryKeepsItsLock gives that lease to the heirs' client too.
+		// If this holder keeps its lock and the heirs' client does not, the test's 6,000 goroutines have starved their process.
 		letGo := holdElsewhere(ctx, t, cl)
-		healthy, kept := open(ctx, t, cl.profile(), lockledger.WithLease(2*patience)), fresh()
+		healthy, kept := open(ctx, t, cl.profile()), fresh()
 		held := acquire(ctx, t, healthy, lockledger.Exclusive(kept))
 		profile, link := cl.distantProfile(t)
 		_, locks := exclusives(clients * workersEach)
