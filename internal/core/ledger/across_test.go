@@ -11,6 +11,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -495,6 +496,9 @@ func TestManyOrphansAreAskedAboutAtThePaceOfTheAnswers(t *testing.T) {
 	questions := 0
 	for restated := 0; len(s.mail) > 0 || restated < 4; s.mail = s.mail[1:] {
 		if len(s.mail) == 0 {
+			if left, _ := dead.log.Ledger.Unfinished(); restated == 1 {
+				knownbug.Shows(t, "orphans-restated-in-steps", left > 1, "one restatement and its answers leave orphans whose home is up")
+			}
 			s.wait(500 * time.Millisecond)
 			restated++
 		}

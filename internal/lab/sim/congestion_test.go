@@ -87,7 +87,7 @@ func TestStalledCheckpointHoldsBatchesBack(t *testing.T) {
 		burst bool
 	}{
 		// The simulator draws a stall's length, up to this.
-		{name: "short", stall: 550 * time.Millisecond},
+		{name: "short", stall: 800 * time.Millisecond},
 		{name: "long", stall: 4 * time.Second},
 		{name: "burst", stall: 4 * time.Second, burst: true},
 	} {

@@ -344,19 +344,17 @@ func TestLeaderThatSitsOnItsLiveSnapshotsKeepsNoneFromTheNext(t *testing.T) {
 	l := startLarge(t)
 	cheat := l.order[2]
 	l.Drop(sim.To(cheat), sim.Is[*wire.Chunk])
+	// Every witness learns of the standby's death first, so all choose the cheat.
+	l.order[1].Kill()
+	l.Run(l.Latency)
 	l.failFollowers()
 	l.Run(20 * time.Millisecond)
 	for _, w := range l.Witnesses {
 		cheat.Send(0, w, &wire.FetchChunk{Checkpoint: wire.LiveSnapshot})
 	}
 	l.Run(20 * time.Millisecond)
-	// It has its shares, and the whole from each witness that chose it. One may have heard of the two deaths in the other order.
-	sitsOn := l.liveSnapshots
-	if sitsOn <= l.File.Shards[0].Quorum() || sitsOn > len(l.Witnesses)+1 {
-		t.Fatalf("the cheat has %d live snapshots", sitsOn)
-	}
 	cheat.Kill()
-	l.awaitLead(l.order[3], time.Second, sitsOn+1)
+	l.awaitLead(l.order[3], time.Second, len(l.Witnesses)+2) // the whole from each witness, and the shares of both leaders
 }
 
 // An offer made while the leader fetches a live snapshot is seconds old when the epoch opens. The leader has had it for no time.
