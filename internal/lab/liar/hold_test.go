@@ -299,7 +299,9 @@ func TestBadDaysCostAnHonestLeaderNothing(t *testing.T) {
 				t.Error("the epoch changed")
 			}
 			// A link that loses an offer, and not the countersignature after it, looks just like a cheat.
-			if name != "lost offers" {
+			if name == "lost offers" {
+				w.recordsAnHonestLeader(evidence.HeldWrite)
+			} else {
 				w.clears()
 			}
 			w.need("service", w.serves())

@@ -8,8 +8,10 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -70,6 +72,22 @@ func (w *world) nonsense() {
 		w.After(40*ms, again)
 	}
 	again()
+}
+
+// recordsAnHonestLeader is clears where that is expected to fail, by delay records of one charge and nothing else.
+func (w *world) recordsAnHonestLeader(charge evidence.Charge) {
+	w.t.Helper()
+	var seen bool
+	for _, witness := range w.Witnesses {
+		for _, v := range w.held(witness) {
+			if v.Charge == charge {
+				seen = true
+			} else if v.Kind != evidence.KindReport {
+				w.t.Errorf("%s holds a %s against an honest coordinator: %s", witness, v.Kind, v.Summary)
+			}
+		}
+	}
+	knownbug.Shows(w.t, "honest-delay-records", seen, "offers that are lost earn an honest leader a delay record")
 }
 
 // Each of these looks in some way like a cheat. None may earn a proof, a finding or a delay record.
@@ -133,7 +151,9 @@ func TestAnHonestCoordinatorIsNotAccused(t *testing.T) {
 			w.Run(50 * ms)
 			trouble(w, writers, readers)
 			w.Run(2400 * ms)
-			if w.convictsNobody(); name != "a relay that one witness cannot pass on" { // to that one it looks like censoring
+			if w.convictsNobody(); name == "a relay that one witness cannot pass on" { // to that one it looks like censoring
+				w.recordsAnHonestLeader(evidence.WithheldFrame)
+			} else {
 				w.clears()
 			}
 			if w.commits == 0 {

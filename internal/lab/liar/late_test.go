@@ -2,6 +2,7 @@ package liar_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -22,7 +23,7 @@ func TestALieThatArrivesLateIsProved(t *testing.T) {
 				w.prepare(c.Needs)
 				w.contend(30 * ms)
 				w.Run(30 * ms)
-				leader := w.Leader(0)
+				leader, epoch := w.Leader(0), w.Certified(0).Epoch
 				var held []*sim.Packet
 				stall := w.Drop(sim.From(leader), func(p *sim.Packet) bool {
 					w.After(0, func() {
@@ -37,16 +38,24 @@ func TestALieThatArrivesLateIsProved(t *testing.T) {
 				w.orders[leader] = liar.Orders{Cheat: c}
 				w.need("the lie", w.Until(5*time.Second, func() bool { return w.lied[leader] != 0 }))
 				w.Run(delay + 1)
+				late := slices.ContainsFunc(w.Witnesses, func(n *sim.Node) bool {
+					return n.Up() && (n.Witness(0).Status().Epoch != epoch || n.Witness(0).Status().Complaint != "")
+				})
 				stall.Remove()
 				for _, p := range held {
 					w.Deliver(p)
 				}
 				w.Run(2200 * ms)
 				v := w.charged(w.Witnesses[0], leader, c.Charge)
-				// These two show only in a replay, which no witness makes of a batch whose epoch is over.
-				if (name == "expire-holder" || name == "hold-writes") && delay >= 700*ms {
-					knownbug.Shows(t, "late-lie-unproved", v == nil && w.Leader(0) != leader, "a lie that arrives after its epoch leaves no evidence")
-				} else if v == nil || !v.Deposes && c.Convicts() {
+				// These two show only in a replay, which no witness makes once it has given up on the leader. That is after about 600 ms.
+				const bug, symptom = "late-lie-unproved", "a lie that arrives after its epoch leaves no evidence"
+				switch void := late && (name == "expire-holder" || name == "hold-writes"); {
+				case void && delay > 600*ms:
+					knownbug.Shows(t, bug, v == nil, symptom)
+				case v != nil && (v.Deposes || !c.Convicts()):
+				case void:
+					knownbug.Met(t, bug, symptom)
+				default:
 					t.Errorf("the witness holds %v", v)
 				}
 			})

@@ -1,0 +1,73 @@
+package liar_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
+	"github.com/lockledger/lockledger/internal/lab/liar"
+	"github.com/lockledger/lockledger/internal/lab/sim"
+	"github.com/lockledger/lockledger/internal/protocol/evidence"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// overtake has the leader hold a write for 200 ms, and stamp a read that is made 50 ms after it. It reports whether the read
+// is answered meanwhile. The trouble comes just before the write, and is given a witness that the writer relays to.
+func (w *world) overtake(trouble func(writer *sim.Client, near *sim.Node)) (answered bool) {
+	w.t.Helper()
+	writer, reader := w.client(0), w.client(0)
+	var near *sim.Node
+	w.Tap(func(p *sim.Packet) {
+		if p.From == writer.Node && sim.Is[*wire.Relay](p) {
+			near = p.To
+		}
+	})
+	w.need("grants", reader.Acquire(sim.Shared("cold")).AwaitGrant(time.Second) && writer.Acquire(sim.Shared("cold")).AwaitGrant(time.Second))
+	w.Run(time.Second)
+	w.need("a relay", writer.Acquire(sim.Exclusive("warm")).AwaitGrant(time.Second) && near != nil)
+	hold, _ := liar.Find("hold-writes")
+	w.orders[w.Leader(0)] = liar.Orders{Cheat: hold, Delay: 200 * ms}
+	trouble(writer, near)
+	write := writer.Acquire(sim.Exclusive("a"))
+	w.Run(50 * ms)
+	read := reader.Acquire(sim.Shared("a"))
+	answered = read.AwaitGrant(100 * ms)
+	w.need("the read, ahead of the write", read.AwaitGrant(time.Second) && !write.Granted)
+	return answered
+}
+
+func TestOneOvertakenWriteStallsTheReadAndIsRecorded(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, sim.Config{})
+	leader := w.Leader(0)
+	if w.overtake(func(*sim.Client, *sim.Node) {}) {
+		t.Error("the read is answered while the write is held")
+	}
+	recorded := w.within(2*time.Second, func() bool { return w.recorded(leader, evidence.HeldWrite) })
+	knownbug.Shows(t, "rare-overtaking-unrecorded", !recorded, "a read is put ahead of one write with no record")
+}
+
+const answeredAhead = "a later read is answered while a write is held"
+
+func TestASilentWitnessCostsAWriteNoProtection(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, sim.Config{})
+	answered := w.overtake(func(writer *sim.Client, near *sim.Node) { w.Drop(sim.From(writer.Node), sim.To(near)) })
+	knownbug.Shows(t, "silent-witness-exposes-writes", answered, answeredAhead)
+}
+
+func TestALargeFrameCostsAWriteNoProtection(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, sim.Config{Witnesses: 5})
+	answered := w.overtake(func(writer *sim.Client, _ *sim.Node) {
+		for call := range 2 { // which make one frame of 120 KiB
+			claims := make([]wire.Claim, 240)
+			for i := range claims {
+				claims[i] = sim.Exclusive(fmt.Sprintf("%d/%250d", call, i))
+			}
+			writer.Acquire(claims...)
+		}
+	})
+	knownbug.Shows(t, "large-frames-unprotected", answered, answeredAhead)
+}
