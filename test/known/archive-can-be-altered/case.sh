@@ -10,7 +10,7 @@ lockledger put --profile c/operator other 1 || broken put
 "$CASE" &
 worker=$!
 await 90 compgen -G 'c/archive/shard-0/state-*' || broken "the archive has no state"
-sleep 3
+for _ in {1..8}; do lockledger add busy 1 >/dev/null && sleep 1; done # so that readers of the time to come start at that state
 from=$(date -u +%FT%T.%NZ)
 touch go
 wait $worker || broken "the worker failed"

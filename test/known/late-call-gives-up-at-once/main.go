@@ -2,7 +2,7 @@
 // It gives up within seconds. CONTROL=1 leaves the other call out.
 //
 // Symptom: ^WRONG: a call without a deadline gave up after only
-// Seconds: 40
+// Seconds: 45
 package main
 
 import (
@@ -16,6 +16,7 @@ import (
 func main() {
 	c, client, ctx := rig.Deploy(3, 1), rig.Open(), context.Background()
 	rig.Must(client.Apply(ctx, ll.Add("a", 1)))
+	time.Sleep(7 * time.Second) // until the client has nothing more to say
 	c.Majority().Pause(34 * time.Second)
 	time.Sleep(50 * time.Millisecond)
 	if !rig.Control {
