@@ -2,15 +2,16 @@
 # and shows another author or three times the late replies. CONTROL=1 rewrites the files unchanged.
 #
 # Symptom: ^WRONG: verify calls altered archives valid
-# Seconds: 40
+# Seconds: 70
 # Deterministic: yes
 . "$KNOWN/lib/lib.sh"
 up --witnesses 3 --coordinators 1 --archive-size 250MB
 lockledger put --profile c/operator other 1 || broken put
 "$CASE" &
 worker=$!
-await 90 compgen -G 'c/archive/shard-0/state-*' || broken "the archive has no state"
-for _ in {1..8}; do lockledger add busy 1 >/dev/null && sleep 1; done # so that readers of the time to come start at that state
+has_state() { lockledger add busy 1 && sleep 1 && grep -a '"state_bytes":[1-9]' c/archive/shard-0/index; }
+await 120 has_state || broken "the archive has no state"
+sleep 3
 from=$(date -u +%FT%T.%NZ)
 touch go
 wait $worker || broken "the worker failed"
