@@ -23,7 +23,7 @@ func init() {
 
 type witnessCommand struct {
 	ServerFlags
-	Vouch    bool   `help:"Give your word, for this start only, that this disk is current and that the witness was in good standing when it stopped. A false word can lose acknowledged writes. It is refused for a disk from another machine, and for one that a peer knows to be old."`
+	Vouch    bool   `help:"Give your word, for this start only, that this disk is current and that the witness was in good standing when it stopped. A false word can lose acknowledged writes. It is refused for a disk from another machine, and for one that a peer knows to be old. It leaves out a shard whose data is damaged or emptied."`
 	Rebooted string `placeholder:"MACHINE" help:"With --vouch, for a disk that was moved: also give your word that the machine named in the refusal has been rebooted or destroyed since."`
 }
 

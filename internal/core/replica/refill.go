@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -20,10 +21,15 @@ type refill struct {
 	at         *wire.Position // of a live snapshot's first chunk
 	loader     *ledger.Loader
 	writer     core.CheckpointWriter // none for a live snapshot, which must not wait for a disk
+	tip        *wire.Position        // of the state, once all of it has come
 	loaded     *ledger.Ledger
+	// A node has memory for one ledger. One that must keep its own until the copy
+	// is whole has the loader read only the first chunk, and loads from the disk afterwards.
+	spools     bool
+	begun      bool // the loader has had a chunk
 	busy       bool
 	installing bool
-	senders    []core.Peer // if set, this refill gives way to their live snapshot
+	replaced   bool // by a live snapshot
 }
 
 // stream is what one witness sends of a refill.
@@ -52,9 +58,9 @@ func (r *Replica) Installing() bool { return r.refill != nil && r.refill.install
 // FetchLiveSnapshot copies the state from witnesses' memory, a share from each, in place of any other
 // refill. The copy is not saved, so this is only for an owner that keeps no log.
 func (r *Replica) FetchLiveSnapshot(senders ...core.Peer) {
-	if r.refill != nil {
-		r.refill.senders = senders
-		return
+	if f := r.refill; f != nil {
+		f.replaced = true
+		r.discard(f)
 	}
 	r.beginRefill(wire.LiveSnapshot, senders...)
 }
@@ -62,11 +68,8 @@ func (r *Replica) FetchLiveSnapshot(senders ...core.Peer) {
 // Senders reports whether it fetches a live snapshot, and the witnesses that have more to send.
 func (r *Replica) Senders() (senders []core.Peer, live bool) {
 	f := r.refill
-	if f == nil || f.senders == nil && !f.live() {
+	if f == nil || !f.live() {
 		return nil, false
-	}
-	if f.senders != nil {
-		return f.senders, true
 	}
 	for _, s := range f.streams {
 		if s.running() {
@@ -78,7 +81,8 @@ func (r *Replica) Senders() (senders []core.Peer, live bool) {
 
 func (r *Replica) beginRefill(index uint64, sources ...core.Peer) {
 	r.fetch = fetch{}
-	r.refill = &refill{checkpoint: index, loader: ledger.NewLoader(r.File, r.Shard)}
+	r.AbandonCheckpoint()
+	r.refill = &refill{checkpoint: index, loader: ledger.NewLoader(r.File, r.Shard), spools: !r.KeepsNoLog && r.Ledger.Tip().Index > 0}
 	for n, source := range sources {
 		s := &stream{source: source, want: wire.FetchChunk{Checkpoint: index}}
 		if len(sources) > 1 {
@@ -122,30 +126,27 @@ func (r *Replica) refilled(from core.Peer, m *wire.Chunk) {
 func (r *Replica) stepRefill() {
 	f := r.refill
 	switch {
-	case f.busy || r.saving != nil:
+	case f.busy || r.saving != nil && !f.live():
 	case f.writer == nil && !f.live():
 		var writer core.CheckpointWriter
-		r.onDisk(&f.busy, func() (err error) {
+		r.forRefill(func() (err error) {
 			writer, err = r.Store.NewCheckpoint(f.checkpoint)
 			return err
 		}, func() { f.writer = writer })
-	case slices.ContainsFunc(f.streams, (*stream).failed) || f.senders != nil || f.checkpoint <= r.Ledger.Fixed():
+	case slices.ContainsFunc(f.streams, (*stream).failed) || f.checkpoint <= r.Ledger.Fixed():
 		r.abortRefill()
-	case f.loaded != nil && (r.Ledger.Has(f.loaded.Tip()) || f.loaded.Tip().Index <= r.Ledger.Fixed()):
+	case f.tip != nil && (r.Ledger.Has(*f.tip) || f.tip.Index <= r.Ledger.Fixed()):
 		// It would replace the batches after it, which a witness may have countersigned.
-		r.shared = f.loaded.Tip().Index
+		r.shared = f.tip.Index
 		r.abortRefill()
 	case slices.ContainsFunc(f.streams, (*stream).waiting):
 		r.loadChunks()
-	case f.loaded != nil && r.owner.MayInstall(f.loaded.Tip()):
-		f.installing = true
-		r.endRefill(core.CheckpointWriter.Install, func() {
-			r.Ledger, r.logged, r.fetch.refilled = f.loaded, 0, true
-			r.Ledger.Crew = r.Crew
-			r.refillFailed = false
-			r.env.Log().Info("copied the state", "batch", r.Ledger.Tip().Index)
-			r.owner.Installed()
-		})
+	case f.tip != nil && r.owner.MayInstall(*f.tip):
+		if f.installing = true; f.spools {
+			r.loadSpooled()
+		} else {
+			r.endRefill(core.CheckpointWriter.Install, func() { r.install(f.loaded) })
+		}
 	}
 	for _, s := range f.streams {
 		r.askChunks(s)
@@ -171,48 +172,105 @@ func (r *Replica) askChunks(s *stream) {
 }
 
 func (r *Replica) abortRefill() {
+	r.refillFailed = slices.ContainsFunc(r.refill.streams, (*stream).failed)
+	r.endRefill(func(w core.CheckpointWriter) error { w.Abort(); return nil }, func() {})
+}
+
+// forRefill is onDisk for the refill, which may be replaced meanwhile.
+func (r *Replica) forRefill(work func() error, done func()) {
 	f := r.refill
-	r.refillFailed = slices.ContainsFunc(f.streams, (*stream).failed)
-	r.endRefill(func(w core.CheckpointWriter) error { w.Abort(); return nil }, func() {
-		if f.senders != nil {
-			r.FetchLiveSnapshot(f.senders...)
+	r.onDisk(&f.busy, work, func() {
+		if done(); f.replaced {
+			r.discard(f)
 		}
 	})
+}
+
+// discard lets go of a replaced refill once its work has ended. Its successor does not wait, since the disk may hang.
+func (r *Replica) discard(f *refill) {
+	if !f.busy && f.writer != nil {
+		r.env.Go(f.writer.Abort, func() {})
+	}
 }
 
 func (r *Replica) endRefill(finish func(core.CheckpointWriter) error, done func()) {
 	f := r.refill
 	writer := f.writer
-	r.onDisk(&f.busy, func() error {
+	r.forRefill(func() error {
 		if writer == nil {
 			return nil
 		}
 		return finish(writer)
 	}, func() {
-		r.refill = nil
-		done()
+		if !f.replaced {
+			r.refill = nil
+			done()
+		}
 	})
 }
 
 func (r *Replica) loadChunks() {
 	f := r.refill
+	if r.KeepsNoLog && r.Ledger.Tip().Index > 0 {
+		r.Ledger, r.shared = ledger.New(r.File, r.Shard), 0
+		r.Ledger.Crew = r.Crew
+	}
 	var chunks []*wire.Chunk
 	for _, s := range f.streams {
 		chunks, s.arrived = append(chunks, s.arrived...), nil
 	}
 	complete := !slices.ContainsFunc(f.streams, (*stream).running)
-	r.onDisk(&f.busy, func() (err error) {
+	r.forRefill(func() (err error) {
 		for _, chunk := range chunks {
-			if err = f.loader.Add(chunk.Bytes); err == nil && f.writer != nil {
+			if !f.spools || !f.begun {
+				f.begun, err = true, f.loader.Add(chunk.Bytes)
+			}
+			if err == nil && f.writer != nil {
 				err = f.writer.Write(chunk.Bytes)
 			}
 			if err != nil {
 				return err
 			}
 		}
-		if complete {
+		if complete && !f.spools {
 			f.loaded, err = f.loader.Ledger()
 		}
 		return err
-	}, nil)
+	}, func() {
+		if complete {
+			f.tip = new(f.loader.Tip())
+		}
+	})
+}
+
+// loadSpooled gives up the ledger for the copy on the disk. The owner waits as it does for a long batch.
+// The copy replaces the log only once it has loaded, so a node that fails here starts again as it was.
+func (r *Replica) loadSpooled() {
+	f := r.refill
+	f.busy, f.loader = true, ledger.NewLoader(r.File, r.Shard)
+	r.Ledger.Shed()
+	var err error
+	r.Beside(func() {
+		if err = f.writer.ReadBack(f.loader.Add); err != nil {
+			return
+		}
+		if f.loaded, err = f.loader.Ledger(); err == nil {
+			err = f.writer.Install()
+		}
+	}, func() {
+		if err != nil {
+			r.env.Fail(fmt.Errorf("checkpoint: %w", err))
+			return
+		}
+		r.refill = nil
+		r.install(f.loaded)
+	})
+}
+
+func (r *Replica) install(l *ledger.Ledger) {
+	r.Ledger, r.logged, r.fetch.refilled = l, 0, true
+	r.Ledger.Crew = r.Crew
+	r.refillFailed = false
+	r.env.Log().Info("copied the state", "batch", r.Ledger.Tip().Index)
+	r.owner.Installed()
 }

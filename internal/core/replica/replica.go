@@ -23,6 +23,8 @@ type Config struct {
 	LogPerReply int
 	// LeaveLog lets Load leave a long log to ReplayRest.
 	LeaveLog bool
+	// KeepsNoLog is for an owner that has promised nobody its ledger, which may so be dropped when a refill's first chunk comes.
+	KeepsNoLog bool
 	// Crew is the ledger's, and may be nil.
 	Crew ledger.Crew
 	// Gauge is told the ledger's footprint in a witness's turn, and must not block. Nil means that there is no limit.
@@ -138,10 +140,13 @@ func (r *Replica) Receive(from core.Peer, m wire.Message) {
 	}
 }
 
-// Step moves checkpoints on, the node's own or one from a peer.
+// Step moves checkpoints on, the node's own or one from a peer. It may leave the ledger of an owner that keeps a log busy.
 func (r *Replica) Step() {
 	if r.refill != nil && !r.surveying() {
 		r.stepRefill()
+	}
+	if r.Ledger.Busy() {
+		return
 	}
 	r.stepLiveSnapshot()
 	r.stepCheckpoint()

@@ -52,7 +52,7 @@ func (r *Replica) surveyed(from core.Peer, m *wire.Fetched) {
 // surveying reports whether the refill has to wait for more answers.
 func (r *Replica) surveying() bool {
 	f := r.refill
-	if s := f.survey; s != nil && (s.unheard <= 0 || r.env.Now() >= s.until || f.senders != nil) {
+	if s := f.survey; s != nil && (s.unheard <= 0 || r.env.Now() >= s.until) {
 		f.survey = nil
 		r.env.Log().Info("refilling from a checkpoint", "witness", f.streams[0].source.N, "batch", f.checkpoint)
 	}

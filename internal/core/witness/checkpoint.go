@@ -21,7 +21,7 @@ type rota struct {
 // round, since a start takes as long as the oldest checkpoint's log. One that has yet to
 // rejoin writes none: it should catch up, and may have to send a live snapshot.
 func (w owner) MaySave(times int64) bool {
-	if times >= replica.Overdue {
+	if times >= replica.Overdue || w.logFillsItsRoom() {
 		return true
 	}
 	others := w.count(func(p *peer) bool { return w.up(p) && p.Saving })
@@ -44,4 +44,12 @@ func (w owner) Commit(writer core.CheckpointWriter, index uint64) func() error {
 		return nil
 	}
 	return w.commitChecked(writer, index)
+}
+
+// logFillsItsRoom reports whether the log is as long as the shard's part of the limit on
+// records. The disk is sure to hold no more than that, so no turn is worth waiting for.
+func (w *Witness) logFillsItsRoom() bool {
+	fill := w.room.fill
+	part := float64(w.Ledger.Footprint()+1) / float64(fill.Data+1)
+	return fill.Limit > 0 && float64(w.Logged()) >= part*float64(fill.Limit)
 }

@@ -15,6 +15,7 @@ type peer struct {
 	run         wire.Run // its line in the roll
 	challenge   uint64
 	vouched     bool
+	inherited   bool          // the marker vouches for run, which counts once this witness has resumed
 	progress    wire.Progress // the last heard in good standing
 }
 
@@ -49,9 +50,11 @@ func (w *Witness) receiveStatus(n int, s *wire.Status) {
 	switch {
 	case s.Standing == wire.Resuming:
 	case s.Run != p.run:
-		p.run, p.vouched, p.challenge, w.gossipAt = s.Run, false, w.env.Rand()|1, 0
-	case s.Standing == wire.Good && s.Answer == p.challenge:
+		p.run, p.vouched, p.inherited, p.challenge, w.gossipAt = s.Run, false, false, w.env.Rand()|1, 0
+		w.mark()
+	case s.Standing == wire.Good && s.Answer == p.challenge && !p.vouched:
 		p.vouched = true
+		w.mark()
 	}
 }
 

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -15,12 +16,16 @@ import (
 // A witness asks for an epoch only when it is at most this many batches behind.
 const nearTip = 200
 
+// ErrEmptied refuses the operator's word for a disk that has lost its data.
+var ErrEmptied = errors.New("this disk was emptied and has not caught up since, so nobody can vouch for it")
+
 type standing struct {
 	wire.Standing
 	run     wire.Run
 	vouched bool
-	nonce   uint64 // while resuming
-	listed  bool   // f+1 peers know this run, so it may pre-vote and sign view changes
+	nonce   uint64  // while resuming
+	found   *marker // while resuming: what an earlier process left, if anything
+	listed  bool    // f+1 peers know this run, so it may pre-vote and sign view changes
 	// A resumed run has forgotten what it echoed in this epoch.
 	echoAbove wire.Epoch
 	askAt     time.Duration
@@ -32,21 +37,37 @@ type marker struct {
 	run     wire.Run
 	promise wire.Epoch
 	tip     wire.Position
+	// confirms has, for each peer, the run that it would confirm, or zero. An earlier release's marker has none.
+	confirms []wire.Run
 }
 
 func (m *marker) Code(c *codec.Coder) {
 	codec.U64(c, &m.run)
 	codec.U64(c, &m.promise)
 	m.tip.Code(c)
+	if !c.Reading() || len(c.Rest()) > 0 {
+		codec.U64s(c, &m.confirms)
+	}
 }
 
-// mark records the saved state, and reports whether the witness may go on.
+// mark records the saved state, and reports whether the witness may go on. While it resumes,
+// the marker stays for the next process, but must keep up with the runs that this one hears.
 func (w *Witness) mark() bool {
-	var m []byte
+	m, set := w.standing.found, w.Store.AmendMarker
 	if w.good() {
-		m = codec.Append(nil, &marker{w.standing.run, w.disk.vote.ViewChange.Epoch, w.disk.tip})
+		m, set = &marker{run: w.standing.run, promise: w.disk.vote.ViewChange.Epoch, tip: w.disk.tip}, w.Store.SetMarker
 	}
-	if err := w.Store.SetMarker(m); err != nil {
+	var encoded []byte
+	if m != nil {
+		m.confirms = make([]wire.Run, len(w.peers))
+		for n := range w.peers {
+			if p := &w.peers[n]; p.vouched || p.inherited {
+				m.confirms[n] = p.run
+			}
+		}
+		encoded = codec.Append(nil, m)
+	}
+	if err := set(encoded); err != nil {
 		w.env.Fail(fmt.Errorf("marker: %w", err))
 		return false
 	}
@@ -54,18 +75,36 @@ func (w *Witness) mark() bool {
 }
 
 func (w *Witness) begin() {
-	var m marker
-	switch s := &w.standing; {
+	s, m := &w.standing, new(marker)
+	if codec.Decode(w.Store.Marker(), m) == nil {
+		s.found = m
+		for n, run := range m.confirms {
+			if run != 0 && n < len(w.peers) {
+				w.peers[n] = peer{run: run, challenge: w.env.Rand() | 1, inherited: true}
+			}
+		}
+	}
+	switch {
 	case s.vouched:
 		s.run, s.nonce = w.newRun(), w.env.Rand()|1
 		w.setStanding(wire.Resuming)
-	case codec.Decode(w.Store.Marker(), &m) == nil && !w.vote.Emptied && w.promise() >= m.promise &&
+	case s.found != nil && !w.vote.Emptied && w.promise() >= m.promise &&
 		(w.Ledger.Has(m.tip) || m.tip.Index < w.Ledger.Settled().Index):
 		s.run, s.nonce = m.run, w.env.Rand()|1
 		w.setStanding(wire.Resuming)
 	default:
 		w.recover()
 	}
+}
+
+// takeOver adopts the marker's confirmations if its run goes on, and otherwise
+// drops them: another run of this witness may have heard of later ones (rule 12).
+func (w *Witness) takeOver(sameRun bool) {
+	for n := range w.peers {
+		p := &w.peers[n]
+		p.vouched, p.inherited = p.vouched || p.inherited && sameRun, false
+	}
+	w.standing.found = nil
 }
 
 func (w *Witness) newRun() wire.Run { return wire.Run(w.env.Rand() | 1) }
@@ -80,6 +119,7 @@ func (w *Witness) setStanding(s wire.Standing) {
 // recover starts a new run, which countersigns nothing until an epoch opens in
 // the knowledge of it (rule 10).
 func (w *Witness) recover() {
+	w.takeOver(false)
 	w.standing = standing{run: w.newRun()}
 	w.setStanding(wire.Recovering)
 	w.mark()
@@ -88,6 +128,7 @@ func (w *Witness) recover() {
 // resume takes the disk as current (rules 11 and 13).
 func (w *Witness) resume() {
 	s := &w.standing
+	w.takeOver(!s.vouched)
 	s.nonce, s.listed, s.echoAbove = 0, true, w.promise()
 	w.setStanding(wire.Good)
 	w.mark()

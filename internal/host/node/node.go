@@ -15,8 +15,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/coordinator"
 	"github.com/lockledger/lockledger/internal/core/replica"
@@ -66,9 +64,9 @@ func InitWitness(dir string) error {
 
 // RunWitness serves until ctx ends.
 func RunWitness(ctx context.Context, dir string, o Options) error {
-	return Run(ctx, dir, o, func(cfg replica.Config) (Start, error) {
+	return run(ctx, dir, o, func(cfg replica.Config, vouched bool) (Start, error) {
 		cfg.LeaveLog = true
-		w, err := witness.Load(cfg, o.Vouch)
+		w, err := witness.Load(cfg, vouched)
 		if err != nil {
 			return nil, err
 		}
@@ -93,6 +91,7 @@ type node struct {
 	member  *cluster.Member
 	log     *slog.Logger
 	shards  []*shard
+	stores  store.Neighbours
 	// running is set once every shard has its loop.
 	running atomic.Bool
 	metrics *metrics
@@ -113,6 +112,10 @@ type shard struct {
 
 // Run serves the cores that load makes until ctx ends or a disk fails.
 func Run(ctx context.Context, dir string, o Options, load Load) error {
+	return run(ctx, dir, o, func(cfg replica.Config, _ bool) (Start, error) { return load(cfg) })
+}
+
+func run(ctx context.Context, dir string, o Options, load loader) error {
 	member, err := profiles.LoadMember(dir)
 	if err != nil {
 		return err
@@ -134,16 +137,14 @@ func Run(ctx context.Context, dir string, o Options, load Load) error {
 		return err
 	}
 	defer stopAdmin()
-	var loading errgroup.Group
 	for number := range member.File.Shards {
 		if member.Credential.Role == cluster.Coordinator || member.File.Shards[number].Witness(member.Credential.Key) >= 0 {
 			s := &shard{number: uint16(number), lanes: newLanes()}
 			defer s.lanes.Close()
 			n.shards = append(n.shards, s)
-			loading.Go(func() error { return n.load(s, load) })
 		}
 	}
-	if err := loading.Wait(); err != nil {
+	if err := n.loadAll(load); err != nil {
 		return err
 	}
 	sh := shell.New(member, n.log)
@@ -167,41 +168,6 @@ func Run(ctx context.Context, dir string, o Options, load Load) error {
 	case err := <-sh.Failed():
 		return fmt.Errorf("stopped, so as to sign nothing that may not be saved: %w", err)
 	}
-}
-
-// load treats a damaged disk as a lost one, which the protocol knows how to refill.
-func (n *node) load(s *shard, load Load) error {
-	dir := ShardDir(n.dir, s.number)
-	err := n.open(s, dir, load)
-	if errors.Is(err, core.ErrDamaged) && !n.options.Vouch {
-		n.log.Error("setting damaged data aside, to refill from the witnesses", "shard", s.number, "err", err)
-		if err = store.SetAside(dir); err == nil {
-			err = n.open(s, dir, load)
-		}
-	}
-	if err != nil {
-		return fmt.Errorf("%s: %w", dir, err)
-	}
-	return nil
-}
-
-func (n *node) open(s *shard, dir string, load Load) error {
-	var options store.Options
-	if me := n.member.Credential; me.Role == cluster.Witness {
-		options.Identity = fmt.Sprintf("%v/%v/%d", n.member.File.ID, me.Key, s.number)
-		options.Machine, options.Vouched, options.Rebooted = machine(), n.options.Vouch, n.options.Rebooted
-	}
-	disk, err := store.Open(dir, options)
-	if err != nil {
-		return err
-	}
-	gauge := func(footprint int64) core.Fill { return n.gauge(s, footprint) }
-	if s.start, err = load(replica.Config{Member: n.member, Shard: s.number, Store: n.metrics.measure(disk, s), Gauge: gauge, Crew: s.lanes}); err != nil {
-		return errors.Join(err, disk.Close())
-	}
-	s.store = disk
-	s.measureDisk()
-	return nil
 }
 
 // machine names the place where this process keeps markers: each user has one on

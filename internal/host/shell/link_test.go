@@ -243,7 +243,7 @@ func TestIdleStrangersDoNotKeepMembersOut(t *testing.T) {
 
 func TestConnectionsLeaveFilesForTheStores(t *testing.T) {
 	for _, c := range []struct{ limit, shards, handshakes, clients int }{
-		{256, 1, 32, 96}, {1024, 1, 128, 384}, {20_000, 1, 1024, 17_824}, {20_000, 64, 1024, 9760},
+		{256, 1, 32, 96}, {512, 32, 64, 64}, {1024, 1, 128, 384}, {20_000, 1, 1024, 17_824}, {20_000, 64, 1024, 9760},
 	} {
 		if handshakes, clients := shareFiles(c.limit, c.shards); handshakes != c.handshakes || clients != c.clients {
 			t.Errorf("%+v: got %d and %d", c, handshakes, clients)

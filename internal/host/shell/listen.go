@@ -27,6 +27,8 @@ const (
 	// files, which the stores and the links to other servers need.
 	ownFiles      = 1024
 	filesPerShard = 128
+	// Under a low limit they get half of it, or up to three quarters to have this many.
+	leastPerShard = 16
 
 	acceptPause = 50 * time.Millisecond
 	warnEvery   = 10 * time.Second
@@ -100,7 +102,7 @@ func (s *Shell) serve(socket net.Listener) error {
 // shareFiles says how many of a process's open files may go to each kind of connection.
 func shareFiles(limit, shards int) (handshakes, clients int) {
 	handshakes = min(maxHandshakes, max(limit/8, 1))
-	return handshakes, limit - handshakes - min(ownFiles+shards*filesPerShard, limit/2)
+	return handshakes, limit - handshakes - min(ownFiles+shards*filesPerShard, max(limit/2, min(shards*leastPerShard, limit/4*3)))
 }
 
 // arrival is a connection whose peer may not be known yet.

@@ -10,15 +10,17 @@ import (
 	"github.com/lockledger/lockledger/internal/host/store/vfs"
 )
 
+const asidePrefix = "damaged-"
+
 // SetAside moves the log and checkpoints of a closed store into a new
 // subdirectory, damaged-TIME, so that the next Open finds an empty disk. Intact
-// evidence stays, and that store returns it. Nothing is deleted.
+// evidence stays, and that store returns it. Nothing is deleted until the disk runs short.
 func SetAside(dir string) error {
 	d, err := vfs.OpenDir(dir)
 	if err != nil {
 		return err
 	}
-	return errors.Join(SetAsideIn(d, time.Now().UTC().Format("damaged-20060102-150405-")), d.Close())
+	return errors.Join(SetAsideIn(d, asidePrefix+time.Now().UTC().Format("20060102-150405-")), d.Close())
 }
 
 // SetAsideIn is SetAside for any directory. The subdirectory's name starts with prefix.
@@ -51,4 +53,12 @@ func SetAsideIn(d vfs.Dir, prefix string) error {
 		}
 	}
 	return nil
+}
+
+// dropAside deletes the oldest file that was set aside. The newest log goes last, since
+// it is all that the peers could lack. A file that cannot be deleted is no reason to stop.
+func (s *Store) dropAside() bool {
+	files := s.dir.ListSubdirs(asidePrefix)
+	slices.SortStableFunc(files, func(a, b vfs.Entry) int { return a.Modified.Compare(b.Modified) })
+	return slices.ContainsFunc(files, func(e vfs.Entry) bool { return s.dir.Remove(e.Name) == nil })
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
 	"time"
@@ -14,7 +15,6 @@ import (
 // checkpoint is a file of chunks. Offsets count from the end of its header.
 type checkpoint struct {
 	checkpointRef
-	file vfs.File
 	room int64 // the size that the file had from an earlier use
 	// offsets lists every chunk. Peers choose the offsets that they ask for, and
 	// a wrong one must not look like damage.
@@ -30,8 +30,8 @@ func (c *checkpoint) entry() vfs.Entry {
 }
 
 // readChunk reads the record that fills buf.
-func (c *checkpoint) readChunk(buf []byte, offset int64) ([]byte, error) {
-	buf, err := readAt(c.file, buf, fileHeaderSize+offset)
+func (c *checkpoint) readChunk(f io.ReaderAt, buf []byte, offset int64) ([]byte, error) {
+	buf, err := readAt(f, buf, fileHeaderSize+offset)
 	if err != nil {
 		return nil, err
 	}
@@ -48,30 +48,42 @@ func (s *Store) loadCheckpoint() error {
 	if c.size == 0 {
 		return nil
 	}
-	var err error
-	if c.file, err = s.dir.Open(c.name()); errors.Is(err, fs.ErrNotExist) {
+	f, err := s.dir.Open(c.name())
+	if errors.Is(err, fs.ErrNotExist) {
 		return damaged(c.name(), "missing")
 	} else if err != nil {
 		return err
 	}
+	defer f.Close()
 	s.checkpoints = []*checkpoint{c}
-	if h, err := readFileHeader(c.name(), c.file); err != nil {
+	if h, err := readFileHeader(c.name(), f); err != nil {
 		return err
 	} else if h != c.fileHeader {
 		return damaged(c.name(), "not the checkpoint that the log names")
 	}
+	return c.walk(f, func(offset int64, _ []byte) error {
+		c.offsets = append(c.offsets, offset)
+		return nil
+	})
+}
+
+// walk verifies each chunk, and lends it to visit.
+func (c *checkpoint) walk(f io.ReaderAt, visit func(offset int64, chunk []byte) error) error {
 	buf := make([]byte, recordHeaderSize)
 	for offset := int64(0); offset < c.size; {
-		header, err := readAt(c.file, buf[:recordHeaderSize], fileHeaderSize+offset)
+		header, err := readAt(f, buf[:recordHeaderSize], fileHeaderSize+offset)
 		if err != nil {
 			return err
 		}
 		n := min(recordSize(header), c.size-offset, recordHeaderSize+MaxBytes)
 		buf = slices.Grow(buf[:0], int(n))
-		if _, err := c.readChunk(buf[:n], offset); err != nil {
+		chunk, err := c.readChunk(f, buf[:n], offset)
+		if err == nil {
+			err = visit(offset, chunk)
+		}
+		if err != nil {
 			return err
 		}
-		c.offsets = append(c.offsets, offset)
 		offset += n
 	}
 	return nil
@@ -90,7 +102,7 @@ func (s *Store) ReadChunk(index uint64, offset int64) (chunk []byte, next int64,
 	if err != nil {
 		return nil, 0, err
 	}
-	if chunk, err = c.readChunk(make([]byte, end-offset), offset); err != nil {
+	if chunk, err = c.readChunk(named{s.dir, c.name()}, make([]byte, end-offset), offset); err != nil {
 		return nil, 0, s.explain(&c.dropped, err)
 	}
 	return chunk, end % c.size, nil

@@ -13,15 +13,15 @@
 //
 //	log-N           a segment of the log, of up to 32 MiB
 //	end             how far the log is synced, which each Write records with a second sync
-//	checkpoint-X    the state after one batch; two are kept, and up to two more while peers read them
+//	checkpoint-X    the state after one batch; two are kept, and up to two more while peers read them and there is room
 //	evidence-N      one piece of evidence
 //	machine         the user and host that have the witness's marker
 //	scratch-X       a file that waits up to 10 minutes for reuse, so that steady load allocates no blocks
-//	damaged-TIME-X  a damaged store that was set aside
+//	damaged-TIME-X  a damaged store that was set aside, until its room is needed
 //	format1         the data from before an upgrade
 //
 // A coordinator stores only checkpoints. Log from before the checkpoint is kept for nodes that lag: 10
-// minutes of it, at most 2 GiB, and only while the disk has 64 MiB free.
+// minutes of it, at most 2 GiB, and only while the disk has 64 MiB free. Only the segments that are being written stay open.
 //
 // The marker is a file in /dev/shm/lockledger-UID, so it exists only on Linux and ends with a reboot.
 // Losing it is safe, but it must never be restored or copied to another machine.
@@ -29,7 +29,7 @@
 // # Faults
 //
 // The disk must honour flushes, and leave each sector either old or new when the power fails. A failed
-// write or sync stops the node. Every start and read checks for bad checksums and missing files. A bad
+// write or sync stops the node. Every start and read checks for bad checksums and missing or unreadable files. A bad
 // record is damage if the file end, or a later record, shows that it had been synced. The store is then set aside,
 // all but its intact evidence. Otherwise it is the torn end of the log, which is dropped. A file of
 // another version is refused and left unchanged.

@@ -92,8 +92,10 @@ func (s *Store) takeTrash(room int64) (e vfs.Entry, ok bool) {
 }
 
 // shrink frees the end of a file, and leaves the rest in the trash.
-func (s *Store) shrink(e vfs.Entry) error {
-	defer s.pause(shrinkPause * time.Duration(min(e.Size, shrinkBytes)) / shrinkBytes)
+func (s *Store) shrink(e vfs.Entry, urgent bool) error {
+	if !urgent {
+		defer s.pause(shrinkPause * time.Duration(min(e.Size, shrinkBytes)) / shrinkBytes)
+	}
 	if e.Size <= shrinkBytes {
 		return s.dir.Remove(e.Name)
 	}

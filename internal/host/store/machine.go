@@ -3,8 +3,9 @@ package store
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
+
+	"github.com/lockledger/lockledger/internal/core"
 )
 
 // machineFile names the machine that has this disk's marker. Peers may still
@@ -23,13 +24,12 @@ func (s *Store) checkMachine() error {
 	if s.opts.Machine == "" {
 		return nil
 	}
-	if f, err := s.dir.Open(machineFile); err == nil {
-		name, err := io.ReadAll(io.NewSectionReader(f, 0, blockSize))
-		if err := errors.Join(err, f.Close()); err != nil {
-			return err
-		}
+	switch name, err := readAt(named{s.dir, machineFile}, make([]byte, blockSize), 0); {
+	case err == nil:
 		s.markedOn = string(name)
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	case errors.Is(err, core.ErrDamaged):
+		s.markedOn = "unknown"
+	case !errors.Is(err, fs.ErrNotExist):
 		return err
 	}
 	if !s.opts.Vouched {
@@ -38,12 +38,10 @@ func (s *Store) checkMachine() error {
 	if s.markedOn != "" && s.markedOn != s.opts.Machine && s.markedOn != s.opts.Rebooted {
 		return &MovedError{s.markedOn}
 	}
-	// The same goes for a marker here that this process cannot replace.
-	if err := s.marker.set(nil); err != nil {
-		return err
-	}
+	// The same goes for a marker here that this process cannot replace. Any other stays until
+	// the word has been accepted, since a plain start may yet need it.
 	if s.marker.stuck() {
-		return errors.New("an earlier marker on this machine cannot be removed; make /dev/shm writable, or reboot")
+		return errors.New("an earlier marker on this machine cannot be replaced; make /dev/shm writable, or reboot")
 	}
 	return nil
 }

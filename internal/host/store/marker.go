@@ -24,13 +24,18 @@ func (s *Store) Marker() []byte { return s.marker.get() }
 
 // SetMarker implements core.Store.
 func (s *Store) SetMarker(b []byte) error {
-	if len(b) > maxMarkerBytes {
-		return fmt.Errorf("a marker of %d bytes is over the limit of %d", len(b), maxMarkerBytes)
-	}
 	if b != nil {
 		if err := s.noteMachine(); err != nil {
 			return err
 		}
+	}
+	return s.AmendMarker(b)
+}
+
+// AmendMarker implements core.Store.
+func (s *Store) AmendMarker(b []byte) error {
+	if len(b) > maxMarkerBytes {
+		return fmt.Errorf("a marker of %d bytes is over the limit of %d", len(b), maxMarkerBytes)
 	}
 	return s.marker.set(b)
 }

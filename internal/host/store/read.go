@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/host/store/vfs"
 )
 
 // Bounds implements core.Store.
@@ -29,7 +30,7 @@ func (s *Store) ReadTo(from, to uint64, maxBytes int) ([][]byte, error) {
 	}
 	var batches [][]byte
 	for _, p := range spans {
-		all, err := p.read()
+		all, err := p.read(s.dir)
 		if err != nil {
 			return nil, s.explain(&p.segment.dropped, err)
 		}
@@ -64,8 +65,23 @@ func (s *Store) locate(from, to uint64, maxBytes int) ([]span, error) {
 	return append([]span(nil), rest[:n]...), nil
 }
 
-func (p span) read() ([][]byte, error) {
-	buf, err := readAt(p.segment.file, make([]byte, p.to-p.from), p.from)
+// named is a file that is open only while it is read, so that a long log needs no more open files than a short one.
+type named struct {
+	dir  vfs.Dir
+	name string
+}
+
+func (n named) ReadAt(b []byte, offset int64) (int, error) {
+	f, err := n.dir.Open(n.name)
+	if err != nil {
+		return 0, err
+	}
+	defer f.Close()
+	return f.ReadAt(b, offset)
+}
+
+func (p span) read(dir vfs.Dir) ([][]byte, error) {
+	buf, err := readAt(named{dir, p.segment.name()}, make([]byte, p.to-p.from), p.from)
 	if err != nil {
 		return nil, err
 	}

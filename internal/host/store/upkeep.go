@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// A replaced checkpoint goes once nobody has read it for readerPatience, or
-	// when more than maxReplaced have piled up behind endless readers.
+	// A replaced checkpoint goes once nobody has read it for readerPatience,
+	// when more than maxReplaced have piled up behind endless readers, or when room is short.
 	readerPatience = 30 * time.Second
 	maxReplaced    = 2
 )
@@ -70,35 +70,36 @@ func (s *Store) pause(d time.Duration) {
 	}
 }
 
-// tidy gives up one thing that is no longer needed.
-func (s *Store) tidy() (more bool, err error) {
+// tidy gives up one thing that is no longer needed or, if room is short, one that the node can do without.
+func (s *Store) tidy() (more bool, err error) { return s.tidyFor(0) }
+
+func (s *Store) tidyFor(growth int64) (more bool, err error) {
+	s.tidying.Lock()
+	defer s.tidying.Unlock()
 	room, err := s.room()
-	if err != nil {
+	if err = errors.Join(err, s.failed()); err != nil {
 		return false, err
 	}
+	room -= growth
 	if g := s.dropSegment(room); g != nil {
 		return true, s.retire(g)
 	}
-	if c := s.dropCheckpoint(); c != nil {
-		return true, c.file.Close()
+	if s.dropCheckpoint(maxReplaced) {
+		return true, nil
 	}
 	if e, ok := s.takeTrash(room); ok {
-		return true, s.shrink(e)
+		return true, s.shrink(e, room < 0)
 	}
-	return false, nil
-}
-
-// room is how much may be kept that the node could do without: no more than the
-// disk has free, beyond the next two segments. So as other files grow, that gives way.
-func (s *Store) room() (int64, error) {
-	free, err := s.dir.Free()
-	return free - 2*s.opts.SegmentBytes, err
+	return room < 0 && (s.dropAside() || s.dropCheckpoint(0)), nil
 }
 
 // dropSegment takes the oldest segment out of the log, if its time has come.
 func (s *Store) dropSegment(room int64) *segment {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if len(s.segments) == 0 {
+		return nil
+	}
 	g, needed := s.segments[0], s.current()
 	if i := s.find(s.checkpoint.number + 1); i < len(s.spans) {
 		needed = s.spans[i].segment
@@ -124,7 +125,7 @@ func (s *Store) dropSegment(room int64) *segment {
 // retire syncs each rename, so that a crash leaves no hole in the log.
 func (s *Store) retire(g *segment) error {
 	name, size := fileName(scratchPrefix, g.salt), max(g.size, g.end)
-	if err := errors.Join(g.file.Close(), s.rename(g.name(), name)); err != nil {
+	if err := s.rename(g.name(), name); err != nil {
 		return err
 	}
 	s.mu.Lock()
@@ -133,16 +134,17 @@ func (s *Store) retire(g *segment) error {
 	return nil
 }
 
-func (s *Store) dropCheckpoint() *checkpoint {
+// dropCheckpoint drops a replaced checkpoint that nobody reads, or the oldest if there are more than keep.
+func (s *Store) dropCheckpoint(keep int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	replaced := len(s.checkpoints) - 1
 	for i := range replaced {
-		if c := s.checkpoints[i]; s.now() >= c.keepUntil || replaced > maxReplaced && i == 0 {
+		if c := s.checkpoints[i]; s.now() >= c.keepUntil || replaced > keep && i == 0 {
 			s.checkpoints, c.dropped = slices.Delete(s.checkpoints, i, i+1), true
 			s.leaveCheckpoint(c.entry())
-			return c
+			return true
 		}
 	}
-	return nil
+	return false
 }

@@ -25,7 +25,7 @@ import (
 // A fence passes for a checkpoint of storage version 0. A store of any version
 // refuses a directory with such a file, and changes nothing in it.
 const (
-	fenceName  = "checkpoint-fenced-for-upgrade"
+	fenceName  = store.FenceName
 	fenceMagic = "lockldgr\x00\x00\x00\x00"
 )
 

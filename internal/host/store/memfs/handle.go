@@ -96,6 +96,18 @@ func (h *dir) List() (files []vfs.Entry, err error) {
 	return files, err
 }
 
+func (h *dir) ListSubdirs(prefix string) (files []vfs.Entry) {
+	_ = h.look(func(d *Disk) error { // a dead handle finds none
+		for _, name := range slices.Sorted(maps.Keys(d.names)) {
+			if strings.Contains(name, "/") && strings.HasPrefix(name, prefix) {
+				files = append(files, vfs.Entry{Name: name, Size: int64(len(d.names[name].cached))})
+			}
+		}
+		return nil
+	})
+	return files
+}
+
 // MakeSubdir only draws a name: a file in a subdirectory is one with a slash in its own.
 func (h *dir) MakeSubdir(prefix string) (name string, err error) {
 	err = h.step(func(d *Disk) error {

@@ -6,8 +6,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/lockledger/lockledger/internal/base/durable"
+	"github.com/lockledger/lockledger/internal/core"
 	"golang.org/x/sys/unix"
 )
 
@@ -46,9 +49,22 @@ func (d osDir) path(name string) string { return filepath.Join(d.Name(), name) }
 func (d osDir) open(name string, flag int) (File, error) {
 	f, err := os.OpenFile(d.path(name), os.O_RDWR|flag, 0o600)
 	if err != nil {
-		return nil, err
+		return nil, asDamage(err)
 	}
 	return osFile{f}, nil
+}
+
+func (f osFile) ReadAt(b []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(b, offset)
+	return n, asDamage(err)
+}
+
+// asDamage marks the errors by which a disk or a file system says that it has lost a file's bytes.
+func asDamage(err error) error {
+	if errno, ok := errors.AsType[unix.Errno](err); ok && slices.Contains(unreadable, errno) {
+		return fmt.Errorf("%w: %w", core.ErrDamaged, err)
+	}
+	return err
 }
 
 func (d osDir) Create(name string) (File, error) { return d.open(name, os.O_CREATE|os.O_EXCL) }
@@ -61,8 +77,21 @@ func (d osDir) MakeSubdir(prefix string) (string, error) {
 	return filepath.Base(path), err
 }
 
-func (d osDir) List() ([]Entry, error) {
-	all, err := os.ReadDir(d.Name())
+func (d osDir) List() ([]Entry, error) { return d.list("") }
+
+func (d osDir) ListSubdirs(prefix string) (files []Entry) {
+	all, _ := os.ReadDir(d.Name())
+	for _, e := range all {
+		if e.IsDir() && strings.HasPrefix(e.Name(), prefix) {
+			inside, _ := d.list(e.Name())
+			files = append(files, inside...)
+		}
+	}
+	return files
+}
+
+func (d osDir) list(subdir string) ([]Entry, error) {
+	all, err := os.ReadDir(d.path(subdir))
 	if err != nil {
 		return nil, err
 	}
@@ -70,10 +99,12 @@ func (d osDir) List() ([]Entry, error) {
 	for _, e := range all {
 		switch info, err := e.Info(); {
 		case errors.Is(err, fs.ErrNotExist): // removed meanwhile
+		case errors.Is(asDamage(err), core.ErrDamaged): // as whoever needs it will find
+			files = append(files, Entry{Name: filepath.Join(subdir, e.Name())})
 		case err != nil:
 			return nil, err
 		case info.Mode().IsRegular():
-			files = append(files, Entry{e.Name(), info.Size(), info.ModTime()})
+			files = append(files, Entry{filepath.Join(subdir, e.Name()), info.Size(), info.ModTime()})
 		}
 	}
 	return files, nil
@@ -84,5 +115,5 @@ func (d osDir) Free() (int64, error) {
 	if err := unix.Statfs(d.Name(), &st); err != nil {
 		return 0, &fs.PathError{Op: "statfs", Path: d.Name(), Err: err}
 	}
-	return int64(st.Bavail * uint64(st.Bsize)), nil
+	return available(&st), nil
 }

@@ -15,6 +15,8 @@ type Dir interface {
 	Open(name string) (File, error)
 	// List returns the regular files, sorted by name.
 	List() ([]Entry, error)
+	// ListSubdirs returns, as SUBDIRECTORY/NAME, the files that it can find in the subdirectories whose names start with prefix.
+	ListSubdirs(prefix string) []Entry
 	// MakeSubdir makes a subdirectory whose name starts with prefix, and returns the name.
 	MakeSubdir(prefix string) (string, error)
 	// Rename is atomic. The new name may be SUBDIRECTORY/NAME.
@@ -36,6 +38,7 @@ type Entry struct {
 
 // File is an open file. A change is durable only after Sync; until then a crash
 // keeps any subset of the changed sectors, each either old or new.
+// Opening or reading what the disk has lost gives core.ErrDamaged.
 type File interface {
 	io.ReaderAt
 	io.WriterAt

@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -57,4 +58,66 @@ func TestWitnessThatStopsDuringAnUndoReturns(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A is away while B restarts. Then f+1 are down, and A returns.
+func TestRestartedPeerStillConfirmsAWitnessThatWasAway(t *testing.T) {
+	s := newStage(t)
+	s.a.Kill()
+	for range 2 {
+		s.b.Restart() // and again before it has resumed
+		s.Run(50 * time.Millisecond)
+		s.resume(s.b, s.c)
+	}
+	s.c.Kill()
+	s.a.Start()
+	s.gossip(s.a, s.b)
+	s.never(!good(s.a), "A does not resume")
+	s.end()
+}
+
+// Both have run elsewhere, and come back to machines whose markers confirm each other.
+func TestStaleMarkersDoNotConfirmEachOther(t *testing.T) {
+	s := newStage(t)
+	var back []func()
+	for _, n := range []*sim.Node{s.a, s.b} {
+		n.Kill()
+		disk, marker := n.Backup(), slices.Clone(n.Markers[0])
+		n.Reboot()
+		back = append(back, func() { n.Restore(disk); n.Markers[0] = marker; n.Start() })
+	}
+	s.gossip(s.all...)
+	s.changeView(2, s.all...)
+	s.certify(s.open("o2", 2, s.all...), s.all...)
+	for _, goBack := range back {
+		goBack()
+	}
+	s.gossip(s.a, s.b)
+	s.never(good(s.a) || good(s.b), "a disk that lacks epoch 2 resumed")
+}
+
+// B hears of A's move only while it resumes, and is killed before it has.
+func TestMarkerForgetsARunThatWasReplacedWhileItsOwnerResumed(t *testing.T) {
+	s := newStage(t)
+	s.b.Restart()
+	back := move(s)
+	s.gossip(s.a, s.b)
+	s.need(!good(s.b), "B has not resumed")
+	s.a.Kill()
+	s.resume(s.b, s.c)
+	back()
+	s.gossip(s.a, s.b)
+	s.never(good(s.a), "B confirmed a run that it knew to be replaced")
+	s.end()
+}
+
+func TestVouchedStartThatEndsEarlyLeavesTheMarker(t *testing.T) {
+	s := newStage(t)
+	s.c.Kill()
+	s.a.Kill()
+	s.a.Machine = "here"
+	s.a.Vouch()
+	s.Run(50 * time.Millisecond)
+	s.resume(s.a, s.b)
+	s.end()
 }
