@@ -120,6 +120,43 @@ func TestOnlyTheLeaderMayDeliverWithoutEnd(t *testing.T) {
 	}
 }
 
+// pestering is an Env that counts what a leader's bad deliveries lead to.
+type pestering struct {
+	dial
+	checked, hangups int
+}
+
+func (p *pestering) Hangup(core.Peer) { p.hangups++ }
+
+// Log is asked for once for each delivery that is refused.
+func (p *pestering) Log() *slog.Logger {
+	p.checked++
+	return p.dial.Log()
+}
+
+func TestALeaderWhoseDeliveriesKeepFailingIsHungUpOnAndTriedAgain(t *testing.T) {
+	l := lt.New(t, cluster.Generate(1, 3, 2, 1))
+	s, env := waiting(l.Fixture), &pestering{dial: dial{now: time.Second}}
+	s.env = env
+	good := l.Stamp(*s.frames[0].Frame).Deliver(1, 0)
+	bad := *good
+	bad.Header.Index++
+	for range 1000 {
+		s.Receive(core.Coordinator(0), &bad)
+		s.Step()
+	}
+	// The first redial is at once.
+	if env.checked > 2*maxStrays/leastStray || env.hangups == 0 {
+		t.Fatalf("it has checked %d bad deliveries, and hung up %d times", env.checked, env.hangups)
+	}
+	env.now += redialAfter << 3
+	s.Step()
+	s.Receive(core.Coordinator(0), &wire.Lead{Epoch: 1, Known: true})
+	if s.Receive(core.Coordinator(0), good); s.stamp.Seq == 0 || !s.link.linked {
+		t.Error("after the pause, a good delivery is not taken")
+	}
+}
+
 func TestCallsThatEndInAnOutageTakeNoMemory(t *testing.T) {
 	s := New(void{}, Config{Member: cluster.Generate(1, 3, 1, 1).Client(cluster.Worker, 0), ID: 1, Lease: 5 * time.Second})
 	kept := &Request{Op: OpOf(lt.Acquire(0, lock.Shared, "a")), Watcher: deaf{}}

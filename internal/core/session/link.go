@@ -20,6 +20,7 @@ const (
 	redialAfter = 100 * time.Millisecond
 	// Coordinators that the session does not follow may have this many bytes of
 	// deliveries checked, and one more delivery, between two changes of leader.
+	// The leader may have as many refused between two diallings.
 	maxStrays  = 1 << 20
 	leastStray = 16 << 10 // what a certificate's check is worth
 )
@@ -40,6 +41,7 @@ type link struct {
 	redialAt time.Duration
 	redials  int
 	strays   int // see maxStrays
+	spoilt   int // likewise, of the leader's
 
 	asked   bool // the witnesses, for a batch to cite
 	index   uint64
@@ -121,20 +123,24 @@ func (s *Session) receiveLead(from core.Peer, m *wire.Lead) {
 	}
 }
 
-// pestered hangs up on a coordinator that does not lead and keeps delivering.
-// Checking all that it sent would delay the leader's answers.
+// pestered hangs up on a coordinator that does not lead and keeps delivering, and on a leader
+// whose deliveries keep failing. Checking all that it sent would delay the true answers.
 func (s *Session) pestered(from core.Peer, d *wire.Delivery) bool {
 	l := &s.link
-	if from.Role != cluster.Coordinator || from.N == l.leader {
+	switch {
+	case from.Role != cluster.Coordinator, from.N == l.leader && l.spoilt < maxStrays:
+		return false
+	case from.N == l.leader:
+		l.linked = false
+	case l.strays < maxStrays:
+		l.strays += costOf(d)
 		return false
 	}
-	if l.strays >= maxStrays {
-		s.env.Hangup(from)
-		return true
-	}
-	l.strays += max(wire.Size(d), leastStray)
-	return false
+	s.env.Hangup(from)
+	return true
 }
+
+func costOf(d *wire.Delivery) int { return max(wire.Size(d), leastStray) }
 
 // follow turns to a new epoch's leader. A session with no use for it yet dials it later.
 func (s *Session) follow(leader int, epoch wire.Epoch) {
@@ -143,7 +149,7 @@ func (s *Session) follow(leader int, epoch wire.Epoch) {
 		s.greetStandbys(leader)
 	}
 	l.leader, l.epoch, l.linked, l.bypassed, l.redials, l.strays = leader, epoch, false, 0, 0, 0
-	if l.redialAt, l.greeted = 0, false; s.busy() || s.awaitsLeader() {
+	if l.redialAt, l.greeted, l.spoilt = 0, false, 0; s.busy() || s.awaitsLeader() {
 		s.rejoin()
 		s.showReceipt()
 	}
@@ -212,6 +218,7 @@ func (s *Session) stepLink() time.Duration {
 	}
 	l.redialAt, l.redials = s.now+redialAfter<<min(l.redials, 3), l.redials+1
 	if !l.linked && l.epoch != 0 {
+		l.spoilt = 0
 		s.env.Send(core.Coordinator(l.leader), s.hello())
 	}
 	for _, w := range s.relays.witnesses {
@@ -243,6 +250,9 @@ func (s *Session) giveUp() {
 // refuse acts on nothing in a delivery, and asks the witnesses for the truth.
 func (s *Session) refuse(from core.Peer, d *wire.Delivery, err error) {
 	s.caught(from, d, err)
+	if from == core.Coordinator(s.link.leader) {
+		s.link.spoilt += costOf(d)
+	}
 	// Later relays are left to their timer, which also counts towards giving up.
 	if s.relays.overdue == 0 && s.now-s.relays.overdueAt >= overdueAfter {
 		s.relayOverdue()
