@@ -310,3 +310,45 @@ func TestWaitingApplysAreRefusedBeforeTheirSessionOverflows(t *testing.T) {
 		t.Error("the session is dropped")
 	}
 }
+
+// Pins whose home is down keep their reservations until it returns.
+func TestReservationsForAFailedHomeHoldUpOnlyItsTransfers(t *testing.T) {
+	for allowance, most := range map[uint64]int{smallNode: 5, 1 << 40: 65} {
+		c := newCrowd(t, 2)
+		c.Allow(1, allowance)
+		client, names, op := c.client(), namesIn(c.Log, "", 80), uint64(0)
+		reserve := func(home uint16) bool {
+			op++
+			pin := lt.Acquire(op, lock.Exclusive, names[op])
+			pin.Verb, pin.Across = wire.Pin, &wire.Across{Home: wire.Ref{Shard: home}}
+			c.answer(client, pin)
+			asked := &wire.Across{Pin: wire.Ref{Shard: 2, Session: client.ID, Op: op}, Bytes: wire.MaxRequest}
+			return c.answer(client, wire.Op{Verb: wire.Reserve, Number: 1 << 40, Across: asked}) == wire.Done
+		}
+		var reserved [2]int
+		for home := range uint16(2) {
+			for reserve(home) {
+				reserved[home]++
+			}
+		}
+		if reserved[1] == 0 || reserved[0]+reserved[1] > most {
+			t.Fatalf("by home, %v MiB are reserved", reserved)
+		}
+		loaded, err := load(c.File, 2, save(t, c.Ledger))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if c.Ledger = loaded; reserve(0) {
+			t.Error("a checkpoint has lost the reservations")
+		}
+		before := *client
+		c.answer(client, lt.Release(1))
+		c.Undo()
+		if *client = before; reserve(0) {
+			t.Error("a release that was undone has made room")
+		}
+		if c.answer(client, lt.Release(1)); reserve(1) || !reserve(0) {
+			t.Error("a pin's end has not made room for its own home alone")
+		}
+	}
+}

@@ -23,8 +23,9 @@ func (it *item) codeCrossing(c *codec.Coder, req *request) {
 	if c.Require(req.hasHome() || !req.isOrphan(), "an orphan without a home"); c.Reading() && req.isOrphan() {
 		req.session.orphans++
 	}
-	if c.Reading() {
+	if c.Require(req.hasHome() || req.reserved() == 0, "a reservation without a home"); c.Reading() && c.Err() == nil && req.hasHome() {
 		req.session.reserved += req.reserved()
+		it.l.reserveForHome(req, req.reserved())
 	}
 }
 
