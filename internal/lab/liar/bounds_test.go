@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
@@ -156,6 +157,29 @@ func TestKeyWithTooManySessionsIsToldSoAndNobodyIsBlamed(t *testing.T) {
 	w.Suspend(wire.ForgetAfter + 2*time.Minute)
 	w.Run(time.Second)
 	w.need("a grant once a session is forgotten", third.Acquire(sim.Shared("a")).AwaitGrant(5*time.Second))
+}
+
+func TestAKeysDeadSessionsDoNotShutItOut(t *testing.T) {
+	const lease = 30 * time.Second
+	for name, limits := range map[string]cluster.Limits{"sessions": {Sessions: 4, Tickets: 1 << 20}, "tickets": {Sessions: 100, Tickets: 40}} {
+		w := newWorld(t, sim.Config{})
+		limits.Bytes, limits.Unread, limits.Silence = 1<<20, 1<<20, 3*time.Second
+		w.File.Limits = func(uint16, uint64) cluster.Limits { return limits }
+		c := w.client(lease)
+		for range 4 {
+			w.need("a grant", c.Acquire(claims(sim.Shared, 0, 10)...).AwaitGrant(time.Second))
+			c.Kill()
+			c = c.Another()
+		}
+		w.Run(10 * time.Second)
+		call := c.Acquire(sim.Shared("free"))
+		knownbug.Shows(t, "dead-sessions-lock-out-key", !call.AwaitGrant(10*time.Second), "dead workers' "+name+" keep their successor from a free record")
+		if name == "tickets" {
+			w.need("a grant once their leases have ended", call.AwaitGrant(lease))
+		} else if !errors.Is(call.Err, session.ErrDenied) {
+			t.Errorf("the successor gets %v", call.Err)
+		}
+	}
 }
 
 // A dropped session makes its next request overdue, and thousands of those at once are a storm.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/liar"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
@@ -23,7 +24,7 @@ func (y way) String() string {
 }
 
 // forkBy plays fork-at-failover up to its lie, and lets each history out by one way. It returns when all of that is on its way.
-func (w *world) forkBy(c *liar.Cheat, ways [2]way) (leader *sim.Node) {
+func (w *world) forkBy(c *liar.Cheat, ways [2]way, beforeLate func()) (leader *sim.Node) {
 	leader = w.Leader(0)
 	var sent, late []*sim.Packet
 	w.Drop(sim.From(leader), func(p *sim.Packet) bool {
@@ -72,6 +73,7 @@ func (w *world) forkBy(c *liar.Cheat, ways [2]way) (leader *sim.Node) {
 	w.need("both histories", out[0] && out[1])
 	if len(late) > 0 {
 		w.need("the next leader's work", w.serves())
+		beforeLate()
 	}
 	for _, p := range late {
 		w.Deliver(p)
@@ -107,11 +109,46 @@ func TestAForkIsProvedByWhateverWayItsHistoriesArrive(t *testing.T) {
 						}
 						return w.Now() < showed[p.From]+400*ms
 					})
-					leader := w.forkBy(c, [2]way{first, second})
+					leader := w.forkBy(c, [2]way{first, second}, func() {})
 					w.need("the proof", w.within(2*time.Second, func() bool { return w.charged(w.Witnesses[1], leader, evidence.Forked) != nil }))
 					w.clears(leader)
 				})
 			}
 		}
+	}
+}
+
+// Neither history is in any log here, so the witnesses have the first only in memory.
+func TestAForkIsProvedWhateverComesBetweenItsHistories(t *testing.T) {
+	t.Parallel()
+	c, _ := liar.Find("fork-at-failover")
+	for name, between := range map[string]func(*world){
+		"a pause": func(w *world) { w.Run(3 * time.Second) },
+		"restarts": func(w *world) {
+			w.Run(2 * time.Second)
+			for _, n := range w.Witnesses {
+				n.Restart()
+				w.need("its return", w.Settle(5*time.Second))
+			}
+		},
+		"many batches": func(w *world) {
+			end := w.Certified(0).Index + 2*wire.MaxUnsettled
+			w.need("the batches", w.Until(time.Minute, func() bool { return w.Certified(0).Index > end }))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := worldFor(t, c, sim.Config{})
+			w.prepare(c.Needs)
+			w.contend(10 * ms)
+			w.Run(30 * ms)
+			leader := w.forkBy(c, [2]way{{toWorkers: true}, {toWorkers: true, late: true}}, func() { between(w) })
+			proved := w.within(2*time.Second, func() bool { return w.charged(w.Witnesses[1], leader, evidence.Forked) != nil })
+			if name == "restarts" {
+				knownbug.Shows(t, "fork-goes-unproved", !proved, "a fork leaves no proof if the witnesses restart between its halves")
+			} else {
+				w.need("the proof", proved)
+			}
+		})
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/core/replica"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
@@ -150,17 +151,23 @@ func (o *opener) Step() time.Duration {
 	return o.Now() + ms
 }
 
+// startOpener makes the first coordinator one.
+func startOpener(w *sim.World, padding []wire.Notice) *opener {
+	o := &opener{member: w.Coordinators[0].Member, book: ledger.New(w.File, 0), padding: padding, boot: 1}
+	w.Coordinators[0].Load = func(replica.Config) (func(core.Env) core.Core, error) {
+		return func(env core.Env) core.Core { o.Env = env; return o }, nil
+	}
+	w.Coordinators[0].Restart()
+	return o
+}
+
 // New-view batches are exempt from the limit on unsettled batches, and no checkpoint can pass them.
 func TestPaddedNewViewsStayOutOfTheLog(t *testing.T) {
 	t.Parallel()
 	w := sim.New(sim.Config{Coordinators: 1, CheckpointAfter: 1 << 20})
 	notice := wire.Notice{Silent: make([]wire.Silent, 1000)}
 	notice.Signature = w.Witnesses[0].Member.Key.Sign(notice.Digest(w.File.ID))
-	o := &opener{member: w.Coordinators[0].Member, book: ledger.New(w.File, 0), padding: slices.Repeat([]wire.Notice{notice}, 16), boot: 1}
-	w.Coordinators[0].Load = func(replica.Config) (func(core.Env) core.Core, error) {
-		return func(env core.Env) core.Core { o.Env = env; return o }, nil
-	}
-	w.Coordinators[0].Restart()
+	o := startOpener(w, slices.Repeat([]wire.Notice{notice}, 16))
 	w.Run(10 * time.Second)
 	witness, size := w.Witnesses[0].Witness(0), 0
 	batches, err := witness.Store.Read(wire.MaxUnsettled+1, 1<<30)
@@ -172,5 +179,23 @@ func TestPaddedNewViewsStayOutOfTheLog(t *testing.T) {
 	}
 	if cheats := witness.Status().Cheats; size > 0 || len(cheats) != 1 {
 		t.Errorf("after %d padded new-view batches the log has %d bytes past the limit, and the cheats are %v", o.newViews, size, cheats)
+	}
+}
+
+func TestEmptyNewViewsComeToAnEnd(t *testing.T) {
+	t.Parallel()
+	w := sim.New(sim.Config{Coordinators: 2})
+	w.Coordinators[1].Kill()
+	startOpener(w, nil)
+	unsettled := func(after time.Duration) uint64 {
+		w.Run(after)
+		l := w.Idle(w.Witnesses[0].Witness(0).Replica)
+		return l.Tip().Index - l.Settled().Index
+	}
+	early, late := unsettled(30*time.Second), unsettled(30*time.Second)
+	knownbug.Shows(t, "endless-openings", early > wire.MaxUnsettled && late > early, "a lone coordinator keeps adding batches that no checkpoint can pass")
+	w.Coordinators[1].Start()
+	if n := unsettled(10 * time.Second); n > 10 || w.Err() != nil {
+		t.Errorf("%d batches are unsettled beside an honest coordinator: %v", n, w.Err())
 	}
 }

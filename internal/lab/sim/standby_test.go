@@ -1,0 +1,42 @@
+package sim_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
+	"github.com/lockledger/lockledger/internal/lab/sim"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+)
+
+// The links are as thin for this shard as 77 MB a second are for one of a gigabyte.
+func TestAHolderOutlastsAFailoverWithNoStandby(t *testing.T) {
+	for _, standby := range []bool{true, false} {
+		t.Run(fmt.Sprint("standby ", standby), func(t *testing.T) {
+			l := startLarge(t)
+			holder := hold(t, l.AddClient(cluster.Worker, 5*time.Second), l.names[:1])
+			waiter := l.client.Acquire(sim.Exclusive(l.names[0]))
+			l.Run(time.Second)
+			for _, n := range l.Coordinators {
+				n.Bandwidth = 900_000
+			}
+			began, epoch := l.Now(), l.Certified(0).Epoch
+			if l.order[0].Kill(); !standby {
+				l.order[1].Kill()
+			}
+			if !l.Until(20*time.Second, func() bool { return l.Certified(0).Epoch > epoch }) {
+				t.Fatal("no coordinator takes over")
+			}
+			took := (l.Now() - began).Round(time.Millisecond)
+			if l.Run(time.Second); !standby {
+				knownbug.Shows(t, "no-standby-loses-locks", holder.Lost, fmt.Sprint("a live holder loses its lock in a failover of ", took))
+			} else if !holder.Valid() {
+				t.Errorf("the lock is lost in a failover of %v", took)
+			}
+			if holder.Release(); !waiter.AwaitGrant(5 * time.Second) {
+				t.Errorf("the waiter ends with %v", waiter.Err)
+			}
+		})
+	}
+}
