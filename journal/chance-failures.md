@@ -128,6 +128,8 @@ go unproved if its halves arrive very far apart, or the witnesses restart or los
 
 ### A lie that is sent is not always told
 
+This was [taken back](eased-tests.md): a cheat is played once.
+
 A batch that comes after its epoch is void, and no witness can replay it on a ledger that has moved on. And a liar that dies may take its last messages with it.
 The drill took the liar's word that it had lied. Telling every unproved lie again would have hidden the hole above, so the liar now sends each witness a question behind its lie.
 The lie is told once f+1 answer in its epoch with no other complaint, or in any epoch for a fork, and only then does the liar stage its crash. Without evidence, a told lie fails the drill,

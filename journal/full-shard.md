@@ -73,4 +73,4 @@ The first run after the change still killed every witness, at 236 MiB, and the n
 for a ballast that had since gone, so the nodes believed in 616 MiB and were killed at 400. A node can only go by the limit that it is given.
 The runs since then came within 30 MiB of the watchdog with the collector held to nine tenths, so a node now sets that limit itself from its control group.
 `TestWritersWithoutEndKeepWitnessesWithinTheirMemory` repeats the first row's first round on Linux, by the kernel's own high-water mark, and again after a restart.
-In 20 runs, also on two overloaded cores, the highest peak was 377 MiB of 400. Go's limit is soft, so it runs only with `LOCKLEDGER_TEST_MEMORY=1`.
+In 20 runs, also on two overloaded cores, the highest peak was 377 MiB of 400. Go's limit is soft, so for a while it ran only on request. It [runs always again](eased-tests.md).

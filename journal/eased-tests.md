@@ -1,0 +1,77 @@
+# Tests that had been eased
+
+An independent reading of the history listed the fault tests that were loosened after they failed. Each was put back. Where it then failed,
+it stays strict and is marked as expected to fail, through `internal/lab/knownbug`. **No bug of the product was fixed in this work.**
+
+Counts are checked on real processes, and times in the simulator, except for the 2 seconds in which evidence is due.
+
+## What was restored
+
+| eased in | restored | what then failed, and why |
+|---|---|---|
+| b8d2ccb | Evidence after 2 s fails `drill lies`, and with it `TestDrillLies`, the tutorial's test and the second verifier's. | Nothing. |
+| f4aed47, 2a59f38 | A cheat is played once. A liar that stages a crash dies after 10 ms, whatever has got out. | Nothing on real processes. In the simulator, `expire-holder` and `hold-writes` leave no evidence if they arrive after the witnesses have given up on the leader, at about 600 ms: `late-lie-unproved`. Only a replay shows those two. `reads-jump-write`, `few-signers` and the fork are proved at any delay. |
+| cc8bc74, ae960f3 | A lost lock or a failed call fails a scenario that keeps its quorum, however long the gap. | Nothing. |
+| cc8bc74, c9df7b3, e299724 | Any evidence against the leader fails `overload`. The manual promises 70% and 2 s again, and a new test checks both in the simulator. | `overload-collapse`: see below. |
+| 6284b4f, 6a21a3f | **In part.** Half of the stampede's jobs are on the shared records again, with a deadline of a minute. The other half keep 10 s, on records of their own. | Nothing. |
+| a95d70f | After a warning, `slow-witness` has a target of 250 ms and the witness's own pause, in place of none. The simulator needs the slow witness too. | `lagging-witness-stops-shard`. With jobs of up to 2 s, grants stop for over 4 s and the holder loses its lock. With 300 ms, the gap passes 550 ms in some seeds. That fits a round that waits for two jobs in turn. |
+| 8a1fc1e | The test of peak memory always runs. | Nothing. |
+| d839a2c | The heirs of a mass expiry have the default lease. The holder in another process stays, as a further check. | Nothing. |
+| 3815fc9 | **In the simulator only.** The real `stampede` still needs 8 cores. | `relay-storm`: see below. |
+| c83f5ab, b20135f | The audit must count every call that took its caller three times the reply time. | Nothing. |
+| 358712f, 1ccfb4c | Lost offers, and a witness that cannot reach the leader, must leave no delay record. | Both do: `honest-delay-records`. To that witness the leader looks like a censor. |
+| 1ccfb4c | A cheat that stamps writes late must cost the lead. | None does: `late-writes-keep-the-lead`. Witnesses give up only on a write that has waited a second. |
+| 1ccfb4c | A checkpoint's short stall is up to 800 ms. | Nothing. |
+| 9d21c5b | The count of live snapshots is exact. | Nothing with its own seed, but 2 of 8 others had one fewer. The test assumed that all witnesses learn of two deaths in one order, so it stages that order. It then passed with 16 seeds. |
+| 95fadd4 | One restatement must free every orphan whose home is up. | It takes four: `orphans-restated-in-steps`. Restating whole windows fed on itself, so going back is no cure. |
+| d839a2c, 358712f, 424c0cb, eaff033, 718e2d3 | The manual's five exceptions are known issues, each with a test. | All five show: `late-lie-unproved`, `rare-overtaking-unrecorded`, `silent-witness-exposes-writes`, `large-frames-unprotected` and `growing-round-trip-stalls`. |
+
+`rare-overtaking-unrecorded` needs no trick: one write that is held for 200 ms, with a read put ahead of it, leaves no record in an otherwise idle shard.
+
+## What was not put back as it was
+
+- **The crowds' records.** A doomed job keeps its place at a shared record while it waits for holds of 7 s, so fair queueing alone can fail a call of 10 s, or of 250 ms.
+  [overload.md](overload.md#what-a-time-series-showed) measured that with no overload at all. So the surge's counted jobs stay on their own records.
+- **250 ms when a slow witness is needed.** The scenario stops that witness for 300 ms at a time, and no quorum exists without it.
+- **Goodput and recovery on real processes** are rates and times. The drill exits 3 for them, and the test reports a low goodput as the known bug.
+
+## Overload in the simulator
+
+Computing takes no simulated time, so links of limited bandwidth set the capacity. That is another bottleneck than the real scenario's cores.
+
+| case | result |
+|---|---|
+| 16 clients, 500 kB/s, three times 6,140 jobs a second | 0% succeeds, and nothing in the 3 s after. All 16 holders lose their locks, and the witnesses hold 69 pieces of evidence. A light load just before is served in full. |
+| the same at 2 MB/s and 33,450 a second, tried once | 0% in the worst 2 s, and normal at once. No lock is lost, and there are 9 pieces. |
+| 200 clients write every 400 ms, and the leader is killed; links a quarter full | no failed call or lost lock, and full pace after 4 s |
+| the same, 45% full, tried once | no lost lock, but a third of the jobs in the next 6 s, in 70% more bytes of batches |
+| the same, three quarters full | Next to no job ends, and all 200 holders lose their locks. |
+
+These are the first cases of either bug that repeat exactly. A fix should start from them.
+
+## Marks that must not depend on the seed
+
+Any change to the cores shifts the simulator's random stream, so a mark that holds for one seed only would fail somebody's sound change. Each new mark was run with 8 or 16 seeds, and three failed that:
+
+- A lie that is 600 ms late comes just before the epoch's end or just after. This one had landed, and failed for others until it was mended. The test looks whether a witness has given up.
+- The gap with a witness that is 300 ms slow lies on both sides of 550 ms. It has a hard limit of 850, and reports the bug above 550.
+- A round trip that was long from the start made a poor control for one that grows: its longest job took 1.0 to 2.2 s. The limit is a second, three times a job's two rounds.
+
+## Runs on the real clock
+
+The machine had 32 cores and a load average of 20 to 200 from other work.
+
+| test | passed |
+|---|---|
+| `TestDrillLies`, under the race detector; `TestTutorialRuns`; the second verifier's live tests | 20 of 20 each |
+| the eleven other scenarios that keep their quorum, and `slow-witness` again with its new target | 20 of 20 each |
+| `stampede` | 20 of 20 |
+| `overload` | **19 of 20** |
+| both tests of mass expiry, the audit's and that of peak memory, under the race detector | 20 of 20 each |
+
+No run of `overload` reached 70% of the capacity, five were not normal within 2 s, and none had evidence against the leader.
+The one that failed lost a lock, with no gap over 297 ms and no failover, so the eased rule would have failed it too. Its load generator could offer
+only 1.4 times the capacity. That points to a starved client, but the logs do not say, and **the cause is not confirmed**. No run had an idle machine.
+
+Two failures have no known cause, and were not looked for: one of `TestSlowLiveSnapshotKeepsItsEpochAndItsWaiters`, and one of `TestMistakesInTheStepsAreRefused`.
+A liar that is kept from running for its last 10 ms can still die with its fork unsent, which fails the drill. That was seen [only under a tracer or heavy overload](chance-failures.md#a-second-hunt).
