@@ -39,10 +39,16 @@ func TestDamagedDiskComesBackEmptyOrWhole(t *testing.T) {
 
 	cuts := 0
 	// A cut keeps a random share of what was not synced, so each is tried several times.
-	for _, file := range slices.Repeat(files, 10) {
+	for i, file := range slices.Repeat(files, 20) {
 		for step, cut := 1, true; cut; step++ {
 			n.Restore(sound)
 			n.Disk(0).Flip(file.Name, 8*20) // in the header
+			// On a disk of the previous release, only the order of the moves keeps an older log from passing.
+			if i >= 10*len(files) && file.Name != "end" {
+				if err := n.Disk(0).Mount().Remove("end"); err != nil || n.Disk(0).Mount().Sync() != nil {
+					t.Fatal("cannot stage: the file end stays:", err)
+				}
+			}
 			n.AsideFailsAt = step
 			if n.Start(); errors.Is(n.Failure, memfs.ErrDown) {
 				cuts++
