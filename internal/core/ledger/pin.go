@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"maps"
+
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -110,17 +112,25 @@ func (l *Ledger) remember(s *session, op uint64, at int64, legs wire.Legs) {
 	l.onUndo(func() { s.keep(op, was) })
 }
 
+// A session's map of commits is made anew once it has held more than this many, and has shrunk by this factor.
+const smallMap = 32
+
 func (s *session) keep(op uint64, m remembered) {
 	s.quota.owe(s.remembered[op], -1)
 	s.quota.owe(m, 1)
 	switch {
 	case m.legs == nil:
 		delete(s.remembered, op)
+		// A Go map keeps the room of its fullest moment, which nobody is charged for.
+		if s.fullest > smallMap && len(s.remembered) < s.fullest/smallMap {
+			s.remembered, s.fullest = maps.Collect(maps.All(s.remembered)), 0
+		}
 	case s.remembered == nil:
 		s.remembered = map[uint64]remembered{op: m}
 	default:
 		s.remembered[op] = m
 	}
+	s.fullest = max(s.fullest, len(s.remembered))
 }
 
 // abandon leaves a pin to the witnesses, who fetch its outcome from the home.

@@ -91,6 +91,47 @@ func TestAnIdleSessionKeepsNothingOfItsPast(t *testing.T) {
 	}
 }
 
+// One commit stays, since a session that is at work always has some.
+func TestForgottenCommitsGiveTheirMemoryBack(t *testing.T) {
+	const commits, sessions = 10_000, 4
+	s, short := newShards(t), wire.ShortID(0)
+	l := s.logs[0]
+	heapAfter := func(n int) int64 {
+		for range n {
+			short++
+			p := s.party(0, short)
+			p.Acked = 1 << 62
+			var decides, forgets []wire.Op
+			for range commits {
+				decides = append(decides, p.acquire(), p.decide("v", wire.Ref{Shard: 1, Session: madeUp(9), Op: p.op}))
+				forgets = append(forgets, wire.Op{Verb: wire.Forget, Number: p.op})
+			}
+			for ops := range slices.Chunk(decides, 1000) {
+				l.Stamp(p.Frame(ops...))
+			}
+			_, most := l.Ledger.Unfinished()
+			l.Stamp(p.Frame(forgets[1:]...))
+			l.Undo()
+			if _, again := l.Ledger.Unfinished(); most < commits || again != most {
+				t.Fatalf("%d commits are remembered, and %d after an undo", most, again)
+			}
+			l.Stamp(p.Last)
+		}
+		l.Stamp()
+		l.Stamp()
+		if _, left := l.Ledger.Unfinished(); left != int(short) {
+			t.Fatalf("%d commits are left", left)
+		}
+		l.Batches = nil
+		return heap()
+	}
+	before := heapAfter(1)
+	if each := (heapAfter(sessions) - before) / sessions; each > 100<<10 {
+		t.Errorf("each session keeps %d KiB", each>>10)
+	}
+	runtime.KeepAlive(s)
+}
+
 // A list that is reused still points at the frames of its longer days. Any key can make each shorter than the last.
 func TestEverShorterListsKeepNoOldBatches(t *testing.T) {
 	const batches, padding = 40, 256 << 10
