@@ -16,7 +16,7 @@ import (
 )
 
 // Clients' pieces and headers are checked this many at a time, and sent again if passed over.
-// One key's links cannot take them all.
+// A key with none under way always gets a turn, so that no set of keys can shut out another.
 const (
 	maxClientJobs = 12
 	maxKeyJobs    = 4
@@ -196,7 +196,7 @@ func (k *Keeper) Step() {
 	k.offer()
 }
 
-// Beside runs one job at a time for each peer, and few for all clients together.
+// Beside runs one job at a time for each peer. Clients get one for each key, and few more together.
 func (k *Keeper) Beside(from core.Peer, work, done func()) {
 	checking, sameKey := k.checking, 0
 	for other := range checking {
@@ -204,7 +204,7 @@ func (k *Keeper) Beside(from core.Peer, work, done func()) {
 			sameKey++
 		}
 	}
-	if checking[from] || from.Role.IsClient() && (len(checking) >= maxClientJobs || sameKey >= maxKeyJobs) {
+	if checking[from] || from.Role.IsClient() && sameKey > 0 && (len(checking) >= maxClientJobs || sameKey >= maxKeyJobs) {
 		return
 	}
 	checking[from] = true

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -257,4 +258,31 @@ func TestOneKeyCannotTakeEveryCheck(t *testing.T) {
 	if w.run(); ran[1] != maxKeyJobs || ran[2] != 1 {
 		t.Errorf("jobs by key: %v", ran)
 	}
+}
+
+func TestNoKeysShutOutAnother(t *testing.T) {
+	for _, busy := range []int{maxClientJobs / maxKeyJobs, maxClientJobs, 40} {
+		w, ran, total := start(t, nil), map[byte]int{}, 0
+		for n := range (busy + 1) * 10 {
+			from := core.Peer{Role: cluster.Worker, N: n}
+			from.Key[0] = byte(n / 10)
+			w.Beside(from, func() { ran[from.Key[0]]++; total++ }, func() {})
+		}
+		if w.run(); ran[byte(busy)] != 1 || total > maxClientJobs+busy {
+			t.Errorf("after %d busy keys, the jobs by key are %v", busy, ran)
+		}
+	}
+}
+
+func TestACheatCannotDisplaceTheProofOfItsLie(t *testing.T) {
+	w, lie := start(t, nil), proof(present-3, 1)
+	w.keep(lie, proof(present-2, 11<<20), proof(present-1, 11<<20))
+	if w.run(); !w.has(lie) {
+		t.Fatal("the proof is gone while there is room")
+	}
+	w.keep(proof(present, 11<<20))
+	if w.run(); !start(t, w.store).convicted {
+		t.Error("the cheat is pardoned")
+	}
+	knownbug.Shows(t, "cheat-displaces-own-proof", !w.has(lie), "a cheat's later lies on the same charge push out the proof of an earlier one")
 }
