@@ -1,9 +1,9 @@
-# Three of five witnesses are restarted in turn, each once `status --safe-to-stop` succeeds. The nodes have 4 cores.
+# Five witnesses are restarted in turn, each once `status --safe-to-stop` succeeds. The nodes have 4 cores.
 # 7,500 clients post 1,200 transfers a second in all, and 300 also hold a lock, which they lose.
 # CONTROL=1 makes the restarts 15 s apart; even that loses a few locks now and then.
 #
 # Symptom: ^WRONG: [0-9]+ of 300 idle holders lost their locks
-# Seconds: 60
+# Seconds: 70
 # Cores: 12
 . "$KNOWN/lib/lib.sh"
 mapfile -t cores < <(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)), sep="\n")')
@@ -15,7 +15,7 @@ done
 for part in 0 1 2; do await 90 grep -q "open $part" events || broken "the clients did not open: $(tail -n 1 events)"; done
 touch go && sleep 5
 ! grep -m 1 -v ^open events || broken "unwell before the restarts"
-for node in w0 w1 w2; do
+for node in w0 w1 w2 w3 w4; do
 	if control && [ $node != w0 ]; then sleep 15; fi
 	await 20 lockledger status --safe-to-stop $node || break
 	stop $node TERM && start $node
