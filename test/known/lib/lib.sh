@@ -79,7 +79,7 @@ cluster() {
 }
 
 agent() {
-	lockledger agent --socket agent.sock >agent.log 2>&1 &
+	${WRAP:-} lockledger agent --socket agent.sock >agent.log 2>&1 &
 	await 30 grep -q ^ready agent.log || broken "agent: $(tail -n 1 agent.log)"
 }
 

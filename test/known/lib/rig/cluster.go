@@ -149,10 +149,8 @@ func (c *Cluster) AwaitServing() {
 	}
 }
 
-// Quiet keeps a client's log out of a case's output.
-var Quiet = lockledger.WithLogger(slog.New(slog.DiscardHandler))
-
 // Open opens a client with the profile that LOCKLEDGER_PROFILE names.
 func Open(options ...lockledger.Option) *lockledger.Client {
-	return Must(lockledger.Open(context.Background(), os.Getenv("LOCKLEDGER_PROFILE"), append(options, Quiet)...))
+	quiet := lockledger.WithLogger(slog.New(slog.DiscardHandler))
+	return Must(lockledger.Open(context.Background(), os.Getenv("LOCKLEDGER_PROFILE"), append(options, quiet)...))
 }

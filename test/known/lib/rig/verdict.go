@@ -13,13 +13,6 @@ import (
 // Control says to leave the trigger out.
 var Control = os.Getenv("CONTROL") == "1"
 
-var began = time.Now()
-
-// Say prints a line with its time.
-func Say(format string, a ...any) {
-	fmt.Printf("%6.1fs %s\n", time.Since(began).Seconds(), fmt.Sprintf(format, a...))
-}
-
 func end(status int, word, format string, a ...any) {
 	fmt.Println(word, fmt.Sprintf(format, a...))
 	os.Exit(status)
