@@ -35,7 +35,9 @@ func ask(l *lt.Log, m *cluster.Member) *asker {
 	a.request = session.Request{Op: session.OpOf(lt.Acquire(0, lock.Exclusive, "account")), Watcher: a}
 	a.Submit(&a.request)
 	a.Step()
-	a.Receive(core.Witness(0), &wire.Lead{Epoch: 1, Known: true, Index: 2})
+	for n := range m.File.Shards[0].Quorum() {
+		a.Receive(core.Witness(n), &wire.Lead{Epoch: 1, Known: true, Index: 2})
+	}
 	a.Step()
 	return a
 }
