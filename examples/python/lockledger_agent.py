@@ -212,9 +212,14 @@ class Grant:
         threading.Thread(target=self._renew, daemon=True).start()
 
     def _watch(self) -> None:
-        with contextlib.suppress(AgentError):
-            self._agent.call("Watch", self._grant)
-        self._lost.set()
+        while True:
+            try:
+                self._agent.call("Watch", self._grant)
+            except AgentError as error:
+                # An agent that is full still holds the locks. One that gives no answer has died.
+                if error.code == "unavailable" and not error.__cause__ and not self._lost.wait(self.remaining() / 3):
+                    continue
+            return self._lost.set()
 
     def _renew(self) -> None:
         # The timeouts cover an agent that hangs, and so never answers Watch.

@@ -4,6 +4,7 @@ import contextlib
 import signal
 import subprocess
 import tempfile
+import threading
 import time
 import unittest
 from collections.abc import Callable
@@ -163,6 +164,25 @@ class AgentTest(unittest.TestCase):
                 grant.commit()
         self.assertEqual(agent.get(["half"]), [None])
         agent.update({"exclusive": ["half"], "once": "half"}, lambda grant: None)
+
+    def test_a_watch_that_is_refused_is_opened_again_and_loses_nothing(self) -> None:
+        watches = threading.Semaphore(0)
+
+        class Full(Agent):
+            def call(self, method: str, body: object, timeout: float | None = None) -> Any:
+                if method != "Watch":
+                    return super().call(method, body, timeout)
+                watches.release()
+                raise AgentError("unavailable", "the agent is full")
+
+        with Full(SOCKET).acquire({"exclusive": ["unwatched"]}) as grant:
+            self.assertTrue(watches.acquire(timeout=10) and watches.acquire(timeout=10))
+            grant.commit()
+
+    def test_a_grant_is_lost_as_soon_as_the_agent_dies(self) -> None:
+        with agent.acquire({"exclusive": ["orphan"], "hold_ms": 60_000, "lease_ms": 60_000}) as grant:
+            self.server.process.kill()
+            self.assertTrue(grant.lost.wait(10))
 
     def test_a_job_that_ends_its_own_grant_is_not_run_again(self) -> None:
         runs = []

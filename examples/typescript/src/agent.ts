@@ -52,8 +52,9 @@ export class AgentError extends Error {
   constructor(
     readonly code: string,
     message: string,
+    options?: ErrorOptions,
   ) {
-    super(`${code}: ${message}`);
+    super(`${code}: ${message}`, options);
   }
 }
 
@@ -96,7 +97,8 @@ export class Agent {
       [response] = await once(sent, "response");
       reply = await json(response);
     } catch (error) {
-      throw new AgentError(method === "Commit" || method === "Apply" ? "unknown" : "unavailable", String(error));
+      const code = method === "Commit" || method === "Apply" ? "unknown" : "unavailable";
+      throw new AgentError(code, String(error), { cause: error });
     }
     if (response.statusCode !== 200) {
       const { code, message } = reply as { code: string; message: string };
@@ -221,6 +223,7 @@ export class Grant {
   // A list, so that the agent sees and refuses a record that is set twice.
   private readonly writes: Write[] = [];
   private ended = false;
+  private watching = false;
   /** The commit that is on its way, or is or may be saved. */
   private committing: Promise<void> | undefined;
   /** Given back without a commit, before it was lost. */
@@ -235,9 +238,22 @@ export class Grant {
     private readonly records: Records,
     validUntil: number,
   ) {
-    const lose = () => this.lose();
-    agent.call("Watch", { grant }, this.losing.signal).then(lose, lose);
+    this.watch();
     this.trust(validUntil);
+  }
+
+  private watch(): void {
+    this.watching = true;
+    this.agent.call("Watch", { grant: this.grant }, this.losing.signal).then(
+      () => this.lose(),
+      (error: AgentError) => {
+        this.watching = false;
+        // An agent that is full still holds the locks. One that gives no answer has died.
+        if (error.code !== "unavailable" || error.cause !== undefined) {
+          this.lose();
+        }
+      },
+    );
   }
 
   /** Aborts before anyone else can have the records, or once the grant has ended. */
@@ -260,6 +276,9 @@ export class Grant {
   }
 
   private renew(promised: number): void {
+    if (!this.watching) {
+      this.watch();
+    }
     const sent = now();
     this.agent.call("Renew", { grant: this.grant }, this.losing.signal).then(
       ({ validMs }) => this.trust(sent + Number(validMs)),

@@ -26,7 +26,11 @@ type answer func() (status int, size int64)
 
 // send makes a call on a connection of its own. The reply stays unread until it is asked for.
 func send(t *testing.T, socket, call string, request any) answer {
-	conn, body := must(net.Dial("unix", socket)), must(json.Marshal(request))
+	return sendOn(t, must(net.Dial("unix", socket)), call, request)
+}
+
+func sendOn(t *testing.T, conn net.Conn, call string, request any) answer {
+	body := must(json.Marshal(request))
 	t.Cleanup(func() { conn.Close() })
 	must(fmt.Fprintf(conn, "POST /lockledger.v1.Agent/%s HTTP/1.0\r\nContent-Length: %d\r\n\r\n%s", call, len(body), body))
 	return func() (int, int64) {

@@ -176,3 +176,30 @@ func TestSocket(t *testing.T) {
 		t.Error("a file was replaced")
 	}
 }
+
+func testHalfClose(t *testing.T, c *local.Cluster) {
+	a := startAgent(t, c.Profile(), roomy)
+	g := a.lock("half closed", time.Minute)
+	waiting := func(n int) {
+		await(t, fmt.Sprint(n, " waiters"), func() bool {
+			_, metrics := page(unixClient(a.socket, false), "http://agent/metrics")
+			return strings.Contains(metrics, fmt.Sprintf("open_grants %d\n", 1+n))
+		})
+	}
+	var conns [2]*net.UnixConn
+	var replies [2]answer
+	for i := range conns {
+		conns[i] = must(net.DialUnix("unix", nil, &net.UnixAddr{Name: a.socket}))
+		replies[i] = sendOn(t, conns[i], "Get", map[string]any{"names": []string{"half closed"}})
+		if err := conns[i].CloseWrite(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	waiting(2)
+	conns[0].Close()
+	waiting(1)
+	expect(t, ok, a.release(g))
+	if status, _ := replies[1](); status != http.StatusOK {
+		t.Errorf("the caller that still read got %d", status)
+	}
+}

@@ -39,7 +39,7 @@ func (a *Agent) Serve(ctx context.Context, l *Listener, admin net.Listener) erro
 		a.health.mount(mux) // needs no token, which few probes can send
 		mux.Handle("/", rest)
 		server := &http.Server{
-			Handler: freeingFiles(mux), ConnContext: withFilesUsed, ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 64 << 10, Protocols: new(http.Protocols),
+			Handler: freeingFiles(untilHangUp(mux)), ConnContext: withConn, ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 64 << 10, Protocols: new(http.Protocols),
 			// If waiters could use up a connection's streams, the holder's Commit would never get through.
 			HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 3*a.holds.limits.Grants + 100},
 		}

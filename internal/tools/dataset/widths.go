@@ -1,8 +1,11 @@
 package dataset
 
 import (
+	"cmp"
 	"math"
+	"regexp"
 	"strings"
+	"unicode"
 )
 
 // widths finds rows whose cells may not stand under their headings, by how many they have
@@ -55,14 +58,26 @@ func (w *widths) add(line int, cells []string, width int) {
 	}
 }
 
+// What accounts put around an amount's digits: signs, brackets, currencies, and CR or DR.
+var (
+	beforeDigits = regexp.MustCompile(`^([-−+( \x{a0}\p{Sc}]|\pL{1,3}\.?[ \x{a0}\p{Sc}]|\p{Lu}{3})+`)
+	afterDigits  = regexp.MustCompile(`([-−+) \x{a0}\p{Sc}]|[ \x{a0}]\pL{1,3}\.?|\p{Lu}{2,3})+$`)
+)
+
 func (w *widths) addNext(line int, value, next string) {
+	if w.separator != ',' || w.nextAmounts {
+		return
+	}
+	rest := "" // of an amount that value began
+	if next != "" && unicode.IsDigit(rune(next[0])) {
+		rest = afterDigits.ReplaceAllString(next, "")
+	}
 	switch {
-	case w.separator != ',' || w.nextAmounts:
 	case !filled(next):
 		w.nextBlank = true
-	case isAmount(value + "," + next):
+	case rest != "" && isAmount(beforeDigits.ReplaceAllString(value, "")+","+rest):
 		w.split = append(w.split, splitRow{line, value + "," + next})
-	case isAmount(next):
+	case isAmount(cmp.Or(rest, next)):
 		w.nextAmounts = true
 	default:
 		w.nextText = true

@@ -1,0 +1,55 @@
+package agent
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+type connKey struct{}
+
+func withConn(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(withFilesUsed(ctx, conn), connKey{}, conn)
+}
+
+// untilHangUp keeps the call of a caller that has only shut its sending side, which net/http takes for a hang-up.
+// A Unix socket tells the two apart. TCP does not, until something is sent.
+func untilHangUp(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		conn, isUnix := r.Context().Value(connKey{}).(*net.UnixConn)
+		if !isUnix || r.ProtoMajor != 1 {
+			next.ServeHTTP(w, r)
+			return
+		}
+		ctx, cancel := context.WithCancel(context.WithoutCancel(r.Context()))
+		defer cancel()
+		stop := context.AfterFunc(r.Context(), func() {
+			awaitHangUp(conn)
+			cancel()
+		})
+		defer func() {
+			if !stop() {
+				_ = conn.SetReadDeadline(time.Now()) // fails only on a closed connection, which ends the wait too
+				<-ctx.Done()
+			}
+		}()
+		next.ServeHTTP(w, r.WithContext(ctx))
+	})
+}
+
+// awaitHangUp returns when the caller or the agent has closed conn, or its deadline for reading has passed.
+func awaitHangUp(conn *net.UnixConn) {
+	if raw, err := conn.SyscallConn(); err == nil {
+		_ = raw.Read(func(fd uintptr) bool {
+			for {
+				// With no events asked for, only a hang-up or an error counts.
+				if n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd)}}, 0); err != unix.EINTR {
+					return n != 0
+				}
+			}
+		})
+	}
+}
