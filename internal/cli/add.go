@@ -17,8 +17,8 @@ import (
 func init() {
 	register(command{
 		name: "add", group: groupLocks, order: 22, flags: &addCommand{},
-		summary: "Add amounts to records that hold integers, all or nothing, in one round.",
-		detail: "Prints each record's new value, one a line. A record without a value counts as 0. " +
+		summary: "Add amounts to records that hold integers, all or nothing.",
+		detail: "Within a shard it takes one round. Prints each record's new value, one a line. A record without a value counts as 0. " +
 			"Exits with 65 if a condition refuses the amounts, and with 74 if they are or may be saved although something failed.",
 		example: "lockledger add --profile cluster/worker acct/1 100\nlockledger add acct/1 -25 acct/2 24 fees 1 --at-least 0 --once payment-7",
 	})

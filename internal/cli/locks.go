@@ -17,7 +17,7 @@ func init() {
 	register(command{
 		name: "locks", group: groupOperate, order: 20, flags: &locksCommand{},
 		summary: "Show who holds and who waits, on the longest waits or on one record.",
-		detail: "Lists 100 records, or the first 100 tickets of one. It takes no lock: this is a witness's view, not a proof. " +
+		detail: "Lists 100 records, or the first 100 tickets of one. It takes no lock: this is the view of the foremost witness of a majority, not a proof. " +
 			"STALLED is how long the queue has stood still, whether or not waiters gave up meanwhile, and may be 5 s short, or more after a restart. A queue is counted up to 10,000 tickets.",
 		example: "lockledger locks --profile cluster/reader\nlockledger locks acct/1\nlockledger locks --hottest",
 	})

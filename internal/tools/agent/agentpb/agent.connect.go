@@ -58,7 +58,7 @@ type AgentClient interface {
 	Acquire(context.Context, *AcquireRequest) (*AcquireResponse, error)
 	// Get reads records at one moment, and keeps no lock.
 	Get(context.Context, *GetRequest) (*GetResponse, error)
-	// Apply makes all the changes or none, in one round however hot the records are.
+	// Apply makes all the changes or none. Within a shard it takes one round, however hot the records are.
 	// A condition that does not hold is failed_precondition, with an Unmet as its detail.
 	Apply(context.Context, *ApplyRequest) (*ApplyResponse, error)
 	// List gives a page of the names that have a value, in the order of their bytes.
@@ -229,7 +229,7 @@ type AgentHandler interface {
 	Acquire(context.Context, *AcquireRequest) (*AcquireResponse, error)
 	// Get reads records at one moment, and keeps no lock.
 	Get(context.Context, *GetRequest) (*GetResponse, error)
-	// Apply makes all the changes or none, in one round however hot the records are.
+	// Apply makes all the changes or none. Within a shard it takes one round, however hot the records are.
 	// A condition that does not hold is failed_precondition, with an Unmet as its detail.
 	Apply(context.Context, *ApplyRequest) (*ApplyResponse, error)
 	// List gives a page of the names that have a value, in the order of their bytes.
