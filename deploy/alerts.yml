@@ -157,7 +157,10 @@ groups:
           summary: The log is not being archived, and the witnesses will soon drop it.
 
       - alert: ArchiveHasAGap
-        expr: delta(lockledger_archive_gaps[1h]) > 0
+        # The second half is for an archive that was away for over an hour.
+        expr: >
+          delta(lockledger_archive_gaps[1h]) > 0
+          or lockledger_archive_gaps > last_over_time(lockledger_archive_gaps[30d] offset 1h)
         labels: {severity: ticket}
         annotations:
           summary: The archive has missed log of shard {{ $labels.shard }}. Take a backup, since no restore can cross the gap.

@@ -112,6 +112,17 @@ tests:
         expr: count by (alertname) (ALERTS{alertname="ArchiveBehind", alertstate="firing"})
         exp_samples: [{labels: '{alertname="ArchiveBehind"}', value: 1}]
 
+  - name: the archive is away for two hours, and returns with a second gap
+    interval: 1m
+    input_series:
+      - {series: 'lockledger_archive_gaps{shard="0"}', values: 1x9 stale _x119 2x90}
+    promql_expr_test:
+      - {eval_time: 9m, expr: 'ALERTS{alertname="ArchiveHasAGap"}', exp_samples: []}
+      - eval_time: 135m
+        expr: count by (alertname) (ALERTS{alertname="ArchiveHasAGap", alertstate="firing"})
+        exp_samples: [{labels: '{alertname="ArchiveHasAGap"}', value: 1}]
+      - {eval_time: 200m, expr: 'ALERTS{alertname="ArchiveHasAGap"}', exp_samples: []}
+
   - name: from 10m only one witness of three hears the standby
     interval: 1m
     input_series:

@@ -132,6 +132,7 @@ func testLimit(t *testing.T, c *local.Cluster) {
 	}
 	last := a.lock("limit/2", time.Minute)
 	expect(t, connect.CodeUnavailable, a.try("limit/3"))
+	expect(t, connect.CodeUnavailable, second(a.List(t.Context(), &agentpb.ListRequest{Prefix: "limit/"})))
 	expect(t, ok, a.release(first))
 	expect(t, ok, a.try("limit/3"))
 	expect(t, ok, a.release(last))
@@ -273,6 +274,7 @@ func testStopping(t *testing.T, c *local.Cluster) {
 	busy, idle := a.lock("stop/busy", time.Minute), a.lock("stop/idle", 1500*time.Millisecond)
 	go a.stop()
 	expect(t, connect.CodeUnavailable, second(a.Get(t.Context(), &agentpb.GetRequest{Names: []string{"stop/busy"}})))
+	expect(t, connect.CodeUnavailable, second(a.List(t.Context(), &agentpb.ListRequest{Prefix: "stop/"})))
 	expect(t, connect.CodeUnavailable, a.renew(busy))
 	expectHealth(t, a, grpchealth.StatusNotServing, "stopping")
 	expect(t, ok, a.commit(busy, text("stop/busy", "saved")))

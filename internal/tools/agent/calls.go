@@ -8,6 +8,8 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
@@ -112,18 +114,23 @@ func record(value []byte, version uint64, text bool) *agentpb.Record {
 
 // Get reads records at one moment.
 func (a *Agent) Get(ctx context.Context, r *agentpb.GetRequest) (*agentpb.GetResponse, error) {
+	return reading(ctx, a, r, a.read)
+}
+
+// reading answers a call that changes nothing, within the agent's limits.
+func reading[Request any, Reply proto.Message](ctx context.Context, a *Agent, r Request, read func(context.Context, Request) (Reply, error)) (none Reply, _ error) {
 	if err := a.holds.enter(); err != nil {
-		return nil, err
+		return none, err
 	}
 	defer a.holds.leave()
 	ctx, cancel := a.holds.untilStopping(ctx, 0)
 	defer cancel()
 	for out := downloadOf(ctx); ; {
 		done := out.keep()
-		reply, err := a.read(ctx, r)
+		reply, err := read(ctx, r)
 		done()
 		if err != nil {
-			return nil, err
+			return none, err
 		}
 		share := shareOf(reply)
 		if out.try(a.replies.reads, share) {
@@ -132,7 +139,7 @@ func (a *Agent) Get(ctx context.Context, r *agentpb.GetRequest) (*agentpb.GetRes
 		// Only reading tells the size. To keep the values while waiting would bound nothing, so it
 		// reads again, with some room to spare for tokens and values that have grown.
 		if err := out.await(ctx, a.replies.reads, min(share+share/16, replyRoom)); err != nil {
-			return nil, err
+			return none, err
 		}
 	}
 }
@@ -151,6 +158,10 @@ func (a *Agent) read(ctx context.Context, r *agentpb.GetRequest) (*agentpb.GetRe
 
 // List gives one page of names.
 func (a *Agent) List(ctx context.Context, r *agentpb.ListRequest) (*agentpb.ListResponse, error) {
+	return reading(ctx, a, r, a.page)
+}
+
+func (a *Agent) page(ctx context.Context, r *agentpb.ListRequest) (*agentpb.ListResponse, error) {
 	page, last := new(agentpb.ListResponse), ""
 	for name, err := range a.sessions.usual.ListAfter(ctx, r.Prefix, string(r.After)) {
 		switch {
