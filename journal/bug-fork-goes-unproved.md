@@ -1,12 +1,14 @@
-# A fork leaves no proof if the witnesses restart between its halves (open)
+# A fork left no proof if the witnesses restarted between its halves
 
-**Found by** the work on [the fork that left no proof](chance-failures.md#the-fork-that-left-no-proof), which left it.
+Found by the work on [the fork that left no proof](chance-failures.md#the-fork-that-left-no-proof).
 
-**Shown by** `TestAForkIsProvedWhateverComesBetweenItsHistories`, in the simulator. Both histories reach only workers, one of them after the failover.
-With a rolling restart of the witnesses in between there is no proof. With a pause of 3 s there is one. Neither history is certified, so nothing is granted by it.
+**How it showed.** Both histories reached only workers, one of them after the failover. With a rolling restart or a power cut in between there was no proof.
 
-**Cause.** A witness keeps a header that is in no log only in memory, and tells the worker that it is settled. The worker then forgets it.
+**Cause.** A witness kept a header that is in no log only in memory, and told the worker that it was settled. The worker then forgot it.
 
-**Did not show:** 2,048 certified batches between the halves. Those do not enter the ring of such headers; by reading, it takes other void headers to push one out.
+**Fix.** A witness saves such headers once their epoch has ended, and answers the worker only then. They are one file beside the evidence, of at most 1,024 headers, and one write runs at a time.
+So no client can make it grow, or queue writes. Headers of the present epoch are not saved, since under load most are merely on their way into the log, and a worker shows its receipt again once that is void.
 
-**No fix was built.** A witness would have to sync the header before it answers, and any client could then make it write at will. So it needs a bounded file, and a share of that for each key.
+**Tests.** `TestAForkIsProvedWhateverComesBetweenItsHistories`, `TestAVoidHeaderIsSettledOnlyOnceItIsSaved`.
+
+**Cost.** A few small synced writes after a failover, beside the round. The room is bounded: a cheat that signs a thousand more void headers between the halves can still push the first one out.

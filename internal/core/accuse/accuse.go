@@ -32,6 +32,8 @@ type Custody interface {
 	Keep(*evidence.Verdict)
 	Testified(accusation evidence.Accusation, witness int) bool
 	Beside(from core.Peer, work, done func())
+	Headers() []wire.Header
+	SaveHeaders(headers []wire.Header, done func())
 }
 
 // Config says whose Accuser it is.
@@ -56,15 +58,21 @@ type Accuser struct {
 	// forked is the last term in which a fork was proved. Further rivals would only cost time.
 	forked term
 	looks  []looks // by coordinator
+	saving saving
 }
 
-// New returns an Accuser that has seen no header.
+// New returns an Accuser that has seen only the headers that custody has saved.
 func New(cfg Config, view View) *Accuser {
 	ring := 4 * cfg.MaxAhead
-	return &Accuser{
+	a := &Accuser{
 		Config: cfg, view: view, looks: make([]looks, len(cfg.File.Coordinators)),
 		chain: headers{slots: make([]*seenHeader, ring)}, loose: headers{slots: make([]*seenHeader, ring), stride: ring/16 + 1},
 	}
+	for _, h := range cfg.Custody.Headers() {
+		a.loose.record(&h, h.Position(cfg.File.ID))
+	}
+	a.saving.promise = view.Promise()
+	return a
 }
 
 // Attach gives the Accuser its place in a running witness.

@@ -30,6 +30,10 @@ type witness struct {
 	*Accuser
 	jobs int
 	kept []*evidence.Verdict
+
+	saved   []wire.Header
+	saves   []func() // under way
+	settled int
 }
 
 func (w *witness) Promise() wire.Epoch                   { return epoch }
@@ -38,9 +42,15 @@ func (w *witness) Opened() bool                          { return true }
 func (w *witness) Base() uint64                          { return tip }
 func (w *witness) SavedIndex() uint64                    { return tip }
 func (w *witness) Keep(v *evidence.Verdict)              { w.kept = append(w.kept, v) }
-func (w *witness) Send(core.Peer, wire.Message)          {}
+func (w *witness) Send(core.Peer, wire.Message)          { w.settled++ }
 func (w *witness) Go(work, done func())                  { w.jobs++; work(); done() }
 func (w *witness) Beside(_ core.Peer, work, done func()) { w.Go(work, done) }
+
+func (w *witness) Headers() []wire.Header { return w.saved }
+
+func (w *witness) SaveHeaders(headers []wire.Header, done func()) {
+	w.saves = append(w.saves, func() { w.saved = headers; done() })
+}
 
 func (w *witness) Testified(a evidence.Accusation, _ int) bool {
 	return slices.ContainsFunc(w.kept, func(v *evidence.Verdict) bool { return v.Accusation == a })
@@ -161,5 +171,22 @@ func TestNothingTurnsOffTheWatchForForks(t *testing.T) {
 				t.Errorf("after %s, a rival from %s gives no proof", name, way)
 			}
 		}
+	}
+}
+
+func TestAVoidHeaderIsSettledOnlyOnceItIsSaved(t *testing.T) {
+	w := start()
+	if w.show(header(0, epoch, tip+1, 0)); w.settled != 1 || len(w.saves) > 0 {
+		t.Fatal("a header of the present epoch waits for the disk")
+	}
+	w.show(header(0, epoch-1, 9, 1), header(0, epoch-1, 9, 1), header(0, epoch-1, 20, 1))
+	for i := range 2 {
+		if w.settled > 1+2*i || len(w.saves) != i+1 {
+			t.Fatalf("%d are settled in save %d", w.settled, len(w.saves))
+		}
+		w.saves[i]()
+	}
+	if w.settled != 4 || len(w.saved) != 2 || len(w.saves) != 2 {
+		t.Errorf("%d are settled and %d saved, in %d saves", w.settled, len(w.saved), len(w.saves))
 	}
 }

@@ -15,6 +15,40 @@ import (
 type looks struct {
 	newView bool       // a false one is being looked at
 	epoch   wire.Epoch // of the last other batch
+
+	late      []*wire.Batch // the first is being looked at
+	lateBytes int
+}
+
+// This is more than an honest leader has in flight.
+const maxLateBytes = 32 << 20
+
+// Late is given each batch that comes after its epoch. The ledger has moved on, so it gets only the checks that need none.
+func (a *Accuser) Late(b *wire.Batch) {
+	looks := &a.looks[a.File.Coordinator(b.Header.Leader)]
+	if looks.lateBytes > maxLateBytes {
+		return
+	}
+	looks.late, looks.lateBytes = append(looks.late, b), looks.lateBytes+wire.Size(b)
+	if len(looks.late) == 1 {
+		a.lookLate(looks)
+	}
+}
+
+func (a *Accuser) lookLate(looks *looks) {
+	b := looks.late[0]
+	var proof *evidence.Verdict
+	a.env.Go(func() {
+		proof, _ = evidence.Make(a.File, &evidence.BadBatch{Batch: *b}) // most are honest
+	}, func() {
+		if proof != nil {
+			a.Custody.Keep(proof)
+		}
+		looks.late[0], looks.late, looks.lateBytes = nil, looks.late[1:], looks.lateBytes-wire.Size(b)
+		if len(looks.late) > 0 {
+			a.lookLate(looks)
+		}
+	})
 }
 
 // Refused is given every batch that fails a check, with the ledger at its parent

@@ -82,7 +82,7 @@ func (a *Accuser) extend(h *wire.Header, p wire.Position) {
 // setAside keeps an unchecked header, but never in place of its signed copy.
 func (a *Accuser) setAside(h *wire.Header, p wire.Position) {
 	if a.loose.at(h, h.Index) == nil {
-		a.loose.record(h, p)
+		a.keepLoose(h, p)
 	}
 }
 
@@ -133,7 +133,9 @@ func (a *Accuser) checkUsurper(h *wire.Header) {
 // it until then. It may be anything, so it is not kept and leads to no finding unless it is signed.
 func (a *Accuser) Uncertified(from core.Peer, h *wire.Header) {
 	p := h.Position(a.File.ID)
-	settle := func() { a.env.Send(from, &wire.Custody{Step: wire.Settled, Piece: p.Hash}) }
+	settle := func() {
+		a.whenSaved(h, func() { a.env.Send(from, &wire.Custody{Step: wire.Settled, Piece: p.Hash}) })
+	}
 	if h.Shard != a.Shard || termOf(h) == a.forked || a.chain.has(h) || a.loose.has(h) {
 		settle()
 		return
@@ -154,7 +156,7 @@ func (a *Accuser) Uncertified(from core.Peer, h *wire.Header) {
 			if proved := a.prove(a.chain.rival(h, p), h) || a.prove(a.loose.rival(h, p), h); !proved {
 				a.checkUsurper(h)
 			}
-			a.loose.record(h, p)
+			a.keepLoose(h, p)
 		}
 		settle()
 	})

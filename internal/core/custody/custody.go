@@ -53,6 +53,10 @@ type Keeper struct {
 	agreed   map[evidence.Accusation]uint16 // the witnesses that have signed each finding
 	checking map[core.Peer]bool
 
+	assemblies  map[core.Peer]*assembly
+	headers     []wire.Header // as loaded
+	headerLists [][]byte      // in the store
+
 	disk   disk
 	spread []handover // by peer
 	abroad []export   // by coordinator
@@ -76,7 +80,7 @@ func Load(cfg Config, view View, convicted func(*evidence.Verdict)) (*Keeper, er
 	k := &Keeper{
 		Config: cfg, view: view, convicted: convicted,
 		bySlot: map[string]*piece{}, dossiers: map[string]*dossier{}, pools: map[poolKey]*pool{},
-		agreed: map[evidence.Accusation]uint16{}, checking: map[core.Peer]bool{},
+		agreed: map[evidence.Accusation]uint16{}, checking: map[core.Peer]bool{}, assemblies: map[core.Peer]*assembly{},
 		spread: make([]handover, len(cfg.File.Shards[cfg.Shard].Witnesses)), abroad: make([]export, len(cfg.File.Coordinators)),
 	}
 	pieces, err := cfg.Store.Evidence()
@@ -85,6 +89,9 @@ func Load(cfg Config, view View, convicted func(*evidence.Verdict)) (*Keeper, er
 	}
 	var pools []*pool
 	for _, encoded := range pieces {
+		if k.loadHeaders(encoded) {
+			continue
+		}
 		v, err := evidence.Check(cfg.File, encoded)
 		if err != nil {
 			continue // it is about nodes that have left the cluster file, and stays on disk, unlisted
@@ -174,7 +181,7 @@ func (k *Keeper) take(v *evidence.Verdict, settled func()) {
 
 func (k *Keeper) list(p *piece) {
 	k.kept, k.bySlot[p.Slot()] = append(k.kept, p), p
-	k.export(p.Verdict)
+	k.export(p)
 }
 
 // drop forgets a piece that has lost its room.
@@ -194,6 +201,7 @@ func (k *Keeper) drop(p *piece) {
 func (k *Keeper) Step() {
 	k.flush()
 	k.offer()
+	k.dropStalled()
 }
 
 // Beside runs one job at a time for each peer. Clients get one for each key, and few more together.

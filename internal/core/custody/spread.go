@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
@@ -22,6 +23,10 @@ type handover struct {
 
 func (h *handover) add(p *piece) { h.owed, h.nextAt = append(h.owed, p), 0 }
 
+func (h *handover) find(hash sig.Hash) int {
+	return slices.IndexFunc(h.owed, func(p *piece) bool { return p.hash == hash })
+}
+
 // next returns the newest piece that can convict, or else the newest. So neither a
 // backlog nor a stream of reports holds up a conviction.
 func (h *handover) next() *piece {
@@ -36,15 +41,31 @@ func (h *handover) next() *piece {
 // export is the first proof against a coordinator in this shard. Other shards
 // cannot answer, so it goes to them again and again, ever less often.
 type export struct {
-	piece *wire.Evidence
-	at    time.Duration
-	sent  int
+	piece  *piece
+	at     time.Duration
+	sent   int
+	offset uint64 // of the next portion
 }
 
-func (k *Keeper) export(v *evidence.Verdict) {
-	if x := &k.abroad[k.File.Coordinator(v.Accused)]; x.piece == nil && v.Kind == evidence.KindProof && v.Shard == k.Shard {
-		x.piece = &wire.Evidence{Piece: v.Piece}
+func (k *Keeper) export(p *piece) {
+	if x := &k.abroad[k.File.Coordinator(p.Accused)]; x.piece == nil && p.Kind == evidence.KindProof && p.Shard == k.Shard {
+		x.piece = p
 	}
+}
+
+// next returns what to send now. Portions go apart, or they would overflow the link's queue.
+func (x *export) next(now time.Duration) wire.Message {
+	encoded := x.piece.Piece
+	var m wire.Message = &wire.Evidence{Piece: encoded}
+	if !wire.Whole(encoded) {
+		m = (&wire.FetchPortion{Piece: x.piece.hash, Offset: x.offset}).From(encoded)
+		if x.offset += wire.PortionBytes; x.offset < uint64(len(encoded)) {
+			x.at = now + offerAgain
+			return m
+		}
+	}
+	x.at, x.sent, x.offset = now+time.Second<<min(x.sent, 10), x.sent+1, 0
+	return m
 }
 
 func (k *Keeper) offer() {
@@ -54,10 +75,10 @@ func (k *Keeper) offer() {
 	}
 	for n := range k.abroad {
 		if x := &k.abroad[n]; x.piece != nil && now >= x.at {
-			x.at, x.sent = now+time.Second<<min(x.sent, 10), x.sent+1
+			m := x.next(now)
 			for shard := range uint16(len(k.File.Shards)) {
 				if shard != k.Shard {
-					k.env.Send(core.Counterpart(shard), x.piece)
+					k.env.Send(core.Counterpart(shard), m)
 				}
 			}
 		}
@@ -93,14 +114,22 @@ func (k *Keeper) ReceiveCustody(from core.Peer, m *wire.Custody) {
 		return
 	}
 	h := &k.spread[from.N]
-	switch i := slices.IndexFunc(h.owed, func(p *piece) bool { return p.hash == m.Piece }); {
+	switch i := h.find(m.Piece); {
 	case i < 0:
 	case m.Step == wire.Wanted:
-		encoded := h.owed[i].Piece
-		// A large piece gets the time to cross a slow link before it is offered again.
-		h.nextAt += time.Duration(len(encoded)>>20) * time.Second
-		k.env.Send(from, &wire.Evidence{Piece: encoded})
+		// A large message gets the time to cross a slow link before its piece is offered again.
+		handed := wire.Hand(h.owed[i].Piece, m.Piece)
+		h.nextAt += time.Duration(wire.Size(handed)>>20) * time.Second
+		k.env.Send(from, handed)
 	default:
 		h.owed, h.nextAt = slices.Delete(h.owed, i, i+1), 0
+	}
+}
+
+// ServePortion gives a peer more of a piece that it is owed.
+func (k *Keeper) ServePortion(peer int, m *wire.FetchPortion) {
+	h := &k.spread[peer]
+	if i := h.find(m.Piece); i >= 0 {
+		k.env.Send(core.Witness(peer), m.From(h.owed[i].Piece))
 	}
 }

@@ -66,12 +66,12 @@ func (s *Session) novel(accusation evidence.Accusation) bool {
 }
 
 // prove reports whether the exhibit is a proof, and files it.
-func (s *Session) prove(exhibit evidence.Exhibit) (*evidence.Verdict, bool) {
+func (s *Session) prove(exhibit evidence.Exhibit) bool {
 	v, err := evidence.Make(s.file, exhibit)
 	if err == nil && s.novel(v.Accusation) {
 		s.submit(v)
 	}
-	return v, err == nil
+	return err == nil
 }
 
 func (s *Session) report(accusation evidence.Accusation, particulars evidence.Particulars, d *wire.Delivery) {
@@ -88,7 +88,8 @@ func (s *Session) submit(v *evidence.Verdict) {
 	if s.Evidence != nil {
 		s.Evidence(v)
 	}
-	if e, hash := &s.evidence.pieces, (&wire.Evidence{Piece: v.Piece}).Hash(); fits(v) {
+	// An honest failover can void a large receipt, whose report is not worth the links' time.
+	if e, hash := &s.evidence.pieces, (&wire.Evidence{Piece: v.Piece}).Hash(); v.Deposes || wire.Whole(v.Piece) {
 		// An offer is small, so thousands of workers with one story cost a witness little.
 		e.owed = append(e.owed, &owed{Verdict: v, hash: hash, offer: &wire.Custody{Step: wire.Offered, Piece: hash, Slot: v.Slot()}})
 		slices.SortStableFunc(e.owed, func(a, b *owed) int { return b.Kind.Strength() - a.Kind.Strength() })
@@ -104,12 +105,10 @@ func (s *Session) show(h *wire.Header) {
 	}
 }
 
-func fits(v *evidence.Verdict) bool { return len(v.Piece) < wire.MaxClientMessage-64 }
-
 // caught is given every delivery that fails a check.
 func (s *Session) caught(from core.Peer, d *wire.Delivery, fault error) {
 	s.env.Log().Warn("refused a delivery", "from", from.N, "batch", d.Header.Index, "err", fault)
-	if v, ok := s.prove(&evidence.BadDelivery{Delivery: *d}); ok && fits(v) {
+	if s.prove(&evidence.BadDelivery{Delivery: *d}) {
 		return
 	}
 	accusation := evidence.Accusation{Charge: evidence.BadReply, Shard: s.Shard, Epoch: s.link.certain, Accused: d.Header.Leader}
@@ -135,12 +134,20 @@ func (s *Session) receiveCustody(from core.Peer, m *wire.Custody) {
 		switch i := e.find(m.Piece); {
 		case i < 0 || from.Role != cluster.Witness:
 		case m.Step == wire.Wanted && e.owed[i].Verdict != nil:
-			s.env.Send(from, &wire.Evidence{Piece: e.owed[i].Piece})
+			s.env.Send(from, wire.Hand(e.owed[i].Piece, m.Piece))
 		case m.Step == wire.Settled:
 			// The witnesses spread it, and one of any f+1 will be up.
 			if e.owed[i].settled |= 1 << from.N; bits.OnesCount16(e.owed[i].settled) >= s.file.Shards[s.Shard].Quorum() {
 				e.owed, e.offerAt = slices.Delete(e.owed, i, i+1), 0
 			}
+		}
+	}
+}
+
+func (s *Session) servePortion(from core.Peer, m *wire.FetchPortion) {
+	if e := &s.evidence.pieces; from.Role == cluster.Witness {
+		if i := e.find(m.Piece); i >= 0 {
+			s.env.Send(from, m.From(e.owed[i].Piece))
 		}
 	}
 }

@@ -37,6 +37,12 @@ func (w *Witness) receiveEvidence(from core.Peer, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Evidence:
 		w.custody.ReceivePiece(from, m)
+	case *wire.Portion:
+		w.custody.ReceivePortion(from, m)
+	case *wire.FetchPortion:
+		if fromWitness {
+			w.custody.ServePortion(from.N, m)
+		}
 	case *wire.Uncertified:
 		if fromWitness {
 			w.accuser.Saw(&m.Header, m.Position(w.File.ID))

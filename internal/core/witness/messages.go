@@ -27,7 +27,11 @@ func (w *Witness) receive(from core.Peer, m wire.Message) {
 		w.receiveCarried(from, carried)
 		return
 	}
-	if _, piece := m.(*wire.Evidence); from.Role == core.Abroad && !piece {
+	if from.Role == core.Abroad {
+		switch m.(type) {
+		case *wire.Evidence, *wire.Portion:
+			w.receiveEvidence(from, m)
+		}
 		return
 	}
 	if from.Role.IsClient() {
@@ -52,7 +56,7 @@ func (w *Witness) receive(from core.Peer, m wire.Message) {
 		w.receiveRead(from, m)
 	case *wire.FetchTimes:
 		w.server.Times(from, m)
-	case *wire.Evidence, *wire.Custody, *wire.Uncertified, *wire.Notice:
+	case *wire.Evidence, *wire.Portion, *wire.FetchPortion, *wire.Custody, *wire.Uncertified, *wire.Notice:
 		w.receiveEvidence(from, m)
 	default:
 		switch from.Role {

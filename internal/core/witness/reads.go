@@ -1,6 +1,8 @@
 package witness
 
 import (
+	"strings"
+
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/listing"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -55,7 +57,13 @@ func (w *Witness) answer(to core.Peer, q *wire.Query) {
 		w.env.Send(to, listing.Response(s))
 	case q.Topic == "evidence":
 		// The list of pieces, or the bytes of the one in a slot: none if it has since lost its room.
-		var answer any = w.custody.Piece(string(q.Argument))
+		slot, rest := strings.CutSuffix(string(q.Argument), wire.RestOfPiece)
+		piece := w.custody.Piece(slot)
+		first := min(len(piece), wire.PiecePerResponse)
+		var answer any = piece[:first]
+		if rest {
+			answer = piece[first:]
+		}
 		if len(q.Argument) == 0 {
 			answer = w.Evidence()
 		}

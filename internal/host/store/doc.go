@@ -14,7 +14,7 @@
 //	log-N           a segment of the log, of up to 32 MiB
 //	end             how far the log is synced, which each Write records with a second sync
 //	checkpoint-X    the state after one batch; two are kept, and up to two more while peers read them and there is room
-//	evidence-N      one piece of evidence
+//	evidence-N      one piece of evidence, or the headers that may be halves of forks
 //	machine         the user and host that have the witness's marker
 //	scratch-X       a file that waits up to 10 minutes for reuse, so that steady load allocates no blocks
 //	damaged-TIME-X  a damaged store that was set aside, until its room is needed

@@ -131,3 +131,37 @@ func TestAnOldReceiptIsComparedWithTheLogOnDisk(t *testing.T) {
 	c.Send(0, w.Witnesses[0], &wire.Uncertified{Header: h})
 	w.need("a proof", w.within(time.Second, func() bool { return w.charged(w.Witnesses[1], leader, evidence.Forked) != nil }))
 }
+
+// The leader pads a false delivery, up to the largest message that a client reads.
+func TestALieInALargeDeliveryConvicts(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{9 << 20, wire.MaxMessage} {
+		w := newWorld(t, sim.Config{Shards: 2})
+		c, leader := w.client(0), w.Leader(0)
+		var last wire.Delivery
+		w.Tap(func(p *sim.Packet) {
+			if d, ok := p.Message.(*wire.Delivery); ok && p.Shard == 0 {
+				last = *d
+			}
+		})
+		w.need("a grant", c.Acquire(sim.Exclusive(w.record("a", 0))).AwaitGrant(time.Second))
+		last.Ropes, last.Parts = nil, [][]byte{nil}
+		last.Parts[0] = make([]byte, size-len(wire.Append(nil, &last)))
+		wire.SignDeliveries(w.File.ID, leader.Member.Key, []*wire.Delivery{&last})
+		tooLarge := w.sent(sim.From(c.Node), func(p *sim.Packet) bool { return wire.Size(p.Message) > wire.MaxClientMessage })
+		w.Drop(sim.From(c.Node), sim.To(w.Witnesses[1:]...)) // so the first has to pass it on
+		leader.Send(0, c.Node, &last)
+		convicted := func(shard uint16, witnesses ...*sim.Node) func() bool {
+			return func() bool {
+				return !slices.ContainsFunc(witnesses, func(n *sim.Node) bool {
+					return !slices.ContainsFunc(n.Witness(shard).Evidence(), func(v *evidence.Verdict) bool { return v.Deposes && len(v.Piece) > size })
+				})
+			}
+		}
+		w.need("the proof at every witness", w.within(2*time.Second, convicted(0, w.Witnesses...)))
+		w.need("the proof in the other shard", w.within(4*time.Second, convicted(1, w.Witnesses[0])))
+		if w.Leader(0) == leader || *tooLarge > 0 {
+			t.Errorf("%s leads, and the client has sent %d messages that no link takes", w.Leader(0), *tooLarge)
+		}
+	}
+}

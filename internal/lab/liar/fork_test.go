@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/liar"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
@@ -118,7 +117,7 @@ func TestAForkIsProvedByWhateverWayItsHistoriesArrive(t *testing.T) {
 	}
 }
 
-// Neither history is in any log here, so the witnesses have the first only in memory.
+// Neither history is in any log here.
 func TestAForkIsProvedWhateverComesBetweenItsHistories(t *testing.T) {
 	t.Parallel()
 	c, _ := liar.Find("fork-at-failover")
@@ -130,6 +129,16 @@ func TestAForkIsProvedWhateverComesBetweenItsHistories(t *testing.T) {
 				n.Restart()
 				w.need("its return", w.Settle(5*time.Second))
 			}
+		},
+		"a power cut": func(w *world) {
+			w.Run(2 * time.Second)
+			for _, n := range w.Witnesses {
+				n.Crash()
+			}
+			for _, n := range w.Witnesses {
+				n.Start()
+			}
+			w.need("their return", w.Settle(5*time.Second))
 		},
 		"many batches": func(w *world) {
 			end := w.Certified(0).Index + 2*wire.MaxUnsettled
@@ -143,12 +152,7 @@ func TestAForkIsProvedWhateverComesBetweenItsHistories(t *testing.T) {
 			w.contend(10 * ms)
 			w.Run(30 * ms)
 			leader := w.forkBy(c, [2]way{{toWorkers: true}, {toWorkers: true, late: true}}, func() { between(w) })
-			proved := w.within(2*time.Second, func() bool { return w.charged(w.Witnesses[1], leader, evidence.Forked) != nil })
-			if name == "restarts" {
-				knownbug.Shows(t, "fork-goes-unproved", !proved, "a fork leaves no proof if the witnesses restart between its halves")
-			} else {
-				w.need("the proof", proved)
-			}
+			w.need("the proof", w.within(2*time.Second, func() bool { return w.charged(w.Witnesses[1], leader, evidence.Forked) != nil }))
 		})
 	}
 }

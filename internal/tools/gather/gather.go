@@ -86,6 +86,13 @@ func (g *gatherer) from(ctx context.Context, shard, witness int) error {
 		if err := link.Query(ctx, wire.Query{Topic: "evidence", Argument: []byte(v.Slot())}, &piece); err != nil {
 			return err
 		}
+		if len(piece) == wire.PiecePerResponse {
+			var rest []byte
+			if err := link.Query(ctx, wire.Query{Topic: "evidence", Argument: []byte(v.Slot() + wire.RestOfPiece)}, &rest); err != nil {
+				return err
+			}
+			piece = append(piece, rest...)
+		}
 		if len(piece) > 0 { // or else a newer one has just taken its room
 			g.add(v.ID, piece)
 		}

@@ -1,0 +1,22 @@
+# A lie that arrives after its epoch may leave no evidence (partly open)
+
+Found by the work on [chance failures](chance-failures.md).
+
+**How it shows.** A leader's batch is 700 ms on its way, and the witnesses have replaced it meanwhile. The batch grants nothing.
+
+**Cause.** A witness only compared such a batch's header with others.
+
+**Fixed:** it now makes every check that needs no ledger, beside the round and one batch at a time. Swapped or invented frames, forged notices and false certificates
+are so proved at any delay. All four left nothing before. The cost is the signatures of an honest leader's late batches.
+
+**Open:** a batch whose only lie is its root, such as the expiry of a live holder, and a write that was held in that epoch. A body has no entries, so only a replay at its parent shows the first.
+The witness has settled later batches by then, and cannot undo them. Neither way back was built:
+
+| way | why not |
+|---|---|
+| Load a second ledger from the checkpoint and the log | Honest late batches look the same, and come with every hung leader. Each witness would double its memory just after a failover, and a copy of 3 million records takes longer than the 2 s. |
+| Keep undo records after a batch is settled | The witness would stop to undo and redo all of the new epoch, whenever a deposed leader liked. |
+
+The second cannot be told from an honest leader whose links stalled, as in [rare-overtaking-unrecorded](bug-rare-overtaking-unrecorded.md).
+
+**Test.** `TestALieThatArrivesLateIsProved`, in which `expire-holder` and `hold-writes` are expected to fail.
