@@ -1,12 +1,15 @@
-# A worker that keeps citing ahead fails every backup (open)
+# A worker that kept citing ahead failed every backup
 
-**Found by** the work on [horizons](cut-horizons.md), which left it.
+Found by the work on [horizons](cut-horizons.md).
 
-**Shown by** `TestAWorkerThatKeepsCitingAheadFailsNoCut`, with true ledgers behind stand-ins for the witnesses. In each batch, a session cites one that the other shard is about to make.
-After 200 rounds the cut fails, and names the session. Without the cites it succeeds. It takes an altered client, and revoking its key ends it.
+**How it showed.** In each batch, a session cited one that the other shard was about to make. After 200 rounds the cut failed. It takes an altered client.
 
-**Cause.** Each such cite is below the next horizon, so it is followed, which uncovers more.
+**Cause.** Each such cite was below the next horizon, so it was followed, which uncovered more.
 
-**No fix was built.** A cite has its batch's digest, so the taker could tell a false one without following it, as [`restore --until`](bug-until-follows-false-cite.md) does.
-But `restore` judges a backup again from what is in it, and would find a cite below the horizon that was not followed. The backup would have to carry the
-headers from each shard's end to its horizon, which is a change of its format.
+**Fix.** True cites end within about a round for each shard. After those, the taker asks the witnesses about each cite before it follows it, with the voucher that they already sign.
+Nobody knows a digest before its batch exists, and every majority has each certified batch. So a majority denies just the false cites. The backup carries these *denials*, and `restore` judges by them too.
+Carrying the headers up to each horizon would have done as well, but the taker would have had to download those batches.
+
+**Tests.** `TestAWorkerThatKeepsCitingAheadFailsNoCut`, `TestABackupOpensPastFalseCitesOnlyWithAMajoritysDenials`.
+
+**Cost.** A new kind of block, which the first release cannot read. Only a backup that met false cites has it. Each session that cites falsely costs a round trip and a few hundred bytes.

@@ -17,6 +17,7 @@ const (
 	tagChunk
 	tagBatch
 	tagVoucher // last
+	tagDenial  // after those: a voucher about a batch that has been cited falsely
 )
 
 // block is a tag, and the field that it names.
@@ -40,7 +41,7 @@ func (b *block) Code(c *codec.Coder) {
 		b.chunk.Code(c)
 	case tagBatch:
 		b.batch.Code(c)
-	case tagVoucher:
+	case tagVoucher, tagDenial:
 		b.voucher.Code(c)
 	default:
 		c.Require(false, "a kind of block that only a later version reads")
@@ -58,7 +59,7 @@ type content struct{ hash hash.Hash }
 func newContent() content { return content{sha256.New()} }
 
 func (c content) add(encoded []byte) {
-	if encoded[0] != tagVoucher {
+	if encoded[0] != tagVoucher && encoded[0] != tagDenial {
 		c.hash.Write(binary.BigEndian.AppendUint32(nil, uint32(len(encoded))))
 		c.hash.Write(encoded)
 	}

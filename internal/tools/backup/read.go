@@ -28,6 +28,7 @@ type signed struct {
 	sum      sig.Hash
 	ledgers  []*ledger.Ledger
 	vouchers []follow.Vouchers
+	denials  []wire.Voucher
 }
 
 // readSigned reads the file twice, since a ledger takes its input on trust and the vouchers come last.
@@ -42,7 +43,7 @@ func readSigned(path string) (*signed, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	ledgers, err := replay(path, sum, a)
-	return &signed{a.file, sum, ledgers, vouchers}, err
+	return &signed{a.file, sum, ledgers, vouchers, a.denials}, err
 }
 
 func openSigned(path string) (*Backup, error) {
@@ -50,7 +51,7 @@ func openSigned(path string) (*Backup, error) {
 	if err != nil {
 		return nil, err
 	}
-	cut, err := follow.NewCut(s.file, s.ledgers, s.vouchers)
+	cut, err := follow.NewCut(s.file, s.ledgers, s.vouchers, s.denials...)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -62,6 +63,7 @@ type authority struct {
 	file    *cluster.File
 	content content
 	shards  []trail
+	denials []wire.Voucher
 }
 
 // trail is one shard's blocks so far.
@@ -110,6 +112,8 @@ func (a *authority) add(encoded []byte) (err error) {
 		t.batch = new(h.Position(a.file.ID))
 	case tagVoucher:
 		t.vouchers = append(t.vouchers, b.voucher)
+	case tagDenial:
+		a.denials = append(a.denials, b.voucher)
 	}
 	return nil
 }
@@ -131,14 +135,20 @@ func (a *authority) finish() (all []follow.Vouchers, _ error) {
 		}
 		for i, v := range t.vouchers {
 			repeated := slices.ContainsFunc(t.vouchers[:i], func(o wire.Voucher) bool { return o.Witness == v.Witness })
-			if repeated || v.FetchVoucher != (wire.FetchVoucher{End: t.vouchers[0].End, Content: a.content.sum()}) ||
-				!verify.Witness(a.file, v.Shard, v.Witness, v.Digest(a.file.ID), v.Signature) {
+			if repeated || v.End != t.vouchers[0].End || !a.signed(v) {
 				return nil, altered("the witnesses of shard %d did not vouch for this content", shard)
 			}
 		}
 		all = append(all, t.vouchers)
 	}
+	if slices.ContainsFunc(a.denials, func(v wire.Voucher) bool { return !a.signed(v) }) {
+		return nil, altered("no witness denied a cite for this content")
+	}
 	return all, nil
+}
+
+func (a *authority) signed(v wire.Voucher) bool {
+	return v.Content == a.content.sum() && verify.Witness(a.file, v.Shard, v.Witness, v.Digest(a.file.ID), v.Signature)
 }
 
 // replay rebuilds the shards side by side, from a file that has been checked.

@@ -63,6 +63,11 @@ func (w *Writer) Commit(cut *follow.Cut) (*Backup, error) {
 			}
 		}
 	}
+	for _, v := range cut.Denials {
+		if err := w.add(&block{tag: tagDenial, voucher: v}); err != nil {
+			return nil, err
+		}
+	}
 	sum, err := w.pack.Commit()
 	return fromCut(w.file, cut, sum), err
 }

@@ -1,10 +1,8 @@
 package follow_test
 
 import (
-	"strings"
 	"testing"
 
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/follow"
@@ -32,11 +30,8 @@ func TestAWorkerThatKeepsCitingAheadFailsNoCut(t *testing.T) {
 		}
 		b.Show()
 		followtest.Serve(t, 3, b.Disks[:]...)
-		_, err := follow.TakeCut(t.Context(), b.Client(cluster.Reader, 0), false)
-		if cites {
-			knownbug.Shows(t, "worker-blocks-backups", err != nil && strings.Contains(err.Error(), "keeps citing"), "one worker's false cites fail a backup")
-		} else if err != nil {
-			t.Error(err)
+		if _, err := follow.TakeCut(t.Context(), b.Client(cluster.Reader, 0), false); err != nil {
+			t.Errorf("with cites %v: %v", cites, err)
 		}
 	}
 }

@@ -22,8 +22,10 @@ const maxStale = wire.ForgetAfter / 2
 type Cut struct {
 	Ledgers  []*ledger.Ledger
 	Vouchers []Vouchers // by shard
-	Batches  []uint64   // the last of each shard
-	Time     time.Time
+	// Denials are vouchers about falsely cited batches, made like the others after all that the cut has.
+	Denials []wire.Voucher
+	Batches []uint64 // the last of each shard
+	Time    time.Time
 	// Salvaged is set if writes acknowledged before the cut began may be missing.
 	Salvaged bool
 	// Doubts, which only a salvage has, says where a transfer may be half there.
@@ -40,11 +42,13 @@ type horizons struct {
 	sure  []bool
 	// current is whether the shard's ledger can be put beside the others'. See Vouchers.current.
 	current []bool
+	denied  map[cited]bool
 }
 
 func (h horizons) salvaged() bool { return slices.Contains(h.sure, false) }
 
 func (c *Cut) horizons(file *cluster.File) (h horizons) {
+	h.denied = denied(file, c.Denials)
 	for _, vouchers := range c.Vouchers {
 		v, sure := vouchers.horizon(file)
 		h.index, h.sure = append(h.index, v.Tip.Index), append(h.sure, sure)
@@ -71,9 +75,11 @@ func (vs Vouchers) current(file *cluster.File) bool {
 // So may one that a ledger contradicts, unless a majority says that no new epoch has dropped its end.
 func (c *Cut) lacks(h horizons) (needs []ledger.Need, doubts []string) {
 	for _, need := range ledger.Behind(c.Ledgers) {
-		if need.Index <= h.index[need.Shard] {
+		switch {
+		case h.denied[citedBy(need)]:
+		case need.Index <= h.index[need.Shard]:
 			needs = append(needs, need)
-		} else if !h.sure[need.Shard] {
+		case !h.sure[need.Shard]:
 			doubts = append(doubts, c.doubt(need))
 		}
 	}
@@ -105,8 +111,8 @@ func (c *Cut) doubt(need ledger.Need) string {
 
 // NewCut makes a cut of ledgers that stand at the End of their vouchers, whose signatures
 // have been checked. It completes the transfers that are under way.
-func NewCut(file *cluster.File, ledgers []*ledger.Ledger, vouchers []Vouchers) (*Cut, error) {
-	c := &Cut{Ledgers: ledgers, Vouchers: vouchers}
+func NewCut(file *cluster.File, ledgers []*ledger.Ledger, vouchers []Vouchers, denials ...wire.Voucher) (*Cut, error) {
+	c := &Cut{Ledgers: ledgers, Vouchers: vouchers, Denials: denials}
 	var latest, certified int64
 	for shard, l := range ledgers {
 		if !vouchers[shard].For(l.Tip()) {

@@ -26,7 +26,7 @@ var (
 )
 
 const (
-	// True cites lead back in time, so following them ends within about a round for each shard.
+	// True cites lead back in time, so following them ends within about a round for each shard. After that, cites are checked first.
 	maxRounds = 200
 	// A salvage gives up at most this many batches of a shard to keep transfers whole. Without
 	// a bound, one false cite, or one shard's early death, would cost all that the others did since.
@@ -72,7 +72,7 @@ func RecordCut(ctx context.Context, member *cluster.Member, salvage bool, record
 	if err := t.take(ctx); err != nil {
 		return nil, err
 	}
-	cut, err := NewCut(t.file, t.cut.Ledgers, t.cut.Vouchers)
+	cut, err := NewCut(t.file, t.cut.Ledgers, t.cut.Vouchers, t.cut.Denials...)
 	if err != nil {
 		return nil, err
 	}
@@ -113,13 +113,17 @@ func (t *taking) take(ctx context.Context) error {
 			return err
 		}
 		needs, _ := t.cut.lacks(t.horizons)
+		if round > len(t.shards) {
+			if err := t.deny(ctx, needs); err != nil {
+				return err
+			}
+			needs, _ = t.cut.lacks(t.horizons)
+		}
 		switch needs = append(needs, t.short()...); {
 		case len(needs) == 0:
 			return t.undropped()
-		case round >= maxRounds && needs[0].Session == wire.SessionID{}:
-			return fmt.Errorf("the witnesses of shard %d keep moving on from what has been read; try again", needs[0].Shard)
 		case round >= maxRounds:
-			return fmt.Errorf("session %v keeps citing batches before they exist; evict it, and try again", needs[0].Session)
+			return fmt.Errorf("the witnesses of shard %d keep moving on from what has been read; try again", needs[0].Shard)
 		}
 		goals := make([]uint64, len(t.shards))
 		for _, need := range needs {
@@ -186,6 +190,7 @@ func (t *taking) vouch(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
+	t.cut.Denials = nil // which named the earlier content
 	t.horizons = t.cut.horizons(t.file)
 	return nil
 }
