@@ -61,6 +61,9 @@ func (c *auditCommand) printLines(r *audit.Report) {
 			}
 		}
 	})
+	if r.Reads.InDoubt+r.Writes.InDoubt > 0 {
+		fmt.Fprintf(stdout, "IN DOUBT: %d reads and %d writes, whose waits for locks too few witnesses have timed. They are not counted as late.\n", r.Reads.InDoubt, r.Writes.InDoubt)
+	}
 	fmt.Fprintf(stdout, "Overtaken by a later request: %d of the writes, by %s ms. Unknown for %d.\n", r.Overtaken.Writes, spread(r.Overtaken.By), r.Overtaken.Unknown)
 }
 
@@ -70,6 +73,8 @@ func (c *auditCommand) list(r *audit.Request) {
 		verdict := "unconfirmed"
 		if r.Late {
 			verdict = fmt.Sprintf("late %.1f ms (%.1f unsent)", r.ProviderMS, r.UnsentMS)
+		} else if r.InDoubt {
+			verdict = "in doubt"
 		}
 		line := fmt.Sprintf("%s  %-7s  %s  key %s  session %s  op %d  batch %d/%d", r.Called.Format(millisLayout), r.Class, verdict, r.Label(), r.Session, r.Op, r.Shard, r.Batch)
 		if r.Record != "" {

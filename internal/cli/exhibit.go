@@ -77,7 +77,7 @@ func printJob(job *exhibit.Job) {
 	for i, a := range job.Attempts {
 		fmt.Fprintf(stdout, "Job %s, attempt %d of %d, by session %s in shard %d.\n", oneWord(job.ID), i+1, len(job.Attempts), a.Session, job.Shard)
 		if !a.Called.IsZero() {
-			fmt.Fprintf(stdout, "It was called at %s UTC, and its client kept it for %.1f ms.\n", a.Called.Format(millisLayout), a.UnsentMS)
+			fmt.Fprintf(stdout, "It was called at %s UTC by its worker's clock, and its client kept it for %.1f ms.\n", a.Called.Format(millisLayout), a.UnsentMS)
 		}
 		columns("CERTIFIED (UTC)\tBATCH\tLEADER\tRECORD\tMODE\tTICKET\tSTEP\tVERSION\tORDER\tWORKER HAD IT", func(out io.Writer) {
 			for _, s := range a.Steps {
@@ -92,8 +92,8 @@ func printJob(job *exhibit.Job) {
 }
 
 func describeCertified(s *exhibit.Step) string {
-	if s.AtLatest {
-		return s.Certified.Format(millisLayout) + " or earlier"
+	if s.Certified.IsZero() {
+		return s.NoLaterThan.Format(millisLayout) + " or earlier"
 	}
 	return s.Certified.Format(millisLayout)
 }
@@ -107,6 +107,8 @@ func describePlace(s *exhibit.Step) string {
 	}
 	if s.OvertakenMS > 0 {
 		place += fmt.Sprintf(", overtaken by %.1f ms", s.OvertakenMS)
+	} else if s.OvertakenUnknown {
+		place += ", unknown if overtaken"
 	}
 	return place
 }

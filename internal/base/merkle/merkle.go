@@ -99,3 +99,15 @@ func (p Path) Root(leaf sig.Hash) sig.Hash {
 	}
 	return leaf
 }
+
+// Compare orders the leaves of two paths in one tree, from the left.
+func (p Path) Compare(o Path) int {
+	for i, j := len(p)-1, len(o)-1; i >= 0 && j >= 0; i, j = i-1, j-1 {
+		if p[i].Left && !o[j].Left {
+			return 1
+		} else if o[j].Left && !p[i].Left {
+			return -1
+		}
+	}
+	return 0
+}

@@ -36,15 +36,11 @@ func (c *clock) behind(s *Session) bool {
 		slices.ContainsFunc(s.frames, func(f sentFrame) bool { return len(f.Ops) > 0 })
 }
 
-// overtaken reads from a receipt how much later than its request the latest one ahead was sent.
-// That cannot be before the request or after now. If it seems so, a clock is wrong, and it is unknown.
+// overtaken is wire.Overtaken for a receipt that has just come.
 func (s *Session) overtaken(receipt *wire.Item) time.Duration {
 	for i := range s.frames {
 		if f := &s.frames[i]; f.lastOp >= receipt.Op {
-			if lead := time.Duration(receipt.After.LatestSend - f.Sent); lead >= 0 && lead <= s.now-f.at {
-				return lead
-			}
-			break
+			return wire.Overtaken(receipt.After.LatestSend, f.Sent, s.now-f.at)
 		}
 	}
 	return -1

@@ -3,6 +3,7 @@ package exhibit
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
@@ -23,7 +24,7 @@ type Exhibit struct {
 	Cluster sig.Hash
 	Job     []byte // the record of its Once id
 	Parts   []Part // in the order of the log
-	// Times date the parts whose certificate is for a much later batch, as after an outage.
+	// Times date the parts whose certificate is from a later batch or epoch.
 	Times []wire.Times
 }
 
@@ -91,6 +92,9 @@ func (p *Part) check(f *cluster.File) error {
 		if e := &p.Entries[i]; e.Path.Root(e.Hash()) != p.Root || wire.ContentHash(e.Name, e.Value) != e.After.Content {
 			return errors.New("an entry is not the one that was certified")
 		}
+		if i > 0 && p.Entries[i-1].Path.Compare(p.Entries[i].Path) >= 0 {
+			return errors.New("an entry is repeated, or out of its order")
+		}
 	}
 	for i := range p.Headers {
 		if err := verify.Header(f, &p.Headers[i]); err != nil {
@@ -98,6 +102,11 @@ func (p *Part) check(f *cluster.File) error {
 		}
 	}
 	return verify.Chain(f, p.Headers, &p.Certificate)
+}
+
+// compare gives the order of the log.
+func (p *Part) compare(o *Part) int {
+	return cmp.Or(cmp.Compare(p.Headers[0].Index, o.Headers[0].Index), p.Path.Compare(o.Path))
 }
 
 // Check returns what an exhibit's bytes prove, with nothing but the cluster file.
@@ -114,8 +123,8 @@ func Check(f *cluster.File, b []byte) (*Job, error) {
 		if err := p.check(f); err != nil {
 			return nil, err
 		}
-		if p.Headers[0].Shard != f.ShardOf(e.Job) || i > 0 && p.Headers[0].Index < e.Parts[i-1].Headers[0].Index {
-			return nil, errors.New("its parts are not in the order of the job's shard")
+		if p.Headers[0].Shard != f.ShardOf(e.Job) || i > 0 && e.Parts[i-1].compare(p) >= 0 {
+			return nil, errors.New("its parts are repeated, or not in the order of the job's shard")
 		}
 	}
 	for i := range e.Times {

@@ -22,7 +22,7 @@ type Job struct {
 // Attempt is one request that named the job's id.
 type Attempt struct {
 	Session string `json:"session"`
-	// Called is by the worker's estimate of the witnesses' clocks.
+	// Called is by the worker's clock, which may be wrong.
 	Called time.Time `json:"called,omitzero"`
 	// UnsentMS is how long its client kept it.
 	UnsentMS float64 `json:"unsent_ms"`
@@ -42,18 +42,20 @@ func (a *Attempt) Unended() bool { return a.open > 0 }
 type Step struct {
 	Batch       uint64    `json:"batch"`
 	Coordinator string    `json:"coordinator"`
-	Certified   time.Time `json:"certified"` // when witnesses saw the batch
-	// AtLatest is set if the exhibit has only the time of a later batch.
-	AtLatest bool   `json:"at_latest,omitempty"`
-	Record   string `json:"record"`
-	Kind     string `json:"step"`
-	Mode     string `json:"mode"`
-	Ticket   uint64 `json:"ticket,string"`
-	Version  uint64 `json:"version"`
+	Certified   time.Time `json:"certified,omitzero"` // when witnesses saw the batch
+	// NoLaterThan takes its place if the exhibit has only a bound. Its maker can choose any later one.
+	NoLaterThan time.Time `json:"no_later_than,omitzero"`
+	Record      string    `json:"record"`
+	Kind        string    `json:"step"`
+	Mode        string    `json:"mode"`
+	Ticket      uint64    `json:"ticket,string"`
+	Version     uint64    `json:"version"`
 	// Oldest is the oldest open ticket after a receipt: the one at the head of the queue.
 	Oldest uint64 `json:"oldest,string,omitempty"`
 	// OvertakenMS, on a receipt, is how much later the latest request ahead of it was sent.
 	OvertakenMS float64 `json:"overtaken_ms,omitempty"`
+	// OvertakenUnknown is set if a wrong clock could explain that, as far as the exhibit shows.
+	OvertakenUnknown bool `json:"overtaken_unknown,omitempty"`
 	// ReplyMS is when the worker had it, if it has said: since the call or, for the end of a ticket, at least this long since it asked for that.
 	ReplyMS *float64 `json:"reply_ms,omitempty"`
 	// SinceCall is set for an end whose ReplyMS is since the call too, as when the rules end an Apply that has waited.
@@ -73,7 +75,11 @@ func (e *Exhibit) read(f *cluster.File) (*Job, error) {
 			a := job.attempt(p.Stamp.Session, entry.Op)
 			a.named = a.named || bytes.Equal(entry.Name, e.Job)
 			step := a.step(f, p, entry, arrivals[p.Stamp.Session])
-			step.Certified, step.AtLatest = time.Unix(0, seen).UTC(), !exact
+			if exact {
+				step.Certified = time.Unix(0, seen).UTC()
+			} else {
+				step.NoLaterThan = time.Unix(0, seen).UTC()
+			}
 			a.Steps = append(a.Steps, step)
 		}
 	}
@@ -83,7 +89,11 @@ func (e *Exhibit) read(f *cluster.File) (*Job, error) {
 	return job, nil
 }
 
-// seen returns when the witnesses saw a part's batch, or else the later one that its certificate is for.
+// Dated reports whether the part's certificate says when the witnesses first saw its batch.
+func (p *Part) Dated() bool { return len(p.Headers) == 1 && p.Certificate.Epoch == p.Headers[0].Epoch }
+
+// seen returns when the witnesses saw a part's batch, or else a time that is no earlier. A maker may leave
+// out some witnesses, so their times are exact only if the middle one is the same whatever the others would say.
 func (e *Exhibit) seen(f *cluster.File, p *Part) (_ int64, exact bool) {
 	first, times := p.Headers[0].Index, map[uint8]int64{}
 	for i := range e.Times {
@@ -95,9 +105,12 @@ func (e *Exhibit) seen(f *cluster.File, p *Part) (_ int64, exact bool) {
 		}
 	}
 	if quorum := f.Shards[p.Headers[0].Shard].Quorum(); len(times) >= quorum {
-		return slices.Sorted(maps.Values(times))[quorum-1], true
+		sorted := slices.Sorted(maps.Values(times))
+		if least, most := sorted[len(sorted)-quorum], sorted[quorum-1]; most-least <= int64(wire.ClocksAgree) {
+			return least, true
+		}
 	}
-	return p.Certificate.Median(), len(p.Headers) == 1
+	return p.Certificate.Median(), p.Dated()
 }
 
 func (e *Exhibit) arrivals() map[wire.SessionID][]wire.Arrival {
@@ -130,13 +143,19 @@ func (a *Attempt) step(f *cluster.File, p *Part, e *Entry, arrivals []wire.Arriv
 	}
 	var t wire.Timing
 	var last *wire.Frame
+	reply := slices.IndexFunc(arrivals, func(in wire.Arrival) bool { return in.Brought(p.Stamp.Seq) })
 	for i := range p.Frames {
 		last = &p.Frames[i].Head
 		if !t.Read(last) {
 			last = nil
 		} else if kept, here := t.Kept(a.op); here && e.Kind.Draws() {
 			a.called, a.Called, a.UnsentMS = new(t.Clock-kept), time.Unix(0, last.Sent).Add(-kept).UTC(), milliseconds(kept)
-			step.OvertakenMS = milliseconds(max(0, time.Duration(e.After.LatestSend-last.Sent)))
+			var round time.Duration
+			if reply >= 0 {
+				round = arrivals[reply].At - t.Clock
+			}
+			lead := wire.Overtaken(e.After.LatestSend, last.Sent, round)
+			step.OvertakenMS, step.OvertakenUnknown = milliseconds(max(0, lead)), lead < 0
 		}
 	}
 	if e.Kind.Draws() {
@@ -147,10 +166,10 @@ func (a *Attempt) step(f *cluster.File, p *Part, e *Entry, arrivals []wire.Arriv
 	} else if e.Kind.Draws() && !e.Kind.Passes() {
 		a.open++
 	}
-	if i := slices.IndexFunc(arrivals, func(in wire.Arrival) bool { return in.Brought(p.Stamp.Seq) }); i >= 0 {
+	if reply >= 0 {
 		// An end that comes with the attempt's grant answers the call, whatever else the worker has sent.
 		granted := slices.ContainsFunc(p.Entries, func(o Entry) bool { return o.Op == a.op && o.Kind == lock.Granted })
-		switch in := arrivals[i]; {
+		switch in := arrivals[reply]; {
 		case e.Kind == lock.Expired:
 		case e.Kind.Closes() && !granted && last != nil && in.Frame-last.Number < in.Frames:
 			// A head does not say which frame had the commit, but none was sent later than the last.

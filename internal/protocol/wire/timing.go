@@ -13,6 +13,18 @@ const (
 	MaxTiming   = 2048
 )
 
+// ClocksAgree is how close the witnesses' times for a batch must be to count as one. It is above the time between two certificates of an idle shard.
+const ClocksAgree = 100 * time.Millisecond
+
+// Overtaken reads from a receipt's latest send time how much later than its request the latest one ahead was sent. That
+// cannot be before the request, or after the round that brought the receipt. If it seems so, a clock is wrong, and the result is negative.
+func Overtaken(latest, sent int64, round time.Duration) time.Duration {
+	if lead := time.Duration(latest - sent); lead >= 0 && lead <= round {
+		return lead
+	}
+	return -1
+}
+
 // Timing is a worker's word on how long its replies take. Every time in it is by the
 // worker's own monotonic clock, so no wrong wall clock and no other party can bend it.
 // A frame's head carries it as bytes that the rules never read.

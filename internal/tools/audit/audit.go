@@ -252,7 +252,7 @@ func (s *auditor) enough(step *follow.Step) bool {
 		return false
 	}
 	past := s.overrun.at(step.Ledger)
-	return past > maxOverrun || past > reportedWithin && len(s.meter.queued) == 0
+	return past > maxOverrun || past > reportedWithin && !s.meter.awaits()
 }
 
 func (s *auditor) prove(ctx context.Context, step *follow.Step) error {

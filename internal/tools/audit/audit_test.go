@@ -2,6 +2,7 @@ package audit_test
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -152,7 +153,53 @@ func TestALockWaitIsTakenOffButALateGrantIsNot(t *testing.T) {
 			}
 		}
 		s.speakers = 2 // too few to time the wait
-		want(t, s.report(t, audit.Terms{}).Reads, 1, 0, 1, 0)
+		reads := s.report(t, audit.Terms{}).Reads
+		if want(t, reads, 1, 0, 0, 0); reads.InDoubt != 1 || reads.Queued != 1 || !slices.ContainsFunc(s.listed, func(r audit.Request) bool { return r.InDoubt }) {
+			t.Errorf("%+v, %+v", reads, s.listed)
+		}
+	}
+}
+
+func TestMissingWitnessesMakeNoGrantLate(t *testing.T) {
+	for held, late := range map[int64]int64{2: 0, 400: 1} {
+		s := newScene(t)
+		holder := s.worker(2)
+		s.after(1, holder.frame(lt.Acquire(1, lock.Exclusive, "x")))
+		queued := s.after(1, s.ask(lock.Shared, "x"))
+		s.client.hears(2)
+		s.after(498, holder.frame(lt.Commit(1, "v")))
+		s.client.hears(held)
+		s.after(1, s.client.frame())
+		s.bend = func(n int, index uint64, h *wire.Handled) {
+			if n == 0 && index == queued { // it was paused
+				h.Seen, h.Signed = h.Seen+350*ms, h.Signed+350*ms
+			}
+		}
+		for s.speakers = 3; s.speakers <= 5; s.speakers++ {
+			if r := s.report(t, audit.Terms{}).Reads; r.Late != late || r.Unconfirmed != 0 || r.Requests != 1 || (r.InDoubt == 1) != (late == 0 && s.speakers == 3) {
+				t.Errorf("held for %d ms, with %d witnesses: %+v", held, s.speakers, r)
+			}
+		}
+	}
+}
+
+func TestAWrongClockBlamesNobodyAndLeavesNoPeriod(t *testing.T) {
+	for _, wrong := range []int64{-30_000, 30_000} {
+		s := newScene(t)
+		s.after(100, s.worker(2).frame(lt.Acquire(1, lock.Shared, "acct"), lt.Release(1)))
+		s.after(1000)
+		from := time.Unix(0, s.Now-50*ms)
+		s.client.Timing = &wire.Timing{Clock: s.clock(), LastOp: 1, Waits: []wire.Wait{{Ops: 1, Opens: true}}}
+		s.after(1, s.client.Raw(s.Now+wrong*ms, lt.Encode(lt.Acquire(1, lock.Exclusive, jobName, "acct"))))
+		s.client.hears(30)
+		s.after(1, s.client.frame())
+		r := s.report(t, audit.Terms{From: from, To: from.Add(100 * time.Millisecond)})
+		if want(t, r.Writes, 1, 1, 0, 31); r.Overtaken != (audit.Overtaken{Unknown: 1}) {
+			t.Errorf("with a clock that is off by %d ms: %+v", wrong, r.Overtaken)
+		}
+		if steps := s.exhibit(t).Attempts[0].Steps; steps[1].OvertakenMS != 0 || wrong < 0 && !steps[1].OvertakenUnknown {
+			t.Errorf("with a clock that is off by %d ms: %+v", wrong, steps[1])
+		}
 	}
 }
 
@@ -198,7 +245,8 @@ func TestHowFarWritesWereOvertaken(t *testing.T) {
 	} {
 		s := newScene(t)
 		s.Now += c.stale * ms
-		write := s.worker(2).frame(lt.Acquire(1, lock.Exclusive, "x"))
+		writer := s.worker(2)
+		write := writer.frame(lt.Acquire(1, lock.Exclusive, "x"))
 		s.Now += 2 * ms
 		read := s.client.Raw(s.Now+c.fast*ms, lt.Encode(lt.Acquire(1, lock.Shared, "x")))
 		if c.stale > 0 {
@@ -207,8 +255,59 @@ func TestHowFarWritesWereOvertaken(t *testing.T) {
 			s.after(1, read)
 		}
 		s.after(1, write)
+		writer.hears(1)
+		s.after(1, writer.frame())
 		if got := s.report(t, audit.Terms{}).Overtaken; got != c.want {
 			t.Errorf("%s: %+v", name, got)
 		}
+	}
+}
+
+func TestAJobThatRunsAfterItsGrantIsTimedToItsEnd(t *testing.T) {
+	const jobs = 9000 // more than one batch runs
+	s := newScene(t)
+	holder := s.worker(2)
+	s.after(1, holder.frame(lt.Acquire(1, lock.Exclusive, "x")))
+	gets := make([]wire.Op, jobs)
+	for i := range gets {
+		gets[i] = lt.Acquire(uint64(i+1), lock.Shared, "x")
+		gets[i].Verb = wire.Get
+	}
+	s.after(1, s.client.frame(gets...))
+	s.client.hears(2)
+	s.after(498, holder.frame(lt.Release(1)))
+	s.client.hears(2)
+	deferred := int64(s.Ledger.Open(s.client.ID))
+	s.after(100)
+	s.client.hears(2)
+	s.after(1, s.client.frame())
+	if want(t, s.report(t, audit.Terms{}).Reads, jobs, deferred, 0, 105); deferred == 0 {
+		t.Error("no job was deferred")
+	}
+}
+
+func TestAPeriodOutlastsAJumpOfTheClocks(t *testing.T) {
+	const day = 24 * 3600 * 1000
+	s := newScene(t)
+	to := time.Unix(0, s.Now).Add(time.Minute)
+	s.after(day)
+	for range 30 {
+		s.after(900)
+	}
+	s.after(-day)
+	s.after(1, s.ask(lock.Shared, "x"))
+	s.client.hears(30)
+	s.after(1, s.client.frame())
+	var stretches followtest.Source
+	for i := range s.Batches {
+		stretch := followtest.Stretch(s.Log, i+1, i+1)
+		for n := range s.speakers {
+			followtest.Time(s.Log, stretch, n, func(index uint64) wire.Handled { return wire.Handled{Seen: s.cut[index]} })
+		}
+		stretches = append(stretches, stretch)
+	}
+	a := audit.New(s.File, audit.Terms{To: to})
+	if err := a.Archive(t.Context(), followtest.Whole{Log: s.Log, Stretches: stretches}, nil); err != nil || a.Report().Reads.Late != 1 {
+		t.Errorf("%+v, %v", a.Report(), err)
 	}
 }

@@ -52,12 +52,13 @@ func (t *tally) addFormat1(b *format1.Replayed) {
 		}
 	}
 	for _, w := range b.Waits {
-		switch {
-		case !t.covers(w.Since):
-		case w.Writes:
-			t.lines[writes].lock.add(w.Took, 1)
-		default:
-			t.lines[reads].lock.add(w.Took, 1)
+		l := &t.lines[reads]
+		if w.Writes {
+			l = &t.lines[writes]
+		}
+		if t.covers(w.Since) {
+			l.queued++
+			l.lock.add(w.Took, 1)
 		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -96,9 +95,6 @@ func gaps(searched []archive.Batches) (missing []Gap) {
 	return missing
 }
 
-// An exhibit takes the witnesses' times, which are bulky, only for a step whose nearest certificate is this much later.
-const lateCertificate = 100 * time.Millisecond
-
 // finder picks one job out of a replay.
 type finder struct {
 	Found
@@ -114,7 +110,7 @@ func (f *finder) step(step *follow.Step, until uint64) error {
 		return nil
 	}
 	f.seen = step.Header.Index
-	f.attempts(step.Result.Frames)
+	f.attempts(step)
 	for i := range step.Result.Parts {
 		session := step.Result.Parts[i].Session
 		involved := f.owed[session] != 0
@@ -133,18 +129,15 @@ func (f *finder) step(step *follow.Step, until uint64) error {
 	return nil
 }
 
-func (f *finder) attempts(frames []wire.Frame) {
-	var op wire.Op
-	for i := range frames {
-		if !bytes.Contains(frames[i].Ops, f.Job) {
-			continue
+// attempts goes by the tickets that are drawn on the id. Any key can name it in a request that the rules refuse.
+func (f *finder) attempts(step *follow.Step) {
+	if !slices.ContainsFunc(step.Result.Frames, func(frame wire.Frame) bool { return bytes.Contains(frame.Ops, f.Job) }) {
+		return
+	}
+	for _, s := range step.Ledger.Steps(f.Job) {
+		if s.Kind.Draws() {
+			f.open[ref{s.Session, s.Op}] = 0
 		}
-		_ = op.ReadEach(frames[i].Ops, func() bool { // nonsense was never run
-			if op.Verb != wire.Look && slices.ContainsFunc(op.Claims, func(c wire.Claim) bool { return bytes.Equal(c.Name, f.Job) }) {
-				f.open[ref{frames[i].Session, op.Number}] += 0
-			}
-			return true
-		})
 	}
 }
 
@@ -196,7 +189,7 @@ func (f *finder) part(step *follow.Step, i int) error {
 	}
 	if reports || len(p.Entries) > 0 {
 		p.Headers, p.Certificate = step.Stretch.Certify(step.Offset)
-		if len(p.Entries) > 0 && time.Unix(0, p.Certificate.Median()).Sub(step.Latest) > lateCertificate {
+		if len(p.Entries) > 0 && !p.Dated() {
 			f.date(step, &p)
 		}
 		f.Parts = append(f.Parts, p)

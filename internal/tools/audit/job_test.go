@@ -5,10 +5,12 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/exhibit"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -87,5 +89,41 @@ func TestNoChangeToAnExhibitAltersWhatItShows(t *testing.T) {
 	made.Parts[2].Frames = nil
 	if job := must(exhibit.Check(s.File, codec.Append(nil, made))); job.Attempts[0].Steps[0].ReplyMS != nil {
 		t.Errorf("the receipt took %v ms", *job.Attempts[0].Steps[0].ReplyMS)
+	}
+}
+
+func TestAnExhibitThatIsRearrangedIsRefused(t *testing.T) {
+	for name, alter := range map[string]func(e *exhibit.Exhibit, p *exhibit.Part){
+		"a part twice":    func(e *exhibit.Exhibit, p *exhibit.Part) { e.Parts = slices.Insert(e.Parts, 0, *p) },
+		"an entry twice":  func(_ *exhibit.Exhibit, p *exhibit.Part) { p.Entries = append(p.Entries, p.Entries[1]) },
+		"entries swapped": func(_ *exhibit.Exhibit, p *exhibit.Part) { slices.Reverse(p.Entries) },
+	} {
+		s, made := disputed(t)
+		alter(made, &made.Parts[0])
+		if _, err := exhibit.Check(s.File, codec.Append(nil, made)); err == nil {
+			t.Errorf("it verifies with %s", name)
+		}
+	}
+}
+
+func TestAMakerCanLeaveOutAStepsTimeButNotMoveIt(t *testing.T) {
+	l := lt.New(t, cluster.Generate(1, 3, 1, 1))
+	l.Stamp(l.Worker(1).Frame(lt.Acquire(1, lock.Exclusive, jobName), lt.Commit(1, "")))
+	seen := l.Now
+	l.Now += int64(13 * time.Second)
+	l.Append(wire.Body{})
+	stretch := followtest.Stretch(l, 1, 4)
+	for n, at := range []int64{seen, seen, l.Now} { // the last witness was paused
+		followtest.Time(l, stretch, n, func(uint64) wire.Handled { return wire.Handled{Seen: at} })
+	}
+	s := newShelf(t, l)
+	s.add(stretch)
+	found, _ := s.job(nil)
+	for all := found.Times; len(all) > 0; all = all[1:] {
+		found.Times = all
+		step := must(exhibit.Check(l.File, codec.Append(nil, &found.Exhibit))).Attempts[0].Steps[0]
+		if len(all) == 3 && step.Certified.UnixNano() != seen || len(all) < 3 && !step.Certified.IsZero() {
+			t.Errorf("with the times of %d witnesses: %+v", len(all), step)
+		}
 	}
 }

@@ -34,6 +34,7 @@ type meter struct {
 
 type batch struct {
 	index     uint64
+	when      follow.When
 	dates     follow.Dates
 	seen      int64         // zero if unknown
 	witnesses time.Duration // negative if unknown
@@ -52,7 +53,7 @@ type session struct {
 	replies []reply
 }
 
-// reply is a request's first answer or, if that was to wait, its grant.
+// reply is a request's first answer or, if that was to wait, its grant or a job's end.
 type reply struct {
 	*request
 	part  uint64
@@ -64,6 +65,7 @@ type request struct {
 	session *session
 	class   class
 	op      uint64
+	job     bool
 	name    string        // of its first record, if requests are listed
 	sent    int64         // by the worker's estimate of the witnesses' clocks
 	kept    time.Duration // in its client, before that
@@ -72,10 +74,32 @@ type request struct {
 	open        int // replies that are not settled
 	waiting     int // tickets
 	queued      bool
-	lockWait    time.Duration // negative if unknown
-	overtaken   time.Duration // likewise
-	took        time.Duration // the longest of its replies, less any wait for locks
+	lockWait    bounds        // negative at most if unknown
+	latest      int64         // send time on its exclusive records; negative if unknown
+	round       time.Duration // from its frame to the first answer, once that is reported
+	took        bounds        // the longest of its replies, less any wait for locks
 	unconfirmed bool
+}
+
+// bounds are apart where the times of some witnesses are missing.
+type bounds struct{ least, most time.Duration }
+
+func (b *bounds) raise(least, most time.Duration) {
+	b.least, b.most = max(b.least, least), max(b.most, most)
+}
+
+// date returns when the request was called, on the witnesses' clocks. Its frame
+// was sent within a round before they saw it, whatever the worker's clock says.
+func (r *request) date() int64 {
+	return min(max(r.sent, r.when.Earliest.UnixNano()-int64(r.round)), r.when.Latest.UnixNano()) - int64(r.kept)
+}
+
+// overtaken is negative if unknown.
+func (r *request) overtaken() time.Duration {
+	if r.latest == 0 {
+		return 0
+	}
+	return wire.Overtaken(r.latest, r.sent, r.round)
 }
 
 // begin starts a run of consecutive batches.
@@ -139,7 +163,7 @@ func (m *meter) flush() {
 
 func (m *meter) add(step *follow.Step) {
 	dates := step.Stretch.Dates(step.Offset)
-	m.batch = batch{step.Header.Index, dates, dates.Seen(m.quorum), -1}
+	m.batch = batch{step.Header.Index, step.When, dates, dates.Seen(m.quorum), -1}
 	if took, ok := dates.Took(m.quorum); ok {
 		m.batch.witnesses = took
 	}
@@ -178,7 +202,7 @@ func (m *meter) frame(f *wire.Frame) {
 	if len(t.Arrivals) < wire.MaxArrivals {
 		m.unreported(s, f.Acked)
 	}
-	if t.Expired > 0 && m.covers(f.Sent) {
+	if t.Expired > 0 && m.covers(m.batch.when.Earliest.UnixNano()) {
 		m.expired(int64(t.Expired))
 	}
 	waits := t.Waits
@@ -194,8 +218,8 @@ func (m *meter) frame(f *wire.Frame) {
 		if len(waits) > 0 {
 			waits[0].Ops, kept = waits[0].Ops-1, waits[0].Took
 		}
-		if class, counts := classOf(&m.op); counts && m.covers(f.Sent-int64(kept)) {
-			m.await(&request{batch: m.batch, session: s, class: class, op: m.op.Number, sent: f.Sent, kept: kept, called: t.Clock - kept, unconfirmed: !timed})
+		if class, counts := classOf(&m.op); counts {
+			m.await(&request{batch: m.batch, session: s, class: class, op: m.op.Number, job: m.op.Verb.IsJob(), sent: f.Sent, kept: kept, called: t.Clock - kept, unconfirmed: !timed})
 		}
 		return true
 	})
@@ -215,7 +239,7 @@ func classOf(op *wire.Op) (_ class, counts bool) {
 
 func (m *meter) await(r *request) {
 	s := r.session
-	r.open, r.lockWait, s.replies = 1, -1, append(s.replies, reply{r, s.part, false})
+	r.open, r.lockWait.most, s.replies = 1, -1, append(s.replies, reply{r, s.part, false})
 	if claims := m.op.Claims; len(claims) > 0 {
 		m.drawing[ref{s.id, r.op}] = r
 		if i := slices.IndexFunc(claims, func(c wire.Claim) bool { return !wire.IsOnce(c.Name) }); i >= 0 && m.List != nil {
@@ -226,20 +250,21 @@ func (m *meter) await(r *request) {
 
 func (m *meter) arrived(s *session, a wire.Arrival) {
 	for r := range s.upTo(a.Part) {
-		switch {
+		switch since := a.At - r.called; {
 		case r.unconfirmed:
 		case !r.grant:
-			r.took = max(r.took, a.At-r.called)
-		case r.lockWait >= 0:
-			r.took = max(r.took, a.At-r.called-r.lockWait)
+			r.round = max(0, since-r.kept)
+			r.took.raise(since, since)
+		case r.lockWait.most >= 0:
+			r.took.raise(since-r.lockWait.most, since-r.lockWait.least)
 		default:
-			r.unconfirmed = true
+			r.took.raise(0, since)
 		}
 		m.settle(r.request)
 	}
 }
 
-// locks follows each request that queues, from its receipt to its last grant.
+// locks follows each request that queues, from its receipt to its answer.
 func (m *meter) locks(l *ledger.Ledger) {
 	steps := l.Steps(nil)
 	for i := range steps {
@@ -250,10 +275,7 @@ func (m *meter) locks(l *ledger.Ledger) {
 				m.drawn(r, it)
 			}
 		} else if r := m.queued[key]; r != nil {
-			r.waiting--
-			if r.waiting == 0 || it.Kind != lock.Granted {
-				m.dequeue(r, it.Kind == lock.Granted)
-			}
+			m.moved(r, it.Kind)
 		}
 	}
 }
@@ -266,24 +288,43 @@ func (m *meter) drawn(r *request, it *ledger.Step) {
 		}
 	}
 	switch latest := it.After.LatestSend; {
-	case it.Mode != lock.Exclusive || r.overtaken < 0:
+	case it.Mode != lock.Exclusive || r.latest < 0:
 	case latest < r.sent || latest > r.seen+int64(m.tolerance) || r.sent <= m.blind:
 		// Send times were left out of the summary, or one in it is from the future.
-		r.overtaken = -1
+		r.latest = -1
 	default:
-		r.overtaken = max(r.overtaken, time.Duration(latest-r.sent))
+		r.latest = max(r.latest, latest)
 	}
 }
 
-func (m *meter) dequeue(r *request, granted bool) {
-	s := r.session
-	delete(m.queued, ref{s.id, r.op})
-	if r.index == m.batch.index {
-		r.lockWait = 0
-	} else if wait, ok := m.batch.dates.Since(r.dates, m.quorum); ok {
-		r.lockWait = wait
+// awaits reports whether a request of the period may still wait for a lock.
+func (m *meter) awaits() bool {
+	for _, r := range m.queued {
+		if m.covers(r.date()) {
+			return true
+		}
 	}
-	if granted {
+	return false
+}
+
+// moved takes a later step of a request that has queued. A job is answered only once it has run, which may be batches after its grant.
+func (m *meter) moved(r *request, kind lock.Kind) {
+	waited := r.waiting > 0
+	if waited && kind == lock.Granted {
+		if r.waiting--; r.waiting > 0 {
+			return
+		}
+	}
+	if waited && r.index == m.batch.index {
+		r.lockWait = bounds{}
+	} else if least, most, ok := m.batch.dates.Since(r.dates, m.quorum); waited && ok {
+		r.lockWait = bounds{least, most}
+	}
+	if r.job && kind == lock.Granted {
+		return
+	}
+	s := r.session
+	if delete(m.queued, ref{s.id, r.op}); r.waiting == 0 && kind != lock.Expired {
 		s.replies = append(s.replies, reply{r, s.part, true})
 	} else {
 		m.settle(r)

@@ -12,11 +12,11 @@ type Terms struct {
 	ReplyTime time.Duration
 	// From and To bound when the requests were made. Zero leaves an end open.
 	From, To time.Time
-	// List, if set, is given each request that is late or unconfirmed, one at a time.
+	// List, if set, is given each request that is not known to be prompt, one at a time.
 	List func(*Request)
 }
 
-// Request is one that is late or unconfirmed.
+// Request is one that is late, unconfirmed or in doubt.
 type Request struct {
 	Called time.Time `json:"called"`
 	Shard  uint16    `json:"shard"`
@@ -27,8 +27,9 @@ type Request struct {
 	Op      uint64 `json:"op"`
 	// Record is the first that a read or write names. Its commit or release has the same Session and Op.
 	Record string `json:"record,omitempty"`
-	// Late is false for one that is unconfirmed, and has no times.
+	// Late is false for one that is unconfirmed or in doubt, and has no times.
 	Late       bool    `json:"late"`
+	InDoubt    bool    `json:"in_doubt,omitempty"`
 	ProviderMS float64 `json:"provider_ms,omitempty"`
 	UnsentMS   float64 `json:"unsent_ms,omitempty"` // the part of that in which its client kept it
 }
@@ -91,6 +92,8 @@ type Line struct {
 	Late     int64 `json:"late"`
 	// Unconfirmed requests are not known to be late or prompt, since nobody has reported their replies.
 	Unconfirmed int64 `json:"unconfirmed"`
+	// InDoubt requests queued, and are late or not by what the witnesses whose times are missing would say of that wait.
+	InDoubt int64 `json:"in_doubt"`
 	// Provider runs from the call to its reply, less any wait for locks.
 	Provider Spread `json:"provider"`
 	// Witnesses is the part of that which the witnesses say they took. It excuses nothing, since a coordinator can stretch it.
@@ -103,7 +106,7 @@ type Line struct {
 type Overtaken struct {
 	Writes int64  `json:"writes"`
 	By     Spread `json:"by"` // how much later
-	// Unknown counts the writes for which a wrong clock or a stale log time hides the answer.
+	// Unknown counts the writes for which a wrong clock, a stale log time or an unreported reply hides the answer.
 	Unknown int64 `json:"unknown"`
 }
 

@@ -49,6 +49,23 @@ func (s shelf) job(member *cluster.Member) (*audit.Found, *exhibit.Job) {
 	return found, must(exhibit.Check(s.log.File, codec.Append(nil, &found.Exhibit)))
 }
 
+// exhibit archives the scene, and returns what the job's exhibit shows.
+func (s *scene) exhibit(t *testing.T) *exhibit.Job {
+	kept := newShelf(t, s.Log)
+	kept.add(followtest.Stretch(s.Log, 1, len(s.Batches)))
+	_, job := kept.job(nil)
+	return job
+}
+
+func TestARefusedRequestThatNamesAJobIsNoAttempt(t *testing.T) {
+	s := newScene(t)
+	s.after(1, s.client.frame(lt.Acquire(1, lock.Exclusive, jobName), lt.Commit(1, "")))
+	s.after(1, s.worker(2).frame(lt.Acquire(1, lock.Shared, "x"), lt.Acquire(1, lock.Shared, jobName)))
+	if job := s.exhibit(t); len(job.Attempts) != 1 {
+		t.Errorf("%+v", job)
+	}
+}
+
 func TestAnExhibitHasTheAttemptThatIsNotArchivedYet(t *testing.T) {
 	t.Parallel()
 	d := followtest.NewDisk(t)
@@ -100,7 +117,7 @@ func TestAnExhibitDoesNotDateAStepByTheEndOfAnOutage(t *testing.T) {
 		s := newShelf(t, l)
 		s.add(stretch)
 		found, job := s.job(nil)
-		if step := job.Attempts[0].Steps[0]; step.AtLatest != (tellers == 1) || !step.AtLatest && step.Certified.UnixNano() != before {
+		if step := job.Attempts[0].Steps[0]; step.Certified.IsZero() != (tellers == 1) || tellers == 2 && step.Certified.UnixNano() != before || tellers == 1 && step.NoLaterThan.UnixNano() != l.Now {
 			t.Errorf("with the times of %d witnesses: %+v", tellers, step)
 		}
 		if tellers == 2 {
@@ -129,10 +146,7 @@ func TestTheWriteOfAnApplyThatWaitedIsTimedFromItsCall(t *testing.T) {
 		s.after(1)
 		c.hears(3)
 		s.after(1, c.frame())
-		kept := newShelf(t, s.Log)
-		kept.add(followtest.Stretch(s.Log, 1, len(s.Batches)))
-		_, job := kept.job(nil)
-		steps := job.Attempts[0].Steps
+		steps := s.exhibit(t).Attempts[0].Steps
 		if last := steps[len(steps)-1]; last.Kind != "written" || last.ReplyMS == nil || *last.ReplyMS != 14 || !last.SinceCall {
 			t.Errorf("busy: %v; the steps are %+v", busy, steps)
 		}

@@ -68,8 +68,8 @@ type tally struct {
 }
 
 type line struct {
-	late, unconfirmed         int64
-	provider, witnesses, lock *delays
+	late, unconfirmed, inDoubt, queued int64
+	provider, witnesses, lock          *delays
 }
 
 func newTally(terms Terms) *tally {
@@ -89,37 +89,53 @@ func (t *tally) book(shard uint16, requests []*request) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, r := range requests {
-		l, called, late := &t.lines[r.class], r.sent-int64(r.kept), r.took > t.ReplyTime
+		l, called, late := &t.lines[r.class], r.date(), r.took.least > t.ReplyTime
+		if !t.covers(called) {
+			continue
+		}
 		confirmed := late || !r.unconfirmed // a late receipt needs no more
-		t.count(l, 1, called, r.took, confirmed)
+		inDoubt := confirmed && !late && r.took.most > t.ReplyTime
+		if inDoubt {
+			t.reach(called)
+			l.inDoubt++
+		} else {
+			t.count(l, 1, called, r.took.least, confirmed)
+		}
 		if r.witnesses >= 0 {
 			l.witnesses.add(r.witnesses, 1)
 		}
-		if r.lockWait >= 0 {
-			l.lock.add(r.lockWait, 1)
+		if r.queued {
+			l.queued++
 		}
-		if r.overtaken > 0 {
-			t.overtaken.add(r.overtaken, 1)
-		} else if r.overtaken < 0 {
+		if r.lockWait.most >= 0 {
+			l.lock.add(r.lockWait.most, 1)
+		}
+		if by := r.overtaken(); by > 0 {
+			t.overtaken.add(by, 1)
+		} else if by < 0 {
 			t.unknown++
 		}
-		if t.List == nil || confirmed && !late {
+		if t.List == nil || confirmed && !late && !inDoubt {
 			continue
 		}
 		listed := &Request{
 			Called: instant(called), Shard: shard, Batch: r.index, Class: r.class.String(),
-			Author: r.session.author, Session: r.session.id.String(), Op: r.op, Record: r.name, Late: late,
+			Author: r.session.author, Session: r.session.id.String(), Op: r.op, Record: r.name, Late: late, InDoubt: inDoubt,
 		}
 		if late {
-			listed.ProviderMS, listed.UnsentMS = milliseconds(r.took), milliseconds(r.kept)
+			listed.ProviderMS, listed.UnsentMS = milliseconds(r.took.least), milliseconds(r.kept)
 		}
 		t.List(listed)
 	}
 }
 
+func (t *tally) reach(called int64) {
+	t.first, t.last = min(cmp.Or(t.first, called), called), max(t.last, called)
+}
+
 // count needs the lock.
 func (t *tally) count(l *line, n, called int64, took time.Duration, confirmed bool) {
-	t.first, t.last = min(cmp.Or(t.first, called), called), max(t.last, called)
+	t.reach(called)
 	if !confirmed {
 		l.unconfirmed += n
 		return
@@ -150,8 +166,8 @@ func (t *tally) report() *Report {
 	for class, line := range []*Line{reads: &r.Reads, writes: &r.Writes, commits: &r.Commits, releases: &r.Releases} {
 		l := &t.lines[class]
 		*line = Line{
-			Requests: l.provider.count() + l.unconfirmed, Late: l.late, Unconfirmed: l.unconfirmed,
-			Provider: l.provider.spread(), Witnesses: l.witnesses.spread(), Queued: l.lock.count(), Lock: l.lock.spread(),
+			Requests: l.provider.count() + l.unconfirmed + l.inDoubt, Late: l.late, Unconfirmed: l.unconfirmed, InDoubt: l.inDoubt,
+			Provider: l.provider.spread(), Witnesses: l.witnesses.spread(), Queued: l.queued, Lock: l.lock.spread(),
 		}
 	}
 	return r

@@ -22,8 +22,8 @@ func (s *Stretch) Dates(offset int) (d Dates) {
 	return d
 }
 
-// agreed returns the most that a quorum of witnesses each say, so that a minority can neither raise nor lower it.
-func (d Dates) agreed(quorum int, says func(witness int, h wire.Handled) (int64, bool)) (int64, bool) {
+// middle bounds the middle of what all witnesses would say, which a minority can neither raise nor lower. The bounds meet if none is missing.
+func (d Dates) middle(quorum int, says func(witness int, h wire.Handled) (int64, bool)) (least, most int64, ok bool) {
 	all := make([]int64, 0, 16)
 	for n, h := range d {
 		if v, ok := says(n, h); ok && h.Seen != 0 {
@@ -31,31 +31,31 @@ func (d Dates) agreed(quorum int, says func(witness int, h wire.Handled) (int64,
 		}
 	}
 	if len(all) < quorum {
-		return 0, false
+		return 0, 0, false
 	}
 	slices.Sort(all)
-	return all[len(all)-quorum], true
+	return all[len(all)-quorum], all[quorum-1], true
 }
 
-// Seen is when the witnesses saw the batch, or zero if too few can say.
+// Seen is when the witnesses saw the batch at the earliest, or zero if too few can say.
 func (d Dates) Seen(quorum int) int64 {
-	seen, _ := d.agreed(quorum, func(_ int, h wire.Handled) (int64, bool) { return h.Seen, true })
+	seen, _, _ := d.middle(quorum, func(_ int, h wire.Handled) (int64, bool) { return h.Seen, true })
 	return seen
 }
 
-// Took is how long the witnesses took from seeing the batch to countersigning it.
+// Took is how long the witnesses took at least from seeing the batch to countersigning it.
 func (d Dates) Took(quorum int) (time.Duration, bool) {
-	took, ok := d.agreed(quorum, func(_ int, h wire.Handled) (int64, bool) { return h.Signed - h.Seen, h.Signed != 0 })
+	took, _, ok := d.middle(quorum, func(_ int, h wire.Handled) (int64, bool) { return h.Signed - h.Seen, h.Signed != 0 })
 	return time.Duration(took), ok
 }
 
-// Since is the time from an earlier batch to this one. Each witness measures it on its own clock, so no two need agree.
-func (d Dates) Since(earlier Dates, quorum int) (time.Duration, bool) {
-	since, ok := d.agreed(quorum, func(n int, h wire.Handled) (int64, bool) {
+// Since bounds the time from an earlier batch to this one. Each witness measures it on its own clock, so no two need agree.
+func (d Dates) Since(earlier Dates, quorum int) (least, most time.Duration, ok bool) {
+	from, to, ok := d.middle(quorum, func(n int, h wire.Handled) (int64, bool) {
 		if n >= len(earlier) || earlier[n].Seen == 0 {
 			return 0, false
 		}
 		return h.Seen - earlier[n].Seen, true
 	})
-	return max(0, time.Duration(since)), ok
+	return max(0, time.Duration(from)), max(0, time.Duration(to)), ok
 }

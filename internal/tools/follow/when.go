@@ -11,8 +11,7 @@ import (
 // This file dates batches. Nothing else turns the witnesses' times into a batch's.
 
 const (
-	// Clocks that are this close agree. It is above the time between two certificates of an idle shard.
-	near = int64(100 * time.Millisecond)
+	near = int64(wire.ClocksAgree)
 	// A longer step from one batch to the next is an outage or a jump of the clocks.
 	longStep = int64(time.Second)
 )

@@ -105,10 +105,3 @@ far_host() {
 			$FAR ip addr add 10.9.0.2/24 dev far && $FAR ip link set far "${options[@]}" up && $FAR ip link set lo up
 	} || broken "no link to the second host"
 }
-
-# shift_clock PID SECONDS gives one of the case's processes another time of day.
-shift_clock() {
-	kill -STOP "$1" && sleep 0.1
-	python3 "$KNOWN/lib/shift_clock.py" "$@" || broken "shifting a clock"
-	kill -CONT "$1"
-}
