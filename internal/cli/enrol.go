@@ -35,12 +35,10 @@ type enrolCommand struct {
 	Address string        `and:"node" placeholder:"HOST:PORT" help:"A new coordinator's address."`
 }
 
-func (c *enrolCommand) Run() error {
+func (c *enrolCommand) Run() error { return c.sign(c.enrol) }
+
+func (c *enrolCommand) enrol(f *cluster.File, owner *sig.PrivateKey) error {
 	role, err := cluster.ParseRole(c.Role)
-	if err != nil {
-		return err
-	}
-	f, owner, err := c.load()
 	if err != nil {
 		return err
 	}

@@ -76,10 +76,11 @@ func (c *initCommand) Run() error {
 	if c.Dir != "" {
 		return c.makeData()
 	}
-	owner, err := loadOwnerKey(c.Owner)
+	owner, unlock, err := lockOwner(c.Owner)
 	if err != nil {
 		return err
 	}
+	defer unlock()
 	path := filepath.Join(c.Owner, cluster.FileName)
 	if exists(path) {
 		return fmt.Errorf("%s already has a cluster; add to it with `lockledger enrol`, or use another directory", c.Owner)

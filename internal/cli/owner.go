@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"github.com/gofrs/flock"
+
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -16,29 +18,39 @@ type OwnerFlag struct {
 	Owner string `required:"" placeholder:"DIR" help:"Directory with the owner's key and the cluster file."`
 }
 
-func (o OwnerFlag) load() (*cluster.File, *sig.PrivateKey, error) {
-	key, err := loadOwnerKey(o.Owner)
+// sign calls use with the cluster file, as the only command that works in the owner's directory.
+func (o OwnerFlag) sign(use func(*cluster.File, *sig.PrivateKey) error) error {
+	key, unlock, err := lockOwner(o.Owner)
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
+	defer unlock()
 	f, err := profiles.Load(filepath.Join(o.Owner, cluster.FileName))
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return nil, nil, fmt.Errorf("%s has no cluster yet; make one with `lockledger init`", o.Owner)
+		return fmt.Errorf("%s has no cluster yet; make one with `lockledger init`", o.Owner)
 	case err != nil:
-		return nil, nil, err
+		return err
 	case f.Owner != key.Public():
-		return nil, nil, fmt.Errorf("the key in %s is not the owner's", o.Owner)
+		return fmt.Errorf("the key in %s is not the owner's", o.Owner)
 	}
-	return f, key, nil
+	return use(f, key)
 }
 
-func loadOwnerKey(dir string) (*sig.PrivateKey, error) {
+// lockOwner returns the owner's key once no other command has it. Two at once would
+// sign the same version or incarnation, and each overwrite what the other had saved.
+func lockOwner(dir string) (_ *sig.PrivateKey, unlock func(), _ error) {
 	key, err := profiles.LoadKey(dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s has no key; for a new cluster, make one with `lockledger keygen --dir %[1]s`", dir)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, nil, fmt.Errorf("%s has no key; for a new cluster, make one with `lockledger keygen --dir %[1]s`", dir)
+	case err != nil:
+		return nil, nil, err
+	case exists(filepath.Join(dir, pidName)): // a node never lets go of its key
+		return nil, nil, fmt.Errorf("the key in %s is not the owner's, but a node's", dir)
 	}
-	return key, err
+	lock := flock.New(filepath.Join(dir, cluster.KeyName))
+	return key, func() { lock.Close() }, lock.Lock()
 }
 
 // checkOut keeps a certificate for key from spoiling a profile that is in dir.

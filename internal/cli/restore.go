@@ -8,8 +8,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/gofrs/flock"
-
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -82,16 +80,11 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		fmt.Fprintln(stdout, "Nothing has been restored. For that, see `lockledger restore --help`.")
 		return nil
 	}
-	owner, err := loadOwnerKey(c.Owner)
+	owner, unlock, err := lockOwner(c.Owner)
 	if err != nil {
 		return err
 	}
-	// Two restores at once would count to the same incarnation.
-	keyLock := flock.New(filepath.Join(c.Owner, cluster.KeyName))
-	defer keyLock.Close()
-	if err := keyLock.Lock(); err != nil {
-		return err
-	}
+	defer unlock()
 	known, err := ownerdir.LoadLineage(c.Owner)
 	if err != nil {
 		return err

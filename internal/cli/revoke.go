@@ -40,18 +40,14 @@ type revokeCommand struct {
 func (c *revokeCommand) Run(ctx context.Context) error {
 	switch {
 	case c.Owner != "" && c.Order == "":
-		return c.sign()
+		return OwnerFlag{c.Owner}.sign(c.order)
 	case c.Owner == "" && c.Order != "" && c.Profile != "":
 		return c.submit(ctx)
 	}
 	return errors.New("either sign an order with --owner, --key and --out, or submit one with --profile DIR ORDER")
 }
 
-func (c *revokeCommand) sign() error {
-	f, owner, err := OwnerFlag{c.Owner}.load()
-	if err != nil {
-		return err
-	}
+func (c *revokeCommand) order(f *cluster.File, owner *sig.PrivateKey) error {
 	var key sig.PublicKey
 	if n := slices.IndexFunc(f.Nodes(), func(n cluster.Node) bool { return n.Name == c.Key }); n >= 0 {
 		key = f.Nodes()[n].Key

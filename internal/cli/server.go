@@ -27,13 +27,15 @@ type ServerFlags struct {
 	Admin  string `placeholder:"ADDR" help:"Serve metrics, health checks and profiles here, without authentication: 127.0.0.1:9400."`
 }
 
+const pidName = "pid"
+
 // serve calls run as the only process with the directory's key, and keeps the
 // pid file meanwhile.
 func (f ServerFlags) serve(ctx context.Context, role cluster.Role, run func() error) error {
 	if _, err := loadServer(f.Dir, role); err != nil {
 		return err
 	}
-	pidFile := filepath.Join(f.Dir, "pid")
+	pidFile := filepath.Join(f.Dir, pidName)
 	key := flock.New(filepath.Join(f.Dir, cluster.KeyName))
 	defer key.Close()
 	wait, cancel := context.WithTimeout(ctx, predecessorWait)

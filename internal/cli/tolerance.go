@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core/hold"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -36,11 +37,9 @@ func checkTolerance(d time.Duration) error {
 	return nil
 }
 
-func (c *toleranceCommand) Run() error {
-	f, owner, err := c.load()
-	if err != nil {
-		return err
-	}
+func (c *toleranceCommand) Run() error { return c.sign(c.change) }
+
+func (c *toleranceCommand) change(f *cluster.File, owner *sig.PrivateKey) error {
 	f.Version, f.Tolerance = f.Version+1, c.Tolerance
 	f.Sign(owner)
 	path := filepath.Join(c.Owner, cluster.FileName)
