@@ -228,3 +228,18 @@ func TestAWitnessIsSafeToStopOnlyIfTheRestKeepUpAndHearEachOther(t *testing.T) {
 		}
 	}
 }
+
+func TestAWitnessThatDoesNotHearTheLeaderIsNoSpare(t *testing.T) {
+	file := cluster.Generate(1, 3, 2, 1).File
+	for _, heard := range []map[string]uint64{{}, {"coordinator-1": 9000}} {
+		all := seats("ggg")
+		all[0].Coordinators = heard
+		got := combine(file, []Shard{assess(file, 0, all)})
+		if w := got.Witnesses; !w[0].SafeToStop || w[1].SafeToStop || w[2].SafeToStop {
+			t.Errorf("witness-0 hears %v: %+v", heard, w)
+		}
+		if len(got.Advice) != 1 || !strings.Contains(got.Advice[0], "witness-0 does not hear coordinator-0") {
+			t.Errorf("witness-0 hears %v: notes %q", heard, got.Advice)
+		}
+	}
+}

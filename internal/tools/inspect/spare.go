@@ -8,10 +8,10 @@ import (
 
 // This file decides whether a shard could carry on without one of its witnesses.
 
-// canSpare reports whether a quorum of the others keep up and hear each other. A witness
+// canSpare reports whether a quorum of the others keep up, and hear the leader and each other. A witness
 // stores a batch only with a quorum's echoes, so one that hears fewer of the rest is no help.
 func (s *Shard) canSpare(stopped *Seat) bool {
-	rest := s.names(func(w *Seat) bool { return w != stopped && s.carries(w) && !w.NoSpare() })
+	rest := s.names(func(w *Seat) bool { return w != stopped && s.carries(w) && !w.NoSpare() && w.hearsLeader() })
 	for len(rest) >= s.Quorum {
 		linked := s.names(func(w *Seat) bool { return slices.Contains(rest, w.Name) && s.heardAmong(w, rest) >= s.Quorum-1 })
 		if len(linked) == len(rest) {
@@ -20,6 +20,12 @@ func (s *Shard) canSpare(stopped *Seat) bool {
 		rest = linked
 	}
 	return false
+}
+
+// hearsLeader is false for a witness that gets the log only from its peers. It keeps up, but countersigns for nobody.
+func (w *Seat) hearsLeader() bool {
+	_, hears := w.Coordinators[w.Leader]
+	return hears
 }
 
 // heardAmong returns how many of the named witnesses one is sure to hear.
@@ -32,14 +38,20 @@ func (s *Shard) heardAmong(w *Seat, names []string) int {
 	})
 }
 
-// adviseOnLinks names the links that are down between working witnesses.
+// adviseOnLinks names the links that are down between working witnesses, or to their leader.
 func adviseOnLinks(shards []Shard) (advice []string) {
 	for i := range shards {
 		s := &shards[i]
 		for n := range s.Witnesses {
 			w := &s.Witnesses[n]
 			unheard := s.names(func(other *Seat) bool { return other != w && s.follows(other) && !slices.Contains(w.Hears, other.Name) })
-			if w.Hears != nil && s.follows(w) && len(unheard) > 0 {
+			if w.Hears == nil {
+				unheard = nil
+			}
+			if !w.hearsLeader() {
+				unheard = append(unheard, w.Leader)
+			}
+			if s.follows(w) && len(unheard) > 0 {
 				advice = append(advice, fmt.Sprintf("%s does not hear %s in shard %d. Check the network between them", w.Name, strings.Join(unheard, ", "), s.Number))
 			}
 		}

@@ -100,7 +100,7 @@ type Witness struct {
 	Error    string        `json:"error,omitempty"`
 	Lag      uint64        `json:"lag"`
 	Disk     *witness.Disk `json:"disk,omitempty"`
-	// SafeToStop means that each of its shards keeps a quorum without it, of witnesses that keep up and hear each other.
+	// SafeToStop means that each of its shards keeps a quorum without it, of witnesses that keep up, and hear the leader and each other.
 	SafeToStop bool `json:"safe_to_stop"`
 }
 
