@@ -14,6 +14,9 @@ type Fetch struct {
 	From uint64
 	// Larger asks for a reply of the usual size doubled this many times.
 	Larger uint8
+	// Rules are the latest that a client can read. One that knows only the first gives none.
+	// They share a byte with Larger, of which witnesses under those rules take no notice from a client.
+	Rules uint8
 }
 
 // MaxLarger bounds Fetch.Larger.
@@ -22,7 +25,10 @@ const MaxLarger = 3
 // Code implements codec.Format.
 func (f *Fetch) Code(c *codec.Coder) {
 	codec.U64(c, &f.From)
-	codec.U8(c, &f.Larger)
+	both := f.Rules<<4 | f.Larger&15
+	if codec.U8(c, &both); c.Reading() {
+		f.Rules, f.Larger = both>>4, both&15
+	}
 }
 
 // Fetched answers a Fetch. It has no batches if From is outside the log.
