@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
@@ -13,6 +14,7 @@ type clock struct {
 	reading int64  // the witnesses' time of day; unlike log time, it follows them back
 	batch   uint64 // that last moved it
 	owed    int64  // the next steps count only beyond this, so that clocks which go to and fro age nothing
+	past    int64  // the latest time of the other signers since one has been far behind the reading, or zero
 	steady  int64  // runs with the age, from the log time at which rules 2 began
 }
 
@@ -20,6 +22,7 @@ func (k *clock) code(c *codec.Coder) {
 	codec.U64(c, &k.reading)
 	codec.U64(c, &k.batch)
 	codec.U64(c, &k.owed)
+	codec.U64(c, &k.past)
 	codec.U64(c, &k.steady)
 }
 
@@ -30,15 +33,19 @@ func (k *clock) code(c *codec.Coder) {
 func (l *Ledger) tick(s *wire.Settlement) {
 	k, now := &l.clock, s.Certificate.Time()
 	latest := slices.MaxFunc(s.Certificate.Signers, func(a, b wire.Countersignature) int { return cmp.Compare(a.Seen, b.Seen) }).Seen
-	step := min(max(now-k.reading, 0), maxAgeStep)
-	step, k.owed = max(step-k.owed, 0), max(k.owed-step, 0)
+	step := ageStep(k.reading, now)
 	switch {
 	case now > k.reading:
-		k.reading, k.batch = now, uint64(l.work.index)
-	case l.rules >= 2 && latest < k.reading && s.Position.Index >= k.batch:
+		k.reading, k.batch, k.past = now, uint64(l.work.index), 0
+	case l.rules < 2:
+	case latest < k.reading && s.Position.Index >= k.batch:
 		k.owed = min(k.owed+k.reading-latest, maxAgeStep)
-		k.reading, k.batch = latest, uint64(l.work.index)
+		k.reading, k.batch, k.past = latest, uint64(l.work.index), 0
+	case latest >= k.reading && now < k.reading-maxAgeStep:
+		step = k.goPast(s.Certificate.Signers)
+		k.reading, k.batch = k.reading+step, uint64(l.work.index)
 	}
+	step, k.owed = max(step-k.owed, 0), max(k.owed-step, 0)
 	l.time, l.age, k.steady = max(l.time, now), l.age+step, k.steady+step
 	if l.rules < 2 {
 		*k = clock{reading: l.time, steady: l.time}
@@ -47,4 +54,22 @@ func (l *Ledger) tick(s *wire.Settlement) {
 	}
 	l.uptime.advance(now)
 	l.date(s.Position.Index)
+}
+
+func ageStep(from, to int64) int64 { return min(max(to-from, 0), maxAgeStep) }
+
+// goPast returns the time that has passed by the earliest signer that is not far behind, since one slow clock may
+// be in every certificate. That signer may be the one that is wrong, so only its steps count, and not its time of day.
+func (k *clock) goPast(signers []wire.Countersignature) (step int64) {
+	now := int64(math.MaxInt64)
+	for _, s := range signers {
+		if s.Seen >= k.reading-maxAgeStep {
+			now = min(now, s.Seen)
+		}
+	}
+	if k.past != 0 {
+		step = ageStep(k.past, now)
+	}
+	k.past = max(k.past, now)
+	return step
 }

@@ -81,3 +81,56 @@ func TestOneSlowClockDoesNotAgeTheLog(t *testing.T) {
 		t.Error("the id lapsed, and no time has passed")
 	}
 }
+
+// settleWith lets a second pass, and settles with each signer's clock off by so much.
+func settleWith(l *lt.Log, off ...time.Duration) {
+	l.Now += int64(time.Second)
+	s := l.Settle(l.Ledger.Tip())
+	for i, by := range off {
+		s.Certificate.Signers[i].Seen += int64(by)
+	}
+	l.Append(wire.Body{Settles: s})
+}
+
+func TestTheLogAgesWhileASlowClockIsInEveryCertificate(t *testing.T) {
+	const day = 24 * time.Hour
+	for name, off := range map[string][2][]time.Duration{
+		"alone":                {{-day}, {-day}},
+		"in every other":       {{-day}, {}},
+		"beside one far ahead": {{-day, day}, {-day, day}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := onceLog(t)
+			l.Stamp(spend(l))
+			l.Wait(time.Second)
+			life := int((l.File.Retention + wire.OnceWindow) / time.Second)
+			for n := range life - 2 {
+				settleWith(l, off[n%2]...)
+			}
+			if l.Ledger = reload(t, l); look(l) != wire.Spent {
+				t.Error("the id lapsed early")
+			}
+			for n := range 2 * life {
+				settleWith(l, off[n%2]...)
+			}
+			if look(l) != wire.Done {
+				t.Error("the id does not lapse")
+			}
+		})
+	}
+}
+
+// A leader can make a true clock look slow, by showing its witness a batch early.
+func TestAFastClockBesideStaleOnesDoesNotAgeTheLog(t *testing.T) {
+	l := onceLog(t)
+	l.Stamp(spend(l))
+	for range 300 {
+		for _, off := range [][]time.Duration{{-3 * time.Second, time.Hour}, {-2 * time.Second, time.Hour}, {0, time.Hour}, {-2 * time.Second, 0}} {
+			l.Now -= int64(time.Second)
+			settleWith(l, off...)
+		}
+	}
+	if look(l) != wire.Spent {
+		t.Error("the id lapsed, and no time has passed")
+	}
+}

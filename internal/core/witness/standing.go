@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,6 +17,10 @@ import (
 // A witness asks for an epoch only when it is at most this many batches behind.
 const nearTip = 200
 
+// Once enough peers have answered the operator's word, the rest get this long to refute it. After a power
+// cut the nearest have forgotten what they knew, and one that is down looks like one that is still being dialled.
+const refuteWithin = 3 * time.Second
+
 // ErrEmptied refuses the operator's word for a disk that has lost its data.
 var ErrEmptied = errors.New("this disk was emptied and has not caught up since, so nobody can vouch for it")
 
@@ -28,6 +33,7 @@ type standing struct {
 	listed  bool    // f+1 peers know this run, so it may pre-vote and sign view changes
 	// A resumed run has forgotten what it echoed in this epoch.
 	echoAbove wire.Epoch
+	resumeAt  time.Duration // while resuming on the operator's word, once f peers have answered
 	askAt     time.Duration
 	asked     int
 }
@@ -139,13 +145,14 @@ func (w *Witness) stepStanding() {
 	answered := func(p *peer) bool { return p.YourNonce == s.nonce }
 	switch {
 	case s.Standing == wire.Resuming && s.vouched:
-		// The shard needs f peers in any case, so waiting for their answers costs nothing.
 		if n := slices.IndexFunc(w.peers, func(p peer) bool { return answered(&p) && w.lacks(p.YourProgress) }); n >= 0 {
 			heard := w.peers[n].YourProgress
 			w.env.Fail(fmt.Errorf("nobody can vouch for this disk, which is an old copy: it ends in epoch %d at batch %d, and %s heard this witness in epoch %d at batch %d",
 				w.promise(), w.disk.tip.Index, w.shard.Witnesses[n].Name, heard.Promise, heard.Tip.Index))
-		} else if w.count(answered) >= quorum-1 {
-			w.resume()
+		} else if n := w.count(answered); n >= quorum-1 {
+			if s.resumeAt = cmp.Or(s.resumeAt, w.now+refuteWithin); n == len(w.peers)-1 || w.now >= s.resumeAt {
+				w.resume()
+			}
 		}
 	case s.Standing == wire.Resuming:
 		if w.count(func(p *peer) bool { return answered(p) && p.Confirmed }) >= quorum-1 {

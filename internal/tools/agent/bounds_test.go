@@ -2,6 +2,7 @@ package agent_test
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -110,6 +111,44 @@ func TestUnreadReplies(t *testing.T) {
 		})
 	}
 	reading.Wait()
+}
+
+// pausable is the connection of a caller that stops reading once it has had a few bytes.
+type pausable struct {
+	net.Conn
+	left   int
+	paused chan struct{}
+	until  <-chan struct{}
+}
+
+func (p *pausable) Read(b []byte) (int, error) {
+	if p.left <= 0 {
+		close(p.paused)
+		<-p.until
+		return 0, io.EOF
+	}
+	n, err := p.Conn.Read(b)
+	p.left -= n
+	return n, err
+}
+
+func TestAPausedGRPCCallerLosesItsRoom(t *testing.T) {
+	const size = 2 << 20 // more than a socket holds, and less than a stream's window
+	agent.SetReplyRoom(t, size)
+	agent.SetTransferTimeout(t, 3*time.Second)
+	a := startAgent(t, startCluster(t).Profile(), withLease(time.Minute))
+	all := new(agentpb.GetRequest)
+	for i := range size / lockledger.MaxValue {
+		all.Names = append(all.Names, fmt.Sprint("doc/", i))
+		expect(t, ok, a.commit(a.lock(all.Names[i], time.Minute), text(all.Names[i], strings.Repeat("x", lockledger.MaxValue))))
+	}
+	client, conn := unixClient(a.socket, true), &pausable{must(net.Dial("unix", a.socket)), 4096, make(chan struct{}), t.Context().Done()}
+	client.Transport.(*http.Transport).DialContext = func(context.Context, string, string) (net.Conn, error) { return conn, nil }
+	go agentpb.NewAgentClient(client, "http://agent", connect.WithGRPC()).Get(t.Context(), all) //nolint:errcheck // it is never answered
+	<-conn.paused
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	expect(t, ok, second(a.Get(ctx, &agentpb.GetRequest{Names: all.Names[:1]})))
 }
 
 func TestEveryShardIsProbed(t *testing.T) {

@@ -1,10 +1,20 @@
 package agent
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 // SetReplyRoom is for a test that is not parallel, before it starts an agent.
 func SetReplyRoom(t *testing.T, bytes int64) {
 	usual := replyRoom
 	replyRoom = bytes
 	t.Cleanup(func() { replyRoom = usual })
+}
+
+// SetTransferTimeout is like SetReplyRoom.
+func SetTransferTimeout(t *testing.T, d time.Duration) {
+	usual := transferTimeout
+	transferTimeout = d
+	t.Cleanup(func() { transferTimeout = usual })
 }

@@ -24,11 +24,12 @@ const (
 	smallBody = 16 << 10
 	// intakeRoom is shared by all larger bodies, until they are decoded.
 	intakeRoom = 64 << 20
-	// transferTimeout takes room back from a caller that stops halfway.
-	transferTimeout = 30 * time.Second
 	// decoders is how many large or compressed bodies are expanded at once.
 	decoders = 4
 )
+
+// transferTimeout takes room back from a caller that stops halfway.
+var transferTimeout = 30 * time.Second
 
 var (
 	errLargeBody = fmt.Errorf("%w: a request is at most %d MiB", lockledger.ErrTooLarge, maxMessage>>20)

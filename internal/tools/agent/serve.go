@@ -41,7 +41,8 @@ func (a *Agent) Serve(ctx context.Context, l *Listener, admin net.Listener) erro
 		server := &http.Server{
 			Handler: freeingFiles(untilHangUp(mux)), ConnContext: withConn, ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 64 << 10, Protocols: new(http.Protocols),
 			// If waiters could use up a connection's streams, the holder's Commit would never get through.
-			HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 3*a.holds.limits.Grants + 100},
+			// A stream that is cut off for not being read ends only once its reset is written, so a caller that reads nothing loses its connection.
+			HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 3*a.holds.limits.Grants + 100, WriteByteTimeout: transferTimeout},
 		}
 		server.Protocols.SetHTTP1(true)
 		server.Protocols.SetUnencryptedHTTP2(true)

@@ -53,6 +53,11 @@ func TestWitnessThatStopsDuringAnUndoReturns(t *testing.T) {
 				s.a.Kill()
 				restart(s.a)
 				s.gossip(s.a, s.b)
+				if name == "vouched for" { // C is silent, and gets 3 s to refute the word
+					for range 20 {
+						s.gossip(s.a, s.b)
+					}
+				}
 				s.never(!s.a.Up() || !good(s.a), "A does not resume")
 				s.end()
 			})

@@ -78,6 +78,28 @@ func TestPeersRefuteTheWordForAnOldDisk(t *testing.T) {
 	}
 }
 
+// B was away and knows nothing. It answers at once, and C, which knows, a second later.
+func TestThePeerThatRefutesTheWordNeedNotAnswerFirst(t *testing.T) {
+	s := newService(t)
+	a, b, c := s.Witnesses[0], s.Witnesses[1], s.Witnesses[2]
+	s.Run(time.Second)
+	disk := a.Backup()
+	b.Crash()
+	commit(t, hold(t, s.worker(), "x"), "new")
+	s.Run(time.Second)
+	a.Crash()
+	a.Restore(disk)
+	far := s.Isolate(c)
+	b.Vouch()
+	a.Load = vouched
+	a.Start()
+	s.Run(time.Second)
+	far.Remove()
+	if s.Run(time.Second); a.Failure == nil || !strings.Contains(a.Failure.Error(), "old copy") {
+		t.Fatalf("the vouched start gave %v", a.Failure)
+	}
+}
+
 // vouched is a Node.Load, so that the witness may stop.
 func vouched(cfg replica.Config) (func(core.Env) core.Core, error) {
 	w, err := witness.Load(cfg, true)
