@@ -31,8 +31,9 @@ func TestEveryScenario(t *testing.T) {
 				t.Error("the drill made no faults")
 			}
 			for _, miss := range counts.Missed {
-				if name == "overload" && strings.Contains(miss, "of the capacity succeeded") {
-					knownbug.Met(t, "overload-collapse", miss) // TestOverloadKeepsItsGoodputAndEnds always shows it
+				const bug, symptom = "overload-collapse", "of the capacity succeeded"
+				if name == "overload" && strings.Contains(miss, symptom) {
+					knownbug.Met(t, bug, miss)
 				}
 				t.Logf("MISSED in the scenario %s: %s", name, miss)
 			}

@@ -1,18 +1,14 @@
-# Readers' sessions help a leader to starve a holder (open)
+# Readers' sessions helped a leader to starve a holder
 
 Found by reading, in an attempt on the client with a provider's keys ([provider-keys.md](provider-keys.md)).
 
-**How it shows.** In the simulator, a holder's frame shares one batch with those of 100 readers' sessions. The leader then ignores the holder and the witnesses' offers.
-The holder sees its lock lost in time, so no grants conflict.
+**How it showed.** In the simulator, a holder's frame shared one batch with those of 100 readers' sessions. The leader then ignored the holder and the witnesses' offers.
+Leases of 2 to 3 s were lost, which were kept without the readers. The holder was told in time.
 
-| lease | alone | after that batch |
-|---|---|---|
-| 1 s | lost | lost |
-| 2, 2.5 and 3 s | kept | lost |
-| 3.5, 4 and 5 s | kept | kept |
+**Cause.** A client takes the depth of a batch's tree for the size of the crowd, and in a crowd it waited two renewals before it turned to the witnesses. Replacing the leader then took too long.
 
-**Cause.** A client takes the depth of a batch's tree for the size of the crowd, and in a crowd it waits two renewals before it turns to the witnesses (`session/relay.go`). Replacing the leader then takes too long.
+**Fix.** A holder waits only as long as leaves 1.5 s of its trust for that. Sessions that hold nothing, and leases of 5 s or more, wait as before, which [thousands of clients need](many-clients.md).
 
-**No fix was tried.** That wait is what keeps thousands of clients from [collapsing](many-clients.md) after a pause. A shorter one for holders has to be measured under such a crowd, once that crowd's resends have a budget.
+**Test.** `TestACrowdHelpsNoLeaderToStarveAHolder`, with leases of 2 to 5 s.
 
-**Test.** `TestACrowdHelpsNoLeaderToStarveAHolder`, which is expected to fail.
+**Cost.** A crowd of holders with short leases relays sooner after a pause. That was not measured.

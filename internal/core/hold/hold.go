@@ -41,6 +41,8 @@ type Witness interface {
 	Wall() int64
 	// Offer sends frames to the leader.
 	Offer(m *wire.Offers)
+	// Backlogged reports whether earlier messages to the leader have yet to leave.
+	Backlogged() bool
 	// Record signs and keeps a delay record against the leader. The offer may be nil.
 	Record(charge evidence.Charge, particulars evidence.Particulars, offer *evidence.Offer)
 	Hangup(client core.Peer)

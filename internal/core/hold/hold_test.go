@@ -42,6 +42,7 @@ func (w *witness) Now() time.Duration                                           
 func (w *witness) Wall() int64                                                   { return w.Log.Now }
 func (w *witness) Offer(m *wire.Offers)                                          { w.offered = append(w.offered, m.Frames...) }
 func (w *witness) Record(evidence.Charge, evidence.Particulars, *evidence.Offer) { w.records++ }
+func (*witness) Backlogged() bool                                                { return false }
 func (w *witness) Hangup(core.Peer)                                              { w.hungUp = true }
 
 func (w *witness) take(c *lt.Client, frames ...wire.Frame) {

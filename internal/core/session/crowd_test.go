@@ -38,7 +38,7 @@ func TestOnlyAQueueAmongManySessionsMakesReadsWait(t *testing.T) {
 func TestAWindowLosesItsExcessInOneRound(t *testing.T) {
 	w := window{size: 1000, base: 10 * time.Millisecond}
 	for range 10 {
-		w.certified(100, 500*time.Millisecond, true)
+		w.certified(100, 1000, 500*time.Millisecond, true)
 	}
 	if w.size != 130 {
 		t.Errorf("a window of %d, want the 130 that take a round of 65 ms", w.size)

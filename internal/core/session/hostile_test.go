@@ -19,11 +19,13 @@ import (
 // void is an Env in which time stands still and nothing that is sent arrives.
 type void struct{ core.Env }
 
-func (void) Now() time.Duration           { return time.Second }
-func (void) Wall() int64                  { return 1 }
-func (void) Rand() uint64                 { return 3 }
-func (void) Send(core.Peer, wire.Message) {}
-func (void) Log() *slog.Logger            { return slog.New(slog.DiscardHandler) }
+func (void) Now() time.Duration               { return time.Second }
+func (void) Wall() int64                      { return 1 }
+func (void) Rand() uint64                     { return 3 }
+func (void) Send(core.Peer, wire.Message)     {}
+func (void) Arriving(core.Peer) time.Duration { return 0 }
+func (void) Backlogged(core.Peer) bool        { return false }
+func (void) Log() *slog.Logger                { return slog.New(slog.DiscardHandler) }
 
 // hangups counts them.
 type hangups struct {
@@ -167,7 +169,7 @@ func TestCallsThatEndInAnOutageTakeNoMemory(t *testing.T) {
 		s.Step()
 		s.Release(r)
 	}
-	if s.relayOverdue(); !slices.Equal(s.outbox.unsent(), []*Request{kept}) {
+	if s.relayOverdue(false); !slices.Equal(s.outbox.unsent(), []*Request{kept}) {
 		t.Errorf("%d requests wait to be sent", len(s.outbox.unsent()))
 	}
 }

@@ -101,7 +101,7 @@ func (s *Session) receiveLead(from core.Peer, m *wire.Lead) {
 		l.greeted = l.greeted || from.N == l.leader
 		return
 	}
-	if s.relays.heard(from); m.Refused == s.stamp.Session && s.number > 0 {
+	if s.heard(from); m.Refused == s.stamp.Session && s.number > 0 {
 		s.refused(from.N, m)
 	}
 	if c := &s.outbox.crowd; m.Swamped {
@@ -147,6 +147,9 @@ func (s *Session) follow(leader int, epoch wire.Epoch) {
 	l := &s.link
 	if l.epoch == 0 {
 		s.greetStandbys(leader)
+	}
+	if leader != l.leader {
+		s.outbox.window.base = 0 // it may be further away
 	}
 	l.leader, l.epoch, l.linked, l.bypassed, l.redials, l.strays = leader, epoch, false, 0, 0, 0
 	if l.redialAt, l.greeted, l.spoilt = 0, false, 0; s.busy() || s.awaitsLeader() {
@@ -255,7 +258,7 @@ func (s *Session) refuse(from core.Peer, d *wire.Delivery, err error) {
 	}
 	// Later relays are left to their timer, which also counts towards giving up.
 	if s.relays.overdue == 0 && s.now-s.relays.overdueAt >= overdueAfter {
-		s.relayOverdue()
+		s.relayOverdue(false)
 	}
 }
 
@@ -279,7 +282,7 @@ func (s *Session) assemble(d *wire.Delivery) *wire.Delivery {
 			whole.Certificate.Add(signer)
 		}
 	}
-	if len(whole.Certificate.Signers) < s.file.Shards[s.Shard].Quorum() {
+	if len(whole.Certificate.Signers) < s.file.Shards[s.Shard].Quorum() || len(whole.Parts) == 0 {
 		s.partial[key] = &whole
 		return nil
 	}

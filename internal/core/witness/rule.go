@@ -22,6 +22,11 @@ func (r ruled) Offer(m *wire.Offers) {
 	}
 }
 
+func (r ruled) Backlogged() bool {
+	n := r.w.File.Coordinator(r.w.epoch.leader.Key)
+	return n >= 0 && r.w.env.Backlogged(core.Coordinator(n))
+}
+
 func (r ruled) Hangup(client core.Peer) {
 	r.w.env.Hangup(client)
 	r.w.desk.Leave(client)

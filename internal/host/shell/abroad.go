@@ -22,7 +22,7 @@ func (l *Loop) handOver(to core.Peer, m wire.Message) bool {
 func (l *Loop) connect(k *link) (*Conn, error) {
 	member := l.shell.member
 	if k.peer.Role != core.Abroad {
-		return Dial(k.ctx, member, l.shard, k.peer)
+		return dial(k.ctx, member, l.shard, k.peer, 0, l.shell.Lease)
 	}
 	site := member.File.Shards[l.shard].Witness(member.Credential.Key)
 	return Dial(k.ctx, member, uint16(k.peer.N), core.Witness(site))

@@ -67,6 +67,10 @@ func Dial(ctx context.Context, member *cluster.Member, shard uint16, peer core.P
 // DialHeard is Dial for a caller that reads only when it is owed an answer. The dial, and
 // each Receive, fails once the server has sent nothing for as long as silence, unless that is zero.
 func DialHeard(ctx context.Context, member *cluster.Member, shard uint16, peer core.Peer, silence time.Duration) (*Conn, error) {
+	return dial(ctx, member, shard, peer, silence, 0)
+}
+
+func dial(ctx context.Context, member *cluster.Member, shard uint16, peer core.Peer, silence, lease time.Duration) (*Conn, error) {
 	var servers []cluster.Node
 	switch {
 	case int(shard) >= len(member.File.Shards):
@@ -86,6 +90,8 @@ func DialHeard(ctx context.Context, member *cluster.Member, shard uint16, peer c
 	dialer := &net.Dialer{Timeout: min(connectTimeout, cmp.Or(silence, connectTimeout)), KeepAliveConfig: keepAlive, Control: dropAfter(deadAfter)}
 	if !member.Credential.Role.IsClient() {
 		dialer.Control = dropAfter(serverDeadAfter)
+	} else if lease != 0 {
+		dialer.Control = dropAfter(holderDeadAfter(lease))
 	}
 	raw, err := knownNames.dial(ctx, dialer, server.Address)
 	if err != nil {

@@ -9,3 +9,9 @@ import (
 func dropWhenSilent(fd int, after time.Duration) error {
 	return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(after.Seconds()))
 }
+
+// The count includes what has been sent and is not yet acknowledged, which the window bounds.
+func hasUnsent(fd int) bool {
+	info, err := unix.GetsockoptTCPConnectionInfo(fd, unix.IPPROTO_TCP, unix.TCP_CONNECTION_INFO)
+	return err == nil && info.Snd_sbbytes > min(info.Snd_cwnd, info.Snd_wnd)
+}

@@ -85,6 +85,47 @@ func TestServersGiveUpOnSilenceSoonerThanClients(t *testing.T) {
 	}
 }
 
+func TestAHolderGivesUpOnADeadLinkInTimeToRenew(t *testing.T) {
+	n := newNetwork(t)
+	n.serve(n.Witness(0))
+	for _, lease := range []time.Duration{2 * time.Second, 5 * time.Second, time.Minute} {
+		sh := New(n.Client(cluster.Worker, 0), nil)
+		sh.Lease = lease
+		c := must(newLoop(sh, 0).connect(&link{ctx: t.Context(), peer: core.Witness(0)}))(t)
+		var ms int
+		err := c.socket.raw.Control(func(fd uintptr) {
+			ms = must(unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT))(t)
+		})
+		// A renewal may take 0.7 of the lease.
+		if got := time.Duration(ms) * time.Millisecond; err != nil || got == 0 || got > min(lease/2, deadAfter) {
+			t.Errorf("with a lease of %v it waits %v (%v)", lease, got, err)
+		}
+		c.Close()
+		sh.Close()
+	}
+}
+
+func TestALinkIsBackloggedWhileItsPeerTakesNothing(t *testing.T) {
+	_, c, port := linkedPair(t)
+	backlogged := func() bool {
+		answer := make(chan bool)
+		c.loop.Do(func() { answer <- c.env.Backlogged(core.Witness(0)) })
+		return <-answer
+	}
+	for backlogged() { // the writer of the first message may not have finished
+		time.Sleep(time.Millisecond)
+	}
+	port.cut(t)
+	c.send(core.Witness(0), &wire.Response{JSON: make([]byte, 4<<20)})
+	for !backlogged() {
+		select {
+		case <-c.down:
+			t.Fatal("the link has died with no backlog")
+		case <-time.After(time.Millisecond):
+		}
+	}
+}
+
 // BenchmarkHeal reports how long a busy link stays dead after a partition ends.
 func BenchmarkHeal(b *testing.B) {
 	for _, seconds := range []int{2, 4, 8, 15, 29} {

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -43,8 +42,11 @@ func keepsLock(t *testing.T, lease time.Duration, readers int) bool {
 
 func TestACrowdHelpsNoLeaderToStarveAHolder(t *testing.T) {
 	t.Parallel()
-	if !keepsLock(t, 3*time.Second, 0) || !keepsLock(t, 5*time.Second, 100) {
-		t.Fatal("the lock is lost with no crowd, or with the default lease")
+	for _, lease := range []time.Duration{2000 * ms, 2500 * ms, 3000 * ms, 3500 * ms, 5000 * ms} {
+		for _, readers := range []int{0, 100} {
+			if !keepsLock(t, lease, readers) {
+				t.Errorf("with a lease of %v, among %d readers' sessions, the lock is lost", lease, readers)
+			}
+		}
 	}
-	knownbug.Shows(t, "reader-makes-a-crowd", !keepsLock(t, 3*time.Second, 100), "after a batch of many readers' sessions, a leader that shuns a holder with a lease of 3 s costs it its lock")
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
@@ -135,8 +134,9 @@ func TestOverloadKeepsItsGoodputAndEnds(t *testing.T) {
 	s.Run(tick)
 	goodput, recovered := 100*slices.Min(during)/(2*capacity), normal(after[4:])
 	t.Logf("%d%% of %d jobs a second; normal after 2 s: %v; %d lost locks; %d accusations", goodput, capacity, recovered, s.lost(), s.accusations())
-	// Once that is fixed, it must also have recovered, with no lost lock and no accusation.
-	knownbug.Shows(t, "overload-collapse", goodput < 70, "under 70% of the capacity succeeds when three times that is offered")
+	if goodput < 70 || !recovered || s.lost()+s.accusations() > 0 {
+		t.Error("want 70% of the capacity, normal service after 2 s, and no lost lock or accusation")
+	}
 }
 
 // This is the scenario stampede, on links that its load fills to a quarter, and to three quarters.
@@ -173,10 +173,12 @@ func TestAFailoverUnderACrowdCostsNothing(t *testing.T) {
 			}
 			s.Leader(0).Kill()
 			s.Run(4 * time.Second)
-			if ok := flawless(); name == "tight" {
-				knownbug.Shows(t, "relay-storm", s.lost() > 0, "after a failover, a crowd that the cluster had carried swamps it, and holders lose their locks")
-			} else if !ok {
+			if ok := flawless(); name == "roomy" && !ok {
 				t.Error("the failover has cost the crowd its pace, a call or a lock")
+			}
+			// The failover leaves the clients in step, and tight links take a while for each wave.
+			if s.Run(6 * time.Second); failed+s.lost() > 0 {
+				t.Errorf("%d calls have failed, and %d locks are lost", failed, s.lost())
 			}
 		})
 	}
@@ -197,6 +199,7 @@ func TestARoundTripThatGrowsStallsNoJob(t *testing.T) {
 		s.Run(time.Second / rate)
 	}
 	s.Run(5 * time.Second)
-	t.Log("the longest job takes", longest)
-	knownbug.Shows(t, "growing-round-trip-stalls", longest > time.Second, "jobs take over a second")
+	if longest > time.Second {
+		t.Error("the longest job takes", longest)
+	}
 }

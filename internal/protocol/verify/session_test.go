@@ -54,10 +54,11 @@ func (a *asker) Send(_ core.Peer, m wire.Message) {
 	}
 }
 
-func (a *asker) Now() time.Duration { return time.Hour }
-func (a *asker) Wall() int64        { return a.wall }
-func (a *asker) Rand() uint64       { return 77 }
-func (a *asker) Hangup(core.Peer)   {}
+func (a *asker) Now() time.Duration               { return time.Hour }
+func (a *asker) Wall() int64                      { return a.wall }
+func (a *asker) Rand() uint64                     { return 77 }
+func (a *asker) Arriving(core.Peer) time.Duration { return 0 }
+func (a *asker) Hangup(core.Peer)                 {}
 
 func (a *asker) Go(work, done func()) { work(); done() }
 func (a *asker) Fail(err error)       { panic(err) }

@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// These keep a few MiB in flight, which fills batches without starving other clients.
-	inFlight   = 32
 	chunkBytes = 128 << 10
 	// One request may wait this long for its locks, or for the cluster to come back.
 	patience = 30 * time.Second
@@ -61,12 +59,19 @@ func (l *Loader) Counts() Counts {
 // Load keeps each request within one shard, where it needs one round to lock and one to commit.
 func (l *Loader) Load(ctx context.Context, client *lockledger.Client, file *cluster.File) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(inFlight)
+	pace := newPace()
 	chunks := make([]struct {
 		rows  []*Row
 		bytes int
 	}, len(file.Shards))
-	send := func(rows []*Row) { group.Go(func() error { return l.retry(ctx, client, rows) }) }
+	send := func(rows []*Row) {
+		pace.begin()
+		group.Go(func() error {
+			began := time.Now()
+			defer func() { pace.end(time.Since(began)) }()
+			return l.retry(ctx, client, rows)
+		})
+	}
 	for i := 0; i < len(l.rows) && ctx.Err() == nil; i++ {
 		row := &l.rows[i]
 		c := &chunks[file.ShardOf([]byte(row.Name))]

@@ -1,0 +1,82 @@
+package session
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// An answer is also late when the link is slow for its size, and copies would make it later still. This file decides
+// which copies are worth sending or asking for. Small ones always are, so a leader gains nothing by sending slowly.
+
+const (
+	smallCopy = 16 << 10
+	// On a link of at least this many bytes a second, a reply that keeps coming is never copied.
+	slowestLink = 32 << 10
+)
+
+// arriving reports whether a long message is on its way in, from the leader or a witness.
+func (s *Session) arriving() bool {
+	from := func(p core.Peer) bool {
+		at := s.env.Arriving(p)
+		return at != 0 && s.now-at < overdueAfter
+	}
+	return from(core.Coordinator(s.link.leader)) || slices.ContainsFunc(s.relays.witnesses, func(w witness) bool { return from(w.Peer) })
+}
+
+// flowing reports whether the oldest frame's answer may only be behind other bytes. A leader
+// can feign that, so it ends with the time that the longest reply could take, or before a lock is lost.
+func (s *Session) flowing() bool {
+	if len(s.frames) == 0 || s.carried() > wire.MaxMessage || s.now >= s.lastChance() && s.relays.overdueAt < s.lastChance() && s.holdsLock() {
+		return false
+	}
+	l := &s.link
+	return s.arriving() || l.progress > s.frames[0].at && s.now-l.progress < overdueAfter && l.bypassed == 0
+}
+
+// lastChance is when a holder needs the witnesses' answer, whatever that costs.
+func (s *Session) lastChance() time.Duration { return s.trustUntil - s.margin() }
+
+// carried is how many bytes the slowest link would have brought since the oldest frame left.
+func (s *Session) carried() int { return int((s.now - s.frames[0].at).Seconds() * slowestLink) }
+
+// limited returns m for the witness of a rank. One copy of a large reply is enough, and
+// none while it may be on its way. The witnesses take turns at that one, since any may lag.
+func (s *Session) limited(m wire.Relay, rank int, flowing bool) *wire.Relay {
+	r, limit := &s.relays, smallCopy
+	if len(m.Frames) == 0 {
+		return &m
+	}
+	if rank == max(r.overdue-1, 0)%max(r.answered, 1) {
+		if !flowing {
+			return &m
+		}
+		limit = max(limit, s.carried())
+	}
+	m.Limit = uint8(bits.Len(uint(limit)) - 1)
+	return &m
+}
+
+// mayRepeat reports whether the unanswered frames are worth sending to p again. Large
+// ones are more likely under way than lost, at first and for as long as the link has a backlog.
+func (s *Session) mayRepeat(p core.Peer) bool {
+	return s.bytes <= smallCopy || s.relays.overdue > 1 && !s.env.Backlogged(p) && !s.congested()
+}
+
+// congested reports whether the session's own link is full, so that more frames would only
+// keep its renewals waiting. That takes f+1 witnesses' backlogs, which no leader can cause.
+func (s *Session) congested() bool {
+	if s.bytes <= frameBytes {
+		return false
+	}
+	full := 0
+	for _, w := range s.relays.witnesses {
+		if s.env.Backlogged(w.Peer) {
+			full++
+		}
+	}
+	return full >= s.file.Shards[s.Shard].Quorum()
+}

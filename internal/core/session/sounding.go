@@ -1,0 +1,47 @@
+package session
+
+import (
+	"time"
+
+	"github.com/lockledger/lockledger/internal/core"
+)
+
+// A round grows behind a queue, which a smaller window mends, and on a longer path, which needs a larger
+// one. A greeting to the witnesses passes no leader's queue, so its round trip tells the two apart.
+
+type sounding struct {
+	open  bool          // a greeting is out
+	slow  bool          // the last was. It takes two in a row, since a pause can delay one.
+	base  time.Duration // the window's, before those
+	round time.Duration // the latest
+}
+
+// sound is given each round, and greets the witnesses while long ones keep requests waiting.
+// Greetings are a round apart, so that a late answer to one is not taken for the next's.
+func (s *Session) sound(round time.Duration) {
+	o := &s.outbox
+	d := &o.sounding
+	if d.round = round; o.crowded && o.window.long(round) && s.now-s.relays.askedAt >= round {
+		if d.slow = d.slow && s.now-s.relays.askedAt < 4*round; !d.slow {
+			d.base = o.window.base
+		}
+		d.open = true
+		s.ask(s.hello())
+	}
+}
+
+// sounded is told how long f+1 witnesses took to answer. If that is longer than a whole round used to be, the path has
+// changed. It matters if three such trips make a long round: to the leader, from there to the witnesses, and between those.
+func (s *Session) sounded(trip time.Duration) {
+	o := &s.outbox
+	d := &o.sounding
+	if !d.open {
+		return
+	}
+	slow := trip > d.base+core.UsualJitter && 3*trip > d.base+longRound
+	if slow && d.slow {
+		o.window = window{size: max(o.window.size, firstWindow), base: d.round}
+		o.pacer.Moved(d.round)
+	}
+	d.open, d.slow = false, slow && !d.slow
+}

@@ -1,0 +1,109 @@
+package sim_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/lab/sim"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// slowLink has a client that holds a lock, and records that take 2 MiB.
+type slowLink struct {
+	*sim.World
+	client *sim.Client
+	holder *sim.Call
+	all    []wire.Claim
+}
+
+const slowBytes = 2 << 20
+
+func newSlowLink(t *testing.T) *slowLink {
+	t.Helper()
+	w := &slowLink{World: start(t, sim.Config{Witnesses: 5, CheckpointAfter: 1 << 30})}
+	w.client = w.AddClient(cluster.Worker, 0)
+	for i := range slowBytes / len(longValue) {
+		put(t, w.client, fmt.Sprint(i), longValue)
+		w.all = append(w.all, sim.Shared(fmt.Sprint(i)))
+	}
+	if w.holder = w.client.Acquire(sim.Exclusive("held")); !w.holder.AwaitGrant(time.Second) {
+		t.Fatal("a free record was not granted")
+	}
+	return w
+}
+
+// copies counts how many times slowBytes the matching messages carry from now on.
+func (w *slowLink) copies(match func(*sim.Packet) bool) func() int {
+	bytes := 0
+	w.Drop(match, func(p *sim.Packet) bool {
+		bytes += len(wire.Append(nil, p.Message))
+		return false
+	})
+	return func() int { return bytes / slowBytes }
+}
+
+func TestALargeReplyIsSentOnce(t *testing.T) {
+	t.Parallel()
+	for name, cutOff := range map[string]bool{"by the leader": false, "by the witnesses": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newSlowLink(t)
+			if cutOff {
+				w.Drop(sim.From(w.Leader(0)), sim.To(w.client.Node))
+			}
+			w.client.Bandwidth = slowBytes / 2
+			copies := w.copies(sim.To(w.client.Node))
+			if !w.client.Acquire(w.all...).AwaitGrant(3 * time.Second) {
+				t.Error("a reply that needs 2 s has not come in 3")
+			}
+			if w.Run(6 * time.Second); copies() != 1 || !w.holder.Valid() {
+				t.Errorf("it is sent %d times; the lock is kept: %v", copies(), w.holder.Valid())
+			}
+		})
+	}
+}
+
+func TestALargeFrameIsSentOnceOnEachLink(t *testing.T) {
+	t.Parallel()
+	w := newSlowLink(t)
+	var calls []*sim.Call
+	for _, claim := range w.all {
+		calls = append(calls, w.client.Acquire(sim.Exclusive(string(claim.Name))))
+	}
+	w.Run(time.Second)
+	for _, n := range w.Servers() {
+		n.Bandwidth = slowBytes / 2
+	}
+	copies := w.copies(sim.From(w.client.Node))
+	for _, call := range calls {
+		call.Commit(longValue)
+	}
+	w.Run(10 * time.Second)
+	for _, call := range calls {
+		if !call.Ended || call.Err != nil {
+			t.Fatalf("a commit has ended: %v, with %v", call.Ended, call.Err)
+		}
+	}
+	if links := 1 + len(w.Witnesses); copies() > links || !w.holder.Valid() {
+		t.Errorf("they are sent %d times on %d links; the lock is kept: %v", copies(), links, w.holder.Valid())
+	}
+}
+
+// The leader's bytes never stop coming, and never bring the reply.
+func TestALeaderThatSendsSlowlyHoldsNoSmallReplyAndCostsNoLock(t *testing.T) {
+	t.Parallel()
+	w := newSlowLink(t)
+	leader := w.Leader(0)
+	w.Drop(sim.From(leader), sim.To(w.client.Node), func(p *sim.Packet) bool { return !sim.Is[*wire.Response](p) })
+	w.client.Bandwidth = 1
+	leader.Send(0, w.client.Node, &wire.Response{JSON: make([]byte, 100)})
+	w.client.Bandwidth = 0
+	if !w.client.Acquire(sim.Shared("small")).AwaitGrant(400 * time.Millisecond) {
+		t.Error("a small reply is held")
+	}
+	large := w.client.Acquire(w.all...)
+	if w.Run(10 * time.Second); !large.Granted || !w.holder.Valid() {
+		t.Errorf("the large reply has come: %v; the lock is kept: %v", large.Granted, w.holder.Valid())
+	}
+}
