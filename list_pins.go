@@ -20,8 +20,12 @@ func (c *Client) awaitTransfers(ctx context.Context, k *cursor, homes []cursor) 
 		}
 		for home := range k.shard {
 			own := slices.DeleteFunc(slices.Clone(pins), func(p wire.PinnedRecord) bool { return p.Home.Shard != home })
+			owed := func(pins []wire.PinnedRecord) ([]wire.PinnedRecord, error) {
+				page, err := askPatiently[wire.Pins](ctx, c, &homes[home], wire.DecidedTopic, &wire.DecidedWanted{Certified: homes[home].wanted.Certified, Pins: pins})
+				return page.Pins, err
+			}
 			for some := range slices.Chunk(own, wire.NamesPerPage) {
-				if err := c.awaitWritten(ctx, &homes[home], some); err != nil {
+				if err := awaitWritten(ctx, some, owed, func() ([]wire.PinnedRecord, error) { return c.pinned(ctx, k) }); err != nil {
 					return err
 				}
 			}
@@ -43,11 +47,11 @@ func (c *Client) pinned(ctx context.Context, k *cursor) (pins []wire.PinnedRecor
 	}
 }
 
-// awaitWritten asks a home until it owes none of the pins such a write. One that it has not decided on is not waited for.
-func (c *Client) awaitWritten(ctx context.Context, home *cursor, pins []wire.PinnedRecord) error {
-	for pause := firstPause; ; pause = min(2*pause, listTimeout) {
-		owed, err := askPatiently[wire.Pins](ctx, c, home, wire.DecidedTopic, &wire.DecidedWanted{Certified: home.wanted.Certified, Pins: pins})
-		if pins = owed.Pins; err != nil || len(pins) == 0 {
+// awaitWritten waits while one of the pins is open, and its home owes it such a write. One that the home has not decided on is
+// not waited for. The home's word is not enough, since it remembers a commit until its worker says that the pins have ended.
+func awaitWritten(ctx context.Context, pins []wire.PinnedRecord, owed func([]wire.PinnedRecord) ([]wire.PinnedRecord, error), open func() ([]wire.PinnedRecord, error)) (err error) {
+	for pause := firstPause; len(pins) > 0; pause = min(2*pause, listTimeout) {
+		if pins, err = owed(pins); err != nil || len(pins) == 0 {
 			return err
 		}
 		select {
@@ -55,5 +59,11 @@ func (c *Client) awaitWritten(ctx context.Context, home *cursor, pins []wire.Pin
 		case <-ctx.Done():
 			return ended(ctx)
 		}
+		still, err := open()
+		if err != nil {
+			return err
+		}
+		pins = slices.DeleteFunc(pins, func(p wire.PinnedRecord) bool { return !slices.Contains(still, p) })
 	}
+	return nil
 }

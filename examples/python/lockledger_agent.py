@@ -19,12 +19,11 @@ T = TypeVar("T")
 # After these, a job has written nothing and may succeed if it is run again.
 _PASSING = ("aborted", "unavailable", "not_found")
 
-# time.monotonic stands still while the machine sleeps, and leases do not. On macOS this clock runs on too.
-_CLOCK = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
-
 
 def _now() -> float:
-    return time.clock_gettime(_CLOCK)
+    # time.monotonic can stand still while the machine sleeps, and leases do not. On Windows it is all there is.
+    clock = getattr(time, "CLOCK_BOOTTIME", getattr(time, "CLOCK_MONOTONIC", None))
+    return time.monotonic() if clock is None else time.clock_gettime(clock)
 
 
 class Locks(TypedDict, total=False):
@@ -186,14 +185,25 @@ class _Loss(threading.Event):
     def __init__(self, at: float) -> None:
         super().__init__()
         self.at = at
+        self.known = False  # the job has seen it, or the grant is known to be over
+
+    def lapses(self, within: float | None) -> bool:
+        """Is wait for the grant's own threads, which tell the job nothing."""
+        if _now() >= self.at:
+            super().set()
+        return super().wait(within)
+
+    def set(self) -> None:
+        self.known = True
+        super().set()
 
     def is_set(self) -> bool:
-        if _now() >= self.at:
-            self.set()
-        return super().is_set()
+        return self.wait(0)
 
     def wait(self, timeout: float | None = None) -> bool:
-        return self.is_set() or super().wait(timeout) or self.is_set()
+        if self.lapses(timeout) or self.lapses(0):
+            self.set()
+        return self.known
 
 
 class Grant:
@@ -217,17 +227,20 @@ class Grant:
                 self._agent.call("Watch", self._grant)
             except AgentError as error:
                 # An agent that is full still holds the locks. One that gives no answer has died.
-                if error.code == "unavailable" and not error.__cause__ and not self._lost.wait(self.remaining() / 3):
+                if error.code == "unavailable" and not error.__cause__:
+                    if self._lost.lapses((self._lost.at - _now()) / 3):
+                        return
                     continue
             return self._lost.set()
 
     def _renew(self) -> None:
         # The timeouts cover an agent that hangs, and so never answers Watch.
-        while not self._lost.wait(self.remaining() / 3) and (left := self.remaining()) > 0.01:
+        while not self._lost.lapses((self._lost.at - _now()) / 3) and (left := self._lost.at - _now()) > 0.01:
             sent = _now()
             with contextlib.suppress(AgentError):  # what was promised still stands
                 self._lost.at = sent + int(self._agent.call("Renew", self._grant, left / 2)["validMs"]) / 1000
-        self._lost.set()
+        self._lost.at = 0
+        self._lost.lapses(0)
 
     def remaining(self) -> float:
         """Returns for how many seconds nobody else can have the records: zero once the grant is lost."""
@@ -261,7 +274,7 @@ class Grant:
         self._writes.append(write)
 
     def commit(self) -> None:
-        """Saves all that has been set, or none of it: none once `lost` is set. A repeat has the first one's outcome."""
+        """Saves all that has been set, or none of it: none once `lost` was seen set. A repeat has the first outcome."""
         with self._committing:
             if self._doubt:
                 raise self._doubt
@@ -270,7 +283,8 @@ class Grant:
             if self.released:
                 raise AgentError("not_found", "the grant has been released, so nothing was written")
             # The agent holds on for longer, and would save the part of a job that stopped for the loss.
-            if self._lost.is_set():
+            # One that has not seen it is whole, however late, and the agent knows whether the locks have lasted.
+            if self._lost.known:
                 self.release()
                 raise AgentError("aborted", "the grant is lost")
             self._doubt = AgentError("unknown", "the commit was interrupted")

@@ -208,6 +208,12 @@ class AgentTest(unittest.TestCase):
             self.assertTrue(grant.lost.is_set())
             self.assertEqual(grant.remaining(), 0)
 
+    def test_a_job_that_has_seen_no_loss_is_committed_while_the_agent_holds_on(self) -> None:
+        with agent.acquire({"exclusive": ["busy"], "hold_ms": 60_000}) as grant, suspended(10):
+            grant.set("busy", "whole")
+            grant.commit()
+        self.assertEqual(agent.get(["busy"]), ["whole"])
+
     def test_an_event_that_was_taken_before_a_suspend_shows_the_loss(self) -> None:
         with agent.acquire({"exclusive": ["asleep"], "hold_ms": 60_000}) as grant:
             lost = grant.lost

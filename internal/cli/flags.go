@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"reflect"
@@ -69,11 +68,12 @@ func (p ProofFlag) check() error {
 	if p.Proof == "" || exists(p.Proof) {
 		return nil
 	}
-	trial, err := os.OpenFile(p.Proof, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	trial, err := durable.Create(p.Proof)
 	if err != nil {
 		return err
 	}
-	return errors.Join(trial.Close(), os.Remove(p.Proof))
+	trial.Abort()
+	return durable.SyncName(p.Proof)
 }
 
 func (p ProofFlag) save(g interface{ Proof() []byte }) error {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
@@ -19,6 +20,15 @@ func TestAProofReplacesNoneThatWasSavedMeanwhile(t *testing.T) {
 	quick, slow := flag.save(proved("quick")), flag.save(proved("slow"))
 	if saved, _ := os.ReadFile(flag.Proof); quick != nil || slow == nil || string(saved) != "quick" {
 		t.Errorf("the file has %q, after %v and %v", saved, quick, slow)
+	}
+}
+
+func TestAProofsNameThatPassesTheCheckCanBeSaved(t *testing.T) {
+	for _, length := range []int{200, 250} {
+		flag := ProofFlag{filepath.Join(t.TempDir(), strings.Repeat("p", length))}
+		if checked, saved := flag.check(), flag.save(proved("x")); (checked == nil) != (saved == nil) {
+			t.Errorf("with %d bytes the check gives %v, and saving %v", length, checked, saved)
+		}
 	}
 }
 

@@ -335,7 +335,8 @@ export class Grant {
       throw new AgentError("not_found", "the grant has been released, so nothing was written");
     }
     // The agent holds on for longer, and would save the part of a job that stopped for the loss.
-    if (this.lost.aborted) {
+    // One that has only kept the event loop busy is whole, and the agent knows whether the locks have lasted.
+    if (this.losing.signal.aborted) {
       await this.release();
       throw new AgentError("aborted", "the grant is lost");
     }

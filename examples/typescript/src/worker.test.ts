@@ -258,6 +258,15 @@ test("the time of a suspend counts", limit, async () => {
   assert.ok(lost);
 });
 
+test("a job that has seen no loss is committed while the agent holds on", limit, async () => {
+  const job = (grant: Grant) => {
+    suspend(10);
+    grant.set("busy", "whole");
+  };
+  await agent.update({ exclusive: ["busy"], holdMs: 60_000 }, job, 0);
+  assert.deepEqual(await agent.get(["busy"]), ["whole"]);
+});
+
 test("no retry is made once the id may be forgotten", limit, async () => {
   const [sleeper, deaf] = [new Agent(socket), new Deaf(socket)];
   sleeper.call = (method, body, signal) =>

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"fmt"
 	"slices"
 	"time"
 )
@@ -18,10 +19,13 @@ type refused struct {
 	at       time.Duration
 }
 
+// ErrOverLimit is the ErrBusy of a request that would have had to wait for room, and not for a lock.
+var ErrOverLimit = fmt.Errorf("%w, or may be: the client or its key has too much under way to ask", ErrBusy)
+
 // overloaded takes a request that the ledger has answered so. One that was not to wait has its answer.
 func (s *Session) overloaded(r *Request) {
 	if r.Op.Verb.Tries() {
-		r.finish(ErrBusy)
+		r.finish(ErrOverLimit)
 		return
 	}
 	f := &s.outbox.refused

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
 )
 
@@ -46,7 +47,7 @@ func (h *health) ready() error {
 // probe asks one shard, since a request for several would stop at the first that is busy.
 func (h *health) probe(ctx context.Context, lock lockledger.Lock) error {
 	g, err := h.client.TryAcquire(ctx, lock)
-	if errors.Is(err, lockledger.ErrBusy) {
+	if errors.Is(err, lockledger.ErrBusy) && !errors.Is(err, session.ErrOverLimit) {
 		return nil // an answer all the same
 	} else if err != nil {
 		return err

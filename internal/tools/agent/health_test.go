@@ -4,12 +4,14 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpchealth"
 
+	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
@@ -56,4 +58,21 @@ func testMetrics(t *testing.T, c *local.Cluster) {
 		}
 	}
 	expect(t, ok, a.release(g))
+}
+
+func TestAnAgentOverItsLimitIsNotReady(t *testing.T) {
+	t.Parallel()
+	a := startAgent(t, startCluster(t).Profile(), withLease(time.Minute))
+	g := a.lock("held", time.Minute)
+	large := &agentpb.ApplyRequest{Changes: []*agentpb.Change{{Name: "held", Action: &agentpb.Change_Bytes{Bytes: make([]byte, lockledger.MaxValue)}}}}
+	var waiters sync.WaitGroup
+	for range 300 {
+		waiters.Go(func() { _, _ = a.Apply(t.Context(), large) }) // they only take up room
+	}
+	await(t, "/readyz to fail for the limit", func() bool {
+		_, body := page(unixClient(a.socket, false), "http://agent/readyz")
+		return strings.Contains(body, "too much under way")
+	})
+	expect(t, ok, a.release(g))
+	waiters.Wait()
 }
