@@ -43,7 +43,7 @@ func Add(name string, amount int64) Change {
 func Put(name string, value []byte) Change { return Change{name: name, action: wire.Put, value: value} }
 
 // Delete takes a record's value away, if it has one. It must be the only change to that record.
-// The record keeps its name and version, in about 220 bytes on every node, until a restore.
+// The record keeps its name and version, in about 220 bytes on every node, until a restore with --forget-deleted.
 func Delete(name string) Change { return Change{name: name, action: wire.Delete} }
 
 // AtLeast is the condition that an [Add] leaves no less than floor. It tests the sum of the

@@ -56,6 +56,11 @@ func TestApplyThroughAFailoverAndARestore(t *testing.T) {
 		if r.Value("closed") != nil || r.Token("closed") <= closed.Token("closed") {
 			t.Fatalf("a deleted record has %q, and token %d after %d", r.Value("closed"), r.Token("closed"), closed.Token("closed"))
 		}
+		if r.Version("closed") != 2 {
+			t.Fatalf("a record that was written and deleted has version %d", r.Version("closed"))
+		}
+		_, err = c.Apply(ctx, lockledger.Put("closed", []byte("again")).IfVersion(0))
+		wantError(t, err, lockledger.ErrCondition)
 	}
 	check(c)
 	backup := filepath.Join(dir, "backup")

@@ -46,6 +46,8 @@ type restoreCommand struct {
 	Coordinator []nodeFlag `sep:"none" placeholder:"NAME,HOST:PORT,KEY" help:"With --out: the coordinators, if they change."`
 	Shards      int        `placeholder:"N" help:"The number of shards, if it changes."`
 	Above       *uint16    `placeholder:"N" help:"With a new owner's directory: the highest incarnation that the lost one signed."`
+
+	ForgetDeleted bool `help:"Free the memory of deleted records. They count as never written again, and their versions repeat."`
 }
 
 // Validate is called by the parser.
@@ -56,8 +58,8 @@ func (c *restoreCommand) Validate() error {
 		return errors.New("--archive and --until go together")
 	case signs && c.Owner == "":
 		return errors.New("give --owner, such as cluster/owner: it knows which tokens have been issued. If it is lost, make one with `lockledger keygen`, and give --above")
-	case !signs && (c.Owner != "" || c.Shards != 0):
-		return errors.New("--owner and --shards go with --local, for this machine, or --out, for real hosts")
+	case !signs && (c.Owner != "" || c.Shards != 0 || c.ForgetDeleted):
+		return errors.New("--owner, --shards and --forget-deleted go with --local, for this machine, or --out, for real hosts")
 	case c.Out == "" && len(c.Witness)+len(c.Coordinator) > 0:
 		return errors.New("--witness and --coordinator go with --out")
 	}
@@ -94,6 +96,9 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		return err
 	}
 	c.describe(b, ours)
+	if c.ForgetDeleted {
+		b.ForgetDeleted()
+	}
 	if c.Local != "" {
 		return c.local(b, known)
 	}

@@ -18,6 +18,7 @@ type Kept struct {
 	Name, Value []byte
 	Version     uint64
 	Idle        int64 // how much of a Once id's retention has run, in nanoseconds
+	Deleted     bool  // it has only its version
 	// A Once id that comes from a ledger has this in place of its name, of which only the prefix is left.
 	id *spentID
 }
@@ -66,6 +67,17 @@ func (l *Ledger) Written(yield func(Kept) bool) {
 	}
 }
 
+// Deleted yields each record that was written and has no value, in no fixed order.
+func (l *Ledger) Deleted(yield func(Kept) bool) {
+	l.assertIdle()
+	for at := range l.table.slots {
+		r := l.table.at(at)
+		if !r.once && r.last.Version() > 0 && !l.hasValue(r) && !yield(Kept{Name: l.table.name(r), Version: r.last.Version(), Deleted: true}) {
+			return
+		}
+	}
+}
+
 // Restored returns the state from which a restored shard starts, for Restore to
 // fill. It stands at a batch 1 that nobody signs, in epoch 0, so nodes treat it as
 // any checkpoint: one with an empty disk copies it from the others.
@@ -84,7 +96,7 @@ func (l *Ledger) Restore(k *Kept) {
 	}
 	r, ticket := l.table.at(l.table.ensure(k.Name, l.hash(k.Name))), l.tickets-1
 	l.table.setValue(r, k.Value)
-	content := wire.Content{Name: k.Name, HasValue: true, Value: k.Value}
+	content := wire.Content{Name: k.Name, HasValue: !k.Deleted, Value: k.Value}
 	last := wire.Entry{
 		Step:  lock.Step{Kind: lock.Written, Mode: lock.Exclusive, Ticket: ticket},
 		After: lock.Summary{Version: k.Version, Content: content.Hash(), Next: ticket + 1, Granted: ticket},

@@ -11,6 +11,7 @@ package backup
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 	"time"
 
@@ -41,8 +42,10 @@ type Backup struct {
 	File *cluster.File `json:"-"`
 	// Revoked has only coordinators' keys in format 1.
 	Revoked []sig.PublicKey `json:"-"`
-	// Each passes on every record. Nothing may be made of them before it has returned without an error.
+	// Each passes on every record that has a value. Nothing may be made of them before it has returned without an error.
 	Each func(func(*ledger.Kept)) error `json:"-"`
+
+	deleted []iter.Seq[ledger.Kept] // of each shard that has any
 }
 
 // Open checks a whole backup.
@@ -61,6 +64,10 @@ func fromCut(file *cluster.File, cut *follow.Cut, sum sig.Hash) *Backup {
 	b := &Backup{Sum: sum, Time: cut.Time, Batches: cut.Batches, Salvaged: cut.Salvaged, Doubts: cut.Doubts, Later: cut.Later, File: file, Witnesses: len(cut.Vouchers[0])}
 	for shard, l := range cut.Ledgers {
 		b.Witnesses, b.Revoked = min(b.Witnesses, cut.Vouchers[shard].Having()), slices.AppendSeq(b.Revoked, l.Revocations())
+		for range l.Deleted {
+			b.deleted = append(b.deleted, l.Deleted)
+			break
+		}
 	}
 	slices.SortFunc(b.Revoked, func(a, b sig.PublicKey) int { return bytes.Compare(a[:], b[:]) })
 	b.Revoked = slices.Compact(b.Revoked)

@@ -25,6 +25,18 @@ func clusterID(random []byte, backup sig.Hash) (id sig.Hash) {
 
 const randomBytes = 16
 
+// ForgetDeleted makes a restore leave out deleted records, so that they count as never written.
+func (b *Backup) ForgetDeleted() { b.deleted = nil }
+
+// contents names what a restore loads. Deleted records change it, so that all sites follow the
+// owner's choice, and one whose release would leave them out refuses.
+func (b *Backup) contents() sig.Hash {
+	if b.deleted == nil {
+		return b.Sum
+	}
+	return sig.Digest("lockledger/2/restore-deleted", b.Sum, nil)
+}
+
 // Succeed makes f, which the owner has yet to sign, the cluster that continues
 // from the backup. Highest is the highest incarnation that the owner has signed.
 func (b *Backup) Succeed(f *cluster.File, highest uint16) error {
@@ -33,7 +45,7 @@ func (b *Backup) Succeed(f *cluster.File, highest uint16) error {
 		return fmt.Errorf("incarnation %d is the last", highest)
 	}
 	fresh := cluster.NewID()
-	f.ID, f.Incarnation = clusterID(fresh[:randomBytes], b.Sum), highest+1
+	f.ID, f.Incarnation = clusterID(fresh[:randomBytes], b.contents()), highest+1
 	return nil
 }
 
@@ -57,16 +69,24 @@ func (b *Backup) Seed(dirs ...string) error {
 			}
 		}
 	}
-	if file.ID != clusterID(file.ID[:randomBytes], b.Sum) {
+	if file.ID == clusterID(file.ID[:randomBytes], b.Sum) {
+		b.ForgetDeleted()
+	} else if file.ID != clusterID(file.ID[:randomBytes], b.contents()) {
 		return fmt.Errorf("the owner did not sign %s for this backup; get the files that the owner's `lockledger restore` made, and the same backup",
 			filepath.Join(dirs[0], cluster.FileName))
 	}
-	if err := b.Each(func(k *ledger.Kept) {
+	restore := func(k *ledger.Kept) {
 		if l := ledgers[k.Shard(file)]; l != nil {
 			l.Restore(k)
 		}
-	}); err != nil {
+	}
+	if err := b.Each(restore); err != nil {
 		return err
+	}
+	for _, deleted := range b.deleted {
+		for k := range deleted {
+			restore(&k)
+		}
 	}
 	var group errgroup.Group
 	for shard, l := range ledgers {
