@@ -59,10 +59,24 @@ type copier struct {
 		wire.Position
 		size int64
 	}
+	warned bool // that the size is too small
+}
+
+// room returns the limits for what the index lists, which leave room for the open file, a coming state and so many more bytes.
+func (c *copier) room(more int64) Limits {
+	limits, shards := c.limits, len(c.a.file.Shards)
+	if limits.Size > 0 {
+		beside := limits.fileBytes(shards) + more
+		if c.coming.Index != 0 {
+			beside += c.coming.size
+		}
+		limits.Size = max(limits.Size-beside*int64(shards), 1)
+	}
+	return limits
 }
 
 func (c *copier) follow(ctx context.Context) error {
-	if err := c.rotate(c.limits); err != nil { // first, since the disk may be full
+	if err := c.rotate(c.room(0)); err != nil { // first, since the disk may be full
 		return err
 	}
 	for {
@@ -140,6 +154,9 @@ func (c *copier) copyLog(ctx context.Context, until uint64) error {
 		if err == nil {
 			err = c.add(s)
 		}
+		if err == nil && c.open != nil && c.open.Size >= c.limits.fileBytes(len(c.a.file.Shards)) {
+			err = c.Flush()
+		}
 		if err == nil && c.run().Last != tended {
 			err = c.tend(ctx)
 			tended = c.run().Last
@@ -166,7 +183,7 @@ func (c *copier) next(ctx context.Context, log *follow.Log) (s *follow.Stretch, 
 			return s, err
 		case <-look:
 		}
-		if failed := cmp.Or(c.flushIfDue(), c.rotate(c.limits)); failed != nil {
+		if failed := cmp.Or(c.flushIfDue(), c.rotate(c.room(0))); failed != nil {
 			cancel()
 			<-done
 			return nil, failed
@@ -176,9 +193,6 @@ func (c *copier) next(ctx context.Context, log *follow.Log) (s *follow.Stretch, 
 
 // tend follows each file of log.
 func (c *copier) tend(ctx context.Context) error {
-	if err := c.rotate(c.limits); err != nil { // first, to make room for a state
-		return err
-	}
 	// Witnesses offer only their latest, which an archive that is behind has never passed.
 	if c.coming.Index == 0 && c.wantsState(c.limits) {
 		newest, err := c.witnesses.Newest(ctx, c.span().Base)
@@ -192,30 +206,50 @@ func (c *copier) tend(ctx context.Context) error {
 			c.log.Warn("copying a checkpoint failed, and will be tried again", "error", err)
 		}
 	}
+	if err := c.rotate(c.room(0)); err != nil {
+		return err
+	}
 	switch coming := c.coming; {
 	case coming.Index == 0:
 	case coming.Index <= c.run().Last:
 		c.coming.Index = 0
-		c.beginSpan(coming.Index, coming.size)
-	case coming.Index > c.tip.Index && c.oversized(c.limits):
+		if err := c.splitSpan(coming.Index, coming.size); err != nil {
+			return err
+		}
+	case coming.Index > c.tip.Index && c.oversized(c.room(0)):
 		// The log up to that state would be dropped as soon as it had been copied.
 		c.coming.Index = 0
 		if err := c.beginRun(coming.Position, coming.size); err != nil {
 			return err
 		}
 	}
-	return c.rotate(c.limits)
+	return c.rotate(c.room(0))
 }
 
 func (c *copier) copyState(ctx context.Context, from follow.Checkpoint) (base wire.Position, size int64, err error) {
 	size, err = c.write(stateName(from.Index), kindState, func(add func([]byte) error) (err error) {
-		due := time.Now()
+		due, copied := time.Now(), int64(0)
 		base, err = c.witnesses.Copy(ctx, from, func(chunk []byte) error {
 			due = due.Add(time.Duration(len(chunk)) * time.Second / stateRate)
 			time.Sleep(time.Until(due))
+			copied += int64(len(chunk))
+			if err := c.makeRoom(copied); err != nil {
+				return err
+			}
 			return add(chunk)
 		})
 		return err
 	})
 	return base, size, err
+}
+
+// makeRoom drops old log as a state is copied, since nothing tells that state's size beforehand.
+func (c *copier) makeRoom(state int64) error {
+	limits := c.room(state)
+	err := c.rotate(limits)
+	if err == nil && !c.warned && c.oversized(limits) {
+		c.warned = true
+		c.log.Warn("the archive needs more than its size for two states and the log between them, and keeps no older log")
+	}
+	return err
 }

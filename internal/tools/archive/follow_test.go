@@ -1,10 +1,18 @@
 package archive
 
 import (
+	"fmt"
+	"io/fs"
 	"log/slog"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 
+	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/lock"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/follow"
 	"github.com/lockledger/lockledger/internal/tools/follow/followtest"
 )
@@ -32,5 +40,57 @@ func TestTheLogAndACheckpointAreCopiedWithoutAReplay(t *testing.T) {
 	check(t, c.tend(t.Context()))
 	if first, last := replayed(t, keeper.Archive); first != saved+1 || last != certified {
 		t.Errorf("it has batches %d to %d, want those after %d up to %d", first, last, saved, certified)
+	}
+}
+
+func bytesIn(dir string) (total int64) {
+	_ = filepath.WalkDir(dir, func(_ string, e fs.DirEntry, err error) error {
+		if err == nil && !e.IsDir() {
+			if info, err := e.Info(); err == nil {
+				total += info.Size()
+			}
+		}
+		return nil
+	})
+	return total
+}
+
+func TestTheDiskNeverHoldsMoreThanTheSize(t *testing.T) {
+	const size, batches = 20 << 20, 700
+	d := followtest.NewDisk(t)
+	k, err := Keep(t.TempDir(), d.File)
+	check(t, err)
+	defer k.Close()
+	var peak atomic.Int64
+	puts, worker := uint64(0), d.Worker(2)
+	d.Show()
+	// The log grows as it is read, by twice the size, and the state to 3 MB.
+	d.Asked = func(m wire.Message) {
+		peak.Store(max(peak.Load(), bytesIn(k.dir)))
+		if fetch, ok := m.(*wire.Fetch); !ok || fetch.From <= d.Ledger.Tip().Index {
+			return
+		}
+		for range 4 {
+			puts++
+			d.Stamp(worker.Frame(lt.Acquire(puts, lock.Exclusive, fmt.Sprint(puts%50)), lt.Commit(puts, strings.Repeat("x", 60000))))
+			if worker.Acked = puts; puts%37 == 0 {
+				d.Checkpoint()
+			}
+		}
+		d.Show()
+	}
+	followtest.Serve(t, 3, d)
+	w, err := k.writer(0)
+	check(t, err)
+	c := &copier{Writer: w, witnesses: follow.Connect(d.Client(cluster.Reader, 0), 0), limits: Limits{Size: size}, log: slog.Default()}
+	defer c.witnesses.Close()
+	check(t, c.beginRun(wire.Position{}, 0))
+	check(t, c.copyLog(t.Context(), batches))
+	check(t, c.Flush())
+	if listed, held := sizeOf(c.runs), bytesIn(k.dir); peak.Load() > size || held < size/2 || held > listed+64<<10 {
+		t.Errorf("it took up to %d bytes of %d, and now has %d, of which it counts %d", peak.Load(), size, held, listed)
+	}
+	if first, last := replayed(t, k.Archive); len(c.runs) != 1 || first == 1 || last < batches {
+		t.Errorf("it has batches %d to %d in %d runs", first, last, len(c.runs))
 	}
 }

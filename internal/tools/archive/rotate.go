@@ -16,6 +16,14 @@ type Limits struct {
 	Size int64 // of all shards, which get equal shares
 }
 
+// fileBytes keeps the open file, and the one that two spans share, a small part of the size.
+func (l Limits) fileBytes(shards int) int64 {
+	if l.Size == 0 {
+		return fileBytes
+	}
+	return min(max(l.Size/int64(shards)/16, 1<<20), fileBytes)
+}
+
 func sizeOf(runs []run) (total int64) {
 	for _, r := range runs {
 		for _, s := range r.Spans {

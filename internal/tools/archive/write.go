@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -127,6 +128,8 @@ type Writer struct {
 	first  uint64 // of the open file
 	jobs   []uint64
 	opened time.Time
+	// taken is the log that the newest span took over from the one before.
+	taken int64
 	// failed is why a file was lost. The tip is then beyond the archive's end, so nothing more may be added.
 	failed error
 }
@@ -187,6 +190,36 @@ func (w *Writer) beginRun(base wire.Position, stateBytes int64) error {
 
 func (w *Writer) beginSpan(base uint64, stateBytes int64) {
 	w.run().Spans = append(w.run().Spans, span{Base: base, StateBytes: stateBytes})
+	w.taken = 0
+}
+
+// splitSpan is beginSpan for a state that the log has passed. The files with
+// later batches outlive the old span, so they count towards the new one.
+func (w *Writer) splitSpan(base uint64, stateBytes int64) error {
+	logs, err := w.a.list(w.shard, filesLog)
+	if err != nil {
+		return err
+	}
+	var later int64
+	last := w.run().Last
+	for _, first := range slices.Backward(logs) {
+		if last <= base {
+			break
+		} else if first > last { // left by a crash
+			continue
+		}
+		for _, kind := range []string{filesLog, filesJobs} {
+			if info, err := os.Stat(w.a.path(w.shard, fileName(kind, first))); err == nil {
+				later += info.Size()
+			}
+		}
+		last = first - 1
+	}
+	later = min(later, w.span().LogBytes)
+	w.span().LogBytes -= later
+	w.beginSpan(base, stateBytes)
+	w.span().LogBytes, w.taken = later, later
+	return nil
 }
 
 // wantsState keeps states to half of the archive, and a look-up to about two loads of one.
@@ -195,7 +228,7 @@ func (w *Writer) wantsState(limits Limits) bool {
 	if limits.Size > 0 {
 		least = min(least, limits.Size/4/int64(len(w.a.file.Shards)))
 	}
-	return s.LogBytes >= max(s.StateBytes, least) || w.time.Sub(s.Time) > spanAge
+	return s.LogBytes-w.taken >= max(s.StateBytes, least) || w.time.Sub(s.Time) > spanAge
 }
 
 // Add appends a stretch, after which l is the state.
