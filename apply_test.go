@@ -110,6 +110,7 @@ func TestJobs(t *testing.T) {
 			for name, test := range map[string]func(*bank){
 				"a transfer": testTransfer, "the ends of 64 bits": testSums, "conditions": testConditions, "bad steps": testBadSteps,
 				"once": testOnce, "deleting": testDeleting, "a run on an account": testRun, "a wide Get": testWideGet, "giving up": testGivingUp,
+				"sums at the limit": testSumsAtTheLimit,
 			} {
 				t.Run(name, func(t *testing.T) {
 					own := *b
@@ -235,6 +236,27 @@ func testBadSteps(b *bank) {
 	defer reader.Close()
 	if _, err := reader.Apply(b.ctx, add); !errors.Is(err, lockledger.ErrDenied) {
 		b.t.Fatalf("a reader's Apply gave %v", err)
+	}
+}
+
+func testSumsAtTheLimit(b *bank) {
+	for _, waits := range []bool{false, true} {
+		counter := b.on(1, fmt.Sprint("counter/", waits))
+		apply := func(want error, amount int64) {
+			b.t.Helper()
+			steps := []lockledger.Step{lockledger.Add(counter, amount), lockledger.Put(b.on(0, "document"), make([]byte, lockledger.MaxValue-2))}
+			for i := range lockledger.MaxCommit/lockledger.MaxValue - 1 {
+				steps = append(steps, lockledger.Put(b.on(0, fmt.Sprint("document/", i)), make([]byte, lockledger.MaxValue)))
+			}
+			if waits {
+				holder := b.hold(lockledger.Exclusive(counter))
+				time.AfterFunc(200*time.Millisecond, func() { _ = holder.Release(b.ctx) })
+			}
+			b.apply(want, steps...)
+		}
+		apply(nil, 99)
+		apply(lockledger.ErrTooLarge, 1)
+		b.has(counter, "99")
 	}
 }
 

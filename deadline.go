@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/host/shell"
 )
 
@@ -21,16 +22,23 @@ var recent atomic.Pointer[reading]
 
 const readEvery = time.Millisecond
 
-// deadlineOf is by a session's clock, and zero if there is none.
-func deadlineOf(ctx context.Context) time.Duration {
-	deadline, ok := ctx.Deadline()
-	if !ok {
-		return 0
-	}
+func recently() *reading {
 	r := recent.Load()
 	if r == nil || time.Since(r.at) > readEvery {
 		r = &reading{time.Now(), shell.Now()}
 		recent.Store(r)
 	}
+	return r
+}
+
+// deadlineOf is by a session's clock, and zero if there is none.
+func deadlineOf(ctx context.Context) time.Duration {
+	deadline, ok := ctx.Deadline()
+	if !ok && patient.Is(ctx) {
+		return math.MaxInt64
+	} else if !ok {
+		return 0
+	}
+	r := recently()
 	return r.now + min(deadline.Sub(r.at), math.MaxInt64/2)
 }

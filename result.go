@@ -10,12 +10,15 @@ import (
 
 // Result is the records as an Apply left them, or as a Read found them. It holds
 // no lock. The methods that take a name panic if the call did not name that record.
-type Result struct{ grant Grant }
+type Result struct {
+	grant   Grant
+	applied *job.Result // nil for a Read
+}
 
 func (r *Result) state(name string) job.State {
 	i := r.grant.find(name)
 	s := r.grant.record(i).State()
-	applied := r.grant.request.Job
+	applied := r.applied
 	if applied == nil {
 		return s
 	}

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -66,6 +67,21 @@ func TestRunStopsWhenCutOff(t *testing.T) {
 	if cmd.Wait() == nil {
 		t.Error("run succeeded though it lost the lock")
 	}
+}
+
+func TestAWaiterThatIsPausedPastItsLeaseQueuesAgain(t *testing.T) {
+	ctx, profile, name := begin(t), common(t).profile(), fresh()
+	g := acquire(ctx, t, open(ctx, t, profile, lockledger.WithLease(time.Minute)), lockledger.Exclusive(name))
+	cmd := exec.CommandContext(ctx, binary, "run", "--profile", profile, "--lease", "3s", name, "--", "true")
+	cmd.Stderr = t.Output()
+	must(t, cmd.Start())
+	waits := func() bool { return waitersOn(ctx, t, name) > 0 }
+	eventually(ctx, t, "the command to queue", waits)
+	must(t, cmd.Process.Signal(syscall.SIGSTOP))
+	eventually(ctx, t, "its lease to end", func() bool { return !waits() })
+	must(t, cmd.Process.Signal(syscall.SIGCONT))
+	must(t, g.Release(ctx))
+	must(t, cmd.Wait())
 }
 
 func TestProofVerifiesOffline(t *testing.T) {

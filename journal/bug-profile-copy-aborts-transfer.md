@@ -13,3 +13,7 @@ Barring every pin that asks takes room without bound, and any bound can be fille
 **What would work.** A pin would carry the signature of its home's session over the pin's own session and number, and the home would heed only those. That changes a signed format, and released clients would stay exposed.
 
 **Test.** `TestACopyOfTheProfileCannotAbortATransfer`, which is expected to fail.
+
+Two ways without a new format were weighed later, on paper. The home could take a commit that cites a batch of the pin's shard later than the question, but released clients cite their session's latest batch,
+which says nothing of one pin, and a flood of questions would always be later. Or a client could use one signer in all shards, and the question name that. But a session's first frame may name any signer and carry a pin,
+and the home could not tell such clients from released ones.

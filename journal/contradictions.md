@@ -16,7 +16,7 @@ An independent reading of the manual and the brief found 19 places. Each was eit
 | 10 | With no standby a failover takes 3.5 s, or 5.6 against a target of 2. SIGKILL is "just as safe". | The bug [no-standby-loses-locks](bug-no-standby-loses-locks.md). Likewise. |
 | 11 | Witnesses keep about ten minutes of log, or at most that. | Wording: at most. The archive is what keeps the log. |
 | 12 | `Apply` takes one round, or two more than its shards. | Wording: one within a shard. |
-| 13 | `Apply` waits as long as its caller, or 54 s. | The bug [waiters-give-up](bug-waiters-give-up.md). |
+| 13 | `Apply` waits as long as its caller, or 54 s. | Both hold: Go's stops at 54 s, and `add` and the agent's [wait](bug-waiters-give-up.md). |
 | 14 | The agent frees locks after `holdMs` and `leaseMs`, or somewhat later. | Wording. The margins protect the holder, and the manual now has them. |
 | 15 | `--timeout` always gives 75, or 74 after a write was sent. | Wording. 75 would deny a write that may be saved. |
 | 16 | A job is done again after the retention, or its id may last longer. | Wording: it may be. |

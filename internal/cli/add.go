@@ -32,7 +32,7 @@ type addCommand struct {
 	ProfileFlag
 	AtLeast  *signed        `placeholder:"N" help:"Write nothing if a record with a negative amount would end below this."`
 	IfExists bool           `help:"Write nothing if a record has no value."`
-	Once     *verbatim      `placeholder:"ID" help:"Do nothing if this id has been used. The exit status is that of its first use."`
+	Once     *verbatim      `placeholder:"ID" help:"Do nothing if this id has been used. The exit status is that of its first use. A call that exits with 1 has not used it."`
 	Timeout  *time.Duration `placeholder:"DURATION" help:"Give up after this time. The default is to wait."`
 	JSONFlag
 	ProofFlag
@@ -116,8 +116,8 @@ func (c *addCommand) Run(ctx context.Context) error {
 		return exitWith(exitBusy, err)
 	}
 	var result *lockledger.Result
-	switch err := w.insist(func() (err error) {
-		result, err = w.client.Apply(w.ctx, c.changes()...)
+	switch err := w.insist(func(ctx context.Context) (err error) {
+		result, err = w.client.Apply(ctx, c.changes()...)
 		return err
 	}); {
 	case errors.Is(err, lockledger.ErrAlreadyCommitted):

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/tools/inspect"
@@ -29,16 +30,14 @@ type WaitFlags struct {
 var (
 	errTimeout    = errors.New("timed out")
 	errNotGranted = errors.New("the lock was not granted")
-	errLapsed     = errors.New("the cluster was out of reach for longer than it remembers a --once id, so nothing was done")
 )
 
 // waiter is an open client, and the context that bounds its wait.
 type waiter struct {
-	ctx     context.Context
-	stop    context.CancelFunc
-	member  *cluster.Member
-	client  *lockledger.Client
-	patient bool // it has a timeout, and tries until then
+	ctx    context.Context
+	stop   context.CancelFunc
+	member *cluster.Member
+	client *lockledger.Client
 	// From this time, if it is set, another's use of the Once id since the command began may have been forgotten.
 	lapses time.Duration
 }
@@ -46,44 +45,37 @@ type waiter struct {
 // connect opens a client for a call on name. The caller closes it, and calls stop.
 func (f WaitFlags) connect(ctx context.Context, name string, options ...lockledger.Option) (w waiter, err error) {
 	// Zero means "at once" to flock(1), and "never" to timeout(1).
-	w.patient = f.Timeout != nil
-	if w.patient && *f.Timeout <= 0 {
+	if f.Timeout != nil && *f.Timeout <= 0 {
 		return w, errors.New("--timeout must be above zero; leave it out to wait, or give --no-wait")
 	}
 	if w.member, err = f.member(); err != nil {
 		return w, err
 	}
-	if f.id != nil && w.patient {
+	if f.id != nil {
 		w.lapses = shell.Now() + w.member.File.Remembers()
 	}
 	// A timeout is the only limit on waiting. Without one, a cluster that is down from the start is more likely a mistake.
-	if w.patient {
+	open := func(ctx context.Context) (err error) {
+		w.client, err = f.open(ctx, options...) // it has a limit of its own
+		return err
+	}
+	if f.Timeout != nil {
 		w.ctx, w.stop = context.WithTimeoutCause(ctx, *f.Timeout, errTimeout)
+		err = w.insist(open)
 	} else {
 		w.ctx, w.stop = inspect.WhileServing(ctx, w.member, int(w.member.File.ShardOf([]byte(name))))
+		err = open(w.ctx)
 	}
-	if err = w.insist(func() (err error) {
-		w.client, err = f.open(w.ctx, options...) // it has a limit of its own
-		return err
-	}); err != nil {
+	if err != nil {
 		defer w.stop()
 		return w, explain(w.ctx, name, err)
 	}
 	return w, nil
 }
 
-// insist repeats a call that has done nothing. An outage or a pause can cost a request its place in the queue.
-func (w *waiter) insist(call func() error) error {
-	for {
-		if w.lapses != 0 && shell.Now() > w.lapses {
-			return errLapsed
-		}
-		err := call()
-		passing := errors.Is(err, lockledger.ErrLost) || errors.Is(err, lockledger.ErrUnavailable)
-		if !w.patient || !passing || errors.Is(err, lockledger.ErrUnknownOutcome) || w.ctx.Err() != nil {
-			return err
-		}
-	}
+// insist makes a call that waits for a lock.
+func (w *waiter) insist(call func(context.Context) error) error {
+	return patient.Insist(w.ctx, w.lapses, call)
 }
 
 // acquire returns a grant of the locks, one of which is on name, and the client to close afterwards.
@@ -93,19 +85,20 @@ func (f WaitFlags) acquire(ctx context.Context, name string, locks []lockledger.
 		return nil, nil, err
 	}
 	defer w.stop()
-	take := w.client.Acquire
 	var deadlock error
 	if f.Timeout == nil && !f.NoWait {
 		deadlock = enclosed(w.ctx, w.member, withID(f.id, name))
 	}
-	if f.NoWait || deadlock != nil { // a shared lock can still be had inside another
-		take = w.client.TryAcquire
-	}
 	var grant *lockledger.Grant
-	if err := w.insist(func() (err error) {
-		grant, err = take(w.ctx, locks...)
-		return err
-	}); err != nil {
+	if f.NoWait || deadlock != nil { // a shared lock can still be had inside another
+		grant, err = w.client.TryAcquire(w.ctx, locks...)
+	} else {
+		err = w.insist(func(ctx context.Context) (err error) {
+			grant, err = w.client.Acquire(ctx, locks...)
+			return err
+		})
+	}
+	if err != nil {
 		w.client.Close()
 		if deadlock != nil && errors.Is(err, lockledger.ErrBusy) {
 			return nil, nil, exitWith(exitBusy, deadlock)
@@ -117,7 +110,7 @@ func (f WaitFlags) acquire(ctx context.Context, name string, locks []lockledger.
 
 func explain(ctx context.Context, name string, err error) error {
 	switch cause := context.Cause(ctx); {
-	case errors.Is(err, errLapsed), errors.Is(cause, errTimeout) && errors.Is(err, lockledger.ErrUnavailable):
+	case errors.Is(err, patient.ErrLapsed), errors.Is(cause, errTimeout) && errors.Is(err, lockledger.ErrUnavailable):
 		return exitWith(exitBusy, err)
 	case errors.Is(err, lockledger.ErrBusy), errors.Is(err, errTimeout):
 		return exitWith(exitBusy, fmt.Errorf("%q was not granted in time; `lockledger locks` shows who holds it", name))

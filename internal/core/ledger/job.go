@@ -108,6 +108,9 @@ func (l *Ledger) tooLarge(claims []wire.Claim, hashes []hashed) bool {
 	return total > wire.MaxGetBytes
 }
 
+// writesTooMuch holds an Apply to the limit of the commit that it would be across shards. Only running it shows how long its sums are.
+func (l *lane) writesTooMuch() bool { return l.rules >= 2 && l.result.Bytes() > wire.MaxRequest }
+
 func (l *Ledger) stateOf(r *record) job.State {
 	return job.State{Version: r.last.Version(), HasValue: l.hasValue(r), Value: l.table.value(r)}
 }
@@ -131,7 +134,9 @@ func (l *lane) pass(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 	if op.Verb == wire.Apply {
 		state := func(i int) job.State { return l.peek(op.Claims[i].Name, hashes[i]) }
 		l.result.Run(op.Plan, state)
-		if writes = l.result.Writes; l.room.full && job.Grows(writes, state) {
+		if writes = l.result.Writes; l.writesTooMuch() {
+			return wire.TooLarge
+		} else if l.room.full && job.Grows(writes, state) {
 			return wire.Full
 		}
 	}
@@ -197,10 +202,14 @@ func (l *lane) runJob(req *request) {
 		l.close(req, released, nil)
 	default:
 		l.result.Run(&w.plan, func(i int) job.State { return l.stateOf(l.record(&req.claims[i])) })
-		if l.overfills(req, l.result.Writes) {
+		switch {
+		case l.writesTooMuch():
+			l.answer(req.session, req.op, wire.TooLarge)
+			l.close(req, released, nil)
+		case l.overfills(req, l.result.Writes):
 			l.answer(req.session, req.op, wire.Full)
 			l.close(req, released, nil)
-		} else {
+		default:
 			l.close(req, committed, l.result.Writes)
 		}
 	}

@@ -145,6 +145,23 @@ func (p *party) reserve(pin wire.Ref, bytes int) wire.Op {
 	return wire.Op{Verb: wire.Reserve, Number: 1 << 40, Across: &wire.Across{Pin: pin, Bytes: uint32(bytes)}}
 }
 
+func TestAReservationLiftsAPinsWarning(t *testing.T) {
+	s := newShards(t)
+	home, one := s.party(0, 1), s.party(1, 1)
+	s.setFull(1, true)
+	home.must(home.acquire(), 0)
+	one.must(one.pin(home.ref()), wire.Full)
+	one.must(one.reserve(one.ref(), 1), wire.Full)
+	s.setFull(1, false)
+	one.must(one.reserve(one.ref(), 1), wire.Done)
+	s.setFull(1, true)
+	home.must(home.decide("a", one.ref()), 0)
+	one.expire()
+	s.carry()
+	home.must(home.verb(wire.Forget), 0)
+	s.expect("a1 a1 -")
+}
+
 func TestAPinGrowsAFullShardOnlyByWhatItHasReserved(t *testing.T) {
 	s, home, one, two := transfer(t)
 	value := strings.Repeat("x", wire.FreeGrowth+100)

@@ -57,14 +57,18 @@ func (r *Request) asked() ([]wire.Write, bool) {
 	return r.writes, r.sent
 }
 
-// ToReserve is how many bytes a granted pin must reserve for writes. It fails if the pin's shard was
-// full and they would make it grow. Its home knows neither, and may be asked to commit only after this.
+// ToReserve is how many bytes a granted pin must reserve for writes. Its home may be asked to commit only after that.
+// A pin that was drawn in a full shard reserves for any growth, which asks whether the shard has reopened.
 func (r *Request) ToReserve(writes []wire.Write) (int, error) {
 	state := func(i int) job.State { return r.Records[i].State() }
-	if r.warned && job.Grows(writes, state) {
-		return 0, refusal(wire.Full)
+	bytes := job.ToReserve(writes, state)
+	switch {
+	case !r.warned || !job.Grows(writes, state):
+		return bytes, nil
+	case r.Records[0].Grant.Header().Rules < 2:
+		return 0, refusal(wire.Full) // such a shard could grant the room, and then refuse the writes
 	}
-	return job.ToReserve(writes, state), nil
+	return max(bytes, 1), nil
 }
 
 // recall spares a leg whose lease is in doubt while later legs still wait, so

@@ -13,7 +13,11 @@ import (
 // watcher hears only Ended: with nil once the job has run, and has written just what its plan gives.
 
 var (
-	errLate     = fmt.Errorf("%w: the Apply could not run soon enough after its call, and has written nothing", ErrUnavailable)
+	// ErrLate ends an Apply whose time is up.
+	ErrLate = fmt.Errorf("%w: the Apply could not run soon enough after its call, and has written nothing", ErrUnavailable)
+	// ErrSumsTooLong ends one whose sums take its values over the limit.
+	ErrSumsTooLong = fmt.Errorf("%w: with its sums, the Apply would write over %d bytes of values", ErrTooLarge, wire.MaxRequest)
+
 	errTooLarge = fmt.Errorf("%w: the records have over %d MiB of values in one shard", ErrTooLarge, wire.MaxGetBytes>>20)
 )
 
@@ -52,10 +56,13 @@ func (s *Session) Withdraw(r *Request, cause error) {
 
 // withdrawn is the error of a request that has ended by its release.
 func (r *Request) withdrawn() error {
-	if r.Op.Verb.IsJob() && !r.ran {
-		return ErrClosed // whoever else withdraws a job has ended it before
+	switch {
+	case !r.Op.Verb.IsJob() || r.ran:
+		return nil
+	case r.late:
+		return ErrLate
 	}
-	return nil
+	return ErrClosed // whoever else withdraws a job has ended it before
 }
 
 // plan works out what a job must write, once it has all its grants.
@@ -93,6 +100,8 @@ func (s *Session) jobRefused(r *Request, answer wire.Answer) {
 	switch {
 	case answer == wire.Done:
 		r.finish(ErrInvalid) // only entries say that a job has run
+	case answer == wire.TooLarge && r.Job != nil:
+		r.finish(ErrSumsTooLong)
 	case answer != wire.Overloaded && (answer != wire.Late || !s.citedTooEarly(r)):
 		r.finish(refusal(answer))
 	case r.closing != 0:

@@ -3,7 +3,6 @@ package session
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
@@ -230,24 +229,6 @@ func (s *Session) stepLink() time.Duration {
 		}
 	}
 	return l.redialAt
-}
-
-// giveUp fails the calls that wait for an answer. A request that has its place
-// in a queue keeps waiting: it has had its answer, and an outage costs no place.
-// So does a call whose own deadline is still to come.
-func (s *Session) giveUp() {
-	hasTime := func(r *Request) bool { return r.Deadline > s.now && r.closing != wire.Release }
-	for _, r := range slices.DeleteFunc(s.outbox.unsent(), hasTime) {
-		r.abandon(ErrUnavailable)
-	}
-	for _, r := range slices.DeleteFunc(s.requests.Sorted(), hasTime) {
-		if r.closing != 0 || len(r.Records) == 0 || r.Records[0].Ticket == 0 {
-			r.abandon(ErrUnavailable)
-			if len(r.Records) > 0 {
-				s.Release(r)
-			}
-		}
-	}
 }
 
 // refuse acts on nothing in a delivery, and asks the witnesses for the truth.

@@ -28,6 +28,7 @@ func (s *Session) postpone(r *Request) {
 		p.at = s.now + max(p.pause, forgetWithin)
 	}
 	r.sent, p.requests = false, append(p.requests, r)
+	s.patience.expect(r.RunBy)
 }
 
 // stepPostponed sends about one request's worth of bytes again after each pause, since the log keeps even what it refuses.

@@ -50,6 +50,7 @@ type Request struct {
 
 	mu        sync.Mutex
 	phase     phase
+	deadline  time.Duration // of the Commit or Release
 	home      wire.Across
 	asked     int // legs
 	open      int // of those, how many have not ended
@@ -75,11 +76,12 @@ type leg struct {
 
 type place struct{ shard, leg, claim uint16 }
 
-// Submit starts an Acquire or a Try. For a Get it holds every shard but the last, and
+// Submit splits an Acquire or a Try, and starts it. For a Get it holds every shard but the last, and
 // is granted once that one has been read. The watcher is called as a session's is,
 // one call at a time but in any session's turn, and must not call the request.
-func Submit(sessions Sessions, file *cluster.File, op *session.Op, deadline time.Duration, watcher session.Watcher) *Request {
-	r := &Request{sessions: sessions, watcher: watcher, places: make([]place, len(op.Claims))}
+func Submit(sessions Sessions, file *cluster.File, whole *session.Request) *Request {
+	op := &whole.Op
+	r := &Request{sessions: sessions, watcher: whole.Watcher, places: make([]place, len(op.Claims))}
 	shards := make([]uint16, 0, 8)
 	for i, claim := range op.Claims {
 		r.places[i].shard = file.ShardOf(claim.Name)
@@ -99,7 +101,7 @@ func Submit(sessions Sessions, file *cluster.File, op *session.Op, deadline time
 			}
 		}
 		l := &r.legs[n]
-		l.whole, l.shard, l.request.Watcher, l.request.Deadline = r, shard, l, deadline
+		l.whole, l.shard, l.request.Watcher, l.request.Deadline, l.request.RunBy = r, shard, l, whole.Deadline, whole.RunBy
 		l.request.Op.Verb, l.request.Op.Claims, l.request.Records = op.Verb, claims[first:], records[first:first]
 		if op.Verb == wire.Get && n < len(shards)-1 {
 			l.request.Op.Verb = wire.Hold
@@ -120,6 +122,15 @@ func (l *leg) reads() bool { return l.request.Op.Verb == wire.Get }
 
 // do may be lost: a session that has stopped has ended its legs itself.
 func (l *leg) do(f func()) bool { return l.whole.sessions.Do(l.shard, f) }
+
+// end is do for the leg's last step, which goes by the deadline of the call that asks for it.
+func (l *leg) end(f func()) {
+	deadline := l.whole.deadline
+	l.do(func() {
+		l.request.Deadline = deadline
+		f()
+	})
+}
 
 func (r *Request) askNext() {
 	l := &r.legs[r.asked]
@@ -235,10 +246,11 @@ func (l *leg) Ended(err error) {
 }
 
 // Release gives up the locks, granted or not. It does nothing after Commit or Release.
-func (r *Request) Release() {
+func (r *Request) Release(deadline time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.phase <= held {
+		r.deadline = deadline
 		r.release(nil)
 	}
 }
@@ -262,16 +274,16 @@ func (r *Request) release(result error) {
 func (r *Request) close(from int, result error, end func(*leg)) {
 	r.phase, r.result = closing, result
 	for i := from; i < r.asked; i++ {
-		r.legs[i].do(func() { end(&r.legs[i]) })
+		r.legs[i].end(func() { end(&r.legs[i]) })
 	}
 	r.settle()
 }
 
 // Commit saves writes, which ascend by claim, on all shards or on none.
-func (r *Request) Commit(writes []wire.Write) {
+func (r *Request) Commit(writes []wire.Write, deadline time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	switch {
+	switch r.deadline = deadline; {
 	case r.phase != held:
 	case r.lost:
 		r.release(session.ErrLost)
@@ -302,7 +314,8 @@ func (r *Request) reserveFrom(n int) {
 		}
 		if bytes > 0 {
 			op := session.OpOf(wire.Op{Verb: wire.Reserve, Across: &wire.Across{Pin: l.ref, Bytes: uint32(bytes)}})
-			if !l.do(func() { l.session().Submit(&session.Request{Op: op, Watcher: reservation{r, n}}) }) {
+			reserve := &session.Request{Op: op, Watcher: reservation{r, n}, Deadline: r.deadline, RunBy: l.request.RunBy}
+			if !l.do(func() { l.session().Submit(reserve) }) {
 				r.release(session.ErrClosed)
 			}
 			return
@@ -341,7 +354,7 @@ func (r *Request) decide() {
 		r.home.Legs[i] = wire.Leg{Pin: pins[i].ref, Writes: pins[i].writes}
 	}
 	r.phase, r.pledged = deciding, true
-	home.do(func() {
+	home.end(func() {
 		r.citePins()
 		home.session().Decide(&home.request, home.writes, &r.home)
 	})

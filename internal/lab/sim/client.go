@@ -83,11 +83,17 @@ func (c *Client) Try(claims ...wire.Claim) *Call { return c.claim(wire.Try, clai
 
 func (c *Client) claim(verb wire.Verb, claims []wire.Claim) *Call {
 	claims = slices.SortedFunc(slices.Values(claims), func(a, b wire.Claim) int { return bytes.Compare(a.Name, b.Name) })
-	shard, op := c.w.File.ShardOf(claims[0].Name), wire.Op{Verb: verb, Claims: claims}
+	return c.Ask(session.Request{Op: session.OpOf(wire.Op{Verb: verb, Claims: claims})})
+}
+
+// Ask sends a request to the shards of its claims, which ascend.
+func (c *Client) Ask(r session.Request) *Call {
+	claims := r.Op.Claims
+	shard := c.w.File.ShardOf(claims[0].Name)
 	if slices.ContainsFunc(claims, func(cl wire.Claim) bool { return c.w.File.ShardOf(cl.Name) != shard }) {
-		return c.submitAcross(shard, op)
+		return c.submitAcross(shard, r)
 	}
-	return c.Submit(shard, op)
+	return c.submit(shard, r)
 }
 
 // Submit sends any operation.

@@ -16,11 +16,10 @@ func (c sessions) Do(shard uint16, f func()) bool {
 	return c.Up()
 }
 
-func (c *Client) submitAcross(shard uint16, op wire.Op) *Call {
-	call := &Call{client: c, shard: shard}
-	call.Request.Op = session.OpOf(op)
-	if c.Up() {
-		call.span = span.Submit(sessions{c}, c.w.File, &call.Request.Op, 0, watcher{call})
+func (c *Client) submitAcross(shard uint16, r session.Request) *Call {
+	call := &Call{Request: r, client: c, shard: shard}
+	if call.Request.Watcher = (watcher{call}); c.Up() {
+		call.span = span.Submit(sessions{c}, c.w.File, &call.Request)
 	}
 	return call
 }
@@ -28,7 +27,7 @@ func (c *Client) submitAcross(shard uint16, op wire.Op) *Call {
 // release and commit run in a session's turn.
 func (c *Call) release() {
 	if c.span != nil {
-		c.span.Release()
+		c.span.Release(c.Request.Deadline)
 	} else {
 		c.client.Session(c.shard).Release(&c.Request)
 	}
@@ -36,7 +35,7 @@ func (c *Call) release() {
 
 func (c *Call) commit(writes []wire.Write) {
 	if c.span != nil {
-		c.span.Commit(writes)
+		c.span.Commit(writes, c.Request.Deadline)
 	} else {
 		c.client.Session(c.shard).Commit(&c.Request, writes)
 	}

@@ -42,5 +42,5 @@ func (c *Client) Apply(changes ...Change) *Call {
 	if slices.ContainsFunc(changes, func(k Change) bool { return k.Action == wire.Spend }) {
 		job.Plan.Memo, job.CiteBy = wire.NewMemo(op.Claims, nil), c.Now()+wire.CiteWithin
 	}
-	return c.submit(c.w.File.ShardOf(op.Claims[0].Name), session.Request{Op: op, Job: job})
+	return c.submit(c.w.File.ShardOf(op.Claims[0].Name), session.Request{Op: op, Job: job, RunBy: c.Now() + wire.JobWindow})
 }

@@ -62,6 +62,14 @@ func (r *Result) Run(p *wire.Plan, state func(claim int) State) {
 	}
 }
 
+// Bytes is the length of all the values that the job writes.
+func (r *Result) Bytes() (n int) {
+	for i := range r.Writes {
+		n += len(r.Writes[i].Value)
+	}
+	return n
+}
+
 func (r *Result) change(k *wire.Change, s State) Verdict {
 	w := wire.Write{Claim: uint16(r.Claim), Value: k.Value, Delete: k.Action == wire.Delete}
 	switch {

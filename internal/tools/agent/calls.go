@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
 )
@@ -54,11 +55,18 @@ func (a *Agent) Acquire(ctx context.Context, r *agentpb.AcquireRequest) (*agentp
 	if err := a.checkRetry(r.FirstTriedMs); err != nil {
 		return nil, err
 	}
-	locks, acquire := locksOf(r.Shared, r.Exclusive), client.Acquire
+	locks := locksOf(r.Shared, r.Exclusive)
 	may := writable{r.Exclusive, lockledger.MaxCommit}
 	if r.Once != nil {
 		locks = append(locks, lockledger.Once(*r.Once))
 		may.bytes -= len(wire.Memo{})
+	}
+	acquire := func(ctx context.Context, locks ...lockledger.Lock) (g *lockledger.Grant, err error) {
+		err = a.insist(ctx, r.Once, r.FirstTriedMs, func(ctx context.Context) (err error) {
+			g, err = client.Acquire(ctx, locks...)
+			return err
+		})
+		return g, err
 	}
 	if r.NoWait {
 		acquire = client.TryAcquire
@@ -145,8 +153,11 @@ func reading[Request any, Reply proto.Message](ctx context.Context, a *Agent, r 
 }
 
 func (a *Agent) read(ctx context.Context, r *agentpb.GetRequest) (*agentpb.GetResponse, error) {
-	result, err := a.sessions.usual.Read(ctx, r.Names...)
-	if err != nil {
+	var result *lockledger.Result
+	if err := patient.Insist(ctx, 0, func(ctx context.Context) (err error) {
+		result, err = a.sessions.usual.Read(ctx, r.Names...)
+		return err
+	}); err != nil {
 		return nil, err
 	}
 	reply := &agentpb.GetResponse{Records: records(result, r.Names, r.Text)}

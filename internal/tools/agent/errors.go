@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
 )
 
@@ -41,6 +42,7 @@ var codes = []struct {
 	{errNoCall, connect.CodeUnimplemented},
 	{errNoToken, connect.CodeUnauthenticated},
 	{errTooLate, connect.CodeDeadlineExceeded},
+	{patient.ErrLapsed, connect.CodeDeadlineExceeded},
 	{context.Canceled, connect.CodeCanceled},
 	{context.DeadlineExceeded, connect.CodeDeadlineExceeded},
 	{os.ErrDeadlineExceeded, connect.CodeDeadlineExceeded},
