@@ -13,6 +13,8 @@ The sums by home are rebuilt from the pins, so checkpoints keep their bytes.
 
 **Test.** `TestReservationsForAFailedHomeHoldUpOnlyItsTransfers`, which also loads a checkpoint and undoes a release.
 
+**What failed.** Making the pool's shares smaller too [left some of them one byte](bug-transfers-starve-for-reservations.md).
+
 **Cost.** With many shards, large transfers that all have one home take turns sooner: at about 3 MiB in the last of 16 shards. A small pool can be passed by
 one reservation for each home. Two shards are as before.
 

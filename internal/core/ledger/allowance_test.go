@@ -311,6 +311,28 @@ func TestWaitingApplysAreRefusedBeforeTheirSessionOverflows(t *testing.T) {
 	}
 }
 
+// The higher a shard is, the more homes share its reservations.
+func TestSmallReservationsDoNotTakeTurnsInAnyShard(t *testing.T) {
+	for _, shards := range []int{8, 64} {
+		shard := uint16(shards - 1)
+		c := &crowd{Log: lt.NewShard(t, cluster.Generate(1, 3, 1, shards), shard)}
+		c.Allow(0, smallNode)
+		names := namesIn(c.Log, "", 80)
+		for key := range 2 {
+			client := c.client()
+			for op := uint64(1); op <= 20; op++ {
+				pin := lt.Acquire(op, lock.Exclusive, names[20*key+int(op)])
+				pin.Verb, pin.Across = wire.Pin, new(wire.Across)
+				c.answer(client, pin)
+				asked := &wire.Across{Pin: wire.Ref{Shard: shard, Session: client.ID, Op: op}, Bytes: 1000}
+				if got := c.answer(client, wire.Op{Verb: wire.Reserve, Number: 1 << 40, Across: asked}); got != wire.Done {
+					t.Fatalf("in shard %d, reservation %d of key %d is answered %d", shard, op, key, got)
+				}
+			}
+		}
+	}
+}
+
 // Pins whose home is down keep their reservations until it returns.
 func TestReservationsForAFailedHomeHoldUpOnlyItsTransfers(t *testing.T) {
 	for allowance, most := range map[uint64]int{smallNode: 5, 1 << 40: 65} {
