@@ -11,7 +11,6 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -489,16 +488,14 @@ func TestManyOrphansAreAskedAboutAtThePaceOfTheAnswers(t *testing.T) {
 	op.Claims[0].Mode = lock.Shared
 	dead.log.Stamp(other.Frame(op))
 	for _, p := range []*party{dead, other} {
-		silent := wire.Silent{Session: p.ID, Renewed: p.Last.Number}
-		p.log.Append(wire.Body{Notices: []wire.Notice{p.log.Notice(0, silent), p.log.Notice(1, silent)}})
+		for silent := (wire.Silent{Session: p.ID, Renewed: p.Last.Number}); p.log.Ledger.Current(silent); {
+			p.log.Append(wire.Body{Notices: []wire.Notice{p.log.Notice(0, silent), p.log.Notice(1, silent)}})
+		}
 	}
-	// The first questions have been lost. Each restatement repeats a quarter of them, and the rest follow the answers.
+	// The first questions have been lost. One restatement repeats a quarter of them, and the rest follow the answers.
 	questions := 0
-	for restated := 0; len(s.mail) > 0 || restated < 4; s.mail = s.mail[1:] {
+	for restated := 0; len(s.mail) > 0 || restated < 1; s.mail = s.mail[1:] {
 		if len(s.mail) == 0 {
-			if left, _ := dead.log.Ledger.Unfinished(); restated == 1 {
-				knownbug.Shows(t, "orphans-restated-in-steps", left > 1, "one restatement and its answers leave orphans whose home is up")
-			}
 			s.wait(500 * time.Millisecond)
 			restated++
 		}

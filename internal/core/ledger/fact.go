@@ -69,21 +69,25 @@ func (m remembered) facts(home wire.Ref) (facts []wire.Fact) {
 // unpack applies what another shard has certified.
 func (l *lane) unpack(m *wire.Carried) {
 	l.follow(&l.carried, m.Origin().Shard, m.Headers[0].Cite(l.file.ID))
-	answered := map[*session]int{}
+	answered := map[*session]answers{}
+	unpin := func(f wire.Fact) {
+		if s := l.unpin(f); s != nil {
+			answered[s] = answers{answered[s].n + 1, max(answered[s].newest, f.Pin.Op)}
+		}
+	}
 	for _, f := range m.Parcel.Facts {
 		switch f.Kind {
 		case wire.IsOrphan:
 			l.state(l.outcome(f.Home, f.Pin, f.Key))
 		case wire.Committed:
-			answered[l.unpin(f)]++
+			unpin(f)
 			l.state(wire.Fact{Kind: wire.Finished, Home: f.Home, Pin: f.Pin})
 		case wire.Aborted:
-			answered[l.unpin(f)]++
+			unpin(f)
 		case wire.Finished:
 			l.finished(f.Home, f.Pin)
 		}
 	}
-	delete(answered, nil)
 	l.askNext(m.Origin().Shard, answered)
 }
 

@@ -14,8 +14,8 @@ const (
 	// orphanWindow is how many of a session's orphans one home's shard is asked about at a time: the
 	// oldest. Each answer lets another in, so the questions go at the pace of the answers.
 	orphanWindow = 1024
-	// Only this many of them are restated, since their answers are more often late than lost.
-	// After a loss, that fills the window again in a few steps.
+	// Only this many of them are restated, since their answers are more often late than lost. From
+	// rules 2 those are the window's newest, whose answers show whether the others' questions were lost.
 	orphansRestated = orphanWindow / 4
 )
 
@@ -54,21 +54,42 @@ func (l *Ledger) oldest(s *session, home uint16, n int) (orphans []*request) {
 	return orphans
 }
 
-// askNext names the orphans that have entered their windows, since a shard has answered for so many of each session.
-func (l *Ledger) askNext(home uint16, answered map[*session]int) {
+// answers is what one parcel has said of a session's orphans.
+type answers struct {
+	n      int
+	newest uint64
+}
+
+// askNext names the orphans that have entered their windows, since a shard has answered for others.
+// It also names those that a restatement's worth of answers has passed over.
+func (l *Ledger) askNext(home uint16, answered map[*session]answers) {
 	for _, s := range byID(answered) {
+		a := answered[s]
+		if l.rules < 2 || a.n < orphansRestated {
+			a.newest = 0
+		}
 		if s.orphans == 0 {
 			s.orphanage = nil
-		} else if stayed := max(orphanWindow-answered[s], 0); s.orphans+answered[s] > orphanWindow {
-			orphans := l.oldest(s, home, orphanWindow)
-			for _, req := range orphans[min(stayed, len(orphans)):] {
-				l.state(l.orphan(req))
+		} else if s.orphans+a.n > orphanWindow || a.newest != 0 {
+			for i, req := range l.oldest(s, home, orphanWindow) {
+				if i >= orphanWindow-a.n || req.op < a.newest {
+					l.state(l.orphan(req))
+				}
 			}
 		}
 	}
 }
 
-// restate names the oldest orphans of every window, and every commit that its worker has not
+// toRestate is the part of a window that is named again.
+func (l *Ledger) toRestate(s *session, home uint16) []*request {
+	if l.rules < 2 {
+		return l.oldest(s, home, orphansRestated)
+	}
+	window := l.oldest(s, home, orphanWindow)
+	return window[max(len(window)-orphansRestated, 0):]
+}
+
+// restate names some orphans of every window, and every commit that its worker has not
 // finished within a lease, as far as the parcels have room. Commits that crowd their pool get only the shortest lease.
 func (l *Ledger) restate() {
 	patience := wire.MaxLease
@@ -90,7 +111,7 @@ func (l *Ledger) restate() {
 		}
 		for home := range l.shard {
 			if s.orphans > 0 && bytes[home] < parcelBytes {
-				for _, req := range l.oldest(s, home, orphansRestated) {
+				for _, req := range l.toRestate(s, home) {
 					add(l.orphan(req))
 				}
 			}

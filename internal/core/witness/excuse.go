@@ -12,7 +12,7 @@ import (
 // Peers that lag for longer than this may be cut off from the leader, and not slow.
 const excuseLimit = 10 * time.Second
 
-// An expiry ends all of a session's tickets in one batch, which any leader would take as long to cut.
+// Any leader needs time for the batches that expire very many tickets.
 const (
 	expiryPerTicket = 10 * time.Microsecond
 	longestExpiry   = 2 * time.Second
