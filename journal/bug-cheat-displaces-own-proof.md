@@ -6,6 +6,8 @@ Found by reading, in the work on [room for evidence](evidence-room.md).
 
 **Cause.** A witness has 32 MiB for the proofs against one coordinator, and the stalest gives way.
 
-**No fix was built.** A cheat can make proofs without bound, and a witness cannot tell which of them a user will care about. If the earliest stayed, the cheat would send its junk first, which is the bug that the present rule ended.
+**What failed.** With the largest proof giving way first, the test's small one stays. But 512 small ones then push it out, and after 400 of those a new proof of 11 MiB finds no room, which is worse.
+
+**No fix is possible in bounded room.** A cheat can make proofs without bound, and a witness cannot tell which of them a user will care about. If the earliest stayed, the cheat would send its junk first, which is the bug that the present rule ended.
 
 **Test.** `TestACheatCannotDisplaceTheProofOfItsLie`, which is expected to fail.

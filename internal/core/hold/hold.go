@@ -12,8 +12,8 @@
 // outcome and notices of a full shard in the same way.
 //
 // A witness's open offers take at most its share of 512 KiB, and keys take turns, so each key that
-// floods delays the others by a round. A frame larger than that share holds no batch, nor do its
-// session's later writes.
+// floods delays the others by a round. A frame larger than that share goes beside it, one at a time.
+// A worker's holds batches whatever it asks for, since its session's later writes wait behind it.
 package hold
 
 import (
@@ -41,6 +41,8 @@ type Witness interface {
 	Wall() int64
 	// Offer sends frames to the leader.
 	Offer(m *wire.Offers)
+	// Detour has the other witnesses send them.
+	Detour(m *wire.Offers)
 	// Backlogged reports whether earlier messages to the leader have yet to leave.
 	Backlogged() bool
 	// Record signs and keeps a delay record against the leader. The offer may be nil.
@@ -76,8 +78,9 @@ func New(file *cluster.File, shard uint16, n int, w Witness) *Rule {
 	}
 }
 
-// Holds reports whether a batch that came at this time must wait for its countersignature.
-func (r *Rule) Holds(came time.Duration) bool {
+// Holds reports whether a batch that came at this time must wait for its countersignature. A large
+// frame spares a new-view batch, since the leader may take no such frame until that is certified.
+func (r *Rule) Holds(came time.Duration, newView bool) bool {
 	if came > r.came {
 		r.came, r.doubt = came, true
 	}
@@ -86,7 +89,14 @@ func (r *Rule) Holds(came time.Duration) bool {
 			break
 		}
 		// Whatever keeps a worker's frame from being offered holds too, or junk could shield a leader from it.
-		if o.open && (o.holds || !o.checked || r.workers > 0 && !r.large(o)) {
+		inTheWay := r.workers > 0
+		if r.large(o) {
+			if newView {
+				continue
+			}
+			inTheWay = slices.ContainsFunc(r.bulky, func(s *session) bool { return s.mayWrite })
+		}
+		if o.open && (o.holds || !o.checked || inTheWay) {
 			return true
 		}
 	}
@@ -121,6 +131,7 @@ func (r *Rule) Stored(b *replica.Batch, came time.Duration, result *ledger.Resul
 	r.passed(b, came, result)
 	if settles := b.Parsed.Settles; settles != nil {
 		r.settle(settles.Position.Index)
+		r.detour(settles.Position.Index)
 	}
 }
 
@@ -201,7 +212,7 @@ func (r *Rule) check(o *relay, l *ledger.Ledger) {
 		r.refuse(s)
 	} else if !o.checked && r.signed(o) {
 		o.checked = true
-		o.holds = !r.large(o) && s.mayWrite && len(written(&o.Frame)) > 0
+		o.holds = s.mayWrite && (r.large(o) || len(written(&o.Frame)) > 0)
 	}
 }
 

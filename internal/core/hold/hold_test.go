@@ -43,6 +43,7 @@ func (w *witness) Wall() int64                                                  
 func (w *witness) Offer(m *wire.Offers)                                          { w.offered = append(w.offered, m.Frames...) }
 func (w *witness) Record(evidence.Charge, evidence.Particulars, *evidence.Offer) { w.records++ }
 func (*witness) Backlogged() bool                                                { return false }
+func (*witness) Detour(*wire.Offers)                                             {}
 func (w *witness) Hangup(core.Peer)                                              { w.hungUp = true }
 
 func (w *witness) take(c *lt.Client, frames ...wire.Frame) {
@@ -66,7 +67,7 @@ func (w *witness) holds(wait time.Duration, frames ...wire.Frame) bool {
 	b := w.Stamp(frames...)
 	w.rule.Stored(&replica.Batch{Logged: wire.Logged{Seen: w.Log.Now, Batch: wire.Batch{Header: b.Header}}, Position: b.Position(), Parsed: &b.Body}, w.now, b.Result)
 	w.step()
-	return w.rule.Holds(w.now)
+	return w.rule.Holds(w.now, false)
 }
 
 func write(n uint64) wire.Op { return lt.Acquire(n, lock.Exclusive, "a") }
@@ -136,9 +137,7 @@ func TestWhatNoLeaderOwesHoldsNoBatch(t *testing.T) {
 			w.relay(c, first, c.Frame(), c.Frame(write(1)))
 			w.holds(0, first, twin.Frame(write(2)))
 		},
-		"a frame too large for the share": func(w *witness, c *lt.Client) {
-			w.relay(c, c.Raw(w.Log.Now, append(lt.Encode(write(1)), make([]byte, wire.OfferBytes/5)...)), c.Frame(write(2)))
-		},
+		"a reader's frame too large for the share": func(w *witness, _ *lt.Client) { w.flood(0, 2, wire.OfferBytes/5) },
 		"a revoked key": func(w *witness, c *lt.Client) {
 			w.relay(c, c.Frame(write(1)))
 			order := w.File.Revoke(w.Owner, c.Member.Credential.Key)
@@ -352,5 +351,16 @@ func TestOvertakingIsRecordedOnceItIsAHabit(t *testing.T) {
 		if (w.records > 0) != c.recorded {
 			t.Errorf("%s: %d records", name, w.records)
 		}
+	}
+}
+
+func TestAWriteBehindLargeFramesHoldsBatchesUntilItIsStamped(t *testing.T) {
+	w := newWitness(t)
+	junk, c := w.flood(0, 1, wire.OfferBytes/5)[0], w.Worker(1)
+	large, f := c.Raw(w.Log.Now, make([]byte, wire.OfferBytes/5)), c.Frame(write(1))
+	w.relay(c, large, f)
+	got := []bool{w.holds(late), w.holds(1, junk), w.holds(late), w.rule.Holds(w.now, true), w.holds(1, large), w.holds(late), w.holds(1, f)}
+	if want := []bool{true, false, true, false, false, true, false}; !slices.Equal(got, want) {
+		t.Errorf("behind a reader's, as that is stamped, behind its own, a new view, as that is stamped, late, and with it: %v", got)
 	}
 }

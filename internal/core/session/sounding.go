@@ -17,11 +17,12 @@ type sounding struct {
 }
 
 // sound is given each round, and greets the witnesses while long ones keep requests waiting.
-// Greetings are a round apart, so that a late answer to one is not taken for the next's.
+// Greetings are a round apart, so that a late answer to one is not taken for the next's. A slow one is
+// always followed up, since a window that has closed meanwhile no longer finds the rounds long.
 func (s *Session) sound(round time.Duration) {
 	o := &s.outbox
 	d := &o.sounding
-	if d.round = round; o.crowded && o.window.long(round) && s.now-s.relays.askedAt >= round {
+	if d.round = round; o.crowded && (o.window.long(round) || d.slow) && s.now-s.relays.askedAt >= round {
 		if d.slow = d.slow && s.now-s.relays.askedAt < 4*round; !d.slow {
 			d.base = o.window.base
 		}

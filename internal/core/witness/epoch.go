@@ -22,6 +22,7 @@ type epoch struct {
 	changing time.Duration // the last time at which some live witness had not yet promised this epoch
 	expiry   time.Duration // extra time for the next batch, if it has many locks to expire
 	mandate  uint64        // the last batch that the leader is known to have cut before any revocation of its key
+	offers   uint64        // messages of offers that the leader has been sent since it opened
 	preVote  *wire.Leader
 	owed     owed
 	// failures counts the epochs in a row that have settled nothing, this one
@@ -166,7 +167,7 @@ func (w *Witness) learnLeader(h *wire.Header, viewChanges []wire.ViewChange) {
 	} else if e.leader.Key != h.Leader {
 		e.leader = wire.Leader{Key: h.Leader}
 	}
-	e.opened = true
+	e.opened, e.offers = true, 0
 	w.rule.Opened()
 	w.desk.Announce()
 }

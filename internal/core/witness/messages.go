@@ -78,7 +78,7 @@ func (w *Witness) ofTheRound(m wire.Message) bool {
 		return m.Header.Epoch == w.promise() && w.epoch.opened
 	case *wire.Relay:
 		return !m.Overdue
-	case *wire.MACs, *wire.Echo:
+	case *wire.MACs, *wire.Echo, *wire.Offers:
 		return true
 	}
 	return false
@@ -90,6 +90,8 @@ func (w *Witness) fromWitness(from core.Peer, m wire.Message) {
 		w.receiveStatus(from.N, m)
 	case *wire.Echo:
 		w.receiveEcho(from.N, &m.Header)
+	case *wire.Offers:
+		ruled{w}.Offer(m)
 	case *wire.Silences:
 		w.leases.Adopt(m.List, w.env.Now())
 	default:
@@ -129,8 +131,14 @@ func (w *Witness) toPeers(m wire.Message) {
 	}
 }
 
-// toLeader sends m to the coordinator that leads, or is to lead, the epoch.
+// toLeader sends m to the coordinator that leads, or is to lead, the epoch. It keeps the count by which that notices lost offers.
 func (w *Witness) toLeader(m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Offers:
+		w.epoch.offers++
+	case *wire.Countersigned:
+		m.Offers = w.epoch.offers
+	}
 	if n := w.File.Coordinator(w.epoch.leader.Key); n >= 0 {
 		w.env.Send(core.Coordinator(n), m)
 	}

@@ -22,6 +22,8 @@ func (r ruled) Offer(m *wire.Offers) {
 	}
 }
 
+func (r ruled) Detour(m *wire.Offers) { r.w.toPeers(m) }
+
 func (r ruled) Backlogged() bool {
 	n := r.w.File.Coordinator(r.w.epoch.leader.Key)
 	return n >= 0 && r.w.env.Backlogged(core.Coordinator(n))
@@ -57,8 +59,9 @@ func (w *Witness) offer() {
 // held spares only a new-view batch after which the rules allow no batch. Nothing can be stamped until it is certified.
 func (w *Witness) held(b *pending) bool {
 	o := w.round.newView
-	stuck := o != nil && o.Position == b.Position && w.Ledger.Tip().Index-w.Ledger.Settled().Index >= wire.MaxUnsettled
-	return !stuck && w.rule.Holds(b.came)
+	newView := o != nil && o.Position == b.Position
+	stuck := newView && w.Ledger.Tip().Index-w.Ledger.Settled().Index >= wire.MaxUnsettled
+	return !stuck && w.rule.Holds(b.came, newView)
 }
 
 // judge times a leader that is up, as far as the witness has stored what came from it.

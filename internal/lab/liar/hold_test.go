@@ -298,12 +298,7 @@ func TestBadDaysCostAnHonestLeaderNothing(t *testing.T) {
 			if w.convictsNobody(); w.Certified(0).Epoch != epoch {
 				t.Error("the epoch changed")
 			}
-			// A link that loses an offer, and not the countersignature after it, looks just like a cheat.
-			if name == "lost offers" {
-				w.recordsAnHonestLeader(evidence.HeldWrite)
-			} else {
-				w.clears()
-			}
+			w.clears()
 			w.need("service", w.serves())
 		})
 	}
@@ -691,4 +686,28 @@ func claims(claim func(string) wire.Claim, from, n int) (all []wire.Claim) {
 		all = append(all, claim(fmt.Sprintf("r%04d", from+i)))
 	}
 	return all
+}
+
+// The links of the writer and of the witnesses to the leader take 120 ms, so the witnesses see just what they would of a leader
+// that holds every write for as long and feigns such links.
+func TestSlowLinksThatLetReadsOvertakeCostAnHonestLeaderNoEpoch(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, sim.Config{})
+	writer, leader, epoch := w.busy(1)[0], w.Leader(0), w.Certified(0).Epoch
+	w.delay(120*ms, sim.From(append(slices.Clone(w.Witnesses), writer.Node)...), sim.To(w.Coordinators...))
+	for i := range 300 {
+		w.After(time.Duration(i)*10*ms, func() {
+			read := w.client(0).Acquire(sim.Shared(fmt.Sprint("busy", i%8)))
+			read.Changed = func() {
+				if read.Valid() {
+					read.Release()
+				}
+			}
+		})
+	}
+	w.Run(3 * time.Second)
+	w.need("a record of the overtaking", w.recorded(leader, evidence.HeldWrite))
+	if w.convictsNobody(); w.Certified(0).Epoch != epoch {
+		t.Error("the epoch changed")
+	}
 }

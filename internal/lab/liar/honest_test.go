@@ -8,10 +8,8 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/sig"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
-	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -49,6 +47,7 @@ func (w *world) nonsense() {
 	var again func()
 	again = func() {
 		relay, short := &wire.Relay{Hello: wire.Hello{Acked: w.rng.Uint64N(3)}, Overdue: w.rng.IntN(2) == 0}, w.rng.IntN(len(signed))
+		sound := w.rng.IntN(4) == 0
 		for number, end := 1+w.rng.Uint64N(3), w.rng.Uint64N(8); number <= end; number += w.rng.Uint64N(3) {
 			var f wire.Frame
 			if earlier := slices.IndexFunc(signed[short], func(f wire.Frame) bool { return f.Number == number-1 }); earlier >= 0 {
@@ -58,6 +57,11 @@ func (w *world) nonsense() {
 			f.Ops = codec.Append(nil, &wire.Op{Verb: wire.Try, Number: w.rng.Uint64N(9), Claims: []wire.Claim{sim.Exclusive("odd")}})
 			if f.Ops[w.rng.IntN(len(f.Ops))] ^= byte(w.rng.IntN(2)); number == 1 {
 				f.Start = w.start(c, wire.ShortID(short), w.rng.Uint64N(2*w.Certified(0).Index), time.Second)
+			}
+			if sound { // or it would be chance whether any session gets going
+				if f.Acked, f.Sent = 0, c.Wall(); number == 1 {
+					f.Start.Cited = w.Certified(0).Index
+				}
 			}
 			f.Sign(c.Member.Key)
 			if relay.Session, relay.Frames = f.Session, append(relay.Frames, f); number == 1 {
@@ -72,22 +76,6 @@ func (w *world) nonsense() {
 		w.After(40*ms, again)
 	}
 	again()
-}
-
-// recordsAnHonestLeader is clears where that is expected to fail, by delay records of one charge and nothing else.
-func (w *world) recordsAnHonestLeader(charge evidence.Charge) {
-	w.t.Helper()
-	var seen bool
-	for _, witness := range w.Witnesses {
-		for _, v := range w.held(witness) {
-			if v.Charge == charge {
-				seen = true
-			} else if v.Kind != evidence.KindReport {
-				w.t.Errorf("%s holds a %s against an honest coordinator: %s", witness, v.Kind, v.Summary)
-			}
-		}
-	}
-	knownbug.Shows(w.t, "honest-delay-records", seen, "offers that are lost earn an honest leader a delay record")
 }
 
 // Each of these looks in some way like a cheat. None may earn a proof, a finding or a delay record.
@@ -151,11 +139,7 @@ func TestAnHonestCoordinatorIsNotAccused(t *testing.T) {
 			w.Run(50 * ms)
 			trouble(w, writers, readers)
 			w.Run(2400 * ms)
-			if w.convictsNobody(); name == "a relay that one witness cannot pass on" { // to that one it looks like censoring
-				w.recordsAnHonestLeader(evidence.WithheldFrame)
-			} else {
-				w.clears()
-			}
+			w.clears()
 			if w.commits == 0 {
 				t.Fatal("nothing was saved")
 			}

@@ -8,6 +8,7 @@ import (
 	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/liar"
 	"github.com/lockledger/lockledger/internal/lab/sim"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -54,7 +55,9 @@ func TestASilentWitnessCostsAWriteNoProtection(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, sim.Config{})
 	answered := w.overtake(func(writer *sim.Client, near *sim.Node) { w.Drop(sim.From(writer.Node), sim.To(near)) })
-	knownbug.Shows(t, "silent-witness-exposes-writes", answered, answeredAhead)
+	if answered {
+		t.Error(answeredAhead)
+	}
 }
 
 func TestALargeFrameCostsAWriteNoProtection(t *testing.T) {
@@ -69,5 +72,27 @@ func TestALargeFrameCostsAWriteNoProtection(t *testing.T) {
 			writer.Acquire(claims...)
 		}
 	})
-	knownbug.Shows(t, "large-frames-unprotected", answered, answeredAhead)
+	if answered {
+		t.Error(answeredAhead)
+	}
+}
+
+// Only the witnesses get the frame, and their links to the leader carry a MiB a second.
+func TestALargeFrameOnASlowLinkCostsAnHonestLeaderNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, sim.Config{})
+	w.busy(2)
+	w.Run(300 * ms)
+	c, at := w.AddClient(cluster.Worker, 0), w.Certified(0)
+	f := wire.Frame{Number: 1, Sent: c.Wall(), Start: w.start(c, 1, at.Index, time.Minute), Ops: make([]byte, wire.MaxOps)}
+	f.Sign(c.Member.Key)
+	w.delay(2*time.Second, sim.Is[*wire.Offers], func(p *sim.Packet) bool { return wire.Size(p.Message) > wire.MaxOps })
+	for _, n := range w.Witnesses {
+		c.Send(0, n, &wire.Relay{Hello: wire.Hello{Session: f.Session}, Opener: f.Opener(), Frames: []wire.Frame{f}})
+	}
+	w.Run(3500 * ms)
+	w.need("its stamp", len(w.Idle(w.Witnesses[0].Witness(0).Replica).Sessions(1)) > 0)
+	if w.clears(); w.Certified(0).Epoch != at.Epoch {
+		t.Error("the epoch changed")
+	}
 }

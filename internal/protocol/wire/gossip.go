@@ -145,6 +145,8 @@ type Countersigned struct {
 	Epoch Epoch
 	Index uint64
 	Countersignature
+	// Offers counts the messages of that kind that the witness has sent in the epoch, so that the leader notices a loss.
+	Offers uint64
 }
 
 // Code implements codec.Format.
@@ -152,4 +154,5 @@ func (m *Countersigned) Code(c *codec.Coder) {
 	codec.U64(c, &m.Epoch)
 	codec.U64(c, &m.Index)
 	m.Countersignature.Code(c)
+	codec.U64(c, &m.Offers)
 }
