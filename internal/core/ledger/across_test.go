@@ -51,7 +51,7 @@ func (s *shards) append(l *lt.Log, body wire.Body) *lt.Batch {
 	if err == nil {
 		_, err = loaded.Replay(&b.Header, &b.Body)
 	}
-	if err != nil || b.Header != undone.Header || !alike(loaded, l.Ledger) {
+	if err != nil || b.Header != undone.Header || !alike(loaded, l.Ledger) || loaded.Accounts() != l.Ledger.Accounts() {
 		s.t.Fatalf("a batch has another result after an undo or a snapshot: %v", err)
 	}
 	s.post(b)

@@ -119,10 +119,7 @@ func (l *Ledger) outgrows(s *session, op *wire.Op, hashes []hashed) bool {
 	}
 	// One large request can take all of a small pool. That must not stop other keys' small ones.
 	for i, wanted := range op.Claims {
-		own += perTicket + len(wanted.Name)
-		if r := l.table.find(wanted.Name, hashes[i]); r != nil {
-			own += int(r.valueLen)
-		}
+		own += perTicket + len(wanted.Name) + l.valueLen(wanted.Name, hashes[i])
 		if op.Verb == wire.Apply {
 			own += len(op.Plan.Changes[i].Value)
 		}

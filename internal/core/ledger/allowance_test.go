@@ -311,6 +311,33 @@ func TestWaitingApplysAreRefusedBeforeTheirSessionOverflows(t *testing.T) {
 	}
 }
 
+// The record of a spent id has lapsed. A running node may still have it, and one that has loaded a snapshot does not.
+func TestALapsedRecordCountsForNothingAtTheLimit(t *testing.T) {
+	c := newCrowd(t, 0)
+	c.Allow(1, 1<<20)
+	names, id := namesIn(c.Log, "", 17), namesIn(c.Log, wire.OncePrefix, 1)[0]
+	c.write(names[:16], wire.MaxValue)
+	spender, asker := c.client(), c.client()
+	c.answer(spender, lt.Acquire(1, lock.Exclusive, id), lt.Commit(1, string(new(wire.Memo)[:])))
+	c.answer(c.client(), lt.Acquire(1, lock.Shared, slices.Sorted(slices.Values(names[:16]))...))
+	c.answer(spender, lt.Acquire(2, lock.Exclusive, id), lt.Release(2))
+	loaded, answers := reload(t, c.Log), map[wire.Answer]bool{}
+	for size := 7000; size < 7400; size += 4 {
+		op, attempt := lt.Add(1, c.Ledger.Tip().Index, id, names[16]), *asker
+		op.Plan.Changes = []wire.Change{{Action: wire.Spend}, {Action: wire.Put, Value: make([]byte, size)}}
+		b := c.Append(wire.Body{Frames: []wire.Frame{attempt.Frame(op)}})
+		answers[b.Part(asker.Short).Items()[0].Answer] = true
+		if _, err := loaded.Replay(&b.Header, &b.Body); err != nil {
+			t.Fatalf("with a value of %d bytes: %v", size, err)
+		}
+		c.Undo()
+		loaded = reload(t, c.Log)
+	}
+	if !answers[wire.Overloaded] || len(answers) < 2 {
+		t.Fatalf("no size was at the limit: %v", answers)
+	}
+}
+
 // The higher a shard is, the more homes share its reservations.
 func TestSmallReservationsDoNotTakeTurnsInAnyShard(t *testing.T) {
 	for _, shards := range []int{8, 64} {

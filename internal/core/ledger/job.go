@@ -101,9 +101,7 @@ func (l *Ledger) tooLarge(claims []wire.Claim, hashes []hashed) bool {
 	}
 	total := 0
 	for i, wanted := range claims {
-		if r := l.table.find(wanted.Name, hashes[i]); r != nil && !wire.IsOnce(wanted.Name) {
-			total += int(r.valueLen)
-		}
+		total += l.valueLen(wanted.Name, hashes[i])
 	}
 	return total > wire.MaxGetBytes
 }

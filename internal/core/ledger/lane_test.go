@@ -35,6 +35,9 @@ func newThrong(t *testing.T, seed uint64) *throng {
 		}
 	}
 	g := &throng{Log: lt.NewShard(t, x, 1), rand: rand.New(rand.NewPCG(seed, 0))}
+	if seed%3 == 2 {
+		g.Allow(0, 64<<10<<(seed/3%8))
+	}
 	for i := 0; len(g.names) < 400; i++ {
 		name := fmt.Sprint("r", i)
 		if i%20 == 0 {
@@ -129,7 +132,7 @@ func TestLanesChangeNoResultUndoSnapshotOrIndex(t *testing.T) {
 					t.Fatalf("seed %d, batch %d: %v", seed, b.Header.Index, err)
 				}
 			}
-			if recordsOf(l) != recordsOf(many) || !bytes.Equal(l.SessionBytes(), many.SessionBytes()) {
+			if recordsOf(l) != recordsOf(many) || !bytes.Equal(l.SessionBytes(), many.SessionBytes()) || l.Accounts() != many.Accounts() {
 				t.Fatalf("seed %d: the states differ after batch %d", seed, l.Tip().Index)
 			}
 		}

@@ -39,6 +39,14 @@ func (l *Ledger) lapsed(r *record, at *counters) bool {
 	return r.once || r.last.Version() == 0 && l.wear(at)-r.touched > maxIdleNames
 }
 
+// valueLen is for rules that weigh a request. It leaves out the record of a Once id, which only some nodes may still have.
+func (l *Ledger) valueLen(name []byte, hash hashed) int {
+	if r := l.table.find(name, hash); r != nil && !r.once {
+		return int(r.valueLen)
+	}
+	return 0
+}
+
 // collect frees lapsed records: a few for each batch that settles, and more as the wear rises.
 func (l *Ledger) collect(settled *journal) {
 	l.collectIDs(settled)

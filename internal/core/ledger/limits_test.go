@@ -41,8 +41,10 @@ func actAlike(t *testing.T, tighten func(*world), events ...string) {
 	eachWorld(t, *seeds, func(w *world) {
 		w.members, w.limited = w.members[:2], true
 		tighten(w)
+		accounts := map[uint64]string{}
 		for range 400 {
-			if w.step(); w.oneIn(5) {
+			w.step()
+			if accounts[w.Ledger.Tip().Index] = w.Ledger.Accounts(); w.oneIn(5) {
 				w.undo(1 + w.rand.IntN(6))
 			}
 		}
@@ -51,6 +53,9 @@ func actAlike(t *testing.T, tighten func(*world), events ...string) {
 			result, err := other.Replay(&b.Header, &b.Body)
 			if err != nil || !slices.Equal(dropped(result), dropped(b.Result)) {
 				w.t.Fatalf("batch %d differs: %v", b.Header.Index, err)
+			}
+			if want, got := accounts[b.Header.Index], other.Accounts(); want != "" && got != want {
+				w.t.Fatalf("after batch %d the accounts are\n%s, and were\n%s", b.Header.Index, got, want)
 			}
 			w.seen["dropped"] += len(dropped(result))
 			if !w.oneIn(10) {
