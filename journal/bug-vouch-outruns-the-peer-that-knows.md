@@ -11,6 +11,9 @@ still being dialled. Three seconds cover a dial that times out and its repeat. T
 
 A peer that is out of reach for longer cannot refute the word, which stays among the README's limits.
 
-**Test.** `TestThePeerThatRefutesTheWordNeedNotAnswerFirst`, which failed before. The vouched half of `TestWitnessThatStopsDuringAnUndoReturns` has a silent peer, and so now lets those 3 s pass.
+**Test.** `TestThePeerThatRefutesTheWordNeedNotAnswerFirst`, which failed before. Two older tests vouch beside a silent peer, and demanded the very haste that was the bug.
+`TestWitnessThatStopsDuringAnUndoReturns` now lets the 3 s pass. In `TestGaps` they take the place of an outage of 2.5 s, and its limit of 200 ms counts from their end.
+
+Resuming at once when f peers remember this witness would have kept both tests. But such a peer may have been cut off from it before the write, so the loss would only be rarer.
 
 **Cost.** While a witness is missing, service returns 3 s later after `--vouch`.

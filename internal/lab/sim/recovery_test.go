@@ -108,8 +108,8 @@ func TestGaps(t *testing.T) {
 		}},
 		{"the operator vouches for a third", 200 * ms, func(w *sim.World, s *steady) {
 			each(w.Witnesses[:3], (*sim.Node).Crash)
-			w.Run(2500 * ms)
 			w.Witnesses[0].Vouch()
+			w.Run(3000 * ms) // in which the two that are silent could refute the word
 			s.restartClock()
 		}},
 		{"power returns everywhere", 600 * ms, func(w *sim.World, s *steady) {
