@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
+	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/base/durable"
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -89,7 +91,17 @@ func (c *revokeCommand) submit(ctx context.Context) error {
 		return fmt.Errorf("%s: %w", c.Order, err)
 	}
 	if n := member.File.Coordinator(revocation.Key); n >= 0 {
-		if err := checkSuccessor(ctx, member, member.File.Coordinators[n].Name); err != nil {
+		name := member.File.Coordinators[n].Name
+		if err := checkSuccessor(ctx, member, name); err != nil { // first, since an outage would hold up the turn
+			return err
+		}
+		client, err := ProfileFlag{c.Profile}.open(ctx)
+		if err != nil {
+			return err
+		}
+		defer client.Close() // which ends the turn
+		awaitTurn(ctx, client)
+		if err := checkSuccessor(ctx, member, name); err != nil {
 			return err
 		}
 	}
@@ -98,6 +110,21 @@ func (c *revokeCommand) submit(ctx context.Context) error {
 	}
 	fmt.Fprintf(stdout, "Revoked %s in every shard.\n", describeKey(member.File, revocation.Key))
 	return nil
+}
+
+const (
+	// Orders against coordinators take turns by this lock, or two could each count on the other's as the successor.
+	revocationLock = "lockledger/revoke-coordinator"
+	// Any enrolled key can hold that lock, and none may keep a cheat in office by it. An order takes a few rounds.
+	turnWithin = 20 * time.Second
+)
+
+func awaitTurn(ctx context.Context, client *lockledger.Client) {
+	wait, cancel := context.WithTimeout(ctx, turnWithin)
+	defer cancel()
+	if _, err := client.Acquire(wait, lockledger.Exclusive(revocationLock)); err != nil && ctx.Err() == nil {
+		fmt.Fprintf(os.Stderr, "lockledger: going on without the lock on %s: %v\n", revocationLock, err)
+	}
 }
 
 // checkSuccessor keeps an order that cannot be undone from stopping a shard.

@@ -1,0 +1,15 @@
+# Two revocations at once left no coordinator
+
+Found by an independent test of the operator's tools.
+
+**How it showed.** The orders against the last two coordinators were submitted at once. Both went through, and every shard was down until the owner enrolled another.
+
+**Cause.** `revoke` checks for a successor before it sends the order, and each took the other's coordinator for that.
+
+**Fix.** It holds the lock `lockledger/revoke-coordinator` from the check until every shard has the order. Any enrolled key can take that lock, so after 20 s the command says so and goes on without it. Otherwise an accomplice could keep a cheat in office.
+
+**Not chosen.** Having a shard refuse the order against its last coordinator. Nodes may have different versions of the cluster file, so they would replay it differently. Two shards could also each refuse another of the two orders.
+
+**Test.** The transcript `revoke_both.txtar`, which failed before.
+
+**Cost.** A round more. A key that holds the lock delays a coordinator's revocation by 20 s, and brings the race back. So does the earlier release's command.
