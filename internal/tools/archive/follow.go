@@ -59,6 +59,9 @@ type copier struct {
 		wire.Position
 		size int64
 	}
+	// tended is where the saved log ended at the last tend. It starts at zero, so that a process
+	// which never lives to fill a file tends those of the one before.
+	tended uint64
 	warned bool // that the size is too small
 }
 
@@ -75,8 +78,16 @@ func (c *copier) room(more int64) Limits {
 	return limits
 }
 
+// start applies the limits before anything is written, since the disk may be full.
+func (c *copier) start() error {
+	if err := c.adoptStates(); err != nil {
+		return err
+	}
+	return c.rotate(c.room(0))
+}
+
 func (c *copier) follow(ctx context.Context) error {
-	if err := c.rotate(c.room(0)); err != nil { // first, since the disk may be full
+	if err := c.start(); err != nil {
 		return err
 	}
 	for {
@@ -90,6 +101,28 @@ func (c *copier) follow(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// adoptStates deals with states that an earlier process copied, and stopped before it had listed.
+// Those that the log has reached begin spans. Any other would lie on the disk uncounted.
+func (c *copier) adoptStates() error {
+	if !c.begun() {
+		return nil
+	}
+	states, err := c.a.list(c.shard, filesState)
+	for _, base := range states {
+		switch path := c.a.path(c.shard, stateName(base)); {
+		case err != nil || base <= c.span().Base:
+		case base > c.run().Last:
+			err = os.Remove(path)
+		default:
+			var info fs.FileInfo
+			if info, err = os.Stat(path); err == nil {
+				err = c.splitSpan(base, info.Size())
+			}
+		}
+	}
+	return err
 }
 
 // beginPatiently waits out the witnesses' failures, but not the disk's.
@@ -142,7 +175,7 @@ func (c *copier) begin(ctx context.Context) error {
 
 func (c *copier) copyLog(ctx context.Context, until uint64) error {
 	var log *follow.Log
-	for read, tended := uint64(0), c.run().Last; c.tip.Index < until; {
+	for read := uint64(0); c.tip.Index < until; {
 		if log == nil || read != c.tip.Index { // as when tend has skipped ahead
 			log = c.witnesses.After(c.tip)
 			log.Timed = true
@@ -157,9 +190,9 @@ func (c *copier) copyLog(ctx context.Context, until uint64) error {
 		if err == nil && c.open != nil && c.open.Size >= c.limits.fileBytes(len(c.a.file.Shards)) {
 			err = c.Flush()
 		}
-		if err == nil && c.run().Last != tended {
+		if err == nil && c.run().Last != c.tended {
 			err = c.tend(ctx)
-			tended = c.run().Last
+			c.tended = c.run().Last
 		}
 		if err != nil {
 			return err

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
@@ -92,5 +93,35 @@ func TestTheDiskNeverHoldsMoreThanTheSize(t *testing.T) {
 	}
 	if first, last := replayed(t, k.Archive); len(c.runs) != 1 || first == 1 || last < batches {
 		t.Errorf("it has batches %d to %d in %d runs", first, last, len(c.runs))
+	}
+}
+
+func TestAnArchiveThatIsOftenRestartedStillDropsOldLog(t *testing.T) {
+	d := followtest.NewDisk(t)
+	d.Show()
+	followtest.Serve(t, 3, d)
+	k, err := Keep(t.TempDir(), d.File)
+	check(t, err)
+	defer k.Close()
+	for round := range wire.ShortID(6) {
+		d.Put(2+round, "a", "1")
+		d.Checkpoint()
+		certified := d.Ledger.Tip().Index
+		d.Stamp()
+		d.Show()
+		w, err := k.writer(0)
+		check(t, err)
+		c := &copier{Writer: w, witnesses: follow.Connect(d.Client(cluster.Reader, 0), 0), limits: Limits{Size: 1}, log: slog.Default()}
+		check(t, c.start())
+		if !c.begun() {
+			check(t, c.beginRun(wire.Position{}, 0))
+		}
+		check(t, errors.Join(c.copyLog(t.Context(), certified), c.Flush()))
+		c.witnesses.Close()
+	}
+	states, err := k.list(0, filesState)
+	check(t, err)
+	if first, last := replayed(t, k.Archive); last-first > 6 || len(states) > 2 {
+		t.Errorf("it has batches %d to %d, and the states %v", first, last, states)
 	}
 }
