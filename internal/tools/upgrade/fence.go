@@ -140,7 +140,14 @@ func (s *site) fence(ctx context.Context) error {
 		if exists(path) {
 			continue
 		}
-		if segments, _ := fs.Glob(os.DirFS(dir), "log-*"); len(segments) > 0 && !store.Outdated(dir) {
+		// A node that was killed leaves log that only memory has. A power cut must not leave less than the fence says.
+		segments, _ := fs.Glob(os.DirFS(dir), "log-*")
+		for _, name := range segments {
+			if err := syncFile(filepath.Join(dir, name)); err != nil {
+				return err
+			}
+		}
+		if len(segments) > 0 && !store.Outdated(dir) {
 			f.Damaged = true // no header of format 1 is left
 		} else if s.isWitness() {
 			old, err := format1.OpenStore(os.DirFS(dir), s.File, shard)
@@ -160,6 +167,15 @@ func (s *site) fence(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+var syncFile = func(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return file.Sync()
 }
 
 // Fence keeps every program from starting on the data of the stopped node in dir.
