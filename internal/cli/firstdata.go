@@ -15,7 +15,8 @@ import (
 // This file makes a witness's first data, for init and restore.
 
 // A witness's directory keeps this file outside data/, so that init can tell a
-// lost disk from a new cluster.
+// lost disk from a new cluster. It names every cluster that was begun here, since
+// to begin one again would issue its tokens again.
 const initialisedName = "initialised"
 
 // firstData calls fill for a witness that has never had data in its cluster.
@@ -31,9 +32,9 @@ func firstData(dir string, fill func(*cluster.File) error) error {
 		return err
 	}
 	data = slices.DeleteFunc(data, func(e os.DirEntry) bool { return e.Name() == "lost+found" })
-	// After a restore, the stamp and any data are the old cluster's.
+	// After a restore, any data is the old cluster's.
 	stamped, _ := os.ReadFile(stamp)
-	current := strings.TrimSpace(string(stamped)) == member.File.ID.String()
+	current := slices.Contains(strings.Fields(string(stamped)), member.File.ID.String())
 	if member.File.Incarnation > 0 && !current && len(data) > 0 {
 		return fmt.Errorf("%s has data; stop the witness and move it away first", dir)
 	}
@@ -43,7 +44,7 @@ func firstData(dir string, fill func(*cluster.File) error) error {
 	if err := fill(member.File); err != nil {
 		return err
 	}
-	if err := durable.WriteFile(stamp, fmt.Appendln(nil, member.File.ID), 0o600); err != nil {
+	if err := durable.WriteFile(stamp, fmt.Appendln(stamped, member.File.ID), 0o600); err != nil {
 		return err
 	}
 	fmt.Fprintf(stdout, "Made the first data of a witness of the cluster %s.\nStart it with `lockledger witness --dir %s`.\n", member.File.ID, dir)
