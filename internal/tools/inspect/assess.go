@@ -201,3 +201,15 @@ func adviseOnSpares(shards []Shard) (advice []string) {
 	}
 	return advice
 }
+
+// adviseOnRules names the witnesses that are good, but have been upgraded ahead of their shard.
+func adviseOnRules(shards []Shard) (advice []string) {
+	for i := range shards {
+		s := &shards[i]
+		if ahead := s.names(func(w *Seat) bool { return w.Complaint == witness.OldRules }); s.Serving && len(ahead) > 0 {
+			advice = append(advice, fmt.Sprintf("shard %d gets no countersignature from %s, since its leader runs an earlier release. Go on with the upgrade",
+				s.Number, strings.Join(ahead, ", ")))
+		}
+	}
+	return advice
+}

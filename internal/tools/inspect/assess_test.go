@@ -243,3 +243,12 @@ func TestAWitnessThatDoesNotHearTheLeaderIsNoSpare(t *testing.T) {
 		}
 	}
 }
+
+func TestAWitnessThatIsUpgradedAheadOfItsLeaderIsNoted(t *testing.T) {
+	file, all := cluster.Generate(1, 3, 2, 1).File, seats("ggg")
+	all[2].Complaint = witness.OldRules
+	got := combine(file, []Shard{assess(file, 0, all)})
+	if len(got.Advice) != 1 || !strings.Contains(got.Advice[0], "no countersignature from witness-2") || got.Witnesses[0].SafeToStop {
+		t.Errorf("%+v", got)
+	}
+}

@@ -161,6 +161,7 @@ func combine(file *cluster.File, shards []Shard) *Cluster {
 	c.Serving = !slices.ContainsFunc(shards, func(s Shard) bool { return !s.Serving })
 	c.Advice = append(adviseOnRoom(shards), adviseOnTolerance(file, shards)...)
 	c.Advice = append(c.Advice, adviseOnSpares(shards)...)
+	c.Advice = append(c.Advice, adviseOnRules(shards)...)
 	c.Advice = append(c.Advice, adviseOnLinks(shards)...)
 	for _, node := range file.Witnesses() {
 		w := Witness{Name: node.Name, Address: node.Address, Standing: wire.Good.String(), SafeToStop: true}
