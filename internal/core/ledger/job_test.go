@@ -155,7 +155,7 @@ func TestAGetIsRefusedIfItsValuesCouldNotBeDelivered(t *testing.T) {
 	wantSteps(t, log.Stamp(c.Frame(ledgertest.Get(3, names[1:]...))), c, slices.Repeat([]string{"read"}, len(names)-1)...)
 }
 
-func TestADeletedRecordKeepsItsVersionAndIsInNoBackup(t *testing.T) {
+func TestADeletedRecordKeepsItsVersionAndIsInNoExport(t *testing.T) {
 	log := jobLog(t)
 	c, commit := log.Worker(1), ledgertest.Commit(2, "", "")
 	commit.Writes[0].Delete = true
@@ -165,7 +165,7 @@ func TestADeletedRecordKeepsItsVersionAndIsInNoBackup(t *testing.T) {
 	log.Age(2 * wire.OnceWindow)
 	log.Ledger = reloaded(t, log)
 	if kept := slices.Collect(log.Ledger.Written); len(kept) != 1 || string(kept[0].Name) != "empty" {
-		t.Fatalf("a backup would have %+v", kept)
+		t.Fatalf("an export would have %+v", kept)
 	}
 	c = log.Worker(2)
 	again := log.Stamp(c.Frame(ledgertest.Add(1, log.Ledger.Tip().Index, "deleted"))).Part(c.Short).Entries[0]
