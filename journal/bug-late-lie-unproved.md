@@ -14,7 +14,7 @@ The witness has settled later batches by then, and cannot undo them. Neither way
 
 | way | why not |
 |---|---|
-| Load a second ledger from the checkpoint and the log | Honest late batches look the same, and come with every hung leader. Each witness would double its memory just after a failover, and a copy of 3 million records takes longer than the 2 s. |
+| Load a second ledger from the checkpoint and the log | Honest late batches look the same, and come with every hung leader. Each witness would double its memory just after a failover, and miss the 2 s. For 3 million records `BenchmarkLoad` takes 1.2 s and allocates 2 GB on a busy machine, and [each second of log](starting-sooner.md) since the checkpoint adds 0.22 s. |
 | Keep undo records after a batch is settled | The witness would stop to undo and redo all of the new epoch, whenever a deposed leader liked. |
 
 The second cannot be told from an honest leader whose links stalled, as in [rare-overtaking-unrecorded](bug-rare-overtaking-unrecorded.md).
