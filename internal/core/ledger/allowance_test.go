@@ -311,6 +311,25 @@ func TestWaitingApplysAreRefusedBeforeTheirSessionOverflows(t *testing.T) {
 	}
 }
 
+// Only an operator can evict or revoke those who have filled it.
+func TestAnOperatorGetsInWhenTheSessionsShareIsFull(t *testing.T) {
+	c := newCrowd(t, 0)
+	c.Allow(1, 64<<10)
+	for c.Ledger.Fit(new(c.client().Frame())) == ledger.Next {
+		c.answer(c.client())
+	}
+	opened := 0
+	for ; opened < 1000; opened++ {
+		operator := c.Open(wire.ShortID(1000+opened), c.Client(cluster.Operator, 1000))
+		if len(c.Stamp(operator.Frame()).Result.Frames) == 0 {
+			break
+		}
+	}
+	if opened != 256 {
+		t.Errorf("an operator has opened %d sessions", opened)
+	}
+}
+
 // The record of a spent id has lapsed. A running node may still have it, and one that has loaded a snapshot does not.
 func TestALapsedRecordCountsForNothingAtTheLimit(t *testing.T) {
 	c := newCrowd(t, 0)
