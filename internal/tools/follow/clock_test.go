@@ -176,6 +176,55 @@ func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
 	}
 }
 
+// The witnesses see each batch 3 ms apart. The archive has the times of some, and a history has asked others.
+func TestACutLeavesOutABatchAtTheTimeThatAnyHistoryGives(t *testing.T) {
+	build := func(tellers ...int) *timeline {
+		l := newTimeline(t)
+		l.off, l.tellers = [3]time.Duration{0, 3 * time.Millisecond, 6 * time.Millisecond}, tellers
+		for range 3 {
+			l.write()
+			l.run(tick)
+		}
+		return l
+	}
+	for _, asked := range [][]int{{0, 1, 2}, {1, 2}, {0, 2}} {
+		live := build(asked...)
+		r := follow.NewReplay(t.Context(), live.File, 0, ledger.New(live.File, 0), &live.stretches)
+		defer r.Close()
+		if err := r.To(4); err != nil {
+			t.Fatal(err)
+		}
+		for before := 2; before <= 4; before++ {
+			step, err := r.Step()
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, archived := range [][]int{{0, 1, 2}, {0, 1}, {0, 2}, {0}} {
+				if got, err := build(archived...).until(t, step.Earliest); err != nil || got > before || len(archived) > 1 && got != before {
+					t.Errorf("dated by %v and cut by %v: %d writes, not %d (%v)", asked, archived, got, before, err)
+				}
+			}
+		}
+	}
+}
+
+// The batches after a cut are only scanned, and yet their times say where it ends.
+func TestAnArchivesKeeperCannotMoveACut(t *testing.T) {
+	for name, forge := range map[string]func(*follow.Stretch){
+		"times":       func(s *follow.Stretch) { s.Times[0].Batches[0].Seen++ },
+		"certificate": func(s *follow.Stretch) { s.Settlement.Certificate.Signers[0].Seen++ },
+	} {
+		l := newTimeline(t)
+		moment, _ := l.run(time.Second)
+		l.run(tick)
+		forge(l.stretches[len(l.stretches)-1])
+		l.run(2 * time.Second)
+		if got, err := l.until(t, moment); err == nil {
+			t.Errorf("with forged %s, the cut has %d writes", name, got)
+		}
+	}
+}
+
 func TestAStepIsNotPastAMomentByAJump(t *testing.T) {
 	l := newTimeline(t)
 	l.run(time.Second)

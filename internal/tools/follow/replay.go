@@ -107,7 +107,7 @@ func (r *Replay) upcoming() *checked {
 	if r.current == nil || r.current.err == nil && r.next == len(r.current.Batches) {
 		r.current, r.next = <-r.ahead, 0
 		if <-r.current.done; r.current.err == nil {
-			r.current.spans = r.dater.date(r.current.Stretch)
+			r.current.spans, _ = r.dater.date(r.current.Stretch)
 		}
 		// A saved state may lie inside a stretch.
 		for c := r.current; c.err == nil && r.next+1 < len(c.Batches) && c.Batches[r.next].Header.Index <= r.start; {

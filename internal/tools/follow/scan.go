@@ -34,7 +34,12 @@ func (s *scan) next(ctx context.Context) (*replica.Batch, span, error) {
 			if err != nil {
 				return nil, span{}, err
 			}
-			s.rest, s.spans = stretch.Batches, s.dater.date(stretch)
+			// A cut must leave out a batch at whatever time a history has shown for it.
+			spans, others := s.dater.date(stretch)
+			for i := range spans {
+				spans[i].latest = others[i]
+			}
+			s.rest, s.spans = stretch.Batches, spans
 		}
 		b, when := s.rest[0], s.spans[0]
 		s.rest, s.spans = s.rest[1:], s.spans[1:]

@@ -2,6 +2,7 @@ package follow
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -78,8 +79,10 @@ func (s *Stretch) clocks() []clocks {
 	return all
 }
 
-func (d *dater) date(s *Stretch) []span {
-	spans, few := make([]span, len(s.Batches)), make([][]int64, len(s.Batches))
+// date also returns, for each batch, the latest time that a reader with other witnesses' times may give as its earliest.
+func (d *dater) date(s *Stretch) (spans []span, others []int64) {
+	few := make([][]int64, len(s.Batches))
+	spans, others = make([]span, len(s.Batches)), make([]int64, len(s.Batches))
 	for i, times := range s.clocks() {
 		if settles := s.Batches[i].Parsed.Settles; settles != nil {
 			d.logged = 0
@@ -89,8 +92,11 @@ func (d *dater) date(s *Stretch) []span {
 		}
 		if len(times) >= d.quorum {
 			spans[i] = d.byQuorum(times)
+			if sound := d.trusted(times); len(sound) > 0 {
+				others[i] = min(sound[min(d.quorum, len(sound))-1], slices.Sorted(maps.Values(times))[d.quorum-1])
+			}
 		} else {
-			few[i] = d.trusted(times)
+			few[i], others[i] = d.trusted(times), math.MaxInt64
 		}
 	}
 	// The rest lie between their neighbours: at a time that a witness gives, if that fits.
@@ -103,7 +109,13 @@ func (d *dater) date(s *Stretch) []span {
 		return span{}
 	})
 	d.before = d.fill(spans, func(_ int, bounds span) span { return bounds })
-	return spans
+	next := int64(math.MaxInt64)
+	for i, when := range slices.Backward(spans) {
+		// A witness that is further off was held up, and a later batch is no earlier.
+		others[i] = max(when.latest, min(others[i], when.latest+near, next))
+		next = others[i]
+	}
+	return spans, others
 }
 
 // fill offers each unknown span the bounds that the known ones give. It returns the earliest time of the last known.

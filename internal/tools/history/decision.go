@@ -19,6 +19,9 @@ type pin struct {
 	granted time.Time
 }
 
+// earliest is the least time that the decision can have, by the home's clocks.
+func (p *pin) earliest() time.Time { return p.granted.Add(-wire.ClocksAgree) }
+
 // pins has the open ones that matter, by their session and operation.
 type pins map[wire.Ref]*pin
 

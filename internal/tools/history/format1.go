@@ -28,7 +28,7 @@ func (t *tracer) format1(ctx context.Context) (err error) {
 			t.Forged = cmp.Or(t.Forged, follow.Format1Fault(t.File, b.Forged))
 			for _, e := range b.Entries {
 				if bytes.Equal(e.Name, t.name) {
-					t.keep(format1Entry(b, &e))
+					t.listed.add(format1Entry(b, &e))
 					unmet = slices.DeleteFunc(unmet, func(s format1.Shown) bool { return s.Link == e.Link })
 				}
 			}

@@ -2,6 +2,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -72,11 +73,14 @@ type Entry struct {
 	// Disputed entries are what the rules give from the fault on. The coordinator signed others.
 	Disputed bool `json:"disputed,omitempty"`
 
-	pin *pin // for a write that another shard decided
+	pin        *pin // for a write that another shard decided
+	borderline bool // it is in the period or not by the time of that
 }
 
 func (e *Entry) when() follow.When {
-	if e.Latest.IsZero() {
+	if e.OrEarlier {
+		return follow.When{Latest: cmp.Or(e.Latest, e.Time)}
+	} else if e.Latest.IsZero() {
 		return follow.When{Earliest: e.Time, Latest: e.Time}
 	}
 	return follow.When{Earliest: e.Time, Latest: e.Latest}
@@ -87,19 +91,6 @@ func (e *Entry) date(when follow.When) {
 		e.Latest = when.Latest
 	}
 }
-
-// Period bounds the times of the entries that are kept. Zero leaves an end open.
-type Period struct{ From, To time.Time }
-
-func (p Period) over(step *follow.Step) bool { return !p.To.IsZero() && step.Past(p.To) }
-
-// has keeps all that may be in the period.
-func (p Period) has(when follow.When) bool {
-	return !when.Latest.Before(p.From) && (p.To.IsZero() || when.Earliest.Before(p.To))
-}
-
-// Precedes reports whether the period may begin before a log whose first batch is from a time, if that is known.
-func (p Period) Precedes(first time.Time) bool { return first.IsZero() || !first.Before(p.From) }
 
 // Query says whose history is wanted, and from where.
 type Query struct {
@@ -140,7 +131,8 @@ func Read(ctx context.Context, q Query) (*History, error) {
 	if q.Member != nil {
 		q.File = q.Member.File
 	}
-	t := &tracer{Query: q, name: []byte(q.Name), History: &History{Name: q.Name, Entries: []Entry{}}}
+	t := &tracer{Query: q, name: []byte(q.Name), History: &History{Name: q.Name}}
+	t.listed = listing[Entry]{Period: q.Period, last: q.Last, entry: func(e *Entry) *Entry { return e }, items: []Entry{}}
 	t.Shard = q.File.ShardOf(t.name)
 	scope := follow.Scope{File: q.File, Member: q.Member, Archive: q.Archive}
 	err := t.expect()
@@ -159,12 +151,9 @@ func Read(ctx context.Context, q Query) (*History, error) {
 		return nil, fmt.Errorf("the proof is from batch %d, which is outside the log that could be replayed", t.unmet[0].Header.Index)
 	}
 	t.Stalled = q.Member != nil && !t.Current && !t.ended && t.Fault == nil
-	t.trim(0)
-	var entries []*Entry
-	for i := range t.Entries {
-		entries = append(entries, &t.Entries[i])
-	}
-	return t.History, dateByDecisions(ctx, scope, entries)
+	err = dateByDecisions(ctx, scope, t.listed.undated())
+	t.Entries, t.Total = t.listed.dated()
+	return t.History, err
 }
 
 func newEntry(step *follow.Step, e *ledger.Step) Entry {

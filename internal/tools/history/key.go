@@ -41,64 +41,64 @@ type Write struct {
 
 // ByKey returns the last writes of the authors that key stands for, or all if last is zero.
 func ByKey(ctx context.Context, scope follow.Scope, key string, period Period, last int) (*Writes, error) {
-	shards := make([]Writes, len(scope.File.Shards))
+	shards := make([]search, len(scope.File.Shards))
 	group, walking := errgroup.WithContext(ctx)
 	for shard := range uint16(len(shards)) {
-		group.Go(func() error { return shards[shard].read(walking, scope, shard, key, period, last) })
+		shards[shard].listing = listing[Write]{Period: period, last: last, entry: func(w *Write) *Entry { return &w.Entry }}
+		group.Go(func() error { return shards[shard].read(walking, scope, shard, key) })
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	all := &Writes{Replayed: []Replayed{}, Writes: []Write{}}
-	for _, w := range shards {
-		all.Replayed, all.Writes, all.Total = append(all.Replayed, w.Replayed...), append(all.Writes, w.Writes...), all.Total+w.Total
-		all.Stalled, all.Forged = append(all.Stalled, w.Stalled...), cmp.Or(all.Forged, w.Forged)
-	}
 	var entries []*Entry
-	for i := range all.Writes {
-		entries = append(entries, &all.Writes[i].Entry)
+	for i := range shards {
+		entries = append(entries, shards[i].undated()...)
 	}
 	if err := dateByDecisions(ctx, scope, entries); err != nil {
 		return nil, err
+	}
+	all := &Writes{Replayed: []Replayed{}, Writes: []Write{}}
+	for _, s := range shards {
+		writes, total := s.dated()
+		all.Replayed, all.Writes, all.Total = append(all.Replayed, s.replayed...), append(all.Writes, writes...), all.Total+total
+		all.Stalled, all.Forged = append(all.Stalled, s.stalled...), cmp.Or(all.Forged, s.forged)
 	}
 	slices.SortStableFunc(all.Writes, func(a, b Write) int { return a.Time.Compare(b.Time) })
 	all.Writes = newest(all.Writes, last)
 	return all, nil
 }
 
-func (w *Writes) read(ctx context.Context, scope follow.Scope, shard uint16, key string, period Period, last int) error {
+// search is one shard's share of ByKey.
+type search struct {
+	listing[Write]
+	replayed []Replayed
+	stalled  []uint16
+	forged   *follow.Fault
+}
+
+func (s *search) read(ctx context.Context, scope follow.Scope, shard uint16, key string) error {
 	var open pins
 	over := false
 	scope.Begin = func(l *ledger.Ledger) { open = openPins(l) }
 	walked, err := scope.Steps(ctx, shard, func(step *follow.Step) error {
-		if over = period.over(step); over {
-			return follow.ErrEnough
-		}
-		if step.Latest.Before(period.From) && shard == 0 { // which has no pins to note
+		if step.Latest.Before(s.From) && shard == 0 { // which has no pins to note
 			return nil
 		}
 		steps := stepsBy(step, key)
-		if period.has(step.When) {
-			w.add(step, steps, open)
-			w.Writes = newest(w.Writes, last)
-		}
+		s.take(step, steps, open)
 		open.note(step, steps)
+		if over = s.over(step, open); over {
+			return follow.ErrEnough
+		}
 		return nil
 	})
 	for _, run := range walked.Runs {
-		w.Replayed = append(w.Replayed, Replayed{shard, run})
+		s.replayed = append(s.replayed, Replayed{shard, run})
 	}
-	if w.Forged = walked.Forged; scope.Member != nil && !walked.Current && !over {
-		w.Stalled = []uint16{shard}
+	if s.forged = walked.Forged; scope.Member != nil && !walked.Current && !over {
+		s.stalled = []uint16{shard}
 	}
 	return err
-}
-
-func newest(writes []Write, n int) []Write {
-	if n == 0 {
-		return writes
-	}
-	return writes[max(0, len(writes)-n):]
 }
 
 // stepsBy returns the batch's steps of the authors that key stands for.
@@ -115,14 +115,14 @@ func stepsBy(step *follow.Step, key string) []ledger.Step {
 	return slices.DeleteFunc(step.Ledger.Steps(nil), func(e ledger.Step) bool { return !sessions[e.Session] })
 }
 
-func (w *Writes) add(step *follow.Step, steps []ledger.Step, open pins) {
+func (s *search) take(step *follow.Step, steps []ledger.Step, open pins) {
 	for i := range steps {
 		if e := &steps[i]; e.Kind.Writes() {
 			write := Write{Shard: step.Header.Shard, Record: string(e.Name), Entry: open.entry(step, e)}
 			if wire.IsOnce(e.Name) {
 				write.Record, write.Job = "", string(e.Name[1:])
 			}
-			w.Writes, w.Total = append(w.Writes, write), w.Total+1
+			s.add(write)
 		}
 	}
 }

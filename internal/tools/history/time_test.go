@@ -52,6 +52,41 @@ func TestATransfersWritesAreDatedByItsDecision(t *testing.T) {
 	}
 }
 
+func TestAPeriodGoesByTheTimeOfATransfersDecision(t *testing.T) {
+	b := followtest.NewBank(t)
+	var steps []time.Time
+	b.Transfer(func(shard int) {
+		steps = append(steps, time.Unix(0, b.Disks[shard].Now).UTC())
+		for range 3 {
+			for _, d := range b.Disks {
+				d.Stamp()
+				d.Now += int64(300 * time.Millisecond)
+			}
+		}
+	})
+	decided, both := steps[2], shards{b.Disks[0].Log, b.Disks[1].Log}
+	after, key := decided.Add(time.Millisecond), b.Client(cluster.Worker, 0).Credential.Key.String()
+	for _, c := range []struct {
+		history.Period
+		entries, writes int // of the pinned record, and of the key
+		last            string
+	}{
+		{history.Period{To: decided}, 3, 2, "taken"},
+		{history.Period{To: after}, 4, 4, "written"},
+		{history.Period{From: decided}, 1, 2, "written"},
+		{history.Period{From: after}, 0, 0, ""},
+	} {
+		h, err := history.Read(t.Context(), history.Query{Name: b.Names[1], File: b.File, Archive: both, Period: c.Period, Last: 1})
+		if err != nil || h.Total != c.entries || len(h.Entries) != min(c.entries, 1) || c.entries > 0 && h.Entries[0].Kind != c.last {
+			t.Errorf("%v: %+v (%v)", c.Period, h, err)
+		}
+		w, err := history.ByKey(t.Context(), follow.Scope{File: b.File, Archive: both}, key, c.Period, 0)
+		if err != nil || w.Total != c.writes || len(w.Writes) != c.writes {
+			t.Errorf("%v: %+v (%v)", c.Period, w, err)
+		}
+	}
+}
+
 func TestAWriteAfterAnOutageIsNotDatedBeforeIt(t *testing.T) {
 	for _, told := range []bool{true, false} {
 		l := lt.New(t, cluster.Generate(1, 3, 1, 1))

@@ -23,6 +23,7 @@ type tracer struct {
 	ledger *ledger.Ledger
 	last   wire.Entry
 	pins   pins
+	listed listing[Entry]
 	ended  bool // the period has
 	// unmet has the proof's entries for the record that the replay has not met yet.
 	unmet []wire.Shown
@@ -68,7 +69,7 @@ func (t *tracer) replay(ctx context.Context, l *ledger.Ledger, source follow.Sou
 		if t.Fault != nil && len(t.unmet) == 0 {
 			return t.Fault
 		}
-		if step.EndsStretch() && len(t.unmet) == 0 && t.over(step) {
+		if step.EndsStretch() && len(t.unmet) == 0 && t.over(step, t.pins) {
 			t.ended = true
 			return follow.ErrEnough
 		}
@@ -91,7 +92,7 @@ func (t *tracer) take(step *follow.Step) error {
 		}
 		entry := t.pins.entry(step, &e)
 		entry.Why, entry.Disputed, t.last = why(t.ledger, &t.last, &e), t.Fault != nil, e.Entry
-		t.keep(entry)
+		t.listed.add(entry)
 		t.unmet = slices.DeleteFunc(t.unmet, func(s wire.Shown) bool { return s.Entry == e.Entry && s.Stamp.Session == e.Session })
 	}
 	t.pins.note(step, steps)
@@ -132,19 +133,5 @@ func (t *tracer) refute(s *wire.Shown) {
 		t.Fault.Blame(t.name, "%s with version %d, but the true history has version %d and another value", what, signed.Version, honest.Version)
 	default:
 		t.Fault.Blame(t.name, "%s, after an entry that is not in the true history", what)
-	}
-}
-
-func (t *tracer) keep(e Entry) {
-	if t.has(e.when()) {
-		t.Entries, t.Total = append(t.Entries, e), t.Total+1
-		t.trim(t.Last)
-	}
-}
-
-// trim drops the oldest entries once there are more than slack too many.
-func (t *tracer) trim(slack int) {
-	if extra := len(t.Entries) - t.Last; t.Last > 0 && extra > slack {
-		t.Entries = slices.Delete(t.Entries, 0, extra)
 	}
 }

@@ -1,0 +1,96 @@
+package history
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+	"github.com/lockledger/lockledger/internal/tools/follow"
+)
+
+// Period bounds the times of the entries that are kept. Zero leaves an end open.
+type Period struct{ From, To time.Time }
+
+// over reports whether no later step can be dated in the period, as the write of an open pin may be.
+func (p Period) over(step *follow.Step, open pins) bool {
+	if p.To.IsZero() || !step.Past(p.To.Add(wire.ClocksAgree)) {
+		return false
+	}
+	for ref, pin := range open {
+		if _, still := step.Ledger.Home(ref); still && pin.earliest().Before(p.To) {
+			return false
+		}
+	}
+	return true
+}
+
+// has keeps all that may be in the period.
+func (p Period) has(when follow.When) bool {
+	return !when.Latest.Before(p.From) && (p.To.IsZero() || when.Earliest.Before(p.To))
+}
+
+// Precedes reports whether the period may begin before a log whose first batch is from a time, if that is known.
+func (p Period) Precedes(first time.Time) bool { return first.IsZero() || !first.Before(p.From) }
+
+// listing keeps the last entries of a period, and counts them all.
+type listing[T any] struct {
+	Period
+	last  int // zero keeps all
+	entry func(*T) *Entry
+	items []T
+	// Neither count has the borderline items, which only their decisions can place.
+	kept, total int
+}
+
+func (l *listing[T]) add(item T) {
+	e := l.entry(&item)
+	when := e.when()
+	if e.pin != nil {
+		when.Earliest = e.pin.earliest()
+		e.borderline = when.Earliest.Before(l.From) && !l.From.IsZero() || !l.has(e.when())
+	}
+	if !l.has(when) {
+		return
+	}
+	if l.items = append(l.items, item); !e.borderline {
+		l.kept, l.total = l.kept+1, l.total+1
+		l.trim(l.last)
+	}
+}
+
+// trim drops the oldest items once there are more than slack too many.
+func (l *listing[T]) trim(slack int) {
+	if l.last == 0 || l.kept-l.last <= slack {
+		return
+	}
+	l.items = slices.DeleteFunc(l.items, func(item T) bool {
+		drop := l.kept > l.last && !l.entry(&item).borderline
+		if drop {
+			l.kept--
+		}
+		return drop
+	})
+}
+
+// undated returns the entries for dateByDecisions.
+func (l *listing[T]) undated() (entries []*Entry) {
+	l.trim(0)
+	for i := range l.items {
+		entries = append(entries, l.entry(&l.items[i]))
+	}
+	return entries
+}
+
+// dated returns the last items whose final times may be in the period, and how many there are in all.
+func (l *listing[T]) dated() ([]T, int) {
+	dropped := l.total - l.kept
+	l.items = slices.DeleteFunc(l.items, func(item T) bool { return !l.has(l.entry(&item).when()) })
+	return newest(l.items, l.last), dropped + len(l.items)
+}
+
+func newest[T any](items []T, n int) []T {
+	if n == 0 {
+		return items
+	}
+	return items[max(0, len(items)-n):]
+}
