@@ -2,8 +2,10 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -60,5 +62,73 @@ func TestTheAuditCountsWhatWorkersSawOfAPausedLeader(t *testing.T) {
 	t.Logf("the audit counts %d late, and the callers %d", w.Late, late)
 	if w.Requests != int64(len(took)) || w.Unconfirmed+report.Releases.Unconfirmed != 0 || w.Late > late+late/100 || w.Late < farLate || farLate == 0 {
 		t.Errorf("callers saw %d late, %d of them by far, and the audit %+v", late, farLate, w)
+	}
+}
+
+func TestTheAuditCountsCallsAcrossShardsAsWorkersDo(t *testing.T) {
+	ctx := begin(t)
+	c := ownCluster(t, t.TempDir(), "--witnesses", "3", "--coordinators", "1", "--shards", "4")
+	client := open(ctx, t, c.profile())
+	const each = 20
+	time.Sleep(100 * time.Millisecond) // past the requests with which the cluster was found ready
+	from := time.Now().Format(time.RFC3339Nano)
+	var took []time.Duration
+	timed := func(f func() error) {
+		called := time.Now()
+		must(t, f())
+		took = append(took, time.Since(called))
+	}
+	for i := range each {
+		var names []string
+		var steps []lockledger.Step
+		var locks []lockledger.Lock
+		for n := range 16 {
+			name := fmt.Sprint("r/", i, "/", n)
+			names, steps, locks = append(names, name), append(steps, lockledger.Add(name, 1)), append(locks, lockledger.Exclusive(name))
+		}
+		var g *lockledger.Grant
+		acquire := func() (err error) { g, err = client.Acquire(ctx, locks...); return err }
+		timed(func() error { _, err := client.Apply(ctx, steps...); return err })
+		timed(acquire)
+		for _, name := range names {
+			g.Set(name, make([]byte, 8<<10)) // which needs reservations
+		}
+		timed(func() error { return g.Commit(ctx) })
+		timed(acquire)
+		timed(func() error { return g.Release(ctx) })
+		timed(func() error {
+			steps[0] = lockledger.Delete(names[0]).IfVersion(0)
+			for n := range steps[1:] {
+				steps[n+1] = lockledger.Delete(names[n+1])
+			}
+			if _, err := client.Apply(ctx, steps...); !errors.Is(err, lockledger.ErrCondition) {
+				return fmt.Errorf("a condition that fails gives %w", err)
+			}
+			return nil
+		})
+		timed(func() error { _, err := client.Get(ctx, names...); return err })
+	}
+	must(t, client.Close())
+	late := func(replyTime time.Duration) (lines [4]int64, all int64) {
+		stdout, stderr, _ := command(ctx, t, "audit", "--json", "--profile", filepath.Join(c.dir, "reader"), "--from", from, "--reply-time", replyTime.String())
+		var r audit.Report
+		if err := json.Unmarshal([]byte(stdout), &r); err != nil {
+			t.Fatal(err, stderr)
+		}
+		for i, l := range []audit.Line{r.Reads, r.Writes, r.Commits, r.Releases} {
+			lines[i], all = l.Requests, all+l.Late
+			if l.Unconfirmed != 0 {
+				t.Errorf("%+v", l)
+			}
+		}
+		return lines, all
+	}
+	if lines, all := late(time.Microsecond); lines != [4]int64{each, 4 * each, each, each} || all != int64(len(took)) {
+		t.Errorf("of %d calls, the audit counts %v, and %d as late", len(took), lines, all)
+	}
+	// A caller's own time bounds the audit's from above.
+	slices.Sort(took)
+	if _, all := late(took[len(took)/2]); all > int64(len(took)/2) {
+		t.Errorf("callers saw %d late, and the audit %d", len(took)/2, all)
 	}
 }

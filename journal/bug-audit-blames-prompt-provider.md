@@ -7,8 +7,10 @@ An independent test of evidence paused one witness of five, and later stopped tw
 **Fix.** `Dates.Since` bounds the middle measure of all witnesses. A reply is late if it is so with the longest wait, and prompt if it is so with the shortest.
 The rest are counted as in doubt, and no longer as unconfirmed.
 
+An archive asked for times once, even while most witnesses were restarting. It now waits up to 5 s for a majority, once in each outage.
+
 The same reading found that a job which the rules defer past its grant was timed only to the grant. It is timed to its end.
 
-**Tests.** `TestMissingWitnessesMakeNoGrantLate` and `TestAJobThatRunsAfterItsGrantIsTimedToItsEnd` in `audit`.
+**Tests.** `TestMissingWitnessesMakeNoGrantLate` and `TestAJobThatRunsAfterItsGrantIsTimedToItsEnd` in `audit`; `TestAFollowerWaitsForTheTimesOfWitnessesThatRestart` in `follow`.
 
 **Cost.** With witnesses missing, some late grants are only in doubt.

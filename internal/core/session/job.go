@@ -109,6 +109,7 @@ func (s *Session) jobRefused(r *Request, answer wire.Answer) {
 	case answer == wire.Overloaded:
 		s.overloaded(r)
 	default:
+		s.reportCall(wire.Call{Op: r.Op.Number, Kind: wire.CallRepeated})
 		s.resubmit(r)
 	}
 }

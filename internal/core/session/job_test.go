@@ -103,6 +103,19 @@ func TestAnApplyTakesANewBatchToCiteOnlySoonAfterItsCall(t *testing.T) {
 	}
 }
 
+func TestAnApplyThatIsSentAgainIsTimedFromItsCall(t *testing.T) {
+	log := lt.New(t, cluster.Generate(1, 3, 1, 1))
+	log.Age(wire.OnceWindow)
+	a := startApply(log, 1, 0)
+	a.clock.now += 3 * time.Second
+	a.round()
+	var timing wire.Timing
+	timing.Read(a.frames[len(a.frames)-1].Frame)
+	if kept, _ := timing.Kept(2); kept < 3*time.Second || len(timing.Calls) != 1 || timing.Calls[0] != (wire.Call{Op: 1, Kind: wire.CallRepeated}) {
+		t.Errorf("it reports %+v", timing)
+	}
+}
+
 func TestAnApplyIsNeverSentAgainInANewSession(t *testing.T) {
 	a := startApply(lt.New(t, cluster.Generate(1, 3, 1, 1)), 1, 0)
 	for n := range 2 {

@@ -42,14 +42,16 @@ const (
 
 // Request is one request across shards. Any goroutine or turn may call its methods.
 type Request struct {
-	sessions Sessions
-	watcher  session.Watcher
-	legs     []leg   // ascending by shard
-	places   []place // of each claim
-	pins     bool    // false if the request only reads
+	sessions      Sessions
+	watcher       session.Watcher
+	legs          []leg   // ascending by shard
+	places        []place // of each claim
+	pins          bool    // false if the request only reads
+	applies, gets bool
 
 	mu        sync.Mutex
 	phase     phase
+	call      call
 	deadline  time.Duration // of the Commit or Release
 	home      wire.Across
 	asked     int // legs
@@ -67,6 +69,8 @@ type leg struct {
 	whole   *Request
 	shard   uint16
 	request session.Request
+	rounds  session.Rounds
+	timed   bool // the call has its first round
 	ref     wire.Ref
 	latest  wire.Citation // a batch that has the leg's last step
 	writes  []wire.Write
@@ -102,12 +106,17 @@ func Submit(sessions Sessions, file *cluster.File, whole *session.Request) *Requ
 		}
 		l := &r.legs[n]
 		l.whole, l.shard, l.request.Watcher, l.request.Deadline, l.request.RunBy = r, shard, l, whole.Deadline, whole.RunBy
+		l.request.Rounds, l.rounds = &l.rounds, session.Rounds{Opening: wire.Following, Closing: wire.Following}
 		l.request.Op.Verb, l.request.Op.Claims, l.request.Records = op.Verb, claims[first:], records[first:first]
 		if op.Verb == wire.Get && n < len(shards)-1 {
 			l.request.Op.Verb = wire.Hold
 		} else if n > 0 && r.pins {
 			l.request.Op.Verb, l.request.Op.Rest = op.Verb.Pinning(), &wire.Op{Across: &r.home}
 		}
+	}
+	r.applies, r.gets, r.legs[0].rounds.Opening = op.Applies, op.Verb == wire.Get, wire.Leading
+	if r.call = (call{open: true, kind: wire.CallRead}); r.pins {
+		r.call.kind = wire.CallWrite
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -125,9 +134,9 @@ func (l *leg) do(f func()) bool { return l.whole.sessions.Do(l.shard, f) }
 
 // end is do for the leg's last step, which goes by the deadline of the call that asks for it.
 func (l *leg) end(f func()) {
-	deadline := l.whole.deadline
+	deadline, round := l.whole.deadline, l.closingRound()
 	l.do(func() {
-		l.request.Deadline = deadline
+		l.request.Deadline, l.rounds.Closing = deadline, round
 		f()
 	})
 }
@@ -159,6 +168,7 @@ func (l *leg) granted() {
 		r.home.Home = l.ref
 	}
 	l.held, l.latest = true, s.Latest()
+	l.opened()
 	switch {
 	case r.phase != acquiring:
 	case first && r.asked < len(r.legs):
@@ -168,7 +178,9 @@ func (l *leg) granted() {
 		// The values may not all be of one moment.
 		r.release(session.ErrLost)
 	default:
-		r.phase, r.granted = held, true
+		if r.phase, r.granted = held, true; !r.applies {
+			r.endCall()
+		}
 		r.watcher.Granted()
 	}
 }
@@ -219,6 +231,7 @@ func (l *leg) Ended(err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.open--
+	l.closed()
 	l.saved, l.latest = err == nil, l.session().Latest()
 	switch r.phase {
 	case held, reserving:
@@ -250,7 +263,10 @@ func (r *Request) Release(deadline time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.phase <= held {
-		r.deadline = deadline
+		r.deadline, r.call.left = deadline, true
+		if r.phase == held {
+			r.beginEnd()
+		}
 		r.release(nil)
 	}
 }
@@ -283,6 +299,9 @@ func (r *Request) close(from int, result error, end func(*leg)) {
 func (r *Request) Commit(writes []wire.Write, deadline time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.phase == held {
+		r.beginEnd()
+	}
 	switch r.deadline = deadline; {
 	case r.phase != held:
 	case r.lost:
@@ -314,7 +333,8 @@ func (r *Request) reserveFrom(n int) {
 		}
 		if bytes > 0 {
 			op := session.OpOf(wire.Op{Verb: wire.Reserve, Across: &wire.Across{Pin: l.ref, Bytes: uint32(bytes)}})
-			reserve := &session.Request{Op: op, Watcher: reservation{r, n}, Deadline: r.deadline, RunBy: l.request.RunBy}
+			reserve := &session.Request{Op: op, Deadline: r.deadline, RunBy: l.request.RunBy, Rounds: &session.Rounds{Opening: wire.Following}}
+			reserve.Watcher = reservation{r, n, reserve}
 			if !l.do(func() { l.session().Submit(reserve) }) {
 				r.release(session.ErrClosed)
 			}
@@ -326,8 +346,9 @@ func (r *Request) reserveFrom(n int) {
 
 // reservation is the watcher of a leg's Reserve.
 type reservation struct {
-	whole *Request
-	leg   int
+	whole   *Request
+	leg     int
+	request *session.Request
 }
 
 func (reservation) Granted() {}
@@ -337,7 +358,7 @@ func (v reservation) Ended(err error) {
 	r, l := v.whole, &v.whole.legs[v.leg]
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	switch {
+	switch r.call.took += l.session().Opening(v.request); {
 	case r.phase != reserving:
 	case err != nil:
 		r.release(err)
@@ -399,6 +420,9 @@ func (l *leg) citeHome() {
 // settle ends the request once every lock is given back, so that the caller's
 // next Try finds them free. Only a failure is reported sooner.
 func (r *Request) settle() {
+	if r.open == 0 {
+		r.endCall()
+	}
 	if r.ended || r.open > 0 && (r.result == nil || errors.Is(r.result, session.ErrBusy)) {
 		return
 	}

@@ -6,10 +6,11 @@ import (
 	"time"
 )
 
-// Limits on a Timing. The first two keep its encoding within the third.
+// Limits on a Timing. The first two keep its encoding within the last, and the rest takes what they leave.
 const (
 	MaxWaits    = 128
 	MaxArrivals = 32
+	MaxRounds   = 2048
 	MaxTiming   = 2048
 )
 
@@ -36,7 +37,71 @@ type Timing struct {
 	Waits []Wait
 	// Arrivals are those that no earlier frame has reported, oldest first.
 	Arrivals []Arrival
+	Rounds   Rounds
+	// Calls have ended, and no earlier frame has reported them.
+	Calls []Call
 }
+
+// Round says what an operation is to its call.
+type Round uint8
+
+// A call across shards takes several rounds, which no one shard's log shows. So its worker reports it as a Call.
+const (
+	Sole    Round = iota
+	Leading       // a Call will name this operation
+	Following
+)
+
+// Rounds has one for each of the operations that Waits covers.
+type Rounds struct {
+	from, n uint64 // the first that is not Sole, and the count so far
+	bits    []byte
+}
+
+// Add appends the next operation's.
+func (s *Rounds) Add(role Round) {
+	if len(s.bits) == 0 {
+		s.from = s.n
+	}
+	if i := s.n - s.from; role != Sole {
+		s.bits = append(s.bits, make([]byte, int(i/4)+1-len(s.bits))...)
+		s.bits[i/4] |= byte(role) << (i % 4 * 2)
+	}
+	s.n++
+}
+
+// Full reports whether the frame may take no more operations.
+func (s *Rounds) Full() bool { return len(s.bits) > 0 && s.n-s.from >= MaxRounds }
+
+// Of returns the nth operation's.
+func (s *Rounds) Of(n uint64) Round {
+	if i := n - s.from; i/4 < uint64(len(s.bits)) {
+		return Round(s.bits[i/4] >> (i % 4 * 2) & 3)
+	}
+	return Sole
+}
+
+// Call is a worker's word on a call that took more than one round.
+type Call struct {
+	Op   uint64 // the request that led it
+	Kind CallKind
+	// Took is all its rounds, less each time from a receipt to its grant.
+	Took time.Duration
+}
+
+// CallKind says what a call asked for.
+type CallKind uint8
+
+// The kinds.
+const (
+	CallRepeated CallKind = iota // the request has been sent again under another number, which counts in its place
+	CallRead
+	CallWrite
+	CallEnd // the request's commit or release
+)
+
+// extended is added to the count of Waits if Rounds and Calls follow them.
+const extended = 256
 
 // Wait is how long consecutive operations were kept in their client before this frame.
 type Wait struct {
@@ -77,7 +142,11 @@ func (t *Timing) Append(b []byte, f *Frame) []byte {
 		}
 	}
 	micros := func(d time.Duration) uint64 { return uint64(max(d, 0).Microseconds()) }
-	put(micros(t.Clock), t.LastOp, t.Expired, uint64(len(t.Waits)))
+	count, extends := uint64(len(t.Waits)), len(t.Rounds.bits)+len(t.Calls) > 0
+	if extends {
+		count += extended
+	}
+	put(micros(t.Clock), t.LastOp, t.Expired, count)
 	for _, w := range t.Waits {
 		ops := w.Ops << 1
 		if w.Opens {
@@ -85,10 +154,31 @@ func (t *Timing) Append(b []byte, f *Frame) []byte {
 		}
 		put(ops, micros(w.Took))
 	}
+	if extends {
+		put(t.Rounds.from, uint64(len(t.Rounds.bits)))
+		b = append(b, t.Rounds.bits...)
+		put(uint64(len(t.Calls)))
+		for _, c := range t.Calls {
+			put((t.LastOp-c.Op)<<2|uint64(c.Kind), micros(c.Took))
+		}
+	}
 	for _, a := range t.Arrivals {
 		put(micros(t.Clock-a.At), f.Number-a.Frame, a.Frames, f.Acked-a.Part, a.Parts)
 	}
 	return b
+}
+
+// Fit is Append, after dropping from t what a frame has no room for: its last Calls and, if that is not enough, its Rounds.
+func (t *Timing) Fit(b []byte, f *Frame) []byte {
+	for {
+		encoded := t.Append(b, f)
+		if len(encoded)-len(b) <= MaxTiming || len(t.Calls)+len(t.Rounds.bits) == 0 {
+			return encoded
+		} else if len(t.Calls) == 0 {
+			t.Rounds = Rounds{}
+		}
+		t.Calls = t.Calls[:len(t.Calls)/2]
+	}
 }
 
 // Read decodes f's Timing into t, whose lists it reuses. It reports whether f has a well-formed one.
@@ -105,10 +195,26 @@ func (t *Timing) Read(f *Frame) bool {
 	}
 	// The bounds keep sums from overflowing.
 	micros := func() time.Duration { return time.Duration(get(1<<50)) * time.Microsecond }
-	*t = Timing{Clock: micros(), LastOp: get(1 << 62), Expired: get(1 << 32), Waits: t.Waits[:0], Arrivals: t.Arrivals[:0]}
-	for range get(MaxWaits) {
+	*t = Timing{Clock: micros(), LastOp: get(1 << 62), Expired: get(1 << 32), Waits: t.Waits[:0], Arrivals: t.Arrivals[:0], Calls: t.Calls[:0]}
+	count := get(extended + MaxWaits)
+	if count%extended > MaxWaits {
+		return false
+	}
+	for range count % extended {
 		ops := get(MaxOps)
 		t.Waits = append(t.Waits, Wait{ops >> 1, micros(), ops&1 == 1})
+	}
+	if count >= extended {
+		t.Rounds.from = get(MaxOps)
+		size := get(MaxRounds / 4)
+		if size > uint64(len(b)) {
+			return false
+		}
+		t.Rounds.bits, b = b[:size:size], b[size:]
+		for range get(MaxTiming / 2) {
+			n := get(1 << 62)
+			t.Calls = append(t.Calls, Call{t.LastOp - n>>2, CallKind(n & 3), micros()})
+		}
 	}
 	for len(b) > 0 {
 		a := Arrival{At: t.Clock - micros(), Frame: f.Number - get(f.Number)}

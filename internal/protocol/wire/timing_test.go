@@ -41,3 +41,24 @@ func TestTheFullestTimingFitsAFrame(t *testing.T) {
 		t.Errorf("it takes %d bytes", n)
 	}
 }
+
+func TestRoundsAndCallsFitAFrameAndSurviveTheirEncoding(t *testing.T) {
+	sent, ops := wire.Timing{LastOp: 9000}, uint64(0)
+	role := func(n uint64) wire.Round { return wire.Round(max(n, 3000) % 3) }
+	for ; !sent.Rounds.Full(); ops++ {
+		sent.Rounds.Add(role(ops))
+	}
+	for n := range uint64(1000) {
+		sent.Calls = append(sent.Calls, wire.Call{Op: 1 + n, Kind: wire.CallKind(n % 4), Took: time.Duration(n) * time.Millisecond})
+	}
+	var read wire.Timing
+	var f wire.Frame
+	if f.Timing = sent.Fit(nil, &f); len(f.Timing) > wire.MaxTiming || !read.Read(&f) || len(read.Calls) < 100 || !slices.Equal(read.Calls, sent.Calls) {
+		t.Fatalf("%d bytes have %d calls", len(f.Timing), len(read.Calls))
+	}
+	for n := range ops {
+		if read.Rounds.Of(n) != role(n) {
+			t.Fatalf("operation %d is %d", n, read.Rounds.Of(n))
+		}
+	}
+}

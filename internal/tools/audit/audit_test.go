@@ -311,3 +311,22 @@ func TestAPeriodOutlastsAJumpOfTheClocks(t *testing.T) {
 		t.Errorf("%+v, %v", a.Report(), err)
 	}
 }
+
+// The log has one shard's rounds of three calls: as the home of two, of which one is reported, and as a pin.
+func TestACallOfSeveralRoundsCountsOnce(t *testing.T) {
+	for held, late := range map[int64]int64{0: 0, 10: 1, 100: 2} {
+		s := newScene(t)
+		holder := s.worker(2)
+		s.after(1, holder.frame(lt.Acquire(1, lock.Exclusive, "x")))
+		for _, role := range []wire.Round{wire.Leading, wire.Following, wire.Leading, wire.Sole} {
+			s.client.next.Rounds.Add(role)
+		}
+		s.after(1, s.client.frame(lt.Acquire(1, lock.Shared, "x"), lt.Acquire(2, lock.Shared, "x"), lt.Acquire(3, lock.Shared, "y"), lt.Acquire(4, lock.Shared, "z")))
+		s.client.hears(2)
+		s.after(498, holder.frame(lt.Release(1)))
+		s.client.hears(2 + held)
+		s.client.next.LastOp, s.client.next.Calls = 4, []wire.Call{{Op: 1, Kind: wire.CallRead, Took: 15 * time.Millisecond}, {Op: 4, Kind: wire.CallRepeated}}
+		s.after(1, s.client.frame())
+		want(t, s.report(t, audit.Terms{}).Reads, max(2, late+1), late, 1, float64(15+held))
+	}
+}

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -27,7 +28,8 @@ type meter struct {
 	batch    batch
 	drawing  map[ref]*request // the batch's requests for locks
 	queued   map[ref]*request
-	over     []*request // to be booked
+	repeated map[uint64]bool // by the frame that is being read
+	over     []*request      // to be booked
 	op       wire.Op
 	timing   wire.Timing
 }
@@ -51,6 +53,13 @@ type session struct {
 	author  follow.Author
 	part    uint64 // its latest
 	replies []reply
+	leads   map[lead]*request // whose calls are unreported
+}
+
+// lead names a request, or its end.
+type lead struct {
+	op  uint64
+	end bool
 }
 
 // reply is a request's first answer or, if that was to wait, its grant or a job's end.
@@ -66,6 +75,7 @@ type request struct {
 	class   class
 	op      uint64
 	job     bool
+	role    wire.Round
 	name    string        // of its first record, if requests are listed
 	sent    int64         // by the worker's estimate of the witnesses' clocks
 	kept    time.Duration // in its client, before that
@@ -79,6 +89,22 @@ type request struct {
 	round       time.Duration // from its frame to the first answer, once that is reported
 	took        bounds        // the longest of its replies, less any wait for locks
 	unconfirmed bool
+	repeated    bool           // it counts under a later number
+	call        *time.Duration // what its worker has reported, if it leads one
+}
+
+// timed returns what a request's call took, and whether that is known. Of a call across shards, the worker
+// takes off all the time from a receipt to its grant. What was no wait for a lock is put back here.
+func (r *request) timed() (_ bounds, confirmed bool) {
+	first := r.kept + r.round
+	held := bounds{max(0, r.took.least-first), max(0, r.took.most-first)}
+	switch {
+	case r.role == wire.Following:
+		return held, true
+	case r.call != nil:
+		return bounds{*r.call + held.least, *r.call + held.most}, true
+	}
+	return r.took, !r.unconfirmed && r.role == wire.Sole
 }
 
 // bounds are apart where the times of some witnesses are missing.
@@ -105,6 +131,7 @@ func (r *request) overtaken() time.Duration {
 // begin starts a run of consecutive batches.
 func (m *meter) begin() {
 	m.end()
+	m.repeated = map[uint64]bool{}
 	m.sessions, m.drawing, m.queued = map[wire.SessionID]*session{}, map[ref]*request{}, map[ref]*request{}
 }
 
@@ -123,6 +150,9 @@ func (m *meter) giveUp(gone func(wire.SessionID) bool) {
 		if gone(id) {
 			delete(m.sessions, id)
 			m.unreported(s, s.part)
+			for _, r := range s.leads {
+				m.settle(r)
+			}
 		}
 	}
 	m.flush()
@@ -196,6 +226,7 @@ func (m *meter) frame(f *wire.Frame) {
 	if !timed {
 		*t = wire.Timing{}
 	}
+	m.called(s, t.Calls)
 	for _, a := range t.Arrivals {
 		m.arrived(s, a)
 	}
@@ -205,7 +236,7 @@ func (m *meter) frame(f *wire.Frame) {
 	if t.Expired > 0 && m.covers(m.batch.when.Earliest.UnixNano()) {
 		m.expired(int64(t.Expired))
 	}
-	waits := t.Waits
+	waits, n := t.Waits, uint64(0)
 	m.op = wire.Op{}                       // its lists would keep old batches
 	_ = m.op.ReadEach(f.Ops, func() bool { // nonsense was never run
 		if m.op.Verb == wire.Cite || m.op.Verb == wire.Forget {
@@ -219,8 +250,12 @@ func (m *meter) frame(f *wire.Frame) {
 			waits[0].Ops, kept = waits[0].Ops-1, waits[0].Took
 		}
 		if class, counts := classOf(&m.op); counts {
-			m.await(&request{batch: m.batch, session: s, class: class, op: m.op.Number, job: m.op.Verb.IsJob(), sent: f.Sent, kept: kept, called: t.Clock - kept, unconfirmed: !timed})
+			m.await(&request{
+				batch: m.batch, session: s, class: class, op: m.op.Number, job: m.op.Verb.IsJob(), role: t.Rounds.Of(n),
+				sent: f.Sent, kept: kept, called: t.Clock - kept, unconfirmed: !timed,
+			})
 		}
+		n++
 		return true
 	})
 }
@@ -240,6 +275,12 @@ func classOf(op *wire.Op) (_ class, counts bool) {
 func (m *meter) await(r *request) {
 	s := r.session
 	r.open, r.lockWait.most, s.replies = 1, -1, append(s.replies, reply{r, s.part, false})
+	if key := (lead{r.op, len(m.op.Claims) == 0}); r.role == wire.Leading && s.leads[key] == nil {
+		if s.leads == nil {
+			s.leads = map[lead]*request{}
+		}
+		s.leads[key], r.open = r, r.open+1
+	}
 	if claims := m.op.Claims; len(claims) > 0 {
 		m.drawing[ref{s.id, r.op}] = r
 		if i := slices.IndexFunc(claims, func(c wire.Claim) bool { return !wire.IsOnce(c.Name) }); i >= 0 && m.List != nil {
@@ -248,8 +289,27 @@ func (m *meter) await(r *request) {
 	}
 }
 
+// called takes a worker's reports on calls of several rounds.
+func (m *meter) called(s *session, calls []wire.Call) {
+	clear(m.repeated)
+	for _, c := range calls {
+		key := lead{c.Op, c.Kind == wire.CallEnd}
+		if c.Kind == wire.CallRepeated {
+			m.repeated[c.Op] = true
+		}
+		if r := s.leads[key]; r != nil {
+			if r.call, r.repeated = &c.Took, c.Kind == wire.CallRepeated; c.Kind == wire.CallWrite {
+				r.class = writes // whatever it asked of this shard
+			}
+			delete(s.leads, key)
+			m.settle(r)
+		}
+	}
+}
+
 func (m *meter) arrived(s *session, a wire.Arrival) {
 	for r := range s.upTo(a.Part) {
+		r.repeated = r.repeated || m.repeated[r.op]
 		switch since := a.At - r.called; {
 		case r.unconfirmed:
 		case !r.grant:
@@ -297,14 +357,13 @@ func (m *meter) drawn(r *request, it *ledger.Step) {
 	}
 }
 
-// awaits reports whether a request of the period may still wait for a lock.
+// awaits reports whether a request of the period may still wait for a lock, in this shard or a later one.
 func (m *meter) awaits() bool {
-	for _, r := range m.queued {
-		if m.covers(r.date()) {
-			return true
-		}
+	waiting := slices.Collect(maps.Values(m.queued))
+	for _, s := range m.sessions {
+		waiting = slices.AppendSeq(waiting, maps.Values(s.leads))
 	}
-	return false
+	return slices.ContainsFunc(waiting, func(r *request) bool { return m.covers(r.date()) })
 }
 
 // moved takes a later step of a request that has queued. A job is answered only once it has run, which may be batches after its grant.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/histogram"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // This file counts requests into a report.
@@ -89,44 +90,57 @@ func (t *tally) book(shard uint16, requests []*request) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, r := range requests {
-		l, called, late := &t.lines[r.class], r.date(), r.took.least > t.ReplyTime
-		if !t.covers(called) {
-			continue
+		if called := r.date(); t.covers(called) && !r.repeated {
+			t.bookLocks(r)
+			t.bookCall(shard, r, called)
 		}
-		confirmed := late || !r.unconfirmed // a late receipt needs no more
-		inDoubt := confirmed && !late && r.took.most > t.ReplyTime
-		if inDoubt {
-			t.reach(called)
-			l.inDoubt++
-		} else {
-			t.count(l, 1, called, r.took.least, confirmed)
-		}
-		if r.witnesses >= 0 {
-			l.witnesses.add(r.witnesses, 1)
-		}
-		if r.queued {
-			l.queued++
-		}
-		if r.lockWait.most >= 0 {
-			l.lock.add(r.lockWait.most, 1)
-		}
-		if by := r.overtaken(); by > 0 {
-			t.overtaken.add(by, 1)
-		} else if by < 0 {
-			t.unknown++
-		}
-		if t.List == nil || confirmed && !late && !inDoubt {
-			continue
-		}
-		listed := &Request{
-			Called: instant(called), Shard: shard, Batch: r.index, Class: r.class.String(),
-			Author: r.session.author, Session: r.session.id.String(), Op: r.op, Record: r.name, Late: late, InDoubt: inDoubt,
-		}
-		if late {
-			listed.ProviderMS, listed.UnsentMS = milliseconds(r.took.least), milliseconds(r.kept)
-		}
-		t.List(listed)
 	}
+}
+
+func (t *tally) bookLocks(r *request) {
+	l := &t.lines[r.class]
+	if r.queued {
+		l.queued++
+	}
+	if r.lockWait.most >= 0 {
+		l.lock.add(r.lockWait.most, 1)
+	}
+	if by := r.overtaken(); by > 0 {
+		t.overtaken.add(by, 1)
+	} else if by < 0 {
+		t.unknown++
+	}
+}
+
+func (t *tally) bookCall(shard uint16, r *request, called int64) {
+	l := &t.lines[r.class]
+	took, confirmed := r.timed()
+	late := took.least > t.ReplyTime
+	if r.role == wire.Following && !late {
+		return // its call is counted at its home
+	}
+	confirmed = confirmed || late // a late receipt needs no more
+	inDoubt := confirmed && !late && took.most > t.ReplyTime
+	if inDoubt {
+		t.reach(called)
+		l.inDoubt++
+	} else {
+		t.count(l, 1, called, took.least, confirmed)
+	}
+	if r.witnesses >= 0 {
+		l.witnesses.add(r.witnesses, 1)
+	}
+	if t.List == nil || confirmed && !late && !inDoubt {
+		return
+	}
+	listed := &Request{
+		Called: instant(called), Shard: shard, Batch: r.index, Class: r.class.String(),
+		Author: r.session.author, Session: r.session.id.String(), Op: r.op, Record: r.name, Late: late, InDoubt: inDoubt,
+	}
+	if late {
+		listed.ProviderMS, listed.UnsentMS = milliseconds(took.least), milliseconds(r.kept)
+	}
+	t.List(listed)
 }
 
 func (t *tally) reach(called int64) {

@@ -40,6 +40,7 @@ type Log struct {
 	held    []*replica.Batch
 	settles *wire.Settlement // the newest certificate of a held batch
 	drained bool             // the last reply reached the end of the log
+	untimed bool             // no majority gave its times for the last stretch
 	larger  uint8            // as in a Fetch
 }
 
@@ -112,10 +113,30 @@ func (l *Log) settled(ctx context.Context) (*Stretch, error) {
 	s := &Stretch{Batches: l.held[:n:n], Settlement: *l.settles}
 	l.tip, l.held, l.settles = l.settles.Position, l.held[n:], nil
 	if l.Timed {
-		// Without any answer the stretch is still good; only waits for locks go untimed.
-		s.Times, _ = l.w.Times(ctx, s)
+		l.time(ctx, s)
 	}
 	return s, context.Cause(ctx)
+}
+
+// time adds the witnesses' times. Without them the stretch is still good, but an archive would lack them for ever.
+// So a reader that is in no hurry waits for a majority, once in each outage: the log cannot grow meanwhile.
+func (l *Log) time(ctx context.Context, s *Stretch) {
+	_, hurried := ctx.Deadline()
+	hurried = hurried || l.Patience != 0 || l.untimed
+	for start := time.Now(); ; {
+		times, answers := l.w.times(ctx, s)
+		if len(times) >= len(s.Times) {
+			s.Times = times
+		}
+		if l.untimed = answers < l.w.quorum(); !l.untimed || hurried || time.Since(start) > cutPatience {
+			return
+		}
+		select {
+		case <-time.After(pollEvery):
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // fetch returns how many batches it has added to those held.

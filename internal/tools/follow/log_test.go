@@ -37,3 +37,24 @@ func TestAReaderThatIsBehindAsksForLargerReplies(t *testing.T) {
 		}
 	}
 }
+
+func TestAFollowerWaitsForTheTimesOfWitnessesThatRestart(t *testing.T) {
+	d := followtest.NewDisk(t)
+	d.Show()
+	var asked [3]int
+	d.Timed, d.Troubles = true, func(n int, m wire.Message) followtest.Trouble {
+		_, times := m.(*wire.FetchTimes)
+		if times {
+			asked[n]++
+		}
+		return followtest.Trouble{Away: times && n > 0 && asked[n] == 1}
+	}
+	followtest.Serve(t, 3, d)
+	w := follow.Connect(d.Client(cluster.Reader, 0), 0)
+	defer w.Close()
+	log := w.After(ledger.New(d.File, 0).Tip())
+	log.Timed = true
+	if s, err := log.Next(t.Context()); err != nil || len(s.Times) < 2 {
+		t.Fatalf("%+v, %v", s, err)
+	}
+}

@@ -175,11 +175,11 @@ func (w *Witnesses) Hand(ctx context.Context, piece []byte) error {
 	return err
 }
 
-// Times returns the witnesses' signed statements on when they handled a stretch.
+// times returns the witnesses' signed statements on when they handled a stretch, and how many have answered.
 // One that is down or behind gives none, or covers only its start.
-func (w *Witnesses) Times(ctx context.Context, s *Stretch) ([]wire.Times, error) {
+func (w *Witnesses) times(ctx context.Context, s *Stretch) ([]wire.Times, int) {
 	first, last := s.Batches[0].Position.Index, s.Settlement.Position.Index
-	answers, err := poll(ctx, w, always, func(ctx context.Context, n int) (all []wire.Times, _ error) {
+	answers, _ := poll(ctx, w, always, func(ctx context.Context, n int) (all []wire.Times, _ error) {
 		for from := first; from <= last; {
 			t, err := askNth[*wire.Times](ctx, w, n, &wire.FetchTimes{From: from, To: last})
 			if err != nil {
@@ -196,5 +196,5 @@ func (w *Witnesses) Times(ctx context.Context, s *Stretch) ([]wire.Times, error)
 	for _, a := range answers {
 		times = append(times, a...)
 	}
-	return times, err
+	return times, len(answers)
 }

@@ -47,6 +47,8 @@ type Disk struct {
 	Troubles func(witness int, m wire.Message) Trouble
 	// Since is what vouchers say of any batch but the last. Zero means a moment.
 	Since time.Duration
+	// Timed has the witnesses give times, which are the present.
+	Timed bool
 
 	mu         sync.Mutex
 	batches    []wire.Logged
@@ -149,7 +151,12 @@ func (s standIn) answer(m wire.Message, trouble Trouble) wire.Message {
 		k.Signature = s.member.Key.Sign(k.Digest(id))
 		return k
 	case *wire.FetchTimes:
-		return new(wire.Times)
+		t := &wire.Times{Shard: s.Shard, Witness: s.n}
+		if s.Timed && m.To <= last {
+			t.Last, t.Batches = s.batches[m.To-1].Header.Position(id), slices.Repeat([]wire.Handled{{Seen: s.Now}}, int(m.To+1-m.From))
+			t.Signature = s.member.Key.Sign(t.Digest(id))
+		}
+		return t
 	case *wire.FetchVoucher:
 		v := &wire.Voucher{FetchVoucher: *m, Shard: s.Shard, Witness: s.n, Tip: s.batches[last-1].Header.Position(id), Good: !trouble.Recovering}
 		v.Has = m.End == v.Tip

@@ -1,0 +1,63 @@
+package span
+
+import (
+	"time"
+
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file adds up the rounds of each call, for its home to report to an audit.
+
+// call is the one that the caller is in, if it is open. An Apply is one from its first lock to its last write.
+type call struct {
+	open bool
+	kind wire.CallKind
+	led  bool // an end has its operation
+	left bool // the caller has stopped waiting
+	// The rounds that followed one another, and the longest of the last, which run side by side.
+	took, last time.Duration
+}
+
+// opened adds a leg's first round, in its turn.
+func (l *leg) opened() {
+	if !l.timed {
+		l.timed = true
+		l.whole.call.took += l.session().Opening(&l.request)
+	}
+}
+
+// closed adds a leg's last round, in its turn.
+func (l *leg) closed() {
+	l.opened()
+	switch r, took := l.whole, l.session().Closing(&l.request); {
+	case r.call.left || r.ended:
+	case r.phase == deciding && l == &r.legs[0]:
+		r.call.took += took
+	case r.phase == closing:
+		r.call.last = max(r.call.last, took)
+	}
+}
+
+// beginEnd starts the caller's Commit or Release of a grant.
+func (r *Request) beginEnd() {
+	if !r.call.open && !r.gets {
+		r.call = call{open: true, kind: wire.CallEnd}
+	}
+}
+
+// closingRound is what a leg's last step is to the call.
+func (l *leg) closingRound() wire.Round {
+	if r := l.whole; l == &r.legs[0] && r.call.open && r.call.kind == wire.CallEnd && !r.call.led {
+		r.call.led = true
+		return wire.Leading
+	}
+	return wire.Following
+}
+
+// endCall must come before the caller hears, since that may close the client.
+func (r *Request) endCall() {
+	if c, home := r.call, &r.legs[0]; c.open {
+		r.call.open = false
+		home.do(func() { home.session().Report(&home.request, c.kind, c.took+c.last) })
+	}
+}
