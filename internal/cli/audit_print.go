@@ -25,6 +25,13 @@ func printRuns(runs []audit.Run) {
 			start = fmt.Sprintf("from a saved state at batch %d", r.First-1)
 		}
 		fmt.Fprintf(stdout, "Shard %d: checked batches %d to %d (%s to %s UTC), %s.\n", r.Shard, r.First, r.Last, r.From.Format(secondsLayout), r.To.Format(secondsLayout), start)
+		printUnproved(r.UnprovedKeys)
+	}
+}
+
+func printUnproved(sessions int) {
+	if sessions > 0 {
+		fmt.Fprintf(stdout, "UNPROVED: the keys of %d sessions that began earlier rest on a saved state alone. They are shown with a question mark.\n", sessions)
 	}
 }
 

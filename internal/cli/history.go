@@ -118,6 +118,7 @@ func (c *historyCommand) print(h *history.History, period history.Period) {
 			fmt.Fprintf(stdout, "This history starts at batch %d, as no older log can be replayed. The record then had version %d, by a witness's checkpoint.\n", s.From, s.Version)
 		}
 		fmt.Fprintf(stdout, "Replayed batches %d to %d of shard %d.\n", s.From, s.To, h.Shard)
+		printUnproved(s.UnprovedKeys)
 	}
 	if len(h.Entries) > 0 {
 		columns("TIME (UTC)\tBATCH\tTICKET\tMODE\tSTEP\tKEY\tSESSION\tVERSION\tHOLDERS\tVALUE", func(out io.Writer) {
@@ -172,6 +173,7 @@ func printWrites(w *history.Writes, period history.Period) {
 		}
 		fmt.Fprintf(stdout, "Replayed shard %d from %s to %s UTC.\n", r.Shard, r.From.Format(secondsLayout), r.To.Format(secondsLayout))
 	}
+	printUnproved(w.UnprovedKeys)
 	if len(w.Writes) > 0 {
 		columns("TIME (UTC)\tSHARD\tBATCH\tKEY\tSESSION\tRECORD\tVERSION\tVALUE", func(out io.Writer) {
 			for _, e := range w.Writes {

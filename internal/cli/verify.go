@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"time"
+	"slices"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/format1"
@@ -16,6 +16,7 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/exhibit"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
+	"github.com/lockledger/lockledger/internal/tools/archive"
 	"github.com/lockledger/lockledger/internal/tools/audit"
 )
 
@@ -146,7 +147,13 @@ func printVerdict(v *evidence.Verdict) {
 
 func (c *verifyCommand) verifyArchive(ctx context.Context, file *cluster.File, path string) error {
 	a := audit.New(file, audit.Terms{})
-	err := auditArchive(ctx, a, path, file, nil, time.Time{})
+	kept, err := archive.Open(path, file)
+	if err == nil {
+		kept, a.Check, err = kept.Checked()
+	}
+	if err == nil {
+		err = a.Archive(ctx, kept, nil)
+	}
 	if err = errors.Join(err, a.Forged()); err != nil {
 		err = fmt.Errorf("%s does not verify: %w", path, err)
 	}
@@ -156,6 +163,9 @@ func (c *verifyCommand) verifyArchive(ctx context.Context, file *cluster.File, p
 		printRuns(result.Runs)
 		if err == nil {
 			fmt.Fprintln(stdout, "Valid archive. Every batch was signed by a coordinator, certified by a majority of witnesses, and keeps the lock rules.")
+			if slices.ContainsFunc(result.Runs, func(r audit.Run) bool { return r.First > 1 }) {
+				fmt.Fprintln(stdout, "Nobody signed a saved state that starts a run. Its records are proved only once a later batch has a step on them.")
+			}
 			result.Cluster.print()
 		}
 	}))

@@ -23,6 +23,7 @@ const (
 	itemRoom       // only if the shard has ever been full
 	itemWarned     // a pin of the session before it
 	itemIDs        // spent Once ids
+	itemOpener     // of the session before it, if that began under rules 2 or later
 )
 
 // item codes one item, straight from or into the ledger.
@@ -48,6 +49,8 @@ func (it *item) Code(c *codec.Coder) {
 		it.head(c)
 	case itemSession:
 		it.codeSession(c)
+	case itemOpener:
+		it.codeOpener(c)
 	case itemPart, itemMore:
 		it.codePart(c)
 	case itemRemembered:
@@ -105,7 +108,7 @@ func (it *item) head(c *codec.Coder) {
 
 func (it *item) codeSession(c *codec.Coder) {
 	if c.Reading() {
-		it.session = new(session)
+		it.session = &session{unproved: true}
 	}
 	s := it.session
 	s.stamp.Code(c)
@@ -142,6 +145,19 @@ func (it *item) codeSession(c *codec.Coder) {
 			s.tickets += len((*req).claims)
 		}
 	})
+}
+
+// codeOpener proves a session's key to whoever loads a snapshot, which nobody need have signed.
+func (it *item) codeOpener(c *codec.Coder) {
+	s := it.session
+	if c.Require(s != nil, "opener without a session"); s == nil {
+		return
+	}
+	if c.Fixed(s.opener[:]); c.Reading() {
+		opener := wire.Opener{Short: s.start.Short, Key: s.key, Frame: s.opener}
+		c.Require(opener.Session() == s.stamp.Session, "a session with another's key")
+		s.unproved = false
+	}
 }
 
 func (it *item) codePart(c *codec.Coder) {

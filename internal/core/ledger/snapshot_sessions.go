@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -48,6 +49,9 @@ func (l *Ledger) preserve(s *session) {
 	it := item{l: l, tag: itemSession, session: s, unsettled: w.unsettled[s.quota]}
 	// An undo may write over the end of the list of parts.
 	saved := savedSession{item: codec.Append(make([]byte, 0, 512), &it), parts: slices.Clone(s.unacked)}
+	if it.tag = itemOpener; s.opener != (sig.Hash{}) {
+		saved.item = codec.Append(saved.item, &it)
+	}
 	for _, op := range slices.Sorted(maps.Keys(s.remembered)) {
 		saved.commits = append(saved.commits, savedCommit{op, s.remembered[op]})
 	}

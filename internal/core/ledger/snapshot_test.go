@@ -98,6 +98,9 @@ func TestSnapshotUnderChangeLoadsToTheSameLedger(t *testing.T) {
 			}
 			w.compareState(loaded)
 			w.replay(loaded)
+			if err := loaded.Matches(w.Ledger); err != nil {
+				w.t.Fatal(err)
+			}
 			// From here on the loaded ledger is the one that must undo and be saved.
 			if w.oneIn(2) {
 				w.Ledger = loaded

@@ -42,7 +42,8 @@ type Archive struct {
 	dir  string
 	file *cluster.File
 	// early, if set, says whether a replay may start at a span.
-	early func(span) bool
+	early  func(shard uint16, r run, s span) bool
+	checks bool // see Checked
 }
 
 // Open opens an archive of the cluster that file describes. It is that file, and
@@ -100,7 +101,11 @@ func (a *Archive) base(shard uint16, batch uint64) (*ledger.Ledger, error) {
 	if batch == 0 {
 		return ledger.New(a.file, shard), nil
 	}
-	return a.state(shard, stateName(batch))
+	l, err := a.state(shard, stateName(batch))
+	if err == nil && l.Tip().Index != batch {
+		return nil, fmt.Errorf("%s is the state at batch %d", a.path(shard, stateName(batch)), l.Tip().Index)
+	}
+	return l, err
 }
 
 func (a *Archive) state(shard uint16, name string) (*ledger.Ledger, error) {
@@ -132,13 +137,24 @@ type reader struct {
 	first    uint64 // batch of the file that was opened last
 	yields   bool   // it ends where rotation has overtaken it, and otherwise fails there
 	rest     []run  // what was left then
+	// Only checks need these.
+	jobs []byte // the open file's table
+	logs []uint64
+}
+
+// dropped returns the runs that are left, if rotation has dropped the log after a batch.
+func (a *Archive) dropped(shard uint16, after uint64) []run {
+	runs, _ := a.index(shard)
+	if i := slices.IndexFunc(runs, func(r run) bool { return r.Format != 0 }); i >= 0 && runs[i].Base > after {
+		return runs[i:]
+	}
+	return nil
 }
 
 // overtaken reports whether rotation has dropped the log after at.
 func (r *reader) overtaken() bool {
-	runs, _ := r.index(r.shard)
-	if i := slices.IndexFunc(runs, func(r run) bool { return r.Format != 0 }); i >= 0 && runs[i].Base > r.at {
-		r.rest, r.last = runs[i:], r.at
+	if rest := r.dropped(r.shard, r.at); rest != nil {
+		r.rest, r.last = rest, r.at
 	}
 	return r.rest != nil
 }
@@ -146,7 +162,7 @@ func (r *reader) overtaken() bool {
 func (r *reader) close() {
 	if r.open != nil {
 		r.open.Close()
-		r.open = nil
+		r.open, r.jobs = nil, nil
 	}
 }
 
@@ -211,6 +227,8 @@ func (r *reader) read() (_ *follow.Stretch, err error) {
 		r.close()
 		if r.first > r.at {
 			return nil, errors.New("it holds no batch")
+		} else if r.checks {
+			return nil, r.checkNames()
 		}
 		return nil, nil
 	} else if err != nil {
@@ -219,6 +237,14 @@ func (r *reader) read() (_ *follow.Stretch, err error) {
 	s, err := follow.DecodeStretch(r.file, record)
 	if err != nil || s.Settlement.Position.Index <= r.at {
 		return nil, err
+	}
+	if s.Settlement.Position.Index > r.last {
+		return nil, fmt.Errorf("it goes beyond batch %d, where the index ends its run", r.last)
+	}
+	if r.checks {
+		if err := r.checkJobs(s); err != nil {
+			return nil, err
+		}
 	}
 	r.at = s.Settlement.Position.Index
 	return s, nil

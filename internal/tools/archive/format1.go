@@ -27,6 +27,9 @@ func (a *Archive) format1(ctx context.Context, shard uint16, r run, begin func(*
 	if err != nil {
 		return err
 	}
+	if at := replay.Tip().Index; at != r.Base {
+		return fmt.Errorf("%s is the state at batch %d", a.path(shard, stateName(r.Base)), at)
+	}
 	begin(replay.Ledger)
 	for at := r.Base; at < r.Last; at = replay.Tip().Index {
 		path := a.path(shard, logName(at+1))
@@ -40,6 +43,8 @@ func (a *Archive) format1(ctx context.Context, shard uint16, r run, begin func(*
 		}
 		if replay.Tip().Index <= at {
 			return fmt.Errorf("%s: it holds no batch", path)
+		} else if replay.Tip().Index > r.Last {
+			return fmt.Errorf("%s: it goes beyond batch %d, where the index ends its run", path, r.Last)
 		}
 	}
 	return nil

@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -24,6 +26,15 @@ type run struct {
 	Spans  []span    `json:"spans,omitempty"`
 }
 
+func (r *run) ascends() bool {
+	return r.Base <= r.Last && slices.IsSortedFunc(r.Spans, func(a, b span) int { return cmp.Compare(a.Base, b.Base) }) &&
+		(len(r.Spans) == 0 || r.Spans[len(r.Spans)-1].Base <= r.Last)
+}
+
+func (r *run) follows(before *run) bool {
+	return r.Base >= before.Last && (r.Format != 0 || before.Format == 0)
+}
+
 // span is a saved state, and the log from there to the next. A replay can start at any, and the oldest is dropped whole.
 type span struct {
 	Base uint64 `json:"base"`
@@ -45,7 +56,10 @@ func stateName(base uint64) string              { return fileName(filesState, ba
 
 func (a *Archive) index(shard uint16) (runs []run, err error) {
 	_, err = pack.Read(a.path(shard, "index"), kindIndex, func(b []byte) error { return json.Unmarshal(b, &runs) })
-	for _, r := range runs {
+	for i, r := range runs {
+		if !r.ascends() || i > 0 && !r.follows(&runs[i-1]) {
+			return nil, fmt.Errorf("%s lists the batches after %d twice, or out of order", a.path(shard, "index"), r.Base)
+		}
 		if r.Format != 0 && (len(r.Spans) == 0 || r.Spans[0].Base != r.Base) {
 			return nil, fmt.Errorf("%s lists no state for the batches after %d", a.path(shard, "index"), r.Base)
 		}
@@ -74,12 +88,21 @@ func (a *Archive) list(shard uint16, kind string) (batches []uint64, _ error) {
 
 // Since returns a view of the archive that leaves out as much as it can of what is before a time.
 func (a *Archive) Since(t time.Time) *Archive {
-	return &Archive{a.dir, a.file, func(s span) bool { return !s.Time.IsZero() && s.Time.Before(t) }}
+	return &Archive{dir: a.dir, file: a.file, early: func(shard uint16, r run, s span) bool {
+		if s.Time.IsZero() || !s.Time.Before(t) {
+			return false
+		}
+		// The index is unsigned, so it only says where to look.
+		source := &reader{Archive: a, shard: shard, at: s.Base, last: r.Last}
+		defer source.close()
+		next, err := source.Next(context.Background())
+		return err == nil && next.Authentic(a.file, shard) == nil && time.Unix(0, next.Settlement.Certificate.Median()).Before(t)
+	}}
 }
 
 // After is Since for a batch, and is of use for one shard.
 func (a *Archive) After(batch uint64) *Archive {
-	return &Archive{a.dir, a.file, func(s span) bool { return s.Base <= batch }}
+	return &Archive{dir: a.dir, file: a.file, early: func(_ uint16, _ run, s span) bool { return s.Base <= batch }}
 }
 
 // view returns the runs that are to be read.
@@ -87,7 +110,7 @@ func (a *Archive) view(shard uint16) ([]run, error) {
 	runs, err := a.index(shard)
 	for i := range slices.Backward(runs) {
 		for _, s := range slices.Backward(runs[i].Spans) {
-			if a.early != nil && a.early(s) {
+			if a.early != nil && a.early(shard, runs[i], s) {
 				runs[i].Base = s.Base
 				return runs[i:], err
 			}

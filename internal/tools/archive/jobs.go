@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -70,14 +69,28 @@ func hasJob(path string, key uint64) (bool, error) {
 	}
 	defer file.Close()
 	size, err := file.Seek(0, io.SeekEnd)
-	slots, want := uint64(size/slotBytes), binary.BigEndian.AppendUint64(nil, key)
+	if err != nil {
+		return false, err
+	}
+	has, err := probe(file, size, key)
+	if err != nil {
+		return false, fmt.Errorf("%s: %w", path, err)
+	}
+	return has, nil
+}
+
+func probe(table io.ReaderAt, size int64, key uint64) (bool, error) {
+	slots := uint64(size / slotBytes)
 	var slot [slotBytes]byte
-	for n := uint64(0); n < slots && err == nil; n++ {
-		if _, err = file.ReadAt(slot[:], int64((key%slots+n)%slots*slotBytes)); err == nil && (slot == [slotBytes]byte{} || bytes.Equal(slot[:], want)) {
-			return slot != [slotBytes]byte{}, nil
+	for n := range slots {
+		if _, err := table.ReadAt(slot[:], int64((key%slots+n)%slots*slotBytes)); err != nil {
+			return false, err
+		}
+		if held := binary.BigEndian.Uint64(slot[:]); held == 0 || held == key {
+			return held == key, nil
 		}
 	}
-	return false, errors.Join(fmt.Errorf("%s is damaged", path), err)
+	return false, errors.New("it is damaged")
 }
 
 // Batches are those from First to Last.

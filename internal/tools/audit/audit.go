@@ -31,6 +31,8 @@ type Audit struct {
 	// Proven, if set, is given the proof of each epoch's first batch with a false
 	// signature on a frame. Shards call it side by side.
 	Proven func(context.Context, *evidence.Verdict) error
+	// Check, if set, is shown every step likewise, and can fail the pass.
+	Check func(*follow.Step) error
 
 	file   *cluster.File
 	tally  *tally
@@ -203,13 +205,13 @@ func (s *auditor) stall() {
 	}
 }
 
-func (s *auditor) begin(l *ledger.Ledger) { s.beginAfter(l.Tip().Index) }
+func (s *auditor) begin(l *ledger.Ledger) { s.beginAfter(l.Tip().Index, l.UnprovedKeys()) }
 
-func (s *auditor) beginAfter(index uint64) {
+func (s *auditor) beginAfter(index uint64, unproved int) {
 	s.meter.begin()
 	s.tally.mu.Lock()
 	defer s.tally.mu.Unlock()
-	run := &Run{Shard: s.shard, First: index + 1, Last: index}
+	run := &Run{Shard: s.shard, First: index + 1, Last: index, UnprovedKeys: unproved}
 	if s.run != nil {
 		run.Skipped = run.Last - min(run.Last, s.run.Last)
 	}
@@ -222,6 +224,9 @@ func (s *auditor) replay(ctx context.Context, l *ledger.Ledger, source follow.So
 	defer r.Close()
 	for {
 		step, err := r.Step()
+		if err == nil && s.Check != nil {
+			err = s.Check(step)
+		}
 		if err != nil {
 			return err
 		}

@@ -82,6 +82,8 @@ type Run struct {
 	Frames uint64    `json:"frames"`
 	// Skipped counts the batches between the run before and this one, which nobody had any more.
 	Skipped uint64 `json:"batches_skipped"`
+	// UnprovedKeys counts the sessions whose keys rest on that checkpoint alone.
+	UnprovedKeys int `json:"unproved_keys,omitempty"`
 	// Stalled is set if the witnesses could not show that the log ends here.
 	Stalled bool `json:"stalled,omitempty"`
 }

@@ -43,6 +43,8 @@ type Span struct {
 	From    uint64 `json:"from"`
 	To      uint64 `json:"to"`
 	Version uint64 `json:"version"` // of the record before From
+	// UnprovedKeys counts the sessions whose keys rest on that checkpoint alone.
+	UnprovedKeys int `json:"unproved_keys,omitempty"`
 }
 
 // Entry is one step of the record's lock. Kinds queued and taken are receipts;

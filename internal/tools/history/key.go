@@ -19,6 +19,8 @@ type Writes struct {
 	// Writes are the last of Total, oldest first. A job's Once id is among them.
 	Writes []Write `json:"writes"`
 	Total  int     `json:"total"`
+	// UnprovedKeys counts the sessions, of any key, whose keys rest on a checkpoint alone.
+	UnprovedKeys int `json:"unproved_keys,omitempty"`
 	// Stalled has the shards whose last batches the witnesses could not give.
 	Stalled []uint16 `json:"stalled,omitempty"`
 	// Forged is the first batch with a false signature on a frame, whose writes may not be that key's.
@@ -61,6 +63,7 @@ func ByKey(ctx context.Context, scope follow.Scope, key string, period Period, l
 	for _, s := range shards {
 		writes, total := s.dated()
 		all.Replayed, all.Writes, all.Total = append(all.Replayed, s.replayed...), append(all.Writes, writes...), all.Total+total
+		all.UnprovedKeys += s.unproved
 		all.Stalled, all.Forged = append(all.Stalled, s.stalled...), cmp.Or(all.Forged, s.forged)
 	}
 	slices.SortStableFunc(all.Writes, func(a, b Write) int { return a.Time.Compare(b.Time) })
@@ -72,6 +75,7 @@ func ByKey(ctx context.Context, scope follow.Scope, key string, period Period, l
 type search struct {
 	listing[Write]
 	replayed []Replayed
+	unproved int
 	stalled  []uint16
 	forged   *follow.Fault
 }
@@ -79,7 +83,7 @@ type search struct {
 func (s *search) read(ctx context.Context, scope follow.Scope, shard uint16, key string) error {
 	var open pins
 	over := false
-	scope.Begin = func(l *ledger.Ledger) { open = openPins(l) }
+	scope.Begin = func(l *ledger.Ledger) { open, s.unproved = openPins(l), s.unproved+l.UnprovedKeys() }
 	walked, err := scope.Steps(ctx, shard, func(step *follow.Step) error {
 		if step.Latest.Before(s.From) && shard == 0 { // which has no pins to note
 			return nil

@@ -48,7 +48,7 @@ func (t *tracer) replay(ctx context.Context, l *ledger.Ledger, source follow.Sou
 	if l != t.ledger {
 		record, _ := l.Record(t.name)
 		t.ledger, t.last, t.pins = l, record.Entry, openPins(l)
-		t.Spans = append(t.Spans, Span{From: l.Tip().Index + 1, To: l.Tip().Index, Version: record.After.Version})
+		t.Spans = append(t.Spans, Span{From: l.Tip().Index + 1, To: l.Tip().Index, Version: record.After.Version, UnprovedKeys: l.UnprovedKeys()})
 	}
 	r := follow.NewReplay(ctx, t.File, t.Shard, l, source)
 	defer r.Close()
