@@ -187,7 +187,7 @@ func (c *copier) copyLog(ctx context.Context, until uint64) error {
 		if err == nil {
 			err = c.add(s)
 		}
-		if err == nil && c.open != nil && c.open.Size >= c.limits.fileBytes(len(c.a.file.Shards)) {
+		if err == nil && c.wantsFlush() {
 			err = c.Flush()
 		}
 		if err == nil && c.run().Last != c.tended {
@@ -199,6 +199,11 @@ func (c *copier) copyLog(ctx context.Context, until uint64) error {
 		}
 	}
 	return nil
+}
+
+// wantsFlush also holds while a run has no saved batch, since an archive without one does not verify.
+func (c *copier) wantsFlush() bool {
+	return c.open != nil && (c.run().Last == c.run().Base || c.open.Size >= c.limits.fileBytes(len(c.a.file.Shards)))
 }
 
 // next waits for a stretch. In an outage it saves the log that has come, and drops what has grown old.

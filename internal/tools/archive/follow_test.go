@@ -125,3 +125,23 @@ func TestAnArchiveThatIsOftenRestartedStillDropsOldLog(t *testing.T) {
 		t.Errorf("it has batches %d to %d, and the states %v", first, last, states)
 	}
 }
+
+func TestANewArchiveSavesItsFirstLogAtOnce(t *testing.T) {
+	d := followtest.NewDisk(t)
+	d.Put(2, "a", "1")
+	certified := d.Ledger.Tip().Index
+	d.Stamp()
+	d.Show()
+	followtest.Serve(t, 3, d)
+	k, err := Keep(t.TempDir(), d.File)
+	check(t, err)
+	defer k.Close()
+	w, err := k.writer(0)
+	check(t, err)
+	c := &copier{Writer: w, witnesses: follow.Connect(d.Client(cluster.Reader, 0), 0), log: slog.Default()}
+	defer c.witnesses.Close()
+	check(t, errors.Join(c.begin(t.Context()), c.copyLog(t.Context(), certified)))
+	if _, last := replayed(t, k.Archive); last != certified {
+		t.Errorf("a reader gets the batches up to %d of %d", last, certified)
+	}
+}

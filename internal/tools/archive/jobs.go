@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 	"os"
 	"slices"
@@ -114,7 +115,9 @@ func (a *Archive) Job(id []byte) (places []Batches, _ error) {
 	logs = append(logs, math.MaxUint64)
 	for _, first := range tables {
 		has, err := hasJob(a.path(shard, fileName(filesJobs, first)), jobKey(first, id))
-		if err != nil {
+		if errors.Is(err, fs.ErrNotExist) && a.dropped(shard, first-1) != nil {
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		if next, _ := slices.BinarySearch(logs, first+1); has {

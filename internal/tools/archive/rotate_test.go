@@ -2,6 +2,7 @@ package archive
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -93,5 +94,19 @@ func TestRotationDropsOnlyWhatIsBeyondItsLimits(t *testing.T) {
 		if first, last := replayed(t, w.a); first != c.first || last != 14 || !slices.Equal(states, c.states) || !slices.Equal(logs, c.logs) {
 			t.Errorf("%+v leaves batches %d to %d, the states %v and the logs %v", c.limits, first, last, states, logs)
 		}
+	}
+}
+
+func TestASearchGoesOnPastATableThatRotationTakes(t *testing.T) {
+	w, _ := spanned(t)
+	check(t, w.rotate(Limits{Size: 1}))
+	// A link to nothing is listed and cannot be opened, like a file that goes in between.
+	check(t, os.Symlink("gone", w.a.path(0, fileName(filesJobs, 3))))
+	if got, err := w.a.Job([]byte("\x00job-3")); err != nil || !slices.Equal(got, []Batches{{11, 14}}) {
+		t.Errorf("it is in %v, %v", got, err)
+	}
+	check(t, os.Symlink("gone", w.a.path(0, fileName(filesJobs, 13))))
+	if _, err := w.a.Job([]byte("\x00job-3")); err == nil {
+		t.Error("it passed over a table that rotation has not reached")
 	}
 }

@@ -39,10 +39,10 @@ func Job(ctx context.Context, file *cluster.File, member *cluster.Member, kept *
 		return nil, fmt.Errorf("a Once id has 1 to %d bytes", wire.MaxName-1)
 	}
 	shard := file.ShardOf(name)
-	var places, searched []archive.Batches
+	var places, held, searched []archive.Batches
 	if kept != nil {
 		// In this order, what a keeper adds meanwhile is not taken for searched.
-		if searched, err = kept.Held(shard); err == nil {
+		if held, err = kept.Held(shard); err == nil {
 			places, err = kept.Job(name)
 		}
 		if err != nil {
@@ -51,8 +51,8 @@ func Job(ctx context.Context, file *cluster.File, member *cluster.Member, kept *
 	}
 	if member != nil { // for what is not archived yet
 		rest := archive.Batches{First: 1, Last: math.MaxUint64}
-		if n := len(searched); n > 0 {
-			rest.First = searched[n-1].Last + 1
+		if n := len(held); n > 0 {
+			rest.First = held[n-1].Last + 1
 		}
 		places = append(places, rest)
 	}
@@ -79,8 +79,27 @@ func Job(ctx context.Context, file *cluster.File, member *cluster.Member, kept *
 		return nil, fmt.Errorf("no request in the log that could be read has the Once id %q. "+
 			"Give the whole id, and --archive unless the job has only just run. Log of format 1 is not searched", id)
 	}
+	if kept != nil {
+		// Nor is what it has dropped meanwhile.
+		left, err := kept.Held(shard)
+		if err != nil {
+			return nil, err
+		}
+		searched = append(searched, common(held, left)...)
+	}
 	f.Gaps = gaps(searched)
 	return &f.Found, nil
+}
+
+func common(these, those []archive.Batches) (both []archive.Batches) {
+	for _, a := range these {
+		for _, b := range those {
+			if first, last := max(a.First, b.First), min(a.Last, b.Last); first <= last {
+				both = append(both, archive.Batches{First: first, Last: last})
+			}
+		}
+	}
+	return both
 }
 
 func gaps(searched []archive.Batches) (missing []Gap) {
