@@ -37,7 +37,7 @@ type auditCommand struct {
 	Job       *verbatim     `placeholder:"ID" help:"Show the times and order of the job with this Once id, in place of the report."`
 	Out       string        `placeholder:"PATH" help:"With --job, the file for its exhibit. Otherwise the directory for any proof against a coordinator (default: evidence)."`
 	ReplyTime time.Duration `default:"50ms" help:"The wait for a reply above which a request counts as late."`
-	Late      bool          `help:"Before the report, list each request that is late or unconfirmed."`
+	Late      bool          `help:"Before the report, list each request that is late, unconfirmed or in doubt."`
 	PeriodFlags
 }
 
