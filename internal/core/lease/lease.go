@@ -17,6 +17,10 @@ const (
 	// One step adds at most this to a clock, so an outage costs no session its locks.
 	maxPerStep = 150 * time.Millisecond
 	scanEvery  = 100 * time.Millisecond
+	// After the log has stood still for longer than outageAfter, a live client may need rejoinWithin
+	// to be heard, which is more than the shortest lease. TCP repeats a lost dial only after a second.
+	outageAfter  = 600 * time.Millisecond
+	rejoinWithin = 2 * time.Second
 	// MaxSilent is the most sessions in a notice. A batch may take a notice of every
 	// witness, which must leave room for the rest of its body.
 	MaxSilent = wire.MaxBody / 4 / cluster.MaxWitnesses / (len(wire.SessionID{}) + 8)
@@ -77,6 +81,7 @@ type timer struct {
 	sign         *sign         // the latest, if it is yet to be checked
 	proved       uint64        // the last frame that has counted as one
 	provedAt     time.Duration
+	spared       time.Duration // if set, the silence does not end before this
 }
 
 // sign is a sign of life: a frame that the log lacks. Its signature is checked only if
@@ -97,7 +102,10 @@ func (t *timer) check() {
 }
 
 // end allows for clocks that differ in rate by 1%.
-func (t *timer) end() time.Duration { return t.since + t.lease + t.lease/100 }
+func (t *timer) end() time.Duration {
+	end := t.since + t.lease + t.lease/100
+	return max(end, t.spared)
+}
 
 // queue implements heap.Interface.
 type queue []*timer
@@ -120,7 +128,7 @@ func (l *Timers) found(silent wire.Silent, lease, now time.Duration) {
 		t.look, l.timers[silent.Session] = t.end(), t
 		heap.Push(&l.due, t)
 	} else if t.Silent != silent {
-		t.Silent, t.since, t.sign = silent, now, nil
+		t.Silent, t.since, t.sign, t.spared = silent, now, nil, 0
 	}
 }
 
@@ -141,7 +149,10 @@ func (l *Timers) Alive(silent wire.Silent, link int, f *wire.Frame, now time.Dur
 
 // Grew is given each batch that enters the log, which settles if it has a new certificate.
 func (l *Timers) Grew(now time.Duration, settles bool, parts []ledger.Part) {
-	l.silence.step(now)
+	outage := now-l.silence.last > outageAfter
+	if l.silence.step(now); outage {
+		l.spare()
+	}
 	if settles {
 		l.grace.step(now)
 		l.settled = l.silence.total
@@ -149,6 +160,15 @@ func (l *Timers) Grew(now time.Duration, settles bool, parts []ledger.Part) {
 	for i := range parts {
 		if p := &parts[i]; p.Lease != 0 {
 			l.found(wire.Silent{Session: p.Session, Renewed: p.Renewed}, p.Lease, l.silence.total)
+		}
+	}
+}
+
+// spare gives each session time to rejoin, once in a silence, so that a run of outages cannot keep a dead one's locks.
+func (l *Timers) spare() {
+	for _, t := range l.due {
+		if t.spared <= t.since {
+			t.spared = l.silence.total + rejoinWithin
 		}
 	}
 }

@@ -100,8 +100,25 @@ func TestOnlyANewFrameWithATrueSignatureIsASignOfLife(t *testing.T) {
 
 func TestAnOutageCountsAsOneStep(t *testing.T) {
 	s := start()
-	s.grow(1, time.Hour, true)
+	s.grow(1, outageAfter, true)
 	s.expiresAfter(t, 9)
+
+	s = start()
+	s.timers[s.silent.Session].lease = 5 * time.Second
+	s.grow(1, time.Hour, true)
+	s.expiresAfter(t, 50)
+}
+
+func TestASessionHasTimeToRejoinAfterOneOutageInEachSilence(t *testing.T) {
+	s := start()
+	for range 2 {
+		s.grow(9, step, true)
+		s.grow(1, time.Hour, true)
+		s.grow(5, step, true)
+		s.grow(1, time.Hour, true)
+		s.expiresAfter(t, 14)
+		s.renew()
+	}
 }
 
 func TestUnsettledTimeCountsOnlyIfItsEpochSettlesIt(t *testing.T) {

@@ -203,3 +203,19 @@ func TestAnApplyWhoseReplyIsLostUntilItsSessionIsForgottenRunsOnce(t *testing.T)
 		expect(t, known, string(rune('a'+i)), "1")
 	}
 }
+
+func TestAWaiterThatIsSlowToRejoinAfterAnOutageKeepsItsPlace(t *testing.T) {
+	w := start(t, sim.Config{Witnesses: 3})
+	holder, c := hold(t, w.AddClient(cluster.Worker, time.Minute), []string{"a"}), w.AddClient(cluster.Worker, wire.MinLease)
+	waiter := c.Acquire(sim.Exclusive("a"))
+	w.Run(time.Second)
+	outage, dialling := w.Drop(func(*sim.Packet) bool { return true }), w.Isolate(c.Node)
+	w.Run(3 * time.Second)
+	outage.Remove()
+	w.Run(1300 * time.Millisecond)
+	dialling.Remove()
+	w.Run(3 * time.Second)
+	if holder.Release(); !waiter.AwaitGrant(time.Second) {
+		t.Fatalf("the waiter has ended with %v", waiter.Err)
+	}
+}
