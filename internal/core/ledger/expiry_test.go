@@ -25,7 +25,19 @@ func TestAnExpiryEndsOnlySoManyTicketsInOneBatch(t *testing.T) {
 			silent = append(silent, wire.Silent{Session: c.ID, Renewed: c.Last.Number})
 		}
 		for i, left := range want {
-			b := l.Append(wire.Body{Notices: []wire.Notice{l.Notice(0, silent...), l.Notice(1, silent...)}})
+			body := wire.Body{Notices: []wire.Notice{l.Notice(0, silent...), l.Notice(1, silent...)}}
+			loaded, err := load(l.File, l.Shard, save(t, l.Ledger))
+			if err != nil {
+				t.Fatal(err)
+			}
+			if i == 1 { // and the next goes on from where this has stopped
+				l.Append(body)
+				l.Undo()
+			}
+			b := l.Append(body)
+			if _, err := loaded.Replay(&b.Header, &b.Body); err != nil {
+				t.Fatalf("rules %d: batch %d has another result after an undo than after a snapshot: %v", rules, i, err)
+			}
 			if got := l.Ledger.Open(silent[0].Session) + l.Ledger.Open(silent[1].Session); got != left || (len(b.Result.Expiring) == 2) != (left > 0) {
 				t.Fatalf("rules %d: batch %d leaves %d tickets, want %d; expiring: %v", rules, i, got, left, b.Result.Expiring)
 			}

@@ -37,6 +37,16 @@ func (l *Ledger) orphanage(s *session) orphanage {
 	return s.orphanage
 }
 
+// with adds a new orphan if that keeps the order. Otherwise the list must be worked out again.
+func (o orphanage) with(req *request) orphanage {
+	ops := o[req.cross.home.Shard]
+	if o == nil || len(ops) > 0 && ops[len(ops)-1] >= req.op {
+		return nil
+	}
+	o[req.cross.home.Shard] = append(ops, req.op)
+	return o
+}
+
 // oldest returns a session's first n orphans whose home is in one shard.
 func (l *Ledger) oldest(s *session, home uint16, n int) (orphans []*request) {
 	ops := l.orphanage(s)[home]

@@ -143,8 +143,8 @@ func (l *Ledger) abandon(s *session, op uint64) wire.Answer {
 		return wire.Nonsense
 	case !req.isOrphan():
 		req.cross.orphan = true
-		s.orphans, s.orphanage, l.crossed[s] = s.orphans+1, nil, true
-		l.onUndo(func() { req.cross.orphan = false })
+		s.orphans, s.orphanage, l.crossed[s] = s.orphans+1, s.orphanage.with(req), true
+		l.onUndo(func() { req.cross.orphan, s.orphanage = false, nil })
 		if s.orphans <= orphanWindow {
 			l.state(l.orphan(req))
 		}
