@@ -34,7 +34,7 @@ func recently() *reading {
 // deadlineOf is by a session's clock, and zero if there is none.
 func deadlineOf(ctx context.Context) time.Duration {
 	deadline, ok := ctx.Deadline()
-	if !ok && patient.Is(ctx) {
+	if !ok && patient.Of(ctx) != nil {
 		return math.MaxInt64
 	} else if !ok {
 		return 0

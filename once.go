@@ -8,6 +8,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/once"
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -23,23 +24,51 @@ type onceID struct {
 // watch afresh could miss a commit that was made, and forgotten, since the call.
 type onceIDs []onceID
 
-// watch begins at the call's first attempt.
-func (ids *onceIDs) watch(c *Client, claims []wire.Claim, job wire.Memo) {
+// idsOf returns new onceIDs, unless the context is for a call that has them.
+func idsOf(ctx context.Context) *onceIDs {
+	call := patient.Of(ctx)
+	if call == nil {
+		return new(onceIDs)
+	}
+	ids, ok := call.IDs.(*onceIDs)
+	if !ok {
+		ids = new(onceIDs)
+		call.IDs = ids
+	}
+	return ids
+}
+
+// drawn counts the grants of a job that has lost its place as looks, for the call's next attempt.
+func (ids *onceIDs) drawn(ctx context.Context, g *Grant, job wire.Memo, sent time.Duration) {
+	ids.watch(ctx, g.client, g.claims(), job)
+	for i, id := range *ids {
+		if r := g.record(id.claim); r.Grant.Set() && r.Version == 0 {
+			(*ids)[i].Unspent(sent, r.Drawn)
+		}
+	}
+}
+
+// watch begins when the call was made.
+func (ids *onceIDs) watch(ctx context.Context, c *Client, claims []wire.Claim, job wire.Memo) {
 	if *ids != nil {
 		return
 	}
+	began := shell.Now()
+	if call := patient.Of(ctx); call != nil {
+		began = call.Began
+	}
 	// Their names start with a zero byte, so they sort first.
 	for i := 0; i < len(claims) && wire.IsOnce(claims[i].Name); i++ {
-		*ids = append(*ids, onceID{once.NewWatch(shell.Now(), c.member.File.Remembers()), i, job})
+		*ids = append(*ids, onceID{once.NewWatch(began, c.member.File.Remembers()), i, job})
 	}
 }
 
 // takeOnce is take for a request with Once ids.
 func (g *Grant) takeOnce(ctx context.Context, ids *onceIDs) error {
 	if ids == nil {
-		ids = new(onceIDs)
+		ids = idsOf(ctx)
 	}
-	ids.watch(g.client, g.claims(), g.draft.memo)
+	ids.watch(ctx, g.client, g.claims(), g.draft.memo)
 	sent := shell.Now()
 	if err := g.start(ctx); err != nil {
 		return err
@@ -118,7 +147,7 @@ func (g *Grant) checkOnce(ids []onceID, sent time.Duration) error {
 		case r.Version > 0:
 			return g.spent(id.claim, session.Repeated(r.Value, id.job))
 		case !id.Covers(r.Drawn):
-			return fmt.Errorf("%w: the Once id %q was out of reach for so long that an earlier commit may have been forgotten", ErrUnavailable, g.claims()[id.claim].Name[1:])
+			return fmt.Errorf("%w: %q", session.ErrLapsed, g.claims()[id.claim].Name[1:])
 		default:
 			id.Unspent(sent, r.Drawn)
 		}

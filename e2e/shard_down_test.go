@@ -11,7 +11,9 @@ import (
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/host/shell"
 	clusters "github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
@@ -45,6 +47,40 @@ func TestAClientOpensWhileAShardIsDown(t *testing.T) {
 	for range 10 {
 		must(t, put(ctx, open(ctx, t, cl.profile()), onShard(t, cl, "a", 0), "1"))
 	}
+}
+
+func TestAWaiterForADeadShardLeavesItsOtherRecordsFree(t *testing.T) {
+	begin(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	cl, second := apart(t)
+	c, healthy, dead := open(ctx, t, cl.profile(), lockledger.WithLease(time.Minute)), onShard(t, cl, "fees", 0), onShard(t, cl, "account", 1)
+	cl.kill(t, second...)
+	if _, stderr, status := command(ctx, t, "add", "--profile", cl.profile(), healthy, "1", dead, "1"); status != 1 {
+		t.Fatalf("add gave exit status %d: %s", status, stderr)
+	}
+	again, done := make(chan bool, 100), make(chan error, 1)
+	go func() {
+		done <- patient.Insist(ctx, shell.Now(), func(ctx context.Context) error {
+			again <- true
+			_, err := c.Apply(ctx, lockledger.Add(healthy, 1), lockledger.Add(dead, 1))
+			return err
+		})
+	}()
+	for range 2 {
+		select {
+		case <-again:
+		case err := <-done:
+			t.Fatalf("the call has ended with %v", err)
+		}
+	}
+	time.Sleep(time.Second)
+	if must(t, put(ctx, c, healthy, "5")); len(again) > 0 {
+		t.Error("the healthy record was free only once the call had given up again")
+	}
+	cl.start(t, second...)
+	must(t, <-done)
+	wantValue(ctx, t, c, healthy, "6")
 }
 
 func TestListHasATransferWhoseOtherShardWasDown(t *testing.T) {

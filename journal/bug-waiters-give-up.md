@@ -8,11 +8,12 @@ Found by an independent test of the connectors.
 
 **Fix.** Both go through `patient.Insist`. Its calls outlast any outage, and are repeated if they lose their place, for as long as a `Once` id is sure to be remembered.
 
-Such an `Apply` tries one round for 49 s, and then waits for held locks without limit, as one across shards does. Repeating the one round would starve it in a queue of over 54 s.
-It would also give up the id's ticket each time, so that a used id could lapse and the job be paid twice. Go's own `Apply` keeps its limit, so both documents now hold.
+Such an `Apply` has no limit. Go's own keeps its 54 s, so both documents now hold.
+
+The first version caused three bugs: [a job paid twice](bug-waiting-redelivery-pays-twice.md), [a lost place](bug-patient-apply-loses-its-place.md) and [a record that stayed locked](bug-dead-shard-waiter-locks-healthy-record.md).
 
 **Tests.** `TestOnlyAPatientApplyOutwaitsALongHold`, `TestAWaiterThatIsPausedPastItsLeaseQueuesAgain` and `TestOnlyACallThatHasDoneNothingIsRepeated`.
 
-**Cost.** After 49 s such an `Apply` goes to the back of the queue, once. Keeping its place would need a new operation in the signed frames.
+**Cost.** See those three.
 
 A command is still [slow to find that silent witnesses are down](bug-silent-witnesses-delay-commands.md).

@@ -23,7 +23,7 @@ Counts are checked on real processes, and times in the simulator, except for the
 | 1ccfb4c | A cheat that stamps writes late must cost the lead. | None does: `late-writes-keep-the-lead`. Witnesses give up only on a write that has waited a second. |
 | 1ccfb4c | A checkpoint's short stall is up to 800 ms. | Nothing. |
 | 9d21c5b | The count of live snapshots is exact. | Nothing with its own seed, but 2 of 8 others had one fewer. The test assumed that all witnesses learn of two deaths in one order, so it stages that order. It then passed with 16 seeds. |
-| 95fadd4 | One restatement must free every orphan whose home is up. | It takes four: `orphans-restated-in-steps`. Restating whole windows fed on itself, so going back is no cure. |
+| 95fadd4 | One restatement must free every orphan whose home is up. | It took four, and [takes one again](bug-orphans-restated-in-steps.md). |
 | d839a2c, 358712f, 424c0cb, eaff033, 718e2d3 | The manual's five exceptions are known issues, each with a test. | All five show: `late-lie-unproved`, `rare-overtaking-unrecorded`, `silent-witness-exposes-writes`, `large-frames-unprotected` and `growing-round-trip-stalls`. |
 
 `rare-overtaking-unrecorded` needs no trick: one write that is held for 200 ms, with a read put ahead of it, leaves no record in an otherwise idle shard.

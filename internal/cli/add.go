@@ -106,7 +106,7 @@ func (c *addCommand) Run(ctx context.Context) error {
 	for _, a := range c.Amounts.pairs {
 		names = append(names, string(a.name))
 	}
-	w, err := WaitFlags{ProfileFlag: c.ProfileFlag, Timeout: c.Timeout, id: c.Once}.connect(ctx, names[0])
+	w, err := WaitFlags{ProfileFlag: c.ProfileFlag, Timeout: c.Timeout, id: c.Once}.connect(ctx, names)
 	if err != nil {
 		return err
 	}

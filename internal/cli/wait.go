@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -38,12 +39,11 @@ type waiter struct {
 	stop   context.CancelFunc
 	member *cluster.Member
 	client *lockledger.Client
-	// From this time, if it is set, another's use of the Once id since the command began may have been forgotten.
-	lapses time.Duration
+	began  time.Duration
 }
 
-// connect opens a client for a call on name. The caller closes it, and calls stop.
-func (f WaitFlags) connect(ctx context.Context, name string, options ...lockledger.Option) (w waiter, err error) {
+// connect opens a client for a call on names. The caller closes it, and calls stop.
+func (f WaitFlags) connect(ctx context.Context, names []string, options ...lockledger.Option) (w waiter, err error) {
 	// Zero means "at once" to flock(1), and "never" to timeout(1).
 	if f.Timeout != nil && *f.Timeout <= 0 {
 		return w, errors.New("--timeout must be above zero; leave it out to wait, or give --no-wait")
@@ -51,9 +51,7 @@ func (f WaitFlags) connect(ctx context.Context, name string, options ...lockledg
 	if w.member, err = f.member(); err != nil {
 		return w, err
 	}
-	if f.id != nil {
-		w.lapses = shell.Now() + w.member.File.Remembers()
-	}
+	w.began = shell.Now()
 	// A timeout is the only limit on waiting. Without one, a cluster that is down from the start is more likely a mistake.
 	open := func(ctx context.Context) (err error) {
 		w.client, err = f.open(ctx, options...) // it has a limit of its own
@@ -63,24 +61,37 @@ func (f WaitFlags) connect(ctx context.Context, name string, options ...lockledg
 		w.ctx, w.stop = context.WithTimeoutCause(ctx, *f.Timeout, errTimeout)
 		err = w.insist(open)
 	} else {
-		w.ctx, w.stop = inspect.WhileServing(ctx, w.member, int(w.member.File.ShardOf([]byte(name))))
+		w.ctx, w.stop = whileServing(ctx, w.member, withID(f.id, names...))
 		err = open(w.ctx)
 	}
 	if err != nil {
 		defer w.stop()
-		return w, explain(w.ctx, name, err)
+		return w, explain(w.ctx, names[0], err)
 	}
 	return w, nil
 }
 
+// whileServing is inspect.WhileServing for the shard of each name.
+func whileServing(ctx context.Context, member *cluster.Member, names []string) (context.Context, context.CancelFunc) {
+	ctx, stop := context.WithCancel(ctx)
+	watched := map[uint16]bool{}
+	for _, name := range names {
+		if shard := member.File.ShardOf([]byte(name)); !watched[shard] {
+			watched[shard] = true
+			ctx, _ = inspect.WhileServing(ctx, member, int(shard)) // it ends with its parent
+		}
+	}
+	return ctx, stop
+}
+
 // insist makes a call that waits for a lock.
 func (w *waiter) insist(call func(context.Context) error) error {
-	return patient.Insist(w.ctx, w.lapses, call)
+	return patient.Insist(w.ctx, w.began, call)
 }
 
 // acquire returns a grant of the locks, one of which is on name, and the client to close afterwards.
 func (f WaitFlags) acquire(ctx context.Context, name string, locks []lockledger.Lock, options ...lockledger.Option) (*lockledger.Client, *lockledger.Grant, error) {
-	w, err := f.connect(ctx, name, options...)
+	w, err := f.connect(ctx, []string{name}, options...)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -110,7 +121,7 @@ func (f WaitFlags) acquire(ctx context.Context, name string, locks []lockledger.
 
 func explain(ctx context.Context, name string, err error) error {
 	switch cause := context.Cause(ctx); {
-	case errors.Is(err, patient.ErrLapsed), errors.Is(cause, errTimeout) && errors.Is(err, lockledger.ErrUnavailable):
+	case errors.Is(err, session.ErrLapsed), errors.Is(cause, errTimeout) && errors.Is(err, lockledger.ErrUnavailable):
 		return exitWith(exitBusy, err)
 	case errors.Is(err, lockledger.ErrBusy), errors.Is(err, errTimeout):
 		return exitWith(exitBusy, fmt.Errorf("%q was not granted in time; `lockledger locks` shows who holds it", name))

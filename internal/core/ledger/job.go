@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"encoding/binary"
+	"math"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
@@ -82,6 +84,18 @@ func (l *lane) startJob(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 	s.keepBytes(len(waiting.apply))
 	l.work.mayRun += req.cost()
 	return 0
+}
+
+// forgetWindow lets an Apply that has its tickets wait without limit. Its ids cannot lapse meanwhile.
+func (l *Ledger) forgetWindow(req *request) {
+	if l.rules < 2 || req == nil || req.job == nil || len(req.job.apply) == 0 {
+		return
+	}
+	// A plan starts with the batch that it cites.
+	cited := req.job.apply[:8]
+	was := [8]byte(cited)
+	binary.BigEndian.PutUint64(cited, math.MaxUint64)
+	l.onUndo(func() { copy(cited, was[:]) })
 }
 
 // free reports whether all claims would be granted at once.

@@ -60,6 +60,22 @@ func TestAnApplyRunsOnlyWithinItsWindow(t *testing.T) {
 	wantValue(t, log.Ledger, "free", "2")
 }
 
+func TestAWaitingApplyCanHaveItsWindowForgotten(t *testing.T) {
+	for undone, want := range map[bool]string{false: "1", true: ""} {
+		log := jobLog(t)
+		holder, c := log.Worker(1), log.Worker(2)
+		cited := log.Stamp(holder.Frame(ledgertest.Acquire(1, lock.Exclusive, "held"))).Header.Index
+		log.Stamp(c.Frame(ledgertest.Add(1, cited, "held")))
+		if log.Stamp(c.Frame(wire.Op{Verb: wire.Forget, Number: 1})); undone {
+			log.Undo()
+		}
+		log.Age(2 * wire.JobWindow)
+		log.Ledger = reloaded(t, log)
+		log.Stamp(holder.Frame(ledgertest.Release(1)))
+		wantValue(t, log.Ledger, "held", want)
+	}
+}
+
 // A leader keeps a repeat that was signed at the end of the retention, and stamps it at the time that suits it best.
 func TestNoDelayLetsAnApplyOutliveItsID(t *testing.T) {
 	x := cluster.Generate(1, 3, 1, 1)

@@ -15,7 +15,9 @@ import (
 var (
 	// ErrLate ends an Apply whose time is up.
 	ErrLate = fmt.Errorf("%w: the Apply could not run soon enough after its call, and has written nothing", ErrUnavailable)
-	// ErrSumsTooLong ends one whose sums take its values over the limit.
+	// ErrLapsed ends a call that cannot be made safely, then or later.
+	ErrLapsed = fmt.Errorf("%w: a Once id was out of reach for so long that an earlier commit may have been forgotten", ErrUnavailable)
+	// ErrSumsTooLong ends an Apply whose sums take its values over the limit.
 	ErrSumsTooLong = fmt.Errorf("%w: with its sums, the Apply would write over %d bytes of values", ErrTooLarge, wire.MaxRequest)
 
 	errTooLarge = fmt.Errorf("%w: the records have over %d MiB of values in one shard", ErrTooLarge, wire.MaxGetBytes>>20)
@@ -27,6 +29,8 @@ type Job struct {
 	// CiteBy, if set, is the last time at which the plan may take a newer batch to cite.
 	// Otherwise a call that had waited here could outlive the Once id that should stop it.
 	CiteBy time.Duration
+	// Stays has the job wait without limit. At its RunBy it is not withdrawn, but the ledger is told to forget its window.
+	Stays bool
 	// Result is what the plan gives for the Records.
 	job.Result
 }

@@ -7,26 +7,34 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
-	"github.com/lockledger/lockledger/internal/host/shell"
 )
 
-// ErrLapsed ends a call that can no longer be repeated safely.
-var ErrLapsed = errors.New("the cluster was out of reach for longer than it remembers a once id, so nothing was done")
+// Call is what the tries of one call share. It ends only with its context: not after an outage of 30 seconds, nor at an Apply's limit.
+type Call struct {
+	Began time.Duration
+	// Repeated is true after the first try.
+	Repeated bool
+	// IDs is the client's watch on the call's Once ids. A try that began its own could miss a commit that has been forgotten since.
+	IDs any
+}
 
 type key struct{}
 
-// Is reports whether a call is to end only with its context: not after an outage of 30 seconds, nor at an Apply's limit.
-func Is(ctx context.Context) bool { return ctx.Value(key{}) != nil }
+// Of returns the Call that a context is for, or nil.
+func Of(ctx context.Context) *Call {
+	call, _ := ctx.Value(key{}).(*Call)
+	return call
+}
 
-// Insist makes a call with such a context, and repeats it while it has done nothing, since an outage or a pause can cost
-// it its place in the queue. From lapses, unless that is zero, another's use of its Once id may have been forgotten.
-func Insist(ctx context.Context, lapses time.Duration, call func(context.Context) error) error {
-	for ctx = context.WithValue(ctx, key{}, true); lapses == 0 || shell.Now() <= lapses; {
-		err := call(ctx)
+// Insist makes a call that was asked for at began. It repeats it while it has done
+// nothing, since an outage or a pause can cost it its place in the queue.
+func Insist(ctx context.Context, began time.Duration, try func(context.Context) error) error {
+	call := &Call{Began: began}
+	for ctx = context.WithValue(ctx, key{}, call); ; call.Repeated = true {
+		err := try(ctx)
 		passing := errors.Is(err, session.ErrLost) || errors.Is(err, session.ErrUnavailable)
-		if !passing || errors.Is(err, session.ErrUnknownOutcome) || ctx.Err() != nil {
+		if !passing || errors.Is(err, session.ErrUnknownOutcome) || errors.Is(err, session.ErrLapsed) || ctx.Err() != nil {
 			return err
 		}
 	}
-	return ErrLapsed
 }

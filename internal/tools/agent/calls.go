@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lockledger/lockledger"
-	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
 )
@@ -62,7 +61,7 @@ func (a *Agent) Acquire(ctx context.Context, r *agentpb.AcquireRequest) (*agentp
 		may.bytes -= len(wire.Memo{})
 	}
 	acquire := func(ctx context.Context, locks ...lockledger.Lock) (g *lockledger.Grant, err error) {
-		err = a.insist(ctx, r.Once, r.FirstTriedMs, func(ctx context.Context) (err error) {
+		err = a.insist(ctx, r.FirstTriedMs, func(ctx context.Context) (err error) {
 			g, err = client.Acquire(ctx, locks...)
 			return err
 		})
@@ -154,7 +153,7 @@ func reading[Request any, Reply proto.Message](ctx context.Context, a *Agent, r 
 
 func (a *Agent) read(ctx context.Context, r *agentpb.GetRequest) (*agentpb.GetResponse, error) {
 	var result *lockledger.Result
-	if err := patient.Insist(ctx, 0, func(ctx context.Context) (err error) {
+	if err := a.insist(ctx, 0, func(ctx context.Context) (err error) {
 		result, err = a.sessions.usual.Read(ctx, r.Names...)
 		return err
 	}); err != nil {

@@ -9,7 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/lockledger/lockledger"
-	"github.com/lockledger/lockledger/internal/host/patient"
+	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
 )
 
@@ -34,6 +34,7 @@ var codes = []struct {
 	{lockledger.ErrFull, connect.CodeOutOfRange},
 	{lockledger.ErrDenied, connect.CodePermissionDenied},
 	{lockledger.ErrInvalid, connect.CodeInvalidArgument},
+	{session.ErrLapsed, connect.CodeDeadlineExceeded}, // callers repeat what is unavailable
 	{lockledger.ErrUnavailable, connect.CodeUnavailable},
 	{lockledger.ErrClosed, connect.CodeUnavailable},
 	{errStopping, connect.CodeUnavailable},
@@ -42,7 +43,6 @@ var codes = []struct {
 	{errNoCall, connect.CodeUnimplemented},
 	{errNoToken, connect.CodeUnauthenticated},
 	{errTooLate, connect.CodeDeadlineExceeded},
-	{patient.ErrLapsed, connect.CodeDeadlineExceeded},
 	{context.Canceled, connect.CodeCanceled},
 	{context.DeadlineExceeded, connect.CodeDeadlineExceeded},
 	{os.ErrDeadlineExceeded, connect.CodeDeadlineExceeded},
