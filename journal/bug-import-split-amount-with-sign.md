@@ -8,6 +8,9 @@ Found by an independent test of the fix of [import-wrong-key-or-split-amount](bu
 
 **Fix.** Signs, brackets, currencies and short codes around the digits are left out of that test. Leaving out all text after the digits would refuse `221 Baker Street` beside a balance.
 
-**Test.** `TestRead`, with six cases that loaded half an amount before, and two correct files that still load.
+**What failed.** The first form took any short word for a code, and `5 Jan` in another row for an amount, which turned the check off for the whole file. An independent test found that as
+import-note-hides-split-amount. Now only a bare number, or one with decimals, shows that the next column holds amounts.
 
-**Cost.** A file whose next column has `120 KG` in some rows and plain text in all others is refused, and needs JSON Lines.
+**Test.** `TestRead`, with seven cases that loaded half an amount before, and three correct files that still load.
+
+**Cost.** A file whose next column has `120 PCS` in some rows and plain text in all others is refused, and needs JSON Lines.

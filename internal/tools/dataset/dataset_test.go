@@ -70,6 +70,8 @@ var files = []struct {
 	{what: "thousands in credit", text: "account,balance,currency\na,5,USD\nb,1,234.50 CR\n", problem: `line 3: "1,234.50 CR" may be one amount`},
 	{what: "cents before a euro", text: "account,balance,note\na,5,new\nb,12,50 €\n", problem: `line 3: "12,50 €" may be one amount`},
 	{what: "limits with a currency", text: "account,balance,limit\na,1,500 USD\nb,2000,5000.00 USD\nc,3,none\n", want: "2:a=1 3:b=2000 4:c=3"},
+	{what: "thousands beside a date", text: "account,balance,note\nb,1,250.50\nc,20.00,5 JAN\n", problem: `line 2: "1,250.50" may be one amount`},
+	{what: "dates", text: "account,balance,note\na,100,paid\nb,250,5 Jan\n", want: "2:a=100 3:b=250"},
 	{what: "addresses", text: "account,balance,address\na,1,221 Baker Street\nb,2,3rd floor\nc,3,Rose Cottage\n", want: "2:a=1 3:b=2 4:c=3"},
 	{what: "thousands for a blank note", text: "account,balance,note\nb,1,234.50\na,500,\n", problem: `line 2: "1,234.50" may be one amount`},
 	{what: "a decimal comma for a currency", text: "account,balance,currency\na,500,EUR\nb,12,50\n", problem: `line 3: "12,50" may be one amount`},

@@ -1,7 +1,6 @@
 package dataset
 
 import (
-	"cmp"
 	"math"
 	"regexp"
 	"strings"
@@ -61,7 +60,7 @@ func (w *widths) add(line int, cells []string, width int) {
 // What accounts put around an amount's digits: signs, brackets, currencies, and CR or DR.
 var (
 	beforeDigits = regexp.MustCompile(`^([-−+( \x{a0}\p{Sc}]|\pL{1,3}\.?[ \x{a0}\p{Sc}]|\p{Lu}{3})+`)
-	afterDigits  = regexp.MustCompile(`([-−+) \x{a0}\p{Sc}]|[ \x{a0}]\pL{1,3}\.?|\p{Lu}{2,3})+$`)
+	afterDigits  = regexp.MustCompile(`([-−+) \x{a0}\p{Sc}]|\p{Lu}{3}|(?i:cr|dr|kr|zł)\.?)+$`)
 )
 
 func (w *widths) addNext(line int, value, next string) {
@@ -77,7 +76,7 @@ func (w *widths) addNext(line int, value, next string) {
 		w.nextBlank = true
 	case rest != "" && isAmount(beforeDigits.ReplaceAllString(value, "")+","+rest):
 		w.split = append(w.split, splitRow{line, value + "," + next})
-	case isAmount(cmp.Or(rest, next)):
+	case isAmount(next), isAmount(rest) && strings.Contains(rest, "."): // 5 JAN is no amount
 		w.nextAmounts = true
 	default:
 		w.nextText = true
