@@ -1,4 +1,4 @@
-# An exhibit could be rearranged and still verify
+# An exhibit could be rearranged and still verify (partly open)
 
 An independent test of evidence listed a part twice, and led another's headers on to a later certificate. `verify` showed the payment twice, or 13 s later.
 
@@ -9,7 +9,7 @@ A step has a `certified` time only from its batch's own certificate, or from wit
 Anything else is `no_later_than`. The maker now adds the witnesses' times to every step that lacks its own certificate.
 
 A longer chain is not refused. An honest one after an outage looks the same, and only the bodies, which hold values, could show that no earlier certificate is in the log.
-So a maker can still take a step's time away, as it can the step.
+So a maker can still take a step's time away, as it can the step. Nothing false is shown, but the original reproduction counts a missing time as another story, so this stays among the known issues.
 
 **Tests.** `TestAnExhibitThatIsRearrangedIsRefused` and `TestAMakerCanLeaveOutAStepsTimeButNotMoveIt` in `audit`.
 

@@ -210,6 +210,7 @@ func TestOrphansOutlastTheirSessionsLostParcelsAndWrongClocks(t *testing.T) {
 	two.expire()
 	one.must(lt.Release(1), wire.Orphaned)
 	two.must(lt.Commit(1, "b"), wire.Orphaned)
+	s.logs[0].File.Hasty = true
 	s.jump(2 * wire.ForgetAfter)
 	s.jump(-time.Hour)
 	s.mail = nil

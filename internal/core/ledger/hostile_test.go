@@ -46,7 +46,7 @@ func TestHostileOperationsReplayAlike(t *testing.T) {
 func hostileRun(t *testing.T, rng *rand.Rand, jobs bool) {
 	s := newShards(t)
 	file := s.logs[0].File
-	file.Retention = 3*time.Second - wire.OnceWindow
+	file.Retention, file.Hasty = 3*time.Second-wire.OnceWindow, true
 	file.Limits = func(uint16, uint64) cluster.Limits {
 		return cluster.Limits{Sessions: 3, Tickets: 12, Bytes: 12 << 10, Unread: 24 << 10, Silence: time.Second}
 	}

@@ -86,7 +86,7 @@ type script struct {
 
 func newReference(file *cluster.File, rules uint16, now int64) *reference {
 	steady := int64(time.Second)
-	if rules == 1 {
+	if rules == 1 || file.Hasty {
 		steady = now
 	}
 	return &reference{
@@ -144,7 +144,7 @@ func (m *reference) batch(body *wire.Body, scripts []script) {
 	if body.Settles != nil {
 		m.time = max(m.time, body.Settles.Certificate.Signers[0].Seen)
 		m.age += min(m.time-before, int64(time.Second))
-		if m.steady += min(m.time-before, int64(time.Second)); m.rules == 1 {
+		if m.steady += min(m.time-before, int64(time.Second)); m.rules == 1 || m.file.Hasty {
 			m.steady = m.time
 		}
 		if m.undated == 0 && m.age-m.dates[len(m.dates)-1].age >= keep/1024 {

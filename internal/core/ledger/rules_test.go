@@ -238,7 +238,9 @@ func TestNoticesAboutAnEarlierSessionDoNothingToOneWithItsShortID(t *testing.T) 
 	earlier := l.Worker(1)
 	old := silence(earlier)
 	expect(t, l.Append(old), earlier, "expired")
-	l.Wait(2 * wire.ForgetAfter)
+	if l.Age(2 * wire.ForgetAfter); known(l, earlier) {
+		t.Fatal("the earlier session is not forgotten")
+	}
 	later := l.Worker(1)
 	current := silence(later)
 	expect(t, l.Append(old), later, "")

@@ -203,7 +203,7 @@ func TestRefusedBatchSparesASnapshot(t *testing.T) {
 }
 
 func TestLoaderRefusesWhatIsNotThisShardsWholeSnapshot(t *testing.T) {
-	w := newWorld(t, 1, retentions[1])
+	w := newWorld(t, 1, retentions[1], true)
 	for range 10 {
 		w.step()
 	}

@@ -44,11 +44,16 @@ type world struct {
 // These include the minute that the rules add.
 var retentions = []time.Duration{900 * time.Millisecond, 1500 * time.Millisecond}
 
-func newWorld(t testing.TB, seed uint64, retention time.Duration) *world {
+// A hasty world has the present rules, and forgets sessions. The others never run long enough to do both.
+func newWorld(t testing.TB, seed uint64, retention time.Duration, hasty bool) *world {
 	x := cluster.Generate(1, 3+2*int(seed%2), 1, 2)
-	x.File.Retention = retention - wire.OnceWindow
-	// Half of the worlds begin under rules 1, and half of those move on.
-	w := &world{Log: lt.NewUnder(t, x, 0, uint16(1+seed/2%2)), upgrades: seed%8 >= 4, t: t, rand: rand.New(rand.NewPCG(seed, 0)), seen: map[string]int{}, maxOps: 4}
+	x.File.Retention, x.File.Hasty = retention-wire.OnceWindow, hasty
+	// Some of the others begin under rules 1, and half of those move on.
+	rules := uint16(1 + seed/2%2)
+	if hasty {
+		rules = wire.Rules
+	}
+	w := &world{Log: lt.NewUnder(t, x, 0, rules), upgrades: seed%8 >= 4, t: t, rand: rand.New(rand.NewPCG(seed, 0)), seen: map[string]int{}, maxOps: 4}
 	for range len(w.Batches) + 1 {
 		w.history = append(w.history, newReference(x.File, w.Rules, w.Now))
 	}
@@ -456,11 +461,17 @@ func (w *world) replay(l *ledger.Ledger) {
 
 // eachWorld plays seeded worlds, and fails unless they reached all the named events.
 func eachWorld(t *testing.T, seeds uint64, play func(*world), events ...string) {
+	for _, hasty := range []bool{true, false} {
+		t.Run(fmt.Sprint("hasty ", hasty), func(t *testing.T) { playWorlds(t, seeds, hasty, play, events) })
+	}
+}
+
+func playWorlds(t *testing.T, seeds uint64, hasty bool, play func(*world), events []string) {
 	seen := map[string]int{}
 	for i := range seeds * uint64(len(retentions)) {
 		seed, retention := i%seeds, retentions[i/seeds]
 		ok := t.Run(fmt.Sprint("seed ", seed, " retention ", retention), func(t *testing.T) {
-			w := newWorld(t, seed, retention)
+			w := newWorld(t, seed, retention, hasty)
 			play(w)
 			for event, n := range w.seen {
 				seen[event] += n

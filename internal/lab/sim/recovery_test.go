@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -131,6 +132,22 @@ func TestGaps(t *testing.T) {
 				s.check(t, c.limit)
 			})
 		}
+	}
+}
+
+func TestAVouchAfterAnOutageOfHalfALease(t *testing.T) {
+	for seed := range uint64(2) {
+		w := start(t, sim.Config{Seed: seed, Witnesses: 5})
+		s := newSteady(w)
+		each(w.Witnesses[:3], (*sim.Node).Crash)
+		w.Run(2500 * time.Millisecond)
+		w.Witnesses[0].Vouch()
+		s.restartClock()
+		w.Run(3500 * time.Millisecond)
+		if gap := max(s.gap, w.Now()-s.last); gap > 3200*time.Millisecond || s.failed != nil || s.waiter.Err != nil {
+			t.Errorf("no grant for %v; the calls give %v and %v", gap, s.failed, s.waiter.Err)
+		}
+		knownbug.Shows(t, "vouch-waits-for-silent-peers", s.gap > 200*time.Millisecond && !s.holder.Valid(), "service returns 3 s after the vouch, and the holder loses its lock")
 	}
 }
 

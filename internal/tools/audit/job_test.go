@@ -10,6 +10,7 @@ import (
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/exhibit"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
@@ -124,6 +125,9 @@ func TestAMakerCanLeaveOutAStepsTimeButNotMoveIt(t *testing.T) {
 		step := must(exhibit.Check(l.File, codec.Append(nil, &found.Exhibit))).Attempts[0].Steps[0]
 		if len(all) == 3 && step.Certified.UnixNano() != seen || len(all) < 3 && !step.Certified.IsZero() {
 			t.Errorf("with the times of %d witnesses: %+v", len(all), step)
+		}
+		if len(all) == 1 {
+			knownbug.Shows(t, "exhibit-can-be-altered", step.Certified.IsZero(), "an exhibit verifies after its step's time was taken out")
 		}
 	}
 }
