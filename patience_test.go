@@ -83,6 +83,15 @@ func TestAPatientCallThatCouldNotWatchItsIDGivesUp(t *testing.T) {
 		if err := patient.Insist(b.ctx, shell.Now()-time.Minute, try); !errors.Is(err, session.ErrLapsed) {
 			t.Errorf("%s gave %v", name, err)
 		}
+		afterAnOutage := func(ctx context.Context) error {
+			if !patient.Of(ctx).Repeated {
+				return lockledger.ErrUnavailable
+			}
+			return try(ctx)
+		}
+		if err := patient.Insist(b.ctx, shell.Now()-time.Minute, afterAnOutage); !errors.Is(err, session.ErrLapsed) {
+			t.Errorf("%s gave %v at its second try", name, err)
+		}
 	}
 	b.has("a", "nil")
 }

@@ -6,8 +6,8 @@ Found by an independent check of recorded calls.
 
 **Cause.** Only the path within a shard passed the commit's deadline on. A reservation had none, and a release's was ignored.
 
-**Fix.** `Commit` and `Release` give their deadline to each leg's last step, and to the reservations.
+**Fix.** `Commit` and `Release` give their deadline to each leg's last step, and to the reservations. Once the home has committed, a call waits 30 s at most for a pin's shard, and then gives nil.
 
-**Tests.** The cases of `Commit` and `Release` in `TestCallsEndAlikeWithinAndAcrossShards`.
+**Tests.** The cases of `Commit` and `Release` in `TestCallsEndAlikeWithinAndAcrossShards`, and `TestASavedTransferWaitsOnlySoLongForItsPinsShard`.
 
 **Cost.** None.

@@ -393,7 +393,7 @@ func (r *Request) citePins() {
 func (r *Request) decided(err error) {
 	switch {
 	case err == nil:
-		r.committed = true
+		r.committed, r.deadline = true, 0 // the answer is known, so no caller need outwait an outage for it
 		r.close(1, nil, func(l *leg) {
 			l.citeHome()
 			l.session().Commit(&l.request, l.writes)

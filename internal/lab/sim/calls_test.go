@@ -219,3 +219,14 @@ func TestAWaiterThatIsSlowToRejoinAfterAnOutageKeepsItsPlace(t *testing.T) {
 		t.Fatalf("the waiter has ended with %v", waiter.Err)
 	}
 }
+
+func TestASavedTransferWaitsOnlySoLongForItsPinsShard(t *testing.T) {
+	w := start(t, sim.Config{Witnesses: 3, Shards: 2})
+	c := w.AddClient(cluster.Worker, wire.MaxLease)
+	call := hold(t, c, onEachShard(w, ""))
+	w.Drop(func(p *sim.Packet) bool { return p.Shard == 1 })
+	call.Request.Deadline = c.Now() + time.Hour
+	if call.Commit("1", "1"); !call.AwaitEnd(session.Patience + 5*time.Second) {
+		t.Fatalf("ended %v with %v", call.Ended, call.Err)
+	}
+}

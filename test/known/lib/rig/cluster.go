@@ -33,9 +33,6 @@ type Node struct {
 	cmd        *exec.Cmd
 }
 
-// PID is the node's process id.
-func (n *Node) PID() int { return n.cmd.Process.Pid }
-
 // Nodes are acted on together.
 type Nodes []*Node
 
@@ -57,12 +54,6 @@ func (nodes Nodes) Signal(s syscall.Signal) {
 	}
 }
 
-// Pause stops them at once, and lets them go on after d.
-func (nodes Nodes) Pause(d time.Duration) {
-	nodes.Signal(syscall.SIGSTOP)
-	time.AfterFunc(d, func() { nodes.Signal(syscall.SIGCONT) })
-}
-
 // Kill returns once they are dead.
 func (nodes Nodes) Kill() {
 	nodes.Signal(syscall.SIGKILL)
@@ -79,14 +70,6 @@ type Cluster struct {
 
 // All lists every node.
 func (c *Cluster) All() Nodes { return append(slices.Concat(c.Witnesses...), c.Coordinators...) }
-
-// Majority lists the first majority of each shard's witnesses.
-func (c *Cluster) Majority() (nodes Nodes) {
-	for _, shard := range c.Witnesses {
-		nodes = append(nodes, shard[:len(shard)/2+1]...)
-	}
-	return nodes
-}
 
 // In returns a name whose tag puts it into a shard.
 func (c *Cluster) In(shard int, format string, a ...any) string {
