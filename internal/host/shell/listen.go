@@ -9,6 +9,7 @@ import (
 	"io"
 	"math"
 	"net"
+	"runtime"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -23,6 +24,8 @@ const (
 	// and then makes room. So idle strangers cannot keep members out for long.
 	maxHandshakes  = 1024
 	handshakeGrace = 500 * time.Millisecond
+	// One handshake computes at a time for each so many cores.
+	coresPerHandshake = 4
 	// Neither clients nor strangers may use the last of the process's open
 	// files, which the stores and the links to other servers need.
 	ownFiles      = 1024
@@ -39,6 +42,7 @@ type listener struct {
 	shell       *Shell
 	config      *tls.Config
 	handshakes  int
+	turns       turns
 	clientSlots chan struct{}
 	lastClient  atomic.Int64
 	quietUntil  atomic.Int64
@@ -85,6 +89,7 @@ func (s *Shell) serve(socket net.Listener) error {
 	}
 	handshakes, clients := shareFiles(int(min(files.Cur, math.MaxInt32)), len(s.member.File.Shards))
 	l := &listener{shell: s, config: config, handshakes: handshakes, clientSlots: make(chan struct{}, clients)}
+	l.turns = make(turns, max(runtime.GOMAXPROCS(0)/coresPerHandshake, 1))
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -103,6 +108,25 @@ func (s *Shell) serve(socket net.Listener) error {
 func shareFiles(limit, shards int) (handshakes, clients int) {
 	handshakes = min(maxHandshakes, max(limit/8, 1))
 	return handshakes, limit - handshakes - min(ownFiles+shards*filesPerShard, max(limit/2, min(shards*leastPerShard, limit/4*3)))
+}
+
+// turns bounds the handshakes that compute at once. Go runs goroutines in turn, so the thousands
+// that follow a restart would keep the cores' own turns waiting until frames were overdue.
+type turns chan struct{}
+
+func (t turns) take() { t <- struct{}{} }
+func (t turns) give() { <-t }
+
+// inTurn reads for a handshake, which gives up its turn while it waits for the peer.
+type inTurn struct {
+	io.Reader
+	turns
+}
+
+func (r inTurn) Read(b []byte) (int, error) {
+	r.give()
+	defer r.take()
+	return r.Reader.Read(b)
 }
 
 // arrival is a connection whose peer may not be known yet.
@@ -130,6 +154,7 @@ func (l *listener) run(socket net.Listener) {
 			}
 			continue
 		}
+		l.turns.take() // so that the excess waits in the kernel, where it uses up no grace
 		a := arrival{at: time.Now()}
 		a.settled, a.settle = context.WithCancel(l.shell.ctx)
 		recent[i] = a
@@ -137,8 +162,10 @@ func (l *listener) run(socket net.Listener) {
 	}
 }
 
+// admit is started with a turn.
 func (l *listener) admit(a arrival, raw net.Conn) {
 	s := newSocket(raw)
+	s.reader = inTurn{raw, l.turns}
 	t := tls.Server(s, l.config)
 	var (
 		loop *Loop
@@ -159,6 +186,8 @@ func (l *listener) admit(a arrival, raw net.Conn) {
 		return errors.Join(verdict.err(), err)
 	})
 	a.settle()
+	s.reader = raw
+	l.turns.give()
 	if peer.Role.IsClient() {
 		defer func() { <-l.clientSlots }()
 	}
