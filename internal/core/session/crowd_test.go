@@ -132,3 +132,17 @@ func TestACrowdLastsWhileItsFramesAreOverdue(t *testing.T) {
 		t.Errorf("a crowd: %v, want %v", large, want)
 	}
 }
+
+// The frames that a pause has kept are certified together, so ever fewer are in flight.
+func TestOnePauseDoesNotCloseAWindow(t *testing.T) {
+	// Of 400 requests, 260 would take a round of 65 ms in place of 100.
+	for round, want := range map[time.Duration]int{100 * time.Millisecond: 260, time.Second: pausedWindow} {
+		w := window{size: firstWindow, base: 10 * time.Millisecond}
+		for open := 400; open > 0; open -= 40 {
+			w.certified(40, open, round, false)
+		}
+		if w.size != want {
+			t.Errorf("after a round of %v, a window of %d, want %d", round, w.size, want)
+		}
+	}
+}

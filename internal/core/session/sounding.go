@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
@@ -13,7 +14,10 @@ type sounding struct {
 	open  bool          // a greeting is out
 	slow  bool          // the last was. It takes two in a row, since a pause can delay one.
 	base  time.Duration // the window's, before those
+	size  int           // likewise
 	round time.Duration // the latest
+	// former is the base from before the window last started afresh. Witnesses that are short of cores answer slowly too, but not always.
+	former time.Duration
 }
 
 // sound is given each round, and greets the witnesses while long ones keep requests waiting.
@@ -22,9 +26,9 @@ type sounding struct {
 func (s *Session) sound(round time.Duration) {
 	o := &s.outbox
 	d := &o.sounding
-	if d.round = round; o.crowded && (o.window.long(round) || d.slow) && s.now-s.relays.askedAt >= round {
+	if d.round = round; o.crowded && (o.window.long(round) || d.slow || d.former != 0) && s.now-s.relays.askedAt >= round {
 		if d.slow = d.slow && s.now-s.relays.askedAt < 4*round; !d.slow {
-			d.base = o.window.base
+			d.base, d.size = o.window.base, o.window.size
 		}
 		d.open = true
 		s.ask(s.hello())
@@ -39,9 +43,15 @@ func (s *Session) sounded(trip time.Duration) {
 	if !d.open {
 		return
 	}
+	if d.former != 0 && trip <= d.former+core.UsualJitter {
+		o.window.base, d.base = min(o.window.base, d.former), d.former
+		o.pacer.Moved(o.window.base)
+		d.former = 0
+	}
 	slow := trip > d.base+core.UsualJitter && 3*trip > d.base+longRound
 	if slow && d.slow {
-		o.window = window{size: max(o.window.size, firstWindow), base: d.round}
+		d.former = cmp.Or(d.former, d.base)
+		o.window = window{size: max(o.window.size, 2*d.size), base: d.round}
 		o.pacer.Moved(d.round)
 	}
 	d.open, d.slow = false, slow && !d.slow

@@ -1,0 +1,23 @@
+package session
+
+import (
+	"testing"
+	"time"
+
+	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+)
+
+func TestOneQuickGreetingShowsThatThePathIsNoLonger(t *testing.T) {
+	const ms, base, round = time.Millisecond, 5 * time.Millisecond, 150 * time.Millisecond
+	log := lt.New(t, cluster.Generate(1, 3, 1, 1))
+	s := New(void{}, Config{Member: log.Client(cluster.Worker, 0), ID: 1, Lease: 5 * time.Second})
+	s.outbox.window.base, s.outbox.crowded = base, true
+	for i, step := range []struct{ trip, want time.Duration }{{60 * ms, base}, {60 * ms, round}, {60 * ms, round}, {3 * ms, base}} {
+		s.now += round
+		s.sound(round)
+		if s.sounded(step.trip); s.outbox.window.base != step.want {
+			t.Errorf("after greeting %d, of %v, the base is %v, want %v", i, step.trip, s.outbox.window.base, step.want)
+		}
+	}
+}
