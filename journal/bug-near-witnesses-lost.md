@@ -7,11 +7,12 @@ Found by an independent test of outages. The simulator had shown the same as `gr
 **Cause.** The client's window closes while rounds are 55 ms longer than the shortest. It learned of a longer path only at its floor, slowly, and forgot it with each dropped request.
 
 **Fix** (`session/sounding.go`). While long rounds keep requests waiting, the client greets the witnesses once a round. A greeting passes no leader's queue. If f+1 answers twice take longer than a whole round used to,
-the window starts afresh. It also measures anew under another leader. On a path of over 55 ms, a round is long only at twice the shortest.
+the window doubles and takes the latest round as its base. One quick greeting takes that back: on three shared cores, 16 clients were misled 22 to 79 times in one overload.
+It also measures anew under another leader. On a path of over 55 ms, a round is long only at twice the shortest.
 
 **What failed.** Estimating the round as two or three greetings fell short where delays vary. Greetings in quick succession took a late answer to one for the next's.
 Forgetting the shortest round when the signers change was not tried: they change with every batch among equal witnesses, and not at all when every link slows.
 
-**Test.** `TestARoundTripThatGrowsStallsNoJob`. Its longest job took 2 s or more. With 20 seeds it takes 0.53 to 0.82 s, and once 1.28 s. In the case that showed it, no call fails.
+**Test.** `TestARoundTripThatGrowsStallsNoJob`. Its longest job took 2 s or more. With eight seeds it now takes under 1 s. `TestOneQuickGreetingShowsThatThePathIsNoLonger` guards the way back. In the case that showed it, no call fails.
 
 **Cost.** An overloaded client sends each witness one small message a round.

@@ -15,8 +15,12 @@ Found in the project's own runs of `overload` ([overload.md](overload.md)), and 
 | both | 85% | |
 | both, and writes keep their floor of 64: **kept** | 78 to 93% with eight seeds | |
 
-**Test.** `TestOverloadKeepsItsGoodputAndEnds`, now a plain assertion of all the targets.
+Real processes then showed two faults in that. The window followed the requests in flight down to nothing as one delivery certified them, so it is now cut once, and one pause leaves it at 64 or more.
+And witnesses that were short of cores [passed for a longer path](bug-near-witnesses-lost.md). With both mended, eight seeds give 86 to 125% of a capacity that other changes had lowered by a quarter.
+
+**Test.** `TestOverloadKeepsItsGoodputAndEnds`, now a plain assertion of all the targets, and `TestOnePauseDoesNotCloseAWindow`.
 
 **Cost.** After one long round a quiet client's window is small, and a burst then needs some rounds to open it, by a quarter in each.
 
-**Still open.** The scenario `overload` on real processes, with a load average of 160 to 250 on 32 cores, gave 0 and 3% before and 13 and 18% after. Such a machine starves the load's generator too.
+**Still open.** The scenario `overload` on real processes, at a load average of 30 to 40 on 32 cores, gave 17 and 21% before, and 53 and 80% after. At 70 or more it gave 1 to 24%, before and after.
+Such a machine starves the load's generator too. Both before and after, some runs were not normal within 2 s.

@@ -14,4 +14,4 @@ No client's timer changed, so a leader earns no time by answering slowly.
 
 **Cost.** A lost batch is sent again up to 150 ms later. On tight links the failover leaves the clients in step, and they get 610 to 810 jobs in 2 s.
 
-**Limit.** Nodes that lack the processor time even for the renewals still lose locks.
+**Limit.** This mends full links. Where thousands of clients meet nodes that are short of cores, holders [still lose their locks](bug-rolling-restart-redial-storm.md).
