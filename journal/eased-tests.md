@@ -3,6 +3,9 @@
 An independent reading of the history listed the fault tests that were loosened after they failed. Each was put back. Where it then failed,
 it stays strict and is marked as expected to fail, through `internal/lab/knownbug`. **No bug of the product was fixed in this work.**
 
+Six of the bugs named below were fixed afterwards, and their marks are plain checks again: `relay-storm`, `honest-delay-records`, `orphans-restated-in-steps`, `silent-witness-exposes-writes`,
+`large-frames-unprotected` and `growing-round-trip-stalls`. A [second reader](#the-second-reader) checked every row.
+
 Counts are checked on real processes, and times in the simulator, except for the 2 seconds in which evidence is due.
 
 ## What was restored
@@ -75,3 +78,15 @@ only 1.4 times the capacity. That points to a starved client, but the logs do no
 
 Two failures have no known cause, and were not looked for: one of `TestSlowLiveSnapshotKeepsItsEpochAndItsWaiters`, and one of `TestMistakesInTheStepsAreRefused`.
 A liar that is kept from running for its last 10 ms can still die with its fork unsent, which fails the drill. That was seen [only under a tracer or heavy overload](chance-failures.md#a-second-hunt).
+
+## The second reader
+
+A reader who wrote none of it went through these rows, and through every other change to an existing test since d2bb209, breaking the product where in doubt. The rows were as this page says.
+Four other changes had made a test weaker, and were put right:
+
+| test | had lost |
+|---|---|
+| the ledger's hostile, orphan and random tests | Under rules 2 a jump of the clocks forgets no session, so they no longer reached that. A mutant that forgot a session with orphans passed the whole package. |
+| the vouch in `TestGaps` | The outage before it, with which [the holder loses its lock](bug-vouch-waits-for-silent-peers.md). |
+| `TestAFailoverUnderACrowdCostsNothing`, on tight links | Any check of the pace. |
+| the test that a command stops before its id can lapse | Every try but the first. |

@@ -100,6 +100,17 @@ func TestThePeerThatRefutesTheWordNeedNotAnswerFirst(t *testing.T) {
 	}
 }
 
+func TestTheWordIsTakenAtOnceWhenEveryPeerHasAnswered(t *testing.T) {
+	s := newService(t)
+	s.Run(time.Second)
+	a := s.Witnesses[0]
+	a.Crash()
+	a.Vouch()
+	if s.Run(200 * time.Millisecond); !good(a) {
+		t.Error("it has not resumed")
+	}
+}
+
 // vouched is a Node.Load, so that the witness may stop.
 func vouched(cfg replica.Config) (func(core.Env) core.Core, error) {
 	w, err := witness.Load(cfg, true)
