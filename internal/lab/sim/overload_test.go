@@ -147,12 +147,14 @@ func TestAFailoverUnderACrowdCostsNothing(t *testing.T) {
 			t.Parallel()
 			s := newSurge(t, 200, bandwidth)
 			var succeeded, failed int
+			last, gap := s.Now(), time.Duration(0)
 			for i, c := range s.clients {
 				var next func()
 				next = func() {
 					s.job(c, true, 10*time.Second, func(ok bool) {
 						if ok {
 							succeeded++
+							gap, last = max(gap, s.Now()-last), s.Now()
 						} else {
 							failed++
 						}
@@ -177,8 +179,12 @@ func TestAFailoverUnderACrowdCostsNothing(t *testing.T) {
 				t.Error("the failover has cost the crowd its pace, a call or a lock")
 			}
 			// The failover leaves the clients in step, and tight links take a while for each wave.
-			if s.Run(6 * time.Second); failed+s.lost() > 0 {
-				t.Errorf("%d calls have failed, and %d locks are lost", failed, s.lost())
+			from := succeeded
+			if s.Run(6 * time.Second); failed+s.lost()+s.accusations() > 0 {
+				t.Errorf("%d calls have failed, and %d locks are lost; %d accusations", failed, s.lost(), s.accusations())
+			}
+			if gap = max(gap, s.Now()-last); gap > time.Second || succeeded-from < 15*len(s.clients)/2 { // half of the full pace
+				t.Errorf("no job for %v, and %d in the last 6 s", gap, succeeded-from)
 			}
 		})
 	}
