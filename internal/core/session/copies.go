@@ -44,13 +44,13 @@ func (s *Session) lastChance() time.Duration { return s.trustUntil - s.margin() 
 func (s *Session) carried() int { return int((s.now - s.frames[0].at).Seconds() * slowestLink) }
 
 // limited returns m for the witness of a rank. One copy of a large reply is enough, and
-// none while it may be on its way. The witnesses take turns at that one, since any may lag.
+// none while it may be on its way. That one is asked of the last to deliver, since the nearest may not hear the leader.
 func (s *Session) limited(m wire.Relay, rank int, flowing bool) *wire.Relay {
 	r, limit := &s.relays, smallCopy
 	if len(m.Frames) == 0 {
 		return &m
 	}
-	if rank == max(r.overdue-1, 0)%max(r.answered, 1) {
+	if rank == max(r.find(r.delivered), 0) {
 		if !flowing {
 			return &m
 		}

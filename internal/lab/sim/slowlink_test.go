@@ -107,3 +107,22 @@ func TestALeaderThatSendsSlowlyHoldsNoSmallReplyAndCostsNoLock(t *testing.T) {
 		t.Errorf("the large reply has come: %v; the lock is kept: %v", large.Granted, w.holder.Valid())
 	}
 }
+
+// Any two witnesses may be the client's nearest, and cut off with it.
+func TestALargeReplyComesFromAWitnessThatHasIt(t *testing.T) {
+	t.Parallel()
+	for first := range 5 {
+		w := newSlowLink(t)
+		site := []*sim.Node{w.Witnesses[first], w.Witnesses[(first+1)%5]}
+		w.Drop(sim.From(w.Leader(0)), sim.To(w.client.Node))
+		w.Drop(sim.From(site...), sim.Is[*wire.Delivery])
+		if !w.client.Acquire(sim.Shared("small")).AwaitGrant(time.Second) {
+			t.Fatal("a small reply does not come")
+		}
+		for range 10 {
+			if !w.client.Acquire(w.all[0]).AwaitGrant(400 * time.Millisecond) {
+				t.Fatalf("without %v, a large reply is late", site)
+			}
+		}
+	}
+}
