@@ -11,7 +11,7 @@ import (
 
 // This file takes in pieces that are too large for one message.
 
-// A portion gets the time to cross a link of a MiB a second.
+// A portion gets the time to cross a link of a MiB a second, once for each witness, since all may be fetching it.
 const portionWithin = wire.PortionBytes >> 20 * time.Second
 
 // assembly is the start of a piece. A key has one at a time, which bounds their memory and lets no key shut out another.
@@ -47,5 +47,6 @@ func (k *Keeper) ReceivePortion(from core.Peer, m *wire.Portion) {
 
 // dropStalled makes way for the sender's next offer.
 func (k *Keeper) dropStalled() {
-	maps.DeleteFunc(k.assemblies, func(_ core.Peer, a *assembly) bool { return k.view.Now()-a.grewAt > portionWithin })
+	patience := portionWithin * time.Duration(len(k.File.Shards[k.Shard].Witnesses))
+	maps.DeleteFunc(k.assemblies, func(_ core.Peer, a *assembly) bool { return k.view.Now()-a.grewAt > patience })
 }

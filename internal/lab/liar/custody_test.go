@@ -138,19 +138,10 @@ func TestALieInALargeDeliveryConvicts(t *testing.T) {
 	for _, size := range []int{9 << 20, wire.MaxMessage} {
 		w := newWorld(t, sim.Config{Shards: 2})
 		c, leader := w.client(0), w.Leader(0)
-		var last wire.Delivery
-		w.Tap(func(p *sim.Packet) {
-			if d, ok := p.Message.(*wire.Delivery); ok && p.Shard == 0 {
-				last = *d
-			}
-		})
-		w.need("a grant", c.Acquire(sim.Exclusive(w.record("a", 0))).AwaitGrant(time.Second))
-		last.Ropes, last.Parts = nil, [][]byte{nil}
-		last.Parts[0] = make([]byte, size-len(wire.Append(nil, &last)))
-		wire.SignDeliveries(w.File.ID, leader.Member.Key, []*wire.Delivery{&last})
+		lie := w.largeLie(c, size)
 		tooLarge := w.sent(sim.From(c.Node), func(p *sim.Packet) bool { return wire.Size(p.Message) > wire.MaxClientMessage })
 		w.Drop(sim.From(c.Node), sim.To(w.Witnesses[1:]...)) // so the first has to pass it on
-		leader.Send(0, c.Node, &last)
+		leader.Send(0, c.Node, lie)
 		convicted := func(shard uint16, witnesses ...*sim.Node) func() bool {
 			return func() bool {
 				return !slices.ContainsFunc(witnesses, func(n *sim.Node) bool {
@@ -164,4 +155,35 @@ func TestALieInALargeDeliveryConvicts(t *testing.T) {
 			t.Errorf("%s leads, and the client has sent %d messages that no link takes", w.Leader(0), *tooLarge)
 		}
 	}
+}
+
+// largeLie is a delivery to c of so many bytes, which its leader has signed and which fails its check.
+func (w *world) largeLie(c *sim.Client, size int) *wire.Delivery {
+	var last wire.Delivery
+	w.Tap(func(p *sim.Packet) {
+		if d, ok := p.Message.(*wire.Delivery); ok && p.Shard == 0 {
+			last = *d
+		}
+	})
+	w.need("a grant", c.Acquire(sim.Exclusive(w.record("a", 0))).AwaitGrant(time.Second))
+	lie := last
+	lie.Ropes, lie.Parts = nil, [][]byte{nil}
+	lie.Parts[0] = make([]byte, size-len(wire.Append(nil, &lie)))
+	wire.SignDeliveries(w.File.ID, w.Leader(0).Member.Key, []*wire.Delivery{&lie})
+	return &lie
+}
+
+// All five fetch the proof at once, so each has a fifth of the worker's 2.5 MB a second.
+func TestALargeProofCrossesAThinUplink(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, sim.Config{Witnesses: 5})
+	c := w.client(0)
+	lie := w.largeLie(c, 12<<20)
+	for _, n := range w.Witnesses {
+		n.Bandwidth = 500_000
+	}
+	w.Leader(0).Send(0, c.Node, lie)
+	w.need("the proof at a witness", w.within(time.Minute, func() bool {
+		return slices.ContainsFunc(w.Witnesses[0].Witness(0).Evidence(), func(v *evidence.Verdict) bool { return v.Deposes })
+	}))
 }
