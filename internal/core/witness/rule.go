@@ -69,6 +69,7 @@ func (w *Witness) judge() {
 	n, tip := w.File.Coordinator(w.epoch.leader.Key), w.Ledger.Tip()
 	answers := n >= 0 && w.election.Answers(n)
 	w.excuseOutage(answers)
+	w.excuseInherited(n)
 	if !answers || !w.epoch.opened {
 		return
 	}

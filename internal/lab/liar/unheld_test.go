@@ -96,3 +96,26 @@ func TestALargeFrameOnASlowLinkCostsAnHonestLeaderNothing(t *testing.T) {
 		t.Error("the epoch changed")
 	}
 }
+
+// Each of the links has a fifth of 30 Mbit/s.
+func TestALargeWriteOnThinLinksDeposesNoSuccessor(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, sim.Config{Witnesses: 5})
+	w.Run(300 * ms)
+	c, at := w.AddClient(cluster.Worker, 0), w.Certified(0)
+	for _, n := range w.Servers() {
+		n.Bandwidth = 750_000
+	}
+	f := wire.Frame{Number: 1, Sent: c.Wall(), Start: w.start(c, 1, at.Index, time.Minute), Ops: make([]byte, wire.MaxRequest)}
+	f.Sign(c.Member.Key)
+	for _, n := range w.Witnesses {
+		c.Send(0, n, &wire.Relay{Hello: wire.Hello{Session: f.Session}, Opener: f.Opener(), Frames: []wire.Frame{f}})
+	}
+	w.Run(10 * time.Second)
+	w.need("a grant", w.client(0).Acquire(sim.Exclusive("a")).AwaitGrant(time.Second))
+	failovers := w.Certified(0).Epoch - at.Epoch
+	if failovers > 1 {
+		t.Errorf("%d failovers", failovers)
+	}
+	knownbug.Shows(t, "large-write-storms-epochs", failovers > 0, "one large write costs an honest leader its epoch")
+}
