@@ -1,0 +1,41 @@
+# What the fixes of rules 2 cost
+
+d2bb209 and a later commit ran `lockledger bench --workload workloads/harborline.json` in turn, on a 32-core AMD EPYC virtual machine that ran nothing else but shared its host.
+These are all the runs. The first pair of each set, in brackets, was a warm-up. No run had a wrong answer or a failed call. Times are from a transfer being due to its acknowledgement.
+
+## All the fixes (388d19e)
+
+| | d2bb209 | 388d19e |
+|---|---|---|
+| p50 at 120,000 grants a second, ms | (25.6) 12.5, 10.0, 10.8, 12.0 | (17.7) 22.5, 13.1, 14.5, 15.2 |
+| p99 | (70) 20, 17, 20, 22 | (37) 38, 19, 22, 24 |
+| p99 in the burst of 400,000, ms | (3,408) 950, 74, 104, 93 | (1,589) 162, 76, 414, 123 |
+| p99.9 there, s | (9.7) 7.4, 3.6, 5.0, 4.3 | (8.1) 6.0, 4.6, 6.3, 5.8 |
+| processor time, s | (887) 829, 871, 864, 863 | (873) 879, 896, 907, 901 |
+| waiting for the host's processors, s | (193) 108, 6, 31, 22 | (95) 86, 4, 16, 27 |
+
+So a transfer takes about 3 ms longer, the hottest accounts fall about a second further behind in the burst, and the run takes 4% more processor time.
+
+The fixes were not timed one by one. The 3 ms were there before most of them, and fit [the log's second sync](bug-damaged-last-sector-unnoticed.md). The processor time came later, and fits
+[relaying each write to every witness](bug-silent-witness-exposes-writes.md).
+
+## The second sync, the allowance and the fixes of lost data (1c922d4)
+
+| | d2bb209 | 1c922d4 |
+|---|---|---|
+| p50 at 120,000, ms | 12.3, 9.2, 8.7 | 13.3, 11.9, 12.4 |
+| p99 | (30) 24, 14, 14 | (23) 21, 17, 19 |
+| p99 in the burst, ms | (2,687) 164, 71, 60 | (95) 76, 62, 69 |
+| p99.9 there, s | 5.4, 3.1, 2.2 | 3.6, 2.7, 3.9 |
+
+Processor time was the same.
+
+## On a busy host (c7b846a)
+
+All timed runs but the first waited 290 to 530 s for the host's processors, so this set compares nothing. It shows how bad either can get.
+
+| | d2bb209 | c7b846a |
+|---|---|---|
+| p99 at 120,000, ms | (46) 22, 160, 170 | (45) 18, 475, 227 |
+| achieved in the burst, thousands a second | (286) 399, 186, 172 | (325) 331, 165, 246 |
+| p99 there, s | (4.5) 0.06, 13.1, 12.5 | (3.1) 4.1, 17.0, 7.5 |
