@@ -23,7 +23,7 @@ func (s *Server) Batches(to core.Peer, m *wire.Fetch) {
 	s.Reply(to, m, func() (_ wire.Message, err error) {
 		reply := &wire.Fetched{From: m.From}
 		reply.Batches, err = read(m.From, math.MaxUint64, size)
-		if rules := max(uint16(m.Rules), wire.FirstRules); to.Role.IsClient() && rules < wire.Rules {
+		if rules := uint16(m.Rules); to.Role.IsClient() && rules != 0 && rules < wire.Rules {
 			// A client would take a batch that it cannot parse for this witness's fault, and ask for ever.
 			if n := firstBeyond(reply.Batches, rules); n == 0 {
 				return &wire.Response{Problem: "the log goes on under other rules than this program's; upgrade it"}, err

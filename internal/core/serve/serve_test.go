@@ -114,11 +114,11 @@ func TestAnOlderReaderGetsTheLogUpToItsRulesAndThenARefusal(t *testing.T) {
 		fetch wire.Fetch
 		want  int // batches, or -1 for a refusal
 	}{
-		{auditor, wire.Fetch{From: 1}, 2},
-		{auditor, wire.Fetch{From: 3}, -1},
-		{auditor, wire.Fetch{From: 4}, 0},
-		{auditor, wire.Fetch{From: 1, Larger: wire.MaxLarger, Rules: wire.Rules}, 3},
-		{node, wire.Fetch{From: 3}, 1},
+		{auditor, wire.Fetch{From: 1, Rules: wire.FirstRules}, 2},
+		{auditor, wire.Fetch{From: 3, Rules: wire.FirstRules}, -1},
+		{auditor, wire.Fetch{From: 4, Rules: wire.FirstRules}, 0},
+		{auditor, wire.Fetch{From: 1, Larger: wire.MaxLarger}, 3},
+		{node, wire.Fetch{From: 3, Rules: wire.FirstRules}, 1},
 	} {
 		sent, err := wire.Decode(wire.Append(nil, &c.fetch))
 		if err != nil || *sent.(*wire.Fetch) != c.fetch {

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"hash/crc32"
 	"math"
 
@@ -14,8 +15,8 @@ type Fetch struct {
 	From uint64
 	// Larger asks for a reply of the usual size doubled this many times.
 	Larger uint8
-	// Rules are the latest that a client can read. One that knows only the first gives none.
-	// They share a byte with Larger, of which witnesses under those rules take no notice from a client.
+	// Rules are the latest that the asker can read, or zero for this program's. They travel
+	// in the upper half of Larger's byte, less one, so a program that knows only the first names them too.
 	Rules uint8
 }
 
@@ -25,9 +26,11 @@ const MaxLarger = 3
 // Code implements codec.Format.
 func (f *Fetch) Code(c *codec.Coder) {
 	codec.U64(c, &f.From)
-	both := f.Rules<<4 | f.Larger&15
+	both := (cmp.Or(f.Rules, Rules)-1)<<4 | f.Larger&15
 	if codec.U8(c, &both); c.Reading() {
-		f.Rules, f.Larger = both>>4, both&15
+		if f.Rules, f.Larger = both>>4+1, both&15; f.Rules == Rules {
+			f.Rules = 0
+		}
 	}
 }
 

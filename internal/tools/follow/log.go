@@ -148,7 +148,7 @@ func (l *Log) fetch(ctx context.Context) (int, error) {
 	file, from := l.w.member.File, l.last().Index+1
 	asked, larger := time.Now(), l.larger
 	l.larger = 0
-	reply, err := askNth[*wire.Fetched](ctx, l.w, l.source, &wire.Fetch{From: from, Larger: larger, Rules: wire.Rules})
+	reply, err := askNth[*wire.Fetched](ctx, l.w, l.source, &wire.Fetch{From: from, Larger: larger})
 	if err != nil {
 		l.w.links[l.source].retry = time.Now().Add(askTimeout)
 		return 0, err

@@ -73,7 +73,7 @@ func (s *sample) take(ctx context.Context, member *cluster.Member, shard int) er
 	for end := status.Batch + 1; end > 1 && s.span() < sampleSpan && s.bytes < sampleBytes; {
 		first := end - min(end-1, stride)
 		for next := first; next < end; {
-			reply, err := ask.For[*wire.Fetched](ctx, link, &wire.Fetch{From: next, Rules: wire.Rules})
+			reply, err := ask.For[*wire.Fetched](ctx, link, &wire.Fetch{From: next})
 			if err != nil || len(reply.Batches) == 0 { // the log starts later
 				return err
 			}
