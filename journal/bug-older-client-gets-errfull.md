@@ -1,6 +1,6 @@
 # An older client gets `ErrFull` where a new one waits
 
-Found by an independent test of the core.
+Found by independent tests of the core and of upgrades, the second as old-client-errfull-on-empty-shard.
 
 **How it shows.** Eight shards ran on upgraded nodes of 1 GiB. 48 clients of d2bb209 wrote values of 32 KiB across shards, and a tenth of their calls gave `ErrFull`, with nothing written. New clients got no error.
 
