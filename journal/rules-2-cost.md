@@ -39,3 +39,17 @@ All timed runs but the first waited 290 to 530 s for the host's processors, so t
 | p99 at 120,000, ms | (46) 22, 160, 170 | (45) 18, 475, 227 |
 | achieved in the burst, thousands a second | (286) 399, 186, 172 | (325) 331, 165, 246 |
 | p99 there, s | (4.5) 0.06, 13.1, 12.5 | (3.1) 4.1, 17.0, 7.5 |
+
+## Faults (ba966b8)
+
+`lockledger drill faults --records 3000000 --rate 120000 --seconds 5`, once for each scenario, on a 32-core machine that ran nothing else. No run lost a lock or failed a call.
+
+| scenario | longest gap | target |
+|---|---|---|
+| `kill-coordinator` | 34 ms | 500 ms |
+| `hang-coordinator-degraded` | 167 ms | 250 ms |
+| `kill-witnesses` | 16 ms | 50 ms |
+| `rolling-restart` | 20 ms | 50 ms for a witness |
+| `refill` | **64 ms**, and then 30 and 38 ms in turn with d2bb209's 14 and 26 | 50 ms |
+
+So a refill's gap has probably grown, and missed its target once in three runs. The cause was not looked for.
