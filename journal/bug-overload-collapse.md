@@ -24,3 +24,5 @@ And witnesses that were short of cores [passed for a longer path](bug-near-witne
 
 **Still open.** The scenario `overload` on real processes, at a load average of 30 to 40 on 32 cores, gave 17 and 21% before, and 53 and 80% after. At 70 or more it gave 1 to 24%, before and after.
 Such a machine starves the load's generator too. Both before and after, some runs were not normal within 2 s.
+
+A later run of the scenario, on an otherwise idle machine, gave 20%. So other work on the cores is not the whole cause.
