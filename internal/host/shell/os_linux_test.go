@@ -33,20 +33,20 @@ func (p *deafPort) Accept() (net.Conn, error) {
 // cut starts a partition, and returns the function that ends it.
 func (p *deafPort) cut(t testing.TB) (heal func()) {
 	sockets := []any{p.Listener, next(t, p.accepted)}
-	keep := func(bytes uint32) {
-		program := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: bytes}}
+	// No packet has the highest TTL. A socket filter would do too, but some kernels keep those for root.
+	dropBelow := func(ttl int) {
 		for _, s := range sockets {
 			var failed error
 			err := must(s.(syscall.Conn).SyscallConn())(t).Control(func(fd uintptr) {
-				failed = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, program)
+				failed = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_MINTTL, ttl)
 			})
 			if err := errors.Join(err, failed); err != nil && !errors.Is(err, net.ErrClosed) {
 				t.Fatal(err)
 			}
 		}
 	}
-	keep(0)
-	return func() { keep(1 << 30) }
+	dropBelow(255)
+	return func() { dropBelow(0) }
 }
 
 func linkedPair(t testing.TB) (witness, coordinator *probe, port *deafPort) {
