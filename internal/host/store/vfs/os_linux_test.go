@@ -20,7 +20,7 @@ func TestFreeSpaceIsCountedInFragments(t *testing.T) {
 func TestReadErrorIsDamage(t *testing.T) {
 	f, err := os.Open("/proc/self/mem")
 	if err != nil {
-		t.Skip(err)
+		t.Fatal(err)
 	}
 	if _, err := (osFile{f}).ReadAt(make([]byte, 1), 0); !errors.Is(err, core.ErrDamaged) || !errors.Is(err, unix.EIO) {
 		t.Errorf("got %v", err)
