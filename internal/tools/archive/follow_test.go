@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -56,16 +57,16 @@ func bytesIn(dir string) (total int64) {
 	return total
 }
 
-func TestTheDiskNeverHoldsMoreThanTheSize(t *testing.T) {
-	const size, batches = 20 << 20, 700
+// copyGrowingLog archives a log that grows by 60 kB a batch as it is read, with a state of 3 MB. It returns the most that the disk held.
+func copyGrowingLog(t *testing.T, size int64, batches uint64) (*Archive, *copier, int64) {
+	t.Helper()
 	d := followtest.NewDisk(t)
 	k, err := Keep(t.TempDir(), d.File)
 	check(t, err)
-	defer k.Close()
+	t.Cleanup(func() { k.Close() })
 	var peak atomic.Int64
 	puts, worker := uint64(0), d.Worker(2)
 	d.Show()
-	// The log grows as it is read, by twice the size, and the state to 3 MB.
 	d.Asked = func(m wire.Message) {
 		peak.Store(max(peak.Load(), bytesIn(k.dir)))
 		if fetch, ok := m.(*wire.Fetch); !ok || fetch.From <= d.Ledger.Tip().Index {
@@ -88,12 +89,24 @@ func TestTheDiskNeverHoldsMoreThanTheSize(t *testing.T) {
 	check(t, c.beginRun(wire.Position{}, 0))
 	check(t, c.copyLog(t.Context(), batches))
 	check(t, c.Flush())
-	if listed, held := sizeOf(c.runs), bytesIn(k.dir); peak.Load() > size || held < size/2 || held > listed+64<<10 {
-		t.Errorf("it took up to %d bytes of %d, and now has %d, of which it counts %d", peak.Load(), size, held, listed)
+	return k.Archive, c, peak.Load()
+}
+
+func TestTheDiskNeverHoldsMoreThanTheSize(t *testing.T) {
+	const size, batches = 20 << 20, 700
+	a, c, peak := copyGrowingLog(t, size, batches)
+	if listed, held := sizeOf(c.runs), bytesIn(a.dir); peak > size || held < size/2 || held > listed+64<<10 {
+		t.Errorf("it took up to %d bytes of %d, and now has %d, of which it counts %d", peak, size, held, listed)
 	}
-	if first, last := replayed(t, k.Archive); len(c.runs) != 1 || first == 1 || last < batches {
+	if first, last := replayed(t, a); len(c.runs) != 1 || first == 1 || last < batches {
 		t.Errorf("it has batches %d to %d in %d runs", first, last, len(c.runs))
 	}
+}
+
+func TestASizeOfLessThanTwoStatesIsHonoured(t *testing.T) {
+	const size = 5 << 20
+	_, _, peak := copyGrowingLog(t, size, 200)
+	knownbug.Shows(t, "archive-passes-its-size", peak > size, fmt.Sprintf("the archive took %d bytes of %d", peak, size))
 }
 
 func TestAnArchiveThatIsOftenRestartedStillDropsOldLog(t *testing.T) {
