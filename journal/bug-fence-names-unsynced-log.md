@@ -8,6 +8,6 @@ Found by reading the code. No power cut was staged.
 
 **Fix.** The log's files are synced first.
 
-**Test.** `TestTheLogIsSyncedBeforeItIsFenced` checks that order.
+**Test.** `TestTheLogIsSyncedBeforeItIsFenced` checks that order, and fails without the syncs.
 
 **Cost.** One sync for each file of log.

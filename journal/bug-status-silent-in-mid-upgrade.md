@@ -8,6 +8,6 @@ Found as a lead by an independent test of the operator's tools.
 
 **Fix.** A note names those witnesses. `--safe-to-stop` already left them out.
 
-**Test.** `TestAWitnessThatIsUpgradedAheadOfItsLeaderIsNoted`.
+**Test.** `TestAWitnessThatIsUpgradedAheadOfItsLeaderIsNoted`, which fails without the note.
 
 **Cost.** None.

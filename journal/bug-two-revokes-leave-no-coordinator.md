@@ -10,6 +10,8 @@ Found by an independent test of the operator's tools.
 
 **Not chosen.** Having a shard refuse the order against its last coordinator. Nodes may have different versions of the cluster file, so they would replay it differently. Two shards could also each refuse another of the two orders.
 
-**Test.** The transcript `revoke_both.txtar`, which failed before.
+An order that names its successor, and that shard 0 refuses if the successor is revoked, would need no lock. It changes a signed operation, which nodes of the earlier release would refuse in the middle of an upgrade.
+
+**Test.** The transcript `revoke_both.txtar`, which failed before. `test/known/two-revokes-leave-no-coordinator` shows the race that is left, and is expected to fail.
 
 **Cost.** A round more. A key that holds the lock delays a coordinator's revocation by 20 s, and brings the race back. So does the earlier release's command.
