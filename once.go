@@ -53,10 +53,7 @@ func (ids *onceIDs) watch(ctx context.Context, c *Client, claims []wire.Claim, j
 	if *ids != nil {
 		return
 	}
-	began := shell.Now()
-	if call := patient.Of(ctx); call != nil {
-		began = call.Began
-	}
+	began := patient.Began(ctx)
 	// Their names start with a zero byte, so they sort first.
 	for i := 0; i < len(claims) && wire.IsOnce(claims[i].Name); i++ {
 		*ids = append(*ids, onceID{once.NewWatch(began, c.member.File.Remembers()), i, job})
@@ -105,21 +102,21 @@ func (g *Grant) awaitOnce(ctx context.Context, ids []onceID, sent time.Duration)
 	for i := range ids {
 		looking[i] = g.span != nil && g.span.Later(ids[i].claim)
 		if looking[i] {
-			g.look(&ids[i], answers)
+			g.look(&ids[i], ids[i].job, answers)
 		}
 	}
 	for {
 		select {
 		case <-listener:
 			heard = true
-			return g.checkOnce(ids, sent)
+			return g.checkOnce(ctx, ids, sent)
 		case <-ctx.Done():
 			return g.interrupted(ctx)
 		case <-again.C:
 			for i := range ids {
 				if !looking[i] {
 					looking[i] = true
-					g.look(&ids[i], answers)
+					g.look(&ids[i], ids[i].job, answers)
 				}
 			}
 		case l := <-answers:
@@ -133,26 +130,51 @@ func (g *Grant) awaitOnce(ctx context.Context, ids []onceID, sent time.Duration)
 	}
 }
 
-func (g *Grant) look(id *onceID, answers chan<- *look) {
+func (g *Grant) look(id *onceID, job wire.Memo, answers chan<- *look) {
 	l := &look{id: id, sent: shell.Now(), answers: answers}
-	l.Op, l.Watcher = session.OpOf(wire.Op{Verb: wire.Look, Claims: g.claims()[id.claim:][:1], Job: id.job}), l
+	l.Op, l.Watcher = session.OpOf(wire.Op{Verb: wire.Look, Claims: g.claims()[id.claim:][:1], Job: job}), l
 	s := g.client.shard(g.client.member.File.ShardOf(l.Op.Claims[0].Name))
-	s.loop.Do(func() { s.session.Submit(&l.Request) })
+	if !s.loop.Do(func() { s.session.Submit(&l.Request) }) {
+		l.Ended(ErrClosed)
+	}
 }
 
 // checkOnce counts a grant as a look, for the call's next attempt.
-func (g *Grant) checkOnce(ids []onceID, sent time.Duration) error {
+func (g *Grant) checkOnce(ctx context.Context, ids []onceID, sent time.Duration) error {
 	for i := 0; g.granted && i < len(ids); i++ {
-		switch id, r := &ids[i], g.record(ids[i].claim); {
-		case r.Version > 0:
+		id, r := &ids[i], g.record(ids[i].claim)
+		if r.Version > 0 {
 			return g.spent(id.claim, session.Repeated(r.Value, id.job))
-		case !id.Covers(r.Drawn):
-			return fmt.Errorf("%w: %q", session.ErrLapsed, g.claims()[id.claim].Name[1:])
-		default:
-			id.Unspent(sent, r.Drawn)
 		}
+		for !id.Covers(r.Drawn) {
+			if err := g.lookBack(ctx, id); err != nil {
+				return err
+			}
+		}
+		id.Unspent(sent, r.Drawn)
 	}
 	return nil
+}
+
+// lookBack asks whether a held id has lapsed while the call could not watch it. An answer that is slow counts for nothing.
+func (g *Grant) lookBack(ctx context.Context, id *onceID) error {
+	if g.record(id.claim).Grant.Header().Rules < 2 {
+		return g.spent(id.claim, session.ErrLapsed)
+	}
+	now, answer := shell.Now(), make(chan *look, 1)
+	g.look(id, wire.LookBack(id.Unseen(now)), answer)
+	select {
+	case <-ctx.Done():
+		return g.interrupted(ctx)
+	case l := <-answer:
+		if errors.Is(l.err, session.ErrLate) || isRepeat(l.err) { // the latter only if the grant is lost
+			return g.spent(id.claim, session.ErrLapsed)
+		}
+		if fresh := once.NewWatch(now, g.client.member.File.Remembers()); l.err == nil && fresh.Covers(shell.Now()) {
+			id.Watch = fresh
+		}
+		return l.err
+	}
 }
 
 // isRepeat reports whether an error says that a Once id has been used.

@@ -67,31 +67,45 @@ func TestOnlyAPatientApplyOutwaitsALongHold(t *testing.T) {
 	b.has("{"+held+"}", "2", others[0], "1", others[1], "1")
 }
 
-// A used id may have been forgotten by now, so no try may go ahead.
-func TestAPatientCallThatCouldNotWatchItsIDGivesUp(t *testing.T) {
-	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1})
-	for name, try := range map[string]func(context.Context) error{
-		"Apply": func(ctx context.Context) error {
-			_, err := b.Apply(ctx, lockledger.Once("applied"), lockledger.Add("a", 1))
+// The calls were made while the paid id was remembered, and reach the cluster only once it has lapsed.
+func TestALateCallGoesAheadOnlyIfItsIDHasNotLapsed(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Retention: time.Second})
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	b.ctx = ctx
+	began := shell.Now()
+	apply := func(ctx context.Context, id string) error {
+		_, err := b.Apply(ctx, lockledger.Once(id), lockledger.Add("a", 1))
+		return err
+	}
+	acquire := func(ctx context.Context, id string) error {
+		g, err := b.Acquire(ctx, lockledger.Once(id), lockledger.Exclusive("a"))
+		if err != nil {
 			return err
-		},
-		"Acquire": func(ctx context.Context) error {
-			_, err := b.Acquire(ctx, lockledger.Once("acquired"), lockledger.Exclusive("b"))
-			return err
-		},
-	} {
-		if err := patient.Insist(b.ctx, shell.Now()-time.Minute, try); !errors.Is(err, session.ErrLapsed) {
-			t.Errorf("%s gave %v", name, err)
 		}
-		afterAnOutage := func(ctx context.Context) error {
-			if !patient.Of(ctx).Repeated {
-				return lockledger.ErrUnavailable
+		return g.Release(ctx)
+	}
+	b.check(apply(ctx, "paid"))
+	for errors.Is(acquire(ctx, "paid"), lockledger.ErrAlreadyCommitted) {
+		time.Sleep(100 * time.Millisecond)
+	}
+	for name, try := range map[string]func(context.Context, string) error{"Apply": apply, "Acquire": acquire} {
+		for _, outage := range []bool{false, true} {
+			for id, want := range map[string]error{"paid": session.ErrLapsed, fmt.Sprint(name, outage): nil} {
+				if err := patient.Insist(ctx, began, func(ctx context.Context) error {
+					if outage && !patient.Of(ctx).Repeated {
+						return lockledger.ErrUnavailable
+					}
+					return try(ctx, id)
+				}); !errors.Is(err, want) {
+					t.Errorf("%s under the id %q gave %v", name, id, err)
+				}
 			}
-			return try(ctx)
-		}
-		if err := patient.Insist(b.ctx, shell.Now()-time.Minute, afterAnOutage); !errors.Is(err, session.ErrLapsed) {
-			t.Errorf("%s gave %v at its second try", name, err)
 		}
 	}
-	b.has("a", "nil")
+	if _, err := b.TryAcquire(patient.Since(ctx, began), lockledger.Once("paid")); !errors.Is(err, session.ErrLapsed) {
+		t.Errorf("TryAcquire gave %v", err)
+	}
+	b.has("a", "3")
 }

@@ -43,6 +43,13 @@ func TestAddAndDeleteCommands(t *testing.T) {
 		run("list @", 0, strings.ReplaceAll("@a\n@b\n@fees\n@low\n", "@", names+"/"))
 		run("add @text -3", 0, "-3\n")
 
+		// A call that fails writes nothing, not even its id, so the job can be repeated once its record is mended.
+		run("add @big 9223372036854775807", 0, "9223372036854775807\n")
+		run("add @big 1 --once @3", 1, "overflows")
+		run("add @big -1", 0, "9223372036854775806\n")
+		run("add @big 1 --once @3", 0, "9223372036854775807\n")
+		run("add @big 1 --once @3", 0, "")
+
 		acquire(ctx, t, open(ctx, t, cl.profile()), lockledger.Shared(names+"/a"))
 		run("delete @a --no-wait", 75, "not granted")
 		if out, errOut, status := command(ctx, t, "verify", "--cluster", filepath.Join(cl.dir, "cluster.json"), proof); status != 0 || !strings.Contains(out, `"75"`) ||

@@ -10,7 +10,7 @@ Found by an independent test of the fixes to the Go client.
 
 **What no fix can reach.** An `Apply` that has been sent still runs if its turn comes before its release does, in the first rounds after the outage. It then gives nil.
 A batch has no time until it is certified, and one that was made in the first second of an outage can be certified in its last. So no rule of the ledger could refuse just the late ones,
-and a rule that went by the witnesses' time of day would also fail calls at every step of their clocks. The doc comment says so.
+and a rule that went by the witnesses' time of day would also fail calls at every step of their clocks. It is [a known issue](bug-sent-apply-runs-after-outage.md).
 
 **Test.** `TestCallsEndAlikeWithinAndAcrossShards`, "and with an outage meanwhile" and "an Apply that an outage keeps unsent".
 

@@ -10,6 +10,6 @@ Its own limit covered only a use of the id since the call, and not one before it
 **Fix.** All tries of a call share one watch, which begins with the command or the request, and the loop's own limit is gone. The error has a value of its own, which ends the loop.
 The agent gives it as `deadline_exceeded`, which the wrappers do not repeat. An `Apply` with an id makes any later try under held locks, where the watch applies.
 
-**Tests.** `TestAPatientCallThatCouldNotWatchItsIDGivesUp` and `TestOnlyACallThatHasDoneNothingIsRepeated`.
+**Tests.** `TestALateCallGoesAheadOnlyIfItsIDHasNotLapsed` and `TestOnlyACallThatHasDoneNothingIsRepeated`.
 
-**Cost.** A command with `--once` exits with 75 if the cluster is out of reach for its first 54 s, whatever its `--timeout`.
+**Cost.** A command with `--once` [gave up after any outage of 54 s](bug-outage-ends-call-with-id.md).

@@ -20,4 +20,4 @@ What remains is a clock that is set back while a retry lies in the socket, or an
 **Tests.** `TestAgent/late_retry`, and "no retry is made once the id may be forgotten" in both languages. All failed before.
 
 **Cost.** `Acquire` and `Apply` have one more field. An older agent refuses it as unknown, so with one the wrappers fail a retry under an id, and never repeat a job.
-With a retention under a minute, some retries that used to learn `already_exists` end as `unknown`.
+This left [the retention's last minute](bug-wrapper-retry-pays-redelivery-twice.md) open.

@@ -148,13 +148,13 @@ class _Attempts:
 
     def __init__(self, once: str | None, retry_for: float) -> None:
         self.since = _now()  # a commit with the id may have been saved from then on
-        self._once, self._give_up, self._again = once, self.since + retry_for, False
+        self._once, self._give_up = once, self.since + retry_for
         self.doubt: AgentError | None = None  # the outcome of a write that may have been saved
         self.in_job = False  # an error is the caller's own
 
     def age(self) -> dict[str, int]:
-        """Lets the agent refuse a retry whose id may have lapsed. Only it knows when the retry arrives."""
-        if not self._again or self._once is None:
+        """Lets the agent refuse an attempt whose id may have lapsed. Only it knows when the attempt arrives."""
+        if self._once is None:
             return {}
         return {"first_tried_ms": int(1000 * (time.time() - (_now() - self.since)))}
 
@@ -167,8 +167,8 @@ class _Attempts:
                 if self.in_job or error.code in settled:
                     raise
                 self.doubt = error if error.code == "unknown" else self.doubt
-                self._again = self._once is not None if error.code == "unknown" else error.code in _PASSING
-                if not self._again or _now() > self._give_up:
+                again = self._once is not None if error.code == "unknown" else error.code in _PASSING
+                if not again or _now() > self._give_up:
                     raise self.doubt or error  # any other error would say that nothing was written
             time.sleep(0.1)
 

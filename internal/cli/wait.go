@@ -102,7 +102,7 @@ func (f WaitFlags) acquire(ctx context.Context, name string, locks []lockledger.
 	}
 	var grant *lockledger.Grant
 	if f.NoWait || deadlock != nil { // a shared lock can still be had inside another
-		grant, err = w.client.TryAcquire(w.ctx, locks...)
+		grant, err = w.client.TryAcquire(patient.Since(w.ctx, w.began), locks...)
 	} else {
 		err = w.insist(func(ctx context.Context) (err error) {
 			grant, err = w.client.Acquire(ctx, locks...)

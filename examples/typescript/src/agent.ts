@@ -183,9 +183,9 @@ async function repeat<T>(
 ): Promise<T> {
   const start = now();
   const attempts: Attempts = { doubt: undefined, since: start, inJob: false };
-  for (let again = false; ; again = true) {
-    // This lets the agent refuse a retry whose id may have lapsed. Only it knows when the retry arrives.
-    const age = again && id !== undefined ? { firstTriedMs: Math.floor(Date.now() - (now() - attempts.since)) } : {};
+  for (;;) {
+    // This lets the agent refuse an attempt whose id may have lapsed. Only it knows when the attempt arrives.
+    const age = id !== undefined ? { firstTriedMs: Math.floor(Date.now() - (now() - attempts.since)) } : {};
     try {
       return await attempt(attempts, age);
     } catch (error) {

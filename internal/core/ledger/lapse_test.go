@@ -8,6 +8,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -143,5 +144,79 @@ func TestNamesThatWereOnlyLockedLeaveMemoryAfterTheRetention(t *testing.T) {
 	l.Age(5 * time.Second)
 	if records, _ := l.Ledger.Size(); records != 1 {
 		t.Errorf("%d records are in memory", records)
+	}
+}
+
+func lookBack(l *lt.Log, id string, within time.Duration) wire.Answer {
+	op := lt.Acquire(1, lock.Shared, id)
+	op.Verb, op.Job = wire.Look, wire.LookBack(within)
+	defer l.Undo()
+	return l.Append(wire.Body{Frames: []wire.Frame{l.Worker(9).Frame(op)}}).Part(9).Items()[0].Answer
+}
+
+func TestAShardTellsWhetherAnIDHasLapsedLately(t *testing.T) {
+	const other = wire.OncePrefix + "other"
+	l := onceLog(t)
+	answers := func(id string, within time.Duration, want wire.Answer) {
+		t.Helper()
+		if got := lookBack(l, id, within); got != want {
+			t.Errorf("a look back of %v at %q is answered %v, not %v", within, id, got, want)
+		}
+	}
+	l.Stamp(spend(l))
+	l.Age(130 * time.Second)
+	for range 2 {
+		answers(onceID, 35*time.Second, wire.Late)
+		answers(onceID, 25*time.Second, wire.Done)
+		answers(other, 1000*time.Hour, wire.Done)
+		if look(l) != wire.Done {
+			t.Error("an id that has lapsed still stops its job")
+		}
+		var err error
+		if l.Ledger, err = load(l.File, 0, save(t, l.Ledger)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	l.Ledger = ledger.Restored(l.File, 0)
+	l.Ledger.EndRestore()
+	l.Age(30 * time.Second)
+	answers(other, 25*time.Second, wire.Done)
+	answers(other, 35*time.Second, wire.Late) // a backup has no lapsed ids
+}
+
+func TestAShardThatHasLetAnIDGoNeverVouchesForIt(t *testing.T) {
+	l := onceLog(t)
+	l.Stamp(spend(l))
+	c := l.Worker(2)
+	for s := range 33 {
+		spendIDs(l, c, s*1000, (s+1)*1000)
+	}
+	l.Age(110 * time.Second)
+	var err error
+	if l.Ledger, err = load(l.File, 0, save(t, l.Ledger)); err != nil {
+		t.Fatal(err)
+	}
+	if got := lookBack(l, onceID, time.Minute); got != wire.Late {
+		t.Errorf("an id that lapsed 45 s ago is answered %v", got)
+	}
+	unused := wire.OncePrefix + "unused"
+	if got := lookBack(l, unused, 15*time.Second); got != wire.Done {
+		t.Errorf("the last 15 s are answered %v", got)
+	}
+	knownbug.Shows(t, "busy-shard-ends-late-call", lookBack(l, unused, time.Minute) == wire.Late, "the shard cannot tell that an unused id has not lapsed")
+}
+
+func TestIDsThatLapseInTheirThousandsAtOnceAreNotVouchedFor(t *testing.T) {
+	l := onceLog(t)
+	l.File.Retention = time.Hour // so that one mark has several seconds' ids
+	c := l.Worker(1)
+	for s := range 8 {
+		spendIDs(l, c, s*6000, (s+1)*6000)
+	}
+	l.Age(time.Hour + 70*time.Second)
+	for n := 0; n < 48_000; n += 1000 {
+		if got := lookBack(l, string(nthID(n)), time.Minute); got != wire.Late {
+			t.Fatalf("id %d is answered %v", n, got)
+		}
 	}
 }

@@ -25,6 +25,8 @@ type retention struct {
 	marks          []mark
 	// The ids below undated get the next mark, once a certificate reaches that batch. Zero is no batch.
 	undated, undatedBatch uint64
+
+	traces traces // of those below the horizon
 }
 
 // mark says that the ids below a number were certified by the time that the log had an
@@ -66,6 +68,7 @@ func (l *Ledger) date(certified uint64) {
 		l.marks, l.undatedBatch = append(l.marks, mark{l.undated, l.age}), 0
 	}
 	for len(l.marks) > 0 && l.age-l.marks[0].age > l.keep() {
+		l.leaveTraces(l.marks[0])
 		l.horizon, l.marks = l.marks[0].ids, l.marks[1:]
 	}
 }

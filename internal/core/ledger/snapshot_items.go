@@ -101,6 +101,7 @@ func (it *item) head(c *codec.Coder) {
 	if l.rules >= 2 {
 		l.clock.code(c)
 		l.allowance.code(c)
+		l.traces.code(c)
 	} else if c.Reading() {
 		l.clock = clock{reading: l.time, steady: l.time}
 	}

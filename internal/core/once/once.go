@@ -1,7 +1,7 @@
 // Package once keeps a job from being paid twice because its call waited so
 // long that the id lapsed. An id with an open ticket cannot lapse, so the danger
 // is the time before that: in a lower shard's queue, or in an outage. A call that
-// waits therefore looks at its id now and then, and fails if it could not.
+// waits therefore looks at its id now and then. If it could not, it asks whether the id has lapsed since.
 package once
 
 import (
@@ -36,3 +36,9 @@ func (w *Watch) Unspent(sent, certified time.Duration) {
 
 // Covers reports whether a look or a ticket that was certified at this time would have found every such commit.
 func (w *Watch) Covers(certified time.Duration) bool { return certified <= w.until }
+
+// Unseen is how far back a look that is sent now must reach to mend the watch. If it finds
+// that the id has not lapsed within that time, it counts for a call that was made now.
+func (w *Watch) Unseen(now time.Duration) time.Duration {
+	return (now + firstWithin - w.until) / 9 * 10
+}

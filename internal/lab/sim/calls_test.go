@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -45,6 +46,44 @@ func TestCallsEndAlikeWithinAndAcrossShards(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAnApplyThatAnOutageCatchesIsToldTheTruth(t *testing.T) {
+	t.Parallel()
+	const outage = 65 * time.Second
+	ranLate := false
+	for n := range 48 {
+		shards, paused, queued, into := 1+n%2, n/2%2 == 1, n/4%2 == 1, time.Duration(n/8*n/8)*200*time.Microsecond
+		w := start(t, sim.Config{Witnesses: 3, Shards: shards})
+		c := &calls{w, t, w.AddClient(cluster.Worker, wire.MaxLease), []string{onEachShard(w, "a")[0], onEachShard(w, "b")[shards-1]}}
+		whole(t, c.worker, c.names) // so that it has its links
+		blocker := c.blocker()
+		if !queued {
+			blocker.Release()
+			blocker.AwaitEnd(time.Second)
+		}
+		began, call := c.Now(), c.apply()
+		if c.Run(into); paused {
+			each(c.Witnesses, (*sim.Node).Pause)
+			c.After(outage, func() { each(c.Witnesses, (*sim.Node).Resume) })
+		} else {
+			c.outage(outage)
+		}
+		blocker.Release()
+		call.AwaitEnd(outage + 10*time.Second)
+		took := c.Now() - began
+		c.Run(outage + 15*time.Second - took)
+		switch {
+		case !call.Ended:
+			t.Fatalf("case %d has not ended", n)
+		case call.Err == nil:
+			c.has("1")
+			ranLate = ranLate || took > wire.JobWindow
+		case !errors.Is(call.Err, session.ErrUnknownOutcome):
+			c.has("")
+		}
+	}
+	knownbug.Shows(t, "sent-apply-runs-after-outage", ranLate, "an Apply has written after its 54 s")
 }
 
 func (c *calls) outage(d time.Duration) {

@@ -3,6 +3,8 @@ package wire
 import (
 	"cmp"
 	"crypto/sha256"
+	"math"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 )
@@ -52,6 +54,22 @@ func ReadMemo(value []byte) (m Memo) {
 func (m Memo) Refused() Memo {
 	m[0] = 1
 	return m
+}
+
+// No job's memo starts with this.
+const memoBack = 2
+
+// LookBack stands for the job in a Look that also asks whether its ids have lapsed within so long.
+// The answer is Late if they may have. Rules 1 ignore the question.
+func LookBack(within time.Duration) (m Memo) {
+	m[0] = memoBack
+	be.PutUint32(m[len(m)-4:], uint32(min(within/time.Second+1, math.MaxUint32)))
+	return m
+}
+
+// Back undoes LookBack, to the next second.
+func (m Memo) Back() (within time.Duration, is bool) {
+	return time.Duration(be.Uint32(m[len(m)-4:])) * time.Second, m[0] == memoBack
 }
 
 var noRecords = NewMemo(nil, nil)

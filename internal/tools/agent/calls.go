@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
 )
@@ -47,11 +48,12 @@ func (a *Agent) Acquire(ctx context.Context, r *agentpb.AcquireRequest) (*agentp
 	if age < minHold {
 		return nil, fmt.Errorf("%w: a maximum age of %v; it must be at least %v", lockledger.ErrInvalid, age, minHold)
 	}
-	client, err := a.sessions.withLease(ctx, time.Duration(r.LeaseMs)*time.Millisecond)
+	began, err := a.began(r.FirstTriedMs)
 	if err != nil {
 		return nil, err
 	}
-	if err := a.checkRetry(r.FirstTriedMs); err != nil {
+	client, err := a.sessions.withLease(ctx, time.Duration(r.LeaseMs)*time.Millisecond)
+	if err != nil {
 		return nil, err
 	}
 	locks := locksOf(r.Shared, r.Exclusive)
@@ -61,7 +63,7 @@ func (a *Agent) Acquire(ctx context.Context, r *agentpb.AcquireRequest) (*agentp
 		may.bytes -= len(wire.Memo{})
 	}
 	acquire := func(ctx context.Context, locks ...lockledger.Lock) (g *lockledger.Grant, err error) {
-		err = a.insist(ctx, r.FirstTriedMs, func(ctx context.Context) (err error) {
+		err = patient.Insist(ctx, began, func(ctx context.Context) (err error) {
 			g, err = client.Acquire(ctx, locks...)
 			return err
 		})
@@ -70,7 +72,7 @@ func (a *Agent) Acquire(ctx context.Context, r *agentpb.AcquireRequest) (*agentp
 	if r.NoWait {
 		acquire = client.TryAcquire
 	}
-	g, err := a.holds.wait(ctx, acquire, locks)
+	g, err := a.holds.wait(patient.Since(ctx, began), acquire, locks)
 	if err != nil {
 		return nil, err
 	}
@@ -153,7 +155,7 @@ func reading[Request any, Reply proto.Message](ctx context.Context, a *Agent, r 
 
 func (a *Agent) read(ctx context.Context, r *agentpb.GetRequest) (*agentpb.GetResponse, error) {
 	var result *lockledger.Result
-	if err := a.insist(ctx, 0, func(ctx context.Context) (err error) {
+	if err := patient.Insist(ctx, patient.Began(ctx), func(ctx context.Context) (err error) {
 		result, err = a.sessions.usual.Read(ctx, r.Names...)
 		return err
 	}); err != nil {

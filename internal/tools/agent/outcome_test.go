@@ -85,3 +85,26 @@ func testRetryPastTheRetention(t *testing.T, c *local.Cluster) {
 		t.Errorf("written %d times", version)
 	}
 }
+
+// The job was first tried while its id was remembered, and the retry comes once that has lapsed.
+func TestARetryKeepsItsFirstTrysWatchOnTheID(t *testing.T) {
+	t.Parallel()
+	c := must(local.Start(t.Context(), t.TempDir(), local.Options{Witnesses: 3, Coordinators: 1, Retention: time.Second}))
+	defer c.Close()
+	a := startAgent(t, c.Profile(), roomy)
+	job := addOne("paid")
+	job.Once = new("paid")
+	must(a.Apply(t.Context(), job))
+	ask := &agentpb.AcquireRequest{Exclusive: []string{"paid"}, Once: job.Once, HoldMs: 100}
+	for connect.CodeOf(second(a.Acquire(t.Context(), ask))) == connect.CodeAlreadyExists {
+		time.Sleep(100 * time.Millisecond)
+	}
+	job.FirstTriedMs = uint64(time.Now().Add(-55 * time.Second).UnixMilli())
+	ask.FirstTriedMs = job.FirstTriedMs
+	expect(t, connect.CodeDeadlineExceeded, second(a.Apply(t.Context(), job)))
+	expect(t, connect.CodeDeadlineExceeded, second(a.Acquire(t.Context(), ask)))
+	ask.NoWait, ask.Exclusive = true, nil
+	if err := second(a.Acquire(t.Context(), ask)); err == nil {
+		t.Error("a retry that does not wait is granted")
+	}
+}

@@ -46,9 +46,9 @@ type AcquireRequest struct {
 	// The grant is lost this long after it was made, however often it is renewed.
 	// At least 100. Zero means the agent's --max-age, by default 600,000.
 	MaxAgeMs uint64 `protobuf:"varint,9,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
-	// For a retry under `once`: when the job was first tried, in milliseconds since 1970. If that is
-	// longer ago than the cluster's retention, the call fails with deadline_exceeded, since an earlier
-	// commit may have been forgotten.
+	// With `once`: when the job was first tried, in milliseconds since 1970. The call fails with
+	// deadline_exceeded if the id may have expired since, or if that is longer ago than both the
+	// cluster's retention and a minute.
 	FirstTriedMs  uint64 `protobuf:"varint,10,opt,name=first_tried_ms,json=firstTriedMs,proto3" json:"first_tried_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
