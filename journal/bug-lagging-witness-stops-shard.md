@@ -1,17 +1,18 @@
-# A lagging witness stops the shard once it is needed (open)
+# A lagging witness stops the shard once it is needed (the gap is open)
 
 Found by [runs on separate machines](spares.md#two-witnesses-and-then-the-leader-lose-power), with gaps of 7 s and lost locks.
 
-**How it shows.** In the simulator one witness's jobs take up to 2 s, and another is killed. Grants stop for over 4 s, and the holder loses its lock. `status` had called the slow one no spare.
+**How it shows.** In the simulator one witness's jobs take up to 2 s, and another is killed. Grants stop for over 4 s, and the holder lost its lock. `status` had called the slow one no spare.
 
 **Cause.** A shard runs at the pace of its fastest majority. A witness that is then needed must first replay what it is behind, and each round waits for its check and then its sync.
 
-**No fix was built.** These were weighed:
+**The lock** is now kept, by [respites](bug-no-standby-loses-locks.md).
+
+**For the gap** these were weighed:
 
 | way | against |
 |---|---|
 | Pace the leader by the slowest witness that is up. | One slow site would slow every call all the time, to shorten a gap that needs f more failures. |
 | Save a batch while it is being checked. | It at most halves the gap, and a witness would store batches that it then refuses. |
-| Let witnesses renew leases without a batch. | It would save the locks, and not the gap. See [no-standby-loses-locks](bug-no-standby-loses-locks.md). |
 
 **Test.** `TestSlowWitnessIsNeededWithoutAGapOrSaysThatItIsNoSpare`, which is expected to fail.

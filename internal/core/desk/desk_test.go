@@ -40,7 +40,7 @@ func (w *witness) Send(to core.Peer, m wire.Message) {
 
 func start(t *testing.T) *witness {
 	w := &witness{log: lt.New(t, cluster.Generate(1, 3, 2, 1))}
-	w.Desk = New(w.log.File, w, w, lease.New())
+	w.Desk = New(w.log.Witness(0), w, w, lease.New(0))
 	return w
 }
 

@@ -61,10 +61,13 @@ type Timers struct {
 	due    queue
 	// complete is false while the ledger may have sessions whose batches were not seen.
 	complete bool
+	respites respites
 }
 
 // New returns Timers that learn of the ledger's sessions at their first scan.
-func New() *Timers { return &Timers{timers: map[wire.SessionID]*timer{}} }
+func New(now time.Duration) *Timers {
+	return &Timers{timers: map[wire.SessionID]*timer{}, respites: respites{until: map[wire.SessionID]time.Duration{}, inherited: now}}
+}
 
 // Grace is the clock for what the leader owes.
 func (l *Timers) Grace() time.Duration { return l.grace.total }
@@ -185,6 +188,7 @@ func (l *Timers) ScanDue() bool { return l.settled-l.scanned >= scanEvery }
 // Scan returns the sessions that have been silent for their lease, in order.
 func (l *Timers) Scan(sessions Ledger, now time.Duration) (expired []wire.Silent) {
 	l.scanned = l.settled
+	l.respites.sweep(now)
 	if !l.complete {
 		for silent, lease := range sessions.Leases {
 			l.found(silent, lease, l.silence.reading(now))
@@ -201,7 +205,7 @@ func (l *Timers) Scan(sessions Ledger, now time.Duration) (expired []wire.Silent
 		if t.end() < l.settled {
 			t.check()
 		}
-		if t.end() < l.settled {
+		if t.end() < l.settled && !l.respites.cover(t, now) {
 			expired = append(expired, t.Silent)
 		}
 		t.look = max(t.end(), l.settled)

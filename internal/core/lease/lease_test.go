@@ -37,7 +37,7 @@ func (s *shard) Leases(yield func(wire.Silent, time.Duration) bool) { yield(s.si
 func (s *shard) Current(silent wire.Silent) bool                    { return silent == s.silent }
 
 func start() *shard {
-	s := &shard{Timers: New(), now: time.Hour}
+	s := &shard{Timers: New(0), now: time.Hour}
 	s.renew()
 	return s
 }

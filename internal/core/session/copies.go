@@ -37,8 +37,8 @@ func (s *Session) flowing() bool {
 	return s.arriving() || l.progress > s.frames[0].at && s.now-l.progress < overdueAfter && l.bypassed == 0
 }
 
-// lastChance is when a holder needs the witnesses' answer, whatever that costs.
-func (s *Session) lastChance() time.Duration { return s.trustUntil - s.margin() }
+// lastChance is when a holder needs the witnesses' answer, whatever that costs. Respites do not put it off, or a leader could hold a reply for minutes.
+func (s *Session) lastChance() time.Duration { return s.respites.renewed + s.Lease - 2*s.margin() }
 
 // carried is how many bytes the slowest link would have brought since the oldest frame left.
 func (s *Session) carried() int { return int((s.now - s.frames[0].at).Seconds() * slowestLink) }

@@ -15,7 +15,13 @@ func (s *Session) renewEvery() time.Duration { return min(s.Lease/5, time.Second
 // renew extends the lease from when a certified frame was first sent. Witnesses
 // count from later, so the holder always gives up first.
 func (s *Session) renew(sent time.Duration) {
-	if until := sent + s.Lease - s.margin(); until > s.now {
+	s.respites.renewed = sent
+	s.trustTo(sent + s.Lease)
+}
+
+// trustTo is given a time before which the locks cannot expire.
+func (s *Session) trustTo(end time.Duration) {
+	if until := end - s.margin(); until > max(s.now, s.trustUntil) {
 		s.trustUntil, s.trusting = until, true
 		s.trust.Store(int64(until))
 	}

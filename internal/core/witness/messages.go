@@ -42,6 +42,11 @@ func (w *Witness) receive(from core.Peer, m wire.Message) {
 				w.rule.Relay(from, m)
 			}
 			return
+		case *wire.Plea:
+			if w.desk.Plead(m) && w.mark() {
+				w.env.Send(from, &m.Respite)
+			}
+			return
 		case *wire.Hello: // even a revoked key must make a frame, to be refused
 			w.desk.Greet(from)
 			return

@@ -45,6 +45,8 @@ type marker struct {
 	tip     wire.Position
 	// confirms has, for each peer, the run that it would confirm, or zero. An earlier release's marker has none.
 	confirms []wire.Run
+	// sinceRespite lets the next process keep this one's word to holders.
+	sinceRespite time.Duration
 }
 
 func (m *marker) Code(c *codec.Coder) {
@@ -53,6 +55,7 @@ func (m *marker) Code(c *codec.Coder) {
 	m.tip.Code(c)
 	if !c.Reading() || len(c.Rest()) > 0 {
 		codec.U64s(c, &m.confirms)
+		codec.U64(c, &m.sinceRespite)
 	}
 }
 
@@ -61,7 +64,7 @@ func (m *marker) Code(c *codec.Coder) {
 func (w *Witness) mark() bool {
 	m, set := w.standing.found, w.Store.AmendMarker
 	if w.good() {
-		m, set = &marker{run: w.standing.run, promise: w.disk.vote.ViewChange.Epoch, tip: w.disk.tip}, w.Store.SetMarker
+		m, set = &marker{run: w.standing.run, promise: w.disk.vote.ViewChange.Epoch, tip: w.disk.tip, sinceRespite: w.leases.SinceRespite(w.env.Now())}, w.Store.SetMarker
 	}
 	var encoded []byte
 	if m != nil {
@@ -134,6 +137,9 @@ func (w *Witness) recover() {
 // resume takes the disk as current (rules 11 and 13).
 func (w *Witness) resume() {
 	s := &w.standing
+	if !s.vouched {
+		w.leases.Inherit(s.found.sinceRespite)
+	}
 	w.takeOver(!s.vouched)
 	s.nonce, s.listed, s.echoAbove = 0, true, w.promise()
 	w.setStanding(wire.Good)

@@ -19,7 +19,7 @@ func (w *world) hoarders(n, each int) (all []*sim.Client, open func() int) {
 	var sessions []func() int
 	for _, c := range all {
 		id := c.Session(0).Current()
-		sessions = append(sessions, func() int { return w.Witnesses[0].Witness(0).Ledger.Open(id) })
+		sessions = append(sessions, func() int { return w.Idle(w.Witnesses[0].Witness(0).Replica).Open(id) })
 	}
 	return all, func() (tickets int) {
 		for _, open := range sessions {

@@ -139,6 +139,14 @@ func TestAForkIsProvedWhateverComesBetweenItsHistories(t *testing.T) {
 				n.Start()
 			}
 			w.need("their return", w.Settle(5*time.Second))
+			// A machine that is up resets a link that it does not know. The simulator would take up to 3 s, by chance.
+			reset := map[[2]*sim.Node]bool{}
+			w.Tap(func(p *sim.Packet) {
+				if link := [2]*sim.Node{p.From, p.To}; p.From.Peer().Role.IsClient() && !reset[link] {
+					reset[link] = true
+					w.After(ms, func() { w.Break(p.From, p.To) })
+				}
+			})
 		},
 		"many batches": func(w *world) {
 			end := w.Certified(0).Index + 2*wire.MaxUnsettled

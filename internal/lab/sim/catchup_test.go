@@ -149,6 +149,9 @@ func TestSlowWitnessIsNeededWithoutAGapOrSaysThatItIsNoSpare(t *testing.T) {
 			default:
 				w.Run(4 * limit)
 				knownbug.Shows(t, bug, max(s.gap, w.Now()-s.last) > limit, symptom)
+				if !s.holder.Valid() {
+					t.Error("the holder has lost its lock")
+				}
 			}
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -20,7 +21,14 @@ type leases struct {
 	noticed map[frameID]uint   // which witnesses have given notice of the silence after a frame
 	// generations is by certified part, whose number stands in for the frame's.
 	generations map[frameID]uint32
+	// pleaded is when each plea left, with its Asked as the number.
+	pleaded map[frameID]time.Duration
+	// respites is under frame 0, and by witness.
+	respites map[frameID][cluster.MaxWitnesses]respite
 }
+
+// respite is the latest that a witness has given.
+type respite struct{ asked, given time.Duration }
 
 type frameID struct {
 	shard   uint16
@@ -32,6 +40,7 @@ func (r *run) watchLeases() {
 	l := &r.leases
 	l.sent, l.length, l.renewed = map[frameID]time.Duration{}, map[wire.SessionID]time.Duration{}, map[frameID]uint64{}
 	l.noticed, l.generations = map[frameID]uint{}, map[frameID]uint32{}
+	l.pleaded, l.respites = map[frameID]time.Duration{}, map[frameID][cluster.MaxWitnesses]respite{}
 	note := func(f *wire.Frame) {
 		if id := (frameID{f.Shard, f.Session, f.Number}); l.sent[id] == 0 {
 			l.sent[id] = r.now
@@ -48,6 +57,14 @@ func (r *run) watchLeases() {
 			for i := range m.Frames {
 				note(&m.Frames[i])
 			}
+		case *wire.Plea:
+			l.pleaded[frameID{p.Shard, m.Session, uint64(m.Asked)}] = r.now
+		case *wire.Respite:
+			id := frameID{p.Shard, m.Session, 0}
+			all := l.respites[id]
+			last := &all[p.From.Index]
+			*last = respite{max(last.asked, l.pleaded[frameID{p.Shard, m.Session, uint64(m.Asked)}]), r.now}
+			l.respites[id] = all
 		case *wire.Delivery:
 			r.delivered(p, m)
 		case *wire.Notice:
@@ -71,6 +88,10 @@ func (r *run) noticed(p *Packet, m *wire.Notice) {
 		l.noticed[id] |= 1 << p.From.Index
 		if silence := r.now - l.sent[id]; float64(silence) < float64(l.length[s.Session])/(1-maxDrift) {
 			r.Failf("lease: %s gave notice of session %v only %v after its frame %d", p.From, s.Session, silence, s.Renewed)
+		}
+		given := l.respites[frameID{p.Shard, s.Session, 0}][p.From.Index].given
+		if given != 0 && float64(r.now-given) < float64(wire.RespiteFor(l.length[s.Session]))/(1-maxDrift) {
+			r.Failf("lease: %s gave notice of session %v only %v after a respite", p.From, s.Session, r.now-given)
 		}
 	}
 }
@@ -116,7 +137,18 @@ func (r *run) checkTrust(j *job) {
 func (r *run) checkTrustIn(j *job, shard uint16) {
 	id := frameID{shard, j.client.Session(shard).Current(), 0}
 	id.number = r.leases.renewed[id]
-	if age := r.now - r.leases.sent[id]; float64(age) > 0.9*float64(j.client.Lease)/(1-maxDrift) {
+	if age := r.now - r.leases.sent[id]; float64(age) > 0.9*float64(j.client.Lease)/(1-maxDrift) && !r.respited(id, j.client.Lease) {
 		r.Failf("lease: %v is trusted %v after frame %d, its last renewal", &j.Job, age, id.number)
 	}
+}
+
+// respited reports whether f+1 witnesses have given no notice of the silence after a frame, and have promised to give none for a tenth of the lease.
+func (r *run) respited(renewal frameID, lease time.Duration) bool {
+	n := 0
+	for w, last := range r.leases.respites[frameID{renewal.shard, renewal.session, 0}] {
+		if last.given != 0 && r.leases.noticed[renewal]>>w&1 == 0 && float64(r.now-last.asked) <= float64(wire.RespiteFor(lease)-lease/10)/(1-maxDrift) {
+			n++
+		}
+	}
+	return 2*n > len(r.Witnesses)
 }

@@ -329,9 +329,10 @@ func TestSlowLiveSnapshotKeepsItsEpochAndItsWaiters(t *testing.T) {
 	if !during.AwaitGrant(10*time.Second) || l.Leader(0) != l.order[2] || l.Certified(0).Epoch > epoch+2 || l.liveSnapshots != 1 {
 		t.Fatalf("%v: %v leads epoch %d after %d live snapshots", during.Err, l.Leader(0), l.Certified(0).Epoch, l.liveSnapshots)
 	}
-	if !holder.Lost || !patient.Valid() {
-		t.Fatalf("a lease shorter than the outage is lost: %v; a longer one holds: %v", holder.Lost, patient.Valid())
+	if !holder.Valid() || !patient.Valid() {
+		t.Fatalf("a lease shorter than the outage holds: %v; a longer one: %v", holder.Valid(), patient.Valid())
 	}
+	holder.Release()
 	for i, waiter := range waiters {
 		if !waiter.AwaitGrant(2*time.Second) || slices.ContainsFunc(waiters[i+1:], func(c *sim.Call) bool { return c.Granted }) {
 			t.Fatalf("waiter %d is not granted in its turn: %v", i, waiter.Err)

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
@@ -29,9 +28,7 @@ func TestAHolderOutlastsAFailoverWithNoStandby(t *testing.T) {
 				t.Fatal("no coordinator takes over")
 			}
 			took := (l.Now() - began).Round(time.Millisecond)
-			if l.Run(time.Second); !standby {
-				knownbug.Shows(t, "no-standby-loses-locks", holder.Lost, fmt.Sprint("a live holder loses its lock in a failover of ", took))
-			} else if !holder.Valid() {
+			if l.Run(time.Second); !holder.Valid() {
 				t.Errorf("the lock is lost in a failover of %v", took)
 			}
 			if holder.Release(); !waiter.AwaitGrant(5 * time.Second) {

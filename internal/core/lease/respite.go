@@ -1,0 +1,43 @@
+package lease
+
+import (
+	"cmp"
+	"maps"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file keeps a witness's word to holders whose renewals cannot be certified. It goes by the machine's
+// clock and apart from the timers, so no undo, new epoch or peer's count can shorten a respite.
+
+type respites struct {
+	until  map[wire.SessionID]time.Duration
+	latest time.Duration // when this process last gave one, or zero
+	// An earlier process may have given any session one as late as this.
+	inherited time.Duration
+}
+
+// respiteFor allows for clocks that differ in rate by 1%.
+func respiteFor(lease time.Duration) time.Duration { return wire.RespiteFor(lease) * 101 / 100 }
+
+// Respite keeps a session from being found silent for a while.
+func (l *Timers) Respite(session wire.SessionID, lease, now time.Duration) {
+	l.respites.until[session], l.respites.latest = now+respiteFor(lease), now
+}
+
+// SinceRespite is for how long the witness has certainly given none.
+func (l *Timers) SinceRespite(now time.Duration) time.Duration {
+	return now - cmp.Or(l.respites.latest, l.respites.inherited)
+}
+
+// Inherit is given the last process's SinceRespite, at most once. Otherwise that is taken to be zero.
+func (l *Timers) Inherit(since time.Duration) { l.respites.inherited -= since }
+
+func (r *respites) cover(t *timer, now time.Duration) bool {
+	return now < max(r.until[t.Session], r.inherited+respiteFor(t.lease))
+}
+
+func (r *respites) sweep(now time.Duration) {
+	maps.DeleteFunc(r.until, func(_ wire.SessionID, until time.Duration) bool { return until <= now })
+}

@@ -1,0 +1,53 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file keeps a holder's lease while no renewal is certified, as when a new leader must first copy the shard.
+// An expiry takes f+1 notices, so there is none while f+1 witnesses cannot have signed one.
+
+type respites struct {
+	renewed time.Duration // when the last certified renewal was first sent
+	pleaded time.Duration
+	// By witness: it signs no notice that could count before this, nor within a lease of renewed.
+	until [cluster.MaxWitnesses]time.Duration
+}
+
+// stepPlea asks every witness for a respite, once a renewal is missing and a respite would outlast the lease.
+func (s *Session) stepPlea() time.Duration {
+	r := &s.respites
+	if s.requests.Len() == 0 || s.now >= s.trustUntil || s.header.Rules <= wire.FirstRules {
+		return s.never()
+	}
+	due := max(r.renewed+max(2*s.renewEvery(), s.Lease-wire.RespiteFor(s.Lease)), r.pleaded+s.renewEvery())
+	if s.now < due {
+		return due
+	}
+	if r.pleaded = s.now; s.holdsLock() {
+		asked := wire.Respite{Session: s.stamp.Session, Asked: s.now}
+		statement := asked.Statement(s.file.ID, s.signer.Public())
+		for n, w := range s.file.Shards[s.Shard].Witnesses {
+			s.env.Send(core.Witness(n), &wire.Plea{Respite: asked, MAC: s.signer.MAC(w.Key, statement)})
+		}
+	}
+	return s.now + s.renewEvery()
+}
+
+// receiveRespite counts one only if it arrives before its witness can have signed a notice. So no witness need remember its notices.
+func (s *Session) receiveRespite(from core.Peer, m *wire.Respite) {
+	r, shard := &s.respites, &s.file.Shards[s.Shard]
+	if from.Role != cluster.Witness || m.Session != s.stamp.Session || s.now >= max(r.until[from.N], r.renewed+s.Lease) {
+		return
+	}
+	r.until[from.N] = max(r.until[from.N], m.Asked+wire.RespiteFor(s.Lease))
+	if s.now < s.trustUntil { // a lease that has run out stays lost
+		ends := slices.Sorted(slices.Values(r.until[:len(shard.Witnesses)]))
+		s.trustTo(ends[len(ends)-shard.Quorum()])
+	}
+}

@@ -1,0 +1,113 @@
+package scenarios
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/lab/sim"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// pleading returns a holder of which only pleas arrive, in a shard that works, and its heir.
+func pleading(t *testing.T, w *sim.World) (c *sim.Client, holder, heir *sim.Call) {
+	t.Helper()
+	c = w.AddClient(cluster.Worker, 5*time.Second)
+	holder = hold(t, c, "a")
+	heir = w.AddClient(cluster.Worker, 0).Acquire(sim.Exclusive("a"))
+	w.Drop(sim.From(c.Node), func(p *sim.Packet) bool { return !sim.Is[*wire.Plea](p) })
+	return c, holder, heir
+}
+
+func passesOn(t *testing.T, w *sim.World, holder, heir *sim.Call) {
+	t.Helper()
+	var stopped time.Duration
+	if !w.Until(soon, func() bool {
+		if holder.Valid() {
+			stopped = w.Now()
+		}
+		return heir.Granted
+	}) {
+		t.Fatal("the lock does not pass on")
+	}
+	if margin := w.Now() - stopped; margin < 500*time.Millisecond {
+		t.Errorf("the heir starts %v after the holder stops", margin)
+	}
+}
+
+func TestAHolderKeepsItsLockWhileAMajorityHearsIt(t *testing.T) {
+	for _, lease := range []time.Duration{time.Second, 5 * time.Second, time.Minute} {
+		t.Run(lease.String(), func(t *testing.T) {
+			w := newWorld(t, sim.Config{Witnesses: 5})
+			holder := hold(t, w.AddClient(cluster.Worker, lease), "a")
+			for _, n := range append(w.Witnesses[:2:2], w.Coordinators...) {
+				n.Kill()
+			}
+			if w.Run(lease + 10*time.Second); !holder.Valid() {
+				t.Fatal("the lock is lost")
+			}
+			w.Coordinators[0].Start()
+			commit(t, holder, "1")
+		})
+	}
+}
+
+func TestRespitesOfAMinorityKeepNoLock(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	c, holder, heir := pleading(t, w)
+	w.Drop(sim.From(c.Node), sim.To(w.Witnesses[1:]...))
+	passesOn(t, w, holder, heir)
+}
+
+// The third witness has timed the whole silence, and tells the restarted one so.
+func TestARespiteOutlivesItsWitness(t *testing.T) {
+	for name, restart := range map[string]func(*sim.Node){"restart": (*sim.Node).Restart, "reboot": (*sim.Node).Reboot} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, sim.Config{})
+			c, holder, heir := pleading(t, w)
+			w.Drop(sim.From(c.Node), sim.To(w.Witnesses[2]))
+			if w.Run(12200 * time.Millisecond); !holder.Valid() {
+				t.Fatal("the lock is lost")
+			}
+			w.Isolate(c.Node)
+			restart(w.Witnesses[0])
+			passesOn(t, w, holder, heir)
+		})
+	}
+}
+
+// A leader may keep a notice for as long as it likes.
+func TestARespiteAfterANoticeCountsForNothing(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	c, holder, heir := pleading(t, w)
+	unheard := w.Drop(sim.From(c.Node), sim.To(w.Witnesses[2]))
+	if w.Run(8 * time.Second); !holder.Valid() {
+		t.Fatal("the lock is lost")
+	}
+	unheard.Remove()
+	w.Drop(sim.From(c.Node), sim.To(w.Witnesses[1]))
+	passesOn(t, w, holder, heir)
+}
+
+func TestOnlyALivingSessionsOwnPleaIsHeard(t *testing.T) {
+	for _, name := range []string{"forged", "evicted"} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, sim.Config{})
+			c, holder, heir := pleading(t, w)
+			if name == "evicted" {
+				w.AddClient(cluster.Operator, 0).Submit(0, wire.Op{Verb: wire.Evict, Session: c.Session(0).Current()})
+			} else {
+				var forge func()
+				forge = func() {
+					for _, n := range w.Witnesses {
+						c.Send(0, n, &wire.Plea{Respite: wire.Respite{Session: c.Session(0).Current(), Asked: c.Now()}})
+					}
+					w.After(time.Second, forge)
+				}
+				w.Drop(func(p *sim.Packet) bool { m, ok := p.Message.(*wire.Plea); return ok && m.MAC != [16]byte{} })
+				forge()
+			}
+			passesOn(t, w, holder, heir)
+		})
+	}
+}
