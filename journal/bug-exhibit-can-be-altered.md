@@ -5,12 +5,17 @@ An independent test of evidence listed a part twice, and led another's headers o
 **Cause.** Each part and entry was checked alone. A step took the time of whatever certificate ended its chain.
 
 **Fix.** Parts and entries must strictly ascend by batch and by their place in the tree, which is the order in which they were always written.
-A step has a `certified` time only from its batch's own certificate, or from witnesses' times that fix the middle one whatever the others would say.
-Anything else is `no_later_than`. The maker now adds the witnesses' times to every step that lacks its own certificate.
+A step needs its batch's own certificate, or a quorum of the witnesses' times for it. Where those disagree, both bounds are shown.
+A maker that has neither must prove that the log has no earlier certificate, with the outline of each batch up to the certified one: its body less the frames. Any other exhibit is refused.
 
-A longer chain is not refused. An honest one after an outage looks the same, and only the bodies, which hold values, could show that no earlier certificate is in the log.
-So a maker can still take a step's time away, as it can the step. Nothing false is shown, but the original reproduction counts a missing time as another story, so this stays among the known issues.
+The times and outlines lie in a preface with a length, so the parts are laid out as before. The original reproduction reads the file unchanged, and passes.
 
-**Tests.** `TestAnExhibitThatIsRearrangedIsRefused` and `TestAMakerCanLeaveOutAStepsTimeButNotMoveIt` in `audit`.
+**What failed.** At first any longer chain passed as `no_later_than`, so a maker could still trade a step's time for any later one.
+
+**What is left.** A maker can pass for one whose witnesses were down. If the next certificate came after an outage, or the witnesses that it keeps disagree, it gets true bounds in place of the time.
+Such a file is byte for byte an honest maker's, so no verifier can refuse only one. Exhibits of rules 1 were made without times or outlines, and must stay valid.
+
+**Tests.** `TestAnExhibitThatIsRearrangedIsRefused`, `TestAMakerCannotTakeOutAStepsTime` and `TestAMakerCannotChooseALaterCertificate` in `audit`. `TestAMakerCannotPassOffAKnownTimeAsUnknown` is expected to fail.
 
 **Cost.** A busy shard's exhibits grow by 216 bytes for each batch up to the end of a step's stretch. Old exhibits show "or earlier" where they had a later batch's time.
+If an archive lacks the witnesses' times for a step, and a batch before its certificate carries another shard's writes, `audit --job` fails, since the outline would show those values.

@@ -92,6 +92,9 @@ func printJob(job *exhibit.Job) {
 }
 
 func describeCertified(s *exhibit.Step) string {
+	if !s.NoEarlierThan.IsZero() {
+		return describeBounds(s.NoEarlierThan, s.NoLaterThan)
+	}
 	if s.Certified.IsZero() {
 		return s.NoLaterThan.Format(millisLayout) + " or earlier"
 	}

@@ -161,7 +161,11 @@ func entryTime(e *history.Entry) string {
 	} else if e.Latest.IsZero() {
 		return e.Time.Format(millisLayout)
 	}
-	return fmt.Sprintf("%s (or up to %v later)", e.Time.Format(millisLayout), e.Latest.Sub(e.Time).Truncate(time.Millisecond)+time.Millisecond)
+	return describeBounds(e.Time, e.Latest)
+}
+
+func describeBounds(earliest, latest time.Time) string {
+	return fmt.Sprintf("%s (or up to %v later)", earliest.Format(millisLayout), latest.Sub(earliest).Truncate(time.Millisecond)+time.Millisecond)
 }
 
 func printWrites(w *history.Writes, period history.Period) {

@@ -12,7 +12,7 @@ const usage = `Usage: node dist/src/main.js --cluster cluster.json [--json] [FIL
 
 Checks the cluster file, and FILE if there is one: evidence or a grant's proof.`;
 
-const exhibitMagic = Buffer.from("lockledger/2/exhibit\n");
+const exhibitMagic = /^lockledger\/[23]\/exhibit\n/;
 
 /** Reads one byte past the limit at most, which is enough to refuse a larger file. */
 const read = (path: string, limit: number) => buffer(createReadStream(path, { end: limit }));
@@ -58,7 +58,7 @@ async function main(): Promise<number> {
   const clusterFile = await read(values.cluster, maxClusterFile);
   const input = path === undefined ? undefined : await read(path, maxFile);
   // Calling it malformed would tell an arbiter that a true exhibit is false.
-  if (input?.subarray(0, exhibitMagic.length).equals(exhibitMagic)) {
+  if (input !== undefined && exhibitMagic.test(input.toString("latin1", 0, 32))) {
     throw new Error("This verifier cannot check a job's exhibit. Use `lockledger verify`.");
   }
 

@@ -240,6 +240,17 @@ func U64s[T ~uint64 | ~int64](c *Coder, list *[]T) {
 	List(c, list, func(v *T, c *Coder) { U64(c, v) })
 }
 
+// Nested codes a value after its length, so that a reader can skip it.
+func (c *Coder) Nested(code Func) {
+	var b []byte
+	if !c.reading {
+		b = Append(nil, code)
+	}
+	if c.Bytes(&b); c.reading && c.err == nil {
+		c.err = Decode(b, code)
+	}
+}
+
 // Rest returns what is left to read, which is nothing after an error, or all
 // that has been written.
 func (c *Coder) Rest() []byte { return c.buf }

@@ -14,10 +14,16 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-const magic = "lockledger/2/exhibit\n"
+const (
+	magic = "lockledger/2/exhibit\n"
+	// This one marks an exhibit that has Times or Outlines.
+	datedMagic = "lockledger/3/exhibit\n"
+)
 
 // Is reports whether a file is marked as an exhibit.
-func Is(b []byte) bool { return bytes.HasPrefix(b, []byte(magic)) }
+func Is(b []byte) bool {
+	return bytes.HasPrefix(b, []byte(magic)) || bytes.HasPrefix(b, []byte(datedMagic))
+}
 
 // Exhibit has the certified parts in which a job took a step, or its worker reported on one.
 type Exhibit struct {
@@ -26,6 +32,8 @@ type Exhibit struct {
 	Parts   []Part // in the order of the log
 	// Times date the parts whose certificate is from a later batch or epoch.
 	Times []wire.Times
+	// Outlines show, where those are too few, that the log had no earlier certificate.
+	Outlines []wire.Outline
 }
 
 // Part is a session's share of a batch, cut down to the job.
@@ -52,15 +60,25 @@ type Entry struct {
 // Code implements codec.Format.
 func (e *Exhibit) Code(c *codec.Coder) {
 	start := []byte(magic)
-	c.Fixed(start)
-	c.Require(string(start) == magic, "not an exhibit")
-	c.Fixed(e.Cluster[:])
-	wire.CodeName(c, &e.Job)
-	codec.List(c, &e.Parts, (*Part).code)
-	if len(e.Times) > 0 || c.Reading() && len(c.Rest()) > 0 {
-		codec.List(c, &e.Times, (*wire.Times).Code)
-		c.Require(len(e.Times) > 0, "no times")
+	if len(e.Times)+len(e.Outlines) > 0 {
+		start = []byte(datedMagic)
 	}
+	c.Fixed(start)
+	c.Require(Is(start), "not an exhibit")
+	c.Fixed(e.Cluster[:])
+	if string(start) == magic {
+		wire.CodeName(c, &e.Job)
+	} else {
+		c.Nested(e.codePreface)
+	}
+	codec.List(c, &e.Parts, (*Part).code)
+}
+
+func (e *Exhibit) codePreface(c *codec.Coder) {
+	wire.CodeName(c, &e.Job)
+	codec.List(c, &e.Times, (*wire.Times).Code)
+	codec.List(c, &e.Outlines, (*wire.Outline).Code)
+	c.Require(len(e.Times)+len(e.Outlines) > 0, "an empty preface")
 }
 
 func (p *Part) code(c *codec.Coder) {

@@ -3,7 +3,6 @@ package exhibit
 import (
 	"bytes"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -43,13 +42,14 @@ type Step struct {
 	Batch       uint64    `json:"batch"`
 	Coordinator string    `json:"coordinator"`
 	Certified   time.Time `json:"certified,omitzero"` // when witnesses saw the batch
-	// NoLaterThan takes its place if the exhibit has only a bound. Its maker can choose any later one.
-	NoLaterThan time.Time `json:"no_later_than,omitzero"`
-	Record      string    `json:"record"`
-	Kind        string    `json:"step"`
-	Mode        string    `json:"mode"`
-	Ticket      uint64    `json:"ticket,string"`
-	Version     uint64    `json:"version"`
+	// Bounds take its place if too few witnesses can say, or they disagree. The first may be missing.
+	NoEarlierThan time.Time `json:"no_earlier_than,omitzero"`
+	NoLaterThan   time.Time `json:"no_later_than,omitzero"`
+	Record        string    `json:"record"`
+	Kind          string    `json:"step"`
+	Mode          string    `json:"mode"`
+	Ticket        uint64    `json:"ticket,string"`
+	Version       uint64    `json:"version"`
 	// Oldest is the oldest open ticket after a receipt: the one at the head of the queue.
 	Oldest uint64 `json:"oldest,string,omitempty"`
 	// OvertakenMS, on a receipt, is how much later the latest request ahead of it was sent.
@@ -66,20 +66,19 @@ func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 
 
 func (e *Exhibit) read(f *cluster.File) (*Job, error) {
 	job := &Job{ID: string(e.Job[1:]), Shard: f.ShardOf(e.Job)}
-	arrivals := e.arrivals()
+	arrivals, settles := e.arrivals(), e.settles()
 	for i := range e.Parts {
 		p := &e.Parts[i]
-		seen, exact := e.seen(f, p)
+		when, proved := e.date(f, p, settles)
+		if !proved && len(p.Entries) > 0 {
+			return nil, errors.New("a step's time has been taken out, or replaced by that of a later certificate")
+		}
 		for j := range p.Entries {
 			entry := &p.Entries[j]
 			a := job.attempt(p.Stamp.Session, entry.Op)
 			a.named = a.named || bytes.Equal(entry.Name, e.Job)
 			step := a.step(f, p, entry, arrivals[p.Stamp.Session])
-			if exact {
-				step.Certified = time.Unix(0, seen).UTC()
-			} else {
-				step.NoLaterThan = time.Unix(0, seen).UTC()
-			}
+			step.Certified, step.NoEarlierThan, step.NoLaterThan = when.exact, when.earliest, when.latest
 			a.Steps = append(a.Steps, step)
 		}
 	}
@@ -87,30 +86,6 @@ func (e *Exhibit) read(f *cluster.File) (*Job, error) {
 		return nil, errors.New("it does not show that its requests are the job's")
 	}
 	return job, nil
-}
-
-// Dated reports whether the part's certificate says when the witnesses first saw its batch.
-func (p *Part) Dated() bool { return len(p.Headers) == 1 && p.Certificate.Epoch == p.Headers[0].Epoch }
-
-// seen returns when the witnesses saw a part's batch, or else a time that is no earlier. A maker may leave
-// out some witnesses, so their times are exact only if the middle one is the same whatever the others would say.
-func (e *Exhibit) seen(f *cluster.File, p *Part) (_ int64, exact bool) {
-	first, times := p.Headers[0].Index, map[uint8]int64{}
-	for i := range e.Times {
-		t := &e.Times[i]
-		if n := t.Last.Index - first; n < uint64(min(len(p.Headers), len(t.Batches))) && p.Headers[n].Position(f.ID) == t.Last {
-			if seen := t.Batches[len(t.Batches)-1-int(n)].Seen; seen != 0 {
-				times[t.Witness] = seen
-			}
-		}
-	}
-	if quorum := f.Shards[p.Headers[0].Shard].Quorum(); len(times) >= quorum {
-		sorted := slices.Sorted(maps.Values(times))
-		if least, most := sorted[len(sorted)-quorum], sorted[quorum-1]; most-least <= int64(wire.ClocksAgree) {
-			return least, true
-		}
-	}
-	return p.Certificate.Median(), p.Dated()
 }
 
 func (e *Exhibit) arrivals() map[wire.SessionID][]wire.Arrival {

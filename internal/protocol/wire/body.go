@@ -79,15 +79,44 @@ func (b *Body) codeFrom(c *codec.Coder, first uint8) {
 
 // Hash returns what a header's Body must be. It covers frames by their digests,
 // so that one can be shown to be in a batch without showing anybody's values.
-func (b *Body) Hash() sig.Hash {
-	frames := hash(func(c *codec.Coder) {
+func (b *Body) Hash() sig.Hash { return b.hashWith(b.framesHash()) }
+
+func (b *Body) framesHash() sig.Hash {
+	return hash(func(c *codec.Coder) {
 		for i := range b.Frames {
 			c.Fixed(b.Frames[i].digest[:])
 			c.Fixed(b.Frames[i].Signature[:])
 		}
 	}, sig.Sum)
-	rest := hash(func(c *codec.Coder) { b.codeFrom(c, sectionFrames+1) }, sig.Sum)
+}
+
+func (b *Body) hashWith(frames sig.Hash) sig.Hash {
+	rest := hash(b.codeRest, sig.Sum)
 	return sig.Sum(append(frames[:], rest[:]...))
+}
+
+func (b *Body) codeRest(c *codec.Coder) { b.codeFrom(c, sectionFrames+1) }
+
+// Outline is a body with only the hash of its frames.
+type Outline struct {
+	Frames sig.Hash
+	Rest   Body
+}
+
+// Outline leaves out the frames.
+func (b *Body) Outline() Outline {
+	o := Outline{b.framesHash(), *b}
+	o.Rest.Frames = nil
+	return o
+}
+
+// Hash is that of the whole body.
+func (o *Outline) Hash() sig.Hash { return o.Rest.hashWith(o.Frames) }
+
+// Code implements codec.Format.
+func (o *Outline) Code(c *codec.Coder) {
+	c.Fixed(o.Frames[:])
+	c.Nested(o.Rest.codeRest)
 }
 
 // Size estimates the length of the body's encoding.

@@ -40,7 +40,9 @@ type Audit struct {
 }
 
 // New returns an audit that has read nothing.
-func New(file *cluster.File, terms Terms) *Audit { return &Audit{file: file, tally: newTally(terms)} }
+func New(file *cluster.File, terms Terms) *Audit {
+	return &Audit{file: file, tally: newTally(terms, file.Tolerance)}
+}
 
 // Report says what has been found so far. It may be called at any time.
 func (a *Audit) Report() *Report { return a.tally.report() }
@@ -84,7 +86,7 @@ func (a *Audit) eachShard(ctx context.Context, f func(context.Context, *auditor)
 	auditors := make([]*auditor, len(a.file.Shards))
 	for shard := range auditors {
 		s := &auditor{Audit: a, shard: uint16(shard)}
-		s.meter, auditors[shard] = meter{tally: a.tally, shard: s.shard, quorum: a.file.Shards[shard].Quorum(), tolerance: a.file.Tolerance}, s
+		s.meter, auditors[shard] = meter{tally: a.tally, shard: s.shard, quorum: a.file.Shards[shard].Quorum()}, s
 		group.Go(func() error {
 			defer s.meter.end()
 			return f(ctx, s)

@@ -243,22 +243,27 @@ func TestHowFarWritesWereOvertaken(t *testing.T) {
 		"by a fast clock": {0, 500, audit.Overtaken{Unknown: 1}},
 		"in a stale log":  {5000, 0, audit.Overtaken{Unknown: 1}},
 	} {
-		s := newScene(t)
-		s.Now += c.stale * ms
-		writer := s.worker(2)
-		write := writer.frame(lt.Acquire(1, lock.Exclusive, "x"))
-		s.Now += 2 * ms
-		read := s.client.Raw(s.Now+c.fast*ms, lt.Encode(lt.Acquire(1, lock.Shared, "x")))
-		if c.stale > 0 {
-			s.cut[s.Append(wire.Body{Frames: []wire.Frame{read}}).Header.Index] = s.Now
-		} else {
-			s.after(1, read)
-		}
-		s.after(1, write)
-		writer.hears(1)
-		s.after(1, writer.frame())
-		if got := s.report(t, audit.Terms{}).Overtaken; got != c.want {
-			t.Errorf("%s: %+v", name, got)
+		// The writer never reports its reply, has it at once, or has it so late that its round explains any clock.
+		for _, reply := range []int64{0, 1, 10_000} {
+			s := newScene(t)
+			s.Now += c.stale * ms
+			writer := s.worker(2)
+			write := writer.frame(lt.Acquire(1, lock.Exclusive, "x"))
+			s.Now += 2 * ms
+			read := s.client.Raw(s.Now+c.fast*ms, lt.Encode(lt.Acquire(1, lock.Shared, "x")))
+			if c.stale > 0 {
+				s.cut[s.Append(wire.Body{Frames: []wire.Frame{read}}).Header.Index] = s.Now
+			} else {
+				s.after(1, read)
+			}
+			s.after(1, write)
+			if reply > 0 {
+				writer.hears(reply)
+				s.after(1, writer.frame())
+			}
+			if got := s.report(t, audit.Terms{}).Overtaken; got != c.want {
+				t.Errorf("%s, with a reply after %d ms: %+v", name, reply, got)
+			}
 		}
 	}
 }

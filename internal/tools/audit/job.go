@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
+	"github.com/lockledger/lockledger/internal/core/replica"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/exhibit"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -209,7 +210,9 @@ func (f *finder) part(step *follow.Step, i int) error {
 	if reports || len(p.Entries) > 0 {
 		p.Headers, p.Certificate = step.Stretch.Certify(step.Offset)
 		if len(p.Entries) > 0 && !p.Dated() {
-			f.date(step, &p)
+			if err := f.date(step, &p); err != nil {
+				return err
+			}
 		}
 		f.Parts = append(f.Parts, p)
 	}
@@ -217,10 +220,10 @@ func (f *finder) part(step *follow.Step, i int) error {
 }
 
 // date adds the witnesses' times for a part's batch, if a majority has them. They name the stretch's last batch, so the headers must lead there.
-func (f *finder) date(step *follow.Step, p *exhibit.Part) {
+func (f *finder) date(step *follow.Step, p *exhibit.Part) error {
 	s := step.Stretch
 	if s.Dates(step.Offset).Seen(f.file.Shards[step.Header.Shard].Quorum()) == 0 {
-		return
+		return f.outline(s.Batches[step.Offset:][1:len(p.Headers)], p)
 	}
 	p.Headers, p.Certificate = nil, s.Settlement.Certificate
 	for _, b := range s.Batches[step.Offset:] {
@@ -231,6 +234,24 @@ func (f *finder) date(step *follow.Step, p *exhibit.Part) {
 			f.Times = append(f.Times, t)
 		}
 	}
+	return nil
+}
+
+// outline shows that the batches between a part's and its certificate's log no earlier one.
+func (f *finder) outline(between []*replica.Batch, p *exhibit.Part) error {
+	if !p.NeedsOutlines() {
+		return nil
+	}
+	for _, b := range between {
+		for _, c := range b.Parsed.Carried {
+			if slices.ContainsFunc(c.Parcel.Facts, func(fact wire.Fact) bool { return len(fact.Writes) > 0 }) {
+				return fmt.Errorf("too few witnesses gave their times for batch %d, and nothing else dates it without showing values. "+
+					"Ask them without --archive while they still have it, or show it with `lockledger history`", p.Headers[0].Index)
+			}
+		}
+		f.Outlines = append(f.Outlines, b.Parsed.Outline())
+	}
+	return nil
 }
 
 // reports says whether a frame gives the arrival of a part that has a step of the job.

@@ -107,27 +107,71 @@ func TestAnExhibitThatIsRearrangedIsRefused(t *testing.T) {
 	}
 }
 
-func TestAMakerCanLeaveOutAStepsTimeButNotMoveIt(t *testing.T) {
+// beforeAnOutage makes the exhibit of a job whose batch is certified only with the next, 13 s later. The last of the three witnesses was paused.
+func beforeAnOutage(t *testing.T, tellers int) (_ *lt.Log, _ *exhibit.Exhibit, seen int64) {
 	l := lt.New(t, cluster.Generate(1, 3, 1, 1))
 	l.Stamp(l.Worker(1).Frame(lt.Acquire(1, lock.Exclusive, jobName), lt.Commit(1, "")))
-	seen := l.Now
+	seen = l.Now
 	l.Now += int64(13 * time.Second)
-	l.Append(wire.Body{})
+	l.Append(wire.Body{Frames: []wire.Frame{l.Worker(2).Frame(lt.Acquire(1, lock.Exclusive, "other-name"))}})
 	stretch := followtest.Stretch(l, 1, 4)
-	for n, at := range []int64{seen, seen, l.Now} { // the last witness was paused
+	for n, at := range []int64{seen, seen, l.Now}[:tellers] {
 		followtest.Time(l, stretch, n, func(uint64) wire.Handled { return wire.Handled{Seen: at} })
 	}
 	s := newShelf(t, l)
 	s.add(stretch)
 	found, _ := s.job(nil)
-	for all := found.Times; len(all) > 0; all = all[1:] {
-		found.Times = all
-		step := must(exhibit.Check(l.File, codec.Append(nil, &found.Exhibit))).Attempts[0].Steps[0]
-		if len(all) == 3 && step.Certified.UnixNano() != seen || len(all) < 3 && !step.Certified.IsZero() {
-			t.Errorf("with the times of %d witnesses: %+v", len(all), step)
-		}
-		if len(all) == 1 {
-			knownbug.Shows(t, "exhibit-can-be-altered", step.Certified.IsZero(), "an exhibit verifies after its step's time was taken out")
+	return l, &found.Exhibit, seen
+}
+
+func TestAMakerCannotTakeOutAStepsTime(t *testing.T) {
+	l, made, seen := beforeAnOutage(t, 3)
+	all := made.Times
+	for left := range 4 {
+		made.Times = all[3-left:]
+		job, err := exhibit.Check(l.File, codec.Append(nil, made))
+		if (err == nil) != (left >= 2) {
+			t.Errorf("with the times of %d witnesses: %v", left, err)
+		} else if err == nil {
+			step := job.Attempts[0].Steps[0]
+			if left == 3 && step.Certified.UnixNano() != seen || left == 2 && (!step.Certified.IsZero() || step.NoEarlierThan.UnixNano() != seen || step.NoLaterThan.UnixNano() != l.Now) {
+				t.Errorf("with the times of %d witnesses: %+v", left, step)
+			}
 		}
 	}
+}
+
+func TestAMakerCannotChooseALaterCertificate(t *testing.T) {
+	l, made, _ := beforeAnOutage(t, 0)
+	if bytes.Contains(codec.Append(nil, made), []byte("other-name")) {
+		t.Error("an outline shows a frame")
+	}
+	l.Now += int64(time.Hour)
+	later, p := l.Stamp(), &made.Parts[0]
+	p.Headers, p.Certificate = append(p.Headers, later.Header), l.Settle(later.Position()).Certificate
+	for name, body := range map[string]*wire.Body{"a false": {}, "its": &later.Body} {
+		altered := *made
+		altered.Outlines = append(slices.Clone(made.Outlines), body.Outline())
+		if _, err := exhibit.Check(l.File, codec.Append(nil, &altered)); err == nil {
+			t.Errorf("it verifies with %s outline", name)
+		}
+	}
+}
+
+func TestAnExhibitThatNoWitnessDatesShowsNoValue(t *testing.T) {
+	l := lt.New(t, cluster.Generate(1, 3, 1, 1))
+	l.Stamp(l.Worker(1).Frame(lt.Acquire(1, lock.Exclusive, jobName), lt.Commit(1, "")))
+	b := followtest.Stretch(l, 3, 3).Batches[0]
+	b.Parsed = &wire.Body{Carried: []wire.Carried{{Parcel: wire.Parcel{Facts: []wire.Fact{{Kind: wire.Committed, Writes: make([]wire.Write, 1)}}}}}}
+	if audit.Outline(b) == nil {
+		t.Error("an outline has another shard's writes")
+	}
+}
+
+// The exhibit is the one that an honest maker has if most witnesses were down when the log was read.
+func TestAMakerCannotPassOffAKnownTimeAsUnknown(t *testing.T) {
+	l, honest, _ := beforeAnOutage(t, 3)
+	honest.Times, honest.Outlines = nil, []wire.Outline{l.Batches[3].Body.Outline()}
+	job, err := exhibit.Check(l.File, codec.Append(nil, honest))
+	knownbug.Shows(t, "exhibit-can-be-altered", err == nil && job.Attempts[0].Steps[0].Certified.IsZero(), "a step just before an outage verifies with only the outage's end as its bound")
 }

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"iter"
 	"maps"
 	"slices"
@@ -18,9 +19,8 @@ const staleLog = int64(time.Second)
 // meter matches one shard's requests with their workers' reports of when the replies came.
 type meter struct {
 	*tally
-	shard     uint16
-	quorum    int
-	tolerance time.Duration
+	shard  uint16
+	quorum int
 
 	sessions map[wire.SessionID]*session
 	sweepAt  int64 // in log time
@@ -120,12 +120,12 @@ func (r *request) date() int64 {
 	return min(max(r.sent, r.when.Earliest.UnixNano()-int64(r.round)), r.when.Latest.UnixNano()) - int64(r.kept)
 }
 
-// overtaken is negative if unknown.
-func (r *request) overtaken() time.Duration {
+// overtaken is negative if unknown. Without a reported round, only a lead within the tolerance is believed: a slow clock could cause it too, but it blames nobody.
+func (r *request) overtaken(tolerance time.Duration) time.Duration {
 	if r.latest == 0 {
 		return 0
 	}
-	return wire.Overtaken(r.latest, r.sent, r.round)
+	return wire.Overtaken(r.latest, r.sent, cmp.Or(r.round, tolerance))
 }
 
 // begin starts a run of consecutive batches.
