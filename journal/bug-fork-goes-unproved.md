@@ -6,9 +6,9 @@ Found by the work on [the fork that left no proof](chance-failures.md#the-fork-t
 
 **Cause.** A witness kept a header that is in no log only in memory, and told the worker that it was settled. The worker then forgot it.
 
-**Fix.** A witness saves such headers once their epoch has ended, and answers the worker only then. They are one file beside the evidence, of at most 1,024 headers, and one write runs at a time.
+**Fix.** A witness saves such headers once their epoch has ended, and answers the worker only then. They are one file beside the evidence, of bounded size, and one write runs at a time.
 So no client can make it grow, or queue writes. Headers of the present epoch are not saved, since under load most are merely on their way into the log, and a worker shows its receipt again once that is void.
 
 **Tests.** `TestAForkIsProvedWhateverComesBetweenItsHistories`, `TestAVoidHeaderIsSettledOnlyOnceItIsSaved`.
 
-**Cost.** A few small synced writes after a failover, beside the round. The room is bounded: a cheat that signs a thousand more void headers between the halves can still push the first one out.
+**Cost.** A few small synced writes after a failover, beside the round. The room is bounded, and [what gives way](bug-void-headers-hide-a-fork.md) was changed later.

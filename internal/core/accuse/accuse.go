@@ -54,7 +54,7 @@ type Accuser struct {
 	env  core.Env
 
 	chain headers // the log near its tip, and the batches that are to follow
-	loose headers // those that workers have shown, and those of epochs that have ended
+	loose *loose  // those that workers have shown, and those of epochs that have ended
 	// forked is the last term in which a fork was proved. Further rivals would only cost time.
 	forked term
 	looks  []looks // by coordinator
@@ -66,10 +66,10 @@ func New(cfg Config, view View) *Accuser {
 	ring := 4 * cfg.MaxAhead
 	a := &Accuser{
 		Config: cfg, view: view, looks: make([]looks, len(cfg.File.Coordinators)),
-		chain: headers{slots: make([]*seenHeader, ring)}, loose: headers{slots: make([]*seenHeader, ring), stride: ring/16 + 1},
+		chain: headers{slots: make([]*seenHeader, ring)}, loose: &loose{share: min(termsEach, maxTerms/len(cfg.File.Coordinators))},
 	}
 	for _, h := range cfg.Custody.Headers() {
-		a.loose.record(&h, h.Position(cfg.File.ID))
+		a.loose.record(&h, h.Position(cfg.File.ID), view.Promise())
 	}
 	a.saving.promise = view.Promise()
 	return a

@@ -1,6 +1,7 @@
 package accuse
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 
@@ -188,5 +189,45 @@ func TestAVoidHeaderIsSettledOnlyOnceItIsSaved(t *testing.T) {
 	}
 	if w.settled != 4 || len(w.saved) != 2 || len(w.saves) != 2 {
 		t.Errorf("%d are settled and %d saved, in %d saves", w.settled, len(w.saved), len(w.saves))
+	}
+}
+
+func TestNoFloodOfVoidHeadersHidesAFork(t *testing.T) {
+	const ended, flood = epoch - 1, 5000
+	for name, junk := range map[string]func(n uint64) *wire.Header{
+		"later batches":   func(n uint64) *wire.Header { return &wire.Header{Epoch: ended, Index: flood + 1000 + 2*n} },
+		"earlier batches": func(n uint64) *wire.Header { return &wire.Header{Epoch: ended, Index: n &^ 1} },
+		"other epochs":    func(n uint64) *wire.Header { return &wire.Header{Epoch: wire.Epoch(n % ended), Index: 4 * n} },
+		"epochs to come":  func(n uint64) *wire.Header { return &wire.Header{Epoch: wire.Epoch(epoch + 1 + n), Index: n} },
+		"another coordinator": func(n uint64) *wire.Header {
+			return &wire.Header{Epoch: ended, Index: 2 * n, Leader: fixture.File.Coordinators[1].Key}
+		},
+	} {
+		for _, first := range []bool{false, true} {
+			w := start()
+			last := header(0, ended, flood, 0)
+			w.Stored(last, last.Position(w.File.ID))
+			pour := func() {
+				for n := range uint64(flood) {
+					h := junk(n)
+					h.Leader = cmp.Or(h.Leader, w.Leader())
+					w.keepLoose(h, wire.Position{})
+				}
+			}
+			if first {
+				pour()
+			}
+			w.show(header(0, ended, flood+500, 1))
+			pour()
+			for w.Step(); len(w.saves) > 0; w.saves = w.saves[1:] {
+				w.saves[0]()
+			}
+			w.Accuser = New(w.Config, w)
+			w.Attach(w)
+			pour()
+			if w.show(header(0, ended, flood+500, 2)); len(w.kept) != 1 || !w.kept[0].Deposes {
+				t.Errorf("after a flood of %s (also beforehand: %v) there are %d pieces", name, first, len(w.kept))
+			}
+		}
 	}
 }

@@ -12,11 +12,7 @@ import (
 )
 
 // headers is a ring that holds the latest header seen for each slot.
-type headers struct {
-	slots []*seenHeader
-	// stride sets epochs apart, so that one index can be held for several.
-	stride uint64
-}
+type headers struct{ slots []*seenHeader }
 
 // term is one coordinator's part in an epoch.
 type term struct {
@@ -31,31 +27,36 @@ type seenHeader struct {
 	hash sig.Hash
 }
 
-func (hs headers) slot(epoch wire.Epoch, index uint64) **seenHeader {
-	return &hs.slots[(index+uint64(epoch)*hs.stride)%uint64(len(hs.slots))]
+func (hs headers) slot(index uint64) **seenHeader {
+	return &hs.slots[index%uint64(len(hs.slots))]
 }
 
 // at returns the header with an index in like's epoch, or nil.
 func (hs headers) at(like *wire.Header, index uint64) *seenHeader {
-	if s := *hs.slot(like.Epoch, index); s != nil && s.Index == index && s.Epoch == like.Epoch && s.Leader == like.Leader {
+	if s := *hs.slot(index); s != nil && s.Index == index && s.Epoch == like.Epoch && s.Leader == like.Leader {
 		return s
 	}
 	return nil
 }
 
-func (hs headers) has(h *wire.Header) bool {
+// shelf is where headers are looked up.
+type shelf interface {
+	at(like *wire.Header, index uint64) *seenHeader
+}
+
+func has(hs shelf, h *wire.Header) bool {
 	s := hs.at(h, h.Index)
 	return s != nil && s.Header == *h
 }
 
 func (hs headers) record(h *wire.Header, p wire.Position) {
-	if !hs.has(h) {
-		*hs.slot(h.Epoch, h.Index) = &seenHeader{*h, p.Hash}
+	if !has(hs, h) {
+		*hs.slot(h.Index) = &seenHeader{*h, p.Hash}
 	}
 }
 
 // rival returns a header that cannot be on one chain with h, or nil.
-func (hs headers) rival(h *wire.Header, p wire.Position) *seenHeader {
+func rival(hs shelf, h *wire.Header, p wire.Position) *seenHeader {
 	if s := hs.at(h, h.Index); s != nil && s.hash != p.Hash {
 		return s
 	}
@@ -69,11 +70,14 @@ func (hs headers) rival(h *wire.Header, p wire.Position) *seenHeader {
 }
 
 // Stored is given the header of each batch that enters the log.
-func (a *Accuser) Stored(h *wire.Header, p wire.Position) { a.extend(h, p) }
+func (a *Accuser) Stored(h *wire.Header, p wire.Position) {
+	a.loose.logged(p)
+	a.extend(h, p)
+}
 
 // extend puts a header in the chain. One that a failover has made void gives up its place, but its rival may be yet to come.
 func (a *Accuser) extend(h *wire.Header, p wire.Position) {
-	if old := *a.chain.slot(h.Epoch, h.Index); old != nil && old.Index == h.Index && old.Epoch != h.Epoch {
+	if old := *a.chain.slot(h.Index); old != nil && old.Index == h.Index && old.Epoch != h.Epoch {
 		a.setAside(&old.Header, old.Position(a.File.ID))
 	}
 	a.chain.record(h, p)
@@ -88,7 +92,7 @@ func (a *Accuser) setAside(h *wire.Header, p wire.Position) {
 
 // Saw is given every header that comes from a coordinator or a peer, unchecked.
 func (a *Accuser) Saw(h *wire.Header, p wire.Position) {
-	if chained, loose := a.chain.rival(h, p), a.loose.rival(h, p); cmp.Or(chained, loose) != nil && termOf(h) != a.forked {
+	if chained, loose := rival(a.chain, h, p), rival(a.loose, h, p); cmp.Or(chained, loose) != nil && termOf(h) != a.forked {
 		if proved := a.prove(chained, h) || a.prove(loose, h); !proved {
 			// The leader has spoilt one of the two, which came from it all the same.
 			a.testify(evidence.WrongBatch, h)
@@ -108,11 +112,11 @@ func (a *Accuser) Saw(h *wire.Header, p wire.Position) {
 }
 
 // prove keeps the proof of a fork, if the two headers are one.
-func (a *Accuser) prove(rival *seenHeader, h *wire.Header) bool {
-	if rival == nil {
+func (a *Accuser) prove(other *seenHeader, h *wire.Header) bool {
+	if other == nil {
 		return false
 	}
-	v, err := evidence.Make(a.File, evidence.NewFork(a.File, rival.Header, *h))
+	v, err := evidence.Make(a.File, evidence.NewFork(a.File, other.Header, *h))
 	if err == nil {
 		a.Custody.Keep(v)
 	}
@@ -136,7 +140,7 @@ func (a *Accuser) Uncertified(from core.Peer, h *wire.Header) {
 	settle := func() {
 		a.whenSaved(h, func() { a.env.Send(from, &wire.Custody{Step: wire.Settled, Piece: p.Hash}) })
 	}
-	if h.Shard != a.Shard || termOf(h) == a.forked || a.chain.has(h) || a.loose.has(h) {
+	if h.Shard != a.Shard || termOf(h) == a.forked || has(a.chain, h) || has(a.loose, h) {
 		settle()
 		return
 	}
@@ -146,14 +150,14 @@ func (a *Accuser) Uncertified(from core.Peer, h *wire.Header) {
 		if signed = verify.Header(a.File, h) == nil; !signed {
 			return
 		}
-		if rival := a.logged(h.Index); rival != nil {
-			v, _ = evidence.Make(a.File, evidence.NewFork(a.File, rival.Header, *h)) // after a failover it is no fork
+		if other := a.logged(h.Index); other != nil {
+			v, _ = evidence.Make(a.File, evidence.NewFork(a.File, other.Header, *h)) // after a failover it is no fork
 		}
 	}, func() {
 		if v != nil {
 			a.Custody.Keep(v)
 		} else if signed {
-			if proved := a.prove(a.chain.rival(h, p), h) || a.prove(a.loose.rival(h, p), h); !proved {
+			if proved := a.prove(rival(a.chain, h, p), h) || a.prove(rival(a.loose, h, p), h); !proved {
 				a.checkUsurper(h)
 			}
 			a.keepLoose(h, p)
@@ -167,7 +171,9 @@ func (a *Accuser) Recall() {
 	last := a.view.SavedIndex()
 	for index := last - min(last, a.MaxAhead); index <= last; index++ {
 		if h := a.logged(index); h != nil {
-			a.chain.record(&h.Header, h.Position(a.File.ID))
+			p := h.Position(a.File.ID)
+			a.loose.logged(p)
+			a.chain.record(&h.Header, p)
 		}
 	}
 }

@@ -16,14 +16,14 @@ type saving struct {
 const maxWaiting = 1 << 14
 
 func (a *Accuser) keepLoose(h *wire.Header, p wire.Position) {
-	a.saving.owed = a.saving.owed || h.Epoch < a.view.Promise() && !a.loose.has(h)
-	a.loose.record(h, p)
+	a.saving.owed = a.saving.owed || h.Epoch < a.view.Promise() && !has(a.loose, h)
+	a.loose.record(h, p, a.view.Promise())
 }
 
 // whenSaved calls then once the disk has h, if h belongs there.
 func (a *Accuser) whenSaved(h *wire.Header, then func()) {
 	a.Step()
-	if s := &a.saving; h.Epoch >= a.view.Promise() || !s.busy || !a.loose.has(h) {
+	if s := &a.saving; h.Epoch >= a.view.Promise() || !s.busy || !has(a.loose, h) {
 		then()
 	} else if len(s.waiting) < maxWaiting {
 		s.waiting = append(s.waiting, then)
@@ -37,9 +37,9 @@ func (a *Accuser) Step() {
 		return
 	}
 	var void []wire.Header
-	for _, h := range a.loose.slots {
-		if h != nil && h.Epoch < promise {
-			void, s.owed = append(void, h.Header), s.owed || h.Epoch >= s.promise
+	for _, t := range a.loose.terms {
+		if t.epoch < promise {
+			void, s.owed = t.appendTo(void), s.owed || t.epoch >= s.promise
 		}
 	}
 	if s.promise = promise; !s.owed {

@@ -275,14 +275,29 @@ func TestNoKeysShutOutAnother(t *testing.T) {
 }
 
 func TestACheatCannotDisplaceTheProofOfItsLie(t *testing.T) {
+	for name, c := range map[string]struct{ lie, junk, pieces int }{
+		"large after small": {1, 11 << 20, 3}, "small after large": {11 << 20, 1, 600}, "small after small": {1, 1, 600},
+	} {
+		w, lie, last := start(t, nil), proof(present-c.pieces, c.lie), proof(present, c.junk)
+		w.keep(lie)
+		for n := c.pieces - 1; n > 0; n-- {
+			w.keep(proof(present-n, c.junk))
+		}
+		w.run()
+		w = start(t, w.store)
+		w.keep(last)
+		if w.run(); !w.has(lie) || !w.has(last) || len(w.store) > c.pieces || !start(t, w.store).convicted {
+			t.Errorf("%s: of %d pieces, the first is kept: %v, and the last: %v", name, len(w.store), w.has(lie), w.has(last))
+		}
+	}
+}
+
+func TestAConvictCannotDisplaceTheProofOfALaterLie(t *testing.T) {
 	w, lie := start(t, nil), proof(present-3, 1)
-	w.keep(lie, proof(present-2, 11<<20), proof(present-1, 11<<20))
+	w.keep(proof(1, 1), lie, proof(present-2, 11<<20), proof(present-1, 11<<20))
 	if w.run(); !w.has(lie) {
 		t.Fatal("the proof is gone while there is room")
 	}
 	w.keep(proof(present, 11<<20))
-	if w.run(); !start(t, w.store).convicted {
-		t.Error("the cheat is pardoned")
-	}
-	knownbug.Shows(t, "cheat-displaces-own-proof", !w.has(lie), "a cheat's later lies on the same charge push out the proof of an earlier one")
+	knownbug.Shows(t, "cheat-displaces-own-proof", !w.has(lie), "a convict's further lies on one charge push out the proofs between its first and its last")
 }

@@ -35,7 +35,7 @@ type poolKey struct {
 // share is dossiers of one sort. The largest in a pool gives way, so no sort crowds out another.
 type share struct {
 	shareKey
-	size int
+	size, dossiers int
 }
 
 type shareKey struct {
@@ -86,10 +86,12 @@ func (p *pool) join(a *dossier, sort shareKey) {
 		p.shares[sort] = &share{shareKey: sort}
 	}
 	a.share = p.shares[sort]
+	a.share.dossiers++
 	a.share.size, p.size = a.share.size+a.size, p.size+a.size
 }
 
 func (p *pool) leave(a *dossier) {
+	a.share.dossiers--
 	a.share.size, p.size = a.share.size-a.size, p.size-a.size
 	if a.share.size == 0 {
 		delete(p.shares, a.share.shareKey)
@@ -121,9 +123,12 @@ func (k *Keeper) leastWanted(pool *pool) int {
 	found, present := -1, k.view.Epoch()
 	var size int
 	var staleness wire.Epoch
+	met := map[*share]bool{}
 	for i, a := range pool.dossiers {
-		// The last conviction on a charge stays, so that a restart pardons nobody.
-		if a.share.size < size || a.share.deposes && a.share.size == a.size {
+		// The first conviction on a charge stays, or a cheat could bury the lie that it was caught in.
+		// So does one more, or it could fill the pool with first ones beforehand.
+		first := !met[a.share]
+		if met[a.share] = true; a.share.size < size || a.share.deposes && (first || a.share.dossiers <= 2) {
 			continue
 		}
 		if s := k.staleness(a, present); a.share.size > size || s >= staleness {

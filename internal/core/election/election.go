@@ -39,6 +39,8 @@ const (
 	// The least that a charged leader's epoch lasts when all the others have cheated too, or failed.
 	reprieve    = 2 * time.Second
 	maxReprieve = time.Minute
+	// A coordinator's wait doubles with so many openings that add to a full log.
+	openingsPerDoubling = 32
 )
 
 // View is what an Election reads of its witness.
@@ -73,7 +75,9 @@ type Candidate struct {
 
 	failed    wire.Epoch // the last that it lost through a complaint
 	failures  int
-	tries     int // of those, since the last conviction
+	tries     int           // of those, since the last conviction
+	overdrawn int           // epochs that it has opened since the log reached its limit of unsettled batches
+	openedAt  time.Duration // the last of those
 	failedAt  time.Duration
 	fitAt     time.Duration
 	excusedAt time.Duration // when it was last ready, or had no need to be
@@ -140,6 +144,26 @@ func (e *Election) EndEpoch(lasted time.Duration, charged bool) {
 // after each brief one. Every change costs a sync, resent frames and perhaps
 // evidence, and a leader could otherwise cause hundreds a second.
 func (e *Election) Shortest() time.Duration { return e.shortest }
+
+// Stored is given each batch that enters the log: its leader, whether it opens an epoch, and how many are then unsettled.
+func (e *Election) Stored(leader sig.PublicKey, opens bool, unsettled uint64) {
+	if unsettled <= wire.MaxUnsettled {
+		for n := range e.candidates {
+			e.candidates[n].overdrawn = 0
+		}
+	} else if n := e.file.Coordinator(leader); n >= 0 && opens {
+		e.candidates[n].overdrawn++
+		e.candidates[n].openedAt = e.view.Now()
+	}
+}
+
+// waits reports whether a coordinator may not have another epoch yet. No limit can apply to openings, since an honest
+// leader needs one to settle anything. With this wait a cheat adds under a thousand in a century, and an
+// honest program with its key waits at most a thirtieth of the time for which it has stopped the shard.
+func (e *Election) waits(n int) bool {
+	c := &e.candidates[n]
+	return e.view.Now()-c.openedAt < time.Second<<(c.overdrawn/openingsPerDoubling)-time.Second
+}
 
 // Deposes reports whether a charge should end an epoch of this age. Overload can bring
 // a finding on every coordinator in turn, and each change throws their work
@@ -243,7 +267,7 @@ func (e *Election) Choose(complaint bool, failures int) *wire.Leader {
 	var bestRank []uint64
 	for i, n := range e.succession {
 		c, key := &e.candidates[n], e.file.Coordinators[n].Key
-		if !e.Answers(n) {
+		if !e.Answers(n) || e.waits(n) {
 			continue
 		}
 		current := key == e.view.Leader()

@@ -9,7 +9,6 @@ import (
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/core/replica"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
@@ -182,20 +181,39 @@ func TestPaddedNewViewsStayOutOfTheLog(t *testing.T) {
 	}
 }
 
+// Each doubling of the attack's length may add a fixed number, and no more.
 func TestEmptyNewViewsComeToAnEnd(t *testing.T) {
 	t.Parallel()
-	w := sim.New(sim.Config{Coordinators: 2})
-	w.Coordinators[1].Kill()
-	startOpener(w, nil)
-	unsettled := func(after time.Duration) uint64 {
-		w.Run(after)
-		l := w.Idle(w.Witnesses[0].Witness(0).Replica)
-		return l.Tip().Index - l.Settled().Index
-	}
-	early, late := unsettled(30*time.Second), unsettled(30*time.Second)
-	knownbug.Shows(t, "endless-openings", early > wire.MaxUnsettled && late > early, "a lone coordinator keeps adding batches that no checkpoint can pass")
-	w.Coordinators[1].Start()
-	if n := unsettled(10 * time.Second); n > 10 || w.Err() != nil {
-		t.Errorf("%d batches are unsettled beside an honest coordinator: %v", n, w.Err())
+	for _, honest := range []string{"another coordinator", "the same key"} {
+		t.Run(honest, func(t *testing.T) {
+			t.Parallel()
+			w := sim.New(sim.Config{Coordinators: 2})
+			w.Coordinators[1].Kill()
+			load := w.Coordinators[0].Load
+			startOpener(w, nil)
+			unsettled := func(after time.Duration) uint64 {
+				w.Run(after)
+				l := w.Idle(w.Witnesses[0].Witness(0).Replica)
+				return l.Tip().Index - l.Settled().Index
+			}
+			before := unsettled(time.Minute)
+			for _, more := range []time.Duration{time.Minute, 2 * time.Minute} {
+				n := unsettled(more)
+				if before <= wire.MaxUnsettled || n > before+32 {
+					t.Fatalf("%d batches were unsettled, and %d after twice the time", before, n)
+				}
+				before = n
+			}
+			within := time.Second
+			if honest == "the same key" {
+				w.Coordinators[0].Load, within = load, 10*time.Second
+				w.Coordinators[0].Restart()
+			} else {
+				w.Coordinators[1].Start()
+			}
+			if n := unsettled(within); n > 10 || w.Err() != nil {
+				t.Errorf("%d batches are unsettled beside an honest coordinator: %v", n, w.Err())
+			}
+		})
 	}
 }
