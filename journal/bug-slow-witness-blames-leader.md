@@ -1,11 +1,15 @@
-# A witness on a thin link blames an honest leader (open)
+# A witness on a thin link blamed an honest leader
 
-Found by an independent test of slow links. The previous release has it too.
+Found by an independent test of slow links. The first release has it too.
 
-**How it shows.** One witness of three is behind 10 Mbit/s, and falls behind. It records that a frame was unstamped for 2 s, though no call took over 58 ms. Nobody is convicted or replaced.
+**How it showed.** One witness of three is behind 10 Mbit/s, and falls behind. It records that a frame was unstamped for 2 s, though no call took over 58 ms.
 
-**Cause, by reading.** It times the leader by when the next batch arrived. That batch was cut before the offer, and spent seconds in the link's queue.
+**Cause.** It timed the leader by when the next batch arrived. That batch was cut before the offer, and had spent seconds in the link's queue.
 
-**No fix was tried.** The witness could wait until a batch logs a countersignature that followed the offer, as it does for a held write. That must not let a leader which logs none escape its record.
+**Fix** (`followPeers` in `witness/excuse.go`). Time counts against the leader only up to a moment whose batches the witness has stored, including all that its peers had by then. Expiries and other shards' outcomes are timed by the same clock.
 
-**Test.** The case `slow-witness-blames-leader`, which is expected to fail.
+**Not chosen.** Waiting until a batch logs a countersignature that followed the offer would spare a leader that logs none.
+
+**Test.** `TestAWitnessOnAThinLinkAccusesNobody`. The case that showed it left no record in two runs of two.
+
+**Cost.** A witness that lags signs a true record later, by its lag. If its peers' news is a second late as well, it cannot tell that from a slow leader.

@@ -33,6 +33,33 @@ type blame struct {
 	from   time.Duration // the end of the last outage
 	until  time.Duration // the witness has stored all that the leader had sent it by then
 	outage bool
+	// The foremost peer had stored this batch at chasedAt.
+	chased   wire.Position
+	chasedAt time.Duration
+}
+
+// followPeers moves blame.until. When a batch came says little by itself, since it may have spent seconds
+// in the queue of a thin link. So the witness must also have stored all that its peers had by then.
+func (w *Witness) followPeers() {
+	b, tip := &w.blame, w.Ledger.Tip()
+	foremost := tip
+	for i := range w.peers {
+		if p := &w.peers[i]; w.up(p) && p.Tip.Rank(foremost) > 0 {
+			foremost = p.Tip
+		}
+	}
+	switch {
+	case foremost == tip:
+		b.until = w.now
+	case b.chased.Rank(tip) <= 0:
+		b.until = b.chasedAt
+	case b.chased.Rank(foremost) <= 0: // or else the peer that had it has gone
+		return
+	}
+	b.chased, b.chasedAt = foremost, w.now
+	if next := w.round.pending[tip.Index+1]; next != nil {
+		b.until = min(b.until, next.came)
+	}
 }
 
 // excuseOutage restarts all that the leader owes while the witness hears too few peers for a certificate, and then

@@ -66,7 +66,7 @@ func (w *Witness) held(b *pending) bool {
 
 // judge times a leader that is up, as far as the witness has stored what came from it.
 func (w *Witness) judge() {
-	n, tip := w.File.Coordinator(w.epoch.leader.Key), w.Ledger.Tip()
+	n := w.File.Coordinator(w.epoch.leader.Key)
 	answers := n >= 0 && w.election.Answers(n)
 	w.excuseOutage(answers)
 	w.excuseInherited(n)
@@ -76,10 +76,6 @@ func (w *Witness) judge() {
 	if w.rule.Awaits() {
 		w.epoch.heard = w.now
 	}
-	if b := w.round.pending[tip.Index+1]; b != nil {
-		w.blame.until = b.came
-	} else if w.count(func(p *peer) bool { return w.up(p) && p.Tip.Rank(tip) > 0 }) == 0 {
-		w.blame.until = w.now
-	}
+	w.followPeers()
 	w.rule.Judge(w.blame.until)
 }

@@ -92,6 +92,46 @@ func TestWitnessesThatWereOutOfReachAccuseNobody(t *testing.T) {
 	}
 }
 
+// Batches queue on its link from the leader, while the clients' relays and its peers' news pass them.
+func TestAWitnessOnAThinLinkAccusesNobody(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, sim.Config{})
+	large, small, thin := w.client(0), w.client(0), w.Witnesses[2]
+	w.Drop(sim.To(thin), sim.Is[*wire.Fetched])
+	thin.Bandwidth = 200_000
+	for i := range 40 {
+		call := large.Acquire(sim.Exclusive(fmt.Sprint("large", i)))
+		w.need("a grant", call.AwaitGrant(20*ms))
+		call.Commit(strings.Repeat("x", 20_000))
+		small.Acquire(sim.Exclusive(fmt.Sprint("small", i)))
+		w.Run(30 * ms)
+	}
+	w.Run(4 * time.Second)
+	w.clears()
+}
+
+// A whole pipeline of batches is certified seconds late. Then the witnesses hold the next for a write that has just missed it.
+func TestAPausedMajorityDoesNotMakeTheLeaderSitOnOffers(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, sim.Config{})
+	w.busy(4)
+	w.delay(10*ms, sim.To(w.Coordinators...))
+	w.Run(300 * ms)
+	epoch := w.Certified(0).Epoch
+	for i := range 400 {
+		w.After(time.Duration(i)*20*ms, func() { w.Clients[i%4].Acquire(sim.Exclusive(fmt.Sprint(i))) })
+	}
+	w.Witnesses[1].Pause()
+	w.Witnesses[2].Pause()
+	w.Run(7 * time.Second)
+	w.Witnesses[1].Resume()
+	w.Witnesses[2].Resume()
+	w.Run(2 * time.Second)
+	if w.clears(); w.Certified(0).Epoch != epoch {
+		t.Error("the epoch changed")
+	}
+}
+
 func TestAnOutageExcusesACensorOnlyWhileItLasts(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, sim.Config{})
