@@ -1,19 +1,25 @@
-# A copy of the profile can abort another session's transfer (open)
+# A copy of the profile could abort another session's transfer
 
 Found by reading, in an independent review of the core.
 
-**How it shows.** Another process with the same enrolled key names a transfer's home in a pin of its own, and abandons that. The transfer's commit is then refused with `ErrLost`. Nothing is written, and the log shows the pin and its session.
+**How it showed.** Another process with the same enrolled key named a transfer's home in a pin of its own, and abandoned that. The transfer's commit was then refused with `ErrLost`.
 
-**Cause.** A home that is asked about an orphan must answer at once, and then never commit with it. It does not know its pins until the commit, and keeps one flag for all those of its key.
+**Cause.** A home that is asked about an orphan must answer at once, and then never commit with it. It does not know its pins until the commit, and kept one flag for all those of its key.
 
-**What was tried.** Under rules 2 the home kept a hash of one barred pin for each shard, and refused only a commit that listed it. A second stranger's orphan in that shard got no answer until the home had closed.
-That protected the transfer, but broke `TestAbandonedPinsTakeNoRoomAtTheirHome`: such an orphan keeps its locks, and the transfer may be waiting behind it, which is the deadlock that [cross-shard-commit.md](cross-shard-commit.md) rules out.
-Barring every pin that asks takes room without bound, and any bound can be filled.
+**Fix.** A client now has one signer for all its sessions, and says so by ending its short id with five bytes of that key. Under rules 2 the question about such a client's orphan is a new kind of fact, which names the signer.
+Its homes heed only that. A first frame can name any signer, so the signer counts only from a session's second frame, and the client sends an empty first frame ahead of a pin. Both leave together, so that costs no round.
 
-**What would work.** A pin would carry the signature of its home's session over the pin's own session and number, and the home would heed only those. That changes a signed format, and released clients would stay exposed.
+A home that wrongly ignored a question would halve a transfer. So it still goes by the enrolled key if either shard is under rules 1, and a released node cannot read the new fact, and does not answer it.
 
-**Test.** `TestACopyOfTheProfileCannotAbortATransfer`, which is expected to fail.
+**Tests.** `TestACopyOfTheProfileCannotAbortATransfer`, `TestAClientsOwnOrphanAbortsItsTransferUnderAnyRules`, and `TestALateCommitIsRefusedThoughItsPinWasTheFirstOfASession`, which shows half a transfer without the empty frame.
 
-Two ways without a new format were weighed later, on paper. The home could take a commit that cites a batch of the pin's shard later than the question, but released clients cite their session's latest batch,
-which says nothing of one pin, and a flood of questions would always be later. Or a client could use one signer in all shards, and the question name that. But a session's first frame may name any signer and carry a pin,
-and the home could not tell such clients from released ones.
+**Cost.** One more signature when a session begins with a pin. A released client says nothing that ties its pins to its home, so it stays exposed until it is upgraded. One in 2^40 of its sessions has a short id that looks like a new client's.
+If new clients run before all nodes are upgraded, a dead one's pins wait until their home's shard is.
+
+## What failed
+
+- *A hash of one barred pin for each shard, at the home.* A second stranger's orphan got no answer until the home had closed. That broke `TestAbandonedPinsTakeNoRoomAtTheirHome`: such an orphan keeps its locks,
+  and the transfer may be waiting behind it, which is the deadlock that [cross-shard-commit.md](cross-shard-commit.md) rules out. Barring every pin that asks takes room without bound.
+- *Taking a commit that cites a batch later than the question,* on paper. A flood of questions would always be later.
+- *The home's signature in each pin,* on paper. It needs a new verb as well, and a signature check while the shard waits.
+- *The signer in the old fact's key,* on paper. A home under rules 1 would answer it and still commit.

@@ -33,8 +33,8 @@ const readRoomNotice = (r: Reader) =>
   r.signed(() => ({ shard: r.u16(), witness: r.u8(), says: readRoom(r), batch: r.u64() }));
 
 function readFact(r: Reader): void {
-  const [kind, _home, _pin] = [r.u8(1, 4), readRef(r), readRef(r)];
-  if (kind === 1) r.key();
+  const [kind, _home, _pin] = [r.u8(1, 5), readRef(r), readRef(r)];
+  if (kind === 1 || kind === 5) r.key();
   if (kind === 2) readWrites(r);
 }
 

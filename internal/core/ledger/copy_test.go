@@ -4,21 +4,52 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
+	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
+// client is a party that has one signer in all shards.
+func (s *shards) client(shard int, id wire.ShortID) *party {
+	p := s.party(shard, id)
+	p.Short = id.Of(p.Signer.Public())
+	return p
+}
+
+// begun has sent a first frame, with nothing in it.
+func (p *party) begun() *party {
+	p.s.append(p.log, wire.Body{Frames: []wire.Frame{p.Frame()}})
+	return p
+}
+
 func TestACopyOfTheProfileCannotAbortATransfer(t *testing.T) {
-	s, home, one, two := transfer(t)
-	// Other sessions of the transfer's key name its home in pins, and abandon those.
-	for _, id := range []wire.ShortID{7, 8} {
-		p := s.party(1, id)
+	s := newShards(t)
+	home, one, two := s.client(0, 1), s.client(1, 1).begun(), s.client(2, 1).begun()
+	home.must(home.acquire(), 0)
+	one.must(one.pin(home.ref()), 0)
+	two.must(two.pin(home.ref()), 0)
+	// The last names the transfer's signer, which it lacks. So it has only a first frame.
+	for i, p := range []*party{s.party(1, 7).begun(), s.party(1, home.Short).begun(), s.client(1, 8).begun(), s.client(1, 1)} {
 		op := p.pin(home.ref())
-		op.Claims[0].Name = fmt.Appendf(nil, "{%s}%d", s.names[1], id)
-		p.must(op, 0)
-		p.must(p.verb(wire.Abandon), wire.Orphaned)
+		op.Claims[0].Name = fmt.Appendf(nil, "{%s}%d", s.names[1], i)
+		s.append(p.log, wire.Body{Frames: []wire.Frame{p.Frame(op, p.verb(wire.Abandon))}})
+		s.expect("-* -*+orphan -*")
 		s.carry()
+		s.expect("-* -* -*")
 	}
-	answer := home.do(home.decide("a", one.ref(), two.ref()))
-	knownbug.Shows(t, "profile-copy-aborts-transfer", answer == wire.Orphaned, "another process with the same key has a commit across shards refused")
+	home.must(home.decide("a", one.ref(), two.ref()), 0)
+}
+
+func TestAClientsOwnOrphanAbortsItsTransferUnderAnyRules(t *testing.T) {
+	for _, rules := range [][2]uint16{{2, 2}, {2, 1}, {1, 1}, {1, 2}} {
+		s := newShards(t)
+		for shard := range uint16(2) {
+			s.logs[shard] = lt.NewUnder(t, s.logs[0].Fixture, shard, rules[shard])
+		}
+		home, one := s.client(0, 1), s.client(1, 1).begun()
+		home.must(home.acquire(), 0)
+		one.must(one.pin(home.ref()), 0)
+		one.expire()
+		s.carry()
+		home.must(home.decide("a", one.ref()), wire.Orphaned)
+	}
 }

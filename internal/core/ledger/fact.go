@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -77,8 +76,8 @@ func (l *lane) unpack(m *wire.Carried) {
 	}
 	for _, f := range m.Parcel.Facts {
 		switch f.Kind {
-		case wire.IsOrphan:
-			l.state(l.outcome(f.Home, f.Pin, f.Key))
+		case wire.IsOrphan, wire.IsSignersOrphan:
+			l.state(l.outcome(f, m.Headers[0].Rules))
 		case wire.Committed:
 			unpin(f)
 			l.state(wire.Fact{Kind: wire.Finished, Home: f.Home, Pin: f.Pin})
@@ -106,18 +105,27 @@ func (l *Ledger) recall(home wire.Ref) remembered {
 }
 
 // outcome answers an orphan at once. Waiting for an open home to close could
-// deadlock, so instead that home can no longer commit. Another key's pin has no
-// part in the home's transfer, and does not stop it.
-func (l *Ledger) outcome(home, pin wire.Ref, key sig.PublicKey) wire.Fact {
+// deadlock, so instead that home can no longer commit. Another client's pin has no
+// part in the home's transfer, and does not stop it. The rules are those under which the question was asked.
+func (l *Ledger) outcome(question wire.Fact, rules uint16) wire.Fact {
+	home, pin := question.Home, question.Pin
 	for _, f := range l.recall(home).facts(home) {
 		if f.Pin == pin {
 			return f
 		}
 	}
-	if req := l.request(home); req != nil && req.session.key == key {
+	if req := l.request(home); req != nil && req.session.mayOwn(question, min(rules, l.rules)) {
 		l.abort(req)
 	}
 	return wire.Fact{Kind: wire.Aborted, Home: home, Pin: pin}
+}
+
+// mayOwn reports whether an orphan may be a pin of s's client. It must never be false for one that is.
+func (s *session) mayOwn(orphan wire.Fact, rules uint16) bool {
+	if orphan.Kind == wire.IsSignersOrphan {
+		return orphan.Key == s.start.Signer
+	}
+	return orphan.Key == s.key && (rules < 2 || !s.start.OneSigner())
 }
 
 func (l *Ledger) abort(req *request) {

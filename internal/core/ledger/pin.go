@@ -17,7 +17,7 @@ type crossing struct {
 	home    wire.Ref
 	hasHome bool
 	orphan  bool
-	// aborted is set once a pin of the same key has been told so, while this request was open.
+	// aborted is set once a pin that may be its own has been told so, while this request was open.
 	aborted  bool
 	warned   bool   // it is a pin that was drawn in a full shard
 	reserved uint32 // bytes by which it may grow a full shard
@@ -50,7 +50,13 @@ func (l *Ledger) ref(req *request) wire.Ref {
 }
 
 func (l *Ledger) orphan(req *request) wire.Fact {
-	return wire.Fact{Kind: wire.IsOrphan, Home: req.cross.home, Pin: l.ref(req), Key: req.session.key}
+	s := req.session
+	f := wire.Fact{Kind: wire.IsOrphan, Home: req.cross.home, Pin: l.ref(req), Key: s.key}
+	// A first frame can name any signer. Only a later one shows that the client has it.
+	if l.rules >= 2 && s.start.OneSigner() && s.stamp.Frame > 1 {
+		f.Kind, f.Key = wire.IsSignersOrphan, s.start.Signer
+	}
+	return f
 }
 
 // pin is acquire for a request that names its home.

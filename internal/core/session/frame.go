@@ -41,11 +41,13 @@ func (s *Session) frame(ops []byte) *wire.Frame {
 
 // start makes f the first frame, which gives the session its id.
 func (s *Session) start(f *wire.Frame) {
-	var seed [32]byte
-	for i := 0; i < len(seed); i += 8 {
-		binary.LittleEndian.PutUint64(seed[i:], s.env.Rand())
+	if s.signer == nil {
+		var seed [32]byte
+		for i := 0; i < len(seed); i += 8 {
+			binary.LittleEndian.PutUint64(seed[i:], s.env.Rand())
+		}
+		s.signer = sig.NewPrivateKey(seed)
 	}
-	s.signer = sig.NewPrivateKey(seed)
 	credential := &s.Member.Credential
 	f.Shard, f.Start = s.Shard, &wire.Start{
 		Cluster: s.file.ID, Short: s.short, Signer: s.signer.Public(),

@@ -87,7 +87,7 @@ func (r *run) startAcross() {
 		case *wire.Carried:
 			if p.Abroad {
 				a.parcels = append(a.parcels, p)
-				r.counts[[...]string{"orphan", "committed", "aborted", "finished"}[m.Parcel.Facts[0].Kind-wire.IsOrphan]+" carried"]++
+				r.counts[[...]string{"orphan", "committed", "aborted", "finished", "orphan"}[m.Parcel.Facts[0].Kind-wire.IsOrphan]+" carried"]++
 			}
 		case *wire.Frame:
 			if has(m, wire.Decide) {

@@ -88,6 +88,27 @@ func TestWorkerDiesAtEveryMomentOfATransfer(t *testing.T) {
 	}
 }
 
+func TestALateCommitIsRefusedThoughItsPinWasTheFirstOfASession(t *testing.T) {
+	w := start(t, sim.Config{Shards: 2})
+	c, names := w.AddClient(cluster.Worker, time.Second), onEachShard(w, "")
+	w.Drop(sim.From(c.Node), func(p *sim.Packet) bool {
+		f, ok := p.Message.(*wire.Frame)
+		return p.Shard == 1 && (ok && f.Number > 1 && len(f.Ops) == 0 || sim.Is[*wire.Relay](p))
+	})
+	call := hold(t, c, names)
+	atHome := func(p *sim.Packet) bool { return p.Shard == 0 }
+	late, notices := w.Hold(sim.From(c.Node), atHome), w.Hold(sim.Is[*wire.Notice], atHome)
+	w.Drop(sim.From(c.Node), func(p *sim.Packet) bool { return p.Shard == 1 })
+	call.Commit("x", "x")
+	other := w.AddClient(cluster.Worker, 0)
+	hold(t, other, names[1:]).Release()
+	late.Release()
+	w.Run(50 * time.Millisecond)
+	c.Kill()
+	notices.Release()
+	whole(t, other, names)
+}
+
 func TestLocksAreFreeOnEveryShardOnceACallEnds(t *testing.T) {
 	w := start(t, sim.Config{Shards: 3})
 	a, b, names := w.AddClient(cluster.Worker, 0), w.AddClient(cluster.Worker, 0), onEachShard(w, "")

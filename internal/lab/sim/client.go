@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/core/span"
@@ -34,10 +35,11 @@ func (w *World) addClient(member *cluster.Member, lease time.Duration) *Client {
 	c := &Client{Node: w.newNode(fmt.Sprintf("client-%d", index), member, index), Lease: cmp.Or(lease, 5*time.Second)}
 	w.Clients = append(w.Clients, c)
 	id := wire.ShortID(w.rng.Uint64())
+	signer := sig.NewPrivateKey(sig.Sum([]byte(id.String())))
 	var starts []func(core.Env) core.Core
 	for shard := range uint16(w.Shards) {
 		starts = append(starts, func(env core.Env) core.Core {
-			return session.New(env, session.Config{Member: c.Member, Shard: shard, ID: id, Lease: c.Lease})
+			return session.New(env, session.Config{Member: c.Member, Shard: shard, ID: id, Lease: c.Lease, Signer: signer})
 		})
 	}
 	c.run(starts)

@@ -71,7 +71,7 @@ var mutants = []mutant{
 	{keyed + "name a session by its short id", "core/session/delivery.go", " || !s.own(&last.Stamp)", ""},
 	{keyed + "let any key sign a session's later frames", "core/ledger/session.go", "case f.Key != s.start.Signer:", "case false:"},
 	{keyed + "let any key follow a frame in its batch", "protocol/wire/frame.go", " && f.Key == next.Key", ""},
-	{keyed + "let any key's pin abort a home", "core/ledger/fact.go", " && req.session.key == key", ""},
+	{keyed + "let any key's pin abort a home", "core/ledger/fact.go", " && req.session.mayOwn(question, min(rules, l.rules))", ""},
 	{keyed + "end a pin by any home's outcome", "core/ledger/fact.go", " || req.cross.home != f.Home", ""},
 	{keyed + "check any key's orders", "core/ledger/ops.go", "case by.start.Role < cluster.Operator:", "case false:"},
 	{keyed + "go on checking after a false order", "core/ledger/ops.go", "l.bar(by)", ""},

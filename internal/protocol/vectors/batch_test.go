@@ -243,6 +243,7 @@ func carriedOutcomes() []piece {
 		forged("a broken chain", of(carried(0, 1, 1), func(m *wire.Carried) { m.Headers[0].Index-- })),
 		forged("a parcel with too few signers", of(carried(0, 1), func(m *wire.Carried) { m.Certificate.Signers = m.Certificate.Signers[1:] })),
 		voidBatch("a parcel without a header", of(carried(0)), "unsigned"),
-		voidBatch("an unknown kind of fact", of(carried(0, 1), func(m *wire.Carried) { m.Parcel.Facts[0].Kind = 5 }), "unsigned"),
+		voidBatch("an unknown kind of fact", of(carried(0, 1), func(m *wire.Carried) { m.Parcel.Facts[0].Kind = 6 }), "unsigned"),
+		forged("an altered fact about a signer's orphan", of(carried(0, 1), func(m *wire.Carried) { m.Parcel.Facts[0].Kind = wire.IsSignersOrphan })),
 	}
 }

@@ -81,30 +81,31 @@ const refSize = 2 + len(SessionID{}) + 8
 // FactKind says what one shard tells another.
 type FactKind uint8
 
-// The kinds of fact. The first and last go to the home, the others to the pin.
+// The kinds of fact. Committed and Aborted go to the pin, the others to the home.
 const (
-	IsOrphan  FactKind = iota + 1 // the pin needs its outcome
-	Committed                     // the home has committed these writes for the pin
-	Aborted                       // the home will never commit with this pin
-	Finished                      // the pin has no more need of the home's commit
+	IsOrphan        FactKind = iota + 1 // the pin needs its outcome
+	Committed                           // the home has committed these writes for the pin
+	Aborted                             // the home will never commit with this pin
+	Finished                            // the pin has no more need of the home's commit
+	IsSignersOrphan                     // from rules 2: IsOrphan, of a session whose client has OneSigner and has signed with it
 )
 
 // Fact stays true for ever, since no session's id recurs. So it may be applied late, and any number of times.
 type Fact struct {
 	Kind      FactKind
 	Home, Pin Ref
-	Key       sig.PublicKey // IsOrphan: whose pin it is
+	Key       sig.PublicKey // whose pin it is: the enrolled key for IsOrphan, the signer for IsSignersOrphan
 	Writes    []Write       // Committed
 }
 
 // Code implements codec.Format.
 func (f *Fact) Code(c *codec.Coder) {
 	codec.U8(c, &f.Kind)
-	c.Require(f.Kind >= IsOrphan && f.Kind <= Finished, "unknown kind of fact")
+	c.Require(f.Kind >= IsOrphan && f.Kind <= IsSignersOrphan, "unknown kind of fact")
 	f.Home.Code(c)
 	f.Pin.Code(c)
 	switch f.Kind {
-	case IsOrphan:
+	case IsOrphan, IsSignersOrphan:
 		c.Fixed(f.Key[:])
 	case Committed:
 		codeWrites(c, &f.Writes)
@@ -116,10 +117,10 @@ func (f *Fact) Size() int { return 1 + 2*refSize + len(f.Key) + writesSize(f.Wri
 
 // To is the shard that the fact is for.
 func (f *Fact) To() uint16 {
-	if f.Kind == IsOrphan || f.Kind == Finished {
-		return f.Home.Shard
+	if f.Kind == Committed || f.Kind == Aborted {
+		return f.Pin.Shard
 	}
-	return f.Pin.Shard
+	return f.Home.Shard
 }
 
 // Parcel is all that one batch has for one other shard. Parcels are the leaves

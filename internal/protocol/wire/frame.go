@@ -37,13 +37,17 @@ type Frame struct {
 type Start struct {
 	Cluster sig.Hash
 	Short   ShortID
-	// Signer is made for this session and never stored, so a copy of the profile cannot act in it.
+	// Signer is made by the client and never stored, so a copy of the profile cannot act in the session.
 	Signer    sig.PublicKey
 	Cited     uint64 // a recent batch, which dates the frame against replay
 	Lease     time.Duration
 	Role      cluster.Role
 	Enrolment sig.Signature // the owner's, over the frame's key and Role
 }
+
+// OneSigner reports whether the client says, by its short id, that all its sessions have this signer and that
+// it puts no pin into a first frame. Its homes can then tell its own pins from those of a copy of its profile.
+func (s *Start) OneSigner() bool { return s.Short == s.Short.Of(s.Signer) }
 
 // Code implements codec.Format.
 func (s *Start) Code(c *codec.Coder) {

@@ -14,10 +14,15 @@ import (
 type SessionID [8 + len(sig.Hash{})]byte
 
 // ShortID is for people to read. A client draws one for its sessions in all
-// shards, and any other could copy it, so no rule goes by it.
+// shards, and any other could copy it, so it proves nothing. But see Start.OneSigner.
 type ShortID uint64
 
 func (s ShortID) String() string { return fmt.Sprintf("%016x", uint64(s)) }
+
+// Of ends the id with the first five bytes of a signer.
+func (s ShortID) Of(signer sig.PublicKey) ShortID {
+	return s>>40<<40 | ShortID(be.Uint64(signer[:])>>24)
+}
 
 // Opener is a session's first frame, cut down to what gives its id. The key
 // stands apart from the rest, so that a proof can show it in few bytes.
