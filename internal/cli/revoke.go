@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/lockledger/lockledger"
@@ -130,11 +129,8 @@ func awaitTurn(ctx context.Context, client *lockledger.Client) {
 // checkSuccessor keeps an order that cannot be undone from stopping a shard.
 func checkSuccessor(ctx context.Context, member *cluster.Member, name string) error {
 	for _, s := range inspect.Status(ctx, member).Shards {
-		if err := s.Err(); err != nil {
+		if err := s.CanSpare(name); err != nil {
 			return err
-		}
-		if !slices.ContainsFunc(s.Coordinators, func(c inspect.Coordinator) bool { return c.Name != name && c.MayLead() }) {
-			return fmt.Errorf("no coordinator but %s could lead shard %d; start or enrol another first", name, s.Number)
 		}
 	}
 	return nil

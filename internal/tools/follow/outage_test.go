@@ -65,6 +65,33 @@ func TestACutFailsIfItsMajorityStaysAway(t *testing.T) {
 	}
 }
 
+func TestACutOutwaitsAnOutageInItsDownload(t *testing.T) {
+	for name, questions := range map[string]int{"short": 6, "endless": 1 << 30} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d, reading := followtest.NewDisk(t), false
+			d.Put(1, "x", "saved")
+			d.Checkpoint()
+			d.Show()
+			d.Troubles = func(_ int, m wire.Message) trouble {
+				switch m.(type) {
+				case *wire.FetchSigned:
+					reading = true
+				case *wire.FetchVoucher:
+					if reading {
+						questions--
+					}
+				}
+				return trouble{Away: reading && questions >= 0}
+			}
+			followtest.Serve(t, 3, d)
+			if _, err := follow.TakeCut(t.Context(), d.Client(cluster.Reader, 0), false); (err == nil) != (name == "short") {
+				t.Errorf("the cut ended with %v", err)
+			}
+		})
+	}
+}
+
 func TestASalvageFailsIfItsBestWitnessGoes(t *testing.T) {
 	if _, hasWrite, err := troubled(t, true, laggardAlone(1<<30)); err == nil {
 		t.Errorf("the salvage has the write: %v", hasWrite)

@@ -31,6 +31,8 @@ const (
 	// A salvage gives up at most this many batches of a shard to keep transfers whole. Without
 	// a bound, one false cite, or one shard's early death, would cost all that the others did since.
 	maxRetreat = 10_000
+	// Witnesses that answer all but the request for their checkpoint must not keep a cut going for ever.
+	maxOutages = 3
 )
 
 // ErrNoMajority means that acknowledged writes may lie beyond what can be read.

@@ -22,9 +22,17 @@ type shard struct {
 
 func (s *shard) ledger() *ledger.Ledger { return s.cut.Ledgers[s.n] }
 
+// load starts again after an outage, maxOutages times at most.
 func (s *shard) load(ctx context.Context) (err error) {
-	s.cut.Ledgers[s.n], err = s.read.latest(ctx, s.recorder)
-	return err
+	for outages := 0; ; outages++ {
+		s.cut.Ledgers[s.n], err = s.read.latest(ctx, s.recorder)
+		if _, away := errors.AsType[unanswered](err); !away || outages == maxOutages {
+			return err
+		}
+		if _, err := s.lookout.vouchers(ctx, s.asked, wire.FetchVoucher{}); err != nil {
+			return err
+		}
+	}
 }
 
 // reach replays to a batch, or to the end of a log that has stalled.

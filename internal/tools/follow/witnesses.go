@@ -57,10 +57,15 @@ func (w *Witnesses) quorum() int { return w.member.File.Shards[w.shard].Quorum()
 // askNth sends the nth witness one request and returns its reply.
 func askNth[Reply wire.Message](ctx context.Context, w *Witnesses, n int, request wire.Message) (reply Reply, err error) {
 	if reply, err = ask.For[Reply](ctx, w.links[n].Link, request); err != nil {
-		err = fmt.Errorf("%s: %w", w.name(n), err)
+		err = unanswered{fmt.Errorf("%s: %w", w.name(n), err)}
 	}
 	return reply, err
 }
+
+// unanswered is a witness's failure, and not the caller's own.
+type unanswered struct{ error }
+
+func (u unanswered) Unwrap() error { return u.error }
 
 // poll calls f for every witness at once. It stops waiting for the rest only when a
 // majority has given answers that are good. It fails only if none answers.

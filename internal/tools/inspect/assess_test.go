@@ -252,3 +252,17 @@ func TestAWitnessThatIsUpgradedAheadOfItsLeaderIsNoted(t *testing.T) {
 		t.Errorf("%+v", got)
 	}
 }
+
+func TestNoCoordinatorIsSparedInTheMiddleOfAnUpgrade(t *testing.T) {
+	for _, complaint := range []string{"", witness.OldRules} {
+		all := seats("ggg")
+		for n := range all {
+			all[n].Coordinators["coordinator-1"] = 9000
+		}
+		all[2].Complaint = complaint
+		s := assess(cluster.Generate(1, 3, 2, 1).File, 0, all)
+		if err := s.CanSpare("coordinator-0"); (err == nil) != (complaint == "") {
+			t.Errorf("with the complaint %q: %v", complaint, err)
+		}
+	}
+}
