@@ -6,10 +6,10 @@
 // The rule can delay a countersignature, have a delay record signed and ask for
 // an epoch. It cannot cause a countersignature or a promise, so no mistake here can cost safety.
 //
-// The witness signs the delay record held-write if a later batch shows that the leader had the offer,
-// or once writes have been overtaken for a tenth of the time and 200 ms more. After a second it signs
-// withheld-frame and asks for the next epoch. It treats an expiry, an owner's order, another shard's
-// outcome and notices of a full shard in the same way.
+// The witness signs the delay record held-write once writes have been overtaken for a tenth of the time
+// and 200 ms more. If a later batch shows that the leader had the offer, it does so at once, and asks for the
+// next epoch. After a second it signs withheld-frame and asks likewise. It treats an expiry, an owner's order,
+// another shard's outcome and notices of a full shard in that last way.
 //
 // A witness's open offers take at most its share of 512 KiB, and keys take turns, so each key that
 // floods delays the others by a round. A frame larger than that share goes beside it, one at a time.

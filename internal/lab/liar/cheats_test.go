@@ -11,7 +11,6 @@ import (
 	"github.com/lockledger/lockledger/internal/core/replica"
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/core/witness"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/liar"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -118,12 +117,7 @@ func catch(t *testing.T, c *liar.Cheat, slow time.Duration) {
 	}))
 	t.Log(w.Now()-w.lied[accused], w.charged(w.Witnesses[0], accused, c.Charge).Summary)
 	if c.Charge.Kind() != evidence.KindReport {
-		replaced := w.Until(time.Second, func() bool { return w.Leader(0) != leader && w.Leader(0) != accused })
-		if c.CostsTheLead() {
-			w.need("another leader", replaced)
-		} else {
-			knownbug.Shows(t, "late-writes-keep-the-lead", !replaced, "a leader that stamps writes late, but within a second, is recorded and leads on")
-		}
+		w.need("another leader", w.Until(time.Second, func() bool { return w.Leader(0) != leader && w.Leader(0) != accused }))
 	}
 	w.need("service", w.serves())
 	w.need("the dead holder's locks", c.Needs&liar.DeadHolder == 0 || w.client(0).Acquire(sim.Shared(w.record("idle", uint16(w.Shards-1)))).AwaitGrant(2*time.Second))

@@ -546,7 +546,7 @@ func TestAReceiptShowsHowFarItWasOvertakenOrThatItIsUnknown(t *testing.T) {
 
 func TestHeldBatchesShowInTheWitnessesStatus(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, sim.Config{})
+	w := newWorld(t, sim.Config{Coordinators: 1}) // or the cheat is replaced first
 	w.busy(1)
 	w.Run(500 * ms)
 	holding := func() bool {
