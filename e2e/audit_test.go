@@ -132,3 +132,42 @@ func TestTheAuditCountsCallsAcrossShardsAsWorkersDo(t *testing.T) {
 		t.Errorf("callers saw %d late, and the audit %d", len(took)/2, all)
 	}
 }
+
+// The Apply has its first shard's record and waits for the second's, when its client is cut off for longer than its lease.
+func TestTheAuditCountsAnApplyThatIsTriedAgainOnce(t *testing.T) {
+	ctx := begin(t)
+	c := ownCluster(t, t.TempDir(), "--witnesses", "3", "--coordinators", "1", "--shards", "2")
+	profile, links := c.distantProfile(t)
+	cutOff, other := open(ctx, t, profile, lockledger.WithLease(2*time.Second)), open(ctx, t, c.profile(), lockledger.WithLease(time.Minute))
+	first, second := onShard(t, c, "r", 0), onShard(t, c, "r", 1)
+	held, err := other.Acquire(ctx, lockledger.Shared(second))
+	must(t, err)
+	from := time.Now().Format(time.RFC3339Nano)
+	applied := make(chan error, 1)
+	go func() {
+		_, err := cutOff.Apply(ctx, lockledger.Add(first, 1), lockledger.Add(second, 1))
+		applied <- err
+	}()
+	eventually(ctx, t, "the Apply's wait", func() bool {
+		g, err := other.TryAcquire(ctx, lockledger.Shared(second))
+		if err == nil {
+			must(t, g.Release(ctx))
+		}
+		return errors.Is(err, lockledger.ErrBusy)
+	})
+	links.Blackhole()
+	_, err = other.Get(ctx, first) // which waits until that lock has expired
+	must(t, err)
+	links.Heal()
+	must(t, held.Release(ctx))
+	must(t, <-applied)
+	must(t, cutOff.Close())
+	stdout, stderr, _ := command(ctx, t, "audit", "--json", "--profile", filepath.Join(c.dir, "reader"), "--from", from, "--reply-time", "1h")
+	var r audit.Report
+	if err := json.Unmarshal([]byte(stdout), &r); err != nil {
+		t.Fatal(err, stderr)
+	}
+	if r.Writes.Requests != 1 || r.Writes.Unconfirmed != 0 {
+		t.Errorf("one call is counted as %+v", r.Writes)
+	}
+}

@@ -10,10 +10,11 @@ import (
 
 // call is the one that the caller is in, if it is open. An Apply is one from its first lock to its last write.
 type call struct {
-	open bool
-	kind wire.CallKind
-	led  bool // an end has its operation
-	left bool // the caller has stopped waiting
+	open      bool
+	kind      wire.CallKind
+	led       bool // an end has its operation
+	left      bool // the caller has stopped waiting
+	concluded bool // the caller of an Apply will make no other attempt
 	// The rounds that followed one another, and the longest of the last, which run side by side.
 	took, last time.Duration
 }
@@ -56,8 +57,28 @@ func (l *leg) closingRound() wire.Round {
 
 // endCall must come before the caller hears, since that may close the client.
 func (r *Request) endCall() {
-	if c, home := r.call, &r.legs[0]; c.open {
-		r.call.open = false
-		home.do(func() { home.session().Report(&home.request, c.kind, c.took+c.last) })
+	if c := r.call; c.open && (!r.applies || c.concluded) {
+		r.report(c.kind, c.took+c.last)
+	}
+}
+
+func (r *Request) report(kind wire.CallKind, took time.Duration) {
+	home := &r.legs[0]
+	r.call.open = false
+	home.do(func() { home.session().Report(&home.request, kind, took) })
+}
+
+// Conclude must be given all the attempts at an Apply before it returns. They are one call, which the last one reports.
+func Conclude(attempts []*Request) {
+	var earlier time.Duration
+	for n, r := range attempts {
+		r.mu.Lock()
+		if n < len(attempts)-1 {
+			earlier += r.call.took + r.call.last
+			r.report(wire.CallRepeated, 0)
+		} else if r.call.took, r.call.concluded = r.call.took+earlier, true; r.open == 0 {
+			r.endCall()
+		}
+		r.mu.Unlock()
 	}
 }
