@@ -18,4 +18,4 @@ A wait for a key's own limits is still nobody's delay.
 **Tests.** `TestTheAuditCountsCallsAcrossShardsAsWorkersDo` in `e2e`, `TestACallOfSeveralRoundsCountsOnce` in `audit`, and `TestAnApplyThatIsSentAgainIsTimedFromItsCall` in `session`.
 
 **Cost.** A call across shards takes about 6 bytes more, and one more turn of its home's session. A frame ends 2,048 operations after its first such round.
-Calls of older clients are still counted round by round. A provider can add up to a reply time to each later shard's queued grant without it counting.
+Calls of older clients are [still counted round by round](bug-audit-counts-old-clients-by-round.md). A provider can add up to a reply time to each later shard's queued grant without it counting.

@@ -304,7 +304,7 @@ func (t *trial) detected(took time.Duration) {
 	}
 }
 
-// awaitSuccessor expects none after a cheat that is only recorded.
+// awaitSuccessor expects none after a cheat that only a worker reports.
 func (t *trial) awaitSuccessor(ctx context.Context) error {
 	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
 		s, err := t.status(ctx, t.witnesses[0], 0)

@@ -168,5 +168,5 @@ func (c *Cheat) Convicts() bool { return c.Charge.Kind().Convicts() }
 
 // CostsTheLead reports whether another coordinator must take over.
 func (c *Cheat) CostsTheLead() bool {
-	return c.Charge.Kind() != evidence.KindReport && c.Charge != evidence.HeldWrite
+	return c.Charge.Kind() != evidence.KindReport
 }
