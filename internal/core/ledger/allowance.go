@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
-	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -35,6 +35,8 @@ const (
 	greed = 7
 	// A key with less than the requests' pool divided by this is not the one that has filled it.
 	modest = 64
+	// A request for up to this many records is a small one.
+	fewRecords = 16
 )
 
 // allowance is the log's word on that.
@@ -117,6 +119,12 @@ func (l *Ledger) outgrows(s *session, op *wire.Op, hashes []hashed) bool {
 	if within(pool, all, own) {
 		return false
 	}
+	// A key's waiters and dead workers must not stop its small requests for other records: those may be what they wait for.
+	// Its last large request may have passed the share by itself, so that is left out.
+	last := min(s.quota.bulk, wire.MaxGet) * (perTicket + undoPerTicket)
+	if len(op.Claims) <= fewRecords && within(pool, all-last, (own-last)/2) && l.unqueued(op.Claims, hashes) {
+		return false
+	}
 	// One large request can take all of a small pool. That must not stop other keys' small ones.
 	for i, wanted := range op.Claims {
 		own += perTicket + len(wanted.Name) + l.valueLen(wanted.Name, hashes[i])
@@ -125,6 +133,24 @@ func (l *Ledger) outgrows(s *session, op *wire.Op, hashes []hashed) bool {
 		}
 	}
 	return own > pool/modest || all > pool+largestRequest
+}
+
+// countTickets adds a request's tickets to its session's, or with a sign of -1 takes them off.
+func (req *request) countTickets(sign int) {
+	s, n := req.session, len(req.claims)
+	if s.tickets += sign * n; n > fewRecords {
+		s.bulk += sign * n
+	}
+}
+
+// unqueued reports whether no record has a ticket. A read that joined other readers could pass a write that waits for room.
+func (l *Ledger) unqueued(claims []wire.Claim, hashes []hashed) bool {
+	for i, wanted := range claims {
+		if l.queueRefusal(wire.Try, wire.Claim{Mode: lock.Exclusive, Name: wanted.Name}, hashes[i]) != 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // roomBeside reports whether the second pass, which does not ask outgrows, could not be refused by it.
@@ -166,12 +192,9 @@ func (l *Ledger) dropUnread() {
 	}
 }
 
-// seats is how many more sessions the allowance lets a key start.
-func (l *Ledger) seats(key sig.PublicKey) int {
-	n := greed * (l.pool(forSessions)/perSession - len(l.sessions))
-	if a := l.quotas[key]; a != nil {
-		n -= len(a.sessions)
-	}
+// seats is how many more sessions the allowance lets a key start that has some.
+func (l *Ledger) seats(own int) int {
+	n := greed*(l.pool(forSessions)/perSession-len(l.sessions)) - own
 	return (n + greed) / (greed + 1)
 }
 

@@ -420,3 +420,31 @@ func TestReservationsForAFailedHomeHoldUpOnlyItsTransfers(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyWhoseWaitersFillItsShareIsStillGivenFreeRecords(t *testing.T) {
+	c := newCrowd(t, 0)
+	next := func() *lt.Client {
+		c.keys++
+		return c.Worker(wire.ShortID(c.keys))
+	}
+	table, holder := namesIn(c.Log, "table", wire.MaxGet), next()
+	c.answer(holder, lt.Acquire(1, lock.Exclusive, table[0]))
+	for c.answer(next(), lt.Get(1, table...)) == 0 {
+		c.Age(2 * time.Millisecond)
+	}
+	if answer := c.answer(holder, lt.Get(2, table[1])); answer != wire.Overloaded {
+		t.Fatalf("a read of a record that has tickets gets %d", answer)
+	}
+	op := uint64(2)
+	for ; ; op++ {
+		if c.answer(holder, lt.Acquire(op+1, lock.Exclusive, namesIn(c.Log, fmt.Sprint("free", op), 16)...)) != 0 {
+			break
+		}
+	}
+	if op < 50 {
+		t.Errorf("the holder for which they wait is refused request %d", op)
+	}
+	if answer := c.answer(c.client(), holds(namesIn(c.Log, "other", 256))...); answer != 0 {
+		t.Errorf("another key is left no room: %d", answer)
+	}
+}

@@ -88,6 +88,9 @@ func (l *Ledger) SnapshotOf(share wire.Share) *Snapshot {
 	if k.add(itemHead); l.room.changed != 0 {
 		k.add(itemRoom)
 	}
+	if len(l.floors) > 0 {
+		k.add(itemFloors)
+	}
 	for _, k.item.ready = range l.ready {
 		k.add(itemReady)
 	}

@@ -24,6 +24,8 @@ const (
 	itemWarned     // a pin of the session before it
 	itemIDs        // spent Once ids
 	itemOpener     // of the session before it, if that began under rules 2 or later
+	itemGuest      // the session before it is one
+	itemFloors     // only if any key has one
 )
 
 // item codes one item, straight from or into the ledger.
@@ -51,6 +53,10 @@ func (it *item) Code(c *codec.Coder) {
 		it.codeSession(c)
 	case itemOpener:
 		it.codeOpener(c)
+	case itemGuest:
+		it.codeGuest(c)
+	case itemFloors:
+		it.codeFloors(c)
 	case itemPart, itemMore:
 		it.codePart(c)
 	case itemRemembered:
@@ -93,7 +99,7 @@ func (it *item) head(c *codec.Coder) {
 	codec.List(c, &l.chain, (*wire.Position).Code)
 	c.Require(len(l.chain) > 0, "no tip")
 	it.codeCites(c, &l.carried)
-	revoked := slices.SortedFunc(maps.Keys(l.revoked), func(a, b sig.PublicKey) int { return bytes.Compare(a[:], b[:]) })
+	revoked := slices.SortedFunc(maps.Keys(l.revoked), compareKeys)
 	codec.List(c, &revoked, func(key *sig.PublicKey, c *codec.Coder) {
 		c.Fixed(key[:])
 		l.revoked[*key] = true
@@ -106,6 +112,8 @@ func (it *item) head(c *codec.Coder) {
 		l.clock = clock{reading: l.time, steady: l.time}
 	}
 }
+
+func compareKeys(a, b sig.PublicKey) int { return bytes.Compare(a[:], b[:]) }
 
 func (it *item) codeSession(c *codec.Coder) {
 	if c.Reading() {
@@ -143,7 +151,7 @@ func (it *item) codeSession(c *codec.Coder) {
 		if c.Reading() {
 			c.Require(s.requests.Get((*req).op) == nil, "request repeated")
 			s.requests.Put((*req).op, *req)
-			s.tickets += len((*req).claims)
+			(*req).countTickets(1)
 		}
 	})
 }

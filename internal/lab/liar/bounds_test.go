@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
@@ -172,14 +171,31 @@ func TestAKeysDeadSessionsDoNotShutItOut(t *testing.T) {
 			c = c.Another()
 		}
 		w.Run(10 * time.Second)
-		call := c.Acquire(sim.Shared("free"))
-		knownbug.Shows(t, "dead-sessions-lock-out-key", !call.AwaitGrant(10*time.Second), "dead workers' "+name+" keep their successor from a free record")
-		if name == "tickets" {
-			w.need("a grant once their leases have ended", call.AwaitGrant(lease))
-		} else if !errors.Is(call.Err, session.ErrDenied) {
-			t.Errorf("the successor gets %v", call.Err)
-		}
+		w.need("a grant in spite of dead workers' "+name, c.Acquire(sim.Shared("free")).AwaitGrant(50*ms))
+		w.clears()
 	}
+}
+
+func TestACrashLoopOfTransfersNeverUsesUpItsKeysSessions(t *testing.T) {
+	const limit = 12
+	w := newWorld(t, sim.Config{Shards: 2})
+	w.File.Limits = func(uint16, uint64) cluster.Limits {
+		return cluster.Limits{Sessions: limit, Tickets: 1 << 20, Bytes: 1 << 20, Unread: 1 << 20, Silence: 3 * time.Second}
+	}
+	a, b := sim.Exclusive(w.record("a", 0)), sim.Exclusive(w.record("b", 1))
+	idle := w.client(time.Second)
+	w.commit(w.hold(idle, a, b), "x", "x")
+	first := idle.Session(0).Current()
+	for range 4 * limit {
+		c := idle.Another()
+		w.commit(w.hold(c, a, b), "x", "x")
+		c.Kill()
+		w.Run(1500 * ms)
+	}
+	if w.hold(idle, a, b); idle.Session(0).Current() != first {
+		t.Error("a client that began within the limit has been forgotten")
+	}
+	w.clears()
 }
 
 // A dropped session makes its next request overdue, and thousands of those at once are a storm.

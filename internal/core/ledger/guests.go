@@ -1,0 +1,114 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file keeps a key's dead workers from shutting out its next, from rules 2. What silent sessions
+// have counts for less against their key. A session that starts only thanks to that is a guest, and may
+// be forgotten as soon as it is silent too. No other may: an idle client that is forgotten
+// cannot know whether its next Apply has run.
+
+// bySecond has what a key's sessions take, by the second of the log's age in which they were last heard.
+type bySecond map[int64]usage
+
+func (b bySecond) replace(second int64, was, now usage) {
+	sum := b[second]
+	if sum.replace(was, now); sum.sessions == 0 {
+		delete(b, second)
+	} else {
+		b[second] = sum
+	}
+}
+
+// ofSilent is what a key's silent sessions take. It may leave out those that have been so for under a second.
+func (l *Ledger) ofSilent(a *quota) (sum usage) {
+	if l.rules < 2 {
+		return sum
+	}
+	before := (l.age - int64(l.limits().Silence)) / maxAgeStep
+	for second, u := range a.heard {
+		if second < before {
+			sum.replace(usage{}, u)
+		}
+	}
+	return sum
+}
+
+// guestRoom is vacancies with silent sessions counted as half, so that all still have a bound.
+func (l *Ledger) guestRoom(key sig.PublicKey, role cluster.Role) int {
+	excused := 0
+	if a := l.quotas[key]; a != nil && !l.revoked[key] {
+		excused = (l.ofSilent(a).sessions + 1) / 2
+	}
+	return l.vacancies(key, role, excused)
+}
+
+// forgetGuests forgets the silent guests that hold nothing, of each key whose guests have taken half their room.
+func (l *Ledger) forgetGuests() {
+	gone, awaited := map[*session]bool{}, make([]bool, len(l.file.Shards))
+	for key, a := range l.quotas {
+		if len(a.guests) == 0 || l.guestRoom(key, cluster.Worker) > len(a.guests) {
+			continue
+		}
+		for s := range a.guests {
+			idle := s.part == nil && s.requests.Len()+len(s.remembered) == 0 && l.clock.steady-s.active > int64(l.work.limits.Silence)
+			if idle && l.silent(s) && !s.evicted && l.outcited(s, awaited) {
+				gone[s] = true
+			}
+		}
+	}
+	for shard := range uint16(len(awaited)) {
+		if awaited[shard] { // a commit for no pin does nothing, but is answered
+			l.state(wire.Fact{Kind: wire.Committed, Home: wire.Ref{Shard: l.shard}, Pin: wire.Ref{Shard: shard}})
+		}
+	}
+	if len(gone) == 0 {
+		return
+	}
+	// Their floor is recent. If it were the shard's, it would refuse other keys' first frames.
+	l.floors = maps.Clone(l.floors)
+	maps.DeleteFunc(l.floors, func(_ sig.PublicKey, floor uint64) bool { return floor <= l.floor })
+	for s := range gone {
+		l.forgetSession(s)
+		l.floors[s.key] = max(l.floors[s.key], s.start.Cited+1)
+	}
+	before := l.roster
+	l.onUndo(func() { l.roster = before })
+	l.roster = l.roster.without(gone)
+}
+
+// outcited reports whether a cut can do without a session's cites, since parcels have come from those batches
+// or later ones. It marks the shards from which one has yet to come.
+func (l *Ledger) outcited(s *session, awaited []bool) bool {
+	all := true
+	for shard, batch := range s.cites {
+		if batch.Index != 0 && l.citedLately(s) && (l.carried == nil || l.carried[shard].Index < batch.Index) {
+			all, awaited[shard] = false, true
+		}
+	}
+	return all
+}
+
+func (it *item) codeGuest(c *codec.Coder) {
+	if c.Require(it.session != nil, "guest without a session"); c.Reading() && c.Err() == nil {
+		it.session.guest, it.session.quota.guests[it.session] = true, true
+	}
+}
+
+func (it *item) codeFloors(c *codec.Coder) {
+	keys := slices.SortedFunc(maps.Keys(it.l.floors), compareKeys)
+	codec.List(c, &keys, func(key *sig.PublicKey, c *codec.Coder) {
+		c.Fixed(key[:])
+		floor := it.l.floors[*key]
+		if codec.U64(c, &floor); c.Reading() {
+			it.l.floors[*key] = floor
+		}
+	})
+}
