@@ -1,4 +1,4 @@
-# Under overload almost nothing succeeded (mended on thin links, open on shared cores)
+# Under overload almost nothing succeeded (eased, still open)
 
 Found in the project's own runs of `overload` ([overload.md](overload.md)), and repeated in the simulator when an eased test was put back.
 
@@ -26,3 +26,26 @@ And witnesses that were short of cores [passed for a longer path](bug-near-witne
 Such a machine starves the load's generator too. Both before and after, some runs were not normal within 2 s.
 
 A later run of the scenario, on an otherwise idle machine, gave 20%. So other work on the cores is not the whole cause.
+
+## Where the processor time goes
+
+Measured with counters in the clients and the leader, and with profiles. The nodes had 2 cores and the drill 8, on a machine whose load average was 70 to 490. So single figures mean little.
+
+**Writes were delayed, and not shed.** A hurried write waited until the last was answered, and then up to 64 left together. A client had about 25 a round, so nearly all were framed, a round late.
+Writes rose from an eighth of what was framed to over a third, each costs about four reads, and up to half of those that were granted ended too late. The simulator's writes were of one byte, which hid this.
+
+| in the simulator, worst 2 s | writes of 400 bytes | of 1,000 | of 1,000, on a third of the bandwidth |
+|---|---|---|---|
+| before | 4% | 0% | 0% |
+| hurried writes keep to their share of the window | 57% | 11% | 18% |
+| also the oldest unanswered write counts as their round | 91% | 25% | 17% |
+| also skipped writes return only within that share: **kept** | 86% | 62% | 16% |
+| also a session counts as crowded for two rounds after a drop: not kept | 85% | 53% | 15% |
+
+A floor of 4 for the window, tried before the second change, did not help. `TestOverloadShedsCostlyWrites` asserts the first column, and the last is the expected failure.
+
+**The rest is mostly in the drill's own process.** In the worst seconds the leader's round was 16 to 26 ms and the clients' 100 to 140. The drill collects garbage about once a second, for 100 to 180 ms,
+and its windows then close on nodes that have room. With the first change alone, real runs gave 14 to 34%, against 22% in one run before. With few collections, most seconds had 55 to 70% and the worst 41%.
+A window that ignores its first long round framed more, but too late: 34%. It was not kept.
+
+**Cost.** An overloaded client's writes now fail at about the rate of its reads. One write can always be in flight, whatever the reads do.

@@ -19,10 +19,10 @@ func TestWhatAnOverloadedSessionFrames(t *testing.T) {
 		want                 [2]int
 		oldest               bool
 	}{
-		"patient requests keep their order":          {[2]int{0, 1}, 60 * ms, time.Minute, [2]int{64, 63}, true},
-		"the newest hurried ones fill the window":    {[2]int{0, 0}, 60 * ms, 250 * ms, [2]int{64, 64}, false},
-		"unanswered reads keep no write back":        {[2]int{64, 1}, 20 * ms, 250 * ms, [2]int{0, 63}, false},
-		"hurried writes yield to their slow answers": {[2]int{0, 1}, 60 * ms, 250 * ms, [2]int{64, 0}, false},
+		"patient requests keep their order":        {[2]int{0, 1}, 60 * ms, time.Minute, [2]int{64, 63}, true},
+		"the newest hurried ones fill the window":  {[2]int{0, 0}, 60 * ms, 250 * ms, [2]int{64, 7}, false},
+		"unanswered reads keep no write back":      {[2]int{64, 1}, 20 * ms, 250 * ms, [2]int{0, 63}, false},
+		"hurried writes keep to their share of it": {[2]int{0, 1}, 60 * ms, 250 * ms, [2]int{64, 6}, false},
 	} {
 		log := lt.New(t, cluster.Generate(1, 3, 1, 1))
 		s := New(&dial{}, Config{Member: log.Client(cluster.Worker, 0), ID: 1, Lease: 5 * time.Second})
@@ -51,7 +51,7 @@ func TestSkippedRequestsAreSentOrEnded(t *testing.T) {
 		s := waiting(cluster.Generate(1, 3, 1, 1))
 		o := &s.outbox
 		o.pacer.Finished(0, 60*ms)
-		o.window, o.writeRound, s.open = window{size: leastWrites, base: 5 * ms}, 60*ms, [2]int{0, 1}
+		o.window, o.writeRound, s.open = window{size: leastWrites, base: 5 * ms}, 60*ms, [2]int{0, leastWrites - 1}
 		requests := make([]*Request, 1000)
 		for i := range requests {
 			requests[i] = &Request{Op: OpOf(lt.Acquire(0, lock.Exclusive, "a")), Watcher: deaf{}, Deadline: s.now + 250*ms}

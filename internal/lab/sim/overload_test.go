@@ -3,9 +3,11 @@ package sim_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
@@ -17,11 +19,12 @@ type surge struct {
 	clients []*sim.Client
 	holders []*sim.Call
 	jobs    int
+	value   string // of each write
 }
 
 func newSurge(t *testing.T, clients, bandwidth int) *surge {
 	t.Helper()
-	s := &surge{World: start(t, sim.Config{CheckpointAfter: 1 << 30})}
+	s := &surge{World: start(t, sim.Config{CheckpointAfter: 1 << 30}), value: "1"}
 	for i := range clients {
 		c := s.AddClient(cluster.Worker, 0)
 		s.clients, s.holders = append(s.clients, c), append(s.holders, c.Acquire(sim.Exclusive(fmt.Sprint("held", i))))
@@ -50,7 +53,7 @@ func (s *surge) job(c *sim.Client, writes bool, limit time.Duration, done func(o
 			done(call.Err == nil)
 		case call.Lost:
 		case writes:
-			call.Commit("1")
+			call.Commit(s.value)
 		default:
 			call.Release()
 		}
@@ -136,6 +139,32 @@ func TestOverloadKeepsItsGoodputAndEnds(t *testing.T) {
 	t.Logf("%d%% of %d jobs a second; normal after 2 s: %v; %d lost locks; %d accusations", goodput, capacity, recovered, s.lost(), s.accusations())
 	if goodput < 70 || !recovered || s.lost()+s.accusations() > 0 {
 		t.Error("want 70% of the capacity, normal service after 2 s, and no lost lock or accusation")
+	}
+}
+
+// Here a write costs several reads, as on real processes, so at three times the capacity the writes alone would fill it.
+func TestOverloadShedsCostlyWrites(t *testing.T) {
+	for _, c := range []struct {
+		bytes, bandwidth int
+		known            bool
+	}{{400, 700_000, false}, {1000, 500_000, true}} {
+		t.Run(fmt.Sprint(c.bytes), func(t *testing.T) {
+			t.Parallel()
+			s := newSurge(t, 16, c.bandwidth)
+			s.value = strings.Repeat("x", c.bytes)
+			capacity := s.capacity(1000)
+			during := s.offer(3*2*capacity, 2*time.Second, 2)
+			s.Run(time.Second / 2)
+			goodput := 100 * slices.Min(during) / (2 * capacity)
+			if symptom := fmt.Sprintf("%d%% of the capacity succeeded", goodput); c.known {
+				knownbug.Shows(t, "overload-collapse", goodput < 70, symptom)
+			} else if t.Log(symptom); goodput < 70 {
+				t.Error("want 70%")
+			}
+			if s.lost()+s.accusations() > 0 {
+				t.Errorf("%d lost locks and %d accusations", s.lost(), s.accusations())
+			}
+		})
 	}
 }
 
