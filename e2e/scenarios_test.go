@@ -31,9 +31,10 @@ func TestEveryScenario(t *testing.T) {
 				t.Error("the drill made no faults")
 			}
 			for _, miss := range counts.Missed {
-				const bug, symptom = "overload-collapse", "of the capacity succeeded"
-				if name == "overload" && strings.Contains(miss, symptom) {
-					knownbug.Met(t, bug, miss)
+				if name == "overload" && strings.Contains(miss, "of the capacity succeeded") {
+					knownbug.Met(t, "overload-collapse", miss)
+				} else if name == "slow-witness" && strings.HasPrefix(miss, "it is needed: no grant") {
+					knownbug.Met(t, "lagging-witness-stops-shard", miss)
 				}
 				t.Logf("MISSED in the scenario %s: %s", name, miss)
 			}

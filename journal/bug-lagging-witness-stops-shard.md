@@ -13,6 +13,6 @@ Found by [runs on separate machines](spares.md#two-witnesses-and-then-the-leader
 | way | against |
 |---|---|
 | Pace the leader by the slowest witness that is up. | One slow site would slow every call all the time, to shorten a gap that needs f more failures. |
-| Save a batch while it is being checked. | It at most halves the gap, and a witness would store batches that it then refuses. |
+| Save a batch while it is being checked. | A witness would store batches that it then refuses. Its best case was built, a check that takes no time. Over eight seeds the gap fell from between 3.4 and 4.8 s to between 2.4 and 3.5, still over the limit of 2.25. It was not kept. |
 
-**Test.** `TestSlowWitnessIsNeededWithoutAGapOrSaysThatItIsNoSpare`, which is expected to fail.
+**Test.** `TestSlowWitnessIsNeededWithoutAGapOrSaysThatItIsNoSpare`, which is expected to fail. The scenario `slow-witness` misses its 250 ms on real processes, as it must while the needed witness pauses for 300.

@@ -16,11 +16,11 @@ Counts are checked on real processes, and times in the simulator, except for the
 | f4aed47, 2a59f38 | A cheat is played once. A liar that stages a crash dies after 10 ms, whatever has got out. | Nothing on real processes. In the simulator, `expire-holder` and `hold-writes` leave no evidence if they arrive after the witnesses have given up on the leader, at about 600 ms: `late-lie-unproved`. Only a replay shows those two. `reads-jump-write`, `few-signers` and the fork are proved at any delay. |
 | cc8bc74, ae960f3 | A lost lock or a failed call fails a scenario that keeps its quorum, however long the gap. | Nothing. |
 | cc8bc74, c9df7b3, e299724 | Any evidence against the leader fails `overload`. The manual promises 70% and 2 s again, and a new test checks both in the simulator. | `overload-collapse`: see below. |
-| 6284b4f, 6a21a3f | **In part.** Half of the stampede's jobs are on the shared records again, with a deadline of a minute. The other half keep 10 s, on records of their own. | Nothing. |
-| a95d70f | After a warning, `slow-witness` has a target of 250 ms and the witness's own pause, in place of none. The simulator needs the slow witness too. | `lagging-witness-stops-shard`. With jobs of up to 2 s, grants stop for over 4 s and the holder loses its lock. With 300 ms, the gap passes 550 ms in some seeds. That fits a round that waits for two jobs in turn. |
+| 6284b4f, 6a21a3f | The stampede's and the surge's jobs are on the shared records again, with 10 s and 250 ms. See below for the doomed jobs. | Nothing new. |
+| a95d70f | `slow-witness` has its target of 250 ms after a warning too, and the test reports the miss as the known bug. The simulator needs the slow witness too. | `lagging-witness-stops-shard`. With jobs of up to 2 s, grants stop for over 4 s and the holder loses its lock. With 300 ms, the gap passes 550 ms in some seeds. That fits a round that waits for two jobs in turn. |
 | 8a1fc1e | The test of peak memory always runs. | Nothing. |
 | d839a2c | The heirs of a mass expiry have the default lease. The holder in another process stays, as a further check. | Nothing. |
-| 3815fc9 | **In the simulator only.** The real `stampede` still needs 8 cores. | `relay-storm`: see below. |
+| 3815fc9 | The real `stampede` runs on two cores as an expected failure, and there is one in the simulator. | `stampede-on-two-cores`, and `relay-storm`: see below. |
 | c83f5ab, b20135f | The audit must count every call that took its caller three times the reply time. | Nothing. |
 | 358712f, 1ccfb4c | Lost offers, and a witness that cannot reach the leader, must leave no delay record. | Both do: `honest-delay-records`. To that witness the leader looks like a censor. |
 | 1ccfb4c | A cheat that stamps writes late must cost the lead. | None does: `late-writes-keep-the-lead`. Witnesses give up only on a write that has waited a second. |
@@ -33,9 +33,9 @@ Counts are checked on real processes, and times in the simulator, except for the
 
 ## What was not put back as it was
 
-- **The crowds' records.** A doomed job keeps its place at a shared record while it waits for holds of 7 s, so fair queueing alone can fail a call of 10 s, or of 250 ms.
-  [overload.md](overload.md#what-a-time-series-showed) measured that with no overload at all. So the surge's counted jobs stay on their own records.
-- **250 ms when a slow witness is needed.** The scenario stops that witness for 300 ms at a time, and no quorum exists without it.
+- **The doomed jobs beside a crowd.** A doomed job keeps its place at a shared record while it waits for holds of 7 s, so fair queueing alone can fail a call of 10 s, or of 250 ms.
+  [overload.md](overload.md#what-a-time-series-showed) measured that with no overload at all. So in those two scenarios a doomed job that waits for such a hold takes its other record from a range of its own.
+  Other doomed jobs still die on the shared records, and further jobs of the crowd queue in that range.
 - **Goodput and recovery on real processes** are rates and times. The drill exits 3 for them, and the test reports a low goodput as the known bug.
 
 ## Overload in the simulator

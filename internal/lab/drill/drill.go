@@ -99,7 +99,7 @@ func makeDir(out string) (dir string, done func(), err error) {
 func faultsIn(ctx context.Context, dir string, config Config, s scenario) (*Report, error) {
 	r := newRun(ctx, config)
 	workload := load.Config{
-		Profile: config.Profile, Prefix: "drill/" + rand.Text()[:10], Seed: config.Seed, Doomed: config.Doomed,
+		Profile: config.Profile, Prefix: "drill/" + rand.Text()[:10], Seed: config.Seed, Doomed: config.Doomed, Crowded: s.crowded,
 		Rate: config.Rate, Records: cmp.Or(config.Records, s.fill, defaultRecords), Clients: min(4+config.Rate/10_000, 16),
 	}
 	if config.Profile == "" {

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// neededGap is the longest gap in grants when a witness is needed. One that status has called no spare may add its own pause.
+	// neededGap is the longest gap in grants when a witness is needed.
 	neededGap = 250 * time.Millisecond
 	// A throttled node runs and pauses in turn.
 	throttledRun, throttledPause = 100 * time.Millisecond, 300 * time.Millisecond
@@ -20,17 +20,16 @@ const (
 // slowWitness slows one witness down, and then kills so many others that it is needed.
 func slowWitness(r *run) {
 	picked := r.pickWitnesses(r.tolerated() + 1)
-	slow, target := picked[0], neededGap
+	slow := picked[0]
 	restore := r.throttle(slow)
 	r.phase("a witness is slow", witnessGap, func() {
 		r.sleep(faultLength)
 		advice := inspect.Status(r.ctx, r.operator).Advice
 		if i := slices.IndexFunc(advice, func(a string) bool { return strings.HasPrefix(a, slow.Name+" is no spare") }); i >= 0 {
 			r.say("  status says: %s", advice[i])
-			target += throttledPause
 		}
 	})
-	r.phase("it is needed", target, func() {
+	r.phase("it is needed", neededGap, func() {
 		for _, w := range picked[1:] {
 			r.kill(w)
 		}

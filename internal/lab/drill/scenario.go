@@ -17,6 +17,7 @@ type scenario struct {
 	fill     int  // how many records to write first, by default
 	proxied  bool // proxies cost time, so only a scenario that cuts links has them
 	confined bool // see confine
+	crowded  bool // see load.Config
 	outage   bool // it takes the quorum away, so locks may be lost and calls fail
 	// The least that it needs. A smaller cluster is raised to these.
 	shards, coordinators int
@@ -52,8 +53,8 @@ var scenarios = map[string]scenario{
 	"restart-all":               {play: restartAll, outage: true},
 	"forget":                    {play: forgetMajority, proxied: true, outage: true},
 	"refill":                    {play: refill, fill: 3_000_000},
-	"overload":                  {play: overload, confined: true},
-	"stampede":                  {play: stampede},
+	"overload":                  {play: overload, confined: true, crowded: true},
+	"stampede":                  {play: stampede, crowded: true},
 	"rolling-restart":           {play: rollingRestart},
 }
 

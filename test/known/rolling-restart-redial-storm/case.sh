@@ -1,8 +1,8 @@
 # Five witnesses are restarted in turn, each once `status --safe-to-stop` succeeds. The nodes have 4 cores.
-# 7,500 clients post 1,200 transfers a second in all, and 300 also hold a lock, which they lose.
-# CONTROL=1 makes the restarts 15 s apart; even that loses a few locks now and then.
+# 7,500 clients post 1,200 transfers a second in all, and 300 also hold a lock. Transfers stop for over 500 ms.
+# CONTROL=1 makes the restarts 15 s apart.
 #
-# Symptom: ^WRONG: [0-9]+ of 300 idle holders lost their locks
+# Symptom: ^WRONG: transfers stopped for
 # Seconds: 70
 # Cores: 12
 . "$KNOWN/lib/lib.sh"
@@ -25,4 +25,6 @@ sleep 10
 lost=$(grep -c ^lost events) failed=$(grep -c ^failed events)
 ((lost == 0)) || wrong "$lost of 300 idle holders lost their locks, and $failed calls failed"
 ((failed == 0)) || wrong "$failed calls failed"
-right "no lock was lost, and no call failed"
+gap=$(sed -n 's/^gap //p' events | sort -n | tail -n 1)
+[ -z "$gap" ] || wrong "transfers stopped for $gap ms"
+right "no lock was lost, no call failed, and no gap was over 500 ms"

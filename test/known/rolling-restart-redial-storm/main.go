@@ -32,6 +32,8 @@ func main() {
 	fmt.Println("open", part)
 	rig.Await("go")
 	const pause = 6250 * time.Millisecond
+	var mu sync.Mutex
+	var last time.Time
 	for i, client := range clients {
 		go func() {
 			a, b := fmt.Sprint("a/", part, "/", i), fmt.Sprint("b/", part, "/", i)
@@ -44,7 +46,14 @@ func main() {
 				}
 				if err != nil {
 					fmt.Println("failed:", err)
+					continue
 				}
+				mu.Lock()
+				if gap := time.Since(last); !last.IsZero() && gap > 500*time.Millisecond {
+					fmt.Println("gap", gap.Milliseconds())
+				}
+				last = time.Now()
+				mu.Unlock()
 			}
 		}()
 	}

@@ -12,8 +12,9 @@ import (
 
 const (
 	crowdDeadline = 10 * time.Second
-	// A job on cold records can queue behind a doomed one, which waits for several holds of 7 s.
+	// A job in a convoy can queue behind a doomed one, which waits for several holds of 7 s.
 	convoyDeadline = time.Minute
+	convoyEvery    = 10
 	crowdHolders   = 200
 )
 
@@ -54,17 +55,18 @@ func (c *Crowd) work(ctx context.Context, pause time.Duration, disturb func()) {
 	defer stop()
 	for client := range c.surge.clients {
 		w := c.surge.newWorker()
+		transfer := func(record func() uint32, deadline time.Duration) {
+			job, cancel := context.WithTimeout(ctx, deadline)
+			defer cancel()
+			hand, number := c.surge.hand(client)
+			w.run(job, hand, number, plan{locks: exclusive(w.distinct(2, record)...), commit: true, once: w.rng.Uint64() | 1})
+		}
 		wg.Go(func() {
 			for time.Sleep(time.Duration(w.rng.Int64N(int64(pause)))); working.Err() == nil; time.Sleep(time.Duration(w.rng.Int64N(int64(2 * pause)))) {
-				record, deadline := w.ofSurge, crowdDeadline
-				if w.rng.IntN(2) == 0 {
-					record, deadline = w.cold, convoyDeadline
+				transfer(w.cold, crowdDeadline)
+				if w.rng.IntN(convoyEvery) == 0 {
+					transfer(w.ofConvoy, convoyDeadline)
 				}
-				p := plan{locks: exclusive(w.distinct(2, record)...), commit: true, once: w.rng.Uint64() | 1}
-				job, cancel := context.WithTimeout(ctx, deadline)
-				hand, number := c.surge.hand(client)
-				w.run(job, hand, number, p)
-				cancel()
 			}
 		})
 	}

@@ -26,11 +26,13 @@ const doomedLease = time.Second
 // doomedJob starts a transfer in a process of its own and harms that process.
 // It then redelivers the transfer, as a job queue would.
 func (w *worker) doomedJob() int {
-	first := w.slow()
+	first, second := w.slow(), w.cold
 	if w.rng.IntN(4) == 0 {
 		first = w.hot()
+	} else if w.config.Crowded {
+		second = w.ofConvoy
 	}
-	p := plan{locks: exclusive(first, w.cold()), once: w.rng.Uint64() | 1, commit: true}
+	p := plan{locks: exclusive(first, second()), once: w.rng.Uint64() | 1, commit: true}
 	h, err := startDoomed(w.calls, w.config)
 	if err != nil {
 		w.count(fmt.Errorf("starting a doomed client: %w", err))

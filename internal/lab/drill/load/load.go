@@ -35,6 +35,8 @@ type Config struct {
 	// Doomed returns a command that runs ServeDoomed. Such clients are killed
 	// or paused while they hold locks. If it is nil there are none.
 	Doomed func() *exec.Cmd
+	// Crowded is for a load that will have a Surge or a Crowd. See ofConvoy.
+	Crowded bool
 }
 
 // MinRecords leaves room to draw the distinct records of one request.

@@ -15,7 +15,7 @@ import (
 // sumRecords come after those of a crowd. The first is the fee account.
 const sumRecords = 8
 
-func (l *Load) firstSum() uint32 { return l.firstOfSurge() + uint32(l.config.Records) }
+func (l *Load) firstSum() uint32 { return l.firstOfConvoy() + uint32(l.config.Records) }
 
 func (w *worker) sum() uint32 { return w.firstSum() + 1 + w.rng.Uint32N(sumRecords-1) }
 

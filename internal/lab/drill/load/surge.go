@@ -17,7 +17,7 @@ const (
 	Tick = 500 * time.Millisecond
 
 	surgeClients = 16
-	// One job in this many is followed by one on the cold records, so that the rules are also checked where
+	// One job in this many is followed by one in a convoy, so that the rules are also checked where
 	// hurried jobs queue with patient and doomed ones. No Tally counts those.
 	mingleEvery = 100
 )
@@ -32,10 +32,12 @@ type Surge struct {
 // Tally counts the jobs that fell due in one Tick, those of them that were started, and those that succeeded in time.
 type Tally struct{ Due, Started, Succeeded int64 }
 
-// A surge has as many records of its own as there are cold ones. A doomed job keeps its place in a cold record's
-// queue for seconds, and so does each job that waits for it. Those behind them would miss their deadlines at any load.
-func (l *Load) firstOfSurge() uint32 { return uint32(firstCold + l.config.Records + watchedRecords) }
-func (w *worker) ofSurge() uint32    { return w.firstOfSurge() + w.rng.Uint32N(uint32(w.config.Records)) }
+// A doomed job that waits for holds of 7 s keeps its place at its other record, and so does each job that waits for it.
+// Those behind them would miss their deadlines at any load. So in a crowded load that record is one of these, and not a cold one.
+func (l *Load) firstOfConvoy() uint32 { return uint32(firstCold + l.config.Records + watchedRecords) }
+func (w *worker) ofConvoy() uint32 {
+	return w.firstOfConvoy() + w.rng.Uint32N(uint32(w.config.Records))
+}
 
 // NewSurge opens a surge's clients, and as many again that only hold locks during it. Close closes them.
 func (l *Load) NewSurge(ctx context.Context) (*Surge, error) {
@@ -101,7 +103,7 @@ func (s *Surge) rate(ctx context.Context, workers, firstClient int) float64 {
 		w := s.newWorker()
 		wg.Go(func() {
 			for s.Now() < from+measured && ctx.Err() == nil {
-				if !s.job(w, firstClient+i%surgeClients, measured, w.ofSurge) {
+				if !s.job(w, firstClient+i%surgeClients, measured, w.cold) {
 					time.Sleep(backoff)
 				} else if now := s.Now(); from <= now && now < from+measured {
 					succeeded.Add(1)
@@ -140,11 +142,11 @@ func (s *Surge) Offer(ctx context.Context, rate float64, ticks int) (tallies fun
 					atomic.AddInt64(&tally.Started, 1)
 					w, mingles := <-idle, n%mingleEvery == 0
 					jobs.Go(func() {
-						if s.job(w, client, JobDeadline, w.ofSurge) {
+						if s.job(w, client, JobDeadline, w.cold) {
 							atomic.AddInt64(&tally.Succeeded, 1)
 						}
 						if mingles {
-							s.job(w, client, JobDeadline, w.cold)
+							s.job(w, client, JobDeadline, w.ofConvoy)
 						}
 						idle <- w
 					})
