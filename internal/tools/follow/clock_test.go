@@ -137,6 +137,25 @@ func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
 			return moment, x
 		},
 	}
+	stories["two witnesses are held up in turn, and the third gives no times"] = func(l *timeline) (time.Time, int) {
+		l.run(time.Second)
+		l.off[2] = 2 * time.Second
+		l.run(tick)
+		l.off[1], l.off[2], l.signers, l.tellers = 8*time.Second, 0, []int{0, 2}, []int{1, 2}
+		l.write()
+		l.run(time.Second)
+		l.off[1], l.tellers = 0, []int{0, 1, 2}
+		moment, x := l.run(time.Second)
+		l.wait(8 * time.Second)
+		return moment, x
+	}
+	stories["a clock is behind, and a witness is missing after an outage"] = func(l *timeline) (time.Time, int) {
+		l.off[1] = -20 * time.Second
+		l.run(time.Second)
+		moment, x := l.wait(30 * time.Second)
+		l.tellers = []int{0, 1}
+		return moment, x
+	}
 	for _, d := range []time.Duration{4 * time.Second, 24 * time.Hour} {
 		stories[fmt.Sprint("the clocks were twice ahead by ", d)] = func(l *timeline) (time.Time, int) {
 			for range 2 {

@@ -39,13 +39,13 @@ type dater struct {
 	last   clocks // the times of the last that had a quorum's
 	astray map[int]bool
 	logged int64 // the highest time in the last certificate in the log
-	// differ is set once a witness has seen a certificate before it was signed. Until then,
-	// times that lie far apart only show that a witness was held up.
-	differ bool
+	// behind marks a witness that has seen a certificate before it was signed. Only that shows a clock to be
+	// wrong: a witness that is astray may have been held up, and is right again as soon as it catches up.
+	behind map[int]bool
 }
 
 func newDater(quorum int, before int64) *dater {
-	return &dater{quorum: quorum, before: before, astray: map[int]bool{}}
+	return &dater{quorum: quorum, before: before, astray: map[int]bool{}, behind: map[int]bool{}}
 }
 
 // clocks returns all the times that there are for each batch.
@@ -146,19 +146,22 @@ func (d *dater) byQuorum(times clocks) span {
 	sorted := slices.Sorted(maps.Values(times))
 	middle := between(sorted[len(sorted)-d.quorum], sorted[d.quorum-1])
 	defer func() { d.last = times }()
+	sound := true
+	for n, t := range times {
+		d.behind[n] = t < d.logged-near || d.behind[n] && t < middle.latest-near
+		sound = sound && (t != middle.earliest || !d.behind[n])
+	}
 	if middle.width() <= near {
 		for n, t := range times {
 			d.astray[n] = t < middle.earliest-near || t > middle.latest+near
 		}
-		d.differ = false
 		return span{middle.earliest, middle.earliest}
 	}
-	d.noteJumps(times)
-	d.differ = d.differ || sorted[0] < d.logged-near
+	if d.noteJumps(times); sound {
+		return span{middle.earliest, middle.earliest}
+	}
 	if rest := d.trusted(times); len(rest) > 0 && rest[len(rest)-1]-rest[0] <= near {
 		return span{rest[0], rest[0]}
-	} else if !d.differ {
-		return span{middle.earliest, middle.earliest}
 	}
 	return middle
 }
