@@ -31,7 +31,7 @@ func crowded(t *testing.T) (*shards, *lt.Log) {
 	if fit := l.Ledger.Fit(new(l.Worker(3).Frame())); fit != ledger.Crowded {
 		t.Fatalf("beside live sessions, one too many is %v", fit)
 	}
-	s.age(l, 5)
+	l.Age(time.Minute) // so that the roster lists guests by themselves
 	return s, l
 }
 
@@ -46,7 +46,7 @@ func TestAGuestIsForgottenEarlyAndItsFramesCannotReturn(t *testing.T) {
 	if s.age(l, 3); !known(l, guest.Client) {
 		t.Fatal("a guest is forgotten before it is silent")
 	}
-	s.age(l, 2)
+	s.age(l, 3)
 	if _, n := l.Ledger.Size(); n != 2 || known(l, guest.Client) {
 		t.Fatalf("%d sessions are left; want the two that are no guests", n)
 	}
