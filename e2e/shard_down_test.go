@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -140,4 +141,23 @@ func TestCloseEndsCallsAcrossShardsWithErrClosed(t *testing.T) {
 			calls.Wait()
 		}
 	})
+}
+
+func TestCommandsGiveUpSoonOnSilentWitnesses(t *testing.T) {
+	ctx := begin(t)
+	cl := ownCluster(t, filepath.Join(t.TempDir(), "c"), "--witnesses", "3", "--coordinators", "1")
+	cl.signal(t, syscall.SIGSTOP, "witness-0", "witness-1")
+	defer cl.signal(t, syscall.SIGCONT, "witness-0", "witness-1")
+	var commands sync.WaitGroup
+	for _, args := range [][]string{{"get", "a"}, {"add", "a", "1"}} {
+		commands.Go(func() {
+			began := time.Now()
+			_, errOut, status := command(ctx, t, append(args, "--profile", cl.profile())...)
+			// Two whole checks, one after the other, would take 7 s.
+			if took := time.Since(began); status == 0 || took < 3*time.Second || took >= 7*time.Second {
+				t.Errorf("%s ended with %d after %v: %s", args[0], status, took, errOut)
+			}
+		})
+	}
+	commands.Wait()
 }

@@ -1,11 +1,14 @@
-# Under systemd, a command under `run` gets a signal twice (open)
+# Under systemd, a command under `run` got a signal twice
 
 Found by reading, in the work on [signals](signals.md).
 
-**How it shows.** SIGTERM to each of `run`'s processes and to the command, which is what systemd's default `KillMode` sends, arrived twice. SIGTERM to `run` alone arrived once. systemd itself was not run.
+**How it showed.** SIGTERM to each of `run`'s processes and to the command, which is what systemd's default `KillMode` sends, arrived twice. systemd itself was not run.
 
-**Cause.** The guard passes on a signal that it got too, since a kill by name reaches `run`'s three processes and misses the command. From those three, the two cases look the same.
+**Cause.** The guard passed on a signal that it got too, since a kill by name reaches `run`'s three processes and misses the command. From those three, the two cases look the same.
 
-**No fix was built.** Not passing it on would lose the signal of a kill by name, which is worse. A sentinel under another name would escape `pkill`, but not a kill by the program's path, so it too would sometimes lose one.
+**Fix.** The guard starts a `cat` with the signals blocked, and reads in `/proc` which are pending. No kill by this program's name or path reaches it. If it has the signal too, and the command is in the guard's cgroup,
+the signal is not passed on. A process of our own under another name would not do, since a kill by path finds it.
 
-**Test.** `test/known/signal-twice-under-systemd`, which is expected to fail.
+**Tests.** `TestSignals`, "from the service" and "from the name".
+
+**Cost.** One more process for each `run`. With no `cat` on the path, or a sender that takes over 10 ms from `run` to the rest, the signal still comes twice.

@@ -16,4 +16,4 @@ The first version caused three bugs: [a job paid twice](bug-waiting-redelivery-p
 
 **Cost.** See those three.
 
-A command is still [slow to find that silent witnesses are down](bug-silent-witnesses-delay-commands.md).
+A command was also [slow to find that silent witnesses are down](bug-silent-witnesses-delay-commands.md).

@@ -111,7 +111,7 @@ func (c *addCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer w.stop()
-	defer w.client.Close()
+	defer w.close()
 	if err := enclosed(w.ctx, w.member, withID(c.Once, names...)); err != nil {
 		return exitWith(exitBusy, err)
 	}

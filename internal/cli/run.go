@@ -28,8 +28,8 @@ func init() {
 			"It cannot stop work that another process does for the command, nor a child that it may not signal. Killing both run and the " +
 			"guard process that it starts ends the command but not its children, and pausing both stops nothing. On macOS, which is " +
 			"untested, it follows only the command's process group, which cannot read the terminal.\n\n" +
-			"The command also gets LOCKLEDGER_NAME, LOCKLEDGER_SESSION and, for other lockledger commands, LOCKLEDGER_HELD. Under systemd use KillMode=mixed, or a signal can reach it " +
-			"twice. Under cron use `setsid -w lockledger run`, or the kernel may send SIGHUP to the job's process group if one of its " +
+			"The command also gets LOCKLEDGER_NAME, LOCKLEDGER_SESSION and, for other lockledger commands, LOCKLEDGER_HELD. On a system with no cat, a signal to a whole " +
+			"service reaches it twice. Under cron use `setsid -w lockledger run`, or the kernel may send SIGHUP to the job's process group if one of its " +
 			"processes is paused when the command ends.",
 		example: "lockledger run --profile cluster/worker jobs/end-of-day -- ./settle.sh\nlockledger run --shared --timeout 30s fx/eur -- sh -c 'echo $LOCKLEDGER_TOKEN'\n" +
 			"lockledger run --once interest/2027-01-06 jobs/interest -- ./interest.sh",

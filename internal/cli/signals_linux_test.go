@@ -8,6 +8,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -59,6 +61,27 @@ func (j job) expect(t *testing.T, want string) {
 	}
 }
 
+// family lists a process and all that descend from it.
+func family(pid int) []int {
+	all := []int{pid}
+	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))
+	for _, list := range lists {
+		text, _ := os.ReadFile(list)
+		for word := range strings.FieldsSeq(string(text)) {
+			child, _ := strconv.Atoi(word)
+			all = append(all, family(child)...)
+		}
+	}
+	return all
+}
+
+// signalEach takes the first last. That is run, which gives a sender only moments to reach the others.
+func signalEach(pids []int, s syscall.Signal) {
+	for _, pid := range slices.Backward(pids) {
+		_ = syscall.Kill(pid, s)
+	}
+}
+
 func TestSignals(t *testing.T) {
 	heedSignals()
 	c, err := local.Start(t.Context(), filepath.Join(t.TempDir(), "d"), local.Options{Witnesses: 3, Coordinators: 1})
@@ -90,7 +113,7 @@ func TestSignals(t *testing.T) {
 	const counting = `bash -c 'for s in HUP INT TERM USR1; do trap "echo $s" $s; done; trap "exit 0" USR2; echo $PPID; while :; do sleep 0.01 & wait; done'`
 	names := map[syscall.Signal]string{syscall.SIGHUP: "HUP", syscall.SIGINT: "INT", syscall.SIGTERM: "TERM", syscall.SIGUSR1: "USR1"}
 	for s, name := range names {
-		for _, to := range []string{"group", "run", "group that the command left", "all but the command"} {
+		for _, to := range []string{"group", "run", "group that the command left", "all but the command", "service", "name"} {
 			command := counting
 			if to == "group that the command left" {
 				command = "setsid " + counting
@@ -101,6 +124,13 @@ func TestSignals(t *testing.T) {
 					_ = j.Process.Signal(s)
 				case "all but the command":
 					_ = exec.Command("sh", "-c", fmt.Sprintf("kill -%s $(cat /proc/%d/task/*/children) %[2]d", name, j.Process.Pid)).Run()
+				case "service":
+					signalEach(family(j.Process.Pid), s)
+				case "name":
+					signalEach(slices.DeleteFunc(family(j.Process.Pid), func(pid int) bool {
+						line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+						return !strings.Contains(string(line), "lockledger")
+					}), s)
 				default:
 					j.signalGroup(s)
 				}
@@ -162,6 +192,10 @@ func TestSignals(t *testing.T) {
 			j.expect(t, "alive\nexit status "+map[string]string{"ends": "0", "kills the guard": "76"}[name])
 		})
 	}
+
+	run("a guard that was paused alone goes on", `echo in; exec lockledger run --lease 3s $N -- sh -c 'kill -STOP $PPID; exit 7' >/dev/null 2>&1`, func(t *testing.T, j job, _ string) {
+		j.expect(t, "exit status 7")
+	})
 
 	run("ignored signals stay ignored", `trap '' HUP INT; exec lockledger run $N -- sh -c 'grep SigIgn /proc/$$/status; exec sleep 50'`, func(t *testing.T, j job, mask string) {
 		if !strings.HasSuffix(mask, "3") {

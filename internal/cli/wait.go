@@ -71,6 +71,23 @@ func (f WaitFlags) connect(ctx context.Context, names []string, options ...lockl
 	return w, nil
 }
 
+// close closes the client. A shard that was found down would not answer its releases, so they get only the time to be sent.
+func (w *waiter) close() {
+	closed := make(chan struct{})
+	go func() {
+		w.client.Close()
+		close(closed)
+	}()
+	var sent <-chan time.Time
+	if errors.Is(context.Cause(w.ctx), inspect.ErrNotServing) {
+		sent = time.After(100 * time.Millisecond)
+	}
+	select {
+	case <-closed:
+	case <-sent:
+	}
+}
+
 // whileServing is inspect.WhileServing for the shard of each name.
 func whileServing(ctx context.Context, member *cluster.Member, names []string) (context.Context, context.CancelFunc) {
 	ctx, stop := context.WithCancel(ctx)
@@ -110,7 +127,7 @@ func (f WaitFlags) acquire(ctx context.Context, name string, locks []lockledger.
 		})
 	}
 	if err != nil {
-		w.client.Close()
+		w.close()
 		if deadlock != nil && errors.Is(err, lockledger.ErrBusy) {
 			return nil, nil, exitWith(exitBusy, deadlock)
 		}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"syscall"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
@@ -87,13 +88,7 @@ func dial(ctx context.Context, member *cluster.Member, shard uint16, peer core.P
 	if err != nil {
 		return nil, err
 	}
-	dialer := &net.Dialer{Timeout: min(connectTimeout, cmp.Or(silence, connectTimeout)), KeepAliveConfig: keepAlive, Control: dropAfter(deadAfter)}
-	if !member.Credential.Role.IsClient() {
-		dialer.Control = dropAfter(serverDeadAfter)
-	} else if lease != 0 {
-		dialer.Control = dropAfter(holderDeadAfter(lease))
-	}
-	raw, err := knownNames.dial(ctx, dialer, server.Address)
+	raw, err := connectTCP(ctx, member.Credential.Role, server.Address, silence, lease)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", server.Name, err)
 	}
@@ -104,6 +99,27 @@ func dial(ctx context.Context, member *cluster.Member, shard uint16, peer core.P
 		return nil, fmt.Errorf("%s at %s: %w", server.Name, server.Address, err)
 	}
 	return newConn(t, s, member.Credential.Role, peer.Role), nil
+}
+
+func connectTCP(ctx context.Context, role cluster.Role, address string, silence, lease time.Duration) (net.Conn, error) {
+	dialer := &net.Dialer{Timeout: min(connectTimeout, cmp.Or(silence, connectTimeout)), KeepAliveConfig: keepAlive, Control: dropAfter(deadAfter)}
+	if !role.IsClient() {
+		dialer.Control = dropAfter(serverDeadAfter)
+	}
+	conn, err := knownNames.dial(ctx, dialer, address)
+	if err != nil || !role.IsClient() || lease == 0 {
+		return conn, err
+	}
+	// Only now does the kernel know the round trip. Before, it would take one of over a second for silence.
+	raw, err := conn.(syscall.Conn).SyscallConn()
+	if err == nil {
+		err = dropAfter(holderDeadAfter(lease))("", "", raw)
+	}
+	if err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return conn, nil
 }
 
 // handshake bounds f in time, and closes c unless it succeeds.

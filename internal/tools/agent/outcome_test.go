@@ -107,4 +107,6 @@ func TestARetryKeepsItsFirstTrysWatchOnTheID(t *testing.T) {
 	if err := second(a.Acquire(t.Context(), ask)); err == nil {
 		t.Error("a retry that does not wait is granted")
 	}
+	job.Once, job.FirstTriedMs = new("unpaid"), uint64(time.Now().Add(-30*time.Second).UnixMilli())
+	expect(t, ok, second(a.Apply(t.Context(), job)))
 }

@@ -97,6 +97,9 @@ func serve(link *os.File, argv []string) (int, error) {
 	if _, err := syscall.Setsid(); err != nil {
 		return Failed, err
 	}
+	var beside bystander
+	beside.start()
+	defer beside.close()
 	tell(link)
 	h := &holder{link: link}
 	h.read()
@@ -107,6 +110,7 @@ func serve(link *os.File, argv []string) (int, error) {
 	own := map[os.Signal]bool{}
 	var last farewell
 	stop := func() {
+		beside.close()
 		f.stop(min(h.Until, shell.Now()) + h.Grace)
 		_ = binary.Write(link, binary.BigEndian, last) // fails only if the holder has gone
 	}
@@ -132,12 +136,14 @@ func serve(link *os.File, argv []string) (int, error) {
 		for len(caught) > 0 {
 			own[<-caught] = true
 		}
+		beside.look()
 		for _, r := range h.signals {
 			// The guard is outside the group. What it got too was sent to each process,
-			// perhaps by name, and may have missed the command.
+			// and has missed the command if that was by name.
 			s := syscall.Signal(r.Signal)
 			group, _ := syscall.Getpgid(f.head.Pid)
-			if arrived := r.ToGroup && !own[s] && group == jobGroup; !arrived {
+			toAll := beside.shared(s, f.head.Pid)
+			if arrived := r.ToGroup && (toAll || !own[s] && group == jobGroup); !arrived {
 				_ = f.head.Signal(s) // fails only if it has ended
 			}
 			delete(own, s)

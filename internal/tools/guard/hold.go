@@ -41,7 +41,7 @@ func Hold(argv, env []string, caught chan os.Signal, remaining func() time.Durat
 	go s.sort(caught, signals)
 	n := note{Grace: grace}
 	var overdue <-chan time.Time
-	for renew := time.Tick(grace / 10); ; {
+	for renew, wake := time.Tick(grace/10), time.Tick(10*grace); ; {
 		now := shell.Now()
 		if left := remaining(); left > 0 {
 			n.Until = now + left - grace
@@ -58,6 +58,9 @@ func Hold(argv, env []string, caught chan os.Signal, remaining func() time.Durat
 		}
 		select {
 		case <-renew:
+		case <-wake:
+			// No shell continues a paused guard, which is in no job. The lock would outlast the command for good.
+			_ = f.head.Signal(syscall.SIGCONT) // fails only if it has ended
 		case n.received = <-next:
 		case <-overdue:
 			s.close()

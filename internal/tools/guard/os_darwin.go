@@ -21,3 +21,12 @@ func self() string {
 func (f *family) gone() bool { return f.childless() && syscall.Kill(-f.head.Pid, 0) != nil }
 
 func (f *family) signal(s syscall.Signal) { _ = syscall.Kill(-f.head.Pid, s) }
+
+// bystander is for Linux, whose service managers signal each process of a service.
+type bystander struct{}
+
+func (*bystander) start() {}
+func (*bystander) look()  {}
+func (*bystander) close() {}
+
+func (*bystander) shared(syscall.Signal, int) bool { return false }

@@ -74,12 +74,15 @@ func askFreshest(ctx context.Context, member *cluster.Member, shard int, q wire.
 	return Ask(ctx, member, shard, n, q, answer)
 }
 
+// ErrNotServing is what Shard.Err wraps.
+var ErrNotServing = errors.New("is not serving")
+
 // Err is nil if the shard is serving.
 func (s *Shard) Err() error {
 	if s.Serving {
 		return nil
 	}
-	return fmt.Errorf("shard %d is not serving: %s", s.Number, s.Problem)
+	return fmt.Errorf("shard %d %w: %s", s.Number, ErrNotServing, s.Problem)
 }
 
 // Printable quotes a record's name if it could steer a terminal,
