@@ -107,6 +107,33 @@ func (l *Ledger) pool(share int) int {
 // within reports whether a key that has some of all that is taken from a pool may take more.
 func within(pool, all, own int) bool { return own < greed*(pool-all) }
 
+// fits is within for the bytes of one transfer. It gives the pool the room by which the largest may pass it, and nothing passes that.
+func fits(pool, all, own, bytes int) bool {
+	bytes = min(bytes, wire.MaxRequest)
+	return within(pool+wire.MaxRequest+wire.MaxRequest/greed, all+bytes, own+bytes)
+}
+
+// admits decides for a pool that is split between other shards, so that one which is down holds up no transfer that does
+// not need it. It is given what all keys and the session's have taken, by shard, and what the session has in all.
+//
+// One transfer can pass a whole part. So a session that would have room if it were alone may also
+// take what fits beside the others, in that part or in what the other parts leave free.
+func admits(pool, parts int, all, own []int, session int, asked debt) bool {
+	part := max(pool/parts, 1)
+	if within(part, all[asked.shard], own[asked.shard]) {
+		return true
+	}
+	return within(part, session, session) &&
+		(fits(part, all[asked.shard], own[asked.shard], asked.bytes) || fits(pool, total(all), total(own), asked.bytes))
+}
+
+func total(bytes []int) (sum int) {
+	for _, n := range bytes {
+		sum += n
+	}
+	return sum
+}
+
 func (l *Ledger) requested() int { return l.usage.requests + l.allowance.unsettled.size() }
 
 // outgrows reports whether a request has to wait for room. Its caller has the ledger to itself.
@@ -220,15 +247,16 @@ func (a *quota) owe(m remembered, sign int) {
 	}
 }
 
-// debtPool is for one shard, so that one which is down holds up no transfer to another.
-func (l *Ledger) debtPool() int {
-	return max(min(l.pool(forCommits), maxCommits)/max(len(l.file.Shards)-1-int(l.shard), 1), 1)
+// debtPool is split between the higher shards.
+func (l *Ledger) debtPool() (pool, parts int) {
+	return min(l.pool(forCommits), maxCommits), max(len(l.file.Shards)-1-int(l.shard), 1)
 }
 
 // mayRemember reports whether there is room for a commit's legs.
 func (l *Ledger) mayRemember(s *session, legs wire.Legs) bool {
-	return l.rules < 2 || !slices.ContainsFunc(legs, func(leg wire.Leg) bool {
-		return !within(l.debtPool(), l.debts[leg.Pin.Shard], s.quota.debts[leg.Pin.Shard])
+	pool, parts := l.debtPool()
+	return l.rules < 2 || !slices.ContainsFunc(debtsOf(legs), func(d debt) bool {
+		return !admits(pool, parts, l.debts, s.quota.debts, s.owed, d)
 	})
 }
 

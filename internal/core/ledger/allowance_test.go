@@ -448,3 +448,40 @@ func TestAKeyWhoseWaitersFillItsShareIsStillGivenFreeRecords(t *testing.T) {
 		t.Errorf("another key is left no room: %d", answer)
 	}
 }
+
+// In 16 shards, one large transfer is more than a shard's part of either pool.
+func TestOneWorkersLargeTransfersStopNobodyElses(t *testing.T) {
+	for pool, shard := range map[string]uint16{"commits": 0, "reservations": 15} {
+		c := &crowd{Log: lt.NewShard(t, cluster.Generate(1, 3, 1, 16), shard)}
+		c.Allow(0, smallNode)
+		names, op := namesIn(c.Log, "", 400), uint64(0)
+		transfer := func(client *lt.Client, other uint16, bytes int) bool {
+			op++
+			held := lt.Acquire(op, lock.Exclusive, names[op])
+			if shard == 0 {
+				return c.answer(client, held, decision(op, other+1, bytes)) == 0
+			}
+			held.Verb, held.Across = wire.Pin, &wire.Across{Home: wire.Ref{Shard: other}}
+			c.answer(client, held)
+			asked := &wire.Across{Pin: wire.Ref{Shard: shard, Session: client.ID, Op: op}, Bytes: uint32(bytes)}
+			return c.answer(client, wire.Op{Verb: wire.Reserve, Number: 1 << 40, Across: asked}) == wire.Done
+		}
+		bulk := c.Worker(1000)
+		for transfer(bulk, 0, wire.MaxRequest) {
+		}
+		if !transfer(c.client(), 0, wire.MaxRequest) || !transfer(c.Worker(1001), 0, wire.MaxRequest) {
+			t.Errorf("%s: a large transfer of another worker is refused", pool)
+		}
+		for other := uint16(1); other < 15; other++ {
+			for transfer(bulk, other, wire.MaxRequest) {
+			}
+		}
+		for _, small := range []*lt.Client{c.client(), c.Worker(1002)} {
+			for n := range 10 {
+				if !transfer(small, 1, 1000) {
+					t.Fatalf("%s: small transfer %d of another worker is refused", pool, n)
+				}
+			}
+		}
+	}
+}

@@ -103,7 +103,7 @@ func (l *Ledger) toRestate(s *session, home uint16) []*request {
 // finished within a lease, as far as the parcels have room. Commits that crowd their pool get only the shortest lease.
 func (l *Ledger) restate() {
 	patience := wire.MaxLease
-	if l.rules >= 2 && slices.Max(l.debts) > l.debtPool()/2 {
+	if pool, parts := l.debtPool(); l.rules >= 2 && slices.Max(l.debts) > pool/parts/2 {
 		patience = wire.MinLease
 	}
 	var facts []wire.Fact

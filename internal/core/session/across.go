@@ -28,6 +28,8 @@ type Leg interface {
 	Pledged() ([]wire.Write, bool)
 	// Broken reports whether any of the legs has been lost.
 	Broken() bool
+	// Postponed says whether the home's commit waits for room, and so has written nothing. It reports whether the caller has given up.
+	Postponed(waits bool) (withdrawn bool)
 }
 
 // across is what the next frame has to say about other shards.

@@ -22,6 +22,16 @@ func (r *Request) decides() bool {
 	return r.closing == wire.Commit && r.Op.Rest != nil && r.Op.Rest.Across != nil && !r.isPin()
 }
 
+// postponing tells the leg whether its commit waits. One whose caller has given up is lost, and so leaves as a release.
+func (r *Request) postponing(waits bool) {
+	if leg, ok := r.Watcher.(Leg); ok && (leg.Postponed(waits) || leg.Broken()) {
+		r.lose()
+	}
+}
+
+// Reconsider follows the withdrawal of a commit that is postponed.
+func (s *Session) Reconsider() { s.across.postponed.at = 0 }
+
 func (s *Session) postpone(r *Request) {
 	p := &s.across.postponed
 	if len(p.requests) == 0 {
@@ -29,6 +39,9 @@ func (s *Session) postpone(r *Request) {
 	}
 	r.sent, p.requests = false, append(p.requests, r)
 	s.patience.expect(r.RunBy)
+	if r.postponing(true); r.lost {
+		s.Reconsider()
+	}
 }
 
 // stepPostponed sends about one request's worth of bytes again after each pause, since the log keeps even what it refuses.
@@ -42,10 +55,7 @@ func (s *Session) stepPostponed() time.Duration {
 	}
 	waiting, bytes := p.requests[:0], 0
 	for _, r := range p.requests {
-		if leg, ok := r.Watcher.(Leg); ok && leg.Broken() {
-			r.lose()
-		}
-		switch {
+		switch r.postponing(bytes >= wire.MaxRequest); {
 		case r.lost || r.finished:
 			s.outbox.close(r) // as a release
 		case bytes < wire.MaxRequest:

@@ -58,6 +58,8 @@ type Request struct {
 	open      int // of those, how many have not ended
 	result    error
 	pledged   bool
+	postponed bool // see session.Leg
+	withdrawn bool // likewise
 	committed bool
 	granted   bool // the watcher has heard
 	lost      bool // likewise
@@ -225,6 +227,14 @@ func (l *leg) Broken() bool {
 	return l.whole.lost
 }
 
+// Postponed implements session.Leg.
+func (l *leg) Postponed(waits bool) bool {
+	l.whole.mu.Lock()
+	defer l.whole.mu.Unlock()
+	l.whole.postponed = waits
+	return l.whole.withdrawn
+}
+
 // Ended implements session.Watcher.
 func (l *leg) Ended(err error) {
 	r := l.whole
@@ -271,15 +281,20 @@ func (r *Request) Release(deadline time.Duration) {
 	}
 }
 
-// Withdraw fails a Commit that still waits for a reservation, and reports whether it did. Nothing is then written.
+// Withdraw fails a Commit that waits for room, and reports whether it did. Nothing is then written.
+// One that is on its way may yet be saved, but is not sent again if the home has no room.
 func (r *Request) Withdraw(cause error) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	waits := r.phase == reserving
-	if waits {
+	if r.withdrawn = true; r.phase == reserving {
 		r.release(cause)
+		return true
 	}
-	return waits
+	// The pins must cite the home's refusal, so the home ends first.
+	if home := &r.legs[0]; r.postponed {
+		home.do(func() { home.session().Reconsider() })
+	}
+	return r.postponed
 }
 
 // release is for when it is certain that the home has not committed, and never will.

@@ -419,3 +419,44 @@ func TestATransferCannotBeWithdrawnOnceItsHomeIsAsked(t *testing.T) {
 		t.Errorf("the commit ends with %v", call.Err)
 	}
 }
+
+// The caller gives up before the home's refusal, or after it.
+func TestACommitThatWaitsForRoomHoldsNothingOnceItsCallerGivesUp(t *testing.T) {
+	for _, after := range []time.Duration{0, 5 * time.Second} {
+		w := start(t, sim.Config{Shards: 2})
+		for _, n := range w.Witnesses {
+			n.Allowance = 6 << 20
+		}
+		w.Run(2 * time.Second)
+		large := func(c *sim.Client, who string) (*sim.Call, []string) {
+			names := onEachShard(w, who)
+			for i := range 15 {
+				names = append(names, fmt.Sprintf("{%s}%02d", names[1], i))
+			}
+			return hold(t, c, names), names
+		}
+		values := slices.Repeat([]string{strings.Repeat("x", 60<<10)}, 17)
+		c, dead := w.AddClient(cluster.Worker, time.Minute), w.AddClient(cluster.Worker, time.Minute)
+		for _, who := range []string{"a", "c"} { // so that they need no reservation
+			call, _ := large(c, who)
+			call.Commit(values...)
+			call.AwaitEnd(time.Second)
+		}
+		w.Run(time.Second)
+		w.Drop(sim.Is[*wire.Carried])
+		a, _ := large(dead, "a")
+		w.Drop(sim.To(dead.Node))
+		a.Commit(values...)
+		w.Run(100 * time.Millisecond)
+		call, names := large(c, "c")
+		call.Commit(slices.Repeat([]string{strings.Repeat("y", 60<<10)}, 17)...)
+		if w.Run(after); call.Ended {
+			t.Fatalf("the commit has not waited: %v", call.Err)
+		}
+		call.Withdraw(context.Canceled)
+		w.Run(100 * time.Millisecond)
+		if try := c.Try(exclusive(names)...); !try.AwaitGrant(100*time.Millisecond) || try.Value(0) != values[0] || try.Value(1) != values[1] {
+			t.Errorf("given up after %v, its records are locked or written: %v", after, try.Err)
+		}
+	}
+}
