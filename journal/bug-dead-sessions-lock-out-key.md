@@ -20,6 +20,10 @@ Forgetting the oldest would have given `ErrUnknownOutcome` to clients that the l
 **Tests.** `TestAKeysDeadSessionsDoNotShutItOut`, `TestACrashLoopOfTransfersNeverUsesUpItsKeysSessions`, `TestAGuestIsForgottenEarlyAndItsFramesCannotReturn`, `TestAGuestStaysUntilAParcelMakesUpForItsCites`
 and `TestAKeyWhoseWaitersFillItsShareIsStillGivenFreeRecords`.
 
+On real nodes of 96 MiB, with room for 2,688 sessions, 3,873 clients in turn each made one transfer across two shards, the last 1,200 within a minute. A witness and a leader were killed and a witness paused meanwhile. None was refused, and the sums were right.
+
+**What failed.** Forgetting guests could leave an empty list in the roster, on which the next checkpoint crashed. One of 150 random runs with low limits showed it.
+
 **Cost.** A key in a crash loop leaves the others a fifteenth of a share, where it left an eighth. A guest that idles for 3 s may be forgotten, and its next `Apply` then fails, with `ErrUnknownOutcome`. Before, it could not have started.
 
 **What no rule can give.** Memory is finite, and a paused holder may trust its lease. So once dead workers' locks fill all that their key may have, a large request waits until their leases end.

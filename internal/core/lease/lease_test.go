@@ -100,8 +100,15 @@ func TestOnlyANewFrameWithATrueSignatureIsASignOfLife(t *testing.T) {
 
 func TestAnOutageCountsAsOneStep(t *testing.T) {
 	s := start()
-	s.grow(1, outageAfter, true)
+	s.grow(1, 600*time.Millisecond, true)
 	s.expiresAfter(t, 9)
+
+	// A longer one adds no more than the time to rejoin, however long it is.
+	for _, outage := range []time.Duration{601 * time.Millisecond, time.Hour} {
+		s = start()
+		s.grow(1, outage, true)
+		s.expiresAfter(t, 21)
+	}
 
 	s = start()
 	s.timers[s.silent.Session].lease = 5 * time.Second
