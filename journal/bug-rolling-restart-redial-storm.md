@@ -22,3 +22,26 @@ The machine had a load average of 70 to 230 on 32 cores. In the three misses aft
 
 **Still open.** The gaps exceed the promised 500 ms. When the nodes got under 2.5 cores, rounds took seconds with no restart at all, and holders lost their locks:
 that is what remains of the [storm of relays](bug-relay-storm.md). Not tried: spreading the dials, having `--safe-to-stop` wait for the clients, and checking holders' renewals first.
+
+## A second attempt
+
+These runs had half of everything, 3,750 clients with the nodes on 2 cores, at a load average of 140 to 420.
+
+**The first change had brought a fault of its own.** The kernel's queue grew longer than a dialler's 5 s, so a restarted witness computed handshakes for those who had left, and they dialled again.
+Its peers and `status` stood in the same queue. After the second or third restart, no witness was safe to stop for 20 s, and `status` called the restarted one unreachable.
+
+**Change.** A handshake that gets no turn within 500 ms is turned away before it has cost anything. Nodes and operators say what they are in their TLS hello, and have turns of their own.
+A stranger who claims that gains only a place in that queue. Holders also have [respites](bug-no-standby-loses-locks.md) now.
+
+| with respites | restarts done, of five | locks lost, of 300 | failed calls | longest gap |
+|---|---|---|---|---|
+| before | 3; 3 | 0; 4 | 3; 0 | 1.1; 1.5 s |
+| after | 5; 5 | 0; 6 | 16; 143 | 1.3; 4.3 s |
+
+The later runs did more restarts, so their losses compare with nothing. Where we looked, a restarted witness was good 0.1 s after it had loaded.
+
+**Test.** `TestAWaveOfWorkersKeepsNoNodeOutAndIsNotLeftWaiting`. The case now also measures the gap.
+
+**Cost.** In a wave, a worker's dial can fail and must be repeated. Nodes of the earlier release wait among the workers.
+
+**Still open.** The gaps, the failed calls and a few locks. Each restart opens an epoch, which every node announces to every client; that is a guess at the gaps' cause.

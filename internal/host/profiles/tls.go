@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -16,12 +17,24 @@ func ServerTLS(m *cluster.Member) (*tls.Config, error) {
 
 // ClientTLS returns the configuration for dialling the server with this key.
 func ClientTLS(m *cluster.Member, server sig.PublicKey) (*tls.Config, error) {
-	return tlsConfig(m, func(c cluster.Credential) error {
+	config, err := tlsConfig(m, func(c cluster.Credential) error {
 		if c.Key != server {
 			return fmt.Errorf("the server has the key %s, but the cluster file says %s", c.Key, server)
 		}
 		return nil
 	})
+	if err == nil && m.Credential.Role >= cluster.Operator {
+		config.NextProtos = []string{staff}
+	}
+	return config, err
+}
+
+// staff is how nodes and operators announce themselves. No server agrees to it as a protocol.
+const staff = "lockledger-staff"
+
+// ClaimsStaff reports whether a dialler says that it is a node or an operator, which it has yet to prove.
+func ClaimsStaff(hello *tls.ClientHelloInfo) bool {
+	return slices.Contains(hello.SupportedProtos, staff)
 }
 
 func tlsConfig(m *cluster.Member, expect func(cluster.Credential) error) (*tls.Config, error) {

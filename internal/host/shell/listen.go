@@ -43,6 +43,7 @@ type listener struct {
 	config      *tls.Config
 	handshakes  int
 	turns       turns
+	staffTurns  turns // so that no wave of workers keeps a restarted witness from its peers
 	clientSlots chan struct{}
 	lastClient  atomic.Int64
 	quietUntil  atomic.Int64
@@ -90,6 +91,7 @@ func (s *Shell) serve(socket net.Listener) error {
 	handshakes, clients := shareFiles(int(min(files.Cur, math.MaxInt32)), len(s.member.File.Shards))
 	l := &listener{shell: s, config: config, handshakes: handshakes, clientSlots: make(chan struct{}, clients)}
 	l.turns = make(turns, max(runtime.GOMAXPROCS(0)/coresPerHandshake, 1))
+	l.staffTurns = make(turns, cap(l.turns))
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -114,37 +116,64 @@ func shareFiles(limit, shards int) (handshakes, clients int) {
 // that follow a restart would keep the cores' own turns waiting until frames were overdue.
 type turns chan struct{}
 
-func (t turns) take() { t <- struct{}{} }
-func (t turns) give() { <-t }
+var errBusy = errors.New("too many handshakes are waiting")
 
-// inTurn reads for a handshake, which gives up its turn while it waits for the peer.
+// inTurn reads for a handshake, which has a turn from the peer's hello until it next waits for the peer.
 type inTurn struct {
 	io.Reader
-	turns
+	held turns
 }
 
-func (r inTurn) Read(b []byte) (int, error) {
+// take gives up after handshakeGrace. In a longer queue, diallers would time out just as their turn came, and dial again for ever.
+func (r *inTurn) take(ctx context.Context, t turns) error {
+	select {
+	case t <- struct{}{}:
+		r.held = t
+		return nil
+	case <-time.After(handshakeGrace):
+	case <-ctx.Done():
+	}
+	return errBusy
+}
+
+func (r *inTurn) give() {
+	if r.held != nil {
+		<-r.held
+		r.held = nil
+	}
+}
+
+func (r *inTurn) Read(b []byte) (int, error) {
 	r.give()
-	defer r.take()
 	return r.Reader.Read(b)
 }
 
 // arrival is a connection whose peer may not be known yet.
 type arrival struct {
-	at      time.Time
+	since   atomic.Int64    // by Now: when it came, and then when it had its turn
 	settled context.Context // ends with the handshake
 	settle  context.CancelFunc
 }
 
+// makeRoom returns once the handshake is over, and ends it after its grace.
+func (a *arrival) makeRoom() {
+	for a.settled.Err() == nil {
+		left := time.Duration(a.since.Load()) + handshakeGrace - Now()
+		if left <= 0 {
+			a.settle()
+		}
+		select {
+		case <-a.settled.Done():
+		case <-time.After(left):
+		}
+	}
+}
+
 func (l *listener) run(socket net.Listener) {
-	recent := make([]arrival, l.handshakes)
+	recent := make([]*arrival, l.handshakes)
 	for i := 0; l.shell.ctx.Err() == nil; i = (i + 1) % len(recent) {
-		if old := recent[i]; old.settled != nil {
-			select {
-			case <-old.settled.Done():
-			case <-time.After(time.Until(old.at.Add(handshakeGrace))):
-				old.settle()
-			}
+		if old := recent[i]; old != nil {
+			old.makeRoom()
 		}
 		raw, err := socket.Accept()
 		if err != nil {
@@ -154,19 +183,26 @@ func (l *listener) run(socket net.Listener) {
 			}
 			continue
 		}
-		l.turns.take() // so that the excess waits in the kernel, where it uses up no grace
-		a := arrival{at: time.Now()}
+		a := new(arrival)
+		a.since.Store(int64(Now()))
 		a.settled, a.settle = context.WithCancel(l.shell.ctx)
 		recent[i] = a
 		l.shell.goroutines.Go(func() { l.admit(a, raw) })
 	}
 }
 
-// admit is started with a turn.
-func (l *listener) admit(a arrival, raw net.Conn) {
-	s := newSocket(raw)
-	s.reader = inTurn{raw, l.turns}
-	t := tls.Server(s, l.config)
+func (l *listener) admit(a *arrival, raw net.Conn) {
+	s, turn := newSocket(raw), &inTurn{Reader: raw}
+	s.reader = turn
+	t := tls.Server(s, &tls.Config{MinVersion: l.config.MinVersion, GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		queue := l.turns
+		if profiles.ClaimsStaff(hello) {
+			queue = l.staffTurns
+		}
+		err := turn.take(a.settled, queue)
+		a.since.Store(int64(Now()))
+		return l.config, err
+	}})
 	var (
 		loop *Loop
 		peer core.Peer
@@ -187,7 +223,7 @@ func (l *listener) admit(a arrival, raw net.Conn) {
 	})
 	a.settle()
 	s.reader = raw
-	l.turns.give()
+	turn.give()
 	if peer.Role.IsClient() {
 		defer func() { <-l.clientSlots }()
 	}

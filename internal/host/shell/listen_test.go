@@ -1,7 +1,9 @@
 package shell
 
 import (
+	"context"
 	"crypto/tls"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,13 +19,15 @@ func TestAWaveOfHandshakesTakesFewCores(t *testing.T) {
 	n := newNetwork(t)
 	config := must(profiles.ServerTLS(n.Witness(0)))(t)
 	var computing, over atomic.Int32
-	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+	certificate := &config.Certificates[0]
+	config.Certificates = nil
+	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 		if computing.Add(1) > allowed {
 			over.Add(1)
 		}
 		time.Sleep(time.Millisecond)
 		computing.Add(-1)
-		return config, nil
+		return certificate, nil
 	}
 	sh := n.start(n.Witness(0)).shell
 	l := &listener{shell: sh, config: config, handshakes: maxHandshakes, turns: make(turns, allowed), clientSlots: make(chan struct{}, wave)}
@@ -32,7 +36,11 @@ func TestAWaveOfHandshakesTakesFewCores(t *testing.T) {
 	worker := n.Client(cluster.Worker, 0)
 	for range wave {
 		dials.Go(func() {
-			if c, err := Dial(t.Context(), worker, 0, core.Witness(0)); err != nil {
+			c, err := Dial(t.Context(), worker, 0, core.Witness(0))
+			for try := 0; err != nil && try < wave; try++ { // a slow machine turns some away
+				c, err = Dial(t.Context(), worker, 0, core.Witness(0))
+			}
+			if err != nil {
 				t.Error(err)
 			} else {
 				c.Close()
@@ -41,5 +49,35 @@ func TestAWaveOfHandshakesTakesFewCores(t *testing.T) {
 	}
 	if dials.Wait(); over.Load() > 0 {
 		t.Errorf("%d of %d handshakes computed beside %d others", over.Load(), wave, allowed)
+	}
+}
+
+func TestAWaveOfWorkersKeepsNoNodeOutAndIsNotLeftWaiting(t *testing.T) {
+	n := newNetwork(t)
+	l := &listener{
+		shell: n.start(n.Witness(0)).shell, config: must(profiles.ServerTLS(n.Witness(0)))(t), handshakes: maxHandshakes,
+		turns: make(turns, 1), staffTurns: make(turns, 1), clientSlots: make(chan struct{}, 2),
+	}
+	l.turns <- struct{}{}
+	go l.run(n.ports["witness-0"])
+	dial := func(m *cluster.Member) error {
+		c, err := Dial(t.Context(), m, 0, core.Witness(0))
+		if err == nil {
+			c.Close()
+		}
+		return err
+	}
+	for _, m := range []*cluster.Member{n.Witness(1), n.Coordinator(0), n.Client(cluster.Operator, 0)} {
+		if err := dial(m); err != nil {
+			t.Errorf("%v: %v", m.Credential.Role, err)
+		}
+	}
+	worker := n.Client(cluster.Worker, 1)
+	if err := dial(worker); err == nil || errors.Is(err, ErrDenied) || errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("a worker that gets no turn is told %v", err)
+	}
+	<-l.turns
+	if err := dial(worker); err != nil {
+		t.Error(err)
 	}
 }

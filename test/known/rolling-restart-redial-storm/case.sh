@@ -1,8 +1,9 @@
 # Five witnesses are restarted in turn, each once `status --safe-to-stop` succeeds. The nodes have 4 cores.
 # 7,500 clients post 1,200 transfers a second in all, and 300 also hold a lock. Transfers stop for over 500 ms.
+# On a slow machine calls also fail, locks are lost, or the next witness stays unsafe to stop.
 # CONTROL=1 makes the restarts 15 s apart.
 #
-# Symptom: ^WRONG: transfers stopped for
+# Symptom: ^WRONG: (transfers stopped for|[0-9]+ calls failed|[0-9]+ of 300 idle holders|w[0-4] was not safe)
 # Seconds: 70
 # Cores: 12
 . "$KNOWN/lib/lib.sh"
@@ -17,7 +18,7 @@ touch go && sleep 5
 ! grep -m 1 -v ^open events || broken "unwell before the restarts"
 for node in w0 w1 w2 w3 w4; do
 	if control && [ $node != w0 ]; then sleep 15; fi
-	await 20 lockledger status --safe-to-stop $node || break
+	await 20 lockledger status --safe-to-stop $node || wrong "$node was not safe to stop after 20 s"
 	stop $node TERM && start $node
 done
 sleep 10
