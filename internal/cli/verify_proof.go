@@ -66,6 +66,8 @@ func describeShown(f *cluster.File, s *wire.Shown) provenEntry {
 	case s.Kind == lock.Applied:
 		e.Summary = fmt.Sprintf("Session %s wrote version %d, %.80q (%d bytes, SHA-256 %v), in place of %s, in the turn of %s.",
 			e.Session, e.Version, s.Value, len(s.Value), e.ValueHash, describeFound(&found), ticket)
+	case s.Kind.Grants() && !s.HasValue:
+		e.Summary = fmt.Sprintf("Session %s was granted %s in its turn, with version %d (no value).", e.Session, ticket, e.Version)
 	case s.Kind.Grants():
 		e.Summary = fmt.Sprintf("Session %s was granted %s in its turn, with version %d (%d bytes).", e.Session, ticket, e.Version, len(s.Value))
 	case s.Kind == lock.Written:

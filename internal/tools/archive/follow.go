@@ -80,6 +80,10 @@ func (c *copier) room(more int64) Limits {
 
 // start applies the limits before anything is written, since the disk may be full.
 func (c *copier) start() error {
+	// Only an audit keeps that state, and it can do without.
+	if err := os.Remove(c.a.path(c.shard, resumeName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	if err := c.adoptStates(); err != nil {
 		return err
 	}

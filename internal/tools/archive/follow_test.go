@@ -139,6 +139,21 @@ func TestAnArchiveThatIsOftenRestartedStillDropsOldLog(t *testing.T) {
 	}
 }
 
+func TestTheStateThatAnAuditLeftDoesNotStayBeyondTheSize(t *testing.T) {
+	d := followtest.NewDisk(t)
+	k, err := Keep(t.TempDir(), d.File)
+	check(t, err)
+	defer k.Close()
+	w, err := k.writer(0)
+	check(t, err)
+	_, err = w.write("resume", kindState, d.Ledger.Save)
+	check(t, err)
+	check(t, (&copier{Writer: w, limits: Limits{Size: 1}, log: slog.Default()}).start())
+	if held := bytesIn(k.path(0, "resume")); held > 0 {
+		t.Errorf("%d bytes are not counted", held)
+	}
+}
+
 func TestANewArchiveSavesItsFirstLogAtOnce(t *testing.T) {
 	d := followtest.NewDisk(t)
 	d.Put(2, "a", "1")

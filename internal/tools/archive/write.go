@@ -147,6 +147,9 @@ func (w *Writer) begun() bool { return len(w.runs) > 0 && w.run().Format != 0 }
 func (w *Writer) run() *run   { return &w.runs[len(w.runs)-1] }
 func (w *Writer) span() *span { return &w.run().Spans[len(w.run().Spans)-1] }
 
+// resumeName is the file with the state that Save was last given.
+const resumeName = "resume"
+
 // Resume returns a shard's writer, and its state at the end of the archive, or
 // nil if the archive has nothing of it yet.
 func (k *Keeper) Resume(ctx context.Context, shard uint16) (*Writer, *ledger.Ledger, error) {
@@ -154,7 +157,7 @@ func (k *Keeper) Resume(ctx context.Context, shard uint16) (*Writer, *ledger.Led
 	if err != nil || !w.begun() {
 		return w, nil, err
 	}
-	l, err := k.state(shard, "resume")
+	l, err := k.state(shard, resumeName)
 	if err != nil || l.Tip().Index < w.span().Base || l.Tip().Index > w.tip.Index {
 		if l, err = k.base(shard, w.span().Base); err != nil {
 			return nil, nil, err
@@ -300,7 +303,7 @@ func (w *Writer) Save(l *ledger.Ledger) error {
 	if err := w.Flush(); err != nil || l.Tip().Index != w.tip.Index || w.first == 0 {
 		return err
 	}
-	_, err := w.write("resume", kindState, l.Save)
+	_, err := w.write(resumeName, kindState, l.Save)
 	return err
 }
 

@@ -76,10 +76,6 @@ func Job(ctx context.Context, file *cluster.File, member *cluster.Member, kept *
 		}
 		f.Forged, f.Stalled = cmp.Or(f.Forged, walked.Forged), member != nil && !walked.Current
 	}
-	if len(f.Parts) == 0 {
-		return nil, fmt.Errorf("no request in the log that could be read has the Once id %q. "+
-			"Give the whole id, and --archive unless the job has only just run. Log of format 1 is not searched", id)
-	}
 	if kept != nil {
 		// Nor is what it has dropped meanwhile.
 		left, err := kept.Held(shard)
@@ -88,8 +84,23 @@ func Job(ctx context.Context, file *cluster.File, member *cluster.Member, kept *
 		}
 		searched = append(searched, common(held, left)...)
 	}
-	f.Gaps = gaps(searched)
+	if f.Gaps = gaps(searched); len(f.Parts) == 0 {
+		return nil, f.absent(id, shard)
+	}
 	return &f.Found, nil
+}
+
+// absent says where a job that was not found may still be.
+func (f *Found) absent(id string, shard uint16) error {
+	var unread string
+	for _, gap := range f.Gaps {
+		unread += fmt.Sprintf("It may be in batches %d to %d of shard %d, which could not be searched. ", gap.First, gap.Last, shard)
+	}
+	if f.Stalled {
+		unread += fmt.Sprintf("It may be in the last batches of shard %d, which has stalled. ", shard)
+	}
+	return fmt.Errorf("no request in the log that could be read has the Once id %q. %s"+
+		"Give the whole id, and --archive unless the job has only just run. Log of format 1 is not searched", id, unread)
 }
 
 func common(these, those []archive.Batches) (both []archive.Batches) {

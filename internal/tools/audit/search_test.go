@@ -2,6 +2,7 @@ package audit_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -98,6 +99,9 @@ func TestAJobsSearchReportsGapsAndForgeries(t *testing.T) {
 	s.add(followtest.Stretch(l, 5, 5))
 	if found, _ := s.job(nil); !slices.Equal(found.Gaps, []audit.Gap{{First: 4, Last: 4}}) || found.Forged == nil || found.Stalled {
 		t.Errorf("the gaps %v, the forgery %v, stalled: %v", found.Gaps, found.Forged, found.Stalled)
+	}
+	if _, err := audit.Job(t.Context(), l.File, nil, s.archive, "another"); err == nil || !strings.Contains(err.Error(), "batches 4 to 4 of shard 0") {
+		t.Errorf("a job that may be in the gap: %v", err)
 	}
 }
 

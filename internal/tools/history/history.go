@@ -88,6 +88,14 @@ func (e *Entry) when() follow.When {
 	return follow.When{Earliest: e.Time, Latest: e.Latest}
 }
 
+// earliest is the least that Time can become.
+func (e *Entry) earliest() time.Time {
+	if e.pin != nil {
+		return e.pin.earliest()
+	}
+	return e.Time
+}
+
 func (e *Entry) date(when follow.When) {
 	if e.Time, e.Latest = when.Earliest, (time.Time{}); when.Latest.After(when.Earliest) {
 		e.Latest = when.Latest
@@ -154,7 +162,8 @@ func Read(ctx context.Context, q Query) (*History, error) {
 	}
 	t.Stalled = q.Member != nil && !t.Current && !t.ended && t.Fault == nil
 	err = dateByDecisions(ctx, scope, t.listed.undated())
-	t.Entries, t.Total = t.listed.dated()
+	entries, total := t.listed.dated()
+	t.Entries, t.Total = newest(entries, q.Last), total
 	return t.History, err
 }
 

@@ -40,6 +40,7 @@ type listing[T any] struct {
 	items []T
 	// Neither count has the borderline items, which only their decisions can place.
 	kept, total int
+	trimmed     int // what kept was after the last trim
 }
 
 func (l *listing[T]) add(item T) {
@@ -54,38 +55,49 @@ func (l *listing[T]) add(item T) {
 	}
 	if l.items = append(l.items, item); !e.borderline {
 		l.kept, l.total = l.kept+1, l.total+1
-		l.trim(l.last)
+		if l.kept > 2*l.trimmed {
+			l.trim()
+		}
 	}
 }
 
-// trim drops the oldest items once there are more than slack too many.
-func (l *listing[T]) trim(slack int) {
-	if l.last == 0 || l.kept-l.last <= slack {
+// trim drops the items that are no later than any of the last ones, by the log or by whatever a decision will say.
+func (l *listing[T]) trim() {
+	if l.last == 0 || l.kept <= l.last {
 		return
 	}
-	l.items = slices.DeleteFunc(l.items, func(item T) bool {
-		drop := l.kept > l.last && !l.entry(&item).borderline
-		if drop {
-			l.kept--
+	var floor time.Time
+	older := len(l.items)
+	for n := 0; n < l.last; {
+		older--
+		if e := l.entry(&l.items[older]); !e.borderline {
+			if n++; n == 1 || e.earliest().Before(floor) {
+				floor = e.earliest()
+			}
 		}
-		return drop
+	}
+	rest := slices.DeleteFunc(l.items[:older], func(item T) bool {
+		e := l.entry(&item)
+		return !e.borderline && !e.Time.After(floor)
 	})
+	l.kept -= older - len(rest)
+	l.items, l.trimmed = append(rest, l.items[older:]...), l.kept
 }
 
 // undated returns the entries for dateByDecisions.
 func (l *listing[T]) undated() (entries []*Entry) {
-	l.trim(0)
+	l.trim()
 	for i := range l.items {
 		entries = append(entries, l.entry(&l.items[i]))
 	}
 	return entries
 }
 
-// dated returns the last items whose final times may be in the period, and how many there are in all.
+// dated returns at least the last items whose final times may be in the period, and how many there are in all.
 func (l *listing[T]) dated() ([]T, int) {
 	dropped := l.total - l.kept
 	l.items = slices.DeleteFunc(l.items, func(item T) bool { return !l.has(l.entry(&item).when()) })
-	return newest(l.items, l.last), dropped + len(l.items)
+	return l.items, dropped + len(l.items)
 }
 
 func newest[T any](items []T, n int) []T {

@@ -52,6 +52,26 @@ func TestATransfersWritesAreDatedByItsDecision(t *testing.T) {
 	}
 }
 
+// The key writes to a shard between a transfer's decision and its write there.
+func TestTheLastWritesOfAKeyAreTheLatest(t *testing.T) {
+	b, steps := followtest.NewBank(t), 0
+	b.Transfer(func(int) {
+		for _, d := range b.Disks {
+			d.Stamp()
+			d.Now += int64(time.Second)
+		}
+		if steps++; steps == 3 {
+			b.Put(1, 3, "{"+b.Names[1]+"}", "latest")
+			b.Disks[1].Stamp()
+		}
+	})
+	scope := follow.Scope{File: b.File, Archive: shards{b.Disks[0].Log, b.Disks[1].Log}}
+	w, err := history.ByKey(t.Context(), scope, b.Client(cluster.Worker, 0).Credential.Key.String(), history.Period{}, 1)
+	if err != nil || len(w.Writes) != 1 || *w.Writes[0].Value != "latest" || w.Total != 5 {
+		t.Errorf("%+v (%v)", w, err)
+	}
+}
+
 func TestAPeriodGoesByTheTimeOfATransfersDecision(t *testing.T) {
 	b := followtest.NewBank(t)
 	var steps []time.Time
