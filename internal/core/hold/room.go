@@ -14,8 +14,6 @@ const (
 	maxBytes    = 256 << 20
 	// A key has this much even beyond maxBytes, or a few others could keep all its relays out.
 	reserve = 4 << 20
-	// A relay counts as this much beside its frame, which bounds their number too.
-	overhead = 768
 )
 
 func (r *relays) charge(k *key, bytes int) { k.kept, r.kept = k.kept+bytes, r.kept+bytes }

@@ -14,6 +14,8 @@ import (
 
 const (
 	smallCopy = 16 << 10
+	// Behind a queue, only a reply that is about as long as the countersignature beside it is copied by all.
+	tinyCopy = 2 << 10
 	// On a link of at least this many bytes a second, a reply that keeps coming is never copied.
 	slowestLink = 32 << 10
 )
@@ -30,7 +32,7 @@ func (s *Session) arriving() bool {
 // flowing reports whether the oldest frame's answer may only be behind other bytes. A leader
 // can feign that, so it ends with the time that the longest reply could take, or before a lock is lost.
 func (s *Session) flowing() bool {
-	if len(s.frames) == 0 || s.carried() > wire.MaxMessage || s.now >= s.lastChance() && s.relays.overdueAt < s.lastChance() && s.holdsLock() {
+	if len(s.frames) == 0 || s.carried() > wire.MaxMessage || s.atLastChance() {
 		return false
 	}
 	l := &s.link
@@ -39,6 +41,10 @@ func (s *Session) flowing() bool {
 
 // lastChance is when a holder needs the witnesses' answer, whatever that costs. Respites do not put it off, or a leader could hold a reply for minutes.
 func (s *Session) lastChance() time.Duration { return s.respites.renewed + s.Lease - 2*s.margin() }
+
+func (s *Session) atLastChance() bool {
+	return s.now >= s.lastChance() && s.relays.overdueAt < s.lastChance() && s.holdsLock()
+}
 
 // carried is how many bytes the slowest link would have brought since the oldest frame left.
 func (s *Session) carried() int { return int((s.now - s.frames[0].at).Seconds() * slowestLink) }
@@ -50,7 +56,10 @@ func (s *Session) limited(m wire.Relay, rank int, flowing bool) *wire.Relay {
 	if len(m.Frames) == 0 {
 		return &m
 	}
-	if rank == max(r.find(r.delivered), 0) {
+	if r.queue.long(s.now) {
+		limit = tinyCopy
+	}
+	if rank == max(r.find(r.delivered), 0) && !s.behindQueue() {
 		if !flowing {
 			return &m
 		}

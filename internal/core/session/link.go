@@ -170,13 +170,16 @@ func (s *Session) greetStandbys(leader int) {
 // certified but not delivered; the next part brings those with it.
 func (s *Session) rejoin() {
 	s.link.linked = true
-	if s.resend(); s.busy() {
+	if s.resend(true); s.busy() {
 		s.toLeader(s.frame(nil))
 	}
 }
 
-func (s *Session) resend() {
-	s.toLeader(s.hello())
+// resend gives the leader the unanswered frames. A greeting has it send their answers again too.
+func (s *Session) resend(greet bool) {
+	if greet {
+		s.toLeader(s.hello())
+	}
 	for _, f := range s.frames {
 		s.toLeader(f.Frame)
 	}

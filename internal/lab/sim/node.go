@@ -33,6 +33,8 @@ type Node struct {
 	Slow time.Duration
 	// Bandwidth, unless it is 0, is the bytes a second that each link to the node carries.
 	Bandwidth int
+	// Line, if set, is one queue for all that is sent to the nodes that share it.
+	Line *Line
 	// AsideFailsAt, unless it is 0, cuts the power at that step of the next setting aside of a damaged disk.
 	AsideFailsAt int
 	// Capacity, unless it is 0, is the footprint that a witness has room for in each shard.

@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,9 +14,10 @@ import (
 // slowLink has a client that holds a lock, and records that take 2 MiB.
 type slowLink struct {
 	*sim.World
-	client *sim.Client
-	holder *sim.Call
-	all    []wire.Claim
+	client  *sim.Client
+	holder  *sim.Call
+	all     []wire.Claim
+	written int
 }
 
 const slowBytes = 2 << 20
@@ -123,6 +125,95 @@ func TestALargeReplyComesFromAWitnessThatHasIt(t *testing.T) {
 			if !w.client.Acquire(w.all[0]).AwaitGrant(400 * time.Millisecond) {
 				t.Fatalf("without %v, a large reply is late", site)
 			}
+		}
+	}
+}
+
+// write makes one frame of a MiB.
+func (w *slowLink) write(t *testing.T) *sim.Call {
+	t.Helper()
+	var claims []wire.Claim
+	for range wire.MaxRequest / len(longValue) {
+		w.written++
+		claims = append(claims, sim.Exclusive(fmt.Sprint("written", w.written)))
+	}
+	call := w.client.Acquire(claims...)
+	if !call.AwaitGrant(time.Second) {
+		t.Fatal("free records were not granted")
+	}
+	call.Commit(slices.Repeat([]string{longValue}, len(claims))...)
+	return call
+}
+
+// On one uplink, each further copy would take as long again, with every renewal and plea behind it.
+func TestALargeFrameLeavesForOneWitnessAtATime(t *testing.T) {
+	t.Parallel()
+	w := newSlowLink(t)
+	for _, n := range w.Servers() {
+		n.Bandwidth = 4 * wire.MaxRequest
+	}
+	var last time.Duration
+	w.Drop(sim.From(w.client.Node), sim.To(w.Witnesses...), func(p *sim.Packet) bool {
+		if wire.Size(p.Message) > wire.MaxRequest/2 {
+			if last != 0 && w.Now()-last < 240*time.Millisecond {
+				t.Errorf("a copy that needs 250 ms has left %v after another", w.Now()-last)
+			}
+			last = w.Now()
+		}
+		return false
+	})
+	w.Drop(sim.From(w.client.Node), sim.To(w.Coordinators...))
+	if call := w.write(t); !call.AwaitEnd(10*time.Second) || call.Err != nil || !w.holder.Valid() {
+		t.Errorf("the commit has ended: %v, with %v; the lock is kept: %v", call.Ended, call.Err, w.holder.Valid())
+	}
+}
+
+func TestAHungWitnessKeepsALargeFrameFromNoOther(t *testing.T) {
+	t.Parallel()
+	for hung := range 5 {
+		w := newSlowLink(t)
+		w.Witnesses[hung].Pause()
+		w.Witnesses[hung].Bandwidth = 1000
+		w.Drop(sim.From(w.client.Node), sim.To(w.Coordinators...), func(p *sim.Packet) bool { return wire.Size(p.Message) > len(longValue) })
+		if call := w.write(t); !call.AwaitEnd(400*time.Millisecond) || call.Err != nil {
+			t.Errorf("without witness %d, the commit has ended: %v, with %v", hung, call.Ended, call.Err)
+		}
+	}
+}
+
+// All their replies together need a tenth of the lease, or half of it.
+func TestClientsThatShareAThinLinkGetEachReplyOnce(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{12_000, 60_000} {
+		w, line := start(t, sim.Config{Witnesses: 5, CheckpointAfter: 1 << 30}), &sim.Line{Bandwidth: 1_000_000}
+		var holders []*sim.Call
+		for i := range 40 {
+			c := w.AddClient(cluster.Worker, 0)
+			put(t, c, fmt.Sprint(i), longValue[:size])
+			holders = append(holders, c.Acquire(sim.Exclusive(fmt.Sprint("held", i))))
+		}
+		w.Run(time.Second)
+		read := 0
+		for i, c := range w.Clients {
+			var again func()
+			again = func() {
+				call := c.Acquire(sim.Shared(fmt.Sprint(i)))
+				call.Changed = func() {
+					if call.Valid() {
+						read += size
+						call.Release()
+						again()
+					}
+				}
+			}
+			c.Line = line
+			again()
+		}
+		const seconds = 8
+		w.Run(seconds * time.Second)
+		lost := len(slices.DeleteFunc(holders, (*sim.Call).Valid))
+		if useful := 100 * read / (seconds * line.Bandwidth); lost > 0 || useful < 50 {
+			t.Errorf("with replies of %d bytes, %d locks are lost, and %d%% of the link is useful", size, lost, useful)
 		}
 	}
 }
