@@ -25,6 +25,7 @@ type epoch struct {
 	offers   uint64        // messages of offers that the leader has been sent since it opened
 	preVote  *wire.Leader
 	owed     owed
+	ahead    ahead
 	// failures counts the epochs in a row that have settled nothing, this one
 	// included. Each doubles the time allowed, so that overload does not feed on itself.
 	failures int

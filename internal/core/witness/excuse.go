@@ -3,7 +3,6 @@ package witness
 import (
 	"time"
 
-	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -73,16 +72,6 @@ func (w *Witness) excuseOutage(leaderAnswers bool) {
 	b.from, b.outage = w.now, !w.couldOpen() || !leaderAnswers
 	if !b.outage {
 		w.rule.Resend()
-	}
-}
-
-// excuseInherited stops the clocks of the nth coordinator, which leads, while a large frame that its predecessor left
-// fills their link. Or each leader in turn would fall to that frame. One that came in its own epoch excuses nothing,
-// since a leader with a worker's key could send those without end.
-func (w *Witness) excuseInherited(n int) {
-	if leader := core.Coordinator(n); n >= 0 && w.rule.Travels(w.epochAge()) && (w.env.Backlogged(leader) || w.Arriving(leader)) {
-		w.epoch.heard, w.epoch.settled, w.epoch.changing = w.now, w.now, w.now
-		w.rule.Excuse()
 	}
 }
 

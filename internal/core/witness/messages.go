@@ -83,7 +83,9 @@ func (w *Witness) ofTheRound(m wire.Message) bool {
 		return m.Header.Epoch == w.promise() && w.epoch.opened
 	case *wire.Relay:
 		return !m.Overdue
-	case *wire.MACs, *wire.Echo, *wire.Offers:
+	case *wire.Abridged:
+		return w.epoch.opened
+	case *wire.MACs, *wire.Echo, *wire.Offers, *wire.Frame, *wire.FetchFrame:
 		return true
 	}
 	return false
@@ -96,7 +98,7 @@ func (w *Witness) fromWitness(from core.Peer, m wire.Message) {
 	case *wire.Echo:
 		w.receiveEcho(from.N, &m.Header)
 	case *wire.Offers:
-		ruled{w}.Offer(m)
+		w.offerToLeader(m)
 	case *wire.Silences:
 		w.leases.Adopt(m.List, w.env.Now())
 	default:
@@ -112,6 +114,8 @@ func (w *Witness) fromCoordinator(n int, m wire.Message) {
 		w.round.macs = *m
 	case *wire.Batch:
 		w.receiveBatch(n, m)
+	case *wire.Frame, *wire.FetchFrame, *wire.Abridged:
+		w.receiveLarge(n, m)
 	}
 }
 

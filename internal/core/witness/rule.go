@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
@@ -16,9 +17,21 @@ type ruled struct{ w *Witness }
 func (r ruled) Now() time.Duration { return r.w.instant() }
 func (r ruled) Wall() int64        { return r.w.env.Wall() }
 
+// Offer only names the large frames.
 func (r ruled) Offer(m *wire.Offers) {
-	if !r.w.Ledger.Revoked(r.w.epoch.leader.Key) {
-		r.w.toLeader(m)
+	w, all := r.w, len(m.Frames)
+	m.Frames = slices.DeleteFunc(m.Frames, func(f wire.Frame) bool { return f.Large(len(w.peers)) })
+	if len(m.Frames) > 0 {
+		w.offerToLeader(m)
+	}
+	if len(m.Frames) < all && w.epoch.opened && w.Ledger.Rules() > wire.FirstRules {
+		w.offerToLeader(w.rule.Named())
+	}
+}
+
+func (w *Witness) offerToLeader(m wire.Message) {
+	if !w.Ledger.Revoked(w.epoch.leader.Key) {
+		w.toLeader(m)
 	}
 }
 
@@ -69,7 +82,6 @@ func (w *Witness) judge() {
 	n := w.File.Coordinator(w.epoch.leader.Key)
 	answers := n >= 0 && w.election.Answers(n)
 	w.excuseOutage(answers)
-	w.excuseInherited(n)
 	if !answers || !w.epoch.opened {
 		return
 	}

@@ -203,6 +203,10 @@ func (l *liar) Send(to core.Peer, m wire.Message) {
 		p.receive(m)
 		return
 	}
+	as := m
+	if a, ok := m.(*wire.Abridged); ok {
+		m = a.Whole
+	}
 	switch sent := m.(type) {
 	case *wire.Batch:
 		l.plan.loot.take(l.file, l.honest.Shard, m)
@@ -223,10 +227,11 @@ func (l *liar) Send(to core.Peer, m wire.Message) {
 			if m == nil {
 				return
 			}
+			as = m
 		}
 	}
 	if says := l.cheat().says; says == nil || !says(l, to, m) {
-		l.Env.Send(to, m)
+		l.Env.Send(to, as)
 	}
 }
 

@@ -2,6 +2,7 @@ package liar_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -97,25 +98,88 @@ func TestALargeFrameOnASlowLinkCostsAnHonestLeaderNothing(t *testing.T) {
 	}
 }
 
-// Each of the links has a fifth of 30 Mbit/s.
-func TestALargeWriteOnThinLinksDeposesNoSuccessor(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, sim.Config{Witnesses: 5})
-	w.Run(300 * ms)
-	c, at := w.AddClient(cluster.Worker, 0), w.Certified(0)
-	for _, n := range w.Servers() {
-		n.Bandwidth = 750_000
-	}
-	f := wire.Frame{Number: 1, Sent: c.Wall(), Start: w.start(c, 1, at.Index, time.Minute), Ops: make([]byte, wire.MaxRequest)}
+// largeWrite has a new client give some nodes a frame of a MiB, and returns whether the log has it.
+func (w *world) largeWrite(to ...*sim.Node) (stamped func() bool) {
+	c := w.AddClient(cluster.Worker, 0)
+	f := wire.Frame{Number: 1, Sent: c.Wall(), Start: w.start(c, 1, w.Certified(0).Index, time.Minute), Ops: make([]byte, wire.MaxRequest)}
 	f.Sign(c.Member.Key)
+	for _, n := range to {
+		if slices.Contains(w.Witnesses, n) {
+			c.Send(0, n, &wire.Relay{Hello: wire.Hello{Session: f.Session}, Opener: f.Opener(), Frames: []wire.Frame{f}})
+		} else {
+			c.Send(0, n, &f)
+		}
+	}
+	return func() bool {
+		return !slices.ContainsFunc(w.Witnesses, func(n *sim.Node) bool { return w.Idle(n.Witness(0).Replica).Stamp(f.Session).Frame == 0 })
+	}
+}
+
+// Each of the links has a fifth of 30 Mbit/s, so a copy takes 1.4 s.
+func TestALargeWriteOnThinLinksCostsNoEpoch(t *testing.T) {
+	t.Parallel()
+	for _, relayed := range []bool{true, false} {
+		w := newWorld(t, sim.Config{Witnesses: 5})
+		w.Run(300 * ms)
+		epoch, to := w.Certified(0).Epoch, w.Witnesses
+		for _, n := range w.Servers() {
+			n.Bandwidth = 750_000
+		}
+		if !relayed {
+			to = []*sim.Node{w.Leader(0)}
+		}
+		stamped := w.largeWrite(to...)
+		w.Run(10 * time.Second)
+		w.need("its stamp, and a grant", stamped() && w.client(0).Acquire(sim.Exclusive("a")).AwaitGrant(time.Second))
+		if w.clears(); w.Certified(0).Epoch != epoch {
+			t.Errorf("relayed: %v; %d failovers", relayed, w.Certified(0).Epoch-epoch)
+		}
+	}
+}
+
+func TestALargeFrameCrossesTheLeadersLinkSeldom(t *testing.T) {
+	t.Parallel()
+	for relayed, want := range map[int]int{5: 1, 1: 3} {
+		w := newWorld(t, sim.Config{Witnesses: 5})
+		w.Run(300 * ms)
+		leader := w.Leader(0)
+		copies := w.sent(func(p *sim.Packet) bool { return (p.From == leader || p.To == leader) && p.Size() > wire.MaxRequest })
+		stamped := w.largeWrite(w.Witnesses[:relayed]...)
+		if w.Run(200 * ms); !stamped() || *copies != want {
+			t.Errorf("relayed to %d witnesses, it crosses %d times, want %d; stamped: %v", relayed, *copies, want, stamped())
+		}
+	}
+}
+
+func TestALargeFrameThatIsLostOnItsWayComesAgain(t *testing.T) {
+	t.Parallel()
+	for name, kind := range map[string]sim.Match{"name": sim.Is[*wire.Named], "question": sim.Is[*wire.FetchFrame], "offer": sim.Is[*wire.Offers], "copy": sim.Is[*wire.Frame], "batch": sim.Is[*wire.Batch]} {
+		w := newWorld(t, sim.Config{Witnesses: 5})
+		w.Run(300 * ms)
+		epoch := w.Certified(0).Epoch
+		w.After(50*ms, w.Drop(kind).Remove)
+		stamped := w.largeWrite(w.Witnesses[0])
+		if w.Run(500 * ms); !stamped() || w.Certified(0).Epoch != epoch {
+			t.Errorf("after the loss of its %s, stamped: %v; %d failovers", name, stamped(), w.Certified(0).Epoch-epoch)
+		}
+		w.clears()
+	}
+}
+
+// It keeps every link busy with a message that never ends.
+func TestAnInheritedLargeFrameBuysALeaderNoTime(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, sim.Config{Witnesses: 5, Coordinators: 3})
+	w.Run(300 * ms)
+	first := w.Leader(0)
+	first.Kill()
+	stamped := w.largeWrite(w.Witnesses...)
+	w.Drop(sim.To(w.otherThan(first)), sim.Is[*wire.Offers])
+	w.need("an heir", w.Until(time.Second, func() bool { return w.Leader(0) == w.otherThan(first) && w.Certified(0).Epoch > 1 }))
 	for _, n := range w.Witnesses {
-		c.Send(0, n, &wire.Relay{Hello: wire.Hello{Session: f.Session}, Opener: f.Opener(), Frames: []wire.Frame{f}})
+		n.Bandwidth = 1
+		w.otherThan(first).Send(0, n, &wire.Response{JSON: make([]byte, 100)})
+		n.Bandwidth = 0
 	}
-	w.Run(10 * time.Second)
-	w.need("a grant", w.client(0).Acquire(sim.Exclusive("a")).AwaitGrant(time.Second))
-	failovers := w.Certified(0).Epoch - at.Epoch
-	if failovers > 1 {
-		t.Errorf("%d failovers", failovers)
-	}
-	knownbug.Shows(t, "large-write-storms-epochs", failovers > 0, "one large write costs an honest leader its epoch")
+	w.need("its stamp", w.within(2500*ms, stamped))
 }

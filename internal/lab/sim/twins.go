@@ -96,7 +96,8 @@ func (e twinEnv) Rand() uint64 { return e.boot }
 func (twinEnv) Interrupt(func(wire.Message) bool) {}
 
 func (e twinEnv) Send(to core.Peer, m wire.Message) {
-	if _, batch := m.(*wire.Batch); !batch || e.twins.hears[e.twin]>>to.N&1 == 1 {
+	_, abridged := m.(*wire.Abridged)
+	if _, batch := m.(*wire.Batch); !batch && !abridged || e.twins.hears[e.twin]>>to.N&1 == 1 {
 		e.Env.Send(to, m)
 	}
 }

@@ -1,7 +1,88 @@
 package wire
 
+import (
+	"bytes"
+	"slices"
+
+	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/base/sig"
+)
+
 // OfferOverhead is what a relay counts for beside its frame, which bounds their number too.
 const OfferOverhead = 768
 
 // Large reports whether a frame is too large for the share of OfferBytes that one of so many witnesses has.
 func (f *Frame) Large(witnesses int) bool { return f.Size()+OfferOverhead > OfferBytes/witnesses }
+
+// Named offers a witness's large frames without their bytes. Coordinators of rules 1 cannot read it.
+type Named struct{ Frames []FrameName }
+
+// FrameName lets the leader tell whether it has a frame, or the log does.
+type FrameName struct {
+	Session SessionID
+	Number  uint64
+	Digest  sig.Hash
+}
+
+// Code implements codec.Format.
+func (m *Named) Code(c *codec.Coder) {
+	codec.List(c, &m.Frames, func(f *FrameName, c *codec.Coder) {
+		f.Session.Code(c)
+		codec.U64(c, &f.Number)
+		c.Fixed(f.Digest[:])
+	})
+}
+
+// FetchFrame asks the leader or a witness for a large frame. With no digest, it only says that the leader has heard a Named.
+type FetchFrame struct{ Digest sig.Hash }
+
+// Code implements codec.Format.
+func (m *FetchFrame) Code(c *codec.Coder) { c.Fixed(m.Digest[:]) }
+
+// Abridged is a batch without the operations of large frames that its receiver has.
+type Abridged struct {
+	Header Header
+	Gaps   []Gap
+	Rest   []byte // of the body, after the last gap
+	// Whole is not sent.
+	Whole *Batch
+}
+
+// Gap is a piece of a body, and the frame whose operations follow it.
+type Gap struct {
+	Before []byte
+	Frame  sig.Hash
+}
+
+// Code implements codec.Format.
+func (a *Abridged) Code(c *codec.Coder) {
+	a.Header.Code(c)
+	codec.List(c, &a.Gaps, func(g *Gap, c *codec.Coder) {
+		c.Bytes(&g.Before)
+		c.Fixed(g.Frame[:])
+	})
+	c.Bytes(&a.Rest)
+}
+
+// Abridge leaves out some of a batch's frames, which must be in its order.
+func Abridge(b *Batch, frames []*Frame) *Abridged {
+	a := &Abridged{Header: b.Header, Rest: b.Body, Whole: b}
+	for _, f := range frames {
+		if before, after, found := bytes.Cut(a.Rest, f.Ops); found {
+			a.Gaps, a.Rest = append(a.Gaps, Gap{before, f.digest}), after
+		}
+	}
+	return a
+}
+
+// Restore is given each gap's operations. It fails for a body that could not have been sent whole.
+func (a *Abridged) Restore(ops [][]byte) (*Batch, bool) {
+	pieces, size := [][]byte{}, len(a.Rest)
+	for i, g := range a.Gaps {
+		pieces, size = append(pieces, g.Before, ops[i]), size+len(g.Before)+len(ops[i])
+	}
+	if size > MaxMessage-1<<10 {
+		return nil, false
+	}
+	return &Batch{Header: a.Header, Body: slices.Concat(append(pieces, a.Rest)...)}, true
+}

@@ -1,0 +1,266 @@
+package coordinator
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/core/ledger"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file keeps large frames out of the rounds. On a thin link, a copy from each witness and one back to each would
+// silence the leader for seconds. So it fetches one copy, and gives it to one witness at a time while the batches go on.
+// Once f+1 have it, its batch names it. The other witnesses get that batch from their peers.
+
+const (
+	// A witness whose link is slower than this does not keep a frame from the others.
+	longestCopy = time.Second
+	// One turn gives a witness about this much.
+	turnBytes = 1 << 20
+	// Witnesses are given no more than this ahead of the batches, unless they have offered it.
+	maxSpread = 8 << 20
+	// A witness names its open frames several times in this time.
+	namedFor = time.Second
+)
+
+type spread struct {
+	at       time.Duration // the next look
+	named    []named       // by witness
+	copying  uint16        // the witness to which a copy is leaving, as a bit
+	copiedAt time.Duration
+	fastest  uint16 // the signers of the last certificate
+}
+
+type named struct {
+	frames       []wire.FrameName
+	heard, asked time.Duration
+}
+
+// signer is whose frames wait behind a large one. It has the key, since anybody can name a session.
+type signer struct {
+	session wire.SessionID
+	key     sig.PublicKey
+}
+
+func (a *arrival) signer() signer { return signer{a.Session, a.Next().Key} }
+
+func (c *Coordinator) large(f *wire.Frame) bool { return f.Large(len(c.witnesses)) }
+
+// gate keeps a new arrival from the batches if it is large, or follows one that is kept.
+func (c *Coordinator) gate(a *arrival) bool {
+	in := &c.intake
+	if c.large(a.Frame) {
+		c.term.spread.at = 0
+	} else if len(in.gated) == 0 || in.gates[a.signer()] == 0 {
+		return false
+	}
+	a.gated, in.gated = true, append(in.gated, a)
+	in.gates[a.signer()]++
+	return true
+}
+
+// ungate passes on those that may go. It asks about each in order.
+func (in *intake) ungate(goes func(*arrival) bool) {
+	in.gated = slices.DeleteFunc(in.gated, func(a *arrival) bool {
+		if !goes(a) {
+			return false
+		}
+		if in.gates[a.signer()]--; in.gates[a.signer()] == 0 {
+			delete(in.gates, a.signer())
+		}
+		if a.gated = false; a.offered {
+			in.offered = append(in.offered, a)
+		} else {
+			in.ready = append(in.ready, a)
+		}
+		return true
+	})
+}
+
+func (c *Coordinator) receiveNamed(n int, m *wire.Named) {
+	if c.term == nil {
+		return
+	}
+	s := &c.term.spread
+	s.named[n].frames, s.named[n].heard, s.at = m.Frames, c.env.Now(), 0
+	c.env.Send(core.Witness(n), &wire.FetchFrame{})
+}
+
+// stepSpread returns when it next has something to do.
+func (c *Coordinator) stepSpread() time.Duration {
+	s, in := &c.term.spread, &c.intake
+	if c.now < s.at {
+		return s.at
+	}
+	s.at = c.now + idleEvery
+	c.fetch()
+	if s.copying != 0 && c.now-s.copiedAt >= core.BacklogEvery && !c.env.Backlogged(core.Witness(bits.TrailingZeros16(s.copying))) {
+		s.copying = 0
+	}
+	if len(in.gated) == 0 {
+		return s.at
+	}
+	var up uint16
+	for n := range c.witnesses {
+		if w := &c.witnesses[n]; c.up(w) && w.Standing == wire.Good {
+			up |= 1 << n
+		}
+	}
+	var offered, others []*arrival
+	behind := map[signer]bool{}
+	in.ungate(func(a *arrival) bool {
+		if c.large(a.Frame) && bits.OnesCount16(a.kept&up&^(s.copying&a.given)) < c.shard.Quorum() && c.mayStamp(a.Frame) {
+			if a.offered {
+				offered = append(offered, a)
+			} else {
+				others = append(others, a)
+			}
+		} else if a.offered || !behind[a.signer()] {
+			return true
+		}
+		behind[a.signer()] = true
+		return false
+	})
+	if s.copying == 0 || c.now-s.copiedAt >= longestCopy {
+		c.give(append(offered, others...), up)
+	}
+	if len(in.gated) > 0 {
+		s.at = c.now + core.BacklogEvery
+	}
+	return s.at
+}
+
+func (c *Coordinator) mayStamp(f *wire.Frame) bool {
+	fit := c.Ledger.Fit(f)
+	return fit != ledger.Stamped && fit != ledger.Never
+}
+
+// fetch takes the frames that witnesses have named for offers, and asks one witness for each that has not come.
+func (c *Coordinator) fetch() {
+	all := c.term.spread.named
+	for n := range all {
+		all[n].frames = slices.DeleteFunc(all[n].frames, func(f wire.FrameName) bool {
+			if a := c.intake.byDigest[f.Digest]; a != nil {
+				a.kept |= 1 << n
+				c.offer(a)
+				return true
+			}
+			return c.now-all[n].heard > namedFor && !c.coming(n) || c.Ledger.Stamp(f.Session).Frame >= f.Number
+		})
+	}
+	for n := range all {
+		if len(all[n].frames) > 0 && c.bestToAsk(n) {
+			all[n].asked = c.now
+			for _, f := range all[n].frames {
+				c.env.Send(core.Witness(n), &wire.FetchFrame{Digest: f.Digest})
+			}
+		}
+	}
+}
+
+// bestToAsk reports whether a witness's first frame is on its way from nobody, and no other that has it was asked longer ago.
+func (c *Coordinator) bestToAsk(n int) bool {
+	all := c.term.spread.named
+	for other := range all {
+		if slices.Contains(all[other].frames, all[n].frames[0]) && (c.coming(other) || all[other].asked < all[n].asked) {
+			return false
+		}
+	}
+	return true
+}
+
+// coming reports whether a witness may be sending what it was asked for.
+func (c *Coordinator) coming(n int) bool {
+	asked := c.term.spread.named[n].asked
+	return asked != 0 && c.now-max(asked, c.env.Arriving(core.Witness(n))) < resendEvery
+}
+
+// give sends the next witness what it lacks of the frames that too few have.
+func (c *Coordinator) give(frames []*arrival, up uint16) {
+	s, in, to, size := &c.term.spread, &c.intake, uint16(0), 0
+	for _, a := range frames {
+		lack := up &^ a.kept
+		if lack == 0 || bits.OnesCount16(a.kept&up&^s.copying) >= c.shard.Quorum() || !a.offered && a.given == 0 && in.spread >= maxSpread {
+			continue
+		}
+		if to == 0 {
+			to = 1 << bits.TrailingZeros16(cmp.Or(lack&s.fastest, lack))
+		}
+		if lack&to == 0 {
+			continue
+		}
+		if a.given == 0 {
+			in.spread += a.Size()
+		}
+		a.kept, a.given = a.kept|to, a.given|to
+		c.env.Send(core.Witness(bits.TrailingZeros16(to)), a.Frame)
+		if size += a.Size(); size >= turnBytes {
+			break
+		}
+	}
+	if to != 0 {
+		s.copying, s.copiedAt = to, c.now
+	}
+}
+
+// kept is a large frame in a batch, with the witnesses that have it.
+type kept struct {
+	*wire.Frame
+	by uint16
+}
+
+// keptOf lists a batch's large frames.
+func (c *Coordinator) keptOf(frames []wire.Frame, by map[sig.Hash]uint16) (large []kept) {
+	for i := range frames {
+		if f := &frames[i]; c.large(f) {
+			large = append(large, kept{f, by[f.Digest()]})
+		}
+	}
+	return large
+}
+
+// sendFirst sends a new batch. If f+1 witnesses have all its large frames, it goes only to those.
+func (c *Coordinator) sendFirst(f *flight) {
+	to := ^uint16(0)
+	for _, k := range f.large {
+		to &= k.by
+	}
+	for n := range c.witnesses {
+		if to>>n&1 == 1 || bits.OnesCount16(to) < c.shard.Quorum() {
+			c.env.Send(core.Witness(n), f.messageFor(n, false))
+		}
+	}
+}
+
+// messageFor leaves out what a witness has. One that has stored the batch has it all.
+func (f *flight) messageFor(n int, stored bool) wire.Message {
+	var has []*wire.Frame
+	for _, k := range f.large {
+		if stored || k.by>>n&1 == 1 {
+			has = append(has, k.Frame)
+		}
+	}
+	if len(has) == 0 {
+		return f.batch
+	}
+	return wire.Abridge(f.batch, has)
+}
+
+// receiveFetchFrame sends a batch again, to a witness that has lost one of its frames or never got it.
+func (c *Coordinator) receiveFetchFrame(n int, m *wire.FetchFrame) {
+	if c.term == nil {
+		return
+	}
+	for _, f := range c.term.flight {
+		for i := range f.large {
+			if k := &f.large[i]; k.Digest() == m.Digest && k.by>>n&1 == 1 {
+				k.by &^= 1 << n
+				c.env.Send(core.Witness(n), f.messageFor(n, false))
+			}
+		}
+	}
+}

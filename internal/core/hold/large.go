@@ -1,0 +1,51 @@
+package hold
+
+import (
+	"slices"
+
+	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// A large frame is offered by its name, since one copy is enough for the leader. It holds batches all the same.
+
+func (r *Rule) large(o *relay) bool { return o.Large(len(r.file.Shards[r.shard].Witnesses)) }
+
+// named lists the open offers that are large, and the next to be. The leader's question costs each a round trip, which so is shared by two.
+func (r *Rule) named() []*relay {
+	list := slices.DeleteFunc(slices.Clone(r.open), func(o *relay) bool { return !o.open || !r.large(o) })
+	if len(r.bulky) > 0 {
+		if o := r.next(r.bulky[0]); o != nil && r.large(o) {
+			list = append(list, o)
+		}
+	}
+	return list
+}
+
+// Named is what the leader is sent in place of large frames.
+func (r *Rule) Named() *wire.Named {
+	m := new(wire.Named)
+	for _, o := range r.named() {
+		m.Frames = append(m.Frames, wire.FrameName{Session: o.Session, Number: o.Number, Digest: o.Digest()})
+	}
+	return m
+}
+
+// Heard says that the leader has had those names, so that they need no detour.
+func (r *Rule) Heard() {
+	for _, o := range r.open {
+		if r.large(o) {
+			o.passed.detoured = true
+		}
+	}
+}
+
+// Large returns a large frame that is named, or stamped and not yet settled, or nil.
+func (r *Rule) Large(digest sig.Hash) *wire.Frame {
+	for _, list := range [][]*relay{r.named(), r.stamped} {
+		if i := slices.IndexFunc(list, func(o *relay) bool { return r.large(o) && o.Digest() == digest }); i >= 0 {
+			return &list[i].Frame
+		}
+	}
+	return nil
+}
