@@ -143,6 +143,7 @@ func (r *Rule) Undone() {
 		r.offer(o, r.witness.Now())
 	}
 	r.stamped = nil
+	r.waitBehindLarge()
 	slices.SortStableFunc(r.open, func(a, b *relay) int { return cmp.Compare(a.first, b.first) })
 	for _, namesakes := range r.sessions {
 		for _, s := range namesakes {

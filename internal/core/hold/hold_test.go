@@ -198,6 +198,23 @@ func TestReopenedOffersGoToTheLeaderAtOnce(t *testing.T) {
 	}
 }
 
+func TestAReopenedOfferWaitsBehindALargeFrame(t *testing.T) {
+	w := newWitness(t)
+	c := w.Worker(1)
+	large, next := c.Raw(w.Log.Now, make([]byte, wire.OfferBytes/5)), c.Frame(write(1))
+	w.relay(c, large, next)
+	w.holds(0, large)
+	w.offered = nil
+	w.Undo()
+	w.rule.Undone()
+	if w.step(); len(w.offered) != 1 {
+		t.Errorf("the new leader is offered %d frames, and cannot take the second at once", len(w.offered))
+	}
+	if w.holds(0, large); len(w.offered) != 2 {
+		t.Error("the second is not offered after the first")
+	}
+}
+
 // flood has a reader relay first frames of so many sessions.
 func (w *witness) flood(key, sessions, size int) (frames []wire.Frame) {
 	reader := w.Client(cluster.Reader, key)

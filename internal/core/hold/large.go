@@ -49,3 +49,19 @@ func (r *Rule) Large(digest sig.Hash) *wire.Frame {
 	}
 	return nil
 }
+
+// waitBehindLarge withdraws the offers that follow a large one of their session. No leader can stamp those before it has spread that.
+func (r *Rule) waitBehindLarge() {
+	for _, o := range r.open {
+		if s := o.session; o.open && r.large(o) {
+			for _, later := range s.frames[s.find(o.Number+1):] {
+				if later.open {
+					r.withdraw(later)
+					later.first = 0
+				}
+			}
+			s.offered = o.Number
+		}
+	}
+	r.sweep()
+}
