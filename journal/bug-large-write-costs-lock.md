@@ -1,11 +1,14 @@
-# Large writes over a thin uplink cost a lock (open)
+# Large writes over a thin uplink cost a lock
 
-Found by an independent test of slow links.
+Found by an independent test of slow links. The first release has it too.
 
-**How it shows.** Three writes of 1 MiB in a row, at 8 Mbit/s and with five witnesses, cost an unrelated lock.
+**How it showed.** Three writes of 1 MiB in a row, at 8 Mbit/s and with five witnesses, took 18 s and cost an unrelated lock.
 
-**Cause, by reading.** Each write leaves six times, and renewals wait behind it. Once it is certified, the next is framed while the links to the witnesses are still full.
+**Cause.** Each write left six times side by side. So every link was full for 6 s, and renewals waited behind the copies.
 
-**No fix was tried,** for lack of time. `congested` could heed those backlogs even when nothing is uncertified.
+**Fix** (`session/large.go`). A frame that exceeds a witness's share, 102 KiB with five, goes to one witness at a time. The other links stay free, and a frame that is certified meanwhile is not sent to the rest.
+A witness gets its turn only once it has answered a greeting, so one that hangs keeps the frame from no other. The leader's link has no say, or it could put off the relays by not reading.
 
-**Test.** The case `large-write-costs-lock`, which is expected to fail.
+**Tests.** `TestALargeFrameLeavesForOneWitnessAtATime`, and `TestAHungWitnessKeepsALargeFrameFromNoOther`, which guards the fix. The case that showed it keeps its lock, and takes 8 s.
+
+**Cost.** The witnesses offer such a write a round trip later, and one after another. On a thin uplink, f+1 of them have it sooner than before.

@@ -1,20 +1,26 @@
-# One large write over a leader's thin link stopped the shard (partly open)
+# One large write over a leader's thin link stopped the shard
 
 Found by an independent test of slow links. The first release has it too.
 
 **How it showed.** The coordinators are behind 30 Mbit/s. After one `Apply` of 1 MiB there are 39 to 48 failovers in 40 s, and the shard does not serve. A write of 128 KiB causes none.
 
-**Cause.** Every witness offers the whole frame, and the batch takes it back to each. A leader's time for an offer (`hold/records.go`) covers one copy each way, and not eleven.
-The witnesses offer it again to each new leader, and their view changes wait behind it.
+**Cause.** Every witness offered the whole frame, and the batch took it back to each. Those eleven copies silenced the leader for 3 s.
+The witnesses offered it again to each new leader, and their view changes waited behind it.
 
 | tried | failovers in that case |
 |---|---|
 | Time for eleven copies of an offer | 31. The leader's silence and its view changes have limits of their own. |
 | Stop all the leader's clocks while any large frame fills its link | 0. But a leader with a worker's key could send such frames without end, and never be replaced. |
-| **Stop them only for a frame that the leader has inherited** | 1, in three runs of three. The shard served again after 6 to 9 s. |
+| Stop them only for a frame that the leader has inherited | 1 or 2, and a cheating heir could stall for 11 s a MiB. |
+| **Keep the frame's bytes out of the rounds** | 0, also at 15 Mbit/s, with the client on the leader's side, and with eleven such writes in a row. |
 
-**Still open.** The first leader is replaced, and the gap can cost locks. The cure is to offer a large frame by its digest, and let the leader fetch one copy.
+**Fix** (`coordinator/spread.go`). A witness offers a large frame by its name, and the leader fetches one copy if it has none. It gives the frame to one witness at a time, while batches go on.
+Once f+1 have it, it cuts the batch and sends it to those without the frame's bytes. The others get that batch from their peers. No clock of the leader is stopped any more.
 
-**Test.** `TestALargeWriteOnThinLinksDeposesNoSuccessor`, in which the shard granted nothing before. It marks the first failover as expected to fail.
+Naming only the open frame halved the rate at which a far leader takes a queue of them, which `TestOneWorkersLargeRelaysCostAnHonestLeaderNothing` noticed. So a witness also names the next.
 
-**Cost.** A cheating leader that inherits a large frame can stall its shard for 11 s a MiB, once in its epoch, with five witnesses.
+**Tests.** `TestALargeWriteOnThinLinksCostsNoEpoch`, `TestALargeFrameCrossesTheLeadersLinkSeldom`, `TestALargeFrameThatIsLostOnItsWayComesAgain`, `TestAnInheritedLargeFrameBuysALeaderNoTime` and `TestAReopenedOfferWaitsBehindALargeFrame`.
+
+**Cost.** Three new messages between servers. A large frame waits a millisecond or more for each of f+1 copies, and a round trip more if only witnesses have it. A witness keeps up to 16 MiB of such frames.
+
+**Limit.** An offered frame still has a second, and one more for each MiB. A link on which its few copies need longer cannot be told from a leader that withholds it.

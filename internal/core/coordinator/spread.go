@@ -96,8 +96,10 @@ func (c *Coordinator) stepSpread() time.Duration {
 	if c.now < s.at {
 		return s.at
 	}
-	s.at = c.now + idleEvery
 	c.fetch()
+	if s.at = c.now + time.Hour; len(in.gated) > 0 || slices.ContainsFunc(s.named, func(n named) bool { return len(n.frames) > 0 }) {
+		s.at = c.now + followEvery
+	}
 	if s.copying != 0 && c.now-s.copiedAt >= core.BacklogEvery && !c.env.Backlogged(core.Witness(bits.TrailingZeros16(s.copying))) {
 		s.copying = 0
 	}
@@ -128,7 +130,7 @@ func (c *Coordinator) stepSpread() time.Duration {
 	if s.copying == 0 || c.now-s.copiedAt >= longestCopy {
 		c.give(append(offered, others...), up)
 	}
-	if len(in.gated) > 0 {
+	if s.copying != 0 {
 		s.at = c.now + core.BacklogEvery
 	}
 	return s.at

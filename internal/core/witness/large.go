@@ -58,14 +58,15 @@ func (w *Witness) receiveLarge(from int, m wire.Message) {
 
 func (w *Witness) receiveAbridged(from int, m *wire.Abridged) {
 	h, ahead := &m.Header, &w.epoch.ahead
-	if h.Epoch != w.promise() {
+	// A batch of later rules would be refused, and its honest leader accused.
+	if h.Epoch != w.promise() || !w.epoch.opened || h.Rules != wire.Rules || h.Shard != w.Shard || h.Leader != w.epoch.leader.Key {
 		return
 	}
 	if w.Ledger.Has(h.Position(w.File.ID)) {
 		w.receiveBatch(from, &wire.Batch{Header: *h}) // it wants only the countersignature
 		return
 	}
-	if w.round.pending[h.Index] != nil {
+	if !w.hasRoomFor(h) { // or a few bytes could have megabytes copied, again and again
 		w.accuser.Saw(h, h.Position(w.File.ID))
 		return
 	}

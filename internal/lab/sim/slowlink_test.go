@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -92,15 +93,28 @@ func TestALargeFrameIsSentOnceOnEachLink(t *testing.T) {
 	}
 }
 
-// The leader's bytes never stop coming, and never bring the reply.
-func TestALeaderThatSendsSlowlyHoldsNoSmallReplyAndCostsNoLock(t *testing.T) {
-	t.Parallel()
-	w := newSlowLink(t)
+// trickle has the leader's bytes never stop coming, and never bring a reply.
+func (w *slowLink) trickle() {
 	leader := w.Leader(0)
 	w.Drop(sim.From(leader), sim.To(w.client.Node), func(p *sim.Packet) bool { return !sim.Is[*wire.Response](p) })
 	w.client.Bandwidth = 1
 	leader.Send(0, w.client.Node, &wire.Response{JSON: make([]byte, 100)})
 	w.client.Bandwidth = 0
+}
+
+// A leader may hold a read for a second after it is overdue.
+func TestALeaderThatSendsSlowlyHoldsNoLargeReply(t *testing.T) {
+	t.Parallel()
+	w := newSlowLink(t)
+	w.trickle()
+	held := !w.client.Acquire(w.all[:2]...).AwaitGrant(1300 * time.Millisecond)
+	knownbug.Shows(t, "slow-sender-holds-large-replies", held, "a leader that sends slowly holds a reply of 128 KiB for over 1.3 s")
+}
+
+func TestALeaderThatSendsSlowlyHoldsNoSmallReplyAndCostsNoLock(t *testing.T) {
+	t.Parallel()
+	w := newSlowLink(t)
+	w.trickle()
 	if !w.client.Acquire(sim.Shared("small")).AwaitGrant(400 * time.Millisecond) {
 		t.Error("a small reply is held")
 	}
