@@ -10,6 +10,8 @@ Found by an independent test of slow links. The first release has it too.
 
 **Not chosen.** Waiting until a batch logs a countersignature that followed the offer would spare a leader that logs none.
 
-**Test.** `TestAWitnessOnAThinLinkAccusesNobody`. The case that showed it left no record in two runs of two.
+Heeding only the peers that were up left a record in 2 runs of 23. One peer's news was seconds old, and the other had been silent for 411 ms.
+
+**Test.** `TestAWitnessOnAThinLinkAccusesNobody`.
 
 **Cost.** A witness that lags signs a true record later, by its lag. If its peers' news is a second late as well, it cannot tell that from a slow leader.

@@ -11,7 +11,7 @@ import (
 )
 
 func TestRenewalsAndReleasesPassABacklogOfRequests(t *testing.T) {
-	c := &Coordinator{term: new(term)}
+	c := &Coordinator{term: new(term), witnesses: make([]witness, 3)}
 	c.intake.drop()
 	number := uint64(1)
 	send := func(link int, ops ...wire.Op) *wire.Frame {

@@ -25,13 +25,14 @@ func (q *queue) long(now time.Duration) bool {
 	return q.least != 0 && max(q.trip, now-cmp.Or(q.since, now)) > q.least+2*core.UsualJitter
 }
 
-// stepQueue greets the witnesses halfway to a frame's being overdue, so that the first copies already heed the queue. A crowd's greetings would be a load themselves.
+// stepQueue greets the witnesses halfway to a frame's being overdue, so that the first copies already heed the queue.
+// A crowd's greetings would be a load themselves, and a session with a full window already greets them in sound.
 func (s *Session) stepQueue() time.Duration {
 	r, q := &s.relays, &s.relays.queue
 	if base := s.outbox.window.base; base != 0 {
 		q.least = min(cmp.Or(q.least, base), base)
 	}
-	if len(s.frames) == 0 || r.overdue > 0 || q.since != 0 || s.outbox.crowd.large() {
+	if len(s.frames) == 0 || r.overdue > 0 || q.since != 0 || s.outbox.crowd.large() || s.outbox.crowded {
 		return s.never()
 	}
 	if due := max(s.frames[0].at+overdueAfter/2, r.askedAt+overdueAfter); s.now < due {

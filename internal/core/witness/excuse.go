@@ -39,11 +39,12 @@ type blame struct {
 
 // followPeers moves blame.until. When a batch came says little by itself, since it may have spent seconds
 // in the queue of a thin link. So the witness must also have stored all that its peers had by then.
+// That includes peers that have fallen silent, as they do on such a link. A log that grows soon passes theirs.
 func (w *Witness) followPeers() {
 	b, tip := &w.blame, w.Ledger.Tip()
 	foremost := tip
 	for i := range w.peers {
-		if p := &w.peers[i]; w.up(p) && p.Tip.Rank(foremost) > 0 {
+		if p := &w.peers[i]; p.Tip.Rank(foremost) > 0 {
 			foremost = p.Tip
 		}
 	}
@@ -52,7 +53,7 @@ func (w *Witness) followPeers() {
 		b.until = w.now
 	case b.chased.Rank(tip) <= 0:
 		b.until = b.chasedAt
-	case b.chased.Rank(foremost) <= 0: // or else the peer that had it has gone
+	default:
 		return
 	}
 	b.chased, b.chasedAt = foremost, w.now

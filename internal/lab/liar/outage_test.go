@@ -92,22 +92,30 @@ func TestWitnessesThatWereOutOfReachAccuseNobody(t *testing.T) {
 	}
 }
 
-// Batches queue on its link from the leader, while the clients' relays and its peers' news pass them.
+// Batches queue on its link from the leader, while the clients' relays pass them. Its peers' news may pass too, or be late and then lost.
 func TestAWitnessOnAThinLinkAccusesNobody(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, sim.Config{})
-	large, small, thin := w.client(0), w.client(0), w.Witnesses[2]
-	w.Drop(sim.To(thin), sim.Is[*wire.Fetched])
-	thin.Bandwidth = 200_000
-	for i := range 40 {
-		call := large.Acquire(sim.Exclusive(fmt.Sprint("large", i)))
-		w.need("a grant", call.AwaitGrant(20*ms))
-		call.Commit(strings.Repeat("x", 20_000))
-		small.Acquire(sim.Exclusive(fmt.Sprint("small", i)))
-		w.Run(30 * ms)
+	for _, badNews := range []bool{false, true} {
+		w := newWorld(t, sim.Config{})
+		large, small, thin := w.client(0), w.client(0), w.Witnesses[2]
+		w.Drop(sim.To(thin), sim.Is[*wire.Fetched])
+		if thin.Bandwidth = 200_000; badNews {
+			w.Drop(sim.From(w.Witnesses[0]), sim.To(thin), sim.Is[*wire.Status], func(p *sim.Packet) bool {
+				w.After(w.Now()*4, func() { w.Deliver(p) })
+				return true
+			})
+			w.After(1400*ms, func() { w.Drop(sim.From(w.Witnesses[1]), sim.To(thin), sim.Is[*wire.Status]) })
+		}
+		for i := range 40 {
+			call := large.Acquire(sim.Exclusive(fmt.Sprint("large", i)))
+			w.need("a grant", call.AwaitGrant(20*ms))
+			call.Commit(strings.Repeat("x", 20_000))
+			small.Acquire(sim.Exclusive(fmt.Sprint("small", i)))
+			w.Run(30 * ms)
+		}
+		w.Run(4 * time.Second)
+		w.clears()
 	}
-	w.Run(4 * time.Second)
-	w.clears()
 }
 
 // A whole pipeline of batches is certified seconds late. Then the witnesses hold the next for a write that has just missed it.
