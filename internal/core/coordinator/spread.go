@@ -50,6 +50,23 @@ func (a *arrival) signer() signer { return signer{a.Session, a.Next().Key} }
 
 func (c *Coordinator) large(f *wire.Frame) bool { return f.Large(len(c.witnesses)) }
 
+// remember keeps the last large frames beyond the term. If one needs longer on the link than a leader is given, no term would ever get it.
+func (c *Coordinator) remember(f *wire.Frame) {
+	if c.large(f) && (c.lastLarge[0] == nil || c.lastLarge[0].Statement() != f.Statement()) {
+		c.lastLarge = [2]*wire.Frame{f, c.lastLarge[0]}
+	}
+}
+
+// recall takes a remembered frame as a witness's offer. It does so once, since the copy may be false.
+func (c *Coordinator) recall(n int, digest sig.Hash) {
+	for i, f := range c.lastLarge {
+		if f != nil && f.Digest() == digest && c.intake.byDigest[digest] == nil {
+			c.lastLarge[i], c.intake.unsorted = nil, append(c.intake.unsorted, &arrival{Frame: f, from: core.Witness(n)})
+			c.sift()
+		}
+	}
+}
+
 // gate keeps a new arrival from the batches if it is large, or follows one that is kept.
 func (c *Coordinator) gate(a *arrival) bool {
 	in := &c.intake
@@ -146,6 +163,7 @@ func (c *Coordinator) fetch() {
 	all := c.term.spread.named
 	for n := range all {
 		all[n].frames = slices.DeleteFunc(all[n].frames, func(f wire.FrameName) bool {
+			c.recall(n, f.Digest)
 			if a := c.intake.byDigest[f.Digest]; a != nil {
 				a.kept |= 1 << n
 				c.offer(a)
@@ -177,8 +195,8 @@ func (c *Coordinator) bestToAsk(n int) bool {
 
 // coming reports whether a witness may be sending what it was asked for.
 func (c *Coordinator) coming(n int) bool {
-	asked := c.term.spread.named[n].asked
-	return asked != 0 && c.now-max(asked, c.env.Arriving(core.Witness(n))) < resendEvery
+	asked, arriving := c.term.spread.named[n].asked, c.env.Arriving(core.Witness(n))
+	return asked != 0 && (c.now-asked < resendEvery || arriving != 0 && c.now-arriving < longestCopy/2)
 }
 
 // give sends the next witness what it lacks of the frames that too few have.

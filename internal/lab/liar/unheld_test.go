@@ -137,6 +137,25 @@ func TestALargeWriteOnThinLinksCostsNoEpoch(t *testing.T) {
 	}
 }
 
+// One copy takes 2.6 s, which is longer than a leader is given.
+func TestALargeWriteOnVeryThinLinksStopsNoShard(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, sim.Config{Witnesses: 5})
+	w.Run(300 * ms)
+	epoch := w.Certified(0).Epoch
+	for _, n := range w.Servers() {
+		n.Bandwidth = 400_000
+	}
+	stamped := w.largeWrite(w.Witnesses...)
+	w.Run(10 * time.Second)
+	w.need("its stamp, and a grant", stamped() && w.client(0).Acquire(sim.Exclusive("a")).AwaitGrant(time.Second))
+	failovers := w.Certified(0).Epoch - epoch
+	if failovers > 2 {
+		t.Errorf("%d failovers", failovers)
+	}
+	knownbug.Shows(t, "large-write-storms-epochs", failovers > 0, "one large write costs an honest leader its epoch")
+}
+
 func TestALargeFrameCrossesTheLeadersLinkSeldom(t *testing.T) {
 	t.Parallel()
 	for relayed, want := range map[int]int{5: 1, 1: 3} {
