@@ -81,6 +81,9 @@ func (s *Session) busy() bool { return s.requests.Len()+len(s.frames) > 0 }
 
 // Disconnected implements core.Core.
 func (s *Session) Disconnected(p core.Peer) {
+	if p.Role == cluster.Coordinator {
+		s.lostCoordinator()
+	}
 	if p == core.Coordinator(s.link.leader) {
 		s.link.linked = false
 	} else if p.Role == cluster.Witness {

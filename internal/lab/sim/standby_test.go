@@ -7,6 +7,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // The links are as thin for this shard as 77 MB a second are for one of a gigabyte.
@@ -33,6 +34,33 @@ func TestAHolderOutlastsAFailoverWithNoStandby(t *testing.T) {
 			}
 			if holder.Release(); !waiter.AwaitGrant(5 * time.Second) {
 				t.Errorf("the waiter ends with %v", waiter.Err)
+			}
+		})
+	}
+}
+
+func TestAClientLinksToAStandbyThatHasReturned(t *testing.T) {
+	for _, led := range []bool{false, true} {
+		t.Run(fmt.Sprint("it led ", led), func(t *testing.T) {
+			t.Parallel()
+			w := start(t, sim.Config{})
+			c := w.AddClient(cluster.Worker, 0)
+			hold(t, c, []string{"a"})
+			n := w.Leader(0)
+			if !led {
+				n = w.Coordinators[1-n.Index]
+			}
+			n.Kill()
+			w.Run(6 * time.Second)
+			greetings := 0
+			w.Tap(func(p *sim.Packet) {
+				if p.From == c.Node && p.To == n && sim.Is[*wire.Hello](p) && w.Leader(0) != n {
+					greetings++
+				}
+			})
+			n.Start()
+			if w.Run(5 * time.Second); greetings != 1 {
+				t.Errorf("it is greeted %d times, want once", greetings)
 			}
 		})
 	}
