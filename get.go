@@ -49,7 +49,7 @@ func (c *Client) startRead(ctx context.Context, names []string) (*Result, error)
 
 // awaitJob waits for the end of a request that ends by itself.
 func (g *Grant) awaitJob(ctx context.Context) error {
-	err := g.await(ctx)
+	err := g.unlessBlocked(ctx, g.await)
 	switch {
 	case g.span != nil:
 		g.drop()

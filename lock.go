@@ -33,11 +33,12 @@ func Exclusive(name string) Lock { return Lock{name: name, mode: lock.Exclusive}
 // Of an Apply, the id also remembers the changes, and whether a condition refused them. A call that
 // names no record only asks about the id. An id that is unused does not show that its job has failed,
 // since an Apply of unknown outcome may still be on its way: repeat the job, or call it off by
-// committing the id alone.
+// committing the id alone. The job is called off if that gives nil or [ErrCalledOff], and
+// saved if it gives any other ErrAlreadyCommitted.
 //
 // A call that waits checks its id every 10 seconds, so that the id cannot expire unnoticed. If the id's shard
 // does not answer in its first 54 seconds, or later for that long and half the retention, the call asks
-// whether the id has expired meanwhile. It gives [ErrUnavailable] if so, or if the shard cannot tell:
+// whether the id has expired meanwhile. It gives [ErrLapsed] if so, or if the shard cannot tell:
 // it knows of about the last 16,000 ids that expired.
 //
 // An id takes at most 48 bytes on each node, however long it is. A reader's profile may use none.

@@ -11,6 +11,8 @@
 package lockledger
 
 import (
+	"fmt"
+
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -33,6 +35,9 @@ var (
 	ErrLost = session.ErrLost
 	// ErrUnavailable means that no leader or no majority of witnesses answers.
 	ErrUnavailable = session.ErrUnavailable
+	// ErrLapsed is the ErrUnavailable of a call whose [Once] id was out of reach, and may have expired
+	// meanwhile. The job may have been done before, and a new call would not find that out.
+	ErrLapsed = session.ErrLapsed
 	// ErrTooLarge means that a request is beyond a limit.
 	ErrTooLarge = session.ErrTooLarge
 	// ErrFull means that a shard is near the end of its memory or disk, and the call would
@@ -46,6 +51,8 @@ var (
 	ErrUnknownOutcome = session.ErrUnknownOutcome
 	// ErrAlreadyCommitted means that a commit with the same [Once] id is saved.
 	ErrAlreadyCommitted = session.ErrAlreadyCommitted
+	// ErrCalledOff is the ErrAlreadyCommitted of an id that was committed alone, so that no record was written under it.
+	ErrCalledOff = fmt.Errorf("%w, with no record", ErrAlreadyCommitted)
 	// ErrCondition means that a condition of an Apply does not hold; see [ConditionError].
 	ErrCondition = session.ErrCondition
 	// ErrIDReused means that the [Once] id was used by a job with other records or

@@ -70,7 +70,7 @@ func (g *Grant) takeOnce(ctx context.Context, ids *onceIDs) error {
 	if err := g.start(ctx); err != nil {
 		return err
 	}
-	return g.taken(g.awaitOnce(ctx, *ids, sent))
+	return g.taken(g.unlessBlocked(ctx, func(ctx context.Context) error { return g.awaitOnce(ctx, *ids, sent) }))
 }
 
 // look is one look at an id, and the watcher of its request.
@@ -121,7 +121,7 @@ func (g *Grant) awaitOnce(ctx context.Context, ids []onceID, sent time.Duration)
 			}
 		case l := <-answers:
 			looking[l.id.claim] = false
-			if isRepeat(l.err) {
+			if isRepeat(l.err) && !l.id.job.Alone() { // which needs the id's value, and has no record to wait for
 				return g.spent(l.id.claim, l.err)
 			} else if l.err == nil {
 				l.id.Unspent(l.sent, shell.Now())
@@ -144,7 +144,7 @@ func (g *Grant) checkOnce(ctx context.Context, ids []onceID, sent time.Duration)
 	for i := 0; g.granted && i < len(ids); i++ {
 		id, r := &ids[i], g.record(ids[i].claim)
 		if r.Version > 0 {
-			return g.spent(id.claim, session.Repeated(r.Value, id.job))
+			return g.spent(id.claim, repeated(r.Value, id.job))
 		}
 		for !id.Covers(r.Drawn) {
 			if err := g.lookBack(ctx, id); err != nil {
@@ -180,6 +180,14 @@ func (g *Grant) lookBack(ctx context.Context, id *onceID) error {
 // isRepeat reports whether an error says that a Once id has been used.
 func isRepeat(err error) bool {
 	return errors.Is(err, ErrAlreadyCommitted) || errors.Is(err, ErrCondition) || errors.Is(err, ErrIDReused)
+}
+
+// repeated is the error of a job whose id has this value.
+func repeated(value []byte, job wire.Memo) error {
+	if job.Alone() && wire.ReadMemo(value).Alone() {
+		return ErrCalledOff
+	}
+	return session.Repeated(value, job)
 }
 
 func (g *Grant) spent(claim int, how error) error {

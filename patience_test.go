@@ -109,3 +109,20 @@ func TestALateCallGoesAheadOnlyIfItsIDHasNotLapsed(t *testing.T) {
 	}
 	b.has("a", "3")
 }
+
+func TestARepeatedCallOffIsToldFromAPaidJob(t *testing.T) {
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1})
+	apply := func(steps ...lockledger.Step) error {
+		_, err := b.Apply(b.ctx, steps...)
+		return err
+	}
+	b.check(apply(lockledger.Once("paid"), lockledger.Add("a", 1)))
+	b.check(apply(lockledger.Once("off")))
+	for id, calledOff := range map[string]bool{"paid": false, "off": true} {
+		for _, err := range []error{apply(lockledger.Once(id)), b.Update(b.ctx, func(*lockledger.Tx) error { return nil }, lockledger.Once(id))} {
+			if !errors.Is(err, lockledger.ErrAlreadyCommitted) || errors.Is(err, lockledger.ErrCalledOff) != calledOff {
+				t.Errorf("%s: %v", id, err)
+			}
+		}
+	}
+}

@@ -161,3 +161,42 @@ func TestCommandsGiveUpSoonOnSilentWitnesses(t *testing.T) {
 	}
 	commands.Wait()
 }
+
+// One call has its ticket in the shard when that dies, and the others queue behind it for the healthy record.
+func TestWaitersForADeadShardAllLetGoAtOnce(t *testing.T) {
+	begin(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	cl, second := apart(t)
+	c, healthy, dead := open(ctx, t, cl.profile(), lockledger.WithLease(5*time.Minute)), onShard(t, cl, "fees", 0), onShard(t, cl, "account", 1)
+	held, done := acquire(ctx, t, c, lockledger.Exclusive(dead)), make(chan error)
+	add := func() {
+		done <- patient.Insist(ctx, shell.Now(), func(ctx context.Context) error {
+			_, err := c.Apply(ctx, lockledger.Add(healthy, 1), lockledger.Add(dead, 1))
+			return err
+		})
+	}
+	for range 6 {
+		go add()
+	}
+	time.Sleep(2 * time.Second)
+	cl.kill(t, second...)
+	soon, stop := context.WithTimeout(ctx, time.Second)
+	defer stop()
+	_ = held.Release(soon) // which has no answer yet
+	putWithin := func(d time.Duration) {
+		t.Helper()
+		ctx, cancel := context.WithTimeout(ctx, d)
+		defer cancel()
+		must(t, put(ctx, c, healthy, "10"))
+	}
+	putWithin(55 * time.Second)
+	go add()
+	time.Sleep(100 * time.Millisecond)
+	putWithin(20 * time.Second)
+	cl.start(t, second...)
+	for range 7 {
+		must(t, <-done)
+	}
+	wantValue(ctx, t, c, healthy, "17")
+}

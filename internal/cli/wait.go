@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
-	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -138,7 +137,9 @@ func (f WaitFlags) acquire(ctx context.Context, name string, locks []lockledger.
 
 func explain(ctx context.Context, name string, err error) error {
 	switch cause := context.Cause(ctx); {
-	case errors.Is(err, session.ErrLapsed), errors.Is(cause, errTimeout) && errors.Is(err, lockledger.ErrUnavailable):
+	case errors.Is(err, lockledger.ErrLapsed): // which must not pass for an outage, since scripts repeat after those
+		return errors.New(err.Error() + "; check whether the job has been done before you repeat it")
+	case errors.Is(cause, errTimeout) && errors.Is(err, lockledger.ErrUnavailable):
 		return exitWith(exitBusy, err)
 	case errors.Is(err, lockledger.ErrBusy), errors.Is(err, errTimeout):
 		return exitWith(exitBusy, fmt.Errorf("%q was not granted in time; `lockledger locks` shows who holds it", name))

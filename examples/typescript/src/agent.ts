@@ -181,11 +181,12 @@ async function repeat<T>(
   settled: string[],
   attempt: (a: Attempts, age: Age) => Promise<T>,
 ): Promise<T> {
+  const hasID = typeof id === "string"; // the agent takes a null, as from JSON, for none
   const start = now();
   const attempts: Attempts = { doubt: undefined, since: start, inJob: false };
   for (;;) {
     // This lets the agent refuse an attempt whose id may have lapsed. Only it knows when the attempt arrives.
-    const age = id !== undefined ? { firstTriedMs: Math.floor(Date.now() - (now() - attempts.since)) } : {};
+    const age = hasID ? { firstTriedMs: Math.floor(Date.now() - (now() - attempts.since)) } : {};
     try {
       return await attempt(attempts, age);
     } catch (error) {
@@ -193,7 +194,7 @@ async function repeat<T>(
         throw error;
       }
       attempts.doubt = error.code === "unknown" ? error : attempts.doubt;
-      const retry = error.code === "unknown" ? id !== undefined : passing.includes(error.code);
+      const retry = error.code === "unknown" ? hasID : passing.includes(error.code);
       if (!retry || now() - start > forMs) {
         throw attempts.doubt ?? error; // any other error would say that nothing was written
       }

@@ -267,6 +267,12 @@ test("a job that has seen no loss is committed while the agent holds on", limit,
   assert.deepEqual(await agent.get(["busy"]), ["whole"]);
 });
 
+test("a null id is none, so its job is not repeated", limit, async () => {
+  const job = new Deaf(socket).apply([{ name: "null id", add: 1n }], JSON.parse("null"), 500);
+  await assert.rejects(job, { code: "unknown" });
+  assert.deepEqual(await agent.get(["null id"]), ["1"]);
+});
+
 test("no retry is made once the id may be forgotten", limit, async () => {
   const [sleeper, deaf] = [new Agent(socket), new Deaf(socket)];
   sleeper.call = (method, body, signal) =>

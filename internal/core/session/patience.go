@@ -52,6 +52,11 @@ func (s *Session) giveUp(wait time.Duration) {
 	}
 }
 
+// OutOfReach reports whether the cluster has certified nothing, though it was asked to, for all of Patience.
+func (s *Session) OutOfReach() bool {
+	return s.Stalled() && s.patience.waited-s.patience.began >= Patience
+}
+
 // calls lists the requests that somebody waits for or holds.
 func (s *Session) calls() []*Request {
 	return unfinished(slices.Concat(s.outbox.unsent(), s.requests.Sorted()))

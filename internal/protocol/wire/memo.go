@@ -74,6 +74,9 @@ func (m Memo) Back() (within time.Duration, is bool) {
 
 var noRecords = NewMemo(nil, nil)
 
+// Alone reports whether a job names no record.
+func (m Memo) Alone() bool { return m == noRecords }
+
 // Answer is Spent, Refused or Reused: what a job is told when its id has this memo.
 // A call that names no record only asks about the id, and fits any.
 func (m Memo) Answer(job Memo) Answer {

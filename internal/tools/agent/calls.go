@@ -48,11 +48,7 @@ func (a *Agent) Acquire(ctx context.Context, r *agentpb.AcquireRequest) (*agentp
 	if age < minHold {
 		return nil, fmt.Errorf("%w: a maximum age of %v; it must be at least %v", lockledger.ErrInvalid, age, minHold)
 	}
-	began, err := a.began(r.FirstTriedMs)
-	if err != nil {
-		return nil, err
-	}
-	client, err := a.sessions.withLease(ctx, time.Duration(r.LeaseMs)*time.Millisecond)
+	began, err := a.began(ctx, r.FirstTriedMs)
 	if err != nil {
 		return nil, err
 	}
@@ -63,14 +59,21 @@ func (a *Agent) Acquire(ctx context.Context, r *agentpb.AcquireRequest) (*agentp
 		may.bytes -= len(wire.Memo{})
 	}
 	acquire := func(ctx context.Context, locks ...lockledger.Lock) (g *lockledger.Grant, err error) {
-		err = patient.Insist(ctx, began, func(ctx context.Context) (err error) {
-			g, err = client.Acquire(ctx, locks...)
+		try := func(ctx context.Context) error {
+			client, err := a.sessions.withLease(ctx, time.Duration(r.LeaseMs)*time.Millisecond)
+			if err == nil && r.NoWait {
+				g, err = client.TryAcquire(ctx, locks...)
+			} else if err == nil {
+				g, err = client.Acquire(ctx, locks...)
+			}
 			return err
-		})
+		}
+		if r.NoWait {
+			err = try(ctx)
+		} else {
+			err = patient.Insist(ctx, began, try)
+		}
 		return g, err
-	}
-	if r.NoWait {
-		acquire = client.TryAcquire
 	}
 	g, err := a.holds.wait(patient.Since(ctx, began), acquire, locks)
 	if err != nil {

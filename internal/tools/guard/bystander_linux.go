@@ -49,7 +49,7 @@ func (b *bystander) start() {
 	runtime.LockOSThread() // a child inherits its thread's mask
 	defer runtime.UnlockOSThread()
 	if unix.PthreadSigmask(unix.SIG_BLOCK, &blocked, &was) == nil {
-		cat := exec.Command(path) //nolint:noctx // close ends it
+		cat := exec.Command(path) //nolint:gosec,noctx // it is on the path that the command has, and close ends it
 		cat.Stdin = theirs
 		_ = cat.Start() // which leaves no process if it fails
 		b.process = cat.Process

@@ -1,0 +1,70 @@
+package lockledger
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/host/patient"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file keeps a call that waits without limit from holding one shard's records while another
+// is down. It gives its try up, and then waits for its shards with nothing held.
+
+const checkShardsEvery = time.Second
+
+// unlessBlocked is a wait for a grant, which for such a call ends with ErrUnavailable once it is blocked.
+func (g *Grant) unlessBlocked(ctx context.Context, wait func(context.Context) error) error {
+	if g.span == nil || patient.Of(ctx) == nil {
+		return wait(ctx)
+	}
+	try, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	go func(c *Client, claims []wire.Claim) {
+		defer giveUp()
+		// Twice running, since after an outage of all shards one is back first.
+		for seen, check := 0, time.Tick(checkShardsEvery); seen < 2; {
+			select {
+			case <-try.Done():
+				return
+			case <-check:
+			}
+			if seen++; !c.blocked(claims) {
+				seen = 0
+			}
+		}
+	}(g.client, g.claims())
+	err := wait(try)
+	if errors.Is(err, context.Canceled) && ctx.Err() == nil {
+		return ErrUnavailable
+	}
+	return err
+}
+
+// blocked reports whether the first of a request's shards answers, and a later one has long been out of reach.
+func (c *Client) blocked(claims []wire.Claim) bool {
+	var shards []uint16
+	for _, claim := range claims {
+		shards = append(shards, c.member.File.ShardOf(claim.Name))
+	}
+	slices.Sort(shards)
+	return !c.shard(shards[0]).session.Stalled() && slices.ContainsFunc(slices.Compact(shards)[1:], func(n uint16) bool {
+		s, down := c.shard(n), make(chan bool, 1)
+		return s.session.Stalled() && s.loop.Do(func() { down <- s.session.OutOfReach() }) && <-down
+	})
+}
+
+// awaitShards returns once the shard of each claim has answered.
+func (c *Client) awaitShards(ctx context.Context, claims []wire.Claim) error {
+	file := c.member.File
+	for shard, probe := range file.Probes() {
+		if slices.ContainsFunc(claims, func(claim wire.Claim) bool { return file.ShardOf(claim.Name) == shard }) {
+			if _, err := c.newBatch(ctx, shard, probe); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
