@@ -9,7 +9,7 @@ import (
 // A request that is over one of the shard's limits draws no ticket, and waits here. The log
 // keeps even what it refuses, so it is sent again only as fast as others like it are taken.
 
-// While none is taken, the pause doubles up to this.
+// While none is taken, the pause doubles up to this. No round makes it longer, since a session's first may have spanned an outage.
 const longestRefusal = time.Second
 
 type refused struct {
@@ -47,7 +47,7 @@ func (s *Session) stepRefused() time.Duration {
 	if s.now < f.at {
 		return f.at
 	}
-	if answered := 2 * s.outbox.pacer.Round(); f.taken > 0 {
+	if answered := min(2*s.outbox.pacer.Round(), longestRefusal); f.taken > 0 {
 		f.pause = answered
 	} else {
 		f.pause = max(min(2*f.pause, longestRefusal), answered)

@@ -101,3 +101,27 @@ func TestABarredWaiterIsDeniedAndTheNextIsGranted(t *testing.T) {
 		}
 	}
 }
+
+func TestARefusedRequestIsSoonSentAgainThoughItsSessionBeganInAPause(t *testing.T) {
+	w := start(t, sim.Config{})
+	w.File.Limits = func(uint16, uint64) cluster.Limits {
+		return cluster.Limits{Sessions: 10, Tickets: 1, Bytes: 1 << 20, Unread: 1 << 20, Silence: time.Hour}
+	}
+	c := w.AddClient(cluster.Worker, wire.MaxLease)
+	late := w.Hold(sim.To(c.Node), sim.Is[*wire.Delivery])
+	first := c.Acquire(sim.Exclusive("a"))
+	w.Run(20 * time.Millisecond)
+	c.Pause()
+	w.Run(20 * time.Second)
+	c.Resume()
+	if late.Release(); !first.AwaitGrant(time.Second) {
+		t.Fatal(first.Err)
+	}
+	second := c.Acquire(sim.Exclusive("b"))
+	if second.AwaitGrant(time.Second) {
+		t.Fatal("it is not refused")
+	}
+	if first.Release(); !second.AwaitGrant(2 * time.Second) {
+		t.Errorf("no grant once there is room: %v", second.Err)
+	}
+}
