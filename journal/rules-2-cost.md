@@ -52,4 +52,4 @@ All timed runs but the first waited 290 to 530 s for the host's processors, so t
 | `rolling-restart` | 20 ms | 50 ms for a witness |
 | `refill` | **64 ms**, and then 30 and 38 ms in turn with d2bb209's 14 and 26 | 50 ms |
 
-So a refill's gap has probably grown, and missed its target once in three runs. The cause was not looked for.
+So a refill's gap has probably grown, and missed its target once in three runs. The cause is probably [the second sync](bug-refill-misses-30s.md#the-gap-during-a-refill).
