@@ -21,5 +21,5 @@ Loading the sessions before the records would help only idle holders, since a fr
 **Tests.** `TestAHolderOutlastsAFailoverWithNoStandby` and `scenarios/respite_test.go`. Random runs hold the witness and the client each to its half of a respite, and four mutants break those halves.
 `models/` does not have respites.
 
-**Cost.** In a stall each holder sends every witness a small message a second. For 4 s and a tenth of the lease after a reboot, a witness gives no notice, so a dead holder's locks can last that much longer.
+**Cost.** In a stall each holder sends every witness a small message a second. For 4 s and a fifth of the lease after a reboot, a witness gives no notice, so a dead holder's locks can last that much longer.
 `Lost` no longer closes merely because every coordinator is down. The failover itself is no shorter.

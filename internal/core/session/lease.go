@@ -1,6 +1,7 @@
 package session
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 )
@@ -36,14 +37,21 @@ func (s *Session) holdsLock() bool {
 // to have moved. No more are made then. They would pile up in an outage, and a client that can send
 // but not hear would keep locks that it knows nothing of.
 func (s *Session) deaf() bool {
-	return len(s.frames) > 0 && s.now-s.frames[0].at >= min(s.Lease, 10*time.Second) && !s.link.moved
+	return len(s.frames) > 0 && s.now-s.frames[0].at >= min(s.Lease, 10*time.Second) && !s.moved()
+}
+
+// moved reports whether the log has grown since the last empty frame, by the word of those who could deliver the next.
+// Fewer witnesses pass a frame on, and so renew the lease, but make no certificate.
+func (s *Session) moved() bool {
+	l := &s.link
+	return bits.OnesCount16(l.risen) >= s.file.Shards[s.Shard].Quorum() || l.risen != 0 && l.heard > s.outbox.pacer.Last()
 }
 
 // prod sends a frame, which renews the lease and brings any part that was missed.
 func (s *Session) prod() {
 	l := &s.link
 	if !s.deaf() {
-		defer func() { l.moved = false }()
+		defer func() { l.prodded, l.risen = l.settled, 0 }()
 		// When rounds are long, renewals alone fill the pipeline, so they take the waiting
 		// operations along. But not in an outage: a commit that stays here has a known outcome.
 		if l.progress > s.outbox.pacer.Last() && s.mayPack() {

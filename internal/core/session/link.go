@@ -46,7 +46,8 @@ type link struct {
 	index   uint64
 	cited   bool   // index is recent enough for a new session
 	settled uint64 // the highest batch that a witness has told of
-	moved   bool   // settled has risen since the last empty frame
+	prodded uint64 // what that was at the last empty frame
+	risen   uint16 // the witnesses that have told of a higher one since
 
 	progress time.Duration // the last certified frame, or the start of waiting for one
 }
@@ -109,8 +110,8 @@ func (s *Session) receiveLead(from core.Peer, m *wire.Lead) {
 	if c := &s.outbox.crowd; m.Swamped {
 		c.sessions = max(c.sessions, manySessions)
 	}
-	if m.Index > l.settled {
-		l.settled, l.moved = m.Index, true
+	if l.settled = max(l.settled, m.Index); m.Index > l.prodded {
+		l.risen |= 1 << from.N
 	}
 	if m.Known && m.Epoch >= l.certain && int(m.Leader) < len(s.file.Coordinators) {
 		if l.certain = m.Epoch; m.Epoch > l.epoch {

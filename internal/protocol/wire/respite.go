@@ -39,6 +39,6 @@ func (r *Respite) Statement(cluster sig.Hash, signer sig.PublicKey) *sig.Stateme
 	return &sig.Statement{Key: signer, Digest: digest("lockledger/2/plea", cluster, r.Code)}
 }
 
-// RespiteFor is the holder's margin and a few slow answers. It is no longer, since
+// RespiteFor is the holder's margin, as much again in which a command is stopped, and a few slow answers. It is no longer, since
 // a witness that may have forgotten its respites must wait as long.
-func RespiteFor(lease time.Duration) time.Duration { return min(lease, lease/10+4*time.Second) }
+func RespiteFor(lease time.Duration) time.Duration { return min(lease, lease/5+4*time.Second) }

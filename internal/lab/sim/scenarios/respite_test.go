@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -39,12 +40,15 @@ func TestAHolderKeepsItsLockWhileAMajorityHearsIt(t *testing.T) {
 	for _, lease := range []time.Duration{time.Second, 5 * time.Second, time.Minute} {
 		t.Run(lease.String(), func(t *testing.T) {
 			w := newWorld(t, sim.Config{Witnesses: 5})
-			holder := hold(t, w.AddClient(cluster.Worker, lease), "a")
+			c := w.AddClient(cluster.Worker, lease)
+			holder := hold(t, c, "a")
 			for _, n := range append(w.Witnesses[:2:2], w.Coordinators...) {
 				n.Kill()
 			}
-			if w.Run(lease + 10*time.Second); !holder.Valid() {
-				t.Fatal("the lock is lost")
+			// The command run stops its program when a tenth of the lease is left.
+			ending := func() bool { return !holder.Valid() || c.Session(0).TrustedUntil()-c.Now() <= lease/10 }
+			if w.Until(lease+10*time.Second, ending) {
+				t.Fatal("the lock is lost, or about to be")
 			}
 			w.Coordinators[0].Start()
 			commit(t, holder, "1")
@@ -110,4 +114,20 @@ func TestOnlyALivingSessionsOwnPleaIsHeard(t *testing.T) {
 			passesOn(t, w, holder, heir)
 		})
 	}
+}
+
+// That witness passes its frames on, but no certificate comes back.
+func TestAClientThatReachesOnlyAMinorityLosesItsLocksAndPlaces(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	c, other := w.AddClient(cluster.Worker, 5*time.Second), w.AddClient(cluster.Worker, 0)
+	first := hold(t, other, "awaited")
+	holder := hold(t, c, "held")
+	c.Acquire(sim.Exclusive("awaited"))
+	w.Run(time.Second)
+	cut := slices.Concat(w.Witnesses[1:], w.Coordinators)
+	w.Drop(sim.From(c.Node), sim.To(cut...))
+	w.Drop(sim.From(cut...), sim.To(c.Node))
+	first.Release()
+	passesOn(t, w, holder, other.Acquire(sim.Exclusive("held")))
+	hold(t, other, "awaited")
 }
