@@ -10,7 +10,7 @@ with its next batch, and that left the other one, which saw the batch 8 s later,
 **Fix.** A pause can only make a time later, so the lowest of a majority stands unless its witness's clock is shown to be behind: it has seen a certificate before that was signed. The marks now only say which of two
 such clocks is wrong. That finding is kept for each witness until its time agrees again, where it was one flag that any batch with all times cleared.
 
-**What failed.** I tried to cover a clock that is far ahead together with a paused witness, by ignoring that clock in certificates. With two of three times late the middle one is late too, so it changed nothing. The restore was refused in that story.
+**What failed.** I tried to cover a clock that is far ahead together with a paused witness, by ignoring that clock in certificates. With two of three times late the middle one is late too, so it changed nothing. The restore was refused in that story, and I wrongly [left it at that](bug-until-fast-clock-and-pause.md).
 
 **Test.** Two stories in `TestACutAtAMomentWhateverTheClocksDo`. The one of the pauses failed before; the other guards a slow clock across an outage.
 

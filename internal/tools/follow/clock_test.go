@@ -2,6 +2,7 @@ package follow_test
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -192,6 +193,49 @@ func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
 				t.Errorf("the cut has %d writes, not %d (%v)", got, want, err)
 			}
 		})
+	}
+}
+
+// pause has a witness see the batches of a while only at its end. It returns a moment in the middle.
+func (l *timeline) pause(witness int, d time.Duration) (moment time.Time, x int) {
+	usual, off := l.signers, l.off[witness]
+	l.signers = []int{(witness + 1) % 3, (witness + 2) % 3}
+	slices.Sort(l.signers)
+	for left := d; left > 0; left -= 2 * tick {
+		l.off[witness] = off + left
+		l.write()
+		if at, count := l.run(tick); left > d/2 {
+			moment, x = at, count
+		}
+	}
+	l.signers, l.off[witness] = usual, off
+	return moment, x
+}
+
+// One clock is wrong, two witnesses are paused in turn, and the archive may lack one's times.
+func TestACutAtAMomentWithAWrongClockAndPauses(t *testing.T) {
+	for _, wrong := range []time.Duration{0, -20 * time.Second, -time.Second, time.Second, 20 * time.Second} {
+		for _, tellers := range [][]int{{0, 1, 2}, {0, 1}, {0, 2}, {1, 2}} {
+			for _, paused := range [][2]int{{0, 1}, {1, 0}, {1, 2}, {2, 1}} {
+				t.Run(fmt.Sprint(wrong, tellers, paused), func(t *testing.T) {
+					t.Parallel()
+					l := newTimeline(t)
+					l.off[0] = wrong
+					l.run(4 * tick)
+					l.tellers = tellers
+					first, x := l.pause(paused[0], 2*time.Second)
+					second, y := l.pause(paused[1], 2*time.Second)
+					l.run(3 * time.Second)
+					for moment, want := range map[time.Time]int{first: x, second: y} {
+						l := *l
+						l.stretches = slices.Clone(l.stretches)
+						if got, err := l.until(t, moment); err != nil || got < want-2 || got > want {
+							t.Errorf("the cut has %d writes, not %d (%v)", got, want, err)
+						}
+					}
+				})
+			}
+		}
 	}
 }
 

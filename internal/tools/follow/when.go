@@ -37,15 +37,16 @@ type dater struct {
 	quorum int
 	before int64  // the earliest time of the last batch that had one
 	last   clocks // the times of the last that had a quorum's
+	// astray marks a witness whose time lay apart when a majority last agreed, or has jumped.
 	astray map[int]bool
-	logged int64 // the highest time in the last certificate in the log
-	// behind marks a witness that has seen a certificate before it was signed. Only that shows a clock to be
-	// wrong: a witness that is astray may have been held up, and is right again as soon as it catches up.
-	behind map[int]bool
+	logged int64 // the highest time in the last certificate in the log, of a witness that is not astray
+	// behind marks a witness that has seen a certificate before it was signed, and ahead one that is astray and signed it.
+	// Only that shows a clock to be wrong: a witness that is astray may have been held up, and is right again once it catches up.
+	behind, ahead map[int]bool
 }
 
 func newDater(quorum int, before int64) *dater {
-	return &dater{quorum: quorum, before: before, astray: map[int]bool{}, behind: map[int]bool{}}
+	return &dater{quorum: quorum, before: before, astray: map[int]bool{}, behind: map[int]bool{}, ahead: map[int]bool{}}
 }
 
 // clocks returns all the times that there are for each batch.
@@ -81,22 +82,28 @@ func (s *Stretch) clocks() []clocks {
 
 // date also returns, for each batch, the latest time that a reader with other witnesses' times may give as its earliest.
 func (d *dater) date(s *Stretch) (spans []span, others []int64) {
-	few := make([][]int64, len(s.Batches))
+	few, agreed := make([][]int64, len(s.Batches)), make([]bool, len(s.Batches))
 	spans, others = make([]span, len(s.Batches)), make([]int64, len(s.Batches))
 	for i, times := range s.clocks() {
 		if settles := s.Batches[i].Parsed.Settles; settles != nil {
-			d.logged = 0
-			for _, signer := range settles.Certificate.Signers {
-				d.logged = max(d.logged, signer.Seen)
-			}
+			d.noteCertificate(&settles.Certificate, times)
 		}
 		if len(times) >= d.quorum {
-			spans[i] = d.byQuorum(times)
+			spans[i], agreed[i] = d.byQuorum(times)
 			if sound := d.trusted(times); len(sound) > 0 {
 				others[i] = min(sound[min(d.quorum, len(sound))-1], slices.Sorted(maps.Values(times))[d.quorum-1])
 			}
 		} else {
 			few[i], others[i] = d.trusted(times), math.MaxInt64
+		}
+	}
+	// One witness's word is void if a later batch is earlier: it was held up. The last batch has its signers' times.
+	later := int64(math.MaxInt64)
+	for i, when := range slices.Backward(spans) {
+		if !agreed[i] && when.earliest-near > later {
+			spans[i] = span{}
+		} else if when != (span{}) {
+			later = when.latest
 		}
 	}
 	// The rest lie between their neighbours: at a time that a witness gives, if that fits.
@@ -140,30 +147,55 @@ func (d *dater) fill(spans []span, choose func(i int, bounds span) span) int64 {
 	return before
 }
 
-// byQuorum bounds the middle time of all witnesses, which a minority can neither raise nor lower. Where the
-// clocks are sound it takes the lower bound, which is after the batch's requests were sent and before any was answered.
-func (d *dater) byQuorum(times clocks) span {
+// noteCertificate is given the times of the batch that logs it.
+func (d *dater) noteCertificate(c *wire.Certificate, times clocks) {
+	d.logged = 0
+	for _, signer := range c.Signers {
+		if n := int(signer.Witness); !d.astray[n] {
+			d.logged = max(d.logged, signer.Seen)
+		} else if trusted := d.trusted(times); len(trusted) > 0 {
+			d.ahead[n] = signer.Seen > trusted[0]+near
+		}
+	}
+}
+
+// byQuorum takes the time that a majority agrees on. Without one it takes the lowest that no slow clock gives, since a
+// witness that is held up can only be late. Either is after the batch's requests were sent and before any was answered.
+func (d *dater) byQuorum(times clocks) (_ span, agreed bool) {
 	sorted := slices.Sorted(maps.Values(times))
 	middle := between(sorted[len(sorted)-d.quorum], sorted[d.quorum-1])
-	defer func() { d.last = times }()
-	sound := true
+	apart := func(t int64) bool { return t < middle.earliest-near || t > middle.latest+near }
+	agreeing := 0
 	for n, t := range times {
-		d.behind[n] = t < d.logged-near || d.behind[n] && t < middle.latest-near
-		sound = sound && (t != middle.earliest || !d.behind[n])
-	}
-	if middle.width() <= near {
-		for n, t := range times {
-			d.astray[n] = t < middle.earliest-near || t > middle.latest+near
+		if !apart(t) && !d.ahead[n] { // a witness that is held up may agree with a fast clock by chance
+			agreeing++
 		}
-		return span{middle.earliest, middle.earliest}
 	}
-	if d.noteJumps(times); sound {
-		return span{middle.earliest, middle.earliest}
+	if agreed = middle.width() <= near && agreeing >= d.quorum; agreed {
+		for n, t := range times {
+			d.astray[n], d.ahead[n] = apart(t), d.ahead[n] && apart(t)
+		}
+	} else {
+		d.noteJumps(times)
 	}
-	if rest := d.trusted(times); len(rest) > 0 && rest[len(rest)-1]-rest[0] <= near {
-		return span{rest[0], rest[0]}
+	d.last = times
+	trusted, lowest := d.trusted(times), -1
+	for _, n := range slices.Sorted(maps.Keys(times)) {
+		t := times[n]
+		d.behind[n] = t < d.logged-near || d.behind[n] && (len(trusted) == 0 || t < trusted[len(trusted)-1]-near)
+		if slow := d.behind[n] && d.astray[n]; !slow && (lowest < 0 || t < times[lowest]) {
+			lowest = n
+		}
 	}
-	return middle
+	switch {
+	case agreed:
+		return span{middle.earliest, middle.earliest}, true
+	case lowest < 0:
+		return middle, false
+	case d.behind[lowest]: // clocks differ, and nothing shows which is wrong
+		return between(times[lowest], middle.latest), false
+	}
+	return span{times[lowest], times[lowest]}, false
 }
 
 // noteJumps marks a clock that has moved since the last batch while another ran on evenly, if they agreed then.

@@ -1,0 +1,24 @@
+# A fast clock and a paused witness made `restore --until` drop writes
+
+Found by an independent test of [the fix before it](bug-until-trusts-a-paused-witness.md), which had left this case out. d2bb209 has it too.
+
+**How it showed.** One clock of three was 20 s ahead, and another witness was paused for 3 s. A restore to a moment in the pause exited 0 without the writes since it began. `history` dated them at its end.
+
+**Cause.** With every witness's time at hand, the middle one counted as exact although no other agreed with it. Here it was the paused witness's. The only right witness was then marked as astray.
+
+**Fix.** This was the third patch of that rule, so the rule is replaced.
+
+| a batch's times | it is dated by |
+|---|---|
+| A majority agrees within 100 ms. | their middle. Only such a batch shows who is astray. |
+| No majority agrees. | the lowest, since a pause only makes a time later. A clock is left out if it is astray and has seen a certificate before that was signed. |
+| The lowest has seen one so, and is not astray. | both ends |
+
+A time that no majority agrees on is void if a later batch is earlier. A clock that is shown to be ahead counts towards no majority: a paused witness's delay shrinks, and passes that clock's error on its way.
+
+**Test.** `TestACutAtAMomentWithAWrongClockAndPauses` crosses five errors of a clock with each missing witness and four orders of pauses. Half of its 80 stories failed before. Single stories had missed those, twice.
+
+**What remains.** A fast clock whose witness has not signed since the backup is not yet shown to be ahead. If a pause then begins that is within 100 ms as long as its error, the two pass for a majority that agrees.
+Exhibits still give the middle witness's time, as their format says.
+
+**Cost.** Where witnesses are over 100 ms apart, `history` gives the nearest one's time in place of the middle one's.
