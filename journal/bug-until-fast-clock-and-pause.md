@@ -14,11 +14,12 @@ Found by an independent test of [the fix before it](bug-until-trusts-a-paused-wi
 | No majority agrees. | the lowest, since a pause only makes a time later. A clock is left out if it is astray and has seen a certificate before that was signed. |
 | The lowest has seen one so, and is not astray. | both ends |
 
-A time that no majority agrees on is void if a later batch is earlier. A clock that is shown to be ahead counts towards no majority: a paused witness's delay shrinks, and passes that clock's error on its way.
+A time that no majority agrees on is void if a later batch is earlier. A majority that needs a witness that is astray counts only once it has lasted a second: a paused witness's delay shrinks, and passes a fast clock's error on its way.
 
-**Test.** `TestACutAtAMomentWithAWrongClockAndPauses` crosses five errors of a clock with each missing witness and four orders of pauses. Half of its 80 stories failed before. Single stories had missed those, twice.
+**What failed.** I first kept out of every majority a clock that certificates showed to be ahead. That missed one whose witness had never signed, and never followed two clocks that were put right in turn.
 
-**What remains.** A fast clock whose witness has not signed since the backup is not yet shown to be ahead. If a pause then begins that is within 100 ms as long as its error, the two pass for a majority that agrees.
-Exhibits still give the middle witness's time, as their format says.
+**Test.** `TestACutAtAMomentWithAWrongClockAndPauses` crosses five errors of a clock with each missing witness and four orders of pauses. Half of its 80 stories failed before. Single stories had missed those, twice. Two more in `TestACutAtAMomentWhateverTheClocksDo` failed under the first attempt.
+
+**Not changed.** Exhibits still give the middle witness's time, as their format says.
 
 **Cost.** Where witnesses are over 100 ms apart, `history` gives the nearest one's time in place of the middle one's.

@@ -150,6 +150,20 @@ func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
 		l.wait(8 * time.Second)
 		return moment, x
 	}
+	stories["a pause is as long as a clock that has never signed is ahead"] = func(l *timeline) (time.Time, int) {
+		l.off[0], l.signers = 2*time.Second, []int{1, 2}
+		l.run(time.Second)
+		return l.pause(1, 2*time.Second)
+	}
+	stories["two of three clocks are put forward in turn, and stay so"] = func(l *timeline) (time.Time, int) {
+		l.signers = []int{0, 2}
+		for n := range 2 {
+			l.run(time.Second)
+			l.off[n] = time.Hour
+		}
+		moment, x := l.run(2 * time.Second)
+		return moment.Add(time.Hour), x
+	}
 	stories["a clock is behind, and a witness is missing after an outage"] = func(l *timeline) (time.Time, int) {
 		l.off[1] = -20 * time.Second
 		l.run(time.Second)

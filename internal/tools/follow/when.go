@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -40,13 +41,14 @@ type dater struct {
 	// astray marks a witness whose time lay apart when a majority last agreed, or has jumped.
 	astray map[int]bool
 	logged int64 // the highest time in the last certificate in the log, of a witness that is not astray
-	// behind marks a witness that has seen a certificate before it was signed, and ahead one that is astray and signed it.
-	// Only that shows a clock to be wrong: a witness that is astray may have been held up, and is right again once it catches up.
-	behind, ahead map[int]bool
+	// behind marks a witness that has seen a certificate before it was signed. Only that shows a clock to be
+	// wrong: a witness that is astray may have been held up, and is right again as soon as it catches up.
+	behind map[int]bool
+	since  int64 // when a majority began to agree that needs a witness that is astray, or zero
 }
 
 func newDater(quorum int, before int64) *dater {
-	return &dater{quorum: quorum, before: before, astray: map[int]bool{}, behind: map[int]bool{}, ahead: map[int]bool{}}
+	return &dater{quorum: quorum, before: before, astray: map[int]bool{}, behind: map[int]bool{}}
 }
 
 // clocks returns all the times that there are for each batch.
@@ -86,11 +88,16 @@ func (d *dater) date(s *Stretch) (spans []span, others []int64) {
 	spans, others = make([]span, len(s.Batches)), make([]int64, len(s.Batches))
 	for i, times := range s.clocks() {
 		if settles := s.Batches[i].Parsed.Settles; settles != nil {
-			d.noteCertificate(&settles.Certificate, times)
+			d.logged = 0
+			for _, signer := range settles.Certificate.Signers {
+				if !d.astray[int(signer.Witness)] {
+					d.logged = max(d.logged, signer.Seen)
+				}
+			}
 		}
 		if len(times) >= d.quorum {
 			spans[i], agreed[i] = d.byQuorum(times)
-			if sound := d.trusted(times); len(sound) > 0 {
+			if sound := d.trusted(times); len(sound) > 0 && len(times) < 2*d.quorum-1 {
 				others[i] = min(sound[min(d.quorum, len(sound))-1], slices.Sorted(maps.Values(times))[d.quorum-1])
 			}
 		} else {
@@ -147,35 +154,12 @@ func (d *dater) fill(spans []span, choose func(i int, bounds span) span) int64 {
 	return before
 }
 
-// noteCertificate is given the times of the batch that logs it.
-func (d *dater) noteCertificate(c *wire.Certificate, times clocks) {
-	d.logged = 0
-	for _, signer := range c.Signers {
-		if n := int(signer.Witness); !d.astray[n] {
-			d.logged = max(d.logged, signer.Seen)
-		} else if trusted := d.trusted(times); len(trusted) > 0 {
-			d.ahead[n] = signer.Seen > trusted[0]+near
-		}
-	}
-}
-
 // byQuorum takes the time that a majority agrees on. Without one it takes the lowest that no slow clock gives, since a
 // witness that is held up can only be late. Either is after the batch's requests were sent and before any was answered.
 func (d *dater) byQuorum(times clocks) (_ span, agreed bool) {
 	sorted := slices.Sorted(maps.Values(times))
 	middle := between(sorted[len(sorted)-d.quorum], sorted[d.quorum-1])
-	apart := func(t int64) bool { return t < middle.earliest-near || t > middle.latest+near }
-	agreeing := 0
-	for n, t := range times {
-		if !apart(t) && !d.ahead[n] { // a witness that is held up may agree with a fast clock by chance
-			agreeing++
-		}
-	}
-	if agreed = middle.width() <= near && agreeing >= d.quorum; agreed {
-		for n, t := range times {
-			d.astray[n], d.ahead[n] = apart(t), d.ahead[n] && apart(t)
-		}
-	} else {
+	if agreed = d.agree(times, middle); !agreed {
 		d.noteJumps(times)
 	}
 	d.last = times
@@ -196,6 +180,29 @@ func (d *dater) byQuorum(times clocks) (_ span, agreed bool) {
 		return between(times[lowest], middle.latest), false
 	}
 	return span{times[lowest], times[lowest]}, false
+}
+
+// agree reports whether a majority's times are close, and if so notes who is astray. One that needs a witness that is astray
+// must last: a paused witness's times stand still, so they pass a fast clock's on their way to the right time.
+func (d *dater) agree(times clocks, middle span) bool {
+	apart := func(t int64) bool { return t < middle.earliest-near || t > middle.latest+near }
+	majority := func(these []int64) bool {
+		return middle.width() <= near && len(slices.DeleteFunc(these, apart)) >= d.quorum
+	}
+	if !majority(slices.Collect(maps.Values(times))) {
+		d.since = 0
+		return false
+	}
+	if !majority(d.trusted(times)) {
+		if d.since = cmp.Or(d.since, middle.earliest); between(d.since, middle.earliest).width() <= longStep {
+			return false
+		}
+	}
+	for n, t := range times {
+		d.astray[n] = apart(t)
+	}
+	d.since = 0
+	return true
 }
 
 // noteJumps marks a clock that has moved since the last batch while another ran on evenly, if they agreed then.
