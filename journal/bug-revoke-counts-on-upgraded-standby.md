@@ -6,8 +6,11 @@ Found by an independent test of the operator's tools.
 
 **Cause.** The guard took any coordinator that a majority hears for a successor. Witnesses of rules 1 hear an upgraded one, and do not countersign for it.
 
-**Fix.** `revoke` refuses an order against a coordinator while any witness is upgraded ahead of its leader. Old witnesses cannot say which release a standby runs, so it does not try to tell.
+**What failed.** I first refused while any witness complained of its leader's rules. A second test stopped that witness, or upgraded the standby first, and the order went through (`revoke-misses-upgraded-standby`).
 
-**Test.** `TestNoCoordinatorIsSparedInTheMiddleOfAnUpgrade`, which fails without the check.
+**Fix.** Witnesses and coordinators say which rules they run, and a successor needs a majority with its own. Those of rules 1 are known by not saying.
+A standby that the operator cannot reach is taken for one of the command's release.
 
-**Cost.** Between the first and third steps of a rolling upgrade, a coordinator can only be stopped, and not revoked.
+**Test.** `TestASuccessorMustRunTheRulesOfAMajority`, which fails without the comparison. Both reproductions pass against nodes of d2bb209.
+
+**Cost.** A question to each coordinator.

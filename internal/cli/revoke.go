@@ -92,7 +92,7 @@ func (c *revokeCommand) submit(ctx context.Context) error {
 	}
 	if n := member.File.Coordinator(revocation.Key); n >= 0 {
 		name := member.File.Coordinators[n].Name
-		if err := checkSuccessor(ctx, member, name); err != nil { // first, since an outage would hold up the turn
+		if err := inspect.CheckSuccessor(ctx, member, name); err != nil { // first, since an outage would hold up the turn
 			return err
 		}
 		client, err := ProfileFlag{c.Profile}.open(ctx)
@@ -101,7 +101,7 @@ func (c *revokeCommand) submit(ctx context.Context) error {
 		}
 		defer client.Close() // which ends the turn
 		awaitTurn(ctx, client)
-		if err := checkSuccessor(ctx, member, name); err != nil {
+		if err := inspect.CheckSuccessor(ctx, member, name); err != nil {
 			return err
 		}
 	}
@@ -125,16 +125,6 @@ func awaitTurn(ctx context.Context, client *lockledger.Client) {
 	if _, err := client.Acquire(wait, lockledger.Exclusive(revocationLock)); err != nil && ctx.Err() == nil {
 		fmt.Fprintf(os.Stderr, "lockledger: going on without the lock on %s: %v\n", revocationLock, err)
 	}
-}
-
-// checkSuccessor keeps an order that cannot be undone from stopping a shard.
-func checkSuccessor(ctx context.Context, member *cluster.Member, name string) error {
-	for _, s := range inspect.Status(ctx, member).Shards {
-		if err := s.CanSpare(name); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func describeKey(f *cluster.File, key sig.PublicKey) string {

@@ -12,6 +12,7 @@ import (
 // Status is what a witness says of itself.
 type Status struct {
 	Version    string     `json:"version"`
+	Rules      int        `json:"rules,omitempty"` // that it countersigns by. A witness of the first does not say
 	Standing   string     `json:"standing"`
 	Emptied    bool       `json:"emptied"`
 	Epoch      wire.Epoch `json:"epoch"`
@@ -84,7 +85,7 @@ func (w *Witness) Status() Status {
 	s := Status{
 		Standing: w.standing.String(), Emptied: w.vote.Emptied, Epoch: w.promise(), Complaint: w.complaint(),
 		Batch: w.disk.tip.Index, Settled: w.Ledger.Settled().Index, Coordinators: map[string]uint64{},
-		Tickets: w.Ledger.Drawn(), Peers: w.count(w.up), BatchEpoch: w.disk.tip.Epoch, Version: build.Version(), Held: w.rule.Held(),
+		Tickets: w.Ledger.Drawn(), Peers: w.count(w.up), BatchEpoch: w.disk.tip.Epoch, Version: build.Version(), Rules: wire.Rules, Held: w.rule.Held(),
 	}
 	s.Late = max(w.lag.worst[0], w.lag.worst[1])
 	if job := w.disk.writing; job != nil {

@@ -202,28 +202,11 @@ func adviseOnSpares(shards []Shard) (advice []string) {
 	return advice
 }
 
-// CanSpare fails unless the shard would go on without a coordinator.
-func (s *Shard) CanSpare(coordinator string) error {
-	switch {
-	case !s.Serving:
-		return s.Err()
-	case len(s.upgradedAhead()) > 0: // an upgraded standby is heard like any other, but cannot lead yet
-		return fmt.Errorf("shard %d is in the middle of an upgrade, so no other coordinator may be able to lead it; finish that first", s.Number)
-	case !slices.ContainsFunc(s.Coordinators, func(c Coordinator) bool { return c.Name != coordinator && c.MayLead() }):
-		return fmt.Errorf("no coordinator but %s could lead shard %d; start or enrol another first", coordinator, s.Number)
-	}
-	return nil
-}
-
-// upgradedAhead names the witnesses that are good, but run a later release than their leader.
-func (s *Shard) upgradedAhead() []string {
-	return s.names(func(w *Seat) bool { return w.Complaint == witness.OldRules })
-}
-
+// adviseOnRules names the witnesses that are good, but have been upgraded ahead of their shard.
 func adviseOnRules(shards []Shard) (advice []string) {
 	for i := range shards {
 		s := &shards[i]
-		if ahead := s.upgradedAhead(); s.Serving && len(ahead) > 0 {
+		if ahead := s.names(func(w *Seat) bool { return w.Complaint == witness.OldRules }); s.Serving && len(ahead) > 0 {
 			advice = append(advice, fmt.Sprintf("shard %d gets no countersignature from %s, since its leader runs an earlier release. Go on with the upgrade",
 				s.Number, strings.Join(ahead, ", ")))
 		}

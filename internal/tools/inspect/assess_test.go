@@ -8,6 +8,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/witness"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // seats reads one letter for each witness: good, lagging, recovering, emptied,
@@ -253,16 +254,19 @@ func TestAWitnessThatIsUpgradedAheadOfItsLeaderIsNoted(t *testing.T) {
 	}
 }
 
-func TestNoCoordinatorIsSparedInTheMiddleOfAnUpgrade(t *testing.T) {
-	for _, complaint := range []string{"", witness.OldRules} {
-		all := seats("ggg")
-		for n := range all {
-			all[n].Coordinators["coordinator-1"] = 9000
-		}
-		all[2].Complaint = complaint
-		s := assess(cluster.Generate(1, 3, 2, 1).File, 0, all)
-		if err := s.CanSpare("coordinator-0"); (err == nil) != (complaint == "") {
-			t.Errorf("with the complaint %q: %v", complaint, err)
+func TestASuccessorMustRunTheRulesOfAMajority(t *testing.T) {
+	for upgraded := range 4 {
+		for _, rules := range []int{wire.FirstRules, wire.Rules} {
+			all := seats("ggg")
+			for n := range all {
+				if all[n].Coordinators["coordinator-1"] = 9000; n < upgraded {
+					all[n].Rules = wire.Rules
+				}
+			}
+			s := assess(cluster.Generate(1, 3, 2, 1).File, 0, all)
+			if err := s.checkSuccessor("coordinator-0", []int{0, rules}); (err == nil) != (upgraded >= 2 == (rules == wire.Rules)) {
+				t.Errorf("with %d witnesses upgraded, and a standby of rules %d: %v", upgraded, rules, err)
+			}
 		}
 	}
 }
