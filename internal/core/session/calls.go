@@ -50,18 +50,24 @@ func (s *Session) reportCall(call wire.Call) {
 	t.Calls = append(t.Calls, call)
 }
 
-// Opening is how long a request with Rounds has waited for its first answer.
-func (s *Session) Opening(r *Request) time.Duration {
-	if len(r.Records) > 0 && r.Records[0].Ticket != 0 {
-		return r.Records[0].Drawn - r.Rounds.asked
+// Interval is when a round began and ended.
+type Interval struct{ From, To time.Duration }
+
+// Opening is the wait of a request with Rounds for its first answer. It is empty if the session never took the request.
+func (s *Session) Opening(r *Request) Interval {
+	switch {
+	case r.Rounds.asked == 0:
+		return Interval{}
+	case len(r.Records) > 0 && r.Records[0].Ticket != 0:
+		return Interval{r.Rounds.asked, r.Records[0].Drawn}
 	}
-	return max(0, s.now-r.Rounds.asked)
+	return Interval{r.Rounds.asked, s.now}
 }
 
-// Closing is how long ago its end was asked for, or zero.
-func (s *Session) Closing(r *Request) time.Duration {
+// Closing is the time since its end was asked for, if it has been.
+func (s *Session) Closing(r *Request) Interval {
 	if r.closing == 0 {
-		return 0
+		return Interval{}
 	}
-	return s.now - r.called
+	return Interval{r.called, s.now}
 }

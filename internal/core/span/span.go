@@ -117,7 +117,7 @@ func Submit(sessions Sessions, file *cluster.File, whole *session.Request) *Requ
 		}
 	}
 	r.applies, r.gets, r.legs[0].rounds.Opening = op.Applies, op.Verb == wire.Get, wire.Leading
-	if r.call = (call{open: true, kind: wire.CallRead}); r.pins {
+	if r.call = (call{open: true, kind: wire.CallRead, rounds: make([]session.Interval, 0, 2*len(shards))}); r.pins {
 		r.call.kind = wire.CallWrite
 	}
 	r.mu.Lock()
@@ -373,7 +373,7 @@ func (v reservation) Ended(err error) {
 	r, l := v.whole, &v.whole.legs[v.leg]
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	switch r.call.took += l.session().Opening(v.request); {
+	switch r.call.add(l.session().Opening(v.request)); {
 	case r.phase != reserving:
 	case err != nil:
 		r.release(err)

@@ -1,8 +1,11 @@
 package span
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -15,34 +18,43 @@ type call struct {
 	led       bool // an end has its operation
 	left      bool // the caller has stopped waiting
 	concluded bool // the caller of an Apply will make no other attempt
-	// The rounds that followed one another, and the longest of the last, which run side by side.
-	took, last time.Duration
+	rounds    []session.Interval
+}
+
+func (c *call) add(rounds ...session.Interval) { c.rounds = append(c.rounds, rounds...) }
+
+// took is the time in which any round was under way. They overlap when legs end together, and when a lease runs out during one.
+func (c *call) took() (sum time.Duration) {
+	slices.SortFunc(c.rounds, func(a, b session.Interval) int { return cmp.Compare(a.From, b.From) })
+	var counted time.Duration
+	for _, round := range c.rounds {
+		sum += max(0, round.To-max(round.From, counted))
+		counted = max(counted, round.To)
+	}
+	return sum
 }
 
 // opened adds a leg's first round, in its turn.
 func (l *leg) opened() {
 	if !l.timed {
 		l.timed = true
-		l.whole.call.took += l.session().Opening(&l.request)
+		l.whole.call.add(l.session().Opening(&l.request))
 	}
 }
 
 // closed adds a leg's last round, in its turn.
 func (l *leg) closed() {
 	l.opened()
-	switch r, took := l.whole, l.session().Closing(&l.request); {
-	case r.call.left || r.ended:
-	case r.phase == deciding && l == &r.legs[0]:
-		r.call.took += took
-	case r.phase == closing:
-		r.call.last = max(r.call.last, took)
+	r := l.whole
+	if asked := r.phase == closing || r.phase == deciding && l == &r.legs[0]; asked && !r.call.left && !r.ended {
+		r.call.add(l.session().Closing(&l.request))
 	}
 }
 
 // beginEnd starts the caller's Commit or Release of a grant.
 func (r *Request) beginEnd() {
 	if !r.call.open && !r.gets {
-		r.call = call{open: true, kind: wire.CallEnd}
+		r.call = call{open: true, kind: wire.CallEnd, rounds: r.call.rounds[:0]}
 	}
 }
 
@@ -57,8 +69,8 @@ func (l *leg) closingRound() wire.Round {
 
 // endCall must come before the caller hears, since that may close the client.
 func (r *Request) endCall() {
-	if c := r.call; c.open && (!r.applies || c.concluded) {
-		r.report(c.kind, c.took+c.last)
+	if c := &r.call; c.open && (!r.applies || c.concluded) {
+		r.report(c.kind, c.took())
 	}
 }
 
@@ -70,14 +82,17 @@ func (r *Request) report(kind wire.CallKind, took time.Duration) {
 
 // Conclude must be given all the attempts at an Apply before it returns. They are one call, which the last one reports.
 func Conclude(attempts []*Request) {
-	var earlier time.Duration
+	var earlier []session.Interval
 	for n, r := range attempts {
 		r.mu.Lock()
 		if n < len(attempts)-1 {
-			earlier += r.call.took + r.call.last
+			earlier = append(earlier, r.call.rounds...)
 			r.report(wire.CallRepeated, 0)
-		} else if r.call.took, r.call.concluded = r.call.took+earlier, true; r.open == 0 {
-			r.endCall()
+		} else {
+			r.call.add(earlier...)
+			if r.call.concluded = true; r.open == 0 {
+				r.endCall()
+			}
 		}
 		r.mu.Unlock()
 	}

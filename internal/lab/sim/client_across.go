@@ -57,3 +57,12 @@ func (c *Call) trustedUntil() time.Duration {
 
 // Withdraw is a caller that gives up on its Commit across shards.
 func (c *Call) Withdraw(cause error) { c.client.Do(c.shard, func() { c.span.Withdraw(cause) }) }
+
+// Conclude is a caller that makes no more attempts at an Apply across shards.
+func Conclude(attempts ...*Call) {
+	var all []*span.Request
+	for _, c := range attempts {
+		all = append(all, c.span)
+	}
+	span.Conclude(all)
+}
