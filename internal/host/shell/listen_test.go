@@ -36,8 +36,11 @@ func TestAWaveOfHandshakesTakesFewCores(t *testing.T) {
 	worker := n.Client(cluster.Worker, 0)
 	for range wave {
 		dials.Go(func() {
+			began := time.Now()
 			c, err := Dial(t.Context(), worker, 0, core.Witness(0))
-			for try := 0; err != nil && try < wave; try++ { // a slow machine turns some away
+			// A slow machine turns some away, but none before its grace is over.
+			for try := 0; err != nil && try < wave && time.Since(began) >= handshakeGrace; try++ {
+				began = time.Now()
 				c, err = Dial(t.Context(), worker, 0, core.Witness(0))
 			}
 			if err != nil {

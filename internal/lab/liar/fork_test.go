@@ -121,6 +121,16 @@ func TestAForkIsProvedByWhateverWayItsHistoriesArrive(t *testing.T) {
 func TestAForkIsProvedWhateverComesBetweenItsHistories(t *testing.T) {
 	t.Parallel()
 	c, _ := liar.Find("fork-at-failover")
+	powerCut := func(w *world) {
+		w.Run(2 * time.Second)
+		for _, n := range w.Witnesses {
+			n.Crash()
+		}
+		for _, n := range w.Witnesses {
+			n.Start()
+		}
+		w.need("their return", w.Settle(5*time.Second))
+	}
 	for name, between := range map[string]func(*world){
 		"a pause": func(w *world) { w.Run(3 * time.Second) },
 		"restarts": func(w *world) {
@@ -130,15 +140,9 @@ func TestAForkIsProvedWhateverComesBetweenItsHistories(t *testing.T) {
 				w.need("its return", w.Settle(5*time.Second))
 			}
 		},
-		"a power cut": func(w *world) {
-			w.Run(2 * time.Second)
-			for _, n := range w.Witnesses {
-				n.Crash()
-			}
-			for _, n := range w.Witnesses {
-				n.Start()
-			}
-			w.need("their return", w.Settle(5*time.Second))
+		"a power cut": powerCut,
+		"a power cut and resets": func(w *world) {
+			powerCut(w)
 			// A machine that is up resets a link that it does not know. The simulator would take up to 3 s, by chance.
 			reset := map[[2]*sim.Node]bool{}
 			w.Tap(func(p *sim.Packet) {
