@@ -3,7 +3,20 @@
 d2bb209 and a later commit ran `lockledger bench --workload workloads/harborline.json` in turn, on a 32-core AMD EPYC virtual machine that ran nothing else but shared its host.
 These are all the runs. The first pair of each set, in brackets, was a warm-up. No run had a wrong answer or a failed call. Times are from a transfer being due to its acknowledgement.
 
-## All the fixes (388d19e)
+## Respites, large frames and the traces of lapsed ids (daf49a7)
+
+This set compares with 1aaa5f8, which has the fixes below. The fixes were timed together, and cost nothing that these runs can show. The slower runs waited longer for the host.
+
+| | 1aaa5f8 | daf49a7 |
+|---|---|---|
+| p99 at 120,000 grants a second, ms | (30) 22, 20, 25 | (24) 22, 22, 21 |
+| p99 in the burst of 400,000, ms | (680) 156, 75, 332 | (109) 85, 88, 87 |
+| processor time, s | (983) 890, 891, 888 | (887) 885, 893, 895 |
+| waiting for the host's processors, s | (28) 30, 7, 30 | (26) 13, 12, 2 |
+
+This workload has one shard and no large frame, so it does not time those paths.
+
+## The earlier fixes (388d19e)
 
 | | d2bb209 | 388d19e |
 |---|---|---|
