@@ -30,6 +30,9 @@ const (
 // ErrDenied means that a server turned down this member's certificate or role.
 var ErrDenied = errors.New("the server does not admit this member")
 
+// ErrBusy means that a server is up, but turned the handshake away.
+var ErrBusy = errors.New("too many handshakes are waiting")
+
 // ErrVersion means that the two ends were built for different formats.
 var ErrVersion = fmt.Errorf("the two ends speak different protocols, and this one has version %d; "+
 	"rebuild a client with the cluster's release of lockledger, or run `lockledger upgrade` on a cluster of format 1", protocolVersion)
@@ -140,16 +143,27 @@ func handshake(ctx context.Context, c net.Conn, f func() error) error {
 func greet(t *tls.Conn, shard uint16) error {
 	preamble := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(nil, protocolVersion), shard)
 	if _, err := t.Write(preamble); err != nil {
+		// That is how crypto/tls answers for a server that will not take up a hello.
+		if alert(err) == "tls: internal error" {
+			return ErrBusy
+		}
 		return err
 	}
 	var reply [1]byte
 	if _, err := io.ReadFull(t, reply[:]); err != nil {
-		// In TLS 1.3 the verdict on our certificate comes with the first read,
-		// as an alert, for which crypto/tls exports no type.
-		if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "remote error" {
+		// In TLS 1.3 the verdict on our certificate comes with the first read.
+		if alert(err) != "" {
 			return fmt.Errorf("%w: %w", ErrDenied, err)
 		}
 		return err
 	}
 	return answer(reply[0]).err()
+}
+
+// alert is the text of the peer's TLS alert, if err is one. The package exports no type for them.
+func alert(err error) string {
+	if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "remote error" {
+		return op.Err.Error()
+	}
+	return ""
 }

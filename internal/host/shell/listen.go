@@ -116,8 +116,6 @@ func shareFiles(limit, shards int) (handshakes, clients int) {
 // that follow a restart would keep the cores' own turns waiting until frames were overdue.
 type turns chan struct{}
 
-var errBusy = errors.New("too many handshakes are waiting")
-
 // inTurn reads for a handshake, which has a turn from the peer's hello until it next waits for the peer.
 type inTurn struct {
 	io.Reader
@@ -133,7 +131,7 @@ func (r *inTurn) take(ctx context.Context, t turns) error {
 	case <-time.After(handshakeGrace):
 	case <-ctx.Done():
 	}
-	return errBusy
+	return ErrBusy
 }
 
 func (r *inTurn) give() {

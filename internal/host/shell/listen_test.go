@@ -1,7 +1,6 @@
 package shell
 
 import (
-	"context"
 	"crypto/tls"
 	"errors"
 	"sync"
@@ -76,7 +75,7 @@ func TestAWaveOfWorkersKeepsNoNodeOutAndIsNotLeftWaiting(t *testing.T) {
 		}
 	}
 	worker := n.Client(cluster.Worker, 1)
-	if err := dial(worker); err == nil || errors.Is(err, ErrDenied) || errors.Is(err, context.DeadlineExceeded) {
+	if err := dial(worker); !errors.Is(err, ErrBusy) || errors.Is(err, ErrDenied) {
 		t.Errorf("a worker that gets no turn is told %v", err)
 	}
 	<-l.turns

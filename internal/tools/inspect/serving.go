@@ -27,16 +27,20 @@ func WhileServing(ctx context.Context, member *cluster.Member, shard int) (conte
 	}()
 	go func() {
 		var down error
-		for range 2 {
+		for found, pause := 0, suspectAfter; found < 2; {
 			select {
 			case <-ctx.Done():
 				return
-			case <-time.After(suspectAfter):
+			case <-time.After(pause):
 			}
 			status := ShardStatus(ctx, member, shard)
-			down = status.Err()
-			if down == nil {
+			switch down = status.Err(); {
+			case down == nil:
 				return
+			case status.mostAreUp() && status.count(func(w *Seat) bool { return w.busy }) > 0:
+				found, pause = 0, 2*pause // it may well serve, and each check adds to the wave
+			default:
+				found, pause = found+1, suspectAfter
 			}
 		}
 		cancel(down)
@@ -54,10 +58,13 @@ func silence(ctx context.Context, member *cluster.Member, shard int) error {
 		return nil
 	case <-time.After(giveUpAfter - recheck - answerTimeout):
 	}
-	unheard := func(s *Shard) bool { return s.count((*Seat).reachable) < s.Quorum }
 	first := ShardStatus(ctx, member, shard)
-	if left := time.Until(end); left > recheck || left < recheck/2 || !unheard(&first) || !unheard(new(ShardStatus(ctx, member, shard))) {
+	if left := time.Until(end); left > recheck || left < recheck/2 || first.mostAreUp() || new(ShardStatus(ctx, member, shard)).mostAreUp() {
 		return nil
 	}
 	return first.Err()
+}
+
+func (s *Shard) mostAreUp() bool {
+	return s.count(func(w *Seat) bool { return w.reachable() || w.busy }) >= s.Quorum
 }

@@ -77,6 +77,7 @@ type Seat struct {
 	Error string `json:"error,omitempty"` // why it is unreachable
 
 	denied  bool
+	busy    bool // it is up, but turned the handshake away
 	foreign bool // another cluster's node has its address
 }
 
@@ -125,7 +126,7 @@ func ShardStatus(ctx context.Context, member *cluster.Member, shard int) Shard {
 			if err := Ask(ctx, member, shard, n, wire.Query{Topic: "status"}, &s.Status); err != nil {
 				_, refused := errors.AsType[ask.Refusal](err)
 				*s = Seat{Status: witness.Status{Standing: Unreachable}, Error: brief(err), denied: refused || errors.Is(err, shell.ErrDenied)}
-				s.foreign = errors.Is(err, cluster.ErrForeign)
+				s.foreign, s.busy = errors.Is(err, cluster.ErrForeign), errors.Is(err, shell.ErrBusy)
 			}
 			s.Name = w.Name
 		})
