@@ -30,8 +30,10 @@ func (s *Session) trustTo(end time.Duration) {
 
 // holdsLock reports whether a caller relies on the lease. In a crowd, most sessions only wait for an answer.
 func (s *Session) holdsLock() bool {
-	return slices.ContainsFunc(s.requests.Sorted(), func(r *Request) bool { return (r.granted || r.recalled) && !r.sent && !r.lost })
+	return slices.ContainsFunc(s.requests.Sorted(), (*Request).holds)
 }
+
+func (r *Request) holds() bool { return (r.granted || r.recalled) && !r.sent && !r.lost }
 
 // deaf reports whether frames have been out for a whole lease, or ten seconds, and the log is not known
 // to have moved. No more are made then. They would pile up in an outage, and a client that can send

@@ -29,7 +29,12 @@ func (s *Session) stepPlea() time.Duration {
 	if s.now < due {
 		return due
 	}
-	if r.pleaded = s.now; s.holdsLock() {
+	// Respites keep all of a session's locks, so those that it has given up must not wait until it hears again.
+	// Not before it lives on them: the frame would renew a lease that is about to be lost.
+	if s.deaf() && s.trustUntil+s.margin() > r.renewed+s.Lease {
+		s.sendReleases()
+	}
+	if r.pleaded = s.now; slices.ContainsFunc(s.requests.Sorted(), (*Request).needsRespite) {
 		asked := wire.Respite{Session: s.stamp.Session, Asked: s.now}
 		statement := asked.Statement(s.file.ID, s.signer.Public())
 		for n, w := range s.file.Shards[s.Shard].Witnesses {
@@ -37,6 +42,10 @@ func (s *Session) stepPlea() time.Duration {
 		}
 	}
 	return s.now + s.renewEvery()
+}
+
+func (r *Request) needsRespite() bool {
+	return r.holds() && (r.closing == 0 || r.closing == wire.Commit)
 }
 
 // receiveRespite counts one only if it arrives before its witness can have signed a notice. So no witness need remember its notices.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -130,4 +131,122 @@ func TestAClientThatReachesOnlyAMinorityLosesItsLocksAndPlaces(t *testing.T) {
 	first.Release()
 	passesOn(t, w, holder, other.Acquire(sim.Exclusive("held")))
 	hold(t, other, "awaited")
+}
+
+// The client reaches two witnesses of three, of which one is cut off from the shard. So it gets respites, but no certificate.
+func TestRespitesKeepNoLockThatWasReleased(t *testing.T) {
+	for _, name := range []string{"alone", "beside another"} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, sim.Config{})
+			c := w.AddClient(cluster.Worker, 5*time.Second)
+			released := hold(t, c, "a")
+			var kept *sim.Call
+			if name != "alone" {
+				kept = hold(t, c, "b")
+			}
+			heir := w.AddClient(cluster.Worker, 0).Acquire(sim.Exclusive("a"))
+			for i, n := range []*sim.Node{w.Witnesses[0], c.Node} {
+				cut := slices.Concat(w.Witnesses[i+1:], w.Coordinators)
+				w.Drop(sim.From(n), sim.To(cut...))
+				w.Drop(sim.From(cut...), sim.To(n))
+			}
+			if w.Run(15 * time.Second); !released.Valid() {
+				t.Fatal("the lock is lost")
+			}
+			if released.Release(); !heir.AwaitGrant(3 * time.Second) {
+				t.Error("the lock does not pass on")
+			}
+			if w.Run(10 * time.Second); kept != nil && !kept.Valid() {
+				t.Error("the other lock is lost")
+			}
+		})
+	}
+}
+
+// A commit that stays with its client has a known outcome, so it must not leave with the release.
+func TestAReleaseLeavesInAnOutageWithoutTheCommits(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	c := w.AddClient(cluster.Worker, 5*time.Second)
+	written, released := hold(t, c, "a"), hold(t, c, "b")
+	for _, n := range w.Coordinators {
+		n.Kill()
+	}
+	w.Run(10 * time.Second)
+	written.Commit("1")
+	released.Release()
+	w.Run(5 * time.Second)
+	c.Kill()
+	w.Coordinators[0].Start()
+	other := w.AddClient(cluster.Worker, 0)
+	if !other.Acquire(sim.Exclusive("b")).AwaitGrant(3 * time.Second) {
+		t.Error("the release did not leave")
+	}
+	expectValue(t, other, "a", "")
+}
+
+func TestRollingRebootsDoNotStretchADeadHoldersLease(t *testing.T) {
+	const lease = 20 * time.Second
+	w := newWorld(t, sim.Config{})
+	c := w.AddClient(cluster.Worker, lease)
+	hold(t, c, "a")
+	c.Kill()
+	died := w.Now()
+	heir := w.AddClient(cluster.Worker, 0).Acquire(sim.Exclusive("a"))
+	for n := 0; !heir.AwaitGrant(2500*time.Millisecond) && w.Now()-died < 2*lease; n++ {
+		w.Witnesses[n%len(w.Witnesses)].Reboot()
+	}
+	knownbug.Shows(t, "reboots-keep-dead-holders-lock", !heir.Granted, "a dead holder's lock is still held after two leases")
+	if !heir.AwaitGrant(wire.RespiteFor(lease) + time.Second) {
+		t.Error("the lock is not freed once the reboots have ended")
+	}
+}
+
+// Each witness hears the holder only just before it reboots. So the witnesses know no more than in the test above, but the holder lives.
+func TestRespitesThatNoWitnessRemembersAreKept(t *testing.T) {
+	const lease = 20 * time.Second
+	w := newWorld(t, sim.Config{})
+	c := w.AddClient(cluster.Worker, lease)
+	holder := hold(t, c, "a")
+	heir := w.AddClient(cluster.Worker, 0).Acquire(sim.Exclusive("a"))
+	var next *sim.Node
+	answered := false
+	w.Drop(sim.From(c.Node), func(p *sim.Packet) bool { return !sim.Is[*wire.Plea](p) || p.To != next })
+	w.Tap(func(p *sim.Packet) { answered = answered || sim.Is[*wire.Respite](p) })
+	for n := range 15 {
+		w.Run(1500 * time.Millisecond)
+		next, answered = w.Witnesses[n%len(w.Witnesses)], false
+		w.Until(1100*time.Millisecond, func() bool { return answered })
+		w.Run(5 * time.Millisecond)
+		next.Reboot()
+		next = nil
+	}
+	if !holder.Valid() || heir.Granted {
+		t.Fatalf("the holder has the lock: %v; the heir: %v", holder.Valid(), heir.Granted)
+	}
+	passesOn(t, w, holder, heir)
+}
+
+func TestAWitnessThatHasBeenAwayGivesRespitesAgain(t *testing.T) {
+	for _, away := range []time.Duration{500 * time.Millisecond, 7 * time.Second} {
+		t.Run(away.String(), func(t *testing.T) {
+			w := newWorld(t, sim.Config{})
+			holder := hold(t, w.AddClient(cluster.Worker, 5*time.Second), "a")
+			for _, n := range w.Coordinators {
+				n.Kill()
+			}
+			w.Run(3 * time.Second)
+			w.Witnesses[0].Kill()
+			w.Run(away)
+			w.Witnesses[0].Start()
+			if w.Run(6 * time.Second); !holder.Valid() {
+				t.Fatal("the lock is lost too early")
+			}
+			w.Witnesses[1].Kill()
+			if w.Run(8 * time.Second); away > time.Second {
+				knownbug.Shows(t, "returned-witness-gives-no-respite", !holder.Valid(), "a holder loses its lock though two good witnesses of three answer it throughout")
+			} else if !holder.Valid() {
+				t.Error("the lock is lost after a short restart")
+			}
+		})
+	}
 }
