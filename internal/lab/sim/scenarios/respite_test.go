@@ -208,6 +208,11 @@ func TestRespitesThatNoWitnessRemembersAreKept(t *testing.T) {
 	c := w.AddClient(cluster.Worker, lease)
 	holder := hold(t, c, "a")
 	heir := w.AddClient(cluster.Worker, 0).Acquire(sim.Exclusive("a"))
+	heir.Changed = func() {
+		if left := c.Session(0).TrustedUntil() - c.Now(); heir.Granted && !heir.Lost && !heir.Ended && left > 0 {
+			t.Errorf("the heir starts, and the holder was told to count on %v more", left)
+		}
+	}
 	var next *sim.Node
 	answered := false
 	w.Drop(sim.From(c.Node), func(p *sim.Packet) bool { return !sim.Is[*wire.Plea](p) || p.To != next })
