@@ -19,6 +19,8 @@ import (
 const (
 	// A witness whose link is slower than this does not keep a frame from the others.
 	longestCopy = time.Second
+	// A witness that has not been heard for this long has missed two statuses.
+	quietAfter = 50 * time.Millisecond
 	// One turn gives a witness about this much.
 	turnBytes = 1 << 20
 	// Witnesses are given no more than this ahead of the batches, unless they have offered it.
@@ -123,12 +125,8 @@ func (c *Coordinator) stepSpread() time.Duration {
 	if len(in.gated) == 0 {
 		return s.at
 	}
-	var up uint16
-	for n := range c.witnesses {
-		if w := &c.witnesses[n]; c.up(w) && w.Standing == wire.Good {
-			up |= 1 << n
-		}
-	}
+	up := c.takers()
+	s.copying &= up
 	var offered, others []*arrival
 	behind := map[signer]bool{}
 	in.ungate(func(a *arrival) bool {
@@ -151,6 +149,22 @@ func (c *Coordinator) stepSpread() time.Duration {
 		s.at = c.now + core.BacklogEvery
 	}
 	return s.at
+}
+
+// takers returns the witnesses to give large frames to, as bits. Batches may be held meanwhile, so one that has fallen quiet is passed over if f+1 have not.
+func (c *Coordinator) takers() uint16 {
+	var up, lively uint16
+	for n := range c.witnesses {
+		if w := &c.witnesses[n]; c.up(w) && w.Standing == wire.Good {
+			if up |= 1 << n; c.now-w.heard < max(quietAfter, 3*c.every(0)) {
+				lively |= 1 << n
+			}
+		}
+	}
+	if bits.OnesCount16(lively) >= c.shard.Quorum() {
+		return lively
+	}
+	return up
 }
 
 func (c *Coordinator) mayStamp(f *wire.Frame) bool {

@@ -230,3 +230,36 @@ func TestSmallWritesThatFillTheLinksCostNoEpoch(t *testing.T) {
 		}
 	}
 }
+
+// The first witness has offered the frame, so it holds the batches. The copy for another, which takes 40 ms, never leaves.
+func TestAWitnessThatIsLostDuringItsCopyKeepsALargeFrameFromNoOther(t *testing.T) {
+	t.Parallel()
+	for _, witnesses := range []int{3, 5} {
+		w := newWorld(t, sim.Config{Witnesses: witnesses})
+		w.busy(1)
+		w.Run(300 * ms)
+		for _, n := range w.Witnesses[1:] {
+			n.Bandwidth = 25 << 20
+		}
+		var lost time.Duration
+		w.Drop(sim.From(w.Leader(0)), sim.To(w.Witnesses[1:]...), sim.Is[*wire.Frame], func(p *sim.Packet) bool {
+			if lost == 0 {
+				lost, p.To.Bandwidth = w.Now(), 1000
+				p.To.Pause()
+			}
+			return false
+		})
+		w.largeWrite(w.Witnesses[0])
+		w.need("a copy", w.Until(time.Second, func() bool { return lost != 0 }))
+		for _, n := range w.Witnesses[witnesses/2+2:] {
+			n.Kill()
+		}
+		w.Run(10 * ms)
+		w.need("a grant", w.client(0).Acquire(sim.Shared("a")).AwaitGrant(2*time.Second))
+		gap := w.Now() - lost
+		if w.clears(); gap > 60*ms+time.Duration(witnesses/2)*40*ms {
+			t.Errorf("with %d witnesses, grants stop for %v", witnesses, gap)
+		}
+		knownbug.Shows(t, "lost-witness-stalls-large-write", gap > 50*ms, fmt.Sprint("a witness that is lost beside a large write stops grants for ", gap))
+	}
+}
