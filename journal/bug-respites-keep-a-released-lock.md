@@ -16,3 +16,4 @@ and it extends the trust only if it is certified. Frames cannot pile up, since e
 
 **Cost.** The frame renews the lease, so if the client then dies or loses its respites, its other locks can last a lease from that release.
 If the release cannot reach the leader, or a waiter is granted a lock and cannot hear of it, that lock still lasts as long as the client's others in the shard.
+`TestALockWhoseReleaseCannotArrivePassesOnBesideAnother` shows that, and is expected to fail.

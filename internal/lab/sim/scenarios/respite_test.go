@@ -12,10 +12,13 @@ import (
 )
 
 // pleading returns a holder of which only pleas arrive, in a shard that works, and its heir.
-func pleading(t *testing.T, w *sim.World) (c *sim.Client, holder, heir *sim.Call) {
+func pleading(t *testing.T, w *sim.World, others ...string) (c *sim.Client, holder, heir *sim.Call) {
 	t.Helper()
 	c = w.AddClient(cluster.Worker, 5*time.Second)
 	holder = hold(t, c, "a")
+	for _, name := range others {
+		hold(t, c, name)
+	}
 	heir = w.AddClient(cluster.Worker, 0).Acquire(sim.Exclusive("a"))
 	w.Drop(sim.From(c.Node), func(p *sim.Packet) bool { return !sim.Is[*wire.Plea](p) })
 	return c, holder, heir
@@ -161,6 +164,16 @@ func TestRespitesKeepNoLockThatWasReleased(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALockWhoseReleaseCannotArrivePassesOnBesideAnother(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	_, released, heir := pleading(t, w, "b")
+	if w.Run(10 * time.Second); !released.Valid() {
+		t.Fatal("the lock is lost")
+	}
+	released.Release()
+	knownbug.Shows(t, "respites-keep-a-released-lock", !heir.AwaitGrant(time.Minute), "a lock is still held a minute after its release")
 }
 
 // A commit that stays with its client has a known outcome, so it must not leave with the release.
