@@ -44,7 +44,7 @@ func (c *Client) startRead(ctx context.Context, names []string) (*Result, error)
 		return nil, err
 	}
 	r.grant.init(c, wire.Get, wanted, records)
-	return r, r.grant.start(ctx)
+	return r, r.grant.start(ctx, nil)
 }
 
 // awaitJob waits for the end of a request that ends by itself.

@@ -1,8 +1,16 @@
 package lockledger
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/lockledger/lockledger/internal/core/once"
+	"github.com/lockledger/lockledger/internal/host/patient"
+	"github.com/lockledger/lockledger/internal/host/shell"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // A coordinator can keep a session's loop busy with deliveries that are slow to refuse.
@@ -23,5 +31,50 @@ func TestLostClosesWhileTheSessionIsBusy(t *testing.T) {
 	case <-lost:
 	case <-time.After(10 * time.Second):
 		t.Error("Lost is open long after the lease")
+	}
+}
+
+func TestALateCallGivesUpUnderRulesThatKeepNoTraces(t *testing.T) {
+	c, err := Open(t.Context(), "cluster/worker")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	g, err := c.Acquire(t.Context(), Once("late"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for rules, want := range map[uint16]error{wire.FirstRules: ErrLapsed, wire.Rules: nil} {
+		id := onceID{Watch: once.NewWatch(shell.Now()-time.Minute, time.Hour)}
+		if err := g.lookBack(t.Context(), &id, rules); !errors.Is(err, want) {
+			t.Errorf("rules %d gave %v", rules, err)
+		}
+	}
+}
+
+// Under held locks a backlog would pass over a busy record one job in a round.
+func TestALateApplyTakesNoLocksAndIsPaidOnce(t *testing.T) {
+	c, err := Open(t.Context(), "cluster/worker")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	for _, late := range []time.Duration{6 * time.Second, 2 * time.Minute} {
+		id := Once(fmt.Sprint("{backlog}", shell.Now()))
+		for _, try := range []struct {
+			amount int64
+			want   error
+		}{{1, nil}, {1, ErrAlreadyCommitted}, {2, ErrIDReused}} {
+			if err := patient.Insist(t.Context(), shell.Now()-late, func(ctx context.Context) error {
+				a, _ := c.newApply([]Step{id, Add("{backlog}fees", try.amount)})
+				a, err := a.run(ctx)
+				if a.grant.request.Op.Verb != wire.Apply {
+					t.Errorf("a job that is %v late has taken locks", late)
+				}
+				return err
+			}); !errors.Is(err, try.want) {
+				t.Errorf("a job that is %v late gave %v, want %v", late, err, try.want)
+			}
+		}
 	}
 }

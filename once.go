@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/once"
@@ -67,7 +68,7 @@ func (g *Grant) takeOnce(ctx context.Context, ids *onceIDs) error {
 	}
 	ids.watch(ctx, g.client, g.claims(), g.draft.memo)
 	sent := shell.Now()
-	if err := g.start(ctx); err != nil {
+	if err := g.start(ctx, *ids); err != nil {
 		return err
 	}
 	return g.taken(g.unlessBlocked(ctx, func(ctx context.Context) error { return g.awaitOnce(ctx, *ids, sent) }))
@@ -92,37 +93,47 @@ func (l *look) Ended(err error) {
 
 // awaitOnce is await for a request with Once ids, which it looks at while it waits and under the lock.
 func (g *Grant) awaitOnce(ctx context.Context, ids []onceID, sent time.Duration) error {
+	listener := g.listen()
+	heard, err := g.lookUntil(listener, ctx.Done(), ids)
+	switch g.stopListening(listener, heard); {
+	case heard:
+		return g.checkOnce(ctx, ids, sent)
+	case err != nil:
+		return err
+	}
+	return g.interrupted(ctx)
+}
+
+// lookUntil looks at ids until an event is heard, stop is closed or one is found used.
+func (g *Grant) lookUntil(event, stop <-chan struct{}, ids []onceID) (heard bool, _ error) {
 	again := time.NewTicker(once.LookEvery)
 	defer again.Stop()
-	listener, heard := g.listen(), false
-	defer func() { g.stopListening(listener, heard) }()
 	answers, looking := make(chan *look, len(ids)), make([]bool, len(ids))
-	// An id in a later shard has no ticket until the earlier ones are held. If a call with a
-	// short deadline did not look now, its job could be tried in vain until the id had lapsed.
-	for i := range ids {
-		looking[i] = g.span != nil && g.span.Later(ids[i].claim)
-		if looking[i] {
-			g.look(&ids[i], ids[i].job, answers)
+	lookAtAll := func() {
+		for i := range ids {
+			if !looking[i] {
+				looking[i] = true
+				g.look(&ids[i], ids[i].job, answers)
+			}
 		}
+	}
+	// An id ages in its own shard while the call waits for another, which may be down. If a call with a
+	// short deadline did not look now, its job could be tried in vain until the id had lapsed.
+	if g.client.spans(g.claims()) {
+		lookAtAll()
 	}
 	for {
 		select {
-		case <-listener:
-			heard = true
-			return g.checkOnce(ctx, ids, sent)
-		case <-ctx.Done():
-			return g.interrupted(ctx)
+		case <-event:
+			return true, nil
+		case <-stop:
+			return false, nil
 		case <-again.C:
-			for i := range ids {
-				if !looking[i] {
-					looking[i] = true
-					g.look(&ids[i], ids[i].job, answers)
-				}
-			}
+			lookAtAll()
 		case l := <-answers:
 			looking[l.id.claim] = false
 			if isRepeat(l.err) && !l.id.job.Alone() { // which needs the id's value, and has no record to wait for
-				return g.spent(l.id.claim, l.err)
+				return false, g.spent(l.id.claim, l.err)
 			} else if l.err == nil {
 				l.id.Unspent(l.sent, shell.Now())
 			}
@@ -147,7 +158,7 @@ func (g *Grant) checkOnce(ctx context.Context, ids []onceID, sent time.Duration)
 			return g.spent(id.claim, repeated(r.Value, id.job))
 		}
 		for !id.Covers(r.Drawn) {
-			if err := g.lookBack(ctx, id); err != nil {
+			if err := g.lookBack(ctx, id, r.Grant.Header().Rules); err != nil {
 				return err
 			}
 		}
@@ -156,23 +167,70 @@ func (g *Grant) checkOnce(ctx context.Context, ids []onceID, sent time.Duration)
 	return nil
 }
 
-// lookBack asks whether a held id has lapsed while the call could not watch it. An answer that is slow counts for nothing.
-func (g *Grant) lookBack(ctx context.Context, id *onceID) error {
-	if g.record(id.claim).Grant.Header().Rules < 2 {
+// redate is for a job within one shard that is sent long after its call. It looks at its ids with
+// nothing held, and returns the time of a new call that would be as safe.
+func (g *Grant) redate(ctx context.Context, job wire.Memo) (called time.Duration, _ error) {
+	ids := idsOf(ctx)
+	ids.watch(ctx, g.client, g.claims(), job)
+	g.shard, called = g.client.member.File.ShardOf(g.claims()[0].Name), math.MaxInt64
+	for i := range *ids {
+		id := &(*ids)[i]
+		if err := g.renew(ctx, id); err != nil {
+			return 0, err
+		}
+		called = min(called, id.Dated())
+	}
+	return called, nil
+}
+
+// renew extends the watch on an id that has no ticket, and mends it first if it has run out.
+func (g *Grant) renew(ctx context.Context, id *onceID) error {
+	for {
+		sent := shell.Now()
+		if err := g.lookNow(ctx, id, id.job); isRepeat(err) {
+			return g.spent(id.claim, err)
+		} else if err != nil {
+			return err
+		}
+		if now := shell.Now(); id.Covers(now) {
+			id.Unspent(sent, now)
+			return nil
+		}
+		s, rules := g.home(), make(chan uint16, 1)
+		if !s.loop.Do(func() { rules <- s.session.Rules() }) {
+			return ErrClosed
+		}
+		if err := g.lookBack(ctx, id, <-rules); err != nil {
+			return err
+		}
+	}
+}
+
+// lookBack mends a watch if its id has not lapsed while the call could not watch it. An answer that is slow counts for nothing.
+func (g *Grant) lookBack(ctx context.Context, id *onceID, rules uint16) error {
+	if rules < 2 { // which would ignore the question, and seem to say no
 		return g.spent(id.claim, session.ErrLapsed)
 	}
-	now, answer := shell.Now(), make(chan *look, 1)
-	g.look(id, wire.LookBack(id.Unseen(now)), answer)
+	now := shell.Now()
+	err := g.lookNow(ctx, id, wire.LookBack(id.Unseen(now)))
+	switch fresh := once.NewWatch(now, g.client.member.File.Remembers()); {
+	case isRepeat(err) && !g.granted: // the next look says by which job
+		return nil
+	case isRepeat(err), errors.Is(err, session.ErrLate): // the former only if the grant is lost
+		return g.spent(id.claim, session.ErrLapsed)
+	case err == nil && fresh.Covers(shell.Now()):
+		id.Watch = fresh
+	}
+	return err
+}
+
+func (g *Grant) lookNow(ctx context.Context, id *onceID, job wire.Memo) error {
+	answer := make(chan *look, 1)
+	g.look(id, job, answer)
 	select {
 	case <-ctx.Done():
 		return g.interrupted(ctx)
 	case l := <-answer:
-		if errors.Is(l.err, session.ErrLate) || isRepeat(l.err) { // the latter only if the grant is lost
-			return g.spent(id.claim, session.ErrLapsed)
-		}
-		if fresh := once.NewWatch(now, g.client.member.File.Remembers()); l.err == nil && fresh.Covers(shell.Now()) {
-			id.Watch = fresh
-		}
 		return l.err
 	}
 }

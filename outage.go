@@ -56,8 +56,24 @@ func (c *Client) blocked(claims []wire.Claim) bool {
 	})
 }
 
-// awaitShards returns once the shard of each claim has answered.
-func (c *Client) awaitShards(ctx context.Context, claims []wire.Claim) error {
+// awaitShards is probeShards for a request that is yet to be sent. Its ids have no tickets, and may lapse in a shard that is up.
+func (g *Grant) awaitShards(ctx context.Context, ids []onceID) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var down error
+	probed := make(chan struct{})
+	go func(c *Client, claims []wire.Claim) {
+		defer close(probed)
+		down = c.probeShards(ctx, claims)
+	}(g.client, g.claims())
+	if _, err := g.lookUntil(probed, nil, ids); err != nil {
+		return err
+	}
+	return down
+}
+
+// probeShards returns once the shard of each claim has answered.
+func (c *Client) probeShards(ctx context.Context, claims []wire.Claim) error {
 	file := c.member.File
 	for shard, probe := range file.Probes() {
 		if slices.ContainsFunc(claims, func(claim wire.Claim) bool { return file.ShardOf(claim.Name) == shard }) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/core/once"
 	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/host/shell"
@@ -169,6 +170,11 @@ func TestWaitersForADeadShardAllLetGoAtOnce(t *testing.T) {
 	defer cancel()
 	cl, second := apart(t)
 	c, healthy, dead := open(ctx, t, cl.profile(), lockledger.WithLease(5*time.Minute)), onShard(t, cl, "fees", 0), onShard(t, cl, "account", 1)
+	redeliver := func(ctx context.Context) error {
+		_, err := c.Apply(ctx, lockledger.Once("{"+healthy+"}paid"), lockledger.Add("{"+healthy+"}a", 1), lockledger.Add("{"+dead+"}b", 1))
+		return err
+	}
+	must(t, redeliver(ctx))
 	held, done := acquire(ctx, t, c, lockledger.Exclusive(dead)), make(chan error)
 	add := func() {
 		done <- patient.Insist(ctx, shell.Now(), func(ctx context.Context) error {
@@ -190,7 +196,16 @@ func TestWaitersForADeadShardAllLetGoAtOnce(t *testing.T) {
 		defer cancel()
 		must(t, put(ctx, c, healthy, "10"))
 	}
+	// The id ages in the healthy shard, so a job that was tried in vain would at last be paid again.
+	wantPaid := func() {
+		t.Helper()
+		ctx, cancel := context.WithTimeout(ctx, once.LookEvery-time.Second)
+		defer cancel()
+		wantError(t, patient.Insist(ctx, shell.Now(), redeliver), lockledger.ErrAlreadyCommitted)
+	}
+	wantPaid()
 	putWithin(55 * time.Second)
+	wantPaid()
 	go add()
 	time.Sleep(100 * time.Millisecond)
 	putWithin(20 * time.Second)

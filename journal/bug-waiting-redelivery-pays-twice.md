@@ -8,7 +8,7 @@ Found by an independent test of the [fix that lets calls wait](bug-waiters-give-
 Its own limit covered only a use of the id since the call, and not one before it.
 
 **Fix.** All tries of a call share one watch, which begins with the command or the request, and the loop's own limit is gone. The error has a value of its own, which ends the loop.
-The agent gives it as `deadline_exceeded`, which the wrappers do not repeat. An `Apply` with an id makes any later try under held locks, where the watch applies.
+The agent gives it as `deadline_exceeded`, which the wrappers do not repeat. An `Apply` with an id [looks at it](bug-short-pause-jams-hot-record.md) before any later try.
 
 **Tests.** `TestALateCallGoesAheadOnlyIfItsIDHasNotLapsed` and `TestOnlyACallThatHasDoneNothingIsRepeated`.
 

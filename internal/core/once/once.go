@@ -37,6 +37,9 @@ func (w *Watch) Unspent(sent, certified time.Duration) {
 // Covers reports whether a look or a ticket that was certified at this time would have found every such commit.
 func (w *Watch) Covers(certified time.Duration) bool { return certified <= w.until }
 
+// Dated is when a call would have been made that had this watch with no look.
+func (w *Watch) Dated() time.Duration { return w.until - firstWithin }
+
 // Unseen is how far back a look that is sent now must reach to mend the watch. If it finds
 // that the id has not lapsed within that time, it counts for a call that was made now.
 func (w *Watch) Unseen(now time.Duration) time.Duration {

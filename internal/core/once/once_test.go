@@ -28,8 +28,21 @@ func TestAWatchCoversOnlyAnUnbrokenChainOfLooks(t *testing.T) {
 		for _, look := range c.looks {
 			w.Unspent(look[0], look[1])
 		}
+		if fresh := once.NewWatch(w.Dated(), c.retention); fresh != w {
+			t.Errorf("%s: a call made at %v has another watch", name, w.Dated())
+		}
 		if got := w.Covers(c.ticket); got != c.covered {
 			t.Errorf("%s: covered is %v", name, got)
+		}
+	}
+}
+
+func TestALookBackReachesToTheCallHoweverLateItArrives(t *testing.T) {
+	for _, now := range []time.Duration{55 * time.Second, 10 * time.Minute, 100 * time.Hour} {
+		w := once.NewWatch(0, time.Hour)
+		// The look may take 54 s, and the id is kept for 54 s beyond its retention. The client's clock may be a tenth slow.
+		if got := w.Unseen(now); got/10*9 < now-time.Microsecond || got > 2*now {
+			t.Errorf("after %v it reaches back %v", now, got)
 		}
 	}
 }

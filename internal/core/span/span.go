@@ -473,9 +473,6 @@ func (r *Request) Record(i int) *session.Record {
 	return &r.legs[r.places[i].leg].request.Records[r.places[i].claim]
 }
 
-// Later reports whether the ith claim is asked for only once another shard's are held.
-func (r *Request) Later(i int) bool { return r.places[i].leg > 0 }
-
 // Saved reports whether the ith claim's shard has certified its end.
 func (r *Request) Saved(i int) bool {
 	r.mu.Lock()
