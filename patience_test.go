@@ -11,6 +11,8 @@ import (
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/host/shell"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
 
@@ -90,6 +92,10 @@ func TestALateCallGoesAheadOnlyIfItsIDHasNotLapsed(t *testing.T) {
 	for errors.Is(acquire(ctx, "paid"), lockledger.ErrAlreadyCommitted) {
 		time.Sleep(100 * time.Millisecond)
 	}
+	for range 30 { // the log ages, so that a short look back would miss the id
+		time.Sleep(100 * time.Millisecond)
+		b.check(acquire(ctx, "other"))
+	}
 	for name, try := range map[string]func(context.Context, string) error{"Apply": apply, "Acquire": acquire} {
 		for _, outage := range []bool{false, true} {
 			for id, want := range map[string]error{"paid": session.ErrLapsed, fmt.Sprint(name, outage): nil} {
@@ -125,4 +131,19 @@ func TestARepeatedCallOffIsToldFromAPaidJob(t *testing.T) {
 			}
 		}
 	}
+	knownbug.Shows(t, "called-off-job-says-done", errors.Is(apply(lockledger.Once("off")), lockledger.ErrAlreadyCommitted), "an unpaid job is already committed")
+}
+
+// The call looks at its id in the later shard while it waits for the other, and a look does not say how an id was used.
+func TestACallOffIsToldToACallThatWaits(t *testing.T) {
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2})
+	ids := map[uint16]lockledger.Lock{}
+	for n := 0; len(ids) < 2; n++ {
+		ids[b.cluster.File.ShardOf(fmt.Append(nil, wire.OncePrefix, n))] = lockledger.Once(fmt.Sprint(n))
+	}
+	b.apply(nil, ids[1])
+	g, err := b.Acquire(b.ctx, ids[0])
+	b.check(err)
+	time.AfterFunc(500*time.Millisecond, func() { _ = g.Release(b.ctx) })
+	b.apply(lockledger.ErrCalledOff, ids[0], ids[1])
 }

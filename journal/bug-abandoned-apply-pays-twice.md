@@ -8,6 +8,6 @@ Found by an independent test of the clients.
 
 **Fix.** The agent notes when it stood still. Such a call that is read in the 10 s after a pause is dated from before it, and any other from its first byte. The ledger then says whether its id has lapsed since.
 
-**Test.** `TestACallThatIsReadJustAfterAPauseIsDatedFromBeforeIt`. On real processes none of the 200 was paid twice.
+**Tests.** `TestACallThatIsReadJustAfterAPauseIsDatedFromBeforeIt` has only the arithmetic, and passed with the agent not using it. `TestARetryKeepsItsFirstTrysWatchOnTheID` now sends such a call. On real processes none of the 200 was paid twice.
 
-**Cost.** Just after a long pause, a [busy shard](bug-busy-shard-ends-late-call.md) may refuse a new call that gives no `firstTriedMs`.
+**Cost.** Just after a long pause, a [busy shard](bug-fresh-job-refused-on-busy-shard.md) may refuse a new call that gives no `firstTriedMs`.

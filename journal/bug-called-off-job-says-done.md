@@ -1,13 +1,14 @@
-# A repeated call-off could not be told from a paid job
+# A repeated call-off says that the job is committed (open)
 
 Found by an independent test of the clients.
 
-**How it showed.** A job was called off by committing its id alone. The repeat of that got `ErrAlreadyCommitted`, which the manual takes for "paid".
+**How it shows.** A job is called off by committing its id alone. The repeat of that gets `ErrAlreadyCommitted`, as it does for a paid job.
 
 **Cause.** A call with no record fits any memo, that of a call-off too.
 
-**Fix.** It now gives `ErrCalledOff`. That is still an `ErrAlreadyCommitted`, since programs also commit an id alone to mark work that they do elsewhere, and the two uses look the same. So a program that calls jobs off must check for it first.
+**What is mended.** The error is now also `ErrCalledOff`, and the agent marks it with `lockledger-called-off: yes`. A program that checks only for `ErrAlreadyCommitted` is still misled, and so is a user of the wrappers.
 
-**Test.** `TestARepeatedCallOffIsToldFromAPaidJob`.
+**Why it is open.** Programs also commit an id alone to mark work that they do elsewhere, and the last release promises them `ErrAlreadyCommitted` for the repeat. The two uses make the same calls, so no one answer suits both.
+An `ErrCalledOff` that stands alone was tried. The repeat of such a mark then gave an error that those programs do not know, and `TestARepeatedCallOffIsToldFromAPaidJob` failed.
 
-**Cost.** One more error value. The agent does not tell the two apart.
+**Tests.** That test, whose last check is expected to fail, `TestACallOffIsToldToACallThatWaits` and `TestARepeatedCallOffIsMarked`.

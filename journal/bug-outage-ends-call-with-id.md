@@ -15,6 +15,7 @@ since its watch ended. It gives up only if so, or if the traces [do not reach ba
 | Keep ids for two retentions. | It doubles their memory, and a job that reuses its id after the retention would be skipped. |
 | Keep the last 65,536 lapsed ids whole. | Built first. They held 2.2 MiB a shard for good, outside its account, and `TestAnIDTakesAtMost48BytesUntilItLapses` failed. |
 
-**Tests.** `TestALateCallGoesAheadOnlyIfItsIDHasNotLapsed`, `TestAShardTellsWhetherAnIDHasLapsedLately` and `TestIDsThatLapseInTheirThousandsAtOnceAreNotVouchedFor`. On real processes both commands now succeed.
+**Tests.** `TestALateCallGoesAheadOnlyIfItsIDHasNotLapsed`, `TestAShardTellsWhetherAnIDHasLapsedLately` and `TestIDsThatLapseInTheirThousandsAtOnceAreNotVouchedFor`. `TestALookBackReachesToTheCallHoweverLateItArrives` and
+`TestALateCallGivesUpUnderRulesThatKeepNoTraces` were added because the others passed with a look back that was too short, or trusted under rules 1. On real processes both commands now succeed.
 
 **Cost.** Up to 128 KiB for each shard, in memory and in each checkpoint, and one more round for a call that was out of reach.

@@ -10,4 +10,4 @@ Found by an independent test of the clients.
 
 **Test.** `TestWaitersForADeadShardAllLetGoAtOnce`.
 
-**Cost.** A command or a call of the agent loses its place if a later shard alone is down for 30 s.
+**Cost.** A command or a call of the agent [loses its place](bug-dead-shard-costs-waiter-its-place.md) if a later shard alone is down for 30 s.

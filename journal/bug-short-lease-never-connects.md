@@ -8,6 +8,6 @@ Found by reading.
 
 **Fix.** The limit is set once the link is made.
 
-**Test.** `TestAShortLeaseConnectsOverASlowLinkAndStillDropsADeadOne`. Over that link, leases of 2 and 2.5 s now work.
+**Test.** `TestAShortLeaseConnectsOverASlowLinkAndStillDropsADeadOne`. At first it passed without the fix, since loopback answers a repeated SYN before the limit is checked. It now also times a dial that gets no answer. Over that link, leases of 2 and 2.5 s now work.
 
 **Cost.** With such a lease, a dial to a dead address takes 2 s to fail, and not 1. The kernel tries again after a second meanwhile.

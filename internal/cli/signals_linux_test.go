@@ -75,6 +75,11 @@ func family(pid int) []int {
 	return all
 }
 
+func commandLine(pid int) string {
+	line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+	return string(line)
+}
+
 // signalEach takes the first last. That is run, which gives a sender only moments to reach the others.
 func signalEach(pids []int, s syscall.Signal) {
 	for _, pid := range slices.Backward(pids) {
@@ -119,23 +124,28 @@ func TestSignals(t *testing.T) {
 				command = "setsid " + counting
 			}
 			run(name+" arrives once from the "+to, "exec lockledger run $N -- "+command, func(t *testing.T, j job, _ string) {
+				var rest []int
 				switch to {
 				case "run":
 					_ = j.Process.Signal(s)
 				case "all but the command":
 					_ = exec.Command("sh", "-c", fmt.Sprintf("kill -%s $(cat /proc/%d/task/*/children) %[2]d", name, j.Process.Pid)).Run()
 				case "service":
-					signalEach(family(j.Process.Pid), s)
+					// The rest get it once the command has, or a second copy could merge with the first.
+					rest = slices.DeleteFunc(family(j.Process.Pid), func(pid int) bool {
+						return strings.HasPrefix(commandLine(pid), "bash") && syscall.Kill(pid, s) == nil
+					})
 				case "name":
-					signalEach(slices.DeleteFunc(family(j.Process.Pid), func(pid int) bool {
-						line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
-						return !strings.Contains(string(line), "lockledger")
-					}), s)
+					signalEach(slices.DeleteFunc(family(j.Process.Pid), func(pid int) bool { return !strings.Contains(commandLine(pid), "lockledger") }), s)
 				default:
 					j.signalGroup(s)
 				}
 				if got := j.line(); got != name {
 					t.Errorf("the command got %q", got)
+				}
+				if rest != nil {
+					signalEach(rest, s)
+					time.Sleep(300 * time.Millisecond) // bash can miss one of two signals that come together
 				}
 				_ = j.Process.Signal(syscall.SIGUSR2)
 				j.expect(t, "exit status 0")

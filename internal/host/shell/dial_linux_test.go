@@ -31,6 +31,11 @@ func TestAShortLeaseConnectsOverASlowLinkAndStillDropsADeadOne(t *testing.T) {
 	first, err := connectTCP(t.Context(), cluster.Worker, l.Addr().String(), 0, 0)
 	check(err)
 	defer first.Close()
+	// On loopback the answer to the second SYN beats any limit, so a dial that gets none must show how long it would wait.
+	began := time.Now()
+	if _, err := connectTCP(t.Context(), cluster.Worker, l.Addr().String(), 0, time.Second); err == nil || time.Since(began) < connectTimeout {
+		t.Errorf("a dial with no answer gave %v after %v", err, time.Since(began))
+	}
 	time.AfterFunc(200*time.Millisecond, func() {
 		if c, err := l.Accept(); err == nil {
 			c.Close()

@@ -63,6 +63,9 @@ func withCode(err error) *connect.Error {
 	if code != connect.CodeUnknown && code != connect.CodeInternal {
 		coded.Meta().Set("Lockledger-Written", "no")
 	}
+	if errors.Is(err, lockledger.ErrCalledOff) {
+		coded.Meta().Set("Lockledger-Called-Off", "yes")
+	}
 	if e, ok := errors.AsType[*lockledger.ConditionError](err); ok {
 		unmet := &agentpb.Unmet{Name: e.Name, Record: record(e.Value, e.Version, true)}
 		if detail, err := connect.NewErrorDetail(unmet); err == nil { // it fails only on a name that is not UTF-8, and no request has one

@@ -18,3 +18,14 @@ func SetTransferTimeout(t *testing.T, d time.Duration) {
 	transferTimeout = d
 	t.Cleanup(func() { transferTimeout = usual })
 }
+
+// StandStill makes the agent find that it has just been paused. It reports false if the agent has never noted that it runs.
+func (a *Agent) StandStill(d time.Duration) bool {
+	a.pauses.mu.Lock()
+	defer a.pauses.mu.Unlock()
+	if a.pauses.ran == 0 {
+		return false
+	}
+	a.pauses.ran -= d
+	return true
+}

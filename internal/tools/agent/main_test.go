@@ -60,19 +60,20 @@ type caller struct {
 	agentpb.AgentClient
 	t      *testing.T
 	socket string
+	agent  *agent.Agent
 	stop   func() // returns when the agent has
 }
 
 func startAgent(t *testing.T, profile string, limits agent.Limits) *caller {
 	socket := socketPath(t)
-	stop := serve(t, must(agent.ListenUnix(socket)), nil, profile, limits)
+	a, stop := serve(t, must(agent.ListenUnix(socket)), nil, profile, limits)
 	client := unixClient(socket, true)
 	t.Cleanup(client.CloseIdleConnections)
-	return &caller{agentpb.NewAgentClient(client, "http://agent", connect.WithGRPC()), t, socket, stop}
+	return &caller{agentpb.NewAgentClient(client, "http://agent", connect.WithGRPC()), t, socket, a, stop}
 }
 
-func serve(t *testing.T, l *agent.Listener, admin net.Listener, profile string, limits agent.Limits) (stop func()) {
-	a := must(agent.Open(t.Context(), profile, limits, func(e lockledger.Evidence) { t.Error(e.Summary) }))
+func serve(t *testing.T, l *agent.Listener, admin net.Listener, profile string, limits agent.Limits) (a *agent.Agent, stop func()) {
+	a = must(agent.Open(t.Context(), profile, limits, func(e lockledger.Evidence) { t.Error(e.Summary) }))
 	ctx, cancel := context.WithCancel(context.Background())
 	var serving sync.WaitGroup
 	serving.Go(func() {
@@ -83,7 +84,7 @@ func serve(t *testing.T, l *agent.Listener, admin net.Listener, profile string, 
 	})
 	stop = func() { cancel(); serving.Wait() }
 	t.Cleanup(stop)
-	return stop
+	return a, stop
 }
 
 func (c *caller) lock(name string, hold time.Duration) *agentpb.AcquireResponse {

@@ -107,6 +107,34 @@ func TestARetryKeepsItsFirstTrysWatchOnTheID(t *testing.T) {
 	if err := second(a.Acquire(t.Context(), ask)); err == nil {
 		t.Error("a retry that does not wait is granted")
 	}
+
+	// A call that gives no time may have lain in the socket for all of a pause, even if it is the agent's first.
+	paused := startAgent(t, c.Profile(), roomy)
+	for limit := time.Now().Add(time.Minute); !paused.agent.StandStill(2 * time.Minute); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(limit) {
+			t.Fatal("an idle agent would not notice a pause")
+		}
+	}
+	job.FirstTriedMs = 0
+	expect(t, connect.CodeDeadlineExceeded, second(paused.Apply(t.Context(), job)))
+
 	job.Once, job.FirstTriedMs = new("unpaid"), uint64(time.Now().Add(-30*time.Second).UnixMilli())
 	expect(t, ok, second(a.Apply(t.Context(), job)))
+}
+
+func TestARepeatedCallOffIsMarked(t *testing.T) {
+	t.Parallel()
+	a := startAgent(t, startCluster(t).Profile(), roomy)
+	job := addOne("a")
+	job.Once = new("paid")
+	must(a.Apply(t.Context(), job))
+	g := must(a.Acquire(t.Context(), &agentpb.AcquireRequest{Once: new("off"), HoldMs: 60_000}))
+	must(a.Commit(t.Context(), &agentpb.CommitRequest{Grant: g.Grant}))
+	for id, want := range map[string]string{"paid": "", "off": "yes"} {
+		err := second(a.Acquire(t.Context(), &agentpb.AcquireRequest{Once: &id}))
+		expect(t, connect.CodeAlreadyExists, err)
+		if e, _ := errors.AsType[*connect.Error](err); e == nil || e.Meta().Get("lockledger-called-off") != want {
+			t.Errorf("%s: %v does not have the mark %q", id, err, want)
+		}
+	}
 }
