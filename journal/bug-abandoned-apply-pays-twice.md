@@ -10,4 +10,4 @@ Found by an independent test of the clients.
 
 **Tests.** `TestACallThatIsReadJustAfterAPauseIsDatedFromBeforeIt` has only the arithmetic, and passed with the agent not using it. `TestARetryKeepsItsFirstTrysWatchOnTheID` now sends such a call. On real processes none of the 200 was paid twice.
 
-**Cost.** Just after a long pause, a [busy shard](bug-fresh-job-refused-on-busy-shard.md) may refuse a new call that gives no `firstTriedMs`.
+**Cost.** Just after a long pause, a [busy shard](bug-fresh-job-refused-on-busy-shard.md) may refuse a new call.

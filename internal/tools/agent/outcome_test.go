@@ -108,15 +108,16 @@ func TestARetryKeepsItsFirstTrysWatchOnTheID(t *testing.T) {
 		t.Error("a retry that does not wait is granted")
 	}
 
-	// A call that gives no time may have lain in the socket for all of a pause, even if it is the agent's first.
-	paused := startAgent(t, c.Profile(), roomy)
-	for limit := time.Now().Add(time.Minute); !paused.agent.StandStill(2 * time.Minute); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(limit) {
-			t.Fatal("an idle agent would not notice a pause")
+	// A call may have lain in the socket for all of a pause, whatever its caller's clock says, and even if it is the agent's first.
+	for _, job.FirstTriedMs = range []uint64{0, uint64(time.Now().Add(time.Minute).UnixMilli())} {
+		paused := startAgent(t, c.Profile(), roomy)
+		for limit := time.Now().Add(time.Minute); !paused.agent.StandStill(2 * time.Minute); time.Sleep(10 * time.Millisecond) {
+			if time.Now().After(limit) {
+				t.Fatal("an idle agent would not notice a pause")
+			}
 		}
+		expect(t, connect.CodeDeadlineExceeded, second(paused.Apply(t.Context(), job)))
 	}
-	job.FirstTriedMs = 0
-	expect(t, connect.CodeDeadlineExceeded, second(paused.Apply(t.Context(), job)))
 
 	job.Once, job.FirstTriedMs = new("unpaid"), uint64(time.Now().Add(-30*time.Second).UnixMilli())
 	expect(t, ok, second(a.Apply(t.Context(), job)))

@@ -10,7 +10,7 @@ import (
 	"github.com/lockledger/lockledger/internal/host/shell"
 )
 
-// A call that does not say when it was sent may have lain in its socket for as long as the agent stood still.
+// A call may have lain in its socket for as long as the agent stood still.
 
 const (
 	// A shorter gap fits in the time that an id is kept beyond its watch.
