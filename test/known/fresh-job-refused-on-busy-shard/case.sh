@@ -15,7 +15,7 @@ sleep $pause
 kill -CONT $AGENT
 for i in $(seq 8); do
 	sleep 0.5
-	curl -s --unix-socket agent.sock http://agent/lockledger.v1.Agent/Apply -d '{"changes": [{"name": "n", "add": 1}], "once": "new-'$i'"}'
+	curl -s --unix-socket agent.sock http://agent/lockledger.v1.Agent/Apply -d '{"changes": [{"name": "n", "add": 1}], "once": "new-'"$i"'"}'
 	echo
 done >answers
 refused=$(grep -c deadline_exceeded answers) && wrong "$refused of 8 new jobs were refused: $(head -n 1 answers)"
