@@ -21,6 +21,8 @@ const (
 	longestCopy = time.Second
 	// A witness that has not been heard for this long has missed two statuses.
 	quietAfter = 50 * time.Millisecond
+	// A witness whose last copy took longer than this for each turnBytes is given the next only if the others are too few.
+	thinCopy = 250 * time.Millisecond
 	// One turn gives a witness about this much.
 	turnBytes = 1 << 20
 	// Witnesses are given no more than this ahead of the batches, unless they have offered it.
@@ -34,7 +36,9 @@ type spread struct {
 	named    []named       // by witness
 	copying  uint16        // the witness to which a copy is leaving, as a bit
 	copiedAt time.Duration
-	fastest  uint16 // the signers of the last certificate
+	thinAt   time.Duration // when that copy shows its link to be thin
+	thin     uint16        // the witnesses whose last copy did
+	fastest  uint16        // the signers of the last certificate
 }
 
 type named struct {
@@ -119,8 +123,12 @@ func (c *Coordinator) stepSpread() time.Duration {
 	if s.at = c.now + time.Hour; len(in.gated) > 0 || slices.ContainsFunc(s.named, func(n named) bool { return len(n.frames) > 0 }) {
 		s.at = c.now + followEvery
 	}
-	if s.copying != 0 && c.now-s.copiedAt >= core.BacklogEvery && !c.env.Backlogged(core.Witness(bits.TrailingZeros16(s.copying))) {
+	switch {
+	case s.copying == 0 || c.now-s.copiedAt < core.BacklogEvery:
+	case !c.env.Backlogged(core.Witness(bits.TrailingZeros16(s.copying))):
 		s.copying = 0
+	case c.now > s.thinAt:
+		s.thin |= s.copying
 	}
 	if len(in.gated) == 0 {
 		return s.at
@@ -222,7 +230,7 @@ func (c *Coordinator) give(frames []*arrival, up uint16) {
 			continue
 		}
 		if to == 0 {
-			to = 1 << bits.TrailingZeros16(cmp.Or(lack&s.fastest, lack))
+			to = 1 << bits.TrailingZeros16(cmp.Or(lack&s.fastest&^s.thin, lack&^s.thin, lack&s.fastest, lack))
 		}
 		if lack&to == 0 {
 			continue
@@ -238,6 +246,7 @@ func (c *Coordinator) give(frames []*arrival, up uint16) {
 	}
 	if to != 0 {
 		s.copying, s.copiedAt = to, c.now
+		s.thin, s.thinAt = s.thin&^to, c.now+max(quietAfter, time.Duration(size)*thinCopy/turnBytes)
 	}
 }
 

@@ -263,3 +263,32 @@ func TestAWitnessThatIsLostDuringItsCopyKeepsALargeFrameFromNoOther(t *testing.T
 		knownbug.Shows(t, "lost-witness-stalls-large-write", gap > 50*ms, fmt.Sprint("a witness that is lost beside a large write stops grants for ", gap))
 	}
 }
+
+// Two witnesses of five answer first, but a copy to either takes 1.4 s. The third has offered the frame, so it holds the batches.
+func TestALargeFrameGoesRoundAMinorityOnThinLinks(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, sim.Config{Witnesses: 5})
+	w.Witnesses[0].Bandwidth, w.Witnesses[1].Bandwidth = 750_000, 750_000
+	w.delay(5*ms, sim.From(w.Witnesses[3:]...), sim.Is[*wire.Countersigned])
+	reader, epoch, records := w.client(0), w.Certified(0).Epoch, 0
+	for n := range 3 {
+		w.Run(4 * time.Second)
+		stamped, gap := w.largeWrite(w.Witnesses[2]), time.Duration(0)
+		for end := w.Now() + 3*time.Second; w.Now() < end; w.Run(20 * ms) {
+			began, call := w.Now(), reader.Acquire(sim.Shared("a"))
+			w.need("a grant", call.AwaitGrant(5*time.Second))
+			gap = max(gap, w.Now()-began)
+			call.Release()
+		}
+		w.need("its stamp", w.within(5*time.Second, stamped))
+		if n == 0 {
+			records = len(w.held(w.Witnesses[2]))
+			knownbug.Shows(t, "thin-witness-stalls-large-write", gap > 50*ms && records > 0, fmt.Sprintf("a minority on thin links stops grants for %v, with %d delay records", gap, records))
+		} else if gap > 50*ms {
+			t.Errorf("write %d stops grants for %v", n, gap)
+		}
+	}
+	if w.convictsNobody(); len(w.held(w.Witnesses[2])) > records || w.Certified(0).Epoch != epoch {
+		t.Errorf("%d records have become %d, and epoch %d is now %d", records, len(w.held(w.Witnesses[2])), epoch, w.Certified(0).Epoch)
+	}
+}
