@@ -18,6 +18,8 @@ A time that no majority agrees on is void if a later batch is earlier. A majorit
 
 **What failed.** I first kept out of every majority a clock that certificates showed to be ahead. That missed one whose witness had never signed, and never followed two clocks that were put right in turn.
 
+That rule was [replaced in its turn](bug-until-trusts-jump-beside-distant-witness.md).
+
 **Test.** `TestACutAtAMomentWithAWrongClockAndPauses` crosses five errors of a clock with each missing witness and four orders of pauses. Half of its 80 stories failed before. Single stories had missed those, twice. Two more in `TestACutAtAMomentWhateverTheClocksDo` failed under the first attempt.
 
 **Not changed.** Exhibits still give the middle witness's time, as their format says.
