@@ -147,3 +147,24 @@ func TestACallOffIsToldToACallThatWaits(t *testing.T) {
 	time.AfterFunc(500*time.Millisecond, func() { _ = g.Release(b.ctx) })
 	b.apply(lockledger.ErrCalledOff, ids[0], ids[1])
 }
+
+// If no try is told that the job is paid, the tries go on until the id has lapsed, and the next pays again.
+func TestARepeatBehindAHoldIsToldThatItsJobIsPaid(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1})
+	id, change, account := lockledger.Once("paid"), lockledger.Add("a", 1), lockledger.Exclusive("a")
+	b.apply(nil, id, change)
+	b.apply(lockledger.ErrAlreadyCommitted, id, change)
+	_, err := b.Acquire(b.ctx, account)
+	b.check(err)
+	for name, try := range map[string]func(context.Context) error{
+		"Apply":   func(ctx context.Context) error { _, err := b.Apply(ctx, id, change); return err },
+		"Acquire": func(ctx context.Context) error { _, err := b.Acquire(ctx, id, account); return err },
+	} {
+		ctx, cancel := context.WithTimeout(b.ctx, 2*time.Second)
+		err := try(ctx)
+		cancel()
+		untold := errors.Is(err, context.DeadlineExceeded) || errors.Is(err, lockledger.ErrUnknownOutcome)
+		knownbug.Shows(t, "repeat-behind-hold-pays-twice", untold, name+" runs out of time, and is not told that its id is spent")
+	}
+}

@@ -16,6 +16,8 @@ A home that wrongly ignored a question would halve a transfer. So it still goes 
 **Cost.** One more signature when a session begins with a pin. A released client says nothing that ties its pins to its home, so it stays exposed until it is upgraded. One in 2^40 of its sessions has a short id that looks like a new client's.
 If new clients run before all nodes are upgraded, a dead one's pins wait until their home's shard is.
 
+**Still open** for clients of the last release. `TestACopyOfTheProfileCannotAbortAnOldClientsTransfer` is expected to fail. The first attempt below was for such clients too.
+
 ## What failed
 
 - *A hash of one barred pin for each shard, at the home.* A second stranger's orphan got no answer until the home had closed. That broke `TestAbandonedPinsTakeNoRoomAtTheirHome`: such an orphan keeps its locks,

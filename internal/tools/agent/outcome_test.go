@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
@@ -95,6 +96,7 @@ func TestARetryKeepsItsFirstTrysWatchOnTheID(t *testing.T) {
 	job := addOne("paid")
 	job.Once = new("paid")
 	must(a.Apply(t.Context(), job))
+	redelivered := time.Now()
 	ask := &agentpb.AcquireRequest{Exclusive: []string{"paid"}, Once: job.Once, HoldMs: 100}
 	for connect.CodeOf(second(a.Acquire(t.Context(), ask))) == connect.CodeAlreadyExists {
 		time.Sleep(100 * time.Millisecond)
@@ -121,6 +123,23 @@ func TestARetryKeepsItsFirstTrysWatchOnTheID(t *testing.T) {
 
 	job.Once, job.FirstTriedMs = new("unpaid"), uint64(time.Now().Add(-30*time.Second).UnixMilli())
 	expect(t, ok, second(a.Apply(t.Context(), job)))
+
+	job.Once, job.FirstTriedMs = new("paid"), uint64(redelivered.UnixMilli())
+	expect(t, connect.CodeDeadlineExceeded, second(a.Apply(t.Context(), job)))
+	job.FirstTriedMs = uint64(redelivered.Add(time.Hour).UnixMilli())
+	knownbug.Shows(t, "fast-caller-clock-hides-retries", second(a.Apply(t.Context(), job)) == nil, "a late retry pays again if its caller's clock is ahead")
+}
+
+func TestACallerWhoseClockIsBehindIsServed(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	a := startAgent(t, c.Profile(), roomy)
+	job := addOne("a")
+	job.Once, job.FirstTriedMs = new("right"), uint64(time.Now().UnixMilli())
+	must(a.Apply(t.Context(), job))
+	job.Once, job.FirstTriedMs = new("behind"), uint64(time.Now().Add(-c.File.Retention-time.Second).UnixMilli())
+	refused := connect.CodeOf(second(a.Apply(t.Context(), job))) == connect.CodeDeadlineExceeded
+	knownbug.Shows(t, "slow-caller-clock-refuses-jobs", refused, "the first try of a new job is refused as too late")
 }
 
 func TestARepeatedCallOffIsMarked(t *testing.T) {
