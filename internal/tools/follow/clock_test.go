@@ -164,6 +164,19 @@ func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
 		moment, x := l.run(2 * time.Second)
 		return moment.Add(time.Hour), x
 	}
+	stories["a clock is set back in a stall, and all witnesses are heard"] = func(l *timeline) (time.Time, int) {
+		l.run(time.Second)
+		l.off[0] = -5 * time.Second
+		return l.wait(5200 * time.Millisecond)
+	}
+	stories["two witnesses are paused, and the third signs a batch that it saw meanwhile"] = func(l *timeline) (time.Time, int) {
+		moment, x := l.run(time.Second)
+		l.now += int64(3 * time.Second)
+		l.off[0] = -1500 * time.Millisecond
+		l.run(tick)
+		l.off[0] = 0
+		return moment.Add(2 * time.Second), x
+	}
 	stories["a clock is behind, and a witness is missing after an outage"] = func(l *timeline) (time.Time, int) {
 		l.off[1] = -20 * time.Second
 		l.run(time.Second)

@@ -18,19 +18,20 @@ const probation = 10
 type judge struct {
 	quorum int
 	last   span // of the last batch
-	// slow counts how often a witness must yet sign on time, after it gave one before the last batch's or well below a majority's.
+	// slow counts how often a witness must yet sign on time, after its clock ran backwards or lay behind a certificate.
 	slow map[int]int
 	// lag is how far each witness was above the last batch's time. excuse is how much of that came while the rest ran on evenly.
 	lag, excuse clocks
 	// unsure is set from the start and after each outage, in which any clock may have jumped, until the signers prove to agree.
 	unsure bool
+	times  clocks // each witness's last
 	signed clocks // the signers' times for the last batch
 	// outvoted is how long a majority has agreed on another time than the lowest signer's.
 	outvoted int64
 }
 
 func newJudge(quorum int) *judge {
-	return &judge{quorum: quorum, slow: map[int]int{}, lag: clocks{}, excuse: clocks{}, unsure: true}
+	return &judge{quorum: quorum, slow: map[int]int{}, times: clocks{}, lag: clocks{}, excuse: clocks{}, unsure: true}
 }
 
 // middle bounds the middle time of all witnesses, and reports whether a majority is close to it.
@@ -54,8 +55,10 @@ func (j *judge) sound(times clocks) (rest []int64) {
 
 // date is given a majority's times or more. logged has those of the last certificate that the log had by then.
 func (j *judge) date(times clocks, signers []int, logged clocks) span {
+	// Only clocks that differ can have a witness see a certificate before it was signed.
+	signed := j.highest(logged)
 	for n, t := range times {
-		if t < j.last.earliest-near {
+		if t < j.times[n]-near || len(logged) > 0 && t < slices.Min(slices.Collect(maps.Values(logged)))-near {
 			j.slow[n] = probation
 		}
 	}
@@ -63,29 +66,25 @@ func (j *judge) date(times clocks, signers []int, logged clocks) span {
 	if len(signers) >= j.quorum { // a log's tail has none
 		maps.DeleteFunc(own, func(n int, _ int64) bool { return !slices.Contains(signers, n) })
 	}
+	floor := j.last.earliest    // which a witness that ran ahead of late signers may be below
 	if len(j.sound(own)) == 0 { // they have all been set back
 		clear(j.slow)
-		j.unsure = true
+		j.unsure, floor = true, 0
 	}
-	lowest := j.sound(own)[0]
-	step := lowest - j.last.earliest
-	outage := step > longStep
-	j.unsure = j.unsure || outage
-	// Only clocks that differ can have a witness see a certificate before it was signed.
-	signed := lowest
-	for n, t := range logged {
-		signed = max(signed, t-j.excuse[n])
-	}
-	for n, t := range own {
-		if outage { // too early for that, so any gap counts
-			signed = max(signed, t-j.excuse[n])
-		}
-	}
-	differ := signed > lowest+near
-
+	lowest := max(j.sound(own)[0], floor)
 	middle, agreed := times.middle(j.quorum)
-	if agreed && between(middle.earliest, lowest).width() > near {
-		// A paused witness's times stand still, so they agree with a wrong clock's only briefly.
+	step := lowest - j.last.earliest
+	steady := agreed && j.steady(times, middle)
+	outage := step > longStep || steady && middle.earliest-j.last.earliest > longStep
+	j.unsure = j.unsure || outage
+	latest := signed
+	if outage { // no certificate shows yet whether clocks differ, so any gap counts
+		latest = max(latest, j.highest(own))
+	}
+	differ := latest > lowest+near
+
+	// A paused witness's times stand still, so they agree with a wrong clock's only briefly.
+	if agreed && between(middle.earliest, lowest).width() > near && (!outage || !differ || !steady) {
 		j.outvoted += min(max(step, 0), near)
 		agreed = j.outvoted > 3*near
 	} else {
@@ -96,7 +95,7 @@ func (j *judge) date(times clocks, signers []int, logged clocks) span {
 	case agreed:
 		when, j.unsure = span{middle.earliest, middle.earliest}, false
 	case differ:
-		when, j.unsure = span{lowest, max(signed, middle.latest)}, true
+		when, j.unsure = span{lowest, max(latest, middle.latest)}, true
 	case !outage && maps.Equal(logged, j.signed):
 		j.unsure = false
 	}
@@ -107,11 +106,30 @@ func (j *judge) date(times clocks, signers []int, logged clocks) span {
 		if agreed || lag < j.excuse[n] || !j.unsure && lag > j.lag[n]+near {
 			j.excuse[n] = max(lag, 0)
 		}
-		if j.lag[n] = lag; lag < -near {
+		if j.times[n], j.lag[n] = t, lag; agreed && lag < -near && t < signed-near {
 			j.slow[n] = probation
-		} else if own[n] != 0 {
+		} else if lag >= -near && own[n] != 0 {
 			j.slow[n] = max(j.slow[n]-1, 0)
 		}
 	}
 	return when
+}
+
+// steady reports whether the majority that agrees was on time for the last batch, and so has none that is still catching up.
+func (j *judge) steady(times clocks, middle span) bool {
+	count := 0
+	for n, t := range times {
+		if between(t, middle.earliest).width() <= near && between(j.lag[n], 0).width() <= near {
+			count++
+		}
+	}
+	return count >= j.quorum
+}
+
+// highest leaves out what each witness is excused for.
+func (j *judge) highest(times clocks) (most int64) {
+	for n, t := range times {
+		most = max(most, t-j.excuse[n])
+	}
+	return most
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// weather makes a log without signatures. A minority's clocks jump, and any witness may be far, paused, down or silent to the archive.
+// weather makes a log without signatures. A minority's clocks jump, and any witness may be far, paused, down, or unheard by the leader or the archive.
 type weather struct {
 	*rand.Rand
 	quorum           int
@@ -71,6 +71,9 @@ func (w *weather) stretch() (s *Stretch, sent []int64, certified int64) {
 	}
 	w.Shuffle(len(live), func(i, j int) { live[i], live[j] = live[j], live[i] })
 	slices.SortStableFunc(live, func(a, b int) int { return cmp.Compare(seen(a, w.now), seen(b, w.now)) })
+	if len(live) > w.quorum && w.now/longStep%4 == 0 { // the first signature is lost
+		live = live[1:]
+	}
 	s.Settlement.Position = s.Batches[len(sent)-1].Position
 	for _, n := range live[:w.quorum] {
 		certified = seen(n, w.now)
@@ -101,7 +104,7 @@ func TestNoWeatherGivesABatchAWrongDate(t *testing.T) {
 				}
 			}
 		}
-		if seed == 267 { // a clock is set back by 2 s while the shard stalls for as long
+		if seed == 253 { // a clock is set back by a second while the shard stalls
 			knownbug.Shows(t, "until-misses-jump-in-a-stall", wrong > 0, "batches are dated too early, as exact")
 		} else if wrong > 0 {
 			t.Errorf("seed %d: %d batches have a wrong date", seed, wrong)
