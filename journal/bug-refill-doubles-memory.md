@@ -12,6 +12,7 @@ The copy replaces the log only after it has loaded. An empty witness still loads
 
 **Cost.** A returning witness loads after the copy and not during it, and is silent for as long as that takes. A coordinator whose refill fails starts from nothing.
 
-**Left.** A long value counts by its length, though Go may allocate up to a quarter more. That comes out of the other half of the memory.
+**Left.** A long value counts by its length, though Go may allocate up to a quarter more. That comes out of the other half of the memory. Later runs peaked at 573 to 595 MiB, and one on a busy machine passed the 600 at all three starts.
+This is the likely cause, and no fix has been tried. `TestLongValuesTakeNoMoreThanTheyCountFor` shows it, and is expected to fail.
 
 **Dropped on paper.** Installing first and then loading as at a start needs less code, but a copy that does not load would then have replaced a good log. An empty ledger in the meantime would answer listings wrongly, and forget revoked keys.

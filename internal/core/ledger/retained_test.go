@@ -1,11 +1,14 @@
 package ledger_test
 
 import (
+	"fmt"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -179,4 +182,17 @@ func TestAReaderCannotLockAOnceID(t *testing.T) {
 	if got := l.Stamp(reader.Frame(lt.Acquire(1, lock.Shared, wire.OncePrefix+"job"))).Part(1).Items()[0].Answer; got != wire.Denied {
 		t.Errorf("got the answer %d", got)
 	}
+}
+
+// A shard is full at half the memory by this count, and a refill needs nearly all of the other half.
+func TestLongValuesTakeNoMoreThanTheyCountFor(t *testing.T) {
+	l := lt.New(t, cluster.Generate(1, 3, 1, 1))
+	c, before := l.Worker(1), heap()
+	c.Acked = 1 << 62
+	for op := uint64(1); op <= 1000; op++ {
+		l.Stamp(c.Frame(lt.Acquire(op, lock.Exclusive, fmt.Sprint(op)), lt.Commit(op, strings.Repeat("x", 33_000))))
+		l.Batches = nil
+	}
+	taken, counted := heap()-before, l.Ledger.Footprint()
+	knownbug.Shows(t, "refill-doubles-memory", taken > counted/10*11, fmt.Sprintf("records that count for %d MiB take %d", counted>>20, taken>>20))
 }
