@@ -1,7 +1,16 @@
 # What the fixes of rules 2 cost
 
 d2bb209 and a later commit ran `lockledger bench --workload workloads/harborline.json` in turn, on a 32-core AMD EPYC virtual machine that ran nothing else but shared its host.
-These are all the runs. The first pair of each set, in brackets, was a warm-up. No run had a wrong answer or a failed call. Times are from a transfer being due to its acknowledgement.
+These are all the runs. A pair in brackets was a warm-up. No run had a wrong answer or a failed call. Times are from a transfer being due to its acknowledgement.
+
+## All fixes up to 868a4a3
+
+| | d2bb209 | 868a4a3 |
+|---|---|---|
+| p99 at 120,000 grants a second, ms | 21, 19, 16 | 100, 22, 18 |
+| p99 in the burst of 400,000, ms | 1,458, 141, 72 | 205, 178, 62 |
+| processor time, s | 835, 862, 861 | 865, 889, 883 |
+| waiting for the host's processors, s | 50, 25, 2 | 348, 12, 1 |
 
 ## Respites, large frames and the traces of lapsed ids (daf49a7)
 
