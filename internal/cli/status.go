@@ -53,7 +53,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		}
 	}
 	if asked >= 0 && !status.Witnesses[asked].SafeToStop {
-		return fmt.Errorf("%s is not safe to stop: wait until more of the others are in good standing, keep up and hear each other", c.SafeToStop)
+		return fmt.Errorf("%s is not safe to stop: wait until more of the others are in good standing, keep up, hear each other and have their clients back", c.SafeToStop)
 	}
 	return nil
 }

@@ -44,7 +44,9 @@ type Status struct {
 	Held float64 `json:"held"`
 	// Writing is how long the write to its log that is under way has taken.
 	Writing time.Duration `json:"writing_ns"`
-	Disk    *Disk         `json:"disk,omitempty"` // only in the answer to a query
+	// Awake is how long it has run since its start. Earlier releases leave it out.
+	Awake time.Duration `json:"awake_ns,omitempty"`
+	Disk  *Disk         `json:"disk,omitempty"` // only in the answer to a query
 }
 
 // Hangs reports whether its disk keeps it from countersigning. It then still
@@ -87,7 +89,7 @@ func (w *Witness) Status() Status {
 		Batch: w.disk.tip.Index, Settled: w.Ledger.Settled().Index, Coordinators: map[string]uint64{},
 		Tickets: w.Ledger.Drawn(), Peers: w.count(w.up), BatchEpoch: w.disk.tip.Epoch, Version: build.Version(), Rules: wire.Rules, Held: w.rule.Held(),
 	}
-	s.Late = max(w.lag.worst[0], w.lag.worst[1])
+	s.Late, s.Awake = max(w.lag.worst[0], w.lag.worst[1]), max(w.now-firstNow, 1)
 	if job := w.disk.writing; job != nil {
 		s.Writing = w.now - job.began
 	}

@@ -230,6 +230,38 @@ func TestAWitnessIsSafeToStopOnlyIfTheRestKeepUpAndHearEachOther(t *testing.T) {
 	}
 }
 
+func TestNoWitnessIsSafeToStopWhileACrowdDialsAnother(t *testing.T) {
+	for name, c := range map[string]struct {
+		shards, sessions int
+		awake            time.Duration // of witness-1
+		safe             string
+	}{
+		"a crowd":               {1, 7500, time.Second, "nynnn"},
+		"over many shards":      {8, 100, 14 * time.Second, "nynnn"},
+		"that has had its time": {1, 7500, 15 * time.Second, "yyyyy"},
+		"few clients":           {1, 100, time.Second, "yyyyy"},
+		"an earlier release":    {1, 7500, 0, "yyyyy"},
+	} {
+		file := cluster.Generate(1, 5, 2, c.shards).File
+		var shards []Shard
+		for number := range c.shards {
+			all := seats("ggggg")
+			for n := range all {
+				all[n].Sessions, all[n].Awake = c.sessions, time.Hour
+			}
+			all[1].Awake = c.awake
+			shards = append(shards, assess(file, number, all))
+		}
+		got, safe := combine(file, shards), ""
+		for _, w := range got.Witnesses {
+			safe += map[bool]string{true: "y", false: "n"}[w.SafeToStop]
+		}
+		if noted := strings.Contains(strings.Join(got.Advice, ""), "witness-1 has just started"); safe != c.safe || noted != (c.safe != "yyyyy") {
+			t.Errorf("%s: safe to stop %s, want %s; notes %q", name, safe, c.safe, got.Advice)
+		}
+	}
+}
+
 func TestAWitnessThatDoesNotHearTheLeaderIsNoSpare(t *testing.T) {
 	file := cluster.Generate(1, 3, 2, 1).File
 	for _, heard := range []map[string]uint64{{}, {"coordinator-1": 9000}} {

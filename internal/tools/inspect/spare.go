@@ -4,9 +4,31 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // This file decides whether a shard could carry on without one of its witnesses.
+
+const (
+	// Clients that write dial a restarted witness within 10 s, each in its own time. Those that have lost
+	// a majority of their links dial at once, and so do all whose frames the handshakes have made overdue.
+	redialledWithin = 15 * time.Second
+	// So many sessions cost a restarted witness about a third of a second of one core.
+	manySessions = 500
+)
+
+// awaitingClients names the witnesses that a crowd is still dialling. No other should stop meanwhile.
+func awaitingClients(shards []Shard) (names []string) {
+	sessions := map[string]int{}
+	for i := range shards {
+		for _, name := range shards[i].names(func(w *Seat) bool { return w.Awake > 0 && w.Awake < redialledWithin }) {
+			if sessions[name] += shards[i].Sessions; sessions[name] >= manySessions && !slices.Contains(names, name) {
+				names = append(names, name)
+			}
+		}
+	}
+	return names
+}
 
 // canSpare reports whether a quorum of the others keep up, and hear the leader and each other. A witness
 // stores a batch only with a quorum's echoes, so one that hears fewer of the rest is no help.

@@ -101,7 +101,8 @@ type Witness struct {
 	Error    string        `json:"error,omitempty"`
 	Lag      uint64        `json:"lag"`
 	Disk     *witness.Disk `json:"disk,omitempty"`
-	// SafeToStop means that each of its shards keeps a quorum without it, of witnesses that keep up, and hear the leader and each other.
+	// SafeToStop means that each of its shards keeps a quorum without it, of witnesses that keep up, and hear the leader and each other,
+	// and that no other witness is still being dialled by a crowd.
 	SafeToStop bool `json:"safe_to_stop"`
 }
 
@@ -164,8 +165,13 @@ func combine(file *cluster.File, shards []Shard) *Cluster {
 	c.Advice = append(c.Advice, adviseOnSpares(shards)...)
 	c.Advice = append(c.Advice, adviseOnRules(shards)...)
 	c.Advice = append(c.Advice, adviseOnLinks(shards)...)
+	awaiting := awaitingClients(shards)
+	for _, name := range awaiting {
+		c.Advice = append(c.Advice, fmt.Sprintf("%s has just started, and many clients have yet to dial it. No other witness is safe to stop for its first %v", name, redialledWithin))
+	}
 	for _, node := range file.Witnesses() {
-		w := Witness{Name: node.Name, Address: node.Address, Standing: wire.Good.String(), SafeToStop: true}
+		w := Witness{Name: node.Name, Address: node.Address, Standing: wire.Good.String()}
+		w.SafeToStop = !slices.ContainsFunc(awaiting, func(name string) bool { return name != node.Name })
 		for i := range shards {
 			if n := file.Shards[i].Witness(node.Key); n >= 0 {
 				w.add(&shards[i], n)
