@@ -10,8 +10,4 @@ Found by an independent test of the [fix for a paused agent](bug-paused-agent-pa
 
 **Test.** `TestARetryKeepsItsFirstTrysWatchOnTheID`.
 
-**Cost.** Just after a long pause, a busy shard [refuses new jobs](bug-fresh-job-refused-on-busy-shard.md) that give a time too.
-
-**What it leaves.** Only the caller knows the time between its tries. A clock that is ahead hides as much of that, and one that is behind by the retention has every job with an id refused.
-Both are open, as `fast-caller-clock-hides-retries` and `slow-caller-clock-refuses-jobs`. The end of the test above shows a second payment, and `TestACallerWhoseClockIsBehindIsServed` the refusal. Both are expected to fail.
-No fix was tried. From one time of day the agent cannot tell a wrong clock from a late try. The caller would have to send its present time too, which is a new field in the API and in the wrappers.
+**What it left.** A clock that was [ahead](bug-fast-caller-clock-hides-retries.md) still hid the time between tries, and one that was [behind](bug-slow-caller-clock-refuses-jobs.md) had jobs refused. Stamps have since replaced the time of day.

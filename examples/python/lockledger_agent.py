@@ -98,7 +98,8 @@ class Agent:
         """Makes all the changes or none, in one round, and returns the new values. It retries as update does."""
 
         def attempt(attempts: _Attempts) -> dict[str, str | None]:
-            records = self.call("Apply", dict(attempts.age(), changes=changes, once=once, text=True))["records"]
+            request = self._dated({"changes": changes, "once": once, "text": True}, attempts.since)
+            records = self.call("Apply", request)["records"]
             return {name: _text(records, name) for name in records}
 
         return _Attempts(once, retry_for).run(attempt, "already_exists", "failed_precondition")
@@ -116,11 +117,19 @@ class Agent:
 
     def acquire(self, locks: Locks, timeout: float | None = None) -> Grant:
         """Waits for the locks. The grant renews itself until it is committed, released or lost."""
-        return self._acquire(dict(locks), timeout)
+        return self._acquire(locks, _now(), timeout)
 
-    def _acquire(self, request: dict[str, object], timeout: float | None = None) -> Grant:
+    def _dated(self, request: dict[str, object], since: float, timeout: float | None = None) -> dict[str, object]:
+        """Lets the agent refuse an attempt whose id may have lapsed, however long it is on its way."""
+        if request.get("once") is None:
+            return request
+        stamp = self.call("Stamp", {}, timeout)["stamp"]  # before the age is measured
+        return dict(request, first_tried={"stamp": stamp, "age_ms": int(1000 * (_now() - since))})
+
+    def _acquire(self, locks: Locks, since: float, timeout: float | None = None) -> Grant:
+        request = self._dated(dict(locks, text=True), since, timeout)
         sent = _now()
-        reply = self.call("Acquire", dict(request, text=True), timeout)
+        reply = self.call("Acquire", request, timeout)
         return Grant(self, reply["grant"], reply["records"], sent + int(reply["validMs"]) / 1000)
 
     def update(self, locks: Locks, job: Callable[[Grant], T], retry_for: float = 60) -> T:
@@ -132,7 +141,7 @@ class Agent:
 
         def attempt(attempts: _Attempts) -> T:
             sent = _now()
-            with self._acquire(dict(locks, **attempts.age())) as grant:
+            with self._acquire(locks, attempts.since) as grant:
                 attempts.doubt, attempts.since = None, sent  # the id is still free, so no earlier commit was saved
                 attempts.in_job = True
                 result = job(grant)
@@ -151,12 +160,6 @@ class _Attempts:
         self._once, self._give_up = once, self.since + retry_for
         self.doubt: AgentError | None = None  # the outcome of a write that may have been saved
         self.in_job = False  # an error is the caller's own
-
-    def age(self) -> dict[str, int]:
-        """Lets the agent refuse an attempt whose id may have lapsed. Only it knows when the attempt arrives."""
-        if self._once is None:
-            return {}
-        return {"first_tried_ms": int(1000 * (time.time() - (_now() - self.since)))}
 
     def run(self, attempt: Callable[[_Attempts], T], *settled: str) -> T:
         """The settled codes hold for every attempt under one id."""

@@ -235,6 +235,22 @@ class AgentTest(unittest.TestCase):
         with contextlib.ExitStack() as sleeps, self.assertRaisesRegex(AgentError, "^unknown"):
             Sleeper(SOCKET).update({"exclusive": ["late"], "once": "late update"}, lambda _: None, retry_for=86_400)
 
+    def test_the_time_of_day_neither_fails_a_job_nor_hides_its_age(self) -> None:
+        class Late(Deaf):
+            def call(self, method: str, body: object, timeout: float | None = None) -> Any:
+                reply = super().call(method, body, timeout)
+                if method == "Stamp" and agent.get([name]) == ["1"]:
+                    clocks.enter_context(suspended(2 * 3600))
+                return reply
+
+        for off in -86_400, 86_400:
+            name = f"clock {off}"
+            with contextlib.ExitStack() as clocks, self.assertRaisesRegex(AgentError, "^unknown"):
+                clocks.enter_context(mock.patch("time.time", return_value=time.time() + off))
+                agent.apply([{"name": "clock", "add": 1}], once=f"first {name}")
+                Late(SOCKET).apply([{"name": name, "add": 1}], once=name, retry_for=86_400)
+        self.assertEqual(agent.get(["clock"]), ["2"])
+
     def test_the_agent_is_reached_on_tcp_with_its_token(self) -> None:
         tcp = Program("agent", "--profile", f"{CLUSTER}/worker", "--listen", "127.0.0.1:0")
         self.addCleanup(tcp.stop)

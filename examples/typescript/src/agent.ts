@@ -34,7 +34,7 @@ type Records = Record<string, Row>;
 type Write = { name: string } & ({ text: string } | { delete: true });
 
 interface Age {
-  firstTriedMs?: number;
+  firstTried?: { stamp: string; ageMs: number };
 }
 
 interface Calls {
@@ -46,6 +46,7 @@ interface Calls {
   Release: [{ grant: string }, object];
   Renew: [{ grant: string }, { validMs: string }];
   Watch: [{ grant: string }, { lost: boolean }];
+  Stamp: [object, { stamp: string }];
 }
 
 export class AgentError extends Error {
@@ -115,7 +116,8 @@ export class Agent {
 
   /** Makes all the changes or none, in one round, and returns the new values. It retries as update does. */
   apply(changes: Change[], once?: string, retryForMs = 60_000): Promise<Map<string, string | undefined>> {
-    return repeat(once, retryForMs, ["already_exists", "failed_precondition"], async (_, age) => {
+    return repeat(once, retryForMs, ["already_exists", "failed_precondition"], async ({ since }) => {
+      const age = await this.age(once, since);
       const { records } = await this.call("Apply", { changes, once, ...age, text: true });
       return new Map(Object.keys(records).map((name) => [name, textOf(records, name)]));
     });
@@ -135,9 +137,23 @@ export class Agent {
   }
 
   /** Waits for the locks. The grant renews itself until it is committed, released or lost. */
-  async acquire(locks: Locks, signal?: AbortSignal): Promise<Grant> {
+  acquire(locks: Locks, signal?: AbortSignal): Promise<Grant> {
+    return this.take(locks, now(), signal);
+  }
+
+  /** Lets the agent refuse an attempt whose id may have lapsed, however long it is on its way. */
+  private async age(id: string | undefined, since: number, signal?: AbortSignal): Promise<Age> {
+    if (!isID(id)) {
+      return {};
+    }
+    const { stamp } = await this.call("Stamp", {}, signal); // before the age is measured
+    return { firstTried: { stamp, ageMs: Math.ceil(now() - since) } };
+  }
+
+  private async take(locks: Locks, since: number, signal?: AbortSignal): Promise<Grant> {
+    const age = await this.age(locks.once, since, signal);
     const sent = now();
-    const { grant, records, validMs } = await this.call("Acquire", { ...locks, text: true }, signal);
+    const { grant, records, validMs } = await this.call("Acquire", { ...locks, ...age, text: true }, signal);
     return new Grant(this, grant, records, sent + Number(validMs));
   }
 
@@ -147,9 +163,9 @@ export class Agent {
    * been saved is retried only with `once`, and within the cluster's retention.
    */
   update<T>(locks: Locks, job: (grant: Grant) => T | Promise<T>, retryForMs = 60_000): Promise<T> {
-    return repeat(locks.once, retryForMs, ["already_exists"], async (attempts, age) => {
+    return repeat(locks.once, retryForMs, ["already_exists"], async (attempts) => {
       const sent = now();
-      const grant = await this.acquire({ ...locks, ...age });
+      const grant = await this.take(locks, attempts.since);
       try {
         attempts.doubt = undefined; // the id is still free, so no earlier commit was saved
         attempts.since = sent;
@@ -174,27 +190,27 @@ interface Attempts {
   inJob: boolean;
 }
 
+/** The agent takes a null, as from JSON, for no id. */
+const isID = (id: unknown) => typeof id === "string";
+
 /** Repeats a job for as long as that is safe. The settled codes hold for every attempt under one id. */
 async function repeat<T>(
   id: string | undefined,
   forMs: number,
   settled: string[],
-  attempt: (a: Attempts, age: Age) => Promise<T>,
+  attempt: (a: Attempts) => Promise<T>,
 ): Promise<T> {
-  const hasID = typeof id === "string"; // the agent takes a null, as from JSON, for none
   const start = now();
   const attempts: Attempts = { doubt: undefined, since: start, inJob: false };
   for (;;) {
-    // This lets the agent refuse an attempt whose id may have lapsed. Only it knows when the attempt arrives.
-    const age = hasID ? { firstTriedMs: Math.floor(Date.now() - (now() - attempts.since)) } : {};
     try {
-      return await attempt(attempts, age);
+      return await attempt(attempts);
     } catch (error) {
       if (attempts.inJob || !(error instanceof AgentError) || settled.includes(error.code)) {
         throw error;
       }
       attempts.doubt = error.code === "unknown" ? error : attempts.doubt;
-      const retry = error.code === "unknown" ? hasID : passing.includes(error.code);
+      const retry = error.code === "unknown" ? isID(id) : passing.includes(error.code);
       if (!retry || now() - start > forMs) {
         throw attempts.doubt ?? error; // any other error would say that nothing was written
       }

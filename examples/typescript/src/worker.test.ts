@@ -289,6 +289,23 @@ test("no retry is made once the id may be forgotten", limit, async () => {
   );
 });
 
+test("the time of day neither fails a job nor hides its age", limit, async (t) => {
+  const [day, today] = [86_400_000, Date.now()];
+  for (const off of [-day, day]) {
+    const name = `clock ${off}`;
+    const [late, deaf] = [new Agent(socket), new Deaf(socket)];
+    late.call = async (method, body, signal) => {
+      const reply = await deaf.call(method, body, signal);
+      suspend(method === "Stamp" && (await agent.get([name]))[0] === "1" ? 2 * 3600 : 0);
+      return reply;
+    };
+    t.mock.method(Date, "now", () => today + off);
+    await agent.apply([{ name: "clock", add: 1n }], `first ${name}`);
+    await assert.rejects(late.apply([{ name, add: 1n }], name, day), { code: "unknown" });
+  }
+  assert.deepEqual(await agent.get(["clock"]), ["2"]);
+});
+
 test("names come in order over several pages", limit, async () => {
   const names = Array.from({ length: 1200 }, (_, n) => `member/${1000 + n}`);
   for (let first = 0; first < names.length; first += 200) {

@@ -16,6 +16,7 @@ import (
 var (
 	errNoCall  = errors.New("no such call")
 	errTooLate = errors.New("the job was first tried longer ago than the cluster remembers a once id, so an earlier commit cannot be ruled out")
+	errNoStamp = errors.New("the stamp is not this agent's, or the agent has restarted since; call Stamp again")
 	errNoToken = errors.New("send the agent's token as Authorization: Bearer TOKEN")
 )
 
@@ -40,6 +41,7 @@ var codes = []struct {
 	{errStopping, connect.CodeUnavailable},
 	{errFull, connect.CodeUnavailable},
 	{errNoGrant, connect.CodeNotFound},
+	{errNoStamp, connect.CodeNotFound},
 	{errNoCall, connect.CodeUnimplemented},
 	{errNoToken, connect.CodeUnauthenticated},
 	{errTooLate, connect.CodeDeadlineExceeded},

@@ -3,6 +3,8 @@ package agent
 import (
 	"testing"
 	"time"
+
+	"github.com/lockledger/lockledger/internal/host/shell"
 )
 
 // SetReplyRoom is for a test that is not parallel, before it starts an agent.
@@ -29,3 +31,6 @@ func (a *Agent) StandStill(d time.Duration) bool {
 	a.pauses.ran -= d
 	return true
 }
+
+// StampOf returns what Stamp answered that long ago.
+func (a *Agent) StampOf(ago time.Duration) string { return a.stamp(shell.Now() - ago) }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -11,7 +12,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/lockledger/lockledger"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
@@ -74,14 +74,42 @@ func testOversizedByItsID(t *testing.T, c *local.Cluster) {
 	expect(t, ok, a.commit(g, full...))
 }
 
+// ago is a moment as a caller gives it.
+func (c *caller) ago(age time.Duration) *agentpb.Moment {
+	return &agentpb.Moment{Stamp: must(c.Stamp(c.t.Context(), new(agentpb.StampRequest))).Stamp, AgeMs: uint64(age.Milliseconds())}
+}
+
+// standStill makes the agent find that it has just been paused.
+func (c *caller) standStill(d time.Duration) {
+	for limit := time.Now().Add(time.Minute); !c.agent.StandStill(d); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(limit) {
+			c.t.Fatal("an idle agent would not notice a pause")
+		}
+	}
+}
+
 func testRetryPastTheRetention(t *testing.T, c *local.Cluster) {
-	a := startAgent(t, c.Profile(), roomy)
-	ago := func(d time.Duration) uint64 { return uint64(time.Now().Add(-d).UnixMilli()) }
+	a, retention := startAgent(t, c.Profile(), roomy), c.File.Retention
 	job := addOne("retried")
-	job.Once, job.FirstTriedMs = new("retried"), ago(c.File.Retention+time.Second)
-	expect(t, connect.CodeDeadlineExceeded, second(a.Apply(t.Context(), job)))
-	expect(t, connect.CodeDeadlineExceeded, second(a.Acquire(t.Context(), &agentpb.AcquireRequest{Exclusive: []string{"retried"}, Once: job.Once, FirstTriedMs: job.FirstTriedMs})))
-	job.FirstTriedMs = ago(c.File.Retention / 2)
+	job.Once = new("retried")
+	for _, job.FirstTried = range []*agentpb.Moment{
+		a.ago(retention + time.Second),
+		{Stamp: a.agent.StampOf(retention + time.Second)},
+		{Stamp: a.agent.StampOf(retention / 2), AgeMs: uint64((retention/2 + time.Second).Milliseconds())},
+		{Stamp: a.agent.StampOf(0), AgeMs: math.MaxUint64},
+	} {
+		expect(t, connect.CodeDeadlineExceeded, second(a.Apply(t.Context(), job)))
+		expect(t, connect.CodeDeadlineExceeded, second(a.Acquire(t.Context(), &agentpb.AcquireRequest{Exclusive: []string{"retried"}, Once: job.Once, FirstTried: job.FirstTried})))
+	}
+	for stamp, code := range map[string]connect.Code{
+		startAgent(t, c.Profile(), roomy).ago(0).Stamp: connect.CodeNotFound,
+		a.agent.StampOf(-time.Hour):                    connect.CodeInvalidArgument,
+		"":                                             connect.CodeInvalidArgument,
+	} {
+		job.FirstTried = &agentpb.Moment{Stamp: stamp}
+		expectOutcome(t, code, true, second(a.Apply(t.Context(), job)))
+	}
+	job.FirstTried = a.ago(retention / 2)
 	if version := must(a.Apply(t.Context(), job)).Records["retried"].Version; version != 1 {
 		t.Errorf("written %d times", version)
 	}
@@ -96,13 +124,13 @@ func TestARetryKeepsItsFirstTrysWatchOnTheID(t *testing.T) {
 	job := addOne("paid")
 	job.Once = new("paid")
 	must(a.Apply(t.Context(), job))
-	redelivered := time.Now()
+	redelivered, onItsWay := time.Now(), a.ago(0)
 	ask := &agentpb.AcquireRequest{Exclusive: []string{"paid"}, Once: job.Once, HoldMs: 100}
 	for connect.CodeOf(second(a.Acquire(t.Context(), ask))) == connect.CodeAlreadyExists {
 		time.Sleep(100 * time.Millisecond)
 	}
-	job.FirstTriedMs = uint64(time.Now().Add(-55 * time.Second).UnixMilli())
-	ask.FirstTriedMs = job.FirstTriedMs
+	job.FirstTried = a.ago(55 * time.Second)
+	ask.FirstTried = job.FirstTried
 	expect(t, connect.CodeDeadlineExceeded, second(a.Apply(t.Context(), job)))
 	expect(t, connect.CodeDeadlineExceeded, second(a.Acquire(t.Context(), ask)))
 	ask.NoWait, ask.Exclusive = true, nil
@@ -110,36 +138,24 @@ func TestARetryKeepsItsFirstTrysWatchOnTheID(t *testing.T) {
 		t.Error("a retry that does not wait is granted")
 	}
 
-	// A call may have lain in the socket for all of a pause, whatever its caller's clock says, and even if it is the agent's first.
-	for _, job.FirstTriedMs = range []uint64{0, uint64(time.Now().Add(time.Minute).UnixMilli())} {
-		paused := startAgent(t, c.Profile(), roomy)
-		for limit := time.Now().Add(time.Minute); !paused.agent.StandStill(2 * time.Minute); time.Sleep(10 * time.Millisecond) {
-			if time.Now().After(limit) {
-				t.Fatal("an idle agent would not notice a pause")
-			}
-		}
-		expect(t, connect.CodeDeadlineExceeded, second(paused.Apply(t.Context(), job)))
+	// A call without a date may have lain in the socket for all of a pause, even if it is the agent's first.
+	paused := startAgent(t, c.Profile(), roomy)
+	paused.standStill(2 * time.Minute)
+	job.FirstTried = nil
+	expect(t, connect.CodeDeadlineExceeded, second(paused.Apply(t.Context(), job)))
+
+	// The time since the first try counts, whether it passed before the stamp or after.
+	for _, job.FirstTried = range []*agentpb.Moment{a.ago(time.Since(redelivered)), onItsWay} {
+		expect(t, connect.CodeDeadlineExceeded, second(a.Apply(t.Context(), job)))
 	}
 
-	job.Once, job.FirstTriedMs = new("unpaid"), uint64(time.Now().Add(-30*time.Second).UnixMilli())
+	job.Once, job.FirstTried = new("unpaid"), a.ago(30*time.Second)
 	expect(t, ok, second(a.Apply(t.Context(), job)))
 
-	job.Once, job.FirstTriedMs = new("paid"), uint64(redelivered.UnixMilli())
-	expect(t, connect.CodeDeadlineExceeded, second(a.Apply(t.Context(), job)))
-	job.FirstTriedMs = uint64(redelivered.Add(time.Hour).UnixMilli())
-	knownbug.Shows(t, "fast-caller-clock-hides-retries", second(a.Apply(t.Context(), job)) == nil, "a late retry pays again if its caller's clock is ahead")
-}
-
-func TestACallerWhoseClockIsBehindIsServed(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t)
-	a := startAgent(t, c.Profile(), roomy)
-	job := addOne("a")
-	job.Once, job.FirstTriedMs = new("right"), uint64(time.Now().UnixMilli())
-	must(a.Apply(t.Context(), job))
-	job.Once, job.FirstTriedMs = new("behind"), uint64(time.Now().Add(-c.File.Retention-time.Second).UnixMilli())
-	refused := connect.CodeOf(second(a.Apply(t.Context(), job))) == connect.CodeDeadlineExceeded
-	knownbug.Shows(t, "slow-caller-clock-refuses-jobs", refused, "the first try of a new job is refused as too late")
+	// A call with a date is not taken for one that lay in the socket. This id has just lapsed, so that would refuse it.
+	paused.standStill(2 * time.Minute)
+	job.Once, job.FirstTried = new("paid"), paused.ago(0)
+	expect(t, ok, second(paused.Apply(t.Context(), job)))
 }
 
 func TestARepeatedCallOffIsMarked(t *testing.T) {

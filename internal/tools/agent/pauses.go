@@ -10,25 +10,29 @@ import (
 	"github.com/lockledger/lockledger/internal/host/shell"
 )
 
-// A call may have lain in its socket for as long as the agent stood still.
+// A call that has no stamp may have lain in its socket for as long as the agent stood still.
 
 const (
 	// A shorter gap fits in the time that an id is kept beyond its watch.
 	shortestPause = 3 * time.Second
+	noteEvery     = shortestPause / 6
 	// A call that has lain there is read within this time of running.
 	backlogTime = 10 * time.Second
 )
 
-// pauses follows when this process last stood still.
+// pauses follows when this process stood still.
 type pauses struct {
-	mu       sync.Mutex
-	ran      time.Duration // last
-	from, to time.Duration // of the last pause, and of those just before it
+	mu     sync.Mutex
+	ran    time.Duration // last
+	awake  time.Duration // for how long it has run in all
+	recent []pause       // whose calls may still be unread, oldest first
 }
+
+type pause struct{ from, awake time.Duration }
 
 // watch notes that the process runs, until ctx ends.
 func (p *pauses) watch(ctx context.Context) {
-	for tick := time.Tick(shortestPause / 6); ; {
+	for tick := time.Tick(noteEvery); ; {
 		p.earliest(shell.Now())
 		select {
 		case <-tick:
@@ -49,15 +53,17 @@ func (p *pauses) dating(next http.Handler) http.Handler {
 func (p *pauses) earliest(now time.Duration) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	backlog := func(at time.Duration) bool { return p.to != 0 && at < p.to+backlogTime }
-	if p.ran != 0 && now-p.ran > shortestPause {
-		if !backlog(p.ran) {
-			p.from = p.ran
-		}
-		p.to = now
+	if gap := now - p.ran; p.ran != 0 && gap > shortestPause {
+		p.recent = append(p.recent, pause{p.ran, p.awake})
+	} else if gap > 0 {
+		p.awake += min(gap, noteEvery) // for the rest it stood still too
 	}
-	if p.ran = max(p.ran, now); backlog(now) {
-		return p.from
+	p.ran = max(p.ran, now)
+	for len(p.recent) > 0 && p.awake-p.recent[0].awake >= backlogTime {
+		p.recent = p.recent[1:]
+	}
+	if len(p.recent) > 0 {
+		return p.recent[0].from
 	}
 	return now
 }

@@ -1,4 +1,4 @@
-# On a shard that has 500 ids a second, an agent is paused for 60 s. New jobs that are sent to it after it has woken, and reach
+# On a shard that has 500 ids a second, an agent is paused for 60 s. New jobs without firstTried, which are sent after it has woken and reach
 # the shard at once, are refused for 10 s with "a Once id was out of reach". CONTROL=1 pauses it for 30 s.
 # Symptom: ^WRONG: [0-9]+ of 8 new jobs
 # Seconds: 165

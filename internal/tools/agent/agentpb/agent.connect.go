@@ -50,6 +50,8 @@ const (
 	AgentRenewProcedure = "/lockledger.v1.Agent/Renew"
 	// AgentWatchProcedure is the fully-qualified name of the Agent's Watch RPC.
 	AgentWatchProcedure = "/lockledger.v1.Agent/Watch"
+	// AgentStampProcedure is the fully-qualified name of the Agent's Stamp RPC.
+	AgentStampProcedure = "/lockledger.v1.Agent/Stamp"
 )
 
 // AgentClient is a client for the lockledger.v1.Agent service.
@@ -75,6 +77,8 @@ type AgentClient interface {
 	// that dies does not keep its locks for a long hold. A Watch with a deadline
 	// changes nothing. If a Watch fails, open another.
 	Watch(context.Context, *WatchRequest) (*WatchResponse, error)
+	// Stamp names this moment on the agent's clock, for the first_tried of a job with a `once` id.
+	Stamp(context.Context, *StampRequest) (*StampResponse, error)
 }
 
 // NewAgentClient constructs a client for the lockledger.v1.Agent service. By default, it uses the
@@ -136,6 +140,12 @@ func NewAgentClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(agentMethods.ByName("Watch")),
 			connect.WithClientOptions(opts...),
 		),
+		stamp: connect.NewClient[StampRequest, StampResponse](
+			httpClient,
+			baseURL+AgentStampProcedure,
+			connect.WithSchema(agentMethods.ByName("Stamp")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -149,6 +159,7 @@ type agentClient struct {
 	release *connect.Client[ReleaseRequest, ReleaseResponse]
 	renew   *connect.Client[RenewRequest, RenewResponse]
 	watch   *connect.Client[WatchRequest, WatchResponse]
+	stamp   *connect.Client[StampRequest, StampResponse]
 }
 
 // Acquire calls lockledger.v1.Agent.Acquire.
@@ -223,6 +234,15 @@ func (c *agentClient) Watch(ctx context.Context, req *WatchRequest) (*WatchRespo
 	return nil, err
 }
 
+// Stamp calls lockledger.v1.Agent.Stamp.
+func (c *agentClient) Stamp(ctx context.Context, req *StampRequest) (*StampResponse, error) {
+	response, err := c.stamp.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // AgentHandler is an implementation of the lockledger.v1.Agent service.
 type AgentHandler interface {
 	// Acquire waits for all the locks. A caller that hangs up leaves the queues.
@@ -246,6 +266,8 @@ type AgentHandler interface {
 	// that dies does not keep its locks for a long hold. A Watch with a deadline
 	// changes nothing. If a Watch fails, open another.
 	Watch(context.Context, *WatchRequest) (*WatchResponse, error)
+	// Stamp names this moment on the agent's clock, for the first_tried of a job with a `once` id.
+	Stamp(context.Context, *StampRequest) (*StampResponse, error)
 }
 
 // NewAgentHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -303,6 +325,12 @@ func NewAgentHandler(svc AgentHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(agentMethods.ByName("Watch")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentStampHandler := connect.NewUnaryHandlerSimple(
+		AgentStampProcedure,
+		svc.Stamp,
+		connect.WithSchema(agentMethods.ByName("Stamp")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/lockledger.v1.Agent/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AgentAcquireProcedure:
@@ -321,6 +349,8 @@ func NewAgentHandler(svc AgentHandler, opts ...connect.HandlerOption) (string, h
 			agentRenewHandler.ServeHTTP(w, r)
 		case AgentWatchProcedure:
 			agentWatchHandler.ServeHTTP(w, r)
+		case AgentStampProcedure:
+			agentStampHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -360,4 +390,8 @@ func (UnimplementedAgentHandler) Renew(context.Context, *RenewRequest) (*RenewRe
 
 func (UnimplementedAgentHandler) Watch(context.Context, *WatchRequest) (*WatchResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("lockledger.v1.Agent.Watch is not implemented"))
+}
+
+func (UnimplementedAgentHandler) Stamp(context.Context, *StampRequest) (*StampResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("lockledger.v1.Agent.Stamp is not implemented"))
 }

@@ -46,10 +46,9 @@ type AcquireRequest struct {
 	// The grant is lost this long after it was made, however often it is renewed.
 	// At least 100. Zero means the agent's --max-age, by default 600,000.
 	MaxAgeMs uint64 `protobuf:"varint,9,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
-	// With `once`: when the job was first tried, in milliseconds since 1970. The call fails with
-	// deadline_exceeded if the id may have expired since, or if that is longer ago than both the
-	// cluster's retention and a minute.
-	FirstTriedMs  uint64 `protobuf:"varint,10,opt,name=first_tried_ms,json=firstTriedMs,proto3" json:"first_tried_ms,omitempty"`
+	// With `once`. The call fails with deadline_exceeded if the id may have expired since then, or if
+	// that is longer ago than both the cluster's retention and a minute.
+	FirstTried    *Moment `protobuf:"bytes,10,opt,name=first_tried,json=firstTried,proto3" json:"first_tried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -147,9 +146,64 @@ func (x *AcquireRequest) GetMaxAgeMs() uint64 {
 	return 0
 }
 
-func (x *AcquireRequest) GetFirstTriedMs() uint64 {
+func (x *AcquireRequest) GetFirstTried() *Moment {
 	if x != nil {
-		return x.FirstTriedMs
+		return x.FirstTried
+	}
+	return nil
+}
+
+// Moment is a time that means the same however long a call takes to arrive, and whatever the time of day is.
+type Moment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From Stamp. One that another agent gave, or this one before a restart, is not_found.
+	Stamp string `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// How long ago the moment was, measured after the stamp arrived, on a clock that runs while the machine sleeps.
+	AgeMs         uint64 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Moment) Reset() {
+	*x = Moment{}
+	mi := &file_lockledger_v1_agent_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Moment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Moment) ProtoMessage() {}
+
+func (x *Moment) ProtoReflect() protoreflect.Message {
+	mi := &file_lockledger_v1_agent_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Moment.ProtoReflect.Descriptor instead.
+func (*Moment) Descriptor() ([]byte, []int) {
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Moment) GetStamp() string {
+	if x != nil {
+		return x.Stamp
+	}
+	return ""
+}
+
+func (x *Moment) GetAgeMs() uint64 {
+	if x != nil {
+		return x.AgeMs
 	}
 	return 0
 }
@@ -168,7 +222,7 @@ type AcquireResponse struct {
 
 func (x *AcquireResponse) Reset() {
 	*x = AcquireResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[1]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -180,7 +234,7 @@ func (x *AcquireResponse) String() string {
 func (*AcquireResponse) ProtoMessage() {}
 
 func (x *AcquireResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[1]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -193,7 +247,7 @@ func (x *AcquireResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireResponse.ProtoReflect.Descriptor instead.
 func (*AcquireResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{1}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *AcquireResponse) GetGrant() string {
@@ -243,7 +297,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[2]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -255,7 +309,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[2]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -268,7 +322,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{2}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Record) GetValue() isRecord_Value {
@@ -338,7 +392,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[3]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +404,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[3]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +417,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{3}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetRequest) GetNames() []string {
@@ -397,7 +451,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[4]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -409,7 +463,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[4]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,7 +476,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{4}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetResponse) GetRecords() map[string]*Record {
@@ -449,14 +503,14 @@ type ApplyRequest struct {
 	Text  bool    `protobuf:"varint,3,opt,name=text,proto3" json:"text,omitempty"`
 	Proof bool    `protobuf:"varint,4,opt,name=proof,proto3" json:"proof,omitempty"`
 	// As in AcquireRequest.
-	FirstTriedMs  uint64 `protobuf:"varint,5,opt,name=first_tried_ms,json=firstTriedMs,proto3" json:"first_tried_ms,omitempty"`
+	FirstTried    *Moment `protobuf:"bytes,5,opt,name=first_tried,json=firstTried,proto3" json:"first_tried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ApplyRequest) Reset() {
 	*x = ApplyRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[5]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +522,7 @@ func (x *ApplyRequest) String() string {
 func (*ApplyRequest) ProtoMessage() {}
 
 func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[5]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +535,7 @@ func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{5}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ApplyRequest) GetChanges() []*Change {
@@ -512,11 +566,11 @@ func (x *ApplyRequest) GetProof() bool {
 	return false
 }
 
-func (x *ApplyRequest) GetFirstTriedMs() uint64 {
+func (x *ApplyRequest) GetFirstTried() *Moment {
 	if x != nil {
-		return x.FirstTriedMs
+		return x.FirstTried
 	}
-	return 0
+	return nil
 }
 
 type Change struct {
@@ -539,7 +593,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[6]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +605,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[6]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +618,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{6}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Change) GetName() string {
@@ -678,7 +732,7 @@ type ApplyResponse struct {
 
 func (x *ApplyResponse) Reset() {
 	*x = ApplyResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[7]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +744,7 @@ func (x *ApplyResponse) String() string {
 func (*ApplyResponse) ProtoMessage() {}
 
 func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[7]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +757,7 @@ func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyResponse.ProtoReflect.Descriptor instead.
 func (*ApplyResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{7}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ApplyResponse) GetRecords() map[string]*Record {
@@ -732,7 +786,7 @@ type Unmet struct {
 
 func (x *Unmet) Reset() {
 	*x = Unmet{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[8]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +798,7 @@ func (x *Unmet) String() string {
 func (*Unmet) ProtoMessage() {}
 
 func (x *Unmet) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[8]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +811,7 @@ func (x *Unmet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unmet.ProtoReflect.Descriptor instead.
 func (*Unmet) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{8}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Unmet) GetName() string {
@@ -785,7 +839,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[9]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +851,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[9]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +864,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{9}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListRequest) GetPrefix() string {
@@ -841,7 +895,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[10]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +907,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[10]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +920,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{10}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListResponse) GetNames() []string {
@@ -902,7 +956,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[11]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +968,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[11]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +981,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{11}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CommitRequest) GetGrant() string {
@@ -966,7 +1020,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[12]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1032,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[12]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1045,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{12}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Write) GetName() string {
@@ -1066,7 +1120,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[13]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1132,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[13]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1145,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{13}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CommitResponse) GetProof() []byte {
@@ -1110,7 +1164,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[14]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1176,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[14]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1189,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{14}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReleaseRequest) GetGrant() string {
@@ -1153,7 +1207,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[15]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1219,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[15]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1232,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{15}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{16}
 }
 
 type RenewRequest struct {
@@ -1190,7 +1244,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[16]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1256,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[16]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1269,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{16}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RenewRequest) GetGrant() string {
@@ -1235,7 +1289,7 @@ type RenewResponse struct {
 
 func (x *RenewResponse) Reset() {
 	*x = RenewResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[17]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1301,7 @@ func (x *RenewResponse) String() string {
 func (*RenewResponse) ProtoMessage() {}
 
 func (x *RenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[17]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1314,7 @@ func (x *RenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResponse.ProtoReflect.Descriptor instead.
 func (*RenewResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{17}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RenewResponse) GetValidMs() uint64 {
@@ -1279,7 +1333,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[18]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1345,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[18]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1358,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{18}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchRequest) GetGrant() string {
@@ -1324,7 +1378,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[19]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1390,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[19]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1403,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{19}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WatchResponse) GetLost() bool {
@@ -1359,11 +1413,91 @@ func (x *WatchResponse) GetLost() bool {
 	return false
 }
 
+type StampRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StampRequest) Reset() {
+	*x = StampRequest{}
+	mi := &file_lockledger_v1_agent_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StampRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StampRequest) ProtoMessage() {}
+
+func (x *StampRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lockledger_v1_agent_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StampRequest.ProtoReflect.Descriptor instead.
+func (*StampRequest) Descriptor() ([]byte, []int) {
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{21}
+}
+
+type StampResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stamp         string                 `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StampResponse) Reset() {
+	*x = StampResponse{}
+	mi := &file_lockledger_v1_agent_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StampResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StampResponse) ProtoMessage() {}
+
+func (x *StampResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lockledger_v1_agent_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StampResponse.ProtoReflect.Descriptor instead.
+func (*StampResponse) Descriptor() ([]byte, []int) {
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *StampResponse) GetStamp() string {
+	if x != nil {
+		return x.Stamp
+	}
+	return ""
+}
+
 var File_lockledger_v1_agent_proto protoreflect.FileDescriptor
 
 const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x19lockledger/v1/agent.proto\x12\rlockledger.v1\"\xa3\x02\n" +
+	"\x19lockledger/v1/agent.proto\x12\rlockledger.v1\"\xb5\x02\n" +
 	"\x0eAcquireRequest\x12\x1c\n" +
 	"\texclusive\x18\x01 \x03(\tR\texclusive\x12\x16\n" +
 	"\x06shared\x18\x02 \x03(\tR\x06shared\x12\x17\n" +
@@ -1374,10 +1508,14 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\x05proof\x18\a \x01(\bR\x05proof\x12\x19\n" +
 	"\blease_ms\x18\b \x01(\rR\aleaseMs\x12\x1c\n" +
 	"\n" +
-	"max_age_ms\x18\t \x01(\x04R\bmaxAgeMs\x12$\n" +
-	"\x0efirst_tried_ms\x18\n" +
-	" \x01(\x04R\ffirstTriedMsB\a\n" +
-	"\x05_once\"\x81\x02\n" +
+	"max_age_ms\x18\t \x01(\x04R\bmaxAgeMs\x126\n" +
+	"\vfirst_tried\x18\n" +
+	" \x01(\v2\x15.lockledger.v1.MomentR\n" +
+	"firstTriedB\a\n" +
+	"\x05_once\"5\n" +
+	"\x06Moment\x12\x14\n" +
+	"\x05stamp\x18\x01 \x01(\tR\x05stamp\x12\x15\n" +
+	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\"\x81\x02\n" +
 	"\x0fAcquireResponse\x12\x14\n" +
 	"\x05grant\x18\x01 \x01(\tR\x05grant\x12E\n" +
 	"\arecords\x18\x02 \x03(\v2+.lockledger.v1.AcquireResponse.RecordsEntryR\arecords\x12\x19\n" +
@@ -1404,13 +1542,14 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\fRecordsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +
 	"\x05value\x18\x02 \x01(\v2\x15.lockledger.v1.RecordR\x05value:\x028\x01B\b\n" +
-	"\x06_proof\"\xb1\x01\n" +
+	"\x06_proof\"\xc3\x01\n" +
 	"\fApplyRequest\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.lockledger.v1.ChangeR\achanges\x12\x17\n" +
 	"\x04once\x18\x02 \x01(\tH\x00R\x04once\x88\x01\x01\x12\x12\n" +
 	"\x04text\x18\x03 \x01(\bR\x04text\x12\x14\n" +
-	"\x05proof\x18\x04 \x01(\bR\x05proof\x12$\n" +
-	"\x0efirst_tried_ms\x18\x05 \x01(\x04R\ffirstTriedMsB\a\n" +
+	"\x05proof\x18\x04 \x01(\bR\x05proof\x126\n" +
+	"\vfirst_tried\x18\x05 \x01(\v2\x15.lockledger.v1.MomentR\n" +
+	"firstTriedB\a\n" +
 	"\x05_once\"\xff\x01\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1465,7 +1604,10 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\fWatchRequest\x12\x14\n" +
 	"\x05grant\x18\x01 \x01(\tR\x05grant\"#\n" +
 	"\rWatchResponse\x12\x12\n" +
-	"\x04lost\x18\x01 \x01(\bR\x04lost2\xad\x04\n" +
+	"\x04lost\x18\x01 \x01(\bR\x04lost\"\x0e\n" +
+	"\fStampRequest\"%\n" +
+	"\rStampResponse\x12\x14\n" +
+	"\x05stamp\x18\x01 \x01(\tR\x05stamp2\xf1\x04\n" +
 	"\x05Agent\x12H\n" +
 	"\aAcquire\x12\x1d.lockledger.v1.AcquireRequest\x1a\x1e.lockledger.v1.AcquireResponse\x12<\n" +
 	"\x03Get\x12\x19.lockledger.v1.GetRequest\x1a\x1a.lockledger.v1.GetResponse\x12B\n" +
@@ -1474,7 +1616,8 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\x06Commit\x12\x1c.lockledger.v1.CommitRequest\x1a\x1d.lockledger.v1.CommitResponse\x12H\n" +
 	"\aRelease\x12\x1d.lockledger.v1.ReleaseRequest\x1a\x1e.lockledger.v1.ReleaseResponse\x12B\n" +
 	"\x05Renew\x12\x1b.lockledger.v1.RenewRequest\x1a\x1c.lockledger.v1.RenewResponse\x12B\n" +
-	"\x05Watch\x12\x1b.lockledger.v1.WatchRequest\x1a\x1c.lockledger.v1.WatchResponseB?Z=github.com/lockledger/lockledger/internal/tools/agent/agentpbb\x06proto3"
+	"\x05Watch\x12\x1b.lockledger.v1.WatchRequest\x1a\x1c.lockledger.v1.WatchResponse\x12B\n" +
+	"\x05Stamp\x12\x1b.lockledger.v1.StampRequest\x1a\x1c.lockledger.v1.StampResponseB?Z=github.com/lockledger/lockledger/internal/tools/agent/agentpbb\x06proto3"
 
 var (
 	file_lockledger_v1_agent_proto_rawDescOnce sync.Once
@@ -1488,63 +1631,70 @@ func file_lockledger_v1_agent_proto_rawDescGZIP() []byte {
 	return file_lockledger_v1_agent_proto_rawDescData
 }
 
-var file_lockledger_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_lockledger_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_lockledger_v1_agent_proto_goTypes = []any{
 	(*AcquireRequest)(nil),  // 0: lockledger.v1.AcquireRequest
-	(*AcquireResponse)(nil), // 1: lockledger.v1.AcquireResponse
-	(*Record)(nil),          // 2: lockledger.v1.Record
-	(*GetRequest)(nil),      // 3: lockledger.v1.GetRequest
-	(*GetResponse)(nil),     // 4: lockledger.v1.GetResponse
-	(*ApplyRequest)(nil),    // 5: lockledger.v1.ApplyRequest
-	(*Change)(nil),          // 6: lockledger.v1.Change
-	(*ApplyResponse)(nil),   // 7: lockledger.v1.ApplyResponse
-	(*Unmet)(nil),           // 8: lockledger.v1.Unmet
-	(*ListRequest)(nil),     // 9: lockledger.v1.ListRequest
-	(*ListResponse)(nil),    // 10: lockledger.v1.ListResponse
-	(*CommitRequest)(nil),   // 11: lockledger.v1.CommitRequest
-	(*Write)(nil),           // 12: lockledger.v1.Write
-	(*CommitResponse)(nil),  // 13: lockledger.v1.CommitResponse
-	(*ReleaseRequest)(nil),  // 14: lockledger.v1.ReleaseRequest
-	(*ReleaseResponse)(nil), // 15: lockledger.v1.ReleaseResponse
-	(*RenewRequest)(nil),    // 16: lockledger.v1.RenewRequest
-	(*RenewResponse)(nil),   // 17: lockledger.v1.RenewResponse
-	(*WatchRequest)(nil),    // 18: lockledger.v1.WatchRequest
-	(*WatchResponse)(nil),   // 19: lockledger.v1.WatchResponse
-	nil,                     // 20: lockledger.v1.AcquireResponse.RecordsEntry
-	nil,                     // 21: lockledger.v1.GetResponse.RecordsEntry
-	nil,                     // 22: lockledger.v1.ApplyResponse.RecordsEntry
+	(*Moment)(nil),          // 1: lockledger.v1.Moment
+	(*AcquireResponse)(nil), // 2: lockledger.v1.AcquireResponse
+	(*Record)(nil),          // 3: lockledger.v1.Record
+	(*GetRequest)(nil),      // 4: lockledger.v1.GetRequest
+	(*GetResponse)(nil),     // 5: lockledger.v1.GetResponse
+	(*ApplyRequest)(nil),    // 6: lockledger.v1.ApplyRequest
+	(*Change)(nil),          // 7: lockledger.v1.Change
+	(*ApplyResponse)(nil),   // 8: lockledger.v1.ApplyResponse
+	(*Unmet)(nil),           // 9: lockledger.v1.Unmet
+	(*ListRequest)(nil),     // 10: lockledger.v1.ListRequest
+	(*ListResponse)(nil),    // 11: lockledger.v1.ListResponse
+	(*CommitRequest)(nil),   // 12: lockledger.v1.CommitRequest
+	(*Write)(nil),           // 13: lockledger.v1.Write
+	(*CommitResponse)(nil),  // 14: lockledger.v1.CommitResponse
+	(*ReleaseRequest)(nil),  // 15: lockledger.v1.ReleaseRequest
+	(*ReleaseResponse)(nil), // 16: lockledger.v1.ReleaseResponse
+	(*RenewRequest)(nil),    // 17: lockledger.v1.RenewRequest
+	(*RenewResponse)(nil),   // 18: lockledger.v1.RenewResponse
+	(*WatchRequest)(nil),    // 19: lockledger.v1.WatchRequest
+	(*WatchResponse)(nil),   // 20: lockledger.v1.WatchResponse
+	(*StampRequest)(nil),    // 21: lockledger.v1.StampRequest
+	(*StampResponse)(nil),   // 22: lockledger.v1.StampResponse
+	nil,                     // 23: lockledger.v1.AcquireResponse.RecordsEntry
+	nil,                     // 24: lockledger.v1.GetResponse.RecordsEntry
+	nil,                     // 25: lockledger.v1.ApplyResponse.RecordsEntry
 }
 var file_lockledger_v1_agent_proto_depIdxs = []int32{
-	20, // 0: lockledger.v1.AcquireResponse.records:type_name -> lockledger.v1.AcquireResponse.RecordsEntry
-	21, // 1: lockledger.v1.GetResponse.records:type_name -> lockledger.v1.GetResponse.RecordsEntry
-	6,  // 2: lockledger.v1.ApplyRequest.changes:type_name -> lockledger.v1.Change
-	22, // 3: lockledger.v1.ApplyResponse.records:type_name -> lockledger.v1.ApplyResponse.RecordsEntry
-	2,  // 4: lockledger.v1.Unmet.record:type_name -> lockledger.v1.Record
-	12, // 5: lockledger.v1.CommitRequest.writes:type_name -> lockledger.v1.Write
-	2,  // 6: lockledger.v1.AcquireResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
-	2,  // 7: lockledger.v1.GetResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
-	2,  // 8: lockledger.v1.ApplyResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
-	0,  // 9: lockledger.v1.Agent.Acquire:input_type -> lockledger.v1.AcquireRequest
-	3,  // 10: lockledger.v1.Agent.Get:input_type -> lockledger.v1.GetRequest
-	5,  // 11: lockledger.v1.Agent.Apply:input_type -> lockledger.v1.ApplyRequest
-	9,  // 12: lockledger.v1.Agent.List:input_type -> lockledger.v1.ListRequest
-	11, // 13: lockledger.v1.Agent.Commit:input_type -> lockledger.v1.CommitRequest
-	14, // 14: lockledger.v1.Agent.Release:input_type -> lockledger.v1.ReleaseRequest
-	16, // 15: lockledger.v1.Agent.Renew:input_type -> lockledger.v1.RenewRequest
-	18, // 16: lockledger.v1.Agent.Watch:input_type -> lockledger.v1.WatchRequest
-	1,  // 17: lockledger.v1.Agent.Acquire:output_type -> lockledger.v1.AcquireResponse
-	4,  // 18: lockledger.v1.Agent.Get:output_type -> lockledger.v1.GetResponse
-	7,  // 19: lockledger.v1.Agent.Apply:output_type -> lockledger.v1.ApplyResponse
-	10, // 20: lockledger.v1.Agent.List:output_type -> lockledger.v1.ListResponse
-	13, // 21: lockledger.v1.Agent.Commit:output_type -> lockledger.v1.CommitResponse
-	15, // 22: lockledger.v1.Agent.Release:output_type -> lockledger.v1.ReleaseResponse
-	17, // 23: lockledger.v1.Agent.Renew:output_type -> lockledger.v1.RenewResponse
-	19, // 24: lockledger.v1.Agent.Watch:output_type -> lockledger.v1.WatchResponse
-	17, // [17:25] is the sub-list for method output_type
-	9,  // [9:17] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	1,  // 0: lockledger.v1.AcquireRequest.first_tried:type_name -> lockledger.v1.Moment
+	23, // 1: lockledger.v1.AcquireResponse.records:type_name -> lockledger.v1.AcquireResponse.RecordsEntry
+	24, // 2: lockledger.v1.GetResponse.records:type_name -> lockledger.v1.GetResponse.RecordsEntry
+	7,  // 3: lockledger.v1.ApplyRequest.changes:type_name -> lockledger.v1.Change
+	1,  // 4: lockledger.v1.ApplyRequest.first_tried:type_name -> lockledger.v1.Moment
+	25, // 5: lockledger.v1.ApplyResponse.records:type_name -> lockledger.v1.ApplyResponse.RecordsEntry
+	3,  // 6: lockledger.v1.Unmet.record:type_name -> lockledger.v1.Record
+	13, // 7: lockledger.v1.CommitRequest.writes:type_name -> lockledger.v1.Write
+	3,  // 8: lockledger.v1.AcquireResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
+	3,  // 9: lockledger.v1.GetResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
+	3,  // 10: lockledger.v1.ApplyResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
+	0,  // 11: lockledger.v1.Agent.Acquire:input_type -> lockledger.v1.AcquireRequest
+	4,  // 12: lockledger.v1.Agent.Get:input_type -> lockledger.v1.GetRequest
+	6,  // 13: lockledger.v1.Agent.Apply:input_type -> lockledger.v1.ApplyRequest
+	10, // 14: lockledger.v1.Agent.List:input_type -> lockledger.v1.ListRequest
+	12, // 15: lockledger.v1.Agent.Commit:input_type -> lockledger.v1.CommitRequest
+	15, // 16: lockledger.v1.Agent.Release:input_type -> lockledger.v1.ReleaseRequest
+	17, // 17: lockledger.v1.Agent.Renew:input_type -> lockledger.v1.RenewRequest
+	19, // 18: lockledger.v1.Agent.Watch:input_type -> lockledger.v1.WatchRequest
+	21, // 19: lockledger.v1.Agent.Stamp:input_type -> lockledger.v1.StampRequest
+	2,  // 20: lockledger.v1.Agent.Acquire:output_type -> lockledger.v1.AcquireResponse
+	5,  // 21: lockledger.v1.Agent.Get:output_type -> lockledger.v1.GetResponse
+	8,  // 22: lockledger.v1.Agent.Apply:output_type -> lockledger.v1.ApplyResponse
+	11, // 23: lockledger.v1.Agent.List:output_type -> lockledger.v1.ListResponse
+	14, // 24: lockledger.v1.Agent.Commit:output_type -> lockledger.v1.CommitResponse
+	16, // 25: lockledger.v1.Agent.Release:output_type -> lockledger.v1.ReleaseResponse
+	18, // 26: lockledger.v1.Agent.Renew:output_type -> lockledger.v1.RenewResponse
+	20, // 27: lockledger.v1.Agent.Watch:output_type -> lockledger.v1.WatchResponse
+	22, // 28: lockledger.v1.Agent.Stamp:output_type -> lockledger.v1.StampResponse
+	20, // [20:29] is the sub-list for method output_type
+	11, // [11:20] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_lockledger_v1_agent_proto_init() }
@@ -1553,33 +1703,33 @@ func file_lockledger_v1_agent_proto_init() {
 		return
 	}
 	file_lockledger_v1_agent_proto_msgTypes[0].OneofWrappers = []any{}
-	file_lockledger_v1_agent_proto_msgTypes[1].OneofWrappers = []any{}
-	file_lockledger_v1_agent_proto_msgTypes[2].OneofWrappers = []any{
+	file_lockledger_v1_agent_proto_msgTypes[2].OneofWrappers = []any{}
+	file_lockledger_v1_agent_proto_msgTypes[3].OneofWrappers = []any{
 		(*Record_Bytes)(nil),
 		(*Record_Text)(nil),
 	}
-	file_lockledger_v1_agent_proto_msgTypes[4].OneofWrappers = []any{}
 	file_lockledger_v1_agent_proto_msgTypes[5].OneofWrappers = []any{}
-	file_lockledger_v1_agent_proto_msgTypes[6].OneofWrappers = []any{
+	file_lockledger_v1_agent_proto_msgTypes[6].OneofWrappers = []any{}
+	file_lockledger_v1_agent_proto_msgTypes[7].OneofWrappers = []any{
 		(*Change_Add)(nil),
 		(*Change_Bytes)(nil),
 		(*Change_Text)(nil),
 		(*Change_Delete)(nil),
 	}
-	file_lockledger_v1_agent_proto_msgTypes[7].OneofWrappers = []any{}
-	file_lockledger_v1_agent_proto_msgTypes[12].OneofWrappers = []any{
+	file_lockledger_v1_agent_proto_msgTypes[8].OneofWrappers = []any{}
+	file_lockledger_v1_agent_proto_msgTypes[13].OneofWrappers = []any{
 		(*Write_Bytes)(nil),
 		(*Write_Text)(nil),
 		(*Write_Delete)(nil),
 	}
-	file_lockledger_v1_agent_proto_msgTypes[13].OneofWrappers = []any{}
+	file_lockledger_v1_agent_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lockledger_v1_agent_proto_rawDesc), len(file_lockledger_v1_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
