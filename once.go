@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/once"
@@ -78,6 +79,7 @@ func (g *Grant) takeOnce(ctx context.Context, ids *onceIDs) error {
 type look struct {
 	session.Request
 	id      *onceID
+	shard   *shard
 	sent    time.Duration
 	err     error
 	answers chan<- *look
@@ -96,58 +98,92 @@ func (g *Grant) awaitOnce(ctx context.Context, ids []onceID, sent time.Duration)
 	listener := g.listen()
 	heard, err := g.lookUntil(listener, ctx.Done(), ids)
 	switch g.stopListening(listener, heard); {
-	case heard:
-		return g.checkOnce(ctx, ids, sent)
 	case err != nil:
 		return err
+	case heard:
+		return g.checkOnce(ctx, ids, sent)
 	}
 	return g.interrupted(ctx)
 }
 
 // lookUntil looks at ids until an event is heard, stop is closed or one is found used.
+//
+// A job that is tried in vain until its id has lapsed is paid again. So a call hears of its ids in its first
+// round, whatever it waits for and however soon it gives up. The ledger tells an Apply unasked.
 func (g *Grant) lookUntil(event, stop <-chan struct{}, ids []onceID) (heard bool, _ error) {
 	again := time.NewTicker(once.LookEvery)
 	defer again.Stop()
-	answers, looking := make(chan *look, len(ids)), make([]bool, len(ids))
+	answers, looking := make(chan *look, len(ids)), make([]*look, len(ids))
+	defer unask(looking)
 	lookAtAll := func() {
 		for i := range ids {
-			if !looking[i] {
-				looking[i] = true
-				g.look(&ids[i], ids[i].job, answers)
+			if looking[i] == nil {
+				looking[i] = g.look(&ids[i], ids[i].job, g.request.Deadline, answers)
 			}
 		}
 	}
-	// An id ages in its own shard while the call waits for another, which may be down. If a call with a
-	// short deadline did not look now, its job could be tried in vain until the id had lapsed.
-	if g.client.spans(g.claims()) {
+	if g.request.Op.Verb != wire.Apply {
 		lookAtAll()
 	}
-	for {
+	for !heard || g.busy() && slices.ContainsFunc(looking, func(l *look) bool { return l != nil }) {
 		select {
 		case <-event:
-			return true, nil
+			heard, event = true, nil
 		case <-stop:
-			return false, nil
+			return heard, nil
 		case <-again.C:
 			lookAtAll()
 		case l := <-answers:
-			looking[l.id.claim] = false
+			looking[l.id.claim] = nil
 			if isRepeat(l.err) && !l.id.job.Alone() { // which needs the id's value, and has no record to wait for
-				return false, g.spent(l.id.claim, l.err)
+				return heard, g.spent(l.id.claim, l.err)
 			} else if l.err == nil {
 				l.id.Unspent(l.sent, shell.Now())
 			}
 		}
 	}
+	return true, nil
 }
 
-func (g *Grant) look(id *onceID, job wire.Memo, answers chan<- *look) {
+// busy reports whether the event that was heard is the refusal of a Try.
+func (g *Grant) busy() bool {
+	return g.request.Op.Verb == wire.Try && !g.granted && errors.Is(g.err, ErrBusy)
+}
+
+func (g *Grant) look(id *onceID, job wire.Memo, deadline time.Duration, answers chan<- *look) *look {
 	l := &look{id: id, sent: shell.Now(), answers: answers}
 	l.Op, l.Watcher = session.OpOf(wire.Op{Verb: wire.Look, Claims: g.claims()[id.claim:][:1], Job: job}), l
-	s := g.client.shard(g.client.member.File.ShardOf(l.Op.Claims[0].Name))
-	if !s.loop.Do(func() { s.session.Submit(&l.Request) }) {
+	l.Deadline, l.shard = deadline, g.client.shard(g.client.member.File.ShardOf(l.Op.Claims[0].Name))
+	if !l.shard.loop.Do(func() { l.shard.session.Submit(&l.Request) }) {
 		l.Ended(ErrClosed)
 	}
+	return l
+}
+
+// unask keeps the looks of calls that give up from piling up in an outage or under overload.
+func unask(looks []*look) {
+	for _, l := range looks {
+		if l != nil {
+			l.shard.loop.Do(func() { l.shard.session.Unask(&l.Request) })
+		}
+	}
+}
+
+// awaitJobOnce is awaitJob for an Apply that may wait for longer than an id lasts that is spent meanwhile.
+func (g *Grant) awaitJobOnce(ctx context.Context, ids []onceID) error {
+	listener := g.listen()
+	heard, spent := g.lookUntil(listener, ctx.Done(), ids)
+	if g.stopListening(listener, heard); heard {
+		g.signal() // for awaitJob
+	} else if spent != nil {
+		g.drop()
+	}
+	// The look may have seen this very job, and only its end shows that.
+	err := g.awaitJob(ctx)
+	if spent != nil && err != nil && !errors.Is(err, ErrUnknownOutcome) {
+		return spent
+	}
+	return err
 }
 
 // checkOnce counts a grant as a look, for the call's next attempt.
@@ -226,7 +262,7 @@ func (g *Grant) lookBack(ctx context.Context, id *onceID, rules uint16) error {
 
 func (g *Grant) lookNow(ctx context.Context, id *onceID, job wire.Memo) error {
 	answer := make(chan *look, 1)
-	g.look(id, job, answer)
+	g.look(id, job, 0, answer)
 	select {
 	case <-ctx.Done():
 		return g.interrupted(ctx)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/core/once"
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/host/shell"
@@ -137,10 +138,7 @@ func TestARepeatedCallOffIsToldFromAPaidJob(t *testing.T) {
 // The call looks at its id in the later shard while it waits for the other, and a look does not say how an id was used.
 func TestACallOffIsToldToACallThatWaits(t *testing.T) {
 	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2})
-	ids := map[uint16]lockledger.Lock{}
-	for n := 0; len(ids) < 2; n++ {
-		ids[b.cluster.File.ShardOf(fmt.Append(nil, wire.OncePrefix, n))] = lockledger.Once(fmt.Sprint(n))
-	}
+	ids := []lockledger.Lock{b.idOn(0, "held"), b.idOn(1, "off")}
 	b.apply(nil, ids[1])
 	g, err := b.Acquire(b.ctx, ids[0])
 	b.check(err)
@@ -151,20 +149,65 @@ func TestACallOffIsToldToACallThatWaits(t *testing.T) {
 // If no try is told that the job is paid, the tries go on until the id has lapsed, and the next pays again.
 func TestARepeatBehindAHoldIsToldThatItsJobIsPaid(t *testing.T) {
 	t.Parallel()
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2})
+	for _, at := range [][2]int{{0, 0}, {0, 1}, {1, 0}} {
+		name := b.on(at[1], fmt.Sprint("a", at))
+		paid, refused := b.idOn(at[0], "paid"+name), b.idOn(at[0], "refused"+name)
+		change, tooMuch, account := lockledger.Add(name, 1), lockledger.Add(name, -2).AtLeast(0), lockledger.Exclusive(name)
+		b.apply(nil, paid, change)
+		b.apply(lockledger.ErrCondition, refused, tooMuch)
+		_, err := b.Acquire(b.ctx, account)
+		b.check(err)
+		for _, c := range []struct {
+			id     lockledger.Lock
+			change lockledger.Step
+			beside []lockledger.Lock
+			want   error
+		}{
+			{paid, change, nil, lockledger.ErrAlreadyCommitted},
+			{refused, tooMuch, nil, lockledger.ErrCondition},
+			{paid, tooMuch, []lockledger.Lock{lockledger.Shared(b.on(at[1], "other"))}, lockledger.ErrIDReused},
+		} {
+			locks := append(c.beside, c.id, account)
+			for call, try := range map[string]func(context.Context) error{
+				"Apply":      func(ctx context.Context) error { _, err := b.Apply(ctx, c.id, c.change); return err },
+				"Acquire":    func(ctx context.Context) error { _, err := b.Acquire(ctx, locks...); return err },
+				"TryAcquire": func(ctx context.Context) error { _, err := b.TryAcquire(ctx, locks...); return err },
+				"Update":     func(ctx context.Context) error { return b.Update(ctx, nil, locks...) },
+			} {
+				ctx, cancel := context.WithTimeout(b.ctx, once.LookEvery/2)
+				if err := try(ctx); !errors.Is(err, c.want) {
+					t.Errorf("with the id and the record in shards %v, %s gave %v, want %v", at, call, err, c.want)
+				}
+				cancel()
+			}
+		}
+	}
+}
+
+// idOn returns an id that is in a shard.
+func (b *bank) idOn(shard int, id string) lockledger.Lock {
+	for int(b.cluster.File.ShardOf([]byte(wire.OncePrefix+id))) != shard {
+		id += "+"
+	}
+	return lockledger.Once(id)
+}
+
+func TestAnApplyThatWaitsWithoutLimitHearsThatItsJobWasPaidMeanwhile(t *testing.T) {
+	t.Parallel()
 	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1})
-	id, change, account := lockledger.Once("paid"), lockledger.Add("a", 1), lockledger.Exclusive("a")
-	b.apply(nil, id, change)
-	b.apply(lockledger.ErrAlreadyCommitted, id, change)
-	_, err := b.Acquire(b.ctx, account)
+	id, account := lockledger.Once("job"), lockledger.Exclusive("a")
+	first, err := b.Acquire(b.ctx, id, account)
 	b.check(err)
-	for name, try := range map[string]func(context.Context) error{
-		"Apply":   func(ctx context.Context) error { _, err := b.Apply(ctx, id, change); return err },
-		"Acquire": func(ctx context.Context) error { _, err := b.Acquire(ctx, id, account); return err },
-	} {
-		ctx, cancel := context.WithTimeout(b.ctx, 2*time.Second)
-		err := try(ctx)
-		cancel()
-		untold := errors.Is(err, context.DeadlineExceeded) || errors.Is(err, lockledger.ErrUnknownOutcome)
-		knownbug.Shows(t, "repeat-behind-hold-pays-twice", untold, name+" runs out of time, and is not told that its id is spent")
+	go func() { _, _ = b.Acquire(b.ctx, account) }() // for good
+	time.Sleep(time.Second)
+	time.AfterFunc(time.Second, func() { _ = first.Commit(b.ctx) })
+	ctx, cancel := context.WithTimeout(b.ctx, 3*once.LookEvery)
+	defer cancel()
+	if err := patient.Insist(ctx, shell.Now(), func(ctx context.Context) error {
+		_, err := b.Apply(ctx, id, lockledger.Add("a", 1))
+		return err
+	}); !errors.Is(err, lockledger.ErrAlreadyCommitted) {
+		t.Errorf("it gave %v", err)
 	}
 }

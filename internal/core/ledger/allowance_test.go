@@ -344,6 +344,7 @@ func TestALapsedRecordCountsForNothingAtTheLimit(t *testing.T) {
 	for size := 7000; size < 7400; size += 4 {
 		op, attempt := lt.Add(1, c.Ledger.Tip().Index, id, names[16]), *asker
 		op.Plan.Changes = []wire.Change{{Action: wire.Spend}, {Action: wire.Put, Value: make([]byte, size)}}
+		op.Plan.Memo = wire.NewMemo(nil, nil) // any other would be told of its id, and not of the limit
 		b := c.Append(wire.Body{Frames: []wire.Frame{attempt.Frame(op)}})
 		answers[b.Part(asker.Short).Items()[0].Answer] = true
 		if _, err := loaded.Replay(&b.Header, &b.Body); err != nil {

@@ -86,6 +86,21 @@ func (l *lane) startJob(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 	return 0
 }
 
+// repeats returns what a Look would tell an Apply whose Once id is spent, or zero. That answers one
+// that would have to wait, or its job could be tried in vain until the id had lapsed. A job that
+// names no record needs the id's value, and no other request says which job it is for.
+func (l *lane) repeats(s *session, op *wire.Op) wire.Answer {
+	if l.rules < 2 || op.Verb != wire.Apply || op.Plan.Memo.Alone() {
+		return 0
+	}
+	for i := 0; i < len(op.Claims) && wire.IsOnce(op.Claims[i].Name); i++ { // ids sort first
+		if memo, spent := l.ids.find(l.searchFor(op.Claims[i].Name)); spent && l.may(s, cluster.Worker) {
+			return memo.Answer(op.Plan.Memo)
+		}
+	}
+	return 0
+}
+
 // forgetWindow lets an Apply that has its tickets wait without limit. Its ids cannot lapse meanwhile.
 func (l *Ledger) forgetWindow(req *request) {
 	if l.rules < 2 || req == nil || req.job == nil || len(req.job.apply) == 0 {

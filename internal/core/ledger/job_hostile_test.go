@@ -19,7 +19,7 @@ func TestNoWorkerCanChangeWhatASpentIDRemembers(t *testing.T) {
 		thief, repeater := log.Worker(2), log.Worker(3)
 		log.Stamp(log.Worker(1).Frame(job))
 		log.Stamp(thief.Frame(ledgertest.Acquire(1, lock.Exclusive, "\x00id")))
-		log.Stamp(repeater.Frame(job))
+		log.Stamp(repeater.Frame(ledgertest.Acquire(1, lock.Exclusive, "\x00id", "paid")))
 		b := log.Stamp(thief.Frame(wire.Op{Verb: wire.Commit, Number: 1, Writes: []wire.Write{write}}, ledgertest.Release(1)))
 		if id := b.Part(repeater.Short).Entries[0]; wire.ReadMemo(id.Value) != job.Plan.Memo {
 			t.Errorf("after %+v, the repeat finds the memo %x, want %x", write, id.Value, job.Plan.Memo)

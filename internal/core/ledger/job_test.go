@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -58,6 +59,28 @@ func TestAnApplyRunsOnlyWithinItsWindow(t *testing.T) {
 	wantValue(t, log.Ledger, "held", "")
 	wantSteps(t, log.Stamp(c.Frame(ledgertest.Add(5, log.Ledger.Tip().Index, "free", "held"))), c, "applied", "applied")
 	wantValue(t, log.Ledger, "free", "2")
+}
+
+func TestAnApplyWithASpentIDIsToldSoInPlaceOfAWait(t *testing.T) {
+	log := jobLog(t)
+	holder, c := log.Worker(1), log.Worker(2)
+	job := func(op uint64, id string, memo wire.Memo) wire.Op {
+		add := ledgertest.Add(op, 1, wire.OncePrefix+id, "held")
+		add.Plan.Memo = memo
+		return add
+	}
+	paid, other := wire.Memo{1: 1}, wire.Memo{1: 2}
+	wantSteps(t, log.Stamp(c.Frame(job(1, "id", paid))), c, "applied", "applied")
+	log.Stamp(holder.Frame(ledgertest.Acquire(1, lock.Exclusive, "held")))
+	wantSteps(t, log.Stamp(c.Frame(job(2, "id", paid), job(3, "id", other), job(4, "new", paid))), c, "spent", "reused", "taken", "queued")
+	n := uint64(5)
+	for names := namesIn(log, "", wire.MaxRecords); len(names) > 0; n++ { // until the session has no room for a ticket
+		c.Acked = math.MaxInt64
+		if log.Stamp(c.Frame(ledgertest.Acquire(n, lock.Shared, slices.Sorted(slices.Values(names))...))).Part(2).Items()[0].Answer != 0 {
+			names = names[:len(names)/2]
+		}
+	}
+	wantSteps(t, log.Stamp(c.Frame(job(n, "id", paid), job(n+1, "newer", paid))), c, "spent", "overloaded")
 }
 
 func TestAWaitingApplyCanHaveItsWindowForgotten(t *testing.T) {

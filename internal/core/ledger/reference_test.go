@@ -358,6 +358,11 @@ func (m *reference) acquire(id wire.SessionID, op wire.Op, sent int64) wire.Answ
 			m.pass(id, op, sent)
 			return 0
 		}
+		for _, c := range op.Claims {
+			if id, spent := m.spent[string(c.Name)]; spent && m.rules >= 2 && op.Verb == wire.Apply && !op.Plan.Memo.Alone() {
+				return id.memo.Answer(op.Plan.Memo)
+			}
+		}
 		m.jobs[refJob{id, op.Number}] = op
 	}
 	m.sessions[id].requests[op.Number] = op.Claims

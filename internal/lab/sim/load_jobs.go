@@ -121,6 +121,10 @@ func (r *run) apply(c *Client, locks []history.Lock, id uint64, then func()) {
 			j.End = history.CommitFailed
 		}
 		switch verdict := j.Request.Job.Verdict; {
+		case errors.Is(j.Err, session.ErrCondition):
+			j.Answer = history.StillUnmet
+		case errors.Is(j.Err, session.ErrAlreadyCommitted):
+			j.Answer = history.AlreadyCommitted
 		case j.Err != nil:
 		case verdict == rules.Done:
 			r.found(j, ids)
@@ -158,7 +162,8 @@ func (r *run) endedInOneRound(j *job) {
 	}
 	// Minutes can pass while an Apply waits, and then it is refused.
 	late := j.Request.Job != nil && errors.Is(j.Err, session.ErrUnavailable)
-	if j.Err != nil && !late && !errors.Is(j.Err, context.Canceled) && !r.truthful(j, j.Request.Job != nil) {
+	told := j.Answer == history.AlreadyCommitted || j.Answer == history.StillUnmet // the history checks those
+	if j.Err != nil && !late && !told && !errors.Is(j.Err, context.Canceled) && !r.truthful(j, j.Request.Job != nil) {
 		r.Failf("%v ended with %v", &j.Job, j.Err)
 	}
 	j.then()
