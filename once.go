@@ -63,16 +63,54 @@ func (ids *onceIDs) watch(ctx context.Context, c *Client, claims []wire.Claim, j
 }
 
 // takeOnce is take for a request with Once ids.
+//
+// A job that is tried in vain until its id has lapsed is paid again. So the first looks go with the request,
+// and the call hears of its ids whatever it waits for. The ledger tells an Apply unasked.
 func (g *Grant) takeOnce(ctx context.Context, ids *onceIDs) error {
 	if ids == nil {
 		ids = idsOf(ctx)
 	}
 	ids.watch(ctx, g.client, g.claims(), g.draft.memo)
-	sent := shell.Now()
-	if err := g.start(ctx, *ids); err != nil {
+	sent, looks := shell.Now(), newLooks(ctx, *ids)
+	defer looks.stop()
+	looks.send(g)
+	if err := g.start(ctx, looks); err != nil {
 		return err
 	}
-	return g.taken(g.unlessBlocked(ctx, func(ctx context.Context) error { return g.awaitOnce(ctx, *ids, sent) }))
+	return g.taken(g.unlessBlocked(ctx, func(ctx context.Context) error { return g.awaitOnce(ctx, looks, sent) }))
+}
+
+// looks are those of one attempt: at most one at a time for each id.
+type looks struct {
+	ids      []onceID
+	deadline time.Duration
+	open     []*look
+	answers  chan *look
+}
+
+func newLooks(ctx context.Context, ids []onceID) *looks {
+	return &looks{ids, deadlineOf(ctx), make([]*look, len(ids)), make(chan *look, len(ids))}
+}
+
+func (ls *looks) send(g *Grant) {
+	for i := range ls.ids {
+		if ls.open[i] == nil {
+			ls.open[i] = g.look(&ls.ids[i], ls.ids[i].job, ls.deadline, ls.answers)
+		}
+	}
+}
+
+func (ls *looks) unanswered() bool {
+	return slices.ContainsFunc(ls.open, func(l *look) bool { return l != nil })
+}
+
+// stop keeps the looks of calls that give up from piling up in an outage or under overload.
+func (ls *looks) stop() {
+	for _, l := range ls.open {
+		if l != nil {
+			l.shard.loop.Do(func() { l.shard.session.Unask(&l.Request) })
+		}
+	}
 }
 
 // look is one look at an id, and the watcher of its request.
@@ -94,47 +132,32 @@ func (l *look) Ended(err error) {
 }
 
 // awaitOnce is await for a request with Once ids, which it looks at while it waits and under the lock.
-func (g *Grant) awaitOnce(ctx context.Context, ids []onceID, sent time.Duration) error {
+func (g *Grant) awaitOnce(ctx context.Context, looks *looks, sent time.Duration) error {
 	listener := g.listen()
-	heard, err := g.lookUntil(listener, ctx.Done(), ids)
+	heard, err := g.lookUntil(listener, ctx.Done(), looks)
 	switch g.stopListening(listener, heard); {
 	case err != nil:
 		return err
 	case heard:
-		return g.checkOnce(ctx, ids, sent)
+		return g.checkOnce(ctx, looks.ids, sent)
 	}
 	return g.interrupted(ctx)
 }
 
-// lookUntil looks at ids until an event is heard, stop is closed or one is found used.
-//
-// A job that is tried in vain until its id has lapsed is paid again. So a call hears of its ids in its first
-// round, whatever it waits for and however soon it gives up. The ledger tells an Apply unasked.
-func (g *Grant) lookUntil(event, stop <-chan struct{}, ids []onceID) (heard bool, _ error) {
+// lookUntil looks at ids until an event is heard, stop is closed or one is found used. A Try is busy only if none is.
+func (g *Grant) lookUntil(event, stop <-chan struct{}, looks *looks) (heard bool, _ error) {
 	again := time.NewTicker(once.LookEvery)
 	defer again.Stop()
-	answers, looking := make(chan *look, len(ids)), make([]*look, len(ids))
-	defer unask(looking)
-	lookAtAll := func() {
-		for i := range ids {
-			if looking[i] == nil {
-				looking[i] = g.look(&ids[i], ids[i].job, g.request.Deadline, answers)
-			}
-		}
-	}
-	if g.request.Op.Verb != wire.Apply {
-		lookAtAll()
-	}
-	for !heard || g.busy() && slices.ContainsFunc(looking, func(l *look) bool { return l != nil }) {
+	for !heard || g.busy() && looks.unanswered() {
 		select {
 		case <-event:
 			heard, event = true, nil
 		case <-stop:
 			return heard, nil
 		case <-again.C:
-			lookAtAll()
-		case l := <-answers:
-			looking[l.id.claim] = nil
+			looks.send(g)
+		case l := <-looks.answers:
+			looks.open[l.id.claim] = nil
 			if isRepeat(l.err) && !l.id.job.Alone() { // which needs the id's value, and has no record to wait for
 				return heard, g.spent(l.id.claim, l.err)
 			} else if l.err == nil {
@@ -160,19 +183,11 @@ func (g *Grant) look(id *onceID, job wire.Memo, deadline time.Duration, answers 
 	return l
 }
 
-// unask keeps the looks of calls that give up from piling up in an outage or under overload.
-func unask(looks []*look) {
-	for _, l := range looks {
-		if l != nil {
-			l.shard.loop.Do(func() { l.shard.session.Unask(&l.Request) })
-		}
-	}
-}
-
-// awaitJobOnce is awaitJob for an Apply that may wait for longer than an id lasts that is spent meanwhile.
+// awaitJobOnce is awaitJob for an Apply that waits without limit, and so could outwait an id that is spent meanwhile.
 func (g *Grant) awaitJobOnce(ctx context.Context, ids []onceID) error {
-	listener := g.listen()
-	heard, spent := g.lookUntil(listener, ctx.Done(), ids)
+	listener, looks := g.listen(), newLooks(ctx, ids)
+	defer looks.stop()
+	heard, spent := g.lookUntil(listener, ctx.Done(), looks)
 	if g.stopListening(listener, heard); heard {
 		g.signal() // for awaitJob
 	} else if spent != nil {

@@ -57,7 +57,10 @@ func (c *Client) blocked(claims []wire.Claim) bool {
 }
 
 // awaitShards is probeShards for a request that is yet to be sent. Its ids have no tickets, and may lapse in a shard that is up.
-func (g *Grant) awaitShards(ctx context.Context, ids []onceID) error {
+func (g *Grant) awaitShards(ctx context.Context, looks *looks) error {
+	if looks == nil {
+		return g.client.probeShards(ctx, g.claims())
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var down error
@@ -66,7 +69,7 @@ func (g *Grant) awaitShards(ctx context.Context, ids []onceID) error {
 		defer close(probed)
 		down = c.probeShards(ctx, claims)
 	}(g.client, g.claims())
-	if _, err := g.lookUntil(probed, nil, ids); err != nil {
+	if _, err := g.lookUntil(probed, nil, looks); err != nil {
 		return err
 	}
 	return down
