@@ -36,7 +36,8 @@ func Exclusive(name string) Lock { return Lock{name: name, mode: lock.Exclusive}
 // committing the id alone. The job is called off if that gives nil or [ErrCalledOff], and
 // saved if it gives any other ErrAlreadyCommitted.
 //
-// A call that waits checks its id every 10 seconds, so that the id cannot expire unnoticed. If the id's shard
+// A repeat is answered without waiting for its records, also by TryAcquire. A call that waits
+// checks its id every 10 seconds, so that the id cannot expire unnoticed. If the id's shard
 // does not answer in its first 54 seconds, or later for that long and half the retention, the call asks
 // whether the id has expired meanwhile. It gives [ErrLapsed] if so, or if the shard cannot tell:
 // it knows of about the last 16,000 ids that expired.
