@@ -168,7 +168,7 @@ func TestARepeatBehindAHoldIsToldThatItsJobIsPaid(t *testing.T) {
 			{refused, tooMuch, nil, lockledger.ErrCondition},
 			{paid, tooMuch, []lockledger.Lock{lockledger.Shared(b.on(at[1], "other"))}, lockledger.ErrIDReused},
 		} {
-			locks := append(c.beside, c.id, account)
+			locks := append([]lockledger.Lock{c.id, account}, c.beside...)
 			for call, try := range map[string]func(context.Context) error{
 				"Apply":      func(ctx context.Context) error { _, err := b.Apply(ctx, c.id, c.change); return err },
 				"Acquire":    func(ctx context.Context) error { _, err := b.Acquire(ctx, locks...); return err },

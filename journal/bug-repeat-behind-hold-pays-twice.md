@@ -19,5 +19,7 @@ No `Apply` was told that the id was spent, nor was any `Acquire` with a deadline
 | Let every `Apply` look. | It doubles the operations of the fastest call, needs a second round to tell its own commit from another's, and leaves released clients as they were. |
 
 **Tests.** `TestARepeatBehindAHoldIsToldThatItsJobIsPaid` has each call, outcome and placing of the id. `TestAnApplyWithASpentIDIsToldSoInPlaceOfAWait` and `TestAnApplyThatWaitsWithoutLimitHearsThatItsJobWasPaidMeanwhile` have the other two parts.
+On real processes, with a retention of 5 s and a hold of 85 s, `add --once` and `run --once` each did their job again at the 20th try. Now both are told at the first.
+So is the last release's `add`. Its `run`, like any of its calls that hold locks, still looks only after 10 s, and needs the upgrade.
 
 **Cost.** One more operation, and no more rounds, for each id of a call that holds locks within one shard. A busy `TryAcquire` across shards waits for its id's shard. A repeat that the ledger answers so has no step in its job's exhibit.

@@ -90,7 +90,7 @@ func (l *lane) startJob(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 // that would have to wait, or its job could be tried in vain until the id had lapsed. A job that
 // names no record needs the id's value, and no other request says which job it is for.
 func (l *lane) repeats(s *session, op *wire.Op) wire.Answer {
-	if l.rules < 2 || op.Verb != wire.Apply || op.Plan.Memo.Alone() {
+	if l.rules < 2 || op.Verb != wire.Apply || op.Plan.Memo.Alone() || op.Plan.Cited >= uint64(l.work.index) {
 		return 0
 	}
 	for i := 0; i < len(op.Claims) && wire.IsOnce(op.Claims[i].Name); i++ { // ids sort first
