@@ -53,9 +53,10 @@ class Change(TypedDict, total=False):
 class AgentError(Exception):
     """A call has failed, with one of the agent's codes."""
 
-    def __init__(self, code: str, message: str) -> None:
+    def __init__(self, code: str, message: str, called_off: bool = False) -> None:
         super().__init__(code, message)
         self.code, self.message = code, message
+        self.called_off = called_off  # with already_exists: the id was committed alone, and no record written under it
 
     def __str__(self) -> str:
         return f"{self.code}: {self.message}"
@@ -86,7 +87,8 @@ class Agent:
         except (OSError, http.client.HTTPException, ValueError) as error:
             raise AgentError("unknown" if method in ("Commit", "Apply") else "unavailable", str(error)) from error
         if response.status != 200:
-            raise AgentError(reply["code"], reply.get("message", ""))
+            called_off = response.getheader("lockledger-called-off") == "yes"
+            raise AgentError(reply["code"], reply.get("message", ""), called_off)
         return reply
 
     def get(self, names: list[str], timeout: float | None = None) -> list[str | None]:

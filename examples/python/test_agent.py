@@ -126,6 +126,17 @@ class AgentTest(unittest.TestCase):
             Deaf(SOCKET).apply([most], once="sum")
         self.assertEqual(agent.apply([{"name": "sum", "add": 1}]), {"sum": str(2**63 - 1)})
 
+    def test_a_job_that_was_called_off_is_told_from_a_paid_one(self) -> None:
+        pay: list[Change] = [{"name": "payee", "add": 1}]
+        agent.apply(pay, once="went through")
+        agent.update({"once": "called off"}, lambda _: None)
+        for once in "went through", "called off":
+            with self.assertRaisesRegex(AgentError, "^already_exists") as caught:
+                agent.update({"once": once}, lambda _: None)
+            self.assertEqual(caught.exception.called_off, once == "called off")
+        with self.assertRaisesRegex(AgentError, "^invalid_argument"):
+            agent.apply(pay, once="called off")
+
     def test_records_are_deleted_by_apply_and_under_a_lock(self) -> None:
         agent.apply([{"name": "gone/1", "text": "a", "if_version": 0}, {"name": "gone/2", "text": "b"}])
         with self.assertRaisesRegex(AgentError, "^failed_precondition"):

@@ -50,6 +50,9 @@ interface Calls {
 }
 
 export class AgentError extends Error {
+  /** With already_exists: the id was committed alone, and no record written under it. */
+  calledOff = false;
+
   constructor(
     readonly code: string,
     message: string,
@@ -103,7 +106,9 @@ export class Agent {
     }
     if (response.statusCode !== 200) {
       const { code, message } = reply as { code: string; message: string };
-      throw new AgentError(code, message);
+      const error = new AgentError(code, message);
+      error.calledOff = response.headers["lockledger-called-off"] === "yes";
+      throw error;
     }
     return reply as Calls[M][1];
   }

@@ -170,6 +170,16 @@ test("an Apply without a reply is repeated only with an id", limit, async () => 
   assert.deepEqual(await agent.apply([{ name: "sum", add: 1n }]), new Map([["sum", String(2n ** 63n - 1n)]]));
 });
 
+test("a job that was called off is told from a paid one", limit, async () => {
+  const pay = [{ name: "payee", add: 1n }];
+  const callOff = (once: string) => agent.update({ once }, () => {});
+  await agent.apply(pay, "went through");
+  await callOff("called off");
+  await assert.rejects(callOff("went through"), { code: "already_exists", calledOff: false });
+  await assert.rejects(callOff("called off"), { code: "already_exists", calledOff: true });
+  await assert.rejects(agent.apply(pay, "called off"), { code: "invalid_argument" });
+});
+
 test("records are deleted by Apply and under a lock", limit, async () => {
   await put({ "gone/1": "a", "gone/2": "b" });
   await assert.rejects(agent.apply([{ name: "gone/1", delete: true, ifVersion: 2n }]), { code: "failed_precondition" });
