@@ -6,9 +6,13 @@ Found by an independent test of the clients.
 
 **Cause.** A call with no record fits any memo, that of a call-off too.
 
-**What is mended.** The error is now also `ErrCalledOff`, and the agent marks it with `lockledger-called-off: yes`. A program that checks only for `ErrAlreadyCommitted` is still misled, and so is a user of the wrappers.
+**What is mended.** The error is now also `ErrCalledOff`, and the agent marks it with `lockledger-called-off: yes`. Both wrappers pass that on. A program that checks only for `ErrAlreadyCommitted` is still misled.
+The commands are not: each names a record, so a job that was called off gives `ErrIDReused`.
 
 **Why it is open.** Programs also commit an id alone to mark work that they do elsewhere, and the last release promises them `ErrAlreadyCommitted` for the repeat. The two uses make the same calls, so no one answer suits both.
 An `ErrCalledOff` that stands alone was tried. The repeat of such a mark then gave an error that those programs do not know, and `TestARepeatedCallOffIsToldFromAPaidJob` failed.
 
-**Tests.** That test, whose last check is expected to fail, `TestACallOffIsToldToACallThatWaits` and `TestARepeatedCallOffIsMarked`.
+Nor does the kind of call tell them apart. The last release's only working call-off is an `Acquire` and a `Commit`, as is a mark, and its `Apply` of an id alone serves to skip duplicates.
+A new call for calling off would be right only for programs that are changed, and those can check for `ErrCalledOff`.
+
+**Tests.** That test, whose last check is expected to fail, `TestACallOffIsToldToACallThatWaits` and `TestARepeatedCallOffIsMarked`. Each wrapper has a test that a job that was called off is told from a paid one.
