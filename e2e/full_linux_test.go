@@ -13,10 +13,10 @@ import (
 	"github.com/lockledger/lockledger"
 )
 
-// The limit is the nine tenths that a node takes of a control group, whose killer would strike at the rest.
+// Values of this size take the most beyond what they count for.
 func TestWritersWithoutEndKeepWitnessesWithinTheirMemory(t *testing.T) {
-	const granted, size, writers = 400 << 20, 30_000, 32
-	t.Setenv("GOMEMLIMIT", fmt.Sprint(granted/10*9))
+	const granted, size, writers = 400 << 20, 32<<10 + 1, 32
+	t.Setenv("GOMEMLIMIT", fmt.Sprint(granted))
 	ctx, cancel := context.WithTimeout(t.Context(), 5*patience)
 	defer cancel()
 	witnesses := []string{"witness-0", "witness-1", "witness-2"}

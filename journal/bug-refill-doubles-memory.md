@@ -12,7 +12,11 @@ The copy replaces the log only after it has loaded. An empty witness still loads
 
 **Cost.** A returning witness loads after the copy and not during it, and is silent for as long as that takes. A coordinator whose refill fails starts from nothing.
 
-**Left.** A long value counts by its length, though Go may allocate up to a quarter more. That comes out of the other half of the memory. Later runs peaked at 573 to 595 MiB, and one on a busy machine passed the 600 at all three starts.
-This is the likely cause, and no fix has been tried. `TestLongValuesTakeNoMoreThanTheyCountFor` shows it, and is expected to fail.
+**A second cause.** Later runs still passed the 600 MiB at every start, but before the copy was loaded, with only 345 MiB live. A node gave Go nine tenths of a control group, but all of `GOMEMLIMIT`.
+Go lets garbage fill its limit, as it does in a fast replay, and the program's own code comes on top. Now the collector gets nine tenths however the memory is given.
+The peak is 551 MiB, also on a shard that is 98% full of the values that waste most. `TestGarbageCannotFillAllOfGOMEMLIMIT` fails without that, and `TestWritersWithoutEndKeepWitnessesWithinTheirMemory` now holds real witnesses to `GOMEMLIMIT` itself.
+
+**What failed.** Go allocates up to a quarter more than a long value's length, which had been blamed. Counting that made the shard refuse records that it had taken before, and that the manual promises room for.
+Five eighths for records and three for the allowance still fit, which `TestLongValuesTakeAtMostAQuarterMoreThanTheyCountFor` guards. Forcing a collection between the two ledgers did not help: one run of two still failed.
 
 **Dropped on paper.** Installing first and then loading as at a start needs less code, but a copy that does not load would then have replaced a good log. An empty ledger in the meantime would answer listings wrongly, and forget revoked keys.

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -184,15 +183,25 @@ func TestAReaderCannotLockAOnceID(t *testing.T) {
 	}
 }
 
-// A shard is full at half the memory by this count, and a refill needs nearly all of the other half.
-func TestLongValuesTakeNoMoreThanTheyCountFor(t *testing.T) {
-	l := lt.New(t, cluster.Generate(1, 3, 1, 1))
-	c, before := l.Worker(1), heap()
-	c.Acked = 1 << 62
-	for op := uint64(1); op <= 1000; op++ {
-		l.Stamp(c.Frame(lt.Acquire(op, lock.Exclusive, fmt.Sprint(op)), lt.Commit(op, strings.Repeat("x", 33_000))))
-		l.Batches = nil
+// Records may count for half of a node's memory and the allowance for three eighths, which leaves them a quarter more.
+func TestLongValuesTakeAtMostAQuarterMoreThanTheyCountFor(t *testing.T) {
+	for _, size := range []int{6913, 32<<10 + 1} { // the worst of the small and of the large sizes
+		l := lt.New(t, cluster.Generate(1, 3, 1, 1))
+		c := l.Worker(1)
+		c.Acked = 1 << 62
+		op := uint64(0)
+		grow := func() (taken, counted int64) {
+			for range 300 {
+				op++
+				l.Stamp(c.Frame(lt.Acquire(op, lock.Exclusive, fmt.Sprint(op)), lt.Commit(op, strings.Repeat("x", size))))
+				l.Batches = nil
+			}
+			return heap(), l.Ledger.Footprint()
+		}
+		heapBefore, countBefore := grow()
+		taken, counted := grow()
+		if taken, counted = taken-heapBefore, counted-countBefore; taken > counted/4*5 {
+			t.Errorf("values of %d bytes that count for %d KiB take %d", size, counted>>10, taken>>10)
+		}
 	}
-	taken, counted := heap()-before, l.Ledger.Footprint()
-	knownbug.Shows(t, "refill-doubles-memory", taken > counted/10*11, fmt.Sprintf("records that count for %d MiB take %d", counted>>20, taken>>20))
 }

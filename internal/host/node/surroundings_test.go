@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"runtime/debug"
 	"strings"
 	"testing"
 )
@@ -43,5 +44,14 @@ func TestHeadroomTakesNoMemoryOfItsOwn(t *testing.T) {
 		if got := gcPercent(live, 100); got != want {
 			t.Errorf("a heap of %d MiB may grow by %d%%, want %d", live>>20, got, want)
 		}
+	}
+}
+
+func TestGarbageCannotFillAllOfGOMEMLIMIT(t *testing.T) {
+	defer func(was int64) { goMemLimit = was }(goMemLimit)
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
+	goMemLimit = 600 << 20
+	if limitCollector(); debug.SetMemoryLimit(-1) > 540<<20 {
+		t.Errorf("Go may take %d MiB of 600, beside what it does not count", debug.SetMemoryLimit(-1)>>20)
 	}
 }
