@@ -32,6 +32,8 @@ const (
 	filesPerShard = 128
 	// Under a low limit they get half of it, or up to three quarters to have this many.
 	leastPerShard = 16
+	// The handshakes' files divided by this are kept for operators' links.
+	staffShare = 8
 
 	acceptPause = 50 * time.Millisecond
 	warnEvery   = 10 * time.Second
@@ -45,6 +47,7 @@ type listener struct {
 	turns       turns
 	staffTurns  turns // so that no wave of workers keeps a restarted witness from its peers
 	clientSlots chan struct{}
+	staffSlots  chan struct{} // for operators, once the others are taken: only they can evict a crowd
 	lastClient  atomic.Int64
 	quietUntil  atomic.Int64
 }
@@ -89,7 +92,8 @@ func (s *Shell) serve(socket net.Listener) error {
 		return err
 	}
 	handshakes, clients := shareFiles(int(min(files.Cur, math.MaxInt32)), len(s.member.File.Shards))
-	l := &listener{shell: s, config: config, handshakes: handshakes, clientSlots: make(chan struct{}, clients)}
+	staff := handshakes / staffShare
+	l := &listener{shell: s, config: config, handshakes: handshakes - staff, clientSlots: make(chan struct{}, clients), staffSlots: make(chan struct{}, staff)}
 	l.turns = make(turns, max(runtime.GOMAXPROCS(0)/coresPerHandshake, 1))
 	l.staffTurns = make(turns, cap(l.turns))
 
@@ -204,6 +208,7 @@ func (l *listener) admit(a *arrival, raw net.Conn) {
 	var (
 		loop *Loop
 		peer core.Peer
+		slot chan struct{}
 	)
 	err := handshake(a.settled, raw, func() error {
 		var preamble [preambleBytes]byte
@@ -215,15 +220,19 @@ func (l *listener) admit(a *arrival, raw net.Conn) {
 			return err
 		}
 		var verdict answer
-		loop, peer, verdict = l.place(who, preamble)
+		if loop, peer, verdict = l.place(who, preamble); peer.Role.IsClient() {
+			if slot = l.takeSlot(peer.Role); slot == nil {
+				verdict = crowded
+			}
+		}
 		_, err = t.Write([]byte{byte(verdict)})
 		return errors.Join(verdict.err(), err)
 	})
 	a.settle()
 	s.reader = raw
 	turn.give()
-	if peer.Role.IsClient() {
-		defer func() { <-l.clientSlots }()
+	if slot != nil {
+		defer func() { <-slot }()
 	}
 	switch {
 	case err == nil:
@@ -233,8 +242,7 @@ func (l *listener) admit(a *arrival, raw net.Conn) {
 	}
 }
 
-// place decides which core a member may talk to, and as whom. A client that is
-// welcome holds a slot.
+// place decides which core a member may talk to, and as whom.
 func (l *listener) place(who cluster.Credential, preamble [preambleBytes]byte) (*Loop, core.Peer, answer) {
 	member := l.shell.member
 	shard := binary.BigEndian.Uint16(preamble[2:])
@@ -258,14 +266,24 @@ func (l *listener) place(who cluster.Credential, preamble [preambleBytes]byte) (
 			peer = core.Peer{Role: core.Abroad, N: int(l.lastClient.Add(1))}
 		}
 	default:
-		select {
-		case l.clientSlots <- struct{}{}:
-		default:
-			return nil, core.Peer{}, crowded
-		}
 		peer.N, peer.Key = int(l.lastClient.Add(1)), who.Key
 	}
 	return loop, peer, welcome
+}
+
+// takeSlot returns the slots of which a client now holds one, or nil.
+func (l *listener) takeSlot(role cluster.Role) chan struct{} {
+	for _, slots := range []chan struct{}{l.clientSlots, l.staffSlots} {
+		select {
+		case slots <- struct{}{}:
+			return slots
+		default:
+		}
+		if role != cluster.Operator {
+			break
+		}
+	}
+	return nil
 }
 
 // warn is rate-limited, since anybody who can reach the port can cause it.

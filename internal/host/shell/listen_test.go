@@ -3,6 +3,7 @@ package shell
 import (
 	"crypto/tls"
 	"errors"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -82,4 +83,27 @@ func TestAWaveOfWorkersKeepsNoNodeOutAndIsNotLeftWaiting(t *testing.T) {
 	if err := dial(worker); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestACrowdOfWorkersKeepsNoOperatorOut(t *testing.T) {
+	n := newNetwork(t)
+	l := &listener{
+		shell: n.start(n.Witness(0)).shell, config: must(profiles.ServerTLS(n.Witness(0)))(t), handshakes: maxHandshakes,
+		turns: make(turns, 1), staffTurns: make(turns, 1), clientSlots: make(chan struct{}, 1), staffSlots: make(chan struct{}, 1),
+	}
+	go l.run(n.ports["witness-0"])
+	worker, operator := n.Client(cluster.Worker, 0), n.Client(cluster.Operator, 1)
+	refused := func(m *cluster.Member) {
+		t.Helper()
+		if _, err := Dial(t.Context(), m, 0, core.Witness(0)); err == nil || !strings.Contains(err.Error(), crowded.err().Error()) {
+			t.Fatalf("one %v too many is told %v", m.Credential.Role, err)
+		}
+	}
+	defer must(Dial(t.Context(), worker, 0, core.Witness(0)))(t).Close()
+	refused(worker)
+	first := must(Dial(t.Context(), operator, 0, core.Witness(0)))(t)
+	refused(operator)
+	first.Close()
+	eventually(t, "the operator's slot is free", func() bool { return len(l.staffSlots) == 0 })
+	refused(worker)
 }
