@@ -24,7 +24,7 @@ On real nodes of 96 MiB, with room for 2,688 sessions, 3,873 clients in turn eac
 
 **What failed.** Forgetting guests could leave an empty list in the roster, on which the next checkpoint crashed. One of 150 random runs with low limits showed it.
 
-**Cost.** A key in a crash loop leaves the others a fifteenth of a share, where it left an eighth. A guest that idles for 3 s may be forgotten, and its next `Apply` then fails, with `ErrUnknownOutcome`. Before, it could not have started.
+**Cost.** A key in a crash loop leaves the others a fifteenth of a share, where it left an eighth. A guest that idles for 3 s may be forgotten, so its client [looks before it sends](bug-idle-guest-gets-unknown-outcome.md).
 
 **What no rule can give.** Memory is finite, and a paused holder may trust its lease. So once dead workers' locks fill all that their key may have, a large request waits until their leases end.
 Likewise the guests' room, a sixteenth of the sessions' share, is free again only some 5 s after their locks are.

@@ -12,8 +12,8 @@ import (
 
 // This file keeps a key's dead workers from shutting out its next, from rules 2. What silent sessions
 // have counts for less against their key. A session that starts only thanks to that is a guest, and may
-// be forgotten as soon as it is silent too. No other may: an idle client that is forgotten
-// cannot know whether its next Apply has run.
+// be forgotten as soon as it is silent too. No other may, since an Apply that is sent into a forgotten session
+// has an unknown outcome. A guest is told what it is, and its client looks before it sends.
 
 // bySecond has what a key's sessions take, by the second of the log's age in which they were last heard.
 type bySecond map[int64]usage
@@ -48,6 +48,11 @@ func (l *Ledger) guestRoom(key sig.PublicKey, role cluster.Role) int {
 		excused = (l.ofSilent(a).sessions + 1) / 2
 	}
 	return l.vacancies(key, role, excused)
+}
+
+// isGuest is asked of a first frame. A client of the first release would not heed the warning, so its session is kept like any other.
+func (l *Ledger) isGuest(f *wire.Frame) bool {
+	return f.Start.OneSigner() && l.vacancies(f.Key, f.Start.Role, 0) <= 0
 }
 
 // forgetGuests forgets the silent guests that hold nothing, of each key whose guests have taken half their room.

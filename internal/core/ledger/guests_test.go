@@ -37,8 +37,8 @@ func crowded(t *testing.T) (*shards, *lt.Log) {
 
 func TestAGuestIsForgottenEarlyAndItsFramesCannotReturn(t *testing.T) {
 	s, l := crowded(t)
-	guest, other := s.party(0, 3), s.stranger(0)
-	guest.must(guest.acquire(), 0)
+	guest, other := s.client(0, 3), s.stranger(0)
+	guest.must(guest.acquire(), wire.NotOpen) // which is the warning
 	if s.age(l, 10); !known(l, guest.Client) {
 		t.Fatal("a guest that holds a lock is forgotten")
 	}
@@ -60,8 +60,8 @@ func TestAGuestIsForgottenEarlyAndItsFramesCannotReturn(t *testing.T) {
 
 func TestAGuestStaysUntilAParcelMakesUpForItsCites(t *testing.T) {
 	s, l := crowded(t)
-	guest, cited := s.party(0, 3), s.logs[1].Ledger.Tip()
-	guest.must(wire.Op{Verb: wire.Cite, Shard: 1, Number: cited.Index, Hash: cited.Hash}, 0)
+	guest, cited := s.client(0, 3), s.logs[1].Ledger.Tip()
+	guest.must(wire.Op{Verb: wire.Cite, Shard: 1, Number: cited.Index, Hash: cited.Hash}, wire.NotOpen)
 	if s.age(l, 10); !known(l, guest.Client) {
 		t.Fatal("it is forgotten with its cite")
 	}
@@ -69,5 +69,15 @@ func TestAGuestStaysUntilAParcelMakesUpForItsCites(t *testing.T) {
 	s.age(l, 1)
 	if needs := slices.Collect(l.Ledger.Cited); known(l, guest.Client) || len(needs) != 1 || needs[0].Shard != 1 || needs[0].Index < cited.Index {
 		t.Errorf("known: %v, with the needs %v", known(l, guest.Client), needs)
+	}
+}
+
+func TestAClientOfTheFirstReleaseIsNeverAGuest(t *testing.T) {
+	s, l := crowded(t)
+	old := s.party(0, 3)
+	old.must(old.acquire(), 0)
+	old.must(lt.Commit(1, "a"), 0)
+	if s.age(l, 10); !known(l, old.Client) {
+		t.Error("it is forgotten early, and cannot know that")
 	}
 }

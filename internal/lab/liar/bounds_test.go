@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"runtime/debug"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -194,6 +195,36 @@ func TestACrashLoopOfTransfersNeverUsesUpItsKeysSessions(t *testing.T) {
 	}
 	if w.hold(idle, a, b); idle.Session(0).Current() != first {
 		t.Error("a client that began within the limit has been forgotten")
+	}
+	w.clears()
+}
+
+func TestAnIdleGuestsNextApplyHasAKnownOutcome(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	w.File.Limits = func(uint16, uint64) cluster.Limits {
+		return cluster.Limits{Sessions: 2, Tickets: 1 << 20, Bytes: 1 << 20, Unread: 1 << 20, Silence: 3 * time.Second}
+	}
+	c := w.client(time.Second)
+	for range 2 {
+		w.commit(w.hold(c, sim.Exclusive("a")), "0")
+		c.Kill()
+		c = c.Another()
+	}
+	w.Run(5 * time.Second)
+	sessions, applied := map[wire.SessionID]bool{}, 0
+	for idle := time.Duration(0); idle < 7*time.Second; idle += 150 * ms {
+		w.Run(idle)
+		call := c.Apply(sim.Add("a", 1, 0))
+		if w.Until(time.Second, func() bool { return call.Ended }); !call.Ended || call.Err != nil {
+			t.Fatalf("after %v of rest, an Apply has ended: %v, with %v", idle, call.Ended, call.Err)
+		}
+		sessions[c.Session(0).Current()], applied = true, applied+1
+	}
+	if len(sessions) == 1 {
+		t.Fatal("cannot stage: the guest is never forgotten")
+	}
+	if got := string(w.hold(c, sim.Shared("a")).Request.Records[0].Value); got != strconv.Itoa(applied) {
+		t.Errorf("%d calls have added %s", applied, got)
 	}
 	w.clears()
 }

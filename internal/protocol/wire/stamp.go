@@ -87,3 +87,6 @@ func (o *Outcome) Code(c *codec.Coder) {
 	codec.U8(c, &o.Answer)
 	c.Require(o.Answer >= Done && o.Answer <= Full, "unknown answer")
 }
+
+// GuestOp is no request's number. NotOpen for it warns a session that it may be forgotten after seconds of silence.
+const GuestOp = 0
