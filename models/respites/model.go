@@ -1,0 +1,169 @@
+// Package respites model-checks the rule that a holder stops before its locks can expire, though it lives on
+// witnesses' respites. It shares no code with the product: docs/epochs.md gives the rules.
+//
+// It begins at a holder's last certified renewal and runs without end, for three witnesses. Any answer may be
+// late or lost, a witness may restart or reboot at any time, and the leader keeps every notice for ever.
+// A witness may refuse any plea. Clocks run at one rate: models/sessions has their drift, and later renewals.
+//
+//	go test ./models/respites -v
+package respites
+
+import (
+	"fmt"
+	"slices"
+)
+
+const (
+	witnesses, quorum = 3, 2
+	// In ticks.
+	lease, respite = 3, 2
+)
+
+type safeguard string
+
+const (
+	keepWord     safeguard = "a witness signs no notice during its respite"
+	markRespite  safeguard = "the marker has a respite before it leaves"
+	waitAtReboot safeguard = "a witness without a marker waits out any respite"
+	fromAsking   safeguard = "the holder counts a respite from its plea"
+	inTime       safeguard = "the holder counts only a respite that cannot follow a notice"
+	majority     safeguard = "the holder needs f+1 respites"
+)
+
+var safeguards = []safeguard{keepWord, markRespite, waitAtReboot, fromAsking, inTime, majority}
+
+// seat is all that concerns one witness. Its times are the ticks that are left.
+type seat struct {
+	quiet   uint8 // of its word
+	marked  uint8 // of its word, by its marker
+	noticed bool
+	answer  uint8 // of the respite that is on its way, or zero
+	counted uint8 // of the last that the holder has counted
+}
+
+type state struct {
+	lease, trust uint8
+	seats        [witnesses]seat
+}
+
+// unsafe means that an expiry is possible while the holder works.
+func (s state) unsafe() bool { return s.notices() >= quorum && s.trust > 0 }
+
+func (s state) notices() (notices int) {
+	for _, w := range s.seats {
+		if w.noticed {
+			notices++
+		}
+	}
+	return notices
+}
+
+// key is the same for states that differ only in the order of the witnesses.
+func (s state) key() (key [witnesses + 1]uint32) {
+	for n, w := range s.seats {
+		for _, field := range []uint8{w.quiet, w.marked, w.answer, w.counted} {
+			key[n] = key[n]<<2 | uint32(field)
+		}
+		if key[n] <<= 1; w.noticed {
+			key[n]++
+		}
+	}
+	slices.Sort(key[:witnesses])
+	key[witnesses] = uint32(s.lease)<<8 | uint32(s.trust)
+	return key
+}
+
+type model struct{ without safeguard }
+
+func (m model) keeps(g safeguard) bool { return g != m.without }
+
+// steps offers each step, with a text that is formatted with its witness.
+func (m model) steps(s state, offer func(text string, witness int, next state)) {
+	offer("a tick passes%.0v", 0, m.tick(s))
+	for n, w := range s.seats {
+		with := func(text string, change func(*seat)) {
+			next := s
+			change(&next.seats[n])
+			offer(text, n, next)
+		}
+		with("witness %d gives a respite", func(w *seat) {
+			if w.quiet, w.answer = respite, respite; m.keeps(markRespite) {
+				w.marked = respite
+			}
+		})
+		with("witness %d restarts", func(w *seat) { w.quiet = w.marked })
+		with("witness %d reboots", func(w *seat) {
+			if w.quiet, w.marked = 0, 0; m.keeps(waitAtReboot) {
+				w.quiet, w.marked = respite, respite
+			}
+		})
+		if s.lease == 0 && (w.quiet == 0 || !m.keeps(keepWord)) {
+			with("witness %d signs a notice", func(w *seat) { w.noticed = true })
+		}
+		if w.answer > 0 {
+			offer("the holder hears witness %d", n, m.hear(s, n))
+		}
+	}
+}
+
+func (m model) tick(s state) state {
+	left := []*uint8{&s.lease, &s.trust}
+	for n := range s.seats {
+		w := &s.seats[n]
+		if left = append(left, &w.quiet, &w.marked, &w.counted); m.keeps(fromAsking) {
+			left = append(left, &w.answer)
+		}
+	}
+	for _, ticks := range left {
+		*ticks = max(*ticks, 1) - 1
+	}
+	return s
+}
+
+func (m model) hear(s state, n int) state {
+	w := &s.seats[n]
+	if s.lease > 0 || w.counted > 0 || !m.keeps(inTime) {
+		w.counted = max(w.counted, w.answer)
+	}
+	w.answer = 0
+	var ends [witnesses]uint8
+	for n, w := range s.seats {
+		ends[n] = w.counted
+	}
+	slices.Sort(ends[:])
+	enough := ends[witnesses-quorum]
+	if !m.keeps(majority) {
+		enough = ends[witnesses-quorum+1]
+	}
+	if s.trust > 0 {
+		s.trust = max(s.trust, enough)
+	}
+	return s
+}
+
+type visit struct {
+	state
+	parent, witness int
+	text            string
+}
+
+// search visits the states breadth first, and returns them with a shortest way to one that is unsafe, if there is any.
+func (m model) search() (visits []visit, trace []string) {
+	visits = []visit{{state: state{lease: lease, trust: lease}}}
+	seen := map[[witnesses + 1]uint32]bool{visits[0].key(): true}
+	for i := 0; i < len(visits); i++ {
+		if visits[i].unsafe() {
+			for ; i > 0; i = visits[i].parent {
+				trace = append(trace, fmt.Sprintf(visits[i].text, visits[i].witness))
+			}
+			slices.Reverse(trace)
+			break
+		}
+		m.steps(visits[i].state, func(text string, witness int, next state) {
+			if key := next.key(); !seen[key] {
+				seen[key], visits = true, append(visits, visit{next, i, witness, text})
+			}
+		})
+	}
+	return visits, trace
+}
