@@ -33,6 +33,8 @@ func TestAFullShardServesOnAndEmpties(t *testing.T) {
 	status := func() string { return succeed(ctx, t, "status", "--profile", cl.profile()) }
 	must(t, transfer("10", "10"))
 
+	early := startJob(ctx, t, cl, "early")
+
 	// The limit is 10 MiB, or 160 of these.
 	large, written := strings.Repeat("x", lockledger.MaxValue), 0
 	for ; written < 140; written++ {
@@ -61,6 +63,10 @@ func TestAFullShardServesOnAndEmpties(t *testing.T) {
 	if isBusy(ctx, t, c, lockledger.Exclusive("new")) {
 		t.Error("the refused put has kept its lock")
 	}
+	if stdout, stderr, code := command(ctx, t, "run", "--profile", cl.profile(), "--once", "late", "late", "--", "echo", "ran"); code != 125 || stdout != "" {
+		t.Errorf("a job that cannot be recorded printed %q, and run exited with %d: %s", stdout, code, stderr)
+	}
+	early.finishUnrecorded(t)
 	succeed(ctx, t, "backup", "--profile", filepath.Join(cl.dir, "operator"), filepath.Join(t.TempDir(), "backup"))
 
 	for i := range written - 100 {
@@ -71,4 +77,5 @@ func TestAFullShardServesOnAndEmpties(t *testing.T) {
 	wantValue(ctx, t, c, pair[1], "100")
 	must(t, transfer("100", large)) // for which the pin must reserve
 	wantValue(ctx, t, c, pair[1], large)
+	early.wantRecorded(ctx, t)
 }

@@ -80,6 +80,10 @@ func (c *runCommand) hold(ctx context.Context, argv []string) error {
 	}
 	stops := catchStops(guard.Backlog) // before the grant, so that none falls between the wait and the command
 	defer signal.Stop(stops)
+	member, err := c.member()
+	if err != nil {
+		return err
+	}
 	client, g, err := c.acquire(ctx, name, locks, lockledger.WithLease(c.Lease))
 	if err != nil {
 		return err
@@ -88,19 +92,20 @@ func (c *runCommand) hold(ctx context.Context, argv []string) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
+	if c.Once != nil && c.lacksRoom(ctx, member) {
+		return fmt.Errorf("%w, so %q could not be recorded as done, and the command was not run. See `lockledger status`", lockledger.ErrFull, *c.Once)
+	}
 	session := client.Session()
 	env := environment(map[string]any{
-		"LOCKLEDGER_NAME": name, "LOCKLEDGER_TOKEN": g.Token(name), "LOCKLEDGER_SESSION": session, heldVariable: heldWith(session, withID(c.Once, name)),
+		"LOCKLEDGER_NAME": name, "LOCKLEDGER_TOKEN": g.Token(name), "LOCKLEDGER_SESSION": session,
+		heldVariable: heldWith(name, ticketMark(member, g.Token(name)), c.Once, session),
 	})
 	end, err := guard.Hold(argv, env, stops, g.Remaining, c.Lease/10)
 	c.outlived = end.Outlived
 	if end.Status != 0 || c.Once == nil {
 		return exitWith(end.Status, err)
 	}
-	// A success counts even if a signal came.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.Lease)
-	defer cancel()
-	if err := g.Commit(ctx); err != nil {
+	if err := c.record(ctx, member, g); err != nil {
 		return exitWith(exitMaybeSaved, fmt.Errorf("the command succeeded, but %q may not be recorded as done, so it may be run again: %w", *c.Once, err))
 	}
 	return exitStatus(0)

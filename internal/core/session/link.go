@@ -39,8 +39,9 @@ type link struct {
 	bypassed int           // deliveries by witnesses since then, for frames that are later
 	redialAt time.Duration
 	redials  int
-	strays   int // see maxStrays
-	spoilt   int // likewise, of the leader's
+	strays   int   // see maxStrays
+	spoilt   int   // likewise, of the leader's
+	failed   []int // coordinators, since the standbys were last greeted
 
 	asked   bool // the witnesses, for a batch to cite
 	index   uint64
@@ -78,12 +79,15 @@ func (s *Session) awaitsLeader() bool {
 	return !s.link.cited && (!s.outbox.empty() || s.connected != nil)
 }
 
+// InUse reports whether the session holds or awaits a lock.
+func (s *Session) InUse() bool { return s.requests.Len() > 0 }
+
 func (s *Session) busy() bool { return s.requests.Len()+len(s.frames) > 0 }
 
 // Disconnected implements core.Core.
 func (s *Session) Disconnected(p core.Peer) {
 	if p.Role == cluster.Coordinator {
-		s.lostCoordinator()
+		s.lostCoordinator(p.N)
 	}
 	if p == core.Coordinator(s.link.leader) {
 		s.link.linked = false
@@ -150,6 +154,8 @@ func (s *Session) follow(leader int, epoch wire.Epoch) {
 	l := &s.link
 	if l.epoch == 0 {
 		s.greetStandbys(leader)
+	} else if leader != l.leader && len(s.file.Coordinators) > linkedCoordinators {
+		s.lostCoordinator(l.leader) // it may hang, with its link open
 	}
 	if leader != l.leader {
 		s.outbox.window.base = 0 // it may be further away
@@ -158,15 +164,6 @@ func (s *Session) follow(leader int, epoch wire.Epoch) {
 	if l.redialAt, l.greeted, l.spoilt = 0, false, 0; s.busy() || s.awaitsLeader() {
 		s.rejoin()
 		s.showReceipt()
-	}
-}
-
-// greetStandbys opens the links that a failover will need. Thousands of handshakes at that moment would take seconds.
-func (s *Session) greetStandbys(leader int) {
-	for _, n := range s.file.Succession(s.Shard)[:min(len(s.file.Coordinators), 2)] {
-		if n != leader {
-			s.env.Send(core.Coordinator(n), s.hello())
-		}
 	}
 }
 

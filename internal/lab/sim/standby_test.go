@@ -65,3 +65,29 @@ func TestAClientLinksToAStandbyThatHasReturned(t *testing.T) {
 		})
 	}
 }
+
+func TestAClientLinksToTheThirdCoordinatorWhileOneIsAway(t *testing.T) {
+	for name, fault := range map[string]func(*sim.World){
+		"the leader dies":  func(w *sim.World) { w.Coordinators[0].Kill() },
+		"the leader hangs": func(w *sim.World) { w.Coordinators[0].Pause() },
+		"the standby dies": func(w *sim.World) { w.Coordinators[1].Kill() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := start(t, sim.Config{Coordinators: 3})
+			c := w.AddClient(cluster.Worker, 0)
+			greeted := false
+			w.Tap(func(p *sim.Packet) {
+				greeted = greeted || p.From == c.Node && p.To == w.Coordinators[2] && sim.Is[*wire.Hello](p)
+			})
+			hold(t, c, []string{"a"})
+			if w.Run(5 * time.Second); greeted {
+				t.Fatal("it is greeted while the first two are well")
+			}
+			fault(w)
+			if w.Run(7 * time.Second); !greeted || w.Leader(0) == w.Coordinators[2] {
+				t.Errorf("greeted: %v; the leader is %v", greeted, w.Leader(0))
+			}
+		})
+	}
+}

@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,10 +10,35 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/lockledger/lockledger/internal/core/witness"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // warnFrom is the share of a witness's limit on data from which status warns.
 const warnFrom = 0.8
+
+// Full reports whether a shard refuses to grow, by the first witness to answer that keeps up. It is false if none does.
+func Full(ctx context.Context, member *cluster.Member, shard int) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	witnesses := member.File.Shards[shard].Witnesses
+	answers := make(chan Seat, len(witnesses))
+	for n := range witnesses {
+		go func() {
+			var s Seat
+			if Ask(ctx, member, shard, n, wire.Query{Topic: "status"}, &s.Status) != nil {
+				s = Seat{}
+			}
+			answers <- s
+		}()
+	}
+	for range witnesses {
+		if s := <-answers; s.Trouble(member.File.Shards[shard].Quorum()) == "" && s.Behind <= witness.MaxLag {
+			return s.Full
+		}
+	}
+	return false
+}
 
 // adviseOnRoom names the shards that are full, and the witnesses that are getting there.
 func adviseOnRoom(shards []Shard) (advice []string) {

@@ -1,0 +1,68 @@
+package e2e
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+)
+
+// job is a `run --once` whose command succeeds when its input ends.
+type job struct {
+	run    *exec.Cmd
+	args   []string
+	input  io.Closer
+	output *bufio.Reader
+}
+
+func startJob(ctx context.Context, t *testing.T, cl *cluster, id string) *job {
+	t.Helper()
+	j := &job{args: []string{"run", "--profile", cl.profile(), "--once", id, id, "--", "sh", "-c", "echo ran; cat"}}
+	j.run = exec.CommandContext(ctx, binary, j.args...)
+	input, err := j.run.StdinPipe()
+	must(t, err)
+	output, err := j.run.StdoutPipe()
+	must(t, err)
+	j.run.Stderr, j.input, j.output = j.run.Stdout, input, bufio.NewReader(output)
+	must(t, j.run.Start())
+	j.wantLine(t, "ran")
+	return j
+}
+
+func (j *job) wantLine(t *testing.T, want string) {
+	t.Helper()
+	if line, err := j.output.ReadString('\n'); !strings.Contains(line, want) {
+		t.Fatalf("run printed %q (%v), want %q", line, err, want)
+	}
+}
+
+// finishUnrecorded returns a lease after the command has succeeded.
+func (j *job) finishUnrecorded(t *testing.T) {
+	t.Helper()
+	must(t, j.input.Close())
+	j.wantLine(t, "waiting until")
+}
+
+func (j *job) wantRecorded(ctx context.Context, t *testing.T) {
+	t.Helper()
+	if rest, _ := io.ReadAll(j.output); j.run.Wait() != nil {
+		t.Errorf("%v: %s", j.run.ProcessState, rest)
+	}
+	if again := succeed(ctx, t, j.args...); again != "" {
+		t.Errorf("the next host printed %q", again)
+	}
+}
+
+func TestASuccessIsRecordedAfterAnOutageLongerThanTheLease(t *testing.T) {
+	ctx := begin(t)
+	cl := ownCluster(t, t.TempDir(), "--witnesses", "3", "--coordinators", "1")
+	j := startJob(ctx, t, cl, "interest")
+	cl.kill(t, "coordinator-0")
+	j.finishUnrecorded(t)
+	time.Sleep(time.Second)
+	cl.start(t, "coordinator-0")
+	j.wantRecorded(ctx, t)
+}

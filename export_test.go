@@ -1,0 +1,18 @@
+package lockledger
+
+import (
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/core/session"
+)
+
+// RenameFirstShard gives its session another id, as five idle minutes would. It is false if the session has started.
+func (c *Client) RenameFirstShard() (renamed bool) {
+	s := &c.shards[0]
+	s.start.Do(func() {
+		renamed, s.loop = true, c.shell.Run(0, func(env core.Env) core.Core {
+			s.session = session.New(env, session.Config{Member: c.member, ID: ^c.id, Lease: c.lease, Signer: c.signer})
+			return s.session
+		})
+	})
+	return renamed
+}

@@ -1,0 +1,31 @@
+package lockledger_test
+
+import (
+	"testing"
+
+	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/tools/inspect"
+	"github.com/lockledger/lockledger/internal/tools/local"
+)
+
+func TestSessionIsThatOfTheShardWithTheLocks(t *testing.T) {
+	b := newBank(t, local.Options{Shards: 2})
+	for !b.RenameFirstShard() {
+		b.Client = b.open()
+	}
+	name := b.on(1, "job")
+	b.hold(lockledger.Exclusive(name))
+	member, err := profiles.LoadMember(b.cluster.Profile())
+	b.check(err)
+	var listed string
+	for listed == "" {
+		locks, err := inspect.Lock(b.ctx, member, name)
+		if b.check(err); len(locks.Records) > 0 && len(locks.Records[0].Tickets) > 0 {
+			listed = locks.Records[0].Tickets[0].Session
+		}
+	}
+	if got := b.Session(); got != listed {
+		t.Errorf("its lock is listed under %s, but it says %s", listed, got)
+	}
+}
