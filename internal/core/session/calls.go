@@ -23,6 +23,8 @@ type Rounds struct {
 // round returns what the operation that is being packed is to its call.
 func (s *Session) round(r *Request) wire.Round {
 	switch n := r.Rounds; {
+	case n == nil && r.closing == wire.Release && !r.granted:
+		return wire.Following // it only tidies up after a call that has given up
 	case n == nil:
 		return wire.Sole
 	case r.closing != 0:

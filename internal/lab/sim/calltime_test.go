@@ -12,6 +12,33 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
+func TestTheReleaseOfARequestThatGaveUpIsNoCallOfItsOwn(t *testing.T) {
+	t.Parallel()
+	w := start(t, sim.Config{Witnesses: 3})
+	holder, waiter := w.AddClient(cluster.Worker, 0), w.AddClient(cluster.Worker, 0)
+	held := holder.Acquire(exclusive([]string{"a"})...)
+	held.AwaitGrant(time.Second)
+	waiting := waiter.Acquire(exclusive([]string{"a"})...)
+	w.Run(time.Second)
+	var role wire.Round
+	w.Tap(func(p *sim.Packet) {
+		if f, ok := p.Message.(*wire.Frame); ok && len(f.Ops) > 0 {
+			var timing wire.Timing
+			timing.Read(f)
+			role = timing.Rounds.Of(0)
+		}
+	})
+	for _, c := range []struct {
+		call *sim.Call
+		want wire.Round
+	}{{waiting, wire.Following}, {held, wire.Sole}} {
+		c.call.Release()
+		if w.Run(time.Second); role != c.want {
+			t.Errorf("the release is marked %d, not %d", role, c.want)
+		}
+	}
+}
+
 // The outage outlasts the lease, so locks are given up beside the round that it has caught, and the next attempt may begin.
 func TestAnApplyThatAnOutageCatchesReportsTheTimeThatItTook(t *testing.T) {
 	t.Parallel()
