@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/tools/backup"
 	"github.com/lockledger/lockledger/internal/tools/follow"
@@ -49,5 +50,12 @@ func (c *backupCommand) Run(ctx context.Context) error {
 }
 
 func describeBackup(s *backup.Backup) string {
-	return fmt.Sprintf("%d records and %d Once ids as of %s UTC", s.Records, s.OnceIDs, s.Time.Format(secondsLayout))
+	return fmt.Sprintf("%d records and %d Once ids %s", s.Records, s.OnceIDs, asOf(s.Time))
+}
+
+func asOf(cut time.Time) string {
+	if cut.IsZero() {
+		return "as of the cluster's start"
+	}
+	return "as of " + cut.Format(secondsLayout) + " UTC"
 }

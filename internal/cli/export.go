@@ -86,6 +86,6 @@ func (c *exportCommand) write(ctx context.Context, member *cluster.Member, out i
 	if err := finish(); err != nil {
 		return err
 	}
-	fmt.Fprintf(os.Stderr, "Exported %d records as of %s UTC.\n", len(records), cut.Time.Format(secondsLayout))
+	fmt.Fprintf(os.Stderr, "Exported %d records %s.\n", len(records), asOf(cut.Time))
 	return nil
 }

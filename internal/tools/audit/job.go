@@ -84,6 +84,9 @@ func Job(ctx context.Context, file *cluster.File, member *cluster.Member, kept *
 		}
 		searched = append(searched, common(held, left)...)
 	}
+	if file.Incarnation > 0 { // a restored log has no batch 1
+		searched = append(searched, archive.Batches{First: 1, Last: 1})
+	}
 	if f.Gaps = gaps(searched); len(f.Parts) == 0 {
 		return nil, f.absent(id, shard)
 	}

@@ -28,7 +28,7 @@ const kind = "backup"
 // Backup is one that has been written, or read and checked whole.
 type Backup struct {
 	Sum      sig.Hash  `json:"sha256"`
-	Time     time.Time `json:"time"`
+	Time     time.Time `json:"time,omitzero"`
 	Batches  []uint64  `json:"batches"`
 	Salvaged bool      `json:"salvaged"`
 	Doubts   []string  `json:"doubts,omitempty"` // see follow.Cut

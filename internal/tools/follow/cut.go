@@ -24,8 +24,8 @@ type Cut struct {
 	Vouchers []Vouchers // by shard
 	// Denials are vouchers about falsely cited batches, made like the others after all that the cut has.
 	Denials []wire.Voucher
-	Batches []uint64 // the last of each shard
-	Time    time.Time
+	Batches []uint64  // the last of each shard
+	Time    time.Time // zero if no batch has been certified
 	// Salvaged is set if writes acknowledged before the cut began may be missing.
 	Salvaged bool
 	// Doubts, which only a salvage has, says where a transfer may be half there.
@@ -131,7 +131,9 @@ func NewCut(file *cluster.File, ledgers []*ledger.Ledger, vouchers []Vouchers, d
 			doubts = append(doubts, fmt.Sprintf("shard %d ends %v before another, which may have forgotten transfers that depend on its lost batches", shard, early.Round(time.Second)))
 		}
 	}
-	c.Time, c.Salvaged, c.Doubts = time.Unix(0, certified).UTC(), h.salvaged(), doubts
+	if c.Salvaged, c.Doubts = h.salvaged(), doubts; certified != 0 {
+		c.Time = time.Unix(0, certified).UTC()
+	}
 	ledger.Complete(ledgers)
 	return c, nil
 }
