@@ -1,12 +1,27 @@
-# A clock that is set back during a stall misdates batches
+# A clock that is set back during a stall misdated batches (partly open)
 
-**Open.** Found by [the generator of weather](bug-until-trusts-jump-beside-distant-witness.md), in 5 of 2,000 logs. The one form that was shown on real processes is [mended](bug-until-takes-right-clock-for-slow.md).
+Found by [the generator of weather](bug-until-trusts-jump-beside-distant-witness.md), in 5 of 2,000 logs.
 
-**How it shows.** A witness's clock is set back while the shard stalls, by no more than the stall lasts, and the others were not all heard on time around it. Later batches are dated early by that much, as exact. So a restore keeps writes from after its moment.
+**How it showed.** A witness's clock was set back while the shard stalled, and the others were not all heard on time around it. Later batches were dated early by that much, as exact. So a restore kept writes from after its moment.
 
-**Cause.** That clock seems to have run on evenly, and the right one to have jumped ahead.
+**Cause.** That clock seemed to have run on evenly, and the right one to have jumped ahead. Where the jump is as long as the stall, the two stories had the same signed times.
 
-**Why no rule mends all of it.** Where the jump is as long as the stall, the signed times are the same as with no stall and the other clock jumping ahead. One of the two must be misdated, or both refused, and a lone jump ahead is the commoner fault.
-Where the stall is longer, the slow clock makes a long step too, which could raise a doubt. That has not been tried. Signing a monotonic clock beside the time of day would settle both, but changes every countersignature.
+**Fix.** Under rules 2 the last four digits of a witness's time say how its time of day is set against its monotonic clock. No format grows, and a time moves by under 10 µs.
+A clock that was on time and has not been stepped cannot have jumped ahead, so its lead is a doubt.
+The first batch after the stall looks like one whose later signer was paused. It is held back until a batch that carries its certificate shows which it was (`follow/contest.go`).
 
-**Test.** Seed 253 of `TestNoWeatherGivesABatchAWrongDate` is expected to fail.
+**What failed.** Doubting every gap after a step of the lowest signer's clock left 9 of 11 wrong logs in 6,000. It also missed a virtual machine that stands still, since both of its clocks do.
+
+| of 2,000 logs with a wrong date | before | rules 1 | rules 2 |
+|---|---|---|---|
+| a minority's clocks jump | 5 | 4 | 0 |
+| and one is wrong from the start | about 110 | 3 | 0 |
+| any witness's may be the wrong one | about 40 | 8 | 0 |
+| and machines stand still | not run | about 740 | 29 |
+
+**What is left.** Log of rules 1 has no settings, so its two stories stay the same bytes. One must be misdated, or both refused, and a lone jump ahead is the commoner fault.
+A machine that stands still is missed if its witness is paused or unheard just when the certificate is logged. Until then it has signed what a right clock would beside a paused witness, and refusing that would refuse restores with right clocks.
+
+**Tests.** `TestNoWeatherGivesABatchAWrongDate`, and four stories in `TestACutAtAMomentWhateverTheClocksDo`, of which two failed before. `TestAClockThatLosesAStallMisdatesNoBatch` is expected to fail.
+
+**Cost.** A witness reads its monotonic clock once more for each batch. A reader waits for one more certificate after a batch whose signers were over half a second apart.

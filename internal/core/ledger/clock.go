@@ -1,9 +1,7 @@
 package ledger
 
 import (
-	"cmp"
 	"math"
-	"slices"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -32,7 +30,7 @@ func (k *clock) code(c *codec.Coder) {
 // So its batch must come after the reading, and all its signers be behind that. One of them has signed both times.
 func (l *Ledger) tick(s *wire.Settlement) {
 	k, now := &l.clock, s.Certificate.Time()
-	latest := slices.MaxFunc(s.Certificate.Signers, func(a, b wire.Countersignature) int { return cmp.Compare(a.Seen, b.Seen) }).Seen
+	latest := s.Certificate.Latest()
 	step := ageStep(k.reading, now)
 	switch {
 	case now > k.reading:

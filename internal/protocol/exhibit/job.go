@@ -21,7 +21,7 @@ type Job struct {
 // Attempt is one request that named the job's id.
 type Attempt struct {
 	Session string `json:"session"`
-	// Called is by the worker's clock, which may be wrong.
+	// Called is by the worker's clock, unless the witnesses' times show that to be wrong.
 	Called time.Time `json:"called,omitzero"`
 	// UnsentMS is how long its client kept it.
 	UnsentMS float64 `json:"unsent_ms"`
@@ -77,8 +77,7 @@ func (e *Exhibit) read(f *cluster.File) (*Job, error) {
 			entry := &p.Entries[j]
 			a := job.attempt(p.Stamp.Session, entry.Op)
 			a.named = a.named || bytes.Equal(entry.Name, e.Job)
-			step := a.step(f, p, entry, arrivals[p.Stamp.Session])
-			step.Certified, step.NoEarlierThan, step.NoLaterThan = when.exact, when.earliest, when.latest
+			step := a.step(f, p, entry, when, arrivals[p.Stamp.Session])
 			a.Steps = append(a.Steps, step)
 		}
 	}
@@ -110,10 +109,11 @@ func (j *Job) attempt(session wire.SessionID, op uint64) *Attempt {
 	return j.Attempts[i]
 }
 
-func (a *Attempt) step(f *cluster.File, p *Part, e *Entry, arrivals []wire.Arrival) Step {
+func (a *Attempt) step(f *cluster.File, p *Part, e *Entry, when date, arrivals []wire.Arrival) Step {
 	h := &p.Headers[0]
 	step := Step{
 		Batch: h.Index, Coordinator: f.Coordinators[f.Coordinator(h.Leader)].Name,
+		Certified: when.exact, NoEarlierThan: when.earliest, NoLaterThan: when.latest,
 		Record: string(e.Name), Kind: e.Kind.String(), Mode: e.Mode.String(), Ticket: e.Ticket, Version: e.After.Version,
 	}
 	var t wire.Timing
@@ -124,11 +124,11 @@ func (a *Attempt) step(f *cluster.File, p *Part, e *Entry, arrivals []wire.Arriv
 		if !t.Read(last) {
 			last = nil
 		} else if kept, here := t.Kept(a.op); here && e.Kind.Draws() {
-			a.called, a.Called, a.UnsentMS = new(t.Clock-kept), time.Unix(0, last.Sent).Add(-kept).UTC(), milliseconds(kept)
 			var round time.Duration
 			if reply >= 0 {
 				round = arrivals[reply].At - t.Clock
 			}
+			a.called, a.Called, a.UnsentMS = new(t.Clock-kept), when.sent(instant(last.Sent), round).Add(-kept), milliseconds(kept)
 			lead := wire.Overtaken(e.After.LatestSend, last.Sent, round)
 			step.OvertakenMS, step.OvertakenUnknown = milliseconds(max(0, lead)), lead < 0
 		}

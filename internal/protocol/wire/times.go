@@ -1,12 +1,37 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/sig"
 )
 
 // MaxTimes is how many batches one Times covers at most.
 const MaxTimes = 1 << 14
+
+// Under rules 2, the last four digits of a time at which a witness saw a batch say how its time of day is set against
+// its monotonic clock. So a reader can tell a clock that was stepped from one that ran on through a stall. Zero says nothing.
+const (
+	settingDigits = 10_000
+	settings      = settingDigits - 1
+	settingGrain  = ClocksAgree / 2
+)
+
+// WithSetting returns the time that a witness gives for these readings of its clocks. It is under 10 µs before wall.
+func WithSetting(wall int64, monotonic time.Duration) int64 {
+	setting := 1 + int64(uint64(wall-int64(monotonic))/uint64(settingGrain)%settings)
+	return wall - (wall-setting)%settingDigits
+}
+
+// Stepped reports whether a witness's clock was set between two of its times, if they say.
+// A reboot counts as a step. One by a multiple of 499.95 s does not show.
+func Stepped(a, b int64) (stepped, known bool) {
+	a, b = a%settingDigits, b%settingDigits
+	apart := (a - b + settings) % settings
+	known = a != 0 && b != 0
+	return known && 1 < apart && apart < settings-1, known // a setting may waver between two grains
+}
 
 // FetchTimes asks a witness when it handled the batches From to To.
 type FetchTimes struct{ From, To uint64 }

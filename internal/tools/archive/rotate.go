@@ -80,7 +80,8 @@ func endOfOldest(runs []run) time.Time {
 		}
 		later = append(later, r.Time)
 	}
-	return cmp.Or(later[1:]...)
+	// One that is yet to come is a fast clock's, and must not keep all later log as well.
+	return cmp.Or(slices.DeleteFunc(later[1:], time.Now().Before)...)
 }
 
 // remove deletes the files that hold nothing but batches after one and up to another. It goes by

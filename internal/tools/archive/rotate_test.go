@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/follow"
 	"github.com/lockledger/lockledger/internal/tools/follow/followtest"
 )
@@ -93,6 +95,43 @@ func TestRotationDropsOnlyWhatIsBeyondItsLimits(t *testing.T) {
 		logs, _ := w.a.list(0, filesLog)
 		if first, last := replayed(t, w.a); first != c.first || last != 14 || !slices.Equal(states, c.states) || !slices.Equal(logs, c.logs) {
 			t.Errorf("%+v leaves batches %d to %d, the states %v and the logs %v", c.limits, first, last, states, logs)
+		}
+	}
+}
+
+func TestOneWrongClockNeitherAgesLogNorKeepsIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		age, off time.Duration // of the first file, and of one clock then
+		tellers  int
+		first    uint64
+	}{
+		"slow":                       {time.Minute, -2 * time.Hour, 3, 1},
+		"slow, and nobody has times": {time.Minute, -2 * time.Hour, 0, 1},
+		"fast":                       {2 * time.Hour, 24 * time.Hour, 3, 3},
+		"fast, and nobody has times": {2 * time.Hour, 24 * time.Hour, 0, 3},
+	} {
+		l := lt.New(t, cluster.Generate(1, 3, 1, 1))
+		keeper, err := Keep(t.TempDir(), l.File)
+		check(t, err)
+		defer keeper.Close()
+		w, err := keeper.writer(0)
+		check(t, err)
+		check(t, w.Begin(ledger.New(l.File, 0)))
+		l.Now = time.Now().Add(-c.age).UnixNano()
+		check(t, w.add(followtest.Stretch(l, 1, 2)))
+		size, err := w.write(stateName(2), kindState, l.Ledger.Save)
+		check(t, errors.Join(err, w.Flush()))
+		w.beginSpan(2, size)
+		l.Append(wire.Body{})
+		l.Append(wire.Body{})
+		check(t, w.add(followtest.Skew(l, followtest.Stretch(l, 3, 3), c.tellers, c.off, 0, 0)))
+		check(t, errors.Join(w.add(followtest.Stretch(l, 4, 4)), w.Flush()))
+		if first, _ := replayed(t, w.a.Since(time.Unix(0, l.Now).Add(-time.Second))); first != 1 {
+			t.Errorf("%s: a period that has all the log starts at batch %d", name, first)
+		}
+		check(t, w.rotate(Limits{Keep: time.Hour}))
+		if first, _ := replayed(t, w.a); first != c.first {
+			t.Errorf("%s: it keeps the log from batch %d", name, first)
 		}
 	}
 }

@@ -261,7 +261,7 @@ func (w *Writer) add(s *follow.Stretch) (err error) {
 		w.open = nil
 		return w.failed
 	}
-	w.tip, w.time, w.jobs = s.Settlement.Position, time.Unix(0, s.Settlement.Certificate.Median()).UTC(), jobKeys(w.jobs, w.first, s)
+	w.tip, w.time, w.jobs = s.Settlement.Position, s.Latest(w.a.file.Shards[w.shard].Quorum()), jobKeys(w.jobs, w.first, s)
 	if span := w.span(); span.Time.IsZero() {
 		span.Time = w.time
 	}

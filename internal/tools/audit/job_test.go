@@ -2,6 +2,7 @@ package audit_test
 
 import (
 	"bytes"
+	"cmp"
 	"reflect"
 	"slices"
 	"testing"
@@ -137,6 +138,44 @@ func TestAMakerCannotTakeOutAStepsTime(t *testing.T) {
 			if left == 3 && step.Certified.UnixNano() != seen || left == 2 && (!step.Certified.IsZero() || step.NoEarlierThan.UnixNano() != seen || step.NoLaterThan.UnixNano() != l.Now) {
 				t.Errorf("with the times of %d witnesses: %+v", left, step)
 			}
+		}
+	}
+}
+
+func TestAWrongClockMovesNoTimeInAnExhibit(t *testing.T) {
+	const far = 20 * time.Second
+	for name, c := range map[string]struct {
+		off              []time.Duration
+		tellers, later   int // how many witnesses give times, and how many batches come before the certificate
+		earliest, latest time.Duration
+	}{
+		"a signer is slow":                  {[]time.Duration{-far, 0, 0, 0, 0}, 5, 0, 0, 0},
+		"and two witnesses are distant":     {[]time.Duration{-far, 0, 0, far / 100, far / 100}, 5, 0, 0, 0},
+		"and two are down":                  {[]time.Duration{-far, 0, 0}, 3, 0, -far, 0},
+		"and none has times":                {[]time.Duration{-far, 0, 0}, 0, 0, -far, 0},
+		"two are fast and one held up":      {[]time.Duration{0, far, 0, far, far / 4}, 5, 1, 0, far / 4},
+		"a signer of a later batch is slow": {[]time.Duration{-far, 0, 0}, 0, 1, -far, 0},
+	} {
+		s := newScene(t)
+		s.Now -= int64(far) // the worker goes by the slow clock too
+		s.client.next = wire.Timing{LastOp: 1, Waits: []wire.Wait{{Ops: 1, Opens: true}, {Ops: 1}}}
+		frame := s.client.frame(lt.Acquire(1, lock.Exclusive, jobName), lt.Commit(1, ""))
+		s.Now += int64(far)
+		s.after(1, frame)
+		for range c.later {
+			s.Append(wire.Body{})
+		}
+		kept, now, last := newShelf(t, s.Log), time.Unix(0, s.Now), len(s.Batches)
+		kept.add(followtest.Skew(s.Log, followtest.Stretch(s.Log, 1, last), c.tellers, c.off...))
+		s.client.hears(2)
+		s.Append(wire.Body{Frames: []wire.Frame{s.client.frame()}})
+		kept.add(followtest.Stretch(s.Log, last+1, last+1))
+		_, job := kept.job(nil)
+		a := job.Attempts[0]
+		step := a.Steps[0]
+		if cmp.Or(step.Certified, step.NoEarlierThan, now.Add(-far)).Sub(now) != c.earliest || cmp.Or(step.Certified, step.NoLaterThan).Sub(now) != c.latest ||
+			c.earliest == 0 && now.Sub(a.Called) > time.Second {
+			t.Errorf("%s: at %v, a call of %v has %+v", name, now, a.Called, step)
 		}
 	}
 }

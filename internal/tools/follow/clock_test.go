@@ -25,6 +25,9 @@ type timeline struct {
 	worker *lt.Client
 	now    int64            // the true time
 	off    [3]time.Duration // each clock's error
+	// If settings is set, the times show how the clocks are set. A witness's monotonic clock shares the part of its error that is unset.
+	settings bool
+	unset    [3]time.Duration
 	// signers countersign, and only tellers give the archive their times.
 	signers, tellers []int
 	x                int
@@ -38,6 +41,13 @@ func newTimeline(t *testing.T) *timeline {
 	return &timeline{Log: l, worker: l.Worker(1), now: l.Now, signers: []int{0, 1}, tellers: []int{0, 1, 2}, stretches: followtest.Source{followtest.Stretch(l, 1, 2)}}
 }
 
+func (l *timeline) read(n int) int64 {
+	if !l.settings {
+		return l.now + int64(l.off[n])
+	}
+	return wire.WithSetting(l.now+int64(l.off[n]), time.Duration(l.now)+l.unset[n])
+}
+
 // write adds a batch, which has no certificate of its own.
 func (l *timeline) write() {
 	l.now, l.x = l.now+int64(tick), l.x+1
@@ -45,7 +55,7 @@ func (l *timeline) write() {
 	l.Append(wire.Body{Settles: l.settles, Frames: []wire.Frame{l.worker.Frame(lt.Acquire(op, lock.Exclusive, "x"), lt.Commit(op, strconv.Itoa(l.x)))}})
 	s := followtest.Stretch(l.Log, len(l.Batches), len(l.Batches))
 	for _, n := range l.tellers {
-		followtest.Time(l.Log, s, n, func(uint64) wire.Handled { return wire.Handled{Seen: l.now + int64(l.off[n])} })
+		followtest.Time(l.Log, s, n, func(uint64) wire.Handled { return wire.Handled{Seen: l.read(n)} })
 	}
 	if l.settles = nil; l.open != nil {
 		s.Batches, s.Times = append(l.open.Batches, s.Batches...), append(l.open.Times, s.Times...)
@@ -59,13 +69,24 @@ func (l *timeline) run(d time.Duration) (time.Time, int) {
 		l.write()
 		l.settles = &wire.Settlement{Position: l.Ledger.Tip(), Certificate: wire.Certificate{Epoch: 1}}
 		for _, n := range l.signers {
-			l.Now = l.now + int64(l.off[n])
+			l.Now = l.read(n)
 			l.settles.Certificate.Add(l.Countersign(n, 1, l.Ledger.Tip().Hash))
 		}
 		l.open.Settlement = *l.settles
 		l.stretches, l.open = append(l.stretches, l.open), nil
 	}
 	return time.Unix(0, l.now).Add(tick / 2), l.x
+}
+
+// begin makes the clocks' errors as old as the log.
+func (l *timeline) begin() {
+	l.stretches[0] = followtest.Stretch(l.Log, 1, 1)
+	l.stretches[0].Settlement.Certificate = wire.Certificate{Epoch: 1}
+	for n := range 2 {
+		l.Now = l.now + int64(l.off[n])
+		l.stretches[0].Settlement.Certificate.Add(l.Countersign(n, 1, l.Batches[0].Position().Hash))
+	}
+	l.open = followtest.Stretch(l.Log, 2, 2)
 }
 
 func (l *timeline) shift(d time.Duration) { l.off = [3]time.Duration{d, d, d} }
@@ -113,13 +134,7 @@ func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
 		},
 		"the only two clocks have never agreed": func(l *timeline) (time.Time, int) {
 			l.tellers, l.off[1] = []int{0, 1}, 3*time.Second
-			l.stretches[0] = followtest.Stretch(l.Log, 1, 1)
-			l.stretches[0].Settlement.Certificate = wire.Certificate{Epoch: 1}
-			for n := range 2 {
-				l.Now = l.now + int64(l.off[n])
-				l.stretches[0].Settlement.Certificate.Add(l.Countersign(n, 1, l.Batches[0].Position().Hash))
-			}
-			l.open = followtest.Stretch(l.Log, 2, 2)
+			l.begin()
 			moment, _ := l.run(4 * time.Second)
 			return moment, refused
 		},
@@ -183,6 +198,74 @@ func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
 		moment, x := l.wait(30 * time.Second)
 		l.tellers = []int{0, 1}
 		return moment, x
+	}
+	for name, unset := range map[string]time.Duration{"a clock is set back by": 0, "a machine stands still for": -5 * time.Second} {
+		stories[name+" as long as a stall lasts, while a witness is down"] = func(l *timeline) (time.Time, int) {
+			l.settings, l.tellers = true, []int{0, 1}
+			l.run(time.Second)
+			l.off[0], l.unset[0] = -5*time.Second, unset
+			moment, _ := l.wait(5 * time.Second)
+			return moment, refused
+		}
+	}
+	stories["a witness is down, and another's times show that it was only held up"] = func(l *timeline) (time.Time, int) {
+		l.settings, l.tellers = true, []int{0, 1}
+		l.run(time.Second)
+		l.off[1], l.unset[1] = 5*time.Second, 5*time.Second
+		l.run(tick)
+		l.off[1], l.unset[1] = 0, 0
+		return l.wait(5 * time.Second)
+	}
+	stories["a witness is down, and another's times show that its clock was put forward"] = func(l *timeline) (time.Time, int) {
+		l.settings, l.tellers = true, []int{0, 1}
+		l.run(time.Second)
+		l.off[1] = 5 * time.Second
+		return l.run(time.Second)
+	}
+	stories["a clock that never signs is put right, and later is the only right one"] = func(l *timeline) (time.Time, int) {
+		l.off[2] = time.Second
+		l.run(time.Second)
+		l.off[2] = 0
+		l.run(time.Second)
+		l.off[0] = 20 * time.Second
+		l.run(time.Second)
+		l.signers, l.tellers = []int{0, 2}, []int{0, 2}
+		return l.run(time.Second)
+	}
+	stories["two clocks were ahead, and are put right in turn while the third returns"] = func(l *timeline) (time.Time, int) {
+		l.tellers = []int{0, 1}
+		l.run(time.Second)
+		l.shift(time.Hour)
+		l.run(time.Second)
+		l.off[0] = 0
+		l.run(time.Second)
+		l.shift(0)
+		l.signers, l.tellers = []int{0, 2}, []int{0, 2}
+		return l.run(2 * time.Second)
+	}
+	stories["two clocks were an hour apart after an outage, and have agreed since"] = func(l *timeline) (time.Time, int) {
+		l.tellers = []int{0, 1}
+		l.run(time.Second)
+		l.wait(2 * time.Second)
+		l.off[1] = time.Hour
+		l.run(time.Second)
+		l.off[1] = 0
+		return l.run(time.Second)
+	}
+	stories["a clock drifts ahead past a distant witness's times"] = func(l *timeline) (time.Time, int) {
+		l.signers, l.off[1] = []int{0, 2}, 130*time.Millisecond
+		for ; l.off[2] < 3*time.Second; l.off[2] += 10*time.Millisecond + l.off[2]/30 {
+			l.run(tick)
+		}
+		l.run(time.Second)
+		l.tellers = []int{0, 2}
+		return l.run(time.Second)
+	}
+	stories["a witness is distant, and a clock has always been ahead"] = func(l *timeline) (time.Time, int) {
+		l.off[1], l.off[2] = 20*time.Second, 150*time.Millisecond
+		l.begin()
+		l.run(2 * time.Second)
+		return l.wait(600 * time.Millisecond)
 	}
 	for _, d := range []time.Duration{4 * time.Second, 24 * time.Hour} {
 		stories[fmt.Sprint("the clocks were twice ahead by ", d)] = func(l *timeline) (time.Time, int) {

@@ -3,6 +3,8 @@ package follow
 import (
 	"maps"
 	"slices"
+
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // This file says which witnesses' clocks to go by, at each certified batch. A pause or a long link can only make a time
@@ -17,21 +19,26 @@ const probation = 10
 // judge follows the clocks from one certified batch to the next.
 type judge struct {
 	quorum int
-	last   span // of the last batch
+	rules  uint16 // of the batch
+	last   span   // of the last batch
 	// slow counts how often a witness must yet sign on time, after its clock ran backwards or lay behind a certificate.
 	slow map[int]int
 	// lag is how far each witness was above the last batch's time. excuse is how much of that came while the rest ran on evenly.
 	lag, excuse clocks
 	// unsure is set from the start and after each outage, in which any clock may have jumped, until the signers prove to agree.
 	unsure bool
-	times  clocks // each witness's last
-	signed clocks // the signers' times for the last batch
+	// punctual has each witness's last time that was close to a sure date, and margin its lag then.
+	punctual, margin clocks
+	times            clocks // each witness's last
+	signed           clocks // the signers' times for the last batch
 	// outvoted is how long a majority has agreed on another time than the lowest signer's.
 	outvoted int64
+	// outlasted is how long a majority that lies too far apart to agree has kept its spread.
+	outlasted, spread int64
 }
 
 func newJudge(quorum int) *judge {
-	return &judge{quorum: quorum, slow: map[int]int{}, times: clocks{}, lag: clocks{}, excuse: clocks{}, unsure: true}
+	return &judge{quorum: quorum, slow: map[int]int{}, punctual: clocks{}, margin: clocks{}, times: clocks{}, lag: clocks{}, excuse: clocks{}, unsure: true}
 }
 
 // middle bounds the middle time of all witnesses, and reports whether a majority is close to it.
@@ -40,6 +47,14 @@ func (times clocks) middle(quorum int) (middle span, agreed bool) {
 	middle = between(sorted[len(sorted)-quorum], sorted[quorum-1])
 	sorted = slices.DeleteFunc(sorted, func(t int64) bool { return t < middle.earliest-near || t > middle.latest+near })
 	return middle, middle.width() <= near && len(sorted) >= quorum
+}
+
+func (times clocks) least() int64 { return slices.Min(slices.Collect(maps.Values(times))) }
+
+func (times clocks) around(at int64) clocks {
+	rest := maps.Clone(times)
+	maps.DeleteFunc(rest, func(_ int, t int64) bool { return between(t, at).width() > halfStep })
+	return rest
 }
 
 // sound returns the times of the clocks that are not slow, lowest first.
@@ -57,11 +72,7 @@ func (j *judge) sound(times clocks) (rest []int64) {
 func (j *judge) date(times clocks, signers []int, logged clocks) span {
 	// Only clocks that differ can have a witness see a certificate before it was signed.
 	signed := j.highest(logged)
-	for n, t := range times {
-		if t < j.times[n]-near || len(logged) > 0 && t < slices.Min(slices.Collect(maps.Values(logged)))-near {
-			j.slow[n] = probation
-		}
-	}
+	j.findSlow(times, logged, signed)
 	own := maps.Clone(times)
 	if len(signers) >= j.quorum { // a log's tail has none
 		maps.DeleteFunc(own, func(n int, _ int64) bool { return !slices.Contains(signers, n) })
@@ -71,17 +82,18 @@ func (j *judge) date(times clocks, signers []int, logged clocks) span {
 		clear(j.slow)
 		j.unsure, floor = true, 0
 	}
-	lowest := max(j.sound(own)[0], floor)
 	middle, agreed := times.middle(j.quorum)
+	// A majority has a right clock, and no batch is later than that says.
+	trusted := j.sound(own)[0]
+	lowest := min(max(trusted, floor), middle.latest)
 	step := lowest - j.last.earliest
 	steady := agreed && j.steady(times, middle)
 	outage := step > longStep || steady && middle.earliest-j.last.earliest > longStep
 	j.unsure = j.unsure || outage
-	latest := signed
-	if outage { // no certificate shows yet whether clocks differ, so any gap counts
-		latest = max(latest, j.highest(own))
+	differ := signed > min(trusted, lowest)+near
+	for n, t := range own { // no certificate shows yet whether clocks differ after an outage, so any new gap counts
+		differ = differ || outage && t-j.excuse[n] > lowest+near
 	}
-	differ := latest > lowest+near
 
 	// A paused witness's times stand still, so they agree with a wrong clock's only briefly.
 	if agreed && between(middle.earliest, lowest).width() > near && (!outage || !differ || !steady) {
@@ -95,24 +107,83 @@ func (j *judge) date(times clocks, signers []int, logged clocks) span {
 	case agreed:
 		when, j.unsure = span{middle.earliest, middle.earliest}, false
 	case differ:
-		when, j.unsure = span{lowest, max(latest, middle.latest)}, true
+		when, j.unsure = span{lowest, middle.latest}, true
 	case !outage && maps.Equal(logged, j.signed):
 		j.unsure = false
 	}
+	j.outlast(times, when, step)
+	if !j.backed(when, times, own, logged) {
+		when = span{min(own.least(), when.earliest), middle.latest}
+	}
+	backers := len(times.around(when.earliest))
 
 	j.last, j.signed = when, own
 	for n, t := range times {
 		lag := t - when.earliest
-		if agreed || lag < j.excuse[n] || !j.unsure && lag > j.lag[n]+near {
+		running := t-j.times[n] > step/2 // which a paused witness's times are not
+		if agreed || lag < j.excuse[n] || !j.unsure && lag > j.lag[n]+near || differ && when.width() <= halfStep && lag > longStep {
 			j.excuse[n] = max(lag, 0)
 		}
+		if running && when.width() <= halfStep && backers >= j.quorum && -near <= lag && lag <= halfStep && (agreed || !outage) {
+			j.punctual[n], j.margin[n] = t, max(lag, 0)
+		}
+		onTime := -halfStep <= lag && (t >= signed-near || trusted > middle.latest+near)
 		if j.times[n], j.lag[n] = t, lag; agreed && lag < -near && t < signed-near {
 			j.slow[n] = probation
-		} else if lag >= -near && own[n] != 0 {
+		} else if onTime && (own[n] != 0 || running && lag < longStep) {
 			j.slow[n] = max(j.slow[n]-1, 0)
 		}
 	}
 	return when
+}
+
+// backed keeps what the judge remembers of slow clocks and excuses from dating a batch alone. A date needs a majority close to it;
+// or a signer whose clock has not been stepped since it was close to a majority; or signers that have seen no certificate early.
+// Times without settings cannot be held to this.
+func (j *judge) backed(when span, times, own, logged clocks) bool {
+	least := own.least()
+	if _, known := j.stepped(least, least); !known || len(times.around(when.earliest)) >= j.quorum {
+		return true
+	}
+	for n, t := range own.around(when.earliest) {
+		if stepped, known := j.stepped(j.punctual[n], t); known && !stepped {
+			return true
+		}
+	}
+	early := slices.ContainsFunc(slices.Collect(maps.Values(logged)), func(t int64) bool { return t > least+halfStep })
+	return !early && when.earliest <= max(least, j.last.earliest)+halfStep
+}
+
+// findSlow marks the clocks that lie behind a whole certificate, or have run backwards other than to lose a lead.
+func (j *judge) findSlow(times, logged clocks, signed int64) {
+	for n, t := range times {
+		if stepped, _ := j.stepped(j.times[n], t); stepped && t >= signed-near {
+			j.slow[n] = 0
+		}
+		mended := j.lag[n] > halfStep && between(t, j.last.earliest).width() <= halfStep
+		if t < j.times[n]-near && !mended || len(logged) > 0 && t < logged.least()-near {
+			j.slow[n] = probation
+		}
+	}
+}
+
+// outlast ends a doubt where distance keeps a majority from agreeing, but not from running in step. The clocks far below it are slow.
+func (j *judge) outlast(times clocks, when span, step int64) {
+	bloc := times.around(when.latest)
+	if when.width() <= longStep || len(bloc) < j.quorum {
+		j.outlasted = 0
+		return
+	}
+	sorted := slices.Sorted(maps.Values(bloc))
+	if spread := sorted[j.quorum-1] - sorted[0]; j.outlasted == 0 || between(spread, j.spread).width() > near/2 {
+		j.outlasted, j.spread = 1, spread
+	} else if j.outlasted += min(max(step, 0), near); j.outlasted > 3*near {
+		for n, t := range times {
+			if t < when.latest-longStep {
+				j.slow[n] = probation
+			}
+		}
+	}
 }
 
 // steady reports whether the majority that agrees was on time for the last batch, and so has none that is still catching up.
@@ -126,10 +197,22 @@ func (j *judge) steady(times clocks, middle span) bool {
 	return count >= j.quorum
 }
 
-// highest leaves out what each witness is excused for.
+// highest leaves out what each witness is excused for. A clock that has not been stepped has gained 1% at most.
 func (j *judge) highest(times clocks) (most int64) {
 	for n, t := range times {
-		most = max(most, t-j.excuse[n])
+		excuse := j.excuse[n]
+		if stepped, known := j.stepped(j.punctual[n], t); known && !stepped {
+			excuse = min(excuse, j.margin[n]+max(t-j.punctual[n], 0)/100)
+		}
+		most = max(most, t-excuse)
 	}
 	return most
+}
+
+// stepped is unknown for batches under the first rules.
+func (j *judge) stepped(a, b int64) (stepped, known bool) {
+	if j.rules <= wire.FirstRules {
+		return false, false
+	}
+	return wire.Stepped(a, b)
 }

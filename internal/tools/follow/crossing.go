@@ -38,6 +38,8 @@ type crossings struct {
 	calm int64
 	// doubt is why a batch may be on either side.
 	doubt error
+	// sure is set once a batch since the last crossing is known to be from the moment on.
+	sure bool
 }
 
 func (c *crossings) crossed() bool { return len(c.cuts) > len(c.falls) }
@@ -61,13 +63,21 @@ func (c *crossings) add(batch uint64, when span, busy bool) {
 				break
 			}
 		}
-		if c.crossed() && j.to < c.moment {
+		switch {
+		case !c.crossed() || j.to >= c.moment:
+		case c.sure:
 			c.falls = append(c.falls, j)
+		default: // only a doubt had crossed it, and this batch shows those to be earlier
+			c.cuts = c.cuts[:len(c.cuts)-1]
+			if len(c.cuts) == 0 {
+				c.doubt = nil
+			}
 		}
 	}
 	if c.last = when.latest; !c.crossed() && when.latest >= c.moment {
-		c.cuts, c.calm = append(c.cuts, batch-1), 0
+		c.cuts, c.calm, c.sure = append(c.cuts, batch-1), 0, false
 	}
+	c.sure = c.sure || when.earliest >= c.moment
 }
 
 // cut passes over a crossing by clocks that leapt ahead and fell back, and keeps one after which they fell behind and leapt back.

@@ -37,6 +37,7 @@ type checked struct {
 	err    error
 	faults []error // by batch
 	spans  []span  // likewise
+	others []int64
 	done   chan struct{}
 }
 
@@ -105,10 +106,12 @@ func (r *Replay) Close() {
 // upcoming returns the stretch that has the next batch.
 func (r *Replay) upcoming() *checked {
 	if r.current == nil || r.current.err == nil && r.next == len(r.current.Batches) {
-		r.current, r.next = <-r.ahead, 0
-		if <-r.current.done; r.current.err == nil {
-			r.current.spans, _ = r.dater.date(r.current.Stretch)
-		}
+		r.next = 0
+		r.current = r.dater.next(func() *checked {
+			c := <-r.ahead
+			<-c.done
+			return c
+		})
 		// A saved state may lie inside a stretch.
 		for c := r.current; c.err == nil && r.next+1 < len(c.Batches) && c.Batches[r.next].Header.Index <= r.start; {
 			r.next++

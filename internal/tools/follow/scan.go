@@ -27,19 +27,21 @@ func newScan(file *cluster.File, logs Logs, shard uint16, after uint64, before i
 func (s *scan) next(ctx context.Context) (*replica.Batch, span, error) {
 	for {
 		if len(s.rest) == 0 {
-			stretch, err := s.source.Next(ctx)
-			if err == nil {
-				err = stretch.certified(s.file, s.shard)
-			}
-			if err != nil {
-				return nil, span{}, err
+			c := s.dater.next(func() *checked {
+				stretch, err := s.source.Next(ctx)
+				if err == nil {
+					err = stretch.certified(s.file, s.shard)
+				}
+				return &checked{Stretch: stretch, err: err}
+			})
+			if c.err != nil {
+				return nil, span{}, c.err
 			}
 			// A cut must leave out a batch at whatever time a history has shown for it.
-			spans, others := s.dater.date(stretch)
-			for i := range spans {
-				spans[i].latest = others[i]
+			for i := range c.spans {
+				c.spans[i].latest = c.others[i]
 			}
-			s.rest, s.spans = stretch.Batches, spans
+			s.rest, s.spans = c.Batches, c.spans
 		}
 		b, when := s.rest[0], s.spans[0]
 		s.rest, s.spans = s.rest[1:], s.spans[1:]

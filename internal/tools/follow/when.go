@@ -2,6 +2,7 @@ package follow
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -15,6 +16,7 @@ const (
 	near = int64(wire.ClocksAgree)
 	// A longer step from one batch to the next is an outage or a jump of the clocks.
 	longStep = int64(time.Second)
+	halfStep = longStep / 2
 )
 
 // When bounds the time at which the witnesses saw a batch. The two ends differ if no
@@ -31,8 +33,11 @@ func (s span) when() When     { return When{time.Unix(0, s.earliest).UTC(), time
 // dater dates one shard's stretches, in order: first the batches that have a certificate, and then those between.
 type dater struct {
 	*judge
-	before int64  // the earliest time of the last batch that had one
-	logged clocks // the times in the last certificate in the log
+	before  int64  // the earliest time of the last batch that had one
+	logged  clocks // the times in the last certificate in the log
+	settled uint64 // its batch
+	open    []contest
+	held    []*checked
 }
 
 func newDater(quorum int, before int64) *dater {
@@ -68,6 +73,17 @@ func (s *Stretch) clocks() (all []clocks, signers [][]int) {
 	return all, signers
 }
 
+// Latest is a time by which the witnesses had seen all of a certified stretch, whatever a minority's clocks say.
+func (s *Stretch) Latest(quorum int) time.Time {
+	all, _ := s.clocks()
+	last := all[len(all)-1]
+	if len(last) == 0 {
+		return time.Time{}
+	}
+	middle, _ := last.middle(min(quorum, len(last)))
+	return middle.when().Latest
+}
+
 func signedBy(s *wire.Settlement) clocks {
 	times := clocks{}
 	for _, signer := range s.Certificate.Signers {
@@ -79,20 +95,25 @@ func signedBy(s *wire.Settlement) clocks {
 }
 
 // date also returns, for each batch, the latest time that a reader with other witnesses' times may give as its earliest.
+// Later calls can change both, while the stretch has a contest.
 func (d *dater) date(s *Stretch) (spans []span, others []int64) {
 	offered := make([][]int64, len(s.Batches))
 	spans, others = make([]span, len(s.Batches)), make([]int64, len(s.Batches))
 	all, signers := s.clocks()
 	from := 0
+	var lost []contest
 	for i, times := range all {
 		if settles := s.Batches[i].Parsed.Settles; settles != nil {
-			d.logged = signedBy(settles)
+			d.logged, d.settled = signedBy(settles), settles.Position.Index
 		}
 		if signers[i] == nil && i < len(all)-1 {
 			continue
 		}
 		if len(times) >= d.quorum {
+			d.rules = s.Batches[i].Header.Rules
 			spans[i] = d.judge.date(times, signers[i], d.logged)
+			lost = append(lost, d.decide(times)...)
+			d.contest(contest{first: s.Batches[from].Position.Index, last: s.Batches[i].Position.Index, dates: spans[from : i+1], others: others[from : i+1]}, times)
 		}
 		for ; from <= i; from++ { // only now is it known whose clock has jumped meanwhile
 			offered[from], others[from] = d.offer(all[from])
@@ -114,12 +135,17 @@ func (d *dater) date(s *Stretch) (spans []span, others []int64) {
 		others[i] = max(when.latest, min(others[i], when.latest+near, next))
 		next = others[i]
 	}
+	for _, c := range lost {
+		c.widen()
+	}
 	return spans, others
 }
 
 // offer returns the times that a batch may have, best first, and the latest that other witnesses could make of them.
 func (d *dater) offer(times clocks) (offered []int64, others int64) {
-	sound := d.sound(times)
+	timely := maps.Clone(times)
+	maps.DeleteFunc(timely, func(n int, _ int64) bool { return d.lag[n] < -near })
+	sound := d.sound(timely)
 	if d.last.width() > near { // the clocks are in doubt
 		sound = nil
 	}
@@ -145,7 +171,7 @@ func (d *dater) fill(spans []span, choose func(i int, bounds span) span) int64 {
 			bounds, before = between(before, spans[next].latest), spans[next].earliest
 		}
 		if bounds.earliest == 0 { // the log has just begun
-			bounds.earliest = bounds.latest
+			bounds.earliest = before
 		}
 		for ; i < next; i++ {
 			spans[i] = choose(i, bounds)

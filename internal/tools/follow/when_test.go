@@ -12,29 +12,59 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
+// climate says what else a weather's clocks do.
+type climate struct {
+	rules uint16
+	// One is wrong from the start; any may be the wrong one; one drifts; one's machine stands still with both of its clocks.
+	chronic, roams, drifts, freezes bool
+	// The judge is made to take a right clock for slow, or to excuse a lead, as a mistake in its rules might.
+	muddled bool
+}
+
 // weather makes a log without signatures. A minority's clocks jump, and any witness may be far, paused, down, or unheard by the leader or the archive.
 type weather struct {
 	*rand.Rand
-	quorum           int
-	now              int64
-	far, off, resume []int64
-	down, mute       int // a witness, or -1
-	last             wire.Settlement
+	climate
+	quorum                   int
+	now, drift               int64
+	far, off, resume, frozen []int64
+	unsound                  []int // the minority
+	down, mute               int   // a witness, or -1
+	last                     wire.Settlement
 }
 
-func newWeather(seed uint64) *weather {
-	w := &weather{Rand: rand.New(rand.NewPCG(seed, 0)), quorum: 2 + int(seed%2), now: int64(time.Hour), down: -1, mute: -1}
+func newWeather(seed uint64, c climate) *weather {
+	w := &weather{Rand: rand.New(rand.NewPCG(seed, 0)), climate: c, quorum: 2 + int(seed%2), now: int64(time.Hour), down: -1, mute: -1}
 	all := 2*w.quorum - 1
-	w.far, w.off, w.resume = make([]int64, all), make([]int64, all), make([]int64, all)
-	w.far[w.IntN(all)] = int64(w.IntN(2)) * int64(150*time.Millisecond)
+	w.far, w.off, w.resume, w.frozen = make([]int64, all), make([]int64, all), make([]int64, all), make([]int64, all)
+	w.far[w.IntN(all)], w.unsound = int64(w.IntN(2))*int64(150*time.Millisecond), []int{0, 1}[:w.quorum-1]
+	if c.chronic {
+		w.off[0] = []int64{20, -20, 3}[seed/2%3] * longStep
+	}
 	return w
+}
+
+// read returns what a witness's clock shows at a true time.
+func (w *weather) read(n int, at int64) int64 {
+	if w.rules == wire.FirstRules {
+		return at + w.off[n]
+	}
+	return wire.WithSetting(at+w.off[n], time.Duration(at-w.frozen[n]))
 }
 
 func (w *weather) change() {
 	n, seconds := w.IntN(len(w.far)), int64(1+w.IntN(8))*int64(time.Second)
+	w.off[w.unsound[0]] += w.drift
 	switch w.IntN(120) {
 	case 0, 1:
-		w.off[w.IntN(w.quorum-1)] = []int64{0, seconds, -seconds, 20 * seconds, -20 * seconds}[w.IntN(5)]
+		wrong := &w.unsound[w.IntN(w.quorum-1)]
+		if w.roams && w.off[*wrong] == 0 && !slices.Contains(w.unsound, n) {
+			*wrong = n
+		}
+		w.off[*wrong] = []int64{0, seconds, -seconds, 20 * seconds, -20 * seconds}[w.IntN(5)]
+		if w.roams && w.IntN(2) == 0 {
+			w.off[*wrong] = 0
+		}
 	case 2, 3:
 		w.resume[n] = max(w.resume[n], w.now+seconds)
 	case 4:
@@ -43,6 +73,14 @@ func (w *weather) change() {
 		w.mute = []int{-1, n}[w.IntN(2)]
 	case 6:
 		w.now += seconds
+	case 7:
+		if n = w.unsound[0]; w.freezes {
+			w.now, w.off[n], w.frozen[n] = w.now+seconds, w.off[n]-seconds, w.frozen[n]+seconds
+		}
+	case 8:
+		if w.drifts {
+			w.drift = int64(w.IntN(3)-1) * int64(10*time.Millisecond)
+		}
 	}
 }
 
@@ -59,13 +97,14 @@ func (w *weather) stretch() (s *Stretch, sent []int64, certified int64) {
 	for range 1 + w.IntN(2) {
 		w.now += int64(25 * time.Millisecond)
 		b := &replica.Batch{Parsed: new(wire.Body), Position: wire.Position{Index: w.last.Position.Index + uint64(len(sent)) + 1}}
+		b.Header.Rules = w.rules
 		if len(sent) == 0 {
 			b.Parsed.Settles = new(w.last)
 		}
 		s.Batches, sent = append(s.Batches, b), append(sent, w.now)
 		for _, n := range live {
 			if n != w.mute {
-				s.Times = append(s.Times, wire.Times{Witness: uint8(n), Last: b.Position, Batches: []wire.Handled{{Seen: seen(n, w.now) + w.off[n]}}})
+				s.Times = append(s.Times, wire.Times{Witness: uint8(n), Last: b.Position, Batches: []wire.Handled{{Seen: w.read(n, seen(n, w.now))}}})
 			}
 		}
 	}
@@ -77,40 +116,96 @@ func (w *weather) stretch() (s *Stretch, sent []int64, certified int64) {
 	s.Settlement.Position = s.Batches[len(sent)-1].Position
 	for _, n := range live[:w.quorum] {
 		certified = seen(n, w.now)
-		s.Settlement.Certificate.Signers = append(s.Settlement.Certificate.Signers, wire.Countersignature{Witness: uint8(n), Seen: certified + w.off[n]})
+		s.Settlement.Certificate.Signers = append(s.Settlement.Certificate.Signers, wire.Countersignature{Witness: uint8(n), Seen: w.read(n, certified)})
 	}
 	w.now, w.last = certified, s.Settlement
 	return s, sent, certified
 }
 
-// A restore that fails loses nothing, so a date may be in doubt. But it must not be wrong, and doubt must stay rare.
-func TestNoWeatherGivesABatchAWrongDate(t *testing.T) {
-	const seeds, slack = 500, 3 * near
-	batches, doubted := 0, 0
-	for seed := range uint64(seeds) {
-		w := newWeather(seed)
-		d, wrong := newDater(w.quorum, 0), 0
-		for i := range 400 {
-			if i > 20 {
+// dates counts a log's batches, those in doubt, and those that are wrong by more than slack.
+func (w *weather) dates(slack int64) (batches, doubted, wrong int) {
+	const stretches = 400
+	var sent [][]int64
+	var certified []int64
+	d := newDater(w.quorum, 0)
+	for i := range stretches {
+		c := d.next(func() *checked {
+			if len(sent) > 20 {
 				w.change()
 			}
-			s, sent, certified := w.stretch()
-			spans, _ := d.date(s)
-			for i, when := range spans {
-				if batches++; when.width() > longStep {
-					doubted++
-				} else if when.latest < sent[i]-slack || when.earliest > certified+slack {
-					wrong++
-				}
+			if turn := len(sent) / 50; w.muddled && len(sent)%50 == 49 && turn%2 == 0 {
+				d.slow[turn%len(w.far)] = 1000
+			} else if w.muddled && len(sent)%50 == 49 {
+				d.excuse[turn%len(w.far)] = 1000 * longStep
+			}
+			s, times, last := w.stretch()
+			sent, certified = append(sent, times), append(certified, last)
+			return &checked{Stretch: s}
+		})
+		for j, when := range c.spans {
+			if batches++; when.width() > longStep {
+				doubted++
+			} else if when.latest < sent[i][j]-slack || when.earliest > certified[i]+slack {
+				wrong++
 			}
 		}
-		if seed == 253 { // a clock is set back by a second while the shard stalls
-			knownbug.Shows(t, "until-misses-jump-in-a-stall", wrong > 0, "batches are dated too early, as exact")
-		} else if wrong > 0 {
-			t.Errorf("seed %d: %d batches have a wrong date", seed, wrong)
+	}
+	return batches, doubted, wrong
+}
+
+// A restore that fails loses nothing, so a date may be in doubt. But it must not be wrong, and doubt must stay rare.
+func TestNoWeatherGivesABatchAWrongDate(t *testing.T) {
+	for name, c := range map[string]struct {
+		climate
+		seeds   uint64
+		hard    []uint64 // later seeds that have failed
+		slack   int64
+		percent int
+	}{
+		"rules 1": {climate{rules: wire.FirstRules}, 500, nil, 3 * near, 1},
+		"rules 2": {climate{rules: wire.Rules}, 100, []uint64{253, 1108, 1201, 1335, 1640}, 3 * near, 1},
+		"chronic": {climate{rules: wire.Rules, chronic: true}, 100, nil, 3 * near, 1},
+		"roaming": {climate{rules: wire.Rules, roams: true}, 100, []uint64{116, 144, 310, 414, 678, 980, 1028, 1642}, 3 * near, 1},
+		"muddled": {climate{rules: wire.Rules, roams: true, muddled: true}, 100, nil, longStep, 5},
+		// It drifts by 40%, and is for a while too close to tell from distance.
+		"drifting": {climate{rules: wire.Rules, drifts: true}, 100, nil, longStep, 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			batches, doubted := 0, 0
+			for seed := range c.seeds {
+				c.hard = append(c.hard, seed)
+			}
+			for _, seed := range c.hard {
+				all, unsure, wrong := newWeather(seed, c.climate).dates(c.slack)
+				if batches, doubted = batches+all, doubted+unsure; wrong > 0 {
+					t.Errorf("seed %d: %d batches have a wrong date", seed, wrong)
+				}
+			}
+			if doubted > batches*c.percent/100 {
+				t.Errorf("%d of %d batches are in doubt", doubted, batches)
+			}
+		})
+	}
+}
+
+func TestADistantWitnessHelpsToTellAClockThatHasAlwaysBeenWrong(t *testing.T) {
+	for _, off := range []int64{-20 * longStep, 20 * longStep} {
+		w, d := newWeather(0, climate{rules: wire.Rules}), newDater(2, 0)
+		w.off, w.far = []int64{off, 0, 0}, []int64{0, 0, int64(150 * time.Millisecond)}
+		w.now += longStep // no signature is lost for the next three seconds
+		for i := range 50 {
+			s, sent, _ := w.stretch()
+			if spans, _ := d.date(s); i > 20 && between(spans[0].earliest, sent[0]).width()+spans[0].width() > halfStep {
+				t.Fatalf("with a clock off by %v, stretch %d is dated %v", time.Duration(off), i, spans[0].when())
+			}
 		}
 	}
-	if doubted > batches/100 {
-		t.Errorf("%d of %d batches are in doubt", doubted, batches)
-	}
+}
+
+// In the first log a clock is set back during a stall. In the second one stands still, and its witness is unheard just after.
+func TestAClockThatLosesAStallMisdatesNoBatch(t *testing.T) {
+	_, _, old := newWeather(1108, climate{rules: wire.FirstRules}).dates(longStep)
+	_, _, frozen := newWeather(88, climate{rules: wire.Rules, roams: true, freezes: true}).dates(longStep)
+	knownbug.Shows(t, "until-misses-jump-in-a-stall", old > 0 && frozen > 0, "batches are dated too early, as exact")
 }

@@ -4,6 +4,7 @@ package followtest
 import (
 	"context"
 	"io"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/core/ledger"
@@ -31,6 +32,21 @@ func Time(l *ledgertest.Log, s *follow.Stretch, n int, handled func(index uint64
 	}
 	t.Signature = l.Witness(n).Key.Sign(t.Digest(l.File.ID))
 	s.Times = append(s.Times, t)
+}
+
+// Skew has the first signers certify a stretch again, and so many witnesses give times for it, each by a clock that is off by so much.
+func Skew(l *ledgertest.Log, s *follow.Stretch, tellers int, off ...time.Duration) *follow.Stretch {
+	now := l.Now
+	for n := range off {
+		if l.Now = now + int64(off[n]); n < len(s.Settlement.Certificate.Signers) {
+			s.Settlement.Certificate.Signers[n] = l.Countersign(n, 1, s.Settlement.Position.Hash)
+		}
+		if n < tellers {
+			Time(l, s, n, func(uint64) wire.Handled { return wire.Handled{Seen: l.Now} })
+		}
+	}
+	l.Now = now
+	return s
 }
 
 // Falsify changes the body of the log's last batch and has the leader sign it
