@@ -153,6 +153,39 @@ func TestSignals(t *testing.T) {
 		}
 	}
 
+	// As in "from the service", the rest get a signal once the command has.
+	toCommand := func(t *testing.T, j job, s syscall.Signal) (rest []int) {
+		rest = slices.DeleteFunc(family(j.Process.Pid), func(pid int) bool {
+			return strings.HasPrefix(commandLine(pid), "bash") && syscall.Kill(pid, s) == nil
+		})
+		if got := j.line(); got != names[s] {
+			t.Errorf("the command got %q", got)
+		}
+		return rest
+	}
+	noMore := func(t *testing.T, j job) {
+		time.Sleep(300 * time.Millisecond)
+		_ = j.Process.Signal(syscall.SIGUSR2)
+		j.expect(t, "exit status 0")
+	}
+	run("the second of two to the service arrives once", "exec lockledger run $N -- "+counting, func(t *testing.T, j job, _ string) {
+		toCommand(t, j, syscall.SIGTERM)
+		rest := toCommand(t, j, syscall.SIGHUP)
+		signalEach(rest, syscall.SIGTERM)
+		time.Sleep(50 * time.Millisecond)
+		signalEach(rest, syscall.SIGHUP)
+		noMore(t, j)
+	})
+	run("a signal that another overtakes arrives once", "exec lockledger run $N -- "+counting, func(t *testing.T, j job, _ string) {
+		signalEach(toCommand(t, j, syscall.SIGHUP)[1:], syscall.SIGHUP)
+		_ = j.Process.Signal(syscall.SIGTERM)
+		if got := j.line(); got != "TERM" {
+			t.Errorf("the command got %q", got)
+		}
+		_ = j.Process.Signal(syscall.SIGHUP)
+		noMore(t, j)
+	})
+
 	// The sooner a signal comes, the less the guard can tell by a clock whether the command had started.
 	for i := range 10 {
 		const hasty = `trap "echo TERM" TERM; trap "exit 0" USR2; kill -TERM 0; echo sent; while :; do sleep 0.01 & wait; done`

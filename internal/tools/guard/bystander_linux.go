@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -19,14 +20,17 @@ import (
 // program's name or path, and so have missed the command. A process of another program, the bystander, gets only
 // the first kind. It is a cat that blocks the signals, so the kernel shows what it has had even if it never runs.
 
-// A signal counts for this long, or a kill of every cat would later swallow one that is meant for the command.
-const bystanderMemory = time.Second
-
 // bystander is the guard's end. Without a cat, every such signal is passed on.
 type bystander struct {
+	cats []*cat // the newest last
+	had  recent
+}
+
+type cat struct {
 	process *os.Process
 	input   *os.File // it ends with this
-	had     map[syscall.Signal]time.Duration
+	pending uint64   // the signals that it was seen to have
+	since   time.Duration
 }
 
 // start must be called outside the command's process group.
@@ -40,7 +44,6 @@ func (b *bystander) start() {
 		return
 	}
 	defer theirs.Close()
-	b.input = ours
 	var blocked, was unix.Sigset_t
 	for _, s := range passed {
 		number, _ := s.(syscall.Signal)
@@ -49,51 +52,68 @@ func (b *bystander) start() {
 	runtime.LockOSThread() // a child inherits its thread's mask
 	defer runtime.UnlockOSThread()
 	if unix.PthreadSigmask(unix.SIG_BLOCK, &blocked, &was) == nil {
-		cat := exec.Command(path) //nolint:gosec,noctx // it is on the path that the command has, and close ends it
-		cat.Stdin = theirs
-		_ = cat.Start() // which leaves no process if it fails
-		b.process = cat.Process
+		command := exec.Command(path) //nolint:gosec,noctx // it is on the path that the command has, and close ends it
+		command.Stdin = theirs
+		err = command.Start()
 		_ = unix.PthreadSigmask(unix.SIG_SETMASK, &was, nil)
+		if err == nil {
+			b.cats = append(b.cats, &cat{process: command.Process, input: ours})
+			return
+		}
+	}
+	ours.Close()
+}
+
+// look notes the signals that have come. Those stay pending, so another cat then starts.
+// The old one stays for a while, since the sender of a second signal may have listed only that.
+func (b *bystander) look() {
+	now, again := shell.Now(), false
+	b.cats = slices.DeleteFunc(b.cats, func(c *cat) bool {
+		_, line, _ := strings.Cut(procFile(c.process.Pid, "status"), "\nShdPnd:\t")
+		line, _, _ = strings.Cut(line, "\n")
+		pending, _ := strconv.ParseUint(line, 16, 64)
+		if fresh := pending &^ c.pending; fresh != 0 && c.process.Signal(syscall.Signal(0)) == nil { // its id may be another's
+			b.note(fresh, now)
+			again, c.pending, c.since = again || c.pending == 0, pending, now
+		}
+		done := c.pending != 0 && now-c.since > memory
+		if done {
+			c.close()
+		}
+		return done
+	})
+	if again {
+		b.start()
 	}
 }
 
-// look notes the signals that have come. Those stay pending, so another process then takes over.
-func (b *bystander) look() {
-	if b.process == nil {
-		return
-	}
-	_, line, _ := strings.Cut(procFile(b.process.Pid, "status"), "\nShdPnd:\t")
-	line, _, _ = strings.Cut(line, "\n")
-	pending, _ := strconv.ParseUint(line, 16, 64)
-	if pending == 0 || b.process.Signal(syscall.Signal(0)) != nil { // its id may be another's
-		return
-	}
+func (b *bystander) note(signals uint64, now time.Duration) {
 	if b.had == nil {
-		b.had = map[syscall.Signal]time.Duration{}
+		b.had = recent{}
 	}
-	for s := syscall.Signal(1); pending != 0; s, pending = s+1, pending>>1 {
-		if pending&1 != 0 {
-			b.had[s] = shell.Now()
+	for s := syscall.Signal(1); signals != 0; s, signals = s+1, signals>>1 {
+		if signals&1 != 0 {
+			b.had[s] = now
 		}
 	}
-	b.close()
-	b.start()
 }
 
 // shared reports, once for each time, that a signal has just gone to all of the service that a process is in.
 func (b *bystander) shared(s syscall.Signal, pid int) bool {
-	at, had := b.had[s]
-	delete(b.had, s)
-	return had && shell.Now()-at < bystanderMemory && procFile(pid, "cgroup") == procFile(os.Getpid(), "cgroup")
+	return b.had.take(s) && procFile(pid, "cgroup") == procFile(os.Getpid(), "cgroup")
 }
 
 func (b *bystander) close() {
-	if b.process != nil {
-		_ = b.process.Kill() // fails only if it has ended
-		_ = b.process.Release()
+	for _, c := range b.cats {
+		c.close()
 	}
-	b.input.Close()
-	b.process = nil
+	b.cats = nil
+}
+
+func (c *cat) close() {
+	_ = c.process.Kill() // fails only if it has ended
+	_ = c.process.Release()
+	c.input.Close()
 }
 
 func procFile(pid int, name string) string {

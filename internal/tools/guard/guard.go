@@ -59,6 +59,19 @@ var passed = []os.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscal
 // Backlog is how many signals can wait to be passed on.
 const Backlog = 16
 
+// A signal that another process has had counts for this long, or a kill of that alone would later swallow one that is meant for the command.
+const memory = time.Second
+
+// recent holds when another process was seen to have each signal.
+type recent map[syscall.Signal]time.Duration
+
+// take reports, once for each time, that it has just had a signal.
+func (r recent) take(s syscall.Signal) bool {
+	at, had := r[s]
+	delete(r, s)
+	return had && shell.Now()-at < memory
+}
+
 // catch leaves an ignored signal ignored, so that the command inherits that, as under nohup.
 // Go remembers that only of SIGHUP and SIGINT.
 func catch() chan os.Signal { return catchIn(make(chan os.Signal, Backlog)) }

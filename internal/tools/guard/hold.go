@@ -85,16 +85,25 @@ func Hold(argv, env []string, caught chan os.Signal, remaining func() time.Durat
 
 // sort says of each signal whether it went to the whole group.
 func (s *sentinel) sort(caught <-chan os.Signal, sorted chan<- received) {
+	had := recent{} // one that the sentinel has had may still be on its way here
 	for first := range caught {
 		batch := []os.Signal{first}
-		time.Sleep(tick) // a sender may take the processes one by one
-		had, _ := s.ask()
-		for len(caught) > 0 {
-			batch = append(batch, <-caught)
+		for asked := 0; asked < len(batch) && asked < Backlog; {
+			asked = len(batch)
+			time.Sleep(tick) // a sender may take the processes one by one
+			answer, _ := s.ask()
+			for number := range answer {
+				had[number] = shell.Now()
+			}
+			for len(caught) > 0 {
+				batch = append(batch, <-caught)
+			}
 		}
+		toGroup := map[syscall.Signal]bool{}
 		for _, each := range batch {
 			number, _ := each.(syscall.Signal)
-			sorted <- received{int64(number), had[number]}
+			toGroup[number] = had.take(number) || toGroup[number]
+			sorted <- received{int64(number), toGroup[number]}
 		}
 	}
 }
