@@ -17,6 +17,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/tools/agent"
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
 	"github.com/lockledger/lockledger/internal/tools/local"
@@ -66,6 +68,76 @@ func testFewOpenFiles(t *testing.T, c *local.Cluster) {
 	if served := answers[http.StatusOK]; served < 50 || served+answers[http.StatusServiceUnavailable] != len(waiters) {
 		t.Errorf("the waiters got %v", answers)
 	}
+}
+
+// Three pools of 40 connections take more than three quarters of the files, and each is idle before the next opens.
+func testIdleConnections(t *testing.T, c *local.Cluster) {
+	socket := spawnAgent(t, c, "ulimit -n 128")
+	for n := range 120 {
+		if n == 40 || n == 80 {
+			time.Sleep(1500 * time.Millisecond)
+		}
+		client := unixClient(socket, false)
+		t.Cleanup(client.CloseIdleConnections)
+		expect(t, ok, second(agentpb.NewAgentClient(client, "http://agent").Get(t.Context(), &agentpb.GetRequest{Names: []string{"idle"}})))
+	}
+}
+
+func TestWaitersForADeadShardLeaveRoomForTheOthers(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	if err := local.CreateAs(dir, local.Options{Witnesses: 5, Coordinators: 1, Shards: 2}, sig.GenerateKey(), func(f *cluster.File) error {
+		w := f.Shards[0].Witnesses
+		f.Shards[0].Witnesses, f.Shards[1].Witnesses = w[:3], []cluster.Node{w[0], w[3], w[4]}
+		return nil
+	}); err != nil {
+		t.Fatal(err)
+	}
+	c := must(local.Start(t.Context(), dir, local.Options{}))
+	t.Cleanup(c.Close)
+	var names [2][]string // in each shard
+	for n := 0; len(names[0]) < 4 || len(names[1]) == 0; n++ {
+		name := fmt.Sprint(n)
+		shard := c.File.ShardOf([]byte(name))
+		names[shard] = append(names[shard], name)
+	}
+	healthy, dead := map[string]any{"names": names[0][:1]}, map[string]any{"names": names[1][:1]}
+	a, socket := startAgent(t, c.Profile(), agent.Limits{Grants: 3, Age: time.Minute, Lease: time.Minute}), spawnAgent(t, c, "ulimit -n 128")
+	c.Node("witness-3").Kill()
+	c.Node("witness-4").Kill()
+
+	for range 3 {
+		send(t, a.socket, "Get", dead)
+	}
+	await(t, "a full agent", func() bool {
+		_, metrics := page(unixClient(a.socket, false), "http://agent/metrics")
+		return strings.Contains(metrics, "open_grants 3\n")
+	})
+	await(t, "a call to the healthy shard", func() bool { return a.try(names[0][3]) == nil })
+	expect(t, connect.CodeUnavailable, a.try(names[1][0]))
+	var held []*agentpb.AcquireResponse
+	for _, name := range names[0][:3] {
+		held = append(held, a.lock(name, time.Minute))
+	}
+	expect(t, connect.CodeUnavailable, a.try(names[0][3]))
+	for _, g := range held {
+		expect(t, ok, a.release(g))
+	}
+
+	// Nor do they take its open files.
+	send(t, socket, "Get", dead)
+	await(t, "the outage to show", func() bool {
+		_, why := page(unixClient(socket, false), "http://agent/readyz")
+		return strings.Contains(why, "does not answer")
+	})
+	for range 120 {
+		send(t, socket, "Get", dead)
+		time.Sleep(5 * time.Millisecond)
+	}
+	await(t, "a file for the healthy shard", func() bool {
+		status, _ := send(t, socket, "Get", healthy)()
+		return status == http.StatusOK
+	})
 }
 
 // TestUnreadReplies is not parallel, since it weighs the whole process.

@@ -75,11 +75,17 @@ func (a *Agent) Acquire(ctx context.Context, r *agentpb.AcquireRequest) (*agentp
 		}
 		return g, err
 	}
+	names := slices.Concat(r.Shared, r.Exclusive)
+	answered, err := a.enter(ctx, a.shards.of(r.Once, names))
+	if err != nil {
+		return nil, err
+	}
+	defer answered()
 	g, err := a.holds.wait(patient.Since(ctx, began), acquire, locks)
 	if err != nil {
 		return nil, err
 	}
-	reply := &agentpb.AcquireResponse{Records: records(g, slices.Concat(r.Shared, r.Exclusive), r.Text)}
+	reply := &agentpb.AcquireResponse{Records: records(g, names, r.Text)}
 	if r.Proof {
 		reply.Proof = g.Proof()
 	}
@@ -126,14 +132,16 @@ func record(value []byte, version uint64, text bool) *agentpb.Record {
 
 // Get reads records at one moment.
 func (a *Agent) Get(ctx context.Context, r *agentpb.GetRequest) (*agentpb.GetResponse, error) {
-	return reading(ctx, a, r, a.read)
+	return reading(ctx, a, a.shards.of(nil, r.Names), r, a.read)
 }
 
 // reading answers a call that changes nothing, within the agent's limits.
-func reading[Request any, Reply proto.Message](ctx context.Context, a *Agent, r Request, read func(context.Context, Request) (Reply, error)) (none Reply, _ error) {
-	if err := a.holds.enter(); err != nil {
+func reading[Request any, Reply proto.Message](ctx context.Context, a *Agent, needs shardSet, r Request, read func(context.Context, Request) (Reply, error)) (none Reply, _ error) {
+	answered, err := a.enter(ctx, needs)
+	if err != nil {
 		return none, err
 	}
+	defer answered()
 	defer a.holds.leave()
 	ctx, cancel := a.holds.untilStopping(ctx, 0)
 	defer cancel()
@@ -173,7 +181,7 @@ func (a *Agent) read(ctx context.Context, r *agentpb.GetRequest) (*agentpb.GetRe
 
 // List gives one page of names.
 func (a *Agent) List(ctx context.Context, r *agentpb.ListRequest) (*agentpb.ListResponse, error) {
-	return reading(ctx, a, r, a.page)
+	return reading(ctx, a, a.shards.all(), r, a.page)
 }
 
 func (a *Agent) page(ctx context.Context, r *agentpb.ListRequest) (*agentpb.ListResponse, error) {

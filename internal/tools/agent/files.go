@@ -1,12 +1,15 @@
 package agent
 
 import (
+	"container/list"
 	"context"
 	"fmt"
 	"net"
 	"net/http"
 	"path"
+	"sync"
 	"syscall"
+	"time"
 )
 
 // On HTTP/1 each call that waits keeps a connection. If those used up the open files, no holder's Commit
@@ -18,28 +21,75 @@ var errNoFiles = fmt.Errorf("%w: it is short of open files; raise its limit, or 
 // mayUse is the share of the open files beyond which a call is refused. A Watch is a holder's, and comes before waiters.
 var mayUse = map[string]float64{"Acquire": waitersShare, "Get": waitersShare, "Apply": waitersShare, "List": waitersShare, "Watch": 7.0 / 8}
 
-const waitersShare = 3.0 / 4
+const (
+	waitersShare = 3.0 / 4
+	stalledShare = 1.0 / 2 // for calls that need a shard which does not answer, while another does
+	// A connection that is closed just as a call is sent leaves its outcome unknown, so one in steady use stays.
+	idleAfter = time.Second
+)
 
 type filesKey struct{}
 
-// withFilesUsed notes what share of the open files was in use when a connection was accepted.
-func withFilesUsed(ctx context.Context, conn net.Conn) context.Context {
-	var limit syscall.Rlimit
-	if raw, err := conn.(syscall.Conn).SyscallConn(); err == nil && syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) == nil {
-		_ = raw.Control(func(fd uintptr) { ctx = context.WithValue(ctx, filesKey{}, float64(fd)/float64(limit.Cur)) }) // fails only once it is closed
-	}
-	return ctx
+// files knows the connections that have no call.
+type files struct {
+	mu    sync.Mutex
+	idle  list.List // of idleConn, the longest idle first
+	place map[net.Conn]*list.Element
 }
 
-func filesUsed(r *http.Request) float64 {
-	used, _ := r.Context().Value(filesKey{}).(float64)
+type idleConn struct {
+	net.Conn
+	since time.Time
+}
+
+func (f *files) follow(conn net.Conn, state http.ConnState) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if e := f.place[conn]; e != nil {
+		f.idle.Remove(e)
+		delete(f.place, conn)
+	}
+	if state == http.StateIdle {
+		f.place[conn] = f.idle.PushBack(idleConn{conn, time.Now()})
+	}
+}
+
+// closeIdle returns how many files it has freed.
+func (f *files) closeIdle() (closed int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for ; f.idle.Len() > 0 && time.Since(f.idle.Front().Value.(idleConn).since) > idleAfter; closed++ {
+		conn := f.idle.Remove(f.idle.Front()).(idleConn).Conn
+		delete(f.place, conn)
+		conn.Close()
+	}
+	return closed
+}
+
+// withUsed notes what share of the open files was in use when a connection was accepted. Idle ones make way for it.
+func (f *files) withUsed(ctx context.Context, conn net.Conn) context.Context {
+	var limit syscall.Rlimit
+	raw, err := conn.(syscall.Conn).SyscallConn()
+	if err != nil || syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return ctx
+	}
+	var used float64
+	_ = raw.Control(func(fd uintptr) { used = float64(fd) }) // fails only once it is closed
+	if used > waitersShare*float64(limit.Cur) {
+		used -= float64(f.closeIdle())
+	}
+	return context.WithValue(ctx, filesKey{}, used/float64(limit.Cur))
+}
+
+func filesUsed(ctx context.Context) float64 {
+	used, _ := ctx.Value(filesKey{}).(float64)
 	return used
 }
 
 // freeingFiles lets no connection idle on one of the last files.
 func freeingFiles(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if filesUsed(r) > waitersShare {
+		if filesUsed(r.Context()) > waitersShare {
 			w.Header().Set("Connection", "close")
 		}
 		next.ServeHTTP(w, r)
@@ -47,7 +97,7 @@ func freeingFiles(next http.Handler) http.Handler {
 }
 
 func checkFiles(r *http.Request) error {
-	if share, waits := mayUse[path.Base(r.URL.Path)]; waits && filesUsed(r) > share {
+	if share, waits := mayUse[path.Base(r.URL.Path)]; waits && filesUsed(r.Context()) > share {
 		return errNoFiles
 	}
 	return nil

@@ -11,8 +11,8 @@ import (
 
 type connKey struct{}
 
-func withConn(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(withFilesUsed(ctx, conn), connKey{}, conn)
+func (f *files) withConn(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(f.withUsed(ctx, conn), connKey{}, conn)
 }
 
 // untilHangUp keeps the call of a caller that has only shut its sending side, which net/http takes for a hang-up.

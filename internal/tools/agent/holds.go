@@ -76,11 +76,8 @@ func (t *holds) count() counts {
 
 type acquireFunc func(context.Context, ...lockledger.Lock) (*lockledger.Grant, error)
 
-// wait acquires within the limits. The grant must go to add or discard.
+// wait acquires for a call that has entered. The grant must go to add or discard.
 func (t *holds) wait(ctx context.Context, acquire acquireFunc, locks []lockledger.Lock) (*lockledger.Grant, error) {
-	if err := t.enter(); err != nil {
-		return nil, err
-	}
 	ctx, cancel := t.untilStopping(ctx, 0)
 	defer cancel()
 	g, err := acquire(ctx, locks...)
@@ -100,13 +97,14 @@ func (t *holds) untilStopping(ctx context.Context, grace time.Duration) (context
 	}
 }
 
-func (t *holds) enter() error {
+// enter leaves so many open calls out of its count, but never more than the limit.
+func (t *holds) enter(leftOut int) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.stopping.Err() != nil {
 		return errStopping
 	}
-	if t.open >= t.limits.Grants {
+	if t.open-min(leftOut, t.limits.Grants) >= t.limits.Grants {
 		return errGrants
 	}
 	t.open++

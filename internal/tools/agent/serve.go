@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"container/list"
 	"context"
 	"crypto/subtle"
 	"errors"
@@ -34,13 +35,14 @@ type Listener struct {
 // If admin is not nil, it serves health and metrics there to anybody.
 func (a *Agent) Serve(ctx context.Context, l *Listener, admin net.Listener) error {
 	go a.pauses.watch(ctx)
-	failed := make(chan error, 2)
+	failed, open := make(chan error, 2), &files{place: map[net.Conn]*list.Element{}}
 	start := func(l net.Listener, rest http.Handler) *http.Server {
 		mux := http.NewServeMux()
 		a.health.mount(mux) // needs no token, which few probes can send
 		mux.Handle("/", rest)
 		server := &http.Server{
-			Handler: freeingFiles(untilHangUp(mux)), ConnContext: withConn, ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 64 << 10, Protocols: new(http.Protocols),
+			Handler: freeingFiles(untilHangUp(mux)), ConnContext: open.withConn, ConnState: open.follow,
+			ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 64 << 10, Protocols: new(http.Protocols),
 			// If waiters could use up a connection's streams, the holder's Commit would never get through.
 			// A stream that is cut off for not being read ends only once its reset is written, so a caller that reads nothing loses its connection.
 			HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 3*a.holds.limits.Grants + 100, WriteByteTimeout: transferTimeout},

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -49,6 +50,16 @@ func (s *sessions) withLease(ctx context.Context, atLeast time.Duration) (*lockl
 	}):
 		return opened.Val.(*lockledger.Client), opened.Err
 	}
+}
+
+// stalled reports whether a shard's answer to any of them is overdue.
+func (s *sessions) stalled(shard uint16) bool {
+	for _, c := range s.longer.Range {
+		if patient.Stalled(c, shard) {
+			return true
+		}
+	}
+	return patient.Stalled(s.usual, shard)
 }
 
 func (s *sessions) close() {
