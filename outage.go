@@ -6,12 +6,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/patient"
+	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// This file keeps a call that waits without limit from holding one shard's records while another
-// is down. It gives its try up, and then waits for its shards with nothing held.
+// This file keeps a call from holding one shard's records while another is down. One that begins then waits
+// for its shards with nothing held. One that waits without limit gives up a try that it had begun before.
 
 const checkShardsEvery = time.Second
 
@@ -62,19 +64,24 @@ func (c *Client) blocked(claims []wire.Claim) bool {
 
 // awaitShards is probeShards for a request that is yet to be sent. Its ids have no tickets, and may lapse in a shard that is up.
 func (g *Grant) awaitShards(ctx context.Context, looks *looks) error {
-	if looks == nil {
-		return g.client.probeShards(ctx, g.claims())
-	}
-	ctx, cancel := context.WithCancel(ctx)
+	probing, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if runBy := g.request.RunBy; runBy != 0 {
+		defer time.AfterFunc(runBy-shell.Now(), cancel).Stop()
+	}
 	var down error
 	probed := make(chan struct{})
 	go func(c *Client, claims []wire.Claim) {
 		defer close(probed)
-		down = c.probeShards(ctx, claims)
+		down = c.probeShards(probing, claims)
 	}(g.client, g.claims())
-	if _, err := g.lookUntil(probed, nil, looks); err != nil {
+	if looks == nil {
+		<-probed
+	} else if _, err := g.lookUntil(probed, nil, looks); err != nil {
 		return err
+	}
+	if probing.Err() != nil && ctx.Err() == nil {
+		return session.ErrLate
 	}
 	return down
 }

@@ -206,11 +206,19 @@ func TestWaitersForADeadShardAllLetGoAtOnce(t *testing.T) {
 	wantPaid()
 	putWithin(55 * time.Second)
 	wantPaid()
+	// Calls that begin now take nothing, Go's own too.
 	go add()
+	go func() {
+		done <- c.Update(ctx, func(*lockledger.Tx) error { return nil }, lockledger.Exclusive(healthy), lockledger.Exclusive(dead))
+	}()
+	go func() {
+		_, err := c.Get(ctx, healthy, dead)
+		done <- err
+	}()
 	time.Sleep(100 * time.Millisecond)
 	putWithin(20 * time.Second)
 	cl.start(t, second...)
-	for range 7 {
+	for range 9 {
 		must(t, <-done)
 	}
 	wantValue(ctx, t, c, healthy, "17")
