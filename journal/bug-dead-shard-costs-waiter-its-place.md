@@ -9,6 +9,8 @@ It is the price of [freeing the records](bug-queued-waiter-of-dead-shard-locks-h
 **Why it is open.** Requests cannot deadlock because they take shards in order. A call that freed shard 0's record and kept its ticket in shard 1 would wait for the first while it held the second, against that order.
 So it keeps both or neither, and keeping both, [as Go does](bug-go-waiter-holds-for-dead-shard.md), locks a healthy record for the whole outage. That is worse.
 
-Letting go only if somebody waits for the healthy record would make the loss rarer. That was not tried: a holder is not told of those who queue after its grant.
+**What failed.** A blocked call asked a witness of the healthy shard each second, and let go only if somebody waited for one of its records. This case and the Go one then passed.
+But a refused `TryAcquire` leaves no trace, and a brief waiter is gone before the next look. Ten `put --no-wait` of the healthy record in 20 s were all refused, as were ten with `--timeout 300ms`, and without the change both go through.
+A call also still lost its place whenever anybody did wait, and each look opened a connection to a witness.
 
 **Test.** `test/known/dead-shard-costs-waiter-its-place`.

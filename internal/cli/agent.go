@@ -34,7 +34,7 @@ type agentCommand struct {
 	TokenFile string        `placeholder:"FILE" help:"The token for --listen, made if missing (default: agent.token in the profile)."`
 	Admin     string        `placeholder:"ADDR" help:"Also serve metrics and health checks here, without authentication: 127.0.0.1:9400."`
 	Lease     time.Duration `default:"5s" help:"How long locks outlast an agent that is dead or cut off, unless a caller asks for longer: 1s to 5m."`
-	MaxGrants int           `default:"25000" help:"Grants that may be open or waited for at once."`
+	MaxGrants int           `default:"25000" help:"Grants that may be open or waited for at once. As many again are admitted beside calls that wait for a failed shard."`
 	MaxAge    time.Duration `default:"10m" help:"The longest that a grant lasts, however often it is renewed, unless its caller names an age."`
 }
 

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
 
@@ -183,6 +184,24 @@ func TestSignals(t *testing.T) {
 			t.Errorf("the command got %q", got)
 		}
 		_ = j.Process.Signal(syscall.SIGHUP)
+		noMore(t, j)
+	})
+
+	// The inner run gets it first, or the two copies could merge.
+	run("by name to a run within a run", "exec lockledger run $N -- lockledger run $N/inner -- "+counting, func(t *testing.T, j job, _ string) {
+		var outer, inner []int
+		for _, pid := range family(j.Process.Pid) {
+			status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+			if pid == j.Process.Pid || strings.Contains(string(status), fmt.Sprintf("PPid:\t%d\n", j.Process.Pid)) {
+				outer = append(outer, pid)
+			} else if strings.Contains(commandLine(pid), "lockledger") {
+				inner = append(inner, pid)
+			}
+		}
+		signalEach(inner, syscall.SIGTERM)
+		first := j.line()
+		signalEach(outer, syscall.SIGTERM)
+		knownbug.Shows(t, "nested-run-passes-signal-twice", first == "TERM" && j.line() == "TERM", "the command gets it twice")
 		noMore(t, j)
 	})
 

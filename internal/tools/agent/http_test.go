@@ -221,5 +221,5 @@ func testHalfCloseOnTCP(t *testing.T, c *local.Cluster) {
 	}
 	reply, _ := io.ReadAll(conn) // a call that waits has none by then
 	expect(t, ok, holder.release(g))
-	knownbug.Shows(t, "tcp-half-close-cancels-call", strings.Contains(string(reply), `"canceled"`), "a call is canceled though its caller still reads")
+	knownbug.Shows(t, "tcp-half-close-cancels-call", strings.Contains(string(reply), "canceled"), fmt.Sprintf("a caller that still reads gets %q", reply))
 }

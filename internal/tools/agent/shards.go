@@ -18,7 +18,8 @@ type shardSet uint64
 
 func (s shardSet) each() iter.Seq[uint16] {
 	return func(yield func(uint16) bool) {
-		for ; s != 0 && yield(uint16(bits.TrailingZeros64(uint64(s)))); s &= s - 1 {
+		for rest := uint64(s); rest != 0 && yield(uint16(bits.TrailingZeros64(rest))); {
+			rest &= rest - 1
 		}
 	}
 }
