@@ -40,7 +40,8 @@ func Exclusive(name string) Lock { return Lock{name: name, mode: lock.Exclusive}
 // checks its id every 10 seconds, so that the id cannot expire unnoticed. If the id's shard
 // does not answer in its first 54 seconds, or later for that long and half the retention, the call asks
 // whether the id has expired meanwhile. It gives [ErrLapsed] if so, or if the shard cannot tell:
-// it knows of about the last 16,000 ids that expired.
+// it knows of about the last 16,000 ids that expired. None expires while the whole shard is down,
+// which is enough for a client that was in use until then.
 //
 // An id takes at most 48 bytes on each node, however long it is. A reader's profile may use none.
 func Once(id string) Lock { return Lock{name: id, mode: lock.Exclusive, once: true} }

@@ -176,11 +176,15 @@ func (g *Grant) busy() bool {
 func (g *Grant) look(id *onceID, job wire.Memo, deadline time.Duration, answers chan<- *look) *look {
 	l := &look{id: id, sent: shell.Now(), answers: answers}
 	l.Op, l.Watcher = session.OpOf(wire.Op{Verb: wire.Look, Claims: g.claims()[id.claim:][:1], Job: job}), l
-	l.Deadline, l.shard = deadline, g.client.shard(g.client.member.File.ShardOf(l.Op.Claims[0].Name))
+	l.Deadline, l.shard = deadline, g.shardOf(id)
 	if !l.shard.loop.Do(func() { l.shard.session.Submit(&l.Request) }) {
 		l.Ended(ErrClosed)
 	}
 	return l
+}
+
+func (g *Grant) shardOf(id *onceID) *shard {
+	return g.client.shard(g.client.member.File.ShardOf(g.claims()[id.claim].Name))
 }
 
 // awaitJobOnce is awaitJob for an Apply that waits without limit, and so could outwait an id that is spent meanwhile.
@@ -262,8 +266,12 @@ func (g *Grant) lookBack(ctx context.Context, id *onceID, rules uint16) error {
 	if rules < 2 { // which would ignore the question, and seem to say no
 		return g.spent(id.claim, session.ErrLapsed)
 	}
+	s, by, cited := g.shardOf(id), id.Dated(), make(chan uint64, 1)
+	if !s.loop.Do(func() { cited <- s.session.CertifiedBy(by) }) {
+		return ErrClosed
+	}
 	now := shell.Now()
-	err := g.lookNow(ctx, id, wire.LookBack(id.Unseen(now)))
+	err := g.lookNow(ctx, id, wire.LookBack(id.Unseen(now), <-cited))
 	switch fresh := once.NewWatch(now, g.client.member.File.Remembers()); {
 	case isRepeat(err) && !g.granted: // the next look says by which job
 		return nil

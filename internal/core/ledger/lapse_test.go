@@ -148,8 +148,12 @@ func TestNamesThatWereOnlyLockedLeaveMemoryAfterTheRetention(t *testing.T) {
 }
 
 func lookBack(l *lt.Log, id string, within time.Duration) wire.Answer {
+	return lookBackCiting(l, id, within, 0)
+}
+
+func lookBackCiting(l *lt.Log, id string, within time.Duration, cited uint64) wire.Answer {
 	op := lt.Acquire(1, lock.Shared, id)
-	op.Verb, op.Job = wire.Look, wire.LookBack(within)
+	op.Verb, op.Job = wire.Look, wire.LookBack(within, cited)
 	defer l.Undo()
 	return l.Append(wire.Body{Frames: []wire.Frame{l.Worker(9).Frame(op)}}).Part(9).Items()[0].Answer
 }
@@ -204,6 +208,25 @@ func TestAShardThatHasLetAnIDGoNeverVouchesForIt(t *testing.T) {
 		t.Errorf("the last 15 s are answered %v", got)
 	}
 	knownbug.Shows(t, "busy-shard-ends-late-call", lookBack(l, unused, time.Minute) == wire.Late, "the shard cannot tell that an unused id has not lapsed")
+}
+
+// The call is made as the id's retention ends, and the traces reach back for neither id.
+func TestALogThatHasHardlyAgedSinceACallNeedsNoTraces(t *testing.T) {
+	l := onceLog(t)
+	l.Ledger = ledger.Restored(l.File, 0)
+	l.Ledger.EndRestore()
+	l.Age(5 * time.Second)
+	l.Stamp(spend(l))
+	l.Age(l.File.Retention)
+	cited := l.Ledger.Tip().Index
+	l.Wait(time.Hour)
+	for aged := time.Second; aged < 2*wire.OnceWindow; aged += time.Second {
+		paid, unused := lookBackCiting(l, onceID, 2*time.Hour, cited), lookBackCiting(l, wire.OncePrefix+"unused", 2*time.Hour, cited)
+		if paid == wire.Done || unused != wire.Done && aged < wire.JobWindow-2*time.Second {
+			t.Fatalf("when the log has aged %v, the paid id is answered %v and the unused one %v", aged, paid, unused)
+		}
+		l.Age(time.Second)
+	}
 }
 
 func TestIDsThatLapseInTheirThousandsAtOnceAreNotVouchedFor(t *testing.T) {

@@ -73,7 +73,11 @@ func (t *traces) mayHave(name []byte, since int64) bool {
 }
 
 // lookBack answers a Look that asks about the past, for ids that are not spent now.
-func (l *Ledger) lookBack(ids []wire.Claim, within time.Duration) wire.Answer {
+func (l *Ledger) lookBack(ids []wire.Claim, within time.Duration, cited uint64) wire.Answer {
+	// An outage hardly ages the log, so then it takes no trace to know that no id has outlasted its window.
+	if cited != 0 && cited >= l.window.stale {
+		return wire.Done
+	}
 	since := l.age - l.keep() - int64(within)
 	if slices.ContainsFunc(ids, func(id wire.Claim) bool { return l.traces.mayHave(id.Name, since) }) {
 		return wire.Late

@@ -86,6 +86,30 @@ func TestAnApplyThatAnOutageCatchesIsToldTheTruth(t *testing.T) {
 	knownbug.Shows(t, "sent-apply-runs-after-outage", ranLate, "an Apply has written after its 54 s")
 }
 
+func TestAfterAnOutageASessionRecallsABatchFromBeforeIt(t *testing.T) {
+	t.Parallel()
+	w := start(t, sim.Config{Witnesses: 3})
+	c := &calls{w, t, w.AddClient(cluster.Worker, wire.MaxLease), []string{"a", "b"}}
+	s, early := c.worker.Session(0), c.worker.Now()
+	work := func() {
+		for range 20 {
+			whole(t, c.worker, c.names)
+			c.Run(time.Second)
+		}
+	}
+	work()
+	last, began := s.Certified().Index, c.worker.Now()
+	c.outage(10 * time.Minute)
+	c.Run(11 * time.Minute)
+	work()
+	if batch := s.CertifiedBy(began); batch <= last/2 || batch > last {
+		t.Errorf("it recalls batch %d, and had seen %d", batch, last)
+	}
+	if batch := s.CertifiedBy(early); batch != 0 {
+		t.Errorf("it recalls batch %d from before its first call", batch)
+	}
+}
+
 func (c *calls) outage(d time.Duration) {
 	each(c.Witnesses, (*sim.Node).Kill)
 	c.After(d, func() { each(c.Witnesses, (*sim.Node).Start) })
