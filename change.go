@@ -118,7 +118,7 @@ func changeOf(step Step) (k Change, _ error) {
 	case k.action == 0:
 		return k, fmt.Errorf("%w: a step that Add, Put, Delete or Once has not made", ErrInvalid)
 	case k.floored && k.action != wire.Add:
-		return k, fmt.Errorf("%w: AtLeast on %q goes only with Add", ErrInvalid, k.name)
+		return k, fmt.Errorf("%w: AtLeast on %.300q goes only with Add", ErrInvalid, k.name)
 	}
 	return k, k.lock().check()
 }

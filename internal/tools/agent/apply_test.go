@@ -3,7 +3,9 @@ package agent_test
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -67,4 +69,29 @@ func TestCallsOfOneRound(t *testing.T) {
 	}
 	expect(t, connect.CodeResourceExhausted, second(c.Get(t.Context(), &agentpb.GetRequest{Names: append(names, "more")})))
 	must(verify.Proof(file, must(c.Get(t.Context(), &agentpb.GetRequest{Names: names[:3], Proof: true})).Proof))
+}
+
+func TestARefusalFitsInTheTrailersOfAnyGRPCLibrary(t *testing.T) {
+	t.Parallel()
+	a := startAgent(t, startCluster(t).Profile(), roomy)
+	small := unixClient(a.socket, true)
+	small.Transport.(*http.Transport).MaxResponseHeaderBytes = 8<<10 - 320 // to which net/http adds as much
+	overGRPC, overJSON := agentpb.NewAgentClient(small, "http://agent", connect.WithGRPC()), agentpb.NewAgentClient(unixClient(a.socket, false), "http://agent", connect.WithProtoJSON())
+	for _, name := range []string{strings.Repeat("\x01", lockledger.MaxName), strings.Repeat("é", lockledger.MaxName/2)} {
+		for _, size := range []int{3 << 10, 3<<10 + 1, lockledger.MaxValue} {
+			change := &agentpb.Change{Name: name, Action: &agentpb.Change_Text{Text: strings.Repeat("x", size)}}
+			put := &agentpb.ApplyRequest{Changes: []*agentpb.Change{change}}
+			version := must(a.Apply(t.Context(), put)).Records[name].Version
+			change.IfVersion = new(uint64(0))
+			for client, whole := range map[agentpb.AgentClient]bool{overGRPC: size <= 3<<10, overJSON: true} {
+				err := second(client.Apply(t.Context(), put))
+				expectOutcome(t, connect.CodeFailedPrecondition, true, err)
+				refusal, _ := errors.AsType[*connect.Error](err)
+				unmet := must(refusal.Details()[0].Value()).(*agentpb.Unmet)
+				if got := len(unmet.Record.GetText()); unmet.Record.Version != version || unmet.ValueLeftOut == whole || (got == size) != whole {
+					t.Errorf("of %d bytes at version %d, the detail has %d at %d, and left out is %v", size, version, got, unmet.Record.Version, unmet.ValueLeftOut)
+				}
+			}
+		}
+	}
 }

@@ -68,11 +68,23 @@ func withCode(err error) *connect.Error {
 	if errors.Is(err, lockledger.ErrCalledOff) {
 		coded.Meta().Set("Lockledger-Called-Off", "yes")
 	}
-	if e, ok := errors.AsType[*lockledger.ConditionError](err); ok {
-		unmet := &agentpb.Unmet{Name: e.Name, Record: record(e.Value, e.Version, true)}
-		if detail, err := connect.NewErrorDetail(unmet); err == nil { // it fails only on a name that is not UTF-8, and no request has one
-			coded.AddDetail(detail)
-		}
-	}
 	return coded
+}
+
+// gRPC sends an error in trailers, of which many libraries take 8 KiB. This fits with the longest name and message, in base64.
+const maxTrailerValue = 3 << 10
+
+// addUnmet gives a refusal the record that has failed a condition, if one has.
+func addUnmet(refusal *connect.Error, err error, protocol string) {
+	e, ok := errors.AsType[*lockledger.ConditionError](err)
+	if !ok {
+		return
+	}
+	unmet := &agentpb.Unmet{Name: e.Name, Record: record(e.Value, e.Version, true)}
+	if protocol != connect.ProtocolConnect && len(e.Value) > maxTrailerValue {
+		unmet.Record.Value, unmet.ValueLeftOut = nil, true
+	}
+	if detail, err := connect.NewErrorDetail(unmet); err == nil { // it fails only on a name that is not UTF-8, and no request has one
+		refusal.AddDetail(detail)
+	}
 }

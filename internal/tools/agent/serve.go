@@ -144,6 +144,7 @@ func (a *Agent) answer(next connect.UnaryFunc) connect.UnaryFunc {
 		}
 		if err != nil {
 			refusal := withCode(err)
+			addUnmet(refusal, err, request.Peer().Protocol)
 			response, err, code = nil, refusal, refusal.Code().String()
 		}
 		a.metrics.calls.WithLabelValues(call, code).Inc()

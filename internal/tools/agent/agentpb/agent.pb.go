@@ -779,7 +779,9 @@ type Unmet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// It has no token, and its value is text if it can be.
-	Record        *Record `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	Record *Record `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	// The record has a value that is not given here, so Get it. That is so in gRPC for one over 3 KiB.
+	ValueLeftOut  bool `protobuf:"varint,3,opt,name=value_left_out,json=valueLeftOut,proto3" json:"value_left_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -826,6 +828,13 @@ func (x *Unmet) GetRecord() *Record {
 		return x.Record
 	}
 	return nil
+}
+
+func (x *Unmet) GetValueLeftOut() bool {
+	if x != nil {
+		return x.ValueLeftOut
+	}
+	return false
 }
 
 type ListRequest struct {
@@ -1570,10 +1579,11 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\fRecordsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +
 	"\x05value\x18\x02 \x01(\v2\x15.lockledger.v1.RecordR\x05value:\x028\x01B\b\n" +
-	"\x06_proof\"J\n" +
+	"\x06_proof\"p\n" +
 	"\x05Unmet\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
-	"\x06record\x18\x02 \x01(\v2\x15.lockledger.v1.RecordR\x06record\";\n" +
+	"\x06record\x18\x02 \x01(\v2\x15.lockledger.v1.RecordR\x06record\x12$\n" +
+	"\x0evalue_left_out\x18\x03 \x01(\bR\fvalueLeftOut\";\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\"[\n" +
