@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/lockledger/lockledger"
@@ -52,15 +53,17 @@ func (f WaitFlags) connect(ctx context.Context, names []string, options ...lockl
 	}
 	w.began = shell.Now()
 	// A timeout is the only limit on waiting. Without one, a cluster that is down from the start is more likely a mistake.
+	var opened atomic.Pointer[lockledger.Client]
 	open := func(ctx context.Context) (err error) {
 		w.client, err = f.open(ctx, options...) // it has a limit of its own
+		opened.Store(w.client)
 		return err
 	}
 	if f.Timeout != nil {
 		w.ctx, w.stop = context.WithTimeoutCause(ctx, *f.Timeout, errTimeout)
 		err = w.insist(open)
 	} else {
-		w.ctx, w.stop = whileServing(ctx, w.member, withID(f.id, names...))
+		w.ctx, w.stop = whileServing(ctx, w.member, withID(f.id, names...), opened.Load)
 		err = open(w.ctx)
 	}
 	if err != nil {
@@ -87,14 +90,15 @@ func (w *waiter) close() {
 	}
 }
 
-// whileServing is inspect.WhileServing for the shard of each name.
-func whileServing(ctx context.Context, member *cluster.Member, names []string) (context.Context, context.CancelFunc) {
+// whileServing is inspect.WhileServing for the shard of each name. The client is nil until it is open.
+func whileServing(ctx context.Context, member *cluster.Member, names []string, client func() *lockledger.Client) (context.Context, context.CancelFunc) {
 	ctx, stop := context.WithCancel(ctx)
 	watched := map[uint16]bool{}
 	for _, name := range names {
 		if shard := member.File.ShardOf([]byte(name)); !watched[shard] {
 			watched[shard] = true
-			ctx, _ = inspect.WhileServing(ctx, member, int(shard)) // it ends with its parent
+			answered := func() bool { return client() != nil && patient.Answered(client(), shard) }
+			ctx, _ = inspect.WhileServing(ctx, member, int(shard), answered) // it ends with its parent
 		}
 	}
 	return ctx, stop

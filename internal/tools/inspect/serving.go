@@ -16,12 +16,12 @@ const (
 )
 
 // WhileServing returns a context that ends, with the reason, if the shard is
-// found down twice running. Once it is found up the checks stop, so a long
-// queue of commands costs the witnesses nothing.
-func WhileServing(ctx context.Context, member *cluster.Member, shard int) (context.Context, context.CancelFunc) {
+// found down twice running. Once it is found up, or has answered the caller, the
+// checks stop, so a long queue of commands costs the witnesses nothing.
+func WhileServing(ctx context.Context, member *cluster.Member, shard int, answered func() bool) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
-		if down := silence(ctx, member, shard); down != nil {
+		if down := silence(ctx, member, shard, answered); down != nil && !answered() {
 			cancel(down)
 		}
 	}()
@@ -33,9 +33,12 @@ func WhileServing(ctx context.Context, member *cluster.Member, shard int) (conte
 				return
 			case <-time.After(pause):
 			}
+			if answered() {
+				return
+			}
 			status := ShardStatus(ctx, member, shard)
 			switch down = status.Err(); {
-			case down == nil:
+			case down == nil || answered():
 				return
 			case status.mostAreUp() && status.count(func(w *Seat) bool { return w.busy }) > 0:
 				found, pause = 0, 2*pause // it may well serve, and each check adds to the wave
@@ -49,7 +52,7 @@ func WhileServing(ctx context.Context, member *cluster.Member, shard int) (conte
 }
 
 // silence returns why the shard is down, if most of its witnesses say nothing until giveUpAfter.
-func silence(ctx context.Context, member *cluster.Member, shard int) error {
+func silence(ctx context.Context, member *cluster.Member, shard int, answered func() bool) error {
 	end := time.Now().Add(giveUpAfter)
 	ctx, cancel := context.WithDeadline(ctx, end)
 	defer cancel()
@@ -57,6 +60,9 @@ func silence(ctx context.Context, member *cluster.Member, shard int) error {
 	case <-ctx.Done():
 		return nil
 	case <-time.After(giveUpAfter - recheck - answerTimeout):
+	}
+	if answered() {
+		return nil
 	}
 	first := ShardStatus(ctx, member, shard)
 	if left := time.Until(end); left > recheck || left < recheck/2 || first.mostAreUp() || new(ShardStatus(ctx, member, shard)).mostAreUp() {

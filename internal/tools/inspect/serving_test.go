@@ -35,7 +35,7 @@ func TestWitnessesThatTurnHandshakesAwayAreNotTakenForDown(t *testing.T) {
 		}()
 	}
 
-	ctx, stop := inspect.WhileServing(t.Context(), member, 0)
+	ctx, stop := inspect.WhileServing(t.Context(), member, 0, func() bool { return false })
 	defer stop()
 	select {
 	case <-ctx.Done():

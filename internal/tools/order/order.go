@@ -38,7 +38,7 @@ func submit(ctx context.Context, member *cluster.Member, op func(shard int) wire
 			return s
 		}).Do(func() { s.Submit(&session.Request{Op: session.OpOf(op(n)), Watcher: ended}) })
 		waiting.Go(func() {
-			ctx, stop := inspect.WhileServing(ctx, member, n)
+			ctx, stop := inspect.WhileServing(ctx, member, n, func() bool { return false }) // an order waits in no queue
 			defer stop()
 			select {
 			case answers[n] = <-ended:

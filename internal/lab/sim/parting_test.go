@@ -1,0 +1,42 @@
+package sim_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/lab/sim"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+)
+
+func TestAClientThatClosesInAnOutageLeavesNoLock(t *testing.T) {
+	for name, away := range map[string]func(*sim.World) []*sim.Node{
+		"most witnesses":   func(w *sim.World) []*sim.Node { return w.Witnesses[:2] },
+		"the coordinators": func(w *sim.World) []*sim.Node { return w.Coordinators },
+	} {
+		for _, waited := range []time.Duration{500 * time.Millisecond, 3 * time.Second, 15 * time.Second} {
+			t.Run(fmt.Sprint(name, " for ", waited), func(t *testing.T) {
+				t.Parallel()
+				w := start(t, sim.Config{})
+				c := w.AddClient(cluster.Worker, 5*time.Minute)
+				hold(t, c, []string{"held"})
+				for _, n := range away(w) {
+					n.Pause()
+				}
+				c.Acquire(sim.Exclusive("asked"))
+				w.Run(waited)
+				c.Do(0, func() { c.Session(0).Close(func() {}) })
+				w.Run(100 * time.Millisecond)
+				c.Stop()
+				w.Run(time.Second)
+				for _, n := range away(w) {
+					n.Resume()
+				}
+				w.Run(3 * time.Second)
+				if !w.AddClient(cluster.Worker, 0).Acquire(sim.Exclusive("asked"), sim.Exclusive("held")).AwaitGrant(10 * time.Second) {
+					t.Error("its locks are still held")
+				}
+			})
+		}
+	}
+}
