@@ -112,18 +112,14 @@ func (c *revokeCommand) submit(ctx context.Context) error {
 	return nil
 }
 
-const (
-	// Orders against coordinators take turns by this lock, or two could each count on the other's as the successor.
-	revocationLock = "lockledger/revoke-coordinator"
-	// Any enrolled key can hold that lock, and none may keep a cheat in office by it. An order takes a few rounds.
-	turnWithin = 20 * time.Second
-)
+// No operator may keep a cheat in office by holding the lock. An order takes a few rounds.
+const turnWithin = 20 * time.Second
 
 func awaitTurn(ctx context.Context, client *lockledger.Client) {
 	wait, cancel := context.WithTimeout(ctx, turnWithin)
 	defer cancel()
-	if _, err := client.Acquire(wait, lockledger.Exclusive(revocationLock)); err != nil && ctx.Err() == nil {
-		fmt.Fprintf(os.Stderr, "lockledger: going on without the lock on %s: %v\n", revocationLock, err)
+	if _, err := client.Acquire(wait, lockledger.Exclusive(cluster.RevocationLock)); err != nil && ctx.Err() == nil {
+		fmt.Fprintf(os.Stderr, "lockledger: going on without the lock on %s: %v\n", cluster.RevocationLock, err)
 	}
 }
 

@@ -1,4 +1,4 @@
-# A worker holds the lock by which revocations take turns, and both coordinators are revoked at once. Neither is left.
+# An operator holds the lock by which revocations take turns, and both coordinators are revoked at once. Neither is left.
 # CONTROL=1 lets go of the lock after 3 s.
 #
 # Symptom: ^WRONG: both coordinators are revoked
@@ -7,7 +7,7 @@
 cluster 3
 await 30 sh -c 'lockledger status --json | grep -q standby' || broken "no standby"
 for n in 0 1; do lockledger revoke --owner owner --key c$n --out $n.json >/dev/null || broken "signing"; done
-lockledger run --profile worker lockledger/revoke-coordinator -- sh -c "touch held; sleep $(control && echo 3 || echo 60)" &
+lockledger run --profile operator lockledger/revoke-coordinator -- sh -c "touch held; sleep $(control && echo 3 || echo 60)" &
 await 10 test -e held || broken "the lock was not granted"
 lockledger revoke --profile operator 0.json &
 first=$!
