@@ -18,4 +18,4 @@ Such a file is byte for byte an honest maker's, so no verifier can refuse only o
 **Tests.** `TestAnExhibitThatIsRearrangedIsRefused`, `TestAMakerCannotTakeOutAStepsTime` and `TestAMakerCannotChooseALaterCertificate` in `audit`. `TestAMakerCannotPassOffAKnownTimeAsUnknown` is expected to fail.
 
 **Cost.** A busy shard's exhibits grow by 216 bytes for each batch up to the end of a step's stretch. Old exhibits show "or earlier" where they had a later batch's time.
-If an archive lacks the witnesses' times for a step, and a batch before its certificate carries another shard's writes, `audit --job` fails, since the outline would show those values.
+A few jobs [have no exhibit](bug-untimed-job-has-no-exhibit.md).

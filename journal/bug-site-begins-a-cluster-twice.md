@@ -12,6 +12,8 @@ Found by reading the code.
 
 **What remains.** A site that has lost that file too, with its whole directory, cannot be told from a new one: it has the same key, files and backup, and the owner is offline. Tokens are a function of those inputs and the log, so only the time of day or chance could tell the two starts apart.
 Chance does not make tokens rise. Starting them at the microseconds since the owner signed would, but one clock that is years ahead would then use up the incarnation's 48 bits, and locks are promised not to depend on clocks.
-The two clusters would also share an id, so that honest batches of each would prove a fork. The case in `test/known/site-begins-a-cluster-twice` shows the repeated token, and the manual says to have the owner sign again.
+That holds only while files go one way, from the owner to the sites. If each site first drew a nonce, and the owner signed over those, a site that had lost its directory would need a new signature.
+That adds a trip from every site to the offline owner in the middle of a disaster, refuses the released procedure, and fails again if the nonce is saved with the key. It was not built.
+Two such clusters also share an id, so that honest batches of each would prove a fork. The case in `test/known/site-begins-a-cluster-twice` shows the repeated token, and the manual says to have the owner sign again.
 
 **Cost.** None.

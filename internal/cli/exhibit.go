@@ -36,6 +36,9 @@ func (c *auditCommand) job(ctx context.Context, file *cluster.File, member *clus
 	encoded := codec.Append(nil, &made.Exhibit)
 	job, err := exhibit.Check(file, encoded)
 	if err == nil && c.Out != "" {
+		err = made.Private
+	}
+	if err == nil && c.Out != "" {
 		err = durable.WriteNew(c.Out, encoded, 0o644)
 	}
 	if err != nil {

@@ -7,6 +7,8 @@ import (
 )
 
 // Outline outlines a batch for an exhibit.
-func Outline(b *replica.Batch) error {
-	return new(finder).outline([]*replica.Batch{b}, &exhibit.Part{Headers: []wire.Header{b.Header}})
+func Outline(b *replica.Batch) *Found {
+	f := new(finder)
+	f.outline([]*replica.Batch{b}, &exhibit.Part{Headers: []wire.Header{b.Header}})
+	return &f.Found
 }

@@ -25,6 +25,8 @@ type Found struct {
 	Stalled bool
 	// Forged is the first batch in the search with a false signature on a frame.
 	Forged *follow.Fault
+	// Private is why the exhibit must not be handed on, if it must not. It can still be read.
+	Private error
 }
 
 // Gap is batches that neither the archive nor the witnesses have.
@@ -224,9 +226,7 @@ func (f *finder) part(step *follow.Step, i int) error {
 	if reports || len(p.Entries) > 0 {
 		p.Headers, p.Certificate = step.Stretch.Certify(step.Offset)
 		if len(p.Entries) > 0 && !p.Dated() {
-			if err := f.date(step, &p); err != nil {
-				return err
-			}
+			f.date(step, &p)
 		}
 		f.Parts = append(f.Parts, p)
 	}
@@ -234,10 +234,11 @@ func (f *finder) part(step *follow.Step, i int) error {
 }
 
 // date adds the witnesses' times for a part's batch, if a majority has them. They name the stretch's last batch, so the headers must lead there.
-func (f *finder) date(step *follow.Step, p *exhibit.Part) error {
+func (f *finder) date(step *follow.Step, p *exhibit.Part) {
 	s := step.Stretch
 	if s.Dates(step.Offset).Seen(f.file.Shards[step.Header.Shard].Quorum()) == 0 {
-		return f.outline(s.Batches[step.Offset:][1:len(p.Headers)], p)
+		f.outline(s.Batches[step.Offset:][1:len(p.Headers)], p)
+		return
 	}
 	p.Headers, p.Certificate = nil, s.Settlement.Certificate
 	for _, b := range s.Batches[step.Offset:] {
@@ -248,24 +249,22 @@ func (f *finder) date(step *follow.Step, p *exhibit.Part) error {
 			f.Times = append(f.Times, t)
 		}
 	}
-	return nil
 }
 
 // outline shows that the batches between a part's and its certificate's log no earlier one.
-func (f *finder) outline(between []*replica.Batch, p *exhibit.Part) error {
+func (f *finder) outline(between []*replica.Batch, p *exhibit.Part) {
 	if !p.NeedsOutlines() {
-		return nil
+		return
 	}
 	for _, b := range between {
 		for _, c := range b.Parsed.Carried {
 			if slices.ContainsFunc(c.Parcel.Facts, func(fact wire.Fact) bool { return len(fact.Writes) > 0 }) {
-				return fmt.Errorf("too few witnesses gave their times for batch %d, and nothing else dates it without showing values. "+
-					"Ask them without --archive while they still have it, or show it with `lockledger history`", p.Headers[0].Index)
+				f.Private = fmt.Errorf("too few witnesses gave their times for batch %d, and nothing else dates it without showing values. "+
+					"Ask them without --archive while they still have it, or leave out --out", p.Headers[0].Index)
 			}
 		}
 		f.Outlines = append(f.Outlines, b.Parsed.Outline())
 	}
-	return nil
 }
 
 // reports says whether a frame gives the arrival of a part that has a step of the job.

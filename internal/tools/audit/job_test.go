@@ -180,6 +180,22 @@ func TestAWrongClockMovesNoTimeInAnExhibit(t *testing.T) {
 	}
 }
 
+// Its worker has set its clock by the slow signer's, and has yet to report the reply.
+func TestAnUnconfirmedCallIsNotDatedByASlowClock(t *testing.T) {
+	const slow = 20 * time.Second
+	s := newScene(t)
+	s.Now -= int64(slow)
+	s.client.next = wire.Timing{LastOp: 1, Waits: []wire.Wait{{Ops: 1, Opens: true}, {Ops: 1}}}
+	frame := s.client.frame(lt.Acquire(1, lock.Exclusive, jobName), lt.Commit(1, ""))
+	s.Now += int64(slow)
+	s.after(1, frame)
+	kept := newShelf(t, s.Log)
+	kept.add(followtest.Skew(s.Log, followtest.Stretch(s.Log, 1, len(s.Batches)), 5, -slow, 0, 0, 0, 0))
+	_, job := kept.job(nil)
+	a := job.Attempts[0]
+	knownbug.Shows(t, "exhibit-goes-by-a-slow-clock", a.Steps[0].Certified.Sub(a.Called) >= slow, "a prompt job seems to have taken 20 s")
+}
+
 func TestAMakerCannotChooseALaterCertificate(t *testing.T) {
 	l, made, _ := beforeAnOutage(t, 0)
 	if bytes.Contains(codec.Append(nil, made), []byte("other-name")) {
@@ -201,10 +217,15 @@ func TestAnExhibitThatNoWitnessDatesShowsNoValue(t *testing.T) {
 	l := lt.New(t, cluster.Generate(1, 3, 1, 1))
 	l.Stamp(l.Worker(1).Frame(lt.Acquire(1, lock.Exclusive, jobName), lt.Commit(1, "")))
 	b := followtest.Stretch(l, 3, 3).Batches[0]
-	b.Parsed = &wire.Body{Carried: []wire.Carried{{Parcel: wire.Parcel{Facts: []wire.Fact{{Kind: wire.Committed, Writes: make([]wire.Write, 1)}}}}}}
-	if audit.Outline(b) == nil {
-		t.Error("an outline has another shard's writes")
+	b.Parsed = &wire.Body{Carried: []wire.Carried{{Parcel: wire.Parcel{Facts: []wire.Fact{{Kind: wire.Committed, Writes: []wire.Write{{Value: []byte("other-value")}}}}}}}}
+	found := audit.Outline(b)
+	if len(found.Outlines) != 1 {
+		t.Fatal("the job cannot be shown")
 	}
+	if found.Private == nil && bytes.Contains(codec.Append(nil, &found.Exhibit), []byte("other-value")) {
+		t.Error("an exhibit with another shard's writes may be saved")
+	}
+	knownbug.Shows(t, "untimed-job-has-no-exhibit", found.Private != nil, "the exhibit cannot be saved")
 }
 
 // The exhibit is the one that an honest maker has if most witnesses were down when the log was read.
