@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import contextlib
 import http.client
+import inspect
 import json
 import socket
 import threading
@@ -147,6 +148,8 @@ class Agent:
                 attempts.doubt, attempts.since = None, sent  # the id is still free, so no earlier commit was saved
                 attempts.in_job = True
                 result = job(grant)
+                if inspect.iscoroutine(result) and not grant._writes or _yields(job):
+                    raise TypeError("job must be a plain function: this one has not run, and nothing was committed")
                 attempts.in_job = grant.released
                 grant.commit()
                 return result
@@ -176,6 +179,10 @@ class _Attempts:
                 if not again or _now() > self._give_up:
                     raise self.doubt or error  # any other error would say that nothing was written
             time.sleep(0.1)
+
+
+def _yields(job: object) -> bool:
+    return inspect.isgeneratorfunction(job) or inspect.isasyncgenfunction(job)
 
 
 def _text(records: dict[str, dict[str, str]], name: str) -> str | None:

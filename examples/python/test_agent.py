@@ -7,7 +7,7 @@ import tempfile
 import threading
 import time
 import unittest
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -213,6 +213,21 @@ class AgentTest(unittest.TestCase):
         with self.assertRaisesRegex(AgentError, "^unknown"):
             Deaf(SOCKET).update({"exclusive": ["own"]}, job("commit"), retry_for=2)
         self.assertEqual((runs, agent.get(["own"])), (["commit", "release", "commit"], ["20"]))
+
+    def test_a_job_whose_body_has_not_run_spends_no_id(self) -> None:
+        async def later(grant: Grant) -> None:
+            grant.set("lazy", "1")
+
+        def lazily(grant: Grant) -> Iterator[None]:
+            grant.set("lazy", "1")
+            yield
+
+        jobs: list[Callable[[Grant], object]] = [later, lambda grant: later(grant), lazily]
+        for job in jobs:
+            with self.assertRaisesRegex(TypeError, "plain function"):
+                agent.update({"exclusive": ["lazy"], "once": "lazy"}, job)
+        agent.update({"exclusive": ["lazy"], "once": "lazy"}, lambda grant: grant.set("lazy", "2"))
+        self.assertEqual(agent.get(["lazy"]), ["2"])
 
     def test_the_time_of_a_suspend_counts(self) -> None:
         with agent.acquire({"exclusive": ["asleep"], "hold_ms": 60_000}) as grant, suspended(70):
