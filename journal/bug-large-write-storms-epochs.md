@@ -14,7 +14,7 @@ The witnesses offered it again to each new leader, and their view changes waited
 | Stop them only for a frame that the leader has inherited | 1 or 2, and a cheating heir could stall for 11 s a MiB. |
 | **Keep the frame's bytes out of the rounds** | 0, also at 15 Mbit/s, with the client on the leader's side, and with eleven such writes in a row. |
 
-**Fix** (`coordinator/spread.go`). A witness offers a large frame by its name, and the leader fetches one copy if it has none. It gives the frame to one witness at a time, while batches go on.
+**Fix** (`coordinator/spread.go`). A witness offers a large frame by its name, and the leader fetches one copy if it has none. It gives the frame to the witnesses [in pieces](bug-thin-witness-stalls-large-write.md), while batches go on.
 Once f+1 have it, it cuts the batch and sends it to those without the frame's bytes. The others get that batch from their peers. No clock of the leader is stopped any more.
 
 Naming only the open frame halved the rate at which a far leader takes a queue of them, which `TestOneWorkersLargeRelaysCostAnHonestLeaderNothing` noticed. So a witness also names the next.

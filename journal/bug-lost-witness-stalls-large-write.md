@@ -4,14 +4,20 @@ Found by an independent test of large frames. The [fix for large writes on thin 
 
 **How it showed.** On links of 200 Mbit/s, f witnesses lost their power while a write of 960 KB was on its way. In 4 of 24 trials every client waited for over a second.
 
-**Cause.** The leader gives a large frame to one witness at a time, and waited a whole second for a copy that could not leave. Meanwhile a living witness that had offered the frame held the batches.
+**Cause.** The leader gave a large frame to one witness at a time, and waited a whole second for a copy that could not leave. Meanwhile a living witness that had offered the frame held the batches.
 
-**Fix** (`coordinator/spread.go`). While f+1 witnesses have been heard within 50 ms, only those get the frame or count as having it. The turn of any other ends at once.
-Waiting until the witness is no longer up would need no new timer, but takes 200 ms. A false alarm costs only a copy. No clock of a witness has changed, so a cheat gains nothing.
+**Fix.** The leader [sends pieces](bug-thin-witness-stalls-large-write.md), side by side, and turns to another witness as soon as one's piece is late.
+While f+1 witnesses have been heard within 50 ms, only those count as having the frame (`coordinator/spread.go`). That rule alone left gaps of 91 ms with three witnesses and 132 with five.
 
-In 50 trials with three and five witnesses, the median gap is about 65 ms. One took 292 ms and the rest at most 140. One write of 1 MiB at 15 or 30 Mbit/s still costs no epoch.
+**Test.** `TestAWitnessThatIsLostDuringItsCopyKeepsALargeFrameFromNoOther`. The gap is 47 ms with three witnesses or five, and was over a second.
 
-**Test.** `TestAWitnessThatIsLostDuringItsCopyKeepsALargeFrameFromNoOther`. The gap is 91 ms with three witnesses and 132 with five, and was 1.04 and 1.08 s.
+**Still open.** If a witness that already has the frame is lost, another must get a copy while the batches are held. That can pass the promised 50 ms, which `TestLosingAWitnessThatHasALargeFrameCostsOnlyTheCopies` marks as expected to fail.
+Batches must be held from the offer on, or a leader could hold the write, so no gap can be shorter than the copies that are still needed. The first release has such gaps too:
 
-**Still open.** That is over the promised 50 ms, which the test marks as expected to fail. Batches are held until the copies have arrived, and each takes 40 ms on such a link.
+| longest read, with 1 MiB on links of 200 Mbit/s | first release | now |
+|---|---|---|
+| simulator, one of the two that have the frame is lost, at 13 different times | 78 to 79 ms | 39 to 59 ms |
+| the same, and the leader must fetch the frame | 76 to 77 ms | 36 to 84 ms |
+| real processes on a busy machine, 30 trials side by side | median 101 ms, at most 182 | median 45 ms, at most 128 |
+
 A client also waits up to 4 s for its own copy to a lost witness. That delays its offers to the others, but not the leader's copies.

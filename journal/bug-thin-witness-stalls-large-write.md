@@ -1,20 +1,24 @@
-# A minority on thin links stopped all grants at each large write (narrowed, still open)
+# A minority on thin links stopped all grants at a large write
 
 Found by an independent test of large frames. The [fix for large writes on thin links](bug-large-write-storms-epochs.md) brought it.
 
-**How it showed.** Two of five witnesses have 6 Mbit/s, and the others 1 Gbit/s. In 9 of 20 writes of 960 KB, another client's read took from 0.5 to 1.1 s.
+**How it showed.** Two of five witnesses have 6 Mbit/s, and the others 1 Gbit/s. In 9 of 20 writes of 960 KB, another client's read took from 0.5 to 1.1 s. An honest leader could get a delay record.
 
-**Cause.** The leader gave the frame first to the witnesses that had signed the last small batch, which shows their delay and not their bandwidth. It then waited a second for each copy, while witnesses that had offered the frame held the batches.
+**Cause.** The leader gave the whole frame to one witness at a time, first to those that had signed the last small batch, which shows their delay and not their bandwidth. It waited a second for each copy, while witnesses that had offered the frame held the batches.
 
-**Fix** (`coordinator/spread.go`). The leader remembers for its term whose last copy took over 250 ms a MiB, and gives to those last. If all links are thin, the order is as before.
-In three runs of 14 writes, two had one read of 930 ms, at the first or second write. No other read took over 60 ms.
+| tried | result |
+|---|---|
+| Remember for the term whose last copy was slow, and give to those last | Each epoch still waited once for each thin link. |
+| Also cut a turn to 250 ms when the one before has run out | Where all links are thin, the copies filled them all and cost the epoch. |
+| **Send pieces** | No wait, and no link is filled. |
 
-**Test.** `TestALargeFrameGoesRoundAMinorityOnThinLinks`. The second and third writes stop grants for 9 ms, and did for 460.
+**Fix** (`coordinator/copies.go`). A frame leaves in pieces, which double from 16 KiB while the link takes each within 10 ms. Batches pass between them, and each shows the link's pace.
+Pieces go to the witnesses that would be done soonest, as many as f+1 still need, and to any other that has begun and is within 100 ms of its end. So a thin link gets a piece or two, and a thin link of the leader's own carries few spare bytes.
+No clock of a witness has changed, so a cheat gains nothing.
 
-**Still open.** In each epoch the leader learns of a thin link by waiting for it once, which the test marks as expected to fail.
-Until another copy has been quick, it cannot tell that link from its own being thin, and there copies side by side cost it the epoch.
-Two such waits can outlast the 2 s for which a witness lets an offer of 1 MiB stay open. In the simulator the honest leader then gets a delay record, and keeps its epoch.
+**Test.** `TestALargeFrameGoesRoundAMinorityOnThinLinks`. Each write stops grants for 9 ms, the first too, and leaves no record.
+On real processes on a busy machine, the longest read beside 40 writes took 194 ms. With the first release it was 373 ms in 20.
 
-**Tried.** Cutting a turn to 250 ms when the one before has run out. That failed `TestALargeWriteOnThinLinksCostsNoEpoch`, where all links are thin, and was reverted.
-
-**Cost.** None was measurable where the leader's own link is thin. With this fix and that for [a lost witness](bug-lost-witness-stalls-large-write.md), one write of 1 MiB cost an epoch in 7 of 24 runs at 8 Mbit/s and in none of 24 at 15, as without them.
+**Cost.** One more message between servers. On a fast link the first MiB takes about 7 ms to leave, in place of 1 ms for each copy.
+Where the leader's own link is thin, one write of 1 MiB cost an epoch in 46 of 115 runs at 8 Mbit/s, against 40 of 115 without pieces. That is decided while the frame comes in.
+With the client on the leader's side, it did in 1 of 8 runs at 15 Mbit/s, against 6 of 8, and in none at 30.

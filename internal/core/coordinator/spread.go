@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -13,32 +12,23 @@ import (
 )
 
 // This file keeps large frames out of the rounds. On a thin link, a copy from each witness and one back to each would
-// silence the leader for seconds. So it fetches one copy, and gives it to one witness at a time while the batches go on.
+// silence the leader for seconds. So it fetches one copy, and gives it to the witnesses in pieces while the batches go on.
 // Once f+1 have it, its batch names it. The other witnesses get that batch from their peers.
 
 const (
-	// A witness whose link is slower than this does not keep a frame from the others.
-	longestCopy = time.Second
+	// A witness whose frame has stopped arriving for this long is no longer waited for.
+	stalledAfter = 500 * time.Millisecond
 	// A witness that has not been heard for this long has missed two statuses.
 	quietAfter = 50 * time.Millisecond
-	// A witness whose last copy took longer than this for each turnBytes is given the next only if the others are too few.
-	thinCopy = 250 * time.Millisecond
-	// One turn gives a witness about this much.
-	turnBytes = 1 << 20
-	// Witnesses are given no more than this ahead of the batches, unless they have offered it.
-	maxSpread = 8 << 20
 	// A witness names its open frames several times in this time.
 	namedFor = time.Second
 )
 
 type spread struct {
-	at       time.Duration // the next look
-	named    []named       // by witness
-	copying  uint16        // the witness to which a copy is leaving, as a bit
-	copiedAt time.Duration
-	thinAt   time.Duration // when that copy shows its link to be thin
-	thin     uint16        // the witnesses whose last copy did
-	fastest  uint16        // the signers of the last certificate
+	at      time.Duration // the next look
+	named   []named       // by witness
+	links   []link        // likewise
+	fastest uint16        // the signers of the last certificate
 }
 
 type named struct {
@@ -123,37 +113,26 @@ func (c *Coordinator) stepSpread() time.Duration {
 	if s.at = c.now + time.Hour; len(in.gated) > 0 || slices.ContainsFunc(s.named, func(n named) bool { return len(n.frames) > 0 }) {
 		s.at = c.now + followEvery
 	}
-	switch {
-	case s.copying == 0 || c.now-s.copiedAt < core.BacklogEvery:
-	case !c.env.Backlogged(core.Witness(bits.TrailingZeros16(s.copying))):
-		s.copying = 0
-	case c.now > s.thinAt:
-		s.thin |= s.copying
-	}
-	if len(in.gated) == 0 {
-		return s.at
-	}
+	c.lookAtLinks()
 	up := c.takers()
-	s.copying &= up
 	var offered, others []*arrival
 	behind := map[signer]bool{}
 	in.ungate(func(a *arrival) bool {
-		if c.large(a.Frame) && bits.OnesCount16(a.kept&up&^(s.copying&a.given)) < c.shard.Quorum() && c.mayStamp(a.Frame) {
+		if c.large(a.Frame) && bits.OnesCount16(a.kept&up) < c.shard.Quorum() && c.mayStamp(a.Frame) {
 			if a.offered {
 				offered = append(offered, a)
 			} else {
 				others = append(others, a)
 			}
 		} else if a.offered || !behind[a.signer()] {
+			c.finishCopies(a, up)
 			return true
 		}
 		behind[a.signer()] = true
 		return false
 	})
-	if s.copying == 0 || c.now-s.copiedAt >= longestCopy {
-		c.give(append(offered, others...), up)
-	}
-	if s.copying != 0 {
+	c.give(append(offered, others...), up)
+	if slices.ContainsFunc(s.links, func(l link) bool { return l.busy }) {
 		s.at = c.now + core.BacklogEvery
 	}
 	return s.at
@@ -218,36 +197,7 @@ func (c *Coordinator) bestToAsk(n int) bool {
 // coming reports whether a witness may be sending what it was asked for.
 func (c *Coordinator) coming(n int) bool {
 	asked, arriving := c.term.spread.named[n].asked, c.env.Arriving(core.Witness(n))
-	return asked != 0 && (c.now-asked < resendEvery || arriving != 0 && c.now-arriving < longestCopy/2)
-}
-
-// give sends the next witness what it lacks of the frames that too few have.
-func (c *Coordinator) give(frames []*arrival, up uint16) {
-	s, in, to, size := &c.term.spread, &c.intake, uint16(0), 0
-	for _, a := range frames {
-		lack := up &^ a.kept
-		if lack == 0 || bits.OnesCount16(a.kept&up&^s.copying) >= c.shard.Quorum() || !a.offered && a.given == 0 && in.spread >= maxSpread {
-			continue
-		}
-		if to == 0 {
-			to = 1 << bits.TrailingZeros16(cmp.Or(lack&s.fastest&^s.thin, lack&^s.thin, lack&s.fastest, lack))
-		}
-		if lack&to == 0 {
-			continue
-		}
-		if a.given == 0 {
-			in.spread += a.Size()
-		}
-		a.kept, a.given = a.kept|to, a.given|to
-		c.env.Send(core.Witness(bits.TrailingZeros16(to)), a.Frame)
-		if size += a.Size(); size >= turnBytes {
-			break
-		}
-	}
-	if to != 0 {
-		s.copying, s.copiedAt = to, c.now
-		s.thin, s.thinAt = s.thin&^to, c.now+max(quietAfter, time.Duration(size)*thinCopy/turnBytes)
-	}
+	return asked != 0 && (c.now-asked < resendEvery || arriving != 0 && c.now-arriving < stalledAfter)
 }
 
 // kept is a large frame in a batch, with the witnesses that have it.

@@ -10,29 +10,50 @@ import (
 
 // This file puts a batch together from large frames that have come before it. It is then checked like any other.
 
-// This is twice what an honest leader sends ahead.
-const maxAheadBytes = 16 << 20
+const (
+	// This is twice what an honest leader sends ahead.
+	maxAheadBytes = 16 << 20
+	// Each frame counts for at least this much, which bounds their number.
+	leastAhead = 16 << 10
+)
 
-// ahead is the frames that the epoch's leader has sent, oldest first, and no batch has named yet.
+// ahead is the frames that the epoch's leader has begun to send, oldest first, and no batch has named yet.
 type ahead struct {
-	frames []*wire.Frame
+	frames []*pieces
 	bytes  int
 }
 
-func (a *ahead) add(f *wire.Frame) {
-	for a.frames, a.bytes = append(a.frames, f), a.bytes+f.Size(); a.bytes > maxAheadBytes; {
-		a.remove(a.frames[0].Digest())
+type pieces struct {
+	digest sig.Hash
+	ops    []byte
+	size   int
+}
+
+// add ignores a piece that follows a lost one. The witness then asks for the whole batch.
+func (a *ahead) add(m *wire.Piece) {
+	p := a.find(m.Frame)
+	if p == nil && m.At == 0 {
+		p = &pieces{digest: m.Frame, size: int(m.Of)}
+		for a.frames, a.bytes = append(a.frames, p), a.bytes+max(p.size, leastAhead); a.bytes > maxAheadBytes; {
+			a.remove(a.frames[0].digest)
+		}
+	}
+	if p != nil && p.size == int(m.Of) && int(m.At) <= len(p.ops) {
+		p.ops = append(p.ops, m.Bytes[min(len(p.ops)-int(m.At), len(m.Bytes)):]...)
 	}
 }
 
-func (a *ahead) find(digest sig.Hash) int {
-	return slices.IndexFunc(a.frames, func(f *wire.Frame) bool { return f.Digest() == digest })
+func (a *ahead) find(digest sig.Hash) *pieces {
+	if i := slices.IndexFunc(a.frames, func(p *pieces) bool { return p.digest == digest }); i >= 0 {
+		return a.frames[i]
+	}
+	return nil
 }
 
 func (a *ahead) remove(digest sig.Hash) {
-	if i := a.find(digest); i >= 0 {
-		a.bytes -= a.frames[i].Size()
-		a.frames = slices.Delete(a.frames, i, i+1)
+	if p := a.find(digest); p != nil {
+		a.bytes -= max(p.size, leastAhead)
+		a.frames = slices.DeleteFunc(a.frames, func(other *pieces) bool { return other == p })
 	}
 }
 
@@ -42,10 +63,8 @@ func (w *Witness) receiveLarge(from int, m wire.Message) {
 		return
 	}
 	switch m := m.(type) {
-	case *wire.Frame:
-		if m.Large(len(w.peers)) {
-			w.epoch.ahead.add(m)
-		}
+	case *wire.Piece:
+		w.epoch.ahead.add(m)
 	case *wire.FetchFrame:
 		w.rule.Heard()
 		if f := w.rule.Large(m.Digest); f != nil && !w.env.Backlogged(core.Coordinator(from)) {
@@ -72,15 +91,14 @@ func (w *Witness) receiveAbridged(from int, m *wire.Abridged) {
 	}
 	var ops [][]byte
 	for _, g := range m.Gaps {
-		f := w.rule.Large(g.Frame)
-		if i := ahead.find(g.Frame); i >= 0 {
-			f = ahead.frames[i]
-		}
-		if f == nil {
+		if p := ahead.find(g.Frame); p != nil && len(p.ops) == p.size {
+			ops = append(ops, p.ops)
+		} else if f := w.rule.Large(g.Frame); f != nil {
+			ops = append(ops, f.Ops)
+		} else {
 			w.toLeader(&wire.FetchFrame{Digest: g.Frame})
 			return
 		}
-		ops = append(ops, f.Ops)
 	}
 	for _, g := range m.Gaps {
 		ahead.remove(g.Frame)

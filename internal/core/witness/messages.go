@@ -85,7 +85,7 @@ func (w *Witness) ofTheRound(m wire.Message) bool {
 		return !m.Overdue
 	case *wire.Abridged:
 		return w.epoch.opened
-	case *wire.MACs, *wire.Echo, *wire.Offers, *wire.Frame, *wire.FetchFrame:
+	case *wire.MACs, *wire.Echo, *wire.Offers, *wire.Piece, *wire.FetchFrame:
 		return true
 	}
 	return false
@@ -114,7 +114,7 @@ func (w *Witness) fromCoordinator(n int, m wire.Message) {
 		w.round.macs = *m
 	case *wire.Batch:
 		w.receiveBatch(n, m)
-	case *wire.Frame, *wire.FetchFrame, *wire.Abridged:
+	case *wire.Piece, *wire.FetchFrame, *wire.Abridged:
 		w.receiveLarge(n, m)
 	}
 }

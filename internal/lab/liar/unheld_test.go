@@ -162,17 +162,22 @@ func TestALargeFrameCrossesTheLeadersLinkSeldom(t *testing.T) {
 		w := newWorld(t, sim.Config{Witnesses: 5})
 		w.Run(300 * ms)
 		leader := w.Leader(0)
-		copies := w.sent(func(p *sim.Packet) bool { return (p.From == leader || p.To == leader) && p.Size() > wire.MaxRequest })
+		bytes := 0
+		w.Tap(func(p *sim.Packet) {
+			if (p.From == leader || p.To == leader) && (p.Size() > wire.MaxRequest || sim.Is[*wire.Piece](p)) {
+				bytes += p.Size()
+			}
+		})
 		stamped := w.largeWrite(w.Witnesses[:relayed]...)
-		if w.Run(200 * ms); !stamped() || *copies != want {
-			t.Errorf("relayed to %d witnesses, it crosses %d times, want %d; stamped: %v", relayed, *copies, want, stamped())
+		if w.Run(200 * ms); !stamped() || bytes < want*wire.MaxRequest || bytes > want*(wire.MaxRequest+1000) {
+			t.Errorf("relayed to %d witnesses, %d bytes of it cross, want %d copies; stamped: %v", relayed, bytes, want, stamped())
 		}
 	}
 }
 
 func TestALargeFrameThatIsLostOnItsWayComesAgain(t *testing.T) {
 	t.Parallel()
-	for name, kind := range map[string]sim.Match{"name": sim.Is[*wire.Named], "question": sim.Is[*wire.FetchFrame], "offer": sim.Is[*wire.Offers], "copy": sim.Is[*wire.Frame], "batch": sim.Is[*wire.Batch]} {
+	for name, kind := range map[string]sim.Match{"name": sim.Is[*wire.Named], "question": sim.Is[*wire.FetchFrame], "offer": sim.Is[*wire.Offers], "copy": sim.Is[*wire.Piece], "batch": sim.Is[*wire.Batch]} {
 		w := newWorld(t, sim.Config{Witnesses: 5})
 		w.Run(300 * ms)
 		epoch := w.Certified(0).Epoch
@@ -242,7 +247,7 @@ func TestAWitnessThatIsLostDuringItsCopyKeepsALargeFrameFromNoOther(t *testing.T
 			n.Bandwidth = 25 << 20
 		}
 		var lost time.Duration
-		w.Drop(sim.From(w.Leader(0)), sim.To(w.Witnesses[1:]...), sim.Is[*wire.Frame], func(p *sim.Packet) bool {
+		w.Drop(sim.From(w.Leader(0)), sim.To(w.Witnesses[1:]...), sim.Is[*wire.Piece], func(p *sim.Packet) bool {
 			if lost == 0 {
 				lost, p.To.Bandwidth = w.Now(), 1000
 				p.To.Pause()
@@ -257,10 +262,9 @@ func TestAWitnessThatIsLostDuringItsCopyKeepsALargeFrameFromNoOther(t *testing.T
 		w.Run(10 * ms)
 		w.need("a grant", w.client(0).Acquire(sim.Shared("a")).AwaitGrant(2*time.Second))
 		gap := w.Now() - lost
-		if w.clears(); gap > 60*ms+time.Duration(witnesses/2)*40*ms {
+		if w.clears(); gap > 50*ms {
 			t.Errorf("with %d witnesses, grants stop for %v", witnesses, gap)
 		}
-		knownbug.Shows(t, "lost-witness-stalls-large-write", gap > 50*ms, fmt.Sprint("a witness that is lost beside a large write stops grants for ", gap))
 	}
 }
 
@@ -270,7 +274,7 @@ func TestALargeFrameGoesRoundAMinorityOnThinLinks(t *testing.T) {
 	w := newWorld(t, sim.Config{Witnesses: 5})
 	w.Witnesses[0].Bandwidth, w.Witnesses[1].Bandwidth = 750_000, 750_000
 	w.delay(5*ms, sim.From(w.Witnesses[3:]...), sim.Is[*wire.Countersigned])
-	reader, epoch, records := w.client(0), w.Certified(0).Epoch, 0
+	reader, epoch := w.client(0), w.Certified(0).Epoch
 	for n := range 3 {
 		w.Run(4 * time.Second)
 		stamped, gap := w.largeWrite(w.Witnesses[2]), time.Duration(0)
@@ -281,14 +285,30 @@ func TestALargeFrameGoesRoundAMinorityOnThinLinks(t *testing.T) {
 			call.Release()
 		}
 		w.need("its stamp", w.within(5*time.Second, stamped))
-		if n == 0 {
-			records = len(w.held(w.Witnesses[2]))
-			knownbug.Shows(t, "thin-witness-stalls-large-write", gap > 50*ms && records > 0, fmt.Sprintf("a minority on thin links stops grants for %v, with %d delay records", gap, records))
-		} else if gap > 50*ms {
+		if gap > 50*ms {
 			t.Errorf("write %d stops grants for %v", n, gap)
 		}
 	}
-	if w.convictsNobody(); len(w.held(w.Witnesses[2])) > records || w.Certified(0).Epoch != epoch {
-		t.Errorf("%d records have become %d, and epoch %d is now %d", records, len(w.held(w.Witnesses[2])), epoch, w.Certified(0).Epoch)
+	if w.clears(); w.Certified(0).Epoch != epoch {
+		t.Error("the epoch changed")
 	}
+}
+
+// Two witnesses of three have the frame, and the leader must fetch it. Each copy takes 40 ms.
+func TestLosingAWitnessThatHasALargeFrameCostsOnlyTheCopies(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, sim.Config{Witnesses: 3})
+	reader := w.client(0)
+	w.Run(300 * ms)
+	for _, n := range w.Servers() {
+		n.Bandwidth = 25 << 20
+	}
+	w.largeWrite(w.Witnesses[:2]...)
+	w.Run(50 * ms)
+	w.Witnesses[1].Pause()
+	lost := w.Now()
+	w.need("a grant", reader.Acquire(sim.Shared("a")).AwaitGrant(100*ms))
+	gap := w.Now() - lost
+	w.clears()
+	knownbug.Shows(t, "lost-witness-stalls-large-write", gap > 50*ms, fmt.Sprint("a witness that is lost with a large write stops grants for ", gap))
 }

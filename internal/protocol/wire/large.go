@@ -39,6 +39,22 @@ type FetchFrame struct{ Digest sig.Hash }
 // Code implements codec.Format.
 func (m *FetchFrame) Code(c *codec.Coder) { c.Fixed(m.Digest[:]) }
 
+// Piece is some of the operations of a large frame, which a leader sends ahead of their batch.
+type Piece struct {
+	Frame  sig.Hash
+	At, Of uint32 // where Bytes begin, and the length of all
+	Bytes  []byte
+}
+
+// Code implements codec.Format.
+func (m *Piece) Code(c *codec.Coder) {
+	c.Fixed(m.Frame[:])
+	codec.U32(c, &m.At)
+	codec.U32(c, &m.Of)
+	c.Bytes(&m.Bytes)
+	c.Require(m.Of <= MaxOps && uint64(m.At)+uint64(len(m.Bytes)) <= uint64(m.Of), "piece outside its frame")
+}
+
 // Abridged is a batch without the operations of large frames that its receiver has.
 type Abridged struct {
 	Header Header
