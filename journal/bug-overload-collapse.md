@@ -42,10 +42,40 @@ Writes rose from an eighth of what was framed to over a third, each costs about 
 | also skipped writes return only within that share: **kept** | 86% | 62% | 16% |
 | also a session counts as crowded for two rounds after a drop: not kept | 85% | 53% | 15% |
 
-A floor of 4 for the window, tried before the second change, did not help. `TestOverloadShedsCostlyWrites` asserts the first column, and the last is the expected failure.
+A floor of 4 for the window, tried before the second change, did not help. `TestOverloadShedsCostlyWrites` asserts the first column and the last.
 
 **The rest is mostly in the drill's own process.** In the worst seconds the leader's round was 16 to 26 ms and the clients' 100 to 140. The drill collects garbage about once a second, for 100 to 180 ms,
 and its windows then close on nodes that have room. With the first change alone, real runs gave 14 to 34%, against 22% in one run before. With few collections, most seconds had 55 to 70% and the worst 41%.
 A window that ignores its first long round framed more, but too late: 34%. It was not kept.
 
 **Cost.** An overloaded client's writes now fail at about the rate of its reads. One write can always be in flight, whatever the reads do.
+
+## Too many writes still got through
+
+With writes of 1,000 bytes on links of 500 KB a second, 22% of the capacity succeeded. Expired requests were not the cause: they never leave their client.
+Clients framed 140% of the capacity, rounds took 110 to 125 ms, and so most jobs ended just after their 250 ms. Every window was at its floor, and two leaks let writes fill the links by themselves.
+
+- A write's share of the window was rounded up. A tenth of 16 became 2, for each of 16 clients. A window under 64 now rounds down, to no less than one.
+- One short round of a write ended the shedding, and let up to 64 writes go. That round now falls by at most an eighth at a time. It is still the writes' own, so slow reads keep no write back.
+
+Each cell has the worst 2 s on four bandwidths, from the given one to 30% more.
+
+| in the simulator | writes of 400 bytes, 700 KB a second | 1,000 bytes, 500 KB | 4,000 bytes, 1 MB |
+|---|---|---|---|
+| the first release, whose capacity mostly collapses too | 0% | 0%, or next to no capacity | 0%, or next to no capacity |
+| before | 78 to 106% | 22 to 37% | 1 to 18% |
+| both: **kept** | 120 to 140% | 89 to 131% | 17 to 27% |
+| of that, the writes alone, as a share of theirs | 99 to 115% | 64 to 100% | 13 to 16% |
+
+Writes of 4,000 bytes are now the expected failure. There even one write for each client and round is nearly all that the links carry, and that one must stay, or a leader could keep writes in their clients.
+
+| also tried | result |
+|---|---|
+| Hold back whatever has less than 2.5 to 3.5 rounds left | The load came in waves, and writes of 1,000 bytes gained little. |
+| A floor of 4 for the window | Only reads were shed: under 50%. |
+| Count a write as hurried by the reads' round too | 116 to 139% with 1,000 bytes. But slow reads could then keep writes back. |
+| Repeat offers after 200 ms in place of 20 | Repeats are a third of a witness's bytes to the leader. The capacity rose by a third, and the share that succeeded hardly moved. A lost offer must come again within 50 ms. |
+
+**On real processes this is unmeasured.** The machine's load average was 140 to 310 on 32 cores, and the first release and the code before this change alike gave 0 to 3%.
+
+**Cost.** After a slow spell, a crowded client sheds hurried writes for a few of their rounds more.
