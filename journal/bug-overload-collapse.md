@@ -66,6 +66,7 @@ Each cell has the worst 2 s on four bandwidths, from the given one to 30% more.
 | before | 78 to 106% | 22 to 37% | 1 to 18% |
 | both: **kept** | 120 to 140% | 89 to 131% | 17 to 27% |
 | of that, the writes alone, as a share of theirs | 99 to 115% | 64 to 100% | 13 to 16% |
+| both, and [smaller batches on full links](bug-crowd-stays-in-step.md) | 117 to 127% | 85 to 130% | 24 to 53% |
 
 Writes of 4,000 bytes are now the expected failure. There even one write for each client and round is nearly all that the links carry, and that one must stay, or a leader could keep writes in their clients.
 

@@ -24,6 +24,9 @@ It also only moves the limit: on the simulator's thinner links the storm stays, 
 
 Making the smaller share or a longer patience depend on a backlog does not help, since a leader can feign one by reading slowly.
 
+[Smaller batches on full links](bug-crowd-stays-in-step.md) are no cure either. In the simulator they put the storm off for over 5 s, so the test now runs for 10, and the three links lose 9, 3 and 0 epochs.
+With a floor of 4 KiB, real processes lost 12 to 15 in three runs, against 9 to 18 side by side without it.
+
 **Untried.** Offering small frames by name while the link has a backlog would save three of the seven copies, and change no clock. It too would only move the limit.
 
 **Test.** `TestSmallWritesThatFillTheLinksCostNoEpoch` is expected to fail on thin links. It demands that nobody is convicted there, and that wider links cost no epoch and no record.

@@ -223,7 +223,7 @@ func TestSmallWritesThatFillTheLinksCostNoEpoch(t *testing.T) {
 		for _, n := range w.Servers() {
 			n.Bandwidth = bandwidth
 		}
-		for i := range 1000 {
+		for i := range 2000 {
 			clients[i%len(clients)].Apply(sim.Change{Name: fmt.Sprint(i), Change: wire.Change{Action: wire.Put, Value: make([]byte, 2000)}})
 			w.Run(5 * ms)
 		}

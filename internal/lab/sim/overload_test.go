@@ -204,12 +204,9 @@ func TestAFailoverUnderACrowdCostsNothing(t *testing.T) {
 			}
 			s.Leader(0).Kill()
 			s.Run(4 * time.Second)
-			if ok := flawless(); name == "tight" {
-				knownbug.Shows(t, "crowd-stays-in-step", !ok && failed+s.lost() == 0, "after a failover, a crowd on tight links loses its pace")
-			} else if !ok {
+			if !flawless() {
 				t.Error("the failover has cost the crowd its pace, a call or a lock")
 			}
-			// That bug must cost no more than this.
 			from := succeeded
 			if s.Run(6 * time.Second); failed+s.lost()+s.accusations() > 0 {
 				t.Errorf("%d calls have failed, and %d locks are lost; %d accusations", failed, s.lost(), s.accusations())
