@@ -15,5 +15,8 @@ and it extends the trust only if it is certified. Frames cannot pile up, since e
 **Tests.** `TestRespitesKeepNoLockThatWasReleased` and `TestAReleaseLeavesInAnOutageWithoutTheCommits`.
 
 **Cost.** The frame renews the lease, so if the client then dies or loses its respites, its other locks can last a lease from that release.
-If the release cannot reach the leader, or a waiter is granted a lock and cannot hear of it, that lock still lasts as long as the client's others in the shard.
-`TestALockWhoseReleaseCannotArrivePassesOnBesideAnother` shows that, and is expected to fail.
+A waiter that is granted a lock and cannot hear of it keeps that until its call gives up.
+
+**A release that cannot arrive** still kept its lock beside another. The client cannot tell that from an outage, but a witness can. So a plea names the last frame that ends a request.
+A witness gives no respite if its log lacks that frame, and has grown for a whole lease without any of the session's. To withhold a respite is always safe.
+The holder then loses its other locks in that shard too, as it did before there were respites. `TestALockWhoseReleaseCannotArrivePassesOnBesideAnother` fails without this.

@@ -28,9 +28,14 @@ const (
 	fromAsking   safeguard = "the holder counts a respite from its plea"
 	inTime       safeguard = "the holder counts only a respite that cannot follow a notice"
 	majority     safeguard = "the holder needs f+1 respites"
+	countNotice  safeguard = "a notice changes its witness's count"
+	markNotice   safeguard = "the marker has that count before the notice leaves"
+	newCount     safeguard = "a witness without a marker has a new count"
+	onlyGood     safeguard = "only a run in good standing signs notices"
+	lastCounted  safeguard = "the holder compares with a respite that counted"
 )
 
-var safeguards = []safeguard{keepWord, markRespite, waitAtReboot, fromAsking, inTime, majority}
+var safeguards = []safeguard{keepWord, markRespite, waitAtReboot, fromAsking, inTime, majority, countNotice, markNotice, newCount, onlyGood, lastCounted}
 
 // seat is all that concerns one witness. Its times are the ticks that are left.
 type seat struct {
@@ -39,6 +44,29 @@ type seat struct {
 	noticed bool
 	answer  uint8 // of the respite that is on its way, or zero
 	counted uint8 // of the last that the holder has counted
+	// The count of notices as each knows it, or zero. Only equality matters, so rename keeps the values few.
+	counts [4]uint8
+}
+
+const (
+	ofWitness = iota
+	ofMarker
+	ofAnswer
+	ofHolder
+
+	unusedCount = 5
+)
+
+func (w *seat) rename() {
+	var names [unusedCount + 1]uint8
+	last := uint8(0)
+	for i, count := range w.counts {
+		if count != 0 && names[count] == 0 {
+			last++
+			names[count] = last
+		}
+		w.counts[i] = names[count]
+	}
 }
 
 type state struct {
@@ -61,8 +89,8 @@ func (s state) notices() (notices int) {
 // key is the same for states that differ only in the order of the witnesses.
 func (s state) key() (key [witnesses + 1]uint32) {
 	for n, w := range s.seats {
-		for _, field := range []uint8{w.quiet, w.marked, w.answer, w.counted} {
-			key[n] = key[n]<<2 | uint32(field)
+		for _, field := range append([]uint8{w.quiet, w.marked, w.answer, w.counted}, w.counts[:]...) {
+			key[n] = key[n]<<3 | uint32(field)
 		}
 		if key[n] <<= 1; w.noticed {
 			key[n]++
@@ -84,21 +112,38 @@ func (m model) steps(s state, offer func(text string, witness int, next state)) 
 		with := func(text string, change func(*seat)) {
 			next := s
 			change(&next.seats[n])
+			next.seats[n].rename()
 			offer(text, n, next)
 		}
 		with("witness %d gives a respite", func(w *seat) {
+			w.counts[ofAnswer] = w.counts[ofWitness]
 			if w.quiet, w.answer = respite, respite; m.keeps(markRespite) {
 				w.marked = respite
 			}
 		})
-		with("witness %d restarts", func(w *seat) { w.quiet = w.marked })
+		with("witness %d restarts", func(w *seat) { w.quiet, w.counts[ofWitness] = w.marked, w.counts[ofMarker] })
 		with("witness %d reboots", func(w *seat) {
 			if w.quiet, w.marked = 0, 0; m.keeps(waitAtReboot) {
 				w.quiet, w.marked = respite, respite
 			}
+			count := uint8(unusedCount)
+			if !m.keeps(newCount) {
+				count = max(w.counts[ofHolder], 1)
+			}
+			w.counts[ofWitness], w.counts[ofMarker] = count, count
 		})
 		if s.lease == 0 && (w.quiet == 0 || !m.keeps(keepWord)) {
-			with("witness %d signs a notice", func(w *seat) { w.noticed = true })
+			with("witness %d signs a notice", func(w *seat) {
+				if w.noticed = true; m.keeps(countNotice) {
+					w.counts[ofWitness] = unusedCount
+				}
+				if m.keeps(markNotice) {
+					w.counts[ofMarker] = w.counts[ofWitness]
+				}
+			})
+			if !m.keeps(onlyGood) {
+				with("witness %d signs a notice in a run that ends without having replaced its marker", func(w *seat) { w.noticed = true })
+			}
 		}
 		if w.answer > 0 {
 			offer("the holder hears witness %d", n, m.hear(s, n))
@@ -122,10 +167,15 @@ func (m model) tick(s state) state {
 
 func (m model) hear(s state, n int) state {
 	w := &s.seats[n]
-	if s.lease > 0 || w.counted > 0 || !m.keeps(inTime) {
+	counts := s.lease > 0 || w.counted > 0 || w.counts[ofAnswer] == w.counts[ofHolder] || !m.keeps(inTime)
+	if counts {
 		w.counted = max(w.counted, w.answer)
 	}
-	w.answer = 0
+	if counts || !m.keeps(lastCounted) {
+		w.counts[ofHolder] = w.counts[ofAnswer]
+	}
+	w.answer, w.counts[ofAnswer] = 0, 0
+	w.rename()
 	var ends [witnesses]uint8
 	for n, w := range s.seats {
 		ends[n] = w.counted
@@ -149,7 +199,8 @@ type visit struct {
 
 // search visits the states breadth first, and returns them with a shortest way to one that is unsafe, if there is any.
 func (m model) search() (visits []visit, trace []string) {
-	visits = []visit{{state: state{lease: lease, trust: lease}}}
+	first := seat{counts: [4]uint8{ofWitness: 1, ofMarker: 1}}
+	visits = []visit{{state: state{lease, lease, [witnesses]seat{first, first, first}}}}
 	seen := map[[witnesses + 1]uint32]bool{visits[0].key(): true}
 	for i := 0; i < len(visits); i++ {
 		if visits[i].unsafe() {
@@ -160,7 +211,8 @@ func (m model) search() (visits []visit, trace []string) {
 			break
 		}
 		m.steps(visits[i].state, func(text string, witness int, next state) {
-			if key := next.key(); !seen[key] {
+			// A holder that has stopped never starts again.
+			if key := next.key(); next.trust > 0 && !seen[key] {
 				seen[key], visits = true, append(visits, visit{next, i, witness, text})
 			}
 		})

@@ -198,6 +198,7 @@ func (r *Rule) Look(l *ledger.Ledger) {
 
 func (r *Rule) place(s *session, l *ledger.Ledger) {
 	stamp := l.Stamp(s.id)
+	s.tight = s.tight || stamp.Frame == 0 && l.Tight(s.opener.Key)
 	r.advance(s, &stamp, barred(s, l))
 }
 
@@ -214,6 +215,10 @@ func (r *Rule) check(o *relay, l *ledger.Ledger) {
 	} else if !o.checked && r.signed(o) {
 		o.checked = true
 		o.holds = s.mayWrite && (r.large(o) || len(written(&o.Frame)) > 0)
+	}
+	// A session that fits now may have had no room in the batches that passed it. It must still start within Patience.
+	if s.stamped == 0 && (s.tight || l.Tight(s.opener.Key)) {
+		o.holds = false
 	}
 }
 

@@ -381,3 +381,22 @@ func TestAWriteBehindLargeFramesHoldsBatchesUntilItIsStamped(t *testing.T) {
 		t.Errorf("behind a reader's, as that is stamped, behind its own, a new view, as that is stamped, late, and with it: %v", got)
 	}
 }
+
+// The key has no room until the end of the batch that passes the offer.
+func TestAFirstFrameThatHadNoRoomBlamesNobody(t *testing.T) {
+	w := newWitness(t)
+	most := 1
+	w.File.Limits = func(uint16, uint64) cluster.Limits {
+		return cluster.Limits{Sessions: most, Tickets: 100, Bytes: 1 << 20, Unread: 1 << 20, Silence: time.Hour}
+	}
+	w.Stamp(w.Worker(1).Frame())
+	c := w.Worker(2)
+	w.relay(c, c.Frame(write(1)))
+	if most = 100; w.holds(late) {
+		t.Error("it holds a batch that could not take it")
+	}
+	w.now += hold.Patience
+	if w.rule.Judge(w.now); w.rule.Complaint() == "" {
+		t.Error("the leader may ignore it for ever")
+	}
+}

@@ -60,14 +60,18 @@ type Timers struct {
 	timers map[wire.SessionID]*timer
 	due    queue
 	// complete is false while the ledger may have sessions whose batches were not seen.
-	complete bool
-	respites respites
+	complete  bool
+	restarted bool // until then
+	respites  respites
 }
 
 // New returns Timers that learn of the ledger's sessions at their first scan.
 func New(now time.Duration) *Timers {
 	return &Timers{timers: map[wire.SessionID]*timer{}, respites: respites{until: map[wire.SessionID]time.Duration{}, inherited: now}}
 }
+
+// Restarted gives the ledger's sessions time to rejoin, since the restart may have been an outage. What peers have counted is part of it.
+func (l *Timers) Restarted() { l.restarted = true }
 
 // Grace is the clock for what the leader owes.
 func (l *Timers) Grace() time.Duration { return l.grace.total }
@@ -85,6 +89,7 @@ type timer struct {
 	proved       uint64        // the last frame that has counted as one
 	provedAt     time.Duration
 	spared       time.Duration // if set, the silence does not end before this
+	least        time.Duration // nor before it has lasted this long
 }
 
 // sign is a sign of life: a frame that the log lacks. Its signature is checked only if
@@ -107,7 +112,7 @@ func (t *timer) check() {
 // end allows for clocks that differ in rate by 1%.
 func (t *timer) end() time.Duration {
 	end := t.since + t.lease + t.lease/100
-	return max(end, t.spared)
+	return max(end, t.spared, t.since+t.least)
 }
 
 // queue implements heap.Interface.
@@ -131,7 +136,7 @@ func (l *Timers) found(silent wire.Silent, lease, now time.Duration) {
 		t.look, l.timers[silent.Session] = t.end(), t
 		heap.Push(&l.due, t)
 	} else if t.Silent != silent {
-		t.Silent, t.since, t.sign, t.spared = silent, now, nil, 0
+		t.Silent, t.since, t.sign, t.spared, t.least = silent, now, nil, 0, 0
 	}
 }
 
@@ -191,9 +196,11 @@ func (l *Timers) Scan(sessions Ledger, now time.Duration) (expired []wire.Silent
 	l.respites.sweep(now)
 	if !l.complete {
 		for silent, lease := range sessions.Leases {
-			l.found(silent, lease, l.silence.reading(now))
+			if l.found(silent, lease, l.silence.reading(now)); l.restarted {
+				l.timers[silent.Session].least = rejoinWithin
+			}
 		}
-		l.complete = true
+		l.complete, l.restarted = true, false
 	}
 	for len(l.due) > 0 && l.due[0].look < l.settled {
 		t := l.due[0]

@@ -26,6 +26,12 @@ func (l *Timers) Respite(session wire.SessionID, lease, now time.Duration) {
 	l.respites.until[session], l.respites.latest = now+respiteFor(lease), now
 }
 
+// Overdue reports whether the log lacks a session's frame, and has grown for a whole lease without any of its frames.
+func (l *Timers) Overdue(session wire.SessionID, frame uint64) bool {
+	t := l.timers[session]
+	return t != nil && t.Renewed < frame && t.end() < l.settled
+}
+
 // SinceRespite is for how long the witness has certainly given none.
 func (l *Timers) SinceRespite(now time.Duration) time.Duration {
 	return now - cmp.Or(l.respites.latest, l.respites.inherited)

@@ -50,6 +50,12 @@ func (l *Ledger) guestRoom(key sig.PublicKey, role cluster.Role) int {
 	return l.vacancies(key, role, excused)
 }
 
+// Tight reports whether a key has at most a quarter of its sessions left, so that its next may find no room. That is never final: room comes back by the second.
+func (l *Ledger) Tight(key sig.PublicKey) bool {
+	l.assertIdle()
+	return l.vacancies(key, cluster.Worker, 0) <= min(l.limits().Sessions, l.pool(forSessions)/perSession)/4
+}
+
 // isGuest is asked of a first frame. A client of the first release would not heed the warning, so its session is kept like any other.
 func (l *Ledger) isGuest(f *wire.Frame) bool {
 	return f.Start.OneSigner() && l.vacancies(f.Key, f.Start.Role, 0) <= 0

@@ -56,7 +56,8 @@ func (s *Session) prod() {
 		defer func() { l.prodded, l.risen = l.settled, 0 }()
 		// When rounds are long, renewals alone fill the pipeline, so they take the waiting
 		// operations along. But not in an outage: a commit that stays here has a known outcome.
-		if l.progress > s.outbox.pacer.Last() && s.mayPack() {
+		// Nor in a first frame, which must have no pin.
+		if s.number > 0 && l.progress > s.outbox.pacer.Last() && s.mayPack() {
 			if ops := s.pack(); len(ops) > 0 {
 				s.send(ops)
 				return

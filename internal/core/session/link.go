@@ -108,7 +108,7 @@ func (s *Session) receiveLead(from core.Peer, m *wire.Lead) {
 		l.greeted = l.greeted || from.N == l.leader
 		return
 	}
-	if s.heard(from); m.Refused == s.stamp.Session && s.number > 0 {
+	if s.heard(from); s.noteRoom(m) && m.Refused == s.stamp.Session && s.number > 0 {
 		s.refused(from.N, m)
 	}
 	if c := &s.outbox.crowd; m.Swamped {

@@ -17,6 +17,8 @@ type respites struct {
 	pleaded time.Duration
 	// By witness: it signs no notice that could count before this, nor within a lease of renewed.
 	until [cluster.MaxWitnesses]time.Duration
+	// By witness: the Notices of the last respite that counted, or zero.
+	notices [cluster.MaxWitnesses]uint64
 }
 
 // stepPlea asks every witness for a respite, once a renewal is missing and a respite would outlast the lease.
@@ -35,10 +37,13 @@ func (s *Session) stepPlea() time.Duration {
 		s.sendReleases()
 	}
 	if r.pleaded = s.now; slices.ContainsFunc(s.requests.Sorted(), (*Request).needsRespite) {
-		asked := wire.Respite{Session: s.stamp.Session, Asked: s.now}
+		asked, closes := wire.Respite{Session: s.stamp.Session, Asked: s.now}, s.lastClose
+		if s.outbox.hasRelease() {
+			closes = s.number + 1
+		}
 		statement := asked.Statement(s.file.ID, s.signer.Public())
 		for n, w := range s.file.Shards[s.Shard].Witnesses {
-			s.env.Send(core.Witness(n), &wire.Plea{Respite: asked, MAC: s.signer.MAC(w.Key, statement)})
+			s.env.Send(core.Witness(n), &wire.Plea{Respite: asked, Closes: closes, MAC: s.signer.MAC(w.Key, statement)})
 		}
 	}
 	return s.now + s.renewEvery()
@@ -48,12 +53,17 @@ func (r *Request) needsRespite() bool {
 	return r.holds() && (r.closing == 0 || r.closing == wire.Commit)
 }
 
-// receiveRespite counts one only if it arrives before its witness can have signed a notice. So no witness need remember its notices.
+// receiveRespite counts one only if it arrives before its witness can have signed a notice, or that has signed none since one that counted.
 func (s *Session) receiveRespite(from core.Peer, m *wire.Respite) {
 	r, shard := &s.respites, &s.file.Shards[s.Shard]
-	if from.Role != cluster.Witness || m.Session != s.stamp.Session || s.now >= max(r.until[from.N], r.renewed+s.Lease) {
+	if from.Role != cluster.Witness || m.Session != s.stamp.Session {
 		return
 	}
+	unchanged := m.Notices != 0 && m.Notices == r.notices[from.N]
+	if !unchanged && s.now >= max(r.until[from.N], r.renewed+s.Lease) {
+		return
+	}
+	r.notices[from.N] = m.Notices
 	r.until[from.N] = max(r.until[from.N], m.Asked+wire.RespiteFor(s.Lease))
 	if s.now < s.trustUntil { // a lease that has run out stays lost
 		ends := slices.Sorted(slices.Values(r.until[:len(shard.Witnesses)]))

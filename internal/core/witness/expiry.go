@@ -38,7 +38,11 @@ func (w *Witness) stepLeases() {
 		w.toPeers(&wire.Silences{List: long})
 	}
 	w.expectExpiry(silent)
-	if len(silent) == 0 {
+	// A run that is not good has no marker, and an earlier one could yet resume and deny its notices.
+	if len(silent) == 0 || !w.good() {
+		return
+	}
+	if w.standing.notices++; !w.mark() {
 		return
 	}
 	notice := &wire.Notice{Shard: w.Shard, Witness: uint8(w.me), Silent: silent[:min(len(silent), lease.MaxSilent)]}

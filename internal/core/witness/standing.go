@@ -31,6 +31,7 @@ type standing struct {
 	nonce   uint64  // while resuming
 	found   *marker // while resuming: what an earlier process left, if anything
 	listed  bool    // f+1 peers know this run, so it may pre-vote and sign view changes
+	notices uint64  // that the run has signed
 	// A resumed run has forgotten what it echoed in this epoch.
 	echoAbove wire.Epoch
 	resumeAt  time.Duration // while resuming on the operator's word, once f peers have answered
@@ -47,6 +48,7 @@ type marker struct {
 	confirms []wire.Run
 	// sinceRespite lets the next process keep this one's word to holders.
 	sinceRespite time.Duration
+	notices      uint64
 }
 
 func (m *marker) Code(c *codec.Coder) {
@@ -56,6 +58,7 @@ func (m *marker) Code(c *codec.Coder) {
 	if !c.Reading() || len(c.Rest()) > 0 {
 		codec.U64s(c, &m.confirms)
 		codec.U64(c, &m.sinceRespite)
+		codec.U64(c, &m.notices)
 	}
 }
 
@@ -64,7 +67,8 @@ func (m *marker) Code(c *codec.Coder) {
 func (w *Witness) mark() bool {
 	m, set := w.standing.found, w.Store.AmendMarker
 	if w.good() {
-		m, set = &marker{run: w.standing.run, promise: w.disk.vote.ViewChange.Epoch, tip: w.disk.tip, sinceRespite: w.leases.SinceRespite(w.env.Now())}, w.Store.SetMarker
+		m, set = &marker{run: w.standing.run, promise: w.disk.vote.ViewChange.Epoch, tip: w.disk.tip}, w.Store.SetMarker
+		m.sinceRespite, m.notices = w.leases.SinceRespite(w.env.Now()), w.standing.notices
 	}
 	var encoded []byte
 	if m != nil {
@@ -84,6 +88,7 @@ func (w *Witness) mark() bool {
 }
 
 func (w *Witness) begin() {
+	w.leases.Restarted()
 	s, m := &w.standing, new(marker)
 	if codec.Decode(w.Store.Marker(), m) == nil {
 		s.found = m
@@ -139,6 +144,7 @@ func (w *Witness) resume() {
 	s := &w.standing
 	if !s.vouched {
 		w.leases.Inherit(s.found.sinceRespite)
+		s.notices = s.found.notices
 	}
 	w.takeOver(!s.vouched)
 	s.nonce, s.listed, s.echoAbove = 0, true, w.promise()

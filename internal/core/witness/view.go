@@ -17,6 +17,7 @@ func (v view) Now() time.Duration             { return v.w.now }
 func (v view) Run() wire.Run                  { return v.w.standing.run }
 func (v view) Good() bool                     { return v.w.good() }
 func (v view) Promise() wire.Epoch            { return v.w.promise() }
+func (v view) Notices() uint64                { return uint64(v.w.standing.run) + v.w.standing.notices }
 func (v view) Opened() bool                   { return v.w.epoch.opened }
 func (v view) Base() uint64                   { return v.w.base() }
 func (v view) SavedIndex() uint64             { return v.w.disk.index }

@@ -9,7 +9,9 @@ import (
 
 // Plea asks a witness for a Respite, when a holder's renewals are not being certified. Witnesses of rules 1 cannot read it.
 type Plea struct {
-	Respite
+	Respite // without Notices
+	// Closes is the last frame that ends a request, or is to. A respite would keep that one's locks too.
+	Closes uint64
 	// MAC is by the session's signer, so that no copy of the profile can keep a dead session's locks.
 	// Only the witness sees it, so nobody can repeat it.
 	MAC sig.MAC
@@ -17,26 +19,33 @@ type Plea struct {
 
 // Code implements codec.Format.
 func (p *Plea) Code(c *codec.Coder) {
-	p.Respite.Code(c)
+	p.head(c)
+	codec.U64(c, &p.Closes)
 	c.Fixed(p.MAC[:])
 }
 
 // Respite is a witness's word that from now on it signs no notice of the session for RespiteFor its lease.
-// It says nothing of notices that the witness has signed already.
 type Respite struct {
 	Session SessionID
 	Asked   time.Duration // by the client's clock
+	// Notices is the same in two respites only if the witness has signed no notice between them, of any session.
+	Notices uint64
 }
 
 // Code implements codec.Format.
 func (r *Respite) Code(c *codec.Coder) {
+	r.head(c)
+	codec.U64(c, &r.Notices)
+}
+
+func (r *Respite) head(c *codec.Coder) {
 	r.Session.Code(c)
 	codec.U64(c, &r.Asked)
 }
 
 // Statement is what a Plea's MAC covers.
 func (r *Respite) Statement(cluster sig.Hash, signer sig.PublicKey) *sig.Statement {
-	return &sig.Statement{Key: signer, Digest: digest("lockledger/2/plea", cluster, r.Code)}
+	return &sig.Statement{Key: signer, Digest: digest("lockledger/2/plea", cluster, r.head)}
 }
 
 // RespiteFor is the holder's margin, as much again in which a command is stopped, and a few slow answers. It is no longer, since

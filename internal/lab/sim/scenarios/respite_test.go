@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,16 +13,17 @@ import (
 )
 
 // pleading returns a holder of which only pleas arrive, in a shard that works, and its heir.
-func pleading(t *testing.T, w *sim.World, others ...string) (c *sim.Client, holder, heir *sim.Call) {
+func pleading(t *testing.T, w *sim.World) (c *sim.Client, holder, heir *sim.Call) {
 	t.Helper()
 	c = w.AddClient(cluster.Worker, 5*time.Second)
 	holder = hold(t, c, "a")
-	for _, name := range others {
-		hold(t, c, name)
-	}
 	heir = w.AddClient(cluster.Worker, 0).Acquire(sim.Exclusive("a"))
-	w.Drop(sim.From(c.Node), func(p *sim.Packet) bool { return !sim.Is[*wire.Plea](p) })
+	onlyPleas(w, c)
 	return c, holder, heir
+}
+
+func onlyPleas(w *sim.World, c *sim.Client) {
+	w.Drop(sim.From(c.Node), func(p *sim.Packet) bool { return !sim.Is[*wire.Plea](p) })
 }
 
 func passesOn(t *testing.T, w *sim.World, holder, heir *sim.Call) {
@@ -168,12 +170,17 @@ func TestRespitesKeepNoLockThatWasReleased(t *testing.T) {
 
 func TestALockWhoseReleaseCannotArrivePassesOnBesideAnother(t *testing.T) {
 	w := newWorld(t, sim.Config{})
-	_, released, heir := pleading(t, w, "b")
+	c, other := w.AddClient(cluster.Worker, 5*time.Second), w.AddClient(cluster.Worker, 0)
+	kept, released := hold(t, c, "a"), hold(t, c, "b")
+	heir, next := other.Acquire(sim.Exclusive("a")), other.Acquire(sim.Exclusive("b"))
+	onlyPleas(w, c)
 	if w.Run(10 * time.Second); !released.Valid() {
 		t.Fatal("the lock is lost")
 	}
 	released.Release()
-	knownbug.Shows(t, "respites-keep-a-released-lock", !heir.AwaitGrant(time.Minute), "a lock is still held a minute after its release")
+	if passesOn(t, w, kept, heir); !next.AwaitGrant(time.Second) {
+		t.Error("the lock that was released does not pass on")
+	}
 }
 
 // A commit that stays with its client has a known outcome, so it must not leave with the release.
@@ -245,26 +252,59 @@ func TestRespitesThatNoWitnessRemembersAreKept(t *testing.T) {
 }
 
 func TestAWitnessThatHasBeenAwayGivesRespitesAgain(t *testing.T) {
-	for _, away := range []time.Duration{500 * time.Millisecond, 7 * time.Second} {
-		t.Run(away.String(), func(t *testing.T) {
+	for _, c := range []struct{ from, away time.Duration }{{3 * time.Second, 500 * time.Millisecond}, {3 * time.Second, 7 * time.Second}, {0, 7 * time.Second}} {
+		t.Run(fmt.Sprint(c.away, " from ", c.from), func(t *testing.T) {
 			w := newWorld(t, sim.Config{})
 			holder := hold(t, w.AddClient(cluster.Worker, 5*time.Second), "a")
 			for _, n := range w.Coordinators {
 				n.Kill()
 			}
-			w.Run(3 * time.Second)
+			w.Run(c.from)
 			w.Witnesses[0].Kill()
-			w.Run(away)
+			w.Run(c.away)
 			w.Witnesses[0].Start()
 			if w.Run(6 * time.Second); !holder.Valid() {
 				t.Fatal("the lock is lost too early")
 			}
 			w.Witnesses[1].Kill()
-			if w.Run(8 * time.Second); away > time.Second {
+			if w.Run(8 * time.Second); c.from == 0 {
 				knownbug.Shows(t, "returned-witness-gives-no-respite", !holder.Valid(), "a holder loses its lock though two good witnesses of three answer it throughout")
 			} else if !holder.Valid() {
-				t.Error("the lock is lost after a short restart")
+				t.Error("the lock is lost, though two good witnesses of three answer throughout")
 			}
+		})
+	}
+}
+
+// The second witness gives a respite and then notice, which the leader keeps. It must not seem to have been merely away.
+func TestANoticeOutlivesItsWitness(t *testing.T) {
+	for name, restart := range map[string]func(*sim.Node){"running": func(*sim.Node) {}, "restart": (*sim.Node).Restart, "reboot": (*sim.Node).Reboot} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, sim.Config{})
+			c, holder, heir := pleading(t, w)
+			w.Run(4 * time.Second)
+			unheard := w.Drop(sim.From(c.Node), sim.To(w.Witnesses[1]))
+			var kept *wire.Notice
+			w.Tap(func(p *sim.Packet) {
+				if m, ok := p.Message.(*wire.Notice); ok && p.From == w.Witnesses[1] && p.To == w.Leader(0) {
+					kept = m
+				}
+			})
+			if w.Run(8 * time.Second); !holder.Valid() || kept == nil {
+				t.Fatalf("cannot stage: the holder has the lock: %v; the notice is %v", holder.Valid(), kept)
+			}
+			w.Drop(sim.Is[*wire.Silences]) // or it would give notice again at once
+			restart(w.Witnesses[1])
+			unheard.Remove()
+			w.Run(2 * time.Second)
+			w.Drop(sim.From(c.Node), sim.To(w.Witnesses[2]))
+			var use func()
+			use = func() {
+				w.Witnesses[1].Send(0, w.Leader(0), kept)
+				w.After(20*time.Millisecond, use)
+			}
+			use()
+			passesOn(t, w, holder, heir)
 		})
 	}
 }

@@ -1,0 +1,47 @@
+package session
+
+import (
+	"time"
+
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file keeps requests out of a session that the ledger may not have. A refusal does not show that a frame
+// has not run, nor that it never will. So such a session sends an empty frame first, and its requests wait for the answer.
+
+// The ledger forgets a guest after 3 s of silence, and with it refuses the key's first frames that cite no later batch.
+// The rest of that time is for a frame to arrive, through a failover if need be.
+const freshFor = time.Second
+
+type opening struct {
+	tight    bool // a witness has said that the key is short of sessions
+	guest    bool
+	lastPart time.Duration
+}
+
+// unsure reports whether the session may find no room, or may have been forgotten.
+func (s *Session) unsure() bool {
+	if s.stamp.Frame == 0 {
+		return s.tight
+	}
+	return s.guest && s.requests.Len() == 0 && s.now-s.lastPart > freshFor
+}
+
+// noteRoom is given each witness's Lead, and reports whether a refusal in it is to be heeded.
+// Room comes back by the second, so a session that has sent requests must wait for it.
+func (s *Session) noteRoom(m *wire.Lead) bool {
+	s.tight = s.tight || m.Crowded && s.number == 0
+	return !m.Crowded || s.lastOp == 0 && s.stamp.Frame == 0
+}
+
+func (s *Session) stepOpening() {
+	if s.outbox.empty() || len(s.frames) > 0 {
+		return
+	}
+	if l := &s.link; s.number == 0 && l.cited && s.now-l.progress > freshFor {
+		l.asked, l.cited = false, false
+	}
+	if s.reach() && s.unsure() {
+		s.send(nil)
+	}
+}

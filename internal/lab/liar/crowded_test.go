@@ -1,0 +1,98 @@
+package liar_test
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/lab/sim"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+)
+
+// fewSessions has room that comes and goes, as guests start and are forgotten.
+func fewSessions(t *testing.T, n int) *world {
+	w := newWorld(t, sim.Config{})
+	w.File.Limits = func(uint16, uint64) cluster.Limits {
+		return cluster.Limits{Sessions: n, Tickets: 1 << 20, Bytes: 1 << 20, Unread: 1 << 20, Silence: 3 * time.Second}
+	}
+	return w
+}
+
+// crowd starts a client for each call, and ends it with its call.
+func (w *world) crowd(like *sim.Client, n int, call func(*sim.Client, int) *sim.Call) (calls []*sim.Call) {
+	for i := range n {
+		c := like.Another()
+		k := call(c, i)
+		k.Changed = func() {
+			if k.Ended {
+				w.After(0, c.Kill)
+			} else if k.Granted {
+				k.Release()
+			}
+		}
+		calls = append(calls, k)
+		w.Run(97 * ms)
+	}
+	w.Run(2 * time.Second)
+	return calls
+}
+
+func TestACallThatFindsNoRoomIsDeniedAndLeavesNothing(t *testing.T) {
+	w := fewSessions(t, 16)
+	other, saved, denied := w.client(0), 0, 0
+	calls := w.crowd(w.client(time.Minute), 150, func(c *sim.Client, i int) *sim.Call {
+		if i%2 == 0 {
+			return c.Apply(sim.Add("sum", 1, 0))
+		}
+		return c.Acquire(sim.Exclusive(fmt.Sprint(i)))
+	})
+	for i, call := range calls {
+		switch {
+		case errors.Is(call.Err, session.ErrDenied):
+			denied++
+			w.hold(other, sim.Exclusive(fmt.Sprint(i)))
+		case !call.Ended || call.Err != nil:
+			t.Fatalf("call %d has ended: %v, with %v", i, call.Ended, call.Err)
+		case i%2 == 0:
+			saved++
+		}
+	}
+	if sum := string(w.hold(other, sim.Shared("sum")).Request.Records[0].Value); sum != strconv.Itoa(saved) || denied == 0 {
+		t.Errorf("%d calls have added %s, and %d were denied", saved, sum, denied)
+	}
+	w.clears()
+}
+
+// All are greeted while there is room, so nothing warns them.
+func TestRequestsThatWereSentWithoutRoomWaitForIt(t *testing.T) {
+	w := fewSessions(t, 8)
+	first := w.client(0)
+	var calls []*sim.Call
+	for range 10 {
+		calls = append(calls, first.Another().Apply(sim.Add("sum", 1, 0)))
+	}
+	w.Run(10 * time.Second)
+	for i, call := range calls {
+		if !call.Ended || call.Err != nil {
+			t.Errorf("call %d has ended: %v, with %v", i, call.Ended, call.Err)
+		}
+	}
+	if sum := string(w.hold(w.client(0), sim.Shared("sum")).Request.Records[0].Value); sum != "10" {
+		t.Errorf("ten calls have added %s", sum)
+	}
+	w.clears()
+}
+
+func TestAClientThatOpenedBeforeACrowdIsServedAfterIt(t *testing.T) {
+	w := fewSessions(t, 8)
+	idle := w.client(0)
+	idle.Do(0, func() { idle.Session(0).Connect(func() {}) })
+	w.crowd(idle, 60, func(c *sim.Client, _ int) *sim.Call { return c.Acquire(sim.Shared("a")) })
+	w.Run(10 * time.Second)
+	if call := idle.Apply(sim.Add("sum", 1, 0)); !call.AwaitEnd(100*ms) || call.Err != nil {
+		t.Errorf("its first call has ended: %v, with %v", call.Ended, call.Err)
+	}
+}
