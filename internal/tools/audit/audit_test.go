@@ -165,6 +165,34 @@ func TestALockWaitIsTakenOffButALateGrantIsNot(t *testing.T) {
 	}
 }
 
+func TestAStepOfMostClocksLeavesALockWaitInDoubt(t *testing.T) {
+	for _, c := range []struct {
+		clocks                    int
+		held, step, late, inDoubt int64
+	}{
+		{5, 2, -400, 0, 1}, {3, 2, -400, 0, 1}, {5, 300, 400, 0, 1}, {2, 2, -400, 0, 0}, {2, 300, 400, 1, 0},
+	} {
+		s := newScene(t)
+		holder := s.worker(2)
+		s.after(1, holder.frame(lt.Acquire(1, lock.Exclusive, "x")))
+		queued := s.after(1, s.ask(lock.Shared, "x"))
+		s.client.hears(2)
+		s.after(498, holder.frame(lt.Commit(1, "v")))
+		s.client.hears(c.held)
+		s.after(1, s.client.frame())
+		s.bend = func(n int, index uint64, h *wire.Handled) {
+			running := time.Duration(h.Seen - s.cut[1])
+			if n < c.clocks && index > queued {
+				h.Seen, h.Signed = h.Seen+c.step*ms, h.Signed+c.step*ms
+			}
+			h.Seen = wire.WithSetting(h.Seen, running)
+		}
+		if r := s.report(t, audit.Terms{}).Reads; r.Late != c.late || r.InDoubt != c.inDoubt {
+			t.Errorf("%+v: %+v", c, r)
+		}
+	}
+}
+
 func TestMissingWitnessesMakeNoGrantLate(t *testing.T) {
 	for held, late := range map[int64]int64{2: 0, 400: 1} {
 		s := newScene(t)

@@ -36,6 +36,7 @@ type meter struct {
 
 type batch struct {
 	index     uint64
+	rules     uint16
 	when      follow.When
 	dates     follow.Dates
 	seen      int64         // zero if unknown
@@ -193,7 +194,7 @@ func (m *meter) flush() {
 
 func (m *meter) add(step *follow.Step) {
 	dates := step.Stretch.Dates(step.Offset)
-	m.batch = batch{step.Header.Index, step.When, dates, dates.Seen(m.quorum), -1}
+	m.batch = batch{step.Header.Index, step.Header.Rules, step.When, dates, dates.Seen(m.quorum), -1}
 	if took, ok := dates.Took(m.quorum); ok {
 		m.batch.witnesses = took
 	}
@@ -376,7 +377,7 @@ func (m *meter) moved(r *request, kind lock.Kind) {
 	}
 	if waited && r.index == m.batch.index {
 		r.lockWait = bounds{}
-	} else if least, most, ok := m.batch.dates.Since(r.dates, m.quorum); waited && ok {
+	} else if least, most, ok := m.batch.dates.Since(r.dates, r.rules, m.quorum); waited && ok {
 		r.lockWait = bounds{least, most}
 	}
 	if r.job && kind == lock.Granted {

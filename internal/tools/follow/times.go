@@ -50,12 +50,14 @@ func (d Dates) Took(quorum int) (time.Duration, bool) {
 }
 
 // Since bounds the time from an earlier batch to this one. Each witness measures it on its own clock, so no two need agree.
-func (d Dates) Since(earlier Dates, quorum int) (least, most time.Duration, ok bool) {
+// One whose clock was set meanwhile counts as missing, if the rules of the earlier batch show that.
+func (d Dates) Since(earlier Dates, rules uint16, quorum int) (least, most time.Duration, ok bool) {
 	from, to, ok := d.middle(quorum, func(n int, h wire.Handled) (int64, bool) {
 		if n >= len(earlier) || earlier[n].Seen == 0 {
 			return 0, false
 		}
-		return h.Seen - earlier[n].Seen, true
+		stepped, _ := wire.Stepped(earlier[n].Seen, h.Seen)
+		return h.Seen - earlier[n].Seen, !stepped || rules <= wire.FirstRules
 	})
 	return max(0, time.Duration(from)), max(0, time.Duration(to)), ok
 }
