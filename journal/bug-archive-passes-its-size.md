@@ -11,6 +11,7 @@ Found by an independent test of the operator's tools.
 **Test.** `TestTheDiskNeverHoldsMoreThanTheSize`, which failed before.
 
 **What remains.** A shard needs its last state, the log from there to the witnesses' next checkpoint, which is 32 MiB or more, and that checkpoint. The case above is below this floor, and now peaks at 115 to 132 MiB.
-The archive warns of it. Going lower would mean dropping the only state before the next is safe, which leaves nothing to read. `TestASizeOfLessThanTwoStatesIsHonoured` is expected to fail.
+The archive warns of it. Going lower would mean dropping the only state before the next is safe, which leaves nothing to read, or leaving out the log in between, which nothing can bring back.
+Below one state, no archive is both readable and within its size. `TestASizeOfLessThanTwoStatesIsHonoured` is expected to fail.
 
 **Cost.** A full archive keeps up to a state and a file less log. A size under 1 GiB a shard makes more, smaller files.

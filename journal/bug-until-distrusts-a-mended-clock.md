@@ -15,7 +15,8 @@ A doubt now ends at a majority's times, and a majority that keeps its spread out
 That memory had now been broken five times, so under rules 2 it only proposes a date. `judge.backed` turns one into a doubt unless the batch's own times, or a clock that [was not stepped](bug-until-misses-jump-in-a-stall.md), back it.
 With the memory falsified on purpose, 2 logs of 500 have a date that is wrong by over a second, against 131 without that check.
 
-**What failed.** I tried to do without the memory, on 1,000 logs.
+**What failed.** At first any lead beside a close majority was excused. On real processes that excused a paused witness, and a clock that was 300 ms slow then dated 148 writes (`TestAPauseExcusesNoLeadOverASlowClock`).
+I also tried to do without the memory, on 1,000 logs.
 
 | rule | logs wrong by over a second | batches in doubt | with right clocks |
 |---|---|---|---|

@@ -121,7 +121,9 @@ func (j *judge) date(times clocks, signers []int, logged clocks) span {
 	for n, t := range times {
 		lag := t - when.earliest
 		running := t-j.times[n] > step/2 // which a paused witness's times are not
-		if agreed || lag < j.excuse[n] || !j.unsure && lag > j.lag[n]+near || differ && when.width() <= halfStep && lag > longStep {
+		// No pause puts a time in a certificate that far ahead of a later batch.
+		fast := when.width() <= halfStep && logged[n] > when.latest+halfStep
+		if agreed || fast || lag < j.excuse[n] || !j.unsure && lag > j.lag[n]+near {
 			j.excuse[n] = max(lag, 0)
 		}
 		if running && when.width() <= halfStep && backers >= j.quorum && -near <= lag && lag <= halfStep && (agreed || !outage) {

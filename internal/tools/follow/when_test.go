@@ -163,7 +163,7 @@ func TestNoWeatherGivesABatchAWrongDate(t *testing.T) {
 		percent int
 	}{
 		"rules 1": {climate{rules: wire.FirstRules}, 500, nil, 3 * near, 1},
-		"rules 2": {climate{rules: wire.Rules}, 100, []uint64{253, 1108, 1201, 1335, 1640}, 3 * near, 1},
+		"rules 2": {climate{rules: wire.Rules}, 250, []uint64{253, 1108, 1201, 1335, 1640}, 3 * near, 1},
 		"chronic": {climate{rules: wire.Rules, chronic: true}, 100, nil, 3 * near, 1},
 		"roaming": {climate{rules: wire.Rules, roams: true}, 100, []uint64{116, 144, 310, 414, 678, 980, 1028, 1642}, 3 * near, 1},
 		"muddled": {climate{rules: wire.Rules, roams: true, muddled: true}, 100, nil, longStep, 5},
@@ -199,6 +199,22 @@ func TestADistantWitnessHelpsToTellAClockThatHasAlwaysBeenWrong(t *testing.T) {
 			if spans, _ := d.date(s); i > 20 && between(spans[0].earliest, sent[0]).width()+spans[0].width() > halfStep {
 				t.Fatalf("with a clock off by %v, stretch %d is dated %v", time.Duration(off), i, spans[0].when())
 			}
+		}
+	}
+}
+
+// The witness that was paused is the only right one afterwards, and must not be excused for what its pause has left.
+func TestAPauseExcusesNoLeadOverASlowClock(t *testing.T) {
+	w, d := newWeather(0, climate{rules: wire.Rules}), newDater(2, 0)
+	w.off, w.far, w.now = []int64{0, -3 * near, 0}, []int64{0, 0, near / 2}, w.now+longStep
+	w.resume[0] = w.now + 3*halfStep
+	for i := range 50 {
+		if w.now > w.resume[0] {
+			w.down = 2
+		}
+		s, sent, _ := w.stretch()
+		if spans, _ := d.date(s); i > 2 && spans[len(spans)-1].latest < sent[len(sent)-1]-near {
+			t.Fatalf("stretch %d is dated %v early", i, time.Duration(sent[len(sent)-1]-spans[len(spans)-1].latest))
 		}
 	}
 }
