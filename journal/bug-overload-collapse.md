@@ -77,6 +77,15 @@ Writes of 4,000 bytes are now the expected failure. There even one write for eac
 | Count a write as hurried by the reads' round too | 116 to 139% with 1,000 bytes. But slow reads could then keep writes back. |
 | Repeat offers after 200 ms in place of 20 | Repeats are a third of a witness's bytes to the leader. The capacity rose by a third, and the share that succeeded hardly moved. A lost offer must come again within 50 ms. |
 
-**On real processes this is unmeasured.** The machine's load average was 140 to 310 on 32 cores, and the first release and the code before this change alike gave 0 to 3%.
+**On real processes no gain could be shown.** The nodes had 2 cores and the drill 4, on a shared machine. These runs took turns, at a load average of 34 to 86 on 32 cores:
+
+| | capacity, thousands | worst 2 s | normal after |
+|---|---|---|---|
+| the first release | 27, 32, 32, 26 | 1, 53, 50, 0% | 1.5, 0.5, 0.5, 3 s |
+| before | 20, 18, 22, 16 | 74, 30, 15, 23% | 0, 0, 0.5, 1 s |
+| after, with smaller batches and other changes | 31, 30, 20, 19 | 58, 27, 37, 1% | 5.5, 3, 0, 3.5 s |
+
+The slower recovery is unexplained. Six pairs with and without the two changes, at load averages of 82 to 337, gave 0 to 13% and 0 to 60%, and eleven of the twelve runs needed 4 s or more.
+In the simulator, with slow witnesses too, no job fails later than half a second after the surge, with them or without. Only a quiet machine can settle it.
 
 **Cost.** After a slow spell, a crowded client sheds hurried writes for a few of their rounds more.
