@@ -163,7 +163,7 @@ func TestNoWeatherGivesABatchAWrongDate(t *testing.T) {
 		percent int
 	}{
 		"rules 1": {climate{rules: wire.FirstRules}, 500, nil, 3 * near, 1},
-		"rules 2": {climate{rules: wire.Rules}, 250, []uint64{253, 1108, 1201, 1335, 1640}, 3 * near, 1},
+		"rules 2": {climate{rules: wire.Rules}, 500, []uint64{1108, 1201, 1335, 1640}, 3 * near, 1},
 		"chronic": {climate{rules: wire.Rules, chronic: true}, 100, nil, 3 * near, 1},
 		"roaming": {climate{rules: wire.Rules, roams: true}, 100, []uint64{116, 144, 310, 414, 678, 980, 1028, 1642}, 3 * near, 1},
 		"muddled": {climate{rules: wire.Rules, roams: true, muddled: true}, 100, nil, longStep, 5},
