@@ -340,21 +340,22 @@ func TestALapsedRecordCountsForNothingAtTheLimit(t *testing.T) {
 	c.answer(spender, lt.Acquire(1, lock.Exclusive, id), lt.Commit(1, string(new(wire.Memo)[:])))
 	c.answer(c.client(), lt.Acquire(1, lock.Shared, slices.Sorted(slices.Values(names[:16]))...))
 	c.answer(spender, lt.Acquire(2, lock.Exclusive, id), lt.Release(2))
-	loaded, answers := reload(t, c.Log), map[wire.Answer]bool{}
-	for size := 7000; size < 7400; size += 4 {
-		op, attempt := lt.Add(1, c.Ledger.Tip().Index, id, names[16]), *asker
-		op.Plan.Changes = []wire.Change{{Action: wire.Spend}, {Action: wire.Put, Value: make([]byte, size)}}
-		op.Plan.Memo = wire.NewMemo(nil, nil) // any other would be told of its id, and not of the limit
-		b := c.Append(wire.Body{Frames: []wire.Frame{attempt.Frame(op)}})
-		answers[b.Part(asker.Short).Items()[0].Answer] = true
-		if _, err := loaded.Replay(&b.Header, &b.Body); err != nil {
-			t.Fatalf("with a value of %d bytes: %v", size, err)
+	// A job that names no record is told of the limit. Any other is told of its id there.
+	for _, memo := range []wire.Memo{wire.NewMemo(nil, nil), {}} {
+		answers := map[wire.Answer]bool{}
+		for size := 7000; size < 7400; size += 4 {
+			loaded, op, attempt := reload(t, c.Log), lt.Add(1, c.Ledger.Tip().Index, id, names[16]), *asker
+			op.Plan.Changes, op.Plan.Memo = []wire.Change{{Action: wire.Spend}, {Action: wire.Put, Value: make([]byte, size)}}, memo
+			b := c.Append(wire.Body{Frames: []wire.Frame{attempt.Frame(op)}})
+			answers[b.Part(asker.Short).Items()[0].Answer] = true
+			if _, err := loaded.Replay(&b.Header, &b.Body); err != nil {
+				t.Fatalf("with a value of %d bytes: %v", size, err)
+			}
+			c.Undo()
 		}
-		c.Undo()
-		loaded = reload(t, c.Log)
-	}
-	if !answers[wire.Overloaded] || len(answers) < 2 {
-		t.Fatalf("no size was at the limit: %v", answers)
+		if atLimit := map[bool]wire.Answer{true: wire.Overloaded, false: wire.Spent}[memo.Alone()]; !answers[atLimit] || len(answers) < 2 {
+			t.Fatalf("no size was at the limit: %v", answers)
+		}
 	}
 }
 

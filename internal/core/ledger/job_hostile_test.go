@@ -10,16 +10,19 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// A job is paid and its reply lost. Another session has the id when the repeat comes, and wants that to hear of a refusal.
+// A job is paid while its repeat waits. Another session has the id between the two, and wants the repeat to hear of a refusal.
 func TestNoWorkerCanChangeWhatASpentIDRemembers(t *testing.T) {
 	job := ledgertest.Add(1, 1, "\x00id", "paid")
 	refused := job.Plan.Memo.Refused()
 	for _, write := range []wire.Write{{Value: refused[:]}, {Delete: true}} {
 		log := jobLog(t)
-		thief, repeater := log.Worker(2), log.Worker(3)
+		thief, repeater, holder := log.Worker(2), log.Worker(3), log.Worker(4)
+		log.Stamp(holder.Frame(ledgertest.Acquire(1, lock.Exclusive, "paid")))
 		log.Stamp(log.Worker(1).Frame(job))
 		log.Stamp(thief.Frame(ledgertest.Acquire(1, lock.Exclusive, "\x00id")))
-		log.Stamp(repeater.Frame(ledgertest.Acquire(1, lock.Exclusive, "\x00id", "paid")))
+		log.Stamp(repeater.Frame(job))
+		log.Stamp(holder.Frame(ledgertest.Release(1)))
+		wantValue(t, log.Ledger, "paid", "1")
 		b := log.Stamp(thief.Frame(wire.Op{Verb: wire.Commit, Number: 1, Writes: []wire.Write{write}}, ledgertest.Release(1)))
 		if id := b.Part(repeater.Short).Entries[0]; wire.ReadMemo(id.Value) != job.Plan.Memo {
 			t.Errorf("after %+v, the repeat finds the memo %x, want %x", write, id.Value, job.Plan.Memo)
