@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -221,5 +222,7 @@ func testHalfCloseOnTCP(t *testing.T, c *local.Cluster) {
 	}
 	reply, _ := io.ReadAll(conn) // a call that waits has none by then
 	expect(t, ok, holder.release(g))
-	knownbug.Shows(t, "tcp-half-close-cancels-call", strings.Contains(string(reply), "canceled"), fmt.Sprintf("a caller that still reads gets %q", reply))
+	// The second is how a canceled call ends while its frame is overdue.
+	canceled := regexp.MustCompile(`"code":"canceled"|"code":"unavailable","message":"the cluster does not answer \(context canceled\)"`).Match(reply)
+	knownbug.Shows(t, "tcp-half-close-cancels-call", canceled, fmt.Sprintf("a caller that still reads gets %q", reply))
 }

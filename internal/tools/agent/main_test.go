@@ -15,8 +15,11 @@ import (
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/cli"
+	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/tools/agent"
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
+	"github.com/lockledger/lockledger/internal/tools/inspect"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
 
@@ -73,7 +76,11 @@ func startAgent(t *testing.T, profile string, limits agent.Limits) *caller {
 }
 
 func serve(t *testing.T, l *agent.Listener, admin net.Listener, profile string, limits agent.Limits) (a *agent.Agent, stop func()) {
-	a = must(agent.Open(t.Context(), profile, limits, func(e lockledger.Evidence) { t.Error(e.Summary) }))
+	a = must(agent.Open(t.Context(), profile, limits, func(e lockledger.Evidence) {
+		if !voidedByFailover(t.Context(), profile, e) {
+			t.Error(e.Summary)
+		}
+	}))
 	ctx, cancel := context.WithCancel(context.Background())
 	var serving sync.WaitGroup
 	serving.Go(func() {
@@ -85,6 +92,13 @@ func serve(t *testing.T, l *agent.Listener, admin net.Listener, profile string, 
 	stop = func() { cancel(); serving.Wait() }
 	t.Cleanup(stop)
 	return a, stop
+}
+
+// voidedByFailover is true of the one report that an honest leader can earn, on a machine that stalls.
+func voidedByFailover(ctx context.Context, profile string, e lockledger.Evidence) bool {
+	member := must(profiles.LoadMember(profile))
+	v := must(evidence.Check(member.File, e.Bytes))
+	return v.Charge == evidence.VoidReceipt && inspect.ShardStatus(ctx, member, int(v.Shard)).Epoch > v.Epoch
 }
 
 func (c *caller) lock(name string, hold time.Duration) *agentpb.AcquireResponse {

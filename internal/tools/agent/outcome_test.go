@@ -123,13 +123,15 @@ func TestARetryKeepsItsFirstTrysWatchOnTheID(t *testing.T) {
 	a := startAgent(t, c.Profile(), roomy)
 	job := addOne("paid")
 	job.Once = new("paid")
+	sent := time.Now()
 	must(a.Apply(t.Context(), job))
 	redelivered, onItsWay := time.Now(), a.ago(0)
 	ask := &agentpb.AcquireRequest{Exclusive: []string{"paid"}, Once: job.Once, HoldMs: 100}
 	for connect.CodeOf(second(a.Acquire(t.Context(), ask))) == connect.CodeAlreadyExists {
 		time.Sleep(100 * time.Millisecond)
 	}
-	job.FirstTried = a.ago(55 * time.Second)
+	// That has taken 61 s of the log's age, which stands still in a stall. So this is 55 s of it, just beyond a watch.
+	job.FirstTried = a.ago(time.Since(sent) - 6*time.Second)
 	ask.FirstTried = job.FirstTried
 	expect(t, connect.CodeDeadlineExceeded, second(a.Apply(t.Context(), job)))
 	expect(t, connect.CodeDeadlineExceeded, second(a.Acquire(t.Context(), ask)))
