@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/host/profiles"
@@ -67,6 +68,10 @@ func TestAFullShardServesOnAndEmpties(t *testing.T) {
 		t.Errorf("a job that cannot be recorded printed %q, and run exited with %d: %s", stdout, code, stderr)
 	}
 	early.finishUnrecorded(t)
+	cl.kill(t, "coordinator-0")
+	time.Sleep(time.Second)
+	cl.start(t, "coordinator-0")
+	wantError(t, transfer("100", "11"), lockledger.ErrFull)
 	succeed(ctx, t, "backup", "--profile", filepath.Join(cl.dir, "operator"), filepath.Join(t.TempDir(), "backup"))
 
 	for i := range written - 100 {

@@ -5,7 +5,9 @@ import (
 	"context"
 	"io"
 	"os/exec"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -18,9 +20,9 @@ type job struct {
 	output *bufio.Reader
 }
 
-func startJob(ctx context.Context, t *testing.T, cl *cluster, id string) *job {
+func startJob(ctx context.Context, t *testing.T, cl *cluster, id string, flags ...string) *job {
 	t.Helper()
-	j := &job{args: []string{"run", "--profile", cl.profile(), "--once", id, id, "--", "sh", "-c", "echo ran; cat"}}
+	j := &job{args: slices.Concat([]string{"run", "--profile", cl.profile()}, flags, []string{"--once", id, id, "--", "sh", "-c", "echo ran; cat"})}
 	j.run = exec.CommandContext(ctx, binary, j.args...)
 	input, err := j.run.StdinPipe()
 	must(t, err)
@@ -65,4 +67,27 @@ func TestASuccessIsRecordedAfterAnOutageLongerThanTheLease(t *testing.T) {
 	time.Sleep(time.Second)
 	cl.start(t, "coordinator-0")
 	j.wantRecorded(ctx, t)
+}
+
+// The lease is so short that nothing may be awaited between the success and its commit.
+func TestASuccessIsSentWhileTheWitnessesHang(t *testing.T) {
+	ctx := begin(t)
+	cl := ownCluster(t, t.TempDir(), "--witnesses", "3", "--coordinators", "1")
+	for ctx.Err() == nil {
+		j := startJob(ctx, t, cl, fresh(), "--lease", "2s")
+		cl.signal(t, syscall.SIGSTOP, "witness-0", "witness-1", "witness-2")
+		must(t, j.input.Close())
+		said, _ := j.output.ReadString('\n')
+		time.Sleep(time.Second)
+		cl.signal(t, syscall.SIGCONT, "witness-0", "witness-1", "witness-2")
+		if strings.Contains(said, "the command succeeded") {
+			j.wantRecorded(ctx, t)
+			return
+		}
+		// A busy machine has cost it the lock before its command ended.
+		if _ = j.run.Wait(); j.run.ProcessState.ExitCode() != 76 {
+			t.Fatalf("%v: %s", j.run.ProcessState, said)
+		}
+	}
+	t.Fatal(ctx.Err())
 }

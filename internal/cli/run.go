@@ -105,7 +105,7 @@ func (c *runCommand) hold(ctx context.Context, argv []string) error {
 	if end.Status != 0 || c.Once == nil {
 		return exitWith(end.Status, err)
 	}
-	if err := c.record(ctx, member, g); err != nil {
+	if err := c.record(ctx, client, locks, g); err != nil {
 		return exitWith(exitMaybeSaved, fmt.Errorf("the command succeeded, but %q may not be recorded as done, so it may be run again: %w", *c.Once, err))
 	}
 	return exitStatus(0)

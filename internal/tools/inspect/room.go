@@ -33,7 +33,7 @@ func Full(ctx context.Context, member *cluster.Member, shard int) bool {
 		}()
 	}
 	for range witnesses {
-		if s := <-answers; s.Trouble(member.File.Shards[shard].Quorum()) == "" && s.Behind <= witness.MaxLag {
+		if s := <-answers; s.current() && s.Peers >= member.File.Shards[shard].Quorum()-1 && s.Behind <= witness.MaxLag {
 			return s.Full
 		}
 	}
