@@ -27,6 +27,7 @@ type Ledger interface {
 	Fixed() uint64
 	Record(name []byte) (ledger.Record, bool)
 	Queues() int
+	Numbering() uint32
 	Queued(i int) (ledger.Record, bool)
 	Pinned(i int) (name []byte, _ wire.PinnedRecord, ok bool)
 	Owed(home wire.Ref) wire.Legs

@@ -2,6 +2,7 @@ package listing
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
@@ -40,14 +41,18 @@ func (s *Server) ListPins(from core.Peer, argument []byte) {
 	}
 	var page wire.Pins
 	l := s.view.Ledger()
-	i := int(min(wanted.From, uint64(l.Queues())))
+	// A place means nothing in another witness's ledger, or after a refill. So the scan then starts over.
+	i, numbering := 0, uint64(l.Numbering())<<32
+	if wanted.From&^math.MaxUint32 == numbering {
+		i = int(min(wanted.From-numbering, uint64(l.Queues())))
+	}
 	for end := min(i+queuesPerAnswer, l.Queues()); i < end && len(page.Pins) < wire.NamesPerPage; i++ {
 		if name, pin, ok := l.Pinned(i); ok && bytes.HasPrefix(name, wanted.Prefix) && bytes.Compare(name, wanted.After) > 0 {
 			page.Pins = append(page.Pins, pin)
 		}
 	}
 	if i < l.Queues() {
-		page.Next = uint64(i)
+		page.Next = numbering + uint64(i)
 	}
 	s.respond(page, from)
 }

@@ -52,7 +52,7 @@ func (p *PinnedRecord) Code(c *codec.Coder) {
 	c.Bool(&p.HasValue)
 }
 
-// PinsWanted asks for the pinned records among some names, from a page's Next on.
+// PinsWanted asks for the pinned records among some names, from a page's Next on. Another witness starts over, so some may come twice.
 type PinsWanted struct {
 	NamesWanted
 	From uint64
