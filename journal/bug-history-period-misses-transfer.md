@@ -8,4 +8,4 @@ An independent test of the dating of transfers gave `--to` a millisecond after a
 
 **Test.** `TestAPeriodGoesByTheTimeOfATransfersDecision` in `history`.
 
-**Cost.** A history with `--to` reads on until those pins have ended. It allows for a home whose clocks are up to 100 ms behind. Allowing for any would mean replaying every lower shard for every period.
+**Cost.** A history with `--to` reads on until those pins have ended. It allowed for a home whose clocks are up to 100 ms behind, which [was not enough](bug-history-misses-transfer-of-fast-shard.md).

@@ -17,9 +17,10 @@ type pin struct {
 	home wire.Ref
 	// granted is before the decision. It is zero if that was before the replay.
 	granted time.Time
+	batch   uint64 // likewise
 }
 
-// earliest is the least time that the decision can have, by the home's clocks.
+// earliest is the least time that the decision can have, if the two shards' clocks agree.
 func (p *pin) earliest() time.Time { return p.granted.Add(-wire.ClocksAgree) }
 
 // pins has the open ones that matter, by their session and operation.
@@ -50,11 +51,39 @@ func (p pins) note(step *follow.Step, steps []ledger.Step) {
 	for i := range steps {
 		ref := refOf(step, &steps[i])
 		if home, open := step.Ledger.Home(ref); open {
-			p[ref] = &pin{home, step.Earliest}
+			p[ref] = &pin{home, step.Earliest, step.Header.Index}
 		} else {
 			delete(p, ref)
 		}
 	}
+}
+
+// citedBy returns, for each shard up to last, the latest of its batches that a lower shard cites by a time. A decision cites
+// its pins' grants, so one from before that time is for no later pin, however far the shards' clocks are apart.
+func citedBy(ctx context.Context, scope follow.Scope, last uint16, to time.Time) []uint64 {
+	cited := make([]uint64, last+1)
+	if to.IsZero() {
+		return cited
+	}
+	var op wire.Op
+	for home := range last {
+		// A decision that cannot be read dates no write.
+		_, _ = scope.Steps(ctx, home, func(step *follow.Step) error {
+			for i := range step.Result.Frames {
+				_ = op.ReadEach(step.Result.Frames[i].Ops, func() bool {
+					if op.Verb == wire.Cite && home < op.Shard && op.Shard <= last {
+						cited[op.Shard] = max(cited[op.Shard], op.Number)
+					}
+					return true
+				})
+			}
+			if step.Past(to.Add(wire.ClocksAgree)) {
+				return follow.ErrEnough
+			}
+			return nil
+		})
+	}
+	return cited
 }
 
 // dateByDecisions replays the homes of the entries that have one. If a decision cannot be read, the time is left in doubt.

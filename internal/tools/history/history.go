@@ -147,6 +147,7 @@ func Read(ctx context.Context, q Query) (*History, error) {
 	scope := follow.Scope{File: q.File, Member: q.Member, Archive: q.Archive}
 	err := t.expect()
 	if err == nil {
+		t.listed.cited = citedBy(ctx, scope, t.Shard, q.To)[t.Shard]
 		err = t.format1(ctx)
 	}
 	if err == nil {

@@ -44,9 +44,10 @@ type Write struct {
 // ByKey returns the last writes of the authors that key stands for, or all if last is zero.
 func ByKey(ctx context.Context, scope follow.Scope, key string, period Period, last int) (*Writes, error) {
 	shards := make([]search, len(scope.File.Shards))
+	cited := citedBy(ctx, scope, uint16(len(shards)-1), period.To)
 	group, walking := errgroup.WithContext(ctx)
 	for shard := range uint16(len(shards)) {
-		shards[shard].listing = listing[Write]{Period: period, last: last, entry: func(w *Write) *Entry { return &w.Entry }}
+		shards[shard].listing = listing[Write]{Period: period, cited: cited[shard], last: last, entry: func(w *Write) *Entry { return &w.Entry }}
 		group.Go(func() error { return shards[shard].read(walking, scope, shard, key) })
 	}
 	if err := group.Wait(); err != nil {

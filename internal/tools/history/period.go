@@ -11,19 +11,6 @@ import (
 // Period bounds the times of the entries that are kept. Zero leaves an end open.
 type Period struct{ From, To time.Time }
 
-// over reports whether no later step can be dated in the period, as the write of an open pin may be.
-func (p Period) over(step *follow.Step, open pins) bool {
-	if p.To.IsZero() || !step.Past(p.To.Add(wire.ClocksAgree)) {
-		return false
-	}
-	for ref, pin := range open {
-		if _, still := step.Ledger.Home(ref); still && pin.earliest().Before(p.To) {
-			return false
-		}
-	}
-	return true
-}
-
 // has keeps all that may be in the period.
 func (p Period) has(when follow.When) bool {
 	return !when.Latest.Before(p.From) && (p.To.IsZero() || when.Earliest.Before(p.To))
@@ -35,7 +22,8 @@ func (p Period) Precedes(first time.Time) bool { return first.IsZero() || !first
 // listing keeps the last entries of a period, and counts them all.
 type listing[T any] struct {
 	Period
-	last  int // zero keeps all
+	cited uint64 // see citedBy
+	last  int    // zero keeps all
 	entry func(*T) *Entry
 	items []T
 	// Neither count has the borderline items, which only their decisions can place.
@@ -43,12 +31,31 @@ type listing[T any] struct {
 	trimmed     int // what kept was after the last trim
 }
 
+// over reports whether no later step can be dated in the period, as the write of an open pin may be.
+func (l *listing[T]) over(step *follow.Step, open pins) bool {
+	if l.To.IsZero() || !step.Past(l.To.Add(wire.ClocksAgree)) || step.Header.Index < l.cited {
+		return false
+	}
+	for ref, pin := range open {
+		if _, still := step.Ledger.Home(ref); still && l.decidable(pin) {
+			return false
+		}
+	}
+	return true
+}
+
+// decidable reports whether a pin may have been decided before the period's end.
+func (l *listing[T]) decidable(p *pin) bool { return p.batch <= l.cited || p.earliest().Before(l.To) }
+
 func (l *listing[T]) add(item T) {
 	e := l.entry(&item)
 	when := e.when()
 	if e.pin != nil {
 		when.Earliest = e.pin.earliest()
 		e.borderline = when.Earliest.Before(l.From) && !l.From.IsZero() || !l.has(e.when())
+		if l.decidable(e.pin) {
+			when.Earliest = time.Time{}
+		}
 	}
 	if !l.has(when) {
 		return

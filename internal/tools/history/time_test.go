@@ -2,6 +2,7 @@ package history_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -103,6 +104,39 @@ func TestAPeriodGoesByTheTimeOfATransfersDecision(t *testing.T) {
 		w, err := history.ByKey(t.Context(), follow.Scope{File: b.File, Archive: both}, key, c.Period, 0)
 		if err != nil || w.Total != c.writes || len(w.Writes) != c.writes {
 			t.Errorf("%v: %+v (%v)", c.Period, w, err)
+		}
+	}
+}
+
+func TestAPeriodHasATransfersWriteThoughItsShardsClocksAreAhead(t *testing.T) {
+	b := followtest.NewBank(t)
+	tick := func() {
+		for range 3 {
+			for _, d := range b.Disks {
+				d.Stamp()
+				d.Now += int64(300 * time.Millisecond)
+			}
+		}
+	}
+	b.Disks[1].Now += int64(20 * time.Second)
+	for range 10 {
+		tick()
+	}
+	b.Transfer(func(int) { tick() })
+	both := shards{b.Disks[0].Log, b.Disks[1].Log}
+	all, err := history.Read(t.Context(), history.Query{Name: b.Names[1], File: b.File, Archive: both, Last: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	write := all.Entries[0]
+	for to, want := range map[time.Time]bool{write.Time: false, write.Time.Add(time.Millisecond): true} {
+		h, err := history.Read(t.Context(), history.Query{Name: b.Names[1], File: b.File, Archive: both, Period: history.Period{To: to}})
+		if err != nil || slices.ContainsFunc(h.Entries, func(e history.Entry) bool { return e.Batch == write.Batch }) != want {
+			t.Errorf("written at %v, and up to %v there is %+v (%v)", write.Time, to, h, err)
+		}
+		w, err := history.ByKey(t.Context(), follow.Scope{File: b.File, Archive: both}, b.Client(cluster.Worker, 0).Credential.Key.String(), history.Period{To: to}, 0)
+		if err != nil || slices.ContainsFunc(w.Writes, func(w history.Write) bool { return w.Shard == 1 && w.Batch == write.Batch }) != want {
+			t.Errorf("written at %v, and up to %v the key has %+v (%v)", write.Time, to, w, err)
 		}
 	}
 }

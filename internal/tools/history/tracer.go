@@ -69,7 +69,7 @@ func (t *tracer) replay(ctx context.Context, l *ledger.Ledger, source follow.Sou
 		if t.Fault != nil && len(t.unmet) == 0 {
 			return t.Fault
 		}
-		if step.EndsStretch() && len(t.unmet) == 0 && t.over(step, t.pins) {
+		if step.EndsStretch() && len(t.unmet) == 0 && t.listed.over(step, t.pins) {
 			t.ended = true
 			return follow.ErrEnough
 		}
