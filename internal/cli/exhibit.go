@@ -46,10 +46,11 @@ func (c *auditCommand) job(ctx context.Context, file *cluster.File, member *clus
 	}
 	result := struct {
 		*exhibit.Job
-		Gaps    []audit.Gap   `json:"gaps,omitempty"`
-		Stalled bool          `json:"stalled,omitempty"`
-		Forged  *follow.Fault `json:"forged,omitempty"`
-	}{job, made.Gaps, made.Stalled, made.Forged}
+		Gaps        []audit.Gap   `json:"gaps,omitempty"`
+		Stalled     bool          `json:"stalled,omitempty"`
+		ArchiveEnds uint64        `json:"archive_ends,omitempty"`
+		Forged      *follow.Fault `json:"forged,omitempty"`
+	}{job, made.Gaps, made.Stalled, made.ArchiveEnds, made.Forged}
 	err = c.report(result, func() {
 		printJob(job)
 		for _, gap := range made.Gaps {
@@ -57,6 +58,9 @@ func (c *auditCommand) job(ctx context.Context, file *cluster.File, member *clus
 		}
 		if made.Stalled {
 			printStalled(job.Shard)
+		}
+		if made.ArchiveEnds != 0 {
+			fmt.Fprintf(stdout, "Only the archive was searched, which ends at batch %d of shard %d. Later batches may have other attempts.\n", made.ArchiveEnds, job.Shard)
 		}
 		if c.Out != "" {
 			fmt.Fprintf(stdout, "Saved the exhibit, of %d bytes, as %s.\n", len(encoded), c.Out)

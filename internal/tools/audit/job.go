@@ -23,6 +23,8 @@ type Found struct {
 	// Gaps could not be searched, and neither could the end of a log that has Stalled.
 	Gaps    []Gap
 	Stalled bool
+	// ArchiveEnds is the last batch that was searched, if the witnesses were not asked for later ones.
+	ArchiveEnds uint64
 	// Forged is the first batch in the search with a false signature on a frame.
 	Forged *follow.Fault
 	// Private is why the exhibit must not be handed on, if it must not. It can still be read.
@@ -89,6 +91,11 @@ func Job(ctx context.Context, file *cluster.File, member *cluster.Member, kept *
 	if file.Incarnation > 0 { // a restored log has no batch 1
 		searched = append(searched, archive.Batches{First: 1, Last: 1})
 	}
+	if member == nil {
+		for _, run := range searched {
+			f.ArchiveEnds = max(f.ArchiveEnds, run.Last)
+		}
+	}
 	if f.Gaps = gaps(searched); len(f.Parts) == 0 {
 		return nil, f.absent(id, shard)
 	}
@@ -103,6 +110,9 @@ func (f *Found) absent(id string, shard uint16) error {
 	}
 	if f.Stalled {
 		unread += fmt.Sprintf("It may be in the last batches of shard %d, which has stalled. ", shard)
+	}
+	if f.ArchiveEnds != 0 {
+		unread += fmt.Sprintf("It may be after batch %d of shard %d, where the archive ends. ", f.ArchiveEnds, shard)
 	}
 	return fmt.Errorf("no request in the log that could be read has the Once id %q. %s"+
 		"Give the whole id, and --archive unless the job has only just run. Log of format 1 is not searched", id, unread)

@@ -1,6 +1,7 @@
 package audit_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -74,12 +75,19 @@ func TestAnExhibitHasTheAttemptThatIsNotArchivedYet(t *testing.T) {
 	d.Age(20 * time.Second)
 	s := newShelf(t, d.Log)
 	s.add(followtest.Stretch(d.Log, 1, len(d.Batches)))
+	archived := d.Ledger.Tip().Index
 	d.Put(2, jobName, "")
 	d.Stamp()
 	d.Show()
 	followtest.Serve(t, 3, d)
+	if found, job := s.job(nil); len(job.Attempts) != 1 || found.ArchiveEnds != archived {
+		t.Errorf("offline it has %d attempts up to batch %d, and the archive ends at %d", len(job.Attempts), found.ArchiveEnds, archived)
+	}
+	if _, err := audit.Job(t.Context(), d.File, nil, s.archive, "another"); err == nil || !strings.Contains(err.Error(), fmt.Sprint("after batch ", archived)) {
+		t.Errorf("a job that may be after the archive's end: %v", err)
+	}
 	found, job := s.job(d.Client(cluster.Reader, 0))
-	if len(job.Attempts) != 2 || !job.Attempts[0].Unended() || job.Attempts[1].Unended() || found.Gaps != nil || !found.Stalled {
+	if len(job.Attempts) != 2 || !job.Attempts[0].Unended() || job.Attempts[1].Unended() || found.Gaps != nil || !found.Stalled || found.ArchiveEnds != 0 {
 		t.Errorf("%d attempts, the gaps %v, stalled: %v", len(job.Attempts), found.Gaps, found.Stalled)
 	}
 }
