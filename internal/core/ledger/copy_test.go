@@ -33,11 +33,21 @@ func TestACopyOfTheProfileCannotAbortATransfer(t *testing.T) {
 		op := p.pin(home.ref())
 		op.Claims[0].Name = fmt.Appendf(nil, "{%s}%d", s.names[1], i)
 		s.append(p.log, wire.Body{Frames: []wire.Frame{p.Frame(op, p.verb(wire.Abandon))}})
-		s.expect("-* -*+orphan -*")
+		if i < 3 { // the last is given no pin
+			s.expect("-* -*+orphan -*")
+		}
 		s.carry()
 		s.expect("-* -* -*")
 	}
 	home.must(home.decide("a", one.ref(), two.ref()), 0)
+}
+
+func TestNoPinIsGrantedWhoseOrphanItsHomeWouldIgnore(t *testing.T) {
+	s := newShards(t)
+	home, one, old := s.client(0, 1), s.client(1, 1), s.party(2, 1)
+	home.must(home.acquire(), 0)
+	one.must(one.pin(home.ref()), wire.Nonsense)
+	old.must(old.pin(home.ref()), 0)
 }
 
 // A client of the last release has a signer for each session.

@@ -64,6 +64,9 @@ func (l *lane) pin(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 	if op.Across.Home.Shard >= l.shard {
 		return wire.Nonsense
 	}
+	if l.rules >= 2 && s.start.OneSigner() && s.stamp.Frame == 1 {
+		return wire.Nonsense // its home would not heed the orphan, and could commit without it
+	}
 	answer := l.acquire(s, op, hashes)
 	if answer == 0 {
 		s.requests.Get(op.Number).cross = &crossing{home: op.Across.Home, hasHome: true, warned: l.room.full}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -99,6 +100,45 @@ func TestALateCommitIsRefusedThoughItsPinWasTheFirstOfASession(t *testing.T) {
 	atHome := func(p *sim.Packet) bool { return p.Shard == 0 }
 	late, notices := w.Hold(sim.From(c.Node), atHome), w.Hold(sim.Is[*wire.Notice], atHome)
 	w.Drop(sim.From(c.Node), func(p *sim.Packet) bool { return p.Shard == 1 })
+	call.Commit("x", "x")
+	other := w.AddClient(cluster.Worker, 0)
+	hold(t, other, names[1:]).Release()
+	late.Release()
+	w.Run(50 * time.Millisecond)
+	c.Kill()
+	notices.Release()
+	whole(t, other, names)
+}
+
+// The leader sends a false delivery just as the session can begin, and then stamps none of its later frames.
+func TestAFalseDeliveryToANewSessionHalvesNoTransfer(t *testing.T) {
+	w := start(t, sim.Config{Shards: 2})
+	c, names := w.AddClient(cluster.Worker, time.Second), onEachShard(w, "")
+	w.Run(time.Second)
+	atHome, atPin := func(p *sim.Packet) bool { return p.Shard == 0 }, func(p *sim.Packet) bool { return p.Shard == 1 }
+	var leads []*sim.Packet
+	unheard := w.Drop(sim.To(c.Node), atPin, sim.Is[*wire.Lead], func(p *sim.Packet) bool {
+		leads = append(leads, p)
+		return true
+	})
+	call := c.Acquire(exclusive(names)...)
+	w.Run(20 * time.Millisecond)
+	unheard.Release()
+	w.Drop(sim.From(c.Node), atPin, func(p *sim.Packet) bool {
+		f, ok := p.Message.(*wire.Frame)
+		return ok && f.Number > 1 && len(f.Ops) == 0 || sim.Is[*wire.Relay](p)
+	})
+	c.Do(1, func() {
+		for _, p := range leads {
+			c.Session(1).Receive(core.Witness(slices.Index(w.Witnesses, p.From)), p.Message)
+		}
+		c.Session(1).Receive(core.Coordinator(slices.Index(w.Coordinators, w.Leader(1))), &wire.Delivery{})
+	})
+	if !call.AwaitGrant(time.Second) {
+		t.Fatalf("no grant: %v", call.Err)
+	}
+	late, notices := w.Hold(sim.From(c.Node), atHome), w.Hold(sim.Is[*wire.Notice], atHome)
+	w.Drop(sim.From(c.Node), atPin)
 	call.Commit("x", "x")
 	other := w.AddClient(cluster.Worker, 0)
 	hold(t, other, names[1:]).Release()
@@ -420,43 +460,86 @@ func TestATransferCannotBeWithdrawnOnceItsHomeIsAsked(t *testing.T) {
 	}
 }
 
+// postponed starts a commit that its home has no room for.
+func postponed(t *testing.T) (*sim.World, *sim.Client, *sim.Call, []string, string) {
+	w := start(t, sim.Config{Shards: 2})
+	for _, n := range w.Witnesses {
+		n.Allowance = 6 << 20
+	}
+	w.Run(2 * time.Second)
+	large := func(c *sim.Client, who string) (*sim.Call, []string) {
+		names := onEachShard(w, who)
+		for i := range 15 {
+			names = append(names, fmt.Sprintf("{%s}%02d", names[1], i))
+		}
+		return hold(t, c, names), names
+	}
+	values := slices.Repeat([]string{strings.Repeat("x", 60<<10)}, 17)
+	c, dead := w.AddClient(cluster.Worker, time.Minute), w.AddClient(cluster.Worker, time.Minute)
+	for _, who := range []string{"a", "c"} { // so that they need no reservation
+		call, _ := large(c, who)
+		call.Commit(values...)
+		call.AwaitEnd(time.Second)
+	}
+	w.Run(time.Second)
+	w.Drop(sim.Is[*wire.Carried])
+	a, _ := large(dead, "a")
+	w.Drop(sim.To(dead.Node))
+	a.Commit(values...)
+	w.Run(100 * time.Millisecond)
+	call, names := large(c, "c")
+	call.Commit(slices.Repeat([]string{strings.Repeat("y", 60<<10)}, 17)...)
+	return w, c, call, names, values[0]
+}
+
 // The caller gives up before the home's refusal, or after it.
 func TestACommitThatWaitsForRoomHoldsNothingOnceItsCallerGivesUp(t *testing.T) {
 	for _, after := range []time.Duration{0, 5 * time.Second} {
-		w := start(t, sim.Config{Shards: 2})
-		for _, n := range w.Witnesses {
-			n.Allowance = 6 << 20
-		}
-		w.Run(2 * time.Second)
-		large := func(c *sim.Client, who string) (*sim.Call, []string) {
-			names := onEachShard(w, who)
-			for i := range 15 {
-				names = append(names, fmt.Sprintf("{%s}%02d", names[1], i))
-			}
-			return hold(t, c, names), names
-		}
-		values := slices.Repeat([]string{strings.Repeat("x", 60<<10)}, 17)
-		c, dead := w.AddClient(cluster.Worker, time.Minute), w.AddClient(cluster.Worker, time.Minute)
-		for _, who := range []string{"a", "c"} { // so that they need no reservation
-			call, _ := large(c, who)
-			call.Commit(values...)
-			call.AwaitEnd(time.Second)
-		}
-		w.Run(time.Second)
-		w.Drop(sim.Is[*wire.Carried])
-		a, _ := large(dead, "a")
-		w.Drop(sim.To(dead.Node))
-		a.Commit(values...)
-		w.Run(100 * time.Millisecond)
-		call, names := large(c, "c")
-		call.Commit(slices.Repeat([]string{strings.Repeat("y", 60<<10)}, 17)...)
+		w, c, call, names, before := postponed(t)
 		if w.Run(after); call.Ended {
 			t.Fatalf("the commit has not waited: %v", call.Err)
 		}
 		call.Withdraw(context.Canceled)
 		w.Run(100 * time.Millisecond)
-		if try := c.Try(exclusive(names)...); !try.AwaitGrant(100*time.Millisecond) || try.Value(0) != values[0] || try.Value(1) != values[1] {
+		if try := c.Try(exclusive(names)...); !try.AwaitGrant(100*time.Millisecond) || try.Value(0) != before || try.Value(1) != before {
 			t.Errorf("given up after %v, its records are locked or written: %v", after, try.Err)
 		}
+	}
+}
+
+// Close waits for 2 s, and the pauses of such a commit grow to 1 s.
+func TestCloseFreesTheLocksOfACommitThatWaitsForRoom(t *testing.T) {
+	for _, after := range []time.Duration{0, 2600 * time.Millisecond} {
+		w, c, call, names, before := postponed(t)
+		w.Run(after)
+		w.Drop(sim.From(c.Node), func(p *sim.Packet) bool { return p.Shard == 1 })
+		for shard := range uint16(2) {
+			c.Do(shard, func() { c.Session(shard).Close(func() {}) })
+		}
+		w.Run(2 * time.Second)
+		c.Stop()
+		if try := w.AddClient(cluster.Worker, 0).Try(sim.Exclusive(names[0])); !try.AwaitGrant(time.Second) || try.Value(0) != before || call.Err == nil {
+			t.Errorf("closed after %v, the commit ends with %v, and its home is locked or written: %v", after, call.Err, try.Err)
+		}
+	}
+}
+
+// The worker loses its pin once the home has been asked to commit.
+func TestAPinStaysBusyAfterItsCommitUntilItIsWritten(t *testing.T) {
+	w := start(t, sim.Config{Shards: 2})
+	c, names := w.AddClient(cluster.Worker, time.Second), onEachShard(w, "")
+	call := hold(t, c, names)
+	outage := w.Drop(sim.From(c.Node), func(p *sim.Packet) bool { return p.Shard == 1 })
+	parcels := w.Drop(sim.Is[*wire.Carried])
+	call.Commit("x", "x")
+	w.Run(2 * time.Second)
+	if outage.Remove(); !call.AwaitEnd(5 * time.Second) {
+		t.Fatalf("the commit has ended: %v, with %v", call.Ended, call.Err)
+	}
+	if try := c.Try(sim.Exclusive(names[1])); try.AwaitGrant(time.Second) || !errors.Is(try.Err, session.ErrBusy) {
+		t.Fatalf("a record that lacks its write is granted: %v (%v)", try.Granted, try.Err)
+	}
+	if parcels.Remove(); whole(t, c, names) != "x" {
+		t.Error("the transfer is lost")
 	}
 }
