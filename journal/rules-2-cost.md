@@ -3,6 +3,17 @@
 d2bb209 and a later commit ran `lockledger bench --workload workloads/harborline.json` in turn, on a 32-core AMD EPYC virtual machine that ran nothing else but shared its host.
 These are all the runs. A pair in brackets was a warm-up. No run had a wrong answer or a failed call. Times are from a transfer being due to its acknowledgement.
 
+## Pieces, first looks at ids and sessions at their limit (de1a948)
+
+This set compares with 868a4a3. The host was busy, and the slow runs follow its waits, so it shows only that processor time has not grown.
+
+| | 868a4a3 | de1a948 |
+|---|---|---|
+| p99 at 120,000 grants a second, ms | 32, 105, 39 | 63, 22, 31 |
+| p99 in the burst of 400,000, ms | 1,409, 15,598, 508 | 455, 99, 3,506 |
+| processor time, s | 983, 888, 872 | 871, 887, 865 |
+| waiting for the host's processors, s | 71, 531, 126 | 187, 63, 188 |
+
 ## All fixes up to 868a4a3
 
 | | d2bb209 | 868a4a3 |
