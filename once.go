@@ -134,7 +134,7 @@ func (l *look) Ended(err error) {
 // awaitOnce is await for a request with Once ids, which it looks at while it waits and under the lock.
 func (g *Grant) awaitOnce(ctx context.Context, looks *looks, sent time.Duration) error {
 	listener := g.listen()
-	heard, err := g.lookUntil(listener, ctx.Done(), looks)
+	heard, err := g.lookUntil(ctx, listener, looks)
 	switch g.stopListening(listener, heard); {
 	case err != nil:
 		return err
@@ -144,28 +144,52 @@ func (g *Grant) awaitOnce(ctx context.Context, looks *looks, sent time.Duration)
 	return g.interrupted(ctx)
 }
 
-// lookUntil looks at ids until an event is heard, stop is closed or one is found used. A Try is busy only if none is.
-func (g *Grant) lookUntil(event, stop <-chan struct{}, looks *looks) (heard bool, _ error) {
+// lookUntil looks at ids until an event is heard, ctx ends or one is found used. A Try is busy only if none is.
+func (g *Grant) lookUntil(ctx context.Context, event <-chan struct{}, looks *looks) (heard bool, _ error) {
 	again := time.NewTicker(once.LookEvery)
 	defer again.Stop()
 	for !heard || g.busy() && looks.unanswered() {
 		select {
 		case <-event:
 			heard, event = true, nil
-		case <-stop:
+		case <-ctx.Done():
 			return heard, nil
 		case <-again.C:
 			looks.send(g)
 		case l := <-looks.answers:
 			looks.open[l.id.claim] = nil
-			if isRepeat(l.err) && !l.id.job.Alone() { // which needs the id's value, and has no record to wait for
-				return heard, g.spent(l.id.claim, l.err)
-			} else if l.err == nil {
+			switch {
+			case l.err == nil:
 				l.id.Unspent(l.sent, shell.Now())
+			case !isRepeat(l.err):
+			case !l.id.job.Alone():
+				return heard, g.spent(l.id.claim, l.err)
+			case len(looks.ids) > 1: // one id alone has nothing else to wait for, and its grant says more
+				return heard, g.spentAlone(ctx, l.id, l.err)
 			}
 		}
 	}
 	return true, nil
+}
+
+// spentAlone is spent for a job with no record, which must hear whether its id was called off. A look does not say so,
+// but only such an id fits a job with no record and not one with another. An id of format 1 fits any.
+func (g *Grant) spentAlone(ctx context.Context, id *onceID, how error) error {
+	if !errors.Is(how, ErrAlreadyCommitted) {
+		return g.spent(id.claim, how)
+	}
+	// Marked as refused, the job's own memo is compared like any other. No record has an empty name.
+	for i, job := range []wire.Memo{id.job.Refused(), wire.NewMemo([]wire.Claim{{}}, nil)} {
+		switch err := g.lookNow(ctx, id, job); {
+		case err == nil:
+			return g.spent(id.claim, session.ErrLapsed)
+		case !isRepeat(err):
+			return err
+		case errors.Is(err, ErrIDReused) == (i == 0):
+			return g.spent(id.claim, how)
+		}
+	}
+	return g.spent(id.claim, ErrCalledOff)
 }
 
 // busy reports whether the event that was heard is the refusal of a Try.
@@ -187,11 +211,10 @@ func (g *Grant) shardOf(id *onceID) *shard {
 	return g.client.shard(g.client.member.File.ShardOf(g.claims()[id.claim].Name))
 }
 
-// awaitJobOnce is awaitJob for an Apply that waits without limit, and so could outwait an id that is spent meanwhile.
-func (g *Grant) awaitJobOnce(ctx context.Context, ids []onceID) error {
-	listener, looks := g.listen(), newLooks(ctx, ids)
-	defer looks.stop()
-	heard, spent := g.lookUntil(listener, ctx.Done(), looks)
+// awaitJobOnce is awaitJob for an Apply that the ledger may leave waiting with a spent id.
+func (g *Grant) awaitJobOnce(ctx context.Context, looks *looks) error {
+	listener := g.listen()
+	heard, spent := g.lookUntil(ctx, listener, looks)
 	if g.stopListening(listener, heard); heard {
 		g.signal() // for awaitJob
 	} else if spent != nil {

@@ -71,19 +71,55 @@ func (g *Grant) awaitShards(ctx context.Context, looks *looks) error {
 	}
 	var down error
 	probed := make(chan struct{})
-	go func(c *Client, claims []wire.Claim) {
+	go func(c *Client, verb wire.Verb, claims []wire.Claim) {
 		defer close(probed)
-		down = c.probeShards(probing, claims)
-	}(g.client, g.claims())
-	if looks == nil {
-		<-probed
-	} else if _, err := g.lookUntil(probed, nil, looks); err != nil {
-		return err
+		if verb == wire.Try {
+			down = c.tryBeforeOutage(probing, claims)
+		}
+		if down == nil {
+			down = c.probeShards(probing, claims)
+		}
+	}(g.client, g.request.Op.Verb, g.claims())
+	if looks != nil {
+		if _, err := g.lookUntil(ctx, probed, looks); err != nil {
+			return err
+		}
+	}
+	if <-probed; looks != nil && errors.Is(down, ErrBusy) {
+		g.err = down // so that it waits for its looks, like any busy Try
+		if _, err := g.lookUntil(ctx, probed, looks); err != nil {
+			return err
+		}
 	}
 	if probing.Err() != nil && ctx.Err() == nil {
 		return session.ErrLate
 	}
 	return down
+}
+
+// tryBeforeOutage gives ErrBusy if a Try would, before it came to a shard that does not answer. It keeps nothing.
+func (c *Client) tryBeforeOutage(ctx context.Context, claims []wire.Claim) error {
+	file := c.member.File
+	down := uint16(len(file.Shards))
+	for _, claim := range claims {
+		if n := file.ShardOf(claim.Name); c.shard(n).session.Stalled() {
+			down = min(down, n)
+		}
+	}
+	before := slices.DeleteFunc(slices.Clone(claims), func(claim wire.Claim) bool { return file.ShardOf(claim.Name) >= down })
+	if len(before) == 0 || len(before) == len(claims) {
+		return nil
+	}
+	g := new(Grant)
+	g.init(c, wire.Try, before, nil)
+	err := g.start(ctx, nil)
+	if err == nil {
+		err = g.taken(g.await(ctx))
+	}
+	if err == nil {
+		g.drop()
+	}
+	return err
 }
 
 // probeShards returns once the shard of each claim has answered.

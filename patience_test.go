@@ -185,6 +185,33 @@ func TestARepeatBehindAHoldIsToldThatItsJobIsPaid(t *testing.T) {
 	}
 }
 
+// A job with no record can still wait, for another of its ids.
+func TestARepeatBehindAHeldIDIsToldHowItsOtherIDWasUsed(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2})
+	for _, at := range [][2]int{{0, 0}, {0, 1}, {1, 0}} {
+		held, paid, off := b.idOn(at[0], fmt.Sprint("held", at)), b.idOn(at[1], fmt.Sprint("paid", at)), b.idOn(at[1], fmt.Sprint("off", at))
+		b.apply(nil, paid, lockledger.Add("a", 1))
+		b.apply(nil, off)
+		_, err := b.Acquire(b.ctx, held)
+		b.check(err)
+		for _, id := range []lockledger.Lock{paid, off} {
+			for call, try := range map[string]func(context.Context) error{
+				"Apply":      func(ctx context.Context) error { _, err := b.Apply(ctx, held, id); return err },
+				"Acquire":    func(ctx context.Context) error { _, err := b.Acquire(ctx, held, id); return err },
+				"TryAcquire": func(ctx context.Context) error { _, err := b.TryAcquire(ctx, held, id); return err },
+			} {
+				ctx, cancel := context.WithTimeout(b.ctx, once.LookEvery/2)
+				if err := try(ctx); !errors.Is(err, lockledger.ErrAlreadyCommitted) || errors.Is(err, lockledger.ErrCalledOff) != (id == off) {
+					t.Fatalf("with the ids in shards %v, called off: %v, %s gave %v", at, id == off, call, err)
+				}
+				cancel()
+			}
+		}
+		b.apply(nil, b.idOn(at[0], fmt.Sprint("new", at)), b.idOn(at[1], fmt.Sprint("newer", at)))
+	}
+}
+
 // idOn returns an id that is in a shard.
 func (b *bank) idOn(shard int, id string) lockledger.Lock {
 	for int(b.cluster.File.ShardOf([]byte(wire.OncePrefix+id))) != shard {

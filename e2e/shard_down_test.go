@@ -217,8 +217,32 @@ func TestWaitersForADeadShardAllLetGoAtOnce(t *testing.T) {
 	}()
 	time.Sleep(100 * time.Millisecond)
 	putWithin(20 * time.Second)
+	// A try still hears of a busy record that comes before the dead shard, and first of a paid id.
+	held = acquire(ctx, t, c, lockledger.Exclusive(healthy))
+	for id, want := range map[string]error{"": lockledger.ErrBusy, "new": lockledger.ErrBusy, "paid": lockledger.ErrIDReused} {
+		locks := []lockledger.Lock{lockledger.Exclusive(healthy), lockledger.Exclusive(dead)}
+		if id != "" {
+			locks = append(locks, lockledger.Once("{"+healthy+"}"+id))
+		}
+		soon, stop := context.WithTimeout(ctx, once.LookEvery-time.Second)
+		_, err := c.TryAcquire(soon, locks...)
+		stop()
+		wantError(t, err, want)
+	}
+	must(t, held.Release(ctx))
+	go func() {
+		g, err := c.TryAcquire(ctx, lockledger.Exclusive("{"+healthy+"}c"), lockledger.Exclusive("{"+dead+"}d"))
+		if err == nil {
+			err = g.Release(ctx)
+		} else if errors.Is(err, lockledger.ErrBusy) { // it came after the reader below
+			err = nil
+		}
+		done <- err
+	}()
+	time.Sleep(100 * time.Millisecond)
+	must(t, acquire(ctx, t, c, lockledger.Shared("{"+healthy+"}c")).Release(ctx))
 	cl.start(t, second...)
-	for range 9 {
+	for range 10 {
 		must(t, <-done)
 	}
 	wantValue(ctx, t, c, healthy, "17")

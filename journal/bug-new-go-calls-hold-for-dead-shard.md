@@ -11,4 +11,4 @@ It ends as before: at its deadline, after 30 s without one, or at an `Apply`'s 5
 
 **Test.** `TestWaitersForADeadShardAllLetGoAtOnce`.
 
-**Cost.** Each call across shards hashes its names once more. In such an outage `TryAcquire` waits for the shard even if its healthy record is busy, where it gave `ErrBusy`.
+**Cost.** Each call across shards hashes its names once more. In such an outage `TryAcquire` waited for the shard even if its healthy record was busy, which [was fixed](bug-try-waits-for-dead-shard.md).
