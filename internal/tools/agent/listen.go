@@ -42,7 +42,7 @@ func ListenUnix(path string) (_ *Listener, err error) {
 		}
 	}
 	defer syscall.Umask(syscall.Umask(0o077)) // a chmod afterwards would leave a moment open
-	l, err := net.Listen("unix", path)
+	l, err := net.ListenUnix("unix", &net.UnixAddr{Name: path, Net: "unix"})
 	if err != nil {
 		return nil, errors.Join(err, lock.Unlock())
 	}
@@ -50,11 +50,11 @@ func ListenUnix(path string) (_ *Listener, err error) {
 }
 
 type lockedListener struct {
-	net.Listener
+	*net.UnixListener
 	lock *flock.Flock
 }
 
-func (l lockedListener) Close() error { return errors.Join(l.Listener.Close(), l.lock.Unlock()) }
+func (l lockedListener) Close() error { return errors.Join(l.UnixListener.Close(), l.lock.Unlock()) }
 
 // WithToken admits only callers that send the token in a file, which it creates if there is none.
 func WithToken(l net.Listener, file string) (*Listener, error) {

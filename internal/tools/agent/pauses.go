@@ -2,15 +2,19 @@ package agent
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"sync"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/host/shell"
 )
 
-// A call that has no stamp may have lain in its socket for as long as the agent stood still.
+// A call that has no stamp may have lain in its socket for as long as the agent stood still, or had no file to accept it with.
 
 const (
 	// A shorter gap fits in the time that an id is kept beyond its watch.
@@ -66,4 +70,47 @@ func (p *pauses) earliest(now time.Duration) time.Duration {
 		return p.recent[0].from
 	}
 	return now
+}
+
+// backlog is a listener that counts it as a pause if connections wait that it could not accept.
+type backlog struct {
+	net.Listener
+	pauses *pauses
+	since  time.Duration // zero unless an Accept has failed since the queue was last empty
+}
+
+func (b *backlog) Accept() (net.Conn, error) {
+	conn, err := b.Listener.Accept()
+	if err != nil || b.since != 0 {
+		b.note(shell.Now())
+	}
+	return conn, err
+}
+
+func (b *backlog) note(now time.Duration) {
+	p, earliest := b.pauses, b.pauses.earliest(now)
+	if b.since == 0 {
+		b.since = earliest
+	}
+	if now-b.since > shortestPause {
+		p.mu.Lock()
+		p.recent = []pause{{min(b.since, earliest), p.awake}}
+		p.mu.Unlock()
+	}
+	if !waiting(b.Listener) {
+		b.since = 0
+	}
+}
+
+// waiting reports whether a connection is in a listener's queue.
+func waiting(l net.Listener) (some bool) {
+	if socket, ok := l.(syscall.Conn); ok {
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { // fails only once it is closed
+				n, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+				some = n != 0 // also after an error
+			})
+		}
+	}
+	return some
 }

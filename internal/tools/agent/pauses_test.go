@@ -1,8 +1,13 @@
 package agent
 
 import (
+	"net"
+	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/lockledger/lockledger/internal/host/shell"
 )
 
 func TestACallThatIsReadJustAfterAPauseIsDatedFromBeforeIt(t *testing.T) {
@@ -26,6 +31,55 @@ func TestACallThatIsReadJustAfterAPauseIsDatedFromBeforeIt(t *testing.T) {
 			if got := p.earliest(now); got != step.dated {
 				t.Errorf("%s: a call that is read at %v is dated %v, want %v", name, now, got, step.dated)
 			}
+		}
+	}
+}
+
+// noFiles fails so many times to accept.
+type noFiles struct {
+	lockedListener
+	failures int
+}
+
+func (l *noFiles) Accept() (net.Conn, error) {
+	if l.failures--; l.failures >= 0 {
+		return nil, syscall.EMFILE
+	}
+	return l.lockedListener.Accept()
+}
+
+func TestACallThatWaitedToBeAcceptedIsDatedFromBeforeThat(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "s")
+	l, err := ListenUnix(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	socket, _ := l.Listener.(lockedListener)
+	b := &backlog{Listener: &noFiles{socket, 2}, pauses: new(pauses)}
+	accept := func(queued bool) {
+		t.Helper()
+		if conn, err := b.Accept(); err == nil {
+			conn.Close()
+		}
+		if (b.since != 0) != queued {
+			t.Fatalf("the backlog is from %v, and callers are queued: %v", b.since, queued)
+		}
+	}
+	accept(false)
+	for range 2 {
+		conn, err := net.Dial("unix", path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+	}
+	accept(true)
+	b.since -= 2 * shortestPause
+	sent := b.since
+	for _, queued := range []bool{true, false} {
+		if accept(queued); b.pauses.earliest(shell.Now()) != sent {
+			t.Errorf("a call that may have waited since %v is dated %v", sent, b.pauses.earliest(shell.Now()))
 		}
 	}
 }
