@@ -11,6 +11,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
 
@@ -106,4 +107,19 @@ func TestACrowdOfWorkersKeepsNoOperatorOut(t *testing.T) {
 	first.Close()
 	eventually(t, "the operator's slot is free", func() bool { return len(l.staffSlots) == 0 })
 	refused(worker)
+}
+
+func TestOneKeysLinksLeaveRoomForAnotherKey(t *testing.T) {
+	const slots = 16
+	n := newNetwork(t)
+	l := &listener{
+		shell: n.start(n.Witness(0)).shell, config: must(profiles.ServerTLS(n.Witness(0)))(t), handshakes: maxHandshakes,
+		turns: make(turns, 1), staffTurns: make(turns, 1), clientSlots: make(chan struct{}, slots), staffSlots: make(chan struct{}, 1),
+	}
+	go l.run(n.ports["witness-0"])
+	for range slots {
+		defer must(Dial(t.Context(), n.Client(cluster.Worker, 0), 0, core.Witness(0)))(t).Close()
+	}
+	_, err := Dial(t.Context(), n.Client(cluster.Worker, 1), 0, core.Witness(0))
+	knownbug.Shows(t, "leaked-clients-shut-out-other-keys", err != nil && strings.Contains(err.Error(), crowded.err().Error()), "a key with no link is refused")
 }

@@ -8,8 +8,11 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/evidence"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // fewSessions has room that comes and goes, as guests start and are forgotten.
@@ -94,5 +97,38 @@ func TestAClientThatOpenedBeforeACrowdIsServedAfterIt(t *testing.T) {
 	w.Run(10 * time.Second)
 	if call := idle.Apply(sim.Add("sum", 1, 0)); !call.AwaitEnd(100*ms) || call.Err != nil {
 		t.Errorf("its first call has ended: %v, with %v", call.Ended, call.Err)
+	}
+}
+
+// The leader hears nothing of one client for 900 ms, by whichever way it comes.
+func TestAWriteOfAKeyThatIsShortOfSessionsIsNotOvertaken(t *testing.T) {
+	for _, c := range []struct {
+		sessions int // of 8, that the key has left behind
+		guest    bool
+	}{{2, false}, {6, false}, {8, true}} {
+		w := fewSessions(t, 8)
+		first, reader, leader := w.client(0), w.client(0), w.Leader(0)
+		w.hold(reader, sim.Shared("cold"))
+		w.crowd(first, c.sessions, func(c *sim.Client, _ int) *sim.Call { return c.Acquire(sim.Shared("cold")) })
+		w.Run(3 * time.Second)
+		writer := first.Another()
+		if writer.Do(0, func() { writer.Session(0).Connect(func() {}) }); c.guest {
+			w.commit(w.hold(writer, sim.Exclusive("warm")), "1")
+			w.Run(time.Second)
+		}
+		w.Run(200 * ms)
+		w.delay(900*ms, sim.To(leader), func(p *sim.Packet) bool {
+			return p.From == writer.Node || sim.Is[*wire.Offers](p)
+		})
+		write := writer.Acquire(sim.Exclusive("a"))
+		w.Run(400 * ms)
+		overtaken := reader.Acquire(sim.Shared("a")).AwaitGrant(100*ms) && !write.Granted
+		w.Run(3 * time.Second)
+		recorded := w.recorded(leader, evidence.HeldWrite) || w.recorded(leader, evidence.WithheldFrame)
+		if c.sessions > 2 {
+			knownbug.Shows(t, "crowded-write-is-overtaken", overtaken && !recorded, "a read that is made 400 ms after a write is answered first, with no record")
+		} else if overtaken {
+			t.Error(answeredAhead)
+		}
 	}
 }

@@ -399,3 +399,16 @@ func TestAnOlderClientsCallAcrossShardsCountsOnce(t *testing.T) {
 	reads := a.Report().Reads
 	knownbug.Shows(t, "audit-counts-old-clients-by-round", reads.Requests == 2 && reads.Late == 0 && reads.Unconfirmed == 0, "one late call is counted as two prompt ones")
 }
+
+// Its request has no answer in time, and it does not mark the release by which it gives up.
+func TestAnOlderClientsCallThatTimedOutCountsOnce(t *testing.T) {
+	s := newScene(t)
+	ask := s.ask(lock.Exclusive, "a")
+	s.Now += 30 * ms
+	s.after(30, ask, s.client.frame(lt.Release(s.op)))
+	s.client.hears(1)
+	s.client.next.Arrivals[0].Frames = 2
+	s.after(1, s.client.frame())
+	r := s.report(t, audit.Terms{})
+	knownbug.Shows(t, "audit-counts-old-clients-by-round", r.Writes.Late == 1 && r.Releases.Late == 1, "one late call is counted as two")
+}
