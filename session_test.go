@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/tools/inspect"
 	"github.com/lockledger/lockledger/internal/tools/local"
@@ -27,5 +28,9 @@ func TestSessionIsThatOfTheShardWithTheLocks(t *testing.T) {
 	}
 	if got := b.Session(); got != listed {
 		t.Errorf("its lock is listed under %s, but it says %s", listed, got)
+	}
+	b.hold(lockledger.Exclusive(b.on(0, "job")))
+	if got := patient.Session(b.Client, 1); got != listed || got == b.Session() {
+		t.Errorf("with locks in both shards, the second's session is %s, want %s; the first's is %s", got, listed, b.Session())
 	}
 }

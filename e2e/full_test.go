@@ -6,10 +6,10 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 func TestAFullShardServesOnAndEmpties(t *testing.T) {
@@ -34,7 +34,13 @@ func TestAFullShardServesOnAndEmpties(t *testing.T) {
 	status := func() string { return succeed(ctx, t, "status", "--profile", cl.profile()) }
 	must(t, transfer("10", "10"))
 
-	early := startJob(ctx, t, cl, "early")
+	early := map[[2]uint16]*job{} // by the shards of their names and ids
+	for n := 0; len(early) < 4; n++ {
+		id := fmt.Sprint("early/", n)
+		if in := [2]uint16{file.ShardOf([]byte(id)), file.ShardOf([]byte(wire.OncePrefix + id))}; early[in] == nil {
+			early[in] = startJob(ctx, t, cl, id)
+		}
+	}
 
 	// The limit is 10 MiB, or 160 of these.
 	large, written := strings.Repeat("x", lockledger.MaxValue), 0
@@ -67,11 +73,10 @@ func TestAFullShardServesOnAndEmpties(t *testing.T) {
 	if stdout, stderr, code := command(ctx, t, "run", "--profile", cl.profile(), "--once", "late", "late", "--", "echo", "ran"); code != 125 || stdout != "" {
 		t.Errorf("a job that cannot be recorded printed %q, and run exited with %d: %s", stdout, code, stderr)
 	}
-	early.finishUnrecorded(t)
-	cl.kill(t, "coordinator-0")
-	time.Sleep(time.Second)
-	cl.start(t, "coordinator-0")
-	wantError(t, transfer("100", "11"), lockledger.ErrFull)
+	for _, j := range early {
+		must(t, j.input.Close())
+		j.wantRecorded(ctx, t)
+	}
 	succeed(ctx, t, "backup", "--profile", filepath.Join(cl.dir, "operator"), filepath.Join(t.TempDir(), "backup"))
 
 	for i := range written - 100 {
@@ -82,5 +87,4 @@ func TestAFullShardServesOnAndEmpties(t *testing.T) {
 	wantValue(ctx, t, c, pair[1], "100")
 	must(t, transfer("100", large)) // for which the pin must reserve
 	wantValue(ctx, t, c, pair[1], large)
-	early.wantRecorded(ctx, t)
 }

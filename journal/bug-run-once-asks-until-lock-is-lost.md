@@ -4,7 +4,7 @@ Found by an independent test of the [fix for full shards](bug-run-once-repeats-o
 
 **How it showed.** A job succeeded 2.7 s into a hang of most witnesses. `run` asked them for 2 s whether the shard was full, lost its lock, and never sent its commit. The next host did the job again.
 
-**Fix.** It commits at once, and lets the refusal say that the shard is full.
+**Fix.** It commits at once.
 
 **Test.** `TestASuccessIsSentWhileTheWitnessesHang`.
 

@@ -6,8 +6,4 @@ Found by an independent test of the [fix for full shards](bug-run-once-repeats-o
 
 **Cause.** That no witness called the shard full counted as room.
 
-**Fix.** The [same](bug-run-once-asks-until-lock-is-lost.md): it tries the commit in place of asking. The question before a job now heeds a witness that has no leader, too.
-
-**Test.** `TestAFullShardServesOnAndEmpties`, which has such an outage.
-
-**Cost.** Two rounds every tenth of a lease while it waits.
+**Fix.** It no longer waits for room, since [the shard takes its id](bug-run-once-repeats-on-full-shard.md), where the tests and the cost are. The question before a job now heeds a witness that has no leader, too.

@@ -6,7 +6,9 @@ Found by an independent test of the commands.
 
 **Cause.** `Client.Session` gave the first shard's id, and an idle session takes a new one.
 
-**Fix.** It gives the id of the first shard in which the client has a request. `LOCKLEDGER_HELD` names the record by its ticket, since its shard can be the idle one while `run` waits for a `--once` id in another.
+**Fix.** It gives the id of the first shard in which the client has a request. `run` asks for the id in the shard of each name that it holds.
+
+**What failed.** At first `LOCKLEDGER_HELD` named the record by its ticket, and the `--once` id by that one session, which [a long pause broke](bug-paused-run-hides-its-id.md).
 
 **Test.** `TestSessionIsThatOfTheShardWithTheLocks`. `run.txtar` has the nested commands.
 

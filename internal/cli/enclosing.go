@@ -16,7 +16,7 @@ import (
 
 // This file keeps a command from waiting for what a `run` around it holds.
 
-// heldVariable lists what all enclosing runs hold, as words of a name in hex, a colon and a mark: its session or its ticket.
+// heldVariable lists what all enclosing runs hold, as words of a name in hex, a colon and a session.
 const heldVariable = "LOCKLEDGER_HELD"
 
 // withID returns the names with that of the record which stands for a --once id, if there is one.
@@ -27,18 +27,13 @@ func withID(id *verbatim, names ...string) []string {
 	return append(names, wire.OncePrefix+string(*id))
 }
 
-func heldWord(name, mark string) string { return hex.EncodeToString([]byte(name)) + ":" + mark }
+func heldWord(name, session string) string { return hex.EncodeToString([]byte(name)) + ":" + session }
 
-func ticketMark(member *cluster.Member, ticket uint64) string {
-	return fmt.Sprint(member.File.ID, "/", ticket)
-}
-
-// heldWith is heldVariable for the command of a run. The name goes by its ticket, since its shard's
-// session takes a new id while the run waits long in the id's shard. That one is never idle.
-func heldWith(name, ticket string, id *verbatim, session string) string {
-	words := append(strings.Fields(os.Getenv(heldVariable)), heldWord(name, ticket))
-	for _, name := range withID(id) {
-		words = append(words, heldWord(name, session))
+// heldWith is heldVariable for the command of a run that holds these names. Each shard's session takes new ids by itself.
+func heldWith(sessionOf func(name string) string, names []string) string {
+	words := strings.Fields(os.Getenv(heldVariable))
+	for _, name := range names {
+		words = append(words, heldWord(name, sessionOf(name)))
 	}
 	return strings.Join(words, " ")
 }
@@ -53,7 +48,7 @@ func enclosed(ctx context.Context, member *cluster.Member, names []string) error
 		}
 		locks, err := inspect.Lock(ctx, member, name)
 		if err != nil || len(locks.Records) == 0 || !slices.ContainsFunc(locks.Records[0].Tickets, func(t listing.Ticket) bool {
-			return slices.Contains(held, heldWord(name, t.Session)) || slices.Contains(held, heldWord(name, ticketMark(member, t.Number)))
+			return slices.Contains(held, heldWord(name, t.Session))
 		}) {
 			continue
 		}

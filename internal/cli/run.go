@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/tools/guard"
 )
 
@@ -95,17 +96,17 @@ func (c *runCommand) hold(ctx context.Context, argv []string) error {
 	if c.Once != nil && c.lacksRoom(ctx, member) {
 		return fmt.Errorf("%w, so %q could not be recorded as done, and the command was not run. See `lockledger status`", lockledger.ErrFull, *c.Once)
 	}
-	session := client.Session()
+	sessionOf := func(name string) string { return patient.Session(client, member.File.ShardOf([]byte(name))) }
 	env := environment(map[string]any{
-		"LOCKLEDGER_NAME": name, "LOCKLEDGER_TOKEN": g.Token(name), "LOCKLEDGER_SESSION": session,
-		heldVariable: heldWith(name, ticketMark(member, g.Token(name)), c.Once, session),
+		"LOCKLEDGER_NAME": name, "LOCKLEDGER_TOKEN": g.Token(name), "LOCKLEDGER_SESSION": sessionOf(name),
+		heldVariable: heldWith(sessionOf, withID(c.Once, name)),
 	})
 	end, err := guard.Hold(argv, env, stops, g.Remaining, c.Lease/10)
 	c.outlived = end.Outlived
 	if end.Status != 0 || c.Once == nil {
 		return exitWith(end.Status, err)
 	}
-	if err := c.record(ctx, client, locks, g); err != nil {
+	if err := c.record(ctx, g); err != nil {
 		return exitWith(exitMaybeSaved, fmt.Errorf("the command succeeded, but %q may not be recorded as done, so it may be run again: %w", *c.Once, err))
 	}
 	return exitStatus(0)

@@ -2,27 +2,25 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"time"
 
 	"github.com/lockledger/lockledger"
-	"github.com/lockledger/lockledger/internal/host/patient"
-	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/tools/inspect"
 )
 
 // This file records that the command of a `run --once` has succeeded.
 
+// lacksRoom is asked with the lock held. A shard that fills later still takes the id.
 func (c *runCommand) lacksRoom(ctx context.Context, member *cluster.Member) bool {
 	return inspect.Full(ctx, member, int(member.File.ShardOf([]byte(withID(c.Once)[0]))))
 }
 
-// record waits out an outage or a full shard, since the next host would do the job again if it gave up.
+// record waits out an outage, since the next host would do the job again if it gave up.
 // A success counts even if a signal came, so it gives up only a lease after one.
-func (c *runCommand) record(stopped context.Context, client *lockledger.Client, locks []lockledger.Lock, g *lockledger.Grant) error {
+func (c *runCommand) record(stopped context.Context, g *lockledger.Grant) error {
 	ctx, cancel := context.WithCancelCause(context.WithoutCancel(stopped))
 	defer cancel(nil)
 	defer context.AfterFunc(stopped, func() { time.AfterFunc(c.Lease, func() { cancel(context.Cause(stopped)) }) })()
@@ -31,17 +29,5 @@ func (c *runCommand) record(stopped context.Context, client *lockledger.Client, 
 	}).Stop()
 	patiently, stop := context.WithTimeout(ctx, math.MaxInt64) // a call with no deadline gives up in an outage
 	defer stop()
-	err := g.Commit(patiently)
-	// A refusal ends the grant. A host that gets the lock meanwhile finds the shard full, and does not start.
-	for errors.Is(err, lockledger.ErrFull) {
-		err = patient.Insist(patiently, shell.Now(), func(ctx context.Context) error {
-			g, err := client.Acquire(ctx, locks...)
-			if err != nil {
-				return err
-			}
-			time.Sleep(c.Lease / 10)
-			return g.Commit(ctx)
-		})
-	}
-	return err
+	return g.Commit(patiently)
 }

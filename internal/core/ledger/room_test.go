@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -99,6 +100,23 @@ func TestOnlyAQuorumsCurrentNoticesChangeTheRoom(t *testing.T) {
 		l.Stamp()
 	}
 	stays("hoarded notices", hoarded...)
+}
+
+func TestAFullShardRecordsAJobThatBeganBeforeItFilled(t *testing.T) {
+	s := newShards(t)
+	p, tag := s.party(0, 1), "{"+s.names[0]+"}"
+	begin := func(job string) uint64 {
+		p.op++
+		p.must(lt.Acquire(p.op, lock.Exclusive, wire.OncePrefix+tag+job, tag+job), 0)
+		return p.op
+	}
+	early, growing := begin("early"), begin("growing")
+	s.setFull(0, true)
+	late := begin("late")
+	s.wait(time.Second)
+	p.must(lt.Commit(late, "memo"), wire.Full)
+	p.must(lt.Commit(growing, "memo", "value"), wire.Full)
+	p.must(lt.Commit(early, "memo"), 0)
 }
 
 func TestAFullHomeRefusesBeforeItDecides(t *testing.T) {

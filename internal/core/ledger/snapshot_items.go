@@ -108,6 +108,7 @@ func (it *item) head(c *codec.Coder) {
 		l.clock.code(c)
 		l.allowance.code(c)
 		l.traces.code(c)
+		codec.U64(c, &l.room.tickets)
 	} else if c.Reading() {
 		l.clock = clock{reading: l.time, steady: l.time}
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -68,9 +69,10 @@ func TestAClientLinksToAStandbyThatHasReturned(t *testing.T) {
 
 func TestAClientLinksToTheThirdCoordinatorWhileOneIsAway(t *testing.T) {
 	for name, fault := range map[string]func(*sim.World){
-		"the leader dies":  func(w *sim.World) { w.Coordinators[0].Kill() },
-		"the leader hangs": func(w *sim.World) { w.Coordinators[0].Pause() },
-		"the standby dies": func(w *sim.World) { w.Coordinators[1].Kill() },
+		"the leader dies":   func(w *sim.World) { w.Coordinators[0].Kill() },
+		"the leader hangs":  func(w *sim.World) { w.Coordinators[0].Pause() },
+		"the standby dies":  func(w *sim.World) { w.Coordinators[1].Kill() },
+		"the standby hangs": func(w *sim.World) { w.Coordinators[1].Pause() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -85,7 +87,9 @@ func TestAClientLinksToTheThirdCoordinatorWhileOneIsAway(t *testing.T) {
 				t.Fatal("it is greeted while the first two are well")
 			}
 			fault(w)
-			if w.Run(7 * time.Second); !greeted || w.Leader(0) == w.Coordinators[2] {
+			if w.Run(7 * time.Second); name == "the standby hangs" {
+				knownbug.Shows(t, "hung-standby-hides-the-third", !greeted, "the client has no link to the coordinator that would take over")
+			} else if !greeted || w.Leader(0) == w.Coordinators[2] {
 				t.Errorf("greeted: %v; the leader is %v", greeted, w.Leader(0))
 			}
 		})
