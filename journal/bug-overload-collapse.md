@@ -85,7 +85,14 @@ Writes of 4,000 bytes are now the expected failure. There even one write for eac
 | before | 20, 18, 22, 16 | 74, 30, 15, 23% | 0, 0, 0.5, 1 s |
 | after, with smaller batches and other changes | 31, 30, 20, 19 | 58, 27, 37, 1% | 5.5, 3, 0, 3.5 s |
 
-The slower recovery is unexplained. Six pairs with and without the two changes, at load averages of 82 to 337, gave 0 to 13% and 0 to 60%, and eleven of the twelve runs needed 4 s or more.
-In the simulator, with slow witnesses too, no job fails later than half a second after the surge, with them or without. Only a quiet machine can settle it.
+Six pairs with and without the two changes, at load averages of 82 to 337, gave 0 to 13% and 0 to 60%, and eleven of the twelve runs needed 4 s or more.
+In the simulator, with slow witnesses too, no job fails later than half a second after the surge, with them or without.
+
+On a quiet 32-core machine, in turn, the changes made no difference either way. So what limits real processes is not what limits the simulator's thin links.
+
+| | capacity, thousands | worst 2 s | normal after |
+|---|---|---|---|
+| before (868a4a3) | 42, 47, 56, 51 | 58, 63, 40, 49% | 0.5, 0.5, 0.5, 3.5 s |
+| after (9b48336) | 51, 54, 51, 55 | 59, 37, 62, 49% | 0.5, 0.5, 0.5, 0 s |
 
 **Cost.** After a slow spell, a crowded client sheds hurried writes for a few of their rounds more.
