@@ -121,9 +121,9 @@ func (r *run) apply(c *Client, locks []history.Lock, id uint64, then func()) {
 			j.End = history.CommitFailed
 		}
 		switch verdict := j.Request.Job.Verdict; {
-		case errors.Is(j.Err, session.ErrCondition):
+		case id != 0 && errors.Is(j.Err, session.ErrCondition):
 			j.Answer = history.StillUnmet
-		case errors.Is(j.Err, session.ErrAlreadyCommitted):
+		case id != 0 && errors.Is(j.Err, session.ErrAlreadyCommitted):
 			j.Answer = history.AlreadyCommitted
 		case j.Err != nil:
 		case verdict == rules.Done:

@@ -100,7 +100,7 @@ func (c *checker) explainGaps(all, writes []grant, balances map[uint64]int64) {
 	doubts := 0
 	for _, g := range all {
 		id := c.ids[g.Once]
-		if !g.Writes || g.End != CommitUnknown || counted[g.Once] || id.committed != nil || id.unmet != nil {
+		if !g.Writes || g.End != CommitUnknown || counted[g.Once] || id.committed != nil || cmp.Or(id.unmet, id.stillUnmet) != nil {
 			continue
 		}
 		inDoubt[g.Amount]++
@@ -185,7 +185,7 @@ func (c *checker) checkPassing(grants []grant) {
 }
 
 // deliveries has, of the jobs on sums under one Once id, one with each kind of end.
-type deliveries struct{ committed, doubted, already, unmet *Job }
+type deliveries struct{ committed, doubted, already, unmet, stillUnmet *Job }
 
 // checkSumJobs makes the checks that need no record's history, and gathers the ids.
 func (c *checker) checkSumJobs(jobs []Job) {
@@ -213,14 +213,18 @@ func (c *checker) checkSumJobs(jobs []Job) {
 			id.doubted = j
 		case j.Answer == AlreadyCommitted:
 			id.already = j
-		case j.Answer == Unmet || j.Answer == StillUnmet:
+		case j.Answer == Unmet:
 			id.unmet = j
+		case j.Answer == StillUnmet:
+			id.stillUnmet = j
 		}
 		c.ids[j.Once] = id
 	}
 	for _, id := range c.ids {
-		if saved := cmp.Or(id.committed, id.already); saved != nil && id.unmet != nil {
-			c.fail(Repeated, saved.records(), "%v and %v have one id", saved, id.unmet)
+		if saved, refused := cmp.Or(id.committed, id.already), cmp.Or(id.unmet, id.stillUnmet); saved != nil && refused != nil {
+			c.fail(Repeated, saved.records(), "%v and %v have one id", saved, refused)
+		} else if id.stillUnmet != nil && id.unmet == nil && id.doubted == nil {
+			c.fail(Repeated, id.stillUnmet.records(), "%v, but nothing was refused under its id", id.stillUnmet)
 		} else if id.already != nil && id.committed == nil && id.doubted == nil {
 			c.fail(Repeated, id.already.records(), "%v, but nothing was saved under its id", id.already)
 		}

@@ -64,6 +64,7 @@ func TestEachCheckOfOneRoundCanFail(t *testing.T) {
 		"twice, in doubt": {func(b *bank) { b.sums(5, CommitUnknown, true).Once = 1; b.apply(5).Once = 1 }, []Rule{Phantom}},
 		"said, not saved": {func(b *bank) { b.sums(5, CommitUnknown, false).Once = 1; b.answer(AlreadyCommitted, 5, 1) }, []Rule{LostWrite}},
 		"said, not sent":  {func(b *bank) { b.answer(AlreadyCommitted, 5, 1) }, []Rule{Repeated}},
+		"never refused":   {func(b *bank) { b.answer(StillUnmet, 5, 1) }, []Rule{Repeated}},
 		"refusal undone":  {func(b *bank) { b.answer(StillUnmet, 5, 1); b.apply(5).Once = 1 }, []Rule{Repeated}},
 		"stale read": {func(b *bank) {
 			b.apply(5)
