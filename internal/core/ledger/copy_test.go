@@ -33,8 +33,10 @@ func TestACopyOfTheProfileCannotAbortATransfer(t *testing.T) {
 		op := p.pin(home.ref())
 		op.Claims[0].Name = fmt.Appendf(nil, "{%s}%d", s.names[1], i)
 		s.append(p.log, wire.Body{Frames: []wire.Frame{p.Frame(op, p.verb(wire.Abandon))}})
-		if i < 3 { // the last is given no pin
+		if i < 3 {
 			s.expect("-* -*+orphan -*")
+		} else { // the last is given no pin
+			s.expect("-* -* -*")
 		}
 		s.carry()
 		s.expect("-* -* -*")
