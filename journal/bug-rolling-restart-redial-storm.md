@@ -44,4 +44,25 @@ The later runs did more restarts, so their losses compare with nothing. Where we
 
 **Cost.** In a wave, a worker's dial can fail and must be repeated. Nodes of the earlier release wait among the workers.
 
-**Still open.** The gaps, the failed calls and a few locks. Each restart opens an epoch, which every node announces to every client; that is a guess at the gaps' cause.
+**Left after that.** The gaps, the failed calls and a few locks. Each restart opens an epoch, which every node announces to every client; that is a guess at the gaps' cause.
+
+## One witness at a time
+
+A timeline showed the cause of the lost locks. `--safe-to-stop` let three restarts pass in 3 s, so clients lost a majority of their links and all dialled at once. Three witnesses then each spent a core on handshakes, out of four.
+
+**Change.** With 500 sessions or more, no witness is safe to stop for 15 s after another has stopped or started. Clients that write dial it again within 10 s.
+Counting its links would not do, since idle clients do not dial. Going by its uptime alone failed too: a witness that is not yet listening looked dead, and two restarts passed at once. So its peers say when they last heard it.
+
+| one run each, at a load average of about 25 | locks lost, of 300 | longest gap | slowest call |
+|---|---|---|---|
+| before, with restarts from 5 s into the load | 20; 209 | over 3 s in the second | 19 s in the second |
+| by uptime alone | 0 | 1.3 s | 6.7 s |
+| after | 0 | 0.7 s | 3.6 s |
+
+The later rows began 12 s into the load, so they are not a strict comparison. The clients' first calls alone fill the 4 cores for 6 s, and in three runs of ten took over a second each, before and after these changes.
+
+**Test.** `TestNoWitnessIsSafeToStopWhileACrowdDialsAnother`. The case now waits out those first calls, restarts three witnesses as the first report did, and expects only the gap.
+
+**Cost.** Under many clients a rolling restart takes 15 s for each witness.
+
+**Still open.** The gap. The nodes use over 3 of their 4 cores before the restart, and the handshakes take the rest.

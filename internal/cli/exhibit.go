@@ -6,7 +6,6 @@ import (
 	"io"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
-	"github.com/lockledger/lockledger/internal/base/durable"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/exhibit"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
@@ -36,10 +35,7 @@ func (c *auditCommand) job(ctx context.Context, file *cluster.File, member *clus
 	encoded := codec.Append(nil, &made.Exhibit)
 	job, err := exhibit.Check(file, encoded)
 	if err == nil && c.Out != "" {
-		err = made.Private
-	}
-	if err == nil && c.Out != "" {
-		err = durable.WriteNew(c.Out, encoded, 0o644)
+		err = made.Save(c.Out)
 	}
 	if err != nil {
 		return err

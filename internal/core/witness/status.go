@@ -36,8 +36,10 @@ type Status struct {
 	Tickets uint64   `json:"tickets"`           // drawn so far
 	Peers   int      `json:"peers"`             // other witnesses that it hears
 	// Hears names them. Earlier releases leave it out.
-	Hears  []string `json:"hears,omitempty"`
-	Behind uint64   `json:"behind"` // batches, against the foremost of them
+	Hears []string `json:"hears,omitempty"`
+	// Heard is how long ago it last heard each that it ever has. They leave that out too.
+	Heard  map[string]time.Duration `json:"heard_ns,omitempty"`
+	Behind uint64                   `json:"behind"` // batches, against the foremost of them
 	// Late is the longest that it has lately taken to save what f+1 others had.
 	Late time.Duration `json:"late_ns"`
 	// Held is the share of its last few hundred countersignatures that waited for an offered write.
@@ -113,8 +115,13 @@ func (w *Witness) Status() Status {
 			s.Revoked = append(s.Revoked, node.Name)
 		}
 	}
+	s.Heard = map[string]time.Duration{}
 	for n := range w.peers {
-		if p := &w.peers[n]; w.up(p) {
+		p := &w.peers[n]
+		if p.heard != 0 {
+			s.Heard[w.shard.Witnesses[n].Name] = w.now - p.heard
+		}
+		if w.up(p) {
 			s.Hears = append(s.Hears, w.shard.Witnesses[n].Name)
 			s.Behind = max(s.Behind, p.Tip.Index-min(p.Tip.Index, s.Batch))
 		}

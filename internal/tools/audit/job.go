@@ -8,6 +8,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/base/durable"
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/core/replica"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -27,8 +29,16 @@ type Found struct {
 	ArchiveEnds uint64
 	// Forged is the first batch in the search with a false signature on a frame.
 	Forged *follow.Fault
-	// Private is why the exhibit must not be handed on, if it must not. It can still be read.
-	Private error
+	// private is why the exhibit must not be handed on, if it must not. It can still be read.
+	private error
+}
+
+// Save writes the exhibit to a new file, unless it would show values.
+func (f *Found) Save(path string) error {
+	if f.private != nil {
+		return f.private
+	}
+	return durable.WriteNew(path, codec.Append(nil, &f.Exhibit), 0o644)
 }
 
 // Gap is batches that neither the archive nor the witnesses have.
@@ -269,7 +279,7 @@ func (f *finder) outline(between []*replica.Batch, p *exhibit.Part) {
 	for _, b := range between {
 		for _, c := range b.Parsed.Carried {
 			if slices.ContainsFunc(c.Parcel.Facts, func(fact wire.Fact) bool { return len(fact.Writes) > 0 }) {
-				f.Private = fmt.Errorf("too few witnesses gave their times for batch %d, and nothing else dates it without showing values. "+
+				f.private = fmt.Errorf("too few witnesses gave their times for batch %d, and nothing else dates it without showing values. "+
 					"Ask them without --archive while they still have it, or leave out --out", p.Headers[0].Index)
 			}
 		}

@@ -3,6 +3,8 @@ package audit_test
 import (
 	"bytes"
 	"cmp"
+	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"testing"
@@ -222,10 +224,12 @@ func TestAnExhibitThatNoWitnessDatesShowsNoValue(t *testing.T) {
 	if len(found.Outlines) != 1 {
 		t.Fatal("the job cannot be shown")
 	}
-	if found.Private == nil && bytes.Contains(codec.Append(nil, &found.Exhibit), []byte("other-value")) {
-		t.Error("an exhibit with another shard's writes may be saved")
+	path := filepath.Join(t.TempDir(), "exhibit")
+	err := found.Save(path)
+	if saved, _ := os.ReadFile(path); bytes.Contains(saved, []byte("other-value")) {
+		t.Error("an exhibit with another shard's writes was saved")
 	}
-	knownbug.Shows(t, "untimed-job-has-no-exhibit", found.Private != nil, "the exhibit cannot be saved")
+	knownbug.Shows(t, "untimed-job-has-no-exhibit", err != nil, "the exhibit cannot be saved")
 }
 
 // The exhibit is the one that an honest maker has if most witnesses were down when the log was read.

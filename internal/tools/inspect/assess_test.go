@@ -233,7 +233,7 @@ func TestAWitnessIsSafeToStopOnlyIfTheRestKeepUpAndHearEachOther(t *testing.T) {
 func TestNoWitnessIsSafeToStopWhileACrowdDialsAnother(t *testing.T) {
 	for name, c := range map[string]struct {
 		shards, sessions int
-		awake            time.Duration // of witness-1
+		awake            time.Duration // of witness-1, or how long it has been away if negative
 		safe             string
 	}{
 		"a crowd":               {1, 7500, time.Second, "nynnn"},
@@ -241,6 +241,8 @@ func TestNoWitnessIsSafeToStopWhileACrowdDialsAnother(t *testing.T) {
 		"that has had its time": {1, 7500, 15 * time.Second, "yyyyy"},
 		"few clients":           {1, 100, time.Second, "yyyyy"},
 		"an earlier release":    {1, 7500, 0, "yyyyy"},
+		"it has just stopped":   {1, 7500, -time.Second, "nynnn"},
+		"it has long been down": {1, 7500, -time.Minute, "yyyyy"},
 	} {
 		file := cluster.Generate(1, 5, 2, c.shards).File
 		var shards []Shard
@@ -249,14 +251,17 @@ func TestNoWitnessIsSafeToStopWhileACrowdDialsAnother(t *testing.T) {
 			for n := range all {
 				all[n].Sessions, all[n].Awake = c.sessions, time.Hour
 			}
-			all[1].Awake = c.awake
+			if all[1].Awake = c.awake; c.awake < 0 {
+				all = seats("g-ggg")
+				all[0].Sessions, all[3].Heard = c.sessions, map[string]time.Duration{"witness-1": -c.awake}
+			}
 			shards = append(shards, assess(file, number, all))
 		}
 		got, safe := combine(file, shards), ""
 		for _, w := range got.Witnesses {
 			safe += map[bool]string{true: "y", false: "n"}[w.SafeToStop]
 		}
-		if noted := strings.Contains(strings.Join(got.Advice, ""), "witness-1 has just started"); safe != c.safe || noted != (c.safe != "yyyyy") {
+		if noted := strings.Contains(strings.Join(got.Advice, ""), "witness-1 has just stopped or started"); safe != c.safe || noted != (c.safe != "yyyyy") {
 			t.Errorf("%s: safe to stop %s, want %s; notes %q", name, safe, c.safe, got.Advice)
 		}
 	}

@@ -21,13 +21,21 @@ const (
 func awaitingClients(shards []Shard) (names []string) {
 	sessions := map[string]int{}
 	for i := range shards {
-		for _, name := range shards[i].names(func(w *Seat) bool { return w.Awake > 0 && w.Awake < redialledWithin }) {
+		for _, name := range shards[i].names(shards[i].restarting) {
 			if sessions[name] += shards[i].Sessions; sessions[name] >= manySessions && !slices.Contains(names, name) {
 				names = append(names, name)
 			}
 		}
 	}
 	return names
+}
+
+// restarting reports whether a witness has just started, or has just stopped and so may be about to.
+func (s *Shard) restarting(w *Seat) bool {
+	if w.reachable() {
+		return w.Awake > 0 && w.Awake < redialledWithin
+	}
+	return s.count(func(peer *Seat) bool { ago, heard := peer.Heard[w.Name]; return heard && ago < redialledWithin }) > 0
 }
 
 // canSpare reports whether a quorum of the others keep up, and hear the leader and each other. A witness

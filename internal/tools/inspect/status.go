@@ -167,7 +167,7 @@ func combine(file *cluster.File, shards []Shard) *Cluster {
 	c.Advice = append(c.Advice, adviseOnLinks(shards)...)
 	awaiting := awaitingClients(shards)
 	for _, name := range awaiting {
-		c.Advice = append(c.Advice, fmt.Sprintf("%s has just started, and many clients have yet to dial it. No other witness is safe to stop for its first %v", name, redialledWithin))
+		c.Advice = append(c.Advice, fmt.Sprintf("%s has just stopped or started, and many clients have yet to dial it. No other witness is safe to stop for %v after that", name, redialledWithin))
 	}
 	for _, node := range file.Witnesses() {
 		w := Witness{Name: node.Name, Address: node.Address, Standing: wire.Good.String()}

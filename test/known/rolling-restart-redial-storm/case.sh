@@ -1,10 +1,9 @@
-# Five witnesses are restarted in turn, each once `status --safe-to-stop` succeeds. The nodes have 4 cores.
+# Three of five witnesses are restarted in turn, each once `status --safe-to-stop` succeeds. The nodes have 4 cores.
 # 7,500 clients post 1,200 transfers a second in all, and 300 also hold a lock. Transfers stop for over 500 ms.
-# On a slow machine calls also fail, locks are lost, or the next witness stays unsafe to stop.
-# CONTROL=1 makes the restarts 15 s apart.
+# CONTROL=1 restarts none.
 #
-# Symptom: ^WRONG: (transfers stopped for|[0-9]+ calls failed|[0-9]+ of 300 idle holders|w[0-4] was not safe)
-# Seconds: 70
+# Symptom: ^WRONG: transfers stopped for
+# Seconds: 80
 # Cores: 12
 . "$KNOWN/lib/lib.sh"
 mapfile -t cores < <(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)), sep="\n")')
@@ -14,10 +13,11 @@ for part in 0 1 2; do # a client has seven connections, and a process only so ma
 	GOMAXPROCS=$((${#cores[@]} / 3 - 1)) taskset -c "$(IFS=, && echo "${cores[*]:4}")" "$CASE" $part >>events &
 done
 for part in 0 1 2; do await 90 grep -q "open $part" events || broken "the clients did not open: $(tail -n 1 events)"; done
-touch go && sleep 5
-! grep -m 1 -v ^open events || broken "unwell before the restarts"
-for node in w0 w1 w2 w3 w4; do
-	if control && [ $node != w0 ]; then sleep 15; fi
+touch go && sleep 15 # the clients' first calls cost the nodes more than later ones
+! grep -m 1 -Ev '^(open|gap)' events || broken "unwell before the restarts"
+: >events
+for node in w0 w1 w2; do
+	control && sleep 10 && continue
 	await 20 lockledger status --safe-to-stop $node || wrong "$node was not safe to stop after 20 s"
 	stop $node TERM && start $node
 done
