@@ -25,3 +25,5 @@ A machine that stands still is missed if its witness is paused or unheard just w
 **Tests.** `TestNoWeatherGivesABatchAWrongDate`, and four stories in `TestACutAtAMomentWhateverTheClocksDo`, of which two failed before. `TestAClockThatLosesAStallMisdatesNoBatch` is expected to fail.
 
 **Cost.** A witness reads its monotonic clock once more for each batch. A reader waits for one more certificate after a batch whose signers were over half a second apart.
+
+A second reader ran each climate on 3,000 seeds. With the dater's memory falsified on purpose, 16 logs were misdated, the first at seed 371, so the check for signed backing is no proof. CI runs 100 of those seeds.

@@ -68,6 +68,9 @@ func (c *auditCommand) printLines(r *audit.Report) {
 			}
 		}
 	})
+	if r.MaybeOutside > 0 {
+		fmt.Fprintf(stdout, "MAYBE OUTSIDE: %d of these requests, about whose time the witnesses' clocks disagree. An audit of the next period may count them too.\n", r.MaybeOutside)
+	}
 	if r.Reads.InDoubt+r.Writes.InDoubt > 0 {
 		fmt.Fprintf(stdout, "IN DOUBT: %d reads and %d writes, whose waits for locks too few witnesses have timed. They are not counted as late.\n", r.Reads.InDoubt, r.Writes.InDoubt)
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
@@ -39,4 +40,30 @@ func TestAClientThatClosesInAnOutageLeavesNoLock(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAClientThatClosesInABusyOutageLeavesNoLock(t *testing.T) {
+	w := start(t, sim.Config{})
+	c := w.AddClient(cluster.Worker, 5*time.Minute)
+	hold(t, c, []string{"held"})
+	for n := range 40 {
+		hold(t, w.AddClient(cluster.Worker, 0), []string{fmt.Sprint("other/", n)})
+	}
+	for _, n := range w.Coordinators {
+		n.Kill()
+	}
+	c.Acquire(sim.Exclusive("asked"))
+	w.Run(5 * time.Second)
+	c.Do(0, func() { c.Session(0).Close(func() {}) })
+	w.Run(2 * time.Second)
+	c.Stop()
+	w.Run(time.Second)
+	for _, n := range w.Coordinators {
+		n.Start()
+	}
+	if !w.Settle(10*time.Second) || !w.AddClient(cluster.Worker, 0).Acquire(sim.Exclusive("free")).AwaitGrant(10*time.Second) {
+		t.Fatal("service has not resumed")
+	}
+	free := w.AddClient(cluster.Worker, 0).Acquire(sim.Exclusive("asked")).AwaitGrant(10 * time.Second)
+	knownbug.Shows(t, "close-in-busy-outage-leaves-lock", !free, "the closed client's request is granted, and its release never arrives")
 }

@@ -193,6 +193,28 @@ func TestAStepOfMostClocksLeavesALockWaitInDoubt(t *testing.T) {
 	}
 }
 
+// One of the three that sign is an hour slow, and nobody else has given a time. The worker's send times follow it.
+func TestAPeriodKeepsTheCallsWhoseBatchesAreInDoubt(t *testing.T) {
+	s := newScene(t)
+	s.Now += int64(3 * time.Hour)
+	now := time.Unix(0, s.Now)
+	s.client.Timing = &wire.Timing{Clock: s.clock(), LastOp: 1, Waits: []wire.Wait{{Ops: 1, Opens: true}}}
+	s.Append(wire.Body{Frames: []wire.Frame{s.client.Raw(s.Now-int64(time.Hour), lt.Encode(lt.Acquire(1, lock.Exclusive, "acct")))}})
+	first := followtest.Skew(s.Log, followtest.Stretch(s.Log, 1, len(s.Batches)), 0, -time.Hour, 0, 0)
+	s.client.hears(30)
+	s.Append(wire.Body{Frames: []wire.Frame{s.client.frame()}})
+	log := followtest.Whole{Log: s.Log, Stretches: followtest.Source{first, followtest.Stretch(s.Log, len(s.Batches), len(s.Batches))}}
+	for from, want := range map[time.Duration][2]int64{-2 * time.Hour: {1, 0}, -time.Minute: {1, 1}, time.Minute: {0, 0}} {
+		a := audit.New(s.File, audit.Terms{From: now.Add(from), ReplyTime: 20 * time.Millisecond})
+		if err := a.Archive(t.Context(), log, nil); err != nil {
+			t.Fatal(err)
+		}
+		if r := a.Report(); [2]int64{r.Writes.Late, r.MaybeOutside} != want {
+			t.Errorf("from %v: %d late and %d perhaps outside, want %v", from, r.Writes.Late, r.MaybeOutside, want)
+		}
+	}
+}
+
 func TestMissingWitnessesMakeNoGrantLate(t *testing.T) {
 	for held, late := range map[int64]int64{2: 0, 400: 1} {
 		s := newScene(t)

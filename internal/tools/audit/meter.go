@@ -121,6 +121,14 @@ func (r *request) date() int64 {
 	return min(max(r.sent, r.when.Earliest.UnixNano()-int64(r.round)), r.when.Latest.UnixNano()) - int64(r.kept)
 }
 
+// period bounds date. Where the witnesses' clocks disagree, the worker's estimate may follow a wrong one.
+func (r *request) period() (first, last int64) {
+	if r.when.Latest.Sub(r.when.Earliest) <= time.Second {
+		return r.date(), r.date()
+	}
+	return min(r.date(), r.when.Earliest.UnixNano()-int64(r.kept)), r.when.Latest.UnixNano() - int64(r.kept)
+}
+
 // overtaken is negative if unknown. Without a reported round, only a lead within the tolerance is believed: a slow clock could cause it too, but it blames nobody.
 func (r *request) overtaken(tolerance time.Duration) time.Duration {
 	if r.latest == 0 {
@@ -364,7 +372,7 @@ func (m *meter) awaits() bool {
 	for _, s := range m.sessions {
 		waiting = slices.AppendSeq(waiting, maps.Values(s.leads))
 	}
-	return slices.ContainsFunc(waiting, func(r *request) bool { return m.covers(r.date()) })
+	return slices.ContainsFunc(waiting, func(r *request) bool { return m.overlaps(r.period()) })
 }
 
 // moved takes a later step of a request that has queued. A job is answered only once it has run, which may be batches after its grant.

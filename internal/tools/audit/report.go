@@ -48,9 +48,11 @@ type Report struct {
 	Commits  Line `json:"commits"`
 	Releases Line `json:"releases"`
 	// ExpiredUnsent counts the calls that gave up before their client could send them. They are in no Line.
-	ExpiredUnsent int64     `json:"expired_unsent"`
-	Overtaken     Overtaken `json:"overtaken"`
-	Orders        []Order   `json:"orders"`
+	ExpiredUnsent int64 `json:"expired_unsent"`
+	// MaybeOutside counts the requests of the Lines that the witnesses' clocks do not show to be of the period. Its neighbour counts them too.
+	MaybeOutside int64     `json:"maybe_outside,omitempty"`
+	Overtaken    Overtaken `json:"overtaken"`
+	Orders       []Order   `json:"orders"`
 }
 
 // Order is an eviction or a revocation that took effect in one shard.

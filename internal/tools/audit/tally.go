@@ -58,15 +58,16 @@ func (d *delays) spread() Spread {
 // tally adds up all shards.
 type tally struct {
 	Terms
-	tolerance   time.Duration
-	mu          sync.Mutex
-	runs        []*Run
-	first, last int64
-	lines       [classes]line
-	orders      []Order
-	unsent      int64
-	overtaken   *delays
-	unknown     int64 // whether overtaken
+	tolerance    time.Duration
+	mu           sync.Mutex
+	runs         []*Run
+	first, last  int64
+	lines        [classes]line
+	orders       []Order
+	unsent       int64
+	maybeOutside int64
+	overtaken    *delays
+	unknown      int64 // whether overtaken
 }
 
 type line struct {
@@ -83,15 +84,23 @@ func newTally(terms Terms, tolerance time.Duration) *tally {
 	return t
 }
 
-func (t *tally) covers(at int64) bool {
-	return (t.From.IsZero() || !time.Unix(0, at).Before(t.From)) && (t.To.IsZero() || time.Unix(0, at).Before(t.To))
+func (t *tally) covers(at int64) bool { return t.overlaps(at, at) }
+
+func (t *tally) overlaps(first, last int64) bool {
+	return (t.From.IsZero() || !time.Unix(0, last).Before(t.From)) && (t.To.IsZero() || time.Unix(0, first).Before(t.To))
 }
 
 func (t *tally) book(shard uint16, requests []*request) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, r := range requests {
-		if called := r.date(); t.covers(called) && !r.repeated {
+		// As history does, it keeps all that may be of the period.
+		called := r.date()
+		first, last := r.period()
+		if !r.repeated && t.overlaps(first, last) {
+			if !t.covers(first) || !t.covers(last) {
+				t.maybeOutside++
+			}
 			t.bookLocks(r)
 			t.bookCall(shard, r, called)
 		}
@@ -171,6 +180,7 @@ func (t *tally) report() *Report {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	r := &Report{Runs: []Run{}, ReplyTimeMS: milliseconds(t.ReplyTime), From: instant(t.first), To: instant(t.last)}
+	r.MaybeOutside = t.maybeOutside
 	r.ExpiredUnsent, r.Overtaken = t.unsent, Overtaken{t.overtaken.count(), t.overtaken.spread(), t.unknown}
 	r.Orders = append([]Order{}, t.orders...)
 	slices.SortStableFunc(r.Orders, func(a, b Order) int { return a.Time.Compare(b.Time) })

@@ -44,9 +44,14 @@ type crossings struct {
 
 func (c *crossings) crossed() bool { return len(c.cuts) > len(c.falls) }
 
+// passed reports whether the log has surely passed the moment, and by no leap that clocks may yet take back. No later batch is then before it.
+func (c *crossings) passed() bool {
+	return c.crossed() && c.sure && !slices.ContainsFunc(c.leaps, func(leap *jump) bool { return !leap.undone && leap.batch <= c.cuts[len(c.cuts)-1]+1 })
+}
+
 // add takes a batch that may be from the moment on for one that is.
 func (c *crossings) add(batch uint64, when span, busy bool) {
-	if busy && c.doubt == nil && when.earliest < c.moment && c.moment <= when.latest && when.width() > longStep {
+	if busy && c.doubt == nil && !c.passed() && when.earliest < c.moment && c.moment <= when.latest && when.width() > longStep {
 		c.doubt = fmt.Errorf("the witnesses' times do not show whether batch %d is before that moment, but only that it is from between %s and %s; "+
 			"give a moment at which their clocks agreed", batch, stamp(when.earliest), stamp(when.latest))
 	}
@@ -96,6 +101,8 @@ func (c *crossings) cut() (uint64, error) {
 	}
 	if !c.crossed() {
 		return 0, fmt.Errorf("the archive ends, or has a gap, at %s", stamp(c.last))
+	} else if !c.sure {
+		return 0, errors.New("the archive may end, or have a gap, before that moment: the witnesses' clocks disagree about its last batches")
 	}
 	return c.cuts[len(c.falls)], nil
 }

@@ -1,0 +1,71 @@
+package follow
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
+)
+
+// timeline gives crossings one batch every 100 ms. The moment is 10 s after its start.
+type timeline struct {
+	crossings
+	batch uint64
+	now   time.Duration // by right clocks
+}
+
+const timelineStart = int64(1000 * time.Hour)
+
+func newTimeline() *timeline {
+	return &timeline{crossings: crossings{moment: timelineStart + int64(10*time.Second)}}
+}
+
+// run goes on until a time, with dates that are off by at least early and at most late.
+func (l *timeline) run(until, early, late time.Duration, busy bool) {
+	for l.now < until {
+		l.batch, l.now = l.batch+1, l.now+100*time.Millisecond
+		l.add(l.batch, span{timelineStart + int64(l.now+early), timelineStart + int64(l.now+late)}, busy)
+	}
+}
+
+const lastBeforeTheMoment = 99
+
+func TestALogThatOnlyMayReachTheMomentIsRefused(t *testing.T) {
+	l := newTimeline()
+	l.run(2*time.Second, 0, 0, true)
+	l.run(5*time.Second, 0, time.Hour, false)
+	if cut, err := l.cut(); err == nil {
+		t.Errorf("a log that ends 5 s early is cut at batch %d", cut)
+	}
+	l.run(12*time.Second, 0, time.Hour, false)
+	if cut, err := l.cut(); err != nil || cut != 20 {
+		t.Errorf("once it reaches the moment, it is cut at batch %d: %v", cut, err)
+	}
+}
+
+func TestALaterDoubtCountsOnlyIfTheClocksLeaptTowardsTheMoment(t *testing.T) {
+	l := newTimeline()
+	l.run(13*time.Second, 0, 0, true)
+	l.run(20*time.Second, -time.Hour, 0, true)
+	if cut, err := l.cut(); err != nil || cut != lastBeforeTheMoment {
+		t.Errorf("it is cut at batch %d: %v", cut, err)
+	}
+
+	l = newTimeline()
+	l.run(time.Second, 0, 0, true)
+	l.run(6*time.Second, 5*time.Second, 5*time.Second, true)
+	l.run(20*time.Second, 0, 5*time.Second, true)
+	if cut, err := l.cut(); err == nil {
+		t.Errorf("clocks that leapt, and of which one is put right, cut it at batch %d", cut)
+	}
+}
+
+func TestAnOutageIsNotTakenForClocksThatLeapBack(t *testing.T) {
+	l := newTimeline()
+	l.run(7*time.Second, 6*time.Second, 6*time.Second, true)
+	l.run(16*time.Second, 0, 0, true)
+	l.now += 6 * time.Second
+	l.run(25*time.Second, 0, 0, true)
+	cut, err := l.cut()
+	knownbug.Shows(t, "until-takes-an-outage-for-a-step", err == nil && cut < lastBeforeTheMoment, "the log is cut where clocks that were 6 s ahead passed the moment")
+}
