@@ -34,8 +34,8 @@ lockledger archive --dir archive >archive.log 2>&1 &
 PID[archive]=$!
 timeout 16 "$CASE"
 stop archive TERM
-lockledger history --cluster worker/cluster.json --archive archive --last 0 account/0 >history || broken "no history"
-steps=$(grep -c applied history) doubtful=$(grep applied history | grep -c 'or up to')
+lockledger history --cluster worker/cluster.json --archive archive --last 0 account/0 >listed || broken "no history"
+steps=$(grep -c applied listed) doubtful=$(grep applied listed | grep -c 'or up to')
 ((steps > 50)) || broken "only $steps writes"
 ((doubtful * 2 < steps)) || wrong "the archive cannot date $doubtful of $steps writes"
 right "$doubtful of $steps writes are in doubt"
