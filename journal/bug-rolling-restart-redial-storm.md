@@ -61,7 +61,7 @@ Counting its links would not do, since idle clients do not dial. Going by its up
 
 The later rows began 12 s into the load, so they are not a strict comparison. The clients' first calls alone fill the 4 cores for 6 s, and in three runs of ten took over a second each, before and after these changes.
 
-**Test.** `TestNoWitnessIsSafeToStopWhileACrowdDialsAnother`. The case now waits out those first calls, restarts three witnesses as the first report did, and expects only the gap.
+**Test.** `TestNoWitnessIsSafeToStopWhileACrowdDialsAnother`. The case now waits out those first calls, and expects only the gap. Its control gives the nodes more cores, since the restarts are now 15 s apart in both.
 
 **Cost.** Under many clients a rolling restart takes 15 s for each witness.
 
