@@ -20,13 +20,31 @@ type Refusal string
 
 func (r Refusal) Error() string { return string(r) }
 
-// Link is one caller's way to a server. It dials when it is needed, and again after any error.
+// Link is one caller's way to a server. It dials when it is needed, and again after any error. It must be closed.
 type Link struct {
 	member  *cluster.Member
 	shard   int
 	server  core.Peer
 	silence time.Duration
 	conn    *shell.Conn
+	dial    *dial // until a question takes its outcome
+}
+
+// dial outlives the question that began it, or a caller whose questions are all short would never reach a distant server.
+type dial struct {
+	cancel context.CancelFunc
+	done   chan struct{}
+	conn   *shell.Conn
+	err    error
+}
+
+func (d *dial) ended() bool {
+	select {
+	case <-d.done:
+		return true
+	default:
+		return false
+	}
 }
 
 // To returns a link that gives up on a server once that has been silent for so long. A witness's
@@ -35,8 +53,20 @@ func To(member *cluster.Member, shard int, server core.Peer, silence time.Durati
 	return &Link{member: member, shard: shard, server: server, silence: silence}
 }
 
-// Close hangs up.
+// Close hangs up, and ends any dial.
 func (l *Link) Close() {
+	if d := l.dial; d != nil {
+		d.cancel()
+		<-d.done
+		l.conn, l.dial = d.conn, nil
+	}
+	l.hangUp()
+}
+
+// Dialled reports whether a dial that the last question could not wait for has succeeded since.
+func (l *Link) Dialled() bool { return l.dial != nil && l.dial.ended() && l.dial.err == nil }
+
+func (l *Link) hangUp() {
 	if l.conn != nil {
 		l.conn.Close()
 		l.conn = nil
@@ -52,20 +82,42 @@ func (l *Link) address() string {
 
 // exchange repeats the request if a link that was kept turns out to have died in the meantime.
 func (l *Link) exchange(ctx context.Context, request wire.Message) (m wire.Message, err error) {
+	if l.dial != nil && l.dial.ended() {
+		l.conn, l.dial = l.dial.conn, nil
+	}
 	if l.conn != nil {
 		m, err = l.roundTrip(ctx, request)
 		if silent := errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded); err == nil || silent || ctx.Err() != nil {
 			return m, err
 		}
-		l.Close()
+		l.hangUp()
 	}
-	if err := shell.Resolve(ctx, l.address()); err != nil { // a slow name server is not the server's fault
-		return nil, err
+	if l.dial == nil {
+		l.dial = l.begin(ctx)
 	}
-	if l.conn, err = shell.DialHeard(ctx, l.member, uint16(l.shard), l.server, l.silence); err != nil {
-		return nil, err
+	select {
+	case <-l.dial.done:
+	case <-ctx.Done():
+		return nil, fmt.Errorf("no link to %s yet: %w", l.address(), ctx.Err())
+	}
+	d := l.dial
+	if l.conn, l.dial = d.conn, nil; d.err != nil {
+		return nil, d.err
 	}
 	return l.roundTrip(ctx, request)
+}
+
+func (l *Link) begin(ctx context.Context) *dial {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	d := &dial{cancel: cancel, done: make(chan struct{})}
+	go func() {
+		defer close(d.done)
+		defer cancel()
+		if d.err = shell.Resolve(ctx, l.address()); d.err == nil { // a slow name server is not the server's fault
+			d.conn, d.err = shell.DialHeard(ctx, l.member, uint16(l.shard), l.server, l.silence)
+		}
+	}()
+	return d
 }
 
 func (l *Link) roundTrip(ctx context.Context, request wire.Message) (wire.Message, error) {
@@ -84,7 +136,7 @@ func (l *Link) roundTrip(ctx context.Context, request wire.Message) (wire.Messag
 func For[Reply wire.Message](ctx context.Context, l *Link, request wire.Message) (none Reply, err error) {
 	defer func() {
 		if err != nil {
-			l.Close()
+			l.hangUp()
 		}
 	}()
 	m, err := l.exchange(ctx, request)

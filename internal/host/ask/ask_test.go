@@ -1,6 +1,7 @@
 package ask_test
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -112,5 +113,26 @@ func TestALinkThatDiedWhileIdleIsDialledAgain(t *testing.T) {
 			t.Fatal(err)
 		}
 		(<-conns).Close()
+	}
+}
+
+func TestADialOutlivesItsQuestionButNotItsLink(t *testing.T) {
+	link, conns := connect(t, 0)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	for _, closed := range []bool{true, false} {
+		if _, err := ask.For[*wire.Response](ctx, link, &wire.Query{}); !errors.Is(err, context.Canceled) {
+			t.Fatal(err)
+		}
+		<-conns
+		if closed {
+			link.Close()
+		}
+		if err := query(t, link, "much"); err != nil || (len(conns) == 1) != closed {
+			t.Fatalf("closed: %v, and %d more dials: %v", closed, len(conns), err)
+		}
+		if link.Close(); closed {
+			<-conns
+		}
 	}
 }

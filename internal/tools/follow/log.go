@@ -142,7 +142,7 @@ func (l *Log) time(ctx context.Context, s *Stretch) {
 // fetch returns how many batches it has added to those held.
 func (l *Log) fetch(ctx context.Context) (int, error) {
 	l.drained = true
-	if link := &l.w.links[l.source]; time.Now().Before(link.retry) {
+	if l.w.links[l.source].resting() {
 		return 0, nil
 	}
 	file, from := l.w.member.File, l.last().Index+1

@@ -1,9 +1,13 @@
 package follow_test
 
 import (
+	"io"
+	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -57,4 +61,64 @@ func TestAFollowerWaitsForTheTimesOfWitnessesThatRestart(t *testing.T) {
 	if s, err := log.Next(t.Context()); err != nil || len(s.Times) < 2 {
 		t.Fatalf("%+v, %v", s, err)
 	}
+}
+
+// slowToDial returns the address of a proxy that takes longer over a new link than a poll waits.
+func slowToDial(t *testing.T, address string) string {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { l.Close() })
+	go func() {
+		for {
+			in, err := l.Accept()
+			if err != nil {
+				return
+			}
+			go func() {
+				defer in.Close()
+				time.Sleep(time.Second)
+				if out, err := net.Dial("tcp", address); err == nil {
+					defer out.Close()
+					go func() { _, _ = io.Copy(in, out) }()
+					_, _ = io.Copy(out, in)
+				}
+			}()
+		}
+	}()
+	return l.Addr().String()
+}
+
+func TestABusyFollowerGetsTheTimesOfAWitnessThatIsSlowToDial(t *testing.T) {
+	t.Parallel()
+	d := followtest.NewDisk(t)
+	d.Timed, d.Asked = true, func(m wire.Message) {
+		if _, ok := m.(*wire.Fetch); ok {
+			d.Stamp()
+			d.Show()
+		}
+	}
+	followtest.Serve(t, 3, d)
+	reader, far := d.Client(cluster.Reader, 0), d.File.Shards[0].Witnesses[2]
+	reader.File = reader.File.WithAddresses(func(n cluster.Node) string {
+		if n.Name == far.Name {
+			return slowToDial(t, n.Address)
+		}
+		return n.Address
+	})
+	w := follow.Connect(reader, 0)
+	defer w.Close()
+	log := w.After(ledger.New(d.File, 0).Tip())
+	log.Timed = true
+	for range 300 {
+		s, err := log.Next(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if slices.ContainsFunc(s.Times, func(t wire.Times) bool { return t.Witness == 2 }) {
+			return
+		}
+	}
+	t.Error("no stretch has its times")
 }

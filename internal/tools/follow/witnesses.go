@@ -34,6 +34,9 @@ type link struct {
 	retry time.Time
 }
 
+// resting is false for a witness that was only slow to dial.
+func (l *link) resting() bool { return time.Now().Before(l.retry) && !l.Dialled() }
+
 // Connect dials nothing until it is needed.
 func Connect(member *cluster.Member, shard uint16) *Witnesses {
 	w := &Witnesses{member: member, shard: shard}
@@ -89,7 +92,7 @@ func poll[T any](ctx context.Context, w *Witnesses, good func(T) bool, f func(ct
 	}
 	var resting []int
 	for n := range w.links {
-		if time.Now().Before(w.links[n].retry) {
+		if w.links[n].resting() {
 			resting = append(resting, n)
 		} else {
 			start(n)
