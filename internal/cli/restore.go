@@ -142,6 +142,9 @@ func (c *restoreCommand) describe(b *backup.Backup, ours bool) {
 	for _, later := range b.Later {
 		fmt.Fprintf(stdout, "LATER WRITES are kept, as transfers from before that moment depend on them: %s.\n", later)
 	}
+	for _, guess := range b.Guesses {
+		fmt.Fprintf(stdout, "CHECK THE RECORDS: %s.\n", guess)
+	}
 	if b.Salvaged {
 		printSalvaged(stdout, b.Doubts)
 	}

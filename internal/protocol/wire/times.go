@@ -33,6 +33,14 @@ func Stepped(a, b int64) (stepped, known bool) {
 	return known && 1 < apart && apart < settings-1, known // a setting may waver between two grains
 }
 
+// SteppedBy is Stepped for a step of one size, give or take slack. A reboot seldom looks like that.
+func SteppedBy(a, b int64, size, slack time.Duration) bool {
+	const period = settings * settingGrain
+	stepped, _ := Stepped(a, b)
+	off := ((time.Duration(b%settingDigits-a%settingDigits)*settingGrain - size) % period).Abs()
+	return stepped && min(off, period-off) <= slack
+}
+
 // FetchTimes asks a witness when it handled the batches From to To.
 type FetchTimes struct{ From, To uint64 }
 

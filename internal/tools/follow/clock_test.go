@@ -45,7 +45,7 @@ func (l *timeline) read(n int) int64 {
 	if !l.settings {
 		return l.now + int64(l.off[n])
 	}
-	return wire.WithSetting(l.now+int64(l.off[n]), time.Duration(l.now)+l.unset[n])
+	return wire.WithSetting(l.now+int64(l.off[n]), time.Duration(l.now)-1000*time.Hour+l.unset[n]) // no monotonic clock is ahead of the time of day
 }
 
 // write adds a batch, which has no certificate of its own.
@@ -276,6 +276,74 @@ func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
 				l.shift(0)
 			}
 			return l.run(time.Second)
+		}
+	}
+	for name, outage := range map[string]func(*timeline, time.Duration){
+		"an outage": func(l *timeline, d time.Duration) { l.wait(d) },
+		"a reboot of all": func(l *timeline, d time.Duration) {
+			l.wait(d)
+			l.unset = [3]time.Duration{-time.Hour, -time.Hour, -time.Hour}
+		},
+		"a stall in which one machine stands still and then has its clock set": func(l *timeline, d time.Duration) {
+			l.wait(d)
+			l.unset[0] = -d
+		},
+		"an outage before a batch without times": func(l *timeline, d time.Duration) {
+			l.tellers = nil
+			l.write()
+			l.wait(d)
+			l.tellers = []int{0, 1, 2}
+		},
+	} {
+		const d = 6 * time.Second
+		// Each step of the clocks is in turn, and the last before a moment leaves them right.
+		step := func(l *timeline, to time.Duration) {
+			for n := range l.off {
+				l.off[n] = to
+				l.run(10 * tick)
+			}
+		}
+		stories["clocks that have always been ahead are put right, and as long is "+name] = func(l *timeline) (time.Time, int) {
+			l.settings = true
+			l.shift(d)
+			l.begin()
+			l.run(d)
+			step(l, 0)
+			moment, _ := l.run(time.Second)
+			l.run(d)
+			outage(l, d)
+			return moment, refused
+		}
+		stories["the clocks are set back for good, by as long as was "+name] = func(l *timeline) (time.Time, int) {
+			l.settings = true
+			l.run(time.Second)
+			outage(l, d)
+			moment, _ := l.run(time.Second)
+			l.run(time.Second)
+			step(l, -d)
+			return moment, refused
+		}
+		stories["the clocks are ahead for a while, by as long as is "+name] = func(l *timeline) (time.Time, int) {
+			l.settings = true
+			l.run(time.Second)
+			step(l, d)
+			outage(l, d)
+			l.run(d)
+			step(l, 0)
+			moment, x := l.run(time.Second)
+			l.run(d)
+			outage(l, d)
+			return moment, x
+		}
+		stories["the clocks are behind for a while, by as long as was "+name] = func(l *timeline) (time.Time, int) {
+			l.settings = true
+			l.run(time.Second)
+			outage(l, d)
+			moment, x := l.run(time.Second)
+			l.run(time.Second)
+			step(l, -d)
+			step(l, 0)
+			return moment, x
 		}
 	}
 	for _, d := range []time.Duration{-20 * time.Second, -300 * time.Millisecond, 300 * time.Millisecond, 20 * time.Second} {

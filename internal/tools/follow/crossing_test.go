@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/lab/knownbug"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // timeline gives crossings one batch every 100 ms. The moment is 10 s after its start.
@@ -12,6 +13,9 @@ type timeline struct {
 	crossings
 	batch uint64
 	now   time.Duration // by right clocks
+	epoch wire.Epoch
+	// settings has one witness give its clock's.
+	settings bool
 }
 
 const timelineStart = int64(1000 * time.Hour)
@@ -24,7 +28,11 @@ func newTimeline() *timeline {
 func (l *timeline) run(until, early, late time.Duration, busy bool) {
 	for l.now < until {
 		l.batch, l.now = l.batch+1, l.now+100*time.Millisecond
-		l.add(l.batch, span{timelineStart + int64(l.now+early), timelineStart + int64(l.now+late)}, busy)
+		when, seen := span{timelineStart + int64(l.now+early), timelineStart + int64(l.now+late)}, sighting{epoch: l.epoch}
+		if l.settings {
+			seen.times = clocks{0: wire.WithSetting(when.latest, l.now)}
+		}
+		l.add(l.batch, when, seen, busy)
 	}
 }
 
@@ -61,11 +69,25 @@ func TestALaterDoubtCountsOnlyIfTheClocksLeaptTowardsTheMoment(t *testing.T) {
 }
 
 func TestAnOutageIsNotTakenForClocksThatLeapBack(t *testing.T) {
-	l := newTimeline()
-	l.run(7*time.Second, 6*time.Second, 6*time.Second, true)
-	l.run(16*time.Second, 0, 0, true)
-	l.now += 6 * time.Second
-	l.run(25*time.Second, 0, 0, true)
-	cut, err := l.cut()
-	knownbug.Shows(t, "until-takes-an-outage-for-a-step", err == nil && cut < lastBeforeTheMoment, "the log is cut where clocks that were 6 s ahead passed the moment")
+	story := func(settings bool, epoch wire.Epoch) (l *timeline, wrong bool) {
+		l = newTimeline()
+		l.settings = settings
+		l.run(7*time.Second, 6*time.Second, 6*time.Second, true)
+		l.run(16*time.Second, 0, 0, true)
+		l.now, l.epoch = l.now+6*time.Second, epoch
+		l.run(25*time.Second, 0, 0, true)
+		cut, err := l.cut()
+		return l, err == nil && cut < lastBeforeTheMoment
+	}
+	if _, wrong := story(true, 0); wrong {
+		t.Error("the clocks' settings are not heeded")
+	}
+	if _, wrong := story(false, 1); wrong {
+		t.Error("a new epoch is not heeded")
+	}
+	l, wrong := story(false, 0)
+	if l.guess == "" {
+		t.Error("it does not say that it guesses")
+	}
+	knownbug.Shows(t, "until-takes-an-outage-for-a-step", wrong, "log of rules 1 is cut where clocks that were 6 s ahead passed the moment")
 }

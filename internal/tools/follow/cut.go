@@ -32,6 +32,8 @@ type Cut struct {
 	Doubts []string
 	// Later, in a cut at a moment, says what it has from after that to keep transfers whole.
 	Later []string
+	// Guesses, likewise, says where log of the first rules does not show which clocks were right.
+	Guesses []string
 	// Forged holds each shard's first Step.Forged. The cut is good all the same.
 	Forged []*Fault
 }

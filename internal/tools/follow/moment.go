@@ -58,6 +58,9 @@ func CutAt(ctx context.Context, file *cluster.File, ledgers []*ledger.Ledger, vo
 		if c.Batches = append(c.Batches, k.goal); k.goal > k.before {
 			c.Later = append(c.Later, fmt.Sprintf("shard %d has batches %d to %d, up to %s by its witnesses' clocks", k.shard, k.before+1, k.goal, k.when.Latest.Format(time.RFC3339Nano)))
 		}
+		if k.guess != "" {
+			c.Guesses = append(c.Guesses, fmt.Sprintf("in shard %d %s", k.shard, k.guess))
+		}
 	}
 	ledger.Complete(ledgers)
 	return c, nil
@@ -78,6 +81,7 @@ type track struct {
 	// The last batch before the moment, the last of the cut so far, and the last of the archive.
 	before, goal, end uint64
 	when              When // of the ledger's tip
+	guess             string
 	digests           digests
 	// cites has what the ledger has needed from after the moment, with a batch that is no earlier than the one which cited it.
 	cites map[ledger.Need]uint64
@@ -99,7 +103,7 @@ func (t *tracks) each(f func(*track) error) error {
 func (t *tracks) locate(ctx context.Context, k *track, moment time.Time) error {
 	s, err := newScan(t.file, t.logs, k.shard, k.start, k.Ledger.LastCertified())
 	if err == nil {
-		k.before, err = s.lastBefore(ctx, moment)
+		k.before, k.guess, err = s.lastBefore(ctx, moment)
 	}
 	k.goal, k.end, k.digests = k.before, s.at, digests{tracks: t, shard: k.shard, after: k.before}
 	return err

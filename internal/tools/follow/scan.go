@@ -17,12 +17,16 @@ type scan struct {
 	at     uint64 // the last batch given
 	rest   []*replica.Batch
 	spans  []span
+	seen   []sighting // of the whole stretch
 }
 
 func newScan(file *cluster.File, logs Logs, shard uint16, after uint64, before int64) (*scan, error) {
 	source, err := logs(shard, after)
 	return &scan{file: file, shard: shard, source: source, dater: newDater(file.Shards[shard].Quorum(), before), at: after}, err
 }
+
+// sighting is that of the last batch given.
+func (s *scan) sighting() sighting { return s.seen[len(s.seen)-len(s.rest)-1] }
 
 func (s *scan) next(ctx context.Context) (*replica.Batch, span, error) {
 	for {
@@ -41,7 +45,7 @@ func (s *scan) next(ctx context.Context) (*replica.Batch, span, error) {
 			for i := range c.spans {
 				c.spans[i].latest = c.others[i]
 			}
-			s.rest, s.spans = c.Batches, c.spans
+			s.rest, s.spans, s.seen = c.Batches, c.spans, sightings(c)
 		}
 		b, when := s.rest[0], s.spans[0]
 		s.rest, s.spans = s.rest[1:], s.spans[1:]
