@@ -1,11 +1,14 @@
-# A client that closes in a busy outage can leave a lock (open)
+# A client that closed in a busy outage left a lock
 
 Found by an independent test of the [fix for commands that give up](bug-run-that-gave-up-takes-its-lock.md). The last release has it too.
 
-**How it shows.** Both coordinators are down, and 20 other clients use the shard. A client's `Acquire` gives up, and it closes. The next leader grants that request, which is held for the whole lease.
+**How it showed.** Both coordinators were down, and 20 other clients used the shard. A client's `Acquire` gave up, and it closed. The next leader granted that request, which was held for the whole lease.
 
-**Cause.** The others' overdue frames fill a witness's share of offers. The request is an open offer by then, but its release waits for its turn, and a witness drops what waits when a link closes.
+**Cause.** The others' overdue frames filled a witness's share of offers. The request was an open offer by then, but its release waited for its turn, and a witness dropped what waited when a link closed.
 
-**Left to try.** Keeping a closed link's waiting frames if its session has an open offer. That would also bring more requests of dead clients into the log. No fix was tried.
+**Fix.** A witness keeps a closed link's waiting frames up to the last that ends a request, if the log knows the session or it has an open offer. That also frees what the client held before the outage.
+Frames after that one, or after a gap, are dropped as before. Keeping them all would only bring more requests of dead clients into the log.
 
-**Test.** `TestAClientThatClosesInABusyOutageLeavesNoLock`, which is expected to fail.
+**Tests.** `TestAClientThatClosesInABusyOutageLeavesNoLock` and `TestAClosedLinksWaitingFramesAreOfferedUpToItsLastRelease`.
+
+**Cost.** The frames stay in the key's room for relays until a leader takes them. A gone client's commit or `Apply` among them, whose outcome was unknown, is now saved more often than not.

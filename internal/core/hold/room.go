@@ -40,6 +40,9 @@ func (r *Rule) makeRoom(k *key) {
 			}
 			last := r.protected(s)
 			r.drop(s, func(o *relay) bool { return !o.open && (all || o.stampedIn != 0 || o.Number > last) })
+			if !s.linked && s.placed {
+				r.prune(s) // or it would stay in its queue, at no cost to its key
+			}
 		}
 	}
 	r.stamped = slices.DeleteFunc(r.stamped, func(o *relay) bool { return o.session.at(o.Number) != o })

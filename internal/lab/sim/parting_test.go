@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
@@ -64,6 +63,9 @@ func TestAClientThatClosesInABusyOutageLeavesNoLock(t *testing.T) {
 	if !w.Settle(10*time.Second) || !w.AddClient(cluster.Worker, 0).Acquire(sim.Exclusive("free")).AwaitGrant(10*time.Second) {
 		t.Fatal("service has not resumed")
 	}
-	free := w.AddClient(cluster.Worker, 0).Acquire(sim.Exclusive("asked")).AwaitGrant(10 * time.Second)
-	knownbug.Shows(t, "close-in-busy-outage-leaves-lock", !free, "the closed client's request is granted, and its release never arrives")
+	for _, name := range []string{"asked", "held"} {
+		if !w.AddClient(cluster.Worker, 0).Acquire(sim.Exclusive(name)).AwaitGrant(10 * time.Second) {
+			t.Errorf("the closed client still has %q", name)
+		}
+	}
 }
