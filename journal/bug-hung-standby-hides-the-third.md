@@ -1,11 +1,14 @@
-# Clients do not link to a third coordinator while the standby hangs (open)
+# Clients did not link to a third coordinator while the standby hung
 
 Found by an independent test of the [fix for a third coordinator](bug-third-coordinator-has-no-clients.md). The last release never links to a third.
 
-**How it shows.** With the second of three coordinators paused, none of 2,000 clients links to the third. If the leader then dies, they all dial at once.
+**How it showed.** With the second of three coordinators paused, none of 2,000 clients linked to the third. If the leader then died, they all dialled at once.
 
-**Cause.** A client learns only from a broken link that a standby is away, and a hung process keeps its links.
+**Cause.** A client learned only from a broken link that a standby was away, and a hung process keeps its links.
 
-**Left to try.** The witnesses know which coordinator would take over, and could name it with the leader. No fix was tried.
+**Fix.** With three or more coordinators, a busy session queries its standby every 1 to 4 s, and passes over one that has not answered by the next time. That is how often it already dialled a dead one.
+Released coordinators answer that query too. Having the witnesses name the standby would have changed a message.
 
-**Test.** `TestAClientLinksToTheThirdCoordinatorWhileOneIsAway`, in which "the standby hangs" is expected to fail.
+**Test.** `TestAClientLinksToTheThirdCoordinatorWhileOneIsAway`, "the standby hangs".
+
+**Cost.** With three or more coordinators, three small unsigned messages for each busy session in that time. Clients move within 2 to 8 s of the hang, and idle ones only once they work.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // The first two of a shard's succession that are up lead it and stand by.
@@ -16,19 +17,33 @@ const regreetAfter = time.Second
 
 // greetStandbys opens the links that a failover will need. Thousands of handshakes at that moment would take seconds.
 func (s *Session) greetStandbys(leader int) {
-	up := 0
+	up, failed := 0, s.link.failed
+	s.link.failed = nil
 	for _, n := range s.file.Succession(s.Shard) {
 		if n != leader {
-			s.env.Send(core.Coordinator(n), s.hello())
+			s.greetStandby(n)
 		}
-		if n == leader || !slices.Contains(s.link.failed, n) {
+		if n == leader || !slices.Contains(failed, n) {
 			up++
 		}
 		if up == linkedCoordinators {
 			break
 		}
 	}
-	s.link.failed = nil
+}
+
+// greetStandby counts a standby as lost until it answers, if another could take its place, since one that hangs keeps its links.
+// So it is asked again and again. Only a leader answers a greeting, but any coordinator answers a query.
+func (s *Session) greetStandby(n int) {
+	s.env.Send(core.Coordinator(n), s.hello())
+	if len(s.file.Coordinators) > linkedCoordinators {
+		s.env.Send(core.Coordinator(n), &wire.Query{})
+		s.lostCoordinator(n)
+	}
+}
+
+func (s *Session) standbyAnswered(from core.Peer) {
+	s.link.failed = slices.DeleteFunc(s.link.failed, func(n int) bool { return from == core.Coordinator(n) })
 }
 
 // lostCoordinator is told of a broken link or a failed dial. A leader that has failed returns as a standby.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -87,9 +86,7 @@ func TestAClientLinksToTheThirdCoordinatorWhileOneIsAway(t *testing.T) {
 				t.Fatal("it is greeted while the first two are well")
 			}
 			fault(w)
-			if w.Run(7 * time.Second); name == "the standby hangs" {
-				knownbug.Shows(t, "hung-standby-hides-the-third", !greeted, "the client has no link to the coordinator that would take over")
-			} else if !greeted || w.Leader(0) == w.Coordinators[2] {
+			if w.Run(7 * time.Second); !greeted || w.Leader(0) == w.Coordinators[2] {
 				t.Errorf("greeted: %v; the leader is %v", greeted, w.Leader(0))
 			}
 		})
