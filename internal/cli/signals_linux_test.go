@@ -15,7 +15,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
 
@@ -201,7 +200,23 @@ func TestSignals(t *testing.T) {
 		signalEach(inner, syscall.SIGTERM)
 		first := j.line()
 		signalEach(outer, syscall.SIGTERM)
-		knownbug.Shows(t, "nested-run-passes-signal-twice", first == "TERM" && j.line() == "TERM", "the command gets it twice")
+		if first != "TERM" {
+			t.Errorf("the command got %q", first)
+		}
+		noMore(t, j)
+	})
+	run("no signal to the outer of two runs is swallowed", "exec lockledger run $N -- lockledger run $N/inner -- "+counting, func(t *testing.T, j job, _ string) {
+		for i := range 3 {
+			if i == 0 {
+				j.signalGroup(syscall.SIGTERM)
+			} else {
+				time.Sleep(300 * time.Millisecond) // or run could take it for the last one
+				_ = j.Process.Signal(syscall.SIGTERM)
+			}
+			if got := j.line(); got != "TERM" {
+				t.Fatalf("the command got %q for signal %d", got, i)
+			}
+		}
 		noMore(t, j)
 	})
 

@@ -46,6 +46,7 @@ type note struct {
 type received struct {
 	Signal  int64
 	ToGroup bool // the sentinel got it too
+	Relayed bool // the guard of an enclosing run passed it on
 }
 
 // farewell is what the guard sends once the command and all that it started have ended.
@@ -121,6 +122,7 @@ func serve(link *os.File, argv []string) (int, error) {
 	}
 	tell(f.link)
 	own := map[os.Signal]bool{}
+	sent := map[bool]recent{false: {}, true: {}} // by Relayed
 	var last farewell
 	stop := func() {
 		beside.close()
@@ -156,7 +158,11 @@ func serve(link *os.File, argv []string) (int, error) {
 			s := syscall.Signal(r.Signal)
 			group, _ := syscall.Getpgid(f.head.Pid)
 			toAll := beside.shared(s, f.head.Pid)
-			if arrived := r.ToGroup && (toAll || !own[s] && group == jobGroup); !arrived {
+			arrived := r.ToGroup && (toAll || !own[s] && group == jobGroup)
+			// One that comes both directly and through an enclosing run was sent once, to both.
+			if !arrived && !sent[!r.Relayed].take(s) {
+				sent[r.Relayed][s] = shell.Now()
+				announce(f.head, s)
 				_ = f.head.Signal(s) // fails only if it has ended
 			}
 			delete(own, s)

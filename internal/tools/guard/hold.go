@@ -23,6 +23,7 @@ type End struct {
 // that are already in caught, a channel with room for Backlog.
 func Hold(argv, env []string, caught chan os.Signal, remaining func() time.Duration, grace time.Duration) (End, error) {
 	catchIn(caught)
+	announced := catchAnnouncements()
 	f, err := startFamily(asGuard, argv, env, nil)
 	if err != nil {
 		return End{Status: Failed}, err
@@ -38,7 +39,7 @@ func Hold(argv, env []string, caught chan os.Signal, remaining func() time.Durat
 	}
 	defer s.close()
 	signals := make(chan received)
-	go s.sort(caught, signals)
+	go s.sort(caught, announced, signals)
 	n := note{Grace: grace}
 	var overdue <-chan time.Time
 	for renew, wake := time.Tick(grace/10), time.Tick(10*grace); ; {
@@ -83,9 +84,9 @@ func Hold(argv, env []string, caught chan os.Signal, remaining func() time.Durat
 	}
 }
 
-// sort says of each signal whether it went to the whole group.
-func (s *sentinel) sort(caught <-chan os.Signal, sorted chan<- received) {
-	had := recent{} // one that the sentinel has had may still be on its way here
+// sort says of each signal whether it went to the whole group, and whether it was announced.
+func (s *sentinel) sort(caught <-chan os.Signal, announced func() []syscall.Signal, sorted chan<- received) {
+	had, relayed := recent{}, recent{} // one that the sentinel has had, or that was announced, may still be on its way here
 	for first := range caught {
 		batch := []os.Signal{first}
 		for asked := 0; asked < len(batch) && asked < Backlog; {
@@ -99,11 +100,14 @@ func (s *sentinel) sort(caught <-chan os.Signal, sorted chan<- received) {
 				batch = append(batch, <-caught)
 			}
 		}
+		for _, number := range announced() {
+			relayed[number] = shell.Now()
+		}
 		toGroup := map[syscall.Signal]bool{}
 		for _, each := range batch {
 			number, _ := each.(syscall.Signal)
 			toGroup[number] = had.take(number) || toGroup[number]
-			sorted <- received{int64(number), toGroup[number]}
+			sorted <- received{int64(number), toGroup[number], relayed.take(number)}
 		}
 	}
 }

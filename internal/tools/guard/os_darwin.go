@@ -30,3 +30,9 @@ func (*bystander) look()  {}
 func (*bystander) close() {}
 
 func (*bystander) shared(syscall.Signal, int) bool { return false }
+
+// macOS has no real-time signals to announce another with.
+
+func announce(*os.Process, syscall.Signal) {}
+
+func catchAnnouncements() func() []syscall.Signal { return func() []syscall.Signal { return nil } }
