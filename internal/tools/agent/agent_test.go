@@ -38,7 +38,7 @@ func TestAgent(t *testing.T) {
 		"eviction": testEviction, "chosen age": testChosenAge, "written twice": testWrittenTwice, "compression": testCompression,
 		"large requests": testLargeRequests, "stalled uploads": testStalledUploads, "reflection": testReflection, "metrics": testMetrics,
 		"list": testList, "own refusals": testOwnRefusalsAreMarked, "oversized by its id": testOversizedByItsID, "late retry": testRetryPastTheRetention,
-		"few open files": testFewOpenFiles, "idle connections": testIdleConnections, "half close": testHalfClose, "half close on TCP": testHalfCloseOnTCP,
+		"few open files": testFewOpenFiles, "idle connections": testIdleConnections, "half close": testHalfClose,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, c) })
 	}

@@ -16,24 +16,33 @@ func (f *files) withConn(ctx context.Context, conn net.Conn) context.Context {
 }
 
 // untilHangUp keeps the call of a caller that has only shut its sending side, which net/http takes for a hang-up.
-// A Unix socket tells the two apart. TCP does not, until something is sent.
 func untilHangUp(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		conn, isUnix := r.Context().Value(connKey{}).(*net.UnixConn)
-		if !isUnix || r.ProtoMajor != 1 {
+		if r.ProtoMajor != 1 {
 			next.ServeHTTP(w, r)
 			return
 		}
 		ctx, cancel := context.WithCancel(context.WithoutCancel(r.Context()))
 		defer cancel()
+		await, interrupt := func() {}, cancel
+		switch conn := r.Context().Value(connKey{}).(type) {
+		case *net.UnixConn:
+			await = func() { awaitHangUp(conn) }
+			interrupt = func() { _ = conn.SetReadDeadline(time.Now()) } // fails only on a closed connection, which ends the wait too
+		case *tcpConn:
+			conn.expectReply()
+			await = func() { conn.awaitHangUp(ctx) }
+		}
+		ended := make(chan struct{})
 		stop := context.AfterFunc(r.Context(), func() {
-			awaitHangUp(conn)
+			await()
 			cancel()
+			close(ended)
 		})
 		defer func() {
 			if !stop() {
-				_ = conn.SetReadDeadline(time.Now()) // fails only on a closed connection, which ends the wait too
-				<-ctx.Done()
+				interrupt()
+				<-ended
 			}
 		}()
 		next.ServeHTTP(w, r.WithContext(ctx))

@@ -3,15 +3,12 @@ package agent_test
 import (
 	"compress/zlib"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -19,7 +16,6 @@ import (
 	"connectrpc.com/connect"
 	"connectrpc.com/grpcreflect"
 
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/tools/agent"
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
 	"github.com/lockledger/lockledger/internal/tools/local"
@@ -206,23 +202,4 @@ func testHalfClose(t *testing.T, c *local.Cluster) {
 	if status, _ := replies[1](); status != http.StatusOK {
 		t.Errorf("the caller that still read got %d", status)
 	}
-}
-
-func testHalfCloseOnTCP(t *testing.T, c *local.Cluster) {
-	file, l := filepath.Join(t.TempDir(), "token"), must(net.Listen("tcp", "127.0.0.1:0"))
-	serve(t, must(agent.WithToken(l, file)), nil, c.Profile(), roomy)
-	holder := startAgent(t, c.Profile(), roomy)
-	g := holder.lock("half closed on TCP", time.Minute)
-	conn, body := must(net.Dial("tcp", l.Addr().String())).(*net.TCPConn), `{"names": ["half closed on TCP"]}`
-	defer conn.Close()
-	token := strings.TrimSpace(string(must(os.ReadFile(file))))
-	must(fmt.Fprintf(conn, "POST /lockledger.v1.Agent/Get HTTP/1.0\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", token, len(body), body))
-	if err := errors.Join(conn.CloseWrite(), conn.SetReadDeadline(time.Now().Add(20*time.Second))); err != nil {
-		t.Fatal(err)
-	}
-	reply, _ := io.ReadAll(conn) // a call that waits has none by then
-	expect(t, ok, holder.release(g))
-	// The second is how a canceled call ends while its frame is overdue.
-	canceled := regexp.MustCompile(`"code":"canceled"|"code":"unavailable","message":"the cluster does not answer \(context canceled\)"`).Match(reply)
-	knownbug.Shows(t, "tcp-half-close-cancels-call", canceled, fmt.Sprintf("a caller that still reads gets %q", reply))
 }

@@ -52,7 +52,7 @@ func (a *Agent) Serve(ctx context.Context, l *Listener, admin net.Listener) erro
 		go func() { failed <- server.Serve(l) }()
 		return server
 	}
-	server := start(&backlog{Listener: l.Listener, pauses: &a.pauses}, a.guard(l.token, a.routes()))
+	server := start(tcpListener{&backlog{Listener: l.Listener, pauses: &a.pauses}}, a.guard(l.token, a.routes()))
 	if admin != nil {
 		pages := http.NewServeMux()
 		pages.Handle("GET /metrics", a.metrics)
