@@ -9,7 +9,7 @@ Found by an independent test of what public reports say of other servers.
 **Fix.** On its Unix socket the agent goes on until the kernel reports a hang-up, which it does only when both sides are shut.
 
 TCP gives the same FIN for both. Only sending tells them apart, and HTTP/1.0 has nothing to send before the reply. A byte of urgent data would do, but a forwarder passes a dead caller on as a
-half-close, so dead waiters would be granted locks. On TCP it therefore [remains a hang-up](bug-tcp-half-close-cancels-call.md), with a code that the manual now lists.
+half-close, so dead waiters would be granted locks. On TCP it therefore remained a hang-up [until later](bug-tcp-half-close-cancels-call.md), with a code that the manual now lists.
 
 **Test.** `TestAgent/half_close`, which failed before. It also sees a half-closed waiter leave when it hangs up.
 

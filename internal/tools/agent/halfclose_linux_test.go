@@ -93,7 +93,10 @@ func TestHalfCloseOnTCP(t *testing.T) {
 	for i, conn := range readers {
 		replies := bufio.NewReader(conn)
 		for status := http.StatusContinue; status != http.StatusOK; {
-			response := must(http.ReadResponse(replies, nil))
+			response, err := http.ReadResponse(replies, nil)
+			if err != nil {
+				t.Fatal(err)
+			}
 			body := must(io.ReadAll(response.Body))
 			response.Body.Close()
 			if status = response.StatusCode; status > http.StatusOK {
