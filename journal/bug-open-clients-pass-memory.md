@@ -1,11 +1,18 @@
-# Open clients take a node past its memory (open)
+# Open clients took a node past its memory
 
-Found by an independent test of the limits on sessions. The last release has it too.
+**Found by** an independent test of the limits on sessions. The last release has it too.
 
-**How it shows.** One key opens 12,500 clients and leaves them idle. None is refused, and witnesses with 256 MiB take 380 MiB. Calls were still served; no run had a hard limit.
+**How it showed.** One key opened 12,500 clients and left them idle. None was refused, and witnesses with 256 MiB took 380 MiB.
 
-**Cause.** Links are bounded by open files alone. Their goroutines and TLS buffers, about 28 KiB each, are in no share of the allowance.
+**Cause.** Links were bounded by open files alone. Their goroutines and TLS buffers, about 28 KiB each, are in no share of the allowance.
 
-**Left to try.** Bounding the links by the memory limit too. That would refuse clients which small nodes serve today. No fix was tried.
+**Fix.** A node refuses a client's link while what it cannot collect fills nine tenths of its memory, which is the collector's limit. Beyond 95% it closes links that have been silent for 4 s, since records may grow after the links came.
+Links always get an eighth of the memory, so a node that something else has filled can be relieved. Operators have their spare links, and [a greedy key makes way](bug-leaked-clients-shut-out-other-keys.md).
+The same case now stops at 7,100 clients and 227 MiB, and `Open` says "the server has no memory for another client".
 
-**Test.** `test/known/open-clients-pass-memory`, which is expected to fail.
+**Tests.** `TestLeakedLinksKeepAWitnessWithinItsMemory`, which failed before, and `TestLinksTakeOnlyTheMemoryThatIsLeft`.
+
+**Cost.** A reading of the monotonic clock for each message of a client. A node that is this full collects garbage all the time, as it did before: reads took 30 to 50 ms on a loaded machine.
+A leader that was full before its witnesses was replaced once, as one that new clients cannot reach.
+
+**Dropped on paper.** A fixed share for links would refuse clients that a node with few records serves. Counting links against the records' limit would let one leak refuse every key's writes.

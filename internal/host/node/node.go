@@ -148,7 +148,9 @@ func run(ctx context.Context, dir string, o Options, load loader) error {
 		return err
 	}
 	sh := shell.New(member, n.log)
-	sh.Reached = n.metrics.reached
+	if sh.Reached = n.metrics.reached; !o.Guest {
+		sh.Memory = func() (used, limit int64) { return neededMemory(), n.memory.Load() }
+	}
 	defer sh.Close()
 	for _, s := range n.shards {
 		s.loop = sh.Run(s.number, func(env core.Env) core.Core {

@@ -45,6 +45,7 @@ const (
 	wrongShard
 	wrongRole
 	crowded
+	noMemory
 )
 
 func (a answer) err() error {
@@ -59,6 +60,8 @@ func (a answer) err() error {
 		return fmt.Errorf("%w in that role for that shard", ErrDenied)
 	case crowded:
 		return errors.New("the server is at its limit of open files")
+	case noMemory:
+		return errors.New("the server has no memory for another client")
 	}
 	return fmt.Errorf("the server refused with code %d", a)
 }

@@ -36,20 +36,20 @@ const (
 	staffShare = 8
 
 	acceptPause = 50 * time.Millisecond
+	shedEvery   = time.Second
 	warnEvery   = 10 * time.Second
 )
 
 // listener admits the links of all shards.
 type listener struct {
-	shell       *Shell
-	config      *tls.Config
-	handshakes  int
-	turns       turns
-	staffTurns  turns // so that no wave of workers keeps a restarted witness from its peers
-	clientSlots chan struct{}
-	staffSlots  chan struct{} // for operators, once the others are taken: only they can evict a crowd
-	lastClient  atomic.Int64
-	quietUntil  atomic.Int64
+	shell      *Shell
+	config     *tls.Config
+	handshakes int
+	turns      turns
+	staffTurns turns // so that no wave of workers keeps a restarted witness from its peers
+	slots      *slots
+	lastClient atomic.Int64
+	quietUntil atomic.Int64
 }
 
 // Listen accepts links on the member's address in the cluster file. Links for
@@ -93,7 +93,7 @@ func (s *Shell) serve(socket net.Listener) error {
 	}
 	handshakes, clients := shareFiles(int(min(files.Cur, math.MaxInt32)), len(s.member.File.Shards))
 	staff := handshakes / staffShare
-	l := &listener{shell: s, config: config, handshakes: handshakes - staff, clientSlots: make(chan struct{}, clients), staffSlots: make(chan struct{}, staff)}
+	l := &listener{shell: s, config: config, handshakes: handshakes - staff, slots: &slots{memory: s.Memory, files: clients, staff: staff}}
 	l.turns = make(turns, max(runtime.GOMAXPROCS(0)/coresPerHandshake, 1))
 	l.staffTurns = make(turns, cap(l.turns))
 
@@ -103,6 +103,7 @@ func (s *Shell) serve(socket net.Listener) error {
 		return errClosed
 	}
 	s.goroutines.Go(func() { l.run(socket) })
+	s.goroutines.Go(l.relieve)
 	s.goroutines.Go(func() {
 		<-s.ctx.Done()
 		socket.Close()
@@ -208,7 +209,7 @@ func (l *listener) admit(a *arrival, raw net.Conn) {
 	var (
 		loop *Loop
 		peer core.Peer
-		slot chan struct{}
+		slot *slot
 	)
 	err := handshake(a.settled, raw, func() error {
 		var preamble [preambleBytes]byte
@@ -221,9 +222,7 @@ func (l *listener) admit(a *arrival, raw net.Conn) {
 		}
 		var verdict answer
 		if loop, peer, verdict = l.place(who, preamble); peer.Role.IsClient() {
-			if slot = l.takeSlot(peer.Role); slot == nil {
-				verdict = crowded
-			}
+			slot, verdict = l.slots.take(peer, s)
 		}
 		_, err = t.Write([]byte{byte(verdict)})
 		return errors.Join(verdict.err(), err)
@@ -232,7 +231,7 @@ func (l *listener) admit(a *arrival, raw net.Conn) {
 	s.reader = raw
 	turn.give()
 	if slot != nil {
-		defer func() { <-slot }()
+		defer l.slots.give(slot)
 	}
 	switch {
 	case err == nil:
@@ -271,19 +270,18 @@ func (l *listener) place(who cluster.Credential, preamble [preambleBytes]byte) (
 	return loop, peer, welcome
 }
 
-// takeSlot returns the slots of which a client now holds one, or nil.
-func (l *listener) takeSlot(role cluster.Role) chan struct{} {
-	for _, slots := range []chan struct{}{l.clientSlots, l.staffSlots} {
+// relieve keeps idle links from taking the node past its memory as its records grow.
+func (l *listener) relieve() {
+	for tick := time.Tick(shedEvery); ; {
 		select {
-		case slots <- struct{}{}:
-			return slots
-		default:
+		case <-l.shell.ctx.Done():
+			return
+		case <-tick:
 		}
-		if role != cluster.Operator {
-			break
+		if n := l.slots.shed(); n > 0 {
+			l.warn("closed idle links of clients, for lack of memory", "links", n)
 		}
 	}
-	return nil
 }
 
 // warn is rate-limited, since anybody who can reach the port can cause it.

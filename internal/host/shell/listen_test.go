@@ -11,7 +11,6 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/host/profiles"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
 
@@ -31,7 +30,7 @@ func TestAWaveOfHandshakesTakesFewCores(t *testing.T) {
 		return certificate, nil
 	}
 	sh := n.start(n.Witness(0)).shell
-	l := &listener{shell: sh, config: config, handshakes: maxHandshakes, turns: make(turns, allowed), clientSlots: make(chan struct{}, wave)}
+	l := &listener{shell: sh, config: config, handshakes: maxHandshakes, turns: make(turns, allowed), slots: &slots{files: wave}}
 	go l.run(n.ports["witness-0"])
 	var dials sync.WaitGroup
 	worker := n.Client(cluster.Worker, 0)
@@ -60,7 +59,7 @@ func TestAWaveOfWorkersKeepsNoNodeOutAndIsNotLeftWaiting(t *testing.T) {
 	n := newNetwork(t)
 	l := &listener{
 		shell: n.start(n.Witness(0)).shell, config: must(profiles.ServerTLS(n.Witness(0)))(t), handshakes: maxHandshakes,
-		turns: make(turns, 1), staffTurns: make(turns, 1), clientSlots: make(chan struct{}, 2),
+		turns: make(turns, 1), staffTurns: make(turns, 1), slots: &slots{files: 2},
 	}
 	l.turns <- struct{}{}
 	go l.run(n.ports["witness-0"])
@@ -90,7 +89,7 @@ func TestACrowdOfWorkersKeepsNoOperatorOut(t *testing.T) {
 	n := newNetwork(t)
 	l := &listener{
 		shell: n.start(n.Witness(0)).shell, config: must(profiles.ServerTLS(n.Witness(0)))(t), handshakes: maxHandshakes,
-		turns: make(turns, 1), staffTurns: make(turns, 1), clientSlots: make(chan struct{}, 1), staffSlots: make(chan struct{}, 1),
+		turns: make(turns, 1), staffTurns: make(turns, 1), slots: &slots{files: 1, staff: 1},
 	}
 	go l.run(n.ports["witness-0"])
 	worker, operator := n.Client(cluster.Worker, 0), n.Client(cluster.Operator, 1)
@@ -105,21 +104,27 @@ func TestACrowdOfWorkersKeepsNoOperatorOut(t *testing.T) {
 	first := must(Dial(t.Context(), operator, 0, core.Witness(0)))(t)
 	refused(operator)
 	first.Close()
-	eventually(t, "the operator's slot is free", func() bool { return len(l.staffSlots) == 0 })
+	eventually(t, "the operator's slot is free", func() bool {
+		l.slots.mu.Lock()
+		defer l.slots.mu.Unlock()
+		return l.slots.extra == 0
+	})
 	refused(worker)
 }
 
 func TestOneKeysLinksLeaveRoomForAnotherKey(t *testing.T) {
-	const slots = 16
+	const files = 16
 	n := newNetwork(t)
 	l := &listener{
 		shell: n.start(n.Witness(0)).shell, config: must(profiles.ServerTLS(n.Witness(0)))(t), handshakes: maxHandshakes,
-		turns: make(turns, 1), staffTurns: make(turns, 1), clientSlots: make(chan struct{}, slots), staffSlots: make(chan struct{}, 1),
+		turns: make(turns, 1), staffTurns: make(turns, 1), slots: &slots{files: files, staff: 1},
 	}
 	go l.run(n.ports["witness-0"])
-	for range slots {
+	for range files {
 		defer must(Dial(t.Context(), n.Client(cluster.Worker, 0), 0, core.Witness(0)))(t).Close()
 	}
-	_, err := Dial(t.Context(), n.Client(cluster.Worker, 1), 0, core.Witness(0))
-	knownbug.Shows(t, "leaked-clients-shut-out-other-keys", err != nil && strings.Contains(err.Error(), crowded.err().Error()), "a key with no link is refused")
+	defer must(Dial(t.Context(), n.Client(cluster.Worker, 1), 0, core.Witness(0)))(t).Close()
+	if _, err := Dial(t.Context(), n.Client(cluster.Worker, 0), 0, core.Witness(0)); err == nil || !strings.Contains(err.Error(), crowded.err().Error()) {
+		t.Errorf("the key that has made way is told %v", err)
+	}
 }

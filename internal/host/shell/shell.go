@@ -22,6 +22,8 @@ type Shell struct {
 	Reached func(core.Stage, time.Duration)
 	// Lease, if set before Run, is that of a client's sessions. A dead link is then given up in time to renew on a new one.
 	Lease time.Duration
+	// Memory, if set before Listen, keeps clients' links within it.
+	Memory Memory
 
 	member *cluster.Member
 	log    *slog.Logger

@@ -1,0 +1,58 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/host/shell"
+)
+
+func TestLeakedLinksKeepAWitnessWithinItsMemory(t *testing.T) {
+	const granted, tooMany = 48 << 20, 4000
+	t.Setenv("GOMEMLIMIT", fmt.Sprint(granted))
+	ctx, cancel := context.WithTimeout(t.Context(), 5*patience)
+	defer cancel()
+	cl := ownCluster(t, t.TempDir(), "--witnesses", "3", "--coordinators", "1")
+	c := open(ctx, t, cl.profile())
+	worker, err := profiles.LoadMember(cl.profile())
+	must(t, err)
+	var links []*shell.Conn
+	closeAll := func() {
+		for _, link := range links {
+			link.Close()
+		}
+	}
+	defer closeAll()
+	dial := func() error {
+		link, err := shell.Dial(ctx, worker, 0, core.Witness(0))
+		if err == nil {
+			links = append(links, link)
+		}
+		return err
+	}
+	for len(links) < tooMany && (err == nil || errors.Is(err, shell.ErrBusy)) {
+		err = dial()
+	}
+	if err == nil || !strings.Contains(err.Error(), "no memory") || len(links) < granted/(64<<10) {
+		t.Fatalf("after %d links: %v", len(links), err)
+	}
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", cl.pid(t, "witness-0")))
+	must(t, err)
+	_, line, _ := strings.Cut(string(status), "RssAnon:")
+	var has int
+	if _, err := fmt.Sscan(line, &has); err != nil || has<<10 > granted {
+		t.Errorf("the witness has %d MiB for %d links (%v)", has>>10, len(links), err)
+	}
+	t.Logf("%d links, %d MiB", len(links), has>>10)
+	must(t, put(ctx, c, "a", "1"))
+	for closeAll(); dial() != nil; time.Sleep(10 * time.Millisecond) {
+		must(t, ctx.Err())
+	}
+}

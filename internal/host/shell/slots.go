@@ -1,0 +1,168 @@
+package shell
+
+import (
+	"container/list"
+	"sync"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+)
+
+// This file shares a node's open files and memory between clients' links. One key may take
+// all that is free, since all workers may share it. It gives some back when another needs them.
+
+const (
+	// A key that has more than this many times another's links makes way for it.
+	greed = 7
+	// About what an idle link takes, with its goroutine and the buffers of TLS.
+	perLink = 28 << 10
+	// Links may have the memory divided by this whatever else fills it, so that a full node can still be relieved.
+	linksShare = 8
+	// Idle links are closed beyond this much of the memory, and new ones are refused beyond the collector's limit.
+	shedPercent, refusePercent = 95, 90
+)
+
+// Memory returns the bytes that a process could not do without, and its limit.
+type Memory func() (used, limit int64)
+
+type slots struct {
+	memory Memory // nil if only files count
+	files  int
+	staff  int // more for operators, once the others are taken: only they can evict a crowd
+
+	mu          sync.Mutex
+	used, extra int
+	byKey       map[sig.PublicKey]*list.List // of *slot, oldest first
+}
+
+type slot struct {
+	socket *socket
+	key    sig.PublicKey
+	place  *list.Element // nil for one of the staff's
+	freed  bool
+}
+
+// take returns a slot for a client's link, or else the reason why there is none.
+func (s *slots) take(client core.Peer, link *socket) (*slot, answer) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	taken := &slot{socket: link, key: client.Key}
+	if verdict := s.room(); verdict != welcome {
+		if client.Role == cluster.Operator && s.extra < s.staff {
+			s.extra++
+			return taken, welcome
+		}
+		if !s.makeWay(client.Key) {
+			return nil, verdict
+		}
+	}
+	if s.byKey == nil {
+		s.byKey = map[sig.PublicKey]*list.List{}
+	}
+	if s.byKey[client.Key] == nil {
+		s.byKey[client.Key] = list.New()
+	}
+	taken.place, s.used = s.byKey[client.Key].PushBack(taken), s.used+1
+	return taken, welcome
+}
+
+func (s *slots) room() answer {
+	switch {
+	case s.used >= s.files:
+		return crowded
+	case s.excess(refusePercent) > 0:
+		return noMemory
+	}
+	return welcome
+}
+
+// excess is how many links would have to go, for the process to need less than so much of its memory.
+func (s *slots) excess(percent int64) int {
+	if s.memory == nil {
+		return 0
+	}
+	used, limit := s.memory()
+	return int(min((used-limit/100*percent+perLink)/perLink, int64(s.used)-limit/linksShare/perLink))
+}
+
+// makeWay closes a link of the largest key, if that is greedy beside this one. It is
+// one that came last, and of those the longest silent, since a holder keeps renewing.
+func (s *slots) makeWay(key sig.PublicKey) bool {
+	own, largest := 1, list.New()
+	if links := s.byKey[key]; links != nil {
+		own += links.Len()
+	}
+	for _, links := range s.byKey {
+		if links.Len() > largest.Len() {
+			largest = links
+		}
+	}
+	if largest.Len() <= greed*own {
+		return false
+	}
+	e := largest.Back()
+	quietest := slotAt(e)
+	for range largest.Len() / (greed + 1) {
+		if other := slotAt(e); other.socket.lastHeard().Before(quietest.socket.lastHeard()) {
+			quietest = other
+		}
+		e = e.Prev()
+	}
+	s.evict(quietest)
+	return true
+}
+
+// shed closes idle links whose memory the records have come to need, and says how many. Keys
+// lose them in proportion to what they have, and those that came last go first.
+func (s *slots) shed() (closed int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	excess, all := s.excess(shedPercent), s.used
+	if excess <= 0 {
+		return 0
+	}
+	for _, links := range s.byKey {
+		for e, keep := links.Back(), links.Len()-excess*links.Len()/all; e != nil && links.Len() > keep; {
+			link := slotAt(e)
+			if e = e.Prev(); time.Since(link.socket.lastHeard()) > deadAfter {
+				s.evict(link)
+				closed++
+			}
+		}
+	}
+	return closed
+}
+
+func slotAt(e *list.Element) *slot {
+	link, _ := e.Value.(*slot)
+	return link
+}
+
+func (s *slots) evict(link *slot) {
+	link.socket.Close()
+	s.free(link)
+}
+
+// give is called once a link has ended.
+func (s *slots) give(link *slot) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.free(link)
+}
+
+func (s *slots) free(link *slot) {
+	switch {
+	case link.freed:
+	case link.place == nil:
+		s.extra--
+	default:
+		links := s.byKey[link.key]
+		if links.Remove(link.place); links.Len() == 0 {
+			delete(s.byKey, link.key)
+		}
+		s.used--
+	}
+	link.freed = true
+}

@@ -1,0 +1,82 @@
+package shell
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+)
+
+type closable struct {
+	net.Conn
+	closed bool
+}
+
+func (c *closable) Close() error { c.closed = true; return nil }
+
+func closed(link *slot) bool {
+	c, _ := link.socket.Conn.(*closable)
+	return c.closed
+}
+
+// takeAll opens idle links of a key until one is refused.
+func takeAll(s *slots, role cluster.Role, key byte) (links []*slot, verdict answer) {
+	for {
+		link, verdict := s.take(core.Peer{Role: role, Key: sig.PublicKey{key}}, &socket{Conn: new(closable), made: time.Now().Add(-time.Hour)})
+		if link == nil {
+			return links, verdict
+		}
+		links = append(links, link)
+	}
+}
+
+func TestAKeyMayTakeAllFilesAndGivesBackOnlyItsLastAndQuietest(t *testing.T) {
+	s := &slots{files: 800}
+	first, verdict := takeAll(s, cluster.Worker, 1)
+	if len(first) != 800 || verdict != crowded {
+		t.Fatalf("one key gets %d of 800, and then %v", len(first), verdict.err())
+	}
+	holder := first[790]
+	holder.socket.hear()
+	second, _ := takeAll(s, cluster.Worker, 2)
+	again, _ := takeAll(s, cluster.Worker, 1)
+	third, _ := takeAll(s, cluster.Reader, 3)
+	if len(second) != 100 || len(again) != 0 || len(third) != 87 {
+		t.Errorf("a second key gets %d, the first then %d, and a third %d", len(second), len(again), len(third))
+	}
+	open := 0
+	for i, link := range first {
+		if !closed(link) {
+			open++
+		} else if i < 500 || link == holder {
+			t.Errorf("link %d is closed", i)
+		}
+		s.give(link)
+	}
+	if others := len(second) + len(third); open+others != 800 || s.used != others || len(s.byKey) != 2 {
+		t.Errorf("%d were open beside %d, and %d of %d keys are left", open, others, s.used, len(s.byKey))
+	}
+}
+
+func TestLinksTakeOnlyTheMemoryThatIsLeft(t *testing.T) {
+	s, records := &slots{files: 1 << 20, staff: 2}, 0
+	s.memory = func() (used, limit int64) { return int64(records+s.used) * perLink, 1000 * perLink }
+	links, verdict := takeAll(s, cluster.Worker, 1)
+	if len(links) != 900 || verdict != noMemory || s.shed() != 0 {
+		t.Fatalf("%d links are admitted, and then %v", len(links), verdict.err())
+	}
+	holder := links[899]
+	holder.socket.hear()
+	if records = 400; s.shed() != 351 || closed(holder) || closed(links[0]) {
+		t.Errorf("%d links are left beside records; the holder's is closed: %v", s.used, closed(holder))
+	}
+	if records = 2000; s.shed() == 0 || s.used != 1000/linksShare {
+		t.Errorf("%d links are left on a node that something else has filled", s.used)
+	}
+	if other, _ := takeAll(s, cluster.Operator, 2); len(other) <= s.staff {
+		t.Errorf("another key gets %d", len(other))
+	}
+}
