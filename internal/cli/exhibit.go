@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -79,12 +80,15 @@ func recordOrJob(name string) string {
 func printJob(job *exhibit.Job) {
 	for i, a := range job.Attempts {
 		fmt.Fprintf(stdout, "Job %s, attempt %d of %d, by session %s in shard %d.\n", oneWord(job.ID), i+1, len(job.Attempts), a.Session, job.Shard)
-		if !a.Called.IsZero() {
+		if !a.CalledUnconfirmed.IsZero() {
+			fmt.Fprintf(stdout, "It was called at %s, and its client kept it for %.1f ms. Its worker's clock says %s UTC, which no witness confirms.\n",
+				describeDate(time.Time{}, a.CalledNoEarlierThan, a.CalledNoLaterThan), a.UnsentMS, a.CalledUnconfirmed.Format(millisLayout))
+		} else if !a.Called.IsZero() {
 			fmt.Fprintf(stdout, "It was called at %s UTC by its worker's clock, and its client kept it for %.1f ms.\n", a.Called.Format(millisLayout), a.UnsentMS)
 		}
 		columns("CERTIFIED (UTC)\tBATCH\tLEADER\tRECORD\tMODE\tTICKET\tSTEP\tVERSION\tORDER\tWORKER HAD IT", func(out io.Writer) {
 			for _, s := range a.Steps {
-				fmt.Fprintf(out, "%s\t%d\t%s\t%s\t%s\t%d\t%s\t%d\t%s\t%s\n", describeCertified(&s), s.Batch, s.Coordinator,
+				fmt.Fprintf(out, "%s\t%d\t%s\t%s\t%s\t%d\t%s\t%d\t%s\t%s\n", describeDate(s.Certified, s.NoEarlierThan, s.NoLaterThan), s.Batch, s.Coordinator,
 					recordOrJob(s.Record), s.Mode, s.Ticket, s.Kind, s.Version, describePlace(&s), describeReply(&s))
 			}
 		})
@@ -94,14 +98,14 @@ func printJob(job *exhibit.Job) {
 	}
 }
 
-func describeCertified(s *exhibit.Step) string {
-	if !s.NoEarlierThan.IsZero() {
-		return describeBounds(s.NoEarlierThan, s.NoLaterThan)
+func describeDate(exact, earliest, latest time.Time) string {
+	switch {
+	case !exact.IsZero():
+		return exact.Format(millisLayout)
+	case !earliest.IsZero():
+		return describeBounds(earliest, latest)
 	}
-	if s.Certified.IsZero() {
-		return s.NoLaterThan.Format(millisLayout) + " or earlier"
-	}
-	return s.Certified.Format(millisLayout)
+	return latest.Format(millisLayout) + " or earlier"
 }
 
 func describePlace(s *exhibit.Step) string {

@@ -13,21 +13,42 @@ import (
 
 // This file says when the witnesses saw a part's batch. Every later certificate is for that batch too, so none is taken on the maker's word.
 
-// date is exact, or else bounds.
+// date is exact, or else bounds. Only sent gives both.
 type date struct{ exact, earliest, latest time.Time }
 
 func instant(unixNano int64) time.Time { return time.Unix(0, unixNano).UTC() }
 
-// sent returns a frame's send time, or if that is far off, the nearest within a round before the witnesses saw it.
-func (d date) sent(claimed time.Time, round time.Duration) time.Time {
+// sent dates a frame, which left before the witnesses saw it, and no more than its round before. That is zero if unreported.
+// The time that it claims may follow a wrong clock. So it stands alone only if it is near the witnesses', and beside bounds if it fits a long round.
+func (d date) sent(claimed time.Time, round time.Duration) date {
+	const slack = time.Duration(apart)
 	from, to := cmp.Or(d.exact, d.earliest), cmp.Or(d.exact, d.latest)
-	switch slack := time.Duration(apart); {
-	case claimed.After(to.Add(slack)):
-		return to
-	case round > 0 && !from.IsZero() && claimed.Before(from.Add(-round-slack)):
-		return from.Add(-round)
+	seen, known := cmp.Or(from, to), date{latest: to}
+	if round > 0 && !from.IsZero() {
+		known.earliest = from.Add(-round)
 	}
-	return claimed
+	fits := to.Sub(seen) <= slack && !claimed.Before(seen.Add(-round-slack)) && !claimed.After(to.Add(slack))
+	switch narrow := to.Sub(known.earliest) <= slack && !known.earliest.IsZero(); {
+	case fits && (narrow || seen.Sub(claimed) <= slack):
+		return date{exact: claimed}
+	case fits:
+		known.exact = claimed
+	case narrow && claimed.After(to):
+		return date{exact: to}
+	case narrow:
+		return date{exact: known.earliest}
+	}
+	return known
+}
+
+// before moves back the times that are known.
+func (d date) before(by time.Duration) date {
+	for _, t := range []*time.Time{&d.exact, &d.earliest, &d.latest} {
+		if !t.IsZero() {
+			*t = t.Add(-by)
+		}
+	}
+	return d
 }
 
 // Distance does not put witnesses' times further apart than this. One of them has a wrong clock, or was held up.

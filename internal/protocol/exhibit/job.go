@@ -21,8 +21,12 @@ type Job struct {
 // Attempt is one request that named the job's id.
 type Attempt struct {
 	Session string `json:"session"`
-	// Called is by the worker's clock, unless the witnesses' times show that to be wrong.
+	// Called is by the worker's clock, as corrected by the witnesses' times. It is missing unless those support it.
 	Called time.Time `json:"called,omitzero"`
+	// If they do not place the call within a second, these give the worker's word and their bounds.
+	CalledUnconfirmed   time.Time `json:"called_unconfirmed,omitzero"`
+	CalledNoEarlierThan time.Time `json:"called_no_earlier_than,omitzero"`
+	CalledNoLaterThan   time.Time `json:"called_no_later_than,omitzero"`
 	// UnsentMS is how long its client kept it.
 	UnsentMS float64 `json:"unsent_ms"`
 	Steps    []Step  `json:"steps"`
@@ -109,6 +113,13 @@ func (j *Job) attempt(session wire.SessionID, op uint64) *Attempt {
 	return j.Attempts[i]
 }
 
+func (a *Attempt) date(claimed time.Time, known date) {
+	a.Called, a.CalledNoEarlierThan, a.CalledNoLaterThan, a.CalledUnconfirmed = known.exact, known.earliest, known.latest, time.Time{}
+	if known.exact.IsZero() || !known.latest.IsZero() {
+		a.CalledUnconfirmed = claimed
+	}
+}
+
 func (a *Attempt) step(f *cluster.File, p *Part, e *Entry, when date, arrivals []wire.Arrival) Step {
 	h := &p.Headers[0]
 	step := Step{
@@ -128,7 +139,8 @@ func (a *Attempt) step(f *cluster.File, p *Part, e *Entry, when date, arrivals [
 			if reply >= 0 {
 				round = arrivals[reply].At - t.Clock
 			}
-			a.called, a.Called, a.UnsentMS = new(t.Clock-kept), when.sent(instant(last.Sent), round).Add(-kept), milliseconds(kept)
+			a.called, a.UnsentMS = new(t.Clock-kept), milliseconds(kept)
+			a.date(instant(last.Sent).Add(-kept), when.sent(instant(last.Sent), round).before(kept))
 			lead := wire.Overtaken(e.After.LatestSend, last.Sent, round)
 			step.OvertakenMS, step.OvertakenUnknown = milliseconds(max(0, lead)), lead < 0
 		}

@@ -432,5 +432,34 @@ func TestAnOlderClientsCallThatTimedOutCountsOnce(t *testing.T) {
 	s.client.next.Arrivals[0].Frames = 2
 	s.after(1, s.client.frame())
 	r := s.report(t, audit.Terms{})
-	knownbug.Shows(t, "audit-counts-old-clients-by-round", r.Writes.Late == 1 && r.Releases.Late == 1, "one late call is counted as two")
+	want(t, r.Writes, 1, 1, 0, 61)
+	want(t, r.Releases, 0, 0, 0, 0)
+}
+
+func TestAnOlderClientsReleaseCountsOnlyIfItHadTheGrant(t *testing.T) {
+	for name, c := range map[string]struct {
+		granted, heard bool
+		releases       int64
+	}{"it waits": {}, "its grant is held back": {granted: true}, "it holds": {true, true, 1}} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			holder := s.worker(2)
+			s.after(1, holder.frame(lt.Acquire(1, lock.Exclusive, "a")))
+			s.after(1, s.ask(lock.Exclusive, "a"))
+			s.client.hears(1)
+			if c.granted {
+				s.after(1, holder.frame(lt.Commit(1, "v")))
+			}
+			if c.heard {
+				s.client.hears(1)
+			}
+			s.after(30, s.client.frame(lt.Release(s.op)))
+			if c.granted && !c.heard {
+				s.client.hears(0)
+			}
+			s.client.hears(1)
+			s.after(1, s.client.frame())
+			want(t, s.report(t, audit.Terms{}).Releases, c.releases, c.releases, 0, float64(31*c.releases))
+		})
+	}
 }

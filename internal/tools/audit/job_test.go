@@ -176,7 +176,7 @@ func TestAWrongClockMovesNoTimeInAnExhibit(t *testing.T) {
 		a := job.Attempts[0]
 		step := a.Steps[0]
 		if cmp.Or(step.Certified, step.NoEarlierThan, now.Add(-far)).Sub(now) != c.earliest || cmp.Or(step.Certified, step.NoLaterThan).Sub(now) != c.latest ||
-			c.earliest == 0 && now.Sub(a.Called) > time.Second {
+			c.earliest == 0 && now.Sub(cmp.Or(a.Called, a.CalledNoEarlierThan)) > time.Second {
 			t.Errorf("%s: at %v, a call of %v has %+v", name, now, a.Called, step)
 		}
 	}
@@ -195,7 +195,50 @@ func TestAnUnconfirmedCallIsNotDatedByASlowClock(t *testing.T) {
 	kept.add(followtest.Skew(s.Log, followtest.Stretch(s.Log, 1, len(s.Batches)), 5, -slow, 0, 0, 0, 0))
 	_, job := kept.job(nil)
 	a := job.Attempts[0]
-	knownbug.Shows(t, "exhibit-goes-by-a-slow-clock", a.Steps[0].Certified.Sub(a.Called) >= slow, "a prompt job seems to have taken 20 s")
+	if seen := a.Steps[0].Certified; !a.Called.IsZero() || !a.CalledNoEarlierThan.IsZero() || !a.CalledNoLaterThan.Equal(seen) || seen.Sub(a.CalledUnconfirmed) < slow {
+		t.Errorf("%+v", a)
+	}
+}
+
+func TestAnExhibitDatesACallNoMoreExactlyThanItIsKnown(t *testing.T) {
+	const far, unreported = 20_000, -1
+	for name, c := range map[string]struct {
+		off, before, after int64 // the worker's clock, and the milliseconds of the round before and after the batch
+		called, bounded    bool
+	}{
+		"prompt":                       {0, 1, 2, true, false},
+		"prompt and unreported":        {0, 1, unreported, true, false},
+		"with its reply late":          {0, 1, far, true, false},
+		"held up":                      {0, far, 2, true, true},
+		"held up and unreported":       {0, far, unreported, false, true},
+		"slow":                         {-far, 1, 2, true, false},
+		"slow, with its reply late":    {-far, 1, far / 2, false, true},
+		"slow, with its reply later":   {-far, 1, far * 2, true, true},
+		"fast":                         {far, 1, 2, true, false},
+		"fast and held up":             {far, far / 2, 2, false, true},
+		"fast, held up and unreported": {far, far / 2, unreported, false, true},
+	} {
+		s := newScene(t)
+		called := time.Unix(0, s.Now-5*ms)
+		s.client.Timing = &wire.Timing{Clock: s.clock(), LastOp: 1, Waits: []wire.Wait{{Ops: 1, Took: 5 * time.Millisecond, Opens: true}}}
+		s.after(c.before, s.client.Raw(s.Now+c.off*ms, lt.Encode(lt.Acquire(1, lock.Exclusive, jobName))))
+		kept, last := newShelf(t, s.Log), len(s.Batches)
+		kept.add(followtest.Stretch(s.Log, 1, last))
+		if c.after != unreported {
+			s.client.hears(c.after)
+			s.Append(wire.Body{Frames: []wire.Frame{s.client.frame()}})
+			kept.add(followtest.Stretch(s.Log, last+1, last+1))
+		}
+		_, job := kept.job(nil)
+		a := job.Attempts[0]
+		right := a.Called.Sub(called).Abs() <= 3*time.Millisecond
+		if c.bounded {
+			right = !a.CalledNoEarlierThan.After(called) && !a.CalledNoLaterThan.Before(called) && a.CalledNoEarlierThan.IsZero() == (c.after == unreported)
+		}
+		if !right || a.Called.IsZero() == c.called || a.CalledUnconfirmed.IsZero() == c.bounded {
+			t.Errorf("%s: a call of %v is shown as %+v", name, called.UTC(), a)
+		}
+	}
 }
 
 func TestAMakerCannotChooseALaterCertificate(t *testing.T) {

@@ -54,7 +54,8 @@ type session struct {
 	author  follow.Author
 	part    uint64 // its latest
 	replies []reply
-	leads   map[lead]*request // whose calls are unreported
+	leads   map[lead]*request   // whose calls are unreported
+	asked   map[uint64]*request // for locks, until they are booked
 }
 
 // lead names a request, or its end.
@@ -82,8 +83,9 @@ type request struct {
 	kept    time.Duration // in its client, before that
 	called  time.Duration // by its session's clock
 
-	open        int // replies that are not settled
-	waiting     int // tickets
+	open        int    // replies that are not settled
+	part        uint64 // of its latest reply
+	waiting     int    // tickets
 	queued      bool
 	lockWait    bounds        // negative at most if unknown
 	latest      int64         // send time on its exclusive records; negative if unknown
@@ -189,8 +191,12 @@ func (m *meter) unreported(s *session, part uint64) {
 
 func (m *meter) settle(r *request) {
 	r.open--
-	if r.open == 0 {
-		m.over = append(m.over, r)
+	if r.open > 0 {
+		return
+	}
+	m.over = append(m.over, r)
+	if r.session.asked[r.op] == r {
+		delete(r.session.asked, r.op)
 	}
 }
 
@@ -209,7 +215,7 @@ func (m *meter) add(step *follow.Step) {
 	for i := range step.Result.Parts {
 		p := &step.Result.Parts[i]
 		if m.sessions[p.Session] == nil {
-			m.sessions[p.Session] = &session{id: p.Session, author: follow.AuthorOf(step.Ledger, p.Session)}
+			m.sessions[p.Session] = &session{id: p.Session, author: follow.AuthorOf(step.Ledger, p.Session), asked: map[uint64]*request{}}
 		}
 		m.sessions[p.Session].part = p.Seq
 	}
@@ -259,14 +265,24 @@ func (m *meter) frame(f *wire.Frame) {
 			waits[0].Ops, kept = waits[0].Ops-1, waits[0].Took
 		}
 		if class, counts := classOf(&m.op); counts {
+			role := t.Rounds.Of(n)
+			if role == wire.Sole && class == releases && m.ungranted(s, m.op.Number, f.Acked) {
+				role = wire.Following // as newer clients mark it: it only tidies up after a call that has given up
+			}
 			m.await(&request{
-				batch: m.batch, session: s, class: class, op: m.op.Number, job: m.op.Verb.IsJob(), role: t.Rounds.Of(n),
+				batch: m.batch, session: s, class: class, op: m.op.Number, job: m.op.Verb.IsJob(), role: role,
 				sent: f.Sent, kept: kept, called: t.Clock - kept, unconfirmed: !timed,
 			})
 		}
 		n++
 		return true
 	})
+}
+
+// ungranted reports whether a worker that had the parts up to acked was still waiting for a request.
+func (m *meter) ungranted(s *session, op, acked uint64) bool {
+	r := s.asked[op]
+	return r != nil && (r.part > acked || m.queued[ref{s.id, op}] != nil)
 }
 
 func classOf(op *wire.Op) (_ class, counts bool) {
@@ -291,7 +307,7 @@ func (m *meter) await(r *request) {
 		s.leads[key], r.open = r, r.open+1
 	}
 	if claims := m.op.Claims; len(claims) > 0 {
-		m.drawing[ref{s.id, r.op}] = r
+		m.drawing[ref{s.id, r.op}], s.asked[r.op], r.part = r, r, s.part
 		if i := slices.IndexFunc(claims, func(c wire.Claim) bool { return !wire.IsOnce(c.Name) }); i >= 0 && m.List != nil {
 			r.name = string(claims[i].Name)
 		}
@@ -393,7 +409,7 @@ func (m *meter) moved(r *request, kind lock.Kind) {
 	}
 	s := r.session
 	if delete(m.queued, ref{s.id, r.op}); r.waiting == 0 && kind != lock.Expired {
-		s.replies = append(s.replies, reply{r, s.part, true})
+		s.replies, r.part = append(s.replies, reply{r, s.part, true}), s.part
 	} else {
 		m.settle(r)
 	}
