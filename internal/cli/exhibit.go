@@ -16,7 +16,7 @@ import (
 	"github.com/lockledger/lockledger/internal/tools/follow"
 )
 
-// job is `audit --job`. It prints what verify would.
+// job is `audit --job`. It prints what verify would, and what only the log shows.
 func (c *auditCommand) job(ctx context.Context, file *cluster.File, member *cluster.Member) (err error) {
 	if c.Out != "" {
 		if err := refuseExisting(c.Out); err != nil {
@@ -34,7 +34,10 @@ func (c *auditCommand) job(ctx context.Context, file *cluster.File, member *clus
 		return err
 	}
 	encoded := codec.Append(nil, &made.Exhibit)
-	job, err := exhibit.Check(file, encoded)
+	job := &exhibit.Job{ID: string(*c.Job), Shard: file.ShardOf(made.Job), Attempts: []*exhibit.Attempt{}}
+	if len(made.Parts) > 0 {
+		job, err = exhibit.Check(file, encoded)
+	}
 	if err == nil && c.Out != "" {
 		err = made.Save(c.Out)
 	}
@@ -43,13 +46,19 @@ func (c *auditCommand) job(ctx context.Context, file *cluster.File, member *clus
 	}
 	result := struct {
 		*exhibit.Job
-		Gaps        []audit.Gap   `json:"gaps,omitempty"`
-		Stalled     bool          `json:"stalled,omitempty"`
-		ArchiveEnds uint64        `json:"archive_ends,omitempty"`
-		Forged      *follow.Fault `json:"forged,omitempty"`
-	}{job, made.Gaps, made.Stalled, made.ArchiveEnds, made.Forged}
+		Ticketless  []audit.Ticketless `json:"ticketless,omitempty"`
+		Undated     []audit.Undated    `json:"undated,omitempty"`
+		Gaps        []audit.Gap        `json:"gaps,omitempty"`
+		Stalled     bool               `json:"stalled,omitempty"`
+		ArchiveEnds uint64             `json:"archive_ends,omitempty"`
+		Forged      *follow.Fault      `json:"forged,omitempty"`
+	}{job, made.Ticketless, made.Undated, made.Gaps, made.Stalled, made.ArchiveEnds, made.Forged}
 	err = c.report(result, func() {
-		printJob(job)
+		printJob(job, made.Ticketless)
+		for _, u := range made.Undated {
+			fmt.Fprintf(stdout, "Batch %d was certified at %s UTC or earlier. Too few witnesses gave their times for it, and an exhibit could prove that bound only by showing values. "+
+				"Ask them without --archive while they still have it.\n", u.Batch, u.NoLaterThan.Format(millisLayout))
+		}
 		for _, gap := range made.Gaps {
 			fmt.Fprintf(stdout, "GAP: batches %d to %d of shard %d could not be searched, and may have other attempts.\n", gap.First, gap.Last, job.Shard)
 		}
@@ -61,6 +70,9 @@ func (c *auditCommand) job(ctx context.Context, file *cluster.File, member *clus
 		}
 		if c.Out != "" {
 			fmt.Fprintf(stdout, "Saved the exhibit, of %d bytes, as %s.\n", len(encoded), c.Out)
+			if len(made.Ticketless) > 0 {
+				fmt.Fprintln(stdout, "It lacks what was answered without a ticket, which only the log can prove.")
+			}
 		}
 	})
 	if err != nil || made.Forged == nil {
@@ -77,24 +89,52 @@ func recordOrJob(name string) string {
 	return oneWord(name)
 }
 
-func printJob(job *exhibit.Job) {
-	for i, a := range job.Attempts {
-		fmt.Fprintf(stdout, "Job %s, attempt %d of %d, by session %s in shard %d.\n", oneWord(job.ID), i+1, len(job.Attempts), a.Session, job.Shard)
-		if !a.CalledUnconfirmed.IsZero() {
-			fmt.Fprintf(stdout, "It was called at %s, and its client kept it for %.1f ms. Its worker's clock says %s UTC, which no witness confirms.\n",
-				describeDate(time.Time{}, a.CalledNoEarlierThan, a.CalledNoLaterThan), a.UnsentMS, a.CalledUnconfirmed.Format(millisLayout))
-		} else if !a.Called.IsZero() {
-			fmt.Fprintf(stdout, "It was called at %s UTC by its worker's clock, and its client kept it for %.1f ms.\n", a.Called.Format(millisLayout), a.UnsentMS)
+// printJob numbers the attempts in the order of their batches.
+func printJob(job *exhibit.Job, ticketless []audit.Ticketless) {
+	n, all := 0, len(job.Attempts)
+	for i := range ticketless {
+		if !ticketless[i].Look {
+			all++
 		}
-		columns("CERTIFIED (UTC)\tBATCH\tLEADER\tRECORD\tMODE\tTICKET\tSTEP\tVERSION\tORDER\tWORKER HAD IT", func(out io.Writer) {
-			for _, s := range a.Steps {
-				fmt.Fprintf(out, "%s\t%d\t%s\t%s\t%s\t%d\t%s\t%d\t%s\t%s\n", describeDate(s.Certified, s.NoEarlierThan, s.NoLaterThan), s.Batch, s.Coordinator,
-					recordOrJob(s.Record), s.Mode, s.Ticket, s.Kind, s.Version, describePlace(&s), describeReply(&s))
-			}
-		})
-		if a.Unended() {
-			fmt.Fprintln(stdout, "The exhibit does not show its end. A request that gives up or is released leaves no entry for its worker.")
+	}
+	head := func(look bool, session string) {
+		what := "a look at its id"
+		if !look {
+			n++
+			what = fmt.Sprintf("attempt %d of %d", n, all)
 		}
+		fmt.Fprintf(stdout, "Job %s, %s, by session %s in shard %d.\n", oneWord(job.ID), what, session, job.Shard)
+	}
+	for attempts := job.Attempts; len(attempts)+len(ticketless) > 0; {
+		if len(ticketless) == 0 || len(attempts) > 0 && attempts[0].Steps[0].Batch <= ticketless[0].Batch {
+			head(false, attempts[0].Session)
+			printAttempt(attempts[0])
+			attempts = attempts[1:]
+			continue
+		}
+		t := &ticketless[0]
+		head(t.Look, t.Session)
+		fmt.Fprintf(stdout, "It was answered %q without a ticket in batch %d, certified at %s. Its worker had it: %s.\n",
+			t.Answer, t.Batch, describeDate(t.Certified, t.NoEarlierThan, t.NoLaterThan), describeReply(&exhibit.Step{ReplyMS: t.ReplyMS}))
+		ticketless = ticketless[1:]
+	}
+}
+
+func printAttempt(a *exhibit.Attempt) {
+	if !a.CalledUnconfirmed.IsZero() {
+		fmt.Fprintf(stdout, "It was called at %s, and its client kept it for %.1f ms. Its worker's clock says %s UTC, which no witness confirms.\n",
+			describeDate(time.Time{}, a.CalledNoEarlierThan, a.CalledNoLaterThan), a.UnsentMS, a.CalledUnconfirmed.Format(millisLayout))
+	} else if !a.Called.IsZero() {
+		fmt.Fprintf(stdout, "It was called at %s UTC by its worker's clock, and its client kept it for %.1f ms.\n", a.Called.Format(millisLayout), a.UnsentMS)
+	}
+	columns("CERTIFIED (UTC)\tBATCH\tLEADER\tRECORD\tMODE\tTICKET\tSTEP\tVERSION\tORDER\tWORKER HAD IT", func(out io.Writer) {
+		for _, s := range a.Steps {
+			fmt.Fprintf(out, "%s\t%d\t%s\t%s\t%s\t%d\t%s\t%d\t%s\t%s\n", describeDate(s.Certified, s.NoEarlierThan, s.NoLaterThan), s.Batch, s.Coordinator,
+				recordOrJob(s.Record), s.Mode, s.Ticket, s.Kind, s.Version, describePlace(&s), describeReply(&s))
+		}
+	})
+	if a.Unended() {
+		fmt.Fprintln(stdout, "The exhibit does not show its end. A request that gives up or is released leaves no entry for its worker.")
 	}
 }
 
@@ -104,6 +144,8 @@ func describeDate(exact, earliest, latest time.Time) string {
 		return exact.Format(millisLayout)
 	case !earliest.IsZero():
 		return describeBounds(earliest, latest)
+	case latest.IsZero():
+		return "a time that the maker withheld"
 	}
 	return latest.Format(millisLayout) + " or earlier"
 }

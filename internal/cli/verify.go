@@ -100,7 +100,9 @@ func (c *verifyCommand) verify(ctx context.Context, f *cluster.File, path string
 			printVerdict(result.Verdict)
 		case result.Job != nil:
 			fmt.Fprintln(stdout, "Valid exhibit. A majority of witnesses certified every step, and the frames in which the worker gave its times.")
-			printJob(result.Job)
+			printJob(result.Job, nil)
+			fmt.Fprintln(stdout, "There may have been other attempts. A maker can leave any out, and no exhibit has one that was answered without a ticket, "+
+				"such as a repeat while its records were held. `audit --job` lists them all from the log.")
 		default:
 			printEntries(result.Entries)
 		}

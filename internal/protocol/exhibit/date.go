@@ -13,7 +13,7 @@ import (
 
 // This file says when the witnesses saw a part's batch. Every later certificate is for that batch too, so none is taken on the maker's word.
 
-// date is exact, or else bounds. Only sent gives both.
+// date is exact, or else bounds, or nothing if it is withheld. Only sent gives both.
 type date struct{ exact, earliest, latest time.Time }
 
 func instant(unixNano int64) time.Time { return time.Unix(0, unixNano).UTC() }
@@ -27,7 +27,7 @@ func (d date) sent(claimed time.Time, round time.Duration) date {
 	if round > 0 && !from.IsZero() {
 		known.earliest = from.Add(-round)
 	}
-	fits := to.Sub(seen) <= slack && !claimed.Before(seen.Add(-round-slack)) && !claimed.After(to.Add(slack))
+	fits := !to.IsZero() && to.Sub(seen) <= slack && !claimed.Before(seen.Add(-round-slack)) && !claimed.After(to.Add(slack))
 	switch narrow := to.Sub(known.earliest) <= slack && !known.earliest.IsZero(); {
 	case fits && (narrow || seen.Sub(claimed) <= slack):
 		return date{exact: claimed}
@@ -80,6 +80,9 @@ func (e *Exhibit) date(f *cluster.File, p *Part, settles map[sig.Hash]uint64) (_
 			return date{exact: instant(least)}, true
 		}
 		return date{earliest: instant(seen[0]), latest: instant(most)}, true
+	}
+	if slices.Contains(e.Withheld, p.Headers[0].Index) {
+		return date{}, true
 	}
 	return date{latest: instant(p.Certificate.Latest())}, !p.NeedsOutlines() || !slices.ContainsFunc(p.Headers[1:], func(h wire.Header) bool {
 		index, outlined := settles[h.Body]

@@ -16,7 +16,7 @@ import (
 
 const (
 	magic = "lockledger/2/exhibit\n"
-	// This one marks an exhibit that has Times or Outlines.
+	// This one marks an exhibit that has Times, Outlines or Withheld.
 	datedMagic = "lockledger/3/exhibit\n"
 )
 
@@ -34,6 +34,8 @@ type Exhibit struct {
 	Times []wire.Times
 	// Outlines show, where those are too few, that the log had no earlier certificate.
 	Outlines []wire.Outline
+	// Withheld are the batches whose outlines would hold values. That is the maker's word, so their steps get no time at all.
+	Withheld []uint64
 }
 
 // Part is a session's share of a batch, cut down to the job.
@@ -60,7 +62,7 @@ type Entry struct {
 // Code implements codec.Format.
 func (e *Exhibit) Code(c *codec.Coder) {
 	start := []byte(magic)
-	if len(e.Times)+len(e.Outlines) > 0 {
+	if e.hasPreface() {
 		start = []byte(datedMagic)
 	}
 	c.Fixed(start)
@@ -78,8 +80,14 @@ func (e *Exhibit) codePreface(c *codec.Coder) {
 	wire.CodeName(c, &e.Job)
 	codec.List(c, &e.Times, (*wire.Times).Code)
 	codec.List(c, &e.Outlines, (*wire.Outline).Code)
-	c.Require(len(e.Times)+len(e.Outlines) > 0, "an empty preface")
+	if c.Reading() && len(c.Rest()) > 0 || len(e.Withheld) > 0 {
+		codec.List(c, &e.Withheld, func(batch *uint64, c *codec.Coder) { codec.U64(c, batch) })
+		c.Require(len(e.Withheld) > 0, "an empty list of withheld times")
+	}
+	c.Require(e.hasPreface(), "an empty preface")
 }
+
+func (e *Exhibit) hasPreface() bool { return len(e.Times)+len(e.Outlines)+len(e.Withheld) > 0 }
 
 func (p *Part) code(c *codec.Coder) {
 	p.Stamp.Code(c)

@@ -49,11 +49,13 @@ type Step struct {
 	// Bounds take its place if too few witnesses can say, or they disagree. The first may be missing.
 	NoEarlierThan time.Time `json:"no_earlier_than,omitzero"`
 	NoLaterThan   time.Time `json:"no_later_than,omitzero"`
-	Record        string    `json:"record"`
-	Kind          string    `json:"step"`
-	Mode          string    `json:"mode"`
-	Ticket        uint64    `json:"ticket,string"`
-	Version       uint64    `json:"version"`
+	// TimeWithheld is set in place of all three if the exhibit's maker gives no proof of any.
+	TimeWithheld bool   `json:"time_withheld,omitempty"`
+	Record       string `json:"record"`
+	Kind         string `json:"step"`
+	Mode         string `json:"mode"`
+	Ticket       uint64 `json:"ticket,string"`
+	Version      uint64 `json:"version"`
 	// Oldest is the oldest open ticket after a receipt: the one at the head of the queue.
 	Oldest uint64 `json:"oldest,string,omitempty"`
 	// OvertakenMS, on a receipt, is how much later the latest request ahead of it was sent.
@@ -124,7 +126,7 @@ func (a *Attempt) step(f *cluster.File, p *Part, e *Entry, when date, arrivals [
 	h := &p.Headers[0]
 	step := Step{
 		Batch: h.Index, Coordinator: f.Coordinators[f.Coordinator(h.Leader)].Name,
-		Certified: when.exact, NoEarlierThan: when.earliest, NoLaterThan: when.latest,
+		Certified: when.exact, NoEarlierThan: when.earliest, NoLaterThan: when.latest, TimeWithheld: when == date{},
 		Record: string(e.Name), Kind: e.Kind.String(), Mode: e.Mode.String(), Ticket: e.Ticket, Version: e.After.Version,
 	}
 	var t wire.Timing

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/durable"
@@ -29,14 +31,22 @@ type Found struct {
 	ArchiveEnds uint64
 	// Forged is the first batch in the search with a false signature on a frame.
 	Forged *follow.Fault
-	// private is why the exhibit must not be handed on, if it must not. It can still be read.
-	private error
+	// Ticketless are in the order of the log, and not in the exhibit.
+	Ticketless []Ticketless
+	// Undated has an upper bound for each batch whose time the exhibit withholds.
+	Undated []Undated
 }
 
-// Save writes the exhibit to a new file, unless it would show values.
+// Undated is a batch that too few witnesses date, and nothing else without showing values.
+type Undated struct {
+	Batch       uint64    `json:"batch"`
+	NoLaterThan time.Time `json:"no_later_than"`
+}
+
+// Save writes the exhibit to a new file.
 func (f *Found) Save(path string) error {
-	if f.private != nil {
-		return f.private
+	if len(f.Parts) == 0 {
+		return errors.New("no attempt in the log that could be read drew a ticket, so an exhibit would prove nothing. Give --archive, or leave out --out")
 	}
 	return durable.WriteNew(path, codec.Append(nil, &f.Exhibit), 0o644)
 }
@@ -106,7 +116,7 @@ func Job(ctx context.Context, file *cluster.File, member *cluster.Member, kept *
 			f.ArchiveEnds = max(f.ArchiveEnds, run.Last)
 		}
 	}
-	if f.Gaps = gaps(searched); len(f.Parts) == 0 {
+	if f.Gaps = gaps(searched); len(f.Parts)+len(f.Ticketless) == 0 {
 		return nil, f.absent(id, shard)
 	}
 	return &f.Found, nil
@@ -166,8 +176,16 @@ func (f *finder) step(step *follow.Step, until uint64) error {
 		return nil
 	}
 	f.seen = step.Header.Index
-	f.attempts(step)
+	named := slices.ContainsFunc(step.Result.Frames, func(frame wire.Frame) bool { return bytes.Contains(frame.Ops, f.Job) })
+	if named {
+		f.attempts(step)
+	}
 	for i := range step.Result.Parts {
+		if named {
+			if err := f.ticketless(step, i); err != nil {
+				return err
+			}
+		}
 		session := step.Result.Parts[i].Session
 		involved := f.owed[session] != 0
 		for r := range f.open {
@@ -187,9 +205,6 @@ func (f *finder) step(step *follow.Step, until uint64) error {
 
 // attempts goes by the tickets that are drawn on the id. Any key can name it in a request that the rules refuse.
 func (f *finder) attempts(step *follow.Step) {
-	if !slices.ContainsFunc(step.Result.Frames, func(frame wire.Frame) bool { return bytes.Contains(frame.Ops, f.Job) }) {
-		return
-	}
 	for _, s := range step.Ledger.Steps(f.Job) {
 		if s.Kind.Draws() {
 			f.open[ref{s.Session, s.Op}] = 0
@@ -271,20 +286,23 @@ func (f *finder) date(step *follow.Step, p *exhibit.Part) {
 	}
 }
 
-// outline shows that the batches between a part's and its certificate's log no earlier one.
+// outline shows that the batches between a part's and its certificate's log no earlier one. If that would show values, it withholds the time.
 func (f *finder) outline(between []*replica.Batch, p *exhibit.Part) {
-	if !p.NeedsOutlines() {
-		return
-	}
-	for _, b := range between {
-		for _, c := range b.Parsed.Carried {
-			if slices.ContainsFunc(c.Parcel.Facts, func(fact wire.Fact) bool { return len(fact.Writes) > 0 }) {
-				f.private = fmt.Errorf("too few witnesses gave their times for batch %d, and nothing else dates it without showing values. "+
-					"Ask them without --archive while they still have it, or leave out --out", p.Headers[0].Index)
-			}
+	switch index := p.Headers[0].Index; {
+	case !p.NeedsOutlines() || slices.Contains(f.Withheld, index):
+	case slices.ContainsFunc(between, carriesWrites):
+		f.Withheld, f.Undated = append(f.Withheld, index), append(f.Undated, Undated{index, instant(p.Certificate.Latest())})
+	default:
+		for _, b := range between {
+			f.Outlines = append(f.Outlines, b.Parsed.Outline())
 		}
-		f.Outlines = append(f.Outlines, b.Parsed.Outline())
 	}
+}
+
+func carriesWrites(b *replica.Batch) bool {
+	return slices.ContainsFunc(b.Parsed.Carried, func(c wire.Carried) bool {
+		return slices.ContainsFunc(c.Parcel.Facts, func(fact wire.Fact) bool { return len(fact.Writes) > 0 })
+	})
 }
 
 // reports says whether a frame gives the arrival of a part that has a step of the job.
@@ -294,6 +312,7 @@ func (f *finder) reports(frame *wire.Frame) (found bool) {
 		return false
 	}
 	for _, a := range t.Arrivals {
+		f.heard(frame.Session, a)
 		found = found || slices.ContainsFunc(f.Parts, func(p exhibit.Part) bool {
 			return p.Stamp.Session == frame.Session && len(p.Entries) > 0 && a.Brought(p.Stamp.Seq)
 		})

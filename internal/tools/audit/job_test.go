@@ -258,21 +258,54 @@ func TestAMakerCannotChooseALaterCertificate(t *testing.T) {
 	}
 }
 
+// The only certificate is that of the next batch, which carries another shard's writes.
 func TestAnExhibitThatNoWitnessDatesShowsNoValue(t *testing.T) {
-	l := lt.New(t, cluster.Generate(1, 3, 1, 1))
-	l.Stamp(l.Worker(1).Frame(lt.Acquire(1, lock.Exclusive, jobName), lt.Commit(1, "")))
-	b := followtest.Stretch(l, 3, 3).Batches[0]
-	b.Parsed = &wire.Body{Carried: []wire.Carried{{Parcel: wire.Parcel{Facts: []wire.Fact{{Kind: wire.Committed, Writes: []wire.Write{{Value: []byte("other-value")}}}}}}}}
-	found := audit.Outline(b)
-	if len(found.Outlines) != 1 {
-		t.Fatal("the job cannot be shown")
+	fixture := cluster.Generate(1, 3, 1, 2)
+	home := fixture.File.ShardOf([]byte(jobName))
+	l, other := lt.NewShard(t, fixture, home), lt.NewShard(t, fixture, 1-home)
+	c := l.Worker(1)
+	c.Timing = &wire.Timing{LastOp: 1, Waits: []wire.Wait{{Ops: 1, Opens: true}}}
+	called := l.Now
+	l.Stamp(c.Frame(lt.Acquire(1, lock.Exclusive, jobName), lt.Commit(1, "")))
+	parcel := wire.Parcel{To: home, Facts: []wire.Fact{{
+		Kind: wire.Committed, Home: wire.Ref{Shard: other.Shard}, Pin: wire.Ref{Shard: home}, Writes: []wire.Write{{Value: []byte("other-value")}},
+	}}}
+	from := other.Stamp().Header
+	from.Root = parcel.Leaf()
+	l.Now += int64(13 * time.Second)
+	l.Append(wire.Body{Carried: []wire.Carried{{Parcel: parcel, Headers: []wire.Header{from}, Certificate: other.Settle(from.Position(l.File.ID)).Certificate}}})
+	s := newShelf(t, l)
+	s.add(followtest.Stretch(l, 1, 4))
+	found, _ := s.job(nil)
+	if len(found.Undated) != 1 || found.Undated[0].Batch != 3 || found.Undated[0].NoLaterThan.UnixNano() != l.Now {
+		t.Errorf("its maker is told %+v", found.Undated)
 	}
 	path := filepath.Join(t.TempDir(), "exhibit")
-	err := found.Save(path)
-	if saved, _ := os.ReadFile(path); bytes.Contains(saved, []byte("other-value")) {
+	if err := found.Save(path); err != nil {
+		t.Fatal(err)
+	}
+	saved := must(os.ReadFile(path))
+	if bytes.Contains(saved, []byte("other-value")) {
 		t.Error("an exhibit with another shard's writes was saved")
 	}
-	knownbug.Shows(t, "untimed-job-has-no-exhibit", err != nil, "the exhibit cannot be saved")
+	a := must(exhibit.Check(l.File, saved)).Attempts[0]
+	step := a.Steps[1]
+	if step.Kind != "written" || !step.TimeWithheld || a.CalledUnconfirmed.UnixNano() != called ||
+		!cmp.Or(step.Certified, step.NoEarlierThan, step.NoLaterThan, a.Called, a.CalledNoEarlierThan, a.CalledNoLaterThan).IsZero() {
+		t.Errorf("%+v", a)
+	}
+	found.Withheld[0]++
+	if _, err := exhibit.Check(l.File, codec.Append(nil, &found.Exhibit)); err == nil {
+		t.Error("it verifies without saying that the time is withheld")
+	}
+}
+
+func TestWithholdingHidesNoTimeThatAnExhibitProves(t *testing.T) {
+	l, made, seen := beforeAnOutage(t, 3)
+	made.Withheld = []uint64{3}
+	if step := must(exhibit.Check(l.File, codec.Append(nil, made))).Attempts[0].Steps[0]; step.TimeWithheld || step.Certified.UnixNano() != seen {
+		t.Errorf("%+v", step)
+	}
 }
 
 // The exhibit is the one that an honest maker has if most witnesses were down when the log was read.

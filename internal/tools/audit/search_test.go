@@ -33,8 +33,8 @@ type shelf struct {
 func newShelf(t *testing.T, log *lt.Log) shelf {
 	keeper := must(archive.Keep(t.TempDir(), log.File))
 	t.Cleanup(keeper.Close)
-	w, _, err := keeper.Resume(t.Context(), 0)
-	if err != nil || w.Begin(ledger.New(log.File, 0)) != nil {
+	w, _, err := keeper.Resume(t.Context(), log.Shard)
+	if err != nil || w.Begin(ledger.New(log.File, log.Shard)) != nil {
 		t.Fatal("the archive cannot be written")
 	}
 	return shelf{w, keeper.Archive, t, log}
