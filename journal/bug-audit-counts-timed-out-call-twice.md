@@ -10,4 +10,4 @@ Found by two independent tests of the audit.
 
 **Test.** `TestTheReleaseOfARequestThatGaveUpIsNoCallOfItsOwn` in the simulator, which failed before.
 
-**Cost.** A few bytes in such a frame. Clients of the last release mark no round, so theirs still count.
+**Cost.** A few bytes in such a frame. Clients of the last release mark no round, so the audit [works theirs out](bug-audit-counts-old-clients-by-round.md).

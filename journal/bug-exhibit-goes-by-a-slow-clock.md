@@ -1,9 +1,17 @@
-# An exhibit went by a slow clock (partly open)
+# An exhibit dated a call by a slow clock
 
-Its finder, cause, fix and test are with [keep-drops-log-by-a-slow-clock](bug-keep-drops-log-by-a-slow-clock.md). On real processes, 1 of 20 exhibits still showed a call 20 s before its step: that of a job whose reply was unreported.
+Its finder, and the fix for the steps' times, are with [keep-drops-log-by-a-slow-clock](bug-keep-drops-log-by-a-slow-clock.md).
 
-**What is left.** Workers set their clocks by a certificate's median, so they follow a slow signer. A reported round bounds the error, and without one the exhibit has only the worker's word.
-Moving the call by the gap between the witnesses would also hide a true delay, in which they were held up for as long. The signed times of the two cases are the same.
-Having workers keep their own time would change the order of frames in a batch, and was not tried.
+**How it showed.** On real processes, 1 of 20 exhibits still showed a call 20 s before its step: that of a job whose reply was unreported.
 
-**Test.** `TestAnUnconfirmedCallIsNotDatedByASlowClock` in `audit` is expected to fail.
+**Cause.** Workers set their clocks by a certificate's median, so they follow a slow signer. The exhibit gave the worker's time as the call's, unless a reported round ruled it out. It then gave one end of that round, however long.
+
+**Fix.** A call has one time only if the witnesses' times place it within a second. Otherwise it has the bounds that they and the reported round give, beside the worker's word, marked as unconfirmed.
+JSON keeps `called` beside the bounds if that word fits a reported round, as for a true delay.
+
+**What failed.** Moving the call by the gap between the witnesses would hide a true delay, in which they were held up for as long. The signed times of the two cases are the same.
+
+**Tests.** `TestAnUnconfirmedCallIsNotDatedByASlowClock` and `TestAnExhibitDatesACallNoMoreExactlyThanItIsKnown` in `audit`, which failed before.
+In one case of `TestAWrongClockMovesNoTimeInAnExhibit` the witnesses leave the call 5 s in doubt, so its limit now applies to the earlier bound.
+
+**Cost.** A call that was truly held up for over a second has bounds too, in old exhibits as well.

@@ -1,16 +1,20 @@
-# A job that no witness dates may have no exhibit (partly open)
+# A job that no witness dates had no exhibit
 
-Found by reading [the fix that added outlines](bug-exhibit-can-be-altered.md).
+Found by reading [the fix that added outlines](bug-exhibit-can-be-altered.md), which caused it.
 
-**How it showed.** An archive lacks most witnesses' times for a step, and a batch between it and its certificate carries another shard's writes. `audit --job` then failed, even without `--out`.
+**How it showed.** An archive lacks most witnesses' times for a step, and a batch between it and its certificate carries another shard's writes. `audit --job` saved no exhibit.
 
 **Cause.** The exhibit needs that batch's outline, to prove that it logs no earlier certificate. An outline has all of the body but its frames, and so those values.
 
-**Fix.** The job is shown, and only saving is refused.
+**Fix.** The exhibit names such a batch as withheld, and has no outline for it. `verify` shows its steps, their order and the worker's reply times, and says that the maker withheld the time.
+It shows no bound, since a maker could choose any later one. `audit --job` gives the bound from the log. With one shard no batch carries writes, so `verify` refuses a withheld time there.
 
-**What is left.** A body's hash covers its certificate and its parcels as one string, with the parcels later, so neither can be shown without the other. Hashing them apart changes the batch's format and both verifiers, and was not built.
-Saving the values would break the promise that an exhibit has none. Excusing the outline would let any maker trade a step's time for a later one, since a verifier cannot see that the batch has parcels.
+| option | why not |
+|---|---|
+| Save the values. | An exhibit is promised to have none. |
+| Excuse the outline and show the bound. | Any maker could trade a step's time for a later one, unnoticed. |
+| Hash a body's parcels apart from its certificate. | It would lose nothing, but changes what every coordinator, witness and both verifiers take for a batch's hash. It was not built. |
 
-**Test.** `TestAnExhibitThatNoWitnessDatesShowsNoValue` in `audit`, whose last check is expected to fail.
+**Tests.** `TestAnExhibitThatNoWitnessDatesShowsNoValue`, which failed before, and `TestWithOneShardAMakerCannotWithholdATime` in `audit`.
 
-**Cost.** None.
+**Cost.** The preface has an optional last list. A verifier cannot see that a batch has parcels, so with several shards any maker can withhold a step's time. That shows, whereas leaving out the whole step, which it always could, does not.

@@ -102,7 +102,7 @@ func (c *verifyCommand) verify(ctx context.Context, f *cluster.File, path string
 			fmt.Fprintln(stdout, "Valid exhibit. A majority of witnesses certified every step, and the frames in which the worker gave its times.")
 			printJob(result.Job, nil)
 			fmt.Fprintln(stdout, "There may have been other attempts. A maker can leave any out, and no exhibit has one that was answered without a ticket, "+
-				"such as a repeat while its records were held. `audit --job` lists them all from the log.")
+				"such as a repeat while its records were held. `audit --job` lists those from the shard's log.")
 		default:
 			printEntries(result.Entries)
 		}

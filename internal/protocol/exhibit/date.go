@@ -81,13 +81,15 @@ func (e *Exhibit) date(f *cluster.File, p *Part, settles map[sig.Hash]uint64) (_
 		}
 		return date{earliest: instant(seen[0]), latest: instant(most)}, true
 	}
-	if slices.Contains(e.Withheld, p.Headers[0].Index) {
-		return date{}, true
-	}
-	return date{latest: instant(p.Certificate.Latest())}, !p.NeedsOutlines() || !slices.ContainsFunc(p.Headers[1:], func(h wire.Header) bool {
-		index, outlined := settles[h.Body]
-		return !outlined || index >= p.Headers[0].Index
+	outlined := !p.NeedsOutlines() || !slices.ContainsFunc(p.Headers[1:], func(h wire.Header) bool {
+		index, given := settles[h.Body]
+		return !given || index >= p.Headers[0].Index
 	})
+	if outlined {
+		return date{latest: instant(p.Certificate.Latest())}, true
+	}
+	// Only another shard's writes can put values into an outline.
+	return date{}, len(f.Shards) > 1 && slices.Contains(e.Withheld, p.Headers[0].Index)
 }
 
 // seen returns the witnesses' times for a part's batch, ascending.

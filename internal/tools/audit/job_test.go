@@ -300,11 +300,15 @@ func TestAnExhibitThatNoWitnessDatesShowsNoValue(t *testing.T) {
 	}
 }
 
-func TestWithholdingHidesNoTimeThatAnExhibitProves(t *testing.T) {
+func TestWithOneShardAMakerCannotWithholdATime(t *testing.T) {
 	l, made, seen := beforeAnOutage(t, 3)
 	made.Withheld = []uint64{3}
 	if step := must(exhibit.Check(l.File, codec.Append(nil, made))).Attempts[0].Steps[0]; step.TimeWithheld || step.Certified.UnixNano() != seen {
-		t.Errorf("%+v", step)
+		t.Errorf("a time that is proved is shown as %+v", step)
+	}
+	made.Times = nil
+	if _, err := exhibit.Check(l.File, codec.Append(nil, made)); err == nil {
+		t.Error("it verifies without the time")
 	}
 }
 
