@@ -7,7 +7,7 @@ Found by an independent test of the [fix for repeats behind a hold](bug-repeat-b
 **Cause.** The ledger answers such an `Apply` at once and draws no ticket, and the search went by the entries on the id's record.
 It likewise missed a busy `TryAcquire`, a request that was late or over a limit, and a repeat across shards that only a look answered.
 
-**Fix.** `audit --job` lists each of those, with its answer, its time and when the worker had it. A reader's requests and nonsense are no attempts.
+**Fix.** `audit --job` lists each of those, with its answer, its time and when the worker had it. A reader's requests and nonsense are no attempts. An archive's tables now have the ids of looks too, except for log of rules 1, whose tables must still verify.
 It says so if the saved file lacks any, and `verify` says what no exhibit has.
 
 **What is left.** The saved file cannot prove them. A certified outcome has only a session and a number. What ties those to the id is the frame's operations, which are signed as one string with their values.
@@ -18,6 +18,6 @@ It says so if the saved file lacks any, and `verify` says what no exhibit has.
 | Draw the id's ticket alone. | Clients expect an entry for each record of a request, or none. The id may be held too, so the repeat would wait again. |
 | Put the id into the outcome. | Released clients could not parse their parts. |
 
-**Tests.** `TestARepeatBehindAHoldIsListedWithItsJob` in `e2e` takes the place of the finder's script, which passed unchanged. `TestAJobThatNeverDrewATicketIsFound` and `TestAJobsSearchListsWhatWasAnsweredWithoutATicket` are in `audit`. The last check of the latter is expected to fail.
+**Tests.** `TestARepeatBehindAHoldIsListedWithItsJob` in `e2e` takes the place of the finder's script, which passed unchanged. `TestAJobThatNeverDrewATicketIsFound`, `TestAnArchiveFindsARepeatThatOnlyLooked` and `TestAJobsSearchListsWhatWasAnsweredWithoutATicket` are in `audit`. The last check of the latter is expected to fail.
 
-**Cost.** `audit --job` and `verify` number the attempts differently if the file lacks some.
+**Cost.** `audit --job` and `verify` number the attempts differently if the file lacks some. An archive grows by 16 bytes for each look.

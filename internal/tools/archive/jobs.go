@@ -28,14 +28,14 @@ func jobKey(file uint64, id []byte) uint64 {
 	return binary.BigEndian.Uint64(sum[:]) | 1<<63
 }
 
-// jobKeys appends those of the Once ids that a stretch asks for.
+// jobKeys appends those of the Once ids that a stretch asks for. Tables for log of the first rules were written without its looks.
 func jobKeys(keys []uint64, file uint64, s *follow.Stretch) []uint64 {
 	var op wire.Op
 	for _, b := range s.Batches {
 		for i := range b.Parsed.Frames {
 			_ = op.ReadEach(b.Parsed.Frames[i].Ops, func() bool { // nonsense was never run
 				for _, c := range op.Claims {
-					if wire.IsOnce(c.Name) && op.Verb != wire.Look {
+					if wire.IsOnce(c.Name) && (op.Verb != wire.Look || b.Header.Rules > wire.FirstRules) {
 						keys = append(keys, jobKey(file, c.Name))
 					}
 				}

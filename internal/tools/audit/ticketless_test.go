@@ -72,3 +72,17 @@ func TestAJobThatNeverDrewATicketIsFound(t *testing.T) {
 		t.Errorf("it has %q, or saves an exhibit that proves nothing", told(found))
 	}
 }
+
+// The repeat waits in a lower shard, so only its look comes to this one, and in a later file of the archive.
+func TestAnArchiveFindsARepeatThatOnlyLooked(t *testing.T) {
+	s := newScene(t)
+	s.client.asks(lt.Add(1, 2, jobName, "acct"))
+	s.after(1, s.client.frame())
+	kept, paid := newShelf(t, s.Log), len(s.Batches)
+	kept.add(followtest.Stretch(s.Log, 1, paid))
+	s.client.asks(asking(wire.Look, 2, jobName))
+	kept.add(followtest.Stretch(s.Log, paid+1, len(s.Batches)))
+	if found, _ := kept.job(nil); len(found.Ticketless) != 1 {
+		t.Errorf("it has %q", told(found))
+	}
+}
