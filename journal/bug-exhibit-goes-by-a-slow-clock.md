@@ -8,6 +8,7 @@ Its finder, and the fix for the steps' times, are with [keep-drops-log-by-a-slow
 
 **Fix.** A call has one time only if the witnesses' times place it within a second. Otherwise it has the bounds that they and the reported round give, beside the worker's word, marked as unconfirmed.
 JSON keeps `called` beside the bounds if that word fits a reported round, as for a true delay.
+With a witness 20 s slow and an agent that was killed after its grant, 3 of 4 exhibits gave a call 20 s early before, and now give the bound.
 
 **What failed.** Moving the call by the gap between the witnesses would hide a true delay, in which they were held up for as long. The signed times of the two cases are the same.
 

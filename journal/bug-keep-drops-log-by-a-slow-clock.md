@@ -10,7 +10,9 @@ Exhibits gave that clock's time as exact (`exhibit-goes-by-a-slow-clock`).
 **Fix.** The archive takes the time by which a majority had seen a batch. One of those clocks is right, so it is never early. `--keep` passes over a time that is yet to come.
 An exhibit whose signers are over a second apart brings the other witnesses' times, and gives bounds unless a majority backs one. A call's time is held to within its reported round of the batch.
 
-**Not changed.** A call whose reply is unreported needed [a fix of its own](bug-exhibit-goes-by-a-slow-clock.md). A proof's time is its certificate's earliest, as its format says.
+A call whose reply is unreported needed [a fix of its own](bug-exhibit-goes-by-a-slow-clock.md).
+
+**Not changed.** A proof's time is its certificate's earliest, as its format says.
 
 **Tests.** `TestOneWrongClockNeitherAgesLogNorKeepsIt` in `archive` and `TestAWrongClockMovesNoTimeInAnExhibit` in `audit`, which failed before.
 
