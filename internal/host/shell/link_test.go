@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -249,6 +250,32 @@ func TestConnectionsLeaveFilesForTheStores(t *testing.T) {
 			t.Errorf("%+v: got %d and %d", c, handshakes, clients)
 		}
 	}
+}
+
+// Each worker has a key of its own, and the node reads its limit only as it starts to listen.
+func TestANodeAtItsLimitOfFilesAdmitsAnOperator(t *testing.T) {
+	const limit = 256
+	n := newNetwork(t)
+	var usual syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &usual); err != nil {
+		t.Fatal(err)
+	}
+	sh := n.start(n.Witness(0)).shell
+	if err := errors.Join(
+		syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: limit, Max: usual.Max}),
+		sh.serve(n.ports["witness-0"]),
+		syscall.Setrlimit(syscall.RLIMIT_NOFILE, &usual),
+	); err != nil {
+		t.Fatal(err)
+	}
+	_, clients := shareFiles(limit, len(n.File.Shards))
+	for key := range clients {
+		n.dial(n.Client(cluster.Worker, key), core.Witness(0))
+	}
+	if _, err := Dial(t.Context(), n.Client(cluster.Worker, clients), 0, core.Witness(0)); err == nil || !strings.Contains(err.Error(), crowded.err().Error()) {
+		t.Fatalf("one worker too many is told %v", err)
+	}
+	n.dial(n.Client(cluster.Operator, clients+1), core.Witness(0))
 }
 
 func TestCloseEndsEveryGoroutine(t *testing.T) {

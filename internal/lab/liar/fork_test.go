@@ -140,7 +140,10 @@ func TestAForkIsProvedWhateverComesBetweenItsHistories(t *testing.T) {
 				w.need("its return", w.Settle(5*time.Second))
 			}
 		},
-		"a power cut": powerCut,
+		"a power cut and dead links": func(w *world) {
+			powerCut(w)
+			w.Run(3 * time.Second) // until then a worker may reach no witness, as below
+		},
 		"a power cut and resets": func(w *world) {
 			powerCut(w)
 			// A machine that is up resets a link that it does not know. The simulator would take up to 3 s, by chance.

@@ -32,5 +32,11 @@ func (a *Agent) StandStill(d time.Duration) bool {
 	return true
 }
 
+// MayHaveWaited is how long ago a call that is read now may have been sent.
+func (a *Agent) MayHaveWaited() time.Duration {
+	now := shell.Now()
+	return now - a.pauses.earliest(now)
+}
+
 // StampOf returns what Stamp answered that long ago.
 func (a *Agent) StampOf(ago time.Duration) string { return a.stamp(shell.Now() - ago) }

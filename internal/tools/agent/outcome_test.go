@@ -5,13 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/tools/agent"
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
@@ -85,6 +88,45 @@ func (c *caller) standStill(d time.Duration) {
 		if time.Now().After(limit) {
 			c.t.Fatal("an idle agent would not notice a pause")
 		}
+	}
+}
+
+// shortOfFiles accepts nothing for so long after it is first asked to.
+type shortOfFiles struct {
+	queue
+	length time.Duration
+	first  time.Time
+}
+
+type queue interface {
+	net.Listener
+	syscall.Conn
+}
+
+func (l *shortOfFiles) Accept() (net.Conn, error) {
+	if l.first.IsZero() {
+		l.first = time.Now()
+	}
+	if time.Since(l.first) < l.length {
+		return nil, syscall.EMFILE
+	}
+	return l.queue.Accept()
+}
+
+func TestAnAgentThatCouldNotAcceptDatesItsCallsFromBeforeThat(t *testing.T) {
+	t.Parallel()
+	const shortage = 4 * time.Second
+	c, socket := startCluster(t), socketPath(t)
+	l := must(agent.ListenUnix(socket))
+	waiting, _ := l.Listener.(queue)
+	l.Listener = &shortOfFiles{queue: waiting, length: shortage}
+	conn := must(net.Dial("unix", socket))
+	defer conn.Close()
+	must(fmt.Fprint(conn, "GET /healthz HTTP/1.0\r\n\r\n"))
+	a, _ := serve(t, l, nil, c.Profile(), roomy)
+	must(conn.Read(make([]byte, 1)))
+	if waited := a.MayHaveWaited(); waited < shortage-time.Second {
+		t.Errorf("a call that waited for %v is taken to have waited for %v", shortage, waited)
 	}
 }
 

@@ -126,3 +126,21 @@ func TestVouchedStartThatEndsEarlyLeavesTheMarker(t *testing.T) {
 	s.resume(s.a, s.b)
 	s.end()
 }
+
+// By these two times, status calls no other witness safe to stop while a crowd has yet to dial this one.
+func TestStatusTellsWhenAWitnessStoppedAndWhenItStarted(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	w.Run(time.Minute)
+	restarted, peer := w.Witnesses[1], w.Witnesses[0]
+	about := func(got, want time.Duration) bool { return (got - want).Abs() < 500*time.Millisecond }
+	restarted.Stop()
+	w.Run(10 * time.Second)
+	if ago := peer.Witness(0).Status().Heard[restarted.Name]; !about(ago, 10*time.Second) {
+		t.Errorf("10 s after its stop it was last heard %v ago", ago)
+	}
+	restarted.Start()
+	w.Run(5 * time.Second)
+	if awake := restarted.Witness(0).Status().Awake; !about(awake, 5*time.Second) {
+		t.Errorf("5 s after its start it has run for %v", awake)
+	}
+}
