@@ -39,7 +39,7 @@ func TestAWaveOfHandshakesTakesFewCores(t *testing.T) {
 			began := time.Now()
 			c, err := Dial(t.Context(), worker, 0, core.Witness(0))
 			// A slow machine turns some away, but none before its grace is over.
-			for try := 0; err != nil && try < wave && time.Since(began) >= handshakeGrace; try++ {
+			for try := 0; errors.Is(err, ErrBusy) && try < wave && time.Since(began) >= handshakeGrace; try++ {
 				began = time.Now()
 				c, err = Dial(t.Context(), worker, 0, core.Witness(0))
 			}
