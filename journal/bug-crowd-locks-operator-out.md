@@ -8,6 +8,6 @@
 
 **Fix.** An eighth of the files for handshakes, up to 128, are slots that only an operator's key gets, once the others are taken. Workers and the stores keep what they had.
 
-**Test.** `TestACrowdOfWorkersKeepsNoOperatorOut`.
+**Tests.** `TestACrowdOfWorkersKeepsNoOperatorOut` and `TestANodeAtItsLimitOfFilesAdmitsAnOperator`.
 
 **Cost.** A node has at most 896 handshakes under way, where it had 1,024.

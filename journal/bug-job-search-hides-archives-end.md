@@ -8,6 +8,6 @@
 
 **Fix.** It then names the last batch that it has searched: in its text, in JSON, and in the error for a job that is not found.
 
-**Test.** `TestAnExhibitHasTheAttemptThatIsNotArchivedYet`.
+**Tests.** `TestAnExhibitHasTheAttemptThatIsNotArchivedYet`, and `TestScripts/dispute` for what the command prints.
 
 **Cost.** One more line of output.

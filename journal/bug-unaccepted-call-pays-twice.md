@@ -9,6 +9,6 @@ A repeat without `firstTried` lay in the socket's queue for 80 s, and was paid a
 
 **Fix.** The time from a failed accept until the socket's queue is next empty counts as a pause.
 
-**Test.** `TestACallThatWaitedToBeAcceptedIsDatedFromBeforeThat`. On real processes the repeat now pays nothing.
+**Tests.** `TestACallThatWaitedToBeAcceptedIsDatedFromBeforeThat` and `TestAnAgentThatCouldNotAcceptDatesItsCallsFromBeforeThat`. On real processes the repeat now pays nothing.
 
 **Cost.** After 54 s of that, a busy shard [refuses new jobs without `firstTried`](bug-fresh-job-refused-on-busy-shard.md), as after a pause.

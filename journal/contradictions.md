@@ -8,7 +8,7 @@ An independent reading of the manual and the brief found 19 places. Each was eit
 | 2 | A receipt is signed on arrival, or is the ticket's entry. | Wording. It is signed with its batch, and sent within 20 ms. Inside a batch the signed send times give the order, since the leader could choose the order of arrival. |
 | 3 | A worker catches a stale read from what it holds, or relies on witnesses. | Wording. What it holds includes their certificate, and the brief's witnesses do not lie. |
 | 4 | Evidence within 2 s has one exception, or also void batches. | The bug [late-lie-unproved](bug-late-lie-unproved.md). |
-| 5 | No conflicting grants under any pause, or a lease late if a clock stops. | Beyond any fix, since a holder whose clock stops cannot know it. P1 now names the assumption. |
+| 5 | No conflicting grants under any pause, or a lease late if a clock stops. | Beyond any fix, since a holder whose clock stops cannot know it. P1 and the promise about `Lost` name the assumption. |
 | 6 | A proof reaches every witness, or not if it is over 8 MiB. | The bug [large-proof-stays-with-client](bug-large-proof-stays-with-client.md). |
 | 7 | A cheat's lies are refused, or a forged frame can be certified. | Wording. Such a frame needs its own key's MAC, and is proved afterwards. No worker acts on it. |
 | 8 | A hung leader is replaced in 250 ms, or only if busy. 267 ms was measured. | Wording. The 250 ms are for a busy shard with steady links and machines, and 1 s holds otherwise. |

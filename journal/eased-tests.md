@@ -90,3 +90,27 @@ Four other changes had made a test weaker, and were put right:
 | the vouch in `TestGaps` | The outage before it, with which [the holder loses its lock](bug-vouch-waits-for-silent-peers.md). |
 | `TestAFailoverUnderACrowdCostsNothing`, on tight links | Any check of the pace. |
 | the test that a command stops before its id can lapse | Every try but the first. |
+
+## The third reader
+
+Another reader, who wrote none of them, judged the later changes to tests, and found the rows above still as they are described.
+
+| change | verdict |
+|---|---|
+| Long values may take 25% more than they count for. At 10% the test was expected to fail. | The 10% was a guess at the cause of [another bug](bug-refill-doubles-memory.md), and never a promise. On real witnesses, a shard full of the worst values and as many locks as three keys could get peaked at 372 MiB of 400, and 1,087 of 1,200. Sessions and transfers did not fill their shares. |
+| The agent's tests excuse a void receipt of an epoch that has ended. | The old test was wrong, since the manual lets an honest failover cause one. A client that reports receipts falsely still fails them. |
+| Small writes fill the links for 10 s, not 5. | Stricter. With 8 seeds, no epoch is lost in 5 s and 3 to 5 in 10, so the short test would have passed the bug as fixed. |
+| A long outage adds to the shortest lease: 21 steps, not 9. | The old number [cost waiters their places](bug-network-outage-drops-waiters.md). The new one is exact, and 100 ms more fails it. |
+| A wave's dials are repeated. | Right only for a dial that was turned away as busy after its grace. Any slow error was excused, and no other is now. |
+| The simulator lets a holder trust respites. | As strict. It counts f+1 from the messages, and catches a client that counts fewer. In 300 random runs it missed a client that trusts them too long, which the scenarios catch. |
+| Doomed jobs wait on records of their own beside a crowd. | The old test was wrong: only passing an earlier ticket could have met its deadlines. |
+| A fork across a power cut | The seed decided it, and 2 of 24 took over 2 s. The simulator lets a link to a machine that is up again swallow messages for up to 3 s, where a real one resets it. The two cases are now links that are reset and links that are known to be dead. With 32 seeds they take 260 and 20 ms of the same 2 s, and both fail without the fix. |
+
+Five fixes were undone to see their tests fail. The pin's rule was caught. The other four were caught in their logic, but not where it is connected:
+
+| undone unnoticed | caught now by |
+|---|---|
+| A node gives operators any slots at all. | `TestANodeAtItsLimitOfFilesAdmitsAnOperator` |
+| The agent watches its own listener's queue. | `TestAnAgentThatCouldNotAcceptDatesItsCallsFromBeforeThat` |
+| `audit --job` prints where the archive ends. | `TestScripts/dispute` |
+| A witness tells `--safe-to-stop` when it last heard a peer. | `TestStatusTellsWhenAWitnessStoppedAndWhenItStarted`, which also checks how long it has run |

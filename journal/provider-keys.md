@@ -69,6 +69,7 @@ Every run that failed was a fault of the cheats or of the simulator's books, whi
 - `TestFailoverKeepsHoldersAndWaiters` failed once on `5eb5092`, with both restarted coordinators gone and nothing in their logs. The guess that a stale status
   had one killed is wrong: the test reads none. Both died just after the third epoch began, where the test only pauses them, and a node logs nothing only
   if a signal ends it. Its sender is unknown, and 25 more runs under load passed. A failure now prints how each process ended.
+  It later passed 450 runs of 450 on a machine with a load average of 60 to 240, 240 of them with four clusters on two cores.
 
 ## Again, after jobs of one round
 
