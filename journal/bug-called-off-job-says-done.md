@@ -12,7 +12,11 @@ The commands are not: each names a record, so a job that was called off gives `E
 **Why it is open.** Programs also commit an id alone to mark work that they do elsewhere, and the last release promises them `ErrAlreadyCommitted` for the repeat. The two uses make the same calls, so no one answer suits both.
 An `ErrCalledOff` that stands alone was tried. The repeat of such a mark then gave an error that those programs do not know, and `TestARepeatedCallOffIsToldFromAPaidJob` failed.
 
+The opposite was tried too: the repeat of an id that was committed alone was granted again, so that a second call-off could succeed like the first.
+A program that takes an id alone, sends a mail and commits then sent two mails, where the last release sends one.
+
 Nor does the kind of call tell them apart. The last release's only working call-off is an `Acquire` and a `Commit`, as is a mark, and its `Apply` of an id alone serves to skip duplicates.
+So both programs send the same bytes, one must be told `ErrAlreadyCommitted`, and the other must not. No fix keeps the released promise.
 A new call for calling off would be right only for programs that are changed, and those can check for `ErrCalledOff`.
 
 **Tests.** That test, whose last check is expected to fail, `TestACallOffIsToldToACallThatWaits` and `TestARepeatedCallOffIsMarked`. Each wrapper has a test that a job that was called off is told from a paid one.

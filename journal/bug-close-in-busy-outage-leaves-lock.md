@@ -10,5 +10,6 @@ Found by an independent test of the [fix for commands that give up](bug-run-that
 Frames after that one, or after a gap, are dropped as before. Keeping them all would only bring more requests of dead clients into the log.
 
 **Tests.** `TestAClientThatClosesInABusyOutageLeavesNoLock` and `TestAClosedLinksWaitingFramesAreOfferedUpToItsLastRelease`.
+With real processes, a `run` that ended in such an outage left its lock before the fix, and not after.
 
 **Cost.** The frames stay in the key's room for relays until a leader takes them. A gone client's commit or `Apply` among them, whose outcome was unknown, is now saved more often than not.
