@@ -12,6 +12,8 @@ Found by an independent test of the operator's tools.
 
 **What remains.** A shard needs its last state, the log from there to the witnesses' next checkpoint, which is 32 MiB or more, and that checkpoint. The case above is below this floor, and now peaks at 115 to 132 MiB.
 The archive warns of it. Going lower would mean dropping the only state before the next is safe, which leaves nothing to read, or leaving out the log in between, which nothing can bring back.
+The archive is promised to be readable at all times, and a reader needs a whole state, so the old one must outlast the copying of the new. A checkpoint's time is the witnesses' choice, so the log between cannot be shortened.
+Refusing such a size would not help, since the state grows while the archive runs, and stopping then loses log for good.
 Below one state, no archive is both readable and within its size. `TestASizeOfLessThanTwoStatesIsHonoured` is expected to fail.
 
 **Cost.** A full archive keeps up to a state and a file less log. A size under 1 GiB a shard makes more, smaller files.

@@ -29,19 +29,27 @@ func (d *dater) contest(c contest, times clocks) {
 // decide ends the contests whose certificates the log had before these times were taken, and returns those that the early clocks have lost.
 func (d *dater) decide(times clocks) (lost []contest) {
 	for ; len(d.open) > 0 && d.open[0].last <= d.settled; d.open = d.open[1:] {
-		c, behind := d.open[0], false
-		for n, t := range c.early {
-			if now, heard := times[n]; heard {
-				behind = behind || now < d.highest(d.logged)-near
-			} else if stepped, _ := d.stepped(d.punctual[n], t); stepped {
-				behind = true
-			}
-		}
-		if behind && d.last.latest >= c.rival-near {
+		if c := d.open[0]; d.loses(c.early, times) && d.last.latest >= c.rival-near {
 			lost = append(lost, c)
 		}
 	}
 	return lost
+}
+
+// loses reports whether one of the early clocks is behind, or none shows that it is not. A witness that is unheard, is held up or has had
+// its clock set shows nothing. Times without settings cannot be held to that.
+func (d *dater) loses(early, times clocks) bool {
+	asked, cleared := false, false
+	for n, t := range early {
+		now, heard := times[n]
+		if was, _ := d.stepped(d.punctual[n], t); heard && now < d.highest(d.logged)-near || !heard && was {
+			return true
+		}
+		_, known := d.stepped(t, t)
+		stepped, _ := d.stepped(t, now)
+		asked, cleared = asked || known, cleared || heard && !stepped && now <= d.last.latest+halfStep
+	}
+	return asked && !cleared
 }
 
 func (c *contest) widen() {

@@ -219,9 +219,18 @@ func TestAPauseExcusesNoLeadOverASlowClock(t *testing.T) {
 	}
 }
 
-// In the first log a clock is set back during a stall. In the second one stands still, and its witness is unheard just after.
+// A machine stands still through a stall. Just after, its witness is unheard (88, 676), has its clock set (614, 620) or is paused (1198).
+func TestAClockThatCannotBeCheckedAfterAStallDatesNoBatch(t *testing.T) {
+	for _, seed := range []uint64{88, 676, 614, 620, 1198} {
+		if _, _, wrong := newWeather(seed, climate{rules: wire.Rules, roams: true, freezes: true}).dates(longStep); wrong > 0 {
+			t.Errorf("seed %d: %d batches have a wrong date", seed, wrong)
+		}
+	}
+}
+
+// In the first log a clock is set back during a stall. In the second one stands still, and its witness is then paused for just as long.
 func TestAClockThatLosesAStallMisdatesNoBatch(t *testing.T) {
 	_, _, old := newWeather(1108, climate{rules: wire.FirstRules}).dates(longStep)
-	_, _, frozen := newWeather(88, climate{rules: wire.Rules, roams: true, freezes: true}).dates(longStep)
+	_, _, frozen := newWeather(833, climate{rules: wire.Rules, roams: true, freezes: true}).dates(longStep)
 	knownbug.Shows(t, "until-misses-jump-in-a-stall", old > 0 && frozen > 0, "batches are dated too early, as exact")
 }
