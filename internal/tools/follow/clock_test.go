@@ -10,6 +10,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -372,6 +373,24 @@ func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The first certificate after the pause is of a batch that was sent 2 s into it.
+func TestRightClocksDateAMomentInThePauseOfANeededWitness(t *testing.T) {
+	l := newTimeline(t)
+	l.settings, l.tellers = true, []int{0, 1}
+	l.run(time.Second)
+	moment, want := l.wait(2 * time.Second)
+	l.off[1], l.unset[1] = 2*time.Second, 2*time.Second
+	l.run(tick)
+	l.wait(2 * time.Second)
+	l.off[1], l.unset[1] = 0, 0
+	l.run(2 * time.Second)
+	got, err := l.until(t, moment.Add(2*time.Second))
+	if err == nil && got != want+1 {
+		t.Errorf("after that batch, the cut has %d writes, not %d", got, want+1)
+	}
+	knownbug.Shows(t, "until-refuses-a-moment-in-a-pause", err != nil && strings.Contains(err.Error(), "give a moment"), "the restore is refused although all clocks are right")
 }
 
 // pause has a witness see the batches of a while only at its end. It returns a moment in the middle.
