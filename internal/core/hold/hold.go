@@ -14,6 +14,7 @@
 // A witness's open offers take at most its share of 512 KiB, and keys take turns, so each key that
 // floods delays the others by a round. A frame larger than that share goes beside it, one at a time.
 // A worker's holds batches whatever it asks for, since its session's later writes wait behind it.
+// So does a knock: the empty frame with which a session that may have no room, or be forgotten, goes before its writes.
 package hold
 
 import (
@@ -199,6 +200,9 @@ func (r *Rule) Look(l *ledger.Ledger) {
 func (r *Rule) place(s *session, l *ledger.Ledger) {
 	stamp := l.Stamp(s.id)
 	s.tight = s.tight || stamp.Frame == 0 && l.Tight(s.opener.Key)
+	if first := s.at(1); s.tight && first != nil && l.Fit(&first.Frame) == ledger.Crowded {
+		s.crowded = true
+	}
 	r.advance(s, &stamp, barred(s, l))
 }
 
@@ -210,14 +214,17 @@ func barred(s *session, l *ledger.Ledger) bool {
 // check closes a late offer if no leader could stamp it, or any key could stall the shard.
 func (r *Rule) check(o *relay, l *ledger.Ledger) {
 	s := o.session
+	tight := s.stamped == 0 && (s.tight || l.Tight(s.opener.Key))
 	if barred(s, l) || l.Fit(&s.frames[s.find(s.stamped+1)].Frame) != ledger.Next {
 		r.refuse(s)
 	} else if !o.checked && r.signed(o) {
 		o.checked = true
-		o.holds = s.mayWrite && (r.large(o) || len(written(&o.Frame)) > 0)
+		knock := len(o.Ops) == 0 && o.Number == s.stamped+1 && (tight || l.Resting(s.id))
+		o.holds, o.excused = s.mayWrite && (knock || r.large(o) || len(written(&o.Frame)) > 0), knock
 	}
 	// A session that fits now may have had no room in the batches that passed it. It must still start within Patience.
-	if s.stamped == 0 && (s.tight || l.Tight(s.opener.Key)) {
+	o.excused = o.excused || tight
+	if s.stamped == 0 && s.crowded {
 		o.holds = false
 	}
 }

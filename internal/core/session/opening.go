@@ -7,7 +7,7 @@ import (
 )
 
 // This file keeps requests out of a session that the ledger may not have. A refusal does not show that a frame
-// has not run, nor that it never will. So such a session sends an empty frame first, and its requests wait for the answer.
+// has not run, nor that it never will. So such a session knocks with an empty frame, and its requests wait for the answer.
 
 // The ledger forgets a guest after 3 s of silence, and with it refuses the key's first frames that cite no later batch.
 // The rest of that time is for a frame to arrive, through a failover if need be.
@@ -28,10 +28,25 @@ func (s *Session) unsure() bool {
 }
 
 // noteRoom is given each witness's Lead, and reports whether a refusal in it is to be heeded.
-// Room comes back by the second, so a session that has sent requests must wait for it.
+// Room comes back by the second, so a session that has sent requests must wait for it. A knock has until it is overdue.
 func (s *Session) noteRoom(m *wire.Lead) bool {
 	s.tight = s.tight || m.Crowded && s.number == 0
-	return !m.Crowded || s.lastOp == 0 && s.stamp.Frame == 0
+	return !m.Crowded || s.lastOp == 0 && s.stamp.Frame == 0 && s.relays.overdue > 0
+}
+
+// knock has the witnesses offer the frame that requests wait behind, and answer it, or the leader could delay a write for free.
+func (s *Session) knock() {
+	if len(s.frames) == 0 || s.outbox.empty() || !s.unsure() {
+		return
+	}
+	number := s.frames[0].Number
+	for i := range s.relays.witnesses {
+		if w := &s.relays.witnesses[i]; w.up && w.relayed < number {
+			m := s.relayOf(0, number)
+			m.Overdue, w.relayed = true, number
+			s.env.Send(w.Peer, s.limited(*m, i, false))
+		}
+	}
 }
 
 func (s *Session) stepOpening() {
@@ -39,7 +54,7 @@ func (s *Session) stepOpening() {
 		return
 	}
 	if l := &s.link; s.number == 0 && l.cited && s.now-l.progress > freshFor {
-		l.asked, l.cited = false, false
+		l.asked, l.cited, s.tight = false, false, false
 	}
 	if s.reach() && s.unsure() {
 		s.send(nil)

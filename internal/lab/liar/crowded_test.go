@@ -100,35 +100,78 @@ func TestAClientThatOpenedBeforeACrowdIsServedAfterIt(t *testing.T) {
 	}
 }
 
+// shortOfSessions returns a client whose key has left so many of its 8 sessions behind. With 8, it is a guest that has rested.
+func shortOfSessions(t *testing.T, sessions int) (w *world, writer, reader *sim.Client) {
+	w = fewSessions(t, 8)
+	first, reader := w.client(0), w.client(0)
+	w.hold(reader, sim.Shared("cold"))
+	w.crowd(first, sessions, func(c *sim.Client, _ int) *sim.Call { return c.Acquire(sim.Shared("cold")) })
+	w.Run(3 * time.Second)
+	writer = first.Another()
+	if writer.Do(0, func() { writer.Session(0).Connect(func() {}) }); sessions == 8 {
+		w.commit(w.hold(writer, sim.Exclusive("warm")), "1")
+		w.Run(time.Second)
+	}
+	w.Run(200 * ms)
+	return w, writer, reader
+}
+
 // The leader hears nothing of one client for 900 ms, by whichever way it comes.
 func TestAWriteOfAKeyThatIsShortOfSessionsIsNotOvertaken(t *testing.T) {
-	for _, c := range []struct {
-		sessions int // of 8, that the key has left behind
-		guest    bool
-	}{{2, false}, {6, false}, {8, true}} {
-		w := fewSessions(t, 8)
-		first, reader, leader := w.client(0), w.client(0), w.Leader(0)
-		w.hold(reader, sim.Shared("cold"))
-		w.crowd(first, c.sessions, func(c *sim.Client, _ int) *sim.Call { return c.Acquire(sim.Shared("cold")) })
-		w.Run(3 * time.Second)
-		writer := first.Another()
-		if writer.Do(0, func() { writer.Session(0).Connect(func() {}) }); c.guest {
-			w.commit(w.hold(writer, sim.Exclusive("warm")), "1")
-			w.Run(time.Second)
-		}
-		w.Run(200 * ms)
-		w.delay(900*ms, sim.To(leader), func(p *sim.Packet) bool {
+	for _, sessions := range []int{2, 6, 8} {
+		w, writer, reader := shortOfSessions(t, sessions)
+		w.delay(900*ms, sim.To(w.Leader(0)), func(p *sim.Packet) bool {
 			return p.From == writer.Node || sim.Is[*wire.Offers](p)
 		})
 		write := writer.Acquire(sim.Exclusive("a"))
 		w.Run(400 * ms)
-		overtaken := reader.Acquire(sim.Shared("a")).AwaitGrant(100*ms) && !write.Granted
-		w.Run(3 * time.Second)
-		recorded := w.recorded(leader, evidence.HeldWrite) || w.recorded(leader, evidence.WithheldFrame)
-		if c.sessions > 2 {
-			knownbug.Shows(t, "crowded-write-is-overtaken", overtaken && !recorded, "a read that is made 400 ms after a write is answered first, with no record")
-		} else if overtaken {
-			t.Error(answeredAhead)
+		if reader.Acquire(sim.Shared("a")).AwaitGrant(100*ms) && !write.Granted {
+			t.Errorf("after %d sessions: %s", sessions, answeredAhead)
+		}
+	}
+}
+
+func TestALeaderThatKeepsAKnockOrItsAnswerDelaysNoWrite(t *testing.T) {
+	for _, sessions := range []int{6, 8} {
+		for _, answer := range []bool{false, true} {
+			w, writer, _ := shortOfSessions(t, sessions)
+			from, to := writer.Node, w.Leader(0)
+			if answer {
+				from, to = to, from
+			}
+			w.delay(900*ms, sim.From(from), sim.To(to))
+			writer.Acquire(sim.Shared("cold"))
+			w.Run(ms)
+			writer.Acquire(sim.Exclusive("a"))
+			w.Run(30 * ms)
+			if w.client(0).Acquire(sim.Shared("a")).AwaitGrant(100 * ms) {
+				t.Errorf("after %d sessions, with the answer kept %v: %s", sessions, answer, answeredAhead)
+			}
+			w.clears()
+		}
+	}
+}
+
+// New clients write one after another, and the leader hears of each write 150 ms late, after a read of its record.
+func TestAHabitOfOvertakingFirstWritesIsRecorded(t *testing.T) {
+	for _, sessions := range []int{1, 50} { // of 64
+		w := fewSessions(t, 64)
+		first, reader, leader := w.client(0), w.client(0), w.Leader(0)
+		w.crowd(first, sessions, func(c *sim.Client, _ int) *sim.Call { return c.Acquire(sim.Shared("cold")) })
+		w.delay(150*ms, sim.To(leader), func(p *sim.Packet) bool {
+			return p.From != reader.Node && (sim.Is[*wire.Frame](p) || sim.Is[*wire.Offers](p) || sim.Is[*wire.Countersigned](p))
+		})
+		for i := range 12 {
+			name := fmt.Sprint(i)
+			first.Another().Acquire(sim.Exclusive(name))
+			w.Run(120 * ms)
+			reader.Acquire(sim.Shared(name))
+			w.Run(250 * ms)
+		}
+		if recorded := w.recorded(leader, evidence.HeldWrite); sessions > 1 {
+			knownbug.Shows(t, "crowded-write-is-overtaken", !recorded, "reads are put ahead of twelve writes with no record")
+		} else if !recorded {
+			t.Error("there is no record even with room for sessions")
 		}
 	}
 }
