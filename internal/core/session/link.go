@@ -124,7 +124,8 @@ func (s *Session) receiveLead(from core.Peer, m *wire.Lead) {
 	}
 	// A witness that is cut off tells of a batch that may be too old to cite. So fewer than a majority do only once the rest are overdue.
 	enough := s.relays.answered >= s.file.Shards[s.Shard].Quorum() || s.relays.overdue > 0
-	if l.asked && !l.cited && l.epoch != 0 && enough {
+	// The late refusal of an earlier session is no greeting: it does not warn a key that is short of sessions.
+	if l.asked && !l.cited && l.epoch != 0 && enough && m.Refused == (wire.SessionID{}) {
 		l.index, l.cited = l.settled, true
 		s.progressed()
 	}

@@ -89,6 +89,22 @@ func TestRequestsThatWereSentWithoutRoomWaitForIt(t *testing.T) {
 	w.clears()
 }
 
+// Its first try is lost, so that the witnesses' refusals come when it is overdue. One is still on its way as the next session begins.
+func TestAForgottenGuestThatFindsNoRoomIsDenied(t *testing.T) {
+	w, guest, _ := shortOfSessions(t, 8)
+	w.crowd(guest, 60, func(c *sim.Client, _ int) *sim.Call { return c.Acquire(sim.Shared("cold")) })
+	for range 8 {
+		guest.Another().Acquire(sim.Shared("cold"))
+	}
+	w.Run(time.Second)
+	from := w.Now()
+	w.Drop(sim.From(guest.Node), func(*sim.Packet) bool { return w.Now() < from+100*ms })
+	call := guest.Apply(sim.Add("sum", 1, 0))
+	if w.Run(10 * time.Second); !errors.Is(call.Err, session.ErrDenied) {
+		t.Errorf("its call has ended: %v, with %v", call.Ended, call.Err)
+	}
+}
+
 func TestAClientThatOpenedBeforeACrowdIsServedAfterIt(t *testing.T) {
 	w := fewSessions(t, 8)
 	idle := w.client(0)
