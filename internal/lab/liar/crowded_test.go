@@ -90,18 +90,23 @@ func TestRequestsThatWereSentWithoutRoomWaitForIt(t *testing.T) {
 }
 
 // Its first try is lost, so that the witnesses' refusals come when it is overdue. One is still on its way as the next session begins.
-func TestAForgottenGuestThatFindsNoRoomIsDenied(t *testing.T) {
+func TestAForgottenGuestsNextSessionIsWarned(t *testing.T) {
 	w, guest, _ := shortOfSessions(t, 8)
+	w.Run(6 * time.Second) // for its report of the times
 	w.crowd(guest, 60, func(c *sim.Client, _ int) *sim.Call { return c.Acquire(sim.Shared("cold")) })
-	for range 8 {
-		guest.Another().Acquire(sim.Shared("cold"))
-	}
-	w.Run(time.Second)
 	from := w.Now()
 	w.Drop(sim.From(guest.Node), func(*sim.Packet) bool { return w.Now() < from+100*ms })
-	call := guest.Apply(sim.Add("sum", 1, 0))
-	if w.Run(10 * time.Second); !errors.Is(call.Err, session.ErrDenied) {
-		t.Errorf("its call has ended: %v, with %v", call.Ended, call.Err)
+	w.delay(10*ms, sim.From(w.Witnesses[0]), sim.To(guest.Node))
+	w.delay(20*ms, sim.From(guest.Node), sim.Is[*wire.Hello])
+	var first *wire.Frame
+	w.Tap(func(p *sim.Packet) {
+		if f, ok := p.Message.(*wire.Frame); ok && p.From == guest.Node && f.Start != nil {
+			first = f
+		}
+	})
+	guest.Apply(sim.Add("sum", 1, 0))
+	if w.need("a new session", w.Until(time.Second, func() bool { return first != nil })); len(first.Ops) > 0 {
+		t.Error("the Apply is sent in a session that may find no room")
 	}
 }
 
