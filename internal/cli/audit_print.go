@@ -48,6 +48,9 @@ func (c *auditCommand) printDelays(r *audit.Report) {
 		}
 		fmt.Fprintf(stdout, "At %s UTC, in batch %d of shard %d, %s %s.\n", o.Time.Format(millisLayout), o.Batch, o.Shard, o.By.Label(), did)
 	}
+	if r.Unlisted > 0 {
+		fmt.Fprintf(stdout, "%d requests that are late or unconfirmed are in log of format 1. They are counted, but not listed.\n", r.Unlisted)
+	}
 	if r.ExpiredUnsent > 0 {
 		fmt.Fprintf(stdout, "%d more calls gave up before their client could send them.\n", r.ExpiredUnsent)
 	}

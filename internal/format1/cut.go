@@ -106,3 +106,14 @@ func (l *Ledger) Tickets() uint64 { return l.tickets }
 func (l *Ledger) Revoked() []sig.PublicKey {
 	return slices.SortedFunc(maps.Keys(l.revoked), func(a, b sig.PublicKey) int { return bytes.Compare(a[:], b[:]) })
 }
+
+// Sessions yields the sessions that are not forgotten.
+func (l *Ledger) Sessions(yield func(SessionID) bool) { maps.Keys(l.sessions)(yield) }
+
+// Key returns that of a session, or zero if it is forgotten.
+func (l *Ledger) Key(id SessionID) (key sig.PublicKey) {
+	if s := l.sessions[id]; s != nil {
+		key = s.key
+	}
+	return key
+}

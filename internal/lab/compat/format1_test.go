@@ -12,8 +12,13 @@ import (
 	"testing"
 
 	"github.com/lockledger/lockledger/internal/format1"
+	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
+	"github.com/lockledger/lockledger/internal/tools/archive"
+	"github.com/lockledger/lockledger/internal/tools/audit"
+	"github.com/lockledger/lockledger/internal/tools/follow"
+	"github.com/lockledger/lockledger/internal/tools/history"
 )
 
 // This file holds the frozen reader against what the released program said of the same bytes.
@@ -122,6 +127,44 @@ func sameAuditAndHistory(t *testing.T, root string) {
 	}
 	got, want = decode[map[string]any](must(offline(t, root, "history", "--json", "--last", "0", "bench/0"))), decode[map[string]any](string(read(root, "history.json")))
 	same(got["entries"], want["entries"], "batch", "epoch", "kind", "mode", "ticket", "session", "op", "version", "holders", "value", "value_base64")
+}
+
+func TestAnOldArchiveGivesAKeysWritesAndSaysWhatItDoesNotList(t *testing.T) {
+	t.Parallel()
+	root := unzip(t, filepath.Join(formatOne, "queues.zip"))
+	file := must(profiles.Load(filepath.Join(root, "cluster", cluster.FileName)))
+	// The fixture has no profile, so the worker's key is taken from the last write of any key.
+	scope := follow.Scope{File: file, Archive: must(archive.Open(filepath.Join(root, "archive"), file))}
+	last := must(history.ByKey(t.Context(), scope, "", history.Period{}, 1)).Writes
+	if len(last) == 0 {
+		t.Fatal("no key has written")
+	}
+	key := last[0].Key.String()
+	writes := func(key string) any {
+		return decode[map[string]any](must(offline(t, root, "history", "--json", "--last", "0", "--key", key)))["writes"]
+	}
+	got := slices.DeleteFunc(project(writes(key), "record", "kind", "batch", "session", "version"), func(row string) bool { return !strings.HasPrefix(row, "bench/0 ") })
+	var want []string
+	for _, row := range project(decode[map[string]any](string(read(root, "history.json")))["entries"], "kind", "batch", "session", "version") {
+		if strings.HasPrefix(row, "written ") {
+			want = append(want, "bench/0 "+row)
+		}
+	}
+	slices.Sort(got)
+	if slices.Sort(want); len(want) == 0 || !slices.Equal(got, want) {
+		t.Errorf("got  %q\nwant %q", got, want)
+	}
+	if others := project(writes("00000000"), "record"); others != nil {
+		t.Errorf("another key has written %q", others)
+	}
+	r := decode[audit.Report](must(offline(t, root, "audit", "--json", "--late", "--reply-time", "1ms")))
+	var counted int64
+	for _, l := range []audit.Line{r.Reads, r.Writes, r.Commits, r.Releases} {
+		counted += l.Late + l.Unconfirmed
+	}
+	if counted == 0 || r.Unlisted != counted {
+		t.Errorf("of %d, it says that %d are not listed", counted, r.Unlisted)
+	}
 }
 
 func TestAnOldArchiveWithAMissingFileDoesNotVerify(t *testing.T) {

@@ -45,6 +45,9 @@ func (t *tally) addFormat1(b *format1.Replayed) {
 		for class, n := range [classes]int64{reads: d.Reads, writes: d.Writes, commits: d.Commits, releases: d.Releases} {
 			if l := &t.lines[class]; n > 0 && t.covers(d.Sent) {
 				t.count(l, n, d.Sent, d.Provider, d.Dated)
+				if t.List != nil && (!d.Dated || d.Provider > t.ReplyTime) {
+					t.unlisted += n
+				}
 				if d.Dated {
 					l.witnesses.add(d.Witnesses, n)
 				}

@@ -49,6 +49,8 @@ type Report struct {
 	Releases Line `json:"releases"`
 	// ExpiredUnsent counts the calls that gave up before their client could send them. They are in no Line.
 	ExpiredUnsent int64 `json:"expired_unsent"`
+	// Unlisted counts the requests that List would have been given, were they not of format 1, whose reader times whole frames.
+	Unlisted int64 `json:"unlisted,omitempty"`
 	// MaybeOutside counts the requests of the Lines that the witnesses' clocks do not show to be of the period. Its neighbour counts them too.
 	MaybeOutside int64     `json:"maybe_outside,omitempty"`
 	Overtaken    Overtaken `json:"overtaken"`

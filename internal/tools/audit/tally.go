@@ -66,6 +66,7 @@ type tally struct {
 	orders       []Order
 	unsent       int64
 	maybeOutside int64
+	unlisted     int64
 	overtaken    *delays
 	unknown      int64 // whether overtaken
 }
@@ -180,7 +181,7 @@ func (t *tally) report() *Report {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	r := &Report{Runs: []Run{}, ReplyTimeMS: milliseconds(t.ReplyTime), From: instant(t.first), To: instant(t.last)}
-	r.MaybeOutside = t.maybeOutside
+	r.MaybeOutside, r.Unlisted = t.maybeOutside, t.unlisted
 	r.ExpiredUnsent, r.Overtaken = t.unsent, Overtaken{t.overtaken.count(), t.overtaken.spread(), t.unknown}
 	r.Orders = append([]Order{}, t.orders...)
 	slices.SortStableFunc(r.Orders, func(a, b Order) int { return a.Time.Compare(b.Time) })

@@ -42,6 +42,44 @@ func (t *tracer) format1(ctx context.Context) (err error) {
 	return err
 }
 
+// format1 takes a key's writes from that part.
+func (s *search) format1(ctx context.Context, scope follow.Scope, shard uint16, key string) error {
+	from, ok := scope.Archive.(follow.Upgraded)
+	if !ok {
+		return nil
+	}
+	var running *format1.Ledger
+	var saved map[format1.SessionID]bool // whose keys rest on the run's first state
+	begun := false
+	err := from.Format1(ctx, shard, func(l *format1.Ledger) {
+		running, saved, begun = l, map[format1.SessionID]bool{}, false
+		for id := range l.Sessions {
+			saved[id] = true
+		}
+		s.unproved += len(saved)
+	}, func(b *format1.Replayed) error {
+		at := time.Unix(0, b.Time).UTC()
+		if !begun {
+			begun, s.replayed = true, append(s.replayed, Replayed{shard, follow.Run{First: b.Index, From: at}})
+		}
+		run := &s.replayed[len(s.replayed)-1]
+		run.Last, run.To, s.forged = b.Index, at, cmp.Or(s.forged, follow.Format1Fault(scope.File, b.Forged))
+		for i := range b.Entries {
+			if e := &b.Entries[i]; e.Kind == format1.Written {
+				entry := format1Entry(b, e)
+				if entry.Author = (follow.Author{Key: running.Key(e.Session), Unproved: saved[e.Session]}); entry.Is(key) {
+					s.add(newWrite(shard, e.Name, entry))
+				}
+			}
+		}
+		return nil
+	})
+	if fault := follow.Format1Fault(scope.File, err); fault != nil {
+		return fault
+	}
+	return err
+}
+
 func format1Entry(b *format1.Replayed, e *format1.Entry) Entry {
 	entry := Entry{
 		Batch: b.Index, Epoch: wire.Epoch(b.Epoch), Time: time.Unix(0, b.Time).UTC(), Kind: e.Kind.String(), Mode: e.Mode.String(),

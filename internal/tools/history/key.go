@@ -82,6 +82,9 @@ type search struct {
 }
 
 func (s *search) read(ctx context.Context, scope follow.Scope, shard uint16, key string) error {
+	if err := s.format1(ctx, scope, shard, key); err != nil {
+		return err
+	}
 	var open pins
 	over := false
 	scope.Begin = func(l *ledger.Ledger) { open, s.unproved = openPins(l), s.unproved+l.UnprovedKeys() }
@@ -100,7 +103,7 @@ func (s *search) read(ctx context.Context, scope follow.Scope, shard uint16, key
 	for _, run := range walked.Runs {
 		s.replayed = append(s.replayed, Replayed{shard, run})
 	}
-	if s.forged = walked.Forged; scope.Member != nil && !walked.Current && !over {
+	if s.forged = cmp.Or(s.forged, walked.Forged); scope.Member != nil && !walked.Current && !over {
 		s.stalled = []uint16{shard}
 	}
 	return err
@@ -123,11 +126,14 @@ func stepsBy(step *follow.Step, key string) []ledger.Step {
 func (s *search) take(step *follow.Step, steps []ledger.Step, open pins) {
 	for i := range steps {
 		if e := &steps[i]; e.Kind.Writes() {
-			write := Write{Shard: step.Header.Shard, Record: string(e.Name), Entry: open.entry(step, e)}
-			if wire.IsOnce(e.Name) {
-				write.Record, write.Job = "", string(e.Name[1:])
-			}
-			s.add(write)
+			s.add(newWrite(step.Header.Shard, e.Name, open.entry(step, e)))
 		}
 	}
+}
+
+func newWrite(shard uint16, name []byte, e Entry) Write {
+	if wire.IsOnce(name) {
+		return Write{Shard: shard, Job: string(name[1:]), Entry: e}
+	}
+	return Write{Shard: shard, Record: string(name), Entry: e}
 }
