@@ -17,7 +17,7 @@ A leader can make a true clock look slow, by showing its witness a batch early. 
 - Following the slow signer's own steps counts one stretch of time twice, if the leader feeds two witnesses with different delays.
 - An account for each witness must be topped up after an absence, and a leader can use that in the same way.
 
-What is left takes three fast clocks, a second apart, among seven or more witnesses, and a cheating leader. It is beyond what the tests try.
+We thought that what was left took three fast clocks among seven witnesses, and a cheating leader. It [took less](bug-skewed-clocks-shorten-retention.md).
 
 **Tests.** `TestTheLogAgesWhileASlowClockIsInEveryCertificate`, which failed before, and `TestAFastClockBesideStaleOnesDoesNotAgeTheLog`, which guards the other direction.
 

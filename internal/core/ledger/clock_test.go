@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -132,5 +133,32 @@ func TestAFastClockBesideStaleOnesDoesNotAgeTheLog(t *testing.T) {
 	}
 	if look(l) != wire.Spent {
 		t.Error("the id lapsed, and no time has passed")
+	}
+}
+
+// The age may be a second ahead for each clock that differs, but must not gain on time.
+func TestClocksThatDifferDoNotAgeTheLog(t *testing.T) {
+	for _, offsets := range [][]time.Duration{{0, 2, 3, 5, 10}, {0, 0, 3, 6, 9}, {0, 0, 0, 2, 4, 6, 8}} {
+		l := lt.New(t, cluster.Generate(1, len(offsets), 1, 1))
+		l.File.Retention = 40 * time.Second
+		random := rand.New(rand.NewPCG(1, 2))
+		run := func(d time.Duration) {
+			for end := l.Now + int64(d); l.Now < end; l.Now += int64(20 * time.Millisecond) {
+				s := l.Settle(l.Ledger.Tip())
+				for i, clock := range random.Perm(len(offsets))[:len(s.Certificate.Signers)] {
+					s.Certificate.Signers[i].Seen += int64(offsets[clock] * time.Second)
+				}
+				l.Append(wire.Body{Settles: s})
+			}
+		}
+		run(time.Second)
+		l.Stamp(spend(l))
+		run(l.File.Retention + wire.OnceWindow - 5*time.Second)
+		if l.Ledger = reload(t, l); look(l) != wire.Spent {
+			t.Errorf("with clocks that are %d s off, the id lapsed early", offsets)
+		}
+		if run(10 * time.Second); look(l) != wire.Done {
+			t.Errorf("with clocks that are %d s off, the id does not lapse", offsets)
+		}
 	}
 }
