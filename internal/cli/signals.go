@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"slices"
 	"syscall"
 	"time"
@@ -20,9 +21,9 @@ func (s stopped) Is(target error) bool { return target == context.Canceled }
 
 // catchStops catches the signals that ask a command to stop. One that was
 // ignored at the start, as under nohup or after a script's &, stays ignored.
-func catchStops(room int) chan os.Signal {
+func catchStops(room int, more ...os.Signal) chan os.Signal {
 	caught := make(chan os.Signal, room)
-	for _, s := range []os.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP} {
+	for _, s := range append(more, syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP) {
 		if !signal.Ignored(s) {
 			signal.Notify(caught, s)
 		}
@@ -32,8 +33,13 @@ func catchStops(room int) chan os.Signal {
 
 // untilStopped lets a command tidy up when it is asked to stop. After settle, the
 // context shows any signal that has come, and a later one ends the process.
-func untilStopped() (_ context.Context, settle func()) {
-	caught := catchStops(1)
+func untilStopped(command *kong.Node) (_ context.Context, settle func()) {
+	var more []os.Signal
+	if slices.Contains(writers, command.Name) {
+		debug.SetTraceback("crash")
+		more = []os.Signal{syscall.SIGQUIT, syscall.SIGABRT} // the first process of a container cannot end by them
+	}
+	caught := catchStops(1, more...)
 	ctx, cancel := context.WithCancelCause(context.Background())
 	go func() {
 		if s, ok := (<-caught).(syscall.Signal); ok {
@@ -52,6 +58,9 @@ func untilStopped() (_ context.Context, settle func()) {
 		<-ctx.Done()
 	}
 }
+
+// writers promise that status 2 means no write, so Go must not end them with it, as it does after a panic or SIGQUIT.
+var writers = []string{"add", "delete", "put"}
 
 // servers run until a signal comes, which is their success.
 var servers = []string{"agent", "archive", "coordinator", "dashboard", "up", "witness"}

@@ -114,6 +114,19 @@ func TestSignals(t *testing.T) {
 		})
 	}
 
+	// The write waits behind a holder, so it has been sent. SIGILL stands for any crash.
+	for _, s := range []syscall.Signal{syscall.SIGQUIT, syscall.SIGABRT, syscall.SIGILL} {
+		const waiting = `ulimit -c 0; lockledger run $N -- sh -c 'touch held; exec sleep 50' >&- 2>&- & until [ -e held ]; do sleep 0.01; done
+			(until lockledger locks $N | grep -q waits; do :; done; echo in) & exec lockledger add $N 1 2>&-`
+		run("a sent write does not end with the status of wrong usage after "+s.String(), waiting, func(t *testing.T, j job, _ string) {
+			_ = j.Process.Signal(s)
+			if _ = j.Wait(); j.ProcessState.Exited() && j.ProcessState.ExitCode() != exitMaybeSaved {
+				t.Errorf("it ends with %v", j.ProcessState)
+			}
+			j.signalGroup(syscall.SIGKILL)
+		})
+	}
+
 	// SIGUSR2 goes to run alone and is passed on in its turn, so it follows any second copy.
 	const counting = `bash -c 'for s in HUP INT TERM USR1; do trap "echo $s" $s; done; trap "exit 0" USR2; echo $PPID; while :; do sleep 0.01 & wait; done'`
 	names := map[syscall.Signal]string{syscall.SIGHUP: "HUP", syscall.SIGINT: "INT", syscall.SIGTERM: "TERM", syscall.SIGUSR1: "USR1"}
