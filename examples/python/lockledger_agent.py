@@ -148,7 +148,7 @@ class Agent:
                 attempts.doubt, attempts.since = None, sent  # the id is still free, so no earlier commit was saved
                 attempts.in_job = True
                 result = job(grant)
-                if inspect.iscoroutine(result) and not grant._writes or _yields(job):
+                if _lazy(result) and not grant._writes and (locks.get("exclusive") or locks.get("once") is not None):
                     raise TypeError("job must be a plain function: this one has not run, and nothing was committed")
                 attempts.in_job = grant.released
                 grant.commit()
@@ -181,8 +181,8 @@ class _Attempts:
             time.sleep(0.1)
 
 
-def _yields(job: object) -> bool:
-    return inspect.isgeneratorfunction(job) or inspect.isasyncgenfunction(job)
+def _lazy(result: object) -> bool:
+    return inspect.iscoroutine(result) or inspect.isgenerator(result) or inspect.isasyncgen(result)
 
 
 def _text(records: dict[str, dict[str, str]], name: str) -> str | None:

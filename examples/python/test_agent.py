@@ -222,12 +222,12 @@ class AgentTest(unittest.TestCase):
             grant.set("lazy", "1")
             yield
 
-        jobs: list[Callable[[Grant], object]] = [later, lambda grant: later(grant), lazily]
+        jobs: list[Callable[[Grant], object]] = [later, lambda g: later(g), lazily, lambda g: lazily(g)]
         for job in jobs:
             with self.assertRaisesRegex(TypeError, "plain function"):
                 agent.update({"exclusive": ["lazy"], "once": "lazy"}, job)
         agent.update({"exclusive": ["lazy"], "once": "lazy"}, lambda grant: grant.set("lazy", "2"))
-        self.assertEqual(agent.get(["lazy"]), ["2"])
+        self.assertEqual(list(agent.update({"shared": ["lazy"]}, lambda g: (v for v in [g.text("lazy")]))), ["2"])
 
     def test_the_time_of_a_suspend_counts(self) -> None:
         with agent.acquire({"exclusive": ["asleep"], "hold_ms": 60_000}) as grant, suspended(70):

@@ -5,6 +5,7 @@ import { type IncomingMessage, type RequestOptions, request } from "node:http";
 import { uptime } from "node:os";
 import { json } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
+import { types } from "node:util";
 
 export interface Locks {
   exclusive?: string[];
@@ -176,6 +177,9 @@ export class Agent {
         attempts.since = sent;
         attempts.inJob = true;
         const result = await job(grant);
+        if (types.isGeneratorObject(result) && !grant.changed && (locks.exclusive?.length || isID(locks.once))) {
+          throw new TypeError("job must not be a generator: this one has not run, and nothing was committed");
+        }
         attempts.inJob = grant.released;
         await grant.commit();
         return result;
@@ -332,6 +336,11 @@ export class Grant {
   /** Has commit remove the value. */
   delete(name: string): void {
     this.write({ name, delete: true });
+  }
+
+  /** Whether anything has been set or deleted. */
+  get changed(): boolean {
+    return this.writes.length > 0;
   }
 
   private write(write: Write): void {

@@ -316,6 +316,20 @@ test("the time of day neither fails a job nor hides its age", limit, async (t) =
   assert.deepEqual(await agent.get(["clock"]), ["2"]);
 });
 
+test("a job whose body has not run spends no id", limit, async () => {
+  function* lazily(grant: Grant) {
+    yield grant.set("lazy", "1");
+  }
+  async function* later(grant: Grant) {
+    yield* lazily(grant);
+  }
+  const locks = { exclusive: ["lazy"], once: "lazy" };
+  await assert.rejects(agent.update(locks, lazily), TypeError);
+  await assert.rejects(agent.update(locks, later), TypeError);
+  await agent.update(locks, (grant) => grant.set("lazy", "2"));
+  assert.deepEqual(await agent.get(["lazy"]), ["2"]);
+});
+
 test("names come in order over several pages", limit, async () => {
   const names = Array.from({ length: 1200 }, (_, n) => `member/${1000 + n}`);
   for (let first = 0; first < names.length; first += 200) {
