@@ -1,13 +1,20 @@
 package lockledger_test
 
 import (
+	"errors"
+	"path/filepath"
+	"strconv"
 	"testing"
+	"time"
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/inspect"
 	"github.com/lockledger/lockledger/internal/tools/local"
+	"github.com/lockledger/lockledger/internal/tools/order"
 )
 
 func TestSessionIsThatOfTheShardWithTheLocks(t *testing.T) {
@@ -33,4 +40,49 @@ func TestSessionIsThatOfTheShardWithTheLocks(t *testing.T) {
 	if got := patient.Session(b.Client, 1); got != listed || got == b.Session() {
 		t.Errorf("with locks in both shards, the second's session is %s, want %s; the first's is %s", got, listed, b.Session())
 	}
+}
+
+// evictIn evicts the client's session in one shard alone, as if it had none in the others.
+func (b *bank) evictIn(shard uint16) {
+	operator, err := profiles.LoadMember(filepath.Join(filepath.Dir(b.cluster.Profile()), "operator"))
+	b.check(err)
+	short, err := strconv.ParseUint(patient.Session(b.Client, shard), 16, 64)
+	b.check(err)
+	found, err := inspect.Sessions(b.ctx, operator, wire.ShortID(short))
+	b.check(err)
+	only := make([]wire.SessionID, len(found))
+	only[shard] = found[shard]
+	b.check(order.Evict(b.ctx, operator, only)[shard])
+}
+
+func TestAnEvictedHolderIsDeniedInEveryShard(t *testing.T) {
+	b := newBank(t, local.Options{Shards: 2})
+	stuck := b.hold(lockledger.Exclusive(b.on(1, "stuck")))
+	b.evictIn(1)
+	select {
+	case <-stuck.Lost():
+	case <-time.After(time.Minute):
+		t.Fatal("the grant is not lost")
+	}
+	other := b.on(0, "acct")
+	if _, err := b.Acquire(b.ctx, lockledger.Exclusive(other)); !errors.Is(err, lockledger.ErrDenied) {
+		t.Errorf("Acquire in the other shard gives %v", err)
+	}
+	if _, err := b.Apply(b.ctx, lockledger.Once("job"), lockledger.Add(other, 1)); !errors.Is(err, lockledger.ErrDenied) {
+		t.Errorf("Apply in the other shard gives %v", err)
+	}
+}
+
+func TestAnEvictedClientThatHasNotHeardOfItIsDeniedInEveryShard(t *testing.T) {
+	b := newBank(t, local.Options{Shards: 2})
+	wrote := false
+	for try := 0; try < 5 && !wrote; try++ { // its report of reply times could have told it just then
+		b.Client = b.open()
+		_, err := b.Get(b.ctx, b.on(1, "seen"))
+		b.check(err)
+		b.evictIn(1)
+		_, err = b.Apply(b.ctx, lockledger.Add(b.on(0, "acct"), 1))
+		wrote = err == nil
+	}
+	knownbug.Shows(t, "evicted-client-writes-in-other-shard", wrote, "an evicted client writes in a shard where it had no session")
 }
