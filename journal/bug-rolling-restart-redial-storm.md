@@ -61,8 +61,20 @@ Counting its links would not do, since idle clients do not dial. Going by its up
 
 The later rows began 12 s into the load, so they are not a strict comparison. The clients' first calls alone fill the 4 cores for 6 s, and in three runs of ten took over a second each, before and after these changes.
 
-**Test.** `TestNoWitnessIsSafeToStopWhileACrowdDialsAnother`. The case now waits out those first calls, and expects only the gap. Its control gives the nodes more cores, since the restarts are now 15 s apart in both.
+**Test.** `TestNoWitnessIsSafeToStopWhileACrowdDialsAnother`. The case now waits out those first calls, and expects only the gap. Its control restarts none.
 
 **Cost.** Under many clients a rolling restart takes 15 s for each witness.
 
 **Still open.** The gap. The nodes use over 3 of their 4 cores before the restart, and the handshakes take the rest.
+
+## The first calls
+
+The original script restarts the first witness 5 s into the load. It still fails, and so can its control, which had mostly passed on the last release. The failed calls are grants that were lost before their commit, once rounds took most of a lease.
+We suspected the [second greeting](bug-crowded-is-not-final.md) before a client's first call, and timed both versions in turn on a machine that ran nothing else, with no restart:
+
+| mean time of a transfer, in ms | last release | now |
+|---|---|---|
+| worst 2 s of the first calls, in three runs | 1,788; 37; 45 | 258; 182; 98 |
+| the last 2 s | 42; 20; 18 | 71; 25; 28 |
+
+The first pair ran while the host was short of processor time. So first calls cost more than they did, and the nodes use 3.3 of their 4 cores in either version. Beside other work, both versions failed calls with no restart at all.

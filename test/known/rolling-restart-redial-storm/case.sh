@@ -1,6 +1,6 @@
 # Five witnesses are restarted in turn, each once `status --safe-to-stop` succeeds. The nodes have 4 cores.
 # 7,500 clients post 1,200 transfers a second in all, and 300 also hold a lock. Transfers stop for over 500 ms.
-# CONTROL=1 gives the nodes half of the cores.
+# CONTROL=1 restarts none.
 #
 # Symptom: ^WRONG: transfers stopped for
 # Seconds: 115
@@ -8,7 +8,6 @@
 . "$KNOWN/lib/lib.sh"
 mapfile -t cores < <(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)), sep="\n")')
 theirs=4
-control && theirs=$((${#cores[@]} / 2))
 WRAP="taskset -c $(IFS=, && echo "${cores[*]:0:theirs}")"
 cluster 5
 for part in 0 1 2; do # a client has seven connections, and a process only so many files
@@ -19,6 +18,7 @@ touch go && sleep 15 # the clients' first calls cost the nodes more than later o
 ! grep -m 1 -Ev '^(open|gap)' events || broken "unwell before the restarts"
 : >events
 for node in w0 w1 w2 w3 w4; do
+	control && sleep 15 && continue
 	await 20 lockledger status --safe-to-stop $node || wrong "$node was not safe to stop after 20 s"
 	stop $node TERM && start $node
 done
