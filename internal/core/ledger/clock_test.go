@@ -138,7 +138,7 @@ func TestAFastClockBesideStaleOnesDoesNotAgeTheLog(t *testing.T) {
 
 // The age may be a second ahead for each clock that differs, but must not gain on time.
 func TestClocksThatDifferDoNotAgeTheLog(t *testing.T) {
-	for _, offsets := range [][]time.Duration{{0, 2, 3, 5, 10}, {0, 0, 3, 6, 9}, {0, 0, 0, 2, 4, 6, 8}} {
+	for _, offsets := range [][]int64{{0, 2, 3, 5, 10}, {0, 0, 3, 6, 9}, {0, 0, 0, 2, 4, 6, 8}} {
 		l := lt.New(t, cluster.Generate(1, len(offsets), 1, 1))
 		l.File.Retention = 40 * time.Second
 		random := rand.New(rand.NewPCG(1, 2))
@@ -146,7 +146,7 @@ func TestClocksThatDifferDoNotAgeTheLog(t *testing.T) {
 			for end := l.Now + int64(d); l.Now < end; l.Now += int64(20 * time.Millisecond) {
 				s := l.Settle(l.Ledger.Tip())
 				for i, clock := range random.Perm(len(offsets))[:len(s.Certificate.Signers)] {
-					s.Certificate.Signers[i].Seen += int64(offsets[clock] * time.Second)
+					s.Certificate.Signers[i].Seen += offsets[clock] * int64(time.Second)
 				}
 				l.Append(wire.Body{Settles: s})
 			}
