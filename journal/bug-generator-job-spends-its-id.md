@@ -6,8 +6,10 @@ Found by an independent test of the wrappers. It is what the fix of [python-asyn
 
 **Cause.** Python looked at the function and not at its result. TypeScript did not look.
 
-**Fix.** Both refuse a result that is a generator, if nothing was set and the job has an exclusive lock or an id. A job that only reads may still return one.
+**Fix.** Both refuse a result that is a generator, if nothing was set. A Python job may still return a generator expression.
+
+**What failed.** At first a job with only shared locks was spared. An independent test of the change showed that its body then runs after the release, with no lock, and named that shared-async-job-runs-unlocked.
 
 **Tests.** `test_a_job_whose_body_has_not_run_spends_no_id`, and the TypeScript test of the same name.
 
-**Cost.** A job that could write, decides not to and returns a generator is refused too.
+**Cost.** A job that has run, sets nothing and returns another function's generator is refused too. It can return a list.

@@ -3,6 +3,18 @@
 d2bb209 and a later commit ran `lockledger bench --workload workloads/harborline.json` in turn, on a 32-core AMD EPYC virtual machine that ran nothing else but shared its host.
 These are all the runs. A pair in brackets was a warm-up. No run had a wrong answer or a failed call. Times are from a transfer being due to its acknowledgement.
 
+## The whole of rules 2 (265f2e1)
+
+| | d2bb209 | 265f2e1 |
+|---|---|---|
+| p99 at 120,000 grants a second, ms | (32) 16, 15, 16 | (29) 19, 23, 20 |
+| p99 in the burst of 400,000, ms | (2,556) 100, 57, 70 | (541) 81, 95, 83 |
+| p99 back at 120,000 just after it, ms | (3,080) 46, 29, 16 | (1,245) 51, 60, 56 |
+| processor time, s | (919) 873, 868, 888 | (885) 899, 900, 897 |
+| waiting for the host's processors, s | (121) 5, 1, 3 | (77) 1, 3, 2 |
+
+So all the fixes together add about 5 ms to the p99, and 3% to the processor time. Both versions carry the whole burst. A new client's [first call](bug-rolling-restart-redial-storm.md#the-first-calls) costs more too.
+
 ## Pieces, first looks at ids and sessions at their limit (de1a948)
 
 This set compares with 868a4a3. The host was busy, and the slow runs follow its waits, so it shows only that processor time has not grown.

@@ -148,7 +148,7 @@ class Agent:
                 attempts.doubt, attempts.since = None, sent  # the id is still free, so no earlier commit was saved
                 attempts.in_job = True
                 result = job(grant)
-                if _lazy(result) and not grant._writes and (locks.get("exclusive") or locks.get("once") is not None):
+                if _lazy(result) and not grant._writes:
                     raise TypeError("job must be a plain function: this one has not run, and nothing was committed")
                 attempts.in_job = grant.released
                 grant.commit()
@@ -182,7 +182,10 @@ class _Attempts:
 
 
 def _lazy(result: object) -> bool:
-    return inspect.iscoroutine(result) or inspect.isgenerator(result) or inspect.isasyncgen(result)
+    """A generator expression is no function's body, so a job that has run may return one."""
+    if inspect.isgenerator(result):
+        return result.gi_code.co_name != "<genexpr>"
+    return inspect.iscoroutine(result) or inspect.isasyncgen(result)
 
 
 def _text(records: dict[str, dict[str, str]], name: str) -> str | None:

@@ -226,6 +226,8 @@ class AgentTest(unittest.TestCase):
         for job in jobs:
             with self.assertRaisesRegex(TypeError, "plain function"):
                 agent.update({"exclusive": ["lazy"], "once": "lazy"}, job)
+            with self.assertRaisesRegex(TypeError, "plain function"):
+                agent.update({"shared": ["lazy"]}, job)
         agent.update({"exclusive": ["lazy"], "once": "lazy"}, lambda grant: grant.set("lazy", "2"))
         self.assertEqual(list(agent.update({"shared": ["lazy"]}, lambda g: (v for v in [g.text("lazy")]))), ["2"])
 

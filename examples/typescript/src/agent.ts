@@ -177,7 +177,7 @@ export class Agent {
         attempts.since = sent;
         attempts.inJob = true;
         const result = await job(grant);
-        if (types.isGeneratorObject(result) && !grant.changed && (locks.exclusive?.length || isID(locks.once))) {
+        if (types.isGeneratorObject(result) && !grant.changed) {
           throw new TypeError("job must not be a generator: this one has not run, and nothing was committed");
         }
         attempts.inJob = grant.released;

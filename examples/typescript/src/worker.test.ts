@@ -326,6 +326,7 @@ test("a job whose body has not run spends no id", limit, async () => {
   const locks = { exclusive: ["lazy"], once: "lazy" };
   await assert.rejects(agent.update(locks, lazily), TypeError);
   await assert.rejects(agent.update(locks, later), TypeError);
+  await assert.rejects(agent.update({ shared: ["lazy"] }, lazily), TypeError);
   await agent.update(locks, (grant) => grant.set("lazy", "2"));
   assert.deepEqual(await agent.get(["lazy"]), ["2"]);
 });
