@@ -30,7 +30,7 @@ func Exclusive(name string) Lock { return Lock{name: name, mode: lock.Exclusive}
 // this id within the cluster's retention, Acquire gives [ErrAlreadyCommitted],
 // or [ErrIDReused] if that grant had other records.
 //
-// Of an Apply, the id also remembers the changes, and whether a condition refused them. A call that
+// Of an Apply, the id also remembers the changes, and whether a condition refused them. An Acquire that
 // names no record only asks about the id. An id that is unused does not show that its job has failed,
 // since an Apply of unknown outcome may still be on its way: repeat the job, or call it off by
 // committing the id alone. The job is called off if that gives nil or [ErrCalledOff], and
