@@ -16,7 +16,7 @@ touch go
 declare -A peak=([w0]=0 [w1]=0 [w2]=0)
 for ((end = SECONDS + 20; SECONDS < end; )); do
 	for node in w0 w1 w2; do now=$(mib $node) && ((now > peak[$node])) && peak[$node]=$now; done
-	[ -e done ] && break
+	[ -e "done" ] && break
 	sleep 0.1
 done
 over=0
