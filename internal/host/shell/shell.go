@@ -22,7 +22,7 @@ type Shell struct {
 	Reached func(core.Stage, time.Duration)
 	// Lease, if set before Run, is that of a client's sessions. A dead link is then given up in time to renew on a new one.
 	Lease time.Duration
-	// Memory, if set before Listen, keeps clients' links within it.
+	// Memory, if set before Listen, keeps clients' links and large messages within it.
 	Memory Memory
 
 	member *cluster.Member
@@ -35,6 +35,7 @@ type Shell struct {
 	jobs       chan func() // see beside
 	idlers     atomic.Int32
 	dialError  atomic.Pointer[error]
+	bulk       bulk
 
 	mu    sync.Mutex // also orders Run and Listen against Close
 	loops map[uint16]*Loop
