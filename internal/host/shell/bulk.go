@@ -7,10 +7,11 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// This file has clients' large messages wait in their sockets while the node has no memory for more.
+// This file has clients' large messages wait in their sockets while a witness has no memory for more.
 // The inbox holds a link back only once it has read a whole message, and there are thousands of links.
 
 const (
@@ -20,9 +21,12 @@ const (
 	bulkPercent, bulkShare = 80, 32
 	// A message counts for no longer than this, or a sender that has stopped would keep its room.
 	bulkLapse = time.Second
-	// None waits for longer than this, since any number of slow senders may be ahead of it, and renewals behind.
+	// None waits for longer than this, since any number of slow senders may be ahead of it, and small messages behind.
 	bulkWait = deadAfter / 2
 )
+
+// paces is false for a coordinator, where every renewal would wait behind its client's large frames.
+func (s *Shell) paces() bool { return s.Memory != nil && s.member.Credential.Role == cluster.Witness }
 
 // bulk counts the large messages that are being read, or wait for the core.
 type bulk struct {

@@ -91,7 +91,7 @@ func TestSendersThatHaveStoppedStarveNobody(t *testing.T) {
 	}
 }
 
-func TestAFullNodeLeavesLargeMessagesInTheirSockets(t *testing.T) {
+func TestAFullWitnessLeavesLargeMessagesInTheirSockets(t *testing.T) {
 	n := newNetwork(t)
 	w := n.start(n.Witness(0))
 	w.shell.Memory = full

@@ -22,7 +22,7 @@ type Shell struct {
 	Reached func(core.Stage, time.Duration)
 	// Lease, if set before Run, is that of a client's sessions. A dead link is then given up in time to renew on a new one.
 	Lease time.Duration
-	// Memory, if set before Listen, keeps clients' links and large messages within it.
+	// Memory, if set before Listen, keeps clients' links within it, and paces their large messages to a witness.
 	Memory Memory
 
 	member *cluster.Member

@@ -1,7 +1,8 @@
 # Every node has 400 MiB, and the shard is 72% full. With no fault, 300 clients each make two Applys of 1 MiB at once, which only overwrite.
-# The witnesses pass their memory together, where a control group would kill them. With CONTROL=1, 4 clients make the same 600 calls at once.
+# The leader passes its memory, where a control group would kill it. If they are short of processor time, so do the witnesses together.
+# With CONTROL=1, 4 clients make the same 600 calls at once.
 #
-# Symptom: ^WRONG: .* witnesses with 400 MiB take
+# Symptom: ^WRONG: .* with 400 MiB takes? more
 # Seconds: 45
 . "$KNOWN/lib/lib.sh"
 export GOMAXPROCS=2
@@ -13,13 +14,15 @@ mib() { awk '/^RssAnon/ { print int($2 / 1024) }' "/proc/${PID[$1]}/status"; }
 await 100 test -e filled || broken "the shard was not filled"
 echo "before: $(mib w0), $(mib w1) and $(mib w2) MiB"
 touch go
-declare -A peak=([w0]=0 [w1]=0 [w2]=0)
+declare -A peak=([w0]=0 [w1]=0 [w2]=0 [c0]=0 [c1]=0)
 for ((end = SECONDS + 20; SECONDS < end; )); do
-	for node in w0 w1 w2; do now=$(mib $node) && ((now > peak[$node])) && peak[$node]=$now; done
+	for node in "${NODES[@]}"; do now=$(mib $node) && ((now > peak[$node])) && peak[$node]=$now; done
 	[ -e "done" ] && break
 	sleep 0.1
 done
 over=0
 for node in w0 w1 w2; do ((peak[$node] <= 400)) || over=$((over + 1)); done
-((over < 2)) || wrong "$over of 3 witnesses with 400 MiB take more: ${peak[*]} MiB"
-right "the witnesses take ${peak[*]} MiB"
+peaks="the witnesses take ${peak[w0]}, ${peak[w1]} and ${peak[w2]} MiB, and the coordinators ${peak[c0]} and ${peak[c1]}"
+((over < 2)) || wrong "$over of 3 witnesses with 400 MiB take more: $peaks"
+((peak[c0] <= 400 && peak[c1] <= 400)) || wrong "a coordinator with 400 MiB takes more: $peaks"
+right "$peaks"
