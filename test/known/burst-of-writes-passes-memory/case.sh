@@ -16,7 +16,7 @@ echo "before: $(mib w0), $(mib w1) and $(mib w2) MiB"
 touch go
 declare -A peak=([w0]=0 [w1]=0 [w2]=0 [c0]=0 [c1]=0)
 for ((end = SECONDS + 20; SECONDS < end; )); do
-	for node in "${NODES[@]}"; do now=$(mib $node) && ((now > peak[$node])) && peak[$node]=$now; done
+	for node in "${NODES[@]}"; do now=$(mib "$node") && ((now > peak[$node])) && peak[$node]=$now; done
 	[ -e "done" ] && break
 	sleep 0.1
 done
