@@ -15,7 +15,7 @@ Each link read a whole message before the inbox held it back, which was up to 34
 - A message counts for a second at most, and none waits for more than two. So senders that stop can delay a large message, but not starve it.
 - A key that has nothing being read goes ahead of another's flood.
 
-The witnesses now stay at about 360 MiB in the case, and under 390 MiB with 200 clients that each write 40 values of 64 KiB, where they took over 1,000.
+The witnesses now stay at about 360 MiB in the case. With 200 clients that each write 40 values of 64 KiB they took over 1,000 MiB, and now up to 615 on a loaded host.
 Only the processes' own memory was measured, with no control group. The sockets' buffers count in one too.
 
 **What is left.**
