@@ -1,55 +1,59 @@
 package ledger
 
 import (
-	"math"
-
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// clock is what the log's age is measured against. Under rules 1 both of its times are log time.
+// clock is what the log's age is measured against. Under rules 1 its times are log time.
 type clock struct {
-	reading int64  // the witnesses' time of day; unlike log time, it follows them back
-	batch   uint64 // that last set it to a certificate's time
-	lent    int64  // what goPast has added to it since, which no majority has shown
+	shown   int64  // the time of day that a majority has last shown; unlike log time, it follows them back
+	batch   uint64 // that last moved it
+	past    int64  // the latest time of the other signers since one has been far behind it, or zero
+	beyond  int64  // the time that has passed since then, by those
+	reading int64  // the furthest that shown and beyond have reached together
 	owed    int64  // the next steps count only beyond this, so that clocks which go to and fro age nothing
-	past    int64  // the latest time of the other signers since one has been far behind the reading, or zero
 	steady  int64  // runs with the age, from the log time at which rules 2 began
 }
 
 func (k *clock) code(c *codec.Coder) {
-	codec.U64(c, &k.reading)
+	codec.U64(c, &k.shown)
 	codec.U64(c, &k.batch)
-	codec.U64(c, &k.lent)
-	codec.U64(c, &k.owed)
 	codec.U64(c, &k.past)
+	codec.U64(c, &k.beyond)
+	codec.U64(c, &k.reading)
+	codec.U64(c, &k.owed)
 	codec.U64(c, &k.steady)
 }
+
+// clockAt is the clock of a log under rules 1.
+func clockAt(time int64) clock { return clock{shown: time, reading: time, steady: time} }
 
 // tick moves the log's times on to a certificate.
 //
 // An old certificate must not pass for clocks that were set back, or a leader could age the log by going to and fro.
-// So its batch must come after the reading, and all its signers be behind that. One of them has signed both times.
-// That does not hold for what was lent: clocks that merely differ could have it taken back and counted again.
+// So its batch must come after the time that was shown, and all its signers be behind that. One of them has signed both times.
+//
+// What a minority's clocks add is counted afresh whenever the majority's move on, so their errors do not add up.
 func (l *Ledger) tick(s *wire.Settlement) {
 	k, now := &l.clock, s.Certificate.Time()
 	latest := s.Certificate.Latest()
-	step := ageStep(k.reading, now)
 	switch {
-	case now > k.reading:
-		k.set(now, uint64(l.work.index))
+	case now > k.shown:
+		k.show(now, uint64(l.work.index))
 	case l.rules < 2, s.Position.Index < k.batch:
-	case latest < k.reading-k.lent:
-		k.owed = min(k.owed+k.reading-latest, maxAgeStep)
-		k.set(latest, uint64(l.work.index))
-	case latest >= k.reading && now < k.reading-maxAgeStep:
-		step = k.goPast(s.Certificate.Signers)
-		k.reading, k.lent = k.reading+step, k.lent+step
+	case latest < k.shown:
+		k.owed, k.reading = min(k.owed+k.reading-latest, maxAgeStep), latest
+		k.show(latest, uint64(l.work.index))
+	default:
+		k.goPast(s.Certificate.Signers, now, latest)
 	}
+	step := ageStep(k.reading, k.shown+k.beyond)
+	k.reading = max(k.reading, k.shown+k.beyond)
 	step, k.owed = max(step-k.owed, 0), max(k.owed-step, 0)
 	l.time, l.age, k.steady = max(l.time, now), l.age+step, k.steady+step
 	if l.rules < 2 {
-		*k = clock{reading: l.time, steady: l.time}
+		*k = clockAt(l.time)
 	} else if l.file.Hasty {
 		k.steady = l.time
 	}
@@ -57,24 +61,26 @@ func (l *Ledger) tick(s *wire.Settlement) {
 	l.date(s.Position.Index)
 }
 
-func (k *clock) set(reading int64, batch uint64) {
-	k.reading, k.batch, k.lent, k.past = reading, batch, 0, 0
+func (k *clock) show(time int64, batch uint64) {
+	k.shown, k.batch, k.past, k.beyond = time, batch, 0, 0
 }
 
 func ageStep(from, to int64) int64 { return min(max(to-from, 0), maxAgeStep) }
 
-// goPast returns the time that has passed by the earliest signer that is not far behind, since one slow clock may
+// goPast counts the time that has passed by the earliest signer that is not far behind, since one slow clock may
 // be in every certificate. That signer may be the one that is wrong, so only its steps count, and not its time of day.
-func (k *clock) goPast(signers []wire.Countersignature) (step int64) {
-	now := int64(math.MaxInt64)
+func (k *clock) goPast(signers []wire.Countersignature, earliest, latest int64) {
+	at, now := k.shown+k.beyond, latest
+	if latest < at || earliest >= at-maxAgeStep {
+		return
+	}
 	for _, s := range signers {
-		if s.Seen >= k.reading-maxAgeStep {
+		if s.Seen >= at-maxAgeStep {
 			now = min(now, s.Seen)
 		}
 	}
 	if k.past != 0 {
-		step = ageStep(k.past, now)
+		k.beyond += ageStep(k.past, now)
 	}
 	k.past = max(k.past, now)
-	return step
 }

@@ -138,15 +138,26 @@ func TestAFastClockBesideStaleOnesDoesNotAgeTheLog(t *testing.T) {
 
 // The age may be a second ahead for each clock that differs, but must not gain on time.
 func TestClocksThatDifferDoNotAgeTheLog(t *testing.T) {
-	for _, offsets := range [][]int64{{0, 2, 3, 5, 10}, {0, 0, 3, 6, 9}, {0, 0, 0, 2, 4, 6, 8}} {
-		l := lt.New(t, cluster.Generate(1, len(offsets), 1, 1))
+	for _, c := range []struct {
+		seconds []int64
+		gain    int64 // of the last clock, in each second
+	}{
+		{seconds: []int64{0, 2, 3, 5, 10}},
+		{seconds: []int64{0, 0, 3, 6, 9}},
+		{seconds: []int64{0, 0, 0, 2, 4, 6, 8}},
+		{seconds: []int64{-10, -10, 0, 0, 0}, gain: 3},
+	} {
+		l := lt.New(t, cluster.Generate(1, len(c.seconds), 1, 1))
 		l.File.Retention = 40 * time.Second
-		random := rand.New(rand.NewPCG(1, 2))
+		random, began := rand.New(rand.NewPCG(1, 2)), l.Now
 		run := func(d time.Duration) {
 			for end := l.Now + int64(d); l.Now < end; l.Now += int64(20 * time.Millisecond) {
 				s := l.Settle(l.Ledger.Tip())
-				for i, clock := range random.Perm(len(offsets))[:len(s.Certificate.Signers)] {
-					s.Certificate.Signers[i].Seen += offsets[clock] * int64(time.Second)
+				for i, clock := range random.Perm(len(c.seconds))[:len(s.Certificate.Signers)] {
+					seen := &s.Certificate.Signers[i].Seen
+					if *seen += c.seconds[clock] * int64(time.Second); clock == len(c.seconds)-1 {
+						*seen += c.gain * (l.Now - began)
+					}
 				}
 				l.Append(wire.Body{Settles: s})
 			}
@@ -155,10 +166,10 @@ func TestClocksThatDifferDoNotAgeTheLog(t *testing.T) {
 		l.Stamp(spend(l))
 		run(l.File.Retention + wire.OnceWindow - 5*time.Second)
 		if l.Ledger = reload(t, l); look(l) != wire.Spent {
-			t.Errorf("with clocks that are %d s off, the id lapsed early", offsets)
+			t.Errorf("with the clocks %+v, the id lapsed early", c)
 		}
 		if run(10 * time.Second); look(l) != wire.Done {
-			t.Errorf("with clocks that are %d s off, the id does not lapse", offsets)
+			t.Errorf("with the clocks %+v, the id does not lapse", c)
 		}
 	}
 }

@@ -110,7 +110,7 @@ func (it *item) head(c *codec.Coder) {
 		l.traces.code(c)
 		codec.U64(c, &l.room.tickets)
 	} else if c.Reading() {
-		l.clock = clock{reading: l.time, steady: l.time}
+		l.clock = clockAt(l.time)
 	}
 }
 
