@@ -36,7 +36,6 @@ const (
 	staffShare = 8
 
 	acceptPause = 50 * time.Millisecond
-	shedEvery   = time.Second
 	warnEvery   = 10 * time.Second
 )
 
@@ -103,7 +102,6 @@ func (s *Shell) serve(socket net.Listener) error {
 		return errClosed
 	}
 	s.goroutines.Go(func() { l.run(socket) })
-	s.goroutines.Go(l.relieve)
 	s.goroutines.Go(func() {
 		<-s.ctx.Done()
 		socket.Close()
@@ -268,20 +266,6 @@ func (l *listener) place(who cluster.Credential, preamble [preambleBytes]byte) (
 		peer.N, peer.Key = int(l.lastClient.Add(1)), who.Key
 	}
 	return loop, peer, welcome
-}
-
-// relieve keeps idle links from taking the node past its memory as its records grow.
-func (l *listener) relieve() {
-	for tick := time.Tick(shedEvery); ; {
-		select {
-		case <-l.shell.ctx.Done():
-			return
-		case <-tick:
-		}
-		if n := l.slots.shed(); n > 0 {
-			l.warn("closed idle links of clients, for lack of memory", "links", n)
-		}
-	}
 }
 
 // warn is rate-limited, since anybody who can reach the port can cause it.

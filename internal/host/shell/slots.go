@@ -3,7 +3,6 @@ package shell
 import (
 	"container/list"
 	"sync"
-	"time"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
@@ -20,8 +19,8 @@ const (
 	perLink = 28 << 10
 	// Links may have the memory divided by this whatever else fills it, so that a full node can still be relieved.
 	linksShare = 8
-	// Idle links are closed beyond this much of the memory, and new ones are refused beyond the collector's limit.
-	shedPercent, refusePercent = 95, 90
+	// New links are refused beyond the collector's limit. Idle ones stay, since to a witness a holder's looks idle.
+	refusePercent = 90
 )
 
 // Memory returns the bytes that a process could not do without, and its limit.
@@ -72,19 +71,18 @@ func (s *slots) room() answer {
 	switch {
 	case s.used >= s.files:
 		return crowded
-	case s.excess(refusePercent) > 0:
+	case s.lacksMemory():
 		return noMemory
 	}
 	return welcome
 }
 
-// excess is how many links would have to go, for the process to need less than so much of its memory.
-func (s *slots) excess(percent int64) int {
+func (s *slots) lacksMemory() bool {
 	if s.memory == nil {
-		return 0
+		return false
 	}
 	used, limit := s.memory()
-	return int(min((used-limit/100*percent+perLink)/perLink, int64(s.used)-limit/linksShare/perLink))
+	return used >= limit/100*refusePercent && int64(s.used) > limit/linksShare/perLink
 }
 
 // makeWay closes a link of the largest key, if that is greedy beside this one. It is
@@ -112,27 +110,6 @@ func (s *slots) makeWay(key sig.PublicKey) bool {
 	}
 	s.evict(quietest)
 	return true
-}
-
-// shed closes idle links whose memory the records have come to need, and says how many. Keys
-// lose them in proportion to what they have, and those that came last go first.
-func (s *slots) shed() (closed int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	excess, all := s.excess(shedPercent), s.used
-	if excess <= 0 {
-		return 0
-	}
-	for _, links := range s.byKey {
-		for e, keep := links.Back(), links.Len()-excess*links.Len()/all; e != nil && links.Len() > keep; {
-			link := slotAt(e)
-			if e = e.Prev(); time.Since(link.socket.lastHeard()) > deadAfter {
-				s.evict(link)
-				closed++
-			}
-		}
-	}
-	return closed
 }
 
 func slotAt(e *list.Element) *slot {

@@ -65,16 +65,15 @@ func TestLinksTakeOnlyTheMemoryThatIsLeft(t *testing.T) {
 	s, records := &slots{files: 1 << 20, staff: 2}, 0
 	s.memory = func() (used, limit int64) { return int64(records+s.used) * perLink, 1000 * perLink }
 	links, verdict := takeAll(s, cluster.Worker, 1)
-	if len(links) != 900 || verdict != noMemory || s.shed() != 0 {
+	if len(links) != 900 || verdict != noMemory {
 		t.Fatalf("%d links are admitted, and then %v", len(links), verdict.err())
 	}
-	holder := links[899]
-	holder.socket.hear()
-	if records = 400; s.shed() != 351 || closed(holder) || closed(links[0]) {
-		t.Errorf("%d links are left beside records; the holder's is closed: %v", s.used, closed(holder))
+	for _, link := range links {
+		s.give(link)
 	}
-	if records = 2000; s.shed() == 0 || s.used != 1000/linksShare {
-		t.Errorf("%d links are left on a node that something else has filled", s.used)
+	records = 2000
+	if links, _ = takeAll(s, cluster.Worker, 1); len(links) != 1000/linksShare+1 {
+		t.Errorf("%d links are admitted to a node that something else has filled", len(links))
 	}
 	if other, _ := takeAll(s, cluster.Operator, 2); len(other) <= s.staff {
 		t.Errorf("another key gets %d", len(other))
