@@ -15,7 +15,7 @@ The same case now stops at 7,100 clients and 227 MiB, and `Open` says "the serve
 **Cost.** A reading of the monotonic clock for each message of a client. A node that is this full collects garbage all the time, as it did before: reads took 30 to 50 ms on a loaded machine.
 A leader that was full before its witnesses was replaced once, as one that new clients cannot reach.
 
-**Still open.** Records that grow after the links came add to them. The first test goes on to that, and is expected to fail there.
+**Still open.** Records that grow after the links came add to them. In `test/known/open-clients-pass-memory` a witness with 128 MiB takes 145.
 
 **What failed.** Beyond 95% a node closed links that had been silent for 4 s. That [cost holders their locks](bug-shed-links-cost-holders-their-locks.md), and was taken out.
 
