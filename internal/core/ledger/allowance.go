@@ -198,21 +198,30 @@ func (l *Ledger) overflows(s *session) bool {
 }
 
 // dropUnread is dropSilent for all keys together: the dead may keep only a quarter of the pool.
+// But one with a lease may be alive behind a backlog, and would lose its locks. It is left to expire, as long as a quarter
+// of the pool will be free once its key's other sessions have read their replies. That is more than any key must leave.
+// Other keys' replies are not left out, since a busy one would take that quarter for good.
 func (l *Ledger) dropUnread() {
 	most, silent := l.pool(forRequests)/4, 0
 	if l.usage.requests <= 2*most {
 		return
 	}
 	var sessions []*session
+	passing := map[*quota]int{}
 	for _, s := range l.sessions {
-		if s.unread > 2*littleUnread && l.silent(s) {
+		if !l.silent(s) {
+			passing[s.quota] += s.unread
+		} else if s.unread > 2*littleUnread {
 			sessions, silent = append(sessions, s), silent+s.unread
 		}
 	}
 	slices.SortFunc(sessions, mostUnreadFirst)
 	for _, s := range sessions {
-		if silent > most {
-			silent -= s.unread
+		if silent <= most {
+			return
+		}
+		silent -= s.unread
+		if s.lease() == 0 || l.usage.requests-passing[s.quota] > 3*most {
 			l.touch(s)
 			s.drop()
 		}
