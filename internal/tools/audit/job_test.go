@@ -176,7 +176,7 @@ func TestAWrongClockMovesNoTimeInAnExhibit(t *testing.T) {
 		a := job.Attempts[0]
 		step := a.Steps[0]
 		if cmp.Or(step.Certified, step.NoEarlierThan, now.Add(-far)).Sub(now) != c.earliest || cmp.Or(step.Certified, step.NoLaterThan).Sub(now) != c.latest ||
-			c.earliest == 0 && now.Sub(cmp.Or(a.Called, a.CalledNoEarlierThan)) > time.Second {
+			c.earliest == 0 && now.Sub(cmp.Or(a.Called, a.CalledNoEarlierThan)) > time.Second || c.earliest == 0 && c.latest == 0 && a.Called.IsZero() {
 			t.Errorf("%s: at %v, a call of %v has %+v", name, now, a.Called, step)
 		}
 	}
