@@ -41,12 +41,15 @@ func (c *evictCommand) Run(ctx context.Context) error {
 	if member.Credential.Role < cluster.Operator {
 		return fmt.Errorf("not allowed: only an operator may evict, and %s is a %s's profile", c.Profile, member.Credential.Role)
 	}
-	sessions := slices.Repeat([]wire.SessionID{whole}, len(member.File.Shards))
+	var sessions []wire.SessionID
 	var unanswered error
 	if notShort == nil {
-		if sessions, unanswered = inspect.Sessions(ctx, member, wire.ShortID(short)); sessions == nil {
-			return unanswered
-		}
+		sessions, unanswered = inspect.Sessions(ctx, member, wire.ShortID(short))
+	} else {
+		sessions, unanswered = inspect.SessionsBeside(ctx, member, whole)
+	}
+	if sessions == nil {
+		return unanswered
 	}
 	answers := slices.DeleteFunc(order.Evict(ctx, member, sessions), order.Unknown)
 	switch err := cmp.Or(unanswered, cmp.Or(answers...)); {
