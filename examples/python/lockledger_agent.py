@@ -8,17 +8,21 @@ from __future__ import annotations
 import contextlib
 import http.client
 import inspect
+import itertools
 import json
 import socket
 import threading
 import time
-from collections.abc import Callable, Iterator
-from typing import Any, TypedDict, TypeVar
+from collections.abc import Callable, Generator, Iterator
+from typing import Any, TypedDict, TypeVar, cast
 
 T = TypeVar("T")
 
 # After these, a job has written nothing and may succeed if it is run again.
 _PASSING = ("aborted", "unavailable", "not_found")
+
+# These run the caller's code only when they are read. A file or a cursor is an iterator too, but no part of a job.
+_LAZY = (Generator, map, filter, zip, enumerate, itertools.chain, itertools.islice, itertools.starmap)
 
 
 def _now() -> float:
@@ -138,6 +142,9 @@ class Agent:
     def update(self, locks: Locks, job: Callable[[Grant], T], retry_for: float = 60) -> T:
         """Runs job under the locks and commits what it has set, or nothing if it raises.
 
+        If job has set nothing and returns a generator, a map or the like, that is the rest of the job. It is read
+        to its end under the locks, and the caller gets a generator of what it gave.
+
         After a passing failure it starts again, so job may run more than once, unless it has itself committed
         or released. A commit that may have been saved is retried only with `once`, and within the cluster's retention.
         """
@@ -148,8 +155,8 @@ class Agent:
                 attempts.doubt, attempts.since = None, sent  # the id is still free, so no earlier commit was saved
                 attempts.in_job = True
                 result = job(grant)
-                if _lazy(result) and not grant._writes:
-                    raise TypeError("job must be a plain function: this one has not run, and nothing was committed")
+                if not (grant._writes or grant._ended or grant._doubt):
+                    result = _finish(result, grant)
                 attempts.in_job = grant.released
                 grant.commit()
                 return result
@@ -181,11 +188,31 @@ class _Attempts:
             time.sleep(0.1)
 
 
-def _lazy(result: object) -> bool:
-    """A generator expression is no function's body, so a job that has run may return one."""
-    if inspect.isgenerator(result):
-        return result.gi_code.co_name != "<genexpr>"
-    return inspect.iscoroutine(result) or inspect.isasyncgen(result)
+def _finish(result: T, grant: Grant) -> T:
+    """Runs a lazy result. Nothing shows whether the job's work came before it or is in it, and this suits both."""
+    if inspect.iscoroutine(result) or inspect.isasyncgen(result) or _is_generator_job(result, grant):
+        raise TypeError("job must be a plain function: it was called, but its result was not run. Nothing is committed")
+    if not isinstance(result, _LAZY):
+        return result
+    items = []
+    try:
+        while True:
+            items.append(next(result))
+    except StopIteration as stop:
+        return cast(T, _replay(items, stop.value))
+
+
+def _is_generator_job(result: object, grant: Grant) -> bool:
+    """Tells whether result came from calling a generator function with the grant."""
+    if not inspect.isgenerator(result) or inspect.getgeneratorstate(result) != inspect.GEN_CREATED:
+        return False
+    values = inspect.getgeneratorlocals(result)
+    return any(values.get(name) is grant for name in inspect.getargs(result.gi_code).args)
+
+
+def _replay(items: list[object], last: object) -> Generator[object, None, object]:
+    yield from items
+    return last
 
 
 def _text(records: dict[str, dict[str, str]], name: str) -> str | None:
@@ -231,6 +258,7 @@ class Grant:
         self._ended = self._saved = False
         self._doubt: AgentError | None = None  # of a commit that may have been saved
         self._committing = threading.Lock()
+        self._writing = threading.RLock()  # a write is either in the commit or refused
         self._lost = _Loss(valid_until)
         self.released = False  # given back without a commit, before it was lost
         threading.Thread(target=self._watch, daemon=True).start()
@@ -284,9 +312,10 @@ class Grant:
         self._write({"name": name, "delete": True})
 
     def _write(self, write: Change) -> None:
-        if self._ended or self._doubt:
-            raise ValueError(f"{write['name']} is changed after the grant has ended")
-        self._writes.append(write)
+        with self._writing:
+            if self._ended or self._doubt:
+                raise ValueError(f"{write['name']} is changed after the grant has ended")
+            self._writes.append(write)
 
     def commit(self) -> None:
         """Saves all that has been set, or none of it: none once `lost` was seen set. A repeat has the first outcome."""
@@ -302,13 +331,14 @@ class Grant:
             if self._lost.known:
                 self.release()
                 raise AgentError("aborted", "the grant is lost")
-            self._doubt = AgentError("unknown", "the commit was interrupted")
+            with self._writing:
+                self._doubt = AgentError("unknown", "the commit was interrupted")
             try:
                 self._agent.call("Commit", dict(self._grant, writes=self._writes))
             except AgentError as error:
                 self._doubt = error if error.code == "unknown" else None
                 raise
-            self._doubt, self._ended, self._saved = None, True, True
+            self._ended, self._saved, self._doubt = True, True, None  # ended first, so no write slips in
             self._lost.set()
 
     def release(self) -> None:

@@ -231,6 +231,65 @@ class AgentTest(unittest.TestCase):
         agent.update({"exclusive": ["lazy"], "once": "lazy"}, lambda grant: grant.set("lazy", "2"))
         self.assertEqual(list(agent.update({"shared": ["lazy"]}, lambda g: (v for v in [g.text("lazy")]))), ["2"])
 
+    def test_a_job_that_returns_a_generator_is_paid_once(self) -> None:
+        paid = []
+
+        def job(grant: Grant) -> Iterator[str]:
+            paid.append(grant.token("listed/1"))
+            return agent.names("listed/")
+
+        put("listed/1", "1")
+        self.assertEqual(list(agent.update({"exclusive": ["listed/1"], "once": "listed"}, job)), ["listed/1"])
+        with self.assertRaisesRegex(AgentError, "^already_exists"):
+            agent.update({"exclusive": ["listed/1"], "once": "listed"}, job)
+        self.assertEqual(len(paid), 1)
+
+    def test_a_lazy_result_is_run_under_the_locks(self) -> None:
+        jobs: dict[str, Callable[[Any], object]] = {
+            "expression": lambda g: (g.set(name, "1") for name in ["expression"]),
+            "map": lambda g: map(g.set, ["map"], ["1"]),
+        }
+        for name, job in jobs.items():
+            agent.update({"exclusive": [name], "once": name}, job)
+        self.assertEqual(agent.get(list(jobs)), ["1", "1"])
+        self.assertEqual(list(agent.update({"shared": ["map"]}, lambda g: (g.lost.is_set() for _ in "x"))), [False])
+
+    def test_a_lazy_result_that_fails_spends_no_id(self) -> None:
+        def job(grant: Grant) -> Iterator[None]:
+            return map(lambda name: grant.set(name, str(1 / int(name))), "10")
+
+        with self.assertRaises(ZeroDivisionError):
+            agent.update({"exclusive": ["1", "0"], "once": "1/0"}, job)
+        self.assertEqual(agent.get(["1"]), [None])
+        agent.update({"once": "1/0"}, lambda _: None)
+
+    def test_a_job_that_has_committed_is_not_refused_and_its_late_write_raises(self) -> None:
+        def late(grant: Grant) -> Iterator[None]:
+            grant.set("too late", "1")
+            yield
+
+        def job(grant: Grant) -> Iterator[None]:
+            grant.commit()
+            return late(grant)
+
+        rest = agent.update({"exclusive": ["too late"], "once": "too late"}, job)
+        with self.assertRaisesRegex(ValueError, "after the grant has ended"):
+            next(rest)
+
+    def test_a_write_that_races_with_the_commit_is_saved(self) -> None:
+        class Overtaken(list[Change]):
+            def append(self, write: Change) -> None:
+                commit.start()
+                commit.join(0.5)
+                super().append(write)
+
+        with agent.acquire({"exclusive": ["raced"]}) as grant:
+            commit = threading.Thread(target=grant.commit)
+            grant._writes = Overtaken()
+            grant.set("raced", "1")
+            commit.join()
+        self.assertEqual(agent.get(["raced"]), ["1"])
+
     def test_the_time_of_a_suspend_counts(self) -> None:
         with agent.acquire({"exclusive": ["asleep"], "hold_ms": 60_000}) as grant, suspended(70):
             self.assertTrue(grant.lost.is_set())

@@ -167,19 +167,23 @@ export class Agent {
    * Runs job under the locks and commits what it has set, or nothing if it throws. After a passing failure it
    * starts again, so job may run more than once, unless it has itself committed or released. A commit that may have
    * been saved is retried only with `once`, and within the cluster's retention.
+   *
+   * If job has set nothing and returns a generator, that is the rest of the job. It is read to its end under the
+   * locks, and the caller gets a generator of what it gave.
    */
   update<T>(locks: Locks, job: (grant: Grant) => T | Promise<T>, retryForMs = 60_000): Promise<T> {
     return repeat(locks.once, retryForMs, ["already_exists"], async (attempts) => {
+      if (types.isGeneratorFunction(job as unknown)) {
+        throw new TypeError("job must not be a generator: this one has not run, and nothing was committed");
+      }
       const sent = now();
       const grant = await this.take(locks, attempts.since);
       try {
         attempts.doubt = undefined; // the id is still free, so no earlier commit was saved
         attempts.since = sent;
         attempts.inJob = true;
-        const result = await job(grant);
-        if (types.isGeneratorObject(result) && !grant.changed) {
-          throw new TypeError("job must not be a generator: this one has not run, and nothing was committed");
-        }
+        const returned = await job(grant);
+        const result = grant.untouched ? await finish(returned) : returned;
         attempts.inJob = grant.released;
         await grant.commit();
         return result;
@@ -188,6 +192,26 @@ export class Agent {
       }
     });
   }
+}
+
+/** Runs a lazy result. Nothing shows whether the job's work came before it or is in it, and this suits both. */
+async function finish<T>(result: T): Promise<T> {
+  if (!types.isGeneratorObject(result)) {
+    return result;
+  }
+  const items: unknown[] = [];
+  let step = await result.next();
+  for (; !step.done; step = await result.next()) {
+    items.push(step.value);
+  }
+  function* replay() {
+    yield* items;
+    return step.value;
+  }
+  async function* replayAsync() {
+    return yield* replay();
+  }
+  return (Symbol.asyncIterator in result ? replayAsync() : replay()) as T;
 }
 
 interface Attempts {
@@ -338,9 +362,9 @@ export class Grant {
     this.write({ name, delete: true });
   }
 
-  /** Whether anything has been set or deleted. */
-  get changed(): boolean {
-    return this.writes.length > 0;
+  /** Nothing has been set, deleted, committed or released. */
+  get untouched(): boolean {
+    return this.writes.length === 0 && !this.ended && !this.committing;
   }
 
   private write(write: Write): void {

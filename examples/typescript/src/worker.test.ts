@@ -331,6 +331,46 @@ test("a job whose body has not run spends no id", limit, async () => {
   assert.deepEqual(await agent.get(["lazy"]), ["2"]);
 });
 
+test("a job that returns a generator is paid once", limit, async () => {
+  await put({ "listed/1": "1" });
+  let paid = 0;
+  const deliver = () =>
+    agent.update({ exclusive: ["listed/1"], once: "listed" }, () => {
+      paid++;
+      return agent.names("listed/");
+    });
+  const listed = [];
+  for await (const name of await deliver()) {
+    listed.push(name);
+  }
+  await assert.rejects(deliver(), { code: "already_exists" });
+  assert.deepEqual([paid, listed], [1, ["listed/1"]]);
+});
+
+test("a lazy result is run under the locks, and spends no id if it fails", limit, async () => {
+  function* lazily(grant: Grant, name: string) {
+    grant.set("rest", "1");
+    yield grant.text(name);
+    return grant.lost.aborted;
+  }
+  const deliver = (name: string) => agent.update({ exclusive: ["rest"], once: "rest" }, (grant) => lazily(grant, name));
+  await assert.rejects(deliver("another"), /does not hold another/);
+  assert.deepEqual(await agent.get(["rest"]), [undefined]);
+  const rest = await deliver("rest");
+  assert.deepEqual(await agent.get(["rest"]), ["1"]);
+  assert.deepEqual(rest.next(), { done: false, value: undefined });
+  assert.deepEqual(rest.next(), { done: true, value: false });
+});
+
+test("a job that has committed is not refused, and its late write throws", limit, async () => {
+  function* late(grant: Grant) {
+    yield grant.set("too late", "1");
+  }
+  const locks = { exclusive: ["too late"], once: "too late" };
+  const rest = await agent.update(locks, (grant) => grant.commit().then(() => late(grant)));
+  assert.throws(() => rest.next(), /after the grant has ended/);
+});
+
 test("names come in order over several pages", limit, async () => {
   const names = Array.from({ length: 1200 }, (_, n) => `member/${1000 + n}`);
   for (let first = 0; first < names.length; first += 200) {
