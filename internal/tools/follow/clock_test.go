@@ -35,6 +35,8 @@ type timeline struct {
 	settles          *wire.Settlement
 	stretches        followtest.Source
 	open             *follow.Stretch
+	// twoMeanings says that wrong clocks have shown the moment too. Only the very date of the next write may then be taken.
+	twoMeanings bool
 }
 
 func newTimeline(t *testing.T) *timeline {
@@ -106,6 +108,21 @@ func (l *timeline) until(t *testing.T, moment time.Time) (int, error) {
 	}
 	r, _ := cut.Ledgers[0].Record([]byte("x"))
 	return strconv.Atoi(string(r.Value))
+}
+
+// dateOf returns the time that a history gives for the write that makes a count.
+func (l *timeline) dateOf(t *testing.T, x int) time.Time {
+	r := follow.NewReplay(t.Context(), l.File, 0, ledger.New(l.File, 0), new(l.stretches))
+	defer r.Close()
+	for {
+		step, err := r.Step()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if record, _ := r.Ledger.Record([]byte("x")); string(record.Value) == strconv.Itoa(x) {
+			return step.Earliest
+		}
+	}
 }
 
 func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
@@ -268,7 +285,7 @@ func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
 		l.run(2 * time.Second)
 		return l.wait(600 * time.Millisecond)
 	}
-	for _, d := range []time.Duration{4 * time.Second, 24 * time.Hour} {
+	for _, d := range []time.Duration{4 * time.Second, 6 * time.Second, 24 * time.Hour} {
 		stories[fmt.Sprint("the clocks were twice ahead by ", d)] = func(l *timeline) (time.Time, int) {
 			for range 2 {
 				l.run(time.Second)
@@ -276,8 +293,45 @@ func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
 				l.run(time.Second)
 				l.shift(0)
 			}
-			return l.run(time.Second)
+			moment, x := l.run(time.Second)
+			if d == 4*time.Second { // the next write has the very date of the first by wrong clocks
+				return moment, refused
+			}
+			return moment, x
 		}
+	}
+	for _, d := range []time.Duration{8 * time.Second, -8 * time.Second} {
+		// inside returns the true time of a moment in the middle of 5 s of wrong clocks.
+		inside := func(l *timeline) (time.Time, int) {
+			l.settings = true
+			l.run(10 * time.Second)
+			l.shift(d)
+			moment, x := l.run(2500 * time.Millisecond)
+			l.run(2500 * time.Millisecond)
+			l.shift(0)
+			l.run(6 * time.Second)
+			return moment, x
+		}
+		stories[fmt.Sprint("the moment is the true time of a write by clocks that are off by ", d)] = func(l *timeline) (time.Time, int) {
+			moment, _ := inside(l)
+			return moment, refused
+		}
+		stories[fmt.Sprint("the moment is as shown for a write by clocks that are off by ", d)] = func(l *timeline) (time.Time, int) {
+			moment, _ := inside(l)
+			return moment.Add(d), refused
+		}
+	}
+	stories["a reboot leaves the clocks ahead, and they are put right and later jump again"] = func(l *timeline) (time.Time, int) {
+		l.settings = true
+		l.run(time.Second)
+		l.shift(6 * time.Second)
+		l.unset = [3]time.Duration{-time.Hour, -time.Hour, -time.Hour}
+		l.run(5 * time.Second)
+		l.shift(0)
+		moment, _ := l.run(4 * time.Second)
+		l.run(5 * time.Second)
+		l.shift(6 * time.Second)
+		return moment, refused
 	}
 	for name, outage := range map[string]func(*timeline, time.Duration){
 		"an outage": func(l *timeline, d time.Duration) { l.wait(d) },
@@ -334,6 +388,7 @@ func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
 			moment, x := l.run(time.Second)
 			l.run(d)
 			outage(l, d)
+			l.twoMeanings = true
 			return moment, x
 		}
 		stories["the clocks are behind for a while, by as long as was "+name] = func(l *timeline) (time.Time, int) {
@@ -344,6 +399,9 @@ func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
 			l.run(time.Second)
 			step(l, -d)
 			step(l, 0)
+			if name == "a reboot of all" { // which may as well have put the clocks ahead
+				return moment, refused
+			}
 			return moment, x
 		}
 	}
@@ -368,11 +426,35 @@ func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
 			moment, want := story(l)
 			l.run(4 * time.Second)
 			got, err := l.until(t, moment)
+			if l.twoMeanings {
+				if err == nil || !strings.Contains(err.Error(), "the exact time") {
+					t.Errorf("a moment with two meanings gives %d writes (%v)", got, err)
+				}
+				got, err = l.until(t, l.dateOf(t, want+1))
+			}
 			if want == refused && (err == nil || !strings.Contains(err.Error(), "give a moment")) || want != refused && (err != nil || got != want) {
 				t.Errorf("the cut has %d writes, not %d (%v)", got, want, err)
 			}
 		})
 	}
+}
+
+func TestATrueMomentAfterClocksWereSetBackInAStall(t *testing.T) {
+	const d = 8 * time.Second
+	l := newTimeline(t)
+	l.settings = true
+	l.run(2 * time.Second)
+	l.wait(d)
+	l.shift(-d)
+	moment, want := l.run(2 * time.Second)
+	l.run(d + 2*time.Second)
+	l.shift(0)
+	l.run(2 * time.Second)
+	if got, err := l.until(t, moment.Add(-d)); err != nil || got != want {
+		t.Errorf("as history shows it, the cut has %d writes, not %d (%v)", got, want, err)
+	}
+	got, err := l.until(t, moment)
+	knownbug.Shows(t, "until-inside-a-jump", err == nil && got == want+int(d/tick), "the cut keeps the writes of 8 s after the moment")
 }
 
 // The first certificate after the pause is of a batch that was sent 2 s into it.

@@ -19,6 +19,9 @@ type jump struct {
 	batch    uint64
 	from, to int64
 	cause    cause
+	writes   int // of crossings, before the batch
+	// skips is set for a leap from well before the moment, after which no date is close to it.
+	skips bool
 	// undone is set for a leap that a later fall has taken back, and undoes is that leap.
 	undone bool
 	undoes *jump
@@ -31,6 +34,14 @@ func (j *jump) mirrors(o *jump) bool {
 	return !j.undone && between(j.size(), o.size()).width() <= jumpSlack
 }
 
+// step reports whether a leap is taken for a step of the clocks.
+func (j *jump) step() bool { return j.cause == wasSet || j.cause == untold }
+
+// mayHide reports whether a leap may be an outage together with the opposite step to a fall.
+func (j *jump) mayHide(fall *jump) bool {
+	return j.cause == unknown && j.size()+jumpSlack >= fall.size()
+}
+
 // crossings is what a whole log says about a moment.
 type crossings struct {
 	moment int64
@@ -38,8 +49,13 @@ type crossings struct {
 	cuts  []uint64
 	falls []*jump
 	leaps []*jump
-	last  int64
-	since sighting // what has been seen since the last jump
+	// allFalls also has those that pass over other times.
+	allFalls []*jump
+	// writes counts the busy batches whose date is not in doubt, and exact has the cuts before those that are dated at the very moment.
+	writes int
+	exact  []uint64
+	last   int64
+	since  sighting // what has been seen since the last jump
 	// calm is how long the log has run on since the last crossing, in short steps.
 	calm int64
 	// doubt is why a batch may be on either side.
@@ -63,7 +79,7 @@ func (c *crossings) add(batch uint64, when span, seen sighting, busy bool) {
 		c.doubt = fmt.Errorf("the witnesses' times do not show whether batch %d is before that moment, but only that it is from between %s and %s; "+
 			"give a moment at which their clocks agreed", batch, stamp(when.earliest), stamp(when.latest))
 	}
-	switch j := (&jump{batch: batch, from: c.last, to: when.latest}); {
+	switch j := (&jump{batch: batch, from: c.last, to: when.latest, writes: c.writes}); {
 	case c.last == 0:
 	case j.size() <= longStep:
 		c.calm += j.to - j.from
@@ -72,8 +88,9 @@ func (c *crossings) add(batch uint64, when span, seen sighting, busy bool) {
 		c.leaps = append(c.leaps, j)
 	default:
 		j.cause, c.since = c.since.explain(j, seen), sighting{}
+		c.allFalls = append(c.allFalls, j)
 		for _, leap := range slices.Backward(c.leaps) {
-			if leap.mirrors(j) && (leap.cause != notSet || j.cause == notSet) {
+			if leap.mirrors(j) && (leap.step() || leap.cause == notSet && j.cause == notSet) {
 				leap.undone, j.undoes = true, leap
 				break
 			}
@@ -93,23 +110,42 @@ func (c *crossings) add(batch uint64, when span, seen sighting, busy bool) {
 	if c.last = when.latest; !c.crossed() && when.latest >= c.moment {
 		c.cuts, c.calm, c.sure = append(c.cuts, batch-1), 0, false
 	}
+	if n := len(c.leaps); n > 0 && !c.sure && when.earliest > c.moment+longStep {
+		c.leaps[n-1].skips = c.leaps[n-1].from < c.moment-longStep
+	}
 	c.sure = c.sure || when.earliest >= c.moment
+	if busy && when.width() <= longStep {
+		if c.writes++; when.earliest == c.moment {
+			c.exact = slices.Compact(append(c.exact, c.cuts[len(c.cuts)-1]))
+		}
+	}
+}
+
+// leapBack returns the first step of the clocks that makes up for a fall, if there is one.
+func (c *crossings) leapBack(fall *jump) *jump {
+	for _, leap := range c.leaps {
+		if leap.batch > fall.batch && leap.mirrors(fall) && leap.step() {
+			return leap
+		}
+	}
+	return nil
 }
 
 // cut passes over a crossing by clocks that leapt ahead and fell back, and keeps one after which they fell behind and leapt back.
-// An outage is a leap too, and shows neither.
+// An outage is a leap too, and shows neither. A reboot shows neither, and rules out neither.
 func (c *crossings) cut() (uint64, error) {
 	if c.doubt != nil {
 		return 0, c.doubt
 	}
 	for i, fall := range c.falls {
-		back := slices.IndexFunc(c.leaps, func(leap *jump) bool { return leap.batch > fall.batch && leap.mirrors(fall) && leap.cause != notSet })
-		wentBehind, wereAhead := back >= 0, fall.undoes != nil && fall.undoes.cause != notSet
-		if wentBehind == wereAhead {
+		back := c.leapBack(fall)
+		wentBehind, wereAhead := back != nil, fall.undoes != nil && fall.undoes.step()
+		contrary := slices.ContainsFunc(c.leaps, func(leap *jump) bool { return leap.mayHide(fall) && leap.batch < fall.batch == wentBehind })
+		if wentBehind == wereAhead || contrary {
 			return 0, fmt.Errorf("the witnesses' clocks passed that moment after batch %d, but were set back from %s to %s at batch %d, and nothing shows which was right; "+
 				"give a moment outside those times", c.cuts[i], stamp(fall.from), stamp(fall.to), fall.batch)
 		} else if wentBehind {
-			c.relyOn(c.leaps[back], fall)
+			c.relyOn(back, fall)
 			return c.cuts[i], nil
 		}
 		c.relyOn(fall.undoes, fall)
@@ -131,8 +167,8 @@ func (c *crossings) relyOn(leap, fall *jump) {
 
 func stamp(t int64) string { return time.Unix(0, t).UTC().Format(time.RFC3339Nano) }
 
-// lastBefore returns the last batch before a moment, and any guess in that. It reads the log to its end, where the scan then stands.
-func (s *scan) lastBefore(ctx context.Context, moment time.Time) (batch uint64, guess string, _ error) {
+// lastBefore finds the last batch before a moment. It reads the log to its end, where the scan then stands.
+func (s *scan) lastBefore(ctx context.Context, moment time.Time) (place, error) {
 	c, start := crossings{moment: moment.UnixNano(), last: s.dater.before}, s.at
 	for {
 		b, when, err := s.next(ctx)
@@ -142,12 +178,12 @@ func (s *scan) lastBefore(ctx context.Context, moment time.Time) (batch uint64, 
 		}
 		// Damage well after the moment is only an earlier end.
 		if ctx.Err() != nil || !errors.Is(err, io.EOF) && (!c.crossed() || c.calm < longStep) {
-			return 0, "", err
+			return place{}, err
 		}
-		cut, err := c.cut()
-		if err == nil && cut == start {
+		p, err := c.place()
+		if err == nil && p.before == start {
 			err = errors.New("the backup is not from before that moment; give an older one")
 		}
-		return cut, c.guess, err
+		return p, err
 	}
 }

@@ -3,6 +3,7 @@ package follow
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -41,6 +42,11 @@ func CutAt(ctx context.Context, file *cluster.File, ledgers []*ledger.Ledger, vo
 	if err := t.each(func(k *track) error { return t.locate(ctx, k, moment) }); err != nil {
 		return nil, err
 	}
+	for _, k := range t.all {
+		if k.ambiguous != nil && !slices.ContainsFunc(t.all, func(k *track) bool { return k.exact }) {
+			return nil, fmt.Errorf("shard %d: %w", k.shard, k.ambiguous)
+		}
+	}
 	for moved := true; moved; {
 		err := t.each(t.advance)
 		if err == nil {
@@ -78,11 +84,11 @@ type tracks struct {
 type track struct {
 	*Replay
 	shard uint16
-	// The last batch before the moment, the last of the cut so far, and the last of the archive.
-	before, goal, end uint64
-	when              When // of the ledger's tip
-	guess             string
-	digests           digests
+	place
+	// The last batch of the cut so far, and the last of the archive.
+	goal, end uint64
+	when      When // of the ledger's tip
+	digests   digests
 	// cites has what the ledger has needed from after the moment, with a batch that is no earlier than the one which cited it.
 	cites map[ledger.Need]uint64
 }
@@ -103,7 +109,7 @@ func (t *tracks) each(f func(*track) error) error {
 func (t *tracks) locate(ctx context.Context, k *track, moment time.Time) error {
 	s, err := newScan(t.file, t.logs, k.shard, k.start, k.Ledger.LastCertified())
 	if err == nil {
-		k.before, k.guess, err = s.lastBefore(ctx, moment)
+		k.place, err = s.lastBefore(ctx, moment)
 	}
 	k.goal, k.end, k.digests = k.before, s.at, digests{tracks: t, shard: k.shard, after: k.before}
 	return err

@@ -14,7 +14,8 @@ type cause uint8
 const (
 	notSet cause = iota // or not shown to be, by times that would show it
 	wasSet
-	untold // by times without settings
+	untold  // by times without settings
+	unknown // the settings moved by another amount, as in a reboot or with a step during an outage
 )
 
 // sighting has an epoch, and those witnesses' times in it that give their clocks' settings and are close to a date.
@@ -53,16 +54,24 @@ func (s *sighting) explain(j *jump, after sighting) cause {
 	if len(after.times) == 0 && len(s.times) == 0 && s.epoch == after.epoch {
 		return untold
 	}
-	votes := 0
+	var both, moved, fit int
 	for n, t := range after.times {
-		if before, both := s.times[n]; both && wire.SteppedBy(before, t, time.Duration(j.to-j.from), time.Duration(jumpSlack)) {
-			votes++
-		} else if both {
-			votes--
+		before, ok := s.times[n]
+		if !ok {
+			continue
+		}
+		both++
+		if stepped, _ := wire.Stepped(before, t); stepped {
+			moved++
+		}
+		if wire.SteppedBy(before, t, time.Duration(j.to-j.from), time.Duration(jumpSlack)) {
+			fit++
 		}
 	}
-	if votes > 0 {
+	if 2*fit > both {
 		return wasSet
+	} else if 2*moved > both {
+		return unknown
 	}
 	return notSet
 }
