@@ -156,7 +156,7 @@ class Agent:
                 attempts.in_job = True
                 result = job(grant)
                 if not (grant._writes or grant._ended or grant._doubt):
-                    result = _finish(result, grant)
+                    result = _finish(job, result)
                 attempts.in_job = grant.released
                 grant.commit()
                 return result
@@ -188,9 +188,9 @@ class _Attempts:
             time.sleep(0.1)
 
 
-def _finish(result: T, grant: Grant) -> T:
+def _finish(job: object, result: T) -> T:
     """Runs a lazy result. Nothing shows whether the job's work came before it or is in it, and this suits both."""
-    if inspect.iscoroutine(result) or inspect.isasyncgen(result) or _is_generator_job(result, grant):
+    if inspect.iscoroutine(result) or inspect.isasyncgen(result) or inspect.isgeneratorfunction(job):
         raise TypeError("job must be a plain function: it was called, but its result was not run. Nothing is committed")
     if not isinstance(result, _LAZY):
         return result
@@ -200,14 +200,6 @@ def _finish(result: T, grant: Grant) -> T:
             items.append(next(result))
     except StopIteration as stop:
         return cast(T, _replay(items, stop.value))
-
-
-def _is_generator_job(result: object, grant: Grant) -> bool:
-    """Tells whether result came from calling a generator function with the grant."""
-    if not inspect.isgenerator(result) or inspect.getgeneratorstate(result) != inspect.GEN_CREATED:
-        return False
-    values = inspect.getgeneratorlocals(result)
-    return any(values.get(name) is grant for name in inspect.getargs(result.gi_code).args)
 
 
 def _replay(items: list[object], last: object) -> Generator[object, None, object]:

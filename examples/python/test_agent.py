@@ -222,7 +222,7 @@ class AgentTest(unittest.TestCase):
             grant.set("lazy", "1")
             yield
 
-        jobs: list[Callable[[Grant], object]] = [later, lambda g: later(g), lazily, lambda g: lazily(g)]
+        jobs: list[Callable[[Grant], object]] = [later, lambda g: later(g), lazily]
         for job in jobs:
             with self.assertRaisesRegex(TypeError, "plain function"):
                 agent.update({"exclusive": ["lazy"], "once": "lazy"}, job)
@@ -245,13 +245,18 @@ class AgentTest(unittest.TestCase):
         self.assertEqual(len(paid), 1)
 
     def test_a_lazy_result_is_run_under_the_locks(self) -> None:
+        def lazily(grant: Grant) -> Iterator[None]:
+            grant.set("helper", "1")
+            yield
+
         jobs: dict[str, Callable[[Any], object]] = {
+            "helper": lambda g: lazily(g),
             "expression": lambda g: (g.set(name, "1") for name in ["expression"]),
             "map": lambda g: map(g.set, ["map"], ["1"]),
         }
         for name, job in jobs.items():
             agent.update({"exclusive": [name], "once": name}, job)
-        self.assertEqual(agent.get(list(jobs)), ["1", "1"])
+        self.assertEqual(agent.get(list(jobs)), ["1", "1", "1"])
         self.assertEqual(list(agent.update({"shared": ["map"]}, lambda g: (g.lost.is_set() for _ in "x"))), [False])
 
     def test_a_lazy_result_that_fails_spends_no_id(self) -> None:

@@ -1,4 +1,4 @@
-# A Python job pays outside lockledger under a once id, sets nothing, and returns a generator that was given its grant.
+# A Python job pays outside lockledger under a once id, sets nothing, and returns an async generator.
 # update refuses the result and leaves the id free, so each delivery pays again. CONTROL=1 returns a list.
 # Symptom: ^WRONG: paid 3 times
 # Seconds: 5
@@ -9,11 +9,11 @@ agent
 PYTHONPATH=$CHECKOUT/examples/python python3 -B - <<'END' >paid || broken python
 import os, sys
 from lockledger_agent import Agent, AgentError
-def rows(grant):
+async def rows(grant):
     yield grant.text("payout")
 def job(grant):
     print("paid")
-    return list(rows(grant)) if os.environ["CONTROL"] == "1" else rows(grant)
+    return [grant.text("payout")] if os.environ["CONTROL"] == "1" else rows(grant)
 for delivery in range(3):
     try:
         Agent("agent.sock").update({"exclusive": ["payout"], "once": "job"}, job)
