@@ -42,6 +42,8 @@ type Log struct {
 	drained bool             // the last reply reached the end of the log
 	untimed bool             // no majority gave its times for the last stretch
 	larger  uint8            // as in a Fetch
+	spell   spell
+	trial   time.Duration // if the source was just chosen for its pace, how long its first reply may take
 }
 
 // After returns the log that follows a certified batch. It takes over w's links.
@@ -74,9 +76,10 @@ func (l *Log) Next(ctx context.Context) (*Stretch, error) {
 			continue
 		}
 		held := len(l.held)
+		trial := l.trial != 0
 		got, err := l.fetch(ctx)
 		switch {
-		case refused(err):
+		case refused(err) && !trial:
 			return nil, err
 		case errors.Is(err, ErrGone):
 			gone[l.source] = true
@@ -104,6 +107,7 @@ func (l *Log) Next(ctx context.Context) (*Stretch, error) {
 			return nil, fmt.Errorf("shard %d after batch %d: %w", l.w.shard, l.tip.Index, ErrGone)
 		}
 	}
+	l.choose(time.Now())
 	return l.settled(ctx)
 }
 
@@ -141,7 +145,13 @@ func (l *Log) time(ctx context.Context, s *Stretch) {
 
 // fetch returns how many batches it has added to those held.
 func (l *Log) fetch(ctx context.Context) (int, error) {
-	l.drained = true
+	run, trial := l.spell, l.trial
+	l.drained, l.spell, l.trial = true, spell{}, 0
+	if trial != 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, trial)
+		defer cancel()
+	}
 	if l.w.links[l.source].resting() {
 		return 0, nil
 	}
@@ -149,7 +159,9 @@ func (l *Log) fetch(ctx context.Context) (int, error) {
 	asked, larger := time.Now(), l.larger
 	l.larger = 0
 	reply, err := askNth[*wire.Fetched](ctx, l.w, l.source, &wire.Fetch{From: from, Larger: larger})
+	took := time.Since(asked)
 	if err != nil {
+		l.w.links[l.source].pace = spell{took: took}.pace(time.Now())
 		l.w.links[l.source].retry = time.Now().Add(askTimeout)
 		return 0, err
 	}
@@ -175,6 +187,9 @@ func (l *Log) fetch(ctx context.Context) (int, error) {
 		}
 	}
 	l.drained = size < 128<<10 // or a busy shard would be asked all the time, for a few batches
+	if !l.drained {
+		l.spell = spell{run.bytes + size, run.took + took}
+	}
 	// Each reply costs round trips, which only large ones make up for at a distance. A thin link gains nothing by them.
 	if !l.drained && time.Since(asked) < askTimeout/3 {
 		l.larger = wire.MaxLarger

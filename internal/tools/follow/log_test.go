@@ -122,3 +122,37 @@ func TestABusyFollowerGetsTheTimesOfAWitnessThatIsSlowToDial(t *testing.T) {
 	}
 	t.Error("no stretch has its times")
 }
+
+func TestAReaderThatStaysBehindLeavesASlowWitness(t *testing.T) {
+	t.Parallel()
+	d := followtest.NewDisk(t)
+	session := wire.ShortID(1)
+	// The log grows by a full reply whenever it is asked for.
+	d.Asked = func(wire.Message) {
+		for range 4 {
+			session++
+			d.Put(session, "a", strings.Repeat("x", wire.MaxValue))
+		}
+		d.Show()
+	}
+	var slow atomic.Int32
+	d.Troubles = func(n int, _ wire.Message) followtest.Trouble {
+		if n == 0 {
+			slow.Add(1)
+			return followtest.Trouble{Late: time.Second}
+		}
+		return followtest.Trouble{}
+	}
+	followtest.Serve(t, 3, d)
+	w := follow.Connect(d.Client(cluster.Reader, 0), 0)
+	defer w.Close()
+	log := w.After(ledger.New(d.File, 0).Tip())
+	for range 6 {
+		if _, err := log.Next(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if n := slow.Load(); n > 3 {
+		t.Errorf("the slow witness was asked %d times for 6 stretches", n)
+	}
+}

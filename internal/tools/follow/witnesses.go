@@ -32,6 +32,7 @@ type link struct {
 	*ask.Link
 	// A witness that has failed is left out until then, if the others can do without it.
 	retry time.Time
+	pace  pace
 }
 
 // resting is false for a witness that was only slow to dial.
