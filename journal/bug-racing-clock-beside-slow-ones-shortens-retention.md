@@ -12,5 +12,6 @@ So no error of a minority adds up, whether it comes from offsets or from rates.
 **Test.** The last row of `TestClocksThatDifferDoNotAgeTheLog`, which failed before.
 
 **Cost.** If a slow clock is in every certificate for longer than it is slow, the age then stands still once, for that long. The last release stood still for as long, at the start.
+That recurs whenever the clock is needed again. In an independent test with one clock 8 s slow and another witness mostly paused, ids lasted 99 to 113 s in place of 70.
 
 **No rule can help** if every certificate has a slow signer and its others race: nothing in the log then shows the true rate. The safety argument assumes that rates agree.

@@ -3,7 +3,19 @@
 d2bb209 and a later commit ran `lockledger bench --workload workloads/harborline.json` in turn, on a 32-core AMD EPYC virtual machine that ran nothing else but shared its host.
 These are all the runs. A pair in brackets was a warm-up. No run had a wrong answer or a failed call. Times are from a transfer being due to its acknowledgement.
 
-## The whole of rules 2 (265f2e1)
+## The whole of rules 2 (205169a)
+
+This has the last changes to the path of a grant. There was no warm-up, and the first pair met a busy host.
+
+| | d2bb209 | 205169a |
+|---|---|---|
+| p99 at 120,000 grants a second, ms | 28, 15, 18 | 39, 21, 19 |
+| p99 in the burst of 400,000, ms | 1,524, 75, 74 | 688, 91, 88 |
+| p99 back at 120,000 just after it, ms | 958, 38, 17 | 811, 62, 51 |
+| processor time, s | 950, 866, 874 | 880, 895, 897 |
+| waiting for the host's processors, s | 53, 3, 14 | 58, 7, 3 |
+
+## Before the pacing of large messages and the last rule for the log's age (265f2e1)
 
 | | d2bb209 | 265f2e1 |
 |---|---|---|
@@ -98,3 +110,5 @@ All timed runs but the first waited 290 to 530 s for the host's processors, so t
 | `refill` | **64 ms**, and then 30 and 38 ms in turn with d2bb209's 14 and 26 | 50 ms |
 
 So a refill's gap has probably grown, and missed its target once in three runs. The cause is probably [the second sync](bug-refill-misses-30s.md#the-gap-during-a-refill).
+
+At f26e987 the five ran again, once each. None lost a lock or failed a call, and their longest gaps were 56, 148, 15, 40 and 38 ms.
