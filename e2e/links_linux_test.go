@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 	"testing"
 	"time"
@@ -43,14 +42,11 @@ func TestLeakedLinksKeepAWitnessWithinItsMemory(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "no memory") || len(links) < granted/(64<<10) {
 		t.Fatalf("after %d links: %v", len(links), err)
 	}
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", cl.pid(t, "witness-0")))
-	must(t, err)
-	_, line, _ := strings.Cut(string(status), "RssAnon:")
-	var has int
-	if _, err := fmt.Sscan(line, &has); err != nil || has<<10 > granted {
-		t.Errorf("the witness has %d MiB for %d links (%v)", has>>10, len(links), err)
+	has := cl.memoryOf(t, "witness-0", "RssAnon")
+	if has > granted {
+		t.Errorf("the witness has %d MiB for %d links", has>>20, len(links))
 	}
-	t.Logf("%d links, %d MiB", len(links), has>>10)
+	t.Logf("%d links, %d MiB", len(links), has>>20)
 	must(t, put(ctx, c, "a", "1"))
 	for closeAll(); dial() != nil; time.Sleep(10 * time.Millisecond) {
 		must(t, ctx.Err())

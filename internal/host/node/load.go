@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -46,8 +47,13 @@ func (n *node) loadAll(load loader) error {
 	})
 }
 
+// startBytes is the memory for checking logs. The records of the shards that are already loaded may have half.
+func (n *node) startBytes() int64 { return n.memory.Load() / 4 }
+
+// eachShard takes only as many shards at once as have room to check their logs.
 func (n *node) eachShard(do func(int, *shard) error) error {
 	var group errgroup.Group
+	group.SetLimit(int(max(n.startBytes()/store.StartBytes, 1)))
 	for i, s := range n.shards {
 		group.Go(func() error {
 			if err := do(i, s); err != nil {
@@ -72,7 +78,7 @@ func (n *node) load(s *shard, load loader) error {
 }
 
 func (n *node) open(s *shard, load loader, vouched bool) error {
-	options := store.Options{Neighbours: &n.stores}
+	options := store.Options{Neighbours: &n.stores, StartBytes: n.startBytes()}
 	if me := n.member.Credential; me.Role == cluster.Witness {
 		options.Identity = fmt.Sprintf("%v/%v/%d", n.member.File.ID, me.Key, s.number)
 		options.Machine, options.Vouched, options.Rebooted = machine(), vouched, n.options.Rebooted
@@ -81,6 +87,7 @@ func (n *node) open(s *shard, load loader, vouched bool) error {
 	if err != nil {
 		return err
 	}
+	runtime.GC() // of the log's buffers, which are large enough to overshoot the collector's limit
 	gauge := func(footprint int64) core.Fill { return n.gauge(s, footprint) }
 	if s.start, err = load(replica.Config{Member: n.member, Shard: s.number, Store: n.metrics.measure(disk, s), Gauge: gauge, Crew: s.lanes}, vouched); err != nil {
 		return errors.Join(err, disk.Close())
