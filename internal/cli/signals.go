@@ -39,6 +39,10 @@ func untilStopped(command *kong.Node) (_ context.Context, settle func()) {
 		debug.SetTraceback("crash")
 		more = []os.Signal{syscall.SIGQUIT, syscall.SIGABRT} // the first process of a container cannot end by them
 	}
+	if slices.Contains(slices.Concat(writers, servers), command.Name) || command.Name == "run" {
+		// A reader of their messages that has gone must not end their work. A child would inherit an ignored signal.
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	}
 	caught := catchStops(1, more...)
 	ctx, cancel := context.WithCancelCause(context.Background())
 	go func() {
