@@ -1,7 +1,10 @@
 package e2e
 
 import (
+	"context"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -27,4 +30,20 @@ func TestAnOutageJustAfterItsStartEndsNoQueuedCommand(t *testing.T) {
 	if err := add.Wait(); err != nil {
 		t.Errorf("%v: %s", err, &said)
 	}
+}
+
+func TestAnImportWaitsForALockAsLongAsItTakes(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
+	defer cancel()
+	cl, name := common(t), fresh()
+	file := filepath.Join(t.TempDir(), "one.csv")
+	must(t, os.WriteFile(file, []byte("name,value\n"+name+",1\n"), 0o600))
+	_, stderr, status := command(ctx, t, "run", "--profile", cl.profile(), name, "--", binary, "import", "--profile", cl.profile(), file)
+	if status != 1 || !strings.Contains(stderr, "for ever") {
+		t.Errorf("inside the run that holds its record, it gives status %d and %q", status, stderr)
+	}
+	g := acquire(ctx, t, open(ctx, t, cl.profile(), lockledger.WithLease(patience)), lockledger.Exclusive(name))
+	time.AfterFunc(32*time.Second, func() { _ = g.Release(ctx) })
+	succeed(ctx, t, "import", "--profile", cl.profile(), file)
 }

@@ -72,6 +72,13 @@ func (c *importCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	names := make([]string, len(table.Rows))
+	for i, row := range table.Rows {
+		names[i] = row.Name
+	}
+	if err := enclosed(ctx, member, names); err != nil {
+		return err
+	}
 	client, err := profile.open(ctx)
 	if err != nil {
 		return err

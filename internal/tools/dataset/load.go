@@ -14,11 +14,7 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
 
-const (
-	chunkBytes = 128 << 10
-	// One request may wait this long for its locks, or for the cluster to come back.
-	patience = 30 * time.Second
-)
+const chunkBytes = 128 << 10
 
 // Counts says what has become of a table's rows.
 type Counts struct {
@@ -94,9 +90,6 @@ func (l *Loader) Load(ctx context.Context, client *lockledger.Client, file *clus
 }
 
 func (l *Loader) retry(ctx context.Context, client *lockledger.Client, rows []*Row) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, patience,
-		fmt.Errorf("%q or a record near it could not be locked and written in %v; see `lockledger locks`", rows[0].Name, patience))
-	defer cancel()
 	for {
 		err := l.load(ctx, client, rows)
 		if ctx.Err() != nil || !errors.Is(err, lockledger.ErrLost) && !errors.Is(err, lockledger.ErrUnknownOutcome) && !errors.Is(err, lockledger.ErrUnavailable) {
