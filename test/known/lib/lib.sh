@@ -83,7 +83,7 @@ agent() {
 	await 30 grep -q ^ready agent.log || broken "agent: $(tail -n 1 agent.log)"
 }
 
-# far_host [DELAY] adds a second host, 10.9.0.2, that delay away in each direction. $FAR runs a command there.
+# far_host adds a second host, 10.9.0.2. $FAR runs a command there.
 # This host becomes 10.9.0.1. The link's ends are called near and far.
 far_host() {
 	unshare --net sh -c 'touch far.up; exec sleep infinity' &
@@ -91,17 +91,9 @@ far_host() {
 	disown
 	await 10 test -e far.up || broken "no second host"
 	FAR="nsenter -t $host -n" HOST=10.9.0.1
-	local options=(mtu 1500)
-	if (($#)); then
-		wire "$1" &
-		disown
-		options=(mtu 60000 txqueuelen 20000)
-	else
-		ip link add near type veth peer name far
-	fi
 	{
-		await 10 ip link show far && ip link set far netns $host &&
-			ip addr add 10.9.0.1/24 dev near && ip link set near "${options[@]}" up &&
-			$FAR ip addr add 10.9.0.2/24 dev far && $FAR ip link set far "${options[@]}" up && $FAR ip link set lo up
+		ip link add near type veth peer name far && ip link set far netns $host &&
+			ip addr add 10.9.0.1/24 dev near && ip link set near up &&
+			$FAR ip addr add 10.9.0.2/24 dev far && $FAR ip link set far up && $FAR ip link set lo up
 	} || broken "no link to the second host"
 }
