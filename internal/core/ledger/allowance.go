@@ -210,7 +210,7 @@ func (l *Ledger) dropUnread() {
 	passing := map[*quota]int{}
 	for _, s := range l.sessions {
 		if !l.silent(s) {
-			passing[s.quota] += s.unread
+			passing[s.quota] += s.toRead()
 		} else if s.unread > 2*littleUnread {
 			sessions, silent = append(sessions, s), silent+s.unread
 		}

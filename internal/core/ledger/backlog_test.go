@@ -125,3 +125,28 @@ func TestSilentHoldersMakeWayOnlyForAnotherKeysReplies(t *testing.T) {
 		}
 	}
 }
+
+func TestSilentHoldersMakeNoWayForTheirKeysRepliesInTheMaking(t *testing.T) {
+	c := newCrowd(t, 0)
+	table := namesIn(c.Log, "", 8)
+	c.write(table, wire.MaxValue)
+	key := c.client().Member
+	var holders []*lt.Client
+	for i, name := range namesIn(c.Log, "lock", 42) {
+		holders = append(holders, c.Open(wire.ShortID(200+i), key))
+		holders[i].Lease = time.Minute
+		c.answer(holders[i], lt.Acquire(1, lock.Exclusive, name), lt.Get(2, table...))
+	}
+	c.Age(5 * time.Second)
+	var reads []wire.Frame
+	for i := range 20 {
+		reads = append(reads, c.Open(wire.ShortID(100+i), key).Frame(lt.Get(1, table...)))
+	}
+	c.Now += int64(time.Second) // so that this batch looks for silent sessions
+	c.Append(wire.Body{Settles: c.Settle(c.Ledger.Tip()), Frames: reads})
+	for i, holder := range holders {
+		if c.Ledger.Fit(new(holder.Frame())) != ledger.Next {
+			t.Fatalf("holder %d is dropped", i)
+		}
+	}
+}
