@@ -12,4 +12,5 @@ Found by an independent record of clients' requests under faults. The last relea
 
 **Test.** `TestAWitnessWithALongLogStartsWithinItsMemory`, which took 257 MiB of 160 before, and now takes about 100.
 
-**Cost.** A collection for each shard. A node with under 512 MiB for each shard checks its logs with fewer cores, and so starts more slowly; that was not timed. One segment is still read whole.
+**Cost.** A collection for each shard. A node with under 512 MiB for each shard checks its logs with fewer cores.
+An independent test saw no slower start: with 1 GB of cached log in four shards and 256 MiB, 0.7 to 0.9 s against 1.0 to 1.2 s. One segment is still read whole, so a node of 64 MiB takes about 75.
