@@ -7,7 +7,7 @@ Found by an independent test of the dating of batches. With clocks that are ahea
 **Cause.** The fix of [an old jump](bug-until-stops-at-an-old-clock-jump.md) passes over clocks that leapt and fell back, but `history` dates the writes of that while by them. A moment there has two meanings, and nothing says which is meant.
 
 **Change.** `follow/excursion.go` refuses a moment that lies in such a while by either clock, if anything was written in it, and names moments on both sides. So it does one that the clocks were set forward over.
-A moment that is the date of just one write, to the nanosecond, was copied from a history, and is taken. Near either end of the while it is not, since shards see a step at different times.
+A moment that is the date of just one write, to the nanosecond, was copied from a history, and is taken if right clocks dated that write. Near either end of the while it is not, since shards see a step at different times.
 
 A throwaway generator stepped all clocks and put them right, on top of the weather's faults. Half of its moments were true times, and half as shown:
 
@@ -20,7 +20,8 @@ A throwaway generator stepped all clocks and put them right, on top of the weath
 **Tests.** Four stories in `TestACutAtAMomentWhateverTheClocksDo`, which failed before. Five older ones had a moment with two meanings, and expected one of them. Four now require a refusal, and then the same cut from the exact time.
 In the fifth two writes have the very same date, so it requires a refusal, and a twin with a longer jump requires the cut.
 
-**Cost.** About as many restores that were right by one reading are refused as were wrong by the other. In log of rules 1, 0.3% are refused for a minority's faults that look like such a jump.
+**Cost.** No cut can be made just before a write that wrong clocks dated, if right ones pass that time too: the other shards would choose the other passing. On real processes that was refused, and both moments that the refusal named worked.
+About as many restores that were right by one reading are refused as were wrong by the other. In log of rules 1, 0.3% are refused for a minority's faults that look like such a jump.
 
 **Still open.** A step back that falls into a stall at least as long leaves no fall in the dates, so the while is not found. In log of rules 1 a shorter stall hides the pair too. A true time in the while is then taken by the wrong clocks.
 In 144 such logs, no moment as `history` shows it was cut wrongly. `TestATrueMomentAfterClocksWereSetBackInAStall` is expected to fail.
