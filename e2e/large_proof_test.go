@@ -15,8 +15,11 @@ import (
 )
 
 // The proof is larger than any message, in either direction.
+//
+// No other test runs meanwhile. The race detector's check of a copy this large cannot be interrupted, and
+// a collection that waits for it stops every goroutine that allocates, for longer than a short lease.
 func TestTheLargestProofReachesAWitnessAndIsExported(t *testing.T) {
-	ctx := begin(t)
+	ctx := deadline(t)
 	cl, err := local.Start(ctx, t.TempDir(), local.Options{Witnesses: 3, Binary: binary})
 	must(t, err)
 	defer cl.Close()
