@@ -1,12 +1,29 @@
-# `run` stops part of a job and reports success (open)
+# `run` stops part of a job and reports success (narrowed, open)
 
 Found by an independent test of the commands. The last release has it too.
 
-**How it shows.** bash does not wait for the filter in `job > >(sort >report)`. `run` stops it as a leftover, exits 0 and records the id, with none of 300,000 lines written.
+**How it showed.** bash does not wait for the filter in `job > >(sort >report)`. `run` stopped it as a leftover, exited 0 and recorded the id, with none of 300,000 lines written.
 
-**Cause.** When the command ends, the guard stops all that it has started, so that no work outlasts the lock. The help says so. Nothing tells such a filter from a daemon.
+**Cause.** When the command ended, the guard at once stopped all that it had started, so that no work outlasts the lock.
 
-**No fix was tried.** Waiting for leftovers would hold the lock for ever behind a daemon, and a bounded wait only moves the limit. Failing would repeat every job that leaves a daemon.
-A short wait, and a message that names what was stopped, would narrow it.
+**Fix.** After a success the guard waits, for a lease at most, while any leftover's input has ended: its descriptor 0 is closed, or is a pipe with no writer other than the one that `run` was given.
+It also waits for a process that is just forked or is exiting, since the first may not have its input yet and the second may still hold another's open.
+A lost lock or a signal to stop ends the wait, and fails the job if a filter is still at work. `run` names all that it stops.
 
-**Test.** `test/known/run-once-kills-inner-filter` is expected to fail.
+**What failed.**
+
+| rule | fault |
+|---|---|
+| Wait for such a process with no limit | bash leaves the same ended pipe to the daemon in `echo \| daemon &`, `daemon <<<x &` and `while read x; do daemon & done < <(list)`. The lock would be held for ever. Only its ending shows that a process is no daemon, hence the limit. |
+| Fail the job at the limit | Each of those jobs would be repeated, though it had succeeded. |
+| Stop the daemons first, and wait for the filters whose input that ends | In `dump \| upload &`, the upload would take half a dump for a whole one. |
+| Give every leftover a lease | Every job that leaves a daemon would keep its lock that much longer. |
+
+The first was seen in `/proc`. The others were rejected by argument.
+
+**What remains.** `run` still exits 0 after it has stopped and named a filter that needs more than a lease, whose input a daemon holds open, or that reads a named pipe, a socket or another descriptor.
+Like bash, it ignores a filter's own status, so it misses one that fails or that a signal to the whole group ends first. On macOS nothing has changed.
+
+**Cost.** A job that leaves a daemon with an ended input, or a subshell that never sleeps, keeps its lock for one more lease. A job that leaves anything prints a line, which cron mails, and which waits for room in a full pipe like any message.
+
+**Test.** `TestLeftovers` in `internal/cli`. The script that found the bug now passes. `test/known/run-once-kills-inner-filter` has a filter that is slower than the lease, and is expected to fail.

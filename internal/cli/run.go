@@ -25,10 +25,11 @@ func init() {
 		summary: "Run a command under a lock, and pass on its exit status.",
 		detail: "The command finds the fencing token in LOCKLEDGER_TOKEN, and gets the signals that run gets. " +
 			"If the lock is lost, or run is killed or paused, the command and its children get SIGTERM and then SIGKILL " +
-			"before anyone else can be granted the lock, and the status is 76. Children that outlast the command are stopped too.\n\n" +
+			"before anyone else can be granted the lock, and the status is 76. Children that outlast the command are stopped too, and named. " +
+			"After a success, those whose input has ended, such as the filter in bash's `> >(sort)`, first get up to a lease to finish.\n\n" +
 			"It cannot stop work that another process does for the command, nor a child that it may not signal. Killing both run and the " +
 			"guard process that it starts ends the command but not its children, and pausing both stops nothing. On macOS, which is " +
-			"untested, it follows only the command's process group, which cannot read the terminal.\n\n" +
+			"untested, it follows only the command's process group, which cannot read the terminal, and neither waits for a filter nor names what it stops.\n\n" +
 			"The command also gets LOCKLEDGER_NAME, LOCKLEDGER_SESSION and, for other lockledger commands, LOCKLEDGER_HELD. On a system with no cat, a signal to a whole " +
 			"service reaches it twice. Under cron use `setsid -w lockledger run`, or the kernel may send SIGHUP to the job's process group if one of its " +
 			"processes is paused when the command ends.",
@@ -45,7 +46,8 @@ type runCommand struct {
 	Lease  time.Duration `default:"5s" help:"How long the lock outlasts a silent holder: 1s to 5m. A tenth of it passes between SIGTERM and SIGKILL."`
 	Once   *verbatim     `placeholder:"ID" help:"Skip the command, with status 0, if one with this id has succeeded within the cluster's retention, by default an hour."`
 
-	outlived bool // the command ran on after a signal
+	outlived bool   // the command ran on after a signal
+	stopped  string // what it left running
 }
 
 // Run keeps its own failures apart from the command's, whose status is often 1.
@@ -58,6 +60,9 @@ func (c *runCommand) Run(ctx context.Context) error {
 		return exitWith(guard.StatusOf(err), err)
 	}
 	err := c.hold(ctx, argv)
+	if c.stopped != "" { // only now, so that a slow reader holds up neither the record nor the lock
+		complain(fmt.Errorf("stopped what the command left running: %s. If that is part of the job, have the command wait for it", c.stopped))
+	}
 	_, told := errors.AsType[exitStatus](err)
 	switch {
 	case told || ctx.Err() != nil:
@@ -102,7 +107,7 @@ func (c *runCommand) hold(ctx context.Context, argv []string) error {
 		heldVariable: heldWith(sessionOf, withID(c.Once, name)),
 	})
 	end, err := guard.Hold(argv, env, stops, g.Remaining, c.Lease/10)
-	c.outlived = end.Outlived
+	c.outlived, c.stopped = end.Outlived, end.Stopped
 	if end.Status != 0 || c.Once == nil {
 		return exitWith(end.Status, err)
 	}

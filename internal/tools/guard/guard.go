@@ -10,6 +10,7 @@
 package guard
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io/fs"
@@ -51,7 +52,8 @@ type received struct {
 
 // farewell is what the guard sends once the command and all that it started have ended.
 type farewell struct {
-	Outlived bool // the command was still running when word of a SIGINT came
+	Outlived bool       // the command was still running when word of a SIGINT came
+	Stopped  [1024]byte // the names of what it left running, then zeros
 }
 
 // passed are the signals that go on to the command.
@@ -132,12 +134,19 @@ func serve(link *os.File, argv []string) (int, error) {
 	for check := time.Tick(tick); ; {
 		select {
 		case status := <-f.exited:
+			code, cut := exitStatus(status), 0
+			if code == 0 {
+				cut = f.drain(h)
+			}
 			now := h.catchUp()
+			copy(last.Stopped[:], f.survivors())
 			stop()
 			if now >= h.Until+h.Grace {
 				return Lost, errors.New("the command may have outlasted the lock")
+			} else if cut == Lost {
+				return Lost, errors.New("the lock was lost before a filter of the command's output had ended")
 			}
-			return exitStatus(status), nil
+			return cmp.Or(code, cut), nil
 		case <-check:
 		}
 		switch now := h.catchUp(); {

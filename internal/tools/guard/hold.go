@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -15,7 +16,8 @@ import (
 // End is how a command has ended.
 type End struct {
 	Status   int
-	Outlived bool // it had a SIGINT while it ran, so its status is its answer to that
+	Outlived bool   // it had a SIGINT while it ran, so its status is its answer to that
+	Stopped  string // the names of the processes that it left running, if any
 }
 
 // Hold runs a command under a guard. It gets SIGTERM when remaining falls to grace, and SIGKILL when
@@ -79,7 +81,7 @@ func Hold(argv, env []string, caught chan os.Signal, remaining func() time.Durat
 			} else if status.Signaled() {
 				return End{Status: Lost}, fmt.Errorf("the command's guard ended (%v), so the command was killed", status.Signal())
 			}
-			return End{verdict, last.Outlived}, nil
+			return End{verdict, last.Outlived, strings.TrimRight(string(last.Stopped[:]), "\x00")}, nil
 		}
 	}
 }

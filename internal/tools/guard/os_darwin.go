@@ -22,6 +22,9 @@ func (f *family) gone() bool { return f.childless() && syscall.Kill(-f.head.Pid,
 
 func (f *family) signal(s syscall.Signal) { _ = syscall.Kill(-f.head.Pid, s) }
 
+// Without /proc no filter is known, and nothing is named.
+func (*family) leftovers() []leftover { return nil }
+
 // bystander is for Linux, whose service managers signal each process of a service.
 type bystander struct{}
 
