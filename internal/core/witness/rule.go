@@ -82,7 +82,10 @@ func (w *Witness) judge() {
 	n := w.File.Coordinator(w.epoch.leader.Key)
 	answers := n >= 0 && w.election.Answers(n)
 	w.excuseOutage(answers)
-	if !answers || !w.epoch.opened {
+	if !w.epoch.opened {
+		return
+	} else if !answers {
+		w.rule.JudgeReach()
 		return
 	}
 	if w.rule.Awaits() {

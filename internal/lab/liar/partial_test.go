@@ -1,0 +1,58 @@
+package liar_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/lab/sim"
+)
+
+// The leader has a majority of the witnesses, and the clients have another. They share only one.
+func TestClientsAreServedByWitnessesThatTheLeaderDoesWithout(t *testing.T) {
+	t.Parallel()
+	for _, witnesses := range []int{3, 5} {
+		for _, slow := range []bool{false, true} {
+			for _, all := range []bool{false, true} {
+				t.Run(fmt.Sprint(witnesses, " slow ", slow, " all ", all), func(t *testing.T) {
+					t.Parallel()
+					serveApart(newWorld(t, sim.Config{Witnesses: witnesses}), slow, all)
+				})
+			}
+		}
+	}
+}
+
+// serveApart cuts the leader's links to f witnesses, or only slows them. One client or all lose the leader and f others.
+func serveApart(w *world, slow, all bool) {
+	for i := range 3 {
+		w.work(w.client(0), sim.Exclusive(fmt.Sprint("own", i)), 20*ms)
+	}
+	c := w.Clients[0].Another()
+	w.Run(100 * ms)
+	cut := func(a *sim.Node, others ...*sim.Node) {
+		w.Drop(sim.From(a), sim.To(others...))
+		w.Drop(sim.From(others...), sim.To(a))
+	}
+	leader, f := w.Leader(0), len(w.Witnesses)/2
+	if slow {
+		w.delay(100*ms, sim.From(leader), sim.To(w.Witnesses[f+1:]...))
+	} else {
+		cut(leader, w.Witnesses[f+1:]...)
+	}
+	for _, other := range w.Clients {
+		if all || other == c {
+			cut(other.Node, leader)
+			cut(other.Node, w.Witnesses[:f]...)
+		}
+	}
+	if all {
+		w.need("another leader", w.Until(2*time.Second, func() bool { return w.Leader(0) == w.otherThan(leader) }))
+	}
+	for range 5 {
+		call := c.Acquire(sim.Exclusive("a"))
+		w.need("a grant", call.AwaitGrant(2*time.Second))
+		call.Release()
+	}
+	w.clears()
+}
