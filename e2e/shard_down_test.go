@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"sync"
 	"syscall"
@@ -149,8 +150,10 @@ func TestCommandsGiveUpSoonOnSilentWitnesses(t *testing.T) {
 	cl := ownCluster(t, filepath.Join(t.TempDir(), "c"), "--witnesses", "3", "--coordinators", "1")
 	cl.signal(t, syscall.SIGSTOP, "witness-0", "witness-1")
 	defer cl.signal(t, syscall.SIGCONT, "witness-0", "witness-1")
+	file := filepath.Join(t.TempDir(), "one.csv")
+	must(t, os.WriteFile(file, []byte("name,value\na,1\n"), 0o600))
 	var commands sync.WaitGroup
-	for _, args := range [][]string{{"get", "a"}, {"add", "a", "1"}} {
+	for _, args := range [][]string{{"get", "a"}, {"add", "a", "1"}, {"import", file}} {
 		commands.Go(func() {
 			began := time.Now()
 			_, errOut, status := command(ctx, t, append(args, "--profile", cl.profile())...)

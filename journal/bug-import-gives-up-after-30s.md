@@ -10,4 +10,4 @@ Found by an independent test of the commands. The last release has it too.
 
 **Test.** `TestAnImportWaitsForALockAsLongAsItTakes`, which failed before.
 
-**Cost.** It also waits through an outage of any length, and up to 255 other records wait with each one that is held.
+**Cost.** It also waits through an outage of any length, and up to 255 other records wait with each one that is held. So a `run` that holds one of them and needs another waits for it in turn, until one of the two is ended.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/core/listing"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -38,8 +39,8 @@ func heldWith(sessionOf func(name string) string, names []string) string {
 	return strings.Join(words, " ")
 }
 
-// enclosed names the first of these that an enclosing run holds. It asks a witness,
-// since the variable may be from another cluster, or have outlived its locks.
+// enclosed names the first of these that an enclosing run holds. It asks the witnesses until one answers
+// or ctx ends, since the variable may be from another cluster, or have outlived its locks.
 func enclosed(ctx context.Context, member *cluster.Member, names []string) error {
 	held := strings.Fields(os.Getenv(heldVariable))
 	for _, name := range names {
@@ -47,6 +48,10 @@ func enclosed(ctx context.Context, member *cluster.Member, names []string) error
 			continue
 		}
 		locks, err := inspect.Lock(ctx, member, name)
+		for err != nil && ctx.Err() == nil {
+			time.Sleep(100 * time.Millisecond)
+			locks, err = inspect.Lock(ctx, member, name)
+		}
 		if err != nil || len(locks.Records) == 0 || !slices.ContainsFunc(locks.Records[0].Tickets, func(t listing.Ticket) bool {
 			return slices.Contains(held, heldWord(name, t.Session))
 		}) {

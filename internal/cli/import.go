@@ -76,24 +76,25 @@ func (c *importCommand) Run(ctx context.Context) error {
 	for i, row := range table.Rows {
 		names[i] = row.Name
 	}
-	if err := enclosed(ctx, member, names); err != nil {
-		return err
-	}
-	client, err := profile.open(ctx)
+	w, err := WaitFlags{ProfileFlag: profile}.connect(ctx, names)
 	if err != nil {
 		return err
 	}
-	defer client.Close()
+	defer w.stop()
+	defer w.close()
+	if err := enclosed(w.ctx, member, names); err != nil {
+		return err
+	}
 	loader := dataset.NewLoader(table)
 	stop := showProgress(func() string {
 		n := loader.Counts()
 		return fmt.Sprintf("%d of %d records (%d%%)", n.Done(), n.Rows, 100*n.Done()/max(n.Rows, 1))
 	})
-	err = loader.Load(ctx, client, member.File)
+	err = loader.Load(w.ctx, w.client, member.File)
 	stop()
 	n := loader.Counts()
 	if err != nil {
-		err = fmt.Errorf("%w\nThe import is incomplete: up to %d of %d records remain. Run the same command again to resume it", err, n.Rows-n.Done(), n.Rows)
+		err = fmt.Errorf("%w\nThe import is incomplete: up to %d of %d records remain. Run the same command again to resume it", cmp.Or(context.Cause(w.ctx), err), n.Rows-n.Done(), n.Rows)
 	} else if n.Differ > 0 {
 		err = fmt.Errorf("%d records already have another value, and were left as they are:\n%s", n.Differ, strings.Join(n.FirstDiffering, "\n"))
 	}

@@ -68,7 +68,10 @@ func (f WaitFlags) connect(ctx context.Context, names []string, options ...lockl
 	}
 	if err != nil {
 		defer w.stop()
-		return w, explain(w.ctx, names[0], err)
+		if len(names) > 0 { // an import may have none
+			err = explain(w.ctx, names[0], err)
+		}
+		return w, err
 	}
 	return w, nil
 }
