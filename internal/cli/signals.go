@@ -19,6 +19,9 @@ func (s stopped) Error() string { return s.signal.String() + " signal received" 
 
 func (s stopped) Is(target error) bool { return target == context.Canceled }
 
+// firstProcess is that of a container. No signal of its own can end it, and where Go tries that, it exits with 2.
+var firstProcess = os.Getpid() == 1
+
 // catchStops catches the signals that ask a command to stop. One that was
 // ignored at the start, as under nohup or after a script's &, stays ignored.
 func catchStops(room int, more ...os.Signal) chan os.Signal {
@@ -32,7 +35,7 @@ func catchStops(room int, more ...os.Signal) chan os.Signal {
 }
 
 // untilStopped lets a command tidy up when it is asked to stop. After settle, the
-// context shows any signal that has come, and a later one ends the process.
+// context shows any signal that has come, and a later one ends the process if it can.
 func untilStopped(command *kong.Node) (_ context.Context, settle func()) {
 	var more []os.Signal
 	if slices.Contains(writers, command.Name) {
@@ -42,6 +45,9 @@ func untilStopped(command *kong.Node) (_ context.Context, settle func()) {
 	if slices.Contains(slices.Concat(writers, servers), command.Name) || command.Name == "run" {
 		// A reader of their messages that has gone must not end their work. A child would inherit an ignored signal.
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	}
+	if firstProcess {
+		catchStops(1, more...) // which outlasts settle
 	}
 	caught := catchStops(1, more...)
 	ctx, cancel := context.WithCancelCause(context.Background())
@@ -82,7 +88,7 @@ func (s stopped) status() int { return 128 + int(s.signal) }
 // die ends the process by the signal. A shell stops its script after Ctrl-C only
 // if the command ended that way, and not if it exited with the same status.
 func (s stopped) die() int {
-	if os.Getpid() != 1 { // which cannot be killed so
+	if !firstProcess {
 		signal.Reset(s.signal)
 		_ = syscall.Kill(os.Getpid(), s.signal)
 		time.Sleep(time.Second) // another thread may take it
