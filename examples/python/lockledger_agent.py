@@ -22,7 +22,12 @@ T = TypeVar("T")
 _PASSING = ("aborted", "unavailable", "not_found")
 
 # These run the caller's code only when they are read. A file or a cursor is an iterator too, but no part of a job.
-_LAZY = (Generator, map, filter, zip, enumerate, itertools.chain, itertools.islice, itertools.starmap)
+# Nor are those of itertools that never end, or whose items do not keep.
+_LAZY = (Generator, map, filter, zip, enumerate) + tuple(
+    kind
+    for name, kind in vars(itertools).items()
+    if isinstance(kind, type) and name not in ("count", "cycle", "repeat", "groupby", "_grouper")
+)
 
 
 def _now() -> float:
@@ -142,8 +147,8 @@ class Agent:
     def update(self, locks: Locks, job: Callable[[Grant], T], retry_for: float = 60) -> T:
         """Runs job under the locks and commits what it has set, or nothing if it raises.
 
-        If job has set nothing and returns a generator, a map or the like, that is the rest of the job. It is read
-        to its end under the locks, and the caller gets a generator of what it gave.
+        If job has itself set nothing and returns a generator, a map or the like, that is the rest of the job, unless it
+        is from `names`. It is read to its end under the locks, and the caller gets a generator of what it gave.
 
         After a passing failure it starts again, so job may run more than once, unless it has itself committed
         or released. A commit that may have been saved is retried only with `once`, and within the cluster's retention.
@@ -155,7 +160,7 @@ class Agent:
                 attempts.doubt, attempts.since = None, sent  # the id is still free, so no earlier commit was saved
                 attempts.in_job = True
                 result = job(grant)
-                if not (grant._writes or grant._ended or grant._doubt):
+                if not (threading.current_thread() in grant._setters or grant._ended or grant._doubt):
                     result = _finish(job, result)
                 attempts.in_job = grant.released
                 grant.commit()
@@ -192,13 +197,17 @@ def _finish(job: object, result: T) -> T:
     """Runs a lazy result. Nothing shows whether the job's work came before it or is in it, and this suits both."""
     if inspect.iscoroutine(result) or inspect.isasyncgen(result) or inspect.isgeneratorfunction(job):
         raise TypeError("job must be a plain function: it was called, but its result was not run. Nothing is committed")
-    if not isinstance(result, _LAZY):
+    if not isinstance(result, _LAZY) or inspect.isgenerator(result) and result.gi_code is Agent.names.__code__:
         return result
     items = []
     try:
         while True:
-            items.append(next(result))
+            items.append(next(cast(Iterator[object], result)))
     except StopIteration as stop:
+        # Python takes one from a map's function for the map's end, though that function has failed.
+        inner = stop.__traceback__ and stop.__traceback__.tb_next
+        if inner and inner.tb_frame.f_code.co_name not in ("__next__", "next"):
+            raise RuntimeError("the job raised StopIteration. Nothing is committed") from stop
         return cast(T, _replay(items, stop.value))
 
 
@@ -247,6 +256,7 @@ class Grant:
         self._agent, self._grant, self._records = agent, {"grant": grant}, records
         # A list, so that the agent sees and refuses a record that is set twice.
         self._writes: list[Change] = []
+        self._setters: set[threading.Thread] = set()  # a pool's threads may begin a result that is not yet read
         self._ended = self._saved = False
         self._doubt: AgentError | None = None  # of a commit that may have been saved
         self._committing = threading.Lock()
@@ -308,6 +318,7 @@ class Grant:
             if self._ended or self._doubt:
                 raise ValueError(f"{write['name']} is changed after the grant has ended")
             self._writes.append(write)
+            self._setters.add(threading.current_thread())
 
     def commit(self) -> None:
         """Saves all that has been set, or none of it: none once `lost` was seen set. A repeat has the first outcome."""

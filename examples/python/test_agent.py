@@ -1,6 +1,7 @@
 """Tests the wrapper and the example against a local cluster."""
 
 import contextlib
+import itertools
 import signal
 import subprocess
 import tempfile
@@ -244,6 +245,44 @@ class AgentTest(unittest.TestCase):
             agent.update({"exclusive": ["listed/1"], "once": "listed"}, job)
         self.assertEqual(len(paid), 1)
 
+    def test_a_listing_that_fails_does_not_fail_the_job_that_returns_it(self) -> None:
+        names = agent.update({"once": "unlisted"}, lambda _: Agent(SOCKET + ".gone").names("listed/"))
+        with self.assertRaisesRegex(AgentError, "^unavailable"):
+            next(names)
+        with self.assertRaisesRegex(AgentError, "^already_exists"):
+            agent.update({"once": "unlisted"}, lambda _: None)
+
+    def test_a_lazy_result_is_run_though_another_thread_has_begun_it(self) -> None:
+        def job(grant: Grant) -> Iterator[None]:
+            first = threading.Thread(target=grant.set, args=("pooled/1", "1"))
+            first.start()
+            first.join()
+            return map(grant.set, ["pooled/2"], ["2"])
+
+        agent.update({"exclusive": ["pooled/1", "pooled/2"]}, job)
+        self.assertEqual(agent.get(["pooled/1", "pooled/2"]), ["1", "2"])
+
+    def test_only_an_iterator_can_end_a_lazy_result(self) -> None:
+        class Cursor:
+            def __init__(self) -> None:
+                self.rows = iter(["stopped/1", "stopped/2"])
+
+            def __iter__(self) -> Iterator[str]:
+                return self
+
+            def __next__(self) -> str:
+                return next(self.rows)
+
+        def deliver(*amounts: str) -> None:
+            left = iter(amounts)
+            agent.update({"exclusive": list(Cursor())}, lambda g: map(lambda name: g.set(name, next(left)), Cursor()))
+
+        with self.assertRaisesRegex(RuntimeError, "StopIteration"):
+            deliver("1")
+        self.assertEqual(agent.get(list(Cursor())), [None, None])
+        deliver("1", "2")
+        self.assertEqual(agent.get(list(Cursor())), ["1", "2"])
+
     def test_a_lazy_result_is_run_under_the_locks(self) -> None:
         def lazily(grant: Grant) -> Iterator[None]:
             grant.set("helper", "1")
@@ -253,11 +292,20 @@ class AgentTest(unittest.TestCase):
             "helper": lambda g: lazily(g),
             "expression": lambda g: (g.set(name, "1") for name in ["expression"]),
             "map": lambda g: map(g.set, ["map"], ["1"]),
+            "accumulate": lambda g: itertools.accumulate(["accumulate", "1"], g.set),
+            "takewhile": lambda g: itertools.takewhile(lambda name: g.set(name, "1"), ["takewhile"]),
         }
         for name, job in jobs.items():
             agent.update({"exclusive": [name], "once": name}, job)
-        self.assertEqual(agent.get(list(jobs)), ["1", "1", "1"])
+            with self.assertRaisesRegex(AgentError, "^already_exists"):
+                agent.update({"exclusive": [name], "once": name}, job)
+        self.assertEqual(agent.get(list(jobs)), ["1"] * len(jobs))
         self.assertEqual(list(agent.update({"shared": ["map"]}, lambda g: (g.lost.is_set() for _ in "x"))), [False])
+
+        def reads(grant: Grant) -> Iterator[bool]:
+            yield grant.lost.is_set()
+
+        self.assertEqual(list(agent.update({"shared": ["map"]}, lambda g: reads(g))), [False])
 
     def test_a_lazy_result_that_fails_spends_no_id(self) -> None:
         def job(grant: Grant) -> Iterator[None]:

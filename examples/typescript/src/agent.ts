@@ -168,8 +168,8 @@ export class Agent {
    * starts again, so job may run more than once, unless it has itself committed or released. A commit that may have
    * been saved is retried only with `once`, and within the cluster's retention.
    *
-   * If job has set nothing and returns a generator, that is the rest of the job. It is read to its end under the
-   * locks, and the caller gets a generator of what it gave.
+   * If job has set nothing and returns a generator, that is the rest of the job, unless it is from `names`. It is
+   * read to its end under the locks, its promises are awaited, and the caller gets a generator of what it gave.
    */
   update<T>(locks: Locks, job: (grant: Grant) => T | Promise<T>, retryForMs = 60_000): Promise<T> {
     return repeat(locks.once, retryForMs, ["already_exists"], async (attempts) => {
@@ -196,14 +196,16 @@ export class Agent {
 
 /** Runs a lazy result. Nothing shows whether the job's work came before it or is in it, and this suits both. */
 async function finish<T>(result: T): Promise<T> {
-  if (!types.isGeneratorObject(result)) {
+  if (!types.isGeneratorObject(result) || Object.getPrototypeOf(result) === Agent.prototype.names.prototype) {
     return result;
   }
   const items: unknown[] = [];
   let step = await result.next();
   for (; !step.done; step = await result.next()) {
     items.push(step.value);
+    await step.value; // a plain generator does not wait for the work that it has begun
   }
+  await step.value;
   function* replay() {
     yield* items;
     return step.value;

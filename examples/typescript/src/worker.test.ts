@@ -362,6 +362,27 @@ test("a lazy result is run under the locks, and spends no id if it fails", limit
   assert.deepEqual(rest.next(), { done: true, value: false });
 });
 
+test("a listing that fails does not fail the job that returns it", limit, async () => {
+  const deliver = () => agent.update({ once: "unlisted" }, () => agent.names("listed/", AbortSignal.abort()));
+  const names = await deliver();
+  await assert.rejects(names.next());
+  await assert.rejects(deliver(), { code: "already_exists" });
+});
+
+test("the promises of a lazy result are part of its job", limit, async () => {
+  const names = ["yielded", "returned"];
+  function* legs(grant: Grant, last: string) {
+    yield sleep(10).then(() => grant.set("yielded", "1"));
+    return sleep(50).then(() => grant.set("returned", grant.text(last) ?? "2"));
+  }
+  const deliver = (last: string) => agent.update({ exclusive: names, once: "legs" }, (grant) => legs(grant, last));
+  await assert.rejects(deliver("another"), /does not hold another/);
+  assert.deepEqual(await agent.get(names), [undefined, undefined]);
+  const rest = await deliver("returned");
+  assert.deepEqual(await agent.get(names), ["1", "2"]);
+  assert.ok(rest.next().value instanceof Promise);
+});
+
 test("a job that has committed is not refused, and its late write throws", limit, async () => {
   function* late(grant: Grant) {
     yield grant.set("too late", "1");
