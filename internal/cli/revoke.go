@@ -90,8 +90,7 @@ func (c *revokeCommand) submit(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.Order, err)
 	}
-	if n := member.File.Coordinator(revocation.Key); n >= 0 {
-		name := member.File.Coordinators[n].Name
+	if name, may := inspect.MayBeCoordinator(ctx, member, revocation.Key); may {
 		if err := inspect.CheckSuccessor(ctx, member, name); err != nil { // first, since an outage would hold up the turn
 			return err
 		}

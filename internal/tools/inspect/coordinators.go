@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -48,6 +50,21 @@ func Survey(ctx context.Context, member *cluster.Member) *Cluster {
 		}
 	}
 	return status
+}
+
+// MayBeCoordinator reports whether a key is a coordinator's, or the witnesses hear one that the member's cluster file lacks.
+func MayBeCoordinator(ctx context.Context, member *cluster.Member, key sig.PublicKey) (name string, _ bool) {
+	if n := member.File.Coordinator(key); n >= 0 {
+		return member.File.Coordinators[n].Name, true
+	}
+	for _, w := range ShardStatus(ctx, member, 0).Witnesses {
+		for name := range w.Coordinators {
+			if !slices.ContainsFunc(member.File.Coordinators, func(n cluster.Node) bool { return n.Name == name }) {
+				return name, true
+			}
+		}
+	}
+	return "", false
 }
 
 // CheckSuccessor fails unless every shard would go on without a coordinator.
