@@ -16,4 +16,5 @@ Found by an independent test of the core. The last release has it too.
 
 **Test.** `TestClientsAreServedByWitnessesThatTheLeaderDoesWithout`. All eight cases failed before.
 
-**Cost.** A witness that lags signs and delivers for overdue clients, as the others do.
+**Cost.** A witness that lags signs and delivers for overdue clients, as the others do. Timed alternately on `harborline`, 5f89d112 against 524a2523, the p99 of a transfer at 120,000 a second was 35, 22 and 20 ms before, and 21, 18 and 18 after.
+In the burst it was 1,245, 80 and 77 ms against 84, 74 and 69. Processor time did not grow. The first run met a busy host.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -172,4 +173,20 @@ func TestClocksThatDifferDoNotAgeTheLog(t *testing.T) {
 			t.Errorf("with the clocks %+v, the id does not lapse", c)
 		}
 	}
+}
+
+// Three of five clocks are wrong, and their witnesses make every certificate.
+func TestAnIDLastsWhileEverySignersClockIsWrong(t *testing.T) {
+	l := lt.New(t, cluster.Generate(1, 5, 1, 1))
+	l.File.Retention = 40 * time.Second
+	l.Wait(time.Second)
+	l.Stamp(spend(l))
+	for began := l.Now; l.Now < began+int64(l.File.Retention-time.Second); l.Now += int64(20 * time.Millisecond) {
+		s := l.Settle(l.Ledger.Tip())
+		s.Certificate.Signers[0].Seen += 3 * (l.Now - began)
+		s.Certificate.Signers[1].Seen += 3 * (l.Now - began)
+		s.Certificate.Signers[2].Seen -= int64(time.Minute)
+		l.Append(wire.Body{Settles: s})
+	}
+	knownbug.Shows(t, "racing-clocks-shorten-retention", look(l) == wire.Done, "the id has lapsed within its retention")
 }
