@@ -2,18 +2,22 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/host/shell"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -87,4 +91,88 @@ func TestEvictByAWholeIDEndsTheClientInEveryShardOrSaysThatItCannot(t *testing.T
 	time.Sleep(time.Second)
 	_, err := c.TryAcquire(ctx, lockledger.Exclusive(sound))
 	wantError(t, err, lockledger.ErrBusy)
+}
+
+// outcome hears nil for a grant, or else why there is none.
+type outcome chan error
+
+func (o outcome) Granted()        { o <- nil }
+func (outcome) Lost()             {}
+func (o outcome) Ended(err error) { o <- err }
+
+// holder is a session that holds a lock.
+type holder struct {
+	id wire.SessionID
+	// acquire asks for one more in its shard.
+	acquire func() error
+}
+
+// started keeps the short ids of holders apart.
+var started atomic.Uint64
+
+// holdSigned starts a session as a client does whenever it takes a new short id in a shard. One of the last release has no signer.
+func holdSigned(ctx context.Context, t *testing.T, cl *cluster, profile string, shard uint16, signer *sig.PrivateKey) holder {
+	t.Helper()
+	member, err := profiles.LoadMember(filepath.Join(cl.dir, profile))
+	must(t, err)
+	sh := shell.New(member, nil)
+	t.Cleanup(func() { sh.Close() })
+	var s *session.Session
+	loop := sh.Run(shard, func(env core.Env) core.Core {
+		s = session.New(env, session.Config{Member: member, Shard: shard, ID: wire.ShortID(started.Add(1) << 40), Lease: wire.MaxLease, Signer: signer})
+		return s
+	})
+	acquire := func() error {
+		heard, claim := make(outcome, 2), wire.Claim{Mode: lock.Exclusive, Name: []byte(onShard(t, cl, fresh(), shard))}
+		loop.Do(func() {
+			s.Submit(&session.Request{Op: session.OpOf(wire.Op{Verb: wire.Acquire, Claims: []wire.Claim{claim}}), Watcher: heard})
+		})
+		select {
+		case err := <-heard:
+			return err
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	must(t, acquire())
+	id := make(chan wire.SessionID, 1)
+	loop.Do(func() { id <- s.Current() })
+	return holder{<-id, acquire}
+}
+
+func TestEvictEndsTheSessionsThatAClientHasUnderOtherShortIDs(t *testing.T) {
+	ctx, cl := begin(t), ownCluster(t, t.TempDir(), "--witnesses", "3", "--coordinators", "1", "--shards", "2")
+	evict := func(id string) {
+		t.Helper()
+		if stderr, status := cl.evict(ctx, t, id); status != 0 {
+			t.Fatalf("%s gives status %d and %q", id, status, stderr)
+		}
+	}
+	for _, whole := range []bool{false, true} {
+		signer := sig.GenerateKey()
+		spared := []holder{holdSigned(ctx, t, cl, "operator", 1, signer), holdSigned(ctx, t, cl, "worker", 1, sig.GenerateKey())}
+		var own []holder
+		for _, shard := range []uint16{1, 1, 0, 0} {
+			own = append(own, holdSigned(ctx, t, cl, "worker", shard, signer))
+		}
+		if named := own[3].id; whole {
+			evict(fmt.Sprintf("%x", named[:]))
+		} else {
+			evict(named.Short().String())
+		}
+		for i, h := range own {
+			if err := h.acquire(); !errors.Is(err, lockledger.ErrDenied) {
+				t.Errorf("by a whole id: %t: the client's session %d gets %v", whole, i, err)
+			}
+		}
+		for _, h := range spared {
+			must(t, h.acquire())
+		}
+	}
+
+	t.Run("of the last release", func(t *testing.T) {
+		rested := holdSigned(ctx, t, cl, "worker", 1, nil)
+		evict(holdSigned(ctx, t, cl, "worker", 0, nil).id.Short().String())
+		knownbug.Shows(t, "evict-misses-old-clients-rested-shard", rested.acquire() == nil, "evict exits 0, and the client goes on under its other short id")
+	})
 }

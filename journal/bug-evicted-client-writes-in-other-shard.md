@@ -13,7 +13,7 @@ A holder or waiter renews each second, so it has heard before its grant is lost.
 
 **Cost.** An evicted client used to work again after five idle minutes, under a new id. It now stays denied, as the manual said.
 
-**Still open.** A client that has not heard yet can start a session in another shard, and keeps what it takes there. `TestAnEvictedClientThatHasNotHeardOfItIsDeniedInEveryShard` is expected to fail.
+**Still open.** A client that has not heard yet can start a session in another shard, or in one that it has left idle for five minutes, and keeps what it takes there. `TestAnEvictedClientThatHasNotHeardOfItIsDeniedInEveryShard` is expected to fail.
 
 **Not built.** Every shard could remember a barred short id for as long as a session lives. That needs a new operation, and state that checkpoints, undo and the allowance must carry.
 It would still miss a shard in which the client has since taken a new id, and a worker can always open a new client.

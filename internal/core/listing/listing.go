@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -33,6 +34,8 @@ type Ledger interface {
 	Owed(home wire.Ref) wire.Legs
 	Holder(wire.SessionID) (ledger.Holder, bool)
 	Sessions(wire.ShortID) []wire.SessionID
+	Signer(wire.SessionID) sig.PublicKey
+	SignedBy(key, signer sig.PublicKey) []wire.SessionID
 	WatchNames() *ledger.Names
 	Feeds(*ledger.Names) bool
 }
@@ -69,6 +72,8 @@ func (s *Server) Answer(to core.Peer, q *wire.Query) {
 		s.ListLock(to, q.Argument)
 	case "sessions":
 		s.ListSessions(to, string(q.Argument))
+	case "client":
+		s.ListClient(to, q.Argument)
 	case wire.NamesTopic:
 		s.ListNames(to, q.Argument)
 	case wire.PinsTopic:

@@ -13,6 +13,8 @@ import (
 type Session struct {
 	ID  wire.SessionID `json:"id"`
 	Key sig.PublicKey  `json:"key"`
+	// Signer is set if all sessions of its client have the same one.
+	Signer sig.PublicKey `json:"signer,omitzero"`
 }
 
 // Any key can copy a short id, and its copies must not crowd the true session out of the list.
@@ -31,8 +33,20 @@ func (s *Server) ListSessions(to core.Peer, short string) {
 		holder, _ := s.view.Ledger().Holder(id)
 		listed[holder.Key]++
 		if listed[holder.Key] <= listedPerKey && len(found) < MaxListed {
-			found = append(found, Session{id, holder.Key})
+			found = append(found, Session{id, holder.Key, s.view.Ledger().Signer(id)})
 		}
 	}
 	s.respond(found, to)
+}
+
+// ListClient lists the sessions that a client can still use, whatever their short ids. It is named by its enrolled key
+// and then its signer. Any key can copy a signer into a first frame, so the signer alone would name others' sessions too.
+func (s *Server) ListClient(to core.Peer, client []byte) {
+	const size = len(sig.PublicKey{})
+	if len(client) != 2*size || to.Role != cluster.Operator {
+		s.env.Send(to, &wire.Response{Problem: "only an operator may look a client up, by its key and signer"})
+		return
+	}
+	ids := s.view.Ledger().SignedBy(sig.PublicKey(client[:size]), sig.PublicKey(client[size:]))
+	s.respond(ids[:min(len(ids), MaxListed)], to)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core/listing"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -62,16 +63,60 @@ func SessionsBeside(ctx context.Context, member *cluster.Member, whole wire.Sess
 	return alone, cmp.Or(err, fmt.Errorf("these sessions may be of the same client, and each needs its own whole id:%s", wholeIDs(elsewhere)))
 }
 
+// Others returns each shard's further sessions of the clients of some evicted ones, of which a shard has one or zero.
+// A client takes a new short id in each shard by itself, but keeps its key and signer. What is found is returned beside any error.
+func Others(ctx context.Context, member *cluster.Member, evicted []wire.SessionID) ([][]wire.SessionID, error) {
+	named := make([]listing.Session, len(evicted))
+	_, err := eachShard(member, func(shard int) error {
+		id := evicted[shard]
+		if id == (wire.SessionID{}) {
+			return nil
+		}
+		found, err := withShortID(ctx, member, shard, id.Short())
+		if i := slices.IndexFunc(found, func(s listing.Session) bool { return s.ID == id }); i >= 0 {
+			named[shard] = found[i]
+			return nil
+		}
+		return cmp.Or(err, fmt.Errorf("shard %d does not list the session, so its client's others cannot be found", shard))
+	})
+	others, asked := make([][]wire.SessionID, len(evicted)), map[string]bool{}
+	for _, s := range named {
+		client := slices.Concat(s.Key[:], s.Signer[:])
+		if s.Signer == (sig.PublicKey{}) || asked[string(client)] {
+			continue
+		}
+		asked[string(client)] = true
+		_, unanswered := eachShard(member, func(shard int) error {
+			var ids []wire.SessionID
+			err := askFreshest(ctx, member, shard, wire.Query{Topic: "client", Argument: client}, &ids)
+			if len(ids) >= listing.MaxListed {
+				err = fmt.Errorf("the client may have more sessions in shard %d than one answer lists", shard)
+			}
+			others[shard] = append(others[shard], slices.DeleteFunc(ids, func(id wire.SessionID) bool { return id == evicted[shard] })...)
+			return err
+		})
+		err = cmp.Or(err, unanswered)
+	}
+	return others, err
+}
+
 // lookUp returns each shard's sessions with a short id, or nil if no shard answers.
 func lookUp(ctx context.Context, member *cluster.Member, short wire.ShortID) ([][]listing.Session, error) {
 	answers := make([][]listing.Session, len(member.File.Shards))
-	answered, err := eachShard(member, func(shard int) error {
-		return askFreshest(ctx, member, shard, wire.Query{Topic: "sessions", Argument: []byte(short.String())}, &answers[shard])
+	answered, err := eachShard(member, func(shard int) (err error) {
+		answers[shard], err = withShortID(ctx, member, shard, short)
+		return err
 	})
 	if !answered {
 		return nil, err
 	}
 	return answers, err
+}
+
+func withShortID(ctx context.Context, member *cluster.Member, shard int, short wire.ShortID) ([]listing.Session, error) {
+	var found []listing.Session
+	err := askFreshest(ctx, member, shard, wire.Query{Topic: "sessions", Argument: []byte(short.String())}, &found)
+	return found, err
 }
 
 func wholeIDs(sessions []listing.Session) string {

@@ -1,0 +1,19 @@
+# `evict` missed a shard in which the client had taken another short id (open for clients of the last release)
+
+Found by an independent test of `evict`. The last release has it too.
+
+**How it showed.** A client left one of two shards unused for five minutes, and then held a record in each. `evict` exited 0, by the short id or the whole one. The client kept its other lock, and committed there four leases later. No two holders arose.
+
+**Cause.** `evict` took the short id for the client's name. But a client draws a new one in each shard by itself, after five idle minutes or when its session cannot go on.
+
+**Fix.** A client keeps its enrolled key and its signer for life, and every shard knows both for each session. After the eviction, `evict` looks up that session's pair, asks every shard for the sessions that have it and can still renew, and evicts those. It exits 1 if it cannot get a whole answer.
+No other client has that signer. Another key can copy it into a first frame, so the key must match too.
+
+**Test.** `TestEvictEndsTheSessionsThatAClientHasUnderOtherShortIDs`, which failed before by either kind of id.
+
+**Cost.** Two more rounds of questions, and one of evictions if they find a session. A shard that is down makes the command wait longer, but not the first eviction.
+Witnesses answer a new query, `client`, and add the signer to their answer to `sessions`. A witness of the last release gives no signer, and `evict` then goes by the short id alone. No signed format or rule changes.
+
+**Still open.** A client of the last release makes a new signer for each session, so nothing in any log ties its sessions together but the enrolled key, which other processes may share. The test's last part is expected to fail.
+
+**Not built.** A client could keep its short id. A shard would then have two sessions with that id for minutes, which `evict` refuses as ambiguous, and the client tells its own sessions apart by it.
