@@ -167,23 +167,40 @@ func (c *crossings) relyOn(leap, fall *jump) {
 
 func stamp(t int64) string { return time.Unix(0, t).UTC().Format(time.RFC3339Nano) }
 
-// lastBefore finds the last batch before a moment. It reads the log to its end, where the scan then stands.
-func (s *scan) lastBefore(ctx context.Context, moment time.Time) (place, error) {
-	c, start := crossings{moment: moment.UnixNano(), last: s.dater.before}, s.at
+// cross reads the log to its end, where the scan then stands, and says what ended it.
+func (s *scan) cross(ctx context.Context, moment time.Time) (*crossings, error) {
+	c := &crossings{moment: moment.UnixNano(), last: s.dater.before}
 	for {
 		b, when, err := s.next(ctx)
-		if err == nil {
-			c.add(b.Header.Index, when, s.sighting(), len(b.Parsed.Frames) > 0)
-			continue
+		if err != nil {
+			return c, err
 		}
-		// Damage well after the moment is only an earlier end.
-		if ctx.Err() != nil || !errors.Is(err, io.EOF) && (!c.crossed() || c.calm < longStep) {
-			return place{}, err
-		}
-		p, err := c.place()
-		if err == nil && p.before == start {
-			err = errors.New("the backup is not from before that moment; give an older one")
-		}
-		return p, err
+		c.add(b.Header.Index, when, s.sighting(), len(b.Parsed.Frames) > 0)
 	}
+}
+
+// lastBefore finds the last batch before a moment. It reads the log to its end, where the scan then stands.
+func (s *scan) lastBefore(ctx context.Context, logs Logs, moment time.Time) (place, error) {
+	start := s.at
+	c, err := s.cross(ctx, moment)
+	// Damage well after the moment is only an earlier end.
+	if ctx.Err() != nil || !errors.Is(err, io.EOF) && (!c.crossed() || c.calm < longStep) {
+		return place{}, err
+	}
+	whole := c
+	// The clocks may have gone wrong before the backup. The log from then can only refuse a cut, and is not needed for one.
+	if source, ok := s.source.(Rooted); ok && source.Base() < start && c.mayReturn() {
+		if older, err := newScan(s.file, logs, s.shard, source.Base(), 0); err == nil {
+			if all, err := older.cross(ctx, moment); ctx.Err() != nil {
+				return place{}, err
+			} else if older.at >= s.at {
+				whole = all
+			}
+		}
+	}
+	p, err := c.place(whole.returns(start))
+	if err == nil && p.before == start {
+		err = errors.New("the backup is not from before that moment; give an older one")
+	}
+	return p, err
 }

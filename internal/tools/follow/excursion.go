@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
@@ -39,12 +40,50 @@ func (c *crossings) excursions() (all []excursion) {
 			if fall.batch < leap.batch {
 				e = excursion{fall, leap}
 			}
-			if e.away.writes != e.back.writes && (e.truly().has(c.moment) || e.shown().has(c.moment)) {
+			if e.holds(c.moment) {
 				all = append(all, e)
 			}
 		}
 	}
 	return all
+}
+
+func (e excursion) holds(moment int64) bool {
+	return e.away.writes != e.back.writes && (e.truly().has(moment) || e.shown().has(moment))
+}
+
+// steps returns the jumps in which clocks were surely set, in order. No stall or reboot is among them.
+func (c *crossings) steps() []*jump {
+	steps := slices.DeleteFunc(slices.Concat(c.leaps, c.allFalls), func(j *jump) bool {
+		return j.cause != wasSet && (j.to > j.from || j.undoes == nil || j.undoes.cause != wasSet)
+	})
+	slices.SortFunc(steps, func(a, b *jump) int { return cmp.Compare(a.batch, b.batch) })
+	return steps
+}
+
+// returns finds the excursions that hold the moment and end after a batch, if the clocks were right when the log began.
+// One ends as soon as its steps add up to nothing, so no later step can hide it.
+func (c *crossings) returns(after uint64) (all []excursion) {
+	var open []*jump
+	for _, back := range c.steps() {
+		open = append(open, back)
+		off := back.to - back.from
+		for i, away := range slices.Backward(open[:len(open)-1]) {
+			if off += away.to - away.from; between(off, 0).width() <= jumpSlack {
+				if e := (excursion{away, back}); back.batch > after && e.holds(c.moment) {
+					all = append(all, e)
+				}
+				open = open[:i]
+				break
+			}
+		}
+	}
+	return all
+}
+
+// mayReturn reports whether a step may end an excursion that holds the moment.
+func (c *crossings) mayReturn() bool {
+	return slices.ContainsFunc(slices.Concat(c.steps(), c.allFalls), func(j *jump) bool { return c.moment <= max(j.from, j.to) })
 }
 
 // cutsAlike reports whether all shards pass a moment in the same way, although each sees a step at a slightly different time.
@@ -78,14 +117,14 @@ type place struct {
 	exact     bool
 }
 
-// place finds the cut, and judges it.
-func (c *crossings) place() (place, error) {
+// place finds the cut, and judges it by its own excursions and by others.
+func (c *crossings) place(others []excursion) (place, error) {
 	cut, err := c.cut()
 	if err != nil {
 		return place{}, err
 	}
 	p := place{before: cut, guess: c.guess}
-	for _, e := range c.excursions() {
+	for _, e := range append(c.excursions(), others...) {
 		if p.exact = slices.Equal(c.exact, []uint64{cut}); !e.cutsAlike(c.moment) || len(c.exact) > 0 && !p.exact {
 			return place{}, e.refusal("")
 		}

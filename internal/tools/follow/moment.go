@@ -26,6 +26,9 @@ const (
 // Logs gives a shard's log after any batch.
 type Logs func(shard uint16, after uint64) (Source, error)
 
+// Rooted is a Source whose log is kept without a gap from after the batch Base, which may be earlier than was asked for.
+type Rooted interface{ Base() uint64 }
+
 // CutAt replays each shard on from a backup, up to the last batch that witnesses saw before a moment.
 // It goes further only where a transfer would otherwise be half there, and says so.
 func CutAt(ctx context.Context, file *cluster.File, ledgers []*ledger.Ledger, vouchers []Vouchers, logs Logs, moment time.Time) (*Cut, error) {
@@ -109,7 +112,7 @@ func (t *tracks) each(f func(*track) error) error {
 func (t *tracks) locate(ctx context.Context, k *track, moment time.Time) error {
 	s, err := newScan(t.file, t.logs, k.shard, k.start, k.Ledger.LastCertified())
 	if err == nil {
-		k.place, err = s.lastBefore(ctx, moment)
+		k.place, err = s.lastBefore(ctx, t.logs, moment)
 	}
 	k.goal, k.end, k.digests = k.before, s.at, digests{tracks: t, shard: k.shard, after: k.before}
 	return err
