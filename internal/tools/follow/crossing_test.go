@@ -91,3 +91,15 @@ func TestAnOutageIsNotTakenForClocksThatLeapBack(t *testing.T) {
 	}
 	knownbug.Shows(t, "until-takes-an-outage-for-a-step", wrong, "log of rules 1 is cut where clocks that were 6 s ahead passed the moment")
 }
+
+func TestAWhileOfWrongClocksCountsOnlyIfItHasWrites(t *testing.T) {
+	for _, busy := range []bool{false, true} {
+		l := newTimeline()
+		l.run(8*time.Second, 0, 0, true)
+		l.run(12*time.Second, 5*time.Second, 5*time.Second, busy)
+		l.run(20*time.Second, 0, 0, true)
+		if p, err := l.place(nil); busy != (err != nil) || !busy && (p.before != 80 || p.ambiguous != nil) {
+			t.Errorf("with writes %v, it is cut at %+v: %v", busy, p, err)
+		}
+	}
+}

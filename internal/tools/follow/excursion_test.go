@@ -2,6 +2,7 @@ package follow_test
 
 import (
 	"errors"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -123,4 +124,46 @@ func TestAWhileOfWrongClocksThatTheLogAfterTheBackupDoesNotShow(t *testing.T) {
 	knownbug.Shows(t, "until-from-backup-inside-a-jump",
 		late(rotated, 1, rotated.moments[1]) && late(first, 1, first.moments[1]) && late(over, 2, over.moments[1].Add(8*time.Second)),
 		"the cut keeps later writes if the archive lacks the first step, if it has no settings, and if the while ended before the backup")
+}
+
+func TestMomentsAroundAStepThatAreRefused(t *testing.T) {
+	refused := func(why string, s *stages, moment time.Time) {
+		t.Helper()
+		if got, err := s.from(t, 0, moment); err == nil || !strings.Contains(err.Error(), "give a moment") {
+			t.Errorf("%s gives %d writes (%v)", why, got, err)
+		}
+	}
+	s := newStages(t, true, 0, 5)
+	refused("a moment that the clocks skipped", s, s.moments[1])
+	s = newStages(t, true, 0, -3, -3, 0)
+	refused("an exact time near the end of the while", s, s.dateOf(t, s.counts[2]+30))
+	s = newStages(t, false, 0, 8, 8, 0, 0, 0)
+	refused("the exact time of two writes", s, s.dateOf(t, s.counts[3]+40))
+	s = newStages(t, true, 0, -10, -10, -10, -10, -5)
+	refused("a moment before clocks are put half right", s, s.moments[1])
+}
+
+func TestTheMomentsThatARefusalNamesDoWhatItSays(t *testing.T) {
+	s := newStages(t, true, 0, 0, -3, -3, 0, 0)
+	_, err := s.from(t, 0, s.moments[2])
+	if err == nil {
+		t.Fatal("it is not refused")
+	}
+	named := regexp.MustCompile(`such as (\S+) to leave out .* or (\S+) to keep`).FindStringSubmatch(err.Error())
+	if named == nil {
+		t.Fatal(err)
+	}
+	var got [2]int
+	for i := range got {
+		moment, err := time.Parse(time.RFC3339Nano, named[1+i])
+		if err == nil {
+			got[i], err = s.from(t, 0, moment)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	if before, after := s.counts[1]+40, s.counts[3]+40; got[0] > before || got[1] < after {
+		t.Errorf("they give %v writes, and the while has those from %d to %d", got, before+1, after)
+	}
 }
