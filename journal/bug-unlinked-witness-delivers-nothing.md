@@ -1,20 +1,28 @@
-# Clients got no answer from a majority of witnesses
+# Clients get no answer from a majority of witnesses (open; a fix was undone)
 
 Found by an independent test of the core. The last release has it too.
 
-**How it showed.** The leader was cut off from the clients and from one of three witnesses, and the clients from another. Their writes entered the log, but no call was answered until the cut ended. The leader stayed, and `status` said that the shard served.
+**How it shows.** The leader is cut off from the clients and from one of three witnesses, and the clients from another. Their writes enter the log, but no call is answered until the cut ends. The leader stays, and `status` says that the shard serves.
 
-**Cause.** A client needs f+1 witnesses to deliver the same batch, and there were three reasons why one did not, or did not act.
+**Cause.** A client needs f+1 witnesses to deliver the same batch. There are three reasons why one does not, or does not act, and c5aa1943 changed each.
 
-| reason | fix |
+| reason | change |
 |---|---|
-| It signed only batches that came from the leader. | It also signs one from a peer if an overdue client waits for it, as if the leader had repeated it: with its own times, and under the rule that holds batches. |
-| It signed no batch that the log had settled past. So a slow link to the leader was as bad as none. | Not if a client waits for it. A batch of the promised epoch is never undone in that epoch. |
-| It counted the clients that cannot reach the leader only while it could do so itself. | That count goes by the log, and needs no link. |
+| It signs only batches that came from the leader. | It also signed one from a peer if an overdue client waited for it. That alone did nothing. |
+| It signs no batch that the log has settled past. So a slow link to the leader is as bad as none. | It kept such a batch for a waiting client. The clients were then served, but slowly. |
+| It counts the clients that cannot reach the leader only while it can do so itself. | It counted by the log alone, and the leader was replaced within 2 s. |
 
-**What failed.** The tester named the first reason. Mending it alone changed nothing, and without the third the clients were served slowly for ever.
+The script that found the bug then passed, and the benchmark did not move: at 120,000 a second the p99 was 35, 22 and 20 ms before, and 21, 18 and 18 after.
 
-**Test.** `TestClientsAreServedByWitnessesThatTheLeaderDoesWithout`. All eight cases failed before.
+**What failed.** An independent test of that change found no wrong answer, but these. The first three were new.
 
-**Cost.** A witness that lags signs and delivers for overdue clients, as the others do. Timed alternately on `harborline`, 5f89d112 against 524a2523, the p99 of a transfer at 120,000 a second was 35, 22 and 20 ms before, and 21, 18 and 18 after.
-In the burst it was 1,245, 80 and 77 ms against 84, 74 and 69. Processor time did not grow. The first run met a busy host.
+| name | how it showed | cause, by reading |
+|---|---|---|
+| hung-disk-witness-keeps-results | A hung disk and one late frame took a witness with 400 MiB to 1,328. | Results were kept for a client that had long been served. |
+| holding-witness-keeps-fetched-batches | A witness that held its countersignatures passed 530 MiB. | Fetched batches were limited in number, not in bytes. |
+| slow-witness-stalls-large-replies | One slow disk stalled large reads for 2 s, in place of 0.3. | A client asks the last witness that delivered for the whole reply, and that was now the slowest. |
+| lone-offer-starves-unlinked-clients | A writer that reached only the cut-off witness brought the bug back. | That witness holds batches behind an offer that it never passes on. |
+
+One ordinary fault was enough for the first, and the bug needs three links to fail. So the change was undone. Dropping settled batches is what bounds a lagging witness's memory, and a fix must keep that.
+
+**Test.** `TestClientsAreServedByWitnessesThatTheLeaderDoesWithout` is expected to fail.

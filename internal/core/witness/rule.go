@@ -82,10 +82,7 @@ func (w *Witness) judge() {
 	n := w.File.Coordinator(w.epoch.leader.Key)
 	answers := n >= 0 && w.election.Answers(n)
 	w.excuseOutage(answers)
-	if !w.epoch.opened {
-		return
-	} else if !answers {
-		w.rule.JudgeReach()
+	if !answers || !w.epoch.opened {
 		return
 	}
 	if w.rule.Awaits() {
