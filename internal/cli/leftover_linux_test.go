@@ -37,7 +37,8 @@ func TestLeftovers(t *testing.T) {
 		{"nor does an input that is open", never, `sleep 100 | sleep 100 & asleep $!`, "0 named"},
 		{"a failure is not waited for", never, `: > >(exec sleep 100); asleep $!; exit 3`, "3 named"},
 		{"a daemon that looks like a filter has one lease", "5s", `: | sleep 100 & asleep $!`, "0 named"},
-		{"a signal fails the job", never, `: > >(gone $$; sleep 100 & asleep $!; kill $RUN; wait)`, "143 named"},
+		{"a signal ends the wait, and fails no job", never, `: > >(gone $$; sleep 100 & asleep $!; kill $RUN; wait)`, "0 named"},
+		{"so does one that the command had", never, `: | sleep 100 & asleep $!; trap "exit 0" TERM; kill $RUN; while :; do sleep 0.01; done`, "0 named"},
 		{"a lost lock fails the job", "5s", `: > >(exec tail -f /dev/null); kill -STOP $RUN; echo $RUN $PPID >paused`, "76"},
 	} {
 		t.Run(c.name, func(t *testing.T) {

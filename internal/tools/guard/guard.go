@@ -10,7 +10,6 @@
 package guard
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"io/fs"
@@ -126,6 +125,7 @@ func serve(link *os.File, argv []string) (int, error) {
 	own := map[os.Signal]bool{}
 	sent := map[bool]recent{false: {}, true: {}} // by Relayed
 	var last farewell
+	told := false // to stop
 	stop := func() {
 		beside.close()
 		f.stop(min(h.Until, shell.Now()) + h.Grace)
@@ -134,19 +134,16 @@ func serve(link *os.File, argv []string) (int, error) {
 	for check := time.Tick(tick); ; {
 		select {
 		case status := <-f.exited:
-			code, cut := exitStatus(status), 0
-			if code == 0 {
-				cut = f.drain(h)
-			}
+			left, cut := f.drain(h, exitStatus(status) == 0 && !told)
 			now := h.catchUp()
-			copy(last.Stopped[:], f.survivors())
+			copy(last.Stopped[:], survivors(left))
 			stop()
 			if now >= h.Until+h.Grace {
 				return Lost, errors.New("the command may have outlasted the lock")
-			} else if cut == Lost {
+			} else if cut {
 				return Lost, errors.New("the lock was lost before a filter of the command's output had ended")
 			}
-			return cmp.Or(code, cut), nil
+			return exitStatus(status), nil
 		case <-check:
 		}
 		switch now := h.catchUp(); {
@@ -175,7 +172,7 @@ func serve(link *os.File, argv []string) (int, error) {
 				_ = f.head.Signal(s) // fails only if it has ended
 			}
 			delete(own, s)
-			last.Outlived = last.Outlived || s == syscall.SIGINT
+			last.Outlived, told = last.Outlived || s == syscall.SIGINT, told || r.stops()
 		}
 		h.signals = nil
 	}

@@ -31,29 +31,44 @@ const (
 	dead
 )
 
-// drain waits for the filters, for a lease at most. If they are cut short otherwise, so is the job, and status says how.
-func (f *family) drain(h *holder) (status int) {
-	known := map[int]bool{} // a filter may go on to open another file in the place of its input
-	for limit := shell.Now() + 10*h.Grace; ; time.Sleep(tick) {
-		// A look takes time, in which one process can end the input of another that was seen already.
-		first, second := f.leftovers(), f.leftovers()
-		unsure, working := !slices.Equal(first, second), false
-		for _, l := range second {
-			known[l.pid] = l.kind == filter || known[l.pid] && l.kind != dead
-			working = working || known[l.pid] && l.kind != ending
-			unsure = unsure || l.kind == starting || l.kind == ending
+// drain waits for the filters, for a lease at most, and returns what is left. It only looks if the job has failed or
+// was told to stop. cut says that the lock was lost while a filter was at work.
+func (f *family) drain(h *holder, wait bool) (left []leftover, cut bool) {
+	// A look at thousands of processes takes longer than the grace, so the deadline is watched meanwhile.
+	type look struct{ first, second []leftover }
+	looks, done := make(chan look), make(chan struct{})
+	defer close(done)
+	go func() {
+		for ; ; time.Sleep(tick) {
+			select {
+			case looks <- look{f.leftovers(), f.leftovers()}:
+			case <-done:
+				return
+			}
+		}
+	}()
+	known, working := map[int]bool{}, false // a filter may go on to open another file in the place of its input
+	for limit, check := shell.Now()+10*h.Grace, time.Tick(tick); ; {
+		looked, unsure := false, false
+		select {
+		case l := <-looks:
+			// During a look, one process can end the input of another that was seen already.
+			left, looked, unsure, working = l.second, true, !slices.Equal(l.first, l.second), false
+			for _, l := range left {
+				known[l.pid] = l.kind == filter || known[l.pid] && l.kind != dead
+				working = working || known[l.pid] && l.kind != ending
+				unsure = unsure || l.kind == starting || l.kind == ending
+			}
+		case <-check:
 		}
 		now := h.catchUp()
-		if i := slices.IndexFunc(h.signals, received.stops); i >= 0 {
-			status = 128 + int(h.signals[i].Signal)
-		}
 		if h.gone || now >= h.Until {
-			status = Lost
+			return left, wait && working
 		}
-		if over := status != 0 || now >= limit; working && over {
-			return status
-		} else if !working && (over || !unsure) {
-			return 0
+		// What looks like a filter may be none, so a signal must not turn the command's success into a failure.
+		wait = wait && now < limit && !slices.ContainsFunc(h.signals, received.stops)
+		if looked && (!wait || !working && !unsure) {
+			return left, false
 		}
 	}
 }
@@ -64,9 +79,9 @@ func (r received) stops() bool {
 }
 
 // survivors names the leftovers that a stop would cut short.
-func (f *family) survivors() string {
+func survivors(left []leftover) string {
 	var names []string
-	for _, l := range f.leftovers() {
+	for _, l := range left {
 		if l.kind != ending && l.kind != dead {
 			names = append(names, fmt.Sprintf("%q (%d)", l.name, l.pid))
 		}

@@ -7,7 +7,7 @@ cluster 3
 delay=30
 control && delay=1
 job="seq 300000 > >(sort -r | (sleep $delay; cat) >report)"
-lockledger run --once day job -- bash -c "$job" || right "run failed"
+lockledger run --once day job -- bash -c "$job" || { control && broken "run failed"; right "run failed"; }
 lockledger run --once day job -- touch repeated
 [ -e repeated ] && right "the job was not recorded as done"
 (($(wc -l <report) == 300000)) || wrong "run exits 0 and the repeat is skipped, with $(wc -l <report) of 300000 lines written"
