@@ -6,7 +6,9 @@ Found by an independent test of the wrappers. The last release has it too.
 
 **Cause.** The wrapper's list named three types of `itertools`.
 
-**Fix.** It takes them all but those that never end, and `groupby`, whose groups do not keep. [The rest stays open](bug-lazy-rest-is-never-run.md).
+**Fix.** It names all that read another iterator lazily, but `cycle`, `tee` and `groupby`, which cannot be read ahead. [The rest stays open](bug-lazy-rest-is-never-run.md).
+
+**What failed.** Taking every type that ends. An independent test of that showed permutations-are-read-under-lock: six billion were listed before the commit.
 
 **Test.** `test_a_lazy_result_is_run_under_the_locks`, which failed before. The tester also found it weaker than a test that it had replaced, so it checks shared locks and the spent id again.
 

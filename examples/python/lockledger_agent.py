@@ -22,12 +22,8 @@ T = TypeVar("T")
 _PASSING = ("aborted", "unavailable", "not_found")
 
 # These run the caller's code only when they are read. A file or a cursor is an iterator too, but no part of a job.
-# Nor are those of itertools that never end, or whose items do not keep.
-_LAZY = (Generator, map, filter, zip, enumerate) + tuple(
-    kind
-    for name, kind in vars(itertools).items()
-    if isinstance(kind, type) and name not in ("count", "cycle", "repeat", "groupby", "_grouper")
-)
+_TOOLS = "accumulate chain compress dropwhile filterfalse islice pairwise starmap takewhile zip_longest"
+_LAZY = (Generator, map, filter, zip, enumerate, *(getattr(itertools, name) for name in _TOOLS.split()))
 
 
 def _now() -> float:
@@ -147,8 +143,9 @@ class Agent:
     def update(self, locks: Locks, job: Callable[[Grant], T], retry_for: float = 60) -> T:
         """Runs job under the locks and commits what it has set, or nothing if it raises.
 
-        If job has itself set nothing and returns a generator, a map or the like, that is the rest of the job, unless it
-        is from `names`. It is read to its end under the locks, and the caller gets a generator of what it gave.
+        If job has set nothing and returns a generator, a map or the like, that is the rest of the job, unless it is
+        from `names`. So is any executor's map. It is read to its end under the locks, and the caller gets a generator
+        of what it gave.
 
         After a passing failure it starts again, so job may run more than once, unless it has itself committed
         or released. A commit that may have been saved is retried only with `once`, and within the cluster's retention.
@@ -160,7 +157,7 @@ class Agent:
                 attempts.doubt, attempts.since = None, sent  # the id is still free, so no earlier commit was saved
                 attempts.in_job = True
                 result = job(grant)
-                if not (threading.current_thread() in grant._setters or grant._ended or grant._doubt):
+                if not (grant._ended or grant._doubt) and (_pooled(result) or not grant._writes):
                     result = _finish(job, result)
                 attempts.in_job = grant.released
                 grant.commit()
@@ -191,6 +188,12 @@ class _Attempts:
                 if not again or _now() > self._give_up:
                     raise self.doubt or error  # any other error would say that nothing was written
             time.sleep(0.1)
+
+
+def _pooled(result: object) -> bool:
+    """An executor's map is at work before it is read, so what is set by now says nothing."""
+    frame = getattr(result, "gi_frame", None)
+    return frame is not None and frame.f_globals.get("__name__", "").startswith("concurrent.futures.")
 
 
 def _finish(job: object, result: T) -> T:
@@ -256,7 +259,6 @@ class Grant:
         self._agent, self._grant, self._records = agent, {"grant": grant}, records
         # A list, so that the agent sees and refuses a record that is set twice.
         self._writes: list[Change] = []
-        self._setters: set[threading.Thread] = set()  # a pool's threads may begin a result that is not yet read
         self._ended = self._saved = False
         self._doubt: AgentError | None = None  # of a commit that may have been saved
         self._committing = threading.Lock()
@@ -318,7 +320,6 @@ class Grant:
             if self._ended or self._doubt:
                 raise ValueError(f"{write['name']} is changed after the grant has ended")
             self._writes.append(write)
-            self._setters.add(threading.current_thread())
 
     def commit(self) -> None:
         """Saves all that has been set, or none of it: none once `lost` was seen set. A repeat has the first outcome."""

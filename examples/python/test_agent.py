@@ -253,14 +253,30 @@ class AgentTest(unittest.TestCase):
             agent.update({"once": "unlisted"}, lambda _: None)
 
     def test_a_lazy_result_is_run_though_another_thread_has_begun_it(self) -> None:
-        def job(grant: Grant) -> Iterator[None]:
-            first = threading.Thread(target=grant.set, args=("pooled/1", "1"))
-            first.start()
-            first.join()
-            return map(grant.set, ["pooled/2"], ["2"])
+        names, begun = ["pooled/1", "pooled/2"], threading.Event()
 
-        agent.update({"exclusive": ["pooled/1", "pooled/2"]}, job)
-        self.assertEqual(agent.get(["pooled/1", "pooled/2"]), ["1", "2"])
+        def job(grant: Grant) -> Iterator[None]:
+            def leg(name: str) -> None:
+                grant.set(name, name[-1])
+                begun.set()
+                time.sleep(0.2)
+
+            rest = pool.map(leg, names)
+            begun.wait()
+            return rest
+
+        def reads_back(grant: Grant) -> Iterator[object]:
+            list(pool.map(grant.set, names, "34"))
+            return (agent.get([name], timeout=20) for name in names)
+
+        with ThreadPoolExecutor(1) as pool:
+            agent.update({"exclusive": names}, job)
+            self.assertEqual(agent.get(names), ["1", "2"])
+            self.assertEqual(list(agent.update({"exclusive": names}, reads_back)), [["3"], ["4"]])
+
+    def test_an_iterator_that_runs_none_of_the_job_is_returned_unread(self) -> None:
+        routes = itertools.permutations("abc")
+        self.assertIs(agent.update({"shared": ["routes"]}, lambda _: routes), routes)
 
     def test_only_an_iterator_can_end_a_lazy_result(self) -> None:
         class Cursor:

@@ -183,7 +183,7 @@ export class Agent {
         attempts.since = sent;
         attempts.inJob = true;
         const returned = await job(grant);
-        const result = grant.untouched ? await finish(returned) : returned;
+        const result = grant.untouched ? await finish(returned, grant) : returned;
         attempts.inJob = grant.released;
         await grant.commit();
         return result;
@@ -195,7 +195,7 @@ export class Agent {
 }
 
 /** Runs a lazy result. Nothing shows whether the job's work came before it or is in it, and this suits both. */
-async function finish<T>(result: T): Promise<T> {
+async function finish<T>(result: T, grant: Grant): Promise<T> {
   if (!types.isGeneratorObject(result) || Object.getPrototypeOf(result) === Agent.prototype.names.prototype) {
     return result;
   }
@@ -203,9 +203,13 @@ async function finish<T>(result: T): Promise<T> {
   let step = await result.next();
   for (; !step.done; step = await result.next()) {
     items.push(step.value);
-    await step.value; // a plain generator does not wait for the work that it has begun
   }
-  await step.value;
+  // A plain generator does not wait for the work that it has begun. If that sets nothing, its failure is the caller's.
+  const outcomes = await Promise.allSettled([...items, step.value].filter(types.isPromise));
+  const failure = outcomes.find((outcome) => outcome.status === "rejected");
+  if (failure && !grant.untouched) {
+    throw failure.reason;
+  }
   function* replay() {
     yield* items;
     return step.value;

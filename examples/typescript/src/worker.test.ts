@@ -383,6 +383,17 @@ test("the promises of a lazy result are part of its job", limit, async () => {
   assert.ok(rest.next().value instanceof Promise);
 });
 
+test("a job that sets nothing is done although one of its promises fails", limit, async () => {
+  let paid = 0;
+  function* calls() {
+    yield* [sleep(50).then(() => paid++), Promise.reject(new Error("bounced"))];
+  }
+  const deliver = () => agent.update({ once: "bounced" }, () => calls());
+  const outcomes = await Promise.allSettled(await deliver());
+  await assert.rejects(deliver(), { code: "already_exists" });
+  assert.deepEqual([paid, outcomes.map(({ status }) => status)], [1, ["fulfilled", "rejected"]]);
+});
+
 test("a job that has committed is not refused, and its late write throws", limit, async () => {
   function* late(grant: Grant) {
     yield grant.set("too late", "1");
