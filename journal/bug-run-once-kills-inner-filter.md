@@ -32,4 +32,4 @@ Like bash, it ignores a filter's own status, so it misses one that fails or that
 
 **Cost.** A job that leaves a daemon with an ended input, or a subshell that never sleeps, keeps its lock for one more lease. Its id is recorded that much later, so a SIGKILL or a lost lock meanwhile lets it run again. A job that leaves anything prints a line, which cron mails, and which waits for room in a full pipe like any message.
 
-**Test.** `TestLeftovers` in `internal/cli`. The script that found the bug now passes. `test/known/run-once-kills-inner-filter` has a filter that is slower than the lease, and is expected to fail.
+**Test.** `TestLeftovers` in `internal/cli`, and `TestALongLookAtTheLeftoversDoesNotOutlastTheLock`. The script that found the bug now passes. `test/known/run-once-kills-inner-filter` has a filter that is slower than the lease, and is expected to fail.

@@ -134,7 +134,7 @@ func serve(link *os.File, argv []string) (int, error) {
 	for check := time.Tick(tick); ; {
 		select {
 		case status := <-f.exited:
-			left, cut := f.drain(h, exitStatus(status) == 0 && !told)
+			left, cut := drain(h, exitStatus(status) == 0 && !told, f.leftovers)
 			now := h.catchUp()
 			copy(last.Stopped[:], survivors(left))
 			stop()

@@ -33,7 +33,7 @@ const (
 
 // drain waits for the filters, for a lease at most, and returns what is left. It only looks if the job has failed or
 // was told to stop. cut says that the lock was lost while a filter was at work.
-func (f *family) drain(h *holder, wait bool) (left []leftover, cut bool) {
+func drain(h *holder, wait bool, list func() []leftover) (left []leftover, cut bool) {
 	// A look at thousands of processes takes longer than the grace, so the deadline is watched meanwhile.
 	type look struct{ first, second []leftover }
 	looks, done := make(chan look), make(chan struct{})
@@ -41,7 +41,7 @@ func (f *family) drain(h *holder, wait bool) (left []leftover, cut bool) {
 	go func() {
 		for ; ; time.Sleep(tick) {
 			select {
-			case looks <- look{f.leftovers(), f.leftovers()}:
+			case looks <- look{list(), list()}:
 			case <-done:
 				return
 			}
