@@ -135,6 +135,7 @@ func holdSigned(ctx context.Context, t *testing.T, cl *cluster, profile string, 
 		}
 	}
 	must(t, acquire())
+	must(t, acquire()) // only a second frame shows the signer
 	id := make(chan wire.SessionID, 1)
 	loop.Do(func() { id <- s.Current() })
 	return holder{<-id, acquire}

@@ -6,8 +6,10 @@ Found by an independent test of the operator's tools. It is what the fix of [two
 
 **Cause.** `revoke` took a key that its file lacked for a client's, and so neither waited for its turn nor looked for a successor.
 
-**Fix.** It asks the witnesses of shard 0 whom they hear. If its file lacks one of those, it treats the key as that one's.
+**Fix.** It asks the witnesses of shard 0 for their coordinators' keys, until one has the key or a majority lacks it.
+
+**What failed.** Treating every key as a coordinator's if the witnesses heard one that the file lacked. An independent test of that showed stale-revoke-bars-client-nowhere: where the unknown one led a shard, a worker was then barred in none.
 
 **Test.** `TestARevocationFromAnOldClusterFileTakesItsTurn`, which failed before.
 
-**Cost.** Revoking a client takes a question more, which is 2 s if a witness hangs. From such an old file it also takes a turn, and is refused while a shard is down.
+**Cost.** A new query, and one question more to revoke a client. If shard 0's witnesses are all silent or of the last release, the file alone decides, as before.

@@ -90,7 +90,7 @@ func (c *revokeCommand) submit(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.Order, err)
 	}
-	if name, may := inspect.MayBeCoordinator(ctx, member, revocation.Key); may {
+	if name := inspect.CoordinatorWith(ctx, member, revocation.Key); name != "" {
 		if err := inspect.CheckSuccessor(ctx, member, name); err != nil { // first, since an outage would hold up the turn
 			return err
 		}

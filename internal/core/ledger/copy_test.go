@@ -82,3 +82,15 @@ func TestAClientsOwnOrphanAbortsItsTransferUnderAnyRules(t *testing.T) {
 		home.must(home.decide("a", one.ref()), wire.Orphaned)
 	}
 }
+
+// An eviction goes on to the other sessions of the signer.
+func TestAFirstFrameShowsNoSigner(t *testing.T) {
+	p := newShards(t).client(0, 1).begun()
+	id := p.log.Ledger.Sessions(p.Short)[0]
+	if p.log.Ledger.Signer(id) == p.Signer.Public() {
+		t.Error("a session has the signer that it has only named")
+	}
+	if p.begun(); p.log.Ledger.Signer(id) != p.Signer.Public() {
+		t.Error("it lacks the signer of its second frame")
+	}
+}

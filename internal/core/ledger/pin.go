@@ -52,8 +52,7 @@ func (l *Ledger) ref(req *request) wire.Ref {
 func (l *Ledger) orphan(req *request) wire.Fact {
 	s := req.session
 	f := wire.Fact{Kind: wire.IsOrphan, Home: req.cross.home, Pin: l.ref(req), Key: s.key}
-	// A first frame can name any signer. Only a later one shows that the client has it.
-	if l.rules >= 2 && s.start.OneSigner() && s.stamp.Frame > 1 {
+	if l.rules >= 2 && s.showsSigner() {
 		f.Kind, f.Key = wire.IsSignersOrphan, s.start.Signer
 	}
 	return f
@@ -160,3 +159,6 @@ func (l *Ledger) abandon(s *session, op uint64) wire.Answer {
 	}
 	return wire.Orphaned
 }
+
+// A first frame can name any signer. Only a later one shows that the client has it.
+func (s *session) showsSigner() bool { return s.start.OneSigner() && s.stamp.Frame > 1 }

@@ -81,9 +81,12 @@ func (s *Server) Answer(to core.Peer, q *wire.Query) {
 	case wire.DecidedTopic:
 		s.ListDecided(to, q.Argument)
 	default:
-		s.env.Send(to, &wire.Response{Problem: "unknown topic"})
+		s.env.Send(to, &wire.Response{Problem: UnknownTopic})
 	}
 }
+
+// UnknownTopic is also what a witness of an earlier release says to a newer question.
+const UnknownTopic = "unknown topic"
 
 // Response encodes the answer to a query.
 func Response(v any) *wire.Response {

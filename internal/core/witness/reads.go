@@ -55,6 +55,12 @@ func (w *Witness) answer(to core.Peer, q *wire.Query) {
 			s.Disk = store.LastUsage()
 		}
 		w.env.Send(to, listing.Response(s))
+	case q.Topic == "coordinators":
+		names := map[string]string{} // by key
+		for _, node := range w.File.Coordinators {
+			names[node.Key.String()] = node.Name
+		}
+		w.env.Send(to, listing.Response(names))
 	case q.Topic == "evidence":
 		// The list of pieces, or the bytes of the one in a slot: none if it has since lost its room.
 		slot, rest := strings.CutSuffix(string(q.Argument), wire.RestOfPiece)

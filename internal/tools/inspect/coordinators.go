@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
@@ -52,19 +51,29 @@ func Survey(ctx context.Context, member *cluster.Member) *Cluster {
 	return status
 }
 
-// MayBeCoordinator reports whether a key is a coordinator's, or the witnesses hear one that the member's cluster file lacks.
-func MayBeCoordinator(ctx context.Context, member *cluster.Member, key sig.PublicKey) (name string, _ bool) {
+// CoordinatorWith names the coordinator that has a key, if one does. The member's cluster file may be older than the witnesses'.
+func CoordinatorWith(ctx context.Context, member *cluster.Member, key sig.PublicKey) (name string) {
 	if n := member.File.Coordinator(key); n >= 0 {
-		return member.File.Coordinators[n].Name, true
+		return member.File.Coordinators[n].Name
 	}
-	for _, w := range ShardStatus(ctx, member, 0).Witnesses {
-		for name := range w.Coordinators {
-			if !slices.ContainsFunc(member.File.Coordinators, func(n cluster.Node) bool { return n.Name == name }) {
-				return name, true
-			}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	shard := &member.File.Shards[0]
+	answers := make(chan map[string]string, len(shard.Witnesses))
+	for n := range shard.Witnesses {
+		go func() {
+			var names map[string]string
+			_ = Ask(ctx, member, 0, n, wire.Query{Topic: "coordinators"}, &names) // nil is no answer
+			answers <- names
+		}()
+	}
+	// A coordinator that a majority does not know cannot lead.
+	for left, lacking := len(shard.Witnesses), 0; left > 0 && lacking < shard.Quorum() && name == ""; left-- {
+		if names := <-answers; names != nil {
+			name, lacking = names[key.String()], lacking+1
 		}
 	}
-	return "", false
+	return name
 }
 
 // CheckSuccessor fails unless every shard would go on without a coordinator.

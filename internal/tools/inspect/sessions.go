@@ -3,12 +3,14 @@ package inspect
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core/listing"
+	"github.com/lockledger/lockledger/internal/host/ask"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -89,7 +91,9 @@ func Others(ctx context.Context, member *cluster.Member, evicted []wire.SessionI
 		_, unanswered := eachShard(member, func(shard int) error {
 			var ids []wire.SessionID
 			err := askFreshest(ctx, member, shard, wire.Query{Topic: "client", Argument: client}, &ids)
-			if len(ids) >= listing.MaxListed {
+			if errors.Is(err, ask.Refusal(listing.UnknownTopic)) {
+				return nil // until the upgrade is done, it goes by the short id alone
+			} else if len(ids) >= listing.MaxListed {
 				err = fmt.Errorf("the client may have more sessions in shard %d than one answer lists", shard)
 			}
 			others[shard] = append(others[shard], slices.DeleteFunc(ids, func(id wire.SessionID) bool { return id == evicted[shard] })...)
