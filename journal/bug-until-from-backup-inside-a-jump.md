@@ -9,6 +9,8 @@ Found by an independent test of the operator's tools. The last release has it to
 **Change.** If clocks were set after the moment, `lastBefore` reads the archive's whole unbroken run as well. `returns` in `follow/excursion.go` finds steps there that add up to nothing, and a moment between them is judged as from an older backup.
 Only steps that the clocks' settings show count, so no stall or reboot does. The older log can refuse a cut but never move one, and if it is missing or damaged the restore goes on without it.
 
+**What failed.** An independent test of the change showed until-refuses-exact-time-after-rotation. If only another shard's archive still had the first step, a write's exact time was refused, since a shard counted as exact only inside a while that it saw itself. It now always does: `TestAnExactTimeNeedsNoWhileInItsOwnShard`.
+
 **Tests.** `TestAWhileOfWrongClocksIsFoundFromAnyBackupAndBeforeAnyStep`. Its six refusals failed before, and its four right moments are still cut.
 
 **Cost.** After such a step the restore reads the log a second time, from the start of the run. A time that `history` shows inside the while now needs to be exact, as it does from an older backup.

@@ -103,3 +103,14 @@ func TestAWhileOfWrongClocksCountsOnlyIfItHasWrites(t *testing.T) {
 		}
 	}
 }
+
+// Only another shard's log may still show the while.
+func TestAnExactTimeNeedsNoWhileInItsOwnShard(t *testing.T) {
+	c := crossings{moment: 1002}
+	for n := range int64(4) {
+		c.add(uint64(n+1), between(1000+n, 1000+n), sighting{}, true)
+	}
+	if p, err := c.place(nil); err != nil || p.before != 2 || !p.exact {
+		t.Errorf("%+v, %v", p, err)
+	}
+}

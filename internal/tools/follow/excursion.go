@@ -123,9 +123,9 @@ func (c *crossings) place(others []excursion) (place, error) {
 	if err != nil {
 		return place{}, err
 	}
-	p := place{before: cut, guess: c.guess}
+	p := place{before: cut, guess: c.guess, exact: slices.Equal(c.exact, []uint64{cut})}
 	for _, e := range append(c.excursions(), others...) {
-		if p.exact = slices.Equal(c.exact, []uint64{cut}); !e.cutsAlike(c.moment) || len(c.exact) > 0 && !p.exact {
+		if !e.cutsAlike(c.moment) || len(c.exact) > 0 && !p.exact {
 			return place{}, e.refusal("")
 		}
 		p.ambiguous = e.refusal("; or try the exact time that `history --json` shows for the first write to leave out")

@@ -126,6 +126,12 @@ func TestAWhileOfWrongClocksThatTheLogAfterTheBackupDoesNotShow(t *testing.T) {
 		"the cut keeps later writes if the archive lacks the first step, if it has no settings, and if the while ended before the backup")
 }
 
+func TestAWhileOfWrongClocksAfterAnOldCorrection(t *testing.T) {
+	s := newStages(t, true, -3, 0, 0, -3, -3, 0)
+	got, err := s.from(t, 3, s.moments[3])
+	knownbug.Shows(t, "until-old-correction-hides-a-jump", err == nil && got > s.counts[3], "the cut keeps later writes")
+}
+
 func TestMomentsAroundAStepThatAreRefused(t *testing.T) {
 	refused := func(why string, s *stages, moment time.Time) {
 		t.Helper()
