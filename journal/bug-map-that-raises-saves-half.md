@@ -6,8 +6,10 @@ Found by an independent test of the wrappers. The fix of [lazy-result-pays-twice
 
 **Cause.** `map` passes on a `StopIteration` from its function, which then looks like its end.
 
-**Fix.** One that comes from a Python function fails the job, unless that is an iterator's `__next__` or `next`.
+**Fix.** One that comes from a Python function fails a job that has set something, unless that function is its owner's `__next__`, under whatever name.
+
+**What failed.** At first it went by the function's name, and failed any job. An independent test of that showed aliased-next-fails-its-job: a cursor with a decorated `__next__` was refused.
 
 **Test.** `test_only_an_iterator_can_end_a_lazy_result`, which failed before.
 
-**Cost.** The rule goes by the function's name. A `map` over an iterator whose `__next__` has a third name is refused, and nothing is committed.
+**Cost.** The rule goes by the function's name. A `map` that writes is refused if its source ends in some other Python function. Nothing is then committed. [A part stays open](bug-wrapped-map-saves-half.md).

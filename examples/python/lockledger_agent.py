@@ -14,6 +14,7 @@ import socket
 import threading
 import time
 from collections.abc import Callable, Generator, Iterator
+from types import FrameType
 from typing import Any, TypedDict, TypeVar, cast
 
 T = TypeVar("T")
@@ -144,8 +145,7 @@ class Agent:
         """Runs job under the locks and commits what it has set, or nothing if it raises.
 
         If job has set nothing and returns a generator, a map or the like, that is the rest of the job, unless it is
-        from `names`. So is any executor's map. It is read to its end under the locks, and the caller gets a generator
-        of what it gave.
+        from `names`. It is read to its end under the locks, and the caller gets a generator of what it gave.
 
         After a passing failure it starts again, so job may run more than once, unless it has itself committed
         or released. A commit that may have been saved is retried only with `once`, and within the cluster's retention.
@@ -157,8 +157,9 @@ class Agent:
                 attempts.doubt, attempts.since = None, sent  # the id is still free, so no earlier commit was saved
                 attempts.in_job = True
                 result = job(grant)
-                if not (grant._ended or grant._doubt) and (_pooled(result) or not grant._writes):
-                    result = _finish(job, result)
+                has_set = threading.current_thread() in grant._setters if _pooled(result) else grant._writes
+                if not (has_set or grant._ended or grant._doubt):
+                    result = _finish(job, result, grant)
                 attempts.in_job = grant.released
                 grant.commit()
                 return result
@@ -191,12 +192,12 @@ class _Attempts:
 
 
 def _pooled(result: object) -> bool:
-    """An executor's map is at work before it is read, so what is set by now says nothing."""
+    """An executor's map is at work before it is read, so what other threads have set by now says nothing."""
     frame = getattr(result, "gi_frame", None)
     return frame is not None and frame.f_globals.get("__name__", "").startswith("concurrent.futures.")
 
 
-def _finish(job: object, result: T) -> T:
+def _finish(job: object, result: T, grant: Grant) -> T:
     """Runs a lazy result. Nothing shows whether the job's work came before it or is in it, and this suits both."""
     if inspect.iscoroutine(result) or inspect.isasyncgen(result) or inspect.isgeneratorfunction(job):
         raise TypeError("job must be a plain function: it was called, but its result was not run. Nothing is committed")
@@ -209,9 +210,17 @@ def _finish(job: object, result: T) -> T:
     except StopIteration as stop:
         # Python takes one from a map's function for the map's end, though that function has failed.
         inner = stop.__traceback__ and stop.__traceback__.tb_next
-        if inner and inner.tb_frame.f_code.co_name not in ("__next__", "next"):
+        if grant._writes and inner and not _is_next(inner.tb_frame):
             raise RuntimeError("the job raised StopIteration. Nothing is committed") from stop
         return cast(T, _replay(items, stop.value))
+
+
+def _is_next(frame: FrameType) -> bool:
+    """An iterator's __next__ may have another name, or be wrapped."""
+    given = inspect.getargvalues(frame)
+    owners = [given.locals.get(name) for name in given.args[:1]] + list(given.locals.get(given.varargs or "", ()))[:1]
+    steps = (getattr(type(owner), "__next__", None) for owner in owners)
+    return frame.f_code.co_name.endswith("__next__") or frame.f_code in (getattr(s, "__code__", None) for s in steps)
 
 
 def _replay(items: list[object], last: object) -> Generator[object, None, object]:
@@ -259,6 +268,7 @@ class Grant:
         self._agent, self._grant, self._records = agent, {"grant": grant}, records
         # A list, so that the agent sees and refuses a record that is set twice.
         self._writes: list[Change] = []
+        self._setters: set[threading.Thread] = set()
         self._ended = self._saved = False
         self._doubt: AgentError | None = None  # of a commit that may have been saved
         self._committing = threading.Lock()
@@ -320,6 +330,7 @@ class Grant:
             if self._ended or self._doubt:
                 raise ValueError(f"{write['name']} is changed after the grant has ended")
             self._writes.append(write)
+            self._setters.add(threading.current_thread())
 
     def commit(self) -> None:
         """Saves all that has been set, or none of it: none once `lost` was seen set. A repeat has the first outcome."""

@@ -269,7 +269,13 @@ class AgentTest(unittest.TestCase):
             list(pool.map(grant.set, names, "34"))
             return (agent.get([name], timeout=20) for name in names)
 
+        def follows_up(grant: Grant) -> Iterator[int]:
+            grant.set(names[0], "5")
+            return pool.map(int, ["bounces"])
+
         with ThreadPoolExecutor(1) as pool:
+            self.assertRaises(ValueError, list, agent.update({"exclusive": names}, follows_up))
+            self.assertEqual(agent.get(names), ["5", None])
             agent.update({"exclusive": names}, job)
             self.assertEqual(agent.get(names), ["1", "2"])
             self.assertEqual(list(agent.update({"exclusive": names}, reads_back)), [["3"], ["4"]])
@@ -298,6 +304,9 @@ class AgentTest(unittest.TestCase):
         self.assertEqual(agent.get(list(Cursor())), [None, None])
         deliver("1", "2")
         self.assertEqual(agent.get(list(Cursor())), ["1", "2"])
+        with mock.patch.object(Cursor, "__next__", lambda cursor: next(cursor.rows)):
+            self.assertEqual(list(agent.update({"shared": ["stopped/1"]}, lambda _: map(len, Cursor()))), [9, 9])
+            deliver("3", "4")
 
     def test_a_lazy_result_is_run_under_the_locks(self) -> None:
         def lazily(grant: Grant) -> Iterator[None]:
