@@ -105,13 +105,23 @@ type holder struct {
 	id wire.SessionID
 	// acquire asks for one more in its shard.
 	acquire func() error
+	// freeze keeps it from sending until the test ends.
+	freeze func()
 }
 
 // started keeps the short ids of holders apart.
 var started atomic.Uint64
 
-// holdSigned starts a session as a client does whenever it takes a new short id in a shard. One of the last release has no signer.
+// holdSigned is startSigned with a second frame, which shows the signer.
 func holdSigned(ctx context.Context, t *testing.T, cl *cluster, profile string, shard uint16, signer *sig.PrivateKey) holder {
+	t.Helper()
+	h := startSigned(ctx, t, cl, profile, shard, signer)
+	must(t, h.acquire())
+	return h
+}
+
+// startSigned starts a session as a client does whenever it takes a new short id in a shard. One of the last release has no signer.
+func startSigned(ctx context.Context, t *testing.T, cl *cluster, profile string, shard uint16, signer *sig.PrivateKey) holder {
 	t.Helper()
 	member, err := profiles.LoadMember(filepath.Join(cl.dir, profile))
 	must(t, err)
@@ -122,6 +132,13 @@ func holdSigned(ctx context.Context, t *testing.T, cl *cluster, profile string, 
 		s = session.New(env, session.Config{Member: member, Shard: shard, ID: wire.ShortID(started.Add(1) << 40), Lease: wire.MaxLease, Signer: signer})
 		return s
 	})
+	linked := make(chan struct{}) // or a second frame would follow the first at once
+	loop.Do(func() { s.Connect(func() { close(linked) }) })
+	select {
+	case <-linked:
+	case <-ctx.Done():
+		t.Fatal("no leader answers")
+	}
 	acquire := func() error {
 		heard, claim := make(outcome, 2), wire.Claim{Mode: lock.Exclusive, Name: []byte(onShard(t, cl, fresh(), shard))}
 		loop.Do(func() {
@@ -135,10 +152,9 @@ func holdSigned(ctx context.Context, t *testing.T, cl *cluster, profile string, 
 		}
 	}
 	must(t, acquire())
-	must(t, acquire()) // only a second frame shows the signer
 	id := make(chan wire.SessionID, 1)
 	loop.Do(func() { id <- s.Current() })
-	return holder{<-id, acquire}
+	return holder{<-id, acquire, func() { loop.Do(func() { <-t.Context().Done() }) }}
 }
 
 func TestEvictEndsTheSessionsThatAClientHasUnderOtherShortIDs(t *testing.T) {
@@ -175,5 +191,16 @@ func TestEvictEndsTheSessionsThatAClientHasUnderOtherShortIDs(t *testing.T) {
 		rested := holdSigned(ctx, t, cl, "worker", 1, nil)
 		evict(holdSigned(ctx, t, cl, "worker", 0, nil).id.Short().String())
 		knownbug.Shows(t, "evict-misses-old-clients-rested-shard", rested.acquire() == nil, "evict exits 0, and the client goes on under its other short id")
+	})
+
+	t.Run("with only a first frame", func(t *testing.T) {
+		signer := sig.GenerateKey()
+		rested, named := holdSigned(ctx, t, cl, "worker", 1, signer), startSigned(ctx, t, cl, "worker", 0, signer)
+		named.freeze()
+		if evict(named.id.Short().String()); rested.acquire() == nil {
+			knownbug.Shows(t, "evict-of-a-first-frame-misses-others", true, "evict exits 0, and the client goes on under its other short id")
+		} else {
+			t.Log("NOT SHOWN: evict-of-a-first-frame-misses-others: on a slow machine, a second frame can leave in time")
+		}
 	})
 }

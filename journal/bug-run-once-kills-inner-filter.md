@@ -28,6 +28,7 @@ The first was seen in `/proc`. The others were rejected by argument. An independ
 | stopped-run-waits-out-its-lease | A SIGTERM that had been passed on was forgotten, and the lock kept for a lease. | It is remembered. |
 
 **What remains.** `run` still exits 0 after it has stopped and named a filter that needs more than a lease or outlasts a signal, whose input a daemon holds open, or that reads a named pipe, a socket or another descriptor.
+If the lock is lost before its first look has ended, as with 1,000 leftovers, it names none (lock-lost-in-first-look-passes).
 Like bash, it ignores a filter's own status, so it misses one that fails or that a signal to the whole group ends first. On macOS nothing has changed.
 
 **Cost.** A job that leaves a daemon with an ended input, or a subshell that never sleeps, keeps its lock for one more lease. Its id is recorded that much later, so a SIGKILL or a lost lock meanwhile lets it run again. A job that leaves anything prints a line, which cron mails, and which waits for room in a full pipe like any message.
