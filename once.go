@@ -286,7 +286,7 @@ func (g *Grant) renew(ctx context.Context, id *onceID) error {
 
 // lookBack mends a watch if its id has not lapsed while the call could not watch it. An answer that is slow counts for nothing.
 func (g *Grant) lookBack(ctx context.Context, id *onceID, rules uint16) error {
-	if rules < 2 { // which would ignore the question, and seem to say no
+	if !wire.LapseTraces.In(rules) { // which would ignore the question, and seem to say no
 		return g.spent(id.claim, session.ErrLapsed)
 	}
 	s, by, cited := g.shardOf(id), id.Dated(), make(chan uint64, 1)

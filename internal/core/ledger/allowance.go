@@ -82,7 +82,7 @@ func (l *Ledger) Allowance(witness int) uint64 {
 // restates reports whether a notice changes its witness's allowance.
 func (l *Ledger) restates(n wire.RoomNotice) bool {
 	was := l.allowance.of(int(n.Witness))
-	return l.rules >= 2 && n.Allowance != 0 && n.Allowance != was.bytes && l.recent(n, was.batch)
+	return l.has(wire.Allowances) && n.Allowance != 0 && n.Allowance != was.bytes && l.recent(n, was.batch)
 }
 
 func (l *Ledger) allow(notices []wire.RoomNotice) {
@@ -264,7 +264,7 @@ func (l *Ledger) debtPool() (pool, parts int) {
 // mayRemember reports whether there is room for a commit's legs.
 func (l *Ledger) mayRemember(s *session, legs wire.Legs) bool {
 	pool, parts := l.debtPool()
-	return l.rules < 2 || !slices.ContainsFunc(debtsOf(legs), func(d debt) bool {
+	return !l.has(wire.CommitPool) || !slices.ContainsFunc(debtsOf(legs), func(d debt) bool {
 		return !admits(pool, parts, l.debts, s.quota.debts, s.owed, d)
 	})
 }

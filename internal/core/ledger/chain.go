@@ -66,6 +66,9 @@ func (l *Ledger) Heavy(settles *wire.Settlement) bool {
 // Rules are those of the batch at the tip.
 func (l *Ledger) Rules() uint16 { return l.known().rules }
 
+// has reports whether the batch that is running, or else the last one, has a feature.
+func (l *Ledger) has(f wire.Feature) bool { return f.In(l.rules) }
+
 // Time is log time: the latest certificate's, in Unix nanoseconds.
 func (l *Ledger) Time() int64 { return l.known().time }
 

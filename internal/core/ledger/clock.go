@@ -41,7 +41,7 @@ func (l *Ledger) tick(s *wire.Settlement) {
 	switch {
 	case now > k.shown:
 		k.show(now, uint64(l.work.index))
-	case l.rules < 2, s.Position.Index < k.batch:
+	case !l.has(wire.SteadyClock), s.Position.Index < k.batch:
 	case latest < k.shown:
 		k.owed, k.reading = min(k.owed+k.reading-latest, maxAgeStep), latest
 		k.show(latest, uint64(l.work.index))
@@ -52,7 +52,7 @@ func (l *Ledger) tick(s *wire.Settlement) {
 	k.reading = max(k.reading, k.shown+k.beyond)
 	step, k.owed = max(step-k.owed, 0), max(k.owed-step, 0)
 	l.time, l.age, k.steady = max(l.time, now), l.age+step, k.steady+step
-	if l.rules < 2 {
+	if !l.has(wire.SteadyClock) {
 		*k = clockAt(l.time)
 	} else if l.file.Hasty {
 		k.steady = l.time

@@ -29,7 +29,7 @@ func (b bySecond) replace(second int64, was, now usage) {
 
 // ofSilent is what a key's silent sessions take. It may leave out those that have been so for under a second.
 func (l *Ledger) ofSilent(a *quota) (sum usage) {
-	if l.rules < 2 {
+	if !l.has(wire.SilentUsageApart) {
 		return sum
 	}
 	before := (l.age - int64(l.limits().Silence)) / maxAgeStep

@@ -75,7 +75,7 @@ func (l *lane) startJob(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 	if op.Verb == wire.Apply {
 		plan := *op.Plan
 		// Its ids cannot lapse while it has their tickets, so it waits by a window of its own, however old its cite.
-		if l.rules >= 2 {
+		if l.has(wire.QueuedApplyKeepsPlace) {
 			plan.Cited = uint64(l.work.index)
 		}
 		waiting.apply = codec.Append(make([]byte, 0, 32*len(op.Claims)), &plan)
@@ -90,7 +90,7 @@ func (l *lane) startJob(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 // that would have to wait, or its job could be tried in vain until the id had lapsed. A job that
 // names no record needs the id's value, and no other request says which job it is for.
 func (l *lane) repeats(s *session, op *wire.Op) wire.Answer {
-	if l.rules < 2 || op.Verb != wire.Apply || op.Plan.Memo.Alone() || op.Plan.Cited >= uint64(l.work.index) {
+	if !l.has(wire.RepeatsAnsweredAtOnce) || op.Verb != wire.Apply || op.Plan.Memo.Alone() || op.Plan.Cited >= uint64(l.work.index) {
 		return 0
 	}
 	for i := 0; i < len(op.Claims) && wire.IsOnce(op.Claims[i].Name); i++ { // ids sort first
@@ -103,7 +103,7 @@ func (l *lane) repeats(s *session, op *wire.Op) wire.Answer {
 
 // forgetWindow lets an Apply that has its tickets wait without limit. Its ids cannot lapse meanwhile.
 func (l *Ledger) forgetWindow(req *request) {
-	if l.rules < 2 || req == nil || req.job == nil || len(req.job.apply) == 0 {
+	if !l.has(wire.QueuedApplyKeepsPlace) || req == nil || req.job == nil || len(req.job.apply) == 0 {
 		return
 	}
 	// A plan starts with the batch that it cites.
@@ -136,7 +136,9 @@ func (l *Ledger) tooLarge(claims []wire.Claim, hashes []hashed) bool {
 }
 
 // writesTooMuch holds an Apply to the limit of the commit that it would be across shards. Only running it shows how long its sums are.
-func (l *lane) writesTooMuch() bool { return l.rules >= 2 && l.result.Bytes() > wire.MaxRequest }
+func (l *lane) writesTooMuch() bool {
+	return l.has(wire.ApplyLimitedLikeCommit) && l.result.Bytes() > wire.MaxRequest
+}
 
 func (l *Ledger) stateOf(r *record) job.State {
 	return job.State{Version: r.last.Version(), HasValue: l.hasValue(r), Value: l.table.value(r)}

@@ -51,7 +51,7 @@ func (r *retention) codeRetention(c *codec.Coder) {
 
 // keep is how long a Once id is kept, and grain the distance between marks.
 func (l *Ledger) keep() int64 {
-	if l.rules < 2 { // under which the longest retentions overflow
+	if !l.has(wire.CappedRetention) { // under which the longest retentions overflow
 		return int64(l.file.Retention + wire.OnceWindow)
 	}
 	return int64(l.file.Remembers() + wire.OnceWindow)

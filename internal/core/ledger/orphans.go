@@ -75,7 +75,7 @@ type answers struct {
 func (l *Ledger) askNext(home uint16, answered map[*session]answers) {
 	for _, s := range byID(answered) {
 		a := answered[s]
-		if l.rules < 2 || a.n < orphansRestated {
+		if !l.has(wire.NewestOrphansRestated) || a.n < orphansRestated {
 			a.newest = 0
 		}
 		if s.orphans == 0 {
@@ -92,7 +92,7 @@ func (l *Ledger) askNext(home uint16, answered map[*session]answers) {
 
 // toRestate is the part of a window that is named again.
 func (l *Ledger) toRestate(s *session, home uint16) []*request {
-	if l.rules < 2 {
+	if !l.has(wire.NewestOrphansRestated) {
 		return l.oldest(s, home, orphansRestated)
 	}
 	window := l.oldest(s, home, orphanWindow)
@@ -103,7 +103,7 @@ func (l *Ledger) toRestate(s *session, home uint16) []*request {
 // finished within a lease, as far as the parcels have room. Commits that crowd their pool get only the shortest lease.
 func (l *Ledger) restate() {
 	patience := wire.MaxLease
-	if pool, parts := l.debtPool(); l.rules >= 2 && slices.Max(l.debts) > pool/parts/2 {
+	if pool, parts := l.debtPool(); l.has(wire.CommitPool) && slices.Max(l.debts) > pool/parts/2 {
 		patience = wire.MinLease
 	}
 	var facts []wire.Fact

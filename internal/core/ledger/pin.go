@@ -52,7 +52,7 @@ func (l *Ledger) ref(req *request) wire.Ref {
 func (l *Ledger) orphan(req *request) wire.Fact {
 	s := req.session
 	f := wire.Fact{Kind: wire.IsOrphan, Home: req.cross.home, Pin: l.ref(req), Key: s.key}
-	if l.rules >= 2 && s.showsSigner() {
+	if l.has(wire.OrphansNameSigner) && s.showsSigner() {
 		f.Kind, f.Key = wire.IsSignersOrphan, s.start.Signer
 	}
 	return f
@@ -63,7 +63,7 @@ func (l *lane) pin(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 	if op.Across.Home.Shard >= l.shard {
 		return wire.Nonsense
 	}
-	if l.rules >= 2 && s.start.OneSigner() && s.stamp.Frame == 1 {
+	if l.has(wire.OrphansNameSigner) && s.start.OneSigner() && s.stamp.Frame == 1 {
 		return wire.Nonsense // its home would not heed the orphan, and could commit without it
 	}
 	answer := l.acquire(s, op, hashes)

@@ -104,7 +104,7 @@ func (it *item) head(c *codec.Coder) {
 		c.Fixed(key[:])
 		l.revoked[*key] = true
 	})
-	if l.rules >= 2 {
+	if l.has(wire.Allowances) {
 		l.clock.code(c)
 		l.allowance.code(c)
 		l.traces.code(c)

@@ -38,7 +38,7 @@ func (l *Ledger) beginTraces() {
 
 // leaveTraces is for the ids that lapse when the horizon moves to a mark.
 func (l *Ledger) leaveTraces(m mark) {
-	if l.rules < 2 || m.ids == l.horizon {
+	if !l.has(wire.LapseTraces) || m.ids == l.horizon {
 		return
 	}
 	if m.ids-l.horizon > traceRows*tracesInRow {

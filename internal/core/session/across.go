@@ -67,7 +67,7 @@ func (r *Request) ToReserve(writes []wire.Write) (int, error) {
 	switch {
 	case !r.warned || !job.Grows(writes, state):
 		return bytes, nil
-	case r.Records[0].Grant.Header().Rules < 2:
+	case !wire.ReserveLiftsWarning.In(r.Records[0].Grant.Header().Rules):
 		return 0, refusal(wire.Full) // such a shard could grant the room, and then refuse the writes
 	}
 	return max(bytes, 1), nil

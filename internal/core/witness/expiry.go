@@ -34,7 +34,7 @@ func (w *Witness) stepLeases() {
 		return
 	}
 	silent := w.leases.Scan(w.Ledger, w.env.Now())
-	if long := w.leases.Share(w.Ledger); len(long) > 0 && w.Ledger.Rules() > wire.FirstRules {
+	if long := w.leases.Share(w.Ledger); len(long) > 0 && wire.Respites.In(w.Ledger.Rules()) {
 		w.toPeers(&wire.Silences{List: long})
 	}
 	w.expectExpiry(silent)

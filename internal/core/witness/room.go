@@ -45,7 +45,7 @@ func (w *Witness) judgeRoom() (own wire.Room) {
 	want := short && roomy < quorum
 	notice := &wire.RoomNotice{Shard: w.Shard, Witness: uint8(w.me), Full: want, Batch: w.Ledger.Tip().Index}
 	// This goes first, since it needs no other witness's notice. A leader under rules 1 could not read it.
-	if allowance := min(uint64(r.fill.Allowance), wire.MaxAllowance); allowance != 0 && w.Ledger.Rules() >= 2 && allowance != w.Ledger.Allowance(w.me) {
+	if allowance := min(uint64(r.fill.Allowance), wire.MaxAllowance); allowance != 0 && wire.Allowances.In(w.Ledger.Rules()) && allowance != w.Ledger.Allowance(w.me) {
 		notice.Full, notice.Allowance = false, allowance
 	}
 	if want == full && notice.Allowance == 0 || up < quorum || !w.good() || !w.epoch.opened {

@@ -65,7 +65,7 @@ func (p *Part) ownCertificate() bool {
 
 // NeedsOutlines reports whether a part that nothing dates must come with the outline of each later header's body.
 // Exhibits that were made under the first rules have none.
-func (p *Part) NeedsOutlines() bool { return p.Headers[0].Rules > wire.FirstRules }
+func (p *Part) NeedsOutlines() bool { return wire.ExhibitOutlines.In(p.Headers[0].Rules) }
 
 // date also reports whether the exhibit has all that a maker must give for it.
 func (e *Exhibit) date(f *cluster.File, p *Part, settles map[sig.Hash]uint64) (_ date, proved bool) {

@@ -35,7 +35,7 @@ func jobKeys(keys []uint64, file uint64, s *follow.Stretch) []uint64 {
 		for i := range b.Parsed.Frames {
 			_ = op.ReadEach(b.Parsed.Frames[i].Ops, func() bool { // nonsense was never run
 				for _, c := range op.Claims {
-					if wire.IsOnce(c.Name) && (op.Verb != wire.Look || b.Header.Rules > wire.FirstRules) {
+					if wire.IsOnce(c.Name) && (op.Verb != wire.Look || wire.LooksNameAttempts.In(b.Header.Rules)) {
 						keys = append(keys, jobKey(file, c.Name))
 					}
 				}

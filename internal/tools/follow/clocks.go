@@ -213,7 +213,7 @@ func (j *judge) highest(times clocks) (most int64) {
 
 // stepped is unknown for batches under the first rules.
 func (j *judge) stepped(a, b int64) (stepped, known bool) {
-	if j.rules <= wire.FirstRules {
+	if !wire.ClockSettings.In(j.rules) {
 		return false, false
 	}
 	return wire.Stepped(a, b)

@@ -32,7 +32,7 @@ func sightings(c *checked) []sighting {
 		h, date := &c.Batches[i].Header, c.spans[i].latest
 		later = later.around(date)
 		for n, t := range all[i].around(date) {
-			if _, known := wire.Stepped(t, t); known && h.Rules > wire.FirstRules {
+			if _, known := wire.Stepped(t, t); known && wire.ClockSettings.In(h.Rules) {
 				later[n] = t
 			}
 		}

@@ -57,7 +57,7 @@ func (d Dates) Since(earlier Dates, rules uint16, quorum int) (least, most time.
 			return 0, false
 		}
 		stepped, _ := wire.Stepped(earlier[n].Seen, h.Seen)
-		return h.Seen - earlier[n].Seen, !stepped || rules <= wire.FirstRules
+		return h.Seen - earlier[n].Seen, !stepped || !wire.ClockSettings.In(rules)
 	})
 	return max(0, time.Duration(from)), max(0, time.Duration(to)), ok
 }

@@ -1,0 +1,70 @@
+package wire
+
+// Rules numbers what a batch does: its verbs and its limits. A coordinator signs, and a witness
+// countersigns, only batches under these. A released number is replayed for ever, so any change to
+// what a batch does is a new Feature under a number that has not been released. See journal/rules.md.
+const Rules = 2
+
+// FirstRules are those of a shard before its first batch.
+const FirstRules = 1
+
+// A Feature is one difference between two sets of rules. Its value is the first rules that have it.
+// Code asks for a feature by name, and never compares a rules number with a constant.
+type Feature uint16
+
+// In reports whether batches under the given rules have the feature.
+func (f Feature) In(rules uint16) bool { return rules >= uint16(f) }
+
+// The features of rules 2.
+const (
+	// Allowances lets each witness state how much memory all clients together may use. Checkpoints hold the statements.
+	Allowances Feature = 2
+	// SilentUsageApart counts a key's silent sessions apart from its live ones, so that dead workers cannot shut out their key.
+	SilentUsageApart Feature = 2
+	// GuestSessions admits a session beyond its key's limit as a guest, and remembers the frame that opened each session.
+	GuestSessions Feature = 2
+	// CommitPool gives the commits that a shard remembers for other shards a bounded pool, in place of their key's quota.
+	CommitPool Feature = 2
+	// ReservesByHome gives each home shard its own share of a full shard's reservations, so that a dead home blocks no other.
+	ReservesByHome Feature = 2
+	// ReserveLiftsWarning lets a pin that was warned of a full shard grow its records, once it has reserved room.
+	ReserveLiftsWarning Feature = 2
+	// EarlierJobsEndWhenFull lets a job spend its id on a full shard, if it had its tickets before the shard filled.
+	EarlierJobsEndWhenFull Feature = 2
+	// JobsShareOnlyWithReaders charges a waiting job for its own copy of a value, unless readers beside it share one.
+	JobsShareOnlyWithReaders Feature = 2
+
+	// SteadyClock keeps the log's age running when clocks are set back, or one signer's clock is slow.
+	SteadyClock Feature = 2
+	// CappedRetention limits how long a Once id is kept. Before it, the longest retentions overflowed.
+	CappedRetention Feature = 2
+	// LapseTraces keeps traces of lapsed Once ids, and answers a Look that asks whether an id may have lapsed.
+	LapseTraces Feature = 2
+	// RepeatsAnsweredAtOnce tells an Apply that its Once id is spent without waiting for its records.
+	RepeatsAnsweredAtOnce Feature = 2
+	// QueuedApplyKeepsPlace starts a new window for an Apply once it has its tickets, and lets its client lift the limit.
+	QueuedApplyKeepsPlace Feature = 2
+	// ApplyLimitedLikeCommit refuses an Apply whose results are larger than a commit may be.
+	ApplyLimitedLikeCommit Feature = 2
+	// LooksNameAttempts counts a Look at a Once id as an attempt of that job, in an archive's index.
+	LooksNameAttempts Feature = 2
+
+	// BarredWaitersDenied ends the waiting requests of a session that is evicted or revoked.
+	BarredWaitersDenied Feature = 2
+	// OperatorsRevocationLock lets only operators take the lock that revocations of coordinators used.
+	OperatorsRevocationLock Feature = 2
+	// ExpiryInShares spreads the expiry of very many locks over several batches.
+	ExpiryInShares Feature = 2
+	// Respites lets witnesses extend a holder's lease while no renewal is certified.
+	Respites Feature = 2
+
+	// OrphansNameSigner makes an orphaned pin name its client's signer, so that a copy of the profile cannot abort its transfer.
+	OrphansNameSigner Feature = 2
+	// NewestOrphansRestated names the newest orphans of a window again, in place of the oldest, and those that answers passed over.
+	NewestOrphansRestated Feature = 2
+
+	// ClockSettings marks each witness's signed time with its clock's setting, so that a step can be told from a stall.
+	ClockSettings Feature = 2
+	// ExhibitOutlines requires an exhibit to show the outline of each later batch, where no certificate dates its part.
+	ExhibitOutlines Feature = 2
+)
