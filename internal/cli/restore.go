@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"time"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/host/profiles"
@@ -39,8 +38,7 @@ type restoreCommand struct {
 	Out     string `xor:"target" placeholder:"DIR" help:"Where to write the files for real hosts."`
 	Dir     string `xor:"target" placeholder:"DIR" help:"A witness's directory, with the owner's new files and no data."`
 
-	Archive string    `placeholder:"DIR" help:"Go on from the backup through this archive, up to --until. Every site needs both too."`
-	Until   time.Time `placeholder:"TIME" help:"With --archive: leave out all from this moment on, such as 2027-01-05T09:00:00.250Z."`
+	ReplayFlags
 
 	Witness     []nodeFlag `sep:"none" placeholder:"NAME,HOST:PORT,KEY[,SITE]" help:"With --out: the witnesses, if they change."`
 	Coordinator []nodeFlag `sep:"none" placeholder:"NAME,HOST:PORT,KEY" help:"With --out: the coordinators, if they change."`
@@ -54,8 +52,6 @@ type restoreCommand struct {
 func (c *restoreCommand) Validate() error {
 	signs := c.Local != "" || c.Out != ""
 	switch {
-	case (c.Archive == "") != c.Until.IsZero():
-		return errors.New("--archive and --until go together")
 	case signs && c.Owner == "":
 		return errors.New("give --owner, such as cluster/owner: it knows which tokens have been issued. If it is lost, make one with `lockledger keygen`, and give --above")
 	case !signs && (c.Owner != "" || c.Shards != 0 || c.ForgetDeleted):
@@ -63,7 +59,7 @@ func (c *restoreCommand) Validate() error {
 	case c.Out == "" && len(c.Witness)+len(c.Coordinator) > 0:
 		return errors.New("--witness and --coordinator go with --out")
 	}
-	return nil
+	return c.check()
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
@@ -120,7 +116,7 @@ func (c *restoreCommand) open(ctx context.Context) (b *backup.Backup, err error)
 		if signed, err := ownerdir.LoadLineage(c.Owner); err == nil { // Run says what is wrong with an owner's directory
 			known = append(known, signed.All()...)
 		}
-		b, err = backup.OpenUntil(ctx, c.File, c.Archive, c.Until, known...)
+		b, err = c.replay(ctx, c.File, known)
 	}
 	if err == nil && f != nil && (f.ID != b.File.ID || f.Owner != b.File.Owner) {
 		err = fmt.Errorf("%s is not a backup of the cluster in %s, but of the cluster %v with the owner %v", c.File, c.Cluster, b.File.ID, b.File.Owner)
@@ -139,12 +135,7 @@ func (c *restoreCommand) describe(b *backup.Backup, ours bool) {
 	if !ours {
 		fmt.Fprintf(stdout, "It is of the cluster %v,\nwith the owner %v.\nAnybody can make a cluster: to check that this is yours, give --cluster with any member's cluster.json.\n", b.File.ID, b.File.Owner)
 	}
-	for _, later := range b.Later {
-		fmt.Fprintf(stdout, "LATER WRITES are kept, as transfers from before that moment depend on them: %s.\n", later)
-	}
-	for _, guess := range b.Guesses {
-		fmt.Fprintf(stdout, "CHECK THE RECORDS: %s.\n", guess)
-	}
+	printCut(b)
 	if b.Salvaged {
 		printSalvaged(stdout, b.Doubts)
 	}

@@ -117,6 +117,7 @@ func (c *restoreCommand) site(ctx context.Context) error {
 			return err
 		}
 		fmt.Fprintf(stdout, "Loaded this witness's share of %s.\n", describeBackup(b))
+		printCut(b)
 		// Last, so that a witness whose restore was cut off counts as one that lost its disk.
 		return node.InitWitness(c.Dir)
 	})
