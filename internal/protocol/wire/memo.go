@@ -11,7 +11,7 @@ import (
 
 // Memo is what a Once id remembers of its job, and the value of the id's record:
 //
-//	0 one if the job was refused, 1 digest of its records' names, 7 digest of its changes
+//	0 how the job ended, 1 digest of its records' names, 7 digest of its changes
 //
 // A digest of zeros fits any job. The digests are short since they guard against
 // mistakes only: a worker that wants to mislead can commit any memo that it likes.
@@ -50,12 +50,6 @@ func ReadMemo(value []byte) (m Memo) {
 	return m
 }
 
-// Refused returns the memo of the same job, had its conditions failed.
-func (m Memo) Refused() Memo {
-	m[0] = 1
-	return m
-}
-
 // No job's memo starts with this.
 const memoBack = 2
 
@@ -78,8 +72,7 @@ var noRecords = NewMemo(nil, nil)
 // Alone reports whether a job names no record.
 func (m Memo) Alone() bool { return m == noRecords }
 
-// Answer is Spent, Refused or Reused: what a job is told when its id has this memo.
-// A call that names no record only asks about the id, and fits any.
+// Answer is Repeat as it was before IDEndings: Spent, Refused or Reused.
 func (m Memo) Answer(job Memo) Answer {
 	switch {
 	case job != noRecords && (differ(m[memoNames:memoChanges], job[memoNames:memoChanges]) || differ(m[memoChanges:], job[memoChanges:])):

@@ -34,6 +34,11 @@ func TestNextAgreesWithCodeWhicheverByteIsChangedOrCut(t *testing.T) {
 				{Action: Spend}, {Action: Subtract, IfExists: true, Amount: 5, Floor: -6}, {Action: Add, Amount: 7, Floor: 8},
 			}},
 		},
+		{
+			Verb: Apply, Number: 11, Terms: []Terms{{Issued: 1 << 60}, {Since: Since{5, 6}}},
+			Claims: []Claim{{lock.Exclusive, []byte(OncePrefix + "a")}, {lock.Exclusive, []byte(OncePrefix + "b")}},
+			Plan:   &Plan{Cited: NoWindow, Memo: CallOff, Changes: []Change{{Action: Spend}, {Action: Spend}}},
+		},
 	} {
 		encoded := codec.Append(nil, &op)
 		whole := slices.Concat(encoded, make([]byte, 2*MaxName))

@@ -128,6 +128,13 @@ func (op *Op) readTransfer(b []byte) int {
 		op.Plan.Memo, rest = Memo(rest), rest[len(Memo{}):]
 	}
 	op.Verb, op.Number, op.Claims, op.Plan.Cited, op.Plan.Changes = Apply, be.Uint64(b[1:]), claims, cited, changes
+	if b[0]&withTerms != 0 {
+		c := codec.Reader(rest)
+		if op.codeTerms(&c); c.Err() != nil {
+			return 0
+		}
+		rest = c.Rest()
+	}
 	return len(b) - len(rest)
 }
 

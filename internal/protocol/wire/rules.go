@@ -3,7 +3,7 @@ package wire
 // Rules numbers what a batch does: its verbs and its limits. A coordinator signs, and a witness
 // countersigns, only batches under these. A released number is replayed for ever, so any change to
 // what a batch does is a new Feature under a number that has not been released. See journal/rules.md.
-const Rules = 2
+const Rules = 3
 
 // FirstRules are those of a shard before its first batch.
 const FirstRules = 1
@@ -67,4 +67,15 @@ const (
 	ClockSettings Feature = 2
 	// ExhibitOutlines requires an exhibit to show the outline of each later batch, where no certificate dates its part.
 	ExhibitOutlines Feature = 2
+)
+
+// The features of rules 3.
+const (
+	// IDTerms lets a request say how old each Once id can be, and refuses one whose id may have been forgotten.
+	// It replaces the question that a Look could ask in place of its job.
+	IDTerms Feature = 3
+	// IDEndings tells a repeat whether its job was called off or failed.
+	IDEndings Feature = 3
+	// ApplyWithoutWindow lets an Apply cite NoWindow. It replaces the Forget that lifted the limit of a waiting one.
+	ApplyWithoutWindow Feature = 3
 )

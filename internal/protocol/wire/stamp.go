@@ -70,6 +70,14 @@ const (
 	Late                         // the Apply has not run within its window
 	TooLarge                     // the records' values are more than one Get may have
 	Full                         // the writes would make a full shard grow; or, before a pin's entries, they must not
+
+	CalledOff // the Once id's job has been called off
+	Failed    // the Once id's job has run and failed
+	TooOld    // the dated id is unknown, and no later than one that has been forgotten
+	Ahead     // the id's date is over MaxAhead ahead of the log's time
+	Forgotten // the undated id is unknown, and may have been forgotten within its Since
+
+	lastAnswer = Forgotten
 )
 
 // Outcome is the item that gives an Answer.
@@ -85,7 +93,7 @@ func (o *Outcome) Code(c *codec.Coder) {
 	c.Tag(tagOutcome)
 	codec.U64(c, &o.Op)
 	codec.U8(c, &o.Answer)
-	c.Require(o.Answer >= Done && o.Answer <= Full, "unknown answer")
+	c.Require(o.Answer >= Done && o.Answer <= lastAnswer, "unknown answer")
 }
 
 // GuestOp is no request's number. NotOpen for it warns a session that it may be forgotten after seconds of silence.

@@ -1,0 +1,85 @@
+package wire
+
+// Ending is how a Once id's job ended.
+type Ending uint8
+
+// The endings.
+const (
+	JobDone      Ending = iota + 1
+	JobRefused          // a condition of its Apply did not hold
+	JobCalledOff        // it never ran, and never will
+	JobFailed           // it ran under its locks, and wrote nothing but its id
+	// JobUnclear is for an id that was committed alone before IDEndings. That either called its job off or marked it as done.
+	JobUnclear
+)
+
+func (e Ending) String() string {
+	return [...]string{"unknown", "done", "refused", "called off", "failed", "called off or marked as done"}[e]
+}
+
+// The first byte of a memo. Any other counts as memoRefused, as all but zero did before IDEndings.
+const (
+	memoCommitted  = 0
+	memoRefused    = 1
+	memoCalledOff  = 3
+	memoFailed     = 4
+	memoMarkedDone = 5 // an id alone
+)
+
+// CallOff is the memo of a job that is called off. It fits any job.
+var CallOff = Memo{memoCalledOff}
+
+// Done returns the memo that a job writes when it has finished, and with which it asks about its id.
+func (m Memo) Done() Memo {
+	if m == noRecords {
+		m[0] = memoMarkedDone
+	}
+	return m
+}
+
+// Refused returns the memo of the same job, had its conditions failed.
+func (m Memo) Refused() Memo {
+	m[0] = memoRefused
+	return m
+}
+
+// Failed returns the memo of the same job, had it failed.
+func (m Memo) Failed() Memo {
+	m[0] = memoFailed
+	return m
+}
+
+// Ending is how the job of an id with this memo ended.
+func (m Memo) Ending() Ending {
+	switch {
+	case m == noRecords:
+		return JobUnclear
+	case m[0] == memoCommitted, m[0] == memoMarkedDone:
+		return JobDone
+	case m[0] == memoCalledOff:
+		return JobCalledOff
+	case m[0] == memoFailed:
+		return JobFailed
+	}
+	return JobRefused
+}
+
+// Repeat is what a job is told when its id has this memo. A call that names no record only asks about the id, and fits any job.
+func (m Memo) Repeat(job Memo) Answer {
+	if job != noRecords.Done() && m.Answer(job) == Reused {
+		return Reused
+	}
+	switch m.Ending() {
+	case JobRefused:
+		return Refused
+	case JobCalledOff:
+		return CalledOff
+	case JobFailed:
+		return Failed
+	case JobUnclear:
+		if job != noRecords { // only the very same bytes are surely a repeat
+			return Reused
+		}
+	}
+	return Spent
+}
