@@ -22,6 +22,21 @@
 // rules1.zip is a log of two shards under rules 1, which reaches every rule that rules 2 changes. It has the batches, states from
 // between them, the same as an archive, a job's exhibit, and the program that wrote all of those.
 //
+// rules2 is what 0c0e2aae wrote. It reaches the rules that rules 3 changes.
+//
+//	ledgers.zip       logs of single shards, with each batch's root and a snapshot from the middle. The released tests of the
+//	                  ledger and the simulator played them, and they were chosen by the branches that they reach.
+//	clusters.tar.zst  a cluster of two shards that was stopped, the same one killed with a transfer half written, and a restore
+//	                  of it to three shards. Beside them are a backup, an archive, proofs and exhibits, and what the released
+//	                  program made of each. They have Once ids that are live, lapsed and called off, deleted records, queues,
+//	                  an expiry, an eviction, a revocation and a failover.
+//	vectors.zip       its test vectors, which have every kind of evidence
+//	generator/        the program that wrote all of those
+//
+// This shows which parts of the ledger the released logs reach:
+//
+//	go test ./internal/lab/compat -run LedgerLogs -coverpkg ./internal/core/ledger -coverprofile /tmp/cover
+//
 // Before the first release of a format, this writes its fixture:
 //
 //	go test ./internal/lab/compat -generate

@@ -33,9 +33,9 @@ type vector struct {
 	Entries []struct{ Record, Ticket, Version string }
 }
 
-func eachVector(t *testing.T, name string, test func(v *vector, f *cluster.File, b []byte)) {
+func eachVector(t *testing.T, fixture, name string, test func(v *vector, f *cluster.File, b []byte)) {
 	t.Parallel()
-	dir := unzip(t, filepath.Join(formatOne, "vectors.zip"))
+	dir := unzip(t, filepath.Join(fixture, "vectors.zip"))
 	files := map[string]*cluster.File{}
 	for _, v := range decode[[]vector](string(read(dir, "clusters.json"))) {
 		if v.Failure == "" {
@@ -47,8 +47,10 @@ func eachVector(t *testing.T, name string, test func(v *vector, f *cluster.File,
 	}
 }
 
-func TestEveryVectorOfOldEvidence(t *testing.T) {
-	eachVector(t, "evidence.json", func(v *vector, f *cluster.File, b []byte) {
+func TestEveryVectorOfOldEvidence(t *testing.T) { checkEvidenceVectors(t, formatOne) }
+
+func checkEvidenceVectors(t *testing.T, fixture string) {
+	eachVector(t, fixture, "evidence.json", func(v *vector, f *cluster.File, b []byte) {
 		got, err := evidence.Check(f, b)
 		if (err != nil) != (v.Failure != "") {
 			t.Errorf("%s: %v, want %q", v.Name, err, v.Failure)
@@ -61,7 +63,7 @@ func TestEveryVectorOfOldEvidence(t *testing.T) {
 }
 
 func TestEveryVectorOfOldProofs(t *testing.T) {
-	eachVector(t, "proofs.json", func(v *vector, f *cluster.File, b []byte) {
+	eachVector(t, formatOne, "proofs.json", func(v *vector, f *cluster.File, b []byte) {
 		got, err := format1.CheckProof(f, b)
 		if (err != nil) != (v.Failure != "") || len(got) != len(v.Entries) {
 			t.Fatalf("%s: %d entries and %v, want %d and %q", v.Name, len(got), err, len(v.Entries), v.Failure)
