@@ -54,7 +54,7 @@ func TestCallsOfOneRound(t *testing.T) {
 	} {
 		expect(t, connect.CodeInvalidArgument, second(apply(nil, add("a", 1), bad)))
 	}
-	must(apply(nil, &agentpb.Change{Name: "b", Action: &agentpb.Change_Delete{Delete: true}, IfExists: true}, add("c", 0)))
+	must(apply(nil, &agentpb.Change{Name: "b", Action: &agentpb.Change_Delete{Delete: true}, IfExists: new(true)}, add("c", 0)))
 	g := c.lock("c", time.Minute)
 	expect(t, connect.CodeInvalidArgument, c.commit(g, &agentpb.Write{Name: "c", Value: &agentpb.Write_Delete{}}))
 	expect(t, ok, c.commit(g, &agentpb.Write{Name: "c", Value: &agentpb.Write_Delete{Delete: true}}))

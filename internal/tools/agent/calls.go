@@ -48,7 +48,7 @@ func (a *Agent) Acquire(ctx context.Context, r *agentpb.AcquireRequest) (*agentp
 	if age < minHold {
 		return nil, fmt.Errorf("%w: a maximum age of %v; it must be at least %v", lockledger.ErrInvalid, age, minHold)
 	}
-	began, err := a.began(ctx, r.FirstTried)
+	began, err := a.began(ctx, r.Once, r.FirstTried)
 	if err != nil {
 		return nil, err
 	}

@@ -17,7 +17,6 @@ import (
 	"connectrpc.com/grpchealth"
 	"connectrpc.com/grpcreflect"
 
-	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
 )
 
@@ -74,7 +73,7 @@ func (a *Agent) routes() http.Handler {
 	prefix, calls := agentpb.NewAgentHandler(a,
 		connect.WithReadMaxBytes(maxMessage), withDeflate,
 		connect.WithCompressMinBytes(math.MaxInt), // on one machine a reply gains nothing by compression
-		connect.WithCodec(protobuf{}), connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")),
+		connect.WithCodec(strictProtobuf{}), connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(a.answer)))
 	admitted, mux := a.pauses.dating(asJSON(newIntake().admit(counted(calls), a.refuse))), http.NewServeMux()
 	var names []string
@@ -129,16 +128,12 @@ func (a *Agent) refuse(w http.ResponseWriter, r *http.Request, err error) {
 	_ = errorWriter.Write(w, r, refusal) // fails only if the caller has gone
 }
 
-var errManyItems = fmt.Errorf("%w: a request of over %d items", lockledger.ErrTooLarge, maxItems)
-
 // answer surrounds each call once its request is decoded.
 func (a *Agent) answer(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
 		decoded(ctx)
 		call, code, start := path.Base(request.Spec().Procedure), "ok", time.Now()
-		if tooManyItems(request.Any()) {
-			err = errManyItems
-		} else {
+		if err = undecoded(request.Any()); err == nil {
 			response, err = next(ctx, request)
 			downloadOf(ctx).sending()
 		}

@@ -26,9 +26,12 @@ func (a *Agent) Stamp(context.Context, *agentpb.StampRequest) (*agentpb.StampRes
 func (a *Agent) stamp(at time.Duration) string { return fmt.Sprint(a.instance, ":", int64(at)) }
 
 // began is when the job of a call that arrives now was first tried.
-func (a *Agent) began(ctx context.Context, first *agentpb.Moment) (time.Duration, error) {
+func (a *Agent) began(ctx context.Context, once *string, first *agentpb.Moment) (time.Duration, error) {
 	if first == nil {
 		return patient.Began(ctx), nil
+	}
+	if once == nil {
+		return 0, fmt.Errorf("%w: firstTried goes with a once id", lockledger.ErrInvalid)
 	}
 	instance, reading, _ := strings.Cut(first.Stamp, ":")
 	at, err := strconv.ParseInt(reading, 10, 64)

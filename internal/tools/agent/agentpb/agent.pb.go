@@ -584,9 +584,11 @@ type Change struct {
 	//	*Change_Delete
 	Action isChange_Action `protobuf_oneof:"action"`
 	// The conditions. This one is for add, and tests the result.
-	AtLeast       *int64  `protobuf:"varint,6,opt,name=at_least,json=atLeast,proto3,oneof" json:"at_least,omitempty"`
-	IfVersion     *uint64 `protobuf:"varint,7,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
-	IfExists      bool    `protobuf:"varint,8,opt,name=if_exists,json=ifExists,proto3" json:"if_exists,omitempty"`
+	AtLeast *int64 `protobuf:"varint,6,opt,name=at_least,json=atLeast,proto3,oneof" json:"at_least,omitempty"`
+	// Zero means a new record.
+	IfVersion *uint64 `protobuf:"varint,7,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
+	// The record has a value. False is invalid, since it could mean the opposite or no condition.
+	IfExists      *bool `protobuf:"varint,8,opt,name=if_exists,json=ifExists,proto3,oneof" json:"if_exists,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -686,8 +688,8 @@ func (x *Change) GetIfVersion() uint64 {
 }
 
 func (x *Change) GetIfExists() bool {
-	if x != nil {
-		return x.IfExists
+	if x != nil && x.IfExists != nil {
+		return *x.IfExists
 	}
 	return false
 }
@@ -1559,7 +1561,7 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\x05proof\x18\x04 \x01(\bR\x05proof\x126\n" +
 	"\vfirst_tried\x18\x05 \x01(\v2\x15.lockledger.v1.MomentR\n" +
 	"firstTriedB\a\n" +
-	"\x05_once\"\xff\x01\n" +
+	"\x05_once\"\x92\x02\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x03add\x18\x02 \x01(\x03H\x00R\x03add\x12\x16\n" +
@@ -1568,11 +1570,13 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\x06delete\x18\x05 \x01(\bH\x00R\x06delete\x12\x1e\n" +
 	"\bat_least\x18\x06 \x01(\x03H\x01R\aatLeast\x88\x01\x01\x12\"\n" +
 	"\n" +
-	"if_version\x18\a \x01(\x04H\x02R\tifVersion\x88\x01\x01\x12\x1b\n" +
-	"\tif_exists\x18\b \x01(\bR\bifExistsB\b\n" +
+	"if_version\x18\a \x01(\x04H\x02R\tifVersion\x88\x01\x01\x12 \n" +
+	"\tif_exists\x18\b \x01(\bH\x03R\bifExists\x88\x01\x01B\b\n" +
 	"\x06actionB\v\n" +
 	"\t_at_leastB\r\n" +
-	"\v_if_version\"\xcc\x01\n" +
+	"\v_if_versionB\f\n" +
+	"\n" +
+	"_if_exists\"\xcc\x01\n" +
 	"\rApplyResponse\x12C\n" +
 	"\arecords\x18\x01 \x03(\v2).lockledger.v1.ApplyResponse.RecordsEntryR\arecords\x12\x19\n" +
 	"\x05proof\x18\x02 \x01(\fH\x00R\x05proof\x88\x01\x01\x1aQ\n" +
