@@ -149,7 +149,7 @@ func testToken(t *testing.T, c *local.Cluster) {
 			t.Errorf("%q gave %s", header, response.Status)
 		}
 	}
-	for content, mode := range map[string]os.FileMode{token: 0o644, "\n": 0o600} {
+	for content, mode := range map[string]os.FileMode{token: 0o644, "\n": 0o600, token + "\n" + token: 0o600, "\ufeff" + token: 0o600} {
 		if os.WriteFile(file, []byte(content), mode) != nil || os.Chmod(file, mode) != nil || second(agent.WithToken(l, file)) == nil {
 			t.Errorf("the token %q with mode %v was accepted", content, mode)
 		}

@@ -76,5 +76,8 @@ func WithToken(l net.Listener, file string) (*Listener, error) {
 	if len(token) < minToken {
 		return nil, fmt.Errorf("the token in %s is shorter than %d characters; remove the file to have one made", file, minToken)
 	}
+	if strings.ContainsFunc(token, func(r rune) bool { return r < ' ' || r > '~' }) { // few libraries could send it
+		return nil, fmt.Errorf("the token in %s is not one line of ASCII; save it without a byte order mark, or remove the file to have one made", file)
+	}
 	return &Listener{l, token}, nil
 }

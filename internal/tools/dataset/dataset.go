@@ -120,6 +120,7 @@ func Read(in io.Reader, o Options) (*Table, error) {
 	if r.repeated > 0 {
 		r.note("%d rows repeat an earlier one, and count once", r.repeated)
 	}
+	r.noteFractions()
 	return &r.Table, nil
 }
 

@@ -12,6 +12,22 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
+func TestAmountsThatAddWouldRefuseAreNoted(t *testing.T) {
+	for values, want := range map[string]string{
+		"a;-5\nb;007\nc;text":            "",
+		"a;5\nb;1250.50\nc;1.234,5\nd;x": `add takes only whole numbers, and will refuse 2 of these amounts, such as "1250.50" on line 3`,
+		"a;9223372036854775808":          "will refuse 1 of",
+	} {
+		table, err := Read(strings.NewReader("name;value\n"+values), Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if notes := strings.Join(table.Notes, "\n"); (notes == "") != (want == "") || !strings.Contains(notes, want) {
+			t.Errorf("%q has the notes %q", values, notes)
+		}
+	}
+}
+
 var files = []struct {
 	what, text string
 	Options

@@ -1,11 +1,14 @@
 package dataset
 
 import (
+	"cmp"
 	"fmt"
 	"math/big"
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/lockledger/lockledger/internal/protocol/job"
 )
 
 // notation is a way to write amounts.
@@ -34,6 +37,19 @@ func (n notation) parse(text string) (*big.Rat, bool) {
 
 func isAmount(text string) bool {
 	return slices.ContainsFunc(notations, func(n notation) bool { return n.pattern.MatchString(text) })
+}
+
+// noteFractions tells of amounts that can be loaded, but not added to afterwards.
+func (r *reader) noteFractions() {
+	first, count := Row{}, 0
+	for _, row := range r.Rows {
+		if _, whole := (job.State{HasValue: true, Value: []byte(row.Value)}).Number(); !whole && isAmount(row.Value) {
+			first, count = cmp.Or(first, row), count+1
+		}
+	}
+	if count > 0 {
+		r.note("add takes only whole numbers, and will refuse %d of these amounts, such as %.40q on line %d; to use it, give them in cents", count, first.Value, first.Line)
+	}
 }
 
 func (n notation) sum(rows []Row) (*big.Rat, error) {
