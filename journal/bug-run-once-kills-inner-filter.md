@@ -1,4 +1,6 @@
-# `run` stops part of a job and reports success (narrowed, open)
+# `run` stops part of a job and reports success
+
+This is the first fix, which guessed. [run-whole-tree.md](run-whole-tree.md) replaced it and its tests.
 
 Found by an independent test of the commands. The last release has it too.
 

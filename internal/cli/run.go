@@ -7,9 +7,12 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/alecthomas/kong"
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/host/patient"
@@ -24,14 +27,18 @@ func init() {
 		name: "run", group: groupLocks, order: 30, flags: &runCommand{},
 		summary: "Run a command under a lock, and pass on its exit status.",
 		detail: "The command finds the fencing token in LOCKLEDGER_TOKEN, and gets the signals that run gets. " +
-			"If the lock is lost, or run is killed or paused, the command and its children get SIGTERM and then SIGKILL " +
-			"before anyone else can be granted the lock, and the status is 76. Children that outlast the command are stopped too, and named. " +
-			"After a success, those whose input has ended, such as the filter in bash's `> >(sort)`, first get up to a lease to finish.\n\n" +
+			"Flags of run go before the command, and every word from there on is the command's.\n\n" +
+			"The job is the command and every process that it starts. After the command has succeeded, run keeps the lock until the last of those has ended, " +
+			"even a daemon. If one that has outlived its parent fails, the status is 70. If the command fails, or run is told to stop, " +
+			"what is left is stopped and the job has failed. If the lock is lost, or run is killed or paused, the job gets SIGTERM and then SIGKILL " +
+			"before anyone else can be granted the lock, and the status is 76.\n\n" +
 			"It cannot stop work that another process does for the command, nor a child that it may not signal. Killing both run and the " +
 			"guard process that it starts ends the command but not its children, and pausing both stops nothing. On macOS, which is " +
-			"untested, it follows only the command's process group, which cannot read the terminal, and neither waits for a filter nor names what it stops.\n\n" +
-			"The command also gets LOCKLEDGER_NAME, LOCKLEDGER_SESSION and, for other lockledger commands, LOCKLEDGER_HELD. On a system with no cat, a signal to a whole " +
-			"service reaches it twice. Under cron use `setsid -w lockledger run`, or the kernel may send SIGHUP to the job's process group if one of its " +
+			"untested, it follows only the command's process group, which cannot read the terminal, and learns no status but the command's.\n\n" +
+			"The command also gets LOCKLEDGER_NAME, LOCKLEDGER_SESSION and, for other lockledger commands, LOCKLEDGER_HELD. " +
+			"These signals are not passed on: KILL, STOP, TSTP, TTIN, TTOU, CONT, CHLD, PIPE, URG, PROF, and the numbers 32 to 34, 63 and 64. " +
+			"On a system with no cat, a signal to a whole " +
+			"service reaches the command twice. Under cron use `setsid -w lockledger run`, or the kernel may send SIGHUP to the job's process group if one of its " +
 			"processes is paused when the command ends.",
 		example: "lockledger run --profile cluster/worker jobs/end-of-day -- ./settle.sh\nlockledger run --shared --timeout 30s fx/eur -- sh -c 'echo $LOCKLEDGER_TOKEN'\n" +
 			"lockledger run --once interest/2027-01-06 jobs/interest -- ./interest.sh",
@@ -40,18 +47,35 @@ func init() {
 
 type runCommand struct {
 	Name    verbatim   `arg:"" help:"The record to lock."`
-	Command []verbatim `arg:"" help:"The command and its arguments, after --."`
+	Command []verbatim `arg:"" passthrough:"partial" help:"The command and its arguments, after --."`
 	WaitFlags
 	Shared bool          `help:"Take a shared lock, not an exclusive one."`
 	Lease  time.Duration `default:"5s" help:"How long the lock outlasts a silent holder: 1s to 5m. A tenth of it passes between SIGTERM and SIGKILL."`
 	Once   *verbatim     `placeholder:"ID" help:"Skip the command, with status 0, if one with this id has succeeded within the cluster's retention, by default an hour."`
 
-	outlived bool   // the command ran on after a signal
-	stopped  string // what it left running
+	outlived bool  // the command ran on after a signal
+	trouble  error // why the job has failed, if the command's status does not say
+}
+
+// Validate takes the -- off the command, where kong leaves it. It refuses a name that comes after --, since that is the
+// command's first word if a variable before it was empty. Only a name that starts with a dash has to go there.
+func (c *runCommand) Validate(parsed *kong.Context) error {
+	own := parsed.Args[:len(parsed.Args)-len(c.Command)]
+	switch {
+	case len(c.Command) == 0: // kong reports that
+	case c.Command[0] == "--":
+		if c.Command = c.Command[1:]; len(c.Command) == 0 {
+			return errors.New("expected a command after --")
+		}
+	case slices.Contains(own, "--") && !strings.HasPrefix(string(c.Name), "-"):
+		return errors.New("expected the name of the record to lock before --")
+	}
+	return nil
 }
 
 // Run keeps its own failures apart from the command's, whose status is often 1.
 func (c *runCommand) Run(ctx context.Context) error {
+	debug.SetTraceback("crash") // or SIGQUIT and SIGABRT would end a waiting run with the status of wrong usage
 	var argv []string
 	for _, word := range c.Command {
 		argv = append(argv, string(word))
@@ -60,8 +84,8 @@ func (c *runCommand) Run(ctx context.Context) error {
 		return exitWith(guard.StatusOf(err), err)
 	}
 	err := c.hold(ctx, argv)
-	if c.stopped != "" { // only now, so that a slow reader holds up neither the record nor the lock
-		complain(fmt.Errorf("stopped what the command left running: %s. If that is part of the job, have the command wait for it", c.stopped))
+	if c.trouble != nil { // only now, so that a slow reader does not hold up the lock
+		complain(c.trouble)
 	}
 	_, told := errors.AsType[exitStatus](err)
 	switch {
@@ -106,15 +130,19 @@ func (c *runCommand) hold(ctx context.Context, argv []string) error {
 		"LOCKLEDGER_NAME": name, "LOCKLEDGER_TOKEN": g.Token(name), "LOCKLEDGER_SESSION": sessionOf(name),
 		heldVariable: heldWith(sessionOf, withID(c.Once, name)),
 	})
-	end, err := guard.Hold(argv, env, stops, g.Remaining, c.Lease/10)
-	c.outlived, c.stopped = end.Outlived, end.Stopped
+	end, err := guard.Hold(guard.Job{Argv: argv, Env: env, Caught: stops, Remaining: g.Remaining, Grace: c.Lease / 10, Awaiting: sayAwaited})
+	c.outlived, c.trouble = end.Outlived, err
 	if end.Status != 0 || c.Once == nil {
-		return exitWith(end.Status, err)
+		return exitStatus(end.Status)
 	}
 	if err := c.record(ctx, g); err != nil {
 		return exitWith(exitMaybeSaved, fmt.Errorf("the command succeeded, but %q may not be recorded as done, so it may be run again: %w", *c.Once, err))
 	}
 	return exitStatus(0)
+}
+
+func sayAwaited(names string) {
+	complain(fmt.Errorf("the command has ended, and run keeps the lock until the rest of the job has: %s. Start a daemon outside run", names))
 }
 
 func (c *runCommand) heededSignal() bool { return c.outlived }

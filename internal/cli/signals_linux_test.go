@@ -247,7 +247,7 @@ func TestSignals(t *testing.T) {
 
 	// As under cron. The kernel hangs up on a group with a paused member when the last whose parent is elsewhere in the session ends.
 	const paused = `sleep 50 & kill -STOP $!; until grep -q stopped /proc/$!/status; do :; done
-		lockledger run $N -- true; lockledger run $N -- sh -c "sleep 50 &"; grep State /proc/$!/status; kill -KILL $!`
+		lockledger run $N -- true; lockledger run $N -- sh -c "sleep 0.1 &"; lockledger run $N -- sh -c "sleep 50 & exit 1"; grep State /proc/$!/status; kill -KILL $!`
 	run("a paused neighbour is left alone", "setsid -w bash -c '"+paused+"'; exit", func(t *testing.T, j job, state string) {
 		if j.expect(t, "exit status 0"); !strings.HasSuffix(state, "(stopped)") {
 			t.Errorf("it has %q", state)

@@ -1,7 +1,6 @@
 package guard
 
 import (
-	"fmt"
 	"os"
 	"os/exec"
 	"runtime"
@@ -114,9 +113,4 @@ func (c *cat) close() {
 	_ = c.process.Kill() // fails only if it has ended
 	_ = c.process.Release()
 	c.input.Close()
-}
-
-func procFile(pid int, name string) string {
-	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", pid, name))
-	return string(text)
 }

@@ -2,6 +2,7 @@ package guard
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"sync"
@@ -17,10 +18,22 @@ type family struct {
 	link   *os.File                // to the head
 	exited chan syscall.WaitStatus // yields the head's
 	empty  chan struct{}           // closed once this process has no child left but strangers
+	// failure is that of the first adopted process to fail. Read it only once empty is closed.
+	failure error
 	// Strangers are the children from before this program, by id. A shell that runs it by exec leaves it
 	// its own, such as the filter of `> >(gzip)`.
 	strangers sync.Map
 }
+
+// process is a member of a family, as messages name it.
+type process struct {
+	pid   int
+	name  string
+	ended bool // it only waits to be reaped
+	ours  bool // it is in the session that this process leads, so it is the guard's bystander and no part of the job
+}
+
+func (p process) String() string { return fmt.Sprintf("%q (%d)", p.name, p.pid) }
 
 func startFamily(head role, argv, env []string, attributes *syscall.SysProcAttr) (_ *family, err error) {
 	if err := adoptOrphans(); err != nil {
@@ -50,15 +63,19 @@ func (f *family) reap(head int, alone bool) {
 	defer close(f.empty)
 	// Only reaping takes a child off the list, so kin misses none here.
 	for alone || head != 0 || len(f.kin()) > 0 {
-		var status syscall.WaitStatus
-		pid, err := syscall.Wait4(-1, &status, 0, nil)
-		if errors.Is(err, syscall.ECHILD) {
+		p, status, err := reapOne()
+		switch {
+		case errors.Is(err, syscall.ECHILD):
 			return
-		} else if pid == head {
+		case err != nil: // it was interrupted
+		case p.pid == head:
 			f.exited <- status
 			head = 0 // an orphan may get the same id
+		case exitStatus(status) != 0 && !p.ours && f.failure == nil:
+			f.failure = fmt.Errorf("the job has failed, because its process %v outlived its parent and ended with status %d. "+
+				"If that is no failure, have the parent wait for it", p, exitStatus(status))
 		}
-		f.strangers.Delete(pid)
+		f.strangers.Delete(p.pid)
 	}
 }
 

@@ -1,4 +1,6 @@
-// Package guard runs a command only for as long as a lease lasts.
+// Package guard runs a job only for as long as a lease lasts. The job is a command and all
+// that descends from it. It succeeds if the command and each process that outlives its parent
+// end by themselves, with status 0.
 //
 // The process that holds the lease starts a guard, which starts the command.
 // The holder keeps sending the guard its deadline, so the guard stops the command
@@ -11,11 +13,12 @@ package guard
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
-	"os/signal"
 	"syscall"
 	"time"
 
@@ -26,10 +29,11 @@ import (
 
 // Exit statuses that are not the command's own.
 const (
-	Lost      = 76  // the command was stopped, because the lease could not be relied on
-	Failed    = 125 // the command was not started, for a reason of our own
-	CannotRun = 126
-	NotFound  = 127
+	PartFailed = 70  // the command succeeded, but a process that outlived its parent did not
+	Lost       = 76  // the command was stopped, because the lease could not be relied on
+	Failed     = 125 // the command was not started, for a reason of our own
+	CannotRun  = 126
+	NotFound   = 127
 )
 
 // Timers stand still while the machine is suspended, so the clock is read this often.
@@ -49,42 +53,16 @@ type received struct {
 	Relayed bool // the guard of an enclosing run passed it on
 }
 
-// farewell is what the guard sends once the command and all that it started have ended.
-type farewell struct {
-	Outlived bool       // the command was still running when word of a SIGINT came
-	Stopped  [1024]byte // the names of what it left running, then zeros
-}
+// quiet is how long the guard waits for the rest of a job before it says so. Most filters
+// end sooner, and cron would mail a message about each.
+const quiet = 250 * time.Millisecond
 
-// passed are the signals that go on to the command.
-var passed = []os.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGUSR1, syscall.SIGUSR2}
-
-// Backlog is how many signals can wait to be passed on.
-const Backlog = 16
-
-// A signal that another process has had counts for this long, or a kill of that alone would later swallow one that is meant for the command.
-const memory = time.Second
-
-// recent holds when another process was seen to have each signal.
-type recent map[syscall.Signal]time.Duration
-
-// take reports, once for each time, that it has just had a signal.
-func (r recent) take(s syscall.Signal) bool {
-	at, had := r[s]
-	delete(r, s)
-	return had && shell.Now()-at < memory
-}
-
-// catch leaves an ignored signal ignored, so that the command inherits that, as under nohup.
-// Go remembers that only of SIGHUP and SIGINT.
-func catch() chan os.Signal { return catchIn(make(chan os.Signal, Backlog)) }
-
-func catchIn(caught chan os.Signal) chan os.Signal {
-	for _, s := range passed {
-		if !signal.Ignored(s) {
-			signal.Notify(caught, s)
-		}
-	}
-	return caught
+// report is what the guard sends, in JSON. The guard prints nothing while the job runs, since a write could block or kill it.
+type report struct {
+	Awaited string // names processes that go on after the command; empty in the last report
+	// The rest is set in the last report, once the whole job has ended.
+	Outlived bool   // the command was still running when word of a SIGINT came
+	Trouble  string // why the job has failed, if the command's status does not say it all
 }
 
 // gate becomes the command when its guard says so.
@@ -99,12 +77,11 @@ func gate(guard *os.File, argv []string) (int, error) {
 	return StatusOf(err), err
 }
 
-// serve is the guard's process. It returns once the command and all that it started have ended.
+// serve is the guard's process. It returns once the whole job has ended.
 func serve(link *os.File, argv []string) (int, error) {
-	caught := catch() // only the holder's word counts
-	jobGroup := syscall.Getpgrp()
-	f, err := startFamily(asGate, argv, os.Environ(), commandAttributes())
-	if err != nil {
+	g := guard{holder: holder{link: link}, relay: newRelay()}
+	var err error
+	if g.job, err = startFamily(asGate, argv, os.Environ(), commandAttributes()); err != nil {
 		return Failed, err
 	}
 	// Outside the group, the guard escapes what is sent to it, such as Ctrl-Z. Another group of the same
@@ -112,70 +89,114 @@ func serve(link *os.File, argv []string) (int, error) {
 	if _, err := syscall.Setsid(); err != nil {
 		return Failed, err
 	}
-	var beside bystander
-	beside.start()
-	defer beside.close()
+	g.relay.beside.start()
 	tell(link)
-	h := &holder{link: link}
-	h.read()
-	if now := h.catchUp(); h.gone || now >= h.Until {
-		return Lost, errors.New("the lock was lost before the command started")
+	g.read()
+	status, err := Lost, errors.New("the lock was lost before the command started")
+	if g.lost() == nil {
+		tell(g.job.link)
+		status, err = g.awaitJob()
 	}
-	tell(f.link)
-	own := map[os.Signal]bool{}
-	sent := map[bool]recent{false: {}, true: {}} // by Relayed
-	var last farewell
-	told := false // to stop
-	stop := func() {
-		beside.close()
-		f.stop(min(h.Until, shell.Now()) + h.Grace)
-		_ = binary.Write(link, binary.BigEndian, last) // fails only if the holder has gone
+	g.relay.beside.close()
+	g.job.stop(min(g.Until, shell.Now()) + g.Grace)
+	last := report{Outlived: g.outlived}
+	if err != nil {
+		last.Trouble = err.Error()
 	}
+	g.send(last)
+	if g.gone {
+		return status, err // nobody else is left to say it
+	}
+	return status, nil
+}
+
+// guard is the state of the guard's process.
+type guard struct {
+	holder
+	job      *family
+	relay    *relay
+	stopBy   syscall.Signal // the latest signal that asked the job to stop, or zero
+	outlived bool           // as in report
+}
+
+// awaitJob returns the job's status once it has ended or must be stopped. The status is 0 only if no process is left.
+func (g *guard) awaitJob() (int, error) {
+	status, err := g.awaitCommand()
+	if err != nil {
+		return Lost, err
+	}
+	g.relay.beside.close()
+	if status == 0 {
+		status, err = g.awaitRest()
+	} else if left := g.job.running(); left != "" {
+		err = fmt.Errorf("the command failed, so what it left running was stopped: %s", left)
+	}
+	if status != Lost && g.catchUp() >= g.Until+g.Grace {
+		return Lost, errors.New("the job may have outlasted the lock")
+	}
+	return status, err
+}
+
+// awaitCommand passes signals on until the command has ended. It fails if the lock is lost.
+func (g *guard) awaitCommand() (int, error) {
 	for check := time.Tick(tick); ; {
 		select {
-		case status := <-f.exited:
-			left, cut := drain(h, exitStatus(status) == 0 && !told, f.leftovers)
-			now := h.catchUp()
-			copy(last.Stopped[:], survivors(left))
-			stop()
-			if now >= h.Until+h.Grace {
-				return Lost, errors.New("the command may have outlasted the lock")
-			} else if cut {
-				return Lost, errors.New("the lock was lost before a filter of the command's output had ended")
-			}
+		case status := <-g.job.exited:
 			return exitStatus(status), nil
 		case <-check:
 		}
-		switch now := h.catchUp(); {
-		case h.gone:
-			stop()
-			return Lost, errors.New("the lock's holder has gone, so the command was stopped")
-		case now >= h.Until:
-			stop()
-			return Lost, errors.New("the lock was lost, so the command was stopped")
+		if err := g.lost(); err != nil {
+			return 0, err
 		}
-		for len(caught) > 0 {
-			own[<-caught] = true
+		signals := g.takeSignals()
+		g.relay.pass(signals, g.job.head)
+		for _, got := range signals {
+			g.outlived = g.outlived || got.Signal == int64(syscall.SIGINT)
 		}
-		beside.look()
-		for _, r := range h.signals {
-			// The guard is outside the group. What it got too was sent to each process,
-			// and has missed the command if that was by name.
-			s := syscall.Signal(r.Signal)
-			group, _ := syscall.Getpgid(f.head.Pid)
-			toAll := beside.shared(s, f.head.Pid)
-			arrived := r.ToGroup && (toAll || !own[s] && group == jobGroup)
-			// One that comes both directly and through an enclosing run was sent once, to both.
-			if !arrived && !sent[!r.Relayed].take(s) {
-				sent[r.Relayed][s] = shell.Now()
-				announce(f.head, s)
-				_ = f.head.Signal(s) // fails only if it has ended
-			}
-			delete(own, s)
-			last.Outlived, told = last.Outlived || s == syscall.SIGINT, told || r.stops()
-		}
-		h.signals = nil
 	}
+}
+
+// awaitRest waits for all that a command which succeeded has left running, such as the filter in bash's `> >(sort)`.
+// Nothing tells that from a daemon, so only a signal or the loss of the lock ends the wait early.
+func (g *guard) awaitRest() (int, error) {
+	empty, sayAt, said := g.job.empty, shell.Now()+quiet, false
+	for check := time.Tick(tick); ; {
+		select {
+		case <-empty:
+			empty = nil // on macOS the rest are no children
+		case <-check:
+		}
+		if g.job.gone() {
+			if g.job.failure != nil {
+				return PartFailed, g.job.failure
+			}
+			return 0, nil
+		}
+		if err := g.lost(); err != nil {
+			return Lost, err
+		}
+		g.takeSignals()
+		if g.stopBy == 0 && (said || shell.Now() < sayAt) {
+			continue
+		}
+		if left := g.job.running(); left != "" && g.stopBy != 0 {
+			return 128 + int(g.stopBy), fmt.Errorf("a signal came before the whole job had ended, so the rest was stopped: %s", left)
+		} else if left != "" {
+			g.send(report{Awaited: left})
+			said = true
+		}
+	}
+}
+
+// takeSignals returns the signals that the holder has told of since the last call.
+func (g *guard) takeSignals() (signals []received) {
+	signals, g.signals = g.signals, nil
+	for _, got := range signals {
+		if s := syscall.Signal(got.Signal); asksToStop(s) {
+			g.stopBy = s
+		}
+	}
+	return signals
 }
 
 // holder is what the guard has heard through its link.
@@ -192,6 +213,19 @@ func (h *holder) read() {
 	if !h.gone && h.Signal != 0 {
 		h.signals = append(h.signals, h.received)
 	}
+}
+
+func (h *holder) send(r report) { _ = json.NewEncoder(h.link).Encode(r) } // fails only if the holder has gone
+
+// lost returns why the job must be stopped, if the lock can no longer be relied on.
+func (h *holder) lost() error {
+	switch now := h.catchUp(); {
+	case h.gone:
+		return errors.New("the lock's holder has gone, so the job was stopped")
+	case now >= h.Until:
+		return errors.New("the lock was lost, so the job was stopped")
+	}
+	return nil
 }
 
 // catchUp returns the time, having read every note sent before it. A guard that

@@ -2,31 +2,42 @@ package guard
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/host/shell"
 )
 
-// End is how a command has ended.
+// End is how a job has ended.
 type End struct {
 	Status   int
-	Outlived bool   // it had a SIGINT while it ran, so its status is its answer to that
-	Stopped  string // the names of the processes that it left running, if any
+	Outlived bool // the command had a SIGINT while it ran, so its status is its answer to that
 }
 
-// Hold runs a command under a guard. It gets SIGTERM when remaining falls to grace, and SIGKILL when
-// it reaches zero, which leaves it the lease's whole margin to die in. It also gets the signals
-// that are already in caught, a channel with room for Backlog.
-func Hold(argv, env []string, caught chan os.Signal, remaining func() time.Duration, grace time.Duration) (End, error) {
-	catchIn(caught)
+// Job is a command to run under a lease.
+type Job struct {
+	Argv, Env []string
+	// Caught has room for Backlog signals. The command also gets those that are in it already.
+	Caught chan os.Signal
+	// The job gets SIGTERM when Remaining falls to Grace, and SIGKILL when it reaches zero,
+	// which leaves it the lease's whole margin to die in.
+	Remaining func() time.Duration
+	Grace     time.Duration
+	// Awaiting is called at most once, on a goroutine of its own, with the names of processes that go on after the command.
+	Awaiting func(names string)
+}
+
+// Hold runs a job under a guard, and returns once none of its processes is left.
+// The error says why it has failed, if the command's own status does not.
+func Hold(job Job) (End, error) {
+	catchIn(job.Caught)
 	announced := catchAnnouncements()
-	f, err := startFamily(asGuard, argv, env, nil)
+	f, err := startFamily(asGuard, job.Argv, job.Env, nil)
 	if err != nil {
 		return End{Status: Failed}, err
 	}
@@ -39,14 +50,16 @@ func Hold(argv, env []string, caught chan os.Signal, remaining func() time.Durat
 		f.stop(0)
 		return End{Status: Failed}, err
 	}
-	defer s.close()
+	defer s.reap()
+	last := readReports(f.link, job.Awaiting)
 	signals := make(chan received)
-	go s.sort(caught, announced, signals)
+	go s.sort(job.Caught, announced, signals)
+	grace := job.Grace
 	n := note{Grace: grace}
 	var overdue <-chan time.Time
 	for renew, wake := time.Tick(grace/10), time.Tick(10*grace); ; {
 		now := shell.Now()
-		if left := remaining(); left > 0 {
+		if left := job.Remaining(); left > 0 {
 			n.Until = now + left - grace
 		} else if overdue == nil {
 			n.Until, overdue = min(n.Until, now), time.After(grace/3)
@@ -68,30 +81,55 @@ func Hold(argv, env []string, caught chan os.Signal, remaining func() time.Durat
 		case <-overdue:
 			s.close()
 			f.stop(0)
-			return End{Status: Lost}, errors.New("the lock was lost, so the command was killed")
+			return End{Status: Lost}, errors.New("the lock was lost, so the job was killed")
 		case status := <-f.exited:
 			verdict := s.verdict(status.ExitStatus())
 			s.close()
-			var last farewell
-			if binary.Read(f.link, binary.BigEndian, &last) != nil {
+			r, ok := <-last
+			if !ok {
 				f.stop(0)
 			}
 			if status.Signaled() && slices.Contains(passed, os.Signal(status.Signal())) {
 				return End{Status: exitStatus(status)}, nil // it had not yet caught them, so it had started nothing
 			} else if status.Signaled() {
-				return End{Status: Lost}, fmt.Errorf("the command's guard ended (%v), so the command was killed", status.Signal())
+				return End{Status: Lost}, fmt.Errorf("the command's guard ended (%v), so the job was killed", status.Signal())
 			}
-			return End{verdict, last.Outlived, strings.TrimRight(string(last.Stopped[:]), "\x00")}, nil
+			if r.Trouble != "" {
+				err = errors.New(r.Trouble)
+			}
+			return End{verdict, r.Outlived}, err
 		}
 	}
 }
 
+// readReports yields the guard's last report, and is closed without one if the guard ends early.
+func readReports(link *os.File, awaiting func(string)) <-chan report {
+	last := make(chan report, 1)
+	go func() {
+		defer close(last)
+		for reports := json.NewDecoder(link); ; {
+			var r report
+			if reports.Decode(&r) != nil {
+				return
+			} else if r.Awaited == "" {
+				last <- r
+				return
+			}
+			go awaiting(r.Awaited)
+		}
+	}()
+	return last
+}
+
+// maxBatch bounds how long a stream of signals can hold back the first.
+const maxBatch = 16
+
 // sort says of each signal whether it went to the whole group, and whether it was announced.
-func (s *sentinel) sort(caught <-chan os.Signal, announced func() []syscall.Signal, sorted chan<- received) {
-	had, relayed := recent{}, recent{} // one that the sentinel has had, or that was announced, may still be on its way here
+func (s *sentinel) sort(caught <-chan os.Signal, announced announcements, sorted chan<- received) {
+	had := recent{} // one that the sentinel has had may still be on its way here
 	for first := range caught {
 		batch := []os.Signal{first}
-		for asked := 0; asked < len(batch) && asked < Backlog; {
+		for asked := 0; asked < len(batch) && asked < maxBatch; {
 			asked = len(batch)
 			time.Sleep(tick) // a sender may take the processes one by one
 			answer, _ := s.ask()
@@ -102,14 +140,11 @@ func (s *sentinel) sort(caught <-chan os.Signal, announced func() []syscall.Sign
 				batch = append(batch, <-caught)
 			}
 		}
-		for _, number := range announced() {
-			relayed[number] = shell.Now()
-		}
 		toGroup := map[syscall.Signal]bool{}
 		for _, each := range batch {
 			number, _ := each.(syscall.Signal)
 			toGroup[number] = had.take(number) || toGroup[number]
-			sorted <- received{int64(number), toGroup[number], relayed.take(number)}
+			sorted <- received{int64(number), toGroup[number], announced.take()}
 		}
 	}
 }

@@ -17,7 +17,7 @@ func init() {
 func TestASignalFromBeforeTheStartIsPassedOn(t *testing.T) {
 	caught := make(chan os.Signal, Backlog)
 	caught <- syscall.SIGTERM
-	end, err := Hold([]string{"sleep", "20"}, os.Environ(), caught, func() time.Duration { return time.Minute }, time.Second)
+	end, err := Hold(Job{Argv: []string{"sleep", "20"}, Env: os.Environ(), Caught: caught, Remaining: func() time.Duration { return time.Minute }, Grace: time.Second})
 	if end.Status != 128+int(syscall.SIGTERM) || err != nil {
 		t.Errorf("the command ended with %d: %v", end.Status, err)
 	}

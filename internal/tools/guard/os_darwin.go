@@ -1,8 +1,14 @@
 package guard
 
 import (
+	"fmt"
 	"os"
 	"syscall"
+)
+
+const (
+	lastPassed = syscall.SIGUSR2
+	question   = syscall.SIGVTALRM
 )
 
 // macOS lets no process adopt orphans, so here a family is a process group.
@@ -22,8 +28,18 @@ func (f *family) gone() bool { return f.childless() && syscall.Kill(-f.head.Pid,
 
 func (f *family) signal(s syscall.Signal) { _ = syscall.Kill(-f.head.Pid, s) }
 
-// Without /proc no filter is known, and nothing is named.
-func (*family) leftovers() []leftover { return nil }
+// running cannot name the processes without /proc.
+func (f *family) running() string {
+	if syscall.Kill(-f.head.Pid, 0) != nil {
+		return ""
+	}
+	return fmt.Sprintf("process group %d", f.head.Pid)
+}
+
+func reapOne() (p process, status syscall.WaitStatus, err error) {
+	p.pid, err = syscall.Wait4(-1, &status, 0, nil)
+	return p, status, err
+}
 
 // bystander is for Linux, whose service managers signal each process of a service.
 type bystander struct{}
@@ -36,6 +52,6 @@ func (*bystander) shared(syscall.Signal, int) bool { return false }
 
 // macOS has no real-time signals to announce another with.
 
-func announce(*os.Process, syscall.Signal) {}
+func announce(*os.Process) {}
 
-func catchAnnouncements() func() []syscall.Signal { return func() []syscall.Signal { return nil } }
+func catchAnnouncements() announcements { return nil }

@@ -13,12 +13,8 @@ import (
 // says which it was. So a third process, the sentinel, stands in the group and
 // tells the holder which signals it got too.
 
-const (
-	// question has a higher number than any signal that is passed on, so it is delivered after them.
-	question = syscall.SIGVTALRM
-	// A sentinel that takes longer than this to answer is given up on.
-	patience = 5 * time.Second
-)
+// A sentinel that takes longer than this to answer is given up on.
+const patience = 5 * time.Second
 
 // watch is the sentinel's process. It writes each signal's number, until the holder has gone.
 func watch(holder *os.File, _ []string) (int, error) {
@@ -73,6 +69,12 @@ func (s *sentinel) ask() (had map[syscall.Signal]bool, interrupted bool) {
 	had = s.answer()
 	s.interrupted = s.interrupted || had[syscall.SIGINT]
 	return had, s.interrupted
+}
+
+// reap ends the sentinel and collects its status. An enclosing run would otherwise adopt it, as a process that has failed.
+func (s *sentinel) reap() {
+	s.close()
+	_, _ = s.process.Wait() // fails if the family has reaped it
 }
 
 func (s *sentinel) close() {

@@ -1,0 +1,121 @@
+package cli
+
+import (
+	"fmt"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/lockledger/lockledger/internal/tools/local"
+)
+
+// startSmallCluster returns a worker's profile.
+func startSmallCluster(t *testing.T) string {
+	t.Helper()
+	heedSignals()
+	c, err := local.Start(t.Context(), filepath.Join(t.TempDir(), "d"), local.Options{Witnesses: 3, Coordinators: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Close)
+	return c.Profile()
+}
+
+func TestTheJobIsItsWholeProcessTree(t *testing.T) {
+	profile := startSmallCluster(t)
+	// The script prints run's status, the job's report, "done" if a repeat was skipped, and each kind of message.
+	// In a command, `gone $$` returns once the guard has reaped it, and `awaited` once run has said that it waits.
+	// A run that its command has paused goes on once its guard has ended.
+	const script = `export GORACE="$GORACE atexit_sleep_ms=0"; echo in
+		gone() { while kill -0 $1 2>/dev/null; do sleep 0.01; done; }
+		asleep() { until [ "$(cat /proc/$1/comm)" = sleep ]; do sleep 0.01; done; }
+		awaited() { until grep -q "keeps the lock until" said; do sleep 0.01; done; }
+		export -f gone asleep awaited; touch report
+		(until [ -s paused ]; do sleep 0.05; done; read -r run guard <paused
+			until grep -q zombie /proc/$guard/status; do sleep 0.05; done; kill -CONT $run) >&- 2>&- &
+		(RUN=$BASHPID; export RUN; exec lockledger run --once $N --lease 5s $N -- bash -c '%s' 2>said)
+		status=$?; kill $! 2>/dev/null
+		lockledger run --once $N $N -- false 2>/dev/null && recorded=done
+		echo $status $(cat report) $recorded $(grep -o '%s' said)`
+	for _, c := range []struct{ name, command, message, want string }{
+		{"nothing is said of a job that leaves nothing", `true`, `.`, "0 done"},
+		{"a filter that needs more than a lease", `seq 300000 > >(sort -r | (sleep 5.5; wc -l) >report)`, `stopped`, "0 300000 done"},
+		{"a filter that is only just forked", `echo 1 > >(cat >report)`, `stopped`, "0 1 done"},
+		{"the reader of a named pipe", `mkfifo p; (exec 3<p; awaited; cat <&3 >report) & echo 1 >p`, `stopped`, "0 1 done"},
+		{"a daemon keeps the lock", `setsid bash -c "awaited; lockledger get --no-wait $N; echo \$? >report" </dev/null &`, `stopped`, "0 75 done"},
+		{"what it waits for is named", `mkfifo p; cat p & (awaited; : >p) & until [ "$(cat /proc/$(jobs -p %1)/comm)" = cat ]; do :; done`, `"cat"`, `0 done "cat"`},
+		{"a run within the job", `lockledger run $N/inner -- true; exec lockledger run $N/inner -- true`, `.`, "0 done"},
+		{"a helper that was stopped and waited for", `sleep 100 & asleep $!; kill $!; wait $!; true`, `failed`, "0 done"},
+		{"a signal that stops nothing", `(awaited; kill -USR1 $RUN; kill -WINCH $RUN; sleep 0.2; echo 1 >report) &`, `stopped`, "0 1 done"},
+
+		{"a filter fails", `: > >(gone $$; exec false)`, `"false" \|status 1`, `70 "false" status 1`},
+		{"a filter is killed", `: > >(gone $$; kill -KILL $BASHPID)`, `status 137`, "70 status 137"},
+		{"an orphan fails while the command runs", `gone $( (sleep 0.1; exit 4) >&- & echo $!)`, `status 4`, "70 status 4"},
+		{"the rest goes on after a failure", `(gone $$; exit 4) & (gone $!; echo 1 >report) &`, `status 4`, "70 1 status 4"},
+		{"the rest is stopped if the command fails", `sleep 100 & asleep $!; exit 3`, `stopped\|"sleep"`, `3 stopped "sleep"`},
+		{"a signal stops the rest", `(trap "exit 0" TERM; awaited; kill $RUN; while :; do sleep 0.01; done) &`, `stopped`, "143 stopped"},
+		{"so does one that the command had", `sleep 100 & asleep $!; trap "exit 0" TERM; kill $RUN; while :; do sleep 0.01; done`, `stopped`, "143 stopped"},
+		{"a success after a signal counts if it leaves nothing", `trap "exit 0" TERM; kill $RUN; while :; do :; done`, `.`, "0 done"},
+		{"the lock is lost in the wait", `(trap "exit 0" TERM; gone $$; kill -STOP $RUN; echo $RUN $PPID >paused; sleep 100 & wait) &`, `lock was lost`, "76 lock was lost"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			j, _ := startJob(t, profile, fmt.Sprintf(script, c.command, c.message))
+			j.expect(t, c.want+"\nexit status 0")
+		})
+	}
+
+	t.Run("Ctrl-C ends the wait and the script around it", func(t *testing.T) {
+		t.Parallel()
+		j, _ := startJob(t, profile, `lockledger run $N -- sh -c 'sleep 100 &' 2> >(trap "" INT; head -1; cat >/dev/null); echo on`)
+		j.signalGroup(syscall.SIGINT)
+		j.expect(t, "signal: interrupt")
+	})
+	t.Run("the wait goes on if nobody reads the messages", func(t *testing.T) {
+		t.Parallel()
+		j, _ := startJob(t, profile, `echo in; exec 2> >(:); wait $!; lockledger run $N -- sh -c '(sleep 1; echo whole) &'`)
+		j.expect(t, "whole\nexit status 0")
+	})
+}
+
+func TestRunPassesOnEverySignal(t *testing.T) {
+	profile := startSmallCluster(t)
+	const trapping = `exec lockledger run $N -- sh -c 'for s in %s; do trap "echo $s" $s; done; trap "exit 7" TERM; echo in; while :; do :; done'`
+	all := []syscall.Signal{
+		syscall.SIGQUIT, syscall.SIGILL, syscall.SIGTRAP, syscall.SIGABRT, syscall.SIGBUS, syscall.SIGFPE, syscall.SIGSEGV, syscall.SIGALRM,
+		syscall.SIGSTKFLT, syscall.SIGXCPU, syscall.SIGXFSZ, syscall.SIGVTALRM, syscall.SIGWINCH, syscall.SIGIO, syscall.SIGPWR, syscall.SIGSYS,
+	}
+	for s := syscall.Signal(35); s <= 62; s++ {
+		all = append(all, s)
+	}
+	numbers := ""
+	for _, s := range all {
+		numbers += fmt.Sprintf(" %d", s)
+	}
+	for _, to := range []string{"run", "group"} {
+		t.Run("to the "+to, func(t *testing.T) {
+			t.Parallel()
+			j, _ := startJob(t, profile, fmt.Sprintf(trapping, numbers))
+			for _, s := range all {
+				if to == "group" {
+					j.signalGroup(s)
+				} else {
+					_ = j.Process.Signal(s)
+				}
+				if got := j.line(); got != fmt.Sprintf("%d", s) {
+					t.Fatalf("the command got %q for signal %d", got, s)
+				}
+			}
+			_ = j.Process.Signal(syscall.SIGTERM)
+			j.expect(t, "exit status 7")
+		})
+	}
+	t.Run("SIGABRT ends a waiting run by that signal", func(t *testing.T) {
+		t.Parallel()
+		j, _ := startJob(t, profile, `ulimit -c 0; lockledger run $N -- sh -c 'touch held; exec sleep 50' >&- 2>&- & until [ -e held ]; do sleep 0.01; done
+			(until lockledger locks $N | grep -q waits; do :; done; echo in) & exec lockledger run $N -- true 2>&-`)
+		_ = j.Process.Signal(syscall.SIGABRT)
+		j.expect(t, "signal: aborted")
+		j.signalGroup(syscall.SIGKILL)
+	})
+}
