@@ -5,13 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"net"
 	"net/http"
 	"os"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
@@ -34,18 +32,6 @@ type archiveCommand struct {
 	Keep  time.Duration `placeholder:"2160h" help:"Drop log that is older than this. By default none is dropped."`
 	Size  byteSize      `placeholder:"500GB" help:"Drop the oldest log to stay near this size."`
 	Admin string        `placeholder:"ADDR" help:"Serve metrics here, without authentication: 127.0.0.1:9402."`
-}
-
-// byteSize is a number of bytes, with any unit.
-type byteSize int64
-
-func (b *byteSize) UnmarshalText(text []byte) error {
-	n, err := humanize.ParseBytes(string(text))
-	if err != nil || n > math.MaxInt64 {
-		return fmt.Errorf("%q is not a size, such as 500GB", text)
-	}
-	*b = byteSize(n)
-	return nil
 }
 
 // Validate is called by the parser.

@@ -4,9 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"reflect"
-
-	"github.com/alecthomas/kong"
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/base/durable"
@@ -34,24 +31,6 @@ func (p ProfileFlag) client() (*cluster.Member, error) {
 		return nil, fmt.Errorf("%s is a %s's directory, not a client's", p.Profile, member.Credential.Role)
 	}
 	return member, err
-}
-
-// verbatim is an argument whose bytes are kept. Kong passes a plain string
-// through JSON, which replaces those that are not UTF-8.
-type verbatim string
-
-func (v *verbatim) Decode(ctx *kong.DecodeContext) error {
-	token, err := ctx.Scan.PopValue("value")
-	*v = verbatim(fmt.Sprint(token.Value))
-	return err
-}
-
-// keepBytes reads every other string in that way too, such as a file's name.
-func keepBytes(ctx *kong.DecodeContext, target reflect.Value) error {
-	var v verbatim
-	err := v.Decode(ctx)
-	target.SetString(string(v))
-	return err
 }
 
 // ProofFlag is embedded by the commands that can save a proof.
