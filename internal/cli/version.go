@@ -18,6 +18,10 @@ func init() {
 type versionCommand struct{}
 
 func (*versionCommand) Run() error {
-	fmt.Fprintf(stdout, "lockledger %s %s %s/%s\n", build.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	fmt.Fprintf(stdout, "lockledger %s %s %s/%s", build.Version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	if commit := build.Commit(); commit != "" {
+		fmt.Fprintf(stdout, " commit %.12s", commit)
+	}
+	fmt.Fprintln(stdout)
 	return nil
 }

@@ -1,15 +1,19 @@
-// Package build says which version of the program this is.
+// Package build says which release of the program this is.
 package build
 
-import (
-	"runtime/debug"
-	"sync"
-)
+import "runtime/debug"
 
-// Version is what go build took from the repository's tag or commit.
-var Version = sync.OnceValue(func() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
+// Version is this release's number, which heads its section of the changelog.
+const Version = "0.4.0"
+
+// Commit is the commit that the program was built from, or empty if go build did not record one.
+func Commit() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, s := range info.Settings {
+			if s.Key == "vcs.revision" {
+				return s.Value
+			}
+		}
 	}
-	return "(devel)"
-})
+	return ""
+}

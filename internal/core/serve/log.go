@@ -2,9 +2,7 @@ package serve
 
 import (
 	"math"
-	"slices"
 
-	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -23,24 +21,8 @@ func (s *Server) Batches(to core.Peer, m *wire.Fetch) {
 	s.Reply(to, m, func() (_ wire.Message, err error) {
 		reply := &wire.Fetched{From: m.From}
 		reply.Batches, err = read(m.From, math.MaxUint64, size)
-		if rules := uint16(m.Rules); to.Role.IsClient() && rules != 0 && rules < wire.Rules {
-			// A client would take a batch that it cannot parse for this witness's fault, and ask for ever.
-			if n := firstBeyond(reply.Batches, rules); n == 0 {
-				return &wire.Response{Problem: "the log goes on under other rules than this program's; upgrade it"}, err
-			} else if n > 0 {
-				reply.Batches = reply.Batches[:n]
-			}
-		}
 		reply.First, _ = s.Store.Bounds()
 		reply.Checkpoint, _ = s.Store.Checkpoint()
 		return reply, err
-	})
-}
-
-// firstBeyond returns the place of the first batch under later rules, or -1.
-func firstBeyond(batches [][]byte, rules uint16) int {
-	return slices.IndexFunc(batches, func(b []byte) bool {
-		var l wire.Logged
-		return codec.Decode(b, &l) == nil && l.Header.Rules > rules
 	})
 }

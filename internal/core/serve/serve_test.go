@@ -3,7 +3,6 @@ package serve
 import (
 	"errors"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -103,38 +102,6 @@ func TestAClientGetsALargerReplyWithinTheSameBound(t *testing.T) {
 	w.Batches(auditor, &wire.Fetch{From: 1, Larger: 200})
 	if w.run(); w.asked != 1000<<wire.MaxLarger {
 		t.Errorf("it read up to %d bytes", w.asked)
-	}
-}
-
-func TestAnOlderReaderGetsTheLogUpToItsRulesAndThenARefusal(t *testing.T) {
-	w := start()
-	w.log[0].Header.Rules, w.log[1].Header.Rules, w.log[2].Header.Rules = wire.FirstRules, wire.FirstRules, wire.Rules
-	for _, c := range []struct {
-		from  core.Peer
-		fetch wire.Fetch
-		want  int // batches, or -1 for a refusal
-	}{
-		{auditor, wire.Fetch{From: 1, Rules: wire.FirstRules}, 2},
-		{auditor, wire.Fetch{From: 3, Rules: wire.FirstRules}, -1},
-		{auditor, wire.Fetch{From: 4, Rules: wire.FirstRules}, 0},
-		{auditor, wire.Fetch{From: 1, Larger: wire.MaxLarger}, 3},
-		{node, wire.Fetch{From: 3, Rules: wire.FirstRules}, 1},
-	} {
-		sent, err := wire.Decode(wire.Append(nil, &c.fetch))
-		if err != nil || *sent.(*wire.Fetch) != c.fetch {
-			t.Fatalf("%+v arrives as %+v, %v", c.fetch, sent, err)
-		}
-		w.Batches(c.from, &c.fetch)
-		switch reply := w.run()[0].(type) {
-		case *wire.Fetched:
-			if len(reply.Batches) != c.want {
-				t.Errorf("%+v: %d batches", c, len(reply.Batches))
-			}
-		case *wire.Response:
-			if c.want >= 0 || !strings.Contains(reply.Problem, "other rules than this program's") {
-				t.Errorf("%+v: %q", c, reply.Problem)
-			}
-		}
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
-	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // This file decides when a witness gives up on its leader. A complaint leads at most to a pre-vote, so a wrong one costs only time.
@@ -23,9 +22,6 @@ const fewViewChanges = "it has too few view changes"
 // BadBatch is the complaint of a witness that has refused its leader's batch.
 const BadBatch = "it sent a batch that fails its checks"
 
-// OldRules is the complaint of a witness that has been upgraded before its leader.
-const OldRules = "it runs an earlier release, whose batches this witness does not countersign"
-
 // complaint says what is wrong with the epoch's leader, if anything. An empty case excuses it.
 // The limits double with each further epoch in a row that has failed, up to eightfold.
 func (w *Witness) complaint() string {
@@ -41,8 +37,6 @@ func (w *Witness) complaint() string {
 		return "there is none"
 	case w.Ledger.Revoked(e.leader.Key):
 		return "its key is revoked"
-	case w.Ledger.Tip().Epoch == w.promise() && e.opened && w.Ledger.Rules() < wire.Rules:
-		return OldRules
 	case w.election.Candidate(n).Boot == 0 && w.now < firstNow+upFor/2:
 		// The witness has only just started, and the leader may be dialling it.
 	case w.election.Candidate(n).Heard == 0:

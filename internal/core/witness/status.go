@@ -12,7 +12,6 @@ import (
 // Status is what a witness says of itself.
 type Status struct {
 	Version    string     `json:"version"`
-	Rules      int        `json:"rules,omitempty"` // that it countersigns by. A witness of the first does not say
 	Standing   string     `json:"standing"`
 	Emptied    bool       `json:"emptied"`
 	Epoch      wire.Epoch `json:"epoch"`
@@ -35,9 +34,9 @@ type Status struct {
 	Revoked []string `json:"revoked,omitempty"` // coordinators
 	Tickets uint64   `json:"tickets"`           // drawn so far
 	Peers   int      `json:"peers"`             // other witnesses that it hears
-	// Hears names them. Earlier releases leave it out.
+	// Hears names them.
 	Hears []string `json:"hears,omitempty"`
-	// Heard is how long ago it last heard each that it ever has. They leave that out too.
+	// Heard is how long ago it last heard each that it ever has.
 	Heard  map[string]time.Duration `json:"heard_ns,omitempty"`
 	Behind uint64                   `json:"behind"` // batches, against the foremost of them
 	// Late is the longest that it has lately taken to save what f+1 others had.
@@ -46,7 +45,7 @@ type Status struct {
 	Held float64 `json:"held"`
 	// Writing is how long the write to its log that is under way has taken.
 	Writing time.Duration `json:"writing_ns"`
-	// Awake is how long it has run since its start. Earlier releases leave it out.
+	// Awake is how long it has run since its start.
 	Awake time.Duration `json:"awake_ns,omitempty"`
 	Disk  *Disk         `json:"disk,omitempty"` // only in the answer to a query
 }
@@ -89,9 +88,9 @@ func (w *Witness) Status() Status {
 	s := Status{
 		Standing: w.standing.String(), Emptied: w.vote.Emptied, Epoch: w.promise(), Complaint: w.complaint(),
 		Batch: w.disk.tip.Index, Settled: w.Ledger.Settled().Index, Coordinators: map[string]uint64{},
-		Tickets: w.Ledger.Drawn(), Peers: w.count(w.up), BatchEpoch: w.disk.tip.Epoch, Version: build.Version(), Rules: wire.Rules, Held: w.rule.Held(),
+		Tickets: w.Ledger.Drawn(), Peers: w.count(w.up), BatchEpoch: w.disk.tip.Epoch, Version: build.Version, Held: w.rule.Held(),
 	}
-	s.Late, s.Awake = max(w.lag.worst[0], w.lag.worst[1]), max(w.now-firstNow, 1)
+	s.Late, s.Awake = max(w.lag.worst[0], w.lag.worst[1]), w.now-firstNow
 	if job := w.disk.writing; job != nil {
 		s.Writing = w.now - job.began
 	}

@@ -4,10 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"encoding/binary"
-	"errors"
 	"fmt"
-	"io"
 	"net"
 	"syscall"
 	"time"
@@ -17,54 +14,10 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
 
-// After the TLS handshake the dialler sends the protocol's version and the
-// shard, 16 bits each, and the server answers with one byte.
 const (
-	protocolVersion = 2
-	preambleBytes   = 4
-
 	connectTimeout   = 2 * time.Second
 	handshakeTimeout = 5 * time.Second
 )
-
-// ErrDenied means that a server turned down this member's certificate or role.
-var ErrDenied = errors.New("the server does not admit this member")
-
-// ErrBusy means that a server is up, but turned the handshake away.
-var ErrBusy = errors.New("too many handshakes are waiting")
-
-// ErrVersion means that the two ends were built for different formats.
-var ErrVersion = fmt.Errorf("the two ends speak different protocols, and this one has version %d; "+
-	"rebuild a client with the cluster's release of lockledger, or run `lockledger upgrade` on a cluster of format 1", protocolVersion)
-
-type answer byte
-
-const (
-	welcome answer = iota
-	wrongVersion
-	wrongShard
-	wrongRole
-	crowded
-	noMemory
-)
-
-func (a answer) err() error {
-	switch a {
-	case welcome:
-		return nil
-	case wrongVersion:
-		return ErrVersion
-	case wrongShard:
-		return errors.New("the server is not running that shard")
-	case wrongRole:
-		return fmt.Errorf("%w in that role for that shard", ErrDenied)
-	case crowded:
-		return errors.New("the server is at its limit of open files")
-	case noMemory:
-		return errors.New("the server has no memory for another client")
-	}
-	return fmt.Errorf("the server refused with code %d", a)
-}
 
 // Dial connects to one server of a shard. The context bounds only the dial.
 func Dial(ctx context.Context, member *cluster.Member, shard uint16, peer core.Peer) (*Conn, error) {
@@ -141,32 +94,4 @@ func handshake(ctx context.Context, c net.Conn, f func() error) error {
 		c.Close()
 	}
 	return err
-}
-
-func greet(t *tls.Conn, shard uint16) error {
-	preamble := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(nil, protocolVersion), shard)
-	if _, err := t.Write(preamble); err != nil {
-		// That is how crypto/tls answers for a server that will not take up a hello.
-		if alert(err) == "tls: internal error" {
-			return ErrBusy
-		}
-		return err
-	}
-	var reply [1]byte
-	if _, err := io.ReadFull(t, reply[:]); err != nil {
-		// In TLS 1.3 the verdict on our certificate comes with the first read.
-		if alert(err) != "" {
-			return fmt.Errorf("%w: %w", ErrDenied, err)
-		}
-		return err
-	}
-	return answer(reply[0]).err()
-}
-
-// alert is the text of the peer's TLS alert, if err is one. The package exports no type for them.
-func alert(err error) string {
-	if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "remote error" {
-		return op.Err.Error()
-	}
-	return ""
 }

@@ -3,7 +3,6 @@ package shell
 import (
 	"context"
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -48,7 +47,6 @@ type listener struct {
 	staffTurns turns // so that no wave of workers keeps a restarted witness from its peers
 	slots      *slots
 	lastClient atomic.Int64
-	quietUntil atomic.Int64
 }
 
 // Listen accepts links on the member's address in the cluster file. Links for
@@ -179,7 +177,7 @@ func (l *listener) run(socket net.Listener) {
 		raw, err := socket.Accept()
 		if err != nil {
 			if l.shell.ctx.Err() == nil {
-				l.warn("cannot accept", "error", err)
+				l.shell.warn(&l.shell.quiet, "cannot accept", "error", err)
 				time.Sleep(acceptPause)
 			}
 			continue
@@ -205,21 +203,25 @@ func (l *listener) admit(a *arrival, raw net.Conn) {
 		return l.config, err
 	}})
 	var (
+		who  cluster.Credential
 		loop *Loop
 		peer core.Peer
 		slot *slot
 	)
 	err := handshake(a.settled, raw, func() error {
-		var preamble [preambleBytes]byte
-		if _, err := io.ReadFull(t, preamble[:]); err != nil {
-			return err
-		}
-		who, err := profiles.PeerOf(t)
+		dialler, shard, err := readGreeting(t)
 		if err != nil {
 			return err
 		}
+		if who, err = profiles.PeerOf(t); err != nil {
+			return err
+		}
+		if dialler.protocol != protocol {
+			_, err = t.Write(thisRelease.refusal())
+			return errors.Join(dialler.diallerDiffers(), err)
+		}
 		var verdict answer
-		if loop, peer, verdict = l.place(who, preamble); peer.Role.IsClient() {
+		if loop, peer, verdict = l.place(who, shard); peer.Role.IsClient() {
 			slot, verdict = l.slots.take(peer, s)
 		}
 		_, err = t.Write([]byte{byte(verdict)})
@@ -234,20 +236,19 @@ func (l *listener) admit(a *arrival, raw net.Conn) {
 	switch {
 	case err == nil:
 		loop.accept(newConn(t, s, l.shell.member.Credential.Role, peer.Role), peer)
+	case errors.Is(err, ErrVersion):
+		l.shell.warn(&l.shell.quietOnReleases, "refused another release", "from", raw.RemoteAddr().String(), "role", who.Role, "key", who.Key, "error", err)
 	case !errors.Is(err, io.EOF) && l.shell.ctx.Err() == nil: // EOF is a port probe, or a dial given up
-		l.warn("refused a connection", "from", raw.RemoteAddr().String(), "error", err)
+		l.shell.warn(&l.shell.quiet, "refused a connection", "from", raw.RemoteAddr().String(), "error", err)
 	}
 }
 
 // place decides which core a member may talk to, and as whom.
-func (l *listener) place(who cluster.Credential, preamble [preambleBytes]byte) (*Loop, core.Peer, answer) {
+func (l *listener) place(who cluster.Credential, shard uint16) (*Loop, core.Peer, answer) {
 	member := l.shell.member
-	shard := binary.BigEndian.Uint16(preamble[2:])
 	loop := l.shell.loop(shard)
 	peer := core.Peer{Role: who.Role}
 	switch {
-	case binary.BigEndian.Uint16(preamble[:]) != protocolVersion:
-		return nil, core.Peer{}, wrongVersion
 	case loop == nil:
 		return nil, core.Peer{}, wrongShard
 	case !dials(who.Role, member.Credential.Role):
@@ -266,12 +267,4 @@ func (l *listener) place(who cluster.Credential, preamble [preambleBytes]byte) (
 		peer.N, peer.Key = int(l.lastClient.Add(1)), who.Key
 	}
 	return loop, peer, welcome
-}
-
-// warn is rate-limited, since anybody who can reach the port can cause it.
-func (l *listener) warn(message string, args ...any) {
-	now, quiet := int64(Now()), l.quietUntil.Load()
-	if now >= quiet && l.quietUntil.CompareAndSwap(quiet, now+int64(warnEvery)) {
-		l.shell.log.Warn(message, args...)
-	}
 }

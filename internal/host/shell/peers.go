@@ -80,7 +80,10 @@ func (l *Loop) dial(k *link, pause time.Duration) {
 	}
 	c, err := l.connect(k)
 	if k.ctx.Err() == nil {
-		l.shell.dialError.Store(&err)
+		l.shell.dials.note(l.shard, k.peer, err)
+	}
+	if errors.Is(err, ErrVersion) {
+		l.shell.warn(&l.shell.quietOnReleases, "refused by another release", "error", err)
 	}
 	var lived time.Duration
 	if err != nil {

@@ -34,8 +34,10 @@ type Shell struct {
 	goroutines sync.WaitGroup
 	jobs       chan func() // see beside
 	idlers     atomic.Int32
-	dialError  atomic.Pointer[error]
-	bulk       bulk
+	dials      dialOutcomes
+	// Warnings of other releases have a limit of their own, so that no stranger's connections hide them.
+	quiet, quietOnReleases quietUntil
+	bulk                   bulk
 
 	mu    sync.Mutex // also orders Run and Listen against Close
 	loops map[uint16]*Loop
@@ -47,6 +49,7 @@ func New(member *cluster.Member, log *slog.Logger) *Shell {
 		log = slog.New(slog.DiscardHandler)
 	}
 	s := &Shell{member: member, log: log, failed: make(chan error, 1), jobs: make(chan func()), loops: make(map[uint16]*Loop)}
+	s.dials.otherRelease = map[uint16]map[int]error{}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	return s
 }
@@ -98,12 +101,14 @@ func (s *Shell) fail(err error) {
 	}
 }
 
-// DialError says why the latest dial failed, and is nil if it succeeded.
-func (s *Shell) DialError() error {
-	if err := s.dialError.Load(); err != nil {
-		return *err
+// quietUntil limits warnings that anybody who can reach the port can cause.
+type quietUntil struct{ atomic.Int64 }
+
+func (s *Shell) warn(q *quietUntil, message string, args ...any) {
+	now, until := int64(Now()), q.Load()
+	if now >= until && q.CompareAndSwap(until, now+int64(warnEvery)) {
+		s.log.Warn(message, args...)
 	}
-	return nil
 }
 
 // Close stops the cores, drops what they have not yet sent, and waits until

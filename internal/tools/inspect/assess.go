@@ -131,10 +131,13 @@ func (s *Shard) problem() string {
 	unlisted := slices.IndexFunc(s.Witnesses, func(w Seat) bool {
 		return w.Leader != "" && !slices.ContainsFunc(s.Coordinators, func(c Coordinator) bool { return c.Name == w.Leader })
 	})
+	differs := slices.IndexFunc(s.Witnesses, func(w Seat) bool { return w.otherRelease })
 	neverRan := s.Epoch == 0
 	switch {
 	case s.count(func(w *Seat) bool { return w.foreign }) >= s.Quorum:
 		return "the witnesses' addresses belong to another cluster than this profile's, as after a restore. Ask the owner to enrol this key again"
+	case differs >= 0 && good < s.Quorum:
+		return s.Witnesses[differs].Error
 	case unlisted >= 0:
 		return fmt.Sprintf("%s leads, and this profile's cluster.json does not list it. Get the current file from the owner", s.Witnesses[unlisted].Leader)
 	case denied >= 0 && all-len(down) < s.Quorum:
@@ -197,18 +200,6 @@ func adviseOnSpares(shards []Shard) (advice []string) {
 				advice = append(advice, fmt.Sprintf("%s is no spare for shard %d: it has just been %v behind the others, and grants would wait as long if it were needed. "+
 					"Check its processor, disk and links", w.Name, shards[i].Number, w.Late.Round(10*time.Millisecond)))
 			}
-		}
-	}
-	return advice
-}
-
-// adviseOnRules names the witnesses that are good, but have been upgraded ahead of their shard.
-func adviseOnRules(shards []Shard) (advice []string) {
-	for i := range shards {
-		s := &shards[i]
-		if ahead := s.names(func(w *Seat) bool { return w.Complaint == witness.OldRules }); s.Serving && len(ahead) > 0 {
-			advice = append(advice, fmt.Sprintf("shard %d gets no countersignature from %s, since its leader runs an earlier release. Go on with the upgrade",
-				s.Number, strings.Join(ahead, ", ")))
 		}
 	}
 	return advice

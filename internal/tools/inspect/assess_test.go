@@ -8,7 +8,6 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/witness"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
-	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // seats reads one letter for each witness: good, lagging, recovering, emptied,
@@ -18,8 +17,13 @@ func seats(letters string) []Seat {
 	peers := len(letters) - 1 - strings.Count(letters, "-") - strings.Count(letters, "c")
 	for n, letter := range letters {
 		s := witness.Status{
-			Standing: "good", Epoch: 7, Leader: "coordinator-0", Batch: 9000, Peers: peers,
+			Standing: "good", Epoch: 7, Leader: "coordinator-0", Batch: 9000, Peers: peers, Awake: time.Hour,
 			Coordinators: map[string]uint64{"coordinator-0": 9000},
+		}
+		for other, its := range letters {
+			if other != n && its != '-' && its != 'c' {
+				s.Hears = append(s.Hears, cluster.NodeName(cluster.Witness, other))
+			}
 		}
 		switch letter {
 		case 'l':
@@ -31,7 +35,7 @@ func seats(letters string) []Seat {
 		case 'f':
 			s.Disk = &witness.Disk{Free: 4096}
 		case 'c':
-			s.Peers = 0
+			s.Peers, s.Hears = 0, nil
 		case '-':
 			s = witness.Status{Standing: Unreachable}
 		}
@@ -194,28 +198,25 @@ func TestAWitnessIsSafeToStopOnlyIfTheRestKeepUpAndHearEachOther(t *testing.T) {
 		witnesses int
 		cuts      [][2]int
 		late      []int
-		countOnly bool
 		safe      string
 	}{
-		"all is well":            {witnesses: 3, safe: "yyy"},
-		"one link is down":       {witnesses: 3, cuts: [][2]int{{1, 2}}, safe: "nyy"},
-		"as an old node says it": {witnesses: 3, cuts: [][2]int{{1, 2}}, countOnly: true, safe: "nnn"},
-		"one is late":            {witnesses: 3, late: []int{1}, safe: "nyn"},
-		"one of five is late":    {witnesses: 5, late: []int{1}, safe: "yyyyy"},
-		"two pairs and a hub":    {witnesses: 5, cuts: [][2]int{{1, 3}, {1, 4}, {2, 3}, {2, 4}}, safe: "nyyyy"},
-		"a chain and a hub":      {witnesses: 5, cuts: [][2]int{{1, 3}, {1, 4}, {2, 4}}, safe: "nyyyy"},
+		"all is well":         {witnesses: 3, safe: "yyy"},
+		"one link is down":    {witnesses: 3, cuts: [][2]int{{1, 2}}, safe: "nyy"},
+		"one is late":         {witnesses: 3, late: []int{1}, safe: "nyn"},
+		"one of five is late": {witnesses: 5, late: []int{1}, safe: "yyyyy"},
+		"two pairs and a hub": {witnesses: 5, cuts: [][2]int{{1, 3}, {1, 4}, {2, 3}, {2, 4}}, safe: "nyyyy"},
+		"a chain and a hub":   {witnesses: 5, cuts: [][2]int{{1, 3}, {1, 4}, {2, 4}}, safe: "nyyyy"},
 	} {
 		file, all := cluster.Generate(1, c.witnesses, 2, 1).File, seats(strings.Repeat("g", c.witnesses))
 		for n := range all {
 			w := &all[n]
+			w.Hears = nil
 			for other := range all {
 				if other != n && !slices.Contains(c.cuts, [2]int{min(n, other), max(n, other)}) {
 					w.Hears = append(w.Hears, all[other].Name)
 				}
 			}
-			if w.Peers = len(w.Hears); c.countOnly {
-				w.Hears = nil
-			}
+			w.Peers = len(w.Hears)
 			if slices.Contains(c.late, n) {
 				w.Late = time.Second
 			}
@@ -224,7 +225,7 @@ func TestAWitnessIsSafeToStopOnlyIfTheRestKeepUpAndHearEachOther(t *testing.T) {
 		for _, w := range got.Witnesses {
 			safe += map[bool]string{true: "y", false: "n"}[w.SafeToStop]
 		}
-		if noted := strings.Contains(strings.Join(got.Advice, ""), "does not hear"); safe != c.safe || noted != (c.cuts != nil && !c.countOnly) {
+		if noted := strings.Contains(strings.Join(got.Advice, ""), "does not hear"); safe != c.safe || noted != (c.cuts != nil) {
 			t.Errorf("%s: safe to stop %s, want %s; notes %q", name, safe, c.safe, got.Advice)
 		}
 	}
@@ -240,7 +241,6 @@ func TestNoWitnessIsSafeToStopWhileACrowdDialsAnother(t *testing.T) {
 		"over many shards":      {8, 100, 14 * time.Second, "nynnn"},
 		"that has had its time": {1, 7500, 15 * time.Second, "yyyyy"},
 		"few clients":           {1, 100, time.Second, "yyyyy"},
-		"an earlier release":    {1, 7500, 0, "yyyyy"},
 		"it has just stopped":   {1, 7500, -time.Second, "nynnn"},
 		"it has long been down": {1, 7500, -time.Minute, "yyyyy"},
 	} {
@@ -249,7 +249,7 @@ func TestNoWitnessIsSafeToStopWhileACrowdDialsAnother(t *testing.T) {
 		for number := range c.shards {
 			all := seats("ggggg")
 			for n := range all {
-				all[n].Sessions, all[n].Awake = c.sessions, time.Hour
+				all[n].Sessions = c.sessions
 			}
 			if all[1].Awake = c.awake; c.awake < 0 {
 				all = seats("g-ggg")
@@ -282,28 +282,12 @@ func TestAWitnessThatDoesNotHearTheLeaderIsNoSpare(t *testing.T) {
 	}
 }
 
-func TestAWitnessThatIsUpgradedAheadOfItsLeaderIsNoted(t *testing.T) {
-	file, all := cluster.Generate(1, 3, 2, 1).File, seats("ggg")
-	all[2].Complaint = witness.OldRules
-	got := combine(file, []Shard{assess(file, 0, all)})
-	if len(got.Advice) != 1 || !strings.Contains(got.Advice[0], "no countersignature from witness-2") || got.Witnesses[0].SafeToStop {
-		t.Errorf("%+v", got)
-	}
-}
-
-func TestASuccessorMustRunTheRulesOfAMajority(t *testing.T) {
-	for upgraded := range 4 {
-		for _, rules := range []int{wire.FirstRules, wire.Rules} {
-			all := seats("ggg")
-			for n := range all {
-				if all[n].Coordinators["coordinator-1"] = 9000; n < upgraded {
-					all[n].Rules = wire.Rules
-				}
-			}
-			s := assess(cluster.Generate(1, 3, 2, 1).File, 0, all)
-			if err := s.checkSuccessor("coordinator-0", []int{0, rules}); (err == nil) != (upgraded >= 2 == (rules == wire.Rules)) {
-				t.Errorf("with %d witnesses upgraded, and a standby of rules %d: %v", upgraded, rules, err)
-			}
+func TestWitnessesOfAnotherReleaseAreTheProblemOnlyIfTheShardNeedsThem(t *testing.T) {
+	for letters, want := range map[string]string{"-gg": "", "--g": "the releases differ", "---": "the releases differ"} {
+		all := seats(letters)
+		all[0].Error, all[0].otherRelease = "the releases differ", true
+		if got := assess(cluster.Generate(1, 3, 2, 1).File, 0, all).Problem; got != want {
+			t.Errorf("%s: %q", letters, got)
 		}
 	}
 }

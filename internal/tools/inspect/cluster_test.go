@@ -153,7 +153,7 @@ func TestSurveyNoticesALeaderThatOnlyWitnessesReach(t *testing.T) {
 	c := must(local.Start(ctx, t.TempDir(), local.Options{Witnesses: 3, Coordinators: 1}))
 	defer c.Close()
 	member := must(profiles.LoadMember(c.ProfileOf(cluster.Reader)))
-	if s := inspect.Survey(ctx, member); s.Shards[0].Slow != "" || s.Coordinators[0].Version != build.Version() || s.Witnesses[0].Version != build.Version() {
+	if s := inspect.Survey(ctx, member); s.Shards[0].Slow != "" || s.Coordinators[0].Version != build.Version || s.Witnesses[0].Version != build.Version {
 		t.Errorf("got %+v", s)
 	}
 	if err := c.Coordinators[0].Restart("--listen", "127.0.0.1:0"); err != nil {

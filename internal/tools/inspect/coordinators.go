@@ -1,9 +1,9 @@
 package inspect
 
 import (
-	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
@@ -78,49 +78,13 @@ func CoordinatorWith(ctx context.Context, member *cluster.Member, key sig.Public
 
 // CheckSuccessor fails unless every shard would go on without a coordinator.
 func CheckSuccessor(ctx context.Context, member *cluster.Member, coordinator string) error {
-	rules := make([]int, len(member.File.Coordinators))
-	var asking sync.WaitGroup
-	for n, node := range member.File.Coordinators {
-		if node.Name != coordinator {
-			asking.Go(func() { rules[n] = rulesOf(ctx, member, n) })
+	for _, s := range Status(ctx, member).Shards {
+		if !s.Serving {
+			return s.Err()
 		}
-	}
-	status := Status(ctx, member)
-	asking.Wait()
-	for n := range status.Shards {
-		if err := status.Shards[n].checkSuccessor(coordinator, rules); err != nil {
-			return err
+		if !slices.ContainsFunc(s.Coordinators, func(c Coordinator) bool { return c.Name != coordinator && c.MayLead() }) {
+			return fmt.Errorf("no coordinator but %s could lead shard %d; start or enrol another first", coordinator, s.Number)
 		}
 	}
 	return nil
-}
-
-// rulesOf takes a coordinator that cannot be reached from here for one of this release.
-func rulesOf(ctx context.Context, member *cluster.Member, coordinator int) int {
-	var answer any
-	if askServer(ctx, member, 0, core.Coordinator(coordinator), wire.Query{Topic: "rules"}, &answer) != nil {
-		return wire.Rules
-	}
-	if rules, ok := answer.(float64); ok {
-		return int(rules)
-	}
-	return wire.FirstRules // which answers any question with its version
-}
-
-// checkSuccessor is given each coordinator's rules. Witnesses hear one of another release, but do not countersign for it.
-func (s *Shard) checkSuccessor(coordinator string, rules []int) error {
-	if !s.Serving {
-		return s.Err()
-	}
-	err := fmt.Errorf("no coordinator but %s could lead shard %d; start or enrol another first", coordinator, s.Number)
-	for n, c := range s.Coordinators {
-		if c.Name == coordinator || !c.MayLead() {
-			continue
-		}
-		if s.count(func(w *Seat) bool { return w.reachable() && cmp.Or(w.Rules, wire.FirstRules) == rules[n] }) >= s.Quorum {
-			return nil
-		}
-		err = fmt.Errorf("%s could not lead shard %d, whose witnesses run another release; finish the upgrade first", c.Name, s.Number)
-	}
-	return err
 }

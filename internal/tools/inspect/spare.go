@@ -33,7 +33,7 @@ func awaitingClients(shards []Shard) (names []string) {
 // restarting reports whether a witness has just started, or has just stopped and so may be about to.
 func (s *Shard) restarting(w *Seat) bool {
 	if w.reachable() {
-		return w.Awake > 0 && w.Awake < redialledWithin
+		return w.Awake < redialledWithin
 	}
 	return s.count(func(peer *Seat) bool { ago, heard := peer.Heard[w.Name]; return heard && ago < redialledWithin }) > 0
 }
@@ -58,11 +58,8 @@ func (w *Seat) hearsLeader() bool {
 	return hears
 }
 
-// heardAmong returns how many of the named witnesses one is sure to hear.
+// heardAmong returns how many of the named witnesses one hears.
 func (s *Shard) heardAmong(w *Seat, names []string) int {
-	if w.Hears == nil { // it gives only a count, which may include any other that hears somebody
-		return w.Peers - s.count(func(other *Seat) bool { return other.Peers > 0 && !slices.Contains(names, other.Name) })
-	}
 	return s.count(func(other *Seat) bool {
 		return slices.Contains(names, other.Name) && slices.Contains(w.Hears, other.Name)
 	})
@@ -75,9 +72,6 @@ func adviseOnLinks(shards []Shard) (advice []string) {
 		for n := range s.Witnesses {
 			w := &s.Witnesses[n]
 			unheard := s.names(func(other *Seat) bool { return other != w && s.follows(other) && !slices.Contains(w.Hears, other.Name) })
-			if w.Hears == nil {
-				unheard = nil
-			}
 			if !w.hearsLeader() {
 				unheard = append(unheard, w.Leader)
 			}

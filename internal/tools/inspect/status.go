@@ -76,9 +76,10 @@ type Seat struct {
 	Lag   uint64 `json:"lag"`             // batches
 	Error string `json:"error,omitempty"` // why it is unreachable
 
-	denied  bool
-	busy    bool // it is up, but turned the handshake away
-	foreign bool // another cluster's node has its address
+	denied       bool
+	busy         bool // it is up, but turned the handshake away
+	foreign      bool // another cluster's node has its address
+	otherRelease bool
 }
 
 // Coordinator is one coordinator in one shard, as the witnesses see it.
@@ -127,7 +128,7 @@ func ShardStatus(ctx context.Context, member *cluster.Member, shard int) Shard {
 			if err := Ask(ctx, member, shard, n, wire.Query{Topic: "status"}, &s.Status); err != nil {
 				_, refused := errors.AsType[ask.Refusal](err)
 				*s = Seat{Status: witness.Status{Standing: Unreachable}, Error: brief(err), denied: refused || errors.Is(err, shell.ErrDenied)}
-				s.foreign, s.busy = errors.Is(err, cluster.ErrForeign), errors.Is(err, shell.ErrBusy)
+				s.foreign, s.busy, s.otherRelease = errors.Is(err, cluster.ErrForeign), errors.Is(err, shell.ErrBusy), errors.Is(err, shell.ErrVersion)
 			}
 			s.Name = w.Name
 		})
@@ -163,7 +164,6 @@ func combine(file *cluster.File, shards []Shard) *Cluster {
 	c.Serving = !slices.ContainsFunc(shards, func(s Shard) bool { return !s.Serving })
 	c.Advice = append(adviseOnRoom(shards), adviseOnTolerance(file, shards)...)
 	c.Advice = append(c.Advice, adviseOnSpares(shards)...)
-	c.Advice = append(c.Advice, adviseOnRules(shards)...)
 	c.Advice = append(c.Advice, adviseOnLinks(shards)...)
 	awaiting := awaitingClients(shards)
 	for _, name := range awaiting {

@@ -14,7 +14,7 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// earlier is a coordinator that puts rules 1 in its new-view batches. Those have the same result under both.
+// earlier is a dishonest coordinator that puts rules 1 in its new-view batches. Those have the same result under all rules.
 type earlier struct {
 	core.Env
 	member *cluster.Member
@@ -35,7 +35,7 @@ func (e earlier) Send(to core.Peer, m wire.Message) {
 
 func TestALeaderUnderEarlierRulesIsReplacedAndNotAccused(t *testing.T) {
 	w, opened, signed := newWorld(t, sim.Config{Witnesses: 3}), 0, 0
-	old, upgraded := w.Coordinators[0], w.Coordinators[1]
+	old, other := w.Coordinators[0], w.Coordinators[1]
 	old.Load = func(cfg replica.Config) (func(core.Env) core.Core, error) {
 		c, err := coordinator.Load(cfg)
 		return func(env core.Env) core.Core { return c.Start(earlier{env, cfg.Member, &opened}) }, err
@@ -45,7 +45,7 @@ func TestALeaderUnderEarlierRulesIsReplacedAndNotAccused(t *testing.T) {
 		if sim.Is[*wire.Countersigned](p) {
 			signed++
 		}
-		return p.From == upgraded
+		return p.From == other
 	})
 	var l *ledger.Ledger
 	if !w.Until(5*time.Second, func() bool { l = w.Witnesses[0].Witness(0).Ledger; return l.Tip().Index > 0 }) || opened == 0 {
@@ -55,10 +55,10 @@ func TestALeaderUnderEarlierRulesIsReplacedAndNotAccused(t *testing.T) {
 		t.Errorf("%d countersignatures under rules %d", signed, l.Rules())
 	}
 	cut.Remove()
-	old.Kill()
+	old.Kill() // before it signs a fork, since its next batch follows the header that it really made
 	commit(t, hold(t, w.AddClient(cluster.Worker, 0), "afterwards"), "served")
 	for _, n := range w.Witnesses {
-		if found := n.Witness(0).Evidence(); len(found) > 0 || n.Witness(0).Ledger.Rules() != 2 {
+		if found := n.Witness(0).Evidence(); len(found) > 0 || n.Witness(0).Ledger.Rules() != wire.Rules {
 			t.Errorf("%s is under rules %d, with the evidence %v", n, n.Witness(0).Ledger.Rules(), found)
 		}
 	}
