@@ -14,6 +14,7 @@ type known struct {
 	tickets           uint64
 	revoked           map[sig.PublicKey]bool
 	records, sessions int
+	ids               int
 	deferred          bool
 	full              bool
 	footprint         int64
@@ -23,8 +24,9 @@ func (l *Ledger) known() known {
 	if l.busy {
 		return l.before
 	}
-	ids := int(l.spent - l.horizon)
-	return known{l.rules, l.time, l.tickets, l.revoked, l.table.len() + ids, len(l.sessions), len(l.ready) > 0, l.room.full, l.table.footprint.measure() + int64(ids)*perID}
+	ids := int(l.spent - l.firstID)
+	footprint := l.table.footprint.measure() + int64(ids)*perID + int64(len(l.ids.dates))*perDatePage + int64(l.traces.count)*perTrace
+	return known{l.rules, l.time, l.tickets, l.revoked, l.table.len(), len(l.sessions), ids, len(l.ready) > 0, l.room.full, footprint}
 }
 
 // Tip is the last batch applied.
@@ -78,7 +80,10 @@ func (l *Ledger) Revoked(key sig.PublicKey) bool { return l.known().revoked[key]
 // Drawn counts the tickets drawn in this incarnation: one for each record of each request.
 func (l *Ledger) Drawn() uint64 { return l.known().tickets - 1 - uint64(l.file.Incarnation)<<48 }
 
-// Size counts records, with spent Once ids, and sessions.
+// IDs counts the spent Once ids that the shard remembers.
+func (l *Ledger) IDs() int { return l.known().ids }
+
+// Size counts the records in memory, and the sessions.
 func (l *Ledger) Size() (records, sessions int) {
 	k := l.known()
 	return k.records, k.sessions

@@ -58,8 +58,11 @@ func (l *Ledger) tick(s *wire.Settlement) {
 		k.steady = l.time
 	}
 	l.uptime.advance(now)
-	l.date(s.Position.Index)
+	l.mark(s)
 }
+
+// today is the time of day that the log has reached. No minority of the clocks can make it jump.
+func (k *clock) today() int64 { return k.shown + k.beyond }
 
 func (k *clock) show(time int64, batch uint64) {
 	k.shown, k.batch, k.past, k.beyond = time, batch, 0, 0

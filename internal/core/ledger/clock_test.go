@@ -6,7 +6,6 @@ import (
 	"time"
 
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -176,11 +175,12 @@ func TestClocksThatDifferDoNotAgeTheLog(t *testing.T) {
 }
 
 // Three of five clocks are wrong, and their witnesses make every certificate.
-func TestAnIDLastsWhileEverySignersClockIsWrong(t *testing.T) {
+func TestADatedJobIsNotPaidAgainWhileEverySignersClockIsWrong(t *testing.T) {
 	l := lt.New(t, cluster.Generate(1, 5, 1, 1))
 	l.File.Retention = 40 * time.Second
 	l.Wait(time.Second)
-	l.Stamp(spend(l))
+	job := dated(l.Now)
+	pay(t, l, "a", job, "applied")
 	for began := l.Now; l.Now < began+int64(l.File.Retention-time.Second); l.Now += int64(20 * time.Millisecond) {
 		s := l.Settle(l.Ledger.Tip())
 		s.Certificate.Signers[0].Seen += 3 * (l.Now - began)
@@ -188,5 +188,5 @@ func TestAnIDLastsWhileEverySignersClockIsWrong(t *testing.T) {
 		s.Certificate.Signers[2].Seen -= int64(time.Minute)
 		l.Append(wire.Body{Settles: s})
 	}
-	knownbug.Shows(t, "racing-clocks-shorten-retention", look(l) == wire.Done, "the id has lapsed within its retention")
+	pay(t, l, "a", job, "too old")
 }

@@ -2,7 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
-	"math"
+	"sort"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
@@ -54,6 +54,15 @@ func (w *window) advance(batch, age int64) {
 	}
 }
 
+// ageAt returns an age that the log had reached by a batch. It is within a second of the true one unless the batch is stale.
+func (w *window) ageAt(batch uint64) int64 {
+	later := sort.Search(len(w.recent), func(i int) bool { return uint64(w.recent[i].batch) > batch })
+	if later == 0 {
+		return 0
+	}
+	return w.recent[later-1].age
+}
+
 func (w *window) code(c *codec.Coder) {
 	codec.List(c, &w.recent, (*dated).code)
 	codec.U64(c, &w.stale)
@@ -62,7 +71,7 @@ func (w *window) code(c *codec.Coder) {
 // startJob is the end of acquire for a job.
 func (l *lane) startJob(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 	switch {
-	case op.Verb != wire.Apply:
+	case op.Verb != wire.Apply || l.waitsFreely(op.Plan):
 	case op.Plan.Cited >= uint64(l.work.index):
 		return wire.Nonsense
 	case op.Plan.Cited < l.window.stale:
@@ -75,27 +84,31 @@ func (l *lane) startJob(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 	if op.Verb == wire.Apply {
 		plan := *op.Plan
 		// Its ids cannot lapse while it has their tickets, so it waits by a window of its own, however old its cite.
-		if l.has(wire.QueuedApplyKeepsPlace) {
+		if l.has(wire.QueuedApplyKeepsPlace) && !l.waitsFreely(&plan) {
 			plan.Cited = uint64(l.work.index)
 		}
 		waiting.apply = codec.Append(make([]byte, 0, 32*len(op.Claims)), &plan)
 	}
-	req := l.open(s, op.Number, op.Claims, hashes, waiting)
+	req := l.open(s, op, hashes, waiting)
 	s.keepBytes(len(waiting.apply))
 	l.work.mayRun += req.cost()
 	return 0
+}
+
+func (l *Ledger) waitsFreely(p *wire.Plan) bool {
+	return p.Cited == wire.NoWindow && l.has(wire.ApplyWithoutWindow)
 }
 
 // repeats returns what a Look would tell an Apply whose Once id is spent, or zero. That answers one
 // that would have to wait, or its job could be tried in vain until the id had lapsed. A job that
 // names no record needs the id's value, and no other request says which job it is for.
 func (l *lane) repeats(s *session, op *wire.Op) wire.Answer {
-	if !l.has(wire.RepeatsAnsweredAtOnce) || op.Verb != wire.Apply || op.Plan.Memo.Alone() || op.Plan.Cited >= uint64(l.work.index) {
+	if !l.has(wire.RepeatsAnsweredAtOnce) || op.Verb != wire.Apply || op.Plan.Memo.Alone() || op.Plan.Cited >= uint64(l.work.index) && !l.waitsFreely(op.Plan) {
 		return 0
 	}
 	for i := 0; i < len(op.Claims) && wire.IsOnce(op.Claims[i].Name); i++ { // ids sort first
 		if memo, spent := l.ids.find(l.searchFor(op.Claims[i].Name)); spent && l.may(s, cluster.Worker) {
-			return memo.Answer(op.Plan.Memo)
+			return l.repeat(memo, op.Plan.Memo)
 		}
 	}
 	return 0
@@ -109,7 +122,7 @@ func (l *Ledger) forgetWindow(req *request) {
 	// A plan starts with the batch that it cites.
 	cited := req.job.apply[:8]
 	was := [8]byte(cited)
-	binary.BigEndian.PutUint64(cited, math.MaxUint64)
+	binary.BigEndian.PutUint64(cited, wire.NoWindow)
 	l.onUndo(func() { copy(cited, was[:]) })
 }
 
@@ -176,6 +189,7 @@ func (l *lane) pass(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 	c.Owner.request.op = op.Number
 	for i, wanted := range op.Claims {
 		c.Mode, c.Owner.slot, c.Owner.position = wanted.Mode, l.table.ensure(wanted.Name, hashes[i]), uint16(i)
+		c.Owner.issued = issued(op, i)
 		var write *wire.Write
 		if len(writes) > 0 && int(writes[0].Claim) == i {
 			write, writes = &writes[0], writes[1:]
@@ -197,7 +211,7 @@ func (l *lane) passRecord(c *claim, write *wire.Write) {
 	// The part takes the old value from the table, so the new one is stored last.
 	l.enter(r, step.Kind, c)
 	if l.deliver(c.Owner.request.session, r, predecessor, &before); write != nil {
-		l.store(r, undo, before.HasValue, write)
+		l.store(c, undo, before.HasValue, write)
 	}
 }
 

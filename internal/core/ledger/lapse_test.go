@@ -8,7 +8,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -147,6 +147,13 @@ func TestNamesThatWereOnlyLockedLeaveMemoryAfterTheRetention(t *testing.T) {
 	}
 }
 
+// lookBackLog is under the rules in which a Look could ask about the past.
+func lookBackLog(t *testing.T) *lt.Log {
+	l := lt.NewUnder(t, cluster.Generate(1, 5, 1, 1), 0, uint16(wire.LapseTraces))
+	l.File.Retention = 40 * time.Second
+	return l
+}
+
 func lookBack(l *lt.Log, id string, within time.Duration) wire.Answer {
 	return lookBackCiting(l, id, within, 0)
 }
@@ -160,7 +167,7 @@ func lookBackCiting(l *lt.Log, id string, within time.Duration, cited uint64) wi
 
 func TestAShardTellsWhetherAnIDHasLapsedLately(t *testing.T) {
 	const other = wire.OncePrefix + "other"
-	l := onceLog(t)
+	l := lookBackLog(t)
 	answers := func(id string, within time.Duration, want wire.Answer) {
 		t.Helper()
 		if got := lookBack(l, id, within); got != want {
@@ -189,7 +196,7 @@ func TestAShardTellsWhetherAnIDHasLapsedLately(t *testing.T) {
 }
 
 func TestAShardThatHasLetAnIDGoNeverVouchesForIt(t *testing.T) {
-	l := onceLog(t)
+	l := lookBackLog(t)
 	l.Stamp(spend(l))
 	c := l.Worker(2)
 	for s := range 33 {
@@ -207,12 +214,14 @@ func TestAShardThatHasLetAnIDGoNeverVouchesForIt(t *testing.T) {
 	if got := lookBack(l, unused, 15*time.Second); got != wire.Done {
 		t.Errorf("the last 15 s are answered %v", got)
 	}
-	knownbug.Shows(t, "busy-shard-ends-late-call", lookBack(l, unused, time.Minute) == wire.Late, "the shard cannot tell that an unused id has not lapsed")
+	if got := lookBack(l, unused, time.Minute); got != wire.Late {
+		t.Errorf("rules 2 answer the last minute %v, and their logs would not replay", got)
+	}
 }
 
 // The call is made as the id's retention ends, and the traces reach back for neither id.
 func TestALogThatHasHardlyAgedSinceACallNeedsNoTraces(t *testing.T) {
-	l := onceLog(t)
+	l := lookBackLog(t)
 	l.Ledger = ledger.Restored(l.File, 0)
 	l.Ledger.EndRestore()
 	l.Age(5 * time.Second)
@@ -230,7 +239,7 @@ func TestALogThatHasHardlyAgedSinceACallNeedsNoTraces(t *testing.T) {
 }
 
 func TestIDsThatLapseInTheirThousandsAtOnceAreNotVouchedFor(t *testing.T) {
-	l := onceLog(t)
+	l := lookBackLog(t)
 	l.File.Retention = time.Hour // so that one mark has several seconds' ids
 	c := l.Worker(1)
 	for s := range 8 {

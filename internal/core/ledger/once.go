@@ -21,32 +21,34 @@ const searchGroup = 16
 
 // retention says which spent ids count, by their numbers.
 type retention struct {
-	horizon, spent uint64 // those from horizon up to spent
+	firstID, spent uint64 // those from firstID up to spent
 	marks          []mark
-	// The ids below undated get the next mark, once a certificate reaches that batch. Zero is no batch.
-	undated, undatedBatch uint64
+	// The ids below unmarked get the next mark, once a certificate reaches that batch. Zero is no batch.
+	unmarked, unmarkedBatch uint64
 
-	traces traces // of those below the horizon
+	traces traces // of those below firstID
+	dates
 }
 
 // mark says that the ids below a number were certified by the time that the log had an
 // age. The age with which a batch begins would not do: a leader can keep that far behind.
 type mark struct {
-	ids uint64
-	age int64
+	ids  uint64
+	age  int64
+	time int64 // the time of day then, or zero if it is not known
 }
 
 func (r *retention) codeRetention(c *codec.Coder) {
-	codec.U64(c, &r.horizon)
+	codec.U64(c, &r.firstID)
 	codec.U64(c, &r.spent)
-	codec.U64(c, &r.undated)
-	codec.U64(c, &r.undatedBatch)
+	codec.U64(c, &r.unmarked)
+	codec.U64(c, &r.unmarkedBatch)
 	codec.List(c, &r.marks, func(m *mark, c *codec.Coder) {
 		codec.U64(c, &m.ids)
 		codec.U64(c, &m.age)
-		c.Require(r.horizon <= m.ids && m.ids <= r.spent, "a mark for ids that are not kept")
+		c.Require(r.firstID <= m.ids && m.ids <= r.spent, "a mark for ids that are not kept")
 	})
-	c.Require(r.horizon <= r.spent && r.undated <= r.spent, "more ids lapsed or undated than spent")
+	c.Require(r.firstID <= r.spent && r.unmarked <= r.spent, "more ids lapsed or unmarked than spent")
 }
 
 // keep is how long a Once id is kept, and grain the distance between marks.
@@ -59,24 +61,29 @@ func (l *Ledger) keep() int64 {
 
 func (l *Ledger) grain() int64 { return l.keep() / maxMarks }
 
-// date is told of each certificate that enters the log, before its batch's frames run.
-func (l *Ledger) date(certified uint64) {
-	if n := len(l.marks); l.undatedBatch == 0 && (n == 0 || l.age-l.marks[n-1].age >= l.grain()) {
-		l.undated, l.undatedBatch = l.spent, l.Tip().Index
+// mark is told of each certificate that enters the log, before its batch's frames run. It dates the newest ids, and lets the oldest lapse.
+func (l *Ledger) mark(s *wire.Settlement) {
+	var now int64
+	if l.has(wire.IDTerms) {
+		now, l.latest = l.clock.today(), s.Certificate.Latest()
 	}
-	if l.undatedBatch != 0 && l.undatedBatch <= certified {
-		l.marks, l.undatedBatch = append(l.marks, mark{l.undated, l.age}), 0
+	if n := len(l.marks); l.unmarkedBatch == 0 && (n == 0 || l.age-l.marks[n-1].age >= l.grain()) {
+		l.unmarked, l.unmarkedBatch = l.spent, l.Tip().Index
+	}
+	if l.unmarkedBatch != 0 && l.unmarkedBatch <= s.Position.Index {
+		l.marks, l.unmarkedBatch = append(l.marks, mark{l.unmarked, l.age, now}), 0
 	}
 	for len(l.marks) > 0 && l.age-l.marks[0].age > l.keep() {
 		l.leaveTraces(l.marks[0])
-		l.horizon, l.marks = l.marks[0].ids, l.marks[1:]
+		l.raiseHorizon(l.marks[0])
+		l.firstID, l.marks = l.marks[0].ids, l.marks[1:]
 	}
 }
 
 // Memo returns what a Once id remembers, if it is spent.
 func (l *Ledger) Memo(name []byte) (wire.Memo, bool) {
 	l.assertIdle()
-	return l.ids.find(new(l.ids.newSearch(name, l.horizon)))
+	return l.ids.find(new(l.ids.newSearch(name, l.firstID)))
 }
 
 // searchAhead looks up the ids that the lane has noted. That takes two hashes and a cache miss
@@ -97,21 +104,29 @@ func (l *lane) searchAhead() {
 func (l *lane) searchFor(name []byte) *search {
 	if !bytes.Equal(l.search.name, name) {
 		l.idName = append(l.idName[:0], name...) // the table may give a name's room to another
-		l.search = l.ids.newSearch(l.idName, l.horizon)
+		l.search = l.ids.newSearch(l.idName, l.firstID)
 	}
 	return &l.search
 }
 
 // spend keeps an id that has been written.
-func (l *lane) spend(name []byte, memo wire.Memo) {
+func (l *lane) spend(name []byte, memo wire.Memo, issued date) {
 	id := l.searchFor(name).id
 	copy(id[idMemo:], memo[:])
-	l.keepID(&id)
+	l.keepID(&id, issued)
 }
 
-func (l *Ledger) keepID(id *spentID) {
-	l.ids.add(id)
+func (l *Ledger) keepID(id *spentID, issued date) {
+	l.ids.add(id, issued)
 	l.spent++
+}
+
+// repeat is what a job is told when its id has a memo.
+func (l *Ledger) repeat(memo, job wire.Memo) wire.Answer {
+	if l.has(wire.IDEndings) {
+		return memo.Repeat(job)
+	}
+	return memo.Answer(job)
 }
 
 // revive gives the first entry of an id's chain the memo as its value, if the id is spent.
@@ -128,7 +143,7 @@ func (l *Ledger) collectIDs(settled *journal) {
 	if s := l.snapshot; s != nil && s.ids.left() {
 		needed = s.ids.next
 	}
-	l.ids.dropBefore(min(settled.horizon, needed))
+	l.ids.dropBefore(min(settled.firstID, needed))
 	for _, at := range settled.ids {
 		l.discard(at, settled)
 	}
@@ -145,7 +160,9 @@ func (s *Snapshot) writeIDs() {
 	run := idWalk{s.ids.next, min((page+1)*idsInPage, s.ids.end)}
 	if s.ids.next = run.end; page%uint64(max(s.share.Of, 1)) == uint64(s.share.N) {
 		s.chunks.item.ids = run
-		s.chunks.add(itemIDs)
+		if s.chunks.add(itemIDs); s.l.ids.anyDated(run) {
+			s.chunks.add(itemDates)
+		}
 	}
 }
 
@@ -167,13 +184,13 @@ func (it *item) codeIDs(c *codec.Coder) {
 // indexIDs follows the last of a snapshot's items.
 func (it *item) indexIDs() error {
 	l := it.l
-	whole := it.idsRead == l.spent-l.horizon
-	for n := l.horizon; whole && n < l.spent; n += idsInPage - n%idsInPage {
+	whole := it.idsRead == l.spent-l.firstID
+	for n := l.firstID; whole && n < l.spent; n += idsInPage - n%idsInPage {
 		whole = l.ids.pages[n/idsInPage] != nil
 	}
 	if !whole {
 		return errors.New("snapshot has other Once ids than its head says")
 	}
-	l.ids.index(l.horizon, l.spent)
+	l.ids.index(l.firstID, l.spent)
 	return nil
 }

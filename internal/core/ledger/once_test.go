@@ -128,6 +128,10 @@ func TestAnIDTakesAtMost48BytesUntilItLapses(t *testing.T) {
 		t.Errorf("an id takes %d bytes", size)
 	}
 	l.Age(102 * time.Second)
+	if l.Batches = nil; heap()-before > each*seconds*12 {
+		t.Errorf("the traces of lapsed ids take %d KiB", (heap()-before)>>10)
+	}
+	l.Age(wire.TracedFor + 2*time.Second)
 	if l.Batches = nil; heap()-before > each*seconds*2 {
 		t.Errorf("lapsed ids keep %d KiB", (heap()-before)>>10)
 	}
@@ -172,7 +176,7 @@ func BenchmarkAnHourOfIDs(b *testing.B) {
 		b.Fatal("the last id is not spent")
 	}
 	slices.Sort(took)
-	kept, _ := l.Ledger.Size()
+	kept := l.Ledger.IDs()
 	size := float64(heap() - before)
 	chunks, began := save(b, l.Ledger), time.Now()
 	if _, err := load(l.File, 0, chunks); err != nil {

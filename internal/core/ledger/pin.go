@@ -92,7 +92,9 @@ func (l *lane) decide(s *session, op *wire.Op) wire.Answer {
 		return refusal
 	}
 	if !l.mayRemember(s, legs) {
-		l.answer(s, op.Number, wire.Full) // for a client of rules 1, which takes the first answer and would not know this one
+		if !l.has(wire.OneAnswerToDecide) {
+			l.answer(s, op.Number, wire.Full)
+		}
 		return wire.Overloaded
 	}
 	l.remember(s, op.Number, l.uptime.total, legs)

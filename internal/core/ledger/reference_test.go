@@ -25,7 +25,7 @@ type reference struct {
 	drawn     uint64
 	index     uint64 // of the last batch
 	dates     []refDate
-	undated   uint64 // the batch whose certificate gives the next date
+	unmarked  uint64 // the batch whose certificate gives the next date
 	chains    int64
 	spent     map[string]refID
 	records   map[string]refRecord
@@ -147,11 +147,11 @@ func (m *reference) batch(body *wire.Body, scripts []script) {
 		if m.steady += min(m.time-before, int64(time.Second)); m.rules == 1 || m.file.Hasty {
 			m.steady = m.time
 		}
-		if m.undated == 0 && m.age-m.dates[len(m.dates)-1].age >= keep/1024 {
-			m.undated = m.index - 1
+		if m.unmarked == 0 && m.age-m.dates[len(m.dates)-1].age >= keep/1024 {
+			m.unmarked = m.index - 1
 		}
-		if m.undated != 0 && body.Settles.Position.Index >= m.undated {
-			m.dates, m.undated = append(m.dates, refDate{m.undated, m.age}), 0
+		if m.unmarked != 0 && body.Settles.Position.Index >= m.unmarked {
+			m.dates, m.unmarked = append(m.dates, refDate{m.unmarked, m.age}), 0
 		}
 	}
 	maps.DeleteFunc(m.spent, func(_ string, id refID) bool {
@@ -294,7 +294,7 @@ func (m *reference) look(id wire.SessionID, ids []wire.Claim, job wire.Memo) wir
 			return wire.Nonsense
 		}
 		if id, spent := m.spent[string(c.Name)]; spent {
-			return id.memo.Answer(job)
+			return m.repeat(id.memo, job)
 		}
 	}
 	return wire.Done
@@ -350,7 +350,7 @@ func (m *reference) acquire(id wire.SessionID, op wire.Op, sent int64) wire.Answ
 			return wire.Busy
 		}
 	}
-	if op.Verb == wire.Apply && op.Plan.Cited >= m.index {
+	if op.Verb == wire.Apply && op.Plan.Cited >= m.index && (m.rules < 3 || op.Plan.Cited != wire.NoWindow) {
 		return wire.Nonsense
 	}
 	if op.Verb == wire.Get || op.Verb == wire.Apply {
@@ -360,7 +360,7 @@ func (m *reference) acquire(id wire.SessionID, op wire.Op, sent int64) wire.Answ
 		}
 		for _, c := range op.Claims {
 			if id, spent := m.spent[string(c.Name)]; spent && m.rules >= 2 && op.Verb == wire.Apply && !op.Plan.Memo.Alone() {
-				return id.memo.Answer(op.Plan.Memo)
+				return m.repeat(id.memo, op.Plan.Memo)
 			}
 		}
 		m.jobs[refJob{id, op.Number}] = op
@@ -537,4 +537,11 @@ func (m *reference) enter(name []byte, r refRecord, kind lock.Kind, t refTicket)
 	m.records[string(name)] = r
 	m.steps = append(m.steps, ledger.Step{Entry: it.Entry, Content: content, Session: t.Session})
 	m.emit(t.Session, it)
+}
+
+func (m *reference) repeat(memo, job wire.Memo) wire.Answer {
+	if m.rules >= 3 {
+		return memo.Repeat(job)
+	}
+	return memo.Answer(job)
 }

@@ -21,6 +21,9 @@ type Kept struct {
 	Deleted     bool  // it has only its version
 	// A Once id that comes from a ledger has this in place of its name, of which only the prefix is left.
 	id *spentID
+	// It also has its date, if any, and a time of day by which it was spent.
+	issued  date
+	spentBy int64
 }
 
 // Compact returns all that a ledger keeps of a Once id.
@@ -57,10 +60,10 @@ func (l *Ledger) Written(yield func(Kept) bool) {
 			return
 		}
 	}
-	k, n := Kept{Name: []byte(wire.OncePrefix), Version: 1}, l.horizon
-	for _, m := range append(slices.Clone(l.marks), mark{l.spent, l.age}) {
-		for k.Idle = l.age - m.age; n < m.ids; n++ {
-			if k.id = l.ids.at(n); !yield(k) {
+	k, n := Kept{Name: []byte(wire.OncePrefix), Version: 1}, l.firstID
+	for _, m := range append(slices.Clone(l.marks), mark{ids: l.spent, age: l.age}) {
+		for k.Idle, k.spentBy = l.age-m.age, l.spentBy(m); n < m.ids; n++ {
+			if k.id, k.issued = l.ids.at(n), l.ids.date(n); !yield(k) {
 				return
 			}
 		}
@@ -105,22 +108,34 @@ func (l *Ledger) Restore(k *Kept) {
 	r.headless = true
 }
 
+// restoredIDs are those that will share a mark.
+type restoredIDs struct {
+	ids     []spentID
+	dates   []date
+	spentBy int64
+}
+
 func (l *Ledger) restoreID(k *Kept) {
 	ago := min(k.Idle/l.grain(), maxMarks)
 	if l.restoring == nil {
-		l.restoring = map[int64][]spentID{}
+		l.restoring = map[int64]*restoredIDs{}
 	}
-	l.restoring[ago] = append(l.restoring[ago], k.Compact())
+	if l.restoring[ago] == nil {
+		l.restoring[ago] = new(restoredIDs)
+	}
+	r := l.restoring[ago]
+	r.ids, r.dates, r.spentBy = append(r.ids, k.Compact()), append(r.dates, k.issued), max(r.spentBy, k.spentBy)
 }
 
 // EndRestore takes in the Once ids, oldest first, with marks from before the log began.
 func (l *Ledger) EndRestore() {
 	for _, ago := range slices.Backward(slices.Sorted(maps.Keys(l.restoring))) {
-		for _, id := range l.restoring[ago] {
-			l.keepID(&id)
+		r := l.restoring[ago]
+		for i := range r.ids {
+			l.keepID(&r.ids[i], r.dates[i])
 		}
 		delete(l.restoring, ago)
-		l.marks = append(l.marks, mark{l.spent, -ago * l.grain()})
+		l.marks = append(l.marks, mark{l.spent, -ago * l.grain(), r.spentBy})
 	}
 	l.restoring = nil
 }
@@ -144,7 +159,7 @@ func (l *Ledger) RestoreHolder(short wire.ShortID, key sig.PublicKey, lease time
 	s, first := l.accept(&f), l.lanes[0]
 	first.frame = &framed{session: s}
 	for i, held := range locks {
-		first.open(s, uint64(i+1), []wire.Claim{held}, []hashed{l.hash(held.Name)}, nil)
+		first.open(s, &wire.Op{Number: uint64(i + 1), Claims: []wire.Claim{held}}, []hashed{l.hash(held.Name)}, nil)
 	}
 	l.finish()
 	s.drop()

@@ -223,8 +223,8 @@ func TestRecordsSurviveHeavyInsertionAndRemoval(t *testing.T) {
 			}
 		}
 	}
-	if records, _ := l.Ledger.Size(); records > rounds*perRound/4 {
-		t.Errorf("%d of %d records are still in memory, though most have lapsed", records, rounds*perRound)
+	if records, _ := l.Ledger.Size(); records+l.Ledger.IDs() > rounds*perRound/4 {
+		t.Errorf("%d of %d records are still in memory, though most have lapsed", records+l.Ledger.IDs(), rounds*perRound)
 	}
 }
 

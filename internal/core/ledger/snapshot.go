@@ -23,6 +23,7 @@ type Snapshot struct {
 	share    wire.Share
 	sessions sessionWalk
 	ids      idWalk
+	rows     []traceRow // yet to be written
 	next     slot
 	saving   sync.Mutex // for lanes
 	chunks   chunks
@@ -78,7 +79,7 @@ func (l *Ledger) SnapshotOf(share wire.Share) *Snapshot {
 	l.assertIdle()
 	assert(l.snapshot == nil, "two snapshots at once")
 	assert(l.restoring == nil, "snapshot before EndRestore")
-	s := &Snapshot{Position: l.Tip(), l: l, share: share, ids: idWalk{l.horizon, l.spent}, was: map[*record]*record{}}
+	s := &Snapshot{Position: l.Tip(), l: l, share: share, ids: idWalk{l.firstID, l.spent}, was: map[*record]*record{}}
 	l.snapshot = s
 	l.saves++
 	k := &s.chunks
@@ -87,6 +88,12 @@ func (l *Ledger) SnapshotOf(share wire.Share) *Snapshot {
 	}
 	if k.add(itemHead); l.room.changed != 0 {
 		k.add(itemRoom)
+	}
+	if l.has(wire.TracesByAge) {
+		s.rows = l.traces.rows
+	}
+	if l.hasTimes() {
+		k.add(itemTimes)
 	}
 	if len(l.floors) > 0 {
 		k.add(itemFloors)
@@ -149,8 +156,11 @@ func (s *Snapshot) Next() (taken [][]byte, last bool, err error) {
 	for len(s.chunks.full) == 0 && s.ids.left() {
 		s.writeIDs()
 	}
+	for len(s.chunks.full) == 0 && len(s.rows) > 0 {
+		s.writeTraces()
+	}
 	k := &s.chunks
-	if taken = k.take(); s.sessions.left() || s.ids.left() || s.next < t.slots || len(k.full) > 0 {
+	if taken = k.take(); s.sessions.left() || len(s.rows) > 0 || s.ids.left() || s.next < t.slots || len(k.full) > 0 {
 		return taken, false, nil
 	}
 	taken, k.open = append(taken, append(k.open, itemEnd)), nil
@@ -183,6 +193,6 @@ func (s *Snapshot) Kept() (bool, error) {
 func (s *Snapshot) Abandon() {
 	s.l.assertIdle()
 	if s.l.snapshot == s {
-		s.l.snapshot, s.chunks, s.was, s.sessions = nil, chunks{}, nil, sessionWalk{}
+		s.l.snapshot, s.chunks, s.was, s.sessions, s.rows = nil, chunks{}, nil, sessionWalk{}, nil
 	}
 }

@@ -26,6 +26,10 @@ const (
 	itemOpener     // of the session before it, if that began under rules 2 or later
 	itemGuest      // the session before it is one
 	itemFloors     // only if any key has one
+	itemTimes      // the horizon and the marks' times, if there are any
+	itemDates      // of spent Once ids
+	itemIssued     // the date of a ticket of the session before it
+	itemTraces     // the next row of them
 )
 
 // item codes one item, straight from or into the ledger.
@@ -38,6 +42,8 @@ type item struct {
 	op        uint64
 	commit    remembered
 	ready     wire.Ref
+	ticket    owner
+	row       traceRow
 	record    *record
 	ids       idWalk
 	idsRead   uint64
@@ -73,6 +79,14 @@ func (it *item) Code(c *codec.Coder) {
 		it.codeRecord(c)
 	case itemIDs:
 		it.codeIDs(c)
+	case itemTimes:
+		it.l.codeTimes(c)
+	case itemDates:
+		it.codeDates(c)
+	case itemIssued:
+		it.codeIssued(c)
+	case itemTraces:
+		it.codeTraceRow(c)
 	default:
 		c.Require(it.tag == itemEnd, "unknown item")
 	}
@@ -107,7 +121,7 @@ func (it *item) head(c *codec.Coder) {
 	if l.has(wire.Allowances) {
 		l.clock.code(c)
 		l.allowance.code(c)
-		l.traces.code(c)
+		l.codeTraces(c)
 		codec.U64(c, &l.room.tickets)
 	} else if c.Reading() {
 		l.clock = clockAt(l.time)

@@ -40,6 +40,9 @@ func (ld *Loader) Ledger() (*Ledger, error) {
 	if ld.item.tag != itemEnd {
 		return nil, errors.New("snapshot is incomplete")
 	}
+	if rows := len(l.traces.rows); rows != 0 && rows != traceRows {
+		return nil, errors.New("snapshot lacks rows of traces")
+	}
 	if err := ld.item.indexIDs(); err != nil {
 		return nil, err
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// spentID is all that is kept of a Once id:
+// spentID is all that is kept of a Once id, besides its date:
 //
 //	0 digest of its name, 12 its route, by which a restore finds its shard, 20 its memo
 type spentID [32]byte
@@ -40,6 +40,8 @@ const (
 	idsInPage = 1024
 	// An id takes at most this, with its share of the buckets.
 	perID = 48
+	// The dates of one page take this.
+	perDatePage = 4 * idsInPage
 	// A look-up tries every bucket, and a batch waits while a new one is cleared. So they
 	// grow with the table, up to a size that takes about a millisecond.
 	minBucket, maxBucket = 1 << 12, 1 << 21
@@ -54,7 +56,8 @@ func (p *idPage) at(n uint64) *spentID { return (*spentID)(p[n%idsInPage*uint64(
 type spentIDs struct {
 	first, next uint64 // those in memory
 	pages       map[uint64]*idPage
-	buckets     []bucket // oldest first
+	dates       map[uint64]*[idsInPage]date // only for pages that have had a dated id
+	buckets     []bucket                    // oldest first
 	seed        maphash.Seed
 }
 
@@ -122,6 +125,20 @@ func (t *spentIDs) page(n uint64) *idPage {
 	return t.pages[n/idsInPage]
 }
 
+func (t *spentIDs) date(n uint64) date {
+	if page := t.dates[n/idsInPage]; page != nil {
+		return page[n%idsInPage]
+	}
+	return 0
+}
+
+func (t *spentIDs) datePage(n uint64) *[idsInPage]date {
+	if t.dates[n/idsInPage] == nil {
+		t.dates[n/idsInPage] = new([idsInPage]date)
+	}
+	return t.dates[n/idsInPage]
+}
+
 func (t *spentIDs) hash(id *spentID) uint64 { return maphash.Comparable(t.seed, idDigest(id[:])) }
 
 // search is a look-up of one id, which can be brought up to date as more are spent.
@@ -182,11 +199,14 @@ func (t *spentIDs) probe(s *search) *spentID {
 	return nil
 }
 
-func (t *spentIDs) add(id *spentID) {
+func (t *spentIDs) add(id *spentID, issued date) {
 	if n := len(t.buckets); n == 0 || t.buckets[n-1].end() == t.next {
 		t.buckets = append(t.buckets, newBucket(t.next, t.next-t.first))
 	}
 	*t.page(t.next).at(t.next) = *id
+	if t.date(t.next) != issued { // an id that was undone may have left its date
+		t.datePage(t.next)[t.next%idsInPage] = issued
+	}
 	t.buckets[len(t.buckets)-1].add(t.next, t.hash(id))
 	t.next++
 }
@@ -237,6 +257,7 @@ func (t *spentIDs) removeLast() {
 func (t *spentIDs) dropBefore(n uint64) {
 	for page := t.first / idsInPage; page < n/idsInPage; page++ {
 		delete(t.pages, page)
+		delete(t.dates, page)
 	}
 	for len(t.buckets) > 0 && min(t.buckets[0].end(), t.next) <= n {
 		t.buckets[0], t.buckets = bucket{}, t.buckets[1:]

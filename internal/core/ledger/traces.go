@@ -10,55 +10,94 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// This file keeps traces of the Once ids that lapsed last. They stop no job. But a call that could not
-// reach the shard for long must know whether its id lapsed meanwhile, and no clock can tell it that.
+// This file keeps traces of the Once ids that lapsed last. With them a shard can tell
+// a call that has waited long whether its undated id may have lapsed meanwhile.
 
-// All traces take 128 KiB, and a look reads one row.
-const traceRows, tracesInRow = 256, 64
+const (
+	// A look reads one row.
+	traceRows = 256
+	// A row keeps this many traces for good, which makes 128 KiB in all.
+	tracesInRow = 64
+	// Up to this many are kept for wire.TracedFor, which makes 32 MiB.
+	mostTracesInRow = 1 << 14
+	perTrace        = 8
+)
 
-// traces is copied for undo, so nothing that it refers to is ever changed.
+// traces is copied for undo. So its list of rows is replaced, and a row only grows at its end.
 type traces struct {
-	untraced int64     // an id whose mark has a later age is in its row, unless that is full of later ones
-	rows     [][]trace // each oldest first; none until an id lapses
+	untraced int64      // an id whose mark has a later age is in its row, unless that has lost it
+	rows     []traceRow // none until an id lapses
+	count    int        // of the traces in them
+}
+
+type traceRow struct {
+	kept []trace // oldest first
+	lost uint32  // the second of the last trace that it has dropped, or zero
 }
 
 // trace is part of an id's digest, and the age of its mark in seconds, rounded up.
 type trace struct{ digest, second uint32 }
 
-func (t trace) age() int64 { return int64(t.second) * int64(time.Second) }
+func ageOf(second uint32) int64 { return int64(second) * int64(time.Second) }
 
 func traceOf(id idDigest) (row byte, digest uint32) { return id[0], binary.BigEndian.Uint32(id[1:]) }
 
-// beginTraces comes before the first batch under rules 2. Only a new log is known to have forgotten nothing.
+func (t *traces) add(row traceRow) { t.rows, t.count = append(t.rows, row), t.count+len(row.kept) }
+
+// beginTraces comes before the first batch that keeps any. Only a new log is known to have forgotten nothing.
 func (l *Ledger) beginTraces() {
 	if l.traces = (traces{untraced: l.age - l.keep()}); l.Tip().Index == 0 {
 		l.traces.untraced = math.MinInt64
 	}
 }
 
-// leaveTraces is for the ids that lapse when the horizon moves to a mark.
+// leaveTraces is for the ids that lapse at a mark.
 func (l *Ledger) leaveTraces(m mark) {
-	if !l.has(wire.LapseTraces) || m.ids == l.horizon {
+	most := tracesInRow
+	if l.has(wire.TracesByAge) {
+		most = mostTracesInRow
+	}
+	if !l.has(wire.LapseTraces) || m.ids == l.firstID && l.traces.count == 0 {
 		return
 	}
-	if m.ids-l.horizon > traceRows*tracesInRow {
+	if m.ids-l.firstID > uint64(traceRows*most) {
 		l.traces = traces{untraced: m.age}
 		return
 	}
-	var added [traceRows][]trace
-	for n := l.horizon; n < m.ids; n++ {
-		row, digest := traceOf(idDigest(l.ids.at(n)[:]))
-		added[row] = append(added[row], trace{digest, uint32(max(m.age, 0)/int64(time.Second) + 1)})
-	}
-	rows := make([][]trace, traceRows)
+	rows := make([]traceRow, traceRows)
 	copy(rows, l.traces.rows)
-	for i, more := range added {
-		if len(more) > 0 {
-			all := append(slices.Clip(rows[i]), more...)
-			rows[i] = slices.Clone(all[max(len(all)-tracesInRow, 0):])
-		}
+	for n := l.firstID; n < m.ids; n++ {
+		at, digest := traceOf(idDigest(l.ids.at(n)[:]))
+		rows[at].kept = append(rows[at].kept, trace{digest, uint32(max(m.age, 0)/int64(time.Second) + 1)})
 	}
-	l.traces.rows = rows
+	l.traces.rows, l.traces.count = rows[:0], 0
+	for _, row := range rows {
+		if row.trim(most, m.age-int64(wire.TracedFor)); !l.has(wire.TracesByAge) {
+			row.assumeLoss()
+		}
+		l.traces.add(row)
+	}
+}
+
+// trim drops the traces beyond the most, and those before an age unless they are kept for good.
+func (r *traceRow) trim(most int, before int64) {
+	n := max(len(r.kept)-most, 0)
+	for n < len(r.kept)-tracesInRow && ageOf(r.kept[n].second) < before {
+		n++
+	}
+	if n == 0 {
+		return
+	}
+	if r.lost, r.kept = r.kept[n-1].second, r.kept[n:]; len(r.kept) == tracesInRow {
+		r.kept = slices.Clone(r.kept) // frees the room of a busy time
+	}
+}
+
+// assumeLoss is for rules without TracesByAge, which take any full row to have dropped traces.
+func (r *traceRow) assumeLoss() {
+	if len(r.kept) == tracesInRow {
+		r.lost = r.kept[0].second
+	}
 }
 
 // mayHave reports whether an id may have lapsed by a mark of this age or later.
@@ -67,12 +106,19 @@ func (t *traces) mayHave(name []byte, since int64) bool {
 		return t.untraced >= since
 	}
 	at, digest := traceOf(digestOf(name))
-	row := t.rows[at]
-	return len(row) == tracesInRow && row[0].age() >= since ||
-		slices.ContainsFunc(row, func(e trace) bool { return e.digest == digest && e.age() >= since })
+	row := &t.rows[at]
+	if row.lost != 0 && ageOf(row.lost) >= since {
+		return true
+	}
+	for _, e := range slices.Backward(row.kept) {
+		if ageOf(e.second) < since || e.digest == digest {
+			return ageOf(e.second) >= since
+		}
+	}
+	return false
 }
 
-// lookBack answers a Look that asks about the past, for ids that are not spent now.
+// lookBack answers a Look of rules 2 that asks about the past, for ids that are not spent now.
 func (l *Ledger) lookBack(ids []wire.Claim, within time.Duration, cited uint64) wire.Answer {
 	// An outage hardly ages the log, so then it takes no trace to know that no id has outlasted its window.
 	if cited != 0 && cited >= l.window.stale {
@@ -85,14 +131,40 @@ func (l *Ledger) lookBack(ids []wire.Claim, within time.Duration, cited uint64) 
 	return wire.Done
 }
 
-func (t *traces) code(c *codec.Coder) {
-	codec.U64(c, &t.untraced)
-	codec.List(c, &t.rows, func(row *[]trace, c *codec.Coder) {
-		codec.List(c, row, func(e *trace, c *codec.Coder) {
-			codec.U32(c, &e.digest)
-			codec.U32(c, &e.second)
-		})
-		c.Require(len(*row) <= tracesInRow, "too many traces in a row")
+// codeTraces is for a snapshot's head. Under TracesByAge the rows are too long for that, and each is an item.
+func (l *Ledger) codeTraces(c *codec.Coder) {
+	t := &l.traces
+	if codec.U64(c, &t.untraced); l.has(wire.TracesByAge) {
+		return
+	}
+	codec.List(c, &t.rows, func(row *traceRow, c *codec.Coder) {
+		if row.code(c, tracesInRow); c.Reading() {
+			row.assumeLoss()
+			t.count += len(row.kept)
+		}
 	})
 	c.Require(len(t.rows) == 0 || len(t.rows) == traceRows, "rows of traces are missing")
+}
+
+func (r *traceRow) code(c *codec.Coder, most int) {
+	codec.List(c, &r.kept, func(e *trace, c *codec.Coder) {
+		codec.U32(c, &e.digest)
+		codec.U32(c, &e.second)
+	})
+	c.Require(len(r.kept) <= most, "too many traces in a row")
+}
+
+// writeTraces adds the next row.
+func (s *Snapshot) writeTraces() {
+	s.chunks.item.row = s.rows[0]
+	s.chunks.add(itemTraces)
+	s.rows = s.rows[1:]
+}
+
+func (it *item) codeTraceRow(c *codec.Coder) {
+	row := it.row
+	codec.U32(c, &row.lost)
+	if row.code(c, mostTracesInRow); c.Reading() {
+		it.l.traces.add(row)
+	}
 }

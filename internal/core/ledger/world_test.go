@@ -400,7 +400,7 @@ func (w *world) compareParts(b *lt.Batch) {
 
 func describe(it wire.Item) string {
 	if it.Answer != 0 {
-		return [...]string{"done", "busy", "not open", "denied", "overloaded", "nonsense", "orphaned", "spent", "refused", "reused", "late", "too large"}[it.Answer-wire.Done]
+		return [...]string{"done", "busy", "not open", "denied", "overloaded", "nonsense", "orphaned", "spent", "refused", "reused", "late", "too large", "full", "called off", "failed", "too old", "ahead", "forgotten"}[it.Answer-wire.Done]
 	}
 	return it.Kind.String()
 }

@@ -74,8 +74,12 @@ const (
 	// IDTerms lets a request say how old each Once id can be, and refuses one whose id may have been forgotten.
 	// It replaces the question that a Look could ask in place of its job.
 	IDTerms Feature = 3
+	// TracesByAge keeps the trace of each lapsed id for TracedFor. Before it, a busy shard dropped one within seconds.
+	TracesByAge Feature = 3
 	// IDEndings tells a repeat whether its job was called off or failed.
 	IDEndings Feature = 3
+	// OneAnswerToDecide tells a Decide that finds no room only that it is Overloaded. Before it, Full came first.
+	OneAnswerToDecide Feature = 3
 	// ApplyWithoutWindow lets an Apply cite NoWindow. It replaces the Forget that lifted the limit of a waiting one.
 	ApplyWithoutWindow Feature = 3
 )

@@ -28,6 +28,10 @@ type Since struct {
 // MaxAhead is how far a date may be ahead of the log's time.
 const MaxAhead = time.Minute
 
+// TracedFor is how long a busy shard can still tell which ids it has forgotten. A request with an
+// undated id may take this long, and OnceWindow, to reach the shard.
+const TracedFor = 10 * time.Minute
+
 // NoWindow is what an Apply cites in order to wait without limit.
 const NoWindow = math.MaxUint64
 

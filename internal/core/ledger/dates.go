@@ -1,0 +1,108 @@
+package ledger
+
+import (
+	"math"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file decides whether a Once id that the shard does not know is surely new.
+//
+// Invariant: every dated id that has been spent is either still kept, or dated no later than the horizon.
+// No clock has a part in that. Clocks only choose when to forget, so wrong ones can only cause refusals.
+
+// dates is the state for that.
+type dates struct {
+	horizon int64 // the latest date among forgotten ids, in Unix nanoseconds; it never falls
+	latest  int64 // the latest time in the last certificate, which one slow clock cannot hold back
+}
+
+// date is when a job was issued, in Unix seconds, rounded up. It is zero for an undated id.
+type date uint32
+
+const lastDate = math.MaxUint32 * int64(time.Second)
+
+func dateOf(issued int64) date { return date((issued + int64(time.Second) - 1) / int64(time.Second)) }
+
+func (d date) nanos() int64 { return int64(d) * int64(time.Second) }
+
+// issued is the date of an operation's ith claim.
+func issued(op *wire.Op, i int) date {
+	if i >= len(op.Terms) {
+		return 0
+	}
+	return dateOf(op.Terms[i].Issued)
+}
+
+// Horizon is the latest date among the Once ids that the shard has forgotten, in Unix nanoseconds.
+// A log of earlier rules has kept no dates, so all that it can have forgotten counts.
+func (l *Ledger) Horizon() int64 {
+	if l.has(wire.IDTerms) {
+		return l.horizon
+	}
+	return max(l.horizon, l.clock.today()-int64(l.file.Remembers()))
+}
+
+// RestoreHorizon raises the horizon of a restored shard. Its ids may have been in any old shard, so it needs that of each.
+func (l *Ledger) RestoreHorizon(horizon int64) { l.horizon = max(l.horizon, horizon) }
+
+// doubt refuses a request that has an unknown id which may not be new. An id cannot be forgotten while it has a ticket, so this one check is enough.
+func (l *lane) doubt(op *wire.Op, hashes []hashed) wire.Answer {
+	for i := range op.Terms {
+		if name := op.Claims[i].Name; l.peek(name, hashes[i]).Version == 0 {
+			if answer := l.doubtID(name, &op.Terms[i]); answer != 0 {
+				return answer
+			}
+		}
+	}
+	return 0
+}
+
+// doubtID is doubt for one id that is not spent.
+func (l *Ledger) doubtID(name []byte, t *wire.Terms) wire.Answer {
+	switch {
+	case t.Issued > lastDate || t.Since.Batch >= uint64(l.work.index):
+		return wire.Nonsense
+	case t.Issued == 0 && l.traces.mayHave(name, l.window.ageAt(t.Since.Batch)-int64(t.Since.Before)):
+		return wire.Forgotten
+	case t.Issued == 0:
+		return 0
+	case t.Issued <= l.horizon:
+		return wire.TooOld
+	case t.Issued-int64(wire.MaxAhead) > max(l.latest, l.clock.today()):
+		return wire.Ahead
+	}
+	return 0
+}
+
+// raiseHorizon is for the ids that lapse at a mark. One whose date has not come yet is kept for another
+// retention, since forgetting it would refuse every job until that date.
+//
+// An undated id counts with the latest date that it could have had. So a job is also refused if it first came without its date.
+func (l *Ledger) raiseHorizon(m mark) {
+	if !l.has(wire.IDTerms) {
+		return
+	}
+	today, undated := l.clock.today(), l.spentBy(m)+int64(wire.MaxAhead)
+	for n := l.firstID; n < m.ids; n++ {
+		switch d := l.ids.date(n); {
+		case d == 0:
+			l.horizon = max(l.horizon, undated)
+		case d.nanos() <= today:
+			l.horizon = max(l.horizon, d.nanos())
+		default:
+			l.keepID(l.ids.at(n), d)
+		}
+	}
+}
+
+// spentBy is a time of day by which a mark's ids were spent. There are two bounds for it: the time of the mark,
+// and the present less the log's age since. The earlier counts, so that clocks which were ahead for a while refuse no job.
+func (l *Ledger) spentBy(m mark) int64 {
+	since := l.clock.today() - (l.age - m.age)
+	if since <= 0 || m.time != 0 && m.time < since {
+		return m.time
+	}
+	return since
+}
