@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+
+	"github.com/lockledger/lockledger/internal/core/session"
 )
 
 var answers = []error{
@@ -21,6 +23,26 @@ func ended(ctx context.Context) error {
 		return cause
 	}
 	return &interruption{cause.Error(), []error{err, cause}}
+}
+
+// fromFunction returns the error of Update's function. If that holds what another call was told about its own
+// job, it must not pass for this job's outcome, so the result matches all that it did but those outcomes.
+func fromFunction(err error) error {
+	if _, ofAnID := errors.AsType[*idError](err); ofAnID || session.IsUnknown(err) {
+		return &foreign{err}
+	}
+	return err
+}
+
+var outcomes = []error{ErrUnknownOutcome, ErrAlreadyCommitted, ErrCalledOff, ErrIDReused}
+
+type foreign struct{ err error }
+
+func (f *foreign) Error() string      { return "lockledger: Update's function has failed: " + f.err.Error() }
+func (f *foreign) As(target any) bool { return errors.As(f.err, target) }
+
+func (f *foreign) Is(target error) bool {
+	return !slices.Contains(outcomes, target) && errors.Is(f.err, target)
 }
 
 type interruption struct {

@@ -35,10 +35,24 @@ func (c *Client) observed(step string, began time.Duration, err error) error {
 	return err
 }
 
-// observeHold reports a hold that ends now, and begins the next step.
-func (g *Grant) observeHold() time.Duration {
+// observedGrant is observed for a new grant. If the observer panics, the caller never gets the grant, so the locks go back.
+func (g *Grant) observedGrant(began time.Duration) {
+	returned := false
+	defer func() {
+		if !returned {
+			g.drop()
+		}
+	}()
+	g.client.observe(Event{Step: "acquire", Took: shell.Now() - began})
+	returned = true
+}
+
+// observedEnd reports a hold and the step that has ended it. Both come after that step, so that a panic leaves no lock held.
+func (g *Grant) observedEnd(step string, began time.Duration, err error) error {
 	if c := g.client; c.observe != nil {
-		c.observe(Event{Step: "hold", Took: shell.Now() - g.hold.began})
+		took := shell.Now() - began
+		c.observe(Event{Step: "hold", Took: began - g.hold.began})
+		c.observe(Event{step, took, err})
 	}
-	return g.client.begin()
+	return err
 }

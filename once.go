@@ -334,5 +334,14 @@ func (g *Grant) spent(claim int, how error) error {
 	if errors.Is(how, ErrCondition) {
 		return ErrCondition
 	}
-	return fmt.Errorf("%w: %q", how, g.claims()[claim].Name[1:])
+	return &idError{how, string(g.claims()[claim].Name[1:])}
 }
+
+// idError is what the cluster has said about a Once id.
+type idError struct {
+	how error
+	id  string
+}
+
+func (e *idError) Error() string { return fmt.Sprintf("%v: %q", e.how, e.id) }
+func (e *idError) Unwrap() error { return e.how }

@@ -99,7 +99,7 @@ func (tx *Tx) run(f func(*Tx) error) error {
 		}
 	}()
 	if err := f(tx); err != nil {
-		return err
+		return fromFunction(err)
 	}
 	if tx.blind != "" {
 		return fmt.Errorf("%w: %q has been Set twice and not read in between, so one change would be lost", ErrInvalid, tx.blind)

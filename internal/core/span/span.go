@@ -297,6 +297,19 @@ func (r *Request) Withdraw(cause error) bool {
 	return r.postponed
 }
 
+// Home is the shard whose commit decides the request.
+func (r *Request) Home() uint16 { return r.legs[0].shard }
+
+// Deciding returns the home's request while its commit is unanswered, or else nil.
+func (r *Request) Deciding() *session.Request {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.phase != deciding {
+		return nil
+	}
+	return &r.legs[0].request
+}
+
 // release is for when it is certain that the home has not committed, and never will.
 func (r *Request) release(result error) {
 	r.close(0, result, func(l *leg) { l.session().Release(&l.request) })
