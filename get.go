@@ -2,7 +2,9 @@ package lockledger
 
 import (
 	"context"
+	"errors"
 
+	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -56,11 +58,29 @@ func (g *Grant) awaitJob(ctx context.Context) error {
 		if err != nil || g.granted {
 			return err
 		}
-	case err != nil:
+	case err != nil && (patient.Of(ctx) == nil || !g.recall(err)):
 		g.withdraw(err)
 	}
 	g.committed = g.err == nil
 	return g.failure()
+}
+
+// recall takes back an Apply whose caller has given up, and reports whether the cluster has said in time how it ended.
+// A command would wait as long for its client to close, so it may as well learn that nothing was written.
+func (g *Grant) recall(cause error) bool {
+	if g.request.Job == nil || g.home().session.Stalled() {
+		return false
+	}
+	g.drop()
+	soon, cancel := context.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	if !g.wait(soon.Done()) {
+		return false
+	}
+	if errors.Is(g.err, ErrClosed) { // which is how a job ends by its release
+		g.err = cause
+	}
+	return true
 }
 
 // withdraw ends a job whose caller has given up. Only the session knows whether it has been sent.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
-	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
@@ -28,7 +27,7 @@ func TestSilentWitnessesHideNoEnclosingRun(t *testing.T) {
 	defer client.Close()
 	g, err := client.Acquire(ctx, lockledger.Exclusive("job"))
 	must(err)
-	t.Setenv(heldVariable, heldWord("job", patient.Session(client, 0)))
+	t.Setenv(heldVariable, heldWord("job", client.Session()))
 	for _, w := range cl.Witnesses {
 		w.Pause()
 		time.AfterFunc(3*time.Second, w.Resume) // which is longer than one question waits

@@ -100,7 +100,7 @@ func whileServing(ctx context.Context, member *cluster.Member, names []string, c
 	for _, name := range names {
 		if shard := member.File.ShardOf([]byte(name)); !watched[shard] {
 			watched[shard] = true
-			answered := func() bool { return client() != nil && patient.Answered(client(), shard) }
+			answered := func() bool { return client() != nil && client().Shard(int(shard)).Answered() }
 			ctx, _ = inspect.WhileServing(ctx, member, int(shard), answered) // it ends with its parent
 		}
 	}

@@ -1,0 +1,55 @@
+package lockledger
+
+import "github.com/lockledger/lockledger/internal/protocol/wire"
+
+// Shard says how a client stands with one shard of its cluster, for logs and health checks.
+type Shard struct {
+	client *Client
+	n      uint16
+}
+
+// Shard returns a shard by its number, as `lockledger status` shows it. It panics if the cluster has no such shard.
+func (c *Client) Shard(n int) Shard {
+	_ = &c.shards[n]
+	return Shard{c, uint16(n)}
+}
+
+// ShardOf returns the shard that keeps a record.
+func (c *Client) ShardOf(name string) Shard { return Shard{c, c.member.File.ShardOf([]byte(name))} }
+
+// Stalled reports whether the shard's answer to a call is overdue.
+func (s Shard) Stalled() bool { return s.client.shard(s.n).session.Stalled() }
+
+// Answered reports whether the shard has certified anything that the client sent.
+func (s Shard) Answered() bool {
+	shard, answered := s.client.shard(s.n), make(chan bool, 1)
+	return shard.loop.Do(func() { answered <- shard.session.Certified().Index > 0 }) && <-answered
+}
+
+// Session returns the id under which the client's locks in this shard are listed.
+func (s Shard) Session() string {
+	id, _ := s.client.sessionIn(s.n)
+	return id.String()
+}
+
+// Session returns the id under which the client's locks are listed. After five
+// idle minutes, or once the cluster has forgotten it, a client takes a new one.
+// Each shard's id changes by itself. This is that of the first shard in which
+// the client holds or awaits a lock, or else the first shard's.
+func (c *Client) Session() string {
+	for n := range c.shards {
+		if id, inUse := c.sessionIn(uint16(n)); inUse {
+			return id.String()
+		}
+	}
+	return c.Shard(0).Session()
+}
+
+func (c *Client) sessionIn(n uint16) (id wire.ShortID, inUse bool) {
+	s, done := c.shard(n), make(chan struct{})
+	if !s.loop.Do(func() { id, inUse = s.session.Short(), s.session.InUse(); close(done) }) {
+		return c.id, false
+	}
+	<-done
+	return id, inUse
+}
