@@ -10,6 +10,7 @@ import (
 
 var answers = []error{
 	ErrBusy, ErrLost, ErrUnavailable, ErrTooLarge, ErrFull, ErrDenied, ErrUnknownOutcome, ErrAlreadyCommitted, ErrCondition, ErrIDReused, ErrInvalid, ErrClosed,
+	ErrCalledOff, ErrJobFailed, ErrTooOld,
 }
 
 // ended is the error of a context that has ended. Its cause may be another call's answer, as in an
@@ -28,13 +29,13 @@ func ended(ctx context.Context) error {
 // fromFunction returns the error of Update's function. If that holds what another call was told about its own
 // job, it must not pass for this job's outcome, so the result matches all that it did but those outcomes.
 func fromFunction(err error) error {
-	if _, ofAnID := errors.AsType[*idError](err); ofAnID || session.IsUnknown(err) {
+	if _, ofAnID := errors.AsType[*session.IDError](err); ofAnID || session.IsUnknown(err) {
 		return &foreign{err}
 	}
 	return err
 }
 
-var outcomes = []error{ErrUnknownOutcome, ErrAlreadyCommitted, ErrCalledOff, ErrIDReused}
+var outcomes = []error{ErrUnknownOutcome, ErrAlreadyCommitted, ErrCalledOff, ErrJobFailed, ErrTooOld, ErrIDReused}
 
 type foreign struct{ err error }
 

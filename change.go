@@ -99,7 +99,7 @@ func plan(p *wire.Plan, claims []wire.Claim, steps []Step) ([]wire.Claim, error)
 		claims, p.Changes, changes = append(claims, l.claim()), append(p.Changes, merged), changes[n:]
 	}
 	if wire.IsOnce(claims[0].Name) {
-		p.Memo = wire.NewMemo(claims, encodeChanges(p.Changes))
+		p.Memo = wire.NewMemo(claims, encodeChanges(p.Changes)).Done()
 	}
 	return claims, checkValues(claims, len(claims), func(i int) (int, []byte) { return i, p.Changes[i].Value })
 }
@@ -112,7 +112,7 @@ func changeOf(step Step) (k Change, _ error) {
 		if !step.once {
 			return k, fmt.Errorf("%w: Apply takes changes and Once ids, and no lock such as that on %q", ErrInvalid, step.name)
 		}
-		k = Change{name: step.name, action: wire.Spend}
+		return Change{name: step.name, action: wire.Spend}, step.check()
 	}
 	switch {
 	case k.action == 0:
@@ -159,11 +159,8 @@ func overflow(name string) error {
 	return fmt.Errorf("%w: the sum for %q overflows a 64-bit integer", ErrInvalid, name)
 }
 
-// encodeChanges is what a Once id remembers a digest of. It is nil for ids alone, which fit any job.
+// encodeChanges is what a Once id remembers a digest of.
 func encodeChanges(changes []wire.Change) []byte {
-	if changes[len(changes)-1].Action == wire.Spend { // ids sort first
-		return nil
-	}
 	c := codec.Writer(make([]byte, 0, 32*len(changes)))
 	for i := range changes {
 		if changes[i].Action != wire.Spend {

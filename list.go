@@ -115,7 +115,7 @@ func atOnce(cursors []*cursor, f func(*cursor) error) error {
 func (c *Client) newBatch(ctx context.Context, shard uint16, probe string) (wire.Position, error) {
 	g, err := c.newGrant(wire.Try, []Lock{Shared(probe)})
 	if err == nil {
-		err = g.take(ctx, nil)
+		err = g.take(ctx)
 	}
 	if err == nil {
 		g.drop()

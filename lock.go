@@ -14,9 +14,10 @@ import (
 
 // Lock is one thing for [Client.Acquire] to take.
 type Lock struct {
-	name string
-	mode lock.Mode
-	once bool
+	name   string
+	issued int64 // of a dated id, in Unix nanoseconds; negative if the date is out of range
+	mode   lock.Mode
+	once   bool
 }
 
 // Shared asks to read a record, alongside other readers. A name is 1 to
@@ -25,26 +26,6 @@ func Shared(name string) Lock { return Lock{name: name, mode: lock.Shared} }
 
 // Exclusive asks to read and write a record alone.
 func Exclusive(name string) Lock { return Lock{name: name, mode: lock.Exclusive} }
-
-// Once makes a job safe to repeat. If any session has committed a grant with
-// this id within the cluster's retention, Acquire gives [ErrAlreadyCommitted],
-// or [ErrIDReused] if that grant had other records.
-//
-// Of an Apply, the id also remembers the changes, and whether a condition refused them. An Acquire that
-// names no record only asks about the id. An id that is unused does not show that its job has failed,
-// since an Apply of unknown outcome may still be on its way: repeat the job, or call it off by
-// committing the id alone. The job is called off if that gives nil or [ErrCalledOff], and
-// saved if it gives any other ErrAlreadyCommitted.
-//
-// A repeat is answered without waiting for its records, also by TryAcquire. A call that waits
-// checks its id every 10 seconds, so that the id cannot expire unnoticed. If the id's shard
-// does not answer in its first 54 seconds, or later for that long and half the retention, the call asks
-// whether the id has expired meanwhile. It gives [ErrLapsed] if so, or if the shard cannot tell:
-// it knows of about the last 16,000 ids that expired. None expires while the whole shard is down,
-// which is enough for a client that was in use until then.
-//
-// An id takes at most 48 bytes on each node, however long it is. A reader's profile may use none.
-func Once(id string) Lock { return Lock{name: id, mode: lock.Exclusive, once: true} }
 
 func (l Lock) prefix() string {
 	if l.once {
@@ -85,7 +66,7 @@ func (l Lock) check() error {
 	case !l.once && wire.IsOnce(l.name):
 		return fmt.Errorf("%w: the name %q starts with a zero byte", ErrInvalid, l.name)
 	}
-	return nil
+	return l.checkDate()
 }
 
 // claims appends the locks in the order that a request needs. A record named

@@ -11,8 +11,6 @@
 package lockledger
 
 import (
-	"fmt"
-
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -35,7 +33,7 @@ var (
 	ErrLost = session.ErrLost
 	// ErrUnavailable means that no leader or no majority of witnesses answers.
 	ErrUnavailable = session.ErrUnavailable
-	// ErrLapsed is the ErrUnavailable of a call whose [Once] id was out of reach, and may have expired
+	// ErrLapsed is the ErrUnavailable of a call whose undated [Once] id was out of reach, and may have expired
 	// meanwhile. The job may have been done before, and a new call would not find that out.
 	ErrLapsed = session.ErrLapsed
 	// ErrTooLarge means that a request is beyond a limit.
@@ -51,8 +49,13 @@ var (
 	ErrUnknownOutcome = session.ErrUnknownOutcome
 	// ErrAlreadyCommitted means that a commit with the same [Once] id is saved.
 	ErrAlreadyCommitted = session.ErrAlreadyCommitted
-	// ErrCalledOff is the ErrAlreadyCommitted of an id that was committed alone, so that no record was written under it.
-	ErrCalledOff = fmt.Errorf("%w, with no record", ErrAlreadyCommitted)
+	// ErrCalledOff means that [Client.CallOff] has stopped the job with this [Once] id. It has not been done, and never will be.
+	ErrCalledOff = session.ErrCalledOff
+	// ErrJobFailed means that the job with this [Once] id has run, and ended in [Grant.MarkFailed]. To try again, give it a new id.
+	ErrJobFailed = session.ErrJobFailed
+	// ErrTooOld means that the job was [Lock.Issued] before all that the cluster remembers. An
+	// earlier delivery may have done it, so only your own records can tell. A repeat gets the same error.
+	ErrTooOld = session.ErrTooOld
 	// ErrCondition means that a condition of an Apply does not hold; see [ConditionError].
 	ErrCondition = session.ErrCondition
 	// ErrIDReused means that the [Once] id was used by a job with other records or

@@ -81,13 +81,13 @@ func (g *Grant) awaitShards(ctx context.Context, looks *looks) error {
 		}
 	}(g.client, g.request.Op.Verb, g.claims())
 	if looks != nil {
-		if _, err := g.lookUntil(ctx, probed, looks); err != nil {
+		if _, err := looks.until(ctx, probed); err != nil {
 			return err
 		}
 	}
 	if <-probed; looks != nil && errors.Is(down, ErrBusy) {
 		g.err = down // so that it waits for its looks, like any busy Try
-		if _, err := g.lookUntil(ctx, probed, looks); err != nil {
+		if _, err := looks.until(ctx, probed); err != nil {
 			return err
 		}
 	}

@@ -7,9 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
-	"github.com/lockledger/lockledger/internal/host/shell"
+	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/protocol/job"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -23,17 +22,28 @@ const maxAttempts = 10
 // It starts again if the grant is lost, so f may run more than once and must have no
 // side effects. With a Once id it also starts again after [ErrUnknownOutcome], and
 // then gives [ErrAlreadyCommitted] if that commit, or another with the id, was saved.
-// If it cannot find that out, it gives ErrUnknownOutcome.
+// If it cannot find that out, as when the id has become too old, it gives ErrUnknownOutcome.
+//
+// Update returns the error of f. If that holds another call's answer about its own job, such as
+// ErrAlreadyCommitted, the result does not match that answer, since it says nothing about this job.
+// Once ids with no record give [ErrInvalid]; see [Client.CallOff] and [Grant.MarkDone].
 //
 // It runs f at most 10 times, and not again once f has run past [WithMaxHold].
 func (c *Client) Update(ctx context.Context, f func(*Tx) error, locks ...Lock) error {
-	var remembered time.Duration
+	var ids *session.IDs
 	if slices.ContainsFunc(locks, func(l Lock) bool { return l.once }) {
-		remembered = c.member.File.Remembers()
+		wanted, err := claims(nil, locks, MaxRecords)
+		if err == nil && onlyIDs(wanted) {
+			err = errBareID
+		} else if err == nil {
+			ids, err = heldIDs(ctx, locks, wanted)
+		}
+		if err != nil {
+			return c.observed("acquire", c.begin(), err)
+		}
 	}
-	var ids onceIDs
-	return repeat(ctx, remembered, func() (stage, error) {
-		g, err := c.acquire(ctx, wire.Acquire, locks, &ids)
+	return repeat(ctx, ids != nil, func() (stage, error) {
+		g, err := c.acquire(ctx, wire.Acquire, locks, ids)
 		if err != nil {
 			return atAcquire, err
 		}
@@ -54,24 +64,22 @@ const (
 	atCommit
 )
 
-// repeat makes attempts for as long as that is safe, given for how long the cluster remembers a commit.
-func repeat(ctx context.Context, remembered time.Duration, attempt func() (stage, error)) error {
+// repeat makes attempts for as long as that is safe. After an unknown outcome it is safe only with a Once id.
+func repeat(ctx context.Context, hasID bool, attempt func() (stage, error)) error {
 	var doubt error // the outcome of a commit that may have been saved
-	var forgotten time.Duration
 	for n := 1; ; n++ {
-		began := shell.Now()
 		at, err := attempt()
 		switch {
-		case at == atFunction || isRepeat(err):
+		case at == atFunction || endsJob(err):
 			return err
 		case errors.Is(err, ErrUnknownOutcome):
-			doubt, forgotten = err, began+remembered
+			doubt = err
 		case at == atCommit:
 			doubt = nil // the id was free under its lock, so no earlier commit was saved or still can be
 		}
-		again := errors.Is(err, ErrUnknownOutcome) || errors.Is(err, ErrLost) && !errors.Is(err, errHeldTooLong)
-		if !again || doubt != nil && shell.Now() >= forgotten || n == maxAttempts || ctx.Err() != nil {
-			return cmp.Or(doubt, err) // any other error would say that nothing was written
+		again := hasID && errors.Is(err, ErrUnknownOutcome) || errors.Is(err, ErrLost) && !errors.Is(err, errHeldTooLong)
+		if !again || n == maxAttempts || ctx.Err() != nil {
+			return cmp.Or(doubt, err) // any other error, such as ErrTooOld, would say that nothing was written
 		}
 	}
 }

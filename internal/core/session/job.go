@@ -2,7 +2,6 @@ package session
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/lockledger/lockledger/internal/protocol/job"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
@@ -15,8 +14,6 @@ import (
 var (
 	// ErrLate ends an Apply whose time is up.
 	ErrLate = fmt.Errorf("%w: the Apply could not run soon enough after its call, and has written nothing", ErrUnavailable)
-	// ErrLapsed ends a call that cannot be made safely, then or later.
-	ErrLapsed = fmt.Errorf("%w: a Once id was out of reach for so long that an earlier commit may have been forgotten", ErrUnavailable)
 	// ErrSumsTooLong ends an Apply whose sums take its values over the limit.
 	ErrSumsTooLong = fmt.Errorf("%w: with its sums, the Apply would write over %d bytes of values", ErrTooLarge, wire.MaxRequest)
 
@@ -26,11 +23,6 @@ var (
 // Job is what a Request for an Apply needs besides its Op.
 type Job struct {
 	Plan wire.Plan
-	// CiteBy, if set, is the last time at which the plan may take a newer batch to cite.
-	// Otherwise a call that had waited here could outlive the Once id that should stop it.
-	CiteBy time.Duration
-	// Stays has the job wait without limit. At its RunBy it is not withdrawn, but the ledger is told to forget its window.
-	Stays bool
 	// Result is what the plan gives for the Records.
 	job.Result
 }
@@ -40,13 +32,17 @@ func (rec *Record) State() job.State {
 	return job.State{Version: rec.Version, HasValue: rec.Value != nil, Value: rec.Value}
 }
 
-// cite gives an Apply the latest batch that is known to be certified, and reports whether it may.
-func (s *Session) cite(r *Request) bool {
-	if r.Job == nil || r.Job.CiteBy != 0 && s.now > r.Job.CiteBy {
-		return false
+// cite ties a request that has yet to be sent to the newest certified batch. An Apply with no RunBy has no window either.
+func (s *Session) cite(r *Request) {
+	if r.IDs != nil {
+		s.dateIDs(r)
 	}
-	r.Job.Plan.Cited = max(s.header.Index, s.link.settled)
-	return true
+	if r.Job == nil {
+		return
+	}
+	if r.Job.Plan.Cited = s.newest(); r.RunBy == 0 {
+		r.Job.Plan.Cited = wire.NoWindow
+	}
 }
 
 // Withdraw ends a job whose caller has given up. An Apply that has been sent may still run.
@@ -106,7 +102,7 @@ func (s *Session) jobRefused(r *Request, answer wire.Answer) {
 		r.finish(ErrInvalid) // only entries say that a job has run
 	case answer == wire.TooLarge && r.Job != nil:
 		r.finish(ErrSumsTooLong)
-	case answer != wire.Overloaded && (answer != wire.Late || !s.citedTooEarly(r)):
+	case answer != wire.Overloaded && (answer != wire.Late || !r.citedTooEarly()):
 		r.finish(refusal(answer))
 	case r.closing != 0:
 		r.finish(r.withdrawn())
@@ -120,7 +116,7 @@ func (s *Session) jobRefused(r *Request, answer wire.Answer) {
 
 // citedTooEarly reports whether an Apply that was late is to be sent again. A session that has been idle
 // has no recent batch to cite until the refusal. One that has had its ticket would go behind later requests.
-func (s *Session) citedTooEarly(r *Request) bool { return r.Records[0].Ticket == 0 && s.cite(r) }
+func (r *Request) citedTooEarly() bool { return r.Records[0].Ticket == 0 }
 
 // wrote reports whether an entry that ends the record's ticket has this write.
 func (rec *Record) wrote(w *wire.Write, e *wire.Item) bool {

@@ -78,8 +78,6 @@ func (s *Session) stepLate() time.Duration {
 			case r.RunBy == 0 || !r.mayBeWithdrawn():
 			case s.now < r.RunBy-lateGrain:
 				p.expect(r.RunBy)
-			case r.Job != nil && r.Job.Stays:
-				s.stay(r)
 			case r.Job != nil:
 				r.late = true
 				s.Release(r) // the answer shows whether it has run
@@ -92,17 +90,6 @@ func (s *Session) stepLate() time.Duration {
 		return s.never()
 	}
 	return p.runBy - lateGrain/2
-}
-
-// stay waits for the job's receipt, since a refusal would give it another number.
-func (s *Session) stay(r *Request) {
-	if r.Records[0].Ticket == 0 {
-		r.RunBy = s.now + 2*lateGrain
-		s.patience.expect(r.RunBy)
-	} else {
-		r.RunBy = 0
-		s.Forget(s.Ref(r))
-	}
 }
 
 // mayBeWithdrawn reports whether a request waits for its grant, or has yet to send the commit that decides it.

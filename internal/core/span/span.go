@@ -108,7 +108,7 @@ func Submit(sessions Sessions, file *cluster.File, whole *session.Request) *Requ
 		}
 		l := &r.legs[n]
 		l.whole, l.shard, l.request.Watcher, l.request.Deadline, l.request.RunBy = r, shard, l, whole.Deadline, whole.RunBy
-		l.request.Rounds, l.rounds = &l.rounds, session.Rounds{Opening: wire.Following, Closing: wire.Following}
+		l.request.IDs, l.request.Rounds, l.rounds = whole.IDs, &l.rounds, session.Rounds{Opening: wire.Following, Closing: wire.Following}
 		l.request.Op.Verb, l.request.Op.Claims, l.request.Records = op.Verb, claims[first:], records[first:first]
 		if op.Verb == wire.Get && n < len(shards)-1 {
 			l.request.Op.Verb = wire.Hold

@@ -12,11 +12,10 @@ import (
 
 // Call is what the tries of one call share. It ends only with its context: not after an outage of 30 seconds, nor at an Apply's limit.
 type Call struct {
-	Began time.Duration
 	// Repeated is true after the first try.
 	Repeated bool
-	// IDs is the client's watch on the call's Once ids. A try that began its own could miss a commit that has been forgotten since.
-	IDs any
+	// IDs are the call's Once ids, which the client keeps here. A try that began afresh could miss a commit that has been forgotten since.
+	IDs *session.IDs
 }
 
 // Stalled reports whether a shard's answer to a *lockledger.Client is overdue. That package sets it, since this is not for its users.
@@ -49,7 +48,7 @@ func Of(ctx context.Context) *Call {
 // Insist makes a call that was asked for at began. It repeats it while it has done
 // nothing, since an outage or a pause can cost it its place in the queue.
 func Insist(ctx context.Context, began time.Duration, try func(context.Context) error) error {
-	call := &Call{Began: began}
+	call := new(Call)
 	for ctx = context.WithValue(Since(ctx, began), key{}, call); ; call.Repeated = true {
 		err := try(ctx)
 		passing := errors.Is(err, session.ErrLost) || errors.Is(err, session.ErrUnavailable)

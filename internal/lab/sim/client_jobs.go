@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"slices"
-
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -39,8 +37,13 @@ func (c *Client) Apply(changes ...Change) *Call {
 	for _, k := range changes {
 		op.Claims, job.Plan.Changes = append(op.Claims, Exclusive(k.Name)), append(job.Plan.Changes, k.Change)
 	}
-	if slices.ContainsFunc(changes, func(k Change) bool { return k.Action == wire.Spend }) {
-		job.Plan.Memo, job.CiteBy = wire.NewMemo(op.Claims, nil), c.Now()+wire.CiteWithin
+	var ids *session.IDs
+	if n := wire.IDs(op.Claims); n > 0 {
+		job.Plan.Memo = wire.NewMemo(op.Claims, nil).Done()
+		ids = &session.IDs{Job: job.Plan.Memo, Began: c.Now()}
+		for _, claim := range op.Claims[:n] {
+			ids.List = append(ids.List, session.ID{Name: claim.Name})
+		}
 	}
-	return c.submit(c.w.File.ShardOf(op.Claims[0].Name), session.Request{Op: op, Job: job, RunBy: c.Now() + wire.JobWindow})
+	return c.submit(c.w.File.ShardOf(op.Claims[0].Name), session.Request{Op: op, Job: job, IDs: ids, RunBy: c.Now() + wire.JobWindow})
 }

@@ -1,0 +1,119 @@
+package lockledger
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// A request for held locks may wait for long before it gets to an id's shard, and a Try that is busy never
+// does. So a look at each id goes with the request, and a repeat hears of its id whatever it would wait for.
+
+// takeOnce is take for a request with Once ids.
+func (g *Grant) takeOnce(ctx context.Context) error {
+	n := len(g.request.IDs.List)
+	looks := &looks{g, deadlineOf(ctx), make([]*look, n), make(chan *look, n)}
+	defer looks.stop()
+	for i := range n {
+		looks.send(i)
+	}
+	if err := g.start(ctx, looks); err != nil {
+		return err
+	}
+	return g.taken(g.unlessBlocked(ctx, looks.await))
+}
+
+// looks are those of one request: at most one at a time for each id.
+type looks struct {
+	grant    *Grant
+	deadline time.Duration
+	open     []*look
+	answers  chan *look
+}
+
+// look is one look at an id, and the watcher of its request.
+type look struct {
+	session.Request
+	claim   int
+	shard   *shard
+	err     error
+	answers chan<- *look
+}
+
+func (*look) Granted() {}
+func (*look) Lost()    {}
+
+func (l *look) Ended(err error) {
+	l.err = err
+	l.answers <- l
+}
+
+func (ls *looks) send(claim int) {
+	c, ids := ls.grant.client, ls.grant.request.IDs
+	l := &look{claim: claim, shard: c.shard(c.member.File.ShardOf(ids.List[claim].Name)), answers: ls.answers}
+	l.Op = session.OpOf(wire.Op{Verb: wire.Look, Claims: ls.grant.claims()[claim : claim+1], Job: ids.Job})
+	l.IDs, l.Watcher, l.Deadline, ls.open[claim] = ids, l, ls.deadline, l
+	if !l.shard.loop.Do(func() { l.shard.session.Submit(&l.Request) }) {
+		l.Ended(ErrClosed)
+	}
+}
+
+func (ls *looks) unanswered() bool {
+	return slices.ContainsFunc(ls.open, func(l *look) bool { return l != nil })
+}
+
+// stop keeps the looks of calls that give up from piling up in an outage or under overload.
+func (ls *looks) stop() {
+	for _, l := range ls.open {
+		if l != nil {
+			l.shard.loop.Do(func() { l.shard.session.Unask(&l.Request) })
+		}
+	}
+}
+
+// await is Grant.await, but also ends once a look shows that the job is not to run.
+func (ls *looks) await(ctx context.Context) error {
+	g := ls.grant
+	listener := g.listen()
+	heard, err := ls.until(ctx, listener)
+	if g.stopListening(listener, heard); err == nil && !heard {
+		return g.interrupted(ctx)
+	}
+	return err
+}
+
+// until waits for an event, for ctx to end, or for a look that shows that the job is not to run. A Try is busy only if none does.
+func (ls *looks) until(ctx context.Context, event <-chan struct{}) (heard bool, _ error) {
+	// A look that finds an undated id free vouches for it for as long as the shard keeps ids, so a long wait needs another.
+	again := time.NewTicker(ls.grant.client.member.File.Remembers()/2 + wire.OnceWindow/2)
+	defer again.Stop()
+	for !heard || ls.grant.busy() && ls.unanswered() {
+		select {
+		case <-event:
+			heard, event = true, nil
+		case <-ctx.Done():
+			return heard, nil
+		case <-again.C:
+			for i, l := range ls.open {
+				if l == nil && ls.grant.request.IDs.List[i].Issued == 0 {
+					ls.send(i)
+				}
+			}
+		case l := <-ls.answers:
+			ls.open[l.claim] = nil
+			if _, aboutID := errors.AsType[*session.IDError](l.err); aboutID || errors.Is(l.err, ErrCondition) {
+				return heard, l.err
+			}
+		}
+	}
+	return true, nil
+}
+
+// busy reports whether the event that was heard is the refusal of a Try.
+func (g *Grant) busy() bool {
+	return g.request.Op.Verb == wire.Try && !g.granted && errors.Is(g.err, ErrBusy)
+}
