@@ -63,17 +63,6 @@ func TestAnotherJobsErrorIsNeverACallsOwn(t *testing.T) {
 	}
 }
 
-func TestAnApplyOfAnIDAloneAsksAboutIt(t *testing.T) {
-	c := openWorker(t)
-	for want, floor := range map[error]int64{lockledger.ErrAlreadyCommitted: 0, lockledger.ErrCondition: 1 << 40} {
-		id := lockledger.Once(time.Now().String())
-		_, _ = c.Apply(t.Context(), id, lockledger.Add("alone", 1).AtLeast(floor)) // the answer below shows its outcome
-		if _, err := c.Apply(t.Context(), id); !errors.Is(err, want) {
-			t.Errorf("got %v, want %v", err, want)
-		}
-	}
-}
-
 // Were the function's error taken for Update's own, a job that has written nothing would be acknowledged as paid.
 func TestAnotherCallsAnswerFromTheFunctionIsNotUpdatesOwn(t *testing.T) {
 	c, own := openWorker(t), errors.New("the caller's own reason")

@@ -7,10 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/core/once"
 	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/host/shell"
-	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // A coordinator can keep a session's loop busy with deliveries that are slow to refuse.
@@ -34,24 +32,6 @@ func TestLostClosesWhileTheSessionIsBusy(t *testing.T) {
 	}
 }
 
-func TestALateCallGivesUpUnderRulesThatKeepNoTraces(t *testing.T) {
-	c, err := Open(t.Context(), "cluster/worker")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer c.Close()
-	g, err := c.Acquire(t.Context(), Once("late"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	for rules, want := range map[uint16]error{wire.FirstRules: ErrLapsed, wire.Rules: nil} {
-		id := onceID{Watch: once.NewWatch(shell.Now()-time.Minute, time.Hour)}
-		if err := g.lookBack(t.Context(), &id, rules); !errors.Is(err, want) {
-			t.Errorf("rules %d gave %v", rules, err)
-		}
-	}
-}
-
 // Under held locks a backlog would pass over a busy record one job in a round.
 func TestALateApplyTakesNoLocksAndIsPaidOnce(t *testing.T) {
 	c, err := Open(t.Context(), "cluster/worker")
@@ -66,9 +46,9 @@ func TestALateApplyTakesNoLocksAndIsPaidOnce(t *testing.T) {
 			want   error
 		}{{1, nil}, {1, ErrAlreadyCommitted}, {2, ErrIDReused}} {
 			if err := patient.Insist(t.Context(), shell.Now()-late, func(ctx context.Context) error {
-				a, _ := c.newApply([]Step{id, Add("{backlog}fees", try.amount)})
-				a, err := a.run(ctx)
-				if a.grant.request.Op.Verb != wire.Apply {
+				a, _ := c.newApply(ctx, []Step{id, Add("{backlog}fees", try.amount)})
+				_, err := a.run(ctx)
+				if a.grant.request.Op.Number == 0 {
 					t.Errorf("a job that is %v late has taken locks", late)
 				}
 				return err

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 )
 
 func TestAJobIsRepeatedOnlyWhereThatIsSafe(t *testing.T) {
@@ -16,29 +15,31 @@ func TestAJobIsRepeatedOnlyWhereThatIsSafe(t *testing.T) {
 	saved, lost, unknown := end{atCommit, nil}, end{atCommit, ErrLost}, end{atCommit, ErrUnknownOutcome}
 	own := fmt.Errorf("of another grant: %w", ErrLost)
 	for name, c := range map[string]struct {
-		remembered time.Duration
-		attempts   []end
-		want       error
+		hasID    bool
+		attempts []end
+		want     error
 	}{
-		"lost":                      {0, []end{{atAcquire, ErrLost}, lost, saved}, nil},
-		"always lost":               {0, slices.Repeat([]end{lost}, maxAttempts), ErrLost},
-		"held too long":             {0, []end{{atCommit, errHeldTooLong}}, errHeldTooLong},
-		"no cluster":                {0, []end{{atAcquire, ErrUnavailable}}, ErrUnavailable},
-		"the function's error":      {0, []end{{atFunction, own}}, own},
-		"unknown, with no id":       {0, []end{unknown}, ErrUnknownOutcome},
-		"unknown, and was saved":    {time.Hour, []end{unknown, {atAcquire, ErrAlreadyCommitted}}, ErrAlreadyCommitted},
-		"unknown, and was not":      {time.Hour, []end{unknown, {atAcquire, ErrLost}, saved}, nil},
-		"unknown, then no cluster":  {time.Hour, []end{unknown, {atAcquire, ErrUnavailable}}, ErrUnknownOutcome},
-		"unknown, then refused":     {time.Hour, []end{unknown, {atFunction, own}}, own},
-		"unknown, then known":       {time.Hour, []end{unknown, lost, {atAcquire, ErrClosed}}, ErrClosed},
-		"unknown, and id forgotten": {time.Microsecond, []end{unknown}, ErrUnknownOutcome},
+		"lost":                      {false, []end{{atAcquire, ErrLost}, lost, saved}, nil},
+		"always lost":               {false, slices.Repeat([]end{lost}, maxAttempts), ErrLost},
+		"held too long":             {false, []end{{atCommit, errHeldTooLong}}, errHeldTooLong},
+		"no cluster":                {false, []end{{atAcquire, ErrUnavailable}}, ErrUnavailable},
+		"the function's error":      {false, []end{{atFunction, own}}, own},
+		"unknown, with no id":       {false, []end{unknown}, ErrUnknownOutcome},
+		"unknown, and was saved":    {true, []end{unknown, {atAcquire, ErrAlreadyCommitted}}, ErrAlreadyCommitted},
+		"unknown, and was not":      {true, []end{unknown, {atAcquire, ErrLost}, saved}, nil},
+		"unknown, then no cluster":  {true, []end{unknown, {atAcquire, ErrUnavailable}}, ErrUnknownOutcome},
+		"unknown, then refused":     {true, []end{unknown, {atFunction, own}}, own},
+		"unknown, then known":       {true, []end{unknown, lost, {atAcquire, ErrClosed}}, ErrClosed},
+		"unknown, and id forgotten": {true, []end{unknown, {atAcquire, ErrLapsed}}, ErrUnknownOutcome},
+		"unknown, then too old":     {true, []end{unknown, {atAcquire, ErrTooOld}}, ErrUnknownOutcome},
+		"lost, then too old":        {true, []end{lost, {atAcquire, ErrTooOld}}, ErrTooOld},
+		"unknown, then called off":  {true, []end{unknown, {atAcquire, ErrCalledOff}}, ErrCalledOff},
 	} {
 		made := 0
-		err := repeat(t.Context(), c.remembered, func() (stage, error) {
+		err := repeat(t.Context(), c.hasID, func() (stage, error) {
 			if made++; made > len(c.attempts) {
 				t.Fatalf("%s: attempt %d is one too many", name, made)
 			}
-			time.Sleep(time.Microsecond)
 			return c.attempts[made-1].at, c.attempts[made-1].err
 		})
 		if !errors.Is(err, c.want) || made != len(c.attempts) {

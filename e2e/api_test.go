@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lockledger/lockledger"
-	"github.com/lockledger/lockledger/internal/core/once"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -250,7 +249,7 @@ func TestOnceAnswersWhileItsJobWaitsInALowerShard(t *testing.T) {
 	must(t, acquire(ctx, t, c, job...).Commit(ctx))
 	acquire(ctx, t, open(ctx, t, cl.profile()), lockledger.Shared(account))
 
-	brief, cancel := context.WithTimeout(ctx, once.LookEvery*9/10)
+	brief, cancel := context.WithTimeout(ctx, 9*time.Second)
 	defer cancel()
 	_, err = c.Acquire(brief, job...)
 	wantError(t, err, lockledger.ErrAlreadyCommitted)

@@ -92,7 +92,7 @@ func TestCutsAndRestoreUnderTransfersAcrossShards(t *testing.T) {
 	client := open(ctx, t, c.profile())
 	g, err := client.Acquire(ctx, lockledger.Once("job"))
 	must(t, err)
-	must(t, g.Commit(ctx))
+	must(t, g.MarkDone(ctx))
 	overdraw := func(n int, amount int64) error {
 		_, err := client.Apply(ctx, lockledger.Add("overdrawn", -amount).AtLeast(0), lockledger.Once(fmt.Sprint("overdraft/", n)))
 		return err

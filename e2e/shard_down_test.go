@@ -13,7 +13,6 @@ import (
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/base/sig"
-	"github.com/lockledger/lockledger/internal/core/once"
 	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/host/shell"
@@ -202,7 +201,7 @@ func TestWaitersForADeadShardAllLetGoAtOnce(t *testing.T) {
 	// The id ages in the healthy shard, so a job that was tried in vain would at last be paid again.
 	wantPaid := func() {
 		t.Helper()
-		ctx, cancel := context.WithTimeout(ctx, once.LookEvery-time.Second)
+		ctx, cancel := context.WithTimeout(ctx, 9*time.Second)
 		defer cancel()
 		wantError(t, patient.Insist(ctx, shell.Now(), redeliver), lockledger.ErrAlreadyCommitted)
 	}
@@ -227,7 +226,7 @@ func TestWaitersForADeadShardAllLetGoAtOnce(t *testing.T) {
 		if id != "" {
 			locks = append(locks, lockledger.Once("{"+healthy+"}"+id))
 		}
-		soon, stop := context.WithTimeout(ctx, once.LookEvery-time.Second)
+		soon, stop := context.WithTimeout(ctx, 9*time.Second)
 		_, err := c.TryAcquire(soon, locks...)
 		stop()
 		wantError(t, err, want)

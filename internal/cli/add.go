@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strconv"
 	"time"
@@ -19,21 +18,19 @@ func init() {
 		name: "add", group: groupLocks, order: 22, flags: &addCommand{},
 		summary: "Add amounts to records that hold integers, all or nothing.",
 		detail: "Within a shard it takes one round. Prints each record's new value, one a line. A record without a value counts as 0. " +
-			"Exits with 65 if a condition refuses the amounts, and with 74 if they are or may be saved although something failed.",
-		example: "lockledger add --profile cluster/worker acct/1 100\nlockledger add acct/1 -25 acct/2 24 fees 1 --at-least 0 --once payment-7",
+			"Exits with 65 if a condition refuses the amounts, and with 74 if they are or may be saved although something failed. " +
+			"With --once, a repeat exits as the first call did, and a call that exits with 1 or 75 has not used the id.",
+		example: "lockledger add --profile cluster/worker acct/1 100\nlockledger add acct/1 -25 acct/2 24 fees 1 --at-least 0 --once payment-7 --issued 2027-01-05T09:00:00Z",
 	})
 }
-
-// exitRefused is EX_DATAERR.
-const exitRefused = 65
 
 type addCommand struct {
 	Amounts amounts `arg:"" name:"name amount" help:"Pairs of a record and a whole number, which may be negative."`
 	ProfileFlag
-	AtLeast  *signed        `placeholder:"N" help:"Write nothing if a record with a negative amount would end below this."`
-	IfExists bool           `help:"Write nothing if a record has no value."`
-	Once     *verbatim      `placeholder:"ID" help:"Do nothing if this id has been used. The exit status is that of its first use. A call that exits with 1 has not used it."`
-	Timeout  *time.Duration `placeholder:"DURATION" help:"Give up after this time. The default is to wait."`
+	AtLeast  *signed `placeholder:"N" help:"Write nothing if a record with a negative amount would end below this."`
+	IfExists bool    `help:"Write nothing if a record has no value."`
+	OnceFlags
+	Timeout *time.Duration `placeholder:"DURATION" help:"Give up after this time. The default is to wait."`
 	JSONFlag
 	ProofFlag
 }
@@ -89,8 +86,8 @@ func (c *addCommand) changes() (changes []lockledger.Step) {
 		}
 		changes = append(changes, change)
 	}
-	if c.Once != nil {
-		changes = append(changes, lockledger.Once(string(*c.Once)))
+	for _, id := range c.locks() {
+		changes = append(changes, id)
 	}
 	return changes
 }
@@ -106,29 +103,12 @@ func (c *addCommand) Run(ctx context.Context) error {
 	for _, a := range c.Amounts.pairs {
 		names = append(names, string(a.name))
 	}
-	w, err := WaitFlags{ProfileFlag: c.ProfileFlag, Timeout: c.Timeout, id: c.Once}.connect(ctx, names)
-	if err != nil {
-		return err
-	}
-	defer w.stop()
-	defer w.close()
-	if err := enclosed(w.ctx, w.member, withID(c.Once, names...)); err != nil {
-		return exitWith(exitBusy, err)
-	}
 	var result *lockledger.Result
-	switch err := w.insist(func(ctx context.Context) (err error) {
-		result, err = w.client.Apply(ctx, c.changes()...)
+	if err := (WaitFlags{ProfileFlag: c.ProfileFlag, Timeout: c.Timeout, id: c.Once}).apply(ctx, names, func(ctx context.Context, client *lockledger.Client) (err error) {
+		result, err = client.Apply(ctx, c.changes()...)
 		return err
-	}); {
-	case errors.Is(err, lockledger.ErrAlreadyCommitted):
-		fmt.Fprintf(os.Stderr, "lockledger: %q has been done already\n", *c.Once)
-		return reportWrite(func() error { return c.report([]shownRecord{}, func() {}) })
-	case errors.Is(err, lockledger.ErrCondition):
-		return exitWith(exitRefused, err)
-	case errors.Is(err, lockledger.ErrUnknownOutcome):
-		return exitWith(exitMaybeSaved, err)
-	case err != nil:
-		return explain(w.ctx, names[0], err)
+	}); err != nil {
+		return c.unwritten(err, func() error { return c.report([]shownRecord{}, func() {}) })
 	}
 	return reportWrite(func() error { return errors.Join(c.save(result), c.print(result, names)) })
 }

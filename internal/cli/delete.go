@@ -18,6 +18,7 @@ func init() {
 type deleteCommand struct {
 	Name verbatim `arg:"" help:"The record."`
 	WaitFlags
+	OnceFlags
 	JSONFlag
 	ProofFlag
 }
@@ -27,9 +28,10 @@ func (c *deleteCommand) Run(ctx context.Context) error {
 		return err
 	}
 	name := string(c.Name)
-	client, g, err := c.acquire(ctx, name, []lockledger.Lock{lockledger.Exclusive(name)})
+	c.id = c.Once
+	client, g, err := c.acquire(ctx, name, append(c.locks(), lockledger.Exclusive(name)))
 	if err != nil {
-		return err
+		return c.unwritten(err, func() error { return c.report(repeatOf{name, true}, func() {}) })
 	}
 	defer client.Close()
 	g.Delete(name)

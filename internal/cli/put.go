@@ -22,6 +22,7 @@ type putCommand struct {
 	Name  verbatim  `arg:"" help:"The record."`
 	Value *verbatim `arg:"" optional:"" help:"The value. Without it, standard input is read."`
 	WaitFlags
+	OnceFlags
 	JSONFlag
 	ProofFlag
 }
@@ -38,9 +39,10 @@ func (c *putCommand) Run(ctx context.Context) error {
 	if len(value) > lockledger.MaxValue {
 		return fmt.Errorf("the value is too large: the limit is %d bytes", lockledger.MaxValue)
 	}
-	client, g, err := c.acquire(ctx, name, []lockledger.Lock{lockledger.Exclusive(name)})
+	c.id = c.Once
+	client, g, err := c.acquire(ctx, name, append(c.locks(), lockledger.Exclusive(name)))
 	if err != nil {
-		return err
+		return c.unwritten(err, func() error { return c.report(repeatOf{name, true}, func() {}) })
 	}
 	defer client.Close()
 	g.Set(name, value)

@@ -4,13 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/inspect"
 )
 
@@ -68,8 +71,8 @@ func (f WaitFlags) connect(ctx context.Context, names []string, options ...lockl
 	}
 	if err != nil {
 		defer w.stop()
-		if len(names) > 0 { // an import may have none
-			err = explain(w.ctx, names[0], err)
+		if all := withID(f.id, names...); len(all) > 0 { // an import may have none
+			err = explain(w.ctx, all[0], err)
 		}
 		return w, err
 	}
@@ -112,6 +115,26 @@ func (w *waiter) insist(call func(context.Context) error) error {
 	return patient.Insist(w.ctx, w.began, call)
 }
 
+// apply makes a call that the cluster ends by itself, on names and on the id, if there is one.
+func (f WaitFlags) apply(ctx context.Context, names []string, call func(context.Context, *lockledger.Client) error) error {
+	w, err := f.connect(ctx, names)
+	if err != nil {
+		return err
+	}
+	defer w.stop()
+	defer w.close()
+	if err := enclosed(w.ctx, w.member, withID(f.id, names...)); err != nil {
+		return exitWith(exitBusy, err)
+	}
+	switch err := w.insist(func(ctx context.Context) error { return call(ctx, w.client) }); {
+	case errors.Is(err, lockledger.ErrUnknownOutcome):
+		return exitWith(exitMaybeSaved, err)
+	case err != nil:
+		return explain(w.ctx, withID(f.id, names...)[0], err)
+	}
+	return nil
+}
+
 // acquire returns a grant of the locks, one of which is on name, and the client to close afterwards.
 func (f WaitFlags) acquire(ctx context.Context, name string, locks []lockledger.Lock, options ...lockledger.Option) (*lockledger.Client, *lockledger.Grant, error) {
 	w, err := f.connect(ctx, []string{name}, options...)
@@ -143,13 +166,15 @@ func (f WaitFlags) acquire(ctx context.Context, name string, locks []lockledger.
 }
 
 func explain(ctx context.Context, name string, err error) error {
+	_, aboutID := errors.AsType[*session.IDError](err)
 	switch cause := context.Cause(ctx); {
 	case errors.Is(err, lockledger.ErrLapsed): // which must not pass for an outage, since scripts repeat after those
 		return errors.New(err.Error() + "; check whether the job has been done before you repeat it")
+	case aboutID || errors.Is(err, lockledger.ErrCondition): // the cluster's answer counts, though the wait has ended too
 	case errors.Is(cause, errTimeout) && errors.Is(err, lockledger.ErrUnavailable):
 		return exitWith(exitBusy, err)
 	case errors.Is(err, lockledger.ErrBusy), errors.Is(err, errTimeout):
-		return exitWith(exitBusy, fmt.Errorf("%q was not granted in time; `lockledger locks` shows who holds it", name))
+		return exitWith(exitBusy, fmt.Errorf("%q was not granted in time, and nothing was written; `lockledger locks` shows who holds it", strings.TrimPrefix(name, wire.OncePrefix)))
 	case cause != nil && !errors.Is(cause, errTimeout):
 		return fmt.Errorf("%w: %w", errNotGranted, cause)
 	}

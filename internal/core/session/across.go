@@ -61,16 +61,13 @@ func (r *Request) asked() ([]wire.Write, bool) {
 
 // ToReserve is how many bytes a granted pin must reserve for writes. Its home may be asked to commit only after that.
 // A pin that was drawn in a full shard reserves for any growth, which asks whether the shard has reopened.
-func (r *Request) ToReserve(writes []wire.Write) (int, error) {
+func (r *Request) ToReserve(writes []wire.Write) int {
 	state := func(i int) job.State { return r.Records[i].State() }
 	bytes := job.ToReserve(writes, state)
-	switch {
-	case !r.warned || !job.Grows(writes, state):
-		return bytes, nil
-	case !wire.ReserveLiftsWarning.In(r.Records[0].Grant.Header().Rules):
-		return 0, refusal(wire.Full) // such a shard could grant the room, and then refuse the writes
+	if !r.warned || !job.Grows(writes, state) {
+		return bytes
 	}
-	return max(bytes, 1), nil
+	return max(bytes, 1)
 }
 
 // recall spares a leg whose lease is in doubt while later legs still wait, so

@@ -109,7 +109,7 @@ func (s *Session) terms(r *Request) []wire.Terms {
 
 // unspent notes that the shard has shown an id to be free. From then on only a later spending matters.
 func (id *ID) unspent(since wire.Since) {
-	if id.Issued == 0 && since.Batch > 0 {
+	if id.Issued == 0 && since.Batch >= max(id.Since.Batch, 1) {
 		id.Since, id.made, id.seen = since, true, true
 	}
 }

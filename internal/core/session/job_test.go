@@ -34,11 +34,11 @@ type applying struct {
 func (a *applying) Ended(err error) { a.ended, a.err = true, err }
 
 // startApply sends an Apply that adds one to "a" and to "b", once the witnesses have told of a batch.
-func startApply(log *lt.Log, batch uint64, citeBy time.Duration) *applying {
+func startApply(log *lt.Log, batch uint64) *applying {
 	a := &applying{log: log, clock: dial{now: time.Second}}
 	a.Session = New(&a.clock, Config{Member: log.Client(cluster.Worker, 0), ID: 1, Lease: 5 * time.Second, Observer: true})
 	op := lt.Add(0, 0, "a", "b")
-	a.request = Request{Op: OpOf(op), Job: &Job{Plan: *op.Plan, CiteBy: citeBy}, Watcher: a}
+	a.request = Request{Op: OpOf(op), Job: &Job{Plan: *op.Plan, }, RunBy: time.Hour, Watcher: a}
 	a.Submit(&a.request)
 	a.Step()
 	told(a.Session, batch)
@@ -73,7 +73,7 @@ func TestTheCallerChecksWhatAnApplyHasWritten(t *testing.T) {
 			if waits {
 				log.Stamp(holder.Frame(lt.Acquire(1, lock.Exclusive, "b")))
 			}
-			a := startApply(log, 1, 0)
+			a := startApply(log, 1)
 			a.request.Job.Plan.Changes[1] = asked
 			if a.round(); waits {
 				a.Receive(core.Coordinator(0), log.Stamp(holder.Frame(lt.Release(1))).Deliver(1, a.stamp.Seq))
@@ -85,28 +85,10 @@ func TestTheCallerChecksWhatAnApplyHasWritten(t *testing.T) {
 	}
 }
 
-func TestAnApplyTakesANewBatchToCiteOnlySoonAfterItsCall(t *testing.T) {
-	for _, c := range []struct {
-		citeBy, answered time.Duration
-		want             error
-	}{{0, time.Hour, nil}, {5 * time.Second, 4 * time.Second, nil}, {5 * time.Second, 6 * time.Second, ErrUnavailable}} {
-		log := lt.New(t, cluster.Generate(1, 3, 1, 1))
-		log.Age(wire.OnceWindow)
-		a := startApply(log, 1, c.citeBy)
-		a.clock.now = c.answered
-		if a.round(); !a.ended {
-			a.round()
-		}
-		if _, written := log.Ledger.Record([]byte("a")); !a.ended || !errors.Is(a.err, c.want) || written != (c.want == nil) {
-			t.Errorf("%+v: ended %v with %v, written %v", c, a.ended, a.err, written)
-		}
-	}
-}
-
 func TestAnApplyThatIsSentAgainIsTimedFromItsCall(t *testing.T) {
 	log := lt.New(t, cluster.Generate(1, 3, 1, 1))
 	log.Age(wire.OnceWindow)
-	a := startApply(log, 1, 0)
+	a := startApply(log, 1)
 	a.clock.now += 3 * time.Second
 	a.round()
 	var timing wire.Timing
@@ -117,7 +99,7 @@ func TestAnApplyThatIsSentAgainIsTimedFromItsCall(t *testing.T) {
 }
 
 func TestAnApplyIsNeverSentAgainInANewSession(t *testing.T) {
-	a := startApply(lt.New(t, cluster.Generate(1, 3, 1, 1)), 1, 0)
+	a := startApply(lt.New(t, cluster.Generate(1, 3, 1, 1)), 1)
 	for n := range 2 {
 		a.Receive(core.Witness(n), &wire.Lead{Epoch: 1, Known: true, Refused: a.Current()})
 	}

@@ -24,7 +24,7 @@ type respites struct {
 // stepPlea asks every witness for a respite, once a renewal is missing and a respite would outlast the lease.
 func (s *Session) stepPlea() time.Duration {
 	r := &s.respites
-	if s.requests.Len() == 0 || s.now >= s.trustUntil || !wire.Respites.In(s.header.Rules) {
+	if s.requests.Len() == 0 || s.now >= s.trustUntil {
 		return s.never()
 	}
 	due := max(r.renewed+max(2*s.renewEvery(), s.Lease-wire.RespiteFor(s.Lease)), r.pleaded+s.renewEvery())

@@ -354,12 +354,7 @@ func (r *Request) prepare(writes []wire.Write) {
 func (r *Request) reserveFrom(n int) {
 	for ; n < len(r.legs); n++ {
 		l := &r.legs[n]
-		bytes, err := l.request.ToReserve(l.writes)
-		if err != nil {
-			r.release(err)
-			return
-		}
-		if bytes > 0 {
+		if bytes := l.request.ToReserve(l.writes); bytes > 0 {
 			op := session.OpOf(wire.Op{Verb: wire.Reserve, Across: &wire.Across{Pin: l.ref, Bytes: uint32(bytes)}})
 			reserve := &session.Request{Op: op, Deadline: r.deadline, RunBy: l.request.RunBy, Rounds: &session.Rounds{Opening: wire.Following}}
 			reserve.Watcher = reservation{r, n, reserve}

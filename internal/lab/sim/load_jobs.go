@@ -132,7 +132,7 @@ func (r *run) apply(c *Client, locks []history.Lock, id uint64, then func()) {
 		case verdict == rules.BelowFloor:
 			r.found(j, ids)
 			j.Answer = history.Unmet
-		case verdict == rules.Spent && errors.Is(session.Repeated(j.record(0).Value, j.Request.Job.Plan.Memo), session.ErrCondition):
+		case verdict == rules.Spent && errors.Is(session.Repeated(j.Request.Op.Claims[0], j.record(0), j.Request.Job.Plan.Memo), session.ErrCondition):
 			j.Answer = history.StillUnmet
 		case verdict == rules.Spent:
 			j.Answer = history.AlreadyCommitted

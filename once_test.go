@@ -1,0 +1,237 @@
+package lockledger_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/tools/local"
+)
+
+// A payment adds one to a record under an id, in one of the ways that a program can.
+type payment func(b *bank, id lockledger.Lock, name string) error
+
+func payHeld(b *bank, name string, g *lockledger.Grant, err error) error {
+	if err != nil {
+		return err
+	}
+	n, _ := strconv.Atoi(string(g.Value(name)))
+	g.Set(name, []byte(strconv.Itoa(n+1)))
+	return g.Commit(b.ctx)
+}
+
+var payments = map[string]payment{
+	"Apply": func(b *bank, id lockledger.Lock, name string) error {
+		_, err := b.Apply(b.ctx, id, lockledger.Add(name, 1))
+		return err
+	},
+	"Acquire": func(b *bank, id lockledger.Lock, name string) error {
+		g, err := b.Acquire(b.ctx, id, lockledger.Exclusive(name))
+		return payHeld(b, name, g, err)
+	},
+	"TryAcquire": func(b *bank, id lockledger.Lock, name string) error {
+		g, err := b.TryAcquire(b.ctx, id, lockledger.Exclusive(name))
+		for errors.Is(err, lockledger.ErrBusy) { // an earlier call's release may be on its way
+			g, err = b.TryAcquire(b.ctx, id, lockledger.Exclusive(name))
+		}
+		return payHeld(b, name, g, err)
+	},
+	"Update": func(b *bank, id lockledger.Lock, name string) error {
+		return b.Update(b.ctx, func(tx *lockledger.Tx) error {
+			n, _ := strconv.Atoi(string(tx.Value(name)))
+			tx.Set(name, []byte(strconv.Itoa(n+1)))
+			return nil
+		}, id, lockledger.Exclusive(name))
+	},
+}
+
+// attempt is one payment, with its id and its record in given shards.
+type attempt struct {
+	*bank
+	pay     payment
+	label   string
+	idShard int
+	name    string
+}
+
+// attempts has each kind of payment, within a shard, and with the id in the earlier and in the later of two.
+func (b *bank) attempts() (all []attempt) {
+	for call, pay := range payments {
+		for _, at := range [][2]int{{0, 0}, {0, 1}, {1, 0}} {
+			label := fmt.Sprint(call, at)
+			all = append(all, attempt{b, pay, label, at[0], b.on(at[1], label)})
+		}
+	}
+	return all
+}
+
+func (a attempt) id(job string) lockledger.Lock { return a.idOn(a.idShard, a.label+job) }
+
+var endings = []error{
+	lockledger.ErrAlreadyCommitted, lockledger.ErrCalledOff, lockledger.ErrJobFailed, lockledger.ErrTooOld,
+	lockledger.ErrInvalid, lockledger.ErrIDReused, lockledger.ErrUnknownOutcome, lockledger.ErrUnavailable,
+}
+
+// is checks that an error matches want, and none of the other endings.
+func (a attempt) is(what string, err, want error) {
+	a.t.Helper()
+	for _, ending := range append([]error{want}, endings...) {
+		if errors.Is(err, ending) != errors.Is(want, ending) {
+			a.t.Fatalf("%s: %s gave %v, want %v", a.label, what, err, want)
+		}
+	}
+}
+
+func (a attempt) pays(id lockledger.Lock, want error) {
+	a.t.Helper()
+	a.is("the payment", a.pay(a.bank, id, a.name), want)
+}
+
+func (a attempt) callsOff(id lockledger.Lock, want error) {
+	a.t.Helper()
+	a.is("CallOff", a.CallOff(a.ctx, id), want)
+}
+
+func TestEachEndingOfAJobIsToldApart(t *testing.T) {
+	t.Parallel()
+	b, issued := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2}), time.Now().Add(-1000*time.Hour)
+	for _, a := range b.attempts() {
+		for n, id := range []func(string) lockledger.Lock{a.id, func(job string) lockledger.Lock { return a.id("dated " + job).Issued(issued) }} {
+			a.pays(id("paid"), nil)
+			a.pays(id("paid"), lockledger.ErrAlreadyCommitted)
+			a.callsOff(id("paid"), lockledger.ErrAlreadyCommitted)
+
+			a.callsOff(id("off"), nil)
+			a.callsOff(id("off"), nil)
+			a.pays(id("off"), lockledger.ErrCalledOff)
+			_, err := b.Acquire(b.ctx, id("off"))
+			a.is("asking", err, lockledger.ErrCalledOff)
+
+			g := b.hold(id("failed"), lockledger.Exclusive(a.name))
+			g.Set(a.name, []byte("half a job"))
+			b.check(g.MarkFailed(b.ctx))
+			a.pays(id("failed"), lockledger.ErrJobFailed)
+			a.callsOff(id("failed"), lockledger.ErrJobFailed)
+
+			b.apply(lockledger.ErrCondition, id("refused"), lockledger.Add(a.name, -9).AtLeast(0))
+			a.callsOff(id("refused"), nil)
+
+			b.check(b.hold(id("elsewhere")).MarkDone(b.ctx))
+			_, err = b.Acquire(b.ctx, id("elsewhere"))
+			a.is("asking", err, lockledger.ErrAlreadyCommitted)
+			a.callsOff(id("elsewhere"), lockledger.ErrAlreadyCommitted)
+			b.has(a.name, fmt.Sprint(n+1))
+		}
+	}
+}
+
+func TestABadDateWritesNothing(t *testing.T) {
+	t.Parallel()
+	b, now := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2}), time.Now()
+	for _, a := range b.attempts() {
+		for _, date := range []time.Time{{}, time.Unix(0, 0), time.UnixMilli(now.Unix()), now.Add(5 * time.Minute), now.AddDate(200, 0, 0), time.Unix(now.UnixMilli(), 0)} {
+			a.pays(a.id("job").Issued(date), lockledger.ErrInvalid)
+			a.callsOff(a.id("job").Issued(date), lockledger.ErrInvalid)
+		}
+		a.pays(a.id("job").Issued(time.Now().Add(50*time.Second)), nil) // a producer's clock may be a little ahead
+		b.has(a.name, "1")
+	}
+	id, record := lockledger.Once("job"), lockledger.Exclusive("a")
+	for _, locks := range [][]lockledger.Lock{{record.Issued(now)}, {record, id, id.Issued(now)}, {record, id.Issued(now), id.Issued(now.Add(1))}} {
+		if _, err := b.Acquire(b.ctx, locks...); !errors.Is(err, lockledger.ErrInvalid) {
+			t.Errorf("%v gave %v", locks, err)
+		}
+	}
+	b.apply(lockledger.ErrInvalid, lockledger.Add("a", 1), id, id.Issued(now))
+	b.apply(nil, lockledger.Add("a", 1), id.Issued(now), id.Issued(now))
+}
+
+// Saving an id alone once stood both for calling its job off and for marking it done.
+func TestABareIDIsRefusedAndStaysFree(t *testing.T) {
+	c, ctx, id := openWorker(t), t.Context(), lockledger.Once(time.Now().String())
+	_, applied := c.Apply(ctx, id)
+	updated := c.Update(ctx, func(*lockledger.Tx) error { return errors.New("the function has run") }, id)
+	g, err := c.Acquire(ctx, id)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, err := range []error{applied, updated, g.Commit(ctx)} {
+		if !errors.Is(err, lockledger.ErrInvalid) || !strings.Contains(err.Error(), "CallOff") {
+			t.Errorf("got %v", err)
+		}
+	}
+	if err := g.MarkDone(ctx); err != nil {
+		t.Errorf("the grant that was refused a Commit gives %v", err)
+	}
+}
+
+func TestMarkingNeedsAnIDAndLosesNoWrite(t *testing.T) {
+	c, ctx, record := openWorker(t), t.Context(), lockledger.Exclusive("marked")
+	g, err := c.Acquire(ctx, record)
+	if err != nil {
+		t.Fatal(err)
+	}
+	refusals := []error{g.MarkDone(ctx), g.MarkFailed(ctx), c.CallOff(ctx, record), c.CallOff(ctx, lockledger.Lock{})}
+	if err = g.Release(ctx); err == nil {
+		g, err = c.Acquire(ctx, record, lockledger.Once(time.Now().String()))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	g.Set("marked", []byte("1"))
+	for i, err := range append(refusals, g.MarkDone(ctx)) {
+		if !errors.Is(err, lockledger.ErrInvalid) {
+			t.Errorf("call %d gave %v", i, err)
+		}
+	}
+}
+
+func TestCallOffWaitsForAJobThatIsUnderWay(t *testing.T) {
+	c, ctx := openWorker(t), t.Context()
+	for want, end := range map[error]func(*lockledger.Grant, context.Context) error{
+		nil: (*lockledger.Grant).Release, lockledger.ErrAlreadyCommitted: (*lockledger.Grant).Commit, lockledger.ErrJobFailed: (*lockledger.Grant).MarkFailed,
+	} {
+		id := lockledger.Once(time.Now().String()).Issued(time.Now())
+		g, err := c.Acquire(ctx, id, lockledger.Exclusive("under way"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		time.AfterFunc(50*time.Millisecond, func() { _ = end(g, ctx) })
+		if err := c.CallOff(ctx, id); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+}
+
+// The cluster keeps an id for a minute beyond its retention.
+func TestADatedJobThatComesAfterTheRetentionIsRefused(t *testing.T) {
+	t.Parallel()
+	b, issued := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2, Retention: time.Second}), time.Now()
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	b.ctx = ctx
+	all := b.attempts()
+	for _, a := range all {
+		a.pays(a.id("paid").Issued(issued), nil)
+		a.callsOff(a.id("off").Issued(issued), nil)
+	}
+	for _, a := range all {
+		for errors.Is(errOf(b.Acquire(ctx, a.id("off").Issued(issued))), lockledger.ErrCalledOff) {
+			time.Sleep(100 * time.Millisecond)
+		}
+		for _, job := range []string{"paid", "off", "never seen"} {
+			a.pays(a.id(job).Issued(issued), lockledger.ErrTooOld)
+			a.callsOff(a.id(job).Issued(issued), lockledger.ErrTooOld)
+		}
+		a.pays(a.id("new").Issued(time.Now()), nil)
+		a.pays(a.id("undated"), nil)
+		b.has(a.name, "3")
+	}
+}
+
+func errOf[T any](_ T, err error) error { return err }
