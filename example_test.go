@@ -57,8 +57,9 @@ func ExampleOnce() {
 	}
 	defer c.Close()
 
+	issued := time.Now() // a real job carries its date, so that each delivery has the same
 	pay := func() error {
-		g, err := c.Acquire(ctx, lockledger.Once("payment-42"), lockledger.Exclusive("invoice/7"))
+		g, err := c.Acquire(ctx, lockledger.Once("payment-42").Issued(issued), lockledger.Exclusive("invoice/7"))
 		if err != nil {
 			return err
 		}
@@ -67,6 +68,24 @@ func ExampleOnce() {
 	}
 	fmt.Println(pay())
 	fmt.Println(errors.Is(pay(), lockledger.ErrAlreadyCommitted))
+	// Output:
+	// <nil>
+	// true
+}
+
+// A job that is called off never runs, even if a delivery of it is still on its way.
+func ExampleClient_CallOff() {
+	ctx := context.Background()
+	c, err := lockledger.Open(ctx, "cluster/worker")
+	if err != nil {
+		log.Panic(err)
+	}
+	defer c.Close()
+
+	id := lockledger.Once("payment-43").Issued(time.Now())
+	fmt.Println(c.CallOff(ctx, id))
+	_, err = c.Apply(ctx, id, lockledger.Add("acct/3", -25), lockledger.Add("acct/4", 25))
+	fmt.Println(errors.Is(err, lockledger.ErrCalledOff))
 	// Output:
 	// <nil>
 	// true

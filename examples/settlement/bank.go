@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+	"time"
 
 	"github.com/lockledger/lockledger"
 )
@@ -25,26 +26,30 @@ type line struct {
 
 // The braces put a line's records and job ids in one shard, so a payment takes
 // one round however many others credit the fee account.
-func (l line) record(name string) string      { return "{" + l.name + "}/" + name }
-func (l line) account(name string) string     { return l.record("acct/" + name) }
-func (l line) opened(member string) string    { return l.record("opened/" + member) }
-func (l line) once(id string) lockledger.Lock { return lockledger.Once(l.record("job/" + id)) }
+func (l line) record(name string) string   { return "{" + l.name + "}/" + name }
+func (l line) account(name string) string  { return l.record("acct/" + name) }
+func (l line) opened(member string) string { return l.record("opened/" + member) }
+
+// once names a job. With its date, a delivery that comes after the cluster has forgotten the id is refused.
+func (l line) once(id string, issued time.Time) lockledger.Lock {
+	return lockledger.Once(l.record("job/" + id)).Issued(issued)
+}
 
 // open makes an account. A name is never used twice, since a closed account keeps its version.
-func (l line) open(ctx context.Context, id, member, number string, deposit int64) error {
-	_, err := l.c.Apply(ctx, l.once(id),
+func (l line) open(ctx context.Context, id lockledger.Lock, member, number string, deposit int64) error {
+	_, err := l.c.Apply(ctx, id,
 		lockledger.Add(l.account(member+"/"+number), deposit).IfVersion(0).AtLeast(0),
 		lockledger.Add(l.opened(member), 1))
 	return err
 }
 
 // pay moves money between open accounts, and takes the fee.
-func (l line) pay(ctx context.Context, id, from, to string, amount int64) error {
+func (l line) pay(ctx context.Context, id lockledger.Lock, from, to string, amount int64) error {
 	// The floor is on an account's sum, so a payment to oneself would pass it without the money.
 	if from == to || amount <= 0 || amount > math.MaxInt64-fee {
 		return fmt.Errorf("%w: a payment needs two accounts and an amount above zero", errRefused)
 	}
-	_, err := l.c.Apply(ctx, l.once(id),
+	_, err := l.c.Apply(ctx, id,
 		lockledger.Add(l.account(from), -amount-fee).IfExists().AtLeast(0),
 		lockledger.Add(l.account(to), amount).IfExists(),
 		lockledger.Add(l.record("fees"), fee))
@@ -53,7 +58,7 @@ func (l line) pay(ctx context.Context, id, from, to string, amount int64) error 
 
 // close moves an account's whole balance to another, and deletes it.
 // The amount depends on what it reads, so it takes Update and not Apply.
-func (l line) close(ctx context.Context, id, from, to string) error {
+func (l line) close(ctx context.Context, id lockledger.Lock, from, to string) error {
 	from, to = l.account(from), l.account(to)
 	return l.c.Update(ctx, func(tx *lockledger.Tx) error {
 		rest, errFrom := strconv.ParseInt(string(tx.Value(from)), 10, 64)
@@ -64,7 +69,7 @@ func (l line) close(ctx context.Context, id, from, to string) error {
 		tx.Delete(from)
 		tx.Set(to, strconv.AppendInt(nil, balance+rest, 10))
 		return nil
-	}, l.once(id), lockledger.Exclusive(from), lockledger.Exclusive(to))
+	}, id, lockledger.Exclusive(from), lockledger.Exclusive(to))
 }
 
 // statement returns all of a member's balances at one moment, by their records' names.

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/lockledgertest"
@@ -15,7 +16,7 @@ import (
 // expect settles a retail job, and checks how its outcome starts.
 func expect(t *testing.T, c *lockledger.Client, want string, j job) {
 	t.Helper()
-	j.Line = "retail"
+	j.Line, j.Issued = "retail", time.Date(2025, 1, 6, 9, 0, 0, 0, time.UTC)
 	if got, err := settle(t.Context(), c, j); err != nil || !strings.HasPrefix(got, want) {
 		t.Errorf("%+v: %q, %v; want %q", j, got, err, want)
 	}
@@ -69,6 +70,21 @@ func TestRefusedJobsMoveNothing(t *testing.T) {
 	got, err := line{c, "retail"}.statement(t.Context(), "m")
 	if want := "map[{retail}/acct/m/a:15 {retail}/acct/m/b:0]"; err != nil || fmt.Sprint(got) != want {
 		t.Errorf("%v, %v; want %s", got, err, want)
+	}
+}
+
+func TestAJobThatIsUndatedOrCalledOffMovesNothing(t *testing.T) {
+	c := lockledgertest.Client(t)
+	open := job{ID: "a", Line: "retail", Do: "open", To: "m/a", Amount: 10}
+	if got, err := settle(t.Context(), c, open); err != nil || !strings.HasPrefix(got, "refused") {
+		t.Errorf("with no date: %q, %v", got, err)
+	}
+	if err := c.CallOff(t.Context(), line{c, "retail"}.once("a", time.Now())); err != nil {
+		t.Fatal(err)
+	}
+	expect(t, c, "called off", open)
+	if got, err := (line{c, "retail"}).statement(t.Context(), "m"); err != nil || len(got) > 0 {
+		t.Errorf("%v, %v; want no account", got, err)
 	}
 }
 
