@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -47,8 +46,8 @@ func (l Lock) Issued(t time.Time) Lock {
 	return l
 }
 
-// An earlier date is surely a field that was never set, or a number in the wrong unit. A later one does not fit the wire.
-var firstDate, lastDate = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC), time.Unix(0, math.MaxInt64)
+// An earlier date is surely a field that was never set, or a number in the wrong unit. So is a later one.
+var firstDate, lastDate = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC), time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC)
 
 const tooEarly, tooLate = -1, -2
 
@@ -59,7 +58,7 @@ func (l Lock) checkDate() error {
 	case l.issued == tooEarly:
 		return fmt.Errorf("%w: the date of %.300q is zero or before the year 2000", ErrInvalid, l.name)
 	case l.issued == tooLate:
-		return fmt.Errorf("%w: the date of %.300q is centuries ahead", ErrInvalid, l.name)
+		return fmt.Errorf("%w: the date of %.300q is after the year 2100", ErrInvalid, l.name)
 	}
 	return nil
 }

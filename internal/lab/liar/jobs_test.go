@@ -94,7 +94,7 @@ func TestAShortWaitDoesNotMakeAnIdleClientsApplyLate(t *testing.T) {
 	hold := reader.Acquire(sim.Shared("a"), sim.Shared("b"))
 	w.need("the reader's grant", hold.AwaitGrant(time.Second))
 	calls := []*sim.Call{idle.Apply(sim.Add("a", 1, 0)), idle.Apply(sim.Once("job"), sim.Add("b", 1, 0))}
-	w.Run(2 * wire.CiteWithin)
+	w.Run(10 * time.Second)
 	hold.Release()
 	for _, c := range calls {
 		if !c.AwaitEnd(time.Second) || c.Request.Job.Verdict != job.Done {
@@ -112,9 +112,9 @@ func TestAnIdleClientsApplyKeepsItsPlace(t *testing.T) {
 	hold := reader.Acquire(sim.Shared("a"))
 	w.need("the reader's grant", hold.AwaitGrant(time.Second))
 	write := idle.Apply(sim.Add("a", 1, 0))
-	w.Run(wire.CiteWithin)
+	w.Run(5 * time.Second)
 	later := reader.Get("a")
-	w.Run(wire.CiteWithin)
+	w.Run(5 * time.Second)
 	hold.Release()
 	w.need("both to end", write.AwaitEnd(time.Second) && later.AwaitEnd(time.Second))
 	if write.Err != nil || later.Request.Records[0].Version != 1 {
