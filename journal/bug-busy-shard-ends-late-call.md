@@ -1,4 +1,4 @@
-# On a busy shard, a call with an id can still give up after a long outage (open)
+# On a busy shard, a call with an id can still give up after a long outage
 
 This is what is left of [outage-ends-call-with-id](bug-outage-ends-call-with-id.md), which also lists what else was tried.
 
@@ -12,6 +12,6 @@ On real processes, with several hundred ids a second and every node paused for 7
 **Why the rest has no fix.** A client that is new or was idle has no such batch, and for one that was cut off the shard has gone on. It may then have forgotten the id. Only the shard's memory can rule that out
 without trusting a clock, and a wait has no limit while memory has. The call must either give up or risk paying twice.
 
-**Tests.** `TestALogThatHasHardlyAgedSinceACallNeedsNoTraces` and `TestAfterAnOutageASessionRecallsABatchFromBeforeIt` guard the fix. The last check of `TestAShardThatHasLetAnIDGoNeverVouchesForIt` is expected to fail.
+**The end of it.** A [dated id](client-ids.md) needs no trace, so its call passes after any wait. The look back is gone. An undated call is refused only where the shard truly cannot tell, which is a limit.
 
-**Cost.** 192 bytes for each session of a client.
+**Tests.** `TestADatedJobThatComesAfterTheRetentionIsRefused`, `TestAnOutageOfTheWholeShardDoesNotMakeACallLate` and `TestAnUndatedCallIsRefusedOnlyIfItBeganWithinTheRetention`.

@@ -1,4 +1,4 @@
-# A repeated call-off says that the job is committed (open)
+# A repeated call-off says that the job is committed
 
 Found by an independent test of the clients.
 
@@ -6,10 +6,10 @@ Found by an independent test of the clients.
 
 **Cause.** A call with no record fits any memo, that of a call-off too.
 
-**What is mended.** The error is now also `ErrCalledOff`, and the agent marks it with `lockledger-called-off: yes`. Both wrappers pass that on. A program that checks only for `ErrAlreadyCommitted` is still misled.
+**The first mend.** The error became also `ErrCalledOff`, and the agent marks it with `lockledger-called-off: yes`. Both wrappers pass that on. A program that checks only for `ErrAlreadyCommitted` is still misled.
 The commands are not: each names a record, so a job that was called off gives `ErrIDReused`.
 
-**Why it is open.** Programs also commit an id alone to mark work that they do elsewhere, and the last release promises them `ErrAlreadyCommitted` for the repeat. The two uses make the same calls, so no one answer suits both.
+**Why that was not enough.** Programs also commit an id alone to mark work that they do elsewhere, and the last release promises them `ErrAlreadyCommitted` for the repeat. The two uses make the same calls, so no one answer suits both.
 An `ErrCalledOff` that stands alone was tried. The repeat of such a mark then gave an error that those programs do not know, and `TestARepeatedCallOffIsToldFromAPaidJob` failed.
 
 The opposite was tried too: the repeat of an id that was committed alone was granted again, so that a second call-off could succeed like the first.
@@ -17,6 +17,7 @@ A program that takes an id alone, sends a mail and commits then sent two mails, 
 
 Nor does the kind of call tell them apart. The last release's only working call-off is an `Acquire` and a `Commit`, as is a mark, and its `Apply` of an id alone serves to skip duplicates.
 So both programs send the same bytes, one must be told `ErrAlreadyCommitted`, and the other must not. No fix keeps the released promise.
-A new call for calling off would be right only for programs that are changed, and those can check for `ErrCalledOff`.
 
-**Tests.** That test, whose last check is expected to fail, `TestACallOffIsToldToACallThatWaits` and `TestARepeatedCallOffIsMarked`. Each wrapper has a test that a job that was called off is told from a paid one.
+**Fix.** That promise was given up, loudly. An id with no record is refused, and `CallOff` and `MarkDone` write different memos. [client-ids.md](client-ids.md) has the options.
+
+**Tests.** `TestEachEndingOfAJobIsToldApart` and `TestABareIDIsRefusedAndStaysFree`.

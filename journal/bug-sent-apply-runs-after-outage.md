@@ -1,4 +1,4 @@
-# An `Apply` that was sent can run after its 54 seconds (open)
+# An `Apply` that was sent can run after its 54 seconds (a limit)
 
 This is what is left of [apply-writes-late-after-outage](bug-apply-writes-late-after-outage.md).
 
@@ -12,4 +12,4 @@ A batch that one witness fewer has stored looks the same to the next leader, so 
 An `Apply` that is first put into a batch after the outage could be refused, but only by the witnesses' time of day, since the log has not aged. A step of their clocks would then fail calls that are in time,
 and a caller could still not count on the 54 s. Both cases go only if the client confirms each `Apply` in a second round, and one round is a promise too.
 
-**Test.** `TestAnApplyThatAnOutageCatchesIsToldTheTruth`, whose check of the time is expected to fail.
+**Test.** `TestAnApplyThatAnOutageCatchesIsToldTheTruth`. Dated ids changed none of this, so the manual now lists it as a limit. `CallOff` is the way to settle such a job.
