@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -27,33 +27,17 @@ func init() {
 type addCommand struct {
 	Amounts amounts `arg:"" name:"name amount" help:"Pairs of a record and a whole number, which may be negative."`
 	ProfileFlag
-	AtLeast  *signed `placeholder:"N" help:"Write nothing if a record with a negative amount would end below this."`
-	IfExists bool    `help:"Write nothing if a record has no value."`
+	AtLeast  *int64 `placeholder:"N" help:"Write nothing if a record with a negative amount would end below this."`
+	IfExists bool   `help:"Write nothing if a record has no value."`
 	OnceFlags
 	Timeout *time.Duration `placeholder:"DURATION" help:"Give up after this time. The default is to wait."`
 	JSONFlag
 	ProofFlag
 }
 
-// signed is an integer that may start with a dash, which kong would take for a flag.
-type signed int64
-
-func (n *signed) Decode(ctx *kong.DecodeContext) error {
-	token := ctx.Scan.Pop()
-	if token.IsEOL() {
-		return errors.New("a number is missing")
-	}
-	parsed, err := strconv.ParseInt(token.String(), 10, 64)
-	*n = signed(parsed)
-	if err != nil {
-		return fmt.Errorf("%q is not a whole number of 64 bits", token)
-	}
-	return nil
-}
-
 type amount struct {
 	name verbatim
-	by   signed
+	by   int64
 }
 
 type amounts struct{ pairs []amount }
@@ -67,7 +51,7 @@ func (all *amounts) Decode(ctx *kong.DecodeContext) error {
 		if ctx.Scan.Peek().String() == "--" { // as put needs it
 			ctx.Scan.Pop()
 		}
-		if err := a.by.Decode(ctx); err != nil {
+		if err := decimal(ctx, reflect.ValueOf(&a.by).Elem()); err != nil {
 			return fmt.Errorf("the amount for %q: %w", a.name, err)
 		}
 		all.pairs = append(all.pairs, a)
@@ -77,9 +61,9 @@ func (all *amounts) Decode(ctx *kong.DecodeContext) error {
 
 func (c *addCommand) changes() (changes []lockledger.Step) {
 	for _, a := range c.Amounts.pairs {
-		change := lockledger.Add(string(a.name), int64(a.by))
+		change := lockledger.Add(string(a.name), a.by)
 		if c.AtLeast != nil && a.by < 0 {
-			change = change.AtLeast(int64(*c.AtLeast))
+			change = change.AtLeast(*c.AtLeast)
 		}
 		if c.IfExists {
 			change = change.IfExists()
