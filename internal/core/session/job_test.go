@@ -38,7 +38,7 @@ func startApply(log *lt.Log, batch uint64) *applying {
 	a := &applying{log: log, clock: dial{now: time.Second}}
 	a.Session = New(&a.clock, Config{Member: log.Client(cluster.Worker, 0), ID: 1, Lease: 5 * time.Second, Observer: true})
 	op := lt.Add(0, 0, "a", "b")
-	a.request = Request{Op: OpOf(op), Job: &Job{Plan: *op.Plan, }, RunBy: time.Hour, Watcher: a}
+	a.request = Request{Op: OpOf(op), Job: &Job{Plan: *op.Plan}, RunBy: time.Hour, Watcher: a}
 	a.Submit(&a.request)
 	a.Step()
 	told(a.Session, batch)
