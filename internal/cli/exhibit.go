@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
@@ -133,8 +134,24 @@ func printAttempt(a *exhibit.Attempt) {
 				recordOrJob(s.Record), s.Mode, s.Ticket, s.Kind, s.Version, describePlace(&s), describeReply(&s))
 		}
 	})
+	printEnding(a)
 	if a.Unended() {
 		fmt.Fprintln(stdout, "The exhibit does not show its end. A request that gives up or is released leaves no entry for its worker.")
+	}
+}
+
+// printEnding says what the attempt wrote to the job's id, or found there.
+func printEnding(a *exhibit.Attempt) {
+	for _, s := range slices.Backward(a.Steps) {
+		switch {
+		case s.Ending == "":
+			continue
+		case s.Kind == lock.Written.String() || s.Kind == lock.Applied.String():
+			fmt.Fprintf(stdout, "It recorded the job as %s.\n", s.Ending)
+		default:
+			fmt.Fprintf(stdout, "It found the job already recorded as %s.\n", s.Ending)
+		}
+		return
 	}
 }
 

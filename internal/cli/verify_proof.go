@@ -24,6 +24,7 @@ type provenEntry struct {
 	ValueHash   sig.Hash      `json:"value_sha256"`
 	Value       *string       `json:"value,omitempty"`
 	ValueBase64 []byte        `json:"value_base64,omitempty"`
+	Ending      string        `json:"ending,omitempty"` // of the job, if the record is a spent Once id
 	Session     string        `json:"session"`
 	Key         sig.PublicKey `json:"key,omitzero"` // which a proof of format 1 lacks
 	Shard       uint16        `json:"shard"`
@@ -57,10 +58,13 @@ func describeShown(f *cluster.File, s *wire.Shown) provenEntry {
 	ticket := fmt.Sprintf("%s ticket %d on %q", e.Mode, e.Ticket, s.Name)
 	if wire.IsOnce(s.Name) {
 		ticket = fmt.Sprintf("%s ticket %d on the Once id %q", e.Mode, e.Ticket, s.Name[len(wire.OncePrefix):])
+		if s.HasValue {
+			e.Ending = wire.ReadMemo(s.Value).Ending().String()
+		}
 	}
 	switch {
 	case s.Kind.Writes() && wire.IsOnce(s.Name):
-		e.Summary = fmt.Sprintf("Session %s recorded its job, under %s.", e.Session, ticket)
+		e.Summary = fmt.Sprintf("Session %s recorded its job as %s, under %s.", e.Session, e.Ending, ticket)
 	case s.Kind.Writes() && !s.HasValue:
 		e.Summary = fmt.Sprintf("Session %s deleted the record as version %d, under %s.", e.Session, e.Version, ticket)
 	case s.Kind == lock.Applied:

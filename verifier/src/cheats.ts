@@ -45,7 +45,8 @@ export function badDelivery(r: Reader): Cheat {
       .filter((p): p is Part => !(p instanceof Refusal));
     const record = parts.flatMap((part) => part.grants)[0]?.content.name;
     const last = parts.at(-1);
-    const whole = last && parts.length === raw.length && !firstBreak(parts, continues);
+    const known = parts.every((part) => part.leastRules <= header.rules);
+    const whole = last && known && parts.length === raw.length && !firstBreak(parts, continues);
     if (!whole || !climb(last.hash, path).equals(header.root)) return { charge: "false-delivery", header, record };
 
     const fault = entryFault(parts);

@@ -70,17 +70,32 @@ function readPlan(r: Reader, names: Buffer[]): void {
   if (changes[0]?.action === spend) r.take(memoSize);
 }
 
+const termsBit = 0x80;
+
+function readTerms(r: Reader, verb: number, names: Buffer[]): void {
+  const ids = names.filter((name) => name[0] === 0).length;
+  must(ids > 0 && verb !== get && verb !== hold, "malformed", "terms without a Once id that takes them");
+  for (let i = 0; i < ids; i++) {
+    const issued = r.i64();
+    if (issued === 0n) r.u64();
+    must(issued > 0n || (issued === 0n && r.i64() >= 0n), "malformed", "a negative time");
+  }
+}
+
 function readToFirstClaim(r: Reader): Buffer | undefined {
   while (!r.done) {
-    const verb = r.u8(1, reserve);
+    const first = r.u8();
+    const verb = within(first % termsBit, 1, reserve);
     r.u64();
     if (verb === 7 || verb === 8) readRef(r);
     if ([1, 2, 7, 8, 13, get, apply, hold].includes(verb)) {
       const names = readNames(r, verb);
       if (verb === 13) r.take(memoSize);
       if (verb === apply) readPlan(r, names);
+      if (first >= termsBit) readTerms(r, verb, names);
       return names[0];
     }
+    must(first < termsBit, "malformed", "terms with a verb that takes none");
     if (verb === 4) readWrites(r);
     if (verb === 5) r.session();
     if (verb === 6) r.take(32 + 64);

@@ -51,15 +51,18 @@ export function readItemPath(r: Reader): (item: Buffer) => Buffer {
   return (item) => climb(group(siblings.toSpliced(before, 0, item)), above);
 }
 
-const readOutcome = (r: Reader) => r.encoded(() => ({ tag: r.u8(), op: r.u64(), answer: r.u8(1, 13) }));
+const readOutcome = (r: Reader) => r.encoded(() => ({ tag: r.u8(), op: r.u64(), answer: r.u8(1, 18) }));
 
 export function readPart(r: Reader) {
   const stamp = readStamp(r);
   const leaves: Buffer[] = [];
   const grants: { item: Item; content: Content }[] = [];
+  let leastRules = 0;
   while (!r.done) {
     if (r.peek() === 0x03) {
-      leaves.push(sha256(readOutcome(r).encoded));
+      const outcome = readOutcome(r);
+      leaves.push(sha256(outcome.encoded));
+      if (outcome.answer > 13) leastRules = 3;
       continue;
     }
     const [item, last] = [readItem(r), grants.at(-1)];
@@ -71,6 +74,6 @@ export function readPart(r: Reader) {
       });
     }
   }
-  return { ...chained(stamp, itemsRoot(leaves)), grants };
+  return { ...chained(stamp, itemsRoot(leaves)), grants, leastRules };
 }
 export type Part = ReturnType<typeof readPart>;

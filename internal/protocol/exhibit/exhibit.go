@@ -16,7 +16,7 @@ import (
 
 const (
 	magic = "lockledger/2/exhibit\n"
-	// This one marks an exhibit that has Times, Outlines or Withheld.
+	// This one marks an exhibit that has Times, Outlines, Withheld or Memos.
 	datedMagic = "lockledger/3/exhibit\n"
 )
 
@@ -36,6 +36,8 @@ type Exhibit struct {
 	Outlines []wire.Outline
 	// Withheld are the batches whose outlines would hold values. That is the maker's word, so their steps get no time at all.
 	Withheld []uint64
+	// Memos are the values that the id had, which say how its job ended. They hold only digests of the job.
+	Memos [][]byte
 }
 
 // Part is a session's share of a batch, cut down to the job.
@@ -80,14 +82,21 @@ func (e *Exhibit) codePreface(c *codec.Coder) {
 	wire.CodeName(c, &e.Job)
 	codec.List(c, &e.Times, (*wire.Times).Code)
 	codec.List(c, &e.Outlines, (*wire.Outline).Code)
-	if c.Reading() && len(c.Rest()) > 0 || len(e.Withheld) > 0 {
-		codec.List(c, &e.Withheld, func(batch *uint64, c *codec.Coder) { codec.U64(c, batch) })
-		c.Require(len(e.Withheld) > 0, "an empty list of withheld times")
+	// Empty lists at the end are left out.
+	if c.Reading() && len(c.Rest()) > 0 || len(e.Withheld)+len(e.Memos) > 0 {
+		codec.U64s(c, &e.Withheld)
+		c.Require(len(e.Withheld) > 0 || len(c.Rest()) > 0, "an empty list of withheld times")
+	}
+	if c.Reading() && len(c.Rest()) > 0 || len(e.Memos) > 0 {
+		c.ByteLists(&e.Memos)
+		c.Require(len(e.Memos) > 0, "an empty list of memos")
 	}
 	c.Require(e.hasPreface(), "an empty preface")
 }
 
-func (e *Exhibit) hasPreface() bool { return len(e.Times)+len(e.Outlines)+len(e.Withheld) > 0 }
+func (e *Exhibit) hasPreface() bool {
+	return len(e.Times)+len(e.Outlines)+len(e.Withheld)+len(e.Memos) > 0
+}
 
 func (p *Part) code(c *codec.Coder) {
 	p.Stamp.Code(c)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -56,6 +57,8 @@ type Step struct {
 	Mode         string `json:"mode"`
 	Ticket       uint64 `json:"ticket,string"`
 	Version      uint64 `json:"version"`
+	// Ending is how the job ended, on a step that writes its id or finds it spent. Exhibits of earlier releases lack it.
+	Ending string `json:"ending,omitempty"`
 	// Oldest is the oldest open ticket after a receipt: the one at the head of the queue.
 	Oldest uint64 `json:"oldest,string,omitempty"`
 	// OvertakenMS, on a receipt, is how much later the latest request ahead of it was sent.
@@ -72,7 +75,7 @@ func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 
 
 func (e *Exhibit) read(f *cluster.File) (*Job, error) {
 	job := &Job{ID: string(e.Job[1:]), Shard: f.ShardOf(e.Job)}
-	arrivals, settles := e.arrivals(), e.settles()
+	arrivals, settles, endings := e.arrivals(), e.settles(), e.endings()
 	for i := range e.Parts {
 		p := &e.Parts[i]
 		when, proved := e.date(f, p, settles)
@@ -84,6 +87,11 @@ func (e *Exhibit) read(f *cluster.File) (*Job, error) {
 			a := job.attempt(p.Stamp.Session, entry.Op)
 			a.named = a.named || bytes.Equal(entry.Name, e.Job)
 			step := a.step(f, p, entry, when, arrivals[p.Stamp.Session])
+			if bytes.Equal(entry.Name, e.Job) && entry.After.Version > 0 {
+				if step.Ending = endings[entry.Value]; step.Ending == "" && wire.IDEndings.In(p.Headers[0].Rules) {
+					return nil, errors.New("the memo that says how the job ended has been taken out")
+				}
+			}
 			a.Steps = append(a.Steps, step)
 		}
 	}
@@ -91,6 +99,15 @@ func (e *Exhibit) read(f *cluster.File) (*Job, error) {
 		return nil, errors.New("it does not show that its requests are the job's")
 	}
 	return job, nil
+}
+
+// endings has what each memo says, by its hash.
+func (e *Exhibit) endings() map[sig.Hash]string {
+	all := map[sig.Hash]string{}
+	for _, memo := range e.Memos {
+		all[sig.Sum(memo)] = wire.ReadMemo(memo).Ending().String()
+	}
+	return all
 }
 
 func (e *Exhibit) arrivals() map[wire.SessionID][]wire.Arrival {

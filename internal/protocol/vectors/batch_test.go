@@ -191,7 +191,20 @@ func frames() []piece {
 		badBatch("a first frame for another cluster", newView(func(f *wire.Frame) { f.Start.Cluster = twin.ID }), evidence.ForgedFrame, record),
 		voidBatch("a later frame under any key, which the rules skip", of(with(frame(2, now), func(f *wire.Frame) { f.Sign(outsider) })), "no-cheat"),
 		badBatch("an altered look", forged(wire.Op{Verb: wire.Look, Claims: acquire("\x00id").Claims}), evidence.ForgedFrame, "\x00id"),
+		badBatch("an altered apply with a dated and an undated id", forged(withTerms(lt.Add(1, wire.NoWindow, "\x00a", "\x00b", record), dated, undated)), evidence.ForgedFrame, "\x00a"),
+		badBatch("an altered acquire with too few terms", forged(withTerms(acquire("\x00a", "\x00b"), dated)), evidence.ForgedFrame, ""),
+		badBatch("an altered acquire with terms and no id", forged(withTerms(acquire(record), dated)), evidence.ForgedFrame, ""),
+		badBatch("an altered get with terms", forged(withTerms(lt.Get(1, "\x00a"), dated)), evidence.ForgedFrame, ""),
+		badBatch("an altered release with terms", forged(withTerms(lt.Release(1), dated), acquire(record)), evidence.ForgedFrame, ""),
+		badBatch("an altered acquire with a date before 1970", forged(withTerms(acquire("\x00a"), wire.Terms{Issued: -1})), evidence.ForgedFrame, ""),
 	}
+}
+
+var dated, undated = wire.Terms{Issued: now}, wire.Terms{Since: wire.SinceCall(7, time.Second, time.Hour)}
+
+func withTerms(op wire.Op, terms ...wire.Terms) wire.Op {
+	op.Terms = terms
+	return op
 }
 
 func newViews() []piece {

@@ -19,6 +19,14 @@ func sentBy(key *sig.PrivateKey, d wire.Delivery) wire.Delivery {
 	return d
 }
 
+// answering is a receipt with one answer, in a batch under some rules.
+func answering(answer wire.Answer, rules uint16) wire.Delivery {
+	return sent(deliver(partOf(with(busy, func(it *wire.Item) { it.Answer = answer }))), func(d *wire.Delivery) {
+		d.Header.Rules, d.Certificate = rules, wire.Certificate{}
+		d.Header = signedBy(leader, d.Header)
+	})
+}
+
 func deliveries() []piece {
 	lie := func(name string, d wire.Delivery, charge evidence.Charge, record string) piece {
 		return proves(name, &evidence.BadDelivery{Delivery: d}, d.Header, charge, record)
@@ -57,6 +65,9 @@ func deliveries() []piece {
 		lie("a part cut short", sent(of(taken, written), truncated), evidence.FalseDelivery, ""),
 		lie("a part cut short, before a whole one", sent(deliver(start, start.then(busy, other)), truncated), evidence.FalseDelivery, "account/8"),
 		lie("an unknown answer", sent(of(with(busy, func(it *wire.Item) { it.Answer = 255 }))), evidence.FalseDelivery, ""),
+		lie("an answer of rules 3, under rules 2", answering(wire.CalledOff, 2), evidence.FalseDelivery, ""),
+		void("an answer of rules 3", answering(wire.Forgotten, 3), "no-cheat"),
+		lie("an answer beyond those of rules 3", answering(99, 3), evidence.FalseDelivery, ""),
 		lie("a part that skips a number", astray(func(s *wire.Stamp) { s.Seq++ }), evidence.FalseDelivery, record),
 		lie("a part with another before it", astray(func(s *wire.Stamp) { s.Prev[0] ^= 1 }), evidence.FalseDelivery, record),
 		lie("a part of another session", astray(func(s *wire.Stamp) { s.Session = stranger.Session }), evidence.FalseDelivery, record),

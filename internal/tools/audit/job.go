@@ -256,6 +256,7 @@ func (f *finder) part(step *follow.Step, i int) error {
 		if j := slices.IndexFunc(steps, func(s ledger.Step) bool { return it.Answer == 0 && s.Entry == it.Entry }); j >= 0 {
 			p.Entries = append(p.Entries, exhibit.Entry{Entry: it.Entry, Name: bytes.Clone(steps[j].Name), Value: steps[j].ValueHash(), Path: parsed.Path(at)})
 			f.owed[whole.Session], f.since.total = whole.Seq, 0
+			f.memo(&steps[j].Content)
 		}
 	}
 	if reports || len(p.Entries) > 0 {
@@ -266,6 +267,13 @@ func (f *finder) part(step *follow.Step, i int) error {
 		f.Parts = append(f.Parts, p)
 	}
 	return nil
+}
+
+// memo adds a value of the id, unless the exhibit has it.
+func (f *finder) memo(k *wire.Content) {
+	if k.HasValue && bytes.Equal(k.Name, f.Job) && !slices.ContainsFunc(f.Memos, func(m []byte) bool { return bytes.Equal(m, k.Value) }) {
+		f.Memos = append(f.Memos, bytes.Clone(k.Value))
+	}
 }
 
 // date adds the witnesses' times for a part's batch, if a majority has them. They name the stretch's last batch, so the headers must lead there.
