@@ -48,14 +48,15 @@ func (a *Agent) Acquire(ctx context.Context, r *agentpb.AcquireRequest) (*agentp
 	if age < minHold {
 		return nil, fmt.Errorf("%w: a maximum age of %v; it must be at least %v", lockledger.ErrInvalid, age, minHold)
 	}
-	began, err := a.began(ctx, r.Once, r.FirstTried)
+	job, err := a.jobOf(ctx, r.Once, r)
 	if err != nil {
 		return nil, err
 	}
 	locks := locksOf(r.Shared, r.Exclusive)
-	may := writable{r.Exclusive, lockledger.MaxCommit}
+	may := writable{names: r.Exclusive, bytes: lockledger.MaxCommit}
 	if r.Once != nil {
-		locks = append(locks, lockledger.Once(*r.Once))
+		may.hasID, may.onlyID = true, len(locks) == 0
+		locks = append(locks, job.id)
 		may.bytes -= len(wire.Memo{})
 	}
 	acquire := func(ctx context.Context, locks ...lockledger.Lock) (g *lockledger.Grant, err error) {
@@ -71,7 +72,7 @@ func (a *Agent) Acquire(ctx context.Context, r *agentpb.AcquireRequest) (*agentp
 		if r.NoWait {
 			err = try(ctx)
 		} else {
-			err = patient.Insist(ctx, began, try)
+			err = patient.Insist(ctx, job.began, try)
 		}
 		return g, err
 	}
@@ -81,7 +82,7 @@ func (a *Agent) Acquire(ctx context.Context, r *agentpb.AcquireRequest) (*agentp
 		return nil, err
 	}
 	defer answered()
-	g, err := a.holds.wait(patient.Since(ctx, began), acquire, locks)
+	g, err := a.holds.wait(patient.Since(ctx, job.began), acquire, locks)
 	if err != nil {
 		return nil, err
 	}
@@ -209,6 +210,9 @@ func (a *Agent) Commit(ctx context.Context, r *agentpb.CommitRequest) (*agentpb.
 	if err != nil {
 		return nil, err
 	}
+	if h.writable.onlyID {
+		return nil, fmt.Errorf("%w: the grant holds an id and no record; end it with MarkDone or MarkFailed, or release it and call CallOff", lockledger.ErrInvalid)
+	}
 	values, err := valuesOf(r.Writes, h.writable)
 	if err != nil {
 		return nil, err
@@ -234,6 +238,8 @@ func (a *Agent) Commit(ctx context.Context, r *agentpb.CommitRequest) (*agentpb.
 type writable struct {
 	names []string
 	bytes int
+
+	hasID, onlyID bool
 }
 
 // valuesOf checks every write before the first is Set, since none can be taken

@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
 
 	"github.com/lockledger/lockledger"
-	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
 )
 
@@ -20,53 +20,58 @@ var (
 	errNoToken = errors.New("send the agent's token as Authorization: Bearer TOKEN")
 )
 
-// The first that matches counts.
-var codes = []struct {
-	err  error
-	code connect.Code
-}{
-	{lockledger.ErrUnknownOutcome, connect.CodeUnknown},
-	{lockledger.ErrBusy, connect.CodeFailedPrecondition},
-	{lockledger.ErrLost, connect.CodeAborted},
-	{lockledger.ErrAlreadyCommitted, connect.CodeAlreadyExists},
-	{lockledger.ErrCondition, connect.CodeFailedPrecondition},
-	{lockledger.ErrIDReused, connect.CodeInvalidArgument},
-	{lockledger.ErrTooLarge, connect.CodeResourceExhausted},
-	{lockledger.ErrFull, connect.CodeOutOfRange},
-	{lockledger.ErrDenied, connect.CodePermissionDenied},
-	{lockledger.ErrInvalid, connect.CodeInvalidArgument},
-	{session.ErrLapsed, connect.CodeDeadlineExceeded}, // callers repeat what is unavailable
-	{lockledger.ErrUnavailable, connect.CodeUnavailable},
-	{lockledger.ErrClosed, connect.CodeUnavailable},
-	{errStopping, connect.CodeUnavailable},
-	{errFull, connect.CodeUnavailable},
-	{errNoGrant, connect.CodeNotFound},
-	{errNoStamp, connect.CodeNotFound},
-	{errNoCall, connect.CodeUnimplemented},
-	{errNoToken, connect.CodeUnauthenticated},
-	{errTooLate, connect.CodeDeadlineExceeded},
-	{context.Canceled, connect.CodeCanceled},
-	{context.DeadlineExceeded, connect.CodeDeadlineExceeded},
-	{os.ErrDeadlineExceeded, connect.CodeDeadlineExceeded},
+// kind is how an error reaches the caller. A reason tells it from others that have the same code.
+type kind struct {
+	err    error
+	code   connect.Code
+	reason string
 }
 
-// withCode gives an error its code. connect's default is "unknown", which here
+// The first that matches counts.
+var kinds = []kind{
+	{lockledger.ErrUnknownOutcome, connect.CodeUnknown, ""},
+	{lockledger.ErrAlreadyCommitted, connect.CodeAlreadyExists, ""},
+	{lockledger.ErrLost, connect.CodeAborted, ""},
+	{lockledger.ErrBusy, connect.CodeFailedPrecondition, "busy"},
+	{lockledger.ErrCondition, connect.CodeFailedPrecondition, "condition"},
+	{lockledger.ErrCalledOff, connect.CodeFailedPrecondition, "called-off"},
+	{lockledger.ErrJobFailed, connect.CodeFailedPrecondition, "job-failed"},
+	// These jobs may have been done. Callers would take failed_precondition for a refusal, and repeat what is unavailable.
+	{lockledger.ErrTooOld, connect.CodeDeadlineExceeded, "too-old"},
+	{lockledger.ErrLapsed, connect.CodeDeadlineExceeded, "lapsed"},
+	{errTooLate, connect.CodeDeadlineExceeded, "lapsed"},
+	{lockledger.ErrIDReused, connect.CodeInvalidArgument, "id-reused"},
+	{lockledger.ErrTooLarge, connect.CodeResourceExhausted, ""},
+	{lockledger.ErrFull, connect.CodeOutOfRange, ""},
+	{lockledger.ErrDenied, connect.CodePermissionDenied, ""},
+	{lockledger.ErrInvalid, connect.CodeInvalidArgument, ""},
+	{lockledger.ErrUnavailable, connect.CodeUnavailable, ""},
+	{lockledger.ErrClosed, connect.CodeUnavailable, ""},
+	{errStopping, connect.CodeUnavailable, ""},
+	{errFull, connect.CodeUnavailable, ""},
+	{errNoGrant, connect.CodeNotFound, ""},
+	{errNoStamp, connect.CodeNotFound, ""},
+	{errNoCall, connect.CodeUnimplemented, ""},
+	{errNoToken, connect.CodeUnauthenticated, ""},
+	{context.Canceled, connect.CodeCanceled, ""},
+	{context.DeadlineExceeded, connect.CodeDeadlineExceeded, ""},
+	{os.ErrDeadlineExceeded, connect.CodeDeadlineExceeded, ""},
+}
+
+// withCode gives an error its code and marks. connect's default is "unknown", which here
 // says that a commit may be saved.
 func withCode(err error) *connect.Error {
-	code := connect.CodeInternal
-	for _, c := range codes {
-		if errors.Is(err, c.err) {
-			code = c.code
-			break
-		}
+	k := kind{code: connect.CodeInternal}
+	if i := slices.IndexFunc(kinds, func(k kind) bool { return errors.Is(err, k.err) }); i >= 0 {
+		k = kinds[i]
 	}
-	coded := connect.NewError(code, errors.New(strings.TrimPrefix(err.Error(), "lockledger: ")))
+	coded := connect.NewError(k.code, errors.New(strings.TrimPrefix(err.Error(), "lockledger: ")))
 	// A caller's gRPC library makes the same codes when a reply is lost, late or too large.
-	if code != connect.CodeUnknown && code != connect.CodeInternal {
+	if k.code != connect.CodeUnknown && k.code != connect.CodeInternal {
 		coded.Meta().Set("Lockledger-Written", "no")
 	}
-	if errors.Is(err, lockledger.ErrCalledOff) {
-		coded.Meta().Set("Lockledger-Called-Off", "yes")
+	if k.reason != "" {
+		coded.Meta().Set("Lockledger-Reason", k.reason)
 	}
 	return coded
 }

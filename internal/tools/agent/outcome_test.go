@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/tools/agent"
@@ -157,12 +159,29 @@ func testRetryPastTheRetention(t *testing.T, c *local.Cluster) {
 	}
 }
 
-// The job was first tried while its id was remembered, and the retry comes once that has lapsed.
+// useManyIDs keeps a shard as busy as 500 jobs a second would for a minute.
+func useManyIDs(t *testing.T, c *local.Cluster) {
+	client := must(lockledger.Open(t.Context(), c.Profile()))
+	defer client.Close()
+	var jobs errgroup.Group
+	jobs.SetLimit(500)
+	for n := range 30_000 {
+		jobs.Go(func() error {
+			return second(client.Apply(t.Context(), lockledger.Once(fmt.Sprint("busy/", n)), lockledger.Add("busy", 1)))
+		})
+	}
+	expect(t, ok, jobs.Wait())
+}
+
+// Jobs are paid, and come again once their ids have lapsed. A new job comes then too.
 func TestARetryKeepsItsFirstTrysWatchOnTheID(t *testing.T) {
 	t.Parallel()
 	c := must(local.Start(t.Context(), t.TempDir(), local.Options{Witnesses: 3, Coordinators: 1, Retention: time.Second}))
 	defer c.Close()
 	a := startAgent(t, c.Profile(), roomy)
+	useManyIDs(t, c)
+	dated, off := datedJob{a, "dated", timestamppb.Now()}, datedJob{a, "off", timestamppb.Now()}
+	expect(t, ok, errors.Join(dated.apply(), off.callOff()))
 	job := addOne("paid")
 	job.Once = new("paid")
 	sent := time.Now()
@@ -172,21 +191,33 @@ func TestARetryKeepsItsFirstTrysWatchOnTheID(t *testing.T) {
 	for connect.CodeOf(second(a.Acquire(t.Context(), ask))) == connect.CodeAlreadyExists {
 		time.Sleep(100 * time.Millisecond)
 	}
-	// That has taken 61 s of the log's age, which stands still in a stall. So this is 55 s of it, just beyond a watch.
+	// That has taken 61 s of the log's age, which stands still in a stall. So this is 55 s of it, and the id has lapsed since.
 	job.FirstTried = a.ago(time.Since(sent) - 6*time.Second)
 	ask.FirstTried = job.FirstTried
-	expect(t, connect.CodeDeadlineExceeded, second(a.Apply(t.Context(), job)))
-	expect(t, connect.CodeDeadlineExceeded, second(a.Acquire(t.Context(), ask)))
+	expectRefusal(t, connect.CodeDeadlineExceeded, "lapsed", second(a.Apply(t.Context(), job)))
+	expectRefusal(t, connect.CodeDeadlineExceeded, "lapsed", second(a.Acquire(t.Context(), ask)))
 	ask.NoWait, ask.Exclusive = true, nil
 	if err := second(a.Acquire(t.Context(), ask)); err == nil {
 		t.Error("a retry that does not wait is granted")
 	}
 
-	// A call without a date may have lain in the socket for all of a pause, even if it is the agent's first.
+	// A call without a date or a stamp may have lain in the socket for all of a pause, even if it is the agent's first.
 	paused := startAgent(t, c.Profile(), roomy)
 	paused.standStill(2 * time.Minute)
 	job.FirstTried = nil
 	expect(t, connect.CodeDeadlineExceeded, second(paused.Apply(t.Context(), job)))
+
+	// That refuses no new job, however busy the shard was.
+	expect(t, ok, datedJob{paused, "new", nil}.apply())
+	expect(t, ok, datedJob{paused, "new and dated", timestamppb.Now()}.apply())
+
+	// A job with a date needs neither a stamp nor the agent's pauses.
+	for _, c := range []*caller{a, a.overJSON()} {
+		dated.caller, off.caller = c, c
+		for _, err := range []error{dated.apply(), second(dated.acquire(dated.id)), dated.callOff(), off.apply()} {
+			expectRefusal(t, connect.CodeDeadlineExceeded, "too-old", err)
+		}
+	}
 
 	// The time since the first try counts, whether it passed before the stamp or after.
 	for _, job.FirstTried = range []*agentpb.Moment{a.ago(time.Since(redelivered)), onItsWay} {
@@ -196,25 +227,8 @@ func TestARetryKeepsItsFirstTrysWatchOnTheID(t *testing.T) {
 	job.Once, job.FirstTried = new("unpaid"), a.ago(30*time.Second)
 	expect(t, ok, second(a.Apply(t.Context(), job)))
 
-	// A call with a date is not taken for one that lay in the socket. This id has just lapsed, so that would refuse it.
+	// A call with a stamp is not taken for one that lay in the socket. This id has just lapsed, so that would refuse it.
 	paused.standStill(2 * time.Minute)
 	job.Once, job.FirstTried = new("paid"), paused.ago(0)
 	expect(t, ok, second(paused.Apply(t.Context(), job)))
-}
-
-func TestARepeatedCallOffIsMarked(t *testing.T) {
-	t.Parallel()
-	a := startAgent(t, startCluster(t).Profile(), roomy)
-	job := addOne("a")
-	job.Once = new("paid")
-	must(a.Apply(t.Context(), job))
-	g := must(a.Acquire(t.Context(), &agentpb.AcquireRequest{Once: new("off"), HoldMs: 60_000}))
-	must(a.Commit(t.Context(), &agentpb.CommitRequest{Grant: g.Grant}))
-	for id, want := range map[string]string{"paid": "", "off": "yes"} {
-		err := second(a.Acquire(t.Context(), &agentpb.AcquireRequest{Once: &id}))
-		expect(t, connect.CodeAlreadyExists, err)
-		if e, _ := errors.AsType[*connect.Error](err); e == nil || e.Meta().Get("lockledger-called-off") != want {
-			t.Errorf("%s: %v does not have the mark %q", id, err, want)
-		}
-	}
 }

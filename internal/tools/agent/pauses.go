@@ -14,7 +14,8 @@ import (
 	"github.com/lockledger/lockledger/internal/host/shell"
 )
 
-// A call that has no stamp may have lain in its socket for as long as the agent stood still, or had no file to accept it with.
+// A call may have lain in its socket for as long as the agent stood still, or had no file to accept it with, and its id
+// may have been forgotten meanwhile. So a job that gives neither its date nor its first try counts as tried before that.
 
 const (
 	// A shorter gap fits in the time that an id is kept beyond its watch.

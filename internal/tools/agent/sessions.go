@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/lockledger/lockledger"
-	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -55,11 +54,11 @@ func (s *sessions) withLease(ctx context.Context, atLeast time.Duration) (*lockl
 // stalled reports whether a shard's answer to any of them is overdue.
 func (s *sessions) stalled(shard uint16) bool {
 	for _, c := range s.longer.Range {
-		if patient.Stalled(c, shard) {
+		if c.(*lockledger.Client).Shard(int(shard)).Stalled() {
 			return true
 		}
 	}
-	return patient.Stalled(s.usual, shard)
+	return s.usual.Shard(int(shard)).Stalled()
 }
 
 func (s *sessions) close() {

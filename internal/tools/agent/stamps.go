@@ -8,14 +8,14 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
-	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
 )
 
-// All tries of a job have one watch on its id, which begins with the first. Only the caller knows how long ago
-// that was, and only the agent when a call arrives. So the caller measures the age once it has a stamp, and the
+// Stamps are for ids that have no date. The cluster refuses such a job if it may have forgotten
+// the id since the job was first tried. Only the caller knows how long ago that was,
+// and only the agent when a call arrives. So the caller measures the age once it has a stamp, and the
 // agent counts back from when it gave that. A delay on either side can then only make the job seem older.
 
 // Stamp names this moment on the agent's clock.
@@ -25,14 +25,8 @@ func (a *Agent) Stamp(context.Context, *agentpb.StampRequest) (*agentpb.StampRes
 
 func (a *Agent) stamp(at time.Duration) string { return fmt.Sprint(a.instance, ":", int64(at)) }
 
-// began is when the job of a call that arrives now was first tried.
-func (a *Agent) began(ctx context.Context, once *string, first *agentpb.Moment) (time.Duration, error) {
-	if first == nil {
-		return patient.Began(ctx), nil
-	}
-	if once == nil {
-		return 0, fmt.Errorf("%w: firstTried goes with a once id", lockledger.ErrInvalid)
-	}
+// firstTried puts a caller's moment on the agent's clock.
+func (a *Agent) firstTried(first *agentpb.Moment) (time.Duration, error) {
 	instance, reading, _ := strings.Cut(first.Stamp, ":")
 	at, err := strconv.ParseInt(reading, 10, 64)
 	stamped, now := time.Duration(at), shell.Now()

@@ -44,6 +44,12 @@ const (
 	AgentListProcedure = "/lockledger.v1.Agent/List"
 	// AgentCommitProcedure is the fully-qualified name of the Agent's Commit RPC.
 	AgentCommitProcedure = "/lockledger.v1.Agent/Commit"
+	// AgentMarkDoneProcedure is the fully-qualified name of the Agent's MarkDone RPC.
+	AgentMarkDoneProcedure = "/lockledger.v1.Agent/MarkDone"
+	// AgentMarkFailedProcedure is the fully-qualified name of the Agent's MarkFailed RPC.
+	AgentMarkFailedProcedure = "/lockledger.v1.Agent/MarkFailed"
+	// AgentCallOffProcedure is the fully-qualified name of the Agent's CallOff RPC.
+	AgentCallOffProcedure = "/lockledger.v1.Agent/CallOff"
 	// AgentReleaseProcedure is the fully-qualified name of the Agent's Release RPC.
 	AgentReleaseProcedure = "/lockledger.v1.Agent/Release"
 	// AgentRenewProcedure is the fully-qualified name of the Agent's Renew RPC.
@@ -66,8 +72,18 @@ type AgentClient interface {
 	// List gives a page of the names that have a value, in the order of their bytes.
 	List(context.Context, *ListRequest) (*ListResponse, error)
 	// Commit saves all the writes or none, and releases the locks. Two writes to
-	// one record are invalid. A commit that is invalid or too large keeps the grant.
+	// one record are invalid, and so is a grant of an id and no record. A commit that is
+	// invalid or too large keeps the grant.
 	Commit(context.Context, *CommitRequest) (*CommitResponse, error)
+	// MarkDone ends a grant in place of Commit, for a job whose work is all outside. It saves the
+	// grant's `once` id as done. It is invalid for a grant without one, and then keeps the grant.
+	MarkDone(context.Context, *MarkDoneRequest) (*MarkDoneResponse, error)
+	// MarkFailed is like MarkDone, but saves the id as failed. A repeat of the job is then neither run
+	// nor told that it is done: it is failed_precondition, with the reason job-failed.
+	MarkFailed(context.Context, *MarkFailedRequest) (*MarkFailedResponse, error)
+	// CallOff makes sure that a job never runs. It succeeds on a repeat too, and is already_exists if
+	// the job is done. The job is afterwards failed_precondition, with the reason called-off.
+	CallOff(context.Context, *CallOffRequest) (*CallOffResponse, error)
 	// Release gives the locks back without writing.
 	Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
 	// Renew starts the grant's hold again.
@@ -77,7 +93,7 @@ type AgentClient interface {
 	// that dies does not keep its locks for a long hold. A Watch with a deadline
 	// changes nothing. If a Watch fails, open another.
 	Watch(context.Context, *WatchRequest) (*WatchResponse, error)
-	// Stamp names this moment on the agent's clock, for the first_tried of a job with a `once` id.
+	// Stamp names this moment on the agent's clock, for the first_tried of a job that has no date.
 	Stamp(context.Context, *StampRequest) (*StampResponse, error)
 }
 
@@ -122,6 +138,24 @@ func NewAgentClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(agentMethods.ByName("Commit")),
 			connect.WithClientOptions(opts...),
 		),
+		markDone: connect.NewClient[MarkDoneRequest, MarkDoneResponse](
+			httpClient,
+			baseURL+AgentMarkDoneProcedure,
+			connect.WithSchema(agentMethods.ByName("MarkDone")),
+			connect.WithClientOptions(opts...),
+		),
+		markFailed: connect.NewClient[MarkFailedRequest, MarkFailedResponse](
+			httpClient,
+			baseURL+AgentMarkFailedProcedure,
+			connect.WithSchema(agentMethods.ByName("MarkFailed")),
+			connect.WithClientOptions(opts...),
+		),
+		callOff: connect.NewClient[CallOffRequest, CallOffResponse](
+			httpClient,
+			baseURL+AgentCallOffProcedure,
+			connect.WithSchema(agentMethods.ByName("CallOff")),
+			connect.WithClientOptions(opts...),
+		),
 		release: connect.NewClient[ReleaseRequest, ReleaseResponse](
 			httpClient,
 			baseURL+AgentReleaseProcedure,
@@ -151,15 +185,18 @@ func NewAgentClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 
 // agentClient implements AgentClient.
 type agentClient struct {
-	acquire *connect.Client[AcquireRequest, AcquireResponse]
-	get     *connect.Client[GetRequest, GetResponse]
-	apply   *connect.Client[ApplyRequest, ApplyResponse]
-	list    *connect.Client[ListRequest, ListResponse]
-	commit  *connect.Client[CommitRequest, CommitResponse]
-	release *connect.Client[ReleaseRequest, ReleaseResponse]
-	renew   *connect.Client[RenewRequest, RenewResponse]
-	watch   *connect.Client[WatchRequest, WatchResponse]
-	stamp   *connect.Client[StampRequest, StampResponse]
+	acquire    *connect.Client[AcquireRequest, AcquireResponse]
+	get        *connect.Client[GetRequest, GetResponse]
+	apply      *connect.Client[ApplyRequest, ApplyResponse]
+	list       *connect.Client[ListRequest, ListResponse]
+	commit     *connect.Client[CommitRequest, CommitResponse]
+	markDone   *connect.Client[MarkDoneRequest, MarkDoneResponse]
+	markFailed *connect.Client[MarkFailedRequest, MarkFailedResponse]
+	callOff    *connect.Client[CallOffRequest, CallOffResponse]
+	release    *connect.Client[ReleaseRequest, ReleaseResponse]
+	renew      *connect.Client[RenewRequest, RenewResponse]
+	watch      *connect.Client[WatchRequest, WatchResponse]
+	stamp      *connect.Client[StampRequest, StampResponse]
 }
 
 // Acquire calls lockledger.v1.Agent.Acquire.
@@ -201,6 +238,33 @@ func (c *agentClient) List(ctx context.Context, req *ListRequest) (*ListResponse
 // Commit calls lockledger.v1.Agent.Commit.
 func (c *agentClient) Commit(ctx context.Context, req *CommitRequest) (*CommitResponse, error) {
 	response, err := c.commit.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// MarkDone calls lockledger.v1.Agent.MarkDone.
+func (c *agentClient) MarkDone(ctx context.Context, req *MarkDoneRequest) (*MarkDoneResponse, error) {
+	response, err := c.markDone.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// MarkFailed calls lockledger.v1.Agent.MarkFailed.
+func (c *agentClient) MarkFailed(ctx context.Context, req *MarkFailedRequest) (*MarkFailedResponse, error) {
+	response, err := c.markFailed.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CallOff calls lockledger.v1.Agent.CallOff.
+func (c *agentClient) CallOff(ctx context.Context, req *CallOffRequest) (*CallOffResponse, error) {
+	response, err := c.callOff.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -255,8 +319,18 @@ type AgentHandler interface {
 	// List gives a page of the names that have a value, in the order of their bytes.
 	List(context.Context, *ListRequest) (*ListResponse, error)
 	// Commit saves all the writes or none, and releases the locks. Two writes to
-	// one record are invalid. A commit that is invalid or too large keeps the grant.
+	// one record are invalid, and so is a grant of an id and no record. A commit that is
+	// invalid or too large keeps the grant.
 	Commit(context.Context, *CommitRequest) (*CommitResponse, error)
+	// MarkDone ends a grant in place of Commit, for a job whose work is all outside. It saves the
+	// grant's `once` id as done. It is invalid for a grant without one, and then keeps the grant.
+	MarkDone(context.Context, *MarkDoneRequest) (*MarkDoneResponse, error)
+	// MarkFailed is like MarkDone, but saves the id as failed. A repeat of the job is then neither run
+	// nor told that it is done: it is failed_precondition, with the reason job-failed.
+	MarkFailed(context.Context, *MarkFailedRequest) (*MarkFailedResponse, error)
+	// CallOff makes sure that a job never runs. It succeeds on a repeat too, and is already_exists if
+	// the job is done. The job is afterwards failed_precondition, with the reason called-off.
+	CallOff(context.Context, *CallOffRequest) (*CallOffResponse, error)
 	// Release gives the locks back without writing.
 	Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
 	// Renew starts the grant's hold again.
@@ -266,7 +340,7 @@ type AgentHandler interface {
 	// that dies does not keep its locks for a long hold. A Watch with a deadline
 	// changes nothing. If a Watch fails, open another.
 	Watch(context.Context, *WatchRequest) (*WatchResponse, error)
-	// Stamp names this moment on the agent's clock, for the first_tried of a job with a `once` id.
+	// Stamp names this moment on the agent's clock, for the first_tried of a job that has no date.
 	Stamp(context.Context, *StampRequest) (*StampResponse, error)
 }
 
@@ -307,6 +381,24 @@ func NewAgentHandler(svc AgentHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(agentMethods.ByName("Commit")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentMarkDoneHandler := connect.NewUnaryHandlerSimple(
+		AgentMarkDoneProcedure,
+		svc.MarkDone,
+		connect.WithSchema(agentMethods.ByName("MarkDone")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentMarkFailedHandler := connect.NewUnaryHandlerSimple(
+		AgentMarkFailedProcedure,
+		svc.MarkFailed,
+		connect.WithSchema(agentMethods.ByName("MarkFailed")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentCallOffHandler := connect.NewUnaryHandlerSimple(
+		AgentCallOffProcedure,
+		svc.CallOff,
+		connect.WithSchema(agentMethods.ByName("CallOff")),
+		connect.WithHandlerOptions(opts...),
+	)
 	agentReleaseHandler := connect.NewUnaryHandlerSimple(
 		AgentReleaseProcedure,
 		svc.Release,
@@ -343,6 +435,12 @@ func NewAgentHandler(svc AgentHandler, opts ...connect.HandlerOption) (string, h
 			agentListHandler.ServeHTTP(w, r)
 		case AgentCommitProcedure:
 			agentCommitHandler.ServeHTTP(w, r)
+		case AgentMarkDoneProcedure:
+			agentMarkDoneHandler.ServeHTTP(w, r)
+		case AgentMarkFailedProcedure:
+			agentMarkFailedHandler.ServeHTTP(w, r)
+		case AgentCallOffProcedure:
+			agentCallOffHandler.ServeHTTP(w, r)
 		case AgentReleaseProcedure:
 			agentReleaseHandler.ServeHTTP(w, r)
 		case AgentRenewProcedure:
@@ -378,6 +476,18 @@ func (UnimplementedAgentHandler) List(context.Context, *ListRequest) (*ListRespo
 
 func (UnimplementedAgentHandler) Commit(context.Context, *CommitRequest) (*CommitResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("lockledger.v1.Agent.Commit is not implemented"))
+}
+
+func (UnimplementedAgentHandler) MarkDone(context.Context, *MarkDoneRequest) (*MarkDoneResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("lockledger.v1.Agent.MarkDone is not implemented"))
+}
+
+func (UnimplementedAgentHandler) MarkFailed(context.Context, *MarkFailedRequest) (*MarkFailedResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("lockledger.v1.Agent.MarkFailed is not implemented"))
+}
+
+func (UnimplementedAgentHandler) CallOff(context.Context, *CallOffRequest) (*CallOffResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("lockledger.v1.Agent.CallOff is not implemented"))
 }
 
 func (UnimplementedAgentHandler) Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error) {

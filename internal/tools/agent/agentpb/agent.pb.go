@@ -11,6 +11,7 @@ package agentpb
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -46,9 +47,13 @@ type AcquireRequest struct {
 	// The grant is lost this long after it was made, however often it is renewed.
 	// At least 100. Zero means the agent's --max-age, by default 600,000.
 	MaxAgeMs uint64 `protobuf:"varint,9,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
-	// With `once`. The call fails with deadline_exceeded if the id may have expired since then, or if
-	// that is longer ago than both the cluster's retention and a minute.
-	FirstTried    *Moment `protobuf:"bytes,10,opt,name=first_tried,json=firstTried,proto3" json:"first_tried,omitempty"`
+	// With `once`, in place of `issued`. The call is deadline_exceeded, with the reason lapsed, if the id
+	// may have expired since then, or if that is longer ago than both the cluster's retention and a minute.
+	FirstTried *Moment `protobuf:"bytes,10,opt,name=first_tried,json=firstTried,proto3" json:"first_tried,omitempty"`
+	// With `once`: when the job was issued, the same in every delivery. The job is then never done twice. One that
+	// is older than all that the cluster remembers is deadline_exceeded, with the reason too-old. A date before
+	// 2000, or over a minute ahead, is invalid.
+	Issued        *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=issued,proto3" json:"issued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,6 +154,13 @@ func (x *AcquireRequest) GetMaxAgeMs() uint64 {
 func (x *AcquireRequest) GetFirstTried() *Moment {
 	if x != nil {
 		return x.FirstTried
+	}
+	return nil
+}
+
+func (x *AcquireRequest) GetIssued() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Issued
 	}
 	return nil
 }
@@ -502,8 +514,9 @@ type ApplyRequest struct {
 	Once  *string `protobuf:"bytes,2,opt,name=once,proto3,oneof" json:"once,omitempty"`
 	Text  bool    `protobuf:"varint,3,opt,name=text,proto3" json:"text,omitempty"`
 	Proof bool    `protobuf:"varint,4,opt,name=proof,proto3" json:"proof,omitempty"`
-	// As in AcquireRequest.
-	FirstTried    *Moment `protobuf:"bytes,5,opt,name=first_tried,json=firstTried,proto3" json:"first_tried,omitempty"`
+	// These two are as in AcquireRequest.
+	FirstTried    *Moment                `protobuf:"bytes,5,opt,name=first_tried,json=firstTried,proto3" json:"first_tried,omitempty"`
+	Issued        *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=issued,proto3" json:"issued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -569,6 +582,13 @@ func (x *ApplyRequest) GetProof() bool {
 func (x *ApplyRequest) GetFirstTried() *Moment {
 	if x != nil {
 		return x.FirstTried
+	}
+	return nil
+}
+
+func (x *ApplyRequest) GetIssued() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Issued
 	}
 	return nil
 }
@@ -1166,6 +1186,263 @@ func (x *CommitResponse) GetProof() []byte {
 	return nil
 }
 
+type MarkDoneRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Grant         string                 `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkDoneRequest) Reset() {
+	*x = MarkDoneRequest{}
+	mi := &file_lockledger_v1_agent_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkDoneRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkDoneRequest) ProtoMessage() {}
+
+func (x *MarkDoneRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lockledger_v1_agent_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkDoneRequest.ProtoReflect.Descriptor instead.
+func (*MarkDoneRequest) Descriptor() ([]byte, []int) {
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *MarkDoneRequest) GetGrant() string {
+	if x != nil {
+		return x.Grant
+	}
+	return ""
+}
+
+type MarkDoneResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkDoneResponse) Reset() {
+	*x = MarkDoneResponse{}
+	mi := &file_lockledger_v1_agent_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkDoneResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkDoneResponse) ProtoMessage() {}
+
+func (x *MarkDoneResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lockledger_v1_agent_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkDoneResponse.ProtoReflect.Descriptor instead.
+func (*MarkDoneResponse) Descriptor() ([]byte, []int) {
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{16}
+}
+
+type MarkFailedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Grant         string                 `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkFailedRequest) Reset() {
+	*x = MarkFailedRequest{}
+	mi := &file_lockledger_v1_agent_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkFailedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkFailedRequest) ProtoMessage() {}
+
+func (x *MarkFailedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lockledger_v1_agent_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkFailedRequest.ProtoReflect.Descriptor instead.
+func (*MarkFailedRequest) Descriptor() ([]byte, []int) {
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *MarkFailedRequest) GetGrant() string {
+	if x != nil {
+		return x.Grant
+	}
+	return ""
+}
+
+type MarkFailedResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkFailedResponse) Reset() {
+	*x = MarkFailedResponse{}
+	mi := &file_lockledger_v1_agent_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkFailedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkFailedResponse) ProtoMessage() {}
+
+func (x *MarkFailedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lockledger_v1_agent_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkFailedResponse.ProtoReflect.Descriptor instead.
+func (*MarkFailedResponse) Descriptor() ([]byte, []int) {
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{18}
+}
+
+type CallOffRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Once  string                 `protobuf:"bytes,1,opt,name=once,proto3" json:"once,omitempty"`
+	// These two are as in AcquireRequest.
+	FirstTried    *Moment                `protobuf:"bytes,2,opt,name=first_tried,json=firstTried,proto3" json:"first_tried,omitempty"`
+	Issued        *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=issued,proto3" json:"issued,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallOffRequest) Reset() {
+	*x = CallOffRequest{}
+	mi := &file_lockledger_v1_agent_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallOffRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallOffRequest) ProtoMessage() {}
+
+func (x *CallOffRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lockledger_v1_agent_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallOffRequest.ProtoReflect.Descriptor instead.
+func (*CallOffRequest) Descriptor() ([]byte, []int) {
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *CallOffRequest) GetOnce() string {
+	if x != nil {
+		return x.Once
+	}
+	return ""
+}
+
+func (x *CallOffRequest) GetFirstTried() *Moment {
+	if x != nil {
+		return x.FirstTried
+	}
+	return nil
+}
+
+func (x *CallOffRequest) GetIssued() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Issued
+	}
+	return nil
+}
+
+type CallOffResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallOffResponse) Reset() {
+	*x = CallOffResponse{}
+	mi := &file_lockledger_v1_agent_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallOffResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallOffResponse) ProtoMessage() {}
+
+func (x *CallOffResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lockledger_v1_agent_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallOffResponse.ProtoReflect.Descriptor instead.
+func (*CallOffResponse) Descriptor() ([]byte, []int) {
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{20}
+}
+
 type ReleaseRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Grant         string                 `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
@@ -1175,7 +1452,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[15]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1464,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[15]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1477,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{15}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReleaseRequest) GetGrant() string {
@@ -1218,7 +1495,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[16]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1507,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[16]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1520,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{16}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{22}
 }
 
 type RenewRequest struct {
@@ -1255,7 +1532,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[17]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1544,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[17]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1557,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{17}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RenewRequest) GetGrant() string {
@@ -1300,7 +1577,7 @@ type RenewResponse struct {
 
 func (x *RenewResponse) Reset() {
 	*x = RenewResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[18]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1589,7 @@ func (x *RenewResponse) String() string {
 func (*RenewResponse) ProtoMessage() {}
 
 func (x *RenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[18]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1602,7 @@ func (x *RenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResponse.ProtoReflect.Descriptor instead.
 func (*RenewResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{18}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RenewResponse) GetValidMs() uint64 {
@@ -1344,7 +1621,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[19]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1633,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[19]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1646,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{19}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WatchRequest) GetGrant() string {
@@ -1381,7 +1658,7 @@ func (x *WatchRequest) GetGrant() string {
 
 type WatchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// False if the caller itself ended the grant, by Commit or Release.
+	// False if the caller itself ended the grant.
 	Lost          bool `protobuf:"varint,1,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1389,7 +1666,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[20]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1678,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[20]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1691,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{20}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WatchResponse) GetLost() bool {
@@ -1432,7 +1709,7 @@ type StampRequest struct {
 
 func (x *StampRequest) Reset() {
 	*x = StampRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[21]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1721,7 @@ func (x *StampRequest) String() string {
 func (*StampRequest) ProtoMessage() {}
 
 func (x *StampRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[21]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1734,7 @@ func (x *StampRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StampRequest.ProtoReflect.Descriptor instead.
 func (*StampRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{21}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{27}
 }
 
 type StampResponse struct {
@@ -1469,7 +1746,7 @@ type StampResponse struct {
 
 func (x *StampResponse) Reset() {
 	*x = StampResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[22]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1758,7 @@ func (x *StampResponse) String() string {
 func (*StampResponse) ProtoMessage() {}
 
 func (x *StampResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[22]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1771,7 @@ func (x *StampResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StampResponse.ProtoReflect.Descriptor instead.
 func (*StampResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{22}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StampResponse) GetStamp() string {
@@ -1508,7 +1785,7 @@ var File_lockledger_v1_agent_proto protoreflect.FileDescriptor
 
 const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x19lockledger/v1/agent.proto\x12\rlockledger.v1\"\xb5\x02\n" +
+	"\x19lockledger/v1/agent.proto\x12\rlockledger.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe9\x02\n" +
 	"\x0eAcquireRequest\x12\x1c\n" +
 	"\texclusive\x18\x01 \x03(\tR\texclusive\x12\x16\n" +
 	"\x06shared\x18\x02 \x03(\tR\x06shared\x12\x17\n" +
@@ -1522,7 +1799,8 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"max_age_ms\x18\t \x01(\x04R\bmaxAgeMs\x126\n" +
 	"\vfirst_tried\x18\n" +
 	" \x01(\v2\x15.lockledger.v1.MomentR\n" +
-	"firstTriedB\a\n" +
+	"firstTried\x122\n" +
+	"\x06issued\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\x06issuedB\a\n" +
 	"\x05_once\"5\n" +
 	"\x06Moment\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\tR\x05stamp\x12\x15\n" +
@@ -1553,14 +1831,15 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\fRecordsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +
 	"\x05value\x18\x02 \x01(\v2\x15.lockledger.v1.RecordR\x05value:\x028\x01B\b\n" +
-	"\x06_proof\"\xc3\x01\n" +
+	"\x06_proof\"\xf7\x01\n" +
 	"\fApplyRequest\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.lockledger.v1.ChangeR\achanges\x12\x17\n" +
 	"\x04once\x18\x02 \x01(\tH\x00R\x04once\x88\x01\x01\x12\x12\n" +
 	"\x04text\x18\x03 \x01(\bR\x04text\x12\x14\n" +
 	"\x05proof\x18\x04 \x01(\bR\x05proof\x126\n" +
 	"\vfirst_tried\x18\x05 \x01(\v2\x15.lockledger.v1.MomentR\n" +
-	"firstTriedB\a\n" +
+	"firstTried\x122\n" +
+	"\x06issued\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x06issuedB\a\n" +
 	"\x05_once\"\x92\x02\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1607,7 +1886,19 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\x05value\"5\n" +
 	"\x0eCommitResponse\x12\x19\n" +
 	"\x05proof\x18\x01 \x01(\fH\x00R\x05proof\x88\x01\x01B\b\n" +
-	"\x06_proof\"&\n" +
+	"\x06_proof\"'\n" +
+	"\x0fMarkDoneRequest\x12\x14\n" +
+	"\x05grant\x18\x01 \x01(\tR\x05grant\"\x12\n" +
+	"\x10MarkDoneResponse\")\n" +
+	"\x11MarkFailedRequest\x12\x14\n" +
+	"\x05grant\x18\x01 \x01(\tR\x05grant\"\x14\n" +
+	"\x12MarkFailedResponse\"\x90\x01\n" +
+	"\x0eCallOffRequest\x12\x12\n" +
+	"\x04once\x18\x01 \x01(\tR\x04once\x126\n" +
+	"\vfirst_tried\x18\x02 \x01(\v2\x15.lockledger.v1.MomentR\n" +
+	"firstTried\x122\n" +
+	"\x06issued\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x06issued\"\x11\n" +
+	"\x0fCallOffResponse\"&\n" +
 	"\x0eReleaseRequest\x12\x14\n" +
 	"\x05grant\x18\x01 \x01(\tR\x05grant\"\x11\n" +
 	"\x0fReleaseResponse\"$\n" +
@@ -1621,13 +1912,17 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\x04lost\x18\x01 \x01(\bR\x04lost\"\x0e\n" +
 	"\fStampRequest\"%\n" +
 	"\rStampResponse\x12\x14\n" +
-	"\x05stamp\x18\x01 \x01(\tR\x05stamp2\xf1\x04\n" +
+	"\x05stamp\x18\x01 \x01(\tR\x05stamp2\xdb\x06\n" +
 	"\x05Agent\x12H\n" +
 	"\aAcquire\x12\x1d.lockledger.v1.AcquireRequest\x1a\x1e.lockledger.v1.AcquireResponse\x12<\n" +
 	"\x03Get\x12\x19.lockledger.v1.GetRequest\x1a\x1a.lockledger.v1.GetResponse\x12B\n" +
 	"\x05Apply\x12\x1b.lockledger.v1.ApplyRequest\x1a\x1c.lockledger.v1.ApplyResponse\x12?\n" +
 	"\x04List\x12\x1a.lockledger.v1.ListRequest\x1a\x1b.lockledger.v1.ListResponse\x12E\n" +
-	"\x06Commit\x12\x1c.lockledger.v1.CommitRequest\x1a\x1d.lockledger.v1.CommitResponse\x12H\n" +
+	"\x06Commit\x12\x1c.lockledger.v1.CommitRequest\x1a\x1d.lockledger.v1.CommitResponse\x12K\n" +
+	"\bMarkDone\x12\x1e.lockledger.v1.MarkDoneRequest\x1a\x1f.lockledger.v1.MarkDoneResponse\x12Q\n" +
+	"\n" +
+	"MarkFailed\x12 .lockledger.v1.MarkFailedRequest\x1a!.lockledger.v1.MarkFailedResponse\x12H\n" +
+	"\aCallOff\x12\x1d.lockledger.v1.CallOffRequest\x1a\x1e.lockledger.v1.CallOffResponse\x12H\n" +
 	"\aRelease\x12\x1d.lockledger.v1.ReleaseRequest\x1a\x1e.lockledger.v1.ReleaseResponse\x12B\n" +
 	"\x05Renew\x12\x1b.lockledger.v1.RenewRequest\x1a\x1c.lockledger.v1.RenewResponse\x12B\n" +
 	"\x05Watch\x12\x1b.lockledger.v1.WatchRequest\x1a\x1c.lockledger.v1.WatchResponse\x12B\n" +
@@ -1645,70 +1940,87 @@ func file_lockledger_v1_agent_proto_rawDescGZIP() []byte {
 	return file_lockledger_v1_agent_proto_rawDescData
 }
 
-var file_lockledger_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_lockledger_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_lockledger_v1_agent_proto_goTypes = []any{
-	(*AcquireRequest)(nil),  // 0: lockledger.v1.AcquireRequest
-	(*Moment)(nil),          // 1: lockledger.v1.Moment
-	(*AcquireResponse)(nil), // 2: lockledger.v1.AcquireResponse
-	(*Record)(nil),          // 3: lockledger.v1.Record
-	(*GetRequest)(nil),      // 4: lockledger.v1.GetRequest
-	(*GetResponse)(nil),     // 5: lockledger.v1.GetResponse
-	(*ApplyRequest)(nil),    // 6: lockledger.v1.ApplyRequest
-	(*Change)(nil),          // 7: lockledger.v1.Change
-	(*ApplyResponse)(nil),   // 8: lockledger.v1.ApplyResponse
-	(*Unmet)(nil),           // 9: lockledger.v1.Unmet
-	(*ListRequest)(nil),     // 10: lockledger.v1.ListRequest
-	(*ListResponse)(nil),    // 11: lockledger.v1.ListResponse
-	(*CommitRequest)(nil),   // 12: lockledger.v1.CommitRequest
-	(*Write)(nil),           // 13: lockledger.v1.Write
-	(*CommitResponse)(nil),  // 14: lockledger.v1.CommitResponse
-	(*ReleaseRequest)(nil),  // 15: lockledger.v1.ReleaseRequest
-	(*ReleaseResponse)(nil), // 16: lockledger.v1.ReleaseResponse
-	(*RenewRequest)(nil),    // 17: lockledger.v1.RenewRequest
-	(*RenewResponse)(nil),   // 18: lockledger.v1.RenewResponse
-	(*WatchRequest)(nil),    // 19: lockledger.v1.WatchRequest
-	(*WatchResponse)(nil),   // 20: lockledger.v1.WatchResponse
-	(*StampRequest)(nil),    // 21: lockledger.v1.StampRequest
-	(*StampResponse)(nil),   // 22: lockledger.v1.StampResponse
-	nil,                     // 23: lockledger.v1.AcquireResponse.RecordsEntry
-	nil,                     // 24: lockledger.v1.GetResponse.RecordsEntry
-	nil,                     // 25: lockledger.v1.ApplyResponse.RecordsEntry
+	(*AcquireRequest)(nil),        // 0: lockledger.v1.AcquireRequest
+	(*Moment)(nil),                // 1: lockledger.v1.Moment
+	(*AcquireResponse)(nil),       // 2: lockledger.v1.AcquireResponse
+	(*Record)(nil),                // 3: lockledger.v1.Record
+	(*GetRequest)(nil),            // 4: lockledger.v1.GetRequest
+	(*GetResponse)(nil),           // 5: lockledger.v1.GetResponse
+	(*ApplyRequest)(nil),          // 6: lockledger.v1.ApplyRequest
+	(*Change)(nil),                // 7: lockledger.v1.Change
+	(*ApplyResponse)(nil),         // 8: lockledger.v1.ApplyResponse
+	(*Unmet)(nil),                 // 9: lockledger.v1.Unmet
+	(*ListRequest)(nil),           // 10: lockledger.v1.ListRequest
+	(*ListResponse)(nil),          // 11: lockledger.v1.ListResponse
+	(*CommitRequest)(nil),         // 12: lockledger.v1.CommitRequest
+	(*Write)(nil),                 // 13: lockledger.v1.Write
+	(*CommitResponse)(nil),        // 14: lockledger.v1.CommitResponse
+	(*MarkDoneRequest)(nil),       // 15: lockledger.v1.MarkDoneRequest
+	(*MarkDoneResponse)(nil),      // 16: lockledger.v1.MarkDoneResponse
+	(*MarkFailedRequest)(nil),     // 17: lockledger.v1.MarkFailedRequest
+	(*MarkFailedResponse)(nil),    // 18: lockledger.v1.MarkFailedResponse
+	(*CallOffRequest)(nil),        // 19: lockledger.v1.CallOffRequest
+	(*CallOffResponse)(nil),       // 20: lockledger.v1.CallOffResponse
+	(*ReleaseRequest)(nil),        // 21: lockledger.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),       // 22: lockledger.v1.ReleaseResponse
+	(*RenewRequest)(nil),          // 23: lockledger.v1.RenewRequest
+	(*RenewResponse)(nil),         // 24: lockledger.v1.RenewResponse
+	(*WatchRequest)(nil),          // 25: lockledger.v1.WatchRequest
+	(*WatchResponse)(nil),         // 26: lockledger.v1.WatchResponse
+	(*StampRequest)(nil),          // 27: lockledger.v1.StampRequest
+	(*StampResponse)(nil),         // 28: lockledger.v1.StampResponse
+	nil,                           // 29: lockledger.v1.AcquireResponse.RecordsEntry
+	nil,                           // 30: lockledger.v1.GetResponse.RecordsEntry
+	nil,                           // 31: lockledger.v1.ApplyResponse.RecordsEntry
+	(*timestamppb.Timestamp)(nil), // 32: google.protobuf.Timestamp
 }
 var file_lockledger_v1_agent_proto_depIdxs = []int32{
 	1,  // 0: lockledger.v1.AcquireRequest.first_tried:type_name -> lockledger.v1.Moment
-	23, // 1: lockledger.v1.AcquireResponse.records:type_name -> lockledger.v1.AcquireResponse.RecordsEntry
-	24, // 2: lockledger.v1.GetResponse.records:type_name -> lockledger.v1.GetResponse.RecordsEntry
-	7,  // 3: lockledger.v1.ApplyRequest.changes:type_name -> lockledger.v1.Change
-	1,  // 4: lockledger.v1.ApplyRequest.first_tried:type_name -> lockledger.v1.Moment
-	25, // 5: lockledger.v1.ApplyResponse.records:type_name -> lockledger.v1.ApplyResponse.RecordsEntry
-	3,  // 6: lockledger.v1.Unmet.record:type_name -> lockledger.v1.Record
-	13, // 7: lockledger.v1.CommitRequest.writes:type_name -> lockledger.v1.Write
-	3,  // 8: lockledger.v1.AcquireResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
-	3,  // 9: lockledger.v1.GetResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
-	3,  // 10: lockledger.v1.ApplyResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
-	0,  // 11: lockledger.v1.Agent.Acquire:input_type -> lockledger.v1.AcquireRequest
-	4,  // 12: lockledger.v1.Agent.Get:input_type -> lockledger.v1.GetRequest
-	6,  // 13: lockledger.v1.Agent.Apply:input_type -> lockledger.v1.ApplyRequest
-	10, // 14: lockledger.v1.Agent.List:input_type -> lockledger.v1.ListRequest
-	12, // 15: lockledger.v1.Agent.Commit:input_type -> lockledger.v1.CommitRequest
-	15, // 16: lockledger.v1.Agent.Release:input_type -> lockledger.v1.ReleaseRequest
-	17, // 17: lockledger.v1.Agent.Renew:input_type -> lockledger.v1.RenewRequest
-	19, // 18: lockledger.v1.Agent.Watch:input_type -> lockledger.v1.WatchRequest
-	21, // 19: lockledger.v1.Agent.Stamp:input_type -> lockledger.v1.StampRequest
-	2,  // 20: lockledger.v1.Agent.Acquire:output_type -> lockledger.v1.AcquireResponse
-	5,  // 21: lockledger.v1.Agent.Get:output_type -> lockledger.v1.GetResponse
-	8,  // 22: lockledger.v1.Agent.Apply:output_type -> lockledger.v1.ApplyResponse
-	11, // 23: lockledger.v1.Agent.List:output_type -> lockledger.v1.ListResponse
-	14, // 24: lockledger.v1.Agent.Commit:output_type -> lockledger.v1.CommitResponse
-	16, // 25: lockledger.v1.Agent.Release:output_type -> lockledger.v1.ReleaseResponse
-	18, // 26: lockledger.v1.Agent.Renew:output_type -> lockledger.v1.RenewResponse
-	20, // 27: lockledger.v1.Agent.Watch:output_type -> lockledger.v1.WatchResponse
-	22, // 28: lockledger.v1.Agent.Stamp:output_type -> lockledger.v1.StampResponse
-	20, // [20:29] is the sub-list for method output_type
-	11, // [11:20] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	32, // 1: lockledger.v1.AcquireRequest.issued:type_name -> google.protobuf.Timestamp
+	29, // 2: lockledger.v1.AcquireResponse.records:type_name -> lockledger.v1.AcquireResponse.RecordsEntry
+	30, // 3: lockledger.v1.GetResponse.records:type_name -> lockledger.v1.GetResponse.RecordsEntry
+	7,  // 4: lockledger.v1.ApplyRequest.changes:type_name -> lockledger.v1.Change
+	1,  // 5: lockledger.v1.ApplyRequest.first_tried:type_name -> lockledger.v1.Moment
+	32, // 6: lockledger.v1.ApplyRequest.issued:type_name -> google.protobuf.Timestamp
+	31, // 7: lockledger.v1.ApplyResponse.records:type_name -> lockledger.v1.ApplyResponse.RecordsEntry
+	3,  // 8: lockledger.v1.Unmet.record:type_name -> lockledger.v1.Record
+	13, // 9: lockledger.v1.CommitRequest.writes:type_name -> lockledger.v1.Write
+	1,  // 10: lockledger.v1.CallOffRequest.first_tried:type_name -> lockledger.v1.Moment
+	32, // 11: lockledger.v1.CallOffRequest.issued:type_name -> google.protobuf.Timestamp
+	3,  // 12: lockledger.v1.AcquireResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
+	3,  // 13: lockledger.v1.GetResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
+	3,  // 14: lockledger.v1.ApplyResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
+	0,  // 15: lockledger.v1.Agent.Acquire:input_type -> lockledger.v1.AcquireRequest
+	4,  // 16: lockledger.v1.Agent.Get:input_type -> lockledger.v1.GetRequest
+	6,  // 17: lockledger.v1.Agent.Apply:input_type -> lockledger.v1.ApplyRequest
+	10, // 18: lockledger.v1.Agent.List:input_type -> lockledger.v1.ListRequest
+	12, // 19: lockledger.v1.Agent.Commit:input_type -> lockledger.v1.CommitRequest
+	15, // 20: lockledger.v1.Agent.MarkDone:input_type -> lockledger.v1.MarkDoneRequest
+	17, // 21: lockledger.v1.Agent.MarkFailed:input_type -> lockledger.v1.MarkFailedRequest
+	19, // 22: lockledger.v1.Agent.CallOff:input_type -> lockledger.v1.CallOffRequest
+	21, // 23: lockledger.v1.Agent.Release:input_type -> lockledger.v1.ReleaseRequest
+	23, // 24: lockledger.v1.Agent.Renew:input_type -> lockledger.v1.RenewRequest
+	25, // 25: lockledger.v1.Agent.Watch:input_type -> lockledger.v1.WatchRequest
+	27, // 26: lockledger.v1.Agent.Stamp:input_type -> lockledger.v1.StampRequest
+	2,  // 27: lockledger.v1.Agent.Acquire:output_type -> lockledger.v1.AcquireResponse
+	5,  // 28: lockledger.v1.Agent.Get:output_type -> lockledger.v1.GetResponse
+	8,  // 29: lockledger.v1.Agent.Apply:output_type -> lockledger.v1.ApplyResponse
+	11, // 30: lockledger.v1.Agent.List:output_type -> lockledger.v1.ListResponse
+	14, // 31: lockledger.v1.Agent.Commit:output_type -> lockledger.v1.CommitResponse
+	16, // 32: lockledger.v1.Agent.MarkDone:output_type -> lockledger.v1.MarkDoneResponse
+	18, // 33: lockledger.v1.Agent.MarkFailed:output_type -> lockledger.v1.MarkFailedResponse
+	20, // 34: lockledger.v1.Agent.CallOff:output_type -> lockledger.v1.CallOffResponse
+	22, // 35: lockledger.v1.Agent.Release:output_type -> lockledger.v1.ReleaseResponse
+	24, // 36: lockledger.v1.Agent.Renew:output_type -> lockledger.v1.RenewResponse
+	26, // 37: lockledger.v1.Agent.Watch:output_type -> lockledger.v1.WatchResponse
+	28, // 38: lockledger.v1.Agent.Stamp:output_type -> lockledger.v1.StampResponse
+	27, // [27:39] is the sub-list for method output_type
+	15, // [15:27] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_lockledger_v1_agent_proto_init() }
@@ -1743,7 +2055,7 @@ func file_lockledger_v1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lockledger_v1_agent_proto_rawDesc), len(file_lockledger_v1_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
