@@ -25,6 +25,7 @@ func init() {
 		summary: "Replay the log and show a record's receipts, grants and writes.",
 		detail: "Every signature and every step of the lock rules is checked again here. " +
 			"If a coordinator signed anything else, it says what and exits 1.\n\n" +
+			"Beside each write is the cut before it, which `lockledger restore --cut` takes.\n\n" +
 			"Witnesses keep only recent log. For older history, give the archive, and --from to skip what is before.",
 		example: `lockledger history --profile cluster/reader acct/1
 lockledger history --profile cluster/reader --archive cluster/archive --key 31c07d5e --from 1h
@@ -57,6 +58,7 @@ var keyOrItsStart = regexp.MustCompile(`^[0-9a-f]{8,64}$`)
 
 func (c *historyCommand) query(ctx context.Context) (q history.Query, err error) {
 	q.Name, q.Last, q.Period = string(c.Name), int(c.Last), history.Period{From: c.From.Time, To: c.To.Time}
+	q.Cuts = true
 	if q.File, q.Member, err = c.load(); err != nil {
 		return q, err
 	}
@@ -121,14 +123,14 @@ func (c *historyCommand) print(h *history.History, period history.Period) {
 		printUnproved(s.UnprovedKeys)
 	}
 	if len(h.Entries) > 0 {
-		columns("TIME (UTC)\tBATCH\tTICKET\tMODE\tSTEP\tKEY\tSESSION\tVERSION\tHOLDERS\tVALUE", func(out io.Writer) {
+		columns("TIME (UTC)\tBATCH\tTICKET\tMODE\tSTEP\tKEY\tSESSION\tVERSION\tHOLDERS\tVALUE\tCUT BEFORE", func(out io.Writer) {
 			for _, e := range h.Entries {
 				e.Kind = cmp.Or(strings.ReplaceAll(e.Why, " ", "-"), e.Kind)
 				if e.Disputed {
 					e.Kind += " (by the rules)"
 				}
-				fmt.Fprintf(out, "%s\t%d\t%d\t%s\t%s\t%s\t%s\t%d\t%d\t%s\n", entryTime(&e),
-					e.Batch, e.Ticket, e.Mode, e.Kind, e.Label(), e.Session, e.Version, e.Holders, briefValue(&e))
+				fmt.Fprintf(out, "%s\t%d\t%d\t%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s\n", entryTime(&e),
+					e.Batch, e.Ticket, e.Mode, e.Kind, e.Label(), e.Session, e.Version, e.Holders, briefValue(&e), cutBefore(&e))
 			}
 		})
 	}
@@ -179,10 +181,10 @@ func printWrites(w *history.Writes, period history.Period) {
 	}
 	printUnproved(w.UnprovedKeys)
 	if len(w.Writes) > 0 {
-		columns("TIME (UTC)\tSHARD\tBATCH\tKEY\tSESSION\tRECORD\tVERSION\tVALUE", func(out io.Writer) {
+		columns("TIME (UTC)\tSHARD\tBATCH\tKEY\tSESSION\tRECORD\tVERSION\tVALUE\tCUT BEFORE", func(out io.Writer) {
 			for _, e := range w.Writes {
-				fmt.Fprintf(out, "%s\t%d\t%d\t%s\t%s\t%s\t%d\t%s\n", entryTime(&e.Entry), e.Shard, e.Batch, e.Label(), e.Session,
-					recordOrJob(cmp.Or(e.Record, wire.OncePrefix+e.Job)), e.Version, briefValue(&e.Entry))
+				fmt.Fprintf(out, "%s\t%d\t%d\t%s\t%s\t%s\t%d\t%s\t%s\n", entryTime(&e.Entry), e.Shard, e.Batch, e.Label(), e.Session,
+					recordOrJob(cmp.Or(e.Record, wire.OncePrefix+e.Job)), e.Version, briefValue(&e.Entry), cutBefore(&e.Entry))
 			}
 		})
 	}
@@ -193,6 +195,14 @@ func printWrites(w *history.Writes, period history.Period) {
 	for _, shard := range w.Stalled {
 		printStalled(shard)
 	}
+}
+
+// cutBefore is empty for a step that writes nothing.
+func cutBefore(e *history.Entry) string {
+	if briefValue(e) != "" && e.Cut.IsZero() {
+		return "(unknown)"
+	}
+	return e.Cut.String()
 }
 
 func briefValue(e *history.Entry) string {

@@ -8,34 +8,67 @@ import (
 
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/tools/backup"
+	"github.com/lockledger/lockledger/internal/tools/follow"
 )
 
 // This file takes a restore on from its backup, through an archive.
 
 // ReplayFlags is embedded by restore.
 type ReplayFlags struct {
-	Archive string    `placeholder:"DIR" help:"Go on from the backup through this archive, up to --until. Every site needs both too."`
-	Until   time.Time `placeholder:"TIME" help:"With --archive: leave out all from this moment on, such as 2027-01-05T09:00:00.250Z."`
+	Archive string       `placeholder:"DIR" help:"Go on from the backup through this archive, up to --cut or --until. Every site needs it and the cut too."`
+	Cut     follow.CutID `placeholder:"CUT" help:"With --archive: end exactly at this cut. History prints the cut before each write."`
+	Until   time.Time    `placeholder:"TIME" help:"With --archive: look up the cut that keeps what history dates before this time, such as 2027-01-05T09:00:00.250Z."`
 }
 
 func (f *ReplayFlags) check() error {
-	if (f.Archive == "") != f.Until.IsZero() {
-		return errors.New("--archive and --until go together")
+	switch {
+	case !f.Cut.IsZero() && !f.Until.IsZero():
+		return errors.New("give --cut or --until, not both")
+	case (f.Archive == "") != (f.Cut.IsZero() && f.Until.IsZero()):
+		return errors.New("--archive and --cut or --until go together")
 	}
 	return nil
 }
 
 // replay opens a backup and goes on through the archive.
 func (f *ReplayFlags) replay(ctx context.Context, path string, known []*cluster.File) (*backup.Backup, error) {
-	return backup.OpenUntil(ctx, path, f.Archive, f.Until, known...)
+	return backup.OpenUntil(ctx, path, f.Archive, follow.Target{Cut: f.Cut, Until: f.Until}, known...)
 }
 
 // printCut says where a restore through an archive ends.
 func printCut(b *backup.Backup) {
-	for _, later := range b.Later {
-		fmt.Fprintf(stdout, "LATER WRITES are kept, as transfers from before that moment depend on them: %s.\n", later)
+	if b.Cut.IsZero() {
+		return
 	}
-	for _, guess := range b.Guesses {
-		fmt.Fprintf(stdout, "CHECK THE RECORDS: %s.\n", guess)
+	fmt.Fprintf(stdout, "Cut: %v\n", b.Cut)
+	for shard, edge := range b.Edges {
+		when := "as in the backup"
+		if !edge.Latest.IsZero() {
+			when = "from " + describeWhen(edge.When)
+		}
+		dropped := describeWrite(edge.Dropped, "none in the archive")
+		if edge.Unread != nil {
+			dropped = fmt.Sprintf("unknown, since the log after the cut cannot be replayed: %v", edge.Unread)
+		}
+		fmt.Fprintf(stdout, "Shard %d ends with batch %d, %s.\n  Last write kept: %s.\n  First write dropped: %s.\n",
+			shard, edge.Batch, when, describeWrite(edge.Kept, "none since the backup"), dropped)
 	}
+}
+
+func describeWrite(w *follow.Write, none string) string {
+	if w == nil {
+		return none
+	}
+	what := fmt.Sprintf("%s version %d, by the key %s", recordOrJob(w.Name), w.Version, w.Label())
+	if w.Batch == 0 {
+		return what + ", as the rest of a transfer that a lower shard had decided"
+	}
+	return fmt.Sprintf("%s, in batch %d from %s", what, w.Batch, describeWhen(w.When))
+}
+
+func describeWhen(w follow.When) string {
+	if w.Latest.After(w.Earliest) {
+		return describeBounds(w.Earliest, w.Latest) + " UTC"
+	}
+	return w.Earliest.Format(millisLayout) + " UTC"
 }

@@ -121,7 +121,7 @@ func (a *Archive) Log(shard uint16, after uint64) (follow.Source, error) {
 	runs, err := a.index(shard)
 	for _, r := range runs {
 		if r.Format != 0 && r.Base <= after && after <= r.Last {
-			return &reader{Archive: a, shard: shard, base: r.Base, at: after, last: r.Last}, nil
+			return &reader{Archive: a, shard: shard, at: after, last: r.Last}, nil
 		}
 	}
 	return nil, cmp.Or(err, fmt.Errorf("the archive lacks the log of shard %d after batch %d; one that is running can be 30 s behind", shard, after))
@@ -131,7 +131,6 @@ func (a *Archive) Log(shard uint16, after uint64) (follow.Source, error) {
 type reader struct {
 	*Archive
 	shard    uint16
-	base     uint64 // of the run, if Log made it
 	at, last uint64
 	open     *os.File
 	records  *pack.Reader
@@ -142,11 +141,6 @@ type reader struct {
 	jobs []byte // the open file's table
 	logs []uint64
 }
-
-var _ follow.Rooted = (*reader)(nil)
-
-// Base implements follow.Rooted.
-func (r *reader) Base() uint64 { return r.base }
 
 // dropped returns the runs that are left, if rotation has dropped the log after a batch.
 func (a *Archive) dropped(shard uint16, after uint64) []run {

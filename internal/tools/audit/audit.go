@@ -222,7 +222,7 @@ func (s *auditor) beginAfter(index uint64, unproved int) {
 
 // replay goes on to the first certificate at or after until.
 func (s *auditor) replay(ctx context.Context, l *ledger.Ledger, source follow.Source, until uint64) error {
-	r := follow.NewReplay(ctx, s.file, s.shard, l, source)
+	r := follow.NewJudgedReplay(ctx, s.file, s.shard, l, source)
 	defer r.Close()
 	for {
 		step, err := r.Step()

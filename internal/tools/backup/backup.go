@@ -31,13 +31,15 @@ type Backup struct {
 	Time     time.Time `json:"time,omitzero"`
 	Batches  []uint64  `json:"batches"`
 	Salvaged bool      `json:"salvaged"`
-	Doubts   []string  `json:"doubts,omitempty"`  // see follow.Cut
-	Later    []string  `json:"later,omitempty"`   // likewise
-	Guesses  []string  `json:"guesses,omitempty"` // likewise
+	Doubts   []string  `json:"doubts,omitempty"` // see follow.Cut
 	Records  int       `json:"records"`
 	OnceIDs  int       `json:"once_ids"`
 	// Witnesses is how many vouch for it, in the shard with the fewest. It is zero only in format 1.
 	Witnesses int `json:"witnesses"`
+
+	// Cut and Edges are set if it has gone on through an archive. See follow.Cut.
+	Cut   follow.CutID  `json:"-"`
+	Edges []follow.Edge `json:"-"`
 
 	// File names those witnesses. It comes from the backup, and so vouches only for itself.
 	File *cluster.File `json:"-"`
@@ -62,7 +64,7 @@ func Open(path string) (*Backup, error) {
 }
 
 func fromCut(file *cluster.File, cut *follow.Cut, sum sig.Hash) *Backup {
-	b := &Backup{Sum: sum, Time: cut.Time, Batches: cut.Batches, Salvaged: cut.Salvaged, Doubts: cut.Doubts, Later: cut.Later, Guesses: cut.Guesses, File: file, Witnesses: len(cut.Vouchers[0])}
+	b := &Backup{Sum: sum, Time: cut.Time, Batches: cut.Batches, Salvaged: cut.Salvaged, Doubts: cut.Doubts, Cut: cut.ID, Edges: cut.Edges, File: file, Witnesses: len(cut.Vouchers[0])}
 	for shard, l := range cut.Ledgers {
 		b.Witnesses, b.Revoked = min(b.Witnesses, cut.Vouchers[shard].Having()), slices.AppendSeq(b.Revoked, l.Revocations())
 		for range l.Deleted {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
-	"time"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/sig"
@@ -15,10 +14,10 @@ import (
 	"github.com/lockledger/lockledger/internal/tools/pack"
 )
 
-// OpenUntil is Open, and then replays an archive from the backup up to a moment. The result rests on
+// OpenUntil is Open, and then replays an archive from the backup up to a target. The result rests on
 // the backup's signatures and the log's certificates, and on no state that the archive has.
 // Coordinators may have been enrolled since the backup, so it goes by the newest of the cluster's files: the backup's, the archive's and any among known.
-func OpenUntil(ctx context.Context, path, archiveDir string, moment time.Time, known ...*cluster.File) (*Backup, error) {
+func OpenUntil(ctx context.Context, path, archiveDir string, target follow.Target, known ...*cluster.File) (*Backup, error) {
 	if version, err := pack.VersionOf(path, kind); err != nil {
 		return nil, err
 	} else if version == 1 {
@@ -41,7 +40,7 @@ func OpenUntil(ctx context.Context, path, archiveDir string, moment time.Time, k
 	if err != nil {
 		return nil, err
 	}
-	cut, err := follow.CutAt(ctx, file, signed.ledgers, signed.vouchers, kept.Log, moment)
+	cut, err := follow.Reach(ctx, file, signed.ledgers, signed.vouchers, kept.Log, target)
 	if err != nil {
 		return nil, err
 	}

@@ -36,7 +36,7 @@ func TestARestoreGoesByTheNewestClusterFile(t *testing.T) {
 
 	d.Put(2, "y", "v")
 	d.Stamp()
-	moment := time.Unix(0, d.Now+1)
+	moment := follow.Target{Until: time.Unix(0, d.Now+1)}
 	d.Wait(time.Minute)
 	keeper, err := archive.Keep(dir, &old)
 	check(t, err)

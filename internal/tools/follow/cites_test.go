@@ -1,6 +1,8 @@
 package follow_test
 
 import (
+	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -43,8 +45,12 @@ func (a *archived) pass(d time.Duration) {
 func (a *archived) moment(shard int) time.Time { return time.Unix(0, a.Disks[shard].Now+1) }
 
 func (a *archived) until(t *testing.T, moment time.Time) (*follow.Cut, error) {
-	return follow.CutAt(t.Context(), a.File, []*ledger.Ledger{ledger.New(a.File, 0), ledger.New(a.File, 1)}, nil,
-		func(shard uint16, after uint64) (follow.Source, error) { return new(a.stretches[shard][after:]), nil }, moment)
+	return a.restore(t, follow.Target{Until: moment})
+}
+
+func (a *archived) restore(t *testing.T, target follow.Target) (*follow.Cut, error) {
+	return follow.Reach(t.Context(), a.File, []*ledger.Ledger{ledger.New(a.File, 0), ledger.New(a.File, 1)}, nil,
+		func(shard uint16, after uint64) (follow.Source, error) { return a.stretches[shard].After(after), nil }, target)
 }
 
 func (a *archived) citeAhead(by uint64) {
@@ -54,7 +60,7 @@ func (a *archived) citeAhead(by uint64) {
 }
 
 // After a long while the shard that is behind has forgotten its cite.
-func TestATrueCiteIsFollowedHoweverLate(t *testing.T) {
+func TestATrueCiteRefusesAMomentHoweverLate(t *testing.T) {
 	for _, idle := range []time.Duration{0, 12 * time.Minute} {
 		a := newArchived(t)
 		a.Disks[0].Now += int64(time.Hour)
@@ -64,12 +70,102 @@ func TestATrueCiteIsFollowedHoweverLate(t *testing.T) {
 		}
 		moment := a.moment(1)
 		a.pass(time.Minute)
-		cut, err := a.until(t, moment)
+		_, err := a.until(t, moment)
+		if got := a.sides(t, err); !slices.Equal(got, [][2]string{before, after}) {
+			t.Errorf("the cuts that are offered have %q: %v", got, err)
+		}
+	}
+}
+
+// sides returns the values in the cuts that a refusal lists.
+func (a *archived) sides(t *testing.T, err error) (values [][2]string) {
+	t.Helper()
+	refusal, ok := errors.AsType[*follow.Refusal](err)
+	if !ok {
+		t.Fatalf("no cut is offered: %v", err)
+	}
+	for _, side := range refusal.Sides {
+		cut, err := a.restore(t, follow.Target{Cut: side.CutID})
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got := a.Values(cut); got != after || len(cut.Later) != 1 {
-			t.Errorf("the cut has %q, and says %q", got, cut.Later)
+		values = append(values, a.Values(cut))
+	}
+	return values
+}
+
+func (a *archived) cutAt(batches ...int) (target follow.Target) {
+	for shard, batch := range batches {
+		p := a.Disks[shard].Batches[batch-1].Position()
+		target.Cut.Shards = append(target.Cut.Shards, follow.MarkOf(p.Index, p.Hash))
+	}
+	return target
+}
+
+func TestEveryCutHasATransferWholeOrIsRefused(t *testing.T) {
+	a := newArchived(t)
+	first := len(a.Disks[0].Batches)
+	a.Transfer(func(int) { a.pass(time.Millisecond) })
+	a.pass(time.Millisecond)
+	outcomes := map[string]bool{}
+	for home := first; home < len(a.Disks[0].Batches); home++ {
+		for pin := first; pin < len(a.Disks[1].Batches); pin++ {
+			target := a.cutAt(home, pin)
+			cut, err := a.restore(t, target)
+			if err != nil {
+				outcomes["refused"] = true
+				if sides := a.sides(t, err); len(sides) != 2 || slices.ContainsFunc(sides, func(v [2]string) bool { return v != before && v != after }) {
+					t.Errorf("for batches %d and %d, the cuts that are offered have %q", home, pin, sides)
+				}
+				continue
+			}
+			got := a.Values(cut)
+			if outcomes[got[0]] = true; got[0] != got[1] || cut.ID.String() != target.Cut.String() {
+				t.Errorf("the cut %v ends at %v, and has %q", target.Cut, cut.ID, got)
+			}
+			for shard, edge := range cut.Edges {
+				if whole := got == after; edge.Kept.Version != map[bool]uint64{false: 1, true: 2}[whole] || whole != (edge.Dropped == nil) || edge.Unread != nil {
+					t.Errorf("the cut %v has %q, but says of shard %d that it keeps %+v and drops %+v (%v)", cut.ID, got, shard, edge.Kept, edge.Dropped, edge.Unread)
+				}
+			}
+		}
+	}
+	if len(outcomes) != 3 {
+		t.Errorf("the only outcomes are %v", outcomes)
+	}
+}
+
+func TestACutThatTheLogLacksIsRefused(t *testing.T) {
+	a := newArchived(t)
+	last := len(a.Disks[0].Batches)
+	beyond, other := a.cutAt(last, last), a.cutAt(last, last)
+	beyond.Cut.Shards[1].Batch++
+	other.Cut.Shards[1].Digest[7]++
+	for want, target := range map[string]follow.Target{"the archive ends": beyond, "another cluster or history": other, "not copied whole": a.cutAt(last)} {
+		if _, err := a.restore(t, target); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %s", err, want)
+		}
+	}
+	l := newTimeline(t)
+	l.run(time.Second)
+	l.backup = 10
+	if got, err := l.restore(t, follow.Target{Cut: l.cutAfter(8)}); err != nil || got != 8 {
+		t.Errorf("the backup's own cut has %d writes (%v)", got, err)
+	}
+	if _, err := l.restore(t, follow.Target{Cut: l.cutAfter(7)}); err == nil || !strings.Contains(err.Error(), "an older backup") {
+		t.Errorf("a cut before the backup: %v", err)
+	}
+}
+
+func TestACutHasOneSpelling(t *testing.T) {
+	const good = "1204-9f3c2a71d0b4e655_0-0000000000000000"
+	var id follow.CutID
+	if err := id.UnmarshalText([]byte(good)); err != nil || id.String() != good || id.Shards[0].Batch != 1204 {
+		t.Errorf("got %v (%v)", id, err)
+	}
+	for _, bad := range []string{"", "1204", good[:20], good + "_", good + "0", good + ".3", "0" + good, "+" + good, strings.ToUpper(good), "99999999999999999999-9f3c2a71d0b4e655"} {
+		if id.UnmarshalText([]byte(bad)) == nil {
+			t.Errorf("%q is taken for %v", bad, id)
 		}
 	}
 }
@@ -83,8 +179,8 @@ func TestAFalseCiteMovesNoCut(t *testing.T) {
 	a.pass(time.Minute)
 	if cut, err := a.until(t, moment); err != nil {
 		t.Fatal(err)
-	} else if got := a.Values(cut); got != before || cut.Later != nil {
-		t.Errorf("the cut has %q, and says %q", got, cut.Later)
+	} else if got := a.Values(cut); got != before {
+		t.Errorf("the cut has %q", got)
 	}
 }
 

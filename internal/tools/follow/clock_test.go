@@ -1,16 +1,16 @@
 package follow_test
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -35,8 +35,9 @@ type timeline struct {
 	settles          *wire.Settlement
 	stretches        followtest.Source
 	open             *follow.Stretch
-	// twoMeanings says that wrong clocks have shown the moment too. Only the very date of the next write may then be taken.
-	twoMeanings bool
+	// unclear says that the moment must be refused, and that the right cut must be among those listed.
+	unclear bool
+	backup  uint64 // the batch that a restore starts from
 }
 
 func newTimeline(t *testing.T) *timeline {
@@ -101,28 +102,53 @@ func (l *timeline) wait(d time.Duration) (time.Time, int) {
 }
 
 func (l *timeline) until(t *testing.T, moment time.Time) (int, error) {
-	cut, err := follow.CutAt(t.Context(), l.File, []*ledger.Ledger{ledger.New(l.File, 0)}, nil,
-		func(uint16, uint64) (follow.Source, error) { return new(l.stretches), nil }, moment)
+	return l.restore(t, follow.Target{Until: moment})
+}
+
+// restore returns the count in a cut.
+func (l *timeline) restore(t *testing.T, target follow.Target) (int, error) {
+	backup := ledger.New(l.File, 0)
+	r := follow.NewReplay(t.Context(), l.File, 0, backup, new(l.stretches))
+	defer r.Close()
+	if err := r.To(l.backup); err != nil {
+		t.Fatal(err)
+	}
+	cut, err := follow.Reach(t.Context(), l.File, []*ledger.Ledger{backup}, nil, func(_ uint16, after uint64) (follow.Source, error) { return l.stretches.After(after), nil }, target)
 	if err != nil {
 		return 0, err
 	}
-	r, _ := cut.Ledgers[0].Record([]byte("x"))
-	return strconv.Atoi(string(r.Value))
+	record, _ := cut.Ledgers[0].Record([]byte("x"))
+	return strconv.Atoi(cmp.Or(string(record.Value), "0"))
 }
 
-// dateOf returns the time that a history gives for the write that makes a count.
-func (l *timeline) dateOf(t *testing.T, x int) time.Time {
+// sides returns the counts in the cuts that a refusal lists. It fails the test for any other outcome.
+func (l *timeline) sides(t *testing.T, moment time.Time) (counts []int) {
+	t.Helper()
+	got, err := l.until(t, moment)
+	refusal, ok := errors.AsType[*follow.Refusal](err)
+	if !ok || len(refusal.Sides) == 0 {
+		t.Fatalf("the cut has %d writes, and no other is offered: %v", got, err)
+	}
+	for _, side := range refusal.Sides {
+		count, err := l.restore(t, follow.Target{Cut: side.CutID})
+		if err != nil || count != int(side.Batch)-3 {
+			t.Fatalf("the cut before batch %d has %d writes (%v)", side.Batch, count, err)
+		}
+		counts = append(counts, count)
+	}
+	return counts
+}
+
+// datedBefore counts the writes that a history dates wholly before a moment.
+func (l *timeline) datedBefore(t *testing.T, moment time.Time) (count int) {
 	r := follow.NewReplay(t.Context(), l.File, 0, ledger.New(l.File, 0), new(l.stretches))
 	defer r.Close()
-	for {
-		step, err := r.Step()
-		if err != nil {
-			t.Fatal(err)
-		}
-		if record, _ := r.Ledger.Record([]byte("x")); string(record.Value) == strconv.Itoa(x) {
-			return step.Earliest
+	for step, err := r.Step(); err == nil; step, err = r.Step() {
+		if len(step.Result.Frames) > 0 && step.Latest.Before(moment) {
+			count++
 		}
 	}
+	return count
 }
 
 func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
@@ -148,7 +174,8 @@ func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
 			l.off[1] = 5 * time.Second
 			l.run(tick)
 			l.off[1] = 0
-			return l.wait(5 * time.Second)
+			moment, x := l.wait(5 * time.Second)
+			return moment, x - 1 // the last write had no majority yet
 		},
 		"the only two clocks have never agreed": func(l *timeline) (time.Time, int) {
 			l.tellers, l.off[1] = []int{0, 1}, 3*time.Second
@@ -163,6 +190,7 @@ func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
 			return moment, refused
 		},
 		"the clocks fall behind after the moment, and are put right": func(l *timeline) (time.Time, int) {
+			l.unclear = true
 			moment, x := l.run(time.Second)
 			l.run(time.Second)
 			l.shift(-time.Hour)
@@ -184,6 +212,7 @@ func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
 		return moment, x
 	}
 	stories["a pause is as long as a clock that has never signed is ahead"] = func(l *timeline) (time.Time, int) {
+		l.unclear = true
 		l.off[0], l.signers = 2*time.Second, []int{1, 2}
 		l.run(time.Second)
 		return l.pause(1, 2*time.Second)
@@ -211,6 +240,7 @@ func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
 		return moment.Add(2 * time.Second), x
 	}
 	stories["a clock is behind, and a witness is missing after an outage"] = func(l *timeline) (time.Time, int) {
+		l.unclear = true
 		l.off[1] = -20 * time.Second
 		l.run(time.Second)
 		moment, x := l.wait(30 * time.Second)
@@ -232,15 +262,18 @@ func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
 		l.off[1], l.unset[1] = 5*time.Second, 5*time.Second
 		l.run(tick)
 		l.off[1], l.unset[1] = 0, 0
-		return l.wait(5 * time.Second)
+		moment, x := l.wait(5 * time.Second)
+		return moment, x - 1 // the last write had no majority yet
 	}
 	stories["a witness is down, and another's times show that its clock was put forward"] = func(l *timeline) (time.Time, int) {
+		l.unclear = true
 		l.settings, l.tellers = true, []int{0, 1}
 		l.run(time.Second)
 		l.off[1] = 5 * time.Second
 		return l.run(time.Second)
 	}
 	stories["a clock that never signs is put right, and later is the only right one"] = func(l *timeline) (time.Time, int) {
+		l.unclear = true
 		l.off[2] = time.Second
 		l.run(time.Second)
 		l.off[2] = 0
@@ -251,6 +284,7 @@ func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
 		return l.run(time.Second)
 	}
 	stories["two clocks were ahead, and are put right in turn while the third returns"] = func(l *timeline) (time.Time, int) {
+		l.unclear = true
 		l.tellers = []int{0, 1}
 		l.run(time.Second)
 		l.shift(time.Hour)
@@ -271,6 +305,7 @@ func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
 		return l.run(time.Second)
 	}
 	stories["a clock drifts ahead past a distant witness's times"] = func(l *timeline) (time.Time, int) {
+		l.unclear = true
 		l.signers, l.off[1] = []int{0, 2}, 130*time.Millisecond
 		for ; l.off[2] < 3*time.Second; l.off[2] += 10*time.Millisecond + l.off[2]/30 {
 			l.run(tick)
@@ -287,6 +322,7 @@ func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
 	}
 	for _, d := range []time.Duration{4 * time.Second, 6 * time.Second, 24 * time.Hour} {
 		stories[fmt.Sprint("the clocks were twice ahead by ", d)] = func(l *timeline) (time.Time, int) {
+			l.unclear = true
 			for range 2 {
 				l.run(time.Second)
 				l.shift(d)
@@ -294,9 +330,6 @@ func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
 				l.shift(0)
 			}
 			moment, x := l.run(time.Second)
-			if d == 4*time.Second { // the next write has the very date of the first by wrong clocks
-				return moment, refused
-			}
 			return moment, x
 		}
 	}
@@ -379,6 +412,7 @@ func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
 			return moment, refused
 		}
 		stories["the clocks are ahead for a while, by as long as is "+name] = func(l *timeline) (time.Time, int) {
+			l.unclear = true
 			l.settings = true
 			l.run(time.Second)
 			step(l, d)
@@ -388,10 +422,10 @@ func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
 			moment, x := l.run(time.Second)
 			l.run(d)
 			outage(l, d)
-			l.twoMeanings = true
 			return moment, x
 		}
 		stories["the clocks are behind for a while, by as long as was "+name] = func(l *timeline) (time.Time, int) {
+			l.unclear = true
 			l.settings = true
 			l.run(time.Second)
 			outage(l, d)
@@ -399,20 +433,19 @@ func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
 			l.run(time.Second)
 			step(l, -d)
 			step(l, 0)
-			if name == "a reboot of all" { // which may as well have put the clocks ahead
-				return moment, refused
-			}
 			return moment, x
 		}
 	}
 	for _, d := range []time.Duration{-20 * time.Second, -300 * time.Millisecond, 300 * time.Millisecond, 20 * time.Second} {
 		stories[fmt.Sprint("a clock is off by ", d, ", and then a witness goes down")] = func(l *timeline) (time.Time, int) {
+			l.unclear = true
 			l.off[1] = d
 			l.run(time.Second)
 			l.tellers = []int{0, 1}
 			return l.run(time.Second)
 		}
 		stories[fmt.Sprint("a witness is down, and then a clock jumps by ", d)] = func(l *timeline) (time.Time, int) {
+			l.unclear = true
 			l.tellers = []int{0, 1}
 			l.run(time.Second)
 			l.off[1] = d
@@ -425,36 +458,15 @@ func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
 			l := newTimeline(t)
 			moment, want := story(l)
 			l.run(4 * time.Second)
-			got, err := l.until(t, moment)
-			if l.twoMeanings {
-				if err == nil || !strings.Contains(err.Error(), "the exact time") {
-					t.Errorf("a moment with two meanings gives %d writes (%v)", got, err)
+			if want == refused || l.unclear {
+				if sides := l.sides(t, moment); l.unclear && !slices.Contains(sides, want) {
+					t.Errorf("the cuts that are offered have %v writes, and none has %d", sides, want)
 				}
-				got, err = l.until(t, l.dateOf(t, want+1))
-			}
-			if want == refused && (err == nil || !strings.Contains(err.Error(), "give a moment")) || want != refused && (err != nil || got != want) {
+			} else if got, err := l.until(t, moment); err != nil || got != want {
 				t.Errorf("the cut has %d writes, not %d (%v)", got, want, err)
 			}
 		})
 	}
-}
-
-func TestATrueMomentAfterClocksWereSetBackInAStall(t *testing.T) {
-	const d = 8 * time.Second
-	l := newTimeline(t)
-	l.settings = true
-	l.run(2 * time.Second)
-	l.wait(d)
-	l.shift(-d)
-	moment, want := l.run(2 * time.Second)
-	l.run(d + 2*time.Second)
-	l.shift(0)
-	l.run(2 * time.Second)
-	if got, err := l.until(t, moment.Add(-d)); err != nil || got != want {
-		t.Errorf("as history shows it, the cut has %d writes, not %d (%v)", got, want, err)
-	}
-	got, err := l.until(t, moment)
-	knownbug.Shows(t, "until-inside-a-jump", err == nil && got == want+int(d/tick), "the cut keeps the writes of 8 s after the moment")
 }
 
 // The first certificate after the pause is of a batch that was sent 2 s into it.
@@ -468,11 +480,11 @@ func TestRightClocksDateAMomentInThePauseOfANeededWitness(t *testing.T) {
 	l.wait(2 * time.Second)
 	l.off[1], l.unset[1] = 0, 0
 	l.run(2 * time.Second)
-	got, err := l.until(t, moment.Add(2*time.Second))
-	if err == nil && got != want+1 {
-		t.Errorf("after that batch, the cut has %d writes, not %d", got, want+1)
+	for later, want := range map[time.Duration]int{0: want, 2 * time.Second: want, 3*time.Second + 3*tick/2: want + 1} {
+		if got, err := l.until(t, moment.Add(later)); err != nil || got != want {
+			t.Errorf("%v later, the cut has %d writes, not %d (%v)", later, got, want, err)
+		}
 	}
-	knownbug.Shows(t, "until-refuses-a-moment-in-a-pause", err != nil && strings.Contains(err.Error(), "give a moment"), "the restore is refused although all clocks are right")
 }
 
 // pause has a witness see the batches of a while only at its end. It returns a moment in the middle.
@@ -506,9 +518,12 @@ func TestACutAtAMomentWithAWrongClockAndPauses(t *testing.T) {
 					second, y := l.pause(paused[1], 2*time.Second)
 					l.run(3 * time.Second)
 					for moment, want := range map[time.Time]int{first: x, second: y} {
-						l := *l
-						l.stretches = slices.Clone(l.stretches)
-						if got, err := l.until(t, moment); err != nil || got < want-2 || got > want {
+						got, err := l.until(t, moment)
+						if err != nil && wrong != 0 {
+							if sides := l.sides(t, moment); sides[0] > want || sides[len(sides)-1] < want-2 {
+								t.Errorf("the cuts that are offered have %v writes, which are not on each side of %d", sides, want)
+							}
+						} else if err != nil || got < want-2 || got > want {
 							t.Errorf("the cut has %d writes, not %d (%v)", got, want, err)
 						}
 					}

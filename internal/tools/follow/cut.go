@@ -30,10 +30,9 @@ type Cut struct {
 	Salvaged bool
 	// Doubts, which only a salvage has, says where a transfer may be half there.
 	Doubts []string
-	// Later, in a cut at a moment, says what it has from after that to keep transfers whole.
-	Later []string
-	// Guesses, likewise, says where log of the first rules does not show which clocks were right.
-	Guesses []string
+	// ID and Edges, which only Reach sets, name the cut and say where each shard ends.
+	ID    CutID
+	Edges []Edge
 	// Forged holds each shard's first Step.Forged. The cut is good all the same.
 	Forged []*Fault
 }

@@ -1,252 +1,167 @@
 package follow
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/lockledger/lockledger/internal/base/sig"
-	"github.com/lockledger/lockledger/internal/core/ledger"
-	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// This file takes a cut at a moment. Clocks say where each shard ends at the least, and only cites' digests take it further.
+// This file looks up where one shard's log passes a moment, by the times that a history gives. It keeps the batches up to the
+// last that is wholly before the moment. Where those times allow more than one answer it chooses none, and names the sides.
 
-const (
-	// A ledger keeps a cite for wire.ForgetAfter, and a batch ages it by a second at most. So none comes and goes between two looks.
-	lookEvery = uint64(wire.ForgetAfter/time.Second) / 2
-	// No shard is this many batches ahead of its archive: it makes about a thousand a second.
-	absurd = 1 << 32
-)
+// maxSides bounds the cuts that a refusal lists.
+const maxSides = 10
 
-// Logs gives a shard's log after any batch.
-type Logs func(shard uint16, after uint64) (Source, error)
+// passage is what the log so far says about a moment.
+type passage struct {
+	moment int64
+	quorum int
+	// before is the last batch that is wholly before the moment, and after the first since then that is wholly from it on. Zero is none.
+	// The times of those between them are ranges that hold the moment.
+	before, after uint64
+	// sides has the batches at which the log comes to the moment, or gets past it.
+	sides []uint64
+	busy  bool // a batch since the last of those may write
+	// unsettled has the batches since before that may write and have wide ranges, until a certificate that covers them is in the log.
+	unsettled []scanned
+	// Each of these refuses the moment. A later batch that is wholly before it ends a doubt.
+	again, step, doubt error
+	stepAt             uint64
 
-// Rooted is a Source whose log is kept without a gap from after the batch Base, which may be earlier than was asked for.
-type Rooted interface{ Base() uint64 }
-
-// CutAt replays each shard on from a backup, up to the last batch that witnesses saw before a moment.
-// It goes further only where a transfer would otherwise be half there, and says so.
-func CutAt(ctx context.Context, file *cluster.File, ledgers []*ledger.Ledger, vouchers []Vouchers, logs Logs, moment time.Time) (*Cut, error) {
-	t := &tracks{file: file, logs: logs, liars: map[wire.SessionID]bool{}}
-	for shard, l := range ledgers {
-		source, err := logs(uint16(shard), l.Tip().Index)
-		if err != nil {
-			return nil, err
-		}
-		k := &track{Replay: NewReplay(ctx, file, uint16(shard), l, source), shard: uint16(shard), cites: map[ledger.Need]uint64{}}
-		defer k.Close()
-		t.all = append(t.all, k)
-	}
-	if err := t.each(func(k *track) error { return t.locate(ctx, k, moment) }); err != nil {
-		return nil, err
-	}
-	for _, k := range t.all {
-		if k.ambiguous != nil && !slices.ContainsFunc(t.all, func(k *track) bool { return k.exact }) {
-			return nil, fmt.Errorf("shard %d: %w", k.shard, k.ambiguous)
-		}
-	}
-	for moved := true; moved; {
-		err := t.each(t.advance)
-		if err == nil {
-			moved, err = t.followCites(ctx)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	if err := t.ruleOut(ctx, vouchers); err != nil {
-		return nil, err
-	}
-	c := &Cut{Ledgers: ledgers, Vouchers: vouchers, Time: moment.UTC()}
-	for _, k := range t.all {
-		if c.Batches = append(c.Batches, k.goal); k.goal > k.before {
-			c.Later = append(c.Later, fmt.Sprintf("shard %d has batches %d to %d, up to %s by its witnesses' clocks", k.shard, k.before+1, k.goal, k.when.Latest.Format(time.RFC3339Nano)))
-		}
-		if k.guess != "" {
-			c.Guesses = append(c.Guesses, fmt.Sprintf("in shard %d %s", k.shard, k.guess))
-		}
-	}
-	ledger.Complete(ledgers)
-	return c, nil
+	last  dated  // of the last batch that a majority has dated
+	times clocks // each witness's last that shows its clock's setting
+	end   span   // of the last batch
 }
 
-type tracks struct {
-	file *cluster.File
-	logs Logs
-	all  []*track
-	// liars have cited a digest that is not the batch's.
-	liars map[wire.SessionID]bool
-}
-
-// track is one shard's way from the backup to the cut.
-type track struct {
-	*Replay
-	shard uint16
-	place
-	// The last batch of the cut so far, and the last of the archive.
-	goal, end uint64
-	when      When // of the ledger's tip
-	digests   digests
-	// cites has what the ledger has needed from after the moment, with a batch that is no earlier than the one which cited it.
-	cites map[ledger.Need]uint64
-}
-
-func (t *tracks) each(f func(*track) error) error {
-	var group errgroup.Group
-	for _, k := range t.all {
-		group.Go(func() error {
-			if err := f(k); err != nil {
-				return fmt.Errorf("shard %d: %w", k.shard, err)
-			}
-			return nil
-		})
+func (p *passage) add(b scanned) {
+	p.findStep(b)
+	p.findDisagreement(b)
+	index := b.Header.Index
+	switch {
+	case b.latest < p.moment:
+		if p.after != 0 && p.again == nil {
+			p.again = fmt.Errorf("the log passes that time more than once: batch %d is from then on, but batch %d is from %s", p.after, index, stamp(b.latest))
+		} else if p.again == nil {
+			p.sides = nil
+		}
+		p.before, p.after, p.unsettled, p.doubt = index, 0, nil, nil
+	case b.earliest >= p.moment:
+		if p.after = cmp.Or(p.after, index); p.end.earliest < p.moment {
+			p.addSide(index)
+		}
+	default:
+		if index == p.before+1 {
+			p.addSide(index)
+		}
+		if b.mayWrite() && b.width() > near {
+			p.unsettled = append(p.unsettled, b)
+		}
 	}
-	return group.Wait()
+	p.end, p.busy = b.span, p.busy || b.mayWrite()
 }
 
-func (t *tracks) locate(ctx context.Context, k *track, moment time.Time) error {
-	s, err := newScan(t.file, t.logs, k.shard, k.start, k.Ledger.LastCertified())
-	if err == nil {
-		k.place, err = s.lastBefore(ctx, t.logs, moment)
-	}
-	k.goal, k.end, k.digests = k.before, s.at, digests{tracks: t, shard: k.shard, after: k.before}
-	return err
-}
-
-func (t *tracks) advance(k *track) error {
-	for {
-		at := k.Ledger.Tip().Index
-		if at == k.goal || (at-k.start)%lookEvery == 0 {
-			for need := range k.Ledger.Cited {
-				if _, known := k.cites[need]; !known && need.Index > t.all[need.Shard].goal {
-					k.cites[need] = at
-				}
-			}
-		}
-		if at == k.goal {
-			return nil
-		}
-		step, err := k.Step()
-		if err != nil {
-			return err
-		}
-		k.when = step.When
+// addSide leaves out a cut that would have the same records as the last.
+func (p *passage) addSide(batch uint64) {
+	if p.busy || p.sides == nil {
+		p.sides, p.busy = append(p.sides, batch), false
 	}
 }
 
-// followCites raises the goals to each batch that is cited by its true digest, which nobody can know before
-// the batch exists. It leaves the cites that lie beyond the archive. The order of cites has no effect, so all sites end alike.
-func (t *tracks) followCites(ctx context.Context) (moved bool, _ error) {
-	for _, k := range t.all {
-		for need := range k.cites {
-			to := t.all[need.Shard]
-			if need.Index > to.end {
-				continue
-			}
-			delete(k.cites, need)
-			if digest, err := to.digests.of(ctx, need.Index); err != nil {
-				return false, err
-			} else if digest != need.Hash {
-				t.liars[need.Session] = true
-			} else if need.Index > to.goal {
-				to.goal, moved = need.Index, true
-			}
+// findDisagreement tells clocks that disagree from a pause or distance, once the certificate of a batch with a wide range is in the log.
+// After a pause, that certificate comes in a batch whose witnesses agree, and are past the whole range. Then the batch had no
+// majority before the moment, and nobody was told of it. Without its own certificate, that is sure only under the same leader.
+func (p *passage) findDisagreement(b scanned) {
+	for settles := b.Parsed.Settles; settles != nil && len(p.unsettled) > 0 && p.unsettled[0].Header.Index <= settles.Position.Index; {
+		wide := p.unsettled[0]
+		p.unsettled = p.unsettled[1:]
+		waited := len(wide.times) >= p.quorum && (wide.signers != nil || wide.Header.Epoch == b.Header.Epoch)
+		if p.doubt == nil && (!waited || b.width() > apart || b.earliest < wide.latest-near) {
+			p.doubt = inDoubt(wide)
 		}
 	}
-	return moved, nil
 }
 
-// ruleOut fails unless each cite of a batch beyond the archive is false.
-func (t *tracks) ruleOut(ctx context.Context, vouchers []Vouchers) error {
-	for _, k := range t.all {
-		latest := map[uint16]ledger.Need{}
-		for need, at := range k.cites {
-			if t.liars[need.Session] || need.Index-t.all[need.Shard].end > absurd {
-				continue
-			}
-			if at == k.start && vouchers != nil {
-				if _, sure := vouchers[need.Shard].horizon(t.file); sure {
-					continue // the backup has found it false
-				}
-			}
-			if other, ok := latest[need.Shard]; !ok || at > k.cites[other] {
-				latest[need.Shard] = need
-			}
-		}
-		for shard, need := range latest {
-			if follows, err := t.follows(ctx, t.all[shard], k, k.cites[need]); err != nil {
-				return err
-			} else if !follows {
-				return fmt.Errorf("a transfer might be half there: by batch %d of shard %d, session %v depends on batch %d of shard %d, whose archive ends at batch %d; "+
-					"give an archive that reaches further, or an earlier moment", k.cites[need], k.shard, need.Session, need.Index, shard, t.all[shard].end)
-			}
+func inDoubt(b scanned) error {
+	return fmt.Errorf("the witnesses' times disagree or are missing near that time, and show only that batch %d is from between %s and %s",
+		b.Header.Index, stamp(b.earliest), stamp(b.latest))
+}
+
+// findStep looks for clocks that were set, within a second of the moment. Times that fall show that.
+// Times that leap show it only together with a witness's setting, since an outage is a leap too.
+func (p *passage) findStep(b scanned) {
+	if len(b.times) < p.quorum {
+		return
+	}
+	from, to := p.last.earliest, b.earliest
+	set := from != 0 && b.latest < from-apart
+	for n, t := range b.times {
+		if wire.ClockSettings.In(b.Header.Rules) {
+			set = set || from != 0 && to > p.last.latest+longStep && wire.SteppedBy(p.times[n], t, time.Duration(to-from), time.Duration(apart))
+			p.times[n] = t
 		}
 	}
+	if skipped := between(from, to); set && p.step == nil && skipped.earliest-longStep <= p.moment && p.moment <= skipped.latest+longStep {
+		p.step = fmt.Errorf("the witnesses' clocks were set near that time, from %s to %s at batch %d", stamp(from), stamp(to), b.Header.Index)
+		p.stepAt = b.Header.Index
+	}
+	p.last = b.dated
+}
+
+// refusal says why the moment names no one cut, or is nil.
+func (p *passage) refusal() error {
+	if len(p.unsettled) > 0 && p.doubt == nil {
+		p.doubt = inDoubt(p.unsettled[0])
+	}
+	return cmp.Or(p.again, p.doubt, p.step)
+}
+
+func stamp(t int64) string { return time.Unix(0, t).UTC().Format(time.RFC3339Nano) }
+
+// lookUp sets the least and the most that a shard may keep. It reads the log to its end, since clocks may yet be set back over the moment.
+func (t *tracks) lookUp(ctx context.Context, k *track, moment time.Time) error {
+	s, err := t.scan(k.shard, k.start)
+	if err != nil {
+		return err
+	}
+	p := &passage{moment: nanos(moment), quorum: s.dater.quorum, times: clocks{}}
+	for err == nil {
+		var b scanned
+		if b, err = s.next(ctx); err == nil && b.Header.Index == k.start+1 && b.Header.Prev != k.base.Hash {
+			return errOtherHistory
+		} else if err == nil {
+			p.add(b)
+		}
+	}
+	// Damage well after the moment is only an earlier end.
+	if ctx.Err() != nil || !errors.Is(err, io.EOF) && (p.after == 0 || p.end.earliest < p.moment+longStep) {
+		return err
+	}
+	if passed := k.Ledger.Time(); passed >= p.moment && p.again == nil {
+		p.again = fmt.Errorf("the log passes that time more than once: it had reached %s before the backup", stamp(passed))
+	}
+	sides := p.sides[max(0, len(p.sides)-maxSides):]
+	if p.step != nil && !slices.Contains(sides, p.stepAt) {
+		sides = append(sides, p.stepAt)
+	}
+	switch why := p.refusal(); {
+	case s.at == k.start:
+		return errors.New("the archive ends, or has a gap, at the backup; one that is running can be 30 s behind")
+	case p.before == 0:
+		return errors.New("the backup is not from before that time; give an older one")
+	case why != nil && len(sides) > 0:
+		return refuse(why, k.shard, sides...)
+	case p.after == 0:
+		return fmt.Errorf("the archive ends, or has a gap, at %s", stamp(p.end.earliest))
+	}
+	k.goal, k.limit = p.before, p.after-1
 	return nil
 }
 
-// follows reports whether a shard's archive ends after a batch of another, as a true cite of that or a later one shows.
-func (t *tracks) follows(ctx context.Context, k, other *track, batch uint64) (found bool, _ error) {
-	theirs := digests{tracks: t, shard: other.shard, after: max(batch, other.start+1) - 1}
-	s, err := newScan(t.file, t.logs, k.shard, k.start, 0)
-	for err == nil && !found && s.at < k.end {
-		var cites []wire.Citation
-		cites, err = s.cites(ctx, other.shard)
-		for _, cite := range cites {
-			if err == nil && !found && theirs.after < cite.Index && cite.Index <= other.end {
-				var digest sig.Hash
-				digest, err = theirs.of(ctx, cite.Index)
-				found = err == nil && digest == cite.Hash
-			}
-		}
-	}
-	return found, err
-}
-
-// cites returns what the next batch's frames cite of a shard.
-func (s *scan) cites(ctx context.Context, shard uint16) (cites []wire.Citation, _ error) {
-	b, _, err := s.next(ctx)
-	if err != nil {
-		return nil, err
-	}
-	var op wire.Op
-	for i := range b.Parsed.Frames {
-		_ = op.ReadEach(b.Parsed.Frames[i].Ops, func() bool { // nonsense was never run
-			if op.Verb == wire.Cite && op.Shard == shard {
-				cites = append(cites, wire.Citation{Index: op.Number, Hash: op.Hash})
-			}
-			return true
-		})
-	}
-	return cites, nil
-}
-
-// digests has those of a shard's batches after one, as far as they have been asked for.
-type digests struct {
-	*tracks
-	shard uint16
-	after uint64
-	scan  *scan
-	known []sig.Hash
-}
-
-func (d *digests) of(ctx context.Context, batch uint64) (none sig.Hash, err error) {
-	if d.scan == nil {
-		if d.scan, err = newScan(d.file, d.logs, d.shard, d.after, 0); err != nil {
-			return none, err
-		}
-	}
-	for d.scan.at < batch {
-		b, _, err := d.scan.next(ctx)
-		if err != nil {
-			return none, err
-		}
-		d.known = append(d.known, b.Position.Hash)
-	}
-	return d.known[batch-d.after-1], nil
-}
+// nanos is UnixNano for any year.
+func nanos(t time.Time) int64 { return int64(t.Sub(time.Unix(0, 0))) }

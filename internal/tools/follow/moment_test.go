@@ -1,11 +1,11 @@
 package follow_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/core/ledger"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
@@ -14,44 +14,37 @@ import (
 	"github.com/lockledger/lockledger/internal/tools/follow/followtest"
 )
 
-// One shard's clocks may be ahead, so that the moment alone would cut the transfer in two. A false cite must not move the cut.
+// One shard's clocks may be ahead, so that the moment would cut the transfer in two. A false cite must not move the cut.
 func TestACutAtAnyMomentLeavesATransferWhole(t *testing.T) {
 	const step = 10 * time.Millisecond
-	for _, c := range []struct {
-		ahead [2]time.Duration
-		from  int // the first moment with the transfer
-	}{{from: 3}, {[2]time.Duration{50 * step, 0}, 4}, {[2]time.Duration{0, 50 * step}, 3}} {
-		b := followtest.NewBank(t)
-		began, stretches := b.Disks[0].Now, [2]followtest.Source{}
-		note := func(shard int) {
-			d := b.Disks[shard]
-			stretches[shard] = append(stretches[shard], followtest.Stretch(d.Log, len(stretches[shard])+1, len(stretches[shard])+1))
-		}
+	for ahead, want := range map[[2]time.Duration]string{{}: "---++++", {50 * step, 0}: "----???", {0, 50 * step}: "---????"} {
+		a := &archived{Bank: followtest.NewBank(t)}
+		began := a.Disks[0].Now
 		pass := func(d time.Duration) {
-			for shard, disk := range b.Disks {
-				for len(stretches[shard]) < len(disk.Batches) {
-					note(shard)
-				}
+			for shard, disk := range a.Disks {
+				a.keep(shard)
 				disk.Now += int64(d)
 			}
 		}
-		b.Disks[0].Stamp(b.Disks[0].Open(7, b.Client(cluster.Worker, 1)).Frame(wire.Op{Verb: wire.Cite, Shard: 1, Number: 1 << 62}))
+		a.Disks[0].Stamp(a.Disks[0].Open(7, a.Client(cluster.Worker, 1)).Frame(wire.Op{Verb: wire.Cite, Shard: 1, Number: 1 << 62}))
 		pass(step)
-		b.Disks[0].Now, b.Disks[1].Now = b.Disks[0].Now+int64(c.ahead[0]), b.Disks[1].Now+int64(c.ahead[1])
-		b.Transfer(func(int) { pass(step) })
+		a.Disks[0].Now, a.Disks[1].Now = a.Disks[0].Now+int64(ahead[0]), a.Disks[1].Now+int64(ahead[1])
+		a.Transfer(func(int) { pass(step) })
 		pass(time.Minute)
-		b.Put(0, 8, b.Names[0], "too late")
-		b.Put(1, 8, b.Names[1], "too late")
+		a.Put(0, 8, a.Names[0], "too late")
+		a.Put(1, 8, a.Names[1], "too late")
 		pass(0)
+		got := ""
 		for n := range 7 {
-			cut, err := follow.CutAt(t.Context(), b.File, []*ledger.Ledger{ledger.New(b.File, 0), ledger.New(b.File, 1)}, nil,
-				func(shard uint16, after uint64) (follow.Source, error) { return new(stretches[shard][after:]), nil }, time.Unix(0, began).Add(time.Duration(n)*step+step/2))
-			if err != nil {
-				t.Fatal(err)
+			cut, err := a.until(t, time.Unix(0, began).Add(time.Duration(n)*step+step/2))
+			if err == nil {
+				got += map[[2]string]string{before: "-", after: "+"}[a.Values(cut)]
+			} else if sides := a.sides(t, err); len(sides) == 2 && sides[0][0] == sides[0][1] && sides[1][0] == sides[1][1] {
+				got += "?"
 			}
-			if got := b.Values(cut); n < c.from && got != before || n >= c.from && got != after {
-				t.Errorf("with clocks %v ahead, the cut after %d steps has %q", c.ahead, n, got)
-			}
+		}
+		if got != want {
+			t.Errorf("with clocks %v ahead, the cuts after each step are %s, not %s", ahead, got, want)
 		}
 	}
 }
@@ -90,21 +83,17 @@ func TestALateCertificateOfAnOldBatchHalvesNoTransfer(t *testing.T) {
 	for shard, d := range b.Disks {
 		upTo(shard, d.Stamp().Header.Index)
 	}
-	take := func() (*follow.Cut, error) {
-		return follow.CutAt(t.Context(), b.File, []*ledger.Ledger{ledger.New(b.File, 0), ledger.New(b.File, 1)}, nil,
-			func(shard uint16, _ uint64) (follow.Source, error) { return new(stretches[shard]), nil }, time.Unix(0, began).Add(time.Millisecond))
-	}
-	if cut, err := take(); err != nil {
-		t.Fatal(err)
-	} else if got := b.Values(cut); got != after {
-		t.Errorf("the cut has %q", got)
+	a, moment := &archived{b, stretches}, time.Unix(0, began).Add(time.Millisecond)
+	_, err := a.until(t, moment)
+	if got := a.sides(t, err); !slices.Equal(got, [][2]string{before, after}) {
+		t.Errorf("the cuts that are offered have %q", got)
 	}
 
 	// Whoever keeps the archive puts that certificate into an early batch, where the replay does not look.
 	forged := followtest.Stretch(b.Disks[1].Log, int(late.Index), int(late.Index))
 	forged.Batches[0].Parsed = &wire.Body{Settles: b.Disks[1].Settle(late)}
-	stretches[1] = slices.Insert(stretches[1], 2, forged)
-	if cut, err := take(); err == nil {
-		t.Errorf("from an altered archive, the cut has %q", b.Values(cut))
+	a.stretches[1] = slices.Insert(stretches[1], 2, forged)
+	if _, err := a.until(t, moment); err == nil || errors.As(err, new(*follow.Refusal)) {
+		t.Errorf("from an altered archive: %v", err)
 	}
 }

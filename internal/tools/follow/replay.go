@@ -28,7 +28,7 @@ type Replay struct {
 	stop    context.CancelFunc
 	current *checked
 	next    int
-	dater   *dater
+	date    func(*Stretch) []dated
 	lead    lead
 }
 
@@ -36,8 +36,7 @@ type checked struct {
 	*Stretch
 	err    error
 	faults []error // by batch
-	spans  []span  // likewise
-	others []int64
+	dates  []dated // likewise
 	done   chan struct{}
 }
 
@@ -67,7 +66,7 @@ func (s *Step) Past(t time.Time) bool { return !s.Earliest.Add(-s.lead).Before(t
 func NewReplay(ctx context.Context, file *cluster.File, shard uint16, l *ledger.Ledger, source Source) *Replay {
 	ctx, stop := context.WithCancel(ctx)
 	r := &Replay{Ledger: l, file: file, start: l.Tip().Index, stop: stop, ahead: make(chan *checked, min(runtime.GOMAXPROCS(0), 8))}
-	r.dater, r.lead.last = newDater(file.Shards[shard].Quorum(), l.LastCertified()), l.LastCertified()
+	r.date, r.lead.last = newDater(file.Shards[shard].Quorum(), l.LastCertified()).date, l.LastCertified()
 	go func() {
 		defer close(r.ahead)
 		for {
@@ -80,6 +79,13 @@ func NewReplay(ctx context.Context, file *cluster.File, shard uint16, l *ledger.
 			}
 		}
 	}()
+	return r
+}
+
+// NewJudgedReplay is NewReplay for an audit. Where clocks disagree, its steps have the times of those that seem right.
+func NewJudgedReplay(ctx context.Context, file *cluster.File, shard uint16, l *ledger.Ledger, source Source) *Replay {
+	r := NewReplay(ctx, file, shard, l, source)
+	r.date = newJudgedDater(file.Shards[shard].Quorum(), l.LastCertified()).date
 	return r
 }
 
@@ -106,12 +112,10 @@ func (r *Replay) Close() {
 // upcoming returns the stretch that has the next batch.
 func (r *Replay) upcoming() *checked {
 	if r.current == nil || r.current.err == nil && r.next == len(r.current.Batches) {
-		r.next = 0
-		r.current = r.dater.next(func() *checked {
-			c := <-r.ahead
-			<-c.done
-			return c
-		})
+		r.current, r.next = <-r.ahead, 0
+		if <-r.current.done; r.current.err == nil {
+			r.current.dates = r.date(r.current.Stretch)
+		}
 		// A saved state may lie inside a stretch.
 		for c := r.current; c.err == nil && r.next+1 < len(c.Batches) && c.Batches[r.next].Header.Index <= r.start; {
 			r.next++
@@ -137,7 +141,7 @@ func (r *Replay) Step() (*Step, error) {
 		c.err = fmt.Errorf("batch %d is run by rules %d, and this release of lockledger knows only those up to %d; use a newer one", b.Header.Index, b.Header.Rules, wire.Rules)
 		return nil, c.err
 	}
-	when, broken := c.spans[r.next], c.faults[r.next]
+	when, broken := c.dates[r.next], c.faults[r.next]
 	r.lead.add(when.earliest)
 	step := &Step{Batch: b, When: when.when(), Ledger: r.Ledger, Stretch: c.Stretch, Offset: r.next, lead: time.Duration(r.lead.ahead)}
 	if errors.Is(broken, verify.ErrFrame) {

@@ -3,9 +3,11 @@ package follow
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/lockledger/lockledger/internal/core/replica"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // scan reads a shard's certified batches without replaying them.
@@ -15,45 +17,73 @@ type scan struct {
 	source Source
 	dater  *dater
 	at     uint64 // the last batch given
+	gaps   bool   // the source may skip batches
 	rest   []*replica.Batch
-	spans  []span
-	seen   []sighting // of the whole stretch
+	dates  []dated
 }
 
-func newScan(file *cluster.File, logs Logs, shard uint16, after uint64, before int64) (*scan, error) {
-	source, err := logs(shard, after)
-	return &scan{file: file, shard: shard, source: source, dater: newDater(file.Shards[shard].Quorum(), before), at: after}, err
+// scanned is a batch with its time.
+type scanned struct {
+	*replica.Batch
+	dated
 }
 
-// sighting is that of the last batch given.
-func (s *scan) sighting() sighting { return s.seen[len(s.seen)-len(s.rest)-1] }
+func newScan(file *cluster.File, shard uint16, source Source, after uint64, before int64) *scan {
+	return &scan{file: file, shard: shard, source: source, dater: newDater(file.Shards[shard].Quorum(), before), at: after}
+}
 
-func (s *scan) next(ctx context.Context) (*replica.Batch, span, error) {
+func (s *scan) next(ctx context.Context) (scanned, error) {
 	for {
 		if len(s.rest) == 0 {
-			c := s.dater.next(func() *checked {
-				stretch, err := s.source.Next(ctx)
-				if err == nil {
-					err = stretch.certified(s.file, s.shard)
-				}
-				return &checked{Stretch: stretch, err: err}
-			})
-			if c.err != nil {
-				return nil, span{}, c.err
+			stretch, err := s.source.Next(ctx)
+			if err == nil {
+				err = stretch.certified(s.file, s.shard)
 			}
-			// A cut must leave out a batch at whatever time a history has shown for it.
-			for i := range c.spans {
-				c.spans[i].latest = c.others[i]
+			if err != nil {
+				return scanned{}, err
 			}
-			s.rest, s.spans, s.seen = c.Batches, c.spans, sightings(c)
+			s.rest, s.dates = stretch.Batches, s.dater.date(stretch)
 		}
-		b, when := s.rest[0], s.spans[0]
-		s.rest, s.spans = s.rest[1:], s.spans[1:]
-		if b.Header.Index > s.at+1 {
-			return nil, span{}, fmt.Errorf("batch %d does not follow batch %d", b.Header.Index, s.at)
+		b := scanned{s.rest[0], s.dates[0]}
+		s.rest, s.dates = s.rest[1:], s.dates[1:]
+		if b.Header.Index > s.at+1 && !s.gaps {
+			return scanned{}, fmt.Errorf("batch %d does not follow batch %d", b.Header.Index, s.at)
 		} else if b.Header.Index > s.at {
-			s.at++
-			return b, when, nil
+			s.at = b.Header.Index
+			return b, nil
 		}
 	}
+}
+
+// mayWrite reports whether the batch has anything that can change a record.
+func (b scanned) mayWrite() bool { return len(b.Parsed.Frames)+len(b.Parsed.Carried) > 0 }
+
+// cite is a batch of another shard, as a worker or a parcel has named it. A worker's may be false.
+type cite struct {
+	shard uint16
+	wire.Citation
+}
+
+// cites returns each batch of another shard that this one names, once.
+func (b scanned) cites(file *cluster.File) (cites []cite) {
+	seen := map[cite]bool{}
+	add := func(c cite) {
+		if c.shard != b.Header.Shard && int(c.shard) < len(file.Shards) && !seen[c] {
+			seen[c], cites = true, append(cites, c)
+		}
+	}
+	for i := range b.Parsed.Carried {
+		m := &b.Parsed.Carried[i]
+		add(cite{m.Origin().Shard, m.Headers[0].Cite(file.ID)})
+	}
+	var op wire.Op
+	for i := range b.Parsed.Frames {
+		_ = op.ReadEach(b.Parsed.Frames[i].Ops, func() bool { // nonsense was never run
+			if op.Verb == wire.Cite {
+				add(cite{op.Shard, wire.Citation{Index: op.Number, Hash: op.Hash}})
+			}
+			return true
+		})
+	}
+	return slices.Clip(cites)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // A cluster that certifies nothing for this long has no more log to give.
@@ -23,6 +24,8 @@ type Scope struct {
 	File    *cluster.File
 	Member  *cluster.Member
 	Archive Archive
+	// Judged has Steps date the batches as NewJudgedReplay does.
+	Judged bool
 	// Begin, if set, is shown the state before each unbroken run.
 	Begin func(*ledger.Ledger)
 }
@@ -62,11 +65,7 @@ func (s Scope) live(ctx context.Context, shard uint16, l *ledger.Ledger, replay 
 	if err != nil {
 		return false, err
 	}
-	from := func(l *ledger.Ledger) error {
-		log := witnesses.After(l.Tip())
-		log.Patience, log.Timed = walkPatience, true
-		return replay(l, log, horizon)
-	}
+	from := func(l *ledger.Ledger) error { return replay(l, witnesses.timedAfter(l.Tip()), horizon) }
 	if err = ErrGone; l != nil {
 		err = from(l)
 	}
@@ -76,6 +75,13 @@ func (s Scope) live(ctx context.Context, shard uint16, l *ledger.Ledger, replay 
 		}
 	}
 	return err == nil && sure, err
+}
+
+// timedAfter is the log that a walk reads.
+func (w *Witnesses) timedAfter(tip wire.Position) *Log {
+	log := w.After(tip)
+	log.Patience, log.Timed = walkPatience, true
+	return log
 }
 
 // Run is consecutive batches that were replayed.
@@ -98,7 +104,11 @@ type Walked struct {
 // Steps is a Walk that calls each after every batch.
 func (s Scope) Steps(ctx context.Context, shard uint16, each func(*Step) error) (w Walked, err error) {
 	w.Current, err = s.Walk(ctx, shard, func(l *ledger.Ledger, source Source, until uint64) error {
-		r := NewReplay(ctx, s.File, shard, l, source)
+		replay := NewReplay
+		if s.Judged {
+			replay = NewJudgedReplay
+		}
+		r := replay(ctx, s.File, shard, l, source)
 		defer r.Close()
 		for l.Tip().Index < until {
 			step, err := r.Step()

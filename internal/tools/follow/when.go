@@ -3,24 +3,24 @@ package follow
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// This file dates batches. Nothing but it and its judge turns the witnesses' times into a batch's.
+// This file dates batches. A batch's time is the middle one of the times at which its witnesses saw it,
+// or a range where missing or disagreeing times leave that open. No clock is judged or corrected.
 
 const (
 	near = int64(wire.ClocksAgree)
+	// Distance keeps the times of witnesses with right clocks no further apart.
+	apart = int64(500 * time.Millisecond)
 	// A longer step from one batch to the next is an outage or a jump of the clocks.
 	longStep = int64(time.Second)
-	halfStep = longStep / 2
 )
 
-// When bounds the time at which the witnesses saw a batch. The two ends differ if no
-// witness has a time for it, or if their clocks disagree and nothing shows which is right.
+// When bounds the time at which the witnesses saw a batch. The two ends differ if a witness's time is missing, or no majority agrees.
 type When struct{ Earliest, Latest time.Time }
 
 // span is a When in Unix nanoseconds. Zero is unknown.
@@ -30,53 +30,132 @@ func between(a, b int64) span { return span{min(a, b), max(a, b)} }
 func (s span) width() int64   { return s.latest - s.earliest }
 func (s span) when() When     { return When{time.Unix(0, s.earliest).UTC(), time.Unix(0, s.latest).UTC()} }
 
-// dater dates one shard's stretches, in order: first the batches that have a certificate, and then those between.
+func (s span) clamp(t int64) int64 { return min(max(t, s.earliest), s.latest) }
+
+// clocks has a time by the number of a witness.
+type clocks map[int]int64
+
+// middle bounds the middle time of all witnesses, given a majority's or more, and reports whether a majority is close to it.
+func (times clocks) middle(quorum int) (middle span, agreed bool) {
+	sorted := slices.Sorted(maps.Values(times))
+	middle = between(sorted[len(sorted)-quorum], sorted[quorum-1])
+	sorted = slices.DeleteFunc(sorted, func(t int64) bool { return t < middle.earliest-near || t > middle.latest+near })
+	return middle, middle.width() <= near && len(sorted) >= quorum
+}
+
+func (times clocks) least() int64 { return slices.Min(slices.Collect(maps.Values(times))) }
+
+// dated is a batch's time, with what that rests on.
+type dated struct {
+	span
+	times   clocks
+	signers []int // of its own certificate, if the stretch has that
+}
+
+// dater dates one shard's stretches, in order.
 type dater struct {
-	*judge
-	before  int64  // the earliest time of the last batch that had one
-	logged  clocks // the times in the last certificate in the log
-	settled uint64 // its batch
-	open    []contest
-	held    []*checked
+	quorum int
+	before int64 // the earliest time of the last certified batch, or zero
+	// agreeing has the time since which each witness has been one of a majority that agrees.
+	agreeing clocks
 }
 
-func newDater(quorum int, before int64) *dater {
-	return &dater{judge: newJudge(quorum), before: before}
-}
+func newDater(quorum int, before int64) *dater { return &dater{quorum, before, clocks{}} }
 
-// clocks returns all the times that there are for each batch, and who signed its certificate if it has one.
-func (s *Stretch) clocks() (all []clocks, signers [][]int) {
-	all, signers = make([]clocks, len(s.Batches)), make([][]int, len(s.Batches))
+func (d *dater) date(s *Stretch) []dated {
+	all, from := s.times(), 0
 	for i := range all {
-		all[i] = clocks{}
-		for n, h := range s.Dates(i) {
-			if h.Seen != 0 {
-				all[i][n] = h.Seen
+		if b := &all[i]; b.signers != nil && len(b.times) >= d.quorum {
+			b.span = d.certified(b)
+			d.fill(all[from:i], b.span)
+			d.before, from = b.earliest, i+1
+		}
+	}
+	d.fill(all[from:], span{}) // only a log's tail has no certificate after it
+	return all
+}
+
+// certified dates a batch by its middle time. A paused witness's time is late, and may be the middle one. So the range starts at
+// the earliest signer's, unless a majority has kept agreeing on a later time: a paused witness's times stand still, and cannot.
+func (d *dater) certified(b *dated) span {
+	middle, agreed := b.times.middle(d.quorum)
+	steady, agreeing := 0, clocks{}
+	for n, t := range b.times {
+		if agreed && between(t, middle.clamp(t)).width() <= near {
+			if agreeing[n] = cmp.Or(d.agreeing[n], t); between(t, agreeing[n]).width() > 3*near {
+				steady++
 			}
 		}
 	}
-	// A countersignature comes second, since a leader can have an old batch countersigned again.
+	d.agreeing = agreeing
+	first := middle.earliest
+	for _, n := range b.signers {
+		first = min(first, b.times[n])
+	}
+	if first < middle.earliest-near && steady < d.quorum {
+		middle.earliest = first
+	}
+	return middle
+}
+
+// fill dates the batches between the last certified one and the next, which bound their times.
+func (d *dater) fill(batches []dated, next span) {
+	for i := range batches {
+		b := &batches[i]
+		b.span = between(cmp.Or(d.before, next.earliest), cmp.Or(next.latest, d.before))
+		if len(b.times) == 0 || next.width() > apart && len(b.times) < d.quorum {
+			continue
+		}
+		own, agreed := b.times.middle(min(d.quorum, len(b.times)))
+		if !agreed {
+			own.earliest = b.times.least()
+		}
+		if len(b.times) < d.quorum { // the middle one is missing, and may be a little later
+			own.latest += near
+		}
+		if d.before == 0 {
+			b.earliest = min(cmp.Or(b.earliest, own.earliest), own.earliest)
+		}
+		if next == (span{}) {
+			b.latest = max(b.latest, own.latest)
+		}
+		if own.latest >= b.earliest-near && own.earliest <= b.latest+near {
+			b.span = span{b.clamp(min(own.earliest, cmp.Or(next.earliest, own.earliest))), b.clamp(own.latest)}
+		}
+	}
+}
+
+// times returns all the times that there are for each batch, with no span yet.
+func (s *Stretch) times() []dated {
+	all := make([]dated, len(s.Batches))
+	for i := range all {
+		all[i].times = clocks{}
+		for n, h := range s.Dates(i) {
+			if h.Seen != 0 {
+				all[i].times[n] = h.Seen
+			}
+		}
+	}
 	add := func(settles *wire.Settlement) {
-		if settles == nil {
+		if settles == nil || settles.Position.Index-s.Batches[0].Position.Index >= uint64(len(all)) {
 			return
 		}
-		if i := settles.Position.Index - s.Batches[0].Position.Index; i < uint64(len(all)) {
-			for n, seen := range signedBy(settles) {
-				all[i][n], signers[i] = cmp.Or(all[i][n], seen), append(signers[i], n)
-			}
+		b := &all[settles.Position.Index-s.Batches[0].Position.Index]
+		for n, seen := range signedBy(settles) {
+			// A countersignature comes second, since a leader can have an old batch countersigned again.
+			b.times[n], b.signers = cmp.Or(b.times[n], seen), append(b.signers, n)
 		}
 	}
 	for _, b := range s.Batches {
 		add(b.Parsed.Settles)
 	}
 	add(&s.Settlement)
-	return all, signers
+	return all
 }
 
 // Latest is a time by which the witnesses had seen all of a certified stretch, whatever a minority's clocks say.
 func (s *Stretch) Latest(quorum int) time.Time {
-	all, _ := s.clocks()
-	last := all[len(all)-1]
+	last := s.times()[len(s.Batches)-1].times
 	if len(last) == 0 {
 		return time.Time{}
 	}
@@ -92,92 +171,6 @@ func signedBy(s *wire.Settlement) clocks {
 		}
 	}
 	return times
-}
-
-// date also returns, for each batch, the latest time that a reader with other witnesses' times may give as its earliest.
-// Later calls can change both, while the stretch has a contest.
-func (d *dater) date(s *Stretch) (spans []span, others []int64) {
-	offered := make([][]int64, len(s.Batches))
-	spans, others = make([]span, len(s.Batches)), make([]int64, len(s.Batches))
-	all, signers := s.clocks()
-	from := 0
-	var lost []contest
-	for i, times := range all {
-		if settles := s.Batches[i].Parsed.Settles; settles != nil {
-			d.logged, d.settled = signedBy(settles), settles.Position.Index
-		}
-		if signers[i] == nil && i < len(all)-1 {
-			continue
-		}
-		if len(times) >= d.quorum {
-			d.rules = s.Batches[i].Header.Rules
-			spans[i] = d.judge.date(times, signers[i], d.logged)
-			lost = append(lost, d.decide(times)...)
-			d.contest(contest{first: s.Batches[from].Position.Index, last: s.Batches[i].Position.Index, dates: spans[from : i+1], others: others[from : i+1]}, times)
-		}
-		for ; from <= i; from++ { // only now is it known whose clock has jumped meanwhile
-			offered[from], others[from] = d.offer(all[from])
-		}
-	}
-	// The rest lie between their neighbours: at a time that a witness gives, if that fits.
-	d.fill(spans, func(i int, bounds span) span {
-		for _, t := range offered[i] {
-			if bounds.earliest-near <= t && t <= bounds.latest+near {
-				return span{t, t}
-			}
-		}
-		return span{}
-	})
-	d.before = d.fill(spans, func(_ int, bounds span) span { return bounds })
-	next := int64(math.MaxInt64)
-	for i, when := range slices.Backward(spans) {
-		// A witness that is further off was held up, and a later batch is no earlier.
-		others[i] = max(when.latest, min(others[i], when.latest+near, next))
-		next = others[i]
-	}
-	for _, c := range lost {
-		c.widen()
-	}
-	return spans, others
-}
-
-// offer returns the times that a batch may have, best first, and the latest that other witnesses could make of them.
-func (d *dater) offer(times clocks) (offered []int64, others int64) {
-	timely := maps.Clone(times)
-	maps.DeleteFunc(timely, func(n int, _ int64) bool { return d.lag[n] < -near })
-	sound := d.sound(timely)
-	if d.last.width() > near { // the clocks are in doubt
-		sound = nil
-	}
-	if len(times) < d.quorum {
-		return sound, math.MaxInt64
-	}
-	if middle, agreed := times.middle(d.quorum); agreed && len(sound) > 0 && middle.earliest <= sound[0]+near {
-		return append([]int64{middle.earliest}, sound...), middle.latest
-	}
-	return sound, 0
-}
-
-// fill offers each unknown span the bounds that the known ones give. It returns the earliest time of the last known.
-func (d *dater) fill(spans []span, choose func(i int, bounds span) span) int64 {
-	before := d.before
-	for i := 0; i < len(spans); i++ {
-		next := i
-		for next < len(spans) && spans[next] == (span{}) {
-			next++
-		}
-		bounds := span{before, before} // only a log's tail has no certificate after it
-		if next < len(spans) {
-			bounds, before = between(before, spans[next].latest), spans[next].earliest
-		}
-		if bounds.earliest == 0 { // the log has just begun
-			bounds.earliest = before
-		}
-		for ; i < next; i++ {
-			spans[i] = choose(i, bounds)
-		}
-	}
-	return before
 }
 
 // lead is how far the clocks may be ahead: their long steps forward, less the steps back since.

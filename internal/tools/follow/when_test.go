@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/replica"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -122,38 +121,37 @@ func (w *weather) stretch() (s *Stretch, sent []int64, certified int64) {
 	return s, sent, certified
 }
 
-// dates counts a log's batches, those in doubt, and those that are wrong by more than slack.
+// dates counts a log's batches, those that an audit has in doubt, and the dates that are wrong by more than slack, in a history or an audit.
+// The time for which a batch truly waited for its majority is no doubt.
 func (w *weather) dates(slack int64) (batches, doubted, wrong int) {
 	const stretches = 400
-	var sent [][]int64
-	var certified []int64
-	d := newDater(w.quorum, 0)
+	plain, d := newDater(w.quorum, 0), newJudgedDater(w.quorum, 0)
 	for i := range stretches {
-		c := d.next(func() *checked {
-			if len(sent) > 20 {
-				w.change()
-			}
-			if turn := len(sent) / 50; w.muddled && len(sent)%50 == 49 && turn%2 == 0 {
-				d.slow[turn%len(w.far)] = 1000
-			} else if w.muddled && len(sent)%50 == 49 {
-				d.excuse[turn%len(w.far)] = 1000 * longStep
-			}
-			s, times, last := w.stretch()
-			sent, certified = append(sent, times), append(certified, last)
-			return &checked{Stretch: s}
-		})
-		for j, when := range c.spans {
-			if batches++; when.width() > longStep {
+		if i > 20 {
+			w.change()
+		}
+		if turn := i / 50; w.muddled && i%50 == 49 && turn%2 == 0 {
+			d.slow[turn%len(w.far)] = 1000
+		} else if w.muddled && i%50 == 49 {
+			d.excuse[turn%len(w.far)] = 1000 * longStep
+		}
+		s, sent, certified := w.stretch()
+		history := plain.date(s)
+		for j, audit := range d.date(s) {
+			if batches++; audit.width() > longStep+certified-sent[j] {
 				doubted++
-			} else if when.latest < sent[i][j]-slack || when.earliest > certified[i]+slack {
-				wrong++
+			}
+			for _, when := range []span{history[j].span, audit.span} {
+				if when.latest < sent[j]-slack || when.earliest > certified+slack {
+					wrong++
+				}
 			}
 		}
 	}
 	return batches, doubted, wrong
 }
 
-// A restore that fails loses nothing, so a date may be in doubt. But it must not be wrong, and doubt must stay rare.
+// A date may be in doubt, but it must not be wrong. In an audit, doubt must stay rare.
 func TestNoWeatherGivesABatchAWrongDate(t *testing.T) {
 	for name, c := range map[string]struct {
 		climate
@@ -191,12 +189,12 @@ func TestNoWeatherGivesABatchAWrongDate(t *testing.T) {
 
 func TestADistantWitnessHelpsToTellAClockThatHasAlwaysBeenWrong(t *testing.T) {
 	for _, off := range []int64{-20 * longStep, 20 * longStep} {
-		w, d := newWeather(0, climate{rules: wire.Rules}), newDater(2, 0)
+		w, d := newWeather(0, climate{rules: wire.Rules}), newJudgedDater(2, 0)
 		w.off, w.far = []int64{off, 0, 0}, []int64{0, 0, int64(150 * time.Millisecond)}
 		w.now += longStep // no signature is lost for the next three seconds
 		for i := range 50 {
 			s, sent, _ := w.stretch()
-			if spans, _ := d.date(s); i > 20 && between(spans[0].earliest, sent[0]).width()+spans[0].width() > halfStep {
+			if spans := d.date(s); i > 20 && between(spans[0].earliest, sent[0]).width()+spans[0].width() > apart {
 				t.Fatalf("with a clock off by %v, stretch %d is dated %v", time.Duration(off), i, spans[0].when())
 			}
 		}
@@ -205,15 +203,15 @@ func TestADistantWitnessHelpsToTellAClockThatHasAlwaysBeenWrong(t *testing.T) {
 
 // The witness that was paused is the only right one afterwards, and must not be excused for what its pause has left.
 func TestAPauseExcusesNoLeadOverASlowClock(t *testing.T) {
-	w, d := newWeather(0, climate{rules: wire.Rules}), newDater(2, 0)
+	w, d := newWeather(0, climate{rules: wire.Rules}), newJudgedDater(2, 0)
 	w.off, w.far, w.now = []int64{0, -3 * near, 0}, []int64{0, 0, near / 2}, w.now+longStep
-	w.resume[0] = w.now + 3*halfStep
+	w.resume[0] = w.now + 3*apart
 	for i := range 50 {
 		if w.now > w.resume[0] {
 			w.down = 2
 		}
 		s, sent, _ := w.stretch()
-		if spans, _ := d.date(s); i > 2 && spans[len(spans)-1].latest < sent[len(sent)-1]-near {
+		if spans := d.date(s); i > 2 && spans[len(spans)-1].latest < sent[len(sent)-1]-near {
 			t.Fatalf("stretch %d is dated %v early", i, time.Duration(sent[len(sent)-1]-spans[len(spans)-1].latest))
 		}
 	}
@@ -232,5 +230,7 @@ func TestAClockThatCannotBeCheckedAfterAStallDatesNoBatch(t *testing.T) {
 func TestAClockThatLosesAStallMisdatesNoBatch(t *testing.T) {
 	_, _, old := newWeather(1108, climate{rules: wire.FirstRules}).dates(longStep)
 	_, _, frozen := newWeather(833, climate{rules: wire.Rules, roams: true, freezes: true}).dates(longStep)
-	knownbug.Shows(t, "until-misses-jump-in-a-stall", old > 0 && frozen > 0, "batches are dated too early, as exact")
+	if old+frozen > 0 {
+		t.Errorf("%d and %d batches have a wrong date", old, frozen)
+	}
 }

@@ -41,7 +41,9 @@ func refOf(step *follow.Step, e *ledger.Step) wire.Ref {
 func (p pins) entry(step *follow.Step, e *ledger.Step) Entry {
 	entry := newEntry(step, e)
 	if e.Kind.Writes() {
-		entry.pin = p[refOf(step, e)]
+		if entry.pin = p[refOf(step, e)]; entry.pin != nil {
+			entry.before = follow.BatchID{} // until its decision is found
+		}
 	}
 	return entry
 }
@@ -125,7 +127,7 @@ func decisions(step *follow.Step, wanted map[wire.Ref][]*Entry) error {
 				return true
 			}
 			for _, e := range wanted[home] {
-				if step.Earliest.Before(e.Time) { // or else this shard's clocks are ahead
+				if e.cutBefore(step); step.Earliest.Before(e.Time) { // or else this shard's clocks are ahead
 					e.date(step.When)
 				}
 			}

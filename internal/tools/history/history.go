@@ -72,8 +72,15 @@ type Entry struct {
 	Value       *string `json:"value,omitempty"`
 	ValueBase64 []byte  `json:"value_base64,omitempty"`
 	Deleted     bool    `json:"deleted,omitempty"`
+	// Cut, for a write, is the cut just before its batch or, if another shard decided it, before that decision.
+	// It is missing in log of format 1, after a fault, and if another shard's log from then could not be read.
+	Cut follow.CutID `json:"cut,omitzero"`
 	// Disputed entries are what the rules give from the fault on. The coordinator signed others.
 	Disputed bool `json:"disputed,omitempty"`
+
+	// before is the batch that a write's cut ends before, and prev the one before that. Both are zero if it can have no cut.
+	before follow.BatchID
+	prev   follow.Mark
 
 	pin        *pin // for a write that another shard decided
 	borderline bool // it is in the period or not by the time of that
@@ -107,6 +114,8 @@ type Query struct {
 	Name string
 	Last int // entries to keep; zero keeps all
 	Period
+	// Cuts asks for the cut before each write, for which every shard's log is read.
+	Cuts bool
 	// File and Archive are enough to work offline. Member adds the witnesses' log.
 	Member  *cluster.Member
 	File    *cluster.File
@@ -165,6 +174,9 @@ func Read(ctx context.Context, q Query) (*History, error) {
 	err = dateByDecisions(ctx, scope, t.listed.undated())
 	entries, total := t.listed.dated()
 	t.Entries, t.Total = newest(entries, q.Last), total
+	if err == nil && q.Cuts {
+		err = findCuts(ctx, scope, t.Entries, func(e *Entry) *Entry { return e })
+	}
 	return t.History, err
 }
 
@@ -177,6 +189,7 @@ func newEntry(step *follow.Step, e *ledger.Step) Entry {
 	if entry.date(step.When); !e.Kind.Writes() {
 		return entry
 	}
+	entry.cutBefore(step)
 	switch {
 	case !e.HasValue:
 		entry.Deleted = true

@@ -41,7 +41,7 @@ type Write struct {
 	Entry
 }
 
-// ByKey returns the last writes of the authors that key stands for, or all if last is zero.
+// ByKey returns the last writes of the authors that key stands for, or all if last is zero, each with its cut.
 func ByKey(ctx context.Context, scope follow.Scope, key string, period Period, last int) (*Writes, error) {
 	shards := make([]search, len(scope.File.Shards))
 	cited := citedBy(ctx, scope, uint16(len(shards)-1), period.To)
@@ -69,7 +69,7 @@ func ByKey(ctx context.Context, scope follow.Scope, key string, period Period, l
 	}
 	slices.SortStableFunc(all.Writes, func(a, b Write) int { return a.Time.Compare(b.Time) })
 	all.Writes = newest(all.Writes, last)
-	return all, nil
+	return all, findCuts(ctx, scope, all.Writes, func(w *Write) *Entry { return &w.Entry })
 }
 
 // search is one shard's share of ByKey.

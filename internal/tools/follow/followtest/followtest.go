@@ -71,6 +71,14 @@ func (s *Source) Next(context.Context) (next *follow.Stretch, _ error) {
 	return next, nil
 }
 
+// After returns a copy from the stretch that has the batch after one.
+func (s Source) After(batch uint64) *Source {
+	for len(s) > 0 && s[0].Settlement.Position.Index <= batch {
+		s = s[1:]
+	}
+	return &s
+}
+
 // Whole is an archive of one shard from its first batch.
 type Whole struct {
 	Log       *ledgertest.Log

@@ -7,11 +7,11 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// This file says which witnesses' clocks to go by, at each certified batch. A pause or a long link can only make a time
-// later, and a certificate has a right clock that was not paused. So the lowest signer's time stands, unless its clock is slow.
-
-// clocks has a time by the number of a witness.
-type clocks map[int]int64
+// This file says which witnesses' clocks to go by, at each certified batch. Only an audit asks it, so that a wrong clock
+// beside a missing witness leaves few requests in doubt. No history or restore rests on it.
+//
+// A pause or a long link can only make a time later, and a certificate has a right clock that was not paused.
+// So the lowest signer's time stands, unless its clock is slow.
 
 // A slow clock seems right for a batch or two when its witness is held up.
 const probation = 10
@@ -41,19 +41,9 @@ func newJudge(quorum int) *judge {
 	return &judge{quorum: quorum, slow: map[int]int{}, punctual: clocks{}, margin: clocks{}, times: clocks{}, lag: clocks{}, excuse: clocks{}, unsure: true}
 }
 
-// middle bounds the middle time of all witnesses, and reports whether a majority is close to it.
-func (times clocks) middle(quorum int) (middle span, agreed bool) {
-	sorted := slices.Sorted(maps.Values(times))
-	middle = between(sorted[len(sorted)-quorum], sorted[quorum-1])
-	sorted = slices.DeleteFunc(sorted, func(t int64) bool { return t < middle.earliest-near || t > middle.latest+near })
-	return middle, middle.width() <= near && len(sorted) >= quorum
-}
-
-func (times clocks) least() int64 { return slices.Min(slices.Collect(maps.Values(times))) }
-
 func (times clocks) around(at int64) clocks {
 	rest := maps.Clone(times)
-	maps.DeleteFunc(rest, func(_ int, t int64) bool { return between(t, at).width() > halfStep })
+	maps.DeleteFunc(rest, func(_ int, t int64) bool { return between(t, at).width() > apart })
 	return rest
 }
 
@@ -122,14 +112,14 @@ func (j *judge) date(times clocks, signers []int, logged clocks) span {
 		lag := t - when.earliest
 		running := t-j.times[n] > step/2 // which a paused witness's times are not
 		// No pause puts a time in a certificate that far ahead of a later batch.
-		fast := when.width() <= halfStep && logged[n] > when.latest+halfStep
+		fast := when.width() <= apart && logged[n] > when.latest+apart
 		if agreed || fast || lag < j.excuse[n] || !j.unsure && lag > j.lag[n]+near {
 			j.excuse[n] = max(lag, 0)
 		}
-		if running && when.width() <= halfStep && backers >= j.quorum && -near <= lag && lag <= halfStep && (agreed || !outage) {
+		if running && when.width() <= apart && backers >= j.quorum && -near <= lag && lag <= apart && (agreed || !outage) {
 			j.punctual[n], j.margin[n] = t, max(lag, 0)
 		}
-		onTime := -halfStep <= lag && (t >= signed-near || trusted > middle.latest+near)
+		onTime := -apart <= lag && (t >= signed-near || trusted > middle.latest+near)
 		if j.times[n], j.lag[n] = t, lag; agreed && lag < -near && t < signed-near {
 			j.slow[n] = probation
 		} else if onTime && (own[n] != 0 || running && lag < longStep) {
@@ -152,8 +142,8 @@ func (j *judge) backed(when span, times, own, logged clocks) bool {
 			return true
 		}
 	}
-	early := slices.ContainsFunc(slices.Collect(maps.Values(logged)), func(t int64) bool { return t > least+halfStep })
-	return !early && when.earliest <= max(least, j.last.earliest)+halfStep
+	early := slices.ContainsFunc(slices.Collect(maps.Values(logged)), func(t int64) bool { return t > least+apart })
+	return !early && when.earliest <= max(least, j.last.earliest)+apart
 }
 
 // findSlow marks the clocks that lie behind a whole certificate, or have run backwards other than to lose a lead.
@@ -162,7 +152,7 @@ func (j *judge) findSlow(times, logged clocks, signed int64) {
 		if stepped, _ := j.stepped(j.times[n], t); stepped && t >= signed-near {
 			j.slow[n] = 0
 		}
-		mended := j.lag[n] > halfStep && between(t, j.last.earliest).width() <= halfStep
+		mended := j.lag[n] > apart && between(t, j.last.earliest).width() <= apart
 		if t < j.times[n]-near && !mended || len(logged) > 0 && t < logged.least()-near {
 			j.slow[n] = probation
 		}

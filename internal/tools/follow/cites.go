@@ -1,0 +1,152 @@
+package follow
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/core/ledger"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file checks that a cut in an archive has each transfer whole. It goes by the digests in cites, and by no clock.
+
+const (
+	// A ledger keeps a cite for wire.ForgetAfter, and a batch ages it by a second at most. So none comes and goes between two looks.
+	lookEvery = uint64(wire.ForgetAfter/time.Second) / 2
+	// No shard is this many batches ahead of a cut of another: it makes about a thousand a second.
+	absurd = 1 << 32
+)
+
+// noteCites adds what a ledger, which stands at a batch, needs from beyond the cut.
+func (t *tracks) noteCites(k *track, at uint64) {
+	for need := range k.Ledger.Cited {
+		goal := t.all[need.Shard].goal
+		if _, known := k.cites[need]; !known && need.Index > goal && need.Index-goal <= absurd {
+			k.cites[need] = at
+		}
+	}
+}
+
+// followCites raises the goals to each batch that is cited by its true digest, which nobody can know before the batch
+// exists. It refuses the cut if that passes a limit, and leaves the cites that lie beyond the archive.
+func (t *tracks) followCites(ctx context.Context) (moved bool, _ error) {
+	for _, k := range t.all {
+		for _, need := range slices.SortedFunc(maps.Keys(k.cites), byBatch) {
+			to := t.all[need.Shard]
+			digest, found, err := to.digests.of(ctx, need.Index)
+			if err != nil {
+				return false, err
+			} else if !found {
+				continue
+			}
+			delete(k.cites, need)
+			switch {
+			case digest != need.Hash:
+				t.liars[need.Session] = true
+			case need.Index > to.limit:
+				return false, t.halves(k, to, need.Index)
+			case need.Index > to.goal:
+				to.goal, moved = need.Index, true
+			}
+		}
+	}
+	return moved, nil
+}
+
+func byBatch(a, b ledger.Need) int {
+	return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Index, b.Index))
+}
+
+// halves refuses a cut in which one shard depends on a batch that another lacks.
+func (t *tracks) halves(k, to *track, batch uint64) *Refusal {
+	what := "that cut"
+	if t.target.Cut.IsZero() {
+		what = "the shards' clocks disagree near that time, so a cut there"
+	}
+	why := fmt.Errorf("%s may halve a transfer: by batch %d, shard %d depends on batch %d of shard %d, which would be left out", what, k.goal, k.shard, batch, to.shard)
+	return &Refusal{Why: why, batches: []BatchID{{to.shard, to.limit + 1}, {k.shard, k.limit + 1}}}
+}
+
+// ruleOut fails unless each cite of a batch beyond the archive is false.
+func (t *tracks) ruleOut(ctx context.Context, vouchers []Vouchers) error {
+	for _, k := range t.all {
+		latest := map[uint16]ledger.Need{}
+		for need, at := range k.cites {
+			if t.liars[need.Session] {
+				continue
+			}
+			if at == k.start && vouchers != nil {
+				if _, sure := vouchers[need.Shard].horizon(t.file); sure {
+					continue // the backup has found it false
+				}
+			}
+			if other, ok := latest[need.Shard]; !ok || at > k.cites[other] {
+				latest[need.Shard] = need
+			}
+		}
+		for shard, need := range latest {
+			if follows, err := t.follows(ctx, t.all[shard], k, k.cites[need]); err != nil {
+				return err
+			} else if !follows {
+				return fmt.Errorf("a transfer might be half there: by batch %d of shard %d, session %v depends on batch %d of shard %d, whose archive ends at batch %d; "+
+					"give an archive that reaches further, or an earlier cut", k.cites[need], k.shard, need.Session, need.Index, shard, t.all[shard].digests.scan.at)
+			}
+		}
+	}
+	return nil
+}
+
+// follows reports whether a shard's archive ends after a batch of another, as a true cite of that or a later one shows.
+func (t *tracks) follows(ctx context.Context, k, other *track, batch uint64) (bool, error) {
+	theirs := digests{tracks: t, shard: other.shard, after: max(batch, other.start+1) - 1}
+	s, err := t.scan(k.shard, k.start)
+	for err == nil && s.at < k.digests.scan.at {
+		var b scanned
+		if b, err = s.next(ctx); err != nil {
+			break
+		}
+		for _, c := range b.cites(t.file) {
+			if c.shard != other.shard || c.Index <= theirs.after {
+				continue
+			}
+			if digest, found, err := theirs.of(ctx, c.Index); err != nil || found && digest == c.Hash {
+				return err == nil, err
+			}
+		}
+	}
+	return false, err
+}
+
+// digests has those of a shard's batches after one, as far as they have been asked for.
+type digests struct {
+	*tracks
+	shard uint16
+	after uint64
+	scan  *scan
+	ended bool
+	known []sig.Hash
+}
+
+// of finds none beyond the archive. Log that cannot be read is an earlier end.
+func (d *digests) of(ctx context.Context, batch uint64) (_ sig.Hash, found bool, err error) {
+	if d.scan == nil {
+		if d.scan, err = d.tracks.scan(d.shard, d.after); err != nil {
+			return sig.Hash{}, false, err
+		}
+	}
+	for d.scan.at < batch && !d.ended {
+		b, err := d.scan.next(ctx)
+		if d.ended = err != nil; !d.ended {
+			d.known = append(d.known, b.Position.Hash)
+		}
+	}
+	if d.scan.at < batch {
+		return sig.Hash{}, false, context.Cause(ctx)
+	}
+	return d.known[batch-d.after-1], true, nil
+}

@@ -1,0 +1,188 @@
+package follow
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/core/ledger"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file replays each shard on from a backup to a cut.
+
+var errOtherHistory = errors.New("the archive does not go on from the backup's last batch, so they are of different histories")
+
+// Logs gives a shard's log after any batch.
+type Logs func(shard uint16, after uint64) (Source, error)
+
+// Target says where a replay from a backup ends: at a cut or, if there is none, at the one that is looked up for a time.
+type Target struct {
+	Cut   CutID
+	Until time.Time
+}
+
+// Reach replays a backup's ledgers to exactly the target. If that names no one cut, or one that halves a transfer, the error is a *Refusal.
+func Reach(ctx context.Context, file *cluster.File, ledgers []*ledger.Ledger, vouchers []Vouchers, logs Logs, target Target) (*Cut, error) {
+	if n := len(target.Cut.Shards); n != 0 && n != len(ledgers) {
+		return nil, fmt.Errorf("that cut is of another cluster, or was not copied whole: its shards are %d, and the backup's %d", n, len(ledgers))
+	}
+	t := &tracks{file: file, logs: logs, target: target, liars: map[wire.SessionID]bool{}}
+	for shard, l := range ledgers {
+		source, err := logs(uint16(shard), l.Tip().Index)
+		if err != nil {
+			return nil, err
+		}
+		k := &track{Replay: NewReplay(ctx, file, uint16(shard), l, source), shard: uint16(shard), base: l.Tip(), baseTime: l.LastCertified(), cites: map[ledger.Need]uint64{}}
+		defer k.Close()
+		t.all = append(t.all, k)
+	}
+	err := t.reach(ctx)
+	if err == nil {
+		err = t.ruleOut(ctx, vouchers)
+	}
+	if refusal, ok := errors.AsType[*Refusal](err); ok {
+		return nil, errors.Join(refusal, t.findSides(ctx, refusal))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return t.finish(ctx, ledgers, vouchers)
+}
+
+type tracks struct {
+	file   *cluster.File
+	logs   Logs
+	target Target
+	all    []*track
+	// liars have cited a digest that is not the batch's.
+	liars map[wire.SessionID]bool
+}
+
+// track is one shard's way from the backup to the cut.
+type track struct {
+	*Replay
+	shard uint16
+	// The backup's last batch, and the time of its last certificate.
+	base     wire.Position
+	baseTime int64
+	// goal is the last batch of the cut so far. Cites may raise it up to limit, over batches whose times hold the moment.
+	goal, limit uint64
+	edge        Edge
+	digests     digests
+	// cites has what the ledger has needed from beyond the cut, with a batch that is no earlier than the one which cited it.
+	cites map[ledger.Need]uint64
+}
+
+// each returns the error of the lowest shard that has one, so that all sites say the same.
+func (t *tracks) each(f func(*track) error) error {
+	var group sync.WaitGroup
+	errs := make([]error, len(t.all))
+	for _, k := range t.all {
+		group.Go(func() {
+			err := f(k)
+			if refusal, ok := errors.AsType[*Refusal](err); ok {
+				refusal.Why = fmt.Errorf("shard %d: %w", k.shard, refusal.Why)
+			} else if err != nil {
+				err = fmt.Errorf("shard %d: %w", k.shard, err)
+			}
+			errs[k.shard] = err
+		})
+	}
+	group.Wait()
+	return cmp.Or(errs...)
+}
+
+func (t *tracks) scan(shard uint16, after uint64) (*scan, error) {
+	source, err := t.logs(shard, after)
+	return newScan(t.file, shard, source, after, t.all[shard].baseTime), err
+}
+
+func (t *tracks) reach(ctx context.Context) error {
+	err := t.each(func(k *track) (err error) {
+		if t.target.Cut.IsZero() {
+			err = t.lookUp(ctx, k, t.target.Until)
+		} else {
+			err = t.aim(ctx, k, t.target.Cut.Shards[k.shard])
+		}
+		k.digests = digests{tracks: t, shard: k.shard, after: k.goal}
+		return err
+	})
+	for moved := true; moved && err == nil; {
+		if err = t.each(t.advance); err == nil {
+			moved, err = t.followCites(ctx)
+		}
+	}
+	return err
+}
+
+// aim checks that the backup or the archive has a cut's batch, before anything is replayed.
+func (t *tracks) aim(ctx context.Context, k *track, mark Mark) error {
+	k.goal, k.limit = mark.Batch, mark.Batch
+	hash := k.base.Hash
+	if mark.Batch < k.start {
+		return fmt.Errorf("that cut ends at batch %d, but the backup goes up to batch %d; give an older backup, if the cut is of this cluster", mark.Batch, k.start)
+	} else if mark.Batch > k.start {
+		s, err := t.scan(k.shard, mark.Batch-1)
+		var b scanned
+		if err == nil {
+			b, err = s.next(ctx)
+		}
+		if errors.Is(err, io.EOF) {
+			return beyondArchive(mark.Batch)
+		} else if err != nil {
+			return err
+		}
+		hash = b.Position.Hash
+	}
+	if ours := MarkOf(mark.Batch, hash); ours != mark {
+		return fmt.Errorf("that cut is of another cluster or history: it has %v, where this log has %v", mark, ours)
+	}
+	return nil
+}
+
+func beyondArchive(batch uint64) error {
+	return fmt.Errorf("the archive ends, or has a gap, before batch %d; one that is running can be 30 s behind", batch)
+}
+
+func (t *tracks) advance(k *track) error {
+	for {
+		at := k.Ledger.Tip().Index
+		if at == k.goal || (at-k.start)%lookEvery == 0 {
+			t.noteCites(k, at)
+		}
+		if at == k.goal {
+			return nil
+		}
+		step, err := k.Step()
+		if errors.Is(err, io.EOF) {
+			return beyondArchive(k.goal)
+		} else if err != nil {
+			return err
+		}
+		k.keep(step)
+	}
+}
+
+// finish completes the transfers that are under way, and says where each shard ends.
+func (t *tracks) finish(ctx context.Context, ledgers []*ledger.Ledger, vouchers []Vouchers) (*Cut, error) {
+	c := &Cut{Ledgers: ledgers, Vouchers: vouchers}
+	for _, k := range t.all { // one at a time, since each needs a copy of its shard
+		tip := k.Ledger.Tip()
+		c.Batches, c.ID.Shards = append(c.Batches, tip.Index), append(c.ID.Shards, MarkOf(tip.Index, tip.Hash))
+		k.edge.Batch, k.edge.Unread = tip.Index, t.findDropped(k)
+		if at := cmp.Or(k.edge.Latest, time.Unix(0, k.baseTime).UTC()); at.Unix() > 0 && at.After(c.Time) {
+			c.Time = at
+		}
+	}
+	t.complete(ledgers)
+	for _, k := range t.all {
+		c.Edges = append(c.Edges, k.edge)
+	}
+	return c, context.Cause(ctx)
+}

@@ -1,0 +1,117 @@
+package follow_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/tools/follow"
+)
+
+// This file has logs in which all clocks are wrong for a while. No log shows the true time then, so a restore goes by a history's or refuses.
+
+// stages is a log in which all clocks are off by so many seconds in turn, for 4 s each.
+type stages struct {
+	*timeline
+	backups []uint64    // a batch early in each stage
+	moments []time.Time // a true time later in it
+	counts  []int       // by then
+}
+
+func newStages(t *testing.T, settings bool, offs ...int) *stages {
+	s := &stages{timeline: newTimeline(t)}
+	s.settings = settings
+	for _, off := range offs {
+		s.shift(time.Duration(off) * time.Second)
+		s.run(500 * time.Millisecond)
+		s.backups = append(s.backups, s.Ledger.Tip().Index)
+		moment, x := s.run(1500 * time.Millisecond)
+		s.moments, s.counts = append(s.moments, moment), append(s.counts, x)
+		s.run(2 * time.Second)
+	}
+	return s
+}
+
+func TestAMomentInAWhileOfWrongClocksIsTakenAsAHistoryShowsItOrRefused(t *testing.T) {
+	type offs = []int
+	for name, c := range map[string]struct {
+		offs           offs
+		backup, moment int           // stages
+		later          time.Duration // than that stage's true moment
+		refused        bool
+	}{
+		"behind since before the backup":           {offs{0, -3, -3, -3, 0}, 1, 1, 0, false},
+		"behind, and near the step that ends that": {offs{0, -3, -3, 0}, 1, 2, 0, true},
+		"behind again after an old correction":     {offs{-3, 0, 0, -3, -3, -3, 0}, 3, 3, 0, false},
+		"shown by clocks that were ahead earlier":  {offs{0, 8, 0, 0, 0}, 2, 1, 8 * time.Second, true},
+		"passed before the clocks were set back":   {offs{0, 0, -5, -5}, 0, 1, 0, true},
+		"right between two whiles behind":          {offs{0, -3, 0, 0, 0, -3, 0}, 2, 3, 0, false},
+		"right before a lone step":                 {offs{0, 0, 0, 5}, 1, 1, 0, false},
+	} {
+		for _, settings := range []bool{true, false} {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				s := newStages(t, settings, c.offs...)
+				s.backup = s.backups[c.backup]
+				moment := s.moments[c.moment].Add(c.later)
+				// Without settings, clocks that are put forward look like an outage.
+				if c.refused && (settings || c.offs[c.moment] >= 0) {
+					s.sides(t, moment)
+				} else if got, err := s.until(t, moment); err != nil || got != s.datedBefore(t, moment) {
+					t.Errorf("the cut has %d writes, and a history dates %d before the moment (%v)", got, s.datedBefore(t, moment), err)
+				}
+			})
+		}
+	}
+}
+
+func TestClocksThatWereSetBackInAStallAreNotCorrected(t *testing.T) {
+	const d = 8 * time.Second
+	l := newTimeline(t)
+	l.settings = true
+	l.run(2 * time.Second)
+	l.wait(d)
+	l.shift(-d)
+	moment, want := l.run(2 * time.Second)
+	l.run(d + 2*time.Second)
+	l.shift(0)
+	l.run(2 * time.Second)
+	for _, moment := range []time.Time{moment.Add(-d), moment} {
+		if got, err := l.until(t, moment); err != nil || got != l.datedBefore(t, moment) {
+			t.Errorf("the cut has %d writes, and a history dates %d before the moment (%v)", got, l.datedBefore(t, moment), err)
+		}
+	}
+	if got, err := l.restore(t, follow.Target{Cut: l.cutAfter(want)}); err != nil || got != want {
+		t.Errorf("the cut after write %d has %d (%v)", want, got, err)
+	}
+}
+
+// cutAfter returns the cut that ends with the write that makes a count.
+func (l *timeline) cutAfter(count int) follow.CutID {
+	p := l.Batches[count+1].Position()
+	return follow.CutID{Shards: []follow.Mark{follow.MarkOf(p.Index, p.Hash)}}
+}
+
+// The times have no settings, as under rules 1.
+func TestAnOutageIsNotTakenForAStepOfTheClocks(t *testing.T) {
+	const d = 6 * time.Second
+	l := newTimeline(t)
+	l.shift(d)
+	l.begin()
+	l.run(7 * time.Second)
+	l.shift(0)
+	moment, want := l.run(3 * time.Second)
+	l.run(d)
+	l.wait(d)
+	l.run(3 * time.Second)
+	if sides := l.sides(t, moment); !slices.Contains(sides, want) || !slices.Contains(sides, want-int(d/tick)) {
+		t.Errorf("the cuts that are offered have %v writes, and the true one has %d", sides, want)
+	}
+}
+
+func TestAMomentThatTheClocksSkippedIsRefused(t *testing.T) {
+	s := newStages(t, true, 0, 5)
+	if sides, step := s.sides(t, s.moments[1]), s.counts[0]+40; !slices.Equal(sides, []int{step}) {
+		t.Errorf("the cuts that are offered have %v writes, and the step came after %d", sides, step)
+	}
+}
