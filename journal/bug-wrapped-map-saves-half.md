@@ -6,4 +6,4 @@ Found by an independent test of the fix of [map-that-raises-saves-half](bug-map-
 
 **Why it is open.** The outer iterator swallows the `StopIteration`, as `list` would inside the job. Nothing of it reaches `update`, which sees a result that has ended.
 
-**Test.** [wrapped-map-saves-half](../test/known/wrapped-map-saves-half).
+**Test.** `test_any_other_result_is_never_run_and_fails_its_job`, and its like in TypeScript.

@@ -1,4 +1,5 @@
-// Posts the transfers on standard input, one a line, and prints each one's outcome.
+// Posts the transfers on standard input, one a line as ID FROM TO AMOUNT [ISSUED], and prints each one's outcome.
+// ISSUED is when the transfer was ordered, such as 2027-01-08T12:00:00Z. Give the same time with every delivery.
 
 import { existsSync } from "node:fs";
 import { createInterface } from "node:readline";
@@ -7,7 +8,7 @@ import { post } from "./transfer.js";
 
 const socket = process.argv[2];
 if (socket === undefined) {
-  console.error("usage: echo ID FROM TO AMOUNT | node dist/worker.js SOCKET");
+  console.error("usage: echo ID FROM TO AMOUNT [ISSUED] | node dist/worker.js SOCKET");
   process.exit(2);
 }
 if (!existsSync(socket)) {
@@ -22,11 +23,11 @@ async function work(): Promise<void> {
       continue;
     }
     try {
-      const [, id, from, to, amount] = /^(\S+) (\S+) (\S+) (\d+)$/.exec(line.value.trim()) ?? [];
+      const [, id, from, to, amount, issued] = /^(\S+) (\S+) (\S+) (\d+)(?: (\S+))?$/.exec(line.value.trim()) ?? [];
       if (!id || !from || !to || !amount) {
-        throw new Error("expected ID FROM TO AMOUNT");
+        throw new Error("expected ID FROM TO AMOUNT [ISSUED]");
       }
-      console.log(id, await post(agent, { id, from, to, amount: BigInt(amount) }));
+      console.log(id, await post(agent, { id, issued, from, to, amount: BigInt(amount) }));
     } catch (error) {
       console.error(`${JSON.stringify(line.value)}: ${error}`);
       process.exitCode = 1;

@@ -1,0 +1,8 @@
+"""Takes locks and changes records through `lockledger agent`. It needs only the standard library of Python 3.10."""
+
+from .agent import Agent
+from .errors import AgentError
+from .grant import Grant
+from .requests import Change, Locks
+
+__all__ = ["Agent", "AgentError", "Change", "Grant", "Locks"]

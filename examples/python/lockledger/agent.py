@@ -1,0 +1,142 @@
+"""The calls that a worker makes."""
+
+import inspect
+from collections.abc import Callable, Iterator, Mapping
+from typing import Any, TypeVar
+
+from .attempts import Attempts
+from .clock import Deadline, now
+from .errors import AgentError, is_interruption
+from .grant import Grant
+from .plain import first_not_plain
+from .requests import Change, Issued, Locks, text_of, with_id
+from .transport import Transport
+
+T = TypeVar("T")
+
+
+class Agent:
+    """A client of `lockledger agent`. Any number of threads and forked processes may share one."""
+
+    def __init__(self, at: str | tuple[str, int], token: str = "") -> None:
+        """Takes the path of the agent's socket, or its host and port and its token."""
+        self._transport = Transport(at, token)
+
+    def call(self, method: str, body: object, timeout: float | None = None) -> Any:
+        """Makes one of the calls in agent.proto, once."""
+        return self._transport.call(method, body, timeout)
+
+    def get(self, names: list[str], timeout: float | None = None) -> list[str | None]:
+        """Reads records at one moment. One that has no value is None."""
+        records = self.call("Get", {"names": names, "text": True}, timeout)["records"]
+        return [text_of(records, name) for name in names]
+
+    def names(self, prefix: str, timeout: float | None = None) -> Iterator[str]:
+        """Yields the names that start with prefix and have a value, in order. The timeout is for each page."""
+        after = ""
+        while True:
+            page = self.call("List", {"prefix": prefix, "after": after}, timeout)
+            if page["binaryNames"]:
+                raise ValueError(f"a name that starts with {prefix} is not text")
+            yield from page["names"]
+            if not (after := page["next"]):
+                return
+
+    def apply(
+        self,
+        changes: list[Change],
+        once: str | None = None,
+        retry_for: float = 60,
+        *,
+        issued: Issued | None = None,
+        timeout: float | None = None,
+    ) -> dict[str, str | None]:
+        """Makes all the changes or none, in one round, and returns the new values. It retries as update does."""
+        request = with_id({"changes": changes, "text": True}, once, issued)
+        records = self._repeat("Apply", request, retry_for, timeout)["records"]
+        return {name: text_of(records, name) for name in records}
+
+    def call_off(
+        self, once: str, retry_for: float = 60, *, issued: Issued | None = None, timeout: float | None = None
+    ) -> None:
+        """Makes sure that a job will never run. It raises already_exists if the job is done, and may be repeated."""
+        self._repeat("CallOff", with_id({}, once, issued), retry_for, timeout)
+
+    def acquire(self, locks: Locks, timeout: float | None = None) -> Grant:
+        """Waits for the locks. The grant renews itself until it is committed, released or lost."""
+        return self._acquire(locks, now(), Deadline(timeout))
+
+    def update(
+        self, locks: Locks, job: Callable[[Grant], T], retry_for: float = 60, *, timeout: float | None = None
+    ) -> T:
+        """Runs job under the locks and commits what it has set, or nothing if it raises. Returns job's result.
+
+        The job is over when it returns, and its result must be plain data. Otherwise nothing is written, its `once`
+        id is marked as failed, and update raises TypeError. The timeout bounds the wait for the locks.
+
+        After a passing failure it starts again, so job may run more than once, unless it has itself ended the
+        grant. A commit that may have been saved is retried only with `once`, and only while the cluster knows the id.
+        """
+        if inspect.iscoroutinefunction(job) or inspect.isgeneratorfunction(job) or inspect.isasyncgenfunction(job):
+            raise TypeError("job must be a plain function, since calling this one would not run it")
+        has_id = locks.get("once") is not None
+        if has_id and not (locks.get("exclusive") or locks.get("shared")):
+            raise AgentError("invalid_argument", "update needs a record: for an id alone, use call_off or mark_done")
+        attempts = Attempts(has_id, retry_for, timeout)
+        refusal: Exception | None = None  # once it is set, further attempts only mark the id
+
+        def attempt() -> T:
+            nonlocal refusal
+            sent = now()
+            with self._acquire(locks, attempts.since, attempts.deadline) as grant:
+                attempts.doubt, attempts.since = None, sent  # the id is still free, so no earlier commit was saved
+                if not refusal:
+                    attempts.in_job = True
+                    result = job(grant)
+                    refusal = _refusal_of(result, grant) if grant._end_job() else None
+                    attempts.in_job = grant.released
+                if refusal:
+                    if has_id:
+                        grant.mark_failed()
+                    raise refusal
+                grant.commit()
+                return result
+
+        try:
+            return attempts.run(attempt)
+        except AgentError as error:
+            if not refusal or is_interruption(error):
+                raise
+            if error.reason == "job-failed":  # an attempt without a reply has marked it
+                raise refusal from None
+            raise type(refusal)(f"{refusal}. Its id may not be marked as failed: {error}") from error
+
+    def _repeat(self, method: str, request: dict[str, object], retry_for: float, timeout: float | None) -> Any:
+        attempts = Attempts("once" in request, retry_for, timeout)
+
+        def attempt() -> Any:
+            return self.call(method, self._aged(request, attempts.since, attempts.deadline), attempts.deadline.left())
+
+        return attempts.run(attempt)
+
+    def _acquire(self, locks: Locks, since: float, deadline: Deadline) -> Grant:
+        request = self._aged(dict(locks, text=True), since, deadline)
+        sent = now()
+        reply = self.call("Acquire", request, deadline.left())
+        return Grant(self.call, reply["grant"], reply["records"], sent + int(reply["validMs"]) / 1000)
+
+    def _aged(self, request: Mapping[str, object], since: float, deadline: Deadline) -> Mapping[str, object]:
+        """Adds the age of an undated job, so that the agent can refuse an attempt whose id may have been forgotten."""
+        if request.get("once") is None or "issued" in request:
+            return request
+        stamp = self.call("Stamp", {}, deadline.left())["stamp"]  # before the age is measured
+        return dict(request, first_tried={"stamp": stamp, "age_ms": int(1000 * (now() - since))})
+
+
+def _refusal_of(result: object, grant: Grant) -> Exception | None:
+    """Returns why a job that has returned may not be whole, or None if it can be committed."""
+    if kind := first_not_plain(result):
+        return TypeError(f"a job must return plain data, not a value of type {kind}, so no record was written")
+    if grant._owner.has_refused():
+        return RuntimeError("the job tried to use its grant in another process, so no record was written")
+    return None

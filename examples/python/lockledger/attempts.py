@@ -1,0 +1,41 @@
+"""When a job may be tried again."""
+
+import time
+from collections.abc import Callable
+from typing import TypeVar
+
+from .clock import Deadline, now
+from .errors import AgentError, is_interruption
+
+T = TypeVar("T")
+
+# After these codes, a job has written nothing and may succeed if it is run again.
+_PASSING = ("aborted", "unavailable", "not_found")
+# These reasons, like the code already_exists, give the outcome of every attempt under one id.
+_SETTLED = ("called-off", "job-failed", "condition")
+_PAUSE = 0.1
+
+
+class Attempts:
+    """Repeats a job for as long as that is safe."""
+
+    def __init__(self, has_id: bool, retry_for: float, timeout: float | None) -> None:
+        self._has_id, self._retrying = has_id, Deadline(retry_for)
+        self.deadline = Deadline(timeout)
+        self.since = now()  # a commit with the id may have been saved from then on
+        self.doubt: AgentError | None = None  # the outcome of a write that may have been saved
+        self.in_job = False  # an error is the caller's own
+
+    def run(self, attempt: Callable[[], T]) -> T:
+        """Returns the result of the first attempt that succeeds."""
+        while True:
+            try:
+                return attempt()
+            except AgentError as error:
+                if self.in_job or is_interruption(error) or error.code == "already_exists" or error.reason in _SETTLED:
+                    raise
+                self.doubt = error if error.code == "unknown" else self.doubt
+                again = self._has_id if error.code == "unknown" else error.code in _PASSING
+                if not again or self._retrying.within(0) or self.deadline.within(2 * _PAUSE):
+                    raise self.doubt or error  # any other error would say that nothing was written
+            time.sleep(_PAUSE)

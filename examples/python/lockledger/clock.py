@@ -1,0 +1,24 @@
+"""The clock that measures leases and the age of a job."""
+
+import time
+
+
+def now() -> float:
+    """Returns seconds that run on while the machine sleeps, as leases do. Windows has only a clock that may not."""
+    clock = getattr(time, "CLOCK_BOOTTIME", getattr(time, "CLOCK_MONOTONIC", None))
+    return time.monotonic() if clock is None else time.clock_gettime(clock)
+
+
+class Deadline:
+    """The end of a timeout. A timeout of None never ends."""
+
+    def __init__(self, timeout: float | None) -> None:
+        self._at = None if timeout is None else now() + timeout
+
+    def left(self) -> float | None:
+        """Returns the timeout for the next step. It is never zero, which a socket takes for another mode."""
+        return None if self._at is None else max(self._at - now(), 0.001)
+
+    def within(self, seconds: float) -> bool:
+        """Reports whether it ends in so many seconds."""
+        return self._at is not None and now() + seconds >= self._at

@@ -1,0 +1,32 @@
+"""The error of a failed call."""
+
+
+class AgentError(Exception):
+    """A call has failed. Unless `code` is "unknown", it has written nothing.
+
+    `reason` tells apart errors that share a code, such as "called-off", "job-failed" and "too-old". It may be empty.
+    """
+
+    def __init__(self, code: str, message: str, reason: str = "") -> None:
+        super().__init__(code, message, reason)
+        self.code, self.message, self.reason = code, message, reason
+        self._from_handler = False
+
+    @property
+    def called_off(self) -> bool:
+        """Reports whether the job was called off, and so was never done."""
+        return self.reason == "called-off"
+
+    def __str__(self) -> str:
+        return f"{self.code}: {self.message}"
+
+
+def note_interruption(error: BaseException) -> None:
+    """Notes that a signal handler raised error into a call, so that it is never taken for that call's outcome."""
+    if isinstance(error, AgentError):
+        error._from_handler = True
+
+
+def is_interruption(error: AgentError) -> bool:
+    """Reports whether error comes from a signal handler's own call, and says nothing of the one that it ended."""
+    return error._from_handler

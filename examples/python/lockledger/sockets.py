@@ -1,0 +1,84 @@
+"""The process's sockets to its agents: which call may have one, and what a fork does to them.
+
+Each call takes an open file. If calls that wait took them all, no holder could commit, and they would wait for ever.
+So a call gets a socket only while the calls use less than its share of the files that the process has left for them.
+"""
+
+import contextlib
+import enum
+import errno
+import os
+import socket
+import sys
+import threading
+from collections import Counter
+
+
+class Share(enum.Enum):
+    """How much of those files the calls may already use when another starts."""
+
+    QUEUED = 1 / 2  # it names the same record as an open call, and would probably wait behind that anyway
+    WATCH = 3 / 4  # a grant is safe without its Watch, which only brings news sooner
+    WAITER = 7 / 8  # any other call that may wait, such as a read that a holder's job makes
+    HOLDER = 1  # it renews or ends a grant
+
+
+_lock = threading.RLock()
+_names_of: dict[socket.socket, frozenset[str]] = {}  # every open socket, with the records that its call names
+_named: Counter[str] = Counter()  # how many open calls name each record
+
+
+def try_open(family: int, share: Share, names: frozenset[str]) -> socket.socket | None:
+    """Returns a socket for `close`, or None if the call must wait for others to end."""
+    with _lock:
+        try:
+            sock = socket.socket(family)
+        except OSError as error:
+            if error.errno == errno.EMFILE and _names_of:
+                return None
+            raise
+        if not _has_room(sock, Share.QUEUED if any(name in _named for name in names) else share):
+            sock.close()
+            return None
+        _names_of[sock] = names
+        _named.update(names)
+        return sock
+
+
+def _has_room(sock: socket.socket, share: Share) -> bool:
+    if sys.platform == "win32":  # it has no limit on sockets
+        return True
+    # The kernel gives out the lowest free descriptor, so at least that many files are open.
+    limit, ours = os.sysconf("SC_OPEN_MAX"), len(_names_of)
+    free = limit - max(sock.fileno(), ours)
+    return limit < 0 or ours < share.value * (ours + free)
+
+
+def hang_up(sock: socket.socket) -> None:
+    """Ends the call on sock, from any thread. Unlike closing, that also ends any copy in another process."""
+    with _lock, contextlib.suppress(OSError):  # it is not yet connected, or already closed
+        sock.shutdown(socket.SHUT_RDWR)
+
+
+def close(sock: socket.socket) -> None:
+    """Hangs up, and makes room for another call."""
+    with _lock:
+        hang_up(sock)
+        sock.close()
+        for name in _names_of.pop(sock):
+            _named[name] -= 1
+            if not _named[name]:
+                del _named[name]
+
+
+def _close_inherited() -> None:
+    """Closes a forked child's copies. The agent learns of a worker's death only when the last copy is closed."""
+    for sock in _names_of:
+        os.close(sock.detach())  # sock.close would wait for a reader, whose thread is not in this process
+    _names_of.clear()
+    _named.clear()
+    _lock.release()
+
+
+if sys.platform != "win32":
+    os.register_at_fork(before=_lock.acquire, after_in_parent=_lock.release, after_in_child=_close_inherited)

@@ -1,0 +1,148 @@
+"""One call to the agent, over HTTP/JSON, on a connection of its own."""
+
+import contextlib
+import http.client
+import json
+import queue
+import random
+import re
+import socket
+import threading
+import time
+from typing import Any
+
+from . import sockets
+from .clock import Deadline
+from .errors import AgentError, note_interruption
+from .requests import as_json
+from .sockets import Share
+
+# These may have written if they get no reply.
+_WRITING = ("Apply", "CallOff", "Commit", "MarkDone", "MarkFailed")
+_SHARES = {"Watch": Share.WATCH} | dict.fromkeys(("Commit", "MarkDone", "MarkFailed", "Release", "Renew"), Share.HOLDER)
+
+
+class Transport:
+    """Knows where an agent is, and its token."""
+
+    def __init__(self, at: str | tuple[str, int], token: str) -> None:
+        self._at, self._token = at, token.strip()  # the token's file ends in a newline
+        if not re.fullmatch("[ -~]*", self._token):
+            raise ValueError("the token must be one line of ASCII: give the content of the agent's token file")
+
+    def call(self, method: str, body: object, timeout: float | None) -> Any:
+        """Returns the reply or raises AgentError. Whatever a signal handler raises meanwhile ends the call."""
+        content = json.dumps(body, default=as_json).encode()
+        head = (
+            f"POST /lockledger.v1.Agent/{method} HTTP/1.1\r\nHost: agent\r\nAuthorization: Bearer {self._token}\r\n"
+            f"Content-Type: application/json\r\nContent-Length: {len(content)}\r\n\r\n"
+        )
+        exchange = _Exchange(self._at, method, head.encode() + content, _names_in(body), Deadline(timeout))
+        # Signal handlers run only in the main thread. Once the program is exiting, that can start no other.
+        main = threading.main_thread()
+        return exchange.run_aside() if threading.get_ident() == main.ident and main.is_alive() else exchange.run()
+
+
+def _names_in(body: object) -> frozenset[str]:
+    """Returns the records that a request may wait for. The agent will refuse any part that is malformed."""
+
+    def listed(field: str) -> list[object]:
+        value = body.get(field) if isinstance(body, dict) else None
+        return list(value) if isinstance(value, (list, tuple)) else []
+
+    changed = [change.get("name") for change in listed("changes") if isinstance(change, dict)]
+    names = listed("exclusive") + listed("shared") + listed("names") + changed
+    return frozenset(name for name in names if isinstance(name, str))
+
+
+class _Exchange:
+    """A request and its reply."""
+
+    def __init__(
+        self, at: str | tuple[str, int], method: str, request: bytes, names: frozenset[str], deadline: Deadline
+    ) -> None:
+        self._at, self._method, self._request, self._names, self._deadline = at, method, request, names, deadline
+        self._sock: socket.socket | None = None
+        self._abandoned = False
+
+    def run_aside(self) -> Any:
+        """Runs in another thread, and waits for it.
+
+        A signal handler can raise anything that a socket can, such as TimeoutError. Only the thread tells them apart.
+        """
+        outcomes: queue.SimpleQueue[tuple[Any, BaseException | None]] = queue.SimpleQueue()
+
+        def run() -> None:
+            try:
+                outcomes.put((self.run(), None))
+            except BaseException as error:
+                outcomes.put((None, error))
+
+        try:
+            threading.Thread(target=run, daemon=True).start()
+            reply, failure = outcomes.get()
+        except BaseException as interruption:
+            self._abandoned = True  # first, so that a socket which is not yet connected sends nothing
+            if self._sock:
+                sockets.hang_up(self._sock)
+            note_interruption(interruption)
+            raise
+        if failure:
+            raise failure
+        return reply
+
+    def run(self) -> Any:
+        """Returns the reply, or raises AgentError."""
+        try:
+            sock = self._connect()
+        except OSError as error:
+            raise AgentError("unavailable", f"cannot reach the agent at {self._at}: {error}") from error
+        try:
+            with contextlib.suppress(ConnectionError):  # the agent may have refused it before reading it all
+                sock.sendall(self._request)
+            with http.client.HTTPResponse(sock) as response:
+                response.begin()
+                reply = json.load(response)
+                if response.status == 200:
+                    return reply
+                reason = response.getheader("lockledger-reason") or ""
+                refusal = AgentError(reply["code"], reply.get("message", ""), reason)
+        except (OSError, http.client.HTTPException, ValueError, LookupError, TypeError) as error:
+            code = "unknown" if self._method in _WRITING else "unavailable"
+            raise AgentError(code, f"no reply from the agent: {error}") from error
+        finally:
+            sockets.close(sock)
+        raise refusal
+
+    def _connect(self) -> socket.socket:
+        if isinstance(self._at, str):
+            return self._connect_to(socket.AF_UNIX, self._at)
+        *others, last = socket.getaddrinfo(*self._at, type=socket.SOCK_STREAM)
+        for family, *_, address in others:
+            with contextlib.suppress(OSError):
+                return self._connect_to(family, address)
+        return self._connect_to(last[0], last[-1])
+
+    def _connect_to(self, family: int, address: Any) -> socket.socket:
+        self._sock = sock = self._await_socket(family)
+        try:
+            sock.settimeout(self._deadline.left())
+            sock.connect(address)
+            if self._abandoned:
+                raise ConnectionAbortedError("the caller has given up")
+        except BaseException:
+            sockets.close(sock)
+            raise
+        return sock
+
+    def _await_socket(self, family: int) -> socket.socket:
+        """Asks again after ever longer pauses, since nothing announces that the process has closed a file."""
+        share = _SHARES.get(self._method, Share.WAITER)
+        longest = 0.01
+        while not (sock := sockets.try_open(family, share, self._names)):
+            pause = random.SystemRandom().uniform(0, longest)  # the module's own generator belongs to the program
+            if self._abandoned or self._deadline.within(pause):
+                raise TimeoutError("this process is short of open files")
+            time.sleep(pause)
+            longest = longest if share is Share.HOLDER else min(2 * longest, 1)
+        return sock

@@ -1,0 +1,1 @@
+"""Tests the package and the example against a local cluster."""

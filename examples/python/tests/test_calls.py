@@ -1,0 +1,68 @@
+"""Reads, changes, conditions and the example."""
+
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime, timezone
+from typing import Any
+
+from lockledger import AgentError, Grant
+from transfer import Refused, post
+
+from .rig import CLUSTER, AgentTest, Program, agent, put
+
+
+class CallsTest(AgentTest):
+    def test_names_come_in_order_over_several_pages(self) -> None:
+        names = [f"member/{n:04}" for n in range(1200)]
+        for first in range(0, len(names), 200):
+            with agent.acquire({"exclusive": names[first:][:200]}) as grant:
+                for name in names[first:][:200]:
+                    grant.set(name, "0")
+                grant.commit()
+        self.assertEqual(list(agent.names("member/")), names)
+
+    def test_each_transfer_is_posted_once_though_the_agent_is_killed(self) -> None:
+        now = datetime.now(timezone.utc)
+        put("payer", "1000")
+        put("payee", "0")
+        with ThreadPoolExecutor(8) as pool:
+            deliveries = [
+                pool.submit(post, agent, f"job-{n % 40}", "payer", "payee", n % 40 + 1, now) for n in range(80)
+            ]
+            deliveries[10].result()
+            self.server.stop(signal.SIGKILL)
+            self.server = Program("agent", "--profile", f"{CLUSTER}/worker")
+        self.assertEqual({d.result() for d in deliveries}, {"posted", "already posted"})
+        with self.assertRaisesRegex(Refused, '"payer"'):
+            post(agent, "too much", "payer", "payee", 181, now)
+        self.assertEqual(agent.get(["payer", "payee", "never written"]), ["180", "820", None])
+
+    def test_a_transfer_from_p_to_p_writes_nothing(self) -> None:
+        def transfer(grant: Grant) -> None:
+            grant.set("p", "75")
+            grant.set("p", "125")
+
+        put("p", "100")
+        with self.assertRaisesRegex(AgentError, 'invalid_argument: .*"p" is written twice'):
+            agent.update({"exclusive": ["p", "p"], "once": "p to p"}, transfer)
+        self.assertEqual(agent.get(["p"]), ["100"])
+
+    def test_records_are_deleted_by_apply_and_under_a_lock(self) -> None:
+        agent.apply([{"name": "gone/1", "text": "a", "if_version": 0}, {"name": "gone/2", "text": "b"}])
+        with self.assertRaisesRegex(AgentError, "^failed_precondition"):
+            agent.apply([{"name": "gone/1", "delete": True, "if_version": 2}])
+        self.assertEqual(agent.apply([{"name": "gone/1", "delete": True, "if_version": 1}]), {"gone/1": None})
+        agent.update({"exclusive": ["gone/2"]}, lambda grant: grant.delete("gone/2"))
+        self.assertEqual(list(agent.names("gone/")), [])
+
+    def test_a_condition_that_is_false_null_or_empty_is_refused(self) -> None:
+        put("guarded", "500")
+        conditions: list[Any] = [{"if_exists": False}, {"if_exists": None}, {"if_version": None}, {"if_version": ""}]
+        for condition in conditions + [{"at_least": None}, {"at_least": ""}, {"at_least": False}]:
+            with self.subTest(condition), self.assert_fails("invalid_argument"):
+                agent.apply([condition | {"name": "guarded", "add": -600}])
+        with self.assert_fails("invalid_argument"):
+            agent.apply([{"name": "guarded", "add": -600}], once="")
+        with self.assert_fails("failed_precondition", "condition"):
+            agent.apply([{"name": "guarded", "add": -600, "at_least": 0}])
+        self.assertEqual(agent.get(["guarded"]), ["500"])

@@ -1,0 +1,111 @@
+"""A grant belongs to the process that took it."""
+
+import multiprocessing
+import os
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+
+from lockledger import Grant, Locks
+
+from .rig import AgentTest, agent
+
+
+def in_child(work: Callable[[], object]) -> str:
+    """Returns the name of the exception that work raises in a forked child."""
+
+    def run() -> None:
+        try:
+            work()
+        except Exception as error:
+            outcome.put(type(error).__name__)
+        else:
+            outcome.put("none")
+
+    context = multiprocessing.get_context("fork")
+    outcome: "multiprocessing.SimpleQueue[str]" = context.SimpleQueue()
+    child = context.Process(target=run)
+    child.start()
+    child.join()
+    return outcome.get()
+
+
+class ForksTest(AgentTest):
+    def test_every_use_in_a_child_raises_and_leaves_the_grant_to_its_owner(self) -> None:
+        with agent.acquire({"exclusive": ["forked"], "once": "forked"}) as grant:
+            lost = grant.lost
+            uses: list[Callable[[], object]] = [
+                *(grant.commit, grant.release, grant.remaining, grant.__enter__, lost.is_set, lost.set),
+                lambda: lost.wait(0),
+                lambda: grant.lost,
+                lambda: grant.text("forked"),
+                lambda: grant.token("forked"),
+                lambda: grant.set("forked", "child"),
+                lambda: grant.delete("forked"),
+                lambda: grant.mark_done(),
+                lambda: grant.mark_failed(),
+            ]
+            self.assertEqual([in_child(use) for use in uses], ["RuntimeError"] * len(uses))
+            self.assertEqual(in_child(lambda: agent.update({"exclusive": ["child's own"]}, Grant.commit)), "none")
+            grant.set("forked", "parent")
+            grant.commit()
+        self.assertEqual(agent.get(["forked"]), ["parent"])
+
+    def test_a_job_whose_child_was_refused_is_not_committed(self) -> None:
+        def forks(grant: Grant) -> None:
+            grant.set("half/a", "75")
+            in_child(lambda: grant.set("half/b", "25"))
+
+        def pickles(grant: Grant) -> None:
+            grant.set("half/a", "75")
+            with ProcessPoolExecutor(1) as pool:
+                pool.submit(grant.set, "half/b", "25").exception()
+
+        for job in forks, pickles:
+            locks: Locks = {"exclusive": ["half/a", "half/b"], "once": job.__name__}
+            with self.assertRaisesRegex(RuntimeError, "another process"):
+                agent.update(locks, job)
+            self.assertEqual(agent.get(locks["exclusive"]), [None, None])
+            with self.assert_fails("failed_precondition", "job-failed"):
+                agent.acquire(locks)
+
+    def test_a_child_that_exits_or_returns_from_the_job_ends_nothing(self) -> None:
+        source = """
+            def job(grant):
+                for leave in sys.exit, None:
+                    if os.fork() == 0:
+                        return leave and leave()
+                    os.wait()
+                grant.set("exits", "whole")
+            try:
+                agent.update({"exclusive": ["exits"], "once": "exits"}, job, retry_for=0)
+            except RuntimeError:
+                print("the child is refused")
+        """
+        self.assertEqual(self.output_of(source), "the child is refused")
+        self.assertEqual(agent.get(["exits"]), ["whole"])
+
+    def test_a_child_keeps_none_of_its_parents_sockets(self) -> None:
+        def sockets() -> None:
+            links = [os.path.realpath(entry.path) for entry in os.scandir("/proc/self/fd") if int(entry.name) > 2]
+            if any("socket:" in link for link in links):
+                raise ConnectionError
+
+        with agent.acquire({"exclusive": ["inherited"]}) as grant:
+            self.assertFalse(grant.lost.wait(0.2))
+            self.assertRaises(ConnectionError, sockets)
+            self.assertEqual(in_child(sockets), "none")
+            grant.commit()
+
+    def test_a_child_that_outlives_its_parent_does_not_keep_the_lock(self) -> None:
+        source = """
+            agent.acquire({"exclusive": ["orphaned"], "hold_ms": 60_000})
+            time.sleep(0.3)
+            if os.fork() == 0:
+                print("forked")
+            sys.stdin.read()
+        """
+        parent = self.worker(source)
+        assert parent.stdout
+        self.assertEqual(parent.stdout.readline(), "forked\n")
+        parent.kill()
+        self.assertEqual(agent.get(["orphaned"], timeout=30), [None])

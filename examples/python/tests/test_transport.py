@@ -1,0 +1,119 @@
+"""Whose an error is, what it says was written, and what calls take from their process."""
+
+import signal
+import socket
+import threading
+import traceback
+from collections.abc import Callable
+from pathlib import Path
+
+from lockledger import Agent, AgentError, Change, Grant
+
+from .rig import CLUSTER, SOCKET, AgentTest, Program, agent, never, scratch
+
+ADD: list[Change] = [{"name": "unsent", "add": 1}]
+
+
+class TransportTest(AgentTest):
+    def interrupt(self, call: Callable[[], object], error: BaseException) -> None:
+        """Checks that call ends with the very error that a signal handler raises into it."""
+
+        def handler(*_: object) -> None:
+            raise error
+
+        self.addCleanup(signal.signal, signal.SIGALRM, signal.signal(signal.SIGALRM, handler))
+        signal.setitimer(signal.ITIMER_REAL, 0.1)
+        with self.assertRaises(BaseException) as caught:
+            call()
+        self.assertIs(caught.exception, error)
+
+    def test_what_a_signal_handler_raises_ends_the_wait(self) -> None:
+        errors = TimeoutError(), ConnectionResetError(104, ""), ValueError(), AgentError("unavailable", "its own")
+        with agent.acquire({"exclusive": ["awaited"], "max_age_ms": 20_000}):
+            for error in errors:
+                self.interrupt(lambda: agent.update({"exclusive": ["awaited"]}, never), error)
+        self.assertEqual(agent.get(["awaited"]), [None])
+
+    def test_a_commit_that_a_signal_handler_ends_stays_unknown(self) -> None:
+        grant = agent.acquire({"exclusive": ["interrupted"]})
+        self.server.process.send_signal(signal.SIGSTOP)
+        self.interrupt(grant.commit, AgentError("aborted", "its own"))
+        self.server.process.send_signal(signal.SIGCONT)
+        with self.assert_fails("unknown"):
+            grant.commit()
+
+    def test_what_a_job_raises_is_passed_on(self) -> None:
+        def job(_: Grant) -> None:
+            raise errors.pop()
+
+        errors = [AgentError("unknown", "its own"), AgentError("aborted", "its own"), TimeoutError("its own")]
+        for _ in range(3):
+            with self.assertRaisesRegex(Exception, "its own"):
+                agent.update({"exclusive": ["raises"], "once": "raises"}, job)
+
+    def test_a_timeout_ends_the_wait(self) -> None:
+        with agent.acquire({"exclusive": ["timed"], "max_age_ms": 20_000}):
+            with self.assert_fails("unavailable"):
+                agent.update({"exclusive": ["timed"]}, never, timeout=0.2)
+            with self.assert_fails("unknown"):
+                agent.apply([{"name": "timed", "add": 1}], "timed", timeout=1)
+
+    def test_a_write_is_unknown_only_once_it_has_left(self) -> None:
+        with self.assert_fails("unavailable"):
+            Agent(SOCKET + ".gone").apply(ADD, retry_for=0)
+        with socket.socket(socket.AF_UNIX) as mute:
+            mute.bind(f"{scratch.name}/mute")
+            with self.assert_fails("unavailable"):
+                Agent(mute.getsockname()).apply(ADD, retry_for=0)
+            mute.listen()
+            threading.Thread(target=lambda: mute.accept()[0].close()).start()
+            with self.assert_fails("unknown"):
+                Agent(mute.getsockname()).apply(ADD, retry_for=0)
+
+    def test_the_agent_is_reached_on_tcp_with_its_token_which_no_error_shows(self) -> None:
+        tcp = Program("agent", "--profile", f"{CLUSTER}/worker", "--listen", "127.0.0.1:0")
+        self.addCleanup(tcp.stop)
+        at = ("localhost", int(tcp.ready.split(":")[-1]))
+        token = Path(CLUSTER, "worker/agent.token").read_text()
+        self.assertEqual(Agent(at, token).get(["never written"]), [None])
+        with self.assert_fails("unauthenticated"):
+            Agent(at, "wrong").get(["never written"])
+        for mangled in token + token, token.strip() + "\N{SNOWMAN}":
+            with self.assertRaises(ValueError) as caught:
+                Agent(at, mangled).apply(ADD)
+            self.assertNotIn(token.strip(), "".join(traceback.format_exception(caught.exception)))
+
+    def test_waiters_leave_a_holder_the_files_to_work_and_commit(self) -> None:
+        source = """
+            import resource
+            from concurrent.futures import ThreadPoolExecutor
+            resource.setrlimit(resource.RLIMIT_NOFILE, (128, 128))
+            others = [open(os.devnull) for _ in range(64)]
+            def job(grant):
+                runs.append(open(os.devnull).close())
+                grant.set("hot", str(int(grant.text("hot") or agent.get(["cold"])[0] or 0) + 1))
+            runs = []
+            with ThreadPoolExecutor(100) as pool, agent.acquire({"exclusive": ["hot"]}) as first:
+                jobs = [pool.submit(agent.update, {"exclusive": ["hot"]}, job, 0) for _ in range(100)]
+                time.sleep(0.5)
+                agent.get(["cold"])
+                first.commit()
+            print({job.exception() for job in jobs}, len(runs), agent.get(["hot"]))
+        """
+        self.assertEqual(self.output_of(source), "{None} 100 ['100']")
+
+    def test_more_holders_than_files_all_commit(self) -> None:
+        source = """
+            import resource, socket
+            from concurrent.futures import ThreadPoolExecutor
+            resource.setrlimit(resource.RLIMIT_NOFILE, (32, 32))
+            socket.setdefaulttimeout(0.0001)
+            grants = [agent.acquire({"exclusive": [f"many/{n}"]}) for n in range(50)]
+            with ThreadPoolExecutor(50) as pool:
+                print(set(pool.map(Grant.commit, grants)))
+        """
+        self.assertEqual(self.output_of(source), "{None}")
+
+    def test_a_call_can_be_made_as_the_program_exits(self) -> None:
+        self.output_of("import atexit; atexit.register(agent.apply, [{'name': 'at exit', 'add': 1}])")
+        self.assertEqual(agent.get(["at exit"]), ["1"])

@@ -1,0 +1,49 @@
+// When a job may be tried again.
+
+import { setTimeout as sleep } from "node:timers/promises";
+import { now } from "./clock.js";
+import { AgentError } from "./errors.js";
+
+/** After these codes, a job has written nothing and may succeed if it is run again. */
+const passing = ["aborted", "unavailable", "not_found"];
+/** These reasons, like the code already_exists, give the outcome of every attempt under one id. */
+const settled = ["called-off", "job-failed", "condition"];
+
+/** Repeats a job for as long as that is safe. */
+export class Attempts {
+  /** A commit with the id may have been saved from then on. */
+  since = now();
+  /** The outcome of a write that may have been saved. */
+  doubt: AgentError | undefined;
+  /** An error is the caller's own. */
+  inJob = false;
+
+  constructor(
+    private readonly hasID: boolean,
+    private readonly retryForMs: number,
+    private readonly signal: AbortSignal | undefined,
+  ) {}
+
+  /** Returns the result of the first attempt that succeeds. */
+  async run<T>(attempt: () => Promise<T>): Promise<T> {
+    const start = now();
+    for (;;) {
+      try {
+        return await attempt();
+      } catch (error) {
+        if (this.inJob || !(error instanceof AgentError)) {
+          throw error;
+        }
+        if (error.code === "already_exists" || settled.includes(error.reason)) {
+          throw error;
+        }
+        this.doubt = error.code === "unknown" ? error : this.doubt;
+        const again = error.code === "unknown" ? this.hasID : passing.includes(error.code);
+        if (!again || now() - start > this.retryForMs || this.signal?.aborted) {
+          throw this.doubt ?? error; // any other error would say that nothing was written
+        }
+      }
+      await sleep(100);
+    }
+  }
+}

@@ -1,0 +1,137 @@
+// Locks that are held, and the writes to be made under them.
+
+import { AgentError } from "./errors.js";
+import { Loss } from "./loss.js";
+import { type Call, type Records, rowOf, textOf, type Write } from "./requests.js";
+
+type Saving = "Commit" | "MarkDone" | "MarkFailed";
+
+/** The key of a method that only `update` calls. */
+export const endJob = Symbol("endJob");
+
+/** Locks that are held. Its state is private, so a copy that is sent to another thread or process can do nothing. */
+export class Grant {
+  readonly #call: Call;
+  readonly #grant: string;
+  readonly #records: Records;
+  readonly #loss: Loss;
+  /** A list, so that the agent sees and refuses a record that is set twice. */
+  readonly #writes: Write[] = [];
+  #jobOver = false;
+  #ended = false;
+  /** The call that saves the grant's outcome: it is on its way, or is or may be saved. */
+  #saving: { method: Saving; outcome: Promise<void> } | undefined;
+  /** Given back without a commit, before it was lost. */
+  released = false;
+
+  constructor(call: Call, grant: string, records: Records, validUntil: number) {
+    this.#call = call;
+    this.#grant = grant;
+    this.#records = records;
+    this.#loss = new Loss(call, grant, validUntil);
+  }
+
+  /** Aborts before anyone else can have the records, or once the grant has ended. */
+  get lost(): AbortSignal {
+    return this.#loss.signal;
+  }
+
+  /** Returns the value as it was granted: undefined for a record that has none. */
+  text(name: string): string | undefined {
+    return textOf(this.#records, name);
+  }
+
+  /** Returns the fencing token: a later holder has a higher one. */
+  token(name: string): bigint {
+    return BigInt(rowOf(this.#records, name).token);
+  }
+
+  /** Gives the value that commit will write. If a record is set twice, the commit fails. */
+  set(name: string, text: string): void {
+    this.#write({ name, text });
+  }
+
+  /** Has commit remove the value. */
+  delete(name: string): void {
+    this.#write({ name, delete: true });
+  }
+
+  #write(write: Write): void {
+    if (this.#ended || this.#saving) {
+      throw new Error(`${write.name} is changed after the grant has ended`);
+    }
+    if (this.#jobOver) {
+      throw new Error(`${write.name} is changed after its job has returned`);
+    }
+    this.#writes.push(write);
+  }
+
+  /** Refuses all later writes. Reports whether the job has left it to `update` to end the grant. */
+  [endJob](): boolean {
+    this.#jobOver = true;
+    return !this.#saving && !this.released;
+  }
+
+  /** Saves all that has been set, or none of it: none once `lost` has aborted. A repeat has the first one's outcome. */
+  commit(): Promise<void> {
+    return this.#saveOnce("Commit");
+  }
+
+  /** Saves the `once` id as done, in place of commit. It is for a job whose work is all outside lockledger. */
+  markDone(): Promise<void> {
+    return this.#saveOnce("MarkDone");
+  }
+
+  /** Saves the `once` id as failed, and none of what has been set. A repeat of the job gets "job-failed". */
+  markFailed(): Promise<void> {
+    return this.#saveOnce("MarkFailed");
+  }
+
+  async #saveOnce(method: Saving): Promise<void> {
+    this.#saving ??= {
+      method,
+      outcome: this.#save(method).catch((error) => {
+        if (error instanceof AgentError && error.code !== "unknown") {
+          this.#saving = undefined;
+        }
+        throw error;
+      }),
+    };
+    const first = this.#saving;
+    await first.outcome;
+    if (first.method === "MarkFailed" && method !== "MarkFailed") {
+      throw new AgentError("failed_precondition", "the job has been marked as failed", { reason: "job-failed" });
+    }
+    if (first.method !== "MarkFailed" && method === "MarkFailed") {
+      throw new AgentError("already_exists", "the job has been committed");
+    }
+  }
+
+  async #save(method: Saving): Promise<void> {
+    if (this.released) {
+      throw new AgentError("not_found", "the grant has been released, so nothing was written");
+    }
+    // The agent holds on for longer, and would save the part of a job that stopped for the loss.
+    // One that has only kept the event loop busy is whole, and the agent knows whether the locks have lasted.
+    if (this.#loss.known && method !== "MarkFailed") {
+      await this.release();
+      throw new AgentError("aborted", "the grant is lost");
+    }
+    if (method === "MarkDone" && this.#writes.length > 0) {
+      throw new AgentError("invalid_argument", "markDone would drop what has been set: call commit");
+    }
+    await this.#call(method, { grant: this.#grant, ...(method === "Commit" && { writes: this.#writes }) });
+    this.#ended = true;
+    this.#loss.lose();
+  }
+
+  /** Gives the locks back. It does nothing after a commit, and needs no reply: without renewals they go anyway. */
+  async release(): Promise<void> {
+    if (!this.#ended) {
+      this.#ended = true;
+      this.released = !this.lost.aborted;
+      this.#loss.lose();
+      await this.#call("Release", { grant: this.#grant }, AbortSignal.timeout(5000)).catch(() => {});
+    }
+  }
+}

@@ -1,0 +1,100 @@
+// The agent's calls, and the parts of them that callers give and get.
+
+import { AgentError } from "./errors.js";
+
+/** When a job was issued: a Date, or the same in RFC 3339. */
+export type Issued = Date | string;
+
+/** A job's id, and when it was issued. A job that gives the same date in every delivery is never done twice. */
+export interface JobID {
+  once?: string;
+  issued?: Issued;
+}
+
+/** The fields of Acquire. */
+export interface Locks extends JobID {
+  exclusive?: string[];
+  shared?: string[];
+  noWait?: boolean;
+  holdMs?: number;
+  leaseMs?: number;
+  maxAgeMs?: number;
+}
+
+/** One change of Apply. Leave out a condition that is not wanted: undefined, null and false are refused. */
+export type Change = { name: string; ifVersion?: bigint; ifExists?: boolean } & (
+  | { add: bigint; atLeast?: bigint }
+  | { text: string }
+  | { delete: true }
+);
+
+// JSON carries 64-bit numbers as strings.
+interface Row {
+  text?: string;
+  bytes?: string;
+  version: string;
+  token: string;
+}
+export type Records = Record<string, Row>;
+export type Write = { name: string } & ({ text: string } | { delete: true });
+
+export interface Age {
+  firstTried?: { stamp: string; ageMs: number };
+}
+
+/** The request and the reply of each call. */
+export interface Calls {
+  Acquire: [Locks & Age & { text: true }, { grant: string; records: Records; validMs: string }];
+  Get: [{ names: string[]; text: true }, { records: Records }];
+  Apply: [JobID & Age & { changes: Change[]; text: true }, { records: Records }];
+  CallOff: [JobID & Age, object];
+  List: [{ prefix: string; after: string }, { names: string[]; binaryNames: string[]; next: string }];
+  Commit: [{ grant: string; writes: Write[] }, object];
+  MarkDone: [{ grant: string }, object];
+  MarkFailed: [{ grant: string }, object];
+  Release: [{ grant: string }, object];
+  Renew: [{ grant: string }, { validMs: string }];
+  Watch: [{ grant: string }, { lost: boolean }];
+  Stamp: [object, { stamp: string }];
+}
+
+export type Call = <M extends keyof Calls>(method: M, body: Calls[M][0], signal?: AbortSignal) => Promise<Calls[M][1]>;
+
+/** Whether a job has an id. The agent takes a null, as from JSON, for none. */
+export const hasID = ({ once }: JobID) => typeof once === "string";
+
+const conditions = ["atLeast", "ifVersion", "ifExists", "at_least", "if_version", "if_exists"];
+
+/** Writes a request as JSON. It refuses a condition that JSON would drop, since the write would then have none. */
+export function encode(body: object): string {
+  return JSON.stringify(body, function (this: Record<string, unknown>, key, converted) {
+    const given = this[key]; // as it was before any toJSON that the program has put on BigInt or Date
+    if (conditions.includes(key) && ["undefined", "function", "symbol"].includes(typeof given)) {
+      throw new AgentError("invalid_argument", `the condition ${key} has no value: give it one, or leave it out`);
+    }
+    if (given instanceof Date) {
+      if (Number.isNaN(given.getTime())) {
+        throw new AgentError("invalid_argument", `${key} is not a valid date`);
+      }
+      return given.toISOString();
+    }
+    return typeof given === "bigint" ? String(given) : converted;
+  });
+}
+
+export function rowOf(records: Records, name: string): Row {
+  const row = Object.hasOwn(records, name) ? records[name] : undefined;
+  if (row === undefined) {
+    throw new Error(`the grant does not hold ${name}`);
+  }
+  return row;
+}
+
+/** Returns a record's value, or undefined if it has none. */
+export function textOf(records: Records, name: string): string | undefined {
+  const row = rowOf(records, name);
+  if (row.bytes !== undefined) {
+    throw new Error(`the value of ${name} is not text`);
+  }
+  return row.text;
+}

@@ -1,0 +1,122 @@
+// Whose an error is, what it says was written, and what calls take from their process.
+
+import assert from "node:assert/strict";
+import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { createServer } from "node:net";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { inspect, promisify } from "node:util";
+import { Agent, AgentError } from "../agent.js";
+import { agent, binary, dir, limit, socket, stop } from "./rig.js";
+
+/** Runs source to its end in a process that may have so many open files, with `agent` defined. */
+async function outputOf(source: string, files: number): Promise<string> {
+  const head = `import { Agent } from "./dist/agent.js"; const agent = new Agent(${JSON.stringify(socket)});`;
+  const script = `ulimit -n ${files} && exec node --input-type=module -e "$0"`;
+  const env = { ...process.env, UV_THREADPOOL_SIZE: "1" };
+  return (await promisify(execFile)("sh", ["-c", script, head + source], { env, timeout: 30_000 })).stdout.trim();
+}
+
+/** Starts a second agent on TCP. The token is as its file has it. */
+async function listen(t: TestContext): Promise<{ host: string; port: number; token: string }> {
+  const tcp = spawn(binary, ["agent", "--profile", join(dir, "c/worker"), "--listen", "127.0.0.1:0"]);
+  t.after(() => stop(tcp, "SIGTERM"));
+  const [ready] = await once(createInterface({ input: tcp.stdout }), "line");
+  const token = readFileSync(join(dir, "c/worker/agent.token"), "utf8");
+  return { host: "127.0.0.1", port: Number(ready.split(":").pop()), token };
+}
+
+test("what a job throws is passed on", limit, async () => {
+  for (const error of [new AgentError("unknown", "its own"), new AgentError("aborted", "its own")]) {
+    let runs = 0;
+    const job = () => Promise.reject(++runs === 1 ? error : new Error("it has run again"));
+    await assert.rejects(agent.update({ exclusive: ["throws"], once: "throws" }, job), (thrown) => thrown === error);
+  }
+});
+
+test("a signal ends the wait", limit, async () => {
+  const holder = await agent.acquire({ exclusive: ["timed"], maxAgeMs: 20_000 });
+  const [signal, add] = [AbortSignal.timeout(200), [{ name: "timed", add: 1n }]];
+  const update = agent.update({ exclusive: ["timed"] }, () => assert.fail("it has run"), 60_000, signal);
+  await assert.rejects(update, (error: AgentError) => error.code === "unavailable" && error.cause === signal.reason);
+  await assert.rejects(agent.apply(add, undefined, 60_000, signal), { code: "unavailable" });
+  await assert.rejects(agent.apply(add, "timed", 60_000, AbortSignal.timeout(1000)), { code: "unknown" });
+  await holder.release();
+});
+
+test("a write is unknown only once it has left", limit, async (t) => {
+  const path = join(dir, "mute");
+  const apply = () => new Agent(path).apply([{ name: "unsent", add: 1n }], undefined, 0);
+  await assert.rejects(apply(), { code: "unavailable" });
+  const mute = createServer((connection) => connection.once("data", () => connection.destroy())).listen(path);
+  t.after(() => mute.close());
+  await once(mute, "listening");
+  await assert.rejects(apply(), { code: "unknown" });
+});
+
+test("the agent is reached on TCP with its token, which nothing shows", limit, async (t) => {
+  const { token, ...at } = await listen(t);
+  assert.deepEqual(await new Agent({ ...at, token }).get(["never written"]), [undefined]);
+  await assert.rejects(new Agent({ ...at, token: "wrong" }).get(["never written"]), { code: "unauthenticated" });
+  const hidesToken = (value: unknown) => !inspect(value, { depth: null }).includes(token.trim());
+  assert.throws(() => new Agent({ ...at, token: token + token }), hidesToken);
+  assert.ok(hidesToken(new Agent({ ...at, token })));
+
+  // The refusal comes while a large request is still being written, and the write's failure must not be thrown.
+  const large = Array.from({ length: 16 }, (_, n) => ({ name: `large/${n}`, text: "\x01".repeat(65_536) }));
+  for (let n = 0; n < 5; n++) {
+    await assert.rejects(new Agent({ ...at, token: "wrong" }).apply(large), AgentError);
+  }
+  await sleep(1000);
+});
+
+test("waiters leave a holder the files to work and commit", limit, async () => {
+  const source = `
+    import { closeSync, openSync } from "node:fs";
+    import { setTimeout as sleep } from "node:timers/promises";
+    Array.from({ length: 48 }, () => openSync("/dev/null"));
+    let runs = 0;
+    const job = (grant) => {
+      runs++;
+      closeSync(openSync("/dev/null"));
+      grant.set("hot", String(Number(grant.text("hot") ?? 0) + 1));
+    };
+    const first = await agent.acquire({ exclusive: ["hot"] });
+    const jobs = Promise.all(Array.from({ length: 100 }, () => agent.update({ exclusive: ["hot"] }, job, 0)));
+    await sleep(500);
+    await agent.get(["cold"]);
+    await first.commit();
+    await jobs;
+    console.log(runs, await agent.get(["hot"]));`;
+  assert.equal(await outputOf(source, 128), "100 [ '100' ]");
+});
+
+test("more holders than files all commit", limit, async () => {
+  const source = `
+    const grants = await Promise.all(Array.from({ length: 80 }, (_, n) => agent.acquire({ exclusive: ["many/" + n] })));
+    console.log((await Promise.all(grants.map((grant) => grant.commit()))).length);`;
+  assert.equal(await outputOf(source, 64), "80");
+});
+
+test("a holder needs none of the program's pools or settings", limit, async (t) => {
+  const at = await listen(t);
+  const source = `
+    import { execFileSync } from "node:child_process";
+    import { open, openSync } from "node:fs";
+    import http from "node:http";
+    http.globalAgent.maxSockets = 1;
+    BigInt.prototype.toJSON = function () { return Number(this); };
+    const remote = new Agent(${JSON.stringify({ ...at, host: "localhost", token: at.token.trim() })});
+    const grant = await remote.acquire({ exclusive: ["pools"] });
+    const fifo = ${JSON.stringify(join(dir, "fifo"))};
+    execFileSync("mkfifo", [fifo]);
+    open(fifo, () => {}); // takes the pool's only thread, until the pipe has a writer
+    await grant.commit();
+    console.log((await remote.apply([{ name: "pools", add: 2n ** 53n + 1n }])).get("pools"));
+    openSync(fifo, "w");`;
+  assert.equal(await outputOf(source, 1024), "9007199254740993");
+});
