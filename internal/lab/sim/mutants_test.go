@@ -34,6 +34,7 @@ type mutant struct {
 
 var mutants = []mutant{
 	{"skip the echo", "core/witness/round.go", "bits.OnesCount16(witnesses) >= w.shard.Quorum()", "bits.OnesCount16(witnesses) >= 0"},
+	{"forget a dated id without a horizon", "core/ledger/dates.go", "l.horizon = max(l.horizon, d.nanos())", ""},
 	{"skip the sync", "host/store/write.go", "g.file.Sync()", "error(nil)"},
 	{"leave a checkpoint when setting aside", "host/store/aside.go", ", withPrefix(files, checkpointPrefix))", ")"},
 	{"set the newest file aside first", "host/store/aside.go", "for _, e := range moving {", "for _, e := range slices.Backward(moving) {"},
@@ -76,7 +77,7 @@ var mutants = []mutant{
 	{keyed + "end a pin by any home's outcome", "core/ledger/fact.go", " || req.cross.home != f.Home", ""},
 	{keyed + "check any key's orders", "core/ledger/ops.go", "case by.start.Role < cluster.Operator:", "case false:"},
 	{keyed + "go on checking after a false order", "core/ledger/ops.go", "l.bar(by)", ""},
-	{keyed + "date an id by the age that its batch began with", "core/ledger/once.go", "l.undatedBatch <= certified", "certified != 0"},
+	{keyed + "date an id by the age that its batch began with", "core/ledger/once.go", "l.unmarkedBatch <= s.Position.Index", "s.Position.Index != 0"},
 
 	{busy + "strike off a batch that a peer still lists", "core/witness/signatures.go", "stored && !slices.Contains(s.Unchecked, u.Index)", "stored"},
 
