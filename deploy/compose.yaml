@@ -3,6 +3,7 @@
 #
 #   sudo ./lockledger keygen --dir /etc/lockledger/witness
 #   sudo install -D -m 644 -t /var/lib/lockledger/witness public/oslo/*
+#   sudo mv /etc/lockledger/witness/nonce /var/lib/lockledger/witness/
 #   sudo chown -R 65532:65532 /etc/lockledger/witness /var/lib/lockledger/witness
 #   docker compose -f deploy/compose.yaml run --rm witness init --dir /node
 #   docker compose -f deploy/compose.yaml up -d witness        (or coordinator, or archive)

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/host/node"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
@@ -19,7 +18,7 @@ func init() {
 		summary: "Make a new cluster for real hosts.",
 		detail: "The owner runs it with --owner, offline. That signs the cluster file, and writes for each node a directory " +
 			"under --out, with nothing secret in it, to be copied beside that node's key.\n\n" +
-			"Each witness's site then runs it with --dir, once, to make the first data. " +
+			"Each witness's site then runs it with --dir, once, to make the first data. That spends the nonce which keygen left beside the key. " +
 			"A witness that loses its data later is simply started, and refills from the others.",
 		example: `lockledger init --owner owner --out public \
   --witness oslo,10.0.1.5:7400,$OSLO_KEY \
@@ -38,6 +37,7 @@ type initCommand struct {
 	Shards      int           `default:"1" help:"From 1 to 64. Only a backup and a restore can change it."`
 	Retention   time.Duration `default:"1h" help:"How long a Once id is remembered."`
 	Tolerance   time.Duration `default:"3ms" help:"How long a coordinator can hold a write back: the round trip from it to the nearest majority of witnesses, plus 2ms."`
+	NonceFlag
 
 	Dir string `placeholder:"DIR" help:"A witness's directory, in which to make the first data."`
 }
@@ -65,7 +65,7 @@ func (n *nodeFlag) UnmarshalText(text []byte) error {
 // Validate is called by the parser.
 func (c *initCommand) Validate() error {
 	planned := c.Owner != "" && c.Out != "" && len(c.Witness) > 0 && len(c.Coordinator) > 0
-	unplanned := c.Owner == "" && c.Out == "" && len(c.Witness) == 0 && len(c.Coordinator) == 0
+	unplanned := c.Owner == "" && c.Out == "" && len(c.Witness) == 0 && len(c.Coordinator) == 0 && len(c.Nonce) == 0
 	if c.Dir == "" && planned || c.Dir != "" && unplanned {
 		return checkTolerance(c.Tolerance)
 	}
@@ -93,15 +93,16 @@ func (c *initCommand) Run() error {
 	if _, err := f.Marshal(); err != nil {
 		return err
 	}
+	if _, err := c.checkNonces(f); err != nil {
+		return err
+	}
 	for _, n := range f.Nodes() {
 		if err := checkOut(filepath.Join(c.Out, n.Name), n.Key); err != nil {
 			return err
 		}
 	}
-	for _, n := range f.Nodes() {
-		if err := profiles.Issue(f, filepath.Join(c.Out, n.Name), owner, n.Key, f.ServerRole(n.Key)); err != nil {
-			return err
-		}
+	if err := c.issue(f, owner, c.Out); err != nil {
+		return err
 	}
 	if err := profiles.Save(f, path); err != nil {
 		return err
@@ -145,6 +146,6 @@ func (c *initCommand) makeData() error {
 		if f.Incarnation > 0 {
 			return fmt.Errorf("this cluster starts from a backup; run `lockledger restore BACKUP --dir %s`", c.Dir)
 		}
-		return node.InitWitness(c.Dir)
+		return nil
 	})
 }

@@ -20,12 +20,14 @@ func init() {
 		summary: "Start a new cluster from a backup, without rewinding any token.",
 		detail: "It checks the witnesses' signatures, and keeps values, versions, Once ids and revocations. The cluster gets a new id, and an incarnation above all that the owner's " +
 			"directory has signed, so its tokens are above every earlier one. Stop the old cluster first.\n\n" +
-			"With --local it makes a directory for `lockledger up`. For real hosts the owner runs it with --out, offline, and then " +
-			"each witness's site with --dir. With the file alone, it checks the backup and changes nothing.",
+			"With --local it makes a directory for `lockledger up`. For real hosts each witness's site first sends the owner its nonce. The owner runs it with --out, offline, and then " +
+			"each site with --dir. With the file alone, it checks the backup and changes nothing.",
 		example: `lockledger restore monday.backup --owner cluster/owner --local restored
 lockledger up --dir restored
 
-lockledger restore monday.backup --owner owner --out public     # the owner
+lockledger nonce --dir /var/lib/lockledger/witness                   # each site
+lockledger restore monday.backup --owner owner --out public \
+  --nonce oslo,$OSLO --nonce rome,$ROME --nonce bern,$BERN           # the owner
 lockledger restore monday.backup --dir /var/lib/lockledger/witness   # each site`,
 	})
 }
@@ -44,6 +46,7 @@ type restoreCommand struct {
 	Coordinator []nodeFlag `sep:"none" placeholder:"NAME,HOST:PORT,KEY" help:"With --out: the coordinators, if they change."`
 	Shards      int        `placeholder:"N" help:"The number of shards, if it changes."`
 	Above       *uint16    `placeholder:"N" help:"With a new owner's directory: the highest incarnation that the lost one signed."`
+	NonceFlag
 
 	ForgetDeleted bool `help:"Free the memory of deleted records. They count as never written again, and their versions repeat."`
 }
@@ -56,8 +59,8 @@ func (c *restoreCommand) Validate() error {
 		return errors.New("give --owner, such as cluster/owner: it knows which tokens have been issued. If it is lost, make one with `lockledger keygen`, and give --above")
 	case !signs && (c.Owner != "" || c.Shards != 0 || c.ForgetDeleted):
 		return errors.New("--owner, --shards and --forget-deleted go with --local, for this machine, or --out, for real hosts")
-	case c.Out == "" && len(c.Witness)+len(c.Coordinator) > 0:
-		return errors.New("--witness and --coordinator go with --out")
+	case c.Out == "" && len(c.Witness)+len(c.Coordinator)+len(c.Nonce) > 0:
+		return errors.New("--witness, --coordinator and --nonce go with --out")
 	}
 	return c.check()
 }

@@ -8,10 +8,10 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/lockledger/lockledger/internal/base/durable"
 	"github.com/lockledger/lockledger/internal/base/sig"
-	"github.com/lockledger/lockledger/internal/host/node"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/tools/backup"
@@ -39,6 +39,10 @@ func (c *restoreCommand) hosts(b *backup.Backup, owner *sig.PrivateKey, known *o
 	if _, err := f.Marshal(); err != nil { // which checks it, before anything is changed
 		return err
 	}
+	refilling, err := c.checkNonces(f, append(known.All(), b.File)...)
+	if err != nil {
+		return err
+	}
 	for _, n := range f.Nodes() {
 		if err := checkOut(filepath.Join(c.Out, n.Name), n.Key); err != nil {
 			return err
@@ -56,10 +60,10 @@ func (c *restoreCommand) hosts(b *backup.Backup, owner *sig.PrivateKey, known *o
 	if err := known.Remember("cluster", f); err != nil {
 		return err
 	}
+	if err := c.issue(f, owner, c.Out); err != nil {
+		return err
+	}
 	for _, n := range f.Nodes() {
-		if err := profiles.Issue(f, filepath.Join(c.Out, n.Name), owner, n.Key, f.ServerRole(n.Key)); err != nil {
-			return err
-		}
 		fmt.Fprintf(stdout, "  %s %s at %s\n", f.ServerRole(n.Key), n.Name, n.Address)
 	}
 	// Last, so that after a failure the owner still signs for the cluster that runs.
@@ -70,6 +74,9 @@ func (c *restoreCommand) hosts(b *backup.Backup, owner *sig.PrivateKey, known *o
 		"Stop each node, move its data/ away, and copy the files in %s beside its key.\n"+
 		"For a witness, then run `lockledger restore BACKUP --dir DIR` there. Enrol each client again.\n",
 		f.ID, f.Incarnation, old.Incarnation, c.Owner, filepath.Join(c.Out, "NAME"))
+	if len(refilling) > 0 {
+		fmt.Fprintf(stdout, "There is no nonce for %s. Start those without `restore`, and they refill from the others.\n", strings.Join(refilling, ", "))
+	}
 	return nil
 }
 
@@ -118,7 +125,6 @@ func (c *restoreCommand) site(ctx context.Context) error {
 		}
 		fmt.Fprintf(stdout, "Loaded this witness's share of %s.\n", describeBackup(b))
 		printCut(b)
-		// Last, so that a witness whose restore was cut off counts as one that lost its disk.
-		return node.InitWitness(c.Dir)
+		return nil
 	})
 }

@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"fmt"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"syscall"
@@ -44,6 +46,13 @@ func TestScripts(t *testing.T) {
 			// keep NAME sets a variable to what the last command printed.
 			"keep": func(ts *testscript.TestScript, _ bool, args []string) {
 				ts.Setenv(args[0], strings.TrimSpace(ts.ReadFile("stdout")))
+			},
+			// nonces DIR... draws each witness's nonce, and sets NONCE0 and on to the owner's flags for them.
+			"nonces": func(ts *testscript.TestScript, _ bool, dirs []string) {
+				for i, dir := range dirs {
+					ts.Check(ts.Exec("lockledger", "nonce", "--dir", dir))
+					ts.Setenv(fmt.Sprint("NONCE", i), "--nonce="+filepath.Base(dir)+","+strings.TrimSpace(ts.ReadFile("stdout")))
+				}
 			},
 			// await FILE PATTERN waits until the file matches.
 			"await": func(ts *testscript.TestScript, _ bool, args []string) {

@@ -346,7 +346,11 @@ func TestAnUpgradeLeavesALaterIncarnationWithItsOwner(t *testing.T) {
 	t.Parallel()
 	k := newKilled(t)
 	owner := k.node("owner")
-	must(command(t, "restore", filepath.Join(k.root, "restarted.backup"), "--owner", owner, "--out", filepath.Join(k.root, "public")))
+	args := []string{"restore", filepath.Join(k.root, "restarted.backup"), "--owner", owner, "--out", filepath.Join(k.root, "public")}
+	for _, name := range allWitnesses {
+		args = append(args, "--nonce", name+","+must(command(t, "nonce", "--dir", k.node(name))))
+	}
+	must(command(t, args...))
 	restored := read(owner, cluster.FileName)
 	must(upgrade.Local(t.Context(), k.dir, k.file))
 	if !bytes.Equal(read(owner, cluster.FileName), restored) {
