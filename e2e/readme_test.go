@@ -16,18 +16,19 @@ import (
 	"context"
 	"errors"
 	"log"
+	"time"
 
 	"github.com/lockledger/lockledger"
 )
 
 func main() {
-	ctx := context.Background()
+	ctx, issued := context.Background(), time.Now()
 	%s
 	for range 2 {
 		if err != nil {
 			log.Fatal(err)
 		}
-		err = transfer(ctx, c, "job", "acct/1", "acct/2", 25)
+		err = transfer(ctx, c, "job", issued, "acct/1", "acct/2", 25)
 	}
 	if err := errors.Join(err, c.Close()); err != nil {
 		log.Fatal(err)
