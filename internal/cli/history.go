@@ -208,6 +208,8 @@ func cutBefore(e *history.Entry) string {
 func briefValue(e *history.Entry) string {
 	const most = 40
 	switch {
+	case e.Ending != "":
+		return "(" + e.Ending + ")"
 	case e.Deleted:
 		return "(deleted)"
 	case e.ValueBase64 != nil:

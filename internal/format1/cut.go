@@ -102,6 +102,9 @@ func (l *Ledger) Version(name []byte) uint64 {
 // Tickets is above every ticket that the shard has drawn.
 func (l *Ledger) Tickets() uint64 { return l.tickets }
 
+// Time is that of the latest certificate, in Unix nanoseconds.
+func (l *Ledger) Time() int64 { return l.time }
+
 // Revoked lists the keys that the owner has barred.
 func (l *Ledger) Revoked() []sig.PublicKey {
 	return slices.SortedFunc(maps.Keys(l.revoked), func(a, b sig.PublicKey) int { return bytes.Compare(a[:], b[:]) })

@@ -49,6 +49,7 @@ type Backup struct {
 	Each func(func(*ledger.Kept)) error `json:"-"`
 
 	deleted []iter.Seq[ledger.Kept] // of each shard that has any
+	horizon int64                   // the highest of the shards, since an id may move to any new one
 }
 
 // Open checks a whole backup.
@@ -67,6 +68,7 @@ func fromCut(file *cluster.File, cut *follow.Cut, sum sig.Hash) *Backup {
 	b := &Backup{Sum: sum, Time: cut.Time, Batches: cut.Batches, Salvaged: cut.Salvaged, Doubts: cut.Doubts, Cut: cut.ID, Edges: cut.Edges, File: file, Witnesses: len(cut.Vouchers[0])}
 	for shard, l := range cut.Ledgers {
 		b.Witnesses, b.Revoked = min(b.Witnesses, cut.Vouchers[shard].Having()), slices.AppendSeq(b.Revoked, l.Revocations())
+		b.horizon = max(b.horizon, l.Horizon())
 		for range l.Deleted {
 			b.deleted = append(b.deleted, l.Deleted)
 			break

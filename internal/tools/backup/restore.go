@@ -62,10 +62,7 @@ func (b *Backup) Seed(dirs ...string) error {
 		file, members[i] = member.File, member
 		for shard := range uint16(len(file.Shards)) {
 			if serves(member, shard) && ledgers[shard] == nil {
-				ledgers[shard] = ledger.Restored(file, shard)
-				for _, key := range b.Revoked {
-					ledgers[shard].RestoreRevocation(key)
-				}
+				ledgers[shard] = b.emptyShard(file, shard)
 			}
 		}
 	}
@@ -100,6 +97,16 @@ func (b *Backup) Seed(dirs ...string) error {
 		group.Go(func() error { return node.Install(l, shard, serving) })
 	}
 	return group.Wait()
+}
+
+// emptyShard returns a shard of the new cluster, with what every shard gets from the backup.
+func (b *Backup) emptyShard(file *cluster.File, shard uint16) *ledger.Ledger {
+	l := ledger.Restored(file, shard)
+	l.RestoreHorizon(b.horizon)
+	for _, key := range b.Revoked {
+		l.RestoreRevocation(key)
+	}
+	return l
 }
 
 func serves(m *cluster.Member, shard uint16) bool {

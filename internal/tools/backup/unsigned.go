@@ -36,6 +36,9 @@ func openUnsigned(path string) (*Backup, error) {
 		return nil, fmt.Errorf("%s: %w", path, altered("it has no signatures, and its cluster has only ever made signed backups"))
 	}
 	b.Sum, b.Time, b.Batches, b.Salvaged, b.Revoked = sum, h.Time, h.Batches, h.Salvaged, h.Revoked
+	if !h.Time.IsZero() { // format 1 kept no dates, so all that it can have forgotten counts
+		b.horizon = h.Time.Add(-b.File.Remembers()).UnixNano()
+	}
 	b.Each = func(f func(*ledger.Kept)) error {
 		_, again, err := readUnsigned(path, f)
 		if err == nil && again != sum {

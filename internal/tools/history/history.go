@@ -72,6 +72,8 @@ type Entry struct {
 	Value       *string `json:"value,omitempty"`
 	ValueBase64 []byte  `json:"value_base64,omitempty"`
 	Deleted     bool    `json:"deleted,omitempty"`
+	// Ending, for a write of a Once id, is how its job ended.
+	Ending string `json:"ending,omitempty"`
 	// Cut, for a write, is the cut just before its batch or, if another shard decided it, before that decision.
 	// It is missing in log of format 1, after a fault, and if another shard's log from then could not be read.
 	Cut follow.CutID `json:"cut,omitzero"`
@@ -190,6 +192,9 @@ func newEntry(step *follow.Step, e *ledger.Step) Entry {
 		return entry
 	}
 	entry.cutBefore(step)
+	if wire.IsOnce(e.Name) {
+		entry.Ending = wire.ReadMemo(e.Value).Ending().String()
+	}
 	switch {
 	case !e.HasValue:
 		entry.Deleted = true
