@@ -17,10 +17,6 @@ import (
 
 const checkShardsEvery = time.Second
 
-func init() {
-	patient.Stalled = func(c any, shard uint16) bool { return c.(*Client).shard(shard).session.Stalled() }
-}
-
 // unlessBlocked is a wait for a grant, which for such a call ends with ErrUnavailable once it is blocked.
 func (g *Grant) unlessBlocked(ctx context.Context, wait func(context.Context) error) error {
 	if g.span == nil || patient.Of(ctx) == nil {

@@ -10,9 +10,12 @@ a certified batch, and how long before it a spending still matters. That value s
 | what the client does for an undated id | why |
 |---|---|
 | It ties the value to the newest batch when the call reaches the session, and keeps it for later attempts. | An outage does not age the log, so that batch still passes after one. |
-| It asks once more after a refusal, with the refusal's batch. | An idle client's newest batch is merely old. |
+| It asks once more after a refusal, with the refusal's batch, and again if that request was long on its way. | The shard knows the age of a batch only for 54 s, and an idle client's newest is older. |
 | It moves the value forward when a look or a grant shows the id free. | A call may wait for hours and then lose its place. Only a later spending matters by then. |
 | It looks again after half of the time for which ids are kept. | The id's shard may come after one in which the call waits. This is the only timer left, and dated ids do not need it. |
+
+The first version kept only the batch at which an id was seen free, on the wrong guess that a shard can date any batch. A call that then waited a minute in another shard got a false `ErrLapsed`.
+So the client keeps its own time of the sighting, and ties that to the newest batch.
 
 A grant of a spent id now ends its request at once, in the session. That replaced the looks that a waiting `Apply` sent, and a repeat across shards no longer locks its later shards.
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -33,8 +34,9 @@ type ID struct {
 	Name []byte
 	// The caller sets only Issued. The session fills in Since for an undated id.
 	wire.Terms
-	made bool // Since has been filled in
-	seen bool // the shard has shown the id unspent, and Since is from then
+	tied   bool          // Since has been filled in
+	tiedAt time.Duration // and when
+	freeAt time.Duration // the shard has shown that the id was unspent at some later time; zero if it has not
 }
 
 // IDError is what the cluster has said about a call's Once ids.
@@ -74,8 +76,9 @@ func (r *Request) id(i int) *ID {
 	if r.IDs == nil || i >= len(r.Op.Claims) || !wire.IsOnce(r.Op.Claims[i].Name) {
 		return nil
 	}
-	at, _ := slices.BinarySearchFunc(r.IDs.List, r.Op.Claims[i].Name, func(id ID, name []byte) int { return bytes.Compare(id.Name, name) })
-	return &r.IDs.List[at]
+	// This reads only names, since the other fields of other shards' ids may be changing.
+	list := r.IDs.List
+	return &list[sort.Search(len(list), func(at int) bool { return bytes.Compare(list[at].Name, r.Op.Claims[i].Name) >= 0 })]
 }
 
 // ids yields the request's ids. They sort before its records.
@@ -92,9 +95,21 @@ func (s *Session) newest() uint64 { return max(s.header.Index, s.link.settled) }
 // better: an outage does not age the log, so after one a batch from before it still passes.
 func (s *Session) dateIDs(r *Request) {
 	for id := range r.ids {
-		if id.Issued == 0 && !id.made {
-			id.Since, id.made = wire.SinceCall(s.newest(), s.now-r.IDs.Began, s.file.Remembers()), s.newest() > 0
+		if !id.tied {
+			s.tie(id, r.IDs.Began)
 		}
+	}
+}
+
+// tie says how long before the newest batch a spending of an undated id still matters. That
+// is a retention before the call began, or since the id was last seen free if that is less.
+func (s *Session) tie(id *ID, began time.Duration) {
+	if id.Issued != 0 {
+		return
+	}
+	id.Since, id.tied, id.tiedAt = wire.SinceCall(s.newest(), s.now-began, s.file.Remembers()), s.newest() > 0, s.now
+	if seen := wire.SinceLook(s.newest(), s.now-id.freeAt); id.freeAt != 0 && seen.Before < id.Since.Before {
+		id.Since = seen
 	}
 }
 
@@ -107,24 +122,26 @@ func (s *Session) terms(r *Request) []wire.Terms {
 	return s.termsRoom
 }
 
-// unspent notes that the shard has shown an id to be free. From then on only a later spending matters.
-func (id *ID) unspent(since wire.Since) {
-	if id.Issued == 0 && since.Batch >= max(id.Since.Batch, 1) {
-		id.Since, id.made, id.seen = since, true, true
-	}
+// seenFree notes that the shard has found an id unspent, at some moment after this one.
+func (s *Session) seenFree(r *Request, id *ID, after time.Duration) {
+	id.freeAt = max(id.freeAt, after)
+	s.tie(id, r.IDs.Began)
 }
 
-// noteID is given each entry of a granted id, before the session advances to the entry's delivery. It reports
-// whether the id is spent. If not, the request has it to itself, so nobody can have spent it by the delivery before.
+// noteID is given each entry of a granted id, before the session advances to the entry's delivery. It reports whether the
+// id is spent. If not, nobody else can have spent it before this entry, which follows the last frame that renewed the lease.
 func (s *Session) noteID(r *Request, i int) (spent bool) {
-	id := r.id(i)
-	if id == nil || !r.Records[i].Grant.Set() {
-		return false
+	id, rec := r.id(i), &r.Records[i]
+	switch {
+	case id == nil || !rec.Grant.Set():
+	case rec.Version > 0:
+		return true
+	case r.closing == 0:
+		s.seenFree(r, id, max(s.respites.renewed, r.called))
+	default:
+		s.seenFree(r, id, s.respites.renewed)
 	}
-	if spent = r.Records[i].Version > 0; !spent {
-		id.unspent(wire.Since{Batch: s.header.Index})
-	}
-	return spent
+	return false
 }
 
 // repeat returns the error of a request that has been granted a spent id, or nil. Such a request need not wait for its records.
@@ -146,7 +163,7 @@ func (s *Session) answeredIDs(r *Request, answer wire.Answer) bool {
 	}
 	if answer == wire.Done && r.Op.Verb == wire.Look {
 		for id := range r.ids {
-			id.unspent(wire.SinceLook(s.newest(), s.now-r.called))
+			s.seenFree(r, id, r.called)
 		}
 	}
 	if !slices.Contains(answersOnIDs, answer) {
@@ -171,20 +188,23 @@ func (s *Session) answeredIDs(r *Request, answer wire.Answer) bool {
 // mayAskAgain reports whether a refusal came only from stale knowledge, which the refusal itself has renewed.
 // An idle client's newest batch is old, and so is the log's time in the first batch after an outage.
 func (s *Session) mayAskAgain(r *Request, answer wire.Answer) bool {
-	switch {
-	case answer == wire.Ahead:
+	switch answer {
+	case wire.Ahead:
 		for id := range r.ids {
 			if id.Issued > s.certifiedAt+int64(wire.MaxAhead) {
 				return false
 			}
 		}
 		return true
-	case answer == wire.Forgotten && !r.redated:
+	case wire.Forgotten:
+		// The shard knows the age of a batch only for JobWindow, so a request that was long on its way has had no fair answer.
+		again := !r.redated
 		for id := range r.ids {
-			id.made = id.seen
+			again = again || id.Issued == 0 && s.now-id.tiedAt > wire.JobWindow/2
+			id.tied = false
 		}
 		r.redated = true
-		return true
+		return again
 	}
 	return false
 }

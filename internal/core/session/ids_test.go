@@ -107,17 +107,33 @@ func TestAJobIssuedDuringAnOutageIsNotAhead(t *testing.T) {
 	}
 }
 
+// The shard's traces begin after the call does, as after an upgrade. It knows the age of a batch for under a minute.
 func TestOnceAnIDIsSeenFreeOnlyALaterSpendingMatters(t *testing.T) {
-	for _, verb := range []wire.Verb{wire.Look, wire.Acquire} {
-		log := forgetful(t)
+	for verb, want := range map[wire.Verb]error{wire.Look: nil, wire.Acquire: nil, wire.Get: ErrLapsed} {
+		x := cluster.Generate(1, 3, 1, 1)
+		x.File.Retention = 10 * time.Second
+		log := lt.NewUnder(t, x, 0, wire.FirstRules)
+		log.Age(2 * time.Minute)
+		log.Rules = wire.Rules
+		log.Age(time.Second)
 		a, op := withIDs(log, log.Ledger.Tip().Index), lt.Acquire(0, lock.Exclusive, jobID)
-		if err := a.ask(lt.Get(0, "a"), nil); err != nil {
+		ids := a.newCall(47*time.Second, 0)   // about the most that the traces cover
+		if op.Verb = verb; verb == wire.Get { // which shows nothing about the id
+			op = lt.Get(0, "a")
+		}
+		if err := a.ask(op, ids); err != nil {
 			t.Fatal(err)
 		}
-		op.Verb = verb
-		ids := a.newCall(0, 0)
-		if err := a.ask(op, ids); err != nil || ids.List[0].Since.Before >= log.File.Retention {
-			t.Errorf("verb %d gave %v, and left %+v", verb, err, ids.List[0].Since)
+		if verb == wire.Acquire {
+			a.Release(&a.request)
+			a.Step()
+			a.round()
+		}
+		log.Age(58 * time.Second)
+		a.clock.now += 58 * time.Second
+		a.Step()
+		if err := a.pay(ids); !errors.Is(err, want) {
+			t.Errorf("after verb %d, the call's next attempt gave %v, want %v", verb, err, want)
 		}
 	}
 }

@@ -18,9 +18,6 @@ type Call struct {
 	IDs *session.IDs
 }
 
-// Stalled reports whether a shard's answer to a *lockledger.Client is overdue. That package sets it, since this is not for its users.
-var Stalled func(client any, shard uint16) bool
-
 type (
 	key      struct{}
 	beganKey struct{}
