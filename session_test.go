@@ -3,15 +3,11 @@ package lockledger_test
 import (
 	"errors"
 	"path/filepath"
-	"strconv"
 	"testing"
 	"time"
 
 	"github.com/lockledger/lockledger"
-	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/host/profiles"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
-	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/inspect"
 	"github.com/lockledger/lockledger/internal/tools/local"
 	"github.com/lockledger/lockledger/internal/tools/order"
@@ -37,28 +33,24 @@ func TestSessionIsThatOfTheShardWithTheLocks(t *testing.T) {
 		t.Errorf("its lock is listed under %s, but it says %s", listed, got)
 	}
 	b.hold(lockledger.Exclusive(b.on(0, "job")))
-	if got := patient.Session(b.Client, 1); got != listed || got == b.Session() {
+	if got := b.Shard(1).Session(); got != listed || got == b.Session() {
 		t.Errorf("with locks in both shards, the second's session is %s, want %s; the first's is %s", got, listed, b.Session())
 	}
 }
 
-// evictIn evicts the client's session in one shard alone, as if it had none in the others.
-func (b *bank) evictIn(shard uint16) {
+// evict evicts the client by its session in one shard.
+func (b *bank) evict(shard int) {
 	operator, err := profiles.LoadMember(filepath.Join(filepath.Dir(b.cluster.Profile()), "operator"))
 	b.check(err)
-	short, err := strconv.ParseUint(patient.Session(b.Client, shard), 16, 64)
+	client, err := inspect.ClientOf(b.ctx, operator, b.Shard(shard).Session())
 	b.check(err)
-	found, err := inspect.Sessions(b.ctx, operator, wire.ShortID(short))
-	b.check(err)
-	only := make([]wire.SessionID, len(found))
-	only[shard] = found[shard]
-	b.check(order.Evict(b.ctx, operator, only)[shard])
+	b.check(errors.Join(order.Evict(b.ctx, operator, *client)...))
 }
 
 func TestAnEvictedHolderIsDeniedInEveryShard(t *testing.T) {
 	b := newBank(t, local.Options{Shards: 2})
 	stuck := b.hold(lockledger.Exclusive(b.on(1, "stuck")))
-	b.evictIn(1)
+	b.evict(1)
 	select {
 	case <-stuck.Lost():
 	case <-time.After(time.Minute):
@@ -75,14 +67,10 @@ func TestAnEvictedHolderIsDeniedInEveryShard(t *testing.T) {
 
 func TestAnEvictedClientThatHasNotHeardOfItIsDeniedInEveryShard(t *testing.T) {
 	b := newBank(t, local.Options{Shards: 2})
-	wrote := false
-	for try := 0; try < 5 && !wrote; try++ { // its report of reply times could have told it just then
-		b.Client = b.open()
-		_, err := b.Get(b.ctx, b.on(1, "seen"))
-		b.check(err)
-		b.evictIn(1)
-		_, err = b.Apply(b.ctx, lockledger.Add(b.on(0, "acct"), 1))
-		wrote = err == nil
+	_, err := b.Get(b.ctx, b.on(1, "seen"))
+	b.check(err)
+	b.evict(1)
+	if _, err = b.Apply(b.ctx, lockledger.Add(b.on(0, "acct"), 1)); !errors.Is(err, lockledger.ErrDenied) {
+		t.Errorf("Apply in a shard where it had no session gives %v", err)
 	}
-	knownbug.Shows(t, "evicted-client-writes-in-other-shard", wrote, "an evicted client writes in a shard where it had no session")
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/host/shell"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -72,27 +71,6 @@ func TestEvictRefusesAShortIDThatFitsTwoSessionsAndTakesTheWholeID(t *testing.T)
 	wantError(t, err, lockledger.ErrBusy)
 }
 
-func TestEvictByAWholeIDEndsTheClientInEveryShardOrSaysThatItCannot(t *testing.T) {
-	ctx, cl := begin(t), ownCluster(t, t.TempDir(), "--witnesses", "3", "--coordinators", "1", "--shards", "2")
-	const single, copied = 1, 2
-	stuck, sound := onShard(t, cl, "stuck", 1), onShard(t, cl, "sound", 1)
-	holdAs(t, cl, single, stuck)
-	soundID := holdAs(t, cl, copied, sound)
-	holdAs(t, cl, copied, onShard(t, cl, "a", 0))
-
-	if stderr, status := cl.evict(ctx, t, holdAs(t, cl, copied, onShard(t, cl, "b", 0))); status != 1 || !strings.Contains(stderr, soundID) {
-		t.Errorf("one of two sessions in a shard gives status %d and %q, want a failure that names the other shard's", status, stderr)
-	}
-	if stderr, status := cl.evict(ctx, t, holdAs(t, cl, single, onShard(t, cl, "c", 0))); status != 0 {
-		t.Fatalf("the whole id gives status %d and %q", status, stderr)
-	}
-	c := open(ctx, t, cl.profile())
-	must(t, put(ctx, c, stuck, "passed on"))
-	time.Sleep(time.Second)
-	_, err := c.TryAcquire(ctx, lockledger.Exclusive(sound))
-	wantError(t, err, lockledger.ErrBusy)
-}
-
 // outcome hears nil for a grant, or else why there is none.
 type outcome chan error
 
@@ -112,15 +90,7 @@ type holder struct {
 // started keeps the short ids of holders apart.
 var started atomic.Uint64
 
-// holdSigned is startSigned with a second frame, which shows the signer.
-func holdSigned(ctx context.Context, t *testing.T, cl *cluster, profile string, shard uint16, signer *sig.PrivateKey) holder {
-	t.Helper()
-	h := startSigned(ctx, t, cl, profile, shard, signer)
-	must(t, h.acquire())
-	return h
-}
-
-// startSigned starts a session as a client does whenever it takes a new short id in a shard. One of the last release has no signer.
+// startSigned starts a session as a client does whenever it takes a new short id in a shard.
 func startSigned(ctx context.Context, t *testing.T, cl *cluster, profile string, shard uint16, signer *sig.PrivateKey) holder {
 	t.Helper()
 	member, err := profiles.LoadMember(filepath.Join(cl.dir, profile))
@@ -167,10 +137,10 @@ func TestEvictEndsTheSessionsThatAClientHasUnderOtherShortIDs(t *testing.T) {
 	}
 	for _, whole := range []bool{false, true} {
 		signer := sig.GenerateKey()
-		spared := []holder{holdSigned(ctx, t, cl, "operator", 1, signer), holdSigned(ctx, t, cl, "worker", 1, sig.GenerateKey())}
+		spared := []holder{startSigned(ctx, t, cl, "operator", 1, signer), startSigned(ctx, t, cl, "worker", 1, sig.GenerateKey())}
 		var own []holder
 		for _, shard := range []uint16{1, 1, 0, 0} {
-			own = append(own, holdSigned(ctx, t, cl, "worker", shard, signer))
+			own = append(own, startSigned(ctx, t, cl, "worker", shard, signer))
 		}
 		if named := own[3].id; whole {
 			evict(fmt.Sprintf("%x", named[:]))
@@ -187,20 +157,11 @@ func TestEvictEndsTheSessionsThatAClientHasUnderOtherShortIDs(t *testing.T) {
 		}
 	}
 
-	t.Run("of the last release", func(t *testing.T) {
-		rested := holdSigned(ctx, t, cl, "worker", 1, nil)
-		evict(holdSigned(ctx, t, cl, "worker", 0, nil).id.Short().String())
-		knownbug.Shows(t, "evict-misses-old-clients-rested-shard", rested.acquire() == nil, "evict exits 0, and the client goes on under its other short id")
-	})
-
 	t.Run("with only a first frame", func(t *testing.T) {
 		signer := sig.GenerateKey()
-		rested, named := holdSigned(ctx, t, cl, "worker", 1, signer), startSigned(ctx, t, cl, "worker", 0, signer)
+		rested, named := startSigned(ctx, t, cl, "worker", 1, signer), startSigned(ctx, t, cl, "worker", 0, signer)
 		named.freeze()
-		if evict(named.id.Short().String()); rested.acquire() == nil {
-			knownbug.Shows(t, "evict-of-a-first-frame-misses-others", true, "evict exits 0, and the client goes on under its other short id")
-		} else {
-			t.Log("NOT SHOWN: evict-of-a-first-frame-misses-others: on a slow machine, a second frame can leave in time")
-		}
+		evict(named.id.Short().String())
+		wantError(t, rested.acquire(), lockledger.ErrDenied)
 	})
 }

@@ -1,17 +1,14 @@
 package e2e
 
 import (
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
-	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/host/profiles"
-	membership "github.com/lockledger/lockledger/internal/protocol/cluster"
 )
 
-func TestARevocationFromAnOldClusterFileTakesItsTurn(t *testing.T) {
+func TestRevocationsFromAnOldClusterFileLeaveACoordinator(t *testing.T) {
 	ctx := begin(t)
 	cl := ownCluster(t, t.TempDir(), "--witnesses", "3", "--coordinators", "2")
 	operator, owner := filepath.Join(cl.dir, "operator"), filepath.Join(cl.dir, "owner")
@@ -34,16 +31,13 @@ func TestARevocationFromAnOldClusterFileTakesItsTurn(t *testing.T) {
 		return strings.Contains(stdout, `"standby"`)
 	})
 
-	turn := acquire(ctx, t, open(ctx, t, operator, lockledger.WithLease(patience)), lockledger.Exclusive(membership.RevocationLock))
-	revoke, ended := exec.CommandContext(ctx, binary, "revoke", "--profile", stale, order), make(chan error, 1)
-	go func() { ended <- revoke.Run() }()
-	eventually(ctx, t, "its place in the queue", func() bool {
-		if len(ended) > 0 {
-			t.Fatalf("it has ended out of turn, with the error %v", <-ended)
+	first := filepath.Join(t.TempDir(), "first.json")
+	succeed(ctx, t, "revoke", "--owner", owner, "--key", "coordinator-0", "--out", first)
+	succeed(ctx, t, "revoke", "--profile", stale, order)
+	for _, profile := range []string{stale, operator} {
+		if _, stderr, status := command(ctx, t, "revoke", "--profile", profile, first); status != 1 || !strings.Contains(stderr, "no coordinator but") {
+			t.Errorf("the order against the last coordinator gives status %d and %q", status, stderr)
 		}
-		stdout, _, _ := command(ctx, t, "locks", "--json", "--profile", operator, membership.RevocationLock)
-		return strings.Count(stdout, `"ticket"`) == 2
-	})
-	must(t, turn.Release(ctx))
-	must(t, <-ended)
+	}
+	succeed(ctx, t, "put", "--profile", cl.profile(), "a", "2")
 }

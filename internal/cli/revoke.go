@@ -1,20 +1,15 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
-	"time"
 
-	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/base/durable"
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
-	"github.com/lockledger/lockledger/internal/protocol/wire"
-	"github.com/lockledger/lockledger/internal/tools/inspect"
 	"github.com/lockledger/lockledger/internal/tools/order"
 	"github.com/lockledger/lockledger/internal/tools/ownerdir"
 )
@@ -90,36 +85,11 @@ func (c *revokeCommand) submit(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.Order, err)
 	}
-	if name := inspect.CoordinatorWith(ctx, member, revocation.Key); name != "" {
-		if err := inspect.CheckSuccessor(ctx, member, name); err != nil { // first, since an outage would hold up the turn
-			return err
-		}
-		client, err := ProfileFlag{c.Profile}.open(ctx)
-		if err != nil {
-			return err
-		}
-		defer client.Close() // which ends the turn
-		awaitTurn(ctx, client)
-		if err := inspect.CheckSuccessor(ctx, member, name); err != nil {
-			return err
-		}
-	}
-	if err := cmp.Or(order.Submit(ctx, member, wire.Op{Verb: wire.Revoke, Revocation: &revocation})...); err != nil {
-		return fmt.Errorf("the order has not reached every shard, and is safe to repeat: %w", err)
+	if err := order.Revoke(ctx, member, revocation); err != nil {
+		return err
 	}
 	fmt.Fprintf(stdout, "Revoked %s in every shard.\n", describeKey(member.File, revocation.Key))
 	return nil
-}
-
-// No operator may keep a cheat in office by holding the lock. An order takes a few rounds.
-const turnWithin = 20 * time.Second
-
-func awaitTurn(ctx context.Context, client *lockledger.Client) {
-	wait, cancel := context.WithTimeout(ctx, turnWithin)
-	defer cancel()
-	if _, err := client.Acquire(wait, lockledger.Exclusive(cluster.RevocationLock)); err != nil && ctx.Err() == nil {
-		fmt.Fprintf(os.Stderr, "lockledger: going on without the lock on %s: %v\n", cluster.RevocationLock, err)
-	}
 }
 
 func describeKey(f *cluster.File, key sig.PublicKey) string {

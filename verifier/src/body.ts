@@ -3,7 +3,7 @@ import { isDeepStrictEqual } from "node:util";
 import type { Fault } from "./charges.js";
 import { type Cluster, type Header, readCertificate, readHeader, readPosition } from "./cluster.js";
 import { climb, leaf, readPath, sha256, verifies } from "./crypto.js";
-import { type Frame, readFrame } from "./frame.js";
+import { cosignatureHolds, type Frame, readFrame } from "./frame.js";
 import { readStep } from "./lock.js";
 import { frameRecord, readRef, readWrites } from "./ops.js";
 import { ascend, firstBreak, type Read, type Reader, sessionName, successor, within } from "./reader.js";
@@ -129,5 +129,6 @@ function isCertifiedWord(cluster: Cluster, shard: number, { parcel, path, header
 const isGenuine = (cluster: Cluster, shard: number, frame: Frame): boolean =>
   frame.shard === shard &&
   verifies(frame.key, frame.digest, frame.signature) &&
+  cosignatureHolds(frame) &&
   (!frame.start ||
     (frame.start.cluster.equals(cluster.id) && cluster.enrolled(frame.key, frame.start.role, frame.start.enrolment)));

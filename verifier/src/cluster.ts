@@ -62,7 +62,7 @@ export class Cluster {
   }
 
   digest(domain: string, ...message: Buffer[]): Buffer {
-    const id = domain === "frame" && this.format > 1 ? zeroHash : this.id;
+    const id = ["frame", "cosignature"].includes(domain) && this.format > 1 ? zeroHash : this.id;
     return digest(ownersDomains.includes(domain) ? 1 : this.format, domain, id, ...message);
   }
 

@@ -1,6 +1,6 @@
 // Frames, and the session's id that follows from the first.
-import { digest, sha256, zeroHash } from "./crypto.js";
-import { int, type Reader, within } from "./reader.js";
+import { digest, sha256, verifies, zeroHash } from "./crypto.js";
+import { int, must, type Reader, within } from "./reader.js";
 
 export const sessionOf = (short: bigint, key: Buffer, firstFrame: Buffer): Buffer =>
   Buffer.concat([int(8, short), digest(2, "session", zeroHash, int(8, short), key, firstFrame)]);
@@ -15,11 +15,17 @@ const readStart = (r: Reader) => ({
   enrolment: r.sig(),
 });
 
+/** A frame's first byte gives its layout. */
+const [plain, cosigned] = [2, 3];
+
 function readHead(r: Reader) {
-  r.literal("\x02");
+  const layout = r.u8(plain, cosigned);
   const head = { shard: r.u16(), number: within(r.u64(), 1, Infinity), key: r.key(), sent: r.i64(), acked: r.u64() };
   r.bytes(0, 2048); // the timing, which only an audit reads
-  return head.number === 1n ? { ...head, start: readStart(r) } : { ...head, session: r.session(), prev: r.hash() };
+  must(layout === plain || head.number === 1n, "malformed", "only a first frame has a cosignature");
+  return head.number === 1n
+    ? { ...head, start: readStart(r), cosignature: layout === cosigned ? r.sig() : undefined }
+    : { ...head, session: r.session(), prev: r.hash(), cosignature: undefined };
 }
 
 /** Reads a frame's head, and then whatever gives the hash of its operations. */
@@ -40,3 +46,10 @@ export const readFrame = (r: Reader) =>
     return { ops, opsHash: sha256(ops), signature: r.sig() };
   });
 export type Frame = ReturnType<typeof readFrame>;
+
+/** A cosignature is the signer's, over the frame as it would be in the plain layout. A frame without one passes. */
+export function cosignatureHolds({ start, cosignature, encoded, opsHash }: Frame): boolean {
+  if (!start || !cosignature) return true;
+  const head = [Buffer.of(plain), encoded.subarray(1, -cosignature.length)];
+  return verifies(start.signer, digest(2, "cosignature", zeroHash, ...head, opsHash), cosignature);
+}

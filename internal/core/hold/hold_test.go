@@ -141,7 +141,7 @@ func TestWhatNoLeaderOwesHoldsNoBatch(t *testing.T) {
 		"a revoked key": func(w *witness, c *lt.Client) {
 			w.relay(c, c.Frame(write(1)))
 			order := w.File.Revoke(w.Owner, c.Member.Credential.Key)
-			w.holds(0, w.Open(2, w.Client(cluster.Operator, 0)).Frame(wire.Op{Verb: wire.Revoke, Revocation: &order}))
+			w.holds(0, w.Open(2, w.Client(cluster.Operator, 0)).Frame(wire.RevokeOp(0, w.File, order)))
 		},
 	} {
 		w := newWitness(t)
@@ -215,6 +215,9 @@ func TestAReopenedOfferWaitsBehindALargeFrame(t *testing.T) {
 	}
 }
 
+// Two first frames with so many bytes of operations leave a witness's share too little for a third, however short.
+const nearlyATenth = wire.OfferBytes/10 - 1164
+
 // flood has a reader relay first frames of so many sessions.
 func (w *witness) flood(key, sessions, size int) (frames []wire.Frame) {
 	reader := w.Client(cluster.Reader, key)
@@ -228,7 +231,7 @@ func (w *witness) flood(key, sessions, size int) (frames []wire.Frame) {
 
 func TestJunkThatKeepsAWriteFromBeingOfferedHoldsBatches(t *testing.T) {
 	w := newWitness(t)
-	junk := w.flood(0, 2, wire.OfferBytes/10-1100)
+	junk := w.flood(0, 2, nearlyATenth)
 	if w.holds(late) {
 		t.Fatal("junk that is in nobody's way holds a batch")
 	}
@@ -245,7 +248,7 @@ func TestJunkThatKeepsAWriteFromBeingOfferedHoldsBatches(t *testing.T) {
 
 func TestAnUndoForgetsNoRelayThatWaitsForItsTurn(t *testing.T) {
 	w := newWitness(t)
-	junk, c := w.flood(0, 2, wire.OfferBytes/10-1100), w.Worker(1)
+	junk, c := w.flood(0, 2, nearlyATenth), w.Worker(1)
 	w.relay(c, c.Frame(write(1)))
 	w.holds(0)
 	w.Undo()
@@ -279,7 +282,7 @@ func TestKeysThatFillAWitnessKeepNoOtherKeysRelayOut(t *testing.T) {
 
 func TestSessionsThatComeAndGoTakeBoundedMemoryWhileNothingIsStamped(t *testing.T) {
 	w := newWitness(t)
-	first, from := w.flood(0, 3, wire.OfferBytes/10-1100)[0], core.Peer{Role: cluster.Reader, Key: w.Client(cluster.Reader, 0).Credential.Key}
+	first, from := w.flood(0, 3, nearlyATenth)[0], core.Peer{Role: cluster.Reader, Key: w.Client(cluster.Reader, 0).Credential.Key}
 	heap := func() int {
 		var m runtime.MemStats
 		runtime.GC()
@@ -324,7 +327,7 @@ func TestARevokedKeyHasNoSayOnWhetherTheLeaderCanBeReached(t *testing.T) {
 		c := w.Worker(1)
 		if w.holds(0, c.Frame()); revoked {
 			order := w.File.Revoke(w.Owner, c.Member.Credential.Key)
-			w.holds(0, w.Open(2, w.Client(cluster.Operator, 0)).Frame(wire.Op{Verb: wire.Revoke, Revocation: &order}))
+			w.holds(0, w.Open(2, w.Client(cluster.Operator, 0)).Frame(wire.RevokeOp(0, w.File, order)))
 		}
 		f := c.Frame()
 		w.unlinked = true

@@ -125,7 +125,7 @@ func (s *session) mayOwn(orphan wire.Fact, rules uint16) bool {
 	if orphan.Kind == wire.IsSignersOrphan {
 		return orphan.Key == s.start.Signer
 	}
-	return orphan.Key == s.key && (!wire.OrphansNameSigner.In(rules) || !s.start.OneSigner())
+	return orphan.Key == s.key && (!wire.OrphansNameSigner.In(rules) || !s.oneSigner())
 }
 
 func (l *Ledger) abort(req *request) {

@@ -43,7 +43,7 @@ func FuzzLoader(f *testing.F) {
 // FuzzFrame gives the ledger any bytes that a worker could sign.
 func FuzzFrame(f *testing.F) {
 	f.Add(lt.Encode(lt.Acquire(1, lock.Exclusive, "a", "held"), lt.Release(1), lt.Acquire(2, lock.Exclusive, "b"), lt.Commit(2, "v")))
-	f.Add(lt.Encode(lt.Commit(1, "stolen"), wire.Op{Verb: wire.Evict, Session: madeUp(1)}, wire.Op{Verb: wire.Revoke}))
+	f.Add(lt.Encode(lt.Commit(1, "stolen"), wire.Op{Verb: wire.Evict, Session: madeUp(1)}, wire.Op{Verb: wire.EvictClient}, wire.Op{Verb: wire.Revoke}))
 	l := newLog(f)
 	holder := l.Worker(1)
 	l.Stamp(holder.Frame(lt.Acquire(1, lock.Exclusive, "held")))

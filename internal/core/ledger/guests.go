@@ -56,9 +56,9 @@ func (l *Ledger) Tight(key sig.PublicKey) bool {
 	return l.vacancies(key, cluster.Worker, 0) <= min(l.limits().Sessions, l.pool(forSessions)/perSession)/4
 }
 
-// isGuest is asked of a first frame. A client of the first release would not heed the warning, so its session is kept like any other.
-func (l *Ledger) isGuest(f *wire.Frame) bool {
-	return f.Start.OneSigner() && l.vacancies(f.Key, f.Start.Role, 0) <= 0
+// isGuest is asked of a session that is about to start. The clients of rules 1, which had a signer for each session, would not have heeded the warning.
+func (l *Ledger) isGuest(s *session) bool {
+	return s.oneSigner() && l.vacancies(s.key, s.start.Role, 0) <= 0
 }
 
 // forgetGuests forgets the silent guests that hold nothing, of each key whose guests have taken half their room.

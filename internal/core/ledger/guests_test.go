@@ -20,15 +20,17 @@ func (s *shards) age(l *lt.Log, seconds int) {
 }
 
 // crowded returns shards in which a key has its two sessions, both silent.
-func crowded(t *testing.T) (*shards, *lt.Log) {
-	s := newShards(t)
+func crowded(t *testing.T, rules ...uint16) (*shards, *lt.Log) {
+	s := shardsUnder(t, rules...)
 	l := s.logs[0]
 	l.File.Limits = func(uint16, uint64) cluster.Limits {
 		return cluster.Limits{Sessions: 2, Tickets: 100, Bytes: 1 << 20, Unread: 1 << 20, Silence: 3 * time.Second}
 	}
 	s.party(0, 1).begun()
 	s.party(0, 2).begun()
-	if fit := l.Ledger.Fit(new(l.Worker(3).Frame())); fit != ledger.Crowded {
+	third := l.Worker(3)
+	third.Uncosigned = false // Fit goes by the latest rules
+	if fit := l.Ledger.Fit(new(third.Frame())); fit != ledger.Crowded {
 		t.Fatalf("beside live sessions, one too many is %v", fit)
 	}
 	l.Age(time.Minute) // so that the roster lists guests by themselves
@@ -37,7 +39,7 @@ func crowded(t *testing.T) (*shards, *lt.Log) {
 
 func TestAGuestIsForgottenEarlyAndItsFramesCannotReturn(t *testing.T) {
 	s, l := crowded(t)
-	guest, other := s.client(0, 3), s.stranger(0)
+	guest, other := s.party(0, 3), s.stranger(0)
 	guest.must(guest.acquire(), wire.NotOpen) // which is the warning
 	if s.age(l, 10); !known(l, guest.Client) {
 		t.Fatal("a guest that holds a lock is forgotten")
@@ -60,7 +62,7 @@ func TestAGuestIsForgottenEarlyAndItsFramesCannotReturn(t *testing.T) {
 
 func TestAGuestStaysUntilAParcelMakesUpForItsCites(t *testing.T) {
 	s, l := crowded(t)
-	guest, cited := s.client(0, 3), s.logs[1].Ledger.Tip()
+	guest, cited := s.party(0, 3), s.logs[1].Ledger.Tip()
 	guest.must(wire.Op{Verb: wire.Cite, Shard: 1, Number: cited.Index, Hash: cited.Hash}, wire.NotOpen)
 	if s.age(l, 10); !known(l, guest.Client) {
 		t.Fatal("it is forgotten with its cite")
@@ -73,7 +75,7 @@ func TestAGuestStaysUntilAParcelMakesUpForItsCites(t *testing.T) {
 }
 
 func TestAClientOfTheFirstReleaseIsNeverAGuest(t *testing.T) {
-	s, l := crowded(t)
+	s, l := crowded(t, 2)
 	old := s.party(0, 3)
 	old.must(old.acquire(), 0)
 	old.must(lt.Commit(1, "a"), 0)

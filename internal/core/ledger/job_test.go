@@ -123,7 +123,7 @@ func TestAJobThatWaitsIsDeniedOnceItsKeyIsRevoked(t *testing.T) {
 	operator, c := log.Open(1, log.Client(cluster.Operator, 0)), log.Worker(2)
 	log.Stamp(operator.Frame(ledgertest.Acquire(1, lock.Exclusive, "a")))
 	log.Stamp(c.Frame(ledgertest.Add(1, 1, "a"), ledgertest.Get(2, "a")))
-	revoke := wire.Op{Verb: wire.Revoke, Number: 2, Revocation: new(log.File.Revoke(log.Owner, c.Member.Credential.Key))}
+	revoke := wire.RevokeOp(2, log.File, log.File.Revoke(log.Owner, c.Member.Credential.Key))
 	wantSteps(t, log.Stamp(operator.Frame(revoke, ledgertest.Release(1))), c, "denied", "expired", "denied", "expired")
 	wantValue(t, log.Ledger, "a", "")
 }

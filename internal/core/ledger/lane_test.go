@@ -210,7 +210,7 @@ func TestNoPassServesARevokedKeyAfterTheBatchThatRevokesIt(t *testing.T) {
 	l := newLog(t)
 	c, operator := l.Worker(1), l.Open(2, l.Client(cluster.Operator, 0))
 	l.Stamp(c.Frame(lt.Acquire(1, lock.Exclusive, "a"), lt.Get(2, "b", "c", "d")))
-	l.Stamp(operator.Frame(wire.Op{Verb: wire.Revoke, Number: 1, Revocation: new(l.File.Revoke(l.Owner, c.Member.Credential.Key))}))
+	l.Stamp(operator.Frame(wire.RevokeOp(1, l.File, l.File.Revoke(l.Owner, c.Member.Credential.Key))))
 	var got []string
 	for _, it := range l.Stamp(c.Frame(lt.Commit(1, "v"), lt.Add(3, 1, "b"), lt.Get(4, "c"), lt.Acquire(5, lock.Exclusive, "d"))).Part(1).Items() {
 		got = append(got, describe(it))

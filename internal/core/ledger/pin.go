@@ -63,7 +63,7 @@ func (l *lane) pin(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 	if op.Across.Home.Shard >= l.shard {
 		return wire.Nonsense
 	}
-	if l.has(wire.OrphansNameSigner) && s.start.OneSigner() && s.stamp.Frame == 1 {
+	if l.has(wire.OrphansNameSigner) && s.oneSigner() && !s.showsSigner() {
 		return wire.Nonsense // its home would not heed the orphan, and could commit without it
 	}
 	answer := l.acquire(s, op, hashes)
@@ -162,5 +162,8 @@ func (l *Ledger) abandon(s *session, op uint64) wire.Answer {
 	return wire.Orphaned
 }
 
-// A first frame can name any signer. Only a later one shows that the client has it.
-func (s *session) showsSigner() bool { return s.start.OneSigner() && s.stamp.Frame > 1 }
+// oneSigner reports whether all the sessions of s's client have its signer. Every client has said so since CosignedStarts.
+func (s *session) oneSigner() bool { return s.cosigned || s.start.ShortNamesSigner() }
+
+// showsSigner reports whether that signer has also signed for s. A first frame without a cosignature could name any.
+func (s *session) showsSigner() bool { return s.cosigned || s.oneSigner() && s.stamp.Frame > 1 }

@@ -253,7 +253,7 @@ func TestARevokedKeyMakesNodesKeepLittle(t *testing.T) {
 	l := newLog(t)
 	c := l.Worker(1)
 	order := l.File.Revoke(l.Owner, c.Member.Credential.Key)
-	l.Stamp(c.Frame(), l.Open(2, l.Client(cluster.Operator, 0)).Frame(wire.Op{Verb: wire.Revoke, Revocation: &order}))
+	l.Stamp(c.Frame(), l.Open(2, l.Client(cluster.Operator, 0)).Frame(wire.RevokeOp(0, l.File, order)))
 	for batch := range wire.ShortID(2) {
 		var firsts []wire.Frame
 		for n := range wire.ShortID(300) {

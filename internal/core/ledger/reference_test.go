@@ -31,6 +31,7 @@ type reference struct {
 	records   map[string]refRecord
 	sessions  map[wire.SessionID]refSession
 	revoked   map[sig.PublicKey]bool
+	evicted   map[wire.Identity]bool
 	jobs      map[refJob]wire.Op // that wait
 	ready     []refJob
 	// items is what the last batch gave each session that it touched.
@@ -92,6 +93,7 @@ func newReference(file *cluster.File, rules uint16, now int64) *reference {
 	return &reference{
 		file: file, rules: rules, steady: steady, time: now, index: 2, dates: []refDate{{batch: 1}}, spent: map[string]refID{},
 		records: map[string]refRecord{}, sessions: map[wire.SessionID]refSession{}, revoked: map[sig.PublicKey]bool{}, jobs: map[refJob]wire.Op{},
+		evicted: map[wire.Identity]bool{},
 	}
 }
 
@@ -99,6 +101,7 @@ func (m *reference) clone() *reference {
 	c := *m
 	c.dates, c.spent, c.jobs, c.ready = slices.Clone(m.dates), maps.Clone(m.spent), maps.Clone(m.jobs), nil
 	c.records, c.sessions, c.revoked = maps.Clone(m.records), maps.Clone(m.sessions), maps.Clone(m.revoked)
+	c.evicted = maps.Clone(m.evicted)
 	for name, r := range c.records {
 		r.open = slices.Clone(r.open)
 		c.records[name] = r
@@ -190,7 +193,7 @@ func (m *reference) lapse() {
 func (m *reference) usable(f *wire.Frame) bool {
 	s, known := m.sessions[f.Session]
 	if !known {
-		return f.Number == 1 && f.Start.Cited >= m.floor && f.Start.Cited < m.index
+		return f.Number == 1 && f.Start.Cited >= m.floor && f.Start.Cited < m.index && (m.rules < 3 || f.Cosignature != nil)
 	}
 	return f.Number == s.last.Number+1 && f.Prev == s.last.Digest() && f.Key == s.start.Signer
 }
@@ -198,7 +201,8 @@ func (m *reference) usable(f *wire.Frame) bool {
 func (m *reference) frame(f script) (ops []refOp) {
 	id := f.Session
 	if f.Start != nil {
-		m.sessions[id] = refSession{stamp: wire.Stamp{Session: id}, key: f.Key, start: *f.Start, requests: map[uint64][]wire.Claim{}}
+		evicted := m.evicted[wire.Identity{Key: f.Key, Signer: f.Start.Signer}]
+		m.sessions[id] = refSession{stamp: wire.Stamp{Session: id}, key: f.Key, start: *f.Start, evicted: evicted, requests: map[uint64][]wire.Claim{}}
 	}
 	m.edit(id, func(s *refSession) {
 		if s.last, s.stamp.Frame, s.stamp.Digest = f.Frame, f.Number, f.Digest(); !m.barred(id) {
@@ -277,10 +281,12 @@ func (m *reference) do(id wire.SessionID, op wire.Op, sent int64) wire.Answer {
 			return wire.NotOpen
 		}
 		m.evict(op.Session)
+	case wire.EvictClient:
+		return m.evictClient(id, *op.Client)
 	case wire.Look:
 		return m.look(id, op.Claims, op.Job)
 	default:
-		return m.revoke(id, *op.Revocation)
+		return m.revoke(id, *op.Revocation, op.Successors)
 	}
 	return wire.Done
 }
@@ -300,7 +306,20 @@ func (m *reference) look(id wire.SessionID, ids []wire.Claim, job wire.Memo) wir
 	return wire.Done
 }
 
-func (m *reference) revoke(id wire.SessionID, order cluster.Revocation) wire.Answer {
+func (m *reference) evictClient(id wire.SessionID, client wire.Identity) wire.Answer {
+	if m.sessions[id].start.Role != cluster.Operator || m.barred(id) {
+		return wire.Denied
+	}
+	for _, other := range slices.SortedFunc(maps.Keys(m.sessions), wire.SessionID.Compare) {
+		if s := m.sessions[other]; s.key == client.Key && s.start.Signer == client.Signer && !m.evicted[client] && !m.revoked[s.key] {
+			m.evict(other)
+		}
+	}
+	m.evicted[client] = true
+	return wire.Done
+}
+
+func (m *reference) revoke(id wire.SessionID, order cluster.Revocation, successors []sig.PublicKey) wire.Answer {
 	if m.sessions[id].start.Role != cluster.Operator || m.barred(id) && !m.revoked[order.Key] {
 		return wire.Denied
 	}
@@ -309,6 +328,9 @@ func (m *reference) revoke(id wire.SessionID, order cluster.Revocation) wire.Ans
 		return wire.Denied
 	}
 	if !m.revoked[order.Key] {
+		if m.rules >= 3 && !slices.ContainsFunc(successors, func(k sig.PublicKey) bool { return k != order.Key && !m.revoked[k] }) {
+			return wire.Refused
+		}
 		m.revoked[order.Key] = true
 		m.dismiss(func(id wire.SessionID) bool { return m.sessions[id].key == order.Key })
 	}

@@ -175,18 +175,6 @@ func TestEverShorterListsKeepNoOldBatches(t *testing.T) {
 	}
 }
 
-func TestOnlyAnOperatorCanHoldUpRevocations(t *testing.T) {
-	for _, rules := range []uint16{wire.FirstRules, wire.Rules} {
-		for _, role := range []cluster.Role{cluster.Reader, cluster.Worker, cluster.Operator} {
-			l := lt.NewUnder(t, cluster.Generate(1, 3, 1, 1), 0, rules)
-			answer := l.Stamp(l.Open(1, l.Client(role, 0)).Frame(lt.Acquire(1, lock.Shared, cluster.RevocationLock))).Part(1).Items()[0].Answer
-			if denied := rules > wire.FirstRules && role != cluster.Operator; denied != (answer == wire.Denied) {
-				t.Errorf("under rules %d, a %v gets the answer %d", rules, role, answer)
-			}
-		}
-	}
-}
-
 func TestAReaderCannotLockAOnceID(t *testing.T) {
 	l := newLog(t)
 	reader := l.Open(1, l.Client(cluster.Reader, 0))

@@ -293,7 +293,7 @@ func TestOnlyAnOperatorHandsInOrdersAndOnlyOneFalseOne(t *testing.T) {
 	l := newLog(t)
 	key := l.Client(cluster.Worker, 7).Credential.Key
 	order, forged := l.File.Revoke(l.Owner, key), l.File.Revoke(l.Client(cluster.Operator, 0).Key, key)
-	revoke := func(o *cluster.Revocation) wire.Op { return wire.Op{Verb: wire.Revoke, Number: 1, Revocation: o} }
+	revoke := func(o *cluster.Revocation) wire.Op { return wire.RevokeOp(1, l.File, *o) }
 	for _, role := range []cluster.Role{cluster.Reader, cluster.Worker} {
 		c := l.Open(1, l.Client(role, 0))
 		expect(t, l.Stamp(c.Frame(revoke(&order))), c, "denied")

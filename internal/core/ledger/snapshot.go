@@ -98,6 +98,9 @@ func (l *Ledger) SnapshotOf(share wire.Share) *Snapshot {
 	if len(l.floors) > 0 {
 		k.add(itemFloors)
 	}
+	for _, k.item.client = range slices.SortedFunc(maps.Keys(l.evicted), compareClients) {
+		k.add(itemEvicted)
+	}
 	for _, k.item.ready = range l.ready {
 		k.add(itemReady)
 	}

@@ -30,6 +30,8 @@ const (
 	itemDates      // of spent Once ids
 	itemIssued     // the date of a ticket of the session before it
 	itemTraces     // the next row of them
+	itemCosigned   // the session before it is
+	itemEvicted    // a client
 )
 
 // item codes one item, straight from or into the ledger.
@@ -44,6 +46,7 @@ type item struct {
 	ready     wire.Ref
 	ticket    owner
 	row       traceRow
+	client    wire.Identity
 	record    *record
 	ids       idWalk
 	idsRead   uint64
@@ -61,6 +64,10 @@ func (it *item) Code(c *codec.Coder) {
 		it.codeOpener(c)
 	case itemGuest:
 		it.codeGuest(c)
+	case itemCosigned:
+		it.codeCosigned(c)
+	case itemEvicted:
+		it.codeEvicted(c)
 	case itemFloors:
 		it.codeFloors(c)
 	case itemPart, itemMore:

@@ -52,6 +52,9 @@ func (l *Ledger) preserve(s *session) {
 	if it.tag = itemOpener; s.opener != (sig.Hash{}) {
 		saved.item = codec.Append(saved.item, &it)
 	}
+	if it.tag = itemCosigned; s.cosigned {
+		saved.item = codec.Append(saved.item, &it)
+	}
 	if it.tag = itemGuest; s.guest {
 		saved.item = codec.Append(saved.item, &it)
 	}

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -234,11 +235,18 @@ func madeUp(n int) (id wire.SessionID) {
 func (w *world) op(s *refSession) wire.Op {
 	switch {
 	case w.oneIn(8 * w.maxOps):
-		return wire.Op{Verb: wire.Evict, Number: 7, Session: pick(w, append(w.sessionIDs(), madeUp(1)))}
+		id := pick(w, append(w.sessionIDs(), madeUp(1)))
+		if wire.ClientEvictions.In(w.Rules) && w.oneIn(2) {
+			return wire.Op{Verb: wire.EvictClient, Number: 7, Client: new(w.Ledger.Client(id))}
+		}
+		return wire.Op{Verb: wire.Evict, Number: 7, Session: id}
 	case w.oneIn(40 * w.maxOps):
 		order := w.File.Revoke(w.Owner, pick(w, w.members).Credential.Key)
 		order.Signature[0] ^= byte(w.rand.IntN(3))
-		return wire.Op{Verb: wire.Revoke, Number: 8, Revocation: &order}
+		if wire.Successors.In(w.Rules) && !w.oneIn(5) {
+			return wire.RevokeOp(8, w.File, order)
+		}
+		return wire.Op{Verb: wire.RevokeUnchecked, Number: 8, Revocation: &order}
 	case w.oneIn(12):
 		look := lt.Acquire(9, lock.Shared, pick(w, append(w.names, w.foreign)))
 		look.Verb, look.Job = wire.Look, wire.Memo{1: byte(w.rand.IntN(3))}
@@ -440,7 +448,7 @@ func (w *world) compareState(l *ledger.Ledger) {
 	}
 	if m.floor > 0 {
 		fit := func(cited uint64) ledger.Fit {
-			return l.Fit(&wire.Frame{Session: madeUp(1), Number: 1, Start: &wire.Start{Cited: cited}})
+			return l.Fit(&wire.Frame{Session: madeUp(1), Number: 1, Start: &wire.Start{Cited: cited}, Cosignature: new(sig.Signature)})
 		}
 		if fit(m.floor-1) != ledger.Never || fit(m.floor) != ledger.Next {
 			w.t.Fatalf("after batch %d: the floor is not %d", at, m.floor)

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -34,8 +33,7 @@ type Ledger interface {
 	Owed(home wire.Ref) wire.Legs
 	Holder(wire.SessionID) (ledger.Holder, bool)
 	Sessions(wire.ShortID) []wire.SessionID
-	Signer(wire.SessionID) sig.PublicKey
-	SignedBy(key, signer sig.PublicKey) []wire.SessionID
+	Client(wire.SessionID) wire.Identity
 	WatchNames() *ledger.Names
 	Feeds(*ledger.Names) bool
 }
@@ -72,8 +70,6 @@ func (s *Server) Answer(to core.Peer, q *wire.Query) {
 		s.ListLock(to, q.Argument)
 	case "sessions":
 		s.ListSessions(to, string(q.Argument))
-	case "client":
-		s.ListClient(to, q.Argument)
 	case wire.NamesTopic:
 		s.ListNames(to, q.Argument)
 	case wire.PinsTopic:
@@ -81,12 +77,9 @@ func (s *Server) Answer(to core.Peer, q *wire.Query) {
 	case wire.DecidedTopic:
 		s.ListDecided(to, q.Argument)
 	default:
-		s.env.Send(to, &wire.Response{Problem: UnknownTopic})
+		s.env.Send(to, &wire.Response{Problem: "unknown topic"})
 	}
 }
-
-// UnknownTopic is also what a witness of an earlier release says to a newer question.
-const UnknownTopic = "unknown topic"
 
 // Response encodes the answer to a query.
 func Response(v any) *wire.Response {

@@ -31,7 +31,7 @@ func (s *Session) frame(ops []byte) *wire.Frame {
 	if s.number == 1 {
 		s.start(f)
 	} else {
-		f.Sign(s.signer)
+		f.Sign(s.Signer)
 	}
 	s.next = f.Next()
 	s.frames, s.bytes = append(s.frames, sentFrame{Frame: f, at: s.now, wall: wall, lastOp: s.lastOp}), s.bytes+f.Size()
@@ -41,26 +41,26 @@ func (s *Session) frame(ops []byte) *wire.Frame {
 
 // start makes f the first frame, which gives the session its id.
 func (s *Session) start(f *wire.Frame) {
-	if s.signer == nil {
+	if s.Signer == nil {
 		var seed [32]byte
 		for i := 0; i < len(seed); i += 8 {
 			binary.LittleEndian.PutUint64(seed[i:], s.env.Rand())
 		}
-		s.signer = sig.NewPrivateKey(seed)
+		s.Signer = sig.NewPrivateKey(seed)
 	}
 	credential := &s.Member.Credential
 	f.Shard, f.Start = s.Shard, &wire.Start{
-		Cluster: s.file.ID, Short: s.short, Signer: s.signer.Public(),
+		Cluster: s.file.ID, Short: s.short,
 		Cited: s.link.index, Lease: s.Lease, Role: credential.Role, Enrolment: credential.Signature,
 	}
-	f.Sign(s.Member.Key)
+	f.SignFirst(s.Member.Key, s.Signer)
 	s.stamp.Session, s.first = f.Session, new(f.Opener())
 	s.toLeader(s.hello())
 }
 
 // macs tells each witness that f is the session's own.
 func (s *Session) macs(f *wire.Frame) *wire.MACs {
-	key, statement, witnesses := s.signer, f.Statement(), s.file.Shards[s.Shard].Witnesses
+	key, statement, witnesses := s.Signer, f.Statement(), s.file.Shards[s.Shard].Witnesses
 	if f.Number == 1 {
 		key = s.Member.Key
 	}

@@ -90,7 +90,7 @@ func TestARefusedSessionStartsAgainFromAWitnessesBatch(t *testing.T) {
 func TestReceiptsTakeBoundedMemory(t *testing.T) {
 	l := lt.New(t, cluster.Generate(1, 3, 1, 1))
 	s, c := waiting(l.Fixture), l.Worker(1)
-	c.Last, c.Signer = *s.frames[0].Frame, s.signer
+	c.Last, c.Signer = *s.frames[0].Frame, s.Signer
 	var writes, reads []wire.Op
 	for i := range uint64(16) {
 		name := string(rune('a' + i))

@@ -41,9 +41,9 @@ func (s *Session) stepPlea() time.Duration {
 		if s.outbox.hasRelease() {
 			closes = s.number + 1
 		}
-		statement := asked.Statement(s.file.ID, s.signer.Public())
+		statement := asked.Statement(s.file.ID, s.Signer.Public())
 		for n, w := range s.file.Shards[s.Shard].Witnesses {
-			s.env.Send(core.Witness(n), &wire.Plea{Respite: asked, Closes: closes, MAC: s.signer.MAC(w.Key, statement)})
+			s.env.Send(core.Witness(n), &wire.Plea{Respite: asked, Closes: closes, MAC: s.Signer.MAC(w.Key, statement)})
 		}
 	}
 	return s.now + s.renewEvery()

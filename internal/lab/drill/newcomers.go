@@ -9,7 +9,6 @@ import (
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
-	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/order"
 )
 
@@ -26,8 +25,7 @@ func (t *trial) revoked(name string) (profile string) {
 		if err = errors.Join(err, ownerErr); err != nil {
 			return err
 		}
-		op := wire.Op{Verb: wire.Revoke, Revocation: new(t.cluster.File.Revoke(owner, member.Credential.Key))}
-		if err := errors.Join(order.Submit(ctx, t.operator, op)...); err != nil {
+		if err := order.Revoke(ctx, t.operator, t.cluster.File.Revoke(owner, member.Credential.Key)); err != nil {
 			return err
 		}
 		err = withClient(ctx, profile, func(c *lockledger.Client) error {

@@ -242,7 +242,7 @@ func TestUnsettledBatchesAreBoundedInBytes(t *testing.T) {
 	// Nor must a large frame, which the successor is offered at once, take it past the limit.
 	w.succeed(func() *sim.Call {
 		first := wire.Frame{Number: 1, Sent: c.Wall(), Ops: large.Ops, Start: w.start(c, 1, h.book.Settled().Index, time.Second)}
-		first.Sign(c.Member.Key)
+		first.SignFirst(c.Member.Key, c.Member.Key)
 		other := c.Another()
 		for _, n := range w.Witnesses {
 			other.Send(0, n, &wire.Relay{Hello: wire.Hello{Session: first.Session}, Opener: first.Opener(), Frames: []wire.Frame{first}})

@@ -204,7 +204,7 @@ func TestALateClientIsFoundThoughItsClockIsFast(t *testing.T) {
 func (w *world) twoFaced() {
 	c := w.AddClient(cluster.Worker, 0)
 	last := wire.Frame{Number: 1, Sent: c.Wall(), Start: w.start(c, 7, w.Certified(0).Index, time.Minute)}
-	last.Sign(c.Member.Key)
+	last.SignFirst(c.Member.Key, c.Member.Key)
 	c.Send(0, w.Leader(0), new(last))
 	opener := last.Opener()
 	w.t.Cleanup(func() {
@@ -318,7 +318,7 @@ func TestOneWorkersLargeRelaysCostAnHonestLeaderNothing(t *testing.T) {
 	send := func(sent int64, size int, to ...*sim.Node) {
 		last++
 		f, link := wire.Frame{Number: 1, Sent: sent, Start: w.start(c, last, cited, time.Minute), Ops: make([]byte, size)}, c.Another()
-		f.Sign(c.Member.Key)
+		f.SignFirst(c.Member.Key, c.Member.Key)
 		for _, n := range to {
 			link.Send(0, n, &wire.Relay{Hello: wire.Hello{Session: f.Session}, Opener: f.Opener(), Frames: []wire.Frame{f}})
 		}

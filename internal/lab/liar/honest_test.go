@@ -63,7 +63,9 @@ func (w *world) nonsense() {
 					f.Start.Cited = w.Certified(0).Index
 				}
 			}
-			f.Sign(c.Member.Key)
+			if f.Sign(c.Member.Key); number == 1 {
+				f.SignFirst(c.Member.Key, c.Member.Key)
+			}
 			if relay.Session, relay.Frames = f.Session, append(relay.Frames, f); number == 1 {
 				openers[f.Session] = f.Opener()
 			}

@@ -194,9 +194,9 @@ func TestARevocationThatIsAcknowledgedHasBeenMade(t *testing.T) {
 	w.Run(50 * ms)
 	d := w.double(operator.Another(), operator, 0)
 	passed := d.standIn(operator)
-	call := operator.Submit(0, wire.Op{Verb: wire.Revoke, Revocation: new(w.File.Revoke(w.Owner, target))})
+	call := operator.Submit(0, wire.RevokeOp(0, w.File, w.File.Revoke(w.Owner, target)))
 	w.Run(10 * ms)
-	d.send(wire.Op{Verb: wire.Revoke, Number: 1, Revocation: new(w.File.Revoke(w.Owner, retired.Credential.Key))})
+	d.send(wire.RevokeOp(1, w.File, w.File.Revoke(w.Owner, retired.Credential.Key)))
 	w.need("the answer", call.AwaitEnd(3*time.Second) && *passed > 0)
 	if w.Run(50 * ms); !w.Witnesses[0].Witness(0).Ledger.Revoked(target) {
 		t.Error("the key is not revoked")
@@ -351,7 +351,7 @@ func TestFalseOrdersCostAtMostOneCheck(t *testing.T) {
 	keys, target := w.Keys(), w.client(0)
 	w.Run(50 * ms)
 	// This one is true, so a check would bring it into force.
-	order := wire.Op{Verb: wire.Revoke, Revocation: new(w.File.Revoke(w.Owner, target.Member.Credential.Key))}
+	order := wire.RevokeOp(0, w.File, w.File.Revoke(w.Owner, target.Member.Credential.Key))
 	forged := wire.Op{Verb: wire.Revoke, Revocation: &cluster.Revocation{Signature: keys.Reader.Key.Sign(sig.Hash{})}}
 	for _, m := range []*cluster.Member{keys.Reader, keys.Worker, keys.Revoked, w.Client(cluster.Operator, 99)} {
 		link := w.AddClient(cluster.Reader, 0)

@@ -39,9 +39,9 @@ func (p *Pest) Act(wall int64) (toLeader, toWitnesses []wire.Message) {
 	if p.last.Number == 0 {
 		credential := &p.Member.Credential
 		p.last = wire.Frame{Number: 1, Sent: wall, Start: &wire.Start{
-			Cluster: p.Member.File.ID, Short: pestShort, Signer: credential.Key, Cited: p.Cited, Lease: time.Minute, Role: credential.Role, Enrolment: credential.Signature,
+			Cluster: p.Member.File.ID, Short: pestShort, Cited: p.Cited, Lease: time.Minute, Role: credential.Role, Enrolment: credential.Signature,
 		}}
-		p.last.Sign(p.Member.Key)
+		p.last.SignFirst(p.Member.Key, p.Member.Key)
 		p.opener = p.last.Opener()
 		return []wire.Message{new(p.last)}, nil
 	}

@@ -45,7 +45,7 @@ func (l *liar) puppet(m *cluster.Member, short wire.ShortID) *puppet {
 	p := &puppet{liar: l, member: m, signer: sig.NewPrivateKey(seed)}
 	p.peer = core.Peer{Role: m.Credential.Role, N: -2 - len(l.puppets), Key: m.Credential.Key} // no link has this number
 	p.next = wire.Frame{Shard: l.honest.Shard, Number: 1, Start: &wire.Start{
-		Cluster: l.file.ID, Short: short, Signer: p.signer.Public(), Cited: l.honest.Ledger.Settled().Index,
+		Cluster: l.file.ID, Short: short, Cited: l.honest.Ledger.Settled().Index,
 		Lease: wire.MinLease, Role: m.Credential.Role, Enrolment: m.Credential.Signature,
 	}}
 	l.puppets[p.peer] = p
@@ -54,12 +54,12 @@ func (l *liar) puppet(m *cluster.Member, short wire.ShortID) *puppet {
 
 // send makes the session's next frame. It waits for the honest core's turn to end.
 func (p *puppet) send(ops ...wire.Op) {
-	f, key := p.next, p.signer
-	f.Sent, f.Ops = p.Wall(), encode(ops)
-	if f.Start != nil {
-		key = p.member.Key
+	f := p.next
+	if f.Sent, f.Ops = p.Wall(), encode(ops); f.Start != nil {
+		f.SignFirst(p.member.Key, p.signer)
+	} else {
+		f.Sign(p.signer)
 	}
-	f.Sign(key)
 	p.next = f.Next()
 	p.at(p.Now(), func() {
 		if f.Start != nil {

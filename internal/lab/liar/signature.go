@@ -17,7 +17,7 @@ func falseSignature(d *draft) bool {
 		Key: worker.Credential.Key, Number: 1, Sent: d.Wall(),
 		Start: &wire.Start{Cluster: d.file.ID, Short: wire.ShortID(d.Rand()), Cited: d.header.Index - 1, Lease: wire.MinLease, Role: worker.Credential.Role, Enrolment: worker.Credential.Signature},
 	}
-	f.Rehash()
+	f.SignFirst(worker.Key, worker.Key)
 	f.Signature = worker.Key.Sign(sig.Hash{})
 	statement, macs := f.Statement(), &wire.MACs{For: f.Number}
 	for _, witness := range d.file.Shards[0].Witnesses {

@@ -19,7 +19,7 @@ func TestARevokedLeaderStopsThoughNoOtherCanLead(t *testing.T) {
 	w.busy(1)
 	cut := w.Isolate(slices.DeleteFunc(slices.Clone(w.Coordinators), func(n *sim.Node) bool { return n == leader })...)
 	w.Run(time.Second)
-	order := w.AddClient(cluster.Operator, 0).Submit(0, wire.Op{Verb: wire.Revoke, Revocation: new(w.File.Revoke(w.Owner, leader.Member.Credential.Key))})
+	order := w.AddClient(cluster.Operator, 0).Submit(0, wire.RevokeOp(0, w.File, w.File.Revoke(w.Owner, leader.Member.Credential.Key)))
 	w.need("the order's answer", order.AwaitEnd(time.Second) && order.Err == nil)
 	w.Run(100 * ms)
 	last, offers := w.Certified(0), w.sent(sim.To(leader), sim.Is[*wire.Offers])

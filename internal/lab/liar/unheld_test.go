@@ -86,7 +86,7 @@ func TestALargeFrameOnASlowLinkCostsAnHonestLeaderNothing(t *testing.T) {
 	w.Run(300 * ms)
 	c, at := w.AddClient(cluster.Worker, 0), w.Certified(0)
 	f := wire.Frame{Number: 1, Sent: c.Wall(), Start: w.start(c, 1, at.Index, time.Minute), Ops: make([]byte, wire.MaxOps)}
-	f.Sign(c.Member.Key)
+	f.SignFirst(c.Member.Key, c.Member.Key)
 	w.delay(2*time.Second, sim.Is[*wire.Offers], func(p *sim.Packet) bool { return wire.Size(p.Message) > wire.MaxOps })
 	for _, n := range w.Witnesses {
 		c.Send(0, n, &wire.Relay{Hello: wire.Hello{Session: f.Session}, Opener: f.Opener(), Frames: []wire.Frame{f}})
@@ -102,7 +102,7 @@ func TestALargeFrameOnASlowLinkCostsAnHonestLeaderNothing(t *testing.T) {
 func (w *world) largeWrite(to ...*sim.Node) (stamped func() bool) {
 	c := w.AddClient(cluster.Worker, 0)
 	f := wire.Frame{Number: 1, Sent: c.Wall(), Start: w.start(c, 1, w.Certified(0).Index, time.Minute), Ops: make([]byte, wire.MaxRequest)}
-	f.Sign(c.Member.Key)
+	f.SignFirst(c.Member.Key, c.Member.Key)
 	for _, n := range to {
 		if slices.Contains(w.Witnesses, n) {
 			c.Send(0, n, &wire.Relay{Hello: wire.Hello{Session: f.Session}, Opener: f.Opener(), Frames: []wire.Frame{f}})

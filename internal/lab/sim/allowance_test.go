@@ -84,13 +84,14 @@ func TestCloseLeavesNoCommitRemembered(t *testing.T) {
 }
 
 func TestABarredWaiterIsDeniedAndTheNextIsGranted(t *testing.T) {
-	for _, verb := range []wire.Verb{wire.Evict, wire.Revoke} {
+	for _, verb := range []wire.Verb{wire.EvictClient, wire.Revoke} {
 		w := start(t, sim.Config{})
 		holder, barred := hold(t, w.AddClient(cluster.Worker, 0), []string{"a"}), w.AddClient(cluster.Worker, time.Minute)
 		waiting := []*sim.Call{barred.Acquire(sim.Exclusive("a")), barred.Get("a"), barred.Apply(sim.Add("a", 1, 0))}
 		w.Run(100 * time.Millisecond)
 		next := w.AddClient(cluster.Worker, 0).Acquire(sim.Exclusive("a"))
-		order := wire.Op{Verb: verb, Session: barred.Session(0).Current(), Revocation: new(w.File.Revoke(w.Owner, barred.Member.Credential.Key))}
+		order := wire.RevokeOp(0, w.File, w.File.Revoke(w.Owner, barred.Member.Credential.Key))
+		order.Verb, order.Client = verb, new(barred.Session(0).Identity())
 		w.AddClient(cluster.Operator, 0).Submit(0, order).AwaitEnd(time.Second)
 		holder.Release()
 		if !next.AwaitGrant(time.Second) {

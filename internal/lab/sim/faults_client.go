@@ -50,12 +50,11 @@ func (r *run) evict() { r.bar(r.someClient()) }
 func (r *run) bar(c *Client) {
 	operator := r.AddClient(cluster.Operator, time.Second)
 	r.load.barred[c] = true
-	op := wire.Op{Verb: wire.Revoke, Revocation: new(r.File.Revoke(r.Owner, c.Member.Credential.Key))}
-	revoke := r.oneIn(3) && !r.tight // others have the same key
+	op := wire.RevokeOp(0, r.File, r.File.Revoke(r.Owner, c.Member.Credential.Key))
+	if revoke := r.oneIn(3) && !r.tight; !revoke { // in a tight run, others have the same key
+		op = wire.Op{Verb: wire.EvictClient, Client: new(c.Session(0).Identity())}
+	}
 	for shard := range uint16(r.Shards) {
-		if !revoke {
-			op = wire.Op{Verb: wire.Evict, Session: c.Session(shard).Current()}
-		}
 		operator.Submit(shard, op)
 	}
 	r.lasts(func() { r.retire(c) })

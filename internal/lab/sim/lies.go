@@ -15,7 +15,7 @@ func (w *World) Keys() liar.Keys {
 	keys := liar.Keys{Reader: w.Client(cluster.Reader, first), Worker: w.Client(cluster.Worker, first+1), Revoked: w.Client(cluster.Worker, first+2)}
 	operator, order := w.AddClient(cluster.Operator, time.Second), w.File.Revoke(w.Owner, keys.Revoked.Credential.Key)
 	for shard := range uint16(w.Shards) {
-		operator.Submit(shard, wire.Op{Verb: wire.Revoke, Revocation: &order})
+		operator.Submit(shard, wire.RevokeOp(0, w.File, order))
 	}
 	return keys
 }

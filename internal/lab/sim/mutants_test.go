@@ -75,8 +75,8 @@ var mutants = []mutant{
 	{keyed + "let any key follow a frame in its batch", "protocol/wire/frame.go", " && f.Key == next.Key", ""},
 	{keyed + "let any key's pin abort a home", "core/ledger/fact.go", " && req.session.mayOwn(question, min(rules, l.rules))", ""},
 	{keyed + "end a pin by any home's outcome", "core/ledger/fact.go", " || req.cross.home != f.Home", ""},
-	{keyed + "check any key's orders", "core/ledger/ops.go", "case by.start.Role < cluster.Operator:", "case false:"},
-	{keyed + "go on checking after a false order", "core/ledger/ops.go", "l.bar(by)", ""},
+	{keyed + "check any key's orders", "core/ledger/orders.go", "case by.start.Role < cluster.Operator:", "case false:"},
+	{keyed + "go on checking after a false order", "core/ledger/orders.go", "l.bar(by)", ""},
 	{keyed + "date an id by the age that its batch began with", "core/ledger/once.go", "l.unmarkedBatch <= s.Position.Index", "s.Position.Index != 0"},
 
 	{busy + "strike off a batch that a peer still lists", "core/witness/signatures.go", "stored && !slices.Contains(s.Unchecked, u.Index)", "stored"},

@@ -63,10 +63,6 @@ func (f *File) Enrolled(c Credential) bool {
 	return sig.Verify(f.Owner, c.digest(f.ID), c.Signature)
 }
 
-// RevocationLock is the record by which orders against coordinators take turns, or two could each count on the other's as the successor.
-// From rules 2 on, only an operator may lock it.
-const RevocationLock = "lockledger/revoke-coordinator"
-
 // Revocation is the owner's order that bars a key for good.
 type Revocation struct {
 	Key       sig.PublicKey

@@ -26,7 +26,7 @@ func everyVerb() []wire.Op {
 	writes, ref := []wire.Write{{Claim: 0, Value: []byte("75")}, {Claim: 2}}, wire.Ref{Shard: 1, Session: session, Op: 4}
 	return []wire.Op{
 		{Verb: wire.Release, Number: 1}, {Verb: wire.Commit, Number: 2, Writes: writes}, {Verb: wire.Evict, Number: 3, Session: stranger.Session},
-		{Verb: wire.Revoke, Number: 4, Revocation: new(x.File.Revoke(x.Owner, outsider.Public()))},
+		{Verb: wire.RevokeUnchecked, Number: 4, Revocation: new(x.File.Revoke(x.Owner, outsider.Public()))},
 		{Verb: wire.Decide, Number: 5, Writes: writes, Across: &wire.Across{Legs: wire.Legs{{Pin: ref, Writes: writes}}}},
 		{Verb: wire.Abandon, Number: 6}, {Verb: wire.Forget, Number: 7}, {Verb: wire.Cite, Number: 8, Shard: 1, Hash: sig.Hash{1}},
 		{Verb: wire.Reserve, Number: 8, Across: &wire.Across{Pin: ref, Bytes: wire.MaxRequest}},
@@ -197,8 +197,24 @@ func frames() []piece {
 		badBatch("an altered get with terms", forged(withTerms(lt.Get(1, "\x00a"), dated)), evidence.ForgedFrame, ""),
 		badBatch("an altered release with terms", forged(withTerms(lt.Release(1), dated), acquire(record)), evidence.ForgedFrame, ""),
 		badBatch("an altered acquire with a date before 1970", forged(withTerms(acquire("\x00a"), wire.Terms{Issued: -1})), evidence.ForgedFrame, ""),
+		voidBatch("a cosigned first frame", of(cosigned()), "no-cheat"),
+		badBatch("a first frame that names another's signer", of(with(cosigned(), func(f *wire.Frame) { f.Start.Signer = outsider.Public() }, signFrame)), evidence.ForgedFrame, record),
+		badBatch("a cosignature of other operations", of(with(cosigned(), func(f *wire.Frame) { f.Ops = lt.Encode(acquire("b")) }, signFrame)), evidence.ForgedFrame, "b"),
+		badBatch("a cosignature taken off", of(with(cosigned(), func(f *wire.Frame) { f.Cosignature = nil })), evidence.ForgedFrame, record),
+		voidBatch("a later frame in the layout of a cosigned one", of(with(frame(2, now), func(f *wire.Frame) { f.Cosignature = new(sig.Signature) }, signFrame)), "unsigned"),
+		badBatch("an altered frame with an eviction and a revocation", forged(eviction, revocation, acquire(record)), evidence.ForgedFrame, record),
+		badBatch("an altered frame with too many successors", forged(with(revocation, func(op *wire.Op) { op.Successors = make([]sig.PublicKey, 256) }), acquire(record)), evidence.ForgedFrame, ""),
 	}
 }
+
+func cosigned() wire.Frame {
+	return with(frame(1, now, acquire(record)), func(f *wire.Frame) { f.SignFirst(worker.Key, signer) })
+}
+
+var (
+	eviction   = wire.Op{Verb: wire.EvictClient, Number: 1, Client: &wire.Identity{Key: worker.Credential.Key, Signer: signer.Public()}}
+	revocation = wire.RevokeOp(2, x.File, x.File.Revoke(x.Owner, leader.Public()))
+)
 
 var dated, undated = wire.Terms{Issued: now}, wire.Terms{Since: wire.SinceCall(7, time.Second, time.Hour)}
 

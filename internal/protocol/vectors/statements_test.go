@@ -17,7 +17,7 @@ func digest(domain string, cluster sig.Hash, message []byte) sig.Hash {
 	version := "2"
 	if slices.Contains([]string{"cluster", "credential", "revocation"}, domain) {
 		version = "1"
-	} else if domain == "frame" {
+	} else if domain == "frame" || domain == "cosignature" {
 		cluster = sig.Hash{}
 	}
 	return sha256.Sum256(slices.Concat([]byte("lockledger/"+version+"/"+domain+"\x00"), cluster[:], message))
@@ -73,5 +73,8 @@ func TestStatements(t *testing.T) {
 	word := finding(accusation, particulars(), 1).Testimonies[0]
 	add("finding", witness, slices.Concat(encode(&accusation), []byte{1}, encode(&word.Particulars)), word.Signature)
 	structure("report", worker.Key, evidence.NewReport(worker, evidence.Against(&h, evidence.KeptBack), particulars(), &d))
+	f := cosigned()
+	plain, ops := encode(new(with(f, func(f *wire.Frame) { f.Cosignature = nil }))), sha256.Sum256(f.Ops)
+	add("cosignature", signer, append(plain[:len(plain)-4-len(f.Ops)-64], ops[:]...), *f.Cosignature)
 	publish(t, "statements.json", cases)
 }

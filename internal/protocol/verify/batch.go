@@ -82,7 +82,7 @@ func AllFrames(f *cluster.File, shard uint16, frames []wire.Frame) error {
 }
 
 // Frames reports for each frame whether its key signed it for this shard and,
-// if it starts a session, is enrolled. The rules skip a later frame whose key is not its session's.
+// if it starts a session, is enrolled and has no false cosignature. The rules skip a later frame whose key is not its session's.
 func Frames(f *cluster.File, shard uint16, frames []wire.Frame) []bool {
 	statements := make([]sig.Statement, len(frames))
 	for i := range frames {
@@ -96,8 +96,17 @@ func Frames(f *cluster.File, shard uint16, frames []wire.Frame) []bool {
 }
 
 func belongs(f *cluster.File, shard uint16, frame *wire.Frame) bool {
-	return frame.Shard == shard && (frame.Start == nil || frame.Start.Cluster == f.ID &&
+	return frame.Shard == shard && (frame.Start == nil || frame.Start.Cluster == f.ID && cosigned(frame) &&
 		f.Enrolled(cluster.Credential{Key: frame.Key, Role: frame.Start.Role, Signature: frame.Start.Enrolment}))
+}
+
+// cosigned checks a first frame's cosignature. Old logs have frames without one, so it is for the rules to skip those.
+func cosigned(frame *wire.Frame) bool {
+	if frame.Cosignature == nil {
+		return true
+	}
+	s := frame.Costatement()
+	return sig.Verify(s.Key, s.Digest, s.Signature)
 }
 
 // ToldFrames is AllFrames for a witness that has a MAC for each frame. Only a

@@ -73,7 +73,7 @@ func TestBatchHoldsOnlyWhatOthersSigned(t *testing.T) {
 	})
 	sign := func(f *wire.Frame, m *cluster.Member) {
 		f.Sent-- // it stays first
-		f.Sign(m.Key)
+		f.SignFirst(m.Key, a.Signer)
 	}
 	for name, c := range map[string]struct {
 		change func(*wire.Body)
@@ -87,6 +87,8 @@ func TestBatchHoldsOnlyWhatOthersSigned(t *testing.T) {
 		"a role taken":        {func(x *wire.Body) { x.Frames[0].Start.Role = cluster.Operator; sign(&x.Frames[0], a.Member) }, verify.ErrFrame},
 		"a stranger":          {func(x *wire.Body) { sign(&x.Frames[0], l.Coordinator(0)) }, verify.ErrFrame},
 		"another cluster's":   {func(x *wire.Body) { x.Frames[0].Start.Cluster[0]++; sign(&x.Frames[0], a.Member) }, verify.ErrFrame},
+		"another's signer":    {func(x *wire.Body) { x.Frames[0].Start.Signer = b.Signer.Public(); x.Frames[0].Sign(a.Member.Key) }, verify.ErrFrame},
+		"a cosignature moved": {func(x *wire.Body) { x.Frames[0].Ops = nil; x.Frames[0].Sign(a.Member.Key) }, verify.ErrFrame},
 		"a garbled signature": {func(x *wire.Body) { x.Frames[1].Signature[0]++ }, verify.ErrFrame},
 		"a notice renamed":    {func(x *wire.Body) { x.Notices[0].Witness = 1 }, verify.ErrNotice},
 		"a notice redated":    {func(x *wire.Body) { x.Notices[0].Silent[0].Renewed++ }, verify.ErrNotice},

@@ -87,7 +87,7 @@ const (
 	Committed                           // the home has committed these writes for the pin
 	Aborted                             // the home will never commit with this pin
 	Finished                            // the pin has no more need of the home's commit
-	IsSignersOrphan                     // from rules 2: IsOrphan, of a session whose client has OneSigner and has signed with it
+	IsSignersOrphan                     // from rules 2: IsOrphan, of a session whose client has one signer for all shards, and has signed with it
 )
 
 // Fact stays true for ever, since no session's id recurs. So it may be applied late, and any number of times.

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"cmp"
 	"hash/crc32"
 	"math"
 
@@ -15,9 +14,6 @@ type Fetch struct {
 	From uint64
 	// Larger asks for a reply of the usual size doubled this many times.
 	Larger uint8
-	// Rules are the latest that the asker can read, or zero for this program's. They travel
-	// in the upper half of Larger's byte, less one, so a program that knows only the first names them too.
-	Rules uint8
 }
 
 // MaxLarger bounds Fetch.Larger.
@@ -26,12 +22,7 @@ const MaxLarger = 3
 // Code implements codec.Format.
 func (f *Fetch) Code(c *codec.Coder) {
 	codec.U64(c, &f.From)
-	both := (cmp.Or(f.Rules, Rules)-1)<<4 | f.Larger&15
-	if codec.U8(c, &both); c.Reading() {
-		if f.Rules, f.Larger = both>>4+1, both&15; f.Rules == Rules {
-			f.Rules = 0
-		}
-	}
+	codec.U8(c, &f.Larger)
 }
 
 // Fetched answers a Fetch. It has no batches if From is outside the log.

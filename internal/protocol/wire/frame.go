@@ -9,8 +9,11 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
 
-// frameVersion starts a frame, so that a batch can hold frames of a later layout too.
-const frameVersion = 2
+// A frame's first byte gives its layout.
+const (
+	plainLayout    = 2
+	cosignedLayout = 3 // a first frame with a Cosignature
+)
 
 // Frame is a run of one session's operations under its worker's signature.
 // After a change to its fields, it needs Sign or Rehash.
@@ -24,9 +27,11 @@ type Frame struct {
 	// Timing holds an encoded Timing, or anything else: only an audit reads it.
 	Timing []byte
 	// The first frame has a Start, and its Session follows from its digest.
-	Start   *Start
-	Session SessionID
-	Prev    sig.Hash // the digest of the frame before
+	Start *Start
+	// Cosignature is the Signer's, over the rest of a first frame. Only frames from before CosignedStarts lack it.
+	Cosignature *sig.Signature
+	Session     SessionID
+	Prev        sig.Hash // the digest of the frame before
 
 	Ops       []byte
 	Signature sig.Signature
@@ -38,6 +43,7 @@ type Start struct {
 	Cluster sig.Hash
 	Short   ShortID
 	// Signer is made by the client and never stored, so a copy of the profile cannot act in the session.
+	// A client has the same one in all its sessions.
 	Signer    sig.PublicKey
 	Cited     uint64 // a recent batch, which dates the frame against replay
 	Lease     time.Duration
@@ -45,9 +51,9 @@ type Start struct {
 	Enrolment sig.Signature // the owner's, over the frame's key and Role
 }
 
-// OneSigner reports whether the client says, by its short id, that all its sessions have this signer and that
-// it puts no pin into a first frame. Its homes can then tell its own pins from those of a copy of its profile.
-func (s *Start) OneSigner() bool { return s.Short == s.Short.Of(s.Signer) }
+// ShortNamesSigner reports whether the short id ends in the signer's first bytes. That is how a client
+// said, before CosignedStarts, that all its sessions have this signer and that it puts no pin into a first frame.
+func (s *Start) ShortNamesSigner() bool { return s.Short == s.Short.Of(s.Signer) }
 
 // Code implements codec.Format.
 func (s *Start) Code(c *codec.Coder) {
@@ -63,7 +69,11 @@ func (s *Start) Code(c *codec.Coder) {
 }
 
 func (f *Frame) head(c *codec.Coder) {
-	c.Tag(frameVersion)
+	layout := uint8(plainLayout)
+	if f.Cosignature != nil {
+		layout = cosignedLayout
+	}
+	codec.U8(c, &layout)
 	codec.U16(c, &f.Shard)
 	codec.U64(c, &f.Number)
 	c.Fixed(f.Key[:])
@@ -72,6 +82,7 @@ func (f *Frame) head(c *codec.Coder) {
 	c.Bytes(&f.Timing)
 	c.Require(len(f.Timing) <= MaxTiming, "timing too large")
 	c.Require(f.Number > 0, "frames count from 1")
+	c.Require(layout == plainLayout || layout == cosignedLayout && f.Number == 1, "unknown layout")
 	if f.Number != 1 {
 		f.Session.Code(c)
 		c.Fixed(f.Prev[:])
@@ -80,7 +91,12 @@ func (f *Frame) head(c *codec.Coder) {
 	if c.Reading() {
 		f.Start = new(Start)
 	}
-	f.Start.Code(c)
+	if f.Start.Code(c); layout == cosignedLayout {
+		if c.Reading() {
+			f.Cosignature = new(sig.Signature)
+		}
+		c.Fixed(f.Cosignature[:])
+	}
 }
 
 // Code implements codec.Format.
@@ -99,16 +115,38 @@ func (f *Frame) Rehash() { f.name(sig.Sum(f.Ops)) }
 
 // name needs no cluster id: a first frame has it in its Start, and the others through their Session.
 func (f *Frame) name(ops sig.Hash) {
-	f.digest = digest("lockledger/2/frame", sig.Hash{}, func(c *codec.Coder) {
-		f.head(c)
-		c.Fixed(ops[:])
-	})
-	if f.Number == 1 {
+	if f.digest = f.digestIn("lockledger/2/frame", ops); f.Number == 1 {
 		f.Session = new(f.Opener()).Session()
 	}
 }
 
-// Sign finishes a frame.
+func (f *Frame) digestIn(domain sig.Domain, ops sig.Hash) sig.Hash {
+	return digest(domain, sig.Hash{}, func(c *codec.Coder) {
+		f.head(c)
+		c.Fixed(ops[:])
+	})
+}
+
+// cosigned is what a first frame's signer signs: the frame as it would be without a Cosignature.
+func (f *Frame) cosigned() sig.Hash {
+	plain := *f
+	plain.Cosignature = nil
+	return plain.digestIn("lockledger/2/cosignature", sig.Sum(f.Ops))
+}
+
+// SignFirst finishes a first frame, and names the signer in its Start.
+func (f *Frame) SignFirst(enrolled, signer *sig.PrivateKey) {
+	f.Key, f.Start.Signer = enrolled.Public(), signer.Public()
+	f.Cosignature = new(signer.Sign(f.cosigned()))
+	f.Sign(enrolled)
+}
+
+// Costatement is what a first frame's Cosignature says.
+func (f *Frame) Costatement() sig.Statement {
+	return sig.Statement{Key: f.Start.Signer, Digest: f.cosigned(), Signature: *f.Cosignature}
+}
+
+// Sign finishes a frame that is not the first.
 func (f *Frame) Sign(key *sig.PrivateKey) {
 	f.Key = key.Public()
 	f.Rehash()
@@ -139,7 +177,13 @@ func (f *Frame) Follows(before *Frame) bool {
 }
 
 // Size is an upper bound on the frame's encoding.
-func (f *Frame) Size() int { return len(f.Ops) + len(f.Timing) + 288 }
+func (f *Frame) Size() int {
+	size := len(f.Ops) + len(f.Timing) + 288
+	if f.Cosignature != nil {
+		size += len(f.Cosignature)
+	}
+	return size
+}
 
 // CompareFrames is the order inside a batch. Workers sign all that it looks
 // at, so the coordinator has no say.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/codec/codectest"
+	"github.com/lockledger/lockledger/internal/base/sig"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
@@ -79,7 +80,8 @@ func FuzzBody(f *testing.F) {
 
 func FuzzOp(f *testing.F) {
 	for _, op := range []wire.Op{
-		lt.Acquire(1, lock.Shared, "a", "b"), lt.Release(1), lt.Commit(1, "a", ""), {Verb: wire.Evict}, {Verb: wire.Revoke}, {Verb: wire.Cite}, {Verb: wire.Reserve},
+		lt.Acquire(1, lock.Shared, "a", "b"), lt.Release(1), lt.Commit(1, "a", ""), {Verb: wire.Evict}, {Verb: wire.RevokeUnchecked}, {Verb: wire.EvictClient},
+		{Verb: wire.Revoke, Successors: make([]sig.PublicKey, 2)}, {Verb: wire.Cite}, {Verb: wire.Reserve},
 		{Verb: wire.Look, Claims: lt.Acquire(1, lock.Shared, wire.OncePrefix+"a").Claims},
 		{Verb: wire.Pin, Claims: lt.Acquire(1, lock.Exclusive, "a").Claims},
 		{Verb: wire.Decide, Across: &wire.Across{Legs: wire.Legs{{Pin: wire.Ref{Shard: 1}, Writes: lt.Commit(1, "a").Writes}, {Pin: wire.Ref{Shard: 2}}}}},

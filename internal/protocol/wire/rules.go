@@ -82,4 +82,12 @@ const (
 	OneAnswerToDecide Feature = 3
 	// ApplyWithoutWindow lets an Apply cite NoWindow. It replaces the Forget that lifted the limit of a waiting one.
 	ApplyWithoutWindow Feature = 3
+
+	// CosignedStarts skips a first frame that its signer has not signed too. A session's signer then
+	// counts from its first frame on, whatever its short id is.
+	CosignedStarts Feature = 3
+	// ClientEvictions adds EvictClient, which also bars the sessions that a client has yet to start.
+	ClientEvictions Feature = 3
+	// Successors refuses a revocation unless it names a coordinator that is left. It ends OperatorsRevocationLock.
+	Successors Feature = 3
 )

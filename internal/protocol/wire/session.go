@@ -14,12 +14,12 @@ import (
 type SessionID [8 + len(sig.Hash{})]byte
 
 // ShortID is for people to read. A client draws one for its sessions in all
-// shards, and any other could copy it, so it proves nothing. But see Start.OneSigner.
+// shards, and any other could copy it, so it proves nothing.
 type ShortID uint64
 
 func (s ShortID) String() string { return fmt.Sprintf("%016x", uint64(s)) }
 
-// Of ends the id with the first five bytes of a signer.
+// Of ends the id with the first five bytes of a signer. See Start.ShortNamesSigner.
 func (s ShortID) Of(signer sig.PublicKey) ShortID {
 	return s>>40<<40 | ShortID(be.Uint64(signer[:])>>24)
 }

@@ -65,11 +65,11 @@ const (
 	Nonsense                     // the operation breaks the format or the rules
 	Orphaned                     // the pin is an orphan; or, at home, one of the transfer's pins was and has been aborted
 	Spent                        // the Once id has been committed
-	Refused                      // the Once id's job has been refused for its conditions
+	Refused                      // the Once id's job has been refused for its conditions, or a revocation has no successor left
 	Reused                       // the Once id is that of another job
 	Late                         // the Apply has not run within its window
 	TooLarge                     // the records' values are more than one Get may have
-	Full                         // the writes would make a full shard grow; or, before a pin's entries, they must not
+	Full                         // the writes would make a full shard grow; or, before a pin's entries, they must not; or no room to remember an eviction
 
 	CalledOff // the Once id's job has been called off
 	Failed    // the Once id's job has run and failed

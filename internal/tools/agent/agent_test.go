@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -20,7 +19,6 @@ import (
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
-	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/agent"
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
 	"github.com/lockledger/lockledger/internal/tools/inspect"
@@ -263,8 +261,8 @@ func testWrittenTwice(t *testing.T, c *local.Cluster) {
 func testEviction(t *testing.T, c *local.Cluster) {
 	a, operator := startAgent(t, c.Profile(), roomy), must(profiles.LoadMember(c.ProfileOf(cluster.Operator)))
 	g := a.lock("evicted", time.Minute)
-	session := must(strconv.ParseUint(must(inspect.Lock(t.Context(), operator, "evicted")).Records[0].Tickets[0].Session, 16, 64))
-	expect(t, ok, errors.Join(order.Evict(t.Context(), operator, must(inspect.Sessions(t.Context(), operator, wire.ShortID(session))))...))
+	session := must(inspect.Lock(t.Context(), operator, "evicted")).Records[0].Tickets[0].Session
+	expect(t, ok, errors.Join(order.Evict(t.Context(), operator, *must(inspect.ClientOf(t.Context(), operator, session)))...))
 	expect(t, connect.CodePermissionDenied, a.try("beside the evicted"))
 	expectHealth(t, a, grpchealth.StatusNotServing, "evicted")
 	renewUntilLost(t, c, a, g, "evicted")

@@ -1,20 +1,16 @@
 package audit_test
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/core/ledger"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/audit"
-	"github.com/lockledger/lockledger/internal/tools/follow"
 	"github.com/lockledger/lockledger/internal/tools/follow/followtest"
 )
 
@@ -392,36 +388,6 @@ func TestACallOfSeveralRoundsCountsOnce(t *testing.T) {
 }
 
 // shards is an archive of several.
-type shards []followtest.Whole
-
-func (s shards) Runs(shard uint16, f func(*ledger.Ledger, follow.Source) error) error {
-	return s[shard].Runs(shard, f)
-}
-
-// A client of the last release reads from two shards, in rounds of 15 ms that it does not mark.
-func TestAnOlderClientsCallAcrossShardsCountsOnce(t *testing.T) {
-	fixture := cluster.Generate(1, 5, 2, 2)
-	var logs shards
-	for shard, verb := range []wire.Verb{wire.Hold, wire.Get} {
-		s, name := sceneOf(lt.NewShard(t, fixture, uint16(shard))), "r"
-		for n := 0; int(s.File.ShardOf([]byte(name))) != shard; n++ {
-			name = fmt.Sprint("r", n)
-		}
-		read := lt.Get(1, name)
-		read.Verb, s.Now = verb, s.Now+int64(shard)*15*ms
-		s.after(1, s.client.frame(read))
-		s.client.hears(14)
-		s.after(1, s.client.frame())
-		logs = append(logs, followtest.Whole{Log: s.Log})
-	}
-	a := audit.New(fixture.File, audit.Terms{ReplyTime: 20 * time.Millisecond})
-	if err := a.Archive(t.Context(), logs, nil); err != nil {
-		t.Fatal(err)
-	}
-	reads := a.Report().Reads
-	knownbug.Shows(t, "audit-counts-old-clients-by-round", reads.Requests == 2 && reads.Late == 0 && reads.Unconfirmed == 0, "one late call is counted as two prompt ones")
-}
-
 // Its request has no answer in time, and it does not mark the release by which it gives up.
 func TestAnOlderClientsCallThatTimedOutCountsOnce(t *testing.T) {
 	s := newScene(t)

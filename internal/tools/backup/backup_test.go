@@ -63,7 +63,7 @@ func TestWhatIsKept(t *testing.T) {
 	l.Age(l.File.Retention + wire.OnceWindow + 5*time.Second)
 	l.Stamp(l.Open(4, l.Client(cluster.Operator, 0)).Frame(
 		lt.Acquire(1, lock.Exclusive, wire.OncePrefix+tagged+"new", b.Names[0]), lt.Commit(1, "", "two"), lt.Acquire(2, lock.Exclusive, b.Names[0], tagged+"held"),
-		wire.Op{Verb: wire.Revoke, Number: 3, Revocation: new(l.File.Revoke(l.Owner, revoked))}))
+		wire.RevokeOp(3, l.File, l.File.Revoke(l.Owner, revoked))))
 	l.Age(time.Minute)
 
 	path, written := take(t, b)

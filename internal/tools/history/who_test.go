@@ -24,7 +24,7 @@ func TestAHistorySaysWhoAndWhy(t *testing.T) {
 	q.Stamp(q.holder.Frame(lt.Release(1)))
 	q.Stamp(q.writer.Frame(lt.Release(1)))
 	q.Stamp(other.Frame(lt.Acquire(1, lock.Exclusive, "z"), lt.Commit(1, "v"), lt.Acquire(2, lock.Exclusive, "x")))
-	q.Stamp(operator.Frame(wire.Op{Verb: wire.Revoke, Number: 2, Revocation: &revocation}))
+	q.Stamp(operator.Frame(wire.RevokeOp(2, q.File, revocation)))
 	q.Stamp(other.Frame(lt.Release(2)))
 
 	var ends []string

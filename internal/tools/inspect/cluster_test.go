@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -20,7 +19,6 @@ import (
 	"github.com/lockledger/lockledger/internal/core/listing"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
-	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/inspect"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
@@ -191,9 +189,8 @@ func TestAShardThatIsDownHidesNoOthersHolders(t *testing.T) {
 	if locks == nil || locks.Locked != 1 || err == nil {
 		t.Fatalf("the locks are %+v: %v", locks, err)
 	}
-	short := wire.ShortID(must(strconv.ParseUint(locks.Records[0].Tickets[0].Session, 16, 64)))
-	if ids, err := inspect.Sessions(ctx, operator, short); ids == nil || ids[up].Short() != short || err == nil {
-		t.Errorf("the sessions are %v: %v", ids, err)
+	if client, err := inspect.ClientOf(ctx, operator, locks.Records[0].Tickets[0].Session); client == nil || err == nil {
+		t.Errorf("the client is %v: %v", client, err)
 	}
 	if hot, err := inspect.Hottest(ctx, operator, 1); hot == nil || err == nil {
 		t.Errorf("the hottest are %v: %v", hot, err)

@@ -3,7 +3,6 @@ package inspect
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
@@ -76,15 +75,21 @@ func CoordinatorWith(ctx context.Context, member *cluster.Member, key sig.Public
 	return name
 }
 
-// CheckSuccessor fails unless every shard would go on without a coordinator.
-func CheckSuccessor(ctx context.Context, member *cluster.Member, coordinator string) error {
+// Successors returns, for each shard, the coordinators that could lead it in place of the named one. It fails if any shard has none.
+func Successors(ctx context.Context, member *cluster.Member, coordinator string) ([][]sig.PublicKey, error) {
+	successors := make([][]sig.PublicKey, len(member.File.Shards))
 	for _, s := range Status(ctx, member).Shards {
 		if !s.Serving {
-			return s.Err()
+			return nil, s.Err()
 		}
-		if !slices.ContainsFunc(s.Coordinators, func(c Coordinator) bool { return c.Name != coordinator && c.MayLead() }) {
-			return fmt.Errorf("no coordinator but %s could lead shard %d; start or enrol another first", coordinator, s.Number)
+		for n, c := range s.Coordinators {
+			if c.Name != coordinator && c.MayLead() {
+				successors[s.Number] = append(successors[s.Number], member.File.Coordinators[n].Key)
+			}
+		}
+		if len(successors[s.Number]) == 0 {
+			return nil, fmt.Errorf("no coordinator but %s could lead shard %d; start or enrol another first", coordinator, s.Number)
 		}
 	}
-	return nil
+	return successors, nil
 }

@@ -2,12 +2,16 @@
 package order
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -15,44 +19,83 @@ import (
 	"github.com/lockledger/lockledger/internal/tools/inspect"
 )
 
-// Submit returns each shard's certified answer to op, which is safe to repeat.
-func Submit(ctx context.Context, member *cluster.Member, op wire.Op) []error {
-	return submit(ctx, member, func(int) wire.Op { return op })
+// ErrNoRoom means that a shard has ended a client's sessions, but cannot keep it from starting others.
+var ErrNoRoom = fmt.Errorf("a shard remembers %d evicted clients and has no room for another. "+
+	"Revoking a key bars all its clients, and frees their room", ledger.MaxEvicted)
+
+// ErrNoSuccessor means that a shard has refused a revocation, since those who could have led it afterwards are revoked.
+var ErrNoSuccessor = errors.New("the coordinators that could have taken over have been revoked meanwhile; start or enrol another first")
+
+// Evict bars a client in every shard, and returns each shard's certified answer. It is safe to repeat.
+func Evict(ctx context.Context, member *cluster.Member, client wire.Identity) []error {
+	answers := submit(ctx, member, 0, slices.Repeat([]wire.Op{{Verb: wire.EvictClient, Client: &client}}, len(member.File.Shards)))
+	for n, answer := range answers {
+		if errors.Is(answer, session.ErrFull) {
+			answers[n] = ErrNoRoom
+		}
+	}
+	return answers
 }
 
-// Evict is Submit for the eviction of one session in each shard.
-func Evict(ctx context.Context, member *cluster.Member, sessions []wire.SessionID) []error {
-	return submit(ctx, member, func(shard int) wire.Op { return wire.Op{Verb: wire.Evict, Session: sessions[shard]} })
+// Revoke hands an order to every shard, and returns nil once all have certified it. It is safe to repeat.
+//
+// Each shard refuses an order that would leave it no coordinator. Of two such orders, shards could each refuse another,
+// and neither could then be finished. So a coordinator's goes to shard 0 first, whose answer settles it.
+func Revoke(ctx context.Context, member *cluster.Member, order cluster.Revocation) error {
+	ops, first := slices.Repeat([]wire.Op{wire.RevokeOp(0, member.File, order)}, len(member.File.Shards)), 0
+	if name := inspect.CoordinatorWith(ctx, member, order.Key); name != "" {
+		successors, err := inspect.Successors(ctx, member, name)
+		if err != nil {
+			return err
+		}
+		for n := range ops {
+			ops[n].Successors = successors[n]
+		}
+		if err := revocationError(submit(ctx, member, 0, ops[:1])); err != nil {
+			return err
+		}
+		first = 1
+	}
+	return revocationError(submit(ctx, member, first, ops[first:]))
 }
 
-func submit(ctx context.Context, member *cluster.Member, op func(shard int) wire.Op) []error {
+func revocationError(answers []error) error {
+	err := cmp.Or(answers...)
+	if errors.Is(err, session.ErrCondition) {
+		err = ErrNoSuccessor
+	}
+	if err != nil {
+		return fmt.Errorf("the order is not in force in every shard, and is safe to repeat: %w", err)
+	}
+	return nil
+}
+
+// submit sends one operation to each shard from the first on, and returns their answers.
+func submit(ctx context.Context, member *cluster.Member, first int, ops []wire.Op) []error {
 	sh := shell.New(member, nil)
 	defer sh.Close()
-	answers, id := make([]error, len(member.File.Shards)), wire.ShortID(rand.Uint64())
+	answers, id := make([]error, len(ops)), wire.ShortID(rand.Uint64())
 	var waiting sync.WaitGroup
-	for n := range answers {
-		ended := make(watcher, 1)
+	for i, op := range ops {
+		shard, ended := first+i, make(watcher, 1)
 		var s *session.Session
-		sh.Run(uint16(n), func(env core.Env) core.Core {
-			s = session.New(env, session.Config{Member: member, Shard: uint16(n), ID: id, Lease: wire.MinLease})
+		sh.Run(uint16(shard), func(env core.Env) core.Core {
+			s = session.New(env, session.Config{Member: member, Shard: uint16(shard), ID: id, Lease: wire.MinLease})
 			return s
-		}).Do(func() { s.Submit(&session.Request{Op: session.OpOf(op(n)), Watcher: ended}) })
+		}).Do(func() { s.Submit(&session.Request{Op: session.OpOf(op), Watcher: ended}) })
 		waiting.Go(func() {
-			ctx, stop := inspect.WhileServing(ctx, member, n, func() bool { return false }) // an order waits in no queue
+			ctx, stop := inspect.WhileServing(ctx, member, shard, func() bool { return false }) // an order waits in no queue
 			defer stop()
 			select {
-			case answers[n] = <-ended:
+			case answers[i] = <-ended:
 			case <-ctx.Done():
-				answers[n] = context.Cause(ctx)
+				answers[i] = context.Cause(ctx)
 			}
 		})
 	}
 	waiting.Wait()
 	return answers
 }
-
-// Unknown reports whether an answer to an eviction says that the shard has no such session.
-func Unknown(answer error) bool { return errors.Is(answer, session.ErrNoSession) }
 
 type watcher chan error
 

@@ -14,7 +14,7 @@ func TestRevokedCoordinatorReadsNoMore(t *testing.T) {
 	w.Settle(5 * time.Second)
 	revoked, operator := w.Leader(0), w.AddClient(cluster.Operator, 5*time.Second)
 	order := w.File.Revoke(w.Owner, revoked.Member.Credential.Key)
-	if call := operator.Submit(0, wire.Op{Verb: wire.Revoke, Revocation: &order}); !call.AwaitEnd(5 * time.Second) {
+	if call := operator.Submit(0, wire.RevokeOp(0, w.File, order)); !call.AwaitEnd(5 * time.Second) {
 		t.Fatalf("the order failed: %v", call.Err)
 	}
 	w.Run(2 * time.Second)

@@ -1,6 +1,7 @@
 package ledgertest
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"time"
 
@@ -20,6 +21,8 @@ type Client struct {
 	Lease  time.Duration
 	Acked  uint64
 	Timing *wire.Timing
+	// Uncosigned makes the first frame as clients did before wire.CosignedStarts.
+	Uncosigned bool
 	// ID and First are set by the first frame. Last is the one that the next follows.
 	ID          wire.SessionID
 	First, Last wire.Frame
@@ -29,7 +32,7 @@ type Client struct {
 // Open returns a session of a client, which cites the tip.
 func (l *Log) Open(short wire.ShortID, m *cluster.Member) *Client {
 	signer := sig.NewPrivateKey(sha256.Sum256([]byte(m.Credential.Key.String() + short.String())))
-	return &Client{Member: m, Short: short, Signer: signer, Cited: l.Ledger.Tip().Index, Lease: 5 * time.Second, log: l}
+	return &Client{Member: m, Short: short, Signer: signer, Cited: l.Ledger.Tip().Index, Lease: 5 * time.Second, Uncosigned: !wire.CosignedStarts.In(cmp.Or(l.Rules, wire.Rules)), log: l}
 }
 
 // Worker returns a session of the first worker.
@@ -40,10 +43,10 @@ func (c *Client) Frame(ops ...wire.Op) wire.Frame { return c.Raw(c.log.Now, Enco
 
 // Raw is Frame with any send time and any bytes.
 func (c *Client) Raw(sent int64, ops []byte) wire.Frame {
-	f, key := c.Last.Next(), c.Signer
+	f := c.Last.Next()
 	if f.Shard, f.Sent, f.Acked, f.Ops = c.log.Shard, sent, c.Acked, ops; f.Number == 1 {
 		credential := &c.Member.Credential
-		key, f.Start = c.Member.Key, &wire.Start{
+		f.Start = &wire.Start{
 			Cluster: c.log.File.ID, Short: c.Short, Signer: c.Signer.Public(),
 			Cited: c.Cited, Lease: c.Lease, Role: credential.Role, Enrolment: credential.Signature,
 		}
@@ -51,7 +54,15 @@ func (c *Client) Raw(sent int64, ops []byte) wire.Frame {
 	if c.Timing != nil {
 		f.Timing = c.Timing.Append(nil, &f)
 	}
-	if f.Sign(key); f.Number == 1 {
+	switch {
+	case f.Number > 1:
+		f.Sign(c.Signer)
+	case c.Uncosigned:
+		f.Sign(c.Member.Key)
+	default:
+		f.SignFirst(c.Member.Key, c.Signer)
+	}
+	if f.Number == 1 {
 		c.ID, c.First = f.Session, f
 	}
 	c.Last = f
