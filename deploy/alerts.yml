@@ -32,10 +32,12 @@ groups:
         annotations:
           summary: A round in shard {{ $labels.shard }} takes over 250 ms.
 
+      # Commands come and go between two scrapes, and show only in the count of their frames.
       - alert: LeaderHasNoClients
         expr: |
           max by (shard) (lockledger_clients and lockledger_leading == 1) == 0
             and max by (shard) (rate(lockledger_tickets_total[2m])) > 1
+            unless max by (shard) (rate(lockledger_direct_frames_total[2m]) and lockledger_leading == 1) > 0
         for: 2m
         labels: {severity: page}
         annotations:
@@ -99,6 +101,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has under 4 GiB free, and stops when it cannot write."
 
+      - alert: InodesAlmostGone
+        expr: min by (instance) (lockledger_disk_free_inodes or lockledger_archive_disk_free_inodes) < 1000
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has under 1,000 inodes free, and stops when it cannot make a file. See `df -i`."
+
       - alert: NodeDown
         expr: up{job="lockledger"} == 0
         for: 2m
@@ -155,6 +164,21 @@ groups:
         labels: {severity: page}
         annotations:
           summary: The log is not being archived, and the witnesses will soon drop it.
+
+      - alert: ArchiveDiskAlmostFull
+        expr: min by (instance) (lockledger_archive_disk_free_bytes) < 4 * 2^30
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The archive on {{ $labels.instance }} has under 4 GiB free. Give it room, or drop old log with --keep or --size.
+
+      # At the peak the log fills 4 GiB in minutes, so this gives the time to add a disk.
+      - alert: ArchiveDiskFilling
+        expr: min by (instance) (predict_linear(lockledger_archive_disk_free_bytes[6h], 24 * 3600)) < 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: At this rate the archive's disk on {{ $labels.instance }} fills within a day, unless --keep or --size ends its growth first.
 
       - alert: ArchiveHasAGap
         # The second half is for an archive that was away for over an hour.

@@ -79,6 +79,21 @@ tests:
           - {labels: '{alertname="MemoryAlmostFull",node="oslo"}', value: 1}
           - {labels: '{alertname="LongWait",holder="9f2c"}', value: 1}
 
+  - name: only short commands call, so no scrape sees a client; from 10m they cannot reach the leader
+    interval: 1m
+    input_series:
+      - {series: 'lockledger_tickets_total{node="oslo",shard="0"}', values: 0+600x20}
+      - {series: 'lockledger_leading{node="provider-1",shard="0"}', values: 1x20}
+      - {series: 'lockledger_clients{node="provider-1",shard="0"}', values: 0x20}
+      - {series: 'lockledger_direct_frames_total{node="provider-1",shard="0"}', values: 0+20x10 200x9}
+      - {series: 'lockledger_leading{node="provider-2",shard="0"}', values: 0x20}
+      - {series: 'lockledger_direct_frames_total{node="provider-2",shard="0"}', values: 0+20x20}
+    promql_expr_test:
+      - {eval_time: 9m, expr: 'ALERTS{alertname="LeaderHasNoClients"}', exp_samples: []}
+      - eval_time: 16m
+        expr: count(ALERTS{alertname="LeaderHasNoClients", alertstate="firing"})
+        exp_samples: [{labels: '{}', value: 1}]
+
   - name: a shard passes 80% at 5m, is full from 10m, and is emptied at 15m
     interval: 1m
     input_series:
@@ -160,3 +175,27 @@ tests:
       - eval_time: 19m
         expr: count by (alertname) (ALERTS{alertname="NoSpareWitness", alertstate="firing"})
         exp_samples: [{labels: '{alertname="NoSpareWitness"}', value: 1}]
+
+  - name: one archive's disk loses 10 GiB an hour, and another's stays as it is
+    interval: 1m
+    input_series:
+      - {series: 'lockledger_archive_disk_free_bytes{instance="a",shard="0"}', values: 32212254720-178956970x179}
+      - {series: 'lockledger_archive_disk_free_bytes{instance="b",shard="0"}', values: 32212254720x179}
+    promql_expr_test:
+      - eval_time: 70m
+        expr: count by (alertname, instance) (ALERTS{alertname=~"ArchiveDisk.*", alertstate="firing"})
+        exp_samples: [{labels: '{alertname="ArchiveDiskFilling",instance="a"}', value: 1}]
+      - eval_time: 160m
+        expr: count by (instance) (ALERTS{alertname="ArchiveDiskAlmostFull", alertstate="firing"})
+        exp_samples: [{labels: '{instance="a"}', value: 1}]
+
+  - name: a witness and the archive run out of inodes at 5m
+    interval: 1m
+    input_series:
+      - {series: 'lockledger_disk_free_inodes{instance="a",node="oslo",shard="0"}', values: 50000x4 900x5}
+      - {series: 'lockledger_archive_disk_free_inodes{instance="b",shard="0"}', values: 50000x4 900x5}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="InodesAlmostGone"}', exp_samples: []}
+      - eval_time: 8m
+        expr: count(ALERTS{alertname="InodesAlmostGone", alertstate="firing"})
+        exp_samples: [{labels: '{}', value: 2}]

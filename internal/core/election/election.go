@@ -73,6 +73,7 @@ type Candidate struct {
 	Cheated bool
 	Spare   bool // see ChooseSpares
 
+	twins     twins
 	failed    wire.Epoch // the last that it lost through a complaint
 	failures  int
 	tries     int           // of those, since the last conviction
@@ -93,6 +94,7 @@ func (e *Election) Candidate(n int) Candidate { return e.candidates[n] }
 
 // Hear notes a coordinator's offer.
 func (e *Election) Hear(n int, offer wire.Offer) {
+	e.candidates[n].twins.hear(e.candidates[n].Boot, offer.Boot, e.view.Now())
 	e.candidates[n].Offer, e.candidates[n].Heard = offer, e.view.Now()
 }
 

@@ -29,6 +29,8 @@ type Status struct {
 	Coordinators map[string]uint64 `json:"coordinators"`
 	// Spares names those of them that need not follow the shard.
 	Spares []string `json:"spares,omitempty"`
+	// Twins names those that are running twice.
+	Twins []string `json:"twins,omitempty"`
 	// Cheats names the coordinators that a conviction or a finding stands against.
 	Cheats  []string `json:"cheats,omitempty"`
 	Revoked []string `json:"revoked,omitempty"` // coordinators
@@ -78,6 +80,8 @@ func (s *Status) Trouble(quorum int) string {
 type Disk struct {
 	Used int64 `json:"used"`
 	Free int64 `json:"free"`
+	// FewInodes means that the disk is about to refuse new files, however many bytes are free.
+	FewInodes bool `json:"few_inodes,omitempty"`
 }
 
 // MaxLag is how many batches a node may be behind and still count as ready to be needed.
@@ -106,6 +110,9 @@ func (w *Witness) Status() Status {
 			if c.Spare {
 				s.Spares = append(s.Spares, node.Name)
 			}
+		}
+		if w.election.RunsTwice(n) {
+			s.Twins = append(s.Twins, node.Name)
 		}
 		if c.Cheated {
 			s.Cheats = append(s.Cheats, node.Name)

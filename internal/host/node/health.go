@@ -2,12 +2,15 @@ package node
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/coordinator"
 	"github.com/lockledger/lockledger/internal/core/listing"
 	"github.com/lockledger/lockledger/internal/core/witness"
+	"github.com/lockledger/lockledger/internal/host/store/vfs"
 )
 
 const (
@@ -16,8 +19,6 @@ const (
 	watchEvery = time.Second
 	// Listing all locks takes some of a witness's time, so it is done less often.
 	timeQueuesEvery = 5 * time.Second
-	// A warning is logged when a disk has less than this free.
-	lowDisk = 1 << 30
 )
 
 // view is what one core says of itself, which health checks, metrics and the log share.
@@ -106,7 +107,7 @@ func (n *node) watch(ctx context.Context) (stop func()) {
 	})
 	every(watchEvery, n.measureMemory)
 	for _, s := range n.shards {
-		every(watchEvery, s.measureDisk)
+		every(watchEvery, func() { s.measureDisk(n.dir) })
 		if w, ok := s.core.(*witness.Witness); ok {
 			s.loop.Do(w.PrepareNames)
 			every(timeQueuesEvery, func() { s.loop.Do(w.TimeQueues) })
@@ -118,19 +119,24 @@ func (n *node) watch(ctx context.Context) (stop func()) {
 	}
 }
 
-func (s *shard) measureDisk() {
-	var usage *witness.Disk
-	if used, free, err := s.store.Usage(); err == nil {
-		usage = &witness.Disk{Used: used, Free: free}
+func (s *shard) measureDisk(nodeDir string) {
+	used, _, err := s.store.Usage()
+	room, roomErr := vfs.RoomAt(ShardDir(nodeDir, s.number))
+	if err != nil || roomErr != nil {
+		s.usage.Store(nil)
+		s.room.Store(nil)
+		return
 	}
-	s.usage.Store(usage)
+	s.usage.Store(&witness.Disk{Used: used, Free: room.Bytes, FewInodes: room.FewInodes()})
+	s.room.Store(&room)
 }
 
 type watched struct {
-	since             time.Time // zero while all is well
-	seen, reported    string
-	lowDisk, noMarker bool
-	full              bool
+	since          time.Time // zero while all is well
+	seen, reported string
+	twins          []string
+	noMarker, full bool
+	room           vfs.RoomWarner
 }
 
 func (n *node) note(w *watched, v *view) {
@@ -156,16 +162,17 @@ func (n *node) note(w *watched, v *view) {
 			log.Info("the shard has room again")
 		}
 	}
+	if s := v.witness; s != nil && !slices.Equal(s.Twins, w.twins) {
+		if w.twins = s.Twins; len(s.Twins) > 0 {
+			log.Warn("a coordinator is running twice with the same key; stop one of the two", "coordinator", strings.Join(s.Twins, ", "))
+		}
+	}
 	err := v.shard.store.MarkerError()
 	if err != nil && !w.noMarker {
 		log.Warn("running without a marker, so a restart will count as a reboot", "err", err)
 	}
 	w.noMarker = err != nil
-	if usage := v.shard.usage.Load(); usage != nil {
-		free := usage.Free
-		if free < lowDisk && !w.lowDisk {
-			log.Warn("the disk is nearly full; the node stops when it cannot write", "free_mib", free>>20)
-		}
-		w.lowDisk = free < lowDisk || w.lowDisk && free < 2*lowDisk
+	if room := v.shard.room.Load(); room != nil {
+		w.room.Note(log, *room)
 	}
 }

@@ -93,6 +93,6 @@ func (n *node) open(s *shard, load loader, vouched bool) error {
 		return errors.Join(err, disk.Close())
 	}
 	s.store = disk
-	s.measureDisk()
+	s.measureDisk(n.dir)
 	return nil
 }

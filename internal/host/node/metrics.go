@@ -76,7 +76,10 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		s.gauge("quorum", "Witnesses that the shard needs.", float64(m.node.member.File.Shards[v.shard.number].Quorum()))
 		if usage := v.shard.usage.Load(); usage != nil {
 			s.gauge("disk_used_bytes", "Size of the shard's files.", float64(usage.Used))
-			s.gauge("disk_free_bytes", "Room left on the shard's disk.", float64(usage.Free))
+		}
+		if room := v.shard.room.Load(); room != nil {
+			s.gauge("disk_free_bytes", "Room left on the shard's disk.", float64(room.Bytes))
+			s.gauge("disk_free_inodes", "How many more files the shard's disk can hold.", float64(room.Inodes))
 		}
 		if w := v.witness; w != nil {
 			s.position(w.Epoch, w.Batch, w.Behind, w.Peers+1)
@@ -105,6 +108,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 			s.gauge("leading", "1 if this coordinator leads the shard.", flag(c.Leading))
 			s.gauge("spare", "1 if this coordinator does not follow the shard, because enough others do.", flag(c.Spare))
 			s.gauge("clients", "Connected clients.", float64(c.Clients))
+			s.counter("direct_frames_total", "Frames that clients have sent on their own links, and not through a witness.", c.DirectFrames)
 			s.gauge("round_seconds", "Recent time from cutting a batch to its certificate; 0 on a standby.", c.Round.Seconds())
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -22,6 +23,7 @@ import (
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/host/store"
+	"github.com/lockledger/lockledger/internal/host/store/vfs"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
 
@@ -106,6 +108,7 @@ type shard struct {
 	core   core.Core
 	loop   *shell.Loop
 	usage  atomic.Pointer[witness.Disk] // measured by watch, since a hung disk would block whoever asks
+	room   atomic.Pointer[vfs.Room]     // likewise
 	// footprint is the ledger's, for the gauges of the other shards.
 	footprint atomic.Int64
 }
@@ -158,11 +161,15 @@ func run(ctx context.Context, dir string, o Options, load loader) error {
 			return s.core
 		})
 	}
+	if o.Listen == "" {
+		self, _ := member.File.Node(member.Credential.Key)
+		o.Listen = listenAddress(ctx, member.File, self, net.DefaultResolver.LookupNetIP)
+	}
 	if err := sh.ListenOn(o.Listen); err != nil {
 		return err
 	}
 	n.running.Store(true)
-	n.log.Info("started", "node", n.name(), "shards", len(n.shards), "took", time.Since(started).Round(time.Millisecond))
+	n.log.Info("started", "node", n.name(), "address", o.Listen, "shards", len(n.shards), "took", time.Since(started).Round(time.Millisecond))
 	defer n.watch(ctx)()
 	select {
 	case <-ctx.Done():

@@ -1,6 +1,7 @@
 package shell
 
 import (
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -9,6 +10,12 @@ import (
 func dropWhenSilent(fd int, after time.Duration) error {
 	return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(after.Seconds()))
 }
+
+// window has nothing to do, since macOS's limit counts only the time of retransmissions.
+type window struct{}
+
+func (*window) spareSlowReader(syscall.RawConn) {}
+func (*window) wrote(int)                       {}
 
 // The count includes what has been sent and is not yet acknowledged, which the window bounds.
 func hasUnsent(fd int) bool {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lockledger/lockledger/internal/host/ask"
+	"github.com/lockledger/lockledger/internal/host/store/vfs"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/follow"
@@ -46,7 +47,26 @@ func (k *Keeper) Follow(ctx context.Context, member *cluster.Member, limits Limi
 			return cmp.Or(err, w.Flush())
 		})
 	}
+	group.Go(func() error {
+		watchRoom(ctx, log, func() (vfs.Room, error) { return vfs.RoomAt(k.dir) })
+		return nil
+	})
 	return group.Wait()
+}
+
+// watchRoom warns before the disk fills, until ctx ends.
+func watchRoom(ctx context.Context, log *slog.Logger, measure func() (vfs.Room, error)) {
+	var warner vfs.RoomWarner
+	for look := time.Tick(lookEvery); ; {
+		if room, err := measure(); err == nil {
+			warner.Note(log, room)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-look:
+		}
+	}
 }
 
 type copier struct {

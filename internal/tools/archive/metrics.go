@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/lockledger/lockledger/internal/host/store/vfs"
 )
 
 func describe(name, help string) *prometheus.Desc {
@@ -16,17 +18,24 @@ var (
 	oldestMetric = describe("reach_seconds", "Age of the oldest batch in the archive.")
 	bytesMetric  = describe("bytes", "Size of the archive.")
 	gapsMetric   = describe("gaps", "Places where the archive lacks log.")
+	freeMetric   = describe("disk_free_bytes", "Room left on the archive's disk.")
+	inodesMetric = describe("disk_free_inodes", "How many more files the archive's disk can hold.")
 )
 
 // Describe implements prometheus.Collector.
 func (a *Archive) Describe(out chan<- *prometheus.Desc) {
-	for _, d := range []*prometheus.Desc{lagMetric, oldestMetric, bytesMetric, gapsMetric} {
+	for _, d := range []*prometheus.Desc{lagMetric, oldestMetric, bytesMetric, gapsMetric, freeMetric, inodesMetric} {
 		out <- d
 	}
 }
 
 // Collect implements prometheus.Collector. It reads the index, and so tells what is on the disk whatever the keeper believes.
 func (a *Archive) Collect(out chan<- prometheus.Metric) {
+	room, err := vfs.RoomAt(a.dir)
+	if err != nil {
+		out <- prometheus.NewInvalidMetric(freeMetric, err)
+		return
+	}
 	for shard := range uint16(len(a.file.Shards)) {
 		runs, err := a.index(shard)
 		if err != nil {
@@ -48,6 +57,7 @@ func (a *Archive) Collect(out chan<- prometheus.Metric) {
 		}
 		for d, v := range map[*prometheus.Desc]float64{
 			lagMetric: time.Since(newest).Seconds(), oldestMetric: time.Since(oldest).Seconds(), bytesMetric: float64(sizeOf(runs)), gapsMetric: float64(max(gaps, 0)),
+			freeMetric: float64(room.Bytes), inodesMetric: float64(room.Inodes),
 		} {
 			out <- prometheus.MustNewConstMetric(d, prometheus.GaugeValue, v, strconv.Itoa(int(shard)))
 		}

@@ -40,7 +40,7 @@ func Full(ctx context.Context, member *cluster.Member, shard int) bool {
 	return false
 }
 
-// adviseOnRoom names the shards that are full, and the witnesses that are getting there.
+// adviseOnRoom names the shards that are full, and the witnesses that are getting there or are short of inodes.
 func adviseOnRoom(shards []Shard) (advice []string) {
 	for i := range shards {
 		s := &shards[i]
@@ -54,6 +54,12 @@ func adviseOnRoom(shards []Shard) (advice []string) {
 		} else if len(near) > 0 {
 			advice = append(advice, fmt.Sprintf("shard %d is almost full on %s: %s. Delete records, or give the nodes more %s",
 				s.Number, strings.Join(near, ", "), fill, fullest.Fill.Of))
+		}
+		for _, name := range s.names(func(w *Seat) bool { return w.Disk != nil && w.Disk.FewInodes }) {
+			line := "the disk of " + name + " is nearly out of inodes, and it stops when it cannot make a file. Delete other files there; `df -i` shows the count"
+			if !slices.Contains(advice, line) { // its shards share the disk, as a rule
+				advice = append(advice, line)
+			}
 		}
 	}
 	return advice

@@ -164,6 +164,7 @@ func combine(file *cluster.File, shards []Shard) *Cluster {
 	c.Serving = !slices.ContainsFunc(shards, func(s Shard) bool { return !s.Serving })
 	c.Advice = append(adviseOnRoom(shards), adviseOnTolerance(file, shards)...)
 	c.Advice = append(c.Advice, adviseOnSpares(shards)...)
+	c.Advice = append(c.Advice, adviseOnTwins(file, shards)...)
 	c.Advice = append(c.Advice, adviseOnLinks(shards)...)
 	awaiting := awaitingClients(shards)
 	for _, name := range awaiting {
@@ -199,6 +200,7 @@ func (w *Witness) add(s *Shard, n int) {
 		w.Disk = new(*d)
 	} else if d != nil {
 		w.Disk.Used, w.Disk.Free = w.Disk.Used+d.Used, min(w.Disk.Free, d.Free)
+		w.Disk.FewInodes = w.Disk.FewInodes || d.FewInodes
 	}
 	w.SafeToStop = w.SafeToStop && s.canSpare(seat)
 }

@@ -49,7 +49,7 @@ func (d osDir) path(name string) string { return filepath.Join(d.Name(), name) }
 func (d osDir) open(name string, flag int) (File, error) {
 	f, err := os.OpenFile(d.path(name), os.O_RDWR|flag, 0o600)
 	if err != nil {
-		return nil, asDamage(err)
+		return nil, d.explain(asDamage(err))
 	}
 	return osFile{f}, nil
 }
@@ -111,9 +111,14 @@ func (d osDir) list(subdir string) ([]Entry, error) {
 }
 
 func (d osDir) Free() (int64, error) {
-	var st unix.Statfs_t
-	if err := unix.Statfs(d.Name(), &st); err != nil {
-		return 0, &fs.PathError{Op: "statfs", Path: d.Name(), Err: err}
+	room, err := RoomAt(d.Name())
+	return room.Bytes, err
+}
+
+// explain says why a file could not be made, if the volume's room tells.
+func (d osDir) explain(err error) error {
+	if room, unknown := RoomAt(d.Name()); unknown == nil {
+		return room.explain(err)
 	}
-	return available(&st), nil
+	return err
 }
