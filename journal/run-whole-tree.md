@@ -29,12 +29,19 @@ to keep it from the deadline, as the look at all leftovers did. The 167 lines th
   killed. The script can say which it means, by waiting for its helper. The process's own status is not passed on, since it could be 75, which says that nothing was done.
 - **The rest is still waited for after such a failure.** The other processes may be halfway through work of their own.
 - **A signal to stop ends the wait by stopping the rest.** Passing it on would not do: a script's background processes ignore SIGINT, so Ctrl-C would hang.
+  A signal that the command itself had is remembered, or `trap 'exit 0' TERM; sleep 100 & wait` would keep the lock after a `kill`.
+  At first the rest was then stopped at once, and a script whose last `sleep 0.01` outlived it failed by chance. The rest now has the same 250 ms as before the message.
 - **The holder prints the message, on a goroutine.** The guard would die of SIGPIPE on a closed pipe, or miss its deadline on a full one.
   The message waits 250 ms, or cron would mail one for every `tee`.
 - **The name of a failed process** is gone once it is reaped, so the guard first waits with `WNOWAIT`.
 - **A `run` inside a job** killed its sentinel and could exit before reaping it. The outer guard would then adopt a process that had died of SIGKILL. The inner one now reaps it.
 
 `run` cannot see the status of a filter that bash itself has reaped. Only tracing could, and that takes away `sudo`'s rights.
+
+## Ids that have ended otherwise
+
+A job that is too old, was called off or was marked as failed exits with 66, 67 or 68, like the other commands. Only a saved success exits 0.
+`run` never marks its own job as failed, though it could: the manual promises that a job runs until it has succeeded, and cron lines rely on that.
 
 ## The command's words
 

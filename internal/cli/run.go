@@ -15,7 +15,6 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/lockledger/lockledger"
-	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/tools/guard"
 )
 
@@ -32,6 +31,8 @@ func init() {
 			"even a daemon. If one that has outlived its parent fails, the status is 70. If the command fails, or run is told to stop, " +
 			"what is left is stopped and the job has failed. If the lock is lost, or run is killed or paused, the job gets SIGTERM and then SIGKILL " +
 			"before anyone else can be granted the lock, and the status is 76.\n\n" +
+			"With --once, a job that has succeeded is skipped with status 0. One that is too old, was called off or was marked as failed " +
+			"is not run either, and the status is 66, 67 or 68. A command that fails leaves its id free for another try.\n\n" +
 			"It cannot stop work that another process does for the command, nor a child that it may not signal. Killing both run and the " +
 			"guard process that it starts ends the command but not its children, and pausing both stops nothing. On macOS, which is " +
 			"untested, it follows only the command's process group, which cannot read the terminal, and learns no status but the command's.\n\n" +
@@ -41,7 +42,7 @@ func init() {
 			"service reaches the command twice. Under cron use `setsid -w lockledger run`, or the kernel may send SIGHUP to the job's process group if one of its " +
 			"processes is paused when the command ends.",
 		example: "lockledger run --profile cluster/worker jobs/end-of-day -- ./settle.sh\nlockledger run --shared --timeout 30s fx/eur -- sh -c 'echo $LOCKLEDGER_TOKEN'\n" +
-			"lockledger run --once interest/2027-01-06 jobs/interest -- ./interest.sh",
+			"lockledger run --once interest/2027-01-06 --issued 2027-01-06T22:00:00Z jobs/interest -- ./interest.sh",
 	})
 }
 
@@ -51,7 +52,7 @@ type runCommand struct {
 	WaitFlags
 	Shared bool          `help:"Take a shared lock, not an exclusive one."`
 	Lease  time.Duration `default:"5s" help:"How long the lock outlasts a silent holder: 1s to 5m. A tenth of it passes between SIGTERM and SIGKILL."`
-	Once   *verbatim     `placeholder:"ID" help:"Skip the command, with status 0, if one with this id has succeeded within the cluster's retention, by default an hour."`
+	OnceFlags
 
 	outlived bool  // the command ran on after a signal
 	trouble  error // why the job has failed, if the command's status does not say
@@ -96,6 +97,9 @@ func (c *runCommand) Run(ctx context.Context) error {
 	case errors.Is(err, lockledger.ErrUnavailable) || errors.Is(err, errNotGranted):
 		return exitWith(exitBusy, err)
 	}
+	if status := c.repeated(err); status != nil {
+		return status
+	}
 	return exitWith(guard.Failed, err)
 }
 
@@ -105,9 +109,7 @@ func (c *runCommand) hold(ctx context.Context, argv []string) error {
 	if c.Shared {
 		locks[0] = lockledger.Shared(name)
 	}
-	if c.id = c.Once; c.Once != nil {
-		locks = append(locks, lockledger.Once(string(*c.Once)))
-	}
+	c.id, locks = c.Once, append(locks, c.locks()...)
 	stops := catchStops(guard.Backlog) // before the grant, so that none falls between the wait and the command
 	defer signal.Stop(stops)
 	member, err := c.member()
@@ -125,7 +127,7 @@ func (c *runCommand) hold(ctx context.Context, argv []string) error {
 	if c.Once != nil && c.lacksRoom(ctx, member) {
 		return fmt.Errorf("%w, so %q could not be recorded as done, and the command was not run. See `lockledger status`", lockledger.ErrFull, *c.Once)
 	}
-	sessionOf := func(name string) string { return patient.Session(client, member.File.ShardOf([]byte(name))) }
+	sessionOf := func(name string) string { return client.ShardOf(name).Session() }
 	env := environment(map[string]any{
 		"LOCKLEDGER_NAME": name, "LOCKLEDGER_TOKEN": g.Token(name), "LOCKLEDGER_SESSION": sessionOf(name),
 		heldVariable: heldWith(sessionOf, withID(c.Once, name)),

@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"syscall"
 	"testing"
 
+	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
 
@@ -56,6 +58,7 @@ func TestTheJobIsItsWholeProcessTree(t *testing.T) {
 		{"a signal stops the rest", `(trap "exit 0" TERM; awaited; kill $RUN; while :; do sleep 0.01; done) &`, `stopped`, "143 stopped"},
 		{"so does one that the command had", `sleep 100 & asleep $!; trap "exit 0" TERM; kill $RUN; while :; do sleep 0.01; done`, `stopped`, "143 stopped"},
 		{"a success after a signal counts if it leaves nothing", `trap "exit 0" TERM; kill $RUN; while :; do :; done`, `.`, "0 done"},
+		{"or if what it leaves ends at once", `trap "(gone $$; echo 1 >report) & exit 0" TERM; kill $RUN; while :; do :; done`, `stopped`, "0 1 done"},
 		{"the lock is lost in the wait", `(trap "exit 0" TERM; gone $$; kill -STOP $RUN; echo $RUN $PPID >paused; sleep 100 & wait) &`, `lock was lost`, "76 lock was lost"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -118,4 +121,36 @@ func TestRunPassesOnEverySignal(t *testing.T) {
 		j.expect(t, "signal: aborted")
 		j.signalGroup(syscall.SIGKILL)
 	})
+}
+
+func TestRunDoesNotTakeAJobThatEndedOtherwiseForDone(t *testing.T) {
+	profile, ctx := startSmallCluster(t), t.Context()
+	client, err := lockledger.Open(ctx, profile)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	g, err := client.Acquire(ctx, lockledger.Exclusive("job"), lockledger.Once("failed"))
+	if err == nil {
+		err = errors.Join(g.MarkFailed(ctx), client.CallOff(ctx, lockledger.Once("off")))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	const day = " --issued 2020-01-05T09:00:00Z"
+	for _, c := range []struct{ flags, want string }{
+		{"--once off", "exit status 67"},
+		{"--once off --no-wait", "exit status 67"},
+		{"--once failed", "exit status 68"},
+		{"--once failed --timeout 50s", "exit status 68"},
+		{"--once new" + day, "ran\nexit status 0"},
+		{"--once new" + day, "exit status 0"},
+		{"--once early --issued 2099-01-01T00:00:00Z", "exit status 125"}, // so the date reaches the call
+		{day, "exit status 2"},
+	} {
+		t.Run(c.flags, func(t *testing.T) {
+			j, _ := startJob(t, profile, "echo in; exec lockledger run "+c.flags+" job -- echo ran")
+			j.expect(t, c.want)
+		})
+	}
 }

@@ -29,5 +29,5 @@ func (c *runCommand) record(stopped context.Context, g *lockledger.Grant) error 
 	}).Stop()
 	patiently, stop := context.WithTimeout(ctx, math.MaxInt64) // a call with no deadline gives up in an outage
 	defer stop()
-	return g.Commit(patiently)
+	return g.MarkDone(patiently)
 }

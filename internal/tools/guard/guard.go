@@ -53,8 +53,8 @@ type received struct {
 	Relayed bool // the guard of an enclosing run passed it on
 }
 
-// quiet is how long the guard waits for the rest of a job before it says so. Most filters
-// end sooner, and cron would mail a message about each.
+// quiet is how long the guard waits for the rest of a job before it says so, or stops it for a signal.
+// Most filters end sooner. Cron would mail a message about each, and a job that has tidied up after a signal would fail by chance.
 const quiet = 250 * time.Millisecond
 
 // report is what the guard sends, in JSON. The guard prints nothing while the job runs, since a write could block or kill it.
@@ -159,7 +159,7 @@ func (g *guard) awaitCommand() (int, error) {
 // awaitRest waits for all that a command which succeeded has left running, such as the filter in bash's `> >(sort)`.
 // Nothing tells that from a daemon, so only a signal or the loss of the lock ends the wait early.
 func (g *guard) awaitRest() (int, error) {
-	empty, sayAt, said := g.job.empty, shell.Now()+quiet, false
+	empty, lookAt, said := g.job.empty, shell.Now()+quiet, false
 	for check := time.Tick(tick); ; {
 		select {
 		case <-empty:
@@ -176,7 +176,7 @@ func (g *guard) awaitRest() (int, error) {
 			return Lost, err
 		}
 		g.takeSignals()
-		if g.stopBy == 0 && (said || shell.Now() < sayAt) {
+		if shell.Now() < lookAt || said && g.stopBy == 0 {
 			continue
 		}
 		if left := g.job.running(); left != "" && g.stopBy != 0 {
