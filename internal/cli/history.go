@@ -134,6 +134,7 @@ func (c *historyCommand) print(h *history.History, period history.Period) {
 			}
 		})
 	}
+	printAboutCuts(h.Entries, func(e *history.Entry) *history.Entry { return e })
 	switch name := oneWord(h.Name); {
 	case h.Fault != nil:
 		return
@@ -188,6 +189,7 @@ func printWrites(w *history.Writes, period history.Period) {
 			}
 		})
 	}
+	printAboutCuts(w.Writes, func(w *history.Write) *history.Entry { return &w.Entry })
 	fmt.Fprintf(stdout, "Writes by that key: %d.\n", w.Total)
 	if w.Total > len(w.Writes) {
 		fmt.Fprintf(stdout, "These are the last %d; see --last.\n", len(w.Writes))
@@ -197,10 +199,27 @@ func printWrites(w *history.Writes, period history.Period) {
 	}
 }
 
+const unknownCut = "(unknown)"
+
+// printAboutCuts explains the last column.
+func printAboutCuts[T any](items []T, entry func(*T) *history.Entry) {
+	known, unknown := false, false
+	for i := range items {
+		e := entry(&items[i])
+		known, unknown = known || !e.Cut.IsZero(), unknown || cutBefore(e) == unknownCut
+	}
+	if known {
+		fmt.Fprintln(stdout, "A restore with --cut drops the whole batch of that write, with any earlier write in it.")
+	}
+	if unknown {
+		fmt.Fprintln(stdout, "A cut is unknown unless every shard's log from then can be read, for which --archive may help. Log of format 1 has none.")
+	}
+}
+
 // cutBefore is empty for a step that writes nothing.
 func cutBefore(e *history.Entry) string {
 	if briefValue(e) != "" && e.Cut.IsZero() {
-		return "(unknown)"
+		return unknownCut
 	}
 	return e.Cut.String()
 }

@@ -25,6 +25,8 @@ func init() {
 		example: `lockledger restore monday.backup --owner cluster/owner --local restored
 lockledger up --dir restored
 
+lockledger restore monday.backup --archive cluster/archive --cut 1204-9f3c2a71d0b4e655   # see what that keeps
+
 lockledger nonce --dir /var/lib/lockledger/witness                   # each site
 lockledger restore monday.backup --owner owner --out public \
   --nonce oslo,$OSLO --nonce rome,$ROME --nonce bern,$BERN           # the owner

@@ -35,6 +35,14 @@ func (f *ReplayFlags) replay(ctx context.Context, path string, known []*cluster.
 	return backup.OpenUntil(ctx, path, f.Archive, follow.Target{Cut: f.Cut, Until: f.Until}, known...)
 }
 
+// cutFlags gives the flags that take another restore to the same cut, if there is one.
+func cutFlags(b *backup.Backup) string {
+	if b.Cut.IsZero() {
+		return ""
+	}
+	return " --archive ARCHIVE --cut " + b.Cut.String()
+}
+
 // printCut says where a restore through an archive ends.
 func printCut(b *backup.Backup) {
 	if b.Cut.IsZero() {

@@ -72,8 +72,8 @@ func (c *restoreCommand) hosts(b *backup.Backup, owner *sig.PrivateKey, known *o
 	}
 	fmt.Fprintf(stdout, "Signed the cluster %s, incarnation %d, with those nodes. The old cluster file is now cluster-%d.json in %s.\n"+
 		"Stop each node, move its data/ away, and copy the files in %s beside its key.\n"+
-		"For a witness, then run `lockledger restore BACKUP --dir DIR` there. Enrol each client again.\n",
-		f.ID, f.Incarnation, old.Incarnation, c.Owner, filepath.Join(c.Out, "NAME"))
+		"For a witness, then run `lockledger restore BACKUP%s --dir DIR` there. Enrol each client again.\n",
+		f.ID, f.Incarnation, old.Incarnation, c.Owner, filepath.Join(c.Out, "NAME"), cutFlags(b))
 	if len(refilling) > 0 {
 		fmt.Fprintf(stdout, "There is no nonce for %s. Start those without `restore`, and they refill from the others.\n", strings.Join(refilling, ", "))
 	}

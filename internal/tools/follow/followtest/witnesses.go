@@ -49,6 +49,8 @@ type Disk struct {
 	Since time.Duration
 	// Timed has the witnesses give times, which are the present.
 	Timed bool
+	// Dropped is how many of the first batches they no longer keep.
+	Dropped uint64
 
 	mu         sync.Mutex
 	batches    []wire.Logged
@@ -141,8 +143,8 @@ func (s standIn) answer(m wire.Message, trouble Trouble) wire.Message {
 	}
 	switch m := m.(type) {
 	case *wire.Fetch:
-		reply := &wire.Fetched{From: m.From, First: 1, Checkpoint: s.checkpoint}
-		for i := m.From; i >= 1 && i <= last; i++ {
+		reply := &wire.Fetched{From: m.From, First: s.Dropped + 1, Checkpoint: s.checkpoint}
+		for i := m.From; i > s.Dropped && i <= last; i++ {
 			reply.Batches = append(reply.Batches, codec.Append(nil, &s.batches[i-1]))
 		}
 		return reply
