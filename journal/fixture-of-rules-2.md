@@ -17,4 +17,9 @@ Each log replays from its start, from the released snapshot at two thirds, and f
 
 The clusters took 13 MB as a zip file, because three witnesses, two copies and the archive hold the same batches. One zstd stream with a long window takes 2 MB.
 
+**What coverage then showed.** No log had a look back at a lapsed id, though tests of it were among those chosen: they undo the batch that asks, and only a ledger's final log was kept.
+Limits that take thousands of tickets were missing too, since their snapshots are mostly hashes. Eighteen more logs close those gaps, most of them written for the purpose and played on the released code.
+The logs now reach 85% of the released ledger's statements. The rest is views, undo, restores, snapshots under change, the tidying of memory, and one shortcut for a list of orphans.
+One released form is not in any snapshot: the list of jobs that wait only for the next batch, which takes over 8,192 jobs at once.
+
 **A wrong guess.** The seeded runs under low limits seemed to be missing from the choice. The recorder took a test's name from the stack, and their subtests have none there, so they had been sampled away among the simulator's logs.

@@ -26,6 +26,7 @@
 //
 //	ledgers.zip       logs of single shards, with each batch's root and a snapshot from the middle. The released tests of the
 //	                  ledger and the simulator played them, and they were chosen by the branches that they reach.
+//	ledgers-more.zip  more such logs, for looks back at lapsed ids, and for the limits that only large batches meet
 //	clusters.tar.zst  a cluster of two shards that was stopped, the same one killed with a transfer half written, and a restore
 //	                  of it to three shards. Beside them are a backup, an archive, proofs and exhibits, and what the released
 //	                  program made of each. They have Once ids that are live, lapsed and called off, deleted records, queues,

@@ -143,9 +143,13 @@ func readLedgerLog(r io.Reader) *ledgerLog {
 // Each log is named after the released test that played it, which says what the log is about.
 func TestReleasedLedgerLogsReplay(t *testing.T) {
 	t.Parallel()
-	logs := must(zip.OpenReader(filepath.Join(rulesTwo, "ledgers.zip")))
-	t.Cleanup(func() { check(logs.Close()) })
-	for _, f := range logs.File {
+	var logs []*zip.File
+	for _, name := range []string{"ledgers.zip", "ledgers-more.zip"} {
+		archive := must(zip.OpenReader(filepath.Join(rulesTwo, name)))
+		t.Cleanup(func() { check(archive.Close()) })
+		logs = append(logs, archive.File...)
+	}
+	for _, f := range logs {
 		t.Run(f.Name, func(t *testing.T) {
 			t.Parallel()
 			if err := readLedgerLog(must(f.Open())).check(); err != nil {

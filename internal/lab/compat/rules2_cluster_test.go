@@ -47,7 +47,6 @@ func unpackRulesTwo(t *testing.T) string {
 // eachRulesTwoCluster gives test a copy of each cluster. What the released program made of it is in files whose paths start with dir.
 func eachRulesTwoCluster(t *testing.T, test func(t *testing.T, dir string, file *cluster.File)) {
 	t.Parallel()
-	// One at a time, since two of them have the same id, and so the same markers.
 	for _, name := range []string{"stopped", "killed", "restored"} {
 		t.Run(name, func(t *testing.T) {
 			dir, file := adopt(filepath.Join(unpackRulesTwo(t), name))
