@@ -114,9 +114,9 @@ func (l *lane) repeats(s *session, op *wire.Op) wire.Answer {
 	return 0
 }
 
-// forgetWindow lets an Apply that has its tickets wait without limit. Its ids cannot lapse meanwhile.
+// forgetWindow is how rules 2 let an Apply that has its tickets wait without limit. Its ids cannot lapse meanwhile.
 func (l *Ledger) forgetWindow(req *request) {
-	if !l.has(wire.QueuedApplyKeepsPlace) || req == nil || req.job == nil || len(req.job.apply) == 0 {
+	if !l.has(wire.QueuedApplyKeepsPlace) || l.has(wire.ApplyWithoutWindow) || req == nil || req.job == nil || len(req.job.apply) == 0 {
 		return
 	}
 	// A plan starts with the batch that it cites.

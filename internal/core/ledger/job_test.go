@@ -83,9 +83,9 @@ func TestAnApplyWithASpentIDIsToldSoInPlaceOfAWait(t *testing.T) {
 	wantSteps(t, log.Stamp(c.Frame(job(n, "id", paid), job(n+1, "newer", paid))), c, "spent", "overloaded")
 }
 
-func TestAWaitingApplyCanHaveItsWindowForgotten(t *testing.T) {
+func TestAWaitingApplyCanHaveItsWindowForgottenUnderRules2(t *testing.T) {
 	for undone, want := range map[bool]string{false: "1", true: ""} {
-		log := jobLog(t)
+		log := ledgertest.NewUnder(t, cluster.Generate(1, 3, 1, 1), 0, 2)
 		holder, c := log.Worker(1), log.Worker(2)
 		cited := log.Stamp(holder.Frame(ledgertest.Acquire(1, lock.Exclusive, "held"))).Header.Index
 		log.Stamp(c.Frame(ledgertest.Add(1, cited, "held")))
@@ -106,7 +106,7 @@ func TestNoDelayLetsAnApplyOutliveItsID(t *testing.T) {
 	log := ledgertest.New(t, x)
 	first := log.Worker(1)
 	log.Stamp(first.Frame(ledgertest.Add(1, 1, "\x00id", "paid")))
-	log.Age(x.File.Retention + wire.CiteWithin)
+	log.Age(x.File.Retention + 5*time.Second)
 	late := log.Worker(2)
 	repeat := late.Frame(ledgertest.Add(1, log.Ledger.Tip().Index, "\x00id", "paid"))
 	for range 2 * wire.OnceWindow / time.Second {

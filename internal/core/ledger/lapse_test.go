@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"testing"
@@ -160,7 +161,9 @@ func lookBack(l *lt.Log, id string, within time.Duration) wire.Answer {
 
 func lookBackCiting(l *lt.Log, id string, within time.Duration, cited uint64) wire.Answer {
 	op := lt.Acquire(1, lock.Shared, id)
-	op.Verb, op.Job = wire.Look, wire.LookBack(within, cited)
+	op.Verb, op.Job = wire.Look, wire.Memo{}
+	binary.BigEndian.PutUint64(op.Job[:], 2<<56|cited)
+	binary.BigEndian.PutUint32(op.Job[8:], uint32(within/time.Second+1))
 	defer l.Undo()
 	return l.Append(wire.Body{Frames: []wire.Frame{l.Worker(9).Frame(op)}}).Part(9).Items()[0].Answer
 }

@@ -52,12 +52,8 @@ const MaxSessions = 250_000
 // that is made within the retention has this long to find that its id is spent.
 const OnceWindow = time.Minute
 
-// An Apply must run within JobWindow, in log age, of the batch that it cites. With a Once id, it
-// cites one that was known within CiteWithin of its call. Together they stay inside OnceWindow.
-const (
-	JobWindow  = OnceWindow * 9 / 10
-	CiteWithin = OnceWindow / 12
-)
+// JobWindow is how soon, in log age, an Apply must run after the batch that it cites, unless it cites NoWindow.
+const JobWindow = OnceWindow * 9 / 10
 
 // OncePrefix starts the name of the hidden record behind a Once id.
 const OncePrefix = "\x00"

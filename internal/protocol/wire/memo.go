@@ -3,7 +3,6 @@ package wire
 import (
 	"cmp"
 	"crypto/sha256"
-	"math"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
@@ -53,16 +52,8 @@ func ReadMemo(value []byte) (m Memo) {
 // No job's memo starts with this.
 const memoBack = 2
 
-// LookBack stands for the job in a Look that also asks whether its ids have lapsed within so long.
-// The answer is Late if they may have, unless an Apply could still cite that batch. Zero cites none. Rules 1 ignore the question.
-func LookBack(within time.Duration, cited uint64) (m Memo) {
-	be.PutUint64(m[:], cited)
-	m[0] = memoBack
-	be.PutUint32(m[len(m)-4:], uint32(min(within/time.Second+1, math.MaxUint32)))
-	return m
-}
-
-// Back undoes LookBack, to the next second.
+// Back reads the question that a Look of rules 2 could ask in place of its job: whether its ids have lapsed within so long.
+// The answer was Late if they may have, unless an Apply could still cite that batch. Zero cites none.
 func (m Memo) Back() (within time.Duration, cited uint64, is bool) {
 	return time.Duration(be.Uint32(m[len(m)-4:])) * time.Second, be.Uint64(m[:]) << 8 >> 8, m[0] == memoBack
 }
