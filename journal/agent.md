@@ -79,3 +79,19 @@ This is the dashboard's weak point. The page does not wait for it, and shows the
 Two quicker ways were not built. A replica inside the dashboard would cost a witness's CPU and memory all the time, and
 know only the records that it was told to watch. Working grants out from the log's tail would be a second statement of
 the lock rules, and blind to requests made before the tail.
+
+## Dates and outcomes
+
+A job's date is a `google.protobuf.Timestamp`. A number would leave its unit to be guessed, and in JSON this type demands a zone.
+
+There are more outcomes than gRPC has fitting codes, and a caller that reads only the code must still do the safe thing.
+
+| outcome | code | the code that lost |
+|---|---|---|
+| called off, failed | `failed_precondition` | `already_exists`, with a mark, was the released form. Callers took it for done. |
+| too old | `deadline_exceeded` | Callers take `failed_precondition` for "not paid", and this job may have been. `out_of_range` is a full shard, which they retry. |
+
+One mark, `lockledger-reason`, tells them apart. A flag for each outcome, like the released `lockledger-called-off`, would have made four.
+
+Stamps and the notes of pauses were meant to go with dated ids, and stay for the undated. Sending the first try's time as the date does not replace them: a redelivery
+would carry a later date than the delivery that was paid, pass the horizon, and be paid again. See also [the pause](bug-fresh-job-refused-on-busy-shard.md).
