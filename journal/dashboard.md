@@ -78,3 +78,17 @@ Two runs on a shared machine could not show one. The p99 of transfers, in ms:
 | second | 31 | 33 | 13 | 49 | 31 |
 
 Both kept the 40,000 grants a second that were offered. The full 120,000 was not tried.
+
+## Six faults that a browser found
+
+Each now has a test in Chromium. The four scripts were run against the old page first, and failed.
+
+| fault | cause | cure |
+|---|---|---|
+| "Waited at least 1m8s" for a waiter of 2.5 s. | The page took a witness's stall for a wait. A stall goes on while waiters give up and others come, on purpose, or a caller with a timeout would keep the alert silent. | The witness also times its first waiter, and the page gives both. Resetting the stall would have brought the silent alert back. |
+| A green banner on a full shard. | The page had its own list of troubles. | It adds all that `status` advises, so new advice reaches it without a change. |
+| One shard that was down hid the others' queues and rate. | An answer was whole or nothing. | An answer can lack shards, and the card says which. A listing needs a majority of its shard's witnesses anyway, so what it has is right. |
+| It then also said that no read was granted. | The probe went round the shards in turn, and spent 2 s at the dead one. | A shard rejoins the turn when its read has ended. Skipping shards by their status would have been wrong for the first seconds of each outage. |
+| "Longest queues" could leave out the longest. | A witness lists the 100 records that have stood still longest. Sorting those again cannot bring back one that was cut. | The same scan keeps a second list, of 16, by length. |
+| A stuck lock's timeline was empty. | Its grant was older than the witnesses' log. | The page says so, and names the archive. Its test gets there by refilling each witness after a checkpoint, which is quicker than ten minutes' wait. |
+| The leader and "safe to stop" came last, and moved. | They were below lists that change length. | They are under the banner, in columns of fixed width. |

@@ -72,7 +72,7 @@ func TestAQueueIsStalledUntilItsFirstWaiterChanges(t *testing.T) {
 	w.now += 2500 * time.Millisecond
 	w.ListLocks(worker, "")
 	all := answer[Locks](w)
-	if hot := all.Records[0]; all.Locked != 2 || string(hot.Name) != "hot" || hot.Holders != 1 || hot.Waiters != 2 || hot.Stalled != 2*time.Second {
+	if hot := all.Records[0]; all.Locked != 2 || string(hot.Name) != "hot" || hot.Holders != 1 || hot.Waiters != 2 || hot.Stalled != 2*time.Second || hot.Waited != 2*time.Second {
 		t.Fatalf("%+v", all)
 	}
 	if l := w.LongestStall(); l == nil || string(l.Name) != "hot" {
@@ -91,7 +91,7 @@ func TestWaitersThatGiveUpDoNotEndAStall(t *testing.T) {
 	for n := range uint64(4) {
 		w.log.Stamp(waiter.Frame(lt.Acquire(n+1, lock.Exclusive, "hot")))
 		w.TimeQueues()
-		if l := w.LongestStall(); n > 0 && (l == nil || l.Stalled != time.Duration(n)*20*time.Second) {
+		if l := w.LongestStall(); n > 0 && (l == nil || l.Stalled != time.Duration(n)*20*time.Second || l.Waited != 0) {
 			t.Fatalf("at call %d the longest stall is %+v", n+1, l)
 		}
 		w.now += 20 * time.Second

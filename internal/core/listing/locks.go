@@ -17,6 +17,7 @@ import (
 // Limits on a listing.
 const (
 	MaxListed  = 100    // records, and tickets of a record asked for by name
+	MaxLongest = 16     // records that are listed for their length alone
 	MaxCounted = 10_000 // tickets of one record
 	// A listing of all locks shows this many tickets of each record.
 	briefTickets = 3
@@ -26,11 +27,11 @@ const (
 	maxScans = 4
 )
 
-// Locks is a witness's list of the records with the longest queues, in the
-// order of Compare. It is gathered while the shard works, so it shows no one moment.
+// Locks is a witness's list of locked records. It is gathered while the shard works, so it shows no one moment.
 type Locks struct {
-	Locked  int    `json:"locked"` // records with open tickets, listed or not
-	Records []Lock `json:"records"`
+	Locked  int    `json:"locked"`            // records with open tickets, listed or not
+	Records []Lock `json:"records"`           // the first by Compare
+	Longest []Lock `json:"longest,omitempty"` // the first by CompareLength, in a listing of all locks
 }
 
 // Lock is one record's queue.
@@ -39,8 +40,11 @@ type Lock struct {
 	Version uint64 `json:"version"`
 	Holders int    `json:"holders"`
 	Waiters int    `json:"waiters"`
-	// Stalled is at least how long its oldest holder has kept others waiting, or its first waiter has been first, in whole seconds.
+	// Stalled is at least how long the queue has stood still since it first had a waiter, in whole seconds.
+	// It goes on while waiters give up and others come, and so includes times with none.
 	Stalled time.Duration `json:"stalled_ns"`
+	// Waited is at least how long its first waiter has waited, in whole seconds.
+	Waited  time.Duration `json:"waited_ns"`
 	Tickets []Ticket      `json:"tickets"` // the oldest, the first that waits, and those of a session that was asked for
 }
 
@@ -50,6 +54,11 @@ func (l *Lock) Length() int { return l.Holders + l.Waiters }
 // Compare puts the queue that has stood still longer first, and then the longer one.
 func (l *Lock) Compare(other *Lock) int {
 	return cmp.Or(cmp.Compare(other.Stalled, l.Stalled), other.Length()-l.Length())
+}
+
+// CompareLength puts the queue with more waiters first, and then the one with more holders.
+func (l *Lock) CompareLength(other *Lock) int {
+	return cmp.Or(other.Waiters-l.Waiters, other.Holders-l.Holders)
 }
 
 // Ticket is a place in a queue.
@@ -72,7 +81,7 @@ func (s *Server) lockOf(name []byte) *Locks {
 		return &Locks{}
 	}
 	l := s.describe(&r, measure(&r), MaxListed, "")
-	l.Stalled = s.stalled(&r, &l)
+	s.timeQueue(&r, &l)
 	return &Locks{Locked: min(l.Length(), 1), Records: []Lock{l}}
 }
 
@@ -89,14 +98,10 @@ func (s *Server) scanLocks(session string, found *Locks, next int) {
 			continue
 		}
 		found.Locked++
-		l.Stalled = s.stalled(&r, &l)
-		at := len(found.Records)
-		for at > 0 && l.Compare(&found.Records[at-1]) < 0 {
-			at--
-		}
-		// A record that was freed and locked again may have moved to a later queue.
-		if at < MaxListed && !slices.ContainsFunc(found.Records, func(l Lock) bool { return slices.Equal(l.Name, r.Name) }) {
-			found.Records = slices.Insert(found.Records[:min(len(found.Records), MaxListed-1)], at, s.describe(&r, l, briefTickets, session))
+		s.timeQueue(&r, &l)
+		found.Records = s.rank(found.Records, MaxListed, (*Lock).Compare, &r, &l, session)
+		if session == "" {
+			found.Longest = s.rank(found.Longest, MaxLongest, (*Lock).CompareLength, &r, &l, session)
 		}
 	}
 	if next < s.view.Ledger().Queues() {
@@ -108,6 +113,19 @@ func (s *Server) scanLocks(session string, found *Locks, next int) {
 	}
 	s.respond(found, s.scans[session]...)
 	delete(s.scans, session)
+}
+
+// rank puts a record into a sorted list, if it is among the first so many.
+func (s *Server) rank(list []Lock, limit int, compare func(a, b *Lock) int, r *ledger.Record, l *Lock, session string) []Lock {
+	at := len(list)
+	for at > 0 && compare(l, &list[at-1]) < 0 {
+		at--
+	}
+	// A record that was freed and locked again may have moved to a later queue.
+	if at == limit || slices.ContainsFunc(list, func(l Lock) bool { return slices.Equal(l.Name, r.Name) }) {
+		return list
+	}
+	return slices.Insert(list[:min(len(list), limit-1)], at, s.describe(r, *l, briefTickets, session))
 }
 
 // ListLocks answers with the records on which a session has a ticket, or with no session all.

@@ -20,14 +20,15 @@ type stalls struct {
 type stall struct {
 	holder, waiter uint64 // tickets
 	since          time.Duration
+	waiterSince    time.Duration
 }
 
-// stalled returns for how long a record's queue has been seen to stand still, if it has waiters.
-func (s *Server) stalled(r *ledger.Record, l *Lock) time.Duration {
-	seen, now := &s.stalls, stall{since: s.view.Now()}
+// timeQueue sets how long a record's queue has been seen to stand still and its first waiter to wait, if it has waiters.
+func (s *Server) timeQueue(r *ledger.Record, l *Lock) {
+	seen, now := &s.stalls, stall{since: s.view.Now(), waiterSince: s.view.Now()}
 	before, known := seen.last[string(r.Name)]
 	if l.Waiters == 0 && !known {
-		return 0
+		return
 	}
 	for t := range r.Tickets {
 		if !t.Held {
@@ -38,18 +39,22 @@ func (s *Server) stalled(r *ledger.Record, l *Lock) time.Duration {
 			break
 		}
 	}
-	if known && (before.holder == now.holder || l.Waiters > 0 && before.waiter == now.waiter) {
+	sameWaiter := known && l.Waiters > 0 && before.waiter == now.waiter
+	if sameWaiter {
+		now.waiterSince = before.waiterSince
+	}
+	if sameWaiter || known && before.holder == now.holder {
 		now.since = before.since
 	} else if l.Waiters == 0 {
-		return 0
+		return
 	}
 	if seen.next == nil {
 		seen.next = map[string]stall{}
 	}
-	if seen.next[string(r.Name)] = now; l.Waiters == 0 {
-		return 0
+	if seen.next[string(r.Name)] = now; l.Waiters > 0 {
+		l.Stalled = (s.view.Now() - now.since).Truncate(time.Second)
+		l.Waited = (s.view.Now() - now.waiterSince).Truncate(time.Second)
 	}
-	return (s.view.Now() - now.since).Truncate(time.Second)
 }
 
 func (s *stalls) listed(all *Locks) {

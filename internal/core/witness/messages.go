@@ -52,7 +52,7 @@ func (w *Witness) receive(from core.Peer, m wire.Message) {
 			return
 		}
 		if w.Ledger.Revoked(from.Key) {
-			w.env.Send(from, &wire.Response{Problem: "this key has been revoked"})
+			w.refuseRevoked(from)
 			return
 		}
 	}

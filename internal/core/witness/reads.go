@@ -13,7 +13,8 @@ import (
 
 func (w *Witness) receiveRead(from core.Peer, m wire.Message) {
 	if from.Role == cluster.Coordinator && w.Ledger.Revoked(w.File.Coordinators[from.N].Key) {
-		return // it may finish its epoch, but reads no more
+		w.refuseRevoked(from) // it may finish its epoch, but reads no more
+		return
 	}
 	switch m := m.(type) {
 	case *wire.Fetch:
@@ -31,6 +32,10 @@ func (w *Witness) receiveRead(from core.Peer, m wire.Message) {
 	case *wire.Query:
 		w.answer(from, m)
 	}
+}
+
+func (w *Witness) refuseRevoked(from core.Peer) {
+	w.env.Send(from, &wire.Response{Problem: "this key has been revoked"})
 }
 
 // serveLiveSnapshot takes the core's time, so it is only for the leader that the shard waits for:

@@ -20,6 +20,9 @@ type Refusal string
 
 func (r Refusal) Error() string { return string(r) }
 
+// A witness takes a node's key for that node, and sends it a node's messages unasked.
+var errNoReply = errors.New("it sent something other than the reply; if this profile is a node's, use a client's")
+
 // Link is one caller's way to a server. It dials when it is needed, and again after any error. It must be closed.
 type Link struct {
 	member  *cluster.Member
@@ -148,7 +151,7 @@ func For[Reply wire.Message](ctx context.Context, l *Link, request wire.Message)
 	}
 	reply, ok := m.(Reply)
 	if !ok {
-		return none, fmt.Errorf("it answered with a %T", m)
+		return none, errNoReply
 	}
 	return reply, nil
 }

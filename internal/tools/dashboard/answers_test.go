@@ -69,7 +69,11 @@ func TestWaitsAreTimedWhileAQueueMoves(t *testing.T) {
 		l.Tickets = l.Tickets[:min(2, l.Length())]
 		at := time.Unix(int64(second), 0)
 		all := timer.time(&listing.Locks{Locked: 1, Records: []listing.Lock{l}}, at, at)
-		if got := all.Longest[0].Waited; got != time.Duration(step.want)*time.Second || (len(all.LongWaits) == 1) != (got > 0) {
+		var got time.Duration
+		for _, q := range all.LongWaits {
+			got = q.Waited
+		}
+		if got != time.Duration(step.want)*time.Second || (len(all.LongWaits) == 1) != (got > 0) {
 			t.Errorf("at second %d the wait is %v, and %d are long", second, got, len(all.LongWaits))
 		}
 	}

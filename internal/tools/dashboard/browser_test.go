@@ -49,10 +49,18 @@ func visit(t *testing.T, do func(deed, argument string) string, script string, a
 }
 
 func start(t *testing.T, o local.Options) *local.Cluster {
+	return startAs(t, o, func(string, local.Options) error { return nil })
+}
+
+// startAs lets create make the cluster's files first.
+func startAs(t *testing.T, o local.Options, create func(dir string, o local.Options) error) *local.Cluster {
 	if !*browser {
 		t.Skip("run `npm run check` in browser/")
 	}
-	c := must(local.Start(t.Context(), t.TempDir(), o))
+	t.Parallel()
+	dir := t.TempDir()
+	check(t, create(dir, o))
+	c := must(local.Start(t.Context(), dir, o))
 	t.Cleanup(c.Close)
 	return c
 }

@@ -3,6 +3,7 @@ package dashboard
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 )
@@ -23,16 +24,32 @@ type answer[T any] struct {
 	Value T
 	At    time.Time // when Value was asked for; zero if there is none
 	Err   error
+	// LeftOut says which shards Value lacks, and why.
+	LeftOut error
+}
+
+// partial is the error of a fetch whose value is good, but lacks some shards.
+type partial struct{ error }
+
+// ofSomeShards marks the error that package inspect returns beside the answers of the other shards.
+func ofSomeShards(answered bool, err error) error {
+	if answered && err != nil {
+		return partial{err}
+	}
+	return err
 }
 
 // Current reports whether Value may be shown in the present tense.
 func (a answer[T]) Current() bool { return a.Err == nil && isCurrent(a.At) }
 
-func (a answer[T]) unless(err error) answer[T] { return answer[T]{a.Value, a.At, cmp.Or(err, a.Err)} }
+func (a answer[T]) unless(err error) answer[T] {
+	a.Err = cmp.Or(err, a.Err)
+	return a
+}
 
 // derive makes something else of an answer's value, if it has one.
 func derive[T, U any](a answer[T], f func(T) U) answer[U] {
-	derived := answer[U]{At: a.At, Err: a.Err}
+	derived := answer[U]{At: a.At, Err: a.Err, LeftOut: a.LeftOut}
 	if !a.At.IsZero() {
 		derived.Value = f(a.Value)
 	}
@@ -82,9 +99,10 @@ func (c *cached[T]) refresh() {
 	value, err := c.fetch()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.last.Err = err
-	if err == nil {
-		c.last.Value, c.last.At = value, c.started
+	if _, some := errors.AsType[partial](err); err == nil || some {
+		c.last = answer[T]{Value: value, At: c.started, LeftOut: err}
+	} else {
+		c.last.Err = err
 	}
 	close(c.fetching)
 	c.fetching = nil

@@ -17,10 +17,12 @@ const recent = 10 * time.Second
 // health is the top of the page.
 type health struct {
 	*inspect.Cluster
+	Verdict, Tone     string // the banner's heading and colour
 	Troubles          []string
 	Records, Sessions int // known only while every shard serves
 	Rate              float64
 	RateKnown, Probed bool
+	RateOfAll         bool          // no shard is left out of it
 	Median, Slowest   time.Duration // zero unless reads are being granted now
 
 	RateChart, LatencyChart chart
@@ -36,6 +38,7 @@ func heard(s inspect.Shard) bool {
 
 func newHealth(status *inspect.Cluster, samples []sample) *health {
 	h := &health{Cluster: status, Troubles: troubles(status), Probed: len(samples) > 0}
+	h.Verdict, h.Tone = verdict(status, h.Troubles)
 	for _, s := range status.Shards {
 		h.Records, h.Sessions = h.Records+s.Records, h.Sessions+s.Sessions
 	}
@@ -45,7 +48,7 @@ func newHealth(status *inspect.Cluster, samples []sample) *health {
 		x := across(status.At, s.to)
 		from := max(0, across(status.At, s.from))
 		h.Rate, h.RateKnown, rates = s.rate, !math.IsNaN(s.rate), append(rates, point{x, s.rate})
-		if !h.RateKnown {
+		if h.RateOfAll = s.whole; !s.whole {
 			h.RateChart.Gaps = append(h.RateChart.Gaps, extent{from, x - from})
 		}
 		if len(s.probes) == 0 {
@@ -60,7 +63,7 @@ func newHealth(status *inspect.Cluster, samples []sample) *health {
 		}
 	}
 	slices.Sort(probes)
-	if len(probes) > 0 && status.Serving && len(samples[len(samples)-1].probes) > 0 {
+	if len(probes) > 0 && outageIn(status) == nil && len(samples[len(samples)-1].probes) > 0 {
 		h.Median, h.Slowest = probes[len(probes)/2], slices.Max(probes)
 	}
 	h.RateChart.plot(10, count, rates)
@@ -68,6 +71,21 @@ func newHealth(status *inspect.Cluster, samples []sample) *health {
 	return h
 }
 
+func verdict(status *inspect.Cluster, troubles []string) (heading, tone string) {
+	switch {
+	case outageIn(status) != nil:
+		return "Not serving", "bad"
+	case !status.Serving:
+		return "Partly serving", "bad"
+	case slices.ContainsFunc(status.Shards, func(s inspect.Shard) bool { return s.Full }):
+		return "Full", "bad"
+	case len(troubles) > 0:
+		return "Serving", "warn"
+	}
+	return "Serving", "good"
+}
+
+// troubles has all that `lockledger status` would point out.
 func troubles(status *inspect.Cluster) (all []string) {
 	add := func(format string, args ...any) {
 		if text := fmt.Sprintf(format, args...); !slices.Contains(all, text) {
@@ -92,6 +110,9 @@ func troubles(status *inspect.Cluster) (all []string) {
 		if w.Standing != wire.Good.String() && status.Serving {
 			add("%s is %s.", w.Name, w.Standing)
 		}
+	}
+	for _, advice := range status.Advice {
+		add("Note: %s.", advice)
 	}
 	return all
 }

@@ -2,6 +2,7 @@ package dashboard
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -32,12 +33,13 @@ type monitor struct {
 
 type sample struct {
 	from, to time.Time
-	rate     float64         // NaN unless every shard served at both ends
+	rate     float64         // of the shards that served at both ends; NaN if none did
+	whole    bool            // all did
 	probes   []time.Duration // ascending; none if nothing was granted
 }
 
 func newMonitor(ctx context.Context, member *cluster.Member) *monitor {
-	m := &monitor{member: member, status: inspect.Status(ctx, member)}
+	m := &monitor{member: member, status: inspect.Survey(ctx, member)}
 	for i := 0; len(m.names) < len(member.File.Shards); i++ {
 		if name := fmt.Sprint("lockledger/probe/", i); int(member.File.ShardOf([]byte(name))) == len(m.names) {
 			m.names = append(m.names, name)
@@ -65,12 +67,13 @@ func (m *monitor) sample(ctx context.Context) {
 		m.mu.Lock()
 		s.probes, m.probes = m.probes, nil
 		m.mu.Unlock()
-		status := inspect.Status(ctx, m.member)
+		status := inspect.Survey(ctx, m.member)
 		status.At = s.to // the counts are from then, however long a hung witness was waited for
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		s.rate = max(0, status.Rate(m.status)-float64(len(s.probes))/s.to.Sub(s.from).Seconds())
-		if !status.Serving || !m.status.Serving {
+		rate, shards := status.Rate(m.status)
+		s.rate, s.whole = max(0, rate-float64(len(s.probes))/s.to.Sub(s.from).Seconds()), shards == len(status.Shards)
+		if shards == 0 {
 			s.rate = math.NaN()
 		}
 		slices.Sort(s.probes)
@@ -79,25 +82,33 @@ func (m *monitor) sample(ctx context.Context) {
 	})
 }
 
-// probe records only grants. A failure shows as a sample without any.
+// probe reads from the shards in turn, and records only grants. A failure shows as a sample without any.
+// A shard rejoins the turn once its read has ended, so one that is down holds up no other.
 func (m *monitor) probe(ctx context.Context) {
-	p, probes := newProber(m.member), 0
+	p, idle := newProber(m.member), make(chan int, len(m.names))
 	defer p.close()
+	for shard := range m.names {
+		idle <- shard
+	}
+	var reads sync.WaitGroup
+	defer reads.Wait()
 	repeat(ctx, probeEvery, func() {
-		start := time.Now()
-		probes++
-		if p.read(ctx, probes%len(m.names), m.names[probes%len(m.names)]) {
-			m.mu.Lock()
-			defer m.mu.Unlock()
-			m.probes = append(m.probes, time.Since(start))
-		}
+		shard := <-idle // a read ends with ctx
+		reads.Go(func() {
+			defer func() { idle <- shard }()
+			if start := time.Now(); p.read(ctx, shard, m.names[shard]) {
+				m.mu.Lock()
+				defer m.mu.Unlock()
+				m.probes = append(m.probes, time.Since(start))
+			}
+		})
 	})
 }
 
 func (m *monitor) isProbe(name string) bool { return slices.Contains(m.names, name) }
 
-// outage says why a shard does not serve, if one of those given does not. With none given it looks at all.
-// The few witnesses that answer then may be far behind, so their word is not shown.
+// outage is an error if none of the given shards serves. With none given it looks at all.
+// What was last heard of such shards may be far out of date, so it is not shown.
 func (m *monitor) outage(shards ...int) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -105,12 +116,20 @@ func (m *monitor) outage(shards ...int) error {
 }
 
 func outageIn(status *inspect.Cluster, shards ...int) error {
+	var down []int
 	for _, s := range status.Shards {
-		if !s.Serving && (len(shards) == 0 || slices.Contains(shards, s.Number)) {
-			return fmt.Errorf("shard %d is not serving", s.Number)
+		if len(shards) > 0 && !slices.Contains(shards, s.Number) {
+			continue
 		}
+		if s.Serving {
+			return nil
+		}
+		down = append(down, s.Number)
 	}
-	return nil
+	if len(down) > 1 {
+		return errors.New("no shard is serving")
+	}
+	return fmt.Errorf("shard %d is not serving", down[0])
 }
 
 func (m *monitor) health() *health {

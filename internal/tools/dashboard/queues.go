@@ -17,21 +17,22 @@ const longWait = sampleEvery
 // queues is what the witnesses list, with the waits timed.
 type queues struct {
 	Locked    int
-	Longest   []queue
-	LongWaits []queue // the longest first
+	Longest   []queue // the most waiters first
+	LongWaits []queue // the one that has waited or stood still longest first
 	Crowded   bool    // there may be waiters on records that the witnesses have left out
 }
 
 type queue struct {
 	listing.Lock
 	Record string
-	Waited time.Duration // at least, by the first waiter and those that gave up before it
 }
+
+func (q queue) delay() time.Duration { return max(q.Waited, q.Stalled) }
 
 // Uncounted reports whether there may be more waiters than the witness has counted.
 func (q queue) Uncounted() bool { return q.Length() == listing.MaxCounted }
 
-// waitTimer times waits. The log's state holds no time for a ticket, but tickets are
+// waitTimer times the waits in queues that move, where a witness times only a waiter that stays first. The log's state holds no time for a ticket, but tickets are
 // drawn in order: one that is no higher than a ticket seen earlier was drawn before then.
 type waitTimer struct {
 	monitor *monitor
@@ -46,10 +47,10 @@ type sighting struct {
 func (t *waitTimer) fetch(ctx context.Context) (*queues, error) {
 	asked := time.Now()
 	locks, err := inspect.Locks(ctx, t.monitor.member)
-	if err := cmp.Or(t.monitor.outage(), err); err != nil {
-		return nil, err
+	if outage := t.monitor.outage(); outage != nil || locks == nil {
+		return nil, cmp.Or(outage, err)
 	}
-	return t.time(locks, asked, time.Now()), nil
+	return t.time(locks, asked, time.Now()), ofSomeShards(true, err)
 }
 
 // time is given a listing that was made between asked and answered.
@@ -67,16 +68,20 @@ func (t *waitTimer) time(locks *listing.Locks, asked, answered time.Time) *queue
 			if last := first + uint64(l.Waiters) - 1; len(seen) == 0 || seen[len(seen)-1].ticket < last {
 				seen = append(seen, sighting{last, answered})
 			}
-			drawn[q.Record], q.Waited = seen, max(asked.Sub(seen[0].at), l.Stalled)
+			drawn[q.Record], q.Waited = seen, max(asked.Sub(seen[0].at), l.Waited)
 		}
-		all.Longest = append(all.Longest, q)
-		if q.Waited >= longWait {
+		if q.delay() >= longWait {
 			all.LongWaits = append(all.LongWaits, q)
+		}
+	}
+	for _, l := range locks.Longest {
+		if !t.monitor.isProbe(string(l.Name)) {
+			all.Longest = append(all.Longest, queue{l, string(l.Name)})
 		}
 	}
 	t.drawn = drawn
 	all.Crowded = locks.Locked > len(locks.Records) && locks.Records[len(locks.Records)-1].Length() > 1
-	slices.SortStableFunc(all.LongWaits, func(a, b queue) int { return cmp.Compare(b.Waited, a.Waited) })
+	slices.SortStableFunc(all.LongWaits, func(a, b queue) int { return cmp.Compare(b.delay(), a.delay()) })
 	all.Longest, all.LongWaits = all.Longest[:min(len(all.Longest), listed)], all.LongWaits[:min(len(all.LongWaits), listed)]
 	return all
 }

@@ -116,6 +116,9 @@ type window struct {
 	Missing        uint64 // the ticket asked for, if the replay lacks it
 }
 
+// Shortened reports whether the witnesses have dropped the start of the log.
+func (w *window) Shortened() bool { return len(w.Spans) > 0 && w.Spans[0].From > 1 }
+
 type row struct {
 	lane
 	Wait, Hold   *extent

@@ -75,7 +75,8 @@ func TestLocksAreCountedAndBounded(t *testing.T) {
 		t.Errorf("%d tickets, starting with %+v", len(queue), queue[:2])
 	}
 	after := inspect.Status(ctx, member)
-	if drawn := after.Rate(before) * after.At.Sub(before.At).Seconds(); int(drawn+0.5) != requests*each+waiters {
+	rate, _ := after.Rate(before)
+	if drawn := rate * after.At.Sub(before.At).Seconds(); int(drawn+0.5) != requests*each+waiters {
 		t.Errorf("the rate comes to %v tickets", drawn)
 	}
 

@@ -35,13 +35,16 @@ func list(ctx context.Context, member *cluster.Member, q wire.Query) (*listing.L
 	}
 	all := new(listing.Locks)
 	for _, s := range shards {
-		all.Locked, all.Records = all.Locked+s.Locked, append(all.Records, s.Records...)
+		all.Locked, all.Records, all.Longest = all.Locked+s.Locked, append(all.Records, s.Records...), append(all.Longest, s.Longest...)
 	}
-	slices.SortFunc(all.Records, func(a, b listing.Lock) int {
-		return cmp.Or(a.Compare(&b), bytes.Compare(a.Name, b.Name))
-	})
-	all.Records = all.Records[:min(len(all.Records), listing.MaxListed)]
+	all.Records = first(all.Records, listing.MaxListed, (*listing.Lock).Compare)
+	all.Longest = first(all.Longest, listing.MaxLongest, (*listing.Lock).CompareLength)
 	return all, err
+}
+
+func first(locks []listing.Lock, n int, compare func(a, b *listing.Lock) int) []listing.Lock {
+	slices.SortFunc(locks, func(a, b listing.Lock) int { return cmp.Or(compare(&a, &b), bytes.Compare(a.Name, b.Name)) })
+	return locks[:min(len(locks), n)]
 }
 
 // eachShard asks all shards at once, so one that has failed holds up no other. It reports whether any has answered.

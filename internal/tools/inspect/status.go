@@ -147,16 +147,16 @@ func brief(err error) string {
 	return err.Error()
 }
 
-// Rate returns the tickets drawn per second since an earlier status: one for
-// each record of each request.
-func (c *Cluster) Rate(earlier *Cluster) float64 {
+// Rate returns the tickets drawn per second since an earlier status: one for each record of each request.
+// It covers the shards that served at both times, and also returns how many those are.
+func (c *Cluster) Rate(earlier *Cluster) (rate float64, shards int) {
 	var drawn uint64
 	for n, s := range c.Shards {
-		if before := earlier.Shards[n]; before.freshest >= 0 && s.Tickets > before.Tickets {
-			drawn += s.Tickets - before.Tickets
+		if before := earlier.Shards[n]; before.Serving && s.Serving {
+			drawn, shards = drawn+s.Tickets-min(before.Tickets, s.Tickets), shards+1
 		}
 	}
-	return float64(drawn) / c.At.Sub(earlier.At).Seconds()
+	return float64(drawn) / c.At.Sub(earlier.At).Seconds(), shards
 }
 
 func combine(file *cluster.File, shards []Shard) *Cluster {

@@ -22,7 +22,7 @@ await visit(url, async (page, faults) => {
   }
   const [first, impatient, second, third] = sessions;
   assert.ok(first && impatient && second && third);
-  await see(page, "#waits tr", new RegExp(`\\ds\\s*3\\s*${first} to write`));
+  await see(page, "#waits tr", new RegExp(`\\ds\\s*(\\d+s)?\\s*3\\s*${first} to write`));
   await checkWidths(page, "overview");
 
   await search(page, await page.locator("#waits a").innerText());
