@@ -21,6 +21,7 @@ type Status struct {
 	BatchEpoch wire.Epoch `json:"batch_epoch"`
 	Settled    uint64     `json:"settled"`
 	Records    int        `json:"records"`
+	IDs        int        `json:"once_ids"`
 	Sessions   int        `json:"sessions"`
 	// Full means that the shard refuses to grow, and Fill how near this node is to asking for that.
 	Full bool      `json:"full"`
@@ -102,6 +103,7 @@ func (w *Witness) Status() Status {
 		s.Leader = w.name(w.epoch.leader)
 	}
 	s.Records, s.Sessions = w.Ledger.Size()
+	s.IDs = w.Ledger.IDs()
 	s.Full, s.Fill = w.Ledger.Full(), w.room.fill
 	for n, node := range w.File.Coordinators {
 		c := w.election.Candidate(n)

@@ -62,6 +62,7 @@ type Shard struct {
 	Batch        uint64        `json:"batch"`
 	Tickets      uint64        `json:"tickets"`
 	Records      int           `json:"records"`
+	IDs          int           `json:"once_ids"`
 	Sessions     int           `json:"sessions"`
 	Witnesses    []Seat        `json:"witnesses"`
 	Coordinators []Coordinator `json:"coordinators"`
