@@ -129,6 +129,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} is slower than the other witnesses, so grants would wait if it were needed."
 
+      - alert: ClockRateDiffers
+        expr: max by (node) (lockledger_clock_drift_ratio) > 0.01
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clocks of {{ $labels.node }} and a peer run at different rates. `lockledger status` says which is off."
+
       - alert: MarkerLost
         expr: max by (node) (lockledger_marker_lost) == 1
         for: 5m

@@ -62,6 +62,7 @@ tests:
       - {series: 'lockledger_memory_limit_bytes{job="lockledger",instance="a",node="oslo"}', values: 1000x15}
       - {series: 'process_resident_memory_bytes{job="lockledger",instance="a"}', values: 700x5 900x9}
       - {series: 'lockledger_round_seconds{node="provider-1",shard="0"}', values: 0.004x5 0.5x9}
+      - {series: 'lockledger_clock_drift_ratio{node="oslo",shard="0"}', values: 0.001x5 0.05x9}
       - {series: 'lockledger_leading{node="provider-1",shard="0"}', values: 1x15}
       - {series: 'lockledger_clients{node="provider-1",shard="0"}', values: 12x5 0x9}
       - {series: 'lockledger_leading{node="provider-2",shard="0"}', values: 0x15}
@@ -75,6 +76,7 @@ tests:
           - {labels: '{alertname="LeaderHasNoClients"}', value: 1}
           - {labels: '{alertname="DiskHangs",node="oslo"}', value: 1}
           - {labels: '{alertname="WitnessIsNoSpare",node="oslo"}', value: 1}
+          - {labels: '{alertname="ClockRateDiffers",node="oslo"}', value: 1}
           - {labels: '{alertname="MarkerLost",node="oslo"}', value: 1}
           - {labels: '{alertname="MemoryAlmostFull",node="oslo"}', value: 1}
           - {labels: '{alertname="LongWait",holder="9f2c"}', value: 1}

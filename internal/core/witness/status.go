@@ -48,6 +48,8 @@ type Status struct {
 	Held float64 `json:"held"`
 	// Writing is how long the write to its log that is under way has taken.
 	Writing time.Duration `json:"writing_ns"`
+	// ClockGains has the share by which each peer's clock has lately gained on its own, for those that it could compare.
+	ClockGains map[string]float64 `json:"clock_gains,omitempty"`
 	// Awake is how long it has run since its start.
 	Awake time.Duration `json:"awake_ns,omitempty"`
 	Disk  *Disk         `json:"disk,omitempty"` // only in the answer to a query
@@ -123,6 +125,7 @@ func (w *Witness) Status() Status {
 			s.Revoked = append(s.Revoked, node.Name)
 		}
 	}
+	s.ClockGains = w.clockGains()
 	s.Heard = map[string]time.Duration{}
 	for n := range w.peers {
 		p := &w.peers[n]

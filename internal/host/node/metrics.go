@@ -89,6 +89,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 			s.gauge("marker_lost", "1 if the machine does not keep the witness's marker.", flag(v.shard.store.MarkerError() != nil))
 			s.gauge("log_writing_seconds", "How long the write to the log that is under way has taken.", w.Writing.Seconds())
 			s.gauge("lag_seconds", "The longest that the witness has lately taken to save what a majority had.", w.Late.Seconds())
+			s.gauge("clock_drift_ratio", "The largest share by which the rates of this witness's clock and a peer's have lately differed.", w.Drift())
 			s.stall(v.stall)
 			s.gauge("records", "Records in memory.", float64(w.Records))
 			s.gauge("once_ids", "Once ids that the shard remembers.", float64(w.IDs))

@@ -167,6 +167,7 @@ func combine(file *cluster.File, shards []Shard) *Cluster {
 	c.Advice = append(c.Advice, adviseOnSpares(shards)...)
 	c.Advice = append(c.Advice, adviseOnTwins(file, shards)...)
 	c.Advice = append(c.Advice, adviseOnLinks(shards)...)
+	c.Advice = append(c.Advice, adviseOnClocks(shards)...)
 	awaiting := awaitingClients(shards)
 	for _, name := range awaiting {
 		c.Advice = append(c.Advice, fmt.Sprintf("%s has just stopped or started, and many clients have yet to dial it. No other witness is safe to stop for %v after that", name, redialledWithin))
