@@ -1,4 +1,4 @@
-# The audit counts an older client's call round by round (partly open)
+# The audit counts an older client's call round by round
 
 Left by the fixes for [late calls across shards](bug-audit-misses-cross-shard-lateness.md) and for [calls that time out](bug-audit-counts-timed-out-call-twice.md).
 
@@ -17,3 +17,5 @@ A write's later rounds do name their home. Joining those across the shards' logs
 **Tests.** `TestAnOlderClientsCallThatTimedOutCountsOnce` and `TestAnOlderClientsReleaseCountsOnlyIfItHadTheGrant` in `audit`, which failed before. `TestAnOlderClientsCallAcrossShardsCountsOnce` is expected to fail.
 
 **Cost.** An audit keeps one more map entry for each request under way.
+
+**Closed in 0.4.0.** Nodes [refuse those clients](one-release.md), so no new log has such calls. An audit of log that they wrote still counts them by round, for the reason above.

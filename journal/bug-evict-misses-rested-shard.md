@@ -1,4 +1,4 @@
-# `evict` missed a shard in which the client had taken another short id (open for clients of the last release)
+# `evict` missed a shard in which the client had taken another short id
 
 Found by an independent test of `evict`. The last release has it too.
 
@@ -24,3 +24,5 @@ Witnesses answer a new query, `client`, and add the signer to their answer to `s
 **Still open.** A client of the last release makes a new signer for each session, so nothing in any log ties its sessions together but the enrolled key, which other processes may share. The test's last part is expected to fail.
 
 **Not built.** A client could keep its short id. A shard would then have two sessions with that id for minutes, which `evict` refuses as ambiguous, and the client tells its own sessions apart by it.
+
+**Closed in 0.4.0.** Nodes [refuse those clients](one-release.md), and [a bar on the signer](client-identity.md) has replaced the search for sessions.

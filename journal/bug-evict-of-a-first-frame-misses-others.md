@@ -1,4 +1,4 @@
-# `evict` misses a client's other sessions if the named one has only a first frame (open)
+# `evict` misses a client's other sessions if the named one has only a first frame
 
 Found by an independent test of the fix of [evict-misses-rested-shard](bug-evict-misses-rested-shard.md), of which it is a remainder.
 
@@ -9,3 +9,5 @@ Found by an independent test of the fix of [evict-misses-rested-shard](bug-evict
 **What failed.** Going by the first frame. Any process with the same profile can then have a sound client evicted in its place.
 
 **Test.** The last part of `TestEvictEndsTheSessionsThatAClientHasUnderOtherShortIDs` is expected to fail.
+
+**Closed in 0.4.0.** The signer [signs each first frame too](client-identity.md), and that test passes.

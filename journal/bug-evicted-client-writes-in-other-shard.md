@@ -1,4 +1,4 @@
-# An evicted client went on in the shards that it had not used yet (narrowed, still open)
+# An evicted client went on in the shards that it had not used yet
 
 Found by an independent test of the operator's tools.
 
@@ -17,3 +17,5 @@ A holder or waiter renews each second, so it has heard before its grant is lost.
 
 **Not built.** Every shard could remember a barred short id for as long as a session lives. That needs a new operation, and state that checkpoints, undo and the allowance must carry.
 It would still miss a shard in which the client has since taken a new id, and a worker can always open a new client.
+
+**Closed in 0.4.0.** Every shard now [remembers an evicted client](client-identity.md), and that test passes.

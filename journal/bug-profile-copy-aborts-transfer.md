@@ -25,3 +25,5 @@ If new clients run before all nodes are upgraded, a dead one's pins wait until t
 - *Taking a commit that cites a batch later than the question,* on paper. A flood of questions would always be later.
 - *The home's signature in each pin,* on paper. It needs a new verb as well, and a signature check while the shard waits.
 - *The signer in the old fact's key,* on paper. A home under rules 1 would answer it and still commit.
+
+**Closed in 0.4.0.** Nodes [refuse those clients](one-release.md), and rules 3 take only [cosigned first frames](client-identity.md). The empty first frame is gone too.

@@ -10,6 +10,6 @@ Found by an independent test of the operator's tools. It is what the fix of [two
 
 **What failed.** Treating every key as a coordinator's if the witnesses heard one that the file lacked. An independent test of that showed stale-revoke-bars-client-nowhere: where the unknown one led a shard, a worker was then barred in none.
 
-**Test.** `TestARevocationFromAnOldClusterFileTakesItsTurn`, which failed before.
+**Test.** `TestARevocationFromAnOldClusterFileTakesItsTurn`, which failed before. Since orders [name their successors](revocation-successors.md), it is `TestRevocationsFromAnOldClusterFileLeaveACoordinator`.
 
 **Cost.** A new query, and one question more to revoke a client. If shard 0's witnesses are all silent or of the last release, the file alone decides, as before.

@@ -18,3 +18,5 @@ Evicting the holder frees the lock only when its lease ends, which can be five m
 **Test.** The transcript `revoke_both.txtar` and `TestOnlyAnOperatorCanHoldUpRevocations`, which failed before. `test/known/two-revokes-leave-no-coordinator` shows the race that is left, with an operator as the holder, and is expected to fail.
 
 **Cost.** A round more, and one name that workers cannot use. An operator that holds the lock delays a coordinator's revocation by 20 s, and brings the race back. So does the earlier release's command.
+
+**Closed in 0.4.0.** The order [names its successors](revocation-successors.md). The lock and its timer are gone, and `revoke_both.txtar` is the test.

@@ -23,3 +23,5 @@ No signed format changed.
 `TestRulesNeverFall`, `TestALeaderUnderEarlierRulesIsReplacedAndNotAccused` and `TestABatchIsSentSoThatEarlierRulesCannotReadIt` cover the three points above. Real processes of both releases were also run together, upgraded in two orders, with clients of both. No evidence arose.
 
 One thing cannot be mended: a released `audit` that meets rules 2 says that the leader's batch "breaks the rules: it is run by other rules than this program's". It makes no evidence.
+
+From 0.4.0 on, [releases no longer mix](one-release.md), and what served only that is gone.

@@ -387,7 +387,6 @@ func TestACallOfSeveralRoundsCountsOnce(t *testing.T) {
 	}
 }
 
-// shards is an archive of several.
 // Its request has no answer in time, and it does not mark the release by which it gives up.
 func TestAnOlderClientsCallThatTimedOutCountsOnce(t *testing.T) {
 	s := newScene(t)

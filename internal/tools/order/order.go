@@ -38,29 +38,32 @@ func Evict(ctx context.Context, member *cluster.Member, client wire.Identity) []
 }
 
 // Revoke hands an order to every shard, and returns nil once all have certified it. It is safe to repeat.
-//
-// Each shard refuses an order that would leave it no coordinator. Of two such orders, shards could each refuse another,
-// and neither could then be finished. So a coordinator's goes to shard 0 first, whose answer settles it.
 func Revoke(ctx context.Context, member *cluster.Member, order cluster.Revocation) error {
-	ops, first := slices.Repeat([]wire.Op{wire.RevokeOp(0, member.File, order)}, len(member.File.Shards)), 0
-	if name := inspect.CoordinatorWith(ctx, member, order.Key); name != "" {
-		successors, err := inspect.Successors(ctx, member, name)
+	ops := slices.Repeat([]wire.Op{wire.RevokeOp(0, member.File, order)}, len(member.File.Shards))
+	coordinator := inspect.CoordinatorWith(ctx, member, order.Key)
+	if coordinator != "" {
+		successors, err := inspect.Successors(ctx, member, coordinator)
 		if err != nil {
 			return err
 		}
 		for n := range ops {
 			ops[n].Successors = successors[n]
 		}
-		if err := revocationError(submit(ctx, member, 0, ops[:1])); err != nil {
-			return err
-		}
-		first = 1
 	}
-	return revocationError(submit(ctx, member, first, ops[first:]))
+	return revokeIn(ops, coordinator != "", func(first int, ops []wire.Op) []error { return submit(ctx, member, first, ops) })
 }
 
-func revocationError(answers []error) error {
-	err := cmp.Or(answers...)
+// revokeIn submits a revocation to each shard. A coordinator's goes to shard 0 first, and no further unless that takes it.
+// Every shard refuses an order that would leave it no coordinator, but of two at once each shard could refuse
+// a different one, and neither could be finished. A client's must reach the other shards even if shard 0 is down.
+func revokeIn(ops []wire.Op, ofCoordinator bool, submit func(first int, ops []wire.Op) []error) (err error) {
+	first := 0
+	if ofCoordinator {
+		first, err = 1, submit(0, ops[:1])[0]
+	}
+	if err == nil {
+		err = cmp.Or(submit(first, ops[first:])...)
+	}
 	if errors.Is(err, session.ErrCondition) {
 		err = ErrNoSuccessor
 	}
