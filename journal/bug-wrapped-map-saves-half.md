@@ -1,6 +1,6 @@
-# A failure in a wrapped `map` passes for its end (open)
+# A failure in a wrapped `map` passes for its end
 
-Found by an independent test of the fix of [map-that-raises-saves-half](bug-map-that-raises-saves-half.md). The last release saves none of such a job, and spends its id.
+Closed by [the rule for results](job-results.md), which refuses the iterator. Found by an independent test of the fix of [map-that-raises-saves-half](bug-map-that-raises-saves-half.md). The last release saves none of such a job, and spends its id.
 
 **How it shows.** The same `map` inside `chain` or a generator expression saves its first leg alone.
 

@@ -27,3 +27,26 @@ With 1,024 open files, 1,300 threads that updated one record finished 68 jobs in
 
 Only the last was built. A call that names the same record as an open one gets half of the files, and other waiters seven eighths. So a holder's read of another record passes the crowd, whichever thread makes it.
 A call without room asks again after a random pause of up to a second, since nothing announces that the program has closed a file.
+
+Two first tries were wrong:
+
+- The agent counts its promise from a request's arrival, and the caller from its call. A call that had waited inside the worker for longer than a hold got a grant that it took for lost. The transport now adds that wait to the promise.
+- TypeScript estimated the free files from the lowest free descriptor, as Python does. That is sound only if each call then takes that very descriptor. With a pool, `Watch` calls crept into the waiters' share, and one run in 20 hung.
+  It now counts the open files, at most 20 times a second. The same load then passed 100 times in 100.
+
+## Node's pools
+
+A program had limited Node's global HTTP pool to 10 sockets, and none of its 20 jobs was saved in 25 s: the holder's commit queued behind the waiters. Looking up a host's name needs Node's thread pool, which a program can fill too,
+so the package remembers the address that last answered.
+
+A pool has a fault of its own. An idle connection can be dead without showing it, and a write into it is `unknown` although no agent ever saw it.
+
+| 64 callers of `apply` in one process | CPU for each, µs | calls a second |
+|---|---|---|
+| The global pool, as before | 104 to 135 | 4,100 to 8,400 |
+| A connection for each call, as in "End a wrapper's job when it returns, and make the wrappers packages" | 159 to 199 | 3,200 to 4,700 |
+| **A pool of its own, used only within 20 ms of a reply** | 139 to 174 | 3,400 to 6,100 |
+
+These are three alternating runs on a 32-core virtual machine with a load of 50, so the rates are rough. The last row is still slower than the first. It also keeps the account of files and checks each request.
+
+A busy worker's connections never idle for 20 ms, and a quiet one can afford a new connection. Over TCP, a write to an agent that died in those 20 ms can still be `unknown`. That errs on the safe side.

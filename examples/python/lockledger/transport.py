@@ -12,7 +12,7 @@ import time
 from typing import Any
 
 from . import sockets
-from .clock import Deadline
+from .clock import Deadline, now
 from .errors import AgentError, note_interruption
 from .requests import as_json
 from .sockets import Share
@@ -55,6 +55,11 @@ def _names_in(body: object) -> frozenset[str]:
     return frozenset(name for name in names if isinstance(name, str))
 
 
+def _counted_from_call(reply: Any, waited: float) -> Any:
+    """Adds a call's wait for a socket to the agent's promise, since the caller counts that from before the wait."""
+    return dict(reply, validMs=str(int(reply["validMs"]) + int(1000 * waited))) if "validMs" in reply else reply
+
+
 class _Exchange:
     """A request and its reply."""
 
@@ -93,10 +98,12 @@ class _Exchange:
 
     def run(self) -> Any:
         """Returns the reply, or raises AgentError."""
+        began = now()
         try:
             sock = self._connect()
         except OSError as error:
             raise AgentError("unavailable", f"cannot reach the agent at {self._at}: {error}") from error
+        waited = now() - began
         try:
             with contextlib.suppress(ConnectionError):  # the agent may have refused it before reading it all
                 sock.sendall(self._request)
@@ -104,7 +111,7 @@ class _Exchange:
                 response.begin()
                 reply = json.load(response)
                 if response.status == 200:
-                    return reply
+                    return _counted_from_call(reply, waited)
                 reason = response.getheader("lockledger-reason") or ""
                 refusal = AgentError(reply["code"], reply.get("message", ""), reason)
         except (OSError, http.client.HTTPException, ValueError, LookupError, TypeError) as error:

@@ -90,12 +90,13 @@ class TransportTest(AgentTest):
             resource.setrlimit(resource.RLIMIT_NOFILE, (128, 128))
             others = [open(os.devnull) for _ in range(64)]
             def job(grant):
+                assert not grant.lost.is_set()
                 runs.append(open(os.devnull).close())
                 grant.set("hot", str(int(grant.text("hot") or agent.get(["cold"])[0] or 0) + 1))
             runs = []
             with ThreadPoolExecutor(100) as pool, agent.acquire({"exclusive": ["hot"]}) as first:
-                jobs = [pool.submit(agent.update, {"exclusive": ["hot"]}, job, 0) for _ in range(100)]
-                time.sleep(0.5)
+                jobs = [pool.submit(agent.update, {"exclusive": ["hot"], "hold_ms": 2000}, job, 0) for _ in range(100)]
+                time.sleep(2)  # a hold, which must not count while a call waits for a file
                 agent.get(["cold"])
                 first.commit()
             print({job.exception() for job in jobs}, len(runs), agent.get(["hot"]))

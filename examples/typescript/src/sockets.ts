@@ -3,8 +3,8 @@
 // Each call takes an open file. If calls that wait took them all, no holder could commit, and they would wait for ever.
 // So a call gets a socket only while the calls use less than its share of the files that the process has left for them.
 
-import { closeSync, openSync, readFileSync } from "node:fs";
-import { devNull } from "node:os";
+import { readdirSync, readFileSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
 
 /** How much of those files the calls may already use when another starts. */
 export const shares = {
@@ -26,56 +26,67 @@ const limit =
 
 let calls = 0;
 /** The calls that have room, but may not have opened their socket yet. */
-let connecting = 0;
+const connecting = new Set<object>();
 /** How many calls name each record. */
 const named = new Map<string, number>();
 
-/** Room for one socket. */
-export interface Room {
-  /** Notes that the socket is open. */
-  opened(): void;
-  /** Notes that it is closed, or will never be opened. */
-  free(): void;
-}
-
-/** Returns room for a call's socket, or undefined if the call must wait for others to end. */
-export function tryRoom(share: number, names: string[]): Room | undefined {
-  const allowed = names.some((name) => named.has(name)) ? shares.queued : share;
-  if (calls > 0 && calls >= allowed * (calls + freeFiles())) {
-    return undefined;
-  }
-  const count = (step: number) => {
-    calls += step;
-    for (const name of names) {
-      named.set(name, (named.get(name) ?? 0) + step);
-      if (named.get(name) === 0) {
-        named.delete(name);
+/**
+ * Runs call once there is room for its socket. The call reports when it has opened that.
+ * Without room it asks again after ever longer pauses, since nothing announces that the process has closed a file.
+ */
+export async function withRoom<T>(
+  share: number,
+  names: string[],
+  signal: AbortSignal | undefined,
+  call: (opened: () => void) => Promise<T>,
+): Promise<T> {
+  for (let longest = 10; ; longest = share === shares.holder ? longest : Math.min(2 * longest, 1000)) {
+    signal?.throwIfAborted();
+    if (hasRoom(names.some((name) => named.has(name)) ? shares.queued : share)) {
+      const ticket = {};
+      connecting.add(ticket);
+      count(names, 1);
+      try {
+        return await call(() => connecting.delete(ticket));
+      } catch (error) {
+        // A call that got no file has sent nothing, and can wait for another's.
+        if ((error as NodeJS.ErrnoException).code !== "EMFILE" || calls === 1) {
+          throw error;
+        }
+      } finally {
+        connecting.delete(ticket);
+        count(names, -1);
       }
     }
-  };
-  let pending = 1;
-  const opened = () => {
-    connecting -= pending;
-    pending = 0;
-  };
-  connecting++;
-  count(1);
-  return {
-    opened,
-    free() {
-      opened();
-      count(-1);
-    },
-  };
+    await sleep(Math.random() * longest, undefined, { signal });
+  }
 }
 
-function freeFiles(): number {
-  try {
-    // The kernel gives out the lowest free descriptor, so at least that many files are open.
-    const lowest = openSync(devNull, "r");
-    closeSync(lowest);
-    return limit - Math.max(lowest + connecting, calls);
-  } catch {
-    return 0;
+function hasRoom(share: number): boolean {
+  return calls === 0 || share === shares.holder || calls < share * (limit - otherFiles());
+}
+
+function count(names: string[], step: number): void {
+  calls += step;
+  for (const name of names) {
+    named.set(name, (named.get(name) ?? 0) + step);
+    if (named.get(name) === 0) {
+      named.delete(name);
+    }
   }
+}
+
+let counted = { files: 0, until: 0 };
+
+/** Returns how many files the rest of the process has open. Counting takes time, so a count serves for a while. */
+function otherFiles(): number {
+  if (performance.now() >= counted.until) {
+    try {
+      const open = readdirSync(process.platform === "linux" ? "/proc/self/fd" : "/dev/fd").length;
+      counted = { files: open - (calls - connecting.size), until: performance.now() + 50 + open / 10 };
+    } catch (error) {
+      return (error as NodeJS.ErrnoException).code === "EMFILE" ? limit : 0; // Windows has neither list nor limit
+    }
+  }
+  return counted.files;
 }

@@ -1,16 +1,10 @@
-// One call to the agent, over HTTP/JSON, on a connection of its own.
-//
-// It uses none of Node's pools of connections. The program may have limited the global one, and in any pool a
-// connection can be dead without showing it, so that a write which never left could not be told from a lost one.
+// One call to the agent, over HTTP/JSON.
 
-import { once } from "node:events";
-import { type IncomingMessage, request } from "node:http";
-import { connect, type Socket } from "node:net";
+import { type IncomingMessage, Agent as Pool, type RequestOptions, request } from "node:http";
 import { json } from "node:stream/consumers";
-import { setTimeout as sleep } from "node:timers/promises";
 import { AgentError } from "./errors.js";
 import { type Calls, encode } from "./requests.js";
-import { type Room, shares, tryRoom } from "./sockets.js";
+import { shares, withRoom } from "./sockets.js";
 
 /** The path of the agent's socket, or where it listens and its token. */
 export type Address = string | { host: string; port: number; token: string };
@@ -19,15 +13,24 @@ export type Address = string | { host: string; port: number; token: string };
 const writing = ["Apply", "CallOff", "Commit", "MarkDone", "MarkFailed"];
 const holding = ["Commit", "MarkDone", "MarkFailed", "Release", "Renew"];
 
+/**
+ * For how many milliseconds after a reply connections are used again. One that has idled may be dead without showing
+ * it, and a write into it would be unknown although it never arrived. A busy worker's do not idle.
+ */
+const freshMs = 20;
+
 export class Transport {
-  readonly #at: { path: string } | { host: string; port: number };
+  readonly #at: { socketPath: string } | { host: string; port: number };
+  /** Its own, since a limit on the global pool would queue a holder behind its waiters. */
+  readonly #pool = new Pool({ keepAlive: true, timeout: freshMs });
+  #lastReply = Number.NEGATIVE_INFINITY;
   readonly #token: string = "";
   /** Where the host last answered. Looking up its name needs Node's thread pool, which the program may have filled. */
   #resolved: string | undefined;
 
   constructor(at: Address) {
     if (typeof at === "string") {
-      this.#at = { path: at };
+      this.#at = { socketPath: at };
       return;
     }
     this.#at = { host: at.host, port: at.port };
@@ -39,26 +42,21 @@ export class Transport {
 
   async call<M extends keyof Calls>(method: M, body: Calls[M][0], signal?: AbortSignal): Promise<Calls[M][1]> {
     const content = encode(body);
-    const names = namesIn(body);
-    let room: Room | undefined;
-    let socket: Socket | undefined;
+    const began = performance.now();
+    let waited = 0;
     let sent = false;
     let response: IncomingMessage;
-    let reply: { code?: unknown; message?: string };
-    const hangUp = () => socket?.destroy(new Error("the caller has given up"));
-    signal?.addEventListener("abort", hangUp);
+    let reply: { code?: unknown; message?: string; validMs?: string };
     try {
-      room = await awaitRoom(method, names, signal);
-      signal?.throwIfAborted();
-      socket = connect({ ...this.#at, ...(this.#resolved && { host: this.#resolved }) });
-      socket.on("error", () => {}); // one that follows an early refusal would end the process
-      await once(socket, "connect");
-      room.opened();
-      this.#resolved = socket.remoteAddress;
-      signal?.throwIfAborted();
-      sent = true;
-      response = await this.#post(socket, method, content);
-      reply = (await json(response)) as typeof reply;
+      [response, reply] = await withRoom(shareOf(method), namesIn(body), signal, async (opened) => {
+        waited = performance.now() - began;
+        const incoming = await this.#post(method, content, signal, (hasLeft) => {
+          opened();
+          sent = hasLeft;
+        });
+        return [incoming, (await json(incoming)) as typeof reply] as const;
+      });
+      this.#lastReply = performance.now();
       if (response.statusCode !== 200 && typeof reply.code !== "string") {
         throw new Error(`HTTP status ${response.statusCode}`);
       }
@@ -69,25 +67,55 @@ export class Transport {
       const cause = signal?.aborted ? signal.reason : error;
       const message = `${sent ? "no reply from" : "cannot reach"} the agent: ${error}`;
       throw new AgentError(sent && writing.includes(method) ? "unknown" : "unavailable", message, { cause });
-    } finally {
-      signal?.removeEventListener("abort", hangUp);
-      socket?.destroy();
-      room?.free();
     }
     if (response.statusCode !== 200) {
       const reason = String(response.headers["lockledger-reason"] ?? "");
       throw new AgentError(String(reply.code), reply.message ?? "", { reason });
     }
+    if (reply.validMs !== undefined) {
+      // The caller counts the agent's promise from before the wait for a socket.
+      reply.validMs = String(Number(reply.validMs) + Math.floor(waited));
+    }
     return reply as Calls[M][1];
   }
 
-  #post(socket: Socket, method: string, content: string): Promise<IncomingMessage> {
-    const headers = { Host: "agent", Authorization: `Bearer ${this.#token}`, "Content-Type": "application/json" };
-    return new Promise((resolve, reject) => {
-      const path = `/lockledger.v1.Agent/${method}`;
-      request({ createConnection: () => socket, method: "POST", path, headers }, resolve)
-        .on("error", reject)
-        .end(content);
+  /** Sends a request, and tells noteSent whether the agent may have all of it. */
+  #post(method: string, content: string, signal: AbortSignal | undefined, noteSent: (sent: boolean) => void) {
+    if (performance.now() - this.#lastReply > freshMs) {
+      // A busy event loop has not yet run the pool's timers.
+      for (const idle of Object.values(this.#pool.freeSockets).flat()) {
+        idle?.destroy();
+      }
+    }
+    const options: RequestOptions = {
+      ...this.#at,
+      ...(this.#resolved && { host: this.#resolved }),
+      agent: this.#pool,
+      method: "POST",
+      path: `/lockledger.v1.Agent/${method}`,
+      headers: { Authorization: `Bearer ${this.#token}`, "Content-Type": "application/json" },
+      signal,
+    };
+    return new Promise<IncomingMessage>((resolve, reject) => {
+      const outgoing = request(options, resolve).end(content);
+      outgoing.once("socket", (socket) => {
+        const connected = () => {
+          this.#resolved = socket.remoteAddress;
+          noteSent(true);
+        };
+        if (outgoing.reusedSocket) {
+          connected();
+        } else {
+          socket.once("connect", connected);
+        }
+      });
+      // It listens for good, since an error that follows an early refusal would otherwise end the process.
+      outgoing.on("error", (error: NodeJS.ErrnoException) => {
+        if (outgoing.reusedSocket && error.code === "EPIPE") {
+          noteSent(false);
+        }
+        reject(error);
+      });
     });
   }
 }
@@ -99,14 +127,6 @@ function namesIn(body: object): string[] {
   return parts.map((part) => part?.name ?? part).filter((name) => typeof name === "string");
 }
 
-/** Asks again after ever longer pauses, since nothing announces that the process has closed a file. */
-async function awaitRoom(method: string, names: string[], signal?: AbortSignal): Promise<Room> {
-  const share = holding.includes(method) ? shares.holder : method === "Watch" ? shares.watch : shares.waiter;
-  for (let longest = 10; ; longest = share === shares.holder ? longest : Math.min(2 * longest, 1000)) {
-    const room = tryRoom(share, names);
-    if (room) {
-      return room;
-    }
-    await sleep(Math.random() * longest, undefined, { signal });
-  }
+function shareOf(method: string): number {
+  return holding.includes(method) ? shares.holder : method === "Watch" ? shares.watch : shares.waiter;
 }

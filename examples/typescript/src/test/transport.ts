@@ -8,10 +8,10 @@ import { createServer } from "node:net";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { type TestContext, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
+import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { inspect, promisify } from "node:util";
 import { Agent, AgentError } from "../agent.js";
-import { agent, binary, dir, limit, socket, stop } from "./rig.js";
+import { agent, binary, dir, limit, socket } from "./rig.js";
 
 /** Runs source to its end in a process that may have so many open files, with `agent` defined. */
 async function outputOf(source: string, files: number): Promise<string> {
@@ -22,12 +22,16 @@ async function outputOf(source: string, files: number): Promise<string> {
 }
 
 /** Starts a second agent on TCP. The token is as its file has it. */
-async function listen(t: TestContext): Promise<{ host: string; port: number; token: string }> {
+async function listen(t: TestContext): Promise<{ host: string; port: number; token: string; pid: number }> {
   const tcp = spawn(binary, ["agent", "--profile", join(dir, "c/worker"), "--listen", "127.0.0.1:0"]);
-  t.after(() => stop(tcp, "SIGTERM"));
+  const exited = once(tcp, "exit");
+  t.after(() => {
+    tcp.kill();
+    return exited;
+  });
   const [ready] = await once(createInterface({ input: tcp.stdout }), "line");
   const token = readFileSync(join(dir, "c/worker/agent.token"), "utf8");
-  return { host: "127.0.0.1", port: Number(ready.split(":").pop()), token };
+  return { host: "127.0.0.1", port: Number(ready.split(":").pop()), token, pid: Number(tcp.pid) };
 }
 
 test("what a job throws is passed on", limit, async () => {
@@ -58,6 +62,19 @@ test("a write is unknown only once it has left", limit, async (t) => {
   await assert.rejects(apply(), { code: "unknown" });
 });
 
+test("a write to an agent that has died since the last call is not unknown", limit, async (t) => {
+  const at = await listen(t);
+  const [remote, add] = [new Agent(at), [{ name: "unsent", add: 1n }]];
+  await remote.get(["unsent"]);
+  await setImmediate(); // the connection is now in the pool
+  process.kill(at.pid, "SIGKILL");
+  // The event loop gets no turn in which to see the death.
+  do {
+    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 100);
+  } while (!readFileSync(`/proc/${at.pid}/status`, "utf8").match(/zombie.*Threads:\s+1\n/s));
+  await assert.rejects(remote.apply(add, undefined, 0), { code: "unavailable" });
+});
+
 test("the agent is reached on TCP with its token, which nothing shows", limit, async (t) => {
   const { token, ...at } = await listen(t);
   assert.deepEqual(await new Agent({ ...at, token }).get(["never written"]), [undefined]);
@@ -77,17 +94,19 @@ test("the agent is reached on TCP with its token, which nothing shows", limit, a
 test("waiters leave a holder the files to work and commit", limit, async () => {
   const source = `
     import { closeSync, openSync } from "node:fs";
-    import { setTimeout as sleep } from "node:timers/promises";
+    import { setImmediate, setTimeout as sleep } from "node:timers/promises";
     Array.from({ length: 48 }, () => openSync("/dev/null"));
     let runs = 0;
     const job = (grant) => {
+      grant.lost.throwIfAborted();
       runs++;
       closeSync(openSync("/dev/null"));
       grant.set("hot", String(Number(grant.text("hot") ?? 0) + 1));
     };
     const first = await agent.acquire({ exclusive: ["hot"] });
-    const jobs = Promise.all(Array.from({ length: 100 }, () => agent.update({ exclusive: ["hot"] }, job, 0)));
-    await sleep(500);
+    const update = () => agent.update({ exclusive: ["hot"], holdMs: 2000 }, job, 0);
+    const jobs = Promise.all(Array.from({ length: 100 }, update));
+    await sleep(2000); // a hold, which must not count while a call waits for a file
     await agent.get(["cold"]);
     await first.commit();
     await jobs;
