@@ -78,11 +78,6 @@ cluster() {
 	await 40 serving || broken "the cluster did not start"
 }
 
-agent() {
-	${WRAP:-} lockledger agent --socket agent.sock >agent.log 2>&1 &
-	await 30 grep -q ^ready agent.log || broken "agent: $(tail -n 1 agent.log)"
-}
-
 # far_host adds a second host, 10.9.0.2. $FAR runs a command there.
 # This host becomes 10.9.0.1. The link's ends are called near and far.
 far_host() {
