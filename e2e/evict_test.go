@@ -157,6 +157,15 @@ func TestEvictEndsTheSessionsThatAClientHasUnderOtherShortIDs(t *testing.T) {
 		}
 	}
 
+	t.Run("by the id that a failure prints", func(t *testing.T) {
+		worker, err := profiles.LoadMember(cl.profile())
+		must(t, err)
+		signer := sig.GenerateKey()
+		h := startSigned(ctx, t, cl, "worker", 1, signer)
+		evict(wire.Identity{Key: worker.Key.Public(), Signer: signer.Public()}.String())
+		wantError(t, h.acquire(), lockledger.ErrDenied)
+	})
+
 	t.Run("with only a first frame", func(t *testing.T) {
 		signer := sig.GenerateKey()
 		rested, named := startSigned(ctx, t, cl, "worker", 1, signer), startSigned(ctx, t, cl, "worker", 0, signer)
