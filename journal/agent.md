@@ -94,4 +94,4 @@ There are more outcomes than gRPC has fitting codes, and a caller that reads onl
 One mark, `lockledger-reason`, tells them apart. A flag for each outcome, like the released `lockledger-called-off`, would have made four.
 
 Stamps and the notes of pauses were meant to go with dated ids, and stay for the undated. Sending the first try's time as the date does not replace them: a redelivery
-would carry a later date than the delivery that was paid, pass the horizon, and be paid again. See also [the pause](bug-fresh-job-refused-on-busy-shard.md).
+would carry a later date than the delivery that was paid, pass the horizon, and be paid again. See also [the pause](bugs/fresh-job-refused-on-busy-shard.md).

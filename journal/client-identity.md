@@ -4,7 +4,7 @@
 
 Five known issues had one cause: nothing in the log said which sessions belong to one client. `evict` guessed, first by the short id and then by a signer that counted
 only from a session's second frame. It could reach only sessions that existed, and exited 0 all the same. Each fix had added a question to the witnesses and left a smaller hole:
-[a shard not yet used](bug-evicted-client-writes-in-other-shard.md), [a rested shard](bug-evict-misses-rested-shard.md), [a first frame](bug-evict-of-a-first-frame-misses-others.md).
+[a shard not yet used](bugs/evicted-client-writes-in-other-shard.md), [a rested shard](bugs/evict-misses-rested-shard.md), [a first frame](bugs/evict-of-a-first-frame-misses-others.md).
 The claim "I have one signer" was itself hidden in the last five bytes of the short id, so that no format had to change.
 
 A review of the design proposed the rule that was built. It estimated 150 lines deleted and 150 added, at low risk.
@@ -21,7 +21,7 @@ The search for a client's other sessions, its query and its second round of evic
 
 | option | verdict |
 |---|---|
-| The `Start` alone | Unsafe. A copy of the profile could take that from the log and put other operations behind it. Evicting the copy would then end its victim, which [had happened before](bug-evict-misses-rested-shard.md). |
+| The `Start` alone | Unsafe. A copy of the profile could take that from the log and put other operations behind it. Evicting the copy would then end its victim, which [had happened before](bugs/evict-misses-rested-shard.md). |
 | The frame's digest, with the signature beside the other one | Sound, but the digest would not cover it. MACs, excerpts and frames that travel by name would each need a second field. |
 | **The frame without the cosignature, which then goes into the head** | Built. The digest covers it, so nothing else changes, and a leader cannot strip it. A first frame's operations are hashed once more. |
 

@@ -21,7 +21,7 @@ A grant of a spent id now ends its request at once, in the session. That replace
 
 ## An id with no record
 
-Saving an id alone meant both "this job must never run" and "I have done this elsewhere". See [the bug](bug-called-off-job-says-done.md).
+Saving an id alone meant both "this job must never run" and "I have done this elsewhere". See [the bug](bugs/called-off-job-says-done.md).
 
 | option | what would go wrong |
 |---|---|
@@ -35,7 +35,7 @@ and leaves the grant held. A call-off of a job that a condition has refused succ
 ## The 54 seconds of an `Apply` stay
 
 No id's safety rests on that limit any more, and dropping it would have deleted the session's withdrawal timer. It stays because programs without a deadline rely on it to get out from behind a stuck holder,
-and they would have begun to hang without a word. What it cannot do in an outage is [a limit of any system](bug-sent-apply-runs-after-outage.md).
+and they would have begun to hang without a word. What it cannot do in an outage is [a limit of any system](bugs/sent-apply-runs-after-outage.md).
 
 ## Wrong answers of the same kinds as the wrappers'
 

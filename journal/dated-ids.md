@@ -1,7 +1,7 @@
 # Dated `Once` ids
 
 **The problem.** A shard forgets an id after its retention, and a forgotten id looked like a new one. So a payment that was delivered again after a weekend was paid again,
-and so was one whose id [racing clocks](bug-racing-clocks-shorten-retention.md) had let go early. With bounded memory and no right clock, any system must some day take an old bare id for a new one.
+and so was one whose id [racing clocks](bugs/racing-clocks-shorten-retention.md) had let go early. With bounded memory and no right clock, any system must some day take an old bare id for a new one.
 The id has to say how old it is.
 
 **The rule.** An id may carry the time at which its job was issued. The shard keeps the latest date among the ids that it has forgotten, which is its horizon, and refuses an unknown id that is dated no later.

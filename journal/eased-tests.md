@@ -26,7 +26,7 @@ Counts are checked on real processes, and times in the simulator, except for the
 | 1ccfb4c | A cheat that stamps writes late must cost the lead. | None does: `late-writes-keep-the-lead`. Witnesses give up only on a write that has waited a second. |
 | 1ccfb4c | A checkpoint's short stall is up to 800 ms. | Nothing. |
 | 9d21c5b | The count of live snapshots is exact. | Nothing with its own seed, but 2 of 8 others had one fewer. The test assumed that all witnesses learn of two deaths in one order, so it stages that order. It then passed with 16 seeds. |
-| 95fadd4 | One restatement must free every orphan whose home is up. | It took four, and [takes one again](bug-orphans-restated-in-steps.md). |
+| 95fadd4 | One restatement must free every orphan whose home is up. | It took four, and [takes one again](bugs/orphans-restated-in-steps.md). |
 | d839a2c, 358712f, 424c0cb, eaff033, 718e2d3 | The manual's five exceptions are known issues, each with a test. | All five show: `late-lie-unproved`, `rare-overtaking-unrecorded`, `silent-witness-exposes-writes`, `large-frames-unprotected` and `growing-round-trip-stalls`. |
 
 `rare-overtaking-unrecorded` needs no trick: one write that is held for 200 ms, with a read put ahead of it, leaves no record in an otherwise idle shard.
@@ -87,7 +87,7 @@ Four other changes had made a test weaker, and were put right:
 | test | had lost |
 |---|---|
 | the ledger's hostile, orphan and random tests | Under rules 2 a jump of the clocks forgets no session, so they no longer reached that. A mutant that forgot a session with orphans passed the whole package. |
-| the vouch in `TestGaps` | The outage before it, with which [the holder loses its lock](bug-vouch-waits-for-silent-peers.md). |
+| the vouch in `TestGaps` | The outage before it, with which [the holder loses its lock](bugs/vouch-waits-for-silent-peers.md). |
 | `TestAFailoverUnderACrowdCostsNothing`, on tight links | Any check of the pace. |
 | the test that a command stops before its id can lapse | Every try but the first. |
 
@@ -97,10 +97,10 @@ Another reader, who wrote none of them, judged the later changes to tests, and f
 
 | change | verdict |
 |---|---|
-| Long values may take 25% more than they count for. At 10% the test was expected to fail. | The 10% was a guess at the cause of [another bug](bug-refill-doubles-memory.md), and never a promise. On real witnesses, a shard full of the worst values and as many locks as three keys could get peaked at 372 MiB of 400, and 1,087 of 1,200. Sessions and transfers did not fill their shares. |
+| Long values may take 25% more than they count for. At 10% the test was expected to fail. | The 10% was a guess at the cause of [another bug](bugs/refill-doubles-memory.md), and never a promise. On real witnesses, a shard full of the worst values and as many locks as three keys could get peaked at 372 MiB of 400, and 1,087 of 1,200. Sessions and transfers did not fill their shares. |
 | The agent's tests excuse a void receipt of an epoch that has ended. | The old test was wrong, since the manual lets an honest failover cause one. A client that reports receipts falsely still fails them. |
 | Small writes fill the links for 10 s, not 5. | Stricter. With 8 seeds, no epoch is lost in 5 s and 3 to 5 in 10, so the short test would have passed the bug as fixed. |
-| A long outage adds to the shortest lease: 21 steps, not 9. | The old number [cost waiters their places](bug-network-outage-drops-waiters.md). The new one is exact, and 100 ms more fails it. |
+| A long outage adds to the shortest lease: 21 steps, not 9. | The old number [cost waiters their places](bugs/network-outage-drops-waiters.md). The new one is exact, and 100 ms more fails it. |
 | A wave's dials are repeated. | Right only for a dial that was turned away as busy after its grace. Any slow error was excused, and no other is now. |
 | The simulator lets a holder trust respites. | As strict. It counts f+1 from the messages, and catches a client that counts fewer. In 300 random runs it missed a client that trusts them too long, which the scenarios catch. |
 | Doomed jobs wait on records of their own beside a crowd. | The old test was wrong: only passing an earlier ticket could have met its deadlines. |

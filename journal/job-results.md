@@ -6,9 +6,9 @@
 and nothing shows whether that holds the rest of its work or only a report on it. A commit drops the first kind of work. A refusal repeats the second.
 
 The packages guessed. If a job had set nothing and returned one of 15 known types, they ran it under the locks. Each fix of that guess made another fault:
-[a listing that failed its job](bug-agent-restart-pays-listing-job-twice.md), [six billion permutations read under a lock](bug-other-itertools-spend-the-id.md),
-[a pool that raced with the test](bug-pool-map-saves-half.md), and [stack frames searched for a `__next__`](bug-map-that-raises-saves-half.md). Three wrong answers stayed open:
-[lazy-rest-is-never-run](bug-lazy-rest-is-never-run.md), [wrapped-map-saves-half](bug-wrapped-map-saves-half.md) and [refused-result-pays-twice](bug-refused-result-pays-twice.md).
+[a listing that failed its job](bugs/agent-restart-pays-listing-job-twice.md), [six billion permutations read under a lock](bugs/other-itertools-spend-the-id.md),
+[a pool that raced with the test](bugs/pool-map-saves-half.md), and [stack frames searched for a `__next__`](bugs/map-that-raises-saves-half.md). Three wrong answers stayed open:
+[lazy-rest-is-never-run](bugs/lazy-rest-is-never-run.md), [wrapped-map-saves-half](bugs/wrapped-map-saves-half.md) and [refused-result-pays-twice](bugs/refused-result-pays-twice.md).
 
 ## Options
 

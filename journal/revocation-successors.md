@@ -3,7 +3,7 @@
 ## The problem
 
 `revoke` checked that another coordinator could lead, and then sent the order. Two commands could each count on the other's coordinator, and leave none.
-[The first fix](bug-two-revokes-leave-no-coordinator.md) had them take turns by a lock. Since an accomplice could hold that, it had a time limit of 20 s, and the race came back after it.
+[The first fix](bugs/two-revokes-leave-no-coordinator.md) had them take turns by a lock. Since an accomplice could hold that, it had a time limit of 20 s, and the race came back after it.
 A check that is apart from its act can always be raced, so the check had to move into the log.
 
 ## Options
@@ -18,7 +18,7 @@ A check that is apart from its act can always be raced, so the check had to move
 Checks in every shard bring a new fault: two shards can each refuse a different one of two orders, and neither can be undone. So a coordinator's order goes to shard 0 first, and to the others only once that has certified it.
 
 A client's order names every coordinator in the operator's file, and goes to all shards at once, so that a shard which is down delays no other. That also covers
-[a coordinator that is taken for a client](bug-stale-revoke-leaves-no-coordinator.md): the order still needs one of those to be left.
+[a coordinator that is taken for a client](bugs/stale-revoke-leaves-no-coordinator.md): the order still needs one of those to be left.
 
 ## What it does not do
 

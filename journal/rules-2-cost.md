@@ -25,7 +25,7 @@ This has the last changes to the path of a grant. There was no warm-up, and the 
 | processor time, s | (919) 873, 868, 888 | (885) 899, 900, 897 |
 | waiting for the host's processors, s | (121) 5, 1, 3 | (77) 1, 3, 2 |
 
-So all the fixes together add about 5 ms to the p99, and 3% to the processor time. Both versions carry the whole burst. A new client's [first call](bug-rolling-restart-redial-storm.md#the-first-calls) costs more too.
+So all the fixes together add about 5 ms to the p99, and 3% to the processor time. Both versions carry the whole burst. A new client's [first call](bugs/rolling-restart-redial-storm.md#the-first-calls) costs more too.
 
 ## Pieces, first looks at ids and sessions at their limit (de1a948)
 
@@ -73,8 +73,8 @@ This workload has one shard and no large frame, so it does not time those paths.
 
 So a transfer takes about 3 ms longer, the hottest accounts fall about a second further behind in the burst, and the run takes 4% more processor time.
 
-The fixes were not timed one by one. The 3 ms were there before most of them, and fit [the log's second sync](bug-damaged-last-sector-unnoticed.md). The processor time came later, and fits
-[relaying each write to every witness](bug-silent-witness-exposes-writes.md).
+The fixes were not timed one by one. The 3 ms were there before most of them, and fit [the log's second sync](bugs/damaged-last-sector-unnoticed.md). The processor time came later, and fits
+[relaying each write to every witness](bugs/silent-witness-exposes-writes.md).
 
 ## The second sync, the allowance and the fixes of lost data (1c922d4)
 
@@ -109,6 +109,6 @@ All timed runs but the first waited 290 to 530 s for the host's processors, so t
 | `rolling-restart` | 20 ms | 50 ms for a witness |
 | `refill` | **64 ms**, and then 30 and 38 ms in turn with d2bb209's 14 and 26 | 50 ms |
 
-So a refill's gap has probably grown, and missed its target once in three runs. The cause is probably [the second sync](bug-refill-misses-30s.md#the-gap-during-a-refill).
+So a refill's gap has probably grown, and missed its target once in three runs. The cause is probably [the second sync](bugs/refill-misses-30s.md#the-gap-during-a-refill).
 
 At f26e987 the five ran again, once each. None lost a lock or failed a call, and their longest gaps were 56, 148, 15, 40 and 38 ms.

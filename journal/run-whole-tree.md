@@ -3,7 +3,7 @@
 ## The problem
 
 bash does not wait for the filter in `job > >(sort >report)`, so a command can exit 0 with its work unfinished. `run` stopped whatever
-was left, exited 0 and recorded the id. [The first fix](bug-run-once-kills-inner-filter.md) guessed which leftovers were filters, from
+was left, exited 0 and recorded the id. [The first fix](bugs/run-once-kills-inner-filter.md) guessed which leftovers were filters, from
 their standard input and the kernel's flags, and gave those one lease. It needed three more patches, and still recorded success for a slow filter,
 for the reader of a named pipe, and for a filter that failed. No program can tell a daemon from a slow filter, so a better guess would not have ended that.
 

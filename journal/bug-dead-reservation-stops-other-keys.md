@@ -1,3 +1,0 @@
-# dead-reservation-stops-other-keys
-
-Found by an independent test of the clients' record. [large-transfers-starve-other-keys](bug-large-transfers-starve-other-keys.md) has its symptom, cause, fix and test.

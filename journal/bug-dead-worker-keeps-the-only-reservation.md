@@ -1,3 +1,0 @@
-# dead-worker-keeps-the-only-reservation
-
-Found by an independent test of the core. [transfers-starve-for-reservations](bug-transfers-starve-for-reservations.md) has its symptom, cause, fix and test.

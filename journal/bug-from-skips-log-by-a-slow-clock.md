@@ -1,3 +1,0 @@
-# from-skips-log-by-a-slow-clock
-
-Its finder, cause, fix and test are with [keep-drops-log-by-a-slow-clock](bug-keep-drops-log-by-a-slow-clock.md).

@@ -1,80 +1,0 @@
-# A rolling restart under thousands of clients cost every lock (eased, still open)
-
-Found by an independent test of outages.
-
-**How it showed.** 7,500 clients, with seven nodes on 4 cores. Witnesses were restarted in turn, and all 300 holders lost their locks.
-
-**Cause.** Every client dials each restarted witness. Up to 1,024 handshakes ran at once and kept the core's turn waiting, so frames became overdue, which made more clients dial.
-Handshakes that took over 500 ms were ended, and their work was done again.
-
-**Change.** A quarter of a node's cores compute handshakes, and the excess waits in the kernel's queue, where it uses up no grace.
-
-| | runs that reached the restarts | with no lost lock | their gaps |
-|---|---|---|---|
-| before | 6 | 1 | 1.4 s |
-| after | 7 | 4 | 0.6 to 2.0 s |
-
-The machine had a load average of 70 to 230 on 32 cores. In the three misses after the change, other work had starved the nodes or the clients.
-
-**Test.** `TestAWaveOfHandshakesTakesFewCores`. The case stays.
-
-**Cost.** A node takes in a wave of new clients more slowly, and so a restarted witness may hear its peers later.
-
-**Still open.** The gaps exceed the promised 500 ms. When the nodes got under 2.5 cores, rounds took seconds with no restart at all, and holders lost their locks:
-that is what remains of the [storm of relays](bug-relay-storm.md). Not tried: spreading the dials, having `--safe-to-stop` wait for the clients, and checking holders' renewals first.
-
-## A second attempt
-
-These runs had half of everything, 3,750 clients with the nodes on 2 cores, at a load average of 140 to 420.
-
-**The first change had brought a fault of its own.** The kernel's queue grew longer than a dialler's 5 s, so a restarted witness computed handshakes for those who had left, and they dialled again.
-Its peers and `status` stood in the same queue. After the second or third restart, no witness was safe to stop for 20 s, and `status` called the restarted one unreachable.
-
-**Change.** A handshake that gets no turn within 500 ms is turned away before it has cost anything. Nodes and operators say what they are in their TLS hello, and have turns of their own.
-A stranger who claims that gains only a place in that queue. Holders also have [respites](bug-no-standby-loses-locks.md) now.
-
-| with respites | restarts done, of five | locks lost, of 300 | failed calls | longest gap |
-|---|---|---|---|---|
-| before | 3; 3 | 0; 4 | 3; 0 | 1.1; 1.5 s |
-| after | 5; 5 | 0; 6 | 16; 143 | 1.3; 4.3 s |
-
-The later runs did more restarts, so their losses compare with nothing. Where we looked, a restarted witness was good 0.1 s after it had loaded.
-
-**Test.** `TestAWaveOfWorkersKeepsNoNodeOutAndIsNotLeftWaiting`. The case now also measures the gap.
-
-**Cost.** In a wave, a worker's dial can fail and must be repeated. Nodes of the earlier release wait among the workers.
-
-**Left after that.** The gaps, the failed calls and a few locks. Each restart opens an epoch, which every node announces to every client; that is a guess at the gaps' cause.
-
-## One witness at a time
-
-A timeline showed the cause of the lost locks. `--safe-to-stop` let three restarts pass in 3 s, so clients lost a majority of their links and all dialled at once. Three witnesses then each spent a core on handshakes, out of four.
-
-**Change.** With 500 sessions or more, no witness is safe to stop for 15 s after another has stopped or started. Clients that write dial it again within 10 s.
-Counting its links would not do, since idle clients do not dial. Going by its uptime alone failed too: a witness that is not yet listening looked dead, and two restarts passed at once. So its peers say when they last heard it.
-
-| one run each, at a load average of about 25 | locks lost, of 300 | longest gap | slowest call |
-|---|---|---|---|
-| before, with restarts from 5 s into the load | 20; 209 | over 3 s in the second | 19 s in the second |
-| by uptime alone | 0 | 1.3 s | 6.7 s |
-| after | 0 | 0.7 s | 3.6 s |
-
-The later rows began 12 s into the load, so they are not a strict comparison. The clients' first calls alone fill the 4 cores for 6 s, and in three runs of ten took over a second each, before and after these changes.
-
-**Test.** `TestNoWitnessIsSafeToStopWhileACrowdDialsAnother`. The case now waits out those first calls, and expects only the gap. Its control restarts none.
-
-**Cost.** Under many clients a rolling restart takes 15 s for each witness.
-
-**Still open.** The gap. The nodes use over 3 of their 4 cores before the restart, and the handshakes take the rest.
-
-## The first calls
-
-The original script restarts the first witness 5 s into the load. It still fails, and so can its control, which had mostly passed on the last release. The failed calls are grants that were lost before their commit, once rounds took most of a lease.
-We suspected the [second greeting](bug-crowded-is-not-final.md) before a client's first call, and timed both versions in turn on a machine that ran nothing else, with no restart:
-
-| mean time of a transfer, in ms | last release | now |
-|---|---|---|
-| worst 2 s of the first calls, in three runs | 1,788; 37; 45 | 258; 182; 98 |
-| the last 2 s | 42; 20; 18 | 71; 25; 28 |
-
-The first pair ran while the host was short of processor time. So first calls cost more than they did, and the nodes use 3.3 of their 4 cores in either version. Beside other work, both versions failed calls with no restart at all.

@@ -1,3 +1,0 @@
-# until-follows-a-drifting-clock
-
-Its finder, cause, fix and test are with [until-distrusts-a-mended-clock](bug-until-distrusts-a-mended-clock.md).

@@ -1,3 +1,0 @@
-# until-misses-setback-with-all-up
-
-Its finder, cause, fix and test are with [until-takes-right-clock-for-slow](bug-until-takes-right-clock-for-slow.md).

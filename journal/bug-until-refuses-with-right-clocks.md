@@ -1,3 +1,0 @@
-# until-refuses-with-right-clocks
-
-Its finder, cause, fix and test are with [until-takes-right-clock-for-slow](bug-until-takes-right-clock-for-slow.md).

@@ -1,0 +1,3 @@
+# dead-worker-keeps-the-only-reservation
+
+Found by an independent test of the core. [transfers-starve-for-reservations](transfers-starve-for-reservations.md) has its symptom, cause, fix and test.

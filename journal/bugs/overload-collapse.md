@@ -1,0 +1,98 @@
+# Under overload almost nothing succeeded (eased, still open)
+
+Found in the project's own runs of `overload` ([overload.md](../overload.md)), and repeated in the simulator when an eased test was put back.
+
+**How it showed.** On thin links, at three times the capacity, no job succeeded. Every holder lost its lock, honest leaders were accused 63 times, and service did not return.
+
+**Causes and fixes,** with the worst 2 s as a share of the capacity:
+
+| change | goodput | locks, accusations, recovery |
+|---|---|---|
+| none | 0% | all wrong |
+| [no resends onto a backlog](relay-storm.md) | 0% | all right from here on |
+| also a long round first cuts the window to what is in flight, since 1,024 had never been tried | 3% | |
+| instead a floor of 16 in place of 64, which for 16 clients was a queue longer than the deadline | 0%, and 95% two windows later | |
+| both | 85% | |
+| both, and writes keep their floor of 64: **kept** | 78 to 93% with eight seeds | |
+
+Real processes then showed two faults in that. The window followed the requests in flight down to nothing as one delivery certified them, so it is now cut once, and one pause leaves it at 64 or more.
+And witnesses that were short of cores [passed for a longer path](near-witnesses-lost.md). With both mended, eight seeds give 86 to 125% of a capacity that other changes had lowered by a quarter.
+
+**Test.** `TestOverloadKeepsItsGoodputAndEnds`, now a plain assertion of all the targets, and `TestOnePauseDoesNotCloseAWindow`.
+
+**Cost.** After one long round a quiet client's window is small, and a burst then needs some rounds to open it, by a quarter in each.
+
+**Still open.** The scenario `overload` on real processes, at a load average of 30 to 40 on 32 cores, gave 17 and 21% before, and 53 and 80% after. At 70 or more it gave 1 to 24%, before and after.
+Such a machine starves the load's generator too. Both before and after, some runs were not normal within 2 s.
+
+A later run of the scenario, on an otherwise idle machine, gave 20%. So other work on the cores is not the whole cause.
+
+## Where the processor time goes
+
+Measured with counters in the clients and the leader, and with profiles. The nodes had 2 cores and the drill 8, on a machine whose load average was 70 to 490. So single figures mean little.
+
+**Writes were delayed, and not shed.** A hurried write waited until the last was answered, and then up to 64 left together. A client had about 25 a round, so nearly all were framed, a round late.
+Writes rose from an eighth of what was framed to over a third, each costs about four reads, and up to half of those that were granted ended too late. The simulator's writes were of one byte, which hid this.
+
+| in the simulator, worst 2 s | writes of 400 bytes | of 1,000 | of 1,000, on a third of the bandwidth |
+|---|---|---|---|
+| before | 4% | 0% | 0% |
+| hurried writes keep to their share of the window | 57% | 11% | 18% |
+| also the oldest unanswered write counts as their round | 91% | 25% | 17% |
+| also skipped writes return only within that share: **kept** | 86% | 62% | 16% |
+| also a session counts as crowded for two rounds after a drop: not kept | 85% | 53% | 15% |
+
+A floor of 4 for the window, tried before the second change, did not help. `TestOverloadShedsCostlyWrites` asserts the first column and the last.
+
+**The rest is mostly in the drill's own process.** In the worst seconds the leader's round was 16 to 26 ms and the clients' 100 to 140. The drill collects garbage about once a second, for 100 to 180 ms,
+and its windows then close on nodes that have room. With the first change alone, real runs gave 14 to 34%, against 22% in one run before. With few collections, most seconds had 55 to 70% and the worst 41%.
+A window that ignores its first long round framed more, but too late: 34%. It was not kept.
+
+**Cost.** An overloaded client's writes now fail at about the rate of its reads. One write can always be in flight, whatever the reads do.
+
+## Too many writes still got through
+
+With writes of 1,000 bytes on links of 500 KB a second, 22% of the capacity succeeded. Expired requests were not the cause: they never leave their client.
+Clients framed 140% of the capacity, rounds took 110 to 125 ms, and so most jobs ended just after their 250 ms. Every window was at its floor, and two leaks let writes fill the links by themselves.
+
+- A write's share of the window was rounded up. A tenth of 16 became 2, for each of 16 clients. A window under 64 now rounds down, to no less than one.
+- One short round of a write ended the shedding, and let up to 64 writes go. That round now falls by at most an eighth at a time. It is still the writes' own, so slow reads keep no write back.
+
+Each cell has the worst 2 s on four bandwidths, from the given one to 30% more.
+
+| in the simulator | writes of 400 bytes, 700 KB a second | 1,000 bytes, 500 KB | 4,000 bytes, 1 MB |
+|---|---|---|---|
+| the first release, whose capacity mostly collapses too | 0% | 0%, or next to no capacity | 0%, or next to no capacity |
+| before | 78 to 106% | 22 to 37% | 1 to 18% |
+| both: **kept** | 120 to 140% | 89 to 131% | 17 to 27% |
+| of that, the writes alone, as a share of theirs | 99 to 115% | 64 to 100% | 13 to 16% |
+| both, and [smaller batches on full links](crowd-stays-in-step.md) | 117 to 127% | 85 to 130% | 24 to 53% |
+
+Writes of 4,000 bytes are now the expected failure. There even one write for each client and round is nearly all that the links carry, and that one must stay, or a leader could keep writes in their clients.
+
+| also tried | result |
+|---|---|
+| Hold back whatever has less than 2.5 to 3.5 rounds left | The load came in waves, and writes of 1,000 bytes gained little. |
+| A floor of 4 for the window | Only reads were shed: under 50%. |
+| Count a write as hurried by the reads' round too | 116 to 139% with 1,000 bytes. But slow reads could then keep writes back. |
+| Repeat offers after 200 ms in place of 20 | Repeats are a third of a witness's bytes to the leader. The capacity rose by a third, and the share that succeeded hardly moved. A lost offer must come again within 50 ms. |
+
+**On real processes no gain could be shown.** The nodes had 2 cores and the drill 4, on a shared machine. These runs took turns, at a load average of 34 to 86 on 32 cores:
+
+| | capacity, thousands | worst 2 s | normal after |
+|---|---|---|---|
+| the first release | 27, 32, 32, 26 | 1, 53, 50, 0% | 1.5, 0.5, 0.5, 3 s |
+| before | 20, 18, 22, 16 | 74, 30, 15, 23% | 0, 0, 0.5, 1 s |
+| after, with smaller batches and other changes | 31, 30, 20, 19 | 58, 27, 37, 1% | 5.5, 3, 0, 3.5 s |
+
+Six pairs with and without the two changes, at load averages of 82 to 337, gave 0 to 13% and 0 to 60%, and eleven of the twelve runs needed 4 s or more.
+In the simulator, with slow witnesses too, no job fails later than half a second after the surge, with them or without.
+
+On a quiet 32-core machine, in turn, the changes made no difference either way. So what limits real processes is not what limits the simulator's thin links.
+
+| | capacity, thousands | worst 2 s | normal after |
+|---|---|---|---|
+| before (868a4a3) | 42, 47, 56, 51 | 58, 63, 40, 49% | 0.5, 0.5, 0.5, 3.5 s |
+| after (9b48336) | 51, 54, 51, 55 | 59, 37, 62, 49% | 0.5, 0.5, 0.5, 0 s |
+
+**Cost.** After a slow spell, a crowded client sheds hurried writes for a few of their rounds more.

@@ -1,0 +1,3 @@
+# until-refuses-after-a-past-doubt
+
+Its finder, cause, fix and test are with [until-distrusts-a-mended-clock](until-distrusts-a-mended-clock.md).

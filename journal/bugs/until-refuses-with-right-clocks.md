@@ -1,0 +1,3 @@
+# until-refuses-with-right-clocks
+
+Its finder, cause, fix and test are with [until-takes-right-clock-for-slow](until-takes-right-clock-for-slow.md).

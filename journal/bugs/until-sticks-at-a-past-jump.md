@@ -1,0 +1,3 @@
+# until-sticks-at-a-past-jump
+
+Its finder, cause, fix and test are with [until-distrusts-a-mended-clock](until-distrusts-a-mended-clock.md).
