@@ -18,6 +18,7 @@ type known struct {
 	deferred          bool
 	full              bool
 	footprint         int64
+	written           int
 }
 
 func (l *Ledger) known() known {
@@ -26,7 +27,7 @@ func (l *Ledger) known() known {
 	}
 	ids := int(l.spent - l.firstID)
 	footprint := l.table.footprint.measure() + int64(ids)*perID + int64(len(l.ids.dates))*perDatePage + int64(l.traces.count)*perTrace
-	return known{l.rules, l.time, l.tickets, l.revoked, l.table.len(), len(l.sessions), ids, len(l.ready) > 0, l.room.full, footprint}
+	return known{l.rules, l.time, l.tickets, l.revoked, l.table.len(), len(l.sessions), ids, len(l.ready) > 0, l.room.full, footprint, l.table.footprint.records}
 }
 
 // Tip is the last batch applied.
@@ -82,6 +83,9 @@ func (l *Ledger) Drawn() uint64 { return l.known().tickets - 1 - uint64(l.file.I
 
 // IDs counts the spent Once ids that the shard remembers.
 func (l *Ledger) IDs() int { return l.known().ids }
+
+// CountWritten counts the records that have been written, deleted ones included, and neither Once ids nor names that are only locked.
+func (l *Ledger) CountWritten() int { return l.known().written }
 
 // Size counts the records in memory, and the sessions.
 func (l *Ledger) Size() (records, sessions int) {

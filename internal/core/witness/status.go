@@ -104,8 +104,8 @@ func (w *Witness) Status() Status {
 	if w.epoch.opened {
 		s.Leader = w.name(w.epoch.leader)
 	}
-	s.Records, s.Sessions = w.Ledger.Size()
-	s.IDs = w.Ledger.IDs()
+	_, s.Sessions = w.Ledger.Size()
+	s.Records, s.IDs = w.Ledger.CountWritten(), w.Ledger.IDs()
 	s.Full, s.Fill = w.Ledger.Full(), w.room.fill
 	for n, node := range w.File.Coordinators {
 		c := w.election.Candidate(n)
