@@ -100,3 +100,18 @@ func TestAClientsOwnOrphanAbortsItsTransferUnderAnyRules(t *testing.T) {
 		}
 	}
 }
+
+// Just after an upgrade, a cheating leader can put a new client's first frame into a batch of earlier rules, which a later epoch adopts.
+func TestACosignedSessionThatBeganUnderEarlierRulesStillAbortsItsTransfer(t *testing.T) {
+	for _, rules := range []uint16{1, 2} {
+		s := shardsUnder(t, wire.Rules, rules)
+		home, one := s.party(0, 1), s.party(1, 1)
+		one.Uncosigned = false
+		home.must(home.acquire(), 0)
+		one.must(one.pin(home.ref()), 0)
+		s.logs[1].Rules = wire.Rules
+		one.expire()
+		s.carry()
+		home.must(home.decide("a", one.ref()), wire.Orphaned)
+	}
+}
