@@ -131,7 +131,8 @@ func hostileRun(t *testing.T, rng *rand.Rand, jobs bool) {
 				delete(clients[shard], id)
 			}
 		}
-		for silent := range l.Ledger.Leases {
+		bySession := func(a, b wire.Silent) int { return a.Session.Compare(b.Session) }
+		for _, silent := range slices.SortedFunc(maps.Keys(maps.Collect(l.Ledger.Leases)), bySession) {
 			if silent.Session == ref(shard).Session && rng.IntN(3) == 0 {
 				body.Notices = append(body.Notices, l.Notice(0, silent), l.Notice(1, silent))
 			}
