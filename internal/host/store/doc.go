@@ -12,7 +12,7 @@
 // # Files
 //
 //	log-N           a segment of the log, of up to 32 MiB
-//	end             how far the log is synced, which each Write records with a second sync
+//	end             how far the log is synced
 //	checkpoint-X    the state after one batch; two are kept, and up to two more while peers read them and there is room
 //	evidence-N      one piece of evidence, or the headers that may be halves of forks
 //	machine         the user and host that have the witness's marker
@@ -30,11 +30,17 @@
 //
 // The disk must honour flushes, and leave each sector either old or new when the power fails. A failed
 // write or sync stops the node. Every start and read checks for bad checksums and missing or unreadable files. A bad
-// record is damage if the file end, or a later record, shows that it had been synced. The store is then set aside,
+// record of the log is repaired if a slot has a copy of it. If not, it is damage if the file end, a later record or
+// a later copy shows that it had been synced. The store is then set aside,
 // all but its intact evidence. Otherwise it is the torn end of the log, which is dropped. A file of
 // another version is refused and left unchanged.
 //
-// # Format, version 2
+// A Write puts its records at the end of the log and a copy into one of the segment's two slots, and syncs both at once.
+// It then writes the file end, but does not sync it. It does sync that file if the records have no copy,
+// because they are too large or among the first of a segment. So only two separate damages can pass for a torn end:
+// they must hit the last Write and its copy, spare the other slot, and come with a power cut that sets the file end back.
+//
+// # Format, version 3
 //
 // Integers are little-endian and checksums are CRC-32C. Every file starts with a header:
 //
@@ -66,6 +72,12 @@
 //	7  in the file end, which has the last segment's header: how much of that is synced.
 //	   It may also follow a segment's last record
 //	8  a checkpoint's chunk, or a piece of evidence
+//	9  reserves the segment's slots. The checksum leaves out its body, which is padding up to a multiple of
+//	   4 KiB and then two slots of one size: an eighth of the segment, and at most 256 KiB.
+//	   It is a bad record unless one slot starts with a whole record of kind 10
+//	10 in a slot: one write's records, with every bit inverted. They belong where the synced part of the segment ended
+//
+// Version 2 is the same without kinds 9 and 10, and is still read.
 //
 // # Simulation
 //

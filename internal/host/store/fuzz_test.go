@@ -12,7 +12,7 @@ func FuzzDecodeRecord(f *testing.F) {
 	f.Add(record{kind: kindBatch, synced: 32, index: 9, body: []byte("batch")}.append(nil, 7, 64), uint64(7), int64(64))
 	f.Add(fileHeader{1, 2}.encode(), uint64(0), int64(0))
 	f.Fuzz(func(t *testing.T, b []byte, salt uint64, offset int64) {
-		if h, err := decodeFileHeader("f", b); err == nil && !bytes.HasPrefix(b, h.encode()) {
+		if h, err := decodeFileHeader("f", b); err == nil && !bytes.HasPrefix(b, h.encodeAs(le.Uint32(b[len(magic):]))) {
 			t.Fatal("the header encodes differently")
 		}
 		r, ok := decodeRecord(b, salt, offset)

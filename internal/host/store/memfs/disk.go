@@ -114,6 +114,16 @@ func (d *Disk) Clone() *Disk {
 	return c
 }
 
+// Synced returns a file as it was last synced, or nil.
+func (d *Disk) Synced(name string) []byte {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if n := d.durable[name]; n != nil {
+		return slices.Clone(n.durable)
+	}
+	return nil
+}
+
 // DownAfter lets n more changes or syncs happen. Then all of them fail with
 // ErrDown until Kill or Crash, which so come in the middle of a call to the store.
 func (d *Disk) DownAfter(n int) {
