@@ -50,23 +50,33 @@ func sendOn(t *testing.T, conn net.Conn, call string, request any) answer {
 }
 
 func testFewOpenFiles(t *testing.T, c *local.Cluster) {
-	socket := spawnAgent(t, c, "ulimit -n 128")
-	a := &caller{AgentClient: agentpb.NewAgentClient(unixClient(socket, false), "http://agent", connect.WithProtoJSON()), t: t}
-	g := a.lock("few files", time.Minute)
-	var waiters []answer
-	for range 200 {
-		waiters = append(waiters, send(t, socket, "Get", map[string]any{"names": []string{"few files"}}))
-	}
-	if got, _ := send(t, socket, "Commit", map[string]any{"grant": g.Grant})(); got != http.StatusOK {
-		t.Fatalf("the holder's commit gave %d", got)
-	}
-	answers := map[int]int{}
-	for _, reply := range waiters {
-		status, _ := reply()
-		answers[status]++
-	}
-	if served := answers[http.StatusOK]; served < 50 || served+answers[http.StatusServiceUnavailable] != len(waiters) {
-		t.Errorf("the waiters got %v", answers)
+	const name = "few files"
+	for _, waiter := range []struct {
+		call   string
+		body   map[string]any
+		served int
+	}{
+		{"Get", map[string]any{"names": []string{name}}, http.StatusOK},
+		{"CallOff", map[string]any{"once": name + " CallOff"}, http.StatusConflict},
+	} {
+		socket := spawnAgent(t, c, "ulimit -n 128")
+		a := agentpb.NewAgentClient(unixClient(socket, false), "http://agent", connect.WithProtoJSON())
+		g := must(a.Acquire(t.Context(), &agentpb.AcquireRequest{Exclusive: []string{name}, Once: new(name + " " + waiter.call), HoldMs: 60_000}))
+		var waiters []answer
+		for range 200 {
+			waiters = append(waiters, send(t, socket, waiter.call, waiter.body))
+		}
+		if got, _ := send(t, socket, "Commit", map[string]any{"grant": g.Grant})(); got != http.StatusOK {
+			t.Fatalf("beside waiters in %s, the holder's commit gave %d", waiter.call, got)
+		}
+		answers := map[int]int{}
+		for _, reply := range waiters {
+			status, _ := reply()
+			answers[status]++
+		}
+		if served := answers[waiter.served]; served < 50 || served+answers[http.StatusServiceUnavailable] != len(waiters) {
+			t.Errorf("the waiters in %s got %v", waiter.call, answers)
+		}
 	}
 }
 

@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"path"
+	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
 )
 
 // On HTTP/1 each call that waits keeps a connection. If those used up the open files, no holder's Commit
@@ -18,8 +21,16 @@ import (
 
 var errNoFiles = fmt.Errorf("%w: it is short of open files; raise its limit, or call it over gRPC", errFull)
 
-// mayUse is the share of the open files beyond which a call is refused. A Watch is a holder's, and comes before waiters.
-var mayUse = map[string]float64{"Acquire": waitersShare, "Get": waitersShare, "Apply": waitersShare, "List": waitersShare, "Watch": 7.0 / 8}
+// mayUse returns the share of the open files beyond which a request is refused. A call counts as a waiter unless it is named here.
+func mayUse(urlPath string) float64 {
+	switch call, ours := strings.CutPrefix(urlPath, "/"+agentpb.AgentName+"/"); {
+	case !ours, slices.Contains([]string{"Commit", "MarkDone", "MarkFailed", "Release", "Renew", "Stamp"}, call):
+		return 1
+	case call == "Watch": // it is a holder's, and comes before waiters
+		return 7.0 / 8
+	}
+	return waitersShare
+}
 
 const (
 	waitersShare = 3.0 / 4
@@ -97,7 +108,7 @@ func freeingFiles(next http.Handler) http.Handler {
 }
 
 func checkFiles(r *http.Request) error {
-	if share, waits := mayUse[path.Base(r.URL.Path)]; waits && filesUsed(r.Context()) > share {
+	if filesUsed(r.Context()) > mayUse(r.URL.Path) {
 		return errNoFiles
 	}
 	return nil
