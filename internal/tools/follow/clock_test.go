@@ -469,6 +469,47 @@ func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
 	}
 }
 
+func TestASlowClockThatCountsNowAndThenPushesNoCutOffTheList(t *testing.T) {
+	l := newTimeline(t)
+	waver := func() {
+		l.off[1] = -time.Hour
+		for range 12 {
+			for _, tellers := range [][]int{{0, 1}, {0, 1, 2}} {
+				l.tellers, l.signers = tellers, []int{0, len(tellers) - 1}
+				l.run(tick)
+			}
+		}
+	}
+	moment, first := l.run(time.Second)
+	l.run(2 * time.Second)
+	waver()
+	l.shift(-time.Hour)
+	_, second := l.run(time.Second)
+	l.shift(0)
+	l.run(time.Second)
+	waver()
+	l.run(time.Second)
+	if sides := l.sides(t, moment); !slices.Contains(sides, first) || !slices.Contains(sides, second) {
+		t.Errorf("the cuts that are offered have %v writes, but the log passes the moment after %d and %d", sides, first, second)
+	}
+}
+
+func TestOfManyPassesOfAMomentTheFirstAndLastAreListed(t *testing.T) {
+	l := newTimeline(t)
+	moment, first := l.run(time.Second)
+	var last int
+	for range 12 {
+		l.run(time.Second)
+		l.shift(-time.Hour)
+		_, last = l.run(tick)
+		l.shift(0)
+	}
+	l.run(2 * time.Second)
+	if sides := l.sides(t, moment); sides[0] != first || sides[len(sides)-1] != last || len(sides) > 11 {
+		t.Errorf("the cuts that are offered have %v writes, and not %d to %d", sides, first, last)
+	}
+}
+
 // The first certificate after the pause is of a batch that was sent 2 s into it.
 func TestRightClocksDateAMomentInThePauseOfANeededWitness(t *testing.T) {
 	l := newTimeline(t)

@@ -15,8 +15,8 @@ import (
 // This file looks up where one shard's log passes a moment, by the times that a history gives. It keeps the batches up to the
 // last that is wholly before the moment. Where those times allow more than one answer it chooses none, and names the sides.
 
-// maxSides bounds the cuts that a refusal lists.
-const maxSides = 10
+// A refusal lists this many cuts from each end of the log, and leaves out any between them.
+const sidesAtEachEnd = 5
 
 // passage is what the log so far says about a moment.
 type passage struct {
@@ -28,6 +28,8 @@ type passage struct {
 	// sides has the batches at which the log comes to the moment, or gets past it.
 	sides []uint64
 	busy  bool // a batch since the last of those may write
+	// wavered is the last side at which the log got past the moment again, without having been wholly before it in between.
+	wavered uint64
 	// unsettled has the batches since before that may write and have wide ranges, until a certificate that covers them is in the log.
 	unsettled []scanned
 	// Each of these refuses the moment. A later batch that is wholly before it ends a doubt.
@@ -50,10 +52,13 @@ func (p *passage) add(b scanned) {
 		} else if p.again == nil {
 			p.sides = nil
 		}
-		p.before, p.after, p.unsettled, p.doubt = index, 0, nil, nil
+		p.before, p.after, p.wavered, p.unsettled, p.doubt = index, 0, 0, nil, nil
 	case b.earliest >= p.moment:
-		if p.after = cmp.Or(p.after, index); p.end.earliest < p.moment {
+		if p.after == 0 {
+			p.after = index
 			p.addSide(index)
+		} else if p.end.earliest < p.moment {
+			p.waver(index)
 		}
 	default:
 		if index == p.before+1 {
@@ -71,6 +76,16 @@ func (p *passage) addSide(batch uint64) {
 	if p.busy || p.sides == nil {
 		p.sides, p.busy = append(p.sides, batch), false
 	}
+}
+
+// waver adds a side in place of the last of its kind. A slow clock that counts only now and then makes many,
+// and only the last says anything: there that clock too has passed the moment.
+func (p *passage) waver(batch uint64) {
+	if last := len(p.sides) - 1; p.sides[last] == p.wavered {
+		p.sides, p.busy = p.sides[:last], true
+	}
+	p.addSide(batch)
+	p.wavered = batch
 }
 
 // findDisagreement tells clocks that disagree from a pause or distance, once the certificate of a batch with a wide range is in the log.
@@ -145,7 +160,10 @@ func (t *tracks) lookUp(ctx context.Context, k *track, moment time.Time) error {
 	if passed := k.Ledger.Time(); passed >= p.moment && p.again == nil {
 		p.again = fmt.Errorf("the log passes that time more than once: it had reached %s before the backup", stamp(passed))
 	}
-	sides := p.sides[max(0, len(p.sides)-maxSides):]
+	sides := p.sides
+	if len(sides) > 2*sidesAtEachEnd {
+		sides = slices.Delete(sides, sidesAtEachEnd, len(sides)-sidesAtEachEnd)
+	}
 	if p.step != nil && !slices.Contains(sides, p.stepAt) {
 		sides = append(sides, p.stepAt)
 	}
