@@ -48,9 +48,16 @@ Tracing the job for a `StopIteration` would be the old search of frames again, a
 A fork copies a grant without its threads. A child saw a false loss after 4.5 s and stopped after five steps of eight, and the parent committed. A child's `set` went nowhere, and its `sys.exit` released the parent's lock.
 
 Raising in the child is not enough, since `Process.join` does not pass on the child's error, and a pool shows it only to a job that reads its futures. So each grant has one byte of shared memory, in which a refused child
-leaves a mark, and `update` fails such a job. An explicit `commit` ignores the mark: there the caller says that the work is whole.
+leaves a mark, and `update` fails such a job. At first an explicit `commit` ignored the mark, since there the caller says that the work is whole. But that caller knows no more of its child than `update` does:
+with `acquire`, a debit in the parent and a credit in a child, it saved the debit alone and spent the id. So `commit` and `mark_done` refuse too.
 
 The child also closes its copies of the sockets as it is forked. The agent learns of a worker's death when its `Watch` hangs up, and a copy kept a dead worker's lock for its whole hold, up to a minute.
 A fork that C code makes runs no such hook. The hold still bounds that.
+
+## Another id's answer
+
+A job with an id may make a call with another, such as a fee. If an earlier delivery died after the fee, that call raises `already_exists`. `update` passed on whatever its job raised,
+so the worker acknowledged as paid a job that had written nothing. Both packages now wrap such an answer in an ordinary error, as Go's `Update` does.
+They leave it alone if the job has no id, since nothing can be mistaken then, and they leave `unknown` alone, since that is still true.
 
 [The packages' connections](wrapper-connections.md) have the other decisions.

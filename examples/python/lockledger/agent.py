@@ -6,7 +6,7 @@ from typing import Any, TypeVar
 
 from .attempts import Attempts
 from .clock import Deadline, now
-from .errors import AgentError, is_interruption
+from .errors import AgentError, is_about_another_id, is_interruption
 from .grant import Grant
 from .plain import first_not_plain
 from .requests import Change, Issued, Locks, text_of, with_id
@@ -92,7 +92,7 @@ class Agent:
                 attempts.doubt, attempts.since = None, sent  # the id is still free, so no earlier commit was saved
                 if not refusal:
                     attempts.in_job = True
-                    result = job(grant)
+                    result = _run_with_id(job, grant) if has_id else job(grant)
                     refusal = _refusal_of(result, grant) if grant._end_job() else None
                     attempts.in_job = grant.released
                 if refusal:
@@ -133,10 +133,18 @@ class Agent:
         return dict(request, first_tried={"stamp": stamp, "age_ms": int(1000 * (now() - since))})
 
 
+def _run_with_id(job: Callable[[Grant], T], grant: Grant) -> T:
+    """Runs job, and wraps another id's answer, such as already_exists, which its caller would take for its own."""
+    try:
+        return job(grant)
+    except AgentError as error:
+        if is_about_another_id(error, grant._owner):
+            raise RuntimeError(f"the job has failed on an answer about another id: {error}") from error
+        raise
+
+
 def _refusal_of(result: object, grant: Grant) -> Exception | None:
     """Returns why a job that has returned may not be whole, or None if it can be committed."""
     if kind := first_not_plain(result):
         return TypeError(f"a job must return plain data, not a value of type {kind}, so no record was written")
-    if grant._owner.has_refused():
-        return RuntimeError("the job tried to use its grant in another process, so no record was written")
-    return None
+    return grant._owner.refusal()

@@ -11,6 +11,7 @@ class AgentError(Exception):
         super().__init__(code, message, reason)
         self.code, self.message, self.reason = code, message, reason
         self._from_handler = False
+        self._from_grant: object = None
 
     @property
     def called_off(self) -> bool:
@@ -30,3 +31,14 @@ def note_interruption(error: BaseException) -> None:
 def is_interruption(error: AgentError) -> bool:
     """Reports whether error comes from a signal handler's own call, and says nothing of the one that it ended."""
     return error._from_handler
+
+
+def note_grant(error: AgentError, grant: object) -> None:
+    """Notes that error came from saving a grant, and so is about that grant's id."""
+    error._from_grant = grant
+
+
+def is_about_another_id(error: AgentError, grant: object) -> bool:
+    """Reports whether error says what became of a job, and comes from another call than the saving of grant."""
+    reasons = "called-off", "job-failed", "too-old", "lapsed", "id-reused"
+    return (error.code == "already_exists" or error.reason in reasons) and error._from_grant is not grant

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from typing import Any, NoReturn
 
 from .clock import now
-from .errors import AgentError, is_interruption
+from .errors import AgentError, is_interruption, note_grant
 from .loss import Loss
 from .owner import Owner
 from .requests import Change, Records, text_of
@@ -98,6 +98,14 @@ class Grant:
 
     def _save(self, method: str) -> None:
         self._owner.require()
+        try:
+            self._save_once(method)
+        except AgentError as error:
+            if not is_interruption(error):
+                note_grant(error, self._owner)
+            raise
+
+    def _save_once(self, method: str) -> None:
         fails = method == "MarkFailed"
         with self._saving:
             if self._doubt:
@@ -110,6 +118,8 @@ class Grant:
                 return
             if self.released:
                 raise AgentError("not_found", "the grant has been released, so nothing was written")
+            if not fails and (refusal := self._owner.refusal()):
+                raise refusal
             # The agent holds on for longer, and would save the part of a job that stopped for the loss.
             # One that has not seen it is whole, however late, and the agent knows whether the locks have lasted.
             if self._lost.known and not fails:

@@ -33,6 +33,8 @@ class Owner:
         """Notes that a part of the job was refused the grant."""
         self._refused[0] = 1
 
-    def has_refused(self) -> bool:
-        """Reports whether a part of the job was refused the grant, in any process."""
-        return self._refused[0] == 1
+    def refusal(self) -> RuntimeError | None:
+        """Returns an error if a part of the job was refused the grant, in any process."""
+        if self._refused[0] == 0:
+            return None
+        return RuntimeError("the job tried to use its grant in another process, so no record was written")

@@ -46,9 +46,21 @@ class ForksTest(AgentTest):
             ]
             self.assertEqual([in_child(use) for use in uses], ["RuntimeError"] * len(uses))
             self.assertEqual(in_child(lambda: agent.update({"exclusive": ["child's own"]}, Grant.commit)), "none")
+            self.assertRaisesRegex(RuntimeError, "another process", grant.mark_done)
             grant.set("forked", "parent")
+            self.assertRaisesRegex(RuntimeError, "another process", grant.commit)
+            grant.mark_failed()  # it is still the owner's to end
+        self.assertEqual(agent.get(["forked"]), [None])
+
+    def test_a_job_that_commits_by_itself_saves_no_half(self) -> None:
+        def job(grant: Grant) -> None:
+            grant.set("own/a", "75")
+            in_child(lambda: grant.set("own/b", "25"))
             grant.commit()
-        self.assertEqual(agent.get(["forked"]), ["parent"])
+
+        with self.assertRaisesRegex(RuntimeError, "another process"):
+            agent.update({"exclusive": ["own/a", "own/b"]}, job)
+        self.assertEqual(agent.get(["own/a", "own/b"]), [None, None])
 
     def test_a_job_whose_child_was_refused_is_not_committed(self) -> None:
         def forks(grant: Grant) -> None:

@@ -114,6 +114,28 @@ class IdsTest(AgentTest):
         self.assertTrue(caught.exception.called_off)
         self.assertEqual(agent.get(["called off"]), ["1"])
 
+    def test_another_ids_answer_inside_a_job_is_not_taken_for_the_jobs_own(self) -> None:
+        fee: list[Change] = [{"name": "fees", "add": 1}]
+        agent.apply(fee, "inner paid")
+        agent.apply([{"name": "other fees", "add": 1}], "inner reused")
+        agent.call_off("inner off")
+        with agent.acquire({"once": "inner failed"}) as grant:
+            grant.mark_failed()
+        locks: Locks = {"exclusive": ["outer"], "once": "outer"}
+        for inner in "paid", "reused", "off", "failed":
+            with self.subTest(inner), self.assertRaisesRegex(RuntimeError, "another id") as caught:
+                agent.update(locks, lambda _: agent.apply(fee, f"inner {inner}"))
+            self.assertIsInstance(caught.exception.__cause__, AgentError)
+        with self.assert_fails("already_exists"):  # a job without an id has no answer of its own
+            agent.update({"exclusive": ["outer"]}, lambda _: agent.apply(fee, "inner paid"))
+
+        def commits(grant: Grant) -> None:
+            grant.commit()
+            grant.mark_failed()
+
+        with self.assert_fails("already_exists"):  # its own grant's answer
+            agent.update(locks, commits)
+
     def test_an_id_alone_is_marked_done_and_never_updated(self) -> None:
         with self.assert_fails("invalid_argument"):
             agent.update({"once": "alone"}, never)

@@ -3,7 +3,7 @@
 import { types } from "node:util";
 import { Attempts } from "./attempts.js";
 import { now } from "./clock.js";
-import { AgentError } from "./errors.js";
+import { AgentError, isAboutAnotherID } from "./errors.js";
 import { endJob, Grant } from "./grant.js";
 import { firstNotPlain } from "./plain.js";
 import { type Age, type Calls, type Change, hasID, type Issued, type JobID, type Locks, textOf } from "./requests.js";
@@ -111,6 +111,12 @@ export class Agent {
           await grant.markFailed();
         }
         throw refusal;
+      } catch (error) {
+        // The caller would take an answer such as already_exists for this job's own.
+        if (hasID(locks) && isAboutAnotherID(error, grant)) {
+          throw new Error(`the job has failed on an answer about another id: ${error}`, { cause: error });
+        }
+        throw error;
       } finally {
         await grant.release();
       }
@@ -154,10 +160,10 @@ export class Agent {
   }
 }
 
-/** Takes an id that is given alone or with its date. Anything else goes to the agent as an id, which it refuses. */
+/** Takes an id that is given alone or with its date. Anything else, such as a misspelt date, is for the agent to refuse. */
 function jobID(id: string | JobID | undefined): JobID {
   const isPair = typeof id === "object" && id !== null && ("once" in id || "issued" in id);
-  return isPair ? { once: id.once, issued: id.issued } : { once: id as string | undefined };
+  return isPair ? id : { once: id as string | undefined };
 }
 
 /** Returns why a job that has returned may not be whole, or undefined if it can be committed. */

@@ -17,3 +17,22 @@ export class AgentError extends Error {
     return this.reason === "called-off";
   }
 }
+
+const grantOf = new WeakMap<AgentError, object>();
+
+/** Notes that error came from saving a grant, and so is about that grant's id. */
+export function noteGrant(error: unknown, grant: object): void {
+  if (error instanceof AgentError) {
+    grantOf.set(error, grant);
+  }
+}
+
+/** Whether error says what became of a job, and comes from another call than the saving of grant. */
+export function isAboutAnotherID(error: unknown, grant: object): boolean {
+  const reasons = ["called-off", "job-failed", "too-old", "lapsed", "id-reused"];
+  return (
+    error instanceof AgentError &&
+    (error.code === "already_exists" || reasons.includes(error.reason)) &&
+    grantOf.get(error) !== grant
+  );
+}

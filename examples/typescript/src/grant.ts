@@ -1,6 +1,6 @@
 // Locks that are held, and the writes to be made under them.
 
-import { AgentError } from "./errors.js";
+import { AgentError, noteGrant } from "./errors.js";
 import { Loss } from "./loss.js";
 import { type Call, type Records, rowOf, textOf, type Write } from "./requests.js";
 
@@ -74,17 +74,24 @@ export class Grant {
 
   /** Saves all that has been set, or none of it: none once `lost` has aborted. A repeat has the first one's outcome. */
   commit(): Promise<void> {
-    return this.#saveOnce("Commit");
+    return this.#end("Commit");
   }
 
   /** Saves the `once` id as done, in place of commit. It is for a job whose work is all outside lockledger. */
   markDone(): Promise<void> {
-    return this.#saveOnce("MarkDone");
+    return this.#end("MarkDone");
   }
 
   /** Saves the `once` id as failed, and none of what has been set. A repeat of the job gets "job-failed". */
   markFailed(): Promise<void> {
-    return this.#saveOnce("MarkFailed");
+    return this.#end("MarkFailed");
+  }
+
+  #end(method: Saving): Promise<void> {
+    return this.#saveOnce(method).catch((error) => {
+      noteGrant(error, this);
+      throw error;
+    });
   }
 
   async #saveOnce(method: Saving): Promise<void> {

@@ -103,6 +103,34 @@ test("a job that was called off is told from a paid one", limit, async () => {
   assert.deepEqual(await agent.get(["called off"]), ["1"]);
 });
 
+test("another id's answer inside a job is not taken for the job's own", limit, async () => {
+  const fee = [{ name: "fees", add: 1n }];
+  await agent.apply(fee, "inner paid");
+  await agent.apply([{ name: "other fees", add: 1n }], "inner reused");
+  await agent.callOff("inner off");
+  await (await agent.acquire({ once: "inner failed" })).markFailed();
+  const locks = { exclusive: ["outer"], once: "outer" };
+  for (const inner of ["paid", "reused", "off", "failed"]) {
+    await assert.rejects(
+      agent.update(locks, () => agent.apply(fee, `inner ${inner}`)),
+      (error: Error) => !(error instanceof AgentError) && error.cause instanceof AgentError,
+    );
+  }
+  const withoutID = agent.update({ exclusive: ["outer"] }, () => agent.apply(fee, "inner paid"));
+  await assert.rejects(withoutID, { code: "already_exists" });
+  const commits = async (grant: Grant) => {
+    await grant.commit();
+    await grant.markFailed();
+  };
+  await assert.rejects(agent.update(locks, commits), { code: "already_exists" }); // its own grant's answer
+});
+
+test("an id's date is never dropped for its spelling", limit, async () => {
+  const id = { once: "misspelt", issuedAt: new Date() };
+  await assert.rejects(agent.apply([{ name: "misspelt", add: 1n }], id), { code: "invalid_argument" });
+  await assert.rejects(agent.callOff(id), { code: "invalid_argument" });
+});
+
 test("an id alone is marked done, and never updated", limit, async () => {
   await assert.rejects(agent.update({ once: "alone" }, never), { code: "invalid_argument" });
   const grant = await agent.acquire({ once: "alone" });
