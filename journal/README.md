@@ -1,0 +1,157 @@
+# The journal
+
+Each file here records one decision: the problem, the options with their numbers, why one won, and the guesses that were wrong. It tells the project's history, so a later
+decision may have replaced an earlier one. [The manual](../README.md#documentation) describes the product as it is today.
+
+[bugs/](bugs) has a file for each bug, under the name that its test or [known issue](../docs/known-issues.md) uses.
+"Format 1" is the data of release 0.1.0. "Rules 1", "rules 2" and "rules 3" are the lock rules of 0.2.0, 0.3.0 and 0.4.0.
+
+## Grants, proofs and signatures
+
+- [Prior art](prior-art.md)
+- [What a grant carries](summary.md)
+- [Keeping a proof under 2 KiB in format 2](proof-size.md)
+- [Order inside a batch](order-in-a-batch.md)
+- [Get and Apply: jobs that the rules end](one-round.md)
+- [Which Ed25519 library, and which rule](signature-library.md)
+- [MACs beside frames' signatures](frame-macs.md)
+- [A cite names its batch by digest](cite-digests.md)
+- [What belongs in the witness](witness-parts.md)
+- [A second verifier, from the specification alone](second-verifier.md)
+- [Test vectors are built by hand, and fixtures by real nodes](test-vectors.md)
+
+## Cheating and evidence
+
+- [What counts as proof](evidence.md)
+- [Room for evidence](evidence-room.md)
+- [Designs against holding a write back](delay-models.md)
+- [One rule against a held write](held-writes.md)
+- [Trying the hold rule as its opponent](held-writes-review.md)
+- [Telling late writes from slow workers](lateness.md)
+- [Time that no leader could have used](outages-and-blame.md)
+- [A provider with client keys](provider-keys.md)
+- [A leader that logs few certificates](rare-certificates.md)
+- [A client's signer is its identity](client-identity.md)
+- [A revocation names its successors](revocation-successors.md)
+
+## Failover and recovery
+
+- [Epochs: what the model left open, and what went wrong](epochs.md)
+- [Why witnesses echo](echo.md)
+- [Undo and snapshots](undo.md)
+- [Finding a leader that has stopped](silent-leader.md)
+- [A leader that lacks the shard](spares.md)
+- [How a witness catches up](catching-up.md)
+- [Granting when every witness is slow](slow-witnesses.md)
+- [What `--vouch` can check](vouching.md)
+- [What a node does when it is told to stop](stopping.md)
+- [Starting sooner after a power loss](starting-sooner.md)
+- [Plain checkpoint files, not Pebble](storage.md)
+
+## Transfers across shards
+
+- [Commits across shards](cross-shard-commit.md)
+- [Freeing a dead worker's pins](orphans.md)
+- [Pins reserve what they add](pin-reservations.md)
+
+## Jobs that may be repeated
+
+- [Spent `Once` ids](spent-ids.md)
+- [The clock behind the retention](retention-clock.md)
+- [Dated `Once` ids](dated-ids.md)
+- [The client stops guessing about `Once` ids](client-ids.md)
+
+## Memory, links and overload
+
+- [Bounding one key, and values that grow under a waiter](bounds.md)
+- [A full shard refuses to grow](full-shard.md)
+- [Four limits that were moved late](late-limits.md)
+- [Long values must not stall short ones](long-values.md)
+- [Goodput under overload](overload.md)
+- [Thousands of small clients](many-clients.md)
+- [The event loop and its links](links.md)
+- [A peer that is slow to read keeps its link](slow-readers.md)
+- [A node and its surroundings](surroundings.md)
+- [The index behind `List`](name-index.md)
+
+## The agent, the wrappers and the commands
+
+- [The agent and the dashboard](agent.md)
+- [What large requests cost the agent](agent-memory.md)
+- [No lock passes on before a time that the agent promised](agent-promise.md)
+- [A job is over when it returns](job-results.md)
+- [How the Python and TypeScript packages use connections](wrapper-connections.md)
+- [A condition is obeyed or refused, and never passed over](no-silent-conditions.md)
+- [Stopping `run`'s command in time](run-guard.md)
+- [A job is its whole process tree](run-whole-tree.md)
+- [Signals, statuses and leftovers](signals.md)
+- [What `import` refuses](import-doubt.md)
+- [A statement from a listing](settlement-example.md)
+
+## Backups, restores and upgrades
+
+- [Getting records out, and back in](backup.md)
+- [Who vouches for a backup](signed-backup.md)
+- [Where a cut ends](cut-horizons.md)
+- [A restore takes a cut, and only looks a time up](restore-by-cut.md)
+- [A cluster begins only once](first-start-nonces.md)
+- [What format 2 changed, and why in one step](format-2.md)
+- [Upgrading from format 1](upgrade.md)
+- [Raising the rules number](rules.md)
+- [Freezing what rules 2 did](fixture-of-rules-2.md)
+- [One release at a time](one-release.md)
+
+## Watching and auditing
+
+- [When `status` and `locks` misled](honest-status.md)
+- [Looking at a busy witness](looking-at-a-busy-witness.md)
+- [A dashboard that is current, and says who blocks whom](dashboard.md)
+- [Six troubles of a host that nothing named](silent-troubles.md)
+- [Answering a dispute from last Tuesday](archive.md)
+- [Whose delay was it?](audit.md)
+- [Workers time their own replies](reply-times.md)
+
+## Speed
+
+- [Speed, step by step](speed.md)
+- [Shortening the round](round.md)
+- [The round beside its floor](round-stages.md)
+- [How many batches to have in flight](batch-depth.md)
+- [Sharing a batch among threads](lanes.md)
+- [Keeping the executor on its processor](executor-stays.md)
+- [Making the log's sync short](log-sync.md)
+- [What a grant costs its client](client-cost.md)
+- [What a replay costs](replay-cost.md)
+- [What keeps a replay above the floor](replay-limit.md)
+- [What costs time when nothing happens](idle-cost.md)
+- [Work that nobody needed](waste-beside-the-round.md)
+- [Scaling out](scaling-out.md)
+
+## Measurements
+
+- [How fast a round can be](floor.md)
+- [The baseline](baseline.md)
+- [The load generator](load-generator.md)
+- [Measuring as programs run it](bench-as-programs-run-it.md)
+- [Driving the peers](peers.md)
+- [Faults on separate machines](separate-machines.md)
+- [The round on separate machines, with lanes and the new pace](pace-on-separate-machines.md)
+- [Failures at the peak](failures-at-the-peak.md)
+- [The figures of format 1](figures-format-1.md)
+- [Format 2 beside 5eb5092: every run](format-2-runs.md)
+- [What the fixes of rules 2 cost](rules-2-cost.md)
+- [Figures that the manual used to give](side-figures.md)
+
+## Tests, reviews and the manual
+
+- [The simulator](simulator.md)
+- [Playing the model's counterexamples on the real code](scenario-tests.md)
+- [The fault drill: checking promises from outside](fault-drill.md)
+- [Checking `Get` and `Apply` from outside](checking-one-round.md)
+- [The healthy holder that lost its lock](starved-holder.md)
+- [Tests that failed by chance](chance-failures.md)
+- [Tests that had been eased](eased-tests.md)
+- [A review by a reader who wrote none of it](review.md)
+- [The final check](final-check.md)
+- [Where the documents disagreed](contradictions.md)
+- [What belongs in the manual](manual.md)
