@@ -1,4 +1,5 @@
-// Package knownbug marks a check in a Go test as expected to fail. The README's known issues describe each bug.
+// Package knownbug marks a check in a Go test as expected to fail. Each bug is described in docs/known-issues.md,
+// or in the README if it is a loss or a wrong answer.
 package knownbug
 
 import "testing"
