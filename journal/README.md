@@ -120,6 +120,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Sharing a batch among threads](lanes.md)
 - [Keeping the executor on its processor](executor-stays.md)
 - [Making the log's sync short](log-sync.md)
+- [One sync for each write of the log](one-sync.md)
 - [What a grant costs its client](client-cost.md)
 - [What a replay costs](replay-cost.md)
 - [What keeps a replay above the floor](replay-limit.md)

@@ -201,7 +201,7 @@ The cheats ran there at 115,000 grants a second:
 | one (0281eef) | 41 of 43 | 105 ms | 0.8 s |
 | two (1bd06ef) | 48 of 49 | 51 ms | 1.0 s |
 
-In both rows `late-writes` left at most a report and kept the lead, but [detours](evidence.md#detours) cut its 100 ms to about 20. **At 0281eef `late-client` left no evidence and kept the lead.**
+In both rows `late-writes` left at most a report and kept the lead, but detours cut its 100 ms to about 20. **At 0281eef `late-client` left no evidence and kept the lead.**
 It delayed a client by 100 ms, and the likely victim's clock was 59 ms fast. A client keeps its clock's correction through slow rounds, which catches that cheat in the simulator (6a77e2f).
 **A leader can still hide 50 ms of delay plus as much as the client's clock is fast,** if it is late from the session's first frame, or delivers a late round's reply faster than any before.
 

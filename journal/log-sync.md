@@ -97,7 +97,7 @@ Writing over old blocks means that the file's length no longer marks the end, an
 - Open truncates the torn end. Otherwise its later records could line up behind the records of a second torn write.
 - Open writes the last write again before it syncs, in case an earlier sync failed and left pages marked clean.
 
-The end record later became [a file of its own](bug-damaged-last-sector-unnoticed.md), and then [a second copy of each write](one-sync.md).
+The end record later became [a file of its own](bugs/damaged-last-sector-unnoticed.md), and then [a second copy of each write](one-sync.md).
 
 Records are packed, so a write rewrites the block that the last one ended in. That relies on a sector being left old or
 new. Padding to 4 KiB would not, but makes a small batch ten times its size on disk.

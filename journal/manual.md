@@ -71,3 +71,18 @@ These were left as they are:
 - `run` is recognised only by the innermost one's variables, so a wait for an outer `run`'s lock still has no end.
 - A client does not fetch a newer cluster file by itself. It would have to write to its profile, and members now trust only the file that they were given.
 - `--admin` takes any address, since Prometheus usually runs elsewhere. It is off by default, and profiles go to loopback only.
+
+## The README, the limits and the release archive
+
+Three quarters of the README had become 52 known issues, ahead of the links to the manual. Only a loss or a wrong answer now stays there, since a reader must see those before trusting the product.
+The other bugs have a page, and so do the limits. That page keeps what no system can do apart from what this design trades away and what is merely not built, so that a missing feature cannot pass for an impossibility.
+
+The release archive had 66 dead links among 247, and its settlement example had no module to build in.
+
+| option | result |
+|---|---|
+| Rewrite the links to a public address when the archive is made | Not built. The project has no such address, and the example would still not build. |
+| Ship only the client's packages and the files that the manual links to | Not built. It needs a second list that follows every import and link, and a cut-down `go.mod`. |
+| Ship the whole source | Chosen. It is 9.6 MB of a 27 MB archive, mostly fixtures. Every link works, and the archive is also how a Go module gets the client. |
+
+The script names the top-level entries that it takes. Taking the whole checkout would ship the private keys of a local cluster, and asking git would fail in an unpacked archive.

@@ -16,7 +16,7 @@ A log that breaks off before it is damaged. A start also records there what it h
 **Cost.** Every write of the log takes two syncs, one after the other, and one more block. That is on the path of each grant and commit. Each shard holds one more file open.
 In three alternating runs of 4,000 writes of 16 KiB, on a virtual disk that other programs kept busy, the median write went from 0.25–0.31 ms to 0.49–0.62 ms.
 
-Most writes have since gone back to [one sync, with a second copy](one-sync.md).
+Most writes have since gone back to [one sync, with a second copy](../one-sync.md).
 
 The new file also hid the mutant that sets a store aside without syncs, so `TestDamagedDiskComesBackEmptyOrWhole` repeats its cuts on a disk that lacks it.
 And it shifted the simulator's random draws, which showed that `TestFullDisksLoseNoPlaceAndNoAcknowledgedWrite` had failed on 4 seeds of 25 all along:
