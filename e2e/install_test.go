@@ -76,10 +76,31 @@ func TestReleaseRunsTheDemo(t *testing.T) {
 			t.Errorf("the release lacks the licence of %s", module.Path)
 		}
 	}
+	t.Run("links", func(t *testing.T) { checkLinks(t, unpacked) })
+	t.Run("example", func(t *testing.T) { buildSettlement(t, unpacked) })
 	out, err := demoIn(t.Context(), t, filepath.Join(unpacked, "lockledger")).CombinedOutput()
 	if err != nil || !bytes.Contains(out, []byte("Everything held")) {
 		t.Fatalf("%v\n%s", err, out)
 	}
+}
+
+// buildSettlement builds a release's settlement example where it lies, and then as a user's own module.
+func buildSettlement(t *testing.T, release string) {
+	t.Helper()
+	// These are the release's own settings, so most packages are already compiled.
+	env := []string{"CGO_ENABLED=0", "GOPROXY=off"}
+	goIn := func(dir string, args ...string) {
+		output(t.Context(), t, env, append([]string{"go", "-C", dir}, args...)...)
+	}
+	goIn(release, "build", "-trimpath", "-o", os.DevNull, "./examples/settlement")
+
+	own := t.TempDir()
+	must(t, os.CopyFS(own, os.DirFS(filepath.Join(release, "examples", "settlement"))))
+	goIn(own, "mod", "init", "example.com/bank")
+	goIn(own, "mod", "edit", "-replace", "github.com/lockledger/lockledger="+release)
+	// The release's checksums and -mod=mod stand in for the manual's go mod tidy, which needs the network.
+	must(t, os.WriteFile(filepath.Join(own, "go.sum"), []byte(read(t, filepath.Join(release, "go.sum"))), 0o600))
+	goIn(own, "build", "-mod=mod", "-trimpath", "-o", os.DevNull, ".")
 }
 
 func TestInterruptedDemoCleansUp(t *testing.T) {

@@ -5,8 +5,11 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/lockledger/lockledger/internal/base/build"
 )
 
 func read(t *testing.T, path string) string {
@@ -44,9 +47,34 @@ func source(t *testing.T, dir string, tests bool) string {
 	return all.String()
 }
 
-func TestManualsLinksLeadSomewhere(t *testing.T) {
+// markdownFiles lists the project's own Markdown files under a directory.
+func markdownFiles(t *testing.T, root string) (paths []string) {
+	t.Helper()
+	must(t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil || path == root:
+			return err
+		case entry.IsDir() && (entry.Name()[0] == '.' || slices.Contains([]string{"node_modules", "licenses", "dist"}, entry.Name())):
+			return fs.SkipDir
+		case strings.HasSuffix(path, ".md"):
+			paths = append(paths, path)
+		}
+		return nil
+	}))
+	return paths
+}
+
+func TestManualsLinksLeadSomewhere(t *testing.T) { checkLinks(t, "..") }
+
+// checkLinks fails for each relative link under a directory whose file or heading does not exist.
+func checkLinks(t *testing.T, root string) {
+	t.Helper()
 	punctuation := regexp.MustCompile(`[^\w -]`)
-	for _, page := range pages(t) {
+	all := markdownFiles(t, root)
+	if !slices.Contains(all, filepath.Join(root, "docs", "tutorial.md")) {
+		t.Fatalf("%s has no manual", root)
+	}
+	for _, page := range all {
 		for _, link := range found(`\]\(([^):]+)\)`, read(t, page)) {
 			file, anchor, _ := strings.Cut(link, "#")
 			if file == "" {
@@ -74,6 +102,19 @@ func TestManualNamesOnlyTestsThatExist(t *testing.T) {
 			if !strings.Contains(tests, "func "+name+"(") {
 				t.Errorf("%s names %s, which does not exist", page, name)
 			}
+		}
+	}
+}
+
+func TestManualAndPackagesHaveTheProgramsVersion(t *testing.T) {
+	for file, pattern := range map[string]string{
+		"CHANGELOG.md":                          `\A[^#]*# Changelog[^#]*## (.*)`,
+		"examples/python/pyproject.toml":        `(?m)^version = "(.*)"`,
+		"examples/typescript/package.json":      `"version": "(.*)"`,
+		"examples/typescript/package-lock.json": `"name": "lockledger",\s+"version": "(.*)"`,
+	} {
+		if got := slices.Compact(found(pattern, read(t, "../"+file))); !slices.Equal(got, []string{build.Version}) {
+			t.Errorf("%s has the version %q, and the program %s", file, got, build.Version)
 		}
 	}
 }
