@@ -46,6 +46,7 @@ A job that is too old, was called off or was marked as failed exits with 66, 67 
 ## The command's words
 
 `run job df -h` printed `run`'s help and exited 0, and `run job ./settle --shared` took a shared lock. The parser now stops at the command's first word.
+That alone was a silent break: the usage line ends in `[flags]`, and `run job ./pay --once 7` had worked. It would have lost its id, and paid twice. So without `--`, a word that could be `run`'s is refused.
 Requiring `--` would also have worked, but would break the lines without it that do the right thing today.
 
 The same kind had another form: with an empty variable, `run $NAME -- nice ./job` locked a record named `nice`. A name after `--` is now refused,

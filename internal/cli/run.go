@@ -26,7 +26,7 @@ func init() {
 		name: "run", group: groupLocks, order: 30, flags: &runCommand{},
 		summary: "Run a command under a lock, and pass on its exit status.",
 		detail: "The command finds the fencing token in LOCKLEDGER_TOKEN, and gets the signals that run gets. " +
-			"Flags of run go before the command, and every word from there on is the command's.\n\n" +
+			"Flags of run go before the command, and every word after -- is the command's.\n\n" +
 			"The job is the command and every process that it starts. After the command has succeeded, run keeps the lock until the last of those has ended, " +
 			"even a daemon. If one that has outlived its parent fails, the status is 70. If the command fails, or run is told to stop, " +
 			"what is left is stopped and the job has failed. If the lock is lost, or run is killed or paused, the job gets SIGTERM and then SIGKILL " +
@@ -70,6 +70,20 @@ func (c *runCommand) Validate(parsed *kong.Context) error {
 		}
 	case slices.Contains(own, "--") && !strings.HasPrefix(string(c.Name), "-"):
 		return errors.New("expected the name of the record to lock before --")
+	case !slices.Contains(own, "--"):
+		return c.checkWords(parsed.Selected().Flags)
+	}
+	return nil
+}
+
+// checkWords refuses a command without -- that has a word which could be meant for run, as the usage line's [flags] suggests.
+// If the command took a --once that was run's, the job would be done twice.
+func (c *runCommand) checkWords(flags []*kong.Flag) error {
+	for _, word := range c.Command {
+		name, _, _ := strings.Cut(string(word), "=")
+		if name == "--" || slices.ContainsFunc(flags, func(f *kong.Flag) bool { return name == "--"+f.Name }) {
+			return fmt.Errorf("%s could be meant for run or for the command; give run's flags first, then --, and then the command", name)
+		}
 	}
 	return nil
 }
