@@ -37,8 +37,20 @@ I also expected to delete the judge. An audit cannot do without it: with one wro
 So it stays, for `audit` alone, and may only choose inside the plain range. It cannot overrule a majority, which ended the wrong dates in log of rules 1.
 Its look-ahead went too. A batch that waited for a paused witness now keeps both signers' times, which ended the wrong dates after a machine stood still.
 Those batches are all of the rise from 0.6%: without the time that they truly waited, the figure is 0.6% again.
+In the climate with a clock that is always wrong, the rise is from 0.98% to 1.19%, past the test's limit of 1%. Leaving out that time would ease the test, so the miss is a known issue. Three cures lost:
+
+| cure | in doubt there | wrong dates |
+|---|---|---|
+| Take off each clock's excused lead before choosing the middle time | 1.05% | none, but the upper bound would rest on the judge's memory |
+| The same, with the excuses as they are after that batch | 0.98% | four seeds |
+| Drop the later time if the earlier clock agrees with a majority in the next stretch | 1.04% | one seed |
 
 The review's second step, one rising time in the signed header, would make the judge needless. It changes the protocol, and was not tried.
+
+## Which cuts a refusal lists
+
+At first it listed the last ten. On real processes, with one slow clock and witnesses that came and went, the dates swung between exact and wide, and each swing was a side.
+They pushed out the first pass, which was the true time. Now only the last swing of each pass counts, and of more than ten sides both ends stay.
 
 ## A range that holds the time
 

@@ -105,15 +105,19 @@ func (l *timeline) until(t *testing.T, moment time.Time) (int, error) {
 	return l.restore(t, follow.Target{Until: moment})
 }
 
-// restore returns the count in a cut.
-func (l *timeline) restore(t *testing.T, target follow.Target) (int, error) {
+func (l *timeline) backedUp(t *testing.T) *ledger.Ledger {
 	backup := ledger.New(l.File, 0)
 	r := follow.NewReplay(t.Context(), l.File, 0, backup, new(l.stretches))
 	defer r.Close()
 	if err := r.To(l.backup); err != nil {
 		t.Fatal(err)
 	}
-	cut, err := follow.Reach(t.Context(), l.File, []*ledger.Ledger{backup}, nil, func(_ uint16, after uint64) (follow.Source, error) { return l.stretches.After(after), nil }, target)
+	return backup
+}
+
+// restore returns the count in a cut.
+func (l *timeline) restore(t *testing.T, target follow.Target) (int, error) {
+	cut, err := follow.Reach(t.Context(), l.File, []*ledger.Ledger{l.backedUp(t)}, nil, func(_ uint16, after uint64) (follow.Source, error) { return l.stretches.After(after), nil }, target)
 	if err != nil {
 		return 0, err
 	}

@@ -1,10 +1,12 @@
 package follow_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/tools/follow"
 )
 
@@ -113,5 +115,35 @@ func TestAMomentThatTheClocksSkippedIsRefused(t *testing.T) {
 	s := newStages(t, true, 0, 5)
 	if sides, step := s.sides(t, s.moments[1]), s.counts[0]+40; !slices.Equal(sides, []int{step}) {
 		t.Errorf("the cuts that are offered have %v writes, and the step came after %d", sides, step)
+	}
+}
+
+func TestAMomentThatTheLogHasNotSurelyPassedIsRefused(t *testing.T) {
+	l := newTimeline(t)
+	moment, want := l.run(time.Second)
+	if got, err := l.until(t, moment); err == nil {
+		t.Errorf("a log that ends before the moment has a cut of %d writes", got)
+	}
+	moment = moment.Add(time.Minute)
+	l.tellers, l.off[1] = []int{0, 1}, time.Hour
+	l.run(time.Second)
+	if got, err := l.until(t, moment); err == nil {
+		t.Errorf("a log that only one clock takes past the moment has a cut of %d writes, and had %d before", got, want)
+	}
+}
+
+func TestACutNeedsNoLogFromBeforeTheBackup(t *testing.T) {
+	s := newStages(t, true, 0, 0, 5)
+	s.backup = s.backups[1]
+	backup := s.backedUp(t)
+	logs := func(_ uint16, after uint64) (follow.Source, error) {
+		if after < s.backup {
+			return nil, errors.New("that log is damaged")
+		}
+		return s.stretches.After(after), nil
+	}
+	cut, err := follow.Reach(t.Context(), s.File, []*ledger.Ledger{backup}, nil, logs, follow.Target{Until: s.moments[1]})
+	if err != nil || cut.ID.String() != s.cutAfter(s.counts[1]).String() {
+		t.Errorf("got %+v (%v), want the cut after %d writes", cut, err, s.counts[1])
 	}
 }

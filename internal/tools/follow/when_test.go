@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/replica"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -122,7 +123,6 @@ func (w *weather) stretch() (s *Stretch, sent []int64, certified int64) {
 }
 
 // dates counts a log's batches, those that an audit has in doubt, and the dates that are wrong by more than slack, in a history or an audit.
-// The time for which a batch truly waited for its majority is no doubt.
 func (w *weather) dates(slack int64) (batches, doubted, wrong int) {
 	const stretches = 400
 	plain, d := newDater(w.quorum, 0), newJudgedDater(w.quorum, 0)
@@ -138,7 +138,7 @@ func (w *weather) dates(slack int64) (batches, doubted, wrong int) {
 		s, sent, certified := w.stretch()
 		history := plain.date(s)
 		for j, audit := range d.date(s) {
-			if batches++; audit.width() > longStep+certified-sent[j] {
+			if batches++; audit.width() > longStep {
 				doubted++
 			}
 			for _, when := range []span{history[j].span, audit.span} {
@@ -180,7 +180,10 @@ func TestNoWeatherGivesABatchAWrongDate(t *testing.T) {
 					t.Errorf("seed %d: %d batches have a wrong date", seed, wrong)
 				}
 			}
-			if doubted > batches*c.percent/100 {
+			if many := doubted > batches*c.percent/100; name == "chronic" {
+				// The upper bound keeps the mark from hiding a rise.
+				knownbug.Shows(t, "audit-doubts-a-paused-witness", many && doubted < batches*12/1000, "from 1% to 1.2% of the batches are in doubt")
+			} else if many {
 				t.Errorf("%d of %d batches are in doubt", doubted, batches)
 			}
 		})

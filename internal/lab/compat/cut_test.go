@@ -1,0 +1,61 @@
+package compat
+
+import (
+	"maps"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/lockledger/lockledger/internal/core/ledger"
+	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/tools/archive"
+	"github.com/lockledger/lockledger/internal/tools/follow"
+	"github.com/lockledger/lockledger/internal/tools/history"
+)
+
+// A restore goes through each released archive, from an empty cluster, to the cut that a history gives for a write.
+func TestReleasedArchivesAreRestoredByCut(t *testing.T) {
+	t.Parallel()
+	for name, root := range map[string]string{"rules 1": unzip(t, rulesOne), "rules 2": unpackRulesTwo(t)} {
+		dir := filepath.Join(root, "archive")
+		file := must(profiles.Load(filepath.Join(dir, cluster.FileName)))
+		kept := must(archive.Open(dir, file))
+		scope := follow.Scope{File: file, Archive: kept}
+		var writes []history.Write
+		for _, key := range slices.Sorted(maps.Keys(writersIn(t, scope))) {
+			writes = append(writes, must(history.ByKey(t.Context(), scope, key, history.Period{}, 0)).Writes...)
+		}
+		writes = slices.DeleteFunc(writes, func(w history.Write) bool { return w.Record == "" })
+		if len(writes) < 10 {
+			t.Fatalf("%s: there are only %d writes", name, len(writes))
+		}
+		for some := range slices.Chunk(writes, len(writes)/6) {
+			w := some[len(some)-1]
+			ledgers := []*ledger.Ledger{ledger.New(file, 0), ledger.New(file, 1)}
+			cut, err := follow.Reach(t.Context(), file, ledgers, nil, kept.Log, follow.Target{Cut: w.Cut})
+			if err != nil {
+				t.Errorf("%s: the cut before %+v: %v", name, w, err)
+				continue
+			}
+			if r, _ := cut.Ledgers[w.Shard].Record([]byte(w.Record)); r.After.Version >= w.Version || cut.ID.String() != w.Cut.String() {
+				t.Errorf("%s: the cut %v before %+v has version %d", name, cut.ID, w, r.After.Version)
+			}
+		}
+	}
+}
+
+func writersIn(t *testing.T, scope follow.Scope) map[string]bool {
+	keys := map[string]bool{}
+	for shard := range uint16(len(scope.File.Shards)) {
+		must(scope.Steps(t.Context(), shard, func(step *follow.Step) error {
+			for _, f := range step.Parsed.Frames {
+				if f.Start != nil {
+					keys[f.Key.String()] = true
+				}
+			}
+			return nil
+		}))
+	}
+	return keys
+}
