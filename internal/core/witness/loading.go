@@ -5,13 +5,31 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/core/replica"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// After a majority has rebooted, an epoch needs every witness's view change, but only f+1 ledgers.
+// After a majority has rebooted or was killed, an epoch needs every witness's view change, but only f+1 ledgers.
 // This file lets a witness sign one while it still replays its own log, so that the shard does
 // not wait for the slowest. Until then it only gossips, follows its peers' promises,
 // and serves its checkpoint and the log that it has replayed, so that a coordinator catches up meanwhile.
+// It is never in good standing before the replay has ended.
+
+// mayStartEarly reports whether a witness can tell its standing without its ledger.
+// It can if it has no marker, or if its log has the marker's tip.
+func mayStartEarly(cfg replica.Config) bool {
+	var m marker
+	if codec.Decode(cfg.Store.Marker(), &m) != nil {
+		return true
+	}
+	logged, err := cfg.Store.Read(m.tip.Index, 0)
+	if err != nil || len(logged) == 0 {
+		return false
+	}
+	b, err := replica.Parse(cfg.Member.File, logged[0])
+	return err == nil && b.Position == m.tip
+}
 
 // load takes up the replay that Load has left.
 func (w *Witness) load() {

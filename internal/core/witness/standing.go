@@ -103,7 +103,7 @@ func (w *Witness) begin() {
 		s.run, s.nonce = w.newRun(), w.env.Rand()|1
 		w.setStanding(wire.Resuming)
 	case s.found != nil && !w.vote.Emptied && w.promise() >= m.promise &&
-		(w.Ledger.Has(m.tip) || m.tip.Index < w.Ledger.Settled().Index):
+		(w.Ledger.Has(m.tip) || m.tip.Index < w.Ledger.Settled().Index || w.Loading()): // see mayStartEarly
 		s.run, s.nonce = m.run, w.env.Rand()|1
 		w.setStanding(wire.Resuming)
 	default:
@@ -168,7 +168,9 @@ func (w *Witness) stepStanding() {
 		}
 	case s.Standing == wire.Resuming:
 		if w.count(func(p *peer) bool { return answered(p) && p.Confirmed }) >= quorum-1 {
-			w.resume()
+			if !w.Loading() {
+				w.resume()
+			}
 		} else if w.count(answered) == len(w.peers)-1 ||
 			w.count(func(p *peer) bool { return answered(p) && p.Standing == wire.Good }) >= quorum {
 			w.recover()

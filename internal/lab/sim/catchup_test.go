@@ -192,33 +192,95 @@ func TestEmptyWitnessCopiesTheNewestCheckpointThatItCanGet(t *testing.T) {
 	}
 }
 
+// restartWithASlowWitness stops every server after fifty writes, and starts them again.
+func restartWithASlowWitness(t *testing.T, stop func(*sim.Node), ahead bool) (w *sim.World, client *sim.Client, slow *sim.Node) {
+	t.Helper()
+	w = start(t, sim.Config{Witnesses: 5, CheckpointAfter: 1 << 30, LogPerReply: 1 << 10})
+	client, slow = w.AddClient(cluster.Worker, 0), w.Witnesses[0]
+	for i := range 50 {
+		put(t, client, "a", fmt.Sprint(i))
+	}
+	if ahead {
+		// Only it hears enough echoes to store the next batches.
+		w.Drop(sim.To(w.Witnesses[1:]...), func(p *sim.Packet) bool {
+			return w.Certified(0).Epoch == 1 && !slow.Witness(0).Loading() && slow.Slow == 0 && sim.From(w.Witnesses...)(p)
+		})
+	} else {
+		w.Drop(sim.To(slow), func(*sim.Packet) bool { return slow.Slow == 0 })
+	}
+	w.Run(120 * time.Millisecond)
+	each(w.Servers(), stop)
+	slow.Slow = 200 * time.Millisecond
+	each(w.Servers(), (*sim.Node).Start)
+	return w, client, slow
+}
+
 func TestAfterAPowerLossTheShardWaitsOnlyForLedgersThatItNeeds(t *testing.T) {
 	for _, ahead := range []bool{false, true} {
 		t.Run(fmt.Sprint("the slow one is ahead: ", ahead), func(t *testing.T) {
 			t.Parallel()
-			w := start(t, sim.Config{Witnesses: 5, CheckpointAfter: 1 << 30, LogPerReply: 1 << 10})
-			client, slow := w.AddClient(cluster.Worker, 0), w.Witnesses[0]
-			for i := range 50 {
-				put(t, client, "a", fmt.Sprint(i))
-			}
-			if ahead {
-				// Only it hears enough echoes to store the next batches.
-				w.Drop(sim.To(w.Witnesses[1:]...), func(p *sim.Packet) bool {
-					return w.Certified(0).Epoch == 1 && !slow.Witness(0).Loading() && slow.Slow == 0 && sim.From(w.Witnesses...)(p)
-				})
-			} else {
-				w.Drop(sim.To(slow), func(*sim.Packet) bool { return slow.Slow == 0 })
-			}
-			w.Run(120 * time.Millisecond)
-			each(w.Servers(), (*sim.Node).Crash)
-			slow.Slow = 200 * time.Millisecond
-			each(w.Servers(), (*sim.Node).Start)
+			w, client, slow := restartWithASlowWitness(t, (*sim.Node).Crash, ahead)
 			expect(t, client, "a", "49")
 			if loading := slow.Witness(0).Loading(); loading == ahead {
 				t.Errorf("at the first grant it is loading: %v", loading)
 			}
 			if !w.Settle(20*time.Second) || w.Certified(0).Epoch != 2 {
 				t.Errorf("healthy: %v, in epoch %d", w.Healthy(), w.Certified(0).Epoch)
+			}
+		})
+	}
+}
+
+func TestAfterAKillTheShardWaitsOnlyForLedgersThatItNeeds(t *testing.T) {
+	for _, ahead := range []bool{false, true} {
+		t.Run(fmt.Sprint("the slow one is ahead: ", ahead), func(t *testing.T) {
+			t.Parallel()
+			w, client, slow := restartWithASlowWitness(t, (*sim.Node).Kill, ahead)
+			w.Until(20*time.Second, func() bool { return w.Witnesses[1].Witness(0).Status().Epoch > 1 })
+			if loading := slow.Witness(0).Loading(); loading == ahead {
+				t.Errorf("when the next epoch is promised, it is loading: %v", loading)
+			}
+			expect(t, client, "a", "49")
+			if loading := slow.Witness(0).Loading(); loading == ahead {
+				t.Errorf("at the first grant it is loading: %v", loading)
+			}
+			if !w.Settle(20 * time.Second) {
+				t.Error("not every witness rejoins")
+			}
+		})
+	}
+}
+
+func TestKilledWitnessResumesOnlyOnceItHasReplayedACurrentLog(t *testing.T) {
+	for _, old := range []bool{false, true} {
+		t.Run(fmt.Sprint("its disk is old: ", old), func(t *testing.T) {
+			t.Parallel()
+			w := start(t, sim.Config{Witnesses: 5, CheckpointAfter: 1 << 30, LogPerReply: 1 << 10})
+			client, n := w.AddClient(cluster.Worker, 0), w.Witnesses[0]
+			for i := range 50 {
+				put(t, client, "a", fmt.Sprint(i))
+			}
+			disk := n.Backup()
+			put(t, client, "a", "last")
+			w.Run(100 * time.Millisecond)
+			if n.Kill(); old {
+				n.Restore(disk)
+			}
+			n.Slow = 50 * time.Millisecond
+			n.Start()
+			if loading := n.Witness(0).Loading(); loading == old {
+				t.Errorf("it starts before its replay has ended: %v", loading)
+			}
+			recovered := false
+			good := w.Until(time.Minute, func() bool {
+				standing := n.Witness(0).Status().Standing
+				if recovered = recovered || standing == wire.Recovering.String(); !n.Witness(0).Loading() {
+					n.Slow = 0
+				}
+				return standing == wire.Good.String()
+			})
+			if loading := n.Witness(0).Loading(); !good || loading || recovered != old {
+				t.Errorf("it is good: %v, still loading: %v, and began a new run: %v", good, loading, recovered)
 			}
 		})
 	}

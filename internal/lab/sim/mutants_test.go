@@ -44,7 +44,7 @@ var mutants = []mutant{
 	{"countersign while recovering", "core/witness/round.go", "!w.good() || w.disk.tip.Epoch != w.promise()", "w.disk.tip.Epoch != w.promise()"},
 	{"trust any disk at start", "core/witness/standing.go", "case s.vouched:", "case !w.vote.Emptied:\ns.run = w.newRun()\nw.resume()\ncase s.vouched:"},
 	{"trust a marker unconfirmed", "core/witness/standing.go", "answered(p) && p.Confirmed", "answered(p)"},
-	{"trust a marker ahead of the disk", "core/witness/standing.go", "(w.Ledger.Has(m.tip) || m.tip.Index < w.Ledger.Settled().Index)", "true"},
+	{"trust a marker ahead of the disk", "core/witness/standing.go", "(w.Ledger.Has(m.tip) || m.tip.Index < w.Ledger.Settled().Index || w.Loading())", "true"},
 	{"count a recovering view change as good", "core/witness/epoch.go", "Good: w.good(),", "Good: true,"},
 	{"rank by index", "protocol/verify/batch.go", "return a.Tip.Rank(b.Tip)", "return int(a.Tip.Index) - int(b.Tip.Index)"},
 	{"open on f view changes", "protocol/verify/batch.go", "good >= shard.Quorum() ||", "good >= shard.Quorum()-1 ||"},
