@@ -1,7 +1,7 @@
 // Package hold is a witness's one rule against a leader that holds writes back.
-// Clients relay their writes, the witness offers them to the leader, and it
-// countersigns no batch that came more than the tolerance after an offer which
-// is still open. A leader that sits on a write thus stalls all its replies.
+// Clients relay their writes, and the witness opens an offer for each, which it sends to the leader
+// unless a batch soon brings the write. It countersigns no batch that came more than the tolerance
+// after the relay of an offer which is still open. A leader that sits on a write thus stalls all its replies.
 //
 // The rule can delay a countersignature, have a delay record signed and ask for
 // an epoch. It cannot cause a countersignature or a promise, so no mistake here can cost safety.
@@ -18,7 +18,6 @@
 package hold
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -145,7 +144,7 @@ func (r *Rule) Undone() {
 	}
 	r.stamped = nil
 	r.waitBehindLarge()
-	slices.SortStableFunc(r.open, func(a, b *relay) int { return cmp.Compare(a.first, b.first) })
+	r.forgetBrought()
 	for _, namesakes := range r.sessions {
 		for _, s := range namesakes {
 			s.placed, s.stamped = false, 0
@@ -161,15 +160,15 @@ func (r *Rule) Undone() {
 // holds batches from its first time on, but counts against a leader only from now.
 func (r *Rule) Opened() {
 	r.records, r.countersigned = records{}, 0
+	r.forgetBrought()
 	r.Excuse()
 	r.Resend()
 }
 
 // Excuse has all that is open count against the leader only from now. It still holds batches.
 func (r *Rule) Excuse() {
-	now, wall := r.witness.Now(), r.witness.Wall()
 	for _, o := range r.open {
-		o.since, o.wall, o.after, o.passed = now, wall, r.countersigned, passing{}
+		r.owe(o)
 	}
 	r.reach.census = nil
 }

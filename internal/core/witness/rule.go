@@ -69,6 +69,14 @@ func (w *Witness) offer() {
 	w.rule.Offer()
 }
 
+// stepBy turns a wait into Step's deadline. That is sooner if an offer must be sent.
+func (w *Witness) stepBy(wait time.Duration) time.Duration {
+	if w.standing.Standing == wire.Resuming {
+		return w.stepped + wait // it offers nothing
+	}
+	return w.stepped + max(w.rule.Due(w.now+wait)-w.now, 0)
+}
+
 // held spares only a new-view batch after which the rules allow no batch. Nothing can be stamped until it is certified.
 func (w *Witness) held(b *pending) bool {
 	o := w.round.newView

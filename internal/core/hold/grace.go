@@ -1,0 +1,76 @@
+package hold
+
+import (
+	"time"
+
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file spares the leader the offers of frames that it has had from their clients.
+//
+// A frame's time begins when its client sent it to the leader. The first part of the tolerance, the grace, is for
+// that copy. If no batch has brought the frame by then, it is sent as an offer, and the rest of the tolerance is
+// for the offer's round trip. No age counts for more than the grace, so whatever a client says or leaves
+// unsent, an honest leader has that rest.
+
+// date is given each new relay, with the message that has it at this position.
+func (r *Rule) date(o *relay, m *wire.Relay, i int) {
+	if i >= len(m.Ages) {
+		return
+	}
+	grace := r.file.Grace()
+	if o.age = min(max(m.Ages[i], 0), grace); !m.Overdue && !m.Unlinked && !r.large(o) {
+		o.due = r.witness.Now() + grace - o.age
+	}
+}
+
+// Brought is given a batch's frames as soon as they are known, long before the batch is stored.
+// That only puts off their offers: they hold batches until the log has them.
+func (r *Rule) Brought(frames []wire.Frame) {
+	for i := range frames {
+		for _, s := range r.sessions[frames[i].Session] {
+			s.brought = max(s.brought, frames[i].Number)
+		}
+	}
+}
+
+// forgetBrought is for when the batches that have come may never be stored.
+func (r *Rule) forgetBrought() {
+	for _, namesakes := range r.sessions {
+		for _, s := range namesakes {
+			s.brought = 0
+		}
+	}
+}
+
+// wanted reports whether an offer has yet to be sent, and no batch is about to close it. Once
+// a late batch has come without it, the leader's word that it has the frame counts for nothing.
+func (r *Rule) wanted(o *relay) bool {
+	return o.open && !o.sent && (o.Number > o.session.brought || r.came-o.first > r.file.Tolerance)
+}
+
+// sendDue sends the offers whose grace has ended. Each takes along those before it in its session, or the leader would skip it.
+func (r *Rule) sendDue(now time.Duration) {
+	for _, o := range r.open {
+		if o.due <= now && r.wanted(o) {
+			o.session.due = max(o.session.due, o.Number)
+		}
+	}
+	var due []*relay
+	for _, o := range r.open {
+		if o.Number <= o.session.due && r.wanted(o) {
+			due = append(due, o)
+		}
+	}
+	r.send(due)
+}
+
+// Due is when Offer must next be called, unless that is later than latest.
+func (r *Rule) Due(latest time.Duration) time.Duration {
+	for _, o := range r.open {
+		if r.wanted(o) {
+			latest = min(latest, o.due)
+		}
+	}
+	return latest
+}
