@@ -27,6 +27,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Designs against holding a write back](delay-models.md)
 - [One rule against a held write](held-writes.md)
 - [Trying the hold rule as its opponent](held-writes-review.md)
+- [Cheaper relays that keep the bound](relays.md)
 - [Telling late writes from slow workers](lateness.md)
 - [Time that no leader could have used](outages-and-blame.md)
 - [A provider with client keys](provider-keys.md)

@@ -24,7 +24,7 @@ type File struct {
 	Shards       []Shard
 	// Retention is how long, while the shard runs, a Once id is remembered.
 	Retention time.Duration
-	// Tolerance is how long after a write's relay a witness still countersigns batches without it.
+	// Tolerance is how long after taking up a write a witness still countersigns batches without it.
 	// It should be the round trip from the leader to the nearest f+1 witnesses, plus 2 ms.
 	Tolerance time.Duration
 	Signature sig.Signature
