@@ -18,7 +18,7 @@ func (r *Rule) date(o *relay, m *wire.Relay, i int) {
 	if i >= len(m.Ages) {
 		return
 	}
-	grace := r.file.Tolerance
+	grace := r.file.Grace()
 	if o.age = min(max(m.Ages[i], 0), grace); !m.Overdue && !m.Unlinked && !r.large(o) {
 		o.due = r.witness.Now() + grace - o.age
 	}
@@ -27,7 +27,6 @@ func (r *Rule) date(o *relay, m *wire.Relay, i int) {
 // Brought is given a batch's frames as soon as they are known, long before the batch is stored.
 // That only puts off their offers: they hold batches until the log has them.
 func (r *Rule) Brought(frames []wire.Frame) {
-	r.parsed = r.witness.Now()
 	for i := range frames {
 		for _, s := range r.sessions[frames[i].Session] {
 			s.brought = max(s.brought, frames[i].Number)
@@ -53,7 +52,7 @@ func (r *Rule) wanted(o *relay) bool {
 // sendDue sends the offers whose grace has ended. Each takes along those before it in its session, or the leader would skip it.
 func (r *Rule) sendDue(now time.Duration) {
 	for _, o := range r.open {
-		if (o.due <= now || o.due-r.file.Tolerance/3 <= r.parsed) && r.wanted(o) {
+		if o.due <= now && r.wanted(o) {
 			o.session.due = max(o.session.due, o.Number)
 		}
 	}
