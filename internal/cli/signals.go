@@ -22,11 +22,15 @@ func (s stopped) Is(target error) bool { return target == context.Canceled }
 // firstProcess is that of a container. No signal of its own can end it, and where Go tries that, it exits with 2.
 var firstProcess = os.Getpid() == 1
 
-// catchStops catches the signals that ask a command to stop. One that was
-// ignored at the start, as under nohup or after a script's &, stays ignored.
+// catchStops catches the signals that ask a command to stop.
 func catchStops(room int, more ...os.Signal) chan os.Signal {
+	return catch(room, append(more, syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)...)
+}
+
+// catch leaves a signal ignored if it was so at the start, as under nohup or after a script's &.
+func catch(room int, signals ...os.Signal) chan os.Signal {
 	caught := make(chan os.Signal, room)
-	for _, s := range append(more, syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP) {
+	for _, s := range signals {
 		if !signal.Ignored(s) {
 			signal.Notify(caught, s)
 		}
@@ -36,6 +40,7 @@ func catchStops(room int, more ...os.Signal) chan os.Signal {
 
 // untilStopped lets a command tidy up when it is asked to stop. After settle, the
 // context shows any signal that has come, and a later one ends the process if it can.
+// A writer then has its status to give, so only SIGINT ends it.
 func untilStopped(command *kong.Node) (_ context.Context, settle func()) {
 	var more []os.Signal
 	if slices.Contains(writers, command.Name) {
@@ -50,6 +55,9 @@ func untilStopped(command *kong.Node) (_ context.Context, settle func()) {
 		catchStops(1, more...) // which outlasts settle
 	}
 	caught := catchStops(1, more...)
+	if slices.Contains(writers, command.Name) {
+		catch(1, append(more, syscall.SIGTERM, syscall.SIGHUP)...) // which outlasts settle
+	}
 	ctx, cancel := context.WithCancelCause(context.Background())
 	go func() {
 		if s, ok := (<-caught).(syscall.Signal); ok {
