@@ -132,7 +132,10 @@ func (r *Replica) stepRefill() {
 		r.forRefill(func() (err error) {
 			writer, err = r.Store.NewCheckpoint(f.checkpoint)
 			return err
-		}, func() { f.writer = writer })
+		}, func() {
+			f.writer = writer
+			writer.Hurry()
+		})
 	case slices.ContainsFunc(f.streams, (*stream).failed) || f.checkpoint <= r.Ledger.Fixed():
 		r.abortRefill()
 	case f.tip != nil && (r.Ledger.Has(*f.tip) || f.tip.Index <= r.Ledger.Fixed()):

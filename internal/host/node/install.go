@@ -8,14 +8,11 @@ import (
 	"github.com/lockledger/lockledger/internal/host/store"
 )
 
-// InstallRate is for a stopped node, which has no log for its checkpoint to compete with.
-const InstallRate = 4 << 30
-
 // Install makes l the checkpoint of a shard in the directories of stopped nodes.
 func Install(l *ledger.Ledger, shard uint16, dirs []string) error {
 	var writers []core.CheckpointWriter
 	for _, dir := range dirs {
-		disk, err := store.Open(ShardDir(dir, shard), store.Options{CheckpointRate: InstallRate})
+		disk, err := store.Open(ShardDir(dir, shard), store.Options{})
 		if err != nil {
 			return err
 		}
@@ -25,6 +22,7 @@ func Install(l *ledger.Ledger, shard uint16, dirs []string) error {
 			return err
 		}
 		defer w.Abort()
+		w.Hurry()
 		writers = append(writers, w)
 	}
 	all := func(f func(core.CheckpointWriter) error) error {

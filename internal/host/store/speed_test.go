@@ -145,7 +145,7 @@ func BenchmarkLog(b *testing.B) {
 // BenchmarkOpen opens a store with 2 GiB of log and a checkpoint of 1 GiB, all cached.
 func BenchmarkOpen(b *testing.B) {
 	dir := b.TempDir()
-	s, changes := open(b, dir, store.Options{CheckpointRate: 1 << 40}), make([]core.Change, 128)
+	s, changes := open(b, dir, store.Options{}), make([]core.Change, 128)
 	checkpoint(s, 0, 1<<30)
 	for batch, index := random(usualBatch), uint64(0); index < 2<<30/usualBatch; {
 		for i := range changes {

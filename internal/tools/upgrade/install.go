@@ -13,7 +13,6 @@ import (
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/witness"
 	"github.com/lockledger/lockledger/internal/format1"
-	"github.com/lockledger/lockledger/internal/host/node"
 	"github.com/lockledger/lockledger/internal/host/store"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -70,7 +69,7 @@ func (n *site) build(ctx context.Context, shard uint16, s *Summary, from string)
 	if err := change(ctx, path, func() error { return os.RemoveAll(path) }); err != nil {
 		return err
 	}
-	disk, err := store.Open(path, store.Options{CheckpointRate: node.InstallRate})
+	disk, err := store.Open(path, store.Options{})
 	if err != nil {
 		return err
 	}
@@ -129,6 +128,7 @@ func fill(ctx context.Context, disk core.Store, n *site, shard uint16, s *Summar
 		return nil, err
 	}
 	defer w.Abort()
+	w.Hurry()
 	if _, err := readState(from, n.File, func(p *piece) error {
 		if p.shard == shard && !p.evidence {
 			return errors.Join(ctx.Err(), w.Write(p.bytes))
