@@ -116,6 +116,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 
 - [Speed, step by step](speed.md)
 - [Shortening the round](round.md)
+- [Proposing a batch before running it](proposals.md)
 - [The round beside its floor](round-stages.md)
 - [How many batches to have in flight](batch-depth.md)
 - [Sharing a batch among threads](lanes.md)

@@ -50,6 +50,7 @@ func main() {
 			"nofresh": &off.nofresh, "onefresh": &off.onefresh, "earlygood": &off.earlygood, "recsign": &off.recsign,
 			"freeprevote": &off.freeprevote, "countmarked": &off.countmarked, "noroll": &off.noroll,
 			"moreloss": &off.moreloss, "nomute": &off.nomute, "markergood": &off.markergood, "changetwice": &off.changetwice,
+			"freefield": &off.freefield, "dropbare": &off.dropbare, "keepbare": &off.keepbare,
 			"plainall": &off.plainall, "nojump": &off.nojump, "openedprevote": &off.openedprevote,
 		}[*fault]
 		if p == nil {
@@ -146,7 +147,10 @@ next:
 			for _, m := range h.sigs[1 : maxEpoch+1] {
 				sigs = sigs<<5 | r.set[m]
 			}
-			hs[i] = mix(mix(hs[h.parent], sigs), uint64(h.ep)|bit(h.newView)<<4|r.set[h.fresh]<<8|r.set[h.echoes]<<16|uint64(h.cert)<<24)
+			hs[i] = mix(mix(hs[h.parent], sigs), uint64(h.ep)|bit(h.newView)<<4|r.set[h.fresh]<<8|r.set[h.echoes]<<16|uint64(h.cert)<<24|bit(h.wrong)<<32|bit(h.unsigned)<<33)
+			if h.proposal != i {
+				hs[i] = mix(hs[i], hs[h.proposal])
+			}
 			sum += hs[i]
 		}
 		for _, x := range s.viewChanges[:s.ns] {
@@ -277,7 +281,7 @@ func walk() {
 					return
 				}
 				r := rand.New(rand.NewPCG(*seed, uint64(i)))
-				kind := [kinds]float64{2, 2, 1, 16, 8, 4, 8, .2, .2, .6, .2}
+				kind := [kinds]float64{2, 2, 1, 16, 8, 4, 8, .3, .2, .2, .6, .2}
 				for k := range kind {
 					kind[k] *= float64(int(1) << r.IntN(5))
 				}

@@ -19,6 +19,9 @@ func TestRulesHoldAndSafeguardsAreNeeded(t *testing.T) {
 		"-off nosync -epochs 2 -headers 2 -restarts 1 -live",
 		"-off restamp -epochs 3 -headers 2 -restarts 0",
 		"-off nojump -live -epochs 3 -headers 1 -restarts 0",
+		"-off freefield -epochs 2 -headers 3 -restarts 0",
+		"-off dropbare -epochs 2 -headers 2 -restarts 1",
+		"-off keepbare -epochs 2 -headers 2 -restarts 0",
 		"-off noconfirm -marker -restarts 3",
 	})
 }

@@ -1,4 +1,5 @@
-// The epoch rules as a transition system. No message is ever lost to the adversary: every echo, view change and
+// The epoch rules as a transition system. Echoes name a batch's proposal, and logs, view changes and certificates
+// name its header. No message is ever lost to the adversary: every echo, view change and
 // countersignature stays usable forever, and using one is optional. The coordinator has no state: it may
 // build any header at any time.
 package main
@@ -32,6 +33,9 @@ type header struct {
 	cert            uint8 // lowest epoch that certifies it, or 0
 	line            uint16
 	sigs            [capEpoch]uint8
+	proposal        uint8 // the first header that was made for the same proposal
+	wrong           bool  // a replay of the proposal gives another header
+	unsigned        bool  // no disk has the leader's signature on it
 }
 
 // A view change records the true runs at the time of signing. Its roll may list any run up to those for a peer,
@@ -59,6 +63,7 @@ const (
 	doStore
 	doUndo
 	doAnswer
+	doTwin
 	doMarker
 	doRestart
 	doWipe
@@ -80,6 +85,7 @@ var off struct {
 	noecho, perindex, lazypromise, latesign, earlysign, mixed, nosync, longest, restamp, undoany bool
 	trustdisk, nofresh, onefresh, earlygood, recsign, freeprevote, countmarked, noroll, moreloss bool
 	nomute, markergood, changetwice, nojump, openedprevote, plainall                             bool
+	freefield, dropbare, keepbare                                                                bool
 }
 
 var (
@@ -229,15 +235,29 @@ func (s *state) mayEcho(w int, h *header) bool {
 	if h.newView {
 		return h.ep >= x.promise && (h.ep > x.echoEp || off.perindex && h.ep == x.echoEp && h.idx > x.echoIdx)
 	}
-	return h.ep == x.promise && (h.ep > x.echoEp || h.idx > x.echoIdx) && (h.parent == x.echo || h.parent == x.tip)
+	return h.ep == x.promise && (h.ep > x.echoEp || h.idx > x.echoIdx) && (s.sameProposal(h.parent, x.echo) || h.parent == x.tip)
 }
 
 func (s *state) child(parent, ep uint8, newView bool, fresh uint8) header {
 	p := &s.h[parent]
-	return header{ep: ep, parent: parent, idx: p.idx + 1, newView: newView, fresh: fresh, line: p.line | 1<<s.nh}
+	return header{ep: ep, parent: parent, idx: p.idx + 1, newView: newView, fresh: fresh, line: p.line | 1<<s.nh, proposal: s.nh}
 }
 
-func (s *state) mayStore(w int, h uint8) bool { return s.h[h].parent == s.w[w].tip && s.chosen(h) }
+func (s *state) mayStore(w int, h uint8) bool {
+	return s.h[h].parent == s.w[w].tip && s.chosen(h) && !s.h[h].wrong
+}
+
+// hasTwin reports whether the leader has signed two headers for this header's proposal.
+func (s *state) hasTwin(h uint8) bool {
+	for i := uint8(1); i < s.nh; i++ {
+		if i != h && s.h[i].proposal == s.h[h].proposal {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *state) sameProposal(a, b uint8) bool { return b != none && s.h[a].proposal == s.h[b].proposal }
 
 // mayUndo allows one batch at a time, and even for a new-view batch that is valid but not yet chosen.
 func (s *state) mayUndo(w int) bool {
@@ -290,7 +310,7 @@ func (s *state) enabled(out []action) []action {
 			}
 		}
 		for i := uint8(0); i < s.nh; i++ {
-			if room && (i == x.tip || i == x.echo) {
+			if room && (i == x.tip || s.sameProposal(i, x.echo)) {
 				if h := s.child(i, s.h[i].ep, false, 0); s.mayEcho(w, &h) {
 					out = append(out, act(doBatch, w, i, 0, 0))
 				}
@@ -300,6 +320,9 @@ func (s *state) enabled(out []action) []action {
 			}
 			if i > 0 && s.mayStore(w, i) {
 				out = append(out, act(doStore, w, i, 0, 0))
+			}
+			if i > 0 && w == 0 && room && !s.hasTwin(i) {
+				out = append(out, act(doTwin, w, i, 0, 0))
 			}
 		}
 		if s.mayUndo(w) {
@@ -329,7 +352,7 @@ func (s *state) enabled(out []action) []action {
 func (s *state) restart(w int) {
 	x := &s.w[w]
 	*x = witness{promise: x.synced, synced: x.synced, ever: x.ever, tip: x.tip, echo: none, run: x.run + 1, damaged: x.damaged}
-	if off.nosync {
+	if off.nosync || off.dropbare && s.h[x.tip].unsigned {
 		x.tip = s.h[x.tip].parent
 	}
 	for i := range s.nh {
@@ -358,6 +381,11 @@ func (s *state) echo(w int, i uint8) {
 		h.echoes |= 1 << w
 		if !faulty && count(h.echoes) > f {
 			h.echoes = 1<<n - 1
+		}
+		for j := range s.nh {
+			if s.h[j].proposal == h.proposal {
+				s.h[j].echoes = h.echoes
+			}
 		}
 		if h.newView {
 			return
@@ -414,11 +442,20 @@ func (s *state) apply(do action) {
 			b = s.h[a].ep
 		}
 		s.h[s.nh] = s.child(a, b, k == doOpen, c)
+		s.h[s.nh].unsigned = off.dropbare || off.keepbare
 		s.nh++
 		s.echo(w, s.nh-1)
+	case doTwin: // with a false root, or with the true one and another value in a field that the proposal leaves free
+		t := s.child(s.h[a].parent, s.h[a].ep, s.h[a].newView, s.h[a].fresh)
+		t.proposal, t.echoes, t.wrong = s.h[a].proposal, s.h[a].echoes, !off.freefield
+		s.h[s.nh] = t
+		s.nh++
 	case doEcho:
 		s.echo(w, a)
 	case doStore:
+		if p := s.h[a].parent; s.h[p].ep == s.h[a].ep { // the leader's next proposal brings the last header to the disk
+			s.h[p].unsigned = false
+		}
 		x.tip, x.promise = a, max(x.promise, s.h[a].ep)
 		x.synced = max(x.synced, s.h[a].ep)
 		if !x.good && s.freshFor(w, &s.h[a]) {
@@ -460,6 +497,16 @@ func (s *state) apply(do action) {
 	s.countersign(w)
 }
 
+// sound reports whether a replay gives this header and all before it.
+func (s *state) sound(h uint8) bool {
+	for ; h != 0; h = s.h[h].parent {
+		if s.h[h].wrong {
+			return false
+		}
+	}
+	return true
+}
+
 // broken names the property that s violates. With no fault it also checks the lemmas behind S1, which fail
 // sooner than S1 does and so see past the bounds.
 func (s *state) broken(s2 bool) (why string) {
@@ -471,9 +518,14 @@ func (s *state) broken(s2 bool) (why string) {
 			if s.h[i].cert != 0 && s.h[j].cert != 0 {
 				return fmt.Sprintf("S1: h%d and h%d are both certified", j, i)
 			}
-			if !faulty && s.h[i].ep == s.h[j].ep && s.chosen(i) && s.chosen(j) {
+			if !faulty && s.h[i].ep == s.h[j].ep && s.chosen(i) && s.chosen(j) && s.sound(i) && s.sound(j) {
 				return "lemma: two chosen chains in one epoch"
 			}
+		}
+	}
+	for i := uint8(1); i < s.nh && !off.dropbare; i++ {
+		if h, p := &s.h[i], &s.h[s.h[i].parent]; h.cert != 0 && h.newView && p.unsigned {
+			return fmt.Sprintf("S3: certified h%d follows h%d, whose signed header is on no disk", i, h.parent)
 		}
 	}
 	for w := 0; w < n && !faulty; w++ {
@@ -591,6 +643,8 @@ func (s *state) describe(do action) string {
 		return fmt.Sprintf("%s echoes h%d = new-view batch %d on h%d (fresh %03b)", who, s.nh, b, a, c)
 	case doBatch:
 		return fmt.Sprintf("%s echoes h%d = batch on h%d", who, s.nh, a)
+	case doTwin:
+		return fmt.Sprintf("the leader signs h%d for the proposal of h%d", s.nh, a)
 	case doEcho:
 		return fmt.Sprintf("%s echoes h%d", who, a)
 	case doStore:

@@ -1,7 +1,7 @@
 // A batch's body, and the checks of it that need no log.
 import { isDeepStrictEqual } from "node:util";
 import type { Fault } from "./charges.js";
-import { type Cluster, type Header, readCertificate, readHeader, readPosition } from "./cluster.js";
+import { type Cluster, type Header, readCertificate, readHeader, readPosition, type Signed } from "./cluster.js";
 import { climb, leaf, readPath, sha256, verifies } from "./crypto.js";
 import { cosignatureHolds, type Frame, readFrame } from "./frame.js";
 import { readStep } from "./lock.js";
@@ -46,25 +46,36 @@ const readCarried = (r: Reader) => ({
 });
 type Carried = ReturnType<typeof readCarried>;
 
-export function readBody(r: Reader) {
-  const section = <T>(tag: number, read: Read<T>) => (r.peek() === tag && r.u8() ? read(r) : undefined);
-  const list = <T>(tag: number, read: Read<T>) => section(tag, () => r.list(read, 1)) ?? [];
-  const frames = list(1, readFrame);
-  const { encoded, ...rest } = r.encoded(() => ({
-    viewChanges: list(2, readViewChange),
-    settles: section(3, () => ({ position: readPosition(r), certificate: readCertificate(r) })),
-    notices: list(4, readNotice),
-    grants: list(5, () => ({ prev: r.hash(), step: readStep(r) })),
-    carried: list(6, readCarried),
-    room: section(7, () => r.list(readRoomNotice, 1, 15)) ?? [],
+const section = <T>(r: Reader, tag: number, read: Read<T>) => (r.peek() === tag && r.u8() ? read(r) : undefined);
+const list = <T>(r: Reader, tag: number, read: Read<T>) => section(r, tag, () => r.list(read, 1)) ?? [];
+
+/** The sections after the frames. `ungranted` is their hash without the grants. */
+export function readRest(r: Reader) {
+  const { encoded: before, ...first } = r.encoded(() => ({
+    viewChanges: list(r, 2, readViewChange),
+    settles: section(r, 3, () => ({ position: readPosition(r), certificate: readCertificate(r) })),
+    notices: list(r, 4, readNotice),
   }));
+  const { encoded: granted, grants } = r.encoded(() => ({
+    grants: list(r, 5, () => ({ prev: r.hash(), step: readStep(r) })),
+  }));
+  const { encoded: after, ...last } = r.encoded(() => ({
+    carried: list(r, 6, readCarried),
+    room: section(r, 7, () => r.list(readRoomNotice, 1, 15)) ?? [],
+  }));
+  return { ...first, grants, ...last, restHash: sha256(before, granted, after), ungranted: sha256(before, after) };
+}
+
+export function readBody(r: Reader) {
+  const frames = list(r, 1, readFrame);
+  const rest = readRest(r);
   const signed = Buffer.concat(frames.flatMap((frame) => [frame.digest, frame.signature]));
-  return { frames, ...rest, hash: sha256(sha256(signed), sha256(encoded)) };
+  return { frames, ...rest, hash: sha256(sha256(signed), rest.restHash) };
 }
 export type Body = ReturnType<typeof readBody>;
 
 /** The first thing that is wrong with the body, if any. */
-export function bodyFault(cluster: Cluster, header: Header, body: Body): Fault | undefined {
+export function bodyFault(cluster: Cluster, header: Signed, body: Body): Fault | undefined {
   const { shard } = header;
   const { viewChanges, settles, frames, notices, carried, room } = body;
 
@@ -91,7 +102,7 @@ const frameFault = (charge: Fault["charge"], frame: Frame, what: string): Fault 
 });
 
 /** Whether the view changes, if there are any, open the header's epoch. */
-function opens(cluster: Cluster, header: Header, viewChanges: ViewChange[]): boolean {
+function opens(cluster: Cluster, header: Signed, viewChanges: ViewChange[]): boolean {
   const [first] = viewChanges;
   if (!first) return true;
   const witnesses = cluster.shards[header.shard]?.length;

@@ -1,23 +1,24 @@
-// Evidence of forms 1 to 4, which rests on the coordinator's own signature.
+// Evidence of forms 1 to 4 and 8 to 10, which rests on the coordinator's own signature.
 // Each function decodes its form, and returns the check to run once the whole piece has decoded.
-import { type Body, bodyFault, readBody } from "./body.js";
+import { type Body, bodyFault, readBody, readRest } from "./body.js";
 import type { Charge, Fault } from "./charges.js";
-import { type Cluster, type Header, readCertificate, readHeader } from "./cluster.js";
+import { type Cluster, readCertificate, readHeader, readProposal, type Signed } from "./cluster.js";
 import { climb, leaf, readPath, sha256 } from "./crypto.js";
 import { checkItem, entryHash, isGrant, judge, readEntry } from "./lock.js";
 import { continues, type Part, readPart } from "./part.js";
 import { attempt, decode, firstBreak, must, type Reader, Refusal } from "./reader.js";
 
-export type Cheat = (cluster: Cluster) => Fault & { header: Header };
+export type Cheat = (cluster: Cluster) => Fault & { header: Signed };
+
+const oneLog = (a: Signed, b: Signed) => a.shard === b.shard && a.epoch === b.epoch && a.leader.equals(b.leader);
 
 export function fork(r: Reader): Cheat {
   const [a, b] = [readHeader(r), readHeader(r)];
   return (cluster) => {
     const [digestA, digestB] = [cluster.headerDigest(a), cluster.headerDigest(b)];
-    const oneLog = a.shard === b.shard && a.epoch === b.epoch && a.leader.equals(b.leader);
     const twins = a.index === b.index && digestA.compare(digestB) < 0;
     const orphan = b.index === a.index + 1n && !b.prev.equals(digestA);
-    must(oneLog && (twins || orphan), "no-cheat", "the two headers are no fork");
+    must(oneLog(a, b) && (twins || orphan), "no-cheat", "the two headers are no fork");
     must(cluster.headerSigned(a) && cluster.headerSigned(b), "unsigned", "no coordinator signed both headers");
     const detail = twins
       ? `two batches have the index ${a.index}`
@@ -89,12 +90,56 @@ export function badGrant(r: Reader): Cheat {
   };
 }
 
-const readBatch = (r: Reader) => ({ header: readHeader(r), body: r.bytes(0, 12 << 20) });
+export function rivalProposals(r: Reader): Cheat {
+  const [a, b] = [readProposal(r), readProposal(r)];
+  return (cluster) => {
+    const ascend = cluster.digest("proposal", a.encoded).compare(cluster.digest("proposal", b.encoded)) < 0;
+    must(oneLog(a, b) && a.index === b.index && ascend, "no-cheat", "the two proposals are no fork");
+    const signed = cluster.headerSigned(a, "proposal") && cluster.headerSigned(b, "proposal");
+    must(signed, "unsigned", "no coordinator signed both proposals");
+    return { charge: "fork", header: a, detail: `two proposals have the index ${a.index}` };
+  };
+}
 
-function signedBody(cluster: Cluster, batch: ReturnType<typeof readBatch>): Body {
+export function misfit(r: Reader): Cheat {
+  const [header, proposal] = [readHeader(r), readProposal(r)];
+  const outline = r.flag() ? { frames: r.hash(), ...decode(r.bytes(), readRest) } : undefined;
+  return (cluster) => {
+    const twins = proposal.index === header.index;
+    const alike =
+      proposal.fileVersion === header.fileVersion &&
+      proposal.rules === header.rules &&
+      proposal.prev.equals(header.prev);
+    const orphan = proposal.index === header.index + 1n && !proposal.prev.equals(cluster.headerDigest(header));
+    const differ = outline
+      ? twins && alike && !sha256(outline.frames, outline.ungranted).equals(proposal.body)
+      : (twins && !alike) || orphan;
+    must(oneLog(header, proposal) && differ, "no-cheat", "the header and the proposal are no fork");
+    const named = !outline || sha256(outline.frames, outline.restHash).equals(header.body);
+    const signed = cluster.headerSigned(header) && cluster.headerSigned(proposal, "proposal");
+    must(named && signed, "unsigned", "no coordinator signed both the header and the proposal");
+    return { charge: "fork", header, detail: `proposal ${proposal.index} contradicts batch ${header.index}` };
+  };
+}
+
+export function badProposal(r: Reader): Cheat {
+  const proposed = { header: readProposal(r), body: readEncodedBody(r) };
+  return (cluster) => {
+    const body = signedBody(cluster, proposed, "proposal");
+    must(body.grants.length === 0, "unsigned", "a proposal names no body with grants");
+    const fault = bodyFault(cluster, proposed.header, body);
+    must(fault, "no-cheat", "nothing is wrong with the proposal's body");
+    return { ...fault, header: proposed.header };
+  };
+}
+
+const readEncodedBody = (r: Reader) => r.bytes(0, 12 << 20);
+const readBatch = (r: Reader) => ({ header: readHeader(r), body: readEncodedBody(r) });
+
+function signedBody(cluster: Cluster, batch: { header: Signed; body: Buffer }, domain?: "proposal"): Body {
   const body = attempt(() => decode(batch.body, readBody));
   const named = !(body instanceof Refusal) && body.hash.equals(batch.header.body);
-  must(named && cluster.headerSigned(batch.header), "unsigned", "no coordinator signed the batch");
+  must(named && cluster.headerSigned(batch.header, domain), "unsigned", "no coordinator signed the batch");
   return body;
 }
 

@@ -8,19 +8,22 @@ export interface Node {
   address: string;
 }
 
-export const readHeader = (r: Reader) =>
-  r.signed(() => ({
-    fileVersion: r.u32(),
-    rules: r.u16(),
-    shard: r.u16(),
-    epoch: r.u64(),
-    index: r.u64(),
-    leader: r.key(),
-    prev: r.hash(),
-    body: r.hash(),
-    root: r.hash(),
-  }));
+const readProposed = (r: Reader) => ({
+  fileVersion: r.u32(),
+  rules: r.u16(),
+  shard: r.u16(),
+  epoch: r.u64(),
+  index: r.u64(),
+  leader: r.key(),
+  prev: r.hash(),
+  body: r.hash(),
+});
+
+export const readProposal = (r: Reader) => r.signed(() => readProposed(r));
+export const readHeader = (r: Reader) => r.signed(() => ({ ...readProposed(r), root: r.hash() }));
 export type Header = Omit<ReturnType<typeof readHeader>, "rules">;
+/** What a header and a proposal both have. */
+export type Signed = Omit<Header, "root">;
 
 export const readPosition = (r: Reader) => ({ epoch: r.u64(), index: r.u64(), hash: r.hash() });
 type Position = ReturnType<typeof readPosition>;
@@ -83,11 +86,11 @@ export class Cluster {
     return this.digest("header", header.encoded);
   }
 
-  headerSigned(header: Header): boolean {
+  headerSigned(header: Signed, domain: "header" | "proposal" = "header"): boolean {
     return (
       header.shard < this.shards.length &&
       this.coordinator(header.leader) !== undefined &&
-      this.signed(header.leader, "header", header.signature, header.encoded)
+      this.signed(header.leader, domain, header.signature, header.encoded)
     );
   }
 

@@ -1,20 +1,26 @@
 // A piece of evidence and its verdict, with the forms that rest on somebody's word: findings, reports and delay records.
 import { chargeNumbered, charges, type Fault } from "./charges.js";
-import { badBatch, badDelivery, badGrant, type Cheat, fork } from "./cheats.js";
-import { type Cluster, type Header, type Node, readHeader } from "./cluster.js";
+import { badBatch, badDelivery, badGrant, badProposal, type Cheat, fork, misfit, rivalProposals } from "./cheats.js";
+import { type Cluster, type Node, readHeader, type Signed } from "./cluster.js";
 import { zeroHash } from "./crypto.js";
 import { readExcerpt, sessionOf } from "./frame.js";
 import { ascend, decode, hex, int, isZero, must, type Read, type Reader, sessionName } from "./reader.js";
 
 type Check = (cluster: Cluster) => Verdict;
 
-const forms: Read<Check>[] = [...[fork, badDelivery, badBatch, badGrant].map(proof), finding, report, delayRecord];
+const forms: Read<Check>[] = [
+  ...[fork, badDelivery, badBatch, badGrant].map(proof),
+  finding,
+  report,
+  delayRecord,
+  ...[rivalProposals, misfit, badProposal].map(proof),
+];
 
 /** Returns what the evidence shows, or refuses it. */
 export function checkEvidence(cluster: Cluster, input: Buffer): Verdict {
   const { id, check } = decode(input, (r) => {
     r.literal("lockledger/2/evidence\n");
-    return { id: r.hash(), check: (forms[r.u8(1, 7) - 1] as Read<Check>)(r) };
+    return { id: r.hash(), check: (forms[r.u8(1, forms.length) - 1] as Read<Check>)(r) };
   });
   must(id.equals(cluster.id), "cluster", "the evidence is from another cluster");
   return check(cluster);
@@ -170,7 +176,7 @@ function accusedOf(cluster: Cluster, accusation: Accusation): Node {
 function verdict(
   cluster: Cluster,
   accusation: Accusation,
-  { header, record, detail = "" }: Omit<Fault, "charge"> & { header?: Header },
+  { header, record, detail = "" }: Omit<Fault, "charge"> & { header?: Signed },
   basis: { kind: "proof" | "finding" | "report" | "delay"; deposes: boolean; signers: string[] },
   ...extras: Buffer[]
 ) {

@@ -1,5 +1,5 @@
 // Package accuse finds evidence against coordinators in what a witness sees: forks among
-// headers, and batches that fail a check. It hands each piece to custody, and cannot touch the vote.
+// headers and proposals, and batches that fail a check. It hands each piece to custody, and cannot touch the vote.
 package accuse
 
 import (
@@ -55,6 +55,8 @@ type Accuser struct {
 
 	chain headers // the log near its tip, and the batches that are to follow
 	loose *loose  // those that workers have shown, and those of epochs that have ended
+	// proposals is a ring of those that are to follow the log in the promised epoch, or lately were.
+	proposals []*seenProposal
 	// forked is the last term in which a fork was proved. Further rivals would only cost time.
 	forked term
 	looks  []looks // by coordinator
@@ -65,7 +67,7 @@ type Accuser struct {
 func New(cfg Config, view View) *Accuser {
 	ring := 4 * cfg.MaxAhead
 	a := &Accuser{
-		Config: cfg, view: view, looks: make([]looks, len(cfg.File.Coordinators)),
+		Config: cfg, view: view, looks: make([]looks, len(cfg.File.Coordinators)), proposals: make([]*seenProposal, ring),
 		chain: headers{slots: make([]*seenHeader, ring)}, loose: &loose{share: min(termsEach, maxTerms/len(cfg.File.Coordinators))},
 	}
 	for _, h := range cfg.Custody.Headers() {

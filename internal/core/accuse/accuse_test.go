@@ -8,7 +8,6 @@ import (
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
-	"github.com/lockledger/lockledger/internal/core/replica"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
@@ -135,7 +134,7 @@ func TestWhatHeadersLeadTo(t *testing.T) {
 func TestBadBatchesCostOneLookForEachEpoch(t *testing.T) {
 	w := start()
 	refuse := func(epoch wire.Epoch, fault error) {
-		w.Refused(&replica.Batch{Logged: wire.Logged{Batch: wire.Batch{Header: *spoilt(header(0, epoch, tip+1, 0))}}}, fault)
+		w.Refused(new(wire.Proposed), &wire.Batch{Header: *spoilt(header(0, epoch, tip+1, 0))}, fault)
 	}
 	// A false new-view batch for a made-up epoch gets no finding, and does not use up the leader's look.
 	refuse(epoch+9, verify.ErrNewView)

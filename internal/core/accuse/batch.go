@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
-	"github.com/lockledger/lockledger/internal/core/replica"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -16,16 +15,16 @@ type looks struct {
 	newView bool       // a false one is being looked at
 	epoch   wire.Epoch // of the last other batch
 
-	late      []*wire.Batch // the first is being looked at
+	late      []*wire.Proposed // the first is being looked at
 	lateBytes int
 }
 
 // This is more than an honest leader has in flight.
 const maxLateBytes = 32 << 20
 
-// Late is given each batch that comes after its epoch. The ledger has moved on, so it gets only the checks that need none.
-func (a *Accuser) Late(b *wire.Batch) {
-	looks := &a.looks[a.File.Coordinator(b.Header.Leader)]
+// Late is given each proposal that comes after its epoch. The ledger has moved on, so it gets only the checks that need none.
+func (a *Accuser) Late(b *wire.Proposed) {
+	looks := &a.looks[a.File.Coordinator(b.Proposal.Leader)]
 	if looks.lateBytes > maxLateBytes {
 		return
 	}
@@ -39,7 +38,7 @@ func (a *Accuser) lookLate(looks *looks) {
 	b := looks.late[0]
 	var proof *evidence.Verdict
 	a.env.Go(func() {
-		proof, _ = evidence.Make(a.File, &evidence.BadBatch{Batch: *b}) // most are honest
+		proof, _ = evidence.Make(a.File, &evidence.BadProposal{Proposed: *b}) // most are honest
 	}, func() {
 		if proof != nil {
 			a.Custody.Keep(proof)
@@ -53,7 +52,8 @@ func (a *Accuser) lookLate(looks *looks) {
 
 // Refused is given every batch that fails a check, with the ledger at its parent
 // if the replay failed. It makes a proof if the batch allows, and else a finding.
-func (a *Accuser) Refused(b *replica.Batch, fault error) {
+// Of b it needs only the fields that a proposal shares with its header, unless the replay failed.
+func (a *Accuser) Refused(proposed *wire.Proposed, b *wire.Batch, fault error) {
 	looks := &a.looks[a.File.Coordinator(b.Header.Leader)]
 	newView := errors.Is(fault, verify.ErrNewView)
 	switch {
@@ -64,12 +64,12 @@ func (a *Accuser) Refused(b *replica.Batch, fault error) {
 	default:
 		return
 	}
-	var exhibit evidence.Exhibit = &evidence.BadBatch{Batch: b.Batch}
+	var exhibit evidence.Exhibit = &evidence.BadProposal{Proposed: *proposed}
 	charge := evidence.WrongBatch
 	if mismatch, ok := errors.AsType[*ledger.Mismatch](fault); ok {
 		charge = evidence.WrongResult
 		if mismatch.Forbidding != nil {
-			exhibit = &evidence.BadGrant{Batch: b.Batch, Before: *mismatch.Forbidding}
+			exhibit = &evidence.BadGrant{Batch: *b, Before: *mismatch.Forbidding}
 		}
 	}
 	var proof *evidence.Verdict

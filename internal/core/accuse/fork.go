@@ -1,8 +1,6 @@
 package accuse
 
 import (
-	"cmp"
-
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
@@ -92,14 +90,7 @@ func (a *Accuser) setAside(h *wire.Header, p wire.Position) {
 
 // Saw is given every header that comes from a coordinator or a peer, unchecked.
 func (a *Accuser) Saw(h *wire.Header, p wire.Position) {
-	if chained, loose := rival(a.chain, h, p), rival(a.loose, h, p); cmp.Or(chained, loose) != nil && termOf(h) != a.forked {
-		if proved := a.prove(chained, h) || a.prove(loose, h); !proved {
-			// The leader has spoilt one of the two, which came from it all the same.
-			a.testify(evidence.WrongBatch, h)
-		} else if h.Epoch == a.view.Promise() && a.view.Opened() {
-			a.forked = termOf(h) // an earlier proof could not end the epoch
-		}
-	}
+	a.accuseOfFork(h, a.forksWith(h, p))
 	switch base := a.view.Base(); {
 	case h.Epoch == a.view.Promise() && h.Leader != a.view.Leader():
 		a.checkUsurper(h)
@@ -111,16 +102,43 @@ func (a *Accuser) Saw(h *wire.Header, p wire.Position) {
 	}
 }
 
-// prove keeps the proof of a fork, if the two headers are one.
-func (a *Accuser) prove(other *seenHeader, h *wire.Header) bool {
-	if other == nil {
-		return false
+// forksWith returns the forks that a header makes with what has been seen. Their signatures are unchecked.
+func (a *Accuser) forksWith(h *wire.Header, p wire.Position) (forks []evidence.Exhibit) {
+	for _, other := range [...]*seenHeader{rival(a.chain, h, p), rival(a.loose, h, p)} {
+		if other != nil {
+			forks = append(forks, evidence.NewFork(a.File, other.Header, *h))
+		}
 	}
-	v, err := evidence.Make(a.File, evidence.NewFork(a.File, other.Header, *h))
-	if err == nil {
-		a.Custody.Keep(v)
+	for _, other := range [...]*seenProposal{a.proposalAt(h, h.Index), a.proposalAt(h, h.Index+1)} {
+		if other != nil && misfits(&other.Proposal, h, p.Hash) {
+			forks = append(forks, &evidence.Misfit{Header: *h, Proposal: other.Proposal})
+		}
 	}
-	return err == nil
+	return forks
+}
+
+// accuseOfFork acts on the forks, if any, in h's term, whose halves have all come from its leader or from peers.
+func (a *Accuser) accuseOfFork(h *wire.Header, forks []evidence.Exhibit) {
+	if len(forks) == 0 || termOf(h) == a.forked {
+		return
+	}
+	if !a.prove(forks) {
+		// The leader has spoilt one of the two, which came from it all the same.
+		a.testify(evidence.WrongBatch, h)
+	} else if h.Epoch == a.view.Promise() && a.view.Opened() {
+		a.forked = termOf(h) // an earlier proof could not end the epoch
+	}
+}
+
+// prove keeps the first of the forks that is a proof.
+func (a *Accuser) prove(forks []evidence.Exhibit) bool {
+	for _, fork := range forks {
+		if v, err := evidence.Make(a.File, fork); err == nil {
+			a.Custody.Keep(v)
+			return true
+		}
+	}
+	return false
 }
 
 // checkUsurper signs a finding if a coordinator has signed h in the epoch that another has opened.
@@ -157,7 +175,7 @@ func (a *Accuser) Uncertified(from core.Peer, h *wire.Header) {
 		if v != nil {
 			a.Custody.Keep(v)
 		} else if signed {
-			if proved := a.prove(rival(a.chain, h, p), h) || a.prove(rival(a.loose, h, p), h); !proved {
+			if !a.prove(a.forksWith(h, p)) {
 				a.checkUsurper(h)
 			}
 			a.keepLoose(h, p)

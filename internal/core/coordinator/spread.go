@@ -216,31 +216,32 @@ func (c *Coordinator) keptOf(frames []wire.Frame, by map[sig.Hash]uint16) (large
 	return large
 }
 
-// sendFirst sends a new batch. If f+1 witnesses have all its large frames, it goes only to those.
-func (c *Coordinator) sendFirst(f *flight) {
-	to := ^uint16(0)
+// firstTakers lists the witnesses to send a new batch to. If f+1 have all its large frames, it goes only to those.
+func (c *Coordinator) firstTakers(f *flight) (to []int) {
+	have := ^uint16(0)
 	for _, k := range f.large {
-		to &= k.by
+		have &= k.by
 	}
 	for n := range c.witnesses {
-		if to>>n&1 == 1 || bits.OnesCount16(to) < c.shard.Quorum() {
-			c.env.Send(core.Witness(n), f.messageFor(n, false))
+		if have>>n&1 == 1 || bits.OnesCount16(have) < c.shard.Quorum() {
+			to = append(to, n)
 		}
 	}
+	return to
 }
 
-// messageFor leaves out what a witness has. One that has stored the batch has it all.
-func (f *flight) messageFor(n int, stored bool) wire.Message {
+// proposedTo leaves out the large frames that a witness has.
+func (f *flight) proposedTo(n int) wire.Message {
 	var has []*wire.Frame
 	for _, k := range f.large {
-		if stored || k.by>>n&1 == 1 {
+		if k.by>>n&1 == 1 {
 			has = append(has, k.Frame)
 		}
 	}
 	if len(has) == 0 {
-		return f.batch
+		return f.proposed
 	}
-	return wire.Abridge(f.batch, has)
+	return wire.Abridge(f.proposed, has)
 }
 
 // receiveFetchFrame sends a batch again, to a witness that has lost one of its frames or never got it.
@@ -252,7 +253,7 @@ func (c *Coordinator) receiveFetchFrame(n int, m *wire.FetchFrame) {
 		for i := range f.large {
 			if k := &f.large[i]; k.Digest() == m.Digest && k.by>>n&1 == 1 {
 				k.by &^= 1 << n
-				c.env.Send(core.Witness(n), f.messageFor(n, false))
+				c.sendAgain(n, f)
 			}
 		}
 	}

@@ -6,17 +6,22 @@ import "github.com/lockledger/lockledger/internal/core"
 // the core, which meanwhile moves the batches before and after through their
 // other stages. All that needs more of the ledger than its chain waits.
 
-// Beside runs work, which applies a batch, beside the core. Done must end that
-// batch's Run. It is followed by all that has waited.
+// Beside runs work, which applies a batch, beside the core. If done ends that batch's Run, it is
+// followed by all that has waited. An owner that ends the Run later must then call Resume.
 func (r *Replica) Beside(work, done func()) {
 	r.env.Compute(work, func() {
 		done()
-		for len(r.waiting) > 0 && !r.Ledger.Busy() {
-			f := r.waiting[0]
-			r.waiting[0], r.waiting = nil, r.waiting[1:]
-			f()
-		}
+		r.Resume()
 	})
+}
+
+// Resume runs what has waited for the ledger, for as long as that is idle.
+func (r *Replica) Resume() {
+	for len(r.waiting) > 0 && !r.Ledger.Busy() {
+		f := r.waiting[0]
+		r.waiting[0], r.waiting = nil, r.waiting[1:]
+		f()
+	}
 }
 
 // WhenIdle calls f as soon as the ledger is not busy, which may be now.

@@ -107,13 +107,13 @@ func (r *Replica) Attach(env core.Env, owner Owner) core.Env {
 func (r *Replica) Replay(b *Batch) (*ledger.Result, error) {
 	result, err := r.Ledger.Replay(&b.Header, b.Parsed)
 	if err == nil {
-		r.Grew(&b.Batch)
+		r.Grew(wire.Size(&b.Batch))
 	}
 	return result, err
 }
 
-// Grew counts a batch towards the next checkpoint.
-func (r *Replica) Grew(b *wire.Batch) { r.logged += int64(wire.Size(b)) }
+// Grew counts a batch of so many bytes towards the next checkpoint.
+func (r *Replica) Grew(bytes int) { r.logged += int64(bytes) }
 
 // Rewind undoes the batches after p. It is false if p is not in reach.
 func (r *Replica) Rewind(p wire.Position) bool {

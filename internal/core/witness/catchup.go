@@ -13,7 +13,7 @@ import (
 // batches are about to get the witness there.
 func (w *Witness) catchUp() {
 	tip := w.Ledger.Tip()
-	if b := w.round.pending[tip.Index+1]; b != nil && !b.refused && b.Header.Prev == tip.Hash && (b.checks > 0 || w.echoed(b)) ||
+	if b := w.round.pending[tip.Index+1]; b != nil && b.came != 0 && !b.refused && b.Header.Prev == tip.Hash && (b.checks > 0 || w.echoed(b)) ||
 		w.disk.bytes >= maxUnsaved || !w.standing.listed {
 		return
 	}
@@ -60,7 +60,8 @@ func (w *Witness) promiseFor(b *replica.Batch) {
 
 // Wants lets the disk set the pace, and leaves to the round what the leader has sent.
 func (w owner) Wants(from uint64) bool {
-	return w.disk.bytes < maxUnsaved && w.round.pending[from] == nil
+	b := w.round.pending[from]
+	return w.disk.bytes < maxUnsaved && (b == nil || b.came == 0)
 }
 
 func (w owner) Rewound() {
@@ -76,6 +77,7 @@ func (w owner) Adopt(b *replica.Batch) bool {
 	}
 	w.promiseFor(b)
 	w.accuser.Saw(&b.Header, b.Position)
+	w.accuser.Fetched(&b.Header, b.Parsed)
 	if err := w.adopt(&pending{Batch: *b}); err != nil {
 		w.env.Fail(fmt.Errorf("batch %d, which a peer has stored, does not replay here: %w", b.Position.Index, err))
 		return false
@@ -97,7 +99,7 @@ func (w owner) Installed() {
 	for index, b := range r.pending {
 		if index <= tip.Index {
 			delete(r.pending, index)
-			r.bytes -= len(b.Body)
+			r.bytes -= b.size
 		}
 	}
 	w.mark()

@@ -95,6 +95,9 @@ func (w *Witness) enter(leader wire.Leader, failures int) {
 	for _, index := range slices.Sorted(maps.Keys(w.round.pending)) {
 		w.passOn(w.round.pending[index])
 	}
+	if b := w.round.lastEcho; b != nil && w.Ledger.Has(b.Position) {
+		w.passOn(b)
+	}
 	w.round.reset()
 	w.leases.EndEpoch()
 }

@@ -58,8 +58,15 @@ func (w *Witness) receiveEvidence(from core.Peer, m wire.Message) {
 	}
 }
 
-// passOn shows the peers a header whose epoch has ended. It can no longer be echoed, and one of them may have its rival.
-func (w *Witness) passOn(b *pending) { w.toPeers(&wire.Uncertified{Header: b.Header}) }
+// show gives the peers a header that no echo will bring them, since one of them may have its rival.
+func (w *Witness) show(h *wire.Header) { w.toPeers(&wire.Uncertified{Header: *h}) }
+
+// passOn shows a batch's header, if that has come.
+func (w *Witness) passOn(b *pending) {
+	if b.came != 0 {
+		w.show(&b.Header)
+	}
+}
 
 // Evidence lists what the witness holds, oldest first. It must be called in the core's turn.
 func (w *Witness) Evidence() []*evidence.Verdict { return w.custody.List() }

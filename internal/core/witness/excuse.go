@@ -57,7 +57,7 @@ func (w *Witness) followPeers() {
 		return
 	}
 	b.chased, b.chasedAt = foremost, w.now
-	if next := w.round.pending[tip.Index+1]; next != nil {
+	if next := w.round.pending[tip.Index+1]; next != nil && next.came != 0 {
 		b.until = min(b.until, next.came)
 	}
 }
@@ -143,7 +143,7 @@ func (w *Witness) quorumLacks(p wire.Position) bool {
 // waits for its turn. It may hold the certificate that seems to be late.
 func (w *Witness) checksFrom(then time.Duration) bool {
 	for _, b := range w.round.pending {
-		if b.came <= then && (b.checks > 0 || !b.refused && b.Header.Prev == w.Ledger.Tip().Hash && w.echoed(b)) {
+		if b.came != 0 && b.came <= then && (b.checks > 0 || !b.refused && b.Header.Prev == w.Ledger.Tip().Hash && w.echoed(b)) {
 			return true
 		}
 	}

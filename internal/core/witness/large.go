@@ -76,17 +76,13 @@ func (w *Witness) receiveLarge(from int, m wire.Message) {
 }
 
 func (w *Witness) receiveAbridged(from int, m *wire.Abridged) {
-	h, ahead := &m.Header, &w.epoch.ahead
+	h, ahead := &m.Proposal, &w.epoch.ahead
 	// A batch of later rules would be refused, and its honest leader accused.
 	if h.Epoch != w.promise() || !w.epoch.opened || h.Rules != wire.Rules || h.Shard != w.Shard || h.Leader != w.epoch.leader.Key {
 		return
 	}
-	if w.Ledger.Has(h.Position(w.File.ID)) {
-		w.receiveBatch(from, &wire.Batch{Header: *h}) // it wants only the countersignature
-		return
-	}
-	if !w.hasRoomFor(h) { // or a few bytes could have megabytes copied, again and again
-		w.accuser.Saw(h, h.Position(w.File.ID))
+	if !w.hasRoomFor(h.Index) { // or a few bytes could have megabytes copied, again and again
+		w.accuser.SawProposal(h, h.Digest(w.File.ID))
 		return
 	}
 	var ops [][]byte
@@ -104,6 +100,6 @@ func (w *Witness) receiveAbridged(from int, m *wire.Abridged) {
 		ahead.remove(g.Frame)
 	}
 	if b, ok := m.Restore(ops); ok {
-		w.receiveBatch(from, b)
+		w.receiveProposed(from, b)
 	}
 }

@@ -79,7 +79,9 @@ func (w *Witness) receive(from core.Peer, m wire.Message) {
 // ofTheRound picks the messages that move the next batches on while one is replayed. They need only the ledger's chain.
 func (w *Witness) ofTheRound(m wire.Message) bool {
 	switch m := m.(type) {
-	case *wire.Batch:
+	case *wire.Proposed:
+		return m.Proposal.Epoch == w.promise() && w.epoch.opened
+	case *wire.Completion:
 		return m.Header.Epoch == w.promise() && w.epoch.opened
 	case *wire.Relay:
 		return !m.Overdue
@@ -96,7 +98,7 @@ func (w *Witness) fromWitness(from core.Peer, m wire.Message) {
 	case *wire.Status:
 		w.receiveStatus(from.N, m)
 	case *wire.Echo:
-		w.receiveEcho(from.N, &m.Header)
+		w.receiveEcho(from.N, m)
 	case *wire.Offers:
 		w.offerToLeader(m)
 	case *wire.Silences:
@@ -112,8 +114,10 @@ func (w *Witness) fromCoordinator(n int, m wire.Message) {
 		w.election.Hear(n, *m)
 	case *wire.MACs:
 		w.round.macs = *m
-	case *wire.Batch:
-		w.receiveBatch(n, m)
+	case *wire.Proposed:
+		w.receiveProposed(n, m)
+	case *wire.Completion:
+		w.receiveCompletion(n, m)
 	case *wire.Piece, *wire.FetchFrame, *wire.Abridged:
 		w.receiveLarge(n, m)
 	}

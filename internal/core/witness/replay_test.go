@@ -13,8 +13,10 @@ func TestNoNewViewInterruptsAReplay(t *testing.T) {
 		opened, urgent bool
 	}{{2, true, true}, {2, false, false}, {3, true, false}} {
 		w := &Witness{vote: vote{ViewChange: wire.ViewChange{Epoch: 2}}, epoch: epoch{opened: c.opened}}
-		if got := w.ofTheRound(&wire.Batch{Header: wire.Header{Epoch: c.epoch}}); got != c.urgent {
-			t.Errorf("%+v: urgent is %v", c, got)
+		for _, m := range []wire.Message{&wire.Proposed{Proposal: wire.Proposal{Epoch: c.epoch}}, &wire.Completion{Header: wire.Header{Epoch: c.epoch}}} {
+			if got := w.ofTheRound(m); got != c.urgent {
+				t.Errorf("%+v: urgent is %v for a %T", c, got, m)
+			}
 		}
 	}
 	if w := new(Witness); w.ofTheRound(&wire.Status{}) || w.ofTheRound(&wire.Fetched{}) {

@@ -82,7 +82,7 @@ func (w *Witness) held(b *pending) bool {
 	o := w.round.newView
 	newView := o != nil && o.Position == b.Position
 	stuck := newView && w.Ledger.Tip().Index-w.Ledger.Settled().Index >= wire.MaxUnsettled
-	return !stuck && w.rule.Holds(b.came, newView)
+	return !stuck && w.rule.Holds(b.fixed, newView)
 }
 
 // judge times a leader that is up, as far as the witness has stored what came from it.

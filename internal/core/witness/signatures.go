@@ -46,7 +46,9 @@ type unchecked struct {
 	// batch is nil for a certified one that was in the log at the start. Its
 	// Epoch is then the tip's, so that every log from that epoch on has it.
 	batch *replica.Batch
-	since time.Duration
+	// proposed is set if the batch came from the leader. Its header may then be missing from batch.
+	proposed *wire.Proposed
+	since    time.Duration
 }
 
 // checkedBy reports whether a peer knows the batch to have been checked. An epoch has one stored chain.
@@ -84,9 +86,9 @@ func (s *signatures) listed() (indexes []uint64) {
 	return indexes
 }
 
-func (w *Witness) checkLater(b replica.Batch) {
+func (w *Witness) checkLater(b replica.Batch, proposed *wire.Proposed) {
 	if s := &w.signatures; len(b.Parsed.Frames) > 0 {
-		s.unchecked = append(s.unchecked, &unchecked{b.Position, &b, w.now})
+		s.unchecked = append(s.unchecked, &unchecked{b.Position, &b, proposed, w.now})
 		s.frames, s.bytes = s.frames+len(b.Parsed.Frames), s.bytes+len(b.Body)
 	}
 }
@@ -97,14 +99,14 @@ func (w *Witness) loadUnchecked() error {
 	checkpoint, _ := w.Store.Checkpoint()
 	for index := max(checkpoint, tip.Index-min(tip.Index, uncheckedSpan)) + 1; index <= tip.Index; index++ {
 		if index <= w.Ledger.Fixed() {
-			w.signatures.unchecked = append(w.signatures.unchecked, &unchecked{wire.Position{Epoch: tip.Epoch, Index: index}, nil, w.now})
+			w.signatures.unchecked = append(w.signatures.unchecked, &unchecked{Position: wire.Position{Epoch: tip.Epoch, Index: index}, since: w.now})
 			continue
 		}
 		b, err := w.readBatch(index) // now, since a new-view batch may cut it off
 		if err != nil {
 			return fmt.Errorf("batch %d: %w", index, err)
 		}
-		w.checkLater(*b)
+		w.checkLater(*b, nil)
 	}
 	return nil
 }
@@ -128,7 +130,7 @@ func (w *Witness) inherit(b *replica.Batch) bool {
 		return false
 	}
 	if !checked {
-		w.checkLater(*b)
+		w.checkLater(*b, nil)
 	}
 	return true
 }
@@ -210,8 +212,12 @@ func (w *Witness) forgeries(batches []*unchecked) (map[*unchecked]*evidence.Verd
 			b, err = w.readBatch(u.Index)
 		}
 		if err == nil && verify.AllFrames(w.File, w.Shard, b.Parsed.Frames) != nil {
+			var exhibit evidence.Exhibit = &evidence.BadBatch{Batch: b.Batch}
+			if u.proposed != nil {
+				exhibit = &evidence.BadProposal{Proposed: *u.proposed}
+			}
 			// There is no proof only if the leader has since left the cluster file.
-			if proof, err := evidence.Make(w.File, &evidence.BadBatch{Batch: b.Batch}); err == nil {
+			if proof, err := evidence.Make(w.File, exhibit); err == nil {
 				proofs[u] = proof
 			}
 		}

@@ -93,12 +93,15 @@ func foreignNotices(d *draft) []wire.Notice {
 	return abroad.notices
 }
 
-func reorderFrames(d *draft) bool {
+func reorderFrames(d *draft) bool { return d.swapFrames() && d.publish() }
+
+// swapFrames exchanges the first two neighbours that are of different sessions.
+func (d *draft) swapFrames() bool {
 	frames := slices.Clone(d.body.Frames)
 	for i := 1; i < len(frames); i++ {
 		if frames[i-1].Session != frames[i].Session {
 			frames[i-1], frames[i] = frames[i], frames[i-1]
-			return d.withFrames(frames) && d.publish()
+			return d.withFrames(frames)
 		}
 	}
 	return false

@@ -70,6 +70,7 @@ var Cheats = []*Cheat{
 	{Name: "reads-jump-write", Does: "grants a waiting read ahead of an earlier write", Charge: evidence.JumpedQueue, batch: jump(lock.Shared)},
 	{Name: "swap-writers", Does: "swaps two writers", Charge: evidence.JumpedQueue, batch: jump(lock.Exclusive)},
 	{Name: "reorder-frames", Does: "reorders frames inside a batch", Charge: evidence.Reordered, batch: reorderFrames},
+	{Name: "propose-reordered", Does: "reorders frames in a proposal, and never signs its header", Charge: evidence.Reordered, batch: proposeReordered},
 	{Name: "two-holders", Does: "grants a record that a writer holds", Charge: evidence.Conflict, batch: twoHolders},
 	{Name: "stale-value", Does: "serves a stale value", Charge: evidence.StaleValue, delivery: inPart(staleValue)},
 	{Name: "replay-grant", Does: "answers a request with an old grant", Charge: evidence.FalseDelivery, delivery: inPart(replayGrant)},
@@ -114,6 +115,9 @@ var Cheats = []*Cheat{
 
 	{Name: "fork-witnesses", Does: "gives a minority of witnesses another, longer history", Charge: evidence.Forked, batch: forkWitnesses},
 	{Name: "fork-false-version", Does: "forks under a false version of the cluster file", Charge: evidence.Forked, batch: forkFalseVersion},
+	{Name: "fork-proposals", Does: "gives a minority of witnesses another proposal, and signs neither header", Charge: evidence.Forked, batch: forkProposals},
+	{Name: "misfit-header", Does: "follows a proposal with a header that does not fit it", Charge: evidence.Forked, batch: misfitHeader},
+	{Name: "two-roots", Does: "gives a minority of witnesses a false root for an honest proposal", Charge: evidence.Forked, batch: twoRoots},
 	{Name: "fork-at-failover", Does: "shows two workers two histories and dies, with a minority of witnesses down", Charge: evidence.Forked, Needs: MinorityDown, delay: gather, batch: twoHistories},
 	{Name: "fork-in-collusion", Does: "forks at a failover, and so does its successor", Charge: evidence.Forked, Needs: MinorityDown, delay: gather, batch: twoHistories, Accomplice: forkAgain},
 	{Name: "break-receipt", Does: "signs a receipt, and orders differently in the same epoch", Charge: evidence.Forked, delay: holdOneWrite, deaf: everyWrite, batch: breakReceipt},

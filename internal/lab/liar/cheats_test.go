@@ -133,7 +133,7 @@ type lazy struct {
 }
 
 func (l *lazy) Receive(from core.Peer, m wire.Message) {
-	if b, ok := m.(*wire.Batch); ok && *l.told {
+	if b, ok := m.(*wire.Completion); ok && *l.told {
 		f := l.cfg.Member.File
 		s := wire.Countersignature{Witness: uint8(f.Shards[l.cfg.Shard].Witness(l.cfg.Member.Credential.Key)), Seen: l.env.Wall()}
 		s.Signature = l.cfg.Member.Key.Sign(s.Digest(f.ID, b.Header.Epoch, b.Header.Digest(f.ID)))
@@ -312,7 +312,7 @@ func TestForkThatOnlyWorkersSeeIsProved(t *testing.T) {
 		w.contend(10 * ms)
 		w.Run(30 * ms)
 		leader := w.Leader(0)
-		w.Drop(sim.From(leader), sim.Is[*wire.Batch], func(p *sim.Packet) bool {
+		w.Drop(sim.From(leader), sim.IsBatch, func(p *sim.Packet) bool {
 			w.After(0, func() {
 				if w.lied[leader] == 0 {
 					w.Deliver(p)

@@ -48,9 +48,11 @@ func (w *world) forkBy(c *liar.Cheat, ways [2]way, beforeLate func()) (leader *s
 		}
 	}
 	var out [2]bool
-	for _, p := range sent {
+	for i, p := range sent {
 		var h wire.Header
 		switch m := p.Message.(type) {
+		case *wire.Proposed:
+			h = sent[i+1].Header() // the liar sends a batch's halves together
 		case *wire.Batch:
 			h = m.Header
 		case *wire.Delivery:

@@ -48,7 +48,11 @@ func (w *world) nonsense() {
 	again = func() {
 		relay, short := &wire.Relay{Hello: wire.Hello{Acked: w.rng.Uint64N(3)}, Overdue: w.rng.IntN(2) == 0}, w.rng.IntN(len(signed))
 		sound := w.rng.IntN(4) == 0
-		for number, end := 1+w.rng.Uint64N(3), w.rng.Uint64N(8); number <= end; number += w.rng.Uint64N(3) {
+		number, end, step := 1+w.rng.Uint64N(3), w.rng.Uint64N(8), func() uint64 { return w.rng.Uint64N(3) }
+		if len(openers) == 0 { // one session is sure to get going
+			sound, number, end, step = true, 1, 2, func() uint64 { return 1 }
+		}
+		for ; number <= end; number += step() {
 			var f wire.Frame
 			if earlier := slices.IndexFunc(signed[short], func(f wire.Frame) bool { return f.Number == number-1 }); earlier >= 0 {
 				f = signed[short][earlier].Next()
@@ -58,7 +62,7 @@ func (w *world) nonsense() {
 			if f.Ops[w.rng.IntN(len(f.Ops))] ^= byte(w.rng.IntN(2)); number == 1 {
 				f.Start = w.start(c, wire.ShortID(short), w.rng.Uint64N(2*w.Certified(0).Index), time.Second)
 			}
-			if sound { // or it would be chance whether any session gets going
+			if sound {
 				if f.Acked, f.Sent = 0, c.Wall(); number == 1 {
 					f.Start.Cited = w.Certified(0).Index
 				}
@@ -120,7 +124,7 @@ func TestAnHonestCoordinatorIsNotAccused(t *testing.T) {
 			for i := range 4 {
 				w.After(time.Duration(i)*600*ms, func() {
 					leader := w.Leader(0)
-					w.After(80*ms, w.Drop(sim.From(leader), sim.Is[*wire.Batch]).Remove)
+					w.After(80*ms, w.Drop(sim.From(leader), sim.IsBatch).Remove)
 					w.After(79*ms, leader.Restart)
 				})
 			}

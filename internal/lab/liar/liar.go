@@ -44,7 +44,8 @@ func (p *Plan) Load(cfg replica.Config) (func(core.Env) core.Core, error) {
 		return nil, err
 	}
 	return func(env core.Env) core.Core {
-		l := &liar{Env: env, plan: p, honest: honest, file: honest.File, clients: map[wire.SessionID]core.Peer{}, puppets: map[core.Peer]*puppet{}}
+		l := &liar{Env: halving{env, honest.Member}, plan: p, honest: honest, file: honest.File, clients: map[wire.SessionID]core.Peer{}, puppets: map[core.Peer]*puppet{}}
+		l.proposals = map[keptBack]wire.Message{}
 		honest.Start(l)
 		return l
 	}, nil
@@ -58,6 +59,7 @@ type liar struct {
 	file        *cluster.File
 	clients     map[wire.SessionID]core.Peer
 	puppets     map[core.Peer]*puppet
+	proposals   map[keptBack]wire.Message
 	last        *wire.Batch // that the honest core cut
 	timers      []timer     // ascending by time
 	firstOpened time.Duration
@@ -203,9 +205,21 @@ func (l *liar) Send(to core.Peer, m wire.Message) {
 		p.receive(m)
 		return
 	}
-	as := m
-	if a, ok := m.(*wire.Abridged); ok {
-		m = a.Whole
+	as := []wire.Message{m}
+	switch half := m.(type) {
+	case *wire.Proposed:
+		l.proposals[keptBack{to, half.Proposal.Index}] = m
+		return
+	case *wire.Abridged:
+		l.proposals[keptBack{to, half.Proposal.Index}] = m
+		return
+	case *wire.Completion:
+		place := keptBack{to, half.Header.Index}
+		if proposed := l.proposals[place]; proposed != nil {
+			as = []wire.Message{proposed, m}
+		}
+		delete(l.proposals, place)
+		m = half.Whole()
 	}
 	switch sent := m.(type) {
 	case *wire.Batch:
@@ -227,11 +241,13 @@ func (l *liar) Send(to core.Peer, m wire.Message) {
 			if m == nil {
 				return
 			}
-			as = m
+			as[0] = m
 		}
 	}
 	if says := l.cheat().says; says == nil || !says(l, to, m) {
-		l.Env.Send(to, as)
+		for _, m := range as {
+			l.Env.Send(to, m)
+		}
 	}
 }
 

@@ -99,6 +99,13 @@ func sayAtRandom(l *liar, to core.Peer, m wire.Message) bool {
 
 // spoil changes a byte of a message, and most often signs it again. It returns nil if that no longer parses.
 func (l *liar) spoil(m wire.Message) wire.Message {
+	if batch, ok := m.(*wire.Batch); ok {
+		if proposed, completion := Halves(l.honest.Member, batch); l.upTo(2) == 0 {
+			m = proposed
+		} else {
+			m = completion
+		}
+	}
 	b := wire.Append(nil, m)
 	i := 1 + l.upTo(len(b)-1)
 	b[i] = []byte{0, 0xff, b[i] + 1, b[i] - 1}[l.upTo(4)]
@@ -107,7 +114,9 @@ func (l *liar) spoil(m wire.Message) wire.Message {
 		return m
 	}
 	switch m := m.(type) {
-	case *wire.Batch:
+	case *wire.Proposed:
+		m.Proposal.Signature = l.honest.Member.Key.Sign(m.Proposal.Digest(l.file.ID))
+	case *wire.Completion:
 		m.Header.Signature = l.honest.Member.Key.Sign(m.Header.Digest(l.file.ID))
 	case *wire.Delivery:
 		wire.SignDeliveries(l.file.ID, l.honest.Member.Key, []*wire.Delivery{m})

@@ -177,7 +177,7 @@ func TestALargeFrameCrossesTheLeadersLinkSeldom(t *testing.T) {
 
 func TestALargeFrameThatIsLostOnItsWayComesAgain(t *testing.T) {
 	t.Parallel()
-	for name, kind := range map[string]sim.Match{"name": sim.Is[*wire.Named], "question": sim.Is[*wire.FetchFrame], "offer": sim.Is[*wire.Offers], "copy": sim.Is[*wire.Piece], "batch": sim.Is[*wire.Batch]} {
+	for name, kind := range map[string]sim.Match{"name": sim.Is[*wire.Named], "question": sim.Is[*wire.FetchFrame], "offer": sim.Is[*wire.Offers], "copy": sim.Is[*wire.Piece], "batch": sim.IsBatch} {
 		w := newWorld(t, sim.Config{Witnesses: 5})
 		w.Run(300 * ms)
 		epoch := w.Certified(0).Epoch

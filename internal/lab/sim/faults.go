@@ -62,7 +62,7 @@ var allFaults = []fault{
 
 // The messages at which a fault may strike, or that it may single out.
 var (
-	moments = []wire.Message{new(wire.ViewChange), new(wire.ViewChange), new(wire.Echo), new(wire.Batch), new(wire.Countersigned), new(wire.Chunk), new(wire.Notice), new(wire.Delivery), new(wire.Relay), new(wire.Offers)}
+	moments = []wire.Message{new(wire.ViewChange), new(wire.ViewChange), new(wire.Echo), new(wire.Proposed), new(wire.Batch), new(wire.Countersigned), new(wire.Chunk), new(wire.Notice), new(wire.Delivery), new(wire.Relay), new(wire.Offers)}
 	targets = append([]wire.Message{
 		new(wire.Status), new(wire.Offer), new(wire.Fetched), new(wire.Frame), new(wire.Lead), new(wire.Hello),
 		new(wire.MACs), new(wire.Evidence), new(wire.Custody), new(wire.Uncertified),

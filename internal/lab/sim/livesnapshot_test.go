@@ -224,7 +224,7 @@ func TestOnlyTheAwaitedLeaderGetsALiveSnapshotAndOnlyOnce(t *testing.T) {
 	}
 	live.Remove()
 
-	l.Drop(sim.From(l.order[2]), sim.Is[*wire.Batch])
+	l.Drop(sim.From(l.order[2]), sim.IsBatch)
 	requests := l.Hold(sim.From(l.order[2]), sim.Is[*wire.FetchChunk])
 	l.failFollowers()
 	l.Run(20 * time.Millisecond)
@@ -260,7 +260,7 @@ func TestLiveSnapshotHoldsNoUncertifiedBatch(t *testing.T) {
 	sender, receiver := l.Witnesses[2], l.order[2]
 	// One other echoes the write, but cannot store it, and then forgets it.
 	deaf := []*sim.Rule{
-		l.Drop(sim.To(l.Witnesses[0]), sim.Is[*wire.Batch]), l.Drop(sim.To(l.Witnesses[:2]...), sim.Is[*wire.Echo]),
+		l.Drop(sim.To(l.Witnesses[0]), sim.IsBatch), l.Drop(sim.To(l.Witnesses[:2]...), sim.Is[*wire.Echo]),
 		l.Drop(sim.From(sender), sim.To(l.Witnesses...), sim.Is[*wire.Status]),
 	}
 	// A checkpoint would arrive while the receiver waits for more senders.
@@ -271,7 +271,7 @@ func TestLiveSnapshotHoldsNoUncertifiedBatch(t *testing.T) {
 	l.Hold(sim.From(l.Witnesses[1]), sim.Is[*wire.ViewChange], func(p *sim.Packet) bool {
 		return p.Message.(*wire.ViewChange).Tip.Epoch+2 >= p.Message.(*wire.ViewChange).Epoch && l.liveSnapshots == 0
 	})
-	newViews := l.Hold(sim.From(receiver), sim.Is[*wire.Batch], func(p *sim.Packet) bool { return p.Shard == 0 })
+	newViews := l.Hold(sim.From(receiver), sim.IsBatch, func(p *sim.Packet) bool { return p.Shard == 0 })
 	l.failFollowers()
 	if !l.Until(2*time.Second, func() bool { return len(newViews.Held) > 0 }) {
 		t.Fatal("the spare does not open")

@@ -122,7 +122,7 @@ func TestLeaderIsGivenTimeForALargeExpiry(t *testing.T) {
 				t.Fatal("no notices")
 			}
 			// This is how a leader looks while it cuts a batch.
-			cutting := w.Hold(sim.From(w.Leader(0)), sim.Is[*wire.Batch])
+			cutting := w.Hold(sim.From(w.Leader(0)), sim.IsBatch)
 			w.Run(900 * time.Millisecond)
 			cutting.Release()
 			if w.Run(time.Second); w.Certified(0).Epoch-before != epochs {

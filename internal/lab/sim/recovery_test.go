@@ -98,7 +98,7 @@ func TestGaps(t *testing.T) {
 			s.restartClock()
 		}},
 		{"the third witness returns to an epoch that never opened", 200 * ms, func(w *sim.World, s *steady) {
-			newViews := w.Drop(sim.Is[*wire.Batch])
+			newViews := w.Drop(sim.IsBatch)
 			w.Leader(0).Restart()
 			w.Run(100 * ms)
 			each(w.Witnesses[:3], (*sim.Node).Kill)

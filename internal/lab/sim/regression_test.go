@@ -138,7 +138,7 @@ func TestRefillDropsNoBatchThatCameMeanwhile(t *testing.T) {
 	w := start(t, sim.Config{Latency: 60 * time.Millisecond, CheckpointAfter: 1, Store: store.Options{SegmentBytes: 8 << 10, RetainBytes: 1}})
 	w.AddClient(cluster.Worker, 0).Acquire(sim.Exclusive("a")) // an idle shard's batches are so far apart that each may settle the last
 	late := w.Witnesses[2]
-	batches, chunks := w.Hold(sim.To(late), sim.Is[*wire.Batch]), w.Hold(sim.To(late), sim.Is[*wire.Chunk])
+	batches, chunks := w.Hold(sim.To(late), sim.IsBatch), w.Hold(sim.To(late), sim.Is[*wire.Chunk])
 	echoes, log := w.Hold(sim.To(late), sim.Is[*wire.Echo]), w.Drop(sim.To(late), sim.Is[*wire.Fetched])
 	w.Run(4 * time.Second)
 	log.Remove()
@@ -148,7 +148,7 @@ func TestRefillDropsNoBatchThatCameMeanwhile(t *testing.T) {
 	w.Drop(sim.To(late), sim.Is[*wire.Fetched])
 	next := chunks.Held[0].Message.(*wire.Chunk).Checkpoint + 1
 	for _, p := range batches.Held {
-		if p.Message.(*wire.Batch).Header.Index <= next {
+		if p.Header().Index <= next {
 			w.Deliver(p)
 		}
 	}

@@ -24,6 +24,17 @@ func Is[M wire.Message](p *Packet) bool {
 	return ok
 }
 
+// IsBatch matches both halves of a batch. Is[*wire.Proposed] matches only the first, and Is[*wire.Batch] only the second.
+func IsBatch(p *Packet) bool { return Is[*wire.Proposed](p) || Is[*wire.Batch](p) }
+
+// Header returns what a packet that IsBatch has of the batch's header.
+func (p *Packet) Header() wire.Header {
+	if b, ok := p.Message.(*wire.Batch); ok {
+		return b.Header
+	}
+	return p.Message.(*wire.Proposed).Proposal.Header()
+}
+
 // Rule stops packets as they are sent. The oldest rule that matches decides.
 type Rule struct {
 	// Held is what a rule made by Hold has stopped.
@@ -87,8 +98,12 @@ func describe(m wire.Message) string {
 		return fmt.Sprintf("ViewChange %d tip %d.%d good %v roll %x", m.Epoch, m.Tip.Epoch, m.Tip.Index, m.Good, m.Roll)
 	case *wire.Batch:
 		return "Batch " + header(&m.Header)
+	case *wire.Proposed:
+		return "Proposed " + header(new(m.Proposal.Header()))
+	case *wire.Completion:
+		return "Completion " + header(&m.Header)
 	case *wire.Echo:
-		return "Echo " + header(&m.Header)
+		return "Echo " + header(new(m.Header()))
 	case *wire.Countersigned:
 		return fmt.Sprintf("Countersigned %d in %d", m.Index, m.Epoch)
 	case *wire.Frame:

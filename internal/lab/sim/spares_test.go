@@ -16,7 +16,7 @@ import (
 // followers returns the coordinators that ask for a shard's log, or add to it, in the next moment.
 func followers(w *sim.World, shard uint16) (list []int) {
 	tap := w.Tap(func(p *sim.Packet) {
-		if p.Shard == shard && sim.From(w.Coordinators...)(p) && (sim.Is[*wire.Fetch](p) || sim.Is[*wire.Batch](p)) {
+		if p.Shard == shard && sim.From(w.Coordinators...)(p) && (sim.Is[*wire.Fetch](p) || sim.IsBatch(p)) {
 			list = append(list, p.From.Index)
 		}
 	})
@@ -104,7 +104,7 @@ func TestSpareLeadsOnceBothFollowersFail(t *testing.T) {
 	for name, fail := range map[string]func(*sim.World, *sim.Node){
 		"dead": func(_ *sim.World, n *sim.Node) { n.Crash() },
 		// They keep up and offer to lead, and nothing can be proved against them.
-		"idle":      func(w *sim.World, n *sim.Node) { w.Drop(sim.From(n), sim.Is[*wire.Batch]) },
+		"idle":      func(w *sim.World, n *sim.Node) { w.Drop(sim.From(n), sim.IsBatch) },
 		"convicted": func(_ *sim.World, n *sim.Node) { cheating.Store(n, true) },
 	} {
 		t.Run(name, func(t *testing.T) {

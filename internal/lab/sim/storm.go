@@ -10,7 +10,7 @@ import (
 // of message. Single faults seldom leave logs that differ in epoch and length
 // at once, since a witness catches up in milliseconds.
 func (r *run) storm(*Node) {
-	kinds := []Match{Is[*wire.Batch], Is[*wire.Echo], Is[*wire.Fetched], Is[*wire.Fetched], Is[*wire.Countersigned], Is[*wire.ViewChange], From(r.Witnesses...)}
+	kinds := []Match{IsBatch, Is[*wire.Batch], Is[*wire.Echo], Is[*wire.Fetched], Is[*wire.Fetched], Is[*wire.Countersigned], Is[*wire.ViewChange], From(r.Witnesses...)}
 	rules, over := make([]*Rule, pick(r, 3, 5, 8)), false
 	pace := r.millis(20, 60, 200) + 8*r.Latency
 	var gust func()

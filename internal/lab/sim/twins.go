@@ -96,8 +96,11 @@ func (e twinEnv) Rand() uint64 { return e.boot }
 func (twinEnv) Interrupt(func(wire.Message) bool) {}
 
 func (e twinEnv) Send(to core.Peer, m wire.Message) {
-	_, abridged := m.(*wire.Abridged)
-	if _, batch := m.(*wire.Batch); !batch && !abridged || e.twins.hears[e.twin]>>to.N&1 == 1 {
-		e.Env.Send(to, m)
+	switch m.(type) {
+	case *wire.Proposed, *wire.Abridged, *wire.Completion:
+		if e.twins.hears[e.twin]>>to.N&1 == 0 {
+			return
+		}
 	}
+	e.Env.Send(to, m)
 }

@@ -67,7 +67,12 @@ func (e *Fork) check(f *cluster.File) (*Verdict, error) {
 	if b.Index > a.Index {
 		rival = b.Prev
 	}
-	return proven(f, a, Forked, nil, fmt.Sprintf("signed two histories, which have the batches %s and %s in one place", short(p.Hash), short(rival)), "both headers")
+	return forked(f, a, p.Hash, rival, "both headers")
+}
+
+// forked is the verdict on two batches in h's place.
+func forked(f *cluster.File, h *wire.Header, one, other sig.Hash, signed string) (*Verdict, error) {
+	return proven(f, h, Forked, nil, fmt.Sprintf("signed two histories, which have the batches %s and %s in one place", short(one), short(other)), signed)
 }
 
 func short(h sig.Hash) string { return h.String()[:12] }
@@ -165,7 +170,12 @@ func (e *BadBatch) check(f *cluster.File) (*Verdict, error) {
 	if err != nil {
 		return nil, err
 	}
-	fault := verify.Batch(f, &e.Header, body)
+	return badBody(f, &e.Header, body, "the batch")
+}
+
+// badBody is the verdict on a body that h's leader has signed.
+func badBody(f *cluster.File, h *wire.Header, body *wire.Body, signed string) (*Verdict, error) {
+	fault := verify.Batch(f, h, body)
 	if fault == nil {
 		return nil, ErrNoCheat
 	}
@@ -180,10 +190,10 @@ func (e *BadBatch) check(f *cluster.File) (*Verdict, error) {
 		deed = fmt.Sprintf("stamped %s ahead of %s, which by the workers' signed send times comes first", describe(&frames[i-1]), describe(&frames[i]))
 		record, swapped = FirstClaim(&frames[i], lock.Shared), []string{frameName(&frames[i]), frameName(&frames[i-1])}
 	case ForgedFrame:
-		forged := &frames[slices.Index(verify.Frames(f, e.Header.Shard, frames), false)]
+		forged := &frames[slices.Index(verify.Frames(f, h.Shard, frames), false)]
 		deed, record = fmt.Sprintf("stamped %s, which no enrolled worker signed for this shard", describe(forged)), FirstClaim(forged, lock.Shared)
 	}
-	v, err := proven(f, &e.Header, charge, record, deed, "the batch")
+	v, err := proven(f, h, charge, record, deed, signed)
 	if err == nil {
 		v.Swapped = swapped
 	}

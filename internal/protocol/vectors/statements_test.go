@@ -76,5 +76,6 @@ func TestStatements(t *testing.T) {
 	f := cosigned()
 	plain, ops := encode(new(with(f, func(f *wire.Frame) { f.Cosignature = nil }))), sha256.Sum256(f.Ops)
 	add("cosignature", signer, append(plain[:len(plain)-4-len(f.Ops)-64], ops[:]...), *f.Cosignature)
+	structure("proposal", leader, new(proposal()))
 	publish(t, "statements.json", cases)
 }

@@ -23,11 +23,24 @@ var (
 
 // Body parses the body that b's header names.
 func Body(b *wire.Batch) (*wire.Body, error) {
+	return bodyNamed(b.Header.Body, b.Body)
+}
+
+// ProposedBody parses the body that m's proposal names. One that lists grants is not that body.
+func ProposedBody(m *wire.Proposed) (*wire.Body, error) {
+	body, err := bodyNamed(m.Proposal.Body, m.Body)
+	if err == nil && len(body.Grants) > 0 {
+		return nil, ErrBody
+	}
+	return body, err
+}
+
+func bodyNamed(hash sig.Hash, encoded []byte) (*wire.Body, error) {
 	body := new(wire.Body)
-	if err := codec.Decode(b.Body, body); err != nil {
+	if err := codec.Decode(encoded, body); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrBody, err)
 	}
-	if body.Hash() != b.Header.Body {
+	if body.Hash() != hash {
 		return nil, ErrBody
 	}
 	return body, nil

@@ -120,7 +120,7 @@ func (o *Outline) Code(c *codec.Coder) {
 }
 
 // Size estimates the length of the body's encoding.
-func (b *Body) Size() int { return 512 + 42*len(b.Grants) + b.Load() }
+func (b *Body) Size() int { return 512 + contestedBytes*len(b.Grants) + b.Load() }
 
 // Load estimates the bytes that the leader has chosen to put in: frames, notices and parcels.
 func (b *Body) Load() (n int) {
@@ -159,6 +159,9 @@ type Contested struct {
 
 // MaxContested is how many of a batch's contested grants its body lists.
 const MaxContested = 1 << 15
+
+// contestedBytes is the length of a Contested's encoding.
+const contestedBytes = 42
 
 // Code implements codec.Format.
 func (g *Contested) Code(c *codec.Coder) {

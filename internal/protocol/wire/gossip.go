@@ -137,8 +137,18 @@ func (o *Offer) Code(c *codec.Coder) {
 	codec.U64(c, &o.Elected)
 }
 
-// Echo tells the other witnesses which header the sender was given.
-type Echo struct{ Header }
+// Echo tells the other witnesses which proposal the sender was given.
+type Echo struct {
+	Proposal
+	// Shown is the header of the sender's last echo, if that has come. It counts for nothing, but may reveal a fork.
+	Shown *Header
+}
+
+// Code implements codec.Format.
+func (m *Echo) Code(c *codec.Coder) {
+	m.Proposal.Code(c)
+	codec.Optional(c, &m.Shown, (*Header).Code)
+}
 
 // Countersigned brings the leader one countersignature.
 type Countersigned struct {

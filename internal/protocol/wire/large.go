@@ -55,13 +55,13 @@ func (m *Piece) Code(c *codec.Coder) {
 	c.Require(m.Of <= MaxOps && uint64(m.At)+uint64(len(m.Bytes)) <= uint64(m.Of), "piece outside its frame")
 }
 
-// Abridged is a batch without the operations of large frames that its receiver has.
+// Abridged is a Proposed without the operations of large frames that its receiver has.
 type Abridged struct {
-	Header Header
-	Gaps   []Gap
-	Rest   []byte // of the body, after the last gap
+	Proposal Proposal
+	Gaps     []Gap
+	Rest     []byte // of the body, after the last gap
 	// Whole is not sent.
-	Whole *Batch
+	Whole *Proposed
 }
 
 // Gap is a piece of a body, and the frame whose operations follow it.
@@ -72,7 +72,7 @@ type Gap struct {
 
 // Code implements codec.Format.
 func (a *Abridged) Code(c *codec.Coder) {
-	a.Header.Code(c)
+	a.Proposal.Code(c)
 	codec.List(c, &a.Gaps, func(g *Gap, c *codec.Coder) {
 		c.Bytes(&g.Before)
 		c.Fixed(g.Frame[:])
@@ -81,8 +81,8 @@ func (a *Abridged) Code(c *codec.Coder) {
 }
 
 // Abridge leaves out some of a batch's frames, which must be in its order.
-func Abridge(b *Batch, frames []*Frame) *Abridged {
-	a := &Abridged{Header: b.Header, Rest: b.Body, Whole: b}
+func Abridge(b *Proposed, frames []*Frame) *Abridged {
+	a := &Abridged{Proposal: b.Proposal, Rest: b.Body, Whole: b}
 	for _, f := range frames {
 		if before, after, found := bytes.Cut(a.Rest, f.Ops); found {
 			a.Gaps, a.Rest = append(a.Gaps, Gap{before, f.digest}), after
@@ -92,7 +92,7 @@ func Abridge(b *Batch, frames []*Frame) *Abridged {
 }
 
 // Restore is given each gap's operations. It fails for a body that could not have been sent whole.
-func (a *Abridged) Restore(ops [][]byte) (*Batch, bool) {
+func (a *Abridged) Restore(ops [][]byte) (*Proposed, bool) {
 	pieces, size := [][]byte{}, len(a.Rest)
 	for i, g := range a.Gaps {
 		pieces, size = append(pieces, g.Before, ops[i]), size+len(g.Before)+len(ops[i])
@@ -100,5 +100,5 @@ func (a *Abridged) Restore(ops [][]byte) (*Batch, bool) {
 	if size > MaxMessage-1<<10 {
 		return nil, false
 	}
-	return &Batch{Header: a.Header, Body: slices.Concat(append(pieces, a.Rest)...)}, true
+	return &Proposed{Proposal: a.Proposal, Body: slices.Concat(append(pieces, a.Rest)...)}, true
 }

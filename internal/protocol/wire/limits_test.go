@@ -37,8 +37,14 @@ func TestEachLimitIsExact(t *testing.T) {
 			}
 			return op(lt.Acquire(1, lock.Shared, names...))
 		},
-		"frame":          func(over int) error { return message(&wire.Frame{Number: 2, Ops: make([]byte, wire.MaxOps+over)}) },
-		"body":           func(over int) error { return message(&wire.Batch{Body: make([]byte, wire.MaxBody+over)}) },
+		"frame": func(over int) error { return message(&wire.Frame{Number: 2, Ops: make([]byte, wire.MaxOps+over)}) },
+		"body":  func(over int) error { return message(&wire.Proposed{Body: make([]byte, wire.MaxBody+over)}) },
+		"logged body": func(over int) error {
+			return codec.Decode(codec.Append(nil, &wire.Batch{Body: make([]byte, wire.MaxBody+over)}), new(wire.Batch))
+		},
+		"grants": func(over int) error {
+			return message(&wire.Completion{Grants: make([]wire.Contested, wire.MaxContested+over)})
+		},
 		"longest lease":  func(over int) error { return lease(wire.MaxLease + time.Duration(over)) },
 		"shortest lease": func(over int) error { return lease(wire.MinLease - time.Duration(over)) },
 	} {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/host/store"
 	"github.com/lockledger/lockledger/internal/host/store/memfs"
+	"github.com/lockledger/lockledger/internal/host/store/vfs"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
@@ -36,6 +37,7 @@ func TestDamagedDiskComesBackEmptyOrWhole(t *testing.T) {
 	n.Crash()
 	sound := n.Backup()
 	files, _ := sound[0].Mount().List()
+	files = slices.DeleteFunc(files, func(f vfs.Entry) bool { return f.Size == 0 }) // a checkpoint that had only begun
 
 	cuts := 0
 	// A cut keeps a random share of what was not synced, so each is tried several times.

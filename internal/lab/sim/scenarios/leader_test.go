@@ -143,7 +143,7 @@ func (s *stage) certified(b *batch) bool {
 }
 
 func (s *stage) echoed(b *batch, n *sim.Node) bool {
-	return slices.ContainsFunc(sent[*wire.Echo](s, n), func(m *wire.Echo) bool { return m.Header == b.Header })
+	return slices.ContainsFunc(sent[*wire.Echo](s, n), func(m *wire.Echo) bool { return m.Fits(&b.Header) && m.Body == b.body.Hash() })
 }
 
 func stored(b *batch, n *sim.Node) bool { return n.Witness(0).Ledger.Has(b.Position) }

@@ -23,12 +23,14 @@ type earlier struct {
 
 func (e earlier) Send(to core.Peer, m wire.Message) {
 	var body wire.Body
-	if b, ok := m.(*wire.Batch); ok && codec.Decode(b.Body, &body) == nil && len(body.ViewChanges) > 0 {
-		old := *b
+	if c, ok := m.(*wire.Completion); ok && codec.Decode(c.Whole().Body, &body) == nil && len(body.ViewChanges) > 0 {
+		old := *c.Whole()
 		old.Header.Rules = 1
 		old.Header.Signature = e.member.Key.Sign(old.Header.Digest(e.member.File.ID))
 		m = &old
 		*e.opened++
+	} else if p, ok := m.(*wire.Proposed); ok && codec.Decode(p.Body, &body) == nil && len(body.ViewChanges) > 0 {
+		return
 	}
 	e.Env.Send(to, m)
 }

@@ -48,7 +48,7 @@ func newStageOf(t *testing.T, witnesses int) *stage {
 	}
 	s.gate = w.Drop(func(p *sim.Packet) bool {
 		if !sim.From(s.all...)(p) {
-			return !sim.Is[*wire.Batch](p) && (p.From != s.candidate || !sim.Is[*wire.Offer](p))
+			return !sim.IsBatch(p) && (p.From != s.candidate || !sim.Is[*wire.Offer](p))
 		}
 		s.said = append(s.said, p)
 		return s.lets == nil || !s.lets(p)

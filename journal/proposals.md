@@ -1,0 +1,57 @@
+# Proposing a batch before running it
+
+A contended record changes hands once a round, and a round held two replays in a row. The header carries the root, so the leader could send nothing until it had run the batch.
+Only then did the witnesses echo it, check it and run it again. In the burst a replay took about 1.7 ms ([round.md](round.md)), and the hottest account keeps up only while a round is under about 6 ms.
+
+Now the leader signs and sends a **proposal** at once, and its header after its replay. The witnesses echo, check and replay the proposal meanwhile.
+Logs, certificates and grant proofs are as they were. The studies called the proposal "the order", but that word already means an owner's order in the code.
+
+## Options
+
+The figures are rounds in ms, from a throw-away patch that also had one sync and cheaper relays, on a quiet 32-core host.
+
+| design | at 120,000 | in the burst | verdict |
+|---|---|---|---|
+| replay first, as before | 3.27, 3.28 | 7.8 | |
+| the header fixes only the order, and witnesses countersign their own root | 2.84, 2.86 | 5.8 | Lost. It changes every certificate and proof, the leader signs no root that could be held against it, and `Body.Grants` has no home. |
+| **a signed proposal, then the same header as before** | 2.85, 3.04 | 6.1 | Kept. It has most of the gain, though 12 to 20% of countersignatures in the burst waited for the header. |
+
+That trial neither synced the header nor sent the grants. A fourth design was not built: the proposal as an unsigned hint, with echoes that still name the header.
+It needs no new evidence, but the echoes' hop then follows the leader's replay, and the sync waits for both.
+
+## What makes it safe
+
+[The model](../models/epochs/rules.md) now splits each batch, and lets the leader withhold a header or sign two for one proposal. It needs three rules.
+
+| rule | without it |
+|---|---|
+| A proposal fixes all of the header and body but the root and the grants. | Two headers that differ only in `fileVersion` share one proposal's echoes, and both are certified (14 steps). |
+| A proposal names its parent's header, and echoes name proposals. | The model has no variant without it. On the real code, a witness that echoes the child of a rival's header lets an epoch have two chains. |
+| A witness stores the body and header in one write, and keeps no header that its replay does not give. | If a start drops a bare proposal, a power cut loses a certified batch (12 steps). If it stays, the next epoch builds on a batch whose signed header is on no disk (10 steps). |
+
+So the sync cannot begin before the leader's replay has ended. The argument also leans on the replay harder than before: two witnesses that gave one proposal different results could store different headers.
+Such witnesses could not follow one log in any case.
+
+## Choices in the code
+
+- **The ledger stays busy while a replay waits for its header.** A witness can work out the header's digest itself, and could make the batch its tip at once. But view changes, fetches and the marker all speak of the tip, and each would need an exception.
+  Undoing at once would replay up to a fifth of the burst's batches twice. So it waits, for 10 ms and the replay's own time, and then undoes. That timer only keeps the witness alive: a busy ledger holds up gossip and failover.
+- **New-view batches and witnesses that are not in good standing wait for the header.** They travel in the same two messages. Undoing a log for a bare proposal would gain nothing.
+- **A header whose proposal was lost is dropped.** Links keep their order, and the leader's resend or a peer's log repairs a loss.
+- **The header is checked in the witness's turn.** The sync waits for that check, and a job would add two hand-offs to one signature.
+- **Holds count from the proposal, and blame from the header.** A proposal's arrival fixes the requests, so the leader's replay no longer uses up the tolerance.
+  If blame counted from it too, a leader could propose many batches and drip their headers, and no batch would ever seem to have passed a write.
+- **A countersignature's time is the header's arrival.** Otherwise a leader could get a certificate with an old time by keeping a header back.
+
+## Evidence
+
+Three new forms of proof cover rival proposals, a header that does not fit a proposal, and a proposal with a bad body. Without the last, a leader could send a reordered batch and never sign its header.
+Each echo also shows the previous header, and a refused header goes to the peers at once. So a false root that is given only to a minority is still a fork.
+
+A worker's receipt and a bare proposal with another body prove nothing together, since the receipt does not show its body. Nothing is lost by that: a bare proposal is never stored, so it is as if the witnesses had been sent nothing.
+
+## What went wrong
+
+- A leader that sent proposals and no headers was replaced only after 2.7 s. A witness excuses silence while it checks a batch, and there was always a proposal to check. Now only a batch with its header counts.
+- The first sketch let a proposal with a zero `prev` pass for the child of one whose header had yet to come, since that hash was zero too. Echoes now link only through a header that has been checked against its proposal.
+- `TestAnHonestCoordinatorIsNotAccused` needed luck to get a nonsense frame past a session's first, and lacked it with 2 of 24 seeds before this change. Its first relay is now sound.
