@@ -69,11 +69,24 @@ func (l *Ledger) doubtID(name []byte, t *wire.Terms) wire.Answer {
 	case t.Issued == 0:
 		return 0
 	case t.Issued <= l.horizon:
-		return wire.TooOld
+		return l.doubtOldID(name, dateOf(t.Issued))
 	case t.Issued-int64(wire.MaxAhead) > max(l.latest, l.clock.today()):
 		return wire.Ahead
 	}
 	return 0
+}
+
+// doubtOldID is for an id that is not spent, and dated no later than the horizon. TooOld is final, so it is
+// not said while the id has a ticket, whose holder may yet commit. If the oldest ticket has the same date, the id
+// was new when that was drawn and has been watched since, so the request may queue. Otherwise it must come again.
+func (l *Ledger) doubtOldID(name []byte, issued date) wire.Answer {
+	switch r := l.table.find(name, l.hash(name)); {
+	case r == nil || r.queue == 0:
+		return wire.TooOld
+	case l.queues[r.queue].Oldest().Owner.issued == issued:
+		return 0
+	}
+	return wire.Overloaded
 }
 
 // raiseHorizon is for the ids that lapse at a mark. One whose date has not come yet is kept for another
