@@ -79,6 +79,7 @@ func (c *Client) CallOff(ctx context.Context, id Lock) error {
 	a, err := c.newApply(ctx, []Step{id})
 	if err == nil {
 		a.job.Plan.Memo, a.grant.request.IDs.Job = wire.CallOff, wire.CallOff
+		a.grant.request.RunBy = 0 // a call-off waits for a running job, however long that takes
 		_, err = a.run(ctx)
 	}
 	if errors.Is(err, ErrCalledOff) || errors.Is(err, ErrCondition) {

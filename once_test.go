@@ -220,6 +220,13 @@ func TestADatedJobThatComesAfterTheRetentionIsRefused(t *testing.T) {
 		a.pays(a.id("paid").Issued(issued), nil)
 		a.callsOff(a.id("off").Issued(issued), nil)
 	}
+	// This job runs until its date has become too old. A call-off waits for it, whether it comes before then or after.
+	slow, calledOff := lockledger.Once("slow").Issued(issued), make(chan error, 2)
+	running, err := b.Acquire(ctx, slow)
+	if err != nil {
+		t.Fatal(err)
+	}
+	go func() { calledOff <- b.CallOff(ctx, slow) }()
 	for _, a := range all {
 		for errors.Is(errOf(b.Acquire(ctx, a.id("off").Issued(issued))), lockledger.ErrCalledOff) {
 			time.Sleep(100 * time.Millisecond)
@@ -231,6 +238,18 @@ func TestADatedJobThatComesAfterTheRetentionIsRefused(t *testing.T) {
 		a.pays(a.id("new").Issued(time.Now()), nil)
 		a.pays(a.id("undated"), nil)
 		b.has(a.name, "3")
+	}
+	go func() { calledOff <- b.CallOff(ctx, slow) }()
+	if _, err := b.TryAcquire(ctx, slow); !errors.Is(err, lockledger.ErrBusy) {
+		t.Errorf("a repeat of the running job gets %v", err)
+	}
+	if err := running.MarkDone(ctx); err != nil {
+		t.Fatal(err)
+	}
+	for range cap(calledOff) {
+		if err := <-calledOff; !errors.Is(err, lockledger.ErrAlreadyCommitted) {
+			t.Errorf("calling off the running job gives %v", err)
+		}
 	}
 }
 

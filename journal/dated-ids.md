@@ -58,6 +58,20 @@ A trace is 8 bytes of a lapsed id. Rules 2 kept 16,384, which 500 ids a second o
 At the default retention that adds 3% to the ids' memory. I first meant to leave the traces alone and call the rest a limit. But a pause of the agent for one minute was enough to refuse new jobs, and that is no rare event.
 An undated call that is cut off from a busy shard for over about 10 minutes is still refused. Any bound has such an edge.
 
+## Too old must be final
+
+The first rule refused any unknown id that was dated no later than the horizon. A tester let the horizon pass a job that still held its id. Its repeat and its call-off were told too old, and then it committed.
+The ledger paid it once, but the manual tells a user to look in the books after that error, and the books said unpaid. We had proved that no id is spent twice, and had not asked what the refusal promises.
+
+| option | verdict |
+|---|---|
+| Check the horizon again at the commit. | It fails a job that has already acted outside. |
+| Hold the horizon below every open ticket's date. | One long job would keep all later ids in memory. |
+| Search the id's queue for the same date. | A worker could make each request walk a long queue. |
+| **Say too old only if the id has no ticket.** A request queues if the oldest ticket has its date, and otherwise comes again. | One comparison, on a path that is taken only by a job that would have been refused. |
+
+The same test showed that a call-off gave up after the 54 s of an `Apply`. It is safe at any time, so it now has no window.
+
 ## Endings
 
 The memo's first byte now says done, refused, called off, failed, or marked as done with no record. An id that earlier rules saved alone could mean a call-off or a success, so it answers every job as another's id.
