@@ -43,6 +43,9 @@ Such witnesses could not follow one log in any case.
   If blame counted from it too, a leader could propose many batches and drip their headers, and no batch would ever seem to have passed a write.
 - **A countersignature's time is the header's arrival.** Otherwise a leader could get a certificate with an old time by keeping a header back.
 
+One cost remains. A frame that set off a bug in the rules used to stop only coordinators, because no witness saw a batch that its leader could not run. Now the witnesses run it too.
+It never reaches their logs, since it gets no header, but they would all restart at once.
+
 ## Evidence
 
 Three new forms of proof cover rival proposals, a header that does not fit a proposal, and a proposal with a bad body. Without the last, a leader could send a reordered batch and never sign its header.

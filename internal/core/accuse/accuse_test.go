@@ -89,6 +89,17 @@ func (w *witness) see(headers ...*wire.Header) {
 	}
 }
 
+// propose gives the witness a proposal of coordinator 0 that fits h, unless edit changes it.
+func (w *witness) propose(h *wire.Header, edit func(*wire.Proposal)) {
+	p := h.Proposal(sig.Hash{})
+	edit(&p)
+	name := p.Digest(w.File.ID)
+	if p.Signature == (sig.Signature{}) {
+		p.Signature = fixture.Coordinator(0).Key.Sign(name)
+	}
+	w.SawProposal(&p, name)
+}
+
 func (w *witness) show(headers ...*wire.Header) {
 	for _, h := range headers {
 		w.Uncertified(worker, h)
@@ -98,26 +109,39 @@ func (w *witness) show(headers ...*wire.Header) {
 func TestWhatHeadersLeadTo(t *testing.T) {
 	const proof, finding, nothing = "a proof", "a finding", ""
 	next := func(variant byte) *wire.Header { return header(0, epoch, tip+1, variant) }
+	same := func(*wire.Proposal) {}
+	versioned := func(p *wire.Proposal) { p.FileVersion++ }
+	orphan := func(p *wire.Proposal) { p.Index++ }
+	child := func(p *wire.Proposal) { p.Index, p.Prev = p.Index+1, next(0).Digest(fixture.File.ID) }
+	unsigned := func(p *wire.Proposal) { p.Body[0], p.Signature[0] = 1, 1 }
 	for name, c := range map[string]struct {
 		do   func(*witness)
 		want string
 	}{
-		"one header twice":               {func(w *witness) { w.see(next(0), next(0)) }, nothing},
-		"three for one index":            {func(w *witness) { w.see(next(0), next(1), next(2)) }, proof},
-		"a child of another parent":      {func(w *witness) { w.see(next(0), header(0, epoch, tip+2, 0)) }, proof},
-		"a spoilt rival":                 {func(w *witness) { w.see(next(0), spoilt(next(1))) }, finding},
-		"a rival after a restart":        {func(w *witness) { w.Recall(); w.see(header(0, epoch, tip, 1)) }, proof},
-		"one index in two epochs":        {func(w *witness) { w.see(next(0), header(0, epoch+1, tip+1, 1)) }, nothing},
-		"a usurper's, twice":             {func(w *witness) { w.see(header(1, epoch, tip+1, 0), header(1, epoch, tip+2, 0)) }, finding},
-		"one in a usurper's name":        {func(w *witness) { w.see(spoilt(header(1, epoch, tip+1, 0))) }, nothing},
-		"a worker's rival":               {func(w *witness) { w.see(next(0)); w.show(next(1)) }, proof},
-		"a worker's forgery":             {func(w *witness) { w.see(next(0)); w.show(spoilt(next(1))) }, nothing},
-		"a worker's, against the log":    {func(w *witness) { w.show(header(0, epoch, 1, 1)) }, proof},
-		"a worker's, from the log":       {func(w *witness) { w.show(header(0, epoch, 1, 0)) }, nothing},
-		"a worker's, ahead of its rival": {func(w *witness) { w.show(next(1)); w.see(next(0)) }, proof},
-		"a worker's, past a spoilt one":  {func(w *witness) { w.see(spoilt(next(0))); w.show(next(0), next(1)) }, proof},
-		"two of an epoch that has ended": {func(w *witness) { w.see(header(0, epoch-1, 9, 1), header(0, epoch-1, 9, 2)) }, proof},
-		"two workers' alone":             {func(w *witness) { w.show(header(0, epoch-1, 9, 1), header(0, epoch-1, 9, 2)) }, proof},
+		"one header twice":                     {func(w *witness) { w.see(next(0), next(0)) }, nothing},
+		"three for one index":                  {func(w *witness) { w.see(next(0), next(1), next(2)) }, proof},
+		"a child of another parent":            {func(w *witness) { w.see(next(0), header(0, epoch, tip+2, 0)) }, proof},
+		"a spoilt rival":                       {func(w *witness) { w.see(next(0), spoilt(next(1))) }, finding},
+		"a rival after a restart":              {func(w *witness) { w.Recall(); w.see(header(0, epoch, tip, 1)) }, proof},
+		"one index in two epochs":              {func(w *witness) { w.see(next(0), header(0, epoch+1, tip+1, 1)) }, nothing},
+		"a usurper's, twice":                   {func(w *witness) { w.see(header(1, epoch, tip+1, 0), header(1, epoch, tip+2, 0)) }, finding},
+		"one in a usurper's name":              {func(w *witness) { w.see(spoilt(header(1, epoch, tip+1, 0))) }, nothing},
+		"a worker's rival":                     {func(w *witness) { w.see(next(0)); w.show(next(1)) }, proof},
+		"a worker's forgery":                   {func(w *witness) { w.see(next(0)); w.show(spoilt(next(1))) }, nothing},
+		"a worker's, against the log":          {func(w *witness) { w.show(header(0, epoch, 1, 1)) }, proof},
+		"a worker's, from the log":             {func(w *witness) { w.show(header(0, epoch, 1, 0)) }, nothing},
+		"a worker's, ahead of its rival":       {func(w *witness) { w.show(next(1)); w.see(next(0)) }, proof},
+		"a worker's, past a spoilt one":        {func(w *witness) { w.see(spoilt(next(0))); w.show(next(0), next(1)) }, proof},
+		"two of an epoch that has ended":       {func(w *witness) { w.see(header(0, epoch-1, 9, 1), header(0, epoch-1, 9, 2)) }, proof},
+		"a proposal, its header and its child": {func(w *witness) { w.propose(next(0), same); w.see(next(0)); w.propose(next(0), child) }, nothing},
+		"rival proposals":                      {func(w *witness) { w.propose(next(0), same); w.propose(next(0), versioned) }, proof},
+		"a spoilt rival proposal":              {func(w *witness) { w.propose(next(0), same); w.propose(next(0), unsigned) }, finding},
+		"a misfit after its proposal":          {func(w *witness) { w.propose(next(0), versioned); w.see(next(0)) }, proof},
+		"a misfit before its proposal":         {func(w *witness) { w.see(next(0)); w.propose(next(0), versioned) }, proof},
+		"a worker's misfit":                    {func(w *witness) { w.propose(next(0), versioned); w.show(next(0)) }, proof},
+		"an orphan after the header":           {func(w *witness) { w.see(next(0)); w.propose(next(0), orphan) }, proof},
+		"an orphan before the header":          {func(w *witness) { w.propose(next(0), orphan); w.see(next(0)) }, proof},
+		"two workers' alone":                   {func(w *witness) { w.show(header(0, epoch-1, 9, 1), header(0, epoch-1, 9, 2)) }, proof},
 	} {
 		w := start()
 		c.do(w)

@@ -46,6 +46,15 @@ func (s *scene) sign(n int, h wire.Header, body wire.Body) wire.Batch {
 	return b
 }
 
+// propose is the first half of what sign gives.
+func (s *scene) propose(n int, h wire.Header, body wire.Body) wire.Proposed {
+	body.Grants = nil
+	b := s.sign(n, h, body)
+	p := b.Header.Proposal(b.Header.Body)
+	p.Signature = s.Coordinator(n).Key.Sign(p.Digest(s.File.ID))
+	return wire.Proposed{Proposal: p, Body: b.Body}
+}
+
 func (s *scene) deliver(edit func(*wire.Delivery)) *evidence.BadDelivery {
 	d := s.last.Deliver(secondReader, 1)
 	edit(d)
@@ -81,7 +90,13 @@ func (s *scene) examples() map[string]example {
 	reversed.Frames = []wire.Frame{reversed.Frames[1], reversed.Frames[0]}
 	jump := wire.Contested{Prev: waiting.Hash(), Step: lock.Step{Kind: lock.Granted, Mode: lock.Shared, Ticket: waiting.Ticket}}
 	rival := s.sign(0, s.queued.Header, wire.Body{}).Header
+	proposal := func(b *ledgertest.Batch, body wire.Body) wire.Proposal { return s.propose(0, b.Header, body).Proposal }
 	return map[string]example{
+		"rival proposals":   {evidence.NewRivalProposals(s.File, proposal(s.queued, s.queued.Body), proposal(s.queued, wire.Body{})), evidence.Forked, "two histories"},
+		"misfit, one apart": {&evidence.Misfit{Header: rival, Proposal: proposal(s.Batches[rival.Index], wire.Body{})}, evidence.Forked, "two histories"},
+		"misfit, by its body": {&evidence.Misfit{Header: s.last.Header, Proposal: proposal(s.last, wire.Body{}), Outline: new(s.last.Body.Outline())},
+			evidence.Forked, "two histories"},
+		"proposal":        {&evidence.BadProposal{Proposed: s.propose(0, s.queued.Header, reversed)}, evidence.Reordered, "session 0000000000000003"},
 		"fork":            {evidence.NewFork(s.File, s.queued.Header, rival), evidence.Forked, "coordinator-0 signed two histories"},
 		"fork, one apart": {evidence.NewFork(s.File, s.Batches[rival.Index].Header, rival), evidence.Forked, "two histories"},
 		"delivery": {s.deliver(func(d *wire.Delivery) { d.Parts[0] = bytes.Replace(d.Parts[0], []byte("paid"), []byte("owed"), 1) }),
@@ -172,7 +187,14 @@ func TestNoProofCanBeMadeOfHonestMessages(t *testing.T) {
 	for _, b := range s.Batches {
 		for _, other := range s.Batches {
 			batch := wire.Batch{Header: b.Header, Body: codec.Append(nil, &other.Body)}
-			exhibits = append(exhibits, &evidence.BadBatch{Batch: batch})
+			proposed, others := s.propose(0, b.Header, b.Body), s.propose(0, other.Header, other.Body)
+			exhibits = append(exhibits, &evidence.BadBatch{Batch: batch},
+				&evidence.BadProposal{Proposed: wire.Proposed{Proposal: proposed.Proposal, Body: others.Body}},
+				&evidence.RivalProposals{First: proposed.Proposal, Second: others.Proposal})
+			for _, h := range headers {
+				exhibits = append(exhibits, &evidence.Misfit{Header: h, Proposal: proposed.Proposal},
+					&evidence.Misfit{Header: h, Proposal: proposed.Proposal, Outline: new(other.Body.Outline())})
+			}
 			for _, e := range entries {
 				exhibits = append(exhibits, &evidence.BadGrant{Batch: batch, Before: e})
 			}

@@ -154,6 +154,18 @@ func TestAProposalThatTheLogContradictsIsProved(t *testing.T) {
 	s.end()
 }
 
+// No witness has the echoes to replay the batch, so none finds the false root by itself.
+func TestEchoesShowTheWitnessesOneAnothersHeaders(t *testing.T) {
+	s := newStageOf(t, 5)
+	x := s.next("x")
+	s.give(x, s.a)
+	s.give(s.twin(x, func(h *wire.Header) { h.Root[0]++ }), s.b)
+	s.need(!holds(s.b, evidence.Forked), "B has seen one header")
+	s.flow(100*time.Millisecond, sim.Is[*wire.Echo], nil)
+	s.never(!holds(s.b, evidence.Forked), "B has no proof of the fork")
+	s.end()
+}
+
 func TestALostHalfOfABatchCostsNoEpoch(t *testing.T) {
 	for name, half := range map[string]sim.Match{"proposal": sim.Is[*wire.Proposed], "header": sim.Is[*wire.Batch]} {
 		for _, witnesses := range []int{1, 3} {
