@@ -1,0 +1,28 @@
+package leases
+
+import (
+	"testing"
+
+	"github.com/lockledger/lockledger/models/explore"
+)
+
+var oneNew, twoNew = scene{newcomers: 1}.model, scene{newcomers: 2}.model
+
+func TestPromisesHold(t *testing.T) {
+	const event = "the holder lives on the new set's respites"
+	explore.Holds(t, "ABC to BCD", oneNew, event)
+	if explore.Large() {
+		explore.Holds(t, "ABC to BCD, with old disks", scene{1, true}.model, event)
+		explore.Holds(t, "ABC to CDE, with old disks", scene{2, true}.model, event)
+		explore.Holds(t, "ABC to DEF, with old disks", scene{3, true}.model, event)
+	}
+}
+
+func TestEachSafeguardIsNeeded(t *testing.T) {
+	explore.Needs(t, stopEndsRespites, twoNew, oneHolder)
+	explore.Needs(t, onlyGood, scene{2, true}.model, oneHolder)
+	explore.Needs(t, silenceRestarts, twoNew, oneHolder)
+	explore.Needs(t, noticesInSet, oneNew, oneHolder)
+	explore.Needs(t, respitesInSet, oneNew, oneHolder)
+	explore.Needs(t, learnersWait, twoNew, oneHolder)
+}
