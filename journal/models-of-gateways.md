@@ -44,8 +44,8 @@ A failover needs no rule of its own, provided that nobody acts on a batch before
 
 ## The study's counterexamples, found again
 
-The model of locks is the study's, written again on the shared search. With a stranger's key both reach exactly 10,125,188 states.
-With the named gateway's key the study passed 123,621,720 states for 3 frames and 2 forgeries, and 155,402,762 for 4 and 1.
+The model of locks is the study's, written again on the shared search. Both reach exactly 10,125,188 states with a stranger's key, and 123,621,720 with the named gateway's.
+The study also passed 155,402,762 states for 4 frames and 1 forgery, which was not run again.
 
 | without | steps | what happens |
 |---|---|---|

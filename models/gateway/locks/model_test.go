@@ -19,7 +19,7 @@ func TestPromisesHold(t *testing.T) {
 	explore.Holds(t, "the named gateway lies: 1 frame and 2 forgeries", liar(1, 2), event)
 	explore.Holds(t, "another gateway lies: 2 frames", stranger(2), event)
 	if explore.Large() {
-		explore.Holds(t, "the named gateway lies: 3 frames and 1 forgery", liar(3, 1), event)
+		explore.Holds(t, "the named gateway lies: 3 frames and 2 forgeries", liar(3, 2), event)
 		explore.Holds(t, "another gateway lies: 4 frames", stranger(4), event)
 	}
 }
