@@ -19,6 +19,23 @@ The figures are rounds in ms, from a throw-away patch that also had one sync and
 That trial neither synced the header nor sent the grants. A fourth design was not built: the proposal as an unsigned hint, with echoes that still name the header.
 It needs no new evidence, but the echoes' hop then follows the leader's replay, and the sync waits for both.
 
+## What it gains by itself
+
+These are a transfer's times in ms, from three alternating runs on a quiet 32-core machine, with a million records whose hottest is as hot as harborline's. Both builds have one sync.
+Each phase lasted 3 s. The floor's p99 was 6.8 to 7.2 and 9.7 to 11.0.
+
+| | before | with proposals |
+|---|---|---|
+| p50 at 120,000 | 10.4, 10.4, 11.5 | 10.4, 9.6, 10.4 |
+| p99 at 120,000 | 19.7, 16.1, 17.9 | 17.4, 15.1, 18.7 |
+| p50 in the burst | 26.6, 25.6, 30.2 | 25.1, 24.6, 28.7 |
+| p99 in the burst | 49, 46, 59 | 47, 45, 55 |
+| p99.9 in the burst | 819, 737, 958 | 721, 664, 901 |
+| a witness's µs a grant at 120,000 | 19.4 | 19.9 |
+
+A transfer takes two rounds, so that is about 0.3 ms a round at 120,000, which is near the noise, and 0.7 ms in the burst. We had expected 0.4 and 1.7.
+It costs a signature and a message more for each batch.
+
 ## What makes it safe
 
 [The model](../models/epochs/rules.md) now splits each batch, and lets the leader withhold a header or sign two for one proposal. It needs three rules.
@@ -56,5 +73,7 @@ A worker's receipt and a bare proposal with another body prove nothing together,
 ## What went wrong
 
 - A leader that sent proposals and no headers was replaced only after 2.7 s. A witness excuses silence while it checks a batch, and there was always a proposal to check. Now only a batch with its header counts.
+- As first landed, holds counted from any proposal whose place the header took. A leader could send one witness an early decoy with another body, and then the real header. The witness refused that, fetched the real batch from a peer,
+  and countersigned it past an open offer by the decoy's time. An independent reader found this breach of P8. A hold now counts from the proposal only once the header is known to fit it.
 - The first sketch let a proposal with a zero `prev` pass for the child of one whose header had yet to come, since that hash was zero too. Echoes now link only through a header that has been checked against its proposal.
 - `TestAnHonestCoordinatorIsNotAccused` needed luck to get a nonsense frame past a session's first, and lacked it with 2 of 24 seeds before this change. Its first relay is now sound.

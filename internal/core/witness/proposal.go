@@ -22,7 +22,7 @@ func (w *Witness) hears(n int, h *wire.Header) bool {
 }
 
 func (w *Witness) receiveProposed(from int, m *wire.Proposed) {
-	b := &pending{proposed: m, name: m.Proposal.Digest(w.File.ID), began: w.env.Wall(), fixed: w.instant(), size: len(m.Body)}
+	b := &pending{proposed: m, name: m.Proposal.Digest(w.File.ID), began: w.env.Wall(), proposedAt: w.instant(), size: len(m.Body)}
 	b.Header, b.Body, b.Position = m.Proposal.Header(), m.Body, wire.Position{Epoch: m.Proposal.Epoch, Index: m.Proposal.Index}
 	h := &b.Header
 	if !w.hears(from, h) {
@@ -138,7 +138,7 @@ func (w *Witness) receiveCompletion(from int, m *wire.Completion) {
 	case w.Ledger.Has(p):
 		// The leader repeats a header for which it lacks countersignatures.
 		if len(r.owed) < 2*maxAhead {
-			b = &pending{began: w.env.Wall(), fixed: w.instant()}
+			b = &pending{began: w.env.Wall()}
 			w.giveHeader(b, h, p)
 			r.owed = append(r.owed, b)
 		}
@@ -152,6 +152,7 @@ func (w *Witness) receiveCompletion(from int, m *wire.Completion) {
 // giveHeader dates a batch by its header. By its proposal, a leader that kept the header back could get a certificate with an old time.
 func (w *Witness) giveHeader(b *pending, h *wire.Header, p wire.Position) {
 	b.Header, b.Position, b.came, b.Seen = *h, p, w.instant(), wire.WithSetting(w.env.Wall(), w.env.Now())
+	b.fixed = b.came
 }
 
 // complete checks the header and adds its grants to the body, once the header has come and the body is parsed.
@@ -170,6 +171,6 @@ func (w *Witness) complete(b *pending) {
 	case len(b.Body) > wire.MaxBody:
 		w.refuse(b, errTooLarge)
 	default:
-		b.whole = true
+		b.whole, b.fixed = true, b.proposedAt
 	}
 }
