@@ -82,7 +82,7 @@ func (w *Witness) gossip() {
 	if w.calm() {
 		w.gossipAt = w.now + replica.CalmEvery
 	}
-	status, unchecked := w.news(), w.signatures.listed()
+	status, unchecked := w.news(), append(w.signatures.listed(), w.uncheckedWhileLoading()...)
 	for n := range w.peers {
 		if p, s := &w.peers[n], status; n != w.me {
 			s.Unchecked = unchecked

@@ -92,6 +92,15 @@ func (w *Witness) dispensable() bool {
 		slices.ContainsFunc(w.peers, func(p peer) bool { return w.up(&p) && p.Tip.Rank(w.End()) >= 0 })
 }
 
+// uncheckedWhileLoading lists the batches replayed so far that loadUnchecked will list.
+// Peers would otherwise take its tip for word that their signatures have been checked.
+func (w *Witness) uncheckedWhileLoading() (indexes []uint64) {
+	for index := w.disk.tip.Index; w.Loading() && index > 0 && index+uncheckedSpan >= w.End().Index; index-- {
+		indexes = append(indexes, index)
+	}
+	return indexes
+}
+
 // SaveAtExit leaves the disk as it is until the log has been replayed, whose last signatures may be unchecked.
 func (w *Witness) SaveAtExit() error {
 	if w.Loading() {

@@ -198,6 +198,32 @@ func TestAFalseSignatureIsProvedAfterEveryWitnessStops(t *testing.T) {
 	}
 }
 
+// A witness that still replays its log has checked nothing, so its tip must not spare its peers their checks.
+func TestAFalseSignatureIsProvedThoughOneWitnessIsSlowToLoad(t *testing.T) {
+	t.Parallel()
+	for name, stop := range map[string]func(*sim.Node){"a kill": (*sim.Node).Kill, "a power cut": (*sim.Node).Crash} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, sim.Config{Witnesses: 5, CheckpointAfter: 1 << 30, LogPerReply: 1 << 10})
+			w.stall(w.Witnesses...)
+			leader := w.Leader(0)
+			w.client(0)
+			w.forge()
+			w.contend(10 * ms)
+			w.Run(300 * ms)
+			for _, n := range w.Witnesses {
+				w.need("no proof yet", !w.proved(leader, n))
+				stop(n)
+			}
+			w.Witnesses[0].Slow = 5 * ms
+			for _, n := range w.Witnesses {
+				n.Start()
+			}
+			w.need("the proof", w.within(2*time.Second, func() bool { return w.proved(leader, w.Witnesses...) }))
+		})
+	}
+}
+
 // A witness that had to check all would list a batch until its turn, which may be 450 ms away.
 func TestOneCheckServesAllWitnesses(t *testing.T) {
 	t.Parallel()
