@@ -5,9 +5,21 @@ import (
 	"crypto/sha256"
 	"hash"
 	"math/bits"
+	"slices"
+	"sync"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
 )
+
+// The first byte of what is hashed says what it is.
+const (
+	tagLeaf  = 0
+	tagNode  = 1
+	tagGroup = 2
+)
+
+// hashers serve the functions that are not given one.
+var hashers = sync.Pool{New: func() any { return new(sig.Hasher) }}
 
 // Leaf returns the hash of a leaf.
 func Leaf(data []byte) sig.Hash {
@@ -20,17 +32,43 @@ func Leaf(data []byte) sig.Hash {
 	return sig.Hash(h.Sum(nil))
 }
 
+// AddLeaf is Leaf in a Hasher. It returns room for the data.
+func AddLeaf(h *sig.Hasher, leaf *sig.Hash, length int) []byte {
+	room := h.Add(leaf, 1+length)
+	room[0] = tagLeaf
+	return room[1:]
+}
+
 // NewLeaf is Leaf for data that comes in pieces.
 func NewLeaf() hash.Hash {
 	h := sha256.New()
-	h.Write([]byte{0})
+	h.Write([]byte{tagLeaf})
 	return h
 }
 
 func node(left, right *sig.Hash) sig.Hash {
-	b := [65]byte{1}
-	*(*sig.Hash)(b[1:]), *(*sig.Hash)(b[33:]) = *left, *right
+	var b [1 + 2*sha256.Size]byte
+	join(b[:], tagNode, []sig.Hash{*left, *right})
 	return sig.Sum(b[:])
+}
+
+// join writes what is hashed for a node over some children, into room of that length.
+func join(room []byte, tag byte, children []sig.Hash) {
+	room[0] = tag
+	for i := range children {
+		*(*sig.Hash)(room[1+i*sha256.Size:]) = children[i]
+	}
+}
+
+// addLevel has h work out the nodes above a level, into memory that may be the level's own. A lone child stands for itself.
+func addLevel(h *sig.Hasher, into, level []sig.Hash, tag byte, width int) []sig.Hash {
+	n := 0
+	for ; len(level) > 1; n++ {
+		children := level[:min(width, len(level))]
+		join(h.Add(&into[n], 1+len(children)*sha256.Size), tag, children)
+		level = level[len(children):]
+	}
+	return into[:n+copy(into[n:], level)]
 }
 
 // Tree keeps every level of a tree, leaves first, so that paths cost no hashing.
@@ -45,13 +83,15 @@ func Room(n int) int { return 2*n + bits.Len(uint(n)) }
 // New builds the tree over leaf hashes. It appends to the slice and keeps it.
 func New(leaves []sig.Hash) Tree {
 	t := Tree{leaves, len(leaves)}
-	for start, n := 0, t.size; n > 1; start, n = start+n, (n+1)/2 {
-		for i := start; i+1 < start+n; i += 2 {
-			t.hashes = append(t.hashes, node(&t.hashes[i], &t.hashes[i+1]))
-		}
-		if n%2 == 1 {
-			t.hashes = append(t.hashes, t.hashes[start+n-1])
-		}
+	if t.size <= 1 {
+		return t
+	}
+	h, _ := hashers.Get().(*sig.Hasher)
+	defer hashers.Put(h)
+	t.hashes = slices.Grow(leaves, Room(t.size)-t.size)
+	for level := leaves; len(level) > 1; h.Flush() {
+		level = addLevel(h, t.hashes[len(t.hashes):cap(t.hashes)], level, tagNode, 2)
+		t.hashes = t.hashes[:len(t.hashes)+len(level)]
 	}
 	return t
 }

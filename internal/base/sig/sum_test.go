@@ -15,3 +15,42 @@ func TestSumIsSHA256AtEveryLength(t *testing.T) {
 		}
 	}
 }
+
+// Lengths are mixed, so that each message follows others of every length in the Hasher's memory.
+func TestHasherIsSHA256AtEveryLength(t *testing.T) {
+	b := make([]byte, MaxShort)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(b)
+	var h Hasher
+	random, sums := rand.New(rand.NewPCG(1, 1)), make([]Hash, MaxShort+1)
+	for range 20 {
+		clear(sums)
+		for _, n := range random.Perm(len(sums)) {
+			if copy(h.Add(&sums[n], n), b); random.IntN(40) == 0 {
+				h.Flush()
+			}
+		}
+		h.Flush()
+		for n, got := range sums {
+			if want := Hash(sha256.Sum256(b[:n])); got != want {
+				t.Fatalf("%d bytes: %v, want %v", n, got, want)
+			}
+		}
+	}
+}
+
+// BenchmarkHash's operation is a message of an entry's length.
+func BenchmarkHash(b *testing.B) {
+	var message [119]byte
+	var sums [together]Hash
+	b.Run("alone", func(b *testing.B) {
+		for i := range b.N {
+			sums[i%together] = Sum(message[:])
+		}
+	})
+	b.Run("together", func(b *testing.B) {
+		var h Hasher
+		for i := range b.N {
+			copy(h.Add(&sums[i%together], len(message)), message[:])
+		}
+	})
+}

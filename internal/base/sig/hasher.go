@@ -1,0 +1,71 @@
+package sig
+
+import (
+	"crypto/sha256"
+	"encoding"
+	"hash"
+)
+
+// More messages than this gain nothing from being hashed together.
+const together = 16
+
+// Hasher works out the Sums of many short messages, in two thirds of the time that each would take alone.
+// A message's blocks wait for each other, so it takes one block of each message in turn, and the processor overlaps those.
+// The zero Hasher is ready for use.
+type Hasher struct {
+	n        int // messages that wait
+	messages [together]message
+}
+
+type message struct {
+	room   [shortBlocks * sha256.BlockSize]byte
+	length int // with its padding
+	sum    *Hash
+	state  state
+}
+
+type state interface {
+	hash.Hash
+	encoding.BinaryAppender
+}
+
+// Add returns room for a message of at most MaxShort bytes, which the caller must fill before its next call.
+// The message's hash is stored in sum at some time up to the next Flush.
+func (h *Hasher) Add(sum *Hash, length int) []byte {
+	if h.n == together {
+		h.Flush()
+	}
+	m := &h.messages[h.n]
+	h.n++
+	m.sum, m.length = sum, pad(&m.room, length)
+	return m.room[:length]
+}
+
+// Flush stores the hashes of all messages that wait.
+func (h *Hasher) Flush() {
+	waiting, longest := h.messages[:h.n], 0
+	for i := range waiting {
+		m := &waiting[i]
+		if m.state == nil {
+			m.state = sha256.New().(state) //nolint:errcheck // the library documents that it is one
+		}
+		m.state.Reset()
+		longest = max(longest, m.length)
+	}
+	for at := 0; at < longest; at += sha256.BlockSize {
+		for i := range waiting {
+			if m := &waiting[i]; at < m.length {
+				m.state.Write(m.room[at : at+sha256.BlockSize])
+			}
+		}
+	}
+	for i := range waiting {
+		_, _ = waiting[i].state.AppendBinary(waiting[i].room[:0]) // it never fails
+	}
+	// Reading each at once would wait for the small writes that have just made it.
+	for i := range waiting {
+		m := &waiting[i]
+		*m.sum, m.sum = Hash(m.room[stateAt:]), nil
+	}
+	h.n = 0
+}
