@@ -18,10 +18,11 @@ type Hasher struct {
 }
 
 type message struct {
-	room   [shortBlocks * sha256.BlockSize]byte
-	length int // with its padding
-	sum    *Hash
-	state  state
+	room           [shortBlocks * sha256.BlockSize]byte
+	length, padded int // room keeps its padding for the next message of that length
+	sum            *Hash
+	state          state
+	marshalled     [stateAt + sha256.Size + sha256.BlockSize + 8]byte
 }
 
 type state interface {
@@ -37,7 +38,9 @@ func (h *Hasher) Add(sum *Hash, length int) []byte {
 	}
 	m := &h.messages[h.n]
 	h.n++
-	m.sum, m.length = sum, pad(&m.room, length)
+	if m.sum = sum; m.length != length || m.padded == 0 {
+		m.length, m.padded = length, pad(&m.room, length)
+	}
 	return m.room[:length]
 }
 
@@ -50,22 +53,22 @@ func (h *Hasher) Flush() {
 			m.state = sha256.New().(state) //nolint:errcheck // the library documents that it is one
 		}
 		m.state.Reset()
-		longest = max(longest, m.length)
+		longest = max(longest, m.padded)
 	}
 	for at := 0; at < longest; at += sha256.BlockSize {
 		for i := range waiting {
-			if m := &waiting[i]; at < m.length {
+			if m := &waiting[i]; at < m.padded {
 				m.state.Write(m.room[at : at+sha256.BlockSize])
 			}
 		}
 	}
 	for i := range waiting {
-		_, _ = waiting[i].state.AppendBinary(waiting[i].room[:0]) // it never fails
+		_, _ = waiting[i].state.AppendBinary(waiting[i].marshalled[:0]) // it never fails
 	}
 	// Reading each at once would wait for the small writes that have just made it.
 	for i := range waiting {
 		m := &waiting[i]
-		*m.sum, m.sum = Hash(m.room[stateAt:]), nil
+		*m.sum, m.sum = Hash(m.marshalled[stateAt:]), nil
 	}
 	h.n = 0
 }
