@@ -1,0 +1,132 @@
+package ledger
+
+import (
+	"bytes"
+	"math/bits"
+	"slices"
+
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file lists a batch's operations, and sorts them for the passes.
+
+// A key's limits are not brought up to date during the second pass. So that is
+// only for short values, and only in a batch that names at most this many records.
+const maxNamed = 1 << 14
+
+// listing is all that is known of a batch's operations before they run. Each list is in the order of the frames.
+type listing struct {
+	ops      []listed
+	hashes   []hashed // of the names that they claim
+	named    []named  // those names, up to one more than maxNamed
+	searches []search // for the Once ids among them, one for an operation at most
+	cells    []uint16 // for findShared
+}
+
+// listed is an operation, or the broken end of a frame.
+type listed struct {
+	number   uint64
+	at       uint32 // in its frame's operations
+	claims   uint16 // how many of the hashes are its own
+	searches bool   // whether one of the searches is
+	fate     fate
+}
+
+// fate says which pass is the first to look at an operation. Each is one bit, so that a pass can ask for several.
+type fate uint8
+
+const (
+	closing   fate = 1 << iota // the first
+	unshared                   // the second
+	inOrder                    // the third
+	senseless                  // likewise, for one that is broken, or a request whose number does not rise
+
+	done fate = 0
+)
+
+// named is a record that an operation names.
+type named struct {
+	name     []byte
+	hash, op uint32
+}
+
+// list reads all operations.
+func (l *Ledger) list() {
+	w, op := &l.work, &l.op
+	for i := range w.frames {
+		f := &w.frames[i]
+		for at := 0; at < len(f.ops); {
+			length := op.ReadUnder(l.rules, f.ops[at:])
+			w.ops = append(w.ops, listed{number: op.Number, at: uint32(at), fate: senseless})
+			if length == 0 {
+				break
+			}
+			l.note(f.session, op, &w.ops[len(w.ops)-1])
+			at += length
+		}
+		f.end = len(w.ops)
+	}
+	l.searchAhead()
+}
+
+// note gives the last listed operation its fate, and lists the names that it claims.
+func (l *Ledger) note(s *session, op *wire.Op, last *listed) {
+	switch v := op.Verb; {
+	case v == wire.Release || v == wire.Commit:
+		last.fate = closing
+		return
+	case len(op.Claims) == 0 || v == wire.Look:
+		last.fate = inOrder
+		return
+	case op.Number <= s.lastOp:
+		return
+	case v == wire.Acquire || v == wire.Try || v.IsJob():
+		last.fate = unshared
+	default:
+		last.fate = inOrder
+	}
+	w := &l.work
+	s.lastOp, last.claims = op.Number, uint16(len(op.Claims))
+	if name := op.Claims[0].Name; wire.IsOnce(name) { // ids sort first
+		if last.fate = inOrder; len(w.searches) < maxNamed {
+			last.searches, w.searches = true, append(w.searches, l.ids.newSearch(name, l.firstID))
+		}
+	}
+	for i := range op.Claims {
+		name := op.Claims[i].Name
+		h := l.hash(name)
+		if w.hashes = append(w.hashes, h); len(w.named) <= maxNamed {
+			w.named = append(w.named, named{name, uint32(h.hash), uint32(len(w.ops) - 1)})
+		}
+	}
+}
+
+// findShared leaves operations that name the same record to the third pass. It reports whether there is a second.
+func (l *Ledger) findShared() bool {
+	w := &l.work
+	if len(w.named) == 0 || len(w.named) > maxNamed {
+		return false
+	}
+	// A hash table, in which a cell has the place of the first with a name, plus one.
+	size := 8 << bits.Len(uint(len(w.named)))
+	w.cells = slices.Grow(w.cells[:0], size)[:size]
+	clear(w.cells)
+	for i := range w.named {
+		this := &w.named[i]
+		for at := int(this.hash) & (size - 1); ; at = (at + 1) & (size - 1) {
+			if w.cells[at] == 0 {
+				w.cells[at] = uint16(i + 1)
+				break
+			}
+			if other := &w.named[w.cells[at]-1]; other.hash == this.hash && bytes.Equal(other.name, this.name) {
+				w.ops[this.op].fate, w.ops[other.op].fate = inOrder, inOrder
+				break
+			}
+		}
+	}
+	return true
+}
+
+func (k *listing) forget() {
+	k.ops, k.hashes, k.named, k.searches = emptied(k.ops), emptied(k.hashes), emptied(k.named), emptied(k.searches)
+}
