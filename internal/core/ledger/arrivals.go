@@ -5,9 +5,8 @@ import "github.com/lockledger/lockledger/internal/base/prefetch"
 // arrivals holds a snapshot's records between their chunk and the table. As in ahead.go,
 // they enter in groups, so that the cache misses of their places in the index overlap.
 type arrivals struct {
-	group  []arrival
-	n      int
-	places prefetch.List
+	group []arrival
+	n     int
 }
 
 type arrival struct {
@@ -20,15 +19,17 @@ type arrival struct {
 func (a *arrivals) add(l *Ledger, name, value []byte) {
 	next := &a.group[a.n]
 	next.name, next.value, next.hash = name, value, l.hash(name)
-	x := l.table.index(next.hash.hash)
-	prefetch.Value(&a.places, &x.cells[x.home(next.hash.hash)])
 	if a.n++; a.n == len(a.group) {
 		a.enter(l)
 	}
 }
 
 func (a *arrivals) enter(l *Ledger) {
-	a.places.Fetch()
+	var sum byte
+	for i := range a.n {
+		sum += l.table.fetchCells(a.group[i].hash.hash)
+	}
+	prefetch.Keep(sum)
 	for i := range a.n {
 		in := &a.group[i]
 		r := l.table.at(l.table.ensureRoom(in.name, in.hash, len(in.value)))

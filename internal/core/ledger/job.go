@@ -188,7 +188,7 @@ func (l *Ledger) pass(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 	c := s.passer
 	c.Owner.request.op = op.Number
 	for i, wanted := range op.Claims {
-		c.Mode, c.Owner.slot, c.Owner.position = wanted.Mode, l.table.ensure(wanted.Name, hashes[i]), uint16(i)
+		c.Mode, c.Owner.slot, c.Position = wanted.Mode, l.table.ensure(wanted.Name, hashes[i]), uint16(i)
 		c.Owner.issued = issued(op, i)
 		var write *wire.Write
 		if len(writes) > 0 && int(writes[0].Claim) == i {

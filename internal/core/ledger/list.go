@@ -21,27 +21,31 @@ type listing struct {
 	named    []named  // those names, up to one more than maxNamed
 	searches []search // for the Once ids among them, one for an operation at most
 	cells    []uint16 // for findShared
+	// Places in ops, for each pass.
+	closing, opening, rest []uint32
 }
 
 // listed is an operation, or the broken end of a frame.
 type listed struct {
-	number   uint64
-	at       uint32 // in its frame's operations
-	claims   uint16 // how many of the hashes are its own
-	searches bool   // whether one of the searches is
-	fate     fate
+	number uint64
+	frame  uint32
+	at     uint32 // in its frame's operations
+	hashes uint32 // where its own begin
+	claims uint16 // how many those are
+	search uint16 // its own, plus one; or zero
+	fate   fate
 }
 
-// fate says which pass is the first to look at an operation. Each is one bit, so that a pass can ask for several.
+func (k *listing) hashesOf(op *listed) []hashed { return k.hashes[op.hashes:][:op.claims] }
+
+// fate says what is left to do for an operation.
 type fate uint8
 
 const (
-	closing   fate = 1 << iota // the first
-	unshared                   // the second
-	inOrder                    // the third
-	senseless                  // likewise, for one that is broken, or a request whose number does not rise
-
-	done fate = 0
+	inOrder   fate = iota // the third pass takes it, unless the first does
+	unshared              // likewise, unless the second does
+	senseless             // it is broken, or a request whose number does not rise
+	done
 )
 
 // named is a record that an operation names.
@@ -57,23 +61,24 @@ func (l *Ledger) list() {
 		f := &w.frames[i]
 		for at := 0; at < len(f.ops); {
 			length := op.ReadUnder(l.rules, f.ops[at:])
-			w.ops = append(w.ops, listed{number: op.Number, at: uint32(at), fate: senseless})
+			w.ops = append(w.ops, listed{number: op.Number, frame: uint32(i), at: uint32(at), fate: senseless})
 			if length == 0 {
 				break
 			}
 			l.note(f.session, op, &w.ops[len(w.ops)-1])
 			at += length
 		}
-		f.end = len(w.ops)
 	}
 	l.searchAhead()
 }
 
 // note gives the last listed operation its fate, and lists the names that it claims.
 func (l *Ledger) note(s *session, op *wire.Op, last *listed) {
+	w := &l.work
+	place := uint32(len(w.ops) - 1)
 	switch v := op.Verb; {
 	case v == wire.Release || v == wire.Commit:
-		last.fate = closing
+		last.fate, w.closing = inOrder, append(w.closing, place)
 		return
 	case len(op.Claims) == 0 || v == wire.Look:
 		last.fate = inOrder
@@ -81,22 +86,22 @@ func (l *Ledger) note(s *session, op *wire.Op, last *listed) {
 	case op.Number <= s.lastOp:
 		return
 	case v == wire.Acquire || v == wire.Try || v.IsJob():
-		last.fate = unshared
+		last.fate, w.opening = unshared, append(w.opening, place)
 	default:
 		last.fate = inOrder
 	}
-	w := &l.work
-	s.lastOp, last.claims = op.Number, uint16(len(op.Claims))
+	s.lastOp, last.hashes, last.claims = op.Number, uint32(len(w.hashes)), uint16(len(op.Claims))
 	if name := op.Claims[0].Name; wire.IsOnce(name) { // ids sort first
 		if last.fate = inOrder; len(w.searches) < maxNamed {
-			last.searches, w.searches = true, append(w.searches, l.ids.newSearch(name, l.firstID))
+			w.searches = append(w.searches, l.ids.newSearch(name, l.firstID))
+			last.search = uint16(len(w.searches))
 		}
 	}
 	for i := range op.Claims {
 		name := op.Claims[i].Name
 		h := l.hash(name)
 		if w.hashes = append(w.hashes, h); len(w.named) <= maxNamed {
-			w.named = append(w.named, named{name, uint32(h.hash), uint32(len(w.ops) - 1)})
+			w.named = append(w.named, named{name, uint32(h.hash), place})
 		}
 	}
 }
@@ -124,9 +129,20 @@ func (l *Ledger) findShared() bool {
 			}
 		}
 	}
+	w.opening = slices.DeleteFunc(w.opening, func(i uint32) bool { return w.ops[i].fate != unshared })
 	return true
+}
+
+// findRest lists what the first two passes have left.
+func (k *listing) findRest() {
+	for i := range k.ops {
+		if k.ops[i].fate != done {
+			k.rest = append(k.rest, uint32(i))
+		}
+	}
 }
 
 func (k *listing) forget() {
 	k.ops, k.hashes, k.named, k.searches = emptied(k.ops), emptied(k.hashes), emptied(k.named), emptied(k.searches)
+	k.closing, k.opening, k.rest = emptied(k.closing), emptied(k.opening), emptied(k.rest)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/base/prefetch"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -90,10 +91,11 @@ func (l *Ledger) Memo(name []byte) (wire.Memo, bool) {
 // Each operation then has only the batch's own ids to look among.
 func (l *Ledger) searchAhead() {
 	for group := range slices.Chunk(l.work.searches, searchGroup) {
+		var sum byte
 		for i := range group {
-			l.ids.fetch(&l.ahead.places, &group[i])
+			sum += l.ids.fetch(&group[i])
 		}
-		l.ahead.places.Fetch()
+		prefetch.Keep(sum)
 		for i := range group {
 			l.ids.find(&group[i])
 		}

@@ -46,7 +46,7 @@ func (it *item) appendIssued(b []byte) []byte {
 	it.tag = itemIssued
 	for _, req := range it.session.requests.Sorted() {
 		for i := range req.claims {
-			if it.ticket = req.claims[i].Owner; it.ticket.issued != 0 {
+			if it.ticket = req.claims[i]; it.ticket.Owner.issued != 0 {
 				it.op = req.op
 				b = codec.Append(b, it)
 			}
@@ -57,15 +57,15 @@ func (it *item) appendIssued(b []byte) []byte {
 
 func (it *item) codeIssued(c *codec.Coder) {
 	codec.U64(c, &it.op)
-	codec.U16(c, &it.ticket.position)
-	if codec.U32(c, &it.ticket.issued); !c.Reading() {
+	codec.U16(c, &it.ticket.Position)
+	if codec.U32(c, &it.ticket.Owner.issued); !c.Reading() {
 		return
 	}
 	var req *request
 	if it.session != nil {
 		req = it.session.requests.Get(it.op)
 	}
-	if c.Require(req != nil && int(it.ticket.position) < len(req.claims), "a date without a ticket"); c.Err() == nil {
-		req.claims[it.ticket.position].Owner.issued = it.ticket.issued
+	if c.Require(req != nil && int(it.ticket.Position) < len(req.claims), "a date without a ticket"); c.Err() == nil {
+		req.claims[it.ticket.Position].Owner.issued = it.ticket.Owner.issued
 	}
 }

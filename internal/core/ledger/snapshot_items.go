@@ -44,7 +44,7 @@ type item struct {
 	op        uint64
 	commit    remembered
 	ready     wire.Ref
-	ticket    owner
+	ticket    claim
 	row       traceRow
 	client    wire.Identity
 	record    *record
@@ -213,9 +213,9 @@ func (it *item) codeRequest(c *codec.Coder, req *request) {
 		codec.U8(c, &cl.Mode)
 		c.Require(cl.Mode.Valid(), "unknown mode")
 		codec.U64(c, &cl.Ticket)
-		codec.U32(c, &cl.Owner.weight)
+		codec.U32(c, &cl.Weight)
 		if c.Reading() {
-			cl.Owner.request, cl.Owner.position = req, uint16(len(req.claims)-1)
+			cl.Owner.request, cl.Position = req, uint16(len(req.claims)-1)
 			cl.Owner.slot = it.readName(c)
 		} else {
 			name := it.l.table.name(it.l.record(cl))

@@ -166,11 +166,12 @@ func (t *spentIDs) since(from uint64) []bucket {
 	return t.buckets[i:]
 }
 
-// fetch lists the places that find will look at, of which add needs the last.
-func (t *spentIDs) fetch(places *prefetch.List, s *search) {
+// fetch loads the places that find will look at, of which add needs the last.
+func (t *spentIDs) fetch(s *search) (sum byte) {
 	for _, b := range t.since(s.from) {
-		prefetch.Value(places, b.group(s.hash))
+		sum += prefetch.Value(b.group(s.hash))
 	}
+	return sum
 }
 
 // find looks among the ids that the search has not seen.
@@ -225,15 +226,17 @@ func (t *spentIDs) index(first, end uint64) {
 }
 
 func (t *spentIDs) fill(b *bucket, end uint64) {
-	var places prefetch.List
 	var hashes [groupSize]uint64
 	for n := b.first; n < end; {
 		page, run := t.pages[n/idsInPage], hashes[:min(groupSize, idsInPage-n%idsInPage, end-n)]
 		for i := range run {
 			run[i] = t.hash(page.at(n + uint64(i)))
-			prefetch.Value(&places, b.group(run[i]))
 		}
-		places.Fetch()
+		var sum byte
+		for _, hash := range run {
+			sum += prefetch.Value(b.group(hash))
+		}
+		prefetch.Keep(sum)
 		for _, hash := range run {
 			b.add(n, hash)
 			n++

@@ -26,9 +26,9 @@ func TestWrongGuessFindsTheRightRecord(t *testing.T) {
 	}
 }
 
-func TestARecordFillsThreeCacheLines(t *testing.T) {
-	if size := unsafe.Sizeof(record{}); size != 192 {
-		t.Errorf("it has %d bytes", size)
+func TestARecordAndARequestFillThreeCacheLinesEach(t *testing.T) {
+	if record, request := unsafe.Sizeof(record{}), unsafe.Sizeof(request{}); record != 192 || request != 192 {
+		t.Errorf("they have %d and %d bytes", record, request)
 	}
 }
 

@@ -10,9 +10,17 @@ type unusedRequests struct {
 	cleared int // at the start of all
 }
 
+// clear touches only the lines that the request has used.
+func (req *request) clear() {
+	if len(req.claims) == len(req.few) {
+		req.few[1] = claim{}
+	}
+	req.session, req.claims, req.held, req.cross, req.job, req.few[0] = nil, nil, 0, nil, nil, claim{}
+}
+
 func (u *unusedRequests) sweep() {
 	for ; u.cleared < len(u.all); u.cleared++ {
-		*u.all[u.cleared] = request{}
+		u.all[u.cleared].clear()
 	}
 }
 
@@ -27,6 +35,7 @@ func (u *unusedRequests) take() *request {
 		return new(request)
 	}
 	req := u.all[n]
-	*req, u.all, u.cleared = request{}, u.all[:n], min(u.cleared, n)
+	u.all, u.cleared = u.all[:n], min(u.cleared, n)
+	req.clear()
 	return req
 }

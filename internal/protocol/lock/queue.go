@@ -5,7 +5,10 @@ type Place[T any] struct {
 	Ticket uint64
 	Owner  T
 	links  [2]struct{ prev, next *Place[T] }
-	Mode   Mode
+	// The queue does not look at these two. In Owner they would be padded, and a place would outgrow a cache line.
+	Weight   uint32
+	Position uint16
+	Mode     Mode
 }
 
 // A place is on the list of all open tickets and, if exclusive, on a second
