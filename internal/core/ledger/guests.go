@@ -16,14 +16,36 @@ import (
 // has an unknown outcome. A guest is told what it is, and its client looks before it sends.
 
 // bySecond has what a key's sessions take, by the second of the log's age in which they were last heard.
-type bySecond map[int64]usage
+// Most keys have one session, which needs no map.
+type bySecond struct {
+	first  usage // of its own second, unless it has no sessions
+	others map[int64]usage
+}
 
-func (b bySecond) replace(second int64, was, now usage) {
-	sum := b[second]
+func (b *bySecond) replace(second int64, was, now usage) {
+	if b.first.sessions == 0 {
+		b.first = b.others[second]
+		b.first.second = second
+		delete(b.others, second)
+	}
+	if b.first.second == second {
+		b.first.replace(was, now)
+		return
+	}
+	sum := b.others[second]
 	if sum.replace(was, now); sum.sessions == 0 {
-		delete(b, second)
+		delete(b.others, second)
+	} else if b.others == nil {
+		b.others = map[int64]usage{second: sum}
 	} else {
-		b[second] = sum
+		b.others[second] = sum
+	}
+}
+
+func (b *bySecond) all(yield func(int64, usage) bool) {
+	first := b.first
+	if first.second = 0; first.sessions == 0 || yield(b.first.second, first) {
+		maps.All(b.others)(yield)
 	}
 }
 
@@ -33,7 +55,7 @@ func (l *Ledger) ofSilent(a *quota) (sum usage) {
 		return sum
 	}
 	before := (l.age - int64(l.limits().Silence)) / maxAgeStep
-	for second, u := range a.heard {
+	for second, u := range a.heard.all {
 		if second < before {
 			sum.replace(usage{}, u)
 		}

@@ -54,22 +54,18 @@ type named struct {
 	hash, op uint32
 }
 
-// list reads all operations.
-func (l *Ledger) list() {
+// list reads the operations of the batch's ith frame.
+func (l *Ledger) list(i int) {
 	w, op := &l.work, &l.op
-	for i := range w.frames {
-		f := &w.frames[i]
-		for at := 0; at < len(f.ops); {
-			length := op.ReadUnder(l.rules, f.ops[at:])
-			w.ops = append(w.ops, listed{number: op.Number, frame: uint32(i), at: uint32(at), fate: senseless})
-			if length == 0 {
-				break
-			}
-			l.note(f.session, op, &w.ops[len(w.ops)-1])
-			at += length
+	for f, at := &w.frames[i], 0; at < len(f.ops); {
+		length := op.ReadUnder(l.rules, f.ops[at:])
+		last := extend(&w.ops)
+		if *last = (listed{number: op.Number, frame: uint32(i), at: uint32(at), fate: senseless}); length == 0 {
+			return
 		}
+		l.note(f.session, op, last)
+		at += length
 	}
-	l.searchAhead()
 }
 
 // note gives the last listed operation its fate, and lists the names that it claims.

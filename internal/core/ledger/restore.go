@@ -156,7 +156,7 @@ func (l *Ledger) RestoreHolder(short wire.ShortID, key sig.PublicKey, lease time
 	f.Rehash()
 	l.begin()
 	l.work.limits = l.limits()
-	s := l.accept(&f)
+	s := l.accept(&f, nil)
 	l.frame = &framed{session: s}
 	for i, held := range locks {
 		l.open(s, &wire.Op{Number: uint64(i + 1), Claims: []wire.Claim{held}}, []hashed{l.hash(held.Name)}, nil)
