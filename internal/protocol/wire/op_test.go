@@ -25,6 +25,8 @@ func TestNextAgreesWithCodeWhicheverByteIsChangedOrCut(t *testing.T) {
 	for _, op := range []Op{
 		{Verb: Release, Number: 1 << 60},
 		{Verb: Acquire, Number: 7, Claims: []Claim{{lock.Exclusive, []byte("a")}}},
+		{Verb: Acquire, Number: 7, Claims: []Claim{{lock.Shared, []byte("a")}, {lock.Exclusive, []byte("b")}}},
+		{Verb: Commit, Number: 7, Writes: []Write{{Claim: 0, Value: []byte("a")}, {Claim: 2, Value: []byte{}}, {Claim: 3, Value: []byte("bc")}}},
 		{Verb: Get, Number: 8, Claims: []Claim{{lock.Shared, bytes.Repeat([]byte("b"), MaxName)}}},
 		{Verb: Apply, Number: 9, Claims: []Claim{{lock.Exclusive, []byte("a")}}, Plan: &Plan{Cited: 3, Changes: []Change{{Action: Add, Amount: 1 << 63}}}},
 		{
@@ -51,6 +53,25 @@ func TestNextAgreesWithCodeWhicheverByteIsChangedOrCut(t *testing.T) {
 				changed[at] = byte(v)
 				compare(changed)
 			}
+		}
+	}
+}
+
+func TestNextAgreesWithCodeAtTheLimits(t *testing.T) {
+	ops := func(n, value int) []Op {
+		all := []Op{{Verb: Acquire}, {Verb: Get}, {Verb: Commit}}
+		for i := range n {
+			claim := Claim{lock.Shared, []byte{1, byte(i >> 8), byte(i)}}
+			all[0].Claims, all[1].Claims = append(all[0].Claims, claim), append(all[1].Claims, claim)
+			all[2].Writes = append(all[2].Writes, Write{Claim: uint16(i), Value: make([]byte, value)})
+		}
+		return all
+	}
+	const full = MaxRequest / MaxValue
+	for _, op := range slices.Concat(ops(0, 0), ops(MaxRecords, 1), ops(MaxRecords+1, 1), ops(MaxGet, 0), ops(MaxGet+1, 0), ops(1, MaxValue+1), ops(full, MaxValue), ops(full+1, MaxValue)) {
+		b := codec.Append(nil, &op)
+		if read, err := new(Op).ReadUnder(Rules, b) > 0, codec.Decode(b, new(Op)); read != (err == nil) {
+			t.Errorf("verb %d with %d claims and %d writes: read %v, and Code gives %v", op.Verb, len(op.Claims), len(op.Writes), read, err)
 		}
 	}
 }

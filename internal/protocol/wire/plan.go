@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
@@ -80,29 +79,12 @@ func (k *Change) Code(c *codec.Coder) {
 }
 
 // readTransfer is readUsual for an Apply that only spends ids, and adds or subtracts without expecting a version.
-func (op *Op) readTransfer(b []byte) int {
-	const countAt, claimsAt, nameAt, citedSize, sumSize = 9, 11, 5, 8, 19
-	if len(b) < claimsAt {
-		return 0
-	}
-	n, rest := int(be.Uint16(b[countAt:])), b[claimsAt:]
-	if n == 0 || n > MaxRecords {
-		return 0
-	}
-	claims, last := op.Claims, []byte(nil)
-	for range n {
-		if len(rest) < nameAt || lock.Mode(rest[0]) != lock.Exclusive || be.Uint32(rest[1:]) > MaxName {
-			return 0
-		}
-		end := nameAt + int(be.Uint32(rest[1:]))
-		if len(rest) < end+citedSize || bytes.Compare(last, rest[nameAt:end]) >= 0 {
-			return 0
-		}
-		last, rest = rest[nameAt:end:end], rest[end:]
-		claims = append(claims, Claim{lock.Exclusive, last})
-	}
-	if len(rest) < citedSize+2 || int(be.Uint16(rest[citedSize:])) != n {
-		return 0
+func (op *Op) readTransfer(b []byte, terms bool) (rest []byte, ok bool) {
+	const citedSize, sumSize = 8, 19
+	rest, ok = op.readClaims(b, MaxRecords, lock.Exclusive)
+	claims, n := op.Claims, len(op.Claims)
+	if !ok || len(rest) < citedSize+2 || int(be.Uint16(rest[citedSize:])) != n {
+		return nil, false
 	}
 	if op.Plan == nil {
 		op.Plan = new(Plan)
@@ -118,24 +100,24 @@ func (op *Op) readTransfer(b []byte) int {
 			k.Action, k.IfExists, k.Amount, k.Floor = Action(rest[0]), rest[1] == 1, be.Uint64(rest[3:]), int64(be.Uint64(rest[11:]))
 			rest = rest[sumSize:]
 		default:
-			return 0
+			return nil, false
 		}
 	}
 	if changes[0].Action == Spend {
 		if len(rest) < len(Memo{}) {
-			return 0
+			return nil, false
 		}
 		op.Plan.Memo, rest = Memo(rest), rest[len(Memo{}):]
 	}
-	op.Verb, op.Number, op.Claims, op.Plan.Cited, op.Plan.Changes = Apply, be.Uint64(b[1:]), claims, cited, changes
-	if b[0]&withTerms != 0 {
+	op.Verb, op.Plan.Cited, op.Plan.Changes = Apply, cited, changes
+	if terms {
 		c := codec.Reader(rest)
 		if op.codeTerms(&c); c.Err() != nil {
-			return 0
+			return nil, false
 		}
 		rest = c.Rest()
 	}
-	return len(b) - len(rest)
+	return rest, true
 }
 
 func (op *Op) codePlan(c *codec.Coder) {
