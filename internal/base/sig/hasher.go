@@ -50,7 +50,7 @@ func (h *Hasher) Flush() {
 	for i := range waiting {
 		m := &waiting[i]
 		if m.state == nil {
-			m.state = sha256.New().(state) //nolint:errcheck // the library documents that it is one
+			m.state = sha256.New().(state) // as the library documents
 		}
 		m.state.Reset()
 		longest = max(longest, m.padded)

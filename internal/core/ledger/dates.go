@@ -48,7 +48,7 @@ func (l *Ledger) Horizon() int64 {
 func (l *Ledger) RestoreHorizon(horizon int64) { l.horizon = max(l.horizon, horizon) }
 
 // doubt refuses a request that has an unknown id which may not be new. An id cannot be forgotten while it has a ticket, so this one check is enough.
-func (l *Ledger) doubt(op *wire.Op, hashes []hashed) wire.Answer {
+func (l *lane) doubt(op *wire.Op, hashes []hashed) wire.Answer {
 	for i := range op.Terms {
 		if name := op.Claims[i].Name; l.peek(name, hashes[i]).Version == 0 {
 			if answer := l.doubtID(name, &op.Terms[i]); answer != 0 {

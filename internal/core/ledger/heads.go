@@ -16,7 +16,7 @@ type unhashed struct {
 }
 
 // hashLater must follow each new entry.
-func (l *Ledger) hashLater(r *record) {
+func (l *lane) hashLater(r *record) {
 	if len(l.unhashed) == maxUnhashed {
 		l.hashEntries()
 	}
@@ -24,14 +24,14 @@ func (l *Ledger) hashLater(r *record) {
 }
 
 // show returns a session's part, to which the caller must add the last entry.
-func (l *Ledger) show(s *session) *wire.PartWriter {
+func (l *lane) show(s *session) *wire.PartWriter {
 	part, last := l.touch(s), &l.unhashed[len(l.unhashed)-1]
 	last.part, last.item = part, part.Items()
 	return part
 }
 
 // hashEntries gives the entries that wait their hashes, in their records and their parts.
-func (l *Ledger) hashEntries() {
+func (l *lane) hashEntries() {
 	for _, u := range l.unhashed {
 		*(*wire.Packed)(l.hasher.Add(&u.record.head, len(wire.Packed{}))) = u.record.last
 	}
@@ -45,7 +45,7 @@ func (l *Ledger) hashEntries() {
 }
 
 // needHead brings a headless record's head up to date. After a load or an undo, its entry is not among those that wait.
-func (l *Ledger) needHead(r *record) {
+func (l *lane) needHead(r *record) {
 	if l.hashEntries(); r.headless {
 		r.head, r.headless = r.last.Hash(), false
 	}

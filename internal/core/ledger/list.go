@@ -14,21 +14,27 @@ import (
 // only for short values, and only in a batch that names at most this many records.
 const maxNamed = 1 << 14
 
-// listing is all that is known of a batch's operations before they run. Each list is in the order of the frames.
+// listing is all that is known of a lane's operations before they run. Each list is in the order of the frames.
 type listing struct {
 	ops      []listed
 	hashes   []hashed // of the names that they claim
 	named    []named  // those names, up to one more than maxNamed
 	searches []search // for the Once ids among them, one for an operation at most
-	cells    []uint16 // for findShared
-	// Places in ops, for each pass.
-	closing, opening, rest []uint32
+	// Those for the first two passes.
+	closing, opening []place
+}
+
+// place is an operation's: its frame among the batch's, and itself in the listing of that frame's lane.
+type place struct{ frame, op uint32 }
+
+func (w *work) at(p place) (*framed, *listed) {
+	f := &w.frames[p.frame]
+	return f, &f.lane.ops[p.op]
 }
 
 // listed is an operation, or the broken end of a frame.
 type listed struct {
 	number uint64
-	frame  uint32
 	at     uint32 // in its frame's operations
 	hashes uint32 // where its own begin
 	claims uint16 // how many those are
@@ -54,27 +60,28 @@ type named struct {
 	hash, op uint32
 }
 
-// list reads the operations of the batch's ith frame.
-func (l *Ledger) list(i int) {
-	w, op := &l.work, &l.op
-	for f, at := &w.frames[i], 0; at < len(f.ops); {
-		length := op.ReadUnder(l.rules, f.ops[at:])
-		last := extend(&w.ops)
-		if *last = (listed{number: op.Number, frame: uint32(i), at: uint32(at), fate: senseless}); length == 0 {
-			return
+// list reads the lane's operations.
+func (l *lane) list() {
+	for _, i := range l.frames {
+		f := &l.work.frames[i]
+		f.from = len(l.ops)
+		for at := 0; at < len(f.ops); {
+			length, last := l.op.ReadUnder(l.rules, f.ops[at:]), extend(&l.ops)
+			if *last = (listed{number: l.op.Number, at: uint32(at), fate: senseless}); length == 0 {
+				break
+			}
+			l.note(f.session, &l.op, last, place{i, uint32(len(l.ops) - 1)})
+			at += length
 		}
-		l.note(f.session, op, last)
-		at += length
+		f.to = len(l.ops)
 	}
 }
 
 // note gives the last listed operation its fate, and lists the names that it claims.
-func (l *Ledger) note(s *session, op *wire.Op, last *listed) {
-	w := &l.work
-	place := uint32(len(w.ops) - 1)
+func (l *lane) note(s *session, op *wire.Op, last *listed, at place) {
 	switch v := op.Verb; {
 	case v == wire.Release || v == wire.Commit:
-		last.fate, w.closing = inOrder, append(w.closing, place)
+		last.fate, l.closing = inOrder, append(l.closing, at)
 		return
 	case len(op.Claims) == 0 || v == wire.Look:
 		last.fate = inOrder
@@ -82,63 +89,78 @@ func (l *Ledger) note(s *session, op *wire.Op, last *listed) {
 	case op.Number <= s.lastOp:
 		return
 	case v == wire.Acquire || v == wire.Try || v.IsJob():
-		last.fate, w.opening = unshared, append(w.opening, place)
+		last.fate, l.opening = unshared, append(l.opening, at)
 	default:
 		last.fate = inOrder
 	}
-	s.lastOp, last.hashes, last.claims = op.Number, uint32(len(w.hashes)), uint16(len(op.Claims))
+	s.lastOp, last.hashes, last.claims = op.Number, uint32(len(l.hashes)), uint16(len(op.Claims))
 	if name := op.Claims[0].Name; wire.IsOnce(name) { // ids sort first
-		if last.fate = inOrder; len(w.searches) < maxNamed {
-			w.searches = append(w.searches, l.ids.newSearch(name, l.firstID))
-			last.search = uint16(len(w.searches))
+		if last.fate = inOrder; len(l.searches) < maxNamed {
+			l.searches = append(l.searches, l.ids.newSearch(name, l.firstID))
+			last.search = uint16(len(l.searches))
 		}
 	}
 	for i := range op.Claims {
 		name := op.Claims[i].Name
 		h := l.hash(name)
-		if w.hashes = append(w.hashes, h); len(w.named) <= maxNamed {
-			w.named = append(w.named, named{name, uint32(h.hash), place})
+		if l.hashes = append(l.hashes, h); len(l.named) <= maxNamed {
+			l.named = append(l.named, named{name, uint32(h.hash), at.op})
 		}
 	}
 }
 
 // findShared leaves operations that name the same record to the third pass. It reports whether there is a second.
 func (l *Ledger) findShared() bool {
-	w := &l.work
-	if len(w.named) == 0 || len(w.named) > maxNamed {
+	lanes, total := l.lanes[:l.work.lanes], 0
+	for _, n := range lanes {
+		total += len(n.named)
+	}
+	if total == 0 || total > maxNamed {
 		return false
 	}
-	// A hash table, in which a cell has the place of the first with a name, plus one.
-	size := 8 << bits.Len(uint(len(w.named)))
-	w.cells = slices.Grow(w.cells[:0], size)[:size]
-	clear(w.cells)
-	for i := range w.named {
-		this := &w.named[i]
-		for at := int(this.hash) & (size - 1); ; at = (at + 1) & (size - 1) {
-			if w.cells[at] == 0 {
-				w.cells[at] = uint16(i + 1)
-				break
-			}
-			if other := &w.named[w.cells[at]-1]; other.hash == this.hash && bytes.Equal(other.name, this.name) {
-				w.ops[this.op].fate, w.ops[other.op].fate = inOrder, inOrder
-				break
+	size := 4 << bits.Len(uint(total))
+	cells := slices.Grow(l.work.cells[:0], size)[:size]
+	clear(cells)
+	l.work.cells = cells
+	for number, n := range lanes {
+		for i := range n.named {
+			this := &n.named[i]
+			for at := int(this.hash) & (size - 1); ; at = (at + 1) & (size - 1) {
+				cell := &cells[at]
+				if cell.lane == 0 {
+					*cell = nameCell{uint16(number + 1), uint16(i)}
+					break
+				}
+				if theirs := lanes[cell.lane-1]; theirs.named[cell.named].same(this) {
+					n.ops[this.op].fate, theirs.ops[theirs.named[cell.named].op].fate = inOrder, inOrder
+					break
+				}
 			}
 		}
 	}
-	w.opening = slices.DeleteFunc(w.opening, func(i uint32) bool { return w.ops[i].fate != unshared })
 	return true
 }
 
-// findRest lists what the first two passes have left.
-func (k *listing) findRest() {
-	for i := range k.ops {
-		if k.ops[i].fate != done {
-			k.rest = append(k.rest, uint32(i))
+// nameCell is for findShared's hash table. It points at the first that has a name.
+type nameCell struct {
+	lane, named uint16 // the lane plus one
+}
+
+func (n *named) same(o *named) bool { return n.hash == o.hash && bytes.Equal(n.name, o.name) }
+
+// findRest lists what the first two passes have left, in the order of the frames.
+func (w *work) findRest() {
+	for n := range w.frames {
+		f := &w.frames[n]
+		for i := f.from; i < f.to; i++ {
+			if f.lane.ops[i].fate != done {
+				w.rest = append(w.rest, place{uint32(n), uint32(i)})
+			}
 		}
 	}
 }
 
-func (k *listing) forget() {
+func (k *listing) emptyLists() {
 	k.ops, k.hashes, k.named, k.searches = emptied(k.ops), emptied(k.hashes), emptied(k.named), emptied(k.searches)
-	k.closing, k.opening, k.rest = emptied(k.closing), emptied(k.opening), emptied(k.rest)
+	k.closing, k.opening = emptied(k.closing), emptied(k.opening)
 }

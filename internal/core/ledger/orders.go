@@ -31,7 +31,7 @@ func (l *Ledger) RestoreRevocation(key sig.PublicKey) { l.revoked[key] = true }
 func (s *session) client() wire.Identity { return wire.Identity{Key: s.key, Signer: s.start.Signer} }
 
 // evictClient bars a client's sessions, and any that it starts later. It answers Full if it can do only the first.
-func (l *Ledger) evictClient(by *session, client wire.Identity) wire.Answer {
+func (l *lane) evictClient(by *session, client wire.Identity) wire.Answer {
 	switch {
 	case !l.may(by, cluster.Operator):
 		return wire.Denied
@@ -54,7 +54,7 @@ func (l *Ledger) evictClient(by *session, client wire.Identity) wire.Answer {
 }
 
 // evict bars one session.
-func (l *Ledger) evict(by *session, id wire.SessionID) wire.Answer {
+func (l *lane) evict(by *session, id wire.SessionID) wire.Answer {
 	s := l.sessions[id]
 	switch {
 	case !l.may(by, cluster.Operator):
@@ -66,12 +66,12 @@ func (l *Ledger) evict(by *session, id wire.SessionID) wire.Answer {
 	return wire.Done
 }
 
-func (l *Ledger) evictSession(by, s *session) {
+func (l *lane) evictSession(by, s *session) {
 	l.bar(s)
 	l.work.orders = append(l.work.orders, Order{By: by.stamp.Session, Key: s.key, Session: s.stamp.Session})
 }
 
-func (l *Ledger) bar(s *session) {
+func (l *lane) bar(s *session) {
 	if l.touch(s); !s.evicted {
 		s.evicted = true
 		l.dismiss([]*session{s})
@@ -79,7 +79,7 @@ func (l *Ledger) bar(s *session) {
 }
 
 // dismiss denies the requests that barred sessions are waiting for. Their tickets end as in an expiry, which every client expects.
-func (l *Ledger) dismiss(sessions []*session) {
+func (l *lane) dismiss(sessions []*session) {
 	if !l.has(wire.BarredWaitersDenied) {
 		return
 	}
@@ -100,7 +100,7 @@ func (l *Ledger) dismiss(sessions []*session) {
 
 // revoke checks a signature while the whole shard waits. So only an operator may
 // ask for that, and a session that hands in a false order can ask no more.
-func (l *Ledger) revoke(by *session, op *wire.Op) wire.Answer {
+func (l *lane) revoke(by *session, op *wire.Op) wire.Answer {
 	order := *op.Revocation
 	switch {
 	case by.start.Role < cluster.Operator:

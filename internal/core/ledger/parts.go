@@ -36,6 +36,12 @@ func (l *Ledger) touch(s *session) *wire.PartWriter {
 	return s.part
 }
 
+// loneWriter shares no cache line with the writer of another lane.
+type loneWriter struct {
+	wire.PartWriter
+	_ [64]byte
+}
+
 func (l *Ledger) beginPart(s *session) {
 	l.preserve(s)
 	w := &l.work
@@ -46,7 +52,7 @@ func (l *Ledger) beginPart(s *session) {
 	if n := len(w.unused); n > 0 {
 		s.part, w.unused = w.unused[n-1], w.unused[:n-1]
 	} else {
-		s.part = new(wire.PartWriter)
+		s.part = &new(loneWriter).PartWriter
 	}
 	w.room -= s.part.Room()
 	s.part.Begin()
@@ -60,46 +66,71 @@ func (l *Ledger) answer(s *session, op uint64, a wire.Answer) { l.touch(s).Outco
 func (l *Ledger) finish() *Result {
 	w := &l.work
 	w.journal.worn = l.wear(&l.counters) - l.wear(&w.journal.counters)
-	l.hashEntries()
+	l.lanes[0].hashEntries()
+	for _, p := range w.parts {
+		if p.session.lane == nil {
+			l.lightest().adopt(p.session)
+		}
+	}
+	l.sideBySide((*lane).endParts)
 	slices.SortFunc(w.parts, begun.compare)
 	result := &Result{Parts: make([]Part, len(w.parts)), Grants: w.grants, Parcels: w.takeParcels()}
 	leaves := make([]sig.Hash, len(w.parts), merkle.Room(len(w.parts)+len(result.Parcels)))
-	for from := 0; from < len(w.parts); from += groupSize {
-		to := min(from+groupSize, len(w.parts))
-		l.endParts(w.parts[from:to], result.Parts[from:to], leaves[from:to])
+	for i, p := range w.parts {
+		if i%groupSize == 0 {
+			l.fetchCharged(w.parts[i:min(i+groupSize, len(w.parts))])
+		}
+		leaves[i] = p.session.hash
+		l.report(p.session, &result.Parts[i])
 	}
 	for i := range result.Parcels {
 		leaves = append(leaves, result.Parcels[i].Leaf())
 	}
 	result.Tree = merkle.New(leaves)
-	l.forgetBatch()
+	l.endJournal()
+	w.frames, w.rest, w.plan = emptied(w.frames), emptied(w.rest), wire.Plan{}
 	if w.parts, w.grants = w.parts[:0], nil; w.room > min(maxUnusedRoom, l.pool(forRequests)/8) {
 		w.parts, w.unused, w.room = nil, nil, 0
 	}
 	return result
 }
 
-// endParts ends a group's parts, and gives each its place in the result and its leaf.
-func (l *Ledger) endParts(group []begun, parts []Part, leaves []sig.Hash) {
+// endParts encodes and hashes the parts of the lane's sessions.
+func (l *lane) endParts() {
+	for group := range slices.Chunk(l.parts, groupSize) {
+		for _, s := range group {
+			prefetch.Add(&l.ahead.places, &s.sessionState)
+		}
+		l.ahead.places.Fetch()
+		for _, s := range group {
+			s.endPart(&l.sealer)
+		}
+		l.sealer.Seal(&l.hasher)
+	}
+}
+
+func (s *session) endPart(sealer *wire.Sealer) {
+	s.stamp.Seq++
+	s.stamp.Prev = s.hash
+	size := s.part.Size()
+	s.unacked = append(s.unacked, sealer.End(s.part, &s.stamp, &s.hash))
+	s.backlog += size
+	s.unread += size + lengthOfAPart
+	s.requests.Trim()
+}
+
+// report charges a session for the part that has ended, and gives that its place in the result.
+func (l *Ledger) report(s *session, p *Part) {
 	w := &l.work
-	for _, p := range group {
-		prefetch.Add(&l.ahead.places, &p.session.sessionState)
+	l.unsettle(s, s.part.Size())
+	if s.requests.Large() {
+		w.journal.large = append(w.journal.large, largeSession{s, s.stamp.Seq})
 	}
-	l.ahead.places.Fetch()
-	l.fetchCharged(group)
-	for _, p := range group {
-		l.endPart(p.session)
-	}
-	w.sealer.Seal(&l.hasher)
-	for i := range group {
-		s, p := group[i].session, &parts[i]
-		l.unsettle(s, s.part.Size())
-		w.unused, w.room = append(w.unused, s.part), w.room+s.part.Room()
-		s.part, s.active = nil, l.clock.steady
-		p.Stamp, p.Key = s.stamp, s.key
-		p.Lease, p.Unacked, leaves[i] = s.lease(), s.unacked, s.hash
-		p.Dropped = !l.weigh(s, 0)
-	}
+	w.unused, w.room = append(w.unused, s.part), w.room+s.part.Room()
+	s.part, s.lane, s.active = nil, nil, l.clock.steady
+	p.Stamp, p.Key = s.stamp, s.key
+	p.Lease, p.Unacked = s.lease(), s.unacked
+	p.Dropped = !l.weigh(s, 0)
 }
 
 // fetchCharged fetches what charge needs for a group of sessions.
@@ -112,16 +143,4 @@ func (l *Ledger) fetchCharged(group []begun) {
 		sum += p.session.quota.fetch() + byte(p.session.part.Size())
 	}
 	prefetch.Keep(sum)
-}
-
-func (l *Ledger) endPart(s *session) {
-	s.stamp.Seq++
-	s.stamp.Prev = s.hash
-	size := s.part.Size()
-	s.unacked = append(s.unacked, l.work.sealer.End(s.part, &s.stamp, &s.hash))
-	s.backlog += size
-	s.unread += size + lengthOfAPart
-	if s.requests.Trim(); s.requests.Large() {
-		l.work.journal.large = append(l.work.journal.large, largeSession{s, s.stamp.Seq})
-	}
 }

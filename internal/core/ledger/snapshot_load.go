@@ -70,7 +70,7 @@ func (ld *Loader) Ledger() (*Ledger, error) {
 		r := l.record(c)
 		var after lock.Summary
 		r.last.Summary(&after)
-		l.queue(r).Restore(&after, c)
+		l.lanes[0].queue(r).Restore(&after, c)
 		if after.Holds(c.Ticket) {
 			c.Owner.request.held++
 			c.Owner.request.session.locked += toCopy(c, r)

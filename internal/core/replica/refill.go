@@ -216,6 +216,7 @@ func (r *Replica) loadChunks() {
 	f := r.refill
 	if r.KeepsNoLog && r.Ledger.Tip().Index > 0 {
 		r.Ledger, r.shared = ledger.New(r.File, r.Shard), 0
+		r.Ledger.Crew = r.Crew
 	}
 	var chunks []*wire.Chunk
 	for _, s := range f.streams {
@@ -271,6 +272,7 @@ func (r *Replica) loadSpooled() {
 
 func (r *Replica) install(l *ledger.Ledger) {
 	r.Ledger, r.logged, r.fetch.refilled = l, 0, true
+	r.Ledger.Crew = r.Crew
 	r.refillFailed = false
 	r.env.Log().Info("copied the state", "batch", r.Ledger.Tip().Index)
 	r.owner.Installed()

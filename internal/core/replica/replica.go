@@ -25,6 +25,8 @@ type Config struct {
 	LeaveLog bool
 	// KeepsNoLog is for an owner that has promised nobody its ledger, which may so be dropped when a refill's first chunk comes.
 	KeepsNoLog bool
+	// Crew is the ledger's, and may be nil.
+	Crew ledger.Crew
 	// Gauge is told the ledger's footprint in a witness's turn, and must not block. Nil means that there is no limit.
 	Gauge func(footprint int64) core.Fill
 }

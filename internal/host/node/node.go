@@ -103,6 +103,7 @@ type node struct {
 type shard struct {
 	number uint16
 	store  *store.Store
+	lanes  lanes
 	start  Start
 	core   core.Core
 	loop   *shell.Loop
@@ -141,7 +142,8 @@ func run(ctx context.Context, dir string, o Options, load loader) error {
 	defer stopAdmin()
 	for number := range member.File.Shards {
 		if member.Credential.Role == cluster.Coordinator || member.File.Shards[number].Witness(member.Credential.Key) >= 0 {
-			s := &shard{number: uint16(number)}
+			s := &shard{number: uint16(number), lanes: newLanes()}
+			defer s.lanes.Close()
 			n.shards = append(n.shards, s)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/core/ledger"
+	"github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -118,6 +119,7 @@ func contents(l *ledger.Ledger) string {
 func (g *ledgerLog) check() error {
 	file := g.file()
 	ledgers, origins := []*ledger.Ledger{g.load(file, g.Start)}, []string{"the start"}
+	ledgers[0].Crew = new(ledgertest.Crew)
 	for _, b := range g.Batches {
 		for n, l := range ledgers {
 			if err := b.replay(l); err != nil {

@@ -99,7 +99,7 @@ var mutants = []mutant{
 	{across + "release a pin when its lease is lost", "core/session/across.go", "r.isPin() && r.granted", "false"},
 	{across + "forget before every pin is written", "core/span/span.go", "r.committed && r.all(func(l *leg) bool { return l.saved })", "r.committed"},
 	{across + "ignore what a step cites", "core/ledger/cut.go", "add(s.cites, id)", "add(s.cites[:0], id)"},
-	{across + "leave a cut incomplete", "core/ledger/cut.go", "ledgers[f.To()].unpin(f)", "_ = f"},
+	{across + "leave a cut incomplete", "core/ledger/cut.go", "ledgers[f.To()].lanes[0].unpin(f)", "_ = f"},
 }
 
 // These start the name of a mutant that needs requests across shards, busy clients, or a coordinator with client keys.
