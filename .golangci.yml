@@ -34,7 +34,6 @@ linters:
             - pkg: github.com/lockledger/lockledger/internal/lab
             - pkg: github.com/lockledger/lockledger/internal/cli
             - pkg: github.com/lockledger/lockledger$
-            - pkg: github.com/lockledger/lockledger/internal/format1
         protocol:
           files: ["**/internal/protocol/**", "!$test"]
           deny:
@@ -52,7 +51,6 @@ linters:
             - pkg: github.com/lockledger/lockledger/internal/lab
             - pkg: github.com/lockledger/lockledger/internal/cli
             - pkg: github.com/lockledger/lockledger$
-            - pkg: github.com/lockledger/lockledger/internal/format1
         host:
           files: ["**/internal/host/**", "!$test"]
           deny:
@@ -74,6 +72,11 @@ linters:
           files: ["**/internal/format1/**", "!$test"]
           list-mode: strict
           allow: [$gostd, golang.org/x/sync, github.com/lockledger/lockledger/internal/base, github.com/lockledger/lockledger/internal/protocol/cluster]
+        # Witnesses reach it through one package. Workers do not link it, which a test there checks.
+        no-format1:
+          files: ["**/internal/base/**", "**/internal/protocol/**", "**/internal/core/**", "!**/internal/core/anyformat/**", "!$test"]
+          deny:
+            - pkg: github.com/lockledger/lockledger/internal/format1
         client:
           files: ["${config-path}/*.go", "!$test"]
           deny:

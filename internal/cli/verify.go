@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/core/anyformat"
 	"github.com/lockledger/lockledger/internal/format1"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -111,8 +112,8 @@ func (c *verifyCommand) verify(ctx context.Context, f *cluster.File, path string
 }
 
 func verifyFile(f *cluster.File, content []byte) (*verified, error) {
-	if evidence.Is(content) {
-		v, err := evidence.Check(f, content)
+	if anyformat.IsEvidence(content) {
+		v, err := anyformat.CheckEvidence(f, content)
 		if err != nil {
 			return nil, err
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/core/anyformat"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -92,7 +93,7 @@ func Load(cfg Config, view View, convicted func(*evidence.Verdict)) (*Keeper, er
 		if k.loadHeaders(encoded) {
 			continue
 		}
-		v, err := evidence.Check(cfg.File, encoded)
+		v, err := anyformat.CheckEvidence(cfg.File, encoded)
 		if err != nil {
 			continue // it is about nodes that have left the cluster file, and stays on disk, unlisted
 		}
@@ -231,7 +232,7 @@ func (k *Keeper) ReceivePiece(from core.Peer, m *wire.Evidence) {
 	answer := &wire.Custody{Step: wire.Settled}
 	k.Beside(from, func() {
 		answer.Piece = m.Hash()
-		v, err = evidence.Check(k.File, m.Piece)
+		v, err = anyformat.CheckEvidence(k.File, m.Piece)
 	}, func() {
 		settled := func() {
 			if from.Role != core.Abroad { // that link is one-way

@@ -19,6 +19,7 @@ import (
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/cli"
+	"github.com/lockledger/lockledger/internal/core/anyformat"
 	"github.com/lockledger/lockledger/internal/core/coordinator"
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/core/replica"
@@ -251,7 +252,7 @@ func TestEveryNodeReadsItsData(t *testing.T) {
 				t.Errorf("%s has the open tickets %+v", n.Name, tickets)
 			}
 			for shard, pieces := range got.evidence {
-				if isWitness && !slices.ContainsFunc(pieces, func(b []byte) bool { return must(evidence.Check(file, b)).Charge == evidence.KeptBack }) {
+				if isWitness && !slices.ContainsFunc(pieces, func(b []byte) bool { return must(anyformat.CheckEvidence(file, b)).Charge == evidence.KeptBack }) {
 					t.Errorf("%s has lost its evidence in shard %d", n.Name, shard)
 				}
 			}
@@ -392,7 +393,7 @@ func TestEvidence(t *testing.T) {
 	eachFixture(t, func(t *testing.T, fixture string) {
 		file := must(cluster.Parse(read(fixture, "evidence", cluster.FileName)))
 		for _, p := range pieces {
-			v, err := evidence.Check(file, read(fixture, "evidence", p.file+".evidence"))
+			v, err := anyformat.CheckEvidence(file, read(fixture, "evidence", p.file+".evidence"))
 			if err != nil || v.Kind != p.kind || v.Charge != p.charge || v.Record != p.record ||
 				v.Coordinator != "coordinator-0" || v.Deposes != (p.kind != evidence.KindReport) {
 				t.Errorf("%s: %+v, %v", p.file, v, err)

@@ -11,10 +11,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lockledger/lockledger/internal/core/anyformat"
 	"github.com/lockledger/lockledger/internal/format1"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
-	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/tools/archive"
 	"github.com/lockledger/lockledger/internal/tools/audit"
 	"github.com/lockledger/lockledger/internal/tools/follow"
@@ -51,7 +51,7 @@ func TestEveryVectorOfOldEvidence(t *testing.T) { checkEvidenceVectors(t, format
 
 func checkEvidenceVectors(t *testing.T, fixture string) {
 	eachVector(t, fixture, "evidence.json", func(v *vector, f *cluster.File, b []byte) {
-		got, err := evidence.Check(f, b)
+		got, err := anyformat.CheckEvidence(f, b)
 		if (err != nil) != (v.Failure != "") {
 			t.Errorf("%s: %v, want %q", v.Name, err, v.Failure)
 		} else if want := v.Verdict; err == nil && (got.ID != want.ID || string(got.Kind) != want.Kind || got.Charge.String() != want.Charge ||

@@ -55,7 +55,10 @@ const (
 	FalseOpening
 )
 
-var chargeNames = withRetired([]string{
+// Retired is added to a charge's number in format 1, to stand for one that today's format lacks or makes with another kind of evidence.
+const Retired Charge = 128
+
+var chargeNames = []string{
 	WrongResult: "wrong-result", WrongBatch: "wrong-batch", Usurped: "usurped",
 
 	BadReply: "bad-reply", WrongReply: "wrong-reply", KeptBack: "kept-back", VoidReceipt: "void-receipt",
@@ -67,11 +70,14 @@ var chargeNames = withRetired([]string{
 	FalseCertificate: "false-certificate", FalseEntry: "false-entry", FalseDelivery: "false-delivery", Reordered: "reordered",
 	ForgedFrame: "forged-frame", ForgedNotice: "forged-notice", ForgedOutcome: "forged-outcome",
 	FalseOpening: "false-opening",
-})
+
+	Retired + 2: "wrong-frame", Retired + 4: "withheld-frame", Retired + 5: "withheld-expiry", Retired + 6: "late-writes",
+	Retired + 8: "withheld-outcome", Retired + 36: "overtaken", Retired + 77: "false-batch",
+}
 
 // Kind is the kind of evidence that makes the charge.
 func (c Charge) Kind() Kind {
-	c %= retired
+	c %= Retired
 	switch {
 	case c >= Forked:
 		return KindProof

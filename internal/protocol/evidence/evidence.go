@@ -18,7 +18,6 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/sig"
-	"github.com/lockledger/lockledger/internal/format1"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
@@ -71,17 +70,15 @@ func (p *piece) Code(c *codec.Coder) {
 	p.exhibit.Code(c)
 }
 
-// Is reports whether b is marked as a piece.
-func Is(b []byte) bool { return bytes.HasPrefix(b, []byte(Magic)) || format1.IsEvidence(b) }
+// Is reports whether b is marked as a piece of today's format.
+func Is(b []byte) bool { return bytes.HasPrefix(b, []byte(Magic)) }
 
 // Encode makes a piece. It checks nothing.
 func Encode(f *cluster.File, e Exhibit) []byte { return codec.Append(nil, &piece{f.ID, e}) }
 
 // Check says what a piece shows, or why it shows nothing. The verdict keeps b.
+// For a piece that may be older than an upgrade, use package anyformat.
 func Check(f *cluster.File, b []byte) (*Verdict, error) {
-	if format1.IsEvidence(b) {
-		return checkFormat1(f, b)
-	}
 	var p piece
 	if err := codec.Decode(b, &p); err != nil {
 		return nil, err

@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 
+	"github.com/lockledger/lockledger/internal/core/anyformat"
 	"github.com/lockledger/lockledger/internal/format1"
-	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/tools/follow"
 )
 
@@ -18,7 +18,7 @@ func (s *auditor) format1(ctx context.Context, archive follow.Archive) error {
 	}
 	err := from.Format1(ctx, s.shard, func(l *format1.Ledger) { s.beginAfter(l.Tip().Index, 0) }, func(b *format1.Replayed) error {
 		if fault := follow.Format1Fault(s.file, b.Forged); fault != nil && (s.fault == nil || s.fault.Epoch != fault.Epoch) {
-			proof, err := evidence.Check(s.file, b.Proof)
+			proof, err := anyformat.CheckEvidence(s.file, b.Proof)
 			if err == nil && s.Proven != nil {
 				err = s.Proven(ctx, proof)
 			}

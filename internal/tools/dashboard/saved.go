@@ -11,9 +11,9 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/lockledger/lockledger/internal/core/anyformat"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
-	"github.com/lockledger/lockledger/internal/protocol/evidence"
 )
 
 // Limits on the files that are opened at once.
@@ -80,7 +80,7 @@ func (s *Saved) check(name string, file *cluster.File) (p piece, err error) {
 	if err != nil {
 		return p, err
 	}
-	v, err := evidence.Check(file, content)
+	v, err := anyformat.CheckEvidence(file, content)
 	return piece{v, name, file}, err
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/core/anyformat"
 	"github.com/lockledger/lockledger/internal/host/ask"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
@@ -116,7 +117,7 @@ func (g *gatherer) has(listed *evidence.Verdict) bool {
 }
 
 func (g *gatherer) add(id string, piece []byte) {
-	v, err := evidence.Check(g.member.File, piece)
+	v, err := anyformat.CheckEvidence(g.member.File, piece)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if err == nil {
