@@ -166,6 +166,7 @@ func TestARepeatBehindAHeldIDIsToldHowItsOtherIDWasUsed(t *testing.T) {
 		b.check(err)
 		for id, want := range map[lockledger.Lock]error{paid: lockledger.ErrAlreadyCommitted, off: lockledger.ErrCalledOff} {
 			for call, try := range map[string]func(context.Context) error{
+				"Apply":      func(ctx context.Context) error { _, err := b.Apply(ctx, held, id, lockledger.Add("a", 1)); return err },
 				"Acquire":    func(ctx context.Context) error { _, err := b.Acquire(ctx, held, id); return err },
 				"TryAcquire": func(ctx context.Context) error { _, err := b.TryAcquire(ctx, held, id); return err },
 			} {
