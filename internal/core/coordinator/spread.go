@@ -200,27 +200,32 @@ func (c *Coordinator) coming(n int) bool {
 	return asked != 0 && (c.now-asked < resendEvery || arriving != 0 && c.now-arriving < stalledAfter)
 }
 
-// kept is a large frame in a batch, with the witnesses that have it.
+// kept is a frame in a batch, with the witnesses that have it.
 type kept struct {
 	*wire.Frame
 	by uint16
 }
 
-// keptOf lists a batch's large frames.
-func (c *Coordinator) keptOf(frames []wire.Frame, by map[sig.Hash]uint16) (large []kept) {
+// keptOf lists a batch's large frames, and the small ones that witnesses on full links have.
+func (c *Coordinator) keptOf(frames []wire.Frame, by map[sig.Hash]uint16) (list []kept) {
+	full := c.term.names.full
 	for i := range frames {
 		if f := &frames[i]; c.large(f) {
-			large = append(large, kept{f, by[f.Digest()]})
+			list = append(list, kept{f, by[f.Digest()]})
+		} else if full != 0 && len(f.Ops) >= leastGap {
+			list = append(list, kept{f, by[f.Digest()] & full})
 		}
 	}
-	return large
+	return list
 }
 
 // firstTakers lists the witnesses to send a new batch to. If f+1 have all its large frames, it goes only to those.
 func (c *Coordinator) firstTakers(f *flight) (to []int) {
 	have := ^uint16(0)
-	for _, k := range f.large {
-		have &= k.by
+	for _, k := range f.kept {
+		if c.large(k.Frame) {
+			have &= k.by
+		}
 	}
 	for n := range c.witnesses {
 		if have>>n&1 == 1 || bits.OnesCount16(have) < c.shard.Quorum() {
@@ -230,10 +235,10 @@ func (c *Coordinator) firstTakers(f *flight) (to []int) {
 	return to
 }
 
-// proposedTo leaves out the large frames that a witness has.
+// proposedTo leaves out the kept frames that a witness has.
 func (f *flight) proposedTo(n int) wire.Message {
 	var has []*wire.Frame
-	for _, k := range f.large {
+	for _, k := range f.kept {
 		if k.by>>n&1 == 1 {
 			has = append(has, k.Frame)
 		}
@@ -245,16 +250,20 @@ func (f *flight) proposedTo(n int) wire.Message {
 }
 
 // receiveFetchFrame sends a batch again, to a witness that has lost one of its frames or never got it.
+// It then leaves out no small frame, or each could cost a round trip.
 func (c *Coordinator) receiveFetchFrame(n int, m *wire.FetchFrame) {
 	if c.term == nil {
 		return
 	}
 	for _, f := range c.term.flight {
-		for i := range f.large {
-			if k := &f.large[i]; k.Digest() == m.Digest && k.by>>n&1 == 1 {
+		if !slices.ContainsFunc(f.kept, func(k kept) bool { return k.Digest() == m.Digest && k.by>>n&1 == 1 }) {
+			continue
+		}
+		for i := range f.kept {
+			if k := &f.kept[i]; k.Digest() == m.Digest || !c.large(k.Frame) {
 				k.by &^= 1 << n
-				c.sendAgain(n, f)
 			}
 		}
+		c.sendAgain(n, f)
 	}
 }

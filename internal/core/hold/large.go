@@ -14,19 +14,24 @@ func (r *Rule) large(o *relay) bool { return o.Large(len(r.file.Shards[r.shard].
 // named lists the open offers that are large, and the next to be. The leader's question costs each a round trip, which so is shared by two.
 func (r *Rule) named() []*relay {
 	list := slices.DeleteFunc(slices.Clone(r.open), func(o *relay) bool { return !o.open || !r.large(o) })
+	return append(list, r.bulkyNext()...)
+}
+
+// bulkyNext lists the large frame that is next to be offered, if there is one.
+func (r *Rule) bulkyNext() []*relay {
 	if len(r.bulky) > 0 {
 		if o := r.next(r.bulky[0]); o != nil && r.large(o) {
-			list = append(list, o)
+			return []*relay{o}
 		}
 	}
-	return list
+	return nil
 }
 
 // Named is what the leader is sent in place of large frames.
 func (r *Rule) Named() *wire.Named {
 	m := new(wire.Named)
 	for _, o := range r.named() {
-		m.Frames = append(m.Frames, wire.FrameName{Session: o.Session, Number: o.Number, Digest: o.Digest()})
+		m.Frames = append(m.Frames, o.Name())
 	}
 	return m
 }
@@ -40,10 +45,10 @@ func (r *Rule) Heard() {
 	}
 }
 
-// Large returns a large frame that is named, or stamped and not yet settled, or nil.
-func (r *Rule) Large(digest sig.Hash) *wire.Frame {
-	for _, list := range [][]*relay{r.named(), r.stamped} {
-		if i := slices.IndexFunc(list, func(o *relay) bool { return r.large(o) && o.Digest() == digest }); i >= 0 {
+// Frame returns a frame that is offered or named, or stamped and not yet settled, or nil.
+func (r *Rule) Frame(digest sig.Hash) *wire.Frame {
+	for _, list := range [][]*relay{r.open, r.bulkyNext(), r.stamped} {
+		if i := slices.IndexFunc(list, func(o *relay) bool { return o.Digest() == digest }); i >= 0 {
 			return &list[i].Frame
 		}
 	}

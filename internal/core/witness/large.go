@@ -8,7 +8,7 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// This file puts a batch together from large frames that have come before it. It is then checked like any other.
+// This file puts a batch together from frames that have come before it. It is then checked like any other.
 
 const (
 	// This is twice what an honest leader sends ahead.
@@ -67,7 +67,8 @@ func (w *Witness) receiveLarge(from int, m wire.Message) {
 		w.epoch.ahead.add(m)
 	case *wire.FetchFrame:
 		w.rule.Heard()
-		if f := w.rule.Large(m.Digest); f != nil && !w.env.Backlogged(core.Coordinator(from)) {
+		w.rule.Asked(m.Digest)
+		if f := w.rule.Frame(m.Digest); f != nil && f.Large(len(w.peers)) && !w.env.Backlogged(core.Coordinator(from)) {
 			w.offerToLeader(&wire.Offers{Frames: []wire.Frame{*f}})
 		}
 	case *wire.Abridged:
@@ -89,7 +90,7 @@ func (w *Witness) receiveAbridged(from int, m *wire.Abridged) {
 	for _, g := range m.Gaps {
 		if p := ahead.find(g.Frame); p != nil && len(p.ops) == p.size {
 			ops = append(ops, p.ops)
-		} else if f := w.rule.Large(g.Frame); f != nil {
+		} else if f := w.rule.Frame(g.Frame); f != nil {
 			ops = append(ops, f.Ops)
 		} else {
 			w.toLeader(&wire.FetchFrame{Digest: g.Frame})

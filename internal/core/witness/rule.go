@@ -17,11 +17,11 @@ type ruled struct{ w *Witness }
 func (r ruled) Now() time.Duration { return r.w.instant() }
 func (r ruled) Wall() int64        { return r.w.env.Wall() }
 
-// Offer only names the large frames.
+// Offer sends large frames as names, in a message of their own.
 func (r ruled) Offer(m *wire.Offers) {
 	w, all := r.w, len(m.Frames)
 	m.Frames = slices.DeleteFunc(m.Frames, func(f wire.Frame) bool { return f.Large(len(w.peers)) })
-	if len(m.Frames) > 0 {
+	if len(m.Frames)+len(m.Names) > 0 {
 		w.offerToLeader(m)
 	}
 	if len(m.Frames) < all && w.epoch.opened && w.Ledger.Rules() > wire.FirstRules {

@@ -67,7 +67,7 @@ func (l *liar) censored(f *wire.Frame) bool {
 
 // heeded returns the offers that the honest core gets. The others wait for their direct copies, if for anything.
 func (l *liar) heeded(m *wire.Offers) *wire.Offers {
-	heeded, deaf := new(wire.Offers), l.cheat().deaf
+	heeded, deaf := &wire.Offers{Names: m.Names}, l.cheat().deaf
 	for i := range m.Frames {
 		if f := &m.Frames[i]; !l.censored(f) && (deaf == nil || !deaf(l, f)) {
 			heeded.Frames = append(heeded.Frames, *f)

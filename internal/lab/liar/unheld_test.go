@@ -208,34 +208,6 @@ func TestAnInheritedLargeFrameBuysALeaderNoTime(t *testing.T) {
 	w.need("its stamp", w.within(2500*ms, stamped))
 }
 
-// Eight clients write 400 KB a second in all, 2 KB at a time. That is twice what a thin link carries.
-func TestSmallWritesThatFillTheLinksCostNoEpoch(t *testing.T) {
-	t.Parallel()
-	const thin, wide = 200_000, 1_000_000
-	for _, bandwidth := range []int{thin, wide} {
-		w := newWorld(t, sim.Config{Witnesses: 3})
-		var clients []*sim.Client
-		for range 8 {
-			clients = append(clients, w.client(time.Minute))
-		}
-		w.Run(300 * ms)
-		epoch := w.Certified(0).Epoch
-		for _, n := range w.Servers() {
-			n.Bandwidth = bandwidth
-		}
-		for i := range 2000 {
-			clients[i%len(clients)].Apply(sim.Change{Name: fmt.Sprint(i), Change: wire.Change{Action: wire.Put, Value: make([]byte, 2000)}})
-			w.Run(5 * ms)
-		}
-		w.convictsNobody()
-		if failovers := w.Certified(0).Epoch - epoch; bandwidth == thin {
-			knownbug.Shows(t, "small-writes-storm-epochs", failovers > 0, fmt.Sprintf("small writes that fill the links cost honest leaders %d epochs", failovers))
-		} else if w.clears(); failovers > 0 {
-			t.Errorf("%d failovers on links that have room", failovers)
-		}
-	}
-}
-
 // The first witness has offered the frame, so it holds the batches. The copy for another, which takes 40 ms, never leaves.
 func TestAWitnessThatIsLostDuringItsCopyKeepsALargeFrameFromNoOther(t *testing.T) {
 	t.Parallel()

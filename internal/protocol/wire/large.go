@@ -24,16 +24,20 @@ type FrameName struct {
 	Digest  sig.Hash
 }
 
+// Name returns the frame's name.
+func (f *Frame) Name() FrameName { return FrameName{f.Session, f.Number, f.Digest()} }
+
 // Code implements codec.Format.
-func (m *Named) Code(c *codec.Coder) {
-	codec.List(c, &m.Frames, func(f *FrameName, c *codec.Coder) {
-		f.Session.Code(c)
-		codec.U64(c, &f.Number)
-		c.Fixed(f.Digest[:])
-	})
+func (f *FrameName) Code(c *codec.Coder) {
+	f.Session.Code(c)
+	codec.U64(c, &f.Number)
+	c.Fixed(f.Digest[:])
 }
 
-// FetchFrame asks the leader or a witness for a large frame. With no digest, it only says that the leader has heard a Named.
+// Code implements codec.Format.
+func (m *Named) Code(c *codec.Coder) { codec.List(c, &m.Frames, (*FrameName).Code) }
+
+// FetchFrame asks the leader or a witness for a frame that it has named. With no digest, it only says that the leader has heard a Named.
 type FetchFrame struct{ Digest sig.Hash }
 
 // Code implements codec.Format.
@@ -55,7 +59,7 @@ func (m *Piece) Code(c *codec.Coder) {
 	c.Require(m.Of <= MaxOps && uint64(m.At)+uint64(len(m.Bytes)) <= uint64(m.Of), "piece outside its frame")
 }
 
-// Abridged is a Proposed without the operations of large frames that its receiver has.
+// Abridged is a Proposed without the operations of some frames that its receiver has.
 type Abridged struct {
 	Proposal Proposal
 	Gaps     []Gap
