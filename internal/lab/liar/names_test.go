@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -60,6 +61,25 @@ func TestSmallWritesThatFillTheLinksCostNoEpoch(t *testing.T) {
 			}
 		})
 	}
+}
+
+// All that a coordinator receives shares one line, which is too thin even for the clients' own copies.
+func TestSmallWritesThatOverloadOneSharedLineCostNoEpoch(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, sim.Config{Witnesses: 5})
+	epoch := w.Certified(0).Epoch
+	w.flood(300_000)
+	for _, n := range w.Coordinators {
+		n.Line = &sim.Line{Bandwidth: 300_000}
+	}
+	w.Run(10 * time.Second)
+	w.convictsNobody()
+	var failovers wire.Epoch
+	for _, n := range w.Witnesses {
+		w.Idle(n.Witness(0).Replica)
+		failovers = max(failovers, n.Witness(0).Status().Epoch-epoch)
+	}
+	knownbug.Shows(t, "small-writes-storm-epochs", failovers > 0, fmt.Sprintf("small writes that overload a line cost honest leaders %d epochs", failovers))
 }
 
 func TestLongLinksWithRoomCarryNoNames(t *testing.T) {
