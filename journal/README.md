@@ -28,6 +28,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [One rule against a held write](held-writes.md)
 - [Trying the hold rule as its opponent](held-writes-review.md)
 - [Cheaper relays that keep the bound](relays.md)
+- [Frames by name on full links](names.md)
 - [Telling late writes from slow workers](lateness.md)
 - [Time that no leader could have used](outages-and-blame.md)
 - [A provider with client keys](provider-keys.md)
@@ -149,6 +150,10 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 
 - [The simulator](simulator.md)
 - [Playing the model's counterexamples on the real code](scenario-tests.md)
+- [Models of `Once` ids and signers](models-of-ids.md)
+- [Early commits and all shards at once: the study and the models](models-of-early-commits.md)
+- [Leases, clients, keys and freezes when the witnesses change](models-of-changes.md)
+- [Gateways: the study and the models](models-of-gateways.md)
 - [The fault drill: checking promises from outside](fault-drill.md)
 - [Checking `Get` and `Apply` from outside](checking-one-round.md)
 - [The healthy holder that lost its lock](starved-holder.md)

@@ -68,6 +68,18 @@ With the grace no key has the power to begin with, and witnesses keep no opinion
 - **An age counts for at most the grace.** So a client that is paused while it gathers loses protection for the rest of its pause, as it did when it was paused before its relay's write.
   On a machine with more running threads than cores, a relay's oldest write was 1.1 to 1.2 ms old at the median, and 1.6 to 2.0 at the ninth decile. Counted from its arrival at a witness, no write's bound is ever longer than before.
 
+## What each rule gained
+
+Three rounds took turns on a quiet 32-core machine, with a million records, 3 s at 120,000 grants a second and 3 s of the burst. The code had one sync a batch, and still sent batches after the leader's replay.
+
+| | a transfer's p99 at 120,000, ms | in the burst | µs a grant at 120,000: the leader | the busiest witness |
+|---|---|---|---|---|
+| before | 19.7, 16.1, 17.9 | 49, 46, 59 | 32.4 to 33.0 | 19.3 to 19.5 |
+| late offers alone | 15.9, 17.1, 17.7 | 53, 42, 47 | 30.7 to 30.9 | 17.9 to 19.3 |
+| and gathered relays | 18.9, 17.7, 16.9 | 46, 49, 54 | 31.2 to 31.8 | 18.0 to 18.7 |
+
+Late offers save the leader 6% and a witness about 3%. Gathering saves a witness about 3% more, which is within the spread. Neither moved the p99 beyond the noise. The variant that waits for a batch was not timed again.
+
 ## What a cheat gains
 
 `TestGatheredRelaysAndLateOffersGainACheatNothing` measures how long after a write's sending a read can be made, and still be answered first. Links take at most 20 µs, and the tolerance is 3 ms.

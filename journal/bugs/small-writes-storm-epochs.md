@@ -27,6 +27,6 @@ Making the smaller share or a longer patience depend on a backlog does not help,
 [Smaller batches on full links](crowd-stays-in-step.md) are no cure either. In the simulator they put the storm off for over 5 s, so the test now runs for 10, and the three links lose 9, 3 and 0 epochs.
 With a floor of 4 KiB, real processes lost 12 to 15 in three runs, against 9 to 18 side by side without it.
 
-**Untried.** Offering small frames by name while the link has a backlog would save three of the seven copies, and change no clock. It too would only move the limit.
+**Partly mended.** [Frames now go by name on full links](../names.md). The load above then needs 12 Mbit/s, and at 10 the storm remains.
 
-**Test.** `TestSmallWritesThatFillTheLinksCostNoEpoch` is expected to fail on thin links. It demands that nobody is convicted there, and that wider links cost no epoch and no record.
+**Test.** `TestSmallWritesThatOverloadOneSharedLineCostNoEpoch` is expected to fail, and demands that nobody is convicted. `TestSmallWritesThatFillTheLinksCostNoEpoch` now passes.
