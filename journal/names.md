@@ -51,6 +51,7 @@ Names alone were not enough, which was a surprise. The leader cut each batch bef
 
 - **A fixed small batch while links are full** was replaced by the halving that batches already had. One backlog in a burst would have capped a fast shard for 5 s.
 - **Forgetting the backlog with each epoch** made a failover on full links cost 2 to 8 epochs. It now costs 1 or 2.
+- **A whole offer behind a named one** of its session had an honest leader blamed for knowing a frame that it could not yet stamp. A second reader found that. The earlier ones now go whole with it.
 - **Looking at the link only when offers leave** took two busy instants for a lasting backlog. A witness now looks in every turn once it has seen one.
 
 ## Real processes

@@ -38,3 +38,29 @@ func TestOnlyALastingBacklogTurnsOffersIntoNamesUntilTheLeaderAsks(t *testing.T)
 		t.Errorf("the leader is sent %d frames, and has skipped the last for lack of the one before", len(w.offered)-1)
 	}
 }
+
+// The leader has the second frame whole, but cannot stamp it before the first, of which it has only the name.
+func TestAWholeOfferBehindANameBlamesNoLeader(t *testing.T) {
+	w := &strained{witness: newWitness(t)}
+	w.rule = hold.New(w.File, 0, 0, w) // which is in every certificate
+	c := w.Worker(1)
+	early, named, whole := c.Frame(write(1)), c.Frame(write(2)), c.Frame(write(3))
+	w.relay(c, early)
+	w.now += core.UsualJitter + 1
+	w.holds(0, early)
+	w.rule.Countersigned(w.Ledger.Tip().Index-1, false)
+	w.relay(c, named)
+	w.unlinked = true // or the link stops counting as full
+	w.relay(c, whole)
+	if w.named == 0 {
+		t.Fatal("nothing is named")
+	}
+	w.rule.Countersigned(w.Ledger.Tip().Index, false)
+	had := len(w.offered) == 3
+	w.rule.Asked(named.Digest())
+	w.holds(late) // cut while the answer is on its way
+	w.holds(0, named, whole)
+	if !had && (w.records > 0 || w.rule.Complaint() != "") {
+		t.Errorf("%d delay records, and the complaint %q", w.records, w.rule.Complaint())
+	}
+}
