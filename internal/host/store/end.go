@@ -13,8 +13,10 @@ const endFile = "end"
 
 const endFileSize = fileHeaderSize + recordHeaderSize // within one sector, so it is old or new
 
+// encodeEnd keeps to the oldest version, in which the file was the same. Every start writes it, and
+// an earlier program would take a later version here for damage if no other file made it refuse the store.
 func encodeEnd(g *segment, end int64) []byte {
-	return record{kind: kindEnd, synced: end}.append(g.encode(), g.salt, fileHeaderSize)
+	return record{kind: kindEnd, synced: end}.append(g.encodeAs(oldestVersion), g.salt, fileHeaderSize)
 }
 
 // noteEnd records that g is synced up to end. The note outlives the process, but perhaps not a power cut.

@@ -273,3 +273,17 @@ func TestFilesOfVersion2AreRead(t *testing.T) {
 	w.disk.Crash()
 	w.reopen()
 }
+
+// A program of version 2 would take a later version in the file end for damage, and set the store aside.
+func TestAStartLeavesAStoreOfVersion2ForAnEarlierProgram(t *testing.T) {
+	w := newWorld(t, 1)
+	w.opts = Options{SegmentBytes: 8 << 10}
+	w.reopen()
+	w.run(5)
+	w.disk.Kill()
+	w.reopen()
+	header, err := readAt(named{w.disk.Mount(), endFile}, make([]byte, fileHeaderSize), 0)
+	if w.must(err); le.Uint32(header[len(magic):]) != 2 {
+		t.Errorf("the file end has version %d", le.Uint32(header[len(magic):]))
+	}
+}
