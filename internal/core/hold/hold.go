@@ -116,7 +116,7 @@ func (r *Rule) Countersigned(index uint64, held bool) {
 // Held is the share of the last few hundred countersignatures that were held.
 func (r *Rule) Held() float64 { return r.held }
 
-// Stored is given each batch that enters the log, and when it came from the leader: zero if from a peer.
+// Stored is given each batch that enters the log, and when it came: zero if the leader has sent nothing of it.
 func (r *Rule) Stored(b *replica.Batch, came time.Duration, result *ledger.Result) {
 	r.tip, r.came, r.doubt = b.Position.Index, max(r.came, came), true
 	for i := range result.Parts {
