@@ -70,10 +70,34 @@ Now a shard waits at a fall for up to a second of the others' log, and all that 
 
 - More refusals. With one wrong clock and a witness missing, `--until` used to work and now refuses, and `history` shows ranges. So does any time that clocks which were ahead had reached, even before the backup.
   In each of the old stories that had an answer and is now refused, the true cut is among those listed.
-- A restore is 10 to 16% slower: 4.2 to 4.5 s against 3.6 to 4.1 s, in three alternate runs on a busy host, for two shards, 200,000 records and 150,000 transfers.
-  It traces each batch for the last write kept, and replays a copy of each shard, one at a time, for the first dropped.
+- A restore was at first 10 to 16% slower: 4.2 to 4.5 s against 3.6 to 4.1 s, in three alternate runs on a busy host, for two shards, 200,000 records and 150,000 transfers.
+  It traced each batch for the last write kept, and replayed a copy of each shard, one at a time, for the first dropped. The next section takes most of that back.
 - With several shards, `history` reads every shard's log once more, without replaying it.
 - The code did not shrink. `crossing.go`, `excursion.go`, `setting.go` and `contest.go` went, but cuts, the merge and the two writes add more: `follow` grew by about 400 lines.
+
+## Memory
+
+With 3 million records of 128 bytes in one shard, the copy mattered more than the time. Two changes followed.
+
+- **The search for the first dropped write runs the ledger itself, and undoes that.** A batch can be undone until a later one logs its certificate, which is usually the very next.
+  That is enough for a busy shard, and for the write before which `history` printed the cut. Only a search that goes further takes a copy.
+- **`backup` and `restore` collect garbage as a node does.** Their heap is a ledger too, and Go's default lets it double.
+
+These are peaks of resident memory and processor time in user mode, on a busy host. Where a range is given, it is of three or four alternate runs. The archive added 15 seconds of load at most.
+
+| command | 0c0e2aae | before | after |
+|---|---|---|---|
+| `backup`, beside witnesses that peaked at 1,483 to 1,534 MiB | | 1,943 to 2,246 MiB | 1,447 to 1,467 MiB |
+| checking a cut under load | 1,832 to 1,934 MiB, 7.4 to 8.2 s | 2,842 to 2,964 MiB, 8.9 to 9.5 s | 1,481 to 1,494 MiB, 7.6 to 8.3 s |
+| `restore --local` to that cut | 2,994 MiB, 11.5 s | 4,167 MiB, 13.1 s | 2,495 MiB, 11.1 s |
+| checking a cut that is 1,467 batches before the next write | 2,095 MiB, 9.1 s | 4,315 MiB, 14.2 s | 2,751 MiB, 14.2 s |
+| `restore --local` to that cut | 3,025 MiB, 12.7 s | 5,196 MiB, 17.7 s | 2,900 MiB, 19.8 s |
+
+The first row and the last two show the collector by itself, since they avoid no copy. The undo was not measured without it.
+
+Two costs remain. A cut that is far from the next write still pays for the copy, and for replaying up to that write. Running the ledger on without a copy would be wrong
+even through batches that write nothing, since ids expire in them. And tracing each batch takes 0.5 s of the 1.1 s in which the archive is applied, which grows with the archive.
+A ledger that gave only a batch's last write would save that.
 
 ## What stays out of reach
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/host/node"
 	"github.com/lockledger/lockledger/internal/tools/backup"
 	"github.com/lockledger/lockledger/internal/tools/follow"
 )
@@ -26,6 +27,7 @@ type backupCommand struct {
 }
 
 func (c *backupCommand) Run(ctx context.Context) error {
+	defer node.TuneCollector()()
 	member, err := c.member()
 	if err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/host/node"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/tools/backup"
@@ -68,6 +69,7 @@ func (c *restoreCommand) Validate() error {
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
+	defer node.TuneCollector()()
 	if c.Dir != "" {
 		return c.site(ctx)
 	}

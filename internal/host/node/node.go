@@ -125,7 +125,7 @@ func run(ctx context.Context, dir string, o Options, load loader) error {
 	}
 	n := &node{dir: dir, options: o, member: member, log: slog.New(slog.DiscardHandler)}
 	if !o.Guest {
-		defer tuneCollector()()
+		defer TuneCollector()()
 		signal.Ignore(syscall.SIGPIPE) // or a reader of the log that ends would end the node
 		log := newLogQueue(os.Stderr)
 		defer log.close()

@@ -34,7 +34,7 @@ func TestUnreadLogHoldsNobodyUp(t *testing.T) {
 
 func TestHeadroomTakesNoMemoryOfItsOwn(t *testing.T) {
 	t.Setenv("GOGC", "")
-	defer tuneCollector()()
+	defer TuneCollector()()
 	var heap runtime.MemStats
 	runtime.GC()
 	if runtime.ReadMemStats(&heap); heap.HeapAlloc > 64<<20 {

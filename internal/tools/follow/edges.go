@@ -74,34 +74,46 @@ func (t *tracks) complete(ledgers []*ledger.Ledger) {
 	}
 }
 
-// findDropped replays a copy of the shard on from the cut, up to the first write that is not the rest of a transfer in the cut.
+// findDropped replays on from the cut, up to the first write that is not the rest of a transfer in the cut, and takes that back.
+// A settled batch cannot be taken back, so if the write lies further on, it continues with a copy of the shard.
 func (t *tracks) findDropped(k *track) error {
 	decided := map[wire.Ref]bool{}
 	for pin, home := range k.Ledger.Pins {
 		decided[pin] = t.all[home.Shard].Ledger.Decided(home)
 	}
-	loader := ledger.NewLoader(t.file, k.shard)
-	if err := k.Ledger.Save(loader.Add); err != nil {
-		return err
-	}
-	later, err := loader.Ledger()
-	if err != nil {
-		return err
-	}
-	kept := k.Ledger
-	defer func() { k.Ledger = kept }()
-	for k.Ledger = later; ; {
+	kept, cut := k.Ledger, k.Ledger.Tip().Index
+	defer func() {
+		for k.Ledger = kept; kept.Tip().Index > cut; {
+			kept.Undo()
+		}
+	}()
+	for {
+		if k.Ledger == kept && k.settling() > cut {
+			later, err := t.copyOf(k)
+			if err != nil {
+				return err
+			}
+			k.Ledger = later
+		}
 		step, err := k.Step()
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		for _, e := range writes(later) {
+		for _, e := range writes(k.Ledger) {
 			if !decided[wire.Ref{Shard: k.shard, Session: e.Session, Op: e.Op}] {
-				k.edge.Dropped = newWrite(later, &e, step)
+				k.edge.Dropped = newWrite(k.Ledger, &e, step)
 				return nil
 			}
 		}
 	}
+}
+
+func (t *tracks) copyOf(k *track) (*ledger.Ledger, error) {
+	loader := ledger.NewLoader(t.file, k.shard)
+	if err := k.Ledger.Save(loader.Add); err != nil {
+		return nil, err
+	}
+	return loader.Ledger()
 }

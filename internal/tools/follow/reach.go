@@ -172,7 +172,7 @@ func (t *tracks) advance(k *track) error {
 // finish completes the transfers that are under way, and says where each shard ends.
 func (t *tracks) finish(ctx context.Context, ledgers []*ledger.Ledger, vouchers []Vouchers) (*Cut, error) {
 	c := &Cut{Ledgers: ledgers, Vouchers: vouchers}
-	for _, k := range t.all { // one at a time, since each needs a copy of its shard
+	for _, k := range t.all { // one at a time, since each reads the others, and may need a copy of its shard
 		tip := k.Ledger.Tip()
 		c.Batches, c.ID.Shards = append(c.Batches, tip.Index), append(c.ID.Shards, MarkOf(tip.Index, tip.Hash))
 		k.edge.Batch, k.edge.Unread = tip.Index, t.findDropped(k)

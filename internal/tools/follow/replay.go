@@ -124,6 +124,14 @@ func (r *Replay) upcoming() *checked {
 	return r.current
 }
 
+// settling returns the batch whose certificate the next one logs, or zero.
+func (r *Replay) settling() uint64 {
+	if c := r.upcoming(); c.err == nil && c.Batches[r.next].Parsed.Settles != nil {
+		return c.Batches[r.next].Parsed.Settles.Position.Index
+	}
+	return 0
+}
+
 // Step applies the next batch. If that is certified and yet breaks the rules,
 // the error is a *Fault, and the step holds what the rules give for its body if
 // they give anything. After any other error the replay is over.
