@@ -82,7 +82,7 @@ var mutants = []mutant{
 
 	{keyed + "name a session by its short id", "protocol/wire/session.go", `*(*sig.Hash)(s[8:]) = digest("lockledger/2/session", sig.Hash{}, o.Code)`, ""},
 	{keyed + "name a session by its short id", "core/session/delivery.go", " || !s.own(&last.Stamp)", ""},
-	{keyed + "let any key sign a session's later frames", "core/ledger/session.go", "case f.Key != s.start.Signer:", "case false:"},
+	{keyed + "let any key sign a session's later frames", "core/ledger/frames.go", "case f.Key != s.start.Signer:", "case false:"},
 	{keyed + "let any key follow a frame in its batch", "protocol/wire/frame.go", " && f.Key == next.Key", ""},
 	{keyed + "let any key's pin abort a home", "core/ledger/fact.go", " && req.session.mayOwn(question, min(rules, l.rules))", ""},
 	{keyed + "end a pin by any home's outcome", "core/ledger/fact.go", " || req.cross.home != f.Home", ""},
