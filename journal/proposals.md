@@ -77,6 +77,7 @@ A worker's receipt and a bare proposal with another body prove nothing together,
   and countersigned it past an open offer by the decoy's time. An independent reader found this breach of P8. A hold now counts from the proposal only once the header is known to fit it.
 - As first landed, a batch that a witness had fetched counted against nobody, as before. But f+1 witnesses no longer need the whole batch from the leader: they need its proposal, and one needs its header.
   A leader could have the others fetch each batch, and send them the header afterwards for their countersignatures. No batch ever passed their offers, so only one witness complained, and a censored read
-  was still unanswered after 20 s. A fetched batch whose proposal the leader has sent now counts as come, and that leader is replaced after 1.3 s again.
+  was still unanswered after 20 s. The same trick left a majority with no time for any batch, which audits and exhibits need.
+  A fetched batch whose proposal the leader has sent is now dated as if its header had come from the leader, and that censor is replaced after 1.3 s again.
 - The first sketch let a proposal with a zero `prev` pass for the child of one whose header had yet to come, since that hash was zero too. Echoes now link only through a header that has been checked against its proposal.
 - `TestAnHonestCoordinatorIsNotAccused` needed luck to get a nonsense frame past a session's first, and lacked it with 2 of 24 seeds before this change. Its first relay is now sound.

@@ -30,8 +30,6 @@ type witness struct {
 	hungUp  bool
 	// unlinked is what relays say.
 	unlinked bool
-	// fetches is set if its batches come from a peer, and so have no time.
-	fetches bool
 }
 
 func newWitness(t *testing.T) *witness {
@@ -67,11 +65,7 @@ func (w *witness) relay(c *lt.Client, frames ...wire.Frame) {
 func (w *witness) holds(wait time.Duration, frames ...wire.Frame) bool {
 	w.now += wait
 	b := w.Stamp(frames...)
-	logged := wire.Logged{Batch: wire.Batch{Header: b.Header}}
-	if !w.fetches {
-		logged.Seen = w.Log.Now
-	}
-	w.rule.Stored(&replica.Batch{Logged: logged, Position: b.Position(), Parsed: &b.Body}, w.now, b.Result)
+	w.rule.Stored(&replica.Batch{Logged: wire.Logged{Seen: w.Log.Now, Batch: wire.Batch{Header: b.Header}}, Position: b.Position(), Parsed: &b.Body}, w.now, b.Result)
 	w.step()
 	return w.rule.Holds(w.now, false)
 }
@@ -352,17 +346,15 @@ func TestOvertakingIsRecordedOnceItIsAHabit(t *testing.T) {
 	for name, c := range map[string]struct {
 		lead, stall, pause time.Duration
 		writes, times      int
-		fetched, recorded  bool
+		recorded           bool
 	}{
 		"a blip now and then":      {lead: 40 * ms, pause: 400 * ms, writes: 20, times: 20},
 		"two long pauses":          {lead: 900 * ms, writes: 20, times: 2},
 		"always a little":          {lead: 10 * ms, pause: 20 * ms, writes: 1, times: 40, recorded: true},
 		"early in each long stall": {lead: 30 * ms, stall: 70 * ms, writes: 1, times: 12, recorded: true},
 		"for long":                 {lead: 300 * ms, writes: 1, times: 3, recorded: true},
-		"in fetched batches":       {lead: 300 * ms, writes: 1, times: 3, fetched: true, recorded: true},
 	} {
 		w := newWitness(t)
-		w.fetches = c.fetched
 		writer, reader, op := w.Worker(1), w.Worker(2), uint64(0)
 		for range c.times {
 			var frames []wire.Frame

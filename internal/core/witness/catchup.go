@@ -1,10 +1,8 @@
 package witness
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/replica"
@@ -80,20 +78,25 @@ func (w owner) Adopt(b *replica.Batch) bool {
 	w.promiseFor(b)
 	w.accuser.Saw(&b.Header, b.Position)
 	w.accuser.Fetched(&b.Header, b.Parsed)
-	if err := w.adopt(&pending{Batch: *b, came: w.cameByPeer(b)}); err != nil {
+	if err := w.adopt(w.fetched(b)); err != nil {
 		w.env.Fail(fmt.Errorf("batch %d, which a peer has stored, does not replay here: %w", b.Position.Index, err))
 		return false
 	}
 	return true
 }
 
-// cameByPeer is when a fetched batch came, for blame. It is zero unless the leader has sent its proposal. A batch
-// needs f+1 witnesses' echoes but only one's header, so a leader could otherwise escape all the others' blame.
-func (w *Witness) cameByPeer(b *replica.Batch) time.Duration {
-	if held := w.round.pending[b.Position.Index]; held != nil && b.Position.Epoch == w.promise() {
-		return cmp.Or(held.came, w.instant())
+// fetched dates a peer's batch by its header's arrival, if the leader has sent its proposal. A batch needs f+1 witnesses'
+// echoes but only one's header. So a leader could otherwise escape the others' blame, and leave audits without their times.
+func (w *Witness) fetched(b *replica.Batch) *pending {
+	fetched := &pending{Batch: *b}
+	switch held := w.round.pending[b.Position.Index]; {
+	case held == nil || b.Position.Epoch != w.promise():
+	case held.Position == b.Position:
+		fetched.came, fetched.Seen = held.came, held.Seen
+	default:
+		w.giveHeader(fetched, &b.Header, b.Position)
 	}
-	return 0
+	return fetched
 }
 
 func (w owner) MayInstall(tip wire.Position) bool {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -55,5 +56,24 @@ func TestKeepingHeadersFromMostWitnessesHidesNoCensoring(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// Audits and exhibits need a majority's times for each batch.
+func TestKeepingHeadersFromMostWitnessesLeavesNoBatchWithoutItsTimes(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, sim.Config{Witnesses: 5})
+	w.work(w.client(0), sim.Exclusive("a"), 10*ms)
+	w.headersOnlyAfterFetches(w.Leader(0))
+	w.need("service", w.serves())
+	w.Run(100 * ms)
+	index := w.Certified(0).Index - 1
+	timed := slices.DeleteFunc(slices.Clone(w.Witnesses), func(n *sim.Node) bool {
+		var b wire.Logged
+		logged, err := n.Witness(0).Store.Read(index, 0)
+		return err != nil || len(logged) == 0 || codec.Decode(logged[0], &b) != nil || b.Seen == 0
+	})
+	if len(timed) < 3 {
+		t.Errorf("only %v can say when batch %d came", timed, index)
 	}
 }

@@ -63,7 +63,7 @@ type Times struct {
 
 // Handled holds Unix nanoseconds by one witness's clock. Zero means unknown.
 type Handled struct {
-	Seen   int64 // the header arrived from the leader
+	Seen   int64 // the header arrived, of a batch that the leader had proposed to it
 	Signed int64 // its countersignature left
 }
 
