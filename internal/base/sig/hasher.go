@@ -39,7 +39,8 @@ func (h *Hasher) Add(sum *Hash, length int) []byte {
 	m := &h.messages[h.n]
 	h.n++
 	if m.sum = sum; m.length != length || m.padded == 0 {
-		m.length, m.padded = length, pad(&m.room, length)
+		clear(m.room[length:min(length+leastPadding+sha256.BlockSize, len(m.room))])
+		m.length, m.padded = length, len(pad(m.room[:], length))
 	}
 	return m.room[:length]
 }

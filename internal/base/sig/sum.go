@@ -18,23 +18,29 @@ const (
 // Sum is sha256.Sum256, and a quarter faster for an input of a few blocks. Sum256 would copy
 // its state and feed each block by itself. This pads first, feeds all at once, and reads the state.
 func Sum(b []byte) Hash {
-	if len(b) > MaxShort {
-		return sha256.Sum256(b)
+	switch {
+	case len(b) <= 2*sha256.BlockSize-leastPadding: // clearing more room than that would take a tenth of the time
+		var room [2 * sha256.BlockSize]byte
+		return sumIn(room[:], b)
+	case len(b) <= MaxShort:
+		var room [shortBlocks * sha256.BlockSize]byte
+		return sumIn(room[:], b)
 	}
-	var room [shortBlocks * sha256.BlockSize]byte
-	padded := room[:pad(&room, len(b))]
-	copy(padded, b)
+	return sha256.Sum256(b)
+}
+
+// sumIn is given room that is all zeros.
+func sumIn(room, b []byte) Hash {
 	h := sha256.New()
-	h.Write(padded)
+	h.Write(pad(room, copy(room, b)))
 	state, _ := h.(encoding.BinaryAppender).AppendBinary(room[:0]) // it never fails
 	return Hash(state[stateAt:])
 }
 
-// pad writes SHA-256's padding for a message that is yet to be put at the start of room. It returns the padded length.
-func pad(room *[shortBlocks * sha256.BlockSize]byte, length int) int {
-	end := (length + leastPadding + sha256.BlockSize - 1) / sha256.BlockSize * sha256.BlockSize
-	*(*[sha256.BlockSize]byte)(room[max(end-sha256.BlockSize-8, 0):]) = [sha256.BlockSize]byte{} // the zeros are within these
-	room[length] = 0x80
-	binary.BigEndian.PutUint64(room[end-8:], uint64(length)*8)
-	return end
+// pad adds SHA-256's padding to a message at the start of room, which has zeros after it.
+func pad(room []byte, length int) []byte {
+	padded := room[:(length+leastPadding+sha256.BlockSize-1)/sha256.BlockSize*sha256.BlockSize]
+	padded[length] = 0x80
+	binary.BigEndian.PutUint64(padded[len(padded)-8:], uint64(length)*8)
+	return padded
 }

@@ -1,52 +1,96 @@
 package ledger
 
-import "github.com/lockledger/lockledger/internal/protocol/wire"
+import (
+	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
 
-// An entry's hash is needed only by its record's next step and by the end of its part.
-// So entries wait, and are hashed together, which is faster. Their records are headless meanwhile.
+// An entry's hash is needed only by its record's next step and by the end of its part. So entries wait,
+// and are hashed together, which is faster. Meanwhile their records are headless, and one that
+// has been given a value still has the old hash of its content.
 
-// At most this many wait, so that their records are still in the nearest cache.
-const maxUnhashed = 32
-
-// unhashed is a record whose last entry has yet to be hashed.
+// unhashed is the entries that wait. They are few enough for their records to stay in the nearest cache.
 type unhashed struct {
-	record *record
-	part   *wire.PartWriter // that shows the entry, if any
-	item   int              // its place there
+	entries [32]unhashedEntry
+	n       int
 }
+
+// unhashedEntry is its record's last.
+type unhashedEntry struct {
+	record *record
+	part   *wire.PartWriter // that shows it, if any
+	item   wire.Mark        // its place there
+	writes bool
+	value  sig.Hash // if it writes
+}
+
+func (u *unhashed) last() *unhashedEntry { return &u.entries[u.n-1] }
 
 // hashLater must follow each new entry.
 func (l *lane) hashLater(r *record) {
-	if len(l.unhashed) == maxUnhashed {
+	if l.unhashed.n == len(l.unhashed.entries) {
 		l.hashEntries()
 	}
-	r.headless, l.unhashed = true, append(l.unhashed, unhashed{record: r})
+	l.unhashed.n++
+	u := l.unhashed.last()
+	u.record, u.writes, r.headless = r, false, true
+}
+
+// hashWrite gives the last entry the content that a write leaves. It must come before show.
+func (l *lane) hashWrite(write *wire.Write) {
+	u := l.unhashed.last()
+	switch value := write.Value; {
+	case len(value) == 0: // only that hash tells an empty value from none, so it cannot wait
+		l.entry.After.Content = write.Content(l.table.name(u.record)).Hash()
+		*u.record.last.Content() = l.entry.After.Content
+	case len(value) > sig.MaxShort:
+		u.writes, u.value = true, sig.Sum(value)
+	default:
+		u.writes = true
+		copy(l.hasher.Add(&u.value, len(value)), value)
+	}
 }
 
 // show returns a session's part, to which the caller must add the last entry.
 func (l *lane) show(s *session) *wire.PartWriter {
-	part, last := l.touch(s), &l.unhashed[len(l.unhashed)-1]
-	last.part, last.item = part, part.Items()
-	return part
+	u := l.unhashed.last()
+	u.part = l.touch(s)
+	u.item = u.part.Mark()
+	return u.part
 }
 
-// hashEntries gives the entries that wait their hashes, in their records and their parts.
+// hashEntries completes the entries that wait, in their records and their parts.
 func (l *lane) hashEntries() {
-	for _, u := range l.unhashed {
-		*(*wire.Packed)(l.hasher.Add(&u.record.head, len(wire.Packed{}))) = u.record.last
-	}
-	l.hasher.Flush()
-	for _, u := range l.unhashed {
-		if u.record.headless = false; u.part != nil {
-			u.part.SetHash(u.item, &u.record.head)
+	entries, h := l.unhashed.entries[:l.unhashed.n], &l.hasher
+	h.Flush()
+	for i := range entries {
+		if u := &entries[i]; u.writes {
+			wire.AddContent(h, u.record.last.Content(), l.table.name(u.record), &u.value)
 		}
 	}
-	l.unhashed = emptied(l.unhashed)
+	h.Flush()
+	for i := range entries {
+		r := entries[i].record
+		*(*wire.Packed)(h.Add(&r.head, len(r.last))) = r.last
+	}
+	h.Flush()
+	for i := range entries {
+		u := &entries[i]
+		if u.record.headless = false; u.part != nil {
+			u.part.Complete(u.item, &u.record.last, &u.record.head)
+			u.part = nil
+		}
+	}
+	l.unhashed.n = 0
 }
 
-// needHead brings a headless record's head up to date. After a load or an undo, its entry is not among those that wait.
+// needHead brings a headless record up to date. After a load or an undo, its entry is not among those that wait.
 func (l *lane) needHead(r *record) {
-	if l.hashEntries(); r.headless {
-		r.head, r.headless = r.last.Hash(), false
+	for i := range l.unhashed.n {
+		if l.unhashed.entries[i].record == r {
+			l.hashEntries()
+			return
+		}
 	}
+	r.head, r.headless = r.last.Hash(), false
 }

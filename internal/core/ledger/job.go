@@ -204,12 +204,14 @@ func (l *lane) passRecord(c *claim, write *wire.Write) {
 	e, before := &l.entry, l.content(r)
 	step := lock.Step{Kind: lock.Read, Mode: c.Mode, Ticket: e.After.Next}
 	if write != nil {
-		step.Kind, e.After.Content = lock.Applied, write.Content(before.Name).Hash()
+		step.Kind = lock.Applied
 	}
 	c.Ticket = step.Ticket
 	e.After.Grant(step, l.frame.sent)
+	if l.enter(r, step.Kind, c); write != nil {
+		l.hashWrite(write)
+	}
 	// The part takes the old value from the table, so the new one is stored last.
-	l.enter(r, step.Kind, c)
 	if l.deliver(c.Owner.request.session, r, predecessor, &before); write != nil {
 		l.store(c, undo, before.HasValue, write)
 	}

@@ -146,8 +146,11 @@ func (l *Ledger) collectIDs(settled *journal) {
 		needed = s.ids.next
 	}
 	l.ids.dropBefore(min(settled.firstID, needed))
-	for _, at := range settled.ids {
-		l.discard(at, settled)
+	for group := range slices.Chunk(settled.ids, groupSize) {
+		l.table.fetchForRemoval(group, l.hash)
+		for _, at := range group {
+			l.discard(at, settled)
+		}
 	}
 }
 

@@ -142,6 +142,13 @@ func ContentHash(name []byte, value sig.Hash) [32]byte {
 	return sig.Sum(append(append(room[:0], value[:]...), name...))
 }
 
+// AddContent is ContentHash in a Hasher.
+func AddContent(h *sig.Hasher, content *[32]byte, name []byte, value *sig.Hash) {
+	room := h.Add((*sig.Hash)(content), len(value)+len(name))
+	*(*sig.Hash)(room) = *value
+	copy(room[len(value):], name)
+}
+
 // Code implements codec.Format.
 func (k *Content) Code(c *codec.Coder) {
 	CodeName(c, &k.Name)
