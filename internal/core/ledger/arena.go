@@ -3,6 +3,8 @@ package ledger
 import (
 	"encoding/binary"
 	"math/bits"
+
+	"github.com/lockledger/lockledger/internal/base/hugepage"
 )
 
 const (
@@ -119,4 +121,12 @@ func (a *arena) tidy(moved func(owner slot, to blob)) {
 func (a *arena) bytes(b blob, n int) []byte {
 	const run = pagesInRun * arenaPage
 	return a.runs[b/run][b%run:][:n:n]
+}
+
+func newRun[T any](n int, eager bool) []T {
+	run := hugepage.Make[T](n)
+	if eager {
+		hugepage.Populate(run)
+	}
+	return run
 }

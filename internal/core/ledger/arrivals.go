@@ -42,4 +42,4 @@ func (a *arrivals) enter(l *Ledger) {
 }
 
 // expectGrowth says whether the table is being filled as fast as it can be.
-func (t *table) expectGrowth(eager bool) { t.pages.eager, t.arena.eager = eager, eager }
+func (t *table) expectGrowth(eager bool) { t.eager, t.arena.eager = eager, eager }

@@ -98,3 +98,15 @@ func (a *arena) taken() (bytes int) {
 	}
 	return bytes
 }
+
+func TestSlotsFillEachRunInTurn(t *testing.T) {
+	run, i := 0, 0
+	for s := range slot(3 * longestRun) {
+		if gotRun, gotI := s.place(); gotRun != run || gotI != i {
+			t.Fatalf("slot %d is number %d of run %d, want %d of %d", s, gotI, gotRun, i, run)
+		}
+		if i++; i == min(shortestRun<<run, longestRun) {
+			run, i = run+1, 0
+		}
+	}
+}
