@@ -27,20 +27,16 @@ type listing struct {
 // place is an operation's: its frame among the batch's, and itself in the listing of that frame's lane.
 type place struct{ frame, op uint32 }
 
-func (w *work) at(p place) (*framed, *listed) {
-	f := &w.frames[p.frame]
-	return f, &f.lane.ops[p.op]
-}
-
 // listed is an operation, or the broken end of a frame.
 type listed struct {
-	number uint64
 	at     uint32 // in its frame's operations
 	hashes uint32 // where its own begin
 	claims uint16 // how many those are
 	search uint16 // its own, plus one; or zero
 	fate   fate
 }
+
+func (f *framed) number(op *listed) uint64 { return wire.NumberOf(f.ops[op.at:]) }
 
 func (k *listing) hashesOf(op *listed) []hashed { return k.hashes[op.hashes:][:op.claims] }
 
@@ -67,7 +63,7 @@ func (l *lane) list() {
 		f.from = len(l.ops)
 		for at := 0; at < len(f.ops); {
 			length, last := l.op.ReadUnder(l.rules, f.ops[at:]), extend(&l.ops)
-			if *last = (listed{number: l.op.Number, at: uint32(at), fate: senseless}); length == 0 {
+			if *last = (listed{at: uint32(at), fate: senseless}); length == 0 {
 				break
 			}
 			l.note(f.session, &l.op, last, place{i, uint32(len(l.ops) - 1)})
@@ -147,18 +143,6 @@ type nameCell struct {
 }
 
 func (n *named) same(o *named) bool { return n.hash == o.hash && bytes.Equal(n.name, o.name) }
-
-// findRest lists what the first two passes have left, in the order of the frames.
-func (w *work) findRest() {
-	for n := range w.frames {
-		f := &w.frames[n]
-		for i := f.from; i < f.to; i++ {
-			if f.lane.ops[i].fate != done {
-				w.rest = append(w.rest, place{uint32(n), uint32(i)})
-			}
-		}
-	}
-}
 
 func (k *listing) emptyLists() {
 	k.ops, k.hashes, k.named, k.searches = emptied(k.ops), emptied(k.hashes), emptied(k.named), emptied(k.searches)

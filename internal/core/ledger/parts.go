@@ -88,7 +88,7 @@ func (l *Ledger) finish() *Result {
 	}
 	result.Tree = merkle.New(leaves)
 	l.endJournal()
-	w.frames, w.rest, w.plan = emptied(w.frames), emptied(w.rest), wire.Plan{}
+	w.frames, w.plan = emptied(w.frames), wire.Plan{}
 	if w.parts, w.grants = w.parts[:0], nil; w.room > min(maxUnusedRoom, l.pool(forRequests)/8) {
 		w.parts, w.unused, w.room = nil, nil, 0
 	}
