@@ -252,7 +252,7 @@ func debtsOf(legs wire.Legs) (owed []debt) {
 func (a *quota) owe(m remembered, sign int) {
 	for _, d := range m.debts {
 		a.debts[d.shard] += sign * d.bytes
-		a.allDebts[d.shard] += sign * d.bytes
+		(*a.allDebts)[d.shard] += sign * d.bytes
 	}
 }
 

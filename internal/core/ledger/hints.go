@@ -40,7 +40,7 @@ func (l *Ledger) findSessions(frames []wire.Frame, sessions []*session) {
 	}
 	for _, s := range sessions {
 		if s != nil {
-			sum += s.start.Signer[0] + s.key[0] + s.stamp.Session[0] + s.stamp.Prev[0] + s.stamp.Digest[len(s.stamp.Digest)-1] + byte(s.bulk)
+			sum += prefetch.Value(&s.start.Signer) + prefetch.Value(&s.stamp) + s.key[0] + byte(s.bulk)
 		}
 	}
 	prefetch.Keep(sum)
