@@ -224,3 +224,12 @@ func TestTheLongestRetentionKeepsIDs(t *testing.T) {
 	}
 	wantValue(t, log.Ledger, "paid", "1")
 }
+
+// Only the hash of its content tells an empty value from none, and hashes are put off.
+func TestAJobFindsAnEmptyValueThatItsOwnBatchHasWritten(t *testing.T) {
+	log := jobLog(t)
+	c, replace := log.Worker(1), ledgertest.Add(2, 1, "a")
+	replace.Plan.Changes[0] = wire.Change{Action: wire.Put, IfExists: true, Value: []byte("new")}
+	log.Stamp(c.Frame(ledgertest.Acquire(1, lock.Exclusive, "a"), ledgertest.Commit(1, ""), replace))
+	wantValue(t, log.Ledger, "a", "new")
+}
