@@ -44,6 +44,10 @@ function bothRefuseAltered(cluster: string, file: string): void {
 
 const cheats = [
   "fork-witnesses",
+  "two-roots",
+  "fork-proposals",
+  "misfit-header",
+  "false-signature",
   "stale-value",
   "few-signers",
   "reorder-frames",
@@ -74,7 +78,10 @@ test("both agree on a drill's evidence, in every form", () => {
     assert.ok(words.startsWith(`Valid ${theirs.kind} ${theirs.id} (${theirs.charge}): ${theirs.coordinator} `), words);
     bothRefuseAltered(cluster, evidence);
   }
-  assert.deepEqual([...forms].sort(), [1, 2, 3, 4, 5, 6, 7]);
+  assert.deepEqual(
+    [...forms].sort((a, b) => a - b),
+    [1, 2, 3, 4, 5, 6, 7, 8, 9, 10],
+  );
 });
 
 test("both agree on a real proof", async () => {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -100,7 +101,7 @@ func (w *Witness) keep(b *pending) {
 		}
 		w.rule.Brought(body.Frames)
 		if told && w.signatures.fits(&b.Batch) {
-			w.checkLater(b.Batch, b.proposed)
+			b.listed = w.checkLater(b.Batch, &evidence.BadProposal{Proposed: *b.proposed})
 		} else if told {
 			untold = body.Frames // which slows the leader down to the pace of the checks
 		}
@@ -172,5 +173,8 @@ func (w *Witness) complete(b *pending) {
 		w.refuse(b, errTooLarge)
 	default:
 		b.whole, b.fixed = true, b.proposedAt
+		if b.listed != nil {
+			b.listed.exhibit.Store(new(evidence.Exhibit(&evidence.BadBatch{Batch: b.Batch.Batch})))
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
@@ -46,9 +47,9 @@ type unchecked struct {
 	// batch is nil for a certified one that was in the log at the start. Its
 	// Epoch is then the tip's, so that every log from that epoch on has it.
 	batch *replica.Batch
-	// proposed is set if the batch came from the leader. Its header may then be missing from batch.
-	proposed *wire.Proposed
-	since    time.Duration
+	since time.Duration
+	// exhibit is what proves a false signature in batch: its proposal, and the whole batch once its header has come. A check may be reading it.
+	exhibit atomic.Pointer[evidence.Exhibit]
 }
 
 // checkedBy reports whether a peer knows the batch to have been checked. An epoch has one stored chain.
@@ -86,11 +87,17 @@ func (s *signatures) listed() (indexes []uint64) {
 	return indexes
 }
 
-func (w *Witness) checkLater(b replica.Batch, proposed *wire.Proposed) {
-	if s := &w.signatures; len(b.Parsed.Frames) > 0 {
-		s.unchecked = append(s.unchecked, &unchecked{b.Position, &b, proposed, w.now})
-		s.frames, s.bytes = s.frames+len(b.Parsed.Frames), s.bytes+len(b.Body)
+// checkLater lists a batch. It returns the entry, or nil if the batch has no frames.
+func (w *Witness) checkLater(b replica.Batch, exhibit evidence.Exhibit) *unchecked {
+	s := &w.signatures
+	if len(b.Parsed.Frames) == 0 {
+		return nil
 	}
+	u := &unchecked{Position: b.Position, batch: &b, since: w.now}
+	u.exhibit.Store(&exhibit)
+	s.unchecked = append(s.unchecked, u)
+	s.frames, s.bytes = s.frames+len(b.Parsed.Frames), s.bytes+len(b.Body)
+	return u
 }
 
 // loadUnchecked lists all that the last run may have left unchecked.
@@ -106,7 +113,7 @@ func (w *Witness) loadUnchecked() error {
 		if err != nil {
 			return fmt.Errorf("batch %d: %w", index, err)
 		}
-		w.checkLater(*b, nil)
+		w.checkLater(*b, &evidence.BadBatch{Batch: b.Batch})
 	}
 	return nil
 }
@@ -130,7 +137,7 @@ func (w *Witness) inherit(b *replica.Batch) bool {
 		return false
 	}
 	if !checked {
-		w.checkLater(*b, nil)
+		w.checkLater(*b, &evidence.BadBatch{Batch: b.Batch})
 	}
 	return true
 }
@@ -213,8 +220,8 @@ func (w *Witness) forgeries(batches []*unchecked) (map[*unchecked]*evidence.Verd
 		}
 		if err == nil && verify.AllFrames(w.File, w.Shard, b.Parsed.Frames) != nil {
 			var exhibit evidence.Exhibit = &evidence.BadBatch{Batch: b.Batch}
-			if u.proposed != nil {
-				exhibit = &evidence.BadProposal{Proposed: *u.proposed}
+			if u.batch != nil {
+				exhibit = *u.exhibit.Load()
 			}
 			// There is no proof only if the leader has since left the cluster file.
 			if proof, err := evidence.Make(w.File, exhibit); err == nil {
