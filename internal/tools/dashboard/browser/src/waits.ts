@@ -15,6 +15,14 @@ await visit(url, async (page, faults) => {
   await see(page, "#nodes [data-label='Safe to stop']", "yes");
   const before = await places();
 
+  const pushedDown = await page.evaluate(() => {
+    const top = () => document.querySelector("#nodes")?.getBoundingClientRect().top ?? Number.NaN;
+    const was = top();
+    document.querySelector("#state span")?.append("Note: a witness is behind. ".repeat(40));
+    return top() - was;
+  });
+  assert.equal(pushedDown, 0, "advice that comes and goes moves nothing");
+
   // One waiter gives up, the record has none for a while, and another comes.
   await ask("hold: stuck");
   await ask("wait: stuck");
