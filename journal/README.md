@@ -127,6 +127,8 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [What a grant costs its client](client-cost.md)
 - [What a replay costs](replay-cost.md)
 - [What keeps a replay above the floor](replay-limit.md)
+- [Rebuilding the replay's data path](replay-rebuilt.md)
+- [What a crowd's sessions cost a replay](thin-sessions.md)
 - [What costs time when nothing happens](idle-cost.md)
 - [Work that nobody needed](waste-beside-the-round.md)
 - [Scaling out](scaling-out.md)
