@@ -62,6 +62,9 @@ Each row includes those above it, and is the mean of two runs.
 | names of 200 bytes with values of 2,000; values of 16 KiB | 0.95; 0.97 |
 | `Get`; `Apply`; with a fee account; on one record; on new records; with an id | 0.97; 0.96; 0.97; 0.97; 0.97; 1.01 |
 
+With two threads, as in a node, the main job's batches of 250, 800 and 2,000 operations took 1.18, 0.84 and 0.73 at the start, and take 1.09, 0.77 and 0.70. Only transfers, `Apply`,
+`Apply` with an id and `Get` took 0.98, 1.02, 1.05 and 1.02 of their time at the start.
+
 **Hashing together needs no assembly.** One message's blocks wait for each other. `sig.Hasher` gives `crypto/sha256` one block of each of 16 messages in turn, and the processor
 overlaps the calls. In a small loop two blocks took 70 ns that way, 79 with each message whole, 92 with one reused state, and 112 with `sig.Sum`. On a busy machine it was 105
 against 121, probably because another thread of the same core already fills the gaps. Clients' checks of parts use it too.
@@ -72,6 +75,7 @@ against 121, probably because another thread of the same core already fills the 
 |---|---|
 | One thread and no lanes ("Replay a batch on one thread") | In a cluster, three alternating runs flat out gave 452, 438 and 413 thousand grants a second against 522, 541 and 502, and the burst's p99 was 55, 114 and 135 ms against 65, 57 and 69. A witness took 3.5 µs a grant against 4.4. One thread would have to get a fifth faster. |
 | Loading each value as soon as its address is known | +6%. The loop is too long for its misses to overlap, so addresses are listed first. |
+| Groups of 32 or 128 records; 16 entries that wait for their hashes, in place of 32 | Nothing, to within 2%. |
 | Prefetch instructions between hashes | In a small loop they hid at best half of a record's 35 ns, which would be 4% of a replay. They need assembly. |
 | The name inside the record | Not built. A record's three lines have no room for it, and a grant reads the value that lies beside the name anyway. |
 | The queue's ends inside the record, with tickets found by index | Not built. It would save under one line a grant, and halving a request's lines had gained nothing. |
