@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -170,6 +171,9 @@ func run(ctx context.Context, dir string, o Options, load loader) error {
 	}
 	n.running.Store(true)
 	n.log.Info("started", "node", n.name(), "address", o.Listen, "shards", len(n.shards), "took", time.Since(started).Round(time.Millisecond))
+	if !o.Guest {
+		defer newThreads(member.Credential.Role, len(n.shards), runtime.GOMAXPROCS(0)).follow()()
+	}
 	defer n.watch(ctx)()
 	select {
 	case <-ctx.Done():

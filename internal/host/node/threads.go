@@ -1,0 +1,74 @@
+package node
+
+import (
+	"runtime"
+	"syscall"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+)
+
+// A Go process wakes an idle thread for each small job, and the more threads it has, the colder
+// the core that takes the job. So a node runs on no more than it needs. See journal/threads.md.
+const (
+	witnessThreads     = 4 // for each shard
+	coordinatorThreads = 8 // its links do the clients' signatures and TLS
+	// A node measures its use of the cores this often, which is how long a crowd waits for each doubling.
+	threadsEvery = 100 * time.Millisecond
+	// It takes more threads once two thirds of them are busy.
+	threadsPerCore = 1.5
+	// What it has needed counts for this part less at each measurement, so it halves in 7 s.
+	threadsDecay = 0.01
+)
+
+// threads decides how many threads run a node's goroutines.
+type threads struct {
+	least, most int
+	needed      float64
+}
+
+func newThreads(role cluster.Role, shards, most int) *threads {
+	least := witnessThreads
+	if role == cluster.Coordinator {
+		least = coordinatorThreads
+	}
+	return &threads{least: min(least*max(shards, 1), most), most: most}
+}
+
+// after returns the threads for a node that has just kept so many cores busy. They double and halve
+// and take no smaller steps, since each change stops all goroutines for a moment.
+func (t *threads) after(cores float64) int {
+	t.needed = max(threadsPerCore*cores, t.needed*(1-threadsDecay))
+	n := t.least
+	for n < t.most && float64(n) < t.needed {
+		n *= 2
+	}
+	return min(n, t.most)
+}
+
+// follow keeps the process's threads in step with its load, until stop.
+func (t *threads) follow() (stop func()) {
+	if t.least == t.most {
+		return func() {}
+	}
+	stopped := make(chan struct{})
+	go func() {
+		for used, at := processorTime(), time.Now(); ; {
+			select {
+			case <-stopped:
+				return
+			case <-time.After(threadsEvery):
+			}
+			before, since := used, time.Since(at)
+			used, at = processorTime(), time.Now()
+			runtime.GOMAXPROCS(t.after(float64(used-before) / float64(since)))
+		}
+	}()
+	return func() { stopped <- struct{}{} }
+}
+
+func processorTime() time.Duration {
+	var u syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &u) // it fails only on a bad argument
+	return time.Duration(u.Utime.Nano() + u.Stime.Nano())
+}

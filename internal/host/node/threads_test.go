@@ -1,0 +1,62 @@
+package node
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+)
+
+func TestThreadsStayWithinTheirBounds(t *testing.T) {
+	for _, c := range []struct {
+		role         cluster.Role
+		shards, most int
+		cores        float64
+		want         int
+	}{
+		{cluster.Witness, 1, 32, 0, 4},
+		{cluster.Witness, 1, 32, 2.4, 4}, // the main job
+		{cluster.Coordinator, 1, 32, 3.9, 8},
+		{cluster.Witness, 3, 32, 0, 12},
+		{cluster.Witness, 0, 32, 0, 4},
+		{cluster.Witness, 1, 2, 2, 2},
+		{cluster.Coordinator, 1, 12, 8, 12},
+	} {
+		if got := newThreads(c.role, c.shards, c.most).after(c.cores); got != c.want {
+			t.Errorf("%+v: %d threads", c, got)
+		}
+	}
+}
+
+func TestThreadsRiseAtOnceAndFallSlowly(t *testing.T) {
+	threads, n := newThreads(cluster.Witness, 1, 32), witnessThreads
+	for range 3 {
+		n = threads.after(float64(n))
+	}
+	if n != 32 {
+		t.Fatalf("a node that fills its threads has %d after three measurements", n)
+	}
+	idle := func(d time.Duration) {
+		for range d / threadsEvery {
+			n = threads.after(0)
+		}
+	}
+	if idle(time.Second); n != 32 {
+		t.Errorf("a second's pause left %d threads", n)
+	}
+	if idle(time.Minute); n != witnessThreads {
+		t.Errorf("an idle minute left %d threads", n)
+	}
+}
+
+func TestAnIdleProcessGivesUpThreads(t *testing.T) {
+	const most = 128
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(most))
+	defer newThreads(cluster.Witness, 1, most).follow()()
+	for deadline := time.Now().Add(time.Minute); runtime.GOMAXPROCS(0) == most; time.Sleep(threadsEvery) {
+		if time.Now().After(deadline) {
+			t.Fatal("the process has kept all its threads")
+		}
+	}
+}
