@@ -1,7 +1,7 @@
 # Rebuilding the replay's data path
 
 In a cluster one thread replayed a grant in 2.1 µs, and the floor, a bare program with the same rules and hashes, took 1.1. The aim was to match the floor, and then to delete
-the [lanes](lanes.md). **It was missed. The main job's replay got 3 to 10% faster, so its ratio to the floor went from 1.7 to between 1.5 and 1.6, and the lanes stay.** Wide jobs
+the [lanes](lanes.md). **It was missed. The main job's replay got 3 to 10% faster, so its ratio to the floor went from 1.7 to between 1.5 and 1.6, and the lanes stay. In a cluster the gain did not show.** Wide jobs
 gained 30%, and [crowds](thin-sessions.md) over half. [replay-cost.md](replay-cost.md) and [replay-limit.md](replay-limit.md) have the earlier work.
 
 ## How it was measured
@@ -64,6 +64,9 @@ Each row includes those above it, and is the mean of two runs.
 
 With two threads, as in a node, the main job's batches of 250, 800 and 2,000 operations took 1.18, 0.84 and 0.73 at the start, and take 1.09, 0.77 and 0.70. Only transfers, `Apply`,
 `Apply` with an id and `Get` took 0.98, 1.02, 1.05 and 1.02 of their time at the start.
+
+On a quiet cluster, the commits up to "Bring the lanes back" carried 525, 548 and 598 thousand grants a second flat out, against 519, 562 and 592 in alternating runs. The burst's p99
+was 63, 61 and 42 ms against 67, 48 and 43, and a witness's processor time was the same. The later steps, and crowds, were not timed in a cluster.
 
 **Hashing together needs no assembly.** One message's blocks wait for each other. `sig.Hasher` gives `crypto/sha256` one block of each of 16 messages in turn, and the processor
 overlaps the calls. In a small loop two blocks took 70 ns that way, 79 with each message whole, 92 with one reused state, and 112 with `sig.Sum`. On a busy machine it was 105
