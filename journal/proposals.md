@@ -79,5 +79,8 @@ A worker's receipt and a bare proposal with another body prove nothing together,
   A leader could have the others fetch each batch, and send them the header afterwards for their countersignatures. No batch ever passed their offers, so only one witness complained, and a censored read
   was still unanswered after 20 s. The same trick left a majority with no time for any batch, which audits and exhibits need.
   A fetched batch whose proposal the leader has sent is now dated as if its header had come from the leader, and that censor is replaced after 1.3 s again.
+- As first landed, the wait for a header also delayed the relays that need the ledger: a session's first on its link, and knocks and repeats. Their tolerance began only afterwards.
+  So a leader that kept one header back could overtake such a write by 10 ms and more, and leave no record. That wait now counts against the tolerance, and only the answer to a knock or a repeat waits for the ledger.
+  Undoing the replay for such a relay would also have worked, but would let any client have batches replayed twice. The replay's own time still does not count, as before, since an honest leader could not have had the offer by then.
 - The first sketch let a proposal with a zero `prev` pass for the child of one whose header had yet to come, since that hash was zero too. Echoes now link only through a header that has been checked against its proposal.
 - `TestAnHonestCoordinatorIsNotAccused` needed luck to get a nonsense frame past a session's first, and lacked it with 2 of 24 seeds before this change. Its first relay is now sound.

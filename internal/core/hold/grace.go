@@ -24,6 +24,20 @@ func (r *Rule) date(o *relay, m *wire.Relay, i int) {
 	}
 }
 
+// Waited says that the ledger has been kept from Look since the given time, only because the leader's header was late.
+// That time counts against the tolerance of the relays that wait for Look, or a leader could overtake a session's first write at will.
+func (r *Rule) Waited(since time.Duration) {
+	now := r.witness.Now()
+	for _, s := range r.unplaced {
+		if s.placed {
+			continue
+		}
+		for _, o := range s.frames {
+			o.age, o.came = o.age+now-max(since, o.came), now // a session may be listed twice
+		}
+	}
+}
+
 // Brought is given a batch's frames as soon as they are known, long before the batch is stored.
 // That only puts off their offers: they hold batches until the log has them.
 func (r *Rule) Brought(frames []wire.Frame) {

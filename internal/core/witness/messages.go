@@ -37,7 +37,11 @@ func (w *Witness) receive(from core.Peer, m wire.Message) {
 	if from.Role.IsClient() {
 		switch m := m.(type) {
 		case *wire.Relay:
-			w.desk.Relay(from, m)
+			if m.Overdue { // its answer needs the ledger, but its writes must not wait for that
+				w.WhenIdle(func() { w.desk.Relay(from, m) })
+			} else {
+				w.desk.Relay(from, m)
+			}
 			if w.good() && len(m.Frames) > 0 && !w.Ledger.Revoked(from.Key) {
 				w.rule.Relay(from, m)
 			}
@@ -83,11 +87,9 @@ func (w *Witness) ofTheRound(m wire.Message) bool {
 		return m.Proposal.Epoch == w.promise() && w.epoch.opened
 	case *wire.Completion:
 		return m.Header.Epoch == w.promise() && w.epoch.opened
-	case *wire.Relay:
-		return !m.Overdue
 	case *wire.Abridged:
 		return w.epoch.opened
-	case *wire.MACs, *wire.Echo, *wire.Offers, *wire.Piece, *wire.FetchFrame:
+	case *wire.Relay, *wire.MACs, *wire.Echo, *wire.Offers, *wire.Piece, *wire.FetchFrame:
 		return true
 	}
 	return false
