@@ -58,6 +58,9 @@ A trace is 8 bytes of a lapsed id. Rules 2 kept 16,384, which 500 ids a second o
 At the default retention that adds 3% to the ids' memory. I first meant to leave the traces alone and call the rest a limit. But a pause of the agent for one minute was enough to refuse new jobs, and that is no rare event.
 An undated call that is cut off from a busy shard for over about 10 minutes is still refused. Any bound has such an edge.
 
+A trace's second was first unsigned, as under rules 2. But a restored id was spent before its new log began, so it was dated at second 1 and looked freshly spent for a whole retention.
+With 4.6 million restored ids the rows overflowed, and 280 of 711 brand-new undated jobs were refused. Rules 2 had hidden that, since only late calls asked the traces. The second is now signed.
+
 ## Too old must be final
 
 The first rule refused any unknown id that was dated no later than the horizon. A tester let the horizon pass a job that still held its id. Its repeat and its call-off were told too old, and then it committed.

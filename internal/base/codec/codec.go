@@ -167,8 +167,8 @@ func U16[T ~uint16](c *Coder, v *T) {
 	}
 }
 
-// U32 codes four bytes.
-func U32[T ~uint32](c *Coder, v *T) {
+// U32 codes four bytes; a signed value is in two's complement.
+func U32[T ~uint32 | ~int32](c *Coder, v *T) {
 	if !c.reading {
 		c.buf = binary.BigEndian.AppendUint32(c.buf, uint32(*v))
 	} else if b := c.take(4); b != nil {

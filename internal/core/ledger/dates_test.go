@@ -341,3 +341,18 @@ func TestARestoreToMoreShardsRefusesWhatAnyOldOneForgot(t *testing.T) {
 		}
 	}
 }
+
+// A restored id was spent before its new log began, and its trace must say so.
+func TestARestoredIDThatHasLapsedRefusesNoNewCall(t *testing.T) {
+	l := onceLog(t)
+	pay(t, l, "a", wire.Terms{}, "applied")
+	l.Age(l.File.Retention + wire.OnceWindow - 5*time.Second)
+	restored(l)
+	l.Age(10 * time.Second)
+	l.Ledger = reload(t, l)
+	since := func(waited time.Duration) wire.Terms {
+		return wire.Terms{Since: wire.SinceCall(l.Ledger.Tip().Index, waited, l.File.Retention)}
+	}
+	pay(t, l, "a", since(wire.OnceWindow+10*time.Second), "forgotten")
+	pay(t, l, "a", since(0), "applied")
+}

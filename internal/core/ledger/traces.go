@@ -32,13 +32,25 @@ type traces struct {
 
 type traceRow struct {
 	kept []trace // oldest first
-	lost uint32  // the second of the last trace that it has dropped, or zero
+	lost int32   // the second of the last trace that it has dropped, or zero
 }
 
 // trace is part of an id's digest, and the age of its mark in seconds, rounded up.
-type trace struct{ digest, second uint32 }
+type trace struct {
+	digest uint32
+	second int32 // never zero, and negative for an id that was spent before a restore
+}
 
-func ageOf(second uint32) int64 { return int64(second) * int64(time.Second) }
+func ageOf(second int32) int64 { return int64(second) * int64(time.Second) }
+
+// secondOf rounds a mark's age up for its traces. Rules without TracesByAge date nothing before the log began.
+func (l *Ledger) secondOf(age int64) int32 {
+	seconds := age / int64(time.Second)
+	if seconds < 0 && l.has(wire.TracesByAge) {
+		return int32(max(seconds, math.MinInt32))
+	}
+	return int32(max(seconds, 0) + 1)
+}
 
 func traceOf(id idDigest) (row byte, digest uint32) { return id[0], binary.BigEndian.Uint32(id[1:]) }
 
@@ -68,7 +80,7 @@ func (l *Ledger) leaveTraces(m mark) {
 	copy(rows, l.traces.rows)
 	for n := l.firstID; n < m.ids; n++ {
 		at, digest := traceOf(idDigest(l.ids.at(n)[:]))
-		rows[at].kept = append(rows[at].kept, trace{digest, uint32(max(m.age, 0)/int64(time.Second) + 1)})
+		rows[at].kept = append(rows[at].kept, trace{digest, l.secondOf(m.age)})
 	}
 	l.traces.rows, l.traces.count = rows[:0], 0
 	for _, row := range rows {
