@@ -36,6 +36,29 @@ Each phase lasted 3 s. The floor's p99 was 6.8 to 7.2 and 9.7 to 11.0.
 A transfer takes two rounds, so that is about 0.3 ms a round at 120,000, which is near the noise, and 0.7 ms in the burst. We had expected 0.4 and 1.7.
 It costs a signature and a message more for each batch.
 
+### Where a round goes now
+
+A throw-away build stamped each batch in every process. These are medians in ms from the cut, in one run at 120,000 a second, for the witness that signed third. The leader cut 826 batches a second.
+
+| stage | at | the step that leads to it |
+|---|---|---|
+| a frame is sent | −0.88 | its hop and its wait for a batch |
+| the witness has the proposal | 0.43 | |
+| the leader has signed the header | 0.57 | its replay takes 0.39 |
+| the witness has the header | 0.87 | |
+| it has the echoes, and begins to replay | 0.91 | its checks end at 0.67 |
+| its replay ends | 1.41 | |
+| its write begins | 1.49 | the header's check, a hand-off, and any wait for the write before |
+| its sync ends | 2.21 | |
+| the leader has the certificate | 2.63 | |
+| the client has checked its delivery | 3.22 | |
+
+So the gain is small at this rate because the header arrives as soon as the echoes do: only the leader's 0.4 ms has left the path. The disk holds about 1.3 ms of the 2.6, and each hop takes 0.3 to 0.6.
+We did not split the 0.6 ms before the write. In the burst the median batch was certified at 2.4 ms, but the median delivery was checked only at 4.7. Larger batches have more deliveries, so that overstates the last step.
+
+We guessed that the burst's queue had only moved to the witnesses, since the [limit on batches in flight](batch-depth.md) still counts the leader's replay as a stage. With limits of 3, 2 and 1 the burst's p99 was 54 and 57, 44 and 42, and 40 and 45 ms.
+A third round, in which the host took some processor time, gave 63, 103 and 89, and an unrelated change gave 50 and 42 in the quiet ones. That does not tell a gain from noise, so the limit stays at 3.
+
 ## What makes it safe
 
 [The model](../models/epochs/rules.md) now splits each batch, and lets the leader withhold a header or sign two for one proposal. It needs three rules.
