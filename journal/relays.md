@@ -40,6 +40,8 @@ These lost:
 
 ## What was built
 
+Gathering was built as described here, and later [removed](#gathering-was-removed). The late offers stay.
+
 The tolerance runs from when the client sent the write to the leader, and has two parts. The first half, and at most 1.5 ms, is the **grace**, which is for that copy.
 A client may use two thirds of it to gather relays, and states each write's age. A witness sends its offer when the grace ends, unless a batch has brought the frame.
 The rest is for the offer's round trip. Blame counts from the real offer, so a cheat's record can start up to 1.5 ms later than before. Its replies stall just as soon.
@@ -82,10 +84,22 @@ Late offers save the leader 6% and a witness about 3%. Gathering saves a witness
 
 ## What a cheat gains
 
-`TestGatheredRelaysAndLateOffersGainACheatNothing` measures how long after a write's sending a read can be made, and still be answered first. Links take at most 20 µs, and the tolerance is 3 ms.
+`TestLateOffersGainACheatNothing` measures how long after a write's sending a read can be made, and still be answered first. Links take at most 20 µs, and the tolerance is 3 ms.
 
-| the leader | relayed and offered at once | now | gathered, with ages ignored |
+| the leader | relayed and offered at once | gathered and offered late | gathered, with ages ignored |
 |---|---|---|---|
 | holds each write for 4 ms | 2.84 ms | 2.83 | 3.84 |
 | for 8 ms | 2.87 | 2.75 | 3.86 |
 | stamps writes together every 9 ms | 2.85 | 2.82 | 3.13 |
+
+## Gathering was removed
+
+It was timed again once batches were proposed before the leader's replay, in three rounds on a quiet machine. The first run without it lost processor time to the host.
+
+| | a transfer's p99 in the burst, ms | p99.9 | µs a grant in a witness at 120,000 |
+|---|---|---|---|
+| gathered | 63, 54, 57 | 1,040, 901, 705 | 20 |
+| relayed at once | 133, 50, 42 | 1,393, 827, 582 | 20 |
+
+So it showed no gain twice, against the 5% of a witness's time that the throw-away patch had promised. And it had a price: a late timer or a pause in the client left a write unprotected for longer.
+The commit "Relay each write at once again" removes it, with the ages. A relay now says only whether the leader has just been sent its frames. If a witness becomes much cheaper in other ways, gathering is worth another trial.

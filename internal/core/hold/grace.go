@@ -8,19 +8,16 @@ import (
 
 // This file spares the leader the offers of frames that it has had from their clients.
 //
-// A frame's time begins when its client sent it to the leader. The first part of the tolerance, the grace, is for
-// that copy. If no batch has brought the frame by then, it is sent as an offer, and the rest of the tolerance is
-// for the offer's round trip. No age counts for more than the grace, so whatever a client says or leaves
-// unsent, an honest leader has that rest.
+// The first part of the tolerance, the grace, is for that copy. If no batch has brought the frame by then, it is sent as an offer,
+// and the rest of the tolerance is for the offer's round trip. So whatever a client leaves unsent, an honest leader has that rest.
 
-// date is given each new relay, with the message that has it at this position.
-func (r *Rule) date(o *relay, m *wire.Relay, i int) {
-	if i >= len(m.Ages) {
-		return
-	}
-	grace := r.file.Grace()
-	if o.age = min(max(m.Ages[i], 0), grace); !m.Overdue && !m.Unlinked && !r.large(o) {
-		o.due = r.witness.Now() + grace - o.age
+// A tolerance should be 2 ms over an offer's round trip, so the grace stays under that.
+const longestGrace = 1500 * time.Microsecond
+
+// date is given each new relay, with its message.
+func (r *Rule) date(o *relay, m *wire.Relay) {
+	if o.came = r.witness.Now(); m.Fresh && !r.large(o) {
+		o.due = o.came + min(r.file.Tolerance/2, longestGrace)
 	}
 }
 

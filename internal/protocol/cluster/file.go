@@ -160,7 +160,3 @@ func (f *File) WithAddresses(address func(Node) string) *File {
 
 // Remembers is the Retention, cut to a century so that a time can be added to it.
 func (f *File) Remembers() time.Duration { return min(f.Retention, 100*365*24*time.Hour) }
-
-// Grace is the first part of the tolerance, in which a write is left to the copy that its client has sent the leader.
-// The rest is for a witness's offer. A tolerance should be 2 ms over that offer's round trip, so the grace stays under that.
-func (f *File) Grace() time.Duration { return min(f.Tolerance/2, 1500*time.Microsecond) }

@@ -2,7 +2,6 @@ package liar_test
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -14,7 +13,7 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// Clients gather their relays, and witnesses put off their offers. These tests show that neither helps a cheat or hurts the honest.
+// Witnesses put off their offers. These tests show that this neither helps a cheat nor hurts the honest.
 
 const us = time.Microsecond
 
@@ -42,7 +41,7 @@ func (w *world) scribble(c *sim.Client, gap time.Duration) {
 	w.every(gap, func() { w.touch(c, sim.Exclusive(fmt.Sprint("free", w.rng.Uint64())), func(time.Duration) {}) })
 }
 
-// relayAtOnce gives the witnesses each of a client's frames as it leaves for the leader, with no age. They offer those at once.
+// relayAtOnce gives the witnesses each of a client's frames as it leaves for the leader, and does not call it fresh. They offer those at once.
 func (w *world) relayAtOnce(c *sim.Client) {
 	var opener wire.Opener
 	w.Tap(func(p *sim.Packet) {
@@ -73,7 +72,6 @@ func leads(t *testing.T, orders liar.Orders, tolerance time.Duration, atOnce boo
 		}
 	})
 	w.every(12*ms, func() {
-		// The read is still in flight, so the write's relay is gathered.
 		w.touch(writer, sim.Shared("other"), func(time.Duration) {})
 		w.After(200*us, func() { w.touch(writer, sim.Exclusive(fmt.Sprint("free", w.rng.Uint64())), func(time.Duration) {}) })
 	})
@@ -109,8 +107,8 @@ func (w *world) stamped(c *sim.Client) (number uint64) {
 	return number
 }
 
-// The control relays and offers every frame at once. The cheats' delays span those that stall nothing and those that use the last instant.
-func TestGatheredRelaysAndLateOffersGainACheatNothing(t *testing.T) {
+// The control offers every frame at once. The cheats' delays span those that stall nothing and those that use the last instant.
+func TestLateOffersGainACheatNothing(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
 		cheat            string
@@ -138,24 +136,12 @@ func TestGatheredRelaysAndLateOffersGainACheatNothing(t *testing.T) {
 }
 
 // besideAWriter returns the times of others' reads, and the highest share of held countersignatures.
-// The writer's relays state the ages that misdate returns, and the leader gets its frames only as offers.
-func besideAWriter(t *testing.T, misdate func(w *world, i int) time.Duration) (took []time.Duration, held float64) {
+// If it only relays, it still calls its frames fresh.
+func besideAWriter(t *testing.T, onlyRelays bool) (took []time.Duration, held float64) {
 	w := newWorld(t, sim.Config{})
 	writer, reader, epoch := w.client(0), w.client(0), w.Certified(0).Epoch
-	if misdate != nil {
+	if onlyRelays {
 		w.Drop(sim.From(writer.Node), sim.Is[*wire.Frame])
-		w.Drop(sim.From(writer.Node), sim.Is[*wire.Relay], func(p *sim.Packet) bool {
-			m := *p.Message.(*wire.Relay)
-			if len(m.Ages) > len(m.Frames) {
-				return false // it has been changed
-			}
-			m.Ages = nil
-			for i := range len(m.Frames) + 1 {
-				m.Ages = append(m.Ages, misdate(w, i))
-			}
-			writer.Send(0, p.To, &m)
-			return true
-		})
 	}
 	w.scribble(writer, 700*us)
 	w.Run(50 * ms)
@@ -173,28 +159,15 @@ func besideAWriter(t *testing.T, misdate func(w *world, i int) time.Duration) (t
 	return took, held
 }
 
-func TestAKeyThatOnlyRelaysOrMisstatesAgesSlowsNobodyAndBlamesNobody(t *testing.T) {
+func TestAKeyThatOnlyRelaysSlowsNobodyAndBlamesNobody(t *testing.T) {
 	t.Parallel()
-	honest, _ := besideAWriter(t, nil)
-	for name, misdate := range map[string]func(*world, int) time.Duration{
-		"new":       func(*world, int) time.Duration { return 0 },
-		"ancient":   func(*world, int) time.Duration { return math.MaxInt64 },
-		"negative":  func(*world, int) time.Duration { return math.MinInt64 },
-		"backwards": func(_ *world, i int) time.Duration { return time.Duration(i) * ms },
-		"random":    func(w *world, _ int) time.Duration { return time.Duration(w.rng.Int64N(int64(3 * ms))) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			took, held := besideAWriter(t, misdate)
-			t.Logf("reads took %v with a p99 of %v, against %v and %v; held %.3f", mean(took), slowest(took), mean(honest), slowest(slices.Clone(honest)), held)
-			if held > 0.01 || mean(took) > mean(honest)*105/100 {
-				t.Error("it slows the others")
-			}
-		})
+	honest, _ := besideAWriter(t, false)
+	if took, held := besideAWriter(t, true); held > 0.01 || mean(took) > mean(honest)*105/100 {
+		t.Errorf("reads took %v, against %v, and %.3f of the countersignatures were held", mean(took), mean(honest), held)
 	}
 }
 
-func TestWritesShareRelaysAndAreSeldomOffered(t *testing.T) {
+func TestWritesAreSeldomOffered(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, sim.Config{Latency: 100 * us, Work: 100 * us})
 	writer := w.client(0)
@@ -202,17 +175,17 @@ func TestWritesShareRelaysAndAreSeldomOffered(t *testing.T) {
 	w.Run(50 * ms)
 	frames, offers := w.sent(sim.From(writer.Node), sim.Is[*wire.Frame]), w.sent(sim.From(w.Witnesses[0]), sim.Is[*wire.Offers])
 	relays := w.sent(sim.To(w.Witnesses[0]), sim.Is[*wire.Relay])
-	if w.Run(200 * ms); *relays > *frames/4 || *offers > *relays/10 {
+	if w.Run(200 * ms); *relays < 200 || *offers > *relays/10 {
 		t.Errorf("%d frames, %d relays to a witness and %d offers from it", *frames, *relays, *offers)
 	}
 }
 
-// Nothing else goes on, so only the timers of the client and the witnesses can bring the write to the leader.
+// Nothing else goes on, so only the witnesses' timers can bring the write to the leader.
 func TestALostWriteOfAnIdleClientIsOfferedWithinTheGrace(t *testing.T) {
 	t.Parallel()
 	for _, tolerance := range []time.Duration{1, ms, 3 * ms, 900 * ms} {
 		for _, far := range []time.Duration{0, 20 * ms} {
-			for _, gathered := range []bool{false, true} {
+			for _, behindARead := range []bool{false, true} {
 				w := newWorld(t, sim.Config{Latency: 20 * us, Work: 20 * us})
 				w.File.Tolerance = tolerance
 				writer := w.client(0)
@@ -221,7 +194,7 @@ func TestALostWriteOfAnIdleClientIsOfferedWithinTheGrace(t *testing.T) {
 				w.delay(far, sim.To(w.Witnesses...))
 				w.delay(far, sim.From(w.Witnesses...))
 				w.Drop(sim.From(writer.Node), sim.Is[*wire.Frame])
-				if gathered {
+				if behindARead {
 					writer.Acquire(sim.Shared("other"))
 					w.Run(200 * us)
 				}
@@ -233,8 +206,8 @@ func TestALostWriteOfAnIdleClientIsOfferedWithinTheGrace(t *testing.T) {
 				})
 				made := w.Now()
 				w.need("the write", writer.Acquire(sim.Exclusive("a")).AwaitGrant(5*far+5*ms))
-				if w.clears(); offered-made > far+w.File.Grace()+100*us {
-					t.Errorf("tolerance %v, %v away, gathered %v: offered after %v", tolerance, far, gathered, offered-made)
+				if w.clears(); offered-made > far+min(tolerance/2, 1500*us)+100*us {
+					t.Errorf("tolerance %v, %v away, behind a read %v: offered after %v", tolerance, far, behindARead, offered-made)
 				}
 			}
 		}
