@@ -32,10 +32,16 @@ func startLong(t *testing.T, records int, disks store.Options) (w *congestion, o
 func (w *congestion) hangCheckpoint(t *testing.T) {
 	t.Helper()
 	w.Until(time.Second, w.saved)
-	w.beginCheckpoint(t)
-	w.node.Slow = 1000 * time.Hour
-	w.Run(18 * time.Millisecond)
-	w.node.Slow = 0
+	// If none of its writes begins in the slow spell, it is tried again with the checkpoint after.
+	for range 5 {
+		w.beginCheckpoint(t)
+		w.node.Slow = 1000 * time.Hour
+		w.Run(18 * time.Millisecond)
+		if w.node.Slow = 0; !w.Until(time.Second, w.saved) {
+			return
+		}
+	}
+	t.Fatal("cannot stage: no checkpoint hangs")
 }
 
 func TestHungPeerDoesNotLetTheLogOutgrowItsRoom(t *testing.T) {
