@@ -93,6 +93,12 @@ that is overwritten while any part still shows it. The table above says that val
 Reusing that memory would give the same 7 to 10% with no rebuilding. But a part's bytes are read by results that wait for a disk, by links that wait for a client and by checkpoints, and a
 client may acknowledge a part that it has not been sent. Each reader would have to say when it is done, and one mistake would have an honest node sign another session's bytes.
 
+## A fault that it brought
+
+Listing operations once made a name's hash, and the record found for it, last from the second pass to the third. Fetching for the third guessed the record again, by 40 bits of the hash, and
+left it marked as certain. So a name that collided with another got that one's record. Each node has its own hash key, so one node's root differed and it stopped, in a few long runs with
+millions of records. The comparison with the starting commit had too few records for any collision. A guess now leaves a record alone once its name has been compared.
+
 ## Wrong guesses
 
 - That a profile's lines say what a change will gain. Looking up a record's page showed as 3% and listing the passes as 3%, and removing them gained nothing: the wait moved to the next instruction.

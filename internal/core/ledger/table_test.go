@@ -26,6 +26,20 @@ func TestWrongGuessFindsTheRightRecord(t *testing.T) {
 	}
 }
 
+// A request that the second pass leaves is fetched again for the third. Each node has other names that collide.
+func TestALaterGuessKeepsARecordThatHasBeenFound(t *testing.T) {
+	var table table
+	table.init()
+	h, second := hashed{hash: 7 << 32}, []byte("second")
+	table.ensure([]byte("first"), h)
+	right := table.at(table.ensure(second, h))
+	table.guess(&h)
+	table.settle(second, &h)
+	if table.guess(&h); table.find(second, h) != right || table.ensure(second, h) != right.slot {
+		t.Error("the name has another's record")
+	}
+}
+
 func TestARecordAndARequestFillThreeCacheLinesEach(t *testing.T) {
 	if record, request := unsafe.Sizeof(record{}), unsafe.Sizeof(request{}); record != 192 || request != 192 {
 		t.Errorf("they have %d and %d bytes", record, request)
