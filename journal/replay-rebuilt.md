@@ -98,6 +98,7 @@ client may acknowledge a part that it has not been sent. Each reader would have 
 Listing operations once made a name's hash, and the record found for it, last from the second pass to the third. Fetching for the third guessed the record again, by 40 bits of the hash, and
 left it marked as certain. So a name that collided with another got that one's record. Each node has its own hash key, so one node's root differed and it stopped, in a few long runs with
 millions of records. The comparison with the starting commit had too few records for any collision. A guess now leaves a record alone once its name has been compared.
+The random tests now also replay each log with one hash for all names.
 
 ## Wrong guesses
 

@@ -21,6 +21,7 @@ func TestAgreesWithNaiveReference(t *testing.T) {
 			w.step()
 		}
 		w.replay(ledger.New(w.File, 0))
+		w.replay(ledger.New(w.File, 0).Colliding())
 	}, "queued", "taken", "granted", "released", "written", "expired", "read", "applied", "done", "busy", "not open", "denied", "nonsense", "spent", "refused", "reused", "skipped", "forgotten", "lapsed",
 		"pass 1", "pass 2", "pass 3")
 }
@@ -49,6 +50,7 @@ func TestLargeBatchesAgreeWithNaiveReference(t *testing.T) {
 			}
 		}
 		w.replay(ledger.New(w.File, 0))
+		w.replay(ledger.New(w.File, 0).Colliding())
 	}, "undone", "granted", "written")
 }
 
