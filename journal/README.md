@@ -126,6 +126,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [One sync for each write of the log](one-sync.md)
 - [What a grant costs its client](client-cost.md)
 - [Why users did not get what `bench` showed](threads.md)
+- [What the shorter round gained in all](round-figures.md)
 - [What a replay costs](replay-cost.md)
 - [What keeps a replay above the floor](replay-limit.md)
 - [Rebuilding the replay's data path](replay-rebuilt.md)

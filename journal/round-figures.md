@@ -1,0 +1,36 @@
+# What the shorter round gained in all
+
+We timed 0.3.0 (0c0e2aae) and "Count the wait for a header against a first write's tolerance" (d6bfce09) in turn on one 32-core machine, each after the floor.
+A run was the whole of `harborline.json`, then 4 s at 120,000 with 50 waiters for one record, and then 10 s flat out. The floor's phases took 3 s, and it ran flat out for three of them.
+Times are a transfer's, in ms. No run had a wrong answer.
+
+| | p50, p99 at 120,000 | p50, p99, p99.9 in the burst | hand-offs | flat out, thousands | MiB | the floor's p99s and thousands | cores that the host took |
+|---|---|---|---|---|---|---|---|
+| old | 16.4, 30.2 | 40, 225, 5,767 | 157 | 441 | 1,531 | 7.5, 14.3, 726 | 0.54 |
+| new | 9.2, 14.6 | 23, 67, 2,359 | 246 | 519 | 1,514 | 7.0, 9.7, 790 | 0.05 |
+| old | 12.2, 17.7 | 26, 65, 3,703 | 188 | 501 | 1,488 | 6.6, 9.2, 798 | 0.01 |
+| new | 9.3, 17.4 | 22, 54, 1,950 | 249 | 504 | 1,516 | 6.5, 9.3, 777 | 0.12 |
+| old | 13.2, 19.2 | 33, 84, 4,719 | 176 | 489 | 1,504 | 6.8, 16.7, 767 | 0.14 |
+| new | 9.5, 14.7 | 22, 60, 2,130 | 217 | 503 | 1,496 | 7.0, 11.1, 780 | 0.16 |
+
+The median fell by about a quarter. The p99 in the burst overlaps the old range, and the rate flat out has not moved.
+
+**In the first new run a witness and the standby stopped,** because their replay of a batch differed from the leader's. So its 519,000 are those of a smaller cluster.
+A witness had stopped once in the shorter runs too, where we had not kept its log. "Keep a record that has been found when its request is fetched again" mends the cause.
+That commit and "Relay each write at once again" came after these runs.
+
+With half the jobs transfers, 4 s at 400,000 carried 374,000, 383,000 and 386,000. The old version carried 354,000 and 374,000, and its first run passed our limit of 50 s.
+The p99 was 2.6 to 2.9 s against 3.2 and 3.7, and the new version's first run peaked at 1,679 MiB. So short a phase flatters both, since workers pile up behind the hottest accounts. It does not compare with the 228,000 that 0.2.0 carried over 20 s.
+
+## The trial is still ahead
+
+The throw-away trial from which these levers came ran beside 7450c3e6, on a million records with phases of 2 and 3 s:
+
+| three rounds | p99 at 120,000 | p99 in the burst | p99.9 in the burst | a witness's µs a grant at 120,000 |
+|---|---|---|---|---|
+| the product | 20.7, 20.2, 18.9 | 63, 54, 57 | 1,040, 901, 705 | 20 |
+| the trial | 12.7, 11.7, 12.2 | 37, 33, 32 | 162, 106, 51 | 14 |
+
+So the difference is not the host's. We turned the trial's switches off in turn, for 2 s each, and no single one closed the gap. The burst's median was usually 14 to 18 ms with its small levers off.
+It was 17 to 22 without the late relays, without sending the batch first, or with witnesses that write the bytes of parts. The product lacks that last lever,
+and has the other two in forms that keep their promises and cost more. A trace of the burst also showed 2.3 ms from a certificate to its client, against 0.6 at 120,000. We would look there next.
