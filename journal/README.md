@@ -124,6 +124,8 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Keeping the executor on its processor](executor-stays.md)
 - [Making the log's sync short](log-sync.md)
 - [One sync for each write of the log](one-sync.md)
+- [Checkpoints beside the log: two levers that lost](disk-beside-the-round.md)
+- [Starts and refills: what they wait for](start-after-a-kill.md)
 - [What a grant costs its client](client-cost.md)
 - [Why users did not get what `bench` showed](threads.md)
 - [What the shorter round gained in all](round-figures.md)

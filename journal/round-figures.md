@@ -22,6 +22,21 @@ That commit and "Relay each write at once again" came after these runs.
 With half the jobs transfers, 4 s at 400,000 carried 374,000, 383,000 and 386,000. The old version carried 354,000 and 374,000, and its first run passed our limit of 50 s.
 The p99 was 2.6 to 2.9 s against 3.2 and 3.7, and the new version's first run peaked at 1,679 MiB. So short a phase flatters both, since workers pile up behind the hottest accounts. It does not compare with the 228,000 that 0.2.0 carried over 20 s.
 
+## Again, after those two commits
+
+`harborline.json` alone, in turn with 0c0e2aae on one machine, which lost at most 0.03 of a core to its host. Every answer was right, and no node stopped. The manual gives these.
+
+| | p50 and p99 at 120,000 | p50, p99 and p99.9 in the burst | largest node, MiB | the floor's p99s |
+|---|---|---|---|---|
+| old | 13.3, 24.1 | 35, 113, 5,046 | 1,479 | 7.1, 11.0 |
+| new | 9.3, 14.3 | 24, 70, 2,785 | 1,485 | 6.6, 9.3 |
+| old | 12.3, 17.9 | 28, 76, 3,867 | 1,498 | 6.6, 9.2 |
+| new | 9.1, 15.2 | 26, 84, 3,178 | 1,504 | 6.6, 9.1 |
+| old | 11.7, 17.4 | 28, 78, 4,063 | 1,487 | 6.6, 9.6 |
+| new | 9.3, 14.9 | 22, 59, 1,950 | 1,479 | 6.5, 8.8 |
+
+The gain at 120,000 holds. The burst's p99 still overlaps the old range, so it counts as no gain.
+
 ## The trial is still ahead
 
 The throw-away trial from which these levers came ran beside 7450c3e6, on a million records with phases of 2 and 3 s:
