@@ -9,7 +9,7 @@ import (
 
 // Plea asks a witness for a Respite, when a holder's renewals are not being certified. Witnesses of rules 1 cannot read it.
 type Plea struct {
-	Respite // without Notices
+	Respite // without Notices and Set
 	// Closes is the last frame that ends a request, or is to. A respite would keep that one's locks too.
 	Closes uint64
 	// MAC is by the session's signer, so that no copy of the profile can keep a dead session's locks.
@@ -30,12 +30,14 @@ type Respite struct {
 	Asked   time.Duration // by the client's clock
 	// Notices is the same in two respites only if the witness has signed no notice between them, of any session.
 	Notices uint64
+	Set     uint32 // the witness's; a holder needs a majority's respites from one set
 }
 
 // Code implements codec.Format.
 func (r *Respite) Code(c *codec.Coder) {
 	r.head(c)
 	codec.U64(c, &r.Notices)
+	codec.U32(c, &r.Set)
 }
 
 func (r *Respite) head(c *codec.Coder) {

@@ -1,0 +1,118 @@
+package wire
+
+import (
+	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+)
+
+// This file holds what takes a shard from one cluster file to the next. The witnesses of one file are a set.
+
+// Naming is the part of a view change that asks to stop the set for an order.
+type Naming struct {
+	File sig.Hash // the order's digest
+	// Boots has the boot nonce of each of the order's witnesses, or zero for one that was not heard to be ready.
+	Boots []Run
+}
+
+// Code implements codec.Format.
+func (n *Naming) Code(c *codec.Coder) {
+	c.Fixed(n.File[:])
+	codec.U64s(c, &n.Boots)
+	c.Require(len(n.Boots) <= cluster.MaxWitnesses, "too many boot nonces")
+}
+
+// StopFor returns the digest of the order that all the view changes name, if there is one.
+// Their batch is then its set's stop, unless the log has an earlier one.
+func StopFor(viewChanges []ViewChange) (order sig.Hash, ok bool) {
+	for i := range viewChanges {
+		named := viewChanges[i].Order
+		if named == nil || ok && named.File != order {
+			return sig.Hash{}, false
+		}
+		order, ok = named.File, true
+	}
+	return order, ok
+}
+
+// HandOver proves that a set has ended, and which file follows it.
+type HandOver struct {
+	Header      Header       // of the stop
+	ViewChanges []ViewChange // all that the stop's body holds
+	Certificate Certificate
+	File        []byte // the order's text
+}
+
+// Code implements codec.Format.
+func (h *HandOver) Code(c *codec.Coder) {
+	h.Header.Code(c)
+	codec.List(c, &h.ViewChanges, (*ViewChange).Code)
+	h.Certificate.Code(c)
+	c.Bytes(&h.File)
+	c.Require(len(h.ViewChanges) <= cluster.MaxWitnesses && len(h.File) <= cluster.MaxFileBytes, "hand-over too large")
+}
+
+// Body returns the stop's body.
+func (h *HandOver) Body() *Body { return &Body{ViewChanges: h.ViewChanges} }
+
+// FetchHandOver asks any node for the HandOver that ends a set.
+type FetchHandOver struct{ Set uint32 }
+
+// Code implements codec.Format.
+func (m *FetchHandOver) Code(c *codec.Coder) { codec.U32(c, &m.Set) }
+
+// NoHandOver answers a FetchHandOver for a set whose end the node does not know.
+type NoHandOver struct {
+	Set uint32 // the node's own
+}
+
+// Code implements codec.Format.
+func (m *NoHandOver) Code(c *codec.Coder) { codec.U32(c, &m.Set) }
+
+// Order passes a cluster file that is to take effect from one node to another.
+type Order struct {
+	File []byte // its text, in the first shard
+	// Decided takes the place of File in other shards: the first shard's hand-overs, of which the last has the order.
+	Decided []HandOver
+}
+
+// Code implements codec.Format.
+func (m *Order) Code(c *codec.Coder) {
+	c.Bytes(&m.File)
+	codec.List(c, &m.Decided, (*HandOver).Code)
+}
+
+// Readiness is what nodes repeat to one another while a change is under way, or one of them has yet to cross.
+type Readiness struct {
+	Set   uint32 // the newest for which the sender has a hand-over
+	Order uint32 // the version of its order, or zero
+	Tip   Position
+	// Boot is its process's boot nonce once it has caught up, and until then zero.
+	Boot        Run
+	Seated      bool // it takes part in Set
+	Established bool // Set has certified a batch
+}
+
+// Code implements codec.Format.
+func (m *Readiness) Code(c *codec.Coder) {
+	codec.U32(c, &m.Set)
+	codec.U32(c, &m.Order)
+	m.Tip.Code(c)
+	codec.U64(c, &m.Boot)
+	c.Bool(&m.Seated)
+	c.Bool(&m.Established)
+}
+
+// StopSigned gives a witness a peer's countersignature of the stop, so that no leader can keep the certificate back.
+type StopSigned struct {
+	Epoch Epoch
+	Stop  sig.Hash // the header's digest
+	Countersignature
+}
+
+// Code implements codec.Format.
+func (m *StopSigned) Code(c *codec.Coder) {
+	codec.U64(c, &m.Epoch)
+	c.Fixed(m.Stop[:])
+	m.Countersignature.Code(c)
+}
