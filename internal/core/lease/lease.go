@@ -90,6 +90,7 @@ type timer struct {
 	provedAt     time.Duration
 	spared       time.Duration // if set, the silence does not end before this
 	least        time.Duration // nor before it has lasted this long
+	asked        time.Duration // of its last plea, by the client's clock
 }
 
 // sign is a sign of life: a frame that the log lacks. Its signature is checked only if

@@ -26,6 +26,18 @@ func (l *Timers) Respite(session wire.SessionID, lease, now time.Duration) {
 	l.respites.until[session], l.respites.latest = now+respiteFor(lease), now
 }
 
+// Asked notes a plea's time, and reports whether that is later than the last one's. A gateway
+// could otherwise keep a dead holder's locks by repeating a plea. A session without a timer holds nothing.
+func (l *Timers) Asked(session wire.SessionID, at time.Duration) bool {
+	t := l.timers[session]
+	if t == nil {
+		return true
+	}
+	risen := at > t.asked
+	t.asked = max(t.asked, at)
+	return risen
+}
+
 // Overdue reports whether the log lacks a session's frame, and has grown for a whole lease without any of its frames.
 func (l *Timers) Overdue(session wire.SessionID, frame uint64) bool {
 	t := l.timers[session]

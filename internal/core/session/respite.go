@@ -37,13 +37,14 @@ func (s *Session) stepPlea() time.Duration {
 		s.sendReleases()
 	}
 	if r.pleaded = s.now; slices.ContainsFunc(s.requests.Sorted(), (*Request).needsRespite) {
-		asked, closes := wire.Respite{Session: s.stamp.Session, Asked: s.now}, s.lastClose
+		closes := s.lastClose
 		if s.outbox.hasRelease() {
 			closes = s.number + 1
 		}
-		statement := asked.Statement(s.file.ID, s.Signer.Public())
 		for n, w := range s.file.Shards[s.Shard].Witnesses {
-			s.env.Send(core.Witness(n), &wire.Plea{Respite: asked, Closes: closes, MAC: s.Signer.MAC(w.Key, statement)})
+			m := &wire.Plea{Respite: wire.Respite{Session: s.stamp.Session, Witness: uint8(n), Asked: s.now}, Closes: closes}
+			m.MAC = s.Signer.MAC(w.Key, m.Statement(s.file.ID, s.Signer.Public()))
+			s.env.Send(core.Witness(n), m)
 		}
 	}
 	return s.now + s.renewEvery()
@@ -54,17 +55,17 @@ func (r *Request) needsRespite() bool {
 }
 
 // receiveRespite counts one only if it arrives before its witness can have signed a notice, or that has signed none since one that counted.
-func (s *Session) receiveRespite(from core.Peer, m *wire.Respite) {
+func (s *Session) receiveRespite(m *wire.Respite) {
 	r, shard := &s.respites, &s.file.Shards[s.Shard]
-	if from.Role != cluster.Witness || m.Session != s.stamp.Session {
+	if int(m.Witness) >= len(shard.Witnesses) || m.Session != s.stamp.Session || !s.Signer.Told(m.Statement(s.file.ID, shard.Witnesses[m.Witness].Key), m.MAC) {
 		return
 	}
-	unchanged := m.Notices != 0 && m.Notices == r.notices[from.N]
-	if !unchanged && s.now >= max(r.until[from.N], r.renewed+s.Lease) {
+	unchanged := m.Notices != 0 && m.Notices == r.notices[m.Witness]
+	if !unchanged && s.now >= max(r.until[m.Witness], r.renewed+s.Lease) {
 		return
 	}
-	r.notices[from.N] = m.Notices
-	r.until[from.N] = max(r.until[from.N], m.Asked+wire.RespiteFor(s.Lease))
+	r.notices[m.Witness] = m.Notices
+	r.until[m.Witness] = max(r.until[m.Witness], m.Asked+wire.RespiteFor(s.Lease))
 	if s.now < s.trustUntil { // a lease that has run out stays lost
 		ends := slices.Sorted(slices.Values(r.until[:len(shard.Witnesses)]))
 		s.trustTo(ends[len(ends)-shard.Quorum()])

@@ -85,7 +85,7 @@ func (w *Witness) keep(b *pending) {
 		if err = verify.Statements(w.File, &h, body); err != nil {
 			return err
 		}
-		told = macs.For == h.Index && len(macs.List) == len(body.Frames)
+		told = macs.For == h.Index && len(macs.List) == wire.CountWithBundled(body.Frames)
 		if !told {
 			if len(body.Frames) <= framesPerJob {
 				return verify.AllFrames(w.File, w.Shard, body.Frames) // a second job would only add its wait

@@ -66,7 +66,7 @@ var mutants = []mutant{
 	{"expire on a void notice", "core/ledger/session.go", "s.stamp.Renewed == silent.Renewed && ", ""},
 	{"give notice without allowing for drift", "core/lease/lease.go", "t.since + t.lease + t.lease/100", "t.since + t.lease - t.lease/8"},
 	{"trust a lease from the reply's arrival", "core/session/delivery.go", "s.renew(f.at)", "s.renew(s.now)"},
-	{"count a respite that may follow a notice", "core/session/respite.go", "!unchanged && s.now >= max(r.until[from.N], r.renewed+s.Lease)", "!unchanged && false"},
+	{"count a respite that may follow a notice", "core/session/respite.go", "!unchanged && s.now >= max(r.until[m.Witness], r.renewed+s.Lease)", "!unchanged && false"},
 	{"forget notices in a restart", "core/witness/standing.go", "s.notices = s.found.notices", "s.notices = 0"},
 	{"trust the respites of a minority", "core/session/respite.go", "len(ends)-shard.Quorum()", "len(ends)-shard.Quorum()+1"},
 	{"forget respites in a restart", "core/witness/standing.go", "Inherit(s.found.sinceRespite)", "Inherit(time.Hour)"},

@@ -96,16 +96,21 @@ func AllFrames(f *cluster.File, shard uint16, frames []wire.Frame) error {
 
 // Frames reports for each frame whether its key signed it for this shard and,
 // if it starts a session, is enrolled and has no false cosignature. The rules skip a later frame whose key is not its session's.
+// A bundle passes only if every frame in it does.
 func Frames(f *cluster.File, shard uint16, frames []wire.Frame) []bool {
-	statements := make([]sig.Statement, len(frames))
-	for i := range frames {
-		statements[i] = frames[i].Statement()
+	statements := make([]sig.Statement, wire.CountWithBundled(frames))
+	for n, frame := range wire.WithBundled(frames) {
+		statements[n] = frame.Statement()
 	}
 	valid := sig.VerifyEach(statements)
-	for i := range frames {
-		valid[i] = valid[i] && belongs(f, shard, &frames[i])
+	for n, frame := range wire.WithBundled(frames) {
+		valid[n] = valid[n] && belongs(f, shard, frame)
 	}
-	return valid
+	for i, n := 0, 0; i < len(frames); i++ {
+		end := n + 1 + len(frames[i].Bundled)
+		valid[i], n = !slices.Contains(valid[n:end], false), end
+	}
+	return valid[:len(frames)]
 }
 
 func belongs(f *cluster.File, shard uint16, frame *wire.Frame) bool {
@@ -122,13 +127,14 @@ func cosigned(frame *wire.Frame) bool {
 	return sig.Verify(s.Key, s.Digest, s.Signature)
 }
 
-// ToldFrames is AllFrames for a witness that has a MAC for each frame. Only a
+// ToldFrames is AllFrames for a witness that has a MAC for each frame, bundled or not. Only a
 // signature can fail a frame, so a worker's wrong MAC frames no coordinator.
 func ToldFrames(witness *cluster.Member, shard uint16, frames []wire.Frame, macs []sig.MAC) error {
 	var untold []wire.Frame
-	for i := range frames {
-		if statement := frames[i].Statement(); !witness.Key.Told(&statement, macs[i]) || !belongs(witness.File, shard, &frames[i]) {
-			untold = append(untold, frames[i])
+	for n, frame := range wire.WithBundled(frames) {
+		if statement := frame.Statement(); !witness.Key.Told(&statement, macs[n]) || !belongs(witness.File, shard, frame) {
+			untold = append(untold, *frame)
+			untold[len(untold)-1].Bundled = nil // they have MACs of their own
 		}
 	}
 	return AllFrames(witness.File, shard, untold)

@@ -40,6 +40,10 @@ func (d *Delivery) signed(c *codec.Coder) {
 	d.Header.Code(c)
 	d.Certificate.Code(c)
 	CodePath(c, &d.Path)
+	d.codeParts(c)
+}
+
+func (d *Delivery) codeParts(c *codec.Coder) {
 	if d.Ropes == nil {
 		c.ByteLists(&d.Parts)
 		return
@@ -74,13 +78,21 @@ func deliveriesDigest(cluster, root sig.Hash) sig.Hash {
 
 // SignDeliveries covers all the deliveries with one signature.
 func SignDeliveries(cluster sig.Hash, key *sig.PrivateKey, deliveries []*Delivery) {
+	signature := key.Sign(deliveriesDigest(cluster, placeDeliveries(deliveries)))
+	for _, d := range deliveries {
+		d.Signature = signature
+	}
+}
+
+// placeDeliveries gives each its SignedPath in a tree over them all, and returns the root.
+func placeDeliveries(deliveries []*Delivery) sig.Hash {
 	leaves := make([]sig.Hash, len(deliveries))
 	for i, d := range deliveries {
 		leaves[i] = d.leaf()
 	}
 	tree := merkle.New(leaves)
-	signature := key.Sign(deliveriesDigest(cluster, tree.Root()))
 	for i, d := range deliveries {
-		d.SignedPath, d.Signature = tree.Path(i), signature
+		d.SignedPath = tree.Path(i)
 	}
+	return tree.Root()
 }

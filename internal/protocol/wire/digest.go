@@ -22,13 +22,15 @@ func digest(d sig.Domain, cluster sig.Hash, f codec.Func) sig.Hash {
 	return hash(f, func(b []byte) sig.Hash { return sig.Digest(d, cluster, b) })
 }
 
+const maxPath = 32
+
 // CodePath codes a Merkle path.
 func CodePath(c *codec.Coder, p *merkle.Path) {
 	codec.List(c, p, func(s *merkle.Sibling, c *codec.Coder) {
 		c.Bool(&s.Left)
 		c.Fixed(s.Hash[:])
 	})
-	c.Require(len(*p) <= 32, "path too long")
+	c.Require(len(*p) <= maxPath, "path too long")
 }
 
 // CodeWidePath codes a path in a wide tree.

@@ -13,6 +13,8 @@ import (
 const (
 	plainLayout    = 2
 	cosignedLayout = 3 // a first frame with a Cosignature
+	withVia        = 4 // is added to either for a frame with a Via
+	bundleLayout   = 8
 )
 
 // Frame is a run of one session's operations under its worker's signature.
@@ -26,6 +28,8 @@ type Frame struct {
 	Acked uint64 // the last part that the client has
 	// Timing holds an encoded Timing, or anything else: only an audit reads it.
 	Timing []byte
+	// Via, if set, names the gateway's session to which the session's parts go from now on, or zero for none.
+	Via *SessionID
 	// The first frame has a Start, and its Session follows from its digest.
 	Start *Start
 	// Cosignature is the Signer's, over the rest of a first frame. Only frames from before CosignedStarts lack it.
@@ -36,6 +40,10 @@ type Frame struct {
 	Ops       []byte
 	Signature sig.Signature
 	digest    sig.Hash
+
+	// Bundled has the frames in a bundle's Ops. See Carry.
+	Bundled []Frame
+	bundle  bool
 }
 
 // Start opens a session.
@@ -68,11 +76,21 @@ func (s *Start) Code(c *codec.Coder) {
 	c.Require(s.Role.IsClient(), "not a client's role")
 }
 
-func (f *Frame) head(c *codec.Coder) {
+func (f *Frame) layout() uint8 {
 	layout := uint8(plainLayout)
-	if f.Cosignature != nil {
+	if f.bundle {
+		layout = bundleLayout
+	} else if f.Cosignature != nil {
 		layout = cosignedLayout
 	}
+	if f.Via != nil {
+		layout |= withVia
+	}
+	return layout
+}
+
+func (f *Frame) head(c *codec.Coder) {
+	layout := f.layout()
 	codec.U8(c, &layout)
 	codec.U16(c, &f.Shard)
 	codec.U64(c, &f.Number)
@@ -82,7 +100,16 @@ func (f *Frame) head(c *codec.Coder) {
 	c.Bytes(&f.Timing)
 	c.Require(len(f.Timing) <= MaxTiming, "timing too large")
 	c.Require(f.Number > 0, "frames count from 1")
-	c.Require(layout == plainLayout || layout == cosignedLayout && f.Number == 1, "unknown layout")
+	if c.Reading() {
+		f.bundle = layout == bundleLayout
+	}
+	if layout&withVia != 0 {
+		if layout -= withVia; c.Reading() {
+			f.Via = new(SessionID)
+		}
+		f.Via.Code(c)
+	}
+	c.Require(layout == plainLayout || layout == cosignedLayout && f.Number == 1 || f.bundle && f.Number > 1, "unknown layout")
 	if f.Number != 1 {
 		f.Session.Code(c)
 		c.Fixed(f.Prev[:])
@@ -107,6 +134,7 @@ func (f *Frame) Code(c *codec.Coder) {
 	c.Fixed(f.Signature[:])
 	if c.Reading() && c.Err() == nil {
 		f.Rehash()
+		c.Require(!f.bundle || f.unbundle(), "malformed bundle")
 	}
 }
 
@@ -182,13 +210,22 @@ func (f *Frame) Size() int {
 	if f.Cosignature != nil {
 		size += len(f.Cosignature)
 	}
+	if f.Via != nil {
+		size += len(f.Via)
+	}
 	return size
 }
 
 // CompareFrames is the order inside a batch. Workers sign all that it looks
 // at, so the coordinator has no say.
-func CompareFrames(a, b Frame) int {
-	return cmp.Or(cmp.Compare(a.Sent, b.Sent), a.Session.Compare(b.Session), cmp.Compare(a.Number, b.Number))
+func CompareFrames(a, b Frame) int { return a.Compare(&b) }
+
+// Compare is CompareFrames without the copies.
+func (f *Frame) Compare(g *Frame) int {
+	if f.Sent != g.Sent {
+		return cmp.Compare(f.Sent, g.Sent)
+	}
+	return cmp.Or(f.Session.Compare(g.Session), cmp.Compare(f.Number, g.Number))
 }
 
 // Excerpt is a frame's head with the hash of its operations. It gives the
@@ -201,7 +238,7 @@ type Excerpt struct {
 // Excerpt returns f's.
 func (f *Frame) Excerpt() Excerpt {
 	e := Excerpt{*f, sig.Sum(f.Ops)}
-	e.Head.Ops, e.Head.Signature = nil, sig.Signature{}
+	e.Head.Ops, e.Head.Bundled, e.Head.Signature = nil, nil, sig.Signature{}
 	return e
 }
 

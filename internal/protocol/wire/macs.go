@@ -8,7 +8,7 @@ import (
 // MACs take the check of frames' signatures out of the round. A client sends them
 // just before a frame, one for each witness; the leader passes them on just
 // before a batch, one for each frame. They are neither signed nor stored: when
-// one is missing or wrong, the witness checks the signature.
+// one is missing or wrong, the witness checks the signature. Those of a bundle are followed by those of each frame in it.
 type MACs struct {
 	For  uint64 // the frame's number, or the batch's index
 	List []sig.MAC

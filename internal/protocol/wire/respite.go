@@ -7,47 +7,62 @@ import (
 	"github.com/lockledger/lockledger/internal/base/sig"
 )
 
-// Plea asks a witness for a Respite, when a holder's renewals are not being certified. Witnesses of rules 1 cannot read it.
+// Plea asks a witness for a Respite, when a holder's renewals are not being certified.
+// A gateway can repeat it, so it counts only if Asked has risen.
 type Plea struct {
-	Respite // without Notices and Set
+	// Respite lacks its Notices. Its MAC is by the session's signer, so that nobody else can keep a dead session's locks.
+	Respite
 	// Closes is the last frame that ends a request, or is to. A respite would keep that one's locks too.
 	Closes uint64
-	// MAC is by the session's signer, so that no copy of the profile can keep a dead session's locks.
-	// Only the witness sees it, so nobody can repeat it.
-	MAC sig.MAC
+}
+
+func (p *Plea) covered(c *codec.Coder) {
+	p.head(c)
+	codec.U64(c, &p.Closes)
 }
 
 // Code implements codec.Format.
 func (p *Plea) Code(c *codec.Coder) {
-	p.head(c)
-	codec.U64(c, &p.Closes)
+	p.covered(c)
 	c.Fixed(p.MAC[:])
+}
+
+// Statement is what the signer's MAC covers.
+func (p *Plea) Statement(cluster sig.Hash, signer sig.PublicKey) *sig.Statement {
+	return &sig.Statement{Key: signer, Digest: digest("lockledger/2/plea", cluster, p.covered)}
 }
 
 // Respite is a witness's word that from now on it signs no notice of the session for RespiteFor its lease.
 type Respite struct {
 	Session SessionID
+	Witness uint8
 	Asked   time.Duration // by the client's clock
 	// Notices is the same in two respites only if the witness has signed no notice between them, of any session.
 	Notices uint64
-	Set     uint32 // the witness's; a holder needs a majority's respites from one set
-}
-
-// Code implements codec.Format.
-func (r *Respite) Code(c *codec.Coder) {
-	r.head(c)
-	codec.U64(c, &r.Notices)
-	codec.U32(c, &r.Set)
+	// MAC is by the witness, so that no gateway can make a holder outlast its lease.
+	MAC sig.MAC
 }
 
 func (r *Respite) head(c *codec.Coder) {
 	r.Session.Code(c)
+	codec.U8(c, &r.Witness)
 	codec.U64(c, &r.Asked)
 }
 
-// Statement is what a Plea's MAC covers.
-func (r *Respite) Statement(cluster sig.Hash, signer sig.PublicKey) *sig.Statement {
-	return &sig.Statement{Key: signer, Digest: digest("lockledger/2/plea", cluster, r.head)}
+func (r *Respite) covered(c *codec.Coder) {
+	r.head(c)
+	codec.U64(c, &r.Notices)
+}
+
+// Code implements codec.Format.
+func (r *Respite) Code(c *codec.Coder) {
+	r.covered(c)
+	c.Fixed(r.MAC[:])
+}
+
+// Statement is what the witness's MAC covers.
+func (r *Respite) Statement(cluster sig.Hash, witness sig.PublicKey) *sig.Statement {
+	return &sig.Statement{Key: witness, Digest: digest("lockledger/2/respite", cluster, r.covered)}
 }
 
 // RespiteFor is the holder's margin, as much again in which a command is stopped, and a few slow answers. It is no longer, since

@@ -90,4 +90,7 @@ const (
 	ClientEvictions Feature = 3
 	// Successors refuses a revocation unless it names a coordinator that is left. It ends OperatorsRevocationLock.
 	Successors Feature = 3
+
+	// Gateways runs the frames in a gateway's bundles, and lets a session name the gateway that gets its parts.
+	Gateways Feature = 3
 )
