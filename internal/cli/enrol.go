@@ -80,7 +80,7 @@ func (c *enrolCommand) enrol(f *cluster.File, owner *sig.PrivateKey) error {
 func (c *enrolCommand) issue(f *cluster.File, owner *sig.PrivateKey, role cluster.Role) error {
 	if has, err := ownerdir.Role(c.Owner, f, c.Key); err != nil {
 		return err
-	} else if has > role {
+	} else if has != 0 && has != role && !role.May(has) && role.IsClient() {
 		return fmt.Errorf("this key has the role %s, which a new certificate would not cancel; bar it with `lockledger revoke`, and enrol a new key", has)
 	}
 	if err := profiles.Issue(f, c.Out, owner, c.Key, role); err != nil || !role.IsClient() {

@@ -39,7 +39,7 @@ func (c *evictCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if member.Credential.Role < cluster.Operator {
+	if !member.Credential.Role.May(cluster.Operator) {
 		return fmt.Errorf("not allowed: only an operator may evict, and %s is a %s's profile", c.Profile, member.Credential.Role)
 	}
 	var unanswered error

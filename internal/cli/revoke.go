@@ -73,7 +73,7 @@ func (c *revokeCommand) submit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if member.Credential.Role < cluster.Operator {
+	if !member.Credential.Role.May(cluster.Operator) {
 		return fmt.Errorf("not allowed: only an operator may hand in an order, and %s is a %s's profile", c.Profile, member.Credential.Role)
 	}
 	in, err := os.Open(c.Order)

@@ -23,7 +23,7 @@ func ClientTLS(m *cluster.Member, server sig.PublicKey) (*tls.Config, error) {
 		}
 		return nil
 	})
-	if err == nil && m.Credential.Role >= cluster.Operator {
+	if err == nil && m.Credential.Role.May(cluster.Operator) {
 		config.NextProtos = []string{staff}
 	}
 	return config, err

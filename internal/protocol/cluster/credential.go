@@ -16,12 +16,13 @@ const (
 	Operator                 // also evicts sessions
 	Coordinator
 	Witness
+	Gateway // carries workers' frames in a session of its own, and can lock nothing
 )
 
-var roleNames = [...]string{Reader: "reader", Worker: "worker", Operator: "operator", Coordinator: "coordinator", Witness: "witness"}
+var roleNames = [...]string{Reader: "reader", Worker: "worker", Operator: "operator", Coordinator: "coordinator", Witness: "witness", Gateway: "gateway"}
 
 func (r Role) String() string {
-	if r < Reader || r > Witness {
+	if r < Reader || r > Gateway {
 		return fmt.Sprintf("role %d", uint8(r))
 	}
 	return roleNames[r]
@@ -29,7 +30,7 @@ func (r Role) String() string {
 
 // ParseRole is the inverse of String.
 func ParseRole(name string) (Role, error) {
-	for r := Reader; r <= Witness; r++ {
+	for r := Reader; r <= Gateway; r++ {
 		if r.String() == name {
 			return r, nil
 		}
@@ -38,7 +39,10 @@ func ParseRole(name string) (Role, error) {
 }
 
 // IsClient reports whether the role may open sessions.
-func (r Role) IsClient() bool { return r >= Reader && r <= Operator }
+func (r Role) IsClient() bool { return r.May(Reader) || r == Gateway }
+
+// May reports whether the role may do all that a reader, a worker or an operator may.
+func (r Role) May(as Role) bool { return as <= r && r <= Operator }
 
 // Credential is the owner's word that a key has a role.
 type Credential struct {

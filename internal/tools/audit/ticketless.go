@@ -43,7 +43,7 @@ var answers = map[wire.Answer]string{
 // ticketless notes those in the batch's ith part. It must follow attempts.
 func (f *finder) ticketless(step *follow.Step, i int) error {
 	whole := &step.Result.Parts[i]
-	if start, living := step.Ledger.Living(whole.Session); living && start.Role < cluster.Worker {
+	if start, living := step.Ledger.Living(whole.Session); living && !start.Role.May(cluster.Worker) {
 		return nil // a reader has no jobs
 	}
 	asked := f.asked(step, whole.Session)
