@@ -1,6 +1,7 @@
 package core
 
 import (
+	"crypto/x509"
 	"slices"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
@@ -18,6 +19,8 @@ type Roster struct {
 	Counterparts []cluster.Node
 	// Abroad lists the witnesses of all shards that may send here.
 	Abroad []cluster.Node
+
+	added []*cluster.File
 }
 
 // NewRoster returns the roster of one cluster file, as the member with this key sees it.
@@ -36,6 +39,7 @@ func (r *Roster) Add(file *cluster.File, shard uint16, self sig.PublicKey) {
 			}
 		}
 	}
+	r.added = append(r.added, file)
 	add(&r.Witnesses, file.Shards[shard].Witnesses)
 	add(&r.Coordinators, file.Coordinators)
 	site := file.Shards[shard].Witness(self)
@@ -46,6 +50,28 @@ func (r *Roster) Add(file *cluster.File, shard uint16, self sig.PublicKey) {
 	for _, other := range file.Shards[len(r.Counterparts):] {
 		r.Counterparts = append(r.Counterparts, other.Witnesses[site])
 	}
+}
+
+// Admit checks a certificate. A client's must pass under File, and a server's under any file that has been added.
+// A server's key alone would not do, since a restored cluster may have the keys of the one that it replaces.
+func (r *Roster) Admit(cert *x509.Certificate) error {
+	_, err := r.File.Admit(cert)
+	if err != nil && slices.ContainsFunc(r.added, func(f *cluster.File) bool {
+		if f == r.File {
+			return false
+		}
+		c, err := f.Admit(cert)
+		return err == nil && !c.Role.IsClient()
+	}) {
+		return nil
+	}
+	return err
+}
+
+// AdmitsAs reports whether Admit is sure to give the same answers for both rosters.
+func (r *Roster) AdmitsAs(other *Roster) bool {
+	same := func(a, b *cluster.File) bool { return a.Signature == b.Signature }
+	return same(r.File, other.File) && slices.EqualFunc(r.added, other.added, same)
 }
 
 // Node returns the server to which a message for p goes.

@@ -27,25 +27,41 @@ func Dial(ctx context.Context, member *cluster.Member, shard uint16, peer core.P
 // DialHeard is Dial for a caller that reads only when it is owed an answer. The dial, and
 // each Receive, fails once the server has sent nothing for as long as silence, unless that is zero.
 func DialHeard(ctx context.Context, member *cluster.Member, shard uint16, peer core.Peer, silence time.Duration) (*Conn, error) {
-	return dial(ctx, member, shard, peer, silence, 0)
-}
-
-func dial(ctx context.Context, member *cluster.Member, shard uint16, peer core.Peer, silence, lease time.Duration) (*Conn, error) {
-	var servers []cluster.Node
-	switch {
-	case int(shard) >= len(member.File.Shards):
-	case peer.Role == cluster.Witness:
-		servers = member.File.Shards[shard].Witnesses
-	case peer.Role == cluster.Coordinator:
-		servers = member.File.Coordinators
-	}
-	if peer.N < 0 || peer.N >= len(servers) {
+	to, listed := targetOf(rosterOf(member, shard), shard, peer)
+	if !listed {
 		return nil, fmt.Errorf("the cluster has no %s %d for shard %d", peer.Role, peer.N, shard)
 	}
-	server := servers[peer.N]
+	return dial(ctx, member, to, silence, 0)
+}
+
+// target is a server to dial, as a roster had it.
+type target struct {
+	cluster.Node
+	roster *core.Roster
+	peer   core.Peer
+	shard  uint16 // the one that the server is asked for
+}
+
+func targetOf(roster *core.Roster, shard uint16, peer core.Peer) (_ target, listed bool) {
+	if peer.Role == core.Abroad {
+		shard = uint16(peer.N)
+	}
+	node, listed := roster.Node(peer)
+	return target{node, roster, peer, shard}, listed
+}
+
+func dial(ctx context.Context, member *cluster.Member, server target, silence, lease time.Duration) (*Conn, error) {
 	config, err := profiles.ClientTLS(member, server.Key)
 	if err != nil {
 		return nil, err
+	}
+	explain := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		cert := state.PeerCertificates[0]
+		if c, err := cluster.Unchecked(cert); err != nil || c.Key != server.Key {
+			return explain(state)
+		}
+		return server.roster.Admit(cert)
 	}
 	raw, err := connectTCP(ctx, member.Credential.Role, server.Address, silence, lease)
 	if err != nil {
@@ -54,10 +70,10 @@ func dial(ctx context.Context, member *cluster.Member, shard uint16, peer core.P
 	s := newSocket(raw)
 	s.silence = silence
 	t := tls.Client(s, config)
-	if err := handshake(ctx, raw, func() error { return greet(t, shard) }); err != nil {
+	if err := handshake(ctx, raw, func() error { return greet(t, server.shard) }); err != nil {
 		return nil, fmt.Errorf("%s at %s: %w", server.Name, server.Address, err)
 	}
-	return newConn(t, s, member.Credential.Role, peer.Role), nil
+	return newConn(t, s, member.Credential.Role, server.peer.Role), nil
 }
 
 func connectTCP(ctx context.Context, role cluster.Role, address string, silence, lease time.Duration) (net.Conn, error) {

@@ -3,6 +3,7 @@ package shell
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -84,6 +85,7 @@ func (s *Shell) serve(socket net.Listener) error {
 	if err != nil {
 		return err
 	}
+	config.VerifyConnection = s.admits
 	var files syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
 		return err
@@ -221,7 +223,7 @@ func (l *listener) admit(a *arrival, raw net.Conn) {
 			return errors.Join(dialler.diallerDiffers(), err)
 		}
 		var verdict answer
-		if loop, peer, verdict = l.place(who, shard); peer.Role.IsClient() {
+		if loop, peer, verdict = l.place(who, t.ConnectionState().PeerCertificates[0], shard); peer.Role.IsClient() {
 			slot, verdict = l.slots.take(peer, s)
 		}
 		_, err = t.Write([]byte{byte(verdict)})
@@ -235,7 +237,7 @@ func (l *listener) admit(a *arrival, raw net.Conn) {
 	}
 	switch {
 	case err == nil:
-		loop.accept(newConn(t, s, l.shell.member.Credential.Role, peer.Role), peer)
+		loop.accept(newConn(t, s, l.shell.member.Credential.Role, peer.Role), peer, who.Key)
 	case errors.Is(err, ErrVersion):
 		l.shell.warn(&l.shell.quietOnReleases, "refused another release", "from", raw.RemoteAddr().String(), "role", who.Role, "key", who.Key, "error", err)
 	case !errors.Is(err, io.EOF) && l.shell.ctx.Err() == nil: // EOF is a port probe, or a dial given up
@@ -244,24 +246,21 @@ func (l *listener) admit(a *arrival, raw net.Conn) {
 }
 
 // place decides which core a member may talk to, and as whom.
-func (l *listener) place(who cluster.Credential, shard uint16) (*Loop, core.Peer, answer) {
+func (l *listener) place(who cluster.Credential, cert *x509.Certificate, shard uint16) (*Loop, core.Peer, answer) {
 	member := l.shell.member
 	loop := l.shell.loop(shard)
 	peer := core.Peer{Role: who.Role}
 	switch {
 	case loop == nil:
 		return nil, core.Peer{}, wrongShard
-	case !dials(who.Role, member.Credential.Role):
+	case !dials(who.Role, member.Credential.Role) || !l.shell.admitsTo(loop, cert):
 		return nil, core.Peer{}, wrongRole
-	case who.Role == cluster.Coordinator:
-		peer.N = member.File.Coordinator(who.Key)
-	case who.Role == cluster.Witness:
-		peer.N = member.File.Shards[shard].Witness(who.Key)
-		if peer.N < 0 {
-			if _, listed := member.File.Node(who.Key); !listed {
-				return nil, core.Peer{}, wrongRole
-			}
-			peer = core.Peer{Role: core.Abroad, N: int(l.lastClient.Add(1))}
+	case !who.Role.IsClient():
+		var listed bool
+		if peer, listed = loop.roster.Load().Peer(who.Key); !listed {
+			return nil, core.Peer{}, wrongRole
+		} else if peer.Role == core.Abroad {
+			peer.N = int(l.lastClient.Add(1))
 		}
 	default:
 		peer.N, peer.Key = int(l.lastClient.Add(1)), who.Key

@@ -91,7 +91,8 @@ func TestAHolderGivesUpOnADeadLinkInTimeToRenew(t *testing.T) {
 	for _, lease := range []time.Duration{2 * time.Second, 5 * time.Second, time.Minute} {
 		sh := New(n.Client(cluster.Worker, 0), nil)
 		sh.Lease = lease
-		c := must(newLoop(sh, 0).connect(&link{ctx: t.Context(), peer: core.Witness(0)}))(t)
+		to, _ := targetOf(rosterOf(sh.member, 0), 0, core.Witness(0))
+		c := must(dial(t.Context(), sh.member, to, 0, sh.Lease))(t)
 		var ms int
 		err := c.socket.raw.Control(func(fd uintptr) {
 			ms = must(unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT))(t)

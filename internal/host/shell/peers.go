@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
@@ -38,6 +39,8 @@ func idOf(p core.Peer, dialled bool) linkID {
 	return id
 }
 
+func (id linkID) dialled() bool { return id&1 == 1 }
+
 // retry paces the dials to one server.
 type retry struct {
 	backoff   time.Duration
@@ -54,33 +57,41 @@ func (r *retry) broke(lived time.Duration) {
 }
 
 // linkTo returns the link that carries messages to p, which may still be
-// dialling. It returns nil if it is for p to dial, and p has not.
+// dialling. It returns nil if the roster lacks p, or if it is for p to dial and p has not.
 func (l *Loop) linkTo(p core.Peer) *link {
 	dialled := dials(l.shell.member.Credential.Role, p.Role)
 	id := idOf(p, dialled)
 	if k := l.links[id]; k != nil || !dialled {
 		return k
 	}
-	if l.retries[id] == nil {
-		l.retries[id] = new(retry)
+	to, listed := targetOf(l.roster.Load(), l.shard, p)
+	if !listed {
+		return nil
 	}
-	k, pause := newLink(l, p, id), l.retries[id].notBefore-Now()
-	l.links[id] = k
-	l.shell.goroutines.Go(func() { l.dial(k, pause) })
+	k, pause := newLink(l, p, id), l.retry(id).notBefore-Now()
+	k.server, l.links[id] = to.Node, k
+	l.shell.goroutines.Go(func() { l.dial(k, to, pause) })
 	return k
 }
 
+func (l *Loop) retry(id linkID) *retry {
+	if l.retries[id] == nil {
+		l.retries[id] = new(retry)
+	}
+	return l.retries[id]
+}
+
 // dial runs on the link's own goroutine, until the link is over.
-func (l *Loop) dial(k *link, pause time.Duration) {
+func (l *Loop) dial(k *link, to target, pause time.Duration) {
 	if pause > 0 {
 		select {
 		case <-time.After(pause):
 		case <-k.ctx.Done():
 		}
 	}
-	c, err := l.connect(k)
+	c, err := dial(k.ctx, l.shell.member, to, 0, l.shell.Lease)
 	if k.ctx.Err() == nil {
-		l.shell.dials.note(l.shard, k.peer, err)
+		l.shell.dials.note(l.shard, to.peer, err)
 	}
 	if errors.Is(err, ErrVersion) {
 		l.shell.warn(&l.shell.quietOnReleases, "refused by another release", "error", err)
@@ -95,15 +106,16 @@ func (l *Loop) dial(k *link, pause time.Duration) {
 	}
 	l.Do(func() {
 		if !k.forgotten {
-			l.retries[k.id].broke(lived)
+			l.retry(k.id).broke(lived)
 		}
 		l.broke(k)
 	})
 }
 
 // accept runs on the link's own goroutine, until the link is over.
-func (l *Loop) accept(c *Conn, p core.Peer) {
+func (l *Loop) accept(c *Conn, p core.Peer, key sig.PublicKey) {
 	k := newLink(l, p, idOf(p, false))
+	k.server.Key = key
 	// These go through the same queue as the link's messages, to stay in order.
 	l.inbox.put(event{task: Func(func() { l.adopt(k) })}, p.Role.IsClient(), byOwner)
 	k.serve(c)
@@ -113,6 +125,9 @@ func (l *Loop) accept(c *Conn, p core.Peer) {
 // adopt prefers the newer link: a peer only dials again once it has given up
 // on the old one, which from here may look healthy for seconds more.
 func (l *Loop) adopt(k *link) {
+	if !l.renumber(k) {
+		return
+	}
 	old := l.links[k.id]
 	l.links[k.id] = k
 	if old != nil {
