@@ -19,6 +19,7 @@ type known struct {
 	full              bool
 	footprint         int64
 	written           int
+	stop              uint64
 }
 
 func (l *Ledger) known() known {
@@ -27,7 +28,7 @@ func (l *Ledger) known() known {
 	}
 	ids := int(l.spent - l.firstID)
 	footprint := l.table.footprint.measure() + int64(ids)*perID + int64(len(l.ids.dates))*perDatePage + int64(l.traces.count)*perTrace
-	return known{l.rules, l.time, l.tickets, l.revoked, l.table.len(), len(l.sessions), ids, len(l.ready) > 0, l.room.full, footprint, l.table.footprint.records}
+	return known{l.rules, l.time, l.tickets, l.revoked, l.table.len(), len(l.sessions), ids, len(l.ready) > 0, l.room.full, footprint, l.table.footprint.records, l.stop}
 }
 
 // Tip is the last batch applied.
@@ -72,6 +73,9 @@ func (l *Ledger) Rules() uint16 { return l.known().rules }
 // has reports whether the batch that is running, or else the last one, has a feature.
 func (l *Ledger) has(f wire.Feature) bool { return f.In(l.rules) }
 
+// Stop is the index of the batch with which the tip's set of witnesses has stopped, or zero.
+func (l *Ledger) Stop() uint64 { return l.known().stop }
+
 // Time is log time: the latest certificate's, in Unix nanoseconds.
 func (l *Ledger) Time() int64 { return l.known().time }
 
@@ -79,7 +83,7 @@ func (l *Ledger) Time() int64 { return l.known().time }
 func (l *Ledger) Revoked(key sig.PublicKey) bool { return l.known().revoked[key] }
 
 // Drawn counts the tickets drawn in this incarnation: one for each record of each request.
-func (l *Ledger) Drawn() uint64 { return l.known().tickets - 1 - uint64(l.file.Incarnation)<<48 }
+func (l *Ledger) Drawn() uint64 { return l.known().tickets - 1 - uint64(l.line.Incarnation)<<48 }
 
 // IDs counts the spent Once ids that the shard remembers.
 func (l *Ledger) IDs() int { return l.known().ids }

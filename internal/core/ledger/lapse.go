@@ -18,7 +18,7 @@ const (
 // wear rises by one or more for each chain that begins, and by maxIdleNames in each retention. Time alone
 // would not bound the idle names, since any reader can lock new ones, and a count alone would never end them.
 func (l *Ledger) wear(at *counters) int64 {
-	return at.chains + at.age/(max(int64(l.file.Retention), maxAgeStep)/maxIdleNames)
+	return at.chains + at.age/(max(int64(at.file.Retention), maxAgeStep)/maxIdleNames)
 }
 
 // use dates a record's latest entry: by the wear if it can lapse by that, and otherwise by its batch.

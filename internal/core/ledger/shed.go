@@ -4,7 +4,7 @@ package ledger
 // It stays busy for good, and answers what it does while a batch is applied.
 func (l *Ledger) Shed() {
 	l.assertIdle()
-	rest := Ledger{file: l.file, shard: l.shard, counters: l.counters, chain: l.chain, busy: true, before: l.known()}
+	rest := Ledger{line: l.line, shard: l.shard, counters: l.counters, chain: l.chain, busy: true, before: l.known()}
 	for _, j := range l.journals {
 		rest.journals = append(rest.journals, &journal{load: j.load})
 	}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 
@@ -32,6 +33,7 @@ const (
 	itemTraces     // the next row of them
 	itemCosigned   // the session before it is
 	itemEvicted    // a client
+	itemStop       // only if the set has stopped
 )
 
 // item codes one item, straight from or into the ledger.
@@ -78,6 +80,8 @@ func (it *item) Code(c *codec.Coder) {
 		if it.ready.Code(c); c.Reading() {
 			it.l.ready = append(it.l.ready, it.ready)
 		}
+	case itemStop:
+		codec.U64(c, &it.l.stop)
 	case itemRoom:
 		it.l.room.code(c)
 	case itemWarned:
@@ -119,6 +123,11 @@ func (it *item) head(c *codec.Coder) {
 	l.window.code(c)
 	codec.List(c, &l.chain, (*wire.Position).Code)
 	c.Require(len(l.chain) > 0, "no tip")
+	if c.Reading() && c.Err() == nil {
+		file := l.File()
+		c.Require(file != nil, "snapshot that needs a later cluster file")
+		l.file = cmp.Or(file, l.file)
+	}
 	it.codeCites(c, &l.carried)
 	revoked := slices.SortedFunc(maps.Keys(l.revoked), compareKeys)
 	codec.List(c, &revoked, func(key *sig.PublicKey, c *codec.Coder) {

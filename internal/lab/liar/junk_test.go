@@ -44,7 +44,8 @@ func TestUnsignedJunkCrowdsOutNoLaterFinding(t *testing.T) {
 	w := newWorld(t, sim.Config{Witnesses: 5})
 	leader := w.Leader(0)
 	for n := range 512 {
-		leader.Send(0, w.Witnesses[n%5], junk(leader, wire.Epoch(1<<40+n), 0))
+		leader.Send(0, w.Witnesses[n%5], junk(leader, wire.Epoch(1<<30+n), 0))
+		leader.Send(0, w.Witnesses[n%5], junk(leader, wire.Epoch(1<<40+n), 0)) // of a set that nobody knows
 		w.Run(5 * ms)
 	}
 	w.catches("release-unasked", evidence.WrongResult)
@@ -56,7 +57,7 @@ func TestThreeLargeBatchesCrowdOutNoLaterProof(t *testing.T) {
 	w := newWorld(t, sim.Config{})
 	for n := range 3 {
 		for _, c := range w.Coordinators {
-			b := junk(c, wire.Epoch(1<<40+n), 11<<20)
+			b := junk(c, wire.Epoch(1<<30+n), 11<<20)
 			b.Header.Signature = c.Member.Key.Sign(b.Header.Digest(w.File.ID))
 			c.Send(0, w.Witnesses[0], b)
 		}

@@ -48,13 +48,22 @@ func Unchecked(cert *x509.Certificate) (Credential, error) {
 // ErrForeign refuses a certificate from outside the cluster.
 var ErrForeign = errors.New("the certificate was not made by this cluster's owner for this cluster")
 
+// ErrRetired refuses a client's certificate from a former owner that is no longer an issuer.
+var ErrRetired = errors.New("the certificate is from an owner's key that has been retired; ask the owner for a new one")
+
 // Admit returns the credential in a certificate, if it is that of a member.
 func (f *File) Admit(cert *x509.Certificate) (Credential, error) {
 	c, err := Unchecked(cert)
 	if err != nil {
 		return Credential{}, err
 	}
-	if !f.Enrolled(c) || !ed25519.Verify(f.Owner[:], cert.RawTBSCertificate, cert.Signature) {
+	issuer, counts := f.Issuer(c)
+	if !counts {
+		if _, former := c.signer(f.ID, f.Owners()); former {
+			return Credential{}, ErrRetired
+		}
+	}
+	if !counts || !ed25519.Verify(issuer[:], cert.RawTBSCertificate, cert.Signature) {
 		return Credential{}, ErrForeign
 	}
 	if !c.Role.IsClient() && f.ServerRole(c.Key) != c.Role {

@@ -62,9 +62,28 @@ func (f *File) Enrol(owner *sig.PrivateKey, key sig.PublicKey, role Role) Creden
 	return c
 }
 
-// Enrolled reports whether the owner signed c.
+// Enrolled reports whether c is signed by an owner whose word counts for it.
 func (f *File) Enrolled(c Credential) bool {
-	return sig.Verify(f.Owner, c.digest(f.ID), c.Signature)
+	_, ok := f.Issuer(c)
+	return ok
+}
+
+// Issuer returns that owner. Any former one will do for a node, since the file must also list its key.
+func (f *File) Issuer(c Credential) (sig.PublicKey, bool) {
+	keys := append([]sig.PublicKey{f.Owner}, f.Issuers...)
+	if c.Role == Coordinator || c.Role == Witness {
+		keys = f.Owners()
+	}
+	return c.signer(f.ID, keys)
+}
+
+func (c *Credential) signer(cluster sig.Hash, keys []sig.PublicKey) (sig.PublicKey, bool) {
+	for _, key := range keys {
+		if sig.Verify(key, c.digest(cluster), c.Signature) {
+			return key, true
+		}
+	}
+	return sig.PublicKey{}, false
 }
 
 // Revocation is the owner's order that bars a key for good.

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	strict "github.com/go-json-experiment/json"
@@ -13,29 +14,37 @@ import (
 	"github.com/lockledger/lockledger/internal/base/sig"
 )
 
-const format = 1
+// A file that replaces another has its own format, so an older release refuses it by name.
+const (
+	firstFormat   = 1
+	changedFormat = 2
+)
 
-// MaxFileBytes bounds the text of a cluster file.
-const MaxFileBytes = 1 << 20
+// MaxFileBytes bounds the text of a cluster file, with those before it. It fits in a client's message.
+const MaxFileBytes = 7 << 20
 
 // document is a File as JSON. The signature covers the values, not the text,
 // so an editor or a mail program may change the spacing.
 type document struct {
-	Format       int           `json:"format"`
-	ID           sig.Hash      `json:"id"`
-	Version      uint32        `json:"version"`
-	Incarnation  uint16        `json:"incarnation"`
-	Owner        sig.PublicKey `json:"owner"`
-	Retention    string        `json:"retention"`
-	Tolerance    string        `json:"tolerance"`
-	Coordinators []Node        `json:"coordinators"`
-	Shards       []Shard       `json:"shards"`
-	Signature    sig.Signature `json:"signature"`
+	Format       int             `json:"format"`
+	ID           sig.Hash        `json:"id"`
+	Version      uint32          `json:"version"`
+	Incarnation  uint16          `json:"incarnation"`
+	Owner        sig.PublicKey   `json:"owner"`
+	Retention    string          `json:"retention"`
+	Tolerance    string          `json:"tolerance"`
+	Coordinators []Node          `json:"coordinators"`
+	Shards       []Shard         `json:"shards"`
+	Issuers      []sig.PublicKey `json:"issuers,omitempty"`
+	Signature    sig.Signature   `json:"signature"`
+	Consent      sig.Signature   `json:"consent,omitzero"`
+	// Earlier has the files before this one, the oldest first. They have no list of their own.
+	Earlier []document `json:"earlier,omitempty"`
 }
 
-// digest covers the canonical encoding: every field, big-endian, with a 32-bit
-// count before each list and string.
-func (f *File) digest() sig.Hash {
+// Digest names the file, and is what its owner signs. It covers the canonical encoding:
+// every field, big-endian, with a 32-bit count before each list and string.
+func (f *File) Digest() sig.Hash {
 	be := binary.BigEndian
 	b := be.AppendUint32(nil, f.Version)
 	b = be.AppendUint16(b, f.Incarnation)
@@ -55,13 +64,21 @@ func (f *File) digest() sig.Hash {
 	for _, shard := range f.Shards {
 		appendNodes(shard.Witnesses)
 	}
-	return sig.Digest("lockledger/1/cluster", f.ID, b)
+	if f.Previous == nil {
+		return sig.Digest("lockledger/1/cluster", f.ID, b)
+	}
+	b = be.AppendUint32(b, uint32(len(f.Issuers)))
+	for _, key := range f.Issuers {
+		b = append(b, key[:]...)
+	}
+	previous := f.Previous.Digest()
+	return sig.Digest("lockledger/2/cluster", f.ID, append(b, previous[:]...))
 }
 
 // Sign makes f the word of this owner.
 func (f *File) Sign(owner *sig.PrivateKey) {
 	f.Owner = owner.Public()
-	f.Signature = owner.Sign(f.digest())
+	f.Signature = owner.Sign(f.Digest())
 }
 
 // Marshal returns the text of cluster.json. It fails where Parse would.
@@ -69,29 +86,49 @@ func (f *File) Marshal() ([]byte, error) {
 	if err := f.check(); err != nil {
 		return nil, err
 	}
-	text, err := json.MarshalIndent(document{
-		Format: format, ID: f.ID, Version: f.Version, Incarnation: f.Incarnation, Owner: f.Owner,
-		Retention: f.Retention.String(), Tolerance: f.Tolerance.String(),
-		Coordinators: f.Coordinators, Shards: f.Shards, Signature: f.Signature,
-	}, "", "  ")
+	d := f.document()
+	for old := range f.Previous.Line {
+		d.Earlier = append(d.Earlier, old.document())
+	}
+	slices.Reverse(d.Earlier)
+	text, err := json.MarshalIndent(d, "", "  ")
+	if len(text) >= MaxFileBytes || len(d.Earlier) > MaxChanges {
+		return nil, errors.New("the cluster file has no room for another change; move to a new cluster with `lockledger restore`")
+	}
 	return append(text, '\n'), err
 }
 
-// Parse decodes a cluster file, and checks its contents and its signature.
+func (f *File) format() int {
+	if f.Previous == nil {
+		return firstFormat
+	}
+	return changedFormat
+}
+
+func (f *File) document() document {
+	return document{
+		Format: f.format(), ID: f.ID, Version: f.Version, Incarnation: f.Incarnation, Owner: f.Owner,
+		Retention: f.Retention.String(), Tolerance: f.Tolerance.String(),
+		Coordinators: f.Coordinators, Shards: f.Shards, Issuers: f.Issuers, Signature: f.Signature, Consent: f.Consent,
+	}
+}
+
+// Parse decodes a cluster file, and checks the contents and the signatures of it and those before it.
 func Parse(text []byte) (*File, error) {
 	d, err := decode(text)
 	if err != nil {
 		return nil, err
 	}
-	f := &File{
-		ID: d.ID, Version: d.Version, Incarnation: d.Incarnation, Owner: d.Owner,
-		Coordinators: d.Coordinators, Shards: d.Shards, Signature: d.Signature,
+	if len(d.Earlier) > MaxChanges {
+		return nil, fmt.Errorf("bad cluster file: more than %d earlier files", MaxChanges)
 	}
-	if f.Retention, err = time.ParseDuration(d.Retention); err != nil {
-		return nil, fmt.Errorf("retention: %w", err)
-	}
-	if f.Tolerance, err = time.ParseDuration(d.Tolerance); err != nil {
-		return nil, fmt.Errorf("tolerance: %w", err)
+	line := append(d.Earlier, *d) //nolint:gocritic // d is not used again
+	line[len(line)-1].Earlier = nil
+	var f *File
+	for i := range line {
+		if f, err = line[i].file(f); err != nil {
+			return nil, err
+		}
 	}
 	if err := f.check(); err != nil {
 		return nil, err
@@ -99,9 +136,26 @@ func Parse(text []byte) (*File, error) {
 	return f, nil
 }
 
+func (d *document) file(previous *File) (f *File, err error) {
+	f = &File{
+		ID: d.ID, Version: d.Version, Incarnation: d.Incarnation, Owner: d.Owner, Coordinators: d.Coordinators, Shards: d.Shards,
+		Previous: previous, Issuers: d.Issuers, Signature: d.Signature, Consent: d.Consent,
+	}
+	if d.Format != f.format() || d.Earlier != nil {
+		return nil, fmt.Errorf("bad cluster file: version %d has format %d, which does not fit the earlier files", d.Version, d.Format)
+	}
+	if f.Retention, err = time.ParseDuration(d.Retention); err != nil {
+		return nil, fmt.Errorf("retention: %w", err)
+	}
+	if f.Tolerance, err = time.ParseDuration(d.Tolerance); err != nil {
+		return nil, fmt.Errorf("tolerance: %w", err)
+	}
+	return f, nil
+}
+
 func decode(text []byte) (*document, error) {
 	if len(text) > MaxFileBytes {
-		return nil, errors.New("not a cluster file: larger than 1 MiB")
+		return nil, errors.New("not a cluster file: larger than 7 MiB")
 	}
 	text = trimBOM(text)
 	// The format is read first, since another one may have other fields.
@@ -112,8 +166,8 @@ func decode(text []byte) (*document, error) {
 	if head.Format == 0 {
 		return nil, errors.New(`not a cluster file: it has no "format"`)
 	}
-	if head.Format != format {
-		return nil, fmt.Errorf("the cluster file has format %d, and this program reads format %d", head.Format, format)
+	if head.Format != firstFormat && head.Format != changedFormat {
+		return nil, fmt.Errorf("the cluster file has format %d, and this program reads formats %d and %d", head.Format, firstFormat, changedFormat)
 	}
 	// encoding/json takes a repeated member, or one in other capitals, so a file could show one owner and hold another.
 	var d document
@@ -124,10 +178,16 @@ func decode(text []byte) (*document, error) {
 }
 
 func (f *File) check() error {
+	if f.Previous != nil {
+		if err := f.Previous.check(); err != nil {
+			return err
+		}
+	}
 	if err := f.validate(); err != nil {
 		return err
 	}
-	if !sig.Verify(f.Owner, f.digest(), f.Signature) {
+	digest := f.Digest()
+	if !sig.Verify(f.Owner, digest, f.Signature) || f.Consent != (sig.Signature{}) && !sig.Verify(f.Previous.Owner, digest, f.Consent) {
 		return errors.New("the owner's signature does not match: the cluster file was changed after signing; get a new copy from the owner")
 	}
 	return nil

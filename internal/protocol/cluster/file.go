@@ -14,8 +14,7 @@ import (
 // needs to check a proof.
 type File struct {
 	ID sig.Hash
-	// Version rises whenever the owner signs a changed file. Other witnesses need
-	// another ID, or true certificates would be proofs against a coordinator.
+	// Version rises whenever the owner signs a changed file.
 	Version uint32
 	// Incarnation rises with each restore and forms the high bits of tickets.
 	Incarnation  uint16
@@ -27,12 +26,19 @@ type File struct {
 	// Tolerance is how long after taking up a write a witness still countersigns batches without it.
 	// It should be the round trip from the leader to the nearest f+1 witnesses, plus 2 ms.
 	Tolerance time.Duration
-	Signature sig.Signature
+	// Previous is the file that this one replaces, or nil in a cluster's first.
+	Previous *File
+	// Issuers are the former owners whose certificates for clients still count.
+	Issuers []sig.PublicKey
+	// Signature is the Owner's. Consent is the previous file's owner's, if that is another.
+	Signature, Consent sig.Signature
 	// Limits is for tests, and is neither signed nor saved. If set, it gives the
 	// limits for what follows a batch, and must always answer alike for that batch.
 	Limits func(shard uint16, tip uint64) Limits `json:"-"`
 	// Hasty is likewise for tests. It lets a jump of the clocks count towards forgetting idle sessions.
 	Hasty bool `json:"-"`
+
+	newest *File // see OfSet
 }
 
 // Limits bound what one key takes in a shard. Package ledger has the real ones.

@@ -16,6 +16,7 @@ const (
 	MaxWitnesses    = 15
 	MaxCoordinators = 255
 	MaxShards       = 64
+	MaxChanges      = 500 // in one cluster's life
 )
 
 // Names end up in paths, logs and metric labels.
@@ -67,7 +68,7 @@ func (f *File) validate() error {
 		}
 		names[n.Name], keys[n.Key], addresses[n.Address] = true, n.Name, n.Name
 	}
-	return nil
+	return f.validateChange()
 }
 
 func (f *File) validateShards() error {

@@ -79,6 +79,8 @@ func (e *Delay) fits() bool {
 	return e.Offer.Opener.Session() == e.Session && frame.Session == e.Session && frame.Number == e.Number && frame.Shard == e.Accusation.Shard
 }
 
+func (e *Delay) epoch() wire.Epoch { return e.Accusation.Epoch }
+
 func (e *Delay) check(f *cluster.File) (*Verdict, error) {
 	if !verify.Witness(f, e.Accusation.Shard, e.Witness, e.digest(f), e.Signature) || !e.bearsOn(f, e.Accusation) || e.Offer != nil && !e.fits() {
 		return nil, ErrUnsigned

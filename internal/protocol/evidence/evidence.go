@@ -39,6 +39,8 @@ var (
 // Exhibit is the content of a piece: a pointer to one of the types in forms.
 type Exhibit interface {
 	codec.Format
+	// epoch is that of the accusation, and check is given its file.
+	epoch() wire.Epoch
 	check(*cluster.File) (*Verdict, error)
 }
 
@@ -85,6 +87,10 @@ func Check(f *cluster.File, b []byte) (*Verdict, error) {
 	}
 	if p.cluster != f.ID {
 		return nil, verify.ErrCluster
+	}
+	f, err := verify.FileAt(f, p.exhibit.epoch())
+	if err != nil {
+		return nil, err
 	}
 	v, err := p.exhibit.check(f)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // Finding is witnesses' word on what only a holder of the log
@@ -55,6 +56,8 @@ func (e *Finding) join(other *Finding) *Finding {
 	slices.SortStableFunc(all, func(a, b Testimony) int { return cmp.Compare(a.Witness, b.Witness) })
 	return &Finding{e.Accusation, slices.CompactFunc(all, func(a, b Testimony) bool { return a.Witness == b.Witness })}
 }
+
+func (e *Finding) epoch() wire.Epoch { return e.Accusation.Epoch }
 
 func (e *Finding) check(f *cluster.File) (*Verdict, error) {
 	first := &e.Testimonies[0]

@@ -30,6 +30,17 @@ func proven(f *cluster.File, h *wire.Header, charge Charge, record []byte, deed,
 	return v, nil
 }
 
+// acquits says why the result of a check convicts nobody, if so.
+func acquits(fault error) error {
+	switch {
+	case fault == nil:
+		return ErrNoCheat
+	case errors.Is(fault, verify.ErrUnknownSet):
+		return fault
+	}
+	return nil
+}
+
 // Fork is two headers that one coordinator signed in one epoch, and that cannot
 // be on one chain: they have the same index, or the second is the next and
 // names another parent. They ascend by index and then by digest.
@@ -52,6 +63,8 @@ func (e *Fork) Code(c *codec.Coder) {
 	e.First.Code(c)
 	e.Second.Code(c)
 }
+
+func (e *Fork) epoch() wire.Epoch { return e.First.Epoch }
 
 func (e *Fork) check(f *cluster.File) (*Verdict, error) {
 	a, b := &e.First, &e.Second
@@ -81,6 +94,8 @@ func short(h sig.Hash) string { return h.String()[:12] }
 // checks which need no session: of its parts, its grants and any certificate.
 type BadDelivery struct{ wire.Delivery }
 
+func (e *BadDelivery) epoch() wire.Epoch { return e.Header.Epoch }
+
 func (e *BadDelivery) check(f *cluster.File) (*Verdict, error) {
 	d := &e.Delivery
 	if !verify.Delivered(f, d) {
@@ -90,8 +105,8 @@ func (e *BadDelivery) check(f *cluster.File) (*Verdict, error) {
 	if fault == nil && len(d.Certificate.Signers) > 0 {
 		fault = verify.Certified(f, d)
 	}
-	if fault == nil {
-		return nil, ErrNoCheat
+	if err := acquits(fault); err != nil {
+		return nil, err
 	}
 	if bad, ok := errors.AsType[*verify.EntryError](fault); ok {
 		return (&Broken{bad.Step, bad.Predecessor.After}).proven(f, &d.Header, bad.Name, bad.Err, "the delivery")
@@ -165,6 +180,8 @@ func signedBody(f *cluster.File, b *wire.Batch) (*wire.Body, error) {
 	return body, nil
 }
 
+func (e *BadBatch) epoch() wire.Epoch { return e.Header.Epoch }
+
 func (e *BadBatch) check(f *cluster.File) (*Verdict, error) {
 	body, err := signedBody(f, &e.Batch)
 	if err != nil {
@@ -176,8 +193,8 @@ func (e *BadBatch) check(f *cluster.File) (*Verdict, error) {
 // badBody is the verdict on a body that h's leader has signed.
 func badBody(f *cluster.File, h *wire.Header, body *wire.Body, signed string) (*Verdict, error) {
 	fault := verify.Batch(f, h, body)
-	if fault == nil {
-		return nil, ErrNoCheat
+	if err := acquits(fault); err != nil {
+		return nil, err
 	}
 	charge, deed, record := chargeFor(fault, FalseOpening), fmt.Sprintf("signed a batch that fails its checks: %v", fault), []byte(nil)
 	var swapped []string
@@ -254,6 +271,8 @@ func Forbids(before *wire.Entry, grant lock.Step) error {
 	}
 	return nil
 }
+
+func (e *BadGrant) epoch() wire.Epoch { return e.Batch.Header.Epoch }
 
 func (e *BadGrant) check(f *cluster.File) (*Verdict, error) {
 	body, err := signedBody(f, &e.Batch)

@@ -28,6 +28,8 @@ func (e *RivalProposals) Code(c *codec.Coder) {
 	e.Second.Code(c)
 }
 
+func (e *RivalProposals) epoch() wire.Epoch { return e.First.Epoch }
+
 func (e *RivalProposals) check(f *cluster.File) (*Verdict, error) {
 	a, b := e.First.Header(), e.Second.Header()
 	p, q := e.First.Digest(f.ID), e.Second.Digest(f.ID)
@@ -56,6 +58,8 @@ func (e *Misfit) Code(c *codec.Coder) {
 	codec.Optional(c, &e.Outline, (*wire.Outline).Code)
 }
 
+func (e *Misfit) epoch() wire.Epoch { return e.Header.Epoch }
+
 func (e *Misfit) check(f *cluster.File) (*Verdict, error) {
 	h, p := &e.Header, &e.Proposal
 	name, rival := h.Digest(f.ID), p.Digest(f.ID)
@@ -79,6 +83,8 @@ func (e *Misfit) check(f *cluster.File) (*Verdict, error) {
 
 // BadProposal is a signed proposal with the body that it names, which fails the checks that need no log.
 type BadProposal struct{ wire.Proposed }
+
+func (e *BadProposal) epoch() wire.Epoch { return e.Proposal.Epoch }
 
 func (e *BadProposal) check(f *cluster.File) (*Verdict, error) {
 	body, err := verify.ProposedBody(&e.Proposed)

@@ -60,6 +60,8 @@ func (e *Report) digest(f *cluster.File) sig.Hash {
 	return sig.Digest("lockledger/2/report", f.ID, codec.Append(nil, (*unsigned)(e)))
 }
 
+func (e *Report) epoch() wire.Epoch { return e.Accusation.Epoch }
+
 func (e *Report) check(f *cluster.File) (*Verdict, error) {
 	if !f.Enrolled(e.Worker) || !sig.Verify(e.Worker.Key, e.digest(f), e.Signature) || !e.bearsOn(f, e.Accusation) {
 		return nil, ErrUnsigned

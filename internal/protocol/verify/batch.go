@@ -51,12 +51,16 @@ func Batch(f *cluster.File, h *wire.Header, body *wire.Body) error {
 	if err := Statements(f, h, body); err != nil {
 		return err
 	}
-	return AllFrames(f, h.Shard, body.Frames)
+	return AllFrames(f.At(h.Epoch), h.Shard, body.Frames)
 }
 
 // Statements is Batch without the frames' signatures, which a caller may want
 // to spread over several cores with AllFrames.
 func Statements(f *cluster.File, h *wire.Header, body *wire.Body) error {
+	f, err := FileAt(f, h.Epoch)
+	if err != nil {
+		return err
+	}
 	if !slices.IsSortedFunc(body.Frames, wire.CompareFrames) {
 		return ErrOrder
 	}
@@ -142,22 +146,27 @@ func ToldFrames(witness *cluster.Member, shard uint16, frames []wire.Frame, macs
 
 // Notice reports whether one of the shard's witnesses signed n.
 func Notice(f *cluster.File, shard uint16, n *wire.Notice) bool {
-	return n.Shard == shard && Witness(f, shard, n.Witness, n.Digest(f.ID), n.Signature)
+	return n.Shard == shard && Witness(f, shard, n.Witness, n.Digest(f.SetID()), n.Signature)
 }
 
 // RoomNotice is Notice for the other kind.
 func RoomNotice(f *cluster.File, shard uint16, n *wire.RoomNotice) bool {
-	return n.Shard == shard && Witness(f, shard, n.Witness, n.Digest(f.ID), n.Signature)
+	return n.Shard == shard && Witness(f, shard, n.Witness, n.Digest(f.SetID()), n.Signature)
 }
 
 // ViewChange reports whether one of the shard's witnesses signed s.
 func ViewChange(f *cluster.File, shard uint16, s *wire.ViewChange) bool {
-	return s.Shard == shard && Witness(f, shard, s.Witness, s.Digest(f.ID), s.Signature) &&
+	f = f.At(s.Epoch)
+	return f != nil && s.Shard == shard && Witness(f, shard, s.Witness, s.Digest(f.ID), s.Signature) &&
 		len(s.Roll) == len(f.Shards[shard].Witnesses)
 }
 
 // NewView checks that view changes let h open its epoch, and returns h's parent.
 func NewView(f *cluster.File, h *wire.Header, viewChanges []wire.ViewChange) (wire.Position, error) {
+	f, err := FileAt(f, h.Epoch)
+	if err != nil {
+		return wire.Position{}, err
+	}
 	for i := range viewChanges {
 		s := &viewChanges[i]
 		if s.Epoch != h.Epoch || s.Leader != viewChanges[0].Leader || s.Leader.Key != h.Leader ||

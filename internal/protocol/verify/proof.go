@@ -28,7 +28,7 @@ func Proof(f *cluster.File, b []byte) (*wire.Proof, error) {
 	for i := range p.Entries {
 		s := &p.Entries[i]
 		err := Signed(f, s)
-		if errors.Is(err, ErrHeader) && s.Header.Signature == (sig.Signature{}) && f.Coordinator(s.Header.Leader) >= 0 {
+		if errors.Is(err, ErrHeader) && s.Header.Signature == (sig.Signature{}) && f.At(s.Header.Epoch).Coordinator(s.Header.Leader) >= 0 {
 			err = nil // see Mend
 		}
 		if err == nil {

@@ -20,6 +20,8 @@ type Log struct {
 	*cluster.Fixture
 	Shard  uint16
 	Ledger *ledger.Ledger
+	// Epoch is that of the next batch.
+	Epoch wire.Epoch
 	// Rules are those of the next batch. Zero is wire.Rules.
 	Rules uint16
 	// Now dates frames and certificates, in Unix nanoseconds.
@@ -49,25 +51,21 @@ func NewShard(tb testing.TB, x *cluster.Fixture, shard uint16) *Log {
 func NewUnder(tb testing.TB, x *cluster.Fixture, shard, rules uint16) *Log {
 	l := &Log{Fixture: x, Shard: shard, Rules: rules, Ledger: ledger.New(x.File, shard), Now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano(), tb: tb}
 	l.Ledger.Crew = new(Crew)
-	var newView wire.Body
-	for n := range x.File.Shards[0].Quorum() {
-		newView.ViewChanges = append(newView.ViewChanges, l.ViewChange(n, nil))
-	}
-	l.Append(newView)
+	l.NewView(1, nil)
 	l.Stamp()
 	return l
 }
 
-// ViewChange is the nth witness's view change for epoch 1, after any edit.
+// ViewChange is the nth witness's view change for the Epoch, after any edit.
 func (l *Log) ViewChange(n int, edit func(*wire.ViewChange)) wire.ViewChange {
 	s := wire.ViewChange{
-		Shard: l.Shard, Epoch: 1, Witness: uint8(n), Leader: wire.Leader{Key: l.File.Coordinators[0].Key, Boot: 1},
+		Shard: l.Shard, Epoch: l.Epoch, Witness: uint8(n), Leader: wire.Leader{Key: l.File.Coordinators[0].Key, Boot: 1},
 		Good: true, Roll: make([]wire.Run, len(l.File.Shards[0].Witnesses)),
 	}
 	if edit != nil {
 		edit(&s)
 	}
-	s.Signature = l.Witness(n).Key.Sign(s.Digest(l.File.ID))
+	s.Signature = l.witnessKey(n).Sign(s.Digest(l.File.ID))
 	return s
 }
 
@@ -79,10 +77,10 @@ func (l *Log) Try(body wire.Body) (*Batch, error) {
 	result, err := l.Ledger.ExtendUnder(rules, &b.Body, func(r *ledger.Result) (wire.Position, error) {
 		b.Body.Grants = slices.Clone(r.Grants)
 		b.Header = wire.Header{
-			FileVersion: l.File.Version, Rules: rules, Shard: l.Shard, Epoch: 1, Index: tip.Index + 1, Leader: l.File.Coordinators[0].Key,
+			FileVersion: l.File.Version, Rules: rules, Shard: l.Shard, Epoch: l.Epoch, Index: tip.Index + 1, Leader: l.File.Coordinators[0].Key,
 			Prev: tip.Hash, Body: b.Body.Hash(), Root: r.Tree.Root(),
 		}
-		b.Header.Signature = l.Coordinator(0).Key.Sign(b.Header.Digest(l.File.ID))
+		b.Header.Signature = l.Server(l.File.Coordinators[0]).Key.Sign(b.Header.Digest(l.File.ID))
 		return b.Position(), nil
 	})
 	if err != nil {
@@ -130,9 +128,9 @@ func (l *Log) Undo() {
 
 // Settle certifies a batch at Now.
 func (l *Log) Settle(p wire.Position) *wire.Settlement {
-	c := wire.Certificate{Epoch: 1}
+	c := wire.Certificate{Epoch: l.Epoch}
 	for n := range l.File.Shards[0].Quorum() {
-		c.Add(l.Countersign(n, 1, p.Hash))
+		c.Add(l.Countersign(n, l.Epoch, p.Hash))
 	}
 	return &wire.Settlement{Position: p, Certificate: c}
 }
@@ -140,14 +138,14 @@ func (l *Log) Settle(p wire.Position) *wire.Settlement {
 // Countersign is the nth witness's countersignature of a header's digest.
 func (l *Log) Countersign(n int, epoch wire.Epoch, header sig.Hash) wire.Countersignature {
 	s := wire.Countersignature{Witness: uint8(n), Seen: l.Now}
-	s.Signature = l.Witness(n).Key.Sign(s.Digest(l.File.ID, epoch, header))
+	s.Signature = l.witnessKey(n).Sign(s.Digest(l.File.ID, epoch, header))
 	return s
 }
 
 // Notice is the nth witness's silence notice.
 func (l *Log) Notice(n int, silent ...wire.Silent) wire.Notice {
 	notice := wire.Notice{Shard: l.Shard, Witness: uint8(n), Silent: silent}
-	notice.Signature = l.Witness(n).Key.Sign(notice.Digest(l.File.ID))
+	notice.Signature = l.witnessKey(n).Sign(notice.Digest(l.File.SetID()))
 	return notice
 }
 
@@ -155,7 +153,7 @@ func (l *Log) Notice(n int, silent ...wire.Silent) wire.Notice {
 func (l *Log) RoomNotices(full bool) (notices []wire.RoomNotice) {
 	for n := range l.File.Shards[0].Quorum() {
 		notice := wire.RoomNotice{Shard: l.Shard, Witness: uint8(n), Full: full, Batch: l.Ledger.Tip().Index}
-		notice.Signature = l.Witness(n).Key.Sign(notice.Digest(l.File.ID))
+		notice.Signature = l.witnessKey(n).Sign(notice.Digest(l.File.SetID()))
 		notices = append(notices, notice)
 	}
 	return notices
@@ -208,6 +206,6 @@ func (l *Log) For(tb testing.TB) *Log {
 func (l *Log) Allow(n int, bytes uint64) *Batch {
 	l.tb.Helper()
 	notice := wire.RoomNotice{Shard: l.Shard, Witness: uint8(n), Allowance: bytes, Batch: l.Ledger.Tip().Index}
-	notice.Signature = l.Witness(n).Key.Sign(notice.Digest(l.File.ID))
+	notice.Signature = l.witnessKey(n).Sign(notice.Digest(l.File.SetID()))
 	return l.Append(wire.Body{Room: []wire.RoomNotice{notice}})
 }

@@ -1,0 +1,37 @@
+package ledger
+
+import (
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/verify"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// Each batch runs by the cluster file of its epoch, which gives the quorum, the owner and the retention.
+
+// Learn gives the ledger a later file of its line. It may be busy.
+func (l *Ledger) Learn(newer *cluster.File) { l.line = newer }
+
+// File is the cluster file of the batch at the tip.
+func (l *Ledger) File() *cluster.File { return l.line.At(l.Tip().Epoch) }
+
+// fileFor returns the file of the next batch. Only a new-view batch can bring another.
+func (l *Ledger) fileFor(body *wire.Body) (*cluster.File, error) {
+	if len(body.ViewChanges) == 0 || body.ViewChanges[0].Epoch.Set() == l.file.Set() {
+		return l.file, nil
+	}
+	return verify.FileAt(l.line, body.ViewChanges[0].Epoch)
+}
+
+// enterSet starts a batch under its file, and notes the set's stop.
+func (l *Ledger) enterSet(file *cluster.File, body *wire.Body) {
+	if file != l.file {
+		// Another retention must not lower the wear, or names that only some nodes have freed would come back.
+		wear := l.wear(&l.counters)
+		l.file, l.stop, l.allowance.stated = file, 0, nil
+		l.chains += wear - l.wear(&l.counters)
+		l.allowance.sum()
+	}
+	if _, stops := wire.StopFor(body.ViewChanges); stops && l.stop == 0 {
+		l.stop = uint64(l.work.index)
+	}
+}
