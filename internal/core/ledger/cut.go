@@ -21,6 +21,7 @@ func (l *Ledger) follow(cites *[]wire.Citation, shard uint16, batch wire.Citatio
 		next := make([]wire.Citation, len(l.file.Shards))
 		copy(next, *cites)
 		next[shard], *cites = batch, next
+		l.noteCite(shard, batch)
 	}
 }
 

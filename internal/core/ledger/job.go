@@ -7,6 +7,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/protocol/job"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -196,6 +197,9 @@ func (l *lane) pass(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 		}
 		l.passRecord(c, write)
 	}
+	if op.Verb == wire.Apply {
+		l.noteStep(feed.Commit, s, openingPass)
+	}
 	return 0
 }
 
@@ -213,6 +217,7 @@ func (l *lane) passRecord(c *claim, write *wire.Write) {
 	}
 	// The part takes the old value from the table, so the new one is stored last.
 	if l.deliver(c.Owner.request.session, r, predecessor, &before); write != nil {
+		l.noteWrite(r, before.HasValue, write, e.After.Version)
 		l.store(c, undo, before.HasValue, write)
 	}
 }

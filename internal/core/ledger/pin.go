@@ -68,7 +68,9 @@ func (l *lane) pin(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 	}
 	answer := l.acquire(s, op, hashes)
 	if answer == 0 {
-		s.requests.Get(op.Number).cross = &crossing{home: op.Across.Home, hasHome: true, warned: l.room.full}
+		req := s.requests.Get(op.Number)
+		req.cross = &crossing{home: op.Across.Home, hasHome: true, warned: l.room.full}
+		l.notePinned(req)
 	}
 	return answer
 }
@@ -98,6 +100,7 @@ func (l *lane) decide(s *session, op *wire.Op) wire.Answer {
 		return wire.Overloaded
 	}
 	l.remember(s, op.Number, l.uptime.total, legs)
+	l.noteLegs(req, legs)
 	l.close(req, committed, op.Writes)
 	return 0
 }
@@ -113,6 +116,7 @@ func (l *Ledger) remember(s *session, op uint64, at int64, legs wire.Legs) {
 	if len(legs) > 0 {
 		now.legs = codec.Append(make([]byte, 0, legs.Size()), &legs)
 	}
+	l.noteForgotten(s, op, legs)
 	l.touch(s)
 	s.keepBytes(len(now.legs) - len(was.legs))
 	s.owed += len(now.legs) - len(was.legs)

@@ -34,6 +34,7 @@ func FuzzDecode(f *testing.F) {
 		d, &b.Body.Frames[0], &wire.Relay{Frames: b.Body.Frames}, &wire.Offers{Frames: b.Body.Frames}, &wire.Proposed{Body: codec.Append(nil, &b.Body)},
 		&wire.Completion{Header: b.Header, Grants: make([]wire.Contested, 2)}, &wire.Echo{Shown: &b.Header},
 		&wire.Named{Frames: make([]wire.FrameName, 2)}, &wire.FetchFrame{}, &wire.Piece{At: 1, Of: 2, Bytes: []byte{1}}, &wire.Abridged{Gaps: []wire.Gap{{Before: []byte{1}}}},
+		&wire.FetchChanges{Kind: wire.NextPage, Prefix: []byte{1}}, &wire.Changes{Page: []byte{1}},
 		&l.RoomNotices(true)[0], &wire.Status{Room: wire.Room{Short: true}},
 		new(l.ViewChange(0, nil)), new(l.Notice(0, wire.Silent{})), &wire.Status{PreVote: &wire.Leader{}}, &wire.Fetched{Batches: [][]byte{{1}}},
 	} {

@@ -1,0 +1,240 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/lockledger/lockledger/internal/protocol/feed"
+	"github.com/lockledger/lockledger/internal/protocol/lock"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file notes each batch's writes for the change feed. The log would not do: it has no old values, names
+// a commit's records only by their places in its request, and has an Apply's plan but not its results.
+// The notes wait in the batch's journal, so an undo takes them back. No rule depends on them.
+
+// Recorder is told what a ledger's certified batches have changed. It must not keep the batches that it is given.
+type Recorder interface {
+	// Begin is given the ledger's tip, with the transfers that are open there.
+	Begin(*feed.Batch)
+	// Add is given each later batch, once the log shows that it is certified. One that is not whole lacks some writes.
+	Add(b *feed.Batch, whole bool)
+	// Limit is the most bytes of writes that a whole batch may have.
+	Limit() int
+}
+
+// recording is a ledger's Recorder, with memory that serves one batch after another.
+type recording struct {
+	Recorder
+	limit int
+	order []*note
+	batch feed.Batch
+}
+
+// notes is what one lane has noted in one batch.
+type notes struct {
+	list   []note
+	writes feed.Writes // of all in list, and then of the request that is ending
+	legs   []feed.Leg
+	cites  []feed.Cite
+}
+
+// note is a step whose writes and legs are stretches of its lane's.
+type note struct {
+	kind         feed.Kind
+	pass, lane   uint8
+	session      *session
+	writes, legs [2]int
+}
+
+// The passes of passes.go.
+const (
+	closingPass = iota
+	openingPass
+	orderedPass
+)
+
+// RecordChanges has r told of every later batch, unless r is nil. The ledger's tip must be certified.
+func (l *Ledger) RecordChanges(r Recorder) {
+	if r == nil {
+		return
+	}
+	open := feed.Open{}
+	for id, s := range l.sessions {
+		for _, req := range s.requests.Sorted() {
+			if req.pinned() {
+				step := feed.Step{Kind: feed.Pinned, Legs: []feed.Leg{{ID: feed.LegID(req.cross.home, l.ref(req))}}}
+				l.addPinned(&step.Writes, req)
+				open.Follow(&step)
+			}
+		}
+		for op, m := range s.remembered {
+			open.Follow(&feed.Step{Kind: feed.Commit, Legs: addLegs(nil, wire.Ref{Shard: l.shard, Session: id, Op: op}, m.decode())})
+		}
+	}
+	l.recording = &recording{Recorder: r, limit: r.Limit()}
+	r.Begin(open.After(feed.MarkOf(l.Tip().Index, l.Tip().Hash)))
+}
+
+// RecordTip tells the Recorder at once of the batches up to the tip, which the caller knows to be certified.
+func (l *Ledger) RecordTip() { l.recordUpTo(l.Tip().Index) }
+
+// recordUpTo must come before the chain forgets those batches.
+func (l *Ledger) recordUpTo(index uint64) {
+	for _, j := range l.journals {
+		if uint64(j.index) > index {
+			return
+		}
+		if at, _ := l.At(uint64(j.index)); j.noted {
+			l.recording.add(at, j)
+			j.noted = false
+		}
+	}
+}
+
+// add puts a batch's notes into an order that does not depend on the lanes. In the first two passes no two requests share a record.
+func (r *recording) add(at wire.Position, j *journal) {
+	b, size := &r.batch, 0
+	for i := range j.lanes {
+		lane := &j.lanes[i].notes
+		for n := range lane.list {
+			lane.list[n].lane = uint8(i)
+			r.order = append(r.order, &lane.list[n])
+		}
+		b.Cites, size = append(b.Cites, lane.cites...), size+len(lane.writes)
+	}
+	slices.SortFunc(r.order, func(a, b *note) int {
+		switch {
+		case a.pass != b.pass:
+			return cmp.Compare(a.pass, b.pass)
+		case a.pass != orderedPass && a.session != b.session:
+			return a.session.stamp.Session.Compare(b.session.stamp.Session)
+		}
+		return cmp.Or(a.writes[0]-b.writes[0], a.legs[0]-b.legs[0]) // every note has one or the other
+	})
+	for i, n := range r.order {
+		lane := &j.lanes[n.lane].notes
+		b.Steps = append(b.Steps, feed.Step{
+			Number: uint32(i + 1), Kind: n.kind, Key: n.session.key,
+			Legs: lane.legs[n.legs[0]:n.legs[1]], Writes: lane.writes[n.writes[0]:n.writes[1]],
+		})
+	}
+	slices.SortFunc(b.Cites, func(a, b feed.Cite) int {
+		return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Batch, b.Batch), bytes.Compare(a.Digest[:], b.Digest[:]))
+	})
+	b.Mark, b.Cites = feed.MarkOf(at.Index, at.Hash), slices.Compact(b.Cites)
+	r.Add(b, size <= r.limit)
+	r.order, b.Steps, b.Cites = emptied(r.order), emptied(b.Steps), b.Cites[:0]
+}
+
+// emptied keeps the memory for another batch, unless it is unusually much.
+func (n *notes) emptied() notes {
+	if cap(n.writes) > 1<<19 || cap(n.list)+cap(n.legs)+cap(n.cites) > 1<<13 {
+		return notes{}
+	}
+	return notes{list: emptied(n.list), writes: n.writes[:0], legs: n.legs[:0], cites: n.cites[:0]}
+}
+
+// noteWrite must come before the table has the write.
+func (l *lane) noteWrite(r *record, hadValue bool, write *wire.Write, version uint64) {
+	if l.recording == nil || len(l.notes.writes) > l.recording.limit {
+		return
+	}
+	w := feed.Write{Name: l.table.name(r), Version: version}
+	if hadValue {
+		w.Old = notNil(l.table.value(r))
+	}
+	if !write.Delete && !r.once {
+		w.New = notNil(write.Value)
+	}
+	l.notes.writes.Add(w)
+}
+
+func notNil(value []byte) []byte {
+	if value == nil {
+		return []byte{}
+	}
+	return value
+}
+
+// noteStep makes a step of the writes and legs since the last, if there are any. Pass is the one that runs if the lanes are side by side.
+func (l *lane) noteStep(kind feed.Kind, s *session, pass uint8) {
+	all := &l.notes
+	n := note{kind: kind, pass: pass, session: s}
+	if len(all.list) > 0 {
+		last := &all.list[len(all.list)-1]
+		n.writes[0], n.legs[0] = last.writes[1], last.legs[1]
+	}
+	if !l.beside {
+		n.pass = orderedPass
+	}
+	if n.writes[1], n.legs[1] = len(all.writes), len(all.legs); n.writes[1] > n.writes[0] || n.legs[1] > n.legs[0] {
+		all.list = append(all.list, n)
+	}
+}
+
+// noteEnd follows the last of a request's writes, or its end without any.
+func (l *lane) noteEnd(req *request, writes []wire.Write) {
+	switch {
+	case l.recording == nil:
+	case req.pinned():
+		l.notes.legs = append(l.notes.legs, feed.NewLeg(req.cross.home, l.ref(req), writes))
+		l.noteStep(feed.Unpinned, req.session, orderedPass)
+	default:
+		l.noteStep(feed.Commit, req.session, closingPass)
+	}
+}
+
+// noteLegs must come just before a transfer's home is closed.
+func (l *lane) noteLegs(home *request, legs wire.Legs) {
+	if l.recording != nil {
+		l.notes.legs = addLegs(l.notes.legs, l.ref(home), legs)
+	}
+}
+
+func addLegs(list []feed.Leg, home wire.Ref, legs wire.Legs) []feed.Leg {
+	for _, leg := range legs {
+		if len(leg.Writes) > 0 {
+			list = append(list, feed.NewLeg(home, leg.Pin, leg.Writes))
+		}
+	}
+	return list
+}
+
+// notePinned follows any step that may have given a pin all of its records.
+func (l *lane) notePinned(req *request) {
+	if l.recording != nil && req.pinned() {
+		l.notes.legs = append(l.notes.legs, feed.Leg{ID: feed.LegID(req.cross.home, l.ref(req))})
+		l.addPinned(&l.notes.writes, req)
+		l.noteStep(feed.Pinned, req.session, orderedPass)
+	}
+}
+
+func (l *Ledger) addPinned(names *feed.Writes, req *request) {
+	for i := range req.claims {
+		if c := &req.claims[i]; c.Mode == lock.Exclusive {
+			names.Add(feed.Write{Name: l.table.name(l.record(c))})
+		}
+	}
+}
+
+// noteForgotten must come before a home's commit is left with only some of its legs, or none.
+func (l *Ledger) noteForgotten(s *session, op uint64, left wire.Legs) {
+	if l.recording == nil {
+		return
+	}
+	first, home := l.lanes[0], wire.Ref{Shard: l.shard, Session: s.stamp.Session, Op: op}
+	for _, leg := range s.remembered[op].decode() {
+		if len(leg.Writes) > 0 && !slices.ContainsFunc(left, func(kept wire.Leg) bool { return kept.Pin == leg.Pin }) {
+			first.notes.legs = append(first.notes.legs, feed.Leg{ID: feed.LegID(home, leg.Pin)})
+		}
+	}
+	first.noteStep(feed.Forgotten, s, orderedPass)
+}
+
+func (l *Ledger) noteCite(shard uint16, batch wire.Citation) {
+	if first := l.lanes[0]; l.recording != nil {
+		first.notes.cites = append(first.notes.cites, feed.Cite{Shard: shard, Mark: feed.MarkOf(batch.Index, batch.Hash)})
+	}
+}

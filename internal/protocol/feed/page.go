@@ -1,0 +1,69 @@
+package feed
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// Page is consecutive batches, each after its length. A reader's first page, and each page that a witness
+// keeps, starts with the batch that [Open.After] gives.
+type Page []byte
+
+// Add appends a batch.
+func (p *Page) Add(b *Batch) {
+	start := len(*p)
+	*p = codec.Append(append(*p, 0, 0, 0, 0), b)
+	binary.BigEndian.PutUint32((*p)[start:], uint32(len(*p)-start-4))
+}
+
+// Skip takes the first batch off the page, and returns its mark and its encoding.
+func (p *Page) Skip() (at Mark, encoded []byte, err error) {
+	c := codec.Reader(*p)
+	c.Bytes(&encoded)
+	*p, c = c.Rest(), codec.Reader(encoded)
+	at.Code(&c)
+	return at, encoded, c.Err()
+}
+
+// Next takes the first batch off the page. The batch points into the page's memory.
+func (p *Page) Next() (*Batch, error) {
+	_, encoded, err := p.Skip()
+	if err != nil {
+		return nil, err
+	}
+	b := new(Batch)
+	return b, codec.Decode(encoded, b)
+}
+
+// Narrow removes from b all that a reader of a prefix has no need of. It leaves b's encoded writes as they were.
+//
+// A step of a transfer stays, with its Once ids, since the transfer may write under the prefix in another shard.
+func (b *Batch) Narrow(prefix []byte) {
+	for i := range b.Steps {
+		b.Steps[i].Writes = b.Steps[i].Writes.under(prefix)
+	}
+	b.Steps = slices.DeleteFunc(b.Steps, func(s Step) bool {
+		return len(s.Legs) == 0 && !s.Writes.HasRecord() || s.Kind == Pinned && len(s.Writes) == 0
+	})
+}
+
+func (ws Writes) under(prefix []byte) (kept Writes) {
+	wanted := func(w Write) bool { return wire.IsOnce(w.Name) || bytes.HasPrefix(w.Name, prefix) }
+	all := true
+	for w := range ws.All {
+		all = all && wanted(w)
+	}
+	if all {
+		return ws
+	}
+	for w := range ws.All {
+		if wanted(w) {
+			kept.Add(w)
+		}
+	}
+	return kept
+}
