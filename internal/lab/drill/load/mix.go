@@ -3,6 +3,7 @@ package load
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/lab/drill/history"
@@ -23,13 +24,23 @@ const (
 func (l *Load) Start() {
 	const hotWorkers, slowWorkers, oneRoundWorkers, doomedWorkers = 32, 6, 32, 3
 	rate := float64(l.config.Rate)
-	l.employ(min(max(l.config.Rate/10, 16), 25_000), 0.98*rate, (*worker).coldJob)
+	l.employ(l.coldWorkers(), 0.98*rate, (*worker).coldJob)
 	l.employ(hotWorkers, 0.02*rate, (*worker).hotJob)
 	l.employ(slowWorkers, 50, (*worker).slowJob)
 	l.employ(oneRoundWorkers, cmp.Or(float64(l.config.OneRoundRate), 0.05*rate), (*worker).oneRoundJob)
 	if l.config.Doomed != nil {
 		l.employ(doomedWorkers, 4, (*worker).doomedJob)
 	}
+}
+
+func (l *Load) coldWorkers() int { return min(max(l.config.Rate/10, 16), 25_000) }
+
+// Burst raises the rate to so many times the usual while during runs, with as many workers again.
+func (l *Load) Burst(times float64, during func()) {
+	var over atomic.Bool
+	defer over.Store(true)
+	l.employUntil(over.Load, l.coldWorkers(), (times-1)*float64(l.config.Rate), (*worker).coldJob)
+	during()
 }
 
 // Watch adds a worker that keeps reading a record of the shard, which no other names.
@@ -46,6 +57,10 @@ func (l *Load) Watch(shard uint16, shardOf func(name []byte) uint16) (record uin
 // employ starts n workers that together ask for rate grants a second, in
 // Poisson arrivals. A worker that was held up does not make up for all of it.
 func (l *Load) employ(n int, rate float64, job func(*worker) (grants int)) {
+	l.employUntil(func() bool { return false }, n, rate, job)
+}
+
+func (l *Load) employUntil(over func() bool, n int, rate float64, job func(*worker) (grants int)) {
 	const maxArrears = time.Second
 	perGrant := float64(time.Second) * float64(n) / rate
 	for range n {
@@ -55,7 +70,7 @@ func (l *Load) employ(n int, rate float64, job func(*worker) (grants int)) {
 			for {
 				now := l.Now()
 				due = max(due, now-maxArrears) + time.Duration(w.rng.ExpFloat64()*perGrant*float64(grants))
-				if !l.rest(due - now) {
+				if !l.rest(due-now) || over() {
 					return
 				}
 				grants = job(w)
