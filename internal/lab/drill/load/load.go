@@ -138,7 +138,7 @@ func (l *Load) newWorker() *worker {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	n := len(l.workers)
-	w := &worker{Load: l, client: n % len(l.clients), rng: rand.New(rand.NewPCG(l.config.Seed, uint64(n)))}
+	w := &worker{Load: l, calls: l.calls, client: n % len(l.clients), rng: rand.New(rand.NewPCG(l.config.Seed, uint64(n)))}
 	l.workers = append(l.workers, w)
 	return w
 }

@@ -2,6 +2,7 @@ package load
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -66,6 +67,10 @@ func (l *Load) employUntil(over func() bool, n int, rate float64, job func(*work
 	for range n {
 		w := l.newWorker()
 		l.running.Go(func() {
+			// With one context for all, the workers would queue for its lock.
+			var cancel context.CancelFunc
+			w.calls, cancel = context.WithCancel(l.calls)
+			defer cancel()
 			due, grants := l.Now(), 1
 			for {
 				now := l.Now()

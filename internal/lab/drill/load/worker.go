@@ -26,6 +26,7 @@ type plan struct {
 // worker runs one job at a time, and keeps its own part of the history.
 type worker struct {
 	*Load
+	calls  context.Context // the load's, or a child of that
 	client int
 	rng    *rand.Rand
 	jobs   []history.Job
