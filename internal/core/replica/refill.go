@@ -3,22 +3,21 @@ package replica
 import (
 	"fmt"
 	"slices"
-	"time"
+
+	"github.com/klauspost/compress/s2"
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// A refill gives up on its source after this many unanswered requests in a row.
-const refillMisses = 8
-
 // refill is the state of copying a witness's checkpoint, or a live snapshot from one or more.
 type refill struct {
 	checkpoint uint64
-	survey     *survey
+	newer      *stream // of a checkpoint to copy instead
 	streams    []*stream
 	at         *wire.Position // of a live snapshot's first chunk
+	unpacked   []byte         // the last chunk of a checkpoint, whose memory serves the next
 	loader     *ledger.Loader
 	writer     core.CheckpointWriter // none for a live snapshot, which must not wait for a disk
 	tip        *wire.Position        // of the state, once all of it has come
@@ -29,23 +28,9 @@ type refill struct {
 	begun      bool // the loader has had a chunk
 	busy       bool
 	installing bool
+	forgotten  bool // its sources may have other numbers now
 	replaced   bool // by a live snapshot
 }
-
-// stream is what one witness sends of a refill.
-type stream struct {
-	source   core.Peer
-	want     wire.FetchChunk
-	out      int // requests, for the chunks from want on
-	deadline time.Duration
-	misses   int
-	arrived  []*wire.Chunk // wait for the chunks before them to load
-	last     bool          // the last chunk has arrived
-}
-
-func (s *stream) failed() bool  { return s.misses >= refillMisses }
-func (s *stream) waiting() bool { return len(s.arrived) > 0 }
-func (s *stream) running() bool { return !s.last }
 
 func (f *refill) live() bool { return f.checkpoint == wire.LiveSnapshot }
 
@@ -91,34 +76,8 @@ func (r *Replica) beginRefill(index uint64, sources ...core.Peer) {
 		r.refill.streams = append(r.refill.streams, s)
 		if index == wire.LiveSnapshot {
 			r.env.Log().Info("borrowing the state", "witness", source.N, "share", n+1, "of", len(sources))
-		}
-	}
-}
-
-func (r *Replica) refilled(from core.Peer, m *wire.Chunk) {
-	f := r.refill
-	if f == nil {
-		return
-	}
-	for _, s := range f.streams {
-		if from != s.source || m.FetchChunk != s.want || s.out == 0 || s.last {
-			continue
-		}
-		if f.at == nil {
-			f.at = new(m.At)
-		}
-		// Shares of different batches would add up to a state that never was.
-		if len(m.Bytes) == 0 || m.At != *f.at {
-			s.misses = refillMisses
-			return
-		}
-		s.arrived, s.want.Offset, s.last = append(s.arrived, m), m.Next, m.Next == 0
-		s.out, s.deadline, s.misses = s.out-1, r.env.Now()+fetchTimeout, 0
-		// The streams share this node's link, so while one moves, another's wait is no fault of its source.
-		for _, other := range f.streams {
-			if !other.failed() {
-				other.misses = 0
-			}
+		} else {
+			r.env.Log().Info("refilling from a checkpoint", "witness", source.N, "batch", index)
 		}
 	}
 }
@@ -136,7 +95,7 @@ func (r *Replica) stepRefill() {
 			f.writer = writer
 			writer.Hurry()
 		})
-	case slices.ContainsFunc(f.streams, (*stream).failed) || f.checkpoint <= r.Ledger.Fixed():
+	case slices.ContainsFunc(f.streams, (*stream).failed) || f.checkpoint <= r.Ledger.Fixed() || f.newer != nil || f.forgotten:
 		r.abortRefill()
 	case f.tip != nil && (r.Ledger.Has(*f.tip) || f.tip.Index <= r.Ledger.Fixed()):
 		// It would replace the batches after it, which a witness may have countersigned.
@@ -156,27 +115,14 @@ func (r *Replica) stepRefill() {
 	}
 }
 
-func (r *Replica) askChunks(s *stream) {
-	now, window := r.env.Now(), 1
-	if s.want.Checkpoint == wire.LiveSnapshot && s.want.Offset != 0 {
-		window = liveWindow
-	}
-	if s.out > 0 && !s.last && !r.awaits(s.source, s.deadline) {
-		s.out, s.misses = 0, s.misses+1
-	}
-	for ; !s.last && !s.failed() && s.out+len(s.arrived) < window; s.out++ {
-		if s.out == 0 {
-			s.deadline = now + fetchTimeout*time.Duration(1+s.misses/2)
-		}
-		ask := s.want
-		ask.Offset += int64(s.out)
-		r.env.Send(s.source, &ask)
-	}
-}
-
 func (r *Replica) abortRefill() {
-	r.refillFailed = slices.ContainsFunc(r.refill.streams, (*stream).failed)
-	r.endRefill(func(w core.CheckpointWriter) error { w.Abort(); return nil }, func() {})
+	f := r.refill
+	r.refillFailed = slices.ContainsFunc(f.streams, (*stream).failed)
+	r.endRefill(func(w core.CheckpointWriter) error { w.Abort(); return nil }, func() {
+		if s := f.newer; s != nil {
+			r.beginRefill(s.want.Checkpoint, s.source)
+		}
+	})
 }
 
 // forRefill is onDisk for the refill, which may be replaced meanwhile.
@@ -225,13 +171,7 @@ func (r *Replica) loadChunks() {
 	complete := !slices.ContainsFunc(f.streams, (*stream).running)
 	r.forRefill(func() (err error) {
 		for _, chunk := range chunks {
-			if !f.spools || !f.begun {
-				f.begun, err = true, f.loader.Add(chunk.Bytes)
-			}
-			if err == nil && f.writer != nil {
-				err = f.writer.Write(chunk.Bytes)
-			}
-			if err != nil {
+			if err := f.take(chunk.Bytes); err != nil {
 				return err
 			}
 		}
@@ -244,6 +184,23 @@ func (r *Replica) loadChunks() {
 			f.tip = new(f.loader.Tip())
 		}
 	})
+}
+
+// take loads and saves the next chunk. It blocks.
+func (f *refill) take(chunk []byte) (err error) {
+	if f.live() {
+		return f.loader.Add(chunk)
+	}
+	if f.unpacked, err = s2.Decode(f.unpacked, chunk); err != nil {
+		return err
+	}
+	if !f.spools || !f.begun {
+		f.begun = true
+		if err := f.loader.Add(f.unpacked); err != nil {
+			return err
+		}
+	}
+	return f.writer.Write(f.unpacked)
 }
 
 // loadSpooled gives up the ledger for the copy on the disk. The owner waits as it does for a long batch.

@@ -103,6 +103,16 @@ func (r *Replica) Attach(env core.Env, owner Owner) core.Env {
 	return r.env
 }
 
+// Forget drops all that the replica knows by a peer's number, for when those change. A refill
+// ends in the next steps, unless it is being installed. The ledger must be idle.
+func (r *Replica) Forget() {
+	r.fetch, r.refillFailed = fetch{}, false
+	r.endLiveSnapshot()
+	if f := r.refill; f != nil {
+		f.streams, f.newer, f.forgotten = nil, nil, true
+	}
+}
+
 // Replay applies a child of the tip.
 func (r *Replica) Replay(b *Batch) (*ledger.Result, error) {
 	result, err := r.Ledger.Replay(&b.Header, b.Parsed)
@@ -142,7 +152,7 @@ func (r *Replica) Receive(from core.Peer, m wire.Message) {
 
 // Step moves checkpoints on, the node's own or one from a peer. It may leave the ledger of an owner that keeps a log busy.
 func (r *Replica) Step() {
-	if r.refill != nil && !r.surveying() {
+	if r.refill != nil {
 		r.stepRefill()
 	}
 	if r.Ledger.Busy() {

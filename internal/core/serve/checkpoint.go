@@ -2,57 +2,56 @@ package serve
 
 import (
 	"slices"
-	"time"
+
+	"github.com/klauspost/compress/s2"
 
 	"github.com/lockledger/lockledger/internal/core"
-	"github.com/lockledger/lockledger/internal/core/election"
 	"github.com/lockledger/lockledger/internal/core/replica"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// Chunk answers with a piece of a checkpoint on the disk. A live snapshot is the replica's to send.
+// Chunk answers a node with a chunk of a checkpoint, compressed. The node may have many requests
+// out, which are answered in order. Clients copy signed chunks, and a live snapshot is the replica's to send.
 func (s *Server) Chunk(to core.Peer, m *wire.FetchChunk) {
-	size := s.chunkBytes(to)
-	s.Reply(to, m, func() (wire.Message, error) {
-		bytes, next, err := s.readChunks(m.Checkpoint, m.Offset, size)
-		return &wire.Chunk{FetchChunk: *m, Bytes: bytes, Next: next}, err
+	wanted := s.wanted[to]
+	if to.Role.IsClient() || len(wanted) >= replica.MaxChunksOut || slices.Contains(wanted, *m) {
+		return
+	}
+	s.wanted[to] = append(wanted, *m)
+	if len(wanted) == 0 {
+		s.sendWanted(to)
+	}
+}
+
+// sendWanted reads a few chunks at a time, so that those travel while the next are read.
+func (s *Server) sendWanted(to core.Peer) {
+	wanted := s.wanted[to]
+	var replies []*wire.Chunk
+	var err error
+	s.env.Go(func() { replies, err = s.readFirst(wanted) }, func() {
+		if s.failed(err) {
+			return
+		}
+		for _, reply := range replies {
+			s.env.Send(to, reply)
+		}
+		s.wanted[to] = s.wanted[to][len(replies):]
+		if len(s.wanted[to]) > 0 {
+			s.sendWanted(to)
+		}
 	})
 }
 
-// pace is how a node has been copying a checkpoint.
-type pace struct {
-	asked  time.Duration
-	larger uint8
-}
-
-// chunkBytes doubles the replies to a node while it soon asks again. It can have only one request
-// out, so a long or fast link would otherwise stand idle. On a slow one, gossip waits behind each reply.
-func (s *Server) chunkBytes(to core.Peer) int {
-	const soon, most = election.UpFor / 2, 2
-	if to.Role.IsClient() {
-		return replica.ChunkBytes
-	}
-	p := s.paces[to]
-	p.larger = min(p.larger+1, most)
-	if s.view.Now()-p.asked > soon {
-		p.larger = 0
-	}
-	s.paces[to] = pace{s.view.Now(), p.larger}
-	return replica.ChunkBytes << p.larger
-}
-
-// readChunks joins a checkpoint's chunks, which hold whole items, into one reply.
-func (s *Server) readChunks(checkpoint uint64, offset int64, size int) (_ []byte, next int64, _ error) {
-	var chunks [][]byte
-	for size > 0 {
-		chunk, next, err := s.Store.ReadChunk(checkpoint, offset)
+// readFirst returns the replies to the first requests. After an error, the last of them has no bytes.
+func (s *Server) readFirst(wanted []wire.FetchChunk) (replies []*wire.Chunk, _ error) {
+	for size := 0; size < replica.ChunkBytes && len(replies) < len(wanted); {
+		reply := &wire.Chunk{FetchChunk: wanted[len(replies)]}
+		replies = append(replies, reply)
+		chunk, next, err := s.Store.ReadChunk(reply.Checkpoint, reply.Offset)
 		if err != nil {
-			return nil, 0, err
+			return replies, err
 		}
-		chunks, size, offset = append(chunks, chunk), size-len(chunk), next
-		if next == 0 {
-			break
-		}
+		reply.Bytes, reply.Next, size = s2.Encode(nil, chunk), next, size+len(chunk)
 	}
-	return slices.Concat(chunks...), offset, nil
+	return replies, nil
 }

@@ -42,7 +42,7 @@ type Store interface {
 	Bounds() (first, last uint64)
 	ReadTo(from, to uint64, maxBytes int) ([][]byte, error)
 	Checkpoint() (index uint64, size int64)
-	ReadChunk(index uint64, offset int64) (chunk []byte, next int64, err error)
+	ReadChunk(index uint64, n int64) (chunk []byte, next int64, err error)
 }
 
 // Config says whose Server it is.
@@ -62,13 +62,13 @@ type Server struct {
 	view     View
 	env      core.Env
 	reading  map[core.Peer]bool
-	paces    map[core.Peer]pace
+	wanted   map[core.Peer][]wire.FetchChunk // in order; the first are being read
 	signings signings
 }
 
 // New returns a Server that knows the time of no countersignature yet.
 func New(cfg Config, view View, env core.Env) *Server {
-	return &Server{Config: cfg, view: view, env: env, reading: map[core.Peer]bool{}, paces: map[core.Peer]pace{}}
+	return &Server{Config: cfg, view: view, env: env, reading: map[core.Peer]bool{}, wanted: map[core.Peer][]wire.FetchChunk{}}
 }
 
 // Reply answers a request with what read returns, beside the core. A peer has one read at a
@@ -83,8 +83,7 @@ func (s *Server) Reply(to core.Peer, request wire.Message, read func() (wire.Mes
 	truncations := s.view.Saved().Truncations
 	s.env.Go(func() { reply, err = read() }, func() {
 		delete(s.reading, to)
-		if err != nil && !errors.Is(err, core.ErrGone) {
-			s.env.Fail(fmt.Errorf("reading the disk: %w", err))
+		if s.failed(err) {
 			return
 		}
 		if truncations == s.view.Saved().Truncations { // or it may have read a batch that had yet to be replayed
@@ -93,4 +92,13 @@ func (s *Server) Reply(to core.Peer, request wire.Message, read func() (wire.Mes
 			s.Retry(to, request)
 		}
 	})
+}
+
+// failed stops the node if a read has met a fault of the disk, and reports whether it has.
+func (s *Server) failed(err error) bool {
+	if err == nil || errors.Is(err, core.ErrGone) {
+		return false
+	}
+	s.env.Fail(fmt.Errorf("reading the disk: %w", err))
+	return true
 }

@@ -138,18 +138,24 @@ func TestOnlyAFaultOfTheDiskStopsTheNode(t *testing.T) {
 	}
 }
 
-func TestChunksGrowWhileANodeSoonAsksAgain(t *testing.T) {
+func TestANodeGetsEachChunkOnceAndInOrderUpToItsBound(t *testing.T) {
 	w := start()
-	for i, c := range []struct {
-		from   core.Peer
-		after  time.Duration
-		chunks int64
-	}{{node, 0, 1}, {node, 0, 2}, {node, 0, 4}, {node, 0, 4}, {node, time.Second, 1}, {auditor, 0, 1}, {auditor, 0, 1}} {
-		w.now += c.after
-		w.Chunk(c.from, &wire.FetchChunk{Checkpoint: 1})
-		if k := w.run()[0].(*wire.Chunk); k.Next != c.chunks || int64(len(k.Bytes)) != c.chunks*replica.ChunkBytes {
-			t.Errorf("reply %d has %d bytes and ends at %d, not %d chunks", i, len(k.Bytes), k.Next, c.chunks)
+	w.Chunk(auditor, &wire.FetchChunk{Checkpoint: 1})
+	for n := range int64(4 * replica.MaxChunksOut) {
+		w.Chunk(node, &wire.FetchChunk{Checkpoint: 1, Offset: n / 2})
+	}
+	var next int64
+	for len(w.jobs) > 0 {
+		for _, m := range w.run() {
+			k := m.(*wire.Chunk)
+			if k.Offset != next || len(k.Bytes) == 0 || len(k.Bytes) >= replica.ChunkBytes {
+				t.Fatalf("reply %d is chunk %d, of %d bytes", next, k.Offset, len(k.Bytes))
+			}
+			next = k.Next
 		}
+	}
+	if next != replica.MaxChunksOut {
+		t.Errorf("%d replies", next)
 	}
 }
 

@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
@@ -50,4 +51,20 @@ func (s *Server) Voucher(to core.Peer, m *wire.FetchVoucher) {
 		v.Signature = s.Key.Sign(v.Digest(s.File.ID))
 		return v, err
 	})
+}
+
+// readChunks joins a checkpoint's chunks, which hold whole items, into one reply.
+func (s *Server) readChunks(checkpoint uint64, offset int64, size int) (_ []byte, next int64, _ error) {
+	var chunks [][]byte
+	for size > 0 {
+		chunk, next, err := s.Store.ReadChunk(checkpoint, offset)
+		if err != nil {
+			return nil, 0, err
+		}
+		chunks, size, offset = append(chunks, chunk), size-len(chunk), next
+		if next == 0 {
+			break
+		}
+	}
+	return slices.Concat(chunks...), offset, nil
 }

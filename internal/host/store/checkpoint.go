@@ -15,10 +15,8 @@ import (
 // checkpoint is a file of chunks. Offsets count from the end of its header.
 type checkpoint struct {
 	checkpointRef
-	room int64 // the size that the file had from an earlier use
-	// offsets lists every chunk. Peers choose the offsets that they ask for, and
-	// a wrong one must not look like damage.
-	offsets   []int64
+	room      int64         // the size that the file had from an earlier use
+	offsets   []int64       // of its chunks
 	keepUntil time.Duration // even if replaced
 	dropped   bool
 }
@@ -96,37 +94,37 @@ func (s *Store) Checkpoint() (index uint64, size int64) {
 	return s.checkpoint.number, s.checkpoint.size
 }
 
-// ReadChunk implements core.Store. An offset at which no chunk starts gives ErrGone.
-func (s *Store) ReadChunk(index uint64, offset int64) (chunk []byte, next int64, err error) {
-	c, end, err := s.locateChunk(index, offset)
+// ReadChunk implements core.Store. A number that no chunk has gives ErrGone.
+func (s *Store) ReadChunk(index uint64, n int64) (chunk []byte, next int64, err error) {
+	c, err := s.locateChunk(index, n)
 	if err != nil {
 		return nil, 0, err
 	}
-	if chunk, err = c.readChunk(named{s.dir, c.name()}, make([]byte, end-offset), offset); err != nil {
+	start, end := c.offsets[n], c.size
+	if n+1 < int64(len(c.offsets)) {
+		next, end = n+1, c.offsets[n+1]
+	}
+	if chunk, err = c.readChunk(named{s.dir, c.name()}, make([]byte, end-start), start); err != nil {
 		return nil, 0, s.explain(&c.dropped, err)
 	}
-	return chunk, end % c.size, nil
+	return chunk, next, nil
 }
 
-func (s *Store) locateChunk(index uint64, offset int64) (c *checkpoint, end int64, err error) {
+func (s *Store) locateChunk(index uint64, n int64) (*checkpoint, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.failure != nil {
-		return nil, 0, s.failure
+		return nil, s.failure
 	}
 	for _, c := range slices.Backward(s.checkpoints) {
 		if c.number != index {
 			continue
 		}
-		i, ok := slices.BinarySearch(c.offsets, offset)
-		if !ok {
+		if n < 0 || n >= int64(len(c.offsets)) {
 			break
 		}
 		c.keepUntil = s.now() + readerPatience
-		if i+1 < len(c.offsets) {
-			return c, c.offsets[i+1], nil
-		}
-		return c, c.size, nil
+		return c, nil
 	}
-	return nil, 0, fmt.Errorf("checkpoint %d at offset %d: %w", index, offset, core.ErrGone)
+	return nil, fmt.Errorf("chunk %d of checkpoint %d: %w", n, index, core.ErrGone)
 }
