@@ -20,7 +20,7 @@ func Load(cfg Config) (*Replica, error) {
 	if err := r.loadCheckpoint(); err != nil {
 		return nil, fmt.Errorf("checkpoint: %w", err)
 	}
-	r.Ledger.Crew = r.Crew
+	r.use(r.Ledger)
 	if err := r.loadLog(); err != nil {
 		return nil, fmt.Errorf("batch %d of the log: %w", r.Ledger.Tip().Index+1, err)
 	}

@@ -161,8 +161,8 @@ func (r *Replica) endRefill(finish func(core.CheckpointWriter) error, done func(
 func (r *Replica) loadChunks() {
 	f := r.refill
 	if r.KeepsNoLog && r.Ledger.Tip().Index > 0 {
-		r.Ledger, r.shared = ledger.New(r.File, r.Shard), 0
-		r.Ledger.Crew = r.Crew
+		r.use(ledger.New(r.File, r.Shard))
+		r.shared = 0
 	}
 	var chunks []*wire.Chunk
 	for _, s := range f.streams {
@@ -228,9 +228,8 @@ func (r *Replica) loadSpooled() {
 }
 
 func (r *Replica) install(l *ledger.Ledger) {
-	r.Ledger, r.logged, r.fetch.refilled = l, 0, true
-	r.Ledger.Crew = r.Crew
-	r.refillFailed = false
+	r.use(l)
+	r.logged, r.fetch.refilled, r.refillFailed = 0, true, false
 	r.env.Log().Info("copied the state", "batch", r.Ledger.Tip().Index)
 	r.owner.Installed()
 }

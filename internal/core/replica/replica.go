@@ -27,6 +27,8 @@ type Config struct {
 	KeepsNoLog bool
 	// Crew is the ledger's, and may be nil.
 	Crew ledger.Crew
+	// Recorder is told what the ledger's certified batches have changed, and may be nil.
+	Recorder ledger.Recorder
 	// Gauge is told the ledger's footprint in a witness's turn, and must not block. Nil means that there is no limit.
 	Gauge func(footprint int64) core.Fill
 }
@@ -101,6 +103,12 @@ type Replica struct {
 func (r *Replica) Attach(env core.Env, owner Owner) core.Env {
 	r.env, r.owner = patient{env, r}, owner
 	return r.env
+}
+
+// use makes l the replica's ledger.
+func (r *Replica) use(l *ledger.Ledger) {
+	r.Ledger, l.Crew = l, r.Crew
+	l.RecordChanges(r.Recorder)
 }
 
 // Forget drops all that the replica knows by a peer's number, for when those change. A refill
