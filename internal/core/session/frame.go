@@ -17,11 +17,18 @@ type sentFrame struct {
 }
 
 // frame signs the session's next frame and keeps it until it is certified.
-func (s *Session) frame(ops []byte) *wire.Frame {
+func (s *Session) frame(ops []byte) *wire.Frame { return s.frameOf(ops, nil) }
+
+// frameOf makes the frame a bundle if it is given others to carry.
+func (s *Session) frameOf(ops []byte, carried []wire.Frame) *wire.Frame {
 	s.number, s.unacked = s.number+1, 0
 	timed := &timedFrame{Frame: s.next}
 	f, wall := &timed.Frame, s.env.Wall()
 	f.Number, f.Sent, f.Acked, f.Ops = s.number, wall+s.clock.offset, s.stamp.Seq, ops
+	if carried != nil {
+		f.Carry(carried)
+	}
+	s.name(f)
 	s.time(timed)
 	if n := len(s.frames); n > 0 {
 		f.Sent = max(f.Sent, s.frames[n-1].Sent) // or they would sort out of order in one batch
@@ -55,7 +62,7 @@ func (s *Session) start(f *wire.Frame) {
 	}
 	f.SignFirst(s.Member.Key, s.Signer)
 	s.stamp.Session, s.first = f.Session, new(f.Opener())
-	s.toLeader(s.hello())
+	s.greetLeader()
 }
 
 // macs tells each witness that f is the session's own.

@@ -39,6 +39,7 @@ type link struct {
 	bypassed int           // deliveries by witnesses since then, for frames that are later
 	redialAt time.Duration
 	redials  int
+	joins    int   // times that it has given a leader everything again
 	strays   int   // see maxStrays
 	spoilt   int   // likewise, of the leader's
 	failed   []int // coordinators, since the standbys were last greeted
@@ -60,9 +61,21 @@ func (s *Session) hello() *wire.Hello {
 	return &wire.Hello{Session: s.stamp.Session, Acked: s.stamp.Seq}
 }
 
+// toLeader sends by way of the gateway, if one carries the session.
 func (s *Session) toLeader(m wire.Message) {
 	if s.link.linked {
 		s.env.Send(core.Coordinator(s.link.leader), m)
+	} else if g := s.route.carrier; g != nil {
+		s.env.Send(g.Peer, m)
+	}
+}
+
+// greetLeader asks the leader, or the gateway, for the session's parts.
+func (s *Session) greetLeader() {
+	if s.route.direct {
+		s.toLeader(s.hello())
+	} else if s.first != nil {
+		s.toLeader(&wire.Attach{Opener: *s.first})
 	}
 }
 
@@ -70,7 +83,9 @@ func (s *Session) toLeader(m wire.Message) {
 func (s *Session) reach() bool {
 	if l := &s.link; !l.asked && !l.cited {
 		l.asked, l.progress, l.redialAt = true, s.now, s.now+redialAfter
-		s.ask(s.hello())
+		if s.route.surveyedAt = 0; s.route.direct {
+			s.ask(s.hello())
+		}
 	}
 	return s.link.cited
 }
@@ -98,6 +113,9 @@ func (s *Session) Disconnected(p core.Peer) {
 
 func (s *Session) receiveLead(from core.Peer, m *wire.Lead) {
 	l := &s.link
+	if !s.route.direct {
+		return
+	}
 	if from.Role != cluster.Witness {
 		if from.N == l.leader && l.epoch != 0 && !l.linked {
 			s.rejoin()
@@ -111,7 +129,7 @@ func (s *Session) receiveLead(from core.Peer, m *wire.Lead) {
 	if s.heard(from); s.noteRoom(m) && m.Refused == s.stamp.Session && s.number > 0 {
 		s.refused(from.N, m)
 	}
-	if c := &s.outbox.crowd; m.Swamped {
+	if c := &s.outbox.crowd; m.Swamped && s.uplink == nil {
 		c.sessions = max(c.sessions, manySessions)
 	}
 	if l.settled = max(l.settled, m.Index); m.Index > l.prodded {
@@ -172,6 +190,7 @@ func (s *Session) follow(leader int, epoch wire.Epoch) {
 // certified but not delivered; the next part brings those with it.
 func (s *Session) rejoin() {
 	s.link.linked = true
+	s.link.joins++
 	if s.resend(true); s.busy() {
 		s.toLeader(s.frame(nil))
 	}
@@ -180,7 +199,7 @@ func (s *Session) rejoin() {
 // resend gives the leader the unanswered frames. A greeting has it send their answers again too.
 func (s *Session) resend(greet bool) {
 	if greet {
-		s.toLeader(s.hello())
+		s.greetLeader()
 	}
 	for _, f := range s.frames {
 		s.toLeader(f.Frame)
@@ -192,13 +211,17 @@ func (s *Session) refused(witness int, m *wire.Lead) {
 	if s.refusals == nil {
 		s.refusals = map[int]bool{}
 	}
-	if s.refusals[witness] = true; len(s.refusals) < s.file.Shards[s.Shard].Quorum() {
-		return
+	if s.refusals[witness] = true; len(s.refusals) >= s.file.Shards[s.Shard].Quorum() {
+		s.end(m.Revoked, m.Crowded)
 	}
+}
+
+// end follows the cluster's refusal of the session.
+func (s *Session) end(revoked, crowded bool) {
 	why := errCrowded
-	if m.Revoked {
+	if revoked {
 		why = refusal(wire.Denied)
-	} else if !m.Crowded {
+	} else if !crowded {
 		s.restart(errors.New("the cluster has forgotten the session, or dropped it for leaving too much unread"))
 		return
 	}
@@ -238,6 +261,10 @@ func (s *Session) stepLink() time.Duration {
 
 // refuse acts on nothing in a delivery, and asks the witnesses for the truth.
 func (s *Session) refuse(from core.Peer, d *wire.Delivery, err error) {
+	if from.Role == core.Via {
+		s.refuseCarried(from, d, err)
+		return
+	}
 	s.caught(from, d, err)
 	if from == core.Coordinator(s.link.leader) {
 		s.link.spoilt += costOf(d)

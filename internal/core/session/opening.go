@@ -21,6 +21,9 @@ type opening struct {
 
 // unsure reports whether the session may find no room, or may have been forgotten.
 func (s *Session) unsure() bool {
+	if s.knocking() {
+		return true
+	}
 	if s.stamp.Frame == 0 {
 		return s.tight
 	}

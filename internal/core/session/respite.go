@@ -44,7 +44,11 @@ func (s *Session) stepPlea() time.Duration {
 		for n, w := range s.file.Shards[s.Shard].Witnesses {
 			m := &wire.Plea{Respite: wire.Respite{Session: s.stamp.Session, Witness: uint8(n), Asked: s.now}, Closes: closes}
 			m.MAC = s.Signer.MAC(w.Key, m.Statement(s.file.ID, s.Signer.Public()))
-			s.env.Send(core.Witness(n), m)
+			if s.route.direct {
+				s.env.Send(core.Witness(n), m)
+			} else {
+				s.toLeader(m) // the gateway passes it to the witness
+			}
 		}
 	}
 	return s.now + s.renewEvery()

@@ -26,7 +26,7 @@ type sounding struct {
 func (s *Session) sound(round time.Duration) {
 	o := &s.outbox
 	d := &o.sounding
-	if d.round = round; o.crowded && (o.window.long(round) || d.slow || d.former != 0) && s.now-s.relays.askedAt >= round {
+	if d.round = round; o.crowded && s.route.direct && (o.window.long(round) || d.slow || d.former != 0) && s.now-s.relays.askedAt >= round {
 		if d.slow = d.slow && s.now-s.relays.askedAt < 4*round; !d.slow {
 			d.base, d.size = o.window.base, o.window.size
 		}

@@ -52,8 +52,12 @@ func (s *Session) lostCoordinator(n int) {
 		s.link.failed = append(s.link.failed, n)
 	}
 	if s.regreetAt == 0 {
-		s.regreetAt = s.env.Now() + regreetAfter + time.Duration(uint64(s.short)%uint64(3*regreetAfter))
+		s.regreetAt = s.env.Now() + s.regreetPause()
 	}
+}
+
+func (s *Session) regreetPause() time.Duration {
+	return regreetAfter + time.Duration(uint64(s.short)%uint64(3*regreetAfter))
 }
 
 // regreet needs no timer, since a session that is busy takes turns.

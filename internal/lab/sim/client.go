@@ -39,7 +39,7 @@ func (w *World) addClient(member *cluster.Member, lease time.Duration) *Client {
 	var starts []func(core.Env) core.Core
 	for shard := range uint16(w.Shards) {
 		starts = append(starts, func(env core.Env) core.Core {
-			return session.New(env, session.Config{Member: c.Member, Shard: shard, ID: id, Lease: c.Lease, Signer: signer})
+			return session.New(env, session.Config{Member: c.Member, Shard: shard, ID: id, Lease: c.Lease, Signer: signer, Gateways: len(w.Gateways)})
 		})
 	}
 	c.run(starts)

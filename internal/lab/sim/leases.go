@@ -50,6 +50,9 @@ func (r *run) watchLeases() {
 		}
 	}
 	r.Tap(func(p *Packet) {
+		if p.From.isGateway() {
+			return // it holds no lock, and only repeats what others have sent
+		}
 		switch m := p.Message.(type) {
 		case *wire.Frame:
 			note(m)
@@ -59,6 +62,10 @@ func (r *run) watchLeases() {
 			}
 		case *wire.Plea:
 			l.pleaded[frameID{p.Shard, m.Session, uint64(m.Asked)}] = r.now
+		case *wire.Bulk:
+			for _, d := range m.Deliveries {
+				r.delivered(p, d)
+			}
 		case *wire.Respite:
 			id := frameID{p.Shard, m.Session, 0}
 			all := l.respites[id]

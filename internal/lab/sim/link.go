@@ -56,7 +56,7 @@ func (k *link) close(l *loop) {
 
 func (l *loop) linkTo(p core.Peer) *link {
 	for _, k := range l.links {
-		if _, peer := k.other(l); peer == p {
+		if _, peer := k.other(l); peer.Role == p.Role && peer.N == p.N {
 			return k
 		}
 	}

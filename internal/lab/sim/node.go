@@ -86,7 +86,12 @@ func (n *Node) String() string { return n.Name }
 func (n *Node) role() cluster.Role { return n.Member.Credential.Role }
 
 // Peer is how other cores know a server.
-func (n *Node) Peer() core.Peer { return core.Peer{Role: n.role(), N: n.Index} }
+func (n *Node) Peer() core.Peer {
+	if n.isGateway() {
+		return core.Peer{Role: core.Via, N: n.Index, Key: n.Member.Credential.Key}
+	}
+	return core.Peer{Role: n.role(), N: n.Index}
+}
 
 // Up reports whether the process runs, paused or not.
 func (n *Node) Up() bool { return n.loops != nil }
@@ -129,7 +134,10 @@ func (n *Node) start(vouched bool) {
 		return
 	}
 	n.w.logf("%s starts (vouched: %v)", n, vouched)
-	n.Failure = nil
+	if n.Failure = nil; n.isGateway() {
+		n.startGateway()
+		return
+	}
 	var starts []func(core.Env) core.Core
 	for shard := range uint16(n.w.Shards) {
 		start, err := n.load(shard, vouched)

@@ -116,7 +116,7 @@ func describe(m wire.Message) string {
 		return fmt.Sprintf("Fetched %d from %d, first %d, checkpoint %d", len(m.Batches), m.From, m.First, m.Checkpoint)
 	case *wire.Notice:
 		return fmt.Sprintf("Notice %v", m.Silent)
-	case *wire.Lead, *wire.Hello, *wire.Fetch, *wire.FetchChunk:
+	case *wire.Skipped, *wire.Lead, *wire.Hello, *wire.Fetch, *wire.FetchChunk:
 		return fmt.Sprintf("%T%+v", m, m)
 	}
 	return fmt.Sprintf("%T", m)

@@ -76,6 +76,7 @@ func Run(seed uint64, log io.Writer, trace bool) (result Result, err error) {
 	r.fills = seed%TightSeeds >= FullSeeds
 	r.watchLeases()
 	r.watchEvidence()
+	r.startGateways()
 	r.startLoad()
 	r.startFaults()
 	r.startBusy()

@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file shows workers that the gateway works. A worker needs a recent certificate to start a session. It
+// also takes one from its spare gateway as the sign that the shard is up, and so that its own gateway is at fault.
+
+// An idle gateway makes a round this often, which keeps its session and tells its health check the truth.
+const heartbeat = 5 * time.Second
+
+type greetings struct {
+	// Those in proving wait for the frame with the number proof, and those in waiting for a later one.
+	proving, waiting []*worker
+	proof            uint64
+	after            uint64 // the last frame made before the last of waiting asked
+}
+
+// greet answers a Hello. A gateway that is cut off from the witnesses stays silent, so that the worker tries another.
+func (g *Gateway) greet(w *worker) {
+	if g.serves() && g.uplink.InTouch() {
+		g.env.Send(w.Peer, &wire.Welcome{Gateway: g.session})
+	}
+	if gr := &g.greetings; !w.greeted && !g.barred {
+		if len(gr.waiting) > 2*len(g.workers) { // in an outage, links come and go
+			gr.waiting = slices.DeleteFunc(gr.waiting, func(w *worker) bool { return w.gone })
+		}
+		w.greeted, gr.waiting, gr.after = true, append(gr.waiting, w), g.uplink.Made()
+	}
+}
+
+// stepGreetings welcomes the workers whose round has ended, and starts one for the rest. One is under way at a time, however many ask.
+func (g *Gateway) stepGreetings() time.Duration {
+	gr, u := &g.greetings, g.uplink
+	if g.barred {
+		return g.never()
+	}
+	if !g.serves() {
+		if gr.after = 0; u.Made() == 0 {
+			u.Prod(g.now)
+		}
+		return g.never()
+	}
+	if len(gr.proving) > 0 && u.Stamped() >= gr.proof {
+		welcome := u.Welcome()
+		for _, w := range gr.proving {
+			if w.greeted = false; !w.gone {
+				g.env.Send(w.Peer, welcome)
+			}
+		}
+		gr.proving = nil
+	}
+	if len(gr.proving) == 0 && len(gr.waiting) > 0 {
+		gr.proving, gr.waiting, gr.proof = gr.waiting, nil, gr.after+1
+		return g.now
+	}
+	if u.Stamped() < u.Made() {
+		return g.never()
+	}
+	if due := u.LastSent() + heartbeat; len(gr.proving) == 0 && g.now < due {
+		return due
+	}
+	u.Prod(g.now)
+	return g.never()
+}

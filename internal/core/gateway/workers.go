@@ -1,0 +1,154 @@
+package gateway
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file takes workers' messages, and hangs up on a worker that sends what no honest one would.
+
+const (
+	// A worker may send this many messages in a second, beside its frames and their MACs.
+	maxChatter = 256
+	// A frame that names a gateway counts as this many, since the leader answers it with all the unacknowledged parts.
+	namingChatter = 8
+)
+
+// worker is one link from a client.
+type worker struct {
+	core.Peer
+	session wire.SessionID // zero on a spare link
+	gone    bool
+	greeted bool // it waits for a Welcome with a certificate
+
+	macs  *wire.MACs  // for the frame that comes next
+	await *wire.Await // likewise
+
+	queue           []arrival // frames that wait for a bundle
+	queued, carried load      // the latter are in bundles that are not yet certified
+	listed          bool      // in bundles.turns
+
+	chatter      int
+	chatterSince time.Duration
+}
+
+func (w *worker) attached() bool { return w.session != wire.SessionID{} }
+
+func (g *Gateway) fromWorker(from core.Peer, m wire.Message) {
+	w := g.workers[from.N]
+	if w == nil {
+		w = &worker{Peer: from}
+		g.workers[from.N] = w
+	}
+	if g.now-w.chatterSince >= time.Second {
+		w.chatter, w.chatterSince = 0, g.now
+	}
+	if !from.Role.May(cluster.Reader) || !g.take(w, m) {
+		g.expel(w, "it sent what no worker does")
+	} else if w.chatter > maxChatter || g.bundles.overfull(w) {
+		g.expel(w, "it sent too much")
+	}
+}
+
+// take acts on a worker's message, and reports whether an honest worker could have sent it.
+func (g *Gateway) take(w *worker, m wire.Message) bool {
+	w.chatter++
+	switch m := m.(type) {
+	case *wire.MACs:
+		w.macs = m
+		return len(m.List) <= cluster.MaxWitnesses
+	case *wire.Frame:
+		if m.IsBundle() {
+			return false
+		}
+		g.takeFrame(w, m)
+	case *wire.Hello:
+		g.greet(w)
+	case *wire.Attach:
+		if m.Key != w.Key { // or it would be sent another key's replies
+			return false
+		}
+		g.detach(w)
+		w.session = m.Session()
+		g.bySession[w.session] = append(g.bySession[w.session], w)
+	case *wire.Awaited:
+		if len(m.List) != 1 {
+			return false
+		}
+		w.await = &m.List[0]
+	case *wire.Plea:
+		if m.Session == w.session && int(m.Witness) < g.uplink.Witnesses() {
+			g.env.Send(core.Witness(int(m.Witness)), m)
+		}
+	case *wire.Query:
+		g.answerQuery(w)
+	default:
+		return false
+	}
+	return true
+}
+
+func (g *Gateway) takeFrame(w *worker, f *wire.Frame) {
+	a := arrival{Frame: f}
+	if w.chatter--; f.Via != nil && *f.Via == g.session {
+		w.chatter += namingChatter
+	}
+	if w.macs != nil && w.macs.For == f.Number {
+		a.macs, w.macs = w.macs, nil
+		w.chatter--
+	}
+	if w.await != nil && w.await.Session == f.Session && w.await.Frame == f.Number {
+		a.await, w.await = w.await, nil
+	}
+	switch {
+	case f.Session != w.session:
+		// Its Attach has been lost, and comes again with the frames.
+		g.env.Send(w.Peer, &wire.Skipped{Session: f.Session, Frame: f.Number, Why: wire.Busy})
+		w.chatter++
+	case g.revoked[w.Key]:
+		g.env.Send(w.Peer, &wire.Skipped{Session: f.Session, Frame: f.Number, Why: wire.Denied})
+		w.chatter++
+	default:
+		g.bundles.enqueue(w, a)
+	}
+}
+
+func (g *Gateway) expel(w *worker, why string) {
+	g.counts.Expelled++
+	// Each power of two, so that a worker that keeps returning cannot fill the log.
+	if n := g.counts.Expelled; n&(n-1) == 0 {
+		g.env.Log().Warn("hung up on a worker", "key", w.Key, "why", why, "so_far", n)
+	}
+	g.hangUp(w)
+}
+
+func (g *Gateway) hangUp(w *worker) {
+	g.env.Hangup(w.Peer)
+	g.forget(w)
+}
+
+func (g *Gateway) forget(w *worker) {
+	g.detach(w)
+	g.bundles.dropQueue(w)
+	w.gone = true
+	delete(g.workers, w.N)
+}
+
+func (g *Gateway) detach(w *worker) {
+	if rest := slices.DeleteFunc(g.bySession[w.session], func(other *worker) bool { return other == w }); len(rest) > 0 {
+		g.bySession[w.session] = rest
+	} else {
+		delete(g.bySession, w.session)
+	}
+}
+
+// sortedWorkers has a fixed order, so that a simulated run can be repeated.
+func (g *Gateway) sortedWorkers() []*worker {
+	return slices.SortedFunc(maps.Values(g.workers), func(a, b *worker) int { return cmp.Compare(a.N, b.N) })
+}

@@ -1,0 +1,182 @@
+package session
+
+import (
+	"errors"
+	"math"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/verify"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file is a worker's side of the link to the gateway that carries it. The gateway finds the leader and relays
+// to the witnesses, so the worker does neither. It believes only signatures, MACs, and that its session has ended.
+
+// naming is what the session's frames have said about where its parts should go.
+type naming struct {
+	rename   bool   // the next frame says it again, which also brings every unacknowledged part
+	namedIn  uint64 // the last frame that did
+	knocked  uint64 // the last frame that was made before any was certified
+	resentAt time.Duration
+}
+
+// name has a new frame say where the parts should go, if they may be going elsewhere.
+func (s *Session) name(f *wire.Frame) {
+	if len(s.route.gateways) == 0 {
+		return
+	}
+	if s.stamp.Frame == 0 {
+		s.knocked = f.Number
+	}
+	if s.rename || f.Number == 1 {
+		if f.Via = new(wire.SessionID); s.route.carrier != nil {
+			*f.Via = s.route.carrier.session
+		}
+		s.rename, s.namedIn = false, f.Number
+	}
+}
+
+// knocking reports whether requests must wait for the session's start. The log may skip
+// a carried first frame for lack of room, and a leader could then drop a write behind it without blame.
+func (s *Session) knocking() bool {
+	return len(s.route.gateways) > 0 && s.stamp.Frame < max(s.knocked, 1)
+}
+
+// moveTo gives a gateway every uncertified frame, and then one that names it. If the
+// move is for lack of an answer, the leader may be the cause, so the witnesses are asked for that too.
+func (s *Session) moveTo(g *gateway, overdue bool) {
+	r := &s.route
+	if r.direct {
+		s.leaveServers()
+	} else if old := r.carrier; old != nil && old != g && s.first != nil {
+		s.dropGateway(old) // so that it forgets the session
+	}
+	r.carrier, r.direct, r.movedAt, r.rival = g, false, s.now, nil
+	s.rename, s.partial, s.link.greeted = true, nil, true
+	if s.resend(true); overdue {
+		s.awaitPart()
+	} else if s.busy() {
+		s.prod()
+	}
+}
+
+// goDirect turns to the servers themselves. The leader gets the uncertified frames once the witnesses have named it.
+func (s *Session) goDirect() {
+	s.env.Log().Warn("no gateway answers, so the session goes direct")
+	s.route.direct, s.route.movedAt, s.rename, s.partial = true, s.now, true, nil
+	s.link.greeted, s.link.redialAt = false, 0
+	s.relays.asked(s.now)
+}
+
+// leaveServers closes the links of a session that was direct, and forgets who leads.
+func (s *Session) leaveServers() {
+	for i, w := range s.relays.witnesses {
+		s.env.Hangup(w.Peer)
+		s.relays.witnesses[i] = witness{Peer: w.Peer}
+	}
+	for n := range s.file.Coordinators {
+		s.env.Hangup(core.Coordinator(n))
+	}
+	l := &s.link
+	l.epoch, l.linked, l.bypassed, l.failed, s.regreetAt, s.relays.queue = 0, false, 0, nil, 0, queue{}
+}
+
+// shown is given a batch whose certificate the session has checked. It is the only kind that a carried session cites.
+func (s *Session) shown(index uint64) {
+	l := &s.link
+	if l.settled = max(l.settled, index); index > l.prodded {
+		l.risen = math.MaxUint16
+	}
+	if l.asked && !l.cited {
+		l.index, l.cited = s.newest(), true
+		s.progressed()
+	}
+}
+
+// awaitPart sends a new frame, whose part the gateway is to fetch from the witnesses too.
+func (s *Session) awaitPart() {
+	if s.number > 0 && !s.deaf() {
+		s.toLeader(&wire.Awaited{List: []wire.Await{{Hello: *s.hello(), Frame: s.number + 1}}})
+		s.prod()
+	}
+}
+
+// fetchMissed has the leader send the unacknowledged parts again.
+func (s *Session) fetchMissed() {
+	if s.rename = true; s.busy() {
+		s.prod()
+	}
+}
+
+func (s *Session) fromGateway(from core.Peer, m wire.Message) {
+	g := s.route.find(from)
+	if welcome, ok := m.(*wire.Welcome); ok {
+		s.receiveWelcome(g, welcome)
+	}
+	if g != s.route.carrier {
+		return
+	}
+	switch m := m.(type) {
+	case *wire.Delivery:
+		if m.Signature == (sig.Signature{}) { // it is a witness's
+			m = s.assemble(m)
+		}
+		if m != nil {
+			s.receiveDelivery(from, m)
+		}
+	case *wire.Respite:
+		s.receiveRespite(m)
+	case *wire.Skipped:
+		s.receiveSkipped(m)
+	case *wire.Rejoined:
+		if s.mayRepair() {
+			s.fetchMissed()
+		}
+	}
+}
+
+// mayRepair limits how often a gateway's word makes the session send. A frame's being overdue repairs the rest.
+func (s *Session) mayRepair() bool {
+	if s.resentAt != 0 && s.now-s.resentAt < redialAfter {
+		return false
+	}
+	s.resentAt = s.now
+	return true
+}
+
+// receiveSkipped heeds a refusal only of the oldest frame, since the others may have been refused for lack of that one.
+func (s *Session) receiveSkipped(m *wire.Skipped) {
+	if m.Session != s.stamp.Session || len(s.frames) == 0 || m.Frame < s.frames[0].Number {
+		return
+	}
+	switch {
+	case m.Why == wire.Denied:
+		s.end(true, false)
+	case m.Why == wire.Busy || m.Frame > s.frames[0].Number:
+		if s.mayRepair() {
+			s.resend(true)
+		}
+	case m.Why == wire.NotOpen:
+		s.end(false, false)
+	case s.relays.overdue > 0: // room comes back by the second, so a knock has until then
+		s.end(false, true)
+	}
+}
+
+// refuseCarried is refuse for a gateway's delivery. A gap is nobody's fault, since the missing part may have gone to another gateway.
+func (s *Session) refuseCarried(from core.Peer, d *wire.Delivery, err error) {
+	switch {
+	case !errors.Is(err, ErrGap):
+		if s.caught(from, d, err); !verify.Delivered(s.file, d) {
+			s.shun(s.route.find(from))
+		} else if s.mayRepair() {
+			s.awaitPart()
+		}
+	case s.mayRepair():
+		s.fetchMissed()
+	default:
+		s.rename = true
+	}
+}

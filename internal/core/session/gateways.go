@@ -1,0 +1,248 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/verify"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file picks the gateway that carries a worker's frames. The worker keeps a link to one more as a spare. It moves when its
+// carrier's link breaks or falls silent, or when the spare completes a round and the carrier does not. So a failover moves nobody.
+
+const (
+	// The gateways are asked once a frame has waited this long, and the carrier gets as long again after another's round.
+	doubtAfter = overdueAfter / 2
+	// A gateway that leaves a Hello unanswered for this long counts as down. A new link gets three times as long.
+	silentAfter = 500 * time.Millisecond
+	// The carrier and one spare.
+	linkedGateways = 2
+)
+
+// gateway is the link to one.
+type gateway struct {
+	core.Peer
+	session wire.SessionID // zero until it has answered on this link
+	askedAt time.Duration  // of the first Hello that it has not answered, or zero
+	down    bool           // it has not answered since its link broke or fell silent
+}
+
+func (g *gateway) linked() bool { return g.session != wire.SessionID{} }
+func (g *gateway) usable() bool { return g.linked() && !g.down }
+
+// route is how the session's frames reach the leader: directly, by a carrier, or not at all while it looks for one.
+type route struct {
+	gateways []*gateway // in the order of preference, which is random, so that workers spread evenly
+	carrier  *gateway
+	direct   bool
+	movedAt  time.Duration
+	moves    int // for lack of an answer, since the last certified frame
+
+	surveyedAt time.Duration // zero makes the next survey due as soon as it is needed
+	// rival has completed a round at rivalAt, while the frame with the number doubted was waiting.
+	rival   *gateway
+	rivalAt time.Duration
+	doubted uint64
+}
+
+func newRoute(env core.Env, gateways int) route {
+	r := route{direct: gateways == 0}
+	for n := range gateways {
+		r.gateways = slices.Insert(r.gateways, int(env.Rand()%uint64(n+1)), &gateway{Peer: core.Gateway(n)})
+	}
+	return r
+}
+
+func (r *route) find(p core.Peer) *gateway {
+	return r.gateways[slices.IndexFunc(r.gateways, func(g *gateway) bool { return g.N == p.N })]
+}
+
+// demote puts a gateway last, so that the session does not return to it while it has another.
+func (r *route) demote(g *gateway) {
+	r.gateways = append(slices.DeleteFunc(r.gateways, func(other *gateway) bool { return other == g }), g)
+}
+
+// settled reports whether the session has the carrier and the spare that it prefers, and no other link.
+func (r *route) settled() bool {
+	for i, g := range r.gateways {
+		if g.usable() != (i < linkedGateways) {
+			return false
+		}
+	}
+	return r.carrier == r.gateways[0]
+}
+
+// Carrier returns the position of the gateway that carries the session's frames, or -1 if none does.
+func (s *Session) Carrier() int {
+	if s.route.carrier == nil {
+		return -1
+	}
+	return s.route.carrier.N
+}
+
+func (s *Session) stepRoute() time.Duration {
+	if len(s.route.gateways) == 0 {
+		return s.never()
+	}
+	return min(s.stepWaiter(), s.stepRival(), s.stepSurvey(), s.stepSilence())
+}
+
+// stepWaiter renews early while a request waits for its turn. Only an unanswered frame shows that its grant is with a gateway that hangs.
+func (s *Session) stepWaiter() time.Duration {
+	if s.route.carrier == nil || len(s.frames) > 0 || s.requests.Len() == 0 {
+		return s.never()
+	}
+	if due := s.outbox.pacer.Last() + silentAfter; s.now < due {
+		return due
+	}
+	if slices.ContainsFunc(s.requests.Sorted(), func(r *Request) bool { return !r.allHeld() }) {
+		s.prod()
+	}
+	return s.never()
+}
+
+// doubtAt is when the session needs a better route than it has, unless a frame is certified first.
+func (s *Session) doubtAt() time.Duration {
+	r := &s.route
+	switch {
+	case s.awaitsLeader() || r.carrier == nil && !r.direct && s.busy():
+		return s.now
+	case len(s.frames) > 0:
+		return max(s.frames[0].at, r.movedAt) + doubtAfter
+	}
+	return s.never()
+}
+
+// stepSurvey greets gateways while the session waits. A session that is served but not settled does
+// so at its first work after a few seconds, since thousands lose a gateway at once and should not all dial at once.
+func (s *Session) stepSurvey() time.Duration {
+	r := &s.route
+	due := s.doubtAt()
+	if r.surveyedAt != 0 {
+		due = max(due, r.surveyedAt+doubtAfter<<min(1+s.relays.overdue, 2))
+	}
+	if s.now < due && (s.now < max(r.surveyedAt, r.movedAt)+s.regreetPause() || !s.busy() || r.settled()) {
+		return due
+	}
+	r.surveyedAt = s.now
+	wanted := linkedGateways + s.relays.overdue/4 // both may answer and carry nothing
+	for _, g := range r.gateways {
+		if wanted == 0 && g != r.carrier {
+			s.dropGateway(g)
+			continue
+		}
+		if s.env.Send(g.Peer, s.hello()); !g.down {
+			wanted = max(wanted-1, 0)
+			if g.askedAt == 0 {
+				g.askedAt = s.now
+			}
+		}
+	}
+	return s.now
+}
+
+func (s *Session) dropGateway(g *gateway) {
+	s.env.Hangup(g.Peer)
+	*g = gateway{Peer: g.Peer}
+}
+
+func (s *Session) stepSilence() time.Duration {
+	next := s.never()
+	for _, g := range s.route.gateways {
+		due := g.askedAt + silentAfter
+		if !g.linked() {
+			due += 2 * silentAfter
+		}
+		switch {
+		case g.askedAt == 0:
+		case s.now < due:
+			next = min(next, due)
+		default:
+			s.gatewayDown(g)
+			next = s.now
+		}
+	}
+	return next
+}
+
+// stepRival moves to a gateway that has shown the shard to work. Each move in vain doubles the wait, so that a long reply can arrive.
+func (s *Session) stepRival() time.Duration {
+	r := &s.route
+	if r.rival == nil || s.stamp.Frame >= r.doubted || !r.rival.usable() || r.carrier == nil {
+		r.rival = nil
+		return s.never()
+	}
+	if due := r.rivalAt + doubtAfter<<min(r.moves, 8); s.now < due {
+		return due
+	}
+	old := r.carrier
+	silent := old.askedAt != 0
+	if r.moves++; !silent {
+		r.demote(old) // it answers, and does not carry
+	}
+	s.moveTo(r.rival, true)
+	old.down = silent
+	return s.now
+}
+
+// lostGateway is told of a broken link or a failed dial.
+func (s *Session) lostGateway(g *gateway) {
+	g.session = wire.SessionID{}
+	s.gatewayDown(g)
+}
+
+// gatewayDown goes on with the spare, or else looks for another gateway, or else goes direct.
+func (s *Session) gatewayDown(g *gateway) {
+	r := &s.route
+	if g.askedAt = 0; g.down {
+		return
+	}
+	if g.down = true; g == r.carrier {
+		r.carrier = nil
+	}
+	if i := slices.IndexFunc(r.gateways, (*gateway).usable); i >= 0 && r.carrier == nil && !r.direct {
+		s.moveTo(r.gateways[i], false)
+	} else if !r.direct && !slices.ContainsFunc(r.gateways, func(g *gateway) bool { return !g.down }) {
+		s.goDirect()
+	}
+	if s.now >= s.doubtAt() {
+		r.surveyedAt = 0
+	} else if r.carrier != nil {
+		r.surveyedAt = s.now
+	}
+}
+
+func (s *Session) receiveWelcome(g *gateway, m *wire.Welcome) {
+	r, certified := &s.route, len(m.Certificate.Signers) > 0
+	if m.Gateway == (wire.SessionID{}) || certified && verify.Certificate(s.file, s.Shard, m.Position, &m.Certificate) != nil {
+		s.shun(g)
+		return
+	}
+	renamed := g == r.carrier && m.Gateway != g.session
+	g.session, g.askedAt, g.down = m.Gateway, 0, false
+	switch {
+	case r.direct && !certified && s.relays.up() >= s.file.Shards[s.Shard].Quorum():
+		return
+	case r.carrier == nil || renamed:
+		s.moveTo(g, false)
+	case !certified || g == r.carrier:
+	case len(s.frames) > 0 && s.now >= s.doubtAt():
+		if r.rival == nil && m.Position.Index > s.header.Index {
+			r.rival, r.rivalAt, r.doubted = g, s.now, s.frames[0].Number
+		}
+	case slices.Index(r.gateways, g) < slices.Index(r.gateways, r.carrier):
+		s.moveTo(g, false) // or a gateway that has restarted would stay idle
+	}
+	if certified {
+		s.shown(m.Position.Index)
+	}
+}
+
+// shun leaves a gateway that has sent something false.
+func (s *Session) shun(g *gateway) {
+	s.env.Hangup(g.Peer)
+	s.route.demote(g)
+	s.lostGateway(g)
+}

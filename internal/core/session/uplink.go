@@ -1,0 +1,145 @@
+package session
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/verify"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// While one bundle is uncertified, the next waits at least this long for more frames, unless it is full.
+const bundleGap = 2 * time.Millisecond
+
+// Uplink is a gateway's own session, whose frames are bundles. It finds the
+// leader, relays, sends again and makes evidence as any other session does.
+type Uplink struct{ *Session }
+
+// uplink is what a session notes only for a gateway.
+type uplink struct {
+	skipped     []wire.Outcome
+	certificate wire.Certificate // of the last certified delivery
+}
+
+// Cargo is what one bundle carries.
+type Cargo struct {
+	Frames []wire.Frame
+	MACs   []sig.MAC // for each frame, one for each witness
+	Urgent bool
+	Awaits []wire.Await // the parts that the witnesses are to deliver too
+}
+
+// NewUplink returns a session that sends nothing until Prod is called.
+func NewUplink(env core.Env, cfg Config) *Uplink {
+	s := New(env, cfg)
+	s.uplink, s.outbox.pacer = new(uplink), core.Pacer{Gap: bundleGap}
+	return &Uplink{s}
+}
+
+// File is the cluster file that the session trusts.
+func (u *Uplink) File() *cluster.File { return u.file }
+
+// Witnesses is how many the shard has.
+func (u *Uplink) Witnesses() int { return len(u.relays.witnesses) }
+
+// Made is the number of the session's last frame.
+func (u *Uplink) Made() uint64 { return u.number }
+
+// Stamped is the number of its last certified frame.
+func (u *Uplink) Stamped() uint64 { return u.stamp.Frame }
+
+// LastSent is when the last frame was made.
+func (u *Uplink) LastSent() time.Duration { return u.outbox.pacer.Last() }
+
+// Joins counts the times that the session has turned to a new leader, or to a new link to the same one.
+func (u *Uplink) Joins() int { return u.link.joins }
+
+// Unlinked reports whether only the witnesses answer.
+func (u *Uplink) Unlinked() bool { return u.link.unlinked() }
+
+// InTouch reports whether most witnesses answer, even if the shard has no leader.
+func (u *Uplink) InTouch() bool {
+	asked := u.relays.queue.since
+	return u.link.cited && (!u.Stalled() || asked == 0 || u.env.Now()-asked < overdueAfter)
+}
+
+// Welcome shows the session's last certificate.
+func (u *Uplink) Welcome() *wire.Welcome {
+	return &wire.Welcome{Gateway: u.Current(), Position: u.Certified(), Certificate: u.uplink.certificate}
+}
+
+// Skipped returns what certified parts have said about carried frames since the last call.
+func (u *Uplink) Skipped() []wire.Outcome {
+	skipped := u.uplink.skipped
+	u.uplink.skipped = nil
+	return skipped
+}
+
+// Prod sends an empty frame. If the session has no batch to cite yet, it asks for one instead.
+func (u *Uplink) Prod(now time.Duration) {
+	if u.now = now; u.reach() {
+		u.send(nil)
+	}
+}
+
+// Due is when the next bundle may leave.
+func (u *Uplink) Due(now time.Duration, full bool) time.Duration {
+	due, room := u.outbox.pacer.Due(len(u.frames), core.MaxInFlight)
+	switch {
+	case !room && !full || u.bytes >= maxUncertified:
+		return now + time.Hour // a delivery comes first
+	case !u.mayCarry():
+		return now + core.BacklogEvery
+	case full:
+		return now
+	}
+	return due
+}
+
+// Carry sends a bundle to the leader, and returns its number. The next Step relays it, as it does a write.
+func (u *Uplink) Carry(now time.Duration, c *Cargo) uint64 {
+	u.now = now
+	u.await(c.Awaits)
+	f := u.frameOf(nil, c.Frames)
+	macs := u.macs(f)
+	macs.List, macs.Urgent, u.lastWrite = append(macs.List, c.MACs...), c.Urgent, f.Number
+	u.toLeader(macs)
+	u.toLeader(f)
+	return f.Number
+}
+
+// await asks the witnesses for workers' parts. One copy of a large reply is enough, and each frame asks another witness for it.
+func (u *Uplink) await(list []wire.Await) {
+	if len(list) == 0 {
+		return
+	}
+	for _, w := range u.relays.witnesses {
+		m := &wire.Awaited{Opener: *u.first, List: slices.Clone(list)}
+		for i := range m.List {
+			if a := &m.List[i]; int(a.Frame%uint64(u.Witnesses())) != w.N {
+				a.Limit = uint8(bits.Len(smallCopy) - 1)
+			}
+		}
+		u.env.Send(w.Peer, m)
+	}
+}
+
+// Vouches reports whether workers may be given a Bulk. They would blame the gateway for one that its leader has not signed.
+func (u *Uplink) Vouches(from core.Peer, m *wire.Bulk) bool {
+	d := m.Deliveries[0]
+	if u.now = u.env.Now(); from.Role == cluster.Witness {
+		return true
+	}
+	if u.pestered(from, d) || len(d.Certificate.Signers) == 0 {
+		return false
+	}
+	if d.Header.Shard != u.Shard || !verify.Delivered(u.file, d) {
+		u.refuse(from, d, verify.ErrHeader)
+		return false
+	}
+	return true
+}

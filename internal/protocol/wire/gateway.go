@@ -1,0 +1,45 @@
+package wire
+
+import "github.com/lockledger/lockledger/internal/base/codec"
+
+// This file holds the unsigned messages between a worker and a gateway.
+
+// Attach asks a gateway to carry a session's frames from this link, and to send its replies here.
+type Attach struct{ Opener }
+
+// Welcome is a gateway's answer to a Hello. One that reaches the witnesses answers at once, without a certificate.
+// It answers again with one, once a frame that it has made after the Hello is certified.
+type Welcome struct {
+	Gateway     SessionID // for the worker to name
+	Position    Position
+	Certificate Certificate
+}
+
+// Code implements codec.Format.
+func (m *Welcome) Code(c *codec.Coder) {
+	m.Gateway.Code(c)
+	m.Position.Code(c)
+	m.Certificate.Code(c)
+}
+
+// Skipped is a gateway's word that the log has skipped a worker's frame.
+type Skipped struct {
+	Session SessionID
+	Frame   uint64
+	// Why is Busy for a frame out of turn, Overloaded if the key has no room for
+	// the session, NotOpen if the session cannot go on, and Denied if the key is revoked.
+	Why Answer
+}
+
+// Code implements codec.Format.
+func (m *Skipped) Code(c *codec.Coder) {
+	m.Session.Code(c)
+	codec.U64(c, &m.Frame)
+	codec.U8(c, &m.Why)
+}
+
+// Rejoined tells a worker that its gateway has a new link to a leader, so replies may have been lost.
+type Rejoined struct{}
+
+// Code implements codec.Format.
+func (*Rejoined) Code(*codec.Coder) {}
