@@ -15,6 +15,7 @@
 //	end             how far the log is synced
 //	checkpoint-X    the state after one batch; two are kept, and up to two more while peers read them and there is room
 //	evidence-N      one piece of evidence, or the headers that may be halves of forks
+//	changes-N       pages of the change feed, up to 1 GiB in all, and only while the feed has a reader
 //	machine         the user and host that have the witness's marker
 //	scratch-X       a file that waits up to 10 minutes for reuse, so that steady load allocates no blocks
 //	damaged-TIME-X  a damaged store that was set aside, until its room is needed
@@ -71,7 +72,7 @@
 //	6  the same, and empties the log
 //	7  in the file end, which has the last segment's header: how much of that is synced.
 //	   It may also follow a segment's last record
-//	8  a checkpoint's chunk, or a piece of evidence
+//	8  a checkpoint's chunk, a piece of evidence, or a page of changes that ends with the batch index
 //	9  reserves the segment's slots. The checksum leaves out its body, which is padding up to a multiple of
 //	   4 KiB and then two slots of one size: an eighth of the segment, and at most 256 KiB.
 //	   It is a bad record unless one slot starts with a whole record of kind 10

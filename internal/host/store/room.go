@@ -3,7 +3,7 @@ package store
 import "sync"
 
 // A store needs its newest checkpoint, the one being written, and the log since. All else that
-// it keeps gives way, in this order: older log, files that wait for reuse, data that was set
+// it keeps gives way, in this order: pages of changes, older log, files that wait for reuse, data that was set
 // aside, and replaced checkpoints that are still being read.
 
 // room is how much may be kept that the node could do without: no more than the

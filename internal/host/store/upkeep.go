@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/host/store/vfs"
 )
 
@@ -81,8 +82,11 @@ func (s *Store) tidyFor(growth int64) (more bool, err error) {
 		return false, err
 	}
 	room -= growth
+	if dropped, err := s.trimChanges(min(core.ChangesKept, room)); dropped {
+		return true, err
+	}
 	if g := s.dropSegment(room); g != nil {
-		return true, s.retire(g)
+		return true, s.retire(g.name(), g.salt, max(g.size, g.end))
 	}
 	if s.dropCheckpoint(maxReplaced) {
 		return true, nil
@@ -122,10 +126,10 @@ func (s *Store) dropSegment(room int64) *segment {
 	return g
 }
 
-// retire syncs each rename, so that a crash leaves no hole in the log.
-func (s *Store) retire(g *segment) error {
-	name, size := fileName(scratchPrefix, g.salt), max(g.size, g.end)
-	if err := s.rename(g.name(), name); err != nil {
+// retire leaves a file for another use. It syncs each rename, so that a crash leaves no hole in the log.
+func (s *Store) retire(old string, salt uint64, size int64) error {
+	name := fileName(scratchPrefix, salt)
+	if err := s.rename(old, name); err != nil {
 		return err
 	}
 	s.mu.Lock()

@@ -20,35 +20,48 @@ func (p *Page) Add(b *Batch) {
 	binary.BigEndian.PutUint32((*p)[start:], uint32(len(*p)-start-4))
 }
 
-// Skip takes the first batch off the page, and returns its mark and its encoding.
-func (p *Page) Skip() (at Mark, encoded []byte, err error) {
+// take returns nothing if the page is empty or cut short.
+func (p *Page) take() (encoded []byte) {
 	c := codec.Reader(*p)
 	c.Bytes(&encoded)
-	*p, c = c.Rest(), codec.Reader(encoded)
-	at.Code(&c)
-	return at, encoded, c.Err()
+	*p = c.Rest()
+	return encoded
 }
 
 // Next takes the first batch off the page. The batch points into the page's memory.
 func (p *Page) Next() (*Batch, error) {
-	_, encoded, err := p.Skip()
-	if err != nil {
-		return nil, err
-	}
 	b := new(Batch)
-	return b, codec.Decode(encoded, b)
+	return b, codec.Decode(p.take(), b)
 }
 
-// Narrow removes from b all that a reader of a prefix has no need of. It leaves b's encoded writes as they were.
+// Skip is Next for a caller that needs only the batch's mark.
+func (p *Page) Skip() (at Mark, _ error) {
+	c := codec.Reader(p.take())
+	at.Code(&c)
+	return at, c.Err()
+}
+
+// Follow is Skip that also moves open on by the batch.
+func (p *Page) Follow(open Open) (Mark, error) {
+	b, err := p.Next()
+	open.FollowBatch(b)
+	return b.Mark, err
+}
+
+// NoRecords is a prefix that no record has.
+const NoRecords = wire.OncePrefix
+
+// Under removes from b all that a reader of a prefix has no need of, and returns b. It leaves b's encoded writes as they were.
 //
 // A step of a transfer stays, with its Once ids, since the transfer may write under the prefix in another shard.
-func (b *Batch) Narrow(prefix []byte) {
+func (b *Batch) Under(prefix []byte) *Batch {
 	for i := range b.Steps {
 		b.Steps[i].Writes = b.Steps[i].Writes.under(prefix)
 	}
 	b.Steps = slices.DeleteFunc(b.Steps, func(s Step) bool {
 		return len(s.Legs) == 0 && !s.Writes.HasRecord() || s.Kind == Pinned && len(s.Writes) == 0
 	})
+	return b
 }
 
 func (ws Writes) under(prefix []byte) (kept Writes) {

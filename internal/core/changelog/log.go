@@ -1,0 +1,195 @@
+// Package changelog keeps what a witness's certified batches have changed, and serves that to readers of the change feed.
+//
+// The last few MiB are always in memory. Once a reader has asked, they also go to the disk, until no cursor that
+// was given out can still be of use. No grant rests on any of it, and a reader has no state here between two
+// questions, so one that stops reading holds nothing back. See journal/change-feed.md.
+package changelog
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/feed"
+)
+
+const (
+	// All of a witness's shards together keep about this much in memory. It covers the time that word of a first reader takes to reach each witness.
+	inMemory = 8 << 20
+	// If the disk falls this far behind, pages are lost, and readers get them from another witness.
+	maxUnsaved = 32 << 20
+	// A batch that changes more is left out, since the store could not hold its page.
+	maxBatch = 192 << 20
+)
+
+// page is a feed.Page of the batches after one, up to last. Only the newest still grows, and none of its bytes change.
+type page struct {
+	after, last uint64
+	head        int // bytes of the open transfers
+	bytes       feed.Page
+}
+
+// Log is a ledger.Recorder. It runs in its witness's turn, and writes beside it.
+type Log struct {
+	store             core.ChangeStore
+	env               core.Env // nil while the witness loads, when the Log may block
+	perPage, inMemory int
+
+	certified feed.Mark
+	open      feed.Open
+	pages     []page    // oldest first; there may be gaps between them
+	spare     feed.Page // memory for the next
+	asked     bool      // so a page may be in use beside the core
+
+	// wanted is how many more bytes are to be saved. After that the disk has no place that a reader has been told of.
+	wanted  int
+	unsaved []page
+	saving  bool
+	failing bool
+}
+
+// New returns the Log of one of so many shards. PerPage is the usual size of a page. It blocks.
+func New(store core.ChangeStore, shards, perPage int) *Log {
+	g := &Log{store: store, perPage: perPage, inMemory: inMemory / core.ChangesPerPage * perPage / shards}
+	if store.ChangesSaved() > 0 {
+		g.asked, g.wanted = true, core.ChangesKept
+	}
+	return g
+}
+
+// Limit implements ledger.Recorder.
+func (*Log) Limit() int { return maxBatch }
+
+// Begin implements ledger.Recorder.
+func (g *Log) Begin(b *feed.Batch) {
+	g.certified, g.open = b.Mark, feed.Open{}
+	g.open.FollowBatch(b)
+	g.turnPage()
+}
+
+// Add implements ledger.Recorder.
+func (g *Log) Add(b *feed.Batch, whole bool) {
+	g.certified = b.Mark
+	g.open.FollowBatch(b)
+	p := g.newest()
+	if whole {
+		p.bytes.Add(b)
+		p.last = b.Batch
+	}
+	if !whole || len(p.bytes) >= max(g.perPage, 4*p.head) {
+		g.turnPage()
+	}
+}
+
+func (g *Log) newest() *page { return &g.pages[len(g.pages)-1] }
+
+// turnPage ends the newest page, and begins another.
+func (g *Log) turnPage() {
+	if len(g.pages) > 0 && g.wanted > 0 {
+		g.queue(*g.newest())
+	}
+	for size(g.pages) > g.inMemory {
+		if oldest := g.pages[0].bytes; !g.asked && cap(oldest) <= 2*g.perPage {
+			g.spare = oldest[:0]
+		}
+		g.pages = slices.Delete(g.pages, 0, 1)
+	}
+	p := page{after: g.certified.Batch, last: g.certified.Batch, bytes: g.spare}
+	if g.spare = nil; p.bytes == nil && len(g.pages) > 0 && len(g.newest().bytes) >= g.perPage {
+		p.bytes = make(feed.Page, 0, g.perPage+g.perPage/4) // growing by degrees would copy it four times
+	}
+	p.bytes.Add(g.open.After(g.certified))
+	p.head = len(p.bytes)
+	g.pages = append(g.pages, p)
+}
+
+func size(pages []page) (bytes int) {
+	for i := range pages {
+		bytes += cap(pages[i].bytes)
+	}
+	return bytes
+}
+
+// find returns the page in memory that goes on from a batch, or nil.
+func (g *Log) find(after uint64) feed.Page {
+	for i, p := range g.pages {
+		if p.after <= after && (after < p.last || i == len(g.pages)-1) {
+			return p.bytes
+		}
+	}
+	return nil
+}
+
+// want notes that the shard has a reader.
+func (g *Log) want() {
+	first := g.wanted <= 0
+	if g.asked, g.wanted = true, core.ChangesKept; first {
+		for _, p := range g.pages[:len(g.pages)-1] {
+			g.queue(p)
+		}
+		g.turnPage() // so that the disk has a page, by which a restart knows of the reader
+	}
+}
+
+func (g *Log) queue(p page) {
+	if size(g.unsaved) < maxUnsaved {
+		g.unsaved, g.wanted = append(g.unsaved, p), g.wanted-len(p.bytes)
+		g.save()
+	}
+}
+
+// save writes the pages that wait, or drops all that are on the disk if they are no longer wanted.
+func (g *Log) save() {
+	if g.saving || len(g.unsaved) == 0 {
+		return
+	}
+	pages, wanted := slices.Clone(g.unsaved), g.wanted > 0
+	var err error
+	work := func() {
+		if wanted {
+			err = g.write(pages)
+		} else {
+			err = g.store.DropChanges()
+		}
+	}
+	if g.env == nil {
+		work() // an error that lasts is logged at the next page
+		g.unsaved = nil
+		return
+	}
+	g.saving = true
+	g.env.Go(work, func() {
+		if err != nil && !g.failing {
+			g.env.Log().Warn("cannot save changes, so readers of the change feed must get them from another witness", "err", err)
+		}
+		g.saving, g.failing, g.unsaved = false, err != nil, slices.Delete(g.unsaved, 0, len(pages))
+		g.save()
+	})
+}
+
+func (g *Log) write(pages []page) error {
+	for _, p := range pages {
+		if err := g.store.SaveChanges(p.last, p.bytes); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Before returns work that makes the changes up to a batch durable, and then commits that batch's checkpoint.
+// A restart makes only the later ones again. The checkpoint matters more, so it is committed in any case.
+func (g *Log) Before(commit func() error, index uint64) func() error {
+	if commit == nil || g.wanted <= 0 {
+		return commit
+	}
+	if p := g.newest(); p.after < index && index <= p.last {
+		g.turnPage()
+	}
+	pages, log := slices.Clone(g.unsaved), g.env.Log()
+	return func() error {
+		if err := errors.Join(g.write(pages), g.store.SyncChanges()); err != nil {
+			log.Warn("cannot save the changes before a checkpoint", "err", err)
+		}
+		return commit()
+	}
+}

@@ -1,0 +1,163 @@
+package changelog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/feed"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+const (
+	// A reader waits this long for a new batch, and then tries another witness. An idle shard makes three in that time.
+	readerPatience = 400 * time.Millisecond
+	// This many questions may wait.
+	maxReaders = 1024
+	// One piece of work answers at most this many, which bounds the memory of their pages.
+	readersAtOnce = 16
+)
+
+// View is what a Server can see of its witness.
+type View interface {
+	Now() time.Duration
+	Tip() wire.Position
+	// Worked is the last batch that had anything to do.
+	Worked() uint64
+	// Good reports whether it is in good standing.
+	Good() bool
+	// Lags reports whether a majority of witnesses is well ahead of it.
+	Lags() bool
+}
+
+// Server answers readers. It makes their pages beside the core, on one thread however many they are.
+type Server struct {
+	*Log
+	view    View
+	toPeers func(wire.Message)
+	told    uint64 // the peers of a reader, at the page that began after this batch
+	readers []reader
+	working bool
+}
+
+type reader struct {
+	*wire.FetchChanges
+	peer   core.Peer
+	giveUp time.Duration
+	page   feed.Page // if it is in memory
+	answer *wire.Changes
+}
+
+// Serve gives the Log its place in a running witness, whose toPeers sends a message to the shard's other witnesses.
+func (g *Log) Serve(view View, env core.Env, toPeers func(wire.Message)) *Server {
+	g.env = env
+	return &Server{Log: g, view: view, toPeers: toPeers}
+}
+
+// Receive is the one place that decides who may read which changes.
+func (s *Server) Receive(from core.Peer, m *wire.FetchChanges) {
+	switch {
+	case from.Role == cluster.Witness:
+		s.want()
+	case !from.Role.May(cluster.Reader):
+		s.env.Send(from, &wire.Response{Problem: "only a client may read changes"})
+	default:
+		// The reader may need any of the peers later, even one that is down or new now.
+		if s.want(); s.told != s.newest().after {
+			s.told = s.newest().after
+			s.toPeers(&wire.FetchChanges{})
+		}
+		if m.Kind == wire.NoPage || len(s.readers) >= maxReaders {
+			s.env.Send(from, s.answer(wire.NotYet))
+			return
+		}
+		s.readers = append(s.readers, reader{FetchChanges: m, peer: from, giveUp: s.view.Now() + readerPatience})
+	}
+}
+
+func (s *Server) answer(lack wire.PageLack) *wire.Changes {
+	tip := s.view.Tip().Index
+	return &wire.Changes{
+		Lack: lack, Certified: wire.ShortPosition(s.certified), Worked: max(s.certified.Batch, min(s.view.Worked(), tip)), Tip: tip,
+		Good: s.view.Good(), Lags: s.view.Lags(),
+	}
+}
+
+// Step answers the readers whose batches have come, and those who have waited long enough.
+func (s *Server) Step() {
+	var due []reader
+	s.readers = slices.DeleteFunc(s.readers, func(r reader) bool {
+		switch come := r.After.Batch < s.certified.Batch || r.After.Batch == s.certified.Batch && r.Kind == wire.FirstPage; {
+		case come && !s.working && len(due) < readersAtOnce:
+			r.page, r.answer = s.find(r.After.Batch), s.answer(0)
+			due = append(due, r)
+		case s.view.Now() >= r.giveUp || !come && s.view.Lags():
+			s.env.Send(r.peer, s.answer(wire.NotYet))
+		default:
+			return false
+		}
+		return true
+	})
+	if len(due) > 0 {
+		s.serve(due)
+	}
+}
+
+func (s *Server) serve(readers []reader) {
+	s.working = true
+	s.env.Go(func() {
+		for i := range readers {
+			readers[i].fill(s.store)
+		}
+	}, func() {
+		s.working = false
+		for _, r := range readers {
+			s.env.Send(r.peer, r.answer)
+		}
+	})
+}
+
+// fill gives the answer as much of its page as one message holds.
+func (r *reader) fill(store core.ChangeStore) {
+	const perMessage = 4 * core.ChangesPerPage
+	if r.page == nil {
+		r.page = store.ReadChanges(r.After.Batch + 1)
+	}
+	page, lack := r.cut()
+	page = page[min(int(r.Offset), len(page)):]
+	r.answer.Lack, r.answer.Page, r.answer.More = lack, page[:min(len(page), perMessage)], len(page) > perMessage
+}
+
+// cut makes the reader's page from the one that is kept.
+func (r *reader) cut() (page feed.Page, _ wire.PageLack) {
+	kept, open := r.page, feed.Open{}
+	for reached := false; !reached; {
+		var at feed.Mark
+		var err error
+		if r.Kind == wire.FirstPage {
+			at, err = kept.Follow(open)
+		} else {
+			at, err = kept.Skip()
+		}
+		if reached = at.Batch == r.After.Batch; err != nil || at.Batch > r.After.Batch {
+			return nil, wire.NotKept
+		} else if reached && at.Digest != r.After.Digest {
+			return nil, wire.OtherHistory
+		}
+	}
+	if len(r.Prefix) == 0 {
+		page = slices.Grow(page, len(kept))
+	}
+	if r.Kind == wire.FirstPage {
+		page.Add(open.After(feed.Mark(r.After)).Under(r.Prefix))
+	}
+	for len(kept) > 0 {
+		b, err := kept.Next()
+		if err != nil {
+			return nil, wire.NotKept
+		}
+		page.Add(b.Under(r.Prefix))
+	}
+	return page, 0
+}
