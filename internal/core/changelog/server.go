@@ -49,10 +49,9 @@ type reader struct {
 	answer *wire.Changes
 }
 
-// Serve gives the Log its place in a running witness, whose toPeers sends a message to the shard's other witnesses.
-func (g *Log) Serve(view View, env core.Env, toPeers func(wire.Message)) *Server {
-	g.env = env
-	return &Server{Log: g, view: view, toPeers: toPeers}
+// Attach gives the Server its place in a running witness, whose toPeers sends a message to the shard's other witnesses.
+func (s *Server) Attach(view View, env core.Env, toPeers func(wire.Message)) {
+	s.view, s.env, s.toPeers = view, env, toPeers
 }
 
 // Receive is the one place that decides who may read which changes.

@@ -43,7 +43,7 @@ func (w owner) Commit(writer core.CheckpointWriter, index uint64) func() error {
 	if w.disk.index < index {
 		return nil
 	}
-	return w.commitChecked(writer, index)
+	return w.changes.Before(w.commitChecked(writer, index), index)
 }
 
 // logFillsItsRoom reports whether the log is as long as the shard's part of the limit on

@@ -158,6 +158,9 @@ func (s *Store) appendPage(last uint64, page []byte) (err error) {
 		if c.open, file.size, err = s.newFile(&s.oldSegments, file.name()); err != nil {
 			return err
 		}
+		if err := s.dir.Sync(); err != nil {
+			return err
+		}
 		buf = append(buf, file.encode()...)
 	}
 	offset := at + int64(len(buf))
