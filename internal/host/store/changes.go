@@ -50,28 +50,36 @@ func (s *Store) loadChanges(files []vfs.Entry) error {
 	return nil
 }
 
-// indexChanges lists a file's pages, up to the first that cannot be read.
-func (s *Store) indexChanges(e vfs.Entry, unsynced bool) *changesFile {
+// indexChanges lists a file's pages, up to the first that cannot be read. It cuts a file that
+// may be torn off there, or a later start would take the torn page for the one that replaces it.
+func (s *Store) indexChanges(e vfs.Entry, mayBeTorn bool) *changesFile {
 	found := &changesFile{size: e.Size}
 	f, err := s.dir.Open(e.Name)
 	if err != nil {
 		return found
 	}
 	defer f.Close()
-	if found.fileHeader, err = readFileHeader(e.Name, f); err != nil || found.name() != e.Name || unsynced && f.Sync() != nil {
+	if found.fileHeader, err = readFileHeader(e.Name, f); err != nil || found.name() != e.Name {
 		return found
 	}
-	for offset := int64(fileHeaderSize); ; offset = found.last().end {
-		head, err := readAt(f, make([]byte, recordHeaderSize), offset)
-		if err != nil || len(head) < recordHeaderSize || le.Uint64(head) != found.salt || offset+recordSize(head) > e.Size {
-			return found
+	end := int64(fileHeaderSize)
+	for {
+		head, err := readAt(f, make([]byte, recordHeaderSize), end)
+		if err != nil || len(head) < recordHeaderSize || le.Uint64(head) != found.salt || end+recordSize(head) > e.Size {
+			break
 		}
-		page := savedPage{last: le.Uint64(head[recordHeaderSize-8:]), offset: offset, end: offset + recordSize(head)}
-		if unsynced && readPage(f, found.salt, page) == nil {
-			return found
+		page := savedPage{last: le.Uint64(head[recordHeaderSize-8:]), offset: end, end: end + recordSize(head)}
+		if mayBeTorn && readPage(f, found.salt, page) == nil {
+			break
 		}
-		found.pages = append(found.pages, page)
+		found.pages, end = append(found.pages, page), page.end
 	}
+	if mayBeTorn {
+		if found.size = end; errors.Join(f.Truncate(end), f.Sync()) != nil {
+			found.pages = nil
+		}
+	}
+	return found
 }
 
 // readPage returns nil if the page is damaged, or its file has been put to another use.
