@@ -250,7 +250,7 @@ func (s *start) code(c *codec.Coder) {
 	codec.U8(c, &s.role)
 	c.Fixed(s.enrolment[:])
 	c.Require(s.lease >= time.Second && s.lease <= 5*time.Minute, "lease out of range")
-	c.Require(s.role.IsClient(), "not a client's role")
+	c.Require(s.role.May(cluster.Reader), "not a client's role")
 }
 
 func (f *frame) signed(c *codec.Coder) {

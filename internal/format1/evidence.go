@@ -288,7 +288,7 @@ func (e *report) signed(c *codec.Coder) {
 	e.code(c)
 	c.Bytes(&e.received)
 	c.Require(e.claim.within(reportCharges, proofCharges), "not a report's charge")
-	c.Require(e.worker.Role.IsClient(), "not a client's role")
+	c.Require(e.worker.Role.May(cluster.Reader), "not a client's role")
 	c.Require(len(e.received) <= 64<<10, "enclosure too large")
 }
 

@@ -48,6 +48,8 @@ type Witness interface {
 	// Record signs and keeps a delay record against the leader. The offer may be nil.
 	Record(charge evidence.Charge, particulars evidence.Particulars, offer *evidence.Offer)
 	Hangup(client core.Peer)
+	// Go is that of core.Env.
+	Go(work, done func())
 }
 
 // Rule runs in its witness's turn. Only Look reads the ledger.
@@ -66,7 +68,8 @@ type Rule struct {
 	held               float64       // see Held
 	came               time.Duration // the latest time at which a batch came that is to be countersigned
 	// doubt is set when the log has changed, or a later batch has come, since the last Look.
-	doubt bool
+	doubt      bool
+	inspecting bool // see inspect
 }
 
 // New returns the rule of a shard's nth witness.
@@ -119,6 +122,7 @@ func (r *Rule) Held() float64 { return r.held }
 // Stored is given each batch that enters the log, and when it came: zero if the leader has sent nothing of it.
 func (r *Rule) Stored(b *replica.Batch, came time.Duration, result *ledger.Result) {
 	r.tip, r.came, r.doubt = b.Position.Index, max(r.came, came), true
+	r.noteSound(b.Parsed.Frames)
 	for i := range result.Parts {
 		p := &result.Parts[i]
 		r.reach.count(p, r.sessions[p.Session])
@@ -139,7 +143,7 @@ func (r *Rule) Stored(b *replica.Batch, came time.Duration, result *ledger.Resul
 // again with its first time, until Look finds that the log still has its frame.
 func (r *Rule) Undone() {
 	for _, o := range r.stamped {
-		o.stampedIn = 0
+		o.stampedIn, o.sound = 0, false
 		r.offer(o, r.witness.Now())
 	}
 	r.stamped = nil
@@ -219,7 +223,7 @@ func (r *Rule) check(o *relay, l *ledger.Ledger) {
 	} else if !o.checked && r.signed(o) {
 		o.checked = true
 		knock := len(o.Ops) == 0 && o.Number == s.stamped+1 && (tight || l.Resting(s.id))
-		o.holds, o.excused = s.mayWrite && (knock || r.large(o) || len(written(&o.Frame)) > 0), knock
+		o.holds, o.excused = s.mayWrite && (knock || r.large(o) || o.IsBundle() || len(written(&o.Frame)) > 0), knock
 	}
 	// A session that fits now may have had no room in the batches that passed it. It must still start within Patience.
 	o.excused = o.excused || tight
@@ -230,15 +234,18 @@ func (r *Rule) check(o *relay, l *ledger.Ledger) {
 
 // signed checks a frame's signature, and drops its link's relays if that is false.
 func (r *Rule) signed(o *relay) bool {
-	s := o.session
-	if verify.AllFrames(r.file, r.shard, []wire.Frame{o.Frame}) == nil {
-		return true
+	valid := verify.OuterFrames(r.file, r.shard, []wire.Frame{o.Frame})[0]
+	if !valid {
+		r.forged(o.session)
 	}
+	return valid
+}
+
+func (r *Rule) forged(s *session) {
 	r.forgers[s.opener.Key] = true
 	r.refuse(s)
 	if s.linked {
 		r.witness.Hangup(s.client)
 		r.Leave(s.client)
 	}
-	return false
 }

@@ -44,6 +44,7 @@ func (w *witness) Offer(m *wire.Offers)                                         
 func (w *witness) Record(evidence.Charge, evidence.Particulars, *evidence.Offer) { w.records++ }
 func (*witness) Backlogged() bool                                                { return false }
 func (*witness) Detour(*wire.Offers)                                             {}
+func (w *witness) Go(work, done func())                                          { work(); done() }
 func (w *witness) Hangup(core.Peer)                                              { w.hungUp = true }
 
 func (w *witness) take(c *lt.Client, frames ...wire.Frame) {

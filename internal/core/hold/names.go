@@ -14,10 +14,10 @@ func (r *Rule) full() bool {
 	return r.strain.Full(r.witness.Now(), r.witness.Backlogged(), r.file.Tolerance)
 }
 
-// byName reports whether a name may stand for a small frame.
+// byName reports whether a name stands for a small frame, given whether the link is full.
 // It never may for one frame of a session and not for a later one.
-func (r *Rule) byName(o *relay) bool {
-	return !r.large(o) && o.Number > max(o.session.asked, o.session.unlinked)
+func (r *Rule) byName(o *relay, full bool) bool {
+	return (full || o.IsBundle()) && !r.large(o) && o.Number > max(o.session.asked, o.session.unlinked)
 }
 
 // withNamedBefore adds to some offers the named ones that precede a whole one in its session.
@@ -26,7 +26,7 @@ func (r *Rule) withNamedBefore(offers []*relay, full bool) []*relay {
 	var before []*relay
 	for _, named := range r.open {
 		if named.open && named.named && !slices.Contains(offers, named) && slices.ContainsFunc(offers, func(o *relay) bool {
-			return o.open && o.session == named.session && o.Number > named.Number && !r.large(o) && (!full || !r.byName(o))
+			return o.open && o.session == named.session && o.Number > named.Number && !r.large(o) && !r.byName(o, full)
 		}) {
 			before = append(before, named)
 		}

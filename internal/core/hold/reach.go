@@ -36,9 +36,9 @@ func (c *reach) begin(now time.Duration) {
 }
 
 // count is given each part in the log, with what was relayed in its session's name. A barred session has
-// no vote, and only a link that had the frame before the log speaks for it.
+// no vote, and a gateway votes for its workers. Only a link that had the frame before the log speaks for it.
 func (c *reach) count(p *ledger.Part, relayed []*session) {
-	if c.census != nil && p.Renewed == p.Frame {
+	if c.census != nil && p.Renewed == p.Frame && p.Via == nil {
 		c.census[p.Session] = voice{p.Key, slices.ContainsFunc(relayed, func(s *session) bool {
 			o := s.at(p.Frame)
 			return p.Frame <= s.unlinked && o != nil && o.Digest() == p.Digest

@@ -103,7 +103,7 @@ func (l *lane) dismiss(sessions []*session) {
 func (l *lane) revoke(by *session, op *wire.Op) wire.Answer {
 	order := *op.Revocation
 	switch {
-	case by.start.Role < cluster.Operator:
+	case !by.start.Role.May(cluster.Operator):
 		return wire.Denied
 	case l.revoked[order.Key]:
 		return wire.Done

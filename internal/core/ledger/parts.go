@@ -129,6 +129,7 @@ func (l *Ledger) report(s *session, p *Part) {
 	w.unused, w.room = append(w.unused, s.part), w.room+s.part.Room()
 	s.part, s.lane, s.active = nil, nil, l.clock.steady
 	p.Stamp, p.Key = s.stamp, s.key
+	p.Via, p.Since, s.since = s.via, s.since, uint64(w.index)
 	p.Lease, p.Unacked = s.lease(), s.unacked
 	p.Dropped = !l.weigh(s, 0)
 }

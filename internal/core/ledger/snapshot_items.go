@@ -34,6 +34,7 @@ const (
 	itemCosigned   // the session before it is
 	itemEvicted    // a client
 	itemStop       // only if the set has stopped
+	itemVia        // the gateway that the session before it has named
 )
 
 // item codes one item, straight from or into the ledger.
@@ -68,6 +69,8 @@ func (it *item) Code(c *codec.Coder) {
 		it.codeGuest(c)
 	case itemCosigned:
 		it.codeCosigned(c)
+	case itemVia:
+		it.codeVia(c)
 	case itemEvicted:
 		it.codeEvicted(c)
 	case itemFloors:

@@ -55,6 +55,9 @@ func (l *Ledger) preserve(s *session) {
 	if it.tag = itemCosigned; s.cosigned {
 		saved.item = codec.Append(saved.item, &it)
 	}
+	if it.tag = itemVia; s.via != nil {
+		saved.item = codec.Append(saved.item, &it)
+	}
 	if it.tag = itemGuest; s.guest {
 		saved.item = codec.Append(saved.item, &it)
 	}

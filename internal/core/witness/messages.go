@@ -46,6 +46,9 @@ func (w *Witness) receive(from core.Peer, m wire.Message) {
 				w.rule.Relay(from, m)
 			}
 			return
+		case *wire.Awaited:
+			w.desk.Await(from, m)
+			return
 		case *wire.Plea:
 			if w.desk.Plead(m) && w.mark() {
 				w.env.Send(from, &m.Respite)
@@ -89,7 +92,7 @@ func (w *Witness) ofTheRound(m wire.Message) bool {
 		return m.Header.Epoch == w.promise() && w.epoch.opened
 	case *wire.Abridged:
 		return w.epoch.opened
-	case *wire.Relay, *wire.MACs, *wire.Echo, *wire.Offers, *wire.Piece, *wire.FetchFrame:
+	case *wire.Relay, *wire.Awaited, *wire.MACs, *wire.Echo, *wire.Offers, *wire.Piece, *wire.FetchFrame:
 		return true
 	}
 	return false

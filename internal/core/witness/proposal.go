@@ -87,7 +87,7 @@ func (w *Witness) keep(b *pending) {
 		}
 		told = macs.For == h.Index && len(macs.List) == wire.CountWithBundled(body.Frames)
 		if !told {
-			if len(body.Frames) <= framesPerJob {
+			if wire.CountWithBundled(body.Frames) <= framesPerJob {
 				return verify.AllFrames(w.File, w.Shard, body.Frames) // a second job would only add its wait
 			}
 			untold = body.Frames
@@ -105,6 +105,7 @@ func (w *Witness) keep(b *pending) {
 		} else if told {
 			untold = body.Frames // which slows the leader down to the pace of the checks
 		}
+		untold = verify.Unbundled(untold)
 		for frames := range slices.Chunk(untold, max(framesPerJob, len(untold)/4+1)) {
 			w.check(b, func() error { return verify.AllFrames(w.File, w.Shard, frames) }, nil)
 		}

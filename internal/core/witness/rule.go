@@ -35,6 +35,7 @@ func (w *Witness) offerToLeader(m wire.Message) {
 	}
 }
 
+func (r ruled) Go(work, done func())  { r.w.prompt.Go(work, done) }
 func (r ruled) Detour(m *wire.Offers) { r.w.toPeers(m) }
 
 func (r ruled) Backlogged() bool {

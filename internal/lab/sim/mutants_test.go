@@ -86,7 +86,7 @@ var mutants = []mutant{
 	{keyed + "let any key follow a frame in its batch", "protocol/wire/frame.go", " && f.Key == next.Key", ""},
 	{keyed + "let any key's pin abort a home", "core/ledger/fact.go", " && req.session.mayOwn(question, min(rules, l.rules))", ""},
 	{keyed + "end a pin by any home's outcome", "core/ledger/fact.go", " || req.cross.home != f.Home", ""},
-	{keyed + "check any key's orders", "core/ledger/orders.go", "case by.start.Role < cluster.Operator:", "case false:"},
+	{keyed + "check any key's orders", "core/ledger/orders.go", "case !by.start.Role.May(cluster.Operator):", "case false:"},
 	{keyed + "go on checking after a false order", "core/ledger/orders.go", "l.bar(by)", ""},
 	{keyed + "date an id by the age that its batch began with", "core/ledger/once.go", "l.unmarkedBatch <= s.Position.Index", "s.Position.Index != 0"},
 

@@ -102,19 +102,39 @@ func AllFrames(f *cluster.File, shard uint16, frames []wire.Frame) error {
 // if it starts a session, is enrolled and has no false cosignature. The rules skip a later frame whose key is not its session's.
 // A bundle passes only if every frame in it does.
 func Frames(f *cluster.File, shard uint16, frames []wire.Frame) []bool {
-	statements := make([]sig.Statement, wire.CountWithBundled(frames))
-	for n, frame := range wire.WithBundled(frames) {
-		statements[n] = frame.Statement()
-	}
-	valid := sig.VerifyEach(statements)
-	for n, frame := range wire.WithBundled(frames) {
-		valid[n] = valid[n] && belongs(f, shard, frame)
-	}
+	valid := OuterFrames(f, shard, Unbundled(frames))
 	for i, n := 0, 0; i < len(frames); i++ {
 		end := n + 1 + len(frames[i].Bundled)
 		valid[i], n = !slices.Contains(valid[n:end], false), end
 	}
 	return valid[:len(frames)]
+}
+
+// OuterFrames is Frames without a look into bundles.
+func OuterFrames(f *cluster.File, shard uint16, frames []wire.Frame) []bool {
+	statements := make([]sig.Statement, len(frames))
+	for i := range frames {
+		statements[i] = frames[i].Statement()
+	}
+	valid := sig.VerifyEach(statements)
+	for i := range frames {
+		valid[i] = valid[i] && belongs(f, shard, &frames[i])
+	}
+	return valid
+}
+
+// Unbundled takes the frames out of the bundles and lists them after those, so that any share of the list can be checked by itself.
+func Unbundled(frames []wire.Frame) []wire.Frame {
+	count := wire.CountWithBundled(frames)
+	if count == len(frames) {
+		return frames
+	}
+	all := make([]wire.Frame, count)
+	for n, frame := range wire.WithBundled(frames) {
+		all[n] = *frame
+		all[n].Bundled = nil
+	}
+	return all
 }
 
 func belongs(f *cluster.File, shard uint16, frame *wire.Frame) bool {

@@ -21,6 +21,7 @@ type Client struct {
 	Lease  time.Duration
 	Acked  uint64
 	Timing *wire.Timing
+	Via    *wire.SessionID // only into that one
 	// Uncosigned makes the first frame as clients did before wire.CosignedStarts.
 	Uncosigned bool
 	// ID and First are set by the first frame. Last is the one that the next follows.
@@ -44,7 +45,20 @@ func (c *Client) Frame(ops ...wire.Op) wire.Frame { return c.Raw(c.log.Now, Enco
 // Raw is Frame with any send time and any bytes.
 func (c *Client) Raw(sent int64, ops []byte) wire.Frame {
 	f := c.Last.Next()
-	if f.Shard, f.Sent, f.Acked, f.Ops = c.log.Shard, sent, c.Acked, ops; f.Number == 1 {
+	f.Sent, f.Ops = sent, ops
+	return c.sign(f)
+}
+
+// Bundle signs the next frame, which carries others.
+func (c *Client) Bundle(frames ...wire.Frame) wire.Frame {
+	f := c.Last.Next()
+	f.Sent = c.log.Now
+	f.Carry(frames)
+	return c.sign(f)
+}
+
+func (c *Client) sign(f wire.Frame) wire.Frame {
+	if f.Shard, f.Acked, f.Via, c.Via = c.log.Shard, c.Acked, c.Via, nil; f.Number == 1 {
 		credential := &c.Member.Credential
 		f.Start = &wire.Start{
 			Cluster: c.log.File.ID, Short: c.Short, Signer: c.Signer.Public(),

@@ -1,0 +1,48 @@
+package hold
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/protocol/verify"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// A gateway's bundle holds batches whatever is in it. It is offered by its name, and whole only if the leader asks or puts later frames
+// ahead of it. Blame counts from the whole offer, and only once the frames in it are known to be signed. A gateway could otherwise frame the leader.
+
+// stampable reports whether a leader could take a frame whose own signature is true.
+func (o *relay) stampable() bool { return !o.IsBundle() || o.sound }
+
+// noteSound takes a stored batch's word for the bundles in it, until it is undone.
+func (r *Rule) noteSound(frames []wire.Frame) {
+	for i := range frames {
+		if f := &frames[i]; f.IsBundle() {
+			for _, s := range r.sessions[f.Session] {
+				if o := s.at(f.Number); o != nil && o.Digest() == f.Digest() {
+					o.sound = true
+				}
+			}
+		}
+	}
+}
+
+// inspect checks the frames in the oldest bundle that the leader is slow to take, beside the witness. Nearly all are stamped before that.
+func (r *Rule) inspect(now time.Duration) {
+	if r.inspecting || len(r.open) == 0 || now-r.open[0].first < resendAfter {
+		return
+	}
+	i := slices.IndexFunc(r.open, func(o *relay) bool { return o.open && !o.stampable() && now-o.first >= resendAfter })
+	if i < 0 {
+		return
+	}
+	o, sound := r.open[i], false
+	file, shard, bundled := r.file, r.shard, o.Bundled
+	r.inspecting = true
+	r.witness.Go(func() { sound = verify.AllFrames(file, shard, bundled) == nil }, func() {
+		if r.inspecting, o.sound = false, sound; !sound {
+			r.forged(o.session)
+			r.sweep()
+		}
+	})
+}
