@@ -1,11 +1,9 @@
 package shell
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
-	"io"
 	"net"
 	"runtime"
 	"strings"
@@ -95,35 +93,18 @@ func TestBadMessageClosesOnlyItsLink(t *testing.T) {
 		{0, 0, 0, 0},
 		{0, 0, 0, 1, 0xff},
 		{0, 0, 0, 2, 1, 0},
+		{0x80, 0, 0, 0},
+		append(append([]byte{0x80, 1, 0, 0}, make([]byte, core.PieceBytes)...), 0x80, 2, 0, 0),
 		binary.BigEndian.AppendUint32(nil, wire.MaxClientMessage+1),
 	} {
 		c := n.dial(worker, core.Witness(0))
-		must(c.tls.Write(bad))(t)
+		if err := c.socket.writeThrough(c.tls, bad); err != nil {
+			t.Fatal(err)
+		}
 		wantClosed(t, c)
 		next(t, w.down)
 		ask(t, good)
 	}
-}
-
-func TestLengthAloneEarnsLittleMemory(t *testing.T) {
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	_, err := readBody(strings.NewReader("short"), wire.MaxMessage, 1024)
-	runtime.ReadMemStats(&after)
-	if used := after.TotalAlloc - before.TotalAlloc; !errors.Is(err, io.ErrUnexpectedEOF) || used > 1<<20 {
-		t.Fatalf("%d bytes allocated, error %v", used, err)
-	}
-}
-
-func FuzzReadBody(f *testing.F) {
-	f.Add([]byte("abc"), uint16(50_000), uint32(70_000))
-	f.Fuzz(func(t *testing.T, unit []byte, repeat uint16, size uint32) {
-		input := bytes.Repeat(unit[:min(len(unit), 16)], int(repeat))
-		got, err := readBody(bytes.NewReader(input), int(size), 1024)
-		if enough := len(input) >= int(size); enough != (err == nil) || enough && !bytes.Equal(got, input[:size]) {
-			t.Fatalf("%d of %d bytes: got %d, %v", size, len(input), len(got), err)
-		}
-	})
 }
 
 func TestHangupSendsWhatIsQueued(t *testing.T) {

@@ -232,12 +232,11 @@ func (l *listener) admit(a *arrival, raw net.Conn) {
 	a.settle()
 	s.reader = raw
 	turn.give()
-	if slot != nil {
-		defer l.slots.give(slot)
+	if err == nil {
+		loop.accept(newConn(t, s, l.shell.member.Credential.Role, peer.Role), peer, who.Key, func() { l.slots.give(slot) })
+		return
 	}
-	switch {
-	case err == nil:
-		loop.accept(newConn(t, s, l.shell.member.Credential.Role, peer.Role), peer, who.Key)
+	switch l.slots.give(slot); {
 	case errors.Is(err, ErrVersion):
 		l.shell.warn(&l.shell.quietOnReleases, "refused another release", "from", raw.RemoteAddr().String(), "role", who.Role, "key", who.Key, "error", err)
 	case !errors.Is(err, io.EOF) && l.shell.ctx.Err() == nil: // EOF is a port probe, or a dial given up

@@ -22,3 +22,6 @@ func hasUnsent(fd int) bool {
 	info, err := unix.GetsockoptTCPConnectionInfo(fd, unix.IPPROTO_TCP, unix.TCP_CONNECTION_INFO)
 	return err == nil && info.Snd_sbbytes > min(info.Snd_cwnd, info.Snd_wnd)
 }
+
+func readNow(fd uintptr, b []byte) (int, error)  { return syscall.Read(int(fd), b) }
+func writeNow(fd uintptr, b []byte) (int, error) { return syscall.Write(int(fd), b) }

@@ -96,30 +96,40 @@ func (l *Loop) dial(k *link, to target, pause time.Duration) {
 	if errors.Is(err, ErrVersion) {
 		l.shell.warn(&l.shell.quietOnReleases, "refused by another release", "error", err)
 	}
-	var lived time.Duration
+	start := Now()
+	ended := func() {
+		lived := Now() - start
+		l.Do(func() {
+			if !k.forgotten {
+				l.retry(k.id).broke(lived)
+			}
+			l.broke(k)
+		})
+	}
 	if err != nil {
 		k.cancel(err)
-	} else {
-		start := Now()
-		k.serve(c)
-		lived = Now() - start
+		ended()
+		return
 	}
-	l.Do(func() {
-		if !k.forgotten {
-			l.retry(k.id).broke(lived)
-		}
-		l.broke(k)
-	})
+	k.serve(c, nil, ended)
 }
 
-// accept runs on the link's own goroutine, until the link is over.
-func (l *Loop) accept(c *Conn, p core.Peer, key sig.PublicKey) {
-	k := newLink(l, p, idOf(p, false))
+// accept serves a link, and calls ended once that is over. It may return before then.
+func (l *Loop) accept(c *Conn, p core.Peer, key sig.PublicKey, ended func()) {
+	k, client := newLink(l, p, idOf(p, false)), p.Role.IsClient()
 	k.server.Key = key
+	poller, leave, err := l.crowd.seat(l, p)
+	if err != nil {
+		l.shell.warn(&l.shell.quiet, "cannot poll a link", "error", err)
+		k.cancel(err)
+	}
 	// These go through the same queue as the link's messages, to stay in order.
-	l.inbox.put(event{task: Func(func() { l.adopt(k) })}, p.Role.IsClient(), byOwner)
-	k.serve(c)
-	l.inbox.put(event{task: Func(func() { l.broke(k) })}, p.Role.IsClient(), byOwner)
+	l.inbox.put(event{task: Func(func() { l.adopt(k) })}, client, byOwner)
+	k.serve(c, poller, func() {
+		leave()
+		l.inbox.put(event{task: Func(func() { l.broke(k) })}, client, byOwner)
+		ended()
+	})
 }
 
 // adopt prefers the newer link: a peer only dials again once it has given up

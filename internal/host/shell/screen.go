@@ -1,71 +1,53 @@
 package shell
 
 import (
-	"slices"
-	"sync"
+	"errors"
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// A larger lot makes a frame's check little cheaper.
+// A larger lot makes a frame's check little cheaper, and would keep other links waiting.
 const framesPerScreening = 64
 
-// screens runs the checks of clients' frames on at most half of the cores. Go runs goroutines
-// in turn, so thousands of links that each checked their own would keep the core's turn and
-// the links to servers waiting for a second. The frames that wait are checked together.
-type screens struct {
-	mu            sync.Mutex
-	running, most int
-	waiting       []screening
-}
+var errScreened = errors.New("it sent a frame that no enrolled worker signed for this shard")
 
-type screening struct {
-	frame   *wire.Frame
-	verdict chan bool
-}
-
-// pass blocks until f has been checked.
-func (s *screens) pass(by core.Screener, f *wire.Frame) bool {
-	s.mu.Lock()
-	if s.running >= s.most {
-		verdict := make(chan bool, 1)
-		s.waiting = append(s.waiting, screening{f, verdict})
-		s.mu.Unlock()
-		return <-verdict
+// screen checks the clients' frames in a lot, if the core wants that. A frame that fails ends its link, and the core gets no more of that link's lot.
+func (l *Loop) screen(lot []letter) {
+	by, wanted := l.core.(core.Screener)
+	if !wanted {
+		return
 	}
-	s.running++
-	s.mu.Unlock()
-	passed := by.Screen([]wire.Frame{*f})[0]
-	if lot := s.next(); len(lot) > 0 {
-		go s.drain(by, lot)
-	}
-	return passed
-}
-
-// next takes the oldest that wait. If there are none, the caller no longer counts as running.
-func (s *screens) next() []screening {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	n := min(len(s.waiting), framesPerScreening)
-	lot := slices.Clone(s.waiting[:n])
-	clear(s.waiting[:n])
-	s.waiting = s.waiting[n:]
-	if n == 0 {
-		s.running--
-	}
-	return lot
-}
-
-func (s *screens) drain(by core.Screener, lot []screening) {
 	var frames []wire.Frame
-	for ; len(lot) > 0; lot = s.next() {
-		frames = frames[:0]
-		for _, w := range lot {
-			frames = append(frames, *w.frame)
+	var room [framesPerScreening]int
+	places := room[:0]
+	for i := range lot {
+		if f, ok := lot[i].message.(*wire.Frame); ok && lot[i].from.peer.Role.IsClient() {
+			frames, places = append(frames, *f), append(places, i)
 		}
-		for i, passed := range by.Screen(frames) {
-			lot[i].verdict <- passed
+		if len(frames) == 0 || len(frames) < framesPerScreening && i < len(lot)-1 {
+			continue
+		}
+		l.screenings <- struct{}{}
+		passed := by.Screen(frames)
+		<-l.screenings
+		for n, place := range places {
+			if !passed[n] && lot[place].message != nil {
+				l.dropForger(lot[place:])
+			}
+		}
+		frames, places = frames[:0], places[:0]
+	}
+}
+
+// dropForger ends the link of the first letter, and empties its letters.
+func (l *Loop) dropForger(letters []letter) {
+	k := letters[0].from
+	l.log.Warn("hung up on a client", "key", k.peer.Key, "err", errScreened)
+	k.cancel(errScreened)
+	for i := range letters {
+		if letters[i].from == k {
+			letters[i].message = nil
 		}
 	}
 }

@@ -1,46 +1,51 @@
 package shell
 
 import (
-	"sync"
-	"sync/atomic"
+	"context"
+	"errors"
 	"testing"
 
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// gate passes even frames, once it is open.
-type gate struct {
-	open  chan struct{}
-	calls atomic.Int64
+// counting is a probe that counts its screenings.
+type counting struct {
+	probe
+	calls int
 }
 
-func (g *gate) Screen(frames []wire.Frame) (passed []bool) {
-	g.calls.Add(1)
-	<-g.open
-	for i := range frames {
-		passed = append(passed, frames[i].Number%2 == 0)
+func (c *counting) Screen(frames []wire.Frame) []bool {
+	c.calls++
+	return c.probe.Screen(frames)
+}
+
+// Each link brings three frames, and every other link's second is false.
+func TestFramesThatComeTogetherAreScreenedTogetherAndJudgedApart(t *testing.T) {
+	l, by := newLoop(New(newNetwork(t).Coordinator(0), nil), 0), new(counting)
+	l.core = by
+	var links []*link
+	for n := range framesPerScreening {
+		links = append(links, newLink(l, core.Peer{Role: cluster.Worker, N: n}, 0))
 	}
-	return passed
-}
-
-func TestFramesThatWaitAreScreenedTogetherAndJudgedApart(t *testing.T) {
-	const most, lots = 2, 10
-	s, g := &screens{most: most}, &gate{open: make(chan struct{})}
-	var wg sync.WaitGroup
-	for n := range uint64(most + lots*framesPerScreening) {
-		wg.Go(func() {
-			if s.pass(g, &wire.Frame{Number: n}) != (n%2 == 0) {
-				t.Errorf("frame %d has another's verdict", n)
+	var lot []letter
+	for number := range 3 {
+		for n, k := range links {
+			f := new(wire.Frame)
+			if n%2 == 1 && number == 1 {
+				f.Ops = []byte("false")
 			}
-		})
+			lot = append(lot, letter{from: k, message: f})
+		}
 	}
-	eventually(t, "all but two wait", func() bool {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		return len(s.waiting) == lots*framesPerScreening
-	})
-	close(g.open)
-	if wg.Wait(); g.calls.Load() != most+lots {
-		t.Errorf("%d checks, want %d", g.calls.Load(), most+lots)
+	if l.screen(lot); by.calls != 3 {
+		t.Errorf("%d checks, want 3", by.calls)
+	}
+	for i, m := range lot {
+		forger := i%2 == 1
+		if dropped := m.message == nil; dropped != (forger && i >= len(links)) || errors.Is(context.Cause(m.from.ctx), errScreened) != forger {
+			t.Errorf("frame %d is dropped: %v, and its link has ended with %v", i, dropped, context.Cause(m.from.ctx))
+		}
 	}
 }

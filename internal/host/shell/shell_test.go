@@ -91,6 +91,7 @@ func (n *network) start(m *cluster.Member) *probe {
 	p := &probe{shell: New(m, nil), got: make(chan received, 1<<13), down: make(chan core.Peer, 1024)}
 	n.t.Cleanup(p.shell.Close)
 	p.loop = p.shell.Run(0, func(env core.Env) core.Core { p.env = env; return p })
+	p.loop.crowd.room = 0 // so that clients' links are polled. The other way to read serves all links of servers
 	return p
 }
 

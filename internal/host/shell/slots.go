@@ -2,6 +2,7 @@ package shell
 
 import (
 	"container/list"
+	"errors"
 	"sync"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
@@ -22,6 +23,8 @@ const (
 	// New links are refused beyond the collector's limit. Idle ones stay, since to a witness a holder's looks idle.
 	refusePercent = 90
 )
+
+var errMadeWay = errors.New("its key has far more links than another that needs one")
 
 // Memory returns the bytes that a process could not do without, and its limit.
 type Memory func() (used, limit int64)
@@ -118,11 +121,11 @@ func slotAt(e *list.Element) *slot {
 }
 
 func (s *slots) evict(link *slot) {
-	link.socket.Close()
+	link.socket.drop(errMadeWay)
 	s.free(link)
 }
 
-// give is called once a link has ended.
+// give is called once a link has ended. The slot is nil if it had none.
 func (s *slots) give(link *slot) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -131,6 +134,8 @@ func (s *slots) give(link *slot) {
 
 func (s *slots) free(link *slot) {
 	switch {
+	case link == nil:
+		return
 	case link.freed:
 	case link.place == nil:
 		s.extra--

@@ -1,0 +1,19 @@
+package core
+
+import "github.com/lockledger/lockledger/internal/protocol/wire"
+
+// Each link has two queues. The control queue sends whole messages. The bulk queue sends pieces, and control messages pass between those.
+// Each queue keeps its own order. So a long transfer on a thin link silences nobody.
+
+// PieceBytes is the most of a bulk message that is sent between two control messages.
+const PieceBytes = 16<<10 - 4 // with its prefix, one record of TLS
+
+// IsBulk reports whether a message of this size takes the bulk queue. Short ones of the same kinds
+// do only while that queue is busy, so that they keep their place behind the long ones.
+func IsBulk(m wire.Message, size int, busy bool) bool {
+	switch m.(type) {
+	case *wire.Chunk, *wire.SignedChunk, *wire.Fetched, *wire.Evidence, *wire.Portion:
+		return busy || size > PieceBytes
+	}
+	return false
+}

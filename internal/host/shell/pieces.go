@@ -1,0 +1,62 @@
+package shell
+
+import (
+	"cmp"
+
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file sends a link's bulk queue, a piece at a time. See core.IsBulk.
+
+// While pieces leave, the kernel is given only this much ahead, since no control message can pass what it has.
+const unsentPieces = 2 * core.PieceBytes
+
+// bulkQueue is guarded by its link's mutex.
+type bulkQueue struct {
+	waiting []wire.Message
+	bytes   int  // of those
+	leaving bool // one has left that list, and its last piece has not gone
+	// Only whoever writes touches these.
+	encoded []byte
+	gone    int
+}
+
+func (q *bulkQueue) busy() bool { return q.leaving || len(q.waiting) > 0 }
+
+func (q *bulkQueue) add(m wire.Message, size int) {
+	q.waiting, q.bytes = append(q.waiting, m), q.bytes+size
+}
+
+// nextBulk takes the oldest message from the bulk queue, or returns nil.
+func (k *link) nextBulk() wire.Message {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	q := &k.bulk
+	if q.leaving = len(q.waiting) > 0; !q.leaving {
+		return nil
+	}
+	m := q.waiting[0]
+	q.waiting[0], q.waiting, q.bytes = nil, q.waiting[1:], q.bytes-wire.Size(m)
+	return m
+}
+
+// writePiece sends the bulk queue's next piece, if it has one.
+func (k *link) writePiece() (err error) {
+	q, c := &k.bulk, k.conn
+	if q.gone == len(q.encoded) {
+		m, wasBusy := k.nextBulk(), q.encoded != nil
+		switch q.encoded, q.gone = nil, 0; {
+		case m == nil && wasBusy:
+			return c.socket.keepUnsent(0)
+		case m == nil:
+			return nil
+		}
+		q.encoded = wire.Append(make([]byte, 0, wire.Size(m)), m)
+		if err := cmp.Or(c.fits(m, len(q.encoded)), c.socket.keepUnsent(unsentPieces)); err != nil {
+			return err
+		}
+	}
+	q.gone, err = c.sendPiece(q.encoded, q.gone)
+	return err
+}

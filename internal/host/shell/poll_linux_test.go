@@ -1,0 +1,54 @@
+package shell
+
+import (
+	"encoding/binary"
+	"runtime"
+	"sync"
+	"testing"
+
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+func TestACrowdsLinksNeedNoGoroutinesAndLeaveNothingBehind(t *testing.T) {
+	const clients = 200
+	n := newNetwork(t)
+	w, worker := n.serve(n.Witness(0)), n.Client(cluster.Worker, 0)
+	before := runtime.NumGoroutine()
+	var conns []*Conn
+	for range clients {
+		conns = append(conns, n.dial(worker, core.Witness(0)))
+	}
+	// Every poller gets a link that stops in the middle of a message.
+	for _, c := range conns[:maxPollers] {
+		if err := c.socket.writeThrough(c.tls, binary.BigEndian.AppendUint32(nil, 100)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var askers sync.WaitGroup
+	for _, c := range conns[maxPollers:] {
+		askers.Go(func() {
+			for _, size := range []int{1, 4 * clientLot, 1} {
+				if err := c.Send(&wire.Query{Argument: make([]byte, size)}); err != nil {
+					t.Error(err)
+				} else if m, err := receive(t, c); err != nil || wire.Size(m) != wire.Size(&wire.Response{})+size {
+					t.Errorf("the answer to %d bytes is a %T, %v", size, m, err)
+				}
+			}
+		})
+	}
+	askers.Wait()
+	eventually(t, "the links are polled again", func() bool { return runtime.NumGoroutine() < before+clients/4 })
+	for _, c := range conns {
+		c.Close()
+		next(t, w.down)
+	}
+	for _, p := range w.loop.crowd.pollers {
+		p.mu.Lock()
+		if len(p.links) > 0 {
+			t.Errorf("a poller still has %d links", len(p.links))
+		}
+		p.mu.Unlock()
+	}
+}

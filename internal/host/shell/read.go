@@ -1,0 +1,98 @@
+package shell
+
+import (
+	"errors"
+
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file takes links' messages to their core. Whoever reads gathers all that has come, and then brings that lot to one turn.
+
+// A lot takes about this many bytes from one client's socket.
+const clientLot = 8 << 10
+
+var errUnpaid = errors.New("a large message must wait for memory")
+
+// letter is a message on its way from a link to the core.
+type letter struct {
+	from    *link
+	message wire.Message
+	size    int
+	paid    func() // as in body
+}
+
+// gather adds the link's whole messages to lot, and returns why it has stopped: errDry, errUnpaid or the link's end.
+// It takes about budget bytes from the socket at most. If wait is set, it waits for the first of those.
+func (k *link) gather(lot []letter, budget int, wait bool) ([]letter, error) {
+	c := k.conn
+	c.socket.allow(budget, wait)
+	for {
+		b, err := c.readPrefix()
+		if err != nil {
+			return lot, err
+		}
+		next := letter{from: k, size: b.size, paid: b.paid}
+		if b.size > bulkBytes && b.paid == nil && k.peer.Role.IsClient() && k.loop.shell.paces() {
+			return lot, errUnpaid
+		}
+		if next.message, err = c.readBody(); err != nil {
+			return lot, err
+		}
+		if next.message == nil {
+			continue
+		}
+		if lot = append(lot, next); k.peer.Role.IsClient() {
+			c.socket.hear()
+		}
+	}
+}
+
+// read serves the link on the caller's goroutine until it ends, or with untilIdle, until no message is under way.
+func (k *link) read(untilIdle bool) {
+	var lot []letter
+	var err error
+	budget := readAheadBytes
+	if k.peer.Role.IsClient() {
+		budget = clientLot
+	}
+	for c, s := k.conn, k.loop.shell; k.ctx.Err() == nil; {
+		lot, err = k.gather(lot[:0], budget, errors.Is(err, errDry) && !c.socket.spent())
+		if !k.peer.Role.IsClient() {
+			k.noteArriving(c.receiving.midway() || len(lot) == 0 && c.socket.took)
+		}
+		switch k.loop.bring(lot); {
+		case errors.Is(err, errUnpaid):
+			b := c.receiving.into
+			b.paid = s.bulk.await(k.ctx, s.Memory, k.peer.Key, b.size)
+		case !errors.Is(err, errDry):
+			k.cancel(err)
+		case untilIdle && !c.receiving.midway() && !c.socket.spent():
+			return
+		}
+	}
+}
+
+func (k *link) noteArriving(partial bool) {
+	var at int64
+	if partial {
+		at = int64(Now())
+	}
+	k.arrived.Store(at)
+}
+
+// bring gives the core a lot, and takes its turn if nobody has it.
+func (l *Loop) bring(lot []letter) {
+	if len(lot) == 0 {
+		return
+	}
+	l.screen(lot)
+	if l.inbox.deliver(lot) {
+		l.visit()
+	}
+	for i := range lot {
+		if paid := lot[i].paid; paid != nil {
+			paid()
+		}
+	}
+	clear(lot)
+}

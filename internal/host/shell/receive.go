@@ -1,0 +1,112 @@
+package shell
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file puts messages together from a connection's bytes. Any step may stop
+// with errDry, and goes on from there when it is called again, so no goroutine has to wait for the rest.
+
+const (
+	// A length prefix alone earns a buffer of this fraction of the sender's
+	// limit: 64 KiB for a client. Each time that is filled, it grows by a factor.
+	firstFraction = 128
+	growth        = 8
+)
+
+var errStrayPiece = errors.New("a piece does not fit the message that it continues")
+
+// receiving is how far a connection's messages have come.
+type receiving struct {
+	prefix        [prefixBytes]byte
+	prefixed      int // how much of prefix has come
+	control, bulk body
+	into          *body // the one that the next bytes belong to, or nil before a prefix
+	until         int   // its length at the end of those bytes
+}
+
+// body is a message that has begun.
+type body struct {
+	bytes []byte // the message will keep these
+	size  int
+	// paid, if set, gives back the memory that the message has waited for.
+	paid func()
+}
+
+// midway reports whether part of a message has come.
+func (r *receiving) midway() bool { return r.prefixed > 0 || r.into != nil || r.bulk.size > 0 }
+
+// Receive waits for the next message. If ctx ends first, so does the connection.
+func (c *Conn) Receive(ctx context.Context) (wire.Message, error) {
+	defer context.AfterFunc(ctx, func() { c.Close() })()
+	for {
+		c.socket.allow(readAheadBytes, true)
+		var m wire.Message
+		_, err := c.readPrefix()
+		if err == nil {
+			m, err = c.readBody()
+		}
+		switch {
+		case m != nil:
+			return m, nil
+		case ctx.Err() != nil:
+			return nil, ctx.Err()
+		case err != nil && !errors.Is(err, errDry):
+			return nil, err
+		}
+	}
+}
+
+// readPrefix returns the message that readBody will add to.
+func (c *Conn) readPrefix() (*body, error) {
+	r := &c.receiving
+	if r.into != nil {
+		return r.into, nil
+	}
+	for r.prefixed < prefixBytes {
+		n, err := c.tls.Read(r.prefix[r.prefixed:])
+		if r.prefixed += n; err != nil {
+			return nil, err
+		}
+	}
+	prefix := binary.BigEndian.Uint32(r.prefix[:])
+	size := int(prefix &^ pieceFlag)
+	switch r.prefixed = 0; {
+	case size > c.maxIn:
+		return nil, fmt.Errorf("%w: %d bytes, limit %d", errTooLarge, size, c.maxIn)
+	case prefix&pieceFlag == 0:
+		r.into, r.until = &r.control, size
+	case r.bulk.size != 0 && r.bulk.size != size:
+		return nil, errStrayPiece
+	default:
+		r.into, r.until = &r.bulk, min(len(r.bulk.bytes)+core.PieceBytes, size)
+	}
+	r.into.size = size
+	return r.into, nil
+}
+
+// readBody reads what follows a prefix. It returns no message after a piece that is not the last.
+func (c *Conn) readBody() (m wire.Message, err error) {
+	r, b := &c.receiving, c.receiving.into
+	for len(b.bytes) < r.until {
+		have := len(b.bytes)
+		if have == cap(b.bytes) {
+			b.bytes = append(make([]byte, 0, min(b.size, max(c.maxIn/firstFraction, growth*have))), b.bytes...)
+		}
+		n, err := c.tls.Read(b.bytes[have:min(cap(b.bytes), r.until)])
+		if b.bytes = b.bytes[:have+n]; err != nil {
+			return nil, err
+		}
+	}
+	if r.into = nil; len(b.bytes) == b.size {
+		m, err = wire.Decode(b.bytes)
+		*b = body{}
+	}
+	return m, err
+}
