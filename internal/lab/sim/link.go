@@ -25,7 +25,8 @@ func (k *link) heardBy(l *loop) bool {
 
 func (k *link) other(l *loop) (*loop, core.Peer) {
 	if l == k.client {
-		return k.server, k.server.Peer()
+		peer, _ := l.peerOf(k.server.Node)
+		return k.server, peer
 	}
 	return k.client, k.peer()
 }
@@ -64,11 +65,12 @@ func (l *loop) linkTo(p core.Peer) *link {
 }
 
 // dial returns a client's link to a server, or nil if none can be made.
-func (l *loop) dial(server *Node) *link {
-	if k := l.linkTo(server.Peer()); k != nil {
-		return k
+func (l *loop) dial(p core.Peer) *link {
+	server := l.server(p)
+	if i := slices.IndexFunc(l.links, func(k *link) bool { return k.server.Node == server }); i >= 0 {
+		return l.links[i]
 	}
-	if !server.Up() {
+	if !server.Up() || !l.finds(p) {
 		l.dialFails(server)
 		return nil
 	}
@@ -87,14 +89,20 @@ func (l *loop) dialFails(server *Node) {
 	}
 }
 
-func (l *loop) disconnect(server *Node) { l.post(func() { l.core.Disconnected(server.Peer()) }) }
+func (l *loop) disconnect(server *Node) {
+	l.post(func() {
+		if p, known := l.peerOf(server); known {
+			l.core.Disconnected(p)
+		}
+	})
+}
 
 // Hangup implements core.Env.
 func (l *loop) Hangup(p core.Peer) {
 	if k := l.linkTo(p); k != nil {
 		k.close(l)
 	} else if !p.Role.IsClient() && !l.role().IsClient() {
-		l.tell(l.w.server(p))
+		l.tell(l.server(p))
 	}
 }
 
@@ -141,9 +149,6 @@ func (w *World) Break(a, b *Node) {
 		}
 	}
 }
-
-// Servers lists the witnesses and then the coordinators.
-func (w *World) Servers() []*Node { return slices.Concat(w.Witnesses, w.Coordinators) }
 
 // screening is a client's message on its way to the core. It has a verdict once its check is done.
 type screening struct{ verdict func() }

@@ -22,6 +22,7 @@ type loop struct {
 	*Node
 	shard   uint16
 	core    core.Core
+	roster  *core.Roster
 	log     *slog.Logger
 	inbox   []func()
 	turnDue bool
@@ -34,7 +35,7 @@ type loop struct {
 }
 
 func newLoop(n *Node, shard uint16) *loop {
-	l := &loop{Node: n, shard: shard}
+	l := &loop{Node: n, shard: shard, roster: core.NewRoster(n.Member.File, shard, n.key())}
 	l.log = slog.New(handler{l})
 	return l
 }

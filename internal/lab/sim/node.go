@@ -22,6 +22,8 @@ type Node struct {
 	Member *cluster.Member
 	// Index is the node's place among the witnesses, coordinators or clients.
 	Index int
+	// Addresses are those at which a server can be dialled.
+	Addresses []string
 	// Load, if set, makes the node's cores at each Start, in place of the honest
 	// ones. The checks then hold the node to nothing.
 	Load func(replica.Config) (func(core.Env) core.Core, error)
@@ -63,7 +65,8 @@ func (w *World) newNode(name string, member *cluster.Member, index int) *Node {
 
 func (w *World) newServer(member *cluster.Member, index int) *Node {
 	n := w.newNode(cluster.NodeName(member.Credential.Role, index), member, index)
-	n.Markers = make([][]byte, w.Shards)
+	self, _ := member.File.Node(n.key())
+	n.Markers, n.Addresses, w.servers[n.key()] = make([][]byte, w.Shards), []string{self.Address}, n
 	for shard := range uint16(w.Shards) {
 		n.disks = append(n.disks, memfs.New(w.rng.Uint64()))
 		if n.role() != cluster.Witness {
@@ -85,7 +88,7 @@ func (n *Node) String() string { return n.Name }
 
 func (n *Node) role() cluster.Role { return n.Member.Credential.Role }
 
-// Peer is how other cores know a server.
+// Peer is how other cores know a server under the first cluster file.
 func (n *Node) Peer() core.Peer {
 	if n.isGateway() {
 		return core.Peer{Role: core.Via, N: n.Index, Key: n.Member.Credential.Key}
