@@ -23,13 +23,13 @@ func ClientTLS(m *cluster.Member, server sig.PublicKey) (*tls.Config, error) {
 		}
 		return nil
 	})
-	if err == nil && m.Credential.Role.May(cluster.Operator) {
+	if err == nil && m.Credential.Role >= cluster.Operator {
 		config.NextProtos = []string{staff}
 	}
 	return config, err
 }
 
-// staff is how nodes and operators announce themselves. No server agrees to it as a protocol.
+// staff is how nodes, gateways and operators announce themselves. No server agrees to it as a protocol.
 const staff = "lockledger-staff"
 
 // ClaimsStaff reports whether a dialler says that it is a node or an operator, which it has yet to prove.

@@ -57,6 +57,9 @@ func dial(ctx context.Context, member *cluster.Member, server target, silence, l
 	}
 	explain := config.VerifyConnection
 	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if server.peer.Role == core.Via {
+			return server.isGateway(state)
+		}
 		cert := state.PeerCertificates[0]
 		if c, err := cluster.Unchecked(cert); err != nil || c.Key != server.Key {
 			return explain(state)

@@ -57,8 +57,10 @@ func (s *Shell) Listen() error { return s.ListenOn("") }
 // ListenOn is Listen on another address, such as 0.0.0.0:7400, unless that is empty.
 func (s *Shell) ListenOn(address string) error {
 	self, ok := s.member.File.Node(s.member.Key.Public())
-	if !ok {
-		return errors.New("only a witness or a coordinator can listen")
+	if s.member.Credential.Role == cluster.Gateway {
+		self.Name = "gateway"
+	} else if !ok {
+		return errors.New("only a witness, a coordinator or a gateway can listen")
 	}
 	if address == "" {
 		address = self.Address

@@ -14,6 +14,8 @@ import (
 type dialOutcomes struct {
 	mu     sync.Mutex
 	latest error
+	// gateway is the outcome of the latest dial of one. It never stops a client, which then goes direct.
+	gateway error
 	// otherRelease has the witnesses whose last dial ended in ErrVersion, by shard and number.
 	otherRelease map[uint16]map[int]error
 }
@@ -21,6 +23,10 @@ type dialOutcomes struct {
 func (o *dialOutcomes) note(shard uint16, peer core.Peer, err error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if peer.Role == core.Via {
+		o.gateway = err
+		return
+	}
 	differs := errors.Is(err, ErrVersion)
 	if o.latest = err; differs {
 		o.latest = errors.New(err.Error()) // no longer ErrVersion, since one such server stops nothing
@@ -48,4 +54,11 @@ func (s *Shell) DialError() error {
 		}
 	}
 	return o.latest
+}
+
+// GatewayError says why the latest dial of a gateway failed, and is nil if it succeeded.
+func (s *Shell) GatewayError() error {
+	s.dials.mu.Lock()
+	defer s.dials.mu.Unlock()
+	return s.dials.gateway
 }

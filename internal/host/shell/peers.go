@@ -25,7 +25,8 @@ var errReplaced = errors.New("the peer made a newer link")
 // except that two witnesses have one each way, so that neither needs a rule
 // for dials that cross.
 func dials(from, to cluster.Role) bool {
-	return to == cluster.Witness || to == core.Abroad || to == cluster.Coordinator && from.IsClient()
+	return to == cluster.Witness || to == core.Abroad || to == cluster.Coordinator && from.IsClient() ||
+		(to == core.Via || to == cluster.Gateway) && from.May(cluster.Reader)
 }
 
 // linkID packs a peer and a direction into a key that is quick to look up.
@@ -64,7 +65,7 @@ func (l *Loop) linkTo(p core.Peer) *link {
 	if k := l.links[id]; k != nil || !dialled {
 		return k
 	}
-	to, listed := targetOf(l.roster.Load(), l.shard, p)
+	to, listed := l.target(p)
 	if !listed {
 		return nil
 	}
@@ -111,6 +112,7 @@ func (l *Loop) dial(k *link, to target, pause time.Duration) {
 		ended()
 		return
 	}
+	k.noteKey(c)
 	k.serve(c, nil, ended)
 }
 

@@ -33,7 +33,7 @@ func (e *env) SetRoster(r *core.Roster) {
 
 // renumber gives a link its server's number in the present roster. If there is none, it ends the link and returns false.
 func (l *Loop) renumber(k *link) bool {
-	if k.peer.Role.IsClient() {
+	if k.peer.Role.IsClient() || k.peer.Role == core.Via {
 		return true
 	}
 	roster := l.roster.Load()

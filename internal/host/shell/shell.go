@@ -22,6 +22,8 @@ type Shell struct {
 	Reached func(core.Stage, time.Duration)
 	// Lease, if set before Run, is that of a client's sessions. A dead link is then given up in time to renew on a new one.
 	Lease time.Duration
+	// Gateways, if set before Run, has the address of each core.Gateway.
+	Gateways []string
 	// Memory, if set before Listen, keeps clients' links within it, and paces their large messages to a witness.
 	Memory Memory
 

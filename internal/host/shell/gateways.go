@@ -1,0 +1,45 @@
+package shell
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+)
+
+// This file dials gateways. No cluster file lists them, so any key that the owner has enrolled as a gateway will do.
+
+// DialGateway connects to a gateway's core for one shard. The context bounds only the dial.
+func DialGateway(ctx context.Context, member *cluster.Member, shard uint16, address string) (*Conn, error) {
+	return dial(ctx, member, gatewayAt(address, rosterOf(member, shard), shard, core.Gateway(0)), 0, 0)
+}
+
+func gatewayAt(address string, roster *core.Roster, shard uint16, peer core.Peer) target {
+	return target{cluster.Node{Name: "gateway", Address: address}, roster, peer, shard}
+}
+
+// target returns the server or gateway that p stands for, and whether there is one.
+func (l *Loop) target(p core.Peer) (target, bool) {
+	if p.Role == core.Via {
+		return gatewayAt(l.shell.Gateways[p.N], l.roster.Load(), l.shard, p), true
+	}
+	return targetOf(l.roster.Load(), l.shard, p)
+}
+
+func (t target) isGateway(state tls.ConnectionState) error {
+	c, err := t.roster.File.Admit(state.PeerCertificates[0])
+	if err == nil && c.Role != cluster.Gateway {
+		return fmt.Errorf("a %s answers there, not a gateway", c.Role)
+	}
+	return err
+}
+
+// noteKey has a gateway's messages come with its key, so that a report names the right one.
+func (k *link) noteKey(c *Conn) {
+	if who, err := profiles.PeerOf(c.tls); err == nil && who.Role == cluster.Gateway {
+		k.loop.Do(func() { k.peer.Key = who.Key })
+	}
+}
