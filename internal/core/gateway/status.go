@@ -3,6 +3,7 @@ package gateway
 import (
 	"encoding/json"
 
+	"github.com/lockledger/lockledger/internal/base/build"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -17,7 +18,8 @@ type Counts struct {
 
 // Status is what a gateway says about itself in one shard.
 type Status struct {
-	Shard uint16 `json:"shard"`
+	Shard   uint16 `json:"shard"`
+	Version string `json:"version,omitempty"`
 	// Problem says why it cannot carry frames now. It is empty if it can.
 	Problem string `json:"problem,omitempty"`
 	Workers int    `json:"workers"` // sessions that it carries
@@ -31,7 +33,7 @@ type Status struct {
 func (g *Gateway) Status() Status {
 	s := Status{
 		Shard: g.uplink.Shard, Workers: len(g.bySession), Links: len(g.workers), Queued: g.bundles.queued.frames,
-		Batch: g.uplink.Certified().Index, Counts: g.counts,
+		Batch: g.uplink.Certified().Index, Counts: g.counts, Version: build.Version,
 	}
 	switch {
 	case g.barred:

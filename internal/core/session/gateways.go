@@ -1,6 +1,7 @@
 package session
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -72,6 +73,16 @@ func (r *route) settled() bool {
 		}
 	}
 	return r.carrier == r.gateways[0]
+}
+
+var errNoGateway = fmt.Errorf("%w directly, and nor does any gateway", ErrUnavailable)
+
+// unavailable is the error of a call that has waited in vain.
+func (s *Session) unavailable() error {
+	if len(s.route.gateways) > 0 && s.route.carrier == nil {
+		return errNoGateway
+	}
+	return ErrUnavailable
 }
 
 // Carrier returns the position of the gateway that carries the session's frames, or -1 if none does.

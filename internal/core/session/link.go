@@ -101,6 +101,10 @@ func (s *Session) busy() bool { return s.requests.Len()+len(s.frames) > 0 }
 
 // Disconnected implements core.Core.
 func (s *Session) Disconnected(p core.Peer) {
+	if p.Role == core.Via {
+		s.now = s.env.Now()
+		s.lostGateway(s.route.find(p))
+	}
 	if p.Role == cluster.Coordinator {
 		s.lostCoordinator(p.N)
 	}

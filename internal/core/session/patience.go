@@ -47,7 +47,7 @@ func (s *Session) giveUp(wait time.Duration) {
 	for _, r := range s.calls() {
 		queued := (r.closing == 0 || r.late) && len(r.Records) > 0 && r.Records[0].Ticket != 0
 		if !queued && r.Deadline <= s.now && min(p.waited-r.waited, s.now-r.called) >= Patience {
-			s.fail(r, ErrUnavailable)
+			s.fail(r, s.unavailable())
 		}
 	}
 }
