@@ -91,7 +91,8 @@ export function bodyFault(cluster: Cluster, header: Signed, body: Body): Fault |
   if (!carried.every((c) => isCertifiedWord(cluster, shard, c))) return { charge: "forged-outcome" };
   if (settles && !cluster.certifies(settles.certificate, shard, settles.position))
     return { charge: "false-certificate" };
-  const forged = frames.find((frame) => !isGenuine(cluster, shard, frame));
+  const all = frames.flatMap((frame) => [frame, ...frame.bundled]);
+  const forged = all.find((frame) => !isGenuine(cluster, shard, frame));
   return forged && frameFault("forged-frame", forged, "is the false one");
 }
 

@@ -1,9 +1,9 @@
 // A piece of evidence and its verdict, with the forms that rest on somebody's word: findings, reports and delay records.
 import { chargeNumbered, charges, type Fault } from "./charges.js";
 import { badBatch, badDelivery, badGrant, badProposal, type Cheat, fork, misfit, rivalProposals } from "./cheats.js";
-import { type Cluster, type Node, readHeader, type Signed } from "./cluster.js";
+import { type Cluster, readHeader, type Signed } from "./cluster.js";
 import { zeroHash } from "./crypto.js";
-import { readExcerpt, sessionOf } from "./frame.js";
+import { readClientRole, readExcerpt, sessionOf } from "./frame.js";
 import { ascend, decode, hex, int, isZero, must, type Read, type Reader, sessionName } from "./reader.js";
 
 type Check = (cluster: Cluster) => Verdict;
@@ -33,7 +33,7 @@ function proof(read: Read<Cheat>): Read<Check> {
       const fault = cheat(cluster);
       const { shard, epoch, leader } = fault.header;
       const accusation = { charge: fault.charge, shard, epoch, accused: leader };
-      const signers = [accusedOf(cluster, accusation).name];
+      const signers = [accusedOf(cluster, accusation)];
       return verdict(cluster, accusation, fault, { kind: "proof", deposes: true, signers });
     };
   };
@@ -76,9 +76,9 @@ function finding(r: Reader): Check {
 
 function report(r: Reader): Check {
   const { accusation, worker, role, enrolment, particulars, encoded, signature } = r.signed(() => ({
-    accusation: readAccusation(r, 32, 35),
+    accusation: readAccusation(r, 32, 36),
     worker: r.key(),
-    role: r.u8(1, 3),
+    role: readClientRole(r),
     enrolment: r.sig(),
     particulars: readParticulars(r),
     received: r.bytes(0, 64 << 10),
@@ -167,10 +167,12 @@ const bearsOn = (cluster: Cluster, { header }: Particulars, accusation: Accusati
     header.leader.equals(accusation.accused) &&
     cluster.headerSigned(header));
 
-function accusedOf(cluster: Cluster, accusation: Accusation): Node {
+/** The accused coordinator's name. A gateway has none. */
+function accusedOf(cluster: Cluster, accusation: Accusation): string {
   const node = cluster.coordinator(accusation.accused);
-  must(node && accusation.shard < cluster.shards.length, "stranger", "the cluster has no such coordinator or shard");
-  return node;
+  const fits = !node === (accusation.charge === "bad-gateway");
+  must(fits && accusation.shard < cluster.shards.length, "stranger", "the cluster has no such coordinator or shard");
+  return node?.name ?? "";
 }
 
 function verdict(
@@ -187,7 +189,7 @@ function verdict(
     shard: accusation.shard,
     epoch: String(accusation.epoch),
     key: hex(accusation.accused),
-    coordinator: accusedOf(cluster, accusation).name,
+    coordinator: accusedOf(cluster, accusation),
     batch: String(header?.index ?? 0),
     record: record ? hex(record) : "",
     deed: charges[accusation.charge][1] as string,

@@ -1,9 +1,16 @@
 // Frames, and the session's id that follows from the first.
 import { digest, sha256, verifies, zeroHash } from "./crypto.js";
-import { int, must, type Reader, within } from "./reader.js";
+import { decode, int, must, type Reader, within } from "./reader.js";
 
 export const sessionOf = (short: bigint, key: Buffer, firstFrame: Buffer): Buffer =>
   Buffer.concat([int(8, short), digest(2, "session", zeroHash, int(8, short), key, firstFrame)]);
+
+/** The role of a reader, a worker, an operator or a gateway. */
+export function readClientRole(r: Reader): number {
+  const role = r.u8();
+  must([1, 2, 3, 6].includes(role), "malformed", "the role is not a client's");
+  return role;
+}
 
 const readStart = (r: Reader) => ({
   cluster: r.hash(),
@@ -11,18 +18,21 @@ const readStart = (r: Reader) => ({
   signer: r.key(),
   cited: r.u64(),
   lease: within(r.i64(), 1e9, 300e9),
-  role: r.u8(1, 3),
+  role: readClientRole(r),
   enrolment: r.sig(),
 });
 
 /** A frame's first byte gives its layout. */
-const [plain, cosigned] = [2, 3];
+const [plain, cosigned, withVia, bundle] = [2, 3, 4, 8];
 
 function readHead(r: Reader) {
-  const layout = r.u8(plain, cosigned);
+  const first = r.u8(plain, bundle);
+  const layout = first & ~withVia;
   const head = { shard: r.u16(), number: within(r.u64(), 1, Infinity), key: r.key(), sent: r.i64(), acked: r.u64() };
   r.bytes(0, 2048); // the timing, which only an audit reads
-  must(layout === plain || head.number === 1n, "malformed", "only a first frame has a cosignature");
+  if (first & withVia) r.session(); // the gateway, which only a replay reads
+  const fits = layout === plain || layout === (head.number === 1n ? cosigned : bundle);
+  must(fits, "malformed", "the layout does not fit the frame's number");
   return head.number === 1n
     ? { ...head, start: readStart(r), cosignature: layout === cosigned ? r.sig() : undefined }
     : { ...head, session: r.session(), prev: r.hash(), cosignature: undefined };
@@ -40,16 +50,33 @@ function readNamed<T extends { opsHash: Buffer }>(r: Reader, readRest: () => T) 
 
 export const readExcerpt = (r: Reader) => readNamed(r, () => ({ opsHash: r.hash() }));
 
-export const readFrame = (r: Reader) =>
+const readOuterFrame = (r: Reader) =>
   readNamed(r, () => {
     const ops = r.bytes(0, 2 << 20);
     return { ops, opsHash: sha256(ops), signature: r.sig() };
   });
-export type Frame = ReturnType<typeof readFrame>;
+export type Frame = ReturnType<typeof readOuterFrame>;
+
+function readBundled(r: Reader): Frame[] {
+  r.u8(0x7f, 0x7f);
+  const frames: Frame[] = [];
+  do {
+    must(r.peek() !== bundle, "malformed", "a bundle holds another");
+    frames.push(readOuterFrame(r));
+    must(frames.length === 1 || r.at <= 64 << 10, "malformed", "the bundle is too large");
+  } while (!r.done);
+  return frames;
+}
+
+/** Reads a frame, with those in it if it is a bundle. */
+export function readFrame(r: Reader) {
+  const frame = readOuterFrame(r);
+  return { ...frame, bundled: frame.encoded[0] === bundle ? decode(frame.ops, readBundled) : [] };
+}
 
 /** A cosignature is the signer's, over the frame as it would be in the plain layout. A frame without one passes. */
 export function cosignatureHolds({ start, cosignature, encoded, opsHash }: Frame): boolean {
   if (!start || !cosignature) return true;
-  const head = [Buffer.of(plain), encoded.subarray(1, -cosignature.length)];
+  const head = [Buffer.of(encoded.readUInt8() - cosigned + plain), encoded.subarray(1, -cosignature.length)];
   return verifies(start.signer, digest(2, "cosignature", zeroHash, ...head, opsHash), cosignature);
 }

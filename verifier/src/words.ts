@@ -23,7 +23,7 @@ export function tellVerdict(v: Verdict): string[] {
   const record = v.record && `record ${quote(v.record)}, `;
   const batch = v.batch === "0" ? "" : `, batch ${v.batch}`;
   return [
-    `Valid ${v.kind} ${v.id} (${v.charge}): ${v.coordinator} ${v.deed}.`,
+    `Valid ${v.kind} ${v.id} (${v.charge}): ${v.coordinator || `the gateway with the key ${v.key}`} ${v.deed}.`,
     ...(v.detail ? [`In particular: ${v.detail}.`] : []),
     `Where: ${record}shard ${v.shard}, epoch ${v.epoch}${batch}.`,
     `It rests on ${restsOn[v.kind]}. It ${v.deposes ? "deposes" : "does not depose"} the coordinator.`,

@@ -121,6 +121,8 @@ func (s *Session) caught(from core.Peer, d *wire.Delivery, fault error) {
 	case errors.Is(fault, ErrForked), errors.Is(fault, ErrUnasked), errors.Is(fault, ErrNotAsked):
 		accusation.Charge, accusation.Epoch = evidence.WrongReply, d.Header.Epoch
 		s.show(&d.Header)
+	case from.Role == core.Via: // which could have made it out of an honest leader's words
+		accusation.Charge, accusation.Accused = evidence.BadGateway, from.Key
 	}
 	var particulars evidence.Particulars
 	if bad, ok := errors.AsType[*verify.EntryError](fault); ok {

@@ -25,6 +25,7 @@ const (
 	WrongReply                     // a certified delivery does not fit the worker's own requests and parts
 	KeptBack                       // a delivery skips one of the session's parts
 	VoidReceipt                    // a receipt was not honoured
+	BadGateway                     // a gateway passed on a false reply. The accused is its key, and no coordinator's
 	endReports
 )
 
@@ -61,7 +62,7 @@ const Retired Charge = 128
 var chargeNames = []string{
 	WrongResult: "wrong-result", WrongBatch: "wrong-batch", Usurped: "usurped",
 
-	BadReply: "bad-reply", WrongReply: "wrong-reply", KeptBack: "kept-back", VoidReceipt: "void-receipt",
+	BadReply: "bad-reply", WrongReply: "wrong-reply", KeptBack: "kept-back", VoidReceipt: "void-receipt", BadGateway: "bad-gateway",
 
 	HeldWrite: "held-write", WithheldFrame: "withheld-frame", WithheldExpiry: "withheld-expiry", WithheldOutcome: "withheld-outcome",
 	WithheldRoom: "withheld-room",

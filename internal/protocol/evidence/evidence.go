@@ -202,16 +202,19 @@ func (v *Verdict) Join(f *cluster.File, other *Verdict) (*Verdict, error) {
 // verdict starts the verdict on an accusation. The deed completes "The coordinator ...".
 func verdict(f *cluster.File, accusation Accusation, h *wire.Header, deed string, reporter ...byte) (*Verdict, error) {
 	n := f.Coordinator(accusation.Accused)
-	if n < 0 || int(accusation.Shard) >= len(f.Shards) {
+	if (n < 0) != (accusation.Charge == BadGateway) || int(accusation.Shard) >= len(f.Shards) {
 		return nil, errors.New("it names a coordinator or shard that the cluster does not have")
 	}
-	v := &Verdict{Kind: accusation.Charge.Kind(), Accusation: accusation, Coordinator: f.Coordinators[n].Name}
+	v, who := &Verdict{Kind: accusation.Charge.Kind(), Accusation: accusation}, fmt.Sprint("the gateway with the key ", accusation.Accused)
+	if n >= 0 {
+		v.Coordinator, who = f.Coordinators[n].Name, f.Coordinators[n].Name
+	}
 	name := sig.Digest("lockledger/2/accusation", f.ID, append(codec.Append(nil, &accusation), reporter...))
 	v.ID = name.String()[:16]
 	place := fmt.Sprintf("shard %d, epoch %d", accusation.Shard, accusation.Epoch)
 	if h != nil {
 		v.Batch, place = h.Index, fmt.Sprintf("%s, batch %d", place, h.Index)
 	}
-	v.Summary = fmt.Sprintf("%s %s (%s).", v.Coordinator, deed, place)
+	v.Summary = fmt.Sprintf("%s %s (%s).", who, deed, place)
 	return v, nil
 }

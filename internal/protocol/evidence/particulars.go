@@ -65,7 +65,7 @@ func (a *Particulars) deed(charge Charge) string {
 		return fmt.Sprintf("kept out of the log for %v what a majority of witnesses had said of their memory or disk", delay)
 	case Usurped:
 		return "signed a header in an epoch that another coordinator leads"
-	case BadReply:
+	case BadReply, BadGateway:
 		return fmt.Sprintf("sent session %v a reply%s that fails its checks", a.Session, on)
 	case WrongReply:
 		return fmt.Sprintf("sent session %v a certified reply%s that does not fit what it had asked for and been given", a.Session, on)

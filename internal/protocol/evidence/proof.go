@@ -207,6 +207,7 @@ func badBody(f *cluster.File, h *wire.Header, body *wire.Body, signed string) (*
 		deed = fmt.Sprintf("stamped %s ahead of %s, which by the workers' signed send times comes first", describe(&frames[i-1]), describe(&frames[i]))
 		record, swapped = FirstClaim(&frames[i], lock.Shared), []string{frameName(&frames[i]), frameName(&frames[i-1])}
 	case ForgedFrame:
+		frames = verify.Unbundled(frames)
 		forged := &frames[slices.Index(verify.Frames(f, h.Shard, frames), false)]
 		deed, record = fmt.Sprintf("stamped %s, which no enrolled worker signed for this shard", describe(forged)), FirstClaim(forged, lock.Shared)
 	}

@@ -112,7 +112,9 @@ func voidBatch(name string, b wire.Batch, failure string) piece {
 	return fails(name, &evidence.BadBatch{Batch: b}, failure)
 }
 
-func batches() []piece { return slices.Concat(bodies(), frames(), newViews(), carriedOutcomes()) }
+func batches() []piece {
+	return slices.Concat(bodies(), frames(), bundles(), newViews(), carriedOutcomes())
+}
 
 func bodies() []piece {
 	parent, empty := header(func(h *wire.Header) { h.Index-- }), batch(wire.Body{})

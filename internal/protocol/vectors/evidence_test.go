@@ -34,7 +34,10 @@ type piece struct {
 func accuse(kind evidence.Kind, c evidence.Accusation, h *wire.Header, record string, reporter ...byte) *verdict {
 	v := &verdict{
 		ID: digest("accusation", id, append(encode(&c), reporter...)).String()[:16], Kind: kind, Charge: c.Charge, Shard: c.Shard, Epoch: c.Epoch,
-		Key: c.Accused, Coordinator: x.File.Coordinators[x.File.Coordinator(c.Accused)].Name, Record: hexed(record),
+		Key: c.Accused, Record: hexed(record),
+	}
+	if n := x.File.Coordinator(c.Accused); n >= 0 {
+		v.Coordinator = x.File.Coordinators[n].Name
 	}
 	if h != nil {
 		v.Batch = h.Index

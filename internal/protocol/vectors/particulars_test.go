@@ -104,7 +104,11 @@ func reports() []piece {
 	bare := func(e *evidence.Report) { e.Particulars, e.Received = evidence.Particulars{}, nil }
 	all := []piece{
 		told("a reader's, without particulars", report(x.Client(cluster.Reader, 0), charge, bare)),
-		fails("charge 36", report(worker, 36), "malformed"),
+		told("a gateway's", report(gateway, charge, bare)),
+		told("about a gateway", report(worker, evidence.BadGateway, bare, aboutGateway)),
+		fails("about a gateway, with a header", report(worker, evidence.BadGateway, aboutGateway), "unsigned"),
+		fails("a gateway's charge against a coordinator", report(worker, evidence.BadGateway, bare), "stranger"),
+		fails("charge 47", report(worker, 47), "malformed"),
 		fails("a finding's charge", report(worker, evidence.WrongResult), "malformed"),
 		fails("a coordinator's", report(x.Coordinator(1), charge), "malformed"),
 		fails("a role that the owner did not give", report(worker, charge, func(e *evidence.Report) { e.Worker.Role = cluster.Operator }), "unsigned"),

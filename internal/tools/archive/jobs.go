@@ -32,8 +32,8 @@ func jobKey(file uint64, id []byte) uint64 {
 func jobKeys(keys []uint64, file uint64, s *follow.Stretch) []uint64 {
 	var op wire.Op
 	for _, b := range s.Batches {
-		for i := range b.Parsed.Frames {
-			_ = op.ReadEach(b.Parsed.Frames[i].Ops, func() bool { // nonsense was never run
+		for _, f := range wire.WithBundled(b.Parsed.Frames) {
+			_ = op.ReadEach(f.Ops, func() bool { // nonsense was never run
 				for _, c := range op.Claims {
 					if wire.IsOnce(c.Name) && (op.Verb != wire.Look || wire.LooksNameAttempts.In(b.Header.Rules)) {
 						keys = append(keys, jobKey(file, c.Name))

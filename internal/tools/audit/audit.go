@@ -14,6 +14,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/archive"
 	"github.com/lockledger/lockledger/internal/tools/follow"
 )
@@ -279,7 +280,7 @@ func (s *auditor) note(step *follow.Step) {
 			s.tally.orders = append(s.tally.orders, newOrder(step, s.run.To, o))
 		}
 	}
-	s.run.Frames += uint64(len(step.Parsed.Frames))
+	s.run.Frames += uint64(wire.CountWithBundled(step.Parsed.Frames))
 	if s.run.From.IsZero() {
 		s.run.From = s.run.To
 	}

@@ -77,8 +77,8 @@ func (b scanned) cites(file *cluster.File) (cites []cite) {
 		add(cite{m.Origin().Shard, m.Headers[0].Cite(file.ID)})
 	}
 	var op wire.Op
-	for i := range b.Parsed.Frames {
-		_ = op.ReadEach(b.Parsed.Frames[i].Ops, func() bool { // nonsense was never run
+	for _, f := range wire.WithBundled(b.Parsed.Frames) {
+		_ = op.ReadEach(f.Ops, func() bool { // nonsense was never run
 			if op.Verb == wire.Cite {
 				add(cite{op.Shard, wire.Citation{Index: op.Number, Hash: op.Hash}})
 			}

@@ -97,7 +97,7 @@ func (s *sample) add(file *cluster.File, logged []byte) error {
 	s.bytes += len(logged)
 	s.oldest, s.newest = min(cmp.Or(s.oldest, b.Seen), b.Seen), max(s.newest, b.Seen)
 	var op wire.Op
-	for _, f := range b.Parsed.Frames {
+	for _, f := range wire.WithBundled(b.Parsed.Frames) {
 		_ = op.ReadEach(f.Ops, func() bool { // nonsense asks for nothing
 			s.count(op.Claims)
 			return true
