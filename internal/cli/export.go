@@ -13,6 +13,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/durable"
 	"github.com/lockledger/lockledger/internal/core/ledger"
+	"github.com/lockledger/lockledger/internal/host/changes"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/dataset"
@@ -23,7 +24,8 @@ func init() {
 		name: "export", group: groupData, order: 20, flags: &exportCommand{},
 		summary: "Write all records as CSV or JSON Lines, as of one moment.",
 		detail: "It takes no lock, and settlement goes on. The export has every write that was acknowledged before it began, " +
-			"and no half transfer. Records are sorted by name, and `lockledger import` reads back the same bytes.",
+			"and no half transfer. Records are sorted by name, and `lockledger import` reads back the same bytes. " +
+			"On standard error it prints the cursor from which `lockledger changes` goes on.",
 		example: "lockledger export --profile cluster/reader balances.csv\nlockledger export --prefix acct/ --format jsonl | jq .value",
 	})
 }
@@ -65,6 +67,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 }
 
 func (c *exportCommand) write(ctx context.Context, member *cluster.Member, out io.Writer, finish func() error) error {
+	changes.Witnesses{Member: member}.Announce(ctx) // first, so that they keep all changes after the cut
 	cut, err := c.cut(ctx, member)
 	if err != nil {
 		return err
@@ -87,5 +90,8 @@ func (c *exportCommand) write(ctx context.Context, member *cluster.Member, out i
 		return err
 	}
 	fmt.Fprintf(os.Stderr, "Exported %d records %s.\n", len(records), asOf(cut.Time))
+	if !cut.Salvaged {
+		fmt.Fprintf(os.Stderr, "Cursor: %v\n", cut.Name())
+	}
 	return nil
 }

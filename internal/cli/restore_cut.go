@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/tools/backup"
 	"github.com/lockledger/lockledger/internal/tools/follow"
 )
@@ -15,9 +16,9 @@ import (
 
 // ReplayFlags is embedded by restore.
 type ReplayFlags struct {
-	Archive string       `placeholder:"DIR" help:"Go on from the backup through this archive, up to --cut or --until. Every site needs it and the cut too."`
-	Cut     follow.CutID `placeholder:"CUT" help:"With --archive: end exactly at this cut. History prints the cut before each write."`
-	Until   time.Time    `placeholder:"TIME" help:"With --archive: look up the cut that keeps what history dates before this time, such as 2027-01-05T09:00:00.250Z."`
+	Archive string      `placeholder:"DIR" help:"Go on from the backup through this archive, up to --cut or --until. Every site needs it and the cut too."`
+	Cut     feed.Cursor `placeholder:"CUT" help:"With --archive: end exactly at this cut. History prints the cut before each write, and a cursor of changes without a dot is one too."`
+	Until   time.Time   `placeholder:"TIME" help:"With --archive: look up the cut that keeps what history dates before this time, such as 2027-01-05T09:00:00.250Z."`
 }
 
 func (f *ReplayFlags) check() error {
@@ -32,7 +33,11 @@ func (f *ReplayFlags) check() error {
 
 // replay opens a backup and goes on through the archive.
 func (f *ReplayFlags) replay(ctx context.Context, path string, known []*cluster.File) (*backup.Backup, error) {
-	return backup.OpenUntil(ctx, path, f.Archive, follow.Target{Cut: f.Cut, Until: f.Until}, known...)
+	target := follow.Target{Cut: f.Cut.Cut, Until: f.Until}
+	if f.Cut.Step != 0 {
+		target.Inside = &f.Cut.Shard
+	}
+	return backup.OpenUntil(ctx, path, f.Archive, target, known...)
 }
 
 // cutFlags gives the flags that take another restore to the same cut, if there is one.

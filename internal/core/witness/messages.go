@@ -68,6 +68,8 @@ func (w *Witness) receive(from core.Peer, m wire.Message) {
 		w.receiveRead(from, m)
 	case *wire.FetchTimes:
 		w.server.Times(from, m)
+	case *wire.FetchChanges:
+		w.changes.Receive(from, m)
 	case *wire.Evidence, *wire.Portion, *wire.FetchPortion, *wire.Custody, *wire.Uncertified, *wire.Notice:
 		w.receiveEvidence(from, m)
 	default:

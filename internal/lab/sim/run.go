@@ -77,6 +77,7 @@ func Run(seed uint64, log io.Writer, trace bool) (result Result, err error) {
 	r.watchLeases()
 	r.watchEvidence()
 	r.startGateways()
+	checkFeed := r.startFeed()
 	r.startLoad()
 	r.startFaults()
 	r.startBusy()
@@ -95,6 +96,7 @@ func Run(seed uint64, log io.Writer, trace bool) (result Result, err error) {
 	if r.Err() == nil {
 		r.checkHistory()
 		r.checkForged()
+		checkFeed()
 	}
 	r.counts["disks set aside"] = r.asides
 	result.Digest, result.Messages, result.Time, result.Counts = r.Digest(), r.Sent(), r.now, r.counts

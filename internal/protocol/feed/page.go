@@ -34,6 +34,18 @@ func (p *Page) Next() (*Batch, error) {
 	return b, codec.Decode(p.take(), b)
 }
 
+// Batches returns all of the page's.
+func (p Page) Batches() (all []*Batch, _ error) {
+	for len(p) > 0 {
+		b, err := p.Next()
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, b)
+	}
+	return all, nil
+}
+
 // Skip is Next for a caller that needs only the batch's mark.
 func (p *Page) Skip() (at Mark, _ error) {
 	c := codec.Reader(p.take())

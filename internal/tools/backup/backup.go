@@ -18,6 +18,7 @@ import (
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/follow"
 	"github.com/lockledger/lockledger/internal/tools/pack"
@@ -38,7 +39,7 @@ type Backup struct {
 	Witnesses int `json:"witnesses"`
 
 	// Cut and Edges are set if it has gone on through an archive. See follow.Cut.
-	Cut   follow.CutID  `json:"-"`
+	Cut   feed.CutID    `json:"-"`
 	Edges []follow.Edge `json:"-"`
 
 	// File names those witnesses. It comes from the backup, and so vouches only for itself.

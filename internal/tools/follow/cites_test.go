@@ -9,6 +9,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/follow"
 	"github.com/lockledger/lockledger/internal/tools/follow/followtest"
@@ -97,7 +98,7 @@ func (a *archived) sides(t *testing.T, err error) (values [][2]string) {
 func (a *archived) cutAt(batches ...int) (target follow.Target) {
 	for shard, batch := range batches {
 		p := a.Disks[shard].Batches[batch-1].Position()
-		target.Cut.Shards = append(target.Cut.Shards, follow.MarkOf(p.Index, p.Hash))
+		target.Cut.Shards = append(target.Cut.Shards, feed.MarkOf(p.Index, p.Hash))
 	}
 	return target
 }
@@ -135,6 +136,20 @@ func TestEveryCutHasATransferWholeOrIsRefused(t *testing.T) {
 	}
 }
 
+func TestACursorInsideABatchIsRefusedWithTheCutsOnEachSide(t *testing.T) {
+	a := newArchived(t)
+	last := len(a.Disks[0].Batches)
+	a.pass(time.Millisecond)
+	inside := a.cutAt(last, last)
+	inside.Inside = new(uint16(1))
+	_, err := a.restore(t, inside)
+	for _, side := range []follow.Target{a.cutAt(last, last), a.cutAt(last, last+1)} {
+		if err == nil || !strings.Contains(err.Error(), "--cut "+side.Cut.String()+" ") {
+			t.Errorf("%v is not offered: %v", side.Cut, err)
+		}
+	}
+}
+
 func TestACutThatTheLogLacksIsRefused(t *testing.T) {
 	a := newArchived(t)
 	last := len(a.Disks[0].Batches)
@@ -154,19 +169,6 @@ func TestACutThatTheLogLacksIsRefused(t *testing.T) {
 	}
 	if _, err := l.restore(t, follow.Target{Cut: l.cutAfter(7)}); err == nil || !strings.Contains(err.Error(), "an older backup") {
 		t.Errorf("a cut before the backup: %v", err)
-	}
-}
-
-func TestACutHasOneSpelling(t *testing.T) {
-	const good = "1204-9f3c2a71d0b4e655_0-0000000000000000"
-	var id follow.CutID
-	if err := id.UnmarshalText([]byte(good)); err != nil || id.String() != good || id.Shards[0].Batch != 1204 {
-		t.Errorf("got %v (%v)", id, err)
-	}
-	for _, bad := range []string{"", "1204", good[:20], good + "_", good + "0", good + ".3", "0" + good, "+" + good, strings.ToUpper(good), "99999999999999999999-9f3c2a71d0b4e655"} {
-		if id.UnmarshalText([]byte(bad)) == nil {
-			t.Errorf("%q is taken for %v", bad, id)
-		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -31,7 +32,7 @@ type Cut struct {
 	// Doubts, which only a salvage has, says where a transfer may be half there.
 	Doubts []string
 	// ID and Edges, which only Reach sets, name the cut and say where each shard ends.
-	ID    CutID
+	ID    feed.CutID
 	Edges []Edge
 	// Forged holds each shard's first Step.Forged. The cut is good all the same.
 	Forged []*Fault
@@ -137,6 +138,14 @@ func NewCut(file *cluster.File, ledgers []*ledger.Ledger, vouchers []Vouchers, d
 	}
 	ledger.Complete(ledgers)
 	return c, nil
+}
+
+// Name returns the last batch of each shard.
+func (c *Cut) Name() (id feed.CutID) {
+	for _, l := range c.Ledgers {
+		id.Shards = append(id.Shards, feed.MarkOf(l.Tip().Index, l.Tip().Hash))
+	}
+	return id
 }
 
 // For reports whether a witness has the batch at end in its log.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/feed"
 )
 
 // This file finds the cut before a batch. It puts the batches of all shards in one order: each after all that it
@@ -26,7 +27,7 @@ type BatchID struct {
 type CutBefore struct {
 	BatchID
 	When // of the batch
-	CutID
+	feed.CutID
 }
 
 // outline is what a merge keeps of a batch.
@@ -92,11 +93,11 @@ func (r *reel) due() int64 {
 }
 
 // mark is where the shard stands. That is unknown before its log starts, and in a gap.
-func (r *reel) mark(ctx context.Context) (_ Mark, known bool) {
+func (r *reel) mark(ctx context.Context) (_ feed.Mark, known bool) {
 	if head := r.head(ctx); head != nil {
-		return MarkOf(r.last.index, r.last.hash), head.prev == r.last.hash
+		return feed.MarkOf(r.last.index, r.last.hash), head.prev == r.last.hash
 	}
-	return MarkOf(r.last.index, r.last.hash), r.last.index != 0
+	return feed.MarkOf(r.last.index, r.last.hash), r.last.index != 0
 }
 
 type merge struct {
@@ -150,11 +151,11 @@ func (m *merge) take(ctx context.Context, r *reel) {
 	r.last, r.ahead = b, r.ahead[1:]
 }
 
-func (m *merge) cut(ctx context.Context) (id CutID) {
+func (m *merge) cut(ctx context.Context) (id feed.CutID) {
 	for _, r := range m.reels {
 		mark, known := r.mark(ctx)
 		if !known {
-			return CutID{}
+			return feed.CutID{}
 		}
 		id.Shards = append(id.Shards, mark)
 	}

@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -23,8 +25,10 @@ type Logs func(shard uint16, after uint64) (Source, error)
 
 // Target says where a replay from a backup ends: at a cut or, if there is none, at the one that is looked up for a time.
 type Target struct {
-	Cut   CutID
+	Cut   feed.CutID
 	Until time.Time
+	// Inside is set for a cursor that lies inside this shard's batch after the cut, and so is refused.
+	Inside *uint16
 }
 
 // Reach replays a backup's ledgers to exactly the target. If that names no one cut, or one that halves a transfer, the error is a *Refusal.
@@ -41,6 +45,9 @@ func Reach(ctx context.Context, file *cluster.File, ledgers []*ledger.Ledger, vo
 		k := &track{Replay: NewReplay(ctx, file, uint16(shard), l, source), shard: uint16(shard), base: l.Tip(), baseTime: l.LastCertified(), cites: map[ledger.Need]uint64{}}
 		defer k.Close()
 		t.all = append(t.all, k)
+	}
+	if target.Inside != nil {
+		return nil, t.refuseInside(ctx, *target.Inside)
 	}
 	err := t.reach(ctx)
 	if err == nil {
@@ -122,28 +129,47 @@ func (t *tracks) reach(ctx context.Context) error {
 }
 
 // aim checks that the backup or the archive has a cut's batch, before anything is replayed.
-func (t *tracks) aim(ctx context.Context, k *track, mark Mark) error {
+func (t *tracks) aim(ctx context.Context, k *track, mark feed.Mark) error {
 	k.goal, k.limit = mark.Batch, mark.Batch
-	hash := k.base.Hash
+	ours := feed.MarkOf(k.start, k.base.Hash)
 	if mark.Batch < k.start {
 		return fmt.Errorf("that cut ends at batch %d, but the backup goes up to batch %d; give an older backup, if the cut is of this cluster", mark.Batch, k.start)
 	} else if mark.Batch > k.start {
-		s, err := t.scan(k.shard, mark.Batch-1)
-		var b scanned
-		if err == nil {
-			b, err = s.next(ctx)
-		}
-		if errors.Is(err, io.EOF) {
-			return beyondArchive(mark.Batch)
-		} else if err != nil {
+		var err error
+		if ours, err = t.markOf(ctx, k.shard, mark.Batch); err != nil {
 			return err
 		}
-		hash = b.Position.Hash
 	}
-	if ours := MarkOf(mark.Batch, hash); ours != mark {
+	if ours != mark {
 		return fmt.Errorf("that cut is of another cluster or history: it has %v, where this log has %v", mark, ours)
 	}
 	return nil
+}
+
+func (t *tracks) markOf(ctx context.Context, shard uint16, batch uint64) (feed.Mark, error) {
+	s, err := t.scan(shard, batch-1)
+	var b scanned
+	if err == nil {
+		b, err = s.next(ctx)
+	}
+	if errors.Is(err, io.EOF) {
+		return feed.Mark{}, beyondArchive(batch)
+	} else if err != nil {
+		return feed.Mark{}, err
+	}
+	return feed.MarkOf(batch, b.Position.Hash), nil
+}
+
+// refuseInside gives the cuts before and after a shard's batch. The feed enters a batch only once the cut has all that it cites.
+func (t *tracks) refuseInside(ctx context.Context, shard uint16) error {
+	before := t.target.Cut
+	after := feed.CutID{Shards: slices.Clone(before.Shards)}
+	err := t.each(func(k *track) error { return t.aim(ctx, k, before.Shards[k.shard]) })
+	if err == nil {
+		after.Shards[shard], err = t.markOf(ctx, shard, before.Shards[shard].Batch+1)
+	}
+	return cmp.Or(err, fmt.Errorf("that cursor is inside batch %d of shard %d, and a restore keeps only whole batches\nChoose one of these cuts:\n"+
+		"  --cut %v   ends before that batch\n  --cut %v   ends with it", after.Shards[shard].Batch, shard, before, after))
 }
 
 func beyondArchive(batch uint64) error {
@@ -172,9 +198,10 @@ func (t *tracks) advance(k *track) error {
 // finish completes the transfers that are under way, and says where each shard ends.
 func (t *tracks) finish(ctx context.Context, ledgers []*ledger.Ledger, vouchers []Vouchers) (*Cut, error) {
 	c := &Cut{Ledgers: ledgers, Vouchers: vouchers}
+	c.ID = c.Name()
 	for _, k := range t.all { // one at a time, since each reads the others, and may need a copy of its shard
 		tip := k.Ledger.Tip()
-		c.Batches, c.ID.Shards = append(c.Batches, tip.Index), append(c.ID.Shards, MarkOf(tip.Index, tip.Hash))
+		c.Batches = append(c.Batches, tip.Index)
 		k.edge.Batch, k.edge.Unread = tip.Index, t.findDropped(k)
 		if at := cmp.Or(k.edge.Latest, time.Unix(0, k.baseTime).UTC()); at.Unix() > 0 && at.After(c.Time) {
 			c.Time = at

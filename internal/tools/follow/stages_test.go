@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
+	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/tools/follow"
 )
 
@@ -89,9 +90,9 @@ func TestClocksThatWereSetBackInAStallAreNotCorrected(t *testing.T) {
 }
 
 // cutAfter returns the cut that ends with the write that makes a count.
-func (l *timeline) cutAfter(count int) follow.CutID {
+func (l *timeline) cutAfter(count int) feed.CutID {
 	p := l.Batches[count+1].Position()
-	return follow.CutID{Shards: []follow.Mark{follow.MarkOf(p.Index, p.Hash)}}
+	return feed.CutID{Shards: []feed.Mark{feed.MarkOf(p.Index, p.Hash)}}
 }
 
 // The times have no settings, as under rules 1.

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/tools/follow"
 )
 
@@ -13,7 +14,7 @@ import (
 // cutBefore says that the entry's cut ends just before a batch.
 func (e *Entry) cutBefore(step *follow.Step) {
 	h := &step.Header
-	e.before, e.prev = follow.BatchID{Shard: h.Shard, Batch: h.Index}, follow.MarkOf(h.Index-1, h.Prev)
+	e.before, e.prev = follow.BatchID{Shard: h.Shard, Batch: h.Index}, feed.MarkOf(h.Index-1, h.Prev)
 }
 
 // findCuts sets the items' cuts. With several shards, it reads the logs of all.
@@ -23,7 +24,7 @@ func findCuts[T any](ctx context.Context, scope follow.Scope, items []T, entry f
 		switch e := entry(&items[i]); {
 		case e.before.Batch == 0 || e.Disputed:
 		case len(scope.File.Shards) == 1:
-			e.Cut.Shards = []follow.Mark{e.prev}
+			e.Cut.Shards = []feed.Mark{e.prev}
 		default:
 			wanted[e.before] = append(wanted[e.before], e)
 		}

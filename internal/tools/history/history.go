@@ -11,6 +11,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/format1"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/follow"
@@ -76,13 +77,13 @@ type Entry struct {
 	Ending string `json:"ending,omitempty"`
 	// Cut, for a write, is the cut just before its batch or, if another shard decided it, before that decision.
 	// It is missing in log of format 1, after a fault, and if another shard's log from then could not be read.
-	Cut follow.CutID `json:"cut,omitzero"`
+	Cut feed.CutID `json:"cut,omitzero"`
 	// Disputed entries are what the rules give from the fault on. The coordinator signed others.
 	Disputed bool `json:"disputed,omitempty"`
 
 	// before is the batch that a write's cut ends before, and prev the one before that. Both are zero if it can have no cut.
 	before follow.BatchID
-	prev   follow.Mark
+	prev   feed.Mark
 
 	pin        *pin // for a write that another shard decided
 	borderline bool // it is in the period or not by the time of that

@@ -1,0 +1,126 @@
+package lockledger
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/host/changes"
+	"github.com/lockledger/lockledger/internal/protocol/feed"
+)
+
+// ErrGap means that the witnesses no longer have all the changes after a cursor. `lockledger changes --archive` can still read them.
+var ErrGap = changes.ErrGap
+
+// Commit is what one [Grant.Commit], [Client.Update] or [Client.Apply] has written under a prefix, in all shards.
+type Commit struct {
+	// Cursor resumes the feed after this commit, for the same prefix.
+	Cursor string
+	// Once is the job's [Once] id, or empty. If it had several, this is the first of IDs.
+	Once string
+	IDs  []string // sorted
+	// Key is the enrolled key of the client that made the commit, in hexadecimal.
+	Key    string
+	Writes []Write // sorted by name
+}
+
+// Write is a commit's change to one record.
+type Write struct {
+	Name     string
+	Old, New []byte // nil if there is no value
+	Version  uint64 // after the write
+}
+
+// ChangesOption changes what [Client.Changes] yields.
+type ChangesOption func(*changes.Reader)
+
+// UntilNow ends [Client.Changes] once it has yielded every commit that was acknowledged before the loop began.
+func UntilNow() ChangesOption { return func(r *changes.Reader) { r.Follow = false } }
+
+// WithProgress has [Client.Changes] also yield a Commit with only a Cursor: at its start, at its end, and whenever
+// it has yielded nothing for so long. Save those too if the prefix is seldom written, or its cursor may grow too old.
+func WithProgress(every time.Duration) ChangesOption {
+	return func(r *changes.Reader) { r.Progress = max(every, 1) }
+}
+
+// Changes yields every commit after a cursor that has written a record under a prefix, and then waits for more. Each comes once, and
+// each record's writes come in order. An empty cursor starts now. Any other is that of a [Commit], or comes from
+// [Client.Cursor] or `lockledger export`. An error is the last thing that it yields.
+//
+// The commits are certified. They are one witness's word, and come with no proof. The loop goes on through failovers and
+// restarts, and holds nothing up however slow it is. A transfer across shards comes once all of them have its writes.
+//
+// It gives [ErrGap] if the cursor is too old, and [ErrInvalid] if that is of another cluster or from before a restore.
+func (c *Client) Changes(ctx context.Context, prefix, cursor string, options ...ChangesOption) iter.Seq2[Commit, error] {
+	return func(yield func(Commit, error) bool) {
+		r := changes.Reader{Source: c.witnesses(), Prefix: prefix, Follow: true, Each: func(commit *changes.Commit) error {
+			if !yield(commitOf(commit), nil) {
+				return errLoopLeft
+			}
+			return nil
+		}}
+		for _, option := range options {
+			option(&r)
+		}
+		err := c.readChanges(ctx, func(ctx context.Context) error {
+			var after feed.Cursor
+			if err := after.UnmarshalText([]byte(cursor)); err != nil && cursor != "" {
+				return fmt.Errorf("%w: %w", ErrInvalid, err)
+			}
+			_, err := r.Read(ctx, after)
+			return err
+		})
+		if err != nil {
+			yield(Commit{}, err)
+		}
+	}
+}
+
+var errLoopLeft = errors.New("the caller has left its loop")
+
+// Cursor returns a cursor for [Client.Changes] that follows every commit which was acknowledged before the call, and no commit that begins after it.
+func (c *Client) Cursor(ctx context.Context) (cursor string, err error) {
+	err = c.readChanges(ctx, func(ctx context.Context) error {
+		now, err := changes.Now(ctx, c.witnesses())
+		if err == nil {
+			cursor = now.String()
+		}
+		return err
+	})
+	return cursor, err
+}
+
+func (c *Client) witnesses() changes.Witnesses { return changes.Witnesses{Member: c.member} }
+
+// readChanges runs read until ctx ends or the client is closed, and gives its error as other calls do.
+func (c *Client) readChanges(ctx context.Context, read func(context.Context) error) error {
+	reading, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.open, cancel)()
+	switch err := read(reading); {
+	case err == nil || errors.Is(err, errLoopLeft):
+		return nil
+	case c.closed.Load():
+		return ErrClosed
+	case ctx.Err() == nil:
+		return err
+	case errors.Is(err, ErrUnavailable):
+		return fmt.Errorf("%w (%w)", err, ended(ctx))
+	}
+	return ended(ctx)
+}
+
+// commitOf copies the values, so that one which the caller keeps does not keep a whole page.
+func commitOf(from *changes.Commit) Commit {
+	commit := Commit{Cursor: from.Cursor, Once: from.Once(), IDs: from.IDs}
+	if len(from.Writes) > 0 {
+		commit.Key, commit.Writes = from.Key.String(), make([]Write, len(from.Writes))
+	}
+	for i, w := range from.Writes {
+		commit.Writes[i] = Write{string(w.Name), bytes.Clone(w.Old), bytes.Clone(w.New), w.Version}
+	}
+	return commit
+}

@@ -1,0 +1,135 @@
+package changes
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/lockledger/lockledger/internal/protocol/feed"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file joins a transfer's commit at home with the later writes of its pins. Only a pin's shard knows their names and old values.
+//
+// At any cursor, a pin's writes have been given if the pin has ended, or if it is held and its home remembers the
+// commit. That is also what a cut holds. A commit waits only for pins that are really held, so a worker
+// that makes one up cannot stall the feed. What a worker writes under a pin without its home is a commit of its own.
+
+type transfers struct {
+	pins    map[feed.Digest]*pin
+	decided map[feed.Digest]feed.Digest // the digest of each remembered leg's writes
+	ends    map[feed.Digest]*feed.Step  // of pins, in batches that have yet to be delivered
+}
+
+type pin struct {
+	id      feed.Digest
+	shard   *shard
+	matters bool // it holds a record under the prefix
+	given   bool
+	end     *feed.Step // once it is known
+	// decided is set if it was given before this reader began. An export then has what the home decided, whatever the pin goes on to write.
+	decided *feed.Digest
+}
+
+func newTransfers() transfers {
+	return transfers{map[feed.Digest]*pin{}, map[feed.Digest]feed.Digest{}, map[feed.Digest]*feed.Step{}}
+}
+
+// open takes the transfers that are under way in a shard at the reader's first cursor.
+func (t *transfers) open(s *shard, b *feed.Batch) {
+	for i := range b.Steps {
+		t.follow(s, &b.Steps[i])
+	}
+}
+
+// noteGiven follows the last shard's open.
+func (t *transfers) noteGiven() {
+	for id, p := range t.pins {
+		if writes, ok := t.decided[id]; ok {
+			p.decided = &writes
+		}
+	}
+}
+
+// lookAhead notes the ends of pins in a batch that has arrived.
+func (t *transfers) lookAhead(b *feed.Batch) {
+	for i := range b.Steps {
+		if step := &b.Steps[i]; step.Kind == feed.Unpinned {
+			t.ends[step.Legs[0].ID] = step
+		}
+	}
+}
+
+// event is a commit that may still lack its pins' writes.
+type event struct {
+	number uint32     // of its step
+	own    *feed.Step // nil if it has only those
+	pins   []*pin
+}
+
+// follow takes a shard's next step, and returns what is to be given in its place.
+func (t *transfers) follow(s *shard, step *feed.Step) (e event) {
+	if e.number = step.Number; step.Kind == feed.Commit {
+		e.own = step
+	}
+	for _, leg := range step.Legs {
+		switch step.Kind {
+		case feed.Commit:
+			t.decided[leg.ID] = leg.Writes
+		case feed.Pinned:
+			t.pins[leg.ID] = &pin{id: leg.ID, shard: s, matters: step.Writes.HasRecord()}
+		case feed.Forgotten:
+			delete(t.decided, leg.ID)
+		case feed.Unpinned:
+			p := cmp.Or(t.pins[leg.ID], new(pin)) // one that holds nothing under the prefix is not shown
+			if p.end = step; !p.given || p.decided != nil && *p.decided != leg.Writes {
+				e.own = step
+			}
+			delete(t.pins, leg.ID)
+			delete(t.ends, leg.ID)
+		}
+		if _, decided := t.decided[leg.ID]; decided && t.pins[leg.ID] != nil {
+			t.pins[leg.ID].given, e.pins = true, append(e.pins, t.pins[leg.ID])
+		}
+	}
+	return e
+}
+
+// matters reports whether the event may write under the prefix.
+func (e event) matters() bool {
+	return e.own != nil && e.own.Writes.HasRecord() || slices.ContainsFunc(e.pins, func(p *pin) bool { return p.matters })
+}
+
+// complete waits for the event's pins to end. It returns nil if nothing under the prefix was written after all.
+func (m *merge) complete(e event) (*Commit, error) {
+	c := &Commit{Writes: make([]feed.Write, 0, 2)}
+	for _, p := range e.pins {
+		ended := func() bool {
+			p.end = cmp.Or(p.end, m.ends[p.id])
+			return p.end != nil
+		}
+		if err := m.awaitUntil(p.shard, ended); err != nil {
+			return nil, err
+		}
+		c.add(p.end)
+	}
+	if e.own != nil {
+		c.add(e.own)
+	}
+	if len(c.Writes) == 0 {
+		return nil, nil
+	}
+	slices.Sort(c.IDs)
+	slices.SortFunc(c.Writes, func(a, b feed.Write) int { return bytes.Compare(a.Name, b.Name) })
+	return c, nil
+}
+
+func (c *Commit) add(step *feed.Step) {
+	for w := range step.Writes.All {
+		if c.Key = step.Key; wire.IsOnce(w.Name) {
+			c.IDs = append(c.IDs, string(w.Name[len(wire.OncePrefix):]))
+		} else {
+			c.Writes = append(c.Writes, w)
+		}
+	}
+}

@@ -1,0 +1,244 @@
+package changes
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/host/ask"
+	"github.com/lockledger/lockledger/internal/host/shell"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/feed"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+const (
+	// A witness that lives says something well within this time.
+	askTimeout = time.Second
+	// A reader that has caught up asks no more often than this, so that it takes few of its witness's turns.
+	askEvery = 10 * time.Millisecond
+	// It waits this long after no witness could answer.
+	retryAfter = 100 * time.Millisecond
+)
+
+// Witnesses is the Source of a running cluster, as one of its clients sees it.
+type Witnesses struct{ *cluster.Member }
+
+// Shards implements Source.
+func (w Witnesses) Shards() int { return len(w.File.Shards) }
+
+// outOfPatience reports whether a call should give up on an outage that began at some time. One with a deadline waits for that.
+func outOfPatience(ctx context.Context, since time.Time) bool {
+	_, hasDeadline := ctx.Deadline()
+	return !hasDeadline && time.Since(since) > session.Patience
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}
+
+// retry waits a little after an outage's latest failure. It returns an error if the call must end.
+func retry(ctx context.Context, shard uint16, since time.Time, failure error) error {
+	if _, refused := errors.AsType[ask.Refusal](failure); refused || errors.Is(failure, shell.ErrDenied) {
+		return fmt.Errorf("%w: %w", session.ErrDenied, failure)
+	}
+	sleep(ctx, retryAfter)
+	if ctx.Err() != nil || outOfPatience(ctx, since) {
+		return fmt.Errorf("%w: reading the changes of shard %d: %w", session.ErrUnavailable, shard, failure)
+	}
+	return nil
+}
+
+// Present implements Source. It also tells the witnesses that the shard has a reader.
+func (w Witnesses) Present(ctx context.Context, shard uint16) (Present, error) {
+	for since := time.Now(); ; {
+		present, err := survey(ctx, w.In(shard), shard)
+		if err == nil {
+			return present, nil
+		}
+		if err := retry(ctx, shard, since, err); err != nil {
+			return present, err
+		}
+	}
+}
+
+// Announce tells the witnesses that are within reach of a reader, so that they keep the changes from now on.
+func (w Witnesses) Announce(ctx context.Context) {
+	var all sync.WaitGroup
+	for shard := range uint16(w.Shards()) {
+		all.Go(func() { _, _ = survey(ctx, w.In(shard), shard) })
+	}
+	all.Wait()
+}
+
+// survey needs a majority of witnesses in good standing, or else all of them. One of those has each certified batch.
+func survey(ctx context.Context, member *cluster.Member, shard uint16) (p Present, failure error) {
+	type reply struct {
+		*wire.Changes
+		err error
+	}
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	set := &member.File.Shards[shard]
+	replies := make(chan reply, len(set.Witnesses))
+	for n := range set.Witnesses {
+		asking.Go(func() {
+			link := ask.To(member, int(shard), core.Witness(n), askTimeout)
+			defer link.Close()
+			m, err := ask.For[*wire.Changes](ctx, link, &wire.FetchChanges{})
+			replies <- reply{m, err}
+		})
+	}
+	good := 0
+	for range set.Witnesses {
+		r := <-replies
+		if r.err != nil {
+			failure = r.err
+			continue
+		}
+		if p.Worked, p.Tip = max(p.Worked, r.Worked), max(p.Tip, r.Tip); r.Certified.Batch >= p.Certified.Batch {
+			p.Certified = feed.Mark(r.Certified)
+		}
+		if r.Good {
+			good++
+		}
+		if good == set.Quorum() {
+			return p, nil
+		}
+	}
+	return p, failure
+}
+
+// Read implements Source.
+func (w Witnesses) Read(ctx context.Context, shard uint16, after feed.Mark, prefix []byte, each func([]*feed.Batch) bool) error {
+	present, err := w.Present(ctx, shard)
+	if err != nil {
+		return err
+	} else if after.Batch > present.Tip {
+		return fmt.Errorf("%w: it has batch %d of shard %d, whose log ends at batch %d", ErrOtherHistory, after.Batch, shard, present.Tip)
+	}
+	s := &stream{source: w, shard: shard, asked: rand.IntN(1 << 16)}
+	s.wanted = wire.FetchChanges{Kind: wire.FirstPage, After: wire.ShortPosition(after), Prefix: prefix}
+	defer s.close()
+	for {
+		batches, err := s.next(ctx)
+		if err != nil || !each(batches) {
+			return err
+		}
+	}
+}
+
+// stream reads one shard. It stays with a witness for as long as that has new batches and does not lag.
+type stream struct {
+	source Witnesses
+	shard  uint16
+	wanted wire.FetchChanges
+	set    uint32      // of the witnesses in links
+	links  []*ask.Link // to each
+	asked  int         // the witness, beyond a multiple of their number
+	due    time.Time   // of the next question
+}
+
+func (s *stream) close() {
+	for _, link := range s.links {
+		link.Close()
+	}
+	s.links = nil
+}
+
+// next returns the next page, which is empty if the witnesses have nothing new. The first is never empty.
+func (s *stream) next(ctx context.Context) ([]*feed.Batch, error) {
+	sleep(ctx, time.Until(s.due))
+	var outage error
+	for since := time.Now(); ; {
+		batches, err := s.askEach(ctx)
+		switch {
+		case err == nil || errors.Is(err, ErrGap) || errors.Is(err, ErrOtherHistory):
+			return batches, err
+		case ctx.Err() != nil && outage == nil:
+			return nil, ctx.Err()
+		case ctx.Err() == nil:
+			outage = err
+		}
+		if err := retry(ctx, s.shard, since, outage); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// askEach goes round the witnesses once, until one gives a page.
+func (s *stream) askEach(ctx context.Context) ([]*feed.Batch, error) {
+	member := s.source.In(s.shard)
+	set := &member.File.Shards[s.shard]
+	if s.links == nil || s.set != member.File.Set() {
+		s.close()
+		for n := range set.Witnesses {
+			s.links = append(s.links, ask.To(member, int(s.shard), core.Witness(n), askTimeout))
+		}
+		s.set = member.File.Set()
+	}
+	var failure error
+	lacks := map[wire.PageLack]int{}
+	for range s.links {
+		s.due = time.Now().Add(askEvery)
+		m, err := s.ask(ctx, s.links[s.asked%len(s.links)])
+		switch {
+		case err != nil:
+			failure = err
+		case m.Lack == wire.OtherHistory:
+			return nil, fmt.Errorf("%w: shard %d has no batch %v", ErrOtherHistory, s.shard, feed.Mark(s.wanted.After))
+		case m.Lack != 0:
+			lacks[m.Lack]++
+		default:
+			return s.take(m)
+		}
+		s.asked++
+	}
+	switch {
+	case lacks[wire.NotKept] >= set.Quorum():
+		return nil, fmt.Errorf("%w: the witnesses of shard %d do not have those after batch %d", ErrGap, s.shard, s.wanted.After.Batch)
+	case lacks[wire.NotYet] >= set.Quorum() && s.wanted.Kind == wire.NextPage:
+		return nil, nil
+	}
+	return nil, cmp.Or(failure, errors.New("the witnesses are behind the cursor"))
+}
+
+// ask gathers a page that takes several messages.
+func (s *stream) ask(ctx context.Context, link *ask.Link) (*wire.Changes, error) {
+	var page []byte
+	for wanted := s.wanted; ; wanted.Offset = uint32(len(page)) {
+		m, err := ask.For[*wire.Changes](ctx, link, new(wanted))
+		if err != nil || page == nil && !m.More {
+			return m, err
+		}
+		if page = append(page, m.Page...); !m.More {
+			m.Page = page
+			return m, nil
+		}
+	}
+}
+
+func (s *stream) take(m *wire.Changes) ([]*feed.Batch, error) {
+	batches, err := feed.Page(m.Page).Batches()
+	if err != nil || len(batches) == 0 {
+		return nil, cmp.Or(err, errors.New("a witness has sent an empty page"))
+	}
+	s.wanted.Kind, s.wanted.After = wire.NextPage, wire.ShortPosition(batches[len(batches)-1].Mark)
+	if s.wanted.After.Batch < m.Certified.Batch {
+		s.due = time.Time{}
+	} else if m.Lags {
+		s.asked++
+	}
+	return batches, nil
+}
