@@ -186,10 +186,14 @@ func (l *lane) noteEnd(req *request, writes []wire.Write) {
 	}
 }
 
-// noteLegs must come just before a transfer's home is closed.
-func (l *lane) noteLegs(home *request, legs wire.Legs) {
-	if l.recording != nil {
-		l.notes.legs = addLegs(l.notes.legs, l.ref(home), legs)
+// noteLegs must come just before a transfer's home is closed, which makes one step of the legs and the home's own writes.
+func (l *lane) noteLegs(home *request, decide *wire.Op) {
+	if l.recording == nil {
+		return
+	}
+	l.notes.legs = addLegs(l.notes.legs, l.ref(home), decide.Across.Legs)
+	if len(decide.Writes) == 0 { // so closing it will note nothing
+		l.noteStep(feed.Commit, home.session, orderedPass)
 	}
 }
 

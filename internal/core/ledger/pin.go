@@ -100,7 +100,7 @@ func (l *lane) decide(s *session, op *wire.Op) wire.Answer {
 		return wire.Overloaded
 	}
 	l.remember(s, op.Number, l.uptime.total, legs)
-	l.noteLegs(req, legs)
+	l.noteLegs(req, op)
 	l.close(req, committed, op.Writes)
 	return 0
 }

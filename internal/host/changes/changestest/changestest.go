@@ -111,7 +111,8 @@ func (l Logs) CheckResuming(rng *rand.Rand, prefix string, all []*changes.Commit
 			return err
 		} else if !slices.Equal(Describe("", got), Describe(prefix, want)) {
 			return fmt.Errorf("under %q after %q come\n%q\nin place of\n%q", prefix, cursor, Describe("", got), Describe(prefix, want))
-		} else if len(got) == 0 {
+		}
+		if len(got) == 0 {
 			break
 		}
 		at := rng.IntN(1 + len(got)/4)
