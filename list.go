@@ -168,11 +168,16 @@ func askPatiently[Answer any](ctx context.Context, c *Client, k *cursor, topic s
 
 // askWitnesses takes the answer from the first that can give it.
 func (c *Client) askWitnesses(ctx context.Context, k *cursor, query wire.Query, answer any) (err error) {
-	witnesses, lister := len(c.member.File.Shards[k.shard].Witnesses), &c.shards[k.shard].lister
+	member := c.member.In(k.shard)
+	witnesses, lister := len(member.File.Shards[k.shard].Witnesses), &c.shards[k.shard].lister
 	passed, link := lister.borrow()
+	if link != nil && link.Set() != member.File.Set() { // its witness may have been removed
+		link.Close()
+		passed, link = 0, nil
+	}
 	for tries := 0; tries < witnesses && !c.closed.Load(); {
 		if link == nil {
-			link = ask.To(c.member, int(k.shard), core.Witness((c.member.File.FirstLister(k.shard)+passed)%witnesses), listTimeout)
+			link = ask.To(member, int(k.shard), core.Witness((member.File.FirstLister(k.shard)+passed)%witnesses), listTimeout)
 		}
 		switch err = link.Query(ctx, query, answer); {
 		case err == nil:

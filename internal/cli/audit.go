@@ -78,7 +78,7 @@ func newAudited(report *audit.Report, err error) audited {
 }
 
 func (c *auditCommand) Run(ctx context.Context) error {
-	file, member, err := c.load()
+	file, member, err := c.load(ctx)
 	if err != nil {
 		return err
 	}

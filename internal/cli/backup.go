@@ -2,10 +2,12 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/host/node"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/tools/backup"
 	"github.com/lockledger/lockledger/internal/tools/follow"
 )
@@ -28,19 +30,27 @@ type backupCommand struct {
 
 func (c *backupCommand) Run(ctx context.Context) error {
 	defer node.TuneCollector()()
-	member, err := c.member()
+	member, err := c.current(ctx)
 	if err != nil {
 		return err
 	}
 	if err := refuseExisting(c.File); err != nil {
 		return err
 	}
+	for {
+		if err := c.save(ctx, member.Newest()); !errors.Is(err, follow.ErrChanged) {
+			return err
+		}
+	}
+}
+
+func (c *backupCommand) save(ctx context.Context, member *cluster.Member) error {
 	out, err := backup.Create(c.File, member.File)
 	if err != nil {
 		return err
 	}
 	defer out.Abort()
-	cut, err := c.show(member.File, func() (*follow.Cut, error) { return follow.RecordCut(ctx, member, c.Salvage, out) })
+	cut, err := c.show(member, func() (*follow.Cut, error) { return follow.RecordCut(ctx, member, c.Salvage, out) })
 	if err != nil {
 		return err
 	}

@@ -20,11 +20,11 @@ type CutFlags struct {
 }
 
 func (f CutFlags) cut(ctx context.Context, member *cluster.Member) (*follow.Cut, error) {
-	return f.show(member.File, func() (*follow.Cut, error) { return follow.TakeCut(ctx, member, f.Salvage) })
+	return f.show(member, func() (*follow.Cut, error) { return follow.TakeCut(ctx, member, f.Salvage) })
 }
 
 // show tells the user how the taking of a cut goes.
-func (f CutFlags) show(file *cluster.File, take func() (*follow.Cut, error)) (*follow.Cut, error) {
+func (f CutFlags) show(member *cluster.Member, take func() (*follow.Cut, error)) (*follow.Cut, error) {
 	start := time.Now()
 	stop := showProgress(func() string {
 		return fmt.Sprintf("reading from the witnesses, %v", time.Since(start).Round(time.Second))
@@ -36,7 +36,7 @@ func (f CutFlags) show(file *cluster.File, take func() (*follow.Cut, error)) (*f
 		return nil, fmt.Errorf("%w\nSee `lockledger status`. If the cluster cannot be brought back, add --salvage", err)
 	case err == nil && cut.Salvaged:
 		printSalvaged(os.Stderr, cut.Doubts)
-		if unheard := cut.Unheard(file); len(unheard) > 0 {
+		if unheard := cut.Unheard(member.Newest().File); len(unheard) > 0 {
 			fmt.Fprintf(os.Stderr, "These witnesses did not answer, and may have more: %s.\n", strings.Join(unheard, ", "))
 		}
 	}

@@ -38,9 +38,9 @@ func (c *dashboardCommand) Validate() error {
 	return nil
 }
 
-func (c *dashboardCommand) load() (serve func(context.Context, *dashboard.Listener) error, err error) {
+func (c *dashboardCommand) load(ctx context.Context) (serve func(context.Context, *dashboard.Listener) error, err error) {
 	if c.Evidence == "" {
-		member, err := ProfileFlag{c.Profile}.client()
+		member, err := ProfileFlag{c.Profile}.client(ctx)
 		return func(ctx context.Context, l *dashboard.Listener) error { return dashboard.Serve(ctx, l, member) }, err
 	}
 	var file *cluster.File
@@ -54,7 +54,7 @@ func (c *dashboardCommand) load() (serve func(context.Context, *dashboard.Listen
 }
 
 func (c *dashboardCommand) Run(ctx context.Context) error {
-	serve, err := c.load()
+	serve, err := c.load(ctx)
 	if err != nil {
 		return err
 	}

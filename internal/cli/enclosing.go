@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/listing"
+	"github.com/lockledger/lockledger/internal/host/ask"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/inspect"
@@ -47,10 +48,10 @@ func enclosed(ctx context.Context, member *cluster.Member, names []string) error
 		if !slices.ContainsFunc(held, func(word string) bool { return strings.HasPrefix(word, heldWord(name, "")) }) {
 			continue
 		}
-		locks, err := inspect.Lock(ctx, member, name)
+		locks, err := inspect.Lock(ctx, ask.CatchUp(ctx, member), name)
 		for err != nil && ctx.Err() == nil {
 			time.Sleep(100 * time.Millisecond)
-			locks, err = inspect.Lock(ctx, member, name)
+			locks, err = inspect.Lock(ctx, ask.CatchUp(ctx, member), name)
 		}
 		if err != nil || len(locks.Records) == 0 || !slices.ContainsFunc(locks.Records[0].Tickets, func(t listing.Ticket) bool {
 			return slices.Contains(held, heldWord(name, t.Session))

@@ -35,7 +35,7 @@ func (c *evictCommand) Run(ctx context.Context) error {
 	if notShort != nil && notWhole != nil && notClient != nil {
 		return fmt.Errorf("%q is not a session: that is 16 hex digits, as `lockledger locks` shows", c.Session)
 	}
-	member, err := c.client()
+	member, err := c.client(ctx)
 	if err != nil {
 		return err
 	}

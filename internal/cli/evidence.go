@@ -35,7 +35,7 @@ type evidenceListCommand struct {
 }
 
 func (c *evidenceListCommand) fetch(ctx context.Context) ([]*evidence.Verdict, error) {
-	member, err := c.member()
+	member, err := c.current(ctx)
 	if err != nil {
 		return nil, err
 	}

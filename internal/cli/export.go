@@ -47,7 +47,7 @@ func (c *exportCommand) Validate() error {
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {
-	member, err := c.member()
+	member, err := c.current(ctx)
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/base/durable"
+	"github.com/lockledger/lockledger/internal/host/ask"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
@@ -20,13 +21,22 @@ type ProfileFlag struct {
 
 func (p ProfileFlag) member() (*cluster.Member, error) { return profiles.LoadMember(p.Profile) }
 
+// current is member, once it has learned any new cluster file. A session learns those by itself.
+func (p ProfileFlag) current(ctx context.Context) (*cluster.Member, error) {
+	member, err := p.member()
+	if err != nil {
+		return nil, err
+	}
+	return ask.CatchUp(ctx, member), nil
+}
+
 func (p ProfileFlag) open(ctx context.Context, options ...lockledger.Option) (*lockledger.Client, error) {
 	return lockledger.Open(ctx, p.Profile, options...)
 }
 
-// client is member, for a command that opens a session.
-func (p ProfileFlag) client() (*cluster.Member, error) {
-	member, err := p.member()
+// client is current, for a command that opens a session.
+func (p ProfileFlag) client(ctx context.Context) (*cluster.Member, error) {
+	member, err := p.current(ctx)
 	if err == nil && !member.Credential.Role.IsClient() {
 		return nil, fmt.Errorf("%s is a %s's directory, not a client's", p.Profile, member.Credential.Role)
 	}

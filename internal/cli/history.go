@@ -59,7 +59,7 @@ var keyOrItsStart = regexp.MustCompile(`^[0-9a-f]{8,64}$`)
 func (c *historyCommand) query(ctx context.Context) (q history.Query, err error) {
 	q.Name, q.Last, q.Period = string(c.Name), int(c.Last), history.Period{From: c.From.Time, To: c.To.Time}
 	q.Cuts = true
-	if q.File, q.Member, err = c.load(); err != nil {
+	if q.File, q.Member, err = c.load(ctx); err != nil {
 		return q, err
 	}
 	if c.Proof != "" {
@@ -68,7 +68,7 @@ func (c *historyCommand) query(ctx context.Context) (q history.Query, err error)
 			return q, err
 		}
 		if format1.IsProof(content) {
-			q.Format1Proof, err = format1.CheckProof(q.File, content)
+			q.Format1Proof, err = format1.CheckProof(q.File.OfSet(0), content)
 		} else {
 			q.Proof, err = verify.Proof(q.File, content)
 		}

@@ -37,7 +37,7 @@ type shownLock struct {
 }
 
 func (c *locksCommand) Run(ctx context.Context) error {
-	member, err := c.member()
+	member, err := c.current(ctx)
 	if err != nil {
 		return err
 	}

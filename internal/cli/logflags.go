@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -17,7 +18,7 @@ type LogFlags struct {
 }
 
 // load gives no member for work offline.
-func (f LogFlags) load() (*cluster.File, *cluster.Member, error) {
+func (f LogFlags) load(ctx context.Context) (*cluster.File, *cluster.Member, error) {
 	if f.Cluster != "" && f.Archive != "" {
 		file, err := profiles.Load(f.Cluster)
 		return file, nil, err
@@ -25,7 +26,7 @@ func (f LogFlags) load() (*cluster.File, *cluster.Member, error) {
 	if f.Cluster != "" || f.Profile == "" {
 		return nil, nil, errors.New("give --profile to read from the witnesses, or --archive and --cluster to work offline")
 	}
-	member, err := profiles.LoadMember(f.Profile)
+	member, err := ProfileFlag{f.Profile}.current(ctx)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -125,7 +125,7 @@ func (c *restoreCommand) open(ctx context.Context) (b *backup.Backup, err error)
 		}
 		b, err = c.replay(ctx, c.File, known)
 	}
-	if err == nil && f != nil && (f.ID != b.File.ID || f.Owner != b.File.Owner) {
+	if err == nil && f != nil && !f.Includes(b.File) && !b.File.Includes(f) {
 		err = fmt.Errorf("%s is not a backup of the cluster in %s, but of the cluster %v with the owner %v", c.File, c.Cluster, b.File.ID, b.File.Owner)
 	}
 	return b, err
@@ -151,8 +151,8 @@ func (c *restoreCommand) describe(b *backup.Backup, ours bool) {
 // recognise reports whether anything but the backup itself says that it is of this owner's cluster, and sets Above.
 // It takes no directory's word that cannot know: a guess that is too low would issue the tokens of an earlier restore again.
 func (c *restoreCommand) recognise(backedUp *cluster.File, owner sig.PublicKey, known *ownerdir.Lineage) (ours bool, _ error) {
-	counts, fresh := ownerdir.SignedBy(known.All(), backedUp.Owner), len(known.All()) == 0
-	ours = c.Cluster != "" || backedUp.Owner == owner || ownerdir.SignedBy(known.Hosted, backedUp.Owner) || counts && c.Local != ""
+	counts, fresh := ownerdir.Vouch(known.All(), backedUp), len(known.All()) == 0
+	ours = c.Cluster != "" || backedUp.Owner == owner || ownerdir.Vouch(known.Hosted, backedUp) || counts && c.Local != ""
 	switch {
 	case !ours && counts:
 		return false, fmt.Errorf("%s is of a cluster from `restore --local`, whose keys anybody on that machine could use; to take it to real hosts, give its cluster.json as --cluster", c.File)

@@ -23,7 +23,7 @@ import (
 func (c *restoreCommand) hosts(b *backup.Backup, owner *sig.PrivateKey, known *ownerdir.Lineage) error {
 	path := filepath.Join(c.Owner, cluster.FileName)
 	old, err := profiles.Load(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || err == nil && b.File.Set() > old.Set() && b.File.Includes(old) {
 		old = b.File
 	} else if err != nil {
 		return err

@@ -69,7 +69,7 @@ func (c *revokeCommand) order(f *cluster.File, owner *sig.PrivateKey) error {
 }
 
 func (c *revokeCommand) submit(ctx context.Context) error {
-	member, err := ProfileFlag{c.Profile}.client()
+	member, err := ProfileFlag{c.Profile}.client(ctx)
 	if err != nil {
 		return err
 	}

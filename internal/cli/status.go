@@ -31,7 +31,7 @@ type statusCommand struct {
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
-	member, err := c.member()
+	member, err := c.current(ctx)
 	if err != nil {
 		return err
 	}

@@ -125,6 +125,7 @@ func verifyFile(f *cluster.File, content []byte) (*verified, error) {
 	}
 	result := &verified{Valid: true, Kind: "grant"}
 	if format1.IsProof(content) {
+		f := f.OfSet(0)
 		entries, err := format1.CheckProof(f, content)
 		for i := range entries {
 			result.Entries = append(result.Entries, describeFormat1(f, &entries[i]))

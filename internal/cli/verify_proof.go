@@ -45,10 +45,10 @@ func describeShown(f *cluster.File, s *wire.Shown) provenEntry {
 	e := provenEntry{
 		Record: string(s.Name), Step: s.Kind.String(), Mode: s.Mode.String(), Ticket: s.Ticket, Version: s.After.Version,
 		ValueHash: s.ValueHash(), Session: s.Stamp.Session.String(), Key: s.Opener.Key, Shard: h.Shard, Epoch: uint64(h.Epoch), Batch: h.Index,
-		Time: time.Unix(0, s.Certificate.Time()).UTC(), Coordinator: f.Coordinators[f.Coordinator(h.Leader)].Name,
+		Time: time.Unix(0, s.Certificate.Time()).UTC(), Coordinator: f.NameOf(h.Leader),
 	}
 	for _, signer := range s.Certificate.Signers {
-		e.Witnesses = append(e.Witnesses, f.Shards[h.Shard].Witnesses[signer.Witness].Name)
+		e.Witnesses = append(e.Witnesses, f.At(s.Certificate.Epoch).Shards[h.Shard].Witnesses[signer.Witness].Name)
 	}
 	if !utf8.Valid(s.Value) {
 		e.ValueBase64 = s.Value
@@ -94,7 +94,7 @@ func describeFormat1(f *cluster.File, s *format1.Shown) provenEntry {
 	e := provenEntry{
 		Record: string(s.Name), Step: s.Kind.String(), Mode: s.Mode.String(), Ticket: s.Ticket, Version: s.After.Version,
 		ValueHash: s.After.Value, Session: s.Session.String(), Shard: h.Shard, Epoch: h.Epoch, Batch: h.Index,
-		Time: time.Unix(0, s.Certificate.Time()).UTC(), Coordinator: f.Coordinators[f.Coordinator(h.Leader)].Name, Summary: s.String(),
+		Time: time.Unix(0, s.Certificate.Time()).UTC(), Coordinator: f.NameOf(h.Leader), Summary: s.String(),
 	}
 	for _, signer := range s.Certificate.Signers {
 		e.Witnesses = append(e.Witnesses, f.Shards[h.Shard].Witnesses[signer.Witness].Name)

@@ -21,7 +21,7 @@ func CheckEvidence(f *cluster.File, b []byte) (*evidence.Verdict, error) {
 	if !format1.IsEvidence(b) {
 		return evidence.Check(f, b)
 	}
-	old, err := format1.CheckEvidence(f, b)
+	old, err := format1.CheckEvidence(f.OfSet(0), b)
 	if err != nil {
 		return nil, err
 	}

@@ -23,6 +23,8 @@ type View interface {
 	Run() wire.Run
 	// Good reports whether it is in good standing.
 	Good() bool
+	// Stopped reports whether the set of the saved tip may have stopped.
+	Stopped() bool
 	Saved() Saved
 }
 

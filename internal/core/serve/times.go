@@ -55,16 +55,24 @@ func (s *Server) Times(to core.Peer, m *wire.FetchTimes) {
 			if err := codec.Decode(logged, &b); err != nil {
 				return nil, err
 			}
+			if last != nil && b.Header.Epoch.Set() != last.Epoch.Set() {
+				break
+			}
 			h := wire.Handled{Seen: b.Seen}
 			if i := signed.search(b.Header.Index); i < len(signed) && signed[i].index == b.Header.Index && signed[i].Seen == b.Seen {
 				h = signed[i].Handled
 			}
 			t.Batches, last = append(t.Batches, h), &b.Header
 		}
-		if last != nil {
-			t.Last = last.Position(s.File.ID)
-			t.Signature = s.Key.Sign(t.Digest(s.File.ID))
+		if last == nil {
+			return t, err
 		}
+		var listed bool
+		if t.Witness, listed = s.positionAt(last.Epoch); !listed {
+			return &wire.Times{Shard: s.Shard}, err
+		}
+		t.Last = last.Position(s.File.ID)
+		t.Signature = s.Key.Sign(t.Digest(s.File.ID))
 		return t, err
 	})
 }

@@ -28,6 +28,14 @@ func (s *Server) SignedChunk(to core.Peer, m *wire.FetchSigned) {
 func (s *Server) Voucher(to core.Peer, m *wire.FetchVoucher) {
 	tip, emptied := s.view.Saved().Tip, s.view.Saved().Emptied
 	v := &wire.Voucher{FetchVoucher: *m, Shard: s.Shard, Witness: s.Witness, Has: m.End == tip, Tip: tip, Good: s.view.Good()}
+	var listed bool
+	if v.Witness, listed = s.positionAt(tip.Epoch); !listed {
+		s.Reply(to, m, func() (wire.Message, error) { return v, nil }) // unsigned
+		return
+	}
+	if s.view.Stopped() { // the log may go on in the next set, so its tip must not pass for the end
+		v.Good, emptied = false, true
+	}
 	now, read := s.env.Wall(), s.reader()
 	s.Reply(to, m, func() (_ wire.Message, err error) {
 		// The batch after End names it, even if a checkpoint has taken the place of End itself.
@@ -51,6 +59,12 @@ func (s *Server) Voucher(to core.Peer, m *wire.FetchVoucher) {
 		v.Signature = s.Key.Sign(v.Digest(s.File.ID))
 		return v, err
 	})
+}
+
+// positionAt returns the witness's position in the set of an epoch, if it was a member of that.
+func (s *Server) positionAt(e wire.Epoch) (_ uint8, listed bool) {
+	n := s.File.At(e).Shards[s.Shard].Witness(s.Credential.Key)
+	return uint8(n), n >= 0
 }
 
 // readChunks joins a checkpoint's chunks, which hold whole items, into one reply.

@@ -226,7 +226,7 @@ func (s *Session) gatewayDown(g *gateway) {
 }
 
 func (s *Session) receiveWelcome(g *gateway, m *wire.Welcome) {
-	r, certified := &s.route, len(m.Certificate.Signers) > 0
+	r, certified := &s.route, len(m.Certificate.Signers) > 0 && s.inSet(g.Peer, m.Certificate.Epoch)
 	if m.Gateway == (wire.SessionID{}) || certified && verify.Certificate(s.file, s.Shard, m.Position, &m.Certificate) != nil {
 		s.shun(g)
 		return

@@ -58,7 +58,7 @@ type link struct {
 func (l *link) unlinked() bool { return l.bypassed > 1 }
 
 func (s *Session) hello() *wire.Hello {
-	return &wire.Hello{Session: s.stamp.Session, Acked: s.stamp.Seq}
+	return &wire.Hello{Session: s.stamp.Session, Acked: s.stamp.Seq, Set: s.file.Set()}
 }
 
 // toLeader sends by way of the gateway, if one carries the session.
@@ -128,6 +128,9 @@ func (s *Session) receiveLead(from core.Peer, m *wire.Lead) {
 			s.toLeader(s.frame(nil))
 		}
 		l.greeted = l.greeted || from.N == l.leader
+		return
+	}
+	if !s.inSet(from, m.Epoch) {
 		return
 	}
 	if s.heard(from); s.noteRoom(m) && m.Refused == s.stamp.Session && s.number > 0 {
@@ -259,6 +262,9 @@ func (s *Session) stepLink() time.Duration {
 		if few && !w.up {
 			s.env.Send(w.Peer, s.hello())
 		}
+	}
+	if few && l.redials%redialsPerSearch == 0 {
+		s.searchHandOver()
 	}
 	return l.redialAt
 }

@@ -61,7 +61,7 @@ func (r *Request) needsRespite() bool {
 // receiveRespite counts one only if it arrives before its witness can have signed a notice, or that has signed none since one that counted.
 func (s *Session) receiveRespite(m *wire.Respite) {
 	r, shard := &s.respites, &s.file.Shards[s.Shard]
-	if int(m.Witness) >= len(shard.Witnesses) || m.Session != s.stamp.Session || !s.Signer.Told(m.Statement(s.file.ID, shard.Witnesses[m.Witness].Key), m.MAC) {
+	if int(m.Witness) >= len(shard.Witnesses) || m.Session != s.stamp.Session || !s.Signer.Told(m.Statement(s.file.SetID(), shard.Witnesses[m.Witness].Key), m.MAC) {
 		return
 	}
 	unchanged := m.Notices != 0 && m.Notices == r.notices[m.Witness]

@@ -23,6 +23,9 @@ type Uplink struct{ *Session }
 type uplink struct {
 	skipped     []wire.Outcome
 	certificate wire.Certificate // of the last certified delivery
+	// By the set that they end: the hand-overs that it has checked, and when it may ask again for another.
+	handOvers map[uint32]*wire.HandOver
+	fetchAt   map[uint32]time.Duration
 }
 
 // Cargo is what one bundle carries.
@@ -37,11 +40,20 @@ type Cargo struct {
 func NewUplink(env core.Env, cfg Config) *Uplink {
 	s := New(env, cfg)
 	s.uplink, s.outbox.pacer = new(uplink), core.Pacer{Gap: bundleGap}
+	s.uplink.handOvers, s.uplink.fetchAt = map[uint32]*wire.HandOver{}, map[uint32]time.Duration{}
 	return &Uplink{s}
 }
 
-// File is the cluster file that the session trusts.
-func (u *Uplink) File() *cluster.File { return u.file }
+// HandOver returns the one that ends a set, for a worker. If that came before the
+// session's time, it returns nil and asks the witnesses, so the worker must ask again.
+func (u *Uplink) HandOver(set uint32) *wire.HandOver {
+	h, now := u.uplink.handOvers[set], u.env.Now()
+	if h == nil && set < u.file.Set() && u.file.OfSet(set) != nil && now >= u.uplink.fetchAt[set] {
+		u.uplink.fetchAt[set] = now + redialAfter
+		u.toWitnesses(&wire.FetchHandOver{Set: set})
+	}
+	return h
+}
 
 // Witnesses is how many the shard has.
 func (u *Uplink) Witnesses() int { return len(u.relays.witnesses) }
@@ -134,7 +146,7 @@ func (u *Uplink) Vouches(from core.Peer, m *wire.Bulk) bool {
 	if u.now = u.env.Now(); from.Role == cluster.Witness {
 		return true
 	}
-	if u.pestered(from, d) || len(d.Certificate.Signers) == 0 {
+	if u.pestered(from, d) || !u.inSet(from, d.Header.Epoch) || len(d.Certificate.Signers) == 0 {
 		return false
 	}
 	if d.Header.Shard != u.Shard || !verify.Delivered(u.file, d) {

@@ -28,6 +28,10 @@ func (v view) Leader() sig.PublicKey          { return v.w.epoch.leader.Key }
 func (v view) Revoked(key sig.PublicKey) bool { return v.w.Ledger.Revoked(key) }
 func (v view) Peer(n int) (wire.Run, bool)    { return v.w.peers[n].Run, v.w.up(&v.w.peers[n]) }
 
+func (v view) Stopped() bool {
+	return v.w.Ledger.Stop() != 0 || v.w.disk.tip.Epoch.Set() != v.w.File.Set()
+}
+
 func (v view) Saved() serve.Saved {
 	return serve.Saved{Tip: v.w.disk.tip, Index: v.w.disk.index, Truncations: v.w.disk.truncations, Emptied: v.w.vote.Emptied}
 }

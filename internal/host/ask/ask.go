@@ -66,6 +66,9 @@ func (l *Link) Close() {
 	l.hangUp()
 }
 
+// Set is that of the cluster file by which the link knows its server.
+func (l *Link) Set() uint32 { return l.member.File.Set() }
+
 // Dialled reports whether a dial that the last question could not wait for has succeeded since.
 func (l *Link) Dialled() bool { return l.dial != nil && l.dial.ended() && l.dial.err == nil }
 

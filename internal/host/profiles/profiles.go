@@ -57,7 +57,19 @@ func LoadMember(dir string) (*cluster.Member, error) {
 	if c.Key != key.Public() {
 		return nil, fmt.Errorf("%s is for the key %s, but the key beside it is %s", path, c.Key, key.Public())
 	}
-	return &cluster.Member{File: f, Key: key, Credential: c, Certificate: func() ([]byte, error) { return der, nil }}, nil
+	m := &cluster.Member{File: f, Key: key, Credential: c, Certificate: func() ([]byte, error) { return der, nil }}
+	if c.Role.IsClient() {
+		files, err := loadTrust(dir, f)
+		if err != nil {
+			return nil, err
+		}
+		if dir, err = filepath.Abs(dir); err != nil {
+			return nil, err
+		}
+		m.Trust = cluster.NewTrust(files)
+		m.Trust.Save = func(files []*cluster.File) error { return saveTrust(dir, files) }
+	}
+	return m, nil
 }
 
 // profilesIn helps whoever has given a local cluster's directory for one of its members'.

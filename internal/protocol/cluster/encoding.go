@@ -78,7 +78,8 @@ func (f *File) Digest() sig.Hash {
 // Sign makes f the word of this owner.
 func (f *File) Sign(owner *sig.PrivateKey) {
 	f.Owner = owner.Public()
-	f.Signature = owner.Sign(f.Digest())
+	f.signed = f.Digest()
+	f.Signature = owner.Sign(f.signed)
 }
 
 // Marshal returns the text of cluster.json. It fails where Parse would.
@@ -150,6 +151,7 @@ func (d *document) file(previous *File) (f *File, err error) {
 	if f.Tolerance, err = time.ParseDuration(d.Tolerance); err != nil {
 		return nil, fmt.Errorf("tolerance: %w", err)
 	}
+	f.signed = f.Digest()
 	return f, nil
 }
 

@@ -38,7 +38,8 @@ type File struct {
 	// Hasty is likewise for tests. It lets a jump of the clocks count towards forgetting idle sessions.
 	Hasty bool `json:"-"`
 
-	newest *File // see OfSet
+	newest *File    // see OfSet
+	signed sig.Hash // the Digest, as of Sign or Parse
 }
 
 // Limits bound what one key takes in a shard. Package ledger has the real ones.

@@ -100,5 +100,5 @@ func (x *Fixture) member(role Role, n int) *Member {
 	key := x.key(role, n)
 	c := x.File.Enrol(x.Owner, key.Public(), role)
 	certificate := sync.OnceValues(func() ([]byte, error) { return Certify(x.Owner, c) })
-	return &Member{File: x.File, Key: key, Credential: c, Certificate: certificate}
+	return &Member{File: x.File, Key: key, Credential: c, Certificate: certificate, Trust: new(Trust)}
 }

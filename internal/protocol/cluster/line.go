@@ -34,7 +34,7 @@ func (f *File) SetID() sig.Hash {
 	if f.Previous == nil {
 		return f.ID
 	}
-	return f.Digest()
+	return f.signed
 }
 
 // Newest returns the last file of the line, which is f unless f came from OfSet.

@@ -17,15 +17,6 @@ type Member struct {
 
 	Certificate func() ([]byte, error) // X.509, as DER
 
-	// Behind has the set that a client trusts in each shard that it has not yet seen hand over to File.
-	Behind map[uint16]uint32
-}
-
-// In returns the member with the file that it trusts in a shard.
-func (m *Member) In(shard uint16) *Member {
-	in := *m
-	if set, behind := m.Behind[shard]; behind {
-		in.File = m.File.OfSet(set)
-	}
-	return &in
+	// Trust, if set, has the files that a client has learned since File. See In and Newest.
+	Trust *Trust
 }

@@ -73,7 +73,7 @@ func (e *Exhibit) date(f *cluster.File, p *Part, settles map[sig.Hash]uint64) (_
 		return date{exact: instant(p.Certificate.Median())}, true
 	}
 	// A maker may leave out some witnesses, so these bound the middle time whatever the others would say.
-	if seen, quorum := e.seen(f, p), f.Shards[p.Headers[0].Shard].Quorum(); len(seen) >= quorum {
+	if seen, quorum := e.seen(f, p), f.At(p.Headers[0].Epoch).Shards[p.Headers[0].Shard].Quorum(); len(seen) >= quorum {
 		least, most := seen[len(seen)-quorum], seen[quorum-1]
 		backers := slices.DeleteFunc(slices.Clone(seen), func(t int64) bool { return t < least-apart || t > most+apart })
 		if most-least <= int64(wire.ClocksAgree) && len(backers) >= quorum {

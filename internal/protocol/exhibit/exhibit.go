@@ -163,7 +163,7 @@ func Check(f *cluster.File, b []byte) (*Job, error) {
 		}
 	}
 	for i := range e.Times {
-		if t := &e.Times[i]; t.Shard != f.ShardOf(e.Job) || !verify.Witness(f, t.Shard, t.Witness, t.Digest(f.ID), t.Signature) {
+		if t := &e.Times[i]; t.Shard != f.ShardOf(e.Job) || !verify.Times(f, t) {
 			return nil, errors.New("no witness signed its times")
 		}
 	}

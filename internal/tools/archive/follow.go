@@ -153,6 +153,9 @@ func (c *copier) adoptStates() error {
 func (c *copier) beginPatiently(ctx context.Context) error {
 	for tries := 0; ; tries++ {
 		err := c.begin(ctx)
+		if err != nil && c.witnesses.CatchUp(ctx) {
+			continue
+		}
 		_, file := errors.AsType[*fs.PathError](err)
 		_, name := errors.AsType[*os.LinkError](err)
 		_, refused := errors.AsType[ask.Refusal](err)

@@ -18,7 +18,7 @@ func (a *Archive) Format1(ctx context.Context, shard uint16, begin func(*format1
 }
 
 func (a *Archive) format1(ctx context.Context, shard uint16, r run, begin func(*format1.Ledger), each func(*format1.Replayed) error) error {
-	replay, err := format1.NewReplay(a.file, shard, func(add func([]byte) error) (err error) {
+	replay, err := format1.NewReplay(a.file.OfSet(0), shard, func(add func([]byte) error) (err error) {
 		if r.Base > 0 {
 			_, err = pack.Read(a.path(shard, stateName(r.Base)), kindState, add)
 		}

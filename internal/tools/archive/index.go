@@ -96,7 +96,7 @@ func (a *Archive) Since(t time.Time) *Archive {
 		source := &reader{Archive: a, shard: shard, at: s.Base, last: r.Last}
 		defer source.close()
 		next, err := source.Next(context.Background())
-		return err == nil && next.Authentic(a.file, shard) == nil && next.Latest(a.file.Shards[shard].Quorum()).Before(t)
+		return err == nil && next.Authentic(a.file, shard) == nil && next.Latest(a.file).Before(t)
 	}}
 }
 

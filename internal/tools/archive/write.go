@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -39,6 +40,9 @@ var ErrKept = errors.New("another process is adding to it")
 type Keeper struct {
 	*Archive
 	lock *flock.Flock
+
+	mu    sync.Mutex
+	saved uint32 // the version of the archive's cluster file, or less
 }
 
 // Keep opens an archive for writing, and creates it in a new or empty directory.
@@ -46,7 +50,7 @@ func Keep(dir string, file *cluster.File) (*Keeper, error) {
 	if err := durable.MakeDir(dir); err != nil {
 		return nil, err
 	}
-	k := &Keeper{&Archive{dir: dir, file: file}, flock.New(filepath.Join(dir, "lock"))}
+	k := &Keeper{Archive: &Archive{dir: dir, file: file}, lock: flock.New(filepath.Join(dir, "lock"))}
 	blank, err := k.blank()
 	if err != nil {
 		return nil, err
@@ -66,20 +70,29 @@ func Keep(dir string, file *cluster.File) (*Keeper, error) {
 	} else if !ok {
 		return nil, fmt.Errorf("%s: %w", dir, ErrKept)
 	}
-	if err := k.refresh(); err != nil {
+	if err := k.refresh(file); err != nil {
 		k.Close()
 		return nil, err
 	}
 	return k, nil
 }
 
-// refresh keeps the archive's copy of the cluster file as new as the keeper's, so that it names each coordinator in the log.
-func (k *Keeper) refresh() error {
-	path := filepath.Join(k.dir, cluster.FileName)
-	if own, err := profiles.Load(path); err != nil || own.Version >= k.file.Version {
-		return err
+// refresh keeps the archive's copy of the cluster file as new as this one, so that it names each signer in the log.
+func (k *Keeper) refresh(file *cluster.File) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if file.Version <= k.saved {
+		return nil
 	}
-	return profiles.Save(k.file, path)
+	path := filepath.Join(k.dir, cluster.FileName)
+	own, err := profiles.Load(path)
+	if err == nil && own.Version < file.Version {
+		err = profiles.Save(file, path)
+	}
+	if err == nil {
+		k.saved = file.Version
+	}
+	return err
 }
 
 // blank reports whether the directory has nothing, or only what a create that failed has left.
@@ -118,11 +131,12 @@ func (k *Keeper) Close() { k.lock.Close() }
 
 // Writer adds to one shard's log.
 type Writer struct {
-	a     *Archive
-	shard uint16
-	runs  []run
-	tip   wire.Position // the last batch added
-	time  time.Time     // likewise
+	a      *Archive
+	keeper *Keeper
+	shard  uint16
+	runs   []run
+	tip    wire.Position // the last batch added
+	time   time.Time     // likewise
 
 	open   *pack.Writer
 	first  uint64 // of the open file
@@ -136,7 +150,7 @@ type Writer struct {
 
 func (k *Keeper) writer(shard uint16) (*Writer, error) {
 	runs, err := k.index(shard)
-	w := &Writer{a: k.Archive, shard: shard, runs: runs}
+	w := &Writer{a: k.Archive, keeper: k, shard: shard, runs: runs}
 	if err == nil && w.begun() {
 		w.tip = wire.Position{Index: w.run().Last, Hash: w.run().Hash}
 	}
@@ -250,6 +264,9 @@ func (w *Writer) add(s *follow.Stretch) (err error) {
 	if w.failed != nil {
 		return w.failed
 	}
+	if err := w.keeper.refresh(s.Under(w.a.file)); err != nil {
+		return err
+	}
 	if w.open == nil {
 		w.first, w.jobs, w.opened = s.Batches[0].Position.Index, w.jobs[:0], time.Now()
 		if w.open, err = pack.Create(w.a.path(w.shard, logName(w.first)), kindLog); err != nil {
@@ -261,7 +278,7 @@ func (w *Writer) add(s *follow.Stretch) (err error) {
 		w.open = nil
 		return w.failed
 	}
-	w.tip, w.time, w.jobs = s.Settlement.Position, s.Latest(w.a.file.Shards[w.shard].Quorum()), jobKeys(w.jobs, w.first, s)
+	w.tip, w.time, w.jobs = s.Settlement.Position, s.Latest(w.a.file), jobKeys(w.jobs, w.first, s)
 	if span := w.span(); span.Time.IsZero() {
 		span.Time = w.time
 	}

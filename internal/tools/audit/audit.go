@@ -42,7 +42,7 @@ type Audit struct {
 
 // New returns an audit that has read nothing.
 func New(file *cluster.File, terms Terms) *Audit {
-	return &Audit{file: file, tally: newTally(terms, file.Tolerance)}
+	return &Audit{file: file, tally: newTally(terms)}
 }
 
 // Report says what has been found so far. It may be called at any time.
@@ -87,7 +87,7 @@ func (a *Audit) eachShard(ctx context.Context, f func(context.Context, *auditor)
 	auditors := make([]*auditor, len(a.file.Shards))
 	for shard := range auditors {
 		s := &auditor{Audit: a, shard: uint16(shard)}
-		s.meter, auditors[shard] = meter{tally: a.tally, shard: s.shard, quorum: a.file.Shards[shard].Quorum()}, s
+		s.meter, auditors[shard] = meter{tally: a.tally, shard: s.shard}, s
 		group.Go(func() error {
 			defer s.meter.end()
 			return f(ctx, s)
@@ -264,7 +264,7 @@ func (s *auditor) enough(step *follow.Step) bool {
 }
 
 func (s *auditor) prove(ctx context.Context, step *follow.Step) error {
-	proof, err := evidence.Make(s.file, &evidence.BadBatch{Batch: step.Batch.Batch})
+	proof, err := evidence.Make(step.File, &evidence.BadBatch{Batch: step.Batch.Batch})
 	if err != nil || s.Proven == nil {
 		return err
 	}

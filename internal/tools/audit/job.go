@@ -279,7 +279,7 @@ func (f *finder) memo(k *wire.Content) {
 // date adds the witnesses' times for a part's batch, if a majority has them. They name the stretch's last batch, so the headers must lead there.
 func (f *finder) date(step *follow.Step, p *exhibit.Part) {
 	s := step.Stretch
-	if s.Dates(step.Offset).Seen(f.file.Shards[step.Header.Shard].Quorum()) == 0 {
+	if s.Dates(step.Offset).Seen(step.File.Shards[step.Header.Shard].Quorum()) == 0 {
 		f.outline(s.Batches[step.Offset:][1:len(p.Headers)], p)
 		return
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/follow"
@@ -19,8 +20,7 @@ const staleLog = int64(time.Second)
 // meter matches one shard's requests with their workers' reports of when the replies came.
 type meter struct {
 	*tally
-	shard  uint16
-	quorum int
+	shard uint16
 
 	sessions map[wire.SessionID]*session
 	sweepAt  int64 // in log time
@@ -41,6 +41,7 @@ type batch struct {
 	dates     follow.Dates
 	seen      int64         // zero if unknown
 	witnesses time.Duration // negative if unknown
+	file      *cluster.File // of its epoch
 }
 
 type ref struct {
@@ -132,11 +133,11 @@ func (r *request) period() (first, last int64) {
 }
 
 // overtaken is negative if unknown. Without a reported round, only a lead within the tolerance is believed: a slow clock could cause it too, but it blames nobody.
-func (r *request) overtaken(tolerance time.Duration) time.Duration {
+func (r *request) overtaken() time.Duration {
 	if r.latest == 0 {
 		return 0
 	}
-	return wire.Overtaken(r.latest, r.sent, cmp.Or(r.round, tolerance))
+	return wire.Overtaken(r.latest, r.sent, cmp.Or(r.round, r.file.Tolerance))
 }
 
 // begin starts a run of consecutive batches.
@@ -207,9 +208,9 @@ func (m *meter) flush() {
 }
 
 func (m *meter) add(step *follow.Step) {
-	dates := step.Stretch.Dates(step.Offset)
-	m.batch = batch{step.Header.Index, step.Header.Rules, step.When, dates, dates.Seen(m.quorum), -1}
-	if took, ok := dates.Took(m.quorum); ok {
+	dates, quorum := step.Stretch.Dates(step.Offset), step.File.Shards[m.shard].Quorum()
+	m.batch = batch{step.Header.Index, step.Header.Rules, step.When, dates, dates.Seen(quorum), -1, step.File}
+	if took, ok := dates.Took(quorum); ok {
 		m.batch.witnesses = took
 	}
 	for i := range step.Result.Parts {
@@ -374,7 +375,7 @@ func (m *meter) drawn(r *request, it *ledger.Step) {
 	}
 	switch latest := it.After.LatestSend; {
 	case it.Mode != lock.Exclusive || r.latest < 0:
-	case latest < r.sent || latest > r.seen+int64(m.tolerance) || r.sent <= m.blind:
+	case latest < r.sent || latest > r.seen+int64(m.batch.file.Tolerance) || r.sent <= m.blind:
 		// Send times were left out of the summary, or one in it is from the future.
 		r.latest = -1
 	default:
@@ -401,7 +402,7 @@ func (m *meter) moved(r *request, kind lock.Kind) {
 	}
 	if waited && r.index == m.batch.index {
 		r.lockWait = bounds{}
-	} else if least, most, ok := m.batch.dates.Since(r.dates, r.rules, m.quorum); waited && ok {
+	} else if least, most, ok := m.batch.dates.Since(r.dates, r.rules, m.batch.file.Shards[m.shard].Quorum()); waited && ok && r.file.Set() == m.batch.file.Set() {
 		r.lockWait = bounds{least, most}
 	}
 	if r.job && kind == lock.Granted {

@@ -58,7 +58,6 @@ func (d *delays) spread() Spread {
 // tally adds up all shards.
 type tally struct {
 	Terms
-	tolerance    time.Duration
 	mu           sync.Mutex
 	runs         []*Run
 	first, last  int64
@@ -76,8 +75,8 @@ type line struct {
 	provider, witnesses, lock          *delays
 }
 
-func newTally(terms Terms, tolerance time.Duration) *tally {
-	t := &tally{Terms: terms, tolerance: tolerance, overtaken: newDelays()}
+func newTally(terms Terms) *tally {
+	t := &tally{Terms: terms, overtaken: newDelays()}
 	for i := range t.lines {
 		l := &t.lines[i]
 		l.provider, l.witnesses, l.lock = newDelays(), newDelays(), newDelays()
@@ -116,7 +115,7 @@ func (t *tally) bookLocks(r *request) {
 	if r.lockWait.most >= 0 {
 		l.lock.add(r.lockWait.most, 1)
 	}
-	if by := r.overtaken(t.tolerance); by > 0 {
+	if by := r.overtaken(); by > 0 {
 		t.overtaken.add(by, 1)
 	} else if by < 0 {
 		t.unknown++

@@ -71,6 +71,7 @@ type trail struct {
 	begins   int
 	chunk    *wire.SignedChunk // the last
 	batch    *wire.Position    // likewise
+	set      uint32            // the latest that has the chunks' signer in that position
 	vouchers follow.Vouchers
 }
 
@@ -100,10 +101,11 @@ func (a *authority) add(encoded []byte) (err error) {
 		*t = trail{begins: t.begins + 1}
 	case tagChunk:
 		k := &b.chunk
-		if t.batch != nil || !continues(t.chunk, k) || !verify.Witness(a.file, k.Shard, k.Witness, k.Digest(a.file.ID), k.Signature) {
+		set, signed := a.setOf(k)
+		if t.batch != nil || !continues(t.chunk, k) || !signed || t.chunk != nil && set != t.set {
 			return altered("no witness signed its records of shard %d", k.Shard)
 		}
-		t.chunk = k
+		t.chunk, t.set = k, set
 	case tagBatch:
 		h := &b.batch.Header
 		if _, err := verify.Body(&b.batch); err != nil || t.batch != nil && h.Prev != t.batch.Hash {
@@ -116,6 +118,16 @@ func (a *authority) add(encoded []byte) (err error) {
 		a.denials = append(a.denials, b.voucher)
 	}
 	return nil
+}
+
+func (a *authority) setOf(k *wire.SignedChunk) (set uint32, signed bool) {
+	digest := k.Digest(a.file.ID)
+	for f := range a.file.Line {
+		if verify.Witness(f, k.Shard, k.Witness, digest, k.Signature) {
+			return f.Set(), true
+		}
+	}
+	return 0, false
 }
 
 func continues(before, k *wire.SignedChunk) bool {
@@ -133,9 +145,13 @@ func (a *authority) finish() (all []follow.Vouchers, _ error) {
 		if len(t.vouchers) == 0 || t.begins == 0 || t.chunk != nil && t.chunk.Next != 0 || t.batch != nil && !t.vouchers.For(*t.batch) {
 			return nil, altered("no witness vouches for shard %d as it is here", shard)
 		}
+		set := t.vouchers[0].Tip.Epoch.Set()
+		if t.chunk != nil && t.set < set {
+			return nil, altered("its records of shard %d are signed by a witness that had been removed", shard)
+		}
 		for i, v := range t.vouchers {
 			repeated := slices.ContainsFunc(t.vouchers[:i], func(o wire.Voucher) bool { return o.Witness == v.Witness })
-			if repeated || v.End != t.vouchers[0].End || !a.signed(v) {
+			if repeated || v.Tip.Epoch.Set() != set || v.End != t.vouchers[0].End || !a.signed(v) {
 				return nil, altered("the witnesses of shard %d did not vouch for this content", shard)
 			}
 		}
@@ -148,7 +164,7 @@ func (a *authority) finish() (all []follow.Vouchers, _ error) {
 }
 
 func (a *authority) signed(v wire.Voucher) bool {
-	return v.Content == a.content.sum() && verify.Witness(a.file, v.Shard, v.Witness, v.Digest(a.file.ID), v.Signature)
+	return v.Content == a.content.sum() && verify.Voucher(a.file, &v)
 }
 
 // replay rebuilds the shards side by side, from a file that has been checked.

@@ -16,7 +16,7 @@ import (
 
 // OpenUntil is Open, and then replays an archive from the backup up to a target. The result rests on
 // the backup's signatures and the log's certificates, and on no state that the archive has.
-// Coordinators may have been enrolled since the backup, so it goes by the newest of the cluster's files: the backup's, the archive's and any among known.
+// The members may have changed since the backup, so it goes by the newest of the cluster's files: the backup's, the archive's and any among known.
 func OpenUntil(ctx context.Context, path, archiveDir string, target follow.Target, known ...*cluster.File) (*Backup, error) {
 	if version, err := pack.VersionOf(path, kind); err != nil {
 		return nil, err
@@ -32,7 +32,7 @@ func OpenUntil(ctx context.Context, path, archiveDir string, target follow.Targe
 	}
 	file := signed.file
 	for _, f := range known {
-		if f.ID == file.ID && f.Owner == file.Owner && f.Version > file.Version {
+		if f.Includes(file) {
 			file = f
 		}
 	}

@@ -64,7 +64,7 @@ func Serve(ctx context.Context, l *Listener, member *cluster.Member) error {
 }
 
 func (d *dashboard) fetchHottest(ctx context.Context) ([]inspect.Hot, error) {
-	hot, err := inspect.Hottest(ctx, d.member, listed+len(d.monitor.names))
+	hot, err := inspect.Hottest(ctx, d.member.Newest(), listed+len(d.monitor.names))
 	hot = slices.DeleteFunc(hot, func(h inspect.Hot) bool { return d.monitor.isProbe(h.Name) })
 	return hot[:min(len(hot), listed)], cmp.Or(d.monitor.outage(), ofSomeShards(hot != nil, err))
 }
@@ -73,14 +73,14 @@ func (d *dashboard) shardOf(name string) int { return int(d.member.File.ShardOf(
 
 func (d *dashboard) fetchRecord(name string) fetch[*listing.Locks] {
 	return func(ctx context.Context) (*listing.Locks, error) {
-		locks, err := inspect.Lock(ctx, d.member, name)
+		locks, err := inspect.Lock(ctx, d.member.Newest(), name)
 		return locks, cmp.Or(d.monitor.outage(d.shardOf(name)), err)
 	}
 }
 
 func (d *dashboard) fetchSession(id string) fetch[*listing.Locks] {
 	return func(ctx context.Context) (*listing.Locks, error) {
-		locks, err := inspect.LocksOf(ctx, d.member, id)
+		locks, err := inspect.LocksOf(ctx, d.member.Newest(), id)
 		return locks, cmp.Or(d.monitor.outage(), ofSomeShards(locks != nil, err))
 	}
 }

@@ -35,7 +35,7 @@ func newestFirst(a, b *evidence.Verdict) int {
 }
 
 func (d *dashboard) fetchEvidence(ctx context.Context) ([]*evidence.Verdict, error) {
-	held, err := gather.All(ctx, d.member)
+	held, err := gather.All(ctx, d.member.Newest())
 	if err != nil {
 		return nil, err
 	}

@@ -67,8 +67,8 @@ func (m *monitor) sample(ctx context.Context) {
 		m.mu.Lock()
 		s.probes, m.probes = m.probes, nil
 		m.mu.Unlock()
-		status := inspect.Survey(ctx, m.member)
-		status.At = s.to // the counts are from then, however long a hung witness was waited for
+		status := inspect.Survey(ctx, m.member.Newest()) // the prober's sessions learn each new file
+		status.At = s.to                                 // the counts are from then, however long a hung witness was waited for
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		rate, shards := status.Rate(m.status)

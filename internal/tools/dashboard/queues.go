@@ -46,7 +46,7 @@ type sighting struct {
 
 func (t *waitTimer) fetch(ctx context.Context) (*queues, error) {
 	asked := time.Now()
-	locks, err := inspect.Locks(ctx, t.monitor.member)
+	locks, err := inspect.Locks(ctx, t.monitor.member.Newest())
 	if outage := t.monitor.outage(); outage != nil || locks == nil {
 		return nil, cmp.Or(outage, err)
 	}

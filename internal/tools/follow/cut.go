@@ -69,7 +69,7 @@ func (vs Vouchers) current(file *cluster.File) bool {
 			n++
 		}
 	}
-	return n >= file.Shards[vs[0].Shard].Quorum() || vs.unanimous(file) && !slices.ContainsFunc(vs, func(v wire.Voucher) bool { return v.Tip.Rank(v.End) > 0 })
+	return n >= vs.set(file).Quorum() || vs.unanimous(file) && !slices.ContainsFunc(vs, func(v wire.Voucher) bool { return v.Tip.Rank(v.End) > 0 })
 }
 
 // lacks returns the batches that must be replayed yet. An honest worker cites only what is
@@ -165,8 +165,8 @@ func (vs Vouchers) Having() (n int) {
 
 // Unheard names the witnesses that gave no voucher.
 func (c *Cut) Unheard(file *cluster.File) (names []string) {
-	for shard, vouchers := range c.Vouchers {
-		for n, w := range file.Shards[shard].Witnesses {
+	for _, vouchers := range c.Vouchers {
+		for n, w := range vouchers.set(file).Witnesses {
 			if !slices.ContainsFunc(vouchers, func(v wire.Voucher) bool { return int(v.Witness) == n }) && !slices.Contains(names, w.Name) {
 				names = append(names, w.Name)
 			}

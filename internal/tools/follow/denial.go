@@ -34,12 +34,16 @@ func citedBy(need ledger.Need) cited { return cited{need.Shard, need.Index, need
 
 // denied returns the batches that a majority denies. Every majority has each certified batch, so no honest worker has cited those.
 func denied(file *cluster.File, denials []wire.Voucher) map[cited]bool {
-	by, all := map[cited]uint16{}, map[cited]bool{}
+	type inSet struct {
+		cited
+		set uint32
+	}
+	by, all := map[inSet]uint16{}, map[cited]bool{}
 	for i := range denials {
 		if v := &denials[i]; denies(v) {
-			c := cited{v.Shard, v.End.Index, v.End.Hash}
+			c := inSet{cited{v.Shard, v.End.Index, v.End.Hash}, v.Tip.Epoch.Set()}
 			by[c] |= 1 << v.Witness
-			all[c] = bits.OnesCount16(by[c]) >= file.Shards[v.Shard].Quorum()
+			all[c.cited] = bits.OnesCount16(by[c]) >= Vouchers(denials[i:]).set(file).Quorum()
 		}
 	}
 	return all

@@ -23,6 +23,6 @@ func Format1Fault(file *cluster.File, err error) *Fault {
 	}
 	return &Fault{
 		Shard: old.Shard, Epoch: wire.Epoch(old.Epoch), Batch: old.Index,
-		Coordinator: file.Coordinators[file.Coordinator(old.Leader)].Name, Problem: old.Problem.Error(), State: old.State,
+		Coordinator: file.NameOf(old.Leader), Problem: old.Problem.Error(), State: old.State,
 	}
 }

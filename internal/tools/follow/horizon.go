@@ -8,21 +8,41 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// Vouchers are from different witnesses of one shard, and are at least one.
+// Vouchers are from different witnesses of one shard and one set, and are at least one.
 type Vouchers []wire.Voucher
 
 func (w *Witnesses) vouchers(ctx context.Context, about wire.FetchVoucher) (Vouchers, error) {
-	return poll(ctx, w, func(v wire.Voucher) bool { return v.Good }, func(ctx context.Context, n int) (wire.Voucher, error) {
+	all, err := poll(ctx, w, func(v wire.Voucher) bool { return v.Good }, func(ctx context.Context, n int) (wire.Voucher, error) {
 		v, err := askNth[*wire.Voucher](ctx, w, n, &about)
 		if err != nil {
 			return wire.Voucher{}, err
 		}
+		if v.Signature == (sig.Signature{}) {
+			return wire.Voucher{}, fmt.Errorf("%s has yet to catch up", w.name(n))
+		}
 		return *v, nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	latest := slices.MaxFunc(all, byTip).Tip.Epoch
+	if w.ahead(latest) {
+		return nil, fmt.Errorf("shard %d: %w", w.shard, verify.ErrUnknownSet)
+	}
+	return slices.DeleteFunc(all, func(v wire.Voucher) bool { return v.Tip.Epoch.Set() != latest.Set() }), nil
+}
+
+func byTip(a, b wire.Voucher) int { return a.Tip.Rank(b.Tip) }
+
+// set returns the witnesses by whose positions the vouchers go.
+func (vs Vouchers) set(file *cluster.File) *cluster.Shard {
+	return &file.At(vs[0].Tip.Epoch).Shards[vs[0].Shard]
 }
 
 // horizon returns the voucher whose tip is the end of the log. It is sure if a majority is in
@@ -30,9 +50,8 @@ func (w *Witnesses) vouchers(ctx context.Context, about wire.FetchVoucher) (Vouc
 // such tip: when all answer, that leaves out what a minority alone has, and a new leader might undo.
 // It is also sure if all answer and a majority have their disks, by the rule that opens an epoch. Then it is the highest tip.
 func (vs Vouchers) horizon(file *cluster.File) (_ wire.Voucher, sure bool) {
-	byTip := func(a, b wire.Voucher) int { return a.Tip.Rank(b.Tip) }
 	good := slices.DeleteFunc(slices.Clone(vs), func(v wire.Voucher) bool { return !v.Good })
-	if quorum := file.Shards[vs[0].Shard].Quorum(); len(good) >= quorum {
+	if quorum := vs.set(file).Quorum(); len(good) >= quorum {
 		slices.SortFunc(good, byTip)
 		return good[quorum-1], true
 	}
@@ -40,7 +59,7 @@ func (vs Vouchers) horizon(file *cluster.File) (_ wire.Voucher, sure bool) {
 }
 
 func (vs Vouchers) unanimous(file *cluster.File) bool {
-	shard, kept := &file.Shards[vs[0].Shard], 0
+	shard, kept := vs.set(file), 0
 	for i := range vs {
 		if vs[i].Kept() {
 			kept++
@@ -67,6 +86,9 @@ func (o *lookout) vouchers(ctx context.Context, w *Witnesses, about wire.FetchVo
 		vouchers, err := w.vouchers(ctx, about)
 		if err == nil {
 			err = o.accept(w.member.File, vouchers)
+		}
+		if (err != nil || o.salvage) && w.CatchUp(ctx) {
+			return nil, ErrChanged
 		}
 		if err == nil || refused(err) || !o.begun() || time.Since(began) > outagePatience {
 			return vouchers, err

@@ -8,23 +8,24 @@ import "maps"
 // judgedDater dates one shard's stretches, in order: first the batches that have a certificate, and then those between.
 type judgedDater struct {
 	*judge
+	set    uint32 // whose clocks the judge follows
 	plain  *dater
 	before int64  // the earliest time of the last batch that had one
 	logged clocks // the times in the last certificate in the log
 }
 
-func newJudgedDater(quorum int, before int64) *judgedDater {
-	return &judgedDater{judge: newJudge(quorum), plain: newDater(quorum, before), before: before}
+func newJudgedDater(before int64) *judgedDater {
+	return &judgedDater{plain: newDater(before), before: before}
 }
 
-func (d *judgedDater) date(s *Stretch) []dated {
-	all := d.plain.date(s)
-	for i, judged := range d.judged(s) {
+func (d *judgedDater) date(s *Stretch, quorum quorums) []dated {
+	all := d.plain.date(s, quorum)
+	for i, judged := range d.judged(s, quorum) {
 		b := &all[i]
 		if b.width() <= near {
 			continue
 		}
-		if len(b.times.around(b.latest)) >= d.quorum { // no judge overrules a majority
+		if len(b.times.around(b.latest)) >= quorum(b.set) { // no judge overrules a majority
 			judged.latest = b.latest
 		}
 		b.span = span{b.clamp(judged.earliest), b.clamp(judged.latest)}
@@ -32,12 +33,15 @@ func (d *judgedDater) date(s *Stretch) []dated {
 	return all
 }
 
-func (d *judgedDater) judged(s *Stretch) []dated {
+func (d *judgedDater) judged(s *Stretch, quorum quorums) []dated {
 	all, from := s.times(), 0
 	offered, rivals := make([][]int64, len(all)), make([]int64, len(all))
 	for i := range all {
 		b, rival := &all[i], int64(0)
-		if settles := s.Batches[i].Parsed.Settles; settles != nil {
+		if d.judge == nil || b.set != d.set {
+			d.judge, d.set, d.logged, from = newJudge(quorum(b.set)), b.set, nil, i
+		}
+		if settles := s.Batches[i].Parsed.Settles; settles != nil && settles.Certificate.Epoch.Set() == b.set {
 			d.logged = signedBy(settles)
 		}
 		if b.signers == nil && i < len(all)-1 {

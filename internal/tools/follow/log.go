@@ -43,7 +43,9 @@ type Log struct {
 	untimed bool             // no majority gave its times for the last stretch
 	larger  uint8            // as in a Fetch
 	spell   spell
-	trial   time.Duration // if the source was just chosen for its pace, how long its first reply may take
+	// newSet says that a witness has batches of a set that is yet to be learned.
+	newSet bool
+	trial  time.Duration // if the source was just chosen for its pace, how long its first reply may take
 }
 
 // After returns the log that follows a certified batch. It takes over w's links.
@@ -55,6 +57,7 @@ func (l *Log) Next(ctx context.Context) (*Stretch, error) {
 	gone, foreign, tried := map[int]bool{}, map[int]bool{}, 0
 	// A log has stalled only if every witness has had its turn, however long a silent one took.
 	start, turns, tails := time.Now(), 0, 0
+	quiet := start
 	for l.settles == nil {
 		if l.drained {
 			select {
@@ -78,6 +81,21 @@ func (l *Log) Next(ctx context.Context) (*Stretch, error) {
 		held := len(l.held)
 		trial := l.trial != 0
 		got, err := l.fetch(ctx)
+		if got > 0 {
+			quiet = time.Now()
+		}
+		// Witnesses that have been replaced may refuse, or be gone, or only have no more batches.
+		if l.newSet || refused(err) || time.Since(quiet) > askTimeout/3 {
+			changed := l.w.CatchUp(ctx)
+			if l.newSet, quiet = false, time.Now(); changed && l.lookout != nil {
+				return nil, ErrChanged
+			} else if changed {
+				clear(gone)
+				clear(foreign)
+				l.source, start = 0, time.Now()
+				continue
+			}
+		}
 		switch {
 		case refused(err) && !trial:
 			return nil, err
@@ -114,7 +132,7 @@ func (l *Log) Next(ctx context.Context) (*Stretch, error) {
 // settled hands out the batches that have a certificate.
 func (l *Log) settled(ctx context.Context) (*Stretch, error) {
 	n := l.settles.Position.Index - l.tip.Index
-	s := &Stretch{Batches: l.held[:n:n], Settlement: *l.settles}
+	s := &Stretch{Batches: l.held[:n:n], Settlement: *l.settles, learned: l.w.member.File.Newest()}
 	l.tip, l.held, l.settles = l.settles.Position, l.held[n:], nil
 	if l.Timed {
 		l.time(ctx, s)
@@ -169,7 +187,7 @@ func (l *Log) fetch(ctx context.Context) (int, error) {
 		return 0, ErrGone
 	}
 	size := 0
-	for _, logged := range reply.Batches {
+	for i, logged := range reply.Batches {
 		b, err := replica.Parse(file, logged)
 		if err != nil {
 			return 0, err
@@ -180,6 +198,12 @@ func (l *Log) fetch(ctx context.Context) (int, error) {
 				l.held = nil
 			}
 			return 0, nil
+		}
+		if l.newSet = l.w.ahead(b.Header.Epoch); l.newSet {
+			return i, nil
+		}
+		if err := l.w.learnOrigins(ctx, b.Parsed); err != nil {
+			return i, err
 		}
 		l.held, size = append(l.held, b), size+len(logged)
 		if s := b.Parsed.Settles; s != nil && l.holds(s.Position) && verify.Certificate(file, l.w.shard, s.Position, &s.Certificate) == nil {

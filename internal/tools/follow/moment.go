@@ -21,7 +21,6 @@ const sidesAtEachEnd = 5
 // passage is what the log so far says about a moment.
 type passage struct {
 	moment int64
-	quorum int
 	// before is the last batch that is wholly before the moment, and after the first since then that is wholly from it on. Zero is none.
 	// The times of those between them are ranges that hold the moment.
 	before, after uint64
@@ -95,7 +94,7 @@ func (p *passage) findDisagreement(b scanned) {
 	for settles := b.Parsed.Settles; settles != nil && len(p.unsettled) > 0 && p.unsettled[0].Header.Index <= settles.Position.Index; {
 		wide := p.unsettled[0]
 		p.unsettled = p.unsettled[1:]
-		waited := len(wide.times) >= p.quorum && (wide.signers != nil || wide.Header.Epoch == b.Header.Epoch)
+		waited := len(wide.times) >= wide.quorum && (wide.signers != nil || wide.Header.Epoch == b.Header.Epoch)
 		if p.doubt == nil && (!waited || b.width() > apart || b.earliest < wide.latest-near) {
 			p.doubt = inDoubt(wide)
 		}
@@ -110,8 +109,11 @@ func inDoubt(b scanned) error {
 // findStep looks for clocks that were set, within a second of the moment. Times that fall show that.
 // Times that leap show it only together with a witness's setting, since an outage is a leap too.
 func (p *passage) findStep(b scanned) {
-	if len(b.times) < p.quorum {
+	if len(b.times) < b.quorum {
 		return
+	}
+	if b.set != p.last.set {
+		clear(p.times)
 	}
 	from, to := p.last.earliest, b.earliest
 	set := from != 0 && b.latest < from-apart
@@ -144,7 +146,7 @@ func (t *tracks) lookUp(ctx context.Context, k *track, moment time.Time) error {
 	if err != nil {
 		return err
 	}
-	p := &passage{moment: nanos(moment), quorum: s.dater.quorum, times: clocks{}}
+	p := &passage{moment: nanos(moment), times: clocks{}}
 	for err == nil {
 		var b scanned
 		if b, err = s.next(ctx); err == nil && b.Header.Index == k.start+1 && b.Header.Prev != k.base.Hash {

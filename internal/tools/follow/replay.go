@@ -23,12 +23,13 @@ type Replay struct {
 	Forged *Fault
 
 	file    *cluster.File
+	shard   uint16
 	start   uint64
 	ahead   chan *checked
 	stop    context.CancelFunc
 	current *checked
 	next    int
-	date    func(*Stretch) []dated
+	date    func(*Stretch, quorums) []dated
 	lead    lead
 }
 
@@ -44,6 +45,7 @@ type checked struct {
 type Step struct {
 	*replica.Batch
 	When
+	File    *cluster.File  // of the batch's epoch
 	Ledger  *ledger.Ledger // which stands after the batch until the next step
 	Result  *ledger.Result // valid until the next step
 	Stretch *Stretch
@@ -65,8 +67,8 @@ func (s *Step) Past(t time.Time) bool { return !s.Earliest.Add(-s.lead).Before(t
 // NewReplay starts reading source, which must continue from l's tip.
 func NewReplay(ctx context.Context, file *cluster.File, shard uint16, l *ledger.Ledger, source Source) *Replay {
 	ctx, stop := context.WithCancel(ctx)
-	r := &Replay{Ledger: l, file: file, start: l.Tip().Index, stop: stop, ahead: make(chan *checked, min(runtime.GOMAXPROCS(0), 8))}
-	r.date, r.lead.last = newDater(file.Shards[shard].Quorum(), l.LastCertified()).date, l.LastCertified()
+	r := &Replay{Ledger: l, file: file, shard: shard, start: l.Tip().Index, stop: stop, ahead: make(chan *checked, min(runtime.GOMAXPROCS(0), 8))}
+	r.date, r.lead.last = newDater(l.LastCertified()).date, l.LastCertified()
 	go func() {
 		defer close(r.ahead)
 		for {
@@ -85,7 +87,7 @@ func NewReplay(ctx context.Context, file *cluster.File, shard uint16, l *ledger.
 // NewJudgedReplay is NewReplay for an audit. Where clocks disagree, its steps have the times of those that seem right.
 func NewJudgedReplay(ctx context.Context, file *cluster.File, shard uint16, l *ledger.Ledger, source Source) *Replay {
 	r := NewReplay(ctx, file, shard, l, source)
-	r.date = newJudgedDater(file.Shards[shard].Quorum(), l.LastCertified()).date
+	r.date = newJudgedDater(l.LastCertified()).date
 	return r
 }
 
@@ -95,6 +97,7 @@ func (c *checked) check(file *cluster.File, shard uint16) {
 		c.err = c.Authentic(file, shard)
 	}
 	if c.err == nil {
+		file = c.Under(file)
 		for _, b := range c.Batches {
 			c.faults = append(c.faults, verify.Batch(file, &b.Header, b.Parsed))
 		}
@@ -114,7 +117,9 @@ func (r *Replay) upcoming() *checked {
 	if r.current == nil || r.current.err == nil && r.next == len(r.current.Batches) {
 		r.current, r.next = <-r.ahead, 0
 		if <-r.current.done; r.current.err == nil {
-			r.current.dates = r.date(r.current.Stretch)
+			r.file = r.current.Under(r.file)
+			r.Ledger.Learn(r.file)
+			r.current.dates = r.date(r.current.Stretch, quorumsOf(r.file, r.shard))
 		}
 		// A saved state may lie inside a stretch.
 		for c := r.current; c.err == nil && r.next+1 < len(c.Batches) && c.Batches[r.next].Header.Index <= r.start; {
@@ -150,8 +155,12 @@ func (r *Replay) Step() (*Step, error) {
 		return nil, c.err
 	}
 	when, broken := c.dates[r.next], c.faults[r.next]
+	if errors.Is(broken, verify.ErrUnknownSet) {
+		c.err = fmt.Errorf("batch %d: %w", b.Header.Index, broken)
+		return nil, c.err
+	}
 	r.lead.add(when.earliest)
-	step := &Step{Batch: b, When: when.when(), Ledger: r.Ledger, Stretch: c.Stretch, Offset: r.next, lead: time.Duration(r.lead.ahead)}
+	step := &Step{Batch: b, When: when.when(), File: r.file.At(b.Header.Epoch), Ledger: r.Ledger, Stretch: c.Stretch, Offset: r.next, lead: time.Duration(r.lead.ahead)}
 	if errors.Is(broken, verify.ErrFrame) {
 		step.Forged, broken = newFault(r.file, b, broken), nil
 		r.Forged = cmp.Or(r.Forged, step.Forged)

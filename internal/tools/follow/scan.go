@@ -26,10 +26,11 @@ type scan struct {
 type scanned struct {
 	*replica.Batch
 	dated
+	quorum int // of its set
 }
 
 func newScan(file *cluster.File, shard uint16, source Source, after uint64, before int64) *scan {
-	return &scan{file: file, shard: shard, source: source, dater: newDater(file.Shards[shard].Quorum(), before), at: after}
+	return &scan{file: file, shard: shard, source: source, dater: newDater(before), at: after}
 }
 
 func (s *scan) next(ctx context.Context) (scanned, error) {
@@ -42,9 +43,10 @@ func (s *scan) next(ctx context.Context) (scanned, error) {
 			if err != nil {
 				return scanned{}, err
 			}
-			s.rest, s.dates = stretch.Batches, s.dater.date(stretch)
+			s.file = stretch.Under(s.file)
+			s.rest, s.dates = stretch.Batches, s.dater.date(stretch, quorumsOf(s.file, s.shard))
 		}
-		b := scanned{s.rest[0], s.dates[0]}
+		b := scanned{s.rest[0], s.dates[0], quorumsOf(s.file, s.shard)(s.dates[0].set)}
 		s.rest, s.dates = s.rest[1:], s.dates[1:]
 		if b.Header.Index > s.at+1 && !s.gaps {
 			return scanned{}, fmt.Errorf("batch %d does not follow batch %d", b.Header.Index, s.at)

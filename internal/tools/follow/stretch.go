@@ -32,6 +32,7 @@ type Stretch struct {
 	Times      []wire.Times
 	// uncertified is set for a Log's tail, which the witnesses vouch for instead.
 	uncertified bool
+	learned     *cluster.File // see Under
 }
 
 func (s *Stretch) code(c *codec.Coder, batches *[][]byte) {
@@ -95,6 +96,17 @@ func (s *Stretch) Certify(offset int) (headers []wire.Header, _ wire.Certificate
 	return headers, nearest.Certificate
 }
 
+// nextSet returns the index that follows the stretch's batches of the same set as the one at an index.
+func (s *Stretch) nextSet(index uint64) uint64 {
+	rest := s.Batches[index-s.Batches[0].Position.Index:]
+	for _, b := range rest {
+		if b.Header.Epoch.Set() == rest[0].Header.Epoch.Set() {
+			index++
+		}
+	}
+	return index
+}
+
 // covers reports whether t speaks only of the stretch's batches.
 func (s *Stretch) covers(t *wire.Times) bool {
 	i := t.Last.Index - s.Batches[0].Position.Index
@@ -104,9 +116,10 @@ func (s *Stretch) covers(t *wire.Times) bool {
 // Authentic checks that these are the very batches that were signed and
 // certified. A failure blames whoever kept them, not a coordinator.
 func (s *Stretch) Authentic(file *cluster.File, shard uint16) error {
+	file = s.Under(file)
 	for _, b := range s.Batches {
 		if err := verify.Header(file, &b.Header); err != nil {
-			if file.Coordinator(b.Header.Leader) < 0 && b.Header.FileVersion > file.Version {
+			if errors.Is(err, verify.ErrHeader) && file.Coordinator(b.Header.Leader) < 0 && b.Header.FileVersion > file.Version {
 				err = fmt.Errorf("%w; it cites version %d of the cluster file, so ask the owner for a newer one than %d", err, b.Header.FileVersion, file.Version)
 			}
 			return fmt.Errorf("batch %d: %w", b.Header.Index, err)
@@ -117,8 +130,11 @@ func (s *Stretch) Authentic(file *cluster.File, shard uint16) error {
 
 // certified is Authentic on the witnesses' word alone.
 func (s *Stretch) certified(file *cluster.File, shard uint16) error {
+	file = s.Under(file)
 	for i, b := range s.Batches {
-		switch {
+		switch _, unknown := verify.FileAt(file, b.Header.Epoch); {
+		case unknown != nil:
+			return fmt.Errorf("batch %d: %w", b.Header.Index, unknown)
 		case b.Header.Shard != shard || i > 0 && (b.Header.Prev != s.Batches[i-1].Position.Hash || b.Header.Index != s.Batches[i-1].Header.Index+1):
 			return fmt.Errorf("batch %d does not follow the one before it", b.Header.Index)
 		case b.Parsed.Hash() != b.Header.Body:
@@ -131,7 +147,7 @@ func (s *Stretch) certified(file *cluster.File, shard uint16) error {
 	}
 	for i := range s.Times {
 		t := &s.Times[i]
-		if t.Shard != shard || !s.covers(t) || !verify.Witness(file, shard, t.Witness, t.Digest(file.ID), t.Signature) {
+		if t.Shard != shard || !s.covers(t) || !verify.Times(file, t) {
 			return fmt.Errorf("witness %d did not sign these times for the batches up to %d", t.Witness, last.Index)
 		}
 	}

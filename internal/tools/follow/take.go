@@ -58,10 +58,15 @@ func (discard) Content() sig.Hash             { return sig.Hash{} }
 // TakeCut returns a cut with every write that was acknowledged before the call. It takes no lock,
 // and needs no coordinator. With salvage, a shard with no majority gives what its remaining witnesses have.
 func TakeCut(ctx context.Context, member *cluster.Member, salvage bool) (*Cut, error) {
-	return RecordCut(ctx, member, salvage, discard{})
+	for {
+		if cut, err := RecordCut(ctx, member, salvage, discard{}); !errors.Is(err, ErrChanged) {
+			return cut, err
+		}
+		member = member.Newest()
+	}
 }
 
-// RecordCut is TakeCut for a backup.
+// RecordCut is TakeCut for a backup, which must start again after ErrChanged.
 func RecordCut(ctx context.Context, member *cluster.Member, salvage bool, recorder Recorder) (*Cut, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	t := &taking{file: member.File, recorder: recorder, cancel: cancel}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -48,37 +49,41 @@ func (times clocks) least() int64 { return slices.Min(slices.Collect(maps.Values
 // dated is a batch's time, with what that rests on.
 type dated struct {
 	span
+	set     uint32 // by whose positions the times go
 	times   clocks
 	signers []int // of its own certificate, if the stretch has that
 }
 
 // dater dates one shard's stretches, in order.
 type dater struct {
-	quorum int
-	before int64 // the earliest time of the last certified batch, or zero
+	set    uint32 // of the last certified batch
+	before int64  // the earliest time of the last certified batch, or zero
 	// agreeing has the time since which each witness has been one of a majority that agrees.
 	agreeing clocks
 }
 
-func newDater(quorum int, before int64) *dater { return &dater{quorum, before, clocks{}} }
+func newDater(before int64) *dater { return &dater{before: before} }
 
-func (d *dater) date(s *Stretch) []dated {
+func (d *dater) date(s *Stretch, quorum quorums) []dated {
 	all, from := s.times(), 0
 	for i := range all {
-		if b := &all[i]; b.signers != nil && len(b.times) >= d.quorum {
-			b.span = d.certified(b)
-			d.fill(all[from:i], b.span)
+		if b := &all[i]; b.signers != nil && len(b.times) >= quorum(b.set) {
+			b.span = d.certified(b, quorum(b.set))
+			d.fill(all[from:i], b.span, quorum)
 			d.before, from = b.earliest, i+1
 		}
 	}
-	d.fill(all[from:], span{}) // only a log's tail has no certificate after it
+	d.fill(all[from:], span{}, quorum) // only a log's tail has no certificate after it
 	return all
 }
 
 // certified dates a batch by its middle time. A paused witness's time is late, and may be the middle one. So the range starts at
 // the earliest signer's, unless a majority has kept agreeing on a later time: a paused witness's times stand still, and cannot.
-func (d *dater) certified(b *dated) span {
-	middle, agreed := b.times.middle(d.quorum)
+func (d *dater) certified(b *dated, quorum int) span {
+	if b.set != d.set {
+		d.set, d.agreeing = b.set, nil
+	}
+	middle, agreed := b.times.middle(quorum)
 	steady, agreeing := 0, clocks{}
 	for n, t := range b.times {
 		if agreed && between(t, middle.clamp(t)).width() <= near {
@@ -92,25 +97,25 @@ func (d *dater) certified(b *dated) span {
 	for _, n := range b.signers {
 		first = min(first, b.times[n])
 	}
-	if first < middle.earliest-near && steady < d.quorum {
+	if first < middle.earliest-near && steady < quorum {
 		middle.earliest = first
 	}
 	return middle
 }
 
 // fill dates the batches between the last certified one and the next, which bound their times.
-func (d *dater) fill(batches []dated, next span) {
+func (d *dater) fill(batches []dated, next span, quorumOf quorums) {
 	for i := range batches {
-		b := &batches[i]
+		b, quorum := &batches[i], quorumOf(batches[i].set)
 		b.span = between(cmp.Or(d.before, next.earliest), cmp.Or(next.latest, d.before))
-		if len(b.times) == 0 || next.width() > apart && len(b.times) < d.quorum {
+		if len(b.times) == 0 || next.width() > apart && len(b.times) < quorum {
 			continue
 		}
-		own, agreed := b.times.middle(min(d.quorum, len(b.times)))
+		own, agreed := b.times.middle(min(quorum, len(b.times)))
 		if !agreed {
 			own.earliest = b.times.least()
 		}
-		if len(b.times) < d.quorum { // the middle one is missing, and may be a little later
+		if len(b.times) < quorum { // the middle one is missing, and may be a little later
 			own.latest += near
 		}
 		if d.before == 0 {
@@ -129,7 +134,7 @@ func (d *dater) fill(batches []dated, next span) {
 func (s *Stretch) times() []dated {
 	all := make([]dated, len(s.Batches))
 	for i := range all {
-		all[i].times = clocks{}
+		all[i].set, all[i].times = s.Batches[i].Header.Epoch.Set(), clocks{}
 		for n, h := range s.Dates(i) {
 			if h.Seen != 0 {
 				all[i].times[n] = h.Seen
@@ -141,6 +146,9 @@ func (s *Stretch) times() []dated {
 			return
 		}
 		b := &all[settles.Position.Index-s.Batches[0].Position.Index]
+		if settles.Certificate.Epoch.Set() != b.set {
+			return
+		}
 		for n, seen := range signedBy(settles) {
 			// A countersignature comes second, since a leader can have an old batch countersigned again.
 			b.times[n], b.signers = cmp.Or(b.times[n], seen), append(b.signers, n)
@@ -154,12 +162,15 @@ func (s *Stretch) times() []dated {
 }
 
 // Latest is a time by which the witnesses had seen all of a certified stretch, whatever a minority's clocks say.
-func (s *Stretch) Latest(quorum int) time.Time {
-	last := s.times()[len(s.Batches)-1].times
+func (s *Stretch) Latest(file *cluster.File) time.Time {
+	h, last := &s.Batches[len(s.Batches)-1].Header, s.times()[len(s.Batches)-1].times
+	if len(last) == 0 {
+		last = signedBy(&s.Settlement) // by a later set
+	}
 	if len(last) == 0 {
 		return time.Time{}
 	}
-	middle, _ := last.middle(min(quorum, len(last)))
+	middle, _ := last.middle(min(s.Under(file).At(h.Epoch).Shards[h.Shard].Quorum(), len(last)))
 	return middle.when().Latest
 }
 

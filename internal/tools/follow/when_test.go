@@ -125,7 +125,7 @@ func (w *weather) stretch() (s *Stretch, sent []int64, certified int64) {
 // dates counts a log's batches, those that an audit has in doubt, and the dates that are wrong by more than slack, in a history or an audit.
 func (w *weather) dates(slack int64) (batches, doubted, wrong int) {
 	const stretches = 400
-	plain, d := newDater(w.quorum, 0), newJudgedDater(w.quorum, 0)
+	plain, d := newDater(0), newJudgedDater(0)
 	for i := range stretches {
 		if i > 20 {
 			w.change()
@@ -136,8 +136,8 @@ func (w *weather) dates(slack int64) (batches, doubted, wrong int) {
 			d.excuse[turn%len(w.far)] = 1000 * longStep
 		}
 		s, sent, certified := w.stretch()
-		history := plain.date(s)
-		for j, audit := range d.date(s) {
+		history := plain.date(s, w.quorums)
+		for j, audit := range d.date(s, w.quorums) {
 			if batches++; audit.width() > longStep {
 				doubted++
 			}
@@ -192,12 +192,12 @@ func TestNoWeatherGivesABatchAWrongDate(t *testing.T) {
 
 func TestADistantWitnessHelpsToTellAClockThatHasAlwaysBeenWrong(t *testing.T) {
 	for _, off := range []int64{-20 * longStep, 20 * longStep} {
-		w, d := newWeather(0, climate{rules: wire.Rules}), newJudgedDater(2, 0)
+		w, d := newWeather(0, climate{rules: wire.Rules}), newJudgedDater(0)
 		w.off, w.far = []int64{off, 0, 0}, []int64{0, 0, int64(150 * time.Millisecond)}
 		w.now += longStep // no signature is lost for the next three seconds
 		for i := range 50 {
 			s, sent, _ := w.stretch()
-			if spans := d.date(s); i > 20 && between(spans[0].earliest, sent[0]).width()+spans[0].width() > apart {
+			if spans := d.date(s, w.quorums); i > 20 && between(spans[0].earliest, sent[0]).width()+spans[0].width() > apart {
 				t.Fatalf("with a clock off by %v, stretch %d is dated %v", time.Duration(off), i, spans[0].when())
 			}
 		}
@@ -206,7 +206,7 @@ func TestADistantWitnessHelpsToTellAClockThatHasAlwaysBeenWrong(t *testing.T) {
 
 // The witness that was paused is the only right one afterwards, and must not be excused for what its pause has left.
 func TestAPauseExcusesNoLeadOverASlowClock(t *testing.T) {
-	w, d := newWeather(0, climate{rules: wire.Rules}), newJudgedDater(2, 0)
+	w, d := newWeather(0, climate{rules: wire.Rules}), newJudgedDater(0)
 	w.off, w.far, w.now = []int64{0, -3 * near, 0}, []int64{0, 0, near / 2}, w.now+longStep
 	w.resume[0] = w.now + 3*apart
 	for i := range 50 {
@@ -214,7 +214,7 @@ func TestAPauseExcusesNoLeadOverASlowClock(t *testing.T) {
 			w.down = 2
 		}
 		s, sent, _ := w.stretch()
-		if spans := d.date(s); i > 2 && spans[len(spans)-1].latest < sent[len(sent)-1]-near {
+		if spans := d.date(s, w.quorums); i > 2 && spans[len(spans)-1].latest < sent[len(sent)-1]-near {
 			t.Fatalf("stretch %d is dated %v early", i, time.Duration(sent[len(sent)-1]-spans[len(spans)-1].latest))
 		}
 	}
@@ -237,3 +237,5 @@ func TestAClockThatLosesAStallMisdatesNoBatch(t *testing.T) {
 		t.Errorf("%d and %d batches have a wrong date", old, frozen)
 	}
 }
+
+func (w *weather) quorums(uint32) int { return w.quorum }

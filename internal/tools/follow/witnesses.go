@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/host/ask"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -40,10 +39,8 @@ func (l *link) resting() bool { return time.Now().Before(l.retry) && !l.Dialled(
 
 // Connect dials nothing until it is needed.
 func Connect(member *cluster.Member, shard uint16) *Witnesses {
-	w := &Witnesses{member: member, shard: shard}
-	for n := range member.File.Shards[shard].Witnesses {
-		w.links = append(w.links, link{Link: ask.To(member, int(shard), core.Witness(n), askTimeout)})
-	}
+	w := &Witnesses{shard: shard}
+	w.link(member.In(shard))
 	return w
 }
 
@@ -195,7 +192,8 @@ func (w *Witnesses) times(ctx context.Context, s *Stretch) ([]wire.Times, int) {
 				return nil, err
 			}
 			if len(t.Batches) == 0 || !s.covers(t) {
-				break
+				from = s.nextSet(from) // it may have joined there
+				continue
 			}
 			all, from = append(all, *t), t.Last.Index+1
 		}

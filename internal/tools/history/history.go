@@ -151,7 +151,7 @@ func Read(ctx context.Context, q Query) (*History, error) {
 		return nil, fmt.Errorf("a record's name has 1 to %d bytes", wire.MaxName)
 	}
 	if q.Member != nil {
-		q.File = q.Member.File
+		q.File = q.Member.Newest().File
 	}
 	t := &tracer{Query: q, name: []byte(q.Name), History: &History{Name: q.Name}}
 	t.listed = listing[Entry]{Period: q.Period, last: q.Last, entry: func(e *Entry) *Entry { return e }, items: []Entry{}}

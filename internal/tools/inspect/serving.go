@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/host/ask"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
 
@@ -36,7 +37,10 @@ func WhileServing(ctx context.Context, member *cluster.Member, shard int, answer
 			if answered() {
 				return
 			}
-			status := ShardStatus(ctx, member, shard)
+			status := ShardStatus(ctx, member.In(uint16(shard)), shard)
+			if status.Err() != nil && found == 0 {
+				go ask.CatchUpIn(ctx, member, uint16(shard)) // in time for the second look
+			}
 			switch down = status.Err(); {
 			case down == nil || answered():
 				return
@@ -64,8 +68,8 @@ func silence(ctx context.Context, member *cluster.Member, shard int, answered fu
 	if answered() {
 		return nil
 	}
-	first := ShardStatus(ctx, member, shard)
-	if left := time.Until(end); left > recheck || left < recheck/2 || first.mostAreUp() || new(ShardStatus(ctx, member, shard)).mostAreUp() {
+	first := ShardStatus(ctx, member.In(uint16(shard)), shard)
+	if left := time.Until(end); left > recheck || left < recheck/2 || first.mostAreUp() || new(ShardStatus(ctx, member.In(uint16(shard)), shard)).mostAreUp() {
 		return nil
 	}
 	return first.Err()

@@ -97,7 +97,8 @@ func (l *Lineage) Inherited(own sig.PublicKey) bool {
 	return slices.ContainsFunc(l.Hosted, func(f *cluster.File) bool { return f.Owner != own })
 }
 
-// SignedBy reports whether any of the files has this owner.
-func SignedBy(files []*cluster.File, owner sig.PublicKey) bool {
-	return slices.ContainsFunc(files, func(f *cluster.File) bool { return f.Owner == owner })
+// Vouch reports whether any of the files includes g, or has g's owner. A key that has been replaced vouches for nothing, since it may have been stolen.
+func Vouch(files []*cluster.File, g *cluster.File) bool {
+	replaced := slices.ContainsFunc(files, func(f *cluster.File) bool { return slices.Contains(f.Owners()[1:], g.Owner) })
+	return slices.ContainsFunc(files, func(f *cluster.File) bool { return f.Includes(g) || f.Owner == g.Owner && !replaced })
 }

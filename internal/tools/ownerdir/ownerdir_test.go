@@ -23,7 +23,7 @@ func TestALineageKnowsEveryIncarnationThatItWasToldOf(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if l.Highest() != 4 || len(l.Hosted) != 1 || !SignedBy(l.Local, second.File.Owner) || SignedBy(l.Hosted, second.File.Owner) {
+	if l.Highest() != 4 || len(l.Hosted) != 1 || !Vouch(l.Local, second.File) || Vouch(l.Hosted, second.File) {
 		t.Errorf("%+v", l)
 	}
 	if l.Inherited(first.File.Owner) || !l.Inherited(second.File.Owner) {

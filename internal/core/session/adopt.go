@@ -1,0 +1,87 @@
+package session
+
+import (
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/verify"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file follows the shard from one cluster file to the next. The session goes on as after a failover, with all its locks.
+
+// Without a majority of witnesses, the session asks the coordinators for a hand-over at every so many redials.
+const redialsPerSearch = 4
+
+// File is the cluster file that the session trusts in its shard.
+func (s *Session) File() *cluster.File { return s.file }
+
+// inSet reports whether a message's epoch is of the trusted set. Whoever cites a later one is asked for the hand-over.
+func (s *Session) inSet(from core.Peer, e wire.Epoch) bool {
+	if e.Set() > s.file.Set() {
+		s.env.Send(from, &wire.FetchHandOver{Set: s.file.Set()})
+	}
+	return e.Set() == s.file.Set()
+}
+
+// searchHandOver is for a session whose witnesses may all have been replaced.
+func (s *Session) searchHandOver() {
+	for n := range s.file.Coordinators {
+		s.env.Send(core.Coordinator(n), &wire.FetchHandOver{Set: s.file.Set()})
+	}
+}
+
+func (s *Session) receiveHandOver(from core.Peer, h *wire.HandOver) {
+	ends, current := h.Header.Epoch.Set(), s.inSet(from, h.Header.Epoch)
+	if wanted := s.uplink != nil && s.uplink.fetchAt[ends] != 0 && s.uplink.handOvers[ends] == nil; !current && !wanted {
+		return
+	}
+	next, err := verify.HandOver(s.file.OfSet(ends), s.Shard, h)
+	if err != nil {
+		s.env.Log().Warn("refused a hand-over", "from", from.N, "err", err)
+		s.env.Hangup(from)
+		s.Disconnected(from)
+		return
+	}
+	if s.uplink != nil {
+		s.uplink.handOvers[ends] = h
+	}
+	if !current {
+		return
+	}
+	s.adopt(next)
+	s.Member.Adopt(s.Shard, next)
+	member := s.Member
+	s.env.Go(func() { err = member.SaveTrust() }, func() {
+		if s.Adopted != nil {
+			s.Adopted(next, err)
+		}
+	})
+}
+
+// adopt forgets all that goes by a server's position, and asks the new witnesses who leads.
+func (s *Session) adopt(next *cluster.File) {
+	s.file = next
+	s.env.SetRoster(core.NewRoster(next, s.Shard, s.Member.Credential.Key))
+	s.relays = relays{witnesses: witnessesOf(&next.Shards[s.Shard], s.short), queue: s.relays.queue, overdueAt: s.relays.overdueAt, overdue: s.relays.overdue}
+	l := &s.link
+	l.leader, l.epoch, l.certain, l.linked = 0, 0, cluster.FirstEpoch(next.Set()), false
+	l.failed, l.risen, l.redials, l.redialAt = nil, 0, 0, s.now+redialAfter
+	s.partial, s.refusals = nil, nil
+	for _, list := range [][]*owed{s.evidence.pieces.owed, s.evidence.headers.owed} {
+		for _, o := range list {
+			o.settled = 0
+		}
+	}
+	// The old set gave its word before it stopped, and the new one times each silence
+	// from after that. So none of its witnesses signs a notice while that word lasts.
+	for n := range s.respites.until {
+		s.respites.until[n], s.respites.notices[n] = s.trustUntil+s.margin(), 0
+	}
+	s.respites.pleaded = 0
+	if s.route.direct {
+		s.ask(s.hello())
+	} else {
+		s.route.surveyedAt = 0 // the gateways' certificates can be checked now
+		s.fetchMissed()
+	}
+}
