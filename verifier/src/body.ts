@@ -8,6 +8,12 @@ import { readStep } from "./lock.js";
 import { frameRecord, readRef, readWrites } from "./ops.js";
 import { ascend, firstBreak, type Read, type Reader, sessionName, successor, within } from "./reader.js";
 
+function readRoll(r: Reader) {
+  const [flags, roll] = [r.u8(0, 3), r.list(() => r.u64())];
+  const order = flags & 2 ? { file: r.hash(), boots: r.list(() => r.u64(), 0, 15) } : undefined;
+  return { emptied: (flags & 1) === 1, roll, order };
+}
+
 const readViewChange = (r: Reader) =>
   r.signed(() => ({
     shard: r.u16(),
@@ -17,8 +23,7 @@ const readViewChange = (r: Reader) =>
     boot: r.u64(),
     tip: readPosition(r),
     good: r.flag(),
-    emptied: r.flag(),
-    roll: r.list(() => r.u64()),
+    ...readRoll(r),
   }));
 type ViewChange = ReturnType<typeof readViewChange>;
 

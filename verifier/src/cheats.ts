@@ -2,7 +2,7 @@
 // Each function decodes its form, and returns the check to run once the whole piece has decoded.
 import { type Body, bodyFault, readBody, readRest } from "./body.js";
 import type { Charge, Fault } from "./charges.js";
-import { type Cluster, readCertificate, readHeader, readProposal, type Signed } from "./cluster.js";
+import { type Cluster, inEpoch, readCertificate, readHeader, readProposal, type Signed } from "./cluster.js";
 import { climb, leaf, readPath, sha256 } from "./crypto.js";
 import { checkItem, entryHash, isGrant, judge, readEntry } from "./lock.js";
 import { continues, type Part, readPart } from "./part.js";
@@ -14,7 +14,7 @@ const oneLog = (a: Signed, b: Signed) => a.shard === b.shard && a.epoch === b.ep
 
 export function fork(r: Reader): Cheat {
   const [a, b] = [readHeader(r), readHeader(r)];
-  return (cluster) => {
+  return inEpoch(a.epoch, (cluster) => {
     const [digestA, digestB] = [cluster.headerDigest(a), cluster.headerDigest(b)];
     const twins = a.index === b.index && digestA.compare(digestB) < 0;
     const orphan = b.index === a.index + 1n && !b.prev.equals(digestA);
@@ -24,7 +24,7 @@ export function fork(r: Reader): Cheat {
       ? `two batches have the index ${a.index}`
       : `batch ${b.index} follows another batch ${a.index}`;
     return { charge: "fork", header: a, detail };
-  };
+  });
 }
 
 export function badDelivery(r: Reader): Cheat {
@@ -36,7 +36,7 @@ export function badDelivery(r: Reader): Cheat {
     span: r.encoded(() => ({ count: r.list(() => r.bytes().length).length })).encoded,
   }));
   const [signedPath, signature] = [readPath(r), r.sig()];
-  return (cluster) => {
+  return inEpoch(header.epoch, (cluster) => {
     const signed = cluster.signed(header.leader, "deliveries", signature, climb(leaf(encoded), signedPath));
     must(cluster.coordinator(header.leader) && signed, "unsigned", "no coordinator signed the delivery");
 
@@ -55,7 +55,7 @@ export function badDelivery(r: Reader): Cheat {
     const uncertified = certificate.signers.length > 0 && !cluster.certifiesHeader(certificate, header);
     must(uncertified, "no-cheat", "nothing is wrong with the delivery");
     return { charge: "false-certificate", header, record };
-  };
+  });
 }
 
 function entryFault(parts: Part[]): Fault | undefined {
@@ -68,16 +68,16 @@ function entryFault(parts: Part[]): Fault | undefined {
 
 export function badBatch(r: Reader): Cheat {
   const batch = readBatch(r);
-  return (cluster) => {
+  return inEpoch(batch.header.epoch, (cluster) => {
     const fault = bodyFault(cluster, batch.header, signedBody(cluster, batch));
     must(fault, "no-cheat", "nothing is wrong with the batch's body");
     return { ...fault, header: batch.header };
-  };
+  });
 }
 
 export function badGrant(r: Reader): Cheat {
   const [batch, before, name, value] = [readBatch(r), readEntry(r), r.bytes(1, 256), r.hash()];
-  return (cluster) => {
+  return inEpoch(batch.header.epoch, (cluster) => {
     const { grants } = signedBody(cluster, batch);
     must(sha256(value, name).equals(before.after.content), "unsigned", "the entry is not one of that record");
     const hash = entryHash(before);
@@ -87,24 +87,24 @@ export function badGrant(r: Reader): Cheat {
       .find((result) => result instanceof Refusal);
     must(refusal, "no-cheat", "the batch makes no false grant after that entry");
     return { ...grantFault(refusal, name), header: batch.header };
-  };
+  });
 }
 
 export function rivalProposals(r: Reader): Cheat {
   const [a, b] = [readProposal(r), readProposal(r)];
-  return (cluster) => {
+  return inEpoch(a.epoch, (cluster) => {
     const ascend = cluster.digest("proposal", a.encoded).compare(cluster.digest("proposal", b.encoded)) < 0;
     must(oneLog(a, b) && a.index === b.index && ascend, "no-cheat", "the two proposals are no fork");
     const signed = cluster.headerSigned(a, "proposal") && cluster.headerSigned(b, "proposal");
     must(signed, "unsigned", "no coordinator signed both proposals");
     return { charge: "fork", header: a, detail: `two proposals have the index ${a.index}` };
-  };
+  });
 }
 
 export function misfit(r: Reader): Cheat {
   const [header, proposal] = [readHeader(r), readProposal(r)];
   const outline = r.flag() ? { frames: r.hash(), ...decode(r.bytes(), readRest) } : undefined;
-  return (cluster) => {
+  return inEpoch(header.epoch, (cluster) => {
     const twins = proposal.index === header.index;
     const alike =
       proposal.fileVersion === header.fileVersion &&
@@ -119,18 +119,18 @@ export function misfit(r: Reader): Cheat {
     const signed = cluster.headerSigned(header) && cluster.headerSigned(proposal, "proposal");
     must(named && signed, "unsigned", "no coordinator signed both the header and the proposal");
     return { charge: "fork", header, detail: `proposal ${proposal.index} contradicts batch ${header.index}` };
-  };
+  });
 }
 
 export function badProposal(r: Reader): Cheat {
   const proposed = { header: readProposal(r), body: readEncodedBody(r) };
-  return (cluster) => {
+  return inEpoch(proposed.header.epoch, (cluster) => {
     const body = signedBody(cluster, proposed, "proposal");
     must(body.grants.length === 0, "unsigned", "a proposal names no body with grants");
     const fault = bodyFault(cluster, proposed.header, body);
     must(fault, "no-cheat", "nothing is wrong with the proposal's body");
     return { ...fault, header: proposed.header };
-  };
+  });
 }
 
 const readEncodedBody = (r: Reader) => r.bytes(0, 12 << 20);

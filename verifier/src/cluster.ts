@@ -1,6 +1,6 @@
 // Who is who in a cluster, and what counts as their word: headers and certificates.
 import { digest, verifies, zeroHash } from "./crypto.js";
-import { ascend, int, type Reader } from "./reader.js";
+import { ascend, int, must, type Reader } from "./reader.js";
 
 export interface Node {
   name: string;
@@ -51,8 +51,23 @@ export class Cluster {
     private readonly format = 2,
   ) {}
 
+  /** The files of the line by their sets, which all of them share. */
+  sets = new Map<bigint, Cluster>([[0n, this]]);
+  /** Former owners whose enrolments still count. */
+  issuers: Buffer[] = [];
+  /** What a changed file's notices have in place of the cluster id. */
+  setId: Buffer | undefined;
+
+  /** The file by which an epoch is judged. */
+  at(epoch: bigint): Cluster {
+    const file = this.format > 1 ? this.sets.get(epoch >> 32n) : this;
+    must(file, "file", `it needs version ${epoch >> 32n} of the cluster file, which this one does not include`);
+    return file;
+  }
+
   inFormat(format: number): Cluster {
-    return new Cluster(this.id, this.version, this.owner, this.coordinators, this.shards, format);
+    const { id, version, owner, coordinators, shards } = this.at(0n);
+    return new Cluster(id, version, owner, coordinators, shards, format);
   }
 
   coordinator(key: Buffer): Node | undefined {
@@ -65,7 +80,8 @@ export class Cluster {
   }
 
   digest(domain: string, ...message: Buffer[]): Buffer {
-    const id = ["frame", "cosignature"].includes(domain) && this.format > 1 ? zeroHash : this.id;
+    const own = (["notice", "room"].includes(domain) && this.setId) || this.id;
+    const id = ["frame", "cosignature"].includes(domain) && this.format > 1 ? zeroHash : own;
     return digest(ownersDomains.includes(domain) ? 1 : this.format, domain, id, ...message);
   }
 
@@ -79,7 +95,9 @@ export class Cluster {
   }
 
   enrolled(key: Buffer, role: number, enrolment: Buffer): boolean {
-    return this.signed(this.owner, "credential", enrolment, key, int(1, role));
+    return [this.owner, ...this.issuers].some((owner) =>
+      this.signed(owner, "credential", enrolment, key, int(1, role)),
+    );
   }
 
   headerDigest(header: Header): Buffer {
@@ -95,13 +113,14 @@ export class Cluster {
   }
 
   certifies({ epoch, signers }: Certificate, shard: number, position: Position): boolean {
+    const file = this.at(epoch);
     return (
-      signers.length >= this.quorum(shard) &&
+      signers.length >= file.quorum(shard) &&
       epoch >= position.epoch &&
       ascend(signers, (s) => s.witness) &&
       signers.every(({ witness, seen, signature }) => {
         const message = [int(8, epoch), position.hash, int(1, witness), int(8, seen)];
-        return this.witnessSigned(shard, witness, "countersignature", signature, ...message);
+        return file.witnessSigned(shard, witness, "countersignature", signature, ...message);
       })
     );
   }
@@ -111,3 +130,9 @@ export class Cluster {
     return this.certifies(certificate, header.shard, position);
   }
 }
+
+/** Has a check run under the file of an epoch. */
+export const inEpoch =
+  <T>(epoch: bigint, check: (cluster: Cluster) => T) =>
+  (cluster: Cluster): T =>
+    check(cluster.at(epoch));

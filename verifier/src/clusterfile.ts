@@ -1,9 +1,9 @@
 // Reads and checks cluster.json.
 import { Cluster, type Node } from "./cluster.js";
-import { isSound, verifies } from "./crypto.js";
+import { digest as digestOf, isSound, verifies } from "./crypto.js";
 import { counted, hex, int, must, Refusal } from "./reader.js";
 
-export const maxClusterFile = 1 << 20;
+export const maxClusterFile = 7 << 20;
 
 function valid(condition: unknown, why: string): asserts condition {
   must(condition, "invalid", `the cluster file is invalid: ${why}`);
@@ -11,12 +11,22 @@ function valid(condition: unknown, why: string): asserts condition {
 
 /** Returns the cluster, and the digest that its owner signed. */
 export function checkClusterFile(input: Buffer): { cluster: Cluster; digest: Buffer } {
-  valid(input.length <= maxClusterFile, "it is over 1 MiB");
-  const file = object(
-    json(input),
-    "format id version incarnation owner retention tolerance coordinators shards signature",
-  );
-  valid(file.format === 1, "its format is not 1");
+  valid(input.length <= maxClusterFile, "it is over 7 MiB");
+  const { earlier = [], ...last } = object(json(input), members, "issuers consent earlier");
+  const line: Checked[] = [];
+  for (const file of [...array(earlier, 0, 500), last]) line.push(checkOne(file, line));
+  return line.at(-1) as Checked;
+}
+
+const members = "format id version incarnation owner retention tolerance coordinators shards signature";
+
+type Checked = { cluster: Cluster; digest: Buffer; incarnation: number };
+
+/** Checks a file that follows these. */
+function checkOne(value: unknown, line: Checked[]): Checked {
+  const [file, previous] = [object(value, members, "issuers consent"), line.at(-1)];
+  valid(file.format === (previous ? 2 : 1), "a first file has format 1, and a later one format 2");
+  const incarnation = integer(file.incarnation, 0, 2 ** 16 - 1);
   const version = integer(file.version, 1, 2 ** 32 - 1);
   const owner = key(file.owner);
   const coordinators = array(file.coordinators, 1, 255).map(node);
@@ -28,20 +38,53 @@ export function checkClusterFile(input: Buffer): { cluster: Cluster; digest: Buf
   checkDistinct(owner, coordinators, shards);
 
   const cluster = new Cluster(bytes(file.id, 32), version, owner, coordinators, shards);
-  const digest = cluster.digest(
-    "cluster",
+  const values = [
     int(4, version),
-    int(2, integer(file.incarnation, 0, 2 ** 16 - 1)),
+    int(2, incarnation),
     owner,
     int(8, duration(file.retention)),
     int(8, duration(file.tolerance)),
     encodeNodes(coordinators),
     int(4, shards.length),
     ...shards.map(encodeNodes),
-  );
+  ];
+  const issuers = array(file.issuers ?? [], 0, Infinity).map(key);
+  const digest = previous
+    ? digestOf(2, "cluster", cluster.id, ...values, int(4, issuers.length), Buffer.concat(issuers), previous.digest)
+    : cluster.digest("cluster", ...values);
   valid(verifies(owner, digest, bytes(file.signature, 64)), "the owner did not sign it");
-  return { cluster, digest };
+  const former = previous?.cluster.owner ?? owner;
+  const consents = former.equals(owner)
+    ? file.consent === undefined
+    : verifies(former, digest, bytes(file.consent, 64));
+  valid(consents, "a file has the previous owner's consent if it names a new owner, and only then");
+  const owned = (key: Buffer) => !key.equals(owner) && line.some((old) => old.cluster.owner.equals(key));
+  valid(issuers.every(owned), "only a former owner can be an issuer");
+  if (previous) {
+    valid(incarnation === previous.incarnation, "a change keeps the incarnation");
+    checkChange(cluster, previous.cluster);
+    Object.assign(cluster, { issuers, setId: digest, sets: previous.cluster.sets.set(BigInt(version), cluster) });
+  }
+  return { cluster, digest, incarnation };
 }
+
+function checkChange(next: Cluster, old: Cluster): void {
+  valid(next.version > old.version, "the versions do not rise");
+  valid(next.id.equals(old.id) && next.shards.length === old.shards.length, "a change keeps the id and the shards");
+  const served = (c: Cluster, key: Buffer) => c.shards.map((s) => Number(s.some((n) => n.key.equals(key)))).join("");
+  for (const { key } of next.shards.flat())
+    valid(!served(old, key).includes("1") || served(old, key) === served(next, key), "a witness changes shards");
+  const now = roles(next);
+  for (const [key, was] of [...old.sets.values()].flatMap((file) => [...roles(file)]))
+    valid((now.get(key) ?? was) === was, "a key changes its role");
+}
+
+const roles = (c: Cluster) =>
+  new Map([
+    [hex(c.owner), "owner"],
+    ...c.coordinators.map((n) => [hex(n.key), "coordinator"] as const),
+    ...c.shards.flat().map((n) => [hex(n.key), "witness"] as const),
+  ]);
 
 const encodeNode = (n: Node) => Buffer.concat([counted(Buffer.from(n.name)), n.key, counted(Buffer.from(n.address))]);
 
@@ -77,10 +120,12 @@ function json(input: Buffer): unknown {
 /** Outside its strings, JSON has one colon for each member. */
 const countMembers = (source: string) => source.replace(/"[^"\\]*(?:\\.[^"\\]*)*"|[^:"]+/g, "").length;
 
-function object(value: unknown, members: string): Record<string, unknown> {
+function object(value: unknown, members: string, optional = ""): Record<string, unknown> {
   valid(typeof value === "object" && value !== null, "an object is missing");
   const names = members.split(" ");
-  const exact = Object.keys(value).length === names.length && names.every((name) => Object.hasOwn(value, name));
+  const extra = optional.split(" ").filter((name) => name && Object.hasOwn(value, name));
+  const exact =
+    Object.keys(value).length === names.length + extra.length && names.every((name) => Object.hasOwn(value, name));
   valid(exact, `an object must have exactly the members ${names.join(", ")}`);
   return value as Record<string, unknown>;
 }

@@ -1,7 +1,7 @@
 // A piece of evidence and its verdict, with the forms that rest on somebody's word: findings, reports and delay records.
 import { chargeNumbered, charges, type Fault } from "./charges.js";
 import { badBatch, badDelivery, badGrant, badProposal, type Cheat, fork, misfit, rivalProposals } from "./cheats.js";
-import { type Cluster, readHeader, type Signed } from "./cluster.js";
+import { type Cluster, inEpoch, readHeader, type Signed } from "./cluster.js";
 import { zeroHash } from "./crypto.js";
 import { readClientRole, readExcerpt, sessionOf } from "./frame.js";
 import { ascend, decode, hex, int, isZero, must, type Read, type Reader, sessionName } from "./reader.js";
@@ -42,7 +42,7 @@ function proof(read: Read<Cheat>): Read<Check> {
 function finding(r: Reader): Check {
   const accusation = readAccusation(r, 1, 7);
   const testimonies = r.list(() => r.signed(() => ({ witness: r.u8(), particulars: readParticulars(r) })), 1);
-  return (cluster) => {
+  return inEpoch(accusation.epoch, (cluster) => {
     accusedOf(cluster, accusation);
     must(
       ascend(testimonies, (t) => t.witness),
@@ -71,7 +71,7 @@ function finding(r: Reader): Check {
       deposes,
       signers,
     });
-  };
+  });
 }
 
 function report(r: Reader): Check {
@@ -83,7 +83,7 @@ function report(r: Reader): Check {
     particulars: readParticulars(r),
     received: r.bytes(0, 64 << 10),
   }));
-  return (cluster) => {
+  return inEpoch(accusation.epoch, (cluster) => {
     const signed = cluster.enrolled(worker, role, enrolment) && cluster.signed(worker, "report", signature, encoded);
     must(signed && bearsOn(cluster, particulars, accusation), "unsigned", "no enrolled client reported this");
     return verdict(
@@ -93,7 +93,7 @@ function report(r: Reader): Check {
       { kind: "report", deposes: false, signers: [hex(worker)] },
       worker,
     );
-  };
+  });
 }
 
 const readOffer = (r: Reader) => ({
@@ -117,7 +117,7 @@ function delayRecord(r: Reader): Check {
     "only a charge about a frame has an offer, and must",
   );
   must(particulars.delay >= 0n, "malformed", "the delay is below zero");
-  return (cluster) => {
+  return inEpoch(accusation.epoch, (cluster) => {
     const signed = cluster.witnessSigned(accusation.shard, witness, "delay", signature, encoded);
     must(signed && bearsOn(cluster, particulars, accusation), "unsigned", `witness ${witness} did not record this`);
     if (offer) {
@@ -130,7 +130,7 @@ function delayRecord(r: Reader): Check {
     const id = [offer?.opener.key ?? zeroHash, int(1, witness), int(1, ms ? ms.toString(2).length : 0)];
     const signers = [cluster.shards[accusation.shard]?.[witness]?.name as string];
     return verdict(cluster, accusation, particulars, { kind: "delay", deposes: false, signers }, ...id);
-  };
+  });
 }
 
 function readAccusation(r: Reader, min: number, max: number) {

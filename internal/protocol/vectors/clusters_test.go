@@ -2,6 +2,7 @@ package vectors
 
 import (
 	"encoding/json"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -17,7 +18,7 @@ var (
 		f.Version = 2
 		f.Coordinators = append(f.Coordinators, cluster.Node{Name: "coordinator-new", Key: sig.NewPrivateKey(label("new")).Public(), Address: "new.invalid:7400"})
 	})
-	files = map[string]*cluster.File{"main": x.File, "twin": twin, "newer": newer}
+	files = map[string]*cluster.File{"main": x.File, "twin": twin, "newer": newer, "changed": changed.File, "retired": retired.File}
 )
 
 // amended is the main file, signed again after the edits.
@@ -35,11 +36,41 @@ func small(edit func(*cluster.File)) *cluster.File {
 }
 
 // text is File.Marshal without its checks.
-func text(f *cluster.File) string {
-	return string(must(json.Marshal(map[string]any{
+func text(f *cluster.File) string { return string(must(json.Marshal(members(f)))) }
+
+// line is text for a file that has others before it.
+func line(f *cluster.File) string {
+	var earlier []map[string]any
+	for old := range f.Previous.Line {
+		earlier = slices.Insert(earlier, 0, members(old))
+	}
+	all := members(f)
+	all["earlier"] = earlier
+	return string(must(json.Marshal(all)))
+}
+
+func members(f *cluster.File) map[string]any {
+	all := map[string]any{
 		"format": 1, "id": f.ID, "version": f.Version, "incarnation": f.Incarnation, "owner": f.Owner, "signature": f.Signature,
 		"retention": f.Retention.String(), "tolerance": f.Tolerance.String(), "coordinators": f.Coordinators, "shards": f.Shards,
-	})))
+	}
+	if f.Previous != nil {
+		all["format"] = 2
+	}
+	if len(f.Issuers) > 0 {
+		all["issuers"] = f.Issuers
+	}
+	if f.Consent != (sig.Signature{}) {
+		all["consent"] = f.Consent
+	}
+	return all
+}
+
+func fileDigest(f *cluster.File) sig.Hash {
+	if f.Previous == nil {
+		return digest("cluster", f.ID, canonical(f))
+	}
+	return sig.Digest("lockledger/2/cluster", f.ID, put(canonical(f), uint32(len(f.Issuers)), f.Issuers, fileDigest(f.Previous)))
 }
 
 // canonical is the ClusterFile of the specification, without its signature.
@@ -68,7 +99,7 @@ func TestClusters(t *testing.T) {
 		Failure string   `json:"failure,omitempty"`
 	}
 	valid := func(name, text string, f *cluster.File) vector {
-		return vector{name, text, digest("cluster", f.ID, canonical(f)), ""}
+		return vector{name, text, fileDigest(f), ""}
 	}
 	plain := small(func(*cluster.File) {})
 	altered := func(name, old, to string) vector {
@@ -88,6 +119,8 @@ func TestClusters(t *testing.T) {
 		valid("main", string(must(x.File.Marshal())), x.File),
 		valid("twin", text(twin), twin),
 		valid("newer", text(newer), newer),
+		valid("changed", line(changed.File), changed.File),
+		valid("retired", line(retired.File), retired.File),
 		valid("a byte order mark", "\ufeff"+text(plain), plain),
 		valid("another spelling of a duration", strings.Replace(text(plain), "1h0m0s", "60m", 1), plain),
 		valid("fractions, an incarnation and IPv6", text(unusual), unusual),
@@ -130,6 +163,10 @@ func TestClusters(t *testing.T) {
 		witness("a bad name", func(n *cluster.Node) { n.Name = "../witness" }),
 		witness("port zero", func(n *cluster.Node) { n.Address = "witness.invalid:0" }),
 		{Name: "an owner of small order", Failure: "invalid", Text: text(new(with(*plain, func(f *cluster.File) { f.Owner, f.Signature = identity, sig.Signature{1} })))},
+	}
+	bad := badLines()
+	for _, name := range slices.Sorted(maps.Keys(bad)) {
+		cases = append(cases, vector{Name: name, Text: bad[name], Failure: "invalid"})
 	}
 	for _, c := range cases {
 		f, err := cluster.Parse([]byte(c.Text))

@@ -51,7 +51,7 @@ var failures = map[string]error{
 	"malformed": codec.ErrMalformed, "cluster": verify.ErrCluster, "chain": verify.ErrChain, "root": verify.ErrRoot,
 	"header": verify.ErrHeader, "certificate": verify.ErrCertificate, "value": verify.ErrValue,
 	"ticket": lock.ErrTicket, "passed-over": lock.ErrPassedOver, "conflict": lock.ErrConflict, "jumped": lock.ErrJumped,
-	"unsigned": evidence.ErrUnsigned, "no-cheat": evidence.ErrNoCheat,
+	"file": verify.ErrUnknownSet, "unsigned": evidence.ErrUnsigned, "no-cheat": evidence.ErrNoCheat,
 }
 
 // failure gives an error the name that docs/formats.md has for it.

@@ -1,0 +1,83 @@
+package vectors
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/evidence"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// The main cluster gets other witnesses in version 2 and another owner in version 3. Version 4 retires the first owner's key.
+var (
+	replaced = x.ChangeWitnesses(7, 8, 0)
+	changed  = replaced.ChangeOwner()
+	retired  = changed.Change(func(f *cluster.File) { f.Issuers = nil })
+)
+
+// badLines are texts of the changed file that break one rule each.
+func badLines() map[string]string {
+	good := string(must(changed.File.Marshal()))
+	return map[string]string{
+		"a change in format 1":          strings.Replace(good, `"format": 2`, `"format": 1`, 1),
+		"an altered earlier file":       strings.Replace(good, "witness-1.invalid", "witness-9.invalid", 2),
+		"a consent by the new owner":    strings.Replace(good, string(must(changed.File.Consent.MarshalText())), string(must(changed.File.Signature.MarshalText())), 1),
+		"a new owner without a consent": line(signedAs(changed, changed.File.Previous.Next(3))),
+		"an issuer that never owned":    line(x.Change(func(f *cluster.File) { f.Issuers = append(f.Issuers, outsider.Public()) }).File),
+		"a version that does not rise":  line(x.Change(func(f *cluster.File) { f.Version = 1 }).File),
+		"a change with fewer shards":    line(x.Change(func(f *cluster.File) { f.Shards = f.Shards[:1] }).File),
+		"a witness that turns coordinator": line(replaced.Change(func(f *cluster.File) {
+			f.Coordinators = append(f.Coordinators, x.Node(cluster.Witness, 1))
+		}).File),
+	}
+}
+
+func signedAs(owner *cluster.Fixture, f *cluster.File) *cluster.File {
+	f.Sign(owner.Owner)
+	return f
+}
+
+func changes(t *testing.T) []piece {
+	log := ledgertest.New(t, x)
+	stale := log.Notice(0, wire.Silent{})
+	log.HandOver(replaced)
+	log.HandOver(changed)
+	batch := func(body wire.Body) (*evidence.BadBatch, wire.Header) {
+		b := log.Append(body)
+		return &evidence.BadBatch{Batch: wire.Batch{Header: b.Header, Body: encode(&b.Body)}}, b.Header
+	}
+	oldWorker := func(short wire.ShortID) []wire.Frame {
+		return []wire.Frame{log.Open(short, x.Client(cluster.Worker, 0)).Frame()}
+	}
+	honest, _ := batch(wire.Body{Settles: log.Settle(log.Ledger.Tip()), Frames: oldWorker(1), Notices: []wire.Notice{log.Notice(2, wire.Silent{})}})
+	stale.Witness = 2 // where that witness now stands
+	stale.Signature = x.Witness(0).Key.Sign(stale.Digest(id))
+	noticed, noticing := batch(wire.Body{Notices: []wire.Notice{stale}})
+	ahead := log.Settle(log.Ledger.Tip())
+	ahead.Certificate.Epoch = cluster.FirstEpoch(9)
+	unknown, _ := batch(wire.Body{Settles: ahead})
+	handOver := log.HandOver(retired)
+	stop := &evidence.BadBatch{Batch: wire.Batch{Header: handOver.Header, Body: encode(handOver.Body())}}
+	late, stamping := batch(wire.Body{Frames: oldWorker(2)})
+
+	all := []piece{
+		fails("an honest batch of a later set", honest, "no-cheat").in("retired"),
+		fails("the same, without its file", honest, "file"),
+		fails("a stop", stop, "no-cheat").in("retired"),
+		fails("a certificate of an unknown set", unknown, "file").in("retired"),
+		proves("a notice for an earlier set", noticed, noticing, evidence.ForgedNotice, "").in("retired"),
+		proves("a worker of a retired key", late, stamping, evidence.ForgedFrame, "").in("retired"),
+	}
+	for _, old := range [][]piece{forks(), findings(), reports(), delays()} {
+		for _, p := range old {
+			if p.Verdict != nil && p.Cluster == "main" {
+				p.Name = "from before: " + p.Name
+				all = append(all, p.in("retired"))
+				break
+			}
+		}
+	}
+	return all
+}
