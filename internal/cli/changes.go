@@ -52,7 +52,7 @@ func (c *changesCommand) Validate() error {
 }
 
 func (c *changesCommand) Run(ctx context.Context) error {
-	member, err := c.client()
+	member, err := c.client(ctx)
 	if err != nil {
 		return err
 	}
