@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator, Mapping
 from typing import Any, TypeVar
 
 from .attempts import Attempts
+from .changes import Commit, commits_in
 from .clock import Deadline, now
 from .errors import AgentError, is_about_another_id, is_interruption
 from .grant import Grant
@@ -41,6 +42,26 @@ class Agent:
             yield from page["names"]
             if not (after := page["next"]):
                 return
+
+    def cursor(self, timeout: float | None = None) -> str:
+        """Returns a cursor for changes that follows every commit so far."""
+        return str(self.call("Changes", {}, timeout)["cursor"])
+
+    def changes(
+        self, prefix: str, cursor: str = "", *, until_now: bool = False, progress: bool = False, retry_for: float = 60
+    ) -> Iterator[Commit]:
+        """Yields each commit after cursor that has written under prefix, once. An empty cursor starts now.
+
+        It then waits for more, unless until_now is set. With progress it also yields a commit with only
+        a cursor, whenever the feed has moved on without any. It outlasts a restart of the agent.
+        """
+        while True:
+            request = {"prefix": prefix, "after": cursor, "until_now": until_now, "text": True}
+            page = self._repeat("Changes", request, retry_for, None)
+            yield from commits_in(page, progress)
+            if page["done"]:
+                return
+            cursor = page["cursor"]
 
     def apply(
         self,

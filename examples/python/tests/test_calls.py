@@ -21,6 +21,20 @@ class CallsTest(AgentTest):
                 grant.commit()
         self.assertEqual(list(agent.names("member/")), names)
 
+    def test_changes_come_once_with_their_old_values(self) -> None:
+        start = agent.cursor()
+        agent.apply([{"name": "fed/a", "add": 5}, {"name": "fed/b", "text": ""}, {"name": "x", "text": ""}], "fed-1")
+        following = agent.changes("fed/", start)
+        first = next(following)
+        self.assertEqual((first.once, first.writes), ("fed-1", [("fed/a", None, "5", 1), ("fed/b", None, "", 1)]))
+        self.server.stop(signal.SIGKILL)
+        self.server = Program("agent", "--profile", f"{CLUSTER}/worker")
+        agent.call("Apply", {"changes": [{"name": "fed/a", "delete": True}, {"name": "fed/b", "bytes": "/w=="}]})
+        second = next(following)
+        self.assertEqual(second.writes, [("fed/a", "5", None, 2), ("fed/b", "", b"\xff", 2)])
+        self.assertEqual([c.writes for c in agent.changes("fed/", first.cursor, until_now=True)], [second.writes])
+        self.assertEqual([c.writes for c in agent.changes("fed/", second.cursor, until_now=True, progress=True)], [[]])
+
     def test_each_transfer_is_posted_once_though_the_agent_is_killed(self) -> None:
         now = datetime.now(timezone.utc)
         put("payer", "1000")

@@ -2,6 +2,7 @@
 
 import { types } from "node:util";
 import { Attempts } from "./attempts.js";
+import { type ChangesOptions, type Commit, commitsIn, type Written } from "./changes.js";
 import { now } from "./clock.js";
 import { AgentError, isAboutAnotherID } from "./errors.js";
 import { endJob, Grant } from "./grant.js";
@@ -9,6 +10,7 @@ import { firstNotPlain } from "./plain.js";
 import { type Age, type Calls, type Change, hasID, type Issued, type JobID, type Locks, textOf } from "./requests.js";
 import { type Address, Transport } from "./transport.js";
 
+export type { ChangesOptions, Commit, Written };
 export { type Address, AgentError, type Change, Grant, type Issued, type JobID, type Locks };
 
 /** A client of `lockledger agent`. */
@@ -42,6 +44,25 @@ export class Agent {
       yield* page.names;
       after = page.next;
     } while (after !== "");
+  }
+
+  /** Returns a cursor for changes that follows every commit so far. */
+  async cursor(signal?: AbortSignal): Promise<string> {
+    return (await this.call("Changes", { prefix: "", after: "", untilNow: true, text: true }, signal)).cursor;
+  }
+
+  /**
+   * Yields each commit after cursor that has written under prefix, once, and then waits for more.
+   * An empty cursor starts now. It outlasts a restart of the agent.
+   */
+  async *changes(prefix: string, cursor = "", options: ChangesOptions = {}): AsyncGenerator<Commit> {
+    const { untilNow = false, progress = false, retryForMs = 60_000, signal } = options;
+    for (let after = cursor, done = false; !done; ) {
+      const attempts = new Attempts(false, retryForMs, signal);
+      const page = await attempts.run(() => this.call("Changes", { prefix, after, untilNow, text: true }, signal));
+      yield* commitsIn(page, progress);
+      [after, done] = [page.cursor, page.done];
+    }
   }
 
   /** Makes all the changes or none, in one round, and returns the new values. It retries as update does. */

@@ -1,5 +1,6 @@
 // The agent's calls, and the parts of them that callers give and get.
 
+import type { Page } from "./changes.js";
 import { AgentError } from "./errors.js";
 
 /** When a job was issued: a Date, or the same in RFC 3339. */
@@ -49,6 +50,7 @@ export interface Calls {
   Apply: [JobID & Age & { changes: Change[]; text: true }, { records: Records }];
   CallOff: [JobID & Age, object];
   List: [{ prefix: string; after: string }, { names: string[]; binaryNames: string[]; next: string }];
+  Changes: [{ prefix: string; after: string; untilNow: boolean; text: true }, Page];
   Commit: [{ grant: string; writes: Write[] }, object];
   MarkDone: [{ grant: string }, object];
   MarkFailed: [{ grant: string }, object];

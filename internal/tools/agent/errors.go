@@ -36,6 +36,7 @@ var kinds = []kind{
 	{lockledger.ErrCondition, connect.CodeFailedPrecondition, "condition"},
 	{lockledger.ErrCalledOff, connect.CodeFailedPrecondition, "called-off"},
 	{lockledger.ErrJobFailed, connect.CodeFailedPrecondition, "job-failed"},
+	{lockledger.ErrGap, connect.CodeFailedPrecondition, "gap"},
 	// These jobs may have been done. Callers would take failed_precondition for a refusal, and repeat what is unavailable.
 	{lockledger.ErrTooOld, connect.CodeDeadlineExceeded, "too-old"},
 	{lockledger.ErrLapsed, connect.CodeDeadlineExceeded, "lapsed"},

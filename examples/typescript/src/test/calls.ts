@@ -9,6 +9,22 @@ import { agent, limit, put, restartAgent, server, socket, stop } from "./rig.js"
 
 const issued = new Date().toISOString();
 
+test("changes come once, with their old values", limit, async () => {
+  const following = agent.changes("fed/", await agent.cursor());
+  await agent.apply([{ name: "fed/a", text: "" }], "fed-1");
+  const { value: first } = await following.next();
+  assert.deepEqual([first.once, first.writes], ["fed-1", [{ name: "fed/a", old: undefined, new: "", version: 1n }]]);
+  await restartAgent();
+  await agent.apply([{ name: "fed/a", delete: true }], "fed-2");
+  const { value: second } = await following.next();
+  assert.deepEqual(second.writes, [{ name: "fed/a", old: "", new: undefined, version: 2n }]);
+  const rest: string[] = [];
+  for await (const commit of agent.changes("fed/", first.cursor, { untilNow: true })) {
+    rest.push(commit.once);
+  }
+  assert.deepEqual(rest, ["fed-2"]);
+});
+
 test("each transfer is posted once, though a worker and the agent are killed", limit, async () => {
   const names = Array.from({ length: 40 }, (_, n) => `acct/${n}`);
   await put(Object.fromEntries(names.map((name) => [name, "100000"])));

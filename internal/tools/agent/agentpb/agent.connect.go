@@ -42,6 +42,8 @@ const (
 	AgentApplyProcedure = "/lockledger.v1.Agent/Apply"
 	// AgentListProcedure is the fully-qualified name of the Agent's List RPC.
 	AgentListProcedure = "/lockledger.v1.Agent/List"
+	// AgentChangesProcedure is the fully-qualified name of the Agent's Changes RPC.
+	AgentChangesProcedure = "/lockledger.v1.Agent/Changes"
 	// AgentCommitProcedure is the fully-qualified name of the Agent's Commit RPC.
 	AgentCommitProcedure = "/lockledger.v1.Agent/Commit"
 	// AgentMarkDoneProcedure is the fully-qualified name of the Agent's MarkDone RPC.
@@ -71,6 +73,10 @@ type AgentClient interface {
 	Apply(context.Context, *ApplyRequest) (*ApplyResponse, error)
 	// List gives a page of the names that have a value, in the order of their bytes.
 	List(context.Context, *ListRequest) (*ListResponse, error)
+	// Changes gives the next page of the change feed: the commits after a cursor that have written under a prefix.
+	// It waits for one, and after 5 seconds gives only a newer cursor. A call may be repeated, also at another agent.
+	// A cursor that is too old is failed_precondition, with the reason gap.
+	Changes(context.Context, *ChangesRequest) (*ChangesResponse, error)
 	// Commit saves all the writes or none, and releases the locks. Two writes to
 	// one record are invalid, and so is a grant of an id and no record. A commit that is
 	// invalid or too large keeps the grant.
@@ -132,6 +138,12 @@ func NewAgentClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(agentMethods.ByName("List")),
 			connect.WithClientOptions(opts...),
 		),
+		changes: connect.NewClient[ChangesRequest, ChangesResponse](
+			httpClient,
+			baseURL+AgentChangesProcedure,
+			connect.WithSchema(agentMethods.ByName("Changes")),
+			connect.WithClientOptions(opts...),
+		),
 		commit: connect.NewClient[CommitRequest, CommitResponse](
 			httpClient,
 			baseURL+AgentCommitProcedure,
@@ -189,6 +201,7 @@ type agentClient struct {
 	get        *connect.Client[GetRequest, GetResponse]
 	apply      *connect.Client[ApplyRequest, ApplyResponse]
 	list       *connect.Client[ListRequest, ListResponse]
+	changes    *connect.Client[ChangesRequest, ChangesResponse]
 	commit     *connect.Client[CommitRequest, CommitResponse]
 	markDone   *connect.Client[MarkDoneRequest, MarkDoneResponse]
 	markFailed *connect.Client[MarkFailedRequest, MarkFailedResponse]
@@ -229,6 +242,15 @@ func (c *agentClient) Apply(ctx context.Context, req *ApplyRequest) (*ApplyRespo
 // List calls lockledger.v1.Agent.List.
 func (c *agentClient) List(ctx context.Context, req *ListRequest) (*ListResponse, error) {
 	response, err := c.list.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Changes calls lockledger.v1.Agent.Changes.
+func (c *agentClient) Changes(ctx context.Context, req *ChangesRequest) (*ChangesResponse, error) {
+	response, err := c.changes.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -318,6 +340,10 @@ type AgentHandler interface {
 	Apply(context.Context, *ApplyRequest) (*ApplyResponse, error)
 	// List gives a page of the names that have a value, in the order of their bytes.
 	List(context.Context, *ListRequest) (*ListResponse, error)
+	// Changes gives the next page of the change feed: the commits after a cursor that have written under a prefix.
+	// It waits for one, and after 5 seconds gives only a newer cursor. A call may be repeated, also at another agent.
+	// A cursor that is too old is failed_precondition, with the reason gap.
+	Changes(context.Context, *ChangesRequest) (*ChangesResponse, error)
 	// Commit saves all the writes or none, and releases the locks. Two writes to
 	// one record are invalid, and so is a grant of an id and no record. A commit that is
 	// invalid or too large keeps the grant.
@@ -373,6 +399,12 @@ func NewAgentHandler(svc AgentHandler, opts ...connect.HandlerOption) (string, h
 		AgentListProcedure,
 		svc.List,
 		connect.WithSchema(agentMethods.ByName("List")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentChangesHandler := connect.NewUnaryHandlerSimple(
+		AgentChangesProcedure,
+		svc.Changes,
+		connect.WithSchema(agentMethods.ByName("Changes")),
 		connect.WithHandlerOptions(opts...),
 	)
 	agentCommitHandler := connect.NewUnaryHandlerSimple(
@@ -433,6 +465,8 @@ func NewAgentHandler(svc AgentHandler, opts ...connect.HandlerOption) (string, h
 			agentApplyHandler.ServeHTTP(w, r)
 		case AgentListProcedure:
 			agentListHandler.ServeHTTP(w, r)
+		case AgentChangesProcedure:
+			agentChangesHandler.ServeHTTP(w, r)
 		case AgentCommitProcedure:
 			agentCommitHandler.ServeHTTP(w, r)
 		case AgentMarkDoneProcedure:
@@ -472,6 +506,10 @@ func (UnimplementedAgentHandler) Apply(context.Context, *ApplyRequest) (*ApplyRe
 
 func (UnimplementedAgentHandler) List(context.Context, *ListRequest) (*ListResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("lockledger.v1.Agent.List is not implemented"))
+}
+
+func (UnimplementedAgentHandler) Changes(context.Context, *ChangesRequest) (*ChangesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("lockledger.v1.Agent.Changes is not implemented"))
 }
 
 func (UnimplementedAgentHandler) Commit(context.Context, *CommitRequest) (*CommitResponse, error) {

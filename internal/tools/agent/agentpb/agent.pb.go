@@ -975,6 +975,388 @@ func (x *ListResponse) GetNext() []byte {
 	return nil
 }
 
+type ChangesRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The cursor of the page before, of a commit, or of an export. If it is empty, the page has only the present cursor.
+	After string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	// End with a page that is done, once every commit that was acknowledged before the first call has been given.
+	UntilNow bool `protobuf:"varint,3,opt,name=until_now,json=untilNow,proto3" json:"until_now,omitempty"`
+	// Give values as text, where they are UTF-8.
+	Text          bool `protobuf:"varint,4,opt,name=text,proto3" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangesRequest) Reset() {
+	*x = ChangesRequest{}
+	mi := &file_lockledger_v1_agent_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangesRequest) ProtoMessage() {}
+
+func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lockledger_v1_agent_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangesRequest.ProtoReflect.Descriptor instead.
+func (*ChangesRequest) Descriptor() ([]byte, []int) {
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ChangesRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ChangesRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *ChangesRequest) GetUntilNow() bool {
+	if x != nil {
+		return x.UntilNow
+	}
+	return false
+}
+
+func (x *ChangesRequest) GetText() bool {
+	if x != nil {
+		return x.Text
+	}
+	return false
+}
+
+type ChangesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A page ends with the commit that takes it over 1 MiB.
+	Commits []*Committed `protobuf:"bytes,1,rep,name=commits,proto3" json:"commits,omitempty"`
+	// It follows these commits, and is the next call's after.
+	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Done          bool   `protobuf:"varint,3,opt,name=done,proto3" json:"done,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangesResponse) Reset() {
+	*x = ChangesResponse{}
+	mi := &file_lockledger_v1_agent_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangesResponse) ProtoMessage() {}
+
+func (x *ChangesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lockledger_v1_agent_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangesResponse.ProtoReflect.Descriptor instead.
+func (*ChangesResponse) Descriptor() ([]byte, []int) {
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ChangesResponse) GetCommits() []*Committed {
+	if x != nil {
+		return x.Commits
+	}
+	return nil
+}
+
+func (x *ChangesResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ChangesResponse) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
+// Committed is what one commit has written under the prefix, in all shards.
+type Committed struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Cursor string                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The job's id, or empty. It is the first of ids.
+	Once string `protobuf:"bytes,2,opt,name=once,proto3" json:"once,omitempty"`
+	// The client's enrolled key, in hexadecimal.
+	Key    string     `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Writes []*Written `protobuf:"bytes,4,rep,name=writes,proto3" json:"writes,omitempty"`
+	// All of the job's ids. Only a Go client or a command can have given several, or one that is not UTF-8.
+	Ids           []string `protobuf:"bytes,5,rep,name=ids,proto3" json:"ids,omitempty"`
+	BinaryIds     [][]byte `protobuf:"bytes,6,rep,name=binary_ids,json=binaryIds,proto3" json:"binary_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Committed) Reset() {
+	*x = Committed{}
+	mi := &file_lockledger_v1_agent_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Committed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Committed) ProtoMessage() {}
+
+func (x *Committed) ProtoReflect() protoreflect.Message {
+	mi := &file_lockledger_v1_agent_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Committed.ProtoReflect.Descriptor instead.
+func (*Committed) Descriptor() ([]byte, []int) {
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Committed) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *Committed) GetOnce() string {
+	if x != nil {
+		return x.Once
+	}
+	return ""
+}
+
+func (x *Committed) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Committed) GetWrites() []*Written {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+func (x *Committed) GetIds() []string {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *Committed) GetBinaryIds() [][]byte {
+	if x != nil {
+		return x.BinaryIds
+	}
+	return nil
+}
+
+type Written struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A name that is not UTF-8 is empty here, and comes as binary_name.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Each is absent if the record had, or has, no value.
+	Old *Value `protobuf:"bytes,2,opt,name=old,proto3" json:"old,omitempty"`
+	New *Value `protobuf:"bytes,3,opt,name=new,proto3" json:"new,omitempty"`
+	// After the write.
+	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	BinaryName    []byte `protobuf:"bytes,5,opt,name=binary_name,json=binaryName,proto3" json:"binary_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Written) Reset() {
+	*x = Written{}
+	mi := &file_lockledger_v1_agent_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Written) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Written) ProtoMessage() {}
+
+func (x *Written) ProtoReflect() protoreflect.Message {
+	mi := &file_lockledger_v1_agent_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Written.ProtoReflect.Descriptor instead.
+func (*Written) Descriptor() ([]byte, []int) {
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Written) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Written) GetOld() *Value {
+	if x != nil {
+		return x.Old
+	}
+	return nil
+}
+
+func (x *Written) GetNew() *Value {
+	if x != nil {
+		return x.New
+	}
+	return nil
+}
+
+func (x *Written) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Written) GetBinaryName() []byte {
+	if x != nil {
+		return x.BinaryName
+	}
+	return nil
+}
+
+type Value struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Value:
+	//
+	//	*Value_Bytes
+	//	*Value_Text
+	Value         isValue_Value `protobuf_oneof:"value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Value) Reset() {
+	*x = Value{}
+	mi := &file_lockledger_v1_agent_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Value) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Value) ProtoMessage() {}
+
+func (x *Value) ProtoReflect() protoreflect.Message {
+	mi := &file_lockledger_v1_agent_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Value.ProtoReflect.Descriptor instead.
+func (*Value) Descriptor() ([]byte, []int) {
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Value) GetValue() isValue_Value {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *Value) GetBytes() []byte {
+	if x != nil {
+		if x, ok := x.Value.(*Value_Bytes); ok {
+			return x.Bytes
+		}
+	}
+	return nil
+}
+
+func (x *Value) GetText() string {
+	if x != nil {
+		if x, ok := x.Value.(*Value_Text); ok {
+			return x.Text
+		}
+	}
+	return ""
+}
+
+type isValue_Value interface {
+	isValue_Value()
+}
+
+type Value_Bytes struct {
+	Bytes []byte `protobuf:"bytes,1,opt,name=bytes,proto3,oneof"`
+}
+
+type Value_Text struct {
+	Text string `protobuf:"bytes,2,opt,name=text,proto3,oneof"`
+}
+
+func (*Value_Bytes) isValue_Value() {}
+
+func (*Value_Text) isValue_Value() {}
+
 type CommitRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Grant  string                 `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
@@ -987,7 +1369,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[12]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1381,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[12]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1394,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{12}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CommitRequest) GetGrant() string {
@@ -1051,7 +1433,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[13]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1445,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[13]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1458,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{13}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Write) GetName() string {
@@ -1151,7 +1533,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[14]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1545,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[14]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1558,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{14}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CommitResponse) GetProof() []byte {
@@ -1195,7 +1577,7 @@ type MarkDoneRequest struct {
 
 func (x *MarkDoneRequest) Reset() {
 	*x = MarkDoneRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[15]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1589,7 @@ func (x *MarkDoneRequest) String() string {
 func (*MarkDoneRequest) ProtoMessage() {}
 
 func (x *MarkDoneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[15]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1602,7 @@ func (x *MarkDoneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDoneRequest.ProtoReflect.Descriptor instead.
 func (*MarkDoneRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{15}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MarkDoneRequest) GetGrant() string {
@@ -1238,7 +1620,7 @@ type MarkDoneResponse struct {
 
 func (x *MarkDoneResponse) Reset() {
 	*x = MarkDoneResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[16]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1632,7 @@ func (x *MarkDoneResponse) String() string {
 func (*MarkDoneResponse) ProtoMessage() {}
 
 func (x *MarkDoneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[16]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1645,7 @@ func (x *MarkDoneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDoneResponse.ProtoReflect.Descriptor instead.
 func (*MarkDoneResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{16}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{21}
 }
 
 type MarkFailedRequest struct {
@@ -1275,7 +1657,7 @@ type MarkFailedRequest struct {
 
 func (x *MarkFailedRequest) Reset() {
 	*x = MarkFailedRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[17]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1669,7 @@ func (x *MarkFailedRequest) String() string {
 func (*MarkFailedRequest) ProtoMessage() {}
 
 func (x *MarkFailedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[17]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1682,7 @@ func (x *MarkFailedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkFailedRequest.ProtoReflect.Descriptor instead.
 func (*MarkFailedRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{17}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MarkFailedRequest) GetGrant() string {
@@ -1318,7 +1700,7 @@ type MarkFailedResponse struct {
 
 func (x *MarkFailedResponse) Reset() {
 	*x = MarkFailedResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[18]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1712,7 @@ func (x *MarkFailedResponse) String() string {
 func (*MarkFailedResponse) ProtoMessage() {}
 
 func (x *MarkFailedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[18]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1725,7 @@ func (x *MarkFailedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkFailedResponse.ProtoReflect.Descriptor instead.
 func (*MarkFailedResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{18}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{23}
 }
 
 type CallOffRequest struct {
@@ -1358,7 +1740,7 @@ type CallOffRequest struct {
 
 func (x *CallOffRequest) Reset() {
 	*x = CallOffRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[19]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1752,7 @@ func (x *CallOffRequest) String() string {
 func (*CallOffRequest) ProtoMessage() {}
 
 func (x *CallOffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[19]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1765,7 @@ func (x *CallOffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallOffRequest.ProtoReflect.Descriptor instead.
 func (*CallOffRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{19}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CallOffRequest) GetOnce() string {
@@ -1415,7 +1797,7 @@ type CallOffResponse struct {
 
 func (x *CallOffResponse) Reset() {
 	*x = CallOffResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[20]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1809,7 @@ func (x *CallOffResponse) String() string {
 func (*CallOffResponse) ProtoMessage() {}
 
 func (x *CallOffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[20]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1822,7 @@ func (x *CallOffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallOffResponse.ProtoReflect.Descriptor instead.
 func (*CallOffResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{20}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{25}
 }
 
 type ReleaseRequest struct {
@@ -1452,7 +1834,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[21]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1846,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[21]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1859,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{21}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReleaseRequest) GetGrant() string {
@@ -1495,7 +1877,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[22]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1889,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[22]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1902,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{22}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{27}
 }
 
 type RenewRequest struct {
@@ -1532,7 +1914,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[23]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1926,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[23]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1939,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{23}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RenewRequest) GetGrant() string {
@@ -1577,7 +1959,7 @@ type RenewResponse struct {
 
 func (x *RenewResponse) Reset() {
 	*x = RenewResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[24]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1971,7 @@ func (x *RenewResponse) String() string {
 func (*RenewResponse) ProtoMessage() {}
 
 func (x *RenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[24]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1984,7 @@ func (x *RenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResponse.ProtoReflect.Descriptor instead.
 func (*RenewResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{24}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RenewResponse) GetValidMs() uint64 {
@@ -1621,7 +2003,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[25]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +2015,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[25]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +2028,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{25}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WatchRequest) GetGrant() string {
@@ -1666,7 +2048,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[26]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +2060,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[26]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +2073,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{26}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WatchResponse) GetLost() bool {
@@ -1709,7 +2091,7 @@ type StampRequest struct {
 
 func (x *StampRequest) Reset() {
 	*x = StampRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[27]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +2103,7 @@ func (x *StampRequest) String() string {
 func (*StampRequest) ProtoMessage() {}
 
 func (x *StampRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[27]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +2116,7 @@ func (x *StampRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StampRequest.ProtoReflect.Descriptor instead.
 func (*StampRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{27}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{32}
 }
 
 type StampResponse struct {
@@ -1746,7 +2128,7 @@ type StampResponse struct {
 
 func (x *StampResponse) Reset() {
 	*x = StampResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[28]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +2140,7 @@ func (x *StampResponse) String() string {
 func (*StampResponse) ProtoMessage() {}
 
 func (x *StampResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[28]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +2153,7 @@ func (x *StampResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StampResponse.ProtoReflect.Descriptor instead.
 func (*StampResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{28}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StampResponse) GetStamp() string {
@@ -1873,7 +2255,35 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\fListResponse\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12!\n" +
 	"\fbinary_names\x18\x02 \x03(\fR\vbinaryNames\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\fR\x04next\"i\n" +
+	"\x04next\x18\x03 \x01(\fR\x04next\"o\n" +
+	"\x0eChangesRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\x12\x1b\n" +
+	"\tuntil_now\x18\x03 \x01(\bR\buntilNow\x12\x12\n" +
+	"\x04text\x18\x04 \x01(\bR\x04text\"q\n" +
+	"\x0fChangesResponse\x122\n" +
+	"\acommits\x18\x01 \x03(\v2\x18.lockledger.v1.CommittedR\acommits\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
+	"\x04done\x18\x03 \x01(\bR\x04done\"\xaa\x01\n" +
+	"\tCommitted\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x12\n" +
+	"\x04once\x18\x02 \x01(\tR\x04once\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\x12.\n" +
+	"\x06writes\x18\x04 \x03(\v2\x16.lockledger.v1.WrittenR\x06writes\x12\x10\n" +
+	"\x03ids\x18\x05 \x03(\tR\x03ids\x12\x1d\n" +
+	"\n" +
+	"binary_ids\x18\x06 \x03(\fR\tbinaryIds\"\xa8\x01\n" +
+	"\aWritten\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
+	"\x03old\x18\x02 \x01(\v2\x14.lockledger.v1.ValueR\x03old\x12&\n" +
+	"\x03new\x18\x03 \x01(\v2\x14.lockledger.v1.ValueR\x03new\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x1f\n" +
+	"\vbinary_name\x18\x05 \x01(\fR\n" +
+	"binaryName\">\n" +
+	"\x05Value\x12\x16\n" +
+	"\x05bytes\x18\x01 \x01(\fH\x00R\x05bytes\x12\x14\n" +
+	"\x04text\x18\x02 \x01(\tH\x00R\x04textB\a\n" +
+	"\x05value\"i\n" +
 	"\rCommitRequest\x12\x14\n" +
 	"\x05grant\x18\x01 \x01(\tR\x05grant\x12,\n" +
 	"\x06writes\x18\x02 \x03(\v2\x14.lockledger.v1.WriteR\x06writes\x12\x14\n" +
@@ -1912,12 +2322,13 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\x04lost\x18\x01 \x01(\bR\x04lost\"\x0e\n" +
 	"\fStampRequest\"%\n" +
 	"\rStampResponse\x12\x14\n" +
-	"\x05stamp\x18\x01 \x01(\tR\x05stamp2\xdb\x06\n" +
+	"\x05stamp\x18\x01 \x01(\tR\x05stamp2\xa5\a\n" +
 	"\x05Agent\x12H\n" +
 	"\aAcquire\x12\x1d.lockledger.v1.AcquireRequest\x1a\x1e.lockledger.v1.AcquireResponse\x12<\n" +
 	"\x03Get\x12\x19.lockledger.v1.GetRequest\x1a\x1a.lockledger.v1.GetResponse\x12B\n" +
 	"\x05Apply\x12\x1b.lockledger.v1.ApplyRequest\x1a\x1c.lockledger.v1.ApplyResponse\x12?\n" +
-	"\x04List\x12\x1a.lockledger.v1.ListRequest\x1a\x1b.lockledger.v1.ListResponse\x12E\n" +
+	"\x04List\x12\x1a.lockledger.v1.ListRequest\x1a\x1b.lockledger.v1.ListResponse\x12H\n" +
+	"\aChanges\x12\x1d.lockledger.v1.ChangesRequest\x1a\x1e.lockledger.v1.ChangesResponse\x12E\n" +
 	"\x06Commit\x12\x1c.lockledger.v1.CommitRequest\x1a\x1d.lockledger.v1.CommitResponse\x12K\n" +
 	"\bMarkDone\x12\x1e.lockledger.v1.MarkDoneRequest\x1a\x1f.lockledger.v1.MarkDoneResponse\x12Q\n" +
 	"\n" +
@@ -1940,7 +2351,7 @@ func file_lockledger_v1_agent_proto_rawDescGZIP() []byte {
 	return file_lockledger_v1_agent_proto_rawDescData
 }
 
-var file_lockledger_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_lockledger_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_lockledger_v1_agent_proto_goTypes = []any{
 	(*AcquireRequest)(nil),        // 0: lockledger.v1.AcquireRequest
 	(*Moment)(nil),                // 1: lockledger.v1.Moment
@@ -1954,73 +2365,84 @@ var file_lockledger_v1_agent_proto_goTypes = []any{
 	(*Unmet)(nil),                 // 9: lockledger.v1.Unmet
 	(*ListRequest)(nil),           // 10: lockledger.v1.ListRequest
 	(*ListResponse)(nil),          // 11: lockledger.v1.ListResponse
-	(*CommitRequest)(nil),         // 12: lockledger.v1.CommitRequest
-	(*Write)(nil),                 // 13: lockledger.v1.Write
-	(*CommitResponse)(nil),        // 14: lockledger.v1.CommitResponse
-	(*MarkDoneRequest)(nil),       // 15: lockledger.v1.MarkDoneRequest
-	(*MarkDoneResponse)(nil),      // 16: lockledger.v1.MarkDoneResponse
-	(*MarkFailedRequest)(nil),     // 17: lockledger.v1.MarkFailedRequest
-	(*MarkFailedResponse)(nil),    // 18: lockledger.v1.MarkFailedResponse
-	(*CallOffRequest)(nil),        // 19: lockledger.v1.CallOffRequest
-	(*CallOffResponse)(nil),       // 20: lockledger.v1.CallOffResponse
-	(*ReleaseRequest)(nil),        // 21: lockledger.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),       // 22: lockledger.v1.ReleaseResponse
-	(*RenewRequest)(nil),          // 23: lockledger.v1.RenewRequest
-	(*RenewResponse)(nil),         // 24: lockledger.v1.RenewResponse
-	(*WatchRequest)(nil),          // 25: lockledger.v1.WatchRequest
-	(*WatchResponse)(nil),         // 26: lockledger.v1.WatchResponse
-	(*StampRequest)(nil),          // 27: lockledger.v1.StampRequest
-	(*StampResponse)(nil),         // 28: lockledger.v1.StampResponse
-	nil,                           // 29: lockledger.v1.AcquireResponse.RecordsEntry
-	nil,                           // 30: lockledger.v1.GetResponse.RecordsEntry
-	nil,                           // 31: lockledger.v1.ApplyResponse.RecordsEntry
-	(*timestamppb.Timestamp)(nil), // 32: google.protobuf.Timestamp
+	(*ChangesRequest)(nil),        // 12: lockledger.v1.ChangesRequest
+	(*ChangesResponse)(nil),       // 13: lockledger.v1.ChangesResponse
+	(*Committed)(nil),             // 14: lockledger.v1.Committed
+	(*Written)(nil),               // 15: lockledger.v1.Written
+	(*Value)(nil),                 // 16: lockledger.v1.Value
+	(*CommitRequest)(nil),         // 17: lockledger.v1.CommitRequest
+	(*Write)(nil),                 // 18: lockledger.v1.Write
+	(*CommitResponse)(nil),        // 19: lockledger.v1.CommitResponse
+	(*MarkDoneRequest)(nil),       // 20: lockledger.v1.MarkDoneRequest
+	(*MarkDoneResponse)(nil),      // 21: lockledger.v1.MarkDoneResponse
+	(*MarkFailedRequest)(nil),     // 22: lockledger.v1.MarkFailedRequest
+	(*MarkFailedResponse)(nil),    // 23: lockledger.v1.MarkFailedResponse
+	(*CallOffRequest)(nil),        // 24: lockledger.v1.CallOffRequest
+	(*CallOffResponse)(nil),       // 25: lockledger.v1.CallOffResponse
+	(*ReleaseRequest)(nil),        // 26: lockledger.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),       // 27: lockledger.v1.ReleaseResponse
+	(*RenewRequest)(nil),          // 28: lockledger.v1.RenewRequest
+	(*RenewResponse)(nil),         // 29: lockledger.v1.RenewResponse
+	(*WatchRequest)(nil),          // 30: lockledger.v1.WatchRequest
+	(*WatchResponse)(nil),         // 31: lockledger.v1.WatchResponse
+	(*StampRequest)(nil),          // 32: lockledger.v1.StampRequest
+	(*StampResponse)(nil),         // 33: lockledger.v1.StampResponse
+	nil,                           // 34: lockledger.v1.AcquireResponse.RecordsEntry
+	nil,                           // 35: lockledger.v1.GetResponse.RecordsEntry
+	nil,                           // 36: lockledger.v1.ApplyResponse.RecordsEntry
+	(*timestamppb.Timestamp)(nil), // 37: google.protobuf.Timestamp
 }
 var file_lockledger_v1_agent_proto_depIdxs = []int32{
 	1,  // 0: lockledger.v1.AcquireRequest.first_tried:type_name -> lockledger.v1.Moment
-	32, // 1: lockledger.v1.AcquireRequest.issued:type_name -> google.protobuf.Timestamp
-	29, // 2: lockledger.v1.AcquireResponse.records:type_name -> lockledger.v1.AcquireResponse.RecordsEntry
-	30, // 3: lockledger.v1.GetResponse.records:type_name -> lockledger.v1.GetResponse.RecordsEntry
+	37, // 1: lockledger.v1.AcquireRequest.issued:type_name -> google.protobuf.Timestamp
+	34, // 2: lockledger.v1.AcquireResponse.records:type_name -> lockledger.v1.AcquireResponse.RecordsEntry
+	35, // 3: lockledger.v1.GetResponse.records:type_name -> lockledger.v1.GetResponse.RecordsEntry
 	7,  // 4: lockledger.v1.ApplyRequest.changes:type_name -> lockledger.v1.Change
 	1,  // 5: lockledger.v1.ApplyRequest.first_tried:type_name -> lockledger.v1.Moment
-	32, // 6: lockledger.v1.ApplyRequest.issued:type_name -> google.protobuf.Timestamp
-	31, // 7: lockledger.v1.ApplyResponse.records:type_name -> lockledger.v1.ApplyResponse.RecordsEntry
+	37, // 6: lockledger.v1.ApplyRequest.issued:type_name -> google.protobuf.Timestamp
+	36, // 7: lockledger.v1.ApplyResponse.records:type_name -> lockledger.v1.ApplyResponse.RecordsEntry
 	3,  // 8: lockledger.v1.Unmet.record:type_name -> lockledger.v1.Record
-	13, // 9: lockledger.v1.CommitRequest.writes:type_name -> lockledger.v1.Write
-	1,  // 10: lockledger.v1.CallOffRequest.first_tried:type_name -> lockledger.v1.Moment
-	32, // 11: lockledger.v1.CallOffRequest.issued:type_name -> google.protobuf.Timestamp
-	3,  // 12: lockledger.v1.AcquireResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
-	3,  // 13: lockledger.v1.GetResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
-	3,  // 14: lockledger.v1.ApplyResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
-	0,  // 15: lockledger.v1.Agent.Acquire:input_type -> lockledger.v1.AcquireRequest
-	4,  // 16: lockledger.v1.Agent.Get:input_type -> lockledger.v1.GetRequest
-	6,  // 17: lockledger.v1.Agent.Apply:input_type -> lockledger.v1.ApplyRequest
-	10, // 18: lockledger.v1.Agent.List:input_type -> lockledger.v1.ListRequest
-	12, // 19: lockledger.v1.Agent.Commit:input_type -> lockledger.v1.CommitRequest
-	15, // 20: lockledger.v1.Agent.MarkDone:input_type -> lockledger.v1.MarkDoneRequest
-	17, // 21: lockledger.v1.Agent.MarkFailed:input_type -> lockledger.v1.MarkFailedRequest
-	19, // 22: lockledger.v1.Agent.CallOff:input_type -> lockledger.v1.CallOffRequest
-	21, // 23: lockledger.v1.Agent.Release:input_type -> lockledger.v1.ReleaseRequest
-	23, // 24: lockledger.v1.Agent.Renew:input_type -> lockledger.v1.RenewRequest
-	25, // 25: lockledger.v1.Agent.Watch:input_type -> lockledger.v1.WatchRequest
-	27, // 26: lockledger.v1.Agent.Stamp:input_type -> lockledger.v1.StampRequest
-	2,  // 27: lockledger.v1.Agent.Acquire:output_type -> lockledger.v1.AcquireResponse
-	5,  // 28: lockledger.v1.Agent.Get:output_type -> lockledger.v1.GetResponse
-	8,  // 29: lockledger.v1.Agent.Apply:output_type -> lockledger.v1.ApplyResponse
-	11, // 30: lockledger.v1.Agent.List:output_type -> lockledger.v1.ListResponse
-	14, // 31: lockledger.v1.Agent.Commit:output_type -> lockledger.v1.CommitResponse
-	16, // 32: lockledger.v1.Agent.MarkDone:output_type -> lockledger.v1.MarkDoneResponse
-	18, // 33: lockledger.v1.Agent.MarkFailed:output_type -> lockledger.v1.MarkFailedResponse
-	20, // 34: lockledger.v1.Agent.CallOff:output_type -> lockledger.v1.CallOffResponse
-	22, // 35: lockledger.v1.Agent.Release:output_type -> lockledger.v1.ReleaseResponse
-	24, // 36: lockledger.v1.Agent.Renew:output_type -> lockledger.v1.RenewResponse
-	26, // 37: lockledger.v1.Agent.Watch:output_type -> lockledger.v1.WatchResponse
-	28, // 38: lockledger.v1.Agent.Stamp:output_type -> lockledger.v1.StampResponse
-	27, // [27:39] is the sub-list for method output_type
-	15, // [15:27] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	14, // 9: lockledger.v1.ChangesResponse.commits:type_name -> lockledger.v1.Committed
+	15, // 10: lockledger.v1.Committed.writes:type_name -> lockledger.v1.Written
+	16, // 11: lockledger.v1.Written.old:type_name -> lockledger.v1.Value
+	16, // 12: lockledger.v1.Written.new:type_name -> lockledger.v1.Value
+	18, // 13: lockledger.v1.CommitRequest.writes:type_name -> lockledger.v1.Write
+	1,  // 14: lockledger.v1.CallOffRequest.first_tried:type_name -> lockledger.v1.Moment
+	37, // 15: lockledger.v1.CallOffRequest.issued:type_name -> google.protobuf.Timestamp
+	3,  // 16: lockledger.v1.AcquireResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
+	3,  // 17: lockledger.v1.GetResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
+	3,  // 18: lockledger.v1.ApplyResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
+	0,  // 19: lockledger.v1.Agent.Acquire:input_type -> lockledger.v1.AcquireRequest
+	4,  // 20: lockledger.v1.Agent.Get:input_type -> lockledger.v1.GetRequest
+	6,  // 21: lockledger.v1.Agent.Apply:input_type -> lockledger.v1.ApplyRequest
+	10, // 22: lockledger.v1.Agent.List:input_type -> lockledger.v1.ListRequest
+	12, // 23: lockledger.v1.Agent.Changes:input_type -> lockledger.v1.ChangesRequest
+	17, // 24: lockledger.v1.Agent.Commit:input_type -> lockledger.v1.CommitRequest
+	20, // 25: lockledger.v1.Agent.MarkDone:input_type -> lockledger.v1.MarkDoneRequest
+	22, // 26: lockledger.v1.Agent.MarkFailed:input_type -> lockledger.v1.MarkFailedRequest
+	24, // 27: lockledger.v1.Agent.CallOff:input_type -> lockledger.v1.CallOffRequest
+	26, // 28: lockledger.v1.Agent.Release:input_type -> lockledger.v1.ReleaseRequest
+	28, // 29: lockledger.v1.Agent.Renew:input_type -> lockledger.v1.RenewRequest
+	30, // 30: lockledger.v1.Agent.Watch:input_type -> lockledger.v1.WatchRequest
+	32, // 31: lockledger.v1.Agent.Stamp:input_type -> lockledger.v1.StampRequest
+	2,  // 32: lockledger.v1.Agent.Acquire:output_type -> lockledger.v1.AcquireResponse
+	5,  // 33: lockledger.v1.Agent.Get:output_type -> lockledger.v1.GetResponse
+	8,  // 34: lockledger.v1.Agent.Apply:output_type -> lockledger.v1.ApplyResponse
+	11, // 35: lockledger.v1.Agent.List:output_type -> lockledger.v1.ListResponse
+	13, // 36: lockledger.v1.Agent.Changes:output_type -> lockledger.v1.ChangesResponse
+	19, // 37: lockledger.v1.Agent.Commit:output_type -> lockledger.v1.CommitResponse
+	21, // 38: lockledger.v1.Agent.MarkDone:output_type -> lockledger.v1.MarkDoneResponse
+	23, // 39: lockledger.v1.Agent.MarkFailed:output_type -> lockledger.v1.MarkFailedResponse
+	25, // 40: lockledger.v1.Agent.CallOff:output_type -> lockledger.v1.CallOffResponse
+	27, // 41: lockledger.v1.Agent.Release:output_type -> lockledger.v1.ReleaseResponse
+	29, // 42: lockledger.v1.Agent.Renew:output_type -> lockledger.v1.RenewResponse
+	31, // 43: lockledger.v1.Agent.Watch:output_type -> lockledger.v1.WatchResponse
+	33, // 44: lockledger.v1.Agent.Stamp:output_type -> lockledger.v1.StampResponse
+	32, // [32:45] is the sub-list for method output_type
+	19, // [19:32] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_lockledger_v1_agent_proto_init() }
@@ -2043,19 +2465,23 @@ func file_lockledger_v1_agent_proto_init() {
 		(*Change_Delete)(nil),
 	}
 	file_lockledger_v1_agent_proto_msgTypes[8].OneofWrappers = []any{}
-	file_lockledger_v1_agent_proto_msgTypes[13].OneofWrappers = []any{
+	file_lockledger_v1_agent_proto_msgTypes[16].OneofWrappers = []any{
+		(*Value_Bytes)(nil),
+		(*Value_Text)(nil),
+	}
+	file_lockledger_v1_agent_proto_msgTypes[18].OneofWrappers = []any{
 		(*Write_Bytes)(nil),
 		(*Write_Text)(nil),
 		(*Write_Delete)(nil),
 	}
-	file_lockledger_v1_agent_proto_msgTypes[14].OneofWrappers = []any{}
+	file_lockledger_v1_agent_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lockledger_v1_agent_proto_rawDesc), len(file_lockledger_v1_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,47 @@
+"""The commits of the change feed."""
+
+from base64 import b64decode
+from typing import Any, NamedTuple
+
+
+class Write(NamedTuple):
+    """A commit's change to one record. A name or value is bytes only if it is not UTF-8, and None is no value."""
+
+    name: str | bytes
+    old: str | bytes | None
+    new: str | bytes | None
+    version: int
+
+
+class Commit(NamedTuple):
+    """What one commit has written under a prefix. `once` is the first of its ids, or empty."""
+
+    cursor: str
+    once: str
+    ids: list[str | bytes]
+    key: str
+    writes: list[Write]
+
+
+def commits_in(page: Any, progress: bool) -> list[Commit]:
+    """Reads a reply of Changes. With progress, a cursor beyond its last commit becomes a commit with no writes."""
+    commits = [_commit(commit) for commit in page["commits"]]
+    if progress and not (commits and commits[-1].cursor == page["cursor"]):
+        commits.append(Commit(page["cursor"], "", [], "", []))
+    return commits
+
+
+def _commit(commit: Any) -> Commit:
+    ids = commit["ids"] + [b64decode(encoded) for encoded in commit["binaryIds"]]
+    return Commit(commit["cursor"], commit["once"], ids, commit["key"], [_write(write) for write in commit["writes"]])
+
+
+def _write(write: Any) -> Write:
+    name = write["name"] or b64decode(write["binaryName"])
+    return Write(name, _value(write.get("old")), _value(write.get("new")), int(write["version"]))
+
+
+def _value(value: dict[str, str] | None) -> str | bytes | None:
+    if value is None:
+        return None
+    return value["text"] if "text" in value else b64decode(value["bytes"])
