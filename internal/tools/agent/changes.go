@@ -65,7 +65,7 @@ type reader struct {
 }
 
 func newReader(client *lockledger.Client, at place) *reader {
-	ctx, stop := context.WithTimeout(context.Background(), math.MaxInt64) //nolint:gosec // the reader keeps stop. With a deadline it waits out any outage
+	ctx, stop := context.WithTimeout(context.Background(), math.MaxInt64) // with a deadline, it waits out any outage
 	r := &reader{place: at, commits: make(chan lockledger.Commit), stop: stop}
 	options := []lockledger.ChangesOption{lockledger.WithProgress(progressEvery)}
 	if at.untilNow {

@@ -1,0 +1,109 @@
+package e2e
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os/exec"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/bench"
+)
+
+var feedWorkload = flag.String("feed-workload", "../workloads/harborline.json", "for BenchmarkFeed")
+
+// BenchmarkFeed runs a workload on a new cluster with no reader, with one of all records, and with one that has
+// stopped. For each phase it gives a transfer's p99, and how long after it was sent a probe's write reached the reader.
+func BenchmarkFeed(b *testing.B) {
+	for _, reader := range []string{"none", "following", "stopped"} {
+		b.Run(reader, func(b *testing.B) {
+			c, err := up(b.TempDir(), "--archive-size", "0")
+			if err != nil {
+				b.Fatal(err)
+			}
+			defer c.stop()
+			client, err := lockledger.Open(b.Context(), c.profile())
+			if err != nil {
+				b.Fatal(err)
+			}
+			defer client.Close()
+			ctx, stop := context.WithCancel(b.Context())
+			var beside sync.WaitGroup
+			var got followed
+			beside.Go(func() { writeProbes(ctx, client) })
+			if reader != "none" {
+				beside.Go(func() { got.follow(ctx, b, client, reader == "stopped") })
+			}
+			out, err := exec.CommandContext(ctx, binary, "bench", "--json", "--workload", *feedWorkload, "--profile", c.profile()).Output()
+			stop()
+			beside.Wait()
+			var report bench.Report
+			if err != nil || json.Unmarshal(out, &report) != nil {
+				b.Fatalf("%v: %.2000s", err, out)
+			}
+			got.report(b, &report, reader == "following")
+		})
+	}
+}
+
+func writeProbes(ctx context.Context, client *lockledger.Client) {
+	for ; ctx.Err() == nil; time.Sleep(17 * time.Millisecond) {
+		_, _ = client.Apply(ctx, lockledger.Put("probe", strconv.AppendInt(nil, time.Now().UnixNano(), 10))) // the bench reports an outage
+	}
+}
+
+// followed is what a reader has got.
+type followed struct {
+	transfers int64
+	began     time.Time                   // when the first came
+	lags      map[time.Time]time.Duration // by when the probe was sent
+}
+
+func (f *followed) follow(ctx context.Context, b *testing.B, client *lockledger.Client, stops bool) {
+	f.lags = map[time.Time]time.Duration{}
+	for commit, err := range client.Changes(ctx, "", "") {
+		switch {
+		case ctx.Err() != nil:
+		case err != nil:
+			b.Error(err)
+		case stops:
+			<-ctx.Done()
+		case commit.Writes[0].Name == "probe":
+			sent, _ := strconv.ParseInt(string(commit.Writes[0].New), 10, 64)
+			f.lags[time.Unix(0, sent)] = time.Since(time.Unix(0, sent))
+		case commit.Writes[0].Old != nil:
+			if f.transfers++; f.transfers == 1 {
+				f.began = time.Now()
+			}
+		}
+	}
+}
+
+func (f *followed) report(b *testing.B, report *bench.Report, followedAll bool) {
+	b.ReportMetric(0, "ns/op")
+	from, missing := f.began, -f.transfers
+	for n, phase := range report.Phases {
+		b.ReportMetric(phase.Transfers.ToAck.P99, fmt.Sprintf("%d-p99-ms", n+1))
+		to := from.Add(time.Duration(report.Workload.Phases[n].Seconds * float64(time.Second)))
+		var lags []float64
+		for sent, lag := range f.lags {
+			if sent.After(from) && sent.Before(to) {
+				lags = append(lags, lag.Seconds()*1000)
+			}
+		}
+		if slices.Sort(lags); len(lags) > 0 {
+			b.ReportMetric(lags[len(lags)/2], fmt.Sprintf("%d-lag-p50-ms", n+1))
+			b.ReportMetric(lags[len(lags)*99/100], fmt.Sprintf("%d-lag-p99-ms", n+1))
+		}
+		from, missing = to, missing+phase.Transfers.Jobs
+	}
+	if followedAll && missing != 0 {
+		b.Errorf("the reader lacks %d transfers", missing)
+	}
+}
