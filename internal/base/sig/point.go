@@ -108,25 +108,48 @@ func (p *point) add(a *addend, subtract bool) {
 	fp.Mul(&p.t, &e, &h)
 }
 
+// newTable takes two inversions in all, since each costs as much as thirty additions.
 func newTable(encoded [32]byte, bits int) *table {
-	t, base := &table{bits, make([]addend, 0, 256/bits<<(bits-1))}, decode(encoded)
-	row := make([]point, 1<<(bits-1))
-	for range 256 / bits {
-		p, step := identity, base.addend()
-		for j := range row {
+	weights, p := make([]point, 256/bits), decode(encoded)
+	for i := range weights {
+		weights[i] = p
+		for range bits {
+			p.double()
+		}
+	}
+	normalize(weights)
+	multiples := make([]point, 0, len(weights)<<(bits-1))
+	for i := range weights {
+		p, step := identity, weights[i].addend()
+		for range 1 << (bits - 1) {
 			p.add(&step, false)
-			row[j] = p
+			multiples = append(multiples, p)
 		}
-		normalize(row)
-		for j := range row {
-			t.addends = append(t.addends, row[j].addend())
-		}
-		p.add(&t.addends[len(t.addends)-1], false)
-		row[0] = p
-		normalize(row[:1])
-		base = row[0]
+	}
+	normalize(multiples)
+	t := &table{bits, make([]addend, len(multiples))}
+	for i := range multiples {
+		t.addends[i] = multiples[i].addend()
 	}
 	return t
+}
+
+// double follows RFC 8032, section 5.1.4. It neither reads nor sets t.
+func (p *point) double() {
+	var a, b, c, e, f, g, h fp.Elt
+	fp.Sqr(&a, &p.x)
+	fp.Sqr(&b, &p.y)
+	fp.Sqr(&c, &p.z)
+	fp.Add(&c, &c, &c)
+	fp.Add(&h, &a, &b)
+	fp.Add(&e, &p.x, &p.y)
+	fp.Sqr(&e, &e)
+	fp.Sub(&e, &h, &e)
+	fp.Sub(&g, &a, &b)
+	fp.Add(&f, &c, &g)
+	fp.Mul(&p.x, &e, &f)
+	fp.Mul(&p.y, &g, &h)
+	fp.Mul(&p.z, &f, &g)
 }
 
 // addTimes adds or subtracts n times a table's point, for n below 2^254.
