@@ -8,13 +8,32 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/host/shell"
 )
 
 func TestLeakedLinksKeepAWitnessWithinItsMemory(t *testing.T) {
-	const granted, tooMany = 48 << 20, 4000
+	leakLinks(t, 48<<20, func(ctx context.Context, c *lockledger.Client) { must(t, put(ctx, c, "a", "1")) })
+}
+
+func TestRecordsThatFillAWitnessAfterItsLinksHaveKeepItWithinItsMemory(t *testing.T) {
+	leakLinks(t, 128<<20, func(ctx context.Context, c *lockledger.Client) {
+		for n := 0; ; n++ {
+			_, err := c.Apply(ctx, lockledger.Put(fmt.Sprint("record/", n), make([]byte, 16<<10)))
+			if errors.Is(err, lockledger.ErrFull) {
+				return
+			}
+			must(t, err)
+		}
+	})
+}
+
+// leakLinks opens links to a witness until it has no memory for more. It measures that memory before and after a client's work.
+func leakLinks(t *testing.T, granted int, work func(context.Context, *lockledger.Client)) {
+	t.Helper()
+	const tooMany = 4000
 	t.Setenv("GOMEMLIMIT", fmt.Sprint(granted))
 	ctx, cancel := context.WithTimeout(t.Context(), 5*patience)
 	defer cancel()
@@ -43,11 +62,11 @@ func TestLeakedLinksKeepAWitnessWithinItsMemory(t *testing.T) {
 		t.Fatalf("after %d links: %v", len(links), err)
 	}
 	has := cl.memoryOf(t, "witness-0", "RssAnon")
-	if has > granted {
+	work(ctx, c)
+	if has = max(has, cl.memoryOf(t, "witness-0", "RssAnon")); has > granted {
 		t.Errorf("the witness has %d MiB for %d links", has>>20, len(links))
 	}
 	t.Logf("%d links, %d MiB", len(links), has>>20)
-	must(t, put(ctx, c, "a", "1"))
 	for closeAll(); dial() != nil; time.Sleep(10 * time.Millisecond) {
 		must(t, ctx.Err())
 	}

@@ -8,12 +8,17 @@ import "github.com/lockledger/lockledger/internal/protocol/wire"
 // PieceBytes is the most of a bulk message that is sent between two control messages.
 const PieceBytes = 16<<10 - 4 // with its prefix, one record of TLS
 
+// A relay of one full frame or bundle is shorter than this, and is cheaper to send whole.
+const longRelay = 80 << 10
+
 // IsBulk reports whether a message of this size takes the bulk queue. Short ones of the same kinds
 // do only while that queue is busy, so that they keep their place behind the long ones.
 func IsBulk(m wire.Message, size int, busy bool) bool {
 	switch m.(type) {
 	case *wire.Chunk, *wire.SignedChunk, *wire.Fetched, *wire.Evidence, *wire.Portion:
 		return busy || size > PieceBytes
+	case *wire.Relay:
+		return busy || size > longRelay
 	}
 	return false
 }

@@ -1,4 +1,4 @@
-# Open clients took a node past its memory (narrowed, still open)
+# Open clients took a node past its memory
 
 **Found by** an independent test of the limits on sessions. The last release has it too.
 
@@ -10,13 +10,15 @@
 Links always get an eighth of the memory, so a node that something else has filled can be relieved. Operators have their spare links, and [a greedy key makes way](leaked-clients-shut-out-other-keys.md).
 The same case now stops at 7,100 clients and 227 MiB, and `Open` says "the server has no memory for another client".
 
-**Tests.** `TestLeakedLinksKeepAWitnessWithinItsMemory`, which failed before, and `TestLinksTakeOnlyTheMemoryThatIsLeft`.
+**Tests.** `TestLeakedLinksKeepAWitnessWithinItsMemory`, which failed before, and `TestLinksTakeOnlyTheirShareOfTheMemoryThatIsLeft`.
 
 **Cost.** A reading of the monotonic clock for each message of a client. A node that is this full collects garbage all the time, as it did before: reads took 30 to 50 ms on a loaded machine.
 A leader that was full before its witnesses was replaced once, as one that new clients cannot reach.
 
-**Still open.** Records that grow after the links came add to them. In `test/known/open-clients-pass-memory` a witness with 128 MiB takes 145.
+**The second fix.** Records that grew after the links had come still added to them, and a witness with 128 MiB took 145. [Polled links](../polled-links.md) take 12 KiB in place of 28, which alone gave 120 MiB.
+But more clients would have passed the limit again, so links now also have a ceiling: an eighth of the memory and 24 MiB, or a quarter if that is less. The case then took 106 MiB.
+Its test is `TestRecordsThatFillAWitnessAfterItsLinksHaveKeepItWithinItsMemory`. The price is that an empty node with 256 MiB admits 4,800 clients, where it had admitted 7,100.
 
 **What failed.** Beyond 95% a node closed links that had been silent for 4 s. That [cost holders their locks](shed-links-cost-holders-their-locks.md), and was taken out.
 
-**Dropped on paper.** A fixed share for links would refuse clients that a node with few records serves. Counting links against the records' limit would let one leak refuse every key's writes.
+**Dropped on paper.** Counting links against the records' limit would let one leak refuse every key's writes.

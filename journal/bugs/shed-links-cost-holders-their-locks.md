@@ -8,6 +8,6 @@ Found by an independent test of the change for [open-clients-pass-memory](open-c
 
 **Fix.** No link is closed for memory any more. Sparing holders would not do: a client that takes a lock later needs its witnesses too.
 
-**Test.** The finder's script passes again. The code that closed links is gone, and `test/known/open-clients-pass-memory` shows what that leaves open.
+**Test.** The finder's script passes again. The code that closed links is gone.
 
 **Cost.** That part of the older bug is back.

@@ -89,3 +89,8 @@ func (s *Session) congested() bool {
 	}
 	return full >= s.file.Shards[s.Shard].Quorum()
 }
+
+// leaving reports whether the unanswered frames are still on their way out. It ends with the time that the slowest link would need.
+func (s *Session) leaving() bool {
+	return len(s.frames) > 0 && s.carried() < s.bytes && s.env.Backlogged(core.Coordinator(s.link.leader))
+}

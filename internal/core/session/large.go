@@ -8,10 +8,11 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// This file relays large frames, to one witness at a time. On a thin uplink, copies side by side would keep every
-// link full for seconds. This way the others stay free for renewals, and most never need the frame before it is certified.
+// This file relays large frames, to one witness at a time. On a thin uplink, copies side by side
+// would all take several times as long. This way most witnesses never need the frame before it is certified.
 
-// A witness whose link is slower than this does not keep the frame from the others.
+// A witness whose link is slower than this does not keep the frame from the others. If the others
+// answer late too, it is the session's own link that is full. More copies would then only make TCP lose packets and stall.
 const longestCopy = 4 * time.Second
 
 // large spares the first frame, without which a witness would take the session for a forgotten one. No lock depends on it yet.
@@ -32,28 +33,29 @@ func (s *Session) owed(w *witness) (frames []sentFrame) {
 // stepLarge gives the next witness its copy once the last has left. A witness must first answer, or one that hangs would keep the turn.
 func (s *Session) stepLarge() time.Duration {
 	r := &s.relays
-	if r.copying != nil && s.now-r.copiedAt < longestCopy && s.env.Backlogged(*r.copying) {
+	if r.copying != nil && (s.now-r.copiedAt < longestCopy || r.queue.long(s.now)) && s.env.Backlogged(*r.copying) {
 		return s.now + core.BacklogEvery
 	}
 	if r.copying = nil; !slices.ContainsFunc(s.frames, func(f sentFrame) bool { return s.large(f.Frame) }) {
 		return s.never()
 	}
+	next := s.never()
 	for i := range r.witnesses {
 		switch w := &r.witnesses[i]; {
 		case len(s.owed(w)) == 0:
+		case s.env.Backlogged(w.Peer):
+			next = s.now + core.BacklogEvery
 		case w.heard >= s.owed(w)[0].at:
-			m := s.relayOf(0, 0)
-			for _, f := range s.owed(w) {
-				m.Frames = append(m.Frames, *f.Frame)
-			}
-			m.Unlinked, w.copied, r.copying, r.copiedAt = false, w.relayed, new(w.Peer), s.now
+			m, oldest := s.relayOf(0, 0), s.owed(w)[0] // the others may be certified before their turn
+			m.Frames, m.Unlinked = []wire.Frame{*oldest.Frame}, false
+			w.copied, r.copying, r.copiedAt = oldest.Number, new(w.Peer), s.now
 			s.env.Send(w.Peer, m)
 			return s.now + core.BacklogEvery
 		case r.askedAt < s.owed(w)[0].at:
 			s.ask(s.hello())
 		}
 	}
-	return s.never()
+	return next
 }
 
 // repeatLarge begins another turn of copies, once all have left.

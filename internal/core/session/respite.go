@@ -41,6 +41,9 @@ func (s *Session) stepPlea() time.Duration {
 		if s.outbox.hasRelease() {
 			closes = s.number + 1
 		}
+		if s.leaving() {
+			closes = 0 // the releases are not lost, but only behind other bytes
+		}
 		for n, w := range s.file.Shards[s.Shard].Witnesses {
 			m := &wire.Plea{Respite: wire.Respite{Session: s.stamp.Session, Witness: uint8(n), Asked: s.now}, Closes: closes}
 			m.MAC = s.Signer.MAC(w.Key, m.Statement(s.file.ID, s.Signer.Public()))

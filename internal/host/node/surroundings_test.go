@@ -41,7 +41,7 @@ func TestHeadroomTakesNoMemoryOfItsOwn(t *testing.T) {
 		t.Errorf("%d MiB count against GOMEMLIMIT", heap.HeapAlloc>>20)
 	}
 	for live, want := range map[uint64]int{0: 425, 64 << 20: 125, 1 << 30: 31} {
-		if got := gcPercent(live, 100); got != want {
+		if got := gcPercent(live); got != want {
 			t.Errorf("a heap of %d MiB may grow by %d%%, want %d", live>>20, got, want)
 		}
 	}

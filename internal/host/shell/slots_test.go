@@ -61,12 +61,19 @@ func TestAKeyMayTakeAllFilesAndGivesBackOnlyItsLastAndQuietest(t *testing.T) {
 	}
 }
 
-func TestLinksTakeOnlyTheMemoryThatIsLeft(t *testing.T) {
+func TestLinksTakeOnlyTheirShareOfTheMemoryThatIsLeft(t *testing.T) {
 	s, records := &slots{files: 1 << 20, staff: 2}, 0
 	s.memory = func() (used, limit int64) { return int64(records+s.used) * perLink, 1000 * perLink }
 	links, verdict := takeAll(s, cluster.Worker, 1)
-	if len(links) != 900 || verdict != noMemory {
+	if len(links) != 2*1000/linksShare || verdict != noMemory {
 		t.Fatalf("%d links are admitted, and then %v", len(links), verdict.err())
+	}
+	for _, link := range links {
+		s.give(link)
+	}
+	records = 700
+	if links, _ = takeAll(s, cluster.Worker, 1); len(links) != 200 {
+		t.Errorf("%d links are admitted to a node that has room for 200", len(links))
 	}
 	for _, link := range links {
 		s.give(link)

@@ -147,7 +147,7 @@ func TestOverloadShedsCostlyWrites(t *testing.T) {
 	for _, c := range []struct {
 		bytes, bandwidth int
 		known            bool
-	}{{400, 700_000, false}, {1000, 500_000, false}, {4000, 1_000_000, true}} {
+	}{{400, 700_000, false}, {1000, 500_000, false}, {4000, 1_000_000, false}, {16_000, 2_000_000, true}} {
 		t.Run(fmt.Sprint(c.bytes), func(t *testing.T) {
 			t.Parallel()
 			s := newSurge(t, 16, c.bandwidth)
