@@ -162,6 +162,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Early commits and all shards at once: the study and the models](models-of-early-commits.md)
 - [Leases, clients, keys and freezes when the witnesses change](models-of-changes.md)
 - [Gateways: the study and the models](models-of-gateways.md)
+- [Gateways: the process and the worker's side](gateways.md)
 - [The fault drill: checking promises from outside](fault-drill.md)
 - [Checking `Get` and `Apply` from outside](checking-one-round.md)
 - [The healthy holder that lost its lock](starved-holder.md)

@@ -19,7 +19,8 @@ import (
 // Client returns a worker's client of a new, empty cluster. Both end with the test.
 func Client(t testing.TB, options ...lockledger.Option) *lockledger.Client {
 	t.Helper()
-	c, err := lockledger.Open(context.Background(), Profile(t), options...)
+	// Any gateways in the environment belong to another cluster.
+	c, err := lockledger.Open(context.Background(), Profile(t), append([]lockledger.Option{lockledger.WithGateways()}, options...)...)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -15,7 +15,7 @@ import (
 func init() {
 	register(command{
 		name: "enrol", group: groupDeploy, order: 30, flags: &enrolCommand{},
-		summary: "Admit a reader, worker, operator or coordinator.",
+		summary: "Admit a reader, worker, operator, gateway or coordinator.",
 		detail: "The owner runs it, offline. It writes the cluster file and a certificate, neither of them secret, " +
 			"to be copied beside the member's key. A client can connect at once. " +
 			"A new coordinator changes the cluster file, which every member then needs.\n\n" +
@@ -28,7 +28,7 @@ lockledger enrol --owner owner --role coordinator --key $KEY --out public/provid
 
 type enrolCommand struct {
 	OwnerFlag
-	Role    string        `required:"" enum:"reader,worker,operator,coordinator,witness" placeholder:"ROLE" help:"reader (shared locks), worker (also writes), operator (also evicts) or coordinator."`
+	Role    string        `required:"" enum:"reader,worker,operator,gateway,coordinator,witness" placeholder:"ROLE" help:"reader (shared locks), worker (also writes), operator (also evicts), gateway or coordinator."`
 	Key     sig.PublicKey `required:"" placeholder:"HEX" help:"The public key that the member's keygen printed."`
 	Out     string        `required:"" placeholder:"DIR" help:"Where to write the cluster file and the certificate."`
 	Name    string        `and:"node" help:"A new coordinator's name."`

@@ -37,7 +37,7 @@ func (p ProfileFlag) open(ctx context.Context, options ...lockledger.Option) (*l
 // client is current, for a command that opens a session.
 func (p ProfileFlag) client(ctx context.Context) (*cluster.Member, error) {
 	member, err := p.current(ctx)
-	if err == nil && !member.Credential.Role.IsClient() {
+	if err == nil && !member.Credential.Role.May(cluster.Reader) {
 		return nil, fmt.Errorf("%s is a %s's directory, not a client's", p.Profile, member.Credential.Role)
 	}
 	return member, err

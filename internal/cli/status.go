@@ -11,6 +11,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/tools/inspect"
 )
@@ -27,6 +28,7 @@ func init() {
 type statusCommand struct {
 	ProfileFlag
 	JSONFlag
+	Gateways   string `env:"LOCKLEDGER_GATEWAYS" placeholder:"ADDR,..." help:"Also show these gateways."`
 	SafeToStop string `placeholder:"WITNESS" help:"Also exit with 1 unless every shard keeps its quorum without this witness."`
 }
 
@@ -39,11 +41,18 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	if c.SafeToStop != "" && asked < 0 {
 		return fmt.Errorf("the cluster has no witness named %q", c.SafeToStop)
 	}
+	addresses := profiles.SplitGateways(c.Gateways)
+	if err := profiles.CheckGateways(addresses); err != nil {
+		return err
+	}
+	gateways := make(chan []inspect.Gateway, 1)
+	go func() { gateways <- inspect.Gateways(ctx, member, addresses) }()
 	status := inspect.Survey(ctx, member)
 	if !status.Serving { // a change of leader is over by now
 		time.Sleep(300 * time.Millisecond)
 		status = inspect.Survey(ctx, member)
 	}
+	status.Gateways = <-gateways
 	if err := c.report(status, func() { printStatus(status) }); err != nil {
 		return err
 	}
@@ -104,6 +113,14 @@ func printStatus(c *inspect.Cluster) {
 			fmt.Fprintf(out, "%s\t%s\t%s\t%s\n", c.Name, c.Address, cmp.Or(c.Error, "answers"), cmp.Or(c.Version, "-"))
 		}
 	})
+	if len(c.Gateways) > 0 {
+		fmt.Fprintln(stdout)
+		columns("GATEWAY\tSTATE\tWORKERS\tVERSION", func(out io.Writer) {
+			for _, g := range c.Gateways {
+				fmt.Fprintf(out, "%s\t%s\t%d\t%s\n", g.Address, cmp.Or(g.Problem, "ready"), g.Workers, cmp.Or(g.Version, "-"))
+			}
+		})
+	}
 	for _, s := range c.Shards {
 		if s.Slow != "" {
 			fmt.Fprintf(stdout, "\nShard %d is slow: %s.\n", s.Number, s.Slow)

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
@@ -30,6 +32,7 @@ type upCommand struct {
 	Witnesses    *int           `placeholder:"5" help:"Witnesses of a new cluster: an odd number from 3 to 15."`
 	Coordinators *int           `placeholder:"2" help:"Coordinators of a new cluster."`
 	Shards       *int           `placeholder:"1" help:"Shards of a new cluster: 1 to 64."`
+	Gateways     *int           `placeholder:"0" help:"Also run so many gateways, and write their addresses to DIR/gateways."`
 	Retention    *time.Duration `placeholder:"1h" help:"How long a new cluster remembers a Once id."`
 	Admin        bool           `help:"Have each node serve metrics and health checks on a free loopback port, which its log names."`
 	ArchiveSize  byteSize       `default:"8GB" help:"Keep about this much of the log in DIR/archive (default: ${default}). 0 keeps none."`
@@ -51,6 +54,9 @@ func (c *upCommand) options() (o local.Options, err error) {
 	o.Witnesses = given("--witnesses", c.Witnesses)
 	o.Coordinators = given("--coordinators", c.Coordinators)
 	o.Shards = given("--shards", c.Shards)
+	if o.Gateways = c.Gateways; c.Gateways != nil && (*c.Gateways < 0 || *c.Gateways > local.MaxGateways) {
+		err = fmt.Errorf("--gateways must be from 0 to %d", local.MaxGateways)
+	}
 	if c.Retention != nil {
 		o.Retention = *c.Retention
 		if o.Retention <= 0 {
@@ -74,6 +80,9 @@ func (c *upCommand) Run(ctx context.Context) error {
 	profile := running.Unrevoked(ctx, cluster.Worker, cluster.Operator, cluster.Reader)
 	fmt.Fprintf(stdout, "ready: witnesses %d, coordinators %d, shards %d; use --profile %s\n",
 		len(running.Witnesses), len(running.Coordinators), len(running.File.Shards), profile)
+	if len(running.Gateways) > 0 {
+		fmt.Fprintf(stdout, "To use the gateways: export %s=%s\n", profiles.GatewaysVariable, strings.Join(running.GatewayAddresses(), ","))
+	}
 	if c.ArchiveSize > 0 {
 		defer c.archive(ctx, running)()
 	}

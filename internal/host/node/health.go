@@ -1,13 +1,16 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/coordinator"
+	"github.com/lockledger/lockledger/internal/core/gateway"
 	"github.com/lockledger/lockledger/internal/core/listing"
 	"github.com/lockledger/lockledger/internal/core/witness"
 	"github.com/lockledger/lockledger/internal/host/store/vfs"
@@ -26,14 +29,16 @@ type view struct {
 	shard       *shard
 	witness     *witness.Status
 	coordinator *coordinator.Status
+	gateway     *gateway.Status
 	stall       *listing.Lock
 	stuck       bool
 	trouble     string // why it is not ready
 }
 
+// name is the one in the cluster file. A gateway has none there, and goes by the start of its key.
 func (n *node) name() string {
 	self, _ := n.member.File.Node(n.member.Credential.Key)
-	return self.Name
+	return cmp.Or(self.Name, fmt.Sprintf("%s-%.8s", n.member.Credential.Role, n.member.Credential.Key))
 }
 
 // views is empty while the node loads.
@@ -68,6 +73,9 @@ func (s *shard) view(quorum int) view {
 	case *witness.Witness:
 		v.witness, v.stall = new(c.Status()), c.LongestStall()
 		v.trouble, behind = v.witness.Trouble(quorum), v.witness.Behind
+	case *gateway.Gateway:
+		v.gateway = new(c.Status())
+		v.trouble = v.gateway.Problem
 	case interface{ Status() coordinator.Status }:
 		v.coordinator = new(c.Status())
 		if v.coordinator.Spare {
@@ -107,7 +115,9 @@ func (n *node) watch(ctx context.Context) (stop func()) {
 	})
 	every(watchEvery, n.measureMemory)
 	for _, s := range n.shards {
-		every(watchEvery, func() { s.measureDisk(n.dir) })
+		if s.store != nil {
+			every(watchEvery, func() { s.measureDisk(n.dir) })
+		}
 		if w, ok := s.core.(*witness.Witness); ok {
 			s.loop.Do(w.PrepareNames)
 			every(timeQueuesEvery, func() { s.loop.Do(w.TimeQueues) })
@@ -166,6 +176,9 @@ func (n *node) note(w *watched, v *view) {
 		if w.twins = s.Twins; len(s.Twins) > 0 {
 			log.Warn("a coordinator is running twice with the same key; stop one of the two", "coordinator", strings.Join(s.Twins, ", "))
 		}
+	}
+	if v.shard.store == nil {
+		return
 	}
 	err := v.shard.store.MarkerError()
 	if err != nil && !w.noMarker {

@@ -105,6 +105,9 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 					flag(slices.Contains(w.Cheats, c.Name) && !slices.Contains(w.Revoked, c.Name)), c.Name)
 			}
 		}
+		if v.gateway != nil {
+			s.gateway(v.gateway)
+		}
 		if c := v.coordinator; c != nil {
 			s.position(c.Epoch, c.Batch, c.Behind, c.Witnesses)
 			s.gauge("leading", "1 if this coordinator leads the shard.", flag(c.Leading))

@@ -1,5 +1,5 @@
 // Package node runs a server process: one core and one store for each shard
-// that the cluster file gives it.
+// that the cluster file gives it. A gateway has a core for every shard, and no store.
 package node
 
 import (
@@ -142,13 +142,15 @@ func run(ctx context.Context, dir string, o Options, load loader) error {
 	}
 	defer stopAdmin()
 	for number := range member.File.Shards {
-		if member.Credential.Role == cluster.Coordinator || member.File.Shards[number].Witness(member.Credential.Key) >= 0 {
+		if member.Credential.Role != cluster.Witness || member.File.Shards[number].Witness(member.Credential.Key) >= 0 {
 			s := &shard{number: uint16(number), lanes: newLanes()}
 			defer s.lanes.Close()
 			n.shards = append(n.shards, s)
 		}
 	}
-	if err := n.loadAll(load); err != nil {
+	if member.Credential.Role == cluster.Gateway {
+		n.loadGateway()
+	} else if err := n.loadAll(load); err != nil {
 		return err
 	}
 	sh := shell.New(member, n.log)

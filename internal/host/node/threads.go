@@ -29,7 +29,7 @@ type threads struct {
 
 func newThreads(role cluster.Role, shards, most int) *threads {
 	least := witnessThreads
-	if role == cluster.Coordinator {
+	if role != cluster.Witness {
 		least = coordinatorThreads
 	}
 	return &threads{least: min(least*max(shards, 1), most), most: most}

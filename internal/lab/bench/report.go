@@ -93,6 +93,9 @@ func (r *Report) String() string {
 		values = "that hold integers, by Get and Apply"
 	}
 	line("%q: %d records %s, %d workers on %d clients", w.Name, w.Records, values, w.Workers, w.Clients)
+	if w.Gateways > 0 {
+		line("through %d gateways", w.Gateways)
+	}
 	if w.FeeAccounts > 0 {
 		line("every transfer also credits one of %d fee accounts", w.FeeAccounts)
 	}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/durable"
+	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/lab/drill/history"
 	"github.com/lockledger/lockledger/internal/lab/drill/load"
 	"github.com/lockledger/lockledger/internal/tools/local"
@@ -57,6 +58,7 @@ func Faults(ctx context.Context, config Config) (*Report, error) {
 	}
 	config.Cluster.Shards = max(config.Cluster.Shards, s.shards)
 	config.Cluster.Coordinators = max(config.Cluster.Coordinators, s.coordinators)
+	config.Cluster.Gateways = &s.gateways
 	if s.confined {
 		if err := confine(&config.Cluster); err != nil {
 			return nil, err
@@ -100,7 +102,8 @@ func faultsIn(ctx context.Context, dir string, config Config, s scenario) (*Repo
 	r := newRun(ctx, config)
 	workload := load.Config{
 		Profile: config.Profile, Prefix: "drill/" + rand.Text()[:10], Seed: config.Seed, Doomed: config.Doomed, Crowded: s.crowded,
-		Rate: config.Rate, Records: cmp.Or(config.Records, s.fill, defaultRecords), Clients: min(4+config.Rate/10_000, 16),
+		Gateways: profiles.Gateways(),
+		Rate:     config.Rate, Records: cmp.Or(config.Records, s.fill, defaultRecords), Clients: min(4+config.Rate/10_000, 16),
 	}
 	if config.Profile == "" {
 		if err := r.startCluster(filepath.Join(dir, clusterDir), s.proxied || config.RoundTrip > 0); err != nil {
@@ -109,6 +112,7 @@ func faultsIn(ctx context.Context, dir string, config Config, s scenario) (*Repo
 		defer r.closeCluster()
 		// With fixed names, a seed also fixes each record's shard.
 		workload.Profile, workload.Prefix = r.cluster.Profile(), "drill"
+		workload.Gateways = r.cluster.GatewayAddresses()
 	}
 	// A running cluster may hold proofs of real cheats from before.
 	var earlier []string

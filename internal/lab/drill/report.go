@@ -84,10 +84,17 @@ type Phase struct {
 	// If watched is set, the gap is that record's. With alone, so are the other figures.
 	watched uint32
 	alone   bool
+	// If clients is set, the gap is the longest of any one of the first so many clients.
+	clients int
 }
 
 func (p *Phase) measure(h *history.History) {
 	p.Service = measure(h, p.period, isDoomed)
+	for client := range int32(p.clients) {
+		if own := measure(h, p.period, func(j *history.Job) bool { return j.Client != client }); own.LongestGapMs > p.LongestGapMs {
+			p.LongestGapMs, p.LongestGapAt = own.LongestGapMs, own.LongestGapAt
+		}
+	}
 	if p.watched == 0 {
 		return
 	}

@@ -23,6 +23,7 @@ type rig struct {
 	cluster                 *local.Cluster
 	operator                *cluster.Member
 	witnesses, coordinators []*node
+	gateways                []*node
 	links                   []link
 	outages                 []history.Period
 	inOutage                bool
@@ -42,7 +43,7 @@ type link struct {
 	*netfault.Proxy
 }
 
-func (r *run) nodes() []*node { return slices.Concat(r.witnesses, r.coordinators) }
+func (r *run) nodes() []*node { return slices.Concat(r.witnesses, r.coordinators, r.gateways) }
 
 // tolerated is f, the number of witnesses that the cluster can do without.
 func (r *run) tolerated() int { return len(r.witnesses) / 2 }
@@ -62,6 +63,9 @@ func (r *run) startCluster(dir string, proxied bool) (err error) {
 	}
 	for _, n := range r.cluster.Witnesses {
 		r.witnesses = append(r.witnesses, &node{Node: n})
+	}
+	for _, n := range r.cluster.Gateways {
+		r.gateways = append(r.gateways, &node{Node: n})
 	}
 	for _, n := range r.cluster.Coordinators {
 		r.coordinators = append(r.coordinators, &node{Node: n})

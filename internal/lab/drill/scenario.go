@@ -20,7 +20,7 @@ type scenario struct {
 	crowded  bool // see load.Config
 	outage   bool // it takes the quorum away, so locks may be lost and calls fail
 	// The least that it needs. A smaller cluster is raised to these.
-	shards, coordinators int
+	shards, coordinators, gateways int
 }
 
 // The longest gaps in grants that a failure should cause.
@@ -48,6 +48,7 @@ var scenarios = map[string]scenario{
 	"hang-coordinator-degraded":  {play: failLeader((*run).pause, hungLeadGap, true)},
 	"kill-coordinator-lagging":   {play: killLeaderOfLaggard, fill: 1_000_000, coordinators: 2},
 	"kill-followers":             {play: killFollowers, fill: 2_000_000, shards: 2, coordinators: 4},
+	"kill-gateway":               {play: failGateways, gateways: 3},
 	"lose-quorum":                {play: loseQuorum((*run).kill), outage: true},
 	"vouch":                      {play: loseQuorum((*run).reboot, "--vouch"), outage: true},
 	"restart-all":                {play: restartAll, outage: true},

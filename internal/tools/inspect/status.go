@@ -42,6 +42,7 @@ type Cluster struct {
 	Shards       []Shard   `json:"shards"`
 	Witnesses    []Witness `json:"witnesses"`
 	Coordinators []Contact `json:"coordinators,omitempty"` // only from Survey
+	Gateways     []Gateway `json:"gateways,omitempty"`     // for the caller to fill in
 	// Advice says what the owner should look into, though all works.
 	Advice []string `json:"advice,omitempty"`
 }

@@ -1,7 +1,7 @@
 // Package local runs a cluster on this machine, one process for each node.
 //
 // Its directory holds cluster.json, owner/ with the owner's key, the profiles
-// worker/, reader/ and operator/, and witness-N/ and coordinator-N/.
+// worker/, reader/ and operator/, and witness-N/, coordinator-N/ and gateway-N/.
 package local
 
 import (
@@ -39,6 +39,8 @@ type Options struct {
 	Witnesses, Coordinators, Shards int
 	// Zero means the default for a new cluster, and whatever an old one has.
 	Retention time.Duration
+	// Nil means none for a new cluster, and as many as an old one last had.
+	Gateways *int
 
 	// Binary runs the nodes. The default is this program.
 	Binary string
@@ -60,6 +62,7 @@ type Cluster struct {
 	File         *cluster.File // with the addresses on which the nodes listen
 	Witnesses    []*Node
 	Coordinators []*Node
+	Gateways     []*Node
 
 	dir     string
 	options Options
@@ -98,6 +101,9 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	}
 	for _, leader := range c.ownCoordinators() {
 		c.Coordinators = append(c.Coordinators, newNode(c, cluster.Coordinator, leader))
+	}
+	if err := c.addGateways(); err != nil {
+		return err
 	}
 	for _, role := range clientRoles {
 		if err := c.route(role.String()); err != nil {
@@ -222,8 +228,8 @@ func (c *Cluster) Enrol(name string, role cluster.Role) (string, error) {
 	return dir, c.route(name)
 }
 
-// Nodes lists the witnesses and then the coordinators.
-func (c *Cluster) Nodes() []*Node { return slices.Concat(c.Witnesses, c.Coordinators) }
+// Nodes lists the witnesses, the coordinators and then the gateways.
+func (c *Cluster) Nodes() []*Node { return slices.Concat(c.Witnesses, c.Coordinators, c.Gateways) }
 
 // Node returns the node with a name such as witness-0, or nil.
 func (c *Cluster) Node(name string) *Node {

@@ -74,7 +74,7 @@ func (c *Cluster) Unrevoked(ctx context.Context, roles ...cluster.Role) string {
 
 func (c *Cluster) probe(ctx context.Context, profile string) error {
 	return poll(ctx, func() error {
-		client, err := lockledger.Open(ctx, profile)
+		client, err := lockledger.Open(ctx, profile, lockledger.WithGateways())
 		if err != nil {
 			return err
 		}

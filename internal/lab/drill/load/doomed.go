@@ -102,7 +102,7 @@ func (h *remoteHand) close() {
 
 func (h *remoteHand) acquire(_ context.Context, job *history.Job, _ bool, _ time.Duration) error {
 	var answered history.Job
-	if h.rpc.Call("Doomed.Acquire", DoomedRequest{h.config.Profile, h.config.Prefix, *job}, &answered) == nil {
+	if h.rpc.Call("Doomed.Acquire", DoomedRequest{h.config.Profile, h.config.Prefix, h.config.Gateways, *job}, &answered) == nil {
 		job.Answer, job.Locks = answered.Answer, answered.Locks
 	}
 	return nil
@@ -150,6 +150,7 @@ func (r cancelAtEnd) Read(p []byte) (int, error) {
 // DoomedRequest is exported only because net/rpc needs it to be.
 type DoomedRequest struct {
 	Profile, Prefix string
+	Gateways        []string
 	Job             history.Job
 }
 
@@ -159,7 +160,7 @@ type doomed struct {
 }
 
 func (d *doomed) Acquire(request DoomedRequest, job *history.Job) error {
-	client, err := lockledger.Open(d.ctx, request.Profile, lockledger.WithLease(doomedLease))
+	client, err := lockledger.Open(d.ctx, request.Profile, lockledger.WithGateways(request.Gateways...), lockledger.WithLease(doomedLease))
 	if err != nil {
 		return err
 	}

@@ -23,7 +23,8 @@ import (
 
 // Config describes a load.
 type Config struct {
-	Profile string
+	Profile  string
+	Gateways []string
 	// Prefix starts every record's name. No record under it may exist yet.
 	Prefix string
 	Seed   uint64
@@ -82,7 +83,7 @@ func Open(ctx context.Context, config Config) (*Load, error) {
 }
 
 func (l *Load) open(ctx context.Context) (*lockledger.Client, error) {
-	return lockledger.Open(ctx, l.config.Profile, lockledger.WithLogger(slog.New(slog.DiscardHandler)))
+	return lockledger.Open(ctx, l.config.Profile, lockledger.WithGateways(l.config.Gateways...), lockledger.WithLogger(slog.New(slog.DiscardHandler)))
 }
 
 // Close ends the workers and the clients.
@@ -95,6 +96,9 @@ func (l *Load) Close() {
 	}
 	wg.Wait()
 }
+
+// Clients is how many the steady workers share.
+func (l *Load) Clients() int { return len(l.clients) }
 
 // Now reads the history's clock.
 func (l *Load) Now() history.Time { return time.Since(l.began) }
