@@ -5,11 +5,13 @@
 package gateway
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -22,6 +24,7 @@ type Gateway struct {
 	env    core.Env
 	now    time.Duration
 	uplink *session.Uplink
+	file   atomic.Pointer[cluster.File] // the uplink's, for Screen
 	// session is the one that workers are told to name. It is zero until its first frame is certified.
 	session wire.SessionID
 	barred  bool // the session is evicted, or the key revoked
@@ -40,12 +43,13 @@ func New(env core.Env, cfg session.Config) *Gateway {
 	g := &Gateway{env: env, workers: map[int]*worker{}, bySession: map[wire.SessionID][]*worker{}, revoked: map[sig.PublicKey]bool{}}
 	cfg.ID, cfg.Lease, cfg.Barred = wire.ShortID(env.Rand()), lease, func() { g.barred = true }
 	g.uplink = session.NewUplink(env, cfg)
+	g.file.Store(g.uplink.File())
 	return g
 }
 
 // Screen implements core.Screener. A bundle with one false frame would cost the gateway its links.
 func (g *Gateway) Screen(frames []wire.Frame) []bool {
-	return verify.Frames(g.uplink.File(), g.uplink.Shard, frames)
+	return verify.Frames(g.file.Load(), g.uplink.Shard, frames)
 }
 
 // Receive implements core.Core.
@@ -61,6 +65,7 @@ func (g *Gateway) Receive(from core.Peer, m wire.Message) {
 		g.pass(m.Session, m)
 	default:
 		g.uplink.Receive(from, m)
+		g.followFile()
 	}
 }
 

@@ -69,6 +69,7 @@ func (g *Gateway) take(w *worker, m wire.Message) bool {
 		}
 		g.takeFrame(w, m)
 	case *wire.Hello:
+		g.sendHandOver(w, m.Set)
 		g.greet(w)
 	case *wire.Attach:
 		if m.Key != w.Key { // or it would be sent another key's replies
@@ -86,6 +87,8 @@ func (g *Gateway) take(w *worker, m wire.Message) bool {
 		if m.Session == w.session && int(m.Witness) < g.uplink.Witnesses() {
 			g.env.Send(core.Witness(int(m.Witness)), m)
 		}
+	case *wire.FetchHandOver:
+		g.sendHandOver(w, m.Set)
 	case *wire.Query:
 		g.answerQuery(w)
 	default:

@@ -98,6 +98,9 @@ func (u *Uplink) Prod(now time.Duration) {
 	}
 }
 
+// Restart drops the uncertified bundles, and goes on under a new id.
+func (u *Uplink) Restart(why error) { u.restart(why) }
+
 // Due is when the next bundle may leave.
 func (u *Uplink) Due(now time.Duration, full bool) time.Duration {
 	due, room := u.outbox.pacer.Due(len(u.frames), core.MaxInFlight)

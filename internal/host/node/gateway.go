@@ -13,6 +13,8 @@ import (
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/gateway"
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/host/ask"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
 )
 
@@ -44,6 +46,11 @@ func (n *node) loadGateway() {
 		cfg := session.Config{Member: n.member, Shard: s.number, Evidence: func(v *evidence.Verdict) {
 			n.log.Warn("handing evidence to the witnesses", "shard", s.number, "what", v.Summary)
 		}}
+		cfg.Adopted = func(file *cluster.File, unsaved error) {
+			if n.log.Info("following a new cluster file", "shard", s.number, "version", file.Version); unsaved != nil {
+				n.log.Warn(ask.Unsaved, "version", file.Version, "err", unsaved)
+			}
+		}
 		s.start = func(env core.Env) core.Core { return gateway.New(env, cfg) }
 	}
 }
