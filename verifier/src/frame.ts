@@ -23,15 +23,23 @@ const readStart = (r: Reader) => ({
 });
 
 /** A frame's first byte gives its layout. */
-const [plain, cosigned, withVia, bundle] = [2, 3, 4, 8];
+const [plain, cosigned, withVia, bundle, withBadge] = [2, 3, 4, 8, 16];
+
+/** A badge is a name with the owner's signature, and a label. Only a list of locks reads it. */
+function skipBadge(r: Reader): void {
+  if (r.bytes(0, 64).length > 0) r.sig();
+  r.bytes(0, 100);
+}
 
 function readHead(r: Reader) {
-  const first = r.u8(plain, bundle);
-  const layout = first & ~withVia;
+  const first = r.u8(plain, cosigned | withVia | withBadge);
+  const hasBadge = (first & ~withVia) === (cosigned | withBadge);
+  const layout = hasBadge ? cosigned : first & ~withVia;
   const head = { shard: r.u16(), number: within(r.u64(), 1, Infinity), key: r.key(), sent: r.i64(), acked: r.u64() };
   r.bytes(0, 2048); // the timing, which only an audit reads
   if (first & withVia) r.session(); // the gateway, which only a replay reads
-  const fits = layout === plain || layout === (head.number === 1n ? cosigned : bundle);
+  if (hasBadge) skipBadge(r);
+  const fits = layout === plain || (head.number === 1n ? layout === cosigned : first === bundle);
   must(fits, "malformed", "the layout does not fit the frame's number");
   return head.number === 1n
     ? { ...head, start: readStart(r), cosignature: layout === cosigned ? r.sig() : undefined }

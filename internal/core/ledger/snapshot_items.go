@@ -35,6 +35,8 @@ const (
 	itemEvicted    // a client
 	itemStop       // only if the set has stopped
 	itemVia        // the gateway that the session before it has named
+	itemBadge      // of the session before it
+	itemMade       // when each request of the session before it was made
 )
 
 // item codes one item, straight from or into the ledger.
@@ -71,6 +73,10 @@ func (it *item) Code(c *codec.Coder) {
 		it.codeCosigned(c)
 	case itemVia:
 		it.codeVia(c)
+	case itemBadge:
+		it.codeBadge(c)
+	case itemMade:
+		it.codeMade(c)
 	case itemEvicted:
 		it.codeEvicted(c)
 	case itemFloors:

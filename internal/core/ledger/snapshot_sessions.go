@@ -61,7 +61,7 @@ func (l *Ledger) preserve(s *session) {
 	if it.tag = itemGuest; s.guest {
 		saved.item = codec.Append(saved.item, &it)
 	}
-	saved.item = it.appendIssued(saved.item)
+	saved.item = it.appendWho(it.appendIssued(saved.item))
 	for _, op := range slices.Sorted(maps.Keys(s.remembered)) {
 		saved.commits = append(saved.commits, savedCommit{op, s.remembered[op]})
 	}

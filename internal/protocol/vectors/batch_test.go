@@ -2,6 +2,7 @@ package vectors
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/merkle"
@@ -202,6 +203,9 @@ func frames() []piece {
 		voidBatch("a cosigned first frame", of(cosigned()), "no-cheat"),
 		badBatch("a first frame that names another's signer", of(with(cosigned(), func(f *wire.Frame) { f.Start.Signer = outsider.Public() }, signFrame)), evidence.ForgedFrame, record),
 		badBatch("a cosignature of other operations", of(with(cosigned(), func(f *wire.Frame) { f.Ops = lt.Encode(acquire("b")) }, signFrame)), evidence.ForgedFrame, "b"),
+		voidBatch("first frames with badges", of(badged("", cluster.MaxLabel, now-1), badged("settlement", 0, now)), "no-cheat"),
+		badBatch("an altered label", of(with(badged("", 1, now), func(f *wire.Frame) { f.Badge.Label = "y" })), evidence.ForgedFrame, ""),
+		voidBatch("a label that is a byte too long", of(with(badged("", 1, now), func(f *wire.Frame) { f.Badge = badged("", cluster.MaxLabel+1, now).Badge })), "unsigned"),
 		badBatch("a cosignature taken off", of(with(cosigned(), func(f *wire.Frame) { f.Cosignature = nil })), evidence.ForgedFrame, record),
 		voidBatch("a later frame in the layout of a cosigned one", of(with(frame(2, now), func(f *wire.Frame) { f.Cosignature = new(sig.Signature) }, signFrame)), "unsigned"),
 		badBatch("an altered frame with an eviction and a revocation", forged(eviction, revocation, acquire(record)), evidence.ForgedFrame, record),
@@ -277,4 +281,12 @@ func carriedOutcomes() []piece {
 		voidBatch("an unknown kind of fact", of(carried(0, 1), func(m *wire.Carried) { m.Parcel.Facts[0].Kind = 6 }), "unsigned"),
 		forged("an altered fact about a signer's orphan", of(carried(0, 1), func(m *wire.Carried) { m.Parcel.Facts[0].Kind = wire.IsSignersOrphan })),
 	}
+}
+
+// badged is a first frame with a name, and a label of some length.
+func badged(name string, label int, sent int64) wire.Frame {
+	return with(frame(1, sent), func(f *wire.Frame) {
+		f.Badge = &cluster.Badge{Name: name, Label: strings.Repeat("x", label)}
+		f.SignFirst(worker.Key, signer)
+	})
 }

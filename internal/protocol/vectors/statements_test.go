@@ -50,6 +50,7 @@ func TestStatements(t *testing.T) {
 	name := h.Digest(id)
 	add("cluster", x.Owner, canonical(x.File), x.File.Signature)
 	add("credential", x.Owner, append(key[:], 2), worker.Credential.Signature)
+	add("name", x.Owner, append(key[:], "settlement"...), x.File.Name(x.Owner, key, "settlement").Signature)
 	add("revocation", x.Owner, key[:], x.File.Revoke(x.Owner, key).Signature)
 	structure("header", leader, &h)
 	d := sent(deliver(partOf(taken)))

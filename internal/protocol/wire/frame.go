@@ -15,6 +15,7 @@ const (
 	cosignedLayout = 3 // a first frame with a Cosignature
 	withVia        = 4 // is added to either for a frame with a Via
 	bundleLayout   = 8
+	withBadge      = 16 // is added for a cosigned frame with a Badge
 )
 
 // Frame is a run of one session's operations under its worker's signature.
@@ -32,6 +33,7 @@ type Frame struct {
 	Via *SessionID
 	// The first frame has a Start, and its Session follows from its digest.
 	Start *Start
+	Badge *cluster.Badge // which it may have too
 	// Cosignature is the Signer's, over the rest of a first frame. Only frames from before CosignedStarts lack it.
 	Cosignature *sig.Signature
 	Session     SessionID
@@ -86,6 +88,9 @@ func (f *Frame) layout() uint8 {
 	if f.Via != nil {
 		layout |= withVia
 	}
+	if f.Badge != nil {
+		layout |= withBadge
+	}
 	return layout
 }
 
@@ -108,6 +113,13 @@ func (f *Frame) head(c *codec.Coder) {
 			f.Via = new(SessionID)
 		}
 		f.Via.Code(c)
+	}
+	if layout&withBadge != 0 {
+		if layout -= withBadge; c.Reading() {
+			f.Badge = new(cluster.Badge)
+		}
+		f.Badge.Code(c)
+		c.Require(layout == cosignedLayout, "a badge in a frame that is not cosigned")
 	}
 	c.Require(layout == plainLayout || layout == cosignedLayout && f.Number == 1 || f.bundle && f.Number > 1, "unknown layout")
 	if f.Number != 1 {
@@ -212,6 +224,9 @@ func (f *Frame) Size() int {
 	}
 	if f.Via != nil {
 		size += len(f.Via)
+	}
+	if f.Badge != nil {
+		size += f.Badge.Size()
 	}
 	return size
 }

@@ -93,4 +93,6 @@ const (
 
 	// Gateways runs the frames in a gateway's bundles, and lets a session name the gateway that gets its parts.
 	Gateways Feature = 3
+	// Badges keeps in checkpoints when each request was made, beside the badge that a first frame may now have.
+	Badges Feature = 3
 )

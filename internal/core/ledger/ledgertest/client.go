@@ -21,6 +21,7 @@ type Client struct {
 	Lease  time.Duration
 	Acked  uint64
 	Timing *wire.Timing
+	Badge  *cluster.Badge
 	Via    *wire.SessionID // only into that one
 	// Uncosigned makes the first frame as clients did before wire.CosignedStarts.
 	Uncosigned bool
@@ -60,7 +61,7 @@ func (c *Client) Bundle(frames ...wire.Frame) wire.Frame {
 func (c *Client) sign(f wire.Frame) wire.Frame {
 	if f.Shard, f.Acked, f.Via, c.Via = c.log.Shard, c.Acked, c.Via, nil; f.Number == 1 {
 		credential := &c.Member.Credential
-		f.Start = &wire.Start{
+		f.Badge, f.Start = c.Badge, &wire.Start{
 			Cluster: c.log.File.ID, Short: c.Short, Signer: c.Signer.Public(),
 			Cited: c.Cited, Lease: c.Lease, Role: credential.Role, Enrolment: credential.Signature,
 		}
