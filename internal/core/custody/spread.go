@@ -48,7 +48,10 @@ type export struct {
 }
 
 func (k *Keeper) export(p *piece) {
-	if x := &k.abroad[k.File.Coordinator(p.Accused)]; x.piece == nil && p.Kind == evidence.KindProof && p.Shard == k.Shard {
+	if p.Kind != evidence.KindProof || p.Shard != k.Shard {
+		return
+	}
+	if x := &k.abroad[k.File.Coordinator(p.Accused)]; x.piece == nil {
 		x.piece = p
 	}
 }
