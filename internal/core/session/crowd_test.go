@@ -15,21 +15,25 @@ import (
 func TestOnlyAQueueAmongManySessionsMakesReadsWait(t *testing.T) {
 	const ms, base = time.Millisecond, 5 * time.Millisecond
 	for name, c := range map[string]struct {
-		rounds        [2]time.Duration
-		path, waiting int
-		want          time.Duration
+		rounds []time.Duration
+		path   int
+		apart  time.Duration // the session's requests
+		want   time.Duration
 	}{
-		"no queue":            {[2]time.Duration{14 * ms, 14 * ms}, 7, 1, 0},
-		"one hiccup":          {[2]time.Duration{5 * ms, 500 * ms}, 7, 1, 0},
-		"slow for a few":      {[2]time.Duration{500 * ms, 500 * ms}, 2, 1, 0},
-		"a lone read":         {[2]time.Duration{25 * ms, 35 * ms}, 7, 1, 160 * ms},
-		"a read with company": {[2]time.Duration{25 * ms, 35 * ms}, 7, 4, 40 * ms},
+		"no queue":               {[]time.Duration{5 * ms, 5 * ms, 5 * ms}, 7, ms, 0},
+		"a pause during one job": {[]time.Duration{5 * ms, 500 * ms, 500 * ms}, 7, ms, 0},
+		"slow for a few":         {[]time.Duration{500 * ms, 500 * ms, 500 * ms}, 2, ms, 0},
+		"a short queue, and no company to wait for": {[]time.Duration{20 * ms, 20 * ms, 20 * ms}, 9, 100 * ms, 0},
+		"a short queue, and company":                {[]time.Duration{10 * ms, 15 * ms, 10 * ms}, 9, ms, 9 * ms},
+		"a long queue, and much company":            {[]time.Duration{105 * ms, 105 * ms, 105 * ms}, 7, ms, 39 * ms},
+		"overload":                                  {[]time.Duration{105 * ms, 105 * ms, 105 * ms}, 9, 100 * ms, 700 * ms},
 	} {
 		var seen crowd
-		for _, round := range c.rounds {
+		for i, round := range c.rounds {
+			seen.pace.note(time.Second+time.Duration(i)*c.apart, uint64(i))
 			seen.answered(round, c.path)
 		}
-		if got := seen.gap(base, c.waiting); got != c.want {
+		if got := seen.gap(base).Round(time.Microsecond); got != c.want {
 			t.Errorf("%s: a gap of %v, want %v", name, got, c.want)
 		}
 	}
