@@ -228,6 +228,9 @@ func (c *Coordinator) firstTakers(f *flight) (to []int) {
 		}
 	}
 	for n := range c.witnesses {
+		if c.outOfReach(n) {
+			continue
+		}
 		if have>>n&1 == 1 || bits.OnesCount16(have) < c.shard.Quorum() {
 			to = append(to, n)
 		}
