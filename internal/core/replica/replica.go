@@ -121,8 +121,16 @@ func (r *Replica) Forget() {
 	}
 }
 
-// Replay applies a child of the tip.
+// aloneBytes is the size up to which Replay keeps a batch on one thread. When batches follow each other
+// with no pause, that thread's caches have all that the next one releases, and a second thread only takes it from them.
+const aloneBytes = 96 << 10
+
+// Replay applies a child of the tip that a witness has stored.
 func (r *Replica) Replay(b *Batch) (*ledger.Result, error) {
+	if len(b.Body) <= aloneBytes {
+		r.Ledger.Crew = nil
+		defer func() { r.Ledger.Crew = r.Crew }()
+	}
 	result, err := r.Ledger.Replay(&b.Header, b.Parsed)
 	if err == nil {
 		r.Grew(wire.Size(&b.Batch))
