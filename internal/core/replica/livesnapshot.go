@@ -15,10 +15,10 @@ import (
 // that its shard waits for. A checkpoint would leave that leader up to a minute of log to replay.
 
 const (
-	// ChunkBytes is about how much of the state a witness prepares to send at a time.
+	// ChunkBytes is about the size of a chunk of a live snapshot or a backup.
 	ChunkBytes = 1 << 20
 	// A receiver has at most this many chunks of a live snapshot from each sender on their way, or waiting to be loaded.
-	liveWindow = windowBytes / ChunkBytes
+	liveWindow = WindowBytes / ChunkBytes
 )
 
 // liveSnapshot is one on its way out. It lasts only while the log stands still,

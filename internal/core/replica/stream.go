@@ -10,9 +10,9 @@ import (
 // This file asks for the chunks of a refill, and receives them.
 
 const (
-	// A stream asks for this many bytes ahead of those that are being loaded, so that its link does not stand idle.
-	windowBytes = 8 << 20
-	// MaxChunksOut bounds the requests for those.
+	// WindowBytes is how much a stream asks for ahead of what is being loaded, so that its link does not stand idle.
+	WindowBytes = 8 << 20
+	// MaxChunksOut bounds the requests for that.
 	MaxChunksOut = 64
 	// A refill gives up on its source after this many unanswered requests in a row.
 	refillMisses = 8
@@ -40,7 +40,7 @@ func (s *stream) window() int {
 	if !s.flowing {
 		return 1
 	}
-	return min((windowBytes+s.largest-1)/s.largest, MaxChunksOut)
+	return min((WindowBytes+s.largest-1)/s.largest, MaxChunksOut)
 }
 
 func (r *Replica) askChunks(s *stream) {

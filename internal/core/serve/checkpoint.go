@@ -23,7 +23,7 @@ func (s *Server) Chunk(to core.Peer, m *wire.FetchChunk) {
 	}
 }
 
-// sendWanted reads a few chunks at a time, so that those travel while the next are read.
+// sendWanted reads half a window at a time, so that one half travels while the other is read.
 func (s *Server) sendWanted(to core.Peer) {
 	wanted := s.wanted[to]
 	var replies []*wire.Chunk
@@ -44,7 +44,7 @@ func (s *Server) sendWanted(to core.Peer) {
 
 // readFirst returns the replies to the first requests. After an error, the last of them has no bytes.
 func (s *Server) readFirst(wanted []wire.FetchChunk) (replies []*wire.Chunk, _ error) {
-	for size := 0; size < replica.ChunkBytes && len(replies) < len(wanted); {
+	for size := 0; size < replica.WindowBytes/2 && len(replies) < len(wanted); {
 		reply := &wire.Chunk{FetchChunk: wanted[len(replies)]}
 		replies = append(replies, reply)
 		chunk, next, err := s.Store.ReadChunk(reply.Checkpoint, reply.Offset)
