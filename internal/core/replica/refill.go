@@ -111,7 +111,9 @@ func (r *Replica) stepRefill() {
 		}
 	}
 	for _, s := range f.streams {
-		r.askChunks(s)
+		if f.newer == nil {
+			r.askChunks(s)
+		}
 	}
 }
 

@@ -28,6 +28,7 @@ func (w *Witness) catchUp() {
 	for i := range w.peers {
 		n := (first + i) % len(w.peers)
 		if p := &w.peers[n]; w.up(p) && p.Tip.Rank(tip) > 0 {
+			w.putOffCheckpoint()
 			w.Fetch(core.Witness(n), p.Tip)
 			return
 		}

@@ -5,27 +5,29 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/replica"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // This file says when the replica may write a checkpoint.
 
 // rota is the witness's place among those that want to write one.
 type rota struct {
-	at   time.Duration // when it may begin, or zero
-	last int           // the witness that wrote the last one
+	at     time.Duration // when it may begin, or zero
+	last   int           // the witness that wrote the last one
+	urgent bool          // the one that it has begun could not wait for its turn
 }
 
 // MaySave lets one witness write at a time, so that a round can do without
 // another that is slow for a moment. When that is too few, up to f do.
 // Each waits a different time after another has finished, or all would begin. The order goes
-// round, since a start takes as long as the oldest checkpoint's log. One that has yet to
+// round, since a start takes as long as the oldest checkpoint's log. One that is behind or has yet to
 // rejoin writes none: it should catch up, and may have to send a live snapshot.
 func (w owner) MaySave(times int64) bool {
-	if times >= replica.Overdue || w.logFillsItsRoom() {
+	if w.rota.urgent = times >= replica.Overdue || w.logFillsItsRoom(); w.rota.urgent {
 		return true
 	}
 	others := w.count(func(p *peer) bool { return w.up(p) && p.Saving })
-	if others >= w.shard.Quorum()-1 || others > 0 && times < 3 || !w.good() {
+	if others >= w.shard.Quorum()-1 || others > 0 && times < 3 || !w.good() || w.behindBy(nearTip) {
 		w.rota.at = 0
 		return false
 	}
@@ -37,6 +39,19 @@ func (w owner) MaySave(times int64) bool {
 	}
 	w.rota.at, w.gossipAt, w.rota.last = 0, 0, w.me
 	return true
+}
+
+// putOffCheckpoint gives up the one under way if the witness has fallen far behind. Catching up
+// changes records faster than a checkpoint takes their old state, so it would wait for the disk.
+func (w *Witness) putOffCheckpoint() {
+	if w.Saving() && !w.rota.urgent && w.behindBy(wire.MaxUnsettled) {
+		w.AbandonCheckpoint()
+	}
+}
+
+// behindBy reports whether a peer that is up has over so many batches more.
+func (w *Witness) behindBy(batches uint64) bool {
+	return w.count(func(p *peer) bool { return w.up(p) && p.Tip.Index > w.Ledger.Tip().Index+batches }) > 0
 }
 
 func (w owner) Commit(writer core.CheckpointWriter, index uint64) func() error {

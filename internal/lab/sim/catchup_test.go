@@ -106,7 +106,7 @@ func TestEmptyWitnessRefillsOverAnyLinkInTwiceItsBytesTime(t *testing.T) {
 			w := start(t, sim.Config{CheckpointAfter: 2 << 20, Store: store.Options{RetainBytes: 256 << 20}})
 			client, n := w.AddClient(cluster.Worker, 0), w.Witnesses[0]
 			for i := range records {
-				put(t, client, fmt.Sprint(i), strings.Repeat("x", size))
+				put(t, client, fmt.Sprint(i), noise(i, size))
 			}
 			w.Run(time.Second)
 			n.Wipe()
