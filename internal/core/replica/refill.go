@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/klauspost/compress/s2"
 
@@ -17,6 +18,8 @@ type refill struct {
 	newer      *stream // of a checkpoint to copy instead
 	streams    []*stream
 	at         *wire.Position // of a live snapshot's first chunk
+	flowed     time.Duration  // when the first chunk came
+	taken      int64          // bytes of a checkpoint that have been saved
 	unpacked   []byte         // the last chunk of a checkpoint, whose memory serves the next
 	loader     *ledger.Loader
 	writer     core.CheckpointWriter // none for a live snapshot, which must not wait for a disk
@@ -185,6 +188,7 @@ func (r *Replica) loadChunks() {
 		if complete {
 			f.tip = new(f.loader.Tip())
 		}
+		r.askFresh(f)
 	})
 }
 
@@ -202,6 +206,7 @@ func (f *refill) take(chunk []byte) (err error) {
 			return err
 		}
 	}
+	f.taken += int64(len(f.unpacked))
 	return f.writer.Write(f.unpacked)
 }
 

@@ -83,6 +83,8 @@ type Replica struct {
 	File   *cluster.File
 	// TookBack is why Load cut off the log's last batch, if it did.
 	TookBack error
+	// Wrote, if set, is called whenever the node's own checkpoint has grown or ended.
+	Wrote func()
 
 	env          core.Env
 	waiting      []func() // for the ledger
@@ -96,6 +98,7 @@ type Replica struct {
 
 	unreplayed   *wire.Position // the end of the log, while it is loading
 	refillFailed bool           // the last one lost its source
+	timesCopy    bool           // see askFresh
 }
 
 // Attach gives the replica its place in a running core. It returns an Env for
@@ -114,7 +117,7 @@ func (r *Replica) use(l *ledger.Ledger) {
 // Forget drops all that the replica knows by a peer's number, for when those change. A refill
 // ends in the next steps, unless it is being installed. The ledger must be idle.
 func (r *Replica) Forget() {
-	r.fetch, r.refillFailed = fetch{}, false
+	r.fetch, r.refillFailed, r.Wrote = fetch{}, false, nil
 	r.endLiveSnapshot()
 	if f := r.refill; f != nil {
 		f.streams, f.newer, f.forgotten = nil, nil, true

@@ -67,7 +67,7 @@ func (r *Replica) refilled(from core.Peer, m *wire.Chunk) {
 			continue
 		}
 		if f.at == nil {
-			f.at = new(m.At)
+			f.at, f.flowed = new(m.At), r.env.Now()
 		}
 		// Shares of different batches would add up to a state that never was.
 		if len(m.Bytes) == 0 || m.At != *f.at {

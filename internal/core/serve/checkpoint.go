@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/klauspost/compress/s2"
@@ -10,48 +11,74 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
+// copier is a node that has asked for chunks.
+type copier struct {
+	core.Peer
+	wanted  []wire.FetchChunk // in order
+	reading bool
+}
+
 // Chunk answers a node with a chunk of a checkpoint, compressed. The node may have many requests
 // out, which are answered in order. Clients copy signed chunks, and a live snapshot is the replica's to send.
 func (s *Server) Chunk(to core.Peer, m *wire.FetchChunk) {
-	wanted := s.wanted[to]
-	if to.Role.IsClient() || len(wanted) >= replica.MaxChunksOut || slices.Contains(wanted, *m) {
+	if to.Role.IsClient() {
 		return
 	}
-	s.wanted[to] = append(wanted, *m)
-	if len(wanted) == 0 {
-		s.sendWanted(to)
+	i := slices.IndexFunc(s.copiers, func(c *copier) bool { return c.Peer == to })
+	if i < 0 {
+		i, s.copiers = len(s.copiers), append(s.copiers, &copier{Peer: to})
+	}
+	c := s.copiers[i]
+	if m.Offset == 0 && !c.reading {
+		c.wanted = nil // it starts over, perhaps because these have waited too long
+	}
+	if len(c.wanted) < replica.MaxChunksOut && !slices.Contains(c.wanted, *m) {
+		c.wanted = append(c.wanted, *m)
+	}
+	s.sendWanted(c)
+}
+
+// Wrote says that the checkpoint which the witness is writing has grown or ended. Requests may be waiting for that.
+func (s *Server) Wrote() {
+	for _, c := range s.copiers {
+		s.sendWanted(c)
 	}
 }
 
 // sendWanted reads half a window at a time, so that one half travels while the other is read.
-func (s *Server) sendWanted(to core.Peer) {
-	wanted := s.wanted[to]
+func (s *Server) sendWanted(c *copier) {
+	if c.reading || len(c.wanted) == 0 {
+		return
+	}
+	c.reading = true
+	wanted, writing := c.wanted, s.view.Writing()
 	var replies []*wire.Chunk
 	var err error
-	s.env.Go(func() { replies, err = s.readFirst(wanted) }, func() {
+	s.env.Go(func() { replies, err = s.readFirst(wanted, writing) }, func() {
 		if s.failed(err) {
 			return
 		}
 		for _, reply := range replies {
-			s.env.Send(to, reply)
+			s.env.Send(c.Peer, reply)
 		}
-		s.wanted[to] = s.wanted[to][len(replies):]
-		if len(s.wanted[to]) > 0 {
-			s.sendWanted(to)
+		c.wanted, c.reading = c.wanted[len(replies):], false
+		if len(replies) > 0 || s.view.Writing() != writing {
+			s.sendWanted(c)
 		}
 	})
 }
 
-// readFirst returns the replies to the first requests. After an error, the last of them has no bytes.
-func (s *Server) readFirst(wanted []wire.FetchChunk) (replies []*wire.Chunk, _ error) {
+// readFirst returns the replies to the first requests, up to a chunk that has yet to be written. After an error, the last has no bytes.
+func (s *Server) readFirst(wanted []wire.FetchChunk, writing uint64) (replies []*wire.Chunk, _ error) {
 	for size := 0; size < replica.WindowBytes/2 && len(replies) < len(wanted); {
-		reply := &wire.Chunk{FetchChunk: wanted[len(replies)]}
-		replies = append(replies, reply)
-		chunk, next, err := s.Store.ReadChunk(reply.Checkpoint, reply.Offset)
-		if err != nil {
-			return replies, err
+		m := wanted[len(replies)]
+		chunk, next, err := s.Store.ReadChunk(m.Checkpoint, m.Offset)
+		if errors.Is(err, core.ErrGone) && writing != 0 && m.Checkpoint == writing {
+			break
+		} else if err != nil {
+			return append(replies, &wire.Chunk{FetchChunk: m}), err
 		}
-		reply.Bytes, reply.Next, size = s2.Encode(nil, chunk), next, size+len(chunk)
+		replies, size = append(replies, &wire.Chunk{FetchChunk: m, Bytes: s2.Encode(nil, chunk), Next: next}), size+len(chunk)
 	}
 	return replies, nil
 }

@@ -26,6 +26,8 @@ type View interface {
 	// Stopped reports whether the set of the saved tip may have stopped.
 	Stopped() bool
 	Saved() Saved
+	// Writing is the batch of the checkpoint that it is writing, or zero.
+	Writing() uint64
 }
 
 // Saved is what the disk is known to hold.
@@ -44,7 +46,7 @@ type Store interface {
 	Bounds() (first, last uint64)
 	ReadTo(from, to uint64, maxBytes int) ([][]byte, error)
 	Checkpoint() (index uint64, size int64)
-	ReadChunk(index uint64, n int64) (chunk []byte, next int64, err error)
+	ReadChunk(index uint64, offset int64) (chunk []byte, next int64, err error)
 }
 
 // Config says whose Server it is.
@@ -64,13 +66,13 @@ type Server struct {
 	view     View
 	env      core.Env
 	reading  map[core.Peer]bool
-	wanted   map[core.Peer][]wire.FetchChunk // in order; the first are being read
+	copiers  []*copier
 	signings signings
 }
 
 // New returns a Server that knows the time of no countersignature yet.
 func New(cfg Config, view View, env core.Env) *Server {
-	return &Server{Config: cfg, view: view, env: env, reading: map[core.Peer]bool{}, wanted: map[core.Peer][]wire.FetchChunk{}}
+	return &Server{Config: cfg, view: view, env: env, reading: map[core.Peer]bool{}}
 }
 
 // Reply answers a request with what read returns, beside the core. A peer has one read at a

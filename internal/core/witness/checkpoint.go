@@ -5,6 +5,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/replica"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -39,6 +40,14 @@ func (w owner) MaySave(times int64) bool {
 	}
 	w.rota.at, w.gossipAt, w.rota.last = 0, 0, w.me
 	return true
+}
+
+// saveFor begins a checkpoint out of turn, for a witness that refills. A coordinator could slow the shard by asking, so it gets none.
+func (w *Witness) saveFor(peer core.Peer, m *wire.Fetch) {
+	if peer.Role == cluster.Witness && w.good() && !w.behindBy(nearTip) {
+		w.SaveNow()
+		w.env.Send(peer, &wire.Fetched{From: m.From, Checkpoint: w.Writing()})
+	}
 }
 
 // putOffCheckpoint gives up the one under way if the witness has fallen far behind. Catching up

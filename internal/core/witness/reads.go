@@ -18,7 +18,11 @@ func (w *Witness) receiveRead(from core.Peer, m wire.Message) {
 	}
 	switch m := m.(type) {
 	case *wire.Fetch:
-		w.server.Batches(from, m)
+		if m.Fresh {
+			w.saveFor(from, m)
+		} else {
+			w.server.Batches(from, m)
+		}
 	case *wire.FetchChunk:
 		if m.Checkpoint == wire.LiveSnapshot {
 			w.serveLiveSnapshot(from, m)

@@ -15,6 +15,7 @@ type view struct{ w *Witness }
 
 func (v view) Now() time.Duration             { return v.w.now }
 func (v view) Run() wire.Run                  { return v.w.standing.run }
+func (v view) Writing() uint64                { return v.w.Writing() }
 func (v view) Good() bool                     { return v.w.good() }
 func (v view) Promise() wire.Epoch            { return v.w.promise() }
 func (v view) Notices() uint64                { return uint64(v.w.standing.run) + v.w.standing.notices }

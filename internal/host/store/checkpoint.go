@@ -17,6 +17,7 @@ type checkpoint struct {
 	checkpointRef
 	room      int64         // the size that the file had from an earlier use
 	offsets   []int64       // of its chunks
+	flushed   int64         // while it is being written, the offset up to which the file has it
 	keepUntil time.Duration // even if replaced
 	dropped   bool
 }
@@ -94,37 +95,58 @@ func (s *Store) Checkpoint() (index uint64, size int64) {
 	return s.checkpoint.number, s.checkpoint.size
 }
 
-// ReadChunk implements core.Store. A number that no chunk has gives ErrGone.
-func (s *Store) ReadChunk(index uint64, n int64) (chunk []byte, next int64, err error) {
-	c, err := s.locateChunk(index, n)
+// ReadChunk implements core.Store.
+func (s *Store) ReadChunk(index uint64, offset int64) (chunk []byte, next int64, err error) {
+	at, err := s.locateChunk(index, offset)
 	if err != nil {
 		return nil, 0, err
 	}
-	start, end := c.offsets[n], c.size
-	if n+1 < int64(len(c.offsets)) {
-		next, end = n+1, c.offsets[n+1]
+	if chunk, err = at.readChunk(named{s.dir, at.name()}, make([]byte, at.end-at.start), at.start); err != nil {
+		return nil, 0, s.explain(&at.dropped, err)
 	}
-	if chunk, err = c.readChunk(named{s.dir, c.name()}, make([]byte, end-start), start); err != nil {
-		return nil, 0, s.explain(&c.dropped, err)
-	}
-	return chunk, next, nil
+	return chunk, at.next, nil
 }
 
-func (s *Store) locateChunk(index uint64, n int64) (*checkpoint, error) {
+// chunkPlace is where a checkpoint has a chunk, and what to ask for next.
+type chunkPlace struct {
+	*checkpoint
+	start, end, next int64
+}
+
+// place finds a chunk by the offset that a reader knows it by: its number plus some of the file's salt.
+// Two checkpoints of one batch list their records in different orders, so a reader must not join them.
+func (c *checkpoint) place(offset int64) (_ chunkPlace, found bool) {
+	base, n := int64(c.salt>>33|1)<<32, int64(0)
+	if offset != 0 {
+		n = offset - base
+	}
+	switch count := int64(len(c.offsets)); {
+	case n < 0 || n >= count:
+		return chunkPlace{}, false
+	case n == count-1:
+		return chunkPlace{c, c.offsets[n], c.size, 0}, true
+	}
+	return chunkPlace{c, c.offsets[n], c.offsets[n+1], base + n + 1}, true
+}
+
+func (s *Store) locateChunk(index uint64, offset int64) (chunkPlace, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.failure != nil {
-		return nil, s.failure
+		return chunkPlace{}, s.failure
 	}
 	for _, c := range slices.Backward(s.checkpoints) {
-		if c.number != index {
-			continue
+		if at, found := c.place(offset); found && c.number == index {
+			c.keepUntil = s.now() + readerPatience
+			return at, nil
 		}
-		if n < 0 || n >= int64(len(c.offsets)) {
-			break
-		}
-		c.keepUntil = s.now() + readerPatience
-		return c, nil
 	}
-	return nil, fmt.Errorf("chunk %d of checkpoint %d: %w", n, index, core.ErrGone)
+	// Its end is kept back, since only the commit shows that its batch is certified and checked.
+	if c := s.growing; c != nil && !c.dropped && c.number == index {
+		if at, found := c.place(offset); found && at.next != 0 && at.end <= c.flushed {
+			c.keepUntil = s.now() + readerPatience
+			return at, nil
+		}
+	}
+	return chunkPlace{}, fmt.Errorf("checkpoint %d at offset %d: %w", index, offset, core.ErrGone)
 }

@@ -14,6 +14,8 @@ type Fetch struct {
 	From uint64
 	// Larger asks for a reply of the usual size doubled this many times.
 	Larger uint8
+	// Fresh asks for no batches, but for a checkpoint to be begun. The reply names that, and it can be copied while it is written.
+	Fresh bool
 }
 
 // MaxLarger bounds Fetch.Larger.
@@ -23,6 +25,7 @@ const MaxLarger = 3
 func (f *Fetch) Code(c *codec.Coder) {
 	codec.U64(c, &f.From)
 	codec.U8(c, &f.Larger)
+	c.Bool(&f.Fresh)
 }
 
 // Fetched answers a Fetch. It has no batches if From is outside the log.
@@ -42,7 +45,6 @@ func (f *Fetched) Code(c *codec.Coder) {
 }
 
 // LiveSnapshot takes the place of a checkpoint's index, to ask for the state that a witness has in memory.
-// The offsets of its chunks after the first are consecutive, so several can be asked for at once.
 const LiveSnapshot = math.MaxUint64
 
 // Share is one of the parts into which a LiveSnapshot is split, so that several links can carry it.
@@ -56,7 +58,8 @@ func (s Share) Has(name []byte) bool {
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// FetchChunk asks a witness for a piece of a checkpoint.
+// FetchChunk asks a witness for a piece of a checkpoint. The first is at offset 0, and names the second's offset.
+// The later offsets are consecutive, so several can be asked for at once.
 type FetchChunk struct {
 	Checkpoint uint64
 	Offset     int64
@@ -71,7 +74,7 @@ func (f *FetchChunk) Code(c *codec.Coder) {
 	codec.U8(c, &f.Share.Of)
 }
 
-// Chunk answers a FetchChunk. It has no bytes if the checkpoint is gone.
+// Chunk answers a FetchChunk. A checkpoint's bytes are an S2 block, and there are none if it is gone.
 type Chunk struct {
 	FetchChunk
 	Bytes []byte
