@@ -17,7 +17,8 @@ type greetings struct {
 	// Those in proving wait for the frame with the number proof, and those in waiting for a later one.
 	proving, waiting []*worker
 	proof            uint64
-	after            uint64 // the last frame made before the last of waiting asked
+	// proof is zero until the gateway has carried so many frames in all. A round must take as long as a new worker's frame would.
+	behind uint64
 }
 
 // greet answers a Hello. A gateway that is cut off from the witnesses stays silent, so that the worker tries another.
@@ -29,7 +30,7 @@ func (g *Gateway) greet(w *worker) {
 		if len(gr.waiting) > 2*len(g.workers) { // in an outage, links come and go
 			gr.waiting = slices.DeleteFunc(gr.waiting, func(w *worker) bool { return w.gone })
 		}
-		w.greeted, gr.waiting, gr.after = true, append(gr.waiting, w), g.uplink.Made()
+		w.greeted, gr.waiting = true, append(gr.waiting, w)
 	}
 }
 
@@ -40,23 +41,25 @@ func (g *Gateway) stepGreetings() time.Duration {
 		return g.never()
 	}
 	if !g.serves() {
-		if gr.after = 0; u.Made() == 0 {
+		if u.Made() == 0 {
 			u.Prod(g.now)
 		}
 		return g.never()
 	}
-	if len(gr.proving) > 0 && u.Stamped() >= gr.proof {
+	if gr.proof != 0 && u.Stamped() >= gr.proof {
 		welcome := u.Welcome()
 		for _, w := range gr.proving {
 			if w.greeted = false; !w.gone {
 				g.env.Send(w.Peer, welcome)
 			}
 		}
-		gr.proving = nil
+		gr.proving, gr.proof = nil, 0
 	}
 	if len(gr.proving) == 0 && len(gr.waiting) > 0 {
-		gr.proving, gr.waiting, gr.proof = gr.waiting, nil, gr.after+1
-		return g.now
+		gr.proving, gr.waiting, gr.behind = gr.waiting, nil, g.counts.Frames+uint64(len(g.bundles.turns))
+	}
+	if len(gr.proving) > 0 && gr.proof == 0 && (g.counts.Frames >= gr.behind || len(g.bundles.turns) == 0) {
+		gr.proof = u.Made() + 1
 	}
 	if u.Stamped() < u.Made() {
 		return g.never()

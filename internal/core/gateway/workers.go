@@ -72,10 +72,9 @@ func (g *Gateway) take(w *worker, m wire.Message) bool {
 		g.sendHandOver(w, m.Set)
 		g.greet(w)
 	case *wire.Attach:
-		if m.Key != w.Key { // or it would be sent another key's replies
-			return false
+		if g.detach(w); m.Key != w.Key { // or it would be sent another key's replies
+			return m.Opener == wire.Opener{}
 		}
-		g.detach(w)
 		w.session = m.Session()
 		g.bySession[w.session] = append(g.bySession[w.session], w)
 	case *wire.Awaited:
@@ -149,6 +148,7 @@ func (g *Gateway) detach(w *worker) {
 	} else {
 		delete(g.bySession, w.session)
 	}
+	w.session = wire.SessionID{}
 }
 
 // sortedWorkers has a fixed order, so that a simulated run can be repeated.

@@ -38,6 +38,10 @@ func (s *Session) name(f *wire.Frame) {
 	}
 }
 
+// inCrowd reports whether a late answer is more likely queued than lost. A carried
+// session assumes so, since its gateway sends frames again, and stepRival notices the rest.
+func (s *Session) inCrowd() bool { return s.route.carrier != nil || s.outbox.crowd.large() }
+
 // knocking reports whether requests must wait for the session's start. The log may skip
 // a carried first frame for lack of room, and a leader could then drop a write behind it without blame.
 func (s *Session) knocking() bool {
@@ -50,8 +54,8 @@ func (s *Session) moveTo(g *gateway, overdue bool) {
 	r := &s.route
 	if r.direct {
 		s.leaveServers()
-	} else if old := r.carrier; old != nil && old != g && s.first != nil {
-		s.dropGateway(old) // so that it forgets the session
+	} else if r.carrier != g && s.first != nil {
+		s.toLeader(new(wire.Attach)) // its link stays, as the spare
 	}
 	r.carrier, r.direct, r.movedAt, r.rival = g, false, s.now, nil
 	s.rename, s.partial, s.link.greeted = true, nil, true

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -16,7 +17,7 @@ import (
 const (
 	// The gateways are asked once a frame has waited this long, and the carrier gets as long again after another's round.
 	doubtAfter = overdueAfter / 2
-	// A gateway that leaves a Hello unanswered for this long counts as down. A new link gets three times as long.
+	// A carrier that leaves a Hello unanswered for this long is left for a gateway that answers.
 	silentAfter = 500 * time.Millisecond
 	// The carrier and one spare.
 	linkedGateways = 2
@@ -28,6 +29,9 @@ type gateway struct {
 	session wire.SessionID // zero until it has answered on this link
 	askedAt time.Duration  // of the first Hello that it has not answered, or zero
 	down    bool           // it has not answered since its link broke or fell silent
+	retryAt time.Duration  // one that is down is not greeted again before this
+	// When it last answered a Hello, and how long that took.
+	answeredAt, took time.Duration
 }
 
 func (g *gateway) linked() bool { return g.session != wire.SessionID{} }
@@ -42,9 +46,10 @@ type route struct {
 	moves    int // for lack of an answer, since the last certified frame
 
 	surveyedAt time.Duration // zero makes the next survey due as soon as it is needed
-	// rival has completed a round at rivalAt, while the frame with the number doubted was waiting.
+	surveys    int           // since the last certified frame
+	// rival has completed a round while the frame with the number doubted was waiting, which has until moveAt.
 	rival   *gateway
-	rivalAt time.Duration
+	moveAt  time.Duration
 	doubted uint64
 }
 
@@ -97,7 +102,7 @@ func (s *Session) stepRoute() time.Duration {
 	if len(s.route.gateways) == 0 {
 		return s.never()
 	}
-	return min(s.stepWaiter(), s.stepRival(), s.stepSurvey(), s.stepSilence())
+	return min(s.stepWaiter(), s.stepRival(), s.stepSilentCarrier(), s.stepSurvey(), s.stepSilence())
 }
 
 // stepWaiter renews early while a request waits for its turn. Only an unanswered frame shows that its grant is with a gateway that hangs.
@@ -126,76 +131,114 @@ func (s *Session) doubtAt() time.Duration {
 	return s.never()
 }
 
-// stepSurvey greets gateways while the session waits. A session that is served but not settled does
+// stepSurvey greets gateways while the session waits, at doubling intervals. A session that is served but not settled does
 // so at its first work after a few seconds, since thousands lose a gateway at once and should not all dial at once.
 func (s *Session) stepSurvey() time.Duration {
 	r := &s.route
 	due := s.doubtAt()
+	calm := s.now < due
 	if r.surveyedAt != 0 {
-		due = max(due, r.surveyedAt+doubtAfter<<min(1+s.relays.overdue, 2))
+		due = max(due, r.surveyedAt+doubtAfter<<min(max(r.surveys, 1), 4))
 	}
-	if s.now < due && (s.now < max(r.surveyedAt, r.movedAt)+s.regreetPause() || !s.busy() || r.settled()) {
+	if s.now < due && (!calm || s.now < max(r.surveyedAt, r.movedAt)+s.regreetPause() || !s.busy() || r.settled()) {
 		return due
 	}
-	r.surveyedAt = s.now
+	r.surveyedAt, r.surveys = s.now, r.surveys+1
+	// A slow answer may mean overload, which a handshake would add to. So a session that has a carrier mends its other links later.
+	mend := calm || r.carrier == nil || s.relays.overdue > 0
 	wanted := linkedGateways + s.relays.overdue/4 // both may answer and carry nothing
 	for _, g := range r.gateways {
-		if wanted == 0 && g != r.carrier {
-			s.dropGateway(g)
-			continue
-		}
-		if s.env.Send(g.Peer, s.hello()); !g.down {
-			wanted = max(wanted-1, 0)
-			if g.askedAt == 0 {
-				g.askedAt = s.now
+		switch {
+		case wanted == 0 && g != r.carrier:
+			if calm {
+				s.env.Hangup(g.Peer)
+				*g = gateway{Peer: g.Peer}
 			}
+		case !g.down:
+			s.env.Send(g.Peer, s.hello())
+			wanted, g.askedAt = max(wanted-1, 0), cmp.Or(g.askedAt, s.now)
+		case mend && s.now >= g.retryAt:
+			s.env.Send(g.Peer, s.hello())
+			g.retryAt = s.now + silentAfter
 		}
 	}
 	return s.now
 }
 
-func (s *Session) dropGateway(g *gateway) {
-	s.env.Hangup(g.Peer)
-	*g = gateway{Peer: g.Peer}
+// downAfter is how long a gateway may be silent before the session dials others in its place. Two that
+// are silent together are more likely overloaded than hung, so they get as long as a holder can spare.
+func (s *Session) downAfter(g *gateway) time.Duration {
+	if g.linked() && !slices.ContainsFunc(s.route.gateways, func(other *gateway) bool { return other != g && other.linked() }) {
+		return silentAfter
+	}
+	return max(2*s.renewEvery(), silentAfter)
 }
 
 func (s *Session) stepSilence() time.Duration {
 	next := s.never()
 	for _, g := range s.route.gateways {
-		due := g.askedAt + silentAfter
-		if !g.linked() {
-			due += 2 * silentAfter
+		if g.askedAt == 0 {
+			continue
 		}
-		switch {
-		case g.askedAt == 0:
-		case s.now < due:
-			next = min(next, due)
-		default:
+		due := g.askedAt + s.downAfter(g)
+		if next = min(next, max(due, s.now)); s.now > due+doubtAfter {
+			g.askedAt = s.now // this process has been held up, and may not have read the answer
+		} else if s.now >= due {
 			s.gatewayDown(g)
-			next = s.now
 		}
 	}
 	return next
 }
 
-// stepRival moves to a gateway that has shown the shard to work. Each move in vain doubles the wait, so that a long reply can arrive.
+// stepSilentCarrier moves to a gateway that has answered a question which the carrier has not. That works in an outage too, when pleas must get through.
+func (s *Session) stepSilentCarrier() time.Duration {
+	r := &s.route
+	if r.carrier == nil || r.carrier.askedAt == 0 {
+		return s.never()
+	}
+	i := slices.IndexFunc(r.gateways, func(g *gateway) bool { return g.usable() && g.askedAt == 0 && g.answeredAt > r.carrier.askedAt })
+	if i < 0 {
+		return s.never()
+	}
+	if due := r.carrier.askedAt + silentAfter + 2*r.gateways[i].took; s.now < due {
+		return due
+	}
+	s.moveTo(r.gateways[i], false)
+	return s.now
+}
+
+// stepRival moves to a gateway that has shown the shard to work. If only the carrier has, the leader is keeping the answer back.
 func (s *Session) stepRival() time.Duration {
 	r := &s.route
 	if r.rival == nil || s.stamp.Frame >= r.doubted || !r.rival.usable() || r.carrier == nil {
 		r.rival = nil
 		return s.never()
 	}
-	if due := r.rivalAt + doubtAfter<<min(r.moves, 8); s.now < due {
-		return due
+	if s.now < r.moveAt {
+		return r.moveAt
 	}
-	old := r.carrier
-	silent := old.askedAt != 0
-	if r.moves++; !silent {
-		r.demote(old) // it answers, and does not carry
+	if r.moves++; r.rival == r.carrier {
+		r.rival, r.movedAt = nil, s.now
+		s.awaitPart()
+		return s.now
+	}
+	if r.carrier.askedAt == 0 {
+		r.demote(r.carrier) // it answers, and does not carry
 	}
 	s.moveTo(r.rival, true)
-	old.down = silent
 	return s.now
+}
+
+// noteRival is told of a round that has ended while the oldest frame was in doubt. The longer rounds
+// take, the more they vary. And each move in vain doubles the wait, so that a long reply can arrive.
+func (s *Session) noteRival(g *gateway) {
+	r := &s.route
+	if r.rival == nil {
+		r.moveAt, r.doubted = s.now+doubtAfter<<min(r.moves, 8)+min(2*(s.now-s.doubtAt()), s.renewEvery()), s.frames[0].Number
+	}
+	if r.rival == nil || r.rival == r.carrier {
+		r.rival = g
+	}
 }
 
 // lostGateway is told of a broken link or a failed dial.
@@ -219,7 +262,7 @@ func (s *Session) gatewayDown(g *gateway) {
 		s.goDirect()
 	}
 	if s.now >= s.doubtAt() {
-		r.surveyedAt = 0
+		r.surveyedAt, r.surveys = 0, 0
 	} else if r.carrier != nil {
 		r.surveyedAt = s.now
 	}
@@ -227,21 +270,27 @@ func (s *Session) gatewayDown(g *gateway) {
 
 func (s *Session) receiveWelcome(g *gateway, m *wire.Welcome) {
 	r, certified := &s.route, len(m.Certificate.Signers) > 0 && s.inSet(g.Peer, m.Certificate.Epoch)
+	if g == r.carrier || r.carrier == r.gateways[0] {
+		certified = certified && (!s.link.cited || s.now >= s.doubtAt()) // otherwise it could change nothing, and is not worth a check
+	}
 	if m.Gateway == (wire.SessionID{}) || certified && verify.Certificate(s.file, s.Shard, m.Position, &m.Certificate) != nil {
 		s.shun(g)
 		return
 	}
 	renamed := g == r.carrier && m.Gateway != g.session
+	if g.askedAt != 0 {
+		g.answeredAt, g.took = s.now, s.now-g.askedAt
+	}
 	g.session, g.askedAt, g.down = m.Gateway, 0, false
 	switch {
 	case r.direct && !certified && s.relays.up() >= s.file.Shards[s.Shard].Quorum():
 		return
 	case r.carrier == nil || renamed:
 		s.moveTo(g, false)
-	case !certified || g == r.carrier:
+	case !certified:
 	case len(s.frames) > 0 && s.now >= s.doubtAt():
-		if r.rival == nil && m.Position.Index > s.header.Index {
-			r.rival, r.rivalAt, r.doubted = g, s.now, s.frames[0].Number
+		if m.Position.Index > s.header.Index {
+			s.noteRival(g)
 		}
 	case slices.Index(r.gateways, g) < slices.Index(r.gateways, r.carrier):
 		s.moveTo(g, false) // or a gateway that has restarted would stay idle

@@ -59,7 +59,11 @@ func (s *Session) stepOpening() {
 	if l := &s.link; s.number == 0 && l.cited && s.now-l.progress > freshFor {
 		l.asked, l.cited, s.tight = false, false, false
 	}
-	if s.reach() && s.unsure() {
+	switch {
+	case !s.reach() || !s.unsure():
+	case s.route.direct:
 		s.send(nil)
+	default:
+		s.prod() // without MACs, whose secrets would cost more than the checks that they save
 	}
 }

@@ -281,3 +281,34 @@ func TestAGatewayGivesNoOtherKeyAWorkersReplies(t *testing.T) {
 	})
 	put(t, victim, "secret", "1")
 }
+
+// Each handshake and each needless frame would make an overload worse.
+func TestSlowGatewaysMakeAWorkerNeitherDialNorSendMore(t *testing.T) {
+	w := startCarried(t, 4)
+	w.worker = w.AddClient(cluster.Worker, 0)
+	put(t, w.worker, "count", "1")
+	w.forbidDirect()
+	used, frames := map[*sim.Node]bool{}, 0
+	w.Tap(func(p *sim.Packet) {
+		if p.From != w.worker.Node {
+			return
+		}
+		if used[p.To] = true; sim.Is[*wire.Frame](p) {
+			frames++
+		}
+	})
+	const reads = 5
+	for range reads {
+		slow := w.Hold(sim.From(w.Gateways...), sim.To(w.worker.Node))
+		call := w.worker.Acquire(sim.Shared("count"))
+		w.Run(1500 * time.Millisecond)
+		slow.Release()
+		call.AwaitGrant(time.Second)
+		if call.Release(); !call.AwaitEnd(time.Second) {
+			t.Fatal(call.Err)
+		}
+	}
+	if len(used) > 2 || frames > 2*reads {
+		t.Errorf("%d reads took %d gateways and %d frames", reads, len(used), frames)
+	}
+}

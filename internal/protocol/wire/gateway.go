@@ -4,7 +4,7 @@ import "github.com/lockledger/lockledger/internal/base/codec"
 
 // This file holds the unsigned messages between a worker and a gateway.
 
-// Attach asks a gateway to carry a session's frames from this link, and to send its replies here.
+// Attach asks a gateway to carry a session's frames from this link, and to send its replies here. An empty one ends that.
 type Attach struct{ Opener }
 
 // Welcome is a gateway's answer to a Hello. One that reaches the witnesses answers at once, without a certificate.
