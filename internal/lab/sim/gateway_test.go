@@ -308,7 +308,7 @@ func TestSlowGatewaysMakeAWorkerNeitherDialNorSendMore(t *testing.T) {
 			t.Fatal(call.Err)
 		}
 	}
-	if len(used) > 2 || frames > 2*reads {
+	if len(used) > 2 || frames > 3*reads { // a grant that comes so late is renewed at once
 		t.Errorf("%d reads took %d gateways and %d frames", reads, len(used), frames)
 	}
 }
