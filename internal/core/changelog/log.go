@@ -57,6 +57,9 @@ func New(store core.ChangeStore, shards, perPage int) *Log {
 	return g
 }
 
+// Use has the Log write beside a running core from now on.
+func (g *Log) Use(env core.Env) { g.env = env }
+
 // Limit implements ledger.Recorder.
 func (*Log) Limit() int { return maxBatch }
 

@@ -34,7 +34,7 @@ func (c *Coordinator) receiveCarried(n int, m *wire.Carried) {
 		return
 	}
 	// Stamping a false one would convict this coordinator, whoever made it.
-	if p.bytes < maxParcelBytes && verify.Carried(c.File, c.Shard, m) == nil {
+	if p.bytes < maxParcelBytes && verify.Carried(c.Newest, c.Shard, m) == nil {
 		p.waiting, p.bytes, p.in[m.Origin()] = append(p.waiting, m), p.bytes+m.Size(), math.MaxUint64
 	}
 }

@@ -64,7 +64,7 @@ func (k *Keeper) shelve(p *piece) (_ *pool, deposes bool) {
 		for _, t := range finding.Testimonies {
 			k.agreed[p.Accusation] |= 1 << t.Witness
 		}
-		sort.deposes = bits.OnesCount16(k.agreed[p.Accusation]) >= k.File.Shards[k.Shard].Quorum()
+		sort.deposes = bits.OnesCount16(k.agreed[p.Accusation]) >= k.File.At(p.Epoch).Shards[k.Shard].Quorum()
 	}
 	if k.pools[where] == nil {
 		k.pools[where] = &pool{room: room, shares: map[shareKey]*share{}}

@@ -41,7 +41,7 @@ type owner struct{ *Witness }
 // MayRewind needs a new-view batch above the tip's epoch, and promises it first (rule 8).
 func (w owner) MayRewind(_ wire.Position, branch []*replica.Batch) bool {
 	i := slices.IndexFunc(branch, func(b *replica.Batch) bool {
-		return len(b.Parsed.ViewChanges) > 0 && b.Position.Epoch > w.Ledger.Tip().Epoch
+		return len(b.Parsed.ViewChanges) > 0 && b.Position.Epoch > w.Ledger.Tip().Epoch && b.Position.Epoch.Set() == w.File.Set()
 	})
 	if i >= 0 {
 		w.promiseFor(branch[i])
@@ -73,7 +73,7 @@ func (w owner) Rewound() {
 
 // Adopt stores a batch on a peer's word (rule 7). The replay still checks its root.
 func (w owner) Adopt(b *replica.Batch) bool {
-	if !w.inherit(b) {
+	if b.Position.Epoch.Set() != w.File.Set() || !w.inherit(b) {
 		return false
 	}
 	w.promiseFor(b)

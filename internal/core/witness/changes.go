@@ -10,8 +10,8 @@ import (
 
 // This file gives package changelog its place in the witness.
 
-// newChangelog makes pages of twice the size of a reply of log, so that simulated runs turn many.
-func newChangelog(cfg replica.Config) *changelog.Log {
+// NewChangelog returns the Recorder that a witness's replica must have. It makes pages of twice the size of a reply of log, so that simulated runs turn many.
+func NewChangelog(cfg replica.Config) *changelog.Log {
 	return changelog.New(cfg.Store, len(cfg.Member.File.Shards), cmp.Or(2*cfg.LogPerReply, core.ChangesPerPage))
 }
 

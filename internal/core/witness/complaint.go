@@ -37,7 +37,7 @@ func (w *Witness) complaint() string {
 		return "there is none"
 	case w.Ledger.Revoked(e.leader.Key):
 		return "its key is revoked"
-	case w.election.Candidate(n).Boot == 0 && w.now < firstNow+upFor/2:
+	case w.election.Candidate(n).Boot == 0 && w.now < w.started+upFor/2:
 		// The witness has only just started, and the leader may be dialling it.
 	case w.election.Candidate(n).Heard == 0:
 		return "its link is down"

@@ -80,7 +80,7 @@ func (w *Witness) raise(e wire.Epoch, leader wire.Leader, why string) {
 	}
 	viewChange := wire.ViewChange{
 		Shard: w.Shard, Epoch: e, Witness: uint8(w.me), Leader: leader, Tip: w.End(),
-		Good: w.good(), Emptied: w.vote.Emptied, Roll: w.roll(),
+		Good: w.good(), Emptied: w.vote.Emptied, Roll: w.roll(), Order: w.nameOrder(),
 	}
 	viewChange.Signature = w.Member.Key.Sign(viewChange.Digest(w.File.ID))
 	w.vote.ViewChange = viewChange
@@ -104,12 +104,13 @@ func (w *Witness) enter(leader wire.Leader, failures int) {
 
 // preVote returns who should lead the next epoch, if this one should end (rule 2).
 func (w *Witness) preVote() *wire.Leader {
-	asked := w.asks() || w.count(func(p *peer) bool { return w.up(p) && p.Asks && p.Promise == w.promise() }) > 0
+	asked := w.asks() || w.wantsStop() || w.awaitsFirstEpoch() ||
+		w.count(func(p *peer) bool { return w.up(p) && p.Asks && p.Promise == w.promise() }) > 0
 	complaint := w.complaint() != ""
 	if !w.couldOpen() || w.epochAge() < w.election.Shortest() || !asked && !complaint && !w.split() && !w.election.Misplaced() {
 		return nil
 	}
-	return w.election.Choose(complaint, w.epoch.failures)
+	return w.election.Choose(complaint || w.wantsStop() && w.stopping.tries >= triesPerLeader, w.epoch.failures)
 }
 
 // couldOpen reports whether the witnesses that are up could make enough view changes.

@@ -22,7 +22,9 @@ func (w *Witness) loadEvidence() (err error) {
 
 // convict makes the witness vote against a coordinator, now and in later choices.
 func (w *Witness) convict(v *evidence.Verdict) {
-	w.election.Convict(w.File.Coordinator(v.Accused))
+	if n := w.File.Coordinator(v.Accused); n >= 0 { // or a change has removed it
+		w.election.Convict(n)
+	}
 	// Old news must not end the epoch of a cheat who leads because no other answers.
 	if v.Shard == w.Shard && v.Epoch == w.promise() && v.Accused == w.epoch.leader.Key && w.epoch.charge == "" {
 		w.epoch.charge = fmt.Sprintf("a %s stands against it: %v", v.Kind, v.Charge)

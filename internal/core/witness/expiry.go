@@ -46,7 +46,7 @@ func (w *Witness) stepLeases() {
 		return
 	}
 	notice := &wire.Notice{Shard: w.Shard, Witness: uint8(w.me), Silent: silent[:min(len(silent), lease.MaxSilent)]}
-	notice.Signature = w.Member.Key.Sign(notice.Digest(w.File.ID))
+	notice.Signature = w.Member.Key.Sign(notice.Digest(w.File.SetID()))
 	w.toLeader(notice)
 	w.noticed(notice.Silent)
 }

@@ -21,6 +21,9 @@ type peer struct {
 
 func (w *Witness) up(p *peer) bool { return w.now-p.heard < upFor }
 
+// Hears reports whether the shard's nth witness is this one, or is up.
+func (w *Witness) Hears(n int) bool { return n == w.me || w.up(&w.peers[n]) }
+
 // count returns how many other witnesses that were ever heard satisfy f.
 func (w *Witness) count(f func(*peer) bool) (n int) {
 	for i := range w.peers {
@@ -99,6 +102,7 @@ func (w *Witness) gossip() {
 		w.toLeader(&viewChange)
 	}
 	w.repeatEcho()
+	w.signStop()
 }
 
 // news is the part of its status that is the same for every hearer.

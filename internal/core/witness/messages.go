@@ -50,7 +50,8 @@ func (w *Witness) receive(from core.Peer, m wire.Message) {
 			w.desk.Await(from, m)
 			return
 		case *wire.Plea:
-			if w.desk.Plead(m) && w.mark() {
+			// The next set knows nothing of this one's respites, and may have begun once the stop is in the log.
+			if !w.hasStop() && w.desk.Plead(m) && w.mark() {
 				w.env.Send(from, &m.Respite)
 			}
 			return
@@ -108,6 +109,8 @@ func (w *Witness) fromWitness(from core.Peer, m wire.Message) {
 		w.receiveEcho(from.N, m)
 	case *wire.Offers:
 		w.offerToLeader(m)
+	case *wire.StopSigned:
+		w.stopping.signed[from.N] = *m
 	case *wire.Silences:
 		w.leases.Adopt(m.List, w.env.Now())
 	default:

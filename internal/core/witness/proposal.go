@@ -70,7 +70,7 @@ func (w *Witness) keep(b *pending) {
 	w.round.pending[b.Position.Index] = b
 	w.round.bytes += b.size
 	w.echo()
-	macs, h := w.round.macs, b.Header
+	macs, h, newest := w.round.macs, b.Header, w.Newest
 	w.round.macs = wire.MACs{}
 	var body *wire.Body
 	var untold []wire.Frame
@@ -82,7 +82,7 @@ func (w *Witness) keep(b *pending) {
 		if body, err = verify.ProposedBody(b.proposed); err != nil {
 			return err
 		}
-		if err = verify.Statements(w.File, &h, body); err != nil {
+		if err = verify.Statements(newest, &h, body); err != nil {
 			return err
 		}
 		told = macs.For == h.Index && len(macs.List) == wire.CountWithBundled(body.Frames)

@@ -17,24 +17,32 @@ func (w *Witness) receiveRead(from core.Peer, m wire.Message) {
 		return
 	}
 	switch m := m.(type) {
-	case *wire.Fetch:
-		if m.Fresh {
-			w.saveFor(from, m)
-		} else {
-			w.server.Batches(from, m)
-		}
-	case *wire.FetchChunk:
-		if m.Checkpoint == wire.LiveSnapshot {
-			w.serveLiveSnapshot(from, m)
-		} else {
-			w.server.Chunk(from, m)
-		}
+	case *wire.Fetch, *wire.FetchChunk:
+		w.lend(from, m)
 	case *wire.FetchSigned:
 		w.server.SignedChunk(from, m)
 	case *wire.FetchVoucher:
 		w.server.Voucher(from, m)
 	case *wire.Query:
 		w.answer(from, m)
+	}
+}
+
+// lend answers a request for the log or the state.
+func (w *Witness) lend(to core.Peer, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Fetch:
+		if m.Fresh {
+			w.saveFor(to, m)
+		} else {
+			w.server.Batches(to, m)
+		}
+	case *wire.FetchChunk:
+		if m.Checkpoint == wire.LiveSnapshot {
+			w.serveLiveSnapshot(to, m)
+		} else {
+			w.server.Chunk(to, m)
+		}
 	}
 }
 

@@ -52,7 +52,7 @@ func (w *Witness) judgeRoom() (own wire.Room) {
 		r.asked = roomRequest{}
 		return own
 	}
-	notice.Signature = w.Member.Key.Sign(notice.Digest(w.File.ID))
+	notice.Signature = w.Member.Key.Sign(notice.Digest(w.File.SetID()))
 	w.toLeader(notice)
 
 	// The leader owes the change only once it has f+1 notices, so a witness that has waited in vain asks its peers.

@@ -91,7 +91,7 @@ func (w *Witness) judge() {
 	n := w.File.Coordinator(w.epoch.leader.Key)
 	answers := n >= 0 && w.election.Answers(n)
 	w.excuseOutage(answers)
-	if !answers || !w.epoch.opened {
+	if !answers || !w.epoch.opened || w.hasStop() {
 		return
 	}
 	if w.rule.Awaits() {

@@ -102,9 +102,14 @@ func (w *Witness) checkLater(b replica.Batch, exhibit evidence.Exhibit) *uncheck
 
 // loadUnchecked lists all that the last run may have left unchecked.
 func (w *Witness) loadUnchecked() error {
-	tip := w.Ledger.Tip()
 	checkpoint, _ := w.Store.Checkpoint()
-	for index := max(checkpoint, tip.Index-min(tip.Index, uncheckedSpan)) + 1; index <= tip.Index; index++ {
+	return w.listUnchecked(checkpoint)
+}
+
+// listUnchecked lists the batches after one that may not have been checked yet.
+func (w *Witness) listUnchecked(after uint64) error {
+	tip := w.Ledger.Tip()
+	for index := max(after, tip.Index-min(tip.Index, uncheckedSpan)) + 1; index <= tip.Index; index++ {
 		if index <= w.Ledger.Fixed() {
 			w.signatures.unchecked = append(w.signatures.unchecked, &unchecked{Position: wire.Position{Epoch: tip.Epoch, Index: index}, since: w.now})
 			continue
@@ -218,7 +223,7 @@ func (w *Witness) forgeries(batches []*unchecked) (map[*unchecked]*evidence.Verd
 		if b == nil {
 			b, err = w.readBatch(u.Index)
 		}
-		if err == nil && verify.AllFrames(w.File, w.Shard, b.Parsed.Frames) != nil {
+		if err == nil && verify.AllFrames(w.File.At(b.Header.Epoch), w.Shard, b.Parsed.Frames) != nil {
 			var exhibit evidence.Exhibit = &evidence.BadBatch{Batch: b.Batch}
 			if u.batch != nil {
 				exhibit = *u.exhibit.Load()

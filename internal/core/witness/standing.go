@@ -28,6 +28,7 @@ type standing struct {
 	wire.Standing
 	run     wire.Run
 	vouched bool
+	crossed bool    // see Crossing.Good
 	nonce   uint64  // while resuming
 	found   *marker // while resuming: what an earlier process left, if anything
 	listed  bool    // f+1 peers know this run, so it may pre-vote and sign view changes
@@ -99,6 +100,8 @@ func (w *Witness) begin() {
 		}
 	}
 	switch {
+	case s.crossed:
+		w.beginGood()
 	case s.vouched:
 		s.run, s.nonce = w.newRun(), w.env.Rand()|1
 		w.setStanding(wire.Resuming)

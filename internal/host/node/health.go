@@ -14,6 +14,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core/listing"
 	"github.com/lockledger/lockledger/internal/core/witness"
 	"github.com/lockledger/lockledger/internal/host/store/vfs"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
 
 const (
@@ -30,6 +31,9 @@ type view struct {
 	witness     *witness.Status
 	coordinator *coordinator.Status
 	gateway     *gateway.Status
+	file        *cluster.File // the newest that the shard has reached
+	working     *cluster.File // the newest whose witnesses have certified a batch
+	order       uint32
 	stall       *listing.Lock
 	stuck       bool
 	trouble     string // why it is not ready
@@ -51,7 +55,7 @@ func (n *node) views() []view {
 	for i, s := range n.shards {
 		asking.Go(func() {
 			seen := make(chan view, 1)
-			s.loop.Do(func() { seen <- s.view(n.member.File.Shards[s.number].Quorum()) })
+			s.loop.Do(func() { seen <- s.view() })
 			select {
 			case views[i] = <-seen:
 			case <-s.loop.Done():
@@ -66,17 +70,22 @@ func (n *node) views() []view {
 }
 
 // view runs in the core's turn.
-func (s *shard) view(quorum int) view {
-	v := view{shard: s}
+func (s *shard) view() view {
+	if g, ok := s.core.(*gateway.Gateway); ok {
+		status := g.Status()
+		return view{shard: s, gateway: &status, trouble: status.Problem}
+	} else if s.members == nil {
+		return view{shard: s}
+	}
+	v := view{shard: s, file: s.members.File(), working: s.members.Working(), order: s.members.OrderVersion(), trouble: s.members.Trouble()}
+	quorum := v.file.Shards[s.number].Quorum()
 	var behind uint64
-	switch c := s.core.(type) {
-	case *witness.Witness:
-		v.witness, v.stall = new(c.Status()), c.LongestStall()
+	switch w, c := s.members.Witness(), s.members.Coordinator(); {
+	case v.trouble != "":
+	case w != nil:
+		v.witness, v.stall = new(w.Status()), w.LongestStall()
 		v.trouble, behind = v.witness.Trouble(quorum), v.witness.Behind
-	case *gateway.Gateway:
-		v.gateway = new(c.Status())
-		v.trouble = v.gateway.Problem
-	case interface{ Status() coordinator.Status }:
+	case c != nil:
 		v.coordinator = new(c.Status())
 		if v.coordinator.Spare {
 			v.coordinator.Behind = 0 // nothing is asked of it
@@ -93,7 +102,7 @@ func (s *shard) view(quorum int) view {
 }
 
 // watch logs the start and the end of each trouble that lasts, and nothing in between.
-func (n *node) watch(ctx context.Context) (stop func()) {
+func (n *node) watch(ctx context.Context, files *files) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var watching sync.WaitGroup
 	every := func(period time.Duration, f func()) {
@@ -109,23 +118,37 @@ func (n *node) watch(ctx context.Context) (stop func()) {
 	}
 	states := make([]watched, len(n.shards))
 	every(watchEvery, func() {
-		for i, v := range n.views() {
+		views := n.views()
+		for i, v := range views {
 			n.note(&states[i], &v)
 		}
+		files.follow(ctx, views)
 	})
 	every(watchEvery, n.measureMemory)
 	for _, s := range n.shards {
 		if s.store != nil {
 			every(watchEvery, func() { s.measureDisk(n.dir) })
 		}
-		if w, ok := s.core.(*witness.Witness); ok {
-			s.loop.Do(w.PrepareNames)
-			every(timeQueuesEvery, func() { s.loop.Do(w.TimeQueues) })
+		if s.members != nil {
+			s.loop.Do(s.tend)
+			every(timeQueuesEvery, func() { s.loop.Do(s.tend) })
 		}
 	}
 	return func() {
 		cancel()
 		watching.Wait()
+	}
+}
+
+// tend does a witness's chores in its turn. Each change of the cluster file brings a new one.
+func (s *shard) tend() {
+	switch w := s.members.Witness(); w {
+	case nil:
+	case s.tended:
+		w.TimeQueues()
+	default:
+		s.tended = w
+		w.PrepareNames()
 	}
 }
 

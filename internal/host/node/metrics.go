@@ -73,7 +73,11 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	for _, v := range m.node.views() {
 		s := scrape{m, out, strconv.Itoa(int(v.shard.number))}
 		s.gauge("ready", "1 if the node can do its part for the shard now.", flag(v.trouble == ""))
-		s.gauge("quorum", "Witnesses that the shard needs.", float64(m.node.member.File.Shards[v.shard.number].Quorum()))
+		if f := v.file; f != nil {
+			s.gauge("quorum", "Witnesses that the shard needs.", float64(f.Shards[v.shard.number].Quorum()))
+			s.gauge("file_version", "The version of the cluster file that the shard has reached.", float64(f.Version))
+			s.gauge("order_version", "The version of the cluster file that waits to take effect, or 0.", float64(v.order))
+		}
 		if usage := v.shard.usage.Load(); usage != nil {
 			s.gauge("disk_used_bytes", "Size of the shard's files.", float64(usage.Used))
 		}
@@ -97,7 +101,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 			s.gauge("data_bytes", "Memory that the written records of all the node's shards take.", float64(w.Fill.Data))
 			s.gauge("data_limit_bytes", "How much of that the node's memory and disk allow.", float64(w.Fill.Limit))
 			s.gauge("sessions", "Sessions, idle ones included.", float64(w.Sessions))
-			for _, c := range m.node.member.File.Coordinators {
+			for _, c := range v.file.Coordinators {
 				_, answers := w.Coordinators[c.Name]
 				s.gauge("coordinator_up", "1 if the coordinator answers and is not revoked.", flag(answers), c.Name)
 				s.gauge("coordinator_leads", "1 if the coordinator leads the witness's epoch.", flag(w.Leader == c.Name), c.Name)

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -18,7 +17,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
-	"github.com/lockledger/lockledger/internal/core/coordinator"
+	"github.com/lockledger/lockledger/internal/core/members"
 	"github.com/lockledger/lockledger/internal/core/replica"
 	"github.com/lockledger/lockledger/internal/core/witness"
 	"github.com/lockledger/lockledger/internal/host/profiles"
@@ -67,25 +66,23 @@ func InitWitness(dir string) error {
 
 // RunWitness serves until ctx ends.
 func RunWitness(ctx context.Context, dir string, o Options) error {
-	return run(ctx, dir, o, func(cfg replica.Config, vouched bool) (Start, error) {
-		cfg.LeaveLog = true
-		w, err := witness.Load(cfg, vouched)
-		if err != nil {
-			return nil, err
-		}
-		return w.Start, nil
-	})
+	return run(ctx, dir, o, loadAs(cluster.Witness))
 }
 
 // RunCoordinator serves until ctx ends.
 func RunCoordinator(ctx context.Context, dir string, o Options) error {
-	return Run(ctx, dir, o, func(cfg replica.Config) (Start, error) {
-		c, err := coordinator.Load(cfg)
-		if err != nil {
-			return nil, err
+	return run(ctx, dir, o, loadAs(cluster.Coordinator))
+}
+
+func loadAs(role cluster.Role) loader {
+	return func(cfg replica.Config, vouched bool) (Start, error) {
+		if is := cfg.Member.Credential.Role; is != role {
+			return nil, fmt.Errorf("this key is not a %s's, but a %s's", role, is)
 		}
-		return c.Start, nil
-	})
+		cfg.LeaveLog = role == cluster.Witness
+		c, err := members.Load(members.Config{Config: cfg, Vouched: vouched})
+		return c.Start, err
+	}
 }
 
 type node struct {
@@ -102,14 +99,16 @@ type node struct {
 }
 
 type shard struct {
-	number uint16
-	store  *store.Store
-	lanes  lanes
-	start  Start
-	core   core.Core
-	loop   *shell.Loop
-	usage  atomic.Pointer[witness.Disk] // measured by watch, since a hung disk would block whoever asks
-	room   atomic.Pointer[vfs.Room]     // likewise
+	number  uint16
+	store   *store.Store
+	lanes   lanes
+	start   Start
+	core    core.Core
+	members *members.Core    // the same, for a witness or a coordinator
+	tended  *witness.Witness // see tend
+	loop    *shell.Loop
+	usage   atomic.Pointer[witness.Disk] // measured by watch, since a hung disk would block whoever asks
+	room    atomic.Pointer[vfs.Room]     // likewise
 	// footprint is the ledger's, for the gauges of the other shards.
 	footprint atomic.Int64
 }
@@ -161,22 +160,21 @@ func run(ctx context.Context, dir string, o Options, load loader) error {
 	for _, s := range n.shards {
 		s.loop = sh.Run(s.number, func(env core.Env) core.Core {
 			s.core = s.start(env)
+			s.members = members.Of(s.core)
 			return s.core
 		})
 	}
-	if o.Listen == "" {
-		self, _ := member.File.Node(member.Credential.Key)
-		o.Listen = listenAddress(ctx, member.File, self, net.DefaultResolver.LookupNetIP)
-	}
-	if err := sh.ListenOn(o.Listen); err != nil {
+	files := &files{node: n, shell: sh, saved: member.File}
+	address, err := files.listen(ctx, member.File)
+	if err != nil {
 		return err
 	}
 	n.running.Store(true)
-	n.log.Info("started", "node", n.name(), "address", o.Listen, "shards", len(n.shards), "took", time.Since(started).Round(time.Millisecond))
+	n.log.Info("started", "node", n.name(), "address", address, "shards", len(n.shards), "took", time.Since(started).Round(time.Millisecond))
 	if !o.Guest {
 		defer newThreads(member.Credential.Role, len(n.shards), runtime.GOMAXPROCS(0)).follow()()
 	}
-	defer n.watch(ctx)()
+	defer n.watch(ctx, files)()
 	select {
 	case <-ctx.Done():
 		return n.stop(sh)

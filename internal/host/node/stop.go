@@ -26,8 +26,8 @@ func (n *node) stop(sh *shell.Shell) error {
 	}
 	var saving errgroup.Group
 	for _, s := range n.shards {
-		if c, ok := s.core.(interface{ SaveAtExit() error }); ok {
-			saving.Go(c.SaveAtExit)
+		if s.members != nil {
+			saving.Go(s.members.SaveAtExit)
 		}
 	}
 	if err := saving.Wait(); err != nil {

@@ -14,7 +14,7 @@ const asidePrefix = "damaged-"
 
 // SetAside moves the log and checkpoints of a closed store into a new
 // subdirectory, damaged-TIME, so that the next Open finds an empty disk. Intact
-// evidence stays, and that store returns it. Nothing is deleted until the disk runs short.
+// evidence and hand-overs stay, and that store returns them. Nothing is deleted until the disk runs short.
 func SetAside(dir string) error {
 	d, err := vfs.OpenDir(dir)
 	if err != nil {
@@ -35,11 +35,13 @@ func SetAsideIn(d vfs.Dir, prefix string) error {
 	if err := checkVersions(d, moving); err != nil {
 		return err
 	}
-	for _, e := range withPrefix(files, evidencePrefix) {
-		if _, _, err := readPiece(d, e); errors.Is(err, core.ErrDamaged) {
-			moving = append(moving, e)
-		} else if err != nil {
-			return err
+	for _, kept := range []string{evidencePrefix, membersPrefix} {
+		for _, e := range withPrefix(files, kept) {
+			if _, _, err := readSmall(d, kept, e); errors.Is(err, core.ErrDamaged) {
+				moving = append(moving, e)
+			} else if err != nil {
+				return err
+			}
 		}
 	}
 	moving = append(moving, withPrefix(files, endFile)...)

@@ -16,12 +16,13 @@
 //	checkpoint-X    the state after one batch; two are kept, and up to two more while peers read them and there is room
 //	evidence-N      one piece of evidence, or the headers that may be halves of forks
 //	changes-N       pages of the change feed, up to 1 GiB in all, and only while the feed has a reader
+//	members-0       the shard's hand-overs and orders, if it has had any
 //	machine         the user and host that have the witness's marker
 //	scratch-X       a file that waits up to 10 minutes for reuse, so that steady load allocates no blocks
 //	damaged-TIME-X  a damaged store that was set aside, until its room is needed
 //	format1         the data from before an upgrade
 //
-// A coordinator stores only checkpoints. Log from before the checkpoint is kept for nodes that lag: 10
+// A coordinator stores only checkpoints and hand-overs. Log from before the checkpoint is kept for nodes that lag: 10
 // minutes of it, at most 2 GiB, and only while the disk has 64 MiB free. Only the segments that are being written stay open.
 //
 // The marker is a file in /dev/shm/lockledger-UID, so it exists only on Linux and ends with a reboot.
@@ -33,7 +34,7 @@
 // write or sync stops the node. Every start and read checks for bad checksums and missing or unreadable files. A bad
 // record of the log is repaired if a slot has a copy of it. If not, it is damage if the file end, a later record or
 // a later copy shows that it had been synced. The store is then set aside,
-// all but its intact evidence. Otherwise it is the torn end of the log, which is dropped. A file of
+// all but its intact evidence and hand-overs. Otherwise it is the torn end of the log, which is dropped. A file of
 // another version is refused and left unchanged.
 //
 // A Write puts its records at the end of the log and a copy into one of the segment's two slots, and syncs both at once.
@@ -72,7 +73,7 @@
 //	6  the same, and empties the log
 //	7  in the file end, which has the last segment's header: how much of that is synced.
 //	   It may also follow a segment's last record
-//	8  a checkpoint's chunk, a piece of evidence, or a page of changes that ends with the batch index
+//	8  a checkpoint's chunk, a piece of evidence, the hand-overs and orders, or a page of changes that ends with the batch index
 //	9  reserves the segment's slots. The checksum leaves out its body, which is padding up to a multiple of
 //	   4 KiB and then two slots of one size: an eighth of the segment, and at most 256 KiB.
 //	   It is a bad record unless one slot starts with a whole record of kind 10

@@ -23,7 +23,7 @@ type evidence struct {
 func (v *evidence) load(dir vfs.Dir, files []vfs.Entry) error {
 	v.files, v.stored, v.saved = files, map[[sha256.Size]byte]string{}, map[[sha256.Size]byte]time.Time{}
 	for _, e := range files {
-		number, piece, err := readPiece(dir, e)
+		number, piece, err := readSmall(dir, evidencePrefix, e)
 		if err != nil {
 			return err
 		}
@@ -33,33 +33,13 @@ func (v *evidence) load(dir vfs.Dir, files []vfs.Entry) error {
 	return nil
 }
 
-func readPiece(dir vfs.Dir, e vfs.Entry) (number uint64, piece []byte, err error) {
-	f, err := dir.Open(e.Name)
-	if err != nil {
-		return 0, nil, err
-	}
-	buf, err := readAt(f, make([]byte, e.Size), 0)
-	if err := errors.Join(err, f.Close()); err != nil {
-		return 0, nil, err
-	}
-	h, err := decodeFileHeader(e.Name, buf)
-	if err != nil {
-		return 0, nil, err
-	}
-	r, ok := decodeRecord(buf[fileHeaderSize:], h.salt, fileHeaderSize)
-	if !ok || e.Name != fileName(evidencePrefix, h.number) {
-		return 0, nil, damaged(e.Name, "bad record")
-	}
-	return h.number, r.body, nil
-}
-
 // Evidence implements core.Store. It works even after a failed write.
 func (s *Store) Evidence() ([][]byte, error) {
 	s.evidence.mu.Lock()
 	defer s.evidence.mu.Unlock()
 	var pieces [][]byte
 	for _, e := range s.evidence.files {
-		_, piece, err := readPiece(s.dir, e)
+		_, piece, err := readSmall(s.dir, evidencePrefix, e)
 		if err != nil {
 			return nil, err
 		}
@@ -79,17 +59,11 @@ func (s *Store) SaveEvidence(piece []byte) error {
 	if err := errors.Join(s.failed(), checkSize("evidence", piece)); err != nil || v.stored[digest] != "" {
 		return err
 	}
-	h, name := fileHeader{v.next, s.rand()}, fileName(evidencePrefix, v.next)
-	buf := record{kind: kindData, body: piece}.append(h.encode(), h.salt, fileHeaderSize)
-	f, err := s.create(name, h.salt, buf)
-	if err == nil {
-		err = f.Close()
-	}
+	e, err := s.writeSmall(evidencePrefix, v.next, piece)
 	if err != nil {
-		return s.fail(err)
+		return err
 	}
-	v.files = append(v.files, vfs.Entry{Name: name, Size: int64(len(buf))})
-	v.stored[digest] = name
+	v.files, v.stored[digest] = append(v.files, e), e.Name
 	v.next++
 	return nil
 }

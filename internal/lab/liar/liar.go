@@ -10,6 +10,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/coordinator"
+	"github.com/lockledger/lockledger/internal/core/members"
 	"github.com/lockledger/lockledger/internal/core/replica"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -39,16 +40,15 @@ var errStagedCrash = errors.New("the liar stages a crash")
 
 // Load makes one shard's core.
 func (p *Plan) Load(cfg replica.Config) (func(core.Env) core.Core, error) {
-	honest, err := coordinator.Load(cfg)
-	if err != nil {
-		return nil, err
-	}
-	return func(env core.Env) core.Core {
-		l := &liar{Env: halving{env, honest.Member}, plan: p, honest: honest, file: honest.File, clients: map[wire.SessionID]core.Peer{}, puppets: map[core.Peer]*puppet{}}
-		l.proposals = map[keptBack]wire.Message{}
-		honest.Start(l)
-		return l
-	}, nil
+	c, err := members.Load(members.Config{Config: cfg, Wrap: p.wrap})
+	return c.Start, err
+}
+
+func (p *Plan) wrap(honest *coordinator.Coordinator, env core.Env) core.Core {
+	l := &liar{Env: halving{env, honest.Member}, plan: p, honest: honest, file: honest.File, clients: map[wire.SessionID]core.Peer{}, puppets: map[core.Peer]*puppet{}}
+	l.proposals = map[keptBack]wire.Message{}
+	honest.Start(l)
+	return l
 }
 
 // liar is the honest core's Env, and the Core that the world sees.
@@ -123,9 +123,6 @@ func (l *liar) lie() {
 	}
 	l.lied = true
 }
-
-// Screen implements core.Screener.
-func (l *liar) Screen(f []wire.Frame) []bool { return l.honest.Screen(f) }
 
 // Receive implements core.Core.
 func (l *liar) Receive(from core.Peer, m wire.Message) {

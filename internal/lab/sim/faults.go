@@ -112,18 +112,22 @@ func (r *run) nextFault() {
 		kind := pick(r, r.faults.kinds...)
 		if r.oneIn(2) {
 			r.strike(kind, r.someServer())
-			return
+		} else {
+			r.strikeAt(like(pick(r, moments...)), kind)
 		}
-		var tap *Rule
-		moment := like(pick(r, moments...))
-		tap = r.Tap(func(p *Packet) {
-			if n := pick(r, p.From, p.To); moment(p) && !n.role().IsClient() {
-				tap.Remove()
-				r.After(r.between(time.Microsecond, 4*r.Latency), func() { r.strike(kind, n) })
-			}
-		})
-		r.After(time.Second, tap.Remove)
 	})
+}
+
+// strikeAt strikes a server that sends or gets the next such message, if one comes soon.
+func (r *run) strikeAt(moment Match, kind fault) {
+	var tap *Rule
+	tap = r.Tap(func(p *Packet) {
+		if n := pick(r, p.From, p.To); moment(p) && !n.role().IsClient() {
+			tap.Remove()
+			r.After(r.between(time.Microsecond, 4*r.Latency), func() { r.strike(kind, n) })
+		}
+	})
+	r.After(time.Second, tap.Remove)
 }
 
 func (r *run) strike(kind fault, n *Node) {

@@ -25,7 +25,7 @@ func (r *run) good(n *Node) bool {
 		return false
 	}
 	for shard := range uint16(r.Shards) {
-		if n.Witness(shard).Status().Standing != wire.Good.String() {
+		if w := n.Witness(shard); w == nil || w.Status().Standing != wire.Good.String() {
 			return false
 		}
 	}
@@ -85,14 +85,16 @@ func (r *run) downAll(nodes []*Node, how func(*Node)) {
 
 // markDamaged marks the disk as damaged, unless f others are.
 func (r *run) markDamaged(n *Node) bool {
-	others := 0
-	for _, w := range r.Witnesses {
-		if d := r.faults.disks[w]; w != n && (d.damaged || d.away) {
-			others++
+	for _, set := range r.setsOf(n) {
+		others := 0
+		for _, w := range set {
+			if d := r.faults.disks[w]; w != n && (d.damaged || d.away) {
+				others++
+			}
 		}
-	}
-	if n.isWitness() && others >= len(r.Witnesses)/2 {
-		return false
+		if n.isWitness() && others >= len(set)/2 {
+			return false
+		}
 	}
 	r.faults.disks[n].damaged = true
 	return true

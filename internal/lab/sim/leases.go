@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -18,13 +19,13 @@ type leases struct {
 	sent    map[frameID]time.Duration // when each frame first left its client
 	length  map[wire.SessionID]time.Duration
 	renewed map[frameID]uint64 // the last renewal sent to a session, under frame 0
-	noticed map[frameID]uint   // which witnesses have given notice of the silence after a frame
+	noticed map[inSet]uint     // which witnesses have given notice of the silence after a frame
 	// generations is by certified part, whose number stands in for the frame's.
 	generations map[frameID]uint32
 	// pleaded is when each plea left, with its Asked as the number.
 	pleaded map[frameID]time.Duration
 	// respites is under frame 0, and by witness.
-	respites map[frameID][cluster.MaxWitnesses]respite
+	respites map[inSet][cluster.MaxWitnesses]respite
 }
 
 // respite is the latest that a witness has given.
@@ -36,11 +37,17 @@ type frameID struct {
 	number  uint64
 }
 
+// inSet keeps the notices and respites of each set apart, since they count only there.
+type inSet struct {
+	frameID
+	set uint32
+}
+
 func (r *run) watchLeases() {
 	l := &r.leases
 	l.sent, l.length, l.renewed = map[frameID]time.Duration{}, map[wire.SessionID]time.Duration{}, map[frameID]uint64{}
-	l.noticed, l.generations = map[frameID]uint{}, map[frameID]uint32{}
-	l.pleaded, l.respites = map[frameID]time.Duration{}, map[frameID][cluster.MaxWitnesses]respite{}
+	l.noticed, l.generations = map[inSet]uint{}, map[frameID]uint32{}
+	l.pleaded, l.respites = map[frameID]time.Duration{}, map[inSet][cluster.MaxWitnesses]respite{}
 	note := func(f *wire.Frame) {
 		if id := (frameID{f.Shard, f.Session, f.Number}); l.sent[id] == 0 {
 			l.sent[id] = r.now
@@ -67,9 +74,10 @@ func (r *run) watchLeases() {
 				r.delivered(p, d)
 			}
 		case *wire.Respite:
-			id := frameID{p.Shard, m.Session, 0}
+			set, n := seatOf(p)
+			id := inSet{frameID{p.Shard, m.Session, 0}, set}
 			all := l.respites[id]
-			last := &all[p.From.Index]
+			last := &all[n]
 			*last = respite{max(last.asked, l.pleaded[frameID{p.Shard, m.Session, uint64(m.Asked)}]), r.now}
 			l.respites[id] = all
 		case *wire.Delivery:
@@ -88,15 +96,22 @@ func (r *run) watchLeases() {
 	sample()
 }
 
+// seatOf returns the set of the witness that sends a packet, and its position there.
+func seatOf(p *Packet) (set uint32, n int) {
+	f := p.From.Witness(p.Shard).File
+	return f.Set(), f.Shards[p.Shard].Witness(p.From.key())
+}
+
 func (r *run) noticed(p *Packet, m *wire.Notice) {
+	set, n := seatOf(p)
 	l := &r.leases
 	for _, s := range m.Silent {
 		id := frameID{p.Shard, s.Session, s.Renewed}
-		l.noticed[id] |= 1 << p.From.Index
+		l.noticed[inSet{id, set}] |= 1 << n
 		if silence := r.now - l.sent[id]; float64(silence) < float64(l.length[s.Session])/(1-maxDrift) {
 			r.Failf("lease: %s gave notice of session %v only %v after its frame %d", p.From, s.Session, silence, s.Renewed)
 		}
-		given := l.respites[frameID{p.Shard, s.Session, 0}][p.From.Index].given
+		given := l.respites[inSet{frameID{p.Shard, s.Session, 0}, set}][n].given
 		if given != 0 && float64(r.now-given) < float64(wire.RespiteFor(l.length[s.Session]))/(1-maxDrift) {
 			r.Failf("lease: %s gave notice of session %v only %v after a respite", p.From, s.Session, r.now-given)
 		}
@@ -108,6 +123,8 @@ func (r *run) delivered(p *Packet, m *wire.Delivery) {
 	if len(m.Certificate.Signers) == 0 || p.From.Load != nil && !r.genuine(p.Shard, m) {
 		return
 	}
+	file := r.FileOf(p.Shard).At(m.Header.Epoch)
+	quorum := file.Shards[p.Shard].Quorum()
 	for _, b := range m.Parts {
 		part, err := wire.ParsePart(b)
 		if err != nil {
@@ -117,15 +134,20 @@ func (r *run) delivered(p *Packet, m *wire.Delivery) {
 		id := func(n uint64) frameID { return frameID{p.Shard, part.Session, n} }
 		l.renewed[id(0)], l.generations[id(part.Seq)] = max(l.renewed[id(0)], part.Renewed), part.Generation
 		// A part that one witness delivers may yet be undone.
-		if 2*len(m.Certificate.Signers) < len(r.Witnesses) {
+		if len(m.Certificate.Signers) < quorum {
 			delete(l.generations, id(part.Seq))
 		} else if before, ok := l.generations[id(part.Seq-1)]; ok && part.Generation > before {
 			r.counts["expiries"]++
-			if n := bits.OnesCount(l.noticed[id(part.Renewed)]); 2*n < len(r.Witnesses) {
-				r.Failf("lease: session %v expired with %d notices of the silence after frame %d", part.Session, n, part.Renewed)
+			if !slices.ContainsFunc(slices.Collect(file.Line), func(f *cluster.File) bool { return r.mayExpire(id(part.Renewed), f) }) {
+				r.Failf("lease: session %v expired with too few notices of the silence after frame %d", part.Session, part.Renewed)
 			}
 		}
 	}
+}
+
+// mayExpire reports whether a majority of one file's witnesses have given notice of the silence after a frame.
+func (r *run) mayExpire(renewal frameID, f *cluster.File) bool {
+	return bits.OnesCount(r.leases.noticed[inSet{renewal, f.Set()}]) >= f.Shards[renewal.shard].Quorum()
 }
 
 // genuine reports whether a cheat's delivery shows what the shard has certified.
@@ -149,13 +171,21 @@ func (r *run) checkTrustIn(j *job, shard uint16) {
 	}
 }
 
-// respited reports whether f+1 witnesses have given no notice of the silence after a frame, and have promised to give none for a tenth of the lease.
+// respited reports whether f+1 witnesses of one set have given no notice of the silence after a frame, and have promised to give none for a tenth of the lease.
 func (r *run) respited(renewal frameID, lease time.Duration) bool {
-	n := 0
-	for w, last := range r.leases.respites[frameID{renewal.shard, renewal.session, 0}] {
-		if last.given != 0 && r.leases.noticed[renewal]>>w&1 == 0 && float64(r.now-last.asked) <= float64(wire.RespiteFor(lease)-lease/10)/(1-maxDrift) {
-			n++
+	for f := range r.FileOf(renewal.shard).Line {
+		if r.mayExpire(renewal, f) {
+			return false // whatever an earlier set has promised
+		}
+		n := 0
+		for w, last := range r.leases.respites[inSet{frameID{renewal.shard, renewal.session, 0}, f.Set()}] {
+			if last.given != 0 && r.leases.noticed[inSet{renewal, f.Set()}]>>w&1 == 0 && float64(r.now-last.asked) <= float64(wire.RespiteFor(lease)-lease/10)/(1-maxDrift) {
+				n++
+			}
+		}
+		if n >= f.Shards[renewal.shard].Quorum() {
+			return true
 		}
 	}
-	return 2*n > len(r.Witnesses)
+	return false
 }

@@ -20,15 +20,16 @@ const (
 // loop runs one core of one process, and is its core.Env.
 type loop struct {
 	*Node
-	shard   uint16
-	core    core.Core
-	roster  *core.Roster
-	log     *slog.Logger
-	inbox   []func()
-	turnDue bool
-	alarmAt time.Duration // by the node's clock; zero if none is set
-	spins   int
-	dead    bool
+	shard    uint16
+	core     core.Core
+	roster   *core.Roster
+	log      *slog.Logger
+	inbox    []func()
+	turnDue  bool
+	alarmAt  time.Duration // by the node's clock; zero if none is set
+	spins    int
+	dead     bool
+	fenceDue bool
 	// unprovenSince is when it started, if nothing then showed its disk to be current.
 	unprovenSince time.Duration
 	links         []*link // with clients, or a client's with servers
@@ -74,6 +75,7 @@ func (l *loop) turn() {
 			return
 		}
 	}
+	l.fenceSoon()
 	now := l.Now()
 	next := min(l.core.Step(), now+maxSleep)
 	if next <= now {

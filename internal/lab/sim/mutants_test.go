@@ -52,7 +52,7 @@ var mutants = []mutant{
 	{"set aside without syncs", "host/store/aside.go", ", d.Sync())", ")"},
 	{"set intact evidence aside", "host/store/aside.go", "errors.Is(err, core.ErrDamaged) {", "err == nil || errors.Is(err, core.ErrDamaged) {"},
 	{"countersign before the write", "core/witness/round.go", "b.Position.Index > w.disk.index", "false"},
-	{"countersign while recovering", "core/witness/round.go", "!w.good() || w.disk.tip.Epoch != w.promise()", "w.disk.tip.Epoch != w.promise()"},
+	{"countersign while recovering", "core/witness/round.go", "w.good() && w.disk.tip.Epoch == w.promise()", "w.disk.tip.Epoch == w.promise()"},
 	{"trust any disk at start", "core/witness/standing.go", "case s.vouched:", "case !w.vote.Emptied:\ns.run = w.newRun()\nw.resume()\ncase s.vouched:"},
 	{"trust a marker unconfirmed", "core/witness/standing.go", "answered(p) && p.Confirmed", "answered(p)"},
 	{"trust a marker ahead of the disk", "core/witness/standing.go", "(w.Ledger.Has(m.tip) || m.tip.Index < w.Ledger.Settled().Index || w.Loading())", "true"},

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/coordinator"
+	"github.com/lockledger/lockledger/internal/core/members"
 	"github.com/lockledger/lockledger/internal/core/replica"
 	"github.com/lockledger/lockledger/internal/core/witness"
 	"github.com/lockledger/lockledger/internal/host/store"
@@ -64,12 +65,12 @@ func (w *World) newNode(name string, member *cluster.Member, index int) *Node {
 }
 
 func (w *World) newServer(member *cluster.Member, index int) *Node {
-	n := w.newNode(cluster.NodeName(member.Credential.Role, index), member, index)
-	self, _ := member.File.Node(n.key())
+	self, _ := member.File.Node(member.Credential.Key)
+	n := w.newNode(self.Name, member, index)
 	n.Markers, n.Addresses, w.servers[n.key()] = make([][]byte, w.Shards), []string{self.Address}, n
 	for shard := range uint16(w.Shards) {
 		n.disks = append(n.disks, memfs.New(w.rng.Uint64()))
-		if n.role() != cluster.Witness {
+		if n.role() != cluster.Witness || member.File.Set() != 0 {
 			continue
 		}
 		s, err := n.open(shard, false)
@@ -107,14 +108,20 @@ func (n *Node) Core(shard uint16) core.Core {
 	return n.loops[shard].core
 }
 
-// Witness is Core for a witness.
+// Witness is Core for a witness. It is nil for a learner.
 func (n *Node) Witness(shard uint16) *witness.Witness {
+	if m := n.Members(shard); m != nil {
+		return m.Witness()
+	}
 	w, _ := n.Core(shard).(*witness.Witness)
 	return w
 }
 
 // Coordinator is Core for an honest coordinator.
 func (n *Node) Coordinator(shard uint16) *coordinator.Coordinator {
+	if m := n.Members(shard); m != nil {
+		return m.Coordinator()
+	}
 	c, _ := n.Core(shard).(*coordinator.Coordinator)
 	return c
 }
@@ -133,7 +140,7 @@ func (n *Node) Start() { n.start(false) }
 func (n *Node) Vouch() { n.start(true) }
 
 func (n *Node) start(vouched bool) {
-	if n.Up() {
+	if n.Up() || n.Fenced() {
 		return
 	}
 	n.w.logf("%s starts (vouched: %v)", n, vouched)
@@ -208,17 +215,12 @@ func (n *Node) load(shard uint16, vouched bool) (func(core.Env) core.Core, error
 	cfg.Gauge = func(footprint int64) core.Fill {
 		return core.Fill{Data: footprint, Limit: cmp.Or(n.Capacity, math.MaxInt64), Of: "memory", Allowance: n.Allowance}
 	}
-	switch {
-	case n.Load != nil:
+	if n.Load != nil {
 		return n.Load(cfg)
-	case n.role() == cluster.Witness:
-		cfg.LeaveLog = true
-		w, err := witness.Load(cfg, vouched)
-		return w.Start, err
-	default:
-		c, err := coordinator.Load(cfg)
-		return c.Start, err
 	}
+	cfg.LeaveLog = n.isWitness()
+	c, err := members.Load(members.Config{Config: cfg, Vouched: vouched})
+	return c.Start, err
 }
 
 // fail ends the process, as a real node does. Only its disk may give it cause.

@@ -22,7 +22,7 @@ func (r *run) watchEvidence() {
 			return
 		}
 		seen[string(m.Piece)] = true
-		v, err := evidence.Check(r.File, m.Piece)
+		v, err := evidence.Check(r.FileOf(0), m.Piece)
 		switch {
 		case err != nil:
 			r.Failf("%s sent evidence that does not verify: %w", p.From, err)

@@ -46,6 +46,7 @@ type run struct {
 	busy   bool    // see BusySeeds
 	tight  bool    // see TightSeeds
 	fills  bool    // see FullSeeds
+	owner  *owner  // nil unless the cluster file changes
 	forged forged
 	// tightUntil is, by shard, the last batch after which the limits are low.
 	tightUntil []uint64
@@ -65,9 +66,13 @@ func Run(seed uint64, log io.Writer, trace bool) (result Result, err error) {
 		r.across, cfg.Shards, cfg.Witnesses = new(across), pick(r, 2, 2, 3, 4), min(cfg.Witnesses, 5)
 	}
 	cfg.Seed, cfg.Log, cfg.Trace, cfg.Hasty = seed, log, trace, true
+	if seed%FullSeeds >= ChangeSeeds {
+		r.owner, cfg.Hasty = new(owner), false // which a file's text does not carry
+	}
 	r.World = New(cfg)
 	r.logf("%d witnesses, %d coordinators, %d shards, latency %v, work %v", cfg.Witnesses, cfg.Coordinators, cfg.Shards, cfg.Latency, cfg.Work)
 	r.File.Retention = pick(r, time.Second, time.Hour)
+	r.File.Sign(r.Owner)
 	r.Logged = r.logged
 	r.tight = seed%BusySeeds >= TightSeeds
 	if r.tight {
@@ -83,9 +88,11 @@ func Run(seed uint64, log io.Writer, trace bool) (result Result, err error) {
 	r.startBusy()
 	r.startAcross()
 	r.startFilling()
+	r.startChanges()
 	r.runFaults()
 	r.heal()
 	healed := r.now
+	r.finishChanges()
 	r.demand("a healthy cluster", r.Settle(recoverWithin))
 	result.Recovery = r.now - healed
 	r.loosen()
@@ -145,9 +152,12 @@ func (r *run) demand(what string, ok bool) {
 		return
 	}
 	var state strings.Builder
-	for _, n := range r.Witnesses {
+	for _, n := range r.Servers() {
 		for shard := range uint16(r.Shards) {
-			if n.Up() {
+			if m := n.Members(shard); m != nil && r.owner != nil {
+				fmt.Fprintf(&state, "\n\t%s/%d: %+v", n, shard, m.Status())
+			}
+			if n.Witness(shard) != nil {
 				fmt.Fprintf(&state, "\n\t%s/%d: %+v", n, shard, n.Witness(shard).Status())
 			}
 		}

@@ -35,7 +35,7 @@ func measure(v reflect.Value, field string, seen map[uintptr]bool, found func(st
 	case kind == reflect.Pointer && !v.IsNil() && !seen[v.Pointer()]:
 		seen[v.Pointer()] = true
 		measure(v.Elem(), field, seen, found)
-	case kind == reflect.Struct && slices.Contains([]string{"witness", "coordinator", "session", "gateway", "replica"}, path.Base(v.Type().PkgPath())):
+	case kind == reflect.Struct && slices.Contains([]string{"witness", "coordinator", "session", "gateway", "replica", "members", "learner"}, path.Base(v.Type().PkgPath())):
 		for i := range v.NumField() {
 			measure(v.Field(i), field+"."+v.Type().Field(i).Name, seen, found)
 		}

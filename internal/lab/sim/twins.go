@@ -6,6 +6,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/coordinator"
+	"github.com/lockledger/lockledger/internal/core/members"
 	"github.com/lockledger/lockledger/internal/core/replica"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -31,17 +32,18 @@ func (r *run) fork() {
 	r.faults.cheat = n
 	n.Load = func(cfg replica.Config) (func(core.Env) core.Core, error) {
 		cfg.CheckpointAfter = math.MaxInt64 / 1024
-		first, err := coordinator.Load(cfg)
-		if err != nil {
-			return nil, err
-		}
-		second, err := coordinator.Load(cfg)
-		return func(env core.Env) core.Core {
+		c, err := members.Load(members.Config{Config: cfg, Wrap: func(first *coordinator.Coordinator, env core.Env) core.Core {
+			second, err := coordinator.Load(first.Config)
+			if err != nil {
+				return first.Start(env) // its disk has failed
+			}
+			second = coordinator.Cross(second.Replica, first) // for the boot nonce, if the first has one
 			t, boot := &twins{run: r}, env.Rand()
 			t.cores = [2]core.Core{first.Start(twinEnv{env, t, 0, boot}), second.Start(twinEnv{env, t, 1, boot})}
 			t.deal()
 			return t
-		}, err
+		}})
+		return c.Start, err
 	}
 	// Or the witnesses would turn to another at once, and for good.
 	for _, other := range r.Coordinators {
@@ -58,8 +60,6 @@ func (t *twins) deal() {
 	t.hears[0], t.clients, t.deaf = t.rng.Uint64(), t.rng.Uint64(), 1<<t.rng.IntN(len(t.Witnesses))
 	t.hears[1] = ^t.hears[0] | pick(t.run, 0, t.rng.Uint64())
 }
-
-func (t *twins) Screen(f []wire.Frame) []bool { return t.cores[0].(core.Screener).Screen(f) }
 
 func (t *twins) Receive(from core.Peer, m wire.Message) {
 	if from.Role != cluster.Witness {

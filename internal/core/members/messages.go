@@ -1,0 +1,145 @@
+package members
+
+import (
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/verify"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file says where each message goes. A witness or a coordinator hears only its own file's nodes, and nothing of a later set.
+
+// Receive implements core.Core.
+func (c *Core) Receive(from core.Peer, m wire.Message) {
+	switch from.Role {
+	case cluster.Witness, cluster.Coordinator:
+		c.fromServer(from, m)
+	case core.Abroad:
+		if o, ok := m.(*wire.Order); ok {
+			c.receiveOrder(o)
+		} else {
+			c.pass(from, m)
+		}
+	default:
+		c.fromClient(from, m)
+	}
+}
+
+// pass gives a message to the running core. While that is being replaced, the message is lost, as on a link.
+func (c *Core) pass(from core.Peer, m wire.Message) {
+	if !c.crossing.leaving && c.knows(from) {
+		c.running.Receive(from, m)
+	}
+}
+
+// knows reports whether the running core has a place for a peer.
+func (c *Core) knows(p core.Peer) bool {
+	switch f := c.replica.File; {
+	case c.learner != nil:
+	case p.Role == cluster.Witness:
+		return p.N < len(f.Shards[c.cfg.Shard].Witnesses)
+	case p.Role == cluster.Coordinator:
+		return p.N < len(f.Coordinators)
+	}
+	return true
+}
+
+func (c *Core) fromServer(from core.Peer, m wire.Message) {
+	var epoch wire.Epoch
+	switch m := m.(type) {
+	case *wire.HandOver:
+		c.receiveHandOver(m)
+		return
+	case *wire.Readiness:
+		c.receiveReadiness(from, m)
+		return
+	case *wire.Order:
+		// A new coordinator has the order in its profile, and it is not for a provider to hand that in.
+		if from.Role == cluster.Witness {
+			c.receiveOrder(m)
+		}
+		return
+	case *wire.Fetch, *wire.FetchChunk:
+		c.lend(from, m)
+		return
+	case *wire.Status:
+		if m.Promise.Set() != c.file.Set() {
+			c.peer(from).owed = true
+			return
+		}
+	case *wire.Offer:
+		if !c.knows(from) {
+			c.peer(from).owed = true
+		}
+	case *wire.Proposed:
+		epoch = m.Proposal.Epoch
+	case *wire.Abridged:
+		epoch = m.Proposal.Epoch
+	case *wire.Completion:
+		epoch = m.Header.Epoch
+	case *wire.Echo:
+		epoch = m.Epoch
+	}
+	if epoch.Set() <= c.file.Set() {
+		c.pass(from, m)
+	}
+}
+
+// lend lets the nodes of the file and of the order copy the shard. One that was removed gets nothing.
+func (c *Core) lend(to core.Peer, m wire.Message) {
+	node, _ := c.roster.Node(to)
+	switch {
+	case !c.isWitness() || !c.takesPart(node.Key):
+	case c.crossing.leaving:
+		c.peer(to).request = m // its sender would ask again only after a time-out, and the new set may be waiting for it
+	case c.witness != nil && c.knows(to):
+		c.running.Receive(to, m)
+	case c.replica.Ledger.Revoked(node.Key):
+	case c.witness != nil:
+		c.witness.Lend(to, m)
+	default:
+		c.learner.Lend(to, m)
+	}
+}
+
+func (c *Core) fromClient(from core.Peer, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Hello:
+		c.clients[from] = *m
+		c.tell(from, m.Set)
+	case *wire.FetchHandOver:
+		c.env.Send(from, c.endOf(m.Set))
+		return
+	case *wire.Query:
+		if c.answer(from, m) {
+			return
+		}
+	case *wire.Fetch, *wire.FetchChunk, *wire.FetchSigned, *wire.FetchVoucher, *wire.FetchTimes, *wire.FetchChanges:
+		if !c.seated() {
+			c.env.Send(from, &wire.Response{Problem: c.Trouble()})
+			return
+		}
+	case *wire.Frame:
+		// The screen may have passed it under the last file, and stamping it would then convict this coordinator.
+		if m.Start != nil && c.crossing.fewerIssuers && c.coordinator != nil && !c.coordinator.Screen([]wire.Frame{*m})[0] {
+			return
+		}
+	}
+	c.pass(from, m)
+}
+
+// Disconnected implements core.Core.
+func (c *Core) Disconnected(p core.Peer) {
+	delete(c.clients, p)
+	if !c.crossing.leaving && c.knows(p) {
+		c.running.Disconnected(p)
+	}
+}
+
+// screening is the Core of a coordinator.
+type screening struct{ *Core }
+
+// Screen implements core.Screener.
+func (s screening) Screen(frames []wire.Frame) []bool {
+	return verify.OuterFrames(s.screenBy.Load(), s.cfg.Shard, frames)
+}

@@ -1,0 +1,178 @@
+package members
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/verify"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file takes orders in (rules 1, 13 and 14).
+
+// ordered returns the file of the highest order, or nil.
+func (c *Core) ordered() *cluster.File {
+	if n := len(c.record.orders); n > 0 {
+		return c.record.orders[n-1].file
+	}
+	return nil
+}
+
+// OrderVersion is zero if there is no order. It must be called in the core's turn.
+func (c *Core) OrderVersion() uint32 {
+	if f := c.ordered(); f != nil {
+		return f.Version
+	}
+	return 0
+}
+
+// takesPart reports whether the present file or the order lists a node.
+func (c *Core) takesPart(key sig.PublicKey) bool {
+	return c.lists(c.file, key) || c.lists(c.ordered(), key)
+}
+
+// HandIn takes an order from an operator, in the core's turn. Handing one in twice changes nothing.
+func (c *Core) HandIn(text []byte) error {
+	f, err := cluster.Parse(text)
+	switch {
+	case err != nil:
+		return err
+	case c.cfg.Shard != 0 || !c.isWitness():
+		return errors.New("only the first shard's witnesses take orders")
+	case f.Set() != 0 && f.Digest() == c.file.Digest(), c.ordered() != nil && f.Digest() == c.ordered().Digest():
+		return nil
+	case !c.seated():
+		return errors.New(c.Trouble())
+	}
+	if err := c.mayOrder(f); err != nil {
+		return err
+	}
+	if err := c.couldWork(f); err != nil {
+		return err
+	}
+	c.addOrder(order{wire.Order{File: text}, f})
+	return nil
+}
+
+// mayOrder says why the first shard cannot take f as its order, if so.
+func (c *Core) mayOrder(f *cluster.File) error {
+	if err := f.Succeeds(c.file); err != nil {
+		return err
+	}
+	if f.Version <= c.OrderVersion() {
+		return fmt.Errorf("another order, of version %d, has been handed in, and only a higher version can replace it", c.OrderVersion())
+	}
+	return nil
+}
+
+// couldWork refuses an order for which the set would never stop, even once its newcomers are ready.
+func (c *Core) couldWork(f *cluster.File) error {
+	next, present, able := &f.Shards[c.cfg.Shard], &c.file.Shards[c.cfg.Shard], 0
+	var unable []string
+	for _, w := range next.Witnesses {
+		switch n := present.Witness(w.Key); {
+		case c.moves(w):
+			unable = append(unable, w.Name+" moves")
+		case n >= 0 && !c.witness.Hears(n):
+			unable = append(unable, w.Name+" does not answer")
+		default:
+			able++
+		}
+	}
+	if able < next.Quorum() {
+		return fmt.Errorf("the change would leave no working majority: %d of its %d witnesses must be new, or answer and keep their address, but %s",
+			next.Quorum(), len(next.Witnesses), strings.Join(unable, ", "))
+	}
+	if !slices.ContainsFunc(f.Coordinators, func(n cluster.Node) bool { return !c.replica.Ledger.Revoked(n.Key) }) {
+		return errors.New("the change would leave only coordinators whose keys are revoked")
+	}
+	return nil
+}
+
+// moves reports whether a node of the order has another address in the present file. Nobody tries the new one before the crossing.
+func (c *Core) moves(n cluster.Node) bool {
+	was, stays := c.file.Node(n.Key)
+	return stays && was.Address != n.Address
+}
+
+// receiveOrder takes an order from a witness.
+func (c *Core) receiveOrder(m *wire.Order) {
+	if c.cfg.Shard != 0 {
+		if f := c.decided(m.Decided); f != nil {
+			c.addOrder(order{wire.Order{Decided: m.Decided}, f})
+		}
+	} else if f, err := cluster.Parse(m.File); err == nil && c.mayOrder(f) == nil {
+		c.addOrder(order{wire.Order{File: m.File}, f})
+	}
+}
+
+// decided returns the file to which the first shard's hand-overs lead, or nil if that is no news or they are false.
+func (c *Core) decided(handOvers []wire.HandOver) *cluster.File {
+	first := slices.IndexFunc(handOvers, func(h wire.HandOver) bool { return h.Header.Epoch.Set() == c.file.Set() })
+	if first < 0 || handOvers[len(handOvers)-1].Header.Epoch.Set() < c.OrderVersion() {
+		return nil
+	}
+	f := c.file
+	for i := first; i < len(handOvers); i++ {
+		var err error
+		if f, err = verify.HandOver(f, 0, &handOvers[i]); err != nil {
+			return nil
+		}
+	}
+	return f
+}
+
+func (c *Core) addOrder(o order) {
+	c.env.Log().Info("took an order", "version", o.file.Version)
+	c.record.orders = append(c.record.orders, o)
+	c.saveRecord()
+	c.meet(o.file)
+	c.shareDecision()
+	c.gossipAt = 0
+	if c.isWitness() {
+		c.eachPeer(func(to core.Peer, key sig.PublicKey) {
+			if c.takesPart(key) {
+				c.env.Send(to, &o.Order)
+			}
+		})
+	}
+}
+
+// shareDecision gives the running core the file that the first shard has reached, so that it can check that shard's outcomes.
+func (c *Core) shareDecision() {
+	switch f := c.ordered(); {
+	case f == nil || c.cfg.Shard == 0:
+	case c.witness != nil:
+		c.witness.Newest = f
+	case c.coordinator != nil:
+		c.coordinator.Newest = f
+	}
+}
+
+// The first shard repeats its decision ever more seldom, down to this. Links between shards carry no replies.
+const slowestDecision = 10 * time.Second
+
+// decision times those repeats.
+type decision struct{ at, gap time.Duration }
+
+// announceDecision gives the first shard's hand-overs to the site's witnesses of the other shards. It returns when to do so again.
+func (c *Core) announceDecision() time.Duration {
+	d, now := &c.decision, c.env.Now()
+	if c.cfg.Shard != 0 || len(c.record.handOvers) == 0 {
+		return now + time.Hour
+	}
+	if now >= d.at {
+		d.gap = min(max(2*d.gap, gossipEvery), slowestDecision)
+		d.at = now + d.gap
+		for shard := 1; shard < len(c.roster.Counterparts); shard++ {
+			c.env.Send(core.Counterpart(uint16(shard)), &wire.Order{Decided: c.record.handOvers})
+		}
+	}
+	return d.at
+}

@@ -1,0 +1,123 @@
+package members
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/core/witness"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file decides when a node is ready for the order (rule 2), and when a witness wants its set to stop (rule 3).
+
+// A node has caught up if it has all that it had heard of this long ago.
+const caughtUpWithin = 500 * time.Millisecond
+
+// chase measures in time how far the node is behind. A count of batches would mean little in an idle shard.
+type chase struct {
+	tip     wire.Position // the highest that the witnesses had told of at heard
+	heard   time.Duration
+	reached time.Duration // heard, for the last such tip that the node has reached
+}
+
+func (c *Core) followTips() {
+	k, own := &c.chase, c.replica.Ledger.Tip()
+	var highest wire.Position
+	for _, w := range c.file.Shards[c.cfg.Shard].Witnesses {
+		if p := c.hears(w.Key); p != nil && p.Tip.Rank(highest) > 0 {
+			highest = p.Tip
+		}
+	}
+	switch {
+	case !c.hearsMajority(c.file):
+		*k = chase{}
+	case own.Rank(k.tip) >= 0 || own.Rank(highest) >= 0:
+		*k = chase{tip: highest, heard: c.env.Now(), reached: k.heard}
+	}
+}
+
+// hearsMajority counts the node itself, if it is one of the file's witnesses.
+func (c *Core) hearsMajority(f *cluster.File) bool {
+	shard, heard := &f.Shards[c.cfg.Shard], 0
+	for _, w := range shard.Witnesses {
+		if w.Key == c.key || c.hears(w.Key) != nil {
+			heard++
+		}
+	}
+	return heard >= shard.Quorum()
+}
+
+// ready reports whether the node could work in the order's set at once.
+func (c *Core) ready() bool {
+	f, r := c.ordered(), c.replica
+	return f != nil && c.hasSeatIn(f) && !c.crossing.leaving && !r.Loading() && !r.Refilling() &&
+		c.chase.reached != 0 && c.env.Now()-c.chase.reached < caughtUpWithin && c.hearsMajority(f) &&
+		slices.ContainsFunc(f.Coordinators, func(n cluster.Node) bool { return n.Key == c.key || c.hears(n.Key) != nil })
+}
+
+func (c *Core) readiness() wire.Readiness {
+	m := wire.Readiness{Set: c.file.Set(), Order: c.OrderVersion(), Tip: c.replica.Ledger.Tip(), Seated: c.seated(), Established: c.Established()}
+	if m.Boot = c.bootOf(c.key); m.Boot != 0 && c.learner != nil && c.isWitness() && c.cfg.Store.Vote() == nil {
+		// A newcomer has lost no disk (rule 2). Its vote says so, should it restart before it has crossed.
+		c.learner.SaveVote(witness.VoteAt(0, false))
+		m.Boot = 0
+	}
+	return m
+}
+
+// bootOf returns the boot nonce of a node that is ready for the order, or else zero.
+func (c *Core) bootOf(key sig.PublicKey) wire.Run {
+	if key == c.key && c.ready() {
+		if c.boot == 0 {
+			c.boot = wire.Run(c.env.Rand() | 1)
+		}
+		return c.boot
+	}
+	if p := c.hears(key); p != nil && p.Order == c.OrderVersion() {
+		return p.Boot
+	}
+	return 0
+}
+
+// naming returns what a view change should say to stop the set for the order, or else what that waits for.
+func (c *Core) naming() (_ *wire.Naming, waits string) {
+	f := c.ordered()
+	next := &f.Shards[c.cfg.Shard]
+	for _, n := range slices.Concat(next.Witnesses, f.Coordinators) {
+		switch {
+		case c.lists(c.file, n.Key):
+		case c.hears(n.Key) == nil:
+			return nil, n.Name + " does not answer"
+		case c.bootOf(n.Key) == 0:
+			return nil, n.Name + " is catching up, or cannot be reached at " + n.Address
+		}
+	}
+	named, able := &wire.Naming{File: f.Digest()}, 0
+	for _, w := range next.Witnesses {
+		boot := c.bootOf(w.Key)
+		if named.Boots = append(named.Boots, boot); boot != 0 && !c.moves(w) {
+			able++
+		}
+	}
+	switch {
+	case able < next.Quorum():
+		return nil, fmt.Sprintf("%d of the order's witnesses must be ready at the addresses that it gives them, and %d are", next.Quorum(), able)
+	case !slices.ContainsFunc(f.Coordinators, func(n cluster.Node) bool { return c.bootOf(n.Key) != 0 && !c.replica.Ledger.Revoked(n.Key) }):
+		return nil, "none of the order's coordinators is ready"
+	case !c.record.saved():
+		// A stop has only the order's digest, so the witnesses that name it must not forget its text.
+		return nil, "the order is being saved"
+	}
+	return named, ""
+}
+
+// askForStop tells the witness what its view changes should name.
+func (c *Core) askForStop() {
+	if c.witness != nil && c.ordered() != nil {
+		named, _ := c.naming()
+		c.witness.WantStop(named)
+	}
+}

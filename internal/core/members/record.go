@@ -1,0 +1,80 @@
+package members
+
+import (
+	"fmt"
+
+	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// record is what a node keeps on its disk about changes.
+type record struct {
+	// handOvers lead from the first set to the present one (rules 8 and 16).
+	handOvers []wire.HandOver
+	// orders ascend by version. A stop may still name one that a later one has replaced.
+	orders []order
+
+	changed, saving bool
+}
+
+// order is a cluster file that has yet to take effect, with the message that brought it.
+type order struct {
+	wire.Order
+	file *cluster.File
+}
+
+// text is that of the order's file.
+func (o *order) text() []byte {
+	if n := len(o.Decided); n > 0 {
+		return o.Decided[n-1].File
+	}
+	return o.File
+}
+
+func (r *record) Code(c *codec.Coder) {
+	codec.List(c, &r.handOvers, (*wire.HandOver).Code)
+	codec.List(c, &r.orders, func(o *order, c *codec.Coder) { o.Code(c) })
+}
+
+func (r *record) saved() bool { return !r.changed && !r.saving }
+
+// loadRecord checks no certificate, since each was checked before it was saved.
+func (c *Core) loadRecord() (err error) {
+	r, saved := &c.record, c.cfg.Store.Members()
+	if saved == nil {
+		return nil
+	}
+	if err := codec.Decode(saved, r); err != nil {
+		return err
+	}
+	for i := range r.orders {
+		if r.orders[i].file, err = cluster.Parse(r.orders[i].text()); err != nil {
+			return err
+		}
+	}
+	if h := c.lastHandOver(); h != nil {
+		c.file, err = cluster.Parse(h.File)
+	}
+	if err == nil && c.file.ID != c.cfg.Member.File.ID {
+		return fmt.Errorf("they are of another cluster, %v", c.file.ID)
+	}
+	return err
+}
+
+func (c *Core) saveRecord() {
+	r := &c.record
+	if r.changed = r.saving; r.saving {
+		return
+	}
+	r.saving = true
+	encoded := codec.Append(nil, r)
+	var err error
+	c.env.Go(func() { err = c.cfg.Store.SaveMembers(encoded) }, func() {
+		if err != nil {
+			c.env.Fail(fmt.Errorf("saving hand-overs: %w", err))
+		} else if r.saving = false; r.changed {
+			c.saveRecord()
+		}
+	})
+}

@@ -1,0 +1,45 @@
+package members
+
+import (
+	"slices"
+
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+)
+
+// This file says with whom the node has links. The running core's own nodes come first, in its numbering.
+// All others that the node knows of follow, and keep their numbers while that core runs, since it may be answering them.
+
+// newRoster numbers the nodes afresh, for a core with another file. Those that were removed stay, so that they can be told.
+func (c *Core) newRoster() {
+	c.met = nil
+	for _, line := range []*cluster.File{c.ordered(), c.file, c.cfg.Member.File} {
+		c.met = slices.AppendSeq(c.met, line.Line)
+	}
+	c.setRoster()
+}
+
+// meet adds the nodes of a file.
+func (c *Core) meet(f *cluster.File) {
+	c.met = append(c.met, f)
+	c.setRoster()
+}
+
+func (c *Core) setRoster() {
+	r := core.NewRoster(c.replica.File, c.cfg.Shard, c.key)
+	for _, f := range c.met {
+		r.Add(f, c.cfg.Shard, c.key)
+	}
+	// Until a node has the hand-overs that lead to the file beside its key, that file has the better addresses.
+	trusted := []*cluster.File{c.file, c.ordered()}
+	if own := c.cfg.Member.File; own.Set() > c.file.Set() && c.ordered() == nil {
+		trusted = []*cluster.File{own, c.file}
+	}
+	for i, w := range r.Witnesses {
+		if n := slices.IndexFunc(trusted, func(f *cluster.File) bool { return c.lists(f, w.Key) }); n >= 0 {
+			r.Witnesses[i], _ = trusted[n].Node(w.Key)
+		}
+	}
+	c.roster = r
+	c.env.SetRoster(r)
+}

@@ -1,0 +1,113 @@
+package members
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/core/listing"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// The topics of the queries that are answered with a Status.
+const (
+	TopicMembers = "members"
+	TopicOrder   = "order" // hands in the order that is the argument
+)
+
+// Status is what a node says of its shard's changes.
+type Status struct {
+	Set         uint32 `json:"set"`
+	Seated      bool   `json:"seated"`      // the node takes part in Set
+	Established bool   `json:"established"` // Set has certified a batch
+	Order       uint32 `json:"order"`       // its version, or zero
+	// Waits says why a witness does not want its set to stop for the order yet.
+	Waits   string   `json:"waits,omitempty"`
+	Members []Member `json:"members,omitempty"` // the order's
+	// ClientsBehind counts the links whose last Hello cited an earlier set.
+	ClientsBehind int `json:"clients_behind"`
+}
+
+// Member is one node of an order, as another sees it.
+type Member struct {
+	Name  string `json:"name"`
+	Role  string `json:"role"`
+	New   bool   `json:"new"`
+	Moved bool   `json:"moved"`
+	Heard bool   `json:"heard"`
+	Ready bool   `json:"ready"`
+	Batch uint64 `json:"batch"`
+}
+
+// Status must be called in the core's turn.
+func (c *Core) Status() Status {
+	s := Status{Set: c.file.Set(), Seated: c.seated(), Established: c.Established(), Order: c.OrderVersion()}
+	for _, hello := range c.clients {
+		if hello.Set < s.Set {
+			s.ClientsBehind++
+		}
+	}
+	f := c.ordered()
+	if f == nil {
+		return s
+	}
+	if s.Waits = c.Trouble(); s.Seated && c.isWitness() {
+		_, s.Waits = c.naming()
+	}
+	for _, n := range f.Nodes() {
+		if !c.lists(f, n.Key) {
+			continue
+		}
+		m := Member{Name: n.Name, Role: f.ServerRole(n.Key).String(), New: !c.lists(c.file, n.Key), Moved: c.moves(n), Ready: c.bootOf(n.Key) != 0}
+		if p := c.hears(n.Key); p != nil {
+			m.Heard, m.Batch = true, p.Tip.Index
+		} else if n.Key == c.key {
+			m.Heard, m.Batch = true, c.replica.Ledger.Tip().Index
+		}
+		s.Members = append(s.Members, m)
+	}
+	return s
+}
+
+// File returns the newest file that the shard is known to have reached. It must be called in the core's turn.
+func (c *Core) File() *cluster.File { return c.file }
+
+// Trouble says why the node takes no part in the present set, if so. It must be called in the core's turn.
+func (c *Core) Trouble() string {
+	switch own := c.cfg.Member.File; {
+	case c.seated():
+		return ""
+	case c.hasSeatIn(c.file):
+		return fmt.Sprintf("it is taking up version %d of the cluster file", c.file.Version)
+	case c.lists(c.ordered(), c.key) || own.Set() > c.file.Set():
+		return fmt.Sprintf("it waits for version %d of the cluster file to take effect", cmp.Or(c.OrderVersion(), own.Version))
+	}
+	return fmt.Sprintf("version %d of the cluster file does not list it", c.file.Version)
+}
+
+// answer reports whether it has dealt with a query, which is otherwise for the running core.
+func (c *Core) answer(to core.Peer, q *wire.Query) bool {
+	var err error
+	switch {
+	case q.Topic != TopicMembers && q.Topic != TopicOrder:
+		if c.seated() {
+			return false
+		}
+		err = errors.New(c.Trouble())
+	case c.replica.Ledger.Revoked(to.Key):
+		err = errors.New("this key has been revoked")
+	case q.Topic == TopicMembers:
+	case to.Role != cluster.Operator:
+		err = errors.New("only an operator may hand in an order")
+	default:
+		err = c.HandIn(q.Argument)
+	}
+	if err != nil {
+		c.env.Send(to, &wire.Response{Problem: err.Error()})
+	} else {
+		c.env.Send(to, listing.Response(c.Status()))
+	}
+	return true
+}

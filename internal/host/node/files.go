@@ -1,0 +1,78 @@
+package node
+
+import (
+	"context"
+	"net"
+	"path/filepath"
+	"slices"
+
+	"github.com/lockledger/lockledger/internal/core/members"
+	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/host/shell"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+)
+
+// files does what a new cluster file asks of the whole process: it listens where the file says, and saves the file beside the key.
+type files struct {
+	*node
+	shell     *shell.Shell
+	saved     *cluster.File
+	addresses []string // as the files give them
+	warned    map[string]uint32
+}
+
+// listen makes the node answer at its address in f, and returns where it has begun to listen. With --listen that never changes.
+func (k *files) listen(ctx context.Context, f *cluster.File) (string, error) {
+	self, listed := f.Node(k.member.Credential.Key)
+	address := k.options.Listen
+	if !listed && address == "" || slices.Contains(k.addresses, self.Address) || address != "" && k.addresses != nil {
+		return "", nil
+	}
+	if address == "" {
+		address = listenAddress(ctx, f, self, net.DefaultResolver.LookupNetIP)
+	}
+	if err := k.shell.ListenOn(address); err != nil {
+		return "", err
+	}
+	k.addresses = append(k.addresses, self.Address)
+	return address, nil
+}
+
+// follow is given every shard's view, again and again. What fails is tried again the next time.
+func (k *files) follow(ctx context.Context, views []view) {
+	var working []*cluster.File
+	for _, v := range views {
+		if v.working == nil { // it is stuck, or a gateway's
+			return
+		}
+		working = append(working, v.working)
+		if address, err := k.listen(ctx, v.file); err != nil {
+			k.warnOnce("cannot listen at its new address", v.file, err)
+		} else if address != "" {
+			k.log.Info("also listening", "address", address)
+		}
+	}
+	f := members.Fence(k.saved, working)
+	if f == nil {
+		return
+	}
+	if err := profiles.Save(f, filepath.Join(k.dir, cluster.FileName)); err != nil {
+		k.warnOnce("cannot save the new cluster file; copy it into the node's directory", f, err)
+		return
+	}
+	k.saved = f
+	k.log.Info("saved the cluster file", "version", f.Version)
+	if f.ServerRole(k.member.Credential.Key) == 0 {
+		k.log.Warn("this node has been removed from the cluster; stop it, and delete its key and data")
+	}
+}
+
+func (k *files) warnOnce(message string, f *cluster.File, err error) {
+	if k.warned == nil {
+		k.warned = map[string]uint32{}
+	}
+	if k.warned[message] < f.Version {
+		k.warned[message] = f.Version
+		k.log.Warn(message, "version", f.Version, "err", err)
+	}
+}
