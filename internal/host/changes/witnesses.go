@@ -61,7 +61,7 @@ func retry(ctx context.Context, shard uint16, since time.Time, failure error) er
 // Present implements Source. It also tells the witnesses that the shard has a reader.
 func (w Witnesses) Present(ctx context.Context, shard uint16) (Present, error) {
 	for since := time.Now(); ; {
-		present, err := survey(ctx, w.In(shard), shard)
+		present, err := survey(ctx, ask.CatchUpIn(ctx, w.Member, shard), shard)
 		if err == nil {
 			return present, nil
 		}
@@ -73,6 +73,9 @@ func (w Witnesses) Present(ctx context.Context, shard uint16) (Present, error) {
 
 // Announce tells the witnesses that are within reach of a reader, so that they keep the changes from now on.
 func (w Witnesses) Announce(ctx context.Context) {
+	if !w.Credential.Role.May(cluster.Reader) {
+		return
+	}
 	var all sync.WaitGroup
 	for shard := range uint16(w.Shards()) {
 		all.Go(func() { _, _ = survey(ctx, w.In(shard), shard) })
@@ -206,6 +209,8 @@ func (s *stream) askEach(ctx context.Context) ([]*feed.Batch, error) {
 		s.asked++
 	}
 	switch {
+	case ask.CatchUpIn(ctx, s.source.Member, s.shard).File.Set() != s.set: // these witnesses have handed over
+		return s.askEach(ctx)
 	case lacks[wire.NotKept] >= set.Quorum():
 		return nil, fmt.Errorf("%w: the witnesses of shard %d do not have those after batch %d", ErrGap, s.shard, s.wanted.After.Batch)
 	case lacks[wire.NotYet] >= set.Quorum() && s.wanted.Kind == wire.NextPage:
