@@ -20,7 +20,7 @@ func init() {
 			"to be copied beside the member's key. A client can connect at once. " +
 			"A new coordinator changes the cluster file, which every member then needs.\n\n" +
 			"For a node that the cluster file already lists, it makes the certificate again.",
-		example: `lockledger enrol --owner owner --role worker --key $KEY --out public/worker-1
+		example: `lockledger enrol --owner owner --role worker --name settlement --key $KEY --out public/worker-1
 lockledger enrol --owner owner --role coordinator --key $KEY --out public/provider-2 \
   --name provider-2 --address 10.0.9.6:7400`,
 	})
@@ -31,8 +31,8 @@ type enrolCommand struct {
 	Role    string        `required:"" enum:"reader,worker,operator,gateway,coordinator,witness" placeholder:"ROLE" help:"reader (shared locks), worker (also writes), operator (also evicts), gateway or coordinator."`
 	Key     sig.PublicKey `required:"" placeholder:"HEX" help:"The public key that the member's keygen printed."`
 	Out     string        `required:"" placeholder:"DIR" help:"Where to write the cluster file and the certificate."`
-	Name    string        `and:"node" help:"A new coordinator's name."`
-	Address string        `and:"node" placeholder:"HOST:PORT" help:"A new coordinator's address."`
+	Name    string        `help:"A client's name, which locks and the dashboard show, or a new coordinator's."`
+	Address string        `placeholder:"HOST:PORT" help:"A new coordinator's address."`
 }
 
 func (c *enrolCommand) Run() error { return c.sign(c.enrol) }
@@ -54,13 +54,15 @@ func (c *enrolCommand) enrol(f *cluster.File, owner *sig.PrivateKey) error {
 	switch {
 	case ownerdir.HasOrder(c.Owner, c.Key):
 		return fmt.Errorf("the owner has revoked this key; enrol a new one. If the order was never submitted and never will be, delete %s", ownerdir.OrderPath(c.Owner, c.Key))
-	case c.Name != "" && role != cluster.Coordinator:
-		return errors.New("--name and --address are for a new coordinator")
+	case c.Address != "" && role != cluster.Coordinator:
+		return errors.New("--address is for a new coordinator")
+	case !role.IsClient() && (c.Name == "") != (c.Address == ""):
+		return errors.New("a node's --name and --address must be used together")
 	case role == cluster.Witness && !known:
 		return errors.New("a cluster's witnesses are fixed by `lockledger init`, and this key is not among them")
 	case role == cluster.Coordinator && !known && c.Name == "":
 		return errors.New("a new coordinator needs --name and --address")
-	case c.Name != "" && entry != listed:
+	case c.Address != "" && entry != listed:
 		if err := c.addCoordinator(f, owner, entry); err != nil {
 			return err
 		}
@@ -83,7 +85,10 @@ func (c *enrolCommand) issue(f *cluster.File, owner *sig.PrivateKey, role cluste
 	} else if has != 0 && has != role && !role.May(has) && role.IsClient() {
 		return fmt.Errorf("this key has the role %s, which a new certificate would not cancel; bar it with `lockledger revoke`, and enrol a new key", has)
 	}
-	if err := profiles.Issue(f, c.Out, owner, c.Key, role); err != nil || !role.IsClient() {
+	if !role.IsClient() {
+		return profiles.Issue(f, c.Out, owner, c.Key, role)
+	}
+	if err := profiles.IssueNamed(f, c.Out, owner, c.Key, role, c.Name); err != nil {
 		return err
 	}
 	return ownerdir.NoteRole(c.Owner, f, c.Key, role)

@@ -43,6 +43,23 @@ func (p ProfileFlag) client(ctx context.Context) (*cluster.Member, error) {
 	return member, err
 }
 
+// LabelFlag is embedded by the commands that hold locks for long.
+type LabelFlag struct {
+	Label label `placeholder:"TEXT" help:"What locks and the dashboard show beside its locks (default: its host and process)."`
+}
+
+type label string
+
+// Validate is called by the parser.
+func (l label) Validate() error { return cluster.CheckLabel(string(l)) }
+
+func (f LabelFlag) labelled() []lockledger.Option {
+	if f.Label == "" {
+		return nil
+	}
+	return []lockledger.Option{lockledger.WithLabel(string(f.Label))}
+}
+
 // ProofFlag is embedded by the commands that can save a proof.
 type ProofFlag struct {
 	Proof string `placeholder:"FILE" help:"Save the proof in this new file, for lockledger verify."`

@@ -52,6 +52,7 @@ type runCommand struct {
 	WaitFlags
 	Shared bool          `help:"Take a shared lock, not an exclusive one."`
 	Lease  time.Duration `default:"5s" help:"How long the lock outlasts a silent holder: 1s to 5m. A tenth of it passes between SIGTERM and SIGKILL."`
+	LabelFlag
 	OnceFlags
 
 	outlived bool  // the command ran on after a signal
@@ -130,7 +131,7 @@ func (c *runCommand) hold(ctx context.Context, argv []string) error {
 	if err != nil {
 		return err
 	}
-	client, g, err := c.acquire(ctx, name, locks, lockledger.WithLease(c.Lease))
+	client, g, err := c.acquire(ctx, name, locks, append(c.labelled(), lockledger.WithLease(c.Lease))...)
 	if err != nil {
 		return err
 	}

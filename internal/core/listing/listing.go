@@ -4,8 +4,10 @@ package listing
 
 import (
 	"encoding/json"
+	"iter"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -26,6 +28,7 @@ type Ledger interface {
 	Has(wire.Position) bool
 	Fixed() uint64
 	Record(name []byte) (ledger.Record, bool)
+	Timed(*ledger.Record) iter.Seq2[ledger.Ticket, time.Duration]
 	Queues() int
 	Numbering() uint32
 	Queued(i int) (ledger.Record, bool)
@@ -42,21 +45,20 @@ type Ledger interface {
 type Server struct {
 	view View
 	env  core.Env
-	// scans holds who waits for each scan of the locks, by the session that it
-	// looks for, if any. They share it, so no number of askers multiplies the work.
-	scans  map[string][]core.Peer
+	// scans holds who waits for each scan of the locks. They share it, so no number of askers multiplies the work.
+	scans  map[subject][]core.Peer
 	stalls stalls
 	names  names
 }
 
 // New returns a Server that has no index of names until one is wanted.
 func New(view View, env core.Env) *Server {
-	return &Server{view: view, env: env, scans: map[string][]core.Peer{}}
+	return &Server{view: view, env: env, scans: map[subject][]core.Peer{}}
 }
 
 // OfLocks reports whether a query asks who holds or waits, which an old ledger would get wrong.
 func OfLocks(q *wire.Query) bool {
-	return q.Topic == "locks" || q.Topic == "session" || q.Topic == "lock"
+	return q.Topic == "locks" || q.Topic == "session" || q.Topic == "find" || q.Topic == "lock"
 }
 
 // Answer takes a query of any topic.
@@ -66,8 +68,14 @@ func (s *Server) Answer(to core.Peer, q *wire.Query) {
 		s.ListLocks(to, "")
 	case "session":
 		s.ListLocks(to, string(q.Argument))
+	case "find":
+		if wanted := (subject{searches: true}); s.decode(to, q, &wanted.Search) {
+			s.list(to, wanted)
+		}
 	case "lock":
-		s.ListLock(to, q.Argument)
+		if page := new(QueuePage); s.decode(to, q, page) {
+			s.respond(s.queue(page), to)
+		}
 	case "sessions":
 		s.ListSessions(to, string(q.Argument))
 	case wire.NamesTopic:
@@ -79,6 +87,15 @@ func (s *Server) Answer(to core.Peer, q *wire.Query) {
 	default:
 		s.env.Send(to, &wire.Response{Problem: "unknown topic"})
 	}
+}
+
+// decode reads a query's argument, and answers the query if that is malformed.
+func (s *Server) decode(from core.Peer, q *wire.Query, argument codec.Format) bool {
+	err := codec.Decode(q.Argument, argument)
+	if err != nil {
+		s.env.Send(from, &wire.Response{Problem: err.Error()})
+	}
+	return err == nil
 }
 
 // Response encodes the answer to a query.

@@ -1,9 +1,9 @@
 package listing
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
@@ -18,12 +18,13 @@ import (
 const (
 	MaxListed  = 100    // records, and tickets of a record asked for by name
 	MaxLongest = 16     // records that are listed for their length alone
+	MaxFound   = 10     // tickets of one record that a search, or a look for a session, lists
 	MaxCounted = 10_000 // tickets of one record
 	// A listing of all locks shows this many tickets of each record.
 	briefTickets = 3
 	// One turn looks at about this many queues and tickets.
 	scanStep = 1024
-	// This many sessions are looked for at once.
+	// This many sessions and searches are looked for at once.
 	maxScans = 4
 )
 
@@ -45,7 +46,8 @@ type Lock struct {
 	Stalled time.Duration `json:"stalled_ns"`
 	// Waited is at least how long its first waiter has waited, in whole seconds.
 	Waited  time.Duration `json:"waited_ns"`
-	Tickets []Ticket      `json:"tickets"` // the oldest, the first that waits, and those of a session that was asked for
+	Tickets []Ticket      `json:"tickets"`        // those that were asked for; in a ranked list also the oldest, and the first that waits
+	More    bool          `json:"more,omitempty"` // of those that were asked for
 }
 
 // Length counts the open tickets, up to MaxCounted.
@@ -61,6 +63,9 @@ func (l *Lock) CompareLength(other *Lock) int {
 	return cmp.Or(other.Waiters-l.Waiters, other.Holders-l.Holders)
 }
 
+// CompareName is the order of a search.
+func (l *Lock) CompareName(other *Lock) int { return bytes.Compare(l.Name, other.Name) }
+
 // Ticket is a place in a queue.
 type Ticket struct {
 	Number  uint64        `json:"ticket,string"`
@@ -70,53 +75,69 @@ type Ticket struct {
 	Key     sig.PublicKey `json:"key"`
 	Lease   time.Duration `json:"lease_ns"`
 	Evicted bool          `json:"evicted"` // or its key revoked
+	// Elapsed is how long its request has held all its records, or else has waited. It leaves out outages.
+	Elapsed time.Duration `json:"elapsed_ns"`
+	// Client is the name that the owner has given Key. A witness passes on the client's word for it, and Naming is the proof.
+	Client string        `json:"name"`
+	Naming sig.Signature `json:"naming,omitzero"`
+	Label  string        `json:"label"`
 }
 
-// ListLock answers with one record's queue.
-func (s *Server) ListLock(to core.Peer, name []byte) { s.respond(s.lockOf(name), to) }
-
-func (s *Server) lockOf(name []byte) *Locks {
-	r, ok := s.view.Ledger().Record(name)
+// queue lists a page of one record's tickets.
+func (s *Server) queue(page *QueuePage) *Locks {
+	r, ok := s.view.Ledger().Record([]byte(page.Name))
 	if !ok {
 		return &Locks{}
 	}
-	l := s.describe(&r, measure(&r), MaxListed, "")
+	l := measure(&r)
+	l.Name, l.Version = slices.Clone(r.Name), r.After.Version
+	for t, elapsed := range s.view.Ledger().Timed(&r) {
+		if l.More = len(l.Tickets) == MaxListed; l.More {
+			break
+		} else if t.Number > page.After {
+			l.Tickets = append(l.Tickets, s.ticket(t, elapsed))
+		}
+	}
 	s.timeQueue(&r, &l)
 	return &Locks{Locked: min(l.Length(), 1), Records: []Lock{l}}
 }
 
-// scanLocks lists the records on which a session has a ticket, or with no session all.
-func (s *Server) scanLocks(session string, found *Locks, next int) {
+// scanLocks goes on from a queue.
+func (s *Server) scanLocks(k *scan, next int) {
+	found, order := &k.found, (*Lock).Compare
+	if k.searches {
+		order = (*Lock).CompareName
+	}
 	for budget := scanStep; budget > 0 && next < s.view.Ledger().Queues(); next, budget = next+1, budget-1 {
 		r, ok := s.view.Ledger().Queued(next)
 		if !ok {
 			continue
 		}
 		l := measure(&r)
-		budget -= l.Length()
-		if session != "" && !queues(session, &r, l.Length()) {
+		if budget -= l.Length(); !s.covers(k, &r, l.Length()) {
 			continue
 		}
 		found.Locked++
 		s.timeQueue(&r, &l)
-		found.Records = s.rank(found.Records, MaxListed, (*Lock).Compare, &r, &l, session)
-		if session == "" {
-			found.Longest = s.rank(found.Longest, MaxLongest, (*Lock).CompareLength, &r, &l, session)
+		l.Name = r.Name
+		found.Records = s.rank(found.Records, MaxListed, order, &r, &l, k)
+		if k.subject == (subject{}) {
+			found.Longest = s.rank(found.Longest, MaxLongest, (*Lock).CompareLength, &r, &l, k)
 		}
 	}
 	if next < s.view.Ledger().Queues() {
-		s.env.Go(func() {}, func() { s.scanLocks(session, found, next) })
+		s.env.Go(func() {}, func() { s.scanLocks(k, next) })
 		return
 	}
-	if session == "" {
+	if k.subject == (subject{}) {
 		s.stalls.listed(found)
 	}
-	s.respond(found, s.scans[session]...)
-	delete(s.scans, session)
+	s.respond(found, s.scans[k.subject]...)
+	delete(s.scans, k.subject)
 }
 
 // rank puts a record into a sorted list, if it is among the first so many.
-func (s *Server) rank(list []Lock, limit int, compare func(a, b *Lock) int, r *ledger.Record, l *Lock, session string) []Lock {
+func (s *Server) rank(list []Lock, limit int, compare func(a, b *Lock) int, r *ledger.Record, l *Lock, k *scan) []Lock {
 	at := len(list)
 	for at > 0 && compare(l, &list[at-1]) < 0 {
 		at--
@@ -125,41 +146,28 @@ func (s *Server) rank(list []Lock, limit int, compare func(a, b *Lock) int, r *l
 	if at == limit || slices.ContainsFunc(list, func(l Lock) bool { return slices.Equal(l.Name, r.Name) }) {
 		return list
 	}
-	return slices.Insert(list[:min(len(list), limit-1)], at, s.describe(r, *l, briefTickets, session))
+	return slices.Insert(list[:min(len(list), limit-1)], at, s.describe(r, *l, k))
 }
 
 // ListLocks answers with the records on which a session has a ticket, or with no session all.
-func (s *Server) ListLocks(to core.Peer, session string) {
-	waiting, running := s.scans[session]
-	if len(waiting) >= maxAskers || !running && session != "" && len(s.scans) >= maxScans {
+func (s *Server) ListLocks(to core.Peer, session string) { s.list(to, subject{session: session}) }
+
+func (s *Server) list(to core.Peer, wanted subject) {
+	waiting, running := s.scans[wanted]
+	if len(waiting) >= maxAskers || !running && wanted != (subject{}) && len(s.scans) >= maxScans {
 		s.env.Send(to, &wire.Response{Problem: "too many are asking"})
 		return
 	}
-	s.startScan(session, to)
+	s.startScan(wanted, to)
 }
 
 // startScan joins the scan that is under way, if there is one.
-func (s *Server) startScan(session string, askers ...core.Peer) {
-	waiting, running := s.scans[session]
-	s.scans[session] = append(waiting, askers...)
+func (s *Server) startScan(wanted subject, askers ...core.Peer) {
+	waiting, running := s.scans[wanted]
+	s.scans[wanted] = append(waiting, askers...)
 	if !running {
-		s.scanLocks(session, new(Locks), 0)
+		s.scanLocks(&scan{subject: wanted, clients: map[wire.SessionID]bool{}}, 0)
 	}
-}
-
-func owns(session string, t ledger.Ticket) bool {
-	return session != "" && strings.HasPrefix(t.Session.String(), session)
-}
-
-// queues reports whether the session has one of a record's first tickets.
-func queues(session string, r *ledger.Record, tickets int) bool {
-	for t := range r.Tickets {
-		tickets--
-		if tickets < 0 || owns(session, t) {
-			return tickets >= 0
-		}
-	}
-	return false
 }
 
 func measure(r *ledger.Record) (l Lock) {
@@ -176,19 +184,29 @@ func measure(r *ledger.Record) (l Lock) {
 	return l
 }
 
-func (s *Server) describe(r *ledger.Record, l Lock, oldest int, session string) Lock {
+func (s *Server) describe(r *ledger.Record, l Lock, k *scan) Lock {
 	l.Name, l.Version = slices.Clone(r.Name), r.After.Version
-	place := 0
-	for t := range r.Tickets {
-		place++
-		if place > l.Length() {
+	place, found := 0, 0
+	for t, elapsed := range s.view.Ledger().Timed(r) {
+		if place++; place > l.Length() {
 			break
 		}
-		if place > oldest && place != l.Holders+1 && (len(l.Tickets) >= MaxListed || !owns(session, t)) {
-			continue
+		wanted := !l.More && s.wants(k, r, t)
+		if wanted {
+			found++
+			wanted, l.More = found <= MaxFound, found > MaxFound
 		}
-		h, _ := s.view.Ledger().Holder(t.Session)
-		l.Tickets = append(l.Tickets, Ticket{t.Number, t.Mode.String(), t.Held, t.Session.String(), h.Key, h.Lease, h.Barred})
+		if wanted || !k.searches && (place <= briefTickets || place == l.Holders+1) {
+			l.Tickets = append(l.Tickets, s.ticket(t, elapsed))
+		}
 	}
 	return l
+}
+
+func (s *Server) ticket(t ledger.Ticket, elapsed time.Duration) Ticket {
+	h, _ := s.view.Ledger().Holder(t.Session)
+	return Ticket{
+		Number: t.Number, Mode: t.Mode.String(), Held: t.Held, Elapsed: elapsed, Session: t.Session.String(), Key: h.Key, Lease: h.Lease, Evicted: h.Barred,
+		Client: h.Badge.Name, Naming: h.Badge.Signature, Label: h.Badge.Label,
+	}
 }

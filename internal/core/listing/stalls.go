@@ -66,7 +66,7 @@ func (s *stalls) listed(all *Locks) {
 
 // TimeQueues starts a listing of all locks, unless one is under way. Stalls are
 // timed as finely as this is called.
-func (s *Server) TimeQueues() { s.startScan("") }
+func (s *Server) TimeQueues() { s.startScan(subject{}) }
 
 // LongestStall returns the queue that had stood still longest at the last listing, or nil.
 func (s *Server) LongestStall() *Lock { return s.stalls.longest }

@@ -60,6 +60,9 @@ func (s *Session) start(f *wire.Frame) {
 		Cluster: s.file.ID, Short: s.short,
 		Cited: s.link.index, Lease: s.Lease, Role: credential.Role, Enrolment: credential.Signature,
 	}
+	if badge := s.Member.Badge; badge.Name+badge.Label != "" {
+		f.Badge = &badge
+	}
 	f.SignFirst(s.Member.Key, s.Signer)
 	s.stamp.Session, s.first = f.Session, new(f.Opener())
 	s.greetLeader()

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"unicode/utf8"
 
 	"github.com/lockledger/lockledger/internal/base/durable"
 	"github.com/lockledger/lockledger/internal/base/sig"
@@ -57,7 +58,7 @@ func LoadMember(dir string) (*cluster.Member, error) {
 	if c.Key != key.Public() {
 		return nil, fmt.Errorf("%s is for the key %s, but the key beside it is %s", path, c.Key, key.Public())
 	}
-	m := &cluster.Member{File: f, Key: key, Credential: c, Certificate: func() ([]byte, error) { return der, nil }}
+	m := &cluster.Member{File: f, Key: key, Credential: c, Badge: cluster.BadgeIn(cert), Certificate: func() ([]byte, error) { return der, nil }}
 	if c.Role.IsClient() {
 		files, err := loadTrust(dir, f)
 		if err != nil {
@@ -90,9 +91,16 @@ func profilesIn(dir string) string {
 // Issue writes the public part of a profile into dir: the cluster file, and
 // the certificate that gives key its role.
 func Issue(f *cluster.File, dir string, owner *sig.PrivateKey, key sig.PublicKey, role cluster.Role) error {
+	return IssueNamed(f, dir, owner, key, role, "")
+}
+
+// IssueNamed is Issue that also gives a client a name.
+func IssueNamed(f *cluster.File, dir string, owner *sig.PrivateKey, key sig.PublicKey, role cluster.Role, name string) error {
 	switch listed := f.ServerRole(key); {
 	case owner.Public() != f.Owner:
 		return fmt.Errorf("the cluster's owner is %s, not %s", f.Owner, owner.Public())
+	case len(name) > cluster.MaxClientName || !utf8.ValidString(name):
+		return fmt.Errorf("a client's name must be UTF-8, of at most %d bytes", cluster.MaxClientName)
 	case !key.Sound():
 		return cluster.ErrUnsound
 	case key == f.Owner:
@@ -102,7 +110,7 @@ func Issue(f *cluster.File, dir string, owner *sig.PrivateKey, key sig.PublicKey
 	case listed == 0 && !role.IsClient():
 		return fmt.Errorf("the cluster file lists no %s with the key %s", role, key)
 	}
-	der, err := cluster.Certify(owner, f.Enrol(owner, key, role))
+	der, err := cluster.Certify(owner, f.Enrol(owner, key, role), f.Name(owner, key, name))
 	if err != nil {
 		return err
 	}

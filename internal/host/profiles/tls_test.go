@@ -60,7 +60,7 @@ func TestMembersMeetWhateverTheirClocksSay(t *testing.T) {
 
 // posing is m with a certificate that signer made for the credential.
 func posing(m *cluster.Member, signer *sig.PrivateKey, c cluster.Credential) *cluster.Member {
-	return &cluster.Member{File: m.File, Key: m.Key, Certificate: func() ([]byte, error) { return cluster.Certify(signer, c) }}
+	return &cluster.Member{File: m.File, Key: m.Key, Certificate: func() ([]byte, error) { return cluster.Certify(signer, c, cluster.Badge{}) }}
 }
 
 func TestImpostorsGetNowhere(t *testing.T) {

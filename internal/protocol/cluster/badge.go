@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"fmt"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/sig"
@@ -27,6 +29,14 @@ func (b *Badge) Code(c *codec.Coder) {
 	}
 	c.String(&b.Label)
 	c.Require(len(b.Name) <= MaxClientName && len(b.Label) <= MaxLabel, "name or label too long")
+}
+
+// CheckLabel refuses a label that is too long, or is not text.
+func CheckLabel(label string) error {
+	if len(label) > MaxLabel || !utf8.ValidString(label) {
+		return fmt.Errorf("a label must be UTF-8, of at most %d bytes", MaxLabel)
+	}
+	return nil
 }
 
 // Size is an upper bound on the badge's encoding.

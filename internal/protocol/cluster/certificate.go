@@ -16,11 +16,12 @@ import (
 
 // A certificate holds its member's Credential as the URI
 // lockledger:ROLE:SIGNATURE, so that one file is all that the owner hands out.
+// If the member has a name, that is the common name, and the URI's query is the owner's signature for its Badge.
 const credentialScheme = "lockledger"
 
 // Certify makes the X.509 certificate for a credential. It is valid at all
 // times, because clocks may be wrong: membership ends only by revocation.
-func Certify(owner *sig.PrivateKey, c Credential) ([]byte, error) {
+func Certify(owner *sig.PrivateKey, c Credential, b Badge) ([]byte, error) {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: c.Key.String(), OrganizationalUnit: []string{c.Role.String()}},
 		NotBefore:   time.Unix(0, 0),
@@ -28,6 +29,9 @@ func Certify(owner *sig.PrivateKey, c Credential) ([]byte, error) {
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth},
 		URIs:        []*url.URL{{Scheme: credentialScheme, Opaque: fmt.Sprintf("%s:%x", c.Role, c.Signature[:])}},
+	}
+	if b.Name != "" {
+		template.Subject.CommonName, template.URIs[0].RawQuery = b.Name, fmt.Sprintf("%x", b.Signature[:])
 	}
 	issuer := &x509.Certificate{Subject: pkix.Name{CommonName: owner.Public().String()}}
 	return x509.CreateCertificate(rand.Reader, template, issuer, ed25519.PublicKey(c.Key[:]), owner.Standard())
@@ -43,6 +47,14 @@ func Unchecked(cert *x509.Certificate) (Credential, error) {
 	role, err := ParseRole(name)
 	c := Credential{Key: sig.PublicKey(key), Role: role}
 	return c, errors.Join(err, c.Signature.UnmarshalText([]byte(signature)))
+}
+
+// BadgeIn returns the name in a certificate, if it has one.
+func BadgeIn(cert *x509.Certificate) (b Badge) {
+	if len(cert.URIs) == 1 && b.Signature.UnmarshalText([]byte(cert.URIs[0].RawQuery)) == nil {
+		b.Name = cert.Subject.CommonName
+	}
+	return b
 }
 
 // ErrForeign refuses a certificate from outside the cluster.

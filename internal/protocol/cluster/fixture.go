@@ -99,6 +99,6 @@ func (x *Fixture) key(role Role, n int) *sig.PrivateKey {
 func (x *Fixture) member(role Role, n int) *Member {
 	key := x.key(role, n)
 	c := x.File.Enrol(x.Owner, key.Public(), role)
-	certificate := sync.OnceValues(func() ([]byte, error) { return Certify(x.Owner, c) })
+	certificate := sync.OnceValues(func() ([]byte, error) { return Certify(x.Owner, c, Badge{}) })
 	return &Member{File: x.File, Key: key, Credential: c, Certificate: certificate, Trust: new(Trust)}
 }

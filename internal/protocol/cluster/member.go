@@ -14,6 +14,7 @@ type Member struct {
 	File       *File
 	Key        *sig.PrivateKey
 	Credential Credential
+	Badge      Badge // for its sessions
 
 	Certificate func() ([]byte, error) // X.509, as DER
 

@@ -1,7 +1,6 @@
 package inspect
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -11,6 +10,8 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core/listing"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -19,15 +20,20 @@ import (
 // Locks lists the longest stalls and queues of the whole cluster, listing.MaxListed at most.
 // If only some shards answer, it returns theirs beside the error.
 func Locks(ctx context.Context, member *cluster.Member) (*listing.Locks, error) {
-	return list(ctx, member, wire.Query{Topic: "locks"})
+	return list(ctx, member, wire.Query{Topic: "locks"}, (*listing.Lock).Compare)
 }
 
 // LocksOf is Locks for the records that one session holds or waits for.
 func LocksOf(ctx context.Context, member *cluster.Member, session string) (*listing.Locks, error) {
-	return list(ctx, member, wire.Query{Topic: "session", Argument: []byte(session)})
+	return list(ctx, member, wire.Query{Topic: "session", Argument: []byte(session)}, (*listing.Lock).Compare)
 }
 
-func list(ctx context.Context, member *cluster.Member, q wire.Query) (*listing.Locks, error) {
+// Find is Locks for a page of a search. Its Locked counts the records of this page and all later ones.
+func Find(ctx context.Context, member *cluster.Member, search listing.Search) (*listing.Locks, error) {
+	return list(ctx, member, wire.Query{Topic: "find", Argument: codec.Append(nil, &search)}, (*listing.Lock).CompareName)
+}
+
+func list(ctx context.Context, member *cluster.Member, q wire.Query, order func(a, b *listing.Lock) int) (*listing.Locks, error) {
 	shards := make([]listing.Locks, len(member.File.Shards))
 	answered, err := eachShard(member, func(n int) error { return askFreshest(ctx, member, n, q, &shards[n]) })
 	if !answered {
@@ -37,13 +43,35 @@ func list(ctx context.Context, member *cluster.Member, q wire.Query) (*listing.L
 	for _, s := range shards {
 		all.Locked, all.Records, all.Longest = all.Locked+s.Locked, append(all.Records, s.Records...), append(all.Longest, s.Longest...)
 	}
-	all.Records = first(all.Records, listing.MaxListed, (*listing.Lock).Compare)
+	all.Records = first(all.Records, listing.MaxListed, order)
 	all.Longest = first(all.Longest, listing.MaxLongest, (*listing.Lock).CompareLength)
+	checkNames(member.File, all)
 	return all, err
 }
 
+// checkNames removes each client's name that the owner has not signed.
+func checkNames(file *cluster.File, locks *listing.Locks) {
+	type claim struct {
+		key   sig.PublicKey
+		badge cluster.Badge
+	}
+	proved := map[claim]bool{}
+	for _, l := range slices.Concat(locks.Records, locks.Longest) {
+		for i := range l.Tickets {
+			t := &l.Tickets[i]
+			c := claim{t.Key, cluster.Badge{Name: t.Client, Signature: t.Naming}}
+			if _, checked := proved[c]; !checked {
+				proved[c] = t.Client != "" && file.Named(c.key, c.badge)
+			}
+			if t.Naming = (sig.Signature{}); !proved[c] {
+				t.Client = ""
+			}
+		}
+	}
+}
+
 func first(locks []listing.Lock, n int, compare func(a, b *listing.Lock) int) []listing.Lock {
-	slices.SortFunc(locks, func(a, b listing.Lock) int { return cmp.Or(compare(&a, &b), bytes.Compare(a.Name, b.Name)) })
+	slices.SortFunc(locks, func(a, b listing.Lock) int { return cmp.Or(compare(&a, &b), a.CompareName(&b)) })
 	return locks[:min(len(locks), n)]
 }
 
@@ -63,8 +91,15 @@ func eachShard(member *cluster.Member, ask func(shard int) error) (answered bool
 
 // Lock lists one record, or none if no request has ever named it.
 func Lock(ctx context.Context, member *cluster.Member, name string) (*listing.Locks, error) {
-	q, locks := wire.Query{Topic: "lock", Argument: []byte(name)}, new(listing.Locks)
-	return locks, askFreshest(ctx, member, int(member.File.ShardOf(q.Argument)), q, locks)
+	return Queue(ctx, member, listing.QueuePage{Name: name})
+}
+
+// Queue is Lock for any page of the record's tickets.
+func Queue(ctx context.Context, member *cluster.Member, page listing.QueuePage) (*listing.Locks, error) {
+	q, locks := wire.Query{Topic: "lock", Argument: codec.Append(nil, &page)}, new(listing.Locks)
+	err := askFreshest(ctx, member, int(member.File.ShardOf([]byte(page.Name))), q, locks)
+	checkNames(member.File, locks)
+	return locks, err
 }
 
 // askFreshest passes over a witness that is catching up, whose answer would be old news.
