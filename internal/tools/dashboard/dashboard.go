@@ -35,8 +35,10 @@ type dashboard struct {
 	evidence *cached[[]*evidence.Verdict]
 	queues   *cached[*queues]
 
-	records, sessions *shelf[*listing.Locks]
-	timelines         *shelf[*replay]
+	records   *shelf[listing.QueuePage, *listing.Locks]
+	sessions  *shelf[string, *listing.Locks]
+	searches  *shelf[listing.Search, *listing.Locks]
+	timelines *shelf[string, *replay]
 }
 
 // Serve answers browsers on l until ctx ends. The cluster need not be up.
@@ -51,6 +53,7 @@ func Serve(ctx context.Context, l *Listener, member *cluster.Member) error {
 	d.queues = newCached(ctx, sampleEvery, (&waitTimer{monitor: d.monitor}).fetch)
 	d.records = newShelf(ctx, maxLookups, d.fetchRecord)
 	d.sessions = newShelf(ctx, maxLookups, d.fetchSession)
+	d.searches = newShelf(ctx, maxLookups, d.fetchFound)
 	d.timelines = newShelf(ctx, maxTimelines, func(name string) fetch[*replay] { return (&follower{member: member, name: name}).advance })
 	background.Go(func() { d.monitor.sample(ctx) })
 	background.Go(func() { d.monitor.probe(ctx) })
@@ -71,16 +74,23 @@ func (d *dashboard) fetchHottest(ctx context.Context) ([]inspect.Hot, error) {
 
 func (d *dashboard) shardOf(name string) int { return int(d.member.File.ShardOf([]byte(name))) }
 
-func (d *dashboard) fetchRecord(name string) fetch[*listing.Locks] {
+func (d *dashboard) fetchRecord(page listing.QueuePage) fetch[*listing.Locks] {
 	return func(ctx context.Context) (*listing.Locks, error) {
-		locks, err := inspect.Lock(ctx, d.member.Newest(), name)
-		return locks, cmp.Or(d.monitor.outage(d.shardOf(name)), err)
+		locks, err := inspect.Queue(ctx, d.member.Newest(), page)
+		return locks, cmp.Or(d.monitor.outage(d.shardOf(page.Name)), err)
 	}
 }
 
 func (d *dashboard) fetchSession(id string) fetch[*listing.Locks] {
 	return func(ctx context.Context) (*listing.Locks, error) {
 		locks, err := inspect.LocksOf(ctx, d.member.Newest(), id)
+		return locks, cmp.Or(d.monitor.outage(), ofSomeShards(locks != nil, err))
+	}
+}
+
+func (d *dashboard) fetchFound(search listing.Search) fetch[*listing.Locks] {
+	return func(ctx context.Context) (*listing.Locks, error) {
+		locks, err := inspect.Find(ctx, d.member.Newest(), search)
 		return locks, cmp.Or(d.monitor.outage(), ofSomeShards(locks != nil, err))
 	}
 }
@@ -93,6 +103,8 @@ type overview struct {
 	Queues   answer[*queues]
 
 	Holders  answer[*recordQueue]
+	Page     answer[*recordQueue] // of the record's tickets
+	Found    answer[*found]
 	Timeline answer[*window]
 	Places   answer[*places]
 }
@@ -105,7 +117,8 @@ func (d *dashboard) page(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	hottest, verdicts, queues := d.hottest.ask(), d.evidence.ask(), d.queues.ask()
-	record, timeline, session := d.records.ask(f.Record), d.timelines.ask(f.Record), d.sessions.ask(f.Session)
+	record, timeline, session := d.records.ask(listing.QueuePage{Name: f.Record}), d.timelines.ask(f.Record), d.sessions.ask(f.Session)
+	page, search := d.records.ask(listing.QueuePage{Name: f.Record, After: f.Behind}), d.searches.ask(f.Search)
 	// One status decides both the banner and what is withheld, or a page could show figures under "Not serving".
 	held, health := verdicts(), d.monitor.health()
 	outage, recordOutage := outageIn(health.Cluster), outageIn(health.Cluster, d.shardOf(f.Record))
@@ -115,6 +128,8 @@ func (d *dashboard) page(w http.ResponseWriter, r *http.Request) {
 		Evidence: derive(held, listPieces),
 		Queues:   queues().unless(outage),
 		Holders:  derive(record().unless(recordOutage), newRecordQueue),
+		Page:     derive(page().unless(recordOutage), newRecordQueue),
+		Found:    derive(search().unless(outage), newFound),
 		Timeline: derive(timeline().unless(recordOutage), func(r *replay) *window { return r.page(f.Ticket, held.Value) }),
 		Places:   derive(session().unless(outage), func(l *listing.Locks) *places { return placesOf(f.Session, l) }),
 		health:   health,

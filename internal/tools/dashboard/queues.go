@@ -86,10 +86,11 @@ func (t *waitTimer) time(locks *listing.Locks, asked, answered time.Time) *queue
 	return all
 }
 
-// recordQueue is the front of one record's queue.
+// recordQueue is a page of one record's queue.
 type recordQueue struct {
 	queue
 	Front []listing.Ticket
+	Next  uint64 // the last ticket in Front, if more follow
 }
 
 // newRecordQueue returns nil if there is no such record.
@@ -98,7 +99,11 @@ func newRecordQueue(locks *listing.Locks) *recordQueue {
 		return nil
 	}
 	l := locks.Records[0]
-	return &recordQueue{queue{Lock: l}, l.Tickets[:min(len(l.Tickets), listed)]}
+	q := &recordQueue{queue: queue{Lock: l}, Front: l.Tickets}
+	if len(l.Tickets) > listed {
+		q.Front, q.Next = l.Tickets[:listed], l.Tickets[listed-1].Number
+	}
+	return q
 }
 
 // places is where one session stands in the queues.
@@ -120,4 +125,23 @@ func placesOf(session string, locks *listing.Locks) *places {
 		}
 	}
 	return p
+}
+
+// found is a page of a search.
+type found struct {
+	Rows     []place
+	CutShort bool   // some record has more tickets that fit
+	Later    int    // records
+	Next     string // the last one in Rows
+}
+
+func newFound(locks *listing.Locks) *found {
+	f := &found{Later: locks.Locked - len(locks.Records)}
+	for _, l := range locks.Records {
+		f.Next, f.CutShort = string(l.Name), f.CutShort || l.More
+		for _, t := range l.Tickets {
+			f.Rows = append(f.Rows, place{t, queue{Lock: l, Record: f.Next}})
+		}
+	}
+	return f
 }

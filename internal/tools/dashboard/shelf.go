@@ -15,13 +15,13 @@ const (
 	shelved = time.Minute
 )
 
-// shelf holds a bounded number of cached answers, each about one record or session.
-type shelf[T any] struct {
+// shelf holds a bounded number of cached answers, each about one record, session or search.
+type shelf[K comparable, T any] struct {
 	room int
-	open func(key string) (*cached[T], context.CancelFunc)
+	open func(key K) (*cached[T], context.CancelFunc)
 
 	mu    sync.Mutex
-	items map[string]*item[T]
+	items map[K]*item[T]
 }
 
 type item[T any] struct {
@@ -31,16 +31,17 @@ type item[T any] struct {
 	expiry *time.Timer
 }
 
-func newShelf[T any](ctx context.Context, room int, fetchOf func(key string) fetch[T]) *shelf[T] {
-	return &shelf[T]{room: room, items: map[string]*item[T]{}, open: func(key string) (*cached[T], context.CancelFunc) {
+func newShelf[K comparable, T any](ctx context.Context, room int, fetchOf func(key K) fetch[T]) *shelf[K, T] {
+	return &shelf[K, T]{room: room, items: map[K]*item[T]{}, open: func(key K) (*cached[T], context.CancelFunc) {
 		ctx, stop := context.WithCancel(ctx)
 		return newCached(ctx, sampleEvery, fetchOf(key)), stop
 	}}
 }
 
 // ask is cached.ask. An empty key has no answer.
-func (s *shelf[T]) ask(key string) func() answer[T] {
-	if key == "" {
+func (s *shelf[K, T]) ask(key K) func() answer[T] {
+	var empty K
+	if key == empty {
 		return func() (none answer[T]) { return none }
 	}
 	s.mu.Lock()
@@ -62,7 +63,7 @@ func (s *shelf[T]) ask(key string) func() answer[T] {
 	return it.ask()
 }
 
-func (s *shelf[T]) makeRoom() bool {
+func (s *shelf[K, T]) makeRoom() bool {
 	for key, it := range s.items {
 		if len(s.items) == s.room && time.Since(it.asked) > inView {
 			s.remove(key)
@@ -71,13 +72,13 @@ func (s *shelf[T]) makeRoom() bool {
 	return len(s.items) < s.room
 }
 
-func (s *shelf[T]) remove(key string) {
+func (s *shelf[K, T]) remove(key K) {
 	s.items[key].expiry.Stop()
 	s.items[key].stop()
 	delete(s.items, key)
 }
 
-func (s *shelf[T]) expire(key string, it *item[T]) {
+func (s *shelf[K, T]) expire(key K, it *item[T]) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.items[key] == it {
