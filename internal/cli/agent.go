@@ -29,6 +29,7 @@ func init() {
 
 type agentCommand struct {
 	ProfileFlag
+	LabelFlag
 	Socket    string        `xor:"listen" placeholder:"PATH" help:"The Unix socket (default: agent.sock in the profile)."`
 	Listen    string        `xor:"listen" placeholder:"ADDRESS" help:"Serve TCP on this loopback address instead, to callers with the token."`
 	TokenFile string        `placeholder:"FILE" help:"The token for --listen, made if missing (default: agent.token in the profile)."`
@@ -55,7 +56,7 @@ func (c *agentCommand) Validate() error {
 func (c *agentCommand) Run(ctx context.Context) error {
 	a, err := agent.Open(ctx, c.Profile, agent.Limits{Grants: c.MaxGrants, Age: c.MaxAge, Lease: c.Lease}, func(e lockledger.Evidence) {
 		fmt.Fprintf(os.Stderr, "lockledger: evidence: %s Kept in: %s\n", e.Summary, cmp.Or(e.Path, fmt.Sprint("nowhere: ", e.Err)))
-	})
+	}, c.labelled()...)
 	if err != nil {
 		return err
 	}

@@ -19,12 +19,17 @@ T = TypeVar("T")
 class Agent:
     """A client of `lockledger agent`. Any number of threads and forked processes may share one."""
 
-    def __init__(self, at: str | tuple[str, int], token: str = "") -> None:
-        """Takes the path of the agent's socket, or its host and port and its token."""
-        self._transport = Transport(at, token)
+    def __init__(self, at: str | tuple[str, int], token: str = "", *, label: str = "") -> None:
+        """Takes the path of the agent's socket, or its host and port and its token.
+
+        `lockledger locks` shows the label beside this client's locks, in place of the agent's own.
+        """
+        self._transport, self._label = Transport(at, token), label
 
     def call(self, method: str, body: object, timeout: float | None = None) -> Any:
         """Makes one of the calls in agent.proto, once."""
+        if self._label and method in ("Acquire", "Apply", "Get") and isinstance(body, dict):
+            body = {"label": self._label} | body
         return self._transport.call(method, body, timeout)
 
     def get(self, names: list[str], timeout: float | None = None) -> list[str | None]:

@@ -1,14 +1,15 @@
 """Reads, changes, conditions and the example."""
 
 import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timezone
 from typing import Any
 
-from lockledger import AgentError, Grant
+from lockledger import Agent, AgentError, Grant
 from transfer import Refused, post
 
-from .rig import CLUSTER, AgentTest, Program, agent, put
+from .rig import BINARY, CLUSTER, SOCKET, AgentTest, Program, agent, put
 
 
 class CallsTest(AgentTest):
@@ -34,6 +35,11 @@ class CallsTest(AgentTest):
         self.assertEqual(second.writes, [("fed/a", "5", None, 2), ("fed/b", "", b"\xff", 2)])
         self.assertEqual([c.writes for c in agent.changes("fed/", first.cursor, until_now=True)], [second.writes])
         self.assertEqual([c.writes for c in agent.changes("fed/", second.cursor, until_now=True, progress=True)], [[]])
+
+    def test_locks_shows_the_label(self) -> None:
+        with Agent(SOCKET, label="settle-3").acquire({"exclusive": ["labelled"]}):
+            shown = subprocess.check_output([BINARY, "locks", "--profile", f"{CLUSTER}/reader", "labelled"], text=True)
+        self.assertRegex(shown, "holds .* settle-3")
 
     def test_each_transfer_is_posted_once_though_the_agent_is_killed(self) -> None:
         now = datetime.now(timezone.utc)

@@ -16,15 +16,21 @@ export { type Address, AgentError, type Change, Grant, type Issued, type JobID, 
 /** A client of `lockledger agent`. */
 export class Agent {
   readonly #transport: Transport;
+  readonly #label: string | undefined;
 
-  /** Takes the path of the agent's socket, or where it listens and its token. */
-  constructor(at: Address) {
+  /**
+   * Takes the path of the agent's socket, or where it listens and its token.
+   * `lockledger locks` shows the label beside this client's locks, in place of the agent's own.
+   */
+  constructor(at: Address, { label }: { label?: string } = {}) {
     this.#transport = new Transport(at);
+    this.#label = label;
   }
 
   /** Makes one of the calls in agent.proto, once. */
   call<M extends keyof Calls>(method: M, body: Calls[M][0], signal?: AbortSignal): Promise<Calls[M][1]> {
-    return this.#transport.call(method, body, signal);
+    const labelled = this.#label && ["Acquire", "Apply", "Get"].includes(method);
+    return this.#transport.call(method, labelled ? { label: this.#label, ...body } : body, signal);
   }
 
   /** Reads records at one moment. One that has no value is undefined. */

@@ -36,7 +36,7 @@ func TestAgent(t *testing.T) {
 		"eviction": testEviction, "chosen age": testChosenAge, "written twice": testWrittenTwice, "compression": testCompression,
 		"large requests": testLargeRequests, "stalled uploads": testStalledUploads, "reflection": testReflection, "metrics": testMetrics,
 		"list": testList, "own refusals": testOwnRefusalsAreMarked, "oversized by its id": testOversizedByItsID, "late retry": testRetryPastTheRetention,
-		"few open files": testFewOpenFiles, "idle connections": testIdleConnections, "half close": testHalfClose, "changes": testChanges,
+		"few open files": testFewOpenFiles, "idle connections": testIdleConnections, "half close": testHalfClose, "changes": testChanges, "labels": testLabels,
 		"outcomes": testOutcomes, "bad dates": testBadDates, "strict JSON": testNoConditionIsPassedOverInJSON, "strict gRPC": testNoConditionIsPassedOverInGRPC,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, c) })

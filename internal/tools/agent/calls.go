@@ -61,11 +61,19 @@ func (a *Agent) Acquire(ctx context.Context, r *agentpb.AcquireRequest) (*agentp
 	}
 	acquire := func(ctx context.Context, locks ...lockledger.Lock) (g *lockledger.Grant, err error) {
 		try := func(ctx context.Context) error {
-			client, err := a.sessions.withLease(ctx, time.Duration(r.LeaseMs)*time.Millisecond)
-			if err == nil && r.NoWait {
+			client, giveBack, err := a.sessions.borrow(ctx, time.Duration(r.LeaseMs)*time.Millisecond, r.Label)
+			switch {
+			case err != nil:
+				return err
+			case r.NoWait:
 				g, err = client.TryAcquire(ctx, locks...)
-			} else if err == nil {
+			default:
 				g, err = client.Acquire(ctx, locks...)
+			}
+			if err != nil {
+				giveBack()
+			} else if client != a.sessions.usual {
+				a.holds.afterDiscard.Store(g, giveBack)
 			}
 			return err
 		}
@@ -167,9 +175,11 @@ func reading[Request any, Reply proto.Message](ctx context.Context, a *Agent, ne
 
 func (a *Agent) read(ctx context.Context, r *agentpb.GetRequest) (*agentpb.GetResponse, error) {
 	var result *lockledger.Result
-	if err := patient.Insist(ctx, patient.Began(ctx), func(ctx context.Context) (err error) {
-		result, err = a.sessions.usual.Read(ctx, r.Names...)
-		return err
+	if err := patient.Insist(ctx, patient.Began(ctx), func(ctx context.Context) error {
+		return a.sessions.use(ctx, r.Label, func(client *lockledger.Client) (err error) {
+			result, err = client.Read(ctx, r.Names...)
+			return err
+		})
 	}); err != nil {
 		return nil, err
 	}

@@ -40,3 +40,5 @@ func (a *Agent) MayHaveWaited() time.Duration {
 
 // StampOf returns what Stamp answered that long ago.
 func (a *Agent) StampOf(ago time.Duration) string { return a.stamp(shell.Now() - ago) }
+
+const MaxLabelled = maxLabelled

@@ -46,9 +46,10 @@ type hold struct {
 }
 
 type holds struct {
-	limits   Limits
-	stopping context.Context
-	stop     context.CancelFunc
+	limits       Limits
+	afterDiscard sync.Map // of func(), by grant
+	stopping     context.Context
+	stop         context.CancelFunc
 
 	mu      sync.Mutex
 	open    int        // grants waited for, held or on their way back
@@ -125,6 +126,9 @@ func (t *holds) discard(g *lockledger.Grant) {
 	ended, cancel := context.WithCancel(context.Background())
 	cancel()
 	_ = g.Release(ended) // the locks go back all the same
+	if then, ok := t.afterDiscard.LoadAndDelete(g); ok {
+		then.(func())()
+	}
 	t.leave()
 }
 

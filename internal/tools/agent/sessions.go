@@ -3,69 +3,163 @@ package agent
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/singleflight"
-
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// sessions has a client for each lease in use, since a lease belongs to a whole
-// session. Leases go up in doublings, so that callers cannot open more than ten.
+// Each client has links of its own, so only this many have a caller's label at a time.
+const maxLabelled = 32
+
+// sessions has a client for each lease and label in use, since those belong to a whole session.
+// Leases go up in doublings, so that callers without labels cannot open more than ten.
 type sessions struct {
-	usual   *lockledger.Client
-	lease   time.Duration // the usual client's, and the shortest
-	open    func(lease time.Duration) (*lockledger.Client, error)
-	opening singleflight.Group
-	longer  sync.Map // of *lockledger.Client, by lease
+	usual *lockledger.Client
+	lease time.Duration // the usual client's, and the shortest
+	open  func(terms) (*lockledger.Client, error)
+
+	mu      sync.Mutex
+	others  []*borrowed // the one that was borrowed last is last
+	closing sync.WaitGroup
 }
 
-// withLease returns a client whose lease is at least that long.
-func (s *sessions) withLease(ctx context.Context, atLeast time.Duration) (*lockledger.Client, error) {
-	if atLeast <= s.lease {
-		return s.usual, nil
+// terms are what a caller can choose of its session. An empty label is the agent's own.
+type terms struct {
+	lease time.Duration
+	label string
+}
+
+type borrowed struct {
+	terms
+	users  int
+	opened chan struct{}
+	client *lockledger.Client // these two are set by then, under sessions.mu
+	err    error
+}
+
+// borrow returns a client whose lease is at least that long, until giveBack. It has the
+// label too, unless too many others are in use: a label is no reason to fail a call.
+func (s *sessions) borrow(ctx context.Context, atLeast time.Duration, label string) (_ *lockledger.Client, giveBack func(), _ error) {
+	if err := cluster.CheckLabel(label); err != nil {
+		return nil, nil, fmt.Errorf("%w: %w", lockledger.ErrInvalid, err)
+	} else if atLeast > wire.MaxLease {
+		return nil, nil, fmt.Errorf("%w: a lease of %v; the limit is %v", lockledger.ErrInvalid, atLeast, wire.MaxLease)
 	}
-	if atLeast > wire.MaxLease {
-		return nil, fmt.Errorf("%w: a lease of %v; the limit is %v", lockledger.ErrInvalid, atLeast, wire.MaxLease)
+	wanted := terms{s.lease, label}
+	for wanted.lease < atLeast {
+		wanted.lease = min(2*wanted.lease, wire.MaxLease)
 	}
-	lease := s.lease
-	for lease < atLeast {
-		lease = min(2*lease, wire.MaxLease)
+	b := s.enter(wanted)
+	if b == nil {
+		b = s.enter(terms{lease: wanted.lease})
+	}
+	if b == nil {
+		return s.usual, func() {}, nil
 	}
 	select {
 	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	case opened := <-s.opening.DoChan(lease.String(), func() (any, error) {
-		if c, ok := s.longer.Load(lease); ok {
-			return c, nil
+		s.leave(b)
+		return nil, nil, context.Cause(ctx)
+	case <-b.opened:
+		return b.client, func() { s.leave(b) }, b.err
+	}
+}
+
+// use runs a call that keeps no lock.
+func (s *sessions) use(ctx context.Context, label string, call func(*lockledger.Client) error) error {
+	client, giveBack, err := s.borrow(ctx, 0, label)
+	if err != nil {
+		return err
+	}
+	defer giveBack()
+	return call(client)
+}
+
+// enter counts a user of the client with those terms, and opens that if need be. It returns nil for the usual terms, or if there is no room.
+func (s *sessions) enter(wanted terms) *borrowed {
+	if wanted == (terms{lease: s.lease}) {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	b := s.take(func(b *borrowed) bool { return b.terms == wanted })
+	if b == nil {
+		if wanted.label != "" && !s.makeRoom() {
+			return nil
 		}
-		c, err := s.open(lease)
-		if err == nil {
-			s.longer.Store(lease, c)
-		}
-		return c, err
-	}):
-		return opened.Val.(*lockledger.Client), opened.Err
+		b = &borrowed{terms: wanted, opened: make(chan struct{})}
+		go s.start(b)
+	}
+	b.users++
+	s.others = append(s.others, b)
+	return b
+}
+
+func (s *sessions) leave(b *borrowed) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	b.users--
+}
+
+// take removes the first client that fits from the list.
+func (s *sessions) take(fits func(*borrowed) bool) (b *borrowed) {
+	if i := slices.IndexFunc(s.others, fits); i >= 0 {
+		b = s.others[i]
+		s.others = slices.Delete(s.others, i, i+1)
+	}
+	return b
+}
+
+// makeRoom closes the labelled client that has been idle longest, if there are too many.
+func (s *sessions) makeRoom() bool {
+	labelled := 0
+	for _, b := range s.others {
+		labelled += min(len(b.label), 1)
+	}
+	if labelled < maxLabelled {
+		return true
+	}
+	idle := s.take(func(b *borrowed) bool { return b.label != "" && b.users == 0 })
+	if idle != nil {
+		s.closing.Go(idle.close)
+	}
+	return idle != nil
+}
+
+func (s *sessions) start(b *borrowed) {
+	client, err := s.open(b.terms)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if b.client, b.err = client, err; err != nil {
+		s.take(func(other *borrowed) bool { return other == b })
+	}
+	close(b.opened)
+}
+
+func (b *borrowed) close() {
+	if <-b.opened; b.err == nil {
+		b.client.Close()
 	}
 }
 
 // stalled reports whether a shard's answer to any of them is overdue.
 func (s *sessions) stalled(shard uint16) bool {
-	for _, c := range s.longer.Range {
-		if c.(*lockledger.Client).Shard(int(shard)).Stalled() {
-			return true
-		}
-	}
-	return s.usual.Shard(int(shard)).Stalled()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.usual.Shard(int(shard)).Stalled() ||
+		slices.ContainsFunc(s.others, func(b *borrowed) bool { return b.client != nil && b.client.Shard(int(shard)).Stalled() })
 }
 
 func (s *sessions) close() {
-	var closing sync.WaitGroup
-	for _, c := range s.longer.Range {
-		closing.Go(func() { c.(*lockledger.Client).Close() })
+	s.mu.Lock()
+	for _, b := range s.others {
+		s.closing.Go(b.close)
 	}
+	s.mu.Unlock()
 	s.usual.Close()
-	closing.Wait()
+	s.closing.Wait()
 }

@@ -5,7 +5,8 @@ import { type ChildProcess, spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { createInterface } from "node:readline";
 import { test } from "node:test";
-import { agent, limit, put, restartAgent, server, socket, stop } from "./rig.js";
+import { Agent } from "../agent.js";
+import { agent, binary, dir, limit, put, restartAgent, server, socket, stop } from "./rig.js";
 
 const issued = new Date().toISOString();
 
@@ -23,6 +24,13 @@ test("changes come once, with their old values", limit, async () => {
     rest.push(commit.once);
   }
   assert.deepEqual(rest, ["fed-2"]);
+});
+
+test("locks shows the label", limit, async () => {
+  const grant = await new Agent(socket, { label: "settle-3" }).acquire({ exclusive: ["labelled"] });
+  const { stdout } = spawnSync(binary, ["locks", "--profile", `${dir}/c/reader`, "labelled"], { encoding: "utf8" });
+  await grant.release();
+  assert.match(stdout, /holds .* settle-3/);
 });
 
 test("each transfer is posted once, though a worker and the agent are killed", limit, async () => {

@@ -41,7 +41,7 @@ type AcquireRequest struct {
 	Proof bool `protobuf:"varint,7,opt,name=proof,proto3" json:"proof,omitempty"`
 	// The grant outlasts a loss of the cluster for most of this time, and its locks
 	// outlast the agent for all of it. Up to 300,000. The agent doubles its --lease,
-	// by default 5,000, until that is at least as long. Callers with the same lease
+	// by default 5,000, until that is at least as long. Callers with the same lease and label
 	// share a session, so `lockledger evict` stops them all until the agent restarts.
 	LeaseMs uint32 `protobuf:"varint,8,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
 	// The grant is lost this long after it was made, however often it is renewed.
@@ -53,7 +53,10 @@ type AcquireRequest struct {
 	// With `once`: when the job was issued, the same in every delivery. The job is then never done twice. One that
 	// is older than all that the cluster remembers is deadline_exceeded, with the reason too-old. A date before
 	// 2000, or over a minute ahead, is invalid.
-	Issued        *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=issued,proto3" json:"issued,omitempty"`
+	Issued *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=issued,proto3" json:"issued,omitempty"`
+	// What `lockledger locks` and the dashboard show beside these locks, in up to 100 bytes. If it is empty,
+	// or 32 other labels are in use, they show the agent's own. Each label has a session of its own.
+	Label         string `protobuf:"bytes,12,opt,name=label,proto3" json:"label,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +166,13 @@ func (x *AcquireRequest) GetIssued() *timestamppb.Timestamp {
 		return x.Issued
 	}
 	return nil
+}
+
+func (x *AcquireRequest) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
 }
 
 // Moment is a time that means the same however long a call takes to arrive, and whatever the time of day is.
@@ -395,9 +405,11 @@ func (*Record_Text) isRecord_Value() {}
 type GetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Up to 4,096.
-	Names         []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
-	Text          bool     `protobuf:"varint,2,opt,name=text,proto3" json:"text,omitempty"`
-	Proof         bool     `protobuf:"varint,3,opt,name=proof,proto3" json:"proof,omitempty"`
+	Names []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	Text  bool     `protobuf:"varint,2,opt,name=text,proto3" json:"text,omitempty"`
+	Proof bool     `protobuf:"varint,3,opt,name=proof,proto3" json:"proof,omitempty"`
+	// As in AcquireRequest.
+	Label         string `protobuf:"bytes,4,opt,name=label,proto3" json:"label,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -451,6 +463,13 @@ func (x *GetRequest) GetProof() bool {
 		return x.Proof
 	}
 	return false
+}
+
+func (x *GetRequest) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
 }
 
 type GetResponse struct {
@@ -514,9 +533,10 @@ type ApplyRequest struct {
 	Once  *string `protobuf:"bytes,2,opt,name=once,proto3,oneof" json:"once,omitempty"`
 	Text  bool    `protobuf:"varint,3,opt,name=text,proto3" json:"text,omitempty"`
 	Proof bool    `protobuf:"varint,4,opt,name=proof,proto3" json:"proof,omitempty"`
-	// These two are as in AcquireRequest.
+	// These three are as in AcquireRequest.
 	FirstTried    *Moment                `protobuf:"bytes,5,opt,name=first_tried,json=firstTried,proto3" json:"first_tried,omitempty"`
 	Issued        *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=issued,proto3" json:"issued,omitempty"`
+	Label         string                 `protobuf:"bytes,7,opt,name=label,proto3" json:"label,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -591,6 +611,13 @@ func (x *ApplyRequest) GetIssued() *timestamppb.Timestamp {
 		return x.Issued
 	}
 	return nil
+}
+
+func (x *ApplyRequest) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
 }
 
 type Change struct {
@@ -2167,7 +2194,7 @@ var File_lockledger_v1_agent_proto protoreflect.FileDescriptor
 
 const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x19lockledger/v1/agent.proto\x12\rlockledger.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe9\x02\n" +
+	"\x19lockledger/v1/agent.proto\x12\rlockledger.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xff\x02\n" +
 	"\x0eAcquireRequest\x12\x1c\n" +
 	"\texclusive\x18\x01 \x03(\tR\texclusive\x12\x16\n" +
 	"\x06shared\x18\x02 \x03(\tR\x06shared\x12\x17\n" +
@@ -2182,7 +2209,8 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\vfirst_tried\x18\n" +
 	" \x01(\v2\x15.lockledger.v1.MomentR\n" +
 	"firstTried\x122\n" +
-	"\x06issued\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\x06issuedB\a\n" +
+	"\x06issued\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\x06issued\x12\x14\n" +
+	"\x05label\x18\f \x01(\tR\x05labelB\a\n" +
 	"\x05_once\"5\n" +
 	"\x06Moment\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\tR\x05stamp\x12\x15\n" +
@@ -2201,19 +2229,20 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\x04text\x18\x02 \x01(\tH\x00R\x04text\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\x04R\x05tokenB\a\n" +
-	"\x05value\"L\n" +
+	"\x05value\"b\n" +
 	"\n" +
 	"GetRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\bR\x04text\x12\x14\n" +
-	"\x05proof\x18\x03 \x01(\bR\x05proof\"\xc8\x01\n" +
+	"\x05proof\x18\x03 \x01(\bR\x05proof\x12\x14\n" +
+	"\x05label\x18\x04 \x01(\tR\x05label\"\xc8\x01\n" +
 	"\vGetResponse\x12A\n" +
 	"\arecords\x18\x01 \x03(\v2'.lockledger.v1.GetResponse.RecordsEntryR\arecords\x12\x19\n" +
 	"\x05proof\x18\x02 \x01(\fH\x00R\x05proof\x88\x01\x01\x1aQ\n" +
 	"\fRecordsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +
 	"\x05value\x18\x02 \x01(\v2\x15.lockledger.v1.RecordR\x05value:\x028\x01B\b\n" +
-	"\x06_proof\"\xf7\x01\n" +
+	"\x06_proof\"\x8d\x02\n" +
 	"\fApplyRequest\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.lockledger.v1.ChangeR\achanges\x12\x17\n" +
 	"\x04once\x18\x02 \x01(\tH\x00R\x04once\x88\x01\x01\x12\x12\n" +
@@ -2221,7 +2250,8 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\x05proof\x18\x04 \x01(\bR\x05proof\x126\n" +
 	"\vfirst_tried\x18\x05 \x01(\v2\x15.lockledger.v1.MomentR\n" +
 	"firstTried\x122\n" +
-	"\x06issued\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x06issuedB\a\n" +
+	"\x06issued\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x06issued\x12\x14\n" +
+	"\x05label\x18\a \x01(\tR\x05labelB\a\n" +
 	"\x05_once\"\x92\x02\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
