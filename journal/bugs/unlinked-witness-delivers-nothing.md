@@ -1,4 +1,4 @@
-# Clients get no answer from a majority of witnesses (open; a fix was undone)
+# Clients get no answer from a majority of witnesses
 
 Found by an independent test of the core. The last release has it too.
 
@@ -25,4 +25,11 @@ The script that found the bug then passed, and the benchmark did not move: at 12
 
 One ordinary fault was enough for the first, and the bug needs three links to fail. So the change was undone. Dropping settled batches is what bounds a lagging witness's memory, and a fix must keep that.
 
-**Test.** `TestClientsAreServedByWitnessesThatTheLeaderDoesWithout` is expected to fail.
+**Fix.** The three changes are back (`witness/awaited.go`), each of the four faults with an answer:
+
+- Batches that are kept for clients are weighed, with their parts. Only the latest 16 MiB stay, whether a disk or an offer holds them up.
+- A client asks for a large reply from the witness that was first to deliver the latest batch, and no longer from the last.
+- A witness whose log grows while it does not hear the leader sends its offers through its peers.
+
+**Tests.** `TestClientsAreServedByWitnessesThatTheLeaderDoesWithout`, `TestALoneOfferStarvesNoClientThatNeedsItsWitness` and `TestOnlyTheLatestAwaitedBatchesAreKept`.
+The scripts that showed the four faults on real processes were not kept, so those runs were not repeated.

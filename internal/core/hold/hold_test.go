@@ -335,7 +335,7 @@ func TestARevokedKeyHasNoSayOnWhetherTheLeaderCanBeReached(t *testing.T) {
 		w.relay(c, f)
 		w.holds(0, f)
 		w.holds(hold.Patience)
-		if w.rule.Judge(w.now); (w.rule.Complaint() == "") != revoked {
+		if w.rule.JudgeReach(); (w.rule.Complaint() == "") != revoked {
 			t.Errorf("revoked: %v, and the complaint is %q", revoked, w.rule.Complaint())
 		}
 	}

@@ -50,7 +50,7 @@ func (s *Session) atLastChance() bool {
 func (s *Session) carried() int { return int((s.now - s.frames[0].at).Seconds() * slowestLink) }
 
 // limited returns m for the witness of a rank. One copy of a large reply is enough, and
-// none while it may be on its way. That one is asked of the last to deliver, since the nearest may not hear the leader.
+// none while it may be on its way. That one is asked of the quickest to deliver so far, since the nearest may not hear the leader.
 func (s *Session) limited(m wire.Relay, rank int, flowing bool) *wire.Relay {
 	r, limit := &s.relays, smallCopy
 	if len(m.Frames) == 0 {

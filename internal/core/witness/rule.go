@@ -24,6 +24,10 @@ func (r ruled) Offer(m *wire.Offers) {
 	if len(m.Frames)+len(m.Names) > 0 {
 		w.offerToLeader(m)
 	}
+	// If the log grows while the leader is not heard, only this witness's link is cut. Its offers would hold its countersignatures for good.
+	if len(m.Frames) > 0 && !w.leaderAnswers() && w.epoch.opened && w.now-w.epoch.heard < upFor/2 {
+		r.Detour(m)
+	}
 	if len(m.Frames) < all && w.epoch.opened && w.Ledger.Rules() > wire.FirstRules {
 		w.offerToLeader(w.rule.Named())
 	}
@@ -86,12 +90,18 @@ func (w *Witness) held(b *pending) bool {
 	return !stuck && w.rule.Holds(b.fixed, newView)
 }
 
+func (w *Witness) leaderAnswers() bool {
+	n := w.File.Coordinator(w.epoch.leader.Key)
+	return n >= 0 && w.election.Answers(n)
+}
+
 // judge times a leader that is up, as far as the witness has stored what came from it.
 func (w *Witness) judge() {
-	n := w.File.Coordinator(w.epoch.leader.Key)
-	answers := n >= 0 && w.election.Answers(n)
-	w.excuseOutage(answers)
-	if !answers || !w.epoch.opened || w.hasStop() {
+	answers := w.leaderAnswers()
+	if w.excuseOutage(answers); !w.epoch.opened || w.hasStop() {
+		return
+	}
+	if w.rule.JudgeReach(); !answers {
 		return
 	}
 	if w.rule.Awaits() {

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 )
 
@@ -17,16 +16,30 @@ func TestClientsAreServedByWitnessesThatTheLeaderDoesWithout(t *testing.T) {
 			for _, all := range []bool{false, true} {
 				t.Run(fmt.Sprint(witnesses, " slow ", slow, " all ", all), func(t *testing.T) {
 					t.Parallel()
-					served := servesApart(newWorld(t, sim.Config{Witnesses: witnesses}), slow, all)
-					knownbug.Shows(t, "unlinked-witness-delivers-nothing", !served, "no answer in 3 s")
+					if !servesApart(newWorld(t, sim.Config{Witnesses: witnesses}), slow, all, func(*world) {}) {
+						t.Error("no answer in 3 s")
+					}
 				})
 			}
 		}
 	}
 }
 
+// Another writer reaches only the witness that is cut off from the leader, which then holds its countersignatures for that write.
+func TestALoneOfferStarvesNoClientThatNeedsItsWitness(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, sim.Config{Witnesses: 3})
+	lone := w.client(0)
+	w.need("a first write", lone.Acquire(sim.Exclusive("first")).AwaitGrant(time.Second))
+	w.need("an answer", servesApart(w, false, false, func(w *world) {
+		w.Drop(sim.From(lone.Node), sim.To(w.Leader(0), w.Witnesses[0], w.Witnesses[1]))
+		lone.Acquire(sim.Exclusive("lone"))
+		w.Run(10 * ms)
+	}))
+}
+
 // servesApart cuts the leader's links to f witnesses, or only slows them. One client or all lose the leader and f others.
-func servesApart(w *world, slow, all bool) bool {
+func servesApart(w *world, slow, all bool, meanwhile func(*world)) bool {
 	for i := range 3 {
 		w.work(w.client(0), sim.Exclusive(fmt.Sprint("own", i)), 20*ms)
 	}
@@ -48,5 +61,6 @@ func servesApart(w *world, slow, all bool) bool {
 			cut(other.Node, w.Witnesses[:f]...)
 		}
 	}
+	meanwhile(w)
 	return c.Acquire(sim.Exclusive("a")).AwaitGrant(3 * time.Second)
 }
