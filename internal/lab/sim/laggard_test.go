@@ -124,7 +124,7 @@ func TestAWitnessOnASlowLinkCopiesAFreshCheckpoint(t *testing.T) {
 			early := false
 			w.Tap(func(p *sim.Packet) {
 				if m, ok := p.Message.(*wire.Fetch); ok && m.Fresh {
-					p.To.Slow = 100 * time.Millisecond // so that the copy has to wait for the writing
+					p.To.Slow = 250 * time.Millisecond // so that the copy has to wait for the writing
 					w.After(3*time.Second, func() { p.To.Slow = 0 })
 				}
 				if m, ok := p.Message.(*wire.Chunk); ok && !early && len(m.Bytes) > 0 && p.From.Witness(0).Writing() == m.Checkpoint {
