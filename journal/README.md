@@ -128,6 +128,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [One sync for each write of the log](one-sync.md)
 - [Checkpoints beside the log: two levers that lost](disk-beside-the-round.md)
 - [Starts and refills: what they wait for](start-after-a-kill.md)
+- [Catching up, refilling and starting after a burst](after-a-burst.md)
 - [What a grant costs its client](client-cost.md)
 - [Why users did not get what `bench` showed](threads.md)
 - [What the shorter round gained in all](round-figures.md)

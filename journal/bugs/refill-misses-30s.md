@@ -1,4 +1,4 @@
-# An empty witness can take over 30 s to rejoin (open)
+# An empty witness could take over 30 s to rejoin
 
 Found by measuring on separate machines, where it took 24 to 43 s ([starting-sooner.md](../starting-sooner.md)).
 
@@ -17,7 +17,9 @@ So it shows only narrowly here, and not in every run. In the first run at 120,00
 **Tried, and not kept.** A checkpoint became due after a sixteenth of its size in log, in place of a quarter. The witness was good after 24.9 s, against 25.4, in one run each.
 The copy took 17 s both times, which is the link's limit, and the replay 7.7 and 8.1. Most of that log is written during the copy. A copy from several peers was not built, and would not help where the witness's own link is the limit.
 
-**Test.** `test/known/refill-misses-30s`, which is expected to fail but depends on the machine.
+**Fix.** The copy is compressed, keeps its link full, and on a slow link is of a fresh checkpoint. The same case then took 15.7 to 18.6 s ([after-a-burst.md](../after-a-burst.md#a-refill)). Separate machines were not timed again.
+
+**Tests.** `TestARefillIsCompressed`, `TestAWitnessOnASlowLinkCopiesAFreshCheckpoint` and `TestTheLeaderSendsNoBatchesThatAWitnessWouldDrop`.
 
 ## The gap during a refill
 

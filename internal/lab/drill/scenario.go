@@ -33,7 +33,7 @@ const (
 )
 
 // refillLength is how long an empty witness should take to reach good standing.
-const refillLength = 30 * time.Second
+const refillLength = 20 * time.Second
 
 // faultLength is long enough for any time-out that a fault sets off.
 const faultLength = 3 * time.Second
