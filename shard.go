@@ -1,6 +1,10 @@
 package lockledger
 
-import "github.com/lockledger/lockledger/internal/protocol/wire"
+import (
+	"time"
+
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
 
 // Shard says how a client stands with one shard of its cluster, for logs and health checks.
 type Shard struct {
@@ -53,3 +57,6 @@ func (c *Client) sessionIn(n uint16) (id wire.ShortID, inUse bool) {
 	<-done
 	return id, inUse
 }
+
+// Retention is how long the cluster remembers a [Once] id. The owner can change it while the client runs.
+func (c *Client) Retention() time.Duration { return c.member.Newest().File.Remembers() }

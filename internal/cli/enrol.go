@@ -18,7 +18,7 @@ func init() {
 		summary: "Admit a reader, worker, operator, gateway or coordinator.",
 		detail: "The owner runs it, offline. It writes the cluster file and a certificate, neither of them secret, " +
 			"to be copied beside the member's key. A client can connect at once. " +
-			"A new coordinator changes the cluster file, which every member then needs.\n\n" +
+			"A new coordinator changes the cluster file, which every member then needs; `members change` adds one without that.\n\n" +
 			"For a node that the cluster file already lists, it makes the certificate again.",
 		example: `lockledger enrol --owner owner --role worker --name settlement --key $KEY --out public/worker-1
 lockledger enrol --owner owner --role coordinator --key $KEY --out public/provider-2 \
@@ -59,7 +59,7 @@ func (c *enrolCommand) enrol(f *cluster.File, owner *sig.PrivateKey) error {
 	case !role.IsClient() && (c.Name == "") != (c.Address == ""):
 		return errors.New("a node's --name and --address must be used together")
 	case role == cluster.Witness && !known:
-		return errors.New("a cluster's witnesses are fixed by `lockledger init`, and this key is not among them")
+		return errors.New("this key is not among the cluster's witnesses; add one with `lockledger members change`")
 	case role == cluster.Coordinator && !known && c.Name == "":
 		return errors.New("a new coordinator needs --name and --address")
 	case c.Address != "" && entry != listed:
@@ -97,6 +97,9 @@ func (c *enrolCommand) issue(f *cluster.File, owner *sig.PrivateKey, role cluste
 // addCoordinator appends, since the log knows coordinators by position. The
 // owner's copy is saved before any other, so that no version is signed twice.
 func (c *enrolCommand) addCoordinator(f *cluster.File, owner *sig.PrivateKey, entry cluster.Node) error {
+	if err := c.refuseIfChanged(f, "--add-coordinator"); err != nil {
+		return err
+	}
 	f.Coordinators = append(f.Coordinators, entry)
 	f.Version++
 	f.Sign(owner)

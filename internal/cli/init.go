@@ -112,19 +112,21 @@ func (c *initCommand) Run() error {
 	return nil
 }
 
-func (c *initCommand) plan() (*cluster.File, error) {
-	var (
-		names        []string
-		sites        [][]cluster.Node
-		coordinators []cluster.Node
-	)
-	for _, w := range c.Witness {
+// bySite groups witnesses by their sites, in the order in which those first appear.
+func bySite(witnesses []nodeFlag) (names []string, sites [][]cluster.Node) {
+	for _, w := range witnesses {
 		if !slices.Contains(names, w.site) {
 			names, sites = append(names, w.site), append(sites, nil)
 		}
 		i := slices.Index(names, w.site)
 		sites[i] = append(sites[i], w.Node)
 	}
+	return names, sites
+}
+
+func (c *initCommand) plan() (*cluster.File, error) {
+	names, sites := bySite(c.Witness)
+	var coordinators []cluster.Node
 	for _, n := range c.Coordinator {
 		coordinators = append(coordinators, n.Node)
 	}
@@ -143,6 +145,9 @@ func (c *initCommand) plan() (*cluster.File, error) {
 
 func (c *initCommand) makeData() error {
 	return firstData(c.Dir, func(f *cluster.File) error {
+		if f.Previous != nil {
+			return errors.New("this cluster is already running; start the witness without `init`, and it copies the records from the others")
+		}
 		if f.Incarnation > 0 {
 			return fmt.Errorf("this cluster starts from a backup; run `lockledger restore BACKUP --dir %s`", c.Dir)
 		}

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"github.com/gofrs/flock"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/tools/ownerdir"
 )
 
 // OwnerFlag is embedded by the commands that the owner runs on an existing cluster.
@@ -31,7 +33,12 @@ func (o OwnerFlag) sign(use func(*cluster.File, *sig.PrivateKey) error) error {
 		return fmt.Errorf("%s has no cluster yet; make one with `lockledger init`", o.Owner)
 	case err != nil:
 		return err
+	case f.Owner != key.Public() && slices.Contains(f.Owners(), key.Public()):
+		return fmt.Errorf("the key in %s is no longer the owner's; use the new owner's directory", o.Owner)
 	case f.Owner != key.Public():
+		if last, _ := ownerdir.LastChange(o.Owner, f); last > f.Version {
+			return fmt.Errorf("the key in %s is not yet the owner's; once the change has taken effect, run `lockledger members record`", o.Owner)
+		}
 		return fmt.Errorf("the key in %s is not the owner's", o.Owner)
 	}
 	return use(f, key)

@@ -16,7 +16,7 @@ func init() {
 		name: "tolerance", group: groupDeploy, order: 35, flags: &toleranceCommand{},
 		summary: "Change how long a coordinator can hold a write back.",
 		detail: "The owner runs it, offline. Give the round trip from the leader to the nearest majority of witnesses, plus 2ms. " +
-			"Too low a value only slows rounds, and `status` says when it does.",
+			"Too low a value only slows rounds, and `status` says when it does. `members change --tolerance` does the same with no restart.",
 		example: "lockledger tolerance --owner owner 3ms",
 	})
 }
@@ -40,6 +40,9 @@ func checkTolerance(d time.Duration) error {
 func (c *toleranceCommand) Run() error { return c.sign(c.change) }
 
 func (c *toleranceCommand) change(f *cluster.File, owner *sig.PrivateKey) error {
+	if err := c.refuseIfChanged(f, "--tolerance"); err != nil {
+		return err
+	}
 	f.Version, f.Tolerance = f.Version+1, c.Tolerance
 	f.Sign(owner)
 	path := filepath.Join(c.Owner, cluster.FileName)

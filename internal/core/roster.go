@@ -8,6 +8,9 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
 
+// NotServing starts the Problem in the response of a node that has no seat in its shard. Another node may well answer.
+const NotServing = "not serving: "
+
 // Roster says which server each Peer of one shard stands for. It must not change once an Env has it.
 type Roster struct {
 	// File decides which clients are admitted.

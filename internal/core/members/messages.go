@@ -116,7 +116,7 @@ func (c *Core) fromClient(from core.Peer, m wire.Message) {
 		}
 	case *wire.Fetch, *wire.FetchChunk, *wire.FetchSigned, *wire.FetchVoucher, *wire.FetchTimes, *wire.FetchChanges:
 		if !c.seated() {
-			c.env.Send(from, &wire.Response{Problem: c.Trouble()})
+			c.env.Send(from, &wire.Response{Problem: core.NotServing + c.Trouble()})
 			return
 		}
 	case *wire.Frame:

@@ -48,7 +48,7 @@ func (c *Core) HandIn(text []byte) error {
 	case f.Set() != 0 && f.Digest() == c.file.Digest(), c.ordered() != nil && f.Digest() == c.ordered().Digest():
 		return nil
 	case !c.seated():
-		return errors.New(c.Trouble())
+		return errors.New(core.NotServing + c.Trouble())
 	}
 	if err := c.mayOrder(f); err != nil {
 		return err

@@ -95,7 +95,7 @@ func (c *Core) answer(to core.Peer, q *wire.Query) bool {
 		if c.seated() {
 			return false
 		}
-		err = errors.New(c.Trouble())
+		err = errors.New(core.NotServing + c.Trouble())
 	case c.replica.Ledger.Revoked(to.Key):
 		err = errors.New("this key has been revoked")
 	case q.Topic == TopicMembers:

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
@@ -150,6 +151,9 @@ func For[Reply wire.Message](ctx context.Context, l *Link, request wire.Message)
 		return none, err
 	}
 	if response, ok := m.(*wire.Response); ok && response.Problem != "" {
+		if strings.HasPrefix(response.Problem, core.NotServing) {
+			return none, errors.New(response.Problem)
+		}
 		return none, Refusal(response.Problem)
 	}
 	reply, ok := m.(Reply)

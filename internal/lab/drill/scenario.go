@@ -19,6 +19,7 @@ type scenario struct {
 	confined bool // see confine
 	crowded  bool // see load.Config
 	outage   bool // it takes the quorum away, so locks may be lost and calls fail
+	changes  bool // the cluster file, after which no link has a proxy
 	// The least that it needs. A smaller cluster is raised to these.
 	shards, coordinators, gateways int
 }
@@ -58,6 +59,9 @@ var scenarios = map[string]scenario{
 	"restart-after-burst":        {play: restartAfterBurst, fill: 3_000_000, crowded: true, outage: true},
 	"overload":                   {play: overload, confined: true, crowded: true},
 	"stampede":                   {play: stampede, crowded: true},
+	"replace-witness":            {play: replaceWitness, fill: 3_000_000, changes: true},
+	"grow-witnesses":             {play: growWitnesses, fill: 3_000_000, changes: true},
+	"change-owner":               {play: changeOwner, changes: true},
 	"rolling-restart":            {play: rollingRestart},
 }
 
@@ -75,6 +79,8 @@ func chooseScenario(config Config) (scenario, error) {
 		return scenario{play: func(*run) {}}, nil
 	case config.Scenario == "":
 		return scenario{play: playMix, proxied: true}, nil
+	case named.changes && config.RoundTrip > 0:
+		return scenario{}, errors.New("the links cannot be delayed in a scenario that changes the cluster file")
 	case !found:
 		return scenario{}, fmt.Errorf("there is no scenario %q; choose from %s", config.Scenario, strings.Join(Scenarios(), ", "))
 	}

@@ -31,7 +31,7 @@ func (a *Agent) firstTried(first *agentpb.Moment) (time.Duration, error) {
 	at, err := strconv.ParseInt(reading, 10, 64)
 	stamped, now := time.Duration(at), shell.Now()
 	// A first try is dated too, and may take longer to come than a short retention.
-	oldest := now - max(a.retention, wire.OnceWindow)
+	oldest := now - max(a.sessions.usual.Retention(), wire.OnceWindow)
 	switch {
 	case err == nil && instance != a.instance:
 		return 0, errNoStamp

@@ -96,10 +96,10 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := c.upgrade(ctx); err != nil && !errors.Is(err, upgrade.ErrDone) {
 		return err
 	}
-	for _, w := range c.File.Witnesses() {
+	for _, w := range c.own(c.File.Witnesses()) {
 		c.Witnesses = append(c.Witnesses, newNode(c, cluster.Witness, w))
 	}
-	for _, leader := range c.ownCoordinators() {
+	for _, leader := range c.own(c.File.Coordinators) {
 		c.Coordinators = append(c.Coordinators, newNode(c, cluster.Coordinator, leader))
 	}
 	if err := c.addGateways(); err != nil {
@@ -151,38 +151,40 @@ func (c *Cluster) open() error {
 	if err := noteRoles(c.dir, f); err != nil {
 		return err
 	}
-	witnesses, coordinators, shards := len(f.Witnesses()), len(c.ownCoordinators()), len(f.Shards)
+	witnesses, coordinators, shards := len(c.File.Witnesses()), len(c.own(c.File.Coordinators)), len(f.Shards)
 	differs := func(asked, has int) bool { return asked != 0 && asked != has }
 	if differs(o.Witnesses, witnesses) || differs(o.Coordinators, coordinators) || differs(o.Shards, shards) {
 		return fmt.Errorf("the cluster in %s has another size (witnesses %d, coordinators %d, shards %d); reopen it as it is, or choose another directory",
 			c.dir, witnesses, coordinators, shards)
 	}
-	if o.Retention != 0 && o.Retention != f.Retention {
-		return fmt.Errorf("the cluster in %s has a retention of %v, which cannot be changed; reopen it as it is, or choose another directory", c.dir, f.Retention)
+	if o.Retention != 0 && o.Retention != c.File.Retention {
+		return fmt.Errorf("the cluster in %s has a retention of %v, which only `lockledger members` can change; reopen it as it is, or choose another directory", c.dir, c.File.Retention)
 	}
 	return nil
 }
 
-// latest returns the highest version of a cluster file that the owner or any member in dir has.
+// latest returns the highest version of a cluster file that the owner or any member in dir knows to be in force.
 func latest(dir string, f *cluster.File) *cluster.File {
 	copies, _ := fs.Glob(os.DirFS(dir), "*/"+cluster.FileName) // it fails only on a bad pattern
 	for _, path := range copies {
-		if other, err := profiles.Load(filepath.Join(dir, path)); err == nil && other.ID == f.ID && other.Owner == f.Owner && other.Version > f.Version {
+		path = filepath.Join(dir, path)
+		if other, err := profiles.Load(path); err == nil && other.Version > f.Version && other.Includes(f) && !awaits(filepath.Dir(path), other) {
 			f = other
 		}
 	}
 	return f
 }
 
-// ownCoordinators leaves out those that were enrolled later, and run elsewhere.
-func (c *Cluster) ownCoordinators() []cluster.Node {
-	return slices.DeleteFunc(slices.Clone(c.File.Coordinators), func(n cluster.Node) bool { return !hasKey(filepath.Join(c.dir, n.Name)) })
-}
-
 // route gives one directory its copy of the cluster file. Doing so at every
 // start also removes the proxies of an earlier run.
 func (c *Cluster) route(name string) error {
 	f := c.File
+	if f.Previous != nil { // each member learns a changed file by itself
+		if c.options.Route != nil {
+			return errors.New("the links of a cluster whose file has been changed cannot have proxies")
+		}
+		return nil
+	}
 	if c.options.Route != nil {
 		owner, err := c.Owner()
 		if err != nil {

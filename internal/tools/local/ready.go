@@ -102,7 +102,7 @@ func poll(ctx context.Context, try func() error) error {
 			return nil
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
-		case !network && !errors.Is(err, lockledger.ErrUnavailable) && !errors.Is(err, lockledger.ErrLost):
+		case errors.Is(err, lockledger.ErrDenied), !network && !errors.Is(err, lockledger.ErrUnavailable) && !errors.Is(err, lockledger.ErrLost):
 			return err
 		}
 		time.Sleep(pollEvery)

@@ -1,0 +1,50 @@
+package profiles
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+)
+
+func TestAProfileKeepsEachShardsFileAndNeverGoesBack(t *testing.T) {
+	x, dir := cluster.Generate(1, 3, 1, 2), t.TempDir()
+	second := x.ChangeWitnesses(0, 1, 3)
+	third, key := second.ChangeOwner(), x.Client(cluster.Worker, 0).Key
+	if err := errors.Join(SaveKey(dir, key), Issue(x.File, dir, x.Owner, key.Public(), cluster.Worker)); err != nil {
+		t.Fatal(err)
+	}
+	load := func() *cluster.Member {
+		m, err := LoadMember(dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return m
+	}
+	quick, slow := load(), load()
+	for i, step := range []struct {
+		process *cluster.Member
+		shard   uint16
+		file    *cluster.File
+		want    [2]uint32
+	}{
+		{quick, 0, third.File, [2]uint32{3, 0}},
+		{slow, 0, second.File, [2]uint32{3, 0}},
+		{slow, 1, second.File, [2]uint32{3, 2}},
+		{quick, 1, third.File, [2]uint32{3, 3}},
+	} {
+		step.process.Adopt(step.shard, step.file)
+		if err := step.process.SaveTrust(); err != nil {
+			t.Fatal(err)
+		}
+		m := load()
+		if got := [2]uint32{m.In(0).File.Set(), m.In(1).File.Set()}; got != step.want || m.File.Version != 3 {
+			t.Fatalf("after step %d a new process trusts the sets %v, and has version %d", i, got, m.File.Version)
+		}
+	}
+	if _, err := os.Stat(filepath.Join(dir, behindName)); err == nil {
+		t.Error("the note outlasts the change")
+	}
+}
