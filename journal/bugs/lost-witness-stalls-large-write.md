@@ -21,3 +21,6 @@ Batches must be held from the offer on, or a leader could hold the write, so no 
 | real processes on a busy machine, 30 trials side by side | median 101 ms, at most 182 | median 45 ms, at most 128 |
 
 A client also waits up to 4 s for its own copy to a lost witness. That delays its offers to the others, but not the leader's copies.
+
+**Two queues on a link do not help.** In the test the leader's fetch takes 40 ms, and the copy to the third witness 40 more. A holder could send that copy beside the fetch, which would halve the gap.
+No design removes the other half: a write that f+1 witnesses have taken up must be in the log before any later request is answered, and that takes f+1 living copies.

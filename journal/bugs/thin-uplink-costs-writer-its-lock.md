@@ -22,6 +22,6 @@ But the turn passes on after 4 s even if the copy is still under way, and then t
 | steps 1 to 3 | 2 of 3 | 47 to 57 s |
 | all four | 3 of 3 | 33 to 40 s |
 
-**Test.** `TestLargeWritesOnAThinUplinkCostTheirClientNoLock`, which failed before. The simulator has no TCP, so step 4 was checked only on real processes, behind a token bucket.
+**Test.** `TestLargeWritesOnAThinUplinkCostTheirClientNoLock`, which failed before. The simulator has no TCP, so [the case on real processes](../../test/known/thin-uplink-costs-writer-its-lock) stays too.
 
 **Cost.** A release that is queued behind megabytes on a thin link frees its lock only when it arrives. It used to do so sooner, by losing all of the session's locks.

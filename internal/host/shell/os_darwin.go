@@ -25,3 +25,6 @@ func hasUnsent(fd int) bool {
 
 func readNow(fd uintptr, b []byte) (int, error)  { return syscall.Read(int(fd), b) }
 func writeNow(fd uintptr, b []byte) (int, error) { return syscall.Write(int(fd), b) }
+
+// followPath leaves congestion control to macOS.
+func followPath(int) {}

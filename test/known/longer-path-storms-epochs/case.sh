@@ -1,9 +1,10 @@
 # The round trip between the coordinators and everyone else grows from nothing to 200 ms, as after a change of route. No packet is lost, and no rate is limited.
-# The tolerance is right for it. One client then writes 1 MB about once a second. Honest leaders get delay records and lose epoch after epoch, and all calls stop for seconds.
+# The tolerance is right for it. One client then writes 1 MB about once a second. No honest leader may be blamed and replaced for that.
 # With CONTROL=1, the round trip is that long from the start. TCP sets TCP's congestion control.
 #
 # Symptom: ^WRONG: [0-9]+ failovers
 # Seconds: 35
+# Fixed: yes
 . "$KNOWN/lib/lib.sh"
 export GOMAXPROCS=2
 ! control || touch delayed
