@@ -48,10 +48,11 @@ type export struct {
 }
 
 func (k *Keeper) export(p *piece) {
-	if p.Kind != evidence.KindProof || p.Shard != k.Shard {
+	n := k.File.Coordinator(p.Accused) // a change may have removed it
+	if p.Kind != evidence.KindProof || p.Shard != k.Shard || n < 0 {
 		return
 	}
-	if x := &k.abroad[k.File.Coordinator(p.Accused)]; x.piece == nil {
+	if x := &k.abroad[n]; x.piece == nil {
 		x.piece = p
 	}
 }

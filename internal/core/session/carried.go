@@ -2,6 +2,7 @@ package session
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"time"
 
@@ -157,7 +158,7 @@ func (s *Session) receiveSkipped(m *wire.Skipped) {
 	}
 	switch {
 	case m.Why == wire.Denied:
-		s.end(true, false)
+		s.endAll(hearsay(refusal(wire.Denied)))
 	case m.Why == wire.Busy || m.Frame > s.frames[0].Number:
 		if s.mayRepair() {
 			s.resend(true)
@@ -165,15 +166,20 @@ func (s *Session) receiveSkipped(m *wire.Skipped) {
 	case m.Why == wire.NotOpen:
 		s.end(false, false)
 	case s.relays.overdue > 0: // room comes back by the second, so a knock has until then
-		s.end(false, true)
+		s.endAll(hearsay(errCrowded))
 	}
+}
+
+// hearsay quotes a gateway's reason. That may be false, so the error claims only that the session is not served.
+func hearsay(reason error) error {
+	return fmt.Errorf("%w: its gateway says %q", ErrUnavailable, reason.Error())
 }
 
 // refuseCarried is refuse for a gateway's delivery. A gap is nobody's fault, since the missing part may have gone to another gateway.
 func (s *Session) refuseCarried(from core.Peer, d *wire.Delivery, err error) {
 	switch {
 	case !errors.Is(err, ErrGap):
-		if s.caught(from, d, err); !verify.Delivered(s.file, d) {
+		if s.caught(from, d, err); !verify.Delivered(s.file, d) || d.Header.Shard != s.Shard {
 			s.shun(s.route.find(from))
 		} else if s.mayRepair() {
 			s.awaitPart()

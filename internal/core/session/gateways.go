@@ -273,7 +273,7 @@ func (s *Session) receiveWelcome(g *gateway, m *wire.Welcome) {
 	if g == r.carrier || r.carrier == r.gateways[0] {
 		certified = certified && (!s.link.cited || s.now >= s.doubtAt()) // otherwise it could change nothing, and is not worth a check
 	}
-	if m.Gateway == (wire.SessionID{}) || certified && verify.Certificate(s.file, s.Shard, m.Position, &m.Certificate) != nil {
+	if m.Gateway == (wire.SessionID{}) || certified && (m.Header.Shard != s.Shard || verify.Chain(s.file, []wire.Header{m.Header}, &m.Certificate) != nil) {
 		s.shun(g)
 		return
 	}
@@ -289,14 +289,14 @@ func (s *Session) receiveWelcome(g *gateway, m *wire.Welcome) {
 		s.moveTo(g, false)
 	case !certified:
 	case len(s.frames) > 0 && s.now >= s.doubtAt():
-		if m.Position.Index > s.header.Index {
+		if m.Header.Index > s.header.Index {
 			s.noteRival(g)
 		}
 	case slices.Index(r.gateways, g) < slices.Index(r.gateways, r.carrier):
 		s.moveTo(g, false) // or a gateway that has restarted would stay idle
 	}
 	if certified {
-		s.shown(m.Position.Index)
+		s.shown(m.Header.Index)
 	}
 }
 

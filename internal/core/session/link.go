@@ -225,13 +225,18 @@ func (s *Session) refused(witness int, m *wire.Lead) {
 
 // end follows the cluster's refusal of the session.
 func (s *Session) end(revoked, crowded bool) {
-	why := errCrowded
-	if revoked {
-		why = refusal(wire.Denied)
-	} else if !crowded {
+	switch {
+	case revoked:
+		s.endAll(refusal(wire.Denied))
+	case crowded:
+		s.endAll(errCrowded)
+	default:
 		s.restart(errors.New("the cluster has forgotten the session, or dropped it for leaving too much unread"))
-		return
 	}
+}
+
+// endAll starts a new session, and ends every request.
+func (s *Session) endAll(why error) {
 	s.restart(why)
 	// The requests that were waiting are back in the outbox, and a new session would fare no better.
 	for _, r := range s.outbox.unsent() {

@@ -81,7 +81,7 @@ func (u *Uplink) InTouch() bool {
 
 // Welcome shows the session's last certificate.
 func (u *Uplink) Welcome() *wire.Welcome {
-	return &wire.Welcome{Gateway: u.Current(), Position: u.Certified(), Certificate: u.uplink.certificate}
+	return &wire.Welcome{Gateway: u.Current(), Header: u.header, Certificate: u.uplink.certificate}
 }
 
 // Skipped returns what certified parts have said about carried frames since the last call.

@@ -82,12 +82,14 @@ func (t *trial) play(r *run) {
 	defer stop()
 	defer t.silence(false)
 	t.awaitStanding(t.witnesses...)
-	keys := [...]string{t.cluster.ProfileOf(cluster.Reader), t.cluster.Profile(), t.revoked("revoked")}
+	stolen, err := t.cluster.Enrol("stolen-gateway", cluster.Gateway)
+	t.problem(err)
+	keys := [...]string{t.cluster.ProfileOf(cluster.Reader), t.cluster.Profile(), t.revoked("revoked"), stolen}
 	t.prepare(ctx)
 	before, err := t.status(ctx, t.witnesses[0], 0)
 	t.problem(err)
 	if err == nil && t.cheat.Needs&liar.Pests != 0 {
-		for _, profile := range keys {
+		for _, profile := range keys[:3] {
 			t.pester(ctx, profile)
 		}
 	}

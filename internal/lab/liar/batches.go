@@ -271,7 +271,9 @@ func twoHistories(d *draft) bool {
 	return true
 }
 
-func writes(f *wire.Frame) bool { return evidence.FirstClaim(f, lock.Exclusive) != nil }
+func writes(f *wire.Frame) bool {
+	return evidence.FirstClaim(f, lock.Exclusive) != nil || slices.ContainsFunc(f.Bundled, func(f wire.Frame) bool { return writes(&f) })
+}
 
 // holdOneWrite keeps a write back for breakReceipt.
 func holdOneWrite(l *liar, f *wire.Frame) time.Duration {

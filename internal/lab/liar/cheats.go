@@ -55,6 +55,7 @@ const (
 	Pests              // keys that the coordinator has make trouble at the witnesses
 	Jobs               // Get and Apply find records free, fail at floors, and queue behind a reader
 	DeadApplier        // a worker sends an Apply to the leader alone and dies, and ids lapse soon
+	LyingGateway       // the workers use gateways, of which the first has the same orders
 )
 
 var (
@@ -93,6 +94,7 @@ var Cheats = []*Cheat{
 	{Name: "invent-request", Does: "adds a request to a worker's frame", Charge: evidence.ForgedFrame, batch: editOps(afterAcquire(wire.Acquire, 1))},
 	{Name: "invent-release", Does: "adds a release to a worker's frame", Charge: evidence.ForgedFrame, batch: editOps(afterAcquire(wire.Release, 0))},
 	{Name: "alter-value", Does: "alters a written value in a worker's frame", Charge: evidence.ForgedFrame, batch: editOps(alterWrite)},
+	{Name: "forge-in-bundle", Does: "releases a worker's lock in a bundle that it signs with a gateway's key", Charge: evidence.ForgedFrame, batch: forgeInBundle},
 	{Name: "false-signature", Does: "has one frame of its own worker certified, on true MACs and a false signature", Charge: evidence.ForgedFrame, batch: falseSignature},
 	{Name: "false-signature-degraded", Does: "has one false signature certified, with a minority of witnesses down", Charge: evidence.ForgedFrame, Needs: MinorityDown, batch: falseSignature},
 	{Name: "release-unasked", Does: "enters a release that no frame asks for", Charge: evidence.WrongResult, batch: closeTicket(lock.Released, holder)},

@@ -78,7 +78,10 @@ func TestEvidenceComesInTimeOnStarvedMachines(t *testing.T) {
 // catch plays a cheat, while every job of a server takes up to slow longer.
 func catch(t *testing.T, c *liar.Cheat, slow time.Duration) {
 	t.Parallel()
-	w := worldFor(t, c, sim.Config{})
+	worldFor(t, c, sim.Config{}).catch(c, slow)
+}
+
+func (w *world) catch(c *liar.Cheat, slow time.Duration) {
 	keys := w.Keys()
 	silence := w.prepare(c.Needs)
 	think := 10 * ms
@@ -115,7 +118,7 @@ func catch(t *testing.T, c *liar.Cheat, slow time.Duration) {
 		v := w.charged(w.Witnesses[0], accused, c.Charge)
 		return v != nil && (v.Deposes || !c.Convicts())
 	}))
-	t.Log(w.Now()-w.lied[accused], w.charged(w.Witnesses[0], accused, c.Charge).Summary)
+	w.t.Log(w.Now()-w.lied[accused], w.charged(w.Witnesses[0], accused, c.Charge).Summary)
 	if c.Charge.Kind() != evidence.KindReport {
 		w.need("another leader", w.Until(time.Second, func() bool { return w.Leader(0) != leader && w.Leader(0) != accused }))
 	}

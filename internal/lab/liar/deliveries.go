@@ -42,6 +42,18 @@ func (l *liar) tampered(honest *wire.Delivery, tamper func(*liar, *wire.Delivery
 	return &d
 }
 
+// tamperedBulk gives each delivery a bulk of its own, since those in one must have the same certificate.
+func (l *liar) tamperedBulk(honest *wire.Bulk, tamper func(*liar, *wire.Delivery) fate) (bulks []wire.Message) {
+	for _, d := range honest.Deliveries {
+		d.Fill()
+		wire.SignDeliveries(l.file.ID, l.honest.Member.Key, []*wire.Delivery{d})
+		if d, kept := l.tampered(d, tamper).(*wire.Delivery); kept {
+			bulks = append(bulks, &wire.Bulk{Deliveries: []*wire.Delivery{d}})
+		}
+	}
+	return bulks
+}
+
 // inPart lets edit rewrite the delivery's last part.
 func inPart(edit func(*liar, *part) bool) func(*liar, *wire.Delivery) fate {
 	return func(l *liar, d *wire.Delivery) fate {

@@ -109,9 +109,9 @@ func (d *draft) apply(body wire.Body) bool {
 		names[s.Entry] = bytes.Clone(s.Name)
 	}
 	verbs := map[wire.Ref]wire.Verb{}
-	for i := range body.Frames {
-		for _, op := range slices.Backward(decode(&body.Frames[i])) { // a release has its request's number
-			verbs[wire.Ref{Session: body.Frames[i].Session, Op: op.Number}] = op.Verb
+	for _, f := range wire.WithBundled(body.Frames) {
+		for _, op := range slices.Backward(decode(f)) { // a release has its request's number
+			verbs[wire.Ref{Session: f.Session, Op: op.Number}] = op.Verb
 		}
 	}
 	for _, honest := range result.Parts {

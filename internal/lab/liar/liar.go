@@ -1,11 +1,10 @@
-// Package liar is a coordinator that cheats, for drills and tests. It holds the
+// Package liar is a coordinator or a gateway that cheats, for drills and tests. It holds the
 // real key and speaks the real protocol: it runs the honest core, and stands
 // between that and the world to hold back, rewrite and sign again.
 package liar
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
@@ -23,7 +22,7 @@ type Orders struct {
 	Delay time.Duration
 	Keys
 	// Profiles are those of the Keys, in their order, for a liar in another process.
-	Profiles [3]string
+	Profiles [4]string
 }
 
 // Plan is one lying process. Its functions are called in a core's turn.
@@ -45,7 +44,7 @@ func (p *Plan) Load(cfg replica.Config) (func(core.Env) core.Core, error) {
 }
 
 func (p *Plan) wrap(honest *coordinator.Coordinator, env core.Env) core.Core {
-	l := &liar{Env: halving{env, honest.Member}, plan: p, honest: honest, file: honest.File, clients: map[wire.SessionID]core.Peer{}, puppets: map[core.Peer]*puppet{}}
+	l := &liar{meddler: meddler{Env: halving{env, honest.Member}}, plan: p, honest: honest, file: honest.File, clients: map[wire.SessionID]core.Peer{}, puppets: map[core.Peer]*puppet{}}
 	l.proposals = map[keptBack]wire.Message{}
 	honest.Start(l)
 	return l
@@ -53,7 +52,7 @@ func (p *Plan) wrap(honest *coordinator.Coordinator, env core.Env) core.Core {
 
 // liar is the honest core's Env, and the Core that the world sees.
 type liar struct {
-	core.Env
+	meddler
 	plan        *Plan
 	honest      *coordinator.Coordinator
 	file        *cluster.File
@@ -61,7 +60,6 @@ type liar struct {
 	puppets     map[core.Peer]*puppet
 	proposals   map[keptBack]wire.Message
 	last        *wire.Batch // that the honest core cut
-	timers      []timer     // ascending by time
 	firstOpened time.Duration
 	term
 }
@@ -87,19 +85,6 @@ type term struct {
 	// hoard spends certificates from this time and this batch on.
 	spendAt   time.Duration
 	spendFrom uint64
-}
-
-type timer struct {
-	at time.Duration
-	f  func()
-}
-
-func (l *liar) at(when time.Duration, f func()) {
-	i := len(l.timers)
-	for i > 0 && l.timers[i-1].at > when {
-		i--
-	}
-	l.timers = slices.Insert(l.timers, i, timer{when, f})
 }
 
 var honesty = new(Cheat)
@@ -180,18 +165,7 @@ func (l *liar) holdBack(from core.Peer, f *wire.Frame, until time.Duration) {
 func (l *liar) Disconnected(p core.Peer) { l.honest.Disconnected(p) }
 
 // Step implements core.Core.
-func (l *liar) Step() time.Duration {
-	for now := l.Now(); len(l.timers) > 0 && l.timers[0].at <= now; {
-		f := l.timers[0].f
-		l.timers = l.timers[1:]
-		f()
-	}
-	next := l.honest.Step()
-	if len(l.timers) > 0 {
-		next = min(next, l.timers[0].at)
-	}
-	return next
-}
+func (l *liar) Step() time.Duration { return l.step(l.honest) }
 
 // Send implements core.Env.
 func (l *liar) Send(to core.Peer, m wire.Message) {
@@ -239,6 +213,10 @@ func (l *liar) Send(to core.Peer, m wire.Message) {
 				return
 			}
 			as[0] = m
+		}
+	case *wire.Bulk:
+		if tamper := l.cheat().delivery; tamper != nil {
+			as = l.tamperedBulk(sent, tamper)
 		}
 	}
 	if says := l.cheat().says; says == nil || !says(l, to, m) {

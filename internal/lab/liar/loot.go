@@ -39,6 +39,15 @@ func (o *loot) recall(random uint64) wire.Message {
 	return o.sample[random%uint64(len(o.sample))]
 }
 
+// swap is recall, and then keeps m.
+func (o *loot) swap(m wire.Message, random uint64) wire.Message {
+	old := o.recall(random)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.keep(m)
+	return old
+}
+
 // keep gives each kind of message its own room, or the frequent ones would soon be all.
 func (o *loot) keep(m wire.Message) {
 	const room = len(o.sample) / 8

@@ -33,7 +33,7 @@ const (
 type written struct {
 	Cheat    string
 	Delay    time.Duration
-	Profiles [3]string
+	Profiles [4]string
 }
 
 // Command is for local.Options.Command. Every coordinator then runs as a liar,
@@ -84,7 +84,7 @@ func Run(ctx context.Context, dir string, o node.Options) error {
 			if text, err := os.ReadFile(filepath.Join(dir, ordersFile)); err == nil && json.Unmarshal(text, &w) == nil {
 				cheat, _ := Find(w.Cheat) // no name means no cheat
 				keys := orders.Load().Keys
-				for i, key := range []**cluster.Member{&keys.Reader, &keys.Worker, &keys.Revoked} {
+				for i, key := range []**cluster.Member{&keys.Reader, &keys.Worker, &keys.Revoked, &keys.Gateway} {
 					if *key == nil && w.Profiles[i] != "" {
 						*key, _ = profiles.LoadMember(w.Profiles[i]) // without it the cheat finds no chance, which the drill reports
 					}

@@ -15,6 +15,7 @@ type Keys struct {
 	Reader  *cluster.Member
 	Worker  *cluster.Member // may be a copy of its victims' profile
 	Revoked *cluster.Member
+	Gateway *cluster.Member
 }
 
 func (k Keys) all() (members []*cluster.Member) {

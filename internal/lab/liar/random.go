@@ -2,7 +2,6 @@ package liar
 
 import (
 	"slices"
-	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
@@ -13,19 +12,6 @@ import (
 
 // One message in this many is meddled with, which leaves a cluster enough peace to get anywhere.
 const meddleEvery = 24
-
-func (l *liar) upTo(n int) int { return int(l.Rand() % uint64(n)) }
-
-func (l *liar) soon(f func()) { l.at(l.Now()+time.Millisecond<<l.upTo(10), f) }
-
-// mistime drops, delays or repeats a message, and reports whether that stands in for its delivery.
-func (l *liar) mistime(deliver func()) bool {
-	how := l.upTo(3)
-	if how > 0 {
-		l.soon(deliver)
-	}
-	return how < 2
-}
 
 func hearAtRandom(l *liar, from core.Peer, m wire.Message) bool {
 	if l.upTo(meddleEvery) > 0 {
@@ -106,11 +92,7 @@ func (l *liar) spoil(m wire.Message) wire.Message {
 			m = completion
 		}
 	}
-	b := wire.Append(nil, m)
-	i := 1 + l.upTo(len(b)-1)
-	b[i] = []byte{0, 0xff, b[i] + 1, b[i] - 1}[l.upTo(4)]
-	m, err := wire.Decode(b)
-	if err != nil || l.upTo(4) == 0 {
+	if m = l.garble(m); m == nil || l.upTo(4) == 0 {
 		return m
 	}
 	switch m := m.(type) {

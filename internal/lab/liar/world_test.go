@@ -46,15 +46,19 @@ func newWorld(t *testing.T, cfg sim.Config) *world {
 		}
 	})
 	for _, n := range w.Coordinators {
-		n.Load = (&liar.Plan{Orders: func() liar.Orders { return w.orders[n] }, Lied: func() {
-			if w.lied[n] == 0 {
-				w.lied[n] = w.Now()
-			}
-		}}).Load
+		n.Load = w.plan(n).Load
 		n.Restart()
 	}
 	w.need("a healthy cluster", w.Settle(5*time.Second))
 	return w
+}
+
+func (w *world) plan(n *sim.Node) *liar.Plan {
+	return &liar.Plan{Orders: func() liar.Orders { return w.orders[n] }, Lied: func() {
+		if w.lied[n] == 0 {
+			w.lied[n] = w.Now()
+		}
+	}}
 }
 
 func (w *world) need(what string, ok bool) {

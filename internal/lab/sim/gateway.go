@@ -52,6 +52,7 @@ var gatewayFaults = []fault{
 	{"gateway killed", func(r *run, n *Node) { n.Kill(); r.lasts(n.Start) }},
 	{"gateway loses power", func(r *run, n *Node) { n.Crash(); r.lasts(n.Start) }},
 	{"gateway pauses", (*run).pause},
+	{gatewayLies, (*run).corrupt},
 	{"gateway slow", (*run).slow},
 	{"gateway cut off", func(r *run, n *Node) { r.lasts(r.Isolate(n).Remove) }},
 	{"gateway cut one way", (*run).cutOneWay},

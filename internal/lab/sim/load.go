@@ -302,6 +302,8 @@ func (r *run) truthful(j *job, committing bool) bool {
 		return r.fills && (j.Request.Job != nil || r.grows(j)) // an Apply that is refused is not told its records
 	case errors.Is(err, session.ErrDenied), errors.Is(err, session.ErrClosed):
 		return r.load.barred[j.client] || r.tight && !j.Granted && strings.Contains(err.Error(), crowded)
+	case errors.Is(err, session.ErrUnavailable) && strings.Contains(err.Error(), "its gateway says"):
+		return !j.Granted && (r.counts[gatewayLies] > 0 || r.load.barred[j.client] || r.tight)
 	default:
 		// No outage is long enough for ErrUnavailable.
 		return errors.Is(err, session.ErrLost)

@@ -11,14 +11,14 @@ type Attach struct{ Opener }
 // It answers again with one, once a frame that it has made after the Hello is certified.
 type Welcome struct {
 	Gateway     SessionID // for the worker to name
-	Position    Position
+	Header      Header    // whole, since a certificate names its shard and index only through the digest
 	Certificate Certificate
 }
 
 // Code implements codec.Format.
 func (m *Welcome) Code(c *codec.Coder) {
 	m.Gateway.Code(c)
-	m.Position.Code(c)
+	m.Header.Code(c)
 	m.Certificate.Code(c)
 }
 
