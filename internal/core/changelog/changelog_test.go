@@ -1,0 +1,163 @@
+package changelog
+
+import (
+	"bytes"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/feed"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// witness is a Server's view, disk and world. Its work beside the core waits for run.
+type witness struct {
+	core.Env
+	*Server
+	now   time.Duration
+	jobs  []func()
+	sent  []*wire.Changes
+	lasts []uint64
+	disk  [][]byte
+}
+
+func (w *witness) Now() time.Duration               { return w.now }
+func (*witness) Tip() wire.Position                 { return wire.Position{} }
+func (*witness) Worked() uint64                     { return 0 }
+func (*witness) Good() bool                         { return true }
+func (*witness) Lags() bool                         { return false }
+func (*witness) Log() *slog.Logger                  { return slog.New(slog.DiscardHandler) }
+func (w *witness) Go(work, done func())             { w.jobs = append(w.jobs, work, done) }
+func (w *witness) Send(_ core.Peer, m wire.Message) { w.sent = append(w.sent, m.(*wire.Changes)) }
+func (*witness) ChangesSaved() uint64               { return 0 }
+func (*witness) SyncChanges() error                 { return nil }
+
+func (w *witness) SaveChanges(last uint64, page []byte) error {
+	w.lasts, w.disk = append(w.lasts, last), append(w.disk, page)
+	return nil
+}
+
+func (w *witness) ReadChanges(batch uint64) []byte {
+	if i, _ := slices.BinarySearch(w.lasts, batch); i < len(w.disk) {
+		return w.disk[i]
+	}
+	return nil
+}
+
+func (w *witness) DropChanges() error {
+	w.lasts, w.disk = nil, nil
+	return nil
+}
+
+func start() *witness {
+	w := new(witness)
+	w.Server = &Server{Log: New(w, 1, 1<<10)}
+	w.Begin(new(feed.Batch))
+	w.Attach(w, w, func(wire.Message) {})
+	return w
+}
+
+func (w *witness) run() {
+	for w.Step(); len(w.jobs) > 0; w.Step() {
+		job := w.jobs[0]
+		w.jobs = w.jobs[1:]
+		job()
+	}
+}
+
+// commit adds a batch that gives records a value of some length.
+func (w *witness) commit(whole bool, length int, names ...string) {
+	step := feed.Step{Number: 1}
+	for _, name := range names {
+		step.Writes.Add(feed.Write{Name: []byte(name), New: make([]byte, length)})
+	}
+	w.Add(&feed.Batch{Mark: feed.Mark{Batch: w.certified.Batch + 1}, Steps: []feed.Step{step}}, whole)
+}
+
+// ask returns nil if the question waits.
+func (w *witness) ask(m wire.FetchChanges) *wire.Changes {
+	w.sent = nil
+	w.Receive(core.Peer{Role: cluster.Reader}, &m)
+	if w.run(); len(w.sent) == 0 {
+		return nil
+	}
+	return w.sent[0]
+}
+
+func after(batch uint64) wire.FetchChanges {
+	return wire.FetchChanges{Kind: wire.NextPage, After: wire.ShortPosition{Batch: batch}}
+}
+
+func TestNoRecordOutsideThePrefixLeavesTheWitness(t *testing.T) {
+	w := start()
+	w.commit(true, 1, wire.OncePrefix+"mine", "bank-7/a", "bank-8/a")
+	w.commit(true, 1, wire.OncePrefix+"bank-8's job", "bank-8/b")
+	page := w.ask(wire.FetchChanges{Kind: wire.FirstPage, Prefix: []byte("bank-7/")}).Page
+	if !bytes.Contains(page, []byte("bank-7/a")) || !bytes.Contains(page, []byte("mine")) || bytes.Contains(page, []byte("bank-8")) {
+		t.Errorf("the page is %q", page)
+	}
+}
+
+func TestALargePageComesInPiecesAndABatchThatIsNotWholeIsAGap(t *testing.T) {
+	w := start()
+	w.ask(wire.FetchChanges{})
+	w.commit(true, 9<<20, "large")
+	w.commit(false, 1, "too large")
+	w.commit(true, 1, "small")
+	var page feed.Page
+	for m, more := after(0), true; more; m.Offset = uint32(len(page)) {
+		piece := w.ask(m)
+		if page, more = append(page, piece.Page...), piece.More; len(piece.Page) > 4<<20 {
+			t.Fatalf("a piece of %d bytes", len(piece.Page))
+		}
+	}
+	if batches, err := page.Batches(); err != nil || len(batches) != 1 || len(batches[0].Steps[0].Writes) < 9<<20 {
+		t.Errorf("%d batches (%v)", len(batches), err)
+	}
+	if gap, later := w.ask(after(1)), w.ask(after(2)); gap.Lack != wire.NotKept || !bytes.Contains(later.Page, []byte("small")) {
+		t.Errorf("the gap gives %+v, and the batch after it %+v", gap, later)
+	}
+}
+
+func TestAReaderWaitsForTheNextBatchButNotForEver(t *testing.T) {
+	w := start()
+	if w.ask(after(0)) != nil {
+		t.Fatal("it is answered at once")
+	}
+	w.commit(true, 1, "a")
+	if w.run(); len(w.sent) != 1 || len(w.sent[0].Page) == 0 {
+		t.Fatalf("the next batch brings %+v", w.sent)
+	}
+	w.ask(after(7))
+	w.now += readerPatience
+	if w.run(); len(w.sent) != 1 || w.sent[0].Lack != wire.NotYet {
+		t.Errorf("a reader that is ahead of the witness gets %+v", w.sent)
+	}
+}
+
+func TestSavingEndsWhenNobodyAsksAndAHungDiskTakesBoundedMemory(t *testing.T) {
+	w := start()
+	w.ask(wire.FetchChanges{})
+	w.wanted = 20 << 10 // in place of core.ChangesKept
+	for n := range 40 {
+		w.commit(true, 1<<10, "a")
+		if w.run(); n == 10 && len(w.disk) < 10 {
+			t.Fatalf("%d pages are saved", len(w.disk))
+		}
+	}
+	if len(w.disk) != 0 {
+		t.Errorf("%d pages stay", len(w.disk))
+	}
+	if w.ask(wire.FetchChanges{}); len(w.disk) == 0 {
+		t.Error("a new reader starts no saving")
+	}
+	for range 100 {
+		w.commit(true, 1<<20, "a")
+	}
+	if held := size(w.unsaved) + size(w.pages); held > maxUnsaved+4<<20 {
+		t.Errorf("%d MiB wait for the disk", held>>20)
+	}
+}
