@@ -97,6 +97,8 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Getting records out, and back in](backup.md)
 - [Who vouches for a backup](signed-backup.md)
 - [Where a cut ends](cut-horizons.md)
+- [The change feed: where old values come from](change-feed.md)
+- [Transfers in the change feed, and cursors](feed-transfers.md)
 - [A restore takes a cut, and only looks a time up](restore-by-cut.md)
 - [A cluster begins only once](first-start-nonces.md)
 - [What format 2 changed, and why in one step](format-2.md)
@@ -107,6 +109,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 
 ## Watching and auditing
 
+- [Who holds a lock: names, labels and times](labels.md)
 - [When `status` and `locks` misled](honest-status.md)
 - [Looking at a busy witness](looking-at-a-busy-witness.md)
 - [A dashboard that is current, and says who blocks whom](dashboard.md)

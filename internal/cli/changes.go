@@ -75,6 +75,8 @@ func (c *changesCommand) Run(ctx context.Context) error {
 	}
 	end, err := readThroughOutages(ctx, r, c.After)
 	switch {
+	case c.Follow && ctx.Err() != nil: // which is how it ends
+		return nil
 	case errors.Is(err, lockledger.ErrGap) && c.Archive == "":
 		return fmt.Errorf("%w; give --archive, or start again from the cursor of a new export", err)
 	case err == nil && out.Flush() == nil && !c.JSON:

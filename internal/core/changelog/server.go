@@ -39,6 +39,7 @@ type Server struct {
 	told    uint64 // the peers of a reader, at the page that began after this batch
 	readers []reader
 	working bool
+	served  uint64
 }
 
 type reader struct {
@@ -53,6 +54,15 @@ type reader struct {
 func (s *Server) Attach(view View, env core.Env, toPeers func(wire.Message)) {
 	s.view, s.env, s.toPeers = view, env, toPeers
 }
+
+// Status is how a witness stands with the change feed.
+type Status struct {
+	Saving bool   `json:"saving"`       // it keeps changes on its disk, and the last write of them has worked
+	Served uint64 `json:"served_bytes"` // to readers, since its start
+}
+
+// Status must be called in the core's turn.
+func (s *Server) Status() Status { return Status{s.wanted > 0 && !s.failing, s.served} }
 
 // Receive is the one place that decides who may read which changes.
 func (s *Server) Receive(from core.Peer, m *wire.FetchChanges) {
@@ -112,6 +122,7 @@ func (s *Server) serve(readers []reader) {
 	}, func() {
 		s.working = false
 		for _, r := range readers {
+			s.served += uint64(len(r.answer.Page))
 			s.env.Send(r.peer, r.answer)
 		}
 	})

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/build"
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/core/changelog"
 	"github.com/lockledger/lockledger/internal/core/election"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -50,6 +51,7 @@ type Status struct {
 	Writing time.Duration `json:"writing_ns"`
 	// ClockGains has the share by which each peer's clock has lately gained on its own, for those that it could compare.
 	ClockGains map[string]float64 `json:"clock_gains,omitempty"`
+	Changes    changelog.Status   `json:"changes"`
 	// Awake is how long it has run since its start.
 	Awake time.Duration `json:"awake_ns,omitempty"`
 	Disk  *Disk         `json:"disk,omitempty"` // only in the answer to a query
@@ -97,6 +99,7 @@ func (w *Witness) Status() Status {
 		Batch: w.disk.tip.Index, Settled: w.Ledger.Settled().Index, Coordinators: map[string]uint64{},
 		Tickets: w.Ledger.Drawn(), Peers: w.count(w.up), BatchEpoch: w.disk.tip.Epoch, Version: build.Version, Held: w.rule.Held(),
 	}
+	s.Changes = w.changes.Status()
 	s.Late, s.Awake = max(w.lag.worst[0], w.lag.worst[1]), w.now-firstNow
 	if job := w.disk.writing; job != nil {
 		s.Writing = w.now - job.began

@@ -95,6 +95,8 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 			s.gauge("lag_seconds", "The longest that the witness has lately taken to save what a majority had.", w.Late.Seconds())
 			s.gauge("clock_drift_ratio", "The largest share by which the rates of this witness's clock and a peer's have lately differed.", w.Drift())
 			s.stall(v.stall)
+			s.gauge("changes_saving", "1 if the witness keeps the change feed on its disk, which it does once that has a reader.", flag(w.Changes.Saving))
+			s.counter("changes_served_bytes_total", "Changes that the witness has sent to readers.", w.Changes.Served)
 			s.gauge("records", "Records that have been written.", float64(w.Records))
 			s.gauge("once_ids", "Once ids that the shard remembers.", float64(w.IDs))
 			s.gauge("full", "1 if the shard refuses to grow.", flag(w.Full))
