@@ -39,7 +39,6 @@ type fetch struct {
 	// refilled is set from a refill until the replica has caught up. Another refill would
 	// leave it as far behind again, for ever if checkpoints come faster than it copies them.
 	refilled bool
-	pace     pace
 	// forked is set once the source's log has turned out not to extend the tip.
 	// Fetching then starts over at the last certified batch, and collects the
 	// source's branch from where it parts with ours.
@@ -138,7 +137,6 @@ func (r *Replica) fetched(from core.Peer, m *wire.Fetched) {
 		f.useless, f.larger = f.deadline != 0, 0
 	}
 	f.idle = r.env.Now()
-	r.weighJump(from, m)
 }
 
 func (r *Replica) takeAll(from core.Peer, batches [][]byte) bool {

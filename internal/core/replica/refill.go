@@ -31,7 +31,6 @@ type refill struct {
 	begun      bool // the loader has had a chunk
 	busy       bool
 	installing bool
-	jumps      bool // the log could be replayed instead
 	forgotten  bool // its sources may have other numbers now
 	replaced   bool // by a live snapshot
 }

@@ -30,11 +30,6 @@ func (r *Replica) refillFromNewest(index uint64, source core.Peer) {
 // once, so that wastes only what was copied in a round trip.
 func (r *Replica) surveyed(from core.Peer, m *wire.Fetched) {
 	f := r.refill
-	if f == nil && r.fetch.pace.asked && m.Checkpoint > r.Ledger.Tip().Index {
-		r.beginRefill(m.Checkpoint, from)
-		r.refill.jumps, r.timesCopy = true, true
-		r.fetch.refilled, r.fetch.end = true, m.Checkpoint
-	}
 	if f != nil && m.Checkpoint > f.checkpoint && (f.newer == nil || m.Checkpoint > f.newer.want.Checkpoint) {
 		f.newer = &stream{source: from, want: wire.FetchChunk{Checkpoint: m.Checkpoint}}
 	}
@@ -48,9 +43,6 @@ func (r *Replica) askFresh(f *refill) {
 	}
 	r.timesCopy = false
 	if r.env.Now()-f.flowed > time.Duration(f.taken)*time.Second/checkpointRate {
-		if f.forgotten = f.jumps; f.jumps {
-			return
-		}
 		r.env.Send(f.streams[0].source, &wire.Fetch{From: pastTheLog, Fresh: true})
 	}
 }

@@ -21,7 +21,6 @@ func (s *Server) Batches(to core.Peer, m *wire.Fetch) {
 	s.Reply(to, m, func() (_ wire.Message, err error) {
 		reply := &wire.Fetched{From: m.From}
 		reply.Batches, err = read(m.From, math.MaxUint64, size)
-		reply.Rest = s.Store.BytesFrom(m.From + uint64(len(reply.Batches)))
 		reply.First, _ = s.Store.Bounds()
 		reply.Checkpoint, _ = s.Store.Checkpoint()
 		return reply, err

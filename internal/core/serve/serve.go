@@ -44,7 +44,6 @@ type Saved struct {
 // Store is the part of a [core.Store] that reads.
 type Store interface {
 	Bounds() (first, last uint64)
-	BytesFrom(index uint64) int64
 	ReadTo(from, to uint64, maxBytes int) ([][]byte, error)
 	Checkpoint() (index uint64, size int64)
 	ReadChunk(index uint64, offset int64) (chunk []byte, next int64, err error)

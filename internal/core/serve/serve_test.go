@@ -39,7 +39,6 @@ func (w *witness) Now() time.Duration               { return w.now }
 func (w *witness) Wall() int64                      { return 1000 }
 func (w *witness) Run() wire.Run                    { return 7 }
 func (w *witness) Writing() uint64                  { return 0 }
-func (w *witness) BytesFrom(uint64) int64           { return 0 }
 func (w *witness) Good() bool                       { return true }
 func (w *witness) Stopped() bool                    { return false }
 func (w *witness) Saved() Saved                     { return w.saved }

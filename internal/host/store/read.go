@@ -16,16 +16,6 @@ func (s *Store) Bounds() (first, last uint64) {
 	return s.first(), s.last
 }
 
-// BytesFrom implements core.Store.
-func (s *Store) BytesFrom(index uint64) (bytes int64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, p := range s.spans[s.find(index):] {
-		bytes += p.bytes
-	}
-	return bytes
-}
-
 // Read implements core.Store.
 func (s *Store) Read(from uint64, maxBytes int) ([][]byte, error) {
 	return s.ReadTo(from, math.MaxUint64, maxBytes)

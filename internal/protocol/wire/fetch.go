@@ -34,7 +34,6 @@ type Fetched struct {
 	Batches    [][]byte // each a Logged
 	First      uint64   // the oldest batch still kept
 	Checkpoint uint64   // index of the newest checkpoint, or 0
-	Rest       int64    // about how many bytes of log follow the batches
 }
 
 // Code implements codec.Format.
@@ -43,7 +42,6 @@ func (f *Fetched) Code(c *codec.Coder) {
 	c.ByteLists(&f.Batches)
 	codec.U64(c, &f.First)
 	codec.U64(c, &f.Checkpoint)
-	codec.U64(c, &f.Rest)
 }
 
 // LiveSnapshot takes the place of a checkpoint's index, to ask for the state that a witness has in memory.
