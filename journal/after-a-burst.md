@@ -67,9 +67,16 @@ A profile had its core in the ledger for 81% of the time, so fetching further ah
 |---|---|
 | four or eight threads | 1.6 to 1.9 µs, in turns with one thread's 1.5 to 1.8 |
 | each session always on the same thread | 1.8 to 2.0 µs, against 1.5. We had expected a release to find its lock in the cache. |
-| jumping to a fresh checkpoint | Not built. Writing and loading one take over 7 s, which is as long as the replay, and the witness would lose the log that audits read. It still jumps to a finished one that spares it over half the state's size in log. |
+| jumping to a fresh checkpoint, written at twice the usual rate ("Let a lagging witness jump to a fresh checkpoint") | In three pairs of runs on an overloaded machine, neither way had caught up after 9 s. The one copy that ended took 8.1 s, where arithmetic gives 5 on a quiet machine. The witness also loses the log that audits read. It still jumps to a finished checkpoint that spares it over half the state's size in log. |
 | parsing fetched batches beside the core | It took that 5 to 7% off the core in a profile. The gain did not show in the time to catch up, on a busy machine. |
 | slowing intake by a fifth | Not built. After the burst that is 24,000 grants a second of the 600,000 or more that it replays. |
+
+**The target is met only while the machine has room.** Under `bench`, at load averages of 33 and 42 on 32 cores, two witnesses caught up in 7.8 and about 9.3 s, and no second's p99 passed 60 ms after a third hung.
+The scenario `witness-needed-after-burst` has costlier jobs. It left a gap of 497 ms before these changes, at a load average of about 20, and 325 ms after them, at 78.
+
+## A leader that is killed in the burst
+
+With two witnesses down, the seconds' p99 was 131 and 152 ms, and then 31, against 33 to 82 before the kill. That is one run, and nothing was changed for it.
 
 ## A start
 
