@@ -52,3 +52,31 @@ func TestACrowdsLinksNeedNoGoroutinesAndLeaveNothingBehind(t *testing.T) {
 		p.mu.Unlock()
 	}
 }
+
+// TLS keeps its input buffer for good, at twice the size of the longest record that it has read.
+func TestALinkThatHasCarriedMuchIsNoLargerOnceItIsIdle(t *testing.T) {
+	const clients = 100
+	n := newNetwork(t)
+	w, worker := n.serve(n.Witness(0)), n.Client(cluster.Worker, 0)
+	var conns []*Conn
+	for range clients {
+		conns = append(conns, n.dial(worker, core.Witness(0)))
+	}
+	heapAfter := func(size int) int {
+		for _, c := range conns {
+			if err := c.Send(&wire.Response{JSON: make([]byte, size)}); err != nil {
+				t.Fatal(err)
+			}
+			next(t, w.got)
+		}
+		runtime.GC()
+		runtime.GC() // which empties the pools
+		var stats runtime.MemStats
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	before := heapAfter(1)
+	if grown := (heapAfter(200<<10) - before) / clients; grown > perLink/2 {
+		t.Errorf("each link has grown by %d bytes", grown)
+	}
+}
