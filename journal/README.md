@@ -73,6 +73,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Thousands of small clients](many-clients.md)
 - [The event loop and its links](links.md)
 - [Reading a crowd's links](polled-links.md)
+- [When a client makes its reads wait](crowd-pacing.md)
 - [Two queues on each link](bulk-queue.md)
 - [A peer that is slow to read keeps its link](slow-readers.md)
 - [A node and its surroundings](surroundings.md)

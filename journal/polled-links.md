@@ -25,7 +25,23 @@ Reads and writes are raw system calls now. An [earlier trial](threads.md) gave t
 ## What it gained
 
 An idle link takes 11.5 KiB, of which 9 are in `crypto/tls`: its input buffers, two key schedules and the peer's parsed certificate.
+That hid a trap: TLS never shrinks its buffer, so a link that had once carried 200 KB kept 41 KB more. Clients now send records of at most 1,200 bytes, which leaves 5 KB more.
+
 With 2,000 clients at 20,000 grants a second, in one pair of runs on a busy machine, the leader took 2.65 cores in place of 2.89, and a witness 0.85 in place of 0.93.
 We had expected more. What is left at the leader is mostly signatures (35%) and the kernel's work for each delivery (14%).
 
 A quarter of the time for signatures went into building each key's table, since a crowd's keys all earn theirs within the same seconds. A table took 128 inversions and now takes two, or 186 µs in place of 584.
+
+The main job, on a million records and a machine of its own, in alternate runs. Figures are a transfer's p50 and p99, in ms.
+
+| | at 120,000 grants a second | in the burst | cores that the host took |
+|---|---|---|---|
+| before | 13.1, 23.8; 12.2, 20.0 | 40, 103; 32, 59 | 0.2; 0.3 |
+| after | 11.4, 20.5; 10.6, 18.2 | 37, 158; 25, 46 | 1.6; 0 |
+
+Its 16 clients are not polled, so that gain is from the raw calls and from taking one turn for each lot. Processor time did not fall.
+
+## Writing to a crowd
+
+A turn sent its messages in the order in which the core had made them, so the next proposal left after the last batch's hundred deliveries. The goroutine that wrote them was often the reader of a witness's link.
+With over 32 links to write, servers now go first, and other goroutines take the clients. We did not time that by itself.

@@ -31,5 +31,5 @@ One ordinary fault was enough for the first, and the bug needs three links to fa
 - A client asks for a large reply from the witness that was first to deliver the latest batch, and no longer from the last.
 - A witness whose log grows while it does not hear the leader sends its offers through its peers.
 
-**Tests.** `TestClientsAreServedByWitnessesThatTheLeaderDoesWithout`, `TestALoneOfferStarvesNoClientThatNeedsItsWitness` and `TestOnlyTheLatestAwaitedBatchesAreKept`.
+**Tests.** `TestClientsAreServedByWitnessesThatTheLeaderDoesWithout`, `TestALoneOfferStarvesNoClientThatNeedsItsWitness`, `TestASlowWitnessDelaysNoLargeReply` and `TestOnlyTheLatestAwaitedBatchesAreKept`.
 The scripts that showed the four faults on real processes were not kept, so those runs were not repeated.

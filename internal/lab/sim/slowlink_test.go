@@ -231,3 +231,22 @@ func TestClientsThatShareAThinLinkGetEachReplyOnce(t *testing.T) {
 		}
 	}
 }
+
+// Its deliveries come last, and must not make it the one that is asked for a large reply.
+func TestASlowWitnessDelaysNoLargeReply(t *testing.T) {
+	t.Parallel()
+	w := newSlowLink(t)
+	w.Drop(sim.From(w.Leader(0)), sim.To(w.client.Node))
+	w.Drop(sim.From(w.Witnesses[0]), sim.To(w.client.Node), func(p *sim.Packet) bool {
+		w.After(600*time.Millisecond, func() { w.Deliver(p) })
+		return true
+	})
+	for i := range 5 {
+		w.Run(1800 * time.Millisecond)
+		call := w.client.Acquire(w.all[:2]...)
+		if !call.AwaitGrant(400*time.Millisecond) && i > 0 {
+			t.Fatalf("reply %d is late", i)
+		}
+		call.Release()
+	}
+}
