@@ -236,7 +236,7 @@ func TestClientsThatShareAThinLinkGetEachReplyOnce(t *testing.T) {
 func TestASlowWitnessDelaysNoLargeReply(t *testing.T) {
 	t.Parallel()
 	w := newSlowLink(t)
-	w.Drop(sim.From(w.Leader(0)), sim.To(w.client.Node))
+	w.Drop(sim.From(w.Coordinators...), sim.To(w.client.Node))
 	w.Drop(sim.From(w.Witnesses[0]), sim.To(w.client.Node), func(p *sim.Packet) bool {
 		w.After(600*time.Millisecond, func() { w.Deliver(p) })
 		return true
@@ -244,7 +244,7 @@ func TestASlowWitnessDelaysNoLargeReply(t *testing.T) {
 	for i := range 5 {
 		w.Run(1800 * time.Millisecond)
 		call := w.client.Acquire(w.all[:2]...)
-		if !call.AwaitGrant(400*time.Millisecond) && i > 0 {
+		if !call.AwaitGrant(200*time.Millisecond) && i > 1 { // the first ones wait until the client has given up on the leader
 			t.Fatalf("reply %d is late", i)
 		}
 		call.Release()
