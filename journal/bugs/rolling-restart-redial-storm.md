@@ -78,3 +78,9 @@ We suspected the [second greeting](crowded-is-not-final.md) before a client's fi
 | the last 2 s | 42; 20; 18 | 71; 25; 28 |
 
 The first pair ran while the host was short of processor time. So first calls cost more than they did, and the nodes use 3.3 of their 4 cores in either version. Beside other work, both versions failed calls with no restart at all.
+
+## What the new epoch cost each client
+
+A trace of one idle client in the simulator confirmed part of the earlier guess. The leader told it twice of the epoch that a restart opens, and it then took its link to that same leader for lost.
+So its next write reached the witnesses first, and cost two greetings and one more signed frame. It now keeps the link, and the leader tells it once: `TestAWitnessThatRestartsCostsAnIdleClientOnlyOneMessageFromEachNode`.
+[Polled links](../polled-links.md) help too. The handshakes remain, at about 0.7 ms each for the witness, of which a seventh is ours and the rest TLS and the kernel.

@@ -178,6 +178,10 @@ func costOf(d *wire.Delivery) int { return max(wire.Size(d), leastStray) }
 // follow turns to a new epoch's leader. A session with no use for it yet dials it later.
 func (s *Session) follow(leader int, epoch wire.Epoch) {
 	l := &s.link
+	if l.linked && leader == l.leader && epoch.Set() == l.epoch.Set() && !s.busy() && !s.awaitsLeader() && s.uplink == nil {
+		l.epoch = epoch // no frame is void, and the link still works
+		return
+	}
 	if l.epoch == 0 {
 		s.greetStandbys(leader)
 	} else if leader != l.leader && len(s.file.Coordinators) > linkedCoordinators {
