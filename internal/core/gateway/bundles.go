@@ -21,6 +21,15 @@ var (
 // Once this many bytes wait in all, a worker that has more than its share of them loses its link.
 const maxQueuedByAll = 256 << 20
 
+// All workers share the links to the nodes. So only one bulky frame is uncertified at a time, and the others pass those that wait.
+// A frame is bulky if it is long, or if it has operations and its worker has just had a very long reply.
+const (
+	bulkyFrame = 256 << 10
+	bulkyReply = 4 << 20
+	// So many of the worker's frames with operations count as bulky after such a reply.
+	bulkyAfterReply = 4
+)
+
 type load struct{ frames, bytes int }
 
 func (l *load) add(f *wire.Frame)    { l.frames, l.bytes = l.frames+1, l.bytes+f.Size() }
@@ -36,9 +45,11 @@ type arrival struct {
 }
 
 type bundles struct {
-	turns  []*worker // those that have a frame waiting, and room for it
-	queued load      // by all workers
-	sent   []bundle  // not yet certified, oldest first
+	turns      []*worker // those that have a frame waiting, and room for it
+	bulkyTurns []*worker // likewise, if that frame is bulky
+	bulkyIn    uint64    // the last bundle with a bulky frame
+	queued     load      // by all workers
+	sent       []bundle  // not yet certified, oldest first
 }
 
 type bundle struct {
@@ -56,27 +67,38 @@ func (b *bundles) enqueue(w *worker, a arrival) {
 
 // list gives a worker a turn, if it can use one and has none.
 func (b *bundles) list(w *worker) {
-	if !w.listed && len(w.queue) > 0 && w.carried.below(maxCarried) {
+	switch {
+	case w.listed || len(w.queue) == 0 || !w.carried.below(maxCarried):
+	case w.bulky():
+		w.listed, b.bulkyTurns = true, append(b.bulkyTurns, w)
+	default:
 		w.listed, b.turns = true, append(b.turns, w)
 	}
 }
 
+// bulky reports whether the worker's next frame is.
+func (w *worker) bulky() bool {
+	return w.queue[0].Size() >= bulkyFrame || w.bulkyLeft > 0 && len(w.queue[0].Ops) > 0
+}
+
 func (b *bundles) overfull(w *worker) bool {
-	return !w.queued.below(maxQueued) || b.queued.bytes > maxQueuedByAll && w.queued.bytes >= maxQueuedByAll/max(len(b.turns), 1)
+	return !w.queued.below(maxQueued) || b.queued.bytes > maxQueuedByAll && w.queued.bytes >= maxQueuedByAll/max(len(b.turns)+len(b.bulkyTurns), 1)
 }
 
 func (b *bundles) dropQueue(w *worker) {
 	b.queued = load{b.queued.frames - w.queued.frames, b.queued.bytes - w.queued.bytes}
 	if w.queue, w.queued = nil, (load{}); w.listed {
-		b.turns = slices.DeleteFunc(b.turns, func(other *worker) bool { return other == w })
+		b.turns, b.bulkyTurns = without(b.turns, w), without(b.bulkyTurns, w)
 	}
 }
 
 // next takes the frame whose turn it is.
-func (b *bundles) next() (*worker, arrival) {
-	w := b.turns[0]
+func (b *bundles) next(turns *[]*worker) (*worker, arrival) {
+	w := (*turns)[0]
 	a := w.queue[0]
-	b.turns[0], b.turns = nil, b.turns[1:]
+	if (*turns)[0], *turns = nil, (*turns)[1:]; len(a.Ops) > 0 {
+		w.bulkyLeft = max(w.bulkyLeft-1, 0)
+	}
 	w.queue, w.listed = slices.Delete(w.queue, 0, 1), false
 	w.queued.remove(a.Frame)
 	b.queued.remove(a.Frame)
@@ -86,27 +108,51 @@ func (b *bundles) next() (*worker, arrival) {
 }
 
 func (g *Gateway) stepBundles() time.Duration {
-	room := wire.BundleRoom(g.uplink.Witnesses())
-	for g.serves() && len(g.bundles.turns) > 0 {
-		if due := g.uplink.Due(g.now, g.bundles.queued.bytes >= room); g.now < due {
+	b, room := &g.bundles, wire.BundleRoom(g.uplink.Witnesses())
+	if !g.serves() {
+		return g.never()
+	}
+	if len(b.bulkyTurns) > 0 && b.bulkyIn <= g.uplink.Stamped() {
+		if due := g.uplink.Due(g.now, true); g.now < due {
 			return due
 		}
-		g.sendBundle(room)
+		if len(b.turns) > 0 {
+			g.sendBundle(&b.turns, room)
+		}
+		g.sendBundle(&b.bulkyTurns, 0)
+		b.bulkyIn = g.uplink.Made()
+	}
+	for len(b.turns) > 0 {
+		if due := g.uplink.Due(g.now, b.fills(room)); g.now < due {
+			return due
+		}
+		g.sendBundle(&b.turns, room)
 	}
 	return g.never()
 }
 
+// fills reports whether the workers that have a turn have a whole bundle waiting.
+func (b *bundles) fills(room int) bool {
+	if b.queued.bytes < room {
+		return false
+	}
+	return slices.ContainsFunc(b.turns, func(w *worker) bool {
+		room -= w.queued.bytes
+		return room <= 0
+	})
+}
+
 // sendBundle sends as many frames as fit, and at least one.
-func (g *Gateway) sendBundle(room int) {
+func (g *Gateway) sendBundle(turns *[]*worker, room int) {
 	b, witnesses, unlinked := &g.bundles, g.uplink.Witnesses(), g.uplink.Unlinked()
 	most := min(b.queued.frames, room/new(wire.Frame).Size())
 	cargo := session.Cargo{Frames: make([]wire.Frame, 0, most), MACs: make([]sig.MAC, 0, most*witnesses)}
 	senders := make([]*worker, 0, most)
-	for len(b.turns) > 0 {
-		if room -= b.turns[0].queue[0].Size(); room < 0 && len(senders) > 0 {
+	for len(*turns) > 0 {
+		if room -= (*turns)[0].queue[0].Size(); room < 0 && len(senders) > 0 {
 			break
 		}
-		w, a := b.next()
+		w, a := b.next(turns)
 		senders, cargo.Frames = append(senders, w), append(cargo.Frames, *a.Frame)
 		if a.macs != nil && len(a.macs.List) == witnesses {
 			cargo.MACs, cargo.Urgent = append(cargo.MACs, a.macs.List...), cargo.Urgent || a.macs.Urgent

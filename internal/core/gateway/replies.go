@@ -19,6 +19,8 @@ func (g *Gateway) passBulk(from core.Peer, m *wire.Bulk) {
 // pass sends a message on every link that has attached the session, so that a copy of the profile cannot divert it.
 func (g *Gateway) pass(session wire.SessionID, m wire.Message) {
 	for _, w := range g.bySession[session] {
-		g.env.Send(w.Peer, m)
+		if g.env.Send(w.Peer, m); wire.Size(m) >= bulkyReply {
+			w.bulkyLeft = bulkyAfterReply
+		}
 	}
 }

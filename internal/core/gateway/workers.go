@@ -32,7 +32,8 @@ type worker struct {
 
 	queue           []arrival // frames that wait for a bundle
 	queued, carried load      // the latter are in bundles that are not yet certified
-	listed          bool      // in bundles.turns
+	bulkyLeft       int       // see bulkyAfterReply
+	listed          bool      // it has a turn
 
 	chatter      int
 	chatterSince time.Duration
@@ -143,7 +144,7 @@ func (g *Gateway) forget(w *worker) {
 }
 
 func (g *Gateway) detach(w *worker) {
-	if rest := slices.DeleteFunc(g.bySession[w.session], func(other *worker) bool { return other == w }); len(rest) > 0 {
+	if rest := without(g.bySession[w.session], w); len(rest) > 0 {
 		g.bySession[w.session] = rest
 	} else {
 		delete(g.bySession, w.session)
@@ -154,4 +155,8 @@ func (g *Gateway) detach(w *worker) {
 // sortedWorkers has a fixed order, so that a simulated run can be repeated.
 func (g *Gateway) sortedWorkers() []*worker {
 	return slices.SortedFunc(maps.Values(g.workers), func(a, b *worker) int { return cmp.Compare(a.N, b.N) })
+}
+
+func without(list []*worker, w *worker) []*worker {
+	return slices.DeleteFunc(list, func(other *worker) bool { return other == w })
 }

@@ -194,20 +194,6 @@ func TestAGrantAtAStalledGatewayArrivesWithinASecond(t *testing.T) {
 	}
 }
 
-func TestAGatewayCarriesTheLargestCommit(t *testing.T) {
-	w := startCarried(t, 1)
-	var claims []wire.Claim
-	for i := range wire.MaxRequest / wire.MaxValue {
-		claims = append(claims, sim.Exclusive(fmt.Sprint("large-", i)))
-	}
-	call, value := w.worker.Acquire(claims...), strings.Repeat("x", wire.MaxValue)
-	call.AwaitGrant(time.Second)
-	if call.Commit(slices.Repeat([]string{value}, len(claims))...); !call.AwaitEnd(200 * time.Millisecond) {
-		t.Fatalf("no commit: %v", call.Err)
-	}
-	expect(t, w.worker, "large-3", value)
-}
-
 func (w *carried) revoke(n *sim.Node) {
 	order := wire.RevokeOp(0, w.File, w.File.Revoke(w.Owner, n.Member.Credential.Key))
 	if call := w.AddClient(cluster.Operator, 0).Submit(0, order); !call.AwaitEnd(2 * time.Second) {
@@ -311,4 +297,43 @@ func TestSlowGatewaysMakeAWorkerNeitherDialNorSendMore(t *testing.T) {
 	if len(used) > 2 || frames > 3*reads { // a grant that comes so late is renewed at once
 		t.Errorf("%d reads took %d gateways and %d frames", reads, len(used), frames)
 	}
+}
+
+func TestLargeCommitsTakeTurnsAtAGateway(t *testing.T) {
+	w := startCarried(t, 1)
+	var calls []*sim.Call
+	for n := range 6 {
+		calls = append(calls, w.AddClient(cluster.Worker, 0).Acquire(largestRequest(n)...))
+		calls[n].AwaitGrant(time.Second)
+	}
+	large := map[uint64]bool{}
+	w.Tap(func(p *sim.Packet) {
+		if f, ok := p.Message.(*wire.Frame); ok && f.IsBundle() && f.Size() > wire.MaxRequest {
+			large[f.Number] = true
+		}
+	})
+	for _, call := range calls {
+		call.Commit(largestValues()...)
+	}
+	w.Run(2 * time.Millisecond)
+	if expect(t, w.worker, "small", ""); len(large) > 2 {
+		t.Errorf("a small read ended only once %d large commits had left", len(large))
+	}
+	for _, call := range calls {
+		if !call.AwaitEnd(200 * time.Millisecond) {
+			t.Fatalf("no commit: %v", call.Err)
+		}
+	}
+	expect(t, w.worker, "large-5-3", largestValues()[3])
+}
+
+func largestValues() []string {
+	return slices.Repeat([]string{strings.Repeat("x", wire.MaxValue)}, wire.MaxRequest/wire.MaxValue)
+}
+
+func largestRequest(n int) (claims []wire.Claim) {
+	for i := range largestValues() {
+		claims = append(claims, sim.Exclusive(fmt.Sprintf("large-%d-%d", n, i)))
+	}
+	return claims
 }
