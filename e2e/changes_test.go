@@ -166,6 +166,27 @@ func TestTheFeedHasEveryPaymentOnceThroughFaults(t *testing.T) {
 	}
 }
 
+func TestTheFeedGoesOnWhileEveryWitnessIsReplaced(t *testing.T) {
+	r := newRunbook(t, "--shards", "2", "--coordinators", "1")
+	r.start("changes acct/ --follow --json --profile @reader --after "+r.run("changes --cursor --profile @reader"), "followed")
+	var paid atomic.Int64
+	stop := payAll(r.ctx, t, open(r.ctx, t, r.profile()), &paid)
+	for n, name := range []string{"riga", "kyiv", "oslo"} {
+		old := fmt.Sprint("witness-", n)
+		r.run("members change --owner @owner --out @to-" + name + " --replace " + old + "=" + r.newNode(name, 9001+n))
+		r.enact("owner", "to-"+name, "witness "+name)
+		r.kill(t, old)
+		soFar := int(paid.Load())
+		eventually(r.ctx, t, "the reader to follow", func() bool { return strings.Count(read(t, r.path("followed")), "\n") > soFar })
+	}
+	jobs := int(stop())
+	eventually(r.ctx, t, "the last payment", func() bool { return strings.Count(read(t, r.path("followed")), "\n") >= jobs })
+	ids := found(`"once":"(\d+)"`, read(t, r.path("followed")))
+	if slices.Sort(ids); len(ids) != jobs || len(slices.Compact(ids)) != jobs {
+		t.Errorf("of %d jobs, the feed has %q", jobs, ids)
+	}
+}
+
 func TestChangesShowsValuesIDsAndProgress(t *testing.T) {
 	onBoth(t, func(ctx context.Context, t *testing.T, c *cluster) {
 		client := open(ctx, t, c.profile())

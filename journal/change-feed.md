@@ -28,7 +28,7 @@ Only the last was built. The others' figures are worked out from the measured ra
 
 - The ledger notes each write in the batch's undo journal, so an undone batch leaves no trace. It hands a batch on when the log shows its certificate. Lanes run commits side by side, so the notes are sorted by pass and session, and a cursor means the same on every witness.
 - The witness that is asked tells its peers, once for each page. The 8 MiB cover the moment that this takes. `export` asks before it takes its cut.
-- Pages are written beside the core, and synced only when a file is full or a checkpoint is about to count. What a crash loses is after the checkpoint, and the start's replay makes it again.
+- Pages are written beside the core, and synced only at the first page, when a file is full, and when a checkpoint is about to count. What a crash loses is after the checkpoint, and the start's replay makes it again.
 - Saving ends when 1 GiB has been written without a question. By then no cursor that was ever given out is still on the disk, so this needs no timer and no list of readers.
 - A reader pulls pages and has no state at the witness in between. One that stops costs nothing beyond the saving, and none can make a witness keep more.
 

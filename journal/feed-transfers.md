@@ -32,6 +32,9 @@ The simulator's random runs with a reader (`-first 1015625000`) failed 11 of 57 
 
 A start kept a torn page at the end of its file. One restart later that file was no longer the last, and the torn page hid the good one that had replaced it. The test with power cuts found that, and a start now cuts the file.
 
+A witness knows after a restart that it has a reader because it has pages. The first of them was not synced, and not even written if the reader came before the first batch. So a power cut of all witnesses could make them forget, and their next checkpoints then left a gap.
+One simulated run in a few hundred found that. The first page is now synced at once.
+
 ## The agent
 
 It gives pages in plain calls, and no stream. A stream in JSON needs framing that `curl` and the standard libraries lack, and a page can simply be asked for again.

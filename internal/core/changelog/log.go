@@ -44,6 +44,7 @@ type Log struct {
 	// wanted is how many more bytes are to be saved. After that the disk has no place that a reader has been told of.
 	wanted  int
 	unsaved []page
+	marked  bool // the disk has a synced page, by which a start knows that there is a reader
 	saving  bool
 	failing bool
 }
@@ -52,7 +53,7 @@ type Log struct {
 func New(store core.ChangeStore, shards, perPage int) *Log {
 	g := &Log{store: store, perPage: perPage, inMemory: inMemory / core.ChangesPerPage * perPage / shards}
 	if store.ChangesSaved() > 0 {
-		g.asked, g.wanted = true, core.ChangesKept
+		g.asked, g.marked, g.wanted = true, true, core.ChangesKept
 	}
 	return g
 }
@@ -79,7 +80,8 @@ func (g *Log) Add(b *feed.Batch, whole bool) {
 		p.bytes.Add(b)
 		p.last = b.Batch
 	}
-	if !whole || len(p.bytes) >= max(g.perPage, 4*p.head) {
+	askedEarly := g.wanted > 0 && p.after == 0 // before there was a page to save
+	if !whole || askedEarly || len(p.bytes) >= max(g.perPage, 4*p.head) {
 		g.turnPage()
 	}
 }
@@ -130,12 +132,12 @@ func (g *Log) want() {
 		for _, p := range g.pages[:len(g.pages)-1] {
 			g.queue(p)
 		}
-		g.turnPage() // so that the disk has a page, by which a restart knows of the reader
+		g.turnPage() // see marked
 	}
 }
 
 func (g *Log) queue(p page) {
-	if size(g.unsaved) < maxUnsaved {
+	if p.last > 0 && size(g.unsaved) < maxUnsaved {
 		g.unsaved, g.wanted = append(g.unsaved, p), g.wanted-len(p.bytes)
 		g.save()
 	}
@@ -146,13 +148,13 @@ func (g *Log) save() {
 	if g.saving || len(g.unsaved) == 0 {
 		return
 	}
-	pages, wanted := slices.Clone(g.unsaved), g.wanted > 0
+	pages, wanted, marked := slices.Clone(g.unsaved), g.wanted > 0, g.marked
 	var err error
 	work := func() {
-		if wanted {
-			err = g.write(pages)
-		} else {
+		if !wanted {
 			err = g.store.DropChanges()
+		} else if err = g.write(pages); err == nil && !marked {
+			err = g.store.SyncChanges()
 		}
 	}
 	if g.env == nil {
@@ -165,6 +167,7 @@ func (g *Log) save() {
 		if err != nil && !g.failing {
 			g.env.Log().Warn("cannot save changes, so readers of the change feed must get them from another witness", "err", err)
 		}
+		g.marked = wanted && err == nil
 		g.saving, g.failing, g.unsaved = false, err != nil, slices.Delete(g.unsaved, 0, len(pages))
 		g.save()
 	})

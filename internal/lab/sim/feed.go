@@ -54,6 +54,7 @@ type feedCore struct {
 	*FeedReader
 	env   core.Env
 	shard uint16
+	set   uint32
 	due   time.Duration
 }
 
@@ -69,7 +70,12 @@ func (c *feedCore) Step() time.Duration {
 		if len(log) > 0 {
 			m.After = wire.ShortPosition(log[len(log)-1].Mark)
 		}
-		c.env.Send(core.Witness(c.w.rng.IntN(c.w.Config.Witnesses)), m)
+		file := c.w.FileOf(c.shard)
+		if file.Set() != c.set {
+			c.set = file.Set()
+			c.env.SetRoster(core.NewRoster(file, c.shard, c.key()))
+		}
+		c.env.Send(core.Witness(c.w.rng.IntN(len(file.Shards[c.shard].Witnesses))), m)
 		c.due = now + 10*time.Millisecond
 	}
 	return c.due

@@ -12,7 +12,7 @@ import (
 )
 
 func TestTheFeedFollowsRandomRunsAcrossShards(t *testing.T) {
-	for seed := range uint64(3) {
+	for _, seed := range []uint64{0, 1, sim.BusySeeds + sim.GatewaySeeds + 23} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if result, err := sim.Run(sim.AcrossSeeds+sim.FeedSeeds+seed, nil, false); err != nil || result.Counts["commits in the feed"] == 0 {
@@ -66,8 +66,8 @@ func TestChangesFromBeforeACheckpointOutlastARestartOfAll(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newFeedWorld(t)
 			w.askOnce()
-			for range 3 {
-				w.write(25)
+			for _, commits := range []int{1, 25, 25, 25} { // the first restart comes before any checkpoint
+				w.write(commits)
 				for _, n := range w.Witnesses {
 					end(n)
 				}
