@@ -66,10 +66,17 @@ func (c *drillLiesCommand) Run(ctx context.Context) error {
 	return exitStatus(exitFailure)
 }
 
-type drillLiarCommand struct{ ServerFlags }
+type drillLiarCommand struct {
+	ServerFlags
+	Role string `arg:"" enum:"coordinator,gateway"`
+}
 
 func (c *drillLiarCommand) Run(ctx context.Context) error {
-	return c.serve(ctx, cluster.Coordinator, func() error {
-		return liar.Run(ctx, c.Dir, node.Options{Listen: c.Listen, Admin: c.Admin})
+	role, err := cluster.ParseRole(c.Role)
+	if err != nil {
+		return err
+	}
+	return c.serve(ctx, role, func() error {
+		return liar.Run(ctx, role, c.Dir, node.Options{Listen: c.Listen, Admin: c.Admin})
 	})
 }

@@ -51,7 +51,12 @@ func (n *node) loadGateway() {
 				n.log.Warn(ask.Unsaved, "version", file.Version, "err", unsaved)
 			}
 		}
-		s.start = func(env core.Env) core.Core { return gateway.New(env, cfg) }
+		s.start = func(env core.Env) core.Core {
+			if n.options.Gateway != nil {
+				return n.options.Gateway(env, cfg)
+			}
+			return gateway.New(env, cfg)
+		}
 	}
 }
 

@@ -71,7 +71,7 @@ func (n *node) views() []view {
 
 // view runs in the core's turn.
 func (s *shard) view() view {
-	if g, ok := s.core.(*gateway.Gateway); ok {
+	if g, ok := s.core.(interface{ Status() gateway.Status }); ok {
 		status := g.Status()
 		return view{shard: s, gateway: &status, trouble: status.Problem}
 	} else if s.members == nil {

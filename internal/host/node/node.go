@@ -19,6 +19,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/members"
 	"github.com/lockledger/lockledger/internal/core/replica"
+	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/core/witness"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/host/shell"
@@ -35,6 +36,8 @@ type Options struct {
 	Admin    string // where to serve metrics, health and profiles, if set
 	// Guest is for a node inside another program. It logs nothing, and leaves the collector and signals alone.
 	Guest bool
+	// Gateway, if set, makes a gateway's cores in place of the honest ones. It is for drills.
+	Gateway func(core.Env, session.Config) core.Core
 }
 
 // Start puts a loaded core to work.

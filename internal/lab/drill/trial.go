@@ -97,6 +97,14 @@ func (t *trial) play(r *run) {
 
 	leader := t.leaderOf(int(t.cheat.Shard))
 	accused := leader
+	if t.cheat.Needs&liar.LyingGateway != 0 {
+		t.problem(liar.Order(t.gateways[0].Dir(), liar.Orders{Cheat: t.cheat}))
+		defer func() { t.problem(liar.Order(t.gateways[0].Dir(), liar.Orders{})) }()
+	}
+	if t.cheat == liar.GatewayLies {
+		t.catchGateway()
+		return
+	}
 	t.cheats = []string{leader.Name}
 	if t.cheat.Accomplice != nil {
 		// Witnesses turn to the first other coordinator that is ready.
@@ -147,6 +155,19 @@ func (t *trial) play(r *run) {
 			c.killed = true
 		}
 	}
+}
+
+// catchGateway is the rest of a trial in which every coordinator is honest.
+func (t *trial) catchGateway() {
+	t.within(trialPatience, "no worker reported the gateway", func(ctx context.Context) error {
+		lied, err := liar.AwaitLie(ctx, t.gateways[0].Dir())
+		if err != nil {
+			return err
+		}
+		return t.awaitEvidence(ctx, t.gateways[0], lied)
+	})
+	t.sleep(detectWithin) // it goes on, and the history will show any harm
+	t.within(trialPatience, "no coordinator leads", t.awaitSuccessor)
 }
 
 // incite gives a leader its orders, and the new clients that they need.
@@ -281,7 +302,8 @@ func (t *trial) awaitEvidence(ctx context.Context, accused *node, lied time.Time
 		}
 		others = nil
 		for _, v := range held.Verdicts {
-			if v.Coordinator == accused.Name && v.Charge == t.cheat.Charge && (v.Deposes || !t.cheat.Convicts()) {
+			named := v.Coordinator == accused.Name || v.Charge == evidence.BadGateway // a trial has one gateway
+			if named && v.Charge == t.cheat.Charge && (v.Deposes || !t.cheat.Convicts()) {
 				t.record(v, time.Since(lied))
 				return nil
 			}

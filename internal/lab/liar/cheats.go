@@ -140,6 +140,7 @@ var Cheats = []*Cheat{
 	{Name: "swap-body", Does: "sends witnesses a body that it has not signed", Charge: evidence.WrongBatch, batch: swapBody},
 	{Name: "unsigned-lie", Does: "serves a stale value once, without signing it", Charge: evidence.BadReply, delivery: unsignedLie},
 	{Name: "keep-back", Does: "keeps one delivery from a waiter", Charge: evidence.KeptBack, delivery: keepBack},
+	GatewayLies,
 
 	{Name: "shadow-session", Does: "answers workers and operators from sessions of its own that copy theirs, and releases their locks with a copy of their profile", Needs: Newcomers, hears: shadow},
 	{Name: "old-outcomes", Does: "has copies of workers' pins aborted, and stamps those outcomes again and again", Needs: SecondShard | Transfers, Shard: 1, hears: oldOutcomes},
@@ -149,6 +150,7 @@ var Cheats = []*Cheat{
 	LapsedApply,
 	LateReplies,
 	{Name: "random", Does: "drops, replays, reorders, re-signs and borrows messages, across sessions, shards and epochs", Needs: SecondShard | Transfers, everywhere: true, hears: hearAtRandom, says: sayAtRandom},
+	{Name: "random-with-gateway", Does: "lies at random, and so does a gateway", Needs: SecondShard | Transfers | LyingGateway, everywhere: true, hears: hearAtRandom, says: sayAtRandom},
 }
 
 // Find returns the cheat, or the accomplice's part, with this name.

@@ -38,6 +38,7 @@ type crooked struct {
 	plan   *Plan
 	honest *gateway.Gateway
 	signer *sig.PrivateKey
+	lied   bool
 	// The witnesses get a false version of this bundle, and the leader gets the true one late.
 	twoFaced uint64
 }
@@ -51,6 +52,9 @@ func (g *crooked) meddles() bool { return g.lies() && g.upTo(meddleEvery) == 0 }
 
 // Screen implements core.Screener.
 func (g *crooked) Screen(f []wire.Frame) []bool { return g.honest.Screen(f) }
+
+// Status is that of the honest gateway.
+func (g *crooked) Status() gateway.Status { return g.honest.Status() }
 
 // Disconnected implements core.Core.
 func (g *crooked) Disconnected(p core.Peer) { g.honest.Disconnected(p) }
@@ -92,6 +96,13 @@ func (g *crooked) Send(to core.Peer, m wire.Message) {
 }
 
 func (g *crooked) toWorker(to core.Peer, m wire.Message) {
+	if d, ok := m.(*wire.Delivery); ok && !g.lied && d.Signature != (sig.Signature{}) {
+		// The first lie is one that must be reported. A later one may go to a worker that has already left.
+		g.Env.Send(to, withOtherValue(d))
+		if g.lied = true; g.plan.Lied != nil {
+			g.plan.Lied()
+		}
+	}
 	old := g.plan.loot.swap(m, g.Rand()) // of any worker and any shard
 	switch how := g.upTo(4); {
 	case !g.meddles():
@@ -119,13 +130,17 @@ func (g *crooked) falsify(m wire.Message) wire.Message {
 		d.Certificate.Signers = nil
 	case 1: // as if one witness had sent it
 		d.Certificate.Signers, d.Signature = d.Certificate.Signers[:1], sig.Signature{}
-	default: // the last byte of a grant is that of its value
-		last := slices.Clone(d.Parts[len(d.Parts)-1])
-		last[len(last)-1] ^= 1
-		if d.Parts = append(slices.Clone(d.Parts[:len(d.Parts)-1]), last); g.plan.Lied != nil {
-			g.plan.Lied()
-		}
+	default:
+		return withOtherValue(honest)
 	}
+	return &d
+}
+
+// withOtherValue changes a delivery's last byte, which in a grant belongs to the value.
+func withOtherValue(honest *wire.Delivery) *wire.Delivery {
+	d, n := *honest, len(honest.Parts)-1
+	d.Parts = append(slices.Clone(d.Parts[:n]), slices.Clone(d.Parts[n]))
+	d.Parts[n][len(d.Parts[n])-1] ^= 1
 	return &d
 }
 

@@ -2,6 +2,7 @@ package liar_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,15 +32,20 @@ func (w *world) transfer(c *sim.Client, saved, failed *int) {
 	}
 }
 
-// The workers check each grant. Only the random cheat may cost a call, or leave evidence.
+func atRandom(c *liar.Cheat) bool { return strings.HasPrefix(c.Name, "random") }
+
+// The workers check each grant. Only the random cheats may cost a call, or leave evidence.
 func TestHarmlessCheatsBreakNoPromise(t *testing.T) {
 	t.Parallel()
 	for _, c := range liar.Cheats {
-		for seed := uint64(0); c.Harmless() && c != liar.LapsedApply && (seed == 0 || c.Name == "random" && seed < 4); seed++ {
+		for seed := uint64(0); c.Harmless() && c != liar.LapsedApply && (seed == 0 || atRandom(c) && seed < 4); seed++ {
 			t.Run(fmt.Sprint(c.Name, "/", seed), func(t *testing.T) {
 				t.Parallel()
 				w := worldFor(t, c, sim.Config{Seed: seed})
 				keys := w.Keys()
+				if c.Needs&liar.LyingGateway != 0 {
+					w.orders[w.gateways(2)] = liar.Orders{Cheat: c}
+				}
 				writers, _ := w.contend(20 * ms)
 				keys.Worker = writers[0].Member
 				var saved, failed int
@@ -59,7 +65,7 @@ func TestHarmlessCheatsBreakNoPromise(t *testing.T) {
 				w.need("the lie", w.lied[leader] != 0)
 				w.need("service", w.serves())
 				w.need("transfers", c.Needs&liar.Transfers == 0 || saved > 0)
-				if w.clears(leader); c.Name != "random" && failed > 0 {
+				if w.clears(leader); !atRandom(c) && failed > 0 {
 					t.Errorf("%d transfers failed", failed)
 				}
 			})

@@ -36,13 +36,13 @@ type written struct {
 	Profiles [4]string
 }
 
-// Command is for local.Options.Command. Every coordinator then runs as a liar,
+// Command is for local.Options.Command. Every coordinator and gateway then runs as a liar,
 // which is honest until it gets an Order.
 func Command(_ string, argv []string) []string {
-	if argv[1] != cluster.Coordinator.String() {
+	if argv[1] != cluster.Coordinator.String() && argv[1] != cluster.Gateway.String() {
 		return argv
 	}
-	return slices.Concat(argv[:1], []string{"drill", "liar"}, argv[2:])
+	return slices.Concat(argv[:1], []string{"drill", "liar"}, argv[1:])
 }
 
 // Order tells the liar in a directory how to cheat from now on.
@@ -70,8 +70,8 @@ func AwaitLie(ctx context.Context, dir string) (at time.Time, err error) {
 	return at, ctx.Err()
 }
 
-// Run serves as the coordinator in dir until ctx ends.
-func Run(ctx context.Context, dir string, o node.Options) error {
+// Run serves as the coordinator or gateway in dir until ctx ends.
+func Run(ctx context.Context, role cluster.Role, dir string, o node.Options) error {
 	var orders atomic.Pointer[Orders]
 	orders.Store(new(Orders))
 	var work sync.WaitGroup
@@ -101,5 +101,9 @@ func Run(ctx context.Context, dir string, o node.Options) error {
 			}
 		})
 	})}
+	if role == cluster.Gateway {
+		o.Gateway = plan.Gateway
+		return node.RunGateway(ctx, dir, o)
+	}
 	return node.Run(ctx, dir, o, func(cfg replica.Config) (node.Start, error) { return plan.Load(cfg) })
 }
