@@ -222,11 +222,11 @@ func (r *Rule) check(o *relay, l *ledger.Ledger) {
 		r.refuse(s)
 	} else if !o.checked && r.signed(o) {
 		o.checked = true
-		knock := len(o.Ops) == 0 && o.Number == s.stamped+1 && (tight || l.Resting(s.id))
-		o.holds, o.excused = s.mayWrite && (knock || r.large(o) || o.IsBundle() || len(written(&o.Frame)) > 0), knock
+		o.knock = len(o.Ops) == 0 && o.Number == s.stamped+1 && (tight || l.Resting(s.id))
+		o.holds = s.mayWrite && (o.knock || r.large(o) || o.IsBundle() || len(written(&o.Frame)) > 0)
 	}
-	// A session that fits now may have had no room in the batches that passed it. It must still start within Patience.
-	o.excused = o.excused || tight
+	// A session that fits now may have had no room in a batch that passed it. Room comes back once a second, which is too seldom for a habit.
+	o.excused = o.excused || tight || o.knock
 	if s.stamped == 0 && s.crowded {
 		o.holds = false
 	}

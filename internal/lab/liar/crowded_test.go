@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
@@ -189,10 +188,8 @@ func TestAHabitOfOvertakingFirstWritesIsRecorded(t *testing.T) {
 			reader.Acquire(sim.Shared(name))
 			w.Run(250 * ms)
 		}
-		if recorded := w.recorded(leader, evidence.HeldWrite); sessions > 1 {
-			knownbug.Shows(t, "crowded-write-is-overtaken", !recorded, "reads are put ahead of twelve writes with no record")
-		} else if !recorded {
-			t.Error("there is no record even with room for sessions")
+		if !w.recorded(leader, evidence.HeldWrite) {
+			t.Errorf("after %d sessions, reads are put ahead of twelve writes with no record", sessions)
 		}
 	}
 }
