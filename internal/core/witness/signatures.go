@@ -31,8 +31,6 @@ const (
 	// The log grows no further than this past an unchecked batch, so a restart knows where to look.
 	uncheckedSpan = 1024
 	batchesPerJob = 64
-	// A job also ends after this many frames. Gateways bring more than one thread can check in a turn, so full jobs run side by side.
-	framesPerCheck, maxChecks = 1024, 4
 	// A false batch stays listed, so that peers find it even if this witness and its proof are lost.
 	forgedListed = time.Second
 )
@@ -40,7 +38,7 @@ const (
 type signatures struct {
 	unchecked     []*unchecked
 	frames, bytes int
-	checks        int // under way
+	checking      bool
 	forged        []*unchecked
 }
 
@@ -48,9 +46,8 @@ type unchecked struct {
 	wire.Position
 	// batch is nil for a certified one that was in the log at the start. Its
 	// Epoch is then the tip's, so that every log from that epoch on has it.
-	batch    *replica.Batch
-	since    time.Duration
-	checking bool
+	batch *replica.Batch
+	since time.Duration
 	// exhibit is what proves a false signature in batch: its proposal, and the whole batch once its header has come. A check may be reading it.
 	exhibit atomic.Pointer[evidence.Exhibit]
 }
@@ -150,8 +147,8 @@ func (w *Witness) inherit(b *replica.Batch) bool {
 	return true
 }
 
-// due returns a job's worth of the batches for which this witness's turn has come, and counts their frames.
-func (w *Witness) due() (due []*unchecked, frames int) {
+// due returns the batches for which this witness's turn has come.
+func (w *Witness) due() (due []*unchecked) {
 	var before, all uint64 // of the witnesses that take turns
 	for n := range w.peers {
 		if n == w.me {
@@ -162,9 +159,6 @@ func (w *Witness) due() (due []*unchecked, frames int) {
 		}
 	}
 	for _, u := range w.signatures.unchecked {
-		if u.checking || len(due) == batchesPerJob || frames >= framesPerCheck {
-			continue
-		}
 		turn := min((before+all-u.Index%all)%all, maxTurns)
 		if !w.good() {
 			turn = maxTurns
@@ -172,12 +166,10 @@ func (w *Witness) due() (due []*unchecked, frames int) {
 			turn = 1 // by then any peer that has the batch has said so, and there is no other to wait for
 		}
 		if w.now-u.since >= time.Duration(turn)*turnLasts || u.Index+uncheckedSpan/2 <= w.Ledger.Tip().Index {
-			if due = append(due, u); u.batch != nil {
-				frames += wire.CountWithBundled(u.batch.Parsed.Frames)
-			}
+			due = append(due, u)
 		}
 	}
-	return due, frames
+	return due[:min(len(due), batchesPerJob)]
 }
 
 func (w *Witness) peerLists(index uint64) bool {
@@ -189,24 +181,17 @@ func (w *Witness) peerLists(index uint64) bool {
 	return false
 }
 
-// checkSignatures runs at the pace of gossip.
+// checkSignatures runs at the pace of gossip, one job at a time.
 func (w *Witness) checkSignatures() {
 	s := &w.signatures
 	s.forged = slices.DeleteFunc(s.forged, func(u *unchecked) bool { return w.now-u.since >= forgedListed })
-	for s.checks < maxChecks {
-		due, frames := w.due()
-		if len(due) == 0 || s.checks > 0 && frames < framesPerCheck {
-			return
-		}
-		w.startCheck(due)
+	if s.checking {
+		return
 	}
-}
-
-func (w *Witness) startCheck(due []*unchecked) {
-	s := &w.signatures
-	s.checks++
-	for _, u := range due {
-		u.checking = true
+	due := w.due()
+	s.checking = len(due) > 0
+	if !s.checking {
+		return
 	}
 	var proofs map[*unchecked]*evidence.Verdict
 	var err error
@@ -215,7 +200,7 @@ func (w *Witness) startCheck(due []*unchecked) {
 			w.env.Fail(err)
 			return
 		}
-		s.checks--
+		s.checking = false
 		s.strike(func(u *unchecked) bool { return slices.Contains(due, u) })
 		for _, u := range due {
 			if proof := proofs[u]; proof != nil {
@@ -223,7 +208,7 @@ func (w *Witness) startCheck(due []*unchecked) {
 				w.custody.Keep(proof)
 			}
 		}
-		if len(due) == batchesPerJob || s.frames >= framesPerCheck {
+		if len(due) == batchesPerJob {
 			w.checkSignatures()
 		}
 	})
