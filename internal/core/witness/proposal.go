@@ -15,6 +15,9 @@ import (
 // Frames' signatures are checked on several cores, this many to a job.
 const framesPerJob = 16
 
+// A proposal of up to this size, with MACs, is checked sooner than another thread would wake for it.
+const quickBytes = 32 << 10
+
 var errTooLarge = errors.New("its grants make it larger than a batch may be")
 
 // hears reports whether to look at what the nth coordinator has sent about a batch.
@@ -75,7 +78,11 @@ func (w *Witness) keep(b *pending) {
 	var body *wire.Body
 	var untold []wire.Frame
 	var told bool
-	w.check(b, func() (err error) {
+	check := w.check
+	if macs.For == h.Index && b.size <= quickBytes {
+		check = w.checkNow
+	}
+	check(b, func() (err error) {
 		if err = verify.Proposal(w.File, &b.proposed.Proposal); err != nil {
 			return err
 		}
@@ -118,12 +125,19 @@ func (w *Witness) check(b *pending, work func() error, then func()) {
 	b.checks++
 	w.prompt.Go(func() { err = work() }, func() {
 		b.checks--
-		if err != nil {
-			w.refuse(b, err)
-		} else if then != nil {
-			then()
-		}
+		w.checked(b, err, then)
 	})
+}
+
+// checkNow is check in the witness's own turn.
+func (w *Witness) checkNow(b *pending, work func() error, then func()) { w.checked(b, work(), then) }
+
+func (w *Witness) checked(b *pending, err error, then func()) {
+	if err != nil {
+		w.refuse(b, err)
+	} else if then != nil {
+		then()
+	}
 }
 
 // receiveCompletion gives a proposal its header. One whose proposal was lost is dropped: the leader sends both again, or a peer has the batch.
