@@ -11,9 +11,9 @@ import (
 // A Go process wakes an idle thread for each small job, and the more threads it has, the colder
 // the core that takes the job. So a node runs on no more than it needs. See journal/threads.md.
 const (
-	witnessThreads     = 4 // for each shard
-	coordinatorThreads = 8 // its links do the clients' signatures and TLS
-	// A node measures its use of the cores this often, which is how long a crowd waits for each doubling.
+	witnessThreads     = 3 // for each shard
+	coordinatorThreads = 4 // its links do the clients' signatures and TLS
+	// A node measures its use of the cores this often, which is how long a crowd waits for more.
 	threadsEvery = 100 * time.Millisecond
 	// It takes more threads once two thirds of them are busy.
 	threadsPerCore = 1.5
@@ -35,13 +35,13 @@ func newThreads(role cluster.Role, shards, most int) *threads {
 	return &threads{least: min(least*max(shards, 1), most), most: most}
 }
 
-// after returns the threads for a node that has just kept so many cores busy. They double and halve
-// and take no smaller steps, since each change stops all goroutines for a moment.
+// after returns the threads for a node that has just kept so many cores busy. They change
+// by a third or so and take no smaller steps, since each change stops all goroutines for a moment.
 func (t *threads) after(cores float64) int {
 	t.needed = max(threadsPerCore*cores, t.needed*(1-threadsDecay))
 	n := t.least
 	for n < t.most && float64(n) < t.needed {
-		n *= 2
+		n += n / 3
 	}
 	return min(n, t.most)
 }

@@ -15,11 +15,12 @@ func TestThreadsStayWithinTheirBounds(t *testing.T) {
 		cores        float64
 		want         int
 	}{
-		{cluster.Witness, 1, 32, 0, 4},
-		{cluster.Witness, 1, 32, 2.4, 4}, // the main job
-		{cluster.Coordinator, 1, 32, 3.9, 8},
-		{cluster.Witness, 3, 32, 0, 12},
-		{cluster.Witness, 0, 32, 0, 4},
+		{cluster.Witness, 1, 32, 0, 3},
+		{cluster.Witness, 1, 32, 1.8, 3}, // the main job
+		{cluster.Witness, 1, 32, 2.2, 4}, // its burst
+		{cluster.Coordinator, 1, 32, 3.2, 5},
+		{cluster.Witness, 3, 32, 0, 9},
+		{cluster.Witness, 0, 32, 0, 3},
 		{cluster.Witness, 1, 2, 2, 2},
 		{cluster.Coordinator, 1, 12, 8, 12},
 	} {
@@ -31,11 +32,11 @@ func TestThreadsStayWithinTheirBounds(t *testing.T) {
 
 func TestThreadsRiseAtOnceAndFallSlowly(t *testing.T) {
 	threads, n := newThreads(cluster.Witness, 1, 32), witnessThreads
-	for range 3 {
+	for range 5 {
 		n = threads.after(float64(n))
 	}
 	if n != 32 {
-		t.Fatalf("a node that fills its threads has %d after three measurements", n)
+		t.Fatalf("a node that fills its threads has %d after five measurements", n)
 	}
 	idle := func(d time.Duration) {
 		for range d / threadsEvery {
