@@ -15,9 +15,6 @@ import (
 // Frames' signatures are checked on several cores, this many to a job.
 const framesPerJob = 16
 
-// A proposal of up to this size, with MACs, is checked sooner than another thread would wake for it.
-const quickBytes = 32 << 10
-
 var errTooLarge = errors.New("its grants make it larger than a batch may be")
 
 // hears reports whether to look at what the nth coordinator has sent about a batch.
@@ -78,11 +75,7 @@ func (w *Witness) keep(b *pending) {
 	var body *wire.Body
 	var untold []wire.Frame
 	var told bool
-	check := w.check
-	if macs.For == h.Index && b.size <= quickBytes {
-		check = w.checkNow
-	}
-	check(b, func() (err error) {
+	w.check(b, func() (err error) {
 		if err = verify.Proposal(w.File, &b.proposed.Proposal); err != nil {
 			return err
 		}
@@ -125,19 +118,12 @@ func (w *Witness) check(b *pending, work func() error, then func()) {
 	b.checks++
 	w.prompt.Go(func() { err = work() }, func() {
 		b.checks--
-		w.checked(b, err, then)
+		if err != nil {
+			w.refuse(b, err)
+		} else if then != nil {
+			then()
+		}
 	})
-}
-
-// checkNow is check in the witness's own turn.
-func (w *Witness) checkNow(b *pending, work func() error, then func()) { w.checked(b, work(), then) }
-
-func (w *Witness) checked(b *pending, err error, then func()) {
-	if err != nil {
-		w.refuse(b, err)
-	} else if then != nil {
-		then()
-	}
 }
 
 // receiveCompletion gives a proposal its header. One whose proposal was lost is dropped: the leader sends both again, or a peer has the batch.
