@@ -54,6 +54,9 @@ func (a *Accuser) lookLate(looks *looks) {
 // if the replay failed. It makes a proof if the batch allows, and else a finding.
 // Of b it needs only the fields that a proposal shares with its header, unless the replay failed.
 func (a *Accuser) Refused(proposed *wire.Proposed, b *wire.Batch, fault error) {
+	if b.Header.Leaderless() {
+		return
+	}
 	if b.Header.Epoch.Set() != a.File.Set() || errors.Is(fault, verify.ErrUnknownSet) {
 		return // only the file of its epoch can judge it
 	}

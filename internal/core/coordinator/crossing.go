@@ -24,22 +24,22 @@ func Cross(r *replica.Replica, last *Coordinator) *Coordinator {
 	return c
 }
 
-// stopAmong returns those of some view changes in good standing that make a stop, or nil.
+// stopAmong returns those of some view changes that make a stop, or nil.
 // Soon reports whether the witnesses that are still to send theirs could complete one.
-func (c *Coordinator) stopAmong(good []wire.ViewChange) (stop []wire.ViewChange, soon bool) {
+func (c *Coordinator) stopAmong(all []wire.ViewChange) (stop []wire.ViewChange, soon bool) {
 	awaited := 0
 	for i := range c.witnesses {
 		if w := &c.witnesses[i]; c.up(w) && w.Standing == wire.Good && (w.viewChange == nil || w.viewChange.Epoch < c.promised) {
 			awaited++
 		}
 	}
-	for _, one := range good {
+	for _, one := range all {
 		if one.Order == nil {
 			continue
 		}
-		alike := slices.DeleteFunc(slices.Clone(good), func(v wire.ViewChange) bool { return v.Order == nil || v.Order.File != one.Order.File })
-		if verify.Enough(c.shard, alike) {
-			return alike, false
+		alike := slices.DeleteFunc(slices.Clone(all), func(v wire.ViewChange) bool { return v.Order == nil || v.Order.File != one.Order.File })
+		if stop := verify.EnoughOf(c.shard, alike); stop != nil {
+			return stop, false
 		}
 		soon = soon || len(alike)+awaited >= c.shard.Quorum()
 	}

@@ -128,6 +128,23 @@ func TestAJobThatWaitsIsDeniedOnceItsKeyIsRevoked(t *testing.T) {
 	wantValue(t, log.Ledger, "a", "")
 }
 
+// A hand-over holds only the stop's view changes.
+func TestAStopRunsNoWaitingJob(t *testing.T) {
+	log := jobLog(t)
+	holder, c := log.Worker(1), log.Worker(2)
+	log.Stamp(holder.Frame(ledgertest.Acquire(1, lock.Exclusive, "fees")))
+	var ops []wire.Op
+	for n := range uint64(9000) {
+		ops = append(ops, ledgertest.Add(n+1, 1, "fees"))
+	}
+	log.Stamp(c.Frame(ops...))
+	log.Stamp(holder.Frame(ledgertest.Release(1)))
+	if h := log.HandOver(log.ChangeWitnesses(0, 1, 3)); h.Body().Hash() != h.Header.Body {
+		t.Fatal("the stop has grants")
+	}
+	wantValue(t, log.Ledger, "fees", "9000")
+}
+
 func TestOneReleaseFreesJobsOverSeveralBatches(t *testing.T) {
 	const jobs = 20_000
 	log := jobLog(t)

@@ -74,7 +74,7 @@ func (c *Core) takeFile() {
 	r.Member, r.File = c.member(), c.file
 	r.Ledger.Learn(c.file)
 	c.newRoster()
-	if c.crossing.last = nil; r.Ledger.Has(c.stop()) {
+	if c.crossing.last = nil; c.hasSeatIn(c.file) && r.Ledger.Has(c.stop()) {
 		c.crossing.last = c.witness
 	}
 	last := c.coordinator
@@ -98,23 +98,22 @@ func (c *Core) takeSeat() {
 	_, emptied, err := witness.ReadVote(store)
 	vote := witness.VoteAt(max(cluster.FirstEpoch(c.file.Set()), c.replica.Ledger.Tip().Epoch), emptied && !listed)
 	crossing := witness.Crossing{Good: listed, Leader: h.Header.Leader, Last: c.crossing.last}
+	var next *witness.Witness
 	c.env.Go(func() {
 		if err == nil {
 			err = store.Write([]core.Change{{Vote: vote}})
 		}
-	}, func() {
-		if err == nil && c.replica.File != c.file {
-			return // the next hand-over has come meanwhile
-		}
 		if err == nil {
-			c.witness, err = witness.Cross(c.replica, crossing)
+			next, err = witness.Cross(c.replica, crossing)
 		}
-		if err != nil {
+	}, func() {
+		switch {
+		case err != nil:
 			c.env.Fail(fmt.Errorf("joining the new witnesses: %w", err))
-			return
+		case c.replica.File == c.file: // or the next hand-over has come meanwhile
+			c.witness, c.learner, c.crossing.last = next, nil, nil
+			c.startCore()
 		}
-		c.learner, c.crossing.last = nil, nil
-		c.startCore()
 	})
 }
 

@@ -33,6 +33,7 @@ func (w *Witness) complaint() string {
 		return e.fault
 	case e.charge != "" && w.election.Deposes(w.epochAge()):
 		return e.charge
+	case proposerOf(e.leader) >= 0 && w.now-e.heard <= silenceLimit<<patience:
 	case n < 0:
 		return "there is none"
 	case w.Ledger.Revoked(e.leader.Key):

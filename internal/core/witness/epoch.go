@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -26,6 +27,9 @@ type epoch struct {
 	preVote  *wire.Leader
 	owed     owed
 	ahead    ahead
+	// These are for the witness that is to open an epoch with no leader.
+	viewChanges [cluster.MaxWitnesses]*wire.ViewChange
+	proposed    *wire.Proposed
 	// failures counts the epochs in a row that have settled nothing, this one
 	// included. Each doubles the time allowed, so that overload does not feed on itself.
 	failures int
@@ -110,7 +114,7 @@ func (w *Witness) preVote() *wire.Leader {
 	if !w.couldOpen() || w.epochAge() < w.election.Shortest() || !asked && !complaint && !w.split() && !w.election.Misplaced() {
 		return nil
 	}
-	return w.election.Choose(complaint || w.wantsStop() && w.stopping.tries >= triesPerLeader, w.epoch.failures)
+	return w.orProposer(w.election.Choose(complaint, w.epoch.failures))
 }
 
 // couldOpen reports whether the witnesses that are up could make enough view changes.

@@ -15,6 +15,9 @@ import (
 
 func (w *Witness) loadEvidence() (err error) {
 	w.custody, err = custody.Load(custody.Config{File: w.File, Shard: w.Shard, Store: w.Store}, view{w}, w.convict)
+	if err != nil {
+		return err
+	}
 	w.accuser = accuse.New(accuse.Config{Member: w.Member, Shard: w.Shard, Witness: w.me, Log: w.Store, Custody: w.custody, MaxAhead: maxAhead}, view{w})
 	w.accuser.Recall()
 	return err

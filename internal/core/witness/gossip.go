@@ -99,7 +99,7 @@ func (w *Witness) gossip() {
 	}
 	w.tellCoordinators(status)
 	if viewChange := w.disk.vote.ViewChange; w.standing.Standing != wire.Resuming && w.promiseSaved() && viewChange.Epoch > w.disk.tip.Epoch {
-		w.toLeader(&viewChange)
+		w.sendViewChange(&viewChange)
 	}
 	w.repeatEcho()
 	w.signStop()

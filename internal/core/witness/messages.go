@@ -109,6 +109,10 @@ func (w *Witness) fromWitness(from core.Peer, m wire.Message) {
 		w.receiveEcho(from.N, m)
 	case *wire.Offers:
 		w.offerToLeader(m)
+	case *wire.ViewChange:
+		w.collect(from.N, m)
+	case *wire.Proposed:
+		w.receiveLeaderless(m)
 	case *wire.StopSigned:
 		w.stopping.signed[from.N] = *m
 	case *wire.Silences:

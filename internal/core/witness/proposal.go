@@ -22,9 +22,14 @@ func (w *Witness) hears(n int, h *wire.Header) bool {
 	return h.Shard == w.Shard && h.Leader == w.File.Coordinators[n].Key && w.standing.Standing != wire.Resuming
 }
 
-func (w *Witness) receiveProposed(from int, m *wire.Proposed) {
+func (w *Witness) newPending(m *wire.Proposed) *pending {
 	b := &pending{proposed: m, name: m.Proposal.Digest(w.File.ID), began: w.env.Wall(), proposedAt: w.instant(), size: len(m.Body)}
 	b.Header, b.Body, b.Position = m.Proposal.Header(), m.Body, wire.Position{Epoch: m.Proposal.Epoch, Index: m.Proposal.Index}
+	return b
+}
+
+func (w *Witness) receiveProposed(from int, m *wire.Proposed) {
+	b := w.newPending(m)
 	h := &b.Header
 	if !w.hears(from, h) {
 		return
@@ -76,7 +81,7 @@ func (w *Witness) keep(b *pending) {
 	var untold []wire.Frame
 	var told bool
 	w.check(b, func() (err error) {
-		if err = verify.Proposal(w.File, &b.proposed.Proposal); err != nil {
+		if err = verify.Proposal(w.File, &b.proposed.Proposal); err != nil && !h.Leaderless() {
 			return err
 		}
 		if body, err = verify.ProposedBody(b.proposed); err != nil {

@@ -14,14 +14,11 @@ import (
 // This file ends the witness's set for an order, by rules 3 to 5 of models/members/rules.md.
 // Witnesses give one another their countersignatures of the stop, so no leader can keep its certificate back.
 
-// After so many epochs that have brought no stop, the witness prefers another leader.
-const triesPerLeader = 2
-
 var errLoadedStop = errors.New("its view changes name an order, and it holds more than those")
 
 type stopping struct {
 	named *wire.Naming // what the next view change names
-	tries int          // view changes that have named it
+	tries int          // view changes that were to bring the stop or its certificate
 	tryAt time.Duration
 
 	batch   *replica.Batch // the stop, once it has been read from the log
@@ -43,7 +40,7 @@ func (w *Witness) wantsStop() bool {
 // nameOrder returns the order for a new view change. It spaces out the epochs that an order can cause, should they not bring its stop.
 func (w *Witness) nameOrder() *wire.Naming {
 	s := &w.stopping
-	if s.named != nil {
+	if s.named != nil || w.hasStop() {
 		s.tryAt = w.now + 100*time.Millisecond<<min(s.tries, 6)
 		s.tries++
 	}

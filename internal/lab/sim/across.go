@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -192,7 +193,7 @@ func (r *run) advance(l *ledger.Ledger, shard uint16, index uint64) {
 		return
 	}
 	for _, hash := range chain[min(l.Tip().Index, index):index] {
-		b := r.across.batches[hash]
+		b := cmp.Or(r.across.batches[hash], r.audit.made[hash])
 		body, err := verify.Body(b)
 		if err == nil {
 			_, err = l.Replay(&b.Header, body)

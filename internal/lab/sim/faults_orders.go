@@ -79,6 +79,11 @@ func (r *run) startChanges() {
 	r.faults.kinds = append(r.faults.kinds, fault{"old disks of removed sites", (*run).reviveRemoved}, fault{"stop a step of a change", func(r *run, _ *Node) {
 		r.stop(pick(r, changeSteps...), pick(r, From, To)(pick(r, r.nodes, r.some(r.nodes))...))
 	}})
+	r.Tap(func(p *Packet) {
+		if h, ok := p.Message.(*wire.HandOver); ok && h.Header.Leaderless() {
+			r.counts["runs with a stop that had no leader"] = 1
+		}
+	})
 	var next func()
 	gap := r.millis(300, 1500, 3000)
 	next = func() {
@@ -136,6 +141,15 @@ func (r *run) order() {
 		r.faults.disks[n].current = false
 		// The order before may yet take effect, and then its site must answer where that one says.
 		r.lasts(func() { n.Addresses = append(n.Addresses, addresses[n]...) })
+	}
+	if r.oneIn(4) {
+		// The old coordinators will not make the stop.
+		r.lasts(r.Drop(func(p *Packet) bool {
+			m, ok := p.Message.(*wire.ViewChange)
+			return ok && m.Order != nil
+		}, To(r.Coordinators...)).Remove)
+	} else if r.oneIn(3) {
+		r.downAll(slices.DeleteFunc(slices.Clone(r.Coordinators), func(n *Node) bool { return order.File.Coordinator(n.key()) >= 0 }), (*Node).Kill)
 	}
 	for range pick(r, 0, 1, 1, 2, 3) {
 		r.strikeAt(pick(r, changeSteps...), pick(r, pick(r, r.faults.kinds, allFaults[:8])...))

@@ -100,10 +100,24 @@ var mutants = []mutant{
 	{across + "forget before every pin is written", "core/span/span.go", "r.committed && r.all(func(l *leg) bool { return l.saved })", "r.committed"},
 	{across + "ignore what a step cites", "core/ledger/cut.go", "add(s.cites, id)", "add(s.cites[:0], id)"},
 	{across + "leave a cut incomplete", "core/ledger/cut.go", "ledgers[f.To()].lanes[0].unpin(f)", "_ = f"},
+
+	{changing + "take an order of a lower version", "core/members/orders.go", "f.Version <= c.OrderVersion()", "f.Version == c.OrderVersion()"},
+	{changing + "take an order for another file", "core/members/orders.go", "f.Succeeds(c.file)", "error(nil)"},
+	{changing + "stop without the newcomers", "core/members/readiness.go", "case c.lists(c.file, n.Key):", "case true:"},
+	{changing + "flag a newcomer's disk", "core/members/readiness.go", "witness.VoteAt(0, false)", "witness.VoteAt(0, true)"},
+	{changing + "countersign above the stop", "core/witness/round.go", "b.Position.Index >= w.Ledger.Stop()", "b.Position.Index == w.Ledger.Stop()"},
+	{changing + "store a stop with content", "core/witness/stop.go", "return body.Hash() != bare.Hash()", "return body.Hash() != bare.Hash() && false"},
+	{changing + "cross without the stop", "core/members/crossing.go", " && c.learner.Arrived()", ""},
+	{changing + "trust a process that the stop does not list", "core/members/crossing.go", "Good: listed", "Good: true"},
+	{changing + "tell nobody", "core/members/gossip.go", "c.tell(to, p.Set)", ""},
+	{changing + "ignore the fence", "core/members/members.go", "own.Set() > f.Set() && own.Includes(f)", "own == nil"},
+	{changing + "fence before the new set works", "core/members/fence.go", "if c.Established() {", "if true {"},
+	{changing + "give respites after the stop", "core/witness/messages.go", "!w.hasStop() && ", ""},
+	{changing + "check outcomes by the shard's own file", "core/members/orders.go", "case f == nil || c.cfg.Shard == 0:", "case true:"},
 }
 
-// These start the name of a mutant that needs requests across shards, busy clients, or a coordinator with client keys.
-const across, busy, keyed = "across shards, ", "when busy, ", "against keys, "
+// These start the name of a mutant that needs requests across shards, busy clients, a coordinator with client keys, or changes of the cluster file.
+const across, busy, keyed, changing = "across shards, ", "when busy, ", "against keys, ", "in a change, "
 
 // overlay writes the changed files, and returns the argument for go test -overlay.
 func overlay(t *testing.T, name string) string {
@@ -177,10 +191,10 @@ func search(t *testing.T, overlay, name string) string {
 		return catch
 	}
 	from := *first
-	if strings.HasPrefix(name, across) {
-		from += sim.AcrossSeeds
-	} else if strings.HasPrefix(name, busy) {
-		from += sim.BusySeeds
+	for prefix, kind := range map[string]uint64{across: sim.AcrossSeeds, busy: sim.BusySeeds, changing: sim.ChangeSeeds} {
+		if strings.HasPrefix(name, prefix) {
+			from += kind
+		}
 	}
 	return fails(t, overlay, ".", "-run", "TestRandomRuns$", "-failures", "1",
 		"-first", strconv.FormatUint(from, 10), "-seeds", strconv.FormatUint(cmp.Or(*seeds, 3000), 10))

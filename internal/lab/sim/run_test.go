@@ -98,7 +98,7 @@ func TestRandomRuns(t *testing.T) {
 		reached(20, "shards filled", "shards emptied", "refused as full")
 	}
 	if *first%sim.FullSeeds >= sim.ChangeSeeds {
-		reached(100, "changes", "newcomers that were known", "removed sites revived")
+		reached(100, "changes", "newcomers that were known", "removed sites revived", "runs with a stop that had no leader")
 	}
 	if *first%sim.AcrossSeeds >= sim.BusySeeds {
 		reached(50, "offers", "lending the state", "false signatures certified")

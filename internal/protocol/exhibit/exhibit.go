@@ -132,7 +132,7 @@ func (p *Part) check(f *cluster.File) error {
 		}
 	}
 	for i := range p.Headers {
-		if err := verify.Header(f, &p.Headers[i]); err != nil {
+		if err := verify.Logged(f, &p.Headers[i]); err != nil {
 			return err
 		}
 	}

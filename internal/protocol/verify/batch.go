@@ -222,6 +222,17 @@ func Enough(shard *cluster.Shard, viewChanges []wire.ViewChange) bool {
 		len(viewChanges) == len(shard.Witnesses) && agree && emptied < shard.Quorum()
 }
 
+// EnoughOf returns those of one epoch's view changes that can open it, or nil.
+func EnoughOf(shard *cluster.Shard, all []wire.ViewChange) []wire.ViewChange {
+	good := slices.DeleteFunc(slices.Clone(all), func(v wire.ViewChange) bool { return !v.Good })
+	for _, viewChanges := range [][]wire.ViewChange{good, all} {
+		if len(viewChanges) > 0 && Enough(shard, viewChanges) {
+			return viewChanges
+		}
+	}
+	return nil
+}
+
 // Highest returns the view change whose tip a new-view batch must extend.
 func Highest(viewChanges []wire.ViewChange) wire.ViewChange {
 	return slices.MaxFunc(viewChanges, func(a, b wire.ViewChange) int { return a.Tip.Rank(b.Tip) })

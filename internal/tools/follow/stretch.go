@@ -118,7 +118,7 @@ func (s *Stretch) covers(t *wire.Times) bool {
 func (s *Stretch) Authentic(file *cluster.File, shard uint16) error {
 	file = s.Under(file)
 	for _, b := range s.Batches {
-		if err := verify.Header(file, &b.Header); err != nil {
+		if err := verify.Logged(file, &b.Header); err != nil {
 			if errors.Is(err, verify.ErrHeader) && file.Coordinator(b.Header.Leader) < 0 && b.Header.FileVersion > file.Version {
 				err = fmt.Errorf("%w; it cites version %d of the cluster file, so ask the owner for a newer one than %d", err, b.Header.FileVersion, file.Version)
 			}

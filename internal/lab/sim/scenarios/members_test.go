@@ -2,11 +2,16 @@ package scenarios
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
+
+// This file has what an operator does with orders. handover_test.go has the faults in the middle of a change.
 
 func handIn(t *testing.T, n *sim.Node, order *cluster.Fixture) {
 	n.HandIn(order.File, func(err error) { t.Errorf("%s refuses version %d: %v", n, order.File.Version, err) })
@@ -20,20 +25,169 @@ func takesEffect(t *testing.T, w *sim.World, order *cluster.Fixture) {
 	}
 }
 
-func changeTo(t *testing.T, w *sim.World, order *cluster.Fixture) {
-	t.Helper()
+// begin starts an order's newcomers and hands it in.
+func begin(t *testing.T, w *sim.World, order *cluster.Fixture) *cluster.Fixture {
 	w.Prepare(order)
 	handIn(t, w.Witnesses[0], order)
-	takesEffect(t, w, order)
+	return order
 }
 
-func TestWitnessesChange(t *testing.T) {
+// written returns a World in which a client has committed "before" to the record "kept".
+func written(t *testing.T, cfg sim.Config) (*sim.World, *sim.Client) {
+	w := newWorld(t, cfg)
+	c := w.AddClient(cluster.Worker, time.Second)
+	commit(t, hold(t, c, "kept"), "before")
+	return w, c
+}
+
+// withVersion signs an order again under another version.
+func withVersion(order *cluster.Fixture, version uint32) *cluster.Fixture {
+	order.File.Version = version
+	order.File.Sign(order.Owner)
+	return order
+}
+
+func TestAChangeCostsNoLockAndLittleTime(t *testing.T) {
 	for _, to := range [][]int{{0, 1, 3}, {3, 4, 5}, {0, 1, 2, 3, 4}, {2, 1, 0}} {
 		t.Run(fmt.Sprint(to), func(t *testing.T) {
-			w := newWorld(t, sim.Config{Shards: 2})
-			w.Settle(soon)
-			changeTo(t, w, w.ChangeWitnesses(to...))
-			changeTo(t, w, w.ChangeWitnesses(to[0], to[1], 6))
+			w, c := written(t, sim.Config{Shards: 2})
+			held := hold(t, c, "held")
+			for _, numbers := range [][]int{to, {to[0], to[1], 6}} {
+				order := begin(t, w, w.ChangeWitnesses(numbers...))
+				for end := w.Now() + time.Second; w.Now() < end; {
+					began := w.Now()
+					if commit(t, hold(t, c, "busy"), "x"); w.Now()-began > 100*time.Millisecond {
+						t.Errorf("a write took %v", w.Now()-began)
+					}
+				}
+				if w.Fixture != order {
+					t.Fatal("the change took over a second")
+				}
+				takesEffect(t, w, order)
+			}
+			commit(t, held, "still held")
+			expectValue(t, c, "kept", "before")
 		})
 	}
+}
+
+func TestADeadSiteIsReplaced(t *testing.T) {
+	w, c := written(t, sim.Config{})
+	w.Witnesses[2].Crash()
+	takesEffect(t, w, begin(t, w, w.ChangeWitnesses(0, 1, 3)))
+	w.Witnesses[0].Crash()
+	expectValue(t, c, "kept", "before")
+}
+
+func TestOrdersThatAreRefused(t *testing.T) {
+	w, _ := written(t, sim.Config{})
+	old, void := w.ChangeWitnesses(0, 1, 3), withVersion(w.ChangeWitnesses(0, 1, 4), 9)
+	takesEffect(t, w, begin(t, w, old))
+	takesEffect(t, w, begin(t, w, w.ChangeOwner()))
+	w.Witnesses[2].Crash()
+	w.Run(time.Second)
+	stolen := withVersion(old.ChangeWitnesses(0, 1, 5), 9)
+	moved := w.Change(func(f *cluster.File) { f.Shards[0].Witnesses[1].Address = "elsewhere.invalid:1" })
+	for order, why := range map[*cluster.Fixture]string{
+		old: "already in force", void: "is in force", stolen: "is in force", moved: "witness-1 moves, witness-3 does not answer",
+		cluster.Generate(w.Seed+1, 3, 2, 1).ChangeOwner(): "another cluster",
+	} {
+		var refusal error
+		w.Witnesses[0].HandIn(order.File, func(err error) { refusal = err })
+		if w.Run(time.Millisecond); refusal == nil || !strings.Contains(refusal.Error(), why) {
+			t.Errorf("got %v, want a refusal with %q", refusal, why)
+		}
+	}
+}
+
+func TestAWithdrawnOrderStaysWithdrawn(t *testing.T) {
+	w, c := written(t, sim.Config{})
+	order := w.ChangeWitnesses(0, 1, 3)
+	newcomer := w.Isolate(w.Prepare(order)...)
+	var passed []*sim.Packet
+	tap := w.Tap(func(p *sim.Packet) {
+		if sim.Is[*wire.Order](p) {
+			passed = append(passed, p)
+		}
+	})
+	handIn(t, w.Witnesses[0], order)
+	if w.Run(time.Second); w.File.Version != 1 {
+		t.Fatal("the set has stopped without its newcomer")
+	}
+	tap.Remove()
+
+	withdrawal := withVersion(w.ChangeWitnesses(0, 1, 2), 3)
+	w.Prepare(withdrawal)
+	unready := w.Drop(sim.Is[*wire.Readiness])
+	handIn(t, w.Witnesses[1], withdrawal)
+	w.Run(10 * time.Millisecond)
+	for _, p := range passed {
+		w.Deliver(p)
+	}
+	w.Run(10 * time.Millisecond)
+	for _, n := range w.Witnesses {
+		if n.Restart(); n.Members(0).OrderVersion() != 3 {
+			t.Errorf("%s has the order of version %d", n, n.Members(0).OrderVersion())
+		}
+	}
+	newcomer.Remove()
+	unready.Remove()
+	takesEffect(t, w, withdrawal)
+	expectValue(t, c, "kept", "before")
+}
+
+func TestANewcomerMovesWhileItCatchesUp(t *testing.T) {
+	w, c := written(t, sim.Config{})
+	slow := w.Drop(sim.Is[*wire.Fetched], func(p *sim.Packet) bool { return p.To == w.Server(cluster.Witness, 3) })
+	begin(t, w, w.ChangeWitnesses(0, 1, 3))
+	w.Run(time.Second)
+	moved := w.ChangeWitnesses(0, 1, 3)
+	moved.File.Shards[0].Witnesses[2].Address = "elsewhere.invalid:1"
+	begin(t, w, withVersion(moved, 3))
+	slow.Remove()
+	takesEffect(t, w, moved)
+	expectValue(t, c, "kept", "before")
+}
+
+func TestAProviderCannotBlockItsReplacement(t *testing.T) {
+	for name, block := range map[string]func(*sim.World){
+		"it has vanished": func(w *sim.World) { w.Isolate(w.Coordinators...) },
+		"it makes no stop": func(w *sim.World) {
+			w.Drop(sim.Is[*wire.ViewChange], sim.To(w.Coordinators...), func(p *sim.Packet) bool { return p.Message.(*wire.ViewChange).Order != nil })
+		},
+		"it has vanished in a power cut": func(w *sim.World) {
+			w.Isolate(w.Coordinators...)
+			for _, n := range w.Witnesses {
+				n.Reboot()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, c := written(t, sim.Config{Shards: 2})
+			block(w)
+			w.Run(time.Second)
+			takesEffect(t, w, begin(t, w, w.Change(func(f *cluster.File) { f.Coordinators = []cluster.Node{w.Node(cluster.Coordinator, 2)} })))
+			expectValue(t, c, "kept", "before")
+		})
+	}
+}
+
+func TestATransferIsFinishedWhileOneShardWaitsForItsNewcomer(t *testing.T) {
+	w, c := written(t, sim.Config{Shards: 2})
+	order := begin(t, w, w.ChangeWitnesses(0, 1, 3))
+	slow := w.Drop(sim.To(w.Server(cluster.Witness, 3)), func(p *sim.Packet) bool { return p.Shard == 1 })
+	if w.Run(time.Second); w.FileOf(0) != order.File || w.FileOf(1) == order.File {
+		t.Fatal("the shards should have different files")
+	}
+	names := w.File.Probes()
+	call := c.Acquire(sim.Exclusive(names[0]), sim.Exclusive(names[1]))
+	call.AwaitGrant(soon)
+	// The worker dies once the first shard has the commit, so only the new witnesses' word can finish it.
+	w.Drop(sim.From(c.Node), func(p *sim.Packet) bool { return p.Shard == 1 })
+	call.Commit("paid", "paid")
+	w.Run(100 * time.Millisecond)
+	c.Kill()
+	expectValue(t, c.Another(), names[1], "paid")
+	slow.Remove()
+	takesEffect(t, w, order)
 }
