@@ -166,6 +166,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Models of `Once` ids and signers](models-of-ids.md)
 - [Early commits and all shards at once: the study and the models](models-of-early-commits.md)
 - [Leases, clients, keys and freezes when the witnesses change](models-of-changes.md)
+- [How a node crosses to the next cluster file](crossing.md)
 - [A line of cluster files](a-line-of-cluster-files.md)
 - [Gateways: the study and the models](models-of-gateways.md)
 - [Gateways: the process and the worker's side](gateways.md)

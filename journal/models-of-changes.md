@@ -1,6 +1,6 @@
 # Leases, clients, keys and freezes when the witnesses change
 
-**None of this is built.** The rules are in [models/members](../models/members/rules.md), with the state counts. `go test ./models/members/... -v` prints each counterexample below in full.
+[Crossing](crossing.md) tells how the nodes' part was built. The rules are in [models/members](../models/members/rules.md), with the state counts. `go test ./models/members/... -v` prints each counterexample below in full.
 
 **The problem.** The model of changing witnesses showed that one shard keeps one chain. It left out all that surrounds the chain: holders, clients, other shards, the owner's key and the freeze.
 Its searches already reach 100 million states, so each of these got a small model that takes the chain as given. In each, the first design lacked a rule.

@@ -66,11 +66,8 @@ func (c *Core) drained() bool {
 
 // takeFile starts the first core under the newest file.
 func (c *Core) takeFile() {
-	r, left := c.replica, c.replica.File
-	admits := func(owner sig.PublicKey) bool { return owner == c.file.Owner || slices.Contains(c.file.Issuers, owner) }
-	for _, owner := range append(slices.Clip(left.Issuers), left.Owner) {
-		c.crossing.fewerIssuers = c.crossing.fewerIssuers || !admits(owner)
-	}
+	r := c.replica
+	c.crossing.fewerIssuers = c.crossing.fewerIssuers || core.AdmitsFewer(c.file, r.File)
 	r.Member, r.File = c.member(), c.file
 	r.Ledger.Learn(c.file)
 	c.newRoster()
@@ -89,7 +86,7 @@ func (c *Core) takeFile() {
 
 // takeSeat makes a witness of a learner that has arrived.
 func (c *Core) takeSeat() {
-	store, h := c.cfg.Store, c.lastHandOver()
+	store, h := c.cfg.Store, c.record.handOvers.last()
 	me := c.file.Shards[c.cfg.Shard].Witness(c.key)
 	// Only a process that ran before the stop is sure that its key has signed nothing in this set.
 	listed := c.boot != 0 && slices.ContainsFunc(h.ViewChanges, func(v wire.ViewChange) bool {

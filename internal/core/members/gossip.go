@@ -113,7 +113,7 @@ func (c *Core) concerns(key sig.PublicKey) bool {
 	return c.takesPart(key) || !c.Established() || c.cfg.Member.File.Set() > max(c.file.Set(), c.OrderVersion())
 }
 
-// fillIn sends a peer the hand-overs or the order that it lacks.
+// fillIn sends a peer the next hand-over or the order that it lacks.
 func (c *Core) fillIn(to core.Peer, key sig.PublicKey, p *peer) {
 	c.tell(to, p.Set)
 	if c.isWitness() && p.Set == c.file.Set() && p.Order < c.OrderVersion() && c.takesPart(key) {

@@ -11,19 +11,11 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// This file makes hand-overs, takes them from others, and tells whoever cites an earlier set (rules 5, 8 and 16).
-
-// lastHandOver returns the one that began the present set, or nil in the first.
-func (c *Core) lastHandOver() *wire.HandOver {
-	if n := len(c.record.handOvers); n > 0 {
-		return &c.record.handOvers[n-1]
-	}
-	return nil
-}
+// This file makes hand-overs, takes them from others, and announces each new one (rules 5 and 16).
 
 // stop is the batch after which the present set begins, or zero in the first.
 func (c *Core) stop() wire.Position {
-	if h := c.lastHandOver(); h != nil {
+	if h := c.record.handOvers.last(); h != nil {
 		return h.Header.Position(c.file.ID)
 	}
 	return wire.Position{}
@@ -59,7 +51,7 @@ func (c *Core) receiveHandOver(h *wire.HandOver) {
 	left := c.file
 	c.file, c.established, c.crossing.leaving = next, false, true
 	c.gossipAt, c.chase, c.decision = 0, chase{}, decision{}
-	c.record.handOvers = append(c.record.handOvers, *h)
+	c.record.handOvers = c.record.handOvers.with(h)
 	// In the first shard every order named the file that has gone (rule 13). Another may have a later decision already.
 	c.record.orders = slices.DeleteFunc(slices.Clone(c.record.orders), func(o order) bool { return c.cfg.Shard == 0 || o.file.Version <= next.Version })
 	c.saveRecord()
@@ -77,21 +69,4 @@ func (c *Core) receiveHandOver(h *wire.HandOver) {
 // sortedClients has a fixed order, so that a simulated run can be repeated.
 func (c *Core) sortedClients() []core.Peer {
 	return slices.SortedFunc(maps.Keys(c.clients), func(a, b core.Peer) int { return cmp.Compare(a.N, b.N) })
-}
-
-// tell sends the hand-overs that lead from a set to the present one.
-func (c *Core) tell(to core.Peer, set uint32) {
-	for i := range c.record.handOvers {
-		if h := &c.record.handOvers[i]; h.Header.Epoch.Set() >= set {
-			c.env.Send(to, h)
-		}
-	}
-}
-
-// endOf answers a client's FetchHandOver.
-func (c *Core) endOf(set uint32) wire.Message {
-	if i := slices.IndexFunc(c.record.handOvers, func(h wire.HandOver) bool { return h.Header.Epoch.Set() == set }); i >= 0 {
-		return &c.record.handOvers[i]
-	}
-	return &wire.NoHandOver{Set: c.file.Set()}
 }

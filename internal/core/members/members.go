@@ -57,6 +57,7 @@ type Core struct {
 	met      []*cluster.File // whose nodes the roster has besides
 	peers    map[sig.PublicKey]*peer
 	clients  map[core.Peer]wire.Hello
+	pupils   []pupil
 	gossipAt time.Duration
 	chase    chase
 	decision decision

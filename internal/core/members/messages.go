@@ -108,7 +108,9 @@ func (c *Core) fromClient(from core.Peer, m wire.Message) {
 		c.clients[from] = *m
 		c.tell(from, m.Set)
 	case *wire.FetchHandOver:
-		c.env.Send(from, c.endOf(m.Set))
+		if !c.tell(from, m.Set) {
+			c.env.Send(from, &wire.NoHandOver{Set: c.file.Set()})
+		}
 		return
 	case *wire.Query:
 		if c.answer(from, m) {

@@ -113,17 +113,21 @@ func (c *Core) receiveOrder(m *wire.Order) {
 }
 
 // decided returns the file to which the first shard's hand-overs lead, or nil if that is no news or they are false.
-func (c *Core) decided(handOvers []wire.HandOver) *cluster.File {
-	first := slices.IndexFunc(handOvers, func(h wire.HandOver) bool { return h.Header.Epoch.Set() == c.file.Set() })
-	if first < 0 || handOvers[len(handOvers)-1].Header.Epoch.Set() < c.OrderVersion() {
+func (c *Core) decided(handOvers chain) *cluster.File {
+	first := handOvers.endOf(c.file.Set())
+	if first < 0 || handOvers.last().Header.Epoch.Set() < c.OrderVersion() {
 		return nil
 	}
 	f := c.file
-	for i := first; i < len(handOvers); i++ {
-		var err error
-		if f, err = verify.HandOver(f, 0, &handOvers[i]); err != nil {
-			return nil
+	newest, err := cluster.Parse(handOvers.last().File)
+	for i := first; i < len(handOvers) && err == nil; i++ {
+		var h *wire.HandOver
+		if h, err = handOvers.whole(i, newest); err == nil {
+			f, err = verify.HandOver(f, 0, h)
 		}
+	}
+	if err != nil {
+		return nil
 	}
 	return f
 }

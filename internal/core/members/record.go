@@ -11,7 +11,7 @@ import (
 // record is what a node keeps on its disk about changes.
 type record struct {
 	// handOvers lead from the first set to the present one (rules 8 and 16).
-	handOvers []wire.HandOver
+	handOvers chain
 	// orders ascend by version. A stop may still name one that a later one has replaced.
 	orders []order
 
@@ -26,14 +26,14 @@ type order struct {
 
 // text is that of the order's file.
 func (o *order) text() []byte {
-	if n := len(o.Decided); n > 0 {
-		return o.Decided[n-1].File
+	if h := chain(o.Decided).last(); h != nil {
+		return h.File
 	}
 	return o.File
 }
 
 func (r *record) Code(c *codec.Coder) {
-	codec.List(c, &r.handOvers, (*wire.HandOver).Code)
+	codec.List(c, (*[]wire.HandOver)(&r.handOvers), (*wire.HandOver).Code)
 	codec.List(c, &r.orders, func(o *order, c *codec.Coder) { o.Code(c) })
 }
 
@@ -53,7 +53,7 @@ func (c *Core) loadRecord() (err error) {
 			return err
 		}
 	}
-	if h := c.lastHandOver(); h != nil {
+	if h := c.record.handOvers.last(); h != nil {
 		c.file, err = cluster.Parse(h.File)
 	}
 	if err == nil && c.file.ID != c.cfg.Member.File.ID {

@@ -14,19 +14,24 @@ import (
 
 var (
 	errRemoved = errors.New("the server is no longer a member")
+	errReadmit = errors.New("its certificate may no longer count")
 	errMoved   = errors.New("the server has another address now")
 )
 
 // SetRoster closes the links of servers that r lacks, and the core hears no more of those.
 // A dial to an address that has changed fails, so that the next Send dials the new one.
+// If the file ends some owner's certificates, every client's link breaks, so that each is checked again.
 func (e *env) SetRoster(r *core.Roster) {
 	l, links := (*Loop)(e), e.links
-	l.roster.Store(r)
+	readmit := core.AdmitsFewer(r.File, l.roster.Swap(r).File)
 	l.links = make(map[linkID]*link, len(links))
 	clear(l.retries)
 	for _, k := range links {
 		if l.renumber(k) {
 			l.links[k.id] = k
+		}
+		if readmit && k.peer.Role.IsClient() {
+			k.cancel(errReadmit)
 		}
 	}
 }

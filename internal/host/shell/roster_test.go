@@ -67,3 +67,17 @@ func TestADialTurnsToItsServersNewAddress(t *testing.T) {
 	c.send(core.Witness(0), &wire.Hello{})
 	next(t, w.got)
 }
+
+func TestAClientLosesItsLinkWhenItsCertificateIsRetired(t *testing.T) {
+	n := newNetwork(t)
+	w := n.serve(n.Witness(0))
+	client := n.dial(n.Client(cluster.Worker, 0), core.Witness(0))
+	take := func(f *cluster.File) {
+		w.loop.Do(func() { (*env)(w.loop).SetRoster(core.NewRoster(f, 0, w.shell.member.Credential.Key)) })
+	}
+	heir := n.ChangeOwner()
+	take(heir.File)
+	ask(t, client)
+	take(heir.Change(func(f *cluster.File) { f.Issuers = nil }).File)
+	wantClosed(t, client)
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -127,6 +128,11 @@ func (r *run) order() {
 			f.Shards[shard] = f.Shards[0]
 		}
 	})
+	if r.oneIn(6) {
+		r.logf("version %d: a new owner", order.File.Version)
+		order.File.Issuers, order.Owner = append(order.File.Issuers, base.File.Owner), sig.NewPrivateKey(order.File.Digest())
+		order.File.SignOver(base.Owner, order.Owner)
+	}
 	r.owner.last = order
 	r.counts["orders"]++
 	addresses := map[*Node][]string{}
