@@ -82,6 +82,12 @@ var mutants = []mutant{
 
 	{keyed + "name a session by its short id", "protocol/wire/session.go", `*(*sig.Hash)(s[8:]) = digest("lockledger/2/session", sig.Hash{}, o.Code)`, ""},
 	{keyed + "name a session by its short id", "core/session/delivery.go", " || !s.own(&last.Stamp)", ""},
+	{keyed + "believe a gateway's respite", "core/session/respite.go", "!s.Signer.Told(", "false && !s.Signer.Told("},
+	{keyed + "heed a plea that a gateway repeats", "core/lease/respite.go", "risen := at > t.asked", "risen := true"},
+	{keyed + "cite another shard's batch on a gateway's word", "core/session/gateways.go", "m.Header.Shard != s.Shard", "false"},
+	{keyed + "hold no batch for a bundle", "core/hold/hold.go", "o.holds = s.mayWrite &&", "o.holds = !o.IsBundle() && s.mayWrite &&"},
+	{keyed + "stamp a bundle unchecked", "core/coordinator/intake.go", "a.IsBundle() && !a.sound()", "false"},
+	{keyed + "blame the leader for a gateway's reply", "core/session/evidence.go", "case from.Role == core.Via:", "case false:"},
 	{keyed + "let any key sign a session's later frames", "core/ledger/frames.go", "case f.Key != s.start.Signer:", "case false:"},
 	{keyed + "let any key follow a frame in its batch", "protocol/wire/frame.go", " && f.Key == next.Key", ""},
 	{keyed + "let any key's pin abort a home", "core/ledger/fact.go", " && req.session.mayOwn(question, min(rules, l.rules))", ""},
@@ -185,7 +191,7 @@ func retry(t *testing.T, overlay, name, catch string) string {
 func search(t *testing.T, overlay, name string) string {
 	t.Helper()
 	if strings.HasPrefix(name, keyed) { // random runs seldom last the minutes that some of these take
-		return fails(t, overlay, scenariosFor(name), "-failfast", "-run", "Double|OtherKey|Acknowledged|AnotherLife|AnOld|Naming|FalseOrders|Hoarded|Harmless")
+		return fails(t, overlay, scenariosFor(name), "-failfast", "-run", "Double|OtherKey|Acknowledged|AnotherLife|AnOld|Naming|FalseOrders|Hoarded|Harmless|Gateway|Carried")
 	}
 	if catch := fails(t, overlay, scenariosFor(name), "-failfast"); catch != "" {
 		return catch

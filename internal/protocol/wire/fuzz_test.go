@@ -30,7 +30,11 @@ func sample(tb testing.TB) (*lt.Log, *wire.Delivery) {
 func FuzzDecode(f *testing.F) {
 	l, d := sample(f)
 	b := l.Batches[2]
+	_, bulk := bulkOf(f, 5, 1)
+	gateway, worker := l.Open(3, l.Client(cluster.Gateway, 0)), l.Worker(4)
+	worker.Via = new(gateway.Frame().Session)
 	for _, m := range []wire.Message{
+		bulk, new(gateway.Bundle(worker.Frame(), worker.Frame())),
 		d, &b.Body.Frames[0], &wire.Relay{Frames: b.Body.Frames}, &wire.Offers{Frames: b.Body.Frames}, &wire.Proposed{Body: codec.Append(nil, &b.Body)},
 		&wire.Completion{Header: b.Header, Grants: make([]wire.Contested, 2)}, &wire.Echo{Shown: &b.Header},
 		&wire.Named{Frames: make([]wire.FrameName, 2)}, &wire.FetchFrame{}, &wire.Piece{At: 1, Of: 2, Bytes: []byte{1}}, &wire.Abridged{Gaps: []wire.Gap{{Before: []byte{1}}}},
