@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/host/profiles"
@@ -112,6 +113,9 @@ func (c *membersSubmitCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("%s: %w", c.Order, err)
 	}
 	fmt.Fprintf(stdout, "Version %d has taken effect in every shard.\n", order.Version)
+	if !slices.ContainsFunc(order.Nodes(), func(n cluster.Node) bool { return slices.Contains(order.Previous.Nodes(), n) }) {
+		fmt.Fprintln(stdout, "No node has kept its address, so only the old ones can tell clients of the change. Leave one running until every client has connected once.")
+	}
 	for _, n := range change.Removed(order) {
 		fmt.Fprintf(stdout, "Stop %s, and destroy its key.\n", n.Name)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/replica"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -26,6 +27,7 @@ type witness struct {
 	*Server
 	now     time.Duration
 	saved   Saved
+	stopped bool
 	log     []wire.Logged // log[i] has index i+1
 	readErr error
 	asked   int // bytes, by the last read
@@ -40,7 +42,7 @@ func (w *witness) Wall() int64                      { return 1000 }
 func (w *witness) Run() wire.Run                    { return 7 }
 func (w *witness) Writing() uint64                  { return 0 }
 func (w *witness) Good() bool                       { return true }
-func (w *witness) Stopped() bool                    { return false }
+func (w *witness) Stopped() bool                    { return w.stopped }
 func (w *witness) Saved() Saved                     { return w.saved }
 func (w *witness) Bounds() (first, last uint64)     { return 1, uint64(len(w.log)) }
 func (w *witness) Checkpoint() (uint64, int64)      { return 0, 0 }
@@ -187,5 +189,28 @@ func TestTimesLeaveOutTheCountersignatureOfAnUndoneBatch(t *testing.T) {
 	got := w.run()[0].(*wire.Times)
 	if want := []wire.Handled{{Seen: 100, Signed: 101}, {Seen: 200}}; !slices.Equal(got.Batches, want) || got.Last != w.position(2) {
 		t.Errorf("%+v", got)
+	}
+}
+
+func TestAStoppedSetDoesNotVouchForTheEndOfTheLog(t *testing.T) {
+	w := start()
+	w.stopped = true
+	w.Voucher(auditor, &wire.FetchVoucher{End: w.position(3)})
+	if v := w.run()[0].(*wire.Voucher); !v.Has || v.Good || v.Kept() {
+		t.Errorf("%+v", v)
+	}
+}
+
+func TestTimesGoByThePositionInTheirOwnSet(t *testing.T) {
+	next := fixture.ChangeWitnesses(7, 1, 0)
+	for number, want := range map[int][2]int{0: {2, 1}, 7: {0, 1}} {
+		w := start()
+		w.Member, w.log[2].Header.Epoch = next.Witness(number), cluster.FirstEpoch(2)+1
+		for i, from := range []uint64{1, 3} {
+			w.Times(auditor, &wire.FetchTimes{From: from, To: 3})
+			if times := w.run()[0].(*wire.Times); len(times.Batches) != want[i] || verify.Times(next.File, times) != (want[i] > 0) {
+				t.Errorf("witness-%d, from batch %d: %+v", number, from, times)
+			}
+		}
 	}
 }

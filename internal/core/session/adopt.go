@@ -23,11 +23,32 @@ func (s *Session) inSet(from core.Peer, e wire.Epoch) bool {
 	return e.Set() == s.file.Set()
 }
 
-// searchHandOver is for a session whose witnesses may all have been replaced.
+// searchHandOver is for a session whose witnesses may all have been replaced. Any node can give the
+// hand-over, so it asks those of a later file that the client has from another shard, or else the coordinators.
 func (s *Session) searchHandOver() {
-	for n := range s.file.Coordinators {
-		s.env.Send(core.Coordinator(n), &wire.FetchHandOver{Set: s.file.Set()})
+	fetch := &wire.FetchHandOver{Set: s.file.Set()}
+	if newest := s.Member.Newest().File; newest.Set() > fetch.Set {
+		roster := core.NewRoster(s.file, s.Shard, s.Member.Credential.Key)
+		roster.Add(newest, s.Shard, s.Member.Credential.Key)
+		var peers []core.Peer
+		for _, w := range newest.Shards[s.Shard].Witnesses {
+			peer, _ := roster.Peer(w.Key)
+			roster.Witnesses[peer.N], peers = w, append(peers, peer)
+		}
+		s.env.SetRoster(roster)
+		for _, peer := range peers {
+			s.env.Send(peer, fetch)
+		}
+	} else if s.link.redials%redialsPerSearch == 0 {
+		for n := range s.file.Coordinators {
+			s.env.Send(core.Coordinator(n), fetch)
+		}
 	}
+}
+
+// stranger reports whether p is a witness that only a later file lists.
+func (s *Session) stranger(p core.Peer) bool {
+	return p.Role == cluster.Witness && p.N >= len(s.relays.witnesses)
 }
 
 func (s *Session) receiveHandOver(from core.Peer, h *wire.HandOver) {

@@ -101,6 +101,9 @@ func (s *Session) busy() bool { return s.requests.Len()+len(s.frames) > 0 }
 
 // Disconnected implements core.Core.
 func (s *Session) Disconnected(p core.Peer) {
+	if s.stranger(p) {
+		return
+	}
 	if p.Role == core.Via {
 		s.now = s.env.Now()
 		s.lostGateway(s.route.find(p))
@@ -272,7 +275,7 @@ func (s *Session) stepLink() time.Duration {
 			s.env.Send(w.Peer, s.hello())
 		}
 	}
-	if few && l.redials%redialsPerSearch == 0 {
+	if few {
 		s.searchHandOver()
 	}
 	return l.redialAt

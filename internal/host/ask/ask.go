@@ -21,6 +21,9 @@ type Refusal string
 
 func (r Refusal) Error() string { return string(r) }
 
+// ErrNotServing comes from a node that is joining or leaving, or is between two cluster files.
+var ErrNotServing = errors.New("not serving")
+
 // A witness takes a node's key for that node, and sends it a node's messages unasked.
 var errNoReply = errors.New("it sent something other than the reply; if this profile is a node's, use a client's")
 
@@ -151,8 +154,8 @@ func For[Reply wire.Message](ctx context.Context, l *Link, request wire.Message)
 		return none, err
 	}
 	if response, ok := m.(*wire.Response); ok && response.Problem != "" {
-		if strings.HasPrefix(response.Problem, core.NotServing) {
-			return none, errors.New(response.Problem)
+		if why, unseated := strings.CutPrefix(response.Problem, core.NotServing); unseated {
+			return none, fmt.Errorf("%w: %s", ErrNotServing, why)
 		}
 		return none, Refusal(response.Problem)
 	}

@@ -32,7 +32,10 @@ func CatchUp(ctx context.Context, member *cluster.Member) *cluster.Member {
 func CatchUpIn(ctx context.Context, member *cluster.Member, shard uint16) *cluster.Member {
 	in := member.In(shard)
 	for member.Credential.Role.IsClient() { // a node keeps its own profile up to date
-		next := later(ctx, in, shard)
+		next := later(ctx, in, in.File, shard)
+		if newest := member.Newest(); next == nil && newest.File.Set() > in.File.Set() {
+			next = later(ctx, newest, in.File, shard) // another shard has shown the way
+		}
 		if next == nil {
 			break
 		}
@@ -48,8 +51,8 @@ func CatchUpIn(ctx context.Context, member *cluster.Member, shard uint16) *clust
 // Unsaved is the warning for a profile that cannot be written.
 const Unsaved = "lockledger: could not save the new cluster file; copy the current cluster.json into this profile"
 
-// later returns a file that follows the member's, or nil once a majority of its witnesses knows of none.
-func later(ctx context.Context, member *cluster.Member, shard uint16) *cluster.File {
+// later returns a file that follows the trusted one, or nil once a majority of the member's witnesses knows of none.
+func later(ctx context.Context, member *cluster.Member, trusted *cluster.File, shard uint16) *cluster.File {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -64,14 +67,14 @@ func later(ctx context.Context, member *cluster.Member, shard uint16) *cluster.F
 		for n := range nodes {
 			waiting++
 			wg.Go(func() {
-				answers <- answer{lastKnownTo(ctx, member, shard, core.Peer{Role: role, N: n}), role == cluster.Witness}
+				answers <- answer{lastKnownTo(ctx, member, trusted, shard, core.Peer{Role: role, N: n}), role == cluster.Witness}
 			})
 		}
 	}
 	askAll(cluster.Witness, set.Witnesses)
 	for none, failed := 0, 0; waiting > 0 && none < set.Quorum(); waiting-- {
 		switch a := <-answers; {
-		case a.file != nil && a.file != member.File:
+		case a.file != nil && a.file != trusted:
 			return a.file
 		case !a.witness:
 		case a.file != nil:
@@ -86,10 +89,10 @@ func later(ctx context.Context, member *cluster.Member, shard uint16) *cluster.F
 }
 
 // lastKnownTo returns the file to which one node's hand-overs lead, or nil if it does not answer.
-func lastKnownTo(ctx context.Context, member *cluster.Member, shard uint16, node core.Peer) (last *cluster.File) {
+func lastKnownTo(ctx context.Context, member *cluster.Member, trusted *cluster.File, shard uint16, node core.Peer) (last *cluster.File) {
 	link := To(member, int(shard), node, handOverWithin)
 	defer link.Close()
-	for trusted := member.File; ; last = trusted {
+	for ; ; last = trusted {
 		reply, err := link.exchange(ctx, &wire.FetchHandOver{Set: trusted.Set()})
 		if err != nil {
 			return last

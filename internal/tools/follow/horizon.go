@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/host/ask"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -24,7 +25,7 @@ func (w *Witnesses) vouchers(ctx context.Context, about wire.FetchVoucher) (Vouc
 			return wire.Voucher{}, err
 		}
 		if v.Signature == (sig.Signature{}) {
-			return wire.Voucher{}, fmt.Errorf("%s has yet to catch up", w.name(n))
+			return wire.Voucher{}, fmt.Errorf("%s: %w: it has yet to catch up", w.name(n), ask.ErrNotServing)
 		}
 		return *v, nil
 	})
@@ -90,7 +91,8 @@ func (o *lookout) vouchers(ctx context.Context, w *Witnesses, about wire.FetchVo
 		if (err != nil || o.salvage) && w.CatchUp(ctx) {
 			return nil, ErrChanged
 		}
-		if err == nil || refused(err) || !o.begun() || time.Since(began) > outagePatience {
+		handingOver := time.Since(began) < handOverPatience && (errors.Is(err, ErrNoMajority) || errors.Is(err, ask.ErrNotServing))
+		if err == nil || refused(err) || !o.begun() && !handingOver || time.Since(began) > outagePatience {
 			return vouchers, err
 		}
 		select {

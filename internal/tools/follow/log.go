@@ -84,8 +84,8 @@ func (l *Log) Next(ctx context.Context) (*Stretch, error) {
 		if got > 0 {
 			quiet = time.Now()
 		}
-		// Witnesses that have been replaced may refuse, or be gone, or only have no more batches.
-		if l.newSet || refused(err) || time.Since(quiet) > askTimeout/3 {
+		// Witnesses that have been replaced may say so, or be gone, or only have no more batches.
+		if l.newSet || errors.Is(err, ask.ErrNotServing) || time.Since(quiet) > askTimeout/3 {
 			changed := l.w.CatchUp(ctx)
 			if l.newSet, quiet = false, time.Now(); changed && l.lookout != nil {
 				return nil, ErrChanged

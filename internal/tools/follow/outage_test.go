@@ -130,3 +130,16 @@ func TestASalvageNamesTheWitnessesThatItLacks(t *testing.T) {
 		t.Errorf("it lacks %q", got)
 	}
 }
+
+func TestACutThatBeginsInAHandOverWaitsForIt(t *testing.T) {
+	asked := 0
+	cut, hasWrite, err := troubled(t, false, func(_ int, m wire.Message) trouble {
+		if _, ok := m.(*wire.FetchVoucher); ok {
+			asked++
+		}
+		return trouble{Recovering: asked <= 3}
+	})
+	if err != nil || !hasWrite || cut.Salvaged {
+		t.Errorf("the cut has the write: %v (%v)", hasWrite, err)
+	}
+}

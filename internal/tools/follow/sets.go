@@ -3,6 +3,7 @@ package follow
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/host/ask"
@@ -15,6 +16,9 @@ import (
 
 // ErrChanged ends a cut during which the witnesses have changed. The member has the new file, and can start again.
 var ErrChanged = errors.New("the cluster file has changed meanwhile")
+
+// No majority vouches for the log during a hand-over, so a cut that begins in one waits this long.
+const handOverPatience = time.Second
 
 func (w *Witnesses) link(member *cluster.Member) {
 	w.member, w.links = member, nil

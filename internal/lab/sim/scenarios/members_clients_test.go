@@ -1,0 +1,100 @@
+package scenarios
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/lab/sim"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+func TestAHolderThatLivesOnRespitesKeepsItsLockThroughAChange(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	w.Settle(soon)
+	holder := w.AddClient(cluster.Worker, 2*time.Second)
+	call := hold(t, holder, "a")
+	w.Drop(sim.From(holder.Node), func(p *sim.Packet) bool {
+		_, frame := p.Message.(*wire.Frame)
+		_, relay := p.Message.(*wire.Relay)
+		return frame || relay
+	})
+	w.Run(2 * holder.Lease)
+	changeTo(t, w, w.ChangeWitnesses(3, 4, 5))
+	if w.Run(2 * holder.Lease); !call.Valid() {
+		t.Error("the holder has lost its lock")
+	}
+}
+
+func TestAClientThatSleptThroughChangesNeedsOnlyACoordinator(t *testing.T) {
+	w := newWorld(t, sim.Config{Shards: 2})
+	w.Settle(soon)
+	sleeper, first := w.AddClient(cluster.Worker, 0), w.Witnesses
+	commit(t, hold(t, sleeper, "a"), "1")
+	sleeper.Kill()
+	changeTo(t, w, w.ChangeWitnesses(3, 4, 5))
+	changeTo(t, w, w.ChangeOwner())
+	changeTo(t, w, w.ChangeWitnesses(6, 7, 8))
+	killRemoved(w)
+	if first[0].Up() {
+		t.Fatal("a first witness is still up")
+	}
+	call := sleeper.Another().Acquire(sim.Shared("a"))
+	if !call.AwaitGrant(3*time.Second) || call.Value(0) != "1" {
+		t.Error("the client has not caught up")
+	}
+}
+
+func TestAClientAdoptsNoOrderWithoutItsHandOver(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	w.Settle(soon)
+	client := w.AddClient(cluster.Worker, 0)
+	call := hold(t, client, "a")
+	withdrawn, _ := w.ChangeWitnesses(7, 8, 9).File.Marshal()
+	var genuine wire.HandOver
+	kept := w.Drop(sim.To(client.Node), func(p *sim.Packet) bool {
+		h, ok := p.Message.(*wire.HandOver)
+		if ok = ok && string(h.File) != string(withdrawn); ok {
+			genuine = *h
+		}
+		return ok
+	})
+	changeTo(t, w, w.ChangeWitnesses(0, 1, 3))
+	forged := genuine
+	forged.File = withdrawn
+	w.Leader(0).Send(0, client.Node, &forged)
+	if w.Run(100 * time.Millisecond); len(forged.ViewChanges) == 0 || client.Session(0).File().Set() != 0 {
+		t.Fatal("the client trusts an order that never took effect")
+	}
+	kept.Remove()
+	commit(t, call, "1")
+}
+
+func TestAShardThatAClientHasNotUsedIsFoundThroughAnother(t *testing.T) {
+	w := newWorld(t, sim.Config{Shards: 2})
+	w.Settle(soon)
+	client, names := w.AddClient(cluster.Worker, 0), w.File.Probes()
+	call := hold(t, client, names[0])
+	others := w.ChangeWitnesses(3, 4, 5).File.Shards
+	changeTo(t, w, w.Change(func(f *cluster.File) {
+		f.Shards, f.Coordinators = others, []cluster.Node{w.Node(cluster.Coordinator, 5)}
+	}))
+	commit(t, call, "1")
+	killRemoved(w)
+	if !client.Acquire(sim.Shared(names[1])).AwaitGrant(time.Second) {
+		t.Error("the client is stranded in the other shard")
+	}
+}
+
+func killRemoved(w *sim.World) {
+	for _, n := range w.Servers() {
+		if w.File.ServerRole(n.Member.Credential.Key) == 0 {
+			n.Kill()
+		}
+	}
+}
+
+func changeTo(t *testing.T, w *sim.World, order *cluster.Fixture) {
+	t.Helper()
+	takesEffect(t, w, begin(t, w, order))
+}
