@@ -226,3 +226,16 @@ func TestTheOwnersKeyIsReplacedAndThenRetired(t *testing.T) {
 	r.cluster = ownCluster(t, r.dir)
 	r.says("get --profile @fresh acct/1", "3")
 }
+
+func TestAProviderThatHasVanishedIsReplaced(t *testing.T) {
+	r := newRunbook(t, "--coordinators", "1", "--shards", "2")
+	r.run("add --profile @worker --once pay-1 acct/1 5")
+	r.kill(t, "coordinator-0")
+	r.run("members change --owner @owner --out @change --replace coordinator-0=" + r.newNode("provider", 9001))
+	r.enact("owner", "change", "coordinator provider")
+	r.run("add --profile @worker --once pay-2 acct/1 5")
+	r.says("audit --profile @reader", "Every signature and every step of the lock rules holds")
+	r.says("history --profile @reader acct/1", "10")
+	r.run("audit --profile @reader --job pay-1 --out @pay-1.exhibit")
+	r.run("verify --cluster @reader/cluster.json @pay-1.exhibit")
+}

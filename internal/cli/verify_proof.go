@@ -45,7 +45,7 @@ func describeShown(f *cluster.File, s *wire.Shown) provenEntry {
 	e := provenEntry{
 		Record: string(s.Name), Step: s.Kind.String(), Mode: s.Mode.String(), Ticket: s.Ticket, Version: s.After.Version,
 		ValueHash: s.ValueHash(), Session: s.Stamp.Session.String(), Key: s.Opener.Key, Shard: h.Shard, Epoch: uint64(h.Epoch), Batch: h.Index,
-		Time: time.Unix(0, s.Certificate.Time()).UTC(), Coordinator: f.NameOf(h.Leader),
+		Time: time.Unix(0, s.Certificate.Time()).UTC(), Coordinator: f.LeaderName(h.Leader),
 	}
 	for _, signer := range s.Certificate.Signers {
 		e.Witnesses = append(e.Witnesses, f.At(s.Certificate.Epoch).Shards[h.Shard].Witnesses[signer.Witness].Name)

@@ -64,7 +64,7 @@ function checkShown(cluster: Cluster, shown: ReturnType<typeof readShown>): Prov
   must(!firstBreak([part, ...later], continues), "chain", "the session's parts do not connect");
   must(climb((later.at(-1) ?? part).hash, shown.partPath).equals(header.root), "root", "the entry is not in the batch");
   const file = cluster.at(header.epoch);
-  const blanked = isZero(header.signature) && file.coordinator(header.leader) !== undefined;
+  const blanked = isZero(header.signature) && (isZero(header.leader) || file.coordinator(header.leader) !== undefined);
   must(blanked || file.headerSigned(header), "header", "no coordinator signed the batch");
   must(cluster.certifiesHeader(certificate, header), "certificate", "no quorum of witnesses certified the batch");
   checkItem(item, found);

@@ -158,6 +158,14 @@ func (f *File) NameOf(key sig.PublicKey) string {
 	return ""
 }
 
+// LeaderName is NameOf for a header's leader, whose key is zero if the witnesses have made the batch themselves.
+func (f *File) LeaderName(key sig.PublicKey) string {
+	if key == (sig.PublicKey{}) {
+		return "the witnesses"
+	}
+	return f.NameOf(key)
+}
+
 // validateChange checks f against the files before it.
 func (f *File) validateChange() error {
 	old := f.Previous

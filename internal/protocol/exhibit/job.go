@@ -142,7 +142,7 @@ func (a *Attempt) date(claimed time.Time, known date) {
 func (a *Attempt) step(f *cluster.File, p *Part, e *Entry, when date, arrivals []wire.Arrival) Step {
 	h := &p.Headers[0]
 	step := Step{
-		Batch: h.Index, Coordinator: f.NameOf(h.Leader),
+		Batch: h.Index, Coordinator: f.LeaderName(h.Leader),
 		Certified: when.exact, NoEarlierThan: when.earliest, NoLaterThan: when.latest, TimeWithheld: when == date{},
 		Record: string(e.Name), Kind: e.Kind.String(), Mode: e.Mode.String(), Ticket: e.Ticket, Version: e.After.Version,
 	}

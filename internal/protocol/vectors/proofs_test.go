@@ -127,6 +127,7 @@ func TestProofs(t *testing.T) {
 	}))
 	blank := func(s *wire.Shown) { s.Header.Signature = sig.Signature{} }
 	valid("a blank signature on the header", edited(blank))
+	valid("a batch that the witnesses have made", with(under(one(taken), func(h *wire.Header) { h.Leader = sig.PublicKey{} }), blank))
 
 	good, head := proof(one(taken)), len(wire.ProofMagic)
 	invalid("no bytes", "malformed", nil)

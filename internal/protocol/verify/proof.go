@@ -28,7 +28,7 @@ func Proof(f *cluster.File, b []byte) (*wire.Proof, error) {
 	for i := range p.Entries {
 		s := &p.Entries[i]
 		err := Signed(f, s)
-		if errors.Is(err, ErrHeader) && s.Header.Signature == (sig.Signature{}) && f.At(s.Header.Epoch).Coordinator(s.Header.Leader) >= 0 {
+		if h := &s.Header; errors.Is(err, ErrHeader) && h.Signature == (sig.Signature{}) && (h.Leaderless() || f.At(h.Epoch).Coordinator(h.Leader) >= 0) {
 			err = nil // see Mend
 		}
 		if err == nil {

@@ -40,7 +40,7 @@ func (f *Fault) Error() string {
 
 func newFault(file *cluster.File, b *replica.Batch, err error) *Fault {
 	h := &b.Header
-	return &Fault{Shard: h.Shard, Epoch: h.Epoch, Batch: h.Index, Coordinator: file.NameOf(h.Leader), Problem: err.Error()}
+	return &Fault{Shard: h.Shard, Epoch: h.Epoch, Batch: h.Index, Coordinator: file.LeaderName(h.Leader), Problem: err.Error()}
 }
 
 // Blame narrows the fault to one record.
