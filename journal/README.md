@@ -170,6 +170,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [A line of cluster files](a-line-of-cluster-files.md)
 - [Gateways: the study and the models](models-of-gateways.md)
 - [Gateways: the process and the worker's side](gateways.md)
+- [Gateways: bundles, bulks and the nodes' side](bundles.md)
 - [The fault drill: checking promises from outside](fault-drill.md)
 - [Checking `Get` and `Apply` from outside](checking-one-round.md)
 - [The healthy holder that lost its lock](starved-holder.md)

@@ -1,4 +1,4 @@
-# A leader can overtake a write whose key is short of sessions (narrowed, still open)
+# A leader can overtake a write whose key is short of sessions
 
 **Found by** a reading of the fixes that caused it, for [calls without room](crowded-is-not-final.md) and [idle guests](idle-guest-gets-unknown-outcome.md).
 
@@ -16,8 +16,9 @@ A first frame that carries a write now holds batches too, unless its key had no 
 
 **Cost.** Each knock is a relay to every witness and a small delivery from each. Beside a crowd at its key's limit, other reads took as long as before, in the simulator and on real nodes.
 
-**What is open.** The reads that wait during such a stall are still ahead of the write, and even a habit of that leaves no record. An honest leader that is slow must order them so too, since it has not seen the write.
-And one that had no room for a first frame [must not be blamed](session-limit-deposes-leader.md). Only a write that leaves in the first round would end that.
+**The second fix.** The reads that wait during such a stall are ahead of the write, as for any write, but even a habit of that left no record. A leader that had no room for a first frame [must not be blamed](session-limit-deposes-leader.md), so such offers were excused altogether.
+That was more than was needed. A witness closes an offer whenever it finds no room, and room comes back once a second. So an honest leader passes such a frame for one resend, about 20 ms in a second, and a habit takes a tenth of the time.
+These offers now count towards the habit, and still not towards replacing the leader at once. A knock names no record, so any later request counts as overtaking it.
 
 **Dropped on paper.** Each of these sends the write in the first round.
 
@@ -25,4 +26,4 @@ And one that had no room for a first frame [must not be blamed](session-limit-de
 - Spare room for first frames with requests is room that one key can take from all others.
 - Neither helps a guest. Nothing tells its frame that never ran from one that ran before the session was forgotten, and a new session after each rest would take several times the room.
 
-**Test.** `TestAHabitOfOvertakingFirstWritesIsRecorded`, which is expected to fail.
+**Test.** `TestAHabitOfOvertakingFirstWritesIsRecorded`.
