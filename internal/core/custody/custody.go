@@ -223,6 +223,22 @@ func (k *Keeper) Beside(from core.Peer, work, done func()) {
 	})
 }
 
+// Receive takes any message that moves a piece.
+func (k *Keeper) Receive(from core.Peer, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Custody:
+		k.ReceiveCustody(from, m)
+	case *wire.Evidence:
+		k.ReceivePiece(from, m)
+	case *wire.Portion:
+		k.ReceivePortion(from, m)
+	case *wire.FetchPortion:
+		if from.Role == cluster.Witness {
+			k.ServePortion(from.N, m)
+		}
+	}
+}
+
 var errMisdirected = errors.New("it is not for this witness to keep")
 
 // ReceivePiece checks a piece from a peer, another shard or a client, and keeps it.

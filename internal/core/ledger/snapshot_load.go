@@ -8,6 +8,7 @@ import (
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
+	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -28,6 +29,9 @@ func (ld *Loader) Add(chunk []byte) error {
 		ld.item.Code(&c)
 	}
 	ld.item.arrivals.enter(ld.item.l)
+	if l := ld.item.l; len(l.chain) > 0 && l.File() == nil {
+		return errors.Join(c.Err(), verify.ErrUnknownSet)
+	}
 	return c.Err()
 }
 

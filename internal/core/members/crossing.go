@@ -75,7 +75,7 @@ func (c *Core) takeFile() {
 		c.crossing.last = c.witness
 	}
 	last := c.coordinator
-	c.witness, c.coordinator, c.learner = nil, nil, nil
+	c.witness, c.coordinator, c.learner, c.bequest = nil, nil, nil, nil
 	if !c.isWitness() && c.hasSeatIn(c.file) {
 		c.coordinator = coordinator.Cross(r, last)
 	} else {
@@ -128,6 +128,7 @@ func (c *Core) startCore() {
 			c.env.Fail(fmt.Errorf("marker: %w", err))
 		}
 		c.running = c.learner.Start(c.env)
+		c.loadBequest()
 	case c.cfg.Wrap != nil:
 		c.running = c.cfg.Wrap(c.coordinator, c.env)
 	default:

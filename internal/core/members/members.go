@@ -14,6 +14,7 @@ import (
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/coordinator"
+	"github.com/lockledger/lockledger/internal/core/custody"
 	"github.com/lockledger/lockledger/internal/core/learner"
 	"github.com/lockledger/lockledger/internal/core/replica"
 	"github.com/lockledger/lockledger/internal/core/witness"
@@ -50,6 +51,7 @@ type Core struct {
 	witness     *witness.Witness
 	coordinator *coordinator.Coordinator
 	learner     *learner.Learner
+	bequest     *custody.Keeper // beside the learner of a removed witness
 	crossing    crossing
 	screenBy    atomic.Pointer[cluster.File] // the replica's file, for other goroutines
 
@@ -141,6 +143,9 @@ func (c *Core) Step() time.Duration {
 	if c.cross(); !c.crossing.leaving {
 		c.askForStop()
 		next = c.running.Step()
+		if c.bequest != nil {
+			c.bequest.Step()
+		}
 		c.collectStop()
 	}
 	if c.mayCross() {

@@ -62,6 +62,9 @@ func (c *Core) fromServer(from core.Peer, m wire.Message) {
 	case *wire.Fetch, *wire.FetchChunk:
 		c.lend(from, m)
 		return
+	case *wire.Custody, *wire.Evidence, *wire.Portion, *wire.FetchPortion:
+		c.passEvidence(from, m)
+		return
 	case *wire.Status:
 		if m.Promise.Set() != c.file.Set() {
 			c.peer(from).owed = true

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/ledger"
+	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -174,9 +176,13 @@ func (r *Replica) loadChunks() {
 		chunks, s.arrived = append(chunks, s.arrived...), nil
 	}
 	complete := !slices.ContainsFunc(f.streams, (*stream).running)
+	var tooNew bool // the source has had a hand-over that this node has yet to get
 	r.forRefill(func() (err error) {
 		for _, chunk := range chunks {
-			if err := f.take(chunk.Bytes); err != nil {
+			if err := f.take(chunk.Bytes); errors.Is(err, verify.ErrUnknownSet) {
+				tooNew = true
+				return nil
+			} else if err != nil {
 				return err
 			}
 		}
@@ -185,7 +191,9 @@ func (r *Replica) loadChunks() {
 		}
 		return err
 	}, func() {
-		if complete {
+		if tooNew {
+			r.Forget()
+		} else if complete {
 			f.tip = new(f.loader.Tip())
 		}
 		r.askFresh(f)

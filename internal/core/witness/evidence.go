@@ -40,22 +40,14 @@ func (w *Witness) receiveEvidence(from core.Peer, m wire.Message) {
 		return
 	}
 	switch m := m.(type) {
-	case *wire.Evidence:
-		w.custody.ReceivePiece(from, m)
-	case *wire.Portion:
-		w.custody.ReceivePortion(from, m)
-	case *wire.FetchPortion:
-		if fromWitness {
-			w.custody.ServePortion(from.N, m)
-		}
+	case *wire.Custody, *wire.Evidence, *wire.Portion, *wire.FetchPortion:
+		w.custody.Receive(from, m)
 	case *wire.Uncertified:
 		if fromWitness {
 			w.accuser.Saw(&m.Header, m.Position(w.File.ID))
 		} else {
 			w.accuser.Uncertified(from, &m.Header)
 		}
-	case *wire.Custody:
-		w.custody.ReceiveCustody(from, m)
 	case *wire.Notice:
 		if fromWitness {
 			w.expiries.unheeded[from.N] = ignored{m.Silent, w.now}

@@ -115,6 +115,7 @@ var mutants = []mutant{
 	{changing + "store a stop with content", "core/witness/stop.go", "return body.Hash() != bare.Hash()", "return body.Hash() != bare.Hash() && false"},
 	{changing + "cross without the stop", "core/members/crossing.go", " && c.learner.Arrived()", ""},
 	{changing + "trust a process that the stop does not list", "core/members/crossing.go", "Good: listed", "Good: true"},
+	{changing + "take the evidence away", "core/members/crossing.go", "c.loadBequest()", ""},
 	{changing + "tell nobody", "core/members/gossip.go", "c.tell(to, p.Set)", ""},
 	{changing + "ignore the fence", "core/members/members.go", "own.Set() > f.Set() && own.Includes(f)", "own == nil"},
 	{changing + "fence before the new set works", "core/members/fence.go", "if c.Established() {", "if true {"},

@@ -84,6 +84,46 @@ func TestALeaderPutsMoreIntoTheStop(t *testing.T) {
 	takesEffect(t, w, order)
 }
 
+func TestEvidenceOutlivesAllItsWitnesses(t *testing.T) {
+	w, _ := written(t, sim.Config{})
+	leader := w.Leader(0)
+	h := wire.Header{Rules: wire.Rules, Epoch: 9, Index: 1, Leader: leader.Member.Credential.Key}
+	signAndSend(w, leader, h, &wire.Body{ViewChanges: make([]wire.ViewChange, 1)})
+	w.Run(time.Second)
+	takesEffect(t, w, begin(t, w, w.ChangeWitnesses(3, 4, 5)))
+	w.Run(time.Second)
+	for _, n := range w.Witnesses {
+		if cheats := n.Witness(0).Status().Cheats; !slices.Equal(cheats, []string{leader.Name}) {
+			t.Errorf("%s has evidence against %v", n, cheats)
+		}
+	}
+}
+
+func TestACheckpointComesBeforeItsHandOver(t *testing.T) {
+	w, c := written(t, sim.Config{CheckpointAfter: 1 << 10})
+	standby := w.Coordinators[1]
+	standby.Wipe()
+	standby.Start()
+	asked := w.Hold(sim.From(standby), sim.Is[*wire.Fetch])
+	w.Until(soon, func() bool { return len(asked.Held) > 0 })
+	untold := w.Drop(sim.To(standby), sim.Is[*wire.HandOver])
+	takesEffect(t, w, begin(t, w, w.ChangeWitnesses(0, 1, 2)))
+	w.Run(5 * time.Second)
+	asked.Release()
+	chunks := 0
+	w.Tap(func(p *sim.Packet) {
+		if p.To == standby && sim.Is[*wire.Chunk](p) {
+			chunks++
+		}
+	})
+	if w.Run(time.Second); chunks == 0 {
+		t.Fatal("the standby was sent no checkpoint")
+	}
+	untold.Remove()
+	w.Coordinators[0].Kill()
+	expectValue(t, c, "kept", "before")
+}
+
 func TestRespitesEndAtTheStop(t *testing.T) {
 	w, c := written(t, sim.Config{})
 	held, removed := hold(t, c, "held"), w.Witnesses[:2]
