@@ -17,6 +17,7 @@ That proof could not cover a stale value or a false certificate, since neither i
 The measured figures are for 97 of a batch's 400 sessions, from `TestABulkGivesEachDeliveryAsItsLeaderSignedIt`. The header, certificate and signature travel once, and each path leaves out the top that it shares with the one before.
 Decoding rebuilds the tree that the leader signed. So the gateway checks one signature and parses no part, and the worker's checks and both verifiers needed no new proof.
 The price is that the leader and the gateway each hash every delivery whole, beside their cores.
+Since the gateway reads no part, a leader that lied only to workers with no route to the witnesses kept its place. So a worker returns a false delivery to its gateway, which checks it and hands on the proof.
 
 The leader keeps nothing for each carried session. A part says in which batch the one before it was, and a link has had every bulk from some batch on. If the earlier part is older than that, all unacknowledged parts go.
 Sending them always would have repeated large values. A table of sessions for each link would have had to be sent again after every failover.

@@ -18,6 +18,8 @@ const (
 	maxChatter = 256
 	// A frame that names a gateway counts as this many, since the leader answers it with all the unacknowledged parts.
 	namingChatter = 8
+	// A false delivery that comes back counts as this many, since it is checked in the gateway's turn.
+	returnChatter = 32
 )
 
 // worker is one link from a client.
@@ -83,6 +85,9 @@ func (g *Gateway) take(w *worker, m wire.Message) bool {
 			return false
 		}
 		w.await = &m.List[0]
+	case *wire.Delivery:
+		w.chatter += returnChatter
+		g.uplink.Returned(m)
 	case *wire.Plea:
 		if m.Session == w.session && int(m.Witness) < g.uplink.Witnesses() {
 			g.env.Send(core.Witness(int(m.Witness)), m)

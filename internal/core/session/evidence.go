@@ -22,6 +22,8 @@ const (
 	reportsPerEpoch    = 32
 	offerEvery         = 250 * time.Millisecond
 	maxUnsettledPieces = 16
+	// A gateway checks a false delivery of up to this size, if a worker returns it.
+	maxReturned = 256 << 10
 )
 
 type evidenceState struct {
@@ -87,6 +89,10 @@ func (s *Session) report(accusation evidence.Accusation, particulars evidence.Pa
 func (s *Session) submit(v *evidence.Verdict) {
 	if s.Evidence != nil {
 		s.Evidence(v)
+	}
+	// The worker may have no route to the witnesses, and its gateway does not read what it passes on.
+	if bad, ok := v.Exhibit.(*evidence.BadDelivery); ok && s.route.carrier != nil && wire.Size(&bad.Delivery) <= maxReturned {
+		s.toLeader(&bad.Delivery)
 	}
 	// An honest failover can void a large receipt, whose report is not worth the links' time.
 	if e, hash := &s.evidence.pieces, (&wire.Evidence{Piece: v.Piece}).Hash(); v.Deposes || wire.Whole(v.Piece) {

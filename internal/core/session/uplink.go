@@ -8,6 +8,7 @@ import (
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -157,4 +158,11 @@ func (u *Uplink) Vouches(from core.Peer, m *wire.Bulk) bool {
 		return false
 	}
 	return true
+}
+
+// Returned takes a delivery that a worker has found false. If that is a proof against its leader, the witnesses get it.
+func (u *Uplink) Returned(d *wire.Delivery) {
+	if wire.Size(d) <= maxReturned {
+		u.prove(&evidence.BadDelivery{Delivery: *d})
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/lab/liar"
 	"github.com/lockledger/lockledger/internal/lab/sim"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -191,4 +192,13 @@ func TestAGatewayCannotMakeAWorkerCiteALaterBatch(t *testing.T) {
 		w.hold(c, sim.Exclusive(w.record("a", 0)))
 		w.need("the lie", len(forged) > 0)
 	}
+}
+
+func TestAWorkerWithNoRouteToTheWitnessesStillConvictsTheLeader(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, sim.Config{})
+	w.gateways(2)
+	w.Drop(sim.To(w.Servers()...), func(p *sim.Packet) bool { return p.From.Member.Credential.Role == cluster.Worker })
+	c, _ := liar.Find("stale-value")
+	w.catch(c, 0)
 }
