@@ -19,12 +19,46 @@ It also moves about half of them just after a failover, when the spare's first c
 - The worker asks after 150 ms, and moves 150 ms after the answer. A gateway that hangs still costs 300 ms, and a failover's race is over long before.
 
 Silence cannot be the only other signal. In an outage no gateway has a certificate to show, so 25,000 workers would try every gateway and then every witness. So a gateway also answers at once, without a certificate,
-if most witnesses answer it. Only a gateway that says nothing for 500 ms counts as down.
+if most witnesses answer it. Only a gateway that says nothing counts as down.
 
 A waiter has no frame in flight, and would learn of a hung gateway only at its next renewal, up to 1.3 s after its grant. It now renews after 500 ms. Holders do not, since 25,000 of them would add 25,000 frames a second.
 
 Each worker ranks the gateways at random, and returns to a better one when that shows a round. Without this, a rolling restart would leave the last gateway empty.
 A gateway that answers and does not carry goes to the end of the ranking, or it could cost its workers 300 ms every few seconds.
+
+## 25,000 failure detectors
+
+All figures here are single runs on a machine of 32 cores that other work kept full, so they show behaviour and not speed.
+
+The first run with 25,000 clients and 8 gateways collapsed at an offered 5,000 grants a second. It served 580, lost 11,078 grants, and had not recovered after a minute. The rules above were right for one failure and wrong for an overload.
+Each client's first call paid for its session, which made answers slow. Slow answers made every client move, and a move closed a link that had to be dialled again. Gateways that were busy with handshakes then seemed silent, so clients dialled all eight, and then the nodes.
+
+These changes went in together, so none has a figure of its own. In the simulator, five reads whose answers took 1.5 s had cost 4 gateways and 118 frames under a lease of 2 s. With the default lease they now cost 2 gateways and 15 frames.
+
+- A move keeps the old link as the spare, so it costs no handshake.
+- A silent carrier is left only for a gateway that has answered. When both are silent, the worker waits two renewals before it dials anything.
+- The wait before a move grows with the round that the spare took. The spare's round queues behind its workers' frames, so a full gateway does not look quick.
+- A worker whose own timer fired late starts the wait again.
+- A carried frame is overdue after two renewals, as in any crowd, and not after 300 ms.
+- `Open` sends the session's first frame, without MACs. Those would have cost ten key agreements to save five checks of a signature.
+
+The same run then served all 5,000 grants a second at a p99 of 28 ms. At 8,000 a second, a gateway, the leader and a witness were killed 3 s apart. No call failed, and no second after the first kill had a p99 above 311 ms.
+Offered 80,000 a second, far beyond what the machine had left, it served 4,000 to 35,000 and worked the backlog off. But 116 of about 475,000 jobs lost their grants then, in rounds of several seconds.
+
+## Bulky workers
+
+Turns by the frame are not fair when frames differ a thousandfold. Eight workers that committed 1 MiB each made a ninth's small call take up to 523 ms, against 87 ms on direct links.
+Eight that read 32 MiB each made it 700 ms, against 39. Now one bulky frame is uncertified at a time, and small ones pass those that wait.
+The small call then took at most 35 to 45 ms beside the commits. Beside the reads it took 237 to 358 ms, because a gateway cannot know that a reply is long until the first has come.
+
+## Where the time goes
+
+With 2,000 clients, a frame costs about 80 µs in a gateway. The signature's check is 27% of that and system calls are 27%, both on several cores. The core's own turn is 13%, so one gateway's shard could take about 100,000 frames a second.
+The same frame costs about 185 µs in its client, 65 in the two coordinators and 160 in five witnesses. An idle client has two links and about 160 KB.
+
+That is half a millisecond in all, so 32 cores carry about 65,000 frames a second. 80,000 grants a second from 2,000 clients are 145,000 operations, so more than two must share a frame, and a client sends one every 30 ms.
+A read waits for that twice, which alone reaches a p99 of 60 ms. So that target needs more machines or cheaper frames. Unsigned frames would save about a fifth.
+Letting the clients of one process share a checked certificate would save 8%, but only in the benchmark, since real clients are separate processes.
 
 ## What was left out
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
@@ -167,6 +168,10 @@ func (s *Session) receiveSkipped(m *wire.Skipped) {
 		s.end(false, false)
 	case s.relays.overdue > 0: // room comes back by the second, so a knock has until then
 		s.endAll(hearsay(errCrowded))
+	}
+	if r := &s.route; s.number == 0 { // the session has ended on the gateway's word alone, so the next tries the spare
+		r.demote(r.carrier)
+		r.carrier = r.gateways[slices.IndexFunc(r.gateways, (*gateway).usable)]
 	}
 }
 

@@ -91,7 +91,7 @@ func (s *Session) reach() bool {
 }
 
 func (s *Session) awaitsLeader() bool {
-	return !s.link.cited && (!s.outbox.empty() || s.connected != nil)
+	return !s.link.cited && (!s.outbox.empty() || s.connected != nil || s.uplink != nil)
 }
 
 // InUse reports whether the session holds or awaits a lock.

@@ -8,6 +8,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core/replica"
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // GatewaySeeds can be added to the first seed of any kind of run. Its clients then
@@ -28,6 +29,9 @@ func (n *Node) Gateway(shard uint16) *gateway.Gateway {
 	g, _ := n.Core(shard).(*gateway.Gateway)
 	return g
 }
+
+// Reply answers a client's packet in the name of its receiver.
+func (w *World) Reply(to *Packet, m wire.Message) { to.link.server.Send(to.link.peer(), m) }
 
 func (n *Node) isGateway() bool { return n.role() == cluster.Gateway }
 

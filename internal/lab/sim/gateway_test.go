@@ -337,3 +337,35 @@ func largestRequest(n int) (claims []wire.Claim) {
 	}
 	return claims
 }
+
+func TestAWorkerLeavesAGatewayThatRefusesIt(t *testing.T) {
+	w := startCarried(t, 2)
+	liar := w.carrier()
+	w.Drop(sim.To(liar), func(p *sim.Packet) bool {
+		f, ok := p.Message.(*wire.Frame)
+		if ok {
+			w.Reply(p, &wire.Skipped{Session: f.Session, Frame: f.Number, Why: wire.Denied})
+		}
+		return ok
+	})
+	if w.worker.Acquire(sim.Shared("a")).AwaitGrant(time.Second) {
+		t.Fatal("the lie has had no effect")
+	}
+	expect(t, w.worker, "a", "")
+}
+
+func TestAGatewayThatStartsInAnOutageServesAfterIt(t *testing.T) {
+	w := start(t, sim.Config{})
+	for _, n := range w.Witnesses[1:] {
+		n.Kill()
+	}
+	g := w.AddGateway()
+	w.Run(9 * time.Second)
+	for _, n := range w.Witnesses {
+		n.Start()
+	}
+	w.Settle(5 * time.Second)
+	if w.Run(time.Second); g.Gateway(0).Status().Problem != "" {
+		t.Error(g.Gateway(0).Status().Problem)
+	}
+}
