@@ -65,6 +65,9 @@ Letting the clients of one process share a checked certificate would save 8%, bu
 - **Receipts** do not pass through gateways. After a failover each worker would show its void receipt to five witnesses, on links that it would first have to dial. The gateway's own session keeps the receipts of the same batches.
 - **The gateway removes no repeated frames.** A worker sends everything again only when it moves, or when the log has skipped a frame as out of turn. An overdue worker sends one new frame, whose fate shows whether more is needed.
 
-## A mistake
+## Two mistakes
 
 The first version never told the session that a gateway's link had broken. Every random run passed, because the worker moved 300 ms later by the other rule. Only the test that allows a killed gateway 50 ms found it.
+
+A gateway that started while most witnesses were down asked them once for a batch to cite, and never became ready. A session repeats that question only while it has requests, and a gateway has none.
+The random runs missed this too, because their clients went direct. They now demand at the end that every gateway is ready. In both cases a fallback hid the fault from tests that checked only the answers.

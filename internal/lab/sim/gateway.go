@@ -90,3 +90,12 @@ func (r *run) startGateways() {
 	}
 	next()
 }
+
+// finishGateways demands that each is ready again. Clients go direct if none is, so their answers do not show that.
+func (r *run) finishGateways() {
+	for _, n := range r.Gateways {
+		for shard := range uint16(r.Shards) {
+			r.demand(n.Name+" to be ready", r.Until(recoverWithin, func() bool { return n.Gateway(shard).Status().Problem == "" }))
+		}
+	}
+}

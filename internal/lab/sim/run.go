@@ -98,6 +98,7 @@ func Run(seed uint64, log io.Writer, trace bool) (result Result, err error) {
 	r.loosen()
 	r.makeRoom()
 	r.finishLoad()
+	r.finishGateways()
 	r.finishAcross()
 	r.rest()
 	if r.Err() == nil {
