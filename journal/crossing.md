@@ -40,6 +40,8 @@ It is used only when no coordinator answers or two epochs have failed, because a
 
 **Caught up is measured in time.** A count of batches fails in a restored cluster, where batch 1 holds every record and an empty newcomer is only a few batches behind.
 
+**Digests break a tie between two orders of one version.** A copy of the owner's directory can sign such a pair. When each witness kept the first that it saw, neither took effect in 5 of 12 seeds.
+
 **A moved witness does not count towards the majority.** Nobody has tried its new address before the crossing, and a typing error must not end the cluster. So one order moves only a minority.
 
 **Only the last hand-over keeps its file.** Each file includes all before it, so the first version's chain grew by the square of its length.
@@ -54,6 +56,12 @@ The simulator's runs with changes hand in about nine orders each, of which about
 
 - A retired witness could have batches queued for the disk and no write running. The learner took them for saved, and the next witness's first write did not follow the log.
 - A second order renumbered the first one's newcomers while a reply to one of them was being read. Numbers now stay for as long as a core runs.
+
+Later seeds, mixed with gateways and several shards, found three more:
+
+- When no witness stayed, the evidence left with the old ones. A removed witness now offers its pieces to the new set.
+- A node asked for a checkpoint just before a change, and got one from after it. It took that for a damaged disk and stopped. It now drops the copy and waits to be told.
+- A shard skipped two files that each moved one of three witnesses. Together they moved a majority, so it never stopped. Only the order's own moves count now.
 
 One fault was found only by reading. A stop ran the jobs that an earlier batch had put off, so an honest leader's stop could list grants, and the witnesses would refuse it as loaded.
 That takes over 8,192 jobs behind one release, which no random run has.

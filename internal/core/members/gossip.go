@@ -59,7 +59,7 @@ func (c *Core) receiveReadiness(from core.Peer, m *wire.Readiness) {
 	node, _ := c.roster.Node(from)
 	p, member := c.peer(from), c.lists(c.file, node.Key)
 	p.Readiness, p.heard, p.unanswered = *m, c.env.Now(), true
-	p.owed = p.owed || m.Set != c.file.Set() || m.Order > c.OrderVersion() || !m.Seated && (member || !m.Established)
+	p.owed = p.owed || m.Set != c.file.Set() || m.Order.Outranks(c.orderID()) || !m.Seated && (member || !m.Established)
 	if m.Established && m.Set == c.file.Set() && member && from.Role == cluster.Witness {
 		c.established = true
 	}
@@ -116,7 +116,7 @@ func (c *Core) concerns(key sig.PublicKey) bool {
 // fillIn sends a peer the next hand-over or the order that it lacks.
 func (c *Core) fillIn(to core.Peer, key sig.PublicKey, p *peer) {
 	c.tell(to, p.Set)
-	if c.isWitness() && p.Set == c.file.Set() && p.Order < c.OrderVersion() && c.takesPart(key) {
+	if c.isWitness() && p.Set == c.file.Set() && c.orderID().Outranks(p.Order) && c.takesPart(key) {
 		c.env.Send(to, &c.record.orders[len(c.record.orders)-1].Order)
 	}
 }

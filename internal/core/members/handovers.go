@@ -32,7 +32,7 @@ func (c *Core) collectStop() {
 		return
 	}
 	digest, _ := wire.StopFor(h.ViewChanges)
-	if i := slices.IndexFunc(c.record.orders, func(o order) bool { return o.file.Digest() == digest }); i >= 0 {
+	if i := slices.IndexFunc(c.record.orders, func(o order) bool { return o.id.Digest == digest }); i >= 0 {
 		h.File = c.record.orders[i].text()
 		c.receiveHandOver(h)
 	}

@@ -25,11 +25,13 @@ func (c *Core) ordered() *cluster.File {
 }
 
 // OrderVersion is zero if there is no order. It must be called in the core's turn.
-func (c *Core) OrderVersion() uint32 {
-	if f := c.ordered(); f != nil {
-		return f.Version
+func (c *Core) OrderVersion() uint32 { return c.orderID().Version }
+
+func (c *Core) orderID() wire.OrderID {
+	if n := len(c.record.orders); n > 0 {
+		return c.record.orders[n-1].id
 	}
-	return 0
+	return wire.OrderID{}
 }
 
 // takesPart reports whether the present file or the order lists a node.
@@ -50,24 +52,16 @@ func (c *Core) HandIn(text []byte) error {
 	case !c.seated():
 		return errors.New(core.NotServing + c.Trouble())
 	}
-	if err := c.mayOrder(f); err != nil {
-		return err
-	}
-	if err := c.couldWork(f); err != nil {
-		return err
-	}
-	c.addOrder(order{wire.Order{File: text}, f})
-	return nil
-}
-
-// mayOrder says why the first shard cannot take f as its order, if so.
-func (c *Core) mayOrder(f *cluster.File) error {
 	if err := f.Succeeds(c.file); err != nil {
 		return err
 	}
 	if f.Version <= c.OrderVersion() {
 		return fmt.Errorf("another order, of version %d, has been handed in, and only a higher version can replace it", c.OrderVersion())
 	}
+	if err := c.couldWork(f); err != nil {
+		return err
+	}
+	c.addOrder(newOrder(wire.Order{File: text}, f))
 	return nil
 }
 
@@ -77,7 +71,7 @@ func (c *Core) couldWork(f *cluster.File) error {
 	var unable []string
 	for _, w := range next.Witnesses {
 		switch n := present.Witness(w.Key); {
-		case c.moves(w):
+		case moves(f, w):
 			unable = append(unable, w.Name+" moves")
 		case n >= 0 && !c.witness.Hears(n):
 			unable = append(unable, w.Name+" does not answer")
@@ -95,9 +89,10 @@ func (c *Core) couldWork(f *cluster.File) error {
 	return nil
 }
 
-// moves reports whether a node of the order has another address in the present file. Nobody tries the new one before the crossing.
-func (c *Core) moves(n cluster.Node) bool {
-	was, stays := c.file.Node(n.Key)
+// moves reports whether an order gives one of its nodes a new address, which nobody tries before the crossing.
+// The moves of files that a shard has skipped do not count, since together they could bar every order there.
+func moves(order *cluster.File, n cluster.Node) bool {
+	was, stays := order.Previous.Node(n.Key)
 	return stays && was.Address != n.Address
 }
 
@@ -105,10 +100,10 @@ func (c *Core) moves(n cluster.Node) bool {
 func (c *Core) receiveOrder(m *wire.Order) {
 	if c.cfg.Shard != 0 {
 		if f := c.decided(m.Decided); f != nil {
-			c.addOrder(order{wire.Order{Decided: m.Decided}, f})
+			c.addOrder(newOrder(wire.Order{Decided: m.Decided}, f))
 		}
-	} else if f, err := cluster.Parse(m.File); err == nil && c.mayOrder(f) == nil {
-		c.addOrder(order{wire.Order{File: m.File}, f})
+	} else if f, err := cluster.Parse(m.File); err == nil && f.Succeeds(c.file) == nil {
+		c.addOrder(newOrder(wire.Order{File: m.File}, f))
 	}
 }
 
@@ -133,6 +128,9 @@ func (c *Core) decided(handOvers chain) *cluster.File {
 }
 
 func (c *Core) addOrder(o order) {
+	if !o.id.Outranks(c.orderID()) {
+		return
+	}
 	c.env.Log().Info("took an order", "version", o.file.Version)
 	c.record.orders = append(c.record.orders, o)
 	c.saveRecord()

@@ -59,7 +59,7 @@ func (c *Core) ready() bool {
 }
 
 func (c *Core) readiness() wire.Readiness {
-	m := wire.Readiness{Set: c.file.Set(), Order: c.OrderVersion(), Tip: c.replica.Ledger.Tip(), Seated: c.seated(), Established: c.Established()}
+	m := wire.Readiness{Set: c.file.Set(), Order: c.orderID(), Tip: c.replica.Ledger.Tip(), Seated: c.seated(), Established: c.Established()}
 	if m.Boot = c.bootOf(c.key); m.Boot != 0 && c.learner != nil && c.isWitness() && c.cfg.Store.Vote() == nil {
 		// A newcomer has lost no disk (rule 2). Its vote says so, should it restart before it has crossed.
 		c.learner.SaveVote(witness.VoteAt(0, false))
@@ -76,7 +76,7 @@ func (c *Core) bootOf(key sig.PublicKey) wire.Run {
 		}
 		return c.boot
 	}
-	if p := c.hears(key); p != nil && p.Order == c.OrderVersion() {
+	if p := c.hears(key); p != nil && p.Order == c.orderID() {
 		return p.Boot
 	}
 	return 0
@@ -95,10 +95,10 @@ func (c *Core) naming() (_ *wire.Naming, waits string) {
 			return nil, n.Name + " is catching up, or cannot be reached at " + n.Address
 		}
 	}
-	named, able := &wire.Naming{File: f.Digest()}, 0
+	named, able := &wire.Naming{File: c.orderID().Digest}, 0
 	for _, w := range next.Witnesses {
 		boot := c.bootOf(w.Key)
-		if named.Boots = append(named.Boots, boot); boot != 0 && !c.moves(w) {
+		if named.Boots = append(named.Boots, boot); boot != 0 && !moves(f, w) {
 			able++
 		}
 	}

@@ -12,7 +12,7 @@ import (
 type record struct {
 	// handOvers lead from the first set to the present one (rules 8 and 16).
 	handOvers chain
-	// orders ascend by version. A stop may still name one that a later one has replaced.
+	// orders ascend by rank. A stop may still name one that a later one has replaced.
 	orders []order
 
 	changed, saving bool
@@ -22,6 +22,11 @@ type record struct {
 type order struct {
 	wire.Order
 	file *cluster.File
+	id   wire.OrderID
+}
+
+func newOrder(m wire.Order, f *cluster.File) order {
+	return order{m, f, wire.OrderID{Version: f.Version, Digest: f.Digest()}}
 }
 
 // text is that of the order's file.
@@ -48,10 +53,12 @@ func (c *Core) loadRecord() (err error) {
 	if err := codec.Decode(saved, r); err != nil {
 		return err
 	}
-	for i := range r.orders {
-		if r.orders[i].file, err = cluster.Parse(r.orders[i].text()); err != nil {
+	for i, o := range r.orders {
+		f, err := cluster.Parse(o.text())
+		if err != nil {
 			return err
 		}
+		r.orders[i] = newOrder(o.Order, f)
 	}
 	if h := c.record.handOvers.last(); h != nil {
 		c.file, err = cluster.Parse(h.File)

@@ -60,7 +60,7 @@ func (c *Core) Status() Status {
 		if !c.lists(f, n.Key) {
 			continue
 		}
-		m := Member{Name: n.Name, Role: f.ServerRole(n.Key).String(), New: !c.lists(c.file, n.Key), Moved: c.moves(n), Ready: c.bootOf(n.Key) != 0}
+		m := Member{Name: n.Name, Role: f.ServerRole(n.Key).String(), New: !c.lists(c.file, n.Key), Moved: moves(f, n), Ready: c.bootOf(n.Key) != 0}
 		if p := c.hears(n.Key); p != nil {
 			m.Heard, m.Batch = true, p.Tip.Index
 		} else if n.Key == c.key {

@@ -107,8 +107,8 @@ var mutants = []mutant{
 	{across + "ignore what a step cites", "core/ledger/cut.go", "add(s.cites, id)", "add(s.cites[:0], id)"},
 	{across + "leave a cut incomplete", "core/ledger/cut.go", "ledgers[f.To()].lanes[0].unpin(f)", "_ = f"},
 
-	{changing + "take an order of a lower version", "core/members/orders.go", "f.Version <= c.OrderVersion()", "f.Version == c.OrderVersion()"},
-	{changing + "take an order for another file", "core/members/orders.go", "f.Succeeds(c.file)", "error(nil)"},
+	{changing + "take an order of a lower version", "core/members/orders.go", "!o.id.Outranks(c.orderID())", "o.id == c.orderID()"},
+	{changing + "take an order for another file", "core/members/orders.go", "err := f.Succeeds(c.file)", "err := error(nil)"},
 	{changing + "stop without the newcomers", "core/members/readiness.go", "case c.lists(c.file, n.Key):", "case true:"},
 	{changing + "flag a newcomer's disk", "core/members/readiness.go", "witness.VoteAt(0, false)", "witness.VoteAt(0, true)"},
 	{changing + "countersign above the stop", "core/witness/round.go", "b.Position.Index >= w.Ledger.Stop()", "b.Position.Index == w.Ledger.Stop()"},

@@ -1,6 +1,9 @@
 package wire
 
 import (
+	"bytes"
+	"cmp"
+
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -72,7 +75,7 @@ func (m *NoHandOver) Code(c *codec.Coder) { codec.U32(c, &m.Set) }
 // Order passes a cluster file that is to take effect from one node to another.
 type Order struct {
 	File []byte // its text, in the first shard
-	// Decided takes the place of File in other shards: the first shard's hand-overs, of which the last has the order.
+	// Decided takes the place of File in other shards: the first shard's hand-overs, of which only the last has its File.
 	Decided []HandOver
 }
 
@@ -82,10 +85,21 @@ func (m *Order) Code(c *codec.Coder) {
 	codec.List(c, &m.Decided, (*HandOver).Code)
 }
 
+// OrderID names an order. The zero OrderID stands for none.
+type OrderID struct {
+	Version uint32
+	Digest  sig.Hash
+}
+
+// Outranks reports whether an order replaces another. The digests break a tie, so that all nodes come to have the same one.
+func (o OrderID) Outranks(other OrderID) bool {
+	return cmp.Or(cmp.Compare(o.Version, other.Version), bytes.Compare(o.Digest[:], other.Digest[:])) > 0
+}
+
 // Readiness is what nodes repeat to one another while a change is under way, or one of them has yet to cross.
 type Readiness struct {
 	Set   uint32 // the newest for which the sender has a hand-over
-	Order uint32 // the version of its order, or zero
+	Order OrderID
 	Tip   Position
 	// Boot is its process's boot nonce once it has caught up, and until then zero.
 	Boot        Run
@@ -96,7 +110,8 @@ type Readiness struct {
 // Code implements codec.Format.
 func (m *Readiness) Code(c *codec.Coder) {
 	codec.U32(c, &m.Set)
-	codec.U32(c, &m.Order)
+	codec.U32(c, &m.Order.Version)
+	c.Fixed(m.Order.Digest[:])
 	m.Tip.Code(c)
 	codec.U64(c, &m.Boot)
 	c.Bool(&m.Seated)

@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -190,4 +191,33 @@ func TestATransferIsFinishedWhileOneShardWaitsForItsNewcomer(t *testing.T) {
 	expectValue(t, c.Another(), names[1], "paid")
 	slow.Remove()
 	takesEffect(t, w, order)
+}
+
+func TestAShardSkipsFilesThatTogetherMoveAMajority(t *testing.T) {
+	w, _ := written(t, sim.Config{Shards: 2})
+	unready := w.Drop(sim.Is[*wire.Readiness], func(p *sim.Packet) bool { return p.Shard == 1 })
+	order := w.Fixture
+	for i, n := range w.Witnesses[:2] {
+		n.Addresses = append(n.Addresses, n.Name+".invalid:1")
+		order = begin(t, w, order.Change(func(f *cluster.File) {
+			f.Shards[0].Witnesses[i].Address, f.Shards[1].Witnesses[i].Address = n.Addresses[1], n.Addresses[1]
+		}))
+		w.Run(time.Second)
+	}
+	unready.Remove()
+	takesEffect(t, w, order)
+}
+
+func TestTwoOrdersOfOneVersionAtOnce(t *testing.T) {
+	w, c := written(t, sim.Config{Witnesses: 5})
+	orders := []*cluster.Fixture{w.ChangeWitnesses(0, 1, 2, 3, 5), w.ChangeWitnesses(6, 1, 2, 3, 4)}
+	for i, order := range orders {
+		w.Prepare(order)
+		handIn(t, w.Witnesses[i], order)
+	}
+	if w.Run(5 * time.Second); !slices.Contains(orders, w.Fixture) {
+		t.Fatal("neither has taken effect")
+	}
+	takesEffect(t, w, w.Fixture)
+	expectValue(t, c, "kept", "before")
 }
