@@ -44,6 +44,10 @@ These changes went in together, so none has a figure of its own. In the simulato
 
 The same run then served all 5,000 grants a second at a p99 of 28 ms. At 8,000 a second, a gateway, the leader and a witness were killed 3 s apart. No call failed, and no second after the first kill had a p99 above 311 ms.
 Offered 80,000 a second, far beyond what the machine had left, it served 4,000 to 35,000 and worked the backlog off. But 116 of about 475,000 jobs lost their grants then, in rounds of several seconds.
+A second such run, while other work kept the load average near 150, served under 300 a second from its start and was stopped after 16 s.
+
+That remains a known issue. A gateway keeps up to 2 MiB of bundles in flight, which is a frame from every worker, and a renewal can pass none of them. The simulator shows that this alone loses locks, though starved clients may have been the larger cause in those runs.
+The likely cure is a window on requests that shrinks with the round, as a direct client has, with renewals and releases ahead of it. It is not built.
 
 ## Bulky workers
 
