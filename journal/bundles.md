@@ -67,6 +67,35 @@ One guess was wrong. A worker seemed to be kept from going direct by a gateway t
 
 The model's other counterexamples need unsigned frames, which are not built. Those that apply have tests in `liar/gateway_test.go` and `ledger/bundles_test.go`.
 
+## What a second reading found
+
+Random lies seldom make sense, so the code was then read against each thing that a gateway can say.
+
+| a gateway sends | what the worker does with it |
+|---|---|
+| `Lead` and its flags, `Response`, `Custody`, `FetchPortion`, a receipt | It ignores them. |
+| a certified `Delivery`, with its times | It checks the certificate and its own chain of parts. The times are signed. |
+| a witness's `Delivery`, perhaps with no parts | It joins these, and then checks them likewise. |
+| `Respite`, `HandOver` | It checks the witness's MAC, or the stop's certificate. |
+| `Welcome` | It checks the certificate, of which an old one only makes its calls fail sooner. It takes the name on trust. |
+| `Skipped` | It sends again, or ends its session. Every write that it has sent is then unknown. |
+| `Rejoined` | It sends an empty frame, ten times a second at most. |
+
+None of them gave a wrong answer. But the reading found these faults, and each has a test that failed first, most in `liar/carried_test.go`.
+
+| fault | fix |
+|---|---|
+| A frame of the largest size made a bundle that no node could decode. The gateway sent it for ever, and served nobody. | The gateway hangs up on its sender. |
+| So did a first frame that passed its check just before a new cluster file ended its enrolment. | After a change, the core checks first frames again. |
+| A revoked gateway could ask the leader for another's bulks, and read every value in them. | The leader sends a revoked key none. |
+| Only one witness sends a large reply. The others' countersignatures named no session, so the gateway took them for its own. The worker never got its grant, and the gateway refused true deliveries. | `Seconded` names the session. |
+| A leader that stamped bundles but did not answer filled the gateway's pipeline, and reads passed the writes behind it. | A write may leave in up to 256 unanswered bundles. |
+| It could do the same by leaving a knock unanswered. | The witnesses answer a knock that a write waits behind, as for a direct client. |
+| A gateway that carried nothing kept its workers from their spare, by a new name in each greeting, or by greeting them as they left. | A new name on one link is a lie. A worker returns only once the frames that it moved with are certified. |
+| Two unsigned deliveries with 50,000 signers each kept a worker's core busy for over 2 s, in which no holder would hear of a loss. The time grows with the square. | Such a delivery must have one signer. |
+
+Two stay open: [a stranger's replies](bugs/stranger-fills-gateways-link.md) and [frames that are kept back](bugs/gateway-prolongs-dead-holder.md).
+
 ## Left out
 
 A bundle with a false frame leaves no piece of evidence against its gateway. Nodes hang up, and the leader logs the key. A proof would need the gateway's first frame, which ties the bundle's signer to that key, and witnesses do not keep it.

@@ -17,7 +17,7 @@ type bulk struct {
 }
 
 // queueVia adds a certified batch's ith part to the bulk of each link that has asked for its gateway's session.
-// Any gateway may read all of the log, so the link need not show that the session is its own.
+// Any gateway may read all of the log until it is revoked, so the link need not show that the session is its own.
 func (rs *routes) queueVia(f *flight, i int) {
 	p := &f.result.Parts[i]
 	for _, r := range rs.gateways {
@@ -46,6 +46,9 @@ func (rs *routes) endBulks(f *flight) {
 func (c *Coordinator) deliverBulks() {
 	id, key := c.File.ID, c.Member.Key
 	for _, b := range c.routes.bulks {
+		if c.Ledger.Revoked(b.to.Key) {
+			continue
+		}
 		for lot := range core.Lots(b.deliveries, core.BulkBytes) {
 			c.env.SendFinished(b.to, &wire.Bulk{Deliveries: lot}, func() { wire.SignDeliveries(id, key, lot) })
 		}

@@ -53,7 +53,7 @@ func (d *Desk) deliverBulk(g *gateway, h *wire.Header, result *ledger.Result, ce
 		}
 		m, last := answer(&a, h, result, i, certificate)
 		if m != nil && m.Ropes == nil {
-			d.env.Send(g.link, m)
+			d.env.Send(g.link, &wire.Seconded{Session: p.Session, Delivery: *m})
 		} else if m != nil {
 			deliveries = append(deliveries, m)
 		}

@@ -6,6 +6,8 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/protocol/evidence"
+	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -113,7 +115,7 @@ func (g *Gateway) stepBundles() time.Duration {
 		return g.never()
 	}
 	if len(b.bulkyTurns) > 0 && b.bulkyIn <= g.uplink.Stamped() {
-		if due := g.uplink.Due(g.now, true); g.now < due {
+		if due := g.uplink.Due(g.now, true, b.hasWrite); g.now < due {
 			return due
 		}
 		if len(b.turns) > 0 {
@@ -123,7 +125,7 @@ func (g *Gateway) stepBundles() time.Duration {
 		b.bulkyIn = g.uplink.Made()
 	}
 	for len(b.turns) > 0 {
-		if due := g.uplink.Due(g.now, b.fills(room)); g.now < due {
+		if due := g.uplink.Due(g.now, b.fills(room), b.hasWrite); g.now < due {
 			return due
 		}
 		g.sendBundle(&b.turns, room)
@@ -140,6 +142,12 @@ func (b *bundles) fills(room int) bool {
 		room -= w.queued.bytes
 		return room <= 0
 	})
+}
+
+// hasWrite reports whether any of those workers asks for an exclusive lock.
+func (b *bundles) hasWrite() bool {
+	writes := func(a arrival) bool { return evidence.FirstClaim(a.Frame, lock.Exclusive) != nil }
+	return slices.ContainsFunc(b.turns, func(w *worker) bool { return slices.ContainsFunc(w.queue, writes) })
 }
 
 // sendBundle sends as many frames as fit, and at least one.

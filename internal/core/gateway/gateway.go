@@ -25,6 +25,8 @@ type Gateway struct {
 	now    time.Duration
 	uplink *session.Uplink
 	file   atomic.Pointer[cluster.File] // the uplink's, for Screen
+	// refiled is set once that has changed, after which a frame may have passed Screen under an earlier one.
+	refiled bool
 	// session is the one that workers are told to name. It is zero until its first frame is certified.
 	session wire.SessionID
 	barred  bool // the session is evicted, or the key revoked
@@ -61,6 +63,10 @@ func (g *Gateway) Receive(from core.Peer, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Bulk:
 		g.passBulk(from, m)
+	case *wire.Seconded:
+		if from.Role == cluster.Witness { // a worker would blame the gateway for a coordinator's false one
+			g.pass(m.Session, &m.Delivery)
+		}
 	case *wire.Respite:
 		g.pass(m.Session, m)
 	default:

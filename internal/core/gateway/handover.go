@@ -15,19 +15,22 @@ func (g *Gateway) followFile() {
 		return
 	}
 	g.file.Store(g.uplink.File())
-	// The new file may end an enrolment. The nodes would refuse a bundle with such a first frame, and so all later ones.
-	void := func(frames ...wire.Frame) bool { return slices.Contains(g.Screen(frames), false) }
+	g.refiled = true
+	void := func(f wire.Frame) bool { return g.void(&f) }
 	for _, w := range g.sortedWorkers() {
-		if slices.ContainsFunc(w.queue, func(a arrival) bool { return a.Start != nil && void(*a.Frame) }) {
+		if slices.ContainsFunc(w.queue, func(a arrival) bool { return g.void(a.Frame) }) {
 			g.hangUp(w)
 		} else {
 			g.sendHandOver(w, old.Set())
 		}
 	}
-	if slices.ContainsFunc(g.bundles.sent, func(b bundle) bool { return void(b.frames...) }) {
+	if slices.ContainsFunc(g.bundles.sent, func(b bundle) bool { return slices.ContainsFunc(b.frames, void) }) {
 		g.uplink.Restart(errors.New("the new cluster file does not admit a frame that it carries"))
 	}
 }
+
+// void reports whether a new file has ended the enrolment in a first frame. The nodes would refuse its bundle, and so all later ones.
+func (g *Gateway) void(f *wire.Frame) bool { return f.Start != nil && !g.Screen([]wire.Frame{*f})[0] }
 
 func (g *Gateway) sendHandOver(w *worker, set uint32) {
 	if h := g.uplink.HandOver(set); h != nil {

@@ -67,7 +67,7 @@ func (g *Gateway) take(w *worker, m wire.Message) bool {
 		w.macs = m
 		return len(m.List) <= cluster.MaxWitnesses
 	case *wire.Frame:
-		if m.IsBundle() {
+		if !m.FitsBundle() || g.refiled && g.void(m) {
 			return false
 		}
 		g.takeFrame(w, m)

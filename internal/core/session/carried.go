@@ -21,6 +21,7 @@ type naming struct {
 	rename   bool   // the next frame says it again, which also brings every unacknowledged part
 	namedIn  uint64 // the last frame that did
 	knocked  uint64 // the last frame that was made before any was certified
+	awaited  uint64 // the last frame whose part the witnesses were asked for
 	resentAt time.Duration
 }
 
@@ -104,8 +105,16 @@ func (s *Session) shown(index uint64) {
 // awaitPart sends a new frame, whose part the gateway is to fetch from the witnesses too.
 func (s *Session) awaitPart() {
 	if s.number > 0 && !s.deaf() {
-		s.toLeader(&wire.Awaited{List: []wire.Await{{Hello: *s.hello(), Frame: s.number + 1}}})
+		s.awaited = s.number + 1
+		s.toLeader(&wire.Awaited{List: []wire.Await{{Hello: *s.hello(), Frame: s.awaited}}})
 		s.prod()
+	}
+}
+
+// awaitKnock has the witnesses answer the frames that a write waits behind, or the leader could delay it for free.
+func (s *Session) awaitKnock() {
+	if s.route.carrier != nil && len(s.outbox.requests[writes]) > 0 && len(s.frames) > 0 && s.awaited < s.frames[0].Number && s.unsure() {
+		s.awaitPart()
 	}
 }
 
@@ -126,12 +135,7 @@ func (s *Session) fromGateway(from core.Peer, m wire.Message) {
 	}
 	switch m := m.(type) {
 	case *wire.Delivery:
-		if m.Signature == (sig.Signature{}) { // it is a witness's
-			m = s.assemble(m)
-		}
-		if m != nil {
-			s.receiveDelivery(from, m)
-		}
+		s.receiveCarried(from, m)
 	case *wire.Respite:
 		s.receiveRespite(m)
 	case *wire.Skipped:
@@ -140,6 +144,18 @@ func (s *Session) fromGateway(from core.Peer, m wire.Message) {
 		if s.mayRepair() {
 			s.fetchMissed()
 		}
+	}
+}
+
+// receiveCarried takes a leader's delivery, or an unsigned one that must be a single witness's.
+// Joining long lists of signers could take longer than a lease, whose end no holder would hear of meanwhile.
+func (s *Session) receiveCarried(from core.Peer, d *wire.Delivery) {
+	if d.Signature != (sig.Signature{}) {
+		s.receiveDelivery(from, d)
+	} else if len(d.Certificate.Signers) != 1 {
+		s.refuseCarried(from, d, verify.ErrCertificate)
+	} else if whole := s.assemble(d); whole != nil {
+		s.receiveDelivery(from, whole)
 	}
 }
 

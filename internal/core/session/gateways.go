@@ -273,11 +273,11 @@ func (s *Session) receiveWelcome(g *gateway, m *wire.Welcome) {
 	if g == r.carrier || r.carrier == r.gateways[0] {
 		certified = certified && (!s.link.cited || s.now >= s.doubtAt()) // otherwise it could change nothing, and is not worth a check
 	}
-	if m.Gateway == (wire.SessionID{}) || certified && (m.Header.Shard != s.Shard || verify.Chain(s.file, []wire.Header{m.Header}, &m.Certificate) != nil) {
+	misnamed := m.Gateway == (wire.SessionID{}) || g.linked() && m.Gateway != g.session // an honest one's links end with its session
+	if misnamed || certified && (m.Header.Shard != s.Shard || verify.Chain(s.file, []wire.Header{m.Header}, &m.Certificate) != nil) {
 		s.shun(g)
 		return
 	}
-	renamed := g == r.carrier && m.Gateway != g.session
 	if g.askedAt != 0 {
 		g.answeredAt, g.took = s.now, s.now-g.askedAt
 	}
@@ -285,13 +285,14 @@ func (s *Session) receiveWelcome(g *gateway, m *wire.Welcome) {
 	switch {
 	case r.direct && !certified && s.relays.up() >= s.file.Shards[s.Shard].Quorum():
 		return
-	case r.carrier == nil || renamed:
+	case r.carrier == nil:
 		s.moveTo(g, false)
 	case !certified:
 	case len(s.frames) > 0 && s.now >= s.doubtAt():
 		if m.Header.Index > s.header.Index {
 			s.noteRival(g)
 		}
+	case len(s.frames) > 0 && s.frames[0].at <= r.movedAt: // or the one that it has left could take it back before each answer
 	case slices.Index(r.gateways, g) < slices.Index(r.gateways, r.carrier):
 		s.moveTo(g, false) // or a gateway that has restarted would stay idle
 	}

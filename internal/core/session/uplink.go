@@ -16,6 +16,9 @@ import (
 // While one bundle is uncertified, the next waits at least this long for more frames, unless it is full.
 const bundleGap = 2 * time.Millisecond
 
+// Writes may leave in so many uncertified bundles. Those last until the first is overdue, and the witnesses answer it.
+const maxBundles = 256
+
 // Uplink is a gateway's own session, whose frames are bundles. It finds the
 // leader, relays, sends again and makes evidence as any other session does.
 type Uplink struct{ *Session }
@@ -102,11 +105,11 @@ func (u *Uplink) Prod(now time.Duration) {
 // Restart drops the uncertified bundles, and goes on under a new id.
 func (u *Uplink) Restart(why error) { u.restart(why) }
 
-// Due is when the next bundle may leave.
-func (u *Uplink) Due(now time.Duration, full bool) time.Duration {
+// Due is when the next bundle may leave. A write waits for no answer, or a leader could keep it from the witnesses by giving none.
+func (u *Uplink) Due(now time.Duration, full bool, hasWrite func() bool) time.Duration {
 	due, room := u.outbox.pacer.Due(len(u.frames), core.MaxInFlight)
 	switch {
-	case !room && !full || u.bytes >= maxUncertified:
+	case u.bytes >= maxUncertified, !room && !full && (len(u.frames) >= maxBundles || !hasWrite()):
 		return now + time.Hour // a delivery comes first
 	case !u.mayCarry():
 		return now + core.BacklogEvery

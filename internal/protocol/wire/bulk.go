@@ -70,6 +70,18 @@ func sharedTop(a, b merkle.Path) (n int) {
 // Session is whom a delivery that was read from a Bulk is for, by its own word.
 func (d *Delivery) Session() SessionID { return SessionID(d.Parts[0][1:]) }
 
+// Seconded is a witness's countersignature on a reply that was over an Await's Limit. It names the session, since the delivery has no part.
+type Seconded struct {
+	Session  SessionID
+	Delivery Delivery
+}
+
+// Code implements codec.Format.
+func (m *Seconded) Code(c *codec.Coder) {
+	m.Session.Code(c)
+	m.Delivery.Code(c)
+}
+
 // Awaited asks a witness for the parts of a gateway's workers that the leader has not answered.
 // The witness sends them in a Bulk, with its one countersignature.
 type Awaited struct {

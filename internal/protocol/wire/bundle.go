@@ -20,7 +20,10 @@ func BundleRoom(witnesses int) int {
 	return min(MaxBundle, OfferBytes/witnesses-OfferOverhead-MaxTiming-new(Frame).Size()) - 1
 }
 
-// Carry makes f a bundle of some frames, of which none may be a bundle. It keeps the list.
+// FitsBundle reports whether a bundle with f alone in it would decode.
+func (f *Frame) FitsBundle() bool { return !f.bundle && f.Size() < MaxOps }
+
+// Carry makes f a bundle of some frames, each of which must fit one. It keeps the list.
 func (f *Frame) Carry(frames []Frame) {
 	size := 1
 	for i := range frames {
