@@ -41,7 +41,7 @@ var mutants = []mutant{
 	{"echo the child of a rival's header", "core/witness/echo.go", "r.lastEcho != nil && !r.lastEcho.whole", "false"},
 	{"keep a replay without its header", "core/witness/replay.go", "w.Ledger.Abort()", "r.run.End(b.Position)"},
 	{"store a header that the replay does not give", "core/witness/replay.go", "err := r.run.EndReplay(&b.Header)", "var err error\nr.run.End(b.Position)"},
-	{"wait for a header for ever", "core/witness/replay.go", "now + headerWait +", "now + time.Hour +"},
+	{"wait for a header for ever", "core/witness/replay.go", "r.applied + headerWait +", "r.applied + time.Hour +"},
 	{"let proposals excuse a silence", "core/witness/round.go", "b.came != 0 && b.checks > 0", "b.checks > 0"},
 	{"count blame from a proposal", "core/witness/proposal.go", "*h, p, w.instant(),", "*h, p, b.proposedAt,"},
 	{"count a hold from a rival proposal", "core/witness/proposal.go", "b.fixed = b.came", "b.fixed = max(b.proposedAt, b.fixed)\nif b.proposed == nil { b.fixed = b.came }"},

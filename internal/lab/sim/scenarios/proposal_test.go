@@ -75,6 +75,24 @@ func TestAProposalIsReplayedAtOnceAndStoredOnlyWithItsHeader(t *testing.T) {
 	}
 }
 
+func TestAPauseDuringAReplayDoesNotLengthenTheWaitForItsHeader(t *testing.T) {
+	s := newStage(t)
+	x := s.next("x")
+	proposed, _ := liar.Halves(s.leaderOf(x).Member, &x.Batch)
+	s.lets = sim.Is[*wire.Echo]
+	for _, n := range s.all {
+		s.leaderOf(x).Send(0, n, proposed)
+	}
+	s.need(s.Until(5*time.Millisecond, s.a.Witness(0).Ledger.Busy), "A begins to replay the proposal")
+	s.lets = nil
+	s.a.Pause()
+	s.Run(10 * time.Second)
+	s.a.Resume()
+	s.Run(200 * time.Millisecond)
+	s.never(s.a.Witness(0).Ledger.Busy(), "A is still deaf to its peers")
+	s.end()
+}
+
 func TestAProposalWithoutItsHeaderLeavesNoTraceAfterAFailover(t *testing.T) {
 	for name, befall := range map[string]func(*sim.Node){"nothing": func(*sim.Node) {}, "a kill": (*sim.Node).Restart, "a power cut": (*sim.Node).Reboot} {
 		t.Run(name, func(t *testing.T) {
