@@ -184,6 +184,11 @@ func TestAnOrderCanBeWithdrawnOrRefused(t *testing.T) {
 	r.enact("owner", "withdrawal")
 	r.refuses("members submit --profile @operator @stuck/order.json", "version 3 is already in force")
 
+	r.run("members change --owner @owner --out @quick --tolerance 9ms")
+	r.run("members withdraw --owner @owner --out @late")
+	r.enact("owner", "quick")
+	r.refuses("members submit --profile @operator @late/order.json", "version 4 is in force")
+
 	r.kill(t, "witness-1")
 	r.run("members change --owner @owner --out @risky --move witness-0=127.0.0.1:9 --move witness-2=127.0.0.1:19")
 	r.refuses("members submit --profile @operator @risky/order.json", "no working majority")

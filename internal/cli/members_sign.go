@@ -102,9 +102,9 @@ func (c *membersChangeCommand) Run() error {
 		return err
 	}
 	return c.sign(func(f *cluster.File, owner *sig.PrivateKey) error {
-		if last, err := ownerdir.LastChange(c.Owner, f); err != nil {
+		if last, err := ownerdir.PendingChange(c.Owner, f); err != nil {
 			return err
-		} else if last > f.Version && !c.Instead {
+		} else if last != 0 && !c.Instead {
 			return fmt.Errorf("%s has signed version %d, and does not know whether that has taken effect. "+
 				"If it has, first run `lockledger members record`. If this change is to take its place, add --instead", c.Owner, last)
 		}
@@ -159,10 +159,10 @@ type membersWithdrawCommand struct{ OrderFlags }
 
 func (c *membersWithdrawCommand) Run() error {
 	return c.sign(func(f *cluster.File, owner *sig.PrivateKey) error {
-		if last, err := ownerdir.LastChange(c.Owner, f); err != nil {
+		if last, err := ownerdir.PendingChange(c.Owner, f); err != nil {
 			return err
-		} else if last <= f.Version {
-			return fmt.Errorf("%s has signed no change since version %d, which is in force; to undo that one, sign another change", c.Owner, f.Version)
+		} else if last == 0 {
+			return fmt.Errorf("%s has signed no change that can still replace version %d, which is in force; to undo that one, sign another change", c.Owner, f.Version)
 		}
 		order, err := new(change.Plan).Sign(c.Owner, f, owner)
 		if err != nil {

@@ -20,12 +20,16 @@ func changesDir(dir string, f *cluster.File) string {
 	return filepath.Join(dir, fmt.Sprint("changes-", f.Incarnation))
 }
 
+func changePath(dir string, f *cluster.File, version uint32) string {
+	return filepath.Join(changesDir(dir, f), fmt.Sprintf("%d.json", version))
+}
+
 // KeepChange saves the owner's copy of an order for a new cluster file.
 func KeepChange(dir string, order *cluster.File) error {
 	if err := durable.MakeDir(changesDir(dir, order)); err != nil {
 		return err
 	}
-	return profiles.Save(order, filepath.Join(changesDir(dir, order), fmt.Sprintf("%d.json", order.Version)))
+	return profiles.Save(order, changePath(dir, order, order.Version))
 }
 
 // LastChange returns the highest version that the directory has signed as a change to f's cluster, or zero.
@@ -39,6 +43,19 @@ func LastChange(dir string, f *cluster.File) (last uint32, _ error) {
 		if _, err := fmt.Sscanf(e.Name(), "%d.json", &version); err == nil {
 			last = max(last, version)
 		}
+	}
+	return last, nil
+}
+
+// PendingChange is LastChange if that order can still replace f, and otherwise zero.
+func PendingChange(dir string, f *cluster.File) (uint32, error) {
+	last, err := LastChange(dir, f)
+	if err != nil || last <= f.Version {
+		return 0, err
+	}
+	order, err := profiles.Load(changePath(dir, f, last))
+	if err != nil || !order.Includes(f) {
+		return 0, err
 	}
 	return last, nil
 }
