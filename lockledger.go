@@ -33,6 +33,8 @@ var (
 	ErrLost = session.ErrLost
 	// ErrUnavailable means that no leader or no majority of witnesses answers.
 	ErrUnavailable = session.ErrUnavailable
+	// ErrFrozen is the ErrUnavailable of a cluster that its owner has frozen. Locks that are already held can still be committed.
+	ErrFrozen = session.ErrFrozen
 	// ErrLapsed is the ErrUnavailable of a call whose undated [Once] id was out of reach, and may have expired
 	// meanwhile. The job may have been done before, and a new call would not find that out.
 	ErrLapsed = session.ErrLapsed

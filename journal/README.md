@@ -168,6 +168,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Leases, clients, keys and freezes when the witnesses change](models-of-changes.md)
 - [How a node crosses to the next cluster file](crossing.md)
 - [A line of cluster files](a-line-of-cluster-files.md)
+- [The freeze](the-freeze.md)
 - [Gateways: the study and the models](models-of-gateways.md)
 - [Gateways: the process and the worker's side](gateways.md)
 - [Gateways: bundles, bulks and the nodes' side](bundles.md)

@@ -62,7 +62,11 @@ func (c *backupCommand) save(ctx context.Context, member *cluster.Member) error 
 }
 
 func describeBackup(s *backup.Backup) string {
-	return fmt.Sprintf("%d records and %d Once ids %s", s.Records, s.OnceIDs, asOf(s.Time))
+	text := fmt.Sprintf("%d records and %d Once ids %s", s.Records, s.OnceIDs, asOf(s.Time))
+	if s.State != cluster.Thawed {
+		text += fmt.Sprintf(" (%v, with no lock held)", s.State)
+	}
+	return text
 }
 
 func asOf(cut time.Time) string {

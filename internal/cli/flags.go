@@ -60,6 +60,15 @@ func (f LabelFlag) labelled() []lockledger.Option {
 	return []lockledger.Option{lockledger.WithLabel(string(f.Label))}
 }
 
+// operator is client, for a command that hands in an order.
+func (p ProfileFlag) operator(ctx context.Context) (*cluster.Member, error) {
+	member, err := p.client(ctx)
+	if err == nil && member.Credential.Role != cluster.Operator {
+		return nil, fmt.Errorf("not allowed: only an operator may hand in an order, and %s is a %s's profile", p.Profile, member.Credential.Role)
+	}
+	return member, err
+}
+
 // ProofFlag is embedded by the commands that can save a proof.
 type ProofFlag struct {
 	Proof string `placeholder:"FILE" help:"Save the proof in this new file, for lockledger verify."`

@@ -89,12 +89,9 @@ func (c *membersSubmitCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	operator, err := c.member()
+	operator, err := c.operator(ctx)
 	if err != nil {
 		return err
-	}
-	if operator.Credential.Role != cluster.Operator {
-		return fmt.Errorf("not allowed: only an operator may hand in an order, and %s is a %s's profile", c.Profile, operator.Credential.Role)
 	}
 	if err := change.HandIn(ctx, operator, order); err != nil {
 		return fmt.Errorf("%s was not taken: %w", c.Order, err)
@@ -117,7 +114,7 @@ func (c *membersSubmitCommand) Run(ctx context.Context) error {
 		fmt.Fprintln(stdout, "No node has kept its address, so only the old ones can tell clients of the change. Leave one running until every client has connected once.")
 	}
 	for _, n := range change.Removed(order) {
-		fmt.Fprintf(stdout, "Stop %s, and destroy its key.\n", n.Name)
+		fmt.Fprintf(stdout, "Stop the old %s, and destroy its key, %.16s.\n", n.Name, n.Key)
 	}
 	fmt.Fprintf(stdout, "Take this profile's %s to the owner, for `lockledger members record`.\n", cluster.FileName)
 	return nil

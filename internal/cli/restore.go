@@ -51,6 +51,7 @@ type restoreCommand struct {
 	Above       *uint16    `placeholder:"N" help:"With a new owner's directory: the highest incarnation that the lost one signed."`
 	NonceFlag
 
+	Move          bool `help:"Refuse a backup unless its cluster was sealed, so that no write is left behind and the old cluster never serves again."`
 	ForgetDeleted bool `help:"Free the memory of deleted records. They count as never written again, and their versions repeat."`
 }
 
@@ -127,6 +128,9 @@ func (c *restoreCommand) open(ctx context.Context) (b *backup.Backup, err error)
 	}
 	if err == nil && f != nil && !f.Includes(b.File) && !b.File.Includes(f) {
 		err = fmt.Errorf("%s is not a backup of the cluster in %s, but of the cluster %v with the owner %v", c.File, c.Cluster, b.File.ID, b.File.Owner)
+	}
+	if err == nil && c.Move && b.State != cluster.Sealed {
+		err = fmt.Errorf("%s is not of a sealed cluster, which may have taken writes since; run `lockledger freeze --seal`, and take another", c.File)
 	}
 	return b, err
 }

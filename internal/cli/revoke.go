@@ -69,12 +69,9 @@ func (c *revokeCommand) order(f *cluster.File, owner *sig.PrivateKey) error {
 }
 
 func (c *revokeCommand) submit(ctx context.Context) error {
-	member, err := ProfileFlag{c.Profile}.client(ctx)
+	member, err := ProfileFlag{c.Profile}.operator(ctx)
 	if err != nil {
 		return err
-	}
-	if !member.Credential.Role.May(cluster.Operator) {
-		return fmt.Errorf("not allowed: only an operator may hand in an order, and %s is a %s's profile", c.Profile, member.Credential.Role)
 	}
 	in, err := os.Open(c.Order)
 	if err != nil {

@@ -76,9 +76,12 @@ func printStatus(c *inspect.Cluster) {
 				switch c.State {
 				case "leading":
 					state, leader = "serving", c.Name+cheated(c)
-					if s.Full {
+					switch {
+					case s.State != cluster.Thawed:
+						state = strings.ToUpper(s.State.String())
+					case s.Full:
 						state = "FULL"
-					} else if s.Slow != "" {
+					case s.Slow != "":
 						state = "SLOW"
 					}
 				case "standby":

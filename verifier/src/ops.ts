@@ -40,7 +40,7 @@ function readDecision(r: Reader): void {
   sizeOf([own, ...legs.map((leg) => leg.size)]);
 }
 
-const [get, apply, hold, reserve, evictClient, revoke] = [14, 15, 16, 17, 18, 19];
+const [get, apply, hold, reserve, evictClient, revoke, freeze] = [14, 15, 16, 17, 18, 19, 20];
 const [add, subtract, put, spend] = [1, 2, 3, 5];
 const memoSize = 12;
 
@@ -85,7 +85,7 @@ function readTerms(r: Reader, verb: number, names: Buffer[]): void {
 function readToFirstClaim(r: Reader): Buffer | undefined {
   while (!r.done) {
     const first = r.u8();
-    const verb = within(first % termsBit, 1, revoke);
+    const verb = within(first % termsBit, 1, freeze);
     r.u64();
     if (verb === 7 || verb === 8) readRef(r);
     if ([1, 2, 7, 8, 13, get, apply, hold].includes(verb)) {
@@ -101,6 +101,10 @@ function readToFirstClaim(r: Reader): Buffer | undefined {
     if (verb === 6 || verb === revoke) r.take(32 + 64);
     if (verb === revoke) r.short(() => r.key(), 0, 255);
     if (verb === evictClient) r.take(32 + 32);
+    if (verb === freeze) {
+      r.u8(0, 2);
+      r.take(8 + 64);
+    }
     if (verb === 9) readDecision(r);
     if (verb === 12) r.take(2 + 32);
     if (verb === reserve) {

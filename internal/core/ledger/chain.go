@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -20,6 +21,7 @@ type known struct {
 	footprint         int64
 	written           int
 	stop              uint64
+	state             cluster.State
 }
 
 func (l *Ledger) known() known {
@@ -28,7 +30,7 @@ func (l *Ledger) known() known {
 	}
 	ids := int(l.spent - l.firstID)
 	footprint := l.table.footprint.measure() + int64(ids)*perID + int64(len(l.ids.dates))*perDatePage + int64(l.traces.count)*perTrace
-	return known{l.rules, l.time, l.tickets, l.revoked, l.table.len(), len(l.sessions), ids, len(l.ready) > 0, l.room.full, footprint, l.table.footprint.records, l.stop}
+	return known{l.rules, l.time, l.tickets, l.revoked, l.table.len(), len(l.sessions), ids, len(l.ready) > 0, l.room.full, footprint, l.table.footprint.records, l.stop, l.freeze.state}
 }
 
 // Tip is the last batch applied.
@@ -96,6 +98,9 @@ func (l *Ledger) Size() (records, sessions int) {
 	k := l.known()
 	return k.records, k.sessions
 }
+
+// State says whether the shard is frozen or sealed.
+func (l *Ledger) State() cluster.State { return l.known().state }
 
 // Full reports whether the shard refuses to grow.
 func (l *Ledger) Full() bool { return l.known().full }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -83,6 +84,8 @@ func (l *lane) unpack(m *wire.Carried) {
 			l.state(wire.Fact{Kind: wire.Finished, Home: f.Home, Pin: f.Pin})
 		case wire.Aborted:
 			unpin(f)
+		case wire.IsSealed:
+			l.freeze = freeze{cluster.Sealed, f.Home.Op}
 		case wire.Finished:
 			l.finished(f.Home, f.Pin)
 		}

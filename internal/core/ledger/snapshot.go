@@ -89,6 +89,9 @@ func (l *Ledger) SnapshotOf(share wire.Share) *Snapshot {
 	if k.add(itemHead); l.room.changed != 0 {
 		k.add(itemRoom)
 	}
+	if l.freeze.number != 0 {
+		k.add(itemFreeze)
+	}
 	if l.stop != 0 {
 		k.add(itemStop)
 	}

@@ -37,6 +37,7 @@ const (
 	itemVia        // the gateway that the session before it has named
 	itemBadge      // of the session before it
 	itemMade       // when each request of the session before it was made
+	itemFreeze     // only if the shard has ever taken such an order
 )
 
 // item codes one item, straight from or into the ledger.
@@ -89,6 +90,8 @@ func (it *item) Code(c *codec.Coder) {
 		if it.ready.Code(c); c.Reading() {
 			it.l.ready = append(it.l.ready, it.ready)
 		}
+	case itemFreeze:
+		it.l.freeze.code(c)
 	case itemStop:
 		codec.U64(c, &it.l.stop)
 	case itemRoom:

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"fmt"
+
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
@@ -11,6 +13,18 @@ import (
 
 // Without a majority of witnesses, the session asks the coordinators for a hand-over at every so many redials.
 const redialsPerSearch = 4
+
+var errRetired = fmt.Errorf("%w: %w", ErrDenied, cluster.ErrRetired)
+
+// refuseIfRetired ends the requests of a client that no node will admit again.
+func (s *Session) refuseIfRetired() {
+	if s.retired {
+		for _, r := range s.outbox.unsent() {
+			r.finish(errRetired)
+		}
+		s.outbox.sweep()
+	}
+}
 
 // File is the cluster file that the session trusts in its shard.
 func (s *Session) File() *cluster.File { return s.file }
@@ -28,6 +42,7 @@ func (s *Session) inSet(from core.Peer, e wire.Epoch) bool {
 func (s *Session) searchHandOver() {
 	fetch := &wire.FetchHandOver{Set: s.file.Set()}
 	if newest := s.Member.Newest().File; newest.Set() > fetch.Set {
+		s.retired = !newest.Enrolled(s.Member.Credential)
 		roster := core.NewRoster(s.file, s.Shard, s.Member.Credential.Key)
 		roster.Add(newest, s.Shard, s.Member.Credential.Key)
 		var peers []core.Peer
@@ -82,6 +97,9 @@ func (s *Session) receiveHandOver(from core.Peer, h *wire.HandOver) {
 // adopt forgets all that goes by a server's position, and asks the new witnesses who leads.
 func (s *Session) adopt(next *cluster.File) {
 	s.file = next
+	if s.retired = !next.Enrolled(s.Member.Credential); s.retired {
+		defer s.restart(errRetired)
+	}
 	s.env.SetRoster(core.NewRoster(next, s.Shard, s.Member.Credential.Key))
 	s.relays = relays{witnesses: witnessesOf(&next.Shards[s.Shard], s.short), queue: s.relays.queue, overdueAt: s.relays.overdueAt, overdue: s.relays.overdue}
 	l := &s.link

@@ -7,6 +7,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/changelog"
 	"github.com/lockledger/lockledger/internal/core/election"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -24,6 +25,8 @@ type Status struct {
 	Records    int        `json:"records"`
 	IDs        int        `json:"once_ids"`
 	Sessions   int        `json:"sessions"`
+	// State says whether the owner has frozen the shard.
+	State cluster.State `json:"state"`
 	// Full means that the shard refuses to grow, and Fill how near this node is to asking for that.
 	Full bool      `json:"full"`
 	Fill core.Fill `json:"fill"`
@@ -109,7 +112,7 @@ func (w *Witness) Status() Status {
 	}
 	_, s.Sessions = w.Ledger.Size()
 	s.Records, s.IDs = w.Ledger.CountWritten(), w.Ledger.IDs()
-	s.Full, s.Fill = w.Ledger.Full(), w.room.fill
+	s.State, s.Full, s.Fill = w.Ledger.State(), w.Ledger.Full(), w.room.fill
 	for n, node := range w.File.Coordinators {
 		c := w.election.Candidate(n)
 		if w.election.Answers(n) {

@@ -99,6 +99,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 			s.counter("changes_served_bytes_total", "Changes that the witness has sent to readers.", w.Changes.Served)
 			s.gauge("records", "Records that have been written.", float64(w.Records))
 			s.gauge("once_ids", "Once ids that the shard remembers.", float64(w.IDs))
+			s.gauge("frozen", "1 if the shard is frozen, and 2 if it is sealed.", float64(w.State))
 			s.gauge("full", "1 if the shard refuses to grow.", flag(w.Full))
 			s.gauge("data_bytes", "Memory that the written records of all the node's shards take.", float64(w.Fill.Data))
 			s.gauge("data_limit_bytes", "How much of that the node's memory and disk allow.", float64(w.Fill.Limit))

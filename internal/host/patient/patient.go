@@ -48,7 +48,7 @@ func Insist(ctx context.Context, began time.Duration, try func(context.Context) 
 	call := new(Call)
 	for ctx = context.WithValue(Since(ctx, began), key{}, call); ; call.Repeated = true {
 		err := try(ctx)
-		passing := errors.Is(err, session.ErrLost) || errors.Is(err, session.ErrUnavailable)
+		passing := errors.Is(err, session.ErrLost) || errors.Is(err, session.ErrUnavailable) && !errors.Is(err, session.ErrFrozen)
 		if !passing || errors.Is(err, session.ErrUnknownOutcome) || errors.Is(err, session.ErrLapsed) || ctx.Err() != nil {
 			return err
 		}

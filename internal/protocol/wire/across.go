@@ -88,6 +88,9 @@ const (
 	Aborted                             // the home will never commit with this pin
 	Finished                            // the pin has no more need of the home's commit
 	IsSignersOrphan                     // from rules 2: IsOrphan, of a session whose client has one signer for all shards, and has signed with it
+
+	// IsSealed is about no transfer. From rules 3 it tells Pin.Shard that the first shard has taken the seal whose number is Home.Op.
+	IsSealed FactKind = 16
 )
 
 // Fact stays true for ever, since no session's id recurs. So it may be applied late, and any number of times.
@@ -101,7 +104,7 @@ type Fact struct {
 // Code implements codec.Format.
 func (f *Fact) Code(c *codec.Coder) {
 	codec.U8(c, &f.Kind)
-	c.Require(f.Kind >= IsOrphan && f.Kind <= IsSignersOrphan, "unknown kind of fact")
+	c.Require(f.Kind >= IsOrphan && f.Kind <= IsSignersOrphan || f.Kind == IsSealed, "unknown kind of fact")
 	f.Home.Code(c)
 	f.Pin.Code(c)
 	switch f.Kind {
@@ -117,7 +120,7 @@ func (f *Fact) Size() int { return 1 + 2*refSize + len(f.Key) + writesSize(f.Wri
 
 // To is the shard that the fact is for.
 func (f *Fact) To() uint16 {
-	if f.Kind == Committed || f.Kind == Aborted {
+	if f.Kind == Committed || f.Kind == Aborted || f.Kind == IsSealed {
 		return f.Pin.Shard
 	}
 	return f.Home.Shard

@@ -76,8 +76,9 @@ const (
 	TooOld    // the dated id is unknown, and no later than one that has been forgotten
 	Ahead     // the id's date is over MaxAhead ahead of the log's time
 	Forgotten // the undated id is unknown, and may have been forgotten within its Since
+	Frozen    // the shard is frozen or sealed, and draws no ticket
 
-	lastAnswer = Forgotten
+	lastAnswer = Frozen
 )
 
 // Outcome is the item that gives an Answer.

@@ -35,7 +35,7 @@ type Ticketless struct {
 var answers = map[wire.Answer]string{
 	wire.Busy: "busy", wire.Denied: "denied", wire.Overloaded: "overloaded", wire.Orphaned: "orphaned",
 	wire.Spent: "already committed", wire.Refused: "already refused", wire.Reused: "id reused",
-	wire.Late: "late", wire.TooLarge: "too large", wire.Full: "full",
+	wire.Late: "late", wire.TooLarge: "too large", wire.Full: "full", wire.Frozen: "frozen",
 	wire.CalledOff: "called off", wire.Failed: "already failed",
 	wire.TooOld: "too old", wire.Ahead: "dated ahead", wire.Forgotten: "may have been forgotten",
 }

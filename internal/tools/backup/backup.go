@@ -28,13 +28,14 @@ const kind = "backup"
 
 // Backup is one that has been written, or read and checked whole.
 type Backup struct {
-	Sum      sig.Hash  `json:"sha256"`
-	Time     time.Time `json:"time,omitzero"`
-	Batches  []uint64  `json:"batches"`
-	Salvaged bool      `json:"salvaged"`
-	Doubts   []string  `json:"doubts,omitempty"` // see follow.Cut
-	Records  int       `json:"records"`
-	OnceIDs  int       `json:"once_ids"`
+	Sum      sig.Hash      `json:"sha256"`
+	Time     time.Time     `json:"time,omitzero"`
+	Batches  []uint64      `json:"batches"`
+	Salvaged bool          `json:"salvaged"`
+	Doubts   []string      `json:"doubts,omitempty"` // see follow.Cut
+	State    cluster.State `json:"state"`            // likewise
+	Records  int           `json:"records"`
+	OnceIDs  int           `json:"once_ids"`
 	// Witnesses is how many vouch for it, in the shard with the fewest. It is zero only in format 1.
 	Witnesses int `json:"witnesses"`
 
@@ -66,7 +67,7 @@ func Open(path string) (*Backup, error) {
 }
 
 func fromCut(file *cluster.File, cut *follow.Cut, sum sig.Hash) *Backup {
-	b := &Backup{Sum: sum, Time: cut.Time, Batches: cut.Batches, Salvaged: cut.Salvaged, Doubts: cut.Doubts, Cut: cut.ID, Edges: cut.Edges, File: file, Witnesses: len(cut.Vouchers[0])}
+	b := &Backup{Sum: sum, Time: cut.Time, Batches: cut.Batches, Salvaged: cut.Salvaged, State: cut.State, Doubts: cut.Doubts, Cut: cut.ID, Edges: cut.Edges, File: file, Witnesses: len(cut.Vouchers[0])}
 	for shard, l := range cut.Ledgers {
 		b.Witnesses, b.Revoked = min(b.Witnesses, cut.Vouchers[shard].Having()), slices.AppendSeq(b.Revoked, l.Revocations())
 		b.horizon = max(b.horizon, l.Horizon())

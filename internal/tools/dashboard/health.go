@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/inspect"
 )
@@ -77,6 +78,8 @@ func verdict(status *inspect.Cluster, troubles []string) (heading, tone string) 
 		return "Not serving", "bad"
 	case !status.Serving:
 		return "Partly serving", "bad"
+	case slices.ContainsFunc(status.Shards, func(s inspect.Shard) bool { return s.State != cluster.Thawed }):
+		return "Frozen", "bad"
 	case slices.ContainsFunc(status.Shards, func(s inspect.Shard) bool { return s.Full }):
 		return "Full", "bad"
 	case len(troubles) > 0:

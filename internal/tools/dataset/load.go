@@ -92,7 +92,7 @@ func (l *Loader) Load(ctx context.Context, client *lockledger.Client, file *clus
 func (l *Loader) retry(ctx context.Context, client *lockledger.Client, rows []*Row) error {
 	for {
 		err := l.load(ctx, client, rows)
-		if ctx.Err() != nil || !errors.Is(err, lockledger.ErrLost) && !errors.Is(err, lockledger.ErrUnknownOutcome) && !errors.Is(err, lockledger.ErrUnavailable) {
+		if ctx.Err() != nil || errors.Is(err, lockledger.ErrFrozen) || !errors.Is(err, lockledger.ErrLost) && !errors.Is(err, lockledger.ErrUnknownOutcome) && !errors.Is(err, lockledger.ErrUnavailable) {
 			return err
 		}
 		time.Sleep(50 * time.Millisecond)

@@ -29,6 +29,8 @@ type Cut struct {
 	Time    time.Time // zero if no batch has been certified
 	// Salvaged is set if writes acknowledged before the cut began may be missing.
 	Salvaged bool
+	// State is Frozen or Sealed if every shard is complete under one such order.
+	State cluster.State
 	// Doubts, which only a salvage has, says where a transfer may be half there.
 	Doubts []string
 	// ID and Edges, which only Reach sets, name the cut and say where each shard ends.
@@ -136,6 +138,7 @@ func NewCut(file *cluster.File, ledgers []*ledger.Ledger, vouchers []Vouchers, d
 	if c.Salvaged, c.Doubts = h.salvaged(), doubts; certified != 0 {
 		c.Time = time.Unix(0, certified).UTC()
 	}
+	c.State = ledger.StateOf(ledgers)
 	ledger.Complete(ledgers)
 	return c, nil
 }

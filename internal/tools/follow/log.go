@@ -8,6 +8,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/replica"
 	"github.com/lockledger/lockledger/internal/host/ask"
+	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -101,6 +102,10 @@ func (l *Log) Next(ctx context.Context) (*Stretch, error) {
 			return nil, err
 		case errors.Is(err, ErrGone):
 			gone[l.source] = true
+		case errors.Is(err, shell.ErrDenied) && !errors.Is(err, cluster.ErrForeign):
+			if foreign[l.source] = true; len(foreign) >= l.w.quorum() {
+				return nil, fmt.Errorf("the witnesses no longer admit this profile: %w", err)
+			}
 		case errors.Is(err, cluster.ErrForeign):
 			foreign[l.source] = true
 			if len(foreign) >= l.w.quorum() {

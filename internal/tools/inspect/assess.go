@@ -20,7 +20,7 @@ func assess(file *cluster.File, number int, seats []Seat) Shard {
 		seat := &seats[n]
 		if seat.reachable() && (s.freshest < 0 || slices.Compare(seat.rank(), seats[s.freshest].rank()) > 0) {
 			s.freshest, s.Batch, s.Tickets, s.Records, s.Sessions = n, seat.Batch, seat.Tickets, seat.Records, seat.Sessions
-			s.IDs, s.Full = seat.IDs, seat.Full
+			s.IDs, s.Full, s.State = seat.IDs, seat.Full, seat.State
 		}
 		s.Epoch = max(s.Epoch, seat.Epoch)
 	}

@@ -55,6 +55,7 @@ type Shard struct {
 	Problem string `json:"problem,omitempty"`
 	// Slow says why calls to a shard that is serving take long.
 	Slow         string        `json:"slow,omitempty"`
+	State        cluster.State `json:"state"`
 	Full         bool          `json:"full"` // it refuses to grow
 	Leader       string        `json:"leader"`
 	Epoch        wire.Epoch    `json:"epoch"`

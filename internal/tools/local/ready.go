@@ -81,7 +81,9 @@ func (c *Cluster) probe(ctx context.Context, profile string) error {
 		defer client.Close()
 		for _, name := range c.File.Probes() {
 			grant, err := client.Acquire(ctx, lockledger.Shared(name))
-			if err != nil {
+			if errors.Is(err, lockledger.ErrFrozen) {
+				continue
+			} else if err != nil {
 				return err
 			}
 			if err := grant.Release(ctx); err != nil {

@@ -1,4 +1,4 @@
-// Package order puts evictions and revocations into the log of every shard.
+// Package order puts evictions, revocations and freezes into the log of every shard.
 package order
 
 import (
@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/ledger"
@@ -73,7 +74,10 @@ func revokeIn(ops []wire.Op, ofCoordinator bool, submit func(first int, ops []wi
 	return nil
 }
 
+const repeatAfter = 100 * time.Millisecond
+
 // submit sends one operation to each shard from the first on, and returns their answers.
+// It repeats one that is answered busy, as a freeze is until it is complete.
 func submit(ctx context.Context, member *cluster.Member, first int, ops []wire.Op) []error {
 	sh := shell.New(member, nil)
 	defer sh.Close()
@@ -82,17 +86,23 @@ func submit(ctx context.Context, member *cluster.Member, first int, ops []wire.O
 	for i, op := range ops {
 		shard, ended := first+i, make(watcher, 1)
 		var s *session.Session
-		sh.Run(uint16(shard), func(env core.Env) core.Core {
+		loop := sh.Run(uint16(shard), func(env core.Env) core.Core {
 			s = session.New(env, session.Config{Member: member, Shard: uint16(shard), ID: id, Lease: wire.MinLease})
 			return s
-		}).Do(func() { s.Submit(&session.Request{Op: session.OpOf(op), Watcher: ended}) })
+		})
+		send := func() { loop.Do(func() { s.Submit(&session.Request{Op: session.OpOf(op), Watcher: ended}) }) }
 		waiting.Go(func() {
 			ctx, stop := inspect.WhileServing(ctx, member, shard, func() bool { return false }) // an order waits in no queue
 			defer stop()
-			select {
-			case answers[i] = <-ended:
-			case <-ctx.Done():
-				answers[i] = context.Cause(ctx)
+			for send(); ; time.AfterFunc(repeatAfter, send) {
+				select {
+				case answers[i] = <-ended:
+				case <-ctx.Done():
+					answers[i] = context.Cause(ctx)
+				}
+				if !errors.Is(answers[i], session.ErrBusy) {
+					return
+				}
 			}
 		})
 	}

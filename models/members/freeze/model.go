@@ -1,4 +1,4 @@
-// Package freeze model-checks freezing a cluster for a backup or a move, by ../rules.md. The product has no freeze yet.
+// Package freeze model-checks freezing a cluster for a backup or a move, by ../rules.md.
 //
 // Two shards have certified logs that are taken as given. One transfer has its home in the first and its pin in the
 // second, and each shard has a job of its own. The leader may stamp any order that was ever signed, in any shard, at any time.
