@@ -6,10 +6,20 @@ import (
 	"fmt"
 	"testing"
 	"time"
+	"unsafe"
 
+	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/host/shell"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
+
+// Go rounds an object up to its size class, so one more field would cost every grant 32 bytes.
+func TestAGrantOfOneRecordKeepsToItsSizeClass(t *testing.T) {
+	if size := unsafe.Sizeof(Grant{}) + unsafe.Sizeof(wire.Claim{}) + unsafe.Sizeof(session.Record{}); size > 384 {
+		t.Errorf("it takes %d bytes, want at most 384; put what few grants need behind a pointer", size)
+	}
+}
 
 // A coordinator can keep a session's loop busy with deliveries that are slow to refuse.
 func TestLostClosesWhileTheSessionIsBusy(t *testing.T) {

@@ -16,8 +16,11 @@ type Rounds struct {
 	Opening, Closing wire.Round
 
 	asked   time.Duration // for Op
+	drawn   time.Duration // when its first receipt came
 	session wire.ShortID  // in which Op was last framed
 	op      uint64        // and its number there, or zero
+
+	promised time.Duration // see Promised
 }
 
 // round returns what the operation that is being packed is to its call.
@@ -61,7 +64,7 @@ func (s *Session) Opening(r *Request) Interval {
 	case r.Rounds.asked == 0:
 		return Interval{}
 	case len(r.Records) > 0 && r.Records[0].Ticket != 0:
-		return Interval{r.Rounds.asked, r.Records[0].Drawn}
+		return Interval{r.Rounds.asked, r.Rounds.drawn}
 	}
 	return Interval{r.Rounds.asked, s.now}
 }

@@ -120,7 +120,7 @@ func (r *Request) citedTooEarly() bool { return r.Records[0].Ticket == 0 }
 
 // wrote reports whether an entry that ends the record's ticket has this write.
 func (rec *Record) wrote(w *wire.Write, e *wire.Item) bool {
-	rec.written = w
+	rec.ending().written = w
 	return e.Kind.Writes() && rec.Grant.Set() && e.After.Version == rec.Version+1 && e.After.Content == w.Content(e.Name).Hash()
 }
 

@@ -97,8 +97,8 @@ func (s *Session) stepLease() time.Duration {
 		next = min(next, at)
 	}
 	s.lingering = slices.DeleteFunc(s.lingering, func(r *Request) bool {
-		if s.now < r.promised {
-			next = min(next, r.promised)
+		if at := r.Promised(); s.now < at {
+			next = min(next, at)
 			return false
 		}
 		s.Release(r)
@@ -107,13 +107,13 @@ func (s *Session) stepLease() time.Duration {
 	return next
 }
 
-// ReleaseAt is Release, once a time has come.
+// ReleaseAt is Release for a request with Rounds, once a time has come.
 func (s *Session) ReleaseAt(r *Request, at time.Duration) {
 	if at <= s.now {
 		s.Release(r)
 		return
 	}
-	r.promised, s.lingering = at, append(s.lingering, r)
+	r.Rounds.promised, s.lingering = at, append(s.lingering, r)
 }
 
 // TrustedUntil is when grants can no longer be relied on, unless the lease is renewed. Any goroutine may call it.

@@ -45,6 +45,19 @@ func TestWhatAnOverloadedSessionFrames(t *testing.T) {
 	}
 }
 
+func TestRequestsKeepTheirOrderWhenTheirCountWrapsRound(t *testing.T) {
+	log := lt.New(t, cluster.Generate(1, 3, 1, 1))
+	s := New(&dial{}, Config{Member: log.Client(cluster.Worker, 0), ID: 1, Lease: 5 * time.Second})
+	s.outbox.arrivals = 1<<32 - 2
+	write := &Request{Op: OpOf(lt.Acquire(0, lock.Exclusive, "a")), Watcher: deaf{}}
+	read := &Request{Op: OpOf(lt.Acquire(0, lock.Shared, "a")), Watcher: deaf{}}
+	s.Submit(write)
+	s.Submit(read)
+	if s.nextClass() != writes || !slices.Equal(s.outbox.unsent(), []*Request{write, read}) {
+		t.Error("the read has passed the write before it")
+	}
+}
+
 func TestSkippedRequestsAreSentOrEnded(t *testing.T) {
 	const ms = time.Millisecond
 	for _, closes := range []bool{false, true} {

@@ -16,13 +16,13 @@ type Prover struct {
 func (p *Prover) Add(rec *Record, committed bool) {
 	grant := p.show(rec.Grant)
 	if grant.Kind == lock.Applied {
-		grant.Wrote = *rec.written.Content(grant.Name)
+		grant.Wrote = *rec.end.written.Content(grant.Name)
 	}
 	p.Entries = append(p.Entries, grant)
 	if committed && !grant.Kind.Passes() {
-		ack := p.show(rec.Ack)
+		ack := p.show(rec.end.ack)
 		if ack.Content = grant.Content; ack.Kind == lock.Written {
-			ack.Content = *rec.written.Content(grant.Name)
+			ack.Content = *rec.end.written.Content(grant.Name)
 		}
 		p.Entries = append(p.Entries, ack)
 	}
