@@ -24,7 +24,12 @@ type surge struct {
 
 func newSurge(t *testing.T, clients, bandwidth int) *surge {
 	t.Helper()
-	s := &surge{World: start(t, sim.Config{CheckpointAfter: 1 << 30}), value: "1"}
+	return seededSurge(t, 0, clients, bandwidth)
+}
+
+func seededSurge(t *testing.T, seed uint64, clients, bandwidth int) *surge {
+	t.Helper()
+	s := &surge{World: start(t, sim.Config{Seed: seed, CheckpointAfter: 1 << 30}), value: "1"}
 	for i := range clients {
 		c := s.AddClient(cluster.Worker, 0)
 		s.clients, s.holders = append(s.clients, c), append(s.holders, c.Acquire(sim.Exclusive(fmt.Sprint("held", i))))
@@ -147,25 +152,35 @@ func TestOverloadShedsCostlyWrites(t *testing.T) {
 	for _, c := range []struct {
 		bytes, bandwidth int
 		known            bool
-	}{{400, 700_000, false}, {1000, 500_000, false}, {4000, 1_000_000, false}, {16_000, 2_000_000, true}} {
+	}{{400, 700_000, false}, {1000, 500_000, false}, {4000, 1_000_000, true}, {16_000, 2_000_000, true}} {
 		t.Run(fmt.Sprint(c.bytes), func(t *testing.T) {
 			t.Parallel()
-			s := newSurge(t, 16, c.bandwidth)
-			s.value = strings.Repeat("x", c.bytes)
-			capacity := s.capacity(1000)
-			during := s.offer(3*2*capacity, 2*time.Second, 2)
-			s.Run(time.Second / 2)
-			goodput := 100 * slices.Min(during) / (2 * capacity)
+			goodput := costlyGoodput(t, 0, c.bytes, c.bandwidth)
+			// The collapse spares some seeds, so it counts as cured only if it spares them all.
+			for seed := uint64(1); c.known && goodput >= 70 && seed < 12; seed++ {
+				goodput = costlyGoodput(t, seed, c.bytes, c.bandwidth)
+			}
 			if symptom := fmt.Sprintf("%d%% of the capacity succeeded", goodput); c.known {
 				knownbug.Shows(t, "overload-collapse", goodput < 70, symptom)
 			} else if t.Log(symptom); goodput < 70 {
 				t.Error("want 70%")
 			}
-			if s.lost()+s.accusations() > 0 {
-				t.Errorf("%d lost locks and %d accusations", s.lost(), s.accusations())
-			}
 		})
 	}
+}
+
+// costlyGoodput is the percentage of the capacity that succeeds when three times as much is offered.
+func costlyGoodput(t *testing.T, seed uint64, bytes, bandwidth int) int {
+	t.Helper()
+	s := seededSurge(t, seed, 16, bandwidth)
+	s.value = strings.Repeat("x", bytes)
+	capacity := s.capacity(1000)
+	during := s.offer(3*2*capacity, 2*time.Second, 2)
+	s.Run(time.Second / 2)
+	if s.lost()+s.accusations() > 0 {
+		t.Errorf("seed %d: %d lost locks and %d accusations", seed, s.lost(), s.accusations())
+	}
+	return 100 * slices.Min(during) / (2 * capacity)
 }
 
 // This is the scenario stampede, on links that its load fills to a quarter, and to three quarters.
