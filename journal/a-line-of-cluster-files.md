@@ -37,3 +37,15 @@ So the owner's `cluster.json` stays the last file known to be in force, and `mem
 
 A profile has one `cluster.json`, but shards change one at a time. Keeping the oldest file there would have left users verifying fresh proofs with a stale file, for as long as a client never touched some shard.
 So it has the newest, and a small note beside it lists the shards that are behind. The note names the file that it goes with, so copying in a newer file by hand is always safe.
+
+The first version asked only the nodes that it trusted in a shard for that shard's hand-over. An agent that had used one shard of two was stranded in the other once all old nodes had gone, though it had saved the new file.
+A hand-over carries its own proof, so a client now also asks the nodes of the newest file that it has.
+
+## Figures
+
+These are single runs on a shared machine, with 3 million records at 120,000 grants a second. No call failed, and no lock was lost.
+
+| scenario | the change took | longest gap |
+|---|---|---|
+| `replace-witness` | 12.8 s | 103 ms |
+| `grow-witnesses` | 22.8 s, which missed the drill's 20 s, at a load average of up to 96 on 32 cores | 45 ms |
