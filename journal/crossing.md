@@ -66,6 +66,9 @@ Later seeds, mixed with gateways and several shards, found three more:
 One fault was found only by reading. A stop ran the jobs that an earlier batch had put off, so an honest leader's stop could list grants, and the witnesses would refuse it as loaded.
 That takes over 8,192 jobs behind one release, which no random run has.
 
+A trial on real processes found that a coordinator never came back if it was down while all its witnesses were replaced. No witness dials a coordinator, and the simulator had hidden that by leaving removed sites running.
+It now asks the other coordinators, and a node's shards show one another the newest file that any has reached.
+
 ## Left as it is
 
 - A member that restarts between the stop and its crossing has lost its boot nonce, and recovers as after a reboot. If that leaves no majority in good standing, all of the new set must be up.

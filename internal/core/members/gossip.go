@@ -41,15 +41,15 @@ func (c *Core) hears(key sig.PublicKey) *peer {
 	return nil
 }
 
-// eachPeer visits the servers with which the node can have a link.
+// eachPeer visits all the other servers that the node knows of.
 func (c *Core) eachPeer(visit func(core.Peer, sig.PublicKey)) {
 	for n, node := range c.roster.Witnesses {
 		if node.Key != c.key {
 			visit(core.Witness(n), node.Key)
 		}
 	}
-	if c.isWitness() {
-		for n, node := range c.roster.Coordinators {
+	for n, node := range c.roster.Coordinators {
+		if node.Key != c.key {
 			visit(core.Coordinator(n), node.Key)
 		}
 	}
@@ -80,7 +80,7 @@ func (c *Core) retired() bool {
 
 // gossip returns when to speak again.
 func (c *Core) gossip() time.Duration {
-	speaks := (c.ordered() != nil || !c.seated()) && !c.retired()
+	speaks := (c.ordered() != nil || !c.seated() || c.ahead != c.cfg.Member.File && c.ahead.Set() > c.file.Set()) && !c.retired()
 	now := c.env.Now()
 	if now >= c.gossipAt && (speaks || len(c.peers) > 0) {
 		c.gossipAt = now + gossipEvery
@@ -91,7 +91,7 @@ func (c *Core) gossip() time.Duration {
 			if p.unanswered {
 				c.fillIn(to, key, p)
 			}
-			if p.owed || speaks && c.concerns(key) {
+			if p.owed || speaks && c.concerns(key) && (c.isWitness() || to.Role == cluster.Witness) {
 				m := own
 				if c.hears(key) == nil {
 					m.Boot = 0 // so a nonce shows that the link works both ways
@@ -107,10 +107,10 @@ func (c *Core) gossip() time.Duration {
 	return c.gossipAt
 }
 
-// concerns reports whether this node speaks to another unasked. One that is behind the file
-// beside its key asks all that it knows, since it cannot tell which set the shard is in.
+// concerns reports whether this node speaks to another unasked. One that knows of a later
+// file asks all that it knows, since it cannot tell which set the shard is in.
 func (c *Core) concerns(key sig.PublicKey) bool {
-	return c.takesPart(key) || !c.Established() || c.cfg.Member.File.Set() > max(c.file.Set(), c.OrderVersion())
+	return c.takesPart(key) || !c.Established() || c.ahead.Set() > max(c.file.Set(), c.OrderVersion())
 }
 
 // fillIn sends a peer the next hand-over or the order that it lacks.

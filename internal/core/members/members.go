@@ -43,6 +43,8 @@ type Core struct {
 	record record
 	// file is the newest that the shard is known to have reached. The running core has the replica's.
 	file *cluster.File
+	// ahead is the newest file that the node has beside its key or in another shard. It may be no later than file.
+	ahead *cluster.File
 	// established is set once a peer has said that file's set has certified a batch.
 	established bool
 
@@ -61,6 +63,7 @@ type Core struct {
 	clients  map[core.Peer]wire.Hello
 	pupils   []pupil
 	gossipAt time.Duration
+	searchAt time.Duration
 	chase    chase
 	decision decision
 }
@@ -68,7 +71,7 @@ type Core struct {
 // Load reads a node's disk. It blocks.
 func Load(cfg Config) (*Core, error) {
 	c := &Core{
-		cfg: cfg, key: cfg.Member.Credential.Key, file: cfg.Member.File.OfSet(0),
+		cfg: cfg, key: cfg.Member.Credential.Key, file: cfg.Member.File.OfSet(0), ahead: cfg.Member.File,
 		peers: map[sig.PublicKey]*peer{}, clients: map[core.Peer]wire.Hello{},
 	}
 	if err := c.loadRecord(); err != nil {
@@ -129,6 +132,7 @@ func (c *Core) hasSeatIn(f *cluster.File) bool {
 // Start returns the running core.
 func (c *Core) Start(e core.Env) core.Core {
 	c.env = &env{Env: e, clients: c.clients}
+	c.searchAt = e.Now() + searchEvery
 	c.newRoster()
 	c.startCore()
 	if c.isWitness() {
@@ -148,6 +152,7 @@ func (c *Core) Step() time.Duration {
 		}
 		c.collectStop()
 	}
+	c.askCoordinators()
 	if c.mayCross() {
 		next = 0
 	}

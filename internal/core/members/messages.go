@@ -39,7 +39,7 @@ func (c *Core) knows(p core.Peer) bool {
 	case p.Role == cluster.Witness:
 		return p.N < len(f.Shards[c.cfg.Shard].Witnesses)
 	case p.Role == cluster.Coordinator:
-		return p.N < len(f.Coordinators)
+		return c.isWitness() && p.N < len(f.Coordinators)
 	}
 	return true
 }

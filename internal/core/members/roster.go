@@ -13,7 +13,7 @@ import (
 // newRoster numbers the nodes afresh, for a core with another file. Those that were removed stay, so that they can be told.
 func (c *Core) newRoster() {
 	c.met = nil
-	for _, line := range []*cluster.File{c.ordered(), c.file, c.cfg.Member.File} {
+	for _, line := range []*cluster.File{c.ordered(), c.file, c.ahead} {
 		c.met = slices.AppendSeq(c.met, line.Line)
 	}
 	c.setRoster()
@@ -30,10 +30,10 @@ func (c *Core) setRoster() {
 	for _, f := range c.met {
 		r.Add(f, c.cfg.Shard, c.key)
 	}
-	// Until a node has the hand-overs that lead to the file beside its key, that file has the better addresses.
+	// Until a node has the hand-overs that lead to a later file, that file has the better addresses.
 	trusted := []*cluster.File{c.file, c.ordered()}
-	if own := c.cfg.Member.File; own.Set() > c.file.Set() && c.ordered() == nil {
-		trusted = []*cluster.File{own, c.file}
+	if c.ahead.Set() > c.file.Set() && c.ordered() == nil {
+		trusted = []*cluster.File{c.ahead, c.file}
 	}
 	for i, w := range r.Witnesses {
 		if n := slices.IndexFunc(trusted, func(f *cluster.File) bool { return c.lists(f, w.Key) }); n >= 0 {

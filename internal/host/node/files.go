@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"path/filepath"
@@ -50,6 +51,12 @@ func (k *files) follow(ctx context.Context, views []view) {
 			k.warnOnce("cannot listen at its new address", v.file, err)
 		} else if address != "" {
 			k.log.Info("also listening", "address", address)
+		}
+	}
+	newest := slices.MaxFunc(views, func(a, b view) int { return cmp.Compare(a.file.Set(), b.file.Set()) }).file
+	for _, v := range views {
+		if v.file.Set() < newest.Set() {
+			v.shard.loop.Do(func() { v.shard.members.Elsewhere(newest) })
 		}
 	}
 	f := members.Fence(k.saved, working)

@@ -22,10 +22,10 @@ const (
 var errReplaced = errors.New("the peer made a newer link")
 
 // dials says who opens the link. The other side sends over the same link,
-// except that two witnesses have one each way, so that neither needs a rule
+// except that two witnesses or two coordinators have one each way, so that neither needs a rule
 // for dials that cross.
 func dials(from, to cluster.Role) bool {
-	return to == cluster.Witness || to == core.Abroad || to == cluster.Coordinator && from.IsClient() ||
+	return to == cluster.Witness || to == core.Abroad || to == cluster.Coordinator && from != cluster.Witness ||
 		(to == core.Via || to == cluster.Gateway) && from.May(cluster.Reader)
 }
 

@@ -81,6 +81,8 @@ func (l *loop) fenceSoon() {
 		var working []*cluster.File
 		for shard := range uint16(l.w.Shards) {
 			working = append(working, l.Members(shard).Working())
+			reached := l.Members(shard).File()
+			l.post(func() { members.Of(l.core).Elsewhere(reached) })
 		}
 		if f := members.Fence(l.Member.File, working); f != nil {
 			l.w.logf("%s puts version %d beside its key", l.Node, f.Version)

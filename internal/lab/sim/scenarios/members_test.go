@@ -221,3 +221,27 @@ func TestTwoOrdersOfOneVersionAtOnce(t *testing.T) {
 	takesEffect(t, w, w.Fixture)
 	expectValue(t, c, "kept", "before")
 }
+
+func TestACoordinatorIsDownWhileAllItsWitnessesAreReplaced(t *testing.T) {
+	for _, teller := range []string{"the other coordinator", "its own first shard"} {
+		t.Run(teller, func(t *testing.T) {
+			w, c := written(t, sim.Config{Shards: 2})
+			removed, other, away := w.Witnesses, w.Coordinators[0], w.Coordinators[1]
+			alone := teller == "its own first shard"
+			missed := w.Drop(func(p *sim.Packet) bool { return (p.To == away || p.From == away) && (p.Shard == 1 || !alone) })
+			takesEffect(t, w, begin(t, w, w.ChangeWitnesses(3, 4, 5)))
+			name := w.File.Probes()[1]
+			commit(t, hold(t, c, name), "after")
+			for _, n := range removed {
+				n.Kill()
+			}
+			if missed.Remove(); alone {
+				other.Kill()
+			}
+			away.Restart()
+			w.Run(10 * time.Second)
+			other.Kill()
+			expectValue(t, c, name, "after")
+		})
+	}
+}

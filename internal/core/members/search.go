@@ -1,0 +1,38 @@
+package members
+
+import (
+	"time"
+
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+)
+
+// This file finds somebody to tell a node that was down while all the witnesses it knows were replaced.
+
+// A coordinator looks this often whether it hears enough witnesses.
+const searchEvery = 2 * time.Second
+
+// askCoordinators has a coordinator that hears too few witnesses cite its set to the other coordinators.
+// No witness ever dials it, so the new ones could not find it.
+func (c *Core) askCoordinators() {
+	if c.isWitness() || c.env.Now() < c.searchAt {
+		return
+	}
+	c.searchAt = c.env.Now() + searchEvery
+	quorum := c.file.Shards[c.cfg.Shard].Quorum()
+	if c.hearsMajority(c.file) || c.retired() || c.coordinator != nil && c.coordinator.Status().Witnesses >= quorum {
+		return
+	}
+	for n := range c.roster.Coordinators {
+		c.peer(core.Coordinator(n)).owed = true
+	}
+}
+
+// Elsewhere is given a file that another of the node's shards has reached. Until this
+// shard has it too, the node also speaks to that file's nodes. It must be called in the core's turn.
+func (c *Core) Elsewhere(f *cluster.File) {
+	if f.Set() > max(c.file.Set(), c.ahead.Set()) {
+		c.ahead = f
+		c.meet(f)
+	}
+}
