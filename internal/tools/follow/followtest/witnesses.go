@@ -52,6 +52,8 @@ type Disk struct {
 	// Dropped is how many of the first batches they no longer keep.
 	Dropped uint64
 
+	answering sync.Mutex
+	// A slow stand-in may still be answering when the test goes on to change these.
 	mu         sync.Mutex
 	batches    []wire.Logged
 	checkpoint uint64
@@ -80,6 +82,8 @@ type Trouble struct {
 
 // Show makes the log's batches so far the witnesses'.
 func (d *Disk) Show() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	for _, b := range Stretch(d.Log, len(d.batches)+1, len(d.Batches)).Batches {
 		d.batches = append(d.batches, b.Logged)
 	}
@@ -87,6 +91,8 @@ func (d *Disk) Show() {
 
 // Checkpoint saves the state at the log's tip.
 func (d *Disk) Checkpoint() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	d.checkpoint, d.chunks = d.Ledger.Tip().Index, nil
 	_ = d.Ledger.Save(func(chunk []byte) error {
 		d.chunks = append(d.chunks, slices.Clone(chunk))
@@ -120,8 +126,8 @@ func (s standIn) Disconnected(core.Peer) {}
 func (s standIn) Step() time.Duration    { return s.env.Now() + time.Hour }
 
 func (s standIn) Receive(from core.Peer, m wire.Message) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.answering.Lock()
+	defer s.answering.Unlock()
 	if s.Asked != nil {
 		s.Asked(m)
 	}
@@ -134,6 +140,8 @@ func (s standIn) Receive(from core.Peer, m wire.Message) {
 }
 
 func (s standIn) answer(m wire.Message, trouble Trouble) wire.Message {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if trouble.Away {
 		return new(wire.Custody)
 	}

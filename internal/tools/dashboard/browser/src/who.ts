@@ -20,6 +20,7 @@ await visit(url, async (page, faults) => {
   await checkWidths(page, "queue");
   await next("#record");
   await see(page, "#record .answer", label);
+  await see(page, "#record tr", /waits to write/);
   assert.equal(await rows("#record"), 3);
 
   await search(page, "PATIENT");
