@@ -32,3 +32,18 @@ Our timings are poor, since the host took up to 4 cores. A trial build with only
 | that, for writes too | 25, 54 | 49, 93 | 22,000 |
 
 With 2,000 clients on that host, before links were polled, the leader's checks of signatures were overloaded, and a read's p99 was over 600 ms under either rule.
+
+The rule as it is, together with [polled links](polled-links.md), gave the rows marked "now". They had 300,000 records, four processes of clients with a key each, and 4 s at the full rate, in one run each.
+The host took less from them than from the earlier runs, so part of the gain is the host's. We did not time the rule apart from the links.
+
+| p99, in ms | a read to its grant | to its release's answer | a transfer | target |
+|---|---|---|---|---|
+| 250 clients at 120,000, before | 74 | 118 | 113 | |
+| now | 48 | 75 | 68 | 40 |
+| now, and writes wait up to 4 ms | 48 | 75 | 73 | |
+| 2,000 clients at 20,000, before | 614 | 786 | 195 | |
+| now | 34 | 51 | 45 | 30 |
+
+**Both targets are missed.** Letting writes wait gained nothing, and was removed ("Let a crowd's writes wait for company too").
+In both loads the clients take 10 or 11 of the 32 cores and the nodes 14. With 250 clients, a batch's deliveries wake a hundred of them at once, and the load generator itself starts jobs 11 ms late at its p99.
+A batch then takes 8.6 ms to its certificate, though no thread is full. We think that those waves take the nodes' cores, and have not tested that on separate machines.
