@@ -64,6 +64,16 @@ That is half a millisecond in all, so 32 cores carry about 65,000 frames a secon
 A read waits for that twice, which alone reaches a p99 of 60 ms. So that target needs more machines or cheaper frames. Unsigned frames would save about a fifth.
 Letting the clients of one process share a checked certificate would save 8%, but only in the benchmark, since real clients are separate processes.
 
+One run on a quiet host, with a million records and 4 gateways, missed that target by far. Times are the median and the p99 to the acknowledgement, in ms.
+
+| route | grants a second | read | transfer |
+|---|---|---|---|
+| direct | 20,000 | 12, 51 | 12, 45 |
+| gateways | 19,900 | 31, 124 | 31, 119 |
+| gateways | 77,900 | 150, 430 | 104, 406 |
+
+Both runs through gateways kept about 25 cores busy, of which the gateways took 5. On one machine they only add work.
+
 ## What was left out
 
 - **Receipts** do not pass through gateways. After a failover each worker would show its void receipt to five witnesses, on links that it would first have to dial. The gateway's own session keeps the receipts of the same batches.
