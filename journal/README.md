@@ -136,6 +136,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [What a grant costs its client](client-cost.md)
 - [Why users did not get what `bench` showed](threads.md)
 - [What the shorter round gained in all](round-figures.md)
+- [The round is short of processors, not of one stage](short-of-processors.md)
 - [What a replay costs](replay-cost.md)
 - [What keeps a replay above the floor](replay-limit.md)
 - [Rebuilding the replay's data path](replay-rebuilt.md)
