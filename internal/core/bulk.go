@@ -3,7 +3,7 @@ package core
 import "github.com/lockledger/lockledger/internal/protocol/wire"
 
 // Each link has two queues. The control queue sends whole messages. The bulk queue sends pieces, and control messages pass between those.
-// Each queue keeps its own order. So a long transfer on a thin link silences nobody.
+// Each queue keeps its own order, and no bulk message passes an earlier control message. So a long transfer on a thin link silences nobody.
 
 // PieceBytes is the most of a bulk message that is sent between two control messages.
 const PieceBytes = 16<<10 - 4 // with its prefix, one record of TLS

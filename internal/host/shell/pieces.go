@@ -28,11 +28,11 @@ func (q *bulkQueue) add(m wire.Message, size int) {
 	q.waiting, q.bytes = append(q.waiting, m), q.bytes+size
 }
 
-// nextBulk takes the oldest message from the bulk queue, or returns nil.
-func (k *link) nextBulk() wire.Message {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	q := &k.bulk
+// next takes the oldest message. It returns nil if there is none, or if the last still has pieces to go.
+func (q *bulkQueue) next() wire.Message {
+	if q.gone < len(q.encoded) {
+		return nil
+	}
 	if q.leaving = len(q.waiting) > 0; !q.leaving {
 		return nil
 	}
@@ -41,11 +41,11 @@ func (k *link) nextBulk() wire.Message {
 	return m
 }
 
-// writePiece sends the bulk queue's next piece, if it has one.
-func (k *link) writePiece() (err error) {
+// writePiece sends the bulk queue's next piece, if it has one. M is what next has returned.
+func (k *link) writePiece(m wire.Message) (err error) {
 	q, c := &k.bulk, k.conn
 	if q.gone == len(q.encoded) {
-		m, wasBusy := k.nextBulk(), q.encoded != nil
+		wasBusy := q.encoded != nil
 		switch q.encoded, q.gone = nil, 0; {
 		case m == nil && wasBusy:
 			return c.socket.keepUnsent(0)

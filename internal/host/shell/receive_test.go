@@ -94,3 +94,37 @@ func TestAControlMessagePassesBulkOnesWhichKeepTheirOrder(t *testing.T) {
 	}
 	ask(t, c)
 }
+
+func TestNoBulkMessagePassesAnEarlierControlMessage(t *testing.T) {
+	n := newNetwork(t)
+	w := n.serve(n.Witness(0))
+	c, to := n.dial(n.Coordinator(0), core.Witness(0)), core.Coordinator(0)
+	ask(t, c)
+	// sendSlowly keeps the link's writer at a control message, and has the core go on meanwhile.
+	sendSlowly := func(meanwhile func()) {
+		w.env.SendFinished(to, &wire.Response{}, func() {
+			done := make(chan struct{})
+			go w.loop.Do(func() { meanwhile(); close(done) })
+			<-done
+		})
+	}
+	w.loop.Do(func() {
+		w.env.Send(to, &wire.Evidence{Piece: make([]byte, core.PieceBytes)}) // two pieces
+		last := func() {
+			w.env.Send(to, &wire.Hello{})
+			w.env.Send(to, &wire.Fetched{})
+		}
+		sendSlowly(func() { sendSlowly(func() { sendSlowly(last) }) })
+	})
+	for greeted := false; ; {
+		switch must(receive(t, c))(t).(type) {
+		case *wire.Hello:
+			greeted = true
+		case *wire.Fetched:
+			if !greeted {
+				t.Error("the bulk message came first")
+			}
+			return
+		}
+	}
+}
