@@ -3,6 +3,7 @@ package changelog
 import (
 	"bytes"
 	"log/slog"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -160,4 +161,50 @@ func TestSavingEndsWhenNobodyAsksAndAHungDiskTakesBoundedMemory(t *testing.T) {
 	if held := size(w.unsaved) + size(w.pages); held > maxUnsaved+4<<20 {
 		t.Errorf("%d MiB wait for the disk", held>>20)
 	}
+}
+
+func TestAPageThatWaitsForASlowDiskIsNoGap(t *testing.T) {
+	w := start()
+	w.ask(wire.FetchChanges{})
+	for range 20 {
+		w.commit(true, 1<<10, "a")
+	}
+	w.jobs = nil // the disk hangs
+	for batch := range uint64(20) {
+		if m := w.ask(after(batch)); m.Lack != 0 {
+			t.Fatalf("the page after batch %d is lacking, for reason %d", batch, m.Lack)
+		}
+	}
+}
+
+func TestOneLinksQuestionsCrowdOutNoOtherReader(t *testing.T) {
+	w := start()
+	w.commit(true, 1, "a")
+	for range 2 * maxReaders {
+		w.Receive(core.Peer{Role: cluster.Reader, N: 1}, new(after(1<<40)))
+	}
+	if m := w.ask(after(0)); len(m.Page) == 0 {
+		t.Errorf("another reader gets %+v", m)
+	}
+}
+
+// A link limits what waits for a slow reader by the messages' sizes.
+func TestAnAnswerKeepsLittleMoreMemoryThanItsSize(t *testing.T) {
+	w := start()
+	w.ask(wire.FetchChanges{})
+	w.commit(true, 1<<20, "a")
+	end := after(0)
+	end.Offset = 1 << 20
+	var before, now runtime.MemStats
+	var answers []*wire.Changes
+	runtime.GC()
+	runtime.ReadMemStats(&before)
+	for range 64 {
+		answers = append(answers, w.ask(end))
+	}
+	runtime.GC()
+	if runtime.ReadMemStats(&now); now.HeapAlloc > before.HeapAlloc+1<<20 {
+		t.Errorf("%d answers of %d bytes keep %d MiB", len(answers), wire.Size(answers[0]), (now.HeapAlloc-before.HeapAlloc)>>20)
+	}
+	runtime.KeepAlive(answers)
 }

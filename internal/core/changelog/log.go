@@ -122,6 +122,11 @@ func (g *Log) find(after uint64) feed.Page {
 			return p.bytes
 		}
 	}
+	for _, p := range g.unsaved { // which the disk may not have yet
+		if p.after <= after && after < p.last {
+			return p.bytes
+		}
+	}
 	return nil
 }
 

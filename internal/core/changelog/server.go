@@ -13,7 +13,7 @@ import (
 const (
 	// A reader waits this long for a new batch, and then tries another witness. An idle shard makes three in that time.
 	readerPatience = 400 * time.Millisecond
-	// This many questions may wait.
+	// This many questions may wait, one for each link.
 	maxReaders = 1024
 	// One piece of work answers at most this many, which bounds the memory of their pages.
 	readersAtOnce = 16
@@ -77,6 +77,7 @@ func (s *Server) Receive(from core.Peer, m *wire.FetchChanges) {
 			s.told = s.newest().after
 			s.toPeers(&wire.FetchChanges{})
 		}
+		s.readers = slices.DeleteFunc(s.readers, func(r reader) bool { return r.peer == from })
 		if m.Kind == wire.NoPage || len(s.readers) >= maxReaders {
 			s.env.Send(from, s.answer(wire.NotYet))
 			return
@@ -128,7 +129,8 @@ func (s *Server) serve(readers []reader) {
 	})
 }
 
-// fill gives the answer as much of its page as one message holds.
+// fill gives the answer as much of its page as one message holds. It keeps none of the rest,
+// since a link limits what waits for a slow reader by the messages' sizes.
 func (r *reader) fill(store core.ChangeStore) {
 	const perMessage = 4 * core.ChangesPerPage
 	if r.page == nil {
@@ -136,7 +138,8 @@ func (r *reader) fill(store core.ChangeStore) {
 	}
 	page, lack := r.cut()
 	page = page[min(int(r.Offset), len(page)):]
-	r.answer.Lack, r.answer.Page, r.answer.More = lack, page[:min(len(page), perMessage)], len(page) > perMessage
+	r.answer.Lack, r.answer.Page, r.answer.More = lack, slices.Clone(page[:min(len(page), perMessage)]), len(page) > perMessage
+	r.page = nil
 }
 
 // cut makes the reader's page from the one that is kept.

@@ -70,6 +70,7 @@ func (s *Server) sendWanted(c *copier) {
 
 // readFirst returns the replies to the first requests, up to a chunk that has yet to be written. After an error, the last has no bytes.
 func (s *Server) readFirst(wanted []wire.FetchChunk, writing uint64) (replies []*wire.Chunk, _ error) {
+	var packed []byte // has room for a whole chunk, which a short reply must not keep while it waits on its link
 	for size := 0; size < replica.WindowBytes/2 && len(replies) < len(wanted); {
 		m := wanted[len(replies)]
 		chunk, next, err := s.Store.ReadChunk(m.Checkpoint, m.Offset)
@@ -78,7 +79,8 @@ func (s *Server) readFirst(wanted []wire.FetchChunk, writing uint64) (replies []
 		} else if err != nil {
 			return append(replies, &wire.Chunk{FetchChunk: m}), err
 		}
-		replies, size = append(replies, &wire.Chunk{FetchChunk: m, Bytes: s2.Encode(nil, chunk), Next: next}), size+len(chunk)
+		packed = s2.Encode(packed[:cap(packed)], chunk)
+		replies, size = append(replies, &wire.Chunk{FetchChunk: m, Bytes: slices.Clone(packed), Next: next}), size+len(chunk)
 	}
 	return replies, nil
 }

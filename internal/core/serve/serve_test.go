@@ -214,3 +214,12 @@ func TestTimesGoByThePositionInTheirOwnSet(t *testing.T) {
 		}
 	}
 }
+
+// A link limits what waits for a node by the messages' sizes, and a coordinator may ask without reading.
+func TestACompressedChunkKeepsLittleMoreMemoryThanItsSize(t *testing.T) {
+	w := start()
+	w.Chunk(core.Coordinator(0), &wire.FetchChunk{Checkpoint: 1})
+	if b := w.run()[0].(*wire.Chunk).Bytes; cap(b) > 2*len(b) {
+		t.Errorf("%d bytes keep %d", len(b), cap(b))
+	}
+}
