@@ -261,6 +261,17 @@ func TestWorkThatIsLeftRunsInOrderAtTheNextTurn(t *testing.T) {
 	}
 }
 
+func TestAClientsCallNeverTakesTheTurn(t *testing.T) {
+	for _, u := range []urge{byOwner, ifDue} {
+		var in inbox
+		in.init()
+		in.leave(false, 0)
+		if _, mine := in.put(event{task: Func(func() {})}, false, u); mine || in.holder != owner {
+			t.Errorf("with urge %d the turn goes to holder %d, not to the loop's goroutine", u, in.holder)
+		}
+	}
+}
+
 func TestRequestForLogLeavesBeforeItsTurnEnds(t *testing.T) {
 	n := newNetwork(t)
 	source, asker := n.serve(n.Witness(0)), n.start(n.Coordinator(0))
