@@ -58,6 +58,39 @@ func TestRequestsKeepTheirOrderWhenTheirCountWrapsRound(t *testing.T) {
 	}
 }
 
+func TestHowLongABusySessionGathers(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		round   time.Duration
+		last    int // requests in the frame before
+		handOff bool
+		want    time.Duration
+	}{
+		"after a small frame":            {7 * ms, 20, false, ms},
+		"after a large one":              {8 * ms, 1000, false, ms / 2},
+		"for a commit that others await": {8 * ms, 20, true, ms / 2},
+		"on a long path":                 {64 * ms, 20, false, 4 * ms},
+	} {
+		log := lt.New(t, cluster.Generate(1, 3, 1, 1))
+		s := New(&dial{}, Config{Member: log.Client(cluster.Worker, 0), ID: 1, Lease: 5 * time.Second})
+		submit := func(n int) {
+			for range n {
+				s.Submit(&Request{Op: OpOf(lt.Acquire(0, lock.Exclusive, "a")), Watcher: deaf{}})
+			}
+		}
+		s.outbox.pacer.Finished(0, c.round)
+		submit(c.last)
+		s.frame(s.pack())
+		submit(20)
+		holder := s.requests.Get(1)
+		holder.awaited = c.handOff
+		s.Commit(holder, nil)
+		if due, _ := s.due(); due-s.now != c.want {
+			t.Errorf("%s: %v, want %v", name, due-s.now, c.want)
+		}
+	}
+}
+
 func TestSkippedRequestsAreSentOrEnded(t *testing.T) {
 	const ms = time.Millisecond
 	for _, closes := range []bool{false, true} {
