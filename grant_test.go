@@ -16,8 +16,8 @@ import (
 
 // Go rounds an object up to its size class, so one more field would cost every grant 32 bytes.
 func TestAGrantOfOneRecordKeepsToItsSizeClass(t *testing.T) {
-	if size := unsafe.Sizeof(Grant{}) + unsafe.Sizeof(wire.Claim{}) + unsafe.Sizeof(session.Record{}); size > 416 {
-		t.Errorf("it takes %d bytes, want at most 416; put what few grants need behind a pointer", size)
+	if size := unsafe.Sizeof(Grant{}) + unsafe.Sizeof(wire.Claim{}) + unsafe.Sizeof(session.Record{}); size > 384 {
+		t.Errorf("it takes %d bytes, want at most 384; put what few grants need behind a pointer", size)
 	}
 }
 
