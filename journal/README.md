@@ -134,6 +134,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Starts and refills: what they wait for](start-after-a-kill.md)
 - [Catching up, refilling and starting after a burst](after-a-burst.md)
 - [What a grant costs its client](client-cost.md)
+- [A busy client's frames, waits and garbage](client-frames-and-waits.md)
 - [Why users did not get what `bench` showed](threads.md)
 - [What the shorter round gained in all](round-figures.md)
 - [The round is short of processors, not of one stage](short-of-processors.md)
