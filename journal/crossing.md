@@ -18,14 +18,16 @@ Links belong to keys, and follow them to their new numbers. Closing them would h
 
 ## What it takes
 
-These drills ran once each, at 120,000 grants a second with 3 million records, on 32 cores that other work kept at a load of 47 to 85.
+These drills ran twice each, at 120,000 grants a second with 3 million records, on 32 cores that other work kept at a load of 47 to 85 for the first runs, and 108 to 185 for the second.
+The host carried 103,000 to 116,000 a second during the changes. Three more runs on it did not finish within two minutes, and gave no figures.
 
 | change | from handing in until every node has saved the file | longest gap | failed calls, lost locks |
 |---|---|---|---|
-| replace a dead witness, one of five | 13 s | 86 ms | none |
-| grow from five to seven, with one newcomer killed and one paused | 11 s | 55 ms | none |
+| replace a dead witness, one of five | 13 s; 14 s | 86 ms; 99 ms | none |
+| grow from five to seven, with one newcomer killed and one paused | 11 s; 30 s | 55 ms; 145 ms | none |
 
-In the first, the witnesses promised the stop's epoch at 0 ms and had its certificate at 34. They promised the new set's first epoch at 60, and the leader opened it at 64.
+The second runs each missed one of the drill's other targets: a gap of 70 ms against 50 when the old site came back, and 30 s against 20 for growing.
+In the first replacement, the witnesses promised the stop's epoch at 0 ms and had its certificate at 34. They promised the new set's first epoch at 60, and the leader opened it at 64.
 
 ## Choices that the model left open
 
