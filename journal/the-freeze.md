@@ -10,7 +10,8 @@ The [model](models-of-changes.md#the-freeze) gave rules 18 to 21. These were the
 | What does a client get? | `ErrFrozen` at once. It matches `ErrUnavailable`, so existing programs treat it as an outage. | Waiting for the thaw. The first version's commands did that by accident, and would have hung for ever on a sealed cluster. |
 | How are orders numbered? | By a counter that is at least the time in seconds. | A plain counter, which repeats after the owner's directory is restored from a copy. |
 
-Rule 20 has a backup see every shard complete before it copies any, because the model's copies are independent. A real backup is already a consistent cut, which follows each transfer's cites.
+Rule 20 first had a backup see every shard complete before it copies any, because the model's copies were independent. A real backup is already a consistent cut, which follows each transfer's cites.
 So it only checks afterwards that every shard's copy is complete under one and the same order, and says so. Anybody can repeat that check on the file.
+The model now has this form, and keeps its promises. Without the cites it finds half a transfer, even under one order: a shard thaws before the other has stamped the freeze.
 
 `restore` cannot tell a move from a recovery, in which there is no seal to be had. So it demands one only with `--move`.

@@ -77,12 +77,6 @@ func (r *Roster) AdmitsAs(other *Roster) bool {
 	return same(r.File, other.File) && slices.EqualFunc(r.added, other.added, same)
 }
 
-// AdmitsFewer reports whether a file refuses the clients of an owner whose clients an earlier file admits.
-func AdmitsFewer(f, earlier *cluster.File) bool {
-	ended := func(owner sig.PublicKey) bool { return owner != f.Owner && !slices.Contains(f.Issuers, owner) }
-	return f.Set() > earlier.Set() && (ended(earlier.Owner) || slices.ContainsFunc(earlier.Issuers, ended))
-}
-
 // Node returns the server to which a message for p goes.
 func (r *Roster) Node(p Peer) (cluster.Node, bool) {
 	var nodes []cluster.Node

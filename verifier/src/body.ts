@@ -6,7 +6,17 @@ import { climb, leaf, readPath, sha256, verifies } from "./crypto.js";
 import { cosignatureHolds, type Frame, readFrame } from "./frame.js";
 import { readStep } from "./lock.js";
 import { frameRecord, readRef, readWrites } from "./ops.js";
-import { ascend, firstBreak, type Read, type Reader, sessionName, successor, within } from "./reader.js";
+import {
+  ascend,
+  attempt,
+  firstBreak,
+  type Read,
+  type Reader,
+  Refusal,
+  sessionName,
+  successor,
+  within,
+} from "./reader.js";
 
 function readRoll(r: Reader) {
   const [flags, roll] = [r.u8(0, 3), r.list(() => r.u64())];
@@ -94,12 +104,18 @@ export function bodyFault(cluster: Cluster, header: Signed, body: Body): Fault |
   const signedIn = (domain: "notice" | "room") => (n: (typeof notices | typeof room)[number]) =>
     n.shard === shard && cluster.witnessSigned(shard, n.witness, domain, n.signature, n.encoded);
   if (!notices.every(signedIn("notice")) || !room.every(signedIn("room"))) return { charge: "forged-notice" };
-  if (!carried.every((c) => isCertifiedWord(cluster, shard, c))) return { charge: "forged-outcome" };
+  const words = carried.map((c) => attempt(() => isCertifiedWord(cluster, shard, c)));
+  if (words.includes(false)) return { charge: "forged-outcome" };
+  if (settles && settles.certificate.epoch >> 32n > header.epoch >> 32n) return { charge: "false-certificate" };
   if (settles && !cluster.certifies(settles.certificate, shard, settles.position))
     return { charge: "false-certificate" };
   const all = frames.flatMap((frame) => [frame, ...frame.bundled]);
   const forged = all.find((frame) => !isGenuine(cluster, shard, frame));
-  return forged && frameFault("forged-frame", forged, "is the false one");
+  if (forged) return frameFault("forged-frame", forged, "is the false one");
+  // A missing file comes last, or a leader could hide any lie behind an outcome of an unknown set.
+  const unknown = words.find((word) => word instanceof Refusal);
+  if (unknown) throw unknown;
+  return undefined;
 }
 
 const frameFault = (charge: Fault["charge"], frame: Frame, what: string): Fault => ({

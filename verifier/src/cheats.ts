@@ -2,7 +2,7 @@
 // Each function decodes its form, and returns the check to run once the whole piece has decoded.
 import { type Body, bodyFault, readBody, readRest } from "./body.js";
 import type { Charge, Fault } from "./charges.js";
-import { type Cluster, inEpoch, readCertificate, readHeader, readProposal, type Signed } from "./cluster.js";
+import { type Cluster, inEpoch, inEpochOf, readCertificate, readHeader, readProposal, type Signed } from "./cluster.js";
 import { climb, leaf, readPath, sha256 } from "./crypto.js";
 import { checkItem, entryHash, isGrant, judge, readEntry } from "./lock.js";
 import { continues, type Part, readPart } from "./part.js";
@@ -14,7 +14,7 @@ const oneLog = (a: Signed, b: Signed) => a.shard === b.shard && a.epoch === b.ep
 
 export function fork(r: Reader): Cheat {
   const [a, b] = [readHeader(r), readHeader(r)];
-  return inEpoch(a.epoch, (cluster) => {
+  return inEpochOf(a, (cluster) => {
     const [digestA, digestB] = [cluster.headerDigest(a), cluster.headerDigest(b)];
     const twins = a.index === b.index && digestA.compare(digestB) < 0;
     const orphan = b.index === a.index + 1n && !b.prev.equals(digestA);
@@ -36,7 +36,7 @@ export function badDelivery(r: Reader): Cheat {
     span: r.encoded(() => ({ count: r.list(() => r.bytes().length).length })).encoded,
   }));
   const [signedPath, signature] = [readPath(r), r.sig()];
-  return inEpoch(header.epoch, (cluster) => {
+  return inEpochOf(header, (cluster) => {
     const signed = cluster.signed(header.leader, "deliveries", signature, climb(leaf(encoded), signedPath));
     must(cluster.coordinator(header.leader) && signed, "unsigned", "no coordinator signed the delivery");
 
@@ -68,7 +68,7 @@ function entryFault(parts: Part[]): Fault | undefined {
 
 export function badBatch(r: Reader): Cheat {
   const batch = readBatch(r);
-  return inEpoch(batch.header.epoch, (cluster) => {
+  return inEpochOf(batch.header, (cluster) => {
     const fault = bodyFault(cluster, batch.header, signedBody(cluster, batch));
     must(fault, "no-cheat", "nothing is wrong with the batch's body");
     return { ...fault, header: batch.header };
@@ -77,7 +77,7 @@ export function badBatch(r: Reader): Cheat {
 
 export function badGrant(r: Reader): Cheat {
   const [batch, before, name, value] = [readBatch(r), readEntry(r), r.bytes(1, 256), r.hash()];
-  return inEpoch(batch.header.epoch, (cluster) => {
+  return inEpochOf(batch.header, (cluster) => {
     const { grants } = signedBody(cluster, batch);
     must(sha256(value, name).equals(before.after.content), "unsigned", "the entry is not one of that record");
     const hash = entryHash(before);

@@ -60,9 +60,16 @@ export class Cluster {
 
   /** The file by which an epoch is judged. */
   at(epoch: bigint): Cluster {
-    const file = this.format > 1 ? this.sets.get(epoch >> 32n) : this;
+    const file = this.format > 1 && this.sets.size > 0 ? this.sets.get(epoch >> 32n) : this;
     must(file, "file", `it needs version ${epoch >> 32n} of the cluster file, which this one does not include`);
     return file;
+  }
+
+  /** The first file as the judge of every epoch, for what was signed before epochs named sets. */
+  beforeSets(): Cluster {
+    const first = this.inFormat(this.format);
+    first.sets.clear();
+    return first;
   }
 
   inFormat(format: number): Cluster {
@@ -113,6 +120,7 @@ export class Cluster {
   }
 
   certifies({ epoch, signers }: Certificate, shard: number, position: Position): boolean {
+    if (epoch >> 32n !== position.epoch >> 32n) return false;
     const file = this.at(epoch);
     return (
       signers.length >= file.quorum(shard) &&
@@ -136,3 +144,9 @@ export const inEpoch =
   <T>(epoch: bigint, check: (cluster: Cluster) => T) =>
   (cluster: Cluster): T =>
     check(cluster.at(epoch));
+
+/** The same for an epoch that the accused has chosen in a header. Before rules 3 it named no set. */
+export const inEpochOf =
+  <T>({ epoch, rules = 3 }: { epoch: bigint; rules?: number | undefined }, check: (cluster: Cluster) => T) =>
+  (cluster: Cluster): T =>
+    check(rules < 3 ? cluster.beforeSets() : cluster.at(epoch));

@@ -1,7 +1,7 @@
 // A piece of evidence and its verdict, with the forms that rest on somebody's word: findings, reports and delay records.
 import { chargeNumbered, charges, type Fault } from "./charges.js";
 import { badBatch, badDelivery, badGrant, badProposal, type Cheat, fork, misfit, rivalProposals } from "./cheats.js";
-import { type Cluster, inEpoch, readHeader, type Signed } from "./cluster.js";
+import { type Cluster, inEpoch, inEpochOf, readHeader, type Signed } from "./cluster.js";
 import { zeroHash } from "./crypto.js";
 import { readClientRole, readExcerpt, sessionOf } from "./frame.js";
 import { ascend, decode, hex, int, isZero, must, type Read, type Reader, sessionName } from "./reader.js";
@@ -83,7 +83,7 @@ function report(r: Reader): Check {
     particulars: readParticulars(r),
     received: r.bytes(0, 64 << 10),
   }));
-  return inEpoch(accusation.epoch, (cluster) => {
+  return inEpochOf({ epoch: accusation.epoch, rules: particulars.header?.rules }, (cluster) => {
     const signed = cluster.enrolled(worker, role, enrolment) && cluster.signed(worker, "report", signature, encoded);
     must(signed && bearsOn(cluster, particulars, accusation), "unsigned", "no enrolled client reported this");
     return verdict(

@@ -57,7 +57,7 @@ func (a *Accuser) Refused(proposed *wire.Proposed, b *wire.Batch, fault error) {
 	if b.Header.Leaderless() {
 		return
 	}
-	if b.Header.Epoch.Set() != a.File.Set() || errors.Is(fault, verify.ErrUnknownSet) {
+	if b.Header.Epoch.Set() != a.File.Set() {
 		return // only the file of its epoch can judge it
 	}
 	looks := &a.looks[a.File.Coordinator(b.Header.Leader)]
@@ -87,7 +87,7 @@ func (a *Accuser) Refused(proposed *wire.Proposed, b *wire.Batch, fault error) {
 		}
 		if proof != nil {
 			a.Custody.Keep(proof)
-		} else {
+		} else if !errors.Is(fault, verify.ErrUnknownSet) {
 			a.testify(charge, &b.Header)
 		}
 	})

@@ -35,3 +35,25 @@ func (l *Ledger) enterSet(file *cluster.File, body *wire.Body) {
 		l.stop = uint64(l.work.index)
 	}
 }
+
+// barUnenrolled bars the sessions whose certificates the file no longer accepts, and returns them.
+// Closing their links is not enough, since a leader or a gateway can still bring their frames.
+func (l *Ledger) barUnenrolled() (barred []*session) {
+	enrolled := map[cluster.Credential]bool{}
+	unenrolled := map[*session]bool{}
+	for _, s := range l.sessions {
+		c := cluster.Credential{Key: s.key, Role: s.start.Role, Signature: s.start.Enrolment}
+		if _, checked := enrolled[c]; !checked {
+			enrolled[c] = l.file.Enrolled(c)
+		}
+		if !enrolled[c] && !s.evicted {
+			unenrolled[s] = true
+		}
+	}
+	barred = byID(unenrolled)
+	for _, s := range barred {
+		l.touch(s)
+		s.evicted = true
+	}
+	return barred
+}

@@ -67,7 +67,7 @@ func (c *Core) drained() bool {
 // takeFile starts the first core under the newest file.
 func (c *Core) takeFile() {
 	r := c.replica
-	c.crossing.fewerIssuers = c.crossing.fewerIssuers || core.AdmitsFewer(c.file, r.File)
+	c.crossing.fewerIssuers = c.crossing.fewerIssuers || c.file.AdmitsFewer(r.File)
 	r.Member, r.File = c.member(), c.file
 	r.Ledger.Learn(c.file)
 	c.newRoster()

@@ -127,7 +127,7 @@ func (c *Core) sources() (sources []learner.Source) {
 		return nil
 	}
 	for n, node := range c.roster.Witnesses {
-		if p := c.hears(node.Key); p != nil && (c.lists(c.file, node.Key) || !c.Established()) {
+		if p := c.hears(node.Key); p != nil && (c.lists(c.file, node.Key) || c.lists(c.Working(), node.Key)) {
 			sources = append(sources, learner.Source{Peer: core.Witness(n), Tip: p.Tip})
 		}
 	}

@@ -15,10 +15,10 @@ func (c *Core) Receive(from core.Peer, m wire.Message) {
 	case cluster.Witness, cluster.Coordinator:
 		c.fromServer(from, m)
 	case core.Abroad:
-		if o, ok := m.(*wire.Order); ok {
-			c.receiveOrder(o)
-		} else {
+		if o, ok := m.(*wire.Order); !ok {
 			c.pass(from, m)
+		} else if c.cfg.Shard != 0 {
+			c.receiveOrder(o)
 		}
 	default:
 		c.fromClient(from, m)
@@ -54,8 +54,8 @@ func (c *Core) fromServer(from core.Peer, m wire.Message) {
 		c.receiveReadiness(from, m)
 		return
 	case *wire.Order:
-		// A new coordinator has the order in its profile, and it is not for a provider to hand that in.
-		if from.Role == cluster.Witness {
+		// A new coordinator has the order in its profile, and it is not for a provider or a removed site to hand that in.
+		if node, _ := c.roster.Node(from); from.Role == cluster.Witness && c.takesPart(node.Key) {
 			c.receiveOrder(m)
 		}
 		return

@@ -87,7 +87,11 @@ func (w *Witness) enoughForStop() []wire.ViewChange {
 
 // receiveLeaderless takes a proposal from a witness.
 func (w *Witness) receiveLeaderless(m *wire.Proposed) {
-	if e := m.Proposal.Epoch; w.standing.Standing != wire.Resuming && (e > w.promise() || e == w.promise() && !w.epoch.opened) {
+	h := m.Proposal.Header()
+	if !h.Leaderless() || h.Shard != w.Shard || w.standing.Standing == wire.Resuming {
+		return
+	}
+	if h.Epoch > w.promise() || h.Epoch == w.promise() && !w.epoch.opened {
 		w.receiveNewView(w.newPending(m))
 	}
 }

@@ -23,7 +23,7 @@ var (
 // If the file ends some owner's certificates, every client's link breaks, so that each is checked again.
 func (e *env) SetRoster(r *core.Roster) {
 	l, links := (*Loop)(e), e.links
-	readmit := core.AdmitsFewer(r.File, l.roster.Swap(r).File)
+	readmit := r.File.AdmitsFewer(l.roster.Swap(r).File)
 	l.links = make(map[linkID]*link, len(links))
 	clear(l.retries)
 	for _, k := range links {

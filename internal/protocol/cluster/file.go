@@ -39,6 +39,7 @@ type File struct {
 	Hasty bool `json:"-"`
 
 	newest *File    // see OfSet
+	alone  bool     // see BeforeSets
 	signed sig.Hash // the Digest, as of Sign or Parse
 }
 

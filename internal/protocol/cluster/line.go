@@ -54,7 +54,7 @@ func (f *File) Line(yield func(*File) bool) {
 // OfSet returns the file of a set, or nil if the line lacks it. The result can
 // still find the later files, since other shards may have gone on to those.
 func (f *File) OfSet(set uint32) *File {
-	if f.Set() == set {
+	if f.Set() == set || f.alone {
 		return f
 	}
 	newest := f.Newest()
@@ -74,6 +74,13 @@ func (f *File) OfSet(set uint32) *File {
 
 // At returns the file by which an epoch's batches are judged, or nil if the line lacks it.
 func (f *File) At(e Epoch) *File { return f.OfSet(e.Set()) }
+
+// BeforeSets returns the first file as the judge of every epoch. It is for what was signed before epochs named sets.
+func (f *File) BeforeSets() *File {
+	first := *f.OfSet(0)
+	first.alone = true
+	return &first
+}
 
 // standsFor reports whether f is g, or a later version of the same first file.
 func (f *File) standsFor(g *File) bool {
@@ -146,6 +153,12 @@ func (f *File) Owners() (owners []sig.PublicKey) {
 		}
 	}
 	return owners
+}
+
+// AdmitsFewer reports whether f refuses the clients of an owner whose clients an earlier file admits.
+func (f *File) AdmitsFewer(earlier *File) bool {
+	ended := func(owner sig.PublicKey) bool { return owner != f.Owner && !slices.Contains(f.Issuers, owner) }
+	return f.Set() > earlier.Set() && (ended(earlier.Owner) || slices.ContainsFunc(earlier.Issuers, ended))
 }
 
 // NameOf returns the name under which the line last listed a key, or "".

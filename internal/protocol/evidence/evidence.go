@@ -88,6 +88,9 @@ func Check(f *cluster.File, b []byte) (*Verdict, error) {
 	if p.cluster != f.ID {
 		return nil, verify.ErrCluster
 	}
+	if h := releasedHeader(p.exhibit); h != nil && h.Rules < rulesWithSets {
+		f = f.BeforeSets()
+	}
 	f, err := verify.FileAt(f, p.exhibit.epoch())
 	if err != nil {
 		return nil, err
@@ -98,6 +101,26 @@ func Check(f *cluster.File, b []byte) (*Verdict, error) {
 	}
 	v.Piece, v.Exhibit = b, p.exhibit
 	return v, nil
+}
+
+// Under earlier rules the high bits of an epoch meant nothing, and a cheat could sign any.
+const rulesWithSets = 3
+
+// releasedHeader returns the header that gives an exhibit its epoch, if the form is older than sets and the accused chose that epoch.
+func releasedHeader(e Exhibit) *wire.Header {
+	switch e := e.(type) {
+	case *Fork:
+		return &e.First
+	case *BadDelivery:
+		return &e.Header
+	case *BadBatch:
+		return &e.Header
+	case *BadGrant:
+		return &e.Batch.Header
+	case *Report:
+		return e.Header
+	}
+	return nil
 }
 
 // Make encodes and checks an exhibit, so that nobody passes on one that would not verify.

@@ -57,7 +57,21 @@ func changes(t *testing.T) []piece {
 	noticed, noticing := batch(wire.Body{Notices: []wire.Notice{stale}})
 	ahead := log.Settle(log.Ledger.Tip())
 	ahead.Certificate.Epoch = cluster.FirstEpoch(9)
-	unknown, _ := batch(wire.Body{Settles: ahead})
+	unknown, settling := batch(wire.Body{Settles: ahead})
+	signed := func(h wire.Header, body wire.Body) (*evidence.BadBatch, wire.Header) {
+		h.Body = body.Hash()
+		h.Signature = x.Coordinator(0).Key.Sign(h.Digest(id))
+		return &evidence.BadBatch{Batch: wire.Batch{Header: h, Body: encode(&body)}}, h
+	}
+	word := wire.Carried{Certificate: ahead.Certificate}
+	word.Headers = []wire.Header{{Rules: wire.Rules, Shard: 1, Epoch: word.Certificate.Epoch, Root: word.Path.Root(word.Parcel.Leaf())}}
+	carrying, _ := signed(settling, wire.Body{Carried: []wire.Carried{word}})
+	forged := oldWorker(3)
+	forged[0].Signature[0]++
+	hidden, hiding := signed(settling, wire.Body{Carried: []wire.Carried{word}, Frames: forged})
+	early := settling
+	early.Rules, early.Epoch = 2, 1<<40
+	high, early := signed(early, wire.Body{Frames: forged})
 	handOver := log.HandOver(retired)
 	stop := &evidence.BadBatch{Batch: wire.Batch{Header: handOver.Header, Body: encode(handOver.Body())}}
 	late, stamping := batch(wire.Body{Frames: oldWorker(2)})
@@ -66,7 +80,11 @@ func changes(t *testing.T) []piece {
 		fails("an honest batch of a later set", honest, "no-cheat").in("retired"),
 		fails("the same, without its file", honest, "file"),
 		fails("a stop", stop, "no-cheat").in("retired"),
-		fails("a certificate of an unknown set", unknown, "file").in("retired"),
+		proves("a certificate of an unknown set", unknown, settling, evidence.FalseCertificate, "").in("retired"),
+		fails("an outcome of an unknown set", carrying, "file").in("retired"),
+		proves("a forged frame beside that outcome", hidden, hiding, evidence.ForgedFrame, "").in("retired"),
+		proves("a high epoch under rules 2", high, early, evidence.ForgedFrame, ""),
+		proves("the same, under a changed file", high, early, evidence.ForgedFrame, "").in("retired"),
 		proves("a notice for an earlier set", noticed, noticing, evidence.ForgedNotice, "").in("retired"),
 		proves("a worker of a retired key", late, stamping, evidence.ForgedFrame, "").in("retired"),
 	}

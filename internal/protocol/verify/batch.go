@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -48,10 +49,11 @@ func bodyNamed(hash sig.Hash, encoded []byte) (*wire.Body, error) {
 
 // Batch checks everything about a body that does not depend on the log.
 func Batch(f *cluster.File, h *wire.Header, body *wire.Body) error {
-	if err := Statements(f, h, body); err != nil {
-		return err
+	err := Statements(f, h, body)
+	if at := f.At(h.Epoch); at != nil && (err == nil || errors.Is(err, ErrUnknownSet)) {
+		return cmp.Or(AllFrames(at, h.Shard, body.Frames), err)
 	}
-	return AllFrames(f.At(h.Epoch), h.Shard, body.Frames)
+	return err
 }
 
 // Statements is Batch without the frames' signatures, which a caller may want
@@ -79,15 +81,23 @@ func Statements(f *cluster.File, h *wire.Header, body *wire.Body) error {
 			return ErrNotice
 		}
 	}
+	// Only another shard's outcome can be of a later set. That comes last, or a leader could hide any lie behind one.
+	var unknown error
 	for i := range body.Carried {
-		if err := Carried(f, h.Shard, &body.Carried[i]); err != nil {
+		if err := Carried(f, h.Shard, &body.Carried[i]); errors.Is(err, ErrUnknownSet) {
+			unknown = err
+		} else if err != nil {
 			return err
 		}
 	}
-	if s := body.Settles; s != nil {
-		return Certificate(f, h.Shard, s.Position, &s.Certificate)
+	s := body.Settles
+	switch {
+	case s == nil:
+		return unknown
+	case s.Certificate.Epoch.Set() > h.Epoch.Set():
+		return fmt.Errorf("%w: it is of a later set than the batch that holds it", ErrCertificate)
 	}
-	return nil
+	return cmp.Or(Certificate(f, h.Shard, s.Position, &s.Certificate), unknown)
 }
 
 // AllFrames checks that Frames accepts every one.

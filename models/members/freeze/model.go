@@ -12,8 +12,7 @@ const (
 	letsFinish   explore.Rule = "it still takes commits, releases and other shards' outcomes"
 	waitsForJobs explore.Rule = "a freeze is complete only when no ticket is open"
 	waitsForPins explore.Rule = "an orphan counts as a ticket"
-	allFirst     explore.Rule = "the copying starts only once every shard is complete"
-	sameOrder    explore.Rule = "each shard is copied under the very order that was complete"
+	followsCites explore.Rule = "the copies form a cut, which has every batch that a transfer in it cites"
 	numbersRise  explore.Rule = "orders' numbers rise"
 	sealStays    explore.Rule = "no order follows a seal"
 	firstSeals   explore.Rule = "the other shards are sealed by the first shard's seal, whatever their numbers"
@@ -65,11 +64,12 @@ type state struct {
 	signed uint8
 
 	// The backup's command.
-	complete [shards]uint8 // the order under which it has seen each shard complete
-	copied   [shards]bool
-	sawSeal  [shards]bool
-	backup   [shards]writes
-	moved    bool
+	under   [shards]uint8 // the order under which each copy is complete
+	hasPin  bool          // the second copy has the grant of the pin
+	copied  [shards]bool
+	sawSeal [shards]bool
+	backup  [shards]writes
+	moved   bool
 }
 
 type scene struct{ orders uint8 }
@@ -92,7 +92,7 @@ func (n scene) model(e *explore.Mover[state]) {
 		quiet = quiet && !sh.job.open() && !sh.leg.open()
 	}
 	m.transfer()
-	if now.copied == [shards]bool{true, true} && (now.sawSeal == now.copied || !m.Keeps(moveIsSealed)) {
+	if m.accepted(now) && (now.sawSeal == now.copied || !m.Keeps(moveIsSealed)) {
 		m.step(m.May, func(s *state) { s.moved = true; m.Reach("a transfer is moved", s.backup[1].leg) }, "the new cluster starts")
 	}
 	m.Done(quiet && (now.shards[0].mode == sealed) == (now.shards[1].mode == sealed))
@@ -101,7 +101,7 @@ func (n scene) model(e *explore.Mover[state]) {
 func (m mover) step(offer func(func(*state), string, ...any), change func(*state), format string, args ...any) {
 	offer(func(s *state) {
 		change(s)
-		m.Require(whole, s.copied != [shards]bool{true, true} || s.backup[0].leg == s.backup[1].leg)
+		m.Require(whole, !m.accepted(s) || s.backup[0].leg == s.backup[1].leg)
 		for i, sh := range s.shards {
 			m.Require(oneLive, !s.moved || sh.writes() == s.backup[i] && !sh.job.open() && !sh.leg.open())
 		}
@@ -178,11 +178,18 @@ func (m mover) copy(i int) {
 	now := &m.Now
 	sh := now.shards[i]
 	busy := (sh.job == held || sh.leg == held) && m.Keeps(waitsForJobs) || sh.leg == orphan && m.Keeps(waitsForPins)
-	switch {
-	case sh.mode == thawed || busy || now.copied[i]:
-	case now.complete[i] == 0:
-		m.May(func(s *state) { s.complete[i] = sh.order }, "shard %d is seen complete under order %d", i, sh.order)
-	case (now.complete[1-i] != 0 || !m.Keeps(allFirst)) && (now.complete[i] == sh.order || !m.Keeps(sameOrder)):
-		m.step(m.May, func(s *state) { s.copied[i], s.sawSeal[i], s.backup[i] = true, sh.mode == sealed, sh.writes() }, "shard %d is copied", i)
+	if sh.mode == thawed || busy || now.copied[i] {
+		return
 	}
+	m.step(m.May, func(s *state) {
+		s.copied[i], s.under[i], s.sawSeal[i], s.backup[i] = true, sh.order, sh.mode == sealed, sh.writes()
+		s.hasPin = s.hasPin || i == 1 && sh.leg != unmade
+	}, "shard %d is copied under order %d", i, sh.order)
+}
+
+// accepted is the check on the finished copies. A home's commit cites its pin's grant, and the pin's write cites that commit.
+func (m mover) accepted(s *state) bool {
+	home, pin := s.backup[0].leg, s.backup[1].leg
+	cut := (!home || s.hasPin) && (!pin || home)
+	return s.copied == [shards]bool{true, true} && s.under[0] == s.under[1] && (cut || !m.Keeps(followsCites))
 }

@@ -18,9 +18,9 @@ func TestPromisesHold(t *testing.T) {
 func TestEachSafeguardIsNeeded(t *testing.T) {
 	for rule, promise := range map[explore.Rule]explore.Promise{
 		refusesNew: oneLive, refusesPins: oneLive, letsFinish: explore.Progress, waitsForJobs: oneLive, waitsForPins: whole,
-		allFirst: whole, numbersRise: noReplay, sealStays: oneLive, firstSeals: explore.Progress, moveIsSealed: oneLive,
+		numbersRise: noReplay, sealStays: oneLive, firstSeals: explore.Progress, moveIsSealed: oneLive,
 	} {
 		explore.Needs(t, rule, small, promise)
 	}
-	explore.Needs(t, sameOrder, scene{orders: 3}.model, whole)
+	explore.Needs(t, followsCites, scene{orders: 3}.model, whole)
 }
