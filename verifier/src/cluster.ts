@@ -149,4 +149,4 @@ export const inEpoch =
 export const inEpochOf =
   <T>({ epoch, rules = 3 }: { epoch: bigint; rules?: number | undefined }, check: (cluster: Cluster) => T) =>
   (cluster: Cluster): T =>
-    check(rules < 3 ? cluster.beforeSets() : cluster.at(epoch));
+    check(rules < 3 && !cluster.sets.get(epoch >> 32n)?.setId ? cluster.beforeSets() : cluster.at(epoch));

@@ -88,7 +88,8 @@ func Check(f *cluster.File, b []byte) (*Verdict, error) {
 	if p.cluster != f.ID {
 		return nil, verify.ErrCluster
 	}
-	if h := releasedHeader(p.exhibit); h != nil && h.Rules < rulesWithSets {
+	// Under earlier rules the high bits of an epoch meant nothing, and a cheat could sign any. One in a later set cannot plead those rules.
+	if h := releasedHeader(p.exhibit); h != nil && !wire.Sets.In(h.Rules) && (h.Epoch.Set() == 0 || f.At(h.Epoch) == nil) {
 		f = f.BeforeSets()
 	}
 	f, err := verify.FileAt(f, p.exhibit.epoch())
@@ -102,9 +103,6 @@ func Check(f *cluster.File, b []byte) (*Verdict, error) {
 	v.Piece, v.Exhibit = b, p.exhibit
 	return v, nil
 }
-
-// Under earlier rules the high bits of an epoch meant nothing, and a cheat could sign any.
-const rulesWithSets = 3
 
 // releasedHeader returns the header that gives an exhibit its epoch, if the form is older than sets and the accused chose that epoch.
 func releasedHeader(e Exhibit) *wire.Header {

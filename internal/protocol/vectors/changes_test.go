@@ -75,6 +75,9 @@ func changes(t *testing.T) []piece {
 	handOver := log.HandOver(retired)
 	stop := &evidence.BadBatch{Batch: wire.Batch{Header: handOver.Header, Body: encode(handOver.Body())}}
 	late, stamping := batch(wire.Body{Frames: oldWorker(2)})
+	posing := stamping
+	posing.Rules = 2
+	posed, posing := signed(posing, wire.Body{Frames: oldWorker(4)})
 
 	all := []piece{
 		fails("an honest batch of a later set", honest, "no-cheat").in("retired"),
@@ -87,6 +90,7 @@ func changes(t *testing.T) []piece {
 		proves("the same, under a changed file", high, early, evidence.ForgedFrame, "").in("retired"),
 		proves("a notice for an earlier set", noticed, noticing, evidence.ForgedNotice, "").in("retired"),
 		proves("a worker of a retired key", late, stamping, evidence.ForgedFrame, "").in("retired"),
+		proves("the same, in a header of rules 2", posed, posing, evidence.ForgedFrame, "").in("retired"),
 	}
 	for _, old := range [][]piece{forks(), findings(), reports(), delays()} {
 		for _, p := range old {

@@ -91,6 +91,8 @@ const (
 	// Successors refuses a revocation unless it names a coordinator that is left. It ends OperatorsRevocationLock.
 	Successors Feature = 3
 
+	// Sets has each epoch name a cluster file. One that retires an owner's key bars the sessions that it enrolled.
+	Sets Feature = 3
 	// Freezes adds the owner's orders to freeze, thaw and seal.
 	Freezes Feature = 3
 	// Gateways runs the frames in a gateway's bundles, and lets a session name the gateway that gets its parts.
