@@ -7,6 +7,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -31,6 +32,7 @@ func TestAnUnknownSetHidesNoLie(t *testing.T) {
 	for name, body := range map[string]*wire.Body{
 		"in a certificate":        {Settles: &wire.Settlement{Certificate: unknown}},
 		"in the settled batch":    {Settles: &wire.Settlement{Position: wire.Position{Epoch: unknown.Epoch}, Certificate: unknown}},
+		"in an outcome alone":     {Carried: []wire.Carried{parcel}},
 		"in an outcome beside it": {Settles: new(wire.Settlement), Carried: []wire.Carried{parcel}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -41,7 +43,9 @@ func TestAnUnknownSetHidesNoLie(t *testing.T) {
 			tip := w.Witnesses[0].Witness(0).Ledger.Tip()
 			signAndSend(w, leader, wire.Header{Rules: wire.Rules, Epoch: tip.Epoch, Index: tip.Index + 9, Leader: leader.Member.Credential.Key}, body)
 			w.Run(time.Second)
-			if cheats := w.Witnesses[0].Witness(0).Status().Cheats; !slices.Equal(cheats, []string{leader.Name}) {
+			if cheats := w.Witnesses[0].Witness(0).Status().Cheats; body.Settles == nil {
+				knownbug.Shows(t, "unknown-set-hides-a-lie", len(cheats) == 0, "an outcome of a set that never existed leaves no evidence")
+			} else if !slices.Equal(cheats, []string{leader.Name}) {
 				t.Errorf("there is evidence against %v", cheats)
 			}
 		})
