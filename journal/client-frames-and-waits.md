@@ -1,7 +1,7 @@
 # A busy client's frames, waits and garbage
 
 In the burst the load took about 9 cores, at 22 to 25 µs and 1.1 KB of garbage a grant. We set out to halve that garbage and to cut the time.
-**We missed: a read's garbage fell by a tenth, and a grant's time by about as much.** The burst's p99 gained more than that.
+**We missed: a read's garbage fell by a tenth, and a grant's time by less.** In short trials the burst's p99 gained more than that.
 
 ## Where it goes
 
@@ -32,7 +32,7 @@ at 120,000 grants a second and 10 at 400,000. So over half of its time in the bu
 A commit of two records stayed at about 2,300 bytes, and makes two more objects. New fields had taken the grant to 448 bytes unnoticed, so a test now holds its size.
 
 The rest ran on a quiet 32-core machine, with a million records and 2 s for each rate. There were only two runs of each, and one with the default collector. Times are a transfer's, in ms.
-The last two rows are trials on top of the second, each without the other.
+The last two rows are trials on top of the second, each without the other. So both include the waits that we then removed.
 
 | | p99 at 120,000 | the load's µs a grant there | p99 in the burst | µs there | the burst's p50 and p99 with the default collector |
 |---|---|---|---|---|---|
