@@ -9,7 +9,10 @@ It goes at the decision, as in a cut. The reader looks ahead in the pins' shards
 A shard's batch is delivered only after the batches that it cites. The cites exist for backups, and they also order each record's writes: a decision cites its pins' grants, and a pin's write cites the decision.
 
 The first plan was one order of all shards for every reader, so that a cursor could be a cut and a count. That needs a common clock or a fixed rota, and either makes a busy shard wait up to 125 ms for an idle one.
-A cursor now names the shard whose batch it is inside (`CUT.N-S`), so readers may interleave shards as their pages come.
+A cursor now names the shard whose batch it is inside (`N-S.CUT`), so readers may interleave shards as their pages come.
+
+That place first stood behind the cut. But `CUT.12-1` without its last two characters was then a valid cursor in another shard, and its reader would have skipped that shard's next 12 steps without an error.
+A narrow database column does just that. A checksum would have caught it, but not the loss of the whole suffix, since a bare cut must stay valid. With the place in front, every shortened cursor ends in half a digest or lacks a shard.
 
 ## Knowing which pin to wait for
 

@@ -85,7 +85,7 @@ func (r Reader) Read(ctx context.Context, after feed.Cursor) (end feed.Cursor, e
 			return end, err
 		}
 	} else if n := len(after.Cut.Shards); n != r.Source.Shards() {
-		return after, fmt.Errorf("%w: its shards are %d, and the cluster's %d", ErrOtherHistory, n, r.Source.Shards())
+		return after, fmt.Errorf("%w, or it was not copied whole: its shards are %d, and the cluster's %d", ErrOtherHistory, n, r.Source.Shards())
 	}
 	return r.run(ctx, after)
 }

@@ -7,7 +7,8 @@ import (
 )
 
 // Cursor is a place in the feed: a cut, and how far one shard's next batch has been delivered.
-// Its text is the cut's alone, or CUT.N after step N of the first shard's next batch, or CUT.N-S for shard S.
+// Its text is the cut's alone, or N.CUT after step N of the first shard's next batch, or N-S.CUT for shard S.
+// The cut comes last because its end can be checked, so a cursor that is cut short never names another place.
 type Cursor struct {
 	Cut   CutID
 	Step  uint32 // zero if the cursor is the cut itself
@@ -25,14 +26,17 @@ func Inside(cut string, shard uint16, step uint32) string {
 	case step == 0:
 		return cut
 	case shard == 0:
-		return cut + "." + strconv.Itoa(int(step))
+		return strconv.Itoa(int(step)) + "." + cut
 	}
-	return cut + "." + strconv.Itoa(int(step)) + "-" + strconv.Itoa(int(shard))
+	return strconv.Itoa(int(step)) + "-" + strconv.Itoa(int(shard)) + "." + cut
 }
 
 // UnmarshalText takes only what String gives.
 func (c *Cursor) UnmarshalText(text []byte) error {
-	cut, place, _ := strings.Cut(string(text), ".")
+	place, cut, inside := strings.Cut(string(text), ".")
+	if !inside {
+		place, cut = "", place
+	}
 	first, second, _ := strings.Cut(place, "-")
 	step, _ := strconv.ParseUint(first, 10, 32)
 	shard, _ := strconv.ParseUint(second, 10, 16)
