@@ -180,8 +180,12 @@ func TestAnOrderCanBeWithdrawnOrRefused(t *testing.T) {
 	r.refuses("members submit --profile @worker @stuck/order.json", "only an operator")
 	r.run("members submit --no-wait --profile @operator @stuck/order.json")
 	r.says("members --profile @reader", "never does not answer")
+	r.refuses("members record --owner @owner @stuck/order.json", "may not have taken effect")
 	r.run("members withdraw --owner @owner --out @withdrawal")
 	r.enact("owner", "withdrawal")
+	if out := r.run("status --profile @reader"); !regexp.MustCompile(`needs 2 +3\.\d+ `).MatchString(out) {
+		t.Errorf("the epoch does not start with the file's version:\n%s", out)
+	}
 	r.refuses("members submit --profile @operator @stuck/order.json", "version 3 is already in force")
 
 	r.run("members change --owner @owner --out @quick --tolerance 9ms")
@@ -222,6 +226,7 @@ func TestTheOwnersKeyIsReplacedAndThenRetired(t *testing.T) {
 	must(t, os.Remove(r.path("operator/cert.pem")))
 	r.run("enrol --owner @heir --role operator --out @operator --key " + operator.Public().String())
 	running := open(r.ctx, t, r.profile())
+	r.copyProfile("reader", "stale")
 	r.enact("heir", "retire")
 	wantError(t, put(r.ctx, running, "acct/1", "4"), lockledger.ErrDenied)
 	must(t, running.Close())
@@ -233,6 +238,11 @@ func TestTheOwnersKeyIsReplacedAndThenRetired(t *testing.T) {
 	r.stop()
 	r.cluster = ownCluster(t, r.dir)
 	r.says("get --profile @fresh acct/1", "3")
+
+	r.kill(t, "witness-2")
+	for _, line := range []string{"export", "changes --cursor", "get acct/1", "history acct/1"} {
+		r.refuses(line+" --profile @stale", "retired")
+	}
 }
 
 func TestAProviderThatHasVanishedIsReplaced(t *testing.T) {

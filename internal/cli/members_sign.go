@@ -178,6 +178,10 @@ type membersRecordCommand struct {
 }
 
 func (c *membersRecordCommand) Run() error {
+	// An order has the same bytes before and after it takes effect, so only its name can show this slip.
+	if filepath.Base(c.File) == orderName {
+		return fmt.Errorf("%s is an order, which may not have taken effect; give the %s from the operator's profile, once `lockledger members submit` has returned", c.File, cluster.FileName)
+	}
 	f, err := profiles.Load(c.File)
 	if err != nil {
 		return err

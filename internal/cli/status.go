@@ -90,7 +90,7 @@ func printStatus(c *inspect.Cluster) {
 					others = append(others, fmt.Sprintf("%s (%s)%s", c.Name, c.State, cheated(c)))
 				}
 			}
-			fmt.Fprintf(out, "%d\t%s\t%s\t%d of %d, needs %d\t%d\t%d\t%d\t%d\t%s\n", s.Number, state, leader,
+			fmt.Fprintf(out, "%d\t%s\t%s\t%d of %d, needs %d\t%v\t%d\t%d\t%d\t%s\n", s.Number, state, leader,
 				s.Good, len(s.Witnesses), s.Quorum, s.Epoch, s.Batch, s.Records, s.Sessions, strings.Join(others, ", "))
 		}
 	})

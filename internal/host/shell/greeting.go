@@ -131,7 +131,7 @@ func greet(t *tls.Conn, shard uint16) error {
 	if _, err := io.ReadFull(t, reply[:]); err != nil {
 		// In TLS 1.3 the verdict on our certificate comes with the first read.
 		if alert(err) != "" {
-			return fmt.Errorf("%w: %w", ErrDenied, err)
+			return fmt.Errorf("%w, perhaps because the owner's key that enrolled it is retired, or their cluster files differ: %w", ErrDenied, err)
 		}
 		return err
 	}

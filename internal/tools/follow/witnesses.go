@@ -5,10 +5,12 @@ package follow
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/host/ask"
+	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -110,7 +112,8 @@ func poll[T any](ctx context.Context, w *Witnesses, good func(T) bool, f func(ct
 		}
 		o := <-outcomes
 		if o.err != nil {
-			if !refused(failure) {
+			// A witness that turns the caller away explains more than one that is down.
+			if refused(o.err) || !refused(failure) && !errors.Is(failure, shell.ErrDenied) {
 				failure = o.err
 			}
 			continue
