@@ -71,6 +71,9 @@ That takes over 8,192 jobs behind one release, which no random run has.
 A trial on real processes found that a coordinator never came back if it was down while all its witnesses were replaced. No witness dials a coordinator, and the simulator had hidden that by leaving removed sites running.
 It now asks the other coordinators, and a node's shards show one another the newest file that any has reached.
 
+Another found that an order which kept only a shard's spare coordinator waited for ever, since a spare does not follow the log and so was never ready. If the first shard had handed over, it could not be withdrawn either.
+A coordinator now follows while an order keeps it and removes another. Counting a spare as ready would have stopped the shard until it had a copy, and calling the spares for every order would copy each shard to all of them for a new tolerance.
+
 ## Left as it is
 
 - A member that restarts between the stop and its crossing has lost its boot nonce, and recovers as after a reboot. If that leaves no majority in good standing, all of the new set must be up.

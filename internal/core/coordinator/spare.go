@@ -12,12 +12,16 @@ const callAfter = 2 * time.Second
 // spare is set while the witnesses have enough other coordinators for the shard.
 type spare struct {
 	resting  bool
+	needed   bool          // by a change of the cluster file
 	uncalled time.Duration // when it last had no reason to follow
 }
 
 func (c *Coordinator) startSpare() {
-	c.spare = spare{slices.Index(c.File.Succession(c.Shard), c.me) >= c.File.Followers(), c.env.Now()}
+	c.spare = spare{resting: slices.Index(c.File.Succession(c.Shard), c.me) >= c.File.Followers(), uncalled: c.env.Now()}
 }
+
+// MustFollow says whether the coordinator has to keep up with the shard even if it is a spare.
+func (c *Coordinator) MustFollow(needed bool) { c.spare.needed = needed }
 
 // rests reports whether to leave the log alone. It takes f+1 witnesses' word,
 // since the others are of use only if they reach that many.
@@ -32,7 +36,7 @@ func (c *Coordinator) rests() bool {
 	}
 	s, was := &c.spare, c.spare.resting
 	switch {
-	case c.elected != 0 && c.elected == c.promised:
+	case s.needed, c.elected != 0 && c.elected == c.promised:
 		s.resting = false
 	case excused >= c.shard.Quorum():
 		s.resting, s.uncalled = true, c.now

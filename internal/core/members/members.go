@@ -146,6 +146,7 @@ func (c *Core) Step() time.Duration {
 	next := c.env.Now() + time.Hour
 	if c.cross(); !c.crossing.leaving {
 		c.askForStop()
+		c.callSpare()
 		next = c.running.Step()
 		if c.bequest != nil {
 			c.bequest.Step()

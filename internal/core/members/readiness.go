@@ -121,3 +121,14 @@ func (c *Core) askForStop() {
 		c.witness.WantStop(named)
 	}
 }
+
+// callSpare has a coordinator keep up while an order keeps it and removes another.
+// The stop waits for one of the order's coordinators to catch up, and all of those may be the shard's spares.
+func (c *Core) callSpare() {
+	if c.coordinator == nil {
+		return
+	}
+	f := c.ordered()
+	leaves := func(n cluster.Node) bool { return !c.lists(f, n.Key) }
+	c.coordinator.MustFollow(c.lists(f, c.key) && slices.ContainsFunc(c.file.Coordinators, leaves))
+}

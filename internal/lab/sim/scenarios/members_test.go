@@ -245,3 +245,17 @@ func TestACoordinatorIsDownWhileAllItsWitnessesAreReplaced(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOrderKeepsOnlyASpareCoordinator(t *testing.T) {
+	for shard := range uint16(2) {
+		t.Run(fmt.Sprint("of shard ", shard), func(t *testing.T) {
+			w, c := written(t, sim.Config{Shards: 2, Coordinators: 3})
+			spare := w.File.Coordinators[w.File.Succession(shard)[2]]
+			takesEffect(t, w, begin(t, w, w.Change(func(f *cluster.File) { f.Coordinators = []cluster.Node{spare} })))
+			for _, name := range w.File.Probes() {
+				commit(t, hold(t, c, name), "after")
+			}
+			expectValue(t, c, "kept", "before")
+		})
+	}
+}
