@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -76,4 +77,18 @@ func readEvidence(ctx context.Context, path string) ([]byte, error) {
 		}
 		return content, err
 	})
+}
+
+// readOrder gives read the file of an owner's order, and names the file if the order is refused.
+func readOrder[T any](path string, f *cluster.File, read func(io.Reader, *cluster.File) (T, error)) (none T, err error) {
+	in, err := os.Open(path)
+	if err != nil {
+		return none, err
+	}
+	defer in.Close()
+	order, err := read(in, f)
+	if err != nil {
+		return none, fmt.Errorf("%s: %w", path, err)
+	}
+	return order, nil
 }

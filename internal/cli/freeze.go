@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/durable"
@@ -93,14 +92,9 @@ func (c *FreezeFlags) submit(ctx context.Context, state cluster.State) error {
 	if err != nil {
 		return err
 	}
-	in, err := os.Open(c.Order)
+	z, err := readOrder(c.Order, member.File, order.ReadFreeze)
 	if err != nil {
 		return err
-	}
-	defer in.Close()
-	z, err := order.ReadFreeze(in, member.File)
-	if err != nil {
-		return fmt.Errorf("%s: %w", c.Order, err)
 	}
 	if z.State != state {
 		return fmt.Errorf("%s is an order for `lockledger %s`", c.Order, freezeCommands[z.State])

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 
 	"github.com/lockledger/lockledger/internal/base/durable"
@@ -73,14 +72,9 @@ func (c *revokeCommand) submit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	in, err := os.Open(c.Order)
+	revocation, err := readOrder(c.Order, member.File, order.ReadRevocation)
 	if err != nil {
 		return err
-	}
-	defer in.Close()
-	revocation, err := order.ReadRevocation(in, member.File)
-	if err != nil {
-		return fmt.Errorf("%s: %w", c.Order, err)
 	}
 	if err := order.Revoke(ctx, member, revocation); err != nil {
 		return err
