@@ -83,7 +83,8 @@ function report(r: Reader): Check {
     particulars: readParticulars(r),
     received: r.bytes(0, 64 << 10),
   }));
-  return inEpochOf({ epoch: accusation.epoch, rules: particulars.header?.rules }, (cluster) => {
+  const rules = particulars.header ? particulars.header.rules : 2; // without a header, it may be that old
+  return inEpochOf({ epoch: accusation.epoch, rules }, (cluster) => {
     const signed = cluster.enrolled(worker, role, enrolment) && cluster.signed(worker, "report", signature, encoded);
     must(signed && bearsOn(cluster, particulars, accusation), "unsigned", "no enrolled client reported this");
     return verdict(

@@ -92,6 +92,10 @@ func Check(f *cluster.File, b []byte) (*Verdict, error) {
 	if h := releasedHeader(p.exhibit); h != nil && !wire.Sets.In(h.Rules) && (h.Epoch.Set() == 0 || f.At(h.Epoch) == nil) {
 		f = f.BeforeSets()
 	}
+	// A report without a header does not say under which rules it was made, and convicts nobody.
+	if r, ok := p.exhibit.(*Report); ok && r.Header == nil && f.At(r.epoch()) == nil {
+		f = f.BeforeSets()
+	}
 	f, err := verify.FileAt(f, p.exhibit.epoch())
 	if err != nil {
 		return nil, err

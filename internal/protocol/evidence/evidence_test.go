@@ -274,3 +274,13 @@ func FuzzCheck(f *testing.F) {
 		}
 	})
 }
+
+// A worker of 0.3.0 reported an unsigned delivery under whatever epoch its sender had put there.
+func TestAReportWithoutAHeaderVerifiesUnderAnyEpoch(t *testing.T) {
+	x := cluster.Generate(1, 3, 1, 1)
+	accusation := evidence.Accusation{Charge: evidence.BadReply, Epoch: 1 << 40, Accused: x.File.Coordinators[0].Key}
+	v, err := evidence.Make(x.File, evidence.NewReport(x.Client(cluster.Worker, 0), accusation, evidence.Particulars{}, new(wire.Delivery)))
+	if err != nil || v.Kind != evidence.KindReport {
+		t.Fatal(v, err)
+	}
+}
