@@ -68,7 +68,7 @@ func (c *drillLiesCommand) Run(ctx context.Context) error {
 
 type drillLiarCommand struct {
 	ServerFlags
-	Role string `arg:"" enum:"coordinator,gateway"`
+	Role string `arg:"" enum:"coordinator,gateway" default:"coordinator"`
 }
 
 func (c *drillLiarCommand) Run(ctx context.Context) error {
