@@ -71,8 +71,9 @@ A profile had its core in the ledger for 81% of the time, so fetching further ah
 | parsing fetched batches beside the core | It took that 5 to 7% off the core in a profile. The gain did not show in the time to catch up, on a busy machine. |
 | slowing intake by a fifth | Not built. After the burst that is 24,000 grants a second of the 600,000 or more that it replays. |
 
-**The target is met only while the machine has room.** Under `bench`, at load averages of 33 and 42 on 32 cores, two witnesses caught up in 7.8 and about 9.3 s, and no second's p99 passed 60 ms after a third hung.
+**The target of 100 ms is missed in the drill.** Under `bench`, at load averages of 33 and 42 on 32 cores, two witnesses caught up in 7.8 and about 9.3 s, and no second's p99 passed 60 ms after a third hung.
 The scenario `witness-needed-after-burst` has costlier jobs. It left a gap of 497 ms before these changes, at a load average of about 20, and 325 ms after them, at 78.
+One run on a quiet host, at 120,000 grants a second, left a gap of 1,283 ms. So we were wrong to blame the busy machine alone, and this is the known issue `missed-burst-stops-shard`.
 
 ## A leader that is killed in the burst
 
