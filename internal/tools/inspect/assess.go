@@ -15,7 +15,7 @@ import (
 // This file turns the witnesses' answers into a verdict on their shard.
 
 func assess(file *cluster.File, number int, seats []Seat) Shard {
-	s := Shard{Number: number, Quorum: file.Shards[number].Quorum(), Witnesses: seats, freshest: -1}
+	s := Shard{Number: number, Quorum: file.Shards[number].Quorum(), Witnesses: seats, file: file, freshest: -1}
 	for n := range seats {
 		seat := &seats[n]
 		if seat.reachable() && (s.freshest < 0 || slices.Compare(seat.rank(), seats[s.freshest].rank()) > 0) {

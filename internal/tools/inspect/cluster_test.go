@@ -197,3 +197,27 @@ func TestAShardThatIsDownHidesNoOthersHolders(t *testing.T) {
 		t.Errorf("the hottest are %v: %v", hot, err)
 	}
 }
+
+// The member has learned a file from the first shard, and the second has yet to hand over to it.
+func TestAShardIsJudgedByItsOwnFile(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	c := must(local.Start(ctx, t.TempDir(), local.Options{Witnesses: 3, Coordinators: 1, Shards: 2}))
+	defer c.Close()
+	member := must(profiles.LoadMember(c.ProfileOf(cluster.Reader)))
+	next, others := member.File.Next(2), cluster.Generate(1, 3, 1, 2).File
+	next.Coordinators = others.Coordinators
+	next.Coordinators[0].Name = "successor"
+	for n, w := range others.Shards[1].Witnesses {
+		next.Shards[1].Witnesses[n].Key = w.Key
+	}
+	member.File, member.Trust = next, cluster.NewTrust([]*cluster.File{next, member.File})
+
+	s := inspect.Status(ctx, member).Shards[1]
+	for ; !s.Serving && ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+		s = inspect.Status(t.Context(), member).Shards[1]
+	}
+	if !s.Serving || s.Leader != "coordinator-0" {
+		t.Errorf("shard 1 has the leader %q, and the problem %q", s.Leader, s.Problem)
+	}
+}

@@ -84,7 +84,7 @@ func Successors(ctx context.Context, member *cluster.Member, coordinator string)
 		}
 		for n, c := range s.Coordinators {
 			if c.Name != coordinator && c.MayLead() {
-				successors[s.Number] = append(successors[s.Number], member.File.Coordinators[n].Key)
+				successors[s.Number] = append(successors[s.Number], s.file.Coordinators[n].Key)
 			}
 		}
 		if len(successors[s.Number]) == 0 {

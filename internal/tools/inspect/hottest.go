@@ -60,6 +60,7 @@ type sample struct {
 func (s *sample) span() time.Duration { return time.Duration(s.newest - s.oldest) }
 
 func (s *sample) take(ctx context.Context, member *cluster.Member, shard int) error {
+	member = inShard(ctx, member, shard)
 	status := ShardStatus(ctx, member, shard)
 	informant, err := status.informant()
 	if err != nil {

@@ -104,6 +104,7 @@ func Queue(ctx context.Context, member *cluster.Member, page listing.QueuePage) 
 
 // askFreshest passes over a witness that is catching up, whose answer would be old news.
 func askFreshest(ctx context.Context, member *cluster.Member, shard int, q wire.Query, answer any) error {
+	member = inShard(ctx, member, shard)
 	s := ShardStatus(ctx, member, shard)
 	n, err := s.informant()
 	if err != nil {

@@ -69,7 +69,8 @@ type Shard struct {
 	Witnesses    []Seat        `json:"witnesses"`
 	Coordinators []Coordinator `json:"coordinators"`
 
-	freshest int // the seat with the newest log, or -1
+	file     *cluster.File // by which it was judged
+	freshest int           // the seat with the newest log, or -1
 }
 
 // Seat is one witness in one shard.
@@ -115,10 +116,18 @@ func Status(ctx context.Context, member *cluster.Member) *Cluster {
 	shards := make([]Shard, len(member.File.Shards))
 	var asking sync.WaitGroup
 	for n := range shards {
-		asking.Go(func() { shards[n] = ShardStatus(ctx, member, n) })
+		asking.Go(func() { shards[n] = ShardStatus(ctx, inShard(ctx, member, n), n) })
 	}
 	asking.Wait()
 	return combine(member.File, shards)
+}
+
+// inShard returns the member with the file that is in force in a shard. During a change, that may not yet be its newest.
+func inShard(ctx context.Context, member *cluster.Member, shard int) *cluster.Member {
+	if member.In(uint16(shard)).File.Set() >= member.File.Set() {
+		return member
+	}
+	return ask.CatchUpIn(ctx, member, uint16(shard))
 }
 
 // ShardStatus is Status for one shard.
@@ -178,7 +187,7 @@ func combine(file *cluster.File, shards []Shard) *Cluster {
 		w := Witness{Name: node.Name, Address: node.Address, Standing: wire.Good.String()}
 		w.SafeToStop = !slices.ContainsFunc(awaiting, func(name string) bool { return name != node.Name })
 		for i := range shards {
-			if n := file.Shards[i].Witness(node.Key); n >= 0 {
+			if n := shards[i].file.Shards[i].Witness(node.Key); n >= 0 {
 				w.add(&shards[i], n)
 			}
 		}
