@@ -73,6 +73,8 @@ It now asks the other coordinators, and a node's shards show one another the new
 
 Another found that an order which kept only a shard's spare coordinator waited for ever, since a spare does not follow the log and so was never ready. If the first shard had handed over, it could not be withdrawn either.
 A coordinator now follows while an order keeps it and removes another. Counting a spare as ready would have stopped the shard until it had a copy, and calling the spares for every order would copy each shard to all of them for a new tolerance.
+For the same reason a spare never saw its new set certify a batch, and kept the old file beside its key until a restart. It now asks the witnesses.
+The stuck change also showed that `status` judged every shard by the newest file, and so called a serving shard down until it had handed over too. It now uses each shard's own file, as `locks` and the dashboard do.
 
 ## Left as it is
 

@@ -59,7 +59,8 @@ func (c *Core) receiveReadiness(from core.Peer, m *wire.Readiness) {
 	node, _ := c.roster.Node(from)
 	p, member := c.peer(from), c.lists(c.file, node.Key)
 	p.Readiness, p.heard, p.unanswered = *m, c.env.Now(), true
-	p.owed = p.owed || m.Set != c.file.Set() || m.Order.Outranks(c.orderID()) || !m.Seated && (member || !m.Established)
+	p.owed = p.owed || m.Set != c.file.Set() || m.Order.Outranks(c.orderID()) || !m.Seated && (member || !m.Established) ||
+		from.Role == cluster.Coordinator && !m.Established && c.isWitness() && c.Established()
 	if m.Established && m.Set == c.file.Set() && member && from.Role == cluster.Witness {
 		c.established = true
 	}
@@ -78,9 +79,14 @@ func (c *Core) retired() bool {
 	return !c.takesPart(c.key) && c.cfg.Member.File.Set() <= c.file.Set() && c.Established()
 }
 
+// uninformed reports whether the node must ask if its set has certified a batch. A spare coordinator follows no log that would show it.
+func (c *Core) uninformed() bool {
+	return !c.Established() && c.coordinator != nil && c.coordinator.Status().Spare
+}
+
 // gossip returns when to speak again.
 func (c *Core) gossip() time.Duration {
-	speaks := (c.ordered() != nil || !c.seated() || c.ahead != c.cfg.Member.File && c.ahead.Set() > c.file.Set()) && !c.retired()
+	speaks := (c.ordered() != nil || !c.seated() || c.uninformed() || c.ahead != c.cfg.Member.File && c.ahead.Set() > c.file.Set()) && !c.retired()
 	now := c.env.Now()
 	if now >= c.gossipAt && (speaks || len(c.peers) > 0) {
 		c.gossipAt = now + gossipEvery

@@ -259,3 +259,14 @@ func TestAnOrderKeepsOnlyASpareCoordinator(t *testing.T) {
 		})
 	}
 }
+
+func TestASpareCoordinatorSavesTheNewFile(t *testing.T) {
+	w, _ := written(t, sim.Config{Shards: 2, Coordinators: 3})
+	takesEffect(t, w, begin(t, w, w.ChangeWitnesses(0, 1, 3)))
+	w.Run(time.Second)
+	for _, n := range w.Coordinators {
+		if got := n.Member.File.Version; got != w.File.Version {
+			t.Errorf("%s has version %d beside its key", n, got)
+		}
+	}
+}
