@@ -24,7 +24,7 @@ The p99 was 2.6 to 2.9 s against 3.2 and 3.7, and the new version's first run pe
 
 ## Again, after those two commits
 
-`harborline.json` alone, in turn with 0c0e2aae on one machine, which lost at most 0.03 of a core to its host. Every answer was right, and no node stopped. The manual gives these.
+`harborline.json` alone, in turn with 0c0e2aae on one machine, which lost at most 0.03 of a core to its host. Every answer was right, and no node stopped.
 
 | | p50 and p99 at 120,000 | p50, p99 and p99.9 in the burst | largest node, MiB | the floor's p99s |
 |---|---|---|---|---|
@@ -49,3 +49,26 @@ The throw-away trial from which these levers came ran beside 7450c3e6, on a mill
 So the difference is not the host's. We turned the trial's switches off in turn, for 2 s each, and no single one closed the gap. The burst's median was usually 14 to 18 ms with its small levers off.
 It was 17 to 22 without the late relays, without sending the batch first, or with witnesses that write the bytes of parts. The product lacks that last lever,
 and has the other two in forms that keep their promises and cost more. A trace of the burst also showed 2.3 ms from a certificate to its client, against 0.6 at 120,000. We would look there next.
+
+## With fewer threads and fewer frames
+
+We then timed "Give the main job's figures after the replay's fix" (34f23088) in turn with the code of "Send at most seven small frames in a round" (85991af9). The second has the changes of
+[short-of-processors.md](short-of-processors.md), links that make fewer system calls, and a client whose callers take no turns. The runs were like those of the first table, but the floor's phases took 1.5 s.
+Every answer was right, and no node stopped. The manual now gives these.
+
+| | p50, p99 at 120,000 | p50, p99, p99.9 in the burst | hand-offs | flat out, thousands | MiB | the floor's p99s and thousands | cores that the host took |
+|---|---|---|---|---|---|---|---|
+| old | 10.5, 19.2 | 71, 983, 8,258 | 105 | 354 | 1,546 | 9.2, 14.4, 546 | 0.51 |
+| new | 16.6, 28.2 | 104, 713, 7,143 | 185 | 499 | 1,571 | 7.4, 10.5, 714 | 1.29 |
+| old | 11.1, 17.9 | 31, 139, 4,260 | 244 | 521 | 1,546 | 7.7, 11.8, 750 | 0.21 |
+| new | 9.5, 14.6 | 19, 38, 1,065 | 276 | 470 | 1,574 | 6.6, 8.9, 765 | 0.09 |
+| old | 11.1, 18.7 | 25, 69, 3,178 | 204 | 491 | 1,601 | 7.0, 11.8, 733 | 0.23 |
+| new | 9.0, 13.7 | 25, 56, 3,375 | 250 | 529 | 1,599 | 6.8, 9.4, 782 | 0.07 |
+
+**Only the saving of processor time is sure: 8% over a whole run.** The host favoured the new version in the last two pairs, and on a quiet host the old one had given 14.9 and 70 ms.
+So the p99 at 120,000 has hardly moved. The burst's has probably fallen by a quarter or more, but only two quiet runs say so. Flat out nothing changed.
+
+In the last new run, the 5 s after the burst had a median of 17.7 ms, against 8.2 in the run before. The nodes were less busy than usual, and the host took little. We did not find the cause.
+
+**The trial is still ahead.** On a million records with phases of 2 s, its p99s were 15.5, 15.0 and 13.9 ms at 120,000, and 46, 44 and 47 in the burst.
+The product's were 19.4, 23.6 and 23.3, and 60, 67 and 53. The host took 0.04 to 0.4 of a core. The trial's standby writes no checkpoint, and its clients relay only late writes.
