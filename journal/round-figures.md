@@ -54,7 +54,7 @@ and has the other two in forms that keep their promises and cost more. A trace o
 
 We then timed "Give the main job's figures after the replay's fix" (34f23088) in turn with the code of "Send at most seven small frames in a round" (85991af9). The second has the changes of
 [short-of-processors.md](short-of-processors.md), links that make fewer system calls, and a client whose callers take no turns. The runs were like those of the first table, but the floor's phases took 1.5 s.
-Every answer was right, and no node stopped. The manual now gives these.
+Every answer was right, and no node stopped.
 
 | | p50, p99 at 120,000 | p50, p99, p99.9 in the burst | hand-offs | flat out, thousands | MiB | the floor's p99s and thousands | cores that the host took |
 |---|---|---|---|---|---|---|---|
@@ -72,3 +72,18 @@ In the last new run, the 5 s after the burst had a median of 17.7 ms, against 8.
 
 **The trial is still ahead.** On a million records with phases of 2 s, its p99s were 15.5, 15.0 and 13.9 ms at 120,000, and 46, 44 and 47 in the burst.
 The product's were 19.4, 23.6 and 23.3, and 60, 67 and 53. The host took 0.04 to 0.4 of a core. The trial's standby writes no checkpoint, and its clients relay only late writes.
+
+## Against 0.3.0, with gateways, the feed and changes of members built in
+
+These are whole runs of the main job, in this order, of 0c0e2aae and e9ec86a5. The floor ran for 3 s at each rate before each. Every answer was right. The manual gives their medians.
+
+| | p50, p99 at 120,000 | p50, p99, p99.9 in the burst | p50, p99 after it | MiB | the floor's p99s | cores that the host took |
+|---|---|---|---|---|---|---|
+| 0.3.0 | 29.2, 56.3 | 467, 2,130, 7,799 | 17.4, 2,163 | 1,497 | 12.7, 28.0 | 1.95 |
+| new | 12.3, 21.2 | 37, 152, 4,719 | 10.5, 18.9 | 1,512 | 8.6, 22.2 | 0.70 |
+| 0.3.0 | 13.9, 21.0 | 32, 78, 4,653 | 12.8, 58.9 | 1,501 | 7.1, 10.1 | 0.06 |
+| new | 9.1, 13.3 | 22, 50, 2,048 | 8.6, 11.9 | 1,492 | 6.9, 9.5 | 0.02 |
+| 0.3.0 | 12.7, 18.2 | 31, 83, 4,653 | 13.4, 50.2 | 1,494 | 6.8, 9.5 | 0.05 |
+| new | 9.7, 15.5 | 19, 44, 1,262 | 8.7, 13.3 | 1,467 | 6.7, 11.0 | 0.06 |
+
+The first pair compares nothing, because the host was busy. In the others the p99 fell by 37% and 15% at 120,000, and by 35% and 47% in the burst. The slow spell after the burst did not come again.
