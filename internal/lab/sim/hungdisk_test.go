@@ -1,0 +1,43 @@
+package sim_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
+	"github.com/lockledger/lockledger/internal/lab/sim"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+)
+
+// largeWrites counts what eight writers get done in their third second, while one of three witnesses is so slow.
+func largeWrites(t *testing.T, slow time.Duration) (done int) {
+	t.Helper()
+	w := start(t, sim.Config{Witnesses: 3, CheckpointAfter: 1 << 30})
+	s, c := &surge{World: w, value: noise(0, 240_000)}, w.AddClient(cluster.Worker, 0)
+	for _, n := range w.Servers() {
+		n.Bandwidth = 200 << 20
+	}
+	w.Latency, w.Witnesses[2].Slow = 10*time.Millisecond, slow
+	var next func(ok bool)
+	next = func(ok bool) {
+		if !ok {
+			t.Fatal("a write failed")
+		}
+		done++
+		s.job(c, true, time.Minute, next)
+	}
+	for range 8 {
+		next(true)
+	}
+	w.Run(2 * time.Second)
+	done = 0
+	w.Run(time.Second)
+	return done
+}
+
+func TestAWitnessWithAHungDiskSlowsNoLargeWrites(t *testing.T) {
+	t.Parallel()
+	healthy, hung := largeWrites(t, 0), largeWrites(t, time.Hour)
+	knownbug.Shows(t, "hung-witness-slows-large-writes", hung < healthy/2, fmt.Sprintf("%d writes a second fall to %d", healthy, hung))
+}
