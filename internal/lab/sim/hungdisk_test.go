@@ -14,21 +14,28 @@ import (
 func largeWrites(t *testing.T, slow time.Duration) (done int) {
 	t.Helper()
 	w := start(t, sim.Config{Witnesses: 3, CheckpointAfter: 1 << 30})
-	s, c := &surge{World: w, value: noise(0, 240_000)}, w.AddClient(cluster.Worker, 0)
+	value, c := noise(0, 60_000), w.AddClient(cluster.Worker, 0)
 	for _, n := range w.Servers() {
 		n.Bandwidth = 200 << 20
 	}
 	w.Latency, w.Witnesses[2].Slow = 10*time.Millisecond, slow
-	var next func(ok bool)
-	next = func(ok bool) {
-		if !ok {
-			t.Fatal("a write failed")
+	var write func(name string)
+	write = func(name string) {
+		call := c.Acquire(sim.Exclusive(name+"a"), sim.Exclusive(name+"b"), sim.Exclusive(name+"c"), sim.Exclusive(name+"d"))
+		call.Changed = func() {
+			switch {
+			case call.Err != nil:
+				t.Fatal(call.Err)
+			case call.Ended:
+				done++
+				write(name)
+			case call.Valid():
+				call.Commit(value, value, value, value)
+			}
 		}
-		done++
-		s.job(c, true, time.Minute, next)
 	}
-	for range 8 {
-		next(true)
+	for i := range 8 {
+		write(fmt.Sprint(i))
 	}
 	w.Run(2 * time.Second)
 	done = 0
