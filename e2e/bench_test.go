@@ -28,3 +28,17 @@ func TestBenchInProcessesWithAKeyForEachClient(t *testing.T) {
 		t.Error("the clients share a key")
 	}
 }
+
+func TestBenchByGetAndUpdate(t *testing.T) {
+	ctx, workload := begin(t), filepath.Join(t.TempDir(), "update.json")
+	must(t, os.WriteFile(workload, []byte(`{"calls": "update", "records": 50, "workers": 16, "clients": 2, "once": true, "redeliver": 0.2,
+		"mix": {"read": 0.5, "transfer": 0.5}, "phases": [{"seconds": 0.5, "grants_per_s": 400, "hot_waiters": 3}]}`), 0o600))
+	out, errOut, status := command(ctx, t, "bench", "--workload", workload, "--witnesses", "3", "--json")
+	var r bench.Report
+	if err := json.Unmarshal([]byte(out), &r); err != nil || status != 0 {
+		t.Fatalf("status %d, %v\n%s%s", status, err, out, errOut)
+	}
+	if p := r.Phases[0]; !r.MoneyConserved || p.Transfers.Jobs == 0 || p.RateKey() != "get_and_update_grants_per_s" {
+		t.Error(&r)
+	}
+}

@@ -73,6 +73,9 @@ func (o options) compare(ctx context.Context) error {
 	if w.Once || w.WitnessRoundTripMs > 0 {
 		return errors.New("the peers have no Once ids and no witnesses; choose a workload without them")
 	}
+	if w.Updates() {
+		return errors.New(`the peers have no Update; choose a workload without "calls": "update"`)
+	}
 	if w.Applies() && slices.Contains(o.Systems, "etcd") {
 		return errors.New("etcd cannot add in one call; leave it out of --systems")
 	}

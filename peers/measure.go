@@ -137,7 +137,7 @@ func p99(p bench.PhaseReport) float64 {
 }
 
 func (r result) summary() string {
-	s := fmt.Sprintf("summary system=%s peak_%s=%.0f peak_transfers_per_s=%.0f", r.System, bench.RateKey(r.Peak.Applies), r.Peak.Achieved, r.Peak.TransfersPerS)
+	s := fmt.Sprintf("summary system=%s peak_%s=%.0f peak_transfers_per_s=%.0f", r.System, r.Peak.RateKey(), r.Peak.Achieved, r.Peak.TransfersPerS)
 	for _, p := range r.Sweep {
 		s += fmt.Sprintf(" p99_ms@%.0f=%.2f", p.GrantsPerS, p99(p))
 	}

@@ -21,7 +21,7 @@ type Report struct {
 // PhaseReport is what one phase offered and got.
 type PhaseReport struct {
 	Phase
-	Applies       bool        `json:"by_get_and_apply,omitempty"`
+	Calls
 	Grants        int64       `json:"grants"`
 	Achieved      float64     `json:"achieved_grants_per_s"`
 	TransfersPerS float64     `json:"transfers_per_s"`
@@ -91,6 +91,8 @@ func (r *Report) String() string {
 	values := fmt.Sprintf("of %d bytes", w.ValueBytes)
 	if w.Applies() {
 		values = "that hold integers, by Get and Apply"
+	} else if w.Updates() {
+		values += ", by Get and Update"
 	}
 	line("%q: %d records %s, %d workers on %d clients", w.Name, w.Records, values, w.Workers, w.Clients)
 	if w.Gateways > 0 {
@@ -127,27 +129,35 @@ func (r *Report) String() string {
 		line("summary phase=%d %s", i+1, p.summary())
 	}
 	line("summary peak_%s=%.0f violations=%d errors=%d unserved=%d money_conserved=%t",
-		RateKey(w.Applies()), peak, total(r.Violations), total(r.Errors), r.unserved(), r.MoneyConserved)
+		w.calls().RateKey(), peak, total(r.Violations), total(r.Errors), r.unserved(), r.MoneyConserved)
 	return string(out)
 }
 
-// RateKey names the rate in a summary. Get and Apply hold no lock, so theirs must not pass for a rate of held locks.
-func RateKey(applies bool) string {
-	if applies {
-		return "one_round_grants_per_s"
-	}
-	return "grants_per_s"
+// Calls says how the jobs were done. With neither set, they held locks.
+type Calls struct {
+	Applies bool `json:"by_get_and_apply,omitempty"`
+	Updates bool `json:"by_get_and_update,omitempty"`
 }
 
-func rateUnit(applies bool) string {
-	if applies {
+func (w Workload) calls() Calls { return Calls{w.Applies(), w.Updates()} }
+
+// RateKey names the rate in a summary. That of other calls must not pass for a rate of held locks.
+func (c Calls) RateKey() string {
+	return strings.NewReplacer("-", "_", " ", "_", "/", "_per_").Replace(c.rateUnit())
+}
+
+func (c Calls) rateUnit() string {
+	switch {
+	case c.Applies:
 		return "one-round grants/s"
+	case c.Updates:
+		return "get-and-update grants/s"
 	}
 	return "grants/s"
 }
 
 func (p PhaseReport) summary() string {
-	s := fmt.Sprintf("offered=%.0f %s=%.0f", p.GrantsPerS, RateKey(p.Applies), p.Achieved)
+	s := fmt.Sprintf("offered=%.0f %s=%.0f", p.GrantsPerS, p.RateKey(), p.Achieved)
 	if p.Transfers.Jobs > 0 {
 		s += fmt.Sprintf(" transfers_per_s=%.0f", p.TransfersPerS)
 		s += fmt.Sprintf(" transfer_ack_p99_ms=%.2f transfer_grant_p99_ms=%.2f", p.Transfers.ToAck.P99, p.Transfers.ToGrant.P99)
@@ -164,10 +174,10 @@ func (p PhaseReport) summary() string {
 func (p PhaseReport) text() string {
 	offered := "flat out"
 	if p.GrantsPerS > 0 {
-		offered = fmt.Sprintf("at %.0f %s", p.GrantsPerS, rateUnit(p.Applies))
+		offered = fmt.Sprintf("at %.0f %s", p.GrantsPerS, p.rateUnit())
 	}
 	lines := []string{
-		fmt.Sprintf("%g s %s, achieved %.0f %s, with %.0f transfers/s", p.Seconds, offered, p.Achieved, rateUnit(p.Applies), p.TransfersPerS),
+		fmt.Sprintf("%g s %s, achieved %.0f %s, with %.0f transfers/s", p.Seconds, offered, p.Achieved, p.rateUnit(), p.TransfersPerS),
 		fmt.Sprintf("%-22s%10s%9s%9s%9s%9s", "ms from due", "jobs", "p50", "p99", "p99.9", "max"),
 	}
 	line := func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }
@@ -177,7 +187,7 @@ func (p PhaseReport) text() string {
 		}
 	}
 	class := func(name string, c ClassReport) {
-		if !p.Applies { // one round gives both at once
+		if !p.Applies && !p.Updates { // one call gives both at once
 			row(name+" to grant", c.Jobs, c.ToGrant)
 		}
 		row(name+" to ack", c.Jobs, c.ToAck)

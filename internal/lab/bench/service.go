@@ -78,8 +78,8 @@ type publicClient struct {
 
 func (c publicClient) shardOf(name string) uint16 { return c.file.ShardOf([]byte(name)) }
 
-func (c publicClient) Acquire(ctx context.Context, r Request) (Grant, error) {
-	locks := make([]lockledger.Lock, 0, 3) // on the stack for a read or a plain transfer
+// locks appends the request's locks.
+func (r Request) locks(locks []lockledger.Lock) []lockledger.Lock {
 	for _, name := range r.Names {
 		if r.Exclusive {
 			locks = append(locks, lockledger.Exclusive(name))
@@ -90,7 +90,12 @@ func (c publicClient) Acquire(ctx context.Context, r Request) (Grant, error) {
 	if r.Once != "" {
 		locks = append(locks, lockledger.Once(r.Once))
 	}
-	g, err := c.Client.Acquire(ctx, locks...)
+	return locks
+}
+
+func (c publicClient) Acquire(ctx context.Context, r Request) (Grant, error) {
+	room := make([]lockledger.Lock, 0, 3) // on the stack for a read or a plain transfer
+	g, err := c.Client.Acquire(ctx, r.locks(room)...)
 	if err != nil {
 		return nil, err
 	}

@@ -111,7 +111,7 @@ func (r *run) phaseReport(phase int, before, after usage) PhaseReport {
 		*report = ClassReport{toAck[c].count(), toGrant[c].latency(), toAck[c].latency()}
 	}
 	p.Achieved, p.HandOffsPerS = float64(p.Grants)/p.Seconds, float64(handOffs)/p.Seconds
-	p.Applies, p.TransfersPerS = r.Workload.Applies(), float64(saved)/p.Seconds
+	p.Calls, p.TransfersPerS = r.Workload.calls(), float64(saved)/p.Seconds
 	p.Lateness = lateness.latency()
 	p.CPU = cpuPerGrant(before, after, p.Grants+handOffs)
 	// The leader serves all parts, which are taken to get as many grants as this one.
@@ -148,6 +148,6 @@ func (r *run) watch() func() {
 			note = "  (finishing)"
 		}
 		r.progress("%4.0f s %9.0f %s  p99 %8.2f ms  errors %d  violations %d%s",
-			s.At, s.GrantsPerS, rateUnit(r.Workload.Applies()), s.P99Ms, total(r.errors.list()), total(r.books.violations.list()), note)
+			s.At, s.GrantsPerS, r.Workload.calls().rateUnit(), s.P99Ms, total(r.errors.list()), total(r.books.violations.list()), note)
 	}
 }

@@ -44,7 +44,7 @@ func TestBadWorkloadsSayWhatIsWrong(t *testing.T) {
 		{`"workers": 4`, `"workers": 4, "clients": 5`, `clients is 5`},
 		{`"workers": 4`, `"workers": 4, "redeliver": 0.1`, `redeliver needs`},
 		{`"workers": 4`, `"workers": 4, "value_bytes": 65536, "records_per_job": {"transfer": 20}`, `must be from 2 to 15`},
-		{`"workers": 4`, `"workers": 4, "calls": "Apply"`, `must be "held" or "apply"`},
+		{`"workers": 4`, `"workers": 4, "calls": "Apply"`, `must be "held", "apply" or "update"`},
 		{`"workers": 4`, `"workers": 4, "calls": "apply", "hold_ms": 1`, `hold_ms needs`},
 		{`"workers": 4`, `"workers": 4, "fee_accounts": -1`, `fee_accounts is -1`},
 		{`}]}`, `}]} {}`, `not JSON`},
