@@ -73,8 +73,34 @@ func TestWaitsAreTimedWhileAQueueMoves(t *testing.T) {
 		for _, q := range all.LongWaits {
 			got = q.Waited
 		}
-		if got != time.Duration(step.want)*time.Second || (len(all.LongWaits) == 1) != (got > 0) {
+		stalled := second == 7 // ticket 5 has outlasted a waiter
+		if got != time.Duration(step.want)*time.Second || (len(all.LongWaits) == 1) != (got > 0 || stalled) {
 			t.Errorf("at second %d the wait is %v, and %d are long", second, got, len(all.LongWaits))
+		}
+	}
+}
+
+// Each listing comes from the freshest witness, and one that nobody has asked may have missed an earlier waiter.
+func TestAStallDoesNotShrinkWhenAnotherWitnessAnswers(t *testing.T) {
+	timer := &waitTimer{monitor: new(monitor)}
+	for second, step := range []struct {
+		holder       uint64
+		waiters      int
+		listed, want int // seconds
+	}{
+		{1, 1, 4, 4}, {1, 1, 0, 5}, {1, 0, 0, 0}, {1, 1, 1, 7}, {1, 1, 9, 9},
+		{2, 1, 0, 0}, {2, 1, 1, 1}, // the queue has moved
+		{3, 0, 0, 0}, {3, 0, 0, 0}, {3, 1, 0, 0}, // a lock that nobody wants is no stall
+	} {
+		l := listing.Lock{Name: []byte("a"), Holders: 1, Waiters: step.waiters, Stalled: time.Duration(step.listed) * time.Second}
+		l.Tickets = []listing.Ticket{{Number: step.holder, Held: true}, {Number: uint64(10 + second)}}[:l.Length()]
+		at := time.Unix(int64(second), 0)
+		var got time.Duration
+		for _, q := range timer.time(&listing.Locks{Locked: 1, Records: []listing.Lock{l}}, at, at).LongWaits {
+			got = q.Stalled
+		}
+		if got != time.Duration(step.want)*time.Second {
+			t.Errorf("at second %d the queue has stood still for %v", second, got)
 		}
 	}
 }

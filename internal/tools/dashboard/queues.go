@@ -37,6 +37,7 @@ func (q queue) Uncounted() bool { return q.Length() == listing.MaxCounted }
 type waitTimer struct {
 	monitor *monitor
 	drawn   map[string][]sighting // by record, ascending
+	stalls  map[string]sighting   // by record: its oldest holder, and a time by which somebody had waited for it
 }
 
 type sighting struct {
@@ -55,7 +56,7 @@ func (t *waitTimer) fetch(ctx context.Context) (*queues, error) {
 
 // time is given a listing that was made between asked and answered.
 func (t *waitTimer) time(locks *listing.Locks, asked, answered time.Time) *queues {
-	all, drawn := &queues{Locked: locks.Locked}, map[string][]sighting{}
+	all, drawn, stalls := &queues{Locked: locks.Locked}, map[string][]sighting{}, map[string]sighting{}
 	for _, l := range locks.Records {
 		q := queue{Lock: l, Record: string(l.Name)}
 		if t.monitor.isProbe(q.Record) {
@@ -70,6 +71,11 @@ func (t *waitTimer) time(locks *listing.Locks, asked, answered time.Time) *queue
 			}
 			drawn[q.Record], q.Waited = seen, max(asked.Sub(seen[0].at), l.Waited)
 		}
+		if stall, ok := t.stallOf(&l, answered); ok {
+			if stalls[q.Record] = stall; l.Waiters > 0 {
+				q.Stalled = max(asked.Sub(stall.at).Truncate(time.Second), l.Stalled)
+			}
+		}
 		if q.delay() >= longWait {
 			all.LongWaits = append(all.LongWaits, q)
 		}
@@ -79,11 +85,24 @@ func (t *waitTimer) time(locks *listing.Locks, asked, answered time.Time) *queue
 			all.Longest = append(all.Longest, queue{l, string(l.Name)})
 		}
 	}
-	t.drawn = drawn
+	t.drawn, t.stalls = drawn, stalls
 	all.Crowded = locks.Locked > len(locks.Records) && locks.Records[len(locks.Records)-1].Length() > 1
 	slices.SortStableFunc(all.LongWaits, func(a, b queue) int { return cmp.Compare(b.delay(), a.delay()) })
 	all.Longest, all.LongWaits = all.Longest[:min(len(all.Longest), listed)], all.LongWaits[:min(len(all.LongWaits), listed)]
 	return all
+}
+
+// stallOf returns the earliest start that any listing has given for a record's present stall, if it has one.
+// Witnesses time stalls by their own looks, and any of them may answer, so their figures differ by seconds.
+func (t *waitTimer) stallOf(l *listing.Lock, answered time.Time) (sighting, bool) {
+	if len(l.Tickets) == 0 {
+		return sighting{}, false
+	}
+	listed := sighting{l.Tickets[0].Number, answered.Add(-l.Stalled)}
+	if before, ok := t.stalls[string(l.Name)]; ok && before.ticket == listed.ticket && !before.at.After(listed.at) {
+		return before, true
+	}
+	return listed, l.Waiters > 0
 }
 
 // recordQueue is a page of one record's queue.
