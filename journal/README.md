@@ -155,6 +155,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Driving the peers](peers.md)
 - [Faults on separate machines](separate-machines.md)
 - [The round on separate machines, with lanes and the new pace](pace-on-separate-machines.md)
+- [The main job and crowds on separate machines](crowds-on-separate-machines.md)
 - [Failures at the peak](failures-at-the-peak.md)
 - [The figures of format 1](figures-format-1.md)
 - [Format 2 beside 5eb5092: every run](format-2-runs.md)
