@@ -40,7 +40,7 @@ function readDecision(r: Reader): void {
   sizeOf([own, ...legs.map((leg) => leg.size)]);
 }
 
-const [get, apply, hold, reserve, evictClient, revoke, freeze] = [14, 15, 16, 17, 18, 19, 20];
+const [get, apply, hold, reserve, evictClient, revoke, freeze, commitIf] = [14, 15, 16, 17, 18, 19, 20, 21];
 const [add, subtract, put, spend] = [1, 2, 3, 5];
 const memoSize = 12;
 
@@ -85,7 +85,7 @@ function readTerms(r: Reader, verb: number, names: Buffer[]): void {
 function readToFirstClaim(r: Reader): Buffer | undefined {
   while (!r.done) {
     const first = r.u8();
-    const verb = within(first % termsBit, 1, freeze);
+    const verb = within(first % termsBit, 1, commitIf);
     r.u64();
     if (verb === 7 || verb === 8) readRef(r);
     if ([1, 2, 7, 8, 13, get, apply, hold].includes(verb)) {
@@ -96,7 +96,8 @@ function readToFirstClaim(r: Reader): Buffer | undefined {
       return names[0];
     }
     must(first < termsBit, "malformed", "terms with a verb that takes none");
-    if (verb === 4) readWrites(r);
+    if (verb === commitIf) r.hash();
+    if (verb === 4 || verb === commitIf) readWrites(r);
     if (verb === 5) r.session();
     if (verb === 6 || verb === revoke) r.take(32 + 64);
     if (verb === revoke) r.short(() => r.key(), 0, 255);

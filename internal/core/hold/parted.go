@@ -34,7 +34,7 @@ func (s *session) lastRelease() uint64 {
 func endsRequest(f *wire.Frame) (ends bool) {
 	var op wire.Op
 	_ = op.ReadEach(f.Ops, func() bool { // nonsense ends nothing
-		ends = op.Verb == wire.Release || op.Verb == wire.Commit || op.Verb == wire.Decide || op.Verb == wire.Abandon
+		ends = op.Verb == wire.Release || op.Verb.Commits() || op.Verb == wire.Abandon
 		return !ends
 	})
 	return ends

@@ -76,7 +76,7 @@ func (l *lane) list() {
 // note gives the last listed operation its fate, and lists the names that it claims.
 func (l *lane) note(s *session, op *wire.Op, last *listed, at place) {
 	switch v := op.Verb; {
-	case v == wire.Release || v == wire.Commit:
+	case v == wire.Release || v == wire.Commit || v == wire.CommitIf:
 		last.fate, l.closing = inOrder, append(l.closing, at)
 		return
 	case len(op.Claims) == 0 || v == wire.Look:

@@ -130,6 +130,7 @@ func (l *Ledger) report(s *session, p *Part) {
 	s.part, s.lane, s.active = nil, nil, l.clock.steady
 	p.Stamp, p.Key = s.stamp, s.key
 	p.Via, p.Since, s.since = s.via, s.since, uint64(w.index)
+	p.Grants, s.granted = s.granted, false
 	p.Lease, p.Unacked = s.lease(), s.unacked
 	p.Dropped = !l.weigh(s, 0)
 }

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"maps"
 	"slices"
 	"strings"
@@ -241,7 +242,7 @@ func (m *reference) passes(ops []refOp) {
 	}
 	closesAlone := func(op refOp) bool {
 		claims, open := m.sessions[op.session].requests[op.Number]
-		return (op.Verb == wire.Release || op.Verb == wire.Commit) && open && m.jobs[refJob{op.session, op.Number}].Verb == 0 &&
+		return (op.Verb == wire.Release || op.Verb.Commits()) && open && m.jobs[refJob{op.session, op.Number}].Verb == 0 &&
 			!slices.ContainsFunc(claims, func(c wire.Claim) bool { return wire.IsOnce(c.Name) || len(m.records[string(c.Name)].open) > 1 })
 	}
 	opensAlone := func(op refOp) bool {
@@ -271,7 +272,7 @@ func (m *reference) do(id wire.SessionID, op wire.Op, sent int64) wire.Answer {
 	switch op.Verb {
 	case wire.Acquire, wire.Try, wire.Get, wire.Apply:
 		return m.acquire(id, op, sent)
-	case wire.Release, wire.Commit:
+	case wire.Release, wire.Commit, wire.CommitIf:
 		return m.release(id, op)
 	case wire.Evict:
 		if m.sessions[id].start.Role != cluster.Operator || m.barred(id) {
@@ -452,7 +453,10 @@ func (m *reference) release(id wire.SessionID, op wire.Op) wire.Answer {
 	if !open {
 		return wire.NotOpen
 	}
-	if op.Verb == wire.Commit {
+	if op.Verb == wire.CommitIf && (!m.holds(id, op.Number) || op.Hash != m.basis(claims)) {
+		return wire.Stale
+	}
+	if op.Verb != wire.Release {
 		if m.barred(id) {
 			return wire.Denied
 		}
@@ -475,6 +479,17 @@ func (m *reference) release(id wire.SessionID, op wire.Op) wire.Answer {
 	}
 	m.wake(claims)
 	return 0
+}
+
+// basis is the hash with which a commit-if matches the records as they are now.
+func (m *reference) basis(claims []wire.Claim) sig.Hash {
+	var all []byte
+	for _, c := range claims {
+		r := m.records[string(c.Name)]
+		content := (&wire.Content{Name: c.Name, HasValue: r.exists, Value: r.value}).Hash()
+		all = binary.BigEndian.AppendUint64(append(all, content[:]...), r.version)
+	}
+	return sig.Sum(all)
 }
 
 func (m *reference) close(id wire.SessionID, op uint64, how lock.Kind, writes []wire.Write) []wire.Claim {

@@ -286,7 +286,9 @@ func (w *world) op(s *refSession) wire.Op {
 func (w *world) closing(s *refSession) wire.Op {
 	op := lt.Release(pick(w, slices.Sorted(maps.Keys(s.requests))))
 	if w.oneIn(2) {
-		op.Verb = wire.Commit
+		if op.Verb = wire.Commit; wire.EarlyCommits.In(w.Rules) && w.oneIn(2) {
+			op.Verb, op.Hash = wire.CommitIf, pick(w, w.history[max(len(w.history)-2, 0):]).basis(s.requests[op.Number])
+		}
 		for i, c := range s.requests[op.Number] {
 			if c.Mode == lock.Exclusive && !w.oneIn(4) {
 				write := wire.Write{Claim: uint16(i), Delete: w.oneIn(6)}
@@ -408,7 +410,7 @@ func (w *world) compareParts(b *lt.Batch) {
 
 func describe(it wire.Item) string {
 	if it.Answer != 0 {
-		return [...]string{"done", "busy", "not open", "denied", "overloaded", "nonsense", "orphaned", "spent", "refused", "reused", "late", "too large", "full", "called off", "failed", "too old", "ahead", "forgotten"}[it.Answer-wire.Done]
+		return [...]string{"done", "busy", "not open", "denied", "overloaded", "nonsense", "orphaned", "spent", "refused", "reused", "late", "too large", "full", "called off", "failed", "too old", "ahead", "forgotten", "frozen", "stale"}[it.Answer-wire.Done]
 	}
 	return it.Kind.String()
 }

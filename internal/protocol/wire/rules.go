@@ -99,4 +99,6 @@ const (
 	Gateways Feature = 3
 	// Badges keeps in checkpoints when each request was made, beside the badge that a first frame may now have.
 	Badges Feature = 3
+	// EarlyCommits adds CommitIf, with which a client commits before its grant is certified.
+	EarlyCommits Feature = 3
 )

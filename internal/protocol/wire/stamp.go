@@ -77,8 +77,9 @@ const (
 	Ahead     // the id's date is over MaxAhead ahead of the log's time
 	Forgotten // the undated id is unknown, and may have been forgotten within its Since
 	Frozen    // the shard is frozen or sealed, and draws no ticket
+	Stale     // the request of a CommitIf does not hold those values, and stays open
 
-	lastAnswer = Frozen
+	lastAnswer = Stale
 )
 
 // Outcome is the item that gives an Answer.

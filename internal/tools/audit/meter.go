@@ -288,7 +288,7 @@ func (m *meter) ungranted(s *session, op, acked uint64) bool {
 
 func classOf(op *wire.Op) (_ class, counts bool) {
 	switch {
-	case op.Verb == wire.Commit || op.Verb == wire.Decide:
+	case op.Verb.Commits():
 		return commits, true
 	case op.Verb == wire.Release:
 		return releases, true

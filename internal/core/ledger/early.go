@@ -1,0 +1,25 @@
+package ledger
+
+import "github.com/lockledger/lockledger/internal/protocol/wire"
+
+// commitIf is a commit that its client has made from a receipt, which may have been false or undone.
+// Unless the request holds exactly the values that the client saw, it is stale, and the request keeps its place.
+// That answer comes before any other refusal, since a false value could have caused the others.
+func (l *lane) commitIf(s *session, op *wire.Op) wire.Answer {
+	if req := s.requests.Get(op.Number); req != nil && !l.holdsBasis(req, op) {
+		return wire.Stale
+	}
+	return l.release(s, op)
+}
+
+func (l *Ledger) holdsBasis(req *request, op *wire.Op) bool {
+	if !req.holds() || req.pinned() || req.job != nil {
+		return false
+	}
+	basis := make(wire.Basis, 0, wire.UsualBasis)
+	for i := range req.claims {
+		last := &l.record(&req.claims[i]).last
+		basis = basis.Add(last.Content(), last.Version())
+	}
+	return basis.Hash() == op.Hash
+}
