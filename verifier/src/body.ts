@@ -109,7 +109,7 @@ export function bodyFault(cluster: Cluster, header: Signed, body: Body): Fault |
   if (settles && settles.certificate.epoch >> 32n > header.epoch >> 32n) return { charge: "false-certificate" };
   if (settles && !cluster.certifies(settles.certificate, shard, settles.position))
     return { charge: "false-certificate" };
-  const all = frames.flatMap((frame) => [frame, ...frame.bundled]);
+  const all = frames.flatMap((frame) => [frame, ...frame.bundled.filter((carried) => !carried.unsigned)]);
   const forged = all.find((frame) => !isGenuine(cluster, shard, frame));
   if (forged) return frameFault("forged-frame", forged, "is the false one");
   // A missing file comes last, or a leader could hide any lie behind an outcome of an unknown set.

@@ -1,6 +1,6 @@
 // Frames, and the session's id that follows from the first.
 import { digest, sha256, verifies, zeroHash } from "./crypto.js";
-import { decode, int, must, type Reader, within } from "./reader.js";
+import { decode, int, isZero, must, type Reader, within } from "./reader.js";
 
 export const sessionOf = (short: bigint, key: Buffer, firstFrame: Buffer): Buffer =>
   Buffer.concat([int(8, short), digest(2, "session", zeroHash, int(8, short), key, firstFrame)]);
@@ -24,6 +24,7 @@ const readStart = (r: Reader) => ({
 
 /** A frame's first byte gives its layout. */
 const [plain, cosigned, withVia, bundle, withBadge] = [2, 3, 4, 8, 16];
+const [withTokens, light] = [32, 42];
 
 /** A badge is a name with the owner's signature, and a label. Only a list of locks reads it. */
 function skipBadge(r: Reader): void {
@@ -32,14 +33,17 @@ function skipBadge(r: Reader): void {
 }
 
 function readHead(r: Reader) {
-  const first = r.u8(plain, cosigned | withVia | withBadge);
+  const whole = r.u8();
+  const first = whole === light ? plain : whole & ~withTokens;
   const hasBadge = (first & ~withVia) === (cosigned | withBadge);
   const layout = hasBadge ? cosigned : first & ~withVia;
   const head = { shard: r.u16(), number: within(r.u64(), 1, Infinity), key: r.key(), sent: r.i64(), acked: r.u64() };
   r.bytes(0, 2048); // the timing, which only an audit reads
   if (first & withVia) r.session(); // the gateway, which only a replay reads
+  if (whole & withTokens) must(r.bytes(16, 1024).length % 16 === 0, "malformed", "the tokens are not whole");
+  must(whole !== light || head.number > 1n, "malformed", "a first frame is light");
   if (hasBadge) skipBadge(r);
-  const fits = layout === plain || (head.number === 1n ? layout === cosigned : first === bundle);
+  const fits = layout === plain || (head.number === 1n ? layout === cosigned : whole === bundle);
   must(fits, "malformed", "the layout does not fit the frame's number");
   return head.number === 1n
     ? { ...head, start: readStart(r), cosignature: layout === cosigned ? r.sig() : undefined }
@@ -58,11 +62,17 @@ function readNamed<T extends { opsHash: Buffer }>(r: Reader, readRest: () => T) 
 
 export const readExcerpt = (r: Reader) => readNamed(r, () => ({ opsHash: r.hash() }));
 
-const readOuterFrame = (r: Reader) =>
-  readNamed(r, () => {
+/** A light frame may lack its signature, which then counts as all zeros. */
+function readOuterFrame(r: Reader) {
+  const isLight = r.peek() === light;
+  return readNamed(r, () => {
     const ops = r.bytes(0, 2 << 20);
-    return { ops, opsHash: sha256(ops), signature: r.sig() };
+    const unsigned = isLight && !r.flag();
+    const signature = unsigned ? Buffer.alloc(64) : r.sig();
+    must(!isLight || unsigned === isZero(signature), "malformed", "a signature is blank");
+    return { ops, opsHash: sha256(ops), signature, unsigned };
   });
+}
 export type Frame = ReturnType<typeof readOuterFrame>;
 
 function readBundled(r: Reader): Frame[] {

@@ -26,7 +26,7 @@ type inspection struct {
 func (c *Coordinator) arrive(a *arrival) *arrival {
 	if a.IsBundle() {
 		file, shard, bundled := c.File, c.Shard, a.Bundled
-		a.sound = sync.OnceValue(func() bool { return verify.AllFrames(file, shard, bundled) == nil })
+		a.sound = sync.OnceValue(func() bool { return verify.Bundled(file, shard, bundled) == nil })
 	}
 	return c.intake.add(a)
 }

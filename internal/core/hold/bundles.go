@@ -39,7 +39,7 @@ func (r *Rule) inspect(now time.Duration) {
 	o, sound := r.open[i], false
 	file, shard, bundled := r.file, r.shard, o.Bundled
 	r.inspecting = true
-	r.witness.Go(func() { sound = verify.AllFrames(file, shard, bundled) == nil }, func() {
+	r.witness.Go(func() { sound = verify.Bundled(file, shard, bundled) == nil }, func() {
 		if r.inspecting, o.sound = false, sound; !sound {
 			r.forged(o.session)
 			r.sweep()

@@ -90,9 +90,9 @@ func (w *Witness) keep(b *pending) {
 		if err = verify.Statements(newest, &h, body); err != nil {
 			return err
 		}
-		told = macs.For == h.Index && len(macs.List) == wire.CountWithBundled(body.Frames)
+		told = macs.For == h.Index && len(macs.List) == wire.CountSigned(body.Frames)
 		if !told {
-			if wire.CountWithBundled(body.Frames) <= framesPerJob {
+			if wire.CountSigned(body.Frames) <= framesPerJob {
 				return verify.AllFrames(w.File, w.Shard, body.Frames) // a second job would only add its wait
 			}
 			untold = body.Frames

@@ -59,7 +59,7 @@ func (u *unchecked) checkedBy(s *wire.Status) bool {
 }
 
 func (s *signatures) fits(b *replica.Batch) bool {
-	return s.frames+wire.CountWithBundled(b.Parsed.Frames) <= maxUncheckedFrames && s.bytes+len(b.Body) <= maxUncheckedBytes
+	return s.frames+wire.CountSigned(b.Parsed.Frames) <= maxUncheckedFrames && s.bytes+len(b.Body) <= maxUncheckedBytes
 }
 
 // holdsBack reports whether the batch at index must wait for an earlier one's check.
@@ -73,7 +73,7 @@ func (s *signatures) strike(checked func(*unchecked) bool) {
 			return false
 		}
 		if u.batch != nil {
-			s.frames, s.bytes = s.frames-wire.CountWithBundled(u.batch.Parsed.Frames), s.bytes-len(u.batch.Body)
+			s.frames, s.bytes = s.frames-wire.CountSigned(u.batch.Parsed.Frames), s.bytes-len(u.batch.Body)
 		}
 		return true
 	})
@@ -96,7 +96,7 @@ func (w *Witness) checkLater(b replica.Batch, exhibit evidence.Exhibit) *uncheck
 	u := &unchecked{Position: b.Position, batch: &b, since: w.now}
 	u.exhibit.Store(&exhibit)
 	s.unchecked = append(s.unchecked, u)
-	s.frames, s.bytes = s.frames+wire.CountWithBundled(b.Parsed.Frames), s.bytes+len(b.Body)
+	s.frames, s.bytes = s.frames+wire.CountSigned(b.Parsed.Frames), s.bytes+len(b.Body)
 	return u
 }
 

@@ -109,7 +109,7 @@ func (d *draft) apply(body wire.Body) bool {
 		names[s.Entry] = bytes.Clone(s.Name)
 	}
 	verbs := map[wire.Ref]wire.Verb{}
-	for _, f := range wire.WithBundled(body.Frames) {
+	for _, f := range wire.WithSigned(body.Frames) {
 		for _, op := range slices.Backward(decode(f)) { // a release has its request's number
 			verbs[wire.Ref{Session: f.Session, Op: op.Number}] = op.Verb
 		}

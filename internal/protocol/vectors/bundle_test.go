@@ -3,6 +3,7 @@ package vectors
 import (
 	"slices"
 
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -24,7 +25,21 @@ func bundles() []piece {
 		room := length - len(bundle(altered, frame(2, now)).Ops)
 		return with(frame(2, now), func(f *wire.Frame) { f.Ops = make([]byte, room) }, signFrame)
 	}
+	tokens := func(n int) func(*wire.Frame) { return func(f *wire.Frame) { f.Tokens = make([]byte, n) } }
+	light := with(frame(2, now, acquire(record)), tokens(16), func(f *wire.Frame) { f.Light = true }, signFrame)
+	unsigned := with(light, func(f *wire.Frame) { f.Signature = sig.Signature{} })
+	blank := with(bundle(light), func(f *wire.Frame) { clear(f.Ops[len(f.Ops)-len(f.Signature):]) }, signFrame)
 	return []piece{
+		voidBatch("light frames in a bundle, with and without a signature", of(bundle(unsigned, light)), "no-cheat"),
+		voidBatch("the most tokens, in a frame that names a gateway", of(with(frame(2, now), via, tokens(16*wire.MaxTokens), signFrame)), "no-cheat"),
+		voidBatch("tokens in a first frame", of(with(naming, tokens(16), func(f *wire.Frame) { f.SignFirst(worker.Key, signer) })), "no-cheat"),
+		badBatch("an unsigned frame outside a bundle", of(unsigned), evidence.ForgedFrame, record),
+		badBatch("an altered light frame in a bundle", of(bundle(unsigned, with(light, func(f *wire.Frame) { f.Acked++ }))), evidence.ForgedFrame, record),
+		voidBatch("a token too many", of(with(frame(2, now), tokens(16*wire.MaxTokens+16), signFrame)), "unsigned"),
+		voidBatch("half a token", of(with(frame(2, now), tokens(24), signFrame)), "unsigned"),
+		voidBatch("a light frame with a blank signature", of(blank), "unsigned"),
+		voidBatch("a light frame that names a gateway", of(with(light, via, signFrame)), "unsigned"),
+		voidBatch("a bundle with tokens", of(with(bundle(altered), tokens(16), signFrame)), "unsigned"),
 		voidBatch("a gateway's first frame", of(firstFrame(gateway, 1)), "no-cheat"),
 		voidBatch("frames that name a gateway", of(with(frame(2, now-1), via, signFrame), naming), "no-cheat"),
 		badBatch("a frame whose gateway is altered", of(with(naming, func(f *wire.Frame) { f.Via = &session })), evidence.ForgedFrame, ""),

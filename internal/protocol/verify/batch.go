@@ -110,11 +110,11 @@ func AllFrames(f *cluster.File, shard uint16, frames []wire.Frame) error {
 
 // Frames reports for each frame whether its key signed it for this shard and,
 // if it starts a session, is enrolled and has no false cosignature. The rules skip a later frame whose key is not its session's.
-// A bundle passes only if every frame in it does.
+// A bundle passes only if every signed frame in it does.
 func Frames(f *cluster.File, shard uint16, frames []wire.Frame) []bool {
 	valid := OuterFrames(f, shard, Unbundled(frames))
 	for i, n := 0, 0; i < len(frames); i++ {
-		end := n + 1 + len(frames[i].Bundled)
+		end := n + frames[i].Signatures()
 		valid[i], n = !slices.Contains(valid[n:end], false), end
 	}
 	return valid[:len(frames)]
@@ -133,14 +133,18 @@ func OuterFrames(f *cluster.File, shard uint16, frames []wire.Frame) []bool {
 	return valid
 }
 
-// Unbundled takes the frames out of the bundles and lists them after those, so that any share of the list can be checked by itself.
+// Bundled checks that Frames accepts every signed frame in a bundle.
+func Bundled(f *cluster.File, shard uint16, bundled []wire.Frame) error {
+	return AllFrames(f, shard, Unbundled([]wire.Frame{{Bundled: bundled}})[1:])
+}
+
+// Unbundled takes the signed frames out of the bundles and lists them after those, so that any share of the list can be checked by itself.
 func Unbundled(frames []wire.Frame) []wire.Frame {
-	count := wire.CountWithBundled(frames)
-	if count == len(frames) {
+	if wire.CountWithBundled(frames) == len(frames) {
 		return frames
 	}
-	all := make([]wire.Frame, count)
-	for n, frame := range wire.WithBundled(frames) {
+	all := make([]wire.Frame, wire.CountSigned(frames))
+	for n, frame := range wire.WithSigned(frames) {
 		all[n] = *frame
 		all[n].Bundled = nil
 	}
@@ -161,11 +165,11 @@ func cosigned(frame *wire.Frame) bool {
 	return sig.Verify(s.Key, s.Digest, s.Signature)
 }
 
-// ToldFrames is AllFrames for a witness that has a MAC for each frame, bundled or not. Only a
+// ToldFrames is AllFrames for a witness that has a MAC for each signed frame, bundled or not. Only a
 // signature can fail a frame, so a worker's wrong MAC frames no coordinator.
 func ToldFrames(witness *cluster.Member, shard uint16, frames []wire.Frame, macs []sig.MAC) error {
 	var untold []wire.Frame
-	for n, frame := range wire.WithBundled(frames) {
+	for n, frame := range wire.WithSigned(frames) {
 		if statement := frame.Statement(); !witness.Key.Told(&statement, macs[n]) || !belongs(witness.File, shard, frame) {
 			untold = append(untold, *frame)
 			untold[len(untold)-1].Bundled = nil // they have MACs of their own

@@ -42,7 +42,7 @@ func (f *Frame) IsBundle() bool { return f.bundle }
 
 // unbundle parses a bundle's operations, and reports whether they are well formed.
 func (f *Frame) unbundle() bool {
-	const usualFrame = 256
+	const usualFrame = 192
 	c := codec.Reader(f.Ops)
 	c.Tag(carry)
 	f.Bundled = make([]Frame, 0, min(len(f.Ops), MaxBundle)/usualFrame+1)
@@ -56,8 +56,13 @@ func (f *Frame) unbundle() bool {
 	return c.Err() == nil && len(f.Bundled) > 0
 }
 
-// WithBundled yields each frame, and after a bundle the frames in it. That is the order of their MACs.
-func WithBundled(frames []Frame) iter.Seq2[int, *Frame] {
+// WithBundled yields each frame, and after a bundle the frames in it.
+func WithBundled(frames []Frame) iter.Seq2[int, *Frame] { return withBundled(frames, true) }
+
+// WithSigned is WithBundled without the unsigned frames in bundles. Each of the rest needs a true signature, and their MACs are in this order.
+func WithSigned(frames []Frame) iter.Seq2[int, *Frame] { return withBundled(frames, false) }
+
+func withBundled(frames []Frame, unsigned bool) iter.Seq2[int, *Frame] {
 	return func(yield func(int, *Frame) bool) {
 		n := 0
 		for i := range frames {
@@ -66,6 +71,9 @@ func WithBundled(frames []Frame) iter.Seq2[int, *Frame] {
 			}
 			n++
 			for j := range frames[i].Bundled {
+				if !unsigned && frames[i].Bundled[j].Unsigned() {
+					continue
+				}
 				if !yield(n, &frames[i].Bundled[j]) {
 					return
 				}
@@ -80,6 +88,25 @@ func CountWithBundled(frames []Frame) int {
 	n := len(frames)
 	for i := range frames {
 		n += len(frames[i].Bundled)
+	}
+	return n
+}
+
+// CountSigned is how many frames WithSigned yields.
+func CountSigned(frames []Frame) (n int) {
+	for i := range frames {
+		n += frames[i].Signatures()
+	}
+	return n
+}
+
+// Signatures counts the frame's own, and those of the frames in it.
+func (f *Frame) Signatures() int {
+	n := 1
+	for i := range f.Bundled {
+		if !f.Bundled[i].Unsigned() {
+			n++
+		}
 	}
 	return n
 }

@@ -15,6 +15,8 @@ const (
 	cosignedLayout = 3 // a first frame with a Cosignature
 	withVia        = 4 // is added to either for a frame with a Via
 	bundleLayout   = 8
+	withTokens     = 32 // is added to the first two for a frame with Tokens
+	lightLayout    = 10 + withTokens
 	withBadge      = 16 // is added for a cosigned frame with a Badge
 )
 
@@ -31,6 +33,8 @@ type Frame struct {
 	Timing []byte
 	// Via, if set, names the gateway's session to which the session's parts go from now on, or zero for none.
 	Via *SessionID
+	// Tokens are latches and secrets. A Light frame has at least one, is not the first, and has no Via. See light.go.
+	Tokens Tokens
 	// The first frame has a Start, and its Session follows from its digest.
 	Start *Start
 	Badge *cluster.Badge // which it may have too
@@ -46,6 +50,7 @@ type Frame struct {
 	// Bundled has the frames in a bundle's Ops. See Carry.
 	Bundled []Frame
 	bundle  bool
+	Light   bool
 }
 
 // Start opens a session.
@@ -80,13 +85,18 @@ func (s *Start) Code(c *codec.Coder) {
 
 func (f *Frame) layout() uint8 {
 	layout := uint8(plainLayout)
-	if f.bundle {
+	if f.Light {
+		layout = lightLayout
+	} else if f.bundle {
 		layout = bundleLayout
 	} else if f.Cosignature != nil {
 		layout = cosignedLayout
 	}
 	if f.Via != nil {
 		layout |= withVia
+	}
+	if len(f.Tokens) > 0 {
+		layout |= withTokens
 	}
 	if f.Badge != nil {
 		layout |= withBadge
@@ -106,7 +116,7 @@ func (f *Frame) head(c *codec.Coder) {
 	c.Require(len(f.Timing) <= MaxTiming, "timing too large")
 	c.Require(f.Number > 0, "frames count from 1")
 	if c.Reading() {
-		f.bundle = layout == bundleLayout
+		f.bundle, f.Light = layout == bundleLayout, layout == lightLayout
 	}
 	if layout&withVia != 0 {
 		if layout -= withVia; c.Reading() {
@@ -114,6 +124,7 @@ func (f *Frame) head(c *codec.Coder) {
 		}
 		f.Via.Code(c)
 	}
+	layout = f.codeTokens(c, layout)
 	if layout&withBadge != 0 {
 		if layout -= withBadge; c.Reading() {
 			f.Badge = new(cluster.Badge)
@@ -143,7 +154,7 @@ func (f *Frame) Code(c *codec.Coder) {
 	f.head(c)
 	c.Bytes(&f.Ops)
 	c.Require(len(f.Ops) <= MaxOps, "frame too large")
-	c.Fixed(f.Signature[:])
+	f.codeSignature(c)
 	if c.Reading() && c.Err() == nil {
 		f.Rehash()
 		c.Require(!f.bundle || f.unbundle(), "malformed bundle")
@@ -218,7 +229,7 @@ func (f *Frame) Follows(before *Frame) bool {
 
 // Size is an upper bound on the frame's encoding.
 func (f *Frame) Size() int {
-	size := len(f.Ops) + len(f.Timing) + 288
+	size := len(f.Ops) + len(f.Timing) + len(f.Tokens) + 288
 	if f.Cosignature != nil {
 		size += len(f.Cosignature)
 	}

@@ -2,7 +2,7 @@ package wire
 
 import "github.com/lockledger/lockledger/internal/base/codec"
 
-// This file holds the unsigned messages between a worker and a gateway.
+// This file holds the unsigned messages that a gateway sends or takes.
 
 // Attach asks a gateway to carry a session's frames from this link, and to send its replies here. An empty one ends that.
 type Attach struct{ Opener }
@@ -11,6 +11,7 @@ type Attach struct{ Opener }
 // It answers again with one, once a frame that it has made after the Hello is certified.
 type Welcome struct {
 	Gateway     SessionID // for the worker to name
+	Link        uint64    // the number of the worker's link, for its LinkToken
 	Header      Header    // whole, since a certificate names its shard and index only through the digest
 	Certificate Certificate
 }
@@ -18,6 +19,7 @@ type Welcome struct {
 // Code implements codec.Format.
 func (m *Welcome) Code(c *codec.Coder) {
 	m.Gateway.Code(c)
+	codec.U64(c, &m.Link)
 	m.Header.Code(c)
 	m.Certificate.Code(c)
 }
@@ -28,6 +30,7 @@ type Skipped struct {
 	Frame   uint64
 	// Why is Busy for a frame out of turn, Overloaded if the key has no room for
 	// the session, NotOpen if the session cannot go on, and Denied if the key is revoked.
+	// It is Reused if the log has an unsigned frame of the session that its worker did not make.
 	Why Answer
 }
 
@@ -43,3 +46,9 @@ type Rejoined struct{}
 
 // Code implements codec.Format.
 func (*Rejoined) Code(*codec.Coder) {}
+
+// Unwanted asks the leader for no more parts of some sessions, until the gateway carries a frame that names it again.
+type Unwanted struct{ Sessions []SessionID }
+
+// Code implements codec.Format.
+func (m *Unwanted) Code(c *codec.Coder) { codec.List(c, &m.Sessions, (*SessionID).Code) }

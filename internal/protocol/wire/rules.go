@@ -97,6 +97,8 @@ const (
 	Freezes Feature = 3
 	// Gateways runs the frames in a gateway's bundles, and lets a session name the gateway that gets its parts.
 	Gateways Feature = 3
+	// UnsignedFrames runs light frames without a signature, keeps latches, and lets no old frame renew a session that has named a gateway.
+	UnsignedFrames Feature = 3
 	// Badges keeps in checkpoints when each request was made, beside the badge that a first frame may now have.
 	Badges Feature = 3
 	// EarlyCommits adds CommitIf, with which a client commits before its grant is certified.
