@@ -9,7 +9,7 @@ import (
 )
 
 // This file runs the frames that gateways carry, and keeps which gateway each session has named.
-// A carried frame is signed by its worker and counts as if it had come by itself, so no gateway is trusted.
+// A signed frame counts as if it had come by itself. unsigned.go has the rules for the others.
 
 // unbundle is given what admit has returned. It adds the frames in gateways' bundles, and admits them all again in their workers' order.
 // It also returns the bundles, if any frame has been skipped.
@@ -22,8 +22,8 @@ func (l *Ledger) unbundle(rules uint16, frames []wire.Frame, sessions []*session
 	if len(bundles) == 0 {
 		return frames, sessions, nil
 	}
-	all := merge(frames, bundles)
-	if frames, sessions = l.admit(rules, all); len(frames) == len(all) {
+	offered := wire.CountWithBundled(frames)
+	if frames, sessions = l.admit(rules, l.merge(rules, frames, bundles)); len(frames) == offered {
 		bundles = nil
 	}
 	return frames, sessions, bundles
@@ -39,14 +39,17 @@ func (l *Ledger) mayCarry(id wire.SessionID, earlier []wire.Frame) bool {
 }
 
 // merge sorts frames together with those in the bundles. Among equals the former come first, and then each bundle's in turn.
-func merge(frames []wire.Frame, bundles []*wire.Frame) []wire.Frame {
+func (l *Ledger) merge(rules uint16, frames []wire.Frame, bundles []*wire.Frame) []wire.Frame {
 	order := make([]*wire.Frame, 0, wire.CountWithBundled(frames))
 	for i := range frames {
 		order = append(order, &frames[i])
 	}
+	moves := l.moves(frames)
 	for _, b := range bundles {
 		for i := range b.Bundled {
-			order = append(order, &b.Bundled[i])
+			if f := &b.Bundled[i]; !f.Unsigned() || l.countsUnsigned(rules, f, b, moves) {
+				order = append(order, f)
+			}
 		}
 	}
 	slices.SortStableFunc(order, (*wire.Frame).Compare)
@@ -69,13 +72,15 @@ func (l *Ledger) reportSkipped(bundles []*wire.Frame) {
 	}
 }
 
-// whySkipped is zero if the log has a frame of that number.
+// whySkipped is zero if the log has the frame, as far as it can tell.
 func (l *Ledger) whySkipped(f *wire.Frame) wire.Answer {
 	s, key := l.sessions[f.Session], f.Key
 	if s != nil {
 		key = s.key
 	}
 	switch fit := l.fit(l.rules, f, s); {
+	case displaced(f, s):
+		return wire.Reused
 	case fit == Stamped:
 		return 0
 	case l.revoked[key]:

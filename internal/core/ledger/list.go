@@ -34,6 +34,8 @@ type listed struct {
 	claims uint16 // how many those are
 	search uint16 // its own, plus one; or zero
 	fate   fate
+	// unlatches is set for a release in an unsigned frame that has its request's secret.
+	unlatches bool
 }
 
 func (f *framed) number(op *listed) uint64 { return wire.NumberOf(f.ops[op.at:]) }
@@ -67,7 +69,9 @@ func (l *lane) list() {
 				break
 			}
 			l.note(f.session, &l.op, last, place{i, uint32(len(l.ops) - 1)})
-			at += length
+			if at += length; len(f.tokens) > 0 {
+				f.takeToken(&l.op, last)
+			}
 		}
 		f.to = len(l.ops)
 	}

@@ -117,6 +117,7 @@ func (s *session) endPart(sealer *wire.Sealer) {
 	s.backlog += size
 	s.unread += size + lengthOfAPart
 	s.requests.Trim()
+	s.trimLatches()
 }
 
 // report charges a session for the part that has ended, and gives that its place in the result.

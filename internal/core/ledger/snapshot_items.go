@@ -38,6 +38,7 @@ const (
 	itemBadge      // of the session before it
 	itemMade       // when each request of the session before it was made
 	itemFreeze     // only if the shard has ever taken such an order
+	itemCarriage   // of the session before it, if that has named a gateway or has latches
 )
 
 // item codes one item, straight from or into the ledger.
@@ -74,6 +75,8 @@ func (it *item) Code(c *codec.Coder) {
 		it.codeCosigned(c)
 	case itemVia:
 		it.codeVia(c)
+	case itemCarriage:
+		it.codeCarriage(c)
 	case itemBadge:
 		it.codeBadge(c)
 	case itemMade:

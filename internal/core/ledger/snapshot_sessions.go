@@ -58,6 +58,9 @@ func (l *Ledger) preserve(s *session) {
 	if it.tag = itemVia; s.via != nil {
 		saved.item = codec.Append(saved.item, &it)
 	}
+	if it.tag = itemCarriage; s.asked != 0 || len(s.openLatches()) > 0 {
+		saved.item = codec.Append(saved.item, &it)
+	}
 	if it.tag = itemGuest; s.guest {
 		saved.item = codec.Append(saved.item, &it)
 	}

@@ -23,6 +23,7 @@ type naming struct {
 	knocked  uint64 // the last frame that was made before any was certified
 	awaited  uint64 // the last frame whose part the witnesses were asked for
 	resentAt time.Duration
+	light
 }
 
 // name has a new frame say where the parts should go, if they may be going elsewhere.

@@ -85,11 +85,12 @@ func (s *Start) Code(c *codec.Coder) {
 
 func (f *Frame) layout() uint8 {
 	layout := uint8(plainLayout)
-	if f.Light {
+	switch {
+	case f.Light:
 		layout = lightLayout
-	} else if f.bundle {
+	case f.bundle:
 		layout = bundleLayout
-	} else if f.Cosignature != nil {
+	case f.Cosignature != nil:
 		layout = cosignedLayout
 	}
 	if f.Via != nil {

@@ -23,6 +23,7 @@ type Client struct {
 	Timing *wire.Timing
 	Badge  *cluster.Badge
 	Via    *wire.SessionID // only into that one
+	Tokens []wire.Token    // likewise
 	// Uncosigned makes the first frame as clients did before wire.CosignedStarts.
 	Uncosigned bool
 	// ID and First are set by the first frame. Last is the one that the next follows.
@@ -50,6 +51,13 @@ func (c *Client) Raw(sent int64, ops []byte) wire.Frame {
 	return c.sign(f)
 }
 
+// Unsigned makes the next frame a light one, as anybody could. It adds a token.
+func (c *Client) Unsigned(ops ...wire.Op) wire.Frame {
+	f := c.Last.Next()
+	f.Sent, f.Ops, f.Light, c.Tokens = c.log.Now, Encode(ops...), true, append(c.Tokens, wire.Token{})
+	return c.sign(f)
+}
+
 // Bundle signs the next frame, which carries others.
 func (c *Client) Bundle(frames ...wire.Frame) wire.Frame {
 	f := c.Last.Next()
@@ -66,10 +74,15 @@ func (c *Client) sign(f wire.Frame) wire.Frame {
 			Cited: c.Cited, Lease: c.Lease, Role: credential.Role, Enrolment: credential.Signature,
 		}
 	}
-	if c.Timing != nil {
+	for _, t := range c.Tokens {
+		f.Tokens = append(f.Tokens, t[:]...)
+	}
+	if c.Tokens = nil; c.Timing != nil {
 		f.Timing = c.Timing.Append(nil, &f)
 	}
 	switch {
+	case f.Light:
+		f.Rehash()
 	case f.Number > 1:
 		f.Sign(c.Signer)
 	case c.Uncosigned:

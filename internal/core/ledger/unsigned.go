@@ -1,0 +1,149 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file has the rules for frames that a gateway carries without their worker's signature, and so could have forged.
+// Such a frame cannot write, cannot release a lock that its worker trusts, and cannot keep a dead worker's locks for long.
+
+// carriage is what is kept of a session that has ever named a gateway.
+type carriage struct {
+	signed uint64 // the last frame that had a signature
+	// A signed frame that acknowledges the part asked was made after the log's age was askedAt. Its own part is asked for next.
+	asked   uint64
+	askedAt int64
+	latches []latch // by ascending request. Those of ended requests go in time, and mean nothing.
+}
+
+type latch struct {
+	op    uint64
+	token wire.Token
+}
+
+// vouched reports whether the session's worker has lately shown that it lives.
+func (l *Ledger) vouched(s *session) bool {
+	return l.age-s.askedAt <= int64(wire.VouchedFor(s.start.Lease))
+}
+
+// timely notes a frame, and reports whether it may renew the lease. A gateway could
+// otherwise keep a dead worker's locks, with frames that it has forged or kept back.
+func (l *Ledger) timely(s *session, f *wire.Frame) bool {
+	if s.asked == 0 && s.via == nil {
+		return true
+	}
+	if !f.Unsigned() {
+		if s.signed = f.Number; f.Acked >= s.asked {
+			s.asked, s.askedAt = s.stamp.Seq+1, l.age
+		}
+	}
+	if !l.vouched(s) && !l.barred(s) {
+		l.answer(s, wire.GuestOp, wire.Late) // or the worker would think that it is evicted
+	}
+	return l.vouched(s)
+}
+
+// moves returns, for each session with a new frame that names a gateway, the number of the first.
+func (l *Ledger) moves(frames []wire.Frame) (moves map[*session]uint64) {
+	for _, f := range wire.WithSigned(frames) {
+		if f.Via == nil {
+			continue
+		}
+		if s := l.sessions[f.Session]; s != nil && f.Key == s.start.Signer && f.Number > s.stamp.Frame {
+			if moves == nil {
+				moves = map[*session]uint64{}
+			}
+			moves[s] = min(cmp.Or(moves[s], f.Number), f.Number)
+		}
+	}
+	return moves
+}
+
+// countsUnsigned reports whether a gateway's word will do for a frame in its bundle.
+func (l *Ledger) countsUnsigned(rules uint16, f, bundle *wire.Frame, moves map[*session]uint64) bool {
+	s := l.sessions[f.Session]
+	if s == nil || s.via == nil || *s.via != bundle.Session || !l.vouched(s) || !wire.UnsignedFrames.In(rules) {
+		return false
+	}
+	if moved := moves[s]; moved != 0 && f.Number > moved {
+		return false
+	}
+	for ops, op := f.Ops, &l.lanes[0].op; len(ops) > 0; {
+		length := op.ReadUnder(rules, ops)
+		if length == 0 || op.NeedsSignature() {
+			return false
+		}
+		ops = ops[length:]
+	}
+	return true
+}
+
+// Displaced reports whether a worker's own frame shows that the log has a forged one. The session cannot go on then.
+func (l *Ledger) Displaced(f *wire.Frame) bool {
+	l.assertIdle()
+	return displaced(f, l.sessions[f.Session])
+}
+
+func displaced(f *wire.Frame, s *session) bool {
+	switch {
+	case s == nil || s.asked == 0 || s.signed == s.stamp.Frame || f.Number <= s.signed:
+		return false
+	case f.Number < s.stamp.Frame:
+		return !f.Light
+	case f.Number == s.stamp.Frame:
+		return f.Digest() != s.stamp.Digest
+	}
+	return f.Number == s.stamp.Frame+1 && f.Prev != s.stamp.Digest
+}
+
+// takeToken gives the last listed operation its token. It keeps a request's latch, and checks an unsigned release's secret.
+func (f *framed) takeToken(op *wire.Op, last *listed) {
+	if !op.Verb.TakesToken(f.light) {
+		return
+	}
+	s, token := f.session, f.tokens.At(0)
+	f.tokens = f.tokens[len(token):]
+	switch {
+	case op.Verb != wire.Release && last.fate != senseless: // so its number has risen, and no latch is replaced
+		s.latches = append(s.latches, latch{op.Number, token})
+	case op.Verb == wire.Release && f.unsigned:
+		i, found := slices.BinarySearchFunc(s.latches, op.Number, func(k latch, op uint64) int { return cmp.Compare(k.op, op) })
+		last.unlatches = found && s.latches[i].token == token.Latch()
+	}
+}
+
+// openLatches returns a new list, since an undo may need the old one.
+func (s *session) openLatches() []latch {
+	return slices.DeleteFunc(slices.Clone(s.latches), func(k latch) bool { return s.requests.Get(k.op) == nil })
+}
+
+// trimLatches drops those of ended requests, once they are most.
+func (s *session) trimLatches() {
+	const few = 8
+	if len(s.latches) > 2*s.requests.Len()+few {
+		open := s.openLatches()
+		s.latches = append(make([]latch, 0, 2*(len(open)+few)), open...)
+	}
+}
+
+func (it *item) codeCarriage(c *codec.Coder) {
+	s := it.session
+	if c.Require(s != nil, "latches without a session"); s == nil {
+		return
+	}
+	codec.U64(c, &s.signed)
+	codec.U64(c, &s.asked)
+	codec.U64(c, &s.askedAt)
+	latches := s.openLatches()
+	codec.List(c, &latches, func(k *latch, c *codec.Coder) {
+		codec.U64(c, &k.op)
+		c.Fixed(k.token[:])
+	})
+	if c.Reading() {
+		s.latches = latches
+	}
+}
