@@ -217,5 +217,7 @@ func TestAGatewayCannotKeepADeadHoldersLockWithFramesThatItKeptBack(t *testing.T
 		w.After(time.Duration(i)*4*time.Second, func() { w.Deliver(p) })
 	}
 	w.need("the heir's grant", heir.AwaitGrant(time.Minute))
-	knownbug.Shows(t, "gateway-prolongs-dead-holder", w.Now()-died > 2*c.Lease, fmt.Sprintf("a lease of %v lasted for %v", c.Lease, w.Now()-died))
+	if w.Now()-died > 2*c.Lease {
+		t.Errorf("a lease of %v lasted for %v", c.Lease, w.Now()-died)
+	}
 }
