@@ -43,6 +43,7 @@ func Cross(r *replica.Replica, c Crossing) (*Witness, error) {
 	w.epoch.leader.Key, w.standing.crossed = c.Leader, c.Good
 	if last := c.Last; last != nil {
 		w.now, w.started, w.signatures, w.carrier = last.now, last.now, last.signatures, last.carrier
+		w.diary.Diary = last.diary.Diary
 		return w, w.loadEvidence()
 	}
 	// A learner checks no signatures, so its checkpoint says nothing about those.

@@ -25,6 +25,7 @@ func (w *Witness) loadEvidence() (err error) {
 
 // convict makes the witness vote against a coordinator, now and in later choices.
 func (w *Witness) convict(v *evidence.Verdict) {
+	w.diary.convicted = append(w.diary.convicted, v)
 	if n := w.File.Coordinator(v.Accused); n >= 0 { // or a change has removed it
 		w.election.Convict(n)
 	}

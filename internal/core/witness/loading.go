@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -106,7 +107,7 @@ func (w *Witness) SaveAtExit() error {
 	if w.Loading() {
 		return nil
 	}
-	return w.Replica.SaveAtExit()
+	return errors.Join(w.diary.SaveAtExit(), w.Replica.SaveAtExit())
 }
 
 func (w *Witness) warnTookBack() {

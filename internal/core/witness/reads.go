@@ -6,6 +6,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/listing"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/service"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -78,6 +79,8 @@ func (w *Witness) answer(to core.Peer, q *wire.Query) {
 			names[node.Key.String()] = node.Name
 		}
 		w.env.Send(to, listing.Response(names))
+	case q.Topic == service.Topic:
+		w.answerService(to, q)
 	case q.Topic == "evidence":
 		// The list of pieces, or the bytes of the one in a slot: none if it has since lost its room.
 		slot, rest := strings.CutSuffix(string(q.Argument), wire.RestOfPiece)

@@ -17,6 +17,7 @@
 //	evidence-N      one piece of evidence, or the headers that may be halves of forks
 //	changes-N       pages of the change feed, up to 1 GiB in all, and only while the feed has a reader
 //	members-0       the shard's hand-overs and orders, if it has had any
+//	service-0       the witness's statements of service, for claims against the provider
 //	machine         the user and host that have the witness's marker
 //	scratch-X       a file that waits up to 10 minutes for reuse, so that steady load allocates no blocks
 //	damaged-TIME-X  a damaged store that was set aside, until its room is needed

@@ -104,6 +104,7 @@ func Run(seed uint64, log io.Writer, trace bool) (result Result, err error) {
 	if r.Err() == nil {
 		r.checkHistory()
 		r.checkForged()
+		r.checkService()
 		checkFeed()
 	}
 	r.counts["disks set aside"] = r.asides

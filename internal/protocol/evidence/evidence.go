@@ -163,6 +163,11 @@ func (m *Accusation) Code(c *codec.Coder) {
 	c.Fixed(m.Accused[:])
 }
 
+// Name returns the ID of the pieces that make the accusation. Only those that convict nobody have a reporter.
+func (m *Accusation) Name(cluster sig.Hash, reporter ...byte) string {
+	return sig.Digest("lockledger/2/accusation", cluster, append(codec.Append(nil, m), reporter...)).String()[:16]
+}
+
 // Against returns the accusation that h's leader did this in h's epoch.
 func Against(h *wire.Header, charge Charge) Accusation {
 	return Accusation{charge, h.Shard, h.Epoch, h.Leader}
@@ -234,8 +239,7 @@ func verdict(f *cluster.File, accusation Accusation, h *wire.Header, deed string
 	if n >= 0 {
 		v.Coordinator, who = f.Coordinators[n].Name, f.Coordinators[n].Name
 	}
-	name := sig.Digest("lockledger/2/accusation", f.ID, append(codec.Append(nil, &accusation), reporter...))
-	v.ID = name.String()[:16]
+	v.ID = accusation.Name(f.ID, reporter...)
 	place := fmt.Sprintf("shard %d, epoch %d", accusation.Shard, accusation.Epoch)
 	if h != nil {
 		v.Batch, place = h.Index, fmt.Sprintf("%s, batch %d", place, h.Index)

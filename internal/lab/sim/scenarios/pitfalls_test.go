@@ -19,13 +19,13 @@ import (
 
 const lease = 2 * time.Second
 
-type service struct {
+type lockService struct {
 	*sim.World
 	t *testing.T
 }
 
-func newService(t *testing.T) service {
-	s := service{newWorld(t, sim.Config{}), t}
+func newService(t *testing.T) lockService {
+	s := lockService{newWorld(t, sim.Config{}), t}
 	if !s.Settle(soon) {
 		t.Fatal("the cluster does not come up")
 	}
@@ -43,7 +43,7 @@ func newService(t *testing.T) service {
 	return s
 }
 
-func (s service) worker() *sim.Client { return s.AddClient(cluster.Worker, lease) }
+func (s lockService) worker() *sim.Client { return s.AddClient(cluster.Worker, lease) }
 
 func recordOf(l *ledger.Ledger, name string) (version uint64, tickets []ledger.Ticket) {
 	if r, ok := l.Record([]byte(name)); ok {
@@ -52,7 +52,7 @@ func recordOf(l *ledger.Ledger, name string) (version uint64, tickets []ledger.T
 	return 0, nil
 }
 
-func (s service) expectRecord(name string, version uint64, tickets int) {
+func (s lockService) expectRecord(name string, version uint64, tickets int) {
 	s.t.Helper()
 	if v, open := recordOf(s.Idle(s.Witnesses[0].Witness(0).Replica), name); v != version || len(open) != tickets {
 		s.t.Fatalf("%s has %d writes and the tickets %+v, want %d writes and %d tickets", name, v, open, version, tickets)
@@ -60,7 +60,7 @@ func (s service) expectRecord(name string, version uint64, tickets int) {
 }
 
 // queue has a worker ask for a record, and waits for its certified receipt.
-func (s service) queue(c *sim.Client, name string) *sim.Call {
+func (s lockService) queue(c *sim.Client, name string) *sim.Call {
 	s.t.Helper()
 	call := c.Acquire(sim.Exclusive(name))
 	if !s.Until(soon, func() bool { return len(call.Request.Records) > 0 && call.Request.Records[0].Ticket != 0 }) {
@@ -70,7 +70,7 @@ func (s service) queue(c *sim.Client, name string) *sim.Call {
 }
 
 // inTurn has each call commit, and checks that none is granted before its turn.
-func (s service) inTurn(calls ...*sim.Call) {
+func (s lockService) inTurn(calls ...*sim.Call) {
 	s.t.Helper()
 	for i, call := range calls {
 		if !call.AwaitGrant(lease) || !call.Valid() || i > 0 && call.Value(0) != fmt.Sprint(i-1) {

@@ -1,0 +1,134 @@
+package diary
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/evidence"
+	"github.com/lockledger/lockledger/internal/protocol/service"
+)
+
+// This file keeps the seconds that are settled, as statements that have yet to be signed.
+
+const (
+	// A statement has at most so many spans and convictions, since an archive fetches the latest whole every second.
+	perStatement = 64
+	// So many are kept, and each start begins one.
+	keptStatements = 256
+	// What is against the provider is saved at once, and the rest this often.
+	saveEvery = time.Minute
+)
+
+type book struct {
+	store core.ServiceStore
+	env   core.Env
+	// name is that of the statement which may grow. One from before a restart may not, since an archive can have more of it than the disk.
+	name       service.Name
+	statements []service.Statement
+	convicted  map[evidence.Accusation]bool
+
+	changed, saving bool
+	saveAt          time.Duration
+}
+
+// Code implements codec.Format.
+func (b *book) Code(c *codec.Coder) { codec.List(c, &b.statements, (*service.Statement).Code) }
+
+// Load returns what the disk has. It does without a record that it cannot read, since the other witnesses have theirs.
+func Load(store core.ServiceStore) *Diary {
+	d := &Diary{book: book{store: store, convicted: map[evidence.Accusation]bool{}}}
+	if codec.Decode(store.Service(), &d.book) != nil {
+		d.statements = nil
+	}
+	for _, s := range d.statements {
+		for _, c := range s.Convictions {
+			d.convicted[c.Accusation] = true
+		}
+	}
+	return d
+}
+
+// Attach gives the diary its place in a running core, and says as whom it speaks from now on.
+func (d *Diary) Attach(env core.Env, shard uint16, set uint32, witness uint8) {
+	d.env, d.name = env, service.Name{Shard: shard, Set: set, Witness: witness}
+	d.saveAt = env.Now() + saveEvery
+	d.Note(Moment{})
+}
+
+// latest returns the statement to which a second is to be added. It begins a new one if the clock has been set back.
+func (b *book) latest(second int64) *service.Statement {
+	b.changed = true
+	if n := len(b.statements); n > 0 {
+		s := &b.statements[n-1]
+		if s.Name == b.name && len(s.Spans)+len(s.Convictions) < perStatement && (len(s.Spans) == 0 || s.Spans[len(s.Spans)-1].To <= second) {
+			return s
+		}
+	}
+	b.name.Begun = max(b.env.Wall(), b.name.Begun+1)
+	b.statements = append(b.statements[max(0, len(b.statements)+1-keptStatements):], service.Statement{Name: b.name})
+	return &b.statements[len(b.statements)-1]
+}
+
+func (b *book) write(p service.Span) {
+	if p.From < 0 || p.To > service.LastSecond {
+		return
+	}
+	if p.Served {
+		p.Leader = service.NoLeader
+	} else {
+		b.saveAt = 0
+	}
+	s := b.latest(p.From)
+	if n := len(s.Spans); n > 0 {
+		if last := &s.Spans[n-1]; last.To == p.From && last.Heard == p.Heard && last.Served == p.Served && last.Leader == p.Leader {
+			last.To = p.To
+			return
+		}
+	}
+	s.Spans = append(s.Spans, p)
+}
+
+// Convict notes evidence that deposes a coordinator, unless it has been noted before.
+func (d *Diary) Convict(a evidence.Accusation, seen time.Time) {
+	if d.convicted[a] {
+		return
+	}
+	s := d.latest(service.LastSecond)
+	s.Convictions = append(s.Convictions, service.Conviction{Accusation: a, Seen: min(max(seen.Unix(), 0), service.LastSecond-1)})
+	d.convicted[a], d.saveAt = true, 0
+}
+
+// Since returns copies of the statements from the one that was begun then, or all if none was.
+func (d *Diary) Since(begun int64) []service.Statement {
+	from := max(0, slices.IndexFunc(d.statements, func(s service.Statement) bool { return s.Begun == begun }))
+	copies := slices.Clone(d.statements[from:])
+	if n := len(copies); n > 0 {
+		copies[n-1].Spans = slices.Clone(copies[n-1].Spans) // its last span may grow
+	}
+	return copies
+}
+
+func (b *book) saveIfDue(now time.Duration) {
+	if !b.changed || b.saving || now < b.saveAt {
+		return
+	}
+	b.changed, b.saving, b.saveAt = false, true, now+saveEvery
+	record, store := codec.Append(nil, b), b.store
+	var err error
+	b.env.Go(func() { err = store.SaveService(record) }, func() {
+		if b.saving = false; err != nil {
+			b.env.Fail(fmt.Errorf("saving the statements of service: %w", err))
+		}
+	})
+}
+
+// SaveAtExit blocks.
+func (d *Diary) SaveAtExit() error {
+	if !d.changed {
+		return nil
+	}
+	return d.store.SaveService(codec.Append(nil, &d.book))
+}

@@ -1,0 +1,101 @@
+package witness
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/core/diary"
+	"github.com/lockledger/lockledger/internal/core/listing"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/evidence"
+	"github.com/lockledger/lockledger/internal/protocol/service"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file tells package diary what the witness sees of the provider's service, and signs the diary's statements.
+
+type diarist struct {
+	*diary.Diary
+	// These have yet to be noted.
+	served    bool
+	convicted []*evidence.Verdict
+	// The foremost peer had stored this batch at chasedAt.
+	chased   wire.Position
+	chasedAt time.Duration
+}
+
+// noteServed follows each countersignature. An empty batch serves nobody while the leader leaves a client's frame waiting.
+func (w *Witness) noteServed(b *pending) {
+	w.diary.served = w.diary.served || b.result != nil && len(b.result.Frames) > 0 || !w.rule.Neglected()
+}
+
+// noteService runs at the pace of gossip.
+func (w *Witness) noteService() {
+	d := &w.diary
+	for _, v := range d.convicted {
+		d.Convict(v.Accusation, cmp.Or(v.Seen, time.Unix(0, w.env.Wall())))
+	}
+	m, foremost := diary.Moment{Heard: 1 << w.me, Served: d.served, Leader: service.NoLeader}, w.disk.tip
+	for n := range w.peers {
+		if p := &w.peers[n]; w.up(p) && p.Standing == wire.Good {
+			if m.Heard |= 1 << n; p.Tip.Rank(foremost) > 0 {
+				foremost = p.Tip
+			}
+		}
+	}
+	if n := w.File.Coordinator(w.epoch.leader.Key); n >= 0 {
+		m.Leader = uint8(n)
+	}
+	m.Fit = w.keepsUpWith(foremost) && w.good() && bits.OnesCount16(m.Heard) >= w.shard.Quorum() && !w.slow() && w.wantsService()
+	d.Note(m)
+	d.served, d.convicted = false, nil
+}
+
+// keepsUpWith reports whether the witness has saved all that its peers had a moment ago.
+func (w *Witness) keepsUpWith(foremost wire.Position) bool {
+	d := &w.diary
+	if d.chased.Rank(w.disk.tip) <= 0 || d.chased.Rank(foremost) > 0 { // or the peer that had it has gone
+		d.chased, d.chasedAt = foremost, w.now
+	}
+	return w.now-d.chasedAt < upFor
+}
+
+// slow reports whether the shard may be waiting for this witness's disk or checks.
+func (w *Witness) slow() bool {
+	return w.disk.writing != nil && w.now-w.disk.writing.began > diary.Slow || w.checksFrom(w.now-diary.Slow)
+}
+
+// wantsService is false while the owner's own orders keep the provider from serving.
+func (w *Witness) wantsService() bool {
+	return w.Ledger.State() == cluster.Thawed && !w.hasStop() &&
+		slices.ContainsFunc(w.File.Coordinators, func(c cluster.Node) bool { return !w.Ledger.Revoked(c.Key) })
+}
+
+// Statements returns a function that signs the diary's statements, from the one that was begun then.
+// It must be called in the core's turn, and the function at any time.
+func (w *Witness) Statements(begun int64) func() []service.Statement {
+	statements, key, id := w.diary.Since(begun), w.Member.Key, w.File.ID
+	return func() []service.Statement {
+		for i := range statements {
+			statements[i].Signature = key.Sign(statements[i].Digest(id))
+		}
+		return statements
+	}
+}
+
+func (w *Witness) answerService(to core.Peer, q *wire.Query) {
+	begun, _ := strconv.ParseInt(string(q.Argument), 10, 64) // anything else asks for all
+	sign := w.Statements(begun)
+	w.server.Reply(to, q, func() (wire.Message, error) {
+		encoded := [][]byte{}
+		for _, s := range sign() {
+			encoded = append(encoded, codec.Append(nil, &s))
+		}
+		return listing.Response(encoded), nil
+	})
+}

@@ -1,0 +1,54 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/lockledger/lockledger/internal/protocol/service"
+)
+
+// Statements adds what the witnesses that are up would give an archive now.
+func (w *World) Statements(kept service.Collection) {
+	for _, n := range w.Servers() {
+		for shard := range uint16(w.Shards) {
+			if n.Witness(shard) == nil {
+				continue
+			}
+			for _, s := range n.Witness(shard).Statements(0)() {
+				if err := s.Check(w.FileOf(shard)); err != nil {
+					w.Failf("%s: %v", n, err)
+					return
+				}
+				kept.Add(&s)
+			}
+		}
+	}
+}
+
+// Stalled is the true time that a shard has spent in gaps of a second or more between two certificates.
+func (w *World) Stalled(shard uint16) time.Duration {
+	s := w.audit.shards[shard].stalls
+	s.end(w.now)
+	return s.total
+}
+
+type stalls struct{ since, total time.Duration }
+
+func (s *stalls) end(now time.Duration) {
+	if gap := now - s.since; gap.Seconds()*(1+maxDrift) >= 1 {
+		s.total += gap
+	}
+	s.since = now
+}
+
+// checkService demands that the witnesses charge the provider with no more seconds than the shard stood still.
+func (r *run) checkService() {
+	kept := service.Collection{}
+	r.Statements(kept)
+	record := service.Judge(r.File, kept.Sorted())
+	for shard := range uint16(r.Shards) {
+		charged := record.UnservedBy(func(o *service.Outage) bool { return o.Shard == shard }).Count(service.Range{To: service.LastSecond})
+		if r.counts["unserved seconds"] += int(charged); float64(charged) > r.Stalled(shard).Seconds()*(1+maxDrift) {
+			r.Failf("the witnesses call %d seconds unserved, but shard %d stood still for only %v", charged, shard, r.Stalled(shard))
+		}
+	}
+}

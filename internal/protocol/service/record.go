@@ -1,0 +1,177 @@
+package service
+
+import (
+	"cmp"
+	"maps"
+	"math/bits"
+	"slices"
+
+	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/evidence"
+)
+
+// This file finds what a majority of witnesses agrees on. More statements never make it find less,
+// so nobody gains a second by leaving one out.
+
+// Record is what some statements show together.
+type Record struct {
+	// Vouched has, for each shard, the seconds in which a majority of its witnesses were fit and heard each other.
+	Vouched []Seconds
+	// Outages are the parts of those in which no coordinator served, by shard and then by time.
+	Outages []Outage
+	// Convictions are those that a majority of some shard's witnesses state, in order of time.
+	Convictions []Conviction
+}
+
+// Outage is consecutive seconds in which a shard was not served.
+type Outage struct {
+	Range
+	Shard       uint16
+	Coordinator sig.PublicKey // that led or was called on to lead, if any
+}
+
+// Unserved returns the seconds in which any shard was not served.
+func (r *Record) Unserved() Seconds { return r.UnservedBy(func(*Outage) bool { return true }) }
+
+// UnservedBy is Unserved for some of the outages.
+func (r *Record) UnservedBy(which func(*Outage) bool) Seconds {
+	var ranges []Range
+	for i := range r.Outages {
+		if o := &r.Outages[i]; which(o) {
+			ranges = append(ranges, o.Range)
+		}
+	}
+	return Union(ranges)
+}
+
+// jury is the witnesses of one shard in one set.
+type jury struct {
+	shard uint16
+	set   uint32
+}
+
+// Judge takes statements that have passed Check.
+func Judge(f *cluster.File, statements []*Statement) *Record {
+	juries := map[jury][]*Statement{}
+	for _, s := range statements {
+		juries[jury{s.Shard, s.Set}] = append(juries[jury{s.Shard, s.Set}], s)
+	}
+	r, convicted := &Record{Vouched: make([]Seconds, len(f.Shards))}, map[evidence.Accusation]int64{}
+	for _, j := range slices.SortedFunc(maps.Keys(juries), func(a, b jury) int { return cmp.Or(cmp.Compare(a.shard, b.shard), cmp.Compare(a.set, b.set)) }) {
+		file := f.OfSet(j.set)
+		sweep(juries[j], func(seconds Range, said []word) { r.judge(file, j.shard, seconds, said) })
+		convict(convicted, juries[j], file.Shards[j.shard].Quorum())
+	}
+	for shard := range r.Vouched {
+		r.Vouched[shard] = Union(r.Vouched[shard])
+	}
+	for accusation, seen := range convicted {
+		r.Convictions = append(r.Convictions, Conviction{accusation, seen})
+	}
+	slices.SortFunc(r.Convictions, func(a, b Conviction) int {
+		return cmp.Or(cmp.Compare(a.Seen, b.Seen), cmp.Compare(a.Name(f.ID), b.Name(f.ID)))
+	})
+	return r
+}
+
+// word is a span, with who has signed it.
+type word struct {
+	Span
+	witness uint8
+}
+
+// sweep calls each, in order, for every range of seconds within which no span begins or ends.
+func sweep(statements []*Statement, each func(Range, []word)) {
+	var words, open []word
+	var edges []int64
+	for _, s := range statements {
+		for _, p := range s.Spans {
+			words, edges = append(words, word{p, s.Witness}), append(edges, p.From, p.To)
+		}
+	}
+	slices.SortFunc(words, func(a, b word) int { return cmp.Compare(a.From, b.From) })
+	slices.Sort(edges)
+	for edges = slices.Compact(edges); len(edges) > 1; edges = edges[1:] {
+		open = slices.DeleteFunc(open, func(w word) bool { return w.To <= edges[0] })
+		for ; len(words) > 0 && words[0].From == edges[0]; words = words[1:] {
+			open = append(open, words[0])
+		}
+		each(Range{edges[0], edges[1]}, open)
+	}
+}
+
+func (r *Record) judge(f *cluster.File, shard uint16, seconds Range, said []word) {
+	var fit, unserved hearing
+	var named [NoLeader + 1]uint16 // by whom
+	for _, w := range said {
+		if fit[w.witness] |= w.Heard; !w.Served {
+			unserved[w.witness] |= w.Heard
+			named[w.Leader] |= 1 << w.witness
+		}
+	}
+	const anybody = 1<<cluster.MaxWitnesses - 1
+	quorum := f.Shards[shard].Quorum()
+	if fit.meet(quorum, anybody) {
+		r.Vouched[shard] = append(r.Vouched[shard], seconds)
+	}
+	if !unserved.meet(quorum, anybody) {
+		return
+	}
+	o, most := Outage{Range: seconds, Shard: shard}, 0
+	for n, c := range f.Coordinators {
+		if votes := bits.OnesCount16(named[n]); votes > most {
+			o.Coordinator, most = c.Key, votes
+		}
+	}
+	if n := len(r.Outages); n > 0 {
+		if last := &r.Outages[n-1]; last.Shard == shard && last.Coordinator == o.Coordinator && last.To == o.From {
+			last.To = o.To
+			return
+		}
+	}
+	r.Outages = append(r.Outages, o)
+}
+
+// hearing has, for each witness, a bit for each that it heard.
+type hearing [cluster.MaxWitnesses]uint16
+
+// meet reports whether so many of some witnesses all heard each other.
+func (h *hearing) meet(needed int, among uint16) bool {
+	for needed > 0 && bits.OnesCount16(among) >= needed {
+		n := bits.TrailingZeros16(among)
+		among &^= 1 << n
+		var mutual uint16
+		for other, heard := range h {
+			mutual |= heard >> n & 1 << other
+		}
+		if h.meet(needed-1, among&mutual&h[n]) {
+			return true
+		}
+	}
+	return needed == 0
+}
+
+// convict notes when a majority had seen each conviction, unless another jury's majority had seen it sooner.
+func convict(convicted map[evidence.Accusation]int64, statements []*Statement, quorum int) {
+	seen := map[evidence.Accusation]map[uint8]int64{}
+	for _, s := range statements {
+		for _, c := range s.Convictions {
+			if seen[c.Accusation] == nil {
+				seen[c.Accusation] = map[uint8]int64{}
+			}
+			keepEarliest(seen[c.Accusation], s.Witness, c.Seen)
+		}
+	}
+	for accusation, by := range seen {
+		if len(by) >= quorum {
+			keepEarliest(convicted, accusation, slices.Sorted(maps.Values(by))[quorum-1])
+		}
+	}
+}
+
+func keepEarliest[K comparable](times map[K]int64, key K, t int64) {
+	if first, ok := times[key]; !ok || t < first {
+		times[key] = t
+	}
+}
