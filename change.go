@@ -43,7 +43,7 @@ func Add(name string, amount int64) Change {
 func Put(name string, value []byte) Change { return Change{name: name, action: wire.Put, value: value} }
 
 // Delete takes a record's value away, if it has one. It must be the only change to that record.
-// The record keeps its name and version, in about 220 bytes on every node, until a restore with --forget-deleted.
+// The record keeps its name and version, in about 220 bytes on every node, until the cluster's retention has passed.
 func Delete(name string) Change { return Change{name: name, action: wire.Delete} }
 
 // AtLeast is the condition that an [Add] leaves no less than floor. It tests the sum of the
@@ -59,8 +59,8 @@ func (k Change) IfExists() Change {
 	return k
 }
 
-// IfVersion is the condition that the record has had just so many writes, of which
-// a deletion is one. Zero means that it has never been written.
+// IfVersion is the condition that the record has this version; see [Grant.Version]. Zero also holds for
+// a record that was deleted more than the retention ago, so use a [Once] id for work that must not be done again.
 func (k Change) IfVersion(version uint64) Change {
 	k.versions = k.versions || k.pinned && k.version != version
 	k.version, k.pinned = version, true

@@ -24,7 +24,7 @@ func (r *Result) state(name string) job.State {
 	}
 	if at, written := slices.BinarySearchFunc(applied.Writes, i, wire.Write.Compare); written {
 		w := &applied.Writes[at]
-		s = job.State{Version: s.Version + 1, HasValue: !w.Delete, Value: w.Value}
+		s = job.State{Version: r.grant.record(i).NextVersion(), HasValue: !w.Delete, Value: w.Value}
 	}
 	return s
 }
@@ -35,7 +35,7 @@ func (r *Result) Value(name string) []byte { return valueOf(r.state(name)) }
 // Int returns the record's value as [Add] reads it, and whether it can be read so.
 func (r *Result) Int(name string) (int64, bool) { return r.state(name).Number() }
 
-// Version returns how many writes the record has had, which is what [Change.IfVersion] takes.
+// Version returns the record's version, which is what [Change.IfVersion] takes. See [Grant.Version].
 func (r *Result) Version(name string) uint64 { return r.state(name).Version }
 
 // Token is as [Grant.Token].

@@ -161,5 +161,5 @@ func (tx *Tx) change(name string, write wire.Write) {
 	tx.writes[name] = txWrite{Write: write}
 }
 
-// Version returns how many writes the record had had when it was granted.
+// Version is as [Grant.Version].
 func (tx *Tx) Version(name string) uint64 { return tx.grant.Version(name) }

@@ -49,7 +49,7 @@ func (c *getCommand) Run(ctx context.Context) error {
 	if value == nil && g.Version(name) > 0 {
 		return fmt.Errorf("%q has been deleted", name)
 	} else if value == nil {
-		return fmt.Errorf("%q has never been written", name)
+		return fmt.Errorf("%q has never been written, or was deleted more than the retention ago", name)
 	}
 	if c.JSON {
 		return c.report(shownRecord{name, new(string(value)), g.Version(name), g.Token(name)}, nil)

@@ -47,7 +47,7 @@ func (c *putCommand) Run(ctx context.Context) error {
 	defer client.Close()
 	g.Set(name, value)
 	return c.commit(ctx, g, func() error {
-		return c.report(shownRecord{Name: name, Version: g.Version(name) + 1, Token: g.Token(name)}, func() {})
+		return c.report(shownRecord{Name: name, Version: g.NextVersion(name), Token: g.Token(name)}, func() {})
 	})
 }
 

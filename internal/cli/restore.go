@@ -52,7 +52,7 @@ type restoreCommand struct {
 	NonceFlag
 
 	Move          bool `help:"Refuse a backup unless its cluster was sealed, so that no write is left behind and the old cluster never serves again."`
-	ForgetDeleted bool `help:"Free the memory of deleted records. They count as never written again, and their versions repeat."`
+	ForgetDeleted bool `help:"Forget deleted records at once, and not only after the retention. They then have version 0."`
 }
 
 // Validate is called by the parser.

@@ -5,6 +5,7 @@ import { int, must, type Reader, successor, within } from "./reader.js";
 const [taken, granted, read] = [2, 3, 7];
 export const applied = 8;
 const [shared, exclusive] = [1, 2];
+const isFloor = 1n << 63n;
 
 export const readStep = (r: Reader) => ({ kind: r.u8(), mode: r.u8(), ticket: r.u64() });
 type Step = ReturnType<typeof readStep>;
@@ -12,6 +13,8 @@ type Step = ReturnType<typeof readStep>;
 interface Summary {
   content: Buffer;
   version: bigint;
+  /** The chain's first write goes above this version. It is 0 from then on. */
+  floor: bigint;
   next: bigint;
   oldest: bigint;
   oldestExclusive: bigint;
@@ -30,7 +33,9 @@ export interface Entry extends Step {
 const readKindAndMode = (r: Reader, byte = r.u8()) => ({ kind: within(byte >> 4, 0, applied), mode: byte & 15 });
 
 export function readEntry(r: Reader): Entry {
-  const [step, prev, content, version, next] = [readKindAndMode(r), r.hash(), r.hash(), r.u64(), r.u64()];
+  const [step, prev, content, either, next] = [readKindAndMode(r), r.hash(), r.hash(), r.u64(), r.u64()];
+  must(either !== isFloor, "malformed", "a floor is 0");
+  const [version, floor] = either < isFloor ? [either, 0n] : [0n, either - isFloor];
   const readTicket = () => {
     const distance = BigInt(r.u32());
     must(distance < next, "malformed", "a ticket is below 1");
@@ -38,13 +43,14 @@ export function readEntry(r: Reader): Entry {
   };
   const [ticket, oldest, oldestExclusive, granted] = [readTicket(), readTicket(), readTicket(), readTicket()];
   const [holders, op, claim, latestSend] = [r.u32(), r.u64(), r.u16(), r.i64()];
-  const after = { content, version, next, oldest, oldestExclusive, granted, holders, latestSend };
+  const after = { content, version, floor, next, oldest, oldestExclusive, granted, holders, latestSend };
   return { ...step, ticket, op, claim, prev, after };
 }
 
 export function entryHash({ kind, mode, ticket, op, claim, prev, after: s }: Entry): Buffer {
   const distances = [ticket, s.oldest, s.oldestExclusive, s.granted].map((t) => int(4, t && s.next - t));
-  const state = [s.content, int(8, s.version), int(8, s.next), ...distances, int(4, s.holders)];
+  const either = s.floor ? s.floor + isFloor : s.version;
+  const state = [s.content, int(8, either), int(8, s.next), ...distances, int(4, s.holders)];
   return sha256(int(1, (kind << 4) | mode), prev, ...state, int(8, op), int(2, claim), int(8, s.latestSend));
 }
 
@@ -70,7 +76,9 @@ export function readItem(r: Reader): Item {
   if (!passes(kind)) after.holders = (before.holders + 1) >>> 0;
   if (passes(kind) && after.oldest === step.ticket) after.oldest = 0n;
   if (passes(kind) && after.oldestExclusive === step.ticket) after.oldestExclusive = 0n;
-  if (kind === applied) [after.version, after.content] = [successor(before.version), r.hash()];
+  if (kind === applied) {
+    [after.version, after.floor, after.content] = [successor(before.version + before.floor), 0n, r.hash()];
+  }
   return { ...step, prev: entryHash(predecessor), after, before };
 }
 

@@ -90,7 +90,7 @@ func (l *Ledger) Drawn() uint64 { return l.known().tickets - 1 - uint64(l.line.I
 // IDs counts the spent Once ids that the shard remembers.
 func (l *Ledger) IDs() int { return l.known().ids }
 
-// CountWritten counts the records that have been written, deleted ones included, and neither Once ids nor names that are only locked.
+// CountWritten counts the records that have been written, deleted ones until they are freed, and neither Once ids nor names that are only locked.
 func (l *Ledger) CountWritten() int { return l.known().written }
 
 // Size counts the records in memory, and the sessions.

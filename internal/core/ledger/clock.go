@@ -59,6 +59,7 @@ func (l *Ledger) tick(s *wire.Settlement) {
 	}
 	l.uptime.advance(now)
 	l.mark(s)
+	l.markDeletions(s)
 }
 
 // today is the time of day that the log has reached. No minority of the clocks can make it jump.

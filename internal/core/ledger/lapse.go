@@ -1,9 +1,13 @@
 package ledger
 
-import "time"
+import (
+	"time"
 
-// Names that were only ever locked lapse, or they would fill the memory. So does the record
-// of a Once id. A lapsed record behaves exactly like a missing one, so each node may
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// Names that were only ever locked lapse, or they would fill the memory. So do the record of a Once id
+// and a deleted record. A lapsed record behaves exactly like a missing one, so each node may
 // free it when it likes.
 
 const (
@@ -13,6 +17,8 @@ const (
 	maxAgeStep = int64(time.Second)
 	// A name without a value lapses once the wear has risen by this much since its last use.
 	maxIdleNames = 1 << 17
+	// Once deleted records lapse, each second of the log's age has so many more slots swept, but no batch more than maxSwept.
+	sweptPerSecond, maxSwept = 100_000, 4096
 )
 
 // wear rises by one or more for each chain that begins, and by maxIdleNames in each retention. Time alone
@@ -22,9 +28,19 @@ func (l *Ledger) wear(at *counters) int64 {
 }
 
 // use dates a record's latest entry: by the wear if it can lapse by that, and otherwise by its batch.
+//
+// A deleted record keeps the batch of its deletion, so that readers do not prolong it. If tickets have kept it past
+// its time, it gets the oldest batch that has not lapsed. So no state before this entry lets a node free it.
 func (l *Ledger) use(r *record) {
-	if r.touched = l.work.index; r.last.Version() == 0 && !r.once {
+	switch {
+	case r.valueLen > 0 || r.once || r.last.Kind().Writes():
+		r.touched = l.work.index
+	case r.last.Version() == 0:
 		r.touched = l.wear(&l.counters)
+	case l.has(wire.DeletedRecordsLapse):
+		r.touched = max(r.touched, l.deletions.forgotten.before)
+	default:
+		r.touched = l.work.index
 	}
 }
 
@@ -35,8 +51,12 @@ func (l *Ledger) lapsed(r *record, at *counters) bool {
 		return true
 	case r.queue != 0:
 		return false
+	case r.once:
+		return true
+	case r.last.Version() == 0:
+		return l.wear(at)-r.touched > maxIdleNames
 	}
-	return r.once || r.last.Version() == 0 && l.wear(at)-r.touched > maxIdleNames
+	return r.valueLen == 0 && r.touched < at.deletions.forgotten.before && l.isDeleted(r)
 }
 
 // valueLen is for rules that weigh a request. It leaves out the record of a Once id, which only some nodes may still have.
@@ -48,9 +68,15 @@ func (l *Ledger) valueLen(name []byte, hash hashed) int {
 }
 
 // collect frees lapsed records: a few for each batch that settles, and more as the wear rises.
+// A full shard begins no chains, so its deleted records must also go as time passes.
 func (l *Ledger) collect(settled *journal) {
 	l.collectIDs(settled)
-	for range min(4*settled.worn+8, int64(l.table.slots)) {
+	slots := 4*settled.worn + 8
+	if l.VersionFloor() > 0 {
+		slots += min((settled.age-l.sweptAt)/(int64(time.Second)/sweptPerSecond), maxSwept)
+	}
+	l.sweptAt = settled.age
+	for range min(slots, int64(l.table.slots)) {
 		l.sweep = (l.sweep + 1) % l.table.slots
 		l.discard(l.sweep, settled)
 	}

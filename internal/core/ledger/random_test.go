@@ -23,7 +23,7 @@ func TestAgreesWithNaiveReference(t *testing.T) {
 		w.replay(ledger.New(w.File, 0))
 		w.replay(ledger.New(w.File, 0).Colliding())
 	}, "queued", "taken", "granted", "released", "written", "expired", "read", "applied", "done", "busy", "not open", "denied", "nonsense", "spent", "refused", "reused", "skipped", "forgotten", "lapsed",
-		"pass 1", "pass 2", "pass 3")
+		"floor", "pass 1", "pass 2", "pass 3")
 }
 
 func TestUndoneBatchesLeaveNoTrace(t *testing.T) {
@@ -34,7 +34,7 @@ func TestUndoneBatchesLeaveNoTrace(t *testing.T) {
 			}
 		}
 		w.replay(ledger.New(w.File, 0))
-	}, "undone", "expired", "forgotten", "lapsed")
+	}, "undone", "expired", "forgotten", "lapsed", "floor")
 }
 
 // Only large frames fill a group, and close requests that the group itself opens.

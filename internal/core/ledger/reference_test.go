@@ -28,6 +28,10 @@ type reference struct {
 	dates     []refDate
 	unmarked  uint64 // the batch whose certificate gives the next date
 	chains    int64
+	// deletions has the version that each deletion made, and dated the batches that the log knows to be certified.
+	deletions []refDeletion
+	dated     []refDate
+	undated   uint64
 	spent     map[string]refID
 	records   map[string]refRecord
 	sessions  map[wire.SessionID]refSession
@@ -47,6 +51,8 @@ type refDate struct {
 	age   int64
 }
 
+type refDeletion struct{ batch, version uint64 }
+
 type refID struct {
 	memo  wire.Memo
 	batch uint64
@@ -63,6 +69,7 @@ type refRecord struct {
 	value                  []byte
 	exists                 bool
 	version, next, granted uint64
+	floor, written         uint64 // the latter is a batch
 	latestSend             int64
 	worn                   int64
 	last                   wire.Entry
@@ -91,10 +98,14 @@ func newReference(file *cluster.File, rules uint16, now int64) *reference {
 	if rules == 1 || file.Hasty {
 		steady = now
 	}
+	var dated []refDate
+	if rules >= 3 {
+		dated = []refDate{{batch: 1}}
+	}
 	return &reference{
 		file: file, rules: rules, steady: steady, time: now, index: 2, dates: []refDate{{batch: 1}}, spent: map[string]refID{},
 		records: map[string]refRecord{}, sessions: map[wire.SessionID]refSession{}, revoked: map[sig.PublicKey]bool{}, jobs: map[refJob]wire.Op{},
-		evicted: map[wire.Identity]bool{},
+		evicted: map[wire.Identity]bool{}, dated: dated,
 	}
 }
 
@@ -102,7 +113,7 @@ func (m *reference) clone() *reference {
 	c := *m
 	c.dates, c.spent, c.jobs, c.ready = slices.Clone(m.dates), maps.Clone(m.spent), maps.Clone(m.jobs), nil
 	c.records, c.sessions, c.revoked = maps.Clone(m.records), maps.Clone(m.sessions), maps.Clone(m.revoked)
-	c.evicted = maps.Clone(m.evicted)
+	c.evicted, c.deletions, c.dated = maps.Clone(m.evicted), slices.Clone(m.deletions), slices.Clone(m.dated)
 	for name, r := range c.records {
 		r.open = slices.Clone(r.open)
 		c.records[name] = r
@@ -157,6 +168,7 @@ func (m *reference) batch(body *wire.Body, scripts []script) {
 		if m.unmarked != 0 && body.Settles.Position.Index >= m.unmarked {
 			m.dates, m.unmarked = append(m.dates, refDate{m.unmarked, m.age}), 0
 		}
+		m.dateDeletions(body.Settles.Position.Index)
 	}
 	maps.DeleteFunc(m.spent, func(_ string, id refID) bool {
 		return slices.ContainsFunc(m.dates, func(d refDate) bool { return d.batch >= id.batch && m.age-d.age > keep })
@@ -186,8 +198,9 @@ func (m *reference) wear() int64 {
 }
 
 func (m *reference) lapse() {
+	forgotten := m.forgottenBatch()
 	maps.DeleteFunc(m.records, func(name string, r refRecord) bool {
-		return len(r.open) == 0 && (strings.HasPrefix(name, wire.OncePrefix) || r.version == 0 && m.wear()-r.worn > 1<<17)
+		return len(r.open) == 0 && (strings.HasPrefix(name, wire.OncePrefix) || r.version == 0 && m.wear()-r.worn > 1<<17 || r.deleted() && r.written <= forgotten)
 	})
 }
 
@@ -408,9 +421,9 @@ func (m *reference) draw(id wire.SessionID, op wire.Op, i int, sent int64) (refR
 	r, known := m.lookUp(c.Name)
 	if !known {
 		if r.next = m.drawn; !wire.IsOnce(c.Name) {
-			m.chains++
+			m.chains, r.floor = m.chains+1, m.versionFloor()
 		}
-		r.last.After = lock.Summary{Version: r.version, Next: r.next, Content: r.content(c.Name)}
+		r.last.After = lock.Summary{Version: r.version, Floor: r.floor, Next: r.next, Content: r.content(c.Name)}
 		m.records[string(c.Name)] = r
 	}
 	t := refTicket{ledger.Ticket{Number: r.next, Mode: c.Mode, Held: compatible(r.open, c.Mode), Session: id}, op.Number, uint16(i)}
@@ -432,7 +445,7 @@ func (m *reference) lookUp(name []byte) (refRecord, bool) {
 func (r *refRecord) write(writes []wire.Write, i int) bool {
 	at := slices.IndexFunc(writes, func(w wire.Write) bool { return int(w.Claim) == i })
 	if at >= 0 {
-		r.value, r.exists, r.version = writes[at].Value, !writes[at].Delete, r.version+1
+		r.value, r.exists, r.version, r.floor = writes[at].Value, !writes[at].Delete, max(r.version, r.floor)+1, 0
 	}
 	return at >= 0
 }
@@ -553,7 +566,7 @@ func (r refRecord) content(name []byte) [32]byte {
 
 // enter stores the changed record and emits the entry for the step.
 func (m *reference) enter(name []byte, r refRecord, kind lock.Kind, t refTicket) {
-	after := lock.Summary{Version: r.version, Next: r.next, Granted: r.granted, LatestSend: r.latestSend, Content: r.content(name)}
+	after := lock.Summary{Version: r.version, Floor: r.floor, Next: r.next, Granted: r.granted, LatestSend: r.latestSend, Content: r.content(name)}
 	for _, o := range slices.Backward(r.open) {
 		if after.Oldest = o.Number; o.Mode == lock.Exclusive {
 			after.OldestExclusive = o.Number
@@ -569,6 +582,12 @@ func (m *reference) enter(name []byte, r refRecord, kind lock.Kind, t refTicket)
 	}
 	if wire.IsOnce(name) && r.version > 0 && m.records[string(name)].version == 0 {
 		m.spent[string(name)] = refID{wire.ReadMemo(r.value), m.index}
+	}
+	r.written = max(r.written, m.forgottenBatch()+1) // if tickets have kept it past its time
+	if kind == lock.Written || kind == lock.Applied {
+		if r.written = m.index; !r.exists {
+			m.deletions = append(m.deletions, refDeletion{m.index, r.version})
+		}
 	}
 	r.last, r.worn = it.Entry, m.wear()
 	m.records[string(name)] = r

@@ -70,12 +70,12 @@ func (l *Ledger) Written(yield func(Kept) bool) {
 	}
 }
 
-// Deleted yields each record that was written and has no value, in no fixed order.
+// Deleted yields each record that has been deleted and not yet forgotten, in no fixed order.
 func (l *Ledger) Deleted(yield func(Kept) bool) {
 	l.assertIdle()
 	for at := range l.table.slots {
 		r := l.table.at(at)
-		if !r.once && r.last.Version() > 0 && !l.hasValue(r) && !yield(Kept{Name: l.table.name(r), Version: r.last.Version(), Deleted: true}) {
+		if l.isDeleted(r) && !l.lapsed(r, &l.counters) && !yield(Kept{Name: l.table.name(r), Version: r.last.Version(), Deleted: true}) {
 			return
 		}
 	}

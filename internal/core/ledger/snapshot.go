@@ -98,6 +98,9 @@ func (l *Ledger) SnapshotOf(share wire.Share) *Snapshot {
 	if l.has(wire.TracesByAge) {
 		s.rows = l.traces.rows
 	}
+	if l.has(wire.DeletedRecordsLapse) || l.VersionFloor() > 0 {
+		k.add(itemDeletions)
+	}
 	if l.hasTimes() {
 		k.add(itemTimes)
 	}

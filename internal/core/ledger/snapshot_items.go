@@ -39,6 +39,7 @@ const (
 	itemMade       // when each request of the session before it was made
 	itemFreeze     // only if the shard has ever taken such an order
 	itemCarriage   // of the session before it, if that has named a gateway or has latches
+	itemDeletions  // see deleted.go
 )
 
 // item codes one item, straight from or into the ledger.
@@ -95,6 +96,8 @@ func (it *item) Code(c *codec.Coder) {
 		}
 	case itemFreeze:
 		it.l.freeze.code(c)
+	case itemDeletions:
+		it.l.deletions.code(c)
 	case itemStop:
 		codec.U64(c, &it.l.stop)
 	case itemRoom:

@@ -116,7 +116,7 @@ func (w *world) play(body wire.Body, scripts []script) {
 	}
 	before := w.reference()
 	after := before.clone()
-	after.rules = w.Rules
+	after.adopt(w.Rules)
 	after.batch(&body, scripts)
 	w.history = append(w.history, after)
 	b := w.Append(body)
@@ -366,7 +366,9 @@ func (w *world) compareSteps() {
 		w.t.Fatalf("steps:\n got %+v\nwant %+v", got, all)
 	}
 	for _, s := range all {
-		w.seen[s.Kind.String()]++
+		if w.seen[s.Kind.String()]++; s.After.Floor > 0 {
+			w.seen["floor"]++
+		}
 	}
 	some := slices.DeleteFunc(slices.Clone(all), func(s ledger.Step) bool { return !bytes.Equal(s.Name, name) })
 	if got := w.Ledger.Steps(name); !slices.EqualFunc(got, some, same) {

@@ -121,7 +121,7 @@ func (r *Request) citedTooEarly() bool { return r.Records[0].Ticket == 0 }
 // wrote reports whether an entry that ends the record's ticket has this write.
 func (rec *Record) wrote(w *wire.Write, e *wire.Item) bool {
 	rec.ending().written = w
-	return e.Kind.Writes() && rec.Grant.Set() && e.After.Version == rec.Version+1 && e.After.Content == w.Content(e.Name).Hash()
+	return e.Kind.Writes() && rec.Grant.Set() && e.After.Version == rec.NextVersion() && e.After.Content == w.Content(e.Name).Hash()
 }
 
 // unchanged reports whether a kind ends a ticket, as its worker asked, without a write.

@@ -148,11 +148,12 @@ func (g *fakeGrant) ticket(name string) *fakeTicket {
 	panic("not held: " + name)
 }
 
-func (g *fakeGrant) Value(name string) []byte      { return g.ticket(name).value }
-func (g *fakeGrant) Version(name string) uint64    { return g.ticket(name).version }
-func (g *fakeGrant) Token(name string) uint64      { return g.ticket(name).token }
-func (g *fakeGrant) Set(name string, value []byte) { g.ticket(name).write = bytes.Clone(value) }
-func (g *fakeGrant) Lost() <-chan struct{}         { return g.lost }
+func (g *fakeGrant) Value(name string) []byte       { return g.ticket(name).value }
+func (g *fakeGrant) NextVersion(name string) uint64 { return g.Version(name) + 1 }
+func (g *fakeGrant) Version(name string) uint64     { return g.ticket(name).version }
+func (g *fakeGrant) Token(name string) uint64       { return g.ticket(name).token }
+func (g *fakeGrant) Set(name string, value []byte)  { g.ticket(name).write = bytes.Clone(value) }
+func (g *fakeGrant) Lost() <-chan struct{}          { return g.lost }
 
 func (g *fakeGrant) Release(context.Context) error {
 	g.end(0)

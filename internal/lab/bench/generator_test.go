@@ -42,6 +42,7 @@ func (m mutexes) Acquire(_ context.Context, r Request) (Grant, error) {
 }
 
 func (g *mutexGrant) Value(name string) []byte         { return g.records[rankOf(name)].value[:] }
+func (g *mutexGrant) NextVersion(name string) uint64   { return g.Version(name) + 1 }
 func (g *mutexGrant) Version(name string) uint64       { return g.records[rankOf(name)].version }
 func (g *mutexGrant) Token(string) uint64              { return 0 }
 func (g *mutexGrant) Lost() <-chan struct{}            { return nil }

@@ -49,6 +49,7 @@ type Request struct {
 type Grant interface {
 	Value(name string) []byte
 	Version(name string) uint64
+	NextVersion(name string) uint64
 	Token(name string) uint64
 	Set(name string, value []byte)
 	Commit(context.Context) error

@@ -19,6 +19,7 @@ import (
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/lab/drill/history"
 	"github.com/lockledger/lockledger/internal/lab/drill/load"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
 
@@ -114,9 +115,13 @@ func faultsIn(ctx context.Context, dir string, config Config, s scenario) (*Repo
 		workload.Profile, workload.Prefix = r.cluster.Profile(), "drill"
 		workload.Gateways = r.cluster.GatewayAddresses()
 	}
+	file, err := profiles.Load(filepath.Join(workload.Profile, cluster.FileName))
+	if err != nil {
+		return nil, err
+	}
+	workload.Shared, workload.NoDeletes = config.Profile != "", file.Retention < 2*config.Duration+10*time.Minute
 	// A running cluster may hold proofs of real cheats from before.
 	var earlier []string
-	var err error
 	if config.Profile != "" {
 		if earlier, _, err = accusations(ctx, config.Profile, nil); err != nil {
 			return nil, err

@@ -158,7 +158,7 @@ func (r *run) checkFeedsJobs(commits []*changes.Commit) error {
 		var in []*changes.Commit
 		for _, l := range j.Locks {
 			if l.Writes && j.End == history.Committed && !j.OneRound {
-				in = append(in, byWrite[fmt.Sprintf("%s %d", recordName(l.Record), l.Version+1)])
+				in = append(in, byWrite[fmt.Sprintf("%s %d", recordName(l.Record), l.VersionFloor+l.Version+1)])
 			}
 		}
 		if writes := len(in); writes > 0 && (len(slices.Compact(in)) > 1 || in[0] == nil || len(in[0].Writes) != writes || (in[0].Once() != "") != (j.Once != 0)) {

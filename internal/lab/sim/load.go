@@ -190,6 +190,9 @@ func (r *run) found(j *job, ids int) {
 		} else if len(v) > 0 {
 			l.Read.Writer = history.Garbled
 		}
+		if record.Version == 0 {
+			l.VersionFloor = record.NextVersion() - 1
+		}
 		if h := record.Grant.Header(); !r.IsCertified(h.Shard, h.Position(r.File.ID)) {
 			r.Failf("P5: %v rests on batch %d, which f+1 witnesses have not countersigned", &j.Job, h.Index)
 		}

@@ -198,17 +198,22 @@ func (r *run) flicker(c *Client, then func()) {
 		found := j.record(0)
 		holds(found.Version, string(found.Value))
 		done := j.Request.Job.Verdict == rules.Done
-		if found.Version < change.Version || found.State().HasValue != (len(found.Value) > 0) || done != (!change.IfVersion || found.Version == change.Version) {
+		next := found.NextVersion()
+		if found.Version == 0 && next > 1 {
+			r.counts["forgotten deletions"]++
+			holds(next-1, "") // no other record is deleted, so the floor is its own last version
+		}
+		if next <= change.Version || found.State().HasValue != (len(found.Value) > 0) || done != (!change.IfVersion || found.Version == change.Version) {
 			r.Failf("%v found %+v, and has the verdict %d for %+v", &j.Job, found.State(), j.Request.Job.Verdict, change)
 		}
 		if !done || value == "" && !found.State().HasValue {
 			return
 		}
-		holds(found.Version+1, value)
-		if f.made[found.Version+1] {
-			r.Failf("%v made version %d again", &j.Job, found.Version+1)
+		holds(next, value)
+		if f.made[next] {
+			r.Failf("%v made version %d again", &j.Job, next)
 		}
-		f.made[found.Version+1] = true
+		f.made[next] = true
 		if value == "" {
 			r.counts["deletes"]++
 		}

@@ -231,6 +231,7 @@ func (r *run) checkHistory() {
 		r.counts[j.Answer.String()]++
 		r.counts[j.End.String()]++
 	}
+	h.VersionFloors = r.File.Retention < time.Hour
 	for _, v := range history.Check(h).Examples {
 		r.Failf("%s: %s", v.Rule, v.Detail)
 	}

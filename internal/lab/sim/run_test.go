@@ -78,7 +78,7 @@ func TestRandomRuns(t *testing.T) {
 	t.Log(summary)
 	// Runs that no longer reach these would pass for nothing.
 	events := []string{"committed", "commit failed", "commit unknown", "lost", "expiries", "operator's word", "disks set aside", "refilling from a checkpoint", "starting a new session", "evidence: proof",
-		"gets", "deletes", "apply: committed", "apply: commit unknown", "unmet", "still unmet", "already committed"}
+		"gets", "deletes", "forgotten deletions", "apply: committed", "apply: commit unknown", "unmet", "still unmet", "already committed"}
 	reached := func(runs int, events ...string) {
 		if passed < runs {
 			t.Logf("NOT CHECKED, in fewer than %d runs: that they reach %q", runs, events)

@@ -82,7 +82,7 @@ func (r *Result) change(k *wire.Change, s State) Verdict {
 	case k.IfVersion && s.Version != k.Version:
 		return OtherVersion
 	case w.Delete && !s.HasValue:
-		return Done // a write would make every node keep the name for good
+		return Done // a write would make every node keep the name for the retention
 	case k.Action == wire.Add || k.Action == wire.Subtract:
 		n, verdict := sum(k, s)
 		if verdict != Done {

@@ -78,7 +78,8 @@ type Step struct {
 // Summary is all that is needed to judge a grant, however long the queue.
 // Tickets start above zero, so zero means none.
 type Summary struct {
-	Version         uint64   // writes so far
+	Version         uint64   // rises with each write; zero until the chain's first
+	Floor           uint64   // that first write goes above this version; zero from then on
 	Content         [32]byte // hash of the record's name and value
 	Next            uint64   // the ticket that the next request draws
 	Oldest          uint64   // oldest open ticket
@@ -163,9 +164,11 @@ func (s *Summary) close(ticket, oldest, oldestExclusive uint64) {
 
 // Write records a new value. It goes with closing an exclusive holder's ticket.
 func (s *Summary) Write(content [32]byte) {
-	s.Version++
-	s.Content = content
+	s.Version, s.Floor, s.Content = s.NextVersion(), 0, content
 }
+
+// NextVersion is the version that a write would make.
+func (s *Summary) NextVersion() uint64 { return s.Version + s.Floor + 1 }
 
 // Grant takes a step that Grants, whether or not the rules allow it. It leaves Content to the caller.
 func (s *Summary) Grant(step Step, sent int64) {
@@ -182,7 +185,7 @@ func (s *Summary) admit(step Step) {
 		s.close(step.Ticket, 0, 0)
 	}
 	if step.Kind == Applied {
-		s.Version++
+		s.Write(s.Content)
 	}
 }
 

@@ -19,7 +19,7 @@ type shownEntry struct {
 	Ticket   uint64         `json:"ticket,string"`
 	Version  uint64         `json:"version,string"`
 	Value    *hexed         `json:"value"`
-	Replaced *hexed         `json:"replaced,omitempty"`
+	Replaced **hexed        `json:"replaced,omitempty"`
 	Session  wire.SessionID `json:"session"`
 	Op       uint64         `json:"op,string"`
 	Key      sig.PublicKey  `json:"key"`
@@ -31,9 +31,14 @@ type shownEntry struct {
 
 func listed(entries []wire.Shown) (all []shownEntry) {
 	for _, s := range entries {
-		var value, replaced *hexed
+		var value *hexed
+		var replaced **hexed
 		if s.Kind == lock.Applied {
-			s.Content, replaced = s.Wrote, new(hexed(s.Value))
+			var old *hexed
+			if s.HasValue {
+				old = new(hexed(s.Value))
+			}
+			s.Content, replaced = s.Wrote, &old
 		}
 		if s.HasValue {
 			value = new(hexed(s.Value))
@@ -117,6 +122,9 @@ func TestProofs(t *testing.T) {
 	gone := wire.Content{Name: taken.Name}
 	valid("an Apply that deletes", with(one(with(applied, func(it *wire.Item) { it.After.Content = gone.Hash() })), func(s *wire.Shown) { s.Wrote = gone }))
 	valid("a deleted record", one(holding(gone, taken)))
+	floored := with(first, func(it *wire.Item) { it.Predecessor.After.Floor = 41 }, rechain)
+	valid("a first grant with a floor", one(floored))
+	valid("a first write above a floor", one(with(floored, func(it *wire.Item) { it.Kind = lock.Applied }, rechain)))
 	valid("one hop", show(start, next))
 	valid("two hops", show(start, next, next.then()))
 	valid("a path of 32", deep(one(taken), 32))
@@ -139,6 +147,8 @@ func TestProofs(t *testing.T) {
 	invalid("a group of nine", "malformed", proof(edited(func(s *wire.Shown) { s.Path = merkle.WidePath{Siblings: make([]sig.Hash, 8)} })))
 	invalid("a place beyond its group", "malformed", proof(edited(func(s *wire.Shown) { s.Path = merkle.WidePath{Before: 1} })))
 	invalid("a ticket below 1", "malformed", proof(one(with(written, func(it *wire.Item) { it.After.Next = 1 }))))
+	invalid("a floor of 0", "malformed", proof(one(with(written, func(it *wire.Item) { it.After.Version = 1 << 63 }))))
+	invalid("a value beside a floor", "value", proof(one(holding(taken.Content, floored))))
 	invalid("an entry without a kind", "malformed", proof(one(with(written, func(it *wire.Item) { it.Kind = 0 }))))
 	invalid("a send time that falls", "malformed", proof(one(with(taken, func(it *wire.Item) { it.After.LatestSend = -1 }))))
 	invalid("another key", "root", proof(edited(func(s *wire.Shown) { s.Opener.Key = stranger.Key })))

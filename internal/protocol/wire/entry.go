@@ -23,9 +23,12 @@ type Entry struct {
 // Packed is an entry as it is hashed, stored and sent. It just fits two blocks of
 // SHA-256, because it gives tickets as distances below the next one, and zero for none.
 //
-//	0 kind and mode, 1 Prev, 33 Content, 65 Version, 73 Next, 81 Ticket, 85 Oldest,
+//	0 kind and mode, 1 Prev, 33 Content, 65 Version or Floor, 73 Next, 81 Ticket, 85 Oldest,
 //	89 OldestExclusive, 93 Granted, 97 Holders, 101 Op, 109 Claim, 111 LatestSend
 type Packed [119]byte
+
+// isFloor marks a Floor. A summary never has both that and a Version, so they share their eight bytes.
+const isFloor = 1 << 63
 
 // FirstEntry starts the chain of a record without a value. It has no kind, and is in no part.
 func FirstEntry(name []byte, ticket uint64) Entry {
@@ -38,7 +41,9 @@ func (e *Entry) Pack(p *Packed) {
 	p[0] = kindAndMode(e.Step)
 	*(*sig.Hash)(p[1:]) = e.Prev
 	*(*[32]byte)(p[33:]) = s.Content
-	be.PutUint64(p[65:], s.Version)
+	if be.PutUint64(p[65:], s.Version); s.Floor != 0 {
+		be.PutUint64(p[65:], s.Floor|isFloor)
+	}
 	be.PutUint64(p[73:], s.Next)
 	be.PutUint32(p[81:], distance(s.Next, e.Ticket))
 	be.PutUint32(p[85:], distance(s.Next, s.Oldest))
@@ -69,15 +74,27 @@ func (p *Packed) ticket(at int) uint64 {
 // Kind is zero in a FirstEntry.
 func (p *Packed) Kind() lock.Kind { return lock.Kind(p[0] >> 4) }
 
-// Version counts the record's writes.
-func (p *Packed) Version() uint64 { return be.Uint64(p[65:]) }
+// Version is zero until the chain's first write.
+func (p *Packed) Version() uint64 {
+	version, _ := p.versionAndFloor()
+	return version
+}
+
+func (p *Packed) versionAndFloor() (version, floor uint64) {
+	n := be.Uint64(p[65:])
+	if n >= isFloor {
+		return 0, n - isFloor
+	}
+	return n, 0
+}
 
 // Content is the hash of the record's name and value.
 func (p *Packed) Content() *[32]byte { return (*[32]byte)(p[33:]) }
 
 // Summary reads the state of the lock after the entry.
 func (p *Packed) Summary(s *lock.Summary) {
-	s.Content, s.Version, s.Next = *p.Content(), p.Version(), be.Uint64(p[73:])
+	s.Content, s.Next = *p.Content(), be.Uint64(p[73:])
+	s.Version, s.Floor = p.versionAndFloor()
 	s.Oldest, s.OldestExclusive, s.Granted = p.ticket(85), p.ticket(89), p.ticket(93)
 	s.Holders, s.LatestSend = be.Uint32(p[97:]), int64(be.Uint64(p[111:]))
 }
@@ -97,6 +114,7 @@ func (p *Packed) Hash() sig.Hash { return sig.Sum(p[:]) }
 func (p *Packed) Code(c *codec.Coder) {
 	c.Fixed(p[:])
 	c.Require(p.Kind() <= lock.Applied, "unknown kind of entry")
+	c.Require(be.Uint64(p[65:]) != isFloor, "a floor of 0")
 	farthest := max(be.Uint32(p[81:]), be.Uint32(p[85:]), be.Uint32(p[89:]), be.Uint32(p[93:]))
 	c.Require(uint64(farthest) < be.Uint64(p[73:]), "a ticket below 1")
 }

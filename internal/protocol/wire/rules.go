@@ -82,6 +82,8 @@ const (
 	OneAnswerToDecide Feature = 3
 	// ApplyWithoutWindow lets an Apply cite NoWindow. It replaces the Forget that lifted the limit of a waiting one.
 	ApplyWithoutWindow Feature = 3
+	// DeletedRecordsLapse forgets a deleted record after the retention, and starts new records above every forgotten version.
+	DeletedRecordsLapse Feature = 3
 
 	// CosignedStarts skips a first frame that its signer has not signed too. A session's signer then
 	// counts from its first frame on, whatever its short id is.

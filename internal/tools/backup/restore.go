@@ -25,8 +25,15 @@ func clusterID(random []byte, backup sig.Hash) (id sig.Hash) {
 
 const randomBytes = 16
 
-// ForgetDeleted makes a restore leave out deleted records, so that they count as never written.
-func (b *Backup) ForgetDeleted() { b.deleted = nil }
+// ForgetDeleted makes a restore leave out deleted records, as if their retention had passed.
+func (b *Backup) ForgetDeleted() {
+	for _, deleted := range b.deleted {
+		for k := range deleted {
+			b.floor = max(b.floor, k.Version)
+		}
+	}
+	b.deleted = nil
+}
 
 // contents names what a restore loads. Deleted records change it, so that all sites follow the
 // owner's choice, and one whose release would leave them out refuses.
@@ -87,6 +94,7 @@ func (b *Backup) Seed(dirs ...string) error {
 	}
 	var group errgroup.Group
 	for shard, l := range ledgers {
+		l.RestoreVersionFloor(b.floor)
 		l.EndRestore()
 		var serving []string
 		for i, member := range members {

@@ -112,8 +112,13 @@ func (t *tracer) follows(e *wire.Entry) error {
 	before := t.last
 	if e.Prev != before.Hash() {
 		before = wire.FirstEntry(t.name, e.Ticket) // the record was new, or had lapsed
-		if wire.IsOnce(t.name) && e.After.Version > 0 {
+		switch {
+		case e.Kind == lock.Applied:
+			before.After.Floor = e.After.Version - 1
+		case wire.IsOnce(t.name) && e.After.Version > 0:
 			before.After.Write(e.After.Content) // a spent id starts with its memo
+		default:
+			before.After.Floor = e.After.Floor
 		}
 	}
 	if e.Prev != before.Hash() {

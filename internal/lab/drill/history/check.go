@@ -56,11 +56,13 @@ type checker struct {
 	ids      map[uint64]deliveries
 	deleters map[uint64]bool // by ID: whether any job read a value of theirs
 	money    int64
+	floors   bool // see History.VersionFloors
 }
 
 // Check tests every promise against h. It takes O(n log n) time, on all cores.
 func Check(h *History) Verdict {
 	c := &checker{broken: map[Rule]int{}, saved: map[*Job]int{}, unread: map[uint32]bool{}, ids: map[uint64]deliveries{}}
+	c.floors = h.VersionFloors
 	c.checkSumJobs(h.Jobs)
 	c.findDeleters(h.Jobs)
 	var wg sync.WaitGroup
@@ -114,6 +116,7 @@ func (c *checker) checkRecords(grants []grant) {
 		c.checkPassing(byToken)
 		c.checkOrder(byToken)
 		if byToken[0].Sum {
+			c.checkSumsFloor(byToken)
 			c.checkSum(byToken)
 		} else {
 			c.checkValues(byToken)

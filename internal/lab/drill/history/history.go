@@ -19,7 +19,9 @@ type Time = time.Duration
 
 // History is all that the checker knows.
 type History struct {
-	Jobs []Job
+	// VersionFloors is set if the shards may have forgotten other records, so that these start above version 1.
+	VersionFloors bool
+	Jobs          []Job
 	// Outages are periods throughout which no quorum of witnesses was reachable.
 	Outages []Period
 	// Convictions describes each proof held against a coordinator known to be honest.
@@ -64,7 +66,9 @@ type Lock struct {
 	Balance   int64
 	Token     uint64 // 0 if a call of one round does not tell
 	Version   uint64 // the checker works it out for a Get of a value that names its writer
-	Read      Value
+	// VersionFloor is what the record's own version exceeds Version by. The checker works it out, except for a Sum.
+	VersionFloor uint64
+	Read         Value
 	// A write to a Sum changes its balance by Amount, and has no use for Balance.
 	Sum, Floored bool
 	Amount       int64

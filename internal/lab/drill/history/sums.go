@@ -24,10 +24,10 @@ func (l *Lock) ReadSum(text []byte) {
 	}
 }
 
-// ReadHeldSum is ReadSum for a grant, which also says how many writes there were.
+// ReadHeldSum is ReadSum for a grant, which also has a version.
 func (l *Lock) ReadHeldSum(text []byte, version uint64) {
 	l.ReadSum(text)
-	if l.Version != version {
+	if l.VersionFloor = version - l.Version; version < l.Version || l.Version == 0 && version > 0 {
 		l.Read.Writer = Garbled
 	}
 }

@@ -81,12 +81,16 @@ func (c *checker) savedWrites(grants []grant) (writes []grant, ok bool) {
 			writers[g.written()] = g
 		}
 	}
+	var floor uint64
 	for g := grants[last]; g.Version > 0; {
 		w, found := writers[g.Read]
 		if g.Read == (Value{}) {
 			w, found = deletions[g.Version]
 		}
-		if !found || w.Version != g.Version-1 {
+		if found && w.Version == 0 && c.floors {
+			floor = g.Version - 1
+		}
+		if !found || floor+w.Version != g.Version-1 {
 			c.fail(FalseValue, g.record(), "record %d: %v read %+v, which nobody wrote as that version", g.Record, g, g.Read)
 			return nil, false
 		}
@@ -94,6 +98,7 @@ func (c *checker) savedWrites(grants []grant) (writes []grant, ok bool) {
 		g = w
 	}
 	slices.Reverse(writes)
+	c.removeFloor(grants, floor)
 	return writes, true
 }
 

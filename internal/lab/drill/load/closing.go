@@ -15,8 +15,8 @@ func (w *worker) closeAccount() int {
 	if w.rng.IntN(2) == 0 {
 		records[0] = w.hot()
 	}
-	if w.rng.IntN(2) == 0 {
-		return w.do(plan{locks: exclusive(records...), commit: true, closes: true})
+	if w.rng.IntN(2) == 0 || w.config.NoDeletes {
+		return w.do(plan{locks: exclusive(records...), commit: true, closes: !w.config.NoDeletes})
 	}
 	read := w.get(shared(records...))
 	p := plan{locks: slices.Clone(read.Locks)}

@@ -38,6 +38,10 @@ type Config struct {
 	Doomed func() *exec.Cmd
 	// Crowded is for a load that will have a Surge or a Crowd. See ofConvoy.
 	Crowded bool
+	// NoDeletes is for a run that may outlast the retention, since a history cannot follow a record that is forgotten.
+	NoDeletes bool
+	// Shared is for a cluster in which others may have deleted records.
+	Shared bool
 }
 
 // MinRecords leaves room to draw the distinct records of one request.
@@ -216,7 +220,7 @@ func (l *Load) Finish(ctx context.Context, patience time.Duration) (*history.His
 		err = fmt.Errorf("final read: %w", err)
 	}
 
-	h := &history.History{Jobs: make([]history.Job, 0, l.lastID.Load())}
+	h := &history.History{VersionFloors: l.config.Shared, Jobs: make([]history.Job, 0, l.lastID.Load())}
 	for _, w := range l.workers {
 		h.Jobs = append(h.Jobs, w.jobs...)
 		w.jobs = nil

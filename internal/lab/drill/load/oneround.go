@@ -112,7 +112,7 @@ func (w *worker) swap() int {
 	for i, name := range w.names(p.locks) {
 		l := &p.locks[i]
 		l.Exclusive, l.Token = true, 0
-		steps = append(steps, lockledger.Put(name, l.SumText()).IfVersion(l.Version))
+		steps = append(steps, lockledger.Put(name, l.SumText()).IfVersion(l.VersionFloor+l.Version))
 	}
 	w.call(p, func(*history.Job) []lockledger.Step { return steps })
 	return 2 * len(p.locks)

@@ -309,7 +309,7 @@ type Record struct {
 	//	*Record_Bytes
 	//	*Record_Text
 	Value isRecord_Value `protobuf_oneof:"value"`
-	// How many writes the record has had.
+	// Rises with each write. Zero if the record was never written, or was deleted more than the retention ago.
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// For fencing: a later holder has a higher one.
 	Token         uint64 `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
