@@ -108,7 +108,7 @@ func (l *Ledger) recall(home wire.Ref) remembered {
 }
 
 // outcome answers an orphan at once. Waiting for an open home to close could
-// deadlock, so instead that home can no longer commit. Another client's pin has no
+// deadlock, so instead that home can no longer commit with it. Another client's pin has no
 // part in the home's transfer, and does not stop it. The rules are those under which the question was asked.
 func (l *Ledger) outcome(question wire.Fact, rules uint16) wire.Fact {
 	home, pin := question.Home, question.Pin
@@ -117,8 +117,8 @@ func (l *Ledger) outcome(question wire.Fact, rules uint16) wire.Fact {
 			return f
 		}
 	}
-	if req := l.request(home); req != nil && req.session.mayOwn(question, min(rules, l.rules)) {
-		l.abort(req)
+	if s := l.sessions[home.Session]; s != nil && s.mayOwn(question, min(rules, l.rules)) {
+		l.abort(s, home.Op, pin)
 	}
 	return wire.Fact{Kind: wire.Aborted, Home: home, Pin: pin}
 }
@@ -129,18 +129,6 @@ func (s *session) mayOwn(orphan wire.Fact, rules uint16) bool {
 		return orphan.Key == s.start.Signer
 	}
 	return orphan.Key == s.key && (!wire.OrphansNameSigner.In(rules) || !s.oneSigner())
-}
-
-func (l *Ledger) abort(req *request) {
-	l.preserve(req.session)
-	if req.cross == nil {
-		req.cross = new(crossing)
-		l.onUndo(func() { req.cross = nil })
-	}
-	if x := req.cross; !x.aborted {
-		x.aborted = true
-		l.onUndo(func() { x.aborted = false })
-	}
 }
 
 // unpin ends a pin by its own home's outcome. If that was an orphan, it returns its session.

@@ -14,13 +14,13 @@ import (
 
 // crossing is the state of a request that has to do with another shard.
 type crossing struct {
-	home    wire.Ref
-	hasHome bool
-	orphan  bool
-	// aborted is set once a pin that may be its own has been told so, while this request was open.
-	aborted  bool
-	warned   bool   // it is a pin that was drawn in a full shard
-	reserved uint32 // bytes by which it may grow a full shard
+	home     wire.Ref
+	hasHome  bool
+	orphan   bool
+	barred   *wire.Ref // a pin that it cannot commit with; see bars.go
+	aborted  bool      // it cannot commit with any
+	warned   bool      // it is a pin that was drawn in a full shard
+	reserved uint32    // bytes by which it may grow a full shard
 }
 
 // remembered is a commit at home whose pins may not have their writes yet.
@@ -87,7 +87,7 @@ func (l *lane) decide(s *session, op *wire.Op) wire.Answer {
 		return wire.Nonsense
 	case !l.may(s, cluster.Worker):
 		return wire.Denied
-	case req.cross != nil && req.cross.aborted:
+	case req.barredFrom(legs):
 		return wire.Orphaned
 	}
 	if refusal := l.commitRefusal(req, op.Writes); refusal != 0 {

@@ -40,6 +40,8 @@ const (
 	itemFreeze     // only if the shard has ever taken such an order
 	itemCarriage   // of the session before it, if that has named a gateway or has latches
 	itemDeletions  // see deleted.go
+	itemBars       // of the session before it
+	itemBarredPin  // of a request of the session before it
 )
 
 // item codes one item, straight from or into the ledger.
@@ -102,6 +104,10 @@ func (it *item) Code(c *codec.Coder) {
 		codec.U64(c, &it.l.stop)
 	case itemRoom:
 		it.l.room.code(c)
+	case itemBars:
+		it.codeBars(c)
+	case itemBarredPin:
+		it.codeBarredPin(c)
 	case itemWarned:
 		it.codeWarned(c)
 	case itemRecord:

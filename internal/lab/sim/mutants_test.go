@@ -90,7 +90,7 @@ var mutants = []mutant{
 	{keyed + "blame the leader for a gateway's reply", "core/session/evidence.go", "case from.Role == core.Via:", "case false:"},
 	{keyed + "let any key sign a session's later frames", "core/ledger/frames.go", "case f.Key != s.start.Signer:", "case false:"},
 	{keyed + "let any key follow a frame in its batch", "protocol/wire/frame.go", " && f.Key == next.Key", ""},
-	{keyed + "let any key's pin abort a home", "core/ledger/fact.go", " && req.session.mayOwn(question, min(rules, l.rules))", ""},
+	{keyed + "let any key's pin abort a home", "core/ledger/fact.go", " && s.mayOwn(question, min(rules, l.rules))", ""},
 	{keyed + "end a pin by any home's outcome", "core/ledger/fact.go", " || req.cross.home != f.Home", ""},
 	{keyed + "check any key's orders", "core/ledger/orders.go", "case !by.start.Role.May(cluster.Operator):", "case false:"},
 	{keyed + "go on checking after a false order", "core/ledger/orders.go", "l.bar(by)", ""},
@@ -99,7 +99,7 @@ var mutants = []mutant{
 	{busy + "strike off a batch that a peer still lists", "core/witness/signatures.go", "stored && !slices.Contains(s.Unchecked, u.Index)", "stored"},
 
 	{across + "expire a pin", "core/ledger/session.go", "if !req.pinned() {", "if true {"},
-	{across + "commit with an aborted pin", "core/ledger/fact.go", "l.abort(req)", "_ = req"},
+	{across + "commit with an aborted pin", "core/ledger/fact.go", "l.abort(s, home.Op, pin)", "_ = s"},
 	{across + "close a pin whose commit is refused", "core/ledger/ops.go", "return l.abandon(s, op.Number) //", "l.close(req, released, nil)\nreturn 0 //"},
 	{across + "never restate", "core/ledger/apply.go", "l.restate()", ""},
 	{across + "release a pin when its lease is lost", "core/session/across.go", "r.isPin() && r.granted", "false"},

@@ -80,6 +80,8 @@ const (
 	IDEndings Feature = 3
 	// OneAnswerToDecide tells a Decide that finds no room only that it is Overloaded. Before it, Full came first.
 	OneAnswerToDecide Feature = 3
+	// PinsBeforeHome has Aborted bar its pin from a request that is yet to be made, and lets an open one commit with another pin.
+	PinsBeforeHome Feature = 3
 	// ApplyWithoutWindow lets an Apply cite NoWindow. It replaces the Forget that lifted the limit of a waiting one.
 	ApplyWithoutWindow Feature = 3
 	// DeletedRecordsLapse forgets a deleted record after the retention, and starts new records above every forgotten version.
