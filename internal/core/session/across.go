@@ -20,6 +20,10 @@ const (
 
 // Leg is the Watcher of one shard's share of a request.
 type Leg interface {
+	// Numbered says that the request is going into a frame, and has its Ref. It gets another if it has to be sent again.
+	Numbered()
+	// Waits says that the request is not to be granted at once: it is in a queue, must be sent again, or its answer is overdue.
+	Waits()
 	// Recall takes the grant back, unless the caller has been given it. Granted
 	// is then called again once the lease is sure.
 	Recall() bool
@@ -38,6 +42,7 @@ type across struct {
 	forgets   []uint64
 	forgetBy  time.Duration
 	forgotIn  uint64 // the last frame that had any
+	unwritten int    // commits whose pins have yet to end
 	postponed postponed
 	latest    wire.Citation // see Latest
 }
@@ -52,7 +57,7 @@ func (r *Request) asked() ([]wire.Write, bool) {
 		return nil, r.allHeld()
 	}
 	if r.isPin() && r.closing != wire.Release {
-		if p, ok := r.Watcher.(Leg); ok {
+		if p, ok := r.leg(); ok {
 			return p.Pledged()
 		}
 	}
@@ -73,7 +78,7 @@ func (r *Request) ToReserve(writes []wire.Write) int {
 // recall spares a leg whose lease is in doubt while later legs still wait, so
 // that an outage costs such a request no place either.
 func (s *Session) recall(r *Request) bool {
-	leg, ok := r.Watcher.(Leg)
+	leg, ok := r.leg()
 	if !ok || !r.granted || r.lost || r.finished {
 		return false
 	}
@@ -93,7 +98,36 @@ func (s *Session) drop(r *Request) {
 	}
 }
 
-// Ref names a request that has been granted.
+// waits tells a leg so, unless it has had its grant.
+func (r *Request) waits() {
+	if leg, ok := r.leg(); ok && !r.granted && !r.recalled {
+		leg.Waits()
+	}
+}
+
+func (r *Request) leg() (leg Leg, ok bool) {
+	if r.Rounds != nil {
+		leg, ok = r.Watcher.(Leg)
+	}
+	return leg, ok
+}
+
+// stall notes that an answer is overdue.
+func (s *Session) stall() {
+	if !s.stalled.Swap(true) && len(s.file.Shards) > 1 {
+		for _, r := range s.calls() {
+			r.waits()
+		}
+	}
+}
+
+// PinsMayLead reports whether a pin may be sent before its home here is certified.
+// The shard can bar an orphan from a later request only once it has the session.
+func (s *Session) PinsMayLead() bool {
+	return s.stamp.Frame > 0 && wire.PinsBeforeHome.In(s.header.Rules)
+}
+
+// Ref names a request that is in a frame.
 func (s *Session) Ref(r *Request) wire.Ref {
 	return wire.Ref{Shard: s.Shard, Session: s.stamp.Session, Op: r.Op.Number}
 }
@@ -118,9 +152,16 @@ func (s *Session) Decide(r *Request, writes []wire.Write, legs *wire.Across) {
 // Orphan leaves a granted pin to end as its home decides.
 func (s *Session) Orphan(r *Request) { s.close(r, wire.Abandon, nil) }
 
-// Forget tells a home that none of its pins needs it any more.
-func (s *Session) Forget(home wire.Ref) {
-	if a := &s.across; home.Session == s.stamp.Session {
+// AwaitPins follows a home's commit. The session then does not close before PinsEnded.
+func (s *Session) AwaitPins() { s.across.unwritten++ }
+
+// PinsEnded has a home forget its commit, if all the pins were written. Otherwise the witnesses still need it.
+func (s *Session) PinsEnded(home wire.Ref, written bool) {
+	a := &s.across
+	if home.Session != s.stamp.Session {
+		return
+	}
+	if a.unwritten--; written {
 		if len(a.forgets) == 0 {
 			a.forgetBy = s.now + forgetWithin
 		}
@@ -144,7 +185,7 @@ func (a *across) due(now time.Duration) bool { return len(a.forgets) > 0 && now 
 // forgotten hurries the Forgets of a session that is closing, and reports whether they are certified.
 func (s *Session) forgotten() bool {
 	s.across.forgetBy = 0
-	return len(s.across.forgets) == 0 && s.stamp.Frame >= s.across.forgotIn
+	return s.across.unwritten+len(s.across.forgets) == 0 && s.stamp.Frame >= s.across.forgotIn
 }
 
 // pack starts a frame.

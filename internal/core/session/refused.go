@@ -28,6 +28,7 @@ func (s *Session) overloaded(r *Request) {
 		r.finish(ErrOverLimit)
 		return
 	}
+	r.waits()
 	f := &s.outbox.refused
 	if len(f.requests) == 0 {
 		f.at = s.now + f.pause

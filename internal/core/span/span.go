@@ -1,10 +1,9 @@
 // Package span runs a request whose records are in several shards, over one
 // session in each. It does no I/O and starts no goroutine.
 //
-// It locks shard by shard, upwards, so requests cannot deadlock. The lowest
-// shard is the home, and the locks on the others are pins, which outlast any
-// lease. One commit at home holds all the writes and decides the transfer; only
-// then are the pins written. If the worker stops at any step, the witnesses
+// The lowest shard is the home, and the locks on the others are pins, which outlast any
+// lease. One commit at home holds all the writes and decides the transfer. The caller hears then,
+// and the pins are written afterwards. If the worker stops at any step, the witnesses
 // finish the job. The rules are those of models/commit.
 package span
 
@@ -42,20 +41,25 @@ const (
 
 // Request is one request across shards. Any goroutine or turn may call its methods.
 type Request struct {
-	sessions      Sessions
-	watcher       session.Watcher
-	legs          []leg   // ascending by shard
-	places        []place // of each claim
-	pins          bool    // false if the request only reads
-	applies, gets bool
+	sessions     Sessions
+	watcher      session.Watcher
+	legs         []*leg  // ascending by shard
+	places       []place // of each claim
+	pins         bool    // false if the request only reads
+	applies      bool
+	asks         wire.Verb
+	askBy, runBy time.Duration // the Deadline and RunBy of its locks
+	ids          *session.IDs
 
 	mu        sync.Mutex
 	phase     phase
 	call      call
 	deadline  time.Duration // of the Commit or Release
 	home      wire.Across
-	asked     int // legs
-	open      int // of those, how many have not ended
+	homed     *wire.Op      // what a pin says of its home
+	reached   int           // all legs below this one have been granted
+	inOrder   bool          // no more legs are to be tried
+	over      chan struct{} // see Over
 	result    error
 	pledged   bool
 	postponed bool // see session.Leg
@@ -68,16 +72,19 @@ type Request struct {
 
 // leg is the request's share of one shard, and that share's watcher.
 type leg struct {
-	whole   *Request
-	shard   uint16
-	request session.Request
-	rounds  session.Rounds
-	timed   bool // the call has its first round
-	ref     wire.Ref
-	latest  wire.Citation // a batch that has the leg's last step
-	writes  []wire.Write
-	held    bool
-	saved   bool // it has ended as the worker asked
+	whole             *Request
+	n                 int // its place in legs
+	shard             uint16
+	request           session.Request
+	rounds            session.Rounds
+	timed             bool // the call has its first round
+	ref               wire.Ref
+	latest            wire.Citation // a batch that has the leg's last step
+	writes            []wire.Write
+	asked, open, held bool
+	tried             bool // it was asked for beside the home, and not to wait
+	givenBack         bool // it was tried, and is no part of the request any more
+	saved             bool // it has ended as the worker asked
 }
 
 type place struct{ shard, leg, claim uint16 }
@@ -88,6 +95,7 @@ type place struct{ shard, leg, claim uint16 }
 func Submit(sessions Sessions, file *cluster.File, whole *session.Request) *Request {
 	op := &whole.Op
 	r := &Request{sessions: sessions, watcher: whole.Watcher, places: make([]place, len(op.Claims))}
+	r.asks, r.applies, r.askBy, r.runBy, r.ids = op.Verb, op.Applies, whole.Deadline, whole.RunBy, whole.IDs
 	shards := make([]uint16, 0, 8)
 	for i, claim := range op.Claims {
 		r.places[i].shard = file.ShardOf(claim.Name)
@@ -96,7 +104,8 @@ func Submit(sessions Sessions, file *cluster.File, whole *session.Request) *Requ
 	}
 	slices.Sort(shards)
 	shards = slices.Compact(shards)
-	r.legs = make([]leg, len(shards))
+	legs := make([]leg, len(shards))
+	r.legs = make([]*leg, len(shards))
 	claims, records := make([]wire.Claim, 0, len(op.Claims)), make([]session.Record, len(op.Claims))
 	for n, shard := range shards {
 		first := len(claims)
@@ -106,24 +115,23 @@ func Submit(sessions Sessions, file *cluster.File, whole *session.Request) *Requ
 				claims = append(claims, op.Claims[i])
 			}
 		}
-		l := &r.legs[n]
-		l.whole, l.shard, l.request.Watcher, l.request.Deadline, l.request.RunBy = r, shard, l, whole.Deadline, whole.RunBy
-		l.request.IDs, l.request.Rounds, l.rounds = whole.IDs, &l.rounds, session.Rounds{Opening: wire.Following, Closing: wire.Following}
-		l.request.Op.Verb, l.request.Op.Claims, l.request.Records = op.Verb, claims[first:], records[first:first]
-		if op.Verb == wire.Get && n < len(shards)-1 {
-			l.request.Op.Verb = wire.Hold
-		} else if n > 0 && r.pins {
-			l.request.Op.Verb, l.request.Op.Rest = op.Verb.Pinning(), &wire.Op{Across: &r.home}
-		}
+		r.legs[n] = &legs[n]
+		legs[n].init(r, n, shard, claims[first:])
+		legs[n].request.Records = records[first:first]
 	}
-	r.applies, r.gets, r.legs[0].rounds.Opening = op.Applies, op.Verb == wire.Get, wire.Leading
+	legs[0].rounds.Opening = wire.Leading
 	if r.call = (call{open: true, kind: wire.CallRead, rounds: make([]session.Interval, 0, 2*len(shards))}); r.pins {
 		r.call.kind = wire.CallWrite
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.askNext()
+	r.ask(0, r.asks)
 	return r
+}
+
+func (l *leg) init(r *Request, n int, shard uint16, claims []wire.Claim) {
+	l.whole, l.n, l.shard, l.rounds = r, n, shard, session.Rounds{Opening: wire.Following, Closing: wire.Following}
+	l.request = session.Request{Op: session.Op{Claims: claims}, IDs: r.ids, Watcher: l, Deadline: r.askBy, RunBy: r.runBy, Rounds: &l.rounds}
 }
 
 func (l *leg) session() *session.Session { return l.whole.sessions.Session(l.shard) }
@@ -143,64 +151,15 @@ func (l *leg) end(f func()) {
 	})
 }
 
-func (r *Request) askNext() {
-	l := &r.legs[r.asked]
-	if !l.do(func() { l.session().Submit(&l.request) }) {
-		r.release(session.ErrClosed)
-		return
-	}
-	r.asked++
-	r.open++
-}
-
-// Granted implements session.Watcher.
-func (l *leg) Granted() {
-	l.whole.mu.Lock()
-	defer l.whole.mu.Unlock()
-	l.granted()
-}
-
-func (l *leg) granted() {
-	r, s := l.whole, l.session()
-	first := l.ref == wire.Ref{}
-	if first {
-		l.ref = s.Ref(&l.request)
-	}
-	if first && l == &r.legs[0] {
-		r.home.Home = l.ref
-	}
-	l.held, l.latest = true, s.Latest()
-	l.opened()
-	switch {
-	case r.phase != acquiring:
-	case first && r.asked < len(r.legs):
-		r.askNext()
-	case !r.all(func(l *leg) bool { return l.held }):
-	case s.Now() >= r.TrustedUntil():
-		// The values may not all be of one moment.
-		r.release(session.ErrLost)
-	default:
-		if r.phase, r.granted = held, true; !r.applies {
-			r.endCall()
-		}
-		r.watcher.Granted()
-	}
-}
-
-// Recall implements session.Leg.
-func (l *leg) Recall() bool {
-	l.whole.mu.Lock()
-	defer l.whole.mu.Unlock()
-	l.held = l.whole.phase != acquiring
-	return !l.held
-}
-
 // Lost implements session.Watcher. If the caller relies on the other legs, they
 // stay held for now, since it is owed a margin in which to stop.
 func (l *leg) Lost() {
 	r := l.whole
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if l.givenBack {
+		return
+	}
 	if r.lose(); r.phase == acquiring || r.phase == reserving {
 		r.release(session.ErrLost)
 	}
@@ -217,7 +176,7 @@ func (r *Request) lose() {
 func (l *leg) Pledged() ([]wire.Write, bool) {
 	l.whole.mu.Lock()
 	defer l.whole.mu.Unlock()
-	return l.writes, l.whole.pledged
+	return l.writes, l.whole.pledged && !l.givenBack
 }
 
 // Broken implements session.Leg.
@@ -240,7 +199,9 @@ func (l *leg) Ended(err error) {
 	r := l.whole
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.open--
+	if l.open = false; l.givenBack {
+		return
+	}
 	l.closed()
 	l.saved, l.latest = err == nil, l.session().Latest()
 	switch r.phase {
@@ -250,13 +211,9 @@ func (l *leg) Ended(err error) {
 		promised := l.request.Promised()
 		r.close(0, cmp.Or(err, session.ErrLost), func(l *leg) { l.session().ReleaseAt(&l.request, promised) })
 	case acquiring:
-		if l.reads() && err == nil {
-			l.granted()
-		} else {
-			r.release(cmp.Or(err, session.ErrLost))
-		}
+		l.endedEarly(err)
 	case deciding:
-		if l == &r.legs[0] {
+		if l.n == 0 {
 			r.decided(err)
 		}
 	case closing:
@@ -291,7 +248,7 @@ func (r *Request) Withdraw(cause error) bool {
 		return true
 	}
 	// The pins must cite the home's refusal, so the home ends first.
-	if home := &r.legs[0]; r.postponed {
+	if home := r.legs[0]; r.postponed {
 		home.do(func() { home.session().Reconsider() })
 	}
 	return r.postponed
@@ -316,9 +273,14 @@ func (r *Request) release(result error) {
 }
 
 func (r *Request) close(from int, result error, end func(*leg)) {
+	if r.phase == acquiring {
+		r.giveBack(r.reached + 1) // so that the call waits for no shard that it had not come to
+	}
 	r.phase, r.result = closing, result
-	for i := from; i < r.asked; i++ {
-		r.legs[i].end(func() { end(&r.legs[i]) })
+	for _, l := range r.legs[from:] {
+		if l.asked {
+			l.end(func() { end(l) })
+		}
 	}
 	r.settle()
 }
@@ -353,7 +315,7 @@ func (r *Request) prepare(writes []wire.Write) {
 // reserveFrom has each pin from the nth on reserve what its writes need, one after another, and then decides.
 func (r *Request) reserveFrom(n int) {
 	for ; n < len(r.legs); n++ {
-		l := &r.legs[n]
+		l := r.legs[n]
 		if bytes := l.request.ToReserve(l.writes); bytes > 0 {
 			op := session.OpOf(wire.Op{Verb: wire.Reserve, Across: &wire.Across{Pin: l.ref, Bytes: uint32(bytes)}})
 			reserve := &session.Request{Op: op, Deadline: r.deadline, RunBy: l.request.RunBy, Rounds: &session.Rounds{Opening: wire.Following}}
@@ -378,7 +340,7 @@ func (reservation) Granted() {}
 func (reservation) Lost()    {}
 
 func (v reservation) Ended(err error) {
-	r, l := v.whole, &v.whole.legs[v.leg]
+	r, l := v.whole, v.whole.legs[v.leg]
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch r.call.add(l.session().Opening(v.request)); {
@@ -392,7 +354,7 @@ func (v reservation) Ended(err error) {
 }
 
 func (r *Request) decide() {
-	home, pins := &r.legs[0], r.legs[1:]
+	home, pins := r.legs[0], r.legs[1:]
 	r.home.Legs = make(wire.Legs, len(pins))
 	for i := range pins {
 		r.home.Legs[i] = wire.Leg{Pin: pins[i].ref, Writes: pins[i].writes}
@@ -416,6 +378,7 @@ func (r *Request) citePins() {
 func (r *Request) decided(err error) {
 	switch {
 	case err == nil:
+		r.legs[0].session().AwaitPins()
 		r.committed, r.deadline = true, 0 // the answer is known, so no caller need outwait an outage for it
 		r.close(1, nil, func(l *leg) {
 			l.citeHome()
@@ -426,7 +389,7 @@ func (r *Request) decided(err error) {
 	default:
 		// A batch that has since been dropped may have had the commit.
 		r.close(0, err, func(l *leg) {
-			if l != &r.legs[0] {
+			if l.n > 0 {
 				l.citeHome()
 			}
 			l.session().Release(&l.request)
@@ -436,32 +399,51 @@ func (r *Request) decided(err error) {
 
 // citeHome runs in a pin's turn, once the home has ended.
 func (l *leg) citeHome() {
-	home := &l.whole.legs[0]
+	home := l.whole.legs[0]
 	l.session().Cite(home.shard, home.latest)
 }
 
-// settle ends the request once every lock is given back, so that the caller's
-// next Try finds them free. Only a failure is reported sooner.
+// settle ends the request at its home's commit, since the pins keep their locks until they are written.
+// Any other end waits until every lock is given back, so that anybody's next Try finds them free. Only a failure is reported sooner.
 func (r *Request) settle() {
-	if r.open == 0 {
+	over := r.isOver()
+	if over || r.committed {
 		r.endCall()
 	}
-	if r.ended || r.open > 0 && (r.result == nil || errors.Is(r.result, session.ErrBusy)) {
-		return
-	}
-	if home := &r.legs[0]; r.committed && r.all(func(l *leg) bool { return l.saved }) {
+	if home := r.legs[0]; over && r.committed {
+		written := r.all(func(l *leg) bool { return l.saved })
 		home.do(func() {
-			r.citePins()
-			home.session().Forget(home.ref)
+			if written {
+				r.citePins()
+			}
+			home.session().PinsEnded(home.ref, written)
 		})
 	}
-	r.ended = true
-	r.watcher.Ended(r.result)
+	if over && r.over != nil {
+		close(r.over)
+		r.over = nil
+	}
+	if !r.ended && (over || r.committed || r.result != nil && !errors.Is(r.result, session.ErrBusy)) {
+		r.ended = true
+		r.watcher.Ended(r.result)
+	}
+}
+
+func (r *Request) isOver() bool { return r.all(func(l *leg) bool { return !l.open }) }
+
+// Over is for a request that has ended. It returns a channel that is closed once every leg has too, or nil if they all have.
+func (r *Request) Over() <-chan struct{} {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.over == nil && !r.isOver() {
+		r.over = make(chan struct{})
+	}
+	return r.over
 }
 
 func (r *Request) all(f func(*leg) bool) bool {
-	for i := range r.legs {
-		if !f(&r.legs[i]) {
+	for _, l := range r.legs {
+		if !f(l) {
 			return false
 		}
 	}
@@ -501,10 +483,5 @@ func (r *Request) TrustedUntil() time.Duration {
 func (r *Request) Stalled() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for i := range r.asked {
-		if r.legs[i].session().Stalled() {
-			return true
-		}
-	}
-	return false
+	return !r.all(func(l *leg) bool { return !l.asked || !l.session().Stalled() })
 }

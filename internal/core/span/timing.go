@@ -11,7 +11,7 @@ import (
 
 // This file adds up the rounds of each call, for its home to report to an audit.
 
-// call is the one that the caller is in, if it is open. An Apply is one from its first lock to its last write.
+// call is the one that the caller is in, if it is open. An Apply is one from its first lock to its home's commit.
 type call struct {
 	open      bool
 	kind      wire.CallKind
@@ -23,7 +23,7 @@ type call struct {
 
 func (c *call) add(rounds ...session.Interval) { c.rounds = append(c.rounds, rounds...) }
 
-// took is the time in which any round was under way. They overlap when legs end together, and when a lease runs out during one.
+// took is the time in which any round was under way. They overlap when legs begin or end together, and when a lease runs out during one.
 func (c *call) took() (sum time.Duration) {
 	slices.SortFunc(c.rounds, func(a, b session.Interval) int { return cmp.Compare(a.From, b.From) })
 	var counted time.Duration
@@ -46,21 +46,21 @@ func (l *leg) opened() {
 func (l *leg) closed() {
 	l.opened()
 	r := l.whole
-	if asked := r.phase == closing || r.phase == deciding && l == &r.legs[0]; asked && !r.call.left && !r.ended {
+	if asked := r.phase == closing || r.phase == deciding && l.n == 0; asked && !r.call.left && !r.ended {
 		r.call.add(l.session().Closing(&l.request))
 	}
 }
 
 // beginEnd starts the caller's Commit or Release of a grant.
 func (r *Request) beginEnd() {
-	if !r.call.open && !r.gets {
+	if !r.call.open && r.asks != wire.Get {
 		r.call = call{open: true, kind: wire.CallEnd, rounds: r.call.rounds[:0]}
 	}
 }
 
 // closingRound is what a leg's last step is to the call.
 func (l *leg) closingRound() wire.Round {
-	if r := l.whole; l == &r.legs[0] && r.call.open && r.call.kind == wire.CallEnd && !r.call.led {
+	if r := l.whole; l.n == 0 && r.call.open && r.call.kind == wire.CallEnd && !r.call.led {
 		r.call.led = true
 		return wire.Leading
 	}
@@ -75,7 +75,7 @@ func (r *Request) endCall() {
 }
 
 func (r *Request) report(kind wire.CallKind, took time.Duration) {
-	home := &r.legs[0]
+	home := r.legs[0]
 	r.call.open = false
 	home.do(func() { home.session().Report(&home.request, kind, took) })
 }
@@ -90,7 +90,7 @@ func Conclude(attempts []*Request) {
 			r.report(wire.CallRepeated, 0)
 		} else {
 			r.call.add(earlier...)
-			if r.call.concluded = true; r.open == 0 {
+			if r.call.concluded = true; r.committed || r.isOver() {
 				r.endCall()
 			}
 		}

@@ -47,6 +47,7 @@ var acrossFaults = []fault{
 			r.After(c.Lease+r.between(time.Millisecond, time.Second), cut.Release)
 		})
 	}},
+	{"a pin is orphaned before its home is asked", func(r *run, _ *Node) { r.outrunHome() }},
 	{"worker closes at a step", func(r *run, _ *Node) { r.atStep(func(c *Client, _ uint16) { r.close(c) }) }},
 	{"worker is evicted at a step", func(r *run, _ *Node) { r.atStep(func(c *Client, _ uint16) { r.bar(c) }) }},
 	{"leader dies at a step", func(r *run, _ *Node) {
@@ -112,7 +113,7 @@ func has(f *wire.Frame, verb wire.Verb) bool {
 // atStep strikes while the next frame with some step of a transfer is on its way, or soon after.
 func (r *run) atStep(strike func(*Client, uint16)) {
 	var tap *Rule
-	verb := pick(r, wire.Pin, wire.Decide, wire.Decide, wire.Decide, wire.Cite, wire.Forget)
+	verb := pick(r, wire.Pin, wire.TryPin, wire.TryPin, wire.Decide, wire.Decide, wire.Decide, wire.Cite, wire.Forget)
 	tap = r.Tap(func(p *Packet) {
 		if f, ok := p.Message.(*wire.Frame); !ok || !has(f, verb) {
 			return
@@ -124,6 +125,19 @@ func (r *run) atStep(strike func(*Client, uint16)) {
 			}
 		})
 	})
+}
+
+// outrunHome keeps a worker's frames from the first shard, and then from the others too, once it has tried a pin.
+func (r *run) outrunHome() {
+	c, tried := pick(r, r.load.clients...), false
+	cut := r.Hold(From(c.Node), func(p *Packet) bool {
+		held := tried || p.Shard == 0
+		f, ok := p.Message.(*wire.Frame)
+		tried = tried || ok && has(f, wire.TryPin)
+		return held
+	})
+	r.faults.undo = append(r.faults.undo, cut.Release)
+	r.After(c.Lease+r.between(time.Millisecond, 2*time.Second), cut.Release)
 }
 
 func (r *run) noteMoment() {

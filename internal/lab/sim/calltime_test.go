@@ -43,7 +43,7 @@ func TestTheReleaseOfARequestThatGaveUpIsNoCallOfItsOwn(t *testing.T) {
 func TestAnApplyThatAnOutageCatchesReportsTheTimeThatItTook(t *testing.T) {
 	t.Parallel()
 	const outage = 12 * time.Second
-	for name, caught := range map[string]wire.Verb{"a pin": wire.Acquire.Pinning(), "a reservation": wire.Reserve, "the decision": wire.Decide, "the pin's write": wire.Commit} {
+	for name, caught := range map[string]wire.Verb{"a pin": wire.TryPin, "a reservation": wire.Reserve, "the decision": wire.Decide, "the pin's write": wire.Commit} {
 		w := start(t, sim.Config{Witnesses: 3, Shards: 2})
 		c := &calls{w, t, w.AddClient(cluster.Worker, 0), onEachShard(w, "a")}
 		whole(t, c.worker, c.names) // so that it has its links
@@ -82,11 +82,11 @@ func TestAnApplyThatAnOutageCatchesReportsTheTimeThatItTook(t *testing.T) {
 			attempts = append(attempts, attempt())
 		}
 		took := w.Now() - began
-		if last := attempts[len(attempts)-1]; !last.Ended || last.Err != nil || took < outage {
+		if last := attempts[len(attempts)-1]; !last.Ended || last.Err != nil || (took < outage) != (caught == wire.Commit) { // the caller does not wait for a pin's write
 			t.Fatalf("with %s caught, after %v it has ended: %v, with %v", name, took, last.Ended, last.Err)
 		}
 		sim.Conclude(attempts...)
-		if w.Run(6 * time.Second); (reported - took).Abs() > took/50 {
+		if w.Run(outage + 6*time.Second); (reported - took).Abs() > took/50 {
 			t.Errorf("with %s caught, it took %v and reports %v", name, took, reported)
 		}
 	}

@@ -103,7 +103,7 @@ var mutants = []mutant{
 	{across + "close a pin whose commit is refused", "core/ledger/ops.go", "return l.abandon(s, op.Number) //", "l.close(req, released, nil)\nreturn 0 //"},
 	{across + "never restate", "core/ledger/apply.go", "l.restate()", ""},
 	{across + "release a pin when its lease is lost", "core/session/across.go", "r.isPin() && r.granted", "false"},
-	{across + "forget before every pin is written", "core/span/span.go", "r.committed && r.all(func(l *leg) bool { return l.saved })", "r.committed"},
+	{across + "forget before every pin is written", "core/span/span.go", "r.all(func(l *leg) bool { return l.saved })", "true"},
 	{across + "ignore what a step cites", "core/ledger/cut.go", "add(s.cites, id)", "add(s.cites[:0], id)"},
 	{across + "leave a cut incomplete", "core/ledger/cut.go", "ledgers[f.To()].lanes[0].unpin(f)", "_ = f"},
 

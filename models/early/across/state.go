@@ -1,5 +1,4 @@
 // Package across model-checks transfers that ask all their shards at once, with Once ids, by ../rules.md.
-// The product does not do that yet.
 //
 // There are two shards, the home and the pin's, each with one exclusive lock and a certified log that is taken as given.
 // Every transfer is a delivery of one job, whose id is in either shard. A frame or an answer may be late for any time.
