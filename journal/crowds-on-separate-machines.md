@@ -4,3 +4,39 @@ One machine of 32 cores left two questions that it cannot answer.
 
 1. The burst is [short of processors](short-of-processors.md) when seven nodes and the load share a machine. Is it carried when each has its own, and how far is it then from the floor?
 2. 25,000 separate clients need more than 32 cores for their own signatures and checks, and reached 18,400 grants a second. With machines for them, which role limits gateways, and what do faults cost?
+
+## The machines
+
+They were virtual, with 8 cores each: five witnesses, two coordinators, and two or eight for the load. Traffic passes through tunnels, which make an idle round trip 2 ms and carry
+about 250 MB a second from each machine. **The hosts took up to 3.7 cores from single machines,** so the latencies are rough, and the bytes and cores are the firmer figures.
+There was one shard with 3 million records and a tolerance of 5 ms. Each load ran `bench --part`, and a range covers the parts. Latency is a transfer's, in ms.
+
+## With every frame signed
+
+These are all the runs of "Write down what only separate machines can answer", one each. None had a failed call or a wrong answer. Each load's machine also ran its gateway.
+
+| load | offered | served | p50 | p99 | the leader's cores | its bytes a grant |
+|---|---|---|---|---|---|---|
+| the floor | 120,000 | all | 13 to 15 | 24 to 64 | | |
+| | 400,000 | all | 17 to 22 | 29 to 114 | | |
+| 16 clients | 120,000 | all | 24 to 27 | 57 to 58 | 1.5 | 730 |
+| | 400,000 | 383,000 | 52 to 56 | 260 to 1,343 | 2.0 | 640 |
+| 2,000 through 8 gateways | 120,000 | about all | 101 to 129 | 235 to 5,570 | 3.8 | 1,750 |
+| | 250,000 | 195,000 | 720 to 6,553 | 1,024 to 15,335 | 3.9 | 1,300 |
+| 25,000 through 8 gateways | 20,000 | all | 39 to 68 | 80 to 188 | 2.5 | 3,700 |
+| | 60,000 | about all | 115 to 219 | 270 to 1,425 | 4.5 | 3,250 |
+| | 120,000 | 75,000 | 1,359 to 5,046 | 2,719 to 12,320 | 5.3 | 3,300 |
+
+**Each load that fell short had filled the leader's link,** at 244 to 257 MB a second. We had expected signatures to stop the crowds. They took 58% of the leader's time, but it had cores to spare.
+So unsigned frames must above all be small.
+
+With 25,000 clients at 40,000 grants a second, and two gateways on each machine, we then made these faults in one run:
+
+| fault | longest gap | p99 |
+|---|---|---|
+| none | 112 | 372 to 1,228 |
+| the leader is killed | 206 | 540 to 876 |
+| a gateway is killed | 72 | 130 to 1,245 |
+| each witness is restarted, 14 s apart | 380 | 1,245 to 6,815 |
+
+No call failed and no lock was lost. But the honest leader lost five epochs during the five restarts, and took the lead again each time.
