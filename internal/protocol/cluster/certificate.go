@@ -5,22 +5,25 @@ import (
 	"crypto/rand"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/url"
 	"strings"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/sig"
 )
 
 // A certificate holds its member's Credential as the URI
 // lockledger:ROLE:SIGNATURE, so that one file is all that the owner hands out.
+// A credential with limits ends in :RIGHTS, their encoding in hex.
 // If the member has a name, that is the common name, and the URI's query is the owner's signature for its Badge.
 const credentialScheme = "lockledger"
 
-// Certify makes the X.509 certificate for a credential. It is valid at all
-// times, because clocks may be wrong: membership ends only by revocation.
+// Certify makes the X.509 certificate for a credential. Its own dates allow all times, because
+// a node's clock may be wrong. A client's expiry is among its Rights, where the lock rules can see it.
 func Certify(owner *sig.PrivateKey, c Credential, b Badge) ([]byte, error) {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: c.Key.String(), OrganizationalUnit: []string{c.Role.String()}},
@@ -29,6 +32,9 @@ func Certify(owner *sig.PrivateKey, c Credential, b Badge) ([]byte, error) {
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth},
 		URIs:        []*url.URL{{Scheme: credentialScheme, Opaque: fmt.Sprintf("%s:%x", c.Role, c.Signature[:])}},
+	}
+	if !c.Rights.IsZero() {
+		template.URIs[0].Opaque += fmt.Sprintf(":%x", codec.Append(nil, &c.Rights))
 	}
 	if b.Name != "" {
 		template.Subject.CommonName, template.URIs[0].RawQuery = b.Name, fmt.Sprintf("%x", b.Signature[:])
@@ -43,10 +49,15 @@ func Unchecked(cert *x509.Certificate) (Credential, error) {
 	if !ok || len(cert.URIs) != 1 || cert.URIs[0].Scheme != credentialScheme {
 		return Credential{}, errors.New("not a lockledger certificate")
 	}
-	name, signature, _ := strings.Cut(cert.URIs[0].Opaque, ":")
+	name, rest, _ := strings.Cut(cert.URIs[0].Opaque, ":")
+	signature, rights, limited := strings.Cut(rest, ":")
 	role, err := ParseRole(name)
 	c := Credential{Key: sig.PublicKey(key), Role: role}
-	return c, errors.Join(err, c.Signature.UnmarshalText([]byte(signature)))
+	if limited {
+		encoded, notHex := hex.DecodeString(rights)
+		err = errors.Join(err, notHex, codec.Decode(encoded, &c.Rights))
+	}
+	return c, errors.Join(err, c.Rights.Suit(role), c.Signature.UnmarshalText([]byte(signature)))
 }
 
 // BadgeIn returns the name in a certificate, if it has one.

@@ -3,6 +3,7 @@ package cluster
 import (
 	"fmt"
 
+	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/sig"
 )
 
@@ -44,20 +45,28 @@ func (r Role) IsClient() bool { return r.May(Reader) || r == Gateway }
 // May reports whether the role may do all that a reader, a worker or an operator may.
 func (r Role) May(as Role) bool { return as <= r && r <= Operator }
 
-// Credential is the owner's word that a key has a role.
+// Credential is the owner's word that a key has a role, within its rights.
 type Credential struct {
 	Key       sig.PublicKey
 	Role      Role
+	Rights    Rights
 	Signature sig.Signature
 }
 
 func (c *Credential) digest(cluster sig.Hash) sig.Hash {
-	return sig.Digest("lockledger/1/credential", cluster, append(c.Key[:], byte(c.Role)))
+	w := codec.Writer(c.Key[:])
+	CodeRole(&w, &c.Role, &c.Rights)
+	return sig.Digest("lockledger/1/credential", cluster, w.Rest())
 }
 
 // Enrol makes the credential that gives key a role.
 func (f *File) Enrol(owner *sig.PrivateKey, key sig.PublicKey, role Role) Credential {
-	c := Credential{Key: key, Role: role}
+	return f.EnrolWithin(owner, key, role, Rights{})
+}
+
+// EnrolWithin is Enrol with limits.
+func (f *File) EnrolWithin(owner *sig.PrivateKey, key sig.PublicKey, role Role, rights Rights) Credential {
+	c := Credential{Key: key, Role: role, Rights: rights}
 	c.Signature = owner.Sign(c.digest(f.ID))
 	return c
 }

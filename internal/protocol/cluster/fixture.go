@@ -96,9 +96,12 @@ func (x *Fixture) key(role Role, n int) *sig.PrivateKey {
 	return sig.NewPrivateKey(sha256.Sum256(fmt.Appendf(nil, "fixture %d %d %d", x.seed, role, n)))
 }
 
-func (x *Fixture) member(role Role, n int) *Member {
+func (x *Fixture) member(role Role, n int) *Member { return x.Limited(role, n, Rights{}) }
+
+// Limited is Client with a credential that has limits.
+func (x *Fixture) Limited(role Role, n int, rights Rights) *Member {
 	key := x.key(role, n)
-	c := x.File.Enrol(x.Owner, key.Public(), role)
+	c := x.File.EnrolWithin(x.Owner, key.Public(), role, rights)
 	certificate := sync.OnceValues(func() ([]byte, error) { return Certify(x.Owner, c, Badge{}) })
-	return &Member{File: x.File, Key: key, Credential: c, Certificate: certificate, Trust: new(Trust)}
+	return &Member{File: x.File, Key: key, Credential: c, Certificate: certificate, Trust: new(Trust), Renewals: new(Renewals)}
 }

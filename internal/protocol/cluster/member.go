@@ -20,4 +20,6 @@ type Member struct {
 
 	// Trust, if set, has the files that a client has learned since File. See In and Newest.
 	Trust *Trust
+	// Renewals, if set, has a certificate that replaces Credential, Badge and Certificate. See Current.
+	Renewals *Renewals
 }

@@ -27,7 +27,7 @@ type Report struct {
 // NewReport signs a report about d.
 func NewReport(worker *cluster.Member, accusation Accusation, a Particulars, d *wire.Delivery) *Report {
 	a.Cite(worker.File, accusation, d.Header)
-	e := &Report{Accusation: accusation, Worker: worker.Credential, Particulars: a}
+	e := &Report{Accusation: accusation, Worker: worker.Current().Credential, Particulars: a}
 	if received := codec.Append(nil, d); len(received) <= MaxReceived {
 		e.Received = received
 	}
@@ -41,7 +41,7 @@ type unsigned Report
 func (e *unsigned) Code(c *codec.Coder) {
 	e.Accusation.Code(c)
 	c.Fixed(e.Worker.Key[:])
-	codec.U8(c, &e.Worker.Role)
+	cluster.CodeRole(c, &e.Worker.Role, &e.Worker.Rights)
 	c.Fixed(e.Worker.Signature[:])
 	e.Particulars.Code(c)
 	c.Bytes(&e.Received)
