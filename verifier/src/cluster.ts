@@ -101,10 +101,8 @@ export class Cluster {
     return node !== undefined && this.signed(node.key, domain, signature, ...message);
   }
 
-  enrolled(key: Buffer, role: number, enrolment: Buffer): boolean {
-    return [this.owner, ...this.issuers].some((owner) =>
-      this.signed(owner, "credential", enrolment, key, int(1, role)),
-    );
+  enrolled(key: Buffer, role: Buffer, enrolment: Buffer): boolean {
+    return [this.owner, ...this.issuers].some((owner) => this.signed(owner, "credential", enrolment, key, role));
   }
 
   headerDigest(header: Header): Buffer {

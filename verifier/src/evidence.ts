@@ -3,8 +3,9 @@ import { chargeNumbered, charges, type Fault } from "./charges.js";
 import { badBatch, badDelivery, badGrant, badProposal, type Cheat, fork, misfit, rivalProposals } from "./cheats.js";
 import { type Cluster, inEpoch, inEpochOf, readHeader, type Signed } from "./cluster.js";
 import { zeroHash } from "./crypto.js";
-import { readClientRole, readExcerpt, sessionOf } from "./frame.js";
+import { readExcerpt, sessionOf } from "./frame.js";
 import { ascend, decode, hex, int, isZero, must, type Read, type Reader, sessionName } from "./reader.js";
+import { readClientRole } from "./role.js";
 
 type Check = (cluster: Cluster) => Verdict;
 

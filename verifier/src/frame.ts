@@ -1,16 +1,10 @@
 // Frames, and the session's id that follows from the first.
 import { digest, sha256, verifies, zeroHash } from "./crypto.js";
 import { decode, int, isZero, must, type Reader, within } from "./reader.js";
+import { readClientRole } from "./role.js";
 
 export const sessionOf = (short: bigint, key: Buffer, firstFrame: Buffer): Buffer =>
   Buffer.concat([int(8, short), digest(2, "session", zeroHash, int(8, short), key, firstFrame)]);
-
-/** The role of a reader, a worker, an operator or a gateway. */
-export function readClientRole(r: Reader): number {
-  const role = r.u8();
-  must([1, 2, 3, 6].includes(role), "malformed", "the role is not a client's");
-  return role;
-}
 
 const readStart = (r: Reader) => ({
   cluster: r.hash(),
@@ -27,7 +21,7 @@ const [plain, cosigned, withVia, bundle, withBadge] = [2, 3, 4, 8, 16];
 const [withTokens, light] = [32, 42];
 
 /** A badge is a name with the owner's signature, and a label. Only a list of locks reads it. */
-function skipBadge(r: Reader): void {
+export function skipBadge(r: Reader): void {
   if (r.bytes(0, 64).length > 0) r.sig();
   r.bytes(0, 100);
 }

@@ -1,5 +1,7 @@
 // A frame's operations. They matter to a verdict only because they name its record.
+import { skipBadge } from "./frame.js";
 import { ascend, attempt, firstBreak, must, Reader, Refusal, within } from "./reader.js";
+import { readClientRole } from "./role.js";
 
 export const readRef = (r: Reader) => ({ shard: r.u16(), session: r.session(), op: r.u64() });
 
@@ -40,7 +42,7 @@ function readDecision(r: Reader): void {
   sizeOf([own, ...legs.map((leg) => leg.size)]);
 }
 
-const [get, apply, hold, reserve, evictClient, revoke, freeze, commitIf] = [14, 15, 16, 17, 18, 19, 20, 21];
+const [get, apply, hold, reserve, evictClient, revoke, freeze, commitIf, renew] = [14, 15, 16, 17, 18, 19, 20, 21, 22];
 const [add, subtract, put, spend] = [1, 2, 3, 5];
 const memoSize = 12;
 
@@ -85,7 +87,7 @@ function readTerms(r: Reader, verb: number, names: Buffer[]): void {
 function readToFirstClaim(r: Reader): Buffer | undefined {
   while (!r.done) {
     const first = r.u8();
-    const verb = within(first % termsBit, 1, commitIf);
+    const verb = within(first % termsBit, 1, renew);
     r.u64();
     if (verb === 7 || verb === 8) readRef(r);
     if ([1, 2, 7, 8, 13, get, apply, hold].includes(verb)) {
@@ -105,6 +107,11 @@ function readToFirstClaim(r: Reader): Buffer | undefined {
     if (verb === freeze) {
       r.u8(0, 2);
       r.take(8 + 64);
+    }
+    if (verb === renew) {
+      readClientRole(r);
+      r.sig();
+      skipBadge(r);
     }
     if (verb === 9) readDecision(r);
     if (verb === 12) r.take(2 + 32);

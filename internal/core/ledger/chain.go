@@ -11,7 +11,7 @@ import (
 // known is what it answers from, besides its chain.
 type known struct {
 	rules             uint16
-	time              int64
+	time, today       int64
 	tickets           uint64
 	revoked           map[sig.PublicKey]bool
 	records, sessions int
@@ -30,7 +30,7 @@ func (l *Ledger) known() known {
 	}
 	ids := int(l.spent - l.firstID)
 	footprint := l.table.footprint.measure() + int64(ids)*perID + int64(len(l.ids.dates))*perDatePage + int64(l.traces.count)*perTrace
-	return known{l.rules, l.time, l.tickets, l.revoked, l.table.len(), len(l.sessions), ids, len(l.ready) > 0, l.room.full, footprint, l.table.footprint.records, l.stop, l.freeze.state}
+	return known{l.rules, l.time, l.clock.today(), l.tickets, l.revoked, l.table.len(), len(l.sessions), ids, len(l.ready) > 0, l.room.full, footprint, l.table.footprint.records, l.stop, l.freeze.state}
 }
 
 // Tip is the last batch applied.
@@ -80,6 +80,9 @@ func (l *Ledger) Stop() uint64 { return l.known().stop }
 
 // Time is log time: the latest certificate's, in Unix nanoseconds.
 func (l *Ledger) Time() int64 { return l.known().time }
+
+// Today is the time of day by which credentials expire. Unlike Time, it follows a majority's clocks back.
+func (l *Ledger) Today() int64 { return l.known().today }
 
 // Revoked reports whether the owner has barred a key.
 func (l *Ledger) Revoked(key sig.PublicKey) bool { return l.known().revoked[key] }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -70,7 +71,7 @@ func (l *Ledger) RecordChanges(r Recorder) {
 			}
 		}
 		for op, m := range s.remembered {
-			open.Follow(&feed.Step{Kind: feed.Commit, Legs: addLegs(nil, wire.Ref{Shard: l.shard, Session: id, Op: op}, m.decode())})
+			open.Follow(&feed.Step{Kind: feed.Commit, Legs: addLegs(nil, wire.Ref{Shard: l.shard, Session: id, Op: op}, s.salt(), m.decode())})
 		}
 	}
 	l.recording = &recording{Recorder: r, limit: r.Limit()}
@@ -179,7 +180,7 @@ func (l *lane) noteEnd(req *request, writes []wire.Write) {
 	switch {
 	case l.recording == nil:
 	case req.pinned():
-		l.notes.legs = append(l.notes.legs, feed.NewLeg(req.cross.home, l.ref(req), writes))
+		l.notes.legs = append(l.notes.legs, feed.NewLeg(req.cross.home, l.ref(req), req.session.salt(), writes))
 		l.noteStep(feed.Unpinned, req.session, orderedPass)
 	default:
 		l.noteStep(feed.Commit, req.session, closingPass)
@@ -191,16 +192,16 @@ func (l *lane) noteLegs(home *request, decide *wire.Op) {
 	if l.recording == nil {
 		return
 	}
-	l.notes.legs = addLegs(l.notes.legs, l.ref(home), decide.Across.Legs)
+	l.notes.legs = addLegs(l.notes.legs, l.ref(home), home.session.salt(), decide.Across.Legs)
 	if len(decide.Writes) == 0 { // so closing it will note nothing
 		l.noteStep(feed.Commit, home.session, orderedPass)
 	}
 }
 
-func addLegs(list []feed.Leg, home wire.Ref, legs wire.Legs) []feed.Leg {
+func addLegs(list []feed.Leg, home wire.Ref, salt sig.PublicKey, legs wire.Legs) []feed.Leg {
 	for _, leg := range legs {
 		if len(leg.Writes) > 0 {
-			list = append(list, feed.NewLeg(home, leg.Pin, leg.Writes))
+			list = append(list, feed.NewLeg(home, leg.Pin, salt, leg.Writes))
 		}
 	}
 	return list
@@ -241,4 +242,12 @@ func (l *Ledger) noteCite(shard uint16, batch wire.Citation) {
 	if first := l.lanes[0]; l.recording != nil {
 		first.notes.cites = append(first.notes.cites, feed.Cite{Shard: shard, Mark: feed.MarkOf(batch.Index, batch.Hash)})
 	}
+}
+
+// salt is the same in all of a client's sessions, and no node shows it to a key that is confined to prefixes.
+func (s *session) salt() (salt sig.PublicKey) {
+	if s.cosigned {
+		salt = s.start.Signer
+	}
+	return salt
 }

@@ -132,6 +132,9 @@ func (l *Ledger) report(s *session, p *Part) {
 	p.Stamp, p.Key = s.stamp, s.key
 	p.Via, p.Since, s.since = s.via, s.since, uint64(w.index)
 	p.Grants, s.granted = s.granted, false
+	if g := l.carrier(s); g != nil {
+		p.Carrier = g.key
+	}
 	p.Lease, p.Unacked = s.lease(), s.unacked
 	p.Dropped = !l.weigh(s, 0)
 }

@@ -42,7 +42,7 @@ func (l *Ledger) barUnenrolled() (barred []*session) {
 	enrolled := map[cluster.Credential]bool{}
 	unenrolled := map[*session]bool{}
 	for _, s := range l.sessions {
-		c := cluster.Credential{Key: s.key, Role: s.start.Role, Signature: s.start.Enrolment}
+		c := s.start.Credential(s.key)
 		if _, checked := enrolled[c]; !checked {
 			enrolled[c] = l.file.Enrolled(c)
 		}

@@ -66,7 +66,7 @@ func (l *Ledger) moves(frames []wire.Frame) (moves map[*session]uint64) {
 // countsUnsigned reports whether a gateway's word will do for a frame in its bundle.
 func (l *Ledger) countsUnsigned(rules uint16, f, bundle *wire.Frame, moves map[*session]uint64) bool {
 	s := l.sessions[f.Session]
-	if s == nil || s.via == nil || *s.via != bundle.Session || !l.vouched(s) || !wire.UnsignedFrames.In(rules) {
+	if s == nil || s.via == nil || *s.via != bundle.Session || l.carrier(s) == nil || !l.vouched(s) || !wire.UnsignedFrames.In(rules) {
 		return false
 	}
 	if moved := moves[s]; moved != 0 && f.Number > moved {

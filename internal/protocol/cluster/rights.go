@@ -46,15 +46,21 @@ func joinPrefixes(list []string) prefixes {
 	return prefixes(strings.Join(list, prefixEnd) + prefixEnd)
 }
 
-func (p prefixes) list() []string {
-	list := strings.Split(string(p), prefixEnd)
-	return list[:len(list)-1]
+func (p prefixes) all(yield func(string) bool) {
+	for p != "" {
+		prefix, rest, _ := strings.Cut(string(p), prefixEnd)
+		if p = prefixes(rest); !yield(prefix) {
+			return
+		}
+	}
 }
+
+func (p prefixes) list() []string { return slices.Collect(p.all) }
 
 // have reports whether a name starts with one of the prefixes.
 func (p prefixes) have(name []byte) bool {
-	for prefix, rest := "", string(p); rest != ""; {
-		if prefix, rest, _ = strings.Cut(rest, prefixEnd); len(name) >= len(prefix) && string(name[:len(prefix)]) == prefix {
+	for prefix := range p.all {
+		if len(name) >= len(prefix) && string(name[:len(prefix)]) == prefix {
 			return true
 		}
 	}
@@ -129,8 +135,8 @@ func (r Rights) Covers(other Rights) bool {
 	}
 	limits := other.inForce()
 	for _, list := range [...]prefixes{limits.read, limits.write} {
-		for prefix, rest := "", string(list); rest != ""; {
-			if prefix, rest, _ = strings.Cut(rest, prefixEnd); !r.Reads([]byte(prefix)) {
+		for prefix := range list.all {
+			if !r.Reads([]byte(prefix)) {
 				return false
 			}
 		}
@@ -158,7 +164,7 @@ func (r Rights) CheckPrefix(prefix []byte) error {
 }
 
 func refuse(verb, what string, allowed prefixes) error {
-	list := slices.Compact(slices.Sorted(slices.Values(allowed.list())))
+	list := slices.Compact(slices.Sorted(allowed.all))
 	if len(list) == 0 {
 		return fmt.Errorf("this key may not %s %s, and has no prefix to %[1]s", verb, what)
 	}

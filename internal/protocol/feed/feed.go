@@ -91,10 +91,11 @@ func LegID(home, pin wire.Ref) Digest {
 	return digest(c.Rest())
 }
 
-// NewLeg describes a pin's writes.
-func NewLeg(home, pin wire.Ref, writes []wire.Write) Leg {
+// NewLeg describes a pin's writes. Every reader gets it, so without the salt one could try values until the digest fits.
+func NewLeg(home, pin wire.Ref, salt sig.PublicKey, writes []wire.Write) Leg {
 	var room [512]byte
 	c := codec.Writer(room[:0])
+	c.Fixed(salt[:])
 	for _, w := range writes {
 		codec.U16(&c, &w.Claim)
 		c.Bool(&w.Delete)

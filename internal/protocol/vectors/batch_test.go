@@ -203,6 +203,12 @@ func frames() []piece {
 		voidBatch("a cosigned first frame", of(cosigned()), "no-cheat"),
 		badBatch("a first frame that names another's signer", of(with(cosigned(), func(f *wire.Frame) { f.Start.Signer = outsider.Public() }, signFrame)), evidence.ForgedFrame, record),
 		badBatch("a cosignature of other operations", of(with(cosigned(), func(f *wire.Frame) { f.Ops = lt.Encode(acquire("b")) }, signFrame)), evidence.ForgedFrame, "b"),
+		voidBatch("a first frame with prefixes and an expiry", of(limited(cluster.Worker, []string{"", "é"}, "account/")), "no-cheat"),
+		badBatch("rights taken off", of(with(limited(cluster.Worker, nil, "b"), func(f *wire.Frame) { f.Start.Rights = cluster.Rights{} }, signFirst)), evidence.ForgedFrame, record),
+		voidBatch("a reader with a prefix to write", of(limited(cluster.Reader, nil, "account/")), "unsigned"),
+		voidBatch("an operator with a prefix", of(limited(cluster.Operator, []string{"account/"})), "unsigned"),
+		badBatch("an altered frame with a renewal", forged(renewal(cluster.Worker), acquire(record)), evidence.ForgedFrame, record),
+		badBatch("an altered frame with a renewal that does not suit its role", forged(renewal(cluster.Gateway), acquire(record)), evidence.ForgedFrame, ""),
 		voidBatch("first frames with badges", of(badged("", cluster.MaxLabel, now-1), badged("settlement", 0, now)), "no-cheat"),
 		badBatch("an altered label", of(with(badged("", 1, now), func(f *wire.Frame) { f.Badge.Label = "y" })), evidence.ForgedFrame, ""),
 		voidBatch("a label that is a byte too long", of(with(badged("", 1, now), func(f *wire.Frame) { f.Badge = badged("", cluster.MaxLabel+1, now).Badge })), "unsigned"),
@@ -289,4 +295,18 @@ func badged(name string, label int, sent int64) wire.Frame {
 		f.Badge = &cluster.Badge{Name: name, Label: strings.Repeat("x", label)}
 		f.SignFirst(worker.Key, signer)
 	})
+}
+
+func signFirst(f *wire.Frame) { f.SignFirst(worker.Key, signer) }
+
+// limited is a first frame whose credential has prefixes, and expires now.
+func limited(role cluster.Role, read []string, write ...string) wire.Frame {
+	rights, _ := cluster.NewRights(read, write, now)
+	return with(cosigned(), func(f *wire.Frame) {
+		f.Start.Role, f.Start.Rights, f.Start.Enrolment = role, rights, x.File.EnrolWithin(x.Owner, f.Key, role, rights).Signature
+	}, signFirst)
+}
+
+func renewal(role cluster.Role) wire.Op {
+	return wire.Op{Verb: wire.Renew, Renewal: &wire.Renewal{Role: role, Rights: limited(role, nil, "account/").Start.Rights, Badge: cluster.Badge{Name: "bank"}}}
 }

@@ -153,7 +153,7 @@ func Unbundled(frames []wire.Frame) []wire.Frame {
 
 func belongs(f *cluster.File, shard uint16, frame *wire.Frame) bool {
 	return frame.Shard == shard && (frame.Start == nil || frame.Start.Cluster == f.ID && cosigned(frame) &&
-		f.Enrolled(cluster.Credential{Key: frame.Key, Role: frame.Start.Role, Signature: frame.Start.Enrolment}))
+		f.Enrolled(frame.Start.Credential(frame.Key)))
 }
 
 // cosigned checks a first frame's cosignature. Old logs have frames without one, so it is for the rules to skip those.

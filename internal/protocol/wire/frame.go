@@ -63,7 +63,13 @@ type Start struct {
 	Cited     uint64 // a recent batch, which dates the frame against replay
 	Lease     time.Duration
 	Role      cluster.Role
-	Enrolment sig.Signature // the owner's, over the frame's key and Role
+	Rights    cluster.Rights
+	Enrolment sig.Signature // the owner's, over the frame's key, Role and Rights
+}
+
+// Credential takes the key of the Start's frame.
+func (s *Start) Credential(key sig.PublicKey) cluster.Credential {
+	return cluster.Credential{Key: key, Role: s.Role, Rights: s.Rights, Signature: s.Enrolment}
 }
 
 // ShortNamesSigner reports whether the short id ends in the signer's first bytes. That is how a client
@@ -77,7 +83,7 @@ func (s *Start) Code(c *codec.Coder) {
 	c.Fixed(s.Signer[:])
 	codec.U64(c, &s.Cited)
 	codec.U64(c, &s.Lease)
-	codec.U8(c, &s.Role)
+	cluster.CodeRole(c, &s.Role, &s.Rights)
 	c.Fixed(s.Enrolment[:])
 	c.Require(s.Lease >= MinLease && s.Lease <= MaxLease, "lease out of range")
 	c.Require(s.Role.IsClient(), "not a client's role")
@@ -239,6 +245,9 @@ func (f *Frame) Size() int {
 	}
 	if f.Badge != nil {
 		size += f.Badge.Size()
+	}
+	if f.Start != nil {
+		size += f.Start.Rights.Size()
 	}
 	return size
 }

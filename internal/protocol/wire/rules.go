@@ -105,6 +105,8 @@ const (
 	UnsignedFrames Feature = 3
 	// Badges keeps in checkpoints when each request was made, beside the badge that a first frame may now have.
 	Badges Feature = 3
+	// Permissions lets a credential confine its key to prefixes and expire, and lets a session Renew it.
+	Permissions Feature = 3
 	// EarlyCommits adds CommitIf, with which a client commits before its grant is certified.
 	EarlyCommits Feature = 3
 )

@@ -78,8 +78,10 @@ const (
 	Forgotten // the undated id is unknown, and may have been forgotten within its Since
 	Frozen    // the shard is frozen or sealed, and draws no ticket
 	Stale     // the request of a CommitIf does not hold those values, and stays open
+	Forbidden // a name is outside the prefixes of the session's credential
+	Expired   // the session's credential has expired, so it is barred; given once, for GuestOp
 
-	lastAnswer = Stale
+	lastAnswer = Expired
 )
 
 // Outcome is the item that gives an Answer.

@@ -148,4 +148,4 @@ function isCertifiedWord(cluster: Cluster, shard: number, { parcel, path, header
 const isGenuine = (cluster: Cluster, shard: number, frame: Frame): boolean =>
   frame.shard === shard &&
   cluster.signed(frame.key, "frame", frame.signature, frame.encoded) &&
-  (!frame.start || cluster.enrolled(frame.key, frame.start.role, frame.start.enrolment));
+  (!frame.start || cluster.enrolled(frame.key, Buffer.of(frame.start.role), frame.start.enrolment));

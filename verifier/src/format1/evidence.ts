@@ -65,7 +65,8 @@ function report(r: Reader): Check {
     received: r.bytes(0, 64 << 10),
   }));
   return (cluster) => {
-    const signed = cluster.enrolled(worker, role, enrolment) && cluster.signed(worker, "report", signature, encoded);
+    const signed =
+      cluster.enrolled(worker, Buffer.of(role), enrolment) && cluster.signed(worker, "report", signature, encoded);
     must(signed && bearsOn(cluster, account, claim), "unsigned", "no enrolled client reported this");
     return verdict(cluster, claim, account, { kind: "report", deposes: false, signers: [hex(worker)] }, worker);
   };

@@ -71,7 +71,7 @@ func (c *Client) sign(f wire.Frame) wire.Frame {
 		credential := &c.Member.Credential
 		f.Badge, f.Start = c.Badge, &wire.Start{
 			Cluster: c.log.File.ID, Short: c.Short, Signer: c.Signer.Public(),
-			Cited: c.Cited, Lease: c.Lease, Role: credential.Role, Enrolment: credential.Signature,
+			Cited: c.Cited, Lease: c.Lease, Role: credential.Role, Rights: credential.Rights, Enrolment: credential.Signature,
 		}
 	}
 	for _, t := range c.Tokens {
@@ -145,4 +145,10 @@ func Add(number, cited uint64, names ...string) wire.Op {
 		op.Plan.Changes = append(op.Plan.Changes, change)
 	}
 	return op
+}
+
+// Renew changes a session to a member's credential.
+func Renew(number uint64, m *cluster.Member) wire.Op {
+	c := &m.Credential
+	return wire.Op{Verb: wire.Renew, Number: number, Renewal: &wire.Renewal{Role: c.Role, Rights: c.Rights, Enrolment: c.Signature, Badge: m.Badge}}
 }

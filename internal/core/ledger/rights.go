@@ -1,0 +1,98 @@
+package ledger
+
+import (
+	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file holds a session to its credential's prefixes and expiry, and lets it change to a renewed credential.
+
+// trespass refuses an operation that names anything outside the session's prefixes. It must come
+// before any look at a record or an id, or the choice of answer would tell something about that.
+func (l *Ledger) trespass(s *session, op *wire.Op) wire.Answer {
+	switch {
+	case wire.Outside(s.start.Rights, op.Claims) == nil:
+		return 0
+	case l.barred(s):
+		return wire.Denied
+	}
+	return wire.Forbidden
+}
+
+// outlived reports whether the log's time of day has passed a session's expiry.
+func (l *Ledger) outlived(s *session) bool { return s.start.Rights.ExpiredAt(l.clock.today()) }
+
+// barExpired bars a session at its first frame after its expiry, as an eviction would. That is for good,
+// since its cites stop counting, and its client would not repeat them if a renewal brought it back.
+func (l *Ledger) barExpired(s *session) {
+	if l.outlived(s) && !l.barred(s) {
+		l.answer(s, wire.GuestOp, wire.Expired)
+		s.evicted, l.work.expired = true, append(l.work.expired, s)
+	}
+}
+
+// checked is a renewal whose signature the batch has looked at.
+type checked struct {
+	credential cluster.Credential
+	enrolled   bool
+}
+
+// renew checks a signature while the whole shard waits. So a batch checks one for each key, and answers Busy to any other.
+// It also answers Busy while the session has a ticket that the new credential would not allow, or a gateway that could not carry it.
+func (l *lane) renew(s *session, r *wire.Renewal) wire.Answer {
+	start, badge := s.start, s.badge
+	renewed := start
+	renewed.Rights, renewed.Enrolment = r.Rights, r.Enrolment
+	credential := renewed.Credential(s.key)
+	if l.barred(s) || r.Role != start.Role || r.Rights.ExpiredAt(l.clock.today()) {
+		return wire.Denied
+	}
+	if l.work.renewals == nil {
+		l.work.renewals = map[sig.PublicKey]checked{}
+	}
+	first, known := l.work.renewals[s.key]
+	if !known {
+		first = checked{credential, l.file.Enrolled(credential)}
+		l.work.renewals[s.key] = first
+	}
+	switch {
+	case first.credential != credential:
+		return wire.Busy
+	case !first.enrolled:
+		return wire.Denied
+	case renewed != start && !l.keepsWithin(s, r.Rights):
+		l.work.renewals[s.key] = checked{} // one look through its tickets is enough for a batch
+		return wire.Busy
+	}
+	s.start, s.badge = renewed, new(r.Badge)
+	l.onUndo(func() { s.start, s.badge = start, badge })
+	return wire.Done
+}
+
+func (l *Ledger) keepsWithin(s *session, rights cluster.Rights) bool {
+	if g := l.carrier(s); g != nil && !g.start.Rights.Covers(rights) {
+		return false
+	}
+	for _, req := range s.requests.Sorted() {
+		for i := range req.claims {
+			c := &req.claims[i]
+			if wire.Outside(rights, []wire.Claim{{Mode: c.Mode, Name: l.table.name(l.record(c))}}) != nil {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// carrier returns the gateway's session that s has named, if that may read all that s may. Otherwise it is nil.
+func (l *Ledger) carrier(s *session) *session {
+	if s.via == nil {
+		return nil
+	}
+	g := l.sessions[*s.via]
+	if g == nil || g.start.Role != cluster.Gateway || l.barred(g) || l.outlived(g) || !g.start.Rights.Covers(s.start.Rights) {
+		return nil
+	}
+	return g
+}
