@@ -154,7 +154,7 @@ func (b *bundles) hasWrite() bool {
 func (g *Gateway) sendBundle(turns *[]*worker, room int) {
 	b, witnesses, unlinked := &g.bundles, g.uplink.Witnesses(), g.uplink.Unlinked()
 	most := min(b.queued.frames, room/new(wire.Frame).Size())
-	cargo := session.Cargo{Frames: make([]wire.Frame, 0, most), MACs: make([]sig.MAC, 0, most*witnesses)}
+	cargo := session.Cargo{Frames: make([]wire.Frame, 0, most)}
 	senders := make([]*worker, 0, most)
 	for len(*turns) > 0 {
 		if room -= (*turns)[0].queue[0].Size(); room < 0 && len(senders) > 0 {
@@ -162,9 +162,11 @@ func (g *Gateway) sendBundle(turns *[]*worker, room int) {
 		}
 		w, a := b.next(turns)
 		senders, cargo.Frames = append(senders, w), append(cargo.Frames, *a.Frame)
-		if a.macs != nil && len(a.macs.List) == witnesses {
-			cargo.MACs, cargo.Urgent = append(cargo.MACs, a.macs.List...), cargo.Urgent || a.macs.Urgent
-		} else {
+		switch cargo.Urgent = cargo.Urgent || a.macs != nil && a.macs.Urgent; {
+		case a.Unsigned():
+		case a.macs != nil && len(a.macs.List) == witnesses:
+			cargo.MACs = append(cargo.MACs, a.macs.List...)
+		default:
 			cargo.MACs = append(cargo.MACs, make([]sig.MAC, witnesses)...)
 		}
 		if a.await != nil || unlinked {

@@ -24,7 +24,7 @@ type greetings struct {
 // greet answers a Hello. A gateway that is cut off from the witnesses stays silent, so that the worker tries another.
 func (g *Gateway) greet(w *worker) {
 	if g.serves() && g.uplink.InTouch() {
-		g.env.Send(w.Peer, &wire.Welcome{Gateway: g.session})
+		g.env.Send(w.Peer, &wire.Welcome{Gateway: g.session, Link: uint64(w.N)})
 	}
 	if gr := &g.greetings; !w.greeted && !g.barred {
 		if len(gr.waiting) > 2*len(g.workers) { // in an outage, links come and go
@@ -47,9 +47,10 @@ func (g *Gateway) stepGreetings() time.Duration {
 		return g.never()
 	}
 	if gr.proof != 0 && u.Stamped() >= gr.proof {
-		welcome := u.Welcome()
 		for _, w := range gr.proving {
 			if w.greeted = false; !w.gone {
+				welcome := u.Welcome()
+				welcome.Link = uint64(w.N)
 				g.env.Send(w.Peer, welcome)
 			}
 		}

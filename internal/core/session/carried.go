@@ -39,6 +39,7 @@ func (s *Session) name(f *wire.Frame) {
 			*f.Via = s.route.carrier.session
 		}
 		s.rename, s.namedIn = false, f.Number
+		s.noteNamed(f.Number)
 	}
 }
 
@@ -76,6 +77,7 @@ func (s *Session) goDirect() {
 	s.route.direct, s.route.movedAt, s.rename, s.partial = true, s.now, true, nil
 	s.link.greeted, s.link.redialAt = false, 0
 	s.relays.asked(s.now)
+	s.signAll()
 }
 
 // leaveServers closes the links of a session that was direct, and forgets who leads.
@@ -129,7 +131,7 @@ func (s *Session) fetchMissed() {
 func (s *Session) fromGateway(from core.Peer, m wire.Message) {
 	g := s.route.find(from)
 	if welcome, ok := m.(*wire.Welcome); ok {
-		s.receiveWelcome(g, welcome)
+		s.receiveWelcome(g, from.Key, welcome)
 	}
 	if g != s.route.carrier {
 		return
@@ -177,8 +179,10 @@ func (s *Session) receiveSkipped(m *wire.Skipped) {
 	switch {
 	case m.Why == wire.Denied:
 		s.endAll(hearsay(refusal(wire.Denied)))
+	case m.Why == wire.Reused:
+		s.restart(errForged)
 	case m.Why == wire.Busy || m.Frame > s.frames[0].Number:
-		if s.mayRepair() {
+		if s.rename = true; s.mayRepair() {
 			s.resend(true)
 		}
 	case m.Why == wire.NotOpen:

@@ -29,15 +29,19 @@ func (s *Session) frameOf(ops []byte, carried []wire.Frame) *wire.Frame {
 		f.Carry(carried)
 	}
 	s.name(f)
+	s.lighten(f)
 	s.time(timed)
 	if n := len(s.frames); n > 0 {
 		f.Sent = max(f.Sent, s.frames[n-1].Sent) // or they would sort out of order in one batch
 	} else {
 		s.link.progress = s.now
 	}
-	if s.number == 1 {
+	switch {
+	case s.number == 1:
 		s.start(f)
-	} else {
+	case f.Light:
+		f.Rehash()
+	default:
 		f.Sign(s.Signer)
 	}
 	s.next = f.Next()
@@ -49,11 +53,7 @@ func (s *Session) frameOf(ops []byte, carried []wire.Frame) *wire.Frame {
 // start makes f the first frame, which gives the session its id.
 func (s *Session) start(f *wire.Frame) {
 	if s.Signer == nil {
-		var seed [32]byte
-		for i := 0; i < len(seed); i += 8 {
-			binary.LittleEndian.PutUint64(seed[i:], s.env.Rand())
-		}
-		s.Signer = sig.NewPrivateKey(seed)
+		s.Signer = sig.NewPrivateKey(s.drawSeed())
 	}
 	credential := &s.Member.Credential
 	f.Shard, f.Start = s.Shard, &wire.Start{
@@ -68,8 +68,18 @@ func (s *Session) start(f *wire.Frame) {
 	s.greetLeader()
 }
 
-// macs tells each witness that f is the session's own.
+func (s *Session) drawSeed() (seed [32]byte) {
+	for i := 0; i < len(seed); i += 8 {
+		binary.LittleEndian.PutUint64(seed[i:], s.env.Rand())
+	}
+	return seed
+}
+
+// macs tells each witness that f is the session's own. An unsigned frame has none.
 func (s *Session) macs(f *wire.Frame) *wire.MACs {
+	if f.Unsigned() {
+		return &wire.MACs{For: f.Number}
+	}
 	key, statement, witnesses := s.Signer, f.Statement(), s.file.Shards[s.Shard].Witnesses
 	if f.Number == 1 {
 		key = s.Member.Key

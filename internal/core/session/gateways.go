@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -27,6 +28,8 @@ const (
 type gateway struct {
 	core.Peer
 	session wire.SessionID // zero until it has answered on this link
+	key     sig.PublicKey  // likewise
+	link    uint64         // its number for the link
 	askedAt time.Duration  // of the first Hello that it has not answered, or zero
 	down    bool           // it has not answered since its link broke or fell silent
 	retryAt time.Duration  // one that is down is not greeted again before this
@@ -268,7 +271,7 @@ func (s *Session) gatewayDown(g *gateway) {
 	}
 }
 
-func (s *Session) receiveWelcome(g *gateway, m *wire.Welcome) {
+func (s *Session) receiveWelcome(g *gateway, key sig.PublicKey, m *wire.Welcome) {
 	r, certified := &s.route, len(m.Certificate.Signers) > 0 && s.inSet(g.Peer, m.Certificate.Epoch)
 	if g == r.carrier || r.carrier == r.gateways[0] {
 		certified = certified && (!s.link.cited || s.now >= s.doubtAt()) // otherwise it could change nothing, and is not worth a check
@@ -281,7 +284,7 @@ func (s *Session) receiveWelcome(g *gateway, m *wire.Welcome) {
 	if g.askedAt != 0 {
 		g.answeredAt, g.took = s.now, s.now-g.askedAt
 	}
-	g.session, g.askedAt, g.down = m.Gateway, 0, false
+	g.session, g.key, g.link, g.askedAt, g.down = m.Gateway, key, m.Link, 0, false
 	switch {
 	case r.direct && !certified && s.relays.up() >= s.file.Shards[s.Shard].Quorum():
 		return

@@ -212,7 +212,7 @@ func (s *Session) rejoin() {
 
 // resend gives the leader the unanswered frames. A greeting has it send their answers again too.
 func (s *Session) resend(greet bool) {
-	if greet {
+	if s.signAll(); greet {
 		s.greetLeader()
 	}
 	for _, f := range s.frames {

@@ -101,7 +101,7 @@ func (t *trial) play(r *run) {
 		t.problem(liar.Order(t.gateways[0].Dir(), liar.Orders{Cheat: t.cheat}))
 		defer func() { t.problem(liar.Order(t.gateways[0].Dir(), liar.Orders{})) }()
 	}
-	if t.cheat == liar.GatewayLies {
+	if t.cheat.Charge == evidence.BadGateway {
 		t.catchGateway()
 		return
 	}

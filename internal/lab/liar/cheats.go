@@ -30,8 +30,9 @@ type Cheat struct {
 	delivery func(*liar, *wire.Delivery) fate
 	delay    func(*liar, *wire.Frame) time.Duration
 	ignores  func(*liar, wire.Message) bool
-	censors  choice // by every route
-	deaf     choice // to witnesses' offers
+	forge    func(*victim) // by a gateway
+	censors  choice        // by every route
+	deaf     choice        // to witnesses' offers
 	// These are given each message that comes in or goes out. They report whether they have taken it.
 	hears, says func(*liar, core.Peer, wire.Message) bool
 }
@@ -67,7 +68,7 @@ var (
 )
 
 // Cheats lists them all.
-var Cheats = []*Cheat{
+var Cheats = append([]*Cheat{
 	{Name: "reads-jump-write", Does: "grants a waiting read ahead of an earlier write", Charge: evidence.JumpedQueue, batch: jump(lock.Shared)},
 	{Name: "swap-writers", Does: "swaps two writers", Charge: evidence.JumpedQueue, batch: jump(lock.Exclusive)},
 	{Name: "reorder-frames", Does: "reorders frames inside a batch", Charge: evidence.Reordered, batch: reorderFrames},
@@ -151,7 +152,7 @@ var Cheats = []*Cheat{
 	LateReplies,
 	{Name: "random", Does: "drops, replays, reorders, re-signs and borrows messages, across sessions, shards and epochs", Needs: SecondShard | Transfers, everywhere: true, hears: hearAtRandom, says: sayAtRandom},
 	{Name: "random-with-gateway", Does: "lies at random, and so does a gateway", Needs: SecondShard | Transfers | LyingGateway, everywhere: true, hears: hearAtRandom, says: sayAtRandom},
-}
+}, Forgeries...)
 
 // Find returns the cheat, or the accomplice's part, with this name.
 func Find(name string) (*Cheat, error) {

@@ -60,7 +60,7 @@ func worldFor(t *testing.T, c *liar.Cheat, cfg sim.Config) *world {
 func TestEveryCheatLeavesTheStrongestEvidence(t *testing.T) {
 	t.Parallel()
 	for _, c := range liar.Cheats {
-		if !c.Harmless() && c != liar.GatewayLies {
+		if !c.Harmless() && c.Charge != evidence.BadGateway {
 			t.Run(c.Name, func(t *testing.T) { catch(t, c, 0) })
 		}
 	}

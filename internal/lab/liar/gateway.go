@@ -28,6 +28,7 @@ func (p *Plan) Gateway(env core.Env, cfg session.Config) core.Core {
 	cfg.Signer = sig.NewPrivateKey(sha256.Sum256(fmt.Append(nil, env.Rand())))
 	cfg.Observer = true // its own lies would make its session report the leader
 	g := &crooked{meddler: meddler{Env: env}, plan: p, signer: cfg.Signer}
+	g.victims, g.attached = map[core.Peer]*victim{}, map[core.Peer]*wire.Attach{}
 	g.honest = gateway.New(g, cfg)
 	return g
 }
@@ -41,14 +42,34 @@ type crooked struct {
 	lied   bool
 	// The witnesses get a false version of this bundle, and the leader gets the true one late.
 	twoFaced uint64
+	// By the workers' links.
+	victims  map[core.Peer]*victim
+	attached map[core.Peer]*wire.Attach
 }
 
-func (g *crooked) lies() bool {
-	c := g.plan.Orders().Cheat
-	return c != nil && c.Needs&LyingGateway != 0
+// cheat is nil while the gateway is honest.
+func (g *crooked) cheat() *Cheat {
+	if c := g.plan.Orders().Cheat; c != nil && c.Needs&LyingGateway != 0 {
+		return c
+	}
+	return nil
 }
 
-func (g *crooked) meddles() bool { return g.lies() && g.upTo(meddleEvery) == 0 }
+func (g *crooked) lies() bool { return g.cheat() != nil }
+
+func (g *crooked) noteLie() {
+	if !g.lied && g.plan.Lied != nil {
+		g.plan.Lied()
+	}
+	g.lied = true
+}
+
+func (g *crooked) atRandom() bool {
+	c := g.cheat()
+	return c != nil && c.forge == nil
+}
+
+func (g *crooked) meddles() bool { return g.atRandom() && g.upTo(meddleEvery) == 0 }
 
 // Screen implements core.Screener.
 func (g *crooked) Screen(f []wire.Frame) []bool { return g.honest.Screen(f) }
@@ -57,7 +78,11 @@ func (g *crooked) Screen(f []wire.Frame) []bool { return g.honest.Screen(f) }
 func (g *crooked) Status() gateway.Status { return g.honest.Status() }
 
 // Disconnected implements core.Core.
-func (g *crooked) Disconnected(p core.Peer) { g.honest.Disconnected(p) }
+func (g *crooked) Disconnected(p core.Peer) {
+	delete(g.victims, p)
+	delete(g.attached, p)
+	g.honest.Disconnected(p)
+}
 
 // Step implements core.Core.
 func (g *crooked) Step() time.Duration { return g.step(g.honest) }
@@ -68,11 +93,16 @@ func (g *crooked) Receive(from core.Peer, m wire.Message) {
 		g.honest.Receive(from, m)
 		return
 	}
-	if plea, ok := m.(*wire.Plea); ok && g.lies() {
+	if plea, ok := m.(*wire.Plea); ok && g.atRandom() {
 		g.Env.Send(from, &plea.Respite) // with the worker's own MAC
+	}
+	if attach, ok := m.(*wire.Attach); ok {
+		g.attached[from] = attach
 	}
 	f, isFrame := m.(*wire.Frame)
 	switch {
+	case isFrame && g.forges(from, f):
+		return
 	case !g.meddles():
 	case isFrame && g.upTo(4) == 0: // and it is carried all the same
 		why := []wire.Answer{wire.Busy, wire.NotOpen, wire.Denied, wire.Overloaded}[g.upTo(4)]
@@ -96,12 +126,14 @@ func (g *crooked) Send(to core.Peer, m wire.Message) {
 }
 
 func (g *crooked) toWorker(to core.Peer, m wire.Message) {
-	if d, ok := m.(*wire.Delivery); ok && !g.lied && d.Signature != (sig.Signature{}) {
+	if v := g.victims[to]; v != nil && v.forged {
+		v.after(heldAfter, func() { g.Env.Send(to, m) })
+		return
+	}
+	if d, ok := m.(*wire.Delivery); ok && !g.lied && g.atRandom() && d.Signature != (sig.Signature{}) {
 		// The first lie is one that must be reported. A later one may go to a worker that has already left.
 		g.Env.Send(to, withOtherValue(d))
-		if g.lied = true; g.plan.Lied != nil {
-			g.plan.Lied()
-		}
+		g.noteLie()
 	}
 	old := g.plan.loot.swap(m, g.Rand()) // of any worker and any shard
 	switch how := g.upTo(4); {

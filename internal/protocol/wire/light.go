@@ -35,6 +35,9 @@ func (t Tokens) Len() int { return len(t) / len(Token{}) }
 // At returns the ith.
 func (t Tokens) At(i int) Token { return Token(t[i*len(Token{}):]) }
 
+// With appends one.
+func (t Tokens) With(token Token) Tokens { return append(t, token[:]...) }
+
 // TakesToken reports whether an operation has one: a latch for a request, and in a light frame a secret for a release.
 func (v Verb) TakesToken(light bool) bool {
 	return v == Acquire || v == Try || v == Hold || light && v == Release
