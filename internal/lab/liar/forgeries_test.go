@@ -46,10 +46,12 @@ func TestAGatewaysForgeryFreesNoTrustedLockAndWritesNothing(t *testing.T) {
 				w.Run(20 * ms)
 				heir := direct.Acquire(sim.Exclusive("a"))
 				w.need("the heir's grant", heir.AwaitGrant(2*lease+time.Second))
-				if holder.Valid() || heir.Value(0) != "" || c.Session(0).Current() == first {
+				if w.Until(100*ms, holder.Valid) || heir.Value(0) != "" {
 					t.Errorf("the heir has read %q. The worker trusts its lock: %v", heir.Value(0), holder.Valid())
 				}
 				w.commit(w.hold(c, sim.Exclusive("b")), "later")
+				w.need("a new session", c.Session(0).Current() != first)
+				w.Run(500 * ms)
 				if reports := w.blamesOnly(gateway); reports == 0 && from == "delivery" {
 					t.Error("the gateway has not been reported")
 				}

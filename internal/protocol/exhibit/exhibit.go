@@ -48,7 +48,7 @@ type Part struct {
 	// Headers lead from its batch to the one that the Certificate is for.
 	Headers     []wire.Header
 	Certificate wire.Certificate
-	// Frames end with the one that the Stamp names, unless there is none.
+	// Frames end with the one that the Stamp names, unless there is none. They may begin in an earlier part, to cover its light frames.
 	Frames  []wire.Excerpt
 	Entries []Entry
 }
@@ -137,6 +137,15 @@ func (p *Part) check(f *cluster.File) error {
 		}
 	}
 	return verify.Chain(f, p.Headers, &p.Certificate)
+}
+
+// covered returns the frames up to the last that needed its worker's signature. A gateway could have forged those after it.
+func (p *Part) covered() []wire.Excerpt {
+	frames := p.Frames
+	for len(frames) > 0 && frames[len(frames)-1].Head.Light {
+		frames = frames[:len(frames)-1]
+	}
+	return frames
 }
 
 // compare gives the order of the log.

@@ -115,7 +115,7 @@ func (e *Exhibit) arrivals() map[wire.SessionID][]wire.Arrival {
 	var t wire.Timing
 	for i := range e.Parts {
 		p := &e.Parts[i]
-		for j := range p.Frames {
+		for j := range p.covered() {
 			if t.Read(&p.Frames[j].Head) {
 				all[p.Stamp.Session] = append(all[p.Stamp.Session], t.Arrivals...)
 			}
@@ -149,7 +149,7 @@ func (a *Attempt) step(f *cluster.File, p *Part, e *Entry, when date, arrivals [
 	var t wire.Timing
 	var last *wire.Frame
 	reply := slices.IndexFunc(arrivals, func(in wire.Arrival) bool { return in.Brought(p.Stamp.Seq) })
-	for i := range p.Frames {
+	for i := range p.covered() {
 		last = &p.Frames[i].Head
 		if !t.Read(last) {
 			last = nil

@@ -81,7 +81,7 @@ func Job(ctx context.Context, file *cluster.File, member *cluster.Member, kept *
 		}
 		places = append(places, rest)
 	}
-	f := &finder{file: file, open: map[ref]int{}, owed: map[wire.SessionID]uint64{}}
+	f := &finder{file: file, open: map[ref]int{}, owed: map[wire.SessionID]uint64{}, uncovered: map[wire.SessionID][]wire.Excerpt{}}
 	f.Cluster, f.Job = file.ID, name
 	for _, place := range places {
 		if place.Last <= f.seen {
@@ -169,6 +169,8 @@ type finder struct {
 	open  map[ref]int               // tickets, by attempt
 	owed  map[wire.SessionID]uint64 // the last part of the job whose arrival is unreported
 	since stopwatch                 // its last step
+	// uncovered has a session's frames since a light one that reports on the job, until one that had to be signed.
+	uncovered map[wire.SessionID][]wire.Excerpt
 }
 
 func (f *finder) step(step *follow.Step, until uint64) error {
@@ -187,7 +189,7 @@ func (f *finder) step(step *follow.Step, until uint64) error {
 			}
 		}
 		session := step.Result.Parts[i].Session
-		involved := f.owed[session] != 0
+		involved := f.owed[session] != 0 || f.uncovered[session] != nil
 		for r := range f.open {
 			involved = involved || r.session == session
 		}
@@ -197,7 +199,7 @@ func (f *finder) step(step *follow.Step, until uint64) error {
 			}
 		}
 	}
-	if waited := f.since.at(step.Ledger); f.seen >= until && len(f.open) == 0 && (len(f.owed) == 0 || waited > reportedWithin) {
+	if waited := f.since.at(step.Ledger); f.seen >= until && len(f.open) == 0 && (len(f.owed)+len(f.uncovered) == 0 || waited > reportedWithin) {
 		return follow.ErrEnough
 	}
 	return nil
@@ -244,12 +246,15 @@ func (f *finder) part(step *follow.Step, i int) error {
 	if err != nil {
 		return err
 	}
-	p := exhibit.Part{Stamp: whole.Stamp, Root: parsed.Root, Path: step.Result.Tree.Path(i)}
-	reports := false
+	p := exhibit.Part{Stamp: whole.Stamp, Root: parsed.Root, Path: step.Result.Tree.Path(i), Frames: f.uncovered[whole.Session]}
+	reports := len(p.Frames) > 0
 	for j := range step.Result.Frames {
 		if frame := &step.Result.Frames[j]; frame.Session == whole.Session {
 			p.Frames, reports = append(p.Frames, frame.Excerpt()), f.reports(frame) || reports
 		}
+	}
+	if delete(f.uncovered, whole.Session); reports && p.Frames[len(p.Frames)-1].Head.Light {
+		f.uncovered[whole.Session], reports = p.Frames, false
 	}
 	steps := f.steps(step.Ledger, whole.Session)
 	for at, it := range parsed.All {

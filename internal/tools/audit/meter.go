@@ -57,6 +57,8 @@ type session struct {
 	replies []reply
 	leads   map[lead]*request   // whose calls are unreported
 	asked   map[uint64]*request // for locks, until they are booked
+
+	uncovered uncovered
 }
 
 // lead names a request, or its end.
@@ -165,6 +167,7 @@ func (m *meter) giveUp(gone func(wire.SessionID) bool) {
 			for _, r := range s.leads {
 				m.settle(r)
 			}
+			m.disbelieve(s)
 		}
 	}
 	m.flush()
@@ -195,7 +198,7 @@ func (m *meter) settle(r *request) {
 	if r.open > 0 {
 		return
 	}
-	m.over = append(m.over, r)
+	m.bookCovered(r)
 	if r.session.asked[r.op] == r {
 		delete(r.session.asked, r.op)
 	}
@@ -238,6 +241,7 @@ func (m *meter) add(step *follow.Step) {
 // frame takes a frame's report, and then starts to wait for the reports on its own requests.
 func (m *meter) frame(f *wire.Frame) {
 	s, t := m.sessions[f.Session], &m.timing
+	m.cover(s, f)
 	timed := t.Read(f)
 	if !timed {
 		*t = wire.Timing{}
@@ -250,7 +254,7 @@ func (m *meter) frame(f *wire.Frame) {
 		m.unreported(s, f.Acked)
 	}
 	if t.Expired > 0 && m.covers(m.batch.when.Earliest.UnixNano()) {
-		m.expired(int64(t.Expired))
+		m.expiredCovered(s, int64(t.Expired))
 	}
 	waits, n := t.Waits, uint64(0)
 	m.op = wire.Op{}                       // its lists would keep old batches

@@ -1,0 +1,54 @@
+package audit
+
+import "github.com/lockledger/lockledger/internal/protocol/wire"
+
+// A gateway could have forged an unsigned frame, and so its timing. A later signed frame covers it, since frames are chained.
+
+// uncovered is what a session's frames have said since its last signed one.
+type uncovered struct {
+	any      bool
+	requests []*request // that would otherwise be booked
+	expired  int64
+}
+
+// cover is given each frame before its timing is taken.
+func (m *meter) cover(s *session, f *wire.Frame) {
+	u := &s.uncovered
+	if f.Unsigned() || !u.any {
+		u.any = f.Unsigned()
+		return
+	}
+	if m.over = append(m.over, u.requests...); u.expired > 0 {
+		m.expired(u.expired)
+	}
+	*u = uncovered{}
+}
+
+// bookCovered books a request, as soon as all that is known of it is its worker's own word.
+func (m *meter) bookCovered(r *request) {
+	if u := &r.session.uncovered; u.any {
+		u.requests = append(u.requests, r)
+	} else {
+		m.over = append(m.over, r)
+	}
+}
+
+// expiredCovered does the same for calls that gave up unsent.
+func (m *meter) expiredCovered(s *session, calls int64) {
+	if s.uncovered.any {
+		s.uncovered.expired += calls
+	} else {
+		m.expired(calls)
+	}
+}
+
+// disbelieve books the requests that no signed frame will cover, as if their worker had reported nothing.
+func (m *meter) disbelieve(s *session) {
+	for _, r := range s.uncovered.requests {
+		r.unconfirmed, r.took, r.kept, r.round, r.call = true, bounds{}, 0, 0, nil
+		if r.latest > 0 {
+			r.latest = -1
+		}
+	}
+	m.over, s.uncovered = append(m.over, s.uncovered.requests...), uncovered{}
+}
