@@ -67,7 +67,9 @@ func (c *Core) fromServer(from core.Peer, m wire.Message) {
 		return
 	case *wire.Status:
 		if m.Promise.Set() != c.file.Set() {
-			c.peer(from).owed = true
+			// It is told without being asked, since one that has missed its own move hears nothing else.
+			p := c.peer(from)
+			p.Set, p.unanswered, p.owed = m.Promise.Set(), true, true
 			return
 		}
 	case *wire.Offer:

@@ -1,6 +1,7 @@
 package shell
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -9,6 +10,7 @@ import (
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 const (
@@ -72,6 +74,16 @@ func (l *Loop) linkTo(p core.Peer) *link {
 	k, pause := newLink(l, p, id), l.retry(id).notBefore-Now()
 	k.server, l.links[id] = to.Node, k
 	l.shell.goroutines.Go(func() { l.dial(k, to, pause) })
+	return k
+}
+
+// linkFor is linkTo, but a hand-over for a server that cannot be dialled goes back on that server's own link.
+// A server that has missed its own move listens at its old address until it has the hand-over.
+func (l *Loop) linkFor(m wire.Message, p core.Peer) *link {
+	k := l.linkTo(p)
+	if _, handOver := m.(*wire.HandOver); handOver && k != nil && !k.connected() {
+		return cmp.Or(l.links[idOf(p, false)], k)
+	}
 	return k
 }
 
