@@ -16,3 +16,9 @@ func (c *Client) RenameFirstShard() (renamed bool) {
 	})
 	return renamed
 }
+
+// MakeNoEvidence has the first shard's session refuse lies without telling anybody, so that a liar keeps the lead.
+func (c *Client) MakeNoEvidence() {
+	s := c.shard(0)
+	s.loop.Do(func() { s.session.Observer = true })
+}

@@ -36,14 +36,14 @@ func (c *Client) observed(step string, began time.Duration, err error) error {
 }
 
 // observedGrant is observed for a new grant. If the observer panics, the caller never gets the grant, so the locks go back.
-func (g *Grant) observedGrant(began time.Duration) {
+func (g *Grant) observedGrant(took time.Duration) {
 	returned := false
 	defer func() {
 		if !returned {
 			g.drop()
 		}
 	}()
-	g.client.observe(Event{Step: "acquire", Took: shell.Now() - began})
+	g.client.observe(Event{Step: "acquire", Took: took})
 	returned = true
 }
 

@@ -19,7 +19,12 @@ const maxAttempts = 10
 // Update runs f under the locks and commits what it has Set. If f returns an
 // error or panics, nothing is written, not even a [Once] id, and the locks go back.
 //
-// It starts again if the grant is lost, so f may run more than once and must have no
+// Within one shard, f first runs on the leader's word, before the witnesses have certified the values, so that a hot
+// record changes hands without waiting for them. Its writes, error or panic count only if they then certify those
+// very values. Otherwise f runs again on the certified ones. So f must end whatever bytes it is given,
+// and what it leaves in the caller's variables is good only once Update has returned nil or f's own error.
+//
+// It also starts again if the grant is lost, so f may run more than once and must have no
 // side effects. With a Once id it also starts again after [ErrUnknownOutcome], and
 // then gives [ErrAlreadyCommitted] if that commit, or another with the id, was saved.
 // If it cannot find that out, as when the id has become too old, it gives ErrUnknownOutcome.
@@ -28,7 +33,7 @@ const maxAttempts = 10
 // ErrAlreadyCommitted, the result does not match that answer, since it says nothing about this job.
 // Once ids with no record give [ErrInvalid]; see [Client.CallOff] and [Grant.MarkDone].
 //
-// It runs f at most 10 times, and not again once f has run past [WithMaxHold].
+// It runs f at most 11 times, and not again once f has run past [WithMaxHold].
 func (c *Client) Update(ctx context.Context, f func(*Tx) error, locks ...Lock) error {
 	var ids *session.IDs
 	if slices.ContainsFunc(locks, func(l Lock) bool { return l.once }) {
@@ -42,17 +47,40 @@ func (c *Client) Update(ctx context.Context, f func(*Tx) error, locks ...Lock) e
 			return c.observed("acquire", c.begin(), err)
 		}
 	}
+	first := true
 	return repeat(ctx, ids != nil, func() (stage, error) {
-		g, err := c.acquire(ctx, wire.Acquire, locks, ids)
+		began := c.begin()
+		g, err := c.newGrant(wire.Acquire, locks)
+		if err == nil {
+			if g.request.IDs = ids; first {
+				g.wantEarly()
+			}
+			first, err = false, g.take(ctx)
+		}
 		if err != nil {
-			return atAcquire, err
+			return atAcquire, c.observed("acquire", began, err)
 		}
-		tx := &Tx{grant: g}
-		if err := tx.run(f); err != nil {
-			return atFunction, err
+		if e := g.offered(); e != nil {
+			return e.update(ctx, f, began)
 		}
-		return atCommit, tx.commit(ctx)
+		g.handOver(began)
+		return g.update(ctx, f)
 	})
+}
+
+// update runs Update's function under a certified grant, which it ends.
+func (g *Grant) update(ctx context.Context, f func(*Tx) error) (stage, error) {
+	tx, ok := &Tx{grant: g}, false
+	defer func() {
+		if !ok {
+			g.drop()
+		}
+	}()
+	if err := tx.run(f); err != nil {
+		return atFunction, err
+	}
+	ok = true
+	return atCommit, tx.commit(ctx)
 }
 
 // stage is where an attempt at a job has ended.
@@ -99,27 +127,25 @@ type txWrite struct {
 }
 
 func (tx *Tx) run(f func(*Tx) error) error {
-	ok := false
-	defer func() {
-		tx.over = true
-		if !ok {
-			tx.grant.drop()
-		}
-	}()
+	defer func() { tx.over = true }()
 	if err := f(tx); err != nil {
 		return fromFunction(err)
 	}
 	if tx.blind != "" {
 		return fmt.Errorf("%w: %q has been Set twice and not read in between, so one change would be lost", ErrInvalid, tx.blind)
 	}
-	ok = true
 	return nil
 }
 
-func (tx *Tx) commit(ctx context.Context) error {
+// draft gives the run's writes to its grant.
+func (tx *Tx) draft() {
 	for name, w := range tx.writes {
 		tx.grant.change(name, w.Write)
 	}
+}
+
+func (tx *Tx) commit(ctx context.Context) error {
+	tx.draft()
 	err := tx.grant.Commit(ctx)
 	if errors.Is(err, ErrTooLarge) || errors.Is(err, ErrInvalid) {
 		tx.grant.drop() // these leave the locks held

@@ -26,6 +26,7 @@ export const charges = {
   "forged-notice": [74, "stamped a false notice"],
   "forged-outcome": [75, "stamped a parcel that no other shard certified for this one"],
   "false-opening": [76, "opened an epoch without the seals for it"],
+  "false-receipt": [77, "signed two different parts for one place in a session"],
 } as const;
 
 export type Charge = keyof typeof charges;

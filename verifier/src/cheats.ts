@@ -5,7 +5,7 @@ import type { Charge, Fault } from "./charges.js";
 import { type Cluster, inEpoch, inEpochOf, readCertificate, readHeader, readProposal, type Signed } from "./cluster.js";
 import { climb, leaf, readPath, sha256 } from "./crypto.js";
 import { checkItem, entryHash, isGrant, judge, readEntry } from "./lock.js";
-import { continues, type Part, readPart } from "./part.js";
+import { type Chained, chained, continues, type Part, readPart, readStamp } from "./part.js";
 import { attempt, decode, firstBreak, must, type Reader, Refusal } from "./reader.js";
 
 export type Cheat = (cluster: Cluster) => Fault & { header: Signed };
@@ -131,6 +131,24 @@ export function badProposal(r: Reader): Cheat {
     must(fault, "no-cheat", "nothing is wrong with the proposal's body");
     return { ...fault, header: proposed.header };
   });
+}
+
+export function twoParts(r: Reader): Cheat {
+  const [a, b] = [readSignedPart(r), readSignedPart(r)];
+  return inEpoch(a.header.epoch, (cluster) => {
+    const rivals = a.stamp.session.equals(b.stamp.session) && a.stamp.seq === b.stamp.seq;
+    must(oneLog(a.header, b.header) && rivals && a.hash.compare(b.hash) < 0, "no-cheat", "the two parts are no rivals");
+    const signed = [a, b].every((part) => part.underRoot && cluster.headerSigned(part.header));
+    must(signed, "unsigned", "no coordinator signed both parts");
+    return { charge: "false-receipt", header: a.header, detail: `two parts have the number ${a.stamp.seq}` };
+  });
+}
+
+function readSignedPart(r: Reader) {
+  const hops = r.list(() => chained(readStamp(r), r.hash()), 1);
+  const [first, last] = [hops[0] as Chained, hops.at(-1) as Chained];
+  const [path, header] = [readPath(r), readHeader(r)];
+  return { ...first, header, underRoot: !firstBreak(hops, continues) && climb(last.hash, path).equals(header.root) };
 }
 
 const readEncodedBody = (r: Reader) => r.bytes(0, 12 << 20);

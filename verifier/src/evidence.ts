@@ -1,6 +1,16 @@
 // A piece of evidence and its verdict, with the forms that rest on somebody's word: findings, reports and delay records.
 import { chargeNumbered, charges, type Fault } from "./charges.js";
-import { badBatch, badDelivery, badGrant, badProposal, type Cheat, fork, misfit, rivalProposals } from "./cheats.js";
+import {
+  badBatch,
+  badDelivery,
+  badGrant,
+  badProposal,
+  type Cheat,
+  fork,
+  misfit,
+  rivalProposals,
+  twoParts,
+} from "./cheats.js";
 import { type Cluster, inEpoch, inEpochOf, readHeader, type Signed } from "./cluster.js";
 import { zeroHash } from "./crypto.js";
 import { readExcerpt, sessionOf } from "./frame.js";
@@ -14,7 +24,7 @@ const forms: Read<Check>[] = [
   finding,
   report,
   delayRecord,
-  ...[rivalProposals, misfit, badProposal].map(proof),
+  ...[rivalProposals, misfit, badProposal, twoParts].map(proof),
 ];
 
 /** Returns what the evidence shows, or refuses it. */

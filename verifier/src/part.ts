@@ -25,7 +25,7 @@ export const chained = (stamp: Stamp, itemsRoot: Buffer) => ({
   stamp,
   hash: leaf(Buffer.of(0x20), stamp.session, stamp.encoded, itemsRoot),
 });
-type Chained = ReturnType<typeof chained>;
+export type Chained = ReturnType<typeof chained>;
 
 export const continues = (before: Chained, { stamp }: Chained): boolean =>
   stamp.session.equals(before.stamp.session) &&

@@ -158,6 +158,10 @@ func (a *Accuser) Uncertified(from core.Peer, h *wire.Header) {
 	settle := func() {
 		a.whenSaved(h, func() { a.env.Send(from, &wire.Custody{Step: wire.Settled, Piece: p.Hash}) })
 	}
+	// The leader has spoilt the signature on the worker's copy, which may need the true one for a proof.
+	if logged := a.chain.at(h, h.Index); logged != nil && logged.hash == p.Hash && logged.Header != *h {
+		a.env.Send(from, &wire.Uncertified{Header: logged.Header})
+	}
 	if h.Shard != a.Shard || termOf(h) == a.forked || has(a.chain, h) || has(a.loose, h) {
 		settle()
 		return

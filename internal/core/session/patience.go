@@ -45,7 +45,7 @@ func (s *Session) giveUp(wait time.Duration) {
 		return
 	}
 	for _, r := range s.calls() {
-		queued := (r.closing == 0 || r.late) && len(r.Records) > 0 && r.Records[0].Ticket != 0
+		queued := (r.closing == 0 || r.late || r.commitsEarly() && !r.AsOffered()) && len(r.Records) > 0 && r.Records[0].Ticket != 0
 		if !queued && r.Deadline <= s.now && min(p.waited-r.waited, s.now-r.called) >= Patience {
 			s.fail(r, s.unavailable())
 		}

@@ -57,6 +57,7 @@ const (
 	Jobs               // Get and Apply find records free, fail at floors, and queue behind a reader
 	DeadApplier        // a worker sends an Apply to the leader alone and dies, and ids lapse soon
 	LyingGateway       // the workers use gateways, of which the first has the same orders
+	Updates            // workers commit on receipts
 )
 
 var (
@@ -124,6 +125,8 @@ var Cheats = append([]*Cheat{
 	{Name: "fork-at-failover", Does: "shows two workers two histories and dies, with a minority of witnesses down", Charge: evidence.Forked, Needs: MinorityDown, delay: gather, batch: twoHistories},
 	{Name: "fork-in-collusion", Does: "forks at a failover, and so does its successor", Charge: evidence.Forked, Needs: MinorityDown, delay: gather, batch: twoHistories, Accomplice: forkAgain},
 	{Name: "break-receipt", Does: "signs a receipt, and orders differently in the same epoch", Charge: evidence.Forked, delay: holdOneWrite, deaf: everyWrite, batch: breakReceipt},
+	FalseReceipt,
+	falseReceiptUnsigned,
 
 	{Name: "censor-writer", Does: "never stamps one client's write", Charge: evidence.WithheldFrame, censors: firstWriter},
 	{Name: "hold-writes", Does: "stamps every write late, so that reads get ahead", Charge: evidence.HeldWrite, delay: late(everyWrite), deaf: everyWrite},

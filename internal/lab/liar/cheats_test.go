@@ -97,6 +97,9 @@ func (w *world) catch(c *liar.Cheat, slow time.Duration) {
 	if c.Needs&liar.Jobs != 0 {
 		w.jobs()
 	}
+	if c.Needs&liar.Updates != 0 {
+		w.updates()
+	}
 	if c.Needs&liar.Pests != 0 {
 		w.pester(w.AddClient(cluster.Reader, 0), wire.Opener{})
 	}

@@ -214,6 +214,10 @@ func (l *liar) Send(to core.Peer, m wire.Message) {
 			}
 			as[0] = m
 		}
+	case *wire.Receipt:
+		if l.cutOff == everyone {
+			return
+		}
 	case *wire.Bulk:
 		if tamper := l.cheat().delivery; tamper != nil {
 			as = l.tamperedBulk(sent, tamper)

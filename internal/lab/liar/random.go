@@ -102,6 +102,8 @@ func (l *liar) spoil(m wire.Message) wire.Message {
 		m.Header.Signature = l.honest.Member.Key.Sign(m.Header.Digest(l.file.ID))
 	case *wire.Delivery:
 		wire.SignDeliveries(l.file.ID, l.honest.Member.Key, []*wire.Delivery{m})
+	case *wire.Receipt:
+		m.Header.Signature = l.honest.Member.Key.Sign(m.Header.Digest(l.file.ID))
 	}
 	return m
 }

@@ -37,13 +37,22 @@ func (c *Client) Apply(changes ...Change) *Call {
 	for _, k := range changes {
 		op.Claims, job.Plan.Changes = append(op.Claims, Exclusive(k.Name)), append(job.Plan.Changes, k.Change)
 	}
-	var ids *session.IDs
-	if n := wire.IDs(op.Claims); n > 0 {
-		job.Plan.Memo = wire.NewMemo(op.Claims, nil).Done()
-		ids = &session.IDs{Job: job.Plan.Memo, Began: c.Now()}
-		for _, claim := range op.Claims[:n] {
-			ids.List = append(ids.List, session.ID{Name: claim.Name})
-		}
+	ids := c.idsAmong(op.Claims)
+	if ids != nil {
+		job.Plan.Memo = ids.Job
 	}
 	return c.submit(c.w.File.ShardOf(op.Claims[0].Name), session.Request{Op: op, Job: job, IDs: ids, RunBy: c.Now() + wire.JobWindow})
+}
+
+// idsAmong returns the Once ids of a call that begins now, or nil if it has none.
+func (c *Client) idsAmong(claims []wire.Claim) *session.IDs {
+	n := wire.IDs(claims)
+	if n == 0 {
+		return nil
+	}
+	ids := &session.IDs{Job: wire.NewMemo(claims, nil).Done(), Began: c.Now()}
+	for _, claim := range claims[:n] {
+		ids.List = append(ids.List, session.ID{Name: claim.Name})
+	}
+	return ids
 }

@@ -56,6 +56,7 @@ func (r *run) startLoad() {
 	for range pick(r, 2, 3, 4) {
 		r.addClient()
 	}
+	r.startEarly()
 }
 
 // fill makes the state too large for one reply, so that a refill takes several.
@@ -84,6 +85,9 @@ func (r *run) addClient() {
 	}
 	for range (workers + 1) / 2 {
 		r.workInOneRound(c)
+	}
+	for i := 0; r.commitsEarly() && i <= workers; i++ {
+		r.workEarly(c)
 	}
 }
 
@@ -146,8 +150,7 @@ func (r *run) lockSome(first uint32, picked []int, across bool) (locks []history
 	return locks
 }
 
-func (r *run) begin(c *Client, verb wire.Verb, locks []history.Lock, then func()) *job {
-	var claims []wire.Claim
+func claimsOf(locks []history.Lock) (claims []wire.Claim) {
 	for _, l := range locks {
 		if l.Exclusive {
 			claims = append(claims, Exclusive(recordName(l.Record)))
@@ -155,7 +158,11 @@ func (r *run) begin(c *Client, verb wire.Verb, locks []history.Lock, then func()
 			claims = append(claims, Shared(recordName(l.Record)))
 		}
 	}
-	j := r.enter(c.claim(verb, claims), locks, then)
+	return claims
+}
+
+func (r *run) begin(c *Client, verb wire.Verb, locks []history.Lock, then func()) *job {
+	j := r.enter(c.claim(verb, claimsOf(locks)), locks, then)
 	j.Changed = func() {
 		switch {
 		case j.Call.Ended:
@@ -181,21 +188,25 @@ func (r *run) enter(call *Call, locks []history.Lock, then func()) *job {
 func (r *run) found(j *job, ids int) {
 	j.Answer, j.Answered = history.Granted, r.now
 	for i := range j.Locks {
-		record, l := j.record(ids+i), &j.Locks[i]
-		l.Token, l.Version = record.Ticket, record.Version
-		if v := record.Value; l.Sum {
-			l.ReadHeldSum(v, record.Version)
-		} else if len(v) == r.load.valueSize || r.fills && len(v) > r.load.valueSize {
-			l.Read = history.Value{Writer: binary.BigEndian.Uint64(v), Balance: int64(binary.BigEndian.Uint64(v[8:]))}
-		} else if len(v) > 0 {
-			l.Read.Writer = history.Garbled
-		}
-		if record.Version == 0 {
-			l.VersionFloor = record.NextVersion() - 1
-		}
+		record := j.record(ids + i)
+		r.read(&j.Locks[i], record)
 		if h := record.Grant.Header(); !r.IsCertified(h.Shard, h.Position(r.File.ID)) {
 			r.Failf("P5: %v rests on batch %d, which f+1 witnesses have not countersigned", &j.Job, h.Index)
 		}
+	}
+}
+
+func (r *run) read(l *history.Lock, record *session.Record) {
+	l.Token, l.Version, l.VersionFloor, l.Read = record.Ticket, record.Version, 0, history.Value{}
+	if v := record.Value; l.Sum {
+		l.ReadHeldSum(v, record.Version)
+	} else if len(v) == r.load.valueSize || r.fills && len(v) > r.load.valueSize {
+		l.Read = history.Value{Writer: binary.BigEndian.Uint64(v), Balance: int64(binary.BigEndian.Uint64(v[8:]))}
+	} else if len(v) > 0 {
+		l.Read.Writer = history.Garbled
+	}
+	if record.Version == 0 {
+		l.VersionFloor = record.NextVersion() - 1
 	}
 }
 
@@ -235,17 +246,27 @@ func (r *run) sampleHolders() {
 func (r *run) giveBack(j *job) {
 	r.sampleHolders()
 	j.Ending = r.now
-	var written []int
+	if len(r.written(j)) == 0 || r.oneIn(8) {
+		j.release()
+		return
+	}
+	j.writes, j.End = r.moveMoney(j, 0), history.CommitUnknown // if the client dies
+	j.commit(j.writes)
+}
+
+// written lists the job's locks on records that it may write.
+func (r *run) written(j *job) (written []int) {
 	for i, l := range j.Locks {
 		if l.Exclusive && int(l.Record) != r.load.records {
 			written = append(written, i)
 		}
 	}
-	if len(written) == 0 || r.oneIn(8) {
-		j.release()
-		return
-	}
-	var writes []wire.Write
+	return written
+}
+
+// moveMoney has the first of those records pay each of the others. Their claims come after the job's Once ids.
+func (r *run) moveMoney(j *job, ids int) (writes []wire.Write) {
+	written := r.written(j)
 	for k, i := range written {
 		l := &j.Locks[i]
 		l.Writes, l.Balance = true, l.Read.Balance+1
@@ -259,10 +280,9 @@ func (r *run) giveBack(j *job) {
 			l.Amount = l.Balance - l.Read.Balance
 			value = l.SumText()
 		}
-		writes = append(writes, wire.Write{Claim: uint16(i), Value: value})
+		writes = append(writes, wire.Write{Claim: uint16(ids + i), Value: value})
 	}
-	j.writes, j.End = writes, history.CommitUnknown // if the client dies
-	j.commit(writes)
+	return writes
 }
 
 func (r *run) ended(j *job) {

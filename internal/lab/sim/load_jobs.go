@@ -101,10 +101,8 @@ func (r *run) get(c *Client, locks []history.Lock, then func()) *job {
 
 func (r *run) apply(c *Client, locks []history.Lock, id uint64, then func()) {
 	var changes []Change
-	for n := 0; id != 0 && changes == nil; n++ {
-		if once := Once(fmt.Sprint(id, "/", n)); r.File.ShardOf([]byte(once.Name)) == r.File.ShardOf([]byte(recordName(locks[0].Record))) {
-			changes = append(changes, once)
-		}
+	if id != 0 {
+		changes = append(changes, r.onceBeside(locks[0], id))
 	}
 	ids := len(changes)
 	for _, l := range locks {
@@ -144,6 +142,15 @@ func (r *run) apply(c *Client, locks []history.Lock, id uint64, then func()) {
 	}
 }
 
+// onceBeside spends an id whose name is in the shard of a record.
+func (r *run) onceBeside(l history.Lock, id uint64) Change {
+	for n := 0; ; n++ {
+		if once := Once(fmt.Sprint(id, "/", n)); r.File.ShardOf([]byte(once.Name)) == r.File.ShardOf([]byte(recordName(l.Record))) {
+			return once
+		}
+	}
+}
+
 // inOneRound enters a call in the history, and may give up on it.
 func (r *run) inOneRound(call *Call, locks []history.Lock, then func()) *job {
 	j := r.enter(call, locks, then)
@@ -155,16 +162,21 @@ func (r *run) inOneRound(call *Call, locks []history.Lock, then func()) *job {
 }
 
 func (r *run) endedInOneRound(j *job) {
-	r.load.open = slices.DeleteFunc(r.load.open, func(other *job) bool { return other == j })
-	j.Job.Ended = r.now
-	if j.Answered == 0 {
-		j.Answered = r.now
-	}
 	// Minutes can pass while an Apply waits, and then it is refused.
 	late := j.Request.Job != nil && errors.Is(j.Err, session.ErrUnavailable)
 	told := j.Answer == history.AlreadyCommitted || j.Answer == history.StillUnmet // the history checks those
 	if j.Err != nil && !late && !told && !errors.Is(j.Err, context.Canceled) && !r.truthful(j, j.Request.Job != nil) {
 		r.Failf("%v ended with %v", &j.Job, j.Err)
+	}
+	r.leave(j)
+}
+
+// leave ends a job that has held nothing in its worker's hands, and lets the worker go on.
+func (r *run) leave(j *job) {
+	r.load.open = slices.DeleteFunc(r.load.open, func(other *job) bool { return other == j })
+	j.Job.Ended = r.now
+	if j.Answered == 0 {
+		j.Answered = r.now
 	}
 	j.then()
 }

@@ -54,6 +54,7 @@ const (
 	ForgedNotice
 	ForgedOutcome
 	FalseOpening
+	FalseReceipt
 )
 
 // Retired is added to a charge's number in format 1, to stand for one that today's format lacks or makes with another kind of evidence.
@@ -70,7 +71,7 @@ var chargeNames = []string{
 	Forked: "fork", JumpedQueue: "jumped-queue", PassedOver: "passed-over", Conflict: "conflict", StaleValue: "stale-value",
 	FalseCertificate: "false-certificate", FalseEntry: "false-entry", FalseDelivery: "false-delivery", Reordered: "reordered",
 	ForgedFrame: "forged-frame", ForgedNotice: "forged-notice", ForgedOutcome: "forged-outcome",
-	FalseOpening: "false-opening",
+	FalseOpening: "false-opening", FalseReceipt: "false-receipt",
 
 	Retired + 2: "wrong-frame", Retired + 4: "withheld-frame", Retired + 5: "withheld-expiry", Retired + 6: "late-writes",
 	Retired + 8: "withheld-outcome", Retired + 36: "overtaken", Retired + 77: "false-batch",

@@ -2,7 +2,7 @@
 // them with nothing but the cluster file.
 //
 // A piece is Magic, the cluster's id, one byte for its form, and that form's
-// fields. Forms 1 to 4 and 8 to 10 are proofs, which rest on the accused coordinator's own
+// fields. Forms 1 to 4 and 8 to 11 are proofs, which rest on the accused coordinator's own
 // signature. Form 5 is a finding of witnesses, form 6 a worker's report, and
 // form 7 a witness's delay record. Every byte of a piece is fixed by a signature in it.
 package evidence
@@ -47,7 +47,7 @@ type Exhibit interface {
 // An exhibit's form is its position here.
 var forms = []Exhibit{
 	1: (*Fork)(nil), (*BadDelivery)(nil), (*BadBatch)(nil), (*BadGrant)(nil), (*Finding)(nil), (*Report)(nil), (*Delay)(nil),
-	(*RivalProposals)(nil), (*Misfit)(nil), (*BadProposal)(nil),
+	(*RivalProposals)(nil), (*Misfit)(nil), (*BadProposal)(nil), (*TwoParts)(nil),
 }
 
 type piece struct {

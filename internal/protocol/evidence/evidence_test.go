@@ -91,7 +91,14 @@ func (s *scene) examples() map[string]example {
 	jump := wire.Contested{Prev: waiting.Hash(), Step: lock.Step{Kind: lock.Granted, Mode: lock.Shared, Ticket: waiting.Ticket}}
 	rival := s.sign(0, s.queued.Header, wire.Body{}).Header
 	proposal := func(b *ledgertest.Batch, body wire.Body) wire.Proposal { return s.propose(0, b.Header, body).Proposal }
+	part := s.last.Part(secondReader).Hop()
+	truth := evidence.SignedPart{Hops: []wire.Hop{part}, Path: s.last.Deliver(secondReader, 1).Path, Header: s.last.Header}
+	part.Root[0] ^= 1
+	ahead := s.last.Header
+	ahead.Index, ahead.Root = 1000, part.Hash()
+	lie := evidence.SignedPart{Hops: []wire.Hop{part}, Header: s.sign(0, ahead, wire.Body{}).Header}
 	return map[string]example{
+		"two parts":         {evidence.NewTwoParts(truth, lie), evidence.FalseReceipt, "two different answers to session 0000000000000003"},
 		"rival proposals":   {evidence.NewRivalProposals(s.File, proposal(s.queued, s.queued.Body), proposal(s.queued, wire.Body{})), evidence.Forked, "two histories"},
 		"misfit, one apart": {&evidence.Misfit{Header: rival, Proposal: proposal(s.Batches[rival.Index], wire.Body{})}, evidence.Forked, "two histories"},
 		"misfit, by its body": {&evidence.Misfit{Header: s.last.Header, Proposal: proposal(s.last, wire.Body{}), Outline: new(s.last.Body.Outline())},

@@ -63,17 +63,24 @@ func Mend(f *cluster.File, p *wire.Proof) {
 
 // Signed checks that an entry is under a header that a coordinator signed.
 func Signed(f *cluster.File, s *wire.Shown) error {
-	stamp := &s.Stamp
-	part := stamp.PartHash(s.Path.Root(s.Entry.Hash()))
-	for i := range s.Later {
-		hop := &s.Later[i]
-		if !Continues(&hop.Stamp, stamp, part) {
-			return ErrChain
-		}
-		stamp, part = &hop.Stamp, hop.Stamp.PartHash(hop.Root)
+	part, err := Hops(&s.Stamp, s.Stamp.PartHash(s.Path.Root(s.Entry.Hash())), s.Later)
+	if err != nil {
+		return err
 	}
 	if s.PartPath.Root(part) != s.Header.Root {
 		return ErrRoot
 	}
 	return Header(f, &s.Header)
+}
+
+// Hops checks that later parts follow the one with this stamp and hash, and returns the hash of the last.
+func Hops(stamp *wire.Stamp, part sig.Hash, later []wire.Hop) (sig.Hash, error) {
+	for i := range later {
+		hop := &later[i]
+		if !Continues(&hop.Stamp, stamp, part) {
+			return part, ErrChain
+		}
+		stamp, part = &hop.Stamp, hop.Hash()
+	}
+	return part, nil
 }

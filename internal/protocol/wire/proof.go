@@ -49,6 +49,26 @@ type Hop struct {
 }
 
 // Code implements codec.Format.
+func (h *Hop) Code(c *codec.Coder) {
+	h.Stamp.Code(c)
+	c.Fixed(h.Root[:])
+}
+
+// Hash is that of the part.
+func (h *Hop) Hash() sig.Hash { return h.Stamp.PartHash(h.Root) }
+
+// Hop returns the part without its items.
+func (p *Part) Hop() Hop { return Hop{p.Stamp, p.Root} }
+
+// Hops returns the Hop of each part.
+func Hops(parts []*Part) (hops []Hop) {
+	for _, p := range parts {
+		hops = append(hops, p.Hop())
+	}
+	return hops
+}
+
+// Code implements codec.Format.
 func (s *Shown) Code(c *codec.Coder) {
 	s.codeEntry(c)
 	s.Content.Code(c)
@@ -62,10 +82,7 @@ func (s *Shown) Code(c *codec.Coder) {
 		s.Stamp.Session = s.Opener.Session()
 	}
 	s.Stamp.standing(c)
-	codec.List(c, &s.Later, func(h *Hop, c *codec.Coder) {
-		h.Stamp.Code(c)
-		c.Fixed(h.Root[:])
-	})
+	codec.List(c, &s.Later, (*Hop).Code)
 	CodePath(c, &s.PartPath)
 	s.Header.Code(c)
 	s.Certificate.Code(c)
@@ -84,8 +101,6 @@ func Show(d *Delivery, parts []*Part, i int, opener Opener) Shown {
 			break
 		}
 	}
-	for _, p := range parts[1:] {
-		s.Later = append(s.Later, Hop{p.Stamp, p.Root})
-	}
+	s.Later = Hops(parts[1:])
 	return s
 }

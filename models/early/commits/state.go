@@ -1,4 +1,4 @@
-// Package commits model-checks early commits with Once ids, by ../rules.md. The product does not have them yet.
+// Package commits model-checks early commits with Once ids, by ../rules.md.
 //
 // It follows one shard's certified log. The leader's word may say anything at any time after a request was sent,
 // which covers a lie and a batch that a failover undoes. Frames stay in order, and each is stamped once.

@@ -1,4 +1,4 @@
-// Package receipts model-checks what a false receipt costs its leader, by ../rules.md. The product has no early commits yet.
+// Package receipts model-checks what a false receipt costs its leader, by ../rules.md.
 //
 // One session waits for a grant. The log has up to two epochs, and the leader of the first may sign a receipt with any
 // epoch, index and place in the session's chain. Witnesses compare a shown header with the one at its index in their log.

@@ -21,6 +21,9 @@ const (
 	watchedRecords           = 2048 // after the cold ones
 )
 
+// A call that is cancelled has up to this long, which is about the time of its grant.
+const impatience = 8 * time.Millisecond
+
 // Start sets the workers going, until Finish.
 func (l *Load) Start() {
 	const hotWorkers, slowWorkers, oneRoundWorkers, doomedWorkers = 32, 6, 32, 3
@@ -103,6 +106,8 @@ func (w *worker) hotJob() int {
 	switch n := w.rng.IntN(100); {
 	case n < 40:
 		return w.do(plan{locks: shared(w.hot())})
+	case n < 47:
+		return w.updateJob()
 	case n < 55:
 		return w.do(plan{locks: exclusive(w.hot(), w.cold()), commit: true})
 	case n < 70:
@@ -159,7 +164,7 @@ func (w *worker) mixed(records []uint32) plan {
 func (w *worker) impatient(p plan) plan {
 	p.try = w.rng.IntN(2) == 0
 	if !p.try {
-		p.cancelAfter = 1 + w.upTo(8*time.Millisecond)
+		p.cancelAfter = 1 + w.upTo(impatience)
 	}
 	return p
 }

@@ -56,7 +56,7 @@ func (w *worker) transfer() plan {
 	fee := 1 - 2*w.rng.Int64N(2)
 	p.locks[0].Amount, p.locks[1].Amount, p.locks[2].Amount, p.locks[0].Floored = -amount, amount-fee, fee, true
 	if w.rng.IntN(10) == 0 {
-		p.cancelAfter = 1 + w.upTo(8*time.Millisecond)
+		p.cancelAfter = 1 + w.upTo(impatience)
 	}
 	return p
 }

@@ -1,0 +1,172 @@
+package session
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file lets a request commit on the leader's receipt, before its grant is certified. The shard saves that commit only if the
+// real grant had the same values. A receipt may be false or undone, so it changes nothing else in the session. See models/early/rules.md.
+
+// EarlyWatcher is the Watcher of a request whose Op is Early.
+type EarlyWatcher interface {
+	Watcher
+	// Offered gives the Version and Value of each claim, on the leader's word alone. It comes at most once, and never after Granted.
+	// The watcher must let nobody see what it makes of them. It answers with CommitEarly, unless Granted comes first.
+	Offered(records []Record)
+	// Stale says that CommitEarly has saved nothing. The request has kept its place, and goes on like any other.
+	Stale()
+	// Early returns the same one each time.
+	Early() *Early
+}
+
+// Early is what a session keeps about a request's offer. It is in the watcher, so that other requests are no larger for it.
+type Early struct {
+	wanting *int     // the session's count of requests that want a receipt, while this one does
+	offer   []Record // a claim has a Ticket once a receipt has shown its grant
+	basis   sig.Hash // of the offer that has been made
+}
+
+func (r *Request) early() *Early { return r.earlyWatcher().Early() }
+
+// wantReceipt counts a new request among those that want a receipt. One that is asked again gets no second offer.
+func (s *Session) wantReceipt(r *Request) {
+	if e := r.early(); e.offer == nil && !r.finished {
+		e.wanting, e.offer = &s.wanting, make([]Record, len(r.Op.Claims))
+		s.wanting++
+	}
+}
+
+func (r *Request) wantsReceipt() bool { return r.Op.Early && r.early().wanting != nil }
+
+func (r *Request) stopWanting() {
+	if r.wantsReceipt() {
+		e := r.early()
+		*e.wanting--
+		e.wanting = nil
+	}
+}
+
+// runEarly is given the parts of a receipt that continues the session's chain, and offers each request that they complete.
+func (s *Session) runEarly(parts []*wire.Part) {
+	if s.Stalled() {
+		return // a commit that went into an outage would have an unknown outcome
+	}
+	var shown []*Request
+	for _, p := range parts {
+		for i := range p.Entries {
+			it := &p.Entries[i]
+			if !it.Kind.Grants() || it.Kind.Passes() {
+				continue
+			}
+			if r := s.requests.Get(it.Op); r != nil && r.wantsReceipt() && r.claims(it) {
+				r.early().offer[it.Claim] = Record{Ticket: it.Ticket, Version: it.After.Version, Value: grantedValue(it)}
+				r.awaited, shown = r.awaited || hasWaiters(it), append(shown, r)
+			}
+		}
+	}
+	for _, r := range shown {
+		if e := r.early(); r.wantsReceipt() && r.closing == 0 && r.completeOffer() {
+			r.stopWanting()
+			r.offered, e.basis = true, r.basisOf(e.offer)
+			r.earlyWatcher().Offered(e.offer)
+		}
+	}
+}
+
+// claims reports whether an entry is about a record that the request has asked for, in that mode.
+func (r *Request) claims(it *wire.Item) bool {
+	i := int(it.Claim)
+	return i < len(r.Op.Claims) && r.Op.Claims[i].Mode == it.Mode && (!it.Kind.Grants() || bytes.Equal(r.Op.Claims[i].Name, it.Name))
+}
+
+// completeOffer adds the certified grants to the offer. It reports whether that has every claim, and shows no Once id as spent.
+func (r *Request) completeOffer() bool {
+	for i := range r.Records {
+		rec := &r.early().offer[i]
+		if certified := &r.Records[i]; certified.Grant.Set() {
+			*rec = Record{Ticket: certified.Ticket, Version: certified.Version, Value: certified.Value}
+		}
+		if rec.Ticket == 0 || wire.IsOnce(r.Op.Claims[i].Name) && rec.Version > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *Request) basisOf(records []Record) sig.Hash {
+	basis := make(wire.Basis, 0, wire.UsualBasis)
+	for i := range records {
+		rec := &records[i]
+		content := (&wire.Content{Name: r.Op.Claims[i].Name, HasValue: rec.Value != nil, Value: rec.Value}).Hash()
+		basis = basis.Add(&content, rec.Version)
+	}
+	return basis.Hash()
+}
+
+// AsOffered reports whether the certified grants have the values of the offer. Any goroutine may call it after Granted.
+func (r *Request) AsOffered() bool {
+	for i := range r.Records {
+		a, b := &r.Records[i], &r.early().offer[i]
+		if !a.Grant.Set() || a.Version != b.Version || (a.Value == nil) != (b.Value == nil) || !bytes.Equal(a.Value, b.Value) {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *Request) earlyWatcher() EarlyWatcher {
+	w, _ := r.Watcher.(EarlyWatcher)
+	return w
+}
+
+// CommitEarly saves writes and releases a request, if it is granted the values that were offered. Otherwise its watcher hears Stale.
+func (s *Session) CommitEarly(r *Request, writes []wire.Write) {
+	switch {
+	case r.finished:
+	case !r.offered || r.closing != 0: // it has been asked again since the offer, or its grant is lost
+		r.earlyWatcher().Stale()
+	default:
+		r.guessed = true
+		s.Commit(r, writes)
+	}
+}
+
+// commitsEarly reports whether the request's end is an early commit, sent or not, that has had no answer.
+func (r *Request) commitsEarly() bool { return r.guessed && r.closing == wire.Commit }
+
+// answeredEarly is given each answer to such a request, and reports whether it has dealt with it.
+// A refusal of the request itself only undoes the commit, which then found nothing to save.
+func (s *Session) answeredEarly(r *Request, answer wire.Answer) bool {
+	if answer != wire.Stale && r.Records[0].Ticket != 0 {
+		return false
+	}
+	if o := &s.outbox; !r.sent {
+		o.closings = slices.DeleteFunc(o.closings, func(other *Request) bool { return other == r })
+	}
+	r.closing, r.writes, r.sent, r.guessed = 0, nil, false, false
+	switch {
+	case s.closed:
+		r.abandon(ErrClosed)
+	case r.lost:
+		r.finish(ErrLost)
+	}
+	if !r.finished {
+		r.earlyWatcher().Stale()
+	}
+	switch {
+	case answer != wire.Stale:
+		return false
+	case r.finished:
+		s.Release(r)
+	default:
+		s.tell(r)
+	}
+	return true
+}
+
+// GiveUp ends a request whose caller stops waiting, and releases it. If a commit is unanswered, the request ends with ErrUnknownOutcome.
+func (s *Session) GiveUp(r *Request, cause error) { s.fail(r, cause) }

@@ -1,0 +1,78 @@
+package liar_test
+
+import (
+	"errors"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/lab/sim"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// countUp adds one to a request's last record.
+func countUp(records []session.Record) []wire.Write {
+	last := len(records) - 1
+	n, _ := strconv.Atoi(string(records[last].Value))
+	return []wire.Write{{Claim: uint16(last), Value: []byte(strconv.Itoa(n + 1))}}
+}
+
+// updates has three clients count a record up by Update, over and over. It fails the test if a false value is saved.
+func (w *world) updates() {
+	for range 3 {
+		w.keepUpdating(w.client(0), w.record("updated", 0))
+	}
+}
+
+func (w *world) keepUpdating(c *sim.Client, name string) {
+	u := c.Update(countUp, sim.Exclusive(name))
+	u.Changed = func() {
+		if !u.Ended {
+			return
+		}
+		if count, _ := strconv.ParseUint(u.Value(0), 10, 64); u.Err == nil && count != u.Request.Records[0].Version {
+			w.Failf("%s has %q after %d writes", name, u.Value(0), u.Request.Records[0].Version)
+		}
+		w.After(10*ms, func() { w.keepUpdating(c, name) })
+	}
+}
+
+func TestAFalseReceiptCostsNoWaiterItsPlace(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, sim.Config{})
+	holder := w.client(0).Acquire(sim.Exclusive("a"))
+	w.need("the holder's grant", holder.AwaitGrant(time.Second))
+	var waiters []*sim.Update
+	for range 4 {
+		waiters = append(waiters, w.client(0).Update(countUp, sim.Exclusive("a")))
+		w.Run(100 * ms)
+	}
+	w.cheat(w.Leader(0), "false-receipt")
+	holder.Commit("1")
+	for i, u := range waiters {
+		if !u.AwaitEnd(5*time.Second) || u.Value(0) != strconv.Itoa(i+1) {
+			t.Fatalf("waiter %d found %q, and ended with %v", i, u.Value(0), u.Err)
+		}
+	}
+	w.need("a run on a false value", waiters[0].Stale)
+}
+
+func TestAReceiptThatShowsASpentIDAsFreePaysNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, sim.Config{})
+	c, claims := w.client(0), []wire.Claim{sim.Exclusive(wire.OncePrefix + "job"), sim.Exclusive("a")}
+	w.need("the payment", c.Update(countUp, claims...).AwaitEnd(time.Second))
+	for _, lies := range []bool{false, true} {
+		if lies {
+			w.cheat(w.Leader(0), "false-receipt")
+		}
+		repeat := c.Update(countUp, claims...)
+		if repeat.AwaitEnd(5 * time.Second); !errors.Is(repeat.Err, session.ErrAlreadyCommitted) || repeat.Offered != lies {
+			t.Fatalf("the repeat ended with %v (lied to: %v, ran: %v)", repeat.Err, lies, repeat.Offered)
+		}
+	}
+	if read := c.Acquire(claims[1]); !read.AwaitGrant(5*time.Second) || read.Value(0) != "1" {
+		t.Fatalf("the record has %q: %v", read.Value(0), read.Err)
+	}
+}
