@@ -66,6 +66,9 @@ func (c *Client) Changes(ctx context.Context, prefix, cursor string, options ...
 			option(&r)
 		}
 		err := c.readChanges(ctx, func(ctx context.Context) error {
+			if err := c.mayReadUnder(prefix); err != nil {
+				return err
+			}
 			var after feed.Cursor
 			if err := after.UnmarshalText([]byte(cursor)); err != nil && cursor != "" {
 				return fmt.Errorf("%w: %w", ErrInvalid, err)

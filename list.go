@@ -61,6 +61,9 @@ func (c *Client) list(ctx context.Context, prefix, after string, yield func(stri
 	if longest := max(len(prefix), len(after)); longest > MaxName {
 		return fmt.Errorf("%w: a prefix or name of %d bytes; the limit is %d", ErrTooLarge, longest, MaxName)
 	}
+	if err := c.mayReadUnder(prefix); err != nil {
+		return err
+	}
 	cursors := make([]*cursor, len(c.shards))
 	for n, probe := range c.member.File.Probes() {
 		cursors[n] = &cursor{shard: n, probe: probe, wanted: wire.NamesWanted{Prefix: []byte(prefix), After: []byte(after)}}
@@ -113,13 +116,7 @@ func atOnce(cursors []*cursor, f func(*cursor) error) error {
 
 // newBatch returns a certified batch with a request that it has just made, so that batch follows all earlier writes.
 func (c *Client) newBatch(ctx context.Context, shard uint16, probe string) (wire.Position, error) {
-	g, err := c.newGrant(wire.Try, []Lock{Shared(probe)})
-	if err == nil {
-		err = g.take(ctx)
-	}
-	if err == nil {
-		g.drop()
-	} else if !errors.Is(err, ErrBusy) {
+	if err := c.probe(ctx, probe); err != nil && !errors.Is(err, ErrBusy) {
 		return wire.Position{}, err
 	}
 	s, certified := c.shard(shard), make(chan wire.Position, 1)
@@ -127,6 +124,23 @@ func (c *Client) newBatch(ctx context.Context, shard uint16, probe string) (wire
 		return wire.Position{}, ErrClosed
 	}
 	return <-certified, nil
+}
+
+// probe tries a lock, only to hear from its shard. For a key that is confined to other names, the certified refusal serves as well.
+func (c *Client) probe(ctx context.Context, name string) error {
+	g, err := c.newGrant(wire.Try, []Lock{Shared(name)})
+	if err != nil {
+		return err
+	}
+	if err = g.send(ctx, nil); err == nil {
+		err = g.taken(g.await(ctx))
+	}
+	if err == nil {
+		g.drop()
+	} else if errors.Is(err, session.ErrForbidden) {
+		return nil
+	}
+	return err
 }
 
 func (c *Client) nextPage(ctx context.Context, k *cursor) error {
@@ -194,6 +208,9 @@ func (c *Client) askWitnesses(ctx context.Context, k *cursor, query wire.Query, 
 	if c.closed.Load() {
 		lister.keep(passed, link)
 		return ErrClosed
+	}
+	if errors.Is(err, ErrDenied) {
+		return fmt.Errorf("lockledger: %w", err)
 	}
 	return fmt.Errorf("%w: no witness of shard %d lists its names: %w", ErrUnavailable, k.shard, err)
 }

@@ -15,6 +15,9 @@ import (
 
 // takeOnce is take for a request with Once ids.
 func (g *Grant) takeOnce(ctx context.Context) error {
+	if err := g.client.mayClaim(g.claims()); err != nil {
+		return err
+	}
 	n := len(g.request.IDs.List)
 	looks := &looks{g, deadlineOf(ctx), make([]*look, n), make(chan *look, n)}
 	defer looks.stop()

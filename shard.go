@@ -1,8 +1,11 @@
 package lockledger
 
 import (
+	"context"
+	"errors"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -23,6 +26,15 @@ func (c *Client) ShardOf(name string) Shard { return Shard{c, c.member.File.Shar
 
 // Stalled reports whether the shard's answer to a call is overdue.
 func (s Shard) Stalled() bool { return s.client.shard(s.n).session.Stalled() }
+
+// Ping returns nil once the shard has answered a new request, which shows that the client would be served. It needs no right to any record.
+func (s Shard) Ping(ctx context.Context) error {
+	err := s.client.probe(ctx, s.client.member.File.Probes()[s.n])
+	if errors.Is(err, ErrBusy) && !errors.Is(err, session.ErrOverLimit) {
+		return nil // an answer all the same
+	}
+	return err
+}
 
 // Answered reports whether the shard has certified anything that the client sent.
 func (s Shard) Answered() bool {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/core/access"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -71,6 +72,8 @@ func (s *Server) Receive(from core.Peer, m *wire.FetchChanges) {
 		s.want()
 	case !from.Role.May(cluster.Reader):
 		s.env.Send(from, &wire.Response{Problem: "only a client may read changes"})
+	case m.Kind != wire.NoPage && string(m.Prefix) != feed.NoRecords && string(m.Prefix) != feed.Readable && !from.Rights.Reads(m.Prefix):
+		s.env.Send(from, access.Refusal(from.Rights.CheckPrefix(m.Prefix)))
 	default:
 		// The reader may need any of the peers later, even one that is down or new now.
 		if s.want(); s.told != s.newest().after {
@@ -163,14 +166,14 @@ func (r *reader) cut() (page feed.Page, _ wire.PageLack) {
 		page = slices.Grow(page, len(kept))
 	}
 	if r.Kind == wire.FirstPage {
-		page.Add(open.After(feed.Mark(r.After)).Under(r.Prefix))
+		page.Add(open.After(feed.Mark(r.After)).Under(r.Prefix, r.peer.Rights))
 	}
 	for len(kept) > 0 {
 		b, err := kept.Next()
 		if err != nil {
 			return nil, wire.NotKept
 		}
-		page.Add(b.Under(r.Prefix))
+		page.Add(b.Under(r.Prefix, r.peer.Rights))
 	}
 	return page, 0
 }

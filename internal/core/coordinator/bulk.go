@@ -16,12 +16,11 @@ type bulk struct {
 	deliveries []*wire.Delivery
 }
 
-// queueVia adds a certified batch's ith part to the bulk of each link that has asked for its gateway's session.
-// Any gateway may read all of the log until it is revoked, so the link need not show that the session is its own.
+// queueVia adds a certified batch's ith part to the bulk of each link that has asked for its gateway's session, and has that gateway's key.
 func (rs *routes) queueVia(f *flight, i int) {
 	p := &f.result.Parts[i]
 	for _, r := range rs.gateways {
-		if r.session != *p.Via || p.Dropped {
+		if r.session != *p.Via || r.key != p.Carrier || p.Dropped {
 			continue
 		}
 		var after uint64

@@ -25,7 +25,7 @@ type assembly struct {
 func (k *Keeper) ReceivePortion(from core.Peer, m *wire.Portion) {
 	sender := from
 	if from.Role.IsClient() {
-		sender.N = 0
+		sender = core.Peer{Role: from.Role, Key: from.Key}
 	}
 	a := k.assemblies[sender]
 	switch {

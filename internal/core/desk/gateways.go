@@ -44,7 +44,7 @@ func (d *Desk) deliverBulk(g *gateway, h *wire.Header, result *ledger.Result, ce
 	var deliveries []*wire.Delivery
 	for i := range result.Parts {
 		p := &result.Parts[i]
-		if p.Via == nil || *p.Via != g.session {
+		if p.Via == nil || *p.Via != g.session || p.Carrier != g.link.Key {
 			continue
 		}
 		a, awaited := g.awaited[p.Session]

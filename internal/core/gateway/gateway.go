@@ -107,7 +107,7 @@ func (g *Gateway) Step() time.Duration {
 // followUplink tells the workers what has happened to the gateway's own session.
 func (g *Gateway) followUplink() {
 	current := g.uplink.Current()
-	if g.barred || g.uplink.Stamped() == 0 {
+	if g.barred || g.uplink.Expired() || g.uplink.Stamped() == 0 {
 		current = wire.SessionID{}
 	}
 	if g.serves() && current != g.session {

@@ -38,6 +38,8 @@ func (g *Gateway) Status() Status {
 	switch {
 	case g.barred:
 		s.Problem = "it has been evicted, or its key revoked"
+	case g.uplink.Expired():
+		s.Problem = "its credential has expired"
 	case !g.uplink.InTouch():
 		s.Problem = "most witnesses do not answer it"
 	case !g.serves() || g.uplink.Stalled():

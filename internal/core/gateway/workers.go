@@ -8,6 +8,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/core/access"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -54,7 +55,7 @@ func (g *Gateway) fromWorker(from core.Peer, m wire.Message) {
 	if g.now-w.chatterSince >= time.Second {
 		w.chatter, w.chatterSince = 0, g.now
 	}
-	if !from.Role.May(cluster.Reader) || !g.take(w, m) {
+	if !from.Role.May(cluster.Reader) || !from.Rights.IsZero() && access.Check(from.Rights, m, 0) != nil || !g.take(w, m) {
 		g.expel(w, "it sent what no worker does")
 	} else if w.chatter > maxChatter || g.bundles.overfull(w) {
 		g.expel(w, "it sent too much")

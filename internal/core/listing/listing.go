@@ -9,6 +9,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/core/access"
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -73,7 +74,7 @@ func (s *Server) Answer(to core.Peer, q *wire.Query) {
 			s.list(to, wanted)
 		}
 	case "lock":
-		if page := new(QueuePage); s.decode(to, q, page) {
+		if page := new(QueuePage); s.decode(to, q, page) && s.mayRead(to, []byte(page.Name)) {
 			s.respond(s.queue(page), to)
 		}
 	case "sessions":
@@ -94,6 +95,15 @@ func (s *Server) decode(from core.Peer, q *wire.Query, argument codec.Format) bo
 	err := codec.Decode(q.Argument, argument)
 	if err != nil {
 		s.env.Send(from, &wire.Response{Problem: err.Error()})
+	}
+	return err == nil
+}
+
+// mayRead reports whether a peer may read all that starts with a prefix. If not, it has been answered.
+func (s *Server) mayRead(from core.Peer, prefix []byte) bool {
+	err := from.Rights.CheckPrefix(wire.UserName(prefix))
+	if err != nil {
+		s.env.Send(from, access.Refusal(err))
 	}
 	return err == nil
 }

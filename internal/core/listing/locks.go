@@ -9,6 +9,7 @@ import (
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/ledger"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -121,7 +122,7 @@ func (s *Server) scanLocks(k *scan, next int) {
 		s.timeQueue(&r, &l)
 		l.Name = r.Name
 		found.Records = s.rank(found.Records, MaxListed, order, &r, &l, k)
-		if k.subject == (subject{}) {
+		if k.isAll() {
 			found.Longest = s.rank(found.Longest, MaxLongest, (*Lock).CompareLength, &r, &l, k)
 		}
 	}
@@ -153,12 +154,25 @@ func (s *Server) rank(list []Lock, limit int, compare func(a, b *Lock) int, r *l
 func (s *Server) ListLocks(to core.Peer, session string) { s.list(to, subject{session: session}) }
 
 func (s *Server) list(to core.Peer, wanted subject) {
+	if !to.Rights.ReadsAll() {
+		wanted.rights = to.Rights
+	}
 	waiting, running := s.scans[wanted]
-	if len(waiting) >= maxAskers || !running && wanted != (subject{}) && len(s.scans) >= maxScans {
+	if len(waiting) >= maxAskers || !running && !wanted.isAll() && s.scansWith(wanted.rights) >= maxScans {
 		s.env.Send(to, &wire.Response{Problem: "too many are asking"})
 		return
 	}
 	s.startScan(wanted, to)
+}
+
+// scansWith counts the scans for askers with some rights, so that a confined key cannot use up the turns of others.
+func (s *Server) scansWith(rights cluster.Rights) (n int) {
+	for running := range s.scans {
+		if running.rights == rights {
+			n++
+		}
+	}
+	return n
 }
 
 // startScan joins the scan that is under way, if there is one.

@@ -54,6 +54,7 @@ func (s *Server) ListNames(from core.Peer, argument []byte) {
 		s.env.Send(from, &wire.Response{Problem: err.Error()})
 	case !from.Role.IsClient():
 		s.env.Send(from, &wire.Response{Problem: "only a client may list names"})
+	case !s.mayRead(from, l.Prefix):
 	case len(s.names.listers) >= maxAskers:
 		s.env.Send(from, &wire.Response{Problem: "too many are asking"})
 	default:

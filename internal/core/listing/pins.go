@@ -36,7 +36,7 @@ func (s *Server) asked(from core.Peer, argument []byte, into codec.Format, certi
 // ListPins answers with a page of the records that are pinned for a write.
 func (s *Server) ListPins(from core.Peer, argument []byte) {
 	var wanted wire.PinsWanted
-	if !s.asked(from, argument, &wanted, &wanted.Certified) {
+	if !s.asked(from, argument, &wanted, &wanted.Certified) || !s.mayRead(from, wanted.Prefix) {
 		return
 	}
 	var page wire.Pins

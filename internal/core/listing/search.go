@@ -6,6 +6,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/core/ledger"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -51,7 +52,11 @@ type subject struct {
 	searches bool
 	Search
 	session string
+	rights  cluster.Rights // of those who ask, unless they may read every record
 }
+
+// isAll reports whether the scan lists every lock that its askers may see.
+func (s *subject) isAll() bool { return !s.searches && s.session == "" }
 
 // scan is one pass over the queues.
 type scan struct {
@@ -78,7 +83,9 @@ func (s *Server) wants(k *scan, r *ledger.Record, t ledger.Ticket) bool {
 
 // covers reports whether a record, of which so many tickets are counted, belongs in the scan's list.
 func (s *Server) covers(k *scan, r *ledger.Record, tickets int) bool {
-	if k.subject == (subject{}) {
+	if !k.rights.Reads(wire.UserName(r.Name)) {
+		return false
+	} else if k.isAll() {
 		return true
 	}
 	for t := range r.Tickets {

@@ -2,6 +2,7 @@ package members
 
 import (
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/core/access"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -107,7 +108,19 @@ func (c *Core) lend(to core.Peer, m wire.Message) {
 	}
 }
 
+// allows refuses what a client's rights rule out. An expiry goes by the later of two clocks, since the log's stops in an outage.
+func (c *Core) allows(from core.Peer, m wire.Message) bool {
+	err := access.Check(from.Rights, m, max(c.env.Wall(), c.replica.Ledger.Today()))
+	if err != nil {
+		c.env.Send(from, access.Refusal(err))
+	}
+	return err == nil
+}
+
 func (c *Core) fromClient(from core.Peer, m wire.Message) {
+	if !from.Rights.IsZero() && !c.allows(from, m) {
+		return
+	}
 	switch m := m.(type) {
 	case *wire.Hello:
 		c.clients[from] = *m

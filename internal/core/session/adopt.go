@@ -26,6 +26,11 @@ func (s *Session) refuseIfRetired() {
 	}
 }
 
+// unenrolledBy reports whether a file accepts none of the client's certificates.
+func (s *Session) unenrolledBy(f *cluster.File) bool {
+	return !f.Enrolled(s.credentials.latest.Credential) && !f.Enrolled(s.Member.Current().Credential)
+}
+
 // File is the cluster file that the session trusts in its shard.
 func (s *Session) File() *cluster.File { return s.file }
 
@@ -42,7 +47,7 @@ func (s *Session) inSet(from core.Peer, e wire.Epoch) bool {
 func (s *Session) searchHandOver() {
 	fetch := &wire.FetchHandOver{Set: s.file.Set()}
 	if newest := s.Member.Newest().File; newest.Set() > fetch.Set {
-		s.retired = !newest.Enrolled(s.Member.Credential)
+		s.retired = s.unenrolledBy(newest)
 		roster := core.NewRoster(s.file, s.Shard, s.Member.Credential.Key)
 		roster.Add(newest, s.Shard, s.Member.Credential.Key)
 		var peers []core.Peer
@@ -97,7 +102,9 @@ func (s *Session) receiveHandOver(from core.Peer, h *wire.HandOver) {
 // adopt forgets all that goes by a server's position, and asks the new witnesses who leads.
 func (s *Session) adopt(next *cluster.File) {
 	s.file = next
-	if s.retired = !next.Enrolled(s.Member.Credential); s.retired {
+	s.credentials.offered = nil // it may be the new owner's
+	s.noteRenewal()
+	if s.retired = s.unenrolledBy(next); s.retired || s.enrolled != nil && !next.Enrolled(s.enrolled.Credential) {
 		defer s.restart(errRetired)
 	}
 	s.env.SetRoster(core.NewRoster(next, s.Shard, s.Member.Credential.Key))

@@ -131,6 +131,7 @@ func (s *Session) fetchMissed() {
 func (s *Session) fromGateway(from core.Peer, m wire.Message) {
 	g := s.route.find(from)
 	if welcome, ok := m.(*wire.Welcome); ok {
+		g.rights = from.Rights
 		s.receiveWelcome(g, from.Key, welcome)
 	}
 	if g != s.route.carrier {

@@ -55,12 +55,13 @@ func (s *Session) start(f *wire.Frame) {
 	if s.Signer == nil {
 		s.Signer = sig.NewPrivateKey(s.drawSeed())
 	}
-	credential := &s.Member.Credential
+	credential := s.credentials.latest
+	s.enrolled = credential
 	f.Shard, f.Start = s.Shard, &wire.Start{
 		Cluster: s.file.ID, Short: s.short,
-		Cited: s.link.index, Lease: s.Lease, Role: credential.Role, Enrolment: credential.Signature,
+		Cited: s.link.index, Lease: s.Lease, Role: credential.Role, Rights: credential.Rights, Enrolment: credential.Signature,
 	}
-	if badge := s.Member.Badge; badge.Name+badge.Label != "" {
+	if badge := credential.Badge; badge.Name+badge.Label != "" {
 		f.Badge = &badge
 	}
 	f.SignFirst(s.Member.Key, s.Signer)

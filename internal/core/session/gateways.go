@@ -8,6 +8,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -29,6 +30,7 @@ type gateway struct {
 	core.Peer
 	session wire.SessionID // zero until it has answered on this link
 	key     sig.PublicKey  // likewise
+	rights  cluster.Rights // likewise
 	link    uint64         // its number for the link
 	askedAt time.Duration  // of the first Hello that it has not answered, or zero
 	down    bool           // it has not answered since its link broke or fell silent
@@ -277,7 +279,7 @@ func (s *Session) receiveWelcome(g *gateway, key sig.PublicKey, m *wire.Welcome)
 		certified = certified && (!s.link.cited || s.now >= s.doubtAt()) // otherwise it could change nothing, and is not worth a check
 	}
 	misnamed := m.Gateway == (wire.SessionID{}) || g.linked() && m.Gateway != g.session // an honest one's links end with its session
-	if misnamed || certified && (m.Header.Shard != s.Shard || verify.Chain(s.file, []wire.Header{m.Header}, &m.Certificate) != nil) {
+	if misnamed || !s.mayUse(g) || certified && (m.Header.Shard != s.Shard || verify.Chain(s.file, []wire.Header{m.Header}, &m.Certificate) != nil) {
 		s.shun(g)
 		return
 	}

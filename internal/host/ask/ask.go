@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/core/access"
+	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -20,6 +22,11 @@ import (
 type Refusal string
 
 func (r Refusal) Error() string { return string(r) }
+
+// Is matches session.ErrDenied if the key's prefixes or expiry are the reason.
+func (r Refusal) Is(target error) bool {
+	return target == session.ErrDenied && strings.HasPrefix(string(r), access.NotAllowed)
+}
 
 // ErrNotServing comes from a node that is joining or leaving, or is between two cluster files.
 var ErrNotServing = errors.New("not serving")
@@ -34,7 +41,8 @@ type Link struct {
 	server  core.Peer
 	silence time.Duration
 	conn    *shell.Conn
-	dial    *dial // until a question takes its outcome
+	renewed *cluster.Issued // the member's, before the last dial
+	dial    *dial           // until a question takes its outcome
 }
 
 // dial outlives the question that began it, or a caller whose questions are all short would never reach a distant server.
@@ -119,6 +127,7 @@ func (l *Link) exchange(ctx context.Context, request wire.Message) (m wire.Messa
 
 func (l *Link) begin(ctx context.Context) *dial {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	l.renewed = l.member.Renewed()
 	d := &dial{cancel: cancel, done: make(chan struct{})}
 	go func() {
 		defer close(d.done)
@@ -142,6 +151,12 @@ func (l *Link) roundTrip(ctx context.Context, request wire.Message) (wire.Messag
 	return l.conn.Receive(ctx)
 }
 
+// outdated reports whether the member has a newer certificate than the link was made with.
+func (l *Link) outdated() bool {
+	_ = l.member.Refresh() // the refusal stands if the profile has no better one
+	return l.member.Renewed() != l.renewed
+}
+
 // For sends a request, which must be safe to repeat, and returns its reply.
 func For[Reply wire.Message](ctx context.Context, l *Link, request wire.Message) (none Reply, err error) {
 	defer func() {
@@ -156,6 +171,10 @@ func For[Reply wire.Message](ctx context.Context, l *Link, request wire.Message)
 	if response, ok := m.(*wire.Response); ok && response.Problem != "" {
 		if why, unseated := strings.CutPrefix(response.Problem, core.NotServing); unseated {
 			return none, fmt.Errorf("%w: %s", ErrNotServing, why)
+		}
+		if strings.HasPrefix(response.Problem, access.NotAllowed) && l.outdated() {
+			l.hangUp()
+			return For[Reply](ctx, l, request)
 		}
 		return none, Refusal(response.Problem)
 	}

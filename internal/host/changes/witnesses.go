@@ -48,7 +48,9 @@ func sleep(ctx context.Context, d time.Duration) {
 
 // retry waits a little after an outage's latest failure. It returns an error if the call must end.
 func retry(ctx context.Context, shard uint16, since time.Time, failure error) error {
-	if _, refused := errors.AsType[ask.Refusal](failure); refused || errors.Is(failure, shell.ErrDenied) {
+	if errors.Is(failure, session.ErrDenied) {
+		return fmt.Errorf("lockledger: %w", failure)
+	} else if _, refused := errors.AsType[ask.Refusal](failure); refused || errors.Is(failure, shell.ErrDenied) {
 		return fmt.Errorf("%w: %w", session.ErrDenied, failure)
 	}
 	sleep(ctx, retryAfter)

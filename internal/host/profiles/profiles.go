@@ -47,18 +47,11 @@ func LoadMember(dir string) (*cluster.Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	cert, err := x509.ParseCertificate(der)
+	c, err := admit(f, key.Public(), path, der)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, err
 	}
-	c, err := f.Admit(cert)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	if c.Key != key.Public() {
-		return nil, fmt.Errorf("%s is for the key %s, but the key beside it is %s", path, c.Key, key.Public())
-	}
-	m := &cluster.Member{File: f, Key: key, Credential: c, Badge: cluster.BadgeIn(cert), Certificate: func() ([]byte, error) { return der, nil }}
+	m := &cluster.Member{File: f, Key: key, Credential: c.Credential, Badge: c.Badge, Certificate: c.Certificate}
 	if c.Role.IsClient() {
 		files, err := loadTrust(dir, f)
 		if err != nil {
@@ -69,6 +62,7 @@ func LoadMember(dir string) (*cluster.Member, error) {
 		}
 		m.Trust = cluster.NewTrust(files)
 		m.Trust.Save = func(files []*cluster.File) error { return saveTrust(dir, files) }
+		m.Renewals = &cluster.Renewals{Load: (&renewals{member: m, dir: dir, last: der}).load}
 	}
 	return m, nil
 }

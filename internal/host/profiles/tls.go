@@ -41,7 +41,7 @@ func tlsConfig(m *cluster.Member, expect func(cluster.Credential) error) (*tls.C
 	if m.Certificate == nil {
 		return nil, errors.New("this member has no certificate")
 	}
-	der, err := m.Certificate()
+	der, err := m.Current().Certificate()
 	if err != nil {
 		return nil, err
 	}

@@ -31,6 +31,7 @@ func DialHeard(ctx context.Context, member *cluster.Member, shard uint16, peer c
 	if !listed {
 		return nil, fmt.Errorf("the cluster has no %s %d for shard %d", peer.Role, peer.N, shard)
 	}
+	_ = member.Refresh() // if the profile's certificate is of no use, the last one may still be
 	return dial(ctx, member, to, silence, 0)
 }
 
@@ -58,7 +59,7 @@ func dial(ctx context.Context, member *cluster.Member, server target, silence, l
 	explain := config.VerifyConnection
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if server.peer.Role == core.Via {
-			return server.isGateway(state)
+			return server.isGateway(state, member.Rights())
 		}
 		cert := state.PeerCertificates[0]
 		if c, err := cluster.Unchecked(cert); err != nil || c.Key != server.Key {

@@ -3,6 +3,7 @@ package shell
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 
 	"github.com/lockledger/lockledger/internal/core"
@@ -29,10 +30,13 @@ func (l *Loop) target(p core.Peer) (target, bool) {
 	return targetOf(l.roster.Load(), l.shard, p)
 }
 
-func (t target) isGateway(state tls.ConnectionState) error {
+// isGateway also refuses one that may not read all that the worker would send it.
+func (t target) isGateway(state tls.ConnectionState, worker cluster.Rights) error {
 	c, err := t.roster.File.Admit(state.PeerCertificates[0])
 	if err == nil && c.Role != cluster.Gateway {
 		return fmt.Errorf("a %s answers there, not a gateway", c.Role)
+	} else if err == nil && !c.Rights.Covers(worker) {
+		return errors.New("its prefixes do not cover all of this client's")
 	}
 	return err
 }
@@ -40,6 +44,6 @@ func (t target) isGateway(state tls.ConnectionState) error {
 // noteKey has a gateway's messages come with its key, so that a report names the right one.
 func (k *link) noteKey(c *Conn) {
 	if who, err := profiles.PeerOf(c.tls); err == nil && who.Role == cluster.Gateway {
-		k.loop.Do(func() { k.peer.Key = who.Key })
+		k.loop.Do(func() { k.peer.Key, k.peer.Rights = who.Key, who.Rights })
 	}
 }

@@ -82,12 +82,19 @@ func listen(ctx context.Context, address string) (net.Listener, error) {
 	return config.Listen(ctx, "tcp", address)
 }
 
-func (s *Shell) serve(socket net.Listener) error {
+func (s *Shell) serverTLS() (*tls.Config, error) {
 	config, err := profiles.ServerTLS(s.member)
+	if err == nil {
+		config.VerifyConnection = s.admits
+	}
+	return config, err
+}
+
+func (s *Shell) serve(socket net.Listener) error {
+	config, err := s.serverTLS()
 	if err != nil {
 		return err
 	}
-	config.VerifyConnection = s.admits
 	var files syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
 		return err
@@ -204,7 +211,10 @@ func (l *listener) admit(a *arrival, raw net.Conn) {
 		}
 		err := turn.take(a.settled, queue)
 		a.since.Store(int64(Now()))
-		return l.config, err
+		if err != nil || l.shell.member.Renewed() == nil {
+			return l.config, err
+		}
+		return l.shell.serverTLS() // a gateway has a new certificate
 	}})
 	var (
 		who  cluster.Credential
@@ -264,7 +274,7 @@ func (l *listener) place(who cluster.Credential, cert *x509.Certificate, shard u
 			peer.N = int(l.lastClient.Add(1))
 		}
 	default:
-		peer.N, peer.Key = int(l.lastClient.Add(1)), who.Key
+		peer.N, peer.Key, peer.Rights = int(l.lastClient.Add(1)), who.Key, who.Rights
 	}
 	return loop, peer, welcome
 }

@@ -40,6 +40,7 @@ type Shell struct {
 	// Warnings of other releases have a limit of their own, so that no stranger's connections hide them.
 	quiet, quietOnReleases quietUntil
 	bulk                   bulk
+	badCertificate         atomic.Pointer[func(error)]
 
 	mu    sync.Mutex // also orders Run and Listen against Close
 	loops map[uint16]*Loop
@@ -53,6 +54,9 @@ func New(member *cluster.Member, log *slog.Logger) *Shell {
 	s := &Shell{member: member, log: log, failed: make(chan error, 1), jobs: make(chan func()), loops: make(map[uint16]*Loop)}
 	s.dials.otherRelease = map[uint16]map[int]error{}
 	s.ctx, s.stop = context.WithCancel(context.Background())
+	if member.Renewals != nil && member.Renewals.Load != nil {
+		s.goroutines.Go(s.watchCertificate)
+	}
 	return s
 }
 

@@ -16,7 +16,7 @@ const (
 )
 
 func (k *link) peer() core.Peer {
-	return core.Peer{Role: k.client.role(), N: k.number, Key: k.client.Member.Credential.Key}
+	return core.Peer{Role: k.client.role(), N: k.number, Key: k.client.Member.Credential.Key, Rights: k.rights}
 }
 
 func (k *link) heardBy(l *loop) bool {
@@ -75,7 +75,7 @@ func (l *loop) dial(p core.Peer) *link {
 		return nil
 	}
 	l.w.network.links++
-	k := &link{client: l, server: server.loops[l.shard], number: l.w.network.links}
+	k := &link{client: l, server: server.loops[l.shard], number: l.w.network.links, rights: l.Member.Rights()}
 	l.links, k.server.links = append(l.links, k), append(k.server.links, k)
 	return k
 }

@@ -92,7 +92,7 @@ func (n *Node) role() cluster.Role { return n.Member.Credential.Role }
 // Peer is how other cores know a server under the first cluster file.
 func (n *Node) Peer() core.Peer {
 	if n.isGateway() {
-		return core.Peer{Role: core.Via, N: n.Index, Key: n.Member.Credential.Key}
+		return core.Peer{Role: core.Via, N: n.Index, Key: n.Member.Credential.Key, Rights: n.Member.Rights()}
 	}
 	return core.Peer{Role: n.role(), N: n.Index}
 }

@@ -60,9 +60,14 @@ func (w *World) Drop(all ...Match) *Rule { return w.rule(false, all) }
 // Hold keeps back the packets that satisfy all the matches.
 func (w *World) Hold(all ...Match) *Rule { return w.rule(true, all) }
 
-// Tap shows f every packet that no older rule stops.
+// Tap shows f every packet that no older rule stops, but for the nonsense that spies send.
 func (w *World) Tap(f func(*Packet)) *Rule {
-	return w.Drop(func(p *Packet) bool { f(p); return false })
+	return w.Drop(func(p *Packet) bool {
+		if p.From.Index != spyNumber {
+			f(p)
+		}
+		return false
+	})
 }
 
 // Isolate drops all that passes between the nodes and the rest.

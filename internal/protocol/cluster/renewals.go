@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"fmt"
 	"sync"
 	"sync/atomic"
 )
@@ -49,13 +48,7 @@ func (m *Member) Rights() Rights {
 }
 
 // Renew takes up another certificate for the member's key and role.
-func (m *Member) Renew(next *Issued) error {
-	if next.Role != m.Credential.Role {
-		return fmt.Errorf("the new certificate is a %s's, and a change of role needs a restart", next.Role)
-	}
-	m.Renewals.latest.Store(next)
-	return nil
-}
+func (m *Member) Renew(next *Issued) { m.Renewals.latest.Store(next) }
 
 // Refresh takes up the certificate in the member's profile, if that has changed. It may block.
 func (m *Member) Refresh() error {
@@ -66,8 +59,8 @@ func (m *Member) Refresh() error {
 	r.loading.Lock()
 	defer r.loading.Unlock()
 	next, err := r.Load()
-	if next == nil {
-		return err
+	if next != nil {
+		m.Renew(next)
 	}
-	return m.Renew(next)
+	return err
 }

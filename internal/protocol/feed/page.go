@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -63,12 +64,19 @@ func (p *Page) Follow(open Open) (Mark, error) {
 // NoRecords is a prefix that no record has.
 const NoRecords = wire.OncePrefix
 
+// Readable stands in place of a prefix, for all the records that the reader may see.
+const Readable = NoRecords + "*"
+
 // Under removes from b all that a reader of a prefix has no need of, and returns b. It leaves b's encoded writes as they were.
 //
 // A step of a transfer stays, with its Once ids, since the transfer may write under the prefix in another shard.
-func (b *Batch) Under(prefix []byte) *Batch {
+// Only the records and ids that the reader's rights cover stay at all.
+func (b *Batch) Under(prefix []byte, rights cluster.Rights) *Batch {
+	if string(prefix) == Readable {
+		prefix = nil
+	}
 	for i := range b.Steps {
-		b.Steps[i].Writes = b.Steps[i].Writes.under(prefix)
+		b.Steps[i].Writes = b.Steps[i].Writes.under(prefix, rights)
 	}
 	b.Steps = slices.DeleteFunc(b.Steps, func(s Step) bool {
 		return len(s.Legs) == 0 && !s.Writes.HasRecord() || s.Kind == Pinned && len(s.Writes) == 0
@@ -76,8 +84,10 @@ func (b *Batch) Under(prefix []byte) *Batch {
 	return b
 }
 
-func (ws Writes) under(prefix []byte) (kept Writes) {
-	wanted := func(w Write) bool { return wire.IsOnce(w.Name) || bytes.HasPrefix(w.Name, prefix) }
+func (ws Writes) under(prefix []byte, rights cluster.Rights) (kept Writes) {
+	wanted := func(w Write) bool {
+		return (wire.IsOnce(w.Name) || bytes.HasPrefix(w.Name, prefix)) && rights.Reads(wire.UserName(w.Name))
+	}
 	all := true
 	for w := range ws.All {
 		all = all && wanted(w)

@@ -9,6 +9,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/host/changes"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/tools/follow"
 )
@@ -87,7 +88,7 @@ func (p *pager) Add(b *feed.Batch, _ bool) {
 		p.approach(b)
 		return
 	}
-	p.page.Add(b.Under(p.prefix))
+	p.page.Add(b.Under(p.prefix, cluster.Rights{}))
 	p.at = b.Mark
 }
 
@@ -97,7 +98,7 @@ func (p *pager) approach(b *feed.Batch) {
 		return
 	}
 	if p.otherHistory = b.Mark != p.at; !p.otherHistory && !p.begun {
-		p.page.Add(p.open.After(p.at).Under(p.prefix))
+		p.page.Add(p.open.After(p.at).Under(p.prefix, cluster.Rights{}))
 		p.begun = true
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/lockledger/lockledger/internal/host/changes"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/feed"
 )
 
@@ -48,7 +49,7 @@ func (l Logs) Read(_ context.Context, shard uint16, after feed.Mark, prefix []by
 		}
 		batches, err := page.Batches()
 		for _, b := range batches {
-			b.Under(prefix)
+			b.Under(prefix, cluster.Rights{})
 		}
 		if err != nil || !each(batches) {
 			return err

@@ -1,0 +1,64 @@
+// Package access decides which of a client's messages a node may act on, by the rights in its link's certificate.
+//
+// Whatever is not listed here counts as showing every record. So a new message or topic is
+// refused to a confined or expired key, until somebody has made it safe and added it to a list.
+package access
+
+import (
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// NotAllowed starts the Problem in a response that a key's rights have caused.
+const NotAllowed = "not allowed: "
+
+// Refusal tells a client why it gets no answer.
+func Refusal(why error) *wire.Response { return &wire.Response{Problem: NotAllowed + why.Error()} }
+
+// Check refuses a message that the rights do not allow at a time, in Unix nanoseconds.
+func Check(rights cluster.Rights, m wire.Message, now int64) error {
+	switch {
+	case showsNothing(m):
+		return nil
+	case rights.ExpiredAt(now):
+		return cluster.ErrExpired
+	case rights.ReadsAll() || keepsToPrefixes(m):
+		return nil
+	}
+	return rights.RefuseRead(Everything)
+}
+
+// Everything describes what only a key that reads all records may have.
+const Everything = "the log, or anything else that covers all records"
+
+// showsNothing picks the messages whose answers have no name or value, beyond the parts of the key's
+// own sessions. The lock rules limit those, by the session's credential, which may be newer than the link's.
+func showsNothing(m wire.Message) bool {
+	switch m := m.(type) {
+	case *wire.Frame, *wire.MACs, *wire.Relay, *wire.Hello, *wire.Plea, *wire.FetchHandOver:
+		return true
+	case *wire.Attach, *wire.Awaited: // a gateway gets a part only if it is that part's Carrier
+		return true
+	case *wire.Evidence, *wire.Portion, *wire.Custody, *wire.Uncertified, *wire.Delivery: // these hand evidence in
+		return true
+	case *wire.Query:
+		return m.Topic == "" || m.Topic == "version"
+	}
+	return false
+}
+
+// keepsToPrefixes picks the messages whose handlers look at the peer's rights themselves, or give only totals and the cluster's members.
+func keepsToPrefixes(m wire.Message) bool {
+	switch m := m.(type) {
+	case *wire.FetchChanges:
+		return true
+	case *wire.Query:
+		switch m.Topic {
+		case "locks", "session", "find", "lock", wire.NamesTopic, wire.PinsTopic, wire.DecidedTopic:
+			return true
+		case "status", "coordinators", "members":
+			return true
+		}
+	}
+	return false
+}

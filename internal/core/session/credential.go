@@ -1,0 +1,152 @@
+package session
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file hands the log a renewed credential, which keeps the session's locks, and words the refusals that a credential causes.
+
+// A renewal that the log has put off is sent again after this long. A lock outside the new prefixes does that for as long as it is held.
+const renewAgainAfter = 250 * time.Millisecond
+
+var (
+	errExpired = fmt.Errorf("%w: %w", ErrDenied, cluster.ErrExpired)
+	// ErrForbidden is the ErrDenied of a name outside the key's prefixes.
+	ErrForbidden = fmt.Errorf("%w", ErrDenied)
+)
+
+// credentials are the client's. The log's enrolment says which of them a session has.
+type credentials struct {
+	offered  *cluster.Issued // the member's last renewal that the session has looked at
+	latest   *cluster.Issued // the last that the shard's cluster file accepts
+	early    bool            // offered is from an owner whom the shard's file does not know yet
+	renewing bool
+	retryAt  time.Duration
+}
+
+// enrolment is a session's credential, as the log has it.
+type enrolment struct {
+	enrolled *cluster.Issued // nil before the first frame
+	expired  bool            // and so the session is barred
+}
+
+// CheckClaims refuses claims that some rights do not allow.
+func CheckClaims(rights cluster.Rights, claims []wire.Claim) error {
+	c := wire.Outside(rights, claims)
+	switch {
+	case c == nil:
+		return nil
+	case wire.IsOnce(c.Name):
+		return fmt.Errorf("%w: %w", ErrForbidden, rights.RefuseWrite(fmt.Sprintf("the Once id %q", wire.UserName(c.Name))))
+	case c.Writes():
+		return fmt.Errorf("%w: %w", ErrForbidden, rights.RefuseWrite(fmt.Sprintf("%q", c.Name)))
+	}
+	return fmt.Errorf("%w: %w", ErrForbidden, rights.RefuseRead(fmt.Sprintf("%q", c.Name)))
+}
+
+// Expired reports whether the log has barred the session for its credential's expiry. A renewed one starts another session.
+func (s *Session) Expired() bool { return s.expired }
+
+// noteRenewal takes up the member's latest certificate, unless that is from an owner whom the shard does not know yet.
+func (s *Session) noteRenewal() {
+	c := &s.credentials
+	offered := s.Member.Renewed()
+	if offered == c.offered {
+		return
+	}
+	c.offered = offered
+	current := s.Member.Current()
+	if c.early = !s.file.Enrolled(current.Credential); !c.early && (current.Credential != c.latest.Credential || current.Badge != c.latest.Badge) {
+		c.latest, c.retryAt, s.retired = &current, 0, false
+	}
+	for _, g := range s.route.gateways {
+		if g.linked() && !s.mayUse(g) {
+			s.env.Hangup(g.Peer)
+			g.session = wire.SessionID{}
+			defer s.gatewayDown(g) // only once the session cannot move to another of them
+		}
+	}
+}
+
+// mayUse reports whether a gateway has the right to see all that the session may send it.
+func (s *Session) mayUse(g *gateway) bool {
+	return g.rights.IsZero() || g.rights.Covers(s.credentials.latest.Rights) && !g.rights.ExpiredAt(s.certifiedAt)
+}
+
+func (s *Session) stepCredential() time.Duration {
+	c := &s.credentials
+	if s.noteRenewal(); c.early && !s.retired && s.now >= c.retryAt { // an idle or expired session would never hear of that owner
+		c.retryAt = s.now + renewAgainAfter
+		if fetch := (&wire.FetchHandOver{Set: s.file.Set()}); s.route.carrier != nil {
+			s.toLeader(fetch)
+		} else {
+			s.toWitnesses(fetch)
+		}
+	}
+	switch {
+	case s.expired && c.latest == s.enrolled:
+		for _, r := range s.outbox.unsent() {
+			r.finish(errExpired)
+		}
+		s.outbox.sweep()
+	case s.enrolled == nil || c.latest == s.enrolled || s.closed:
+	case s.expired:
+		s.restart(errExpired)
+		return s.now
+	case c.renewing:
+	case s.now < c.retryAt:
+		return c.retryAt
+	default:
+		r := &renewal{session: s, to: c.latest}
+		r.Op = OpOf(wire.Op{Verb: wire.Renew, Renewal: &wire.Renewal{Role: r.to.Role, Rights: r.to.Rights, Enrolment: r.to.Signature, Badge: r.to.Badge}})
+		r.Watcher, c.renewing = r, true
+		s.Submit(&r.Request)
+	}
+	return s.never()
+}
+
+// renewal is a Renew, and its watcher.
+type renewal struct {
+	Request
+	session *Session
+	to      *cluster.Issued
+}
+
+func (*renewal) Granted() {}
+func (*renewal) Lost()    {}
+
+func (r *renewal) Ended(err error) {
+	s, c := r.session, &r.session.credentials
+	switch c.renewing = false; {
+	case err == nil:
+		s.enrolled = r.to
+	case errors.Is(err, ErrDenied) && !s.expired && s.enrolled != nil && c.latest == r.to:
+		c.latest = s.enrolled // the new one has expired already, or the session is evicted
+	default:
+		c.retryAt = s.now + renewAgainAfter
+	}
+}
+
+// answeredRights deals with the refusal of a request for its session's credential, and reports whether it
+// was one. If the client already has a credential that allows the request, that is sent again after the renewal.
+func (s *Session) answeredRights(r *Request, answer wire.Answer) bool {
+	if answer != wire.Forbidden && (answer != wire.Denied || !s.expired) || len(r.Records) == 0 || r.Records[0].Ticket != 0 || r.closing != 0 {
+		return false
+	}
+	s.requests.Delete(r.Op.Number)
+	s.noteRenewal()
+	switch err := CheckClaims(s.credentials.latest.Rights, r.Op.Claims); {
+	case s.expired && s.credentials.latest == s.enrolled:
+		r.finish(errExpired)
+	case err != nil && !s.expired:
+		r.finish(err)
+	default:
+		s.resubmit(r)
+	}
+	return true
+}

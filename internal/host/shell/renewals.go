@@ -1,0 +1,57 @@
+package shell
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// The certificate is read this often. A watch on the file would miss a network disk's changes, and a swap of the links above it.
+const rereadCertificate = time.Second
+
+// OnBadCertificate has report told when the profile gets a certificate that the member cannot take up. Otherwise that is logged.
+func (s *Shell) OnBadCertificate(report func(error)) { s.badCertificate.Store(&report) }
+
+// BadCertificate is the warning for that.
+const BadCertificate = "lockledger: cannot take up the profile's new certificate, and goes on with the last one"
+
+// watchCertificate gives each core a turn once a client has a renewed certificate, so that even an idle session takes it up in time.
+func (s *Shell) watchCertificate() {
+	tick := time.NewTicker(rereadCertificate)
+	defer tick.Stop()
+	known, failures := s.member.Renewed(), 0
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-tick.C:
+		}
+		if err := s.member.Refresh(); err == nil {
+			failures = 0
+		} else if failures++; failures == 2 { // the first may have met a file that was half written
+			s.reportCertificate(err)
+		}
+		if renewed := s.member.Renewed(); renewed != known {
+			known = renewed
+			s.log.Info("took up a new certificate")
+			s.wakeAll()
+		}
+	}
+}
+
+func (s *Shell) reportCertificate(err error) {
+	if report := s.badCertificate.Load(); report != nil {
+		(*report)(err)
+	} else {
+		s.log.Warn(BadCertificate, "err", err)
+	}
+}
+
+func (s *Shell) wakeAll() {
+	s.mu.Lock()
+	loops := slices.Collect(maps.Values(s.loops))
+	s.mu.Unlock()
+	for _, l := range loops {
+		l.Do(func() {})
+	}
+}
