@@ -5,6 +5,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -19,7 +20,8 @@ type names struct {
 	asked    map[sig.Hash]bool // of one witness each, since askedAt
 	askedAt  time.Duration
 	strains  []core.Strain // by witness
-	full     uint16        // the witnesses whose links were full at the last look, as bits
+	whole    [cluster.MaxWitnesses]whole
+	full     uint16 // the witnesses whose links were full at the last look, as bits
 }
 
 type offeredName struct {

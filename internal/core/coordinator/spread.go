@@ -206,13 +206,16 @@ type kept struct {
 	by uint16
 }
 
-// keptOf lists a batch's large frames, and the small ones that witnesses on full links have.
+// keptOf lists a batch's large frames, its bundles, and the small frames that witnesses on full links have.
 func (c *Coordinator) keptOf(frames []wire.Frame, by map[sig.Hash]uint16) (list []kept) {
 	full := c.term.names.full
 	for i := range frames {
-		if f := &frames[i]; c.large(f) {
+		switch f := &frames[i]; {
+		case c.large(f):
 			list = append(list, kept{f, by[f.Digest()]})
-		} else if full != 0 && len(f.Ops) >= leastGap {
+		case f.IsBundle():
+			list = append(list, kept{f, by[f.Digest()] | c.relayedTo()})
+		case full != 0 && len(f.Ops) >= leastGap:
 			list = append(list, kept{f, by[f.Digest()] & full})
 		}
 	}
@@ -258,6 +261,7 @@ func (c *Coordinator) receiveFetchFrame(n int, m *wire.FetchFrame) {
 	if c.term == nil {
 		return
 	}
+	c.term.names.whole[n].lacked(c.env.Now(), c.term.pacer.Round())
 	for _, f := range c.term.flight {
 		if !slices.ContainsFunc(f.kept, func(k kept) bool { return k.Digest() == m.Digest && k.by>>n&1 == 1 }) {
 			continue

@@ -27,6 +27,8 @@ type epoch struct {
 	preVote  *wire.Leader
 	owed     owed
 	ahead    ahead
+	// unrelayed has the batches that wait for a bundle, oldest first.
+	unrelayed []unrelayed
 	// These are for the witness that is to open an epoch with no leader.
 	viewChanges [cluster.MaxWitnesses]*wire.ViewChange
 	proposed    *wire.Proposed

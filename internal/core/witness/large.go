@@ -72,19 +72,22 @@ func (w *Witness) receiveLarge(from int, m wire.Message) {
 			w.offerToLeader(&wire.Offers{Frames: []wire.Frame{*f}})
 		}
 	case *wire.Abridged:
-		w.receiveAbridged(from, m)
+		if lacks := w.restore(from, m); lacks != nil && !w.awaitRelay(from, m) {
+			w.toLeader(lacks)
+		}
 	}
 }
 
-func (w *Witness) receiveAbridged(from int, m *wire.Abridged) {
+// restore takes a batch, unless it lacks a frame. It then returns the question to ask.
+func (w *Witness) restore(from int, m *wire.Abridged) *wire.FetchFrame {
 	h, ahead := &m.Proposal, &w.epoch.ahead
 	// A batch of later rules would be refused, and its honest leader accused.
 	if h.Epoch != w.promise() || !w.epoch.opened || h.Rules != wire.Rules || h.Shard != w.Shard || h.Leader != w.epoch.leader.Key {
-		return
+		return nil
 	}
 	if !w.hasRoomFor(h.Index) { // or a few bytes could have megabytes copied, again and again
 		w.accuser.SawProposal(h, h.Digest(w.File.ID))
-		return
+		return nil
 	}
 	var ops [][]byte
 	for _, g := range m.Gaps {
@@ -93,8 +96,7 @@ func (w *Witness) receiveAbridged(from int, m *wire.Abridged) {
 		} else if f := w.rule.Frame(g.Frame); f != nil {
 			ops = append(ops, f.Ops)
 		} else {
-			w.toLeader(&wire.FetchFrame{Digest: g.Frame})
-			return
+			return &wire.FetchFrame{Digest: g.Frame}
 		}
 	}
 	for _, g := range m.Gaps {
@@ -103,4 +105,5 @@ func (w *Witness) receiveAbridged(from int, m *wire.Abridged) {
 	if b, ok := m.Restore(ops); ok {
 		w.receiveProposed(from, b)
 	}
+	return nil
 }

@@ -131,6 +131,7 @@ func (w *Witness) fromCoordinator(n int, m wire.Message) {
 	case *wire.Proposed:
 		w.receiveProposed(n, m)
 	case *wire.Completion:
+		w.keepCompletion(n, m)
 		w.receiveCompletion(n, m)
 	case *wire.Piece, *wire.FetchFrame, *wire.Abridged:
 		w.receiveLarge(n, m)

@@ -76,6 +76,9 @@ func (w *Witness) offer() {
 
 // stepBy turns a wait into Step's deadline. That is sooner if an offer must be sent.
 func (w *Witness) stepBy(wait time.Duration) time.Duration {
+	if len(w.epoch.unrelayed) > 0 {
+		wait = min(wait, w.epoch.unrelayed[0].until-w.now)
+	}
 	if w.standing.Standing == wire.Resuming {
 		return w.stepped + wait // it offers nothing
 	}
