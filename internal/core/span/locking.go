@@ -146,12 +146,15 @@ func (r *Request) advance(now time.Duration) {
 	}
 }
 
+// triedInVain reports whether an error only says that a try found its records busy, which the caller is never told.
+func (l *leg) triedInVain(err error) bool { return l.tried && errors.Is(err, session.ErrBusy) }
+
 // endedEarly is told of a leg that has ended before the request was granted.
 func (l *leg) endedEarly(err error) {
 	switch r := l.whole; {
 	case err == nil && l.reads():
 		l.granted()
-	case l.tried && errors.Is(err, session.ErrBusy):
+	case l.triedInVain(err):
 		r.giveBack(l.n)
 		r.advance(l.session().Now())
 	case err == nil:

@@ -218,7 +218,7 @@ func (l *leg) Ended(err error) {
 		}
 	case closing:
 		// Once the home has committed, a pin's trouble only means that the witnesses will write it.
-		if !r.committed {
+		if !r.committed && !l.triedInVain(err) {
 			r.result = cmp.Or(r.result, err)
 		}
 		r.settle()

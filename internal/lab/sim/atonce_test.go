@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -193,5 +194,46 @@ func TestAClientThatClosesAfterItsCommitLeavesTheWitnessesNothing(t *testing.T) 
 	w.Run(time.Second)
 	if _, commits := w.Witnesses[0].Witness(0).Ledger.Unfinished(); open > 0 || commits > 0 {
 		t.Errorf("%d sessions have not closed, and the home remembers %d commits", open, commits)
+	}
+}
+
+// The caller gives up just as the answer to its try arrives.
+func TestAnAcquireThatIsCancelledIsNeverBusy(t *testing.T) {
+	w := start(t, sim.Config{Shards: 2})
+	c, names := regular(t, w, 0), onEachShard(w, "")
+	hold(t, regular(t, w, 0), names[1:])
+	answers := w.Hold(sim.To(c.Node), inShard(1), sim.Is[*wire.Delivery])
+	call := c.Acquire(sim.Exclusive(names[1]), sim.Exclusive(onEachShard(w, "later")[0])) // so that Release runs in the pin's turn
+	w.Run(15 * time.Millisecond)
+	call.Release()
+	c.Do(1, func() {
+		for _, p := range answers.Held {
+			c.Session(1).Receive(core.Coordinator(p.From.Index), p.Message)
+		}
+	})
+	if answers.Release(); !call.AwaitEnd(time.Second) {
+		t.Errorf("it ends with %v", call.Err)
+	}
+}
+
+func TestATransferThatMeetsAFrozenShardKeepsNoOtherFromFreezing(t *testing.T) {
+	for frozen := range uint16(3) {
+		w := start(t, sim.Config{Shards: 3})
+		c, operator := regular(t, w, time.Minute), w.AddClient(cluster.Operator, 0)
+		freeze := func(shard uint16) {
+			t.Helper()
+			order := operator.Submit(shard, wire.Op{Verb: wire.Freeze, Freeze: new(w.File.Freeze(w.Owner, cluster.Frozen, 1))})
+			if !order.AwaitEnd(time.Second) {
+				t.Fatalf("after shard %d, the freeze of %d ends with %v", frozen, shard, order.Err)
+			}
+		}
+		freeze(frozen)
+		call := c.Acquire(exclusive(onEachShard(w, ""))...)
+		if w.Run(100 * time.Millisecond); !errors.Is(call.Err, session.ErrFrozen) {
+			t.Fatalf("with shard %d frozen, it ends with %v", frozen, call.Err)
+		}
+		for shard := range uint16(3) {
+			freeze(shard)
+		}
 	}
 }
