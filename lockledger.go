@@ -43,8 +43,8 @@ var (
 	// ErrFull means that a shard is near the end of its memory or disk, and the call would
 	// have added a record or a [Once] id to it, or made its values longer in all. The locks go back.
 	ErrFull = session.ErrFull
-	// ErrDenied means that the profile's role forbids the request, that the
-	// session has been evicted or its key revoked, or that the key has too many sessions.
+	// ErrDenied means that the profile's role or prefixes forbid the request, that its certificate has expired,
+	// that the session has been evicted or its key revoked, or that the key has too many sessions.
 	ErrDenied = session.ErrDenied
 	// ErrUnknownOutcome means that a commit or an Apply was sent and its certified outcome
 	// has not arrived. It is saved whole or not at all; [Once] makes a retry safe.

@@ -43,7 +43,7 @@ func (c *archiveCommand) Validate() error {
 }
 
 func (c *archiveCommand) Run(ctx context.Context) error {
-	member, err := c.current(ctx)
+	member, err := c.unconfined(ctx)
 	if err != nil {
 		return err
 	}

@@ -30,7 +30,7 @@ type backupCommand struct {
 
 func (c *backupCommand) Run(ctx context.Context) error {
 	defer node.TuneCollector()()
-	member, err := c.current(ctx)
+	member, err := c.unconfined(ctx)
 	if err != nil {
 		return err
 	}

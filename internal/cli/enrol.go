@@ -19,8 +19,13 @@ func init() {
 		detail: "The owner runs it, offline. It writes the cluster file and a certificate, neither of them secret, " +
 			"to be copied beside the member's key. A client can connect at once. " +
 			"A new coordinator changes the cluster file, which every member then needs; `members change` adds one without that.\n\n" +
+			"With --read or --write, the client can neither see nor lock any other record. A Once id counts as a name to write.\n\n" +
+			"For a client that is already enrolled, it renews the certificate, and keeps the name, the prefixes and the term unless you give others. " +
+			"A running client takes the new one up within a second. " +
 			"For a node that the cluster file already lists, it makes the certificate again.",
 		example: `lockledger enrol --owner owner --role worker --name settlement --key $KEY --out public/worker-1
+lockledger enrol --owner owner --role worker --name bank-7 --key $KEY --out public/bank-7 \
+  --read rates/ --write bank-7/ --expires 2160h
 lockledger enrol --owner owner --role coordinator --key $KEY --out public/provider-2 \
   --name provider-2 --address 10.0.9.6:7400`,
 	})
@@ -33,9 +38,18 @@ type enrolCommand struct {
 	Out     string        `required:"" placeholder:"DIR" help:"Where to write the cluster file and the certificate."`
 	Name    string        `help:"A client's name, which locks and the dashboard show, or a new coordinator's."`
 	Address string        `placeholder:"HOST:PORT" help:"A new coordinator's address."`
+	Read    []string      `sep:"none" placeholder:"PREFIX" help:"Let the client read the records whose names start like this. It may be repeated."`
+	Write   []string      `sep:"none" placeholder:"PREFIX" help:"Likewise to read and write. With neither flag, a new client has every record."`
+	ReadAll bool          `help:"Let it read every record, whatever it may write."`
+	Expires *term         `placeholder:"DURATION" help:"End the certificate after this long, such as 2160h. A new client's default is never."`
 }
 
-func (c *enrolCommand) Run() error { return c.sign(c.enrol) }
+func (c *enrolCommand) Run() error {
+	if c.ReadAll {
+		c.Read = []string{""}
+	}
+	return c.sign(c.enrol)
+}
 
 func (c *enrolCommand) enrol(f *cluster.File, owner *sig.PrivateKey) error {
 	role, err := cluster.ParseRole(c.Role)
@@ -46,7 +60,7 @@ func (c *enrolCommand) enrol(f *cluster.File, owner *sig.PrivateKey) error {
 	if err != nil {
 		return err
 	}
-	if err := checkOut(c.Out, c.Key); err != nil {
+	if err := checkOut(c.Out, c.Key); err != nil && (!role.IsClient() || !profiles.Certifies(c.Out, f, c.Key)) {
 		return err
 	}
 	entry := cluster.Node{Name: c.Name, Key: c.Key, Address: c.Address}
@@ -56,6 +70,8 @@ func (c *enrolCommand) enrol(f *cluster.File, owner *sig.PrivateKey) error {
 		return fmt.Errorf("the owner has revoked this key; enrol a new one. If the order was never submitted and never will be, delete %s", ownerdir.OrderPath(c.Owner, c.Key))
 	case c.Address != "" && role != cluster.Coordinator:
 		return errors.New("--address is for a new coordinator")
+	case !role.IsClient() && (len(c.Read)+len(c.Write) > 0 || c.Expires != nil):
+		return errors.New("--read, --write and --expires are for clients and gateways")
 	case !role.IsClient() && (c.Name == "") != (c.Address == ""):
 		return errors.New("a node's --name and --address must be used together")
 	case role == cluster.Witness && !known:
@@ -67,31 +83,21 @@ func (c *enrolCommand) enrol(f *cluster.File, owner *sig.PrivateKey) error {
 			return err
 		}
 	}
-	if err := c.issue(f, owner, role); err != nil {
+	var limits string
+	if role.IsClient() {
+		limits, err = c.enrolClient(f, owner, role)
+	} else {
+		err = profiles.Issue(f, c.Out, owner, c.Key, role)
+	}
+	if err != nil {
 		return err
 	}
-	fmt.Fprintf(stdout, "Enrolled the %s %s.\nCopy the files in %s beside its key.\n", role, c.Key, c.Out)
+	fmt.Fprintf(stdout, "Enrolled the %s %s.\n%sCopy the files in %s beside its key.\n", role, c.Key, limits, c.Out)
 	if lineage.Inherited(owner.Public()) {
 		fmt.Fprintf(os.Stderr, "%s took this cluster over from another owner's key. It knows of no revocation that is later than the backup, "+
 			"nor of a client's if the backup was unsigned. Check that this key was never revoked.\n", c.Owner)
 	}
 	return nil
-}
-
-// issue notes a client's role in the owner's directory, and refuses to lower it.
-func (c *enrolCommand) issue(f *cluster.File, owner *sig.PrivateKey, role cluster.Role) error {
-	if has, err := ownerdir.Role(c.Owner, f, c.Key); err != nil {
-		return err
-	} else if has != 0 && has != role && !role.May(has) && role.IsClient() {
-		return fmt.Errorf("this key has the role %s, which a new certificate would not cancel; bar it with `lockledger revoke`, and enrol a new key", has)
-	}
-	if !role.IsClient() {
-		return profiles.Issue(f, c.Out, owner, c.Key, role)
-	}
-	if err := profiles.IssueNamed(f, c.Out, owner, c.Key, role, c.Name); err != nil {
-		return err
-	}
-	return ownerdir.NoteRole(c.Owner, f, c.Key, role)
 }
 
 // addCoordinator appends, since the log knows coordinators by position. The

@@ -35,7 +35,7 @@ type evidenceListCommand struct {
 }
 
 func (c *evidenceListCommand) fetch(ctx context.Context) ([]*evidence.Verdict, error) {
-	member, err := c.current(ctx)
+	member, err := c.unconfined(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -25,7 +25,8 @@ func init() {
 		summary: "Write all records as CSV or JSON Lines, as of one moment.",
 		detail: "It takes no lock, and settlement goes on. The export has every write that was acknowledged before it began, " +
 			"and no half transfer. Records are sorted by name, and `lockledger import` reads back the same bytes. " +
-			"On standard error it prints the cursor from which `lockledger changes` goes on.",
+			"On standard error it prints the cursor from which `lockledger changes` goes on.\n\n" +
+			"A key with prefixes gets the records that it may read. It takes a brief shared lock on each, and the result rests on a witness's word.",
 		example: "lockledger export --profile cluster/reader balances.csv\nlockledger export --prefix acct/ --format jsonl | jq .value",
 	})
 }
@@ -66,18 +67,33 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	return c.write(ctx, member, out, out.Commit)
 }
 
-func (c *exportCommand) write(ctx context.Context, member *cluster.Member, out io.Writer, finish func() error) error {
+// read also returns the end of the sentence that says what it has exported, and the cursor's line.
+func (c *exportCommand) read(ctx context.Context, member *cluster.Member) (records []ledger.Kept, report string, _ error) {
+	if !member.Rights().ReadsAll() && !c.Salvage {
+		records, cursor, err := c.readConfined(ctx, member)
+		return records, fmt.Sprintf("of those that this key may read, on a witness's word.\nCursor: %v\n", cursor), err
+	}
 	changes.Witnesses{Member: member}.Announce(ctx) // first, so that they keep all changes after the cut
 	cut, err := c.cut(ctx, member)
 	if err != nil {
-		return err
+		return nil, "", err
 	}
-	var records []ledger.Kept
 	prefix := []byte(c.Prefix)
 	for k := range cut.Written {
 		if !wire.IsOnce(k.Name) && bytes.HasPrefix(k.Name, prefix) {
 			records = append(records, k)
 		}
+	}
+	if report = asOf(cut.Time) + ".\n"; !cut.Salvaged {
+		report += fmt.Sprintf("Cursor: %v\n", cut.Name())
+	}
+	return records, report, nil
+}
+
+func (c *exportCommand) write(ctx context.Context, member *cluster.Member, out io.Writer, finish func() error) error {
+	records, report, err := c.read(ctx, member)
+	if err != nil {
+		return err
 	}
 	slices.SortFunc(records, func(a, b ledger.Kept) int { return bytes.Compare(a.Name, b.Name) })
 	if c.JSON {
@@ -89,9 +105,6 @@ func (c *exportCommand) write(ctx context.Context, member *cluster.Member, out i
 	if err := finish(); err != nil {
 		return err
 	}
-	fmt.Fprintf(os.Stderr, "Exported %d records %s.\n", len(records), asOf(cut.Time))
-	if !cut.Salvaged {
-		fmt.Fprintf(os.Stderr, "Cursor: %v\n", cut.Name())
-	}
+	fmt.Fprintf(os.Stderr, "Exported %d records %s", len(records), report)
 	return nil
 }

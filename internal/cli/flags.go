@@ -7,6 +7,7 @@ import (
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/base/durable"
+	"github.com/lockledger/lockledger/internal/core/access"
 	"github.com/lockledger/lockledger/internal/host/ask"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -28,6 +29,15 @@ func (p ProfileFlag) current(ctx context.Context) (*cluster.Member, error) {
 		return nil, err
 	}
 	return ask.CatchUp(ctx, member), nil
+}
+
+// unconfined is current, for a command that reads the log, a checkpoint or evidence.
+func (p ProfileFlag) unconfined(ctx context.Context) (*cluster.Member, error) {
+	member, err := p.current(ctx)
+	if err == nil && !member.Rights().ReadsAll() {
+		return nil, fmt.Errorf("%w: %w", lockledger.ErrDenied, member.Rights().RefuseRead(access.Everything))
+	}
+	return member, err
 }
 
 func (p ProfileFlag) open(ctx context.Context, options ...lockledger.Option) (*lockledger.Client, error) {

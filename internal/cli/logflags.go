@@ -26,7 +26,7 @@ func (f LogFlags) load(ctx context.Context) (*cluster.File, *cluster.Member, err
 	if f.Cluster != "" || f.Profile == "" {
 		return nil, nil, errors.New("give --profile to read from the witnesses, or --archive and --cluster to work offline")
 	}
-	member, err := ProfileFlag{f.Profile}.current(ctx)
+	member, err := ProfileFlag{f.Profile}.unconfined(ctx)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -54,3 +54,12 @@ func (r *renewals) load() (*cluster.Issued, error) {
 	r.last = der
 	return next, nil
 }
+
+// Certifies reports whether dir holds a certificate that an owner of this cluster has made for the key.
+func Certifies(dir string, f *cluster.File, key sig.PublicKey) bool {
+	der, err := readPEM(filepath.Join(dir, cluster.CertificateName), certificateBlock)
+	if err == nil {
+		_, err = admit(f, key, dir, der)
+	}
+	return err == nil
+}

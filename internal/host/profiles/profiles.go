@@ -85,11 +85,14 @@ func profilesIn(dir string) string {
 // Issue writes the public part of a profile into dir: the cluster file, and
 // the certificate that gives key its role.
 func Issue(f *cluster.File, dir string, owner *sig.PrivateKey, key sig.PublicKey, role cluster.Role) error {
-	return IssueNamed(f, dir, owner, key, role, "")
+	return IssueNamed(f, dir, owner, key, role, "", cluster.Rights{})
 }
 
-// IssueNamed is Issue that also gives a client a name.
-func IssueNamed(f *cluster.File, dir string, owner *sig.PrivateKey, key sig.PublicKey, role cluster.Role, name string) error {
+// IssueNamed is Issue that also gives a client a name and limits.
+func IssueNamed(f *cluster.File, dir string, owner *sig.PrivateKey, key sig.PublicKey, role cluster.Role, name string, rights cluster.Rights) error {
+	if err := rights.Suit(role); err != nil {
+		return err
+	}
 	switch listed := f.ServerRole(key); {
 	case owner.Public() != f.Owner:
 		return fmt.Errorf("the cluster's owner is %s, not %s", f.Owner, owner.Public())
@@ -104,15 +107,18 @@ func IssueNamed(f *cluster.File, dir string, owner *sig.PrivateKey, key sig.Publ
 	case listed == 0 && !role.IsClient():
 		return fmt.Errorf("the cluster file lists no %s with the key %s", role, key)
 	}
-	der, err := cluster.Certify(owner, f.Enrol(owner, key, role), f.Name(owner, key, name))
+	der, err := cluster.Certify(owner, f.EnrolWithin(owner, key, role, rights), f.Name(owner, key, name))
 	if err != nil {
 		return err
 	}
 	if err := durable.MakeDir(dir); err != nil {
 		return err
 	}
-	if err := Save(f, filepath.Join(dir, cluster.FileName)); err != nil {
-		return err
+	// A client that is renewed in place may have learned a later file than the owner has recorded.
+	if own, err := Load(filepath.Join(dir, cluster.FileName)); err != nil || !role.IsClient() || !own.Includes(f) {
+		if err := Save(f, filepath.Join(dir, cluster.FileName)); err != nil {
+			return err
+		}
 	}
 	text := pem.EncodeToMemory(&pem.Block{Type: certificateBlock, Bytes: der})
 	return durable.WriteFile(filepath.Join(dir, cluster.CertificateName), text, 0o644)

@@ -16,7 +16,7 @@ import (
 func TestBrowserShowsAndFindsWhoHoldsAndWaits(t *testing.T) {
 	c := start(t, local.Options{Witnesses: 3, Shards: 2})
 	named, key, owner := t.TempDir(), sig.GenerateKey(), must(profiles.LoadKey(filepath.Join(filepath.Dir(c.Profile()), "owner")))
-	check(t, profiles.SaveKey(named, key), profiles.IssueNamed(c.File, named, owner, key.Public(), cluster.Worker, "<b>Bank 7"))
+	check(t, profiles.SaveKey(named, key), profiles.IssueNamed(c.File, named, owner, key.Public(), cluster.Worker, "<b>Bank 7", cluster.Rights{}))
 	label := markup + strings.Repeat("W", lockledger.MaxLabel-len(markup))
 	holder, waiter := must(lockledger.Open(t.Context(), named, lockledger.WithLabel(label))), must(lockledger.Open(t.Context(), c.Profile(), lockledger.WithLabel("patient")))
 	defer holder.Close()

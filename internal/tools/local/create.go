@@ -109,7 +109,7 @@ func noteRoles(dir string, f *cluster.File) error {
 	owner := filepath.Join(dir, OwnerDir)
 	for _, role := range clientRoles {
 		if m, err := profiles.LoadMember(filepath.Join(dir, role.String())); err == nil && hasKey(owner) {
-			if err := ownerdir.NoteRole(owner, f, m.Credential.Key, m.Credential.Role); err != nil {
+			if err := ownerdir.NoteEnrolment(owner, f, m.Credential.Key, ownerdir.Enrolment{Role: m.Credential.Role.String(), Issuer: f.Owner}); err != nil {
 				return err
 			}
 		}

@@ -4,4 +4,5 @@ import "./calls.js";
 import "./grants.js";
 import "./ids.js";
 import "./results.js";
+import "./rights.js";
 import "./transport.js";

@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/tools/ownerdir"
+)
+
+// This file enrols a client, or renews its certificate. No certificate cancels an earlier one, so the owner's notes guard against taking a key to be more limited than it is.
+
+// term is how long a certificate lasts, or zero for ever.
+type term time.Duration
+
+const longestTerm = 100 * 365 * 24 * time.Hour
+
+func (t *term) UnmarshalText(text []byte) error {
+	d, err := time.ParseDuration(string(text))
+	if string(text) != "never" && (err != nil || d <= 0 || d > longestTerm) {
+		return errors.New(`give a duration of up to 100 years, such as 2160h for 90 days, or "never"`)
+	}
+	*t = term(d)
+	return nil
+}
+
+// enrolClient returns a sentence for each limit that it has set.
+func (c *enrolCommand) enrolClient(f *cluster.File, owner *sig.PrivateKey, role cluster.Role) (limits string, _ error) {
+	last, err := ownerdir.LastEnrolment(c.Owner, f, c.Key)
+	if err != nil {
+		return "", err
+	}
+	e := c.enrolment(last)
+	e.Issuer = f.Owner
+	rights, err := e.Rights()
+	if err = cmp.Or(err, rights.Suit(role)); err != nil {
+		return "", err
+	}
+	if err := c.checkEarlier(f, role, rights); err != nil {
+		return "", err
+	}
+	if err := profiles.IssueNamed(f, c.Out, owner, c.Key, role, e.Name, rights); err != nil {
+		return "", err
+	}
+	if len(e.Read)+len(e.Write) > 0 {
+		reads, writes := describePrefixes(&e)
+		limits = fmt.Sprintf("It may read %s, and write %s.\n", reads, writes)
+	}
+	if !e.Expires.IsZero() {
+		limits += fmt.Sprintf("It expires at %s.\n", e.Expires.Format(time.RFC3339))
+	}
+	return limits, ownerdir.NoteEnrolment(c.Owner, f, c.Key, e)
+}
+
+// enrolment takes from the key's last certificate whatever the flags leave out, so that a renewal never lifts a limit by oversight.
+func (c *enrolCommand) enrolment(last ownerdir.Enrolment) ownerdir.Enrolment {
+	e := ownerdir.Enrolment{Role: c.Role, Name: cmp.Or(c.Name, last.Name), Read: last.Read, Write: last.Write, Issued: time.Now().UTC()}
+	if len(c.Read)+len(c.Write) > 0 {
+		e.Read, e.Write = c.Read, c.Write
+	}
+	if c.Expires != nil && *c.Expires != 0 {
+		e.Expires = e.Issued.Add(time.Duration(*c.Expires))
+	} else if c.Expires == nil && !last.Expires.IsZero() {
+		e.Expires = e.Issued.Add(last.Expires.Sub(last.Issued))
+	}
+	return e
+}
+
+// checkEarlier refuses to take from a key what an earlier certificate gives it for good, and warns if that is only for a time.
+func (c *enrolCommand) checkEarlier(f *cluster.File, role cluster.Role, rights cluster.Rights) error {
+	const instead = "which a new certificate would not cancel; bar it with `lockledger revoke`, and enrol a new key"
+	earlier, err := ownerdir.Enrolments(c.Owner, f, c.Key)
+	if err != nil {
+		return err
+	}
+	var until time.Time
+	for _, e := range earlier {
+		has, _ := cluster.ParseRole(e.Role)
+		switch {
+		case standingOf(f, &e) != valid:
+		case has != role && !role.May(has):
+			return fmt.Errorf("this key has the role %s, %s", has, instead)
+		case !exceeds(&e, rights):
+		case e.Expires.IsZero():
+			return fmt.Errorf("this key has more rights than that, with no expiry, %s", instead)
+		case e.Expires.After(until):
+			until = e.Expires
+		}
+	}
+	if !until.IsZero() {
+		fmt.Fprintf(stderr, "An earlier certificate gives this key more until %s. Only `lockledger revoke` ends that sooner.\n", until.Format(time.RFC3339))
+	}
+	return nil
+}
+
+// exceeds reports whether a certificate allows anything that some rights do not.
+func exceeds(e *ownerdir.Enrolment, rights cluster.Rights) bool {
+	read, write := prefixesOf(e)
+	return slices.ContainsFunc(read, func(prefix string) bool { return !rights.Reads([]byte(prefix)) }) ||
+		slices.ContainsFunc(write, func(prefix string) bool { return !rights.Writes([]byte(prefix)) }) ||
+		rights.Expires() != 0 && (e.Expires.IsZero() || e.Expires.UnixNano() > rights.Expires())
+}

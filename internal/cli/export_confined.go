@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/core/ledger"
+	"github.com/lockledger/lockledger/internal/host/changes"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/feed"
+)
+
+// This file exports for a key that may not have the log. It reads the records a few at a time, and then
+// applies every change since before the first read. So they all stand at the cursor where those changes end.
+
+const (
+	// A read that waits for one record keeps writers from the rest of these.
+	namesPerRead = 64
+	readsAtOnce  = 16
+)
+
+// readConfined returns the records under a prefix or, if that is empty, all that the key may read.
+func (c *exportCommand) readConfined(ctx context.Context, member *cluster.Member) (_ []ledger.Kept, end feed.Cursor, _ error) {
+	prefixes := []string{string(c.Prefix)}
+	if c.Prefix == "" {
+		prefixes = outermost(slices.Concat(member.Rights().Prefixes()))
+	}
+	client, err := c.open(ctx)
+	if err != nil {
+		return nil, end, err
+	}
+	defer client.Close()
+	source := changes.Witnesses{Member: member}
+	start, err := changes.Now(ctx, source)
+	if err != nil {
+		return nil, end, err
+	}
+	records := map[string]ledger.Kept{}
+	for _, prefix := range prefixes {
+		if err := readUnder(ctx, client, prefix, records); err != nil {
+			return nil, end, err
+		}
+	}
+	end, err = changes.Reader{Source: source, Prefix: cmp.Or(string(c.Prefix), feed.Readable), Each: func(commit *changes.Commit) error {
+		for _, w := range commit.Writes {
+			if records[string(w.Name)] = (ledger.Kept{Name: w.Name, Value: w.New, Version: w.Version}); w.New == nil {
+				delete(records, string(w.Name))
+			}
+		}
+		return nil
+	}}.Read(ctx, start)
+	if before, now := member.Credential.Rights, member.Rights(); err == nil && (!before.Covers(now) || !now.Covers(before)) {
+		err = fmt.Errorf("%s got other prefixes during the export; run it again", c.Profile)
+	}
+	return slices.Collect(maps.Values(records)), end, err
+}
+
+// outermost leaves out each prefix that starts with another.
+func outermost(prefixes []string) (kept []string) {
+	for _, prefix := range slices.Sorted(slices.Values(prefixes)) {
+		if len(kept) == 0 || !strings.HasPrefix(prefix, kept[len(kept)-1]) {
+			kept = append(kept, prefix)
+		}
+	}
+	return kept
+}
+
+func readUnder(ctx context.Context, client *lockledger.Client, prefix string, into map[string]ledger.Kept) error {
+	var names []string
+	for name, err := range client.List(ctx, prefix) {
+		if err != nil {
+			return err
+		}
+		names = append(names, name)
+	}
+	var mu sync.Mutex
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(readsAtOnce)
+	for some := range slices.Chunk(names, namesPerRead) {
+		reads.Go(func() error {
+			found, err := readSome(ctx, client, some)
+			mu.Lock()
+			defer mu.Unlock()
+			for _, k := range found {
+				into[string(k.Name)] = k
+			}
+			return err
+		})
+	}
+	return reads.Wait()
+}
+
+// readSome holds locks, since a Get gives no versions.
+func readSome(ctx context.Context, client *lockledger.Client, names []string) (found []ledger.Kept, _ error) {
+	var locks []lockledger.Lock
+	for _, name := range names {
+		locks = append(locks, lockledger.Shared(name))
+	}
+	g, err := client.Acquire(ctx, locks...)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		if value := g.Value(name); value != nil {
+			found = append(found, ledger.Kept{Name: []byte(name), Value: value, Version: g.Version(name)})
+		}
+	}
+	_ = g.Release(ctx) // the values were certified, even if the grant has been lost since
+	return found, nil
+}
