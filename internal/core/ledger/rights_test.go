@@ -10,6 +10,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -208,5 +209,29 @@ func TestAGatewayCanForgeNoRequestOutsideItsOwnPrefixes(t *testing.T) {
 	}
 	if l.Ledger.Open(covered.ID) != 1 || l.Ledger.Open(free.ID) != 0 {
 		t.Errorf("its workers have %d and %d tickets", l.Ledger.Open(covered.ID), l.Ledger.Open(free.ID))
+	}
+}
+
+type legsRecorder struct{ legs []feed.Leg }
+
+func (*legsRecorder) Limit() int        { return 1 << 20 }
+func (*legsRecorder) Begin(*feed.Batch) {}
+
+func (r *legsRecorder) Add(b *feed.Batch, _ bool) {
+	for _, step := range b.Steps {
+		r.legs = append(r.legs, step.Legs...)
+	}
+}
+
+// Every reader of the feed gets a leg's digest. One who could make the same digest could test guesses at the value.
+func TestTwoClientsDigestsOfOneValueDiffer(t *testing.T) {
+	l, r := lt.New(t, cluster.Generate(1, 3, 1, 2)), new(legsRecorder)
+	l.Ledger.RecordChanges(r)
+	for short := range wire.ShortID(2) {
+		legs := wire.Legs{{Pin: wire.Ref{Shard: 1}, Writes: lt.Commit(1, "100").Writes}}
+		l.Stamp(l.Worker(short).Frame(lt.Acquire(1, lock.Exclusive, l.File.Probes()[0]), wire.Op{Verb: wire.Decide, Number: 1, Across: &wire.Across{Legs: legs}}))
+	}
+	if l.Ledger.RecordTip(); len(r.legs) != 2 || r.legs[0].Writes == r.legs[1].Writes {
+		t.Errorf("the feed has %x", r.legs)
 	}
 }

@@ -34,7 +34,7 @@ type Ledger interface {
 	Numbering() uint32
 	Queued(i int) (ledger.Record, bool)
 	Pinned(i int) (name []byte, _ wire.PinnedRecord, ok bool)
-	Owed(home wire.Ref) wire.Legs
+	Owed() func(home wire.Ref) wire.Legs
 	Holder(wire.SessionID) (ledger.Holder, bool)
 	Sessions(wire.ShortID) []wire.SessionID
 	Client(wire.SessionID) wire.Identity

@@ -64,16 +64,16 @@ func (s *Server) ListDecided(from core.Peer, argument []byte) {
 		return
 	}
 	// A commit can be large, so each is read once.
-	homes := map[wire.Ref]wire.Legs{}
+	homes, owed := map[wire.Ref]wire.Legs{}, s.view.Ledger().Owed()
 	s.respond(wire.Pins{Pins: slices.DeleteFunc(wanted.Pins, func(p wire.PinnedRecord) bool {
 		legs, read := homes[p.Home]
 		if !read {
-			legs = s.view.Ledger().Owed(p.Home)
+			legs = owed(p.Home)
 			homes[p.Home] = legs
 		}
 		return !slices.ContainsFunc(legs, func(leg wire.Leg) bool {
 			at, written := slices.BinarySearchFunc(leg.Writes, int(p.Claim), wire.Write.Compare)
-			return leg.Pin == p.Pin && written && leg.Writes[at].Delete == p.HasValue
+			return leg.Pin.Partial() == p.Pin && written && leg.Writes[at].Delete == p.HasValue
 		})
 	})}, from)
 }

@@ -34,6 +34,9 @@ func TestNoPinIsSkippedIfAnotherWitnessGivesTheNextPage(t *testing.T) {
 		page := answer[wire.Pins](w)
 		for _, p := range page.Pins {
 			seen[p.Home] = true
+			if _, whole := w.log.Ledger.Holder(p.Pin.Session); whole {
+				t.Fatal("a lister is told a session's whole id")
+			}
 		}
 		if wanted.From = page.Next; page.Next == 0 || pages > 3 {
 			break

@@ -36,7 +36,14 @@ const (
 	DecidedTopic = "decided"
 )
 
-// PinnedRecord is one that a transfer holds exclusively, away from its home.
+// Partial leaves out the end of the session's id. The hash of a parcel can be on any client's path to a batch's
+// root, so one who knew a transfer's whole refs could try values for its writes until that hash fits.
+func (r Ref) Partial() Ref {
+	clear(r.Session[len(r.Session)-16:])
+	return r
+}
+
+// PinnedRecord is one that a transfer holds exclusively, away from its home. Both refs are Partial.
 type PinnedRecord struct {
 	Home     Ref    `json:"home"`
 	Pin      Ref    `json:"pin"`

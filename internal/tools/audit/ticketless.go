@@ -33,7 +33,7 @@ type Ticketless struct {
 
 // answers are those that end a job's request, or tell a look that the id is used.
 var answers = map[wire.Answer]string{
-	wire.Busy: "busy", wire.Denied: "denied", wire.Forbidden: "denied", wire.Overloaded: "overloaded", wire.Orphaned: "orphaned",
+	wire.Busy: "busy", wire.Denied: "denied", wire.Overloaded: "overloaded", wire.Orphaned: "orphaned",
 	wire.Spent: "already committed", wire.Refused: "already refused", wire.Reused: "id reused",
 	wire.Late: "late", wire.TooLarge: "too large", wire.Full: "full", wire.Frozen: "frozen",
 	wire.CalledOff: "called off", wire.Failed: "already failed",
