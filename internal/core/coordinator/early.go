@@ -1,7 +1,10 @@
 package coordinator
 
 import (
+	"slices"
+
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -23,21 +26,25 @@ func (rs *routes) setMACs(r *route, m wire.MACs) {
 // invite sends the receipts of a batch that has just been cut. While certificates
 // are overdue it sends none, since a commit that went into an outage would have an unknown outcome.
 func (c *Coordinator) invite(t *term, f *flight) {
-	if c.routes.inviting == 0 || c.term != t || f.cut-t.flight[0].cut > 2*t.slow() {
-		return
+	if c.routes.inviting > 0 && c.term == t && f.cut-t.flight[0].cut <= 2*t.slow() {
+		c.inviteClients(f)
+		c.inviteGateways(f)
 	}
+}
+
+func (c *Coordinator) inviteClients(f *flight) {
 	var to []core.Peer
 	var receipts []*wire.Delivery
 	for i := range f.result.Parts {
 		p := &f.result.Parts[i]
-		if !p.Grants || p.Dropped || p.Via != nil {
+		if !p.Grants || p.Via != nil {
 			continue
 		}
 		for _, r := range c.routes.bySession[address{p.Session, p.Key}] {
 			if !r.macs.Receipts {
 				continue
 			}
-			if d := f.result.Prepare(i, max(r.sent, r.receipted), &f.completion.Header, wire.Certificate{}); longValues(d) <= maxLongValues {
+			if d := f.receipt(i, max(r.sent, r.receipted)); d != nil {
 				r.receipted, to, receipts = p.Seq, append(to, r.peer), append(receipts, d)
 			}
 		}
@@ -45,9 +52,49 @@ func (c *Coordinator) invite(t *term, f *flight) {
 	c.sendSigned(to, receipts, func(d *wire.Delivery) wire.Message { return (*wire.Receipt)(d) })
 }
 
-func longValues(d *wire.Delivery) (bytes int) {
-	for _, part := range d.Ropes {
-		bytes += part.LongValues()
+// inviteGateways sends bulks without a certificate. Only a gateway knows which of its workers want them.
+func (c *Coordinator) inviteGateways(f *flight) {
+	for _, r := range c.routes.gateways {
+		var receipts []*wire.Delivery
+		for i := 0; r.macs.Receipts && i < len(f.result.Parts); i++ {
+			if p := &f.result.Parts[i]; p.Grants && p.Via != nil && *p.Via == r.session {
+				if d := f.receipt(i, c.term.lastSent(p)); d != nil {
+					receipts = append(receipts, d)
+				}
+			}
+		}
+		if len(receipts) > 0 {
+			c.routes.bulks = append(c.routes.bulks, bulk{r.peer, receipts})
+		}
 	}
-	return bytes
+	c.deliverBulks()
+}
+
+// lastSent returns the last part before p that its gateway has been sent, with a certificate or as a receipt.
+// It looks back through the batches in flight, since the leader keeps nothing for a carried session.
+func (t *term) lastSent(p *ledger.Part) uint64 {
+	for oldest := t.flight[0].position.Index; p.Since >= oldest; {
+		parts := t.flight[p.Since-oldest].result.Parts
+		i, found := slices.BinarySearchFunc(parts, p.Session, func(q ledger.Part, id wire.SessionID) int { return q.Session.Compare(id) })
+		if !found || parts[i].Grants {
+			break
+		}
+		p = &parts[i]
+	}
+	return p.Seq - 1
+}
+
+// receipt returns the batch's ith part with those before it that come after a given one, or nil if they are not to be sent.
+func (f *flight) receipt(i int, after uint64) *wire.Delivery {
+	if f.result.Parts[i].Dropped {
+		return nil
+	}
+	d, long := f.result.Prepare(i, after, &f.completion.Header, wire.Certificate{}), 0
+	for _, part := range d.Ropes {
+		long += part.LongValues()
+	}
+	if long > maxLongValues {
+		return nil
+	}
+	return d
 }

@@ -154,7 +154,7 @@ func (b *bundles) hasWrite() bool {
 func (g *Gateway) sendBundle(turns *[]*worker, room int) {
 	b, witnesses, unlinked := &g.bundles, g.uplink.Witnesses(), g.uplink.Unlinked()
 	most := min(b.queued.frames, room/new(wire.Frame).Size())
-	cargo := session.Cargo{Frames: make([]wire.Frame, 0, most)}
+	cargo := session.Cargo{Frames: make([]wire.Frame, 0, most), Receipts: g.wantReceipts > 0}
 	senders := make([]*worker, 0, most)
 	for len(*turns) > 0 {
 		if room -= (*turns)[0].queue[0].Size(); room < 0 && len(senders) > 0 {

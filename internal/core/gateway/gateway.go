@@ -39,6 +39,8 @@ type Gateway struct {
 	bundles   bundles
 	greetings greetings
 	counts    Counts
+
+	wantReceipts int // of the workers
 }
 
 // New returns a gateway, which opens its session at once. It sets the configuration's ID, Lease and Barred itself.

@@ -10,6 +10,10 @@ func (g *Gateway) passBulk(from core.Peer, m *wire.Bulk) {
 	if !g.uplink.Vouches(from, m) {
 		return
 	}
+	if len(m.Deliveries[0].Certificate.Signers) == 0 {
+		g.passReceipts(m)
+		return
+	}
 	g.counts.Deliveries += uint64(len(m.Deliveries))
 	for _, d := range m.Deliveries {
 		g.pass(d.Session(), d)

@@ -20,7 +20,7 @@ const (
 	maxChatter = 256
 	// A frame that names a gateway counts as this many, since the leader answers it with all the unacknowledged parts.
 	namingChatter = 8
-	// A false delivery that comes back counts as this many, since it is checked in the gateway's turn.
+	// Evidence that a worker returns counts as this many, since it is checked in the gateway's turn.
 	returnChatter = 32
 )
 
@@ -31,6 +31,8 @@ type worker struct {
 	signer  sig.PublicKey  // that has signed this link's token. Only its frames may come unsigned.
 	gone    bool
 	greeted bool // it waits for a Welcome with a certificate
+
+	wantsReceipts bool // by the last frame that had operations
 
 	macs  *wire.MACs  // for the frame that comes next
 	await *wire.Await // likewise
@@ -88,7 +90,7 @@ func (g *Gateway) take(w *worker, m wire.Message) bool {
 			return false
 		}
 		w.await = &m.List[0]
-	case *wire.Delivery:
+	case *wire.Delivery, *wire.Evidence:
 		w.chatter += returnChatter
 		g.uplink.Returned(m)
 	case *wire.Plea:
@@ -116,6 +118,9 @@ func (g *Gateway) takeFrame(w *worker, f *wire.Frame) {
 	if w.macs != nil && w.macs.For == f.Number {
 		a.macs, w.macs = w.macs, nil
 		w.chatter--
+	}
+	if len(f.Ops) > 0 {
+		g.setWantsReceipts(w, a.macs != nil && a.macs.Receipts)
 	}
 	if w.await != nil && w.await.Session == f.Session && w.await.Frame == f.Number {
 		a.await, w.await = w.await, nil
@@ -149,6 +154,7 @@ func (g *Gateway) hangUp(w *worker) {
 
 func (g *Gateway) forget(w *worker) {
 	g.detach(w)
+	g.setWantsReceipts(w, false)
 	g.bundles.dropQueue(w)
 	w.gone = true
 	delete(g.workers, w.N)

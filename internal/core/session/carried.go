@@ -140,6 +140,8 @@ func (s *Session) fromGateway(from core.Peer, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Delivery:
 		s.receiveCarried(from, m)
+	case *wire.Receipt:
+		s.receiveReceipt(from, (*wire.Delivery)(m))
 	case *wire.Respite:
 		s.receiveRespite(m)
 	case *wire.Skipped:

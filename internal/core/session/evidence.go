@@ -90,9 +90,8 @@ func (s *Session) submit(v *evidence.Verdict) {
 	if s.Evidence != nil {
 		s.Evidence(v)
 	}
-	// The worker may have no route to the witnesses, and its gateway does not read what it passes on.
-	if bad, ok := v.Exhibit.(*evidence.BadDelivery); ok && s.route.carrier != nil && wire.Size(&bad.Delivery) <= maxReturned {
-		s.toLeader(&bad.Delivery)
+	if s.route.carrier != nil && s.returnToGateway(v) {
+		return
 	}
 	// An honest failover can void a large receipt, whose report is not worth the links' time.
 	if e, hash := &s.evidence.pieces, (&wire.Evidence{Piece: v.Piece}).Hash(); v.Deposes || wire.Whole(v.Piece) {
@@ -103,8 +102,27 @@ func (s *Session) submit(v *evidence.Verdict) {
 	}
 }
 
+// returnToGateway gives the gateway a proof, since the worker may have no route to the witnesses. It reports whether they need hear no more.
+// That is so for the report of a void receipt, or each honest failover would have a crowd of workers dial them.
+func (s *Session) returnToGateway(v *evidence.Verdict) (enough bool) {
+	switch e := v.Exhibit.(type) {
+	case *evidence.BadDelivery:
+		if wire.Size(&e.Delivery) <= maxReturned {
+			s.toLeader(&e.Delivery)
+		}
+	case *evidence.TwoParts:
+		if len(v.Piece) <= maxReturned {
+			s.toLeader(&wire.Evidence{Piece: v.Piece})
+		}
+	}
+	return v.Charge == evidence.VoidReceipt
+}
+
 // show has the witnesses compare a header with theirs. Any two sets of f+1 share a witness, where a fork's two halves meet.
 func (s *Session) show(h *wire.Header) {
+	if s.route.carrier != nil && h.Epoch != s.header.Epoch {
+		return // as for a void receipt's report, above
+	}
 	e, hash := &s.evidence.headers, h.Digest(s.file.ID)
 	if len(e.owed) < 2*maxReceipts && e.find(hash) < 0 {
 		e.owed = append(e.owed, &owed{hash: hash, offer: &wire.Uncertified{Header: *h}})

@@ -27,6 +27,7 @@ type Uplink struct{ *Session }
 type uplink struct {
 	skipped     []wire.Outcome
 	certificate wire.Certificate // of the last certified delivery
+	receipted   wire.Epoch       // the latest of which workers have been given receipts
 	// By the set that they end: the hand-overs that it has checked, and when it may ask again for another.
 	handOvers map[uint32]*wire.HandOver
 	fetchAt   map[uint32]time.Duration
@@ -36,8 +37,9 @@ type uplink struct {
 type Cargo struct {
 	Frames []wire.Frame
 	MACs   []sig.MAC // for each frame, one for each witness
-	Urgent bool
-	Awaits []wire.Await // the parts that the witnesses are to deliver too
+	// These are as in wire.MACs.
+	Urgent, Receipts bool
+	Awaits           []wire.Await // the parts that the witnesses are to deliver too
 }
 
 // NewUplink returns a session that sends nothing until Prod is called.
@@ -126,6 +128,7 @@ func (u *Uplink) Carry(now time.Duration, c *Cargo) uint64 {
 	f := u.frameOf(nil, c.Frames)
 	macs := u.macs(f)
 	macs.List, macs.Urgent, u.lastWrite = append(macs.List, c.MACs...), c.Urgent, f.Number
+	macs.Receipts = c.Receipts
 	u.toLeader(macs)
 	u.toLeader(f)
 	return f.Number
@@ -153,19 +156,33 @@ func (u *Uplink) Vouches(from core.Peer, m *wire.Bulk) bool {
 	if u.now = u.env.Now(); from.Role == cluster.Witness {
 		return true
 	}
-	if u.pestered(from, d) || !u.inSet(from, d.Header.Epoch) || len(d.Certificate.Signers) == 0 {
+	if u.pestered(from, d) || !u.inSet(from, d.Header.Epoch) {
 		return false
 	}
-	if d.Header.Shard != u.Shard || !verify.Delivered(u.file, d) {
+	if len(d.Certificate.Signers) == 0 {
+		u.uplink.receipted = max(u.uplink.receipted, d.Header.Epoch)
+	}
+	// The proof of a false receipt needs the leader's signature on its header, and on that of the certified delivery.
+	spoilt := d.Header.Epoch <= u.uplink.receipted && verify.Header(u.file, &d.Header) != nil
+	if spoilt || d.Header.Shard != u.Shard || !verify.Delivered(u.file, d) {
 		u.refuse(from, d, verify.ErrHeader)
 		return false
 	}
 	return true
 }
 
-// Returned takes a delivery that a worker has found false. If that is a proof against its leader, the witnesses get it.
-func (u *Uplink) Returned(d *wire.Delivery) {
-	if wire.Size(d) <= maxReturned {
-		u.prove(&evidence.BadDelivery{Delivery: *d})
+// Returned takes what a worker holds against its leader: a false delivery, or the proof of a false receipt.
+// The witnesses get it if it is true, since the worker may have no route to them.
+func (u *Uplink) Returned(m wire.Message) {
+	if wire.Size(m) > maxReturned {
+		return
+	}
+	switch m := m.(type) {
+	case *wire.Delivery:
+		u.prove(&evidence.BadDelivery{Delivery: *m})
+	case *wire.Evidence:
+		if both, ok := evidence.Decode(m.Piece).(*evidence.TwoParts); ok {
+			u.prove(both)
+		}
 	}
 }

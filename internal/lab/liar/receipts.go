@@ -22,12 +22,21 @@ var (
 )
 
 func falseReceipt(l *liar, to core.Peer, m wire.Message) bool {
-	honest, ok := m.(*wire.Receipt)
-	if ok {
-		l.lie()
-		l.Env.Send(to, (*wire.Receipt)(l.falsified(wire.Delivery(*honest))))
+	switch m := m.(type) {
+	case *wire.Receipt:
+		l.Env.Send(to, (*wire.Receipt)(l.falsified(wire.Delivery(*m))))
+	case *wire.Bulk:
+		if len(m.Deliveries[0].Certificate.Signers) > 0 {
+			return false
+		}
+		for _, d := range m.Deliveries {
+			l.Env.Send(to, &wire.Bulk{Deliveries: []*wire.Delivery{l.falsified(*d)}})
+		}
+	default:
+		return false
 	}
-	return ok
+	l.lie()
+	return true
 }
 
 // falsified returns a receipt that passes all its checks. Each record that it grants has another value, and each Once id is free.

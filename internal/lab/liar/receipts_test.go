@@ -2,12 +2,15 @@ package liar_test
 
 import (
 	"errors"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/lab/sim"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -74,5 +77,25 @@ func TestAReceiptThatShowsASpentIDAsFreePaysNothing(t *testing.T) {
 	}
 	if read := c.Acquire(claims[1]); !read.AwaitGrant(5*time.Second) || read.Value(0) != "1" {
 		t.Fatalf("the record has %q: %v", read.Value(0), read.Err)
+	}
+}
+
+func TestAFalseReceiptIsProvedByWorkersThatReachOnlyTheirGateway(t *testing.T) {
+	t.Parallel()
+	for _, cheat := range []string{"false-receipt", "false-receipt-spoilt-header"} {
+		w := newWorld(t, sim.Config{})
+		w.AddGateway()
+		w.Run(100 * ms)
+		w.Drop(sim.To(w.Servers()...), func(p *sim.Packet) bool { return p.From.Member.Credential.Role == cluster.Worker })
+		w.updates()
+		w.Run(100 * ms)
+		leader := w.Leader(0)
+		w.cheat(leader, cheat)
+		w.need("the proof of "+cheat, w.within(2*time.Second, func() bool { return w.charged(w.Witnesses[0], leader, evidence.FalseReceipt) != nil }))
+		for _, made := range w.made {
+			if i := slices.IndexFunc(made, func(v *evidence.Verdict) bool { return v.Charge == evidence.BadGateway }); i >= 0 {
+				t.Error(made[i].Summary)
+			}
+		}
 	}
 }

@@ -78,6 +78,15 @@ func Is(b []byte) bool { return bytes.HasPrefix(b, []byte(Magic)) }
 // Encode makes a piece. It checks nothing.
 func Encode(f *cluster.File, e Exhibit) []byte { return codec.Append(nil, &piece{f.ID, e}) }
 
+// Decode returns a piece's exhibit, or nil if it is malformed. It checks nothing.
+func Decode(b []byte) Exhibit {
+	var p piece
+	if codec.Decode(b, &p) != nil {
+		return nil
+	}
+	return p.exhibit
+}
+
 // Check says what a piece shows, or why it shows nothing. The verdict keeps b.
 // For a piece that may be older than an upgrade, use package anyformat.
 func Check(f *cluster.File, b []byte) (*Verdict, error) {

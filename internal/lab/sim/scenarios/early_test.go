@@ -84,6 +84,19 @@ func TestAHotRecordChangesHandsWithoutWaitingForFarWitnesses(t *testing.T) {
 	}
 }
 
+func TestAHotRecordChangesHandsEarlyThroughGateways(t *testing.T) {
+	w := newWorld(t, sim.Config{Latency: 400 * time.Microsecond, CheckpointAfter: 1 << 30})
+	distance(w, 10*time.Millisecond)
+	w.AddGateway()
+	w.AddGateway()
+	w.Run(2 * time.Second)
+	w.Drop(sim.To(w.Servers()...), func(p *sim.Packet) bool { return p.From.Member.Credential.Role == cluster.Worker })
+	rate := handOffs(t, w)
+	if t.Log(rate, "hand-offs a second"); rate < 250 {
+		t.Errorf("only %d hand-offs a second", rate)
+	}
+}
+
 // voidReceipt has a client commit on a receipt whose batch no witness gets, and kills the leader.
 // Nobody else hears from the client until the rule is removed.
 func voidReceipt(t *testing.T, w *sim.World, c *sim.Client) (*sim.Update, *sim.Rule) {
