@@ -57,10 +57,13 @@ func (g *Gateway) stepGreetings() time.Duration {
 		gr.proving, gr.proof = nil, 0
 	}
 	if len(gr.proving) == 0 && len(gr.waiting) > 0 {
-		gr.proving, gr.waiting, gr.behind = gr.waiting, nil, g.counts.Frames+uint64(len(g.bundles.turns))
+		gr.proving, gr.waiting, gr.behind = gr.waiting, nil, g.counts.Frames+uint64(g.bundles.listed())
 	}
-	if len(gr.proving) > 0 && gr.proof == 0 && (g.counts.Frames >= gr.behind || len(g.bundles.turns) == 0) {
+	if len(gr.proving) > 0 && gr.proof == 0 && (g.counts.Frames >= gr.behind || g.bundles.listed() == 0) {
 		gr.proof = u.Made() + 1
+	}
+	if gr.proof != 0 {
+		u.Probe(g.now) // or the leader could keep a new worker's write waiting
 	}
 	if u.Stamped() < u.Made() {
 		return g.never()

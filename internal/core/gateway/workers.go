@@ -41,6 +41,8 @@ type worker struct {
 	queued, carried load      // the latter are in bundles that are not yet certified
 	bulkyLeft       int       // see bulkyAfterReply
 	listed          bool      // it has a turn
+	class           class     // of that turn
+	turns           int       // that it has had before
 
 	chatter      int
 	chatterSince time.Duration
@@ -96,6 +98,7 @@ func (g *Gateway) take(w *worker, m wire.Message) bool {
 	case *wire.Plea:
 		if m.Session == w.session && int(m.Witness) < g.uplink.Witnesses() {
 			g.env.Send(core.Witness(int(m.Witness)), m)
+			g.bundles.promote(w, upkeep)
 		}
 	case *wire.FetchHandOver:
 		g.sendHandOver(w, m.Set)
@@ -108,7 +111,7 @@ func (g *Gateway) take(w *worker, m wire.Message) bool {
 }
 
 func (g *Gateway) takeFrame(w *worker, f *wire.Frame) {
-	a := arrival{Frame: f}
+	a := arrival{Frame: f, at: g.now}
 	if w.chatter--; f.Via != nil && *f.Via == g.session {
 		w.chatter += namingChatter
 		if n := f.Tokens.Len(); n > 0 && f.Tokens.At(n-1) == wire.LinkToken(uint64(w.N)) {
@@ -123,7 +126,10 @@ func (g *Gateway) takeFrame(w *worker, f *wire.Frame) {
 		g.setWantsReceipts(w, a.macs != nil && a.macs.Receipts)
 	}
 	if w.await != nil && w.await.Session == f.Session && w.await.Frame == f.Number {
-		a.await, w.await = w.await, nil
+		// After a long wait here, the leader is not why the answer is late. A whole crowd's copies would add to the overload.
+		if a.await, w.await = w.await, nil; len(w.queue) > 0 && g.now-w.queue[0].at > windowTime {
+			a.await = nil
+		}
 	}
 	switch {
 	case f.Session != w.session, f.Unsigned() && f.Key != w.signer:

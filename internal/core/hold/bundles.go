@@ -5,12 +5,16 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // A gateway's bundle holds batches whatever is in it. It is offered by its name, and whole only if the leader asks or puts later frames
 // ahead of it. Blame counts from the whole offer, and only once the frames in it are known to be signed. A gateway could otherwise frame the leader.
+
+// ofGateway is true of bundles, and of the empty frames with which a gateway asks the witnesses for a certificate. Writes wait for those.
+func (o *relay) ofGateway() bool { return o.session.client.Role == cluster.Gateway }
 
 // stampable reports whether a leader could take a frame whose own signature is true.
 func (o *relay) stampable() bool { return !o.IsBundle() || o.sound }

@@ -223,7 +223,7 @@ func (r *Rule) check(o *relay, l *ledger.Ledger) {
 	} else if !o.checked && r.signed(o) {
 		o.checked = true
 		o.knock = len(o.Ops) == 0 && o.Number == s.stamped+1 && (tight || l.Resting(s.id))
-		o.holds = s.mayWrite && (o.knock || r.large(o) || o.IsBundle() || len(written(&o.Frame)) > 0)
+		o.holds = s.mayWrite && (o.knock || r.large(o) || o.ofGateway() || len(written(&o.Frame)) > 0)
 	}
 	// A session that fits now may have had no room in a batch that passed it. Room comes back once a second, which is too seldom for a habit.
 	o.excused = o.excused || tight || o.knock

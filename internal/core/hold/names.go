@@ -17,7 +17,7 @@ func (r *Rule) full() bool {
 // byName reports whether a name stands for a small frame, given whether the link is full.
 // It never may for one frame of a session and not for a later one.
 func (r *Rule) byName(o *relay, full bool) bool {
-	return (full || o.IsBundle()) && !r.large(o) && o.Number > max(o.session.asked, o.session.unlinked)
+	return (full || o.ofGateway()) && !r.large(o) && o.Number > max(o.session.asked, o.session.unlinked)
 }
 
 // withNamedBefore adds to some offers the named ones that precede a whole one in its session.

@@ -193,7 +193,10 @@ func (s *Session) follow(leader int, epoch wire.Epoch) {
 	if leader != l.leader {
 		s.outbox.window.base = 0 // it may be further away
 	}
-	l.leader, l.epoch, l.linked, l.bypassed, l.redials, l.strays = leader, epoch, false, 0, 0, 0
+	if s.uplink == nil { // a gateway has the witnesses answer until the new leader does, since a crowd waits behind it
+		l.bypassed = 0
+	}
+	l.leader, l.epoch, l.linked, l.redials, l.strays = leader, epoch, false, 0, 0
 	if l.redialAt, l.greeted, l.spoilt = 0, false, 0; s.busy() || s.awaitsLeader() {
 		s.rejoin()
 		s.showReceipt()

@@ -26,6 +26,8 @@ type Uplink struct{ *Session }
 // uplink is what a session notes only for a gateway.
 type uplink struct {
 	skipped     []wire.Outcome
+	probe       uint64 // the last frame that the witnesses were asked to answer
+	probed      wire.SessionID
 	certificate wire.Certificate // of the last certified delivery
 	receipted   wire.Epoch       // the latest of which workers have been given receipts
 	// By the set that they end: the hand-overs that it has checked, and when it may ask again for another.
@@ -104,14 +106,37 @@ func (u *Uplink) Prod(now time.Duration) {
 	}
 }
 
+// Probe sends an empty frame that the witnesses answer too, unless one is under way. It reports whether it has.
+// Every earlier bundle is then known to be certified within a round, whatever the leader keeps back.
+func (u *Uplink) Probe(now time.Duration) bool {
+	if u.uplink.probed == u.Current() && u.uplink.probe > u.Stamped() {
+		return false
+	}
+	u.now = now
+	u.relay()
+	u.send(nil)
+	u.uplink.probed, u.uplink.probe = u.Current(), u.number
+	for i := range u.relays.witnesses {
+		if w := &u.relays.witnesses[i]; w.up {
+			m := u.relayOf(w.relayed, u.number)
+			m.Overdue, w.relayed = true, u.number
+			u.env.Send(w.Peer, m)
+		}
+	}
+	return true
+}
+
+// Path is the shortest round of late.
+func (u *Uplink) Path() time.Duration { return u.outbox.pacer.Path() }
+
 // Restart drops the uncertified bundles, and goes on under a new id.
 func (u *Uplink) Restart(why error) { u.restart(why) }
 
 // Due is when the next bundle may leave. A write waits for no answer, or a leader could keep it from the witnesses by giving none.
-func (u *Uplink) Due(now time.Duration, full bool, hasWrite func() bool) time.Duration {
+func (u *Uplink) Due(now time.Duration, full, hasWrite bool) time.Duration {
 	due, room := u.outbox.pacer.Due(len(u.frames), core.MaxInFlight)
 	switch {
-	case u.bytes >= maxUncertified, !room && !full && (len(u.frames) >= maxBundles || !hasWrite()):
+	case u.bytes >= maxUncertified, !room && !full && (len(u.frames) >= maxBundles || !hasWrite):
 		return now + time.Hour // a delivery comes first
 	case !u.mayCarry():
 		return now + core.BacklogEvery

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
@@ -36,5 +35,7 @@ func TestAHolderOutlastsACrowdThatOverloadsItsGateway(t *testing.T) {
 		c.Acquire(sim.Shared(fmt.Sprint("r", i)))
 	}
 	w.Run(2 * w.worker.Lease)
-	knownbug.Shows(t, "overloaded-gateway-costs-locks", !w.held.Valid(), "a holder's renewal waits behind the crowd's reads until its lock is lost")
+	if !w.held.Valid() {
+		t.Error("a holder's renewal has waited behind the crowd's reads until its lock was lost")
+	}
 }

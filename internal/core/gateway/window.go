@@ -1,0 +1,44 @@
+package gateway
+
+import "time"
+
+// Nothing can pass a bundle that has left. So under overload requests wait here, where renewals, releases and pleas can pass them.
+
+const (
+	// The window holds as many bytes as the cluster has lately certified in this time and two rounds without queues. A lease of 2 s outlasts that.
+	windowTime = 500 * time.Millisecond
+	// It follows the best round of this span and the one before, so that a pause does not close it.
+	windowSpan               = time.Second
+	leastWindow, firstWindow = 4 << 10, 64 << 10
+	// About 64 writes always fit.
+	leastWrites = 24 << 10
+)
+
+// window limits the requests in uncertified bundles.
+type window struct {
+	open [classes]int // bytes in those
+	best [2]int
+	span time.Duration
+}
+
+func (w *window) all() int { return w.open[upkeep] + w.open[writes] + w.open[reads] }
+
+// hasRoom counts only writes against writes, so that no reads keep one from the witnesses.
+func (w *window) hasRoom(c class) bool {
+	size := max(w.best[0], w.best[1])
+	if size == 0 {
+		size = firstWindow
+	}
+	return c == upkeep || c == writes && w.open[writes] < max(size, leastWrites) || w.all() < size
+}
+
+// certified is given a bundle's round, and the shortest of late.
+func (w *window) certified(b *bundle, now, path time.Duration) {
+	for c, bytes := range b.bytes {
+		w.open[c] -= bytes
+	}
+	if now/windowSpan != w.span {
+		w.span, w.best = now/windowSpan, [2]int{leastWindow, w.best[0]}
+	}
+	w.best[0] = max(w.best[0], int(time.Duration(b.behind)*(windowTime+2*path)/max(now-b.at, 1)))
+}

@@ -1,0 +1,78 @@
+package liar_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/lockledger/lockledger/internal/lab/sim"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// A write can wait in a gateway for earlier bundles to be certified. The leader stamps all of those here, and only keeps its answers from the gateway.
+func TestALeaderCannotProlongACarriedWritesWaitInItsGateway(t *testing.T) {
+	t.Parallel()
+	// commits returns a function that has each of some new clients commit so many values of a size.
+	commits := func(w *world, clients, values, size int) func() {
+		var calls []*sim.Call
+		for n := range clients {
+			var claims []wire.Claim
+			for i := range values {
+				claims = append(claims, sim.Exclusive(fmt.Sprint("long/", n, "/", i)))
+			}
+			calls = append(calls, w.hold(w.client(0), claims...))
+		}
+		return func() {
+			for _, call := range calls {
+				call.Commit(slices.Repeat([]string{strings.Repeat("x", size)}, values)...)
+				w.Run(ms)
+			}
+		}
+	}
+	// Each prepares while the leader answers, and returns what follows once it does not.
+	for name, prepare := range map[string]func(*world, *sim.Client) func(){
+		"it is connecting": func(*world, *sim.Client) func() { return func() {} },
+		"its own frames": func(w *world, c *sim.Client) func() {
+			var held []*sim.Call
+			for n := range 4 {
+				held = append(held, w.hold(c, sim.Exclusive(fmt.Sprint("own/", n))))
+			}
+			return func() {
+				for _, call := range held {
+					call.Commit(strings.Repeat("x", wire.MaxValue))
+					w.Run(3 * ms)
+				}
+			}
+		},
+		"the gateway's bytes": func(w *world, c *sim.Client) func() {
+			w.hold(c, sim.Shared("cold"))
+			return commits(w, 36, 1, 60_000)
+		},
+		"another's bulky frame": func(w *world, c *sim.Client) func() {
+			own := w.hold(c, sim.Exclusive("o1"), sim.Exclusive("o2"), sim.Exclusive("o3"), sim.Exclusive("o4"))
+			others := commits(w, 1, 4, wire.MaxValue)
+			return func() {
+				others()
+				own.Commit(slices.Repeat([]string{strings.Repeat("x", wire.MaxValue)}, 4)...)
+				w.Run(20 * ms)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, sim.Config{})
+			reader := w.client(0)
+			w.hold(reader, sim.Shared("cold"))
+			gateway := w.gateways(1)
+			writer := w.client(0)
+			fill := prepare(w, writer)
+			w.Drop(sim.From(w.Coordinators...), sim.To(gateway))
+			fill()
+			writer.Acquire(sim.Exclusive("a"))
+			if w.Run(30 * ms); reader.Acquire(sim.Shared("a")).AwaitGrant(100 * ms) {
+				t.Error("a read has passed a write that was made 30 ms before it")
+			}
+		})
+	}
+}
