@@ -175,6 +175,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [The freeze](the-freeze.md)
 - [Gateways: the study and the models](models-of-gateways.md)
 - [Gateways: the process and the worker's side](gateways.md)
+- [Gateways: frames without signatures](unsigned-frames.md)
 - [Gateways: bundles, bulks and the nodes' side](bundles.md)
 - [The fault drill: checking promises from outside](fault-drill.md)
 - [Checking `Get` and `Apply` from outside](checking-one-round.md)

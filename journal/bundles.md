@@ -65,7 +65,7 @@ A witness checks the frames in a bundle only after 20 ms, beside its core, and b
 
 One guess was wrong. A worker seemed to be kept from going direct by a gateway that it had caught, and got a timer against that. The test had never delivered its lie, and passed without the timer once it did.
 
-The model's other counterexamples need unsigned frames, which are not built. Those that apply have tests in `liar/gateway_test.go` and `ledger/bundles_test.go`.
+The model's other counterexamples need [unsigned frames](unsigned-frames.md), which came later. Those that apply without them have tests in `liar/gateway_test.go` and `ledger/bundles_test.go`.
 
 ## What a second reading found
 
@@ -94,7 +94,7 @@ None of them gave a wrong answer. But the reading found these faults, and each h
 | A gateway that carried nothing kept its workers from their spare, by a new name in each greeting, or by greeting them as they left. | A new name on one link is a lie. A worker returns only once the frames that it moved with are certified. |
 | Two unsigned deliveries with 50,000 signers each kept a worker's core busy for over 2 s, in which no holder would hear of a loss. The time grows with the square. | Such a delivery must have one signer. |
 
-Two stay open: [a stranger's replies](bugs/stranger-fills-gateways-link.md) and [frames that are kept back](bugs/gateway-prolongs-dead-holder.md).
+Two more were fixed later: [a stranger's replies](bugs/stranger-fills-gateways-link.md) and [frames that are kept back](bugs/gateway-prolongs-dead-holder.md).
 
 ## Left out
 

@@ -1,6 +1,6 @@
 # Gateways: the study and the models
 
-**Gateways are not built.** The rules are in [models/gateway](../models/gateway/rules.md), with the state counts. `go test ./models/gateway/... -v` prints each counterexample in full.
+The rules are in [models/gateway](../models/gateway/rules.md), with the state counts. `go test ./models/gateway/... -v` prints each counterexample in full.
 
 **The problem.** Each client costs the leader its own frames, links and signatures, so 25,000 workers are carried only when they share a few clients.
 

@@ -20,7 +20,7 @@ type bulk struct {
 func (rs *routes) queueVia(f *flight, i int) {
 	p := &f.result.Parts[i]
 	for _, r := range rs.gateways {
-		if r.session != *p.Via || r.key != p.Carrier || p.Dropped {
+		if r.session != *p.Via || r.key != p.Carrier || p.Dropped || p.Astray {
 			continue
 		}
 		var after uint64

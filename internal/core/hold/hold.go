@@ -127,7 +127,7 @@ func (r *Rule) Stored(b *replica.Batch, came time.Duration, result *ledger.Resul
 		p := &result.Parts[i]
 		r.reach.count(p, r.sessions[p.Session])
 		for _, s := range r.sessions[p.Session] {
-			r.advance(s, &p.Stamp, p.Dropped || p.Renewed != p.Frame)
+			r.advance(s, &p.Stamp, p.Dropped || p.Barred)
 		}
 	}
 	r.sweep()

@@ -12,21 +12,46 @@ import (
 // A signed frame counts as if it had come by itself. unsigned.go has the rules for the others.
 
 // unbundle is given what admit has returned. It adds the frames in gateways' bundles, and admits them all again in their workers' order.
-// It also returns the bundles, if any frame has been skipped.
-func (l *Ledger) unbundle(rules uint16, frames []wire.Frame, sessions []*session) (_ []wire.Frame, _ []*session, bundles []*wire.Frame) {
+func (l *Ledger) unbundle(rules uint16, frames []wire.Frame, sessions []*session) ([]wire.Frame, []*session, unbundled) {
+	var bundles []*wire.Frame
 	for i := range frames {
 		if f := &frames[i]; f.IsBundle() && wire.Gateways.In(rules) && l.mayCarry(f.Session, frames[:i]) {
 			bundles = append(bundles, f)
 		}
 	}
 	if len(bundles) == 0 {
-		return frames, sessions, nil
+		return frames, sessions, unbundled{}
 	}
 	offered := wire.CountWithBundled(frames)
-	if frames, sessions = l.admit(rules, l.merge(rules, frames, bundles)); len(frames) == offered {
-		bundles = nil
+	frames, sessions = l.admit(rules, l.merge(rules, frames, bundles))
+	return frames, sessions, unbundled{bundles, len(frames) < offered}
+}
+
+// unbundled is the bundles of a batch, and whether any frame has been skipped.
+type unbundled struct {
+	bundles []*wire.Frame
+	skipped bool
+}
+
+// finishBundles follows the acceptance of a batch's frames.
+func (l *Ledger) finishBundles(u unbundled) {
+	for _, b := range u.bundles {
+		for i := range b.Bundled {
+			if f := &b.Bundled[i]; !f.Unsigned() {
+				l.noteCarried(f, b)
+			}
+		}
 	}
-	return frames, sessions, bundles
+	if u.skipped {
+		l.reportSkipped(u.bundles)
+	}
+}
+
+// noteCarried notes that a session's last frame has come through the gateway that it has named.
+func (l *Ledger) noteCarried(f, bundle *wire.Frame) {
+	if s := l.sessions[f.Session]; s != nil && s.part != nil && s.astray && *s.via == bundle.Session && s.stamp.Digest == f.Digest() {
+		s.astray = false
+	}
 }
 
 // mayCarry reports whether a session is a gateway's and is not barred. It may begin among the earlier frames.
@@ -98,6 +123,8 @@ type way struct {
 	via *wire.SessionID // the gateway's session that it has named, if any
 	// since is the batch of its last part. It is zero after a frame that names a gateway, and in no snapshot.
 	since uint64
+	// astray is set if its last frame has come by another way than that gateway. It is in no snapshot either.
+	astray bool
 }
 
 func wayThrough(gateway wire.SessionID) way {

@@ -130,6 +130,7 @@ func (l *Ledger) report(s *session, p *Part) {
 	w.unused, w.room = append(w.unused, s.part), w.room+s.part.Room()
 	s.part, s.lane, s.active = nil, nil, l.clock.steady
 	p.Stamp, p.Key = s.stamp, s.key
+	p.Astray, p.Barred = s.astray, s.stamp.Renewed != s.stamp.Frame && (s.asked == 0 || l.barred(s))
 	p.Via, p.Since, s.since = s.via, s.since, uint64(w.index)
 	p.Grants, s.granted = s.granted, false
 	if g := l.carrier(s); g != nil {

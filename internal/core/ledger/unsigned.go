@@ -38,7 +38,7 @@ func (l *Ledger) timely(s *session, f *wire.Frame) bool {
 	}
 	if !f.Unsigned() {
 		if s.signed = f.Number; f.Acked >= s.asked {
-			s.asked, s.askedAt = s.stamp.Seq+1, l.age
+			s.asked, s.askedAt = s.stamp.Seq+1, l.ageAt(f.Sent) // since a leader can hold the age back
 		}
 	}
 	if !l.vouched(s) && !l.barred(s) {

@@ -120,3 +120,14 @@ func TestAWorkerWhoseFramesWereForgedIsToldSoByAnotherGateway(t *testing.T) {
 		}
 	}
 }
+
+// The leader could otherwise have a carried write skipped, at no risk, by keeping certificates back and then logging them all.
+func TestALogThatCatchesUpSkipsNoUnsignedFrame(t *testing.T) {
+	w := newCarried(t)
+	const behind = 20 * time.Second
+	w.c.Acked = w.Ledger.Stamp(w.c.ID).Seq
+	w.takes(w.named, w.c.Raw(w.Now+int64(behind), nil))
+	if w.Age(behind); !w.takes(w.named, w.c.Unsigned()) {
+		t.Error("it is skipped")
+	}
+}

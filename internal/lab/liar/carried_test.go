@@ -1,13 +1,11 @@
 package liar_test
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -198,7 +196,9 @@ func TestAStrangerCannotFillAGatewaysLink(t *testing.T) {
 		w.Run(2 * ms)
 		pest.Send(0, w.Leader(0), forge(func(f *wire.Frame) { f.Via = &id }))
 	}
-	knownbug.Shows(t, "stranger-fills-gateways-link", bytes > 1<<20, fmt.Sprintf("50 empty frames had %d bytes sent to a gateway that carried none of them", bytes))
+	if bytes > 0 {
+		t.Errorf("50 empty frames had %d bytes sent to a gateway that carried none of them", bytes)
+	}
 }
 
 func TestAGatewayCannotKeepADeadHoldersLockWithFramesThatItKeptBack(t *testing.T) {

@@ -2,7 +2,7 @@ package wire
 
 import "github.com/lockledger/lockledger/internal/base/codec"
 
-// This file holds the unsigned messages that a gateway sends or takes.
+// This file holds the unsigned messages between a worker and a gateway.
 
 // Attach asks a gateway to carry a session's frames from this link, and to send its replies here. An empty one ends that.
 type Attach struct{ Opener }
@@ -46,9 +46,3 @@ type Rejoined struct{}
 
 // Code implements codec.Format.
 func (*Rejoined) Code(*codec.Coder) {}
-
-// Unwanted asks the leader for no more parts of some sessions, until the gateway carries a frame that names it again.
-type Unwanted struct{ Sessions []SessionID }
-
-// Code implements codec.Format.
-func (m *Unwanted) Code(c *codec.Coder) { codec.List(c, &m.Sessions, (*SessionID).Code) }

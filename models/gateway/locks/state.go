@@ -1,4 +1,4 @@
-// Package locks model-checks a worker's session behind a gateway that lies, by ../rules.md. The product has no gateways yet.
+// Package locks model-checks a worker's session behind a gateway that lies, by ../rules.md.
 //
 // One worker has up to two requests, each for a record of its own. Another worker may be granted a record as soon as
 // the log has no open ticket on it, so a conflict is a grant that is trusted and not open. The log is one certified
