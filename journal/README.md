@@ -118,6 +118,8 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Six troubles of a host that nothing named](silent-troubles.md)
 - [Answering a dispute from last Tuesday](archive.md)
 - [Whose delay was it?](audit.md)
+- [Counting the seconds in which nobody served](unserved-seconds.md)
+- [What a claim holds, and which delays are the bank's own](claim.md)
 - [Workers time their own replies](reply-times.md)
 
 ## Speed

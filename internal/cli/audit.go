@@ -39,6 +39,7 @@ type auditCommand struct {
 	ReplyTime time.Duration `default:"50ms" help:"The wait for a reply above which a request counts as late."`
 	Late      bool          `help:"Before the report, list each request that is late, unconfirmed or in doubt."`
 	PeriodFlags
+	WithoutFlag
 }
 
 // Validate is called by the parser.
@@ -46,8 +47,8 @@ func (c *auditCommand) Validate() error {
 	switch {
 	case c.ReplyTime <= 0:
 		return errors.New("--reply-time must be above zero")
-	case c.Job != nil && (c.Follow || c.Late || c.ranged()):
-		return errors.New("--job goes with none of --follow, --late, --from and --to")
+	case c.Job != nil && (c.Follow || c.Late || c.ranged() || len(c.WithoutKey) > 0):
+		return errors.New("--job goes with none of --follow, --late, --without-key, --from and --to")
 	case c.Follow && c.Cluster != "":
 		return errors.New("--follow reads from the witnesses, and --cluster works offline")
 	}
@@ -64,6 +65,8 @@ type audited struct {
 	Fault   *follow.Fault `json:"fault,omitempty"`
 	Runs    []audit.Run   `json:"runs"`
 	*audit.Report
+	// UnservedSeconds is missing if the pass has failed, and from verify.
+	UnservedSeconds *int64 `json:"unserved_seconds,omitempty"`
 	// DelayRecords are the witnesses', so an audit of an archive alone has none.
 	DelayRecords []audit.Delayed `json:"delay_records,omitempty"`
 }
@@ -87,8 +90,14 @@ func (c *auditCommand) Run(ctx context.Context) error {
 	}
 	a, err := c.audit(ctx, file, member)
 	report, finished := a.Report(), err == nil
+	var unserved *int64
+	if finished {
+		unserved, err = c.unserved(ctx, file, member, report)
+	}
 	err = errors.Join(err, a.Forged())
 	result := newAudited(report, err)
+	result.UnservedSeconds = unserved
+	c.warnUnused(report)
 	if member != nil && finished {
 		result.DelayRecords = delayRecords(ctx, member, audit.Terms{From: c.From.Time, To: c.To.Time})
 	}
@@ -99,6 +108,7 @@ func (c *auditCommand) Run(ctx context.Context) error {
 		}
 		if finished {
 			c.printDelays(report)
+			printUnserved(unserved)
 			printDelayRecords(result.DelayRecords)
 		}
 	}))
@@ -107,7 +117,7 @@ func (c *auditCommand) Run(ctx context.Context) error {
 // audit adds to the archive if it can, and reads that unless the report is to be on what it adds.
 func (c *auditCommand) audit(ctx context.Context, file *cluster.File, member *cluster.Member) (*audit.Audit, error) {
 	begin := func(reported bool) *audit.Audit {
-		terms := audit.Terms{ReplyTime: c.ReplyTime, From: c.From.Time, To: c.To.Time}
+		terms := audit.Terms{ReplyTime: c.ReplyTime, From: c.From.Time, To: c.To.Time, Without: c.WithoutKey}
 		if c.Late && reported {
 			terms.List = c.list
 		}

@@ -74,8 +74,8 @@ func (c *auditCommand) printLines(r *audit.Report) {
 	if r.MaybeOutside > 0 {
 		fmt.Fprintf(stdout, "MAYBE OUTSIDE: %d of these requests, about whose time the witnesses' clocks disagree. An audit of the next period may count them too.\n", r.MaybeOutside)
 	}
-	if r.Reads.InDoubt+r.Writes.InDoubt > 0 {
-		fmt.Fprintf(stdout, "IN DOUBT: %d reads and %d writes, whose waits for locks too few witnesses have timed. They are not counted as late.\n", r.Reads.InDoubt, r.Writes.InDoubt)
+	if n := r.Reads.InDoubt + r.Writes.InDoubt + r.Commits.InDoubt + r.Releases.InDoubt; n > 0 {
+		fmt.Fprintf(stdout, "IN DOUBT: %d requests, which may have waited only for a lock, their own worker or a gateway. They are not counted as late.\n", n)
 	}
 	fmt.Fprintf(stdout, "Overtaken by a later request: %d of the writes, by %s ms. Unknown for %d.\n", r.Overtaken.Writes, spread(r.Overtaken.By), r.Overtaken.Unknown)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core/anyformat"
 	"github.com/lockledger/lockledger/internal/format1"
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/protocol/claim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/exhibit"
@@ -24,7 +25,7 @@ import (
 func init() {
 	register(command{
 		name: "verify", group: groupDisputes, order: 20, flags: &verifyCommand{},
-		summary: "Check evidence, a grant's proof, a job's exhibit or an archive offline, and say what it shows.",
+		summary: "Check evidence, a grant's proof, a job's exhibit, a claim or an archive offline, and say what it shows.",
 		detail:  "It needs only the cluster file, and talks to nobody. It exits 0 if every file verifies.",
 		example: "lockledger verify --cluster cluster/cluster.json evidence/*",
 	})
@@ -33,7 +34,7 @@ func init() {
 type verifyCommand struct {
 	JSONFlag
 	Cluster string   `required:"" placeholder:"FILE" help:"The cluster file."`
-	Files   []string `arg:"" name:"file" sep:"none" help:"Evidence, the bytes of Grant.Proof, an exhibit, or an archive's directory. A dash reads standard input."`
+	Files   []string `arg:"" name:"file" sep:"none" help:"Evidence, the bytes of Grant.Proof, an exhibit, a claim, or an archive's directory. A dash reads standard input."`
 }
 
 // verified is the JSON of verify. A grant's proof has the kind "grant".
@@ -46,6 +47,8 @@ type verified struct {
 	*evidence.Verdict
 	Entries []provenEntry `json:"entries,omitempty"`
 	Job     *exhibit.Job  `json:"job,omitempty"`
+
+	claim *claim.Summary // which has JSON of its own
 }
 
 // trusted names the cluster file that a check rests on. It vouches only for itself.
@@ -95,6 +98,13 @@ func (c *verifyCommand) verify(ctx context.Context, f *cluster.File, path string
 		return errors.Join(c.report(verified{File: path, Problem: err.Error()}, func() {}), fmt.Errorf("%s does not verify: %w", path, err))
 	}
 	result.File, result.Cluster = path, newTrusted(f)
+	if result.claim != nil {
+		return c.report(claimed{path, true, result.Kind, result.Cluster, result.claim}, func() {
+			fmt.Fprintln(stdout, "Valid claim.")
+			printClaim(result.claim)
+			result.Cluster.print()
+		})
+	}
 	return c.report(result, func() {
 		switch {
 		case result.Verdict != nil:
@@ -118,6 +128,10 @@ func verifyFile(f *cluster.File, content []byte) (*verified, error) {
 			return nil, err
 		}
 		return &verified{Valid: true, Kind: string(v.Kind), Verdict: v}, nil
+	}
+	if claim.Is(content) {
+		summary, err := claim.Check(f, content)
+		return &verified{Valid: true, Kind: "claim", claim: summary}, err
 	}
 	if exhibit.Is(content) {
 		job, err := exhibit.Check(f, content)
@@ -154,6 +168,9 @@ func (c *verifyCommand) verifyArchive(ctx context.Context, file *cluster.File, p
 	kept, err := archive.Open(path, file)
 	if err == nil {
 		kept, a.Check, err = kept.Checked()
+	}
+	if err == nil {
+		_, err = kept.Statements()
 	}
 	if err == nil {
 		err = a.Archive(ctx, kept, nil)

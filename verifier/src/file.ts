@@ -1,4 +1,5 @@
-// Tells proofs from evidence, and the formats apart, by their first bytes.
+// Tells proofs, evidence and claims apart, and their formats, by their first bytes.
+import { type Claim, checkClaim, claimMagic } from "./claim.js";
 import type { Cluster } from "./cluster.js";
 import { checkEvidence } from "./evidence.js";
 import * as evidence1 from "./format1/evidence.js";
@@ -12,11 +13,15 @@ export const maxFile = 1 << 30;
 
 export type Verdict = ReturnType<typeof checkEvidence | typeof evidence1.checkEvidence>;
 
-export function checkFile(cluster: Cluster, input: Buffer): { entries: Proven[] } | { verdict: Verdict } {
+export function checkFile(
+  cluster: Cluster,
+  input: Buffer,
+): { entries: Proven[] } | { verdict: Verdict } | { claim: Claim } {
   must(input.length <= maxFile, "malformed", "the file is over 1 GiB");
   const startsWith = (magic: string) => input.toString("latin1", 0, magic.length) === magic;
   if (startsWith(proofMagic)) return { entries: checkProof(cluster, input) };
   must(input.length <= maxOther, "malformed", "the file is over 64 MiB and 1 KiB");
+  if (startsWith(claimMagic)) return { claim: checkClaim(cluster, input) };
   if (startsWith(proof1.proofMagic)) return { entries: proof1.checkProof(cluster, input) };
   if (startsWith(evidence1.evidenceMagic)) return { verdict: evidence1.checkEvidence(cluster, input) };
   return { verdict: checkEvidence(cluster, input) };

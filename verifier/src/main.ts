@@ -6,11 +6,11 @@ import { parseArgs } from "node:util";
 import { checkClusterFile, maxClusterFile } from "./clusterfile.js";
 import { checkFile, maxFile } from "./file.js";
 import { attempt, hex, Refusal } from "./reader.js";
-import { tellProof, tellVerdict } from "./words.js";
+import { tellClaim, tellProof, tellVerdict } from "./words.js";
 
 const usage = `Usage: node dist/src/main.js --cluster cluster.json [--json] [FILE]
 
-Checks the cluster file, and FILE if there is one: evidence or a grant's proof.`;
+Checks the cluster file, and FILE if there is one: evidence, a grant's proof or a claim.`;
 
 const exhibitMagic = /^lockledger\/[23]\/exhibit\n/;
 
@@ -29,7 +29,12 @@ function check(clusterFile: Buffer, input: Buffer | undefined): { result: Result
   ];
   if (!input) return { result: { cluster: file }, lines: [["Valid cluster file."], trust] };
   const shown = checkFile(cluster, input);
-  const lines = "entries" in shown ? tellProof(shown.entries) : tellVerdict(shown.verdict);
+  const lines =
+    "entries" in shown
+      ? tellProof(shown.entries)
+      : "claim" in shown
+        ? tellClaim(shown.claim)
+        : tellVerdict(shown.verdict);
   return { result: { cluster: file, ...shown }, lines: [lines, trust] };
 }
 

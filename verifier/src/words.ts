@@ -1,5 +1,6 @@
 // Results in plain words.
 import { isUtf8 } from "node:buffer";
+import type { Claim } from "./claim.js";
 import type { Verdict } from "./file.js";
 import type { Proven } from "./proof.js";
 
@@ -55,4 +56,18 @@ export function* tellProof(entries: Proven[]): Generator<string> {
     const where = `shard ${e.shard}, epoch ${e.epoch}, batch ${e.batch}`;
     yield `  ${quote(e.record)}: ${ticket} was ${happened[e.kind - 1]}; version ${e.version}${value}${old}\n    ${who}witnessed at ${when} (${where})`;
   }
+}
+
+export function tellClaim(c: Claim): string[] {
+  const row = (r: Claim["days"][number]) =>
+    `  ${r.day} ${r.coordinator || "-"}: ${r.unservedSeconds} unserved seconds and ${r.convictions} convictions; ` +
+    `of ${r.requests} requests, ${r.late} late, ${r.lateApart} late apart and ${r.unknown} unknown`;
+  return [
+    `Valid claim from ${c.from} to ${c.to}, against a reply time of ${c.replyTimeMs} ms:`,
+    ...[...c.days, { ...c, day: "in", coordinator: "all" }].map(row),
+    ...c.convicted.map((id) => `One conviction is by the evidence ${id}.`),
+    ...c.without.map((key) => `The calls of the key ${key} are left out.`),
+    "A quorum of witnesses has signed each unserved second and each conviction.",
+    `The counts of requests are not proved. ${c.signer ? `They are the word of ${c.signer}` : "Nobody has signed them"}.`,
+  ];
 }

@@ -9,7 +9,7 @@ import { checkItem } from "../src/lock.js";
 import { readPart } from "../src/part.js";
 import { attempt, counted, decode, hex, int, Refusal } from "../src/reader.js";
 import { quote } from "../src/words.js";
-import { clusterFiles, clusterNamed, loadBoth, unhex } from "./vectors.js";
+import { clusterFiles, clusterNamed, load, loadBoth, unhex } from "./vectors.js";
 
 /** Copies of the input that are cut short or have one bit flipped, at places that the input itself seeds. */
 function* damaged(input: Buffer, rounds: number): Generator<Buffer> {
@@ -22,9 +22,10 @@ function* damaged(input: Buffer, rounds: number): Generator<Buffer> {
   }
 }
 
-for (const file of ["proofs", "evidence"]) {
+for (const file of ["proofs", "evidence", "claims"]) {
   test(`damaged ${file} are refused, and crash nothing`, () => {
-    for (const v of loadBoth(file).filter((v) => !v.failure)) {
+    const vectors = file === "claims" ? load<"cluster" | "bytes">(file) : loadBoth(file);
+    for (const v of vectors.filter((v) => !v.failure)) {
       for (const input of damaged(unhex(v.bytes), 4)) {
         assert.ok(
           attempt(() => checkFile(clusterNamed(v.cluster), input)) instanceof Refusal,

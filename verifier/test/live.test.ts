@@ -95,6 +95,8 @@ test("both agree on a real proof", async () => {
     run(lockledger, [...put, "75", "--proof", proof], 0);
     run(lockledger, ["add", ...put.slice(1), "-5", "acct/2", "5", "--once=job", "--proof", sums], 0);
     run(lockledger, ["audit", "--profile", join(home, "reader"), "--job=job", "--out", join(dir, "exhibit")], 0);
+    const period = ["--archive", join(home, "archive"), "--from=1h", "--to=0s"];
+    run(lockledger, ["claim", "--profile", join(home, "reader"), ...period, "--out", join(dir, "claim")], 0);
   } finally {
     up.kill();
     await stopped;
@@ -112,6 +114,14 @@ test("both agree on a real proof", async () => {
   bothRefuseAltered(cluster, proof);
 
   run(process.execPath, [main, "--cluster", cluster, join(dir, "exhibit")], 2);
+
+  const claimed = verifyBoth(cluster, join(dir, "claim"), 0);
+  const { signer, requests, unservedSeconds } = claimed.ours.claim;
+  assert.deepEqual(
+    [signer, Number(requests), unservedSeconds],
+    [claimed.theirs.signer, claimed.theirs.requests, claimed.theirs.unserved_seconds],
+  );
+  bothRefuseAltered(cluster, join(dir, "claim"));
 
   const added = verifyBoth(cluster, sums, 0);
   assert.deepEqual(added.ours.entries.map(facts), added.theirs.entries.map(facts));

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import type { Claim } from "../src/claim.js";
 import { checkClusterFile } from "../src/clusterfile.js";
 import { verifies } from "../src/crypto.js";
 import { checkFile } from "../src/file.js";
@@ -34,7 +35,7 @@ test("cluster files", () => {
 
 function check(v: { cluster: string; bytes: string }) {
   const shown = checkFile(clusterNamed(v.cluster), unhex(v.bytes));
-  return { entries: [], verdict: undefined, ...shown };
+  return { entries: [], verdict: undefined, claim: undefined, ...shown };
 }
 
 test("proofs", () => {
@@ -63,5 +64,20 @@ test("evidence of both formats", () => {
       return verdict;
     });
     assert.deepEqual({ [v.name]: got }, { [v.name]: v.failure ?? v.verdict });
+  }
+});
+
+test("claims", () => {
+  for (const v of load<"cluster" | "bytes">("claims")) {
+    const got = outcome(() => {
+      const claim = check(v).claim ?? assert.fail(v.name);
+      const figures = ({ unservedSeconds, convictions, late }: Omit<Claim["days"][number], "day" | "coordinator">) => ({
+        unservedSeconds,
+        convictions,
+        late,
+      });
+      return [figures(claim), ...claim.days.map((r) => ({ day: r.day, coordinator: r.coordinator, ...figures(r) }))];
+    });
+    assert.deepEqual({ [v.name]: got }, { [v.name]: v.failure ?? v.figures });
   }
 });

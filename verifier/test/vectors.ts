@@ -10,6 +10,7 @@ type Vector<Fields extends string> = Record<Fields | "name", string> & {
   failure?: string;
   entries?: unknown;
   verdict?: unknown;
+  figures?: unknown;
 };
 
 export function load<Fields extends string>(file: string): Vector<Fields>[] {

@@ -79,6 +79,7 @@ func (g *Gateway) Receive(from core.Peer, m wire.Message) {
 		g.passBulk(from, m)
 	case *wire.Seconded:
 		if from.Role == cluster.Witness { // a worker would blame the gateway for a coordinator's false one
+			g.uplink.Passed(m.Delivery.Header.Index)
 			g.pass(m.Session, &m.Delivery)
 		}
 	case *wire.Respite:

@@ -14,6 +14,7 @@ func (g *Gateway) passBulk(from core.Peer, m *wire.Bulk) {
 		g.passReceipts(m)
 		return
 	}
+	g.uplink.Passed(m.Deliveries[0].Header.Index)
 	g.counts.Deliveries += uint64(len(m.Deliveries))
 	for _, d := range m.Deliveries {
 		g.pass(d.Session(), d)

@@ -64,9 +64,9 @@ func (s *Session) Opening(r *Request) Interval {
 	case r.Rounds.asked == 0:
 		return Interval{}
 	case len(r.Records) > 0 && r.Records[0].Ticket != 0:
-		return Interval{r.Rounds.asked, r.Rounds.drawn}
+		return s.running(Interval{r.Rounds.asked, r.Rounds.drawn})
 	}
-	return Interval{r.Rounds.asked, s.now}
+	return s.running(Interval{r.Rounds.asked, s.now})
 }
 
 // Closing is the time since its end was asked for, if it has been.
@@ -74,5 +74,5 @@ func (s *Session) Closing(r *Request) Interval {
 	if r.closing == 0 {
 		return Interval{}
 	}
-	return Interval{r.called, s.now}
+	return s.running(Interval{r.called, s.now})
 }

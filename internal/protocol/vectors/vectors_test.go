@@ -12,8 +12,10 @@ import (
 	"testing"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/protocol/claim"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
+	"github.com/lockledger/lockledger/internal/protocol/service"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
 )
 
@@ -64,6 +66,8 @@ func failure(err error) string {
 	switch {
 	case err == nil:
 		return ""
+	case errors.Is(err, service.ErrUnsigned), errors.Is(err, claim.ErrUnsigned):
+		return "unsigned"
 	case strings.Contains(err.Error(), "shows nothing"):
 		return "empty"
 	case strings.Contains(err.Error(), "the cluster does not have"):

@@ -6,10 +6,13 @@ import (
 	"time"
 )
 
-// Limits on a Timing. The first two keep its encoding within the last, and the rest takes what they leave.
+// Limits on a Timing. The first four keep its encoding within the last, since no frame has both Waits and Passed.
+// The rest takes what they leave.
 const (
 	MaxWaits    = 128
 	MaxArrivals = 32
+	MaxPauses   = 8
+	MaxPassed   = 64
 	MaxRounds   = 2048
 	MaxTiming   = 2048
 )
@@ -40,6 +43,23 @@ type Timing struct {
 	Rounds   Rounds
 	// Calls have ended, and no earlier frame has reported them.
 	Calls []Call
+	// Pauses are those that no earlier frame has reported, oldest first. So is Passed, which only a gateway has.
+	Pauses []Pause
+	Passed []Pass
+}
+
+// Pause bounds a time in which the process should have run, and did not. Both ends are like Timing.Clock.
+type Pause struct{ From, To time.Duration }
+
+// Overlap returns how much of the pause is between two times.
+func (p Pause) Overlap(from, to time.Duration) time.Duration {
+	return max(min(p.To, to)-max(p.From, from), 0)
+}
+
+// Pass says when a gateway got replies, its own or its workers', under one batch's certificate.
+type Pass struct {
+	Batch uint64
+	At    time.Duration // like Timing.Clock
 }
 
 // Round says what an operation is to its call.
@@ -100,8 +120,11 @@ const (
 	CallEnd // the request's commit or release
 )
 
-// extended is added to the count of Waits if Rounds and Calls follow them.
-const extended = 256
+// These are added to the count of Waits, to say what follows them.
+const (
+	withCalls  = 256 // Rounds and Calls
+	withPauses = 512 // Pauses and Passed
+)
 
 // Wait is how long consecutive operations were kept in their client before this frame.
 type Wait struct {
@@ -144,7 +167,10 @@ func (t *Timing) Append(b []byte, f *Frame) []byte {
 	micros := func(d time.Duration) uint64 { return uint64(max(d, 0).Microseconds()) }
 	count, extends := uint64(len(t.Waits)), len(t.Rounds.bits)+len(t.Calls) > 0
 	if extends {
-		count += extended
+		count += withCalls
+	}
+	if len(t.Pauses)+len(t.Passed) > 0 {
+		count += withPauses
 	}
 	put(micros(t.Clock), t.LastOp, t.Expired, count)
 	for _, w := range t.Waits {
@@ -160,6 +186,16 @@ func (t *Timing) Append(b []byte, f *Frame) []byte {
 		put(uint64(len(t.Calls)))
 		for _, c := range t.Calls {
 			put((t.LastOp-c.Op)<<2|uint64(c.Kind), micros(c.Took))
+		}
+	}
+	if count&withPauses != 0 {
+		put(uint64(len(t.Pauses)))
+		for _, p := range t.Pauses {
+			put(micros(t.Clock-p.To), micros(p.To-p.From))
+		}
+		put(uint64(len(t.Passed)))
+		for _, p := range t.Passed {
+			put(p.Batch, micros(t.Clock-p.At))
 		}
 	}
 	for _, a := range t.Arrivals {
@@ -195,16 +231,19 @@ func (t *Timing) Read(f *Frame) bool {
 	}
 	// The bounds keep sums from overflowing.
 	micros := func() time.Duration { return time.Duration(get(1<<50)) * time.Microsecond }
-	*t = Timing{Clock: micros(), LastOp: get(1 << 62), Expired: get(1 << 32), Waits: t.Waits[:0], Arrivals: t.Arrivals[:0], Calls: t.Calls[:0]}
-	count := get(extended + MaxWaits)
-	if count%extended > MaxWaits {
+	*t = Timing{
+		Clock: micros(), LastOp: get(1 << 62), Expired: get(1 << 32),
+		Waits: t.Waits[:0], Arrivals: t.Arrivals[:0], Calls: t.Calls[:0], Pauses: t.Pauses[:0], Passed: t.Passed[:0],
+	}
+	count := get(withPauses + withCalls + MaxWaits)
+	if count%withCalls > MaxWaits {
 		return false
 	}
-	for range count % extended {
+	for range count % withCalls {
 		ops := get(MaxOps)
 		t.Waits = append(t.Waits, Wait{ops >> 1, micros(), ops&1 == 1})
 	}
-	if count >= extended {
+	if count&withCalls != 0 {
 		t.Rounds.from = get(MaxOps)
 		size := get(MaxRounds / 4)
 		if size > uint64(len(b)) {
@@ -214,6 +253,15 @@ func (t *Timing) Read(f *Frame) bool {
 		for range get(MaxTiming / 2) {
 			n := get(1 << 62)
 			t.Calls = append(t.Calls, Call{t.LastOp - n>>2, CallKind(n & 3), micros()})
+		}
+	}
+	if count&withPauses != 0 {
+		for range get(MaxPauses) {
+			to := t.Clock - micros()
+			t.Pauses = append(t.Pauses, Pause{to - micros(), to})
+		}
+		for range get(MaxPassed) {
+			t.Passed = append(t.Passed, Pass{get(1 << 62), t.Clock - micros()})
 		}
 	}
 	for len(b) > 0 {

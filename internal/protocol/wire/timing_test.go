@@ -15,6 +15,8 @@ func TestATimingPlacesRequestsAndSurvivesItsEncoding(t *testing.T) {
 		Clock: time.Second, LastOp: 100, Expired: 2,
 		Waits:    []wire.Wait{{Ops: 5, Took: 9 * ms}, {Ops: 2, Took: 40 * ms, Opens: true}, {Ops: 1, Took: ms, Opens: true}},
 		Arrivals: []wire.Arrival{{At: 990 * ms, Frame: 7, Frames: 2, Part: 19, Parts: 3}},
+		Pauses:   []wire.Pause{{From: -ms, To: 700 * ms}},
+		Passed:   []wire.Pass{{Batch: 1 << 40, At: 980 * ms}},
 	}
 	var read wire.Timing
 	if f.Timing = sent.Append(nil, &f); !read.Read(&f) || !reflect.DeepEqual(read, sent) {
@@ -36,9 +38,14 @@ func TestTheFullestTimingFitsAFrame(t *testing.T) {
 		Clock: long, LastOp: 1 << 62, Expired: 1 << 32,
 		Waits:    slices.Repeat([]wire.Wait{{Ops: 1 << 16, Took: long}}, wire.MaxWaits),
 		Arrivals: make([]wire.Arrival, wire.MaxArrivals),
+		Pauses:   slices.Repeat([]wire.Pause{{From: -long}}, wire.MaxPauses),
 	}
-	if n := len(full.Append(nil, &wire.Frame{Number: 1 << 20, Acked: 1 << 20})); n > wire.MaxTiming {
-		t.Errorf("it takes %d bytes", n)
+	bundle := full
+	bundle.Waits, bundle.Passed = nil, slices.Repeat([]wire.Pass{{Batch: 1 << 62}}, wire.MaxPassed)
+	for _, timing := range []wire.Timing{full, bundle} {
+		if n := len(timing.Append(nil, &wire.Frame{Number: 1 << 20, Acked: 1 << 20})); n > wire.MaxTiming {
+			t.Errorf("it takes %d bytes", n)
+		}
 	}
 }
 

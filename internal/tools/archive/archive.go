@@ -6,6 +6,7 @@
 //	state-I   the shard after batch I, from which a replay can start
 //	log-I     stretches of batches from batch I on
 //	jobs-I    the Once ids in log-I
+//	service-D the witnesses' statements of service that were begun on day D
 //	resume    a recent state, which only saves the next audit a replay
 //
 // A new state is copied each time the log has grown by the shard's size. States are unsigned, so if a

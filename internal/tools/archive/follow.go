@@ -47,6 +47,7 @@ func (k *Keeper) Follow(ctx context.Context, member *cluster.Member, limits Limi
 			return cmp.Or(err, w.Flush())
 		})
 	}
+	group.Go(func() error { return k.FollowService(ctx, member) })
 	group.Go(func() error {
 		watchRoom(ctx, log, func() (vfs.Room, error) { return vfs.RoomAt(k.dir) })
 		return nil

@@ -129,6 +129,18 @@ func (a *Audit) Archive(ctx context.Context, from follow.Archive, member *cluste
 // Live audits the witnesses' log up to now or, if following, until ctx ends. With
 // a keeper it starts where the archive ends, and adds to it.
 func (a *Audit) Live(ctx context.Context, member *cluster.Member, keeper *archive.Keeper, following bool) error {
+	if keeper == nil {
+		return a.live(ctx, member, nil, following)
+	}
+	collecting, stop := context.WithCancel(ctx)
+	var collector errgroup.Group
+	collector.Go(func() error { return keeper.FollowService(collecting, member) })
+	err := a.live(ctx, member, keeper, following)
+	stop()
+	return errors.Join(err, collector.Wait())
+}
+
+func (a *Audit) live(ctx context.Context, member *cluster.Member, keeper *archive.Keeper, following bool) error {
 	return a.eachShard(ctx, func(ctx context.Context, s *auditor) (err error) {
 		witnesses := follow.Connect(member, s.shard)
 		defer witnesses.Close()
@@ -208,13 +220,15 @@ func (s *auditor) stall() {
 	}
 }
 
-func (s *auditor) begin(l *ledger.Ledger) { s.beginAfter(l.Tip().Index, l.UnprovedKeys()) }
+func (s *auditor) begin(l *ledger.Ledger) {
+	s.beginAfter(l.Tip().Index, l.LastCertified(), l.UnprovedKeys())
+}
 
-func (s *auditor) beginAfter(index uint64, unproved int) {
+func (s *auditor) beginAfter(index uint64, certified int64, unproved int) {
 	s.meter.begin()
 	s.tally.mu.Lock()
 	defer s.tally.mu.Unlock()
-	run := &Run{Shard: s.shard, First: index + 1, Last: index, UnprovedKeys: unproved}
+	run := &Run{Shard: s.shard, First: index + 1, Last: index, UnprovedKeys: unproved, after: instant(certified)}
 	if s.run != nil {
 		run.Skipped = run.Last - min(run.Last, s.run.Last)
 	}

@@ -16,7 +16,7 @@ func (s *auditor) format1(ctx context.Context, archive follow.Archive) error {
 	if !ok {
 		return nil
 	}
-	err := from.Format1(ctx, s.shard, func(l *format1.Ledger) { s.beginAfter(l.Tip().Index, 0) }, func(b *format1.Replayed) error {
+	err := from.Format1(ctx, s.shard, func(l *format1.Ledger) { s.beginAfter(l.Tip().Index, 0, 0) }, func(b *format1.Replayed) error {
 		if fault := follow.Format1Fault(s.file, b.Forged); fault != nil && (s.fault == nil || s.fault.Epoch != fault.Epoch) {
 			proof, err := anyformat.CheckEvidence(s.file, b.Proof)
 			if err == nil && s.Proven != nil {

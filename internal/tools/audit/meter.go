@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
@@ -28,6 +29,8 @@ type meter struct {
 	batch    batch
 	drawing  map[ref]*request // the batch's requests for locks
 	queued   map[ref]*request
+	bundles  map[ref]*bundle // of the batch's frames, by their numbers
+	terms    terms
 	repeated map[uint64]bool // by the frame that is being read
 	over     []*request      // to be booked
 	op       wire.Op
@@ -59,6 +62,8 @@ type session struct {
 	asked   map[uint64]*request // for locks, until they are booked
 
 	uncovered uncovered
+	pauses    pauses
+	carriage
 }
 
 // lead names a request, or its end.
@@ -85,6 +90,7 @@ type request struct {
 	sent    int64         // by the worker's estimate of the witnesses' clocks
 	kept    time.Duration // in its client, before that
 	called  time.Duration // by its session's clock
+	bundle  *bundle       // that carried it, if any
 
 	open        int    // replies that are not settled
 	part        uint64 // of its latest reply
@@ -94,6 +100,10 @@ type request struct {
 	latest      int64         // send time on its exclusive records; negative if unknown
 	round       time.Duration // from its frame to the first answer, once that is reported
 	took        bounds        // the longest of its replies, less any wait for locks
+	first       time.Duration // the most that its first answer took
+	lasted      time.Duration // until its last reply, with nothing taken off
+	coordinator sig.PublicKey // that its longest wait is held against
+	granter     sig.PublicKey
 	unconfirmed bool
 	repeated    bool           // it counts under a later number
 	call        *time.Duration // what its worker has reported, if it leads one
@@ -102,11 +112,12 @@ type request struct {
 // timed returns what a request's call took, and whether that is known. Of a call across shards, the worker
 // takes off all the time from a receipt to its grant. What was no wait for a lock is put back here.
 func (r *request) timed() (_ bounds, confirmed bool) {
-	first := r.kept + r.round
-	held := bounds{max(0, r.took.least-first), max(0, r.took.most-first)}
+	held := bounds{max(0, r.took.least-r.first), max(0, r.took.most-r.first)}
 	switch {
 	case r.role == wire.Following:
 		return held, true
+	case r.call != nil && (r.bundle != nil || r.moved()):
+		return bounds{r.took.least, *r.call + held.most}, true // only other shards' logs show what gateways added to its later rounds
 	case r.call != nil:
 		return bounds{*r.call + held.least, *r.call + held.most}, true
 	}
@@ -145,7 +156,7 @@ func (r *request) overtaken() time.Duration {
 // begin starts a run of consecutive batches.
 func (m *meter) begin() {
 	m.end()
-	m.repeated = map[uint64]bool{}
+	m.repeated, m.bundles = map[uint64]bool{}, map[ref]*bundle{}
 	m.sessions, m.drawing, m.queued = map[wire.SessionID]*session{}, map[ref]*request{}, map[ref]*request{}
 }
 
@@ -221,11 +232,13 @@ func (m *meter) add(step *follow.Step) {
 		if m.sessions[p.Session] == nil {
 			m.sessions[p.Session] = &session{id: p.Session, author: follow.AuthorOf(step.Ledger, p.Session), asked: map[uint64]*request{}}
 		}
-		m.sessions[p.Session].part = p.Seq
+		s := m.sessions[p.Session]
+		if s.part = p.Seq; p.Via != nil {
+			s.parts = append(s.parts, madePart{p.Seq, m.batch.index})
+		}
 	}
-	for i := range step.Result.Frames {
-		m.frame(&step.Result.Frames[i])
-	}
+	m.terms.add(step)
+	m.frames(step.Result.Frames)
 	if len(step.Result.Frames) > 0 && m.batch.seen > step.Ledger.Time()+staleLog {
 		m.blind = m.batch.seen
 	}
@@ -234,8 +247,27 @@ func (m *meter) add(step *follow.Step) {
 	if now := step.Ledger.Time(); now >= m.sweepAt {
 		m.sweepAt = now + int64(time.Minute)
 		m.giveUp(func(id wire.SessionID) bool { _, known := step.Ledger.Holder(id); return !known })
+		for _, s := range m.sessions {
+			s.forgetPasses()
+		}
 	}
 	m.flush()
+}
+
+// frames reads the bundles first, since the workers' reports in them need their gateways'.
+func (m *meter) frames(all []wire.Frame) {
+	clear(m.bundles)
+	for i := range all {
+		if f := &all[i]; f.IsBundle() {
+			m.frame(f)
+			m.carried(f)
+		}
+	}
+	for i := range all {
+		if f := &all[i]; !f.IsBundle() {
+			m.frame(f)
+		}
+	}
 }
 
 // frame takes a frame's report, and then starts to wait for the reports on its own requests.
@@ -246,12 +278,14 @@ func (m *meter) frame(f *wire.Frame) {
 	if !timed {
 		*t = wire.Timing{}
 	}
+	s.heed(f, t)
 	m.called(s, t.Calls)
 	for _, a := range t.Arrivals {
 		m.arrived(s, a)
 	}
 	if len(t.Arrivals) < wire.MaxArrivals {
 		m.unreported(s, f.Acked)
+		s.forgetParts(f.Acked)
 	}
 	if t.Expired > 0 && m.covers(m.batch.when.Earliest.UnixNano()) {
 		m.expiredCovered(s, int64(t.Expired))
@@ -277,6 +311,7 @@ func (m *meter) frame(f *wire.Frame) {
 			m.await(&request{
 				batch: m.batch, session: s, class: class, op: m.op.Number, job: m.op.Verb.IsJob(), role: role,
 				sent: f.Sent, kept: kept, called: t.Clock - kept, unconfirmed: !timed,
+				first: kept, bundle: m.bundles[ref{f.Session, f.Number}],
 			})
 		}
 		n++
@@ -304,6 +339,7 @@ func classOf(op *wire.Op) (_ class, counts bool) {
 
 func (m *meter) await(r *request) {
 	s := r.session
+	r.coordinator = m.terms.last()
 	r.open, r.lockWait.most, s.replies = 1, -1, append(s.replies, reply{r, s.part, false})
 	if key := (lead{r.op, len(m.op.Claims) == 0}); r.role == wire.Leading && s.leads[key] == nil {
 		if s.leads == nil {
@@ -331,6 +367,7 @@ func (m *meter) called(s *session, calls []wire.Call) {
 			if r.call, r.repeated = &c.Took, c.Kind == wire.CallRepeated; c.Kind == wire.CallWrite {
 				r.class = writes // whatever it asked of this shard
 			}
+			r.lasted = max(r.lasted, s.clock-r.called) // it had ended by then
 			delete(s.leads, key)
 			m.settle(r)
 		}
@@ -340,15 +377,20 @@ func (m *meter) called(s *session, calls []wire.Call) {
 func (m *meter) arrived(s *session, a wire.Arrival) {
 	for r := range s.upTo(a.Part) {
 		r.repeated = r.repeated || m.repeated[r.op]
-		switch since := a.At - r.called; {
+		r.lasted = max(r.lasted, a.At-r.called)
+		switch since := s.waited(r, a); {
 		case r.unconfirmed:
 		case !r.grant:
-			r.round = max(0, since-r.kept)
-			r.took.raise(since, since)
+			r.round, r.first = max(0, a.At-r.called-r.kept), since.most
+			r.took.raise(since.least, since.most)
+			r.coordinator = m.terms.at(r.date())
 		case r.lockWait.most >= 0:
-			r.took.raise(since-r.lockWait.most, since-r.lockWait.least)
+			if since.least-r.lockWait.most-r.first > r.first { // the grant was held for longer than the receipt
+				r.coordinator = r.granter
+			}
+			r.took.raise(since.least-r.lockWait.most, since.most-r.lockWait.least)
 		default:
-			r.took.raise(0, since)
+			r.took.raise(0, since.most)
 		}
 		m.settle(r.request)
 	}
@@ -414,7 +456,7 @@ func (m *meter) moved(r *request, kind lock.Kind) {
 	}
 	s := r.session
 	if delete(m.queued, ref{s.id, r.op}); r.waiting == 0 && kind != lock.Expired {
-		s.replies, r.part = append(s.replies, reply{r, s.part, true}), s.part
+		s.replies, r.part, r.granter = append(s.replies, reply{r, s.part, true}), s.part, m.terms.last()
 	} else {
 		m.settle(r)
 	}

@@ -1,9 +1,12 @@
 package audit
 
 import (
+	"slices"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core/ledger"
+	"github.com/lockledger/lockledger/internal/protocol/service"
 	"github.com/lockledger/lockledger/internal/tools/follow"
 )
 
@@ -12,6 +15,8 @@ type Terms struct {
 	ReplyTime time.Duration
 	// From and To bound when the requests were made. Zero leaves an end open.
 	From, To time.Time
+	// Without has keys, or their first digits, whose calls are not counted.
+	Without []string
 	// List, if set, is given each request that is not known to be prompt, one at a time.
 	List func(*Request)
 }
@@ -55,6 +60,8 @@ type Report struct {
 	MaybeOutside int64     `json:"maybe_outside,omitempty"`
 	Overtaken    Overtaken `json:"overtaken"`
 	Orders       []Order   `json:"orders"`
+	// Without has the keys whose calls have been left out.
+	Without []sig.PublicKey `json:"without_keys,omitempty"`
 }
 
 // Order is an eviction or a revocation that took effect in one shard.
@@ -90,6 +97,8 @@ type Run struct {
 	UnprovedKeys int `json:"unproved_keys,omitempty"`
 	// Stalled is set if the witnesses could not show that the log ends here.
 	Stalled bool `json:"stalled,omitempty"`
+
+	after time.Time // the last certificate's before First, or zero
 }
 
 // Line is the report on one class of request.
@@ -98,9 +107,9 @@ type Line struct {
 	Late     int64 `json:"late"`
 	// Unconfirmed requests are not known to be late or prompt, since nobody has reported their replies.
 	Unconfirmed int64 `json:"unconfirmed"`
-	// InDoubt requests queued, and are late or not by what the witnesses whose times are missing would say of that wait.
+	// InDoubt requests took too long, but perhaps only for a lock, for a pause of their worker or for a gateway.
 	InDoubt int64 `json:"in_doubt"`
-	// Provider runs from the call to its reply, less any wait for locks.
+	// Provider runs from the call to its reply, less any wait for locks and what the worker or its gateway added.
 	Provider Spread `json:"provider"`
 	// Witnesses is the part of that which the witnesses say they took. It excuses nothing, since a coordinator can stretch it.
 	Witnesses Spread `json:"witnesses"`
@@ -121,4 +130,12 @@ type Spread struct {
 	P50 float64 `json:"p50_ms"`
 	P99 float64 `json:"p99_ms"`
 	Max float64 `json:"max_ms"`
+}
+
+// Unserved counts the seconds in which some shard had no coordinator's service, between two times. A zero from stands for the start of the log that was read.
+func (r *Report) Unserved(record *service.Record, from, to time.Time) int64 {
+	if from.IsZero() && len(r.Runs) > 0 {
+		from = slices.MinFunc(r.Runs, func(a, b Run) int { return a.after.Compare(b.after) }).after
+	}
+	return record.Unserved().Count(service.Between(from, to))
 }

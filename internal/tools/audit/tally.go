@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/histogram"
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
+	"github.com/lockledger/lockledger/internal/tools/follow"
 )
 
 // This file counts requests into a report.
@@ -67,7 +69,10 @@ type tally struct {
 	maybeOutside int64
 	unlisted     int64
 	overtaken    *delays
-	unknown      int64 // whether overtaken
+	unknown      int64                  // whether overtaken
+	leftOut      map[sig.PublicKey]bool // whether Without names a key
+	// counted, if set, is given each call that is in a line.
+	counted func(shard uint16, r *request, late, known bool)
 }
 
 type line struct {
@@ -76,7 +81,7 @@ type line struct {
 }
 
 func newTally(terms Terms) *tally {
-	t := &tally{Terms: terms, overtaken: newDelays()}
+	t := &tally{Terms: terms, overtaken: newDelays(), leftOut: map[sig.PublicKey]bool{}}
 	for i := range t.lines {
 		l := &t.lines[i]
 		l.provider, l.witnesses, l.lock = newDelays(), newDelays(), newDelays()
@@ -97,7 +102,7 @@ func (t *tally) book(shard uint16, requests []*request) {
 		// As history does, it keeps all that may be of the period.
 		called := r.date()
 		first, last := r.period()
-		if !r.repeated && t.overlaps(first, last) {
+		if !r.repeated && t.overlaps(first, last) && !t.leavesOut(r.session.author) {
 			if !t.covers(first) || !t.covers(last) {
 				t.maybeOutside++
 			}
@@ -105,6 +110,18 @@ func (t *tally) book(shard uint16, requests []*request) {
 			t.bookCall(shard, r, called)
 		}
 	}
+}
+
+func (t *tally) leavesOut(author follow.Author) bool {
+	if len(t.Without) == 0 {
+		return false
+	}
+	left, known := t.leftOut[author.Key]
+	if !known {
+		left = slices.ContainsFunc(t.Without, author.Is)
+		t.leftOut[author.Key] = left
+	}
+	return left
 }
 
 func (t *tally) bookLocks(r *request) {
@@ -136,6 +153,9 @@ func (t *tally) bookCall(shard uint16, r *request, called int64) {
 		l.inDoubt++
 	} else {
 		t.count(l, 1, called, took.least, confirmed)
+	}
+	if t.counted != nil {
+		t.counted(shard, r, late, confirmed && !inDoubt)
 	}
 	if r.witnesses >= 0 {
 		l.witnesses.add(r.witnesses, 1)
@@ -184,6 +204,12 @@ func (t *tally) report() *Report {
 	r.ExpiredUnsent, r.Overtaken = t.unsent, Overtaken{t.overtaken.count(), t.overtaken.spread(), t.unknown}
 	r.Orders = append([]Order{}, t.orders...)
 	slices.SortStableFunc(r.Orders, func(a, b Order) int { return a.Time.Compare(b.Time) })
+	for key, left := range t.leftOut {
+		if left {
+			r.Without = append(r.Without, key)
+		}
+	}
+	slices.SortFunc(r.Without, func(a, b sig.PublicKey) int { return slices.Compare(a[:], b[:]) })
 	for _, run := range t.runs {
 		r.Runs = append(r.Runs, *run)
 	}

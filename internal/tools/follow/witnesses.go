@@ -34,6 +34,8 @@ type link struct {
 	// A witness that has failed is left out until then, if the others can do without it.
 	retry time.Time
 	pace  pace
+	// stated is when the last statement of service that it has given was begun.
+	stated int64
 }
 
 // resting is false for a witness that was only slow to dial.

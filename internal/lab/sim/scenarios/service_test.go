@@ -99,6 +99,23 @@ func TestUnservedSecondsAreNeverMoreThanTheProvidersOwnOutage(t *testing.T) {
 			onEach(w.Witnesses, func(n *sim.Node) { n.Slow = 0 })
 			w.Run(8 * s)
 		}},
+		"all witnesses have slow disks": {0, 0, func(w *sim.World, _ *sim.Client) {
+			onEach(w.Witnesses, func(n *sim.Node) { n.Slow = 8 * s })
+			w.Run(15 * s)
+			onEach(w.Witnesses, func(n *sim.Node) { n.Slow = 0 })
+			w.Run(8 * s)
+		}},
+		"a witness that is needed cannot catch up": {0, 0, func(w *sim.World, _ *sim.Client) {
+			rule := w.Drop(sim.To(w.Witnesses[1]), sim.Is[*wire.Fetched])
+			during(w, w.Drop(sim.To(w.Witnesses[1]), sim.IsBatch), s/2)
+			w.Witnesses[0].Kill()
+			during(w, rule, 10*s)
+		}},
+		"links return late after the witnesses' outage": {0, 0, func(w *sim.World, _ *sim.Client) {
+			rule := w.Isolate(w.Witnesses...)
+			during(w, w.Drop(sim.From(w.Witnesses...)), 4500*time.Millisecond)
+			during(w, rule, 2*s)
+		}},
 		"each witness hears only the next": {0, 0, func(w *sim.World, _ *sim.Client) {
 			rule := w.Drop(sim.From(w.Witnesses...), sim.To(w.Witnesses...), func(p *sim.Packet) bool { return p.From.Index != (p.To.Index+1)%3 })
 			down(w, 10*s)

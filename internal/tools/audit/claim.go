@@ -1,0 +1,91 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/protocol/claim"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/service"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// Claimant is an Audit that also counts calls by day and by coordinator.
+type Claimant struct {
+	*Audit
+	period     service.Range
+	statements []*service.Statement
+	vouched    []service.Seconds
+	counts     map[row]*claim.Counts
+}
+
+type row struct {
+	day         uint32
+	coordinator sig.PublicKey
+}
+
+// NewClaimant takes statements that have been checked. It narrows the terms to whole seconds.
+func NewClaimant(file *cluster.File, terms Terms, statements service.Collection) *Claimant {
+	c := &Claimant{period: service.Between(terms.From, terms.To), statements: statements.Sorted(), counts: map[row]*claim.Counts{}}
+	terms.From, terms.To = service.Time(c.period.From), service.Time(c.period.To)
+	c.Audit, c.vouched = New(file, terms), service.Judge(file, c.statements).Vouched
+	c.tally.counted = c.count
+	return c
+}
+
+func second(unixNano int64) int64 { return unixNano / int64(time.Second) }
+
+// count goes by a call's likeliest time, so that no two periods have the same one.
+func (c *Claimant) count(shard uint16, r *request, late, known bool) {
+	called := second(r.date())
+	if !c.period.Has(called) {
+		return
+	}
+	at := row{uint32(called / claim.Day), r.coordinator}
+	n := c.counts[at]
+	if n == nil {
+		n = new(claim.Counts)
+		c.counts[at] = n
+	}
+	switch n.Requests++; {
+	case late && c.vouchedFor(shard, r):
+		n.Late++
+	case late:
+		n.LateApart++
+	case !known:
+		n.Unknown++
+	}
+}
+
+// vouchedFor reports whether the witnesses were fit for all of a call. One across shards may have waited for any of them.
+func (c *Claimant) vouchedFor(shard uint16, r *request) bool {
+	first, last := r.period()
+	during, shards := service.Range{From: second(first), To: second(last+int64(r.lasted)) + 1}, c.vouched[shard:shard+1]
+	if r.role == wire.Leading {
+		shards = c.vouched
+	}
+	return !slices.ContainsFunc(shards, func(s service.Seconds) bool { return s.Count(during) < during.Len() })
+}
+
+// Claim returns what the pass has found, to be sealed.
+func (c *Claimant) Claim() *claim.Claim {
+	report := c.Report()
+	m := &claim.Claim{Cluster: c.file.ID, Period: c.period, ReplyTime: c.tally.ReplyTime, Without: report.Without}
+	for _, r := range report.Runs {
+		if seconds := (service.Range{From: r.From.Unix(), To: r.To.Unix() + 1}); r.First <= r.Last && seconds.From >= 0 && seconds.Len() > 0 {
+			m.Runs = append(m.Runs, claim.Run{Shard: r.Shard, First: r.First, Last: r.Last, Seconds: seconds})
+		}
+	}
+	for at, counts := range c.counts {
+		m.Replies = append(m.Replies, claim.Replies{Day: at.day, Coordinator: at.coordinator, Counts: *counts})
+	}
+	slices.SortFunc(m.Replies, claim.Replies.Compare)
+	for _, s := range c.statements {
+		// A new witness states old convictions again, and only the earlier statements show their dates.
+		if len(s.Convictions) > 0 || slices.ContainsFunc(s.Spans, func(p service.Span) bool { return p.Within(c.period).Len() > 0 }) {
+			m.Statements = append(m.Statements, *s)
+		}
+	}
+	return m
+}

@@ -1,0 +1,100 @@
+// Witnesses' statements of service, and what a majority of them agrees on.
+import type { Cluster } from "./cluster.js";
+import { firstBreak, hex, must, type Reader, within } from "./reader.js";
+
+const lastSecond = 2 ** 33;
+
+export function readSeconds(r: Reader) {
+  const from = Number(within(r.i64(), 0, lastSecond));
+  return { from, to: Number(within(r.i64(), from + 1, lastSecond)) };
+}
+export type Seconds = ReturnType<typeof readSeconds>;
+
+export function readService(r: Reader) {
+  const statement = r.signed(() => ({
+    shard: r.u16(),
+    set: r.u32(),
+    witness: r.u8(),
+    begun: r.i64(),
+    spans: r.list(() => ({ ...readSeconds(r), heard: r.u16(), served: r.flag(), leader: r.u8() })),
+    convictions: r.list(() => ({ accusation: r.take(43), seen: Number(within(r.i64(), 0, lastSecond - 1)) })),
+  }));
+  must(!firstBreak(statement.spans, (a, b) => a.to <= b.from), "malformed", "a statement's spans are out of order");
+  return statement;
+}
+type Service = ReturnType<typeof readService>;
+type Word = Service["spans"][number] & { witness: number };
+
+const fileOf = (cluster: Cluster, s: Service) => cluster.at(BigInt(s.set) << 32n);
+
+/** Checks the statements. It returns the unserved seconds of every shard, and when a majority first had each accusation. */
+export function judge(cluster: Cluster, statements: Service[]) {
+  const juries = new Map<string, Service[]>();
+  for (const s of statements) {
+    const signed = fileOf(cluster, s).witnessSigned(s.shard, s.witness, "service", s.signature, s.encoded);
+    must(signed, "unsigned", "a statement of service is not signed by its witness");
+    const jury = juries.get(`${s.shard}/${s.set}`) ?? [];
+    jury.push(s);
+    juries.set(`${s.shard}/${s.set}`, jury);
+  }
+  const outages: (Seconds & { key: string })[] = [];
+  const convictions = new Map<string, number>();
+  for (const jury of juries.values()) {
+    const any = jury[0] as Service;
+    const file = fileOf(cluster, any);
+    const quorum = file.quorum(any.shard);
+    for (const [seconds, said] of unserved(jury)) {
+      if (meet(said, quorum)) outages.push({ ...seconds, key: mostNamed(file, said) });
+    }
+    for (const [accusation, seen] of convicted(jury, quorum)) {
+      convictions.set(accusation, Math.min(seen, convictions.get(accusation) ?? seen));
+    }
+  }
+  return { outages, convictions };
+}
+
+/** Yields the unserved spans that hold between each two seconds at which any begins or ends. */
+function* unserved(jury: Service[]): Generator<[Seconds, Word[]]> {
+  const words = jury.flatMap(({ spans, witness }) => spans.filter((p) => !p.served).map((p) => ({ ...p, witness })));
+  const edges = [...new Set(words.flatMap((w) => [w.from, w.to]))].sort((a, b) => a - b);
+  words.sort((a, b) => b.from - a.from);
+  let open: Word[] = [];
+  for (const [i, from] of edges.entries()) {
+    open = open.filter((w) => w.to > from);
+    while (words.at(-1)?.from === from) open.push(words.pop() as Word);
+    if (open.length > 0) yield [{ from, to: edges[i + 1] as number }, open];
+  }
+}
+
+/** Whether a quorum of those who speak all heard each other. */
+function meet(said: Word[], quorum: number): boolean {
+  const heard = new Map<number, number>();
+  for (const w of said) heard.set(w.witness, (heard.get(w.witness) ?? 0) | w.heard);
+  const hears = (a: number, b: number) => ((heard.get(a) ?? 0) >> b) % 2 === 1;
+  const enough = (needed: number, among: number[]): boolean =>
+    needed === 0 ||
+    (among.length >= needed &&
+      among.some((a) =>
+        enough(
+          needed - 1,
+          among.filter((b) => b > a && hears(a, b) && hears(b, a)),
+        ),
+      ));
+  return enough(quorum, [...heard.keys()]);
+}
+
+function mostNamed(file: Cluster, said: Word[]): string {
+  const votes = file.coordinators.map((_, n) => new Set(said.filter((w) => w.leader === n).map((w) => w.witness)).size);
+  const node = file.coordinators[votes.indexOf(Math.max(1, ...votes))];
+  return node ? hex(node.key) : "";
+}
+
+function* convicted(jury: Service[], quorum: number): Generator<[string, number]> {
+  const signers = new Map<string, Set<number>>();
+  const all = jury.flatMap(({ convictions, witness }) => convictions.map((c) => ({ ...c, witness })));
+  for (const { accusation, seen, witness } of all.sort((a, b) => a.seen - b.seen)) {
+    const those = (signers.get(hex(accusation)) ?? new Set<number>()).add(witness);
+    signers.set(hex(accusation), those);
+    if (those.size >= quorum) yield [hex(accusation), seen];
+  }
+}
