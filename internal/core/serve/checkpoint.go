@@ -29,8 +29,8 @@ func (s *Server) Chunk(to core.Peer, m *wire.FetchChunk) {
 		i, s.copiers = len(s.copiers), append(s.copiers, &copier{Peer: to})
 	}
 	c := s.copiers[i]
-	if m.Offset == 0 && !c.reading {
-		c.wanted = nil // it starts over, perhaps because these have waited too long
+	if m.Offset == 0 {
+		c.wanted = nil // it starts over, with a fresh checkpoint or because these have waited too long
 	}
 	if len(c.wanted) < replica.MaxChunksOut && !slices.Contains(c.wanted, *m) {
 		c.wanted = append(c.wanted, *m)
@@ -59,10 +59,12 @@ func (s *Server) sendWanted(c *copier) {
 			return
 		}
 		for _, reply := range replies {
-			s.env.Send(c.Peer, reply)
+			if len(c.wanted) > 0 && c.wanted[0] == reply.FetchChunk { // or it has started over meanwhile
+				s.env.Send(c.Peer, reply)
+				c.wanted = c.wanted[1:]
+			}
 		}
-		c.wanted, c.reading = c.wanted[len(replies):], false
-		if len(replies) > 0 || s.view.Writing() != writing {
+		if c.reading = false; len(replies) > 0 || s.view.Writing() != writing || c.wanted[0] != wanted[0] {
 			s.sendWanted(c)
 		}
 	})
