@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -16,11 +17,16 @@ type bulk struct {
 	deliveries []*wire.Delivery
 }
 
-// queueVia adds a certified batch's ith part to the bulk of each link that has asked for its gateway's session, and has that gateway's key.
+// carries reports whether a part is for a link. That must have asked for the session of the part's gateway, and have that gateway's key.
+func (r *route) carries(p *ledger.Part) bool {
+	return p.Via != nil && r.session == *p.Via && r.key == p.Carrier && !p.Astray
+}
+
+// queueVia adds a certified batch's ith part to the bulk of each link that carries it.
 func (rs *routes) queueVia(f *flight, i int) {
 	p := &f.result.Parts[i]
 	for _, r := range rs.gateways {
-		if r.session != *p.Via || r.key != p.Carrier || p.Dropped || p.Astray {
+		if !r.carries(p) || p.Dropped {
 			continue
 		}
 		var after uint64

@@ -57,7 +57,7 @@ func (c *Coordinator) inviteGateways(f *flight) {
 	for _, r := range c.routes.gateways {
 		var receipts []*wire.Delivery
 		for i := 0; r.macs.Receipts && i < len(f.result.Parts); i++ {
-			if p := &f.result.Parts[i]; p.Grants && p.Via != nil && *p.Via == r.session {
+			if p := &f.result.Parts[i]; p.Grants && r.carries(p) {
 				if d := f.receipt(i, c.term.lastSent(p)); d != nil {
 					receipts = append(receipts, d)
 				}

@@ -192,3 +192,25 @@ func TestHeldLocksDrawNoReceipt(t *testing.T) {
 		t.Fatalf("%d receipts for one Update", receipts)
 	}
 }
+
+func TestAGatewayGetsNoReceiptsByNamingAnothersSession(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	var hello wire.Hello
+	carrier := w.AddGateway()
+	w.Tap(func(p *sim.Packet) {
+		if f, ok := p.Message.(*wire.Frame); ok && p.From == carrier {
+			hello.Session = f.Session
+		}
+	})
+	w.Run(time.Second)
+	c, spy := updater(t, w), w.AddGateway()
+	w.Run(100 * time.Millisecond)
+	spy.Send(0, w.Leader(0), &hello)
+	spy.Send(0, w.Leader(0), &wire.MACs{Receipts: true})
+	w.Drop(sim.From(spy))
+	w.Run(10 * time.Millisecond)
+	bulks := w.Hold(sim.To(spy), sim.Is[*wire.Bulk])
+	if u := c.Update(countUp, sim.Exclusive("a")); !u.AwaitEnd(soon) || !u.Offered || len(bulks.Held) > 0 {
+		t.Fatalf("the other gateway got %d bulks, and the call ended with %v (offered: %v)", len(bulks.Held), u.Err, u.Offered)
+	}
+}
