@@ -25,14 +25,15 @@ func proposerOf(l wire.Leader) int {
 }
 
 // orProposer returns the election's choice of a leader, which may be nil, unless the witnesses should do without one.
-// Those that are up take turns to propose. Coordinators keep every other epoch, since only they can serve clients.
+// Those that are up take turns to propose, but not one that has missed this epoch, since it may hear nobody.
+// Coordinators keep every other epoch, since only they can serve clients.
 func (w *Witness) orProposer(choice *wire.Leader) *wire.Leader {
 	s := &w.stopping
-	if s.named == nil && !w.hasStop() || choice != nil && (s.tries < triesWithLeader || proposerOf(w.epoch.leader) >= 0) {
+	if !w.handsOver() || choice != nil && (s.tries < triesWithLeader || proposerOf(w.epoch.leader) >= 0) {
 		return choice
 	}
 	for i := range w.peers {
-		if n := (int(w.promise()/2%wire.Epoch(len(w.peers))) + i) % len(w.peers); w.Hears(n) {
+		if n := (int(w.promise()/2%wire.Epoch(len(w.peers))) + i) % len(w.peers); n == w.me || w.Hears(n) && w.peers[n].Promise == w.promise() {
 			return &wire.Leader{Boot: wire.Run(n + 1)}
 		}
 	}

@@ -72,7 +72,7 @@ func (w *Witness) slow() bool {
 
 // wantsService is false while the owner's own orders keep the provider from serving.
 func (w *Witness) wantsService() bool {
-	return w.Ledger.State() == cluster.Thawed && !w.hasStop() &&
+	return w.Ledger.State() == cluster.Thawed && !w.hasOwnStop() &&
 		slices.ContainsFunc(w.File.Coordinators, func(c cluster.Node) bool { return !w.Ledger.Revoked(c.Key) })
 }
 

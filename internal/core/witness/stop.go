@@ -17,9 +17,10 @@ import (
 var errLoadedStop = errors.New("its view changes name an order, and it holds more than those")
 
 type stopping struct {
-	named *wire.Naming // what the next view change names
-	tries int          // view changes that were to bring the stop or its certificate
-	tryAt time.Duration
+	named   *wire.Naming // what the next view change names
+	namedAt time.Duration
+	tries   int // view changes that were to bring the stop or its certificate
+	tryAt   time.Duration
 
 	batch   *replica.Batch // the stop, once it has been read from the log
 	reading bool
@@ -27,20 +28,33 @@ type stopping struct {
 }
 
 // WantStop says what the witness's view changes should name. While that is not nil, it pre-votes to leave each epoch that brings no stop.
-func (w *Witness) WantStop(named *wire.Naming) { w.stopping.named = named }
+func (w *Witness) WantStop(named *wire.Naming) {
+	if w.stopping.named == nil {
+		w.stopping.namedAt = w.now
+	}
+	w.stopping.named = named
+}
 
-// hasStop reports whether the log has the set's stop.
+// hasStop reports whether the log has the set's stop, or still ends with the last set's.
 func (w *Witness) hasStop() bool { return w.Ledger.Stop() != 0 }
 
+// hasOwnStop is hasStop without the last set's stop.
+func (w *Witness) hasOwnStop() bool { return w.hasStop() && w.Ledger.Tip().Epoch.Set() == w.File.Set() }
+
+// handsOver reports whether the set is making or certifying its stop.
+func (w *Witness) handsOver() bool { return w.stopping.named != nil || w.hasOwnStop() }
+
 // wantsStop leaves the wish to witnesses in good standing, since only a majority of those can make a stop without all the others.
+// It first hears the leader once more, since one that hangs is found sooner in its old epoch than in a new one.
 func (w *Witness) wantsStop() bool {
-	return w.stopping.named != nil && w.good() && w.now >= w.stopping.tryAt && !w.hasStop() && w.Ledger.Tip().Epoch == w.promise()
+	s := &w.stopping
+	return s.named != nil && w.epoch.heard > s.namedAt && w.good() && w.now >= s.tryAt && !w.hasStop() && w.Ledger.Tip().Epoch == w.promise()
 }
 
 // nameOrder returns the order for a new view change. It spaces out the epochs that an order can cause, should they not bring its stop.
 func (w *Witness) nameOrder() *wire.Naming {
 	s := &w.stopping
-	if s.named != nil || w.hasStop() {
+	if w.handsOver() {
 		s.tryAt = w.now + 100*time.Millisecond<<min(s.tries, 6)
 		s.tries++
 	}

@@ -25,6 +25,7 @@ type rig struct {
 	witnesses, coordinators []*node
 	gateways                []*node
 	links                   []link
+	listening               map[string]string // by name, where each node listens whose address is a proxy's
 	outages                 []history.Period
 	inOutage                bool
 }
@@ -162,7 +163,7 @@ func (r *run) revive(n *node, flags ...string) {
 	n.killed, n.paused = false, false
 	r.trackQuorum()
 	if killed {
-		r.problem(n.Start(flags...))
+		r.problem(n.Start(r.withListen(n, flags)...))
 		r.say("  start %s", n.Name)
 	} else if paused {
 		n.Resume()

@@ -62,6 +62,7 @@ var scenarios = map[string]scenario{
 	"replace-witness":            {play: replaceWitness, fill: 3_000_000, changes: true},
 	"grow-witnesses":             {play: growWitnesses, fill: 3_000_000, changes: true},
 	"change-owner":               {play: changeOwner, changes: true},
+	"cut-off-in-changes":         {play: cutOffInChanges, changes: true},
 	"rolling-restart":            {play: rollingRestart},
 }
 
