@@ -40,3 +40,7 @@ With 25,000 clients at 40,000 grants a second, and two gateways on each machine,
 | each witness is restarted, 14 s apart | 380 | 1,245 to 6,815 |
 
 No call failed and no lock was lost. But the honest leader lost five epochs during the five restarts, and took the lead again each time.
+
+## With unsigned frames
+
+Locks and releases then lost their signatures, and the leader stopped sending the witnesses bundles that they have from the gateways. Does that lift the limit, and what is the next?
