@@ -11,6 +11,7 @@ import (
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
+	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -97,5 +98,80 @@ func TestAFalseReceiptIsProvedByWorkersThatReachOnlyTheirGateway(t *testing.T) {
 				t.Error(made[i].Summary)
 			}
 		}
+	}
+}
+
+// deceived is a waiter for a record that another holds.
+type deceived struct {
+	*world
+	holder *sim.Call
+	client *sim.Client
+	waiter *sim.Update
+	last   *wire.Delivery // that it has been sent
+}
+
+func newDeceived(t *testing.T) *deceived {
+	w := newWorld(t, sim.Config{})
+	d := &deceived{world: w, holder: w.hold(w.client(time.Minute), sim.Exclusive("a")), client: w.client(time.Minute)}
+	w.Tap(func(p *sim.Packet) {
+		if delivery, ok := p.Message.(*wire.Delivery); ok && p.To == d.client.Node {
+			d.last = delivery
+		}
+	})
+	d.waiter = d.client.Update(countUp, sim.Exclusive("a"))
+	w.Run(100 * ms)
+	return d
+}
+
+// tell has the leader sign a receipt for the waiter's grant, after an edit. The value in it is the record's true one.
+func (d *deceived) tell(edit func(*wire.Header, *wire.Stamp)) {
+	last, _ := wire.ParsePart(d.last.Parts[len(d.last.Parts)-1])
+	r, stamp := wire.Receipt{Header: d.last.Header}, last.Stamp
+	r.Header.Index, stamp.Seq, stamp.Prev = 1<<32, stamp.Seq+1, last.Hash
+	edit(&r.Header, &stamp)
+
+	var predecessor wire.Packed
+	before := wire.FirstEntry([]byte("a"), 1)
+	before.Pack(&predecessor)
+	grant := wire.Entry{Step: lock.Step{Kind: lock.Taken, Mode: lock.Exclusive, Ticket: 1}, Op: d.waiter.Request.Op.Number, Prev: before.Hash(), After: before.After}
+	grant.After.Grant(grant.Step, 0)
+	var writer wire.PartWriter
+	writer.Begin()
+	writer.Grant(&grant, new(grant.Hash()), &predecessor, &wire.Content{Name: []byte("a")})
+	part, hash := writer.End(&stamp)
+	r.Parts, r.Header.Root = [][]byte{part.Bytes()}, hash
+	r.Header.Signature = d.Leader(0).Member.Key.Sign(r.Header.Digest(d.File.ID))
+	d.Leader(0).Send(0, d.client.Node, &r)
+}
+
+func TestNoFunctionRunsOnAReceiptWhoseLieCouldNotBeProved(t *testing.T) {
+	t.Parallel()
+	for name, edit := range map[string]func(*wire.Header, *wire.Stamp){
+		"":                       func(*wire.Header, *wire.Stamp) {},
+		"of a later epoch":       func(h *wire.Header, _ *wire.Stamp) { h.Epoch++ },
+		"far ahead in its chain": func(_ *wire.Header, s *wire.Stamp) { s.Seq += 1000 },
+		"after another part":     func(_ *wire.Header, s *wire.Stamp) { s.Prev[0] ^= 1 },
+		"of another frame":       func(_ *wire.Header, s *wire.Stamp) { s.Digest[0] ^= 1 },
+	} {
+		d := newDeceived(t)
+		leader := d.Leader(0)
+		d.tell(edit)
+		d.Run(100 * ms)
+		if proved := d.charged(d.Witnesses[0], leader, evidence.FalseReceipt) != nil; d.waiter.Offered != (name == "") || d.waiter.Offered && !proved {
+			t.Errorf("a receipt %s: the function has run: %v, and there is a proof: %v", name, d.waiter.Offered, proved)
+		}
+	}
+}
+
+func TestAWaiterThatIsToldFalselyOfItsGrantKeepsItsPlaceThroughAnOutage(t *testing.T) {
+	t.Parallel()
+	d := newDeceived(t)
+	d.tell(func(*wire.Header, *wire.Stamp) {})
+	outage := d.Drop(func(*sim.Packet) bool { return true })
+	d.Run(session.Patience + 5*time.Second)
+	outage.Remove()
+	d.holder.Commit("1")
+	if !d.waiter.AwaitEnd(20*time.Second) || !d.waiter.Stale || d.waiter.Value(0) != "1" {
+		t.Fatalf("it found %q, and ended with %v (stale: %v)", d.waiter.Value(0), d.waiter.Err, d.waiter.Stale)
 	}
 }

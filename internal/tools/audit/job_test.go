@@ -3,6 +3,7 @@ package audit_test
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -32,6 +33,10 @@ func must[T any](v T, err error) T {
 
 // disputed archives a job that waits in its client, then for a lock, and then for its grant, in frames that it shares.
 func disputed(t *testing.T) (*scene, *exhibit.Exhibit) {
+	return disputedWith(t, lt.Commit(1, "", "own-value"))
+}
+
+func disputedWith(t *testing.T, commit wire.Op) (*scene, *exhibit.Exhibit) {
 	s := newScene(t)
 	holder, c := s.worker(2), s.client
 	s.after(100, holder.frame(lt.Acquire(1, lock.Exclusive, "acct")))
@@ -40,7 +45,7 @@ func disputed(t *testing.T) (*scene, *exhibit.Exhibit) {
 	c.hears(2)
 	s.after(7, holder.frame(lt.Commit(1, "own-value")))
 	c.hears(100)
-	s.after(1, c.frame(lt.Commit(2, "other-value"), lt.Commit(1, "", "own-value")))
+	s.after(1, c.frame(lt.Commit(2, "other-value"), commit))
 	c.hears(4)
 	s.after(1, c.frame())
 
@@ -75,6 +80,21 @@ func TestAnExhibitShowsAJobsTimesAndNoValue(t *testing.T) {
 		if bytes.Contains(encoded, []byte(secret)) {
 			t.Errorf("it shows %s", secret)
 		}
+	}
+}
+
+func TestAnExhibitShowsAnEarlyCommitLikeAnyOther(t *testing.T) {
+	id, acct := wire.Content{Name: []byte(wire.OncePrefix + "pay-7")}, wire.Content{Name: []byte("acct"), HasValue: true, Value: []byte("own-value")}
+	early := lt.Commit(1, "", "own-value")
+	early.Verb, early.Hash = wire.CommitIf, wire.Basis{}.Add(new(id.Hash()), 0).Add(new(acct.Hash()), 1).Hash()
+	steps := func(s *scene, made *exhibit.Exhibit) (steps []string) {
+		for _, step := range must(exhibit.Check(s.File, codec.Append(nil, made))).Attempts[0].Steps {
+			steps = append(steps, fmt.Sprint(step.Kind, *step.ReplyMS))
+		}
+		return steps
+	}
+	if got, want := steps(disputedWith(t, early)), steps(disputed(t)); !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
 	}
 }
 
