@@ -1,6 +1,6 @@
 # A burst of large writes takes nodes past their memory
 
-**Found by** an independent test of the record of a loaded cluster. **Narrowed, and still open.** The last release has it too, but less: 460 to 482 MiB in the same case.
+**Found by** an independent test of the record of a loaded cluster. **Fixed by [one budget](../memory-budget.md).** This is the first attempt, which only narrowed it. The last release has it too, but less: 460 to 482 MiB in the same case.
 
 **How it showed.** Every node had 400 MiB, and the shard was 72% full. With no fault, 300 clients each made two `Apply`s of 1 MiB that only overwrote.
 All three witnesses went from 230 MiB to between 640 and 915 MiB together, where a control group would kill them. The same calls from 4 clients peaked at 339 MiB.

@@ -1,4 +1,6 @@
-# overload-drops-live-sessions (narrowed, still open)
+# overload-drops-live-sessions
+
+**Fixed by [freeing the replies and keeping the session](../memory-budget.md#unread-replies).** This is the first attempt, which only narrowed it.
 
 **Found** by an independent test of the record of a loaded cluster, with no fault.
 

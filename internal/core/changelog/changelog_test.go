@@ -53,9 +53,11 @@ func (w *witness) DropChanges() error {
 	return nil
 }
 
+const maxUnsaved = 32 << 20
+
 func start() *witness {
 	w := new(witness)
-	w.Server = &Server{Log: New(w, 1, 1<<10)}
+	w.Server = &Server{Log: New(w, 1, 1<<10, maxUnsaved)}
 	w.Begin(new(feed.Batch))
 	w.Attach(w, w, func(wire.Message) {})
 	return w

@@ -16,8 +16,6 @@ import (
 const (
 	// All of a witness's shards together keep about this much in memory. It covers the time that word of a first reader takes to reach each witness.
 	inMemory = 8 << 20
-	// If the disk falls this far behind, pages are lost, and readers get them from another witness.
-	maxUnsaved = 32 << 20
 	// A batch that changes more is left out, since the store could not hold its page.
 	maxBatch = 192 << 20
 )
@@ -34,6 +32,8 @@ type Log struct {
 	store             core.ChangeStore
 	env               core.Env // nil while the witness loads, when the Log may block
 	perPage, inMemory int
+	// If the disk falls this far behind, pages are lost, and readers get them from another witness.
+	maxUnsaved int
 
 	certified feed.Mark
 	open      feed.Open
@@ -50,8 +50,8 @@ type Log struct {
 }
 
 // New returns the Log of one of so many shards. PerPage is the usual size of a page. It blocks.
-func New(store core.ChangeStore, shards, perPage int) *Log {
-	g := &Log{store: store, perPage: perPage, inMemory: inMemory / core.ChangesPerPage * perPage / shards}
+func New(store core.ChangeStore, shards, perPage, maxUnsaved int) *Log {
+	g := &Log{store: store, perPage: perPage, maxUnsaved: maxUnsaved, inMemory: inMemory / core.ChangesPerPage * perPage / shards}
 	if store.ChangesSaved() > 0 {
 		g.asked, g.marked, g.wanted = true, true, core.ChangesKept
 	}
@@ -142,7 +142,7 @@ func (g *Log) want() {
 }
 
 func (g *Log) queue(p page) {
-	if p.last > 0 && size(g.unsaved) < maxUnsaved {
+	if p.last > 0 && size(g.unsaved) < g.maxUnsaved {
 		g.unsaved, g.wanted = append(g.unsaved, p), g.wanted-len(p.bytes)
 		g.save()
 	}

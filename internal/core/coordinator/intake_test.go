@@ -6,12 +6,13 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/core/replica"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 func TestRenewalsAndReleasesPassABacklogOfRequests(t *testing.T) {
-	c := &Coordinator{term: new(term), witnesses: make([]witness, 3)}
+	c := &Coordinator{Replica: &replica.Replica{Config: replica.Config{Budget: core.Ample}}, term: new(term), witnesses: make([]witness, 3)}
 	c.intake.drop()
 	number := uint64(1)
 	send := func(link int, ops ...wire.Op) *wire.Frame {

@@ -20,3 +20,12 @@ func (c *Coordinator) takeRoom() (notices []wire.RoomNotice) {
 	}
 	return notices
 }
+
+// Sated implements core.Sater.
+func (c *Coordinator) Sated() bool { return int64(c.intake.bytes) > c.Budget.Frames/2 }
+
+// lacksRoom reports whether a client's frame must be dropped. Long ones that were admitted before the coordinator
+// was sated have the room in which they arrived, so they are never dropped and take no room from renewals.
+func (c *Coordinator) lacksRoom() bool {
+	return int64(c.intake.bytes) > c.Budget.Frames+c.Budget.Arriving+2*wire.MaxClientMessage
+}

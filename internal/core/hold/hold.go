@@ -76,7 +76,7 @@ type Rule struct {
 func New(file *cluster.File, shard uint16, n int, w Witness) *Rule {
 	return &Rule{
 		witness: w, file: file, shard: shard, me: n,
-		relays: relays{sessions: map[wire.SessionID][]*session{}, byLink: map[int]*session{}, keys: map[sig.PublicKey]*key{}, forgers: map[sig.PublicKey]bool{}},
+		relays: relays{Room: int(core.Ample.Frames), sessions: map[wire.SessionID][]*session{}, byLink: map[int]*session{}, keys: map[sig.PublicKey]*key{}, forgers: map[sig.PublicKey]bool{}},
 		offers: offers{share: wire.OfferBytes / len(file.Shards[shard].Witnesses)},
 	}
 }

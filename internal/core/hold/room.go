@@ -1,29 +1,28 @@
 package hold
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
+
+	"github.com/lockledger/lockledger/internal/base/sig"
 )
 
 // This file bounds the memory of relays. Many processes share a key, so one that fills the key's room must
 // lose its own relays, and not keep the others' out.
 
-const (
-	maxKeyBytes = 64 << 20
-	maxBytes    = 256 << 20
-	// A key has this much even beyond maxBytes, or a few others could keep all its relays out.
-	reserve = 4 << 20
-)
-
 func (r *relays) charge(k *key, bytes int) { k.kept, r.kept = k.kept+bytes, r.kept+bytes }
 
-// makeRoom halves the relays of a key that has too many, which spreads the cost of the search. Open offers
+// makeRoom halves the relays of the key that has the most, which spreads the cost of the search. Open offers
 // stay. Those go first that protect no write, and then those of the links that keep the most.
-func (r *Rule) makeRoom(k *key) {
-	if k.kept <= reserve || k.kept <= maxKeyBytes && r.kept <= maxBytes {
+func (r *Rule) makeRoom() {
+	if r.kept <= r.Room {
 		return
 	}
+	k := r.keys[slices.MaxFunc(slices.Collect(maps.Keys(r.keys)), func(a, b sig.PublicKey) int {
+		return cmp.Or(cmp.Compare(r.keys[a].kept, r.keys[b].kept), bytes.Compare(a[:], b[:]))
+	})]
 	goal, kept := k.kept/2, map[*session]int{}
 	for s := range k.sessions {
 		for _, o := range s.frames {

@@ -198,7 +198,7 @@ func (l *Ledger) overflows(s *session) bool {
 }
 
 // dropUnread is dropSilent for all keys together: the dead may keep only a quarter of the pool.
-// But one with a lease may be alive behind a backlog, and would lose its locks. It is left to expire, as long as a quarter
+// But one with a lease would lose its locks if a reply has not reached it. It is left to expire, as long as a quarter
 // of the pool will be free once its key's other sessions have read their replies. That is more than any key must leave.
 // Other keys' replies are not left out, since a busy one would take that quarter for good.
 func (l *Ledger) dropUnread() {
@@ -222,8 +222,7 @@ func (l *Ledger) dropUnread() {
 		}
 		silent -= s.unread
 		if s.lease() == 0 || l.usage.requests-passing[s.quota] > 3*most {
-			l.touch(s)
-			s.drop()
+			l.freeUnread(s)
 		}
 	}
 }

@@ -3,14 +3,12 @@
 package ledger_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -57,8 +55,9 @@ func TestHoldersWhoseFramesWaitKeepTheirSessions(t *testing.T) {
 	if n := lost(40, 5); n > 0 {
 		t.Errorf("%d holders are dropped though they leave a third of the pool", n)
 	}
-	n := lost(55, 5)
-	knownbug.Shows(t, "overload-drops-live-sessions", n > 0, fmt.Sprintf("%d holders with a lease of a minute are dropped, since their frames waited 5 s", n))
+	if n := lost(55, 5); n > 0 {
+		t.Errorf("%d holders with a lease of a minute are dropped, since their frames waited 5 s", n)
+	}
 }
 
 func TestDeadHoldersRepliesShutNobodyOutAndGoWithTheirLeases(t *testing.T) {

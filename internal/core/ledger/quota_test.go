@@ -68,8 +68,8 @@ func TestSessionsOfOneKeyShareALimitOnUnreadBytes(t *testing.T) {
 	if loaded, err = load(l.File, 0, save(t, l.Ledger)); err != nil {
 		t.Fatal(err)
 	}
-	if fit := loaded.Fit(&frames[gone[0].Short()-1]); fit != ledger.Never {
-		t.Errorf("a dropped session's frame is %v after loading", fit)
+	if fit := loaded.Fit(&frames[gone[0].Short()-1]); fit != ledger.Stamped {
+		t.Errorf("the frame of a session whose parts were freed is %v after loading", fit)
 	}
 	if r, _ := loaded.Record([]byte(names[0])); r.After.Holders != 16 {
 		t.Errorf("%d holders: a drop has ended locks within their lease", r.After.Holders)

@@ -183,7 +183,6 @@ func TestAReaderCannotLockAOnceID(t *testing.T) {
 	}
 }
 
-// Records may count for half of a node's memory and the allowance for three eighths, which leaves them a quarter more.
 func TestLongValuesTakeAtMostAQuarterMoreThanTheyCountFor(t *testing.T) {
 	for _, size := range []int{6913, 32<<10 + 1} { // the worst of the small and of the large sizes
 		l := lt.New(t, cluster.Generate(1, 3, 1, 1))

@@ -159,6 +159,9 @@ func (c *Core) Disconnected(p core.Peer) {
 // screening is the Core of a coordinator.
 type screening struct{ *Core }
 
+// Sated implements core.Sater.
+func (s screening) Sated() bool { return s.coordinator != nil && s.coordinator.Sated() }
+
 // Screen implements core.Screener.
 func (s screening) Screen(frames []wire.Frame) []bool {
 	return verify.OuterFrames(s.screenBy.Load(), s.cfg.Shard, frames)

@@ -16,6 +16,7 @@ import (
 // Load reads the newest checkpoint and replays the log after it, as far as Config.LeaveLog lets it. It blocks.
 func Load(cfg Config) (*Replica, error) {
 	r := &Replica{Config: cfg, File: cfg.Member.File}
+	r.Budget = cmp.Or(r.Budget, core.Ample)
 	r.CheckpointAfter, r.LogPerReply = cmp.Or(r.CheckpointAfter, 32<<20), cmp.Or(r.LogPerReply, 512<<10)
 	if err := r.loadCheckpoint(); err != nil {
 		return nil, fmt.Errorf("checkpoint: %w", err)

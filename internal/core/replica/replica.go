@@ -17,7 +17,7 @@ type Config struct {
 	Shard  uint16
 	Store  core.Store
 	// CheckpointAfter is the least log, in bytes, between two checkpoints. Zero means 32 MiB.
-	// One that is being written may keep four times as much in memory.
+	// One that is being written may keep four times as much in memory, if the Budget has that.
 	CheckpointAfter int64
 	// LogPerReply is the usual size of a witness's answer to a Fetch. Zero means 512 KiB.
 	LogPerReply int
@@ -29,6 +29,8 @@ type Config struct {
 	Crew ledger.Crew
 	// Recorder is told what the ledger's certified batches have changed, and may be nil.
 	Recorder ledger.Recorder
+	// Budget is the node's. Zero means core.Ample.
+	Budget core.Budget
 	// Gauge is told the ledger's footprint in a witness's turn, and must not block. Nil means that there is no limit.
 	Gauge func(footprint int64) core.Fill
 }

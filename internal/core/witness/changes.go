@@ -12,7 +12,7 @@ import (
 
 // NewChangelog returns the Recorder that a witness's replica must have. It makes pages of twice the size of a reply of log, so that simulated runs turn many.
 func NewChangelog(cfg replica.Config) *changelog.Log {
-	return changelog.New(cfg.Store, len(cfg.Member.File.Shards), cmp.Or(2*cfg.LogPerReply, core.ChangesPerPage))
+	return changelog.New(cfg.Store, len(cfg.Member.File.Shards), cmp.Or(2*cfg.LogPerReply, core.ChangesPerPage), int(cmp.Or(cfg.Budget, core.Ample).Changes))
 }
 
 func (v view) Worked() uint64 { return v.w.Ledger.Worked() }

@@ -47,7 +47,7 @@ func (w *Witness) receiveProposed(from int, m *wire.Proposed) {
 
 func (w *Witness) hasRoomFor(index uint64) bool {
 	r := &w.round
-	return r.pending[index] == nil && r.bytes < maxPendingBytes && index > w.base() && index <= w.base()+maxAhead
+	return r.pending[index] == nil && r.bytes < w.batchRoom() && index > w.base() && index <= w.base()+maxAhead
 }
 
 func (w *Witness) receiveNewView(b *pending) {
@@ -105,7 +105,7 @@ func (w *Witness) keep(b *pending) {
 			b.Parsed = body
 		}
 		w.rule.Brought(body.Frames)
-		if told && w.signatures.fits(&b.Batch) {
+		if told && w.signatures.fits(&b.Batch, w.batchRoom()) {
 			b.listed = w.checkLater(b.Batch, &evidence.BadProposal{Proposed: *b.proposed})
 		} else if told {
 			untold = body.Frames // which slows the leader down to the pace of the checks
@@ -149,7 +149,7 @@ func (w *Witness) receiveCompletion(from int, m *wire.Completion) {
 			w.giveHeader(b, h, p)
 			r.owed = append(r.owed, b)
 		}
-	case b != nil && b.came == 0 && b.proposed.Proposal.Fits(h) && r.bytes < 2*maxPendingBytes:
+	case b != nil && b.came == 0 && b.proposed.Proposal.Fits(h) && r.bytes < 2*w.batchRoom():
 		w.giveHeader(b, h, p)
 		b.grants, b.size, r.bytes = m.Grants, b.size+wire.Size(m), r.bytes+wire.Size(m)
 		w.complete(b)

@@ -70,3 +70,6 @@ func (w *Witness) judgeRoom() (own wire.Room) {
 	}
 	return own
 }
+
+// batchRoom is the bytes of batches that may wait for their replay. As many may wait for the check of their signatures.
+func (w *Witness) batchRoom() int { return int(w.Budget.Batches / 2) }

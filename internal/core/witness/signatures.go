@@ -27,7 +27,6 @@ const (
 	maxTurns  = 3
 	// Batches that do not fit are checked in the round. So many frames take a quarter of a second.
 	maxUncheckedFrames = 16 << 10
-	maxUncheckedBytes  = 64 << 20
 	// The log grows no further than this past an unchecked batch, so a restart knows where to look.
 	uncheckedSpan = 1024
 	batchesPerJob = 64
@@ -58,8 +57,8 @@ func (u *unchecked) checkedBy(s *wire.Status) bool {
 	return stored && !slices.Contains(s.Unchecked, u.Index)
 }
 
-func (s *signatures) fits(b *replica.Batch) bool {
-	return s.frames+wire.CountSigned(b.Parsed.Frames) <= maxUncheckedFrames && s.bytes+len(b.Body) <= maxUncheckedBytes
+func (s *signatures) fits(b *replica.Batch, room int) bool {
+	return s.frames+wire.CountSigned(b.Parsed.Frames) <= maxUncheckedFrames && s.bytes+len(b.Body) <= room
 }
 
 // holdsBack reports whether the batch at index must wait for an earlier one's check.
@@ -138,7 +137,7 @@ func (w *Witness) inherit(b *replica.Batch) bool {
 	source, _ := w.Source()
 	s, p := &w.signatures, &w.peers[source.N]
 	checked := b.Position.Rank(p.Tip) <= 0 && !slices.Contains(p.Unchecked, b.Position.Index)
-	if s.holdsBack(b.Position.Index) || !checked && s.frames > 0 && !s.fits(b) {
+	if s.holdsBack(b.Position.Index) || !checked && s.frames > 0 && !s.fits(b, w.batchRoom()) {
 		return false
 	}
 	if !checked {

@@ -25,7 +25,7 @@ func TestTheGaugeAddsUpShardsAndTakesTheTighterLimit(t *testing.T) {
 		}
 		n.gauge(n.shards[0], 3)
 		c.want.Data, c.want.Limit = 7, c.want.Limit*mib
-		c.want.Allowance = max(c.memory-64, c.memory/4) * mib * 3 / 16 // whatever the disk
+		c.want.Allowance = max(c.memory-64, c.memory/4) * mib / 8 // whatever the disk
 		if got := n.gauge(n.shards[1], 4); got != c.want {
 			t.Errorf("got %+v, want %+v", got, c.want)
 		}

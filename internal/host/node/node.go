@@ -158,6 +158,7 @@ func run(ctx context.Context, dir string, o Options, load loader) error {
 	sh := shell.New(member, n.log)
 	if sh.Reached = n.metrics.reached; !o.Guest {
 		sh.Memory = func() (used, limit int64) { return neededMemory(), n.memory.Load() }
+		sh.KeepTo(n.budget(), len(n.shards))
 	}
 	defer sh.Close()
 	for _, s := range n.shards {

@@ -14,18 +14,24 @@ const unsentPieces = 2 * core.PieceBytes
 
 // bulkQueue is guarded by its link's mutex.
 type bulkQueue struct {
-	waiting []wire.Message
+	waiting []bulkMessage
 	bytes   int  // of those
 	leaving bool // one has left that list, and its last piece has not gone
 	// Only whoever writes touches these.
 	encoded []byte
 	gone    int
+	charged charge
+}
+
+type bulkMessage struct {
+	wire.Message
+	charged charge
 }
 
 func (q *bulkQueue) busy() bool { return q.leaving || len(q.waiting) > 0 }
 
-func (q *bulkQueue) add(m wire.Message, size int) {
-	q.waiting, q.bytes = append(q.waiting, m), q.bytes+size
+func (q *bulkQueue) add(m wire.Message, size int, charged charge) {
+	q.waiting, q.bytes = append(q.waiting, bulkMessage{m, charged}), q.bytes+size
 }
 
 // next takes the oldest message. It returns nil if there is none, or if the last still has pieces to go.
@@ -37,8 +43,8 @@ func (q *bulkQueue) next() wire.Message {
 		return nil
 	}
 	m := q.waiting[0]
-	q.waiting[0], q.waiting, q.bytes = nil, q.waiting[1:], q.bytes-wire.Size(m)
-	return m
+	q.waiting[0], q.waiting, q.bytes, q.charged = bulkMessage{}, q.waiting[1:], q.bytes-wire.Size(m.Message), m.charged
+	return m.Message
 }
 
 // writePiece sends the bulk queue's next piece, if it has one. M is what next has returned.
@@ -57,6 +63,8 @@ func (k *link) writePiece(m wire.Message) (err error) {
 			return err
 		}
 	}
-	q.gone, err = c.sendPiece(q.encoded, q.gone)
+	if q.gone, err = c.sendPiece(q.encoded, q.gone); q.gone == len(q.encoded) {
+		k.uncount(q.charged)
+	}
 	return err
 }

@@ -3,6 +3,7 @@ package shell
 import (
 	"errors"
 
+	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -11,7 +12,7 @@ import (
 // A lot takes about this many bytes from one client's socket.
 const clientLot = 8 << 10
 
-var errUnpaid = errors.New("a large message must wait for memory")
+var errUnpaid = errors.New("a long message must wait for memory")
 
 // letter is a message on its way from a link to the core.
 type letter struct {
@@ -31,10 +32,12 @@ func (k *link) gather(lot []letter, budget int, wait bool) ([]letter, error) {
 		if err != nil {
 			return lot, err
 		}
-		next := letter{from: k, size: b.size, paid: b.paid}
-		if b.size > bulkBytes && b.paid == nil && k.peer.Role.IsClient() && k.loop.shell.paces() {
-			return lot, errUnpaid
+		if b.size > core.LongMessage && k.peer.Role.IsClient() {
+			if err := k.pay(b); err != nil {
+				return lot, err
+			}
 		}
+		next := letter{from: k, size: b.size, paid: b.paid}
 		if next.message, err = c.readBody(); err != nil {
 			return lot, err
 		}
@@ -45,6 +48,25 @@ func (k *link) gather(lot []letter, budget int, wait bool) ([]letter, error) {
 			c.socket.hear()
 		}
 	}
+}
+
+var relayTag = wire.Append(nil, new(wire.Relay))[0]
+
+// pay finds room for a client's long message. A relay that finds none is skipped: it is only a copy, which the
+// client repeats if it must, and behind it may be the plea that keeps a lease. Any other message has to wait.
+func (k *link) pay(b *body) error {
+	if b.paid == nil && !b.skipped {
+		tag, err := k.conn.readTag(b)
+		if err != nil {
+			return err
+		}
+		if b.paid = k.loop.shell.arrivals.try(k, b.size); b.paid == nil && tag != relayTag {
+			return errUnpaid
+		}
+		b.skipped = b.paid == nil
+	}
+	k.noteBytes()
+	return nil
 }
 
 // read serves the link on the caller's goroutine until it ends, or with untilIdle, until no message is under way.
@@ -63,7 +85,7 @@ func (k *link) read(untilIdle bool) {
 		switch k.loop.bring(lot); {
 		case errors.Is(err, errUnpaid):
 			b := c.receiving.into
-			b.paid = s.bulk.await(k.ctx, s.Memory, k.peer.Key, b.size)
+			b.paid = s.arrivals.await(k, b.size)
 		case !errors.Is(err, errDry):
 			k.cancel(err)
 		case untilIdle && !c.receiving.midway() && !c.socket.spent():

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -33,9 +34,10 @@ type receiving struct {
 
 // body is a message that has begun.
 type body struct {
-	bytes []byte // the message will keep these
-	size  int
-	// paid, if set, gives back the memory that the message has waited for.
+	bytes      []byte // the message will keep these
+	size, have int
+	skipped    bool // its bytes are thrown away
+	// paid, if set, gives back the memory that the message has been given.
 	paid func()
 }
 
@@ -85,28 +87,57 @@ func (c *Conn) readPrefix() (*body, error) {
 	case r.bulk.size != 0 && r.bulk.size != size:
 		return nil, errStrayPiece
 	default:
-		r.into, r.until = &r.bulk, min(len(r.bulk.bytes)+core.PieceBytes, size)
+		r.into, r.until = &r.bulk, min(r.bulk.have+core.PieceBytes, size)
 	}
 	r.into.size = size
 	return r.into, nil
 }
 
-// readBody reads what follows a prefix. It returns no message after a piece that is not the last.
+// readBody reads what follows a prefix. It returns no message after a piece that is not the last, or for one that is skipped.
 func (c *Conn) readBody() (m wire.Message, err error) {
 	r, b := &c.receiving, c.receiving.into
-	for len(b.bytes) < r.until {
-		have := len(b.bytes)
-		if have == cap(b.bytes) {
-			b.bytes = append(make([]byte, 0, min(b.size, max(c.maxIn/firstFraction, growth*have))), b.bytes...)
-		}
-		n, err := c.tls.Read(b.bytes[have:min(cap(b.bytes), r.until)])
-		if b.bytes = b.bytes[:have+n]; err != nil {
-			return nil, err
-		}
+	if err := c.readUntil(b, r.until); err != nil {
+		return nil, err
 	}
-	if r.into = nil; len(b.bytes) == b.size {
-		m, err = wire.Decode(b.bytes)
+	if r.into = nil; b.have == b.size {
+		if !b.skipped {
+			m, err = wire.Decode(b.bytes)
+		}
 		*b = body{}
 	}
 	return m, err
+}
+
+// readUntil reads until a message has so many bytes.
+func (c *Conn) readUntil(b *body, until int) error {
+	if b.skipped {
+		n, err := io.CopyN(io.Discard, c.tls, int64(until-b.have))
+		b.have += int(n)
+		return err
+	}
+	for b.have < until {
+		if b.have == cap(b.bytes) && b.have > 1 && b.paid != nil {
+			b.grow(b.size)
+		} else if b.have == cap(b.bytes) {
+			b.grow(min(b.size, max(c.maxIn/firstFraction, growth*b.have)))
+		}
+		n, err := c.tls.Read(b.bytes[b.have:min(cap(b.bytes), until)])
+		if b.bytes, b.have = b.bytes[:b.have+n], b.have+n; err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *body) grow(room int) { b.bytes = append(make([]byte, 0, room), b.bytes...) }
+
+// readTag returns the first byte of a message that is not empty, and takes no memory for the rest.
+func (c *Conn) readTag(b *body) (byte, error) {
+	if b.bytes == nil {
+		b.grow(1)
+	}
+	if err := c.readUntil(b, 1); err != nil {
+		return 0, err
+	}
+	return b.bytes[0], nil
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 var errClosed = errors.New("the shell is closed")
@@ -24,7 +25,7 @@ type Shell struct {
 	Lease time.Duration
 	// Gateways, if set before Run, has the address of each core.Gateway.
 	Gateways []string
-	// Memory, if set before Listen, keeps clients' links within it, and paces their large messages to a witness.
+	// Memory, if set before Listen, keeps clients' links within it.
 	Memory Memory
 
 	member *cluster.Member
@@ -39,8 +40,9 @@ type Shell struct {
 	dials      dialOutcomes
 	// Warnings of other releases have a limit of their own, so that no stranger's connections hide them.
 	quiet, quietOnReleases quietUntil
-	bulk                   bulk
 	badCertificate         atomic.Pointer[func(error)]
+	arrivals               arrivals
+	unsent                 [unsentKinds]unsent
 
 	mu    sync.Mutex // also orders Run and Listen against Close
 	loops map[uint16]*Loop
@@ -53,11 +55,20 @@ func New(member *cluster.Member, log *slog.Logger) *Shell {
 	}
 	s := &Shell{member: member, log: log, failed: make(chan error, 1), jobs: make(chan func()), loops: make(map[uint16]*Loop)}
 	s.dials.otherRelease = map[uint16]map[int]error{}
+	s.arrivals.parties = map[party]map[*longMessage]bool{}
+	s.unsent[replies].byLink, s.unsent[pages].byLink = map[*link]owed{}, map[*link]owed{}
+	s.KeepTo(core.Ample, 1)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	if member.Renewals != nil && member.Renewals.Load != nil {
 		s.goroutines.Go(s.watchCertificate)
 	}
 	return s
+}
+
+// KeepTo bounds clients' messages, in both directions, by the budget of a node with so many shards. It must come before Listen.
+func (s *Shell) KeepTo(b core.Budget, shards int) {
+	s.arrivals.room, s.unsent[pages].room = b.Arriving, b.Pages
+	s.unsent[replies].room = max(b.Allowance*int64(shards), wire.MaxMessage)
 }
 
 // Run starts the core of one shard. It calls newCore before it returns, as the

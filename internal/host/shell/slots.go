@@ -20,9 +20,6 @@ const (
 	perLink = 12 << 10
 	// Links may have the memory divided by this whatever else fills it, so that a full node can still be relieved.
 	linksShare = 8
-	// They never have more than this beyond that share, or twice the share, since records may later take all of theirs.
-	// It is about what a node's budget sets aside for an idle process and that process does not use.
-	linksBeyondShare = 24 << 20
 	// New links are refused beyond the collector's limit. Idle ones stay, since to a witness a holder's looks idle.
 	refusePercent = 90
 )
@@ -89,7 +86,7 @@ func (s *slots) lacksMemory() bool {
 	}
 	used, limit := s.memory()
 	links, share := int64(s.used)*perLink, limit/linksShare
-	return links >= share+min(share, linksBeyondShare) || links > share && used >= limit/100*refusePercent
+	return links >= core.NewBudget(limit, 1).Links || links > share && used >= limit/100*refusePercent
 }
 
 // makeWay closes a link of the largest key, if that is greedy beside this one. It is

@@ -86,6 +86,8 @@ const (
 	ApplyWithoutWindow Feature = 3
 	// DeletedRecordsLapse forgets a deleted record after the retention, and starts new records above every forgotten version.
 	DeletedRecordsLapse Feature = 3
+	// RepliesGiveWay frees a silent session's unread replies when room is short. Before it, the session was dropped with them.
+	RepliesGiveWay Feature = 3
 
 	// CosignedStarts skips a first frame that its signer has not signed too. A session's signer then
 	// counts from its first frame on, whatever its short id is.

@@ -1,9 +1,10 @@
 # Every node has 400 MiB, and the shard is 72% full. With no fault, 300 clients each make two Applys of 1 MiB at once, which only overwrite.
-# The leader passes its memory, where a control group would kill it. If they are short of processor time, so do the witnesses together.
+# No node may pass its memory, where a control group would kill it.
 # With CONTROL=1, 4 clients make the same 600 calls at once.
 #
 # Symptom: ^WRONG: .* with 400 MiB takes? more
 # Seconds: 45
+# Fixed: yes
 . "$KNOWN/lib/lib.sh"
 export GOMAXPROCS=2
 WRAP="env GOMEMLIMIT=400MiB" cluster 3
