@@ -204,14 +204,16 @@ func TestAnAcquireThatIsCancelledIsNeverBusy(t *testing.T) {
 	hold(t, regular(t, w, 0), names[1:])
 	answers := w.Hold(sim.To(c.Node), inShard(1), sim.Is[*wire.Delivery])
 	call := c.Acquire(sim.Exclusive(names[1]), sim.Exclusive(onEachShard(w, "later")[0])) // so that Release runs in the pin's turn
-	w.Run(15 * time.Millisecond)
+	if w.Run(50 * time.Millisecond); len(answers.Held) == 0 {
+		t.Fatal("the try has no answer")
+	}
 	call.Release()
 	c.Do(1, func() {
 		for _, p := range answers.Held {
 			c.Session(1).Receive(core.Coordinator(p.From.Index), p.Message)
 		}
 	})
-	if answers.Release(); !call.AwaitEnd(time.Second) {
+	if answers.Remove(); !call.AwaitEnd(time.Second) {
 		t.Errorf("it ends with %v", call.Err)
 	}
 }
