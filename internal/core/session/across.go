@@ -49,6 +49,9 @@ type across struct {
 
 func (r *Request) isPin() bool { return r.Op.Verb == wire.Pin || r.Op.Verb == wire.TryPin }
 
+// trails reports whether a request's end is a pin's write, for which neither its caller nor any other is known to wait.
+func (r *Request) trails() bool { return r.isPin() && r.closing == wire.Commit && !r.awaited }
+
 // asked returns the writes with which the worker has let the request end, if it has.
 func (r *Request) asked() ([]wire.Write, bool) {
 	if r.Job != nil {
