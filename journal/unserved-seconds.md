@@ -25,8 +25,14 @@ Each rule was taken out in turn, and the simulator's cases run without it.
 | A statement lists whom its witness heard, and the majority must all have heard each other. | With three witnesses that each hear only the next, each thinks that it has a majority. 9 seconds are charged in place of 0. |
 | A second is settled 400 ms after its end, and service just before it counts. | Two of six random runs state a second falsely. A witness believes in a dead peer for that long. |
 | A pause or a step of the clock strikes out the open seconds. | Clocks that jump an hour in an outage of 10 s give 3,609 seconds. |
+| A witness whose disk or checks take 250 ms is not fit. | Slow disks at all witnesses give 12 seconds in place of 0. |
+| Nor is one that stays behind its peers. | A needed witness that cannot catch up gives 10. |
+| A witness states nothing for 2 seconds after it was unfit. | Links that return late give 1. |
 
-A witness must also have a working disk, keep up with its peers, and have been fit for 2 seconds. The first cases passed without any one of those three, since the rules covered for each other. Each now has a case of its own.
+The first cases passed without any one of the last three rules, so each got a case of its own.
+
+Fifteen more seeds then showed witnesses vouching for seconds in which most had been cut apart for about 350 ms. That is too short for a peer to count as down, so a witness now also notes each silence of 250 ms as it ends.
+One seed seemed to show a certified second charged as unserved. Its only batch opened an epoch while reads waited, and answered none. There the test's idea of service was too coarse.
 
 The first plan had a witness judge whether its peers were slow, as it does before it blames a leader. But a peer's tip is always a little stale, so a leader that made empty batches would have kept that excuse alive for ever.
 With the list of whom it heard, each witness need only judge itself.

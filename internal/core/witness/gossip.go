@@ -42,6 +42,7 @@ func (w *Witness) receiveStatus(n int, s *wire.Status) {
 	if s.Nonce != p.Nonce || s.Challenge != p.Challenge {
 		w.gossipAt = 0
 	}
+	w.noteHeard(n)
 	p.Status, p.heard = *s, w.now
 	if s.Standing == wire.Good {
 		p.progress = wire.Progress{Promise: s.Promise, Tip: s.Tip}

@@ -23,6 +23,7 @@ type diarist struct {
 	*diary.Diary
 	// These have yet to be noted.
 	served    bool
+	missed    uint16 // the peers that have ended a silence
 	convicted []*evidence.Verdict
 	// The foremost peer had stored this batch at chasedAt.
 	chased   wire.Position
@@ -34,6 +35,13 @@ func (w *Witness) noteServed(b *pending) {
 	w.diary.served = w.diary.served || b.result != nil && len(b.result.Frames) > 0 || !w.rule.Neglected()
 }
 
+// noteHeard comes before a peer's status is taken. It finds the silences that were too short for the peer to count as down.
+func (w *Witness) noteHeard(n int) {
+	if w.now-w.peers[n].heard > diary.Slow {
+		w.diary.missed |= 1 << n
+	}
+}
+
 // noteService runs at the pace of gossip.
 func (w *Witness) noteService() {
 	d := &w.diary
@@ -42,7 +50,7 @@ func (w *Witness) noteService() {
 	}
 	m, foremost := diary.Moment{Heard: 1 << w.me, Served: d.served, Leader: service.NoLeader}, w.disk.tip
 	for n := range w.peers {
-		if p := &w.peers[n]; w.up(p) && p.Standing == wire.Good {
+		if p := &w.peers[n]; w.up(p) && p.Standing == wire.Good && d.missed&(1<<n) == 0 {
 			if m.Heard |= 1 << n; p.Tip.Rank(foremost) > 0 {
 				foremost = p.Tip
 			}
@@ -53,7 +61,7 @@ func (w *Witness) noteService() {
 	}
 	m.Fit = w.keepsUpWith(foremost) && w.good() && bits.OnesCount16(m.Heard) >= w.shard.Quorum() && !w.slow() && w.wantsService()
 	d.Note(m)
-	d.served, d.convicted = false, nil
+	d.served, d.missed, d.convicted = false, 0, nil
 }
 
 // keepsUpWith reports whether the witness has saved all that its peers had a moment ago.

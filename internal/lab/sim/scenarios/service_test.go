@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -235,7 +236,7 @@ func TestEachStatedSecondIsTrue(t *testing.T) {
 			rng := rand.New(rand.NewPCG(*seed, n))
 			w, c := serving(t, sim.Config{Witnesses: 3 + 2*int(n%2), Latency: time.Duration(1+3*n) * time.Millisecond})
 			second := func() int64 { return w.Witnesses[0].Wall() / 1e9 }
-			away := map[*sim.Node]bool{}
+			away, waiting := map[*sim.Node]bool{}, map[*sim.Call]time.Duration{}
 			served, witnessesDown, kept := map[int64]bool{}, map[int64]bool{}, service.Collection{}
 			strike := func(nodes []*sim.Node, lasts time.Duration) {
 				for _, node := range slices.DeleteFunc(slices.Clone(nodes), func(n *sim.Node) bool { return away[n] }) {
@@ -262,7 +263,13 @@ func TestEachStatedSecondIsTrue(t *testing.T) {
 				case k == 1:
 					strike(w.Witnesses[rng.IntN(len(w.Witnesses)):], lasts/2)
 				case k < 20:
-					c.Get("kept")
+					call := c.Get("kept")
+					waiting[call], call.Changed = w.Now(), func() {
+						if call.Ended {
+							delete(waiting, call)
+							served[second()] = served[second()] || call.Err == nil
+						}
+					}
 				case k == 20:
 					w.Statements(kept)
 				}
@@ -272,7 +279,9 @@ func TestEachStatedSecondIsTrue(t *testing.T) {
 				}
 				w.Until(50*time.Millisecond, func() bool {
 					if w.Certified(0) != before {
-						before, served[second()] = w.Certified(0), true
+						// A batch that leaves an old read waiting may serve nobody.
+						neglects := slices.ContainsFunc(slices.Collect(maps.Values(waiting)), func(since time.Duration) bool { return w.Now()-since > time.Second })
+						before, served[second()] = w.Certified(0), served[second()] || !neglects
 					}
 					return false
 				})
@@ -280,8 +289,8 @@ func TestEachStatedSecondIsTrue(t *testing.T) {
 			w.Statements(kept)
 			r := service.Judge(w.File, kept.Sorted())
 			for at := range served {
-				if r.Unserved().Count(service.Range{From: at, To: at + 1}) > 0 {
-					t.Errorf("second %d had a certificate, and is called unserved", at)
+				if served[at] && r.Unserved().Count(service.Range{From: at, To: at + 1}) > 0 {
+					t.Errorf("second %d was served, and is called unserved", at)
 				}
 			}
 			for at := range witnessesDown {
