@@ -44,3 +44,17 @@ No call failed and no lock was lost. But the honest leader lost five epochs duri
 ## With unsigned frames
 
 Locks and releases then lost their signatures, and the leader stopped sending the witnesses bundles that they have from the gateways. Does that lift the limit, and what is the next?
+
+These are all the runs of "Ask what limits crowds once the leader leaves bundles out", in order, on one new cluster. One load's machine was slow throughout, and gives the worst figures at 20,000 and 60,000.
+
+| load | offered | served | p50 | p99 | the leader's cores | its bytes a grant |
+|---|---|---|---|---|---|---|
+| 25,000 through 8 gateways | 20,000 | all | 20 to 58 | 82 to 231 | 2.0 | 2,050 |
+| | 60,000 | all | 26 to 111 | 53 to 442 | 2.5 | 1,750 |
+| | 120,000 | 78,000 | 1,916 to 3,112 | 3,276 to 8,323 | 2.6 | 1,100 |
+| 2,000 through 8 gateways | 120,000 | about all | 67 to 104 | 131 to 2,654 | 2.3 | 730 |
+| | 300,000 | 210,000 | 1,146 to 6,488 | 2,981 to 16,252 | 2.7 | 480 |
+| 25,000 again, with the same keys | 70,000 to 100,000 | about 53,000 | seconds | seconds | 2.4 | 1,000 |
+
+The link no longer limits, and the latency below the peak fell to a quarter. **But the peak hardly moved.** The replay's thread had been close behind: it takes about 5 µs for each frame of a crowd, much of it waiting for memory.
+In the last run a fifth of the replay went on the keys' quotas, which cost nothing visible in the first. No call failed, but 250,000 of that run's jobs never started.
