@@ -33,11 +33,14 @@ func (r *Rule) noteSound(frames []wire.Frame) {
 }
 
 // inspect checks the frames in the oldest bundle that the leader is slow to take, beside the witness. Nearly all are stamped before that.
+// It spares those that a batch has brought, or a witness that is behind would fall further behind.
 func (r *Rule) inspect(now time.Duration) {
 	if r.inspecting || len(r.open) == 0 || now-r.open[0].first < resendAfter {
 		return
 	}
-	i := slices.IndexFunc(r.open, func(o *relay) bool { return o.open && !o.stampable() && now-o.first >= resendAfter })
+	i := slices.IndexFunc(r.open, func(o *relay) bool {
+		return o.open && !o.stampable() && o.Number > o.session.brought && now-o.first >= resendAfter
+	})
 	if i < 0 {
 		return
 	}

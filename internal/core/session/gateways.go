@@ -131,7 +131,8 @@ func (s *Session) doubtAt() time.Duration {
 	case s.awaitsLeader() || r.carrier == nil && !r.direct && s.busy():
 		return s.now
 	case len(s.frames) > 0:
-		return max(s.frames[0].at, r.movedAt) + doubtAfter
+		// A round that is no slower than the last few casts no doubt on the gateway, and a crowd's questions would slow the next.
+		return max(s.frames[0].at, r.movedAt) + max(doubtAfter, min(2*slices.Min(s.outbox.crowd.rounds[:]), s.renewEvery()))
 	}
 	return s.never()
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // The nodes take about 30 frames a second from the gateway, so a round of the crowd lasts longer than the holder's lease.
@@ -37,5 +38,26 @@ func TestAHolderOutlastsACrowdThatOverloadsItsGateway(t *testing.T) {
 	w.Run(2 * w.worker.Lease)
 	if !w.held.Valid() {
 		t.Error("a holder's renewal has waited behind the crowd's reads until its lock was lost")
+	}
+}
+
+// Each question brings two answers and a certificate to check, which costs more than the frame that was slow.
+func TestAWorkerWhoseRoundsAreAllSlowDoesNotAskItsGatewaysAboutEach(t *testing.T) {
+	w := startCarried(t, 2)
+	w.Drop(sim.From(w.Gateways...), sim.To(w.Servers()...), func(p *sim.Packet) bool {
+		w.After(200*time.Millisecond, func() { w.Deliver(p) })
+		return true
+	})
+	w.write(2 * time.Second)
+	hellos, frames := 0, 0
+	w.Tap(func(p *sim.Packet) {
+		if p.From == w.worker.Node && sim.Is[*wire.Hello](p) {
+			hellos++
+		} else if p.From == w.worker.Node && sim.Is[*wire.Frame](p) {
+			frames++
+		}
+	})
+	if w.write(5 * time.Second); hellos > 0 {
+		t.Errorf("it has asked %d times for %d frames", hellos, frames)
 	}
 }
