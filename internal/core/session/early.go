@@ -25,9 +25,16 @@ type EarlyWatcher interface {
 
 // Early is what a session keeps about a request's offer. It is in the watcher, so that other requests are no larger for it.
 type Early struct {
-	wanting *int     // the session's count of requests that want a receipt, while this one does
+	wanting *wanting // nil unless the request is among those
+	places  []place  // of the claims that are known to have queued
 	offer   []Record // a claim has a Ticket once a receipt has shown its grant
 	basis   sig.Hash // of the offer that has been made
+}
+
+// wanting is about a session's requests that want a receipt.
+type wanting struct {
+	count  int
+	places map[place]waiter
 }
 
 func (r *Request) early() *Early { return r.earlyWatcher().Early() }
@@ -36,7 +43,7 @@ func (r *Request) early() *Early { return r.earlyWatcher().Early() }
 func (s *Session) wantReceipt(r *Request) {
 	if e := r.early(); e.offer == nil && !r.finished {
 		e.wanting, e.offer = &s.wanting, make([]Record, len(r.Op.Claims))
-		s.wanting++
+		s.wanting.count++
 	}
 }
 
@@ -45,31 +52,43 @@ func (r *Request) wantsReceipt() bool { return r.Op.Early && r.early().wanting !
 func (r *Request) stopWanting() {
 	if r.wantsReceipt() {
 		e := r.early()
-		*e.wanting--
+		for _, at := range e.places {
+			delete(e.wanting.places, at)
+		}
+		e.wanting.count--
 		e.wanting = nil
 	}
 }
 
 // runEarly is given the parts of a receipt that continues the session's chain, and offers each request that they complete.
 func (s *Session) runEarly(parts []*wire.Part) {
-	if s.Stalled() {
-		return // a commit that went into an outage would have an unknown outcome
-	}
 	var shown []*Request
 	for _, p := range parts {
 		for i := range p.Entries {
 			it := &p.Entries[i]
-			if !it.Kind.Grants() || it.Kind.Passes() {
+			if it.Kind.Passes() {
 				continue
 			}
-			if r := s.requests.Get(it.Op); r != nil && r.wantsReceipt() && r.claims(it) {
-				r.early().offer[it.Claim] = Record{Ticket: it.Ticket, Version: it.After.Version, Value: grantedValue(it)}
+			switch r := s.requests.Get(it.Op); {
+			case r == nil || !r.wantsReceipt() || !r.claims(it):
+			case it.Kind.Grants():
+				r.early().offer[it.Claim] = Record{Ticket: it.Ticket, Version: it.After.Version, Value: valueOf(&it.Content)}
 				r.awaited, shown = r.awaited || hasWaiters(it), append(shown, r)
+			case it.Kind.Draws():
+				s.noteQueued(r, it)
 			}
 		}
 	}
-	for _, r := range shown {
-		if e := r.early(); r.wantsReceipt() && r.closing == 0 && r.completeOffer() {
+	s.offer(shown)
+}
+
+// offer makes an offer to each of the requests that has been sent, and has a value for every claim.
+func (s *Session) offer(requests []*Request) {
+	if s.Stalled() {
+		return // a commit that went into an outage would have an unknown outcome
+	}
+	for _, r := range requests {
+		if e := r.early(); r.wantsReceipt() && r.framed && r.closing == 0 && r.completeOffer() {
 			r.stopWanting()
 			r.offered, e.basis = true, r.basisOf(e.offer)
 			r.earlyWatcher().Offered(e.offer)
@@ -131,7 +150,9 @@ func (s *Session) CommitEarly(r *Request, writes []wire.Write) {
 		r.earlyWatcher().Stale()
 	default:
 		r.guessed = true
+		next := s.passOn(r, writes)
 		s.Commit(r, writes)
+		s.offer(next)
 	}
 }
 

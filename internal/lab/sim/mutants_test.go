@@ -50,7 +50,7 @@ var mutants = []mutant{
 	{"take a refusal for an early commit's success", "core/session/early.go", "answer != wire.Stale && r.Records[0].Ticket != 0", "answer != wire.Stale"},
 	{"keep the lock of a stale commit whose caller has gone", "core/session/early.go", "\t\ts.Release(r)\n", ""},
 	{"invite early commits in an outage", "core/coordinator/early.go", "<= 2*t.slow()", ">= 0"},
-	{"ask for receipts without an Update", "core/session/outbox.go", "s.wanting > 0", "true"},
+	{"ask for receipts without an Update", "core/session/outbox.go", "s.wanting.count > 0", "true"},
 	{keyed + "give up a place for a stale commit", "core/session/early.go", "\t\ts.tell(r)\n", "s.fail(r, ErrLost)\n"},
 	{keyed + "run on a receipt that shows a spent id", "core/session/early.go", "rec.Version > 0", "false"},
 	{keyed + "run on a receipt that continues nothing", "core/session/delivery.go", " && s.lastReceiptFollows()", ""},

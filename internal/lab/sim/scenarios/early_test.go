@@ -39,11 +39,11 @@ func distance(w *sim.World, trip time.Duration) {
 	})
 }
 
-// handOffs has 48 writers on 16 clients count up one record, and returns how many times a second they do.
-func handOffs(t *testing.T, w *sim.World) int {
+// handOffs has so many writers on each of so many clients count up one record, and returns how many times a second they do.
+func handOffs(t *testing.T, w *sim.World, n, each int) int {
 	const span = 250 * time.Millisecond
 	var clients []*sim.Client
-	for range 16 {
+	for range n {
 		clients = append(clients, updater(t, w))
 	}
 	found := map[string]bool{}
@@ -54,14 +54,14 @@ func handOffs(t *testing.T, w *sim.World) int {
 			if !u.Ended {
 				return
 			}
-			if u.Err != nil || found[u.Value(0)] {
-				w.Failf("a writer found %q, and ended with %v", u.Value(0), u.Err)
+			if u.Err != nil || u.Stale || found[u.Value(0)] {
+				w.Failf("a writer found %q, and ended with %v (stale: %v)", u.Value(0), u.Err, u.Stale)
 			}
 			found[u.Value(0)] = true
 			post(c)
 		}
 	}
-	for _, c := range slices.Repeat(clients, 3) {
+	for _, c := range slices.Repeat(clients, each) {
 		post(c)
 	}
 	w.Run(span)
@@ -76,7 +76,7 @@ func TestAHotRecordChangesHandsWithoutWaitingForFarWitnesses(t *testing.T) {
 		t.Run(trip.String(), func(t *testing.T) {
 			w := newWorld(t, sim.Config{Latency: 400 * time.Microsecond, CheckpointAfter: 1 << 30})
 			distance(w, trip)
-			rate := handOffs(t, w)
+			rate := handOffs(t, w, 24, 1)
 			if t.Log(rate, "hand-offs a second"); rate < 450 {
 				t.Errorf("only %d hand-offs a second", rate)
 			}
@@ -91,8 +91,17 @@ func TestAHotRecordChangesHandsEarlyThroughGateways(t *testing.T) {
 	w.AddGateway()
 	w.Run(2 * time.Second)
 	w.Drop(sim.To(w.Servers()...), func(p *sim.Packet) bool { return p.From.Member.Credential.Role == cluster.Worker })
-	rate := handOffs(t, w)
+	rate := handOffs(t, w, 24, 1)
 	if t.Log(rate, "hand-offs a second"); rate < 250 {
+		t.Errorf("only %d hand-offs a second", rate)
+	}
+}
+
+func TestAClientPassesARecordAmongItsOwnCalls(t *testing.T) {
+	w := newWorld(t, sim.Config{Latency: 400 * time.Microsecond, CheckpointAfter: 1 << 30})
+	distance(w, 10*time.Millisecond)
+	rate := handOffs(t, w, 2, 100)
+	if t.Log(rate, "hand-offs a second"); rate < 5000 {
 		t.Errorf("only %d hand-offs a second", rate)
 	}
 }
