@@ -48,6 +48,7 @@ Five witnesses and two coordinators ran four shards as real processes, with eigh
 | replies over 200 ms | all counted alike | 44, and 19 listed apart |
 
 The file had 3,945 bytes. A second run, through two gateways, also gave 30 seconds.
+Two hangs of 6 s, before and after a witness was replaced, gave 4 seconds each. In 38 s of overload on a busy host, with transfers waiting 15 s, the witnesses vouched for every second and called none unserved.
 
 All 30 were listed under the second coordinator, although each had led two shards. It died a moment later than the first, and the witnesses had called on it in between.
 That is true as it stands, but it shows how little the name means. When nobody serves, every coordinator has failed, and the manual says so.
