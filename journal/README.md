@@ -113,6 +113,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 ## Watching and auditing
 
 - [Who holds a lock: names, labels and times](labels.md)
+- [Permissions: prefixes, an expiry and renewals](permissions.md)
 - [When `status` and `locks` misled](honest-status.md)
 - [Looking at a busy witness](looking-at-a-busy-witness.md)
 - [A dashboard that is current, and says who blocks whom](dashboard.md)

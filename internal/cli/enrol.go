@@ -21,7 +21,7 @@ func init() {
 			"A new coordinator changes the cluster file, which every member then needs; `members change` adds one without that.\n\n" +
 			"With --read or --write, the client can neither see nor lock any other record. A Once id counts as a name to write.\n\n" +
 			"For a client that is already enrolled, it renews the certificate, and keeps the name, the prefixes and the term unless you give others. " +
-			"A running client takes the new one up within a second. " +
+			"A running client takes the new one up by itself. " +
 			"For a node that the cluster file already lists, it makes the certificate again.",
 		example: `lockledger enrol --owner owner --role worker --name settlement --key $KEY --out public/worker-1
 lockledger enrol --owner owner --role worker --name bank-7 --key $KEY --out public/bank-7 \

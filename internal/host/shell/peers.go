@@ -106,6 +106,9 @@ func (l *Loop) dial(k *link, to target, pause time.Duration) {
 	if k.ctx.Err() == nil {
 		l.shell.dials.note(l.shard, to.peer, err)
 	}
+	if errors.Is(err, ErrDenied) {
+		_ = l.shell.member.Refresh() // the next dial may have a better certificate
+	}
 	if errors.Is(err, ErrVersion) {
 		l.shell.warn(&l.shell.quietOnReleases, "refused by another release", "error", err)
 	}

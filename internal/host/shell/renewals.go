@@ -4,10 +4,25 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
 
-// The certificate is read this often. A watch on the file would miss a network disk's changes, and a swap of the links above it.
-const rereadCertificate = time.Second
+// The certificate is polled, since a watch on the file would miss a network disk's changes, and a swap of the links above it.
+const (
+	rereadCertificate = time.Second
+	// One that nothing is about to end is read seldom, or that would be a twentieth of what a crowd's clients do.
+	rereadLasting = 30 * time.Second
+)
+
+// rereadAfter need not hurry for wider prefixes, since a client looks for those itself before it refuses a call.
+func (s *Shell) rereadAfter() time.Duration {
+	m := s.member
+	if m.Rights().Expires() != 0 || m.Credential.Role == cluster.Gateway || len(m.Newest().File.Issuers) > 0 {
+		return rereadCertificate
+	}
+	return rereadLasting
+}
 
 // OnBadCertificate has report told when the profile gets a certificate that the member cannot take up. Otherwise that is logged.
 func (s *Shell) OnBadCertificate(report func(error)) { s.badCertificate.Store(&report) }
@@ -17,14 +32,12 @@ const BadCertificate = "lockledger: cannot take up the profile's new certificate
 
 // watchCertificate gives each core a turn once a client has a renewed certificate, so that even an idle session takes it up in time.
 func (s *Shell) watchCertificate() {
-	tick := time.NewTicker(rereadCertificate)
-	defer tick.Stop()
 	known, failures := s.member.Renewed(), 0
 	for {
 		select {
 		case <-s.ctx.Done():
 			return
-		case <-tick.C:
+		case <-time.After(s.rereadAfter()):
 		}
 		if err := s.member.Refresh(); err == nil {
 			failures = 0

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"sync"
 	"time"
+
+	"github.com/lockledger/lockledger/internal/core/session"
 )
 
 const (
@@ -27,6 +29,9 @@ type answer[T any] struct {
 	// LeftOut says which shards Value lacks, and why.
 	LeftOut error
 }
+
+// Denied reports whether the profile's prefixes or expiry are why there is no answer.
+func (a answer[T]) Denied() bool { return errors.Is(a.Err, session.ErrDenied) }
 
 // partial is the error of a fetch whose value is good, but lacks some shards.
 type partial struct{ error }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/core/access"
 	"github.com/lockledger/lockledger/internal/core/witness"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -140,6 +141,8 @@ func (s *Shard) problem() string {
 		return s.Witnesses[differs].Error
 	case unlisted >= 0:
 		return fmt.Sprintf("%s leads, and this profile's cluster.json does not list it. Get the current file from the owner", s.Witnesses[unlisted].Leader)
+	case denied >= 0 && all-len(down) < s.Quorum && strings.HasPrefix(s.Witnesses[denied].Error, access.NotAllowed):
+		return "the witnesses refuse this profile: " + s.Witnesses[denied].Error
 	case denied >= 0 && all-len(down) < s.Quorum:
 		return fmt.Sprintf("the witnesses refuse this profile (%s). Ask the owner to enrol a new key", s.Witnesses[denied].Error)
 	case len(down) == all:
