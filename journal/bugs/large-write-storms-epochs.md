@@ -1,4 +1,4 @@
-# One large write over a leader's thin link stopped the shard (open on very thin links)
+# One large write over a leader's thin link stopped the shard
 
 Found by an independent test of slow links. The first release has it too.
 
@@ -23,6 +23,6 @@ Naming only the open frame halved the rate at which a far leader takes a queue o
 
 **Cost.** Three new messages between servers. A large frame waits a millisecond or more for each of f+1 copies, and a round trip more if only witnesses have it. A witness keeps up to 16 MiB of such frames.
 
-**Still open.** An offered frame has a second, and one more for each MiB. A link on which its few copies need longer cannot be told from a leader that withholds it.
+**What that left.** An offered frame has a second, and one more for each MiB. A link on which its few copies need longer cannot be told from a leader that withholds it.
 At 8 Mbit/s the write often costs 2 failovers. At 4 it mostly costs 2 to 6, but up to 21, and the shard serves again after 6 to 33 s. At first there were 49 and no end, since each new leader fetched the frame again. So a coordinator now keeps its last two beyond its term.
-`TestALargeWriteOnVeryThinLinksStopsNoShard` demands that end, and marks the failover as expected to fail.
+The leader now [gets more time while a copy is seen to travel](../thin-links.md), and `TestALargeWriteOnVeryThinLinksStopsNoShard` allows no failover and no record.

@@ -1,4 +1,4 @@
-# A witness that was lost beside a large write stopped all grants for a second (narrowed, still open)
+# A witness that was lost beside a large write stopped all grants for a second
 
 Found by an independent test of large frames. The [fix for large writes on thin links](large-write-storms-epochs.md) brought it.
 
@@ -11,7 +11,7 @@ While f+1 witnesses have been heard within 50 ms, only those count as having the
 
 **Test.** `TestAWitnessThatIsLostDuringItsCopyKeepsALargeFrameFromNoOther`. The gap is 47 ms with three witnesses or five, and was over a second.
 
-**Still open.** If a witness that already has the frame is lost, another must get a copy while the batches are held. That can pass the promised 50 ms, which `TestLosingAWitnessThatHasALargeFrameCostsOnlyTheCopies` marks as expected to fail.
+**What that left.** If a witness that already has the frame is lost, another must get a copy while the batches are held. That can pass the promised 50 ms, which `TestLosingAWitnessThatHasALargeFrameCostsOnlyTheCopies` marked as expected to fail.
 Batches must be held from the offer on, or a leader could hold the write, so no gap can be shorter than the copies that are still needed. The first release has such gaps too:
 
 | longest read, with 1 MiB on links of 200 Mbit/s | first release | now |
@@ -24,3 +24,5 @@ A client also waits up to 4 s for its own copy to a lost witness. That delays it
 
 **Two queues on a link do not help.** In the test the leader's fetch takes 40 ms, and the copy to the third witness 40 more. A holder could send that copy beside the fetch, which would halve the gap.
 No design removes the other half: a write that f+1 witnesses have taken up must be in the log before any later request is answered, and that takes f+1 living copies.
+
+**Mended** in that way. A witness that holds batches for a large frame [names it to its peers](../thin-links.md), which fetch it beside the leader. The gap in the test fell from 83 ms to under the 50 that it allows.

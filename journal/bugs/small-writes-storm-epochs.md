@@ -1,4 +1,4 @@
-# Small writes that fill the leader's link depose one honest leader after another (open)
+# Small writes that fill the leader's link depose one honest leader after another
 
 Found by an independent test of evidence. The first release has it too, and loses about twice as many epochs. It is a wider trigger of [the bug with large writes](large-write-storms-epochs.md).
 
@@ -29,7 +29,7 @@ With a floor of 4 KiB, real processes lost 12 to 15 in three runs, against 9 to 
 
 **Partly mended.** [Frames now go by name on full links](../names.md). The load above then needs 12 Mbit/s, and at 10 the storm remains.
 
-**Test.** `TestSmallWritesThatOverloadOneSharedLineCostNoEpoch` is expected to fail, and demands that nobody is convicted. `TestSmallWritesThatFillTheLinksCostNoEpoch` now passes.
-
 **Two queues on each link do not help either,** since the queue here is one that many links share. In that test, clients' own copies put 450 KB a second on a line of 300, and offers, votes and statuses 150 more.
-A cure would have clients send no more than the witnesses can take up, on the witnesses' word, so that no leader could feign it. We did not build that.
+A cure would have clients send no more than the witnesses can take up, on the witnesses' word, so that no leader could feign it.
+
+**Mended** by [just that](../thin-links.md). `TestSmallWritesThatOverloadOneSharedLineCostNoEpoch` is a plain test, and now also allows no record.

@@ -1,149 +1,99 @@
 package coordinator
 
 import (
-	"cmp"
 	"math/bits"
 	"slices"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// This file copies large frames to the witnesses, in pieces. Batches pass between those, and each shows how fast its link is now.
-// So the copies go to the witnesses that will have them soonest, and none waits for one that is thin or lost.
+// This file gives large frames to the witnesses. Copies take the links' bulk queues, so batches pass them.
+// A link has one copy at a time, and a witness that is thin or lost is therefore given no more.
 
 const (
-	// A link's turns double from the first size to the second, while they take less than turnTime.
-	leastTurn, mostTurn = 16 << 10, 1 << 20
-	turnTime            = 10 * time.Millisecond
-	// A turn ends after this long, since other messages may keep its link full.
-	longestTurn = time.Second
-	// A copy that needs no longer than this is finished even if f+1 others will do, since one of those may yet be lost.
-	quickCopy = 100 * time.Millisecond
-	// A link that has rested for so many times its last turn may have changed.
-	staleAfter = 8
 	// Witnesses are given no more than this ahead of the batches, unless they have offered it.
 	maxSpread = 8 << 20
+	// The leader remembers so many of the frames that a witness says it keeps.
+	maxKept = 32
 )
 
-// link is what the turns have shown of the way to a witness.
+// link is the way to a witness.
 type link struct {
-	busy     bool // the last turn has yet to leave
-	size     int  // of that turn
-	at, took time.Duration
-	perMiB   time.Duration
-	room     int // what is left of the turn that is being made
+	leaving *arrival      // the last copy, until it has left
+	since   time.Duration // when that was sent
+	kept    []sig.Hash    // oldest first
 }
 
-// look counts only time in which the link was seen to be full, so the leader's own pause makes none seem thin.
-func (l *link) look(now time.Duration, backlogged bool) {
-	if l.busy = backlogged && now-l.at < longestTurn; backlogged {
-		l.took = min(now-l.at, longestTurn)
+// copying is the state of one frame's copies.
+type copying struct {
+	began, took time.Duration // the latter is of the first copy that left, or zero
+}
+
+// receiveKept notes that a witness has a large frame. The leader may have yet to get it, or may have sent its batch to others already.
+func (c *Coordinator) receiveKept(n int, m *wire.Kept) {
+	t := c.term
+	if t == nil {
+		return
 	}
-	if pace := l.took * (1 << 20) / time.Duration(max(l.size, leastTurn)); pace > l.perMiB || !backlogged {
-		l.perMiB = pace
+	l := &t.spread.links[n]
+	l.kept, t.spread.at = append(l.kept[max(len(l.kept)+1-maxKept, 0):], m.Digest), 0
+	for _, f := range t.flight {
+		if i := slices.IndexFunc(f.gaps, func(g gap) bool { return g.Digest() == m.Digest }); i >= 0 && f.gaps[i].witnesses>>n&1 == 0 {
+			f.gaps[i].witnesses |= 1 << n
+			c.sendAgain(n, f)
+		}
 	}
 }
 
-func (l *link) stale(now time.Duration) bool {
-	return now-l.at > max(quietAfter, staleAfter*l.took)
-}
-
-func (l *link) nextTurn(now time.Duration) int {
-	switch {
-	case l.busy:
-		return 0
-	case l.stale(now):
-		return leastTurn
-	}
-	return max(leastTurn, min(2*l.size, mostTurn, int(turnTime<<20/max(l.perMiB, 1))))
-}
-
-// needs is how long a witness's copy of a frame will still take.
-func (s *spread) needs(a *arrival, n int) time.Duration {
-	l, left := &s.links[n], len(a.Ops)-a.sent[n]
-	if l.busy {
-		left += l.size
-	}
-	return l.perMiB * time.Duration(left) >> 20
-}
-
-func (s *spread) quick(a *arrival, n int) bool { return a.sent[n] > 0 && s.needs(a, n) <= quickCopy }
-
-// lookAtLinks notes the turns that have left, and the copies that those have completed.
+// lookAtLinks notes which witnesses have which frames. A copy counts once it has left, since its batch will follow on the same link.
 func (c *Coordinator) lookAtLinks() {
 	for n := range c.witnesses {
 		l := &c.term.spread.links[n]
-		if !l.busy || c.now-l.at < core.BacklogEvery {
-			continue
-		}
-		if l.look(c.now, c.env.Backlogged(core.Witness(n))); l.busy {
-			continue
-		}
-		for _, a := range c.intake.gated {
-			if a.sent != nil && a.sent[n] == len(a.Ops) {
+		for _, digest := range l.kept {
+			if a := c.intake.byDigest[digest]; a != nil {
 				a.kept |= 1 << n
 			}
 		}
+		a := l.leaving
+		if a == nil || a.kept>>n&1 == 0 && (c.now-l.since < core.BacklogEvery || c.env.Backlogged(core.Witness(n))) {
+			continue
+		}
+		if a.kept, l.leaving = a.kept|1<<n, nil; a.took == 0 {
+			a.took = c.now - l.since
+		}
 	}
 }
 
-// give has each free link take a turn with the frames that too few witnesses have.
-func (c *Coordinator) give(frames []*arrival, up uint16) {
+// give starts the copies that a frame needs to reach f+1 of some witnesses. The signers of the last certificate come first.
+// A copy that takes twice as long as the frame's first is not waited for.
+func (c *Coordinator) give(a *arrival, up uint16) {
 	s, in := &c.term.spread, &c.intake
-	for n := range s.links {
-		s.links[n].room = s.links[n].nextTurn(c.now)
+	if a.began == 0 && !a.offered && in.spread >= maxSpread {
+		return
 	}
-	for _, a := range frames {
-		if a.sent == nil {
-			if !a.offered && in.spread >= maxSpread {
-				continue
+	lack, need := up&^a.kept, c.shard.Quorum()-bits.OnesCount16(a.kept&up)
+	for n, l := range s.links {
+		if l.leaving == a && lack>>n&1 == 1 && (a.took == 0 || c.now-l.since <= 2*a.took+core.UsualJitter) {
+			need--
+		}
+	}
+	for _, among := range []uint16{lack & s.fastest, lack} {
+		for n := range s.links {
+			if l := &s.links[n]; need > 0 && among>>n&1 == 1 && l.leaving == nil {
+				if a.began == 0 {
+					a.began, in.spread = c.now, in.spread+a.Size()
+				}
+				l.leaving, l.since, need = a, c.now, need-1
+				c.env.Send(core.Witness(n), &wire.Copies{Frames: []wire.Frame{*a.Frame}})
 			}
-			a.sent, in.spread = make([]int, len(s.links)), in.spread+a.Size()
-		}
-		lack, need := s.soonest(a, up&^a.kept), c.shard.Quorum()-bits.OnesCount16(a.kept&up)
-		for i, n := range lack {
-			if l := &s.links[n]; i < need || s.quick(a, n) || l.stale(c.now) && s.needs(a, lack[need-1]) > quickCopy {
-				l.room -= c.sendPiece(a, n, l.room)
-			}
 		}
 	}
 }
 
-// soonest orders some witnesses by when they could have a frame.
-func (s *spread) soonest(a *arrival, among uint16) (order []int) {
-	for n := range s.links {
-		if among>>n&1 == 1 {
-			order = append(order, n)
-		}
-	}
-	slices.SortStableFunc(order, func(m, n int) int {
-		return cmp.Or(cmp.Compare(s.needs(a, m), s.needs(a, n)), cmp.Compare(a.sent[n], a.sent[m]), cmp.Compare(s.fastest>>n&1, s.fastest>>m&1))
-	})
-	return order
-}
-
-// finishCopies is given a frame that f+1 have. Its batch follows the last pieces on their links.
-// A copy must be half done, since buffers can make a thin link seem quick at first.
-func (c *Coordinator) finishCopies(a *arrival, up uint16) {
-	for n := range a.sent {
-		if (up&^a.kept)>>n&1 == 1 && 2*a.sent[n] >= len(a.Ops) && c.term.spread.quick(a, n) {
-			c.sendPiece(a, n, len(a.Ops))
-			a.kept |= 1 << n
-		}
-	}
-}
-
-func (c *Coordinator) sendPiece(a *arrival, n, most int) (size int) {
-	at, l := a.sent[n], &c.term.spread.links[n]
-	if size = min(most, len(a.Ops)-at); size == 0 {
-		return 0
-	}
-	c.env.Send(core.Witness(n), &wire.Piece{Frame: a.Digest(), At: uint32(at), Of: uint32(len(a.Ops)), Bytes: a.Ops[at : at+size]})
-	if !l.busy {
-		l.busy, l.size, l.at, l.took = true, 0, c.now, 0
-	}
-	a.sent[n], l.size = at+size, l.size+size
-	return size
+// copiesLeave reports whether any link has a copy on its way out.
+func (s *spread) copiesLeave() bool {
+	return slices.ContainsFunc(s.links, func(l link) bool { return l.leaving != nil })
 }

@@ -1,27 +1,33 @@
 package coordinator
 
 import (
+	"maps"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
-	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// This file keeps copies of small frames off full links. Witnesses then offer such a frame by its name,
-// and a batch leaves it out for those that have offered it. Links with room carry every copy, which never costs a round trip.
-
-// leastGap is the size from which operations are worth leaving out of a batch.
-const leastGap = 128
+// This file takes the offers that witnesses make by name, and notices when the links to them are full.
 
 type names struct {
 	unsorted []offeredName
-	asked    map[sig.Hash]bool // of one witness each, since askedAt
-	askedAt  time.Duration
+	asked    map[sig.Hash]question // of one witness each
+	sweptAt  time.Duration
 	strains  []core.Strain // by witness
-	whole    [cluster.MaxWitnesses]whole
-	full     uint16 // the witnesses whose links were full at the last look, as bits
+	full     uint16        // the witnesses whose links were full at the last look, as bits
+}
+
+// question is one for a frame that a witness has named.
+type question struct {
+	witness int
+	at      time.Duration
+}
+
+// awaits reports whether the answer may still come.
+func (c *Coordinator) awaits(q question) bool {
+	return c.now-q.at < c.term.trips[q.witness].Round() || c.Arriving(core.Witness(q.witness))
 }
 
 type offeredName struct {
@@ -33,18 +39,19 @@ type offeredName struct {
 // One answer will do. If it is lost, the witnesses repeat the name.
 func (c *Coordinator) siftNames() {
 	ns := &c.term.names
-	if c.now-ns.askedAt > quietAfter {
-		ns.asked, ns.askedAt = nil, c.now
+	if c.now-ns.sweptAt > quietAfter {
+		maps.DeleteFunc(ns.asked, func(_ sig.Hash, q question) bool { return !c.awaits(q) })
+		ns.sweptAt = c.now
 	}
 	for _, f := range ns.unsorted {
 		if a := c.intake.byDigest[f.Digest]; a != nil && a.checked {
 			a.kept |= 1 << f.by
 			c.offer(a)
-		} else if !ns.asked[f.Digest] && c.Ledger.Stamp(f.Session).Frame < f.Number {
+		} else if _, asked := ns.asked[f.Digest]; !asked && c.Ledger.Stamp(f.Session).Frame < f.Number {
 			if ns.asked == nil {
-				ns.asked = map[sig.Hash]bool{}
+				ns.asked = map[sig.Hash]question{}
 			}
-			ns.asked[f.Digest] = true
+			ns.asked[f.Digest] = question{f.by, c.now}
 			c.env.Send(core.Witness(f.by), &wire.FetchFrame{Digest: f.Digest})
 		}
 	}
@@ -57,8 +64,8 @@ func (c *Coordinator) clogged() bool {
 	ns, free := &c.term.names, 0
 	ns.full = 0
 	for n := range c.witnesses {
-		// The pieces of a large frame leave room for batches between them.
-		backlogged := !c.term.spread.links[n].busy && c.env.Backlogged(core.Witness(n))
+		// Batches pass the copy of a large frame.
+		backlogged := c.term.spread.links[n].leaving == nil && c.env.Backlogged(core.Witness(n))
 		full := ns.strains[n].Full(c.now, backlogged, c.File.Tolerance)
 		if full {
 			ns.full |= 1 << n

@@ -12,12 +12,10 @@ import (
 )
 
 // This file keeps large frames out of the rounds. On a thin link, a copy from each witness and one back to each would
-// silence the leader for seconds. So it fetches one copy, and gives it to the witnesses in pieces while the batches go on.
+// silence the leader for seconds. So it fetches one copy, and gives it to witnesses that lack it while the batches go on.
 // Once f+1 have it, its batch names it. The other witnesses get that batch from their peers.
 
 const (
-	// A witness whose frame has stopped arriving for this long is no longer waited for.
-	stalledAfter = 500 * time.Millisecond
 	// A witness that has not been heard for this long has missed two statuses.
 	quietAfter = 50 * time.Millisecond
 	// A witness names its open frames several times in this time.
@@ -125,25 +123,27 @@ func (c *Coordinator) stepSpread() time.Duration {
 				others = append(others, a)
 			}
 		} else if a.offered || !behind[a.signer()] {
-			c.finishCopies(a, up)
 			return true
 		}
 		behind[a.signer()] = true
 		return false
 	})
-	c.give(append(offered, others...), up)
-	if slices.ContainsFunc(s.links, func(l link) bool { return l.busy }) {
+	for _, a := range append(offered, others...) {
+		c.give(a, up)
+	}
+	if s.copiesLeave() {
 		s.at = c.now + core.BacklogEvery
 	}
 	return s.at
 }
 
-// takers returns the witnesses to give large frames to, as bits. Batches may be held meanwhile, so one that has fallen quiet is passed over if f+1 have not.
+// takers returns the witnesses to give large frames to, as bits. Batches may be held meanwhile,
+// so one that has fallen quiet, or whose disk has fallen behind, is passed over if f+1 have not.
 func (c *Coordinator) takers() uint16 {
 	var up, lively uint16
 	for n := range c.witnesses {
 		if w := &c.witnesses[n]; c.up(w) && w.Standing == wire.Good {
-			if up |= 1 << n; c.now-w.heard < max(quietAfter, 3*c.every(0)) {
+			if up |= 1 << n; c.now-w.heard < max(quietAfter, 3*c.every(0)) && !c.stuck(n) {
 				lively |= 1 << n
 			}
 		}
@@ -196,81 +196,6 @@ func (c *Coordinator) bestToAsk(n int) bool {
 
 // coming reports whether a witness may be sending what it was asked for.
 func (c *Coordinator) coming(n int) bool {
-	asked, arriving := c.term.spread.named[n].asked, c.env.Arriving(core.Witness(n))
-	return asked != 0 && (c.now-asked < resendEvery || arriving != 0 && c.now-arriving < stalledAfter)
-}
-
-// kept is a frame in a batch, with the witnesses that have it.
-type kept struct {
-	*wire.Frame
-	by uint16
-}
-
-// keptOf lists a batch's large frames, its bundles, and the small frames that witnesses on full links have.
-func (c *Coordinator) keptOf(frames []wire.Frame, by map[sig.Hash]uint16) (list []kept) {
-	full := c.term.names.full
-	for i := range frames {
-		switch f := &frames[i]; {
-		case c.large(f):
-			list = append(list, kept{f, by[f.Digest()]})
-		case f.IsBundle():
-			list = append(list, kept{f, by[f.Digest()] | c.relayedTo()})
-		case full != 0 && len(f.Ops) >= leastGap:
-			list = append(list, kept{f, by[f.Digest()] & full})
-		}
-	}
-	return list
-}
-
-// firstTakers lists the witnesses to send a new batch to. If f+1 have all its large frames, it goes only to those.
-func (c *Coordinator) firstTakers(f *flight) (to []int) {
-	have := ^uint16(0)
-	for _, k := range f.kept {
-		if c.large(k.Frame) {
-			have &= k.by
-		}
-	}
-	for n := range c.witnesses {
-		if c.outOfReach(n) {
-			continue
-		}
-		if have>>n&1 == 1 || bits.OnesCount16(have) < c.shard.Quorum() {
-			to = append(to, n)
-		}
-	}
-	return to
-}
-
-// proposedTo leaves out the kept frames that a witness has.
-func (f *flight) proposedTo(n int) wire.Message {
-	var has []*wire.Frame
-	for _, k := range f.kept {
-		if k.by>>n&1 == 1 {
-			has = append(has, k.Frame)
-		}
-	}
-	if len(has) == 0 {
-		return f.proposed
-	}
-	return wire.Abridge(f.proposed, has)
-}
-
-// receiveFetchFrame sends a batch again, to a witness that has lost one of its frames or never got it.
-// It then leaves out no small frame, or each could cost a round trip.
-func (c *Coordinator) receiveFetchFrame(n int, m *wire.FetchFrame) {
-	if c.term == nil {
-		return
-	}
-	c.term.names.whole[n].lacked(c.env.Now(), c.term.pacer.Round())
-	for _, f := range c.term.flight {
-		if !slices.ContainsFunc(f.kept, func(k kept) bool { return k.Digest() == m.Digest && k.by>>n&1 == 1 }) {
-			continue
-		}
-		for i := range f.kept {
-			if k := &f.kept[i]; k.Digest() == m.Digest || !c.large(k.Frame) {
-				k.by &^= 1 << n
-			}
-		}
-		c.sendAgain(n, f)
-	}
+	asked := c.term.spread.named[n].asked
+	return asked != 0 && (c.now-asked < resendEvery || c.Arriving(core.Witness(n)))
 }

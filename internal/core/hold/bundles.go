@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -54,17 +53,3 @@ func (r *Rule) inspect(now time.Duration) {
 		}
 	})
 }
-
-// index lets a batch that leaves a bundle out find it, even before its turn to be offered.
-func (r *Rule) index(o *relay) {
-	if !o.IsBundle() {
-		return
-	}
-	if r.bundles == nil {
-		r.bundles = map[sig.Hash]*relay{}
-	}
-	r.bundles[o.Digest()] = o
-}
-
-// HasGateways reports whether any has ever relayed a bundle.
-func (r *Rule) HasGateways() bool { return r.bundles != nil }

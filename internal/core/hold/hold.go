@@ -45,8 +45,12 @@ type Witness interface {
 	Detour(m *wire.Offers)
 	// Backlogged reports whether earlier messages to the leader have yet to leave.
 	Backlogged() bool
+	// CutOff reports whether the log grows though the leader is not heard. Offers then take the detour too.
+	CutOff() bool
 	// Record signs and keeps a delay record against the leader. The offer may be nil.
 	Record(charge evidence.Charge, particulars evidence.Particulars, offer *evidence.Offer)
+	// Confirm tells a client that the log has its frames.
+	Confirm(client core.Peer, m *wire.Stamped)
 	Hangup(client core.Peer)
 	// Go is that of core.Env.
 	Go(work, done func())
@@ -76,7 +80,10 @@ type Rule struct {
 func New(file *cluster.File, shard uint16, n int, w Witness) *Rule {
 	return &Rule{
 		witness: w, file: file, shard: shard, me: n,
-		relays: relays{Room: int(core.Ample.Frames), sessions: map[wire.SessionID][]*session{}, byLink: map[int]*session{}, keys: map[sig.PublicKey]*key{}, forgers: map[sig.PublicKey]bool{}},
+		relays: relays{
+			sessions: map[wire.SessionID][]*session{}, byLink: map[int]*session{}, byPrint: map[wire.Fingerprint]*relay{},
+			keys: map[sig.PublicKey]*key{}, forgers: map[sig.PublicKey]bool{}, Room: int(core.Ample.Frames),
+		},
 		offers: offers{share: wire.OfferBytes / len(file.Shards[shard].Witnesses)},
 	}
 }

@@ -42,6 +42,8 @@ func (w *witness) Now() time.Duration                                           
 func (w *witness) Wall() int64                                                   { return w.Log.Now }
 func (w *witness) Offer(m *wire.Offers)                                          { w.offered = append(w.offered, m.Frames...) }
 func (w *witness) Record(evidence.Charge, evidence.Particulars, *evidence.Offer) { w.records++ }
+func (*witness) CutOff() bool                                                    { return false }
+func (*witness) Confirm(core.Peer, *wire.Stamped)                                {}
 func (*witness) Backlogged() bool                                                { return false }
 func (*witness) Detour(*wire.Offers)                                             {}
 func (w *witness) Go(work, done func())                                          { work(); done() }

@@ -45,11 +45,8 @@ func (r *Rule) Heard() {
 	}
 }
 
-// Frame returns a bundle, or a frame that is offered, named, or stamped and not yet settled. Otherwise it returns nil.
+// Frame returns a frame that is offered or named, or stamped and not yet settled, or nil.
 func (r *Rule) Frame(digest sig.Hash) *wire.Frame {
-	if o := r.bundles[digest]; o != nil {
-		return &o.Frame
-	}
 	for _, list := range [][]*relay{r.open, r.bulkyNext(), r.stamped} {
 		if i := slices.IndexFunc(list, func(o *relay) bool { return o.Digest() == digest }); i >= 0 {
 			return &list[i].Frame

@@ -1,23 +1,58 @@
 package hold
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // While the link to the leader is full, a small frame is offered by its name, since the leader nearly always has it from its client.
 // A leader that lacks it asks, which costs a round trip. So a link with room is never sent names.
 
-// full looks at the link to the leader.
+// Late offers with fewer bytes of operations than this fill no link.
+const leastQueue = 8 << 10
+
+// full looks at the link to the leader. One that is cut does not count, since no question could come back.
 func (r *Rule) full() bool {
-	return r.strain.Full(r.witness.Now(), r.witness.Backlogged(), r.file.Tolerance)
+	return r.strain.Full(r.witness.Now(), r.queued() || r.witness.Backlogged(), r.file.Tolerance) && !r.witness.CutOff()
+}
+
+// queued reports whether offers take twice as long as the quickest. Sockets do not show a queue in a router with deep buffers.
+func (r *Rule) queued() bool {
+	bytes := r.bytes - len(r.open)*new(relay).weight()
+	return bytes >= leastQueue && len(r.open) > 0 && r.witness.Now()-r.open[0].since > 2*cmp.Or(r.trips.Path(), Patience/16)+core.UsualJitter
+}
+
+// remind names the open offers again. Few are ever lost, and on a slow link whole copies would only make the first later still.
+func (r *Rule) remind() {
+	if r.witness.CutOff() {
+		r.Resend()
+		return
+	}
+	m := new(wire.Offers)
+	for _, o := range r.open {
+		switch {
+		case !o.open:
+		case !o.sent:
+			o.session.brought = 0 // the batch that brought it is slow to be stored, so it is sent after all
+		case r.large(o):
+			m.Frames = append(m.Frames, o.Frame) // which the witness turns into a name
+		default:
+			m.Names = append(m.Names, o.Name())
+		}
+	}
+	r.resent = r.witness.Now()
+	r.witness.Offer(m)
 }
 
 // byName reports whether a name stands for a small frame, given whether the link is full.
 // It never may for one frame of a session and not for a later one.
 func (r *Rule) byName(o *relay, full bool) bool {
-	return (full || o.ofGateway()) && !r.large(o) && o.Number > max(o.session.asked, o.session.unlinked)
+	near := r.trips.Path() != 0 && r.trips.Path() <= core.UsualJitter
+	return (full || o.ofGateway() || near && len(o.Ops) >= core.LongFrame) && !r.large(o) && o.Number > max(o.session.asked, o.session.unlinked)
 }
 
 // withNamedBefore adds to some offers the named ones that precede a whole one in its session.
@@ -37,7 +72,7 @@ func (r *Rule) withNamedBefore(offers []*relay, full bool) []*relay {
 // Asked says that the leader lacks a frame whose name it has been sent.
 func (r *Rule) Asked(digest sig.Hash) {
 	for _, o := range r.open {
-		if o.open && o.named && o.Digest() == digest {
+		if o.open && o.sent && !r.large(o) && o.Digest() == digest && (o.named || !r.witness.Backlogged()) {
 			r.spell(o)
 		}
 	}

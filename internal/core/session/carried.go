@@ -64,7 +64,7 @@ func (s *Session) moveTo(g *gateway, overdue bool) {
 	}
 	r.carrier, r.direct, r.movedAt, r.rival = g, false, s.now, nil
 	s.rename, s.partial, s.link.greeted = true, nil, true
-	if s.resend(true); overdue {
+	if s.resend(); overdue {
 		s.awaitPart()
 	} else if s.busy() {
 		s.prod()
@@ -186,7 +186,7 @@ func (s *Session) receiveSkipped(m *wire.Skipped) {
 		s.restart(errForged)
 	case m.Why == wire.Busy || m.Frame > s.frames[0].Number:
 		if s.rename = true; s.mayRepair() {
-			s.resend(true)
+			s.resend()
 		}
 	case m.Why == wire.NotOpen:
 		s.end(false, false)

@@ -94,3 +94,16 @@ func (s *Session) congested() bool {
 func (s *Session) leaving() bool {
 	return len(s.frames) > 0 && s.carried() < s.bytes && s.env.Backlogged(core.Coordinator(s.link.leader))
 }
+
+// repeat gives the leader the overdue frames again. While any witness answers, those with long values are left to its offers, since copies would fill a thin link.
+func (s *Session) repeat() {
+	if s.signAll(); !s.behindQueue() {
+		s.greetLeader()
+	}
+	alone := s.relays.answered == 0 && s.relays.overdue > 1
+	for _, f := range s.frames {
+		if f.ahead == 0 || len(f.Ops) < longValues || alone {
+			s.toLeader(f.Frame)
+		}
+	}
+}

@@ -166,7 +166,8 @@ func (s *Session) answeredEarly(r *Request, answer wire.Answer) bool {
 		return false
 	}
 	if o := &s.outbox; !r.sent {
-		o.closings = slices.DeleteFunc(o.closings, func(other *Request) bool { return other == r })
+		same := func(other *Request) bool { return other == r }
+		o.closings, o.heavy = slices.DeleteFunc(o.closings, same), slices.DeleteFunc(o.heavy, same)
 	}
 	r.closing, r.writes, r.sent, r.guessed = 0, nil, false, false
 	switch {

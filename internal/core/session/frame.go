@@ -14,6 +14,8 @@ type sentFrame struct {
 	wall     int64
 	lastOp   uint64
 	requests [2]int // by class
+	// The credit that it still takes, and all that was taken when it left.
+	values, ahead int
 }
 
 // frame signs the session's next frame and keeps it until it is certified.

@@ -208,16 +208,15 @@ func (s *Session) follow(leader int, epoch wire.Epoch) {
 func (s *Session) rejoin() {
 	s.link.linked = true
 	s.link.joins++
-	if s.resend(true); s.busy() {
+	if s.resend(); s.busy() {
 		s.toLeader(s.frame(nil))
 	}
 }
 
-// resend gives the leader the unanswered frames. A greeting has it send their answers again too.
-func (s *Session) resend(greet bool) {
-	if s.signAll(); greet {
-		s.greetLeader()
-	}
+// resend gives the leader the unanswered frames. The greeting has it send their answers again too.
+func (s *Session) resend() {
+	s.signAll()
+	s.greetLeader()
 	for _, f := range s.frames {
 		s.toLeader(f.Frame)
 	}

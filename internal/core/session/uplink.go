@@ -154,6 +154,7 @@ func (u *Uplink) Carry(now time.Duration, c *Cargo) uint64 {
 	macs := u.macs(f)
 	macs.List, macs.Urgent, u.lastWrite = append(macs.List, c.MACs...), c.Urgent, f.Number
 	macs.Receipts = c.Receipts
+	macs.Relayed = u.relaysTo(f)
 	u.toLeader(macs)
 	u.toLeader(f)
 	return f.Number

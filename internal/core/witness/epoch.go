@@ -27,8 +27,6 @@ type epoch struct {
 	preVote  *wire.Leader
 	owed     owed
 	ahead    ahead
-	// unrelayed has the batches that wait for a bundle, oldest first.
-	unrelayed []unrelayed
 	// These are for the witness that is to open an epoch with no leader.
 	viewChanges [cluster.MaxWitnesses]*wire.ViewChange
 	proposed    *wire.Proposed
@@ -76,6 +74,9 @@ func (w *Witness) epochAge() time.Duration { return w.now - w.epoch.began }
 // the witness echoes and countersigns nothing in earlier epochs.
 func (w *Witness) raise(e wire.Epoch, leader wire.Leader, why string) {
 	complaint := w.complaint()
+	if complaint == "" && w.anyRejoins() {
+		why += ", so that a restarted witness can vote again"
+	}
 	w.env.Log().Info("promised an epoch", "epoch", e, "leader", w.name(leader), "why", why, "complaint", complaint)
 	// View changes that go astray once are no fault of the leader's.
 	if complaint != "" && (complaint != fewViewChanges || w.epoch.failures > 1) {
@@ -110,13 +111,17 @@ func (w *Witness) enter(leader wire.Leader, failures int) {
 
 // preVote returns who should lead the next epoch, if this one should end (rule 2).
 func (w *Witness) preVote() *wire.Leader {
-	asked := w.asks() || w.wantsStop() || w.awaitsFirstEpoch() ||
-		w.count(func(p *peer) bool { return w.up(p) && p.Asks && p.Promise == w.promise() }) > 0
+	asked := w.anyRejoins() || w.wantsStop() || w.awaitsFirstEpoch()
 	complaint := w.complaint() != ""
 	if !w.couldOpen() || w.epochAge() < w.election.Shortest() || !asked && !complaint && !w.split() && !w.election.Misplaced() {
 		return nil
 	}
 	return w.orProposer(w.election.Choose(complaint, w.epoch.failures))
+}
+
+// anyRejoins reports whether this witness or a peer needs a new epoch to take part again.
+func (w *Witness) anyRejoins() bool {
+	return w.asks() || w.count(func(p *peer) bool { return w.up(p) && p.Asks && p.Promise == w.promise() }) > 0
 }
 
 // couldOpen reports whether the witnesses that are up could make enough view changes.

@@ -2,108 +2,116 @@ package witness
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// This file puts a batch together from frames that have come before it. It is then checked like any other.
+// This file passes large frames on, and keeps those that come ahead of their batch. A witness that holds batches for one
+// names it to its peers too, and they fetch it while the leader does. So it crosses the leader's link once, and any f+1 witnesses can take its batch.
 
 const (
 	// This is twice what an honest leader sends ahead.
 	maxAheadBytes = 16 << 20
-	// Each frame counts for at least this much, which bounds their number.
-	leastAhead = 16 << 10
+	// Each peer names at most two frames at a time.
+	maxFetched = 2 * cluster.MaxWitnesses
 )
 
-// ahead is the frames that the epoch's leader has begun to send, oldest first, and no batch has named yet.
+// ahead is the large frames that the epoch's leader or a peer has sent, and the log lacks.
 type ahead struct {
-	frames []*pieces
-	bytes  int
+	copies  []copied // oldest first
+	bytes   int
+	fetched []sig.Hash    // the last that it has asked a peer for. It asks once, since the leader makes up for a loss.
+	sentAt  time.Duration // of a copy for the leader, until it has left
 }
 
-type pieces struct {
-	digest sig.Hash
-	ops    []byte
-	size   int
+type copied struct {
+	*wire.Frame
+	fingerprint wire.Fingerprint
 }
 
-// add ignores a piece that follows a lost one. The witness then asks for the whole batch.
-func (a *ahead) add(m *wire.Piece) {
-	p := a.find(m.Frame)
-	if p == nil && m.At == 0 {
-		p = &pieces{digest: m.Frame, size: int(m.Of)}
-		for a.frames, a.bytes = append(a.frames, p), a.bytes+max(p.size, leastAhead); a.bytes > maxAheadBytes; {
-			a.remove(a.frames[0].digest)
-		}
-	}
-	if p != nil && p.size == int(m.Of) && int(m.At) <= len(p.ops) {
-		p.ops = append(p.ops, m.Bytes[min(len(p.ops)-int(m.At), len(m.Bytes)):]...)
-	}
+func (a *ahead) add(f *wire.Frame, p wire.Fingerprint) {
+	a.copies, a.bytes = append(a.copies, copied{f, p}), a.bytes+f.Size()
+	a.drop(func(*wire.Frame) bool { return a.bytes > maxAheadBytes })
 }
 
-func (a *ahead) find(digest sig.Hash) *pieces {
-	if i := slices.IndexFunc(a.frames, func(p *pieces) bool { return p.digest == digest }); i >= 0 {
-		return a.frames[i]
+func (a *ahead) find(p wire.Fingerprint) *wire.Frame {
+	if i := slices.IndexFunc(a.copies, func(c copied) bool { return c.fingerprint == p }); i >= 0 {
+		return a.copies[i].Frame
 	}
 	return nil
 }
 
-func (a *ahead) remove(digest sig.Hash) {
-	if p := a.find(digest); p != nil {
-		a.bytes -= max(p.size, leastAhead)
-		a.frames = slices.DeleteFunc(a.frames, func(other *pieces) bool { return other == p })
+func (a *ahead) drop(which func(*wire.Frame) bool) {
+	a.copies = slices.DeleteFunc(a.copies, func(c copied) bool {
+		if !which(c.Frame) {
+			return false
+		}
+		a.bytes -= c.Size()
+		return true
+	})
+}
+
+// stepLarge forgets the copies that the log has, and notices when the leader's has left.
+func (w *Witness) stepLarge() {
+	a := &w.epoch.ahead
+	a.drop(func(f *wire.Frame) bool { return w.Ledger.Stamp(f.Session).Frame >= f.Number })
+	if a.sentAt != 0 && w.now-a.sentAt > gossipEvery && !(ruled{w}).Backlogged() {
+		a.sentAt = 0
 	}
 }
 
-// receiveLarge takes the leader's messages about large frames.
-func (w *Witness) receiveLarge(from int, m wire.Message) {
-	if w.File.Coordinators[from].Key != w.epoch.leader.Key {
-		return
-	}
-	switch m := m.(type) {
-	case *wire.Piece:
-		w.epoch.ahead.add(m)
-	case *wire.FetchFrame:
-		w.rule.Heard()
-		w.rule.Asked(m.Digest)
-		if f := w.rule.Frame(m.Digest); f != nil && f.Large(len(w.peers)) && !w.env.Backlogged(core.Coordinator(from)) {
-			w.offerToLeader(&wire.Offers{Frames: []wire.Frame{*f}})
-		}
-	case *wire.Abridged:
-		if lacks := w.restore(from, m); lacks != nil && !w.awaitRelay(from, m) {
-			w.toLeader(lacks)
+// feedsLeader reports whether a large frame is still leaving any witness for the leader.
+func (w *Witness) feedsLeader() bool {
+	return w.epoch.ahead.sentAt != 0 || w.count(func(p *peer) bool { return p.Sending && p.Promise == w.promise() && w.up(p) }) > 0
+}
+
+// receiveCopies takes the frames that a proposal lacks, or one large frame.
+func (w *Witness) receiveCopies(m *wire.Copies) {
+	size := wire.Size(m) // any frame keeps the whole message in memory
+	for i := range m.Frames {
+		f := &m.Frames[i]
+		if p := f.Fingerprint(); w.fillGap(f, p, size) {
+			size = 0
+		} else if len(m.Frames) == 1 && f.Large(len(w.peers)) {
+			if w.frame(p) == nil {
+				w.epoch.ahead.add(f, p)
+			}
+			w.offerToLeader(&wire.Kept{Digest: f.Digest()})
 		}
 	}
 }
 
-// restore takes a batch, unless it lacks a frame. It then returns the question to ask.
-func (w *Witness) restore(from int, m *wire.Abridged) *wire.FetchFrame {
-	h, ahead := &m.Proposal, &w.epoch.ahead
-	// A batch of later rules would be refused, and its honest leader accused.
-	if h.Epoch != w.promise() || !w.epoch.opened || h.Rules != wire.Rules || h.Shard != w.Shard || h.Leader != w.epoch.leader.Key {
-		return nil
-	}
-	if !w.hasRoomFor(h.Index) { // or a few bytes could have megabytes copied, again and again
-		w.accuser.SawProposal(h, h.Digest(w.File.ID))
-		return nil
-	}
-	var ops [][]byte
-	for _, g := range m.Gaps {
-		if p := ahead.find(g.Frame); p != nil && len(p.ops) == p.size {
-			ops = append(ops, p.ops)
-		} else if f := w.rule.Frame(g.Frame); f != nil {
-			ops = append(ops, f.Ops)
-		} else {
-			return &wire.FetchFrame{Digest: g.Frame}
+// receiveNamed asks a peer for the large frames that it offers and this witness lacks.
+func (w *Witness) receiveNamed(from core.Peer, m *wire.Named) {
+	a := &w.epoch.ahead
+	for _, name := range m.Frames {
+		has := w.rule.Frame(name.Digest) != nil || slices.ContainsFunc(a.copies, func(c copied) bool { return c.Digest() == name.Digest })
+		if w.good() && !has && !slices.Contains(a.fetched, name.Digest) && w.Ledger.Stamp(name.Session).Frame < name.Number {
+			a.fetched = append(a.fetched[max(len(a.fetched)+1-maxFetched, 0):], name.Digest)
+			w.env.Send(from, &wire.FetchFrame{Digest: name.Digest})
 		}
 	}
-	for _, g := range m.Gaps {
-		ahead.remove(g.Frame)
+}
+
+// sendLarge gives a server a large frame that this witness has named to it, and reports whether there is one.
+func (w *Witness) sendLarge(to core.Peer, digest sig.Hash) bool {
+	f := w.rule.Frame(digest)
+	if f == nil || !f.Large(len(w.peers)) {
+		return false
 	}
-	if b, ok := m.Restore(ops); ok {
-		w.receiveProposed(from, b)
+	w.env.Send(to, &wire.Copies{Frames: []wire.Frame{*f}})
+	return true
+}
+
+// receiveFetchFrame answers the leader's question for a frame of any size.
+func (w *Witness) receiveFetchFrame(leader core.Peer, m *wire.FetchFrame) {
+	w.rule.Heard()
+	w.rule.Asked(m.Digest)
+	if !w.Ledger.Revoked(w.epoch.leader.Key) && !w.env.Backlogged(leader) && w.sendLarge(leader, m.Digest) {
+		w.epoch.ahead.sentAt = w.instant()
 	}
-	return nil
 }

@@ -11,7 +11,7 @@ import (
 // Receive implements core.Core.
 func (w *Witness) Receive(from core.Peer, m wire.Message) {
 	if from.Role == cluster.Coordinator {
-		w.pulse.Hear(from.N, w.File.Coordinators[from.N].Key == w.epoch.leader.Key, w.instant())
+		w.pulse.Hear(from.N, w.leads(from.N), w.instant())
 	}
 	if !w.Loading() || whileLoading(m) {
 		w.receive(from, m)
@@ -42,7 +42,7 @@ func (w *Witness) receive(from core.Peer, m wire.Message) {
 			} else {
 				w.desk.Relay(from, m)
 			}
-			if w.good() && len(m.Frames) > 0 && !w.Ledger.Revoked(from.Key) {
+			if w.good() && (len(m.Frames) > 0 || m.Confirm > 0) && !w.Ledger.Revoked(from.Key) {
 				w.rule.Relay(from, m)
 			}
 			return
@@ -94,8 +94,8 @@ func (w *Witness) ofTheRound(m wire.Message) bool {
 	case *wire.Completion:
 		return m.Header.Epoch == w.promise() && w.epoch.opened
 	case *wire.Abridged:
-		return w.epoch.opened
-	case *wire.Relay, *wire.Awaited, *wire.MACs, *wire.Echo, *wire.Offers, *wire.Piece, *wire.FetchFrame:
+		return m.Proposal.Epoch == w.promise() && w.epoch.opened
+	case *wire.Relay, *wire.Awaited, *wire.MACs, *wire.Echo, *wire.Offers, *wire.Copies, *wire.FetchFrame:
 		return true
 	}
 	return false
@@ -109,6 +109,12 @@ func (w *Witness) fromWitness(from core.Peer, m wire.Message) {
 		w.receiveEcho(from.N, m)
 	case *wire.Offers:
 		w.offerToLeader(m)
+	case *wire.Named:
+		w.receiveNamed(from, m)
+	case *wire.FetchFrame:
+		w.sendLarge(from, m.Digest)
+	case *wire.Copies:
+		w.receiveCopies(m)
 	case *wire.ViewChange:
 		w.collect(from.N, m)
 	case *wire.Proposed:
@@ -131,12 +137,22 @@ func (w *Witness) fromCoordinator(n int, m wire.Message) {
 	case *wire.Proposed:
 		w.receiveProposed(n, m)
 	case *wire.Completion:
-		w.keepCompletion(n, m)
 		w.receiveCompletion(n, m)
-	case *wire.Piece, *wire.FetchFrame, *wire.Abridged:
-		w.receiveLarge(n, m)
+	case *wire.Abridged:
+		w.receiveAbridged(n, m)
+	case *wire.Copies:
+		if w.leads(n) {
+			w.receiveCopies(m)
+		}
+	case *wire.FetchFrame:
+		if w.leads(n) {
+			w.receiveFetchFrame(core.Coordinator(n), m)
+		}
 	}
 }
+
+// leads reports whether the nth coordinator leads, or is to lead, the epoch.
+func (w *Witness) leads(n int) bool { return w.File.Coordinators[n].Key == w.epoch.leader.Key }
 
 // Disconnected implements core.Core.
 func (w *Witness) Disconnected(p core.Peer) {

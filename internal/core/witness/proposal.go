@@ -144,7 +144,7 @@ func (w *Witness) receiveCompletion(from int, m *wire.Completion) {
 		w.show(h)
 	case w.Ledger.Has(p):
 		// The leader repeats a header for which it lacks countersignatures.
-		if len(r.owed) < 2*maxAhead {
+		if len(r.owed) < 2*maxAhead && !slices.ContainsFunc(r.owed, func(o *pending) bool { return o.Position == p }) {
 			b = &pending{began: w.env.Wall()}
 			w.giveHeader(b, h, p)
 			r.owed = append(r.owed, b)
@@ -153,6 +153,11 @@ func (w *Witness) receiveCompletion(from int, m *wire.Completion) {
 		w.giveHeader(b, h, p)
 		b.grants, b.size, r.bytes = m.Grants, b.size+wire.Size(m), r.bytes+wire.Size(m)
 		w.complete(b)
+	case b == nil && r.bytes < 2*w.batchRoom():
+		if g := r.gappedAt(h.Index); g != nil && g.completion == nil && g.Proposal.Fits(h) {
+			g.completion = m
+			r.charge(g, wire.Size(m))
+		}
 	}
 }
 

@@ -24,12 +24,13 @@ func (r ruled) Offer(m *wire.Offers) {
 	if len(m.Frames)+len(m.Names) > 0 {
 		w.offerToLeader(m)
 	}
-	// If the log grows while the leader is not heard, only this witness's link is cut. Its offers would hold its countersignatures for good.
-	if len(m.Frames) > 0 && !w.leaderAnswers() && w.epoch.opened && w.now-w.epoch.heard < upFor/2 {
+	if len(m.Frames) > 0 && r.CutOff() { // or its offers would hold its countersignatures for good
 		r.Detour(m)
 	}
-	if len(m.Frames) < all && w.epoch.opened && w.Ledger.Rules() > wire.FirstRules {
-		w.offerToLeader(w.rule.Named())
+	if len(m.Frames) < all && w.epoch.opened {
+		named := w.rule.Named()
+		w.offerToLeader(named)
+		w.toPeers(named)
 	}
 }
 
@@ -46,6 +47,13 @@ func (r ruled) Backlogged() bool {
 	n := r.w.File.Coordinator(r.w.epoch.leader.Key)
 	return n >= 0 && r.w.env.Backlogged(core.Coordinator(n))
 }
+
+func (r ruled) CutOff() bool {
+	w := r.w
+	return !w.leaderAnswers() && w.epoch.opened && w.now-w.epoch.heard < upFor/2
+}
+
+func (r ruled) Confirm(client core.Peer, m *wire.Stamped) { r.w.env.Send(client, m) }
 
 func (r ruled) Hangup(client core.Peer) {
 	r.w.env.Hangup(client)
@@ -76,11 +84,13 @@ func (w *Witness) offer() {
 
 // stepBy turns a wait into Step's deadline. That is sooner if an offer must be sent.
 func (w *Witness) stepBy(wait time.Duration) time.Duration {
-	if len(w.epoch.unrelayed) > 0 {
-		wait = min(wait, w.epoch.unrelayed[0].until-w.now)
-	}
 	if w.standing.Standing == wire.Resuming {
 		return w.stepped + wait // it offers nothing
+	}
+	for _, g := range w.round.gapped {
+		if g.copies == nil {
+			wait = min(wait, g.askAt-w.now)
+		}
 	}
 	return w.stepped + max(w.rule.Due(w.now+wait)-w.now, 0)
 }
@@ -106,6 +116,9 @@ func (w *Witness) judge() {
 	}
 	if w.rule.JudgeReach(); !answers {
 		return
+	}
+	if w.rule.Travels(w.feedsLeader()) {
+		w.epoch.heard, w.epoch.settled = w.now, w.now // no batch can be certified meanwhile, so the leader soon cuts no more
 	}
 	if w.rule.Awaits() {
 		w.epoch.heard = w.now

@@ -2,10 +2,10 @@ package liar_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -39,23 +39,34 @@ func (w *world) flood(bandwidth int) (saved *int) {
 	return saved
 }
 
-func hasNames(p *sim.Packet) bool {
-	m, ok := p.Message.(*wire.Offers)
-	return ok && len(m.Names) > 0
+// namesAlone matches offers that name a frame which their witness has not sent whole before.
+func namesAlone() sim.Match {
+	type offer struct {
+		from *sim.Node
+		wire.FrameName
+	}
+	whole := map[offer]bool{}
+	return func(p *sim.Packet) bool {
+		m, ok := p.Message.(*wire.Offers)
+		if !ok {
+			return false
+		}
+		for i := range m.Frames {
+			whole[offer{p.From, m.Frames[i].Name()}] = true
+		}
+		return slices.ContainsFunc(m.Names, func(name wire.FrameName) bool { return !whole[offer{p.From, name}] })
+	}
 }
 
 func TestSmallWritesThatFillTheLinksCostNoEpoch(t *testing.T) {
 	t.Parallel()
-	const wide = 1_000_000
-	for bandwidth, least := range map[int]int{100_000: 200, 200_000: 1500, wide: 1990} {
+	for bandwidth, least := range map[int]int{50_000: 500, 100_000: 1500, 200_000: 1900, 1_000_000: 1990} {
 		t.Run(fmt.Sprint(bandwidth), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, sim.Config{Witnesses: 3})
 			epoch, saved := w.Certified(0).Epoch, w.flood(bandwidth)
 			w.Run(10 * time.Second)
-			if w.convictsNobody(); bandwidth == wide {
-				w.clears()
-			}
+			w.clears()
 			if failovers := w.Certified(0).Epoch - epoch; failovers > 0 || *saved < least {
 				t.Errorf("%d failovers, and %d of 2,000 writes saved", failovers, *saved)
 			}
@@ -67,25 +78,26 @@ func TestSmallWritesThatFillTheLinksCostNoEpoch(t *testing.T) {
 func TestSmallWritesThatOverloadOneSharedLineCostNoEpoch(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, sim.Config{Witnesses: 5})
-	epoch := w.Certified(0).Epoch
-	w.flood(300_000)
+	epoch, saved := w.Certified(0).Epoch, w.flood(300_000)
 	for _, n := range w.Coordinators {
 		n.Line = &sim.Line{Bandwidth: 300_000}
 	}
 	w.Run(10 * time.Second)
-	w.convictsNobody()
+	w.clears()
 	var failovers wire.Epoch
 	for _, n := range w.Witnesses {
 		w.Idle(n.Witness(0).Replica)
 		failovers = max(failovers, n.Witness(0).Status().Epoch-epoch)
 	}
-	knownbug.Shows(t, "small-writes-storm-epochs", failovers > 0, fmt.Sprintf("small writes that overload a line cost honest leaders %d epochs", failovers))
+	if failovers > 0 || *saved < 500 {
+		t.Errorf("%d failovers, and %d of 2,000 writes saved", failovers, *saved)
+	}
 }
 
 func TestLongLinksWithRoomCarryNoNames(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, sim.Config{})
-	names, offers := w.sent(hasNames), w.sent(sim.Is[*wire.Offers])
+	names, offers := w.sent(namesAlone()), w.sent(sim.Is[*wire.Offers])
 	w.delay(30*ms, sim.From(w.Witnesses...), sim.To(w.Coordinators...))
 	w.delay(30*ms, sim.From(w.Coordinators...), sim.To(w.Witnesses...))
 	saved := w.flood(10_000_000)
@@ -124,7 +136,7 @@ func TestANameThatItsReceiverLacksCostsAnHonestLeaderNothing(t *testing.T) {
 			w.need("a first write", writer.Acquire(sim.Exclusive("first")).AwaitGrant(time.Second))
 			w.flood(300_000)
 			w.Run(500 * ms)
-			questions := w.sent(sim.From(trouble(w, writer)), sim.Is[*wire.FetchFrame])
+			questions := w.sent(sim.From(trouble(w, writer)), func(p *sim.Packet) bool { return sim.Is[*wire.FetchFrame](p) || sim.Is[*wire.Lacks](p) })
 			for i := range 10 {
 				w.need("a write", writer.Acquire(claims(sim.Exclusive, 30*i, 30)...).AwaitGrant(250*ms))
 			}
@@ -141,7 +153,7 @@ func TestALeaderThatIgnoresNamesIsRecordedAndReplaced(t *testing.T) {
 	victim, leader := w.client(time.Minute), w.Leader(0)
 	w.need("a first write", victim.Acquire(sim.Exclusive("first")).AwaitGrant(time.Second))
 	w.flood(300_000)
-	names := w.sent(hasNames)
+	names := w.sent(namesAlone())
 	w.Run(500 * ms)
 	w.need("names", *names > 0)
 	w.Drop(sim.From(victim.Node), sim.To(leader), sim.Is[*wire.Frame])

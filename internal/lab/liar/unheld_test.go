@@ -87,7 +87,7 @@ func TestALargeFrameOnASlowLinkCostsAnHonestLeaderNothing(t *testing.T) {
 	c, at := w.AddClient(cluster.Worker, 0), w.Certified(0)
 	f := wire.Frame{Number: 1, Sent: c.Wall(), Start: w.start(c, 1, at.Index, time.Minute), Ops: make([]byte, wire.MaxOps)}
 	f.SignFirst(c.Member.Key, c.Member.Key)
-	w.delay(2*time.Second, sim.Is[*wire.Offers], func(p *sim.Packet) bool { return wire.Size(p.Message) > wire.MaxOps })
+	w.delay(2*time.Second, sim.To(w.Coordinators...), sim.Is[*wire.Copies])
 	for _, n := range w.Witnesses {
 		c.Send(0, n, &wire.Relay{Hello: wire.Hello{Session: f.Session}, Opener: f.Opener(), Frames: []wire.Frame{f}})
 	}
@@ -137,7 +137,7 @@ func TestALargeWriteOnThinLinksCostsNoEpoch(t *testing.T) {
 	}
 }
 
-// One copy takes 2.6 s, which is longer than a leader is given.
+// One copy takes 2.6 s, which is longer than a leader is given for a frame that is not on its way.
 func TestALargeWriteOnVeryThinLinksStopsNoShard(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, sim.Config{Witnesses: 5})
@@ -149,22 +149,33 @@ func TestALargeWriteOnVeryThinLinksStopsNoShard(t *testing.T) {
 	stamped := w.largeWrite(w.Witnesses...)
 	w.Run(10 * time.Second)
 	w.need("its stamp, and a grant", stamped() && w.client(0).Acquire(sim.Exclusive("a")).AwaitGrant(time.Second))
-	failovers := w.Certified(0).Epoch - epoch
-	if failovers > 2 {
-		t.Errorf("%d failovers", failovers)
+	if w.clears(); w.Certified(0).Epoch != epoch {
+		t.Errorf("%d failovers", w.Certified(0).Epoch-epoch)
 	}
-	knownbug.Shows(t, "large-write-storms-epochs", failovers > 0, "one large write costs an honest leader its epoch")
+}
+
+// The leader reads so slowly that one copy would take over 17 s.
+func TestReadingALargeFrameSlowlyBuysALeaderOnlySoMuchTime(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, sim.Config{Witnesses: 5})
+	w.Run(300 * ms)
+	leader := w.Leader(0)
+	leader.Bandwidth = 60_000
+	stamped := w.largeWrite(w.Witnesses...)
+	w.need("its stamp, from another leader", w.within(10500*ms, stamped) && w.Leader(0) != leader)
+	w.need("a record", w.recorded(leader, evidence.WithheldFrame))
 }
 
 func TestALargeFrameCrossesTheLeadersLinkSeldom(t *testing.T) {
 	t.Parallel()
-	for relayed, want := range map[int]int{5: 1, 1: 3} {
+	for relayed, want := range map[int]int{5: 1, 1: 1} {
 		w := newWorld(t, sim.Config{Witnesses: 5})
 		w.Run(300 * ms)
 		leader := w.Leader(0)
+		leader.Bandwidth = 25 << 20
 		bytes := 0
 		w.Tap(func(p *sim.Packet) {
-			if (p.From == leader || p.To == leader) && (p.Size() > wire.MaxRequest || sim.Is[*wire.Piece](p)) {
+			if (p.From == leader || p.To == leader) && p.Size() > wire.MaxRequest {
 				bytes += p.Size()
 			}
 		})
@@ -177,7 +188,7 @@ func TestALargeFrameCrossesTheLeadersLinkSeldom(t *testing.T) {
 
 func TestALargeFrameThatIsLostOnItsWayComesAgain(t *testing.T) {
 	t.Parallel()
-	for name, kind := range map[string]sim.Match{"name": sim.Is[*wire.Named], "question": sim.Is[*wire.FetchFrame], "offer": sim.Is[*wire.Offers], "copy": sim.Is[*wire.Piece], "batch": sim.IsBatch} {
+	for name, kind := range map[string]sim.Match{"name": sim.Is[*wire.Named], "question": sim.Is[*wire.FetchFrame], "answer": sim.Is[*wire.Kept], "copy": sim.Is[*wire.Copies], "batch": sim.IsBatch} {
 		w := newWorld(t, sim.Config{Witnesses: 5})
 		w.Run(300 * ms)
 		epoch := w.Certified(0).Epoch
@@ -198,7 +209,7 @@ func TestAnInheritedLargeFrameBuysALeaderNoTime(t *testing.T) {
 	first := w.Leader(0)
 	first.Kill()
 	stamped := w.largeWrite(w.Witnesses...)
-	w.Drop(sim.To(w.otherThan(first)), sim.Is[*wire.Offers])
+	w.Drop(sim.To(w.otherThan(first)), sim.Is[*wire.Copies])
 	w.need("an heir", w.Until(time.Second, func() bool { return w.Leader(0) == w.otherThan(first) && w.Certified(0).Epoch > 1 }))
 	for _, n := range w.Witnesses {
 		n.Bandwidth = 1
@@ -219,7 +230,7 @@ func TestAWitnessThatIsLostDuringItsCopyKeepsALargeFrameFromNoOther(t *testing.T
 			n.Bandwidth = 25 << 20
 		}
 		var lost time.Duration
-		w.Drop(sim.From(w.Leader(0)), sim.To(w.Witnesses[1:]...), sim.Is[*wire.Piece], func(p *sim.Packet) bool {
+		w.Drop(sim.To(w.Witnesses[1:]...), sim.Is[*wire.Copies], func(p *sim.Packet) bool {
 			if lost == 0 {
 				lost, p.To.Bandwidth = w.Now(), 1000
 				p.To.Pause()
@@ -281,6 +292,7 @@ func TestLosingAWitnessThatHasALargeFrameCostsOnlyTheCopies(t *testing.T) {
 	lost := w.Now()
 	w.need("a grant", reader.Acquire(sim.Shared("a")).AwaitGrant(100*ms))
 	gap := w.Now() - lost
-	w.clears()
-	knownbug.Shows(t, "lost-witness-stalls-large-write", gap > 50*ms, fmt.Sprint("a witness that is lost with a large write stops grants for ", gap))
+	if w.clears(); gap > 50*ms {
+		t.Error("a witness that is lost with a large write stops grants for", gap)
+	}
 }

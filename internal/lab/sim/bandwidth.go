@@ -67,12 +67,15 @@ func (w *World) occupy(r route, p *Packet, bytes int) time.Duration {
 		end = max(end, l.busy)
 	}
 	net.arrives[r] = max(net.arrives[r], end)
+	if end > w.now {
+		net.crossing[r] = end
+	}
 	return end - w.now
 }
 
 // Arriving implements core.Env.
 func (l *loop) Arriving(from core.Peer) time.Duration {
-	if l.w.network.busy[route{l.server(from).id, l.id, l.shard}] > l.w.now {
+	if l.w.network.crossing[route{l.server(from).id, l.id, l.shard}] > l.w.now {
 		return l.Now()
 	}
 	return 0

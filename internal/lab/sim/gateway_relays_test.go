@@ -17,7 +17,7 @@ func TestBatchesLeaveOutTheBundlesOfAGatewayEvenIfItsRelaysAreALittleLate(t *tes
 	})
 	value, sent := strings.Repeat("x", 30_000), 0
 	w.Tap(func(p *sim.Packet) {
-		if sim.Is[*wire.Proposed](p) {
+		if sim.Is[*wire.Proposed](p) || sim.Is[*wire.Copies](p) {
 			sent += p.Size()
 		}
 	})

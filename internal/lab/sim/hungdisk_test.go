@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
@@ -46,5 +45,7 @@ func largeWrites(t *testing.T, slow time.Duration) (done int) {
 func TestAWitnessWithAHungDiskSlowsNoLargeWrites(t *testing.T) {
 	t.Parallel()
 	healthy, hung := largeWrites(t, 0), largeWrites(t, time.Hour)
-	knownbug.Shows(t, "hung-witness-slows-large-writes", hung < healthy/2, fmt.Sprintf("%d writes a second fall to %d", healthy, hung))
+	if hung < healthy/2 {
+		t.Errorf("%d writes a second fall to %d", healthy, hung)
+	}
 }

@@ -374,7 +374,7 @@ func TestLeaderThatOpensLateIsNotBlamedForEarlierOffers(t *testing.T) {
 	// The early client's frames reach the new leader 30 ms after the other's.
 	slow := l.Hold(sim.To(next), func(p *sim.Packet) bool {
 		a, ok := p.Message.(*wire.Offers)
-		return p.From == early.Node || ok && a.Frames[0].Session == early.Session(0).Current()
+		return p.From == early.Node || ok && (len(a.Frames) == 0 || a.Frames[0].Session == early.Session(0).Current())
 	})
 	liveSnapshot.Release()
 	if !l.Until(2*time.Second, func() bool { return l.Leader(0) == next }) {

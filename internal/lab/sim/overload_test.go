@@ -16,10 +16,12 @@ import (
 // Computing takes no simulated time, so thin links set the capacity.
 type surge struct {
 	*sim.World
-	clients []*sim.Client
-	holders []*sim.Call
-	jobs    int
-	value   string // of each write
+	clients  []*sim.Client
+	holders  []*sim.Call
+	jobs     int
+	value    string        // of each write
+	deadline time.Duration // of each job that is offered
+	written  int           // writes that have succeeded
 }
 
 func newSurge(t *testing.T, clients, bandwidth int) *surge {
@@ -29,7 +31,7 @@ func newSurge(t *testing.T, clients, bandwidth int) *surge {
 
 func seededSurge(t *testing.T, seed uint64, clients, bandwidth int) *surge {
 	t.Helper()
-	s := &surge{World: start(t, sim.Config{Seed: seed, CheckpointAfter: 1 << 30}), value: "1"}
+	s := &surge{World: start(t, sim.Config{Seed: seed, CheckpointAfter: 1 << 30}), value: "1", deadline: 250 * time.Millisecond}
 	for i := range clients {
 		c := s.AddClient(cluster.Worker, 0)
 		s.clients, s.holders = append(s.clients, c), append(s.holders, c.Acquire(sim.Exclusive(fmt.Sprint("held", i))))
@@ -54,7 +56,9 @@ func (s *surge) job(c *sim.Client, writes bool, limit time.Duration, done func(o
 		switch {
 		case over:
 		case call.Ended:
-			over = true
+			if over = true; writes && call.Err == nil {
+				s.written++
+			}
 			done(call.Err == nil)
 		case call.Lost:
 		case writes:
@@ -100,7 +104,7 @@ func (s *surge) capacity(workers int) (jobs int) {
 func (s *surge) offer(jobs int, period time.Duration, periods int) (succeeded []int) {
 	succeeded = make([]int, periods)
 	for i := range jobs * periods {
-		s.mixedJob(250*time.Millisecond, func(ok bool) {
+		s.mixedJob(s.deadline, func(ok bool) {
 			if ok {
 				succeeded[i/jobs]++
 			}
@@ -152,7 +156,7 @@ func TestOverloadShedsCostlyWrites(t *testing.T) {
 	for _, c := range []struct {
 		bytes, bandwidth int
 		known            bool
-	}{{400, 700_000, false}, {1000, 500_000, false}, {4000, 1_000_000, true}, {16_000, 2_000_000, true}} {
+	}{{400, 200_000, true}, {1000, 500_000, false}, {4000, 1_000_000, false}, {16_000, 2_000_000, false}} {
 		t.Run(fmt.Sprint(c.bytes), func(t *testing.T) {
 			t.Parallel()
 			goodput := costlyGoodput(t, 0, c.bytes, c.bandwidth)

@@ -136,7 +136,7 @@ func TestWaiterWithALongLeaseFindsTheNextLeader(t *testing.T) {
 // With a long path, batches are certified well before the log says so.
 func TestRefillDropsNoBatchThatCameMeanwhile(t *testing.T) {
 	w := start(t, sim.Config{Latency: 60 * time.Millisecond, CheckpointAfter: 1, Store: store.Options{SegmentBytes: 8 << 10, RetainBytes: 1}})
-	w.AddClient(cluster.Worker, 0).Acquire(sim.Exclusive("a")) // an idle shard's batches are so far apart that each may settle the last
+	w.AddClient(cluster.Worker, 0).Acquire(sim.Shared("a")) // an idle shard's batches are so far apart that each may settle the last
 	late := w.Witnesses[2]
 	batches, chunks := w.Hold(sim.To(late), sim.IsBatch), w.Hold(sim.To(late), sim.Is[*wire.Chunk])
 	echoes, log := w.Hold(sim.To(late), sim.Is[*wire.Echo]), w.Drop(sim.To(late), sim.Is[*wire.Fetched])

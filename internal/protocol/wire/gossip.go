@@ -36,6 +36,7 @@ type Status struct {
 	Asks     bool    // it needs a new epoch to take part again
 	Emptied  bool    // as in a ViewChange
 	Saving   bool    // it is writing a checkpoint
+	Sending  bool    // a large frame has yet to leave it for the leader
 	Nonce    uint64  // while resuming, what peers must answer
 
 	// The rest concerns the witness that receives this.
@@ -68,6 +69,7 @@ func (s *Status) Code(c *codec.Coder) {
 	c.Bool(&s.Asks)
 	c.Bool(&s.Emptied)
 	c.Bool(&s.Saving)
+	c.Bool(&s.Sending)
 	codec.U64(c, &s.Nonce)
 	codec.U64(c, &s.YourRun)
 	codec.U64(c, &s.Challenge)
@@ -157,6 +159,8 @@ type Countersigned struct {
 	Countersignature
 	// Offers counts the messages of that kind that the witness has sent in the epoch, so that the leader notices a loss.
 	Offers uint64
+	// Took is how long the witness has had the batch. The rest of the round was the trip there and back.
+	Took time.Duration
 }
 
 // Code implements codec.Format.
@@ -165,4 +169,5 @@ func (m *Countersigned) Code(c *codec.Coder) {
 	codec.U64(c, &m.Index)
 	m.Countersignature.Code(c)
 	codec.U64(c, &m.Offers)
+	codec.U64(c, &m.Took)
 }

@@ -1,0 +1,36 @@
+package hold
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lockledger/lockledger/internal/core"
+)
+
+// This file gives a leader more time while long frames are seen to be on their way to it over a thin link, since another would have to fetch them too.
+// Their offers hold batches all the while. A leader can read slowly on purpose, so the time is bounded.
+
+const (
+	// A large frame gets this much, which is a MiB's time at 1 Mbit/s.
+	largeTravel = 8 * Patience
+	// Any other gets this much, so that its record still comes within 2 s.
+	smallTravel = 3 * Patience / 4
+)
+
+// Travels is told in every turn whether a large frame is leaving some witness for the leader. It reports whether it has excused a large offer just now.
+func (r *Rule) Travels(largeLeaves bool) (excused bool) {
+	now := r.witness.Now()
+	longWaits := r.strain.Lately(now) && slices.ContainsFunc(r.open, func(o *relay) bool { return len(o.Ops) >= core.LongFrame && !r.large(o) })
+	if !largeLeaves && !longWaits {
+		r.timed = 0
+		return false
+	}
+	for _, o := range r.open {
+		if o.open && (o.travelled < smallTravel || largeLeaves && r.large(o) && o.travelled < largeTravel) {
+			o.travelled += now - cmp.Or(r.timed, now)
+			excused = excused || largeLeaves && r.large(o)
+		}
+	}
+	r.timed = now
+	return excused
+}
