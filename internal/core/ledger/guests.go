@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -16,36 +17,38 @@ import (
 // has an unknown outcome. A guest is told what it is, and its client looks before it sends.
 
 // bySecond has what a key's sessions take, by the second of the log's age in which they were last heard.
-// Most keys have one session, which needs no map.
 type bySecond struct {
-	first  usage // of its own second, unless it has no sessions
-	others map[int64]usage
+	list []usage  // ascending, and each of at least one session
+	few  [2]usage // Most keys have one session, or a dead one beside it, and need no second allocation.
 }
 
 func (b *bySecond) replace(second int64, was, now usage) {
-	if b.first.sessions == 0 {
-		b.first = b.others[second]
-		b.first.second = second
-		delete(b.others, second)
+	i := len(b.list) - 1
+	if i < 0 || b.list[i].second != second {
+		i = b.place(second)
 	}
-	if b.first.second == second {
-		b.first.replace(was, now)
-		return
-	}
-	sum := b.others[second]
-	if sum.replace(was, now); sum.sessions == 0 {
-		delete(b.others, second)
-	} else if b.others == nil {
-		b.others = map[int64]usage{second: sum}
-	} else {
-		b.others[second] = sum
+	if b.list[i].replace(was, now); b.list[i].sessions == 0 {
+		b.list = slices.Delete(b.list, i, i+1)
 	}
 }
 
+// place finds a second in the list, or adds it.
+func (b *bySecond) place(second int64) int {
+	if len(b.list) < len(b.few) {
+		b.list = append(b.few[:0], b.list...)
+	}
+	i, found := slices.BinarySearchFunc(b.list, second, func(u usage, second int64) int { return cmp.Compare(u.second, second) })
+	if !found {
+		b.list = slices.Insert(b.list, i, usage{second: second})
+	}
+	return i
+}
+
 func (b *bySecond) all(yield func(int64, usage) bool) {
-	first := b.first
-	if first.second = 0; first.sessions == 0 || yield(b.first.second, first) {
-		maps.All(b.others)(yield)
+	for _, u := range b.list {
+		if !yield(u.second, u) {
+			return
+		}
 	}
 }
 
