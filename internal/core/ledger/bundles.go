@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
@@ -23,7 +24,13 @@ func (l *Ledger) unbundle(rules uint16, frames []wire.Frame, sessions []*session
 		return frames, sessions, unbundled{}
 	}
 	offered := wire.CountWithBundled(frames)
-	frames, sessions = l.admit(rules, l.merge(rules, frames, bundles))
+	order, moves := l.merge(rules, frames, bundles), l.moves(frames)
+	all := make([]wire.Frame, len(order))
+	for i := range order {
+		all[i] = *order[i].frame
+	}
+	frames, sessions = l.admit(rules, all, func(i int, s *session) bool { return l.countsUnsigned(&all[i], s, order[i].bundle, moves) })
+	l.work.merged = emptied(order)
 	return frames, sessions, unbundled{bundles, len(frames) < offered}
 }
 
@@ -49,7 +56,7 @@ func (l *Ledger) finishBundles(u unbundled) {
 
 // noteCarried notes that a session's last frame has come through the gateway that it has named.
 func (l *Ledger) noteCarried(f, bundle *wire.Frame) {
-	if s := l.sessions[f.Session]; s != nil && s.part != nil && s.astray && *s.via == bundle.Session && s.stamp.Digest == f.Digest() {
+	if s := l.hinted(&f.Session); s != nil && s.part != nil && s.astray && *s.via == bundle.Session && s.stamp.Digest == f.Digest() {
 		s.astray = false
 	}
 }
@@ -63,26 +70,34 @@ func (l *Ledger) mayCarry(id wire.SessionID, earlier []wire.Frame) bool {
 	return first.Start.Role == cluster.Gateway && !l.revoked[first.Key] && !l.evicted[wire.Identity{Key: first.Key, Signer: first.Start.Signer}]
 }
 
+// merged is a frame, with the bundle that it is in. With its send time and place at hand, sorting seldom has to look at it.
+type merged struct {
+	sent          int64
+	place         int
+	frame, bundle *wire.Frame
+}
+
 // merge sorts frames together with those in the bundles. Among equals the former come first, and then each bundle's in turn.
-func (l *Ledger) merge(rules uint16, frames []wire.Frame, bundles []*wire.Frame) []wire.Frame {
-	order := make([]*wire.Frame, 0, wire.CountWithBundled(frames))
+// It leaves out an unsigned frame whose operations need a signature.
+func (l *Ledger) merge(rules uint16, frames []wire.Frame, bundles []*wire.Frame) []merged {
+	order := l.work.merged
 	for i := range frames {
-		order = append(order, &frames[i])
+		order = append(order, merged{frames[i].Sent, len(order), &frames[i], nil})
 	}
-	moves := l.moves(frames)
 	for _, b := range bundles {
 		for i := range b.Bundled {
-			if f := &b.Bundled[i]; !f.Unsigned() || l.countsUnsigned(rules, f, b, moves) {
-				order = append(order, f)
+			if f := &b.Bundled[i]; !f.Unsigned() || l.harmless(rules, f.Ops) {
+				order = append(order, merged{f.Sent, len(order), f, b})
 			}
 		}
 	}
-	slices.SortStableFunc(order, (*wire.Frame).Compare)
-	all := make([]wire.Frame, len(order))
-	for i, f := range order {
-		all[i] = *f
-	}
-	return all
+	slices.SortFunc(order, func(a, b merged) int {
+		if a.sent != b.sent {
+			return cmp.Compare(a.sent, b.sent)
+		}
+		return cmp.Or(a.frame.Compare(b.frame), a.place-b.place)
+	})
+	return order
 }
 
 // reportSkipped tells each gateway which of its frames the log lacks and why, once the others are accepted.
@@ -127,11 +142,19 @@ type way struct {
 	astray bool
 }
 
-func wayThrough(gateway wire.SessionID) way {
+// wayThrough gives a gateway's sessions one copy of its id, which so stays in the cache.
+func (l *Ledger) wayThrough(gateway wire.SessionID) way {
+	const mostVias = 1024 // any frame can name anything
 	if gateway == (wire.SessionID{}) {
 		return way{}
 	}
-	return way{via: &gateway}
+	if l.vias == nil || len(l.vias) >= mostVias {
+		l.vias = map[wire.SessionID]*wire.SessionID{}
+	}
+	if l.vias[gateway] == nil {
+		l.vias[gateway] = new(gateway)
+	}
+	return way{via: l.vias[gateway]}
 }
 
 func (it *item) codeVia(c *codec.Coder) {
@@ -139,8 +162,11 @@ func (it *item) codeVia(c *codec.Coder) {
 	if c.Require(s != nil, "gateway without a session"); s == nil {
 		return
 	}
-	if c.Reading() {
-		s.via = new(wire.SessionID)
+	if !c.Reading() {
+		s.via.Code(c)
+		return
 	}
-	s.via.Code(c)
+	var gateway wire.SessionID
+	gateway.Code(c)
+	s.way = it.l.wayThrough(gateway)
 }

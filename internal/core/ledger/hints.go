@@ -29,7 +29,7 @@ func (h hints) remove(s *session) {
 	}
 }
 
-// findSessions gives each frame's session, or nil, and fetches what fit reads of it.
+// findSessions gives each frame's session, or nil, and fetches what a frame needs of it.
 func (l *Ledger) findSessions(frames []wire.Frame, sessions []*session) {
 	var sum byte
 	for i := range frames {
@@ -40,15 +40,22 @@ func (l *Ledger) findSessions(frames []wire.Frame, sessions []*session) {
 	}
 	for _, s := range sessions {
 		if s != nil {
-			sum += prefetch.Value(&s.start.Signer) + prefetch.Value(&s.stamp) + s.key[0] + byte(s.bulk)
+			sum += prefetch.Value(&s.start) + prefetch.Value(&s.inBatch)
 		}
 	}
 	prefetch.Keep(sum)
-	for i, s := range sessions {
-		if id := &frames[i].Session; s == nil || s.stamp.Session != *id {
-			if sessions[i] = l.sessions[*id]; sessions[i] != nil {
-				*l.hints.of(id) = sessions[i]
-			}
+	for i := range sessions {
+		sessions[i] = l.hinted(&frames[i].Session)
+	}
+}
+
+// hinted returns a session, or nil.
+func (l *Ledger) hinted(id *wire.SessionID) *session {
+	s := *l.hints.of(id)
+	if s == nil || s.stamp.Session != *id {
+		if s = l.sessions[*id]; s != nil {
+			*l.hints.of(id) = s
 		}
 	}
+	return s
 }

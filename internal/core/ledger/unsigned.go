@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/base/prefetch"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -64,22 +65,23 @@ func (l *Ledger) moves(frames []wire.Frame) (moves map[*session]uint64) {
 }
 
 // countsUnsigned reports whether a gateway's word will do for a frame in its bundle.
-func (l *Ledger) countsUnsigned(rules uint16, f, bundle *wire.Frame, moves map[*session]uint64) bool {
-	s := l.sessions[f.Session]
-	if s == nil || s.via == nil || *s.via != bundle.Session || l.carrier(s) == nil || !l.vouched(s) || !wire.UnsignedFrames.In(rules) {
+func (l *Ledger) countsUnsigned(f *wire.Frame, s *session, bundle *wire.Frame, moves map[*session]uint64) bool {
+	if s == nil || s.via == nil || *s.via != bundle.Session || l.carrier(s) == nil || !l.vouched(s) {
 		return false
 	}
-	if moved := moves[s]; moved != 0 && f.Number > moved {
-		return false
-	}
-	for ops, op := f.Ops, &l.lanes[0].op; len(ops) > 0; {
+	return moves[s] == 0 || f.Number <= moves[s]
+}
+
+// harmless reports whether the rules allow these operations without a signature.
+func (l *Ledger) harmless(rules uint16, ops []byte) bool {
+	for op := &l.lanes[0].op; len(ops) > 0; {
 		length := op.ReadUnder(rules, ops)
 		if length == 0 || op.NeedsSignature() {
 			return false
 		}
 		ops = ops[length:]
 	}
-	return true
+	return wire.UnsignedFrames.In(rules)
 }
 
 // Displaced reports whether a worker's own frame shows that the log has a forged one. The session cannot go on then.
@@ -111,9 +113,26 @@ func (f *framed) takeToken(op *wire.Op, last *listed) {
 	case op.Verb != wire.Release && last.fate != senseless: // so its number has risen, and no latch is replaced
 		s.latches = append(s.latches, latch{op.Number, token})
 	case op.Verb == wire.Release && f.unsigned:
-		i, found := slices.BinarySearchFunc(s.latches, op.Number, func(k latch, op uint64) int { return cmp.Compare(k.op, op) })
+		i, found := s.findLatch(op.Number)
 		last.unlatches = found && s.latches[i].token == token.Latch()
 	}
+}
+
+// findLatch tries the last first, since that has been fetched.
+func (s *session) findLatch(op uint64) (int, bool) {
+	if i := len(s.latches) - 1; i >= 0 && s.latches[i].op == op {
+		return i, true
+	}
+	return slices.BinarySearchFunc(s.latches, op, func(k latch, op uint64) int { return cmp.Compare(k.op, op) })
+}
+
+// fetchLatches loads the last latch, and the place of the next.
+func (s *session) fetchLatches() byte {
+	room, n := s.latches[:cap(s.latches)], len(s.latches)
+	if len(room) == 0 {
+		return 0
+	}
+	return byte(room[max(n-1, 0)].op) + prefetch.Value(&room[min(n, len(room)-1)])
 }
 
 // openLatches returns a new list, since an undo may need the old one.
