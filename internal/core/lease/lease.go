@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/prefetch"
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -59,6 +60,7 @@ type Timers struct {
 	// timers has one for each session that holds or waits, and for some that did. So has due, the earliest first.
 	timers map[wire.SessionID]*timer
 	due    queue
+	hints  ledger.Hints[timer]
 	// complete is false while the ledger may have sessions whose batches were not seen.
 	complete  bool
 	restarted bool // until then
@@ -67,7 +69,7 @@ type Timers struct {
 
 // New returns Timers that learn of the ledger's sessions at their first scan.
 func New(now time.Duration) *Timers {
-	return &Timers{timers: map[wire.SessionID]*timer{}, respites: respites{until: map[wire.SessionID]time.Duration{}, inherited: now}}
+	return &Timers{timers: map[wire.SessionID]*timer{}, hints: make(ledger.Hints[timer], 64), respites: respites{until: map[wire.SessionID]time.Duration{}, inherited: now}}
 }
 
 // Restarted gives the ledger's sessions time to rejoin, since the restart may have been an outage. What peers have counted is part of it.
@@ -132,13 +134,33 @@ func (h *queue) Pop() any {
 
 // found starts a silence, unless it is the one that is being timed.
 func (l *Timers) found(silent wire.Silent, lease, now time.Duration) {
-	if t := l.timers[silent.Session]; t == nil {
+	if t := l.hinted(&silent.Session); t == nil {
 		t = &timer{Silent: silent, since: now, lease: lease}
 		t.look, l.timers[silent.Session] = t.end(), t
 		heap.Push(&l.due, t)
+		l.hints.Add(&t.Session, t, len(l.timers))
 	} else if t.Silent != silent {
 		t.Silent, t.since, t.sign, t.spared, t.least = silent, now, nil, 0, 0
 	}
+}
+
+func (l *Timers) hinted(id *wire.SessionID) *timer {
+	cell := l.hints.Of(id)
+	if *cell == nil || (*cell).Session != *id {
+		*cell = l.timers[*id]
+	}
+	return *cell
+}
+
+// fetch loads the parts' timers together. In a crowd each is a cache miss, and the next replay waits for them.
+func (l *Timers) fetch(parts []ledger.Part) {
+	var sum byte
+	for i := range parts {
+		if t := *l.hints.Of(&parts[i].Session); t != nil {
+			sum += prefetch.Value(t)
+		}
+	}
+	prefetch.Keep(sum)
 }
 
 // Alive starts a silence afresh if f, which came on a link and names the session's signer, has
@@ -166,6 +188,7 @@ func (l *Timers) Grew(now time.Duration, settles bool, parts []ledger.Part) {
 		l.grace.step(now)
 		l.settled = l.silence.total
 	}
+	l.fetch(parts)
 	for i := range parts {
 		if p := &parts[i]; p.Lease != 0 {
 			l.found(wire.Silent{Session: p.Session, Renewed: p.Renewed}, p.Lease, l.silence.total)
@@ -207,6 +230,7 @@ func (l *Timers) Scan(sessions Ledger, now time.Duration) (expired []wire.Silent
 		t := l.due[0]
 		if !sessions.Current(t.Silent) {
 			delete(l.timers, t.Session)
+			l.hints.Remove(&t.Session, t)
 			heap.Pop(&l.due)
 			continue
 		}

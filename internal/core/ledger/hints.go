@@ -7,24 +7,27 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// hints finds most sessions with one load, whose place is known ahead. A map's is not, so
+// Hints finds what belongs to most sessions with one load, whose place is known ahead. A map's is not, so
 // its cache misses hardly overlap. Ids that collide, by chance or by design, only fall back on the map.
-type hints []*session
+// Its length is a power of two.
+type Hints[T any] []*T
 
-func (h hints) of(id *wire.SessionID) **session {
+// Of returns a session's cell, which may have what belongs to another.
+func (h Hints[T]) Of(id *wire.SessionID) **T {
 	return &h[binary.LittleEndian.Uint32(id[8:])&uint32(len(h)-1)]
 }
 
-// add is also told how many sessions there are.
-func (h *hints) add(s *session, sessions int) {
+// Add is also told how many sessions there are.
+func (h *Hints[T]) Add(id *wire.SessionID, value *T, sessions int) {
 	if len(*h) < 8*sessions {
-		*h = make(hints, 2*len(*h)) // look-ups fill it again
+		*h = make(Hints[T], 2*len(*h)) // look-ups fill it again
 	}
-	*h.of(&s.stamp.Session) = s
+	*h.Of(id) = value
 }
 
-func (h hints) remove(s *session) {
-	if cell := h.of(&s.stamp.Session); *cell == s {
+// Remove leaves another session's hint alone.
+func (h Hints[T]) Remove(id *wire.SessionID, value *T) {
+	if cell := h.Of(id); *cell == value {
 		*cell = nil
 	}
 }
@@ -36,7 +39,7 @@ func (l *Ledger) findSessions(frames []wire.Frame, sessions []*session) {
 		sum += prefetch.Value(&frames[i])
 	}
 	for i := range frames {
-		sessions[i] = *l.hints.of(&frames[i].Session)
+		sessions[i] = *l.hints.Of(&frames[i].Session)
 	}
 	for _, s := range sessions {
 		if s != nil {
@@ -51,10 +54,10 @@ func (l *Ledger) findSessions(frames []wire.Frame, sessions []*session) {
 
 // hinted returns a session, or nil.
 func (l *Ledger) hinted(id *wire.SessionID) *session {
-	s := *l.hints.of(id)
+	s := *l.hints.Of(id)
 	if s == nil || s.stamp.Session != *id {
 		if s = l.sessions[*id]; s != nil {
-			*l.hints.of(id) = s
+			*l.hints.Of(id) = s
 		}
 	}
 	return s
