@@ -197,7 +197,8 @@ func TestAGatewayCannotMakeAWorkerCiteALaterBatch(t *testing.T) {
 func TestAWorkerWithNoRouteToTheWitnessesStillConvictsTheLeader(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, sim.Config{})
-	w.gateways(2)
+	w.AddGateway() // one that can be told to lie makes no evidence
+	w.Run(100 * ms)
 	w.Drop(sim.To(w.Servers()...), func(p *sim.Packet) bool { return p.From.Member.Credential.Role == cluster.Worker })
 	c, _ := liar.Find("stale-value")
 	w.catch(c, 0)
