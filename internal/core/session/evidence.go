@@ -108,14 +108,23 @@ func (s *Session) returnToGateway(v *evidence.Verdict) (enough bool) {
 	switch e := v.Exhibit.(type) {
 	case *evidence.BadDelivery:
 		if wire.Size(&e.Delivery) <= maxReturned {
-			s.toLeader(&e.Delivery)
+			s.toGateways(&e.Delivery)
 		}
 	case *evidence.TwoParts:
 		if len(v.Piece) <= maxReturned {
-			s.toLeader(&wire.Evidence{Piece: v.Piece})
+			s.toGateways(&wire.Evidence{Piece: v.Piece})
 		}
 	}
 	return v.Charge == evidence.VoidReceipt
+}
+
+// toGateways sends to the spare too, since the carrier may be in league with the leader.
+func (s *Session) toGateways(m wire.Message) {
+	for _, g := range s.route.gateways {
+		if g.linked() {
+			s.env.Send(g.Peer, m)
+		}
+	}
 }
 
 // show has the witnesses compare a header with theirs. Any two sets of f+1 share a witness, where a fork's two halves meet.
