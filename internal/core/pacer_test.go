@@ -87,3 +87,18 @@ func TestPacerSendsLessOftenWhileRoundsQueue(t *testing.T) {
 		t.Errorf("on a long path without a queue the next is due in %v, not 4 ms", due-now)
 	}
 }
+
+func TestPacersThatShareAnAllowanceShareItsLimitsToo(t *testing.T) {
+	p, now := paced(8 * time.Millisecond)
+	p.Among = 8
+	p.Started(now)
+	if due, _ := p.Due(1, 1000); due-now != 4*time.Millisecond {
+		t.Errorf("however much waits the next is due in %v, not half a round", due-now)
+	}
+	for range 200 {
+		p.Finished(now, now+58*time.Millisecond)
+	}
+	if due, _ := p.Due(1, 1000); (due - now).Round(time.Millisecond) != 40*time.Millisecond {
+		t.Errorf("behind a queue of 50 ms the next is due in %v, not 40 ms", due-now)
+	}
+}

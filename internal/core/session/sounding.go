@@ -51,7 +51,7 @@ func (s *Session) sounded(trip time.Duration) {
 	slow := trip > d.base+core.UsualJitter && 3*trip > d.base+longRound
 	if slow && d.slow {
 		d.former = cmp.Or(d.former, d.base)
-		o.window = window{size: max(o.window.size, 2*d.size), base: d.round}
+		o.window = window{size: max(o.window.size, 2*d.size), shards: o.window.shards, base: d.round}
 		o.pacer.Moved(d.round)
 	}
 	d.open, d.slow = false, slow && !d.slow

@@ -29,7 +29,6 @@ type Node struct {
 	Role cluster.Role
 
 	dir     string
-	shards  int
 	nodes   int // on this machine
 	options *Options
 
@@ -39,7 +38,7 @@ type Node struct {
 }
 
 func newNode(c *Cluster, role cluster.Role, entry cluster.Node) *Node {
-	n := &Node{Node: entry, Role: role, dir: filepath.Join(c.dir, entry.Name), shards: len(c.File.Shards), options: &c.options, exited: make(chan struct{})}
+	n := &Node{Node: entry, Role: role, dir: filepath.Join(c.dir, entry.Name), options: &c.options, exited: make(chan struct{})}
 	n.nodes = len(c.File.Witnesses()) + len(c.File.Coordinators)
 	close(n.exited)
 	return n
@@ -165,7 +164,7 @@ func closed(c <-chan struct{}) bool {
 
 // share gives a node its part of the machine, unless the environment says
 // otherwise. A Go process that believes it has every core wakes an idle one for
-// each small job, which here took a third of all the processor time.
+// each small job, which here took a third of all the processor time. More shards get no larger part, or the nodes would starve their clients.
 // One that believes it has all the memory would find its shard full too late.
 func (n *Node) share() []string {
 	cores := runtime.GOMAXPROCS(0)
@@ -174,7 +173,7 @@ func (n *Node) share() []string {
 		share = cores / 4 // its links do the clients' signatures and TLS
 	}
 	return []string{
-		fmt.Sprintf("GOMAXPROCS=%d", min(cores, max(2, share*n.shards))),
+		fmt.Sprintf("GOMAXPROCS=%d", min(cores, max(2, share))),
 		fmt.Sprintf("GOMEMLIMIT=%d", node.MemoryLimit()/int64(n.nodes)),
 	}
 }
