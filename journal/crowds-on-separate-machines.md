@@ -22,10 +22,10 @@ These are all the runs of "Write down what only separate machines can answer", o
 | 16 clients | 120,000 | all | 24 to 27 | 57 to 58 | 1.5 | 730 |
 | | 400,000 | 383,000 | 52 to 56 | 260 to 1,343 | 2.0 | 640 |
 | 2,000 through 8 gateways | 120,000 | about all | 101 to 129 | 235 to 5,570 | 3.8 | 1,750 |
-| | 250,000 | 195,000 | 720 to 6,553 | 1,024 to 15,335 | 3.9 | 1,300 |
+| | 250,000 | 192,000 | 720 to 6,553 | 1,024 to 15,335 | 3.9 | 1,300 |
 | 25,000 through 8 gateways | 20,000 | all | 39 to 68 | 80 to 188 | 2.5 | 3,700 |
 | | 60,000 | about all | 115 to 219 | 270 to 1,425 | 4.5 | 3,250 |
-| | 120,000 | 75,000 | 1,359 to 5,046 | 2,719 to 12,320 | 5.3 | 3,300 |
+| | 120,000 | 74,000 | 1,359 to 5,046 | 2,719 to 12,320 | 5.3 | 3,300 |
 
 **Each load that fell short had filled the leader's link,** at 244 to 257 MB a second. We had expected signatures to stop the crowds. They took 58% of the leader's time, but it had cores to spare.
 So unsigned frames must above all be small.
@@ -51,9 +51,9 @@ These are all the runs of "Ask what limits crowds once the leader leaves bundles
 |---|---|---|---|---|---|---|
 | 25,000 through 8 gateways | 20,000 | all | 20 to 58 | 82 to 231 | 2.0 | 2,050 |
 | | 60,000 | all | 26 to 111 | 53 to 442 | 2.5 | 1,750 |
-| | 120,000 | 78,000 | 1,916 to 3,112 | 3,276 to 8,323 | 2.6 | 1,100 |
+| | 120,000 | 79,000 | 1,916 to 3,112 | 3,276 to 8,323 | 2.6 | 1,100 |
 | 2,000 through 8 gateways | 120,000 | about all | 67 to 104 | 131 to 2,654 | 2.3 | 730 |
-| | 300,000 | 210,000 | 1,146 to 6,488 | 2,981 to 16,252 | 2.7 | 480 |
+| | 300,000 | 208,000 | 1,146 to 6,488 | 2,981 to 16,252 | 2.7 | 480 |
 | 25,000 again, with the same keys | 70,000 to 100,000 | about 53,000 | seconds | seconds | 2.4 | 1,000 |
 
 The link no longer limits, and the latency below the peak fell to a quarter. **But the peak hardly moved.** The replay's thread had been close behind: it takes about 5 µs for each frame of a crowd, much of it waiting for memory.
