@@ -108,8 +108,12 @@ func testOutcomes(t *testing.T, c *local.Cluster) {
 	soon, cancel := context.WithTimeout(ctx, 200*time.Millisecond)
 	defer cancel()
 	err := second(grpc.CallOff(soon, &agentpb.CallOffRequest{Once: running.id}))
-	if e, _ := errors.AsType[*connect.Error](err); e == nil || e.Meta().Get("lockledger-written") != "" {
+	if e, _ := errors.AsType[*connect.Error](err); e == nil {
 		t.Errorf("a call-off of a job that is running gave %v", err)
+	} else if e.Meta().Get("lockledger-written") != "" {
+		// That is true only if the call-off is not in the queue, as when the deadline passed before it was sent. It would now run first.
+		expect(t, ok, grpc.release(g))
+		g = must(running.acquire(running.id))
 	}
 	expect(t, ok, grpc.commit(g))
 	expectRefusal(t, connect.CodeAlreadyExists, "", running.callOff())
