@@ -58,3 +58,7 @@ These are all the runs of "Ask what limits crowds once the leader leaves bundles
 
 The link no longer limits, and the latency below the peak fell to a quarter. **But the peak hardly moved.** The replay's thread had been close behind: it takes about 5 µs for each frame of a crowd, much of it waiting for memory.
 In the last run a fifth of the replay went on the keys' quotas, which cost nothing visible in the first. No call failed, but 250,000 of that run's jobs never started.
+
+## Eight shards
+
+A transfer now [asks all its shards at once](../docs/shards.md). Eight shards with 2 million grants a second need about 300 cores. Do they hold that rate with even keys, at a p99 under 150 ms?
