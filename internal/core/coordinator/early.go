@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/ledger"
@@ -21,6 +22,17 @@ func (rs *routes) setMACs(r *route, m wire.MACs) {
 	if r.macs = m; m.Receipts {
 		rs.inviting++
 	}
+}
+
+// handsOffEarly reports whether the next batch should pass the usual pacing. With early commits a hot record
+// changes hands once a batch, however long the rounds are. But more batches would only lengthen a queue at the witnesses.
+func (c *Coordinator) handsOffEarly() bool {
+	return c.intake.urgent && c.routes.inviting > 0 && !c.term.pacer.Queues()
+}
+
+// handOffDue is when such a batch is cut. On a long path these leave a quarter of the flight free, so that they never stop the others.
+func (t *term) handOffDue() time.Duration {
+	return t.pacer.Last() + max(batchGap/2, t.pacer.Round()/(maxFlight*3/4))
 }
 
 // invite sends the receipts of a batch that has just been cut. While certificates

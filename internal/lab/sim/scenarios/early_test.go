@@ -77,7 +77,7 @@ func TestAHotRecordChangesHandsWithoutWaitingForFarWitnesses(t *testing.T) {
 			w := newWorld(t, sim.Config{Latency: 400 * time.Microsecond, CheckpointAfter: 1 << 30})
 			distance(w, trip)
 			rate := handOffs(t, w, 24, 1)
-			if t.Log(rate, "hand-offs a second"); rate < 450 {
+			if t.Log(rate, "hand-offs a second"); rate < 600 {
 				t.Errorf("only %d hand-offs a second", rate)
 			}
 		})
