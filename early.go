@@ -101,6 +101,9 @@ func (e *earlyRun) update(ctx context.Context, f func(*Tx) error, asked time.Dur
 	r.tx.grant = &r.shadow
 	r.run(ctx, f)
 	switch {
+	case r.verdict == runStale && g.heldTooLong():
+		g.drop()
+		return atAcquire, g.client.observed("acquire", asked, errHeldTooLong)
 	case r.verdict == runStale:
 		if g.client.observe != nil {
 			g.observedGrant(g.client.begin() - asked)
@@ -187,18 +190,21 @@ func (e *earlyRun) commit(ctx context.Context) (verdict, error) {
 		if !home.loop.Do(func() { home.session.GiveUp(&g.request, cause); outcome <- g.err }) {
 			return runCut, session.Unknown(cause)
 		}
-		return closedBy(<-outcome)
+		return e.closedBy(<-outcome)
 	}
 	if g.granted {
 		return runStale, nil
 	}
-	return closedBy(g.err)
+	return e.closedBy(g.err)
 }
 
 // closedBy is the verdict on a run whose request has ended so.
-func closedBy(err error) (verdict, error) {
-	if err != nil {
+func (e *earlyRun) closedBy(err error) (verdict, error) {
+	switch {
+	case err != nil:
 		return runCut, err
+	case !e.request.CommittedEarly():
+		return runCut, errHeldTooLong // a release came first, and only takeBack makes one
 	}
 	return runClosed, nil
 }

@@ -23,6 +23,7 @@ const maxAttempts = 10
 // record changes hands without waiting for them. Its writes, error or panic count only if they then certify those
 // very values. Otherwise f runs again on the certified ones. So f must end whatever bytes it is given,
 // and what it leaves in the caller's variables is good only once Update has returned nil or f's own error.
+// The locks protect only what f reads from tx. To read anything else under a lock, use [Client.Acquire].
 //
 // It also starts again if the grant is lost, so f may run more than once and must have no
 // side effects. With a Once id it also starts again after [ErrUnknownOutcome], and

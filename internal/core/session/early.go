@@ -159,6 +159,10 @@ func (s *Session) CommitEarly(r *Request, writes []wire.Write) {
 // commitsEarly reports whether the request's end is an early commit, sent or not, that has had no answer.
 func (r *Request) commitsEarly() bool { return r.guessed && r.closing == wire.Commit }
 
+// CommittedEarly reports whether a request that has ended without an error did so by its early commit, and not by a release.
+// Any goroutine may call it after Ended.
+func (r *Request) CommittedEarly() bool { return r.commitsEarly() }
+
 // answeredEarly is given each answer to such a request, and reports whether it has dealt with it.
 // A refusal of the request itself only undoes the commit, which then found nothing to save.
 func (s *Session) answeredEarly(r *Request, answer wire.Answer) bool {

@@ -108,6 +108,7 @@ type deceived struct {
 	client *sim.Client
 	waiter *sim.Update
 	last   *wire.Delivery // that it has been sent
+	padded bool           // its receipt has an empty part after the grant's
 }
 
 func newDeceived(t *testing.T) *deceived {
@@ -139,7 +140,13 @@ func (d *deceived) tell(edit func(*wire.Header, *wire.Stamp)) {
 	writer.Begin()
 	writer.Grant(&grant, new(grant.Hash()), &predecessor, &wire.Content{Name: []byte("a")})
 	part, hash := writer.End(&stamp)
-	r.Parts, r.Header.Root = [][]byte{part.Bytes()}, hash
+	if r.Parts = [][]byte{slices.Clone(part.Bytes())}; d.padded {
+		stamp.Seq, stamp.Prev = stamp.Seq+1, hash
+		writer.Begin()
+		part, hash = writer.End(&stamp)
+		r.Parts = append(r.Parts, part.Bytes())
+	}
+	r.Header.Root = hash
 	r.Header.Signature = d.Leader(0).Member.Key.Sign(r.Header.Digest(d.File.ID))
 	d.Leader(0).Send(0, d.client.Node, &r)
 }
@@ -173,5 +180,22 @@ func TestAWaiterThatIsToldFalselyOfItsGrantKeepsItsPlaceThroughAnOutage(t *testi
 	d.holder.Commit("1")
 	if !d.waiter.AwaitEnd(20*time.Second) || !d.waiter.Stale || d.waiter.Value(0) != "1" {
 		t.Fatalf("it found %q, and ended with %v (stale: %v)", d.waiter.Value(0), d.waiter.Err, d.waiter.Stale)
+	}
+}
+
+func TestAFalseReceiptBeforeAStagedCrashLeavesAReport(t *testing.T) {
+	t.Parallel()
+	for _, padded := range []bool{false, true} {
+		d := newDeceived(t)
+		leader := d.Leader(0)
+		d.padded = padded
+		d.Drop(sim.To(leader))
+		d.tell(func(*wire.Header, *wire.Stamp) {})
+		d.Run(10 * ms)
+		leader.Kill()
+		d.need("a run on the receipt", d.waiter.Offered)
+		if !d.within(5*time.Second, func() bool { return d.charged(d.Witnesses[0], leader, evidence.VoidReceipt) != nil }) {
+			t.Errorf("there is no report (the receipt ends in an empty part: %v)", padded)
+		}
 	}
 }
