@@ -62,3 +62,18 @@ In the last run a fifth of the replay went on the keys' quotas, which cost nothi
 ## Eight shards
 
 A transfer now [asks all its shards at once](../docs/shards.md). Eight shards with 2 million grants a second need about 300 cores. Do they hold that rate with even keys, at a p99 under 150 ms?
+
+There were 40 witnesses with 4 cores, and 8 coordinators and 16 loads with 8. These are both runs of `growth-even.json`, on "Ask whether eight shards hold two million grants a second". The first had a phase added.
+A latency is that of the median part, with the range over all 16. No call failed, and every answer was right.
+
+| run | offered | served | p50 | p99 |
+|---|---|---|---|---|
+| first | 600,000 | 594,000 | 69 (50 to 178) | 127 (81 to 319) |
+| | 1,500,000 | 1,472,000 | 103 (78 to 794) | 189 (163 to 1,802) |
+| | 2,000,000 | 1,886,000 | 141 (115 to 5,373) | 364 (311 to 8,192) |
+| second | 600,000 | 595,000 | 72 (53 to 180) | 120 (94 to 327) |
+| | 2,000,000 | 1,913,000 | 129 (106 to 3,407) | 230 (208 to 5,767) |
+
+**The target is missed,** though by far less than [the first release's](scaling-out.md) 1.5 million at 5 s. The parts that fell seconds behind were on the load machines that lost 1.8 to 3.5 cores to their hosts.
+No server was short of anything: a leader used 2.6 cores and sent 110 MB a second, and a witness used 1.4 cores. What is left is waiting. A frame reached its batch after 10 to 12 ms, and the batch its certificate after 12 to 15 more.
+A read is now about as slow as a transfer, so crossing shards is no longer the cost.
