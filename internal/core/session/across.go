@@ -9,8 +9,8 @@ import (
 )
 
 // This file is a session's share of a request across shards, which package span
-// directs. Left to itself, a session never releases a pin that it has granted:
-// the home may have committed. It abandons the pin, which is always safe.
+// directs. Left to itself, a session never releases a pin with which
+// the home may commit. It abandons the pin, which is always safe.
 
 const (
 	// A Forget waits this long for a frame that is being sent anyway.
@@ -94,11 +94,21 @@ func (s *Session) recall(r *Request) bool {
 
 // drop gives a request up on the session's own account.
 func (s *Session) drop(r *Request) {
-	if r.isPin() && r.granted {
+	if r.isPin() && r.granted && !r.neverPledged() {
 		s.Orphan(r)
 	} else {
 		s.Release(r)
 	}
+}
+
+// neverPledged reports whether a pin has ended before its writes went to its home. They then never will, so it need not wait for a home that may be down.
+func (r *Request) neverPledged() bool {
+	leg, ok := r.leg()
+	if !ok || !r.finished {
+		return false
+	}
+	_, pledged := leg.Pledged()
+	return !pledged
 }
 
 // waits tells a leg so, unless it has had its grant.
