@@ -89,16 +89,19 @@ func TestPacerSendsLessOftenWhileRoundsQueue(t *testing.T) {
 }
 
 func TestPacersThatShareAnAllowanceShareItsLimitsToo(t *testing.T) {
-	p, now := paced(8 * time.Millisecond)
-	p.Among = 8
-	p.Started(now)
-	if due, _ := p.Due(1, 1000); due-now != 4*time.Millisecond {
-		t.Errorf("however much waits the next is due in %v, not half a round", due-now)
-	}
-	for range 200 {
-		p.Finished(now, now+58*time.Millisecond)
-	}
-	if due, _ := p.Due(1, 1000); (due - now).Round(time.Millisecond) != 40*time.Millisecond {
-		t.Errorf("behind a queue of 50 ms the next is due in %v, not 40 ms", due-now)
+	const ms = time.Millisecond
+	for sharing, want := range map[int]struct{ free, queued time.Duration }{8: {4 * ms, 42 * ms}, 1: {2 * ms, 15 * ms}} {
+		p, now := paced(8 * ms)
+		p.Among, p.Sharing = 8, sharing
+		p.Started(now)
+		if due, _ := p.Due(1, 1000); due-now != want.free {
+			t.Errorf("with %d on the same machines the next is due in %v, not %v", sharing, due-now, want.free)
+		}
+		for range 200 {
+			p.Finished(now, now+60*ms)
+		}
+		if due, _ := p.Due(1, 1000); (due - now).Round(ms) != want.queued {
+			t.Errorf("with %d behind one queue the next is due in %v, not %v", sharing, due-now, want.queued)
+		}
 	}
 }

@@ -1,29 +1,12 @@
 package coordinator
 
-import (
-	"time"
-
-	"github.com/lockledger/lockledger/internal/protocol/cluster"
-)
+import "time"
 
 // A batch costs each witness a sync and several signatures, however little it has. So shards that have
 // the same witnesses divide one pace among them. See journal/thin-shards.md.
 
 // Together they cut this many batches in a round, or one each if they are more.
 const sharedPerRound = 8
-
-// shardsPerWitness is how many shards the witnesses of one serve, on average.
-func shardsPerWitness(file *cluster.File, shard *cluster.Shard) int {
-	served := 0
-	for _, w := range shard.Witnesses {
-		for i := range file.Shards {
-			if file.Shards[i].Witness(w.Key) >= 0 {
-				served++
-			}
-		}
-	}
-	return served / len(shard.Witnesses)
-}
 
 // sharedDue is when the shard's part of that pace allows a batch of so many bytes. A large one gains little by
 // waiting. Nor does a long path cost the witnesses anything, so only a queue stretches the gap beyond one sync for each shard.
