@@ -48,7 +48,7 @@ func (k *Kept) Code(c *codec.Coder) {
 	c.Bytes(&k.Value)
 	codec.U64(c, &k.Version)
 	codec.U64(c, &k.Idle)
-	c.Require(len(k.Name) >= 1 && len(k.Name) <= wire.MaxName && len(k.Value) <= wire.MaxValue && k.Version > 0 && k.Idle >= 0, "not a written record")
+	c.Require(len(k.Name) >= 1 && len(k.Name) <= wire.MaxName && len(k.Value) <= wire.MaxValue && int64(k.Version) > 0 && k.Idle >= 0, "not a written record")
 }
 
 // Written yields each record that has a value, Once ids included, in no fixed order.
