@@ -265,7 +265,8 @@ func TestABuggyWorkerCannotSpoilAnothersTransfer(t *testing.T) {
 		op.Claims[0].Name = fmt.Appendf(nil, "{%s}other", s.names[p.log.Shard])
 		return op
 	}
-	// It names the other's home, and is aborted.
+	// It names the other's home, and is aborted. Twice, since a home's first orphan bars only itself.
+	x1.meddle(home, 0)
 	x1.must(other(x1, x1.pin(home.ref())), 0)
 	x1.expire()
 	// It commits to the other's pin, and to its own that still waits.

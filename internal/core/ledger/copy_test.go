@@ -44,6 +44,7 @@ func TestACopyOfTheProfileCannotAbortATransfer(t *testing.T) {
 	for i, p := range []*party{s.party(1, 7), sameID, namesSigner} {
 		if p.meddle(home, i); p != namesSigner {
 			s.expect("-* -*+orphan -*")
+			p.meddle(home, 10+i) // a home's first orphan bars only itself
 		}
 		s.carry()
 		s.expect("-* -* -*")

@@ -335,7 +335,9 @@ func TestNamingAnothersHomeOrPinDoesNothingToIt(t *testing.T) {
 	w.Run(3 * time.Second)
 	provider, victim := w.client(0), w.client(0)
 	call := w.hold(victim, sim.Exclusive(w.record("a", 0)), sim.Exclusive(w.record("b", 1)))
-	w.double(provider, victim, 1).send(pinTo(wire.Ref{Session: victim.Session(0).Current(), Op: 1}, w.record("any", 1))...)
+	for _, name := range []string{"any", "another"} { // a home's first orphan bars only itself
+		w.double(w.client(0), victim, 1).send(pinTo(wire.Ref{Session: victim.Session(0).Current(), Op: 1}, w.record(name, 1))...)
+	}
 	w.double(provider, victim, 0).send(decideFor(wire.Ref{Shard: 1, Session: victim.Session(1).Current(), Op: 1}, w.record("any", 0))...)
 	w.keep(1, func(p *sim.Packet) bool {
 		m, ok := p.Message.(*wire.Carried)
