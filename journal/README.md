@@ -53,6 +53,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 ## Transfers across shards
 
 - [Commits across shards](cross-shard-commit.md)
+- [Asking all shards at once](all-shards-at-once.md)
 - [Freeing a dead worker's pins](orphans.md)
 - [Pins reserve what they add](pin-reservations.md)
 
@@ -151,6 +152,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [What costs time when nothing happens](idle-cost.md)
 - [Work that nobody needed](waste-beside-the-round.md)
 - [Scaling out](scaling-out.md)
+- [Many shards on the same cores](thin-shards.md)
 
 ## Measurements
 
