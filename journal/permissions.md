@@ -49,6 +49,10 @@ Expiry is therefore an eviction of the session, and the client starts another on
 
 The random runs found one fault. A session that had expired never heard of a change of owner, and so refused that owner's certificate. It now asks for the hand-over.
 
+The log's time of day stands still in an outage, and a test on real processes then got a write through 12 s after its key had expired. Now the time in a signed frame counts too, which leaves only a client that states a false time.
+We first built a rule that binds that one as well: a witness refused any batch that served a key which had expired since the log's last certificate. It stopped the shard for good, and we did not keep it.
+Each new leader must stamp offered frames before it can get a fresh certificate, since the witnesses hold its opening for them, and so it was refused again. A whole cure needs the witnesses' times in their view changes.
+
 At first every client read its certificate once a second. With 2,000 clients that was 5.6% of their processor time, for a feature that they did not use.
 Only a certificate that can end is now read so often, and the others every 30 s.
 

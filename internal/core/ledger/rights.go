@@ -25,8 +25,9 @@ func (l *Ledger) outlived(s *session) bool { return s.start.Rights.ExpiredAt(l.c
 
 // barExpired bars a session at its first frame after its expiry, as an eviction would. That is for good,
 // since its cites stop counting, and its client would not repeat them if a renewal brought it back.
-func (l *Ledger) barExpired(s *session) {
-	if l.outlived(s) && !l.barred(s) {
+// The log's time stands still in an outage, so the time that the client has signed counts too.
+func (l *Ledger) barExpired(s *session, f *wire.Frame) {
+	if (l.outlived(s) || !f.Unsigned() && s.start.Rights.ExpiredAt(f.Sent)) && !l.barred(s) {
 		l.answer(s, wire.GuestOp, wire.Expired)
 		s.evicted, l.work.expired = true, append(l.work.expired, s)
 	}

@@ -111,7 +111,7 @@ func testOutcomes(t *testing.T, c *local.Cluster) {
 	if e, _ := errors.AsType[*connect.Error](err); e == nil {
 		t.Errorf("a call-off of a job that is running gave %v", err)
 	} else if e.Meta().Get("lockledger-written") != "" {
-		// That is true only if the call-off is not in the queue, as when the deadline passed before it was sent. It would now run first.
+		// That is true only if the call-off was withdrawn or never sent. Otherwise it would now run first.
 		expect(t, ok, grpc.release(g))
 		g = must(running.acquire(running.id))
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -167,4 +168,29 @@ func TestARenewalFromTheNewOwnerOutlastsTheOldKey(t *testing.T) {
 	refusedWith(t, left.Get(ownRecord), cluster.ErrRetired)
 	left.Renew(rights)
 	stillCommits(t, heldBy(t, left, ownRecord))
+}
+
+// readAfterOutage returns a Get that is made in an outage, 4 s after its key has expired. The log's time of day stands still meanwhile.
+func readAfterOutage(t *testing.T, clockStep time.Duration) *sim.Call {
+	w := newWorld(t, sim.Config{})
+	c := w.AddLimited(cluster.Worker, ownFor(w, cluster.Worker, time.Second), time.Minute)
+	stillCommits(t, heldBy(t, c, ownRecord))
+	onEach(w.Witnesses[:2], (*sim.Node).Pause)
+	w.Run(5 * time.Second)
+	c.StepWall(clockStep)
+	late := c.Get(ownRecord)
+	w.Run(time.Second)
+	onEach(w.Witnesses[:2], (*sim.Node).Resume)
+	if !late.AwaitEnd(10*time.Second) && late.Err == nil {
+		t.Fatal("the Get has not ended")
+	}
+	return late
+}
+
+func TestAKeyThatExpiresDuringAnOutageIsRefusedAfterIt(t *testing.T) {
+	refusedWith(t, readAfterOutage(t, 0), cluster.ErrExpired)
+}
+
+func TestAClientSetsItsClockBackInAnOutage(t *testing.T) {
+	knownbug.Shows(t, "outage-outlasts-expiry", readAfterOutage(t, -time.Hour).Err == nil, "a key is served after its expiry")
 }
