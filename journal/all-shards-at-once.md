@@ -23,10 +23,11 @@ One worker's transfers, back to back, on four shards. Each figure is a multiple 
 | in order | 2.00 | | 2.07, 2.27, 2.05 | 3.51, 3.86, 3.48 |
 | "Ask all shards at once, and answer at the home's commit" | 1.04 | 1.09 | 1.39, 1.41, 1.40 | 1.81, 1.93, 1.78 |
 | "Let a pin's write wait a moment for the caller's next request" | 1.06 | 1.08 | 1.11, 1.08 | 1.35, 1.37 |
-| with [fuller batches and fewer threads](thin-shards.md), on a busier machine | | | 1.12, 1.23 | 1.50, 1.69 |
+| the same, later, in turns with the last three below | | | 1.18, 1.17, 1.13 | 1.49, 1.42, 1.31 |
+| with [fuller batches and fewer threads](thin-shards.md) | | | 1.12, 1.23, 1.28, 1.16, 1.22 | 1.50, 1.69, 1.52, 1.29, 1.54 |
 
 **Two shards meet the target. Four meet it only in the simulator.** A grant waits for the slowest of four rounds, and here those shared their cores and one disk.
-In the third row the grant took 1.7 times as long as within a shard, and the commit no longer. We have no run on a quiet machine, so we cannot say how much of the last row is the change and how much the machine.
+In the third row the grant took 1.7 times as long as within a shard, and the commit no longer. The multiple tends to fall when the machine is quieter, but we have no run on a quiet one.
 
 The simulator did not show the second row's loss. We found it by timing the grant alone, and then pausing 15 ms between transfers, which gave 1.11 and 1.40.
 Each pin's write had a batch to itself, and the next try stood behind that batch.

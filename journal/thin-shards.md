@@ -52,6 +52,8 @@ Three alternating runs of that commit and its parent, on the busy machine, gave 
 |---|---|---|
 | 52, 48, 40 | 493, 217, 325 | 283, 140, 129 |
 
+On the quiet machine, three more such pairs carried 104, 109 and 103 thousand grants a second before, and 210, 213 and 188 after.
+
 **So a grant costs about half of what it did, and still three times or more what it costs with one shard.** A closed loop of 25,000 workers has only 100 for each of 256 sessions.
 
 With 8 shards and 160 clients a grant fell from 163 and 174 µs to 111 and 117. Six more runs began flat out while the clients were still dialling, and were erratic in both builds.
@@ -67,7 +69,7 @@ The first cause above does not hold there, since the shards share no queue. "Sen
 
 ## A shard with hardly any load
 
-That is not mended. At ten grants a second for each, sixteen shards took 3.3 cores in seven nodes and the load, against 2.0 for the same grants in one shard.
+That is not mended. At ten grants a second for each, sixteen shards took 4.1 cores in seven nodes and the load, against 2.0 for the same grants in one shard.
 Every request has its own batch, which only waiting could save. Between requests the leader speaks every 20 ms and cuts every 50, which a [quick failover](../docs/epochs.md#a-failover) needs.
 
 ## Wrong guesses
