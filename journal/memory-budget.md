@@ -26,6 +26,8 @@ A message of over 16 KiB is read only once it has room, and a leader with a long
 They wait there whatever the leader does, because frames are chained. What keeps a lease meanwhile is the plea to the witnesses, and the old pacing blocked just that. So a witness now skips a relay that has no room, and never blocks for one.
 A credit that the sender waits for would save those wasted copies, but costs every large write a round trip and changes the links' protocol. It was not built.
 
+The 2 s also bounded the wait behind senders that have stopped, by giving up the bound on memory. Now each loses its link after 4 s, and many in a row [delay their own key](../docs/known-issues.md). A node cannot see that a sender has stopped until it has read what that has sent.
+
 **Oldest first was slow.** A reply to an `Apply` has the old values, and its acknowledgement is chained behind the client's second frame, which went to the back of the queue. The replies filled the allowance until they counted as silent, and other frames were stamped only to be refused.
 A link now keeps its place for 4 MiB, so a client is finished before the next begins.
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -86,6 +87,20 @@ func TestSendersThatHaveStoppedStarveNobody(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestManySendersThatHaveStoppedHardlyDelayTheirKey(t *testing.T) {
+	var waited time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		a, began := newArrivals(8), time.Now()
+		for range 100 {
+			go a.await(linkOfKey(t, 0), 1<<20)
+		}
+		synctest.Wait()
+		a.await(linkOfKey(t, 0), 1<<20)
+		waited = time.Since(began)
+	})
+	knownbug.Shows(t, "frozen-writers-delay-their-key", waited > 2*time.Second, "a large message waits for "+waited.String())
 }
 
 // smallWitness has room for one long message.
