@@ -183,6 +183,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Gateways: the study and the models](models-of-gateways.md)
 - [Gateways: the process and the worker's side](gateways.md)
 - [Gateways: frames without signatures](unsigned-frames.md)
+- [Gateways: what limits a crowd](gateway-costs.md)
 - [Gateways: bundles, bulks and the nodes' side](bundles.md)
 - [The fault drill: checking promises from outside](fault-drill.md)
 - [Checking `Get` and `Apply` from outside](checking-one-round.md)

@@ -291,3 +291,24 @@ func TestRequestForLogLeavesBeforeItsTurnEnds(t *testing.T) {
 		t.Error("it waits for the turn, and so for the replay of the last reply")
 	}
 }
+
+// rester is a gatherer with a deadline.
+type rester struct {
+	gatherer
+	deadline time.Duration
+}
+
+func (r *rester) Step() time.Duration { return r.deadline }
+
+func TestAClientThatComesToRestKeepsNoEarlierAlarm(t *testing.T) {
+	s, r := New(newNetwork(t).Client(cluster.Worker, 0), nil), new(rester)
+	defer s.Close()
+	l := newLoop(s, 0)
+	l.core, l.alarm, l.alarmAt = r, time.NewTimer(never), never
+	for _, wait := range []time.Duration{10 * time.Minute, 20 * time.Minute} {
+		r.deadline = Now() + wait
+		if l.step(); l.alarmAt != r.deadline {
+			t.Errorf("it will be woken %v early", r.deadline-l.alarmAt)
+		}
+	}
+}

@@ -1,0 +1,44 @@
+# Gateways: what limits a crowd
+
+[Unsigned frames](unsigned-frames.md) were built because signatures were the largest item in every profile. They did not raise the most that 25,000 clients could be served.
+This entry follows that limit. The runs on separate machines had 8 cores each and 8 gateways, and each was made once.
+
+| build | 25,000 clients at 60,000 grants a second: p50, p99 in ms | the most for 25,000 clients | the most for 2,000 | what was full |
+|---|---|---|---|---|
+| every frame signed | 130, 300 | 73,000 | 195,000 | the leader's link, at 250 MB/s |
+| unsigned frames, and batches without bundles | 29, 55 to 83 | 77,000 | 210,000 | the replay's thread. The link carried about 100 MB/s. |
+
+## The replay
+
+A frame took 5 µs of the one thread that runs batches, nearly all of it in cache misses. `BenchmarkCarried` shows the same. Its cells are µs of processor time for a grant, on one lane with 500,000 records.
+The builds ran side by side on a very busy machine, twice.
+
+| change | 2,000 sessions | 25,000 | 25,000 more with the same keys |
+|---|---|---|---|
+| none | 8.4, 6.8 | 9.9, 12.2 | 13.9, 15.6 |
+| a key's usage by second in a list | 7.8, 6.3 | 11.1, 10.7 | 10.9, 11.3 |
+| and one look-up of each session, with its group | 6.0, 6.0 | 8.1, 8.3 | 9.3, 10.3 |
+
+**A restarted crowd was a third slower,** at 50,000 grants a second. A key's usage is kept by the second in which each session was last heard. The first session had a place of its own, and the others shared a map.
+So a dead session kept the good place for ten minutes, and its successor paid four look-ups for each frame.
+
+**The check of an unsigned frame was a fifth of the replay.** It had been written as a filter ahead of the admission, to leave that alone. But the admission fetches sessions in groups, and the filter missed the cache for each.
+Every session also had its own copy of its gateway's id, which the ledger and the leader both compared. They now share one.
+
+**Lanes went by bytes of operations,** of which a crowd's frame has about 35. So the second thread began only at 1,000 frames, though half of the work is in lanes. Each frame beyond 64 now counts as 256 bytes. This has no figure of its own.
+
+A witness then notes each part in its lease timers, before the next replay can begin. Fetching those together takes 190 ns a part against 610, in `BenchmarkRenewal`.
+
+## The clients
+
+Clients take most of the processor time of all roles: 2.7 cores for each 10,000 grants a second. A fifth of that is system calls, a fifth the certificate's three signatures, and an eighth Go's scheduler.
+
+- **A client woke for timers that no longer mattered.** Its loop never moved an alarm later, which suits a busy client. 500 clients with 25,000 jobs in all woke 80,000 and 88,000 times that way, and now 35,000. A run whose rounds were four times as long had 60,000.
+- **Slow rounds made every worker question its gateways,** which costs more than the frame that was slow. With rounds of 200 ms a worker asked 24 times for 25 frames. It now asks only about a round that takes twice as long as its last few.
+
+## Not done
+
+- Leaving the certificate unchecked when a reply only acknowledges a release would save a tenth of a client's time. But a gateway could then say that a lock is released when it is not.
+- A witness parses each bundle twice, as a relay and in its batch, which is 5% of its time. Parsing it late would let a malformed one break the witness's link to the leader.
+- A witness checked the signatures of any bundle that was open for 20 ms, which was 5% of its time under overload. Checking only those that the leader had asked for would have let a false one hold batches for longer. It now spares only those that a batch has brought, and that gain was not measured.
+- A worker whose gateway and spare both hang still waits 2 s. It cannot tell them from two that are overloaded, and dialling a third then is what once [collapsed a crowd](gateways.md#25000-failure-detectors).
