@@ -34,7 +34,7 @@ An unsigned frame may name no `Once` id, so every attempt in a job's exhibit is 
 ## What the lying gateway showed
 
 `liar/forgeries.go` has one cheat for each counterexample that needs unsigned frames, and the random lying gateway now picks among them too. None broke a promise.
-Seven mutants show that the tests would notice: each takes one safeguard out, and is caught.
+Eight mutants show that the tests would notice: each takes one safeguard out, and is caught.
 
 ## The leader's link
 

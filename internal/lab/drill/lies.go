@@ -117,7 +117,7 @@ func playCheat(ctx context.Context, config LiesConfig, dir string, cheat *liar.C
 	if cheat.Needs&liar.SecondShard != 0 {
 		options.Shards = 2
 	}
-	if cheat.Needs&liar.LyingGateway != 0 {
+	if cheat.Needs&(liar.LyingGateway|liar.Gateways) != 0 {
 		options.Gateways = new(1) // with more, the workers would soon have left the liar for good
 	}
 	if cheat.Needs&liar.DeadApplier != 0 {

@@ -222,15 +222,51 @@ func forgeInBundle(d *draft) bool {
 		return false
 	}
 	victim := &d.body.Frames[i]
-	first := wire.Frame{Shard: victim.Shard, Number: 1, Sent: victim.Sent, Start: &wire.Start{
-		Cluster: d.file.ID, Cited: d.honest.Ledger.Settled().Index, Lease: wire.MinLease, Role: cluster.Gateway, Enrolment: key.Credential.Signature,
-	}}
-	first.SignFirst(key.Key, key.Key)
-	bundle := first.Next()
-	bundle.Sent = first.Sent
-	bundle.Carry([]wire.Frame{forgeAfter(victim)})
-	bundle.Sign(key.Key)
+	first := d.startAsGateway(key, victim)
+	bundle := bundleAfter(&first, key, forgeAfter(victim))
 	frames := append(slices.Clone(d.body.Frames), first, bundle)
 	slices.SortFunc(frames, wire.CompareFrames)
 	return d.withFrames(frames) && d.publish()
+}
+
+// forgeAsOtherGateway is a leader that has a gateway's key. It bundles an earlier version of each unsigned frame that an honest gateway brings.
+func forgeAsOtherGateway(l *liar, _ core.Peer, m wire.Message) bool {
+	key := l.plan.Orders().Gateway
+	honest, ok := m.(*wire.Frame)
+	if !ok || key == nil {
+		return false
+	}
+	from := core.Peer{Role: cluster.Gateway, N: -1, Key: key.Credential.Key}
+	for _, f := range honest.Bundled {
+		if !f.Unsigned() {
+			continue
+		}
+		if l.asGateway == nil {
+			l.asGateway = new(l.startAsGateway(key, &f))
+			l.honest.Receive(from, l.asGateway)
+		}
+		f.Sent--
+		f.Rehash()
+		l.asGateway = new(bundleAfter(l.asGateway, key, f))
+		l.honest.Receive(from, l.asGateway)
+		l.lie()
+	}
+	return false
+}
+
+// startAsGateway returns a first frame with the shard and the send time of another.
+func (l *liar) startAsGateway(key *cluster.Member, like *wire.Frame) wire.Frame {
+	first := wire.Frame{Shard: like.Shard, Number: 1, Sent: like.Sent, Start: &wire.Start{
+		Cluster: l.file.ID, Cited: l.honest.Ledger.Settled().Index, Lease: wire.MinLease, Role: cluster.Gateway, Enrolment: key.Credential.Signature,
+	}}
+	first.SignFirst(key.Key, key.Key)
+	return first
+}
+
+func bundleAfter(last *wire.Frame, key *cluster.Member, carried wire.Frame) wire.Frame {
+	bundle := last.Next()
+	bundle.Sent = last.Sent
+	bundle.Carry([]wire.Frame{carried})
+	bundle.Sign(key.Key)
+	return bundle
 }

@@ -43,7 +43,7 @@ func TestHarmlessCheatsBreakNoPromise(t *testing.T) {
 				t.Parallel()
 				w := worldFor(t, c, sim.Config{Seed: seed})
 				keys := w.Keys()
-				if c.Needs&liar.LyingGateway != 0 {
+				if c.Needs&(liar.LyingGateway|liar.Gateways) != 0 {
 					w.orders[w.gateways(2)] = liar.Orders{Cheat: c}
 				}
 				writers, _ := w.contend(20 * ms)

@@ -14,11 +14,12 @@ import (
 
 // impostors is what they keep for an epoch.
 type impostors struct {
-	shadowed map[wire.SessionID]bool
-	twin     *puppet
-	notices  []wire.Notice // of the twin's silence
-	outcomes []*wire.Carried
-	pinAt    time.Duration
+	shadowed  map[wire.SessionID]bool
+	twin      *puppet
+	notices   []wire.Notice // of the twin's silence
+	outcomes  []*wire.Carried
+	pinAt     time.Duration
+	asGateway *wire.Frame // the last that it has signed with a gateway's key
 }
 
 // shadowLead is how long a victim's first frame waits, so that a shadow's answer comes first.

@@ -101,6 +101,7 @@ var mutants = []mutant{
 	{keyed + "release on a gateway's word", "core/ledger/passes.go", "!u.unlatches &&", "false &&"},
 	{keyed + "open a latch with any secret", "core/ledger/unsigned.go", "s.latches[i].token == token.Latch()", "i >= 0"},
 	{keyed + "write on a gateway's word", "core/ledger/unsigned.go", " || op.NeedsSignature()", ""},
+	{keyed + "take unsigned frames from any gateway", "core/ledger/unsigned.go", "*s.via != bundle.Session || ", ""},
 	{keyed + "give all requests one secret", "core/session/light.go", "s.token(secretOfRequest, op.Number)", "s.token(secretOfRequest, 0)"},
 	{keyed + "let a gateway renew for ever", "core/ledger/unsigned.go", "return l.age-s.askedAt <=", "return 0 <="},
 	{keyed + "blame the leader for a gateway's frame", "core/session/light.go", "len(suspects) == 0", "true"},
