@@ -20,7 +20,7 @@ func TestEveryScenario(t *testing.T) {
 	for _, name := range drills.Scenarios() {
 		t.Run(name, func(t *testing.T) {
 			run := drill
-			if name == "overload" || name == "stampede" {
+			if strings.HasPrefix(name, "overload") || name == "stampede" {
 				if runtime.GOOS != "linux" || runtime.NumCPU() < drills.OverloadCores {
 					t.Skipf("NOT CHECKED: needs Linux and %d cores", drills.OverloadCores)
 				}
@@ -31,7 +31,7 @@ func TestEveryScenario(t *testing.T) {
 				t.Error("the drill made no faults")
 			}
 			for _, miss := range counts.Missed {
-				if name == "overload" && strings.Contains(miss, "of the capacity succeeded") {
+				if strings.HasPrefix(name, "overload") && strings.Contains(miss, "of the capacity succeeded") {
 					knownbug.Met(t, "overload-collapse", miss)
 				} else if name == "slow-witness" && strings.HasPrefix(miss, "it is needed: no grant") {
 					knownbug.Met(t, "lagging-witness-stops-shard", miss)

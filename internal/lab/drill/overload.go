@@ -67,8 +67,11 @@ func confine(options *local.Options) error {
 	return nil
 }
 
-func overload(r *run) {
-	s, err := r.load.NewSurge(r.ctx)
+func overload(r *run)        { overloadWith(r, 250*time.Millisecond) }
+func overloadPatient(r *run) { overloadWith(r, 2*time.Second) }
+
+func overloadWith(r *run, deadline time.Duration) {
+	s, err := r.load.NewSurge(r.ctx, deadline)
 	r.problem(err)
 	if r.failed() {
 		return
@@ -81,7 +84,7 @@ func overload(r *run) {
 		}
 		var surge, calm func() []load.Tally
 		r.phase("three times that is offered", 0, func() {
-			r.fault("start %.0f jobs a second, with %v each", surgeLoad*capacity, load.JobDeadline)
+			r.fault("start %.0f jobs a second, with %v each", surgeLoad*capacity, deadline)
 			surge = s.Offer(r.ctx, surgeLoad*capacity, surgeTicks)
 		})
 		if surge == nil {

@@ -58,6 +58,7 @@ var scenarios = map[string]scenario{
 	"witness-needed-after-burst": {play: needWitnessAfterBurst, fill: 3_000_000, crowded: true},
 	"restart-after-burst":        {play: restartAfterBurst, fill: 3_000_000, crowded: true, outage: true},
 	"overload":                   {play: overload, confined: true, crowded: true},
+	"overload-patient":           {play: overloadPatient, confined: true, crowded: true},
 	"stampede":                   {play: stampede, crowded: true},
 	"replace-witness":            {play: replaceWitness, fill: 3_000_000, changes: true},
 	"grow-witnesses":             {play: growWitnesses, fill: 3_000_000, changes: true},

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// JobDeadline is how long a job of a surge has, from its request to its acknowledgement.
-	JobDeadline = 250 * time.Millisecond
 	// Tick is the stretch of time that a Tally covers.
 	Tick = 500 * time.Millisecond
 
@@ -27,6 +25,8 @@ type Surge struct {
 	*Load
 	first   int // the number of its first client in the history
 	clients []*lockledger.Client
+	// deadline is how long each job has, from its request to its acknowledgement.
+	deadline time.Duration
 }
 
 // Tally counts the jobs that fell due in one Tick, those of them that were started, and those that succeeded in time.
@@ -40,8 +40,8 @@ func (w *worker) ofConvoy() uint32 {
 }
 
 // NewSurge opens a surge's clients, and as many again that only hold locks during it. Close closes them.
-func (l *Load) NewSurge(ctx context.Context) (*Surge, error) {
-	s := &Surge{Load: l, first: len(l.clients) + len(l.extra)}
+func (l *Load) NewSurge(ctx context.Context, deadline time.Duration) (*Surge, error) {
+	s := &Surge{Load: l, first: len(l.clients) + len(l.extra), deadline: deadline}
 	for range 2 * surgeClients {
 		client, err := l.open(ctx)
 		if err != nil {
@@ -123,7 +123,7 @@ func (s *Surge) Offer(ctx context.Context, rate float64, ticks int) (tallies fun
 	for client := range surgeClients {
 		offering.Go(func() {
 			// With calls that keep to their deadlines, some of these are always free.
-			idle := make(chan *worker, 1+int(1.5*each*JobDeadline.Seconds()))
+			idle := make(chan *worker, 1+int(1.5*each*s.deadline.Seconds()))
 			for range cap(idle) {
 				idle <- s.newWorker()
 			}
@@ -136,17 +136,17 @@ func (s *Surge) Offer(ctx context.Context, rate float64, ticks int) (tallies fun
 					tally := &counts[tick]
 					atomic.AddInt64(&tally.Due, 1)
 					// A job that is as old as its deadline shows only that this process is behind.
-					if len(idle) == 0 || float64(due-n) > each*JobDeadline.Seconds() {
+					if len(idle) == 0 || float64(due-n) > each*s.deadline.Seconds() {
 						continue
 					}
 					atomic.AddInt64(&tally.Started, 1)
 					w, mingles := <-idle, n%mingleEvery == 0
 					jobs.Go(func() {
-						if s.job(w, client, JobDeadline, w.cold) {
+						if s.job(w, client, s.deadline, w.cold) {
 							atomic.AddInt64(&tally.Succeeded, 1)
 						}
 						if mingles {
-							s.job(w, client, JobDeadline, w.ofConvoy)
+							s.job(w, client, s.deadline, w.ofConvoy)
 						}
 						idle <- w
 					})
