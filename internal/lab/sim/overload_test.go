@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
@@ -152,39 +151,36 @@ func TestOverloadKeepsItsGoodputAndEnds(t *testing.T) {
 }
 
 // Here a write costs several reads, as on real processes, so at three times the capacity the writes alone would fill it.
+// They must keep their share, since shedding them all would flatter the total.
 func TestOverloadShedsCostlyWrites(t *testing.T) {
+	const hurried, patient = 250 * time.Millisecond, 2 * time.Second
 	for _, c := range []struct {
 		bytes, bandwidth int
-		known            bool
-	}{{400, 200_000, true}, {1000, 500_000, false}, {4000, 1_000_000, false}, {16_000, 2_000_000, false}} {
-		t.Run(fmt.Sprint(c.bytes), func(t *testing.T) {
+		deadline         time.Duration
+		periods          int
+	}{
+		{400, 150_000, hurried, 2},
+		{1000, 500_000, hurried, 2},
+		{4000, 1_000_000, hurried, 2},
+		{16_000, 2_000_000, hurried, 2},
+		{400, 150_000, patient, 4},
+		{16_000, 600_000, patient, 4},
+	} {
+		t.Run(fmt.Sprint(c.bytes, " ", c.deadline), func(t *testing.T) {
 			t.Parallel()
-			goodput := costlyGoodput(t, 0, c.bytes, c.bandwidth)
-			// The collapse spares some seeds, so it counts as cured only if it spares them all.
-			for seed := uint64(1); c.known && goodput >= 70 && seed < 12; seed++ {
-				goodput = costlyGoodput(t, seed, c.bytes, c.bandwidth)
-			}
-			if symptom := fmt.Sprintf("%d%% of the capacity succeeded", goodput); c.known {
-				knownbug.Shows(t, "overload-collapse", goodput < 70, symptom)
-			} else if t.Log(symptom); goodput < 70 {
-				t.Error("want 70%")
+			s := newSurge(t, 16, c.bandwidth)
+			s.value, s.deadline = strings.Repeat("x", c.bytes), c.deadline
+			inPeriod := 2 * s.capacity(1000)
+			s.written = 0
+			during := s.offer(3*inPeriod, 2*time.Second, c.periods)
+			s.Run(max(c.deadline, time.Second/2))
+			jobs, writes := 100*slices.Min(during)/inPeriod, 100*s.written/(c.periods*inPeriod/10)
+			t.Logf("%d%% of the capacity succeeded, and %d%% of its writes; %d lost locks; %d accusations", jobs, writes, s.lost(), s.accusations())
+			if min(jobs, writes) < 70 || s.lost()+s.accusations() > 0 {
+				t.Error("want 70% of both, and no lost lock or accusation")
 			}
 		})
 	}
-}
-
-// costlyGoodput is the percentage of the capacity that succeeds when three times as much is offered.
-func costlyGoodput(t *testing.T, seed uint64, bytes, bandwidth int) int {
-	t.Helper()
-	s := seededSurge(t, seed, 16, bandwidth)
-	s.value = strings.Repeat("x", bytes)
-	capacity := s.capacity(1000)
-	during := s.offer(3*2*capacity, 2*time.Second, 2)
-	s.Run(time.Second / 2)
-	if s.lost()+s.accusations() > 0 {
-		t.Errorf("seed %d: %d lost locks and %d accusations", seed, s.lost(), s.accusations())
-	}
-	return 100 * slices.Min(during) / (2 * capacity)
 }
 
 // This is the scenario stampede, on links that its load fills to a quarter, and to three quarters.
