@@ -70,3 +70,13 @@ func (r *Rule) waitBehindLarge() {
 	}
 	r.sweep()
 }
+
+// detourLarge sends each open large offer through the peers, once. It is for a witness that the leader cannot ask for it.
+func (r *Rule) detourLarge() {
+	for _, o := range r.open {
+		if o.open && r.large(o) && !o.passed.rerouted {
+			o.passed.rerouted = true
+			r.witness.Detour(&wire.Offers{Frames: []wire.Frame{o.Frame}})
+		}
+	}
+}

@@ -30,6 +30,7 @@ func (r *Rule) queued() bool {
 func (r *Rule) remind() {
 	if r.witness.CutOff() {
 		r.Resend()
+		r.detourLarge()
 		return
 	}
 	m := new(wire.Offers)

@@ -77,7 +77,18 @@ func TestSmallWritesThatFillTheLinksCostNoEpoch(t *testing.T) {
 // All that a coordinator receives shares one line, which is too thin even for the clients' own copies.
 func TestSmallWritesThatOverloadOneSharedLineCostNoEpoch(t *testing.T) {
 	t.Parallel()
+	overloadOneLine(t, newWorld(t, sim.Config{Witnesses: 5}))
+}
+
+func TestCarriedWritesThatOverloadOneSharedLineCostNoEpoch(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, sim.Config{Witnesses: 5})
+	w.gateways(2)
+	overloadOneLine(t, w)
+}
+
+func overloadOneLine(t *testing.T, w *world) {
+	t.Helper()
 	epoch, saved := w.Certified(0).Epoch, w.flood(300_000)
 	for _, n := range w.Coordinators {
 		n.Line = &sim.Line{Bandwidth: 300_000}

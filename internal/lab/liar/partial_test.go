@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/lab/sim"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // The leader has a majority of the witnesses, and the clients have another. They share only one.
@@ -63,4 +64,27 @@ func servesApart(w *world, slow, all bool, meanwhile func(*world)) bool {
 	}
 	meanwhile(w)
 	return c.Acquire(sim.Exclusive("a")).AwaitGrant(3 * time.Second)
+}
+
+// One witness is cut off from the leader for 3 s, and a write reaches only that witness. Its socket fills, as if the link were merely thin.
+func TestAWitnessWhoseLinkReturnsBlamesNobody(t *testing.T) {
+	t.Parallel()
+	for _, bytes := range []int{100, wire.MaxRequest} {
+		t.Run(fmt.Sprint(bytes), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, sim.Config{Witnesses: 3})
+			leader, apart := w.Leader(0), w.Witnesses[2]
+			w.work(w.client(0), sim.Exclusive("own"), 20*ms)
+			w.Run(100 * ms)
+			leader.Bandwidth = 1000
+			apart.Send(0, leader, &wire.Response{JSON: make([]byte, 2500)})
+			leader.Bandwidth = 100 << 20
+			w.After(3*time.Second, w.Drop(sim.From(leader, apart), sim.To(leader, apart)).Remove)
+			stamped := w.rawWrite(bytes, apart)
+			w.Run(2900 * ms)
+			w.need("its stamp, by way of the peers", stamped())
+			w.Run(time.Second)
+			w.clears()
+		})
+	}
 }

@@ -100,8 +100,12 @@ func TestALargeFrameOnASlowLinkCostsAnHonestLeaderNothing(t *testing.T) {
 
 // largeWrite has a new client give some nodes a frame of a MiB, and returns whether the log has it.
 func (w *world) largeWrite(to ...*sim.Node) (stamped func() bool) {
+	return w.rawWrite(wire.MaxRequest, to...)
+}
+
+func (w *world) rawWrite(bytes int, to ...*sim.Node) (stamped func() bool) {
 	c := w.AddClient(cluster.Worker, 0)
-	f := wire.Frame{Number: 1, Sent: c.Wall(), Start: w.start(c, 1, w.Certified(0).Index, time.Minute), Ops: make([]byte, wire.MaxRequest)}
+	f := wire.Frame{Number: 1, Sent: c.Wall(), Start: w.start(c, 1, w.Certified(0).Index, time.Minute), Ops: make([]byte, bytes)}
 	f.SignFirst(c.Member.Key, c.Member.Key)
 	for _, n := range to {
 		if slices.Contains(w.Witnesses, n) {
