@@ -14,9 +14,8 @@ import (
 type names struct {
 	unsorted []offeredName
 	asked    map[sig.Hash]question // of one witness each
-	sweptAt  time.Duration
-	strains  []core.Strain // by witness
-	full     uint16        // the witnesses whose links were full at the last look, as bits
+	strains  []core.Strain         // by witness
+	full     uint16                // the witnesses whose links were full at the last look, as bits
 }
 
 // question is one for a frame that a witness has named.
@@ -27,7 +26,7 @@ type question struct {
 
 // awaits reports whether the answer may still come.
 func (c *Coordinator) awaits(q question) bool {
-	return c.now-q.at < c.term.trips[q.witness].Round() || c.Arriving(core.Witness(q.witness))
+	return c.now-q.at < 2*c.term.trips[q.witness].Round()+core.UsualJitter || c.Arriving(core.Witness(q.witness))
 }
 
 type offeredName struct {
@@ -39,9 +38,8 @@ type offeredName struct {
 // One answer will do. If it is lost, the witnesses repeat the name.
 func (c *Coordinator) siftNames() {
 	ns := &c.term.names
-	if c.now-ns.sweptAt > quietAfter {
+	if len(ns.unsorted) > 0 {
 		maps.DeleteFunc(ns.asked, func(_ sig.Hash, q question) bool { return !c.awaits(q) })
-		ns.sweptAt = c.now
 	}
 	for _, f := range ns.unsorted {
 		if a := c.intake.byDigest[f.Digest]; a != nil && a.checked {

@@ -15,13 +15,6 @@ import (
 // silence the leader for seconds. So it fetches one copy, and gives it to witnesses that lack it while the batches go on.
 // Once f+1 have it, its batch names it. The other witnesses get that batch from their peers.
 
-const (
-	// A witness that has not been heard for this long has missed two statuses.
-	quietAfter = 50 * time.Millisecond
-	// A witness names its open frames several times in this time.
-	namedFor = time.Second
-)
-
 type spread struct {
 	at      time.Duration // the next look
 	named   []named       // by witness
@@ -30,8 +23,8 @@ type spread struct {
 }
 
 type named struct {
-	frames       []wire.FrameName
-	heard, asked time.Duration
+	frames []wire.FrameName
+	asked  time.Duration
 }
 
 // signer is whose frames wait behind a large one. It has the key, since anybody can name a session.
@@ -97,7 +90,7 @@ func (c *Coordinator) receiveNamed(n int, m *wire.Named) {
 		return
 	}
 	s := &c.term.spread
-	s.named[n].frames, s.named[n].heard, s.at = m.Frames, c.env.Now(), 0
+	s.named[n].frames, s.at = m.Frames, 0
 	c.env.Send(core.Witness(n), &wire.FetchFrame{})
 }
 
@@ -138,12 +131,12 @@ func (c *Coordinator) stepSpread() time.Duration {
 }
 
 // takers returns the witnesses to give large frames to, as bits. Batches may be held meanwhile,
-// so one that has fallen quiet, or whose disk has fallen behind, is passed over if f+1 have not.
+// so one whose disk has hung is passed over if f+1 have not.
 func (c *Coordinator) takers() uint16 {
 	var up, lively uint16
 	for n := range c.witnesses {
 		if w := &c.witnesses[n]; c.up(w) && w.Standing == wire.Good {
-			if up |= 1 << n; c.now-w.heard < max(quietAfter, 3*c.every(0)) && !c.stuck(n) {
+			if up |= 1 << n; !c.stuck(n) {
 				lively |= 1 << n
 			}
 		}
@@ -170,7 +163,7 @@ func (c *Coordinator) fetch() {
 				c.offer(a)
 				return true
 			}
-			return c.now-all[n].heard > namedFor && !c.coming(n) || c.Ledger.Stamp(f.Session).Frame >= f.Number
+			return !c.up(&c.witnesses[n]) && !c.coming(n) || c.Ledger.Stamp(f.Session).Frame >= f.Number
 		})
 	}
 	for n := range all {

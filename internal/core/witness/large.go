@@ -111,7 +111,9 @@ func (w *Witness) sendLarge(to core.Peer, digest sig.Hash) bool {
 func (w *Witness) receiveFetchFrame(leader core.Peer, m *wire.FetchFrame) {
 	w.rule.Heard()
 	w.rule.Asked(m.Digest)
-	if !w.Ledger.Revoked(w.epoch.leader.Key) && !w.env.Backlogged(leader) && w.sendLarge(leader, m.Digest) {
+	if m.Digest != (sig.Hash{}) && w.rule.Frame(m.Digest) == nil {
+		w.offerToLeader(w.rule.Named()) // so that it asks no more
+	} else if !w.Ledger.Revoked(w.epoch.leader.Key) && !w.env.Backlogged(leader) && w.sendLarge(leader, m.Digest) {
 		w.epoch.ahead.sentAt = w.instant()
 	}
 }
