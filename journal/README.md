@@ -79,6 +79,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [When a client makes its reads wait](crowd-pacing.md)
 - [Two queues on each link](bulk-queue.md)
 - [Slower service on a thin link, and no lost epoch](thin-links.md)
+- [Which open bugs are true limits](true-limits.md)
 - [A peer that is slow to read keeps its link](slow-readers.md)
 - [A node and its surroundings](surroundings.md)
 - [The index behind `List`](name-index.md)

@@ -1,4 +1,4 @@
-# A witness whose link returns blames an honest leader (open)
+# A witness whose link returns blames an honest leader
 
 Found by an independent test of partial partitions. The last release has it too.
 
@@ -6,6 +6,10 @@ Found by an independent test of partial partitions. The last release has it too.
 
 **Cause.** By reading: the offer's time runs on while only the leader is out of reach, so its first batch passes an offer that is seconds old.
 
-**No fix was tried.** Excusing that time would let a leader excuse itself by falling silent, which `TestALeadersOwnSilenceExcusesNothing` forbids. The witness cannot tell the two apart.
+Excusing that time would let a leader excuse itself by falling silent, which `TestALeadersOwnSilenceExcusesNothing` forbids. So a review took this for a limit.
 
-**Test.** [returned-link-blames-leader](../../test/known/returned-link-blames-leader).
+**It was none.** The witness need not tell the two apart, since its peers can pass the offer on. It already tried that. But the cut link's socket filled, so the link counted as full, the offer became a name, and names took no detour.
+
+**Fix.** A link on which the leader is not heard while the log grows no longer counts as full. Large offers now take that detour too, once each.
+
+**Test.** `TestAWitnessWhoseLinkReturnsBlamesNobody` failed for both sizes before. The case on real processes, which it replaces, left no record in four runs of three rounds.
