@@ -19,8 +19,11 @@ func TestEveryScenario(t *testing.T) {
 	}
 	for _, name := range drills.Scenarios() {
 		t.Run(name, func(t *testing.T) {
+			if name == "overload-patient" {
+				t.Skip("NOT CHECKED: its waiting jobs take several GiB, and TestOverloadShedsCostlyWrites has its deadline")
+			}
 			run := drill
-			if strings.HasPrefix(name, "overload") || name == "stampede" {
+			if name == "overload" || name == "stampede" {
 				if runtime.GOOS != "linux" || runtime.NumCPU() < drills.OverloadCores {
 					t.Skipf("NOT CHECKED: needs Linux and %d cores", drills.OverloadCores)
 				}
@@ -31,8 +34,9 @@ func TestEveryScenario(t *testing.T) {
 				t.Error("the drill made no faults")
 			}
 			for _, miss := range counts.Missed {
-				if strings.HasPrefix(name, "overload") && strings.Contains(miss, "of the capacity succeeded") {
-					knownbug.Met(t, "overload-collapse", miss)
+				const bug, symptom = "overload-collapse", "of the capacity succeeded"
+				if name == "overload" && strings.Contains(miss, symptom) {
+					knownbug.Met(t, bug, miss)
 				} else if name == "slow-witness" && strings.HasPrefix(miss, "it is needed: no grant") {
 					knownbug.Met(t, "lagging-witness-stops-shard", miss)
 				}

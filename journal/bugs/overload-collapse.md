@@ -96,3 +96,30 @@ On a quiet 32-core machine, in turn, the changes made no difference either way. 
 | after (9b48336) | 51, 54, 51, 55 | 59, 37, 62, 49% | 0.5, 0.5, 0.5, 0 s |
 
 **Cost.** After a slow spell, a crowded client sheds hurried writes for a few of their rounds more.
+
+## Once frames were cheap
+
+With [frames by name](../thin-links.md) the simulator's capacity rose so far that three times the measured figure was no overload on some links. We thinned those, and added deadlines of 2 s.
+Cells give the worst 2 s as a share of the capacity, and after it the writes as a share of theirs. Each row adds to the one before, and is one seed.
+
+| change | writes of 4,000 bytes, 250 ms | the same, 2 s | 16,000 bytes, 2 s |
+|---|---|---|---|
+| frames by name | 50%, 63% | 21%, 61% | 5%, 47% |
+| commits of long values wait for credit | 269%, 7% | 269%, 68% | 269%, 36% |
+| a request for an exclusive lock takes the credit of a usual commit, and waiting commits go first: **kept** | 166%, 106% | 182%, 136% | 259%, 139% |
+
+The second row would have passed the test, and was no cure. Every read succeeded because hardly any write did: locks were granted as before, and their commits then waited past the deadline.
+The test now demands 70% of the writes too. With the kept rules, twelve seeds each of 4,000 and 16,000 bytes gave 154 to 235% at 250 ms, and 84 to 117% of the writes.
+
+Short values still failed, at 7 to 74% on links of 150 to 300 KB a second. One client's trace showed why. An answer opened its window, and it sent the next requests at once.
+The releases of the grants in that answer came a moment later, and waited up to 25 ms for a frame of their own. So each round had two frames, whose fixed bytes filled the links and closed the windows to their floor.
+
+| five loads with short values, two seeds each, 250 ms | worst 2 s |
+|---|---|
+| allow 85 ms of queue in place of 55 | 5 to 300% |
+| a crowded client with long rounds waits 2 ms after an answer: **kept** | 134 to 202% |
+| also at most two frames of requests in a round | 124 to 279% |
+| the wait, and 75 ms of queue | 102 to 282% |
+
+The wait comes once for each frame, so a leader cannot prolong it with further answers.
+Figures over 100% mean that the capacity, which 1,000 patient workers measure, is less than full frames can carry, or that the cheap reads are served more than the writes.
