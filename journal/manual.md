@@ -86,3 +86,22 @@ The release archive had 66 dead links among 247, and its settlement example had 
 | Ship the whole source | Chosen. It is 9.6 MB of a 27 MB archive, mostly fixtures. Every link works, and the archive is also how a Go module gets the client. |
 
 The script names the top-level entries that it takes. Taking the whole checkout would ship the private keys of a local cluster, and asking git would fail in an unpacked archive.
+
+## A reading from the manual alone
+
+A model that had not seen the project then did the tutorial, a deployment and a change of witness from the manual, on loopback and without `sudo` or systemd. Every command worked as written.
+It had to guess or look elsewhere in three places. Only the unit files showed how to start a node. Later steps used a profile `operator` that no step had made. And nothing said how to see that the cluster was up.
+The deployment also used "site" and "provider" without saying what they are.
+
+The reference pages were harder. Each new feature had again been added in as few words as possible, as in "Lest its waiters or dead workers shut out the key itself, it gets up to fourteen times".
+Those sentences were made longer. "Key" meant a client's enrolled key, but beside quotas and prefixes it reads as a record's name, so those places now say "credential".
+
+## The table of timers
+
+The table that was kept above had grown to about 130 rows, and it was wrong. It listed timers that had been deleted, lacked new ones, and had others under the wrong package.
+
+| option | result |
+|---|---|
+| Correct it by hand | Not done. That is how it had been kept until then. |
+| Generate it from the constants and their comments | Not built. It needs a generator and a test that the page is current, and cannot give the times that are computed from a lease. The page would only repeat the comments. |
+| Delete it, and give each core a `timers.go` | Chosen. The file is the overview, and cannot differ from the code. The page keeps what no comment can show: the list of timers on which safety depends. |

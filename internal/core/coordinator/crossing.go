@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"slices"
-	"time"
 
 	"github.com/lockledger/lockledger/internal/core/replica"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
@@ -10,9 +9,6 @@ import (
 )
 
 // This file is a coordinator's part in a change of the cluster file: it makes the stop, and goes on under the next file.
-
-// A leader waits this long for view changes that would make a stop. The witnesses give up on it after three times as long.
-const stopGather = 50 * time.Millisecond
 
 // Cross makes a coordinator of a replica whose file lists it. Last is this process's coordinator under the file before, or nil.
 // Its boot nonce goes on, since witnesses may have heard that already. It has signed nothing in the new set.

@@ -8,13 +8,6 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-const (
-	// A sender may be silent for this long, since another would have to start over.
-	senderPatience = time.Second
-	// Witnesses that lack the last batches, or have yet to promise, get this long, so that they can send a share too.
-	sendersGather = 100 * time.Millisecond
-)
-
 // catchUp is what a leader has done to catch up since it was elected.
 type catchUp struct {
 	epoch          wire.Epoch

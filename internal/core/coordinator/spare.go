@@ -5,10 +5,6 @@ import (
 	"time"
 )
 
-// A spare waits this long before it starts to follow. A node that starts or
-// pauses is then not worth a copy of the shard, and a failover is over first.
-const callAfter = 2 * time.Second
-
 // spare is set while the witnesses have enough other coordinators for the shard.
 type spare struct {
 	resting  bool

@@ -35,7 +35,8 @@ const (
 	// A leader that is behind is waited for this long, and for a copy of the shard at slowCopy bytes a second.
 	catchUpLimit = 10 * time.Second
 	slowCopy     = 32 << 20
-	brief        = time.Second
+	// After each epoch that is shorter than this, the next must last twice as long, up to half of this.
+	brief = time.Second
 	// The least that a charged leader's epoch lasts when all the others have cheated too, or failed.
 	reprieve    = 2 * time.Second
 	maxReprieve = time.Minute

@@ -17,9 +17,6 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// The gateway's session holds no lock, so its lease only sets how soon it asks the witnesses for a late answer.
-const lease = 5 * time.Second
-
 // Gateway implements core.Core.
 type Gateway struct {
 	env    core.Env

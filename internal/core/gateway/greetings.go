@@ -10,9 +10,6 @@ import (
 // This file shows workers that the gateway works. A worker needs a recent certificate to start a session. It
 // also takes one from its spare gateway as the sign that the shard is up, and so that its own gateway is at fault.
 
-// An idle gateway makes a round this often, which keeps its session and tells its health check the truth.
-const heartbeat = 5 * time.Second
-
 type greetings struct {
 	// Those in proving wait for the frame with the number proof, and those in waiting for a later one.
 	proving, waiting []*worker

@@ -5,10 +5,6 @@ import "time"
 // Nothing can pass a bundle that has left. So under overload requests wait here, where renewals, releases and pleas can pass them.
 
 const (
-	// The window holds as many bytes as the cluster has lately certified in this time and two rounds without queues. A lease of 2 s outlasts that.
-	windowTime = 500 * time.Millisecond
-	// It follows the best round of this span and the one before, so that a pause does not close it.
-	windowSpan               = time.Second
 	leastWindow, firstWindow = 4 << 10, 64 << 10
 	// About 64 writes always fit.
 	leastWrites = 24 << 10

@@ -14,8 +14,6 @@ import (
 // Nodes exchange Readiness while there is an order, or one of them has no seat.
 // Whoever shows by it that it lacks a hand-over or the order is sent that. At other times nothing is sent.
 
-const gossipEvery = 20 * time.Millisecond
-
 // peer is what the node knows of another.
 type peer struct {
 	wire.Readiness // the last heard

@@ -157,9 +157,6 @@ func (c *Core) shareDecision() {
 	}
 }
 
-// The first shard repeats its decision ever more seldom, down to this. Links between shards carry no replies.
-const slowestDecision = 10 * time.Second
-
 // decision times those repeats.
 type decision struct{ at, gap time.Duration }
 

@@ -13,9 +13,6 @@ import (
 
 // This file decides when a node is ready for the order (rule 2), and when a witness wants its set to stop (rule 3).
 
-// A node has caught up if it has all that it had heard of this long ago.
-const caughtUpWithin = 500 * time.Millisecond
-
 // chase measures in time how far the node is behind. A count of batches would mean little in an idle shard.
 type chase struct {
 	tip     wire.Position // the highest that the witnesses had told of at heard

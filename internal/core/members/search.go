@@ -1,16 +1,11 @@
 package members
 
 import (
-	"time"
-
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
 
 // This file finds somebody to tell a node that was down while all the witnesses it knows were replaced.
-
-// A coordinator looks this often whether it hears enough witnesses.
-const searchEvery = 2 * time.Second
 
 // askCoordinators has a coordinator that hears too few witnesses cite its set to the other coordinators.
 // No witness ever dials it, so the new ones could not find it.

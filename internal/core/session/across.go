@@ -12,11 +12,7 @@ import (
 // directs. Left to itself, a session never releases a pin with which
 // the home may commit. It abandons the pin, which is always safe.
 
-const (
-	// A Forget waits this long for a frame that is being sent anyway.
-	forgetWithin = 50 * time.Millisecond
-	maxForgets   = 4096 // in one frame
-)
+const maxForgets = 4096 // in one frame
 
 // Leg is the Watcher of one shard's share of a request.
 type Leg interface {

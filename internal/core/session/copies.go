@@ -13,6 +13,7 @@ import (
 // which copies are worth sending or asking for. Small ones always are, so a leader gains nothing by sending slowly.
 
 const (
+	// A larger reply is not copied while it may still be arriving.
 	smallCopy = 16 << 10
 	// Behind a queue, only a reply that is about as long as the countersignature beside it is copied by all.
 	tinyCopy = 2 << 10

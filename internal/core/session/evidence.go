@@ -20,7 +20,6 @@ const (
 	// A session makes at most this many reports for each epoch that it knows of,
 	// since a cheat can name any epoch that it likes.
 	reportsPerEpoch    = 32
-	offerEvery         = 250 * time.Millisecond
 	maxUnsettledPieces = 16
 	// A gateway checks a false delivery of up to this size, if a worker returns it.
 	maxReturned = 256 << 10

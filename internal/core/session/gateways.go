@@ -16,14 +16,8 @@ import (
 // This file picks the gateway that carries a worker's frames. The worker keeps a link to one more as a spare. It moves when its
 // carrier's link breaks or falls silent, or when the spare completes a round and the carrier does not. So a failover moves nobody.
 
-const (
-	// The gateways are asked once a frame has waited this long, and the carrier gets as long again after another's round.
-	doubtAfter = overdueAfter / 2
-	// A carrier that leaves a Hello unanswered for this long is left for a gateway that answers.
-	silentAfter = 500 * time.Millisecond
-	// The carrier and one spare.
-	linkedGateways = 2
-)
+// The carrier and one spare.
+const linkedGateways = 2
 
 // gateway is the link to one.
 type gateway struct {

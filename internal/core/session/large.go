@@ -11,10 +11,6 @@ import (
 // This file relays large frames, to one witness at a time. On a thin uplink, copies side by side
 // would all take several times as long. This way most witnesses never need the frame before it is certified.
 
-// A witness whose link is slower than this does not keep the frame from the others. If the others
-// answer late too, it is the session's own link that is full. More copies would then only make TCP lose packets and stall.
-const longestCopy = 4 * time.Second
-
 // large spares the first frame, without which a witness would take the session for a forgotten one. No lock depends on it yet.
 func (s *Session) large(f *wire.Frame) bool {
 	return f.Number > 1 && f.Large(len(s.relays.witnesses))

@@ -16,9 +16,6 @@ import (
 // This file lets a carried session leave out the signature of a frame that only asks for locks and releases them.
 // Each request brings a latch, whose secret the session keeps until it releases. Its gateway can forge such a frame, which ends the session.
 
-// A session signs a frame at least this often, which leaves 2 s of the default lease for that to be stamped.
-const signEvery = 3 * time.Second
-
 // light is what a carried session keeps for that.
 type light struct {
 	seed      sig.Hash       // of its secrets and nonces; zero until it needs one

@@ -15,8 +15,6 @@ import (
 // about who leads and what to cite, or a coordinator could keep a session busy following it.
 
 const (
-	// Links that are needed are tried again after this long, which doubles three times.
-	redialAfter = 100 * time.Millisecond
 	// Coordinators that the session does not follow may have this many bytes of
 	// deliveries checked, and one more delivery, between two changes of leader.
 	// The leader may have as many refused between two diallings.

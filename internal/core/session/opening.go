@@ -9,10 +9,6 @@ import (
 // This file keeps requests out of a session that the ledger may not have. A refusal does not show that a frame
 // has not run, nor that it never will. So such a session knocks with an empty frame, and its requests wait for the answer.
 
-// The ledger forgets a guest after 3 s of silence, and with it refuses the key's first frames that cite no later batch.
-// The rest of that time is for a frame to arrive, through a failover if need be.
-const freshFor = time.Second
-
 type opening struct {
 	tight    bool // a witness has said that the key is short of sessions
 	guest    bool

@@ -9,13 +9,6 @@ import (
 
 // This file ends the calls that have waited for too long: for any answer, or for an Apply's turn.
 
-const (
-	// Patience is how long a call waits for a cluster that certifies nothing.
-	Patience = 30 * time.Second
-	// An Apply is withdrawn up to this long before its RunBy, so that one look at the requests serves many.
-	lateGrain = time.Second
-)
-
 type patience struct {
 	// waited is all the time for which answers have been overdue. It leaves out the client's own pauses.
 	waited time.Duration

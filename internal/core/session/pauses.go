@@ -8,17 +8,6 @@ import (
 
 // This file reports the delays that are the bank's own, so that no audit counts them against the provider.
 
-const (
-	// A process has been paused if a timer is later than it was long, or than this.
-	pausedAfter = 100 * time.Millisecond
-	// A worker sets one timer this long after a frame, which a prompt reply forestalls. No less is a pause.
-	workerWatch = 25 * time.Millisecond
-	// A gateway's pause delays many calls. So while it carries any, it sets a timer this often.
-	gatewayWatch = 10 * time.Millisecond
-	// Workers that wait send a frame every second.
-	carriesFor = 2 * time.Second
-)
-
 // watch finds the times in which the process did not run. Nothing shows when a pause began, so each counts from the turn before it.
 type watch struct {
 	ran, due time.Duration // the last turn, and when the next is due at the latest; zero if nothing is being timed

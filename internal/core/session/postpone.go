@@ -8,9 +8,6 @@ import (
 
 // A home may have no room to remember a commit for its pins. The locks are then still held, and nothing is written.
 
-// Room comes with the next Forget, unless the pins' shard is down. So the pause doubles from forgetWithin up to this.
-const longestPostponement = time.Second
-
 // postponed has the commits that wait for that room, oldest first.
 type postponed struct {
 	requests []*Request

@@ -9,9 +9,6 @@ import (
 // A request that is over one of the shard's limits draws no ticket, and waits here. The log
 // keeps even what it refuses, so it is sent again only as fast as others like it are taken.
 
-// While none is taken, the pause doubles up to this. No round makes it longer, since a session's first may have spanned an outage.
-const longestRefusal = time.Second
-
 type refused struct {
 	requests []*Request // oldest refusal first
 	taken    int        // of those that were last sent again, how many have not come back

@@ -11,10 +11,6 @@ import (
 // The first two of a shard's succession that are up lead it and stand by.
 const linkedCoordinators = 2
 
-// A session dials a standby again at its first work once this long has passed, and up to four times as long.
-// Thousands lose it at once, and should not all return at once.
-const regreetAfter = time.Second
-
 // greetStandbys opens the links that a failover will need. Thousands of handshakes at that moment would take seconds.
 func (s *Session) greetStandbys(leader int) {
 	up, failed := 0, s.link.failed

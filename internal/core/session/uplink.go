@@ -13,9 +13,6 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// While one bundle is uncertified, the next waits at least this long for more frames, unless it is full.
-const bundleGap = 2 * time.Millisecond
-
 // Writes may leave in so many uncertified bundles. Those last until the first is overdue, and the witnesses answer it.
 const maxBundles = 256
 

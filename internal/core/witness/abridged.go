@@ -10,9 +10,6 @@ import (
 // This file puts back the frames that the leader has left out of a proposal, which is then checked like any other.
 // If one has not come, the witness asks the leader for it, and takes that copy or the client's relay, whichever is first.
 
-// A gateway's relays can be a little later than the batch, and its bundles are most of the log. So a witness waits this long before it asks for one.
-const relayWait = 5 * time.Millisecond
-
 // gapped is a proposal that lacks frames, with the rest of what the leader has sent for its batch.
 type gapped struct {
 	*wire.Abridged

@@ -17,15 +17,9 @@ import (
 // other shard. Any two majorities share a site, and no coordinator is on the
 // way, so all that a leader can do is not stamp one, which its witnesses see.
 
-const (
-	// A parcel goes to the leader again this often, and a second later for each MiB that is on its way there.
-	remindEvery = 300 * time.Millisecond
-	// One shard's parcels are kept up to this size, and one more. It states the facts of the rest again.
-	// The leader is given as much at a time of all shards', so that they never crowd its countersignatures out.
-	parcelBytes = 1 << 20
-	// The other sites' copies of a stamped parcel arrive well within this time.
-	stampedFor = 2 * time.Second
-)
+// One shard's parcels are kept up to this size, and one more. It states the facts of the rest again.
+// The leader is given as much at a time of all shards', so that they never crowd its countersignatures out.
+const parcelBytes = 1 << 20
 
 type carrier struct {
 	// outgoing runs from the oldest batch with parcels that has no certificate in the log, to the tip.

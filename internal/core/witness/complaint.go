@@ -1,21 +1,10 @@
 package witness
 
 import (
-	"time"
-
 	"github.com/lockledger/lockledger/internal/core"
 )
 
 // This file decides when a witness gives up on its leader. A complaint leads at most to a pre-vote, so a wrong one costs only time.
-
-const (
-	// How long the log may stand still. Even an idle leader adds several batches in this time.
-	silenceLimit = 600 * time.Millisecond
-	// How long the leader may add batches without putting an earlier one's certificate in the log.
-	unsettledLimit = 3 * time.Second
-	// How long a new leader may lack view changes after all have been sent. Such an epoch will never open.
-	unelectedLimit = 150 * time.Millisecond
-)
 
 const fewViewChanges = "it has too few view changes"
 

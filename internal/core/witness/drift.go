@@ -15,9 +15,8 @@ import (
 const (
 	// MaxDrift is how far two clocks' rates may differ without a warning.
 	MaxDrift = 0.01
-	// A peer's rate is measured over driftSpans spans of at least driftSpan each, and is forgotten after driftKept.
-	driftSpan, driftSpans = 2 * time.Second, 8
-	driftKept             = time.Minute
+	// A peer's rate is measured over this many spans, each of driftSpan or more.
+	driftSpans = 8
 )
 
 // drift follows one batch at a time, from when the witness saw it until the log has its certificate.

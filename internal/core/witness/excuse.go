@@ -9,15 +9,6 @@ import (
 // This file keeps a leader from being blamed for the witnesses' own slowness. Any other
 // leader would wait for the same witnesses, after a change that costs several rounds.
 
-// Peers that lag for longer than this may be cut off from the leader, and not slow.
-const excuseLimit = 10 * time.Second
-
-// Any leader needs time for the batches that expire very many tickets.
-const (
-	expiryPerTicket = 10 * time.Microsecond
-	longestExpiry   = 2 * time.Second
-)
-
 // expectExpiry gives the leader time for the sessions that this witness has just found silent.
 func (w *Witness) expectExpiry(silent []wire.Silent) {
 	tickets := 0

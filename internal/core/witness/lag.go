@@ -8,13 +8,6 @@ import (
 // A shard runs at the pace of its fastest f+1 witnesses. This file times how long
 // grants would wait if this one were needed, which no count of batches can tell.
 
-const (
-	// A witness that is later than this is no spare: with the round that follows, a failure would cost over a quarter of a second.
-	spareWithin = 200 * time.Millisecond
-	// The worst lag is remembered for this long, or up to twice that.
-	lagSpan = 3 * time.Second
-)
-
 // lag chases the batch that f+1 peers had saved at one moment, and then the next. It goes
 // by the machine's clock, since the witness's own pauses would keep grants waiting too.
 type lag struct {

@@ -22,16 +22,12 @@ import (
 // check serves them all; but each relies only on checks that have been made.
 
 const (
-	// A batch waits this long for each witness whose turn is earlier, and for maxTurns at most.
-	turnLasts = 150 * time.Millisecond
-	maxTurns  = 3
+	maxTurns = 3
 	// Batches that do not fit are checked in the round. So many frames take a quarter of a second.
 	maxUncheckedFrames = 16 << 10
 	// The log grows no further than this past an unchecked batch, so a restart knows where to look.
 	uncheckedSpan = 1024
 	batchesPerJob = 64
-	// A false batch stays listed, so that peers find it even if this witness and its proof are lost.
-	forgedListed = time.Second
 )
 
 type signatures struct {

@@ -17,10 +17,6 @@ import (
 // A witness asks for an epoch only when it is at most this many batches behind.
 const nearTip = 200
 
-// Once enough peers have answered the operator's word, the rest get this long to refute it. After a power
-// cut the nearest have forgotten what they knew, and one that is down looks like one that is still being dialled.
-const refuteWithin = 3 * time.Second
-
 // ErrEmptied refuses the operator's word for a disk that has lost its data.
 var ErrEmptied = errors.New("this disk was emptied and has not caught up since, so nobody can vouch for it")
 

@@ -74,6 +74,7 @@ func revokeIn(ops []wire.Op, ofCoordinator bool, submit func(first int, ops []wi
 	return nil
 }
 
+// A freeze asks again this often whether the last holder has gone.
 const repeatAfter = 100 * time.Millisecond
 
 // submit sends one operation to each shard from the first on, and returns their answers.

@@ -1,0 +1,14 @@
+package members
+
+import "time"
+
+const (
+	// During a change, nodes say this often whether they are ready.
+	gossipEvery = 20 * time.Millisecond
+	// A node has caught up if it has all that it had heard of this long ago.
+	caughtUpWithin = 500 * time.Millisecond
+	// A coordinator looks this often whether it hears enough witnesses. If not, it asks the other coordinators whether those have been replaced.
+	searchEvery = 2 * time.Second
+	// The first shard repeats its decision ever more seldom, down to this. Links between shards carry no replies.
+	slowestDecision = 10 * time.Second
+)

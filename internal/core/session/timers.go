@@ -1,0 +1,90 @@
+package session
+
+import "time"
+
+// Making frames.
+const (
+	// Frames are at least this far apart, so that operations share a signature.
+	frameGap = 125 * time.Microsecond
+	// After a small frame, the next waits at most this long for more operations.
+	longestGather = 2 * time.Millisecond
+	// A Forget waits this long for a frame that is being sent anyway.
+	forgetWithin = 50 * time.Millisecond
+	// While one bundle is uncertified, the next waits at least this long for more frames, unless it is full.
+	bundleGap = 2 * time.Millisecond
+	// A carried session signs a frame at least this often, to show that its worker lives. That leaves 2 s of the default lease for it to be stamped.
+	signEvery = 3 * time.Second
+	// A guest that has been idle for this long knocks before its requests, and a first frame cites a batch that is no older.
+	// The ledger forgets a guest after 3 s of silence, and with it refuses the key's first frames that cite no later batch.
+	// The rest of that time is for a frame to arrive, through a failover if need be.
+	freshFor = time.Second
+)
+
+// Slowing down.
+const (
+	// A round is long once it has spent this much in queues. With less, windows close until frames and batches take most of the servers' time.
+	longRound = 55 * time.Millisecond
+	// In a crowd, reads wait for company only while rounds are longer than this. A shorter round shows no queue, however quick the idle shard is.
+	busyRound = 3 * time.Millisecond
+	// Refused requests are sent again after a pause, which doubles up to this while none is taken.
+	// No round makes it longer, since a session's first may have spanned an outage.
+	longestRefusal = time.Second
+	// A commit that its home had no room for is sent again after a pause. Room comes with the next Forget,
+	// unless the pins' shard is down, so the pause doubles from forgetWithin up to this.
+	longestPostponement = time.Second
+)
+
+// Missing answers.
+const (
+	// A frame is overdue after this long, and goes to all witnesses. The time doubles twice while nothing is certified.
+	overdueAfter = 300 * time.Millisecond
+	// Witnesses replace a leader that ignores an overdue frame within this time. So a holder in a crowd turns to them this long before its trust ends.
+	ousting = 1500 * time.Millisecond
+	// A large frame goes to the next witness after this long, so that one with a slow link does not keep it from the others. If the others
+	// answer late too, it is the session's own link that is full. More copies would then only make TCP lose packets and stall.
+	longestCopy = 4 * time.Second
+	// The gateways are asked once a frame has waited this long, and the carrier gets as long again after another's round.
+	doubtAfter = overdueAfter / 2
+	// A carrier that leaves a Hello unanswered for this long is left for a gateway that answers.
+	silentAfter = 500 * time.Millisecond
+	// Patience is how long a call waits for a cluster that certifies nothing.
+	Patience = 30 * time.Second
+	// An Apply is withdrawn up to this long before its RunBy, so that one look at the requests serves many.
+	lateGrain = time.Second
+)
+
+// Links.
+const (
+	// Links that are needed are tried again after this long, which doubles three times.
+	redialAfter = 100 * time.Millisecond
+	// A session that writes asks every witness again this often, since one may have hung or returned.
+	rankEvery = 10 * time.Second
+	// A session dials a standby again at its first work once this long has passed, and up to four times as long.
+	// Thousands lose it at once, and should not all return at once.
+	regreetAfter = time.Second
+)
+
+// Evidence.
+const (
+	// Witnesses are shown a receipt that is still uncertified after this long, since a fork must be proved within 2 s.
+	// In a crowd, which any key can make, a frame takes those 2 s to be overdue.
+	showAfter = 1500 * time.Millisecond
+	// Evidence that the witnesses have yet to take is sent again this often.
+	offerEvery = 250 * time.Millisecond
+)
+
+// Timing replies for the audit.
+const (
+	// What is unreported waits this long for a frame that is being sent anyway.
+	reportWithin = 5 * time.Second
+	// Operations share a wire.Wait if their waits differ by less than this, or than a sixteenth.
+	waitGrain = 500 * time.Microsecond
+	// A process has been paused if a timer is late by more than its own length, or by more than this.
+	pausedAfter = 100 * time.Millisecond
+	// A worker sets one timer this long after a frame, which a prompt reply forestalls. No less is a pause.
+	workerWatch = 25 * time.Millisecond
+	// A gateway's pause delays many calls. So while it carries any, it sets a timer this often.
+	gatewayWatch = 10 * time.Millisecond
+	// A gateway counts as carrying calls for this long after a frame. Workers that wait send one every second.
+	carriesFor = 2 * time.Second
+)
