@@ -77,3 +77,7 @@ A latency is that of the median part, with the range over all 16. No call failed
 **The target is missed,** though by far less than [the first release's](scaling-out.md) 1.5 million at 5 s. The parts that fell seconds behind were on the load machines that lost 1.8 to 3.5 cores to their hosts.
 No server was short of anything: a leader used 2.6 cores and sent 110 MB a second, and a witness used 1.4 cores. What is left is waiting. A frame reached its batch after 10 to 12 ms, and the batch its certificate after 12 to 15 more.
 A read is now about as slow as a transfer, so crossing shards is no longer the cost.
+
+## With named frames and a cheaper replay
+
+Batches now [name the frames that witnesses have](thin-links.md), and a crowd's replay costs a quarter less. Is the burst carried now, how far do crowds get, and can 100,000 clients stay connected?
