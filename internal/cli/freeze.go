@@ -33,12 +33,7 @@ lockledger thaw --profile operator thaw.json`,
 }
 
 // FreezeFlags is embedded by freeze and thaw.
-type FreezeFlags struct {
-	Order   string `arg:"" optional:"" help:"A signed order to submit."`
-	Profile string `env:"LOCKLEDGER_PROFILE" placeholder:"DIR" help:"The operator's profile, to submit with."`
-	Owner   string `and:"sign" placeholder:"DIR" help:"Directory with the owner's key and the cluster file, to sign with."`
-	Out     string `and:"sign" placeholder:"FILE" help:"Where to write the order."`
-}
+type FreezeFlags struct{ SignOrSubmitFlags }
 
 type freezeCommand struct {
 	FreezeFlags

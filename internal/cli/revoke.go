@@ -25,12 +25,17 @@ lockledger revoke --profile operator order.json`,
 	})
 }
 
-type revokeCommand struct {
+// SignOrSubmitFlags is embedded by the commands with which the owner signs an order, and an operator submits it.
+type SignOrSubmitFlags struct {
 	Order   string `arg:"" optional:"" help:"A signed order to submit."`
 	Profile string `env:"LOCKLEDGER_PROFILE" placeholder:"DIR" help:"The operator's profile, to submit with."`
 	Owner   string `and:"sign" placeholder:"DIR" help:"Directory with the owner's key and the cluster file, to sign with."`
-	Key     string `and:"sign" placeholder:"HEX" help:"The public key to bar, or a coordinator's name."`
 	Out     string `and:"sign" placeholder:"FILE" help:"Where to write the order."`
+}
+
+type revokeCommand struct {
+	SignOrSubmitFlags
+	Key string `and:"sign" placeholder:"HEX" help:"The public key to bar, or a coordinator's name."`
 }
 
 func (c *revokeCommand) Run(ctx context.Context) error {

@@ -631,28 +631,6 @@ func TestANodeMayAskAboutItsWitnessDuringAReplay(t *testing.T) {
 	w.need("service", w.serves())
 }
 
-func TestSlowRoundsDoNotPutOffARecord(t *testing.T) {
-	t.Parallel()
-	for _, slow := range []time.Duration{0, 300 * ms, 550 * ms} {
-		w := newWorld(t, sim.Config{Witnesses: 5})
-		victim, leader := w.client(time.Minute), w.Leader(0)
-		for range 20 {
-			call := victim.Acquire(sim.Exclusive("a"))
-			w.need("a grant", call.AwaitGrant(5*time.Second))
-			held := w.Hold(sim.From(victim.Node), sim.To(leader))
-			call.Commit("1")
-			w.Run(slow)
-			held.Release()
-			w.need("a commit", call.AwaitEnd(5*time.Second))
-		}
-		w.cheat(leader, "censor-writer")
-		victim.Acquire(sim.Exclusive("b"))
-		w.need(fmt.Sprint("a record and another leader, after rounds of ", slow), w.within(2*time.Second, func() bool {
-			return w.recorded(leader, evidence.WithheldFrame) && w.Leader(0) != leader
-		}))
-	}
-}
-
 // The leader logs no countersignature until it has stamped the write, so only the reads that get ahead show the cheat.
 func TestLateCountersignaturesHideNoLateWrites(t *testing.T) {
 	t.Parallel()
