@@ -31,6 +31,12 @@ func (l *Ledger) vouched(s *session) bool {
 	return l.age-s.askedAt <= int64(wire.VouchedFor(s.start.Lease))
 }
 
+// vouchedInBatch reports whether a frame that the next batch has admitted will show that. If an unsigned
+// frame behind that one were skipped, so would be the writes behind it, and reads could pass them with no record.
+func (s *session) vouchedInBatch() bool {
+	return s.admitted != nil && (s.admitted.Unsigned() || s.admitted.Acked >= s.asked)
+}
+
 // timely notes a frame, and reports whether it may renew the lease. A gateway could
 // otherwise keep a dead worker's locks, with frames that it has forged or kept back.
 func (l *Ledger) timely(s *session, f *wire.Frame) bool {
@@ -66,7 +72,7 @@ func (l *Ledger) moves(frames []wire.Frame) (moves map[*session]uint64) {
 
 // countsUnsigned reports whether a gateway's word will do for a frame in its bundle.
 func (l *Ledger) countsUnsigned(f *wire.Frame, s *session, bundle *wire.Frame, moves map[*session]uint64) bool {
-	if s == nil || s.via == nil || *s.via != bundle.Session || l.carrier(s) == nil || !l.vouched(s) {
+	if s == nil || s.via == nil || *s.via != bundle.Session || l.carrier(s) == nil || !l.vouched(s) && !s.vouchedInBatch() {
 		return false
 	}
 	return moves[s] == 0 || f.Number <= moves[s]
@@ -100,6 +106,15 @@ func displaced(f *wire.Frame, s *session) bool {
 		return f.Digest() != s.stamp.Digest
 	}
 	return f.Number == s.stamp.Frame+1 && f.Prev != s.stamp.Digest
+}
+
+// opTokens returns those of a frame's tokens that its operations take. The last in a frame that
+// names a gateway is a LinkToken. It must be no latch, since the gateway chooses half of it.
+func opTokens(f *wire.Frame) wire.Tokens {
+	if f.Via != nil {
+		return f.Tokens[:len(f.Tokens)-len(wire.Token{})]
+	}
+	return f.Tokens
 }
 
 // takeToken gives the last listed operation its token. It keeps a request's latch, and checks an unsigned release's secret.

@@ -131,3 +131,26 @@ func TestALogThatCatchesUpSkipsNoUnsignedFrame(t *testing.T) {
 		t.Error("it is skipped")
 	}
 }
+
+// A gateway chooses its link's number, and so half of that token. The other half is zeros.
+func TestALinksTokenIsNoLatch(t *testing.T) {
+	w := newCarried(t)
+	w.c.Via, w.c.Tokens = &w.named.ID, []wire.Token{gatewaysSecret.Latch()}
+	w.takes(w.named, w.c.Frame(lt.Release(3), lt.Acquire(4, lock.Exclusive, "c")))
+	w.c.Tokens = []wire.Token{gatewaysSecret}
+	if !w.takes(w.named, w.c.Unsigned(lt.Release(4))) || w.held() != "abc" {
+		t.Errorf("it holds %q", w.held())
+	}
+}
+
+func TestASignedFrameVouchesForThoseBehindItInItsBatch(t *testing.T) {
+	for _, fresh := range []bool{false, true} {
+		w := newCarried(t)
+		if w.Age(wire.VouchedFor(w.c.Lease) + time.Second); fresh {
+			w.c.Acked = w.Ledger.Stamp(w.c.ID).Seq
+		}
+		if taken := w.takes(w.named, w.c.Frame(), w.c.Unsigned(), w.c.Unsigned()); taken != fresh {
+			t.Errorf("the signed frame is fresh: %v, and the others are taken: %v", fresh, taken)
+		}
+	}
+}

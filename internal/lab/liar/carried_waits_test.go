@@ -76,3 +76,27 @@ func TestALeaderCannotProlongACarriedWritesWaitInItsGateway(t *testing.T) {
 		})
 	}
 }
+
+// The first read is signed, and the second is not. If the log skipped that one, it would skip the write behind it too.
+func TestAnIdleWorkersWriteIsNotOvertakenBehindItsUnsignedRead(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, sim.Config{})
+	reader := w.client(0)
+	w.hold(reader, sim.Shared("cold"))
+	gateway := w.gateways(1)
+	writer := w.client(0)
+	writer.Get("cold")
+	w.Run(3 * writer.Lease)
+	gateway.Pause() // so that they share a bundle
+	for range 2 {
+		writer.Get("cold")
+		w.Run(3 * ms)
+	}
+	writer.Acquire(sim.Exclusive("a"))
+	w.Run(3 * ms)
+	w.Drop(sim.From(w.Coordinators...), sim.To(gateway))
+	gateway.Resume()
+	if w.Run(30 * ms); reader.Acquire(sim.Shared("a")).AwaitGrant(100 * ms) {
+		t.Error("a read has passed a write that was made 30 ms before it")
+	}
+}
