@@ -2,9 +2,11 @@ package listing
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/core/access"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
@@ -44,5 +46,28 @@ func TestNoPinIsSkippedIfAnotherWitnessGivesTheNextPage(t *testing.T) {
 	}
 	if len(seen) != pins || wanted.From != 0 {
 		t.Errorf("%d of %d pins are listed, and the next page is %d", len(seen), pins, wanted.From)
+	}
+}
+
+func TestAConfinedKeyIsToldOnlyOfPinsWithinItsPrefixes(t *testing.T) {
+	fixture := cluster.Generate(1, 3, 2, 2)
+	w := &witness{t: t, log: lt.NewShard(t, fixture, 1)}
+	w.Server = New(w, w)
+	tag := "{" + fixture.File.Probes()[1] + "}"
+	op := lt.Acquire(1, lock.Exclusive, "other/"+tag, "own/"+tag)
+	op.Verb, op.Across = wire.Pin, new(wire.Across)
+	w.log.Stamp(w.log.Worker(1).Frame(op))
+	confined := worker
+	confined.Rights, _ = cluster.NewRights([]string{"own/"}, nil, 0)
+	ask := func(prefix string) {
+		w.ListPins(confined, codec.Append(nil, &wire.PinsWanted{NamesWanted: wire.NamesWanted{Prefix: []byte(prefix), Certified: w.log.Ledger.Tip()}}))
+	}
+	if ask("own/"); len(answer[wire.Pins](w).Pins) != 1 {
+		t.Error("it is not told of its own pin alone")
+	}
+	for i, prefix := range []string{"", "o", "other/", wire.OncePrefix} {
+		if ask(prefix); !strings.HasPrefix(w.sent[i].Problem, access.NotAllowed) || len(w.sent) != i+1 {
+			t.Errorf("%q gets %s", prefix, w.sent[i].JSON)
+		}
 	}
 }

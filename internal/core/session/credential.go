@@ -74,8 +74,10 @@ func (s *Session) noteRenewal() {
 }
 
 // mayUse reports whether a gateway has the right to see all that the session may send it.
+// The session may still be under a wider credential than the latest, and the log goes by that one.
 func (s *Session) mayUse(g *gateway) bool {
-	return g.rights.IsZero() || g.rights.Covers(s.credentials.latest.Rights) && !g.rights.ExpiredAt(s.certifiedAt)
+	covers := func(c *cluster.Issued) bool { return c == nil || g.rights.Covers(c.Rights) }
+	return g.rights.IsZero() || covers(s.credentials.latest) && covers(s.enrolled) && !g.rights.ExpiredAt(s.certifiedAt)
 }
 
 func (s *Session) stepCredential() time.Duration {

@@ -83,6 +83,7 @@ func (s *Spies) watch(p *Packet) {
 	if _, frame := p.sent.(*wire.Frame); !frame && p.From.role().IsClient() && !p.To.role().May(cluster.Reader) && p.From.Load == nil && !slices.Contains(s.nodes, p.From) {
 		s.overheard[p.encoded[0]] = p.sent
 	}
+	s.checkAllowed(p)
 	rights := p.To.Member.Credential.Rights
 	if rights.ReadsAll() && !rights.ExpiredAt(1) || p.From.Load != nil {
 		return
@@ -97,6 +98,16 @@ func (s *Spies) watch(p *Packet) {
 		s.w.Failf("leak: %s has sent %s a %T: %.300q", p.From, p.To, p.Message, p.encoded)
 	case shows(OwnPrefix + "sh"):
 		s.OwnNames++
+	}
+}
+
+// checkAllowed fails the World if an honest session or gateway sends a node anything that one with prefixes could not.
+func (s *Spies) checkAllowed(p *Packet) {
+	if !p.From.role().IsClient() || p.To.role().May(cluster.Reader) || p.From.Load != nil || slices.Contains(s.nodes, p.From) {
+		return
+	}
+	if err := access.Check(s.nodes[0].Member.Credential.Rights, p.sent, 0); err != nil {
+		s.w.Failf("%s has sent a %T, which package access would refuse to a confined key", p.From, p.sent)
 	}
 }
 

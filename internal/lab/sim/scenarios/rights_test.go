@@ -194,3 +194,49 @@ func TestAKeyThatExpiresDuringAnOutageIsRefusedAfterIt(t *testing.T) {
 func TestAClientSetsItsClockBackInAnOutage(t *testing.T) {
 	knownbug.Shows(t, "outage-outlasts-expiry", readAfterOutage(t, -time.Hour).Err == nil, "a key is served after its expiry")
 }
+
+func TestAWorkerThatStillHoldsAWiderLockSendsNothingToANarrowGateway(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	g := w.AddGateway()
+	g.Renew(ownFor(w, cluster.Gateway, time.Hour))
+	w.Run(time.Second)
+	c := w.AddLimited(cluster.Worker, ownFor(w, cluster.Worker, time.Hour, "old/"), 0)
+	kept, outside := heldBy(t, c, ownRecord), heldBy(t, c, "old/1")
+	c.Renew(ownFor(w, cluster.Worker, time.Hour))
+	frames := 0
+	w.Tap(func(p *sim.Packet) {
+		if p.To == g && sim.Is[*wire.Frame](p) {
+			frames++
+		}
+	})
+	if w.Run(30 * time.Second); frames > 0 {
+		t.Errorf("the gateway has had %d frames, and the lock is lost: %v", frames, outside.Lost)
+	}
+	if stillCommits(t, outside); !w.Until(time.Minute, func() bool { return c.Session(0).Carrier() == 0 }) {
+		t.Error("it never uses the gateway")
+	}
+	stillCommits(t, kept)
+}
+
+func TestAConfinedKeyGetsNoReceiptsByNamingAnothersSession(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	c, spy := updater(t, w), w.AddLimited(cluster.Worker, sim.OwnRights(cluster.Worker, 0), 0)
+	spy.Send(0, w.Leader(0), &wire.Hello{Session: c.Session(0).Current()})
+	spy.Send(0, w.Leader(0), &wire.MACs{Receipts: true})
+	w.Run(10 * time.Millisecond)
+	shown := w.Hold(sim.To(spy.Node), func(p *sim.Packet) bool { return sim.Is[*wire.Receipt](p) || sim.Is[*wire.Delivery](p) })
+	if u := c.Update(countUp, sim.Exclusive("a")); !u.AwaitEnd(soon) || !u.Offered || len(shown.Held) > 0 {
+		t.Fatalf("the other key got %d replies, and the call ended with %v (offered: %v)", len(shown.Held), u.Err, u.Offered)
+	}
+}
+
+func TestAConfinedGatewayPassesReceipts(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	w.AddGateway().Renew(ownFor(w, cluster.Gateway, time.Hour))
+	w.Run(time.Second)
+	c := w.AddLimited(cluster.Worker, ownFor(w, cluster.Worker, time.Hour), 0)
+	stillCommits(t, heldBy(t, c, ownRecord))
+	if u := c.Update(countUp, sim.Exclusive(ownRecord)); !u.AwaitEnd(soon) || !u.Offered || c.Session(0).Carrier() != 0 {
+		t.Fatalf("the call ended with %v (offered: %v), and the carrier is %d", u.Err, u.Offered, c.Session(0).Carrier())
+	}
+}
