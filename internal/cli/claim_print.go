@@ -29,7 +29,7 @@ func printClaim(s *claim.Summary) {
 	})
 	fmt.Fprintln(stdout)
 	for _, o := range s.Outages {
-		fmt.Fprintf(stdout, "Shard %d: no coordinator served for %d s from %s, under %s.\n", o.Shard, o.Seconds, o.From.Format(secondsLayout), cmp.Or(o.Coordinator, "no leader"))
+		fmt.Fprintf(stdout, "Shard %d: no coordinator served for %d s from %s, under %s.\n", o.Shard, o.Seconds, o.From.Format(secondsLayout), cmp.Or(o.Coordinator, "no agreed leader"))
 	}
 	for _, c := range s.Convicted {
 		fmt.Fprintf(stdout, "Shard %d: %s was convicted of %v at %s, by the evidence %s.\n", c.Shard, c.Coordinator, c.Charge, c.Time.Format(secondsLayout), c.ID)

@@ -44,7 +44,7 @@ export function judge(cluster: Cluster, statements: Service[]) {
     const file = fileOf(cluster, any);
     const quorum = file.quorum(any.shard);
     for (const [seconds, said] of unserved(jury)) {
-      if (meet(said, quorum)) outages.push({ ...seconds, key: mostNamed(file, said) });
+      if (meet(said, quorum)) outages.push({ ...seconds, key: agreedLeader(file, said, quorum) });
     }
     for (const [accusation, seen] of convicted(jury, quorum)) {
       convictions.set(accusation, Math.min(seen, convictions.get(accusation) ?? seen));
@@ -83,18 +83,26 @@ function meet(said: Word[], quorum: number): boolean {
   return enough(quorum, [...heard.keys()]);
 }
 
-function mostNamed(file: Cluster, said: Word[]): string {
-  const votes = file.coordinators.map((_, n) => new Set(said.filter((w) => w.leader === n).map((w) => w.witness)).size);
-  const node = file.coordinators[votes.indexOf(Math.max(1, ...votes))];
+function agreedLeader(file: Cluster, said: Word[], quorum: number): string {
+  const votes = (n: number) => new Set(said.filter((w) => w.leader === n).map((w) => w.witness)).size;
+  const node = file.coordinators.find((_, n) => votes(n) >= quorum);
   return node ? hex(node.key) : "";
 }
 
+const seenTogether = 60;
+
+/** The set is the upper half of the epoch, which follows the charge and the shard. */
+const setOf = (accusation: Buffer) => accusation.readUInt32BE(3);
+
+/** Yields an accusation about the jury's own set, each time that a quorum have seen it together. */
 function* convicted(jury: Service[], quorum: number): Generator<[string, number]> {
-  const signers = new Map<string, Set<number>>();
-  const all = jury.flatMap(({ convictions, witness }) => convictions.map((c) => ({ ...c, witness })));
+  const sightings = new Map<string, Map<number, number>>();
+  const all = jury.flatMap(({ convictions, witness, set }) =>
+    convictions.filter((c) => setOf(c.accusation) === set).map((c) => ({ ...c, witness })),
+  );
   for (const { accusation, seen, witness } of all.sort((a, b) => a.seen - b.seen)) {
-    const those = (signers.get(hex(accusation)) ?? new Set<number>()).add(witness);
-    signers.set(hex(accusation), those);
-    if (those.size >= quorum) yield [hex(accusation), seen];
+    const latest = (sightings.get(hex(accusation)) ?? new Map<number, number>()).set(witness, seen);
+    sightings.set(hex(accusation), latest);
+    if ([...latest.values()].filter((t) => seen - t <= seenTogether).length >= quorum) yield [hex(accusation), seen];
   }
 }

@@ -40,7 +40,7 @@ type Figures struct {
 	unserved []service.Range
 }
 
-// Row has one coordinator's figures. It has no name for seconds in which none had ever been called on to lead.
+// Row has one coordinator's figures. It has no name for seconds whose leader no majority of witnesses agrees on.
 type Row struct {
 	Day         string        `json:"day,omitempty"`
 	Coordinator string        `json:"coordinator"`

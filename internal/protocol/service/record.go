@@ -20,7 +20,7 @@ type Record struct {
 	Vouched []Seconds
 	// Outages are the parts of those in which no coordinator served, by shard and then by time.
 	Outages []Outage
-	// Convictions are those that a majority of some shard's witnesses state, in order of time.
+	// Convictions are those that a majority of some shard's witnesses have seen together, in order of time.
 	Convictions []Conviction
 }
 
@@ -28,7 +28,7 @@ type Record struct {
 type Outage struct {
 	Range
 	Shard       uint16
-	Coordinator sig.PublicKey // that led or was called on to lead, if any
+	Coordinator sig.PublicKey // that led or was called on to lead, if a majority name the same one
 }
 
 // Unserved returns the seconds in which any shard was not served.
@@ -118,10 +118,11 @@ func (r *Record) judge(f *cluster.File, shard uint16, seconds Range, said []word
 	if !unserved.meet(quorum, anybody) {
 		return
 	}
-	o, most := Outage{Range: seconds, Shard: shard}, 0
+	o := Outage{Range: seconds, Shard: shard}
 	for n, c := range f.Coordinators {
-		if votes := bits.OnesCount16(named[n]); votes > most {
-			o.Coordinator, most = c.Key, votes
+		if bits.OnesCount16(named[n]) >= quorum {
+			o.Coordinator = c.Key
+			break
 		}
 	}
 	if n := len(r.Outages); n > 0 {
@@ -152,26 +153,33 @@ func (h *hearing) meet(needed int, among uint16) bool {
 	return needed == 0
 }
 
+// Witnesses spread fresh evidence in far fewer seconds than this.
+const seenTogether = 60
+
 // convict notes when a majority had seen each conviction, unless another jury's majority had seen it sooner.
+//
+// A witness that is new or has refilled states old convictions again, and a claim with only such statements would move them
+// into its period. So the majority must have seen a conviction together, and it must be about an epoch of their own set.
 func convict(convicted map[evidence.Accusation]int64, statements []*Statement, quorum int) {
-	seen := map[evidence.Accusation]map[uint8]int64{}
+	type sighting struct {
+		Conviction
+		witness uint8
+	}
+	var all []sighting
 	for _, s := range statements {
 		for _, c := range s.Convictions {
-			if seen[c.Accusation] == nil {
-				seen[c.Accusation] = map[uint8]int64{}
+			if c.Epoch.Set() == s.Set {
+				all = append(all, sighting{c, s.Witness})
 			}
-			keepEarliest(seen[c.Accusation], s.Witness, c.Seen)
 		}
 	}
-	for accusation, by := range seen {
-		if len(by) >= quorum {
-			keepEarliest(convicted, accusation, slices.Sorted(maps.Values(by))[quorum-1])
+	slices.SortFunc(all, func(a, b sighting) int { return cmp.Compare(a.Seen, b.Seen) })
+	recent := map[evidence.Accusation][]sighting{} // one for each witness
+	for _, c := range all {
+		others := slices.DeleteFunc(recent[c.Accusation], func(old sighting) bool { return old.witness == c.witness || c.Seen-old.Seen > seenTogether })
+		recent[c.Accusation] = append(others, c)
+		if first, known := convicted[c.Accusation]; len(others)+1 >= quorum && (!known || c.Seen < first) {
+			convicted[c.Accusation] = c.Seen
 		}
-	}
-}
-
-func keepEarliest[K comparable](times map[K]int64, key K, t int64) {
-	if first, ok := times[key]; !ok || t < first {
-		times[key] = t
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/core/replica"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/claim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -230,5 +231,34 @@ func TestAnOutageAtMidnightIsSplitByDay(t *testing.T) {
 	want := []string{"2027-01-15 coordinator-0 5 1", "2027-01-15 coordinator-1 5 0", "2027-01-16 coordinator-0 3 0", "2027-01-16 coordinator-1 3 0"}
 	if !slices.Equal(got, want) || s.UnservedSeconds != 8 || s.Counts != (claim.Counts{Requests: 2, Late: 1}) {
 		t.Errorf("the days are %q, and all is %+v", got, s.Figures)
+	}
+}
+
+func TestShortStallsOfTheBanksOwnProcessesAreNotClaimed(t *testing.T) {
+	stall := func(b *bank, d time.Duration, nodes ...*sim.Node) {
+		for _, n := range nodes {
+			n.Pause()
+			b.After(d, n.Resume)
+		}
+	}
+	for who, call := range map[string]func(*bank){
+		"most witnesses": func(b *bank) {
+			stall(b, 80*time.Millisecond, b.Witnesses[1:]...)
+			b.worker.Get(b.name(0))
+		},
+		"a waiter": func(b *bank) {
+			held := b.AddClient(cluster.Worker, 0).Acquire(sim.Exclusive(b.name(0)))
+			held.AwaitGrant(time.Second)
+			b.worker.Acquire(sim.Exclusive(b.name(0)))
+			b.Run(50 * time.Millisecond)
+			stall(b, 150*time.Millisecond, b.worker.Node)
+			held.Release()
+		},
+	} {
+		t.Run(who, func(t *testing.T) {
+			b := newBank(t, 0)
+			call(b)
+			knownbug.Shows(t, "short-stall-charged-to-provider", b.claim().Late > 0, "a stall of "+who+" is claimed as a late reply")
+		})
 	}
 }
