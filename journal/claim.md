@@ -12,6 +12,19 @@ The provider could check an audit only by replaying the log, and so by reading e
 
 A late reply first seemed to belong to the leader of the batch that stamped it. That charges every failover to the standby that ended it. It now goes to the coordinator that led when the call was made.
 
+## What a maker gains by leaving statements out
+
+Fewer statements never showed more in all. But a review found two figures that they could move, and a test that tries every choice of statements showed both.
+
+- An outage went to the coordinator that most of the enclosed statements named. With three witnesses naming one and two the other, dropping two statements moved it. A name now needs a majority of all witnesses.
+- A witness that has refilled states old convictions again, dated when it got them. With that statement and one old one, a conviction verified 31 days late, and so could be claimed twice.
+
+| option for convictions | verdict |
+|---|---|
+| Take the earliest date in the majority. | Disks that are replaced in turn still make a late majority. |
+| A majority must have seen it within the period. | Likewise, if they are replaced in one month. |
+| **A majority of the epoch's own set must have seen it within a minute.** | Only a majority of empty disks at once could repeat it, which no promise survives. A conviction that spreads slowly is lost, and that doubt goes to the provider. |
+
 ## A gateway's delay
 
 A worker's timing includes its gateway, which is the bank's own. So the audit charged the provider for a gateway that stalled or died.
@@ -37,6 +50,6 @@ A worker that is stopped with a call under way signs a long wait in good faith. 
 
 The first design stopped a call's clock at its first pause. One hiccup early in a long outage would then have excused the whole call, so the pause is taken off instead.
 The session's existing timers showed only pauses of over 400 ms. One more timer, 25 ms after a frame, brings that to 50 ms, and a prompt reply comes before it fires.
-A waiter in a queue has only its renewals, once a second. A finer timer would wake every waiter of a crowd, so that case is a stated limit.
+A waiter in a queue has only its renewals, once a second. A finer timer would wake every waiter of a crowd, so that case is a known issue.
 
 In the simulator, one call at a time met a delay whose cause was known. Timed by the worker alone, 16 of the first 27 cases came out wrong. None does now.
