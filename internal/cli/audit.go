@@ -42,11 +42,13 @@ type auditCommand struct {
 	WithoutFlag
 }
 
+var errNoReplyTime = errors.New("--reply-time must be above zero")
+
 // Validate is called by the parser.
 func (c *auditCommand) Validate() error {
 	switch {
 	case c.ReplyTime <= 0:
-		return errors.New("--reply-time must be above zero")
+		return errNoReplyTime
 	case c.Job != nil && (c.Follow || c.Late || c.ranged() || len(c.WithoutKey) > 0):
 		return errors.New("--job goes with none of --follow, --late, --without-key, --from and --to")
 	case c.Follow && c.Cluster != "":

@@ -48,6 +48,9 @@ type claimCommand struct {
 
 // Validate is called by the parser.
 func (c *claimCommand) Validate() error {
+	if c.ReplyTime <= 0 {
+		return errNoReplyTime
+	}
 	if !c.From.IsZero() && !c.To.IsZero() && service.Between(c.From.Time, c.To.Time).Len() == 0 {
 		return errors.New("--from must be before --to, with a whole second between them")
 	}

@@ -76,7 +76,8 @@ test("claims", () => {
         convictions,
         late,
       });
-      return [figures(claim), ...claim.days.map((r) => ({ day: r.day, coordinator: r.coordinator, ...figures(r) }))];
+      const named = (coordinator: string) => (coordinator ? { coordinator } : {});
+      return [figures(claim), ...claim.days.map((r) => ({ day: r.day, ...named(r.coordinator), ...figures(r) }))];
     });
     assert.deepEqual({ [v.name]: got }, { [v.name]: v.failure ?? v.figures });
   }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
@@ -222,7 +223,7 @@ func TestAConfinedKeyGetsNoReceiptsByNamingAnothersSession(t *testing.T) {
 	w := newWorld(t, sim.Config{})
 	c, spy := updater(t, w), w.AddLimited(cluster.Worker, sim.OwnRights(cluster.Worker, 0), 0)
 	spy.Send(0, w.Leader(0), &wire.Hello{Session: c.Session(0).Current()})
-	spy.Send(0, w.Leader(0), &wire.MACs{Receipts: true})
+	spy.Send(0, w.Leader(0), &wire.MACs{Receipts: true, List: make([]sig.MAC, len(w.Witnesses))})
 	w.Run(10 * time.Millisecond)
 	shown := w.Hold(sim.To(spy.Node), func(p *sim.Packet) bool { return sim.Is[*wire.Receipt](p) || sim.Is[*wire.Delivery](p) })
 	if u := c.Update(countUp, sim.Exclusive("a")); !u.AwaitEnd(soon) || !u.Offered || len(shown.Held) > 0 {
