@@ -11,9 +11,6 @@ import (
 
 // This file hands the log a renewed credential, which keeps the session's locks, and words the refusals that a credential causes.
 
-// A renewal that the log has put off is sent again after this long. A lock outside the new prefixes does that for as long as it is held.
-const renewAgainAfter = 250 * time.Millisecond
-
 var (
 	errExpired = fmt.Errorf("%w: %w", ErrDenied, cluster.ErrExpired)
 	// ErrForbidden is the ErrDenied of a name outside the key's prefixes.

@@ -32,6 +32,8 @@ const (
 	// A commit that its home had no room for is sent again after a pause. Room comes with the next Forget,
 	// unless the pins' shard is down, so the pause doubles from forgetWithin up to this.
 	longestPostponement = time.Second
+	// A renewal that the log has put off is sent again after this long. A lock outside the new prefixes does that for as long as it is held.
+	renewAgainAfter = 250 * time.Millisecond
 )
 
 // Missing answers.
