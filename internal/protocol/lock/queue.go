@@ -143,9 +143,3 @@ func (q *Queue[T]) around(p *Place[T], l int) (forward, back **Place[T]) {
 	}
 	return forward, back
 }
-func (q *Queue[T]) SetAlone(p *Place[T]) {
-	q.ends[0].first, q.ends[0].last = p, p
-	if p.Mode == Exclusive {
-		q.ends[1] = q.ends[0]
-	}
-}
