@@ -10,7 +10,7 @@ import (
 const together = 16
 
 // Hasher works out the Sums of many short messages, in two thirds of the time that each would take alone.
-// A message's blocks wait for each other, so it takes one block of each message in turn, and the processor overlaps those.
+// It reuses their states and padding, and takes each step for all messages before the next, so the processor overlaps them.
 // The zero Hasher is ready for use.
 type Hasher struct {
 	n        int // messages that wait
@@ -47,21 +47,17 @@ func (h *Hasher) Add(sum *Hash, length int) []byte {
 
 // Flush stores the hashes of all messages that wait.
 func (h *Hasher) Flush() {
-	waiting, longest := h.messages[:h.n], 0
+	waiting := h.messages[:h.n]
 	for i := range waiting {
 		m := &waiting[i]
 		if m.state == nil {
 			m.state = sha256.New().(state) // as the library documents
 		}
 		m.state.Reset()
-		longest = max(longest, m.padded)
 	}
-	for at := 0; at < longest; at += sha256.BlockSize {
-		for i := range waiting {
-			if m := &waiting[i]; at < m.padded {
-				m.state.Write(m.room[at : at+sha256.BlockSize])
-			}
-		}
+	for i := range waiting {
+		m := &waiting[i]
+		m.state.Write(m.room[:m.padded])
 	}
 	for i := range waiting {
 		_, _ = waiting[i].state.AppendBinary(waiting[i].marshalled[:0]) // it never fails
