@@ -81,3 +81,21 @@ A read is now about as slow as a transfer, so crossing shards is no longer the c
 ## With named frames and a cheaper replay
 
 Batches now [name the frames that witnesses have](thin-links.md), and a crowd's replay costs a quarter less. Is the burst carried now, how far do crowds get, and can 100,000 clients stay connected?
+
+These are all the crowds' runs of "Ask how far named frames and a cheaper replay reach", one each. **These machines had older processors,** so the rows say nothing of what the changes gained.
+A latency is the median part's, with the range over all eight. Two shards shared the same seven machines.
+
+| load | offered | served | p50 | p99 |
+|---|---|---|---|---|
+| 25,000 clients | 60,000 | all | 37 | 602 (589 to 671) |
+| | 90,000 | 80,000 | 704 | 1,368 (843 to 7,864) |
+| | 120,000 | 77,000 | 3,883 | 5,177 (4,194 to 15,728) |
+| 2,000 clients, two shards | 120,000 | 119,000 | 61 | 276 (178 to 540) |
+| | 250,000 | 211,000 | 651 | 1,957 (671 to 16,777) |
+| | 400,000 | 173,000 | 9,175 | 16,056 (9,306 to 20,971) |
+| 25,000 clients, two shards | 60,000 | 51,000 | 171 | 3,063 (1,884 to 7,798) |
+| | 120,000 | 102,000 | 1,310 | 3,915 (1,277 to 12,189) |
+| 100,000 clients and 10 million records, with locks held for 690 ms of that time | 40,000 | 39,000 | 741 | 966 (925 to 1,081) |
+
+Every answer was right. The 100,000 clients had no failed call, and a p99 of 182 to 299 ms to the grant. **Every target for crowds is missed.** With 25,000 clients on two shards, five holders lost their locks, on two machines that fell 5 s behind at the start.
+A second shard nearly doubled the gateways' processor time, and added over half to the clients'.
