@@ -19,6 +19,7 @@ func TestNamesComeAndGoForEver(t *testing.T) {
 	defer cl.stop()
 	c := open(ctx, t, cl.profile(), lockledger.WithLease(patience))
 	for n := 0; n < 300_000; n += 250 {
+		ctx := deadline(t) // for each step, since the whole takes as long as the machine needs
 		var puts, deletes []lockledger.Step
 		for i := range 250 {
 			name := fmt.Sprint("payment/", n+i)

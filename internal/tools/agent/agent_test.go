@@ -190,7 +190,6 @@ func testWatchDeadline(t *testing.T, c *local.Cluster) {
 // for its record, and checks that every promise was kept.
 func renewUntilLost(t *testing.T, c *local.Cluster, a *caller, g *agentpb.AcquireResponse, name string) {
 	t.Helper()
-	other := startAgent(t, c.Profile(), roomy)
 	var sent time.Time
 	var validMs uint64
 	var renewing sync.WaitGroup
@@ -204,6 +203,7 @@ func renewUntilLost(t *testing.T, c *local.Cluster, a *caller, g *agentpb.Acquir
 			sent, validMs = now, r.ValidMs
 		}
 	})
+	other := startAgent(t, c.Profile(), roomy) // which can take longer than g lasts without a renewal
 	next := other.lock(name, 0)
 	passed := time.Now()
 	renewing.Wait()
