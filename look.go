@@ -86,7 +86,19 @@ func (ls *looks) await(ctx context.Context) error {
 	if g.stopListening(listener, heard); err == nil && !heard {
 		return g.interrupted(ctx)
 	}
+	if err != nil {
+		g.dismiss(err)
+	}
 	return err
+}
+
+// dismiss takes back what is unsent of a request whose call has its answer. A plain release would tell an audit that the call gave up.
+func (g *Grant) dismiss(answer error) {
+	if g.span != nil {
+		g.span.Dismiss(answer)
+	} else {
+		g.home().loop.Do(func() { g.home().session.Unask(&g.request) })
+	}
 }
 
 // until waits for an event, for ctx to end, or for a look that shows that the job is not to run. A Try is busy only if none does.

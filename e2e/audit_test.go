@@ -171,3 +171,40 @@ func TestTheAuditCountsAnApplyThatIsTriedAgainOnce(t *testing.T) {
 		t.Errorf("one call is counted as %+v", r.Writes)
 	}
 }
+
+// The look at a repeat's id often answers the call while the request for its records is still in the client.
+func TestTheAuditTakesNoAnsweredRepeatForACallThatGaveUp(t *testing.T) {
+	ctx := begin(t)
+	c := ownCluster(t, t.TempDir(), "--witnesses", "3", "--coordinators", "1", "--shards", "3")
+	client := open(ctx, t, c.profile())
+	var calls sync.WaitGroup
+	for i := range 200 {
+		calls.Go(func() {
+			id, from, to := lockledger.Once(fmt.Sprint("job/", i)), fmt.Sprint("from/", i), fmt.Sprint("to/", i)
+			if _, err := client.Apply(ctx, id, lockledger.Add(from, -1), lockledger.Add(to, 1)); err != nil {
+				t.Error(err)
+			}
+			for range 10 {
+				if _, err := client.Acquire(ctx, id, lockledger.Exclusive(from), lockledger.Exclusive(to)); !errors.Is(err, lockledger.ErrIDReused) && !errors.Is(err, lockledger.ErrAlreadyCommitted) {
+					t.Errorf("the repeat by Acquire gives %v", err)
+				}
+				if _, err := client.Apply(ctx, id, lockledger.Add(from, -1), lockledger.Add(to, 1)); !errors.Is(err, lockledger.ErrAlreadyCommitted) {
+					t.Errorf("the repeat by Apply gives %v", err)
+				}
+				if err := client.Update(ctx, func(*lockledger.Tx) error { return nil }, id, lockledger.Exclusive(from), lockledger.Exclusive(to)); !errors.Is(err, lockledger.ErrIDReused) && !errors.Is(err, lockledger.ErrAlreadyCommitted) {
+					t.Errorf("the repeat by Update gives %v", err)
+				}
+			}
+		})
+	}
+	calls.Wait()
+	must(t, client.Close())
+	stdout, stderr, _ := command(ctx, t, "audit", "--json", "--profile", filepath.Join(c.dir, "reader"))
+	var report audit.Report
+	if err := json.Unmarshal([]byte(stdout), &report); err != nil {
+		t.Fatal(err, stderr)
+	}
+	if report.Writes.Requests == 0 || report.ExpiredUnsent != 0 {
+		t.Errorf("every call was answered, and the audit counts %d writes and %d calls that gave up", report.Writes.Requests, report.ExpiredUnsent)
+	}
+}

@@ -226,7 +226,12 @@ func (l *leg) Ended(err error) {
 }
 
 // Release gives up the locks, granted or not. It does nothing after Commit or Release.
-func (r *Request) Release(deadline time.Duration) {
+func (r *Request) Release(deadline time.Duration) { r.leave(deadline, nil) }
+
+// Dismiss is Release for a caller who has had its answer elsewhere.
+func (r *Request) Dismiss(answer error) { r.leave(0, answer) }
+
+func (r *Request) leave(deadline time.Duration, result error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.phase <= held {
@@ -234,7 +239,7 @@ func (r *Request) Release(deadline time.Duration) {
 		if r.phase == held {
 			r.beginEnd()
 		}
-		r.release(nil)
+		r.release(result)
 	}
 }
 
@@ -269,7 +274,12 @@ func (r *Request) Deciding() *session.Request {
 
 // release is for when it is certain that the home has not committed, and never will.
 func (r *Request) release(result error) {
-	r.close(0, result, func(l *leg) { l.session().Release(&l.request) })
+	r.close(0, result, func(l *leg) {
+		if result != nil { // the call has an answer, so it has not given up
+			l.session().Unask(&l.request)
+		}
+		l.session().Release(&l.request)
+	})
 }
 
 func (r *Request) close(from int, result error, end func(*leg)) {
