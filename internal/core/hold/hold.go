@@ -104,13 +104,18 @@ func (r *Rule) Holds(came time.Duration, newView bool) bool {
 			if newView {
 				continue
 			}
-			inTheWay = slices.ContainsFunc(r.bulky, func(s *session) bool { return s.mayWrite })
+			inTheWay = r.largeWriteWaits()
 		}
 		if o.open && (o.holds || !o.checked || inTheWay) {
 			return true
 		}
 	}
 	return false
+}
+
+// largeWriteWaits reports whether a worker's large frame waits for its turn behind another.
+func (r *Rule) largeWriteWaits() bool {
+	return slices.ContainsFunc(r.bulky, func(s *session) bool { return s.mayWrite })
 }
 
 // Countersigned is given each batch as its countersignature leaves, and whether that was held.
@@ -230,7 +235,7 @@ func (r *Rule) check(o *relay, l *ledger.Ledger) {
 	} else if !o.checked && r.signed(o) {
 		o.checked = true
 		o.knock = len(o.Ops) == 0 && o.Number == s.stamped+1 && (tight || l.Resting(s.id))
-		o.holds = s.mayWrite && (o.knock || r.large(o) || o.ofGateway() || len(written(&o.Frame)) > 0)
+		o.holds = s.mayWrite && (o.knock || r.large(o) || o.ofGateway() || o.Number <= s.confirm || len(written(&o.Frame)) > 0)
 	}
 	// A session that fits now may have had no room in a batch that passed it. Room comes back once a second, which is too seldom for a habit.
 	o.excused = o.excused || tight || o.knock
