@@ -17,7 +17,8 @@ const (
 	smallTravel = 3 * Patience / 4
 )
 
-// Travels is told in every turn whether a large frame is leaving some witness for the leader. It reports whether it has excused a large offer just now.
+// Travels is told in every turn whether a large frame is leaving some witness for the leader.
+// It reports whether it has just excused a large offer that holds batches.
 func (r *Rule) Travels(largeLeaves bool) (excused bool) {
 	now := r.witness.Now()
 	longWaits := r.strain.Lately(now) && slices.ContainsFunc(r.open, func(o *relay) bool { return len(o.Ops) >= core.LongFrame && !r.large(o) })
@@ -28,7 +29,7 @@ func (r *Rule) Travels(largeLeaves bool) (excused bool) {
 	for _, o := range r.open {
 		if o.open && (o.travelled < smallTravel || largeLeaves && r.large(o) && o.travelled < largeTravel) {
 			o.travelled += now - cmp.Or(r.timed, now)
-			excused = excused || largeLeaves && r.large(o)
+			excused = excused || largeLeaves && r.large(o) && (o.session.mayWrite || r.largeWriteWaits())
 		}
 	}
 	r.timed = now

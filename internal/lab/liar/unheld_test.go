@@ -104,7 +104,10 @@ func (w *world) largeWrite(to ...*sim.Node) (stamped func() bool) {
 }
 
 func (w *world) rawWrite(bytes int, to ...*sim.Node) (stamped func() bool) {
-	c := w.AddClient(cluster.Worker, 0)
+	return w.rawFrame(w.AddClient(cluster.Worker, 0), bytes, to...)
+}
+
+func (w *world) rawFrame(c *sim.Client, bytes int, to ...*sim.Node) (stamped func() bool) {
 	f := wire.Frame{Number: 1, Sent: c.Wall(), Start: w.start(c, 1, w.Certified(0).Index, time.Minute), Ops: make([]byte, bytes)}
 	f.SignFirst(c.Member.Key, c.Member.Key)
 	for _, n := range to {
@@ -168,6 +171,19 @@ func TestReadingALargeFrameSlowlyBuysALeaderOnlySoMuchTime(t *testing.T) {
 	stamped := w.largeWrite(w.Witnesses...)
 	w.need("its stamp, from another leader", w.within(10500*ms, stamped) && w.Leader(0) != leader)
 	w.need("a record", w.recorded(leader, evidence.WithheldFrame))
+}
+
+// A reader's frame holds no batch, so the leader has no reason to stop cutting them.
+func TestAReadersLargeFrameExcusesNoSilence(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, sim.Config{Witnesses: 5})
+	writer, leader := w.client(0), w.Leader(0)
+	w.Run(300 * ms)
+	leader.Bandwidth = 150_000
+	w.rawFrame(w.AddClient(cluster.Reader, 0), wire.MaxRequest, w.Witnesses...)
+	w.Run(30 * ms)
+	w.Drop(sim.From(leader), sim.IsBatch)
+	w.need("a grant from another leader", writer.Acquire(sim.Exclusive("a")).AwaitGrant(time.Second))
 }
 
 func TestALargeFrameCrossesTheLeadersLinkSeldom(t *testing.T) {
