@@ -3,6 +3,7 @@ package session
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -30,6 +31,19 @@ type credentials struct {
 type enrolment struct {
 	enrolled *cluster.Issued // nil before the first frame
 	expired  bool            // and so the session is barred
+	misdated bool            // but only since a frame's date was ahead, so a new session can use the same credential
+}
+
+func (s *Session) noteExpiry(it Certified) {
+	rights := s.enrolled.Rights
+	s.expired = true
+	s.misdated = !rights.ExpiredAt(it.delivery.Certificate.Median()) &&
+		slices.ContainsFunc(s.frames, func(f sentFrame) bool { return rights.ExpiredAt(f.Sent) })
+}
+
+// lacksCredential reports whether the client can do nothing until it is given a new one.
+func (s *Session) lacksCredential() bool {
+	return s.expired && !s.misdated && s.credentials.latest == s.enrolled
 }
 
 // CheckClaims refuses claims that some rights do not allow.
@@ -88,16 +102,16 @@ func (s *Session) stepCredential() time.Duration {
 		}
 	}
 	switch {
-	case s.expired && c.latest == s.enrolled:
+	case s.lacksCredential():
 		for _, r := range s.outbox.unsent() {
 			r.finish(errExpired)
 		}
 		s.outbox.sweep()
-	case s.enrolled == nil || c.latest == s.enrolled || s.closed:
+	case s.enrolled == nil || s.closed:
 	case s.expired:
 		s.restart(errExpired)
 		return s.now
-	case c.renewing:
+	case c.latest == s.enrolled || c.renewing:
 	case s.now < c.retryAt:
 		return c.retryAt
 	default:
@@ -140,7 +154,7 @@ func (s *Session) answeredRights(r *Request, answer wire.Answer) bool {
 	s.requests.Delete(r.Op.Number)
 	s.noteRenewal()
 	switch err := CheckClaims(s.credentials.latest.Rights, r.Op.Claims); {
-	case s.expired && s.credentials.latest == s.enrolled:
+	case s.lacksCredential():
 		r.finish(errExpired)
 	case err != nil && !s.expired:
 		r.finish(err)

@@ -241,3 +241,28 @@ func TestAConfinedGatewayPassesReceipts(t *testing.T) {
 		t.Fatalf("the call ended with %v (offered: %v), and the carrier is %d", u.Err, u.Offered, c.Session(0).Carrier())
 	}
 }
+
+func TestAClockThatIsAheadEndsNoCertificate(t *testing.T) {
+	for _, gateways := range []int{0, 1} {
+		begin := func(t *testing.T) *sim.Client {
+			w := newWorld(t, sim.Config{})
+			for range gateways {
+				w.AddGateway()
+			}
+			w.Run(time.Second)
+			return w.AddLimited(cluster.Worker, ownFor(w, cluster.Worker, time.Hour), 0)
+		}
+		t.Run(fmt.Sprint("from the start, ", gateways, " gateways"), func(t *testing.T) {
+			c := begin(t)
+			c.StepWall(2 * time.Hour)
+			stillCommits(t, heldBy(t, c, ownRecord))
+		})
+		t.Run(fmt.Sprint("a slow one is put right, ", gateways, " gateways"), func(t *testing.T) {
+			c := begin(t)
+			c.StepWall(-2 * time.Hour)
+			call := heldBy(t, c, ownRecord)
+			c.StepWall(2 * time.Hour)
+			stillCommits(t, call)
+		})
+	}
+}
