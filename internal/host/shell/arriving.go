@@ -26,6 +26,7 @@ type arrivals struct {
 
 	mu      sync.Mutex
 	bytes   int64
+	byKey   map[sig.PublicKey]int64
 	parties map[party]map[*longMessage]bool // those that have room
 	waiting []*longMessage                  // by their links' places
 	places  uint64                          // given so far
@@ -109,20 +110,36 @@ func (a *arrivals) change(f func()) {
 	a.waiting = slices.DeleteFunc(a.waiting, a.admit)
 }
 
-// admit lets the last message pass the room, so that the largest has its turn. A party that has none goes beyond all that one other can take.
+// admit lets the last message pass the room, so that the largest has its turn. A party that has none may go further.
 func (a *arrivals) admit(m *longMessage) bool {
 	p := m.party()
-	if over := a.bytes - a.room; m.link.loop.sated || over >= wire.MaxClientMessage || over >= 0 && len(a.parties[p]) > 0 {
+	over := a.bytes - a.room
+	full := over >= wire.MaxClientMessage || over >= 0 && len(a.parties[p]) > 0
+	if m.link.loop.sated || full && !a.reserved(m) {
 		return false
 	}
 	if a.parties[p] == nil {
 		a.parties[p] = map[*longMessage]bool{}
 	}
 	a.bytes, a.parties[p][m] = a.bytes+m.size, true
+	a.byKey[p.key] += m.size
 	if m.link.noteBytes(); m.admitted != nil {
 		close(m.admitted)
 	}
 	return true
+}
+
+// reserved reports whether a message fits what the key that has most must leave to all others together.
+// That key could otherwise have their relays skipped, and so help a leader to hold their writes.
+func (a *arrivals) reserved(m *longMessage) bool {
+	const reserve = 4 << 20
+	var most, others int64
+	for _, bytes := range a.byKey {
+		if most, others = max(most, bytes), others+min(most, bytes); others+m.size > reserve {
+			return false
+		}
+	}
+	return a.byKey[m.link.peer.Key] < most
 }
 
 func (a *arrivals) remove(m *longMessage) {
@@ -132,6 +149,9 @@ func (a *arrivals) remove(m *longMessage) {
 		return
 	}
 	a.bytes -= m.size
+	if a.byKey[p.key] -= m.size; a.byKey[p.key] == 0 {
+		delete(a.byKey, p.key)
+	}
 	if delete(a.parties[p], m); len(a.parties[p]) == 0 {
 		delete(a.parties, p)
 	}

@@ -21,7 +21,7 @@ func (a *arrivals) queued() (n int) {
 }
 
 func newArrivals(mib int64) *arrivals {
-	return &arrivals{room: mib << 20, parties: map[party]map[*longMessage]bool{}}
+	return &arrivals{room: mib << 20, byKey: map[sig.PublicKey]int64{}, parties: map[party]map[*longMessage]bool{}}
 }
 
 func linkOfKey(t *testing.T, key int) *link {
@@ -101,6 +101,51 @@ func TestManySendersThatHaveStoppedHardlyDelayTheirKey(t *testing.T) {
 		waited = time.Since(began)
 	})
 	knownbug.Shows(t, "frozen-writers-delay-their-key", waited > 2*time.Second, "a large message waits for "+waited.String())
+}
+
+// drip has a key take room for messages of these sizes, of which a byte then comes every second.
+func drip(t *testing.T, a *arrivals, key int, sizes ...int) {
+	for _, size := range sizes {
+		k := linkOfKey(t, key)
+		a.try(k, size)
+		go func() {
+			for k.ctx.Err() == nil {
+				select {
+				case <-time.After(time.Second):
+					k.noteBytes()
+				case <-k.ctx.Done():
+				}
+			}
+		}()
+	}
+}
+
+// A relay that finds no room is skipped, and its write then lacks the witnesses' protection.
+func TestOneKeyLeavesRoomForTheRelaysOfOthers(t *testing.T) {
+	for _, sizes := range [][]int{{wire.MaxClientMessage}, {wire.MaxClientMessage - 1, wire.MaxClientMessage, fullFrame}} {
+		synctest.Test(t, func(t *testing.T) {
+			a, relays := newArrivals(8), 0
+			drip(t, a, 0, sizes...)
+			for a.try(linkOfKey(t, 1), 64<<10) != nil {
+				relays++
+			}
+			if relays < 50 || a.bytes > a.room+2*wire.MaxClientMessage {
+				t.Errorf("beside %v, %d relays have room, and %d bytes count", sizes, relays, a.bytes)
+			}
+		})
+	}
+}
+
+func TestSlowSendersOfTwoKeysDelayNoThird(t *testing.T) {
+	var admitted bool
+	synctest.Test(t, func(t *testing.T) {
+		a, k := newArrivals(8), linkOfKey(t, 2)
+		drip(t, a, 0, wire.MaxClientMessage)
+		drip(t, a, 1, wire.MaxClientMessage)
+		defer time.AfterFunc(time.Minute, func() { k.cancel(nil) }).Stop()
+		admitted = a.await(k, 64<<10) != nil
+	})
+	knownbug.Shows(t, "slow-senders-keep-their-room", !admitted, "a long message waits for over a minute")
 }
 
 // smallWitness has room for one long message.

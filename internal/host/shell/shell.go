@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -55,7 +56,7 @@ func New(member *cluster.Member, log *slog.Logger) *Shell {
 	}
 	s := &Shell{member: member, log: log, failed: make(chan error, 1), jobs: make(chan func()), loops: make(map[uint16]*Loop)}
 	s.dials.otherRelease = map[uint16]map[int]error{}
-	s.arrivals.parties = map[party]map[*longMessage]bool{}
+	s.arrivals.byKey, s.arrivals.parties = map[sig.PublicKey]int64{}, map[party]map[*longMessage]bool{}
 	s.unsent[replies].byLink, s.unsent[pages].byLink = map[*link]owed{}, map[*link]owed{}
 	s.KeepTo(core.Ample, 1)
 	s.ctx, s.stop = context.WithCancel(context.Background())
