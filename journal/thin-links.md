@@ -55,6 +55,9 @@ Each of the three copies was enough to keep the storm going, so no step showed a
 Credit that returned only with certificates would let a leader keep writes in their client by answering late, while others' reads pass them. So a client that waits asks the witnesses to say when their logs have its frames.
 That message was dropped by mistake at first, and only the test of the cheat noticed. Its absence had even looked a little better, since credit that returns late keeps the queue shorter.
 
+A review found a way round that. A frame with only a commit held no batch, so a leader could sit on it and answer others' reads, while the next write waited for its credit.
+Frames whose confirmation a client has asked for now hold batches too. `TestHoldingALongCommitLetsNoReadPassTheNextWrite` passed before there was credit, and failed with it until then.
+
 | also weighed | why not |
 |---|---|
 | Name every offer | A leader is replaced at once only if its log shows that it had the whole frame. Small offers therefore stay whole on links with room, where few are sent anyway. |
@@ -70,6 +73,7 @@ A witness that holds batches for such a frame names it to its peers, so it cross
 
 One copy can still take longer than the leader's 2 s. Witnesses now tell each other while a copy is leaving for the leader, and that time does not count, up to 8 s. A cheat that reads slowly gets it too.
 It gains a longer stall of all its replies, and nothing else: the record of an overtaken write comes when it did. Frames from 16 KiB get 750 ms in the same way, without which half of the real runs with such frames left a record.
+A leader that sent no batches behind a worker's MiB kept a small write waiting for 9.4 s in the simulator, against 2.0 before. At first a reader's MiB, which holds nothing, bought it 8.0 s against 0.6. That one now excuses no silence.
 
 Fetching a stripe from each witness would have passed the simulator's test with no more patience, since its links are separate. A real thin link is shared, so we did not build that.
 

@@ -1,4 +1,4 @@
-# A Go call that waits for a dead shard keeps its records in the others (a limit)
+# A Go call that waits for a dead shard keeps its records in the others (open)
 
 This is what is left of [queued-waiter-of-dead-shard-locks-healthy-record](queued-waiter-of-dead-shard-locks-healthy-record.md).
 
@@ -9,3 +9,5 @@ Calls that begin once their client has missed the shard for 30 s [take nothing](
 Commands and the agent [do leave](dead-shard-costs-waiter-its-place.md). Go's calls keep the released promise, since their callers can choose with a deadline.
 
 **What failed.** [Leaving only if somebody waits](dead-shard-costs-waiter-its-place.md) freed the record in this case, but cost the call its place, and missed callers that wait briefly or not at all.
+
+**Test.** `test/known/go-waiter-holds-for-dead-shard`.

@@ -1,4 +1,4 @@
-# `--vouch` waits 3 s for a silent peer (a limit)
+# `--vouch` waits 3 s for a silent peer (open)
 
 Found by a second reader of the tests that [the fix of vouch-outruns-the-peer-that-knows](vouch-outruns-the-peer-that-knows.md) changed. It is that fix's price.
 
@@ -9,4 +9,4 @@ Found by a second reader of the tests that [the fix of vouch-outruns-the-peer-th
 **Tried.** A witness gave respites while it waited. The holder then kept its lock if the word came within 3.5 s of the crash, and lost it at 5 s. Service still took 3 s in every run.
 No operator is that quick, and a run that is not yet good has no marker of its own to keep its word in, so it was reverted.
 
-**Test.** `TestAVouchAfterAnOutageOfHalfALease`, which is the old case, and allows 3.2 s.
+**Test.** `TestAVouchAfterAnOutageOfHalfALease`, which is the old case, and is expected to fail.

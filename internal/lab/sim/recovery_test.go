@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -146,6 +147,7 @@ func TestAVouchAfterAnOutageOfHalfALease(t *testing.T) {
 		if gap := max(s.gap, w.Now()-s.last); gap > 3200*time.Millisecond || s.failed != nil || s.waiter.Err != nil {
 			t.Errorf("no grant for %v; the calls give %v and %v", gap, s.failed, s.waiter.Err)
 		}
+		knownbug.Shows(t, "vouch-waits-for-silent-peers", s.gap > 200*time.Millisecond && !s.holder.Valid(), "service returns 3 s after the vouch, and the holder loses its lock")
 	}
 }
 
