@@ -123,3 +123,6 @@ The releases of the grants in that answer came a moment later, and waited up to 
 
 The wait comes once for each frame, so a leader cannot prolong it with further answers.
 Figures over 100% mean that the capacity, which 1,000 patient workers measure, is less than full frames can carry, or that the cheap reads are served more than the writes.
+
+A second reader measured the capacity with 3,000 or 4,000 workers, which gave up to twice as much. Five of the test's loads were tried at three times that, and kept 105 to 195%, with 78% or more of the writes.
+A load between them still fails. Writes of 1,000 bytes on 150 KB a second kept 58, 128 and 154% in three seeds, against 0 to 5% before. Measured by 2,000 workers, the first kept 27%. `TestOverloadOnVeryThinLinks` has that case.

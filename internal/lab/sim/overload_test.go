@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
@@ -181,6 +182,23 @@ func TestOverloadShedsCostlyWrites(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The collapse spares most seeds, so it counts as cured only if it spares them all.
+func TestOverloadOnVeryThinLinks(t *testing.T) {
+	t.Parallel()
+	goodput := 100
+	for seed := uint64(0); goodput >= 70 && seed < 12; seed++ {
+		s := seededSurge(t, seed, 16, 150_000)
+		s.value = strings.Repeat("x", 1000)
+		inPeriod := 2 * s.capacity(2000)
+		during := s.offer(3*inPeriod, 2*time.Second, 2)
+		if s.Run(time.Second / 2); s.lost()+s.accusations() > 0 {
+			t.Errorf("seed %d: %d lost locks and %d accusations", seed, s.lost(), s.accusations())
+		}
+		goodput = 100 * slices.Min(during) / inPeriod
+	}
+	knownbug.Shows(t, "overload-collapse", goodput < 70, fmt.Sprintf("%d%% of the capacity succeeded", goodput))
 }
 
 // This is the scenario stampede, on links that its load fills to a quarter, and to three quarters.
