@@ -99,3 +99,7 @@ A latency is the median part's, with the range over all eight. Two shards shared
 
 Every answer was right. The 100,000 clients had no failed call, and a p99 of 182 to 299 ms to the grant. **Every target for crowds is missed.** With 25,000 clients on two shards, five holders lost their locks, on two machines that fell 5 s behind at the start.
 A second shard nearly doubled the gateways' processor time, and added over half to the clients'.
+
+## The main job, and power losses
+
+Nine machines are enough for the last two questions. What has the main job gained since 0.3.0? And does a log with [one sync](one-sync.md) lose anything when disks really drop their unsynced writes, at the full load?
