@@ -104,7 +104,7 @@ func (g *Grant) dismiss(answer error) {
 // until waits for an event, for ctx to end, or for a look that shows that the job is not to run. A Try is busy only if none does.
 func (ls *looks) until(ctx context.Context, event <-chan struct{}) (heard bool, _ error) {
 	// A look that finds an undated id free vouches for it for as long as the shard keeps ids, so a long wait needs another.
-	again := time.NewTicker(ls.grant.client.member.File.Remembers()/2 + wire.OnceWindow/2)
+	again := time.NewTicker(ls.grant.client.Retention()/2 + wire.OnceWindow/2)
 	defer again.Stop()
 	for !heard || ls.grant.busy() && ls.unanswered() {
 		select {

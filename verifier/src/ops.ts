@@ -81,6 +81,7 @@ function readTerms(r: Reader, verb: number, names: Buffer[]): void {
     const issued = r.i64();
     if (issued === 0n) r.u64();
     must(issued > 0n || (issued === 0n && r.i64() >= 0n), "malformed", "a negative time");
+    if (issued === 0n) r.flag();
   }
 }
 

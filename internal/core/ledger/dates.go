@@ -64,7 +64,7 @@ func (l *Ledger) doubtID(name []byte, t *wire.Terms) wire.Answer {
 	switch {
 	case t.Issued > lastDate || t.Since.Batch >= uint64(l.work.index):
 		return wire.Nonsense
-	case t.Issued == 0 && l.traces.mayHave(name, l.window.ageAt(t.Since.Batch)-int64(t.Since.Before)):
+	case t.Issued == 0 && l.traces.mayHave(name, l.ageSince(t.Since)):
 		return wire.Forgotten
 	case t.Issued == 0:
 		return 0
@@ -74,6 +74,15 @@ func (l *Ledger) doubtID(name []byte, t *wire.Terms) wire.Answer {
 		return wire.Ahead
 	}
 	return 0
+}
+
+// ageSince returns the log's age at that moment, or an earlier one.
+func (l *Ledger) ageSince(s wire.Since) int64 {
+	age := l.window.ageAt(s.Batch) - int64(s.Before)
+	if s.Call {
+		return l.owedSince(age)
+	}
+	return age
 }
 
 // doubtOldID is for an id that is not spent, and dated no later than the horizon. TooOld is final, so it is

@@ -351,7 +351,7 @@ func TestARestoredIDThatHasLapsedRefusesNoNewCall(t *testing.T) {
 	l.Age(10 * time.Second)
 	l.Ledger = reload(t, l)
 	since := func(waited time.Duration) wire.Terms {
-		return wire.Terms{Since: wire.SinceCall(l.Ledger.Tip().Index, waited, l.File.Retention)}
+		return wire.Terms{Since: wire.SinceCall(l.Ledger.Tip().Index, waited)}
 	}
 	pay(t, l, "a", since(wire.OnceWindow+10*time.Second), "forgotten")
 	pay(t, l, "a", since(0), "applied")

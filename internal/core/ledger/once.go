@@ -27,6 +27,8 @@ type retention struct {
 	// The ids below unmarked get the next mark, once a certificate reaches that batch. Zero is no batch.
 	unmarked, unmarkedBatch uint64
 
+	pastRetentions []pastRetention // oldest first
+
 	traces traces // of those below firstID
 	dates
 }
@@ -74,11 +76,16 @@ func (l *Ledger) mark(s *wire.Settlement) {
 	if l.unmarkedBatch != 0 && l.unmarkedBatch <= s.Position.Index {
 		l.marks, l.unmarkedBatch = append(l.marks, mark{l.unmarked, l.age, now}), 0
 	}
-	for len(l.marks) > 0 && l.age-l.marks[0].age > l.keep() {
+	for len(l.marks) > 0 && l.age-l.marks[0].age > l.keep() && !l.stillOwed(l.marks[0]) {
 		l.leaveTraces(l.marks[0])
 		l.raiseHorizon(l.marks[0])
 		l.firstID, l.marks = l.marks[0].ids, l.marks[1:]
 	}
+}
+
+// stillOwed keeps a mark's ids for the calls that began just before the retention was shortened.
+func (l *Ledger) stillOwed(m mark) bool {
+	return len(l.pastRetentions) > 0 && m.age >= l.owedSince(l.age-int64(wire.OnceWindow))
 }
 
 // Memo returns what a Once id remembers, if it is spent.

@@ -25,6 +25,9 @@ func (l *Ledger) fileFor(body *wire.Body) (*cluster.File, error) {
 // enterSet starts a batch under its file, and notes the set's stop.
 func (l *Ledger) enterSet(file *cluster.File, body *wire.Body) {
 	if file != l.file {
+		if file.Retention != l.file.Retention {
+			l.pastRetentions = append(l.pastRetentions, pastRetention{l.age, int64(l.file.Remembers())})
+		}
 		// Another retention must not lower the wear, or names that only some nodes have freed would come back.
 		wear := l.wear(&l.counters)
 		l.file, l.stop, l.allowance.stated = file, 0, nil

@@ -101,6 +101,9 @@ func (l *Ledger) SnapshotOf(share wire.Share) *Snapshot {
 	if l.has(wire.DeletedRecordsLapse) || l.VersionFloor() > 0 {
 		k.add(itemDeletions)
 	}
+	if len(l.pastRetentions) > 0 {
+		k.add(itemRetentions)
+	}
 	if l.hasTimes() {
 		k.add(itemTimes)
 	}

@@ -42,6 +42,7 @@ const (
 	itemDeletions  // see deleted.go
 	itemBars       // of the session before it
 	itemBarredPin  // of a request of the session before it
+	itemRetentions // only if the retention has ever changed
 )
 
 // item codes one item, straight from or into the ledger.
@@ -100,6 +101,8 @@ func (it *item) Code(c *codec.Coder) {
 		it.l.freeze.code(c)
 	case itemDeletions:
 		it.l.deletions.code(c)
+	case itemRetentions:
+		codec.List(c, &it.l.pastRetentions, (*pastRetention).code)
 	case itemStop:
 		codec.U64(c, &it.l.stop)
 	case itemRoom:

@@ -11,7 +11,7 @@ import (
 
 // waited is for an undated call that began so long ago, and has just heard of the tip.
 func waited(l *lt.Log, d time.Duration) wire.Terms {
-	return wire.Terms{Since: wire.SinceCall(l.Ledger.Tip().Index, d, l.File.Retention)}
+	return wire.Terms{Since: wire.SinceCall(l.Ledger.Tip().Index, d)}
 }
 
 // busyFor spends a thousand ids a second.

@@ -107,8 +107,8 @@ func (s *Session) tie(id *ID, began time.Duration) {
 	if id.Issued != 0 {
 		return
 	}
-	id.Since, id.tied, id.tiedAt = wire.SinceCall(s.newest(), s.now-began, s.file.Remembers()), s.newest() > 0, s.now
-	if seen := wire.SinceLook(s.newest(), s.now-id.freeAt); id.freeAt != 0 && seen.Before < id.Since.Before {
+	id.Since, id.tied, id.tiedAt = wire.SinceCall(s.newest(), s.now-began), s.newest() > 0, s.now
+	if seen := wire.SinceLook(s.newest(), s.now-id.freeAt); id.freeAt != 0 && seen.Before < id.Since.Before+s.file.Remembers() {
 		id.Since = seen
 	}
 }

@@ -37,7 +37,7 @@ func TestNextAgreesWithCodeWhicheverByteIsChangedOrCut(t *testing.T) {
 			}},
 		},
 		{
-			Verb: Apply, Number: 11, Terms: []Terms{{Issued: 1 << 60}, {Since: Since{5, 6}}},
+			Verb: Apply, Number: 11, Terms: []Terms{{Issued: 1 << 60}, {Since: Since{5, 6, true}}},
 			Claims: []Claim{{lock.Exclusive, []byte(OncePrefix + "a")}, {lock.Exclusive, []byte(OncePrefix + "b")}},
 			Plan:   &Plan{Cited: NoWindow, Memo: CallOff, Changes: []Change{{Action: Spend}, {Action: Spend}}},
 		},

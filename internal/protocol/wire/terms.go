@@ -23,6 +23,8 @@ type Terms struct {
 type Since struct {
 	Batch  uint64 // zero for the start of the log
 	Before time.Duration
+	// Call says that this is when the call began. The shard then goes a retention further back, since only it knows which one was in force.
+	Call bool
 }
 
 // MaxAhead is how far a date may be ahead of the log's time.
@@ -37,9 +39,9 @@ const NoWindow = math.MaxUint64
 
 // SinceCall is for a call that began so long ago, and must find any spending within a retention before that.
 // The batch must be certified by now.
-func SinceCall(batch uint64, waited, retention time.Duration) Since {
+func SinceCall(batch uint64, waited time.Duration) Since {
 	since := SinceLook(batch, waited)
-	since.Before += retention
+	since.Call = true
 	return since
 }
 
@@ -48,7 +50,7 @@ func SinceCall(batch uint64, waited, retention time.Duration) Since {
 func SinceLook(batch uint64, waited time.Duration) Since {
 	const longest = 100 * 365 * 24 * time.Hour // so that a retention can be added
 	waited = min(max(waited, 0), longest)
-	return Since{batch, waited + waited/9 + OnceWindow/10}
+	return Since{Batch: batch, Before: waited + waited/9 + OnceWindow/10}
 }
 
 // Code implements codec.Format.
@@ -56,6 +58,7 @@ func (t *Terms) Code(c *codec.Coder) {
 	if codec.U64(c, &t.Issued); t.Issued == 0 {
 		codec.U64(c, &t.Since.Batch)
 		codec.U64(c, &t.Since.Before)
+		c.Bool(&t.Since.Call)
 	}
 	c.Require(t.Issued >= 0 && t.Since.Before >= 0, "a negative time")
 }
