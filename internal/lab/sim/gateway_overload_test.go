@@ -5,19 +5,18 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// The nodes take about 30 frames a second from the gateway, so a round of the crowd lasts longer than the holder's lease.
-func TestAHolderOutlastsACrowdThatOverloadsItsGateway(t *testing.T) {
-	const bytesPerSecond, crowd = 12_000, 100
-	w := startCarried(t, 1)
+// overload adds readers, and then limits what the gateways can send to each node.
+func (w *carried) overload(crowd int, lease time.Duration, bytesPerSecond int) []*sim.Client {
 	readers := make([]*sim.Client, crowd)
 	for i := range readers {
-		readers[i] = w.AddClient(cluster.Reader, time.Minute)
-		expect(t, readers[i], "a", "")
+		readers[i] = w.AddClient(cluster.Reader, lease)
+		expect(w.t, readers[i], "a", "")
 	}
 	for _, c := range w.Clients {
 		w.Drop(sim.From(c.Node), sim.To(w.Servers()...))
@@ -25,10 +24,18 @@ func TestAHolderOutlastsACrowdThatOverloadsItsGateway(t *testing.T) {
 	w.Run(100 * time.Millisecond)
 	busy := map[*sim.Node]time.Duration{}
 	w.Drop(sim.From(w.Gateways...), sim.To(w.Servers()...), func(p *sim.Packet) bool {
-		busy[p.To] = max(busy[p.To], w.Now()) + time.Duration(p.Size())*time.Second/bytesPerSecond
+		busy[p.To] = max(busy[p.To], w.Now()) + time.Duration(p.Size())*time.Second/time.Duration(bytesPerSecond)
 		w.After(busy[p.To]-w.Now(), func() { w.Deliver(p) })
 		return true
 	})
+	return readers
+}
+
+// The nodes take about 30 frames a second from the gateway, so a round of the crowd lasts longer than the holder's lease.
+func TestAHolderOutlastsACrowdThatOverloadsItsGateway(t *testing.T) {
+	const bytesPerSecond, crowd = 12_000, 100
+	w := startCarried(t, 1)
+	readers := w.overload(crowd, time.Minute, bytesPerSecond)
 	if w.Run(2 * w.worker.Lease); !w.held.Valid() {
 		t.Fatal("the holder has lost its lock before the crowd came")
 	}
@@ -60,4 +67,50 @@ func TestAWorkerWhoseRoundsAreAllSlowDoesNotAskItsGatewaysAboutEach(t *testing.T
 	if w.write(5 * time.Second); hellos > 0 {
 		t.Errorf("it has asked %d times for %d frames", hellos, frames)
 	}
+}
+
+// lostInOverload has so many workers in each of 20 clients read flat out for 40 s. The nodes take about three frames a second for each client.
+func lostInOverload(t *testing.T, workers int) (lost int) {
+	w, jobs := startCarried(t, 1), 0
+	var work func(*sim.Client)
+	work = func(c *sim.Client) {
+		jobs++
+		call, holding := c.Acquire(sim.Shared(fmt.Sprint("r", jobs))), false
+		var look func()
+		look = func() {
+			if call.Ended {
+				if work(c); call.Lost {
+					lost++
+				}
+				return
+			}
+			if call.Granted && !holding {
+				holding = true
+				w.After(200*time.Millisecond, func() { call.Release() })
+			}
+			w.After(time.Duration(20+jobs%37)*time.Millisecond, look)
+		}
+		look()
+	}
+	readers := w.overload(20, 0, 15_000)
+	w.Run(4 * time.Second)
+	for i, c := range readers {
+		for n := range workers {
+			w.After(time.Duration(7*i+130*n)*time.Millisecond, func() { work(c) })
+		}
+	}
+	w.Run(40 * time.Second)
+	t.Logf("%d of %d jobs lost their locks", lost, jobs)
+	return lost
+}
+
+func TestAGatewayDoesNotFeedALastingOverloadWithCopies(t *testing.T) {
+	if lostInOverload(t, 8) > 0 {
+		t.Error("locks were lost")
+	}
+}
+
+// A holder's renewal passes the crowd, but takes the requests before it along.
+func TestBusyClientsThatAllHoldLocksOutlastAnOverloadedGateway(t *testing.T) {
+	knownbug.Shows(t, "overloaded-gateway-costs-locks", lostInOverload(t, 32) > 0, "every client's requests pass the gateway's window, and locks are lost")
 }
