@@ -36,6 +36,30 @@ Clients take most of the processor time of all roles: 2.7 cores for each 10,000 
 - **A client woke for timers that no longer mattered.** Its loop never moved an alarm later, which suits a busy client. 500 clients with 25,000 jobs in all woke 80,000 and 88,000 times that way, and now 35,000. A run whose rounds were four times as long had 60,000.
 - **Slow rounds made every worker question its gateways,** which costs more than the frame that was slow. With rounds of 200 ms a worker asked 24 times for 25 frames. It now asks only about a round that takes twice as long as its last few.
 
+## A cold start, and a lasting overload
+
+A third run, on older processors, capped 25,000 clients at 80,000. Its p99 at 60,000 was 600 ms, all from the first 3 s.
+The likely cause is each session's first MACs, which cost the client five key agreements, and each witness one in the round. A witness even made one for a MAC that had been left blank.
+A carried session now sends MACs only from its third to tenth signed frame. That has not been run on separate machines.
+
+With two shards, clients dialled the second at their first calls. Two machines were starved for 7 s, and 5 locks were lost.
+The test of overload had only one burst, so a lasting one was simulated. It showed a gateway sending all its bundles again every 300 ms, since its window is longer than that.
+A gateway's bundles are now overdue only once none is being certified. With 8 workers in each client, 150 of 649 jobs had lost their locks, and now none of 1,700 did.
+With 32 workers a third still do, since every client is then a holder, and its requests pass the window with its renewals. That stays a known issue.
+
+## On one machine
+
+These runs had 2,000 clients, 4 gateways and 500,000 records on a quiet host of 32 cores. Each build ran once, for 3 s and then 4 s, and neither had the changes of the last section.
+
+| build | offered | transfer p50, p99 in ms | µs a grant: all clients, and the busiest coordinator, gateway and witness |
+|---|---|---|---|
+| every frame signed | 20,000 | 32, 125 | 458, 115, 64, 76 |
+| with the changes above | 20,000 | 18, 39 | 432, 87, 54, 85 |
+| every frame signed | 80,000 | 107, 827 | 136, 35, 17, 19 |
+| with the changes above | 80,000 | 70, 442 | 147, 23, 15, 19 |
+
+The target of 60 ms at 80,000 is still missed by far, and the clients' time for each grant has not fallen. Shorter rounds probably let fewer operations share a frame, but frames were not counted.
+
 ## Not done
 
 - Leaving the certificate unchecked when a reply only acknowledges a release would save a tenth of a client's time. But a gateway could then say that a lock is released when it is not.
