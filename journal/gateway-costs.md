@@ -40,11 +40,13 @@ Clients take most of the processor time of all roles: 2.7 cores for each 10,000 
 
 A third run, on older processors, capped 25,000 clients at 80,000. Its p99 at 60,000 was 600 ms, all from the first 3 s.
 The likely cause is each session's first MACs, which cost the client five key agreements, and each witness one in the round. A witness even made one for a MAC that had been left blank.
-A carried session now sends MACs only from its third to tenth signed frame. That has not been run on separate machines.
+Only that last is mended. Sending MACs only from a session's third to tenth signed frame was tried, and left out because it could not be measured.
+It shifted the timing of a test, and so showed an older fault: a leader that delays bundles and hoards certificates is sometimes caught by only one witness, and keeps its place for longer.
+That happened with 2 of 24 seeds before unsigned frames, with 4 to 6 since, and with none for direct clients. Offering bundles whole once one had been overtaken left 3. It is a known issue.
 
 With two shards, clients dialled the second at their first calls. Two machines were starved for 7 s, and 5 locks were lost.
 The test of overload had only one burst, so a lasting one was simulated. It showed a gateway sending all its bundles again every 300 ms, since its window is longer than that.
-A gateway's bundles are now overdue only once none is being certified. With 8 workers in each client, 150 of 649 jobs had lost their locks, and now none of 1,700 did.
+A gateway's bundles are now overdue only once none is being certified. With 8 workers in each client, 150 of 649 jobs had lost their locks, and now 0 and 4 of about 1,800 did, in two runs.
 With 32 workers a third still do, since every client is then a holder, and its requests pass the window with its renewals. That stays a known issue.
 
 ## On one machine

@@ -5,7 +5,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
+	"github.com/lockledger/lockledger/internal/lab/liar"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -99,4 +102,27 @@ func TestAnIdleWorkersWriteIsNotOvertakenBehindItsUnsignedRead(t *testing.T) {
 	if w.Run(30 * ms); reader.Acquire(sim.Shared("a")).AwaitGrant(100 * ms) {
 		t.Error("a read has passed a write that was made 30 ms before it")
 	}
+}
+
+// A leader is replaced once most witnesses have caught it within a second of each other. Each begins to blame it for a bundle at its own time.
+func TestALeaderThatDelaysBundlesAndHoardsCertificatesIsSoonReplaced(t *testing.T) {
+	t.Parallel()
+	c, _ := liar.Find("stale-log-time")
+	stays := false
+	for seed := uint64(0); seed < 100 && !stays; seed++ {
+		w := worldFor(t, c, sim.Config{Seed: seed})
+		w.gateways(3)
+		w.contend(10 * ms)
+		w.work(w.client(0), sim.Shared("cold"), 10*ms)
+		w.Run(30 * ms)
+		leader := w.Leader(0)
+		w.orders[leader] = liar.Orders{Cheat: c}
+		stays = !w.Until(2*time.Second, func() bool { return w.Leader(0) != leader })
+		if stays {
+			t.Log("seed", seed)
+			w.need("another leader in the end", w.Until(time.Minute, func() bool { return w.Leader(0) != leader }))
+			t.Log("replaced at", w.Now())
+		}
+	}
+	knownbug.Shows(t, "bundle-delayer-keeps-lead", stays, "the leader is still in place after 2 s")
 }

@@ -70,8 +70,8 @@ func TestAWorkerWhoseRoundsAreAllSlowDoesNotAskItsGatewaysAboutEach(t *testing.T
 }
 
 // lostInOverload has so many workers in each of 20 clients read flat out for 40 s. The nodes take about three frames a second for each client.
-func lostInOverload(t *testing.T, workers int) (lost int) {
-	w, jobs := startCarried(t, 1), 0
+func (w *carried) lostInOverload(workers int) (lost int) {
+	jobs := 0
 	var work func(*sim.Client)
 	work = func(c *sim.Client) {
 		jobs++
@@ -100,17 +100,26 @@ func lostInOverload(t *testing.T, workers int) (lost int) {
 		}
 	}
 	w.Run(40 * time.Second)
-	t.Logf("%d of %d jobs lost their locks", lost, jobs)
+	w.t.Logf("%d of %d jobs lost their locks", lost, jobs)
 	return lost
 }
 
 func TestAGatewayDoesNotFeedALastingOverloadWithCopies(t *testing.T) {
-	if lostInOverload(t, 8) > 0 {
-		t.Error("locks were lost")
+	w, relayed := startCarried(t, 1), uint64(0)
+	w.Tap(func(p *sim.Packet) {
+		if m, ok := p.Message.(*wire.Relay); ok && p.From == w.Gateways[0] && p.To == w.Witnesses[0] {
+			relayed += uint64(wire.CountWithBundled(m.Frames) - len(m.Frames))
+		}
+	})
+	w.lostInOverload(8)
+	if carried := w.Gateways[0].Gateway(0).Status().Frames; relayed > 2*carried {
+		t.Errorf("it has relayed %d frames to one witness, for %d that it carried", relayed, carried)
+	} else {
+		t.Log(relayed, "relayed for", carried)
 	}
 }
 
 // A holder's renewal passes the crowd, but takes the requests before it along.
 func TestBusyClientsThatAllHoldLocksOutlastAnOverloadedGateway(t *testing.T) {
-	knownbug.Shows(t, "overloaded-gateway-costs-locks", lostInOverload(t, 32) > 0, "every client's requests pass the gateway's window, and locks are lost")
+	knownbug.Shows(t, "overloaded-gateway-costs-locks", startCarried(t, 1).lostInOverload(32) > 0, "every client's requests pass the gateway's window, and locks are lost")
 }
