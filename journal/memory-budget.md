@@ -40,6 +40,7 @@ A small node that is so full still moves only some 5 to 14 MiB a second under th
 
 The log cannot tell a dead client from one whose acknowledgement is behind a backlog. It need not: the second has had its replies. So the ledger frees the parts, says so in the next, and keeps the session.
 A client that has them notices nothing. One that lacks any sees a certified gap, and starts a new session, which is what all of them had to do before.
+If a witness shows the gap, the leader's copy may still be on its way. At first the client waited for that as long as it heard the leader at all, so a cheat could stall it for good by repeating an old delivery. It now waits 1.5 s, or up to a lease while bytes are arriving.
 
 | option | why not |
 |---|---|

@@ -15,10 +15,7 @@ import (
 // A holder is sent a reply for which the shard has no room. Its frames then wait for 6 s, and the shard frees that reply.
 func TestUnreadRepliesGiveWayBeforeTheirSession(t *testing.T) {
 	for _, replyArrives := range []bool{true, false} {
-		w := start(t, sim.Config{})
-		w.File.Limits = func(uint16, uint64) cluster.Limits {
-			return cluster.Limits{Sessions: 10, Tickets: 10, Bytes: 20_000, Unread: 1 << 20, Silence: 3 * time.Second}
-		}
+		w := startWithLittleRoom(t)
 		c, value := w.AddClient(cluster.Worker, time.Minute), strings.Repeat("x", 15_000)
 		hold(t, c, []string{"long"}).Commit(value)
 		holder := hold(t, c, []string{"lock"})
@@ -48,4 +45,47 @@ func TestUnreadRepliesGiveWayBeforeTheirSession(t *testing.T) {
 			t.Errorf("the reply arrives: %v. The next read gives %v", replyArrives, again.Err)
 		}
 	}
+}
+
+// Only the witnesses show the gap. The leader keeps its link busy with an old delivery, and sends no other.
+func TestALeaderCannotKeepAClientWaitingForRepliesThatWereFreed(t *testing.T) {
+	w := startWithLittleRoom(t)
+	c, value, leader := w.AddClient(cluster.Worker, time.Minute), strings.Repeat("x", 15_000), w.Leader(0)
+	var old *wire.Delivery
+	w.Tap(func(p *sim.Packet) {
+		if old == nil && p.To == c.Node {
+			old, _ = p.Message.(*wire.Delivery)
+		}
+	})
+	hold(t, c, []string{"long"}).Commit(value)
+	hold(t, c, []string{"lock"})
+	w.Run(time.Second)
+
+	asked := false
+	backlog := w.Hold(sim.From(c.Node), func(*sim.Packet) bool { return asked })
+	loss := w.Drop(sim.To(c.Node), func(p *sim.Packet) bool {
+		asked = asked || wire.Size(p.Message) > len(value)
+		return asked
+	})
+	read := c.Get("long")
+	w.Run(6 * time.Second)
+	loss.Remove()
+	w.Drop(sim.From(leader), sim.To(c.Node), func(p *sim.Packet) bool {
+		d, ok := p.Message.(*wire.Delivery)
+		return ok && d.Header.Index != old.Header.Index
+	})
+	backlog.Release()
+	for began := w.Now(); !read.AwaitEnd(100 * time.Millisecond); leader.Send(0, c.Node, old) {
+		if w.Now()-began > 3*time.Second || read.Ended {
+			t.Fatalf("the read has no answer after %v: %v", w.Now()-began, read.Err)
+		}
+	}
+}
+
+func startWithLittleRoom(t *testing.T) *sim.World {
+	w := start(t, sim.Config{})
+	w.File.Limits = func(uint16, uint64) cluster.Limits {
+		return cluster.Limits{Sessions: 10, Tickets: 10, Bytes: 20_000, Unread: 1 << 20, Silence: 3 * time.Second}
+	}
+	return w
 }
