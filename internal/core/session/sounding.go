@@ -49,16 +49,10 @@ func (s *Session) sounded(trip time.Duration) {
 		d.former = 0
 	}
 	slow := trip > d.base+core.UsualJitter && 3*trip > d.base+longRound
-	sheds := len(o.skipped[reads])+len(o.skipped[writes]) > 0
-	if sheds && kS == 2 {
-		d.size = 0
-	}
-	if slow && d.slow && !(sheds && kS == 1) {
+	if slow && d.slow {
 		d.former = cmp.Or(d.former, d.base)
 		o.window = window{size: max(o.window.size, 2*d.size), shards: o.window.shards, base: d.round}
 		o.pacer.Moved(d.round)
 	}
 	d.open, d.slow = false, slow && !d.slow
 }
-
-var kS = knob("KS", 0)
