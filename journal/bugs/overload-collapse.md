@@ -126,3 +126,27 @@ Figures over 100% mean that the capacity, which 1,000 patient workers measure, i
 
 A second reader measured the capacity with 3,000 or 4,000 workers, which gave up to twice as much. Five of the test's loads were tried at three times that, and kept 105 to 195%, with 78% or more of the writes.
 A load between them still fails. Writes of 1,000 bytes on 150 KB a second kept 58, 128 and 154% in three seeds, against 0 to 5% before. Measured by 2,000 workers, the first kept 27%. `TestOverloadOnVeryThinLinks` has that case.
+
+### On real processes
+
+On a quiet host the scenario `overload` then gave 44% in its worst 2 s. Its first second had 13%, and the other half seconds 57 to 108%.
+The simulator had hidden that, because it measures the capacity with the same clients, which narrows their windows. With fresh clients it showed the same hole, and a trace its cause.
+Overloaded witnesses answer greetings slowly. The client took that for a longer path, and threw its window open from 97 to 855, just as it had closed far enough.
+
+The drill also measures itself. All 16 clients share one process, which with deadlines of 2 s has several hundred thousand goroutines. It could offer only 2.4 times the capacity, and 9% succeeded.
+In a profile on a busy machine the sessions' loops had about a tenth of its time. So we also ran the same jobs with each client in a process of its own, without the drill's checks.
+Cells give the worst 2 s. The real ones are single runs, and the commit "Try five rules against overload, with clients in processes of their own" has the code.
+
+| change | simulator, fresh clients, six seeds | own processes, 250 ms | own processes, 2 s |
+|---|---|---|---|
+| none | 42 to 92% | 30% | |
+| A: a client that is shedding requests does not reopen its window: **kept** | 71 to 92% | 124% | 87% |
+| a first window of 256 in place of 1,024; on real processes with A | 66 to 87% | 121% | |
+| A, and few reads while the oldest frame is half late | 68 to 85% | | |
+| A, and a request yields to newer ones after a quarter of its time | | | 86% |
+| that, and writes keep to their share whenever reads are being shed | | | 102% |
+
+Other work took cores from that host while it measured the capacity, at 69,000 jobs a second. The drill had measured 72,000 to 85,000 there, so the real columns may be a fifth too high. No lock was lost.
+
+With deadlines of 2 s, writes succeed at 2.4 times their capacity and crowd out the reads. The last row evens that out. It was not kept, since a leader could then keep writes in their clients by answering a little late.
+The bug stays open, because the scenarios have not been seen to pass. With A and two of the rejected rules, `overload` gave 30%, and with A and one of them `overload-patient` gave 2%.
