@@ -69,6 +69,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Bounding one key, and values that grow under a waiter](bounds.md)
 - [A full shard refuses to grow](full-shard.md)
 - [One budget for memory](memory-budget.md)
+- [Checkpoints paced by the log, and ten times the records](paced-checkpoints.md)
 - [Forgetting deleted records](deleted-records.md)
 - [Four limits that were moved late](late-limits.md)
 - [Long values must not stall short ones](long-values.md)
