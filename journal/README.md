@@ -178,6 +178,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Playing the model's counterexamples on the real code](scenario-tests.md)
 - [Models of `Once` ids and signers](models-of-ids.md)
 - [Early commits and all shards at once: the study and the models](models-of-early-commits.md)
+- [Early commits for `Update`](early-commits.md)
 - [Leases, clients, keys and freezes when the witnesses change](models-of-changes.md)
 - [How a node crosses to the next cluster file](crossing.md)
 - [A line of cluster files](a-line-of-cluster-files.md)

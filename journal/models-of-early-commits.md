@@ -1,6 +1,6 @@
 # Early commits and all shards at once: the study and the models
 
-**Neither is built.** The rules are in [models/early](../models/early/rules.md), with the state counts. `go test ./models/early/... -v` prints each counterexample in full.
+Both have since been built: see [early commits](early-commits.md). The rules are in [models/early](../models/early/rules.md), with the state counts. `go test ./models/early/... -v` prints each counterexample in full.
 
 **The problem.** A contended record changes hands once a round. With witnesses 10 ms away that is about 50 times a second, and the burst's hottest account needs 75.
 A transfer across k shards takes k + 2 rounds.
