@@ -37,6 +37,7 @@ A witness that lacks a frame asks for that frame alone, and takes the leader's c
 Gateways' bundles had just got a mechanism of their own for the same purpose, with two timers. This one replaced it, and kept its wait of 5 ms for a late bundle.
 
 By itself, this took the leader from 877 bytes a grant to 715 at 120,000 grants a second, and from 663 to 515 at 380,000, on one quiet host with a million records.
+In those two pairs of short runs the burst's p99 rose from 39 and 45 ms to 54 and 56. Two later pairs, with other changes too, gave 67 and 44 before and 45 and 59 after, so no cost is shown or ruled out.
 In the simulator it raised the writes saved on links of 100 KB a second from 766 of 2,000 to 1,987.
 
 ## Credit for long values
