@@ -15,6 +15,9 @@ Five witnesses with 3 million records ran 24 s at 120,000 and 10 s at 400,000, o
 The target of 7 s is missed. The host was noisier in the first run, so the better p99 is no gain of this, and part of the 3.6 s may not be either. The rule asks for 2 s a checkpoint, which was not reached.
 A fixed rate three times as high was not timed. It would also have cost the steady load.
 
+Two more ideas lost. They are in the commit "Try four lanes at a start, and longer flushes of checkpoints". On the same disks, starts took 10.3 and 10.1 s with four threads for the replay, and 10.0 and 10.3 s without, although nine tenths of a replay is in the lanes.
+With flushes of 1 MiB in place of 256 KiB, the burst's checkpoint took 9.0 s and its p99 was 67 ms, in one run. Seven seconds probably need checkpoints that write only what has changed.
+
 ## Thirty million records
 
 Three witnesses and a coordinator held values of 128 bytes, with no load and no log. The host had five to ten times more work than cores. Each figure is one run.

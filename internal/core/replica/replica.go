@@ -9,7 +9,6 @@ import (
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
-	"time"
 )
 
 // Config says which copy a replica is.
@@ -27,7 +26,7 @@ type Config struct {
 	// KeepsNoLog is for an owner that has promised nobody its ledger, which may so be dropped when a refill's first chunk comes.
 	KeepsNoLog bool
 	// Crew is the ledger's, and may be nil.
-	Crew, Hurried ledger.Crew
+	Crew ledger.Crew
 	// Recorder is told what the ledger's certified batches have changed, and may be nil.
 	Recorder ledger.Recorder
 	// Budget is the node's. Zero means core.Ample.
@@ -133,10 +132,7 @@ const aloneBytes = 96 << 10
 
 // Replay applies a child of the tip that a witness has stored.
 func (r *Replica) Replay(b *Batch) (*ledger.Result, error) {
-	if r.Hurried != nil && (r.Loading() || r.KeepsNoLog && time.Since(t0) < 12*time.Second) {
-		r.Ledger.Crew = r.Hurried
-		defer func() { r.Ledger.Crew = r.Crew }()
-	} else if len(b.Body) <= aloneBytes {
+	if len(b.Body) <= aloneBytes {
 		r.Ledger.Crew = nil
 		defer func() { r.Ledger.Crew = r.Crew }()
 	}
@@ -146,8 +142,6 @@ func (r *Replica) Replay(b *Batch) (*ledger.Result, error) {
 	}
 	return result, err
 }
-
-var t0 = time.Now()
 
 // Grew counts a batch of so many bytes towards the next checkpoint.
 func (r *Replica) Grew(bytes int) { r.logged += int64(bytes) }
