@@ -1,0 +1,79 @@
+package changes_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/core/access"
+	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/host/changes"
+	"github.com/lockledger/lockledger/internal/host/shell"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// scripted is a witness that answers only questions about changes.
+type scripted struct {
+	env    core.Env
+	answer func() wire.Message
+}
+
+func (s scripted) Disconnected(core.Peer) {}
+func (s scripted) Step() time.Duration    { return s.env.Now() + time.Hour }
+
+func (s scripted) Receive(from core.Peer, m wire.Message) {
+	if _, ok := m.(*wire.FetchChanges); ok {
+		s.env.Send(from, s.answer())
+	} else {
+		s.env.Hangup(from)
+	}
+}
+
+// witnessesThat starts a witness for each answer.
+func witnessesThat(t *testing.T, answers ...func() wire.Message) changes.Witnesses {
+	x, ports := cluster.Generate(1, len(answers), 1, 1), map[string]net.Listener{}
+	x.File = x.File.WithAddresses(func(n cluster.Node) string {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { l.Close() })
+		ports[n.Name] = l
+		return l.Addr().String()
+	})
+	for n, answer := range answers {
+		sh := shell.New(x.Witness(n), nil)
+		t.Cleanup(sh.Close)
+		sh.Run(0, func(env core.Env) core.Core { return scripted{env, answer} })
+		ports[x.File.Shards[0].Witnesses[n].Name].Close()
+		if err := sh.Listen(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return changes.Witnesses{Member: x.Client(cluster.Reader, 0)}
+}
+
+// One witness's clock is past the reader's expiry, and another is catching up. The reader should keep asking.
+func TestOneWitnessesClockEndsNoFeed(t *testing.T) {
+	const enough = 20
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	asked := 0
+	source := witnessesThat(t,
+		func() wire.Message { return &wire.Changes{Good: true} },
+		func() wire.Message { return &wire.Changes{} },
+		func() wire.Message {
+			if asked++; asked == enough {
+				cancel()
+			}
+			return access.Refusal(cluster.ErrExpired)
+		})
+	_, err := source.Present(ctx, 0)
+	t.Log(err)
+	knownbug.Shows(t, "one-clock-ends-feed", errors.Is(err, session.ErrDenied), "the reader is told that its credential has expired")
+}
