@@ -147,6 +147,8 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Why users did not get what `bench` showed](threads.md)
 - [What the shorter round gained in all](round-figures.md)
 - [The round is short of processors, not of one stage](short-of-processors.md)
+- [The burst waits for the replay, and the replay for memory](replay-at-the-knee.md)
+- [Votes straight to clients](votes-to-clients.md)
 - [What a replay costs](replay-cost.md)
 - [What keeps a replay above the floor](replay-limit.md)
 - [Rebuilding the replay's data path](replay-rebuilt.md)

@@ -60,7 +60,7 @@ We did not build a pool of requests. It would save about 200 bytes, and a stale 
 ## What is left
 
 With the default collector the p99 is not within 1.5 times that of `bench`. At 120,000 it was 133 to 234 ms in all three runs above, with or without these steps. That phase was
-a program's first two seconds, and we did not find the cause. We did not time 16 processes.
+a program's first two seconds, which [replay-at-the-knee.md](replay-at-the-knee.md) looks into.
 
 Half of the garbage follows from what the calls promise, and halving it would not be enough. A collection of 25,000 stacks stalls every worker for about 25 ms. To stay out of the p99, one
 may come every 2.5 s, and today about ten do. [threads.md](threads.md) found the same with `GOGC=800`.

@@ -87,3 +87,22 @@ These are whole runs of the main job, in this order, of 0c0e2aae and e9ec86a5. T
 | new | 9.7, 15.5 | 19, 44, 1,262 | 8.7, 13.3 | 1,467 | 6.7, 11.0 | 0.06 |
 
 The first pair compares nothing, because the host was busy. In the others the p99 fell by 37% and 15% at 120,000, and by 35% and 47% in the burst. The slow spell after the burst did not come again.
+
+## With early commits, permissions and a slightly faster replay
+
+These are 0c0e2aae and "Judge an undated id by the retention that its call is owed" (3b995cc4), in this order, with runs like those of the first table. Memory is the peak by the end of the main job.
+Every answer was right. The manual gives the medians.
+
+| | p50, p99 at 120,000 | p50, p99, p99.9 in the burst | hand-offs | flat out, thousands | MiB | the floor's p99s and thousands | cores that the host took |
+|---|---|---|---|---|---|---|---|
+| 0.3.0 | 12.4, 23.6 | 32, 91, 5,571 | 128 | 485 | 1,515 | 7.1, 9.3, 793 | 0.01 |
+| new | 9.1, 14.2 | 19, 41, 1,278 | 267 | 496 | 1,471 | 7.0, 8.8, 797 | 0.02 |
+| 0.3.0 | 12.3, 17.4 | 28, 68, 4,915 | 132 | 495 | 1,470 | 6.9, 9.2, 792 | 0.01 |
+| new | 9.2, 14.2 | 19, 43, 1,098 | 282 | 508 | 1,466 | 6.5, 9.3, 788 | 0.01 |
+| 0.3.0 | 13.2, 18.4 | 40, 219, 5,636 | 170 | 488 | 1,516 | 7.0, 10.2, 797 | 0.09 |
+| new | 9.2, 14.5 | 18, 37, 1,008 | 302 | 494 | 1,464 | 6.7, 8.9, 784 | 0.02 |
+
+The hand-offs of 0.3.0 are low partly because it was still working off the burst. The 4% that [the faster replay](replay-at-the-knee.md) gained in 2 s flat out does not show in 10 s.
+
+The new features cost the main job nothing that we could measure. In two short runs each, the code before them (15e823e0) and after them had p99s of 21.0 and 17.1 ms against 18.2 and 18.4,
+and of 67 and 44 against 45 and 59 in the burst. Flat out they carried 504,000 and 546,000 against 541,000 and 542,000.
