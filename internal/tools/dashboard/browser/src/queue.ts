@@ -49,8 +49,11 @@ await visit(url, async (page, faults) => {
   await checkWidths(page, "record");
 
   await page.setViewportSize({ width: 390, height: 800 });
-  const holder = await page.locator("#record .answer").boundingBox();
-  assert.ok(holder && holder.y + holder.height < 400, "the holder is at the top of a phone's screen");
+  const holder = await page.evaluate(() => {
+    document.querySelector("#state span")?.append("Note: a witness is behind. ".repeat(40));
+    return document.querySelector("#record .answer")?.getBoundingClientRect().bottom;
+  });
+  assert.ok(holder && holder < 400, "the holder is at the top of a phone's screen, whatever advice there is");
   const timeline = page.url();
   await page.locator("#record .answer .id").click();
   await search(page, await selected());
