@@ -46,11 +46,37 @@ func sleep(ctx context.Context, d time.Duration) {
 	}
 }
 
+// refusal reports whether a witness has answered that the reader may not ask.
+func refusal(err error) bool {
+	_, refused := errors.AsType[ask.Refusal](err)
+	return refused || errors.Is(err, shell.ErrDenied) || errors.Is(err, session.ErrDenied)
+}
+
+// failures are those of one round of questions.
+type failures struct {
+	last     error
+	refusals []error
+}
+
+func (f *failures) add(err error) {
+	if f.last = err; refusal(err) {
+		f.refusals, f.last = append(f.refusals, err), errors.New("one witness says: "+err.Error())
+	}
+}
+
+// verdict is a refusal only if a majority has refused, since one witness's clock may be past the reader's expiry.
+func (f *failures) verdict(quorum int) error {
+	if len(f.refusals) >= quorum {
+		return f.refusals[0]
+	}
+	return f.last
+}
+
 // retry waits a little after an outage's latest failure. It returns an error if the call must end.
 func retry(ctx context.Context, shard uint16, since time.Time, failure error) error {
 	if errors.Is(failure, session.ErrDenied) {
 		return fmt.Errorf("lockledger: %w", failure)
-	} else if _, refused := errors.AsType[ask.Refusal](failure); refused || errors.Is(failure, shell.ErrDenied) {
+	} else if refusal(failure) {
 		return fmt.Errorf("%w: %w", session.ErrDenied, failure)
 	}
 	sleep(ctx, retryAfter)
@@ -86,7 +112,7 @@ func (w Witnesses) Announce(ctx context.Context) {
 }
 
 // survey needs a majority of witnesses in good standing, or else all of them. One of those has each certified batch.
-func survey(ctx context.Context, member *cluster.Member, shard uint16) (p Present, failure error) {
+func survey(ctx context.Context, member *cluster.Member, shard uint16) (p Present, _ error) {
 	type reply struct {
 		*wire.Changes
 		err error
@@ -105,11 +131,11 @@ func survey(ctx context.Context, member *cluster.Member, shard uint16) (p Presen
 			replies <- reply{m, err}
 		})
 	}
-	good := 0
+	good, failed := 0, failures{}
 	for range set.Witnesses {
 		r := <-replies
 		if r.err != nil {
-			failure = r.err
+			failed.add(r.err)
 			continue
 		}
 		if p.Worked, p.Tip = max(p.Worked, r.Worked), max(p.Tip, r.Tip); r.Certified.Batch >= p.Certified.Batch {
@@ -122,7 +148,7 @@ func survey(ctx context.Context, member *cluster.Member, shard uint16) (p Presen
 			return p, nil
 		}
 	}
-	return p, failure
+	return p, failed.verdict(set.Quorum())
 }
 
 // Read implements Source.
@@ -193,14 +219,14 @@ func (s *stream) askEach(ctx context.Context) ([]*feed.Batch, error) {
 		}
 		s.set = member.File.Set()
 	}
-	var failure error
+	var failed failures
 	lacks := map[wire.PageLack]int{}
 	for range s.links {
 		s.due = time.Now().Add(askEvery)
 		m, err := s.ask(ctx, s.links[s.asked%len(s.links)])
 		switch {
 		case err != nil:
-			failure = err
+			failed.add(err)
 		case m.Lack == wire.OtherHistory:
 			return nil, fmt.Errorf("%w: shard %d has no batch %v", ErrOtherHistory, s.shard, feed.Mark(s.wanted.After))
 		case m.Lack != 0:
@@ -218,7 +244,7 @@ func (s *stream) askEach(ctx context.Context) ([]*feed.Batch, error) {
 	case lacks[wire.NotYet] >= set.Quorum() && s.wanted.Kind == wire.NextPage:
 		return nil, nil
 	}
-	return nil, cmp.Or(failure, errors.New("the witnesses are behind the cursor"))
+	return nil, cmp.Or(failed.verdict(set.Quorum()), errors.New("the witnesses are behind the cursor"))
 }
 
 // ask gathers a page that takes several messages.

@@ -12,7 +12,6 @@ import (
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/changes"
 	"github.com/lockledger/lockledger/internal/host/shell"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -74,6 +73,7 @@ func TestOneWitnessesClockEndsNoFeed(t *testing.T) {
 			return access.Refusal(cluster.ErrExpired)
 		})
 	_, err := source.Present(ctx, 0)
-	t.Log(err)
-	knownbug.Shows(t, "one-clock-ends-feed", errors.Is(err, session.ErrDenied), "the reader is told that its credential has expired")
+	if errors.Is(err, session.ErrDenied) {
+		t.Error(err)
+	}
 }
