@@ -103,3 +103,28 @@ A second shard nearly doubled the gateways' processor time, and added over half 
 ## The main job, and power losses
 
 Nine machines are enough for the last two questions. What has the main job gained since 0.3.0? And does a log with [one sync](one-sync.md) lose anything when disks really drop their unsynced writes, at the full load?
+
+These are all the runs of "Ask what the main job has gained on separate machines", in order, with 10 s at each rate, or 8 for the floor. Pairs are the two loads'. **The leader's host took 1.3 to 2.9 of its cores throughout,** and the floor was twice as slow as on the first cluster.
+
+| | p50 at 120,000 | p99 | thousands served of 400 | p99 there |
+|---|---|---|---|---|
+| this version | 40, 43 | 82, 83 | 360 | 3,112, 901 |
+| the floor | 24, 23 | 39, 37 | all | 302, 83 |
+| this version | 31, 31 | 52, 51 | 387 | 1,949, 282 |
+| the floor | 32, 32 | 57, 54 | all | 92, 99 |
+| this version | 34, 34 | 68, 78 | 371 | 2,719, 679 |
+| the floor | 32, 33 | 64, 68 | all | 136, 111 |
+| 0.3.0 | 36, 39 | 75, 100 | 326 | 4,456, 2,195 |
+| this version | 38, 39 | 131, 128 | 361 | 3,342, 647 |
+| 0.3.0 | 43, 44 | 83, 80 | 319 | 5,046, 1,916 |
+| this version | 51, 51 | 108, 100 | 290 | 6,553, 2,588 |
+| 0.3.0 | 40, 37 | 78, 70 | 332 | 5,373, 729 |
+| this version | 46, 40 | 88, 75 | 377 | 2,719, 122 |
+
+The leader sent 460 to 530 bytes a grant at 120,000 and 380 to 440 in the burst, where 0.3.0 sent 680 and 630. So its link no longer limits. **The burst is still not carried, and at 120,000 this version was slower than 0.3.0 in all three pairs.**
+Its rate followed what the host took from the leader. That may explain the pairs too, but so may the rules for thin links, which could take such a leader for a full link. We have not told the two apart.
+
+For the faults, `drill faults --profile` offered 120,000 grants a second to two shards with a million records for 150 s. One witness and one coordinator lost power, and all five witnesses did three times, once with one disk emptied.
+There were two partitions of 6 s, of which one went one way. **It passed:** 16,454,729 grants and 2,279,620 commits, with no violation, failed call or lost lock. The longest gap was 2.7 s.
+
+A first try did not get so far. We had copied the nodes' files into place less than a minute before the power cut, without a sync, and `cluster.json` came back empty. The guide to deploying now has that step.
