@@ -74,6 +74,9 @@ func (c *restoreCommand) local(b *backup.Backup, known *ownerdir.Lineage) error 
 	if err := ownerdir.KeepOrders(standInDir, restored, standIn, append(revoked, b.Revoked...)); err != nil {
 		return err
 	}
+	if err := ownerdir.CopyEnrolments(c.Owner, standInDir, restored); err != nil {
+		return err
+	}
 	if err := b.Seed(dirs...); err != nil {
 		return err
 	}

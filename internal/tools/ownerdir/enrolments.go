@@ -99,3 +99,13 @@ func Enrolled(dir string, f *cluster.File) (keys []sig.PublicKey, _ error) {
 	}
 	return keys, nil
 }
+
+// CopyEnrolments gives another owner's directory the notes from before a restore, so that each key keeps its limits there.
+func CopyEnrolments(from, to string, restored *cluster.File) error {
+	for earlier := new(cluster.File); earlier.Incarnation < restored.Incarnation; earlier.Incarnation++ {
+		if err := os.CopyFS(enrolledDir(to, earlier), os.DirFS(enrolledDir(from, earlier))); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
