@@ -80,6 +80,7 @@ So collections are not the whole cause. Without them the process needs more fres
 
 Against `up`, on 3 million records, we ran 1 s and 4 s at 120,000 and then 5 s of the burst, once each. The host took 0.3 of a core.
 One process had p99s of 729, 56 and 623 ms, and carried 356,000. Sixteen had 59, 35 and 729, and carried 391,000.
+These were the first runs on a new machine, which [can be much slower](round-figures.md#other-machines-were-slower).
 
 ## What we would try next
 

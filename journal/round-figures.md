@@ -106,3 +106,20 @@ The hand-offs of 0.3.0 are low partly because it was still working off the burst
 
 The new features cost the main job nothing that we could measure. In two short runs each, the code before them (15e823e0) and after them had p99s of 21.0 and 17.1 ms against 18.2 and 18.4,
 and of 67 and 44 against 45 and 59 in the burst. Flat out they carried 504,000 and 546,000 against 541,000 and 542,000.
+
+### Other machines were slower
+
+One run of the code after "Pace checkpoints by the log at a peak" gave p99s of 22 and 115 ms, so we timed it in turn with 3b995cc4 on two more machines. These are in the order of the runs.
+
+| machine | | p99 at 120,000 | p99, p99.9 in the burst | MiB | cores that the host took |
+|---|---|---|---|---|---|
+| 1 | later | 21.8 | 295, 5,112 | 1,534 | 0.34 |
+| 1 | 3b995cc4 | 19.2 | 56, 2,523 | 1,469 | 0.18 |
+| 1 | 3b995cc4 | 15.6 | 55, 1,819 | 1,473 | 0.07 |
+| 1 | later | 15.7 | 62, 2,228 | 1,513 | 0.02 |
+| 2 | 3b995cc4 | 28.9 | 623, 5,308 | 1,515 | 0.73 |
+| 2 | later | 20.7 | 81, 3,473 | 1,519 | 0.37 |
+| 2 | later | 17.1 | 53, 2,294 | 1,488 | 0.08 |
+| 2 | 3b995cc4 | 15.0 | 52, 1,819 | 1,471 | 0.02 |
+
+The first run on each new machine was slow, whichever code it had. In the quiet runs the later code's p99.9 was a quarter higher, and it took about 30 MiB more. That may be the price of its faster checkpoints, but two pairs do not prove it.
