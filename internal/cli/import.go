@@ -72,9 +72,11 @@ func (c *importCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	names := make([]string, len(table.Rows))
+	names, rights := make([]string, len(table.Rows)), member.Rights()
 	for i, row := range table.Rows {
-		names[i] = row.Name
+		if names[i] = row.Name; !rights.Writes([]byte(row.Name)) {
+			return fmt.Errorf("nothing was loaded from %s: %w", c.File, rights.RefuseWrite(fmt.Sprintf("%q", row.Name)))
+		}
 	}
 	w, err := WaitFlags{ProfileFlag: profile}.connect(ctx, names)
 	if err != nil {

@@ -71,6 +71,9 @@ func printStatus(c *inspect.Cluster) {
 	columns("SHARD\tSTATE\tLEADER\tGOOD WITNESSES\tEPOCH\tBATCH\tRECORDS\tSESSIONS\tOTHER COORDINATORS", func(out io.Writer) {
 		for _, s := range c.Shards {
 			state, leader := "DOWN", "none"
+			if s.Refused() {
+				state, leader = "UNKNOWN", "unknown"
+			}
 			var others []string
 			for _, c := range s.Coordinators {
 				switch c.State {

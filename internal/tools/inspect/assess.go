@@ -119,6 +119,11 @@ func (s *Shard) coordinator(name string) Coordinator {
 	return c
 }
 
+const refusesProfile = "the witnesses refuse this profile: "
+
+// Refused reports whether the asker's rights keep it from learning if the shard serves.
+func (s *Shard) Refused() bool { return strings.HasPrefix(s.Problem, refusesProfile) }
+
 // problem follows the two ways in which an epoch opens: with a quorum in good
 // standing, or with every witness and no quorum of emptied disks.
 func (s *Shard) problem() string {
@@ -142,7 +147,7 @@ func (s *Shard) problem() string {
 	case unlisted >= 0:
 		return fmt.Sprintf("%s leads, and this profile's cluster.json does not list it. Get the current file from the owner", s.Witnesses[unlisted].Leader)
 	case denied >= 0 && all-len(down) < s.Quorum && strings.HasPrefix(s.Witnesses[denied].Error, access.NotAllowed):
-		return "the witnesses refuse this profile: " + s.Witnesses[denied].Error
+		return refusesProfile + s.Witnesses[denied].Error
 	case denied >= 0 && all-len(down) < s.Quorum:
 		return fmt.Sprintf("the witnesses refuse this profile (%s). Ask the owner to enrol a new key", s.Witnesses[denied].Error)
 	case len(down) == all:

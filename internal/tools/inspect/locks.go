@@ -113,13 +113,16 @@ func askFreshest(ctx context.Context, member *cluster.Member, shard int, q wire.
 	return Ask(ctx, member, shard, n, q, answer)
 }
 
-// ErrNotServing is what Shard.Err wraps.
+// ErrNotServing is what Shard.Err wraps, unless the asker was refused.
 var ErrNotServing = errors.New("is not serving")
 
 // Err is nil if the shard is serving.
 func (s *Shard) Err() error {
 	if s.Serving {
 		return nil
+	}
+	if s.Refused() {
+		return errors.New(s.Problem)
 	}
 	return fmt.Errorf("shard %d %w: %s", s.Number, ErrNotServing, s.Problem)
 }
