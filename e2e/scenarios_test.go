@@ -19,11 +19,8 @@ func TestEveryScenario(t *testing.T) {
 	}
 	for _, name := range drills.Scenarios() {
 		t.Run(name, func(t *testing.T) {
-			if name == "overload-patient" {
-				t.Skip("NOT CHECKED: its waiting jobs take several GiB, and TestOverloadShedsCostlyWrites has its deadline")
-			}
-			run := drill
-			if name == "overload" || name == "stampede" {
+			run, overloads := drill, strings.HasPrefix(name, "overload")
+			if overloads || name == "stampede" {
 				if runtime.GOOS != "linux" || runtime.NumCPU() < drills.OverloadCores {
 					t.Skipf("NOT CHECKED: needs Linux and %d cores", drills.OverloadCores)
 				}
@@ -35,7 +32,7 @@ func TestEveryScenario(t *testing.T) {
 			}
 			for _, miss := range counts.Missed {
 				const bug, symptom = "overload-collapse", "of the capacity succeeded"
-				if name == "overload" && strings.Contains(miss, symptom) {
+				if overloads && strings.Contains(miss, symptom) {
 					knownbug.Met(t, bug, miss)
 				} else if name == "slow-witness" && strings.HasPrefix(miss, "it is needed: no grant") {
 					knownbug.Met(t, "lagging-witness-stops-shard", miss)
