@@ -58,9 +58,9 @@ func TestTheAuditCountsWhatWorkersSawOfAPausedLeader(t *testing.T) {
 			farLate++
 		}
 	}
-	w := report.Writes // none has queued, so only a pause of this process puts one in doubt
+	w := report.Writes
 	t.Logf("the audit counts %d late, and the callers %d", w.Late, late)
-	if w.Requests != int64(len(took)) || w.Unconfirmed+report.Releases.Unconfirmed != 0 || w.Late > late+late/100 || w.Late+w.InDoubt < farLate || farLate == 0 {
+	if w.Requests != int64(len(took)) || w.Unconfirmed+report.Releases.Unconfirmed != 0 || w.Late > late+late/100 || w.Late < farLate || farLate == 0 {
 		t.Errorf("callers saw %d late, %d of them by far, and the audit %+v", late, farLate, w)
 	}
 }

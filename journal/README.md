@@ -68,7 +68,9 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 
 - [Bounding one key, and values that grow under a waiter](bounds.md)
 - [A full shard refuses to grow](full-shard.md)
+- [Half an hour of the main job](soak.md)
 - [One budget for memory](memory-budget.md)
+- [Room that can be taken back](revocable-room.md)
 - [Checkpoints paced by the log, and ten times the records](paced-checkpoints.md)
 - [Forgetting deleted records](deleted-records.md)
 - [Four limits that were moved late](late-limits.md)
@@ -80,6 +82,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [When a client makes its reads wait](crowd-pacing.md)
 - [Two queues on each link](bulk-queue.md)
 - [Slower service on a thin link, and no lost epoch](thin-links.md)
+- [A standby tells a thin link from a slow reader](outpacing.md)
 - [Which open bugs are true limits](true-limits.md)
 - [A peer that is slow to read keeps its link](slow-readers.md)
 - [A node and its surroundings](surroundings.md)
@@ -126,6 +129,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Whose delay was it?](audit.md)
 - [Counting the seconds in which nobody served](unserved-seconds.md)
 - [What a claim holds, and which delays are the bank's own](claim.md)
+- [Charging the provider only with what is shown to be its own](burden-of-proof.md)
 - [Workers time their own replies](reply-times.md)
 
 ## Speed
@@ -142,12 +146,15 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Checkpoints beside the log: two levers that lost](disk-beside-the-round.md)
 - [Starts and refills: what they wait for](start-after-a-kill.md)
 - [Catching up, refilling and starting after a burst](after-a-burst.md)
+- [Replaying a backlog on threads that stay awake](sprints.md)
 - [What a grant costs its client](client-cost.md)
 - [A busy client's frames, waits and garbage](client-frames-and-waits.md)
 - [Why users did not get what `bench` showed](threads.md)
+- [Frames in step with deliveries, and what makes the tail](frames-in-step.md)
 - [What the shorter round gained in all](round-figures.md)
 - [The round is short of processors, not of one stage](short-of-processors.md)
 - [The burst waits for the replay, and the replay for memory](replay-at-the-knee.md)
+- [Light tickets](light-tickets.md)
 - [Votes straight to clients](votes-to-clients.md)
 - [What a replay costs](replay-cost.md)
 - [What keeps a replay above the floor](replay-limit.md)
@@ -197,5 +204,6 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Tests that had been eased](eased-tests.md)
 - [A review by a reader who wrote none of it](review.md)
 - [The final check](final-check.md)
+- [The independent check of 0.4.0](independent-check.md)
 - [Where the documents disagreed](contradictions.md)
 - [What belongs in the manual](manual.md)

@@ -73,7 +73,7 @@ A profile had its core in the ledger for 81% of the time, so fetching further ah
 
 **The target of 100 ms is missed in the drill.** Under `bench`, at load averages of 33 and 42 on 32 cores, two witnesses caught up in 7.8 and about 9.3 s, and no second's p99 passed 60 ms after a third hung.
 The scenario `witness-needed-after-burst` has costlier jobs. It left a gap of 497 ms before these changes, at a load average of about 20, and 325 ms after them, at 78.
-One run on a quiet host, at 120,000 grants a second, left a gap of 1,283 ms. So we were wrong to blame the busy machine alone, and this is the known issue `missed-burst-stops-shard`.
+One run on a quiet host, at 120,000 grants a second, left a gap of 1,283 ms. So we were wrong to blame the busy machine alone, and this became the known issue `missed-burst-stops-shard`. [A faster replay](sprints.md) later met the target.
 
 We weighed slowing intake again against that run, and did not build it. The gap is about 830,000 grants of replay, and a fifth less for 10 s saves 240,000. Under a load that does not wait, it would also put every call 2 s behind.
 Only a witness that saves batches and signs on a peer's result, with its own replay trailing, would have no gap after a burst of any length. That changes what a countersignature says, and needs a model first.

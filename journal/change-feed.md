@@ -47,4 +47,19 @@ These are shares of a witness's processor time, by `perf` over 10 s at 120,000 g
 `BenchmarkRecordChanges` could not tell the first from noise: 1,021 to 1,258 ns a grant without notes, and 1,058 to 1,239 with them.
 `changes --follow --json` took 13% of a core and 38 MB. From a witness's disk it printed 203,000 commits a second, where the burst makes 36,000. With `--archive` it replayed a load of a million records and 30 s of that run in 9.2 s.
 
+## What a reader cost in the burst
+
+One run gave a burst's p99 of 56 ms with no reader, 78 ms with one, and 69 ms with one that had stopped. So most of any cost had to be on every witness, and not in the serving.
+Once anybody had asked, no witness used a page's memory again, lest a reader still had it. That was 28 MB of garbage a second on each. The serving one also filtered and encoded every batch, even for a reader of everything.
+
+A page is now used again unless a reader, the disk or a checkpoint has it. One that loses nothing to the filter is sent as it is. `BenchmarkServe` gives a witness's cost for 10 ms of the burst, in three runs on a busy host:
+
+| reader | before | after |
+|---|---|---|
+| none | 24 to 37 µs, 5 kB | 25 to 30 µs, 5 kB |
+| stopped, which only the reuse helps | 109 to 124 µs, 281 kB | 23 to 58 µs, 5 kB |
+| following | 577 to 663 µs, 728 kB | 147 to 199 µs, 244 kB |
+
+That leaves out the disk, which still takes 22 MB a second on each witness. These figures do not show what the p99 has gained.
+
 [Transfers in the feed](feed-transfers.md) has the other half.

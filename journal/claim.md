@@ -46,10 +46,12 @@ A call across shards is reported as one sum, and only the other shards' logs sho
 
 ## A worker's pause
 
+This design has since been [replaced](burden-of-proof.md), and so has the audit's part in the last section.
+
 A worker that is stopped with a call under way signs a long wait in good faith. It can know of a pause only by a timer that fires late, and not when the pause began. So it reports all the time since its last turn.
 
 The first design stopped a call's clock at its first pause. One hiccup early in a long outage would then have excused the whole call, so the pause is taken off instead.
 The session's existing timers showed only pauses of over 400 ms. One more timer, 25 ms after a frame, brings that to 50 ms, and a prompt reply comes before it fires.
-A waiter in a queue has only its renewals, once a second. A finer timer would wake every waiter of a crowd, so that case is a known issue.
+A waiter in a queue has only its renewals, once a second. A finer timer would wake every waiter of a crowd, so that case stayed open.
 
 In the simulator, one call at a time met a delay whose cause was known. Timed by the worker alone, 16 of the first 27 cases came out wrong. None does now.

@@ -122,9 +122,41 @@ These are all the runs of "Ask what the main job has gained on separate machines
 | this version | 46, 40 | 88, 75 | 377 | 2,719, 122 |
 
 The leader sent 460 to 530 bytes a grant at 120,000 and 380 to 440 in the burst, where 0.3.0 sent 680 and 630. So its link no longer limits. **The burst is still not carried, and at 120,000 this version was slower than 0.3.0 in all three pairs.**
-Its rate followed what the host took from the leader. That may explain the pairs too, but so may the rules for thin links, which could take such a leader for a full link. We have not told the two apart.
+Its rate followed what the host took from the leader. That may explain the pairs too, but so may the rules for thin links, which could take such a leader for a full link. The next section tells the two apart.
 
 For the faults, `drill faults --profile` offered 120,000 grants a second to two shards with a million records for 150 s. One witness and one coordinator lost power, and all five witnesses did three times, once with one disk emptied.
 There were two partitions of 6 s, of which one went one way. **It passed:** 16,454,729 grants and 2,279,620 commits, with no violation, failed call or lost lock. The longest gap was 2.7 s.
 
 A first try did not get so far. We had copied the nodes' files into place less than a minute before the power cut, without a sync, and `cluster.json` came back empty. The guide to deploying now has that step.
+
+## Which rule slows the round between machines
+
+On one machine a trip takes no time, so none of the rules that react to slow links is ever at work. Which of them, if any, made this version slower than 0.3.0 above? Nine machines are enough.
+
+Runs that are a minute apart differ twofold on these hosts. So a trial build switched one rule off at a time, every 5 s by the clock, inside one long run at 120,000 grants a second.
+The first run was void: the loads' hosts took 5 of their 8 cores, and it fell 20 s behind. We then moved the loads to the machines of two witnesses. Each figure is the p50 of one such 5 s.
+
+| switched off | second run | third run |
+|---|---|---|
+| nothing | 34, 34, 32 | 32, 21, 18, 17, 17, 18 |
+| holding batches back from a full link | 28, 28, 26 | 31, 22, 20, 19, 17, 19 |
+| pacing by the time in queues | 30, 28, 28 | 29, 20, 21, 17, 17, 18 |
+| both | | 31, 26, 20, 18, 16, 20 |
+| the limit on batches in flight | 32, 34, 31 | |
+| naming relayed frames | 30, 29, 30 | |
+| closing a client's window before 250 ms | 30, 29, 29 | |
+| all five | 35, 33, 36 | |
+
+**None of them costs anything that we can see.** The second run seemed to accuse two rules, and the third, in another order, cleared them. Fewer frames in a round changed nothing, and fewer batches raised the p99 from 58 to 70 ms.
+
+Three more pairs gave p99s of 38, 42 and 40 ms from one load, where 0.3.0 gave 78, 38 and 42. From the other they were 51, 72 and 78, against 78, 58 and 65. Wherever a pair differs by over a tenth, the slower run is the one whose load lost more to its host.
+So the two versions are alike here, and the earlier three pairs were most likely chance. At the hosts' quietest, this version's p99 was 25 to 30 ms.
+
+## The independent check
+
+Only separate machines can really lose power. On "Journal what light tickets gain, and what is left", the [independent recorder](independent-check.md) ran for 155 s beside 120,000 grants a second, on two shards with 3 million records.
+A witness and a coordinator each lost power, there were two partitions of 6 s, all seven nodes lost power, and a witness came back empty.
+
+**Every rule held** over the recorder's 62,656 calls and 20,871 commits. Of its calls, 1,502 had an unknown outcome and six reported a lost lock, but none of its 30 long holders lost one. The load had no failed call or wrong answer.
+Grants stopped for 9.6 s when all lost power, of which about 5 s passed before we started the nodes. No other gap passed 235 ms.
+Only the recorder's verdict came back from its machine. So we did not verify its saved proofs, read the witnesses' evidence, or see when those six locks were lost.

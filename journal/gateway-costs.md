@@ -49,6 +49,23 @@ The test of overload had only one burst, so a lasting one was simulated. It show
 A gateway's bundles are now overdue only once none is being certified. With 8 workers in each client, 150 of 649 jobs had lost their locks, and now 0 and 4 of about 1,800 did, in two runs.
 With 32 workers a third still do, since every client is then a holder, and its requests pass the window with its renewals. That stays a known issue.
 
+The test first demanded that no lock is lost, and was eased when those 4 were. It demands that again. The queue was made by the clients, which sent about six frames a second while three got through.
+Once a carried client's frames have waited 300 ms, it now waits as long as they have before its next, up to the time of a renewal. A frame that asks to write does not wait.
+Each cell is one simulated run: the jobs that lost their locks, of all jobs. The later rows were tried on top of the second, and were not kept.
+
+| workers in each client | 6 | 16 | 24 | 32 | 64 |
+|---|---|---|---|---|---|
+| before | 7 of 1,486 | 408 of 2,009 | 370 of 1,542 | 269 of 1,800 | 279 of 2,102 |
+| **fewer frames** | 0 of 1,787 | 0 of 3,656 | 0 of 4,491 | 101 of 5,010 | 1,033 of 4,108 |
+| a window that bunched certificates do not widen, as in all rows below | 0 of 1,791 | 0 of 3,618 | 0 of 4,481 | 21 of 4,952 | 1,658 of 5,013 |
+| late frames are signed | 0 of 1,531 | 9 of 3,249 | 40 of 4,181 | 221 of 4,495 | 1,259 of 3,802 |
+| the window's own queue cannot widen it | 0 of 1,623 | 0 of 3,060 | 18 of 3,597 | 724 of 3,611 | 1,164 of 4,867 |
+| a grant waits until 2 s of the lease are left | 0 of 1,791 | 0 of 3,618 | 0 of 4,477 | 48 of 4,953 | 730 of 4,604 |
+| 8 reads under way at most, while frames are late | 0 of 1,791 | 0 of 3,560 | 0 of 4,216 | 91 of 4,561 | 676 of 4,413 |
+
+With 64 workers more jobs succeed than before, but a larger share lose their locks. Rounds then take 3 to 4.5 s of a lease of 5, and no row cures that.
+A window for renewals and releases did not help either, with or without the fewer frames.
+
 ## On one machine
 
 These runs had 2,000 clients, 4 gateways and 500,000 records on a quiet host of 32 cores. Each build ran once, for 3 s and then 4 s, and neither had the changes of the last section.

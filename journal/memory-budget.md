@@ -26,10 +26,10 @@ A message of over 16 KiB is read only once it has room, and a leader with a long
 They wait there whatever the leader does, because frames are chained. What keeps a lease meanwhile is the plea to the witnesses, and the old pacing blocked just that. So a witness now skips a relay that has no room, and never blocks for one.
 A credit that the sender waits for would save those wasted copies, but costs every large write a round trip and changes the links' protocol. It was not built.
 
-The 2 s also bounded the wait behind senders that have stopped, by giving up the bound on memory. Now each loses its link after 4 s, and many in a row [delay their own key](../docs/known-issues.md). A node cannot see that a sender has stopped until it has read what that has sent.
+The 2 s also bounded the wait behind senders that have stopped, by giving up the bound on memory. Each then lost its link after 4 s, and many in a row delayed their own key. A node cannot see that a sender has stopped until it has read what that has sent.
 
 A review found that one key could keep the room full by announcing a long message and sending a byte now and then. Each other key then had room for one relay at a time, or for none.
-The key that has most must now leave 4 MiB to the others. Two keys still get round that. A least rate would end it, but would also cut off honest clients that share a thin link, so that is [open](../docs/known-issues.md).
+The key that has most must now leave 4 MiB to the others. Two keys still got round that. A least rate would end it, but would also cut off honest clients that share a thin link, so [room is now taken back](revocable-room.md) instead.
 
 **Oldest first was slow.** A reply to an `Apply` has the old values, and its acknowledgement is chained behind the client's second frame, which went to the back of the queue. The replies filled the allowance until they counted as silent, and other frames were stamped only to be refused.
 A link now keeps its place for 4 MiB, so a client is finished before the next begins.

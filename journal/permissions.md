@@ -51,10 +51,13 @@ The random runs found one fault. A session that had expired never heard of a cha
 
 The log's time of day stands still in an outage, and a test on real processes then got a write through 12 s after its key had expired. Now the time in a signed frame counts too, which leaves only a client that states a false time.
 We first built a rule that binds that one as well: a witness refused any batch that served a key which had expired since the log's last certificate. It stopped the shard for good, and we did not keep it.
-Each new leader must stamp offered frames before it can get a fresh certificate, since the witnesses hold its opening for them, and so it was refused again. A whole cure needs the witnesses' times in their view changes.
+Each new leader must stamp offered frames before it can get a fresh certificate, since the witnesses hold its opening for them, and so it was refused again. We guessed that a whole cure needed the witnesses' times in their view changes, but [a date in the batch](bugs/outage-outlasts-expiry.md) was simpler and covers more.
 
 Counting the signed time had a price that a review found. A client whose clock was ahead, or whose slow clock was put right, signed one date past its expiry, and was shut out until it had a new certificate.
 A client now signs such a date only if its lease clock bears it out. A first frame has nothing to check against, so if its answer shows that the date was wrong, the client starts another session.
+
+A recorded run found that one request outside a narrower certificate kept its session under the old one, whose expiry then cost every lock. The client now ends such requests a lease and 3 s before that.
+It cannot release a held lock at once, since another process may have been promised the lease. Letting the log take the renewal anyway would let a key keep for ever a lock to which it has no right.
 
 At first every client read its certificate once a second. With 2,000 clients that was 5.6% of their processor time, for a feature that they did not use.
 Only a certificate that can end is now read so often, and the others every 30 s.

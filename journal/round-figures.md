@@ -123,3 +123,61 @@ One run of the code after "Pace checkpoints by the log at a peak" gave p99s of 2
 | 2 | 3b995cc4 | 15.0 | 52, 1,819 | 1,471 | 0.02 |
 
 The first run on each new machine was slow, whichever code it had. In the quiet runs the later code's p99.9 was a quarter higher, and it took about 30 MiB more. That may be the price of its faster checkpoints, but two pairs do not prove it.
+
+## The last figures
+
+These are whole runs of the main job on one machine, in this order. The last version is 9cadb481. After it came only small changes to the client's stack, the ledger's undo and the bench's pacing.
+No answer was wrong. The first version, 6cece23, never started 490,000 to 960,000 of its jobs.
+
+| | p50, p99 at 120,000 | thousands served in the burst | its p50, p99, p99.9 | MiB | the floor's p99s | cores that the host took |
+|---|---|---|---|---|---|---|
+| 6cece23 | 133, 533 | 124 | 11,928, 21,234, 27,787 | 1,547 | | 0.06 |
+| 0.3.0 | 18.4, 28.7 | 386 | 51, 688, 7,471 | 1,522 | | 1.64 |
+| last | 9.2, 17.4 | 399 | 21, 56, 1,868 | 1,484 | 7.5, 12.7 | 0.15 |
+| 6cece23 | 92, 176 | 139 | 9,962, 20,447, 26,739 | 1,539 | | 0 |
+| 0.3.0 | 13.9, 21.0 | 398 | 28, 74, 4,325 | 1,490 | | 0.21 |
+| last | 9.2, 15.9 | 399 | 18, 41, 860 | 1,484 | 7.0, 11.6 | 0.12 |
+| 6cece23 | 82, 166 | 141 | 9,306, 19,661, 26,477 | 1,545 | | 0 |
+| 0.3.0 | 12.9, 18.9 | 398 | 29, 71, 4,391 | 1,504 | | 0.12 |
+| last | 9.2, 15.6 | 399 | 19, 47, 1,393 | 1,485 | 7.0, 10.1 | 0.16 |
+
+## The loads that we had not tuned to
+
+We timed these late, and should have done it first, because two had become slower unnoticed. Each row is one pair of 0.3.0 and e3bcf4e0, with phases of 3 s on at most a million records.
+`warm-records`, the agent and the commands ran on daf389e5 with the fix for large values.
+
+| load | p99 in the first phase, old and new | thousands in the second, old and new |
+|---|---|---|
+| `peak` | 32, 16 | 434, 539 |
+| `only-reads` | | 632, 680 |
+| `only-writes` | 63, 22 | 212, 238 |
+| `many-records` | 17, 14 | 236, 357 |
+| `netting` | 20, 19 | 235, 281 |
+| `once` | 25, 23 | 353, 350 |
+| `small-values` | 21, 16 | 515, 543 |
+| `uneven-values` | 18, 15 | 431, 392 |
+| **`large-values`** | 36, 193 | 5, 2 |
+| `many-clients` | 135, 168 | 177, 188 |
+| `witnesses-20ms` | 125, 121 | 239, 246 |
+| `apply-clients-2000` | 10, 7 | 118, 118 |
+| `apply-heavy-skew` | 10, 8 | 399, 399 |
+| `apply-fee` | 13, 9 | 706, 649 |
+| **`apply-peak`**, three pairs | 12, 9; 15, 11; 12, 10 | 978, 751; 859, 709; 916, 745 |
+| `warm-records`, busy host | 130, 28 | 291, 261 |
+| `witnesses-2ms`, busy host | 67, 162 | 340, 299 |
+| `long-holds`, busy host | 79, 100 | 340, 236 |
+| `heavy-skew`, busy host | 3,899, 6,357 | 14, 10 |
+
+In the last four, the host took 0.8 to 3.7 cores from the new version and less from the old, so they compare nothing. Nor does one pair settle the p99 of `many-clients`.
+
+[Large values are mended](thin-links.md#what-it-cost-on-wide-links). **The peak of `Apply` is not.** It is not the replay, since `BenchmarkApply` takes 3.1 µs in both versions, and more threads gave only 739,000.
+A call takes no more processor time, so some stage waits. Three builds from along the way gave 809,000, 767,000 and 786,000, so most of the loss probably came before "Keep a writer's locks on a thin uplink, and links within a node's memory".
+
+The agent's rates are within 12% of those of 0.3.0, and mostly higher. With a million records, `import` fell from 7.9 to 5.4 s and `export` from 4.7 to 3.3, and the other long commands are within a tenth.
+Most short commands took up to 16 ms longer, and a backup of 100 records 104 ms against 62, in single runs that we did not follow up.
+
+The peers ran beside the build that has the fix for large values. The run against `up` is of e3bcf4e0.
+
+The manual's rows for peaks, hot records, crowds and shards are single runs of 83f86fb2. The host took up to 0.3 of a core, and one core beside the 16 shards.
+Several are worse than earlier runs on other machines: 224 hand-offs against 282, 347,000 for `half-transfers` against 383,000, and p99s of 77 and 54 ms for 250 and 2,000 clients against 68 and 45.
+No older build ran beside them, so we cannot say whether that is the machine or the code.

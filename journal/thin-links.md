@@ -40,6 +40,9 @@ By itself, this took the leader from 877 bytes a grant to 715 at 120,000 grants 
 In those two pairs of short runs the burst's p99 rose from 39 and 45 ms to 54 and 56. Two later pairs, with other changes too, gave 67 and 44 before and 45 and 59 after, so no cost is shown or ruled out.
 In the simulator it raised the writes saved on links of 100 KB a second from 766 of 2,000 to 1,987.
 
+After a wrong guess the leader sent whole frames for 64 batches, even on a link that was already full. There the copies slowed the batches, so those 64 lasted for seconds.
+At 50 kB a second, 3 of 32 seeds saved under 500 of 2,000 writes. The test's one seed hid that, until an unrelated timer changed its schedule. A full link now keeps guessing, and the worst of the 32 saves 976.
+
 ## Credit for long values
 
 That did nothing for a line that the clients' own copies overfill. Each row adds to the one before, and is one simulated run in which 400 KB a second are offered to a shared line of 300.
@@ -74,8 +77,23 @@ A witness that holds batches for such a frame names it to its peers, so it cross
 
 One copy can still take longer than the leader's 2 s. Witnesses now tell each other while a copy is leaving for the leader, and that time does not count, up to 8 s. A cheat that reads slowly gets it too.
 It gains a longer stall of all its replies, and nothing else: the record of an overtaken write comes when it did. Frames from 16 KiB get 750 ms in the same way, without which half of the real runs with such frames left a record.
-A leader that sent no batches behind a worker's MiB kept a small write waiting for 9.4 s in the simulator, against 2.0 before. At first a reader's MiB, which holds nothing, bought it 8.0 s against 0.6. That one now excuses no silence.
+A leader that sent no batches behind a worker's MiB kept a small write waiting for 9.4 s in the simulator, against 2.0 before. At first a reader's MiB, which holds nothing, bought it 8.0 s against 0.6. That one now excuses no silence, and [a standby has since brought the 2 s back](outpacing.md).
 
 Fetching a stripe from each witness would have passed the simulator's test with no more patience, since its links are separate. A real thin link is shared, so we did not build that.
 
 The first version of this passed in the simulator and lost 20 epochs on real processes. It looked for a backlog in the turn that sent the copy, and a real link has none until that turn ends.
+
+## What it cost on wide links
+
+Timing every workload against 0.3.0 showed that this design had made values of 64 KiB three times slower on loopback. The leader gave a large frame to f+1 witnesses, and sent its batch only to those.
+The others had to fetch the batch from their peers. But the next frame went to whichever links were free, so its batch often needed a witness that was still fetching.
+
+We first blamed the credit, but taking that out changed nothing. Now a copy that a witness confirms within a round trip and the usual jitter lets the next MiB of frames go to every witness at once.
+A thin link confirms nothing that soon, and one that has just turned thin wastes copies of at most that MiB. We chose a count of bytes because it needs no timer.
+
+| `large-values.json` on 2,000 records, 2 s a phase | a transfer's p50 at 2,000 grants a second, ms | thousands of grants a second, flat out |
+|---|---|---|
+| 0.3.0 | 17, 18, 16 | 6, 6, 8 |
+| copies for f+1 witnesses | 78, 93 | 2, 2 |
+| the same without credit | 59 | 2 |
+| copies for all while they are quick | 13, 13 | 8, 7 |

@@ -44,7 +44,8 @@ type options struct {
 	PeakSeconds float64  `default:"10" help:"How long to run flat out."`
 	StepSeconds float64  `default:"5" help:"How long to run each rate of the sweep; 0 for no sweep."`
 	Source      string   `default:".." help:"The checkout to build lockledger from."`
-	Out         string   `default:"results" help:"The directory for peers.json and peers.svg."`
+	Out         string   `default:"results" help:"The directory for peers.json, curves.json and peers.svg."`
+	Redraw      bool     `help:"Measure nothing, and only draw peers.svg from the curves.json in --out."`
 }
 
 // comparison is the content of peers.json.
@@ -66,6 +67,9 @@ func main() {
 }
 
 func (o options) compare(ctx context.Context) error {
+	if o.Redraw {
+		return draw(o.Out)
+	}
 	w, err := bench.ReadWorkload(o.Workload)
 	if err != nil {
 		return err
@@ -112,12 +116,16 @@ func (o options) compare(ctx context.Context) error {
 }
 
 func (c comparison) save(dir string) error {
-	text, err := json.MarshalIndent(c, "", " ")
+	if err := errors.Join(saveJSON(dir, "peers.json", c), saveJSON(dir, "curves.json", c.curves())); err != nil {
+		return err
+	}
+	return draw(dir)
+}
+
+func saveJSON(dir, name string, content any) error {
+	text, err := json.MarshalIndent(content, "", " ")
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(filepath.Join(dir, "peers.json"), append(text, '\n'), 0o600); err != nil {
-		return err
-	}
-	return c.plot(filepath.Join(dir, "peers.svg"))
+	return os.WriteFile(filepath.Join(dir, name), append(text, '\n'), 0o600)
 }

@@ -60,7 +60,7 @@ func spread(s audit.Spread) string { return fmt.Sprintf("%.1f/%.1f/%.1f", s.P50,
 
 func (c *auditCommand) printLines(r *audit.Report) {
 	fmt.Fprintf(stdout, "\nSent from %s to %s UTC, against a reply time of %v. Delays are p50/p99/max in ms.\n", r.From.Format(secondsLayout), r.To.Format(secondsLayout), c.ReplyTime)
-	columns("\tREQUESTS\tLATE\tUNCONFIRMED\tPROVIDER\tWITNESSES\tQUEUED\tLOCK WAIT", func(out io.Writer) {
+	columns("\tREQUESTS\tLATE\tUNCONFIRMED\tREPLY\tWITNESSES\tQUEUED\tLOCK WAIT", func(out io.Writer) {
 		for i, l := range []audit.Line{r.Reads, r.Writes, r.Commits, r.Releases} {
 			fmt.Fprintf(out, "%s\t%d\t%d (%.3f%%)\t%d\t%s\t%s", []string{"reads", "writes", "commits", "releases"}[i],
 				l.Requests, l.Late, 100*float64(l.Late)/float64(max(l.Requests, 1)), l.Unconfirmed, spread(l.Provider), spread(l.Witnesses))
@@ -71,11 +71,14 @@ func (c *auditCommand) printLines(r *audit.Report) {
 			}
 		}
 	})
+	if r.Reads.Late+r.Writes.Late+r.Commits.Late+r.Releases.Late > 0 {
+		fmt.Fprintln(stdout, "LATE is what the workers saw, whoever caused it. `lockledger claim` counts those that the provider caused.")
+	}
 	if r.MaybeOutside > 0 {
 		fmt.Fprintf(stdout, "MAYBE OUTSIDE: %d of these requests, about whose time the witnesses' clocks disagree. An audit of the next period may count them too.\n", r.MaybeOutside)
 	}
 	if n := r.Reads.InDoubt + r.Writes.InDoubt + r.Commits.InDoubt + r.Releases.InDoubt; n > 0 {
-		fmt.Fprintf(stdout, "IN DOUBT: %d requests, which may have waited only for a lock, their own worker or a gateway. They are not counted as late.\n", n)
+		fmt.Fprintf(stdout, "IN DOUBT: %d requests, which may have waited only for a lock. They are not counted as late.\n", n)
 	}
 	fmt.Fprintf(stdout, "Overtaken by a later request: %d of the writes, by %s ms. Unknown for %d.\n", r.Overtaken.Writes, spread(r.Overtaken.By), r.Overtaken.Unknown)
 }
@@ -85,7 +88,7 @@ func (c *auditCommand) list(r *audit.Request) {
 	_ = c.report(r, func() { // the report's own write fails too
 		verdict := "unconfirmed"
 		if r.Late {
-			verdict = fmt.Sprintf("late %.1f ms (%.1f unsent)", r.ProviderMS, r.UnsentMS)
+			verdict = fmt.Sprintf("late %.1f ms (%.1f unsent, %.1f charged)", r.ProviderMS, r.UnsentMS, r.ChargedMS)
 		} else if r.InDoubt {
 			verdict = "in doubt"
 		}

@@ -14,3 +14,8 @@ Capping `--max-grants` at a third of the limit was the other way. It would refus
 **Test.** `TestAgent/few_open_files`, which timed out before.
 
 **Cost.** An agent takes three quarters as many waiters over JSON as it has files.
+
+## It came back now and then
+
+The reproduction still failed in three runs of eight, and we blamed a busy machine each time. The cause was ours: the wrappers tried again after a fixed 0.1 s.
+So 900 callers that a full agent had refused left their own Python process time for two or three jobs a second. With pauses that double up to 2 s, 644 jobs took 13 s, where 172 had taken 61.

@@ -78,6 +78,7 @@ export function readRest(r: Reader) {
   const { encoded: after, ...last } = r.encoded(() => ({
     carried: list(r, 6, readCarried),
     room: section(r, 7, () => r.list(readRoomNotice, 1, 15)) ?? [],
+    date: section(r, 8, () => within(r.i64(), 1, Infinity)),
   }));
   return { ...first, grants, ...last, restHash: sha256(before, granted, after), ungranted: sha256(before, after) };
 }

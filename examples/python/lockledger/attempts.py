@@ -1,5 +1,6 @@
 """When a job may be tried again."""
 
+import random
 import time
 from collections.abc import Callable
 from typing import TypeVar
@@ -13,7 +14,8 @@ T = TypeVar("T")
 _PASSING = ("aborted", "unavailable", "not_found")
 # These reasons, like the code already_exists, give the outcome of every attempt under one id.
 _SETTLED = ("called-off", "job-failed", "condition")
-_PAUSE = 0.1
+# Pauses double, or hundreds of refused callers would leave their process no time for the jobs that were let in.
+_FIRST_PAUSE, _LONGEST_PAUSE = 0.1, 2.0
 
 
 class Attempts:
@@ -28,6 +30,7 @@ class Attempts:
 
     def run(self, attempt: Callable[[], T]) -> T:
         """Returns the result of the first attempt that succeeds."""
+        longest = _FIRST_PAUSE
         while True:
             try:
                 return attempt()
@@ -36,6 +39,9 @@ class Attempts:
                     raise
                 self.doubt = error if error.code == "unknown" else self.doubt
                 again = self._has_id if error.code == "unknown" else error.code in _PASSING
-                if not again or self._retrying.within(0) or self.deadline.within(2 * _PAUSE):
+                if not again or self._retrying.within(0) or self.deadline.within(2 * _FIRST_PAUSE):
                     raise self.doubt or error  # any other error would say that nothing was written
-            time.sleep(_PAUSE)
+            if self.deadline.within(2 * longest):
+                longest = _FIRST_PAUSE
+            time.sleep(random.SystemRandom().uniform(longest / 2, longest))
+            longest = min(2 * longest, _LONGEST_PAUSE)

@@ -6,6 +6,7 @@ import threading
 import traceback
 from collections.abc import Callable
 from pathlib import Path
+from unittest import mock
 
 from lockledger import Agent, AgentError, Change, Grant
 
@@ -57,6 +58,14 @@ class TransportTest(AgentTest):
                 agent.update({"exclusive": ["timed"]}, never, timeout=0.2)
             with self.assert_fails("unknown"):
                 agent.apply([{"name": "timed", "add": 1}], "timed", timeout=1)
+
+    def test_pauses_grow_while_a_job_is_refused(self) -> None:
+        with mock.patch("lockledger.attempts.time") as time, self.assertRaises(StopIteration):
+            time.sleep.side_effect = [None] * 9
+            Agent(SOCKET + ".gone").apply(ADD)
+        pauses = [call.args[0] for call in time.sleep.call_args_list]
+        self.assertLessEqual(pauses[0], 0.1)
+        self.assertTrue(all(1 <= pause <= 2 for pause in pauses[5:]), pauses)
 
     def test_a_write_is_unknown_only_once_it_has_left(self) -> None:
         with self.assert_fails("unavailable"):

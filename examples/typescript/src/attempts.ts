@@ -8,6 +8,8 @@ import { AgentError } from "./errors.js";
 const passing = ["aborted", "unavailable", "not_found"];
 /** These reasons, like the code already_exists, give the outcome of every attempt under one id. */
 const settled = ["called-off", "job-failed", "condition"];
+/** Pauses double, or hundreds of refused callers would leave their process no time for the jobs that were let in. */
+const [firstPauseMs, longestPauseMs] = [100, 2000];
 
 /** Repeats a job for as long as that is safe. */
 export class Attempts {
@@ -27,7 +29,7 @@ export class Attempts {
   /** Returns the result of the first attempt that succeeds. */
   async run<T>(attempt: () => Promise<T>): Promise<T> {
     const start = now();
-    for (;;) {
+    for (let longest = firstPauseMs; ; longest = Math.min(2 * longest, longestPauseMs)) {
       try {
         return await attempt();
       } catch (error) {
@@ -43,7 +45,8 @@ export class Attempts {
           throw this.doubt ?? error; // any other error would say that nothing was written
         }
       }
-      await sleep(100);
+      // If the signal ends the pause, the next attempt reports that.
+      await sleep((longest * (1 + Math.random())) / 2, undefined, { signal: this.signal }).catch(() => {});
     }
   }
 }

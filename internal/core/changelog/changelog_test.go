@@ -3,6 +3,7 @@ package changelog
 import (
 	"bytes"
 	"log/slog"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"testing"
@@ -25,6 +26,7 @@ type witness struct {
 	disk  [][]byte
 }
 
+func (w *witness) Today() int64                     { return int64(w.now) }
 func (w *witness) Now() time.Duration               { return w.now }
 func (*witness) Tip() wire.Position                 { return wire.Position{} }
 func (*witness) Worked() uint64                     { return 0 }
@@ -37,7 +39,7 @@ func (*witness) ChangesSaved() uint64               { return 0 }
 func (*witness) SyncChanges() error                 { return nil }
 
 func (w *witness) SaveChanges(last uint64, page []byte) error {
-	w.lasts, w.disk = append(w.lasts, last), append(w.disk, page)
+	w.lasts, w.disk = append(w.lasts, last), append(w.disk, slices.Clone(page))
 	return nil
 }
 
@@ -209,4 +211,73 @@ func TestAnAnswerKeepsLittleMoreMemoryThanItsSize(t *testing.T) {
 		t.Errorf("%d answers of %d bytes keep %d MiB", len(answers), wire.Size(answers[0]), (now.HeapAlloc-before.HeapAlloc)>>20)
 	}
 	runtime.KeepAlive(answers)
+}
+
+// The memory of old pages is used again, while the disk, a checkpoint and a reader are all slow.
+func TestNoPageChangesWhileItIsInUse(t *testing.T) {
+	for seed := range uint64(50) {
+		w, rng := start(), rand.New(rand.NewPCG(seed, 0))
+		w.ask(wire.FetchChanges{})
+		var checkpoints []func() error
+		for n := range 400 {
+			w.commit(true, 500, "a")
+			if batch := w.certified.Batch; n%7 == 0 {
+				w.Receive(core.Peer{Role: cluster.Reader}, new(after(batch-1)))
+			} else if n%61 == 0 {
+				checkpoints = append(checkpoints, w.Before(func() error { return nil }, batch))
+			}
+			for w.Step(); len(w.jobs) > 0 && rng.IntN(8) == 0; {
+				i := rng.IntN(len(w.jobs)/2) * 2
+				work, done := w.jobs[i], w.jobs[i+1]
+				w.jobs = slices.Delete(w.jobs, i, i+2)
+				work()
+				done()
+			}
+		}
+		for _, commit := range checkpoints {
+			if err := commit(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for i, page := range w.disk {
+			if batches, err := feed.Page(page).Batches(); err != nil || batches[len(batches)-1].Batch != w.lasts[i] {
+				t.Fatalf("seed %d: the page up to batch %d is saved with other batches (%v)", seed, w.lasts[i], err)
+			}
+		}
+		if slices.ContainsFunc(w.sent, func(m *wire.Changes) bool { return m.Lack == wire.NotKept }) {
+			t.Fatalf("seed %d: a reader's page has other batches", seed)
+		}
+	}
+}
+
+// forgetful is a disk that takes no time or memory.
+type forgetful struct{ *witness }
+
+func (forgetful) SaveChanges(uint64, []byte) error { return nil }
+
+// BenchmarkServe gives a witness's cost for 10 ms of the burst, in which a reader of all records asks once.
+func BenchmarkServe(b *testing.B) {
+	step := feed.Step{Number: 1}
+	for range 2 {
+		step.Writes.Add(feed.Write{Name: []byte("bench/1234567"), Old: make([]byte, 128), New: make([]byte, 128)})
+	}
+	batch := feed.Batch{Steps: slices.Repeat([]feed.Step{step}, 36)}
+	for _, reader := range []string{"none", "stopped", "following"} {
+		b.Run(reader, func(b *testing.B) {
+			b.ReportAllocs()
+			w := start()
+			if w.store, w.perPage, w.inMemory = (forgetful{w}), core.ChangesPerPage, inMemory; reader != "none" {
+				w.ask(wire.FetchChanges{})
+			}
+			for b.Loop() {
+				for range 10 {
+					batch.Batch = w.certified.Batch + 1
+					w.Add(&batch, true)
+				}
+				if w.run(); reader == "following" {
+					w.ask(after(batch.Batch - 10))
+				}
+			}
+		})
+	}
 }

@@ -39,7 +39,9 @@ type Log struct {
 	open      feed.Open
 	pages     []page    // oldest first; there may be gaps between them
 	spare     feed.Page // memory for the next
-	asked     bool      // so a page may be in use beside the core
+	// Pages are in use beside the core while readers are being served, and a checkpoint may have those up to a batch.
+	working bool
+	lentTo  uint64
 
 	// wanted is how many more bytes are to be saved. After that the disk has no place that a reader has been told of.
 	wanted  int
@@ -53,7 +55,7 @@ type Log struct {
 func New(store core.ChangeStore, shards, perPage, maxUnsaved int) *Log {
 	g := &Log{store: store, perPage: perPage, maxUnsaved: maxUnsaved, inMemory: inMemory / core.ChangesPerPage * perPage / shards}
 	if store.ChangesSaved() > 0 {
-		g.asked, g.marked, g.wanted = true, true, core.ChangesKept
+		g.marked, g.wanted = true, core.ChangesKept
 	}
 	return g
 }
@@ -94,8 +96,8 @@ func (g *Log) turnPage() {
 		g.queue(*g.newest())
 	}
 	for size(g.pages) > g.inMemory {
-		if oldest := g.pages[0].bytes; !g.asked && cap(oldest) <= 2*g.perPage {
-			g.spare = oldest[:0]
+		if oldest := g.pages[0]; !g.inUse(oldest) && cap(oldest.bytes) <= 2*g.perPage {
+			g.spare = oldest.bytes[:0]
 		}
 		g.pages = slices.Delete(g.pages, 0, 1)
 	}
@@ -106,6 +108,11 @@ func (g *Log) turnPage() {
 	p.bytes.Add(g.open.After(g.certified))
 	p.head = len(p.bytes)
 	g.pages = append(g.pages, p)
+}
+
+// inUse reports whether work beside the core may read a page.
+func (g *Log) inUse(p page) bool {
+	return g.working || p.last <= g.lentTo || len(g.unsaved) > 0 && g.unsaved[0].last <= p.last
 }
 
 func size(pages []page) (bytes int) {
@@ -133,7 +140,7 @@ func (g *Log) find(after uint64) feed.Page {
 // want notes that the shard has a reader.
 func (g *Log) want() {
 	first := g.wanted <= 0
-	if g.asked, g.wanted = true, core.ChangesKept; first {
+	if g.wanted = core.ChangesKept; first {
 		for _, p := range g.pages[:len(g.pages)-1] {
 			g.queue(p)
 		}
@@ -196,6 +203,7 @@ func (g *Log) Before(commit func() error, index uint64) func() error {
 	if p := g.newest(); p.after < index && index <= p.last {
 		g.turnPage()
 	}
+	g.lentTo = g.certified.Batch
 	pages, log := slices.Clone(g.unsaved), g.env.Log()
 	return func() error {
 		if err := errors.Join(g.write(pages), g.store.SyncChanges()); err != nil {

@@ -23,6 +23,8 @@ const (
 // View is what a Server can see of its witness.
 type View interface {
 	Now() time.Duration
+	// Today is the time by which credentials expire.
+	Today() int64
 	Tip() wire.Position
 	// Worked is the last batch that had anything to do.
 	Worked() uint64
@@ -39,7 +41,6 @@ type Server struct {
 	toPeers func(wire.Message)
 	told    uint64 // the peers of a reader, at the page that began after this batch
 	readers []reader
-	working bool
 	served  uint64
 }
 
@@ -102,6 +103,8 @@ func (s *Server) Step() {
 	var due []reader
 	s.readers = slices.DeleteFunc(s.readers, func(r reader) bool {
 		switch come := r.After.Batch < s.certified.Batch || r.After.Batch == s.certified.Batch && r.Kind == wire.FirstPage; {
+		case r.peer.Rights.Expires() != 0 && r.peer.Rights.ExpiredAt(s.view.Today()): // it may have waited through a pause
+			s.env.Send(r.peer, access.Refusal(cluster.ErrExpired))
 		case come && !s.working && len(due) < readersAtOnce:
 			r.page, r.answer = s.find(r.After.Batch), s.answer(0)
 			due = append(due, r)
@@ -162,7 +165,10 @@ func (r *reader) cut() (page feed.Page, _ wire.PageLack) {
 			return nil, wire.OtherHistory
 		}
 	}
-	if len(r.Prefix) == 0 {
+	if feed.AsksForAll(r.Prefix, r.peer.Rights) {
+		if r.Kind == wire.NextPage && kept.AllMatters() {
+			return kept, 0
+		}
 		page = slices.Grow(page, len(kept))
 	}
 	if r.Kind == wire.FirstPage {

@@ -54,10 +54,12 @@ func (c *Coordinator) gapsOf(frames []wire.Frame, from taken) (gaps []gap) {
 	for i := range frames {
 		f := &frames[i]
 		a := from[f.Digest()]
-		have, large := a.kept, c.large(f)
+		have, large := a.kept|a.atOnce, c.large(f)
 		if !large {
 			if a.client != nil {
-				have |= a.relayed &^ (a.client.doubt.at(index) | t.doubt.at(index))
+				// On a full link, needless copies would make each batch later than any wrong guess does.
+				doubted := (a.client.doubt.at(index) | t.doubt.at(index)) &^ t.names.full
+				have |= a.relayed &^ doubted
 			}
 			if a.offered && len(f.Ops) >= core.LongFrame {
 				have = ^uint16(0) // it has been slow to come, and the others have it, though it may still wait for its turn there

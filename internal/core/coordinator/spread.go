@@ -87,6 +87,7 @@ func (in *intake) ungate(goes func(*arrival) bool) {
 
 func (c *Coordinator) receiveNamed(n int, m *wire.Named) {
 	if c.term == nil {
+		c.outpace(core.Witness(n), m.Frames)
 		return
 	}
 	s := &c.term.spread

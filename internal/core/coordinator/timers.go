@@ -19,6 +19,8 @@ const (
 	idleEvery = 50 * time.Millisecond
 	// A certificate goes into the log this often.
 	settleEvery = 10 * time.Millisecond
+	// A batch gets a date if the log's time of day is further behind than this. Witnesses allow four times as much.
+	staleAfter = 250 * time.Millisecond
 	// A witness repeats a lost offer within this time, so the leader waits as long before it logs the countersignature that followed it.
 	offerRepeatedIn = 50 * time.Millisecond
 	// Lost offers keep certificates out of the log for at most this long.
@@ -28,6 +30,10 @@ const (
 	// A late batch is sent again at least this often, so that several tries fit before the witnesses find the leader silent.
 	// None goes onto a link with a backlog.
 	resendEvery = 150 * time.Millisecond
+	// A standby gives up on a large frame after this long, since it may be taking a thin link from the leader.
+	longestTrial = 400 * time.Millisecond
+	// One whose link has proved thin fetches no other for this long, so that its copies take little of that link.
+	trialRest = 10 * time.Second
 	// A leader waits this long for view changes that would make a stop. The witnesses give up on it after three times as long.
 	stopGather = 50 * time.Millisecond
 )

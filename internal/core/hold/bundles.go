@@ -4,13 +4,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// A gateway's bundle holds batches whatever is in it. It is offered by its name, and whole only if the leader asks or puts later frames
-// ahead of it. Blame counts from the whole offer, and only once the frames in it are known to be signed. A gateway could otherwise frame the leader.
+// A gateway's bundle holds batches whatever is in it. It is offered by its name, and whole only if the leader asks, puts later frames
+// ahead of it, or has just sat on another. Blame counts from the whole offer, and only once the frames in it are known to be signed. A gateway could otherwise frame the leader.
 
 // ofGateway is true of bundles, and of the empty frames with which a gateway asks the witnesses for a certificate. Writes wait for those.
 func (o *relay) ofGateway() bool { return o.session.client.Role == cluster.Gateway }
@@ -52,4 +53,17 @@ func (r *Rule) inspect(now time.Duration) {
 			r.sweep()
 		}
 	})
+}
+
+// noteSlowBundle is given each offer that has held batches, as the log accepts its frame.
+func (r *Rule) noteSlowBundle(o *relay) {
+	if now := r.witness.Now(); o.IsBundle() && !o.named && o.passed.last != nil && now-o.since > resendAfter {
+		r.records.waryUntil = now + Patience
+	}
+}
+
+// wary reports whether the leader has lately gone on without a bundle that it was sent whole. Bundles are then offered whole and at once,
+// while that takes few bytes. The log can show that the leader had an offer only by a countersignature that followed it within the tolerance.
+func (r *Rule) wary() bool {
+	return r.records.waryUntil != 0 && r.bytes < core.LongFrame && r.witness.Now() < r.records.waryUntil
 }

@@ -16,7 +16,7 @@ const longestGrace = 1500 * time.Microsecond
 
 // date is given each new relay, with its message.
 func (r *Rule) date(o *relay, m *wire.Relay) {
-	if o.came = r.witness.Now(); m.Fresh && !r.large(o) {
+	if o.came = r.witness.Now(); m.Fresh && !r.large(o) && (!o.IsBundle() || !r.wary()) {
 		o.due = o.came + min(r.file.Tolerance/2, longestGrace)
 	}
 }

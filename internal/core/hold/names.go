@@ -53,7 +53,7 @@ func (r *Rule) remind() {
 // It never may for one frame of a session and not for a later one.
 func (r *Rule) byName(o *relay, full bool) bool {
 	near := r.trips.Path() != 0 && r.trips.Path() <= core.UsualJitter
-	return (full || o.ofGateway() || near && len(o.Ops) >= core.LongFrame) && !r.large(o) && o.Number > max(o.session.asked, o.session.unlinked)
+	return (full || o.ofGateway() && !r.wary() || near && len(o.Ops) >= core.LongFrame) && !r.large(o) && o.Number > max(o.session.asked, o.session.unlinked)
 }
 
 // withNamedBefore adds to some offers the named ones that precede a whole one in its session.

@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // This file gives a leader more time while long frames are seen to be on their way to it over a thin link, since another would have to fetch them too.
-// Their offers hold batches all the while. A leader can read slowly on purpose, so the time is bounded.
+// Their offers hold batches all the while. A leader can read slowly on purpose, so the time is bounded,
+// and a large frame gets it only while no standby is much faster.
 
 const (
 	// A large frame gets this much, which is a MiB's time at 1 Mbit/s.
@@ -27,11 +30,35 @@ func (r *Rule) Travels(largeLeaves bool) (excused bool) {
 		return false
 	}
 	for _, o := range r.open {
-		if o.open && (o.travelled < smallTravel || largeLeaves && r.large(o) && o.travelled < largeTravel) {
+		if o.open && o.travelled < o.mayTravel && (o.travelled < smallTravel || largeLeaves && r.large(o)) {
 			o.travelled += now - cmp.Or(r.timed, now)
 			excused = excused || largeLeaves && r.large(o) && (o.session.mayWrite || r.largeWriteWaits())
 		}
 	}
 	r.timed = now
 	return excused
+}
+
+// Slow lists the large frames that the standbys are to try to fetch too.
+func (r *Rule) Slow() (names []wire.FrameName) {
+	if r.alone == 0 {
+		return nil
+	}
+	for _, o := range r.open {
+		if o.open && r.large(o) && o.travelled > 0 && o.mayTravel == largeTravel && r.witness.Now()-o.since > Patience/4 {
+			names = append(names, o.Name())
+		}
+	}
+	return names
+}
+
+// Outpaced says that a standby has a large frame. The leader then gets twice as long as that has taken, or its usual time.
+func (r *Rule) Outpaced(digest sig.Hash) {
+	for _, o := range r.open {
+		if o.open && r.large(o) && o.Digest() == digest {
+			usual := o.patience() - o.travelled
+			o.mayTravel = min(o.mayTravel, max(2*(r.witness.Now()-o.since)-usual, 0))
+			o.travelled = min(o.travelled, o.mayTravel)
+		}
+	}
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// This file holds a session to its credential's prefixes and expiry, and lets it change to a renewed credential.
+// This file holds a session to its credential's prefixes, and lets it change to a renewed credential.
 
 // trespass refuses an operation that names anything outside the session's prefixes. It must come
 // before any look at a record or an id, or the choice of answer would tell something about that.
@@ -18,19 +18,6 @@ func (l *Ledger) trespass(s *session, op *wire.Op) wire.Answer {
 		return wire.Denied
 	}
 	return wire.Forbidden
-}
-
-// outlived reports whether the log's time of day has passed a session's expiry.
-func (l *Ledger) outlived(s *session) bool { return s.start.Rights.ExpiredAt(l.clock.today()) }
-
-// barExpired bars a session at its first frame after its expiry, as an eviction would. That is for good,
-// since its cites stop counting, and its client would not repeat them if a renewal brought it back.
-// The log's time stands still in an outage, so the time that the client has signed counts too.
-func (l *Ledger) barExpired(s *session, f *wire.Frame) {
-	if (l.outlived(s) || !f.Unsigned() && s.start.Rights.ExpiredAt(f.Sent)) && !l.barred(s) {
-		l.answer(s, wire.GuestOp, wire.Expired)
-		s.evicted, l.work.expired = true, append(l.work.expired, s)
-	}
 }
 
 // checked is a renewal whose signature the batch has looked at.
@@ -46,7 +33,7 @@ func (l *lane) renew(s *session, r *wire.Renewal) wire.Answer {
 	renewed := start
 	renewed.Rights, renewed.Enrolment = r.Rights, r.Enrolment
 	credential := renewed.Credential(s.key)
-	if l.barred(s) || r.Role != start.Role || r.Rights.ExpiredAt(l.clock.today()) {
+	if l.barred(s) || r.Role != start.Role || l.expired(r.Rights) {
 		return wire.Denied
 	}
 	if l.work.renewals == nil {
@@ -68,6 +55,7 @@ func (l *lane) renew(s *session, r *wire.Renewal) wire.Answer {
 	}
 	s.start, s.badge = renewed, new(r.Badge)
 	l.onUndo(func() { s.start, s.badge = start, badge })
+	l.serve(s)
 	return wire.Done
 }
 

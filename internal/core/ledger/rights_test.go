@@ -123,7 +123,10 @@ func TestAnExpiredSessionIsBarredForGood(t *testing.T) {
 	if _, relays := l.Ledger.Renewable(c.ID, m.Credential.Key); pleads || relays {
 		t.Error("the witnesses could still extend its lease")
 	}
-	expectFirst(t, l, c, lt.Commit(1, "1"), wire.Expired)
+	if l.Ledger.Open(c.ID) != 1 {
+		t.Error("it waits until it sends a frame")
+	}
+	expectFirst(t, l, c, lt.Commit(1, "1"), wire.Denied)
 	if stamp := l.Ledger.Stamp(c.ID); stamp.Renewed == stamp.Frame || l.Ledger.Open(c.ID) != 1 || l.Ledger.CountWritten() > 0 {
 		t.Errorf("it has the stamp %+v and %d tickets, and %d records are written", stamp, l.Ledger.Open(c.ID), l.Ledger.CountWritten())
 	}

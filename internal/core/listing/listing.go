@@ -11,6 +11,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/access"
 	"github.com/lockledger/lockledger/internal/core/ledger"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -20,6 +21,8 @@ const maxAskers = 256
 // View is what a Server can see of its witness.
 type View interface {
 	Now() time.Duration
+	// Today is the time by which credentials expire.
+	Today() int64
 	// Ledger may be another one in each turn, after a refill.
 	Ledger() Ledger
 }
@@ -30,6 +33,7 @@ type Ledger interface {
 	Fixed() uint64
 	Record(name []byte) (ledger.Record, bool)
 	Timed(*ledger.Record) iter.Seq2[ledger.Ticket, time.Duration]
+	QueueAll()
 	Queues() int
 	Numbering() uint32
 	Queued(i int) (ledger.Record, bool)
@@ -121,6 +125,14 @@ func Response(v any) *wire.Response {
 func (s *Server) respond(v any, to ...core.Peer) {
 	response := Response(v)
 	for _, p := range to {
-		s.env.Send(p, response)
+		s.send(p, response)
 	}
+}
+
+// send looks at the asker's expiry again, since its question may have waited through a pause.
+func (s *Server) send(to core.Peer, answer *wire.Response) {
+	if to.Rights.Expires() != 0 && to.Rights.ExpiredAt(s.view.Today()) {
+		answer = access.Refusal(cluster.ErrExpired)
+	}
+	s.env.Send(to, answer)
 }

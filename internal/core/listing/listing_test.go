@@ -28,6 +28,7 @@ type witness struct {
 	sent []*wire.Response
 }
 
+func (w *witness) Today() int64                     { return int64(w.now) }
 func (w *witness) Now() time.Duration               { return w.now }
 func (w *witness) Ledger() Ledger                   { return w.log.Ledger }
 func (w *witness) Go(work, done func())             { w.jobs = append(w.jobs, work, done) }
@@ -99,6 +100,22 @@ func TestWaitersThatGiveUpDoNotEndAStall(t *testing.T) {
 		if w.TimeQueues(); w.LongestStall() != nil {
 			t.Fatal("a record without waiters is stalled")
 		}
+	}
+}
+
+func TestAnAskerThatJoinsTheTimingOfStallsSeesLoneReaders(t *testing.T) {
+	w := start(t)
+	holder, reader := w.log.Worker(1), w.log.Worker(2)
+	w.log.Stamp(reader.Frame(lt.Acquire(1, lock.Exclusive, "read")))
+	for n := range uint64(scanStep) {
+		w.log.Stamp(holder.Frame(lt.Acquire(n+1, lock.Exclusive, fmt.Sprint(n))))
+	}
+	w.log.Stamp(reader.Frame(lt.Commit(1, "value"))) // which frees the first queue
+	w.log.Stamp(reader.Frame(lt.Acquire(2, lock.Shared, "read")))
+	w.TimeQueues()
+	w.ListLocks(worker, "")
+	if got := answer[Locks](w).Locked; got != scanStep+1 {
+		t.Fatalf("%d records are locked, want %d", got, scanStep+1)
 	}
 }
 

@@ -133,7 +133,7 @@ func (s *Server) serveListers() {
 			n.index, n.built = index, true
 		}
 		for _, l := range due {
-			s.env.Send(l.peer, l.answer)
+			s.send(l.peer, l.answer)
 		}
 	})
 }

@@ -34,6 +34,15 @@ func (c chain) endOf(set uint32) int {
 	return slices.IndexFunc(c, func(h wire.HandOver) bool { return h.Header.Epoch.Set() == set })
 }
 
+// past returns the position of the last hand-over that ends a set or an earlier one, or -1.
+func (c chain) past(set uint32) int {
+	i := len(c) - 1
+	for i >= 0 && c[i].Header.Epoch.Set() > set {
+		i--
+	}
+	return i
+}
+
 // whole returns the ith hand-over with its File, given the file of the last.
 func (c chain) whole(i int, newest *cluster.File) (_ *wire.HandOver, err error) {
 	h := c[i]

@@ -108,9 +108,13 @@ func (c *Core) lend(to core.Peer, m wire.Message) {
 	}
 }
 
-// allows refuses what a client's rights rule out. An expiry goes by the later of two clocks, since the log's stops in an outage.
+// allows refuses what a client's rights rule out. An expiry does not go by the log's time alone, since that stops in an outage.
 func (c *Core) allows(from core.Peer, m wire.Message) bool {
-	err := access.Check(from.Rights, m, max(c.env.Wall(), c.replica.Ledger.Today()))
+	today := max(c.env.Wall(), c.replica.Ledger.Today())
+	if c.witness != nil {
+		today = c.witness.Today()
+	}
+	err := access.Check(from.Rights, m, today)
 	if err != nil {
 		c.env.Send(from, access.Refusal(err))
 	}

@@ -18,11 +18,11 @@ type pupil struct {
 	at int
 }
 
-// tell sends the hand-over that ends a set, and reports whether there is one.
+// tell sends the hand-over that ends or skips a set, and reports whether there is one.
 func (c *Core) tell(to core.Peer, set uint32) bool {
 	chain := c.record.handOvers
-	switch p := (pupil{to, chain.endOf(set)}); {
-	case p.at < 0:
+	switch p := (pupil{to, chain.past(set)}); {
+	case p.at < 0 || set >= c.file.Set():
 		return false
 	case p.at == len(chain)-1:
 		c.env.Send(to, chain.last())

@@ -63,11 +63,12 @@ type Config struct {
 // Server runs in its witness's turn, and reads beside it.
 type Server struct {
 	Config
-	view     View
-	env      core.Env
-	reading  map[core.Peer]bool
-	copiers  []*copier
-	signings signings
+	view      View
+	env       core.Env
+	reading   map[core.Peer]bool
+	copiers   []*copier
+	signings  signings
+	readiness readiness
 }
 
 // New returns a Server that knows the time of no countersignature yet.

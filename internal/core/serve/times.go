@@ -15,7 +15,9 @@ import (
 
 const (
 	keptSignings = 1 << 18
-	logPerTimes  = 4 << 20
+	// A busy shard makes so many batches in two minutes, and an idle one in hours. An archive asks within seconds.
+	keptReadiness = 1 << 17
+	logPerTimes   = 4 << 20
 )
 
 type signing struct {
@@ -42,11 +44,41 @@ func (s *signings) add(index uint64, h wire.Handled) {
 // Countersigned notes the times of a batch.
 func (s *Server) Countersigned(index uint64, h wire.Handled) { s.signings.add(index, h) }
 
+// readiness is that of consecutive batches, which end before next.
+type readiness struct {
+	list []wire.Ready
+	next uint64
+}
+
+func (r readiness) of(index uint64) wire.Ready {
+	if back := r.next - index; index < r.next && back <= uint64(len(r.list)) {
+		return r.list[len(r.list)-int(back)]
+	}
+	return wire.Ready{}
+}
+
+// Saved notes how the witness stood when it had saved a batch.
+func (s *Server) Saved(index uint64, ready wire.Ready) {
+	r := &s.readiness
+	if undone := r.next - index; undone > uint64(len(r.list)) {
+		r.list = nil // or a checkpoint has taken the log further
+	} else if undone > 0 {
+		r.list = slices.Clip(r.list[:len(r.list)-int(undone)]) // a read may still have the rest
+	}
+	r.list, r.next = append(r.list[max(0, len(r.list)+1-keptReadiness):], ready), index+1
+}
+
 // Times answers with the times of a range of batches, signed.
 func (s *Server) Times(to core.Peer, m *wire.FetchTimes) {
+	sign := s.SignTimes(m)
+	s.Reply(to, m, func() (wire.Message, error) { return sign() })
+}
+
+// SignTimes returns the read that makes that answer.
+func (s *Server) SignTimes(m *wire.FetchTimes) func() (*wire.Times, error) {
 	// Entries never change once added, so the read can share them.
-	signed, read := s.signings, s.reader()
-	s.Reply(to, m, func() (wire.Message, error) {
+	signed, ready, read := s.signings, s.readiness, s.reader()
+	return func() (*wire.Times, error) {
 		t := &wire.Times{Shard: s.Shard, Witness: s.Witness}
 		batches, err := read(m.From, m.To, logPerTimes)
 		var last *wire.Header
@@ -62,7 +94,7 @@ func (s *Server) Times(to core.Peer, m *wire.FetchTimes) {
 			if i := signed.search(b.Header.Index); i < len(signed) && signed[i].index == b.Header.Index && signed[i].Seen == b.Seen {
 				h = signed[i].Handled
 			}
-			t.Batches, last = append(t.Batches, h), &b.Header
+			t.Batches, t.Ready, last = append(t.Batches, h), append(t.Ready, ready.of(b.Header.Index)), &b.Header
 		}
 		if last == nil {
 			return t, err
@@ -74,5 +106,5 @@ func (s *Server) Times(to core.Peer, m *wire.FetchTimes) {
 		t.Last = last.Position(s.File.ID)
 		t.Signature = s.Key.Sign(t.Digest(s.File.ID))
 		return t, err
-	})
+	}
 }

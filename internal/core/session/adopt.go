@@ -73,7 +73,7 @@ func (s *Session) stranger(p core.Peer) bool {
 
 func (s *Session) receiveHandOver(from core.Peer, h *wire.HandOver) {
 	ends, current := h.Header.Epoch.Set(), s.inSet(from, h.Header.Epoch)
-	if wanted := s.uplink != nil && s.uplink.fetchAt[ends] != 0 && s.uplink.handOvers[ends] == nil; !current && !wanted {
+	if !current && !verify.Skips(s.file, s.Shard, h) && (s.uplink == nil || !s.uplink.wants(ends) || s.file.OfSet(ends) == nil) {
 		return
 	}
 	next, err := verify.HandOver(s.file.OfSet(ends), s.Shard, h)
@@ -84,9 +84,9 @@ func (s *Session) receiveHandOver(from core.Peer, h *wire.HandOver) {
 		return
 	}
 	if s.uplink != nil {
-		s.uplink.handOvers[ends] = h
+		s.uplink.keep(h, next)
 	}
-	if !current {
+	if !current && !verify.MaySkip(s.Member, s.file, next, from.Role) {
 		return
 	}
 	s.adopt(next)

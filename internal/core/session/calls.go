@@ -15,10 +15,11 @@ const maxCalls = 256
 type Rounds struct {
 	Opening, Closing wire.Round
 
-	asked   time.Duration // for Op
-	drawn   time.Duration // when its first receipt came
-	session wire.ShortID  // in which Op was last framed
-	op      uint64        // and its number there, or zero
+	asked          time.Duration // for Op
+	opened, closed time.Duration // when Op and its end were last framed
+	drawn          time.Duration // when its first receipt came
+	session        wire.ShortID  // in which Op was last framed
+	op             uint64        // and its number there, or zero
 
 	promised time.Duration // see Promised
 }
@@ -32,21 +33,23 @@ func (s *Session) round(r *Request) wire.Round {
 		return wire.Sole
 	case r.closing != 0:
 		round := n.Closing
+		n.closed = s.now
 		n.Closing = wire.Following // if it has to be sent again
 		return round
 	default:
 		if n.Opening == wire.Leading {
-			s.Report(r, wire.CallRepeated, 0)
+			s.Report(r, wire.Call{Kind: wire.CallRepeated})
 		}
-		n.session, n.op = s.short, r.Op.Number
+		n.session, n.op, n.opened = s.short, r.Op.Number, s.now
 		return n.Opening
 	}
 }
 
 // Report gives the time of the call that r has led.
-func (s *Session) Report(r *Request, kind wire.CallKind, took time.Duration) {
+func (s *Session) Report(r *Request, call wire.Call) {
 	if n := r.Rounds; n.op != 0 && n.session == s.short {
-		s.reportCall(wire.Call{Op: n.op, Kind: kind, Took: took})
+		call.Op = n.op
+		s.reportCall(call)
 	}
 }
 
@@ -55,8 +58,8 @@ func (s *Session) reportCall(call wire.Call) {
 	t.Calls = append(t.Calls, call)
 }
 
-// Interval is when a round began and ended.
-type Interval struct{ From, To time.Duration }
+// Interval is when a round began and ended, and how much of that may be the worker's own.
+type Interval struct{ From, To, Doubt time.Duration }
 
 // Opening is the wait of a request with Rounds for its first answer. It is empty if the session never took the request.
 func (s *Session) Opening(r *Request) Interval {
@@ -64,9 +67,9 @@ func (s *Session) Opening(r *Request) Interval {
 	case r.Rounds.asked == 0:
 		return Interval{}
 	case len(r.Records) > 0 && r.Records[0].Ticket != 0:
-		return s.running(Interval{r.Rounds.asked, r.Rounds.drawn})
+		return s.interval(r.Rounds.asked, r.Rounds.opened, r.Rounds.drawn)
 	}
-	return s.running(Interval{r.Rounds.asked, s.now})
+	return s.interval(r.Rounds.asked, r.Rounds.opened, s.now)
 }
 
 // Closing is the time since its end was asked for, if it has been.
@@ -74,5 +77,5 @@ func (s *Session) Closing(r *Request) Interval {
 	if r.closing == 0 {
 		return Interval{}
 	}
-	return s.running(Interval{r.called, s.now})
+	return s.interval(r.called, r.Rounds.closed, s.now)
 }

@@ -219,3 +219,16 @@ func (s *Session) refuseCarried(from core.Peer, d *wire.Delivery, err error) {
 		s.rename = true
 	}
 }
+
+// behindGateway is the earliest time for a frame without a write, or zero. An overloaded gateway passes each worker's frames
+// one by one, and a renewal cannot pass those before it. So the longer they wait, the fewer are made.
+func (s *Session) behindGateway() time.Duration {
+	if s.route.carrier == nil || len(s.frames) == 0 {
+		return 0
+	}
+	last := s.outbox.pacer.Last()
+	if waited := last - s.frames[0].at; waited > overdueAfter {
+		return last + waited
+	}
+	return 0
+}

@@ -32,6 +32,8 @@ type enrolment struct {
 	enrolled *cluster.Issued // nil before the first frame
 	expired  bool            // and so the session is barred
 	misdated bool            // but only since a frame's date was ahead, so a new session can use the same credential
+
+	narrowing narrowing
 }
 
 func (s *Session) noteExpiry(it Certified) {
@@ -39,6 +41,13 @@ func (s *Session) noteExpiry(it Certified) {
 	s.expired = true
 	s.misdated = !rights.ExpiredAt(it.delivery.Certificate.Median()) &&
 		slices.ContainsFunc(s.frames, func(f sentFrame) bool { return rights.ExpiredAt(f.Sent) })
+}
+
+func (s *Session) whyBarred() error {
+	if s.expired {
+		return errExpired
+	}
+	return refusal(wire.Denied)
 }
 
 // lacksCredential reports whether the client can do nothing until it is given a new one.
@@ -93,6 +102,7 @@ func (s *Session) mayUse(g *gateway) bool {
 
 func (s *Session) stepCredential() time.Duration {
 	c := &s.credentials
+	s.releaseNarrowed()
 	if s.noteRenewal(); c.early && !s.retired && s.now >= c.retryAt { // an idle or expired session would never hear of that owner
 		c.retryAt = s.now + renewAgainAfter
 		if fetch := (&wire.FetchHandOver{Set: s.file.Set()}); s.route.carrier != nil {
@@ -115,6 +125,9 @@ func (s *Session) stepCredential() time.Duration {
 	case s.now < c.retryAt:
 		return c.retryAt
 	default:
+		if c.retryAt != 0 {
+			s.narrow()
+		}
 		r := &renewal{session: s, to: c.latest}
 		r.Op = OpOf(wire.Op{Verb: wire.Renew, Renewal: &wire.Renewal{Role: r.to.Role, Rights: r.to.Rights, Enrolment: r.to.Signature, Badge: r.to.Badge}})
 		r.Watcher, c.renewing = r, true
@@ -137,9 +150,9 @@ func (r *renewal) Ended(err error) {
 	s, c := r.session, &r.session.credentials
 	switch c.renewing = false; {
 	case err == nil:
-		s.enrolled = r.to
+		s.enrolled, s.narrowing.begun = r.to, false
 	case errors.Is(err, ErrDenied) && !s.expired && s.enrolled != nil && c.latest == r.to:
-		c.latest = s.enrolled // the new one has expired already, or the session is evicted
+		c.latest, s.narrowing.begun = s.enrolled, false // the new one has expired already, or the session is evicted
 	default:
 		c.retryAt = s.now + renewAgainAfter
 	}

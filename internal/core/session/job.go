@@ -61,6 +61,8 @@ func (r *Request) withdrawn() error {
 		return nil
 	case r.late:
 		return ErrLate
+	case r.forbidden:
+		return ErrForbidden
 	}
 	return ErrClosed // whoever else withdraws a job has ended it before
 }

@@ -34,6 +34,8 @@ const (
 	longestPostponement = time.Second
 	// A renewal that the log has put off is sent again after this long. A lock outside the new prefixes does that for as long as it is held.
 	renewAgainAfter = 250 * time.Millisecond
+	// Requests outside a narrower credential end a lease and this long before the old one expires, which leaves time for a failover.
+	narrowWithin = 3 * time.Second
 )
 
 // Missing answers.
@@ -81,12 +83,16 @@ const (
 	reportWithin = 5 * time.Second
 	// Operations share a wire.Wait if their waits differ by less than this, or than a sixteenth.
 	waitGrain = 500 * time.Microsecond
-	// A process has been paused if a timer is late by more than its own length, or by more than this.
-	pausedAfter = 100 * time.Millisecond
-	// A worker sets one timer this long after a frame, which a prompt reply forestalls. No less is a pause.
-	workerWatch = 25 * time.Millisecond
-	// A gateway's pause delays many calls. So while it carries any, it sets a timer this often.
-	gatewayWatch = 10 * time.Millisecond
+	// While a frame is unanswered, a worker looks at its clock this often, or after an eighth of the frame's age. No claim charges
+	// the provider with the time between two looks. A prompt reply comes before the first.
+	frameWatch = 5 * time.Millisecond
+	// In a crowd it looks less often, since few replies are prompt.
+	crowdWatch = 20 * time.Millisecond
+	// A gateway that carries calls looks this often. So does a worker that waits for a lock, with a little more for each ticket ahead of its own.
+	waiterWatch    = 10 * time.Millisecond
+	watchPerTicket = time.Millisecond
+	// Nobody who awaits a reply looks less often than this.
+	longestWatch = 250 * time.Millisecond
 	// A gateway counts as carrying calls for this long after a frame. Workers that wait send one every second.
 	carriesFor = 2 * time.Second
 )

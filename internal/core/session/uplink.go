@@ -27,7 +27,7 @@ type uplink struct {
 	probed      wire.SessionID
 	certificate wire.Certificate // of the last certified delivery
 	receipted   wire.Epoch       // the latest of which workers have been given receipts
-	// By the set that they end: the hand-overs that it has checked, and when it may ask again for another.
+	// By each set that they end or skip: the hand-overs that it has checked, and when it may ask again for another.
 	handOvers map[uint32]*wire.HandOver
 	fetchAt   map[uint32]time.Duration
 }
@@ -58,6 +58,24 @@ func (u *Uplink) HandOver(set uint32) *wire.HandOver {
 		u.toWitnesses(&wire.FetchHandOver{Set: set})
 	}
 	return h
+}
+
+// wants reports whether a worker has asked for the hand-over that ends a set, or for a later set that it may have skipped.
+func (u *uplink) wants(ends uint32) bool {
+	for set := range u.fetchAt {
+		if set >= ends && u.handOvers[set] == nil {
+			return u.handOvers[ends] == nil
+		}
+	}
+	return false
+}
+
+func (u *uplink) keep(h *wire.HandOver, next *cluster.File) {
+	for f := range next.Previous.Line {
+		if f.Set() >= h.Header.Epoch.Set() {
+			u.handOvers[f.Set()] = h
+		}
+	}
 }
 
 // Witnesses is how many the shard has.

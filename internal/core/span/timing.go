@@ -23,13 +23,21 @@ type call struct {
 
 func (c *call) add(rounds ...session.Interval) { c.rounds = append(c.rounds, rounds...) }
 
-// took is the time in which any round was under way. They overlap when legs begin or end together, and when a lease runs out during one.
-func (c *call) took() (sum time.Duration) {
+// sum counts the time in which any round was under way. They overlap when legs begin or end together, and when a lease runs out during one.
+// Rounds that all began before any of them ended count as one, with the greatest of their doubts.
+func (c *call) sum() wire.Call {
 	slices.SortFunc(c.rounds, func(a, b session.Interval) int { return cmp.Compare(a.From, b.From) })
-	var counted time.Duration
+	sum := wire.Call{Kind: c.kind}
+	var counted, firstEnd, doubt time.Duration
 	for _, round := range c.rounds {
-		sum += max(0, round.To-max(round.From, counted))
-		counted = max(counted, round.To)
+		if round.To <= round.From {
+			continue
+		} else if round.From >= firstEnd {
+			sum.Rounds, firstEnd, doubt = sum.Rounds+1, round.To, 0
+		}
+		sum.Took += max(0, round.To-max(round.From, counted))
+		sum.Doubt += max(0, round.Doubt-doubt)
+		counted, firstEnd, doubt = max(counted, round.To), min(firstEnd, round.To), max(doubt, round.Doubt)
 	}
 	return sum
 }
@@ -70,14 +78,14 @@ func (l *leg) closingRound() wire.Round {
 // endCall must come before the caller hears, since that may close the client.
 func (r *Request) endCall() {
 	if c := &r.call; c.open && (!r.applies || c.concluded) {
-		r.report(c.kind, c.took())
+		r.report(c.sum())
 	}
 }
 
-func (r *Request) report(kind wire.CallKind, took time.Duration) {
+func (r *Request) report(sum wire.Call) {
 	home := r.legs[0]
 	r.call.open = false
-	home.do(func() { home.session().Report(&home.request, kind, took) })
+	home.do(func() { home.session().Report(&home.request, sum) })
 }
 
 // Conclude must be given all the attempts at an Apply before it returns. They are one call, which the last one reports.
@@ -87,7 +95,7 @@ func Conclude(attempts []*Request) {
 		r.mu.Lock()
 		if n < len(attempts)-1 {
 			earlier = append(earlier, r.call.rounds...)
-			r.report(wire.CallRepeated, 0)
+			r.report(wire.Call{Kind: wire.CallRepeated})
 		} else {
 			r.call.add(earlier...)
 			if r.call.concluded = true; r.committed || r.isOver() {

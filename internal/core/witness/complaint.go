@@ -2,6 +2,7 @@ package witness
 
 import (
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/verify"
 )
 
 // This file decides when a witness gives up on its leader. A complaint leads at most to a pre-vote, so a wrong one costs only time.
@@ -35,6 +36,10 @@ func (w *Witness) complaint() string {
 		return "it has restarted"
 	case !e.opened && w.election.Candidate(n).Elected < w.promise() && w.election.Candidate(n).Heard-e.changing > unelectedLimit<<min(patience, 2):
 		return fewViewChanges
+	case w.lostBase():
+		return "its first batch follows one that has since been undone"
+	case w.stuckOnDate():
+		return "its batch is too early or too late for a credential's expiry"
 	case w.stopped(n):
 		return "it has stopped"
 	case w.now-e.heard > silenceLimit<<patience+e.expiry:
@@ -45,6 +50,17 @@ func (w *Witness) complaint() string {
 		return w.rule.Complaint()
 	}
 	return ""
+}
+
+// lostBase reports whether the witness can never reach the batch on which the epoch was opened. After its view change it has
+// fetched a later branch from a peer that had no vote, and only a peer that had stored the new epoch could lead it back.
+func (w *Witness) lostBase() bool {
+	b, tip := w.round.newView, w.Ledger.Tip()
+	if b == nil || tip.Epoch >= w.promise() || w.now-b.proposedAt < upFor {
+		return false
+	}
+	base := verify.Highest(b.Parsed.ViewChanges).Tip
+	return tip.Rank(base) > 0 && !w.Ledger.Has(base) && w.count(func(p *peer) bool { return w.up(p) && p.Tip.Epoch >= w.promise() }) == 0
 }
 
 func (w *Witness) leaderCatchesUp() bool {
@@ -67,5 +83,6 @@ func (w *Witness) stepPulse() {
 // stopped reports whether the leader has said nothing at all for too long, while a coordinator that could take over is heard.
 func (w *Witness) stopped(n int) bool {
 	silence, tooLong := w.pulse.Silence(n, w.epoch.expiry, w.now)
+	tooLong = tooLong || silence > changeSilence+w.epoch.expiry && w.epoch.failures <= 1 && w.inChange()
 	return tooLong && w.election.RelievesSince(n, w.now-silence+silence/2) && !w.Arriving(core.Coordinator(n))
 }

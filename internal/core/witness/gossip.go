@@ -77,7 +77,7 @@ func (w *Witness) calm() bool {
 	agree := w.count(func(p *peer) bool {
 		return w.up(p) && p.vouched && p.Standing == wire.Good && p.Promise == w.promise() && p.PreVote == nil && p.Tip.Index+1 >= tip.Index && p.Tip.Index <= tip.Index+1
 	})
-	return w.Calm() && w.good() && tip.Epoch == w.promise() && w.epoch.preVote == nil && agree == len(w.peers)-1
+	return w.Calm() && !w.awaitsRound() && w.good() && tip.Epoch == w.promise() && w.epoch.preVote == nil && agree == len(w.peers)-1
 }
 
 // gossip repeats everything whose loss would otherwise stop the shard.
@@ -110,7 +110,7 @@ func (w *Witness) gossip() {
 func (w *Witness) news() wire.Status {
 	viewChange := &w.disk.vote.ViewChange
 	status := wire.Status{
-		Run: w.standing.run, Standing: w.standing.Standing, Nonce: w.standing.nonce,
+		Run: w.standing.run, Standing: w.standing.Standing, Nonce: w.standing.nonce, Wall: w.env.Wall(),
 		Promise: viewChange.Epoch, Leader: viewChange.Leader, Tip: w.disk.tip, Asks: w.asks(), Emptied: w.vote.Emptied, Saving: w.Saving(),
 	}
 	status.Room, status.Sending = w.judgeRoom(), w.epoch.ahead.sentAt != 0
@@ -121,6 +121,9 @@ func (w *Witness) news() wire.Status {
 }
 
 func (w *Witness) tellCoordinators(status wire.Status) {
+	// A leader may hear fewer clocks than this witness, and must still know the time that its batches are held to.
+	early, _, _ := w.timeOfDay()
+	status.Wall = max(status.Wall, early)
 	w.election.ChooseSpares()
 	for n := range w.File.Coordinators {
 		s := status

@@ -26,6 +26,7 @@ type ahead struct {
 	bytes   int
 	fetched []sig.Hash    // the last that it has asked a peer for. It asks once, since the leader makes up for a loss.
 	sentAt  time.Duration // of a copy for the leader, until it has left
+	namedAt time.Duration // to the standbys
 }
 
 type copied struct {
@@ -116,4 +117,23 @@ func (w *Witness) receiveFetchFrame(leader core.Peer, m *wire.FetchFrame) {
 	} else if !w.Ledger.Revoked(w.epoch.leader.Key) && !w.env.Backlogged(leader) && w.sendLarge(leader, m.Digest) {
 		w.epoch.ahead.sentAt = w.instant()
 	}
+}
+
+// nameToStandbys has them fetch what the leader is slow to read, which shows whether a failover would help.
+func (w *Witness) nameToStandbys() {
+	names := w.rule.Slow()
+	if len(names) == 0 || w.now-w.epoch.ahead.namedAt < 5*gossipEvery {
+		return
+	}
+	w.epoch.ahead.namedAt = w.now
+	for n := range w.File.Coordinators {
+		if w.standby(n) {
+			w.env.Send(core.Coordinator(n), &wire.Named{Frames: names})
+		}
+	}
+}
+
+// standby reports whether the nth coordinator could take the leader's place.
+func (w *Witness) standby(n int) bool {
+	return !w.leads(n) && w.election.Answers(n) && !w.Ledger.Revoked(w.File.Coordinators[n].Key)
 }

@@ -10,8 +10,12 @@ import (
 
 // Receive implements core.Core.
 func (w *Witness) Receive(from core.Peer, m wire.Message) {
-	if from.Role == cluster.Coordinator {
+	switch from.Role {
+	case cluster.Coordinator:
 		w.pulse.Hear(from.N, w.leads(from.N), w.instant())
+	case cluster.Witness:
+		w.hearClock(from.N, m)
+		w.readiness.heard |= 1 << from.N
 	}
 	if !w.Loading() || whileLoading(m) {
 		w.receive(from, m)
@@ -147,6 +151,12 @@ func (w *Witness) fromCoordinator(n int, m wire.Message) {
 	case *wire.FetchFrame:
 		if w.leads(n) {
 			w.receiveFetchFrame(core.Coordinator(n), m)
+		} else if w.standby(n) && !w.env.Backlogged(core.Coordinator(n)) {
+			w.sendLarge(core.Coordinator(n), m.Digest)
+		}
+	case *wire.Kept:
+		if w.standby(n) {
+			w.rule.Outpaced(m.Digest)
 		}
 	}
 }

@@ -23,7 +23,7 @@ func (w *Witness) hears(n int, h *wire.Header) bool {
 }
 
 func (w *Witness) newPending(m *wire.Proposed) *pending {
-	b := &pending{proposed: m, name: m.Proposal.Digest(w.File.ID), began: w.env.Wall(), proposedAt: w.instant(), size: len(m.Body)}
+	b := &pending{proposed: m, name: m.Proposal.Digest(w.File.ID), began: w.env.Wall(), proposedAt: w.instant(), arrived: w.env.Now(), size: len(m.Body)}
 	b.Header, b.Body, b.Position = m.Proposal.Header(), m.Body, wire.Position{Epoch: m.Proposal.Epoch, Index: m.Proposal.Index}
 	return b
 }

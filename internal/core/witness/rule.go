@@ -120,7 +120,7 @@ func (w *Witness) judge() {
 	if w.rule.Travels(w.feedsLeader()) {
 		w.epoch.heard, w.epoch.settled = w.now, w.now // no batch can be certified meanwhile, so the leader soon cuts no more
 	}
-	if w.rule.Awaits() {
+	if w.nameToStandbys(); w.rule.Awaits() {
 		w.epoch.heard = w.now
 	}
 	w.followPeers()

@@ -44,6 +44,11 @@ func (w *Witness) hasOwnStop() bool { return w.hasStop() && w.Ledger.Tip().Epoch
 // handsOver reports whether the set is making or certifying its stop.
 func (w *Witness) handsOver() bool { return w.stopping.named != nil || w.hasOwnStop() }
 
+// inChange reports whether the set is handing over, or the witness has only just begun in a later one.
+func (w *Witness) inChange() bool {
+	return w.handsOver() || w.File.Set() != 0 && w.now-w.started < changeLasts
+}
+
 // wantsStop leaves the wish to witnesses in good standing, since only a majority of those can make a stop without all the others.
 // It first hears the leader once more, since one that hangs is found sooner in its old epoch than in a new one.
 func (w *Witness) wantsStop() bool {

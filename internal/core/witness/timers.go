@@ -32,6 +32,8 @@ const (
 	// Witnesses take turns to check a batch's signatures, so that a false one is proved within 2 s. A batch waits
 	// this long for each witness whose turn is earlier, and for maxTurns at most.
 	turnLasts = 150 * time.Millisecond
+	// A batch may serve a credential that had expired this long before it came, since it took time to come.
+	servedLate = time.Second
 	// A false batch stays listed this long, so that peers find it even if this witness and its proof are lost.
 	forgedListed = time.Second
 )
@@ -41,6 +43,10 @@ const (
 	// The log may stand still for this long. Even an idle leader adds several batches in that time.
 	// Each failed epoch doubles this limit and the next, up to eightfold.
 	silenceLimit = 600 * time.Millisecond
+	// A change's epochs are too short for package pulse to learn the leader's pace. So it may say nothing at all
+	// for two of its idle periods, during the hand-over and for this long after it.
+	changeSilence = 250 * time.Millisecond
+	changeLasts   = 2 * time.Second
 	// The leader may add batches for this long without putting an earlier one's certificate in the log.
 	unsettledLimit = 3 * time.Second
 	// A new leader may lack view changes for this long after all have been sent. Such an epoch will never open.

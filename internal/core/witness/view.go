@@ -14,6 +14,7 @@ import (
 type view struct{ w *Witness }
 
 func (v view) Now() time.Duration             { return v.w.now }
+func (v view) Today() int64                   { return v.w.Today() }
 func (v view) Run() wire.Run                  { return v.w.standing.run }
 func (v view) Writing() uint64                { return v.w.Writing() }
 func (v view) Good() bool                     { return v.w.good() }

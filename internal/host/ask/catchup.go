@@ -101,8 +101,14 @@ func lastKnownTo(ctx context.Context, member *cluster.Member, trusted *cluster.F
 		if !ok {
 			return trusted
 		}
-		if trusted, err = verify.HandOver(trusted, shard, h); err != nil {
+		ended, skips := trusted, verify.Skips(trusted, shard, h)
+		if skips {
+			ended = trusted.At(h.Header.Epoch)
+		}
+		next, err := verify.HandOver(ended, shard, h)
+		if err != nil || skips && !verify.MaySkip(member, trusted, next, node.Role) {
 			return last
 		}
+		trusted = next
 	}
 }

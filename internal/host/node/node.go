@@ -89,12 +89,13 @@ func loadAs(role cluster.Role) loader {
 }
 
 type node struct {
-	dir     string
-	options Options
-	member  *cluster.Member
-	log     *slog.Logger
-	shards  []*shard
-	stores  store.Neighbours
+	dir      string
+	options  Options
+	member   *cluster.Member
+	log      *slog.Logger
+	shards   []*shard
+	stores   store.Neighbours
+	sprinter *sprinter
 	// running is set once every shard has its loop.
 	running atomic.Bool
 	metrics *metrics
@@ -143,6 +144,8 @@ func run(ctx context.Context, dir string, o Options, load loader) error {
 		return err
 	}
 	defer stopAdmin()
+	n.sprinter = newSprinter(sprintThreads(), shell.Now)
+	defer n.sprinter.Close()
 	for number := range member.File.Shards {
 		if member.Credential.Role != cluster.Witness || member.File.Shards[number].Witness(member.Credential.Key) >= 0 {
 			s := &shard{number: uint16(number), lanes: newLanes()}

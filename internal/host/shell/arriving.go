@@ -3,7 +3,6 @@ package shell
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -18,8 +17,6 @@ import (
 // A frame of many small operations is shorter than this.
 const fullFrame = 128 << 10
 
-var errStopped = errors.New("it stopped in the middle of a message whose room others need")
-
 // arrivals counts the long messages that are being read, or wait for the core.
 type arrivals struct {
 	room int64
@@ -30,6 +27,9 @@ type arrivals struct {
 	parties map[party]map[*longMessage]bool // those that have room
 	waiting []*longMessage                  // by their links' places
 	places  uint64                          // given so far
+
+	watching  bool      // see watch
+	swappedAt time.Time // see displace
 }
 
 // place is a link's among those that wait. It lasts for all the frames that a client can have under way, since the
@@ -47,52 +47,64 @@ type party struct {
 	large bool
 }
 
+// longMessage has room for its whole length, or waits for that. The room can be taken back until its last byte has come.
 type longMessage struct {
-	link     *link
-	size     int64
+	link      *link
+	size      int64
+	skippable bool // its link can go on without it
+	// done gives its room or place back. The end of its link does that too.
+	done func()
+
+	// The arrivals guard these.
 	admitted chan struct{}
+	place    uint64
+	number   uint64    // among all that have waited
+	since    time.Time // it has had room
+
+	mu         sync.Mutex
+	bytes      []byte
+	dropped    bool
+	advancedAt time.Time // see strides
 }
 
 func (m *longMessage) party() party { return party{m.link.peer.Key, m.size > fullFrame} }
 
 // try takes room for a message if there is any, and otherwise returns nil. The caller calls done once the core has the message.
-func (a *arrivals) try(k *link, size int) (done func()) {
-	m := &longMessage{link: k, size: int64(size)}
+func (a *arrivals) try(k *link, size int, skippable bool) *longMessage {
+	m := &longMessage{link: k, size: int64(size), skippable: skippable}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if !a.admit(m) {
-		a.dropStopped()
+	if !a.admit(m) && (!skippable || !a.force(m)) {
 		return nil
 	}
-	return a.until(m)
+	m.done = a.until(m)
+	return m
 }
 
 // await is try, but waits for room. It returns nil if the link ends first.
-func (a *arrivals) await(k *link, size int) (done func()) {
-	m := &longMessage{k, int64(size), make(chan struct{})}
+func (a *arrivals) await(k *link, size int) *longMessage {
+	m := &longMessage{link: k, size: int64(size), admitted: make(chan struct{})}
 	a.change(func() {
-		if k.place.left <= 0 {
-			a.places++
+		if a.places++; k.place.left <= 0 {
 			k.place = place{a.places, perPlace}
 		}
 		k.place.left -= size
-		i, _ := slices.BinarySearchFunc(a.waiting, k.place.number, func(m *longMessage, n uint64) int { return cmp.Compare(m.link.place.number, n) })
+		m.place, m.number = k.place.number, a.places
+		i, _ := slices.BinarySearchFunc(a.waiting, m, byPlace)
 		a.waiting = slices.Insert(a.waiting, i, m)
 	})
-	done = a.until(m)
-	for {
-		select {
-		case <-m.admitted:
-			return done
-		case <-k.ctx.Done():
-			return nil
-		case <-time.After(deadAfter):
-			a.change(a.dropStopped)
-		}
+	m.done = a.until(m)
+	select {
+	case <-m.admitted:
+		return m
+	case <-k.ctx.Done():
+		return nil
 	}
 }
 
-// until returns what gives a message's room or place back. The end of its link does that too.
+func byPlace(a, b *longMessage) int { return cmp.Compare(a.place, b.place) }
+
+// until returns a message's done.
 func (a *arrivals) until(m *longMessage) (done func()) {
 	release := func() { a.change(func() { a.remove(m) }) }
 	stop := context.AfterFunc(m.link.ctx, release)
@@ -108,6 +120,10 @@ func (a *arrivals) change(f func()) {
 	defer a.mu.Unlock()
 	f()
 	a.waiting = slices.DeleteFunc(a.waiting, a.admit)
+	if len(a.waiting) > 0 && !a.watching {
+		a.watching = true
+		time.AfterFunc(watchEvery, func() { a.change(a.watch) })
+	}
 }
 
 // admit lets the last message pass the room, so that the largest has its turn. A party that has none may go further.
@@ -118,15 +134,21 @@ func (a *arrivals) admit(m *longMessage) bool {
 	if m.link.loop.sated || full && !a.reserved(m) {
 		return false
 	}
+	a.grant(m)
+	return true
+}
+
+func (a *arrivals) grant(m *longMessage) {
+	p := m.party()
 	if a.parties[p] == nil {
 		a.parties[p] = map[*longMessage]bool{}
 	}
 	a.bytes, a.parties[p][m] = a.bytes+m.size, true
 	a.byKey[p.key] += m.size
-	if m.link.noteBytes(); m.admitted != nil {
+	m.since = time.Now()
+	if m.advancedAt = m.since; m.admitted != nil {
 		close(m.admitted)
 	}
-	return true
 }
 
 // reserved reports whether a message fits what the key that has most must leave to all others together.
@@ -145,7 +167,7 @@ func (a *arrivals) reserved(m *longMessage) bool {
 func (a *arrivals) remove(m *longMessage) {
 	p := m.party()
 	if !a.parties[p][m] {
-		a.waiting = slices.DeleteFunc(a.waiting, func(other *longMessage) bool { return other == m })
+		a.leaveQueue(m)
 		return
 	}
 	a.bytes -= m.size
@@ -157,18 +179,9 @@ func (a *arrivals) remove(m *longMessage) {
 	}
 }
 
-// dropStopped ends the links that have room and bring nothing.
-func (a *arrivals) dropStopped() {
-	for _, messages := range a.parties {
-		for m := range messages {
-			if time.Since(*m.link.lastBytes.Load()) >= deadAfter {
-				m.link.cancel(errStopped)
-			}
-		}
-	}
+func (a *arrivals) leaveQueue(m *longMessage) {
+	a.waiting = slices.DeleteFunc(a.waiting, func(other *longMessage) bool { return other == m })
 }
-
-func (k *link) noteBytes() { k.lastBytes.Store(new(time.Now())) }
 
 // sate says whether a loop's core wants no more long messages for now.
 func (l *Loop) sate(sated bool) {

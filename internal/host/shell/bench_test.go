@@ -141,6 +141,20 @@ func BenchmarkRoundTrip(b *testing.B) {
 	}
 }
 
+// BenchmarkLongFrame goes from a client to a core.
+func BenchmarkLongFrame(b *testing.B) {
+	n := newNetwork(b)
+	w := n.serve(n.Witness(0))
+	c, frame := n.dial(n.Client(cluster.Worker, 0), core.Witness(0)), &wire.Frame{Number: 2, Ops: make([]byte, 32<<10)}
+	b.ReportAllocs()
+	for b.Loop() {
+		if err := c.Send(frame); err != nil {
+			b.Fatal(err)
+		}
+		<-w.got
+	}
+}
+
 func BenchmarkDo(b *testing.B) {
 	n := newNetwork(b)
 	loop := n.start(n.Client(cluster.Worker, 0)).loop

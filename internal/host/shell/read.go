@@ -19,7 +19,7 @@ type letter struct {
 	from    *link
 	message wire.Message
 	size    int
-	paid    func() // as in body
+	long    *longMessage // as in body
 }
 
 // gather adds the link's whole messages to lot, and returns why it has stopped: errDry, errUnpaid or the link's end.
@@ -37,7 +37,7 @@ func (k *link) gather(lot []letter, budget int, wait bool) ([]letter, error) {
 				return lot, err
 			}
 		}
-		next := letter{from: k, size: b.size, paid: b.paid}
+		next := letter{from: k, size: b.size, long: b.long}
 		if next.message, err = c.readBody(); err != nil {
 			return lot, err
 		}
@@ -55,17 +55,17 @@ var relayTag = wire.Append(nil, new(wire.Relay))[0]
 // pay finds room for a client's long message. A relay that finds none is skipped: it is only a copy, which the
 // client repeats if it must, and behind it may be the plea that keeps a lease. Any other message has to wait.
 func (k *link) pay(b *body) error {
-	if b.paid == nil && !b.skipped {
-		tag, err := k.conn.readTag(b)
-		if err != nil {
-			return err
-		}
-		if b.paid = k.loop.shell.arrivals.try(k, b.size); b.paid == nil && tag != relayTag {
-			return errUnpaid
-		}
-		b.skipped = b.paid == nil
+	if b.long != nil || b.skipped {
+		return nil
 	}
-	k.noteBytes()
+	tag, err := k.conn.readTag(b)
+	if err != nil {
+		return err
+	}
+	if b.long = k.loop.shell.arrivals.try(k, b.size, tag == relayTag); b.long == nil && tag != relayTag {
+		return errUnpaid
+	}
+	b.skipped = b.long == nil
 	return nil
 }
 
@@ -85,7 +85,7 @@ func (k *link) read(untilIdle bool) {
 		switch k.loop.bring(lot); {
 		case errors.Is(err, errUnpaid):
 			b := c.receiving.into
-			b.paid = s.arrivals.await(k, b.size)
+			b.long = s.arrivals.await(k, b.size)
 		case !errors.Is(err, errDry):
 			k.cancel(err)
 		case untilIdle && !c.receiving.midway() && !c.socket.spent():
@@ -112,8 +112,8 @@ func (l *Loop) bring(lot []letter) {
 		l.visit()
 	}
 	for i := range lot {
-		if paid := lot[i].paid; paid != nil {
-			paid()
+		if m := lot[i].long; m != nil {
+			m.done()
 		}
 	}
 	clear(lot)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -37,8 +38,8 @@ type body struct {
 	bytes      []byte // the message will keep these
 	size, have int
 	skipped    bool // its bytes are thrown away
-	// paid, if set, gives back the memory that the message has been given.
-	paid func()
+	// long, if set, has room for a client's message, and keeps the bytes.
+	long *longMessage
 }
 
 // midway reports whether part of a message has come.
@@ -99,30 +100,56 @@ func (c *Conn) readBody() (m wire.Message, err error) {
 	if err := c.readUntil(b, r.until); err != nil {
 		return nil, err
 	}
-	if r.into = nil; b.have == b.size {
-		if !b.skipped {
-			m, err = wire.Decode(b.bytes)
-		}
-		*b = body{}
+	if r.into = nil; b.have < b.size {
+		return nil, nil
 	}
+	if b.long != nil {
+		if b.bytes, b.skipped = b.long.whole(); b.skipped {
+			b.long.done()
+		}
+	}
+	if !b.skipped {
+		m, err = wire.Decode(b.bytes)
+	} else if b.long != nil && !b.long.skippable {
+		err = errDisplaced // so that the core gets nothing after the gap
+	}
+	*b = body{}
 	return m, err
 }
 
 // readUntil reads until a message has so many bytes.
 func (c *Conn) readUntil(b *body, until int) error {
-	if b.skipped {
-		n, err := io.CopyN(io.Discard, c.tls, int64(until-b.have))
-		b.have += int(n)
-		return err
+	if b.skipped || b.long != nil {
+		return c.readAside(b, until)
 	}
 	for b.have < until {
-		if b.have == cap(b.bytes) && b.have > 1 && b.paid != nil {
-			b.grow(b.size)
-		} else if b.have == cap(b.bytes) {
+		if b.have == cap(b.bytes) {
 			b.grow(min(b.size, max(c.maxIn/firstFraction, growth*b.have)))
 		}
 		n, err := c.tls.Read(b.bytes[b.have:min(cap(b.bytes), until)])
 		if b.bytes, b.have = b.bytes[:b.have+n], b.have+n; err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var scratches = sync.Pool{New: func() any { return new([4 << 10]byte) }}
+
+// readAside is readUntil through a small buffer, so that a reader that waits for a sender keeps no dropped message in memory.
+func (c *Conn) readAside(b *body, until int) error {
+	scratch, _ := scratches.Get().(*[4 << 10]byte)
+	defer scratches.Put(scratch)
+	if b.long != nil && b.bytes != nil {
+		b.long.add(b.bytes) // the tag
+		b.bytes = nil
+	}
+	for b.have < until {
+		n, err := io.ReadFull(c.tls, scratch[:min(len(scratch), until-b.have)]) // only a spell's first read can wait
+		if b.have += n; b.long != nil {
+			b.long.add(scratch[:n])
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -183,7 +183,7 @@ func (p PhaseReport) text() string {
 	line := func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }
 	row := func(name string, jobs int64, l Latency) {
 		if jobs > 0 {
-			line("%-22s%10d%9.2f%9.2f%9.2f%9.2f", name, jobs, l.P50, l.P99, l.P999, l.Max)
+			line("%-22s%10d %8.2f %8.2f %8.2f %8.2f", name, jobs, l.P50, l.P99, l.P999, l.Max)
 		}
 	}
 	class := func(name string, c ClassReport) {

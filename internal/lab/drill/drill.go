@@ -107,7 +107,7 @@ func faultsIn(ctx context.Context, dir string, config Config, s scenario) (*Repo
 		Rate:     config.Rate, Records: cmp.Or(config.Records, s.fill, defaultRecords), Clients: min(4+config.Rate/10_000, 16),
 	}
 	if config.Profile == "" {
-		if err := r.startCluster(filepath.Join(dir, clusterDir), s.proxied || config.RoundTrip > 0); err != nil {
+		if err := r.startCluster(filepath.Join(dir, clusterDir), s); err != nil {
 			return nil, err
 		}
 		defer r.closeCluster()

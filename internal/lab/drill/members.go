@@ -139,6 +139,7 @@ func (r *run) handIn(order *change.Draft) (newcomers []*node) {
 		r.problem(err)
 		n := &node{Node: joined, killed: true}
 		r.witnesses, newcomers = append(r.witnesses, n), append(newcomers, n)
+		r.problem(r.switchboard.connect(r.nodes()))
 		r.revive(n)
 	}
 	r.fault("hand in version %d of the cluster file", order.Version)

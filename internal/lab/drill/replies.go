@@ -44,8 +44,7 @@ func (t *trial) countLate(ctx context.Context) error {
 	}
 	var counted int64
 	a := audit.New(t.cluster.File, audit.Terms{ReplyTime: replyTime, List: func(r *audit.Request) {
-		// None has queued, so only a pause of this process puts one in doubt, and the client counts that too.
-		if (r.Late || r.InDoubt) && r.Session == session && r.Class == "write" {
+		if r.Late && r.Session == session && r.Class == "write" {
 			counted++
 		}
 	}})

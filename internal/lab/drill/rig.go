@@ -26,6 +26,7 @@ type rig struct {
 	gateways                []*node
 	links                   []link
 	listening               map[string]string // by name, where each node listens whose address is a proxy's
+	switchboard             switchboard
 	outages                 []history.Period
 	inOutage                bool
 }
@@ -49,9 +50,11 @@ func (r *run) nodes() []*node { return slices.Concat(r.witnesses, r.coordinators
 // tolerated is f, the number of witnesses that the cluster can do without.
 func (r *run) tolerated() int { return len(r.witnesses) / 2 }
 
-func (r *run) startCluster(dir string, proxied bool) (err error) {
+func (r *run) startCluster(dir string, s scenario) (err error) {
 	options := r.config.Cluster
-	if proxied {
+	if s.switched {
+		options.Route, options.Command = r.switchboard.route, r.switchboard.command
+	} else if s.proxied || r.config.RoundTrip > 0 {
 		options.Route = r.route
 	}
 	if r.cluster, err = local.Start(r.ctx, dir, options); err != nil {
@@ -88,7 +91,10 @@ func (r *run) route(from, to, address string) (string, error) {
 	return p.Addr(), nil
 }
 
+func (r *run) allLinks() []link { return slices.Concat(r.links, r.switchboard.links) }
+
 func (r *run) closeLinks() {
+	r.switchboard.close()
 	for _, l := range r.links {
 		_ = l.Close() // the drill is over
 	}
@@ -173,7 +179,7 @@ func (r *run) revive(n *node, flags ...string) {
 
 // sever breaks the links that are chosen, silently or by closing them.
 func (r *run) sever(silently bool, chosen func(link) bool) {
-	for _, l := range r.links {
+	for _, l := range r.allLinks() {
 		switch {
 		case !chosen(l):
 		case silently:
@@ -194,10 +200,11 @@ func (r *run) healLinks() {
 	for _, n := range r.nodes() {
 		n.isolated = false
 	}
-	if len(r.links) > 0 {
+	links := r.allLinks()
+	if len(links) > 0 {
 		r.trackQuorum()
 	}
-	for _, l := range r.links {
+	for _, l := range links {
 		l.Heal()
 	}
 }

@@ -19,7 +19,8 @@ type scenario struct {
 	confined bool // see confine
 	crowded  bool // see load.Config
 	outage   bool // it takes the quorum away, so locks may be lost and calls fail
-	changes  bool // the cluster file, after which no link has a proxy
+	changes  bool // the cluster file, after which no member has its own copy
+	switched bool // see switchboard
 	// The least that it needs. A smaller cluster is raised to these.
 	shards, coordinators, gateways int
 }
@@ -64,6 +65,7 @@ var scenarios = map[string]scenario{
 	"grow-witnesses":             {play: growWitnesses, fill: 3_000_000, changes: true},
 	"change-owner":               {play: changeOwner, changes: true},
 	"cut-off-in-changes":         {play: cutOffInChanges, changes: true},
+	"faults-in-changes":          {play: faultsInChanges, changes: true, switched: true, coordinators: 2},
 	"rolling-restart":            {play: rollingRestart},
 }
 

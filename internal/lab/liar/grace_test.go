@@ -58,9 +58,17 @@ func (w *world) relayAtOnce(c *sim.Client) {
 
 // leads runs a cheat against a writer. For each read that is answered ahead of a write,
 // it returns how long after that write was sent the read was made.
+// One run may have only 50 such reads, whose mean is often a tenth off. So it goes on to further seeds until it has enough.
 func leads(t *testing.T, orders liar.Orders, tolerance time.Duration, atOnce bool) (leads []time.Duration) {
+	for seed := uint64(0); seed < 8 && len(leads) < 300; seed++ {
+		leads = append(leads, leadsInOneRun(t, seed, orders, tolerance, atOnce)...)
+	}
+	return leads
+}
+
+func leadsInOneRun(t *testing.T, seed uint64, orders liar.Orders, tolerance time.Duration, atOnce bool) (leads []time.Duration) {
 	// Quick links and nodes let a cheat use all of the tolerance. With no standby, it is never replaced.
-	w := newWorld(t, sim.Config{Coordinators: 1, Latency: 20 * us, Work: 20 * us})
+	w := newWorld(t, sim.Config{Seed: seed, Coordinators: 1, Latency: 20 * us, Work: 20 * us})
 	w.File.Tolerance = tolerance
 	writer, unstamped := w.client(0), map[uint64]time.Duration{}
 	if atOnce {

@@ -24,7 +24,7 @@ const (
 // number of goroutines.
 type Proxy struct {
 	listener net.Listener
-	target   string
+	target   func(client net.Conn) string
 	wg       sync.WaitGroup
 
 	mu      sync.Mutex
@@ -37,9 +37,14 @@ type Proxy struct {
 // Start listens on a free loopback port and forwards to target, which need not
 // be listening yet.
 func Start(target string) (*Proxy, error) {
+	return StartSwitch(func(net.Conn) string { return target })
+}
+
+// StartSwitch is Start with a target for each connection.
+func StartSwitch(target func(client net.Conn) string) (*Proxy, error) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
-		return nil, fmt.Errorf("proxy for %s: %w", target, err)
+		return nil, fmt.Errorf("starting a proxy: %w", err)
 	}
 	p := &Proxy{listener: l, target: target}
 	p.links, p.dropAll = context.WithCancel(context.Background())
@@ -119,7 +124,7 @@ func (p *Proxy) serve(ctx context.Context, client net.Conn) {
 	if !p.passable(ctx) {
 		return
 	}
-	server, err := new(net.Dialer).DialContext(ctx, "tcp", p.target)
+	server, err := new(net.Dialer).DialContext(ctx, "tcp", p.target(client))
 	if err != nil {
 		return
 	}

@@ -111,7 +111,9 @@ func TestAGatewayDoesNotFeedALastingOverloadWithCopies(t *testing.T) {
 			relayed += uint64(wire.CountWithBundled(m.Frames) - len(m.Frames))
 		}
 	})
-	w.lostInOverload(8)
+	if lost := w.lostInOverload(8); lost > 0 {
+		t.Errorf("%d jobs have lost their locks", lost)
+	}
 	if carried := w.Gateways[0].Gateway(0).Status().Frames; relayed > 2*carried {
 		t.Errorf("it has relayed %d frames to one witness, for %d that it carried", relayed, carried)
 	} else {
@@ -119,7 +121,20 @@ func TestAGatewayDoesNotFeedALastingOverloadWithCopies(t *testing.T) {
 	}
 }
 
-// A holder's renewal passes the crowd, but takes the requests before it along.
+func TestBusyHoldersMakeFewerFramesWhileTheirGatewayIsBehind(t *testing.T) {
+	if lost := startCarried(t, 1).lostInOverload(16); lost > 0 {
+		t.Errorf("%d jobs have lost their locks", lost)
+	}
+}
+
+// A holder's renewal passes the crowd, but takes the requests before it along. Losses begin at about 32 workers, so 64 are tried too.
 func TestBusyClientsThatAllHoldLocksOutlastAnOverloadedGateway(t *testing.T) {
-	knownbug.Shows(t, "overloaded-gateway-costs-locks", startCarried(t, 1).lostInOverload(32) > 0, "every client's requests pass the gateway's window, and locks are lost")
+	t.Parallel()
+	var lost [2]int
+	for i, workers := range []int{32, 64} {
+		t.Run(fmt.Sprint(workers), func(t *testing.T) { lost[i] = startCarried(t, 1).lostInOverload(workers) })
+	}
+	t.Cleanup(func() {
+		knownbug.Shows(t, "overloaded-gateway-costs-locks", lost != [2]int{}, "every client's requests pass the gateway's window, and locks are lost")
+	})
 }

@@ -160,6 +160,7 @@ func TestOverloadShedsCostlyWrites(t *testing.T) {
 		deadline         time.Duration
 		periods          int
 	}{
+		{400, 700_000, hurried, 2},
 		{400, 150_000, hurried, 2},
 		{1000, 500_000, hurried, 2},
 		{4000, 1_000_000, hurried, 2},

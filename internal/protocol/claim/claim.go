@@ -71,7 +71,7 @@ func (r Replies) Compare(other Replies) int {
 type Counts struct {
 	Requests uint64 `json:"requests"`
 	Late     uint64 `json:"late"`
-	// LateApart were late at a time that the witnesses do not vouch for, and are not held against the provider.
+	// LateApart were late, but the record does not show that the provider made them so.
 	LateApart uint64 `json:"late_apart"`
 	// Unknown are unconfirmed or in doubt.
 	Unknown uint64 `json:"unknown"`

@@ -78,10 +78,27 @@ func (b *Batch) Under(prefix []byte, rights cluster.Rights) *Batch {
 	for i := range b.Steps {
 		b.Steps[i].Writes = b.Steps[i].Writes.under(prefix, rights)
 	}
-	b.Steps = slices.DeleteFunc(b.Steps, func(s Step) bool {
-		return len(s.Legs) == 0 && !s.Writes.HasRecord() || s.Kind == Pinned && len(s.Writes) == 0
-	})
+	b.Steps = slices.DeleteFunc(b.Steps, Step.needless)
 	return b
+}
+
+func (s Step) needless() bool {
+	return len(s.Legs) == 0 && !s.Writes.HasRecord() || s.Kind == Pinned && len(s.Writes) == 0
+}
+
+// AsksForAll reports whether [Batch.Under] leaves every write.
+func AsksForAll(prefix []byte, rights cluster.Rights) bool {
+	return (len(prefix) == 0 || string(prefix) == Readable) && rights.ReadsAll()
+}
+
+// AllMatters reports whether it then leaves every step of the page too.
+func (p Page) AllMatters() bool {
+	for len(p) > 0 {
+		if b, err := p.Next(); err != nil || slices.ContainsFunc(b.Steps, Step.needless) {
+			return false
+		}
+	}
+	return true
 }
 
 func (ws Writes) under(prefix []byte, rights cluster.Rights) (kept Writes) {

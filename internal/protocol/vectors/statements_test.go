@@ -65,6 +65,9 @@ func TestStatements(t *testing.T) {
 	times := wire.Times{Witness: 1, Last: h.Position(id), Batches: []wire.Handled{{Seen: now}, {Seen: now + 1, Signed: now + 2}}}
 	times.Signature = witness.Sign(times.Digest(id))
 	structure("times", witness, &times)
+	times.Ready = []wire.Ready{{}, {Clock: 4000, Away: 300, Blind: 20, Work: 1}}
+	times.Signature = witness.Sign(times.Digest(id))
+	structure("times", witness, &times)
 	for number, key := range []*sig.PrivateKey{worker.Key, signer} {
 		f := frame(uint64(number+1), now, everyVerb()...)
 		b, ops := encode(&f), sha256.Sum256(f.Ops)

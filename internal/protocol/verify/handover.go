@@ -25,6 +25,25 @@ func HandOver(trusted *cluster.File, shard uint16, h *wire.HandOver) (*cluster.F
 	return next, nil
 }
 
+// Skips reports whether a hand-over claims to lead from before the trusted file to after it. Only a shard other than the first can do that.
+func Skips(trusted *cluster.File, shard uint16, h *wire.HandOver) bool {
+	order, _ := wire.StopFor(h.ViewChanges)
+	for f := range trusted.Line {
+		if f.Set() == h.Header.Epoch.Set() {
+			return shard != 0 && f != trusted
+		} else if f.Digest() == order {
+			break
+		}
+	}
+	return false
+}
+
+// MaySkip reports whether a client may follow a true hand-over that Skips its file, and leads to next. The keys that certified
+// it may have been removed because they had leaked. So a witness must have sent it, or another shard have led the client to next.
+func MaySkip(client *cluster.Member, trusted, next *cluster.File, sender cluster.Role) bool {
+	return next.Set() > trusted.Set() && next.Includes(trusted) && (sender == cluster.Witness || client.Newest().File.Includes(next))
+}
+
 func handOver(trusted *cluster.File, shard uint16, h *wire.HandOver) (*cluster.File, error) {
 	order, stops := wire.StopFor(h.ViewChanges)
 	switch set := trusted.Set(); {

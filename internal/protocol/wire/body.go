@@ -7,8 +7,8 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 )
 
-// Body holds only statements that carry their own proof, and the contested
-// grants, so a batch's entries follow from it and from the log before.
+// Body holds only statements that carry their own proof, the contested
+// grants and a date, so a batch's entries follow from it and from the log before.
 type Body struct {
 	ViewChanges []ViewChange // only in an epoch's new-view batch
 	Settles     *Settlement
@@ -17,6 +17,8 @@ type Body struct {
 	Grants      []Contested
 	Carried     []Carried
 	Room        []RoomNotice
+	// Date is the leader's word for the witnesses' time of day, in Unix nanoseconds, or zero. It only makes credentials expire.
+	Date int64
 }
 
 // A body is tagged sections, ascending, and leaves out those that are empty.
@@ -29,6 +31,7 @@ const (
 	sectionGrants
 	sectionCarried
 	sectionRoom
+	sectionDate
 	endSections
 )
 
@@ -37,7 +40,7 @@ func (b *Body) has(tag uint8) bool {
 	return [endSections]bool{
 		sectionFrames: len(b.Frames) > 0, sectionViewChanges: len(b.ViewChanges) > 0, sectionSettles: b.Settles != nil,
 		sectionNotices: len(b.Notices) > 0, sectionGrants: len(b.Grants) > 0, sectionCarried: len(b.Carried) > 0,
-		sectionRoom: len(b.Room) > 0,
+		sectionRoom: len(b.Room) > 0, sectionDate: b.Date > 0,
 	}[tag]
 }
 
@@ -61,6 +64,8 @@ func (b *Body) section(c *codec.Coder, tag uint8) {
 	case sectionRoom:
 		codec.List(c, &b.Room, (*RoomNotice).Code)
 		c.Require(len(b.Room) <= cluster.MaxWitnesses, "too many notices")
+	case sectionDate:
+		codec.U64(c, &b.Date)
 	}
 }
 

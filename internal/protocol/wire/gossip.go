@@ -38,6 +38,7 @@ type Status struct {
 	Saving   bool    // it is writing a checkpoint
 	Sending  bool    // a large frame has yet to leave it for the leader
 	Nonce    uint64  // while resuming, what peers must answer
+	Wall     int64   // its time of day, in Unix nanoseconds
 
 	// The rest concerns the witness that receives this.
 	YourRun   Run    // as the sender's roll has it
@@ -71,6 +72,7 @@ func (s *Status) Code(c *codec.Coder) {
 	c.Bool(&s.Saving)
 	c.Bool(&s.Sending)
 	codec.U64(c, &s.Nonce)
+	codec.U64(c, &s.Wall)
 	codec.U64(c, &s.YourRun)
 	codec.U64(c, &s.Challenge)
 	codec.U64(c, &s.Answer)
@@ -144,12 +146,14 @@ type Echo struct {
 	Proposal
 	// Shown is the header of the sender's last echo, if that has come. It counts for nothing, but may reveal a fork.
 	Shown *Header
+	Wall  int64 // as in a Status
 }
 
 // Code implements codec.Format.
 func (m *Echo) Code(c *codec.Coder) {
 	m.Proposal.Code(c)
 	codec.Optional(c, &m.Shown, (*Header).Code)
+	codec.U64(c, &m.Wall)
 }
 
 // Countersigned brings the leader one countersignature.

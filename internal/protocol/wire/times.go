@@ -58,6 +58,7 @@ type Times struct {
 	Witness   uint8
 	Last      Position
 	Batches   []Handled
+	Ready     []Ready // for each of Batches, or none from an earlier release
 	Signature sig.Signature
 }
 
@@ -67,15 +68,28 @@ type Handled struct {
 	Signed int64 // its countersignature left
 }
 
+// withReady is added to the witness's number if Ready follows Batches.
+const withReady = 128
+
 func (t *Times) signed(c *codec.Coder) {
 	codec.U16(c, &t.Shard)
-	codec.U8(c, &t.Witness)
+	witness := t.Witness
+	if len(t.Ready) > 0 {
+		witness |= withReady
+	}
+	if codec.U8(c, &witness); c.Reading() {
+		t.Witness = witness &^ withReady
+	}
 	t.Last.Code(c)
 	codec.List(c, &t.Batches, func(h *Handled, c *codec.Coder) {
 		codec.U64(c, &h.Seen)
 		codec.U64(c, &h.Signed)
 	})
 	c.Require(len(t.Batches) <= MaxTimes, "too many times")
+	if witness&withReady != 0 {
+		codec.List(c, &t.Ready, (*Ready).Code)
+		c.Require(len(t.Ready) > 0 && len(t.Ready) == len(t.Batches), "not a readiness for each batch")
+	}
 }
 
 // Code implements codec.Format.

@@ -11,7 +11,7 @@ import (
 const (
 	MaxWaits    = 128
 	MaxArrivals = 32
-	MaxPauses   = 8
+	MaxLaps     = 4
 	MaxPassed   = 64
 	MaxRounds   = 2048
 	MaxTiming   = 2048
@@ -43,17 +43,9 @@ type Timing struct {
 	Rounds   Rounds
 	// Calls have ended, and no earlier frame has reported them.
 	Calls []Call
-	// Pauses are those that no earlier frame has reported, oldest first. So is Passed, which only a gateway has.
-	Pauses []Pause
+	// Laps are those that no earlier frame has reported, oldest first. So is Passed, which only a gateway has.
+	Laps   []Lap
 	Passed []Pass
-}
-
-// Pause bounds a time in which the process should have run, and did not. Both ends are like Timing.Clock.
-type Pause struct{ From, To time.Duration }
-
-// Overlap returns how much of the pause is between two times.
-func (p Pause) Overlap(from, to time.Duration) time.Duration {
-	return max(min(p.To, to)-max(p.From, from), 0)
 }
 
 // Pass says when a gateway got replies, its own or its workers', under one batch's certificate.
@@ -107,6 +99,9 @@ type Call struct {
 	Kind CallKind
 	// Took is all its rounds, less each time from a receipt to its grant.
 	Took time.Duration
+	// Doubt is the part of that which may be the worker's own, and Rounds counts those that came one after another. Earlier releases report neither.
+	Doubt  time.Duration
+	Rounds uint64
 }
 
 // CallKind says what a call asked for.
@@ -122,8 +117,8 @@ const (
 
 // These are added to the count of Waits, to say what follows them.
 const (
-	withCalls  = 256 // Rounds and Calls
-	withPauses = 512 // Pauses and Passed
+	withCalls = 256 // Rounds and Calls
+	withLaps  = 512 // Laps and Passed, and the rest of each Call
 )
 
 // Wait is how long consecutive operations were kept in their client before this frame.
@@ -169,8 +164,8 @@ func (t *Timing) Append(b []byte, f *Frame) []byte {
 	if extends {
 		count += withCalls
 	}
-	if len(t.Pauses)+len(t.Passed) > 0 {
-		count += withPauses
+	if len(t.Laps)+len(t.Passed) > 0 {
+		count += withLaps
 	}
 	put(micros(t.Clock), t.LastOp, t.Expired, count)
 	for _, w := range t.Waits {
@@ -188,10 +183,13 @@ func (t *Timing) Append(b []byte, f *Frame) []byte {
 			put((t.LastOp-c.Op)<<2|uint64(c.Kind), micros(c.Took))
 		}
 	}
-	if count&withPauses != 0 {
-		put(uint64(len(t.Pauses)))
-		for _, p := range t.Pauses {
-			put(micros(t.Clock-p.To), micros(p.To-p.From))
+	if count&withLaps != 0 {
+		for _, c := range t.Calls {
+			put(micros(c.Doubt), c.Rounds)
+		}
+		put(uint64(len(t.Laps)))
+		for _, m := range t.Laps {
+			put(micros(t.Clock-m.At), micros(m.Away), micros(m.Blind))
 		}
 		put(uint64(len(t.Passed)))
 		for _, p := range t.Passed {
@@ -233,9 +231,9 @@ func (t *Timing) Read(f *Frame) bool {
 	micros := func() time.Duration { return time.Duration(get(1<<50)) * time.Microsecond }
 	*t = Timing{
 		Clock: micros(), LastOp: get(1 << 62), Expired: get(1 << 32),
-		Waits: t.Waits[:0], Arrivals: t.Arrivals[:0], Calls: t.Calls[:0], Pauses: t.Pauses[:0], Passed: t.Passed[:0],
+		Waits: t.Waits[:0], Arrivals: t.Arrivals[:0], Calls: t.Calls[:0], Laps: t.Laps[:0], Passed: t.Passed[:0],
 	}
-	count := get(withPauses + withCalls + MaxWaits)
+	count := get(withLaps + withCalls + MaxWaits)
 	if count%withCalls > MaxWaits {
 		return false
 	}
@@ -252,13 +250,15 @@ func (t *Timing) Read(f *Frame) bool {
 		t.Rounds.bits, b = b[:size:size], b[size:]
 		for range get(MaxTiming / 2) {
 			n := get(1 << 62)
-			t.Calls = append(t.Calls, Call{t.LastOp - n>>2, CallKind(n & 3), micros()})
+			t.Calls = append(t.Calls, Call{Op: t.LastOp - n>>2, Kind: CallKind(n & 3), Took: micros()})
 		}
 	}
-	if count&withPauses != 0 {
-		for range get(MaxPauses) {
-			to := t.Clock - micros()
-			t.Pauses = append(t.Pauses, Pause{to - micros(), to})
+	if count&withLaps != 0 {
+		for i := range t.Calls {
+			t.Calls[i].Doubt, t.Calls[i].Rounds = micros(), get(1<<32)
+		}
+		for range get(MaxLaps) {
+			t.Laps = append(t.Laps, Lap{t.Clock - micros(), Doubt{micros(), micros()}})
 		}
 		for range get(MaxPassed) {
 			t.Passed = append(t.Passed, Pass{get(1 << 62), t.Clock - micros()})

@@ -15,7 +15,7 @@ func TestATimingPlacesRequestsAndSurvivesItsEncoding(t *testing.T) {
 		Clock: time.Second, LastOp: 100, Expired: 2,
 		Waits:    []wire.Wait{{Ops: 5, Took: 9 * ms}, {Ops: 2, Took: 40 * ms, Opens: true}, {Ops: 1, Took: ms, Opens: true}},
 		Arrivals: []wire.Arrival{{At: 990 * ms, Frame: 7, Frames: 2, Part: 19, Parts: 3}},
-		Pauses:   []wire.Pause{{From: -ms, To: 700 * ms}},
+		Laps:     []wire.Lap{{At: 700 * ms, Doubt: wire.Doubt{Away: 90 * ms, Blind: 5 * ms}}},
 		Passed:   []wire.Pass{{Batch: 1 << 40, At: 980 * ms}},
 	}
 	var read wire.Timing
@@ -38,7 +38,7 @@ func TestTheFullestTimingFitsAFrame(t *testing.T) {
 		Clock: long, LastOp: 1 << 62, Expired: 1 << 32,
 		Waits:    slices.Repeat([]wire.Wait{{Ops: 1 << 16, Took: long}}, wire.MaxWaits),
 		Arrivals: make([]wire.Arrival, wire.MaxArrivals),
-		Pauses:   slices.Repeat([]wire.Pause{{From: -long}}, wire.MaxPauses),
+		Laps:     slices.Repeat([]wire.Lap{{Doubt: wire.Doubt{Away: long, Blind: long}}}, wire.MaxLaps),
 	}
 	bundle := full
 	bundle.Waits, bundle.Passed = nil, slices.Repeat([]wire.Pass{{Batch: 1 << 62}}, wire.MaxPassed)
@@ -50,13 +50,13 @@ func TestTheFullestTimingFitsAFrame(t *testing.T) {
 }
 
 func TestRoundsAndCallsFitAFrameAndSurviveTheirEncoding(t *testing.T) {
-	sent, ops := wire.Timing{LastOp: 9000}, uint64(0)
+	sent, ops := wire.Timing{LastOp: 9000, Laps: []wire.Lap{{}}}, uint64(0)
 	role := func(n uint64) wire.Round { return wire.Round(max(n, 3000) % 3) }
 	for ; !sent.Rounds.Full(); ops++ {
 		sent.Rounds.Add(role(ops))
 	}
 	for n := range uint64(1000) {
-		sent.Calls = append(sent.Calls, wire.Call{Op: 1 + n, Kind: wire.CallKind(n % 4), Took: time.Duration(n) * time.Millisecond})
+		sent.Calls = append(sent.Calls, wire.Call{Op: 1 + n, Kind: wire.CallKind(n % 4), Took: time.Duration(n) * time.Millisecond, Doubt: time.Duration(n) * time.Microsecond, Rounds: n % 5})
 	}
 	var read wire.Timing
 	var f wire.Frame

@@ -25,6 +25,7 @@ type scene struct {
 	cut      map[uint64]int64
 	speakers int
 	bend     func(witness int, index uint64, h *wire.Handled)
+	ready    func(witness int, index uint64) wire.Ready // nil for an earlier release
 	listed   []audit.Request
 }
 
@@ -82,6 +83,12 @@ func (s *scene) report(t *testing.T, terms audit.Terms) *audit.Report {
 			s.bend(n, index, &h)
 			return h
 		})
+		if times := &stretch.Times[n]; s.ready != nil {
+			for _, b := range stretch.Batches {
+				times.Ready = append(times.Ready, s.ready(n, b.Header.Index))
+			}
+			times.Signature = s.Witness(n).Key.Sign(times.Digest(s.File.ID))
+		}
 	}
 	s.listed, terms.ReplyTime, terms.List = nil, 20*time.Millisecond, func(r *audit.Request) { s.listed = append(s.listed, *r) }
 	a := audit.New(s.File, terms)

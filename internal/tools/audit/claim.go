@@ -1,7 +1,9 @@
 package audit
 
 import (
+	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
@@ -18,6 +20,22 @@ type Claimant struct {
 	statements []*service.Statement
 	vouched    []service.Seconds
 	counts     map[row]*claim.Counts
+	// A late call across shards may have waited for any shard's witnesses, so it is judged once all have been read.
+	across map[across]uint64
+	lapses [][]lapse // by shard, in the order of the log
+}
+
+// across is what late calls across shards can share.
+type across struct {
+	row
+	during  service.Range
+	rounds  uint64
+	vouched time.Duration // by the worker, in whole milliseconds
+}
+
+type lapse struct {
+	service.Range
+	hindrance
 }
 
 type row struct {
@@ -30,7 +48,11 @@ func NewClaimant(file *cluster.File, terms Terms, statements service.Collection)
 	c := &Claimant{period: service.Between(terms.From, terms.To), statements: statements.Sorted(), counts: map[row]*claim.Counts{}}
 	terms.From, terms.To = service.Time(c.period.From), service.Time(c.period.To)
 	c.Audit, c.vouched = New(file, terms), service.Judge(file, c.statements).Vouched
+	c.across, c.lapses = map[across]uint64{}, make([][]lapse, len(file.Shards))
 	c.tally.counted = c.count
+	c.tally.lapsed = func(shard uint16, first, last int64, h hindrance) {
+		c.lapses[shard] = append(c.lapses[shard], lapse{service.Range{From: first, To: last + 1}, h})
+	}
 	return c
 }
 
@@ -49,8 +71,10 @@ func (c *Claimant) count(shard uint16, r *request, late, known bool) {
 		c.counts[at] = n
 	}
 	switch n.Requests++; {
-	case late && c.vouchedFor(shard, r):
+	case late && r.charged > c.tally.ReplyTime && c.vouchedFor(shard, r):
 		n.Late++
+	case late && r.call != nil && r.call.Rounds > 0 && r.bundle == nil && !r.moved() && c.vouchedFor(shard, r):
+		c.across[across{at, r.during(), r.call.Rounds, (r.call.Took - r.call.Doubt).Truncate(time.Millisecond)}]++
 	case late:
 		n.LateApart++
 	case !known:
@@ -58,10 +82,44 @@ func (c *Claimant) count(shard uint16, r *request, late, known bool) {
 	}
 }
 
+// during returns the seconds in which the call may have been under way.
+func (r *request) during() service.Range {
+	first, last := r.period()
+	return service.Range{From: second(first), To: second(last+int64(r.lasted)) + 1}
+}
+
+// hindered returns what the witnesses of all shards may have added to replies in some seconds. The lapses must be sorted.
+func (c *Claimant) hindered(during service.Range) (all hindrance) {
+	for _, lapses := range c.lapses {
+		covered := during.From
+		for i := sort.Search(len(lapses), func(i int) bool { return lapses[i].To > during.From }); i < len(lapses) && lapses[i].From <= min(covered, during.To-1); i++ {
+			all.add(lapses[i].hindrance)
+			covered = lapses[i].To - 1 // its last second has only begun
+		}
+		if covered < during.To {
+			return unvouched
+		}
+	}
+	return all
+}
+
+func (c *Claimant) judgeAcross() {
+	for _, lapses := range c.lapses {
+		slices.SortStableFunc(lapses, func(a, b lapse) int { return cmp.Compare(a.To, b.To) })
+	}
+	for a, calls := range c.across {
+		if a.vouched-c.hindered(a.during).of(a.rounds) > c.tally.ReplyTime {
+			c.counts[a.row].Late += calls
+		} else {
+			c.counts[a.row].LateApart += calls
+		}
+	}
+	clear(c.across)
+}
+
 // vouchedFor reports whether the witnesses were fit for all of a call. One across shards may have waited for any of them.
 func (c *Claimant) vouchedFor(shard uint16, r *request) bool {
-	first, last := r.period()
-	during, shards := service.Range{From: second(first), To: second(last+int64(r.lasted)) + 1}, c.vouched[shard:shard+1]
+	during, shards := r.during(), c.vouched[shard:shard+1]
 	if r.role == wire.Leading {
 		shards = c.vouched
 	}
@@ -70,6 +128,7 @@ func (c *Claimant) vouchedFor(shard uint16, r *request) bool {
 
 // Claim returns what the pass has found, to be sealed.
 func (c *Claimant) Claim() *claim.Claim {
+	c.judgeAcross()
 	report := c.Report()
 	m := &claim.Claim{Cluster: c.file.ID, Period: c.period, ReplyTime: c.tally.ReplyTime, Without: report.Without}
 	for _, r := range report.Runs {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/core/replica"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/claim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -24,14 +23,18 @@ import (
 
 type bank struct {
 	*sim.World
-	t      *testing.T
-	worker *sim.Client
-	from   time.Time
+	t         *testing.T
+	worker    *sim.Client
+	from      time.Time
+	replyTime time.Duration
 }
 
-func newBank(t *testing.T, gateways int) *bank {
+func newBank(t *testing.T, gateways int) *bank { return newBankOf(t, sim.Config{}, gateways) }
+
+func newBankOf(t *testing.T, cfg sim.Config, gateways int) *bank {
 	t.Parallel()
-	b := &bank{World: sim.New(sim.Config{Shards: 2, CheckpointAfter: 1 << 30}), t: t}
+	cfg.Shards, cfg.CheckpointAfter = 2, 1<<30
+	b := &bank{World: sim.New(cfg), t: t, replyTime: 50 * time.Millisecond}
 	for range gateways {
 		b.AddGateway()
 	}
@@ -75,13 +78,16 @@ func (b *bank) Runs(shard uint16, f func(*ledger.Ledger, follow.Source) error) e
 		if err != nil {
 			return err
 		}
-		times := wire.Times{Shard: shard, Witness: uint8(n), Last: s.Settlement.Position}
-		s.Batches = batches[:times.Last.Index]
-		for _, batch := range s.Batches {
-			times.Batches = append(times.Batches, wire.Handled{Seen: batch.Seen})
+		if n == 0 {
+			s.Batches = batches[:s.Settlement.Position.Index]
 		}
-		times.Signature = node.Member.Key.Sign(times.Digest(b.File.ID))
-		s.Times = append(s.Times, times)
+		for from := uint64(1); from <= s.Settlement.Position.Index; {
+			times, err := node.Witness(shard).Times(&wire.FetchTimes{From: from, To: s.Settlement.Position.Index})()
+			if err != nil || len(times.Batches) == 0 {
+				break
+			}
+			s.Times, from = append(s.Times, *times), times.Last.Index+1
+		}
 	}
 	return f(ledger.New(b.File, shard), &followtest.Source{s})
 }
@@ -92,7 +98,10 @@ func (b *bank) claim(without ...string) *claim.Summary {
 	b.Run(7 * time.Second)
 	statements := service.Collection{}
 	b.Statements(statements)
-	c := audit.NewClaimant(b.File, audit.Terms{ReplyTime: 50 * time.Millisecond, From: b.from, To: b.wall(), Without: without}, statements)
+	list := func(r *audit.Request) {
+		b.t.Logf("after %v, %s %d in shard %d took %v ms, of which %v are charged", r.Called.Sub(b.from), r.Class, r.Op, r.Shard, r.ProviderMS, r.ChargedMS)
+	}
+	c := audit.NewClaimant(b.File, audit.Terms{List: list, ReplyTime: b.replyTime, From: b.from, To: b.wall(), Without: without}, statements)
 	if err := c.Archive(b.t.Context(), b, nil); err != nil || b.Err() != nil {
 		b.t.Fatal(err, b.Err())
 	}
@@ -110,6 +119,13 @@ func (b *bank) delay(d time.Duration, all ...sim.Match) {
 	b.Until(time.Second, func() bool { return len(rule.Held) > 0 })
 	b.Run(d)
 	rule.Release()
+}
+
+func (b *bank) stall(d time.Duration, nodes ...*sim.Node) {
+	for _, n := range nodes {
+		n.Pause()
+		b.After(d, n.Resume)
+	}
 }
 
 // pauseAt stops a node for a time, once it has sent a frame.
@@ -164,7 +180,7 @@ func TestOnlyTheProvidersDelayIsClaimed(t *testing.T) {
 			for _, other := range b.Clients[1:] {
 				others = append(others, other.Member.Credential.Key.String()[:8])
 			}
-			if s := b.claim(others...); s.Requests != 1 || s.Late != f.late || s.LateApart != 0 || s.UnservedSeconds != 0 || len(s.Without) != len(others) {
+			if s := b.claim(others...); s.Requests != 1 || s.Late != f.late || s.Unknown != 0 || s.UnservedSeconds != 0 || len(s.Without) != len(others) {
 				t.Errorf("want %d late of 1, got %+v without %v", f.late, s.Figures, s.Without)
 			}
 		})
@@ -235,15 +251,9 @@ func TestAnOutageAtMidnightIsSplitByDay(t *testing.T) {
 }
 
 func TestShortStallsOfTheBanksOwnProcessesAreNotClaimed(t *testing.T) {
-	stall := func(b *bank, d time.Duration, nodes ...*sim.Node) {
-		for _, n := range nodes {
-			n.Pause()
-			b.After(d, n.Resume)
-		}
-	}
 	for who, call := range map[string]func(*bank){
 		"most witnesses": func(b *bank) {
-			stall(b, 80*time.Millisecond, b.Witnesses[1:]...)
+			b.stall(80*time.Millisecond, b.Witnesses[1:]...)
 			b.worker.Get(b.name(0))
 		},
 		"a waiter": func(b *bank) {
@@ -251,14 +261,16 @@ func TestShortStallsOfTheBanksOwnProcessesAreNotClaimed(t *testing.T) {
 			held.AwaitGrant(time.Second)
 			b.worker.Acquire(sim.Exclusive(b.name(0)))
 			b.Run(50 * time.Millisecond)
-			stall(b, 150*time.Millisecond, b.worker.Node)
+			b.stall(150*time.Millisecond, b.worker.Node)
 			held.Release()
 		},
 	} {
 		t.Run(who, func(t *testing.T) {
 			b := newBank(t, 0)
 			call(b)
-			knownbug.Shows(t, "short-stall-charged-to-provider", b.claim().Late > 0, "a stall of "+who+" is claimed as a late reply")
+			if s := b.claim(); s.Late != 0 || s.LateApart != 1 {
+				t.Errorf("%+v", s.Counts)
+			}
 		})
 	}
 }

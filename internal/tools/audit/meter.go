@@ -31,6 +31,9 @@ type meter struct {
 	queued   map[ref]*request
 	bundles  map[ref]*bundle // of the batch's frames, by their numbers
 	terms    terms
+	ready    readiness
+	padded   uint64          // the last batch with a frame that the rules did not take
+	cuts     [2]cut          // the last two
 	repeated map[uint64]bool // by the frame that is being read
 	over     []*request      // to be booked
 	op       wire.Op
@@ -62,7 +65,9 @@ type session struct {
 	asked   map[uint64]*request // for locks, until they are booked
 
 	uncovered uncovered
-	pauses    pauses
+	laps      wire.Laps
+	frames    []excused // that it sent direct, and has had answered
+	excused   excused
 	carriage
 }
 
@@ -76,6 +81,7 @@ type lead struct {
 type reply struct {
 	*request
 	part  uint64
+	batch uint64 // that made it
 	grant bool
 }
 
@@ -100,13 +106,15 @@ type request struct {
 	latest      int64         // send time on its exclusive records; negative if unknown
 	round       time.Duration // from its frame to the first answer, once that is reported
 	took        bounds        // the longest of its replies, less any wait for locks
-	first       time.Duration // the most that its first answer took
+	first       time.Duration // what its first answer took
+	charged     time.Duration // the part of its replies that is shown to be the provider's
+	receipted   time.Duration // when its first answer came, at its gateway if it has one
 	lasted      time.Duration // until its last reply, with nothing taken off
 	coordinator sig.PublicKey // that its longest wait is held against
 	granter     sig.PublicKey
 	unconfirmed bool
-	repeated    bool           // it counts under a later number
-	call        *time.Duration // what its worker has reported, if it leads one
+	repeated    bool       // it counts under a later number
+	call        *wire.Call // what its worker has reported, if it leads one
 }
 
 // timed returns what a request's call took, and whether that is known. Of a call across shards, the worker
@@ -116,10 +124,8 @@ func (r *request) timed() (_ bounds, confirmed bool) {
 	switch {
 	case r.role == wire.Following:
 		return held, true
-	case r.call != nil && (r.bundle != nil || r.moved()):
-		return bounds{r.took.least, *r.call + held.most}, true // only other shards' logs show what gateways added to its later rounds
 	case r.call != nil:
-		return bounds{*r.call + held.least, *r.call + held.most}, true
+		return bounds{r.call.Took + held.least, r.call.Took + held.most}, true
 	}
 	return r.took, !r.unconfirmed && r.role == wire.Sole
 }
@@ -156,6 +162,7 @@ func (r *request) overtaken() time.Duration {
 // begin starts a run of consecutive batches.
 func (m *meter) begin() {
 	m.end()
+	m.ready, m.cuts = readiness{}, [2]cut{}
 	m.repeated, m.bundles = map[uint64]bool{}, map[ref]*bundle{}
 	m.sessions, m.drawing, m.queued = map[wire.SessionID]*session{}, map[ref]*request{}, map[ref]*request{}
 }
@@ -238,7 +245,10 @@ func (m *meter) add(step *follow.Step) {
 		}
 	}
 	m.terms.add(step)
+	m.ready.add(step)
 	m.frames(step.Result.Frames)
+	m.notePadding(step)
+	m.noteSeconds()
 	if len(step.Result.Frames) > 0 && m.batch.seen > step.Ledger.Time()+staleLog {
 		m.blind = m.batch.seen
 	}
@@ -340,7 +350,7 @@ func classOf(op *wire.Op) (_ class, counts bool) {
 func (m *meter) await(r *request) {
 	s := r.session
 	r.coordinator = m.terms.last()
-	r.open, r.lockWait.most, s.replies = 1, -1, append(s.replies, reply{r, s.part, false})
+	r.open, r.lockWait.most, s.replies = 1, -1, append(s.replies, reply{r, s.part, m.batch.index, false})
 	if key := (lead{r.op, len(m.op.Claims) == 0}); r.role == wire.Leading && s.leads[key] == nil {
 		if s.leads == nil {
 			s.leads = map[lead]*request{}
@@ -364,7 +374,7 @@ func (m *meter) called(s *session, calls []wire.Call) {
 			m.repeated[c.Op] = true
 		}
 		if r := s.leads[key]; r != nil {
-			if r.call, r.repeated = &c.Took, c.Kind == wire.CallRepeated; c.Kind == wire.CallWrite {
+			if r.call, r.repeated = &c, c.Kind == wire.CallRepeated; c.Kind == wire.CallWrite {
 				r.class = writes // whatever it asked of this shard
 			}
 			r.lasted = max(r.lasted, s.clock-r.called) // it had ended by then
@@ -378,19 +388,21 @@ func (m *meter) arrived(s *session, a wire.Arrival) {
 	for r := range s.upTo(a.Part) {
 		r.repeated = r.repeated || m.repeated[r.op]
 		r.lasted = max(r.lasted, a.At-r.called)
-		switch since := s.waited(r, a); {
+		switch since := a.At - r.called; {
 		case r.unconfirmed:
 		case !r.grant:
-			r.round, r.first = max(0, a.At-r.called-r.kept), since.most
-			r.took.raise(since.least, since.most)
+			r.round, r.first = max(0, since-r.kept), since
+			r.took.raise(since, since)
 			r.coordinator = m.terms.at(r.date())
+			m.charge(r, a)
 		case r.lockWait.most >= 0:
-			if since.least-r.lockWait.most-r.first > r.first { // the grant was held for longer than the receipt
+			if since-r.lockWait.most-r.first > r.first { // the grant was held for longer than the receipt
 				r.coordinator = r.granter
 			}
-			r.took.raise(since.least-r.lockWait.most, since.most-r.lockWait.least)
+			r.took.raise(since-r.lockWait.most, since-r.lockWait.least)
+			m.charge(r, a)
 		default:
-			r.took.raise(0, since.most)
+			r.took.raise(0, since)
 		}
 		m.settle(r.request)
 	}
@@ -456,7 +468,7 @@ func (m *meter) moved(r *request, kind lock.Kind) {
 	}
 	s := r.session
 	if delete(m.queued, ref{s.id, r.op}); r.waiting == 0 && kind != lock.Expired {
-		s.replies, r.part, r.granter = append(s.replies, reply{r, s.part, true}), s.part, m.terms.last()
+		s.replies, r.part, r.granter = append(s.replies, reply{r, s.part, m.batch.index, true}), s.part, m.terms.last()
 	} else {
 		m.settle(r)
 	}

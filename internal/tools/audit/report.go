@@ -37,6 +37,8 @@ type Request struct {
 	InDoubt    bool    `json:"in_doubt,omitempty"`
 	ProviderMS float64 `json:"provider_ms,omitempty"`
 	UnsentMS   float64 `json:"unsent_ms,omitempty"` // the part of that in which its client kept it
+	// ChargedMS is the part that this shard's log shows to be the provider's.
+	ChargedMS float64 `json:"charged_ms,omitempty"`
 }
 
 // Report is the result of an audit.
@@ -107,9 +109,9 @@ type Line struct {
 	Late     int64 `json:"late"`
 	// Unconfirmed requests are not known to be late or prompt, since nobody has reported their replies.
 	Unconfirmed int64 `json:"unconfirmed"`
-	// InDoubt requests took too long, but perhaps only for a lock, for a pause of their worker or for a gateway.
+	// InDoubt requests took too long, but perhaps only for a lock.
 	InDoubt int64 `json:"in_doubt"`
-	// Provider runs from the call to its reply, less any wait for locks and what the worker or its gateway added.
+	// Provider runs from the call to its reply, less any wait for locks, whoever caused it. A claim says how much is the provider's.
 	Provider Spread `json:"provider"`
 	// Witnesses is the part of that which the witnesses say they took. It excuses nothing, since a coordinator can stretch it.
 	Witnesses Spread `json:"witnesses"`

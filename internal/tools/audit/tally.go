@@ -73,6 +73,8 @@ type tally struct {
 	leftOut      map[sig.PublicKey]bool // whether Without names a key
 	// counted, if set, is given each call that is in a line.
 	counted func(shard uint16, r *request, late, known bool)
+	// lapsed, if set, is given what a shard's witnesses may have added to replies from one second to another.
+	lapsed func(shard uint16, first, last int64, h hindrance)
 }
 
 type line struct {
@@ -168,7 +170,7 @@ func (t *tally) bookCall(shard uint16, r *request, called int64) {
 		Author: r.session.author, Session: r.session.id.String(), Op: r.op, Record: r.name, Late: late, InDoubt: inDoubt,
 	}
 	if late {
-		listed.ProviderMS, listed.UnsentMS = milliseconds(took.least), milliseconds(r.kept)
+		listed.ProviderMS, listed.UnsentMS, listed.ChargedMS = milliseconds(took.least), milliseconds(r.kept), milliseconds(r.charged)
 	}
 	t.List(listed)
 }

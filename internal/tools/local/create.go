@@ -104,14 +104,20 @@ func write(dir string, f *cluster.File, owner *sig.PrivateKey, members []identit
 	return profiles.Save(f, filepath.Join(dir, cluster.FileName))
 }
 
-// noteRoles tells the owner of the clients that came with the cluster, unless either has been taken elsewhere.
+// noteRoles tells the owner of the clients that came with the cluster, unless it knows them or either has been taken elsewhere.
 func noteRoles(dir string, f *cluster.File) error {
 	owner := filepath.Join(dir, OwnerDir)
 	for _, role := range clientRoles {
-		if m, err := profiles.LoadMember(filepath.Join(dir, role.String())); err == nil && hasKey(owner) {
-			if err := ownerdir.NoteEnrolment(owner, f, m.Credential.Key, ownerdir.Enrolment{Role: m.Credential.Role.String(), Issuer: f.Owner}); err != nil {
-				return err
-			}
+		m, err := profiles.LoadMember(filepath.Join(dir, role.String()))
+		if err != nil || !hasKey(owner) {
+			continue
+		}
+		notes, err := ownerdir.Enrolments(owner, f, m.Credential.Key)
+		if err == nil && len(notes) == 0 {
+			err = ownerdir.NoteEnrolment(owner, f, m.Credential.Key, ownerdir.Enrolment{Role: m.Credential.Role.String(), Issuer: f.Owner})
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

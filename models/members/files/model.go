@@ -1,7 +1,7 @@
-// Package files model-checks how cluster files follow one another, by ../rules.md. The product has only one file so far.
+// Package files model-checks how cluster files follow one another, by ../rules.md.
 //
 // The parent model shows that a shard's hand-overs form one chain, so here each is one step. There are two shards, and a
-// client that may be off for any time. The owner signs orders without knowing which have taken effect, and may change
+// client that may be off for any time, or be given a later file. The owner signs orders without knowing which have taken effect, and may change
 // its key. A thief gets the first key once that has been replaced.
 package files
 
@@ -13,6 +13,7 @@ const (
 	currentKey       explore.Rule = "an order needs the owner's key of the file that it replaces"
 	needsHandOver    explore.Rule = "a client adopts a file only with its hand-over"
 	trustedSigners   explore.Rule = "that hand-over is certified by the set that the client trusts"
+	passesSkipped    explore.Rule = "a client whose file a shard has skipped takes the hand-over that skipped it"
 	byShard          explore.Rule = "a client follows each shard by itself"
 	savesFile        explore.Rule = "a client saves what it adopts"
 	keepsAll         explore.Rule = "a newcomer copies every earlier hand-over"
@@ -21,7 +22,7 @@ const (
 
 	includesPast explore.Promise = "the newest file includes every file that has been in force"
 	ownerOnly    explore.Promise = "a replaced key changes nothing"
-	trueSets     explore.Promise = "a client trusts only a set that has served the shard"
+	trueSets     explore.Promise = "a client adopts only a set that has served the shard"
 	forwardOnly  explore.Promise = "a client never goes back to a removed set"
 	noFalseBlame explore.Promise = "an honest batch convicts nobody"
 )
@@ -84,6 +85,10 @@ func (n scene) model(e *explore.Mover[state]) {
 		}, "the node that the client knows is refilled in shard %d", shard)
 	}
 	m.May(func(s *state) { m.Require(forwardOnly, s.trusted == s.saved) }, "the client restarts")
+	m.May(func(s *state) {
+		s.trusted = [shards]uint8{s.current[0], s.current[0]}
+		s.saved = s.trusted
+	}, "the client is given the first shard's file")
 	m.Done(now.current[0] == now.current[1] && now.trusted == now.current)
 }
 
@@ -137,12 +142,14 @@ func (m mover) learn(shard int, v uint8) {
 			s.saved[shard] = v
 		}
 		m.Require(trueSets, s.served[shard].has(v))
+		m.Reach("the client leaves a skipped file", !s.served[shard].has(from))
 		m.Reach("the client follows a change of keys", s.files[v].signer != 0)
 	}
 	// Its hand-over comes from the trusted set if no file between them has served.
 	next := now.served[shard].has(v) && now.served[shard]&(1<<v-1)>>(from+1) == 0
 	byOwner := now.files[v].signer == now.files[from].owner
 	switch {
+	case next && !now.served[shard].has(from) && !m.Keeps(passesSkipped):
 	case next && from >= now.toldFrom[shard]:
 		m.Must(adopt, "the client follows shard %d to file %d", shard, v)
 	case byOwner && !m.Keeps(needsHandOver):

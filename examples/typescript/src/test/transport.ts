@@ -11,6 +11,7 @@ import { type TestContext, test } from "node:test";
 import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { inspect, promisify } from "node:util";
 import { Agent, AgentError } from "../agent.js";
+import { Attempts } from "../attempts.js";
 import { agent, binary, dir, limit, socket } from "./rig.js";
 
 /** Runs source to its end in a process that may have so many open files, with `agent` defined. */
@@ -50,6 +51,13 @@ test("a signal ends the wait", limit, async () => {
   await assert.rejects(agent.apply(add, undefined, 60_000, signal), { code: "unavailable" });
   await assert.rejects(agent.apply(add, "timed", 60_000, AbortSignal.timeout(1000)), { code: "unknown" });
   await holder.release();
+});
+
+test("pauses grow while a job is refused", limit, async () => {
+  let tries = 0;
+  const refused = () => Promise.reject(new AgentError("unavailable", `try ${++tries}`));
+  await assert.rejects(new Attempts(false, 1000, undefined).run(refused), { code: "unavailable" });
+  assert.ok(tries <= 6, `${tries} tries in a second`);
 });
 
 test("a write is unknown only once it has left", limit, async (t) => {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/lab/sim"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // That should cost no more than any hung leader, whichever witness can speak but not hear.
@@ -28,5 +29,35 @@ func TestALeaderHangsAsAnOrderComes(t *testing.T) {
 				t.Errorf("a write took %v", w.Now()-began)
 			}
 		})
+	}
+}
+
+func TestALeaderHangsInTheMiddleOfAChange(t *testing.T) {
+	for name, step := range map[string]func(*wire.ViewChange) bool{
+		"as the old set stops":  func(v *wire.ViewChange) bool { return v.Order != nil },
+		"as the new set begins": func(v *wire.ViewChange) bool { return v.Epoch.Set() != 0 },
+	} {
+		for _, after := range []time.Duration{0, 3 * time.Millisecond, 10 * time.Millisecond, 500 * time.Millisecond} {
+			t.Run(fmt.Sprint(name, " and ", after), func(t *testing.T) {
+				w, c := written(t, sim.Config{})
+				leader, reached := w.Leader(0), false
+				w.Tap(func(p *sim.Packet) {
+					v, ok := p.Message.(*wire.ViewChange)
+					reached = reached || ok && step(v)
+				})
+				order := w.ChangeOwner()
+				w.Prepare(order)
+				w.Witnesses[0].HandIn(order.File, func(err error) { t.Error(err) })
+				if !w.Until(soon, func() bool { return reached }) {
+					t.Fatal("the change does not get that far")
+				}
+				w.Run(after)
+				leader.Pause()
+				began := w.Now()
+				if commit(t, hold(t, c, "busy"), "x"); w.Now()-began > 500*time.Millisecond {
+					t.Errorf("a write took %v", w.Now()-began)
+				}
+			})
+		}
 	}
 }

@@ -1,0 +1,92 @@
+package audit
+
+import (
+	"maps"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file times a carried call at its gateway, which is the bank's own: from its bundle to its reply.
+
+// bundle is one that carried requests. Its times are by its gateway's clock.
+type bundle struct {
+	gateway        *session
+	batch          uint64
+	made, answered time.Duration // the latter is zero until it is reported
+}
+
+// carriage is what a session has to do with gateways.
+type carriage struct {
+	// Of a worker:
+	named bool          // it has said where its parts should go
+	moved time.Duration // when it last did
+	parts []madePart    // that it has yet to acknowledge
+	// Of a gateway:
+	unanswered []*bundle
+	passed     map[uint64]time.Duration // by batch, when a reply last went through
+	clock      time.Duration            // in its latest frame
+}
+
+type madePart struct{ part, batch uint64 }
+
+// carried follows the reading of a bundle, and notes which frames were in it. Of two copies, the rules take the first.
+func (m *meter) carried(f *wire.Frame) {
+	g := m.sessions[f.Session]
+	b := &bundle{gateway: g, batch: m.batch.index, made: g.clock}
+	g.unanswered = append(g.unanswered, b)
+	for i := range f.Bundled {
+		if key := (ref{f.Bundled[i].Session, f.Bundled[i].Number}); m.bundles[key] == nil {
+			m.bundles[key] = b
+		}
+	}
+}
+
+// heed takes what a frame says of its sender's own running and of gateways.
+func (s *session) heed(f *wire.Frame, t *wire.Timing) {
+	keep := keptLaps
+	if s.passed != nil {
+		keep = keptGatewayLaps
+	}
+	for _, lap := range t.Laps {
+		s.laps.Add(lap, keep)
+	}
+	if s.clock = t.Clock; f.Via != nil {
+		s.named, s.moved = true, t.Clock
+	}
+	for _, p := range t.Passed {
+		if s.passed == nil {
+			s.passed = map[uint64]time.Duration{}
+		}
+		s.passed[p.Batch] = max(s.passed[p.Batch], p.At)
+		for ; len(s.unanswered) > 0 && s.unanswered[0].batch <= p.Batch; s.unanswered = s.unanswered[1:] {
+			s.unanswered[0].answered = p.At
+		}
+	}
+}
+
+// forgetParts drops those that a worker has reported.
+func (s *session) forgetParts(upTo uint64) {
+	for len(s.parts) > 0 && s.parts[0].part <= upTo {
+		s.parts = s.parts[1:]
+	}
+}
+
+// forgetPasses drops those whose replies live workers have reported.
+func (s *session) forgetPasses() {
+	maps.DeleteFunc(s.passed, func(_ uint64, at time.Duration) bool { return s.clock-at > time.Minute })
+}
+
+// moved reports whether the request's worker has turned to a gateway, or left one, since the call.
+func (r *request) moved() bool { return r.session.named && r.session.moved >= r.called }
+
+// passedAt returns a time, by the gateway's clock, before which a carried request's reply had not reached it.
+func (s *session) passedAt(r reply, a wire.Arrival) time.Duration {
+	// After a move the reply comes anew, and nothing shows who lost the first.
+	if s.forgetParts(a.Part - 1); len(s.parts) > 0 && s.parts[0].part == a.Part && !r.moved() {
+		if at, ok := r.bundle.gateway.passed[s.parts[0].batch]; ok {
+			return at
+		}
+	}
+	return r.bundle.answered // no frame is answered sooner than its bundle
+}
