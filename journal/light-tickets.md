@@ -1,5 +1,7 @@
 # Light tickets
 
+**These are not in the product.** They only added speed, and "Revert the speed work that followed 0.4.0" took them out before a release that is for correctness alone.
+
 [The burst waits for the replay](replay-at-the-knee.md), and the replay for memory. We aimed to take a third off it, and were ready to change the format for that.
 **We took off 13 to 18%, with no change to any entry, root or stored format.** The burst's p99 fell by about a fifth, and its targets are still missed.
 

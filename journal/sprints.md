@@ -1,5 +1,7 @@
 # Replaying a backlog on threads that stay awake
 
+**This is not in the product.** It only added speed, and "Revert the speed work that followed 0.4.0" took it out.
+
 ## The problem
 
 Two witnesses miss 10 s of the burst and return, and 10 s later a third hangs. On a quiet machine, grants then stopped for 1.3 s, and for 2.6 s in a later version. The target is 100 ms.

@@ -183,7 +183,11 @@ func (l *lane) pass(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 			return wire.Full
 		}
 	}
-	c := l.standIn(s, op.Number)
+	if s.passer == nil {
+		s.passer = &claim{Owner: owner{request: &request{session: s}}}
+	}
+	c := s.passer
+	c.Owner.request.op = op.Number
 	for i, wanted := range op.Claims {
 		c.Mode, c.Owner.slot, c.Position = wanted.Mode, l.table.ensure(wanted.Name, hashes[i]), uint16(i)
 		c.Owner.issued = issued(op, i)
@@ -200,8 +204,7 @@ func (l *lane) pass(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 }
 
 func (l *lane) passRecord(c *claim, write *wire.Write) {
-	r := l.record(c)
-	undo, predecessor := l.beginDraw(r, c)
+	r, undo, predecessor := l.beginDraw(c)
 	e, before := &l.entry, l.content(r)
 	step := lock.Step{Kind: lock.Read, Mode: c.Mode, Ticket: e.After.Next}
 	if write != nil {

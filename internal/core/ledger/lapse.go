@@ -28,7 +28,6 @@ func (l *Ledger) wear(at *counters) int64 {
 }
 
 // use dates a record's latest entry: by the wear if it can lapse by that, and otherwise by its batch.
-// No rule reads the date of a record that has a value, so the release of a light ticket leaves it.
 //
 // A deleted record keeps the batch of its deletion, so that readers do not prolong it. If tickets have kept it past
 // its time, it gets the oldest batch that has not lapsed. So no state before this entry lets a node free it.

@@ -22,7 +22,6 @@ type listing struct {
 	searches []search // for the Once ids among them, one for an operation at most
 	// Those for the first two passes.
 	closing, opening []place
-	mayBeLight       uint32 // how many of opening
 }
 
 // place is an operation's: its frame among the batch's, and itself in the listing of that frame's lane.
@@ -35,17 +34,11 @@ type listed struct {
 	claims uint16 // how many those are
 	search uint16 // its own, plus one; or zero
 	fate   fate
-	light  bool // see mayBeLight
 	// unlatches is set for a release in an unsigned frame that has its request's secret.
 	unlatches bool
 }
 
 func (f *framed) number(op *listed) uint64 { return wire.NumberOf(f.ops[op.at:]) }
-
-// releases reports whether an operation is a release that its frame may make.
-func (f *framed) releases(op *listed) bool {
-	return wire.Verb(f.ops[op.at]) == wire.Release && (!f.unsigned || op.unlatches)
-}
 
 func (k *listing) hashesOf(op *listed) []hashed { return k.hashes[op.hashes:][:op.claims] }
 
@@ -99,9 +92,6 @@ func (l *lane) note(s *session, op *wire.Op, last *listed, at place) {
 		last.fate = inOrder // or the place of its refusal in the part would show whether the record exists and is free
 	case v == wire.Acquire || v == wire.Try || v.IsJob():
 		last.fate, l.opening = unshared, append(l.opening, at)
-		if last.light = mayBeLight(op); last.light {
-			l.mayBeLight++
-		}
 	default:
 		last.fate = inOrder
 	}
@@ -162,5 +152,5 @@ func (n *named) same(o *named) bool { return n.hash == o.hash && bytes.Equal(n.n
 
 func (k *listing) emptyLists() {
 	k.ops, k.hashes, k.named, k.searches = emptied(k.ops), emptied(k.hashes), emptied(k.named), emptied(k.searches)
-	k.closing, k.opening, k.mayBeLight = emptied(k.closing), emptied(k.opening), 0
+	k.closing, k.opening = emptied(k.closing), emptied(k.opening)
 }

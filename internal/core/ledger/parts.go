@@ -102,27 +102,11 @@ func (l *lane) endParts() {
 			prefetch.Add(&l.ahead.places, &s.sessionState)
 		}
 		l.ahead.places.Fetch()
-		fetchParts(group)
 		for _, s := range group {
 			s.endPart(&l.sealer)
 		}
 		l.sealer.Seal(&l.hasher)
 	}
-}
-
-// fetchParts fetches what endPart needs besides the sessions themselves.
-func fetchParts(group []*session) {
-	var sum byte
-	for _, s := range group {
-		sum += prefetch.Value(s.part)
-		if room := s.unacked[len(s.unacked):cap(s.unacked)]; len(room) > 0 {
-			sum += prefetch.Value(&room[0])
-		}
-	}
-	for _, s := range group {
-		sum += s.part.FetchStart()
-	}
-	prefetch.Keep(sum)
 }
 
 func (s *session) endPart(sealer *wire.Sealer) {

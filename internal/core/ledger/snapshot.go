@@ -79,7 +79,6 @@ func (l *Ledger) SnapshotOf(share wire.Share) *Snapshot {
 	l.assertIdle()
 	assert(l.snapshot == nil, "two snapshots at once")
 	assert(l.restoring == nil, "snapshot before EndRestore")
-	l.QueueAll() // since a light ticket's release would not save its record
 	s := &Snapshot{Position: l.Tip(), l: l, share: share, ids: idWalk{l.firstID, l.spent}, was: map[*record]*record{}}
 	l.snapshot = s
 	l.saves++

@@ -59,7 +59,6 @@ type item struct {
 	row       traceRow
 	client    wire.Identity
 	record    *record
-	last      wire.Packed // of that record, if it has to be worked out
 	ids       idWalk
 	idsRead   uint64
 	arrivals  arrivals
@@ -280,12 +279,7 @@ func (it *item) codeRecord(c *codec.Coder) {
 		name, value = t.name(r), t.value(r)
 	}
 	c.Bytes(&name)
-	if c.Reading() || !r.isLight() {
-		r.last.Code(c)
-	} else {
-		it.last = it.l.lastEntry(r)
-		it.last.Code(c)
-	}
+	r.last.Code(c)
 	codec.U64(c, &r.touched)
 	c.Bytes(&value)
 	c.Require(len(name) >= 1 && len(name) <= wire.MaxName, "bad name")

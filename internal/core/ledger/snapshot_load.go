@@ -7,6 +7,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -70,9 +71,13 @@ func (ld *Loader) Ledger() (*Ledger, error) {
 	}
 	slices.SortFunc(claims, func(a, b *claim) int { return cmp.Compare(a.Ticket, b.Ticket) })
 	for _, c := range claims {
-		if held := l.lanes[0].enqueue(c); held {
+		r := l.record(c)
+		var after lock.Summary
+		r.last.Summary(&after)
+		l.lanes[0].queue(r).Restore(&after, c)
+		if after.Holds(c.Ticket) {
 			c.Owner.request.held++
-			c.Owner.request.session.locked += toCopy(c, l.record(c))
+			c.Owner.request.session.locked += toCopy(c, r)
 		}
 	}
 	for _, s := range l.sessions {

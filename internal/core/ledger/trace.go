@@ -2,12 +2,10 @@ package ledger
 
 import (
 	"bytes"
-	"cmp"
 	"maps"
 	"slices"
 
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
-	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -34,8 +32,7 @@ func (l *Ledger) trace(name []byte) (steps []Step, before map[*record]Step) {
 		return nil, nil
 	}
 	before = map[*record]Step{}
-	j, grants := l.journals[len(l.journals)-1], map[*record]*wire.Packed{} // of light tickets whose releases a step has followed
-	for u, replaced := range j.backward {
+	for u, replaced := range l.journals[len(l.journals)-1].backward {
 		r := l.table.at(u.slot)
 		if name != nil && !bytes.Equal(l.table.name(r), name) {
 			continue
@@ -44,31 +41,12 @@ func (l *Ledger) trace(name []byte) (steps []Step, before map[*record]Step) {
 		if !known {
 			step = Step{Entry: r.last.Unpack(), Content: l.content(r)}
 		}
-		step.Session = u.session.stamp.Session
+		step.Session = u.claim.Owner.request.session.stamp.Session
 		steps = append(steps, step)
-		last := u.last
-		if last.Kind() == lock.Taken && last.Hash() != step.Prev {
-			u.last.Release(new(last.Hash()), &last)
-			grants[r] = &u.last
-		}
-		if step.Entry = last.Unpack(); u.replaced {
+		if step.Entry = u.last.Unpack(); u.replaced {
 			step.HasValue, step.Value = len(replaced) > 0 || hasEmptyValue(step.Name, &u.last), replaced
 		}
 		before[r] = step
-	}
-	for _, s := range j.lanes {
-		for _, t := range slices.Backward(s.released) {
-			if r := l.table.at(t.slot); name == nil || bytes.Equal(l.table.name(r), name) {
-				var release wire.Packed
-				grant, id := cmp.Or(grants[r], &r.last), t.session.stamp.Session
-				grant.Release(new(grant.Hash()), &release)
-				content := l.content(r)
-				if later, known := before[r]; known {
-					content = later.Content
-				}
-				steps, before[r] = append(steps, Step{release.Unpack(), content, id}), Step{grant.Unpack(), content, id}
-			}
-		}
 	}
 	slices.Reverse(steps)
 	return steps, before

@@ -152,7 +152,7 @@ func (s *session) fetchLatches() byte {
 
 // openLatches returns a new list, since an undo may need the old one.
 func (s *session) openLatches() []latch {
-	return slices.DeleteFunc(slices.Clone(s.latches), func(k latch) bool { return !s.requests.Has(k.op) })
+	return slices.DeleteFunc(slices.Clone(s.latches), func(k latch) bool { return s.requests.Get(k.op) == nil })
 }
 
 // trimLatches drops those of ended requests, once they are most.

@@ -35,7 +35,6 @@ type world struct {
 	maxOps   int  // in a frame
 	upgrades bool // it moves on to rules 2
 	allows   bool // its witnesses state low allowances
-	reads    bool // most requests are for one shared lock
 	prompt   bool // each certificate is for the tip
 	limited  bool // the limits are low, so the ledger is not compared with the reference
 	// seen counts the kinds of entry and answer, to show that a test reached them.
@@ -269,11 +268,6 @@ func (w *world) op(s *refSession) wire.Op {
 	}
 	slices.Sort(names)
 	s.lastOp += 1 + w.rand.Uint64N(2)
-	if w.reads && !w.oneIn(5) {
-		op := lt.Acquire(s.lastOp, lock.Shared, pick(w, w.names))
-		s.requests[op.Number] = op.Claims
-		return op
-	}
 	op := lt.Acquire(s.lastOp, lock.Shared, slices.Compact(names)...)
 	for i := range op.Claims {
 		op.Claims[i].Mode = pick(w, []lock.Mode{lock.Shared, lock.Exclusive})

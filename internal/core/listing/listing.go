@@ -33,7 +33,6 @@ type Ledger interface {
 	Fixed() uint64
 	Record(name []byte) (ledger.Record, bool)
 	Timed(*ledger.Record) iter.Seq2[ledger.Ticket, time.Duration]
-	QueueAll()
 	Queues() int
 	Numbering() uint32
 	Queued(i int) (ledger.Record, bool)

@@ -103,22 +103,6 @@ func TestWaitersThatGiveUpDoNotEndAStall(t *testing.T) {
 	}
 }
 
-func TestAnAskerThatJoinsTheTimingOfStallsSeesLoneReaders(t *testing.T) {
-	w := start(t)
-	holder, reader := w.log.Worker(1), w.log.Worker(2)
-	w.log.Stamp(reader.Frame(lt.Acquire(1, lock.Exclusive, "read")))
-	for n := range uint64(scanStep) {
-		w.log.Stamp(holder.Frame(lt.Acquire(n+1, lock.Exclusive, fmt.Sprint(n))))
-	}
-	w.log.Stamp(reader.Frame(lt.Commit(1, "value"))) // which frees the first queue
-	w.log.Stamp(reader.Frame(lt.Acquire(2, lock.Shared, "read")))
-	w.TimeQueues()
-	w.ListLocks(worker, "")
-	if got := answer[Locks](w).Locked; got != scanStep+1 {
-		t.Fatalf("%d records are locked, want %d", got, scanStep+1)
-	}
-}
-
 func TestAskersShareOneScanUpToTheirLimit(t *testing.T) {
 	w := start(t)
 	holder := w.log.Worker(1)

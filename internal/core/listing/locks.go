@@ -105,11 +105,6 @@ func (s *Server) queue(page *QueuePage) *Locks {
 
 // scanLocks goes on from a queue.
 func (s *Server) scanLocks(k *scan, next int) {
-	// Timing the stalls needs no lone readers, and giving those queues costs the round. So that is left to the first asker.
-	if !k.asked && len(s.scans[k.subject]) > 0 {
-		s.view.Ledger().QueueAll()
-		k.asked, k.found, next = true, Locks{}, 0
-	}
 	found, order := &k.found, (*Lock).Compare
 	if k.searches {
 		order = (*Lock).CompareName

@@ -62,7 +62,6 @@ func (s *subject) isAll() bool { return !s.searches && s.session == "" }
 type scan struct {
 	subject
 	found   Locks
-	asked   bool                    // somebody waits for it
 	clients map[wire.SessionID]bool // whether each fits the Search
 }
 

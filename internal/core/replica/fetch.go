@@ -1,10 +1,8 @@
 package replica
 
 import (
-	"iter"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/base/ahead"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -142,38 +140,17 @@ func (r *Replica) fetched(from core.Peer, m *wire.Fetched) {
 }
 
 func (r *Replica) takeAll(from core.Peer, batches [][]byte) bool {
-	for b := range r.parseAll(batches) {
-		if b.err != nil {
-			r.env.Log().Error("a witness sent a batch that does not parse", "witness", from.N, "err", b.err)
+	for _, logged := range batches {
+		b, err := Parse(r.File, logged)
+		if err != nil {
+			r.env.Log().Error("a witness sent a batch that does not parse", "witness", from.N, "err", err)
 			return false
 		}
-		if more := r.take(b.Batch); !more || !r.fetch.forked && r.Congested() {
+		if more := r.take(b); !more || !r.fetch.forked && r.Congested() {
 			return false
 		}
 	}
 	return true
-}
-
-// parsed is what Parse returns.
-type parsed struct {
-	*Batch
-	err error
-}
-
-// parseAll yields a reply's batches. In a long backlog, another core parses them while the caller replays.
-func (r *Replica) parseAll(batches [][]byte) iter.Seq[parsed] {
-	file := r.File
-	all := func(yield func(parsed) bool) {
-		for _, logged := range batches {
-			if b, err := Parse(file, logged); !yield(parsed{b, err}) {
-				return
-			}
-		}
-	}
-	if r.farFrom(r.fetch.end) {
-		return ahead.Of(all, len(batches))
-	}
-	return all
 }
 
 // take handles one fetched batch, and reports whether the next is of any use.

@@ -87,7 +87,7 @@ func (r *Replica) loadLog() error {
 func (r *Replica) replayOwn(group []*Batch) error {
 	_, last := r.Store.Bounds()
 	for _, b := range group {
-		_, err := r.replayTowards(b, last)
+		_, err := r.Replay(b)
 		if err != nil && b.Header.Index == last && b.follows(r.Ledger.Tip()) {
 			// A witness syncs a batch while it replays it, and died before it could take this one back.
 			r.TookBack = err

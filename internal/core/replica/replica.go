@@ -27,8 +27,6 @@ type Config struct {
 	KeepsNoLog bool
 	// Crew is the ledger's, and may be nil.
 	Crew ledger.Crew
-	// Sprint, if set, is given each batch of a long backlog. It calls replay at once, with a faster crew or else with nil.
-	Sprint func(bytes int, replay func(ledger.Crew))
 	// Recorder is told what the ledger's certified batches have changed, and may be nil.
 	Recorder ledger.Recorder
 	// Budget is the node's. Zero means core.Ample.
@@ -126,6 +124,23 @@ func (r *Replica) Forget() {
 	if f := r.refill; f != nil {
 		f.streams, f.newer, f.forgotten = nil, nil, true
 	}
+}
+
+// aloneBytes is the size up to which Replay keeps a batch on one thread. When batches follow each other
+// with no pause, that thread's caches have all that the next one releases, and a second thread only takes it from them.
+const aloneBytes = 96 << 10
+
+// Replay applies a child of the tip that a witness has stored.
+func (r *Replica) Replay(b *Batch) (*ledger.Result, error) {
+	if len(b.Body) <= aloneBytes {
+		r.Ledger.Crew = nil
+		defer func() { r.Ledger.Crew = r.Crew }()
+	}
+	result, err := r.Ledger.Replay(&b.Header, b.Parsed)
+	if err == nil {
+		r.Grew(wire.Size(&b.Batch))
+	}
+	return result, err
 }
 
 // Grew counts a batch of so many bytes towards the next checkpoint.

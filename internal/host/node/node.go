@@ -89,13 +89,12 @@ func loadAs(role cluster.Role) loader {
 }
 
 type node struct {
-	dir      string
-	options  Options
-	member   *cluster.Member
-	log      *slog.Logger
-	shards   []*shard
-	stores   store.Neighbours
-	sprinter *sprinter
+	dir     string
+	options Options
+	member  *cluster.Member
+	log     *slog.Logger
+	shards  []*shard
+	stores  store.Neighbours
 	// running is set once every shard has its loop.
 	running atomic.Bool
 	metrics *metrics
@@ -144,8 +143,6 @@ func run(ctx context.Context, dir string, o Options, load loader) error {
 		return err
 	}
 	defer stopAdmin()
-	n.sprinter = newSprinter(sprintThreads(), shell.Now)
-	defer n.sprinter.Close()
 	for number := range member.File.Shards {
 		if member.Credential.Role != cluster.Witness || member.File.Shards[number].Witness(member.Credential.Key) >= 0 {
 			s := &shard{number: uint16(number), lanes: newLanes()}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/coordinator"
-	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/core/members"
 	"github.com/lockledger/lockledger/internal/core/replica"
 	"github.com/lockledger/lockledger/internal/core/witness"
@@ -213,7 +212,6 @@ func (n *Node) load(shard uint16, vouched bool) (func(core.Env) core.Core, error
 	}
 	cfg := replica.Config{Member: n.Member, Shard: shard, Store: s, CheckpointAfter: n.w.CheckpointAfter, LogPerReply: n.w.LogPerReply}
 	cfg.Crew = lanes(1 + n.Member.Credential.Key[0]%3)
-	cfg.Sprint = func(_ int, replay func(ledger.Crew)) { replay(lanes(6)) }
 	cfg.Gauge = func(footprint int64) core.Fill {
 		return core.Fill{Data: footprint, Limit: cmp.Or(n.Capacity, math.MaxInt64), Of: "memory", Allowance: n.Allowance}
 	}

@@ -162,9 +162,6 @@ func (s *Summary) close(ticket, oldest, oldestExclusive uint64) {
 	}
 }
 
-// Vacate ends a holder's ticket, which must be the only one open.
-func (s *Summary) Vacate() { s.close(s.Oldest, 0, 0) }
-
 // Write records a new value. It goes with closing an exclusive holder's ticket.
 func (s *Summary) Write(content [32]byte) {
 	s.Version, s.Floor, s.Content = s.NextVersion(), 0, content

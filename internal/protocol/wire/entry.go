@@ -107,31 +107,6 @@ func (p *Packed) Unpack() (e Entry) {
 	return e
 }
 
-// Prev is the hash of the record's previous entry.
-func (p *Packed) Prev() *sig.Hash { return (*sig.Hash)(p[1:]) }
-
-// Share writes the entry that grants a request of one shared claim after p, given p's hash. P must leave no ticket open.
-func (p *Packed) Share(hash *sig.Hash, op uint64, sent int64, grant *Packed) {
-	grant[0] = kindAndMode(lock.Step{Kind: lock.Taken, Mode: lock.Shared})
-	*grant.Prev() = *hash
-	*(*[40]byte)(grant[33:]) = [40]byte(p[33:]) // the content and the version
-	be.PutUint64(grant[73:], be.Uint64(p[73:])+1)
-	// The new ticket is the oldest, the highest that is granted and the only holder, and none is exclusive.
-	*(*[20]byte)(grant[81:]) = [20]byte{3: 1, 7: 1, 15: 1, 19: 1}
-	be.PutUint64(grant[101:], op)
-	be.PutUint16(grant[109:], 0)
-	be.PutUint64(grant[111:], uint64(max(int64(be.Uint64(p[111:])), sent)))
-}
-
-// Release writes the entry that releases p, given p's hash. P must be the grant of its record's only open ticket.
-func (p *Packed) Release(hash *sig.Hash, release *Packed) {
-	*release = *p
-	release[0] = kindAndMode(lock.Step{Kind: lock.Released, Mode: lock.Mode(p[0] & 15)})
-	*release.Prev() = *hash
-	clear(release[85:93])  // no ticket is open,
-	clear(release[97:101]) // and none is held
-}
-
 // Hash is what the record's next entry names, and the entry's leaf in a part.
 func (p *Packed) Hash() sig.Hash { return sig.Sum(p[:]) }
 
