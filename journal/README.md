@@ -3,7 +3,7 @@
 Each file here records one decision: the problem, the options with their numbers, why one won, and the guesses that were wrong. It tells the project's history, so a later
 decision may have replaced an earlier one. [The manual](../README.md#documentation) describes the product as it is today.
 
-[bugs/](bugs) has a file for each bug, under the name that its test or [known issue](../docs/known-issues.md) uses.
+[bugs/](bugs) has a file for each bug, under the name that its test or [known issue](../README.md#known-issues) uses.
 "Format 1" is the data of release 0.1.0. "Rules 1", "rules 2" and "rules 3" are the lock rules of 0.2.0, 0.3.0 and 0.4.0.
 
 ## Grants, proofs and signatures

@@ -62,4 +62,4 @@ That made three tests too weak without failing any, since each had only one stra
 ## Waiting for a dead shard
 
 We hoped that this would let a waiter free its healthy records and keep its place in a dead shard's queue. It does not. The pin names its home's request, so a new home needs a new operation in the ledger and the change feed.
-And if the healthy record is busy when the pin is granted, the waiter must give the pin up or risk a deadlock. Both [known issues](../docs/known-issues.md) stay open.
+And if the healthy record is busy when the pin is granted, the waiter must give the pin up or risk a deadlock. Both [known issues](../README.md#known-issues) stay open.

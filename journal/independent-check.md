@@ -1,7 +1,7 @@
 # The independent check of 0.4.0
 
 A model that wrote none of the code made this check. **No run lost a write, granted conflicting locks, gave a wrong value or convicted an honest coordinator.**
-It found three bugs, of which two are still [known issues](../docs/known-issues.md). [The final check](final-check.md) has the checks of earlier releases.
+It found three bugs, of which two are still [known issues](../README.md#known-issues). [The final check](final-check.md) has the checks of earlier releases.
 
 ## Method
 

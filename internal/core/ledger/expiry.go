@@ -58,6 +58,9 @@ func (l *Ledger) endCredential(s *session) {
 
 // dismissExpired ends the waiting requests of expired sessions, before the batch can grant any. A silent one's end too.
 func (l *lane) dismissExpired() {
+	if !wire.DatedExpiry.In(l.rules) {
+		return
+	}
 	if max(l.clock.today(), l.work.date) >= l.nextExpiry {
 		l.findExpired()
 	}

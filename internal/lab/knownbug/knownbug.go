@@ -1,5 +1,4 @@
-// Package knownbug marks a check in a Go test as expected to fail. Each bug is described in docs/known-issues.md,
-// or in the README if it is a loss or a wrong answer.
+// Package knownbug marks a check in a Go test as expected to fail. Each bug is described in the README's known issues.
 package knownbug
 
 import "testing"

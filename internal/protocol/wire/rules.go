@@ -3,7 +3,7 @@ package wire
 // Rules numbers what a batch does: its verbs and its limits. A coordinator signs, and a witness
 // countersigns, only batches under these. A released number is replayed for ever, so any change to
 // what a batch does is a new Feature under a number that has not been released. See journal/rules.md.
-const Rules = 3
+const Rules = 4
 
 // FirstRules are those of a shard before its first batch.
 const FirstRules = 1
@@ -111,4 +111,10 @@ const (
 	Permissions Feature = 3
 	// EarlyCommits adds CommitIf, with which a client commits before its grant is certified.
 	EarlyCommits Feature = 3
+)
+
+// The features of rules 4.
+const (
+	// DatedExpiry ends a credential by a batch's own date too, and bars its session without waiting for a frame.
+	DatedExpiry Feature = 4
 )
