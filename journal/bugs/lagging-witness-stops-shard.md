@@ -16,6 +16,6 @@ Found by [runs on separate machines](../spares.md#two-witnesses-and-then-the-lea
 | Save a batch while it is being checked. | A witness would store batches that it then refuses. Its best case was built, a check that takes no time. Over eight seeds the gap fell from between 3.4 and 4.8 s to between 2.4 and 3.5, still over the limit of 2.25. It was not kept. |
 | Begin a sync before the last has ended. | Only this would leave one delay, since a batch otherwise waits for the sync under way and then for its own. But a start takes a whole write behind a torn one for damage, so a power cut could then cost a disk. It was not built. |
 
-Its pause and one sync are a [limit](../../docs/limits.md#grant-before-a-needed-witness-is-ready). The issue stays open because the last of those ways could spare the second sync.
+Its pause and one sync cannot be avoided, since a majority must check and save every grant. The issue stays open because the last of those ways could spare the second sync.
 
 **Test.** `TestSlowWitnessIsNeededWithoutAGapOrSaysThatItIsNoSpare`, which is expected to fail. The scenario `slow-witness` misses its 250 ms on real processes, as it must while the needed witness pauses for 300.

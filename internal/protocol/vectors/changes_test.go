@@ -64,7 +64,7 @@ func changes(t *testing.T) []piece {
 		return &evidence.BadBatch{Batch: wire.Batch{Header: h, Body: encode(&body)}}, h
 	}
 	word := wire.Carried{Certificate: ahead.Certificate}
-	word.Headers = []wire.Header{{Rules: 3, Shard: 1, Epoch: word.Certificate.Epoch, Root: word.Path.Root(word.Parcel.Leaf())}}
+	word.Headers = []wire.Header{{Rules: wire.Rules, Shard: 1, Epoch: word.Certificate.Epoch, Root: word.Path.Root(word.Parcel.Leaf())}}
 	carrying, _ := signed(settling, wire.Body{Carried: []wire.Carried{word}})
 	forged := oldWorker(3)
 	forged[0].Signature[0]++
