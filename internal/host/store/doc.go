@@ -39,9 +39,8 @@
 // another version is refused and left unchanged.
 //
 // A Write puts its records at the end of the log and a copy into one of the segment's two slots, and syncs both at once.
-// It then writes the file end, but does not sync it. It does sync that file if the records have no copy,
-// because they are too large or among the first of a segment. So only two separate damages can pass for a torn end:
-// they must hit the last Write and its copy, spare the other slot, and come with a power cut that sets the file end back.
+// It then writes and syncs the file end, so no damage to a Write that has returned can pass for a torn end.
+// Records that are too large for a slot, or among the first of a segment, get no copy.
 //
 // # Format, version 3
 //

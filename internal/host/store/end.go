@@ -7,8 +7,8 @@ import (
 
 // endFile says how far the log has been synced. Within the log, damage to the last Write
 // looks just like a torn one, and whatever marked its end there could be lost with it.
-// It is written after the log's sync, so it never claims too much. Unless the Write has a copy
-// in a slot, it is synced before the Write returns, so it covers all that the caller may act on.
+// It is written after the log's sync, so it never claims too much. It is
+// synced before the Write returns, so it covers all that the caller may act on.
 const endFile = "end"
 
 const endFileSize = fileHeaderSize + recordHeaderSize // within one sector, so it is old or new
@@ -19,19 +19,13 @@ func encodeEnd(g *segment, end int64) []byte {
 	return record{kind: kindEnd, synced: end}.append(g.encodeAs(oldestVersion), g.salt, fileHeaderSize)
 }
 
-// noteEnd records that g is synced up to end. The note outlives the process, but perhaps not a power cut.
-func (s *Store) noteEnd(g *segment, end int64) error {
-	_, err := s.end.WriteAt(encodeEnd(g, end), 0)
-	return err
-}
-
-// syncEnd is noteEnd, but durable.
+// syncEnd durably records that g is synced up to end.
 func (s *Store) syncEnd(g *segment, end int64) (err error) {
 	if s.end == nil {
 		s.end, err = s.create(endFile, s.rand(), encodeEnd(g, end))
 		return err
 	}
-	if err := s.noteEnd(g, end); err != nil {
+	if _, err := s.end.WriteAt(encodeEnd(g, end), 0); err != nil {
 		return err
 	}
 	return s.end.Sync()

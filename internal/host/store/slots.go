@@ -6,9 +6,8 @@ import (
 	"slices"
 )
 
-// A segment's slots hold a second copy of each of its last two writes, so that a write needs only
-// one sync. After a power cut, a write that is bad in both places was never synced. One that is bad
-// in the log alone is taken from its copy, whether it was torn or damaged.
+// A segment's slots hold a second copy of each of its last two writes, so that a bad sector there costs no refill.
+// A write that is bad in the log alone is taken from its copy, whether it was torn or damaged.
 //
 // The slots are a record early in the segment, so a file that is cut short loses the log before it
 // loses them. They take turns, so one of them is whole after any power cut.
@@ -25,8 +24,6 @@ type slots struct {
 	at   [2]int64 // at[0] has the newer copy
 	size int64
 }
-
-func (sl slots) end() int64 { return max(sl.at[0], sl.at[1]) + sl.size }
 
 // slotsOf returns the slots that record r reserves, if it is at offset.
 func slotsOf(r record, offset int64) slots {
@@ -60,17 +57,16 @@ func invert(b []byte) {
 	}
 }
 
-// writeCopy puts a write into the older slot of g, if it fits. The first write after the slots
-// gets no copy, so damage that reaches from a copy to its original also takes a write that endFile covers.
-func (s *Store) writeCopy(g *segment, write []byte) (copied bool, err error) {
-	if recordHeaderSize+int64(len(write)) > g.slots.size || g.end == g.slots.end() {
-		return false, nil
+// writeCopy puts a write into the older slot of g, if it fits.
+func (s *Store) writeCopy(g *segment, write []byte) error {
+	if recordHeaderSize+int64(len(write)) > g.slots.size {
+		return nil
 	}
 	at := &g.slots.at
 	at[0], at[1] = at[1], at[0]
 	s.copy = appendCopy(s.copy[:0], g, write, at[0])
-	_, err = g.file.WriteAt(s.copy, at[0])
-	return true, err
+	_, err := g.file.WriteAt(s.copy, at[0])
+	return err
 }
 
 // patch is bytes that belong at an offset of a segment.

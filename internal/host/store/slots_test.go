@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/host/store/memfs"
 	"github.com/lockledger/lockledger/internal/host/store/vfs"
 )
 
@@ -128,7 +129,7 @@ func (f syncedFile) Sync() error {
 	return f.File.Sync()
 }
 
-func TestAWriteTakesOneSync(t *testing.T) {
+func TestAWriteTakesTwoSyncs(t *testing.T) {
 	w := newWorld(t, 1)
 	w.opts = Options{SegmentBytes: 4 << 20}
 	d := &syncs{Dir: w.disk.Mount()}
@@ -138,10 +139,10 @@ func TestAWriteTakesOneSync(t *testing.T) {
 		appendBatches(t, s, 1, 30<<10)
 	}
 	appendBatches(t, s, 1, 8)
-	for size, want := range map[int]int{8: 1, 100 << 10: 1, maxSlotBytes - 128: 1, maxSlotBytes: 2} {
+	for _, size := range []int{8, 100 << 10, maxSlotBytes - 128, maxSlotBytes} {
 		d.n = 0
-		if appendBatches(t, s, 1, size); d.n != want {
-			t.Errorf("a batch of %d bytes takes %d syncs, want %d", size, d.n, want)
+		if appendBatches(t, s, 1, size); d.n != 2 {
+			t.Errorf("a batch of %d bytes takes %d syncs, want 2", size, d.n)
 		}
 	}
 }
@@ -214,14 +215,17 @@ func TestLossOfBothSlotsAndTheTailIsNoticed(t *testing.T) {
 	wantErr(t, w.open(), core.ErrDamaged)
 }
 
-// The file end is not synced, but it outlives the process.
-func TestDamageToBothCopiesIsNoticedAfterAKill(t *testing.T) {
-	w, _ := slotted(t, 2)
-	g := w.store.current()
-	w.disk.Kill()
-	w.disk.Flip(g.name(), 8*(g.end-1))
-	w.disk.Flip(g.name(), 8*g.slots.at[0])
-	wantErr(t, w.open(), core.ErrDamaged)
+func TestDamageToBothCopiesIsNoticed(t *testing.T) {
+	for seed := range uint64(20) {
+		for _, stop := range []func(*memfs.Disk){(*memfs.Disk).Kill, (*memfs.Disk).Crash} {
+			w, _ := slotted(t, 4*seed+2+seed%2)
+			g := w.store.current()
+			stop(w.disk)
+			w.disk.Flip(g.name(), 8*(g.end-1))
+			w.disk.Flip(g.name(), 8*g.slots.at[0])
+			wantErr(t, w.open(), core.ErrDamaged)
+		}
+	}
 }
 
 // Random calls, faults and starts, with segments that have slots, and then one damage.
