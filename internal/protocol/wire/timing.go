@@ -117,9 +117,12 @@ const (
 
 // These are added to the count of Waits, to say what follows them.
 const (
-	withCalls = 256 // Rounds and Calls
-	withLaps  = 512 // Laps and Passed, and the rest of each Call
+	withCalls  = 256  // Rounds and Calls
+	withPauses = 512  // in the log of 0.4.0: pauses, which Read passes over, and Passed
+	withLaps   = 1024 // Laps and Passed, and the rest of each Call
 )
+
+const maxPauses = 8
 
 // Wait is how long consecutive operations were kept in their client before this frame.
 type Wait struct {
@@ -253,6 +256,11 @@ func (t *Timing) Read(f *Frame) bool {
 			t.Calls = append(t.Calls, Call{Op: t.LastOp - n>>2, Kind: CallKind(n & 3), Took: micros()})
 		}
 	}
+	if count&withPauses != 0 {
+		for range 2 * get(maxPauses) {
+			micros()
+		}
+	}
 	if count&withLaps != 0 {
 		for i := range t.Calls {
 			t.Calls[i].Doubt, t.Calls[i].Rounds = micros(), get(1<<32)
@@ -260,6 +268,8 @@ func (t *Timing) Read(f *Frame) bool {
 		for range get(MaxLaps) {
 			t.Laps = append(t.Laps, Lap{t.Clock - micros(), Doubt{micros(), micros()}})
 		}
+	}
+	if count&(withPauses|withLaps) != 0 {
 		for range get(MaxPassed) {
 			t.Passed = append(t.Passed, Pass{get(1 << 62), t.Clock - micros()})
 		}
