@@ -23,18 +23,25 @@ type chase struct {
 func (c *Core) followTips() {
 	k, own := &c.chase, c.replica.Ledger.Tip()
 	var highest wire.Position
-	for _, w := range c.file.Shards[c.cfg.Shard].Witnesses {
-		if p := c.hears(w.Key); p != nil && p.Tip.Rank(highest) > 0 {
+	shard, kept := &c.file.Shards[c.cfg.Shard], 0
+	for _, w := range shard.Witnesses {
+		p := c.hears(w.Key)
+		if p != nil && p.Tip.Rank(highest) > 0 {
 			highest = p.Tip
+		}
+		if p != nil && p.Kept || w.Key == c.key && c.kept() {
+			kept++
 		}
 	}
 	switch {
-	case !c.hearsMajority(c.file):
+	case kept < shard.Quorum(): // learners and emptied disks cannot tell where the log ends
 		*k = chase{}
 	case own.Rank(k.tip) >= 0 || own.Rank(highest) >= 0:
 		*k = chase{tip: highest, heard: c.env.Now(), reached: k.heard}
 	}
 }
+
+func (c *Core) kept() bool { return c.seated() && c.witness != nil && !c.witness.Emptied() }
 
 // hearsMajority counts the node itself, if it is one of the file's witnesses.
 func (c *Core) hearsMajority(f *cluster.File) bool {
@@ -56,13 +63,23 @@ func (c *Core) ready() bool {
 }
 
 func (c *Core) readiness() wire.Readiness {
-	m := wire.Readiness{Set: c.file.Set(), Order: c.orderID(), Tip: c.replica.Ledger.Tip(), Seated: c.seated(), Established: c.Established()}
-	if m.Boot = c.bootOf(c.key); m.Boot != 0 && c.learner != nil && c.isWitness() && c.cfg.Store.Vote() == nil {
+	m := wire.Readiness{Set: c.file.Set(), Order: c.orderID(), Tip: c.replica.Ledger.Tip(), Seated: c.seated(), Established: c.Established(), Kept: c.kept()}
+	if m.Boot = c.bootOf(c.key); m.Boot != 0 && c.learner != nil && c.isWitness() && c.cfg.Store.Vote() == nil && c.isNewcomer() {
 		// A newcomer has lost no disk (rule 2). Its vote says so, should it restart before it has crossed.
 		c.learner.SaveVote(witness.VoteAt(0, false))
 		m.Boot = 0
 	}
 	return m
+}
+
+// isNewcomer reports whether no file that the shard has reached lists the node.
+func (c *Core) isNewcomer() bool {
+	for f := range c.file.Line {
+		if c.lists(f, c.key) {
+			return false
+		}
+	}
+	return true
 }
 
 // bootOf returns the boot nonce of a node that is ready for the order, or else zero.

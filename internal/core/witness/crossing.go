@@ -34,6 +34,9 @@ func ReadVote(store core.Store) (promise wire.Epoch, emptied bool, _ error) {
 	return v.ViewChange.Epoch, v.Emptied, err
 }
 
+// Emptied reports whether the witness has lost its disk, and not been in good standing since.
+func (w *Witness) Emptied() bool { return w.vote.Emptied }
+
 // Cross makes a witness of a replica whose disk has all of its log, and a promise in the set of its file.
 func Cross(r *replica.Replica, c Crossing) (*Witness, error) {
 	w, err := newWitness(r)

@@ -105,6 +105,7 @@ type Readiness struct {
 	Boot        Run
 	Seated      bool // it takes part in Set
 	Established bool // Set has certified a batch
+	Kept        bool // it is a witness that takes part in Set, and its disk has not been emptied
 }
 
 // Code implements codec.Format.
@@ -116,6 +117,7 @@ func (m *Readiness) Code(c *codec.Coder) {
 	codec.U64(c, &m.Boot)
 	c.Bool(&m.Seated)
 	c.Bool(&m.Established)
+	c.Bool(&m.Kept)
 }
 
 // StopSigned gives a witness a peer's countersignature of the stop, so that no leader can keep the certificate back.
