@@ -76,6 +76,6 @@ func TestAForgottenRecordStartsAgainAboveItsVersion(t *testing.T) {
 	succeed(ctx, t, "restore", filepath.Join(dir, "backup"), "--owner", filepath.Join(cl.dir, "owner"), "--local", filepath.Join(dir, "new"), "--shards", "2")
 	restored := ownCluster(t, filepath.Join(dir, "new"))
 	for _, name := range names[2:] { // which fall in both shards
-		prints(`"version": 3,`, "put", name, "again", "--json", "--profile", restored.profile())
+		prints(fmt.Sprintf(`"version": %d,`, 1<<45+1), "put", name, "again", "--json", "--profile", restored.profile())
 	}
 }

@@ -5,7 +5,7 @@ import { int, must, type Reader, successor, within } from "./reader.js";
 const [taken, granted, read] = [2, 3, 7];
 export const applied = 8;
 const [shared, exclusive] = [1, 2];
-const isFloor = 1n << 63n;
+const [isFloor, isRestored] = [1n << 63n, 1n << 62n];
 
 export const readStep = (r: Reader) => ({ kind: r.u8(), mode: r.u8(), ticket: r.u64() });
 type Step = ReturnType<typeof readStep>;
@@ -13,7 +13,7 @@ type Step = ReturnType<typeof readStep>;
 interface Summary {
   content: Buffer;
   version: bigint;
-  /** The chain's first write goes above this version. It is 0 from then on. */
+  /** The first write of a chain, or since a restore, goes above this version. It is 0 from then on. */
   floor: bigint;
   next: bigint;
   oldest: bigint;
@@ -32,10 +32,18 @@ export interface Entry extends Step {
 
 const readKindAndMode = (r: Reader, byte = r.u8()) => ({ kind: within(byte >> 4, 0, applied), mode: byte & 15 });
 
+function versionAndFloor(either: bigint, next: bigint): [bigint, bigint] {
+  if (either < isRestored) return [either, 0n];
+  const both: [bigint, bigint] =
+    either < isFloor ? [either - isRestored, (next >> 48n) << 45n] : [0n, either - isFloor];
+  must(both[1] !== 0n, "malformed", "a floor is 0");
+  must(either !== isRestored, "malformed", "a restored version is 0");
+  return both;
+}
+
 export function readEntry(r: Reader): Entry {
   const [step, prev, content, either, next] = [readKindAndMode(r), r.hash(), r.hash(), r.u64(), r.u64()];
-  must(either !== isFloor, "malformed", "a floor is 0");
-  const [version, floor] = either < isFloor ? [either, 0n] : [0n, either - isFloor];
+  const [version, floor] = versionAndFloor(either, next);
   const readTicket = () => {
     const distance = BigInt(r.u32());
     must(distance < next, "malformed", "a ticket is below 1");
@@ -49,7 +57,8 @@ export function readEntry(r: Reader): Entry {
 
 export function entryHash({ kind, mode, ticket, op, claim, prev, after: s }: Entry): Buffer {
   const distances = [ticket, s.oldest, s.oldestExclusive, s.granted].map((t) => int(4, t && s.next - t));
-  const either = s.floor ? s.floor + isFloor : s.version;
+  const floored = s.version ? s.version + isRestored : s.floor + isFloor;
+  const either = s.floor ? floored : s.version;
   const state = [s.content, int(8, either), int(8, s.next), ...distances, int(4, s.holders)];
   return sha256(int(1, (kind << 4) | mode), prev, ...state, int(8, op), int(2, claim), int(8, s.latestSend));
 }
@@ -77,7 +86,9 @@ export function readItem(r: Reader): Item {
   if (passes(kind) && after.oldest === step.ticket) after.oldest = 0n;
   if (passes(kind) && after.oldestExclusive === step.ticket) after.oldestExclusive = 0n;
   if (kind === applied) {
-    [after.version, after.floor, after.content] = [successor(before.version + before.floor), 0n, r.hash()];
+    // biome-ignore lint/complexity/useMathMinMax: Math.max takes no bigint
+    const above = before.version > before.floor ? before.version : before.floor;
+    [after.version, after.floor, after.content] = [successor(above), 0n, r.hash()];
   }
   return { ...step, prev: entryHash(predecessor), after, before };
 }

@@ -87,6 +87,7 @@ func (l *Ledger) Deleted(yield func(Kept) bool) {
 func Restored(file *cluster.File, shard uint16) *Ledger {
 	l := New(file, shard)
 	l.chain[0] = wire.Position{Index: 1, Hash: sig.Digest("lockledger/2/restored", file.ID, []byte{byte(shard >> 8), byte(shard)})}
+	l.RestoreVersionFloor(lock.RestoredFloor(l.tickets))
 	return l
 }
 
@@ -104,6 +105,7 @@ func (l *Ledger) Restore(k *Kept) {
 		Step:  lock.Step{Kind: lock.Written, Mode: lock.Exclusive, Ticket: ticket},
 		After: lock.Summary{Version: k.Version, Content: content.Hash(), Next: ticket + 1, Granted: ticket},
 	}
+	last.After.Floor = min(l.VersionFloor(), lock.RestoredFloor(ticket)) // zero in an upgrade, which loses no write
 	last.Pack(&r.last)
 	r.headless = true
 }
@@ -143,7 +145,7 @@ func (l *Ledger) EndRestore() {
 // Upgraded is Restored for a shard that goes on from a log of format 1, in the same incarnation.
 // It stands at a batch that nobody signs, above all of that log. Tickets is above all that were drawn there.
 func Upgraded(file *cluster.File, shard uint16, at wire.Position, tickets uint64) *Ledger {
-	l := Restored(file, shard)
+	l := New(file, shard)
 	l.chain[0], l.tickets = at, tickets
 	return l
 }

@@ -79,7 +79,7 @@ type Step struct {
 // Tickets start above zero, so zero means none.
 type Summary struct {
 	Version         uint64   // rises with each write; zero until the chain's first
-	Floor           uint64   // that first write goes above this version; zero from then on
+	Floor           uint64   // the next write goes above this version, if it is the chain's first or the first since a restore; otherwise zero
 	Content         [32]byte // hash of the record's name and value
 	Next            uint64   // the ticket that the next request draws
 	Oldest          uint64   // oldest open ticket
@@ -168,7 +168,11 @@ func (s *Summary) Write(content [32]byte) {
 }
 
 // NextVersion is the version that a write would make.
-func (s *Summary) NextVersion() uint64 { return s.Version + s.Floor + 1 }
+func (s *Summary) NextVersion() uint64 { return max(s.Version, s.Floor) + 1 }
+
+// RestoredFloor is above every version of the incarnations before a ticket's. A restore cannot know which
+// versions were made after its backup, so each incarnation has 2⁴⁵ of its own.
+func RestoredFloor(ticket uint64) uint64 { return ticket >> 48 << 45 }
 
 // Grant takes a step that Grants, whether or not the rules allow it. It leaves Content to the caller.
 func (s *Summary) Grant(step Step, sent int64) {

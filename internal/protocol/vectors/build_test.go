@@ -171,7 +171,7 @@ func rechain(it *wire.Item) {
 		}
 	}
 	if it.Kind == lock.Applied {
-		s.Version, s.Floor, s.Content = s.Version+s.Floor+1, 0, content(record, "75")
+		s.Version, s.Floor, s.Content = max(s.Version, s.Floor)+1, 0, content(record, "75")
 	}
 	it.Prev, it.After = it.Predecessor.Hash(), s
 }

@@ -27,8 +27,11 @@ type Entry struct {
 //	89 OldestExclusive, 93 Granted, 97 Holders, 101 Op, 109 Claim, 111 LatestSend
 type Packed [119]byte
 
-// isFloor marks a Floor. A summary never has both that and a Version, so they share their eight bytes.
-const isFloor = 1 << 63
+// A summary's Version and Floor share eight bytes, since it has both only if that is the lock.RestoredFloor.
+const (
+	isFloor    = 1 << 63
+	isRestored = 1 << 62
+)
 
 // FirstEntry starts the chain of a record without a value. It has no kind, and is in no part.
 func FirstEntry(name []byte, ticket uint64) Entry {
@@ -41,8 +44,13 @@ func (e *Entry) Pack(p *Packed) {
 	p[0] = kindAndMode(e.Step)
 	*(*sig.Hash)(p[1:]) = e.Prev
 	*(*[32]byte)(p[33:]) = s.Content
-	if be.PutUint64(p[65:], s.Version); s.Floor != 0 {
+	switch {
+	case s.Floor == 0:
+		be.PutUint64(p[65:], s.Version)
+	case s.Version == 0:
 		be.PutUint64(p[65:], s.Floor|isFloor)
+	default:
+		be.PutUint64(p[65:], s.Version|isRestored)
 	}
 	be.PutUint64(p[73:], s.Next)
 	be.PutUint32(p[81:], distance(s.Next, e.Ticket))
@@ -81,11 +89,14 @@ func (p *Packed) Version() uint64 {
 }
 
 func (p *Packed) versionAndFloor() (version, floor uint64) {
-	n := be.Uint64(p[65:])
-	if n >= isFloor {
+	switch n := be.Uint64(p[65:]); {
+	case n < isRestored:
+		return n, 0
+	case n < isFloor:
+		return n - isRestored, lock.RestoredFloor(be.Uint64(p[73:]))
+	default:
 		return 0, n - isFloor
 	}
-	return n, 0
 }
 
 // Content is the hash of the record's name and value.
@@ -115,6 +126,8 @@ func (p *Packed) Code(c *codec.Coder) {
 	c.Fixed(p[:])
 	c.Require(p.Kind() <= lock.Applied, "unknown kind of entry")
 	c.Require(be.Uint64(p[65:]) != isFloor, "a floor of 0")
+	version, floor := p.versionAndFloor()
+	c.Require(be.Uint64(p[65:]) != version|isRestored || version != 0 && floor != 0, "a restored version without a restore")
 	farthest := max(be.Uint32(p[81:]), be.Uint32(p[85:]), be.Uint32(p[89:]), be.Uint32(p[93:]))
 	c.Require(uint64(farthest) < be.Uint64(p[73:]), "a ticket below 1")
 }
