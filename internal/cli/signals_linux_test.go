@@ -199,6 +199,26 @@ func TestSignals(t *testing.T) {
 		noMore(t, j)
 	})
 
+	// The guard wakes to find both its own copy and run's word of the signal.
+	run("by name while the guard is kept from running", "exec lockledger run --lease 1m $N -- "+counting, func(t *testing.T, j job, parent string) {
+		guard, err := strconv.Atoi(parent)
+		if err != nil {
+			t.Fatal(err)
+		}
+		named := slices.DeleteFunc(family(j.Process.Pid), func(pid int) bool { return !strings.Contains(commandLine(pid), "lockledger") })
+		for i := range 50 {
+			_ = syscall.Kill(guard, syscall.SIGSTOP)
+			time.Sleep(10 * time.Millisecond)
+			signalEach(named, syscall.SIGUSR1)
+			time.Sleep(30 * time.Millisecond)
+			_ = syscall.Kill(guard, syscall.SIGCONT)
+			if got := j.line(); got != "USR1" {
+				t.Fatalf("the command got %q for signal %d", got, i)
+			}
+		}
+		noMore(t, j)
+	})
+
 	// The inner run gets it first, or the two copies could merge.
 	run("by name to a run within a run", "exec lockledger run $N -- lockledger run $N/inner -- "+counting, func(t *testing.T, j job, _ string) {
 		var outer, inner []int

@@ -5,8 +5,6 @@ import (
 	"os/exec"
 	"runtime"
 	"slices"
-	"strconv"
-	"strings"
 	"syscall"
 	"time"
 
@@ -44,10 +42,7 @@ func (b *bystander) start() {
 	}
 	defer theirs.Close()
 	var blocked, was unix.Sigset_t
-	for _, s := range passed {
-		number, _ := s.(syscall.Signal)
-		blocked.Val[0] |= 1 << (number - 1)
-	}
+	blocked.Val[0] = passedMask()
 	runtime.LockOSThread() // a child inherits its thread's mask
 	defer runtime.UnlockOSThread()
 	if unix.PthreadSigmask(unix.SIG_BLOCK, &blocked, &was) == nil {
@@ -68,9 +63,7 @@ func (b *bystander) start() {
 func (b *bystander) look() {
 	now, again := shell.Now(), false
 	b.cats = slices.DeleteFunc(b.cats, func(c *cat) bool {
-		_, line, _ := strings.Cut(procFile(c.process.Pid, "status"), "\nShdPnd:\t")
-		line, _, _ = strings.Cut(line, "\n")
-		pending, _ := strconv.ParseUint(line, 16, 64)
+		pending := pendingSignals(c.process.Pid)
 		if fresh := pending &^ c.pending; fresh != 0 && c.process.Signal(syscall.Signal(0)) == nil { // its id may be another's
 			b.note(fresh, now)
 			again, c.pending, c.since = again || c.pending == 0, pending, now

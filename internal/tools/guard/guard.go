@@ -149,6 +149,9 @@ func (g *guard) awaitCommand() (int, error) {
 			return 0, err
 		}
 		signals := g.takeSignals()
+		if len(signals) > 0 {
+			settle(func() bool { return g.lost() != nil })
+		}
 		g.relay.pass(signals, g.job.head)
 		for _, got := range signals {
 			g.outlived = g.outlived || got.Signal == int64(syscall.SIGINT)

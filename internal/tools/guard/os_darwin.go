@@ -6,10 +6,7 @@ import (
 	"syscall"
 )
 
-const (
-	lastPassed = syscall.SIGUSR2
-	question   = syscall.SIGVTALRM
-)
+const lastPassed = syscall.SIGUSR2
 
 // macOS lets no process adopt orphans, so here a family is a process group.
 
@@ -49,6 +46,9 @@ func (*bystander) look()  {}
 func (*bystander) close() {}
 
 func (*bystander) shared(syscall.Signal, int) bool { return false }
+
+// settle need not wait: the command has a group of its own, so every signal is passed on.
+func settle(func() bool) {}
 
 // macOS has no real-time signals to announce another with.
 

@@ -11,11 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	lastPassed = announcement - 1
-	// question has a higher number than any signal that is passed on, so it is delivered after them.
-	question = syscall.Signal(64)
-)
+const lastPassed = announcement - 1
 
 // adoptOrphans keeps even a daemon among this process's descendants, so that
 // having no child means that the whole family has ended.

@@ -2,7 +2,6 @@ package guard
 
 import (
 	"os"
-	"os/signal"
 	"sync"
 	"syscall"
 	"time"
@@ -16,16 +15,17 @@ import (
 // A sentinel that takes longer than this to answer is given up on.
 const patience = 5 * time.Second
 
-// watch is the sentinel's process. It writes each signal's number, until the holder has gone.
+// watch is the sentinel's process. It answers each question with the numbers of the signals that it has had, and a zero.
 func watch(holder *os.File, _ []string) (int, error) {
 	caught := catch()
-	signal.Notify(caught, question)
-	go func() {
-		for s := question; ; s, _ = (<-caught).(syscall.Signal) { // the first says that it is ready
+	for asked := true; asked; asked = await(holder) { // the first answer says that it is ready
+		settle(func() bool { return false })
+		for len(caught) > 0 {
+			s, _ := (<-caught).(syscall.Signal)
 			_, _ = holder.Write([]byte{byte(s)})
 		}
-	}()
-	await(holder)
+		tell(holder)
+	}
 	return 0, nil
 }
 
@@ -55,7 +55,7 @@ func (s *sentinel) answer() map[syscall.Signal]bool {
 		if _, err := s.answers.Read(b); err != nil {
 			s.close()
 			return nil
-		} else if syscall.Signal(b[0]) == question {
+		} else if b[0] == 0 {
 			return had
 		}
 	}
@@ -65,7 +65,7 @@ func (s *sentinel) answer() map[syscall.Signal]bool {
 func (s *sentinel) ask() (had map[syscall.Signal]bool, interrupted bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_ = s.process.Signal(question) // if it has gone, its answers end
+	tell(s.answers) // if it has gone, its answers end
 	had = s.answer()
 	s.interrupted = s.interrupted || had[syscall.SIGINT]
 	return had, s.interrupted

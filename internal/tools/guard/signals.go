@@ -26,7 +26,6 @@ var kept = []syscall.Signal{
 	syscall.SIGTSTP, syscall.SIGTTIN, syscall.SIGTTOU, syscall.SIGCONT, // job control acts on the whole group
 	syscall.SIGCHLD, syscall.SIGPIPE, // they are about run's own children and writes
 	syscall.SIGURG, syscall.SIGPROF, 32, 33, 34, // Go's runtime and the C libraries reserve them
-	question,
 }
 
 // asksToStop reports whether a signal ends the wait for what the command has left running.
@@ -90,7 +89,7 @@ func newRelay() *relay {
 	return &relay{caught: catch(), own: map[os.Signal]bool{}, sent: map[bool]recent{false: {}, true: {}}, jobGroup: syscall.Getpgrp()}
 }
 
-// pass sends the command those of the holder's signals that it has not had already.
+// pass sends the command those of the holder's signals that it has not had already. The guard's own must have settled.
 func (r *relay) pass(signals []received, command *os.Process) {
 	for len(r.caught) > 0 {
 		r.own[<-r.caught] = true
