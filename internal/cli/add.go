@@ -59,6 +59,16 @@ func (all *amounts) Decode(ctx *kong.DecodeContext) error {
 	return nil
 }
 
+// Validate refuses a flag that a -- has turned into a record's name. The payment would lose its id or its condition.
+func (c *addCommand) Validate(parsed *kong.Context) error {
+	for _, a := range c.Amounts.pairs {
+		if namesFlag(string(a.name), parsed.Selected().Flags) {
+			return fmt.Errorf("%s comes after --, so it would be taken for a record; give the flags first", a.name)
+		}
+	}
+	return nil
+}
+
 func (c *addCommand) changes() (changes []lockledger.Step) {
 	for _, a := range c.Amounts.pairs {
 		change := lockledger.Add(string(a.name), a.by)

@@ -82,11 +82,17 @@ func (c *runCommand) Validate(parsed *kong.Context) error {
 func (c *runCommand) checkWords(flags []*kong.Flag) error {
 	for _, word := range c.Command {
 		name, _, _ := strings.Cut(string(word), "=")
-		if name == "--" || slices.ContainsFunc(flags, func(f *kong.Flag) bool { return name == "--"+f.Name }) {
+		if name == "--" || namesFlag(name, flags) {
 			return fmt.Errorf("%s could be meant for run or for the command; give run's flags first, then --, and then the command", name)
 		}
 	}
 	return nil
+}
+
+// namesFlag reports whether a word is one of the flags, with or without its value.
+func namesFlag(word string, flags []*kong.Flag) bool {
+	name, _, _ := strings.Cut(word, "=")
+	return slices.ContainsFunc(flags, func(f *kong.Flag) bool { return name == "--"+f.Name })
 }
 
 // Run keeps its own failures apart from the command's, whose status is often 1.
