@@ -11,6 +11,20 @@ import (
 // This file runs Update's function on the leader's receipt, a round before the grant is certified. The receipt may be false.
 // So whatever the function does, be it a write, an error or a panic, counts only once the cluster has certified those very values.
 
+// WithEarlyCommits lets [Client.Update] pass a hot record on without waiting for the witnesses. Within one shard,
+// its function then gets one extra run, first, on the leader's word alone. That run's writes, error or panic count only if
+// the witnesses then certify those very values. With witnesses 10 ms away, a record changes hands about 13 times as often.
+//
+// It is off by default, because that run holds no lock, and a dishonest leader chooses its values and sees its writes
+// (journal/bugs/update-runs-unlocked.md). Turn it on only if each function that the client gives to Update
+//
+//   - reads what the locks protect only from its Tx, and has no effect outside it;
+//   - ends whatever bytes it is given;
+//   - writes nothing that the provider may not see.
+//
+// What a function leaves in the caller's variables is good only once Update has returned nil or the function's own error.
+func WithEarlyCommits() Option { return func(c *Client) { c.earlyCommits = true } }
+
 // earlyRun is the watcher of a grant that may be offered a receipt's values.
 type earlyRun struct {
 	*watcher

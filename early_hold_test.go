@@ -28,7 +28,7 @@ func (s *starved) Err() error {
 
 func TestAnUpdateWhoseLocksGoBackJustBeforeItsCommitIsNoSuccess(t *testing.T) {
 	t.Parallel()
-	c := farClient(t, nil, lockledger.WithMaxHold(time.Nanosecond))
+	c := farClient(t, nil, lockledger.WithEarlyCommits(), lockledger.WithMaxHold(time.Nanosecond))
 	for range 3 {
 		ctx := &starved{Context: t.Context()}
 		err := c.Update(ctx, func(tx *lockledger.Tx) error {
@@ -44,7 +44,7 @@ func TestAnUpdateWhoseLocksGoBackJustBeforeItsCommitIsNoSuccess(t *testing.T) {
 
 func TestAFunctionThatRunsTooLongOnAFalseValueIsNotRunAgain(t *testing.T) {
 	t.Parallel()
-	c := farClient(t, liar.FalseReceipt, lockledger.WithMaxHold(time.Nanosecond))
+	c := farClient(t, liar.FalseReceipt, lockledger.WithEarlyCommits(), lockledger.WithMaxHold(time.Nanosecond))
 	for deceived := false; !deceived; {
 		runs := 0
 		err := c.Update(t.Context(), func(tx *lockledger.Tx) error {

@@ -30,6 +30,11 @@ var deeds = []struct {
 	{"fail", errOfTheJob.Error(), func(tx *lockledger.Tx) error { tx.Delete("a"); return errOfTheJob }},
 	{"panic", "panic: in the job", func(tx *lockledger.Tx) error { tx.Delete("a"); panic("in the job") }},
 	{"overfill", "too large", func(tx *lockledger.Tx) error { tx.Set("a", make([]byte, lockledger.MaxValue+1)); return nil }},
+	{"hide a failure", "a step of the job has failed", func(tx *lockledger.Tx) error {
+		tx.Delete("a")
+		hide(func() { tx.Delete("b") })
+		return nil
+	}},
 	{"exit", "exit", func(*lockledger.Tx) error { runtime.Goexit(); return nil }},
 }
 
@@ -93,9 +98,24 @@ func expectFree(ctx context.Context, t *testing.T, c *lockledger.Client) {
 // A slow function usually ends after its grant is certified, and a quick one before.
 var paces = []time.Duration{0, 0, 30 * time.Millisecond}
 
-func TestNothingThatAFunctionDoesWithAFalseValueCounts(t *testing.T) {
+func TestByDefaultAFunctionRunsOnlyOnItsCertifiedGrant(t *testing.T) {
 	t.Parallel()
 	c := farClient(t, liar.FalseReceipt)
+	for range 20 {
+		if got := outcomeOf(t.Context(), c, func(tx *lockledger.Tx) error {
+			if value := string(tx.Value("a")); value != trueValue {
+				t.Errorf("the function has run on the leader's word, with %q", value)
+			}
+			return nil
+		}); got != "<nil>" {
+			t.Fatal(got)
+		}
+	}
+}
+
+func TestNothingThatAFunctionDoesWithAFalseValueCounts(t *testing.T) {
+	t.Parallel()
+	c := farClient(t, liar.FalseReceipt, lockledger.WithEarlyCommits())
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	for _, deed := range deeds {
@@ -121,7 +141,7 @@ func TestNothingThatAFunctionDoesWithAFalseValueCounts(t *testing.T) {
 func TestAllThatAFunctionDoesWithATrueReceiptCounts(t *testing.T) {
 	t.Parallel()
 	var steps []string
-	c := farClient(t, nil, lockledger.WithLease(time.Minute), lockledger.WithObserver(func(e lockledger.Event) { steps = append(steps, e.Step) }))
+	c := farClient(t, nil, lockledger.WithEarlyCommits(), lockledger.WithLease(time.Minute), lockledger.WithObserver(func(e lockledger.Event) { steps = append(steps, e.Step) }))
 	for _, deed := range deeds {
 		for _, takes := range paces {
 			runs, want := 0, []string{"acquire"}

@@ -19,13 +19,9 @@ const maxAttempts = 10
 // Update runs f under the locks and commits what it has Set. If f returns an
 // error or panics, nothing is written, not even a [Once] id, and the locks go back.
 //
-// Within one shard, f first runs on the leader's word, before the witnesses have certified the values, so that a hot
-// record changes hands without waiting for them. Its writes, error or panic count only if they then certify those
-// very values. Otherwise f runs again on the certified ones. So f must end whatever bytes it is given,
-// and what it leaves in the caller's variables is good only once Update has returned nil or f's own error.
-// The locks protect only what f reads from tx. To read anything else under a lock, use [Client.Acquire].
+// It calls f only once the witnesses have certified the grant, unless the client has [WithEarlyCommits].
 //
-// It also starts again if the grant is lost, so f may run more than once and must have no
+// It starts again if the grant is lost, so f may run more than once and must have no
 // side effects. With a Once id it also starts again after [ErrUnknownOutcome], and
 // then gives [ErrAlreadyCommitted] if that commit, or another with the id, was saved.
 // If it cannot find that out, as when the id has become too old, it gives ErrUnknownOutcome.
@@ -34,7 +30,7 @@ const maxAttempts = 10
 // ErrAlreadyCommitted, the result does not match that answer, since it says nothing about this job.
 // Once ids with no record give [ErrInvalid]; see [Client.CallOff] and [Grant.MarkDone].
 //
-// It runs f at most 11 times, and not again once f has run past [WithMaxHold].
+// It runs f at most 10 times, and not again once f has run past [WithMaxHold].
 func (c *Client) Update(ctx context.Context, f func(*Tx) error, locks ...Lock) error {
 	var ids *session.IDs
 	if slices.ContainsFunc(locks, func(l Lock) bool { return l.once }) {
@@ -48,15 +44,15 @@ func (c *Client) Update(ctx context.Context, f func(*Tx) error, locks ...Lock) e
 			return c.observed("acquire", c.begin(), err)
 		}
 	}
-	first := true
+	early := c.earlyCommits
 	return repeat(ctx, ids != nil, func() (stage, error) {
 		began := c.begin()
 		g, err := c.newGrant(wire.Acquire, locks)
 		if err == nil {
-			if g.request.IDs = ids; first {
+			if g.request.IDs = ids; early {
 				g.wantEarly()
 			}
-			first, err = false, g.take(ctx)
+			early, err = false, g.take(ctx)
 		}
 		if err != nil {
 			return atAcquire, c.observed("acquire", began, err)
@@ -114,7 +110,8 @@ func repeat(ctx context.Context, hasID bool, attempt func() (stage, error)) erro
 }
 
 // Tx is one run of [Client.Update]'s function, and is not for several goroutines
-// at once. Its methods panic on a record that is not among the locks.
+// at once. Its methods panic on a record that is not among the locks. If the function
+// recovers from that, Update gives [ErrInvalid] and writes nothing.
 type Tx struct {
 	grant  *Grant
 	writes map[string]txWrite

@@ -60,7 +60,7 @@ type Grant interface {
 // Lockledger is the cluster that a profile directory admits to, driven through the public API alone.
 func Lockledger(profile string) Service {
 	return Service{Open: func(ctx context.Context) (Client, error) {
-		c, err := lockledger.Open(ctx, profile)
+		c, err := lockledger.Open(ctx, profile, lockledger.WithEarlyCommits())
 		if err != nil {
 			return nil, err
 		}

@@ -87,7 +87,8 @@ func Open(ctx context.Context, config Config) (*Load, error) {
 }
 
 func (l *Load) open(ctx context.Context) (*lockledger.Client, error) {
-	return lockledger.Open(ctx, l.config.Profile, lockledger.WithGateways(l.config.Gateways...), lockledger.WithLogger(slog.New(slog.DiscardHandler)))
+	return lockledger.Open(ctx, l.config.Profile, lockledger.WithGateways(l.config.Gateways...), lockledger.WithEarlyCommits(),
+		lockledger.WithLogger(slog.New(slog.DiscardHandler)))
 }
 
 // Close ends the workers and the clients.
