@@ -44,8 +44,10 @@ function proof(read: Read<Cheat>): Read<Check> {
       const fault = cheat(cluster);
       const { shard, epoch, leader } = fault.header;
       const accusation = { charge: fault.charge, shard, epoch, accused: leader };
-      const signers = [accusedOf(cluster, accusation)];
-      return verdict(cluster, accusation, fault, { kind: "proof", deposes: true, signers });
+      // The newest file may no longer list the accused.
+      return inEpochOf(fault.header, (then) =>
+        verdict(then, accusation, fault, { kind: "proof", deposes: true, signers: [accusedOf(then, accusation)] }),
+      )(cluster);
     };
   };
 }

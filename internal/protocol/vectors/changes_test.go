@@ -15,6 +15,8 @@ var (
 	replaced = x.ChangeWitnesses(7, 8, 0)
 	changed  = replaced.ChangeOwner()
 	retired  = changed.Change(func(f *cluster.File) { f.Issuers = nil })
+	// In this one the accused coordinator is gone.
+	ousted = retired.Change(func(f *cluster.File) { f.Coordinators = f.Coordinators[1:] })
 )
 
 // badLines are texts of the changed file that break one rule each.
@@ -97,6 +99,8 @@ func changes(t *testing.T) []piece {
 			if p.Verdict != nil && p.Cluster == "main" {
 				p.Name = "from before: " + p.Name
 				all = append(all, p.in("retired"))
+				p.Name += ", with the accused removed"
+				all = append(all, p.in("ousted"))
 				break
 			}
 		}

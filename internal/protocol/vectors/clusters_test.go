@@ -18,7 +18,7 @@ var (
 		f.Version = 2
 		f.Coordinators = append(f.Coordinators, cluster.Node{Name: "coordinator-new", Key: sig.NewPrivateKey(label("new")).Public(), Address: "new.invalid:7400"})
 	})
-	files = map[string]*cluster.File{"main": x.File, "twin": twin, "newer": newer, "changed": changed.File, "retired": retired.File}
+	files = map[string]*cluster.File{"main": x.File, "twin": twin, "newer": newer, "changed": changed.File, "retired": retired.File, "ousted": ousted.File}
 )
 
 // amended is the main file, signed again after the edits.
@@ -121,6 +121,7 @@ func TestClusters(t *testing.T) {
 		valid("newer", text(newer), newer),
 		valid("changed", line(changed.File), changed.File),
 		valid("retired", line(retired.File), retired.File),
+		valid("ousted", line(ousted.File), ousted.File),
 		valid("a byte order mark", "\ufeff"+text(plain), plain),
 		valid("another spelling of a duration", strings.Replace(text(plain), "1h0m0s", "60m", 1), plain),
 		valid("fractions, an incarnation and IPv6", text(unusual), unusual),
