@@ -37,10 +37,6 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	asked := slices.IndexFunc(member.File.Witnesses(), func(w cluster.Node) bool { return w.Name == c.SafeToStop })
-	if c.SafeToStop != "" && asked < 0 {
-		return fmt.Errorf("the cluster has no witness named %q", c.SafeToStop)
-	}
 	addresses := profiles.SplitGateways(c.Gateways)
 	if err := profiles.CheckGateways(addresses); err != nil {
 		return err
@@ -48,6 +44,12 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	gateways := make(chan []inspect.Gateway, 1)
 	go func() { gateways <- inspect.Gateways(ctx, member, addresses) }()
 	status := inspect.Survey(ctx, member)
+	asked := func() int {
+		return slices.IndexFunc(status.Witnesses, func(w inspect.Witness) bool { return w.Name == c.SafeToStop })
+	}
+	if c.SafeToStop != "" && asked() < 0 {
+		return fmt.Errorf("the cluster has no witness named %q", c.SafeToStop)
+	}
 	if !status.Serving { // a change of leader is over by now
 		time.Sleep(300 * time.Millisecond)
 		status = inspect.Survey(ctx, member)
@@ -61,7 +63,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 			return s.Err()
 		}
 	}
-	if asked >= 0 && !status.Witnesses[asked].SafeToStop {
+	if n := asked(); n >= 0 && !status.Witnesses[n].SafeToStop {
 		return fmt.Errorf("%s is not safe to stop: wait until more of the others are in good standing, keep up, hear each other and have their clients back", c.SafeToStop)
 	}
 	return nil

@@ -132,7 +132,7 @@ func (c *Core) naming() (_ *wire.Naming, waits string) {
 func (c *Core) askForStop() {
 	if c.witness != nil && c.ordered() != nil {
 		named, _ := c.naming()
-		c.witness.WantStop(named)
+		c.witness.WantStop(c.ordered(), named)
 	}
 }
 

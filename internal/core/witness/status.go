@@ -11,6 +11,12 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
+// Order is the witnesses that a version of the cluster file gives each shard.
+type Order struct {
+	Version uint32          `json:"version"`
+	Shards  []cluster.Shard `json:"shards"`
+}
+
 // Status is what a witness says of itself.
 type Status struct {
 	Version    string     `json:"version"`
@@ -55,6 +61,8 @@ type Status struct {
 	// ClockGains has the share by which each peer's clock has lately gained on its own, for those that it could compare.
 	ClockGains map[string]float64 `json:"clock_gains,omitempty"`
 	Changes    changelog.Status   `json:"changes"`
+	// Order is the change of members that it holds, if any.
+	Order *Order `json:"order,omitempty"`
 	// Awake is how long it has run since its start.
 	Awake time.Duration `json:"awake_ns,omitempty"`
 	Disk  *Disk         `json:"disk,omitempty"` // only in the answer to a query
@@ -103,6 +111,9 @@ func (w *Witness) Status() Status {
 		Tickets: w.Ledger.Drawn(), Peers: w.count(w.up), BatchEpoch: w.disk.tip.Epoch, Version: build.Version, Held: w.rule.Held(),
 	}
 	s.Changes = w.changes.Status()
+	if f := w.stopping.order; f != nil {
+		s.Order = &Order{f.Version, f.Shards}
+	}
 	s.Late, s.Awake = max(w.lag.worst[0], w.lag.worst[1]), w.now-firstNow
 	if job := w.disk.writing; job != nil {
 		s.Writing = w.now - job.began

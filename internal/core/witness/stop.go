@@ -17,6 +17,7 @@ import (
 var errLoadedStop = errors.New("its view changes name an order, and it holds more than those")
 
 type stopping struct {
+	order   *cluster.File
 	named   *wire.Naming // what the next view change names
 	namedAt time.Duration
 	tries   int // view changes that were to bring the stop or its certificate
@@ -27,12 +28,12 @@ type stopping struct {
 	signed  [cluster.MaxWitnesses]wire.StopSigned // the latest of each witness
 }
 
-// WantStop says what the witness's view changes should name. While that is not nil, it pre-votes to leave each epoch that brings no stop.
-func (w *Witness) WantStop(named *wire.Naming) {
+// WantStop says what the witness's view changes should name for an order. While that is not nil, it pre-votes to leave each epoch that brings no stop.
+func (w *Witness) WantStop(order *cluster.File, named *wire.Naming) {
 	if w.stopping.named == nil {
 		w.stopping.namedAt = w.now
 	}
-	w.stopping.named = named
+	w.stopping.order, w.stopping.named = order, named
 }
 
 // hasStop reports whether the log has the set's stop, or still ends with the last set's.

@@ -221,3 +221,15 @@ func TestAShardIsJudgedByItsOwnFile(t *testing.T) {
 		t.Errorf("shard 1 has the leader %q, and the problem %q", s.Leader, s.Problem)
 	}
 }
+
+func TestAShardIsJudgedByItsOwnSetThoughTheProfileIsAhead(t *testing.T) {
+	c := must(local.Start(t.Context(), t.TempDir(), local.Options{Witnesses: 5, Coordinators: 1}))
+	defer c.Close()
+	member := must(profiles.LoadMember(c.ProfileOf(cluster.Reader)))
+	member.File = member.File.Next(2)
+	member.File.Shards[0].Witnesses = member.File.Shards[0].Witnesses[:3]
+	member.File.Sign(must(c.Owner()))
+	if s := inspect.ShardStatus(t.Context(), member, 0); len(s.Witnesses) != 5 || s.Quorum != 3 {
+		t.Errorf("it needs %d of %d witnesses, want 3 of 5", s.Quorum, len(s.Witnesses))
+	}
+}

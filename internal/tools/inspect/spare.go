@@ -41,11 +41,14 @@ func (s *Shard) restarting(w *Seat) bool {
 // canSpare reports whether a quorum of the others keep up, and hear the leader and each other. A witness
 // stores a batch only with a quorum's echoes, so one that hears fewer of the rest is no help.
 func (s *Shard) canSpare(stopped *Seat) bool {
+	if set, _ := reportedSet(s.Witnesses); set != s.file.Set() {
+		return false // the shard has just gone on to witnesses that were not asked
+	}
 	rest := s.names(func(w *Seat) bool { return w != stopped && s.carries(w) && !w.NoSpare() && w.hearsLeader() })
 	for len(rest) >= s.Quorum {
 		linked := s.names(func(w *Seat) bool { return slices.Contains(rest, w.Name) && s.heardAmong(w, rest) >= s.Quorum-1 })
 		if len(linked) == len(rest) {
-			return true
+			return s.outlasts(rest)
 		}
 		rest = linked
 	}

@@ -69,8 +69,9 @@ type Shard struct {
 	Witnesses    []Seat        `json:"witnesses"`
 	Coordinators []Coordinator `json:"coordinators"`
 
-	file     *cluster.File // by which it was judged
-	freshest int           // the seat with the newest log, or -1
+	file     *cluster.File   // by which it was judged
+	coming   []cluster.Shard // see noteChanges
+	freshest int             // the seat with the newest log, or -1
 }
 
 // Seat is one witness in one shard.
@@ -146,6 +147,12 @@ func ShardStatus(ctx context.Context, member *cluster.Member, shard int) Shard {
 		})
 	}
 	asking.Wait()
+	// A file that was copied into the profile may be ahead of the shard.
+	if set, known := reportedSet(seats); known && set < member.File.Set() && member.File.OfSet(set) != nil {
+		earlier := *member
+		earlier.File = member.File.OfSet(set)
+		return ShardStatus(ctx, &earlier, shard)
+	}
 	return assess(member.File, shard, seats)
 }
 
@@ -174,7 +181,7 @@ func (c *Cluster) Rate(earlier *Cluster) (rate float64, shards int) {
 func combine(file *cluster.File, shards []Shard) *Cluster {
 	c := &Cluster{ID: file.ID.String(), At: time.Now(), Shards: shards}
 	c.Serving = !slices.ContainsFunc(shards, func(s Shard) bool { return !s.Serving })
-	c.Advice = append(adviseOnRoom(shards), adviseOnTolerance(file, shards)...)
+	c.Advice = slices.Concat(noteChanges(file, shards), adviseOnRoom(shards), adviseOnTolerance(file, shards))
 	c.Advice = append(c.Advice, adviseOnSpares(shards)...)
 	c.Advice = append(c.Advice, adviseOnTwins(file, shards)...)
 	c.Advice = append(c.Advice, adviseOnLinks(shards)...)
@@ -183,12 +190,24 @@ func combine(file *cluster.File, shards []Shard) *Cluster {
 	for _, name := range awaiting {
 		c.Advice = append(c.Advice, fmt.Sprintf("%s has just stopped or started, and many clients have yet to dial it. No other witness is safe to stop for %v after that", name, redialledWithin))
 	}
-	for _, node := range file.Witnesses() {
+	nodes := file.Witnesses()
+	for i := range shards {
+		for _, node := range shards[i].file.Shards[i].Witnesses {
+			if !slices.ContainsFunc(nodes, func(n cluster.Node) bool { return n.Key == node.Key }) {
+				nodes = append(nodes, node)
+			}
+		}
+	}
+	for _, node := range nodes {
 		w := Witness{Name: node.Name, Address: node.Address, Standing: wire.Good.String()}
 		w.SafeToStop = !slices.ContainsFunc(awaiting, func(name string) bool { return name != node.Name })
 		for i := range shards {
 			if n := shards[i].file.Shards[i].Witness(node.Key); n >= 0 {
 				w.add(&shards[i], n)
+			} else if file.Shards[i].Witness(node.Key) >= 0 {
+				if w.SafeToStop = false; w.Standing == wire.Good.String() {
+					w.Standing = Joining
+				}
 			}
 		}
 		c.Witnesses = append(c.Witnesses, w)
