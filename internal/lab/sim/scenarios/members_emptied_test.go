@@ -57,9 +57,9 @@ func TestEmptiedWitnessesDoNotPassForNewcomers(t *testing.T) {
 			before := []cluster.Epoch{w.Certified(0).Epoch, w.Certified(1).Epoch}
 
 			late := w.Drop(sim.Is[*wire.HandOver], func(p *sim.Packet) bool { return p.Shard == 1 })
-			for _, n := range w.Coordinators {
-				n.Restart()
-			}
+			w.Coordinators[0].Restart()
+			w.Coordinators[1].Wipe()
+			w.Coordinators[1].Start()
 			do(tc.emptied, (*sim.Node).Start)
 			w.Run(3 * time.Second)
 			late.Remove()
