@@ -40,4 +40,4 @@ The file `initialised` is no longer written or read.
 
 - A majority that copies its nonces before they are spent, and puts them back, repeats the first start exactly. So does a snapshot of their disks from that while.
 - An owner's directory that is put back to before a restore signs the same incarnation again.
-- Files that the owner signed, and that no site used, still work while their nonces are unspent, even after a later restore on other hosts. Their tokens are new, but lower.
+- Files that the owner signed, and that no site used, still work while their nonces are unspent, even after a later restore on other hosts. Their tokens are new, but lower. The owner is now [stopped before that later restore](bugs/tokens-repeat-or-fall.md).

@@ -32,7 +32,11 @@ func (t *term) UnmarshalText(text []byte) error {
 // enrolClient returns a sentence for each limit that it has set.
 func (c *enrolCommand) enrolClient(f *cluster.File, owner *sig.PrivateKey, role cluster.Role) (limits string, _ error) {
 	last, err := ownerdir.LastEnrolment(c.Owner, f, c.Key)
-	if err != nil {
+	if errors.Is(err, ownerdir.ErrNotesLost) {
+		if c.Expires == nil || len(c.Read)+len(c.Write) == 0 && role != cluster.Operator {
+			return "", fmt.Errorf("give this key's limits, as --expires and --read or --write, and check that it was not revoked: %w", err)
+		}
+	} else if err != nil {
 		return "", err
 	}
 	e := c.enrolment(last)

@@ -1,13 +1,11 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
 
-	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/host/node"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -48,10 +46,10 @@ type restoreCommand struct {
 	Witness     []nodeFlag `sep:"none" placeholder:"NAME,HOST:PORT,KEY[,SITE]" help:"With --out: the witnesses, if they change."`
 	Coordinator []nodeFlag `sep:"none" placeholder:"NAME,HOST:PORT,KEY" help:"With --out: the coordinators, if they change."`
 	Shards      int        `placeholder:"N" help:"The number of shards, if it changes."`
-	Above       *uint16    `placeholder:"N" help:"With a new owner's directory: the highest incarnation that the lost one signed."`
+	Above       *uint16    `placeholder:"N" help:"The highest incarnation so far, if the owner's directory is new, or to give up a restore that its sites never loaded."`
 	NonceFlag
 
-	Move          bool `help:"Refuse a backup unless its cluster was sealed, so that no write is left behind and the old cluster never serves again."`
+	Move          bool `help:"Refuse a backup unless its cluster is the owner's present one and was sealed, so that no write is left behind and the old cluster never serves again."`
 	ForgetDeleted bool `help:"Forget deleted records at once, and not only after the retention. They then have version 0."`
 }
 
@@ -91,22 +89,26 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer unlock()
-	known, err := ownerdir.LoadLineage(c.Owner)
+	known, err := c.loadBasis(b.File, owner)
 	if err != nil {
 		return err
 	}
-	ours, err := c.recognise(b.File, owner.Public(), known)
+	ours, err := c.recognise(b.File, known)
 	if err != nil {
+		return err
+	}
+	if err := c.checkCurrent(known); err != nil {
 		return err
 	}
 	c.describe(b, ours)
+	fmt.Fprintf(stdout, "The new cluster's retention is %v.\n", known.settings().Retention)
 	if c.ForgetDeleted {
 		b.ForgetDeleted()
 	}
 	if c.Local != "" {
 		return c.local(b, known)
 	}
-	return c.hosts(b, owner, known)
+	return c.hosts(b, known)
 }
 
 func (c *restoreCommand) open(ctx context.Context) (b *backup.Backup, err error) {
@@ -150,22 +152,4 @@ func (c *restoreCommand) describe(b *backup.Backup, ours bool) {
 	if b.Salvaged {
 		printSalvaged(stdout, b.Doubts)
 	}
-}
-
-// recognise reports whether anything but the backup itself says that it is of this owner's cluster, and sets Above.
-// It takes no directory's word that cannot know: a guess that is too low would issue the tokens of an earlier restore again.
-func (c *restoreCommand) recognise(backedUp *cluster.File, owner sig.PublicKey, known *ownerdir.Lineage) (ours bool, _ error) {
-	counts, fresh := ownerdir.Vouch(known.All(), backedUp), len(known.All()) == 0
-	ours = c.Cluster != "" || backedUp.Owner == owner || ownerdir.Vouch(known.Hosted, backedUp) || counts && c.Local != ""
-	switch {
-	case !ours && counts:
-		return false, fmt.Errorf("%s is of a cluster from `restore --local`, whose keys anybody on that machine could use; to take it to real hosts, give its cluster.json as --cluster", c.File)
-	case !ours && !fresh:
-		return false, fmt.Errorf("%s owns another cluster than the backup's, so the backup may be forged; give that cluster's owner, or a new directory from `lockledger keygen`", c.Owner)
-	case !counts && c.Above == nil:
-		return false, fmt.Errorf("%s has not signed that cluster, so it cannot know which tokens have been issued. Give the cluster's own owner or, if that is lost, "+
-			"--above with the highest incarnation so far: %d, unless there has been a restore since this backup", c.Owner, backedUp.Incarnation)
-	}
-	c.Above = new(max(*cmp.Or(c.Above, new(uint16)), known.Highest()))
-	return ours, nil
 }

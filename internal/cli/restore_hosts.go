@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -20,26 +19,27 @@ import (
 
 // This file restores a backup onto real hosts: first the owner's step, and then each site's.
 
-func (c *restoreCommand) hosts(b *backup.Backup, owner *sig.PrivateKey, known *ownerdir.Lineage) error {
-	path := filepath.Join(c.Owner, cluster.FileName)
-	old, err := profiles.Load(path)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && b.File.Set() > old.Set() && b.File.Includes(old) {
-		old = b.File
-	} else if err != nil {
-		return err
-	}
-	f, err := c.plan(old, b.Revoked)
+func (c *restoreCommand) hosts(b *backup.Backup, known *basis) error {
+	path, old, owner, highest := filepath.Join(c.Owner, cluster.FileName), known.present, known.owner, c.highest(known)
+	revoked, err := known.Revoked(known.backedUp, b.Revoked)
 	if err != nil {
 		return err
 	}
-	if err := b.Succeed(f, *c.Above); err != nil {
+	f, err := c.plan(known, revoked)
+	if err != nil {
+		return err
+	}
+	if err := c.checkOvertakes(f, known); err != nil {
+		return err
+	}
+	if err := b.Succeed(f, highest); err != nil {
 		return err
 	}
 	f.Sign(owner)
 	if _, err := f.Marshal(); err != nil { // which checks it, before anything is changed
 		return err
 	}
-	refilling, err := c.checkNonces(f, append(known.All(), b.File)...)
+	refilling, err := c.checkNonces(f, known.files()...)
 	if err != nil {
 		return err
 	}
@@ -51,10 +51,13 @@ func (c *restoreCommand) hosts(b *backup.Backup, owner *sig.PrivateKey, known *o
 	if err := durable.MakeDir(c.Out); err != nil {
 		return err
 	}
-	if err := ownerdir.KeepOrders(c.Owner, f, owner, b.Revoked); err != nil {
+	if err := ownerdir.KeepOrders(c.Owner, f, owner, revoked); err != nil {
 		return err
 	}
-	if err := known.Replace(old, *c.Above); err != nil {
+	if err := known.CarryEnrolments(known.backedUp, c.Owner, f); err != nil {
+		return err
+	}
+	if err := known.Replace(old, highest); err != nil {
 		return err
 	}
 	if err := known.Remember("cluster", f); err != nil {
@@ -81,8 +84,9 @@ func (c *restoreCommand) hosts(b *backup.Backup, owner *sig.PrivateKey, known *o
 }
 
 // plan describes a cluster like the old one, apart from what the flags change.
-func (c *restoreCommand) plan(old *cluster.File, revoked []sig.PublicKey) (*cluster.File, error) {
-	like := initCommand{Witness: c.Witness, Coordinator: c.Coordinator, Shards: cmp.Or(c.Shards, len(old.Shards)), Retention: old.Retention, Tolerance: old.Tolerance}
+func (c *restoreCommand) plan(known *basis, revoked []sig.PublicKey) (*cluster.File, error) {
+	old, settings := known.present, known.settings()
+	like := initCommand{Witness: c.Witness, Coordinator: c.Coordinator, Shards: cmp.Or(c.Shards, len(old.Shards)), Retention: settings.Retention, Tolerance: settings.Tolerance}
 	for _, shard := range old.Shards {
 		for site, n := range shard.Witnesses {
 			if w := (nodeFlag{n, old.Shards[0].Witnesses[site].Name}); len(c.Witness) == 0 && !slices.Contains(like.Witness, w) {
@@ -90,10 +94,10 @@ func (c *restoreCommand) plan(old *cluster.File, revoked []sig.PublicKey) (*clus
 			}
 		}
 	}
-	barred := func(key sig.PublicKey) bool { return slices.Contains(revoked, key) || ownerdir.HasOrder(c.Owner, key) }
+	barred := func(key sig.PublicKey) bool { return slices.Contains(revoked, key) || known.removed(key) }
 	for _, n := range slices.Concat(c.Witness, c.Coordinator) {
 		if barred(n.Key) {
-			return nil, fmt.Errorf("the key of %s has been revoked; give it a new one", n.Name)
+			return nil, fmt.Errorf("the key of %s has been revoked or removed before; give it a new one", n.Name)
 		}
 	}
 	for _, n := range old.Coordinators {

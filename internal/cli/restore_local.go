@@ -21,7 +21,7 @@ import (
 // cluster's alone. Only one directory may count incarnations, or two would issue the same tokens.
 const standInName = "stand-in"
 
-func (c *restoreCommand) local(b *backup.Backup, known *ownerdir.Lineage) error {
+func (c *restoreCommand) local(b *backup.Backup, known *basis) error {
 	// It builds inside the directory, which may be a link's target or a mount point.
 	if err := durable.MakeDir(c.Local); err != nil {
 		return err
@@ -39,7 +39,7 @@ func (c *restoreCommand) local(b *backup.Backup, known *ownerdir.Lineage) error 
 		return fmt.Errorf("%s is not empty; restore into a new directory", c.Local)
 	}
 	building := scratch.Dir
-	old, standIn := b.File, sig.GenerateKey()
+	old, standIn, highest := known.backedUp, sig.GenerateKey(), c.highest(known)
 	options := local.Options{Witnesses: len(old.Shards[0].Witnesses), Coordinators: len(old.Coordinators), Shards: cmp.Or(c.Shards, len(old.Shards))}
 	var dirs []string
 	var restored *cluster.File
@@ -47,18 +47,21 @@ func (c *restoreCommand) local(b *backup.Backup, known *ownerdir.Lineage) error 
 		for _, n := range f.Nodes() {
 			dirs = append(dirs, filepath.Join(building, n.Name))
 		}
-		f.Retention, f.Tolerance = old.Retention, old.Tolerance
-		if err := b.Succeed(f, *c.Above); err != nil {
+		if err := c.checkOvertakes(f, known); err != nil {
+			return err
+		}
+		f.Retention, f.Tolerance = known.settings().Retention, known.settings().Tolerance
+		if err := b.Succeed(f, highest); err != nil {
 			return err
 		}
 		f.Sign(standIn)
 		restored = f
 		if len(known.All()) == 0 {
-			if err := known.Replace(old, *c.Above); err != nil {
+			if err := known.Replace(old, highest); err != nil {
 				return err
 			}
 		}
-		return known.Remember("local", f)
+		return known.RememberLocal(f, filepath.Join(c.Local, local.OwnerDir))
 	})
 	if err != nil {
 		return err
@@ -67,14 +70,14 @@ func (c *restoreCommand) local(b *backup.Backup, known *ownerdir.Lineage) error 
 	if err := durable.WriteFile(filepath.Join(standInDir, standInName), []byte("This key is for this cluster alone, and cannot restore.\n"), 0o600); err != nil {
 		return err
 	}
-	revoked, err := ownerdir.Revoked(c.Owner)
+	revoked, err := known.Revoked(old, b.Revoked)
 	if err != nil {
 		return err
 	}
-	if err := ownerdir.KeepOrders(standInDir, restored, standIn, append(revoked, b.Revoked...)); err != nil {
+	if err := ownerdir.KeepOrders(standInDir, restored, standIn, revoked); err != nil {
 		return err
 	}
-	if err := ownerdir.CopyEnrolments(c.Owner, standInDir, restored); err != nil {
+	if err := known.CarryEnrolments(old, standInDir, restored); err != nil {
 		return err
 	}
 	if err := b.Seed(dirs...); err != nil {
@@ -82,6 +85,11 @@ func (c *restoreCommand) local(b *backup.Backup, known *ownerdir.Lineage) error 
 	}
 	if err := local.Move(building, c.Local); err != nil {
 		return err
+	}
+	if c.Move {
+		if err := known.NoteMove(restored); err != nil {
+			return err
+		}
 	}
 	fmt.Fprintf(stdout, "Restored it as incarnation %d. Start it with `lockledger up --dir %s`.\n", restored.Incarnation, c.Local)
 	return nil

@@ -103,6 +103,16 @@ func (f *File) Includes(g *File) bool {
 	return false
 }
 
+// NewestOf returns the last file of f's line among some files, or else f. If they fork, it follows the one that comes first.
+func (f *File) NewestOf(files []*File) *File {
+	for _, g := range files {
+		if g.Includes(f) {
+			f = g
+		}
+	}
+	return f
+}
+
 // Succeeds says why f is not an order that replaces g, if so.
 func (f *File) Succeeds(g *File) error {
 	switch {

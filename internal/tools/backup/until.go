@@ -30,12 +30,7 @@ func OpenUntil(ctx context.Context, path, archiveDir string, target follow.Targe
 	if own, err := profiles.Load(filepath.Join(archiveDir, cluster.FileName)); err == nil { // or else Open says what is wrong
 		known = append(known, own)
 	}
-	file := signed.file
-	for _, f := range known {
-		if f.Includes(file) {
-			file = f
-		}
-	}
+	file := signed.file.NewestOf(known)
 	kept, err := archive.Open(archiveDir, file)
 	if err != nil {
 		return nil, err

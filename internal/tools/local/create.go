@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/base/durable"
 	"github.com/lockledger/lockledger/internal/base/sig"
@@ -114,13 +115,22 @@ func noteRoles(dir string, f *cluster.File) error {
 		}
 		notes, err := ownerdir.Enrolments(owner, f, m.Credential.Key)
 		if err == nil && len(notes) == 0 {
-			err = ownerdir.NoteEnrolment(owner, f, m.Credential.Key, ownerdir.Enrolment{Role: m.Credential.Role.String(), Issuer: f.Owner})
+			err = ownerdir.NoteEnrolment(owner, f, m.Credential.Key, noteOf(m.Credential, f))
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// noteOf keeps the credential's limits, since a renewal copies them from the note.
+func noteOf(c cluster.Credential, f *cluster.File) ownerdir.Enrolment {
+	e := ownerdir.Enrolment{Role: c.Role.String(), Issuer: f.Owner}
+	if e.Read, e.Write = c.Rights.Prefixes(); c.Rights.Expires() != 0 {
+		e.Issued, e.Expires = time.Now().UTC(), time.Unix(0, c.Rights.Expires()).UTC()
+	}
+	return e
 }
 
 func hasKey(dir string) bool {

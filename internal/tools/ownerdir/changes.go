@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 
 	"github.com/lockledger/lockledger/internal/base/durable"
 	"github.com/lockledger/lockledger/internal/host/profiles"
@@ -32,19 +33,34 @@ func KeepChange(dir string, order *cluster.File) error {
 	return profiles.Save(order, changePath(dir, order, order.Version))
 }
 
-// LastChange returns the highest version that the directory has signed as a change to f's cluster, or zero.
-func LastChange(dir string, f *cluster.File) (last uint32, _ error) {
+func changeVersions(dir string, f *cluster.File) (versions []uint32, _ error) {
 	entries, err := os.ReadDir(changesDir(dir, f))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return 0, err
+		return nil, err
 	}
 	for _, e := range entries {
 		var version uint32
 		if _, err := fmt.Sscanf(e.Name(), "%d.json", &version); err == nil {
-			last = max(last, version)
+			versions = append(versions, version)
 		}
 	}
-	return last, nil
+	return versions, nil
+}
+
+// Changes returns the orders that the directory has signed as changes to f's cluster.
+func Changes(dir string, f *cluster.File) ([]*cluster.File, error) {
+	versions, err := changeVersions(dir, f)
+	orders := make([]*cluster.File, len(versions))
+	for i := 0; err == nil && i < len(orders); i++ {
+		orders[i], err = profiles.Load(changePath(dir, f, versions[i]))
+	}
+	return orders, err
+}
+
+// LastChange returns the highest version among the Changes, or zero.
+func LastChange(dir string, f *cluster.File) (uint32, error) {
+	versions, err := changeVersions(dir, f)
+	return slices.Max(append(versions, 0)), err
 }
 
 // PendingChange is LastChange if that order can still replace f, and otherwise zero.
@@ -75,7 +91,7 @@ func Record(dir string, inForce *cluster.File) error {
 }
 
 // remembered matches what an owner's directory keeps beside its key.
-var remembered = regexp.MustCompile(`^(above|last-freeze|cluster\.json|(cluster|local)-[0-9]+\.json|(revoked|(enrolled|changes)-[0-9]+)/[^/]+)$`)
+var remembered = regexp.MustCompile(`^(above|moved|stand-in-[0-9]+|last-freeze|cluster\.json|(cluster|local)-[0-9]+\.json|(revoked|(enrolled|changes)-[0-9]+)/[^/]+)$`)
 
 // Bequeath copies what an owner's directory remembers to that of the next owner.
 func Bequeath(from, to string, f *cluster.File) error {

@@ -58,13 +58,17 @@ func Enrolments(dir string, f *cluster.File, key sig.PublicKey) (all []Enrolment
 	return all, nil
 }
 
-// LastEnrolment returns the latest note about a client's key, which may be from before a restore. It is zero if there is none.
+// LastEnrolment returns the latest note about a client's key, which may be from before a restore. It is zero if there is none, or with ErrNotesLost.
 func LastEnrolment(dir string, f *cluster.File, key sig.PublicKey) (Enrolment, error) {
 	for earlier := (cluster.File{Incarnation: f.Incarnation}); ; earlier.Incarnation-- {
 		if all, err := Enrolments(dir, &earlier, key); len(all) > 0 {
 			return all[len(all)-1], nil
 		} else if err != nil || earlier.Incarnation == 0 {
 			return Enrolment{}, err
+		}
+		lost := filepath.Join(enrolledDir(dir, &earlier), lostName)
+		if _, err := os.Lstat(lost); err == nil {
+			return Enrolment{}, fmt.Errorf("%w. Once every key that needs limits has been enrolled, delete %s", ErrNotesLost, lost)
 		}
 	}
 }
@@ -98,14 +102,4 @@ func Enrolled(dir string, f *cluster.File) (keys []sig.PublicKey, _ error) {
 		}
 	}
 	return keys, nil
-}
-
-// CopyEnrolments gives another owner's directory the notes from before a restore, so that each key keeps its limits there.
-func CopyEnrolments(from, to string, restored *cluster.File) error {
-	for earlier := new(cluster.File); earlier.Incarnation < restored.Incarnation; earlier.Incarnation++ {
-		if err := os.CopyFS(enrolledDir(to, earlier), os.DirFS(enrolledDir(from, earlier))); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return nil
 }

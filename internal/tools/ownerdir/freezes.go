@@ -1,10 +1,7 @@
 package ownerdir
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -15,12 +12,8 @@ import (
 // least the time in seconds, so that the numbers go on rising in a directory that was restored from an old copy.
 func NextFreeze(dir string) (number uint64, _ error) {
 	path := filepath.Join(dir, "last-freeze")
-	text, err := os.ReadFile(path)
-	if err == nil {
-		_, err = fmt.Sscan(string(text), &number)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return 0, fmt.Errorf("%s: %w", path, err)
+	if err := readNumber(path, &number); err != nil {
+		return 0, err
 	}
 	number = max(number+1, uint64(max(time.Now().Unix(), 0)))
 	return number, durable.WriteFile(path, fmt.Appendln(nil, number), 0o600)

@@ -24,11 +24,29 @@ type Lineage struct {
 	Hosted []*cluster.File
 	// Local is each local-N.json. Those clusters' keys lie unguarded beside their data.
 	Local []*cluster.File
+	// Present is cluster.json, or nil.
+	Present *cluster.File
+	// Moved is the incarnation of the last move to a local cluster, which leaves cluster.json as it was.
+	Moved uint16
 	above uint16
 }
 
-// aboveName has the highest incarnation that a lost directory signed, as the operator gave it.
-const aboveName = "above"
+const (
+	aboveName = "above" // has the highest incarnation that a lost directory signed, as the operator gave it
+	movedName = "moved"
+)
+
+// readNumber leaves the number as it is if there is no such file.
+func readNumber[N uint16 | uint64](path string, number *N) error {
+	text, err := os.ReadFile(path)
+	if err == nil {
+		_, err = fmt.Sscan(string(text), number)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
 
 // LoadLineage reads the cluster files in an owner's directory.
 func LoadLineage(dir string) (*Lineage, error) {
@@ -37,12 +55,8 @@ func LoadLineage(dir string) (*Lineage, error) {
 		return nil, err
 	}
 	l := &Lineage{dir: dir}
-	text, err := os.ReadFile(filepath.Join(dir, aboveName))
-	if err == nil {
-		_, err = fmt.Sscan(string(text), &l.above)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s: %w", filepath.Join(dir, aboveName), err)
+	if err := errors.Join(readNumber(filepath.Join(dir, aboveName), &l.above), readNumber(filepath.Join(dir, movedName), &l.Moved)); err != nil {
+		return nil, err
 	}
 	for _, e := range entries {
 		files := &l.Hosted
@@ -58,7 +72,9 @@ func LoadLineage(dir string) (*Lineage, error) {
 		if err != nil {
 			return nil, err
 		}
-		*files = append(*files, f)
+		if *files = append(*files, f); e.Name() == cluster.FileName {
+			l.Present = f
+		}
 	}
 	return l, nil
 }
@@ -79,6 +95,11 @@ func (l *Lineage) Highest() uint16 {
 // that no incarnation is signed twice.
 func (l *Lineage) Remember(kind string, f *cluster.File) error {
 	return profiles.Save(f, filepath.Join(l.dir, fmt.Sprintf("%s-%d.json", kind, f.Incarnation)))
+}
+
+// NoteMove records that a local cluster has taken the place of every earlier one.
+func (l *Lineage) NoteMove(to *cluster.File) error {
+	return durable.WriteFile(filepath.Join(l.dir, movedName), fmt.Appendln(nil, to.Incarnation), 0o600)
 }
 
 // Replace remembers a cluster that a restore goes on from, and that incarnations up to above are spent.
