@@ -117,4 +117,6 @@ const (
 const (
 	// DatedExpiry ends a credential by a batch's own date too, and bars its session without waiting for a frame.
 	DatedExpiry Feature = 4
+	// SignedTurns has witnesses and workers sign when they ran, so that a claim can leave out their shortest stalls.
+	SignedTurns Feature = 4
 )

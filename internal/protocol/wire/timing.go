@@ -46,7 +46,12 @@ type Timing struct {
 	// Laps are those that no earlier frame has reported, oldest first. So is Passed, which only a gateway has.
 	Laps   []Lap
 	Passed []Pass
+	// Pauses stand in place of Laps in the log of 0.4.0. They are read, and never written.
+	Pauses []Pause
 }
+
+// Pause bounds a time in which the process should have run, and did not. Both ends are like Timing.Clock.
+type Pause struct{ From, To time.Duration }
 
 // Pass says when a gateway got replies, its own or its workers', under one batch's certificate.
 type Pass struct {
@@ -118,7 +123,7 @@ const (
 // These are added to the count of Waits, to say what follows them.
 const (
 	withCalls  = 256  // Rounds and Calls
-	withPauses = 512  // in the log of 0.4.0: pauses, which Read passes over, and Passed
+	withPauses = 512  // in the log of 0.4.0: Pauses and Passed
 	withLaps   = 1024 // Laps and Passed, and the rest of each Call
 )
 
@@ -257,8 +262,9 @@ func (t *Timing) Read(f *Frame) bool {
 		}
 	}
 	if count&withPauses != 0 {
-		for range 2 * get(maxPauses) {
-			micros()
+		for range get(maxPauses) {
+			to := t.Clock - micros()
+			t.Pauses = append(t.Pauses, Pause{to - micros(), to})
 		}
 	}
 	if count&withLaps != 0 {

@@ -65,6 +65,10 @@ func (m *meter) keptFor(s *session, called, framed time.Duration) (charged time.
 
 // charge adds the provider's share of one reply to its request.
 func (m *meter) charge(r reply, a wire.Arrival) {
+	if !wire.SignedTurns.In(m.batch.rules) {
+		chargeAllButPauses(r, a)
+		return
+	}
 	s, timer := r.session, r.session
 	d := debt{r.called + r.kept, a.At, r.batch}
 	if b := r.bundle; b != nil {

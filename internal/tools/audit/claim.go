@@ -71,7 +71,7 @@ func (c *Claimant) count(shard uint16, r *request, late, known bool) {
 		c.counts[at] = n
 	}
 	switch n.Requests++; {
-	case late && r.charged > c.tally.ReplyTime && c.vouchedFor(shard, r):
+	case late && r.due() > c.tally.ReplyTime && c.vouchedFor(shard, r):
 		n.Late++
 	case late && r.call != nil && r.call.Rounds > 0 && r.bundle == nil && !r.moved() && c.vouchedFor(shard, r):
 		c.across[across{at, r.during(), r.call.Rounds, (r.call.Took - r.call.Doubt).Truncate(time.Millisecond)}]++

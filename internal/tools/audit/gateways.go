@@ -48,6 +48,7 @@ func (s *session) heed(f *wire.Frame, t *wire.Timing) {
 	if s.passed != nil {
 		keep = keptGatewayLaps
 	}
+	s.pauses.add(t.Pauses)
 	for _, lap := range t.Laps {
 		s.laps.Add(lap, keep)
 	}

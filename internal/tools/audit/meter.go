@@ -66,6 +66,7 @@ type session struct {
 
 	uncovered uncovered
 	laps      wire.Laps
+	pauses    pauses
 	frames    []excused // that it sent direct, and has had answered
 	excused   excused
 	carriage
@@ -108,6 +109,7 @@ type request struct {
 	took        bounds        // the longest of its replies, less any wait for locks
 	first       time.Duration // what its first answer took
 	charged     time.Duration // the part of its replies that is shown to be the provider's
+	byPauses    bool          // see chargeAllButPauses
 	receipted   time.Duration // when its first answer came, at its gateway if it has one
 	lasted      time.Duration // until its last reply, with nothing taken off
 	coordinator sig.PublicKey // that its longest wait is held against

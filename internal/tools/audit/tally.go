@@ -170,7 +170,7 @@ func (t *tally) bookCall(shard uint16, r *request, called int64) {
 		Author: r.session.author, Session: r.session.id.String(), Op: r.op, Record: r.name, Late: late, InDoubt: inDoubt,
 	}
 	if late {
-		listed.ProviderMS, listed.UnsentMS, listed.ChargedMS = milliseconds(took.least), milliseconds(r.kept), milliseconds(r.charged)
+		listed.ProviderMS, listed.UnsentMS, listed.ChargedMS = milliseconds(took.least), milliseconds(r.kept), milliseconds(r.due())
 	}
 	t.List(listed)
 }
