@@ -10,7 +10,7 @@ from .clock import Deadline, now
 from .errors import AgentError, is_about_another_id, is_interruption
 from .grant import Grant
 from .plain import first_not_plain
-from .requests import Change, Issued, Locks, text_of, with_id
+from .requests import Change, Issued, Locks, copy_of, text_of, with_id
 from .transport import Transport
 
 T = TypeVar("T")
@@ -34,8 +34,9 @@ class Agent:
 
     def get(self, names: list[str], timeout: float | None = None) -> list[str | None]:
         """Reads records at one moment. One that has no value is None."""
-        records = self.call("Get", {"names": names, "text": True}, timeout)["records"]
-        return [text_of(records, name) for name in names]
+        request = copy_of({"names": names, "text": True})
+        records = self.call("Get", request, timeout)["records"]
+        return [text_of(records, name) for name in request["names"]]
 
     def names(self, prefix: str, timeout: float | None = None) -> Iterator[str]:
         """Yields the names that start with prefix and have a value, in order. The timeout is for each page."""
@@ -105,6 +106,7 @@ class Agent:
         """
         if inspect.iscoroutinefunction(job) or inspect.isgeneratorfunction(job) or inspect.isasyncgenfunction(job):
             raise TypeError("job must be a plain function, since calling this one would not run it")
+        locks = copy_of(locks)
         has_id = locks.get("once") is not None
         if has_id and not (locks.get("exclusive") or locks.get("shared")):
             raise AgentError("invalid_argument", "update needs a record: for an id alone, use call_off or mark_done")
@@ -138,6 +140,7 @@ class Agent:
             raise type(refusal)(f"{refusal}. Its id may not be marked as failed: {error}") from error
 
     def _repeat(self, method: str, request: dict[str, object], retry_for: float, timeout: float | None) -> Any:
+        request = copy_of(request)
         attempts = Attempts("once" in request, retry_for, timeout)
 
         def attempt() -> Any:

@@ -22,7 +22,7 @@ class Attempts:
     """Repeats a job for as long as that is safe."""
 
     def __init__(self, has_id: bool, retry_for: float, timeout: float | None) -> None:
-        self._has_id, self._retrying = has_id, Deadline(retry_for)
+        self._has_id, self._retry_for = has_id, retry_for
         self.deadline = Deadline(timeout)
         self.since = now()  # a commit with the id may have been saved from then on
         self.doubt: AgentError | None = None  # the outcome of a write that may have been saved
@@ -31,6 +31,7 @@ class Attempts:
     def run(self, attempt: Callable[[], T]) -> T:
         """Returns the result of the first attempt that succeeds."""
         longest = _FIRST_PAUSE
+        retrying: Deadline | None = None  # it counts from the first failure
         while True:
             try:
                 return attempt()
@@ -39,7 +40,8 @@ class Attempts:
                     raise
                 self.doubt = error if error.code == "unknown" else self.doubt
                 again = self._has_id if error.code == "unknown" else error.code in _PASSING
-                if not again or self._retrying.within(0) or self.deadline.within(2 * _FIRST_PAUSE):
+                retrying = retrying or Deadline(self._retry_for)
+                if not again or retrying.within(0) or self.deadline.within(2 * _FIRST_PAUSE):
                     raise self.doubt or error  # any other error would say that nothing was written
             if self.deadline.within(2 * longest):
                 longest = _FIRST_PAUSE

@@ -28,7 +28,9 @@ class Grant:
         self._writing = threading.RLock()  # a write is either in the commit or refused
         self._writes: list[Change] = []  # a list, so that the agent sees and refuses a record that is set twice
         self._job_over = False
-        self._saving = threading.Lock()
+        self._missed: str | None = None  # a record that a step asked for in vain, even if the job has hidden that
+        self._saving = threading.RLock()
+        self._in_save = False  # under that lock, so only a signal handler can find it set
         self._saved_by: str | None = None  # the call that has saved the grant's outcome
         self._doubt: AgentError | None = None  # the outcome of such a call that may have been saved
         self._ended = False
@@ -52,13 +54,17 @@ class Grant:
 
     def text(self, name: str) -> str | None:
         """Returns the value as it was granted: None for a record that has none."""
-        self._owner.require_for_work()
-        return text_of(self._records, name)
+        return text_of(self._records_for(name), name)
 
     def token(self, name: str) -> int:
         """Returns the fencing token: a later holder has a higher one."""
+        return int(self._records_for(name)[name]["token"])
+
+    def _records_for(self, name: str) -> Records:
         self._owner.require_for_work()
-        return int(self._records[name]["token"])
+        if name not in self._records:
+            self._missed = repr(name)
+        return self._records
 
     def set(self, name: str, text: str) -> None:
         """Gives the value that commit will write. If a record is set twice, the commit fails."""
@@ -98,45 +104,52 @@ class Grant:
 
     def _save(self, method: str) -> None:
         self._owner.require()
-        try:
-            self._save_once(method)
-        except AgentError as error:
-            if not is_interruption(error):
-                note_grant(error, self._owner)
-            raise
+        with self._saving:
+            if self._in_save:
+                raise AgentError("unknown", "a signal handler has interrupted the commit")
+            try:
+                self._in_save = True
+                self._save_once(method)
+            except AgentError as error:
+                if not is_interruption(error):
+                    note_grant(error, self._owner)
+                raise
+            finally:
+                self._in_save = False
 
     def _save_once(self, method: str) -> None:
         fails = method == "MarkFailed"
-        with self._saving:
-            if self._doubt:
-                raise self._doubt
-            if self._saved_by == "MarkFailed" and not fails:
-                raise AgentError("failed_precondition", "the job has been marked as failed", "job-failed")
-            if self._saved_by not in (None, "MarkFailed") and fails:
-                raise AgentError("already_exists", "the job has been committed")
-            if self._saved_by:
-                return
-            if self.released:
-                raise AgentError("not_found", "the grant has been released, so nothing was written")
-            if not fails and (refusal := self._owner.refusal()):
-                raise refusal
-            # The agent holds on for longer, and would save the part of a job that stopped for the loss.
-            # One that has not seen it is whole, however late, and the agent knows whether the locks have lasted.
-            if self._lost.known and not fails:
-                self.release()
-                raise AgentError("aborted", "the grant is lost")
-            with self._writing:
-                if method == "MarkDone" and self._writes:
-                    raise AgentError("invalid_argument", "mark_done would drop what has been set: call commit")
-                self._doubt = AgentError("unknown", "the commit was interrupted")
-            try:
-                self._call(method, dict(self._grant, writes=self._writes) if method == "Commit" else self._grant, None)
-            except AgentError as error:
-                if not is_interruption(error):
-                    self._doubt = error if error.code == "unknown" else None
-                raise
-            self._ended, self._saved_by, self._doubt = True, method, None  # ended first, so no write slips in
-            self._lost.set()
+        if self._doubt:
+            raise self._doubt
+        if self._saved_by == "MarkFailed" and not fails:
+            raise AgentError("failed_precondition", "the job has been marked as failed", "job-failed")
+        if self._saved_by not in (None, "MarkFailed") and fails:
+            raise AgentError("already_exists", "the job has been committed")
+        if self._saved_by:
+            return
+        if self.released:
+            raise AgentError("not_found", "the grant has been released, so nothing was written")
+        if not fails and (refusal := self._owner.refusal()):
+            raise refusal
+        # The agent holds on for longer, and would save the part of a job that stopped for the loss.
+        # One that has not seen it is whole, however late, and the agent knows whether the locks have lasted.
+        if self._lost.known and not fails:
+            self.release()
+            raise AgentError("aborted", "the grant is lost")
+        if self._missed and not fails:
+            raise AgentError("invalid_argument", f"a step of the job has failed: the grant lacks {self._missed}")
+        with self._writing:
+            if method == "MarkDone" and self._writes:
+                raise AgentError("invalid_argument", "mark_done would drop what has been set: call commit")
+            self._doubt = AgentError("unknown", "the commit was interrupted")
+        try:
+            self._call(method, dict(self._grant, writes=self._writes) if method == "Commit" else self._grant, None)
+        except AgentError as error:
+            if not is_interruption(error):
+                self._doubt = error if error.code == "unknown" else None
+            raise
+        self._ended, self._saved_by, self._doubt = True, method, None  # ended first, so no write slips in
+        self._lost.set()
 
     def release(self) -> None:
         """Gives the locks back. It does nothing after a commit, and needs no reply: without renewals they go anyway."""

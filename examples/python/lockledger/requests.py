@@ -1,8 +1,9 @@
 """The parts of requests and replies that callers give and get."""
 
+import json
 from collections.abc import Mapping
 from datetime import datetime
-from typing import TypedDict
+from typing import Any, TypedDict
 
 Records = dict[str, dict[str, str]]
 
@@ -50,6 +51,11 @@ def as_json(value: object) -> str:
     if value.utcoffset() is None:
         raise ValueError("issued needs a time zone, so that it means the same on every worker")
     return value.isoformat()
+
+
+def copy_of(request: Mapping[str, object]) -> Any:
+    """Returns request as it would be sent now, so that every attempt sends the same, whatever the caller changes."""
+    return json.loads(json.dumps(dict(request), default=as_json))
 
 
 def text_of(records: Records, name: str) -> str | None:

@@ -18,7 +18,8 @@ class Share(enum.Enum):
     """How much of those files the calls may already use when another starts."""
 
     QUEUED = 1 / 2  # it names the same record as an open call, and would probably wait behind that anyway
-    WATCH = 3 / 4  # a grant is safe without its Watch, which only brings news sooner
+    WATCH = 5 / 8  # a grant is safe without its Watch, which only brings news sooner
+    ACQUIRE = 3 / 4  # it starts another job, and must leave room for the calls of those that run
     WAITER = 7 / 8  # any other call that may wait, such as a read that a holder's job makes
     HOLDER = 1  # it renews or ends a grant
 

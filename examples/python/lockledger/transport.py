@@ -19,7 +19,8 @@ from .sockets import Share
 
 # These may have written if they get no reply.
 _WRITING = ("Apply", "CallOff", "Commit", "MarkDone", "MarkFailed")
-_SHARES = {"Watch": Share.WATCH} | dict.fromkeys(("Commit", "MarkDone", "MarkFailed", "Release", "Renew"), Share.HOLDER)
+_HOLDING = ("Commit", "MarkDone", "MarkFailed", "Release", "Renew")
+_SHARES = {"Watch": Share.WATCH, "Acquire": Share.ACQUIRE} | dict.fromkeys(_HOLDING, Share.HOLDER)
 
 
 class Transport:

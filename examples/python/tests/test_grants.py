@@ -34,6 +34,54 @@ class GrantsTest(AgentTest):
         self.assertLess(*tokens)
         self.assertEqual(agent.get(["slow"]), ["run 2"])
 
+    def test_a_job_is_run_again_under_the_locks_that_were_asked_for(self) -> None:
+        names, runs = ["asked/1", "asked/2"], []
+
+        def job(grant: Grant) -> None:
+            runs.append(grant.token("asked/2"))
+            if len(runs) == 1:
+                names.pop()
+                grant.lost.set()
+
+        agent.update({"exclusive": names}, job)
+        self.assertEqual(len(runs), 2)
+
+    def test_a_job_that_hides_the_refusal_of_one_of_its_steps_is_not_committed(self) -> None:
+        for read in Grant.text, Grant.token:
+
+            def job(grant: Grant) -> None:
+                grant.set("hiding", "debit")
+                with contextlib.suppress(KeyError):
+                    read(grant, "not held")
+
+            with self.assert_fails("invalid_argument"):
+                agent.update({"exclusive": ["hiding"], "once": "hiding"}, job)
+        self.assertEqual(agent.get(["hiding"]), [None])
+
+    def test_a_signal_handler_that_ends_the_grant_during_its_commit_does_not_hang(self) -> None:
+        source = """
+            import signal
+
+            class Alarmed(Agent):
+                def call(self, method, body, timeout=None):
+                    if method == "Commit":
+                        signal.raise_signal(signal.SIGALRM)
+                    return agent.call(method, body, timeout)
+
+            def watchdog(*_):
+                try:
+                    grant.mark_failed()
+                except AgentError as error:
+                    print(error.code)
+
+            signal.signal(signal.SIGALRM, watchdog)
+            grant = Alarmed("").acquire({"exclusive": ["alarmed"], "once": "alarmed"})
+            grant.set("alarmed", "saved")
+            grant.commit()
+            print(*agent.get(["alarmed"]))
+        """
+        self.assertEqual(self.output_of(source), "unknown\nsaved")
+
     def test_a_grant_that_is_reported_lost_is_never_committed(self) -> None:
         with agent.acquire({"exclusive": ["half"], "once": "half", "hold_ms": 60_000}) as grant:
             grant.set("half", "a job")

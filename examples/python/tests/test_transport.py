@@ -3,12 +3,14 @@
 import signal
 import socket
 import threading
+import time
 import traceback
 from collections.abc import Callable
 from pathlib import Path
 from unittest import mock
 
 from lockledger import Agent, AgentError, Change, Grant
+from lockledger.attempts import Attempts
 
 from .rig import CLUSTER, SOCKET, AgentTest, Program, agent, never, scratch
 
@@ -111,6 +113,29 @@ class TransportTest(AgentTest):
             print({job.exception() for job in jobs}, len(runs), agent.get(["hot"]))
         """
         self.assertEqual(self.output_of(source), "{None} 100 ['100']")
+
+    def test_calls_that_wait_for_many_records_leave_a_holder_the_files_to_read(self) -> None:
+        source = """
+            import resource, threading
+            resource.setrlimit(resource.RLIMIT_NOFILE, (64, 64))
+            for n in range(64):
+                threading.Thread(target=agent.acquire, args=({"exclusive": [f"wanted/{n}"]},), daemon=True).start()
+            time.sleep(0.5)
+            print(agent.get(["rate"], timeout=20))
+        """
+        with agent.acquire({"exclusive": [f"wanted/{n}" for n in range(64)], "hold_ms": 60_000}):
+            self.assertEqual(self.output_of(source), "[None]")
+
+    def test_the_time_for_retries_counts_from_the_first_failure(self) -> None:
+        failures = [AgentError("unavailable", "the agent has restarted")]
+
+        def attempt() -> str:
+            if failures:
+                time.sleep(1.1)
+                raise failures.pop()
+            return "done"
+
+        self.assertEqual(Attempts(False, 1, None).run(attempt), "done")
 
     def test_more_holders_than_files_all_commit(self) -> None:
         source = """

@@ -7,7 +7,18 @@ import { now } from "./clock.js";
 import { AgentError, isAboutAnotherID } from "./errors.js";
 import { endJob, Grant } from "./grant.js";
 import { firstNotPlain } from "./plain.js";
-import { type Age, type Calls, type Change, hasID, type Issued, type JobID, type Locks, textOf } from "./requests.js";
+import {
+  type Age,
+  type Calls,
+  type Change,
+  copyOf,
+  hasID,
+  type Issued,
+  type JobID,
+  type Locks,
+  textOf,
+  withOwnFields,
+} from "./requests.js";
 import { type Address, Transport } from "./transport.js";
 
 export type { ChangesOptions, Commit, Written };
@@ -30,13 +41,14 @@ export class Agent {
   /** Makes one of the calls in agent.proto, once. */
   call<M extends keyof Calls>(method: M, body: Calls[M][0], signal?: AbortSignal): Promise<Calls[M][1]> {
     const labelled = this.#label && ["Acquire", "Apply", "Get"].includes(method);
-    return this.#transport.call(method, labelled ? { label: this.#label, ...body } : body, signal);
+    return this.#transport.call(method, labelled ? { label: this.#label, ...withOwnFields(body) } : body, signal);
   }
 
   /** Reads records at one moment. One that has no value is undefined. */
   async get(names: string[], signal?: AbortSignal): Promise<(string | undefined)[]> {
-    const { records } = await this.call("Get", { names, text: true }, signal);
-    return names.map((name) => textOf(records, name));
+    const asked = copyOf(names);
+    const { records } = await this.call("Get", { names: asked, text: true }, signal);
+    return asked.map((name) => textOf(records, name));
   }
 
   /** Yields the names that start with prefix and have a value, in order. */
@@ -88,8 +100,8 @@ export class Agent {
   }
 
   /** Waits for the locks. The grant renews itself until it is committed, released or lost. */
-  acquire(locks: Locks, signal?: AbortSignal): Promise<Grant> {
-    return this.#acquire(locks, now(), signal);
+  async acquire(locks: Locks, signal?: AbortSignal): Promise<Grant> {
+    return this.#acquire(copyOf(locks), now(), signal);
   }
 
   /**
@@ -111,6 +123,7 @@ export class Agent {
     if (types.isGeneratorFunction(job as unknown)) {
       throw new TypeError("job must not be a generator function, since calling one would not run it");
     }
+    locks = copyOf(locks);
     if (hasID(locks) && !locks.exclusive?.length && !locks.shared?.length) {
       throw new AgentError("invalid_argument", "update needs a record: for an id alone, use callOff or markDone");
     }
@@ -163,6 +176,7 @@ export class Agent {
   }
 
   #repeat<M extends "Apply" | "CallOff">(method: M, body: Calls[M][0], retryForMs: number, signal?: AbortSignal) {
+    body = copyOf(body);
     const attempts = new Attempts(hasID(body), retryForMs, signal);
     return attempts.run(async () => {
       const age = await this.#age(body, attempts.since, signal);
@@ -190,7 +204,7 @@ export class Agent {
 /** Takes an id that is given alone or with its date. Anything else, such as a misspelt date, is for the agent to refuse. */
 function jobID(id: string | JobID | undefined): JobID {
   const isPair = typeof id === "object" && id !== null && ("once" in id || "issued" in id);
-  return isPair ? id : { once: id as string | undefined };
+  return isPair ? withOwnFields(id) : { once: id as string | undefined };
 }
 
 /** Returns why a job that has returned may not be whole, or undefined if it can be committed. */

@@ -28,7 +28,7 @@ export class Attempts {
 
   /** Returns the result of the first attempt that succeeds. */
   async run<T>(attempt: () => Promise<T>): Promise<T> {
-    const start = now();
+    let firstFailure: number | undefined;
     for (let longest = firstPauseMs; ; longest = Math.min(2 * longest, longestPauseMs)) {
       try {
         return await attempt();
@@ -41,7 +41,8 @@ export class Attempts {
         }
         this.doubt = error.code === "unknown" ? error : this.doubt;
         const again = error.code === "unknown" ? this.hasID : passing.includes(error.code);
-        if (!again || now() - start > this.retryForMs || this.signal?.aborted) {
+        firstFailure ??= now();
+        if (!again || now() - firstFailure >= this.retryForMs || this.signal?.aborted) {
           throw this.doubt ?? error; // any other error would say that nothing was written
         }
       }

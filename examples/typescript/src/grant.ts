@@ -17,6 +17,8 @@ export class Grant {
   readonly #loss: Loss;
   /** A list, so that the agent sees and refuses a record that is set twice. */
   readonly #writes: Write[] = [];
+  /** A record that the job has asked for and does not hold. That step has failed, even if the job hides it. */
+  #missed: string | undefined;
   #jobOver = false;
   #ended = false;
   /** The call that saves the grant's outcome: it is on its way, or is or may be saved. */
@@ -38,12 +40,19 @@ export class Grant {
 
   /** Returns the value as it was granted: undefined for a record that has none. */
   text(name: string): string | undefined {
-    return textOf(this.#records, name);
+    return textOf(this.#recordsFor(name), name);
   }
 
   /** Returns the fencing token: a later holder has a higher one. */
   token(name: string): bigint {
-    return BigInt(rowOf(this.#records, name).token);
+    return BigInt(rowOf(this.#recordsFor(name), name).token);
+  }
+
+  #recordsFor(name: string): Records {
+    if (!Object.hasOwn(this.#records, name)) {
+      this.#missed = String(name);
+    }
+    return this.#records;
   }
 
   /** Gives the value that commit will write. If a record is set twice, the commit fails. */
@@ -123,6 +132,9 @@ export class Grant {
     if (this.#loss.known && method !== "MarkFailed") {
       await this.release();
       throw new AgentError("aborted", "the grant is lost");
+    }
+    if (this.#missed !== undefined && method !== "MarkFailed") {
+      throw new AgentError("invalid_argument", `a step of the job has failed: the grant does not hold ${this.#missed}`);
     }
     if (method === "MarkDone" && this.#writes.length > 0) {
       throw new AgentError("invalid_argument", "markDone would drop what has been set: call commit");

@@ -6,8 +6,12 @@ import type { Call } from "./requests.js";
 
 export class Loss {
   private readonly losing = new AbortController();
+  /** It aborts with `losing`, and is the job's: only the job's looks at the clock make a loss known. */
+  private readonly told = new AbortController();
   private watching = false;
   private stopAt = 0;
+  /** When the latest Renew that has succeeded was sent. The late answer to an earlier one promises less. */
+  private renewed = 0;
   private renewal?: NodeJS.Timeout;
   private expiry?: NodeJS.Timeout;
 
@@ -17,16 +21,20 @@ export class Loss {
     private readonly grant: string,
     validUntil: number,
   ) {
+    for (const key of ["aborted", "reason", "throwIfAborted"]) {
+      // A job may keep the signal, and must then still get an answer by the clock.
+      Object.defineProperty(this.told.signal, key, { get: () => Reflect.get(AbortSignal.prototype, key, this.signal) });
+    }
     this.watch();
     this.trust(validUntil);
   }
 
   /** Aborts before anyone else can have the records, or once the grant has ended. */
   get signal(): AbortSignal {
-    if (now() >= this.stopAt) {
+    if (!this.known && now() >= this.stopAt) {
       this.lose(); // a busy event loop has not yet run the timer
     }
-    return this.losing.signal;
+    return this.told.signal;
   }
 
   /** Whether the job may have seen the loss. Unlike signal, it does not read the clock. */
@@ -38,6 +46,7 @@ export class Loss {
     clearTimeout(this.renewal);
     clearTimeout(this.expiry);
     this.losing.abort();
+    this.told.abort();
   }
 
   private watch(): void {
@@ -61,8 +70,13 @@ export class Loss {
     if (!this.known) {
       this.stopAt = until - left / 10;
       this.expiry = setTimeout(() => this.lose(), left * 0.9);
-      this.renewal = setTimeout(() => this.renew(until), left / 3);
+      this.renewIn(left / 3, until);
     }
+  }
+
+  private renewIn(ms: number, promised: number): void {
+    clearTimeout(this.renewal);
+    this.renewal = setTimeout(() => this.renew(promised), ms);
   }
 
   private renew(promised: number): void {
@@ -70,9 +84,16 @@ export class Loss {
       this.watch();
     }
     const sent = now();
+    // Another follows unless this one succeeds. It is left to run, since it may only be slow.
+    this.renewIn((promised - sent) / 2, promised);
     this.call("Renew", { grant: this.grant }, this.losing.signal).then(
-      ({ validMs }) => this.trust(sent + Number(validMs)),
-      () => this.trust(promised), // which still stands, so there is time to try again
+      ({ validMs }) => {
+        if (sent > this.renewed) {
+          this.renewed = sent;
+          this.trust(sent + Number(validMs));
+        }
+      },
+      () => {}, // what was promised still stands
     );
   }
 }

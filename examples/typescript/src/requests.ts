@@ -67,6 +67,25 @@ export const hasID = ({ once }: JobID) => typeof once === "string";
 
 const conditions = ["atLeast", "ifVersion", "ifExists", "at_least", "if_version", "if_exists"];
 
+/** Every field that a caller may give, in both of the agent's spellings. */
+const fields = [
+  ...["once", "issued", "label", "exclusive", "shared", "names", "changes", "writes", "name", "add", "text", "delete"],
+  ...["noWait", "holdMs", "leaseMs", "maxAgeMs", "no_wait", "hold_ms", "lease_ms", "max_age_ms", ...conditions],
+];
+
+/** Makes an object's inherited fields its own. A spread and JSON would drop them, and a class's getters are such. */
+export function withOwnFields<T>(value: T): T {
+  if (typeof value !== "object" || value === null) {
+    return value;
+  }
+  const hidden = fields.filter((key) => key in value && !Object.prototype.propertyIsEnumerable.call(value, key));
+  const found = hidden.map((key) => [key, Reflect.get(value, key)]);
+  return found.length > 0 ? { ...value, ...Object.fromEntries(found) } : value;
+}
+
+/** Returns a request as it would be sent now, so that its caller can change the arguments while the call goes on. */
+export const copyOf = <T extends object>(body: T): T => JSON.parse(encode(body));
+
 /** Writes a request as JSON. It refuses a condition that JSON would drop, since the write would then have none. */
 export function encode(body: object): string {
   return JSON.stringify(body, function (this: Record<string, unknown>, key, converted) {
@@ -80,7 +99,7 @@ export function encode(body: object): string {
       }
       return given.toISOString();
     }
-    return typeof given === "bigint" ? String(given) : converted;
+    return typeof given === "bigint" ? String(given) : withOwnFields(converted);
   });
 }
 

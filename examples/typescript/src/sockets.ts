@@ -11,7 +11,9 @@ export const shares = {
   /** It names the same record as an open call, and would probably wait behind that anyway. */
   queued: 1 / 2,
   /** A grant is safe without its Watch, which only brings news sooner. */
-  watch: 3 / 4,
+  watch: 5 / 8,
+  /** It starts another job, and must leave room for the calls of those that run. */
+  acquire: 3 / 4,
   /** Any other call that may wait, such as a read that a holder's job makes. */
   waiter: 7 / 8,
   /** It renews or ends a grant. */
@@ -63,7 +65,7 @@ export async function withRoom<T>(
 }
 
 function hasRoom(share: number): boolean {
-  return calls === 0 || share === shares.holder || calls < share * (limit - otherFiles());
+  return calls === 0 || calls < share * (limit - otherFiles());
 }
 
 function count(names: string[], step: number): void {
@@ -82,7 +84,7 @@ let counted = { files: 0, until: 0 };
 function otherFiles(): number {
   if (performance.now() >= counted.until) {
     try {
-      const open = readdirSync(process.platform === "linux" ? "/proc/self/fd" : "/dev/fd").length;
+      const open = readdirSync(process.platform === "linux" ? "/proc/self/fd" : "/dev/fd").length - 1; // less its own
       counted = { files: open - (calls - connecting.size), until: performance.now() + 50 + open / 10 };
     } catch (error) {
       return (error as NodeJS.ErrnoException).code === "EMFILE" ? limit : 0; // Windows has neither list nor limit

@@ -21,8 +21,8 @@ const freshMs = 20;
 
 export class Transport {
   readonly #at: { socketPath: string } | { host: string; port: number };
-  /** Its own, since a limit on the global pool would queue a holder behind its waiters. */
-  readonly #pool = new Pool({ keepAlive: true, timeout: freshMs });
+  /** Its own and unlimited, since a limit that the program has set would queue a holder behind its waiters. */
+  readonly #pool = new Pool({ keepAlive: true, timeout: freshMs, maxSockets: Number.POSITIVE_INFINITY });
   #lastReply = Number.NEGATIVE_INFINITY;
   readonly #token: string = "";
   /** Where the host last answered. Looking up its name needs Node's thread pool, which the program may have filled. */
@@ -50,9 +50,9 @@ export class Transport {
     try {
       [response, reply] = await withRoom(shareOf(method), namesIn(body), signal, async (opened) => {
         waited = performance.now() - began;
-        const incoming = await this.#post(method, content, signal, (hasLeft) => {
+        const incoming = await this.#post(method, content, signal, () => {
           opened();
-          sent = hasLeft;
+          sent = true;
         });
         return [incoming, (await json(incoming)) as typeof reply] as const;
       });
@@ -79,8 +79,8 @@ export class Transport {
     return reply as Calls[M][1];
   }
 
-  /** Sends a request, and tells noteSent whether the agent may have all of it. */
-  #post(method: string, content: string, signal: AbortSignal | undefined, noteSent: (sent: boolean) => void) {
+  /** Sends a request, and calls noteSent once it has a connection. No error after that shows what the agent has. */
+  #post(method: string, content: string, signal: AbortSignal | undefined, noteSent: () => void) {
     if (performance.now() - this.#lastReply > freshMs) {
       // A busy event loop has not yet run the pool's timers.
       for (const idle of Object.values(this.#pool.freeSockets).flat()) {
@@ -101,21 +101,16 @@ export class Transport {
       outgoing.once("socket", (socket) => {
         const connected = () => {
           this.#resolved = socket.remoteAddress;
-          noteSent(true);
+          noteSent();
         };
-        if (outgoing.reusedSocket) {
-          connected();
-        } else {
+        if (socket.pending) {
           socket.once("connect", connected);
+        } else {
+          connected();
         }
       });
       // It listens for good, since an error that follows an early refusal would otherwise end the process.
-      outgoing.on("error", (error: NodeJS.ErrnoException) => {
-        if (outgoing.reusedSocket && error.code === "EPIPE") {
-          noteSent(false);
-        }
-        reject(error);
-      });
+      outgoing.on("error", reject);
     });
   }
 }
@@ -128,5 +123,8 @@ function namesIn(body: object): string[] {
 }
 
 function shareOf(method: string): number {
-  return holding.includes(method) ? shares.holder : method === "Watch" ? shares.watch : shares.waiter;
+  if (holding.includes(method)) {
+    return shares.holder;
+  }
+  return { Watch: shares.watch, Acquire: shares.acquire }[method] ?? shares.waiter;
 }

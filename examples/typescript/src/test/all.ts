@@ -1,5 +1,6 @@
 // Runs all the tests on one cluster.
 
+import "./arguments.js";
 import "./calls.js";
 import "./grants.js";
 import "./ids.js";

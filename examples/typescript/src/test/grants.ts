@@ -107,6 +107,52 @@ test("the time of a suspend counts", limit, async () => {
   assert.ok(lost);
 });
 
+test("a signal that the job has kept shows the loss without a turn of the event loop", limit, async () => {
+  const looks = [
+    (lost: AbortSignal) => assert.ok(lost.aborted),
+    (lost: AbortSignal) => assert.ok(lost.reason),
+    (lost: AbortSignal) => assert.throws(() => lost.throwIfAborted()),
+  ];
+  for (const look of looks) {
+    const grant = await agent.acquire({ exclusive: ["kept"], holdMs: 60_000 });
+    try {
+      const { lost } = grant;
+      suspend(70);
+      look(lost);
+      await assert.rejects(grant.commit(), { code: "aborted" });
+    } finally {
+      await grant.release();
+    }
+  }
+});
+
+test("a Renew that gets no answer is sent again before the grant is lost", limit, async () => {
+  const stuck = new Agent(socket);
+  let renewals = 0;
+  stuck.call = async (method, body, signal) => {
+    if (method === "Renew" && ++renewals === 1 && signal) {
+      await once(signal, "abort");
+    }
+    return agent.call(method, body, signal);
+  };
+  const grant = await stuck.acquire({ exclusive: ["stuck"], holdMs: 10_000, leaseMs: 15_000 });
+  while (renewals < 2 && !grant.lost.aborted) {
+    await sleep(50);
+  }
+  await grant.commit();
+});
+
+test("a job that hides the refusal of one of its steps is not committed", limit, async () => {
+  for (const read of ["text", "token"] as const) {
+    const job = async (grant: Grant) => {
+      const steps = [async () => grant.set("hiding", "debit"), async () => grant[read]("not held")];
+      await Promise.allSettled(steps.map((step) => step()));
+    };
+    await assert.rejects(agent.update({ exclusive: ["hiding"], once: "hiding" }, job), { code: "invalid_argument" });
+  }
+  assert.deepEqual(await agent.get(["hiding"]), [undefined]);
+});
+
 test("a job that has seen no loss is committed while the agent holds on", limit, async () => {
   const job = (grant: Grant) => {
     suspend(10);

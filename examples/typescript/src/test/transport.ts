@@ -2,8 +2,10 @@
 
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
+import { subscribe, unsubscribe } from "node:diagnostics_channel";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
+import http from "node:http";
 import { createServer } from "node:net";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -58,6 +60,62 @@ test("pauses grow while a job is refused", limit, async () => {
   const refused = () => Promise.reject(new AgentError("unavailable", `try ${++tries}`));
   await assert.rejects(new Attempts(false, 1000, undefined).run(refused), { code: "unavailable" });
   assert.ok(tries <= 6, `${tries} tries in a second`);
+});
+
+test("the time for retries counts from the first failure", limit, async () => {
+  let tries = 0;
+  await new Attempts(false, 50, undefined).run(async () => {
+    if (++tries === 1) {
+      await sleep(100);
+      throw new AgentError("unavailable", "the agent has restarted");
+    }
+  });
+  assert.equal(tries, 2);
+});
+
+/** Stands for an agent that answers reads, and leaves each write that has come whole to `saved`. Returns its path. */
+async function serve(t: TestContext, name: string, saved: (request: http.IncomingMessage) => void): Promise<string> {
+  const path = join(dir, name);
+  const server = http.createServer((request, response) => {
+    request.resume().on("end", () => (request.url?.endsWith("Apply") ? saved(request) : response.end("{}")));
+  });
+  t.after(() => server.close());
+  await once(server.listen(path), "listening");
+  return path;
+}
+
+test("a write is not sent again after a broken pipe, which can follow its last byte", limit, async (t) => {
+  let [outgoing, writes] = [undefined as http.ClientRequest | undefined, 0];
+  const note = (message: unknown) => {
+    outgoing = (message as { request: http.ClientRequest }).request;
+  };
+  subscribe("http.client.request.start", note);
+  t.after(() => unsubscribe("http.client.request.start", note));
+  const path = await serve(t, "broken", () => {
+    writes++;
+    outgoing?.destroy(Object.assign(new Error("write EPIPE"), { code: "EPIPE" }));
+  });
+  for (const client = new Agent(path); !outgoing?.reusedSocket; writes = 0) {
+    await client.get([]);
+    await setImmediate(); // the connection is now in the pool
+    await assert.rejects(client.apply([{ name: "paid", add: 1n }], undefined, 1000), { code: "unknown" });
+    assert.equal(writes, 1);
+  }
+});
+
+test("a write is not sent again under the program's limit on sockets", limit, async (t) => {
+  let writes = 0;
+  const path = await serve(t, "limited", (request) => {
+    writes++;
+    request.socket.destroy();
+  });
+  const source = `
+    import http from "node:http";
+    http.Agent.defaultMaxSockets = 1;
+    const client = new Agent(${JSON.stringify(path)});
+    client.get([]);
+    await client.apply([{ name: "paid", add: 1n }]).catch((error) => console.log(error.code));`;
+  assert.deepEqual([await outputOf(source, 1024), writes], ["unknown", 1]);
 });
 
 test("a write is unknown only once it has left", limit, async (t) => {
@@ -120,6 +178,17 @@ test("waiters leave a holder the files to work and commit", limit, async () => {
     await jobs;
     console.log(runs, await agent.get(["hot"]));`;
   assert.equal(await outputOf(source, 128), "100 [ '100' ]");
+});
+
+test("calls that wait for many records leave a holder the files to read", limit, async () => {
+  const holder = await agent.acquire({ exclusive: Array.from({ length: 128 }, (_, n) => `wanted/${n}`) });
+  const source = `
+    import { setTimeout as sleep } from "node:timers/promises";
+    Array.from({ length: 128 }, (_, n) => agent.acquire({ exclusive: ["wanted/" + n] }));
+    await sleep(500);
+    console.log(await agent.get(["rate"], AbortSignal.timeout(20_000)));
+    process.exit();`;
+  assert.equal(await outputOf(source, 128).finally(() => holder.release()), "[ undefined ]");
 });
 
 test("more holders than files all commit", limit, async () => {
