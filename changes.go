@@ -87,7 +87,7 @@ var errLoopLeft = errors.New("the caller has left its loop")
 // Cursor returns a cursor for [Client.Changes] that follows every commit which was acknowledged before the call, and no commit that begins after it.
 func (c *Client) Cursor(ctx context.Context) (cursor string, err error) {
 	err = c.readChanges(ctx, func(ctx context.Context) error {
-		now, err := changes.Now(ctx, c.witnesses())
+		now, err := c.witnesses().Cut(ctx)
 		if err == nil {
 			cursor = now.String()
 		}

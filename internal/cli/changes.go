@@ -85,8 +85,8 @@ func (c *changesCommand) Run(ctx context.Context) error {
 	return err
 }
 
-func (c *changesCommand) printCursor(ctx context.Context, source changes.Source) error {
-	now, err := changes.Now(ctx, source)
+func (c *changesCommand) printCursor(ctx context.Context, source changes.Witnesses) error {
+	now, err := source.Cut(ctx)
 	if err != nil {
 		return err
 	}

@@ -32,7 +32,7 @@ func (f CutFlags) show(member *cluster.Member, take func() (*follow.Cut, error))
 	cut, err := take()
 	stop()
 	switch {
-	case errors.Is(err, follow.ErrNoMajority):
+	case errors.Is(err, follow.ErrNoMajority) || errors.Is(err, follow.ErrInDoubt):
 		return nil, fmt.Errorf("%w\nSee `lockledger status`. If the cluster cannot be brought back, add --salvage", err)
 	case err == nil && cut.Salvaged:
 		printSalvaged(os.Stderr, cut.Doubts)
@@ -50,6 +50,7 @@ func (f CutFlags) show(member *cluster.Member, take func() (*follow.Cut, error))
 
 func printSalvaged(out io.Writer, doubts []string) {
 	fmt.Fprintln(out, "This is a salvage from a cluster that was down, so the last acknowledged writes may be missing.")
+	fmt.Fprintln(out, "It may also have writes that were never acknowledged.")
 	for _, doubt := range doubts {
 		fmt.Fprintf(out, "HALF A TRANSFER may be missing: %s.\n", doubt)
 	}

@@ -49,7 +49,7 @@ func (c *exportCommand) readConfined(ctx context.Context, member *cluster.Member
 			return nil, end, err
 		}
 	}
-	end, err = changes.Reader{Source: source, Prefix: cmp.Or(string(c.Prefix), feed.Readable), Each: func(commit *changes.Commit) error {
+	end, err = changes.Reader{Source: source, Moment: source.Moment, Prefix: cmp.Or(string(c.Prefix), feed.Readable), Each: func(commit *changes.Commit) error {
 		for _, w := range commit.Writes {
 			if records[string(w.Name)] = (ledger.Kept{Name: w.Name, Value: w.New, Version: w.Version}); w.New == nil {
 				delete(records, string(w.Name))

@@ -6,6 +6,7 @@ package access
 
 import (
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -56,7 +57,7 @@ func keepsToPrefixes(m wire.Message) bool {
 		switch m.Topic {
 		case "locks", "session", "find", "lock", wire.NamesTopic, wire.PinsTopic, wire.DecidedTopic:
 			return true
-		case "status", "coordinators", "members":
+		case "status", "coordinators", "members", feed.StoodTopic:
 			return true
 		}
 	}

@@ -69,6 +69,7 @@ type Server struct {
 	copiers   []*copier
 	signings  signings
 	readiness readiness
+	savings   savings
 }
 
 // New returns a Server that knows the time of no countersignature yet.

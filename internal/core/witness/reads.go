@@ -6,6 +6,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/listing"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/protocol/service"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -79,6 +80,8 @@ func (w *Witness) answer(to core.Peer, q *wire.Query) {
 			names[node.Key.String()] = node.Name
 		}
 		w.env.Send(to, listing.Response(names))
+	case q.Topic == feed.StoodTopic:
+		w.env.Send(to, listing.Response(w.server.Stood(q.Argument)))
 	case q.Topic == service.Topic:
 		w.answerService(to, q)
 	case q.Topic == "evidence":

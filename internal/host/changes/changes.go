@@ -73,6 +73,8 @@ type Reader struct {
 	Progress time.Duration
 	// Idle, if set, is called before each wait for the Source.
 	Idle func() error
+	// Moment, if set, gives the last batch of each shard that a reader which does not follow needs. See [Witnesses.Moment].
+	Moment func(context.Context) ([]uint64, error)
 }
 
 // Read delivers the commits after a cursor or, if that is zero, from now on. Even with an error, it returns the cursor at which it has ended.
@@ -92,7 +94,11 @@ func (r Reader) Read(ctx context.Context, after feed.Cursor) (end feed.Cursor, e
 
 // Now returns a cut that has every commit which was acknowledged before the call.
 func Now(ctx context.Context, source Source) (feed.Cursor, error) {
-	presents, err := presents(ctx, source)
+	return Reader{Source: source}.now(ctx)
+}
+
+func (r Reader) now(ctx context.Context) (feed.Cursor, error) {
+	presents, err := presents(ctx, r.Source)
 	if err != nil {
 		return feed.Cursor{}, err
 	}
@@ -101,7 +107,8 @@ func Now(ctx context.Context, source Source) (feed.Cursor, error) {
 	for _, p := range presents {
 		recent.Cut.Shards = append(recent.Cut.Shards, p.Certified)
 	}
-	return Reader{Source: source, Prefix: feed.NoRecords}.run(ctx, recent)
+	r.Prefix = feed.NoRecords
+	return r.run(ctx, recent)
 }
 
 func presents(ctx context.Context, source Source) ([]Present, error) {

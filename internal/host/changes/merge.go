@@ -176,7 +176,7 @@ func (m *merge) goOn() error {
 	var ends []Present
 	var err error
 	if !m.Follow {
-		ends, err = presents(m.ctx, m.Source)
+		ends, err = m.goals(m.ctx)
 	}
 	for err == nil {
 		for len(m.arrived) > 0 {

@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/host/moment"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -26,7 +28,7 @@ var (
 )
 
 const (
-	// True cites lead back in time, so following them ends within about a round for each shard. After that, cites are checked first.
+	// True cites lead back in time, so following them ends within about a round for each shard.
 	maxRounds = 200
 	// A salvage gives up at most this many batches of a shard to keep transfers whole. Without
 	// a bound, one false cite, or one shard's early death, would cost all that the others did since.
@@ -37,6 +39,9 @@ const (
 
 // ErrNoMajority means that acknowledged writes may lie beyond what can be read.
 var ErrNoMajority = errors.New("too few witnesses in good standing answer")
+
+// ErrInDoubt means that the log ends in batches which may have been acknowledged, or may yet be dropped.
+var ErrInDoubt = errors.New("no majority is known to have its last batches, so the next leader may keep them or drop them")
 
 // Recorder keeps all that a cut is made from. Shards call it side by side.
 type Recorder interface {
@@ -55,7 +60,7 @@ func (discard) Chunk(*wire.SignedChunk) error { return nil }
 func (discard) Batch(*wire.Batch) error       { return nil }
 func (discard) Content() sig.Hash             { return sig.Hash{} }
 
-// TakeCut returns a cut with every write that was acknowledged before the call. It takes no lock,
+// TakeCut returns the shards as they stood at one moment during the call. It takes no lock,
 // and needs no coordinator. With salvage, a shard with no majority gives what its remaining witnesses have.
 func TakeCut(ctx context.Context, member *cluster.Member, salvage bool) (*Cut, error) {
 	for {
@@ -69,7 +74,7 @@ func TakeCut(ctx context.Context, member *cluster.Member, salvage bool) (*Cut, e
 // RecordCut is TakeCut for a backup, which must start again after ErrChanged.
 func RecordCut(ctx context.Context, member *cluster.Member, salvage bool, recorder Recorder) (*Cut, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	t := &taking{file: member.File, recorder: recorder, cancel: cancel}
+	t := &taking{member: member, file: member.File, recorder: recorder, cancel: cancel}
 	for n := range uint16(len(t.file.Shards)) {
 		s := &shard{taking: t, n: n, asked: Connect(member, n), read: Connect(member, n), lookout: lookout{salvage: salvage}}
 		t.shards, t.cut.Ledgers, t.cut.Vouchers = append(t.shards, s), append(t.cut.Ledgers, ledger.New(t.file, n)), append(t.cut.Vouchers, nil)
@@ -92,6 +97,7 @@ func RecordCut(ctx context.Context, member *cluster.Member, salvage bool, record
 }
 
 type taking struct {
+	member   *cluster.Member
 	file     *cluster.File
 	recorder Recorder
 	cancel   context.CancelCauseFunc
@@ -120,24 +126,45 @@ func (t *taking) take(ctx context.Context) error {
 			return err
 		}
 		needs, _ := t.cut.lacks(t.horizons)
-		if round > len(t.shards) {
-			if err := t.deny(ctx, needs); err != nil {
-				return err
-			}
-			needs, _ = t.cut.lacks(t.horizons)
+		if err := t.deny(ctx, needs); err != nil { // or a false cite would take one shard past the moment
+			return err
 		}
+		needs, _ = t.cut.lacks(t.horizons)
 		switch needs = append(needs, t.short()...); {
 		case len(needs) == 0:
-			return t.undropped()
+			return cmp.Or(t.undropped(), t.lasting())
 		case round >= maxRounds:
 			return fmt.Errorf("the witnesses of shard %d keep moving on from what has been read; try again", needs[0].Shard)
 		}
 		goals := make([]uint64, len(t.shards))
+		if !t.horizons.salvaged() && slices.Contains(t.horizons.current, false) { // the moment has grown too old
+			var err error
+			if goals, err = t.present(ctx); err != nil {
+				return err
+			}
+		}
 		for _, need := range needs {
 			goals[need.Shard] = max(goals[need.Shard], need.Index)
 		}
-		if err := t.each(ctx, func(s *shard, ctx context.Context) error { return s.reach(ctx, goals[s.n]) }); err != nil {
+		if err := t.reachAll(ctx, goals); err != nil {
 			return err
+		}
+	}
+}
+
+func (t *taking) reachAll(ctx context.Context, goals []uint64) error {
+	return t.each(ctx, func(s *shard, ctx context.Context) error { return s.reach(ctx, goals[s.n]) })
+}
+
+// present returns where the shards' logs end at one moment. The horizons are no such thing, since each was asked for by itself.
+func (t *taking) present(ctx context.Context) ([]uint64, error) {
+	for began := time.Now(); ; time.Sleep(pollEvery) {
+		ends, err := moment.Now(ctx, t.member)
+		if err == nil || time.Since(began) > outagePatience {
+			return ends, err
+		}
+		if err := t.vouch(ctx); err != nil { // which waits out an outage, and notices a change of members
+			return nil, err
 		}
 	}
 }
@@ -160,6 +187,20 @@ func (t *taking) undropped() error {
 	for n, vouchers := range t.cut.Vouchers {
 		if horizon, sure := vouchers.horizon(t.file); sure && !horizon.Has && !slices.ContainsFunc(vouchers, func(v wire.Voucher) bool { return v.Good && v.Has }) {
 			return fmt.Errorf("no witness of shard %d in good standing has batch %d, which was read; try again", n, vouchers[0].End.Index)
+		}
+	}
+	return nil
+}
+
+// lasting refuses a tail that only a minority is known to have. A salvage takes it, on the word of that minority alone.
+func (t *taking) lasting() error {
+	for n, s := range t.shards {
+		switch vouchers := t.cut.Vouchers[n]; {
+		case !s.uncertified || !t.horizons.sure[n] || vouchers.bind(t.file):
+		case s.lookout.salvage:
+			t.cut.Vouchers[n] = slices.DeleteFunc(vouchers, func(v wire.Voucher) bool { return !v.Has })
+		default:
+			return fmt.Errorf("shard %d has no leader, and %w", n, ErrInDoubt)
 		}
 	}
 	return nil
@@ -202,17 +243,24 @@ func (t *taking) vouch(ctx context.Context) error {
 	return nil
 }
 
-// catchUp replays to the horizons or, in a salvage, as near to them as leaves each transfer whole.
+// catchUp replays to the present or, in a salvage, as near to the horizons as leaves each transfer whole.
 func (t *taking) catchUp(ctx context.Context) error {
-	var careful uint64
-	if t.horizons.salvaged() && len(t.shards) > 1 {
-		careful = maxRetreat
+	if len(t.shards) == 1 {
+		return t.reachAll(ctx, t.horizons.index)
+	}
+	if !t.horizons.salvaged() {
+		ends, err := t.present(ctx)
+		if err == nil {
+			return t.reachAll(ctx, ends)
+		} else if !t.horizons.salvaged() { // or else a majority has gone meanwhile
+			return err
+		}
 	}
 	err := t.each(ctx, func(s *shard, ctx context.Context) error {
 		end := t.horizons.index[s.n]
-		return s.reach(ctx, end-min(end, careful))
+		return s.reach(ctx, end-min(end, maxRetreat))
 	})
-	if err != nil || careful == 0 {
+	if err != nil {
 		return err
 	}
 	return t.inStep(ctx)

@@ -18,6 +18,8 @@ type shard struct {
 	replay      *Replay
 	last        *wire.Batch // applied, and not yet recorded
 	forged      *Fault
+	// uncertified is set if the ledger ends in a batch for which no certificate was found.
+	uncertified bool
 }
 
 func (s *shard) ledger() *ledger.Ledger { return s.cut.Ledgers[s.n] }
@@ -51,7 +53,7 @@ func (s *shard) reach(ctx context.Context, index uint64) error {
 		if err := cmp.Or(err, s.record()); err != nil {
 			return err
 		}
-		s.last, s.forged = &step.Batch.Batch, cmp.Or(s.forged, step.Forged)
+		s.last, s.forged, s.uncertified = &step.Batch.Batch, cmp.Or(s.forged, step.Forged), step.Stretch.uncertified
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -11,8 +12,10 @@ import (
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/core/listing"
 	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/loopback"
@@ -49,6 +52,8 @@ type Disk struct {
 	Since time.Duration
 	// Timed has the witnesses give times, which are the present.
 	Timed bool
+	// Ahead is the error of their clocks, when they say where the log stood.
+	Ahead time.Duration
 	// Dropped is how many of the first batches they no longer keep.
 	Dropped uint64
 
@@ -56,6 +61,7 @@ type Disk struct {
 	// A slow stand-in may still be answering when the test goes on to change these.
 	mu         sync.Mutex
 	batches    []wire.Logged
+	shown      []int64 // when each was
 	checkpoint uint64
 	chunks     [][]byte
 }
@@ -85,7 +91,7 @@ func (d *Disk) Show() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, b := range Stretch(d.Log, len(d.batches)+1, len(d.Batches)).Batches {
-		d.batches = append(d.batches, b.Logged)
+		d.batches, d.shown = append(d.batches, b.Logged), append(d.shown, time.Now().UnixNano())
 	}
 }
 
@@ -175,6 +181,14 @@ func (s standIn) answer(m wire.Message, trouble Trouble) wire.Message {
 		}
 		v.Signature = s.member.Key.Sign(v.Digest(id))
 		return v
+	case *wire.Query:
+		if m.Topic == feed.StoodTopic {
+			if then, err := strconv.ParseInt(string(m.Argument), 10, 64); err == nil {
+				by, _ := slices.BinarySearch(s.shown, then-int64(s.Ahead)+1)
+				last = min(last, uint64(by))
+			}
+			return listing.Response(feed.Stood{Batch: last, Wall: time.Now().Add(s.Ahead).UnixNano(), Good: !trouble.Recovering})
+		}
 	}
 	return &wire.Response{JSON: fmt.Appendf(nil, `{"batch": %d, "standing": "%v"}`, last, standing)}
 }
