@@ -7,7 +7,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -59,8 +58,10 @@ func (k Change) IfExists() Change {
 	return k
 }
 
-// IfVersion is the condition that the record has this version; see [Grant.Version]. Zero also holds for
-// a record that was deleted more than the retention ago, so use a [Once] id for work that must not be done again.
+// IfVersion is the condition that nobody has written the record since this version was read; see [Grant.Version].
+//
+// No read gives zero. That stands for "only if new": the record has never been written, or was deleted more than
+// the retention ago. Use a [Once] id for work that must not be done again.
 func (k Change) IfVersion(version uint64) Change {
 	k.versions = k.versions || k.pinned && k.version != version
 	k.version, k.pinned = version, true
@@ -99,7 +100,7 @@ func plan(p *wire.Plan, claims []wire.Claim, steps []Step) ([]wire.Claim, error)
 		claims, p.Changes, changes = append(claims, l.claim()), append(p.Changes, merged), changes[n:]
 	}
 	if wire.IsOnce(claims[0].Name) {
-		p.Memo = wire.NewMemo(claims, encodeChanges(p.Changes)).Done()
+		p.Memo = wire.NewMemo(claims, wire.EncodeChanges(p.Changes...)).Done()
 	}
 	return claims, checkValues(claims, len(claims), func(i int) (int, []byte) { return i, p.Changes[i].Value })
 }
@@ -157,15 +158,4 @@ func merge(changes []Change) (wire.Change, error) {
 
 func overflow(name string) error {
 	return fmt.Errorf("%w: the sum for %q overflows a 64-bit integer", ErrInvalid, name)
-}
-
-// encodeChanges is what a Once id remembers a digest of.
-func encodeChanges(changes []wire.Change) []byte {
-	c := codec.Writer(make([]byte, 0, 32*len(changes)))
-	for i := range changes {
-		if changes[i].Action != wire.Spend {
-			changes[i].Code(&c)
-		}
-	}
-	return c.Rest()
 }

@@ -43,28 +43,26 @@ func TestLostClosesWhileTheSessionIsBusy(t *testing.T) {
 }
 
 // Under held locks a backlog would pass over a busy record one job in a round.
-func TestALateApplyTakesNoLocksAndIsPaidOnce(t *testing.T) {
+func TestAPatientApplyTakesNoLocksAndIsPaidOnce(t *testing.T) {
 	c, err := Open(t.Context(), "cluster/worker")
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer c.Close()
-	for _, late := range []time.Duration{6 * time.Second, 2 * time.Minute} {
-		id := Once(fmt.Sprint("{backlog}", shell.Now()))
-		for _, try := range []struct {
-			amount int64
-			want   error
-		}{{1, nil}, {1, ErrAlreadyCommitted}, {2, ErrIDReused}} {
-			if err := patient.Insist(t.Context(), shell.Now()-late, func(ctx context.Context) error {
-				a, _ := c.newApply(ctx, []Step{id, Add("{backlog}fees", try.amount)})
-				_, err := a.run(ctx)
-				if a.grant.request.Op.Number == 0 {
-					t.Errorf("a job that is %v late has taken locks", late)
-				}
-				return err
-			}); !errors.Is(err, try.want) {
-				t.Errorf("a job that is %v late gave %v, want %v", late, err, try.want)
+	id := Once(fmt.Sprint("{backlog}", shell.Now()))
+	for _, try := range []struct {
+		amount int64
+		want   error
+	}{{1, nil}, {1, ErrAlreadyCommitted}, {2, ErrIDReused}} {
+		if err := patient.Insist(t.Context(), func(ctx context.Context) error {
+			a, _ := c.newApply(ctx, []Step{id, Add("{backlog}fees", try.amount)})
+			_, err := a.run(ctx)
+			if a.grant.request.Op.Number == 0 {
+				t.Error("the job has taken locks")
 			}
+			return err
+		}); !errors.Is(err, try.want) {
+			t.Errorf("the job gave %v, want %v", err, try.want)
 		}
 	}
 }

@@ -11,6 +11,8 @@
 package lockledger
 
 import (
+	"errors"
+
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -35,13 +37,15 @@ var (
 	ErrUnavailable = session.ErrUnavailable
 	// ErrFrozen is the ErrUnavailable of a cluster that its owner has frozen. Locks that are already held can still be committed.
 	ErrFrozen = session.ErrFrozen
-	// ErrLapsed is the ErrUnavailable of a call whose undated [Once] id was out of reach, and may have expired
-	// meanwhile. The job may have been done before, and a new call would not find that out.
-	ErrLapsed = session.ErrLapsed
+	// ErrLapsed was for an undated [Once] id that had expired.
+	//
+	// Deprecated: No call gives it, since the cluster keeps those ids for good.
+	ErrLapsed = errors.New("lockledger: a Once id has lapsed")
 	// ErrTooLarge means that a request is beyond a limit.
 	ErrTooLarge = session.ErrTooLarge
 	// ErrFull means that a shard is near the end of its memory or disk, and the call would
 	// have added a record or a [Once] id to it, or made its values longer in all. The locks go back.
+	// A shard can also be full only for new ids that have no date.
 	ErrFull = session.ErrFull
 	// ErrDenied means that the profile's role or prefixes forbid the request, that its certificate has expired,
 	// that the session has been evicted or its key revoked, or that the key has too many sessions.
@@ -55,13 +59,15 @@ var (
 	ErrCalledOff = session.ErrCalledOff
 	// ErrJobFailed means that the job with this [Once] id has run, and ended in [Grant.MarkFailed]. To try again, give it a new id.
 	ErrJobFailed = session.ErrJobFailed
-	// ErrTooOld means that the job was [Lock.Issued] before all that the cluster remembers. An
-	// earlier delivery may have done it, so only your own records can tell. A repeat gets the same error.
+	// ErrTooOld means that the cluster cannot tell whether the job was done, as a rule because it was [Lock.Issued]
+	// before all that the cluster remembers. Only your own records can tell. A repeat gets the same error.
 	ErrTooOld = session.ErrTooOld
+	// ErrTooEarly means that the job's date is over a minute ahead of the cluster's clocks. That is no refusal: a later delivery can run.
+	ErrTooEarly = session.ErrTooEarly
 	// ErrCondition means that a condition of an Apply does not hold; see [ConditionError].
 	ErrCondition = session.ErrCondition
 	// ErrIDReused means that the [Once] id was used by a job with other records or
-	// other changes. This job has not been done.
+	// other changes, so this job has not been done. Or else the call has several ids, which have not all ended in the same way.
 	ErrIDReused = session.ErrIDReused
 	// ErrInvalid means that a call makes no sense, such as one that names no record.
 	ErrInvalid = session.ErrInvalid

@@ -30,7 +30,7 @@ func (g *Grant) takeOnce(ctx context.Context) error {
 	return g.taken(g.unlessBlocked(ctx, looks.await))
 }
 
-// looks are those of one request: at most one at a time for each id.
+// looks are those of one request: one for each id.
 type looks struct {
 	grant    *Grant
 	deadline time.Duration
@@ -103,21 +103,12 @@ func (g *Grant) dismiss(answer error) {
 
 // until waits for an event, for ctx to end, or for a look that shows that the job is not to run. A Try is busy only if none does.
 func (ls *looks) until(ctx context.Context, event <-chan struct{}) (heard bool, _ error) {
-	// A look that finds an undated id free vouches for it for as long as the shard keeps ids, so a long wait needs another.
-	again := time.NewTicker(ls.grant.client.Retention()/2 + wire.OnceWindow/2)
-	defer again.Stop()
 	for !heard || ls.grant.busy() && ls.unanswered() {
 		select {
 		case <-event:
 			heard, event = true, nil
 		case <-ctx.Done():
 			return heard, nil
-		case <-again.C:
-			for i, l := range ls.open {
-				if l == nil && ls.grant.request.IDs.List[i].Issued == 0 {
-					ls.send(i)
-				}
-			}
 		case l := <-ls.answers:
 			ls.open[l.claim] = nil
 			if _, aboutID := errors.AsType[*session.IDError](l.err); aboutID || errors.Is(l.err, ErrCondition) {

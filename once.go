@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
-	"github.com/lockledger/lockledger/internal/host/patient"
+	"github.com/lockledger/lockledger/internal/host/foreseen"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -18,12 +18,14 @@ import (
 // id also remembers the changes, and whether a condition refused them. A repeat is answered without
 // waiting for its records, also by TryAcquire.
 //
-// The cluster remembers an id for its retention. Give the job's date with [Lock.Issued], and a repeat that comes
-// later still is refused. Without a date, such a repeat is done again. A call that began within the retention is safe
-// however long it waits, but gives [ErrLapsed] if it could not reach the id's shard in time to be sure.
+// An id without a date is remembered for good, in about 48 bytes on every node. Once a shard has no room for more of
+// those, new ones give [ErrFull]. So a busy program should date its jobs with [Lock.Issued].
 //
-// An Acquire that names no record asks about the id. One that is unused does not show that its job
-// has failed, since an Apply of unknown outcome may still be on its way: repeat the job, or use [Client.CallOff].
+// A call with several ids gives ErrAlreadyCommitted only if all of them are done. If they have not all
+// ended in the same way, it gives ErrIDReused and writes nothing. Make one call for each id then.
+//
+// An id that is unused does not show that its job has failed, since an Apply of unknown
+// outcome may still be on its way: repeat the job, or use [Client.CallOff].
 //
 // A reader's profile may use no id.
 func Once(id string) Lock { return Lock{name: id, mode: lock.Exclusive, once: true} }
@@ -31,9 +33,9 @@ func Once(id string) Lock { return Lock{name: id, mode: lock.Exclusive, once: tr
 // Issued dates a [Once] id with the time at which its job was made. Every delivery of the job must
 // give the same time, so take it from the job itself, and never from the worker's clock.
 //
-// A dated job is never done twice, however late it comes and whatever the clocks do: once the
-// cluster may have forgotten the id, the call gives [ErrTooOld]. A time that is zero,
-// before the year 2000 or over a minute ahead of the cluster's clocks gives [ErrInvalid].
+// The cluster forgets a dated id after its retention, and the job then gives [ErrTooOld]. So it is never done
+// twice, however late it comes and whatever the clocks do. A time that is zero or before the year 2000
+// gives [ErrInvalid], and one that is over a minute ahead of the cluster's clocks [ErrTooEarly].
 func (l Lock) Issued(t time.Time) Lock {
 	switch {
 	case t.Before(firstDate):
@@ -70,22 +72,34 @@ func (l Lock) checkDate() error {
 // has refused it. Otherwise the error is [ErrAlreadyCommitted] if it is done, [ErrJobFailed] if it has
 // run and failed, or [ErrTooOld] if the cluster cannot tell. After [ErrUnknownOutcome], call again.
 //
-// The cluster remembers the call-off as it does any id, so an undated job is stopped only for the retention.
+// Without a date, the error is ErrTooOld whenever the shard may have forgotten the id, as it does a dated one. The job is stopped all the same.
 func (c *Client) CallOff(ctx context.Context, id Lock) error {
 	began := c.begin()
 	if !id.once {
 		return c.observed("apply", began, fmt.Errorf("%w: CallOff takes a Once id, and no lock such as that on %.300q", ErrInvalid, id.name))
 	}
-	a, err := c.newApply(ctx, []Step{id})
-	if err == nil {
-		a.job.Plan.Memo, a.grant.request.IDs.Job = wire.CallOff, wire.CallOff
-		a.grant.request.RunBy = 0 // a call-off waits for a running job, however long that takes
-		_, err = a.run(ctx)
+	err := c.saveID(ctx, id, wire.CallOff)
+	if errors.Is(err, session.ErrForgotten) {
+		if err = c.saveID(ctx, id, wire.Unclear); err == nil {
+			err = &session.IDError{How: ErrTooOld, IDs: []string{id.name}}
+		}
 	}
 	if errors.Is(err, ErrCalledOff) || errors.Is(err, ErrCondition) {
 		err = nil
 	}
 	return c.observed("apply", began, err)
+}
+
+// saveID gives an unused id a memo, and writes nothing else.
+func (c *Client) saveID(ctx context.Context, id Lock, memo wire.Memo) error {
+	a, err := c.newApply(ctx, []Step{id})
+	if err != nil {
+		return err
+	}
+	a.job.Plan.Memo, a.grant.request.IDs.Job = memo, wire.CallOff
+	a.grant.request.RunBy = 0 // it waits for a running job, however long that takes
+	_, err = a.run(ctx)
+	return err
 }
 
 // errBareID is for a job that names no record. Saving its id could mean that it is done, or that it must never be.
@@ -94,15 +108,12 @@ var errBareID = fmt.Errorf("%w: a Once id with no record; call a job off with Cl
 func onlyIDs(claims []wire.Claim) bool { return wire.IsOnce(claims[len(claims)-1].Name) }
 
 // idsOf returns the ids of a call, or nil if it has none. Claims are what the steps have been sorted into.
-// The tries of a patient call all get the same, since each must find whatever the first would have.
-func idsOf[S Step](ctx context.Context, steps []S, claims []wire.Claim, job wire.Memo) (*session.IDs, error) {
-	n, call := wire.IDs(claims), patient.Of(ctx)
+func idsOf[S Step](steps []S, claims []wire.Claim, job wire.Memo) (*session.IDs, error) {
+	n := wire.IDs(claims)
 	if n == 0 {
 		return nil, nil
-	} else if call != nil && call.IDs != nil {
-		return call.IDs, nil
 	}
-	ids := &session.IDs{Job: job, Began: patient.Began(ctx), List: make([]session.ID, n)}
+	ids := &session.IDs{Job: job, List: make([]session.ID, n)}
 	for _, step := range steps {
 		l, isLock := any(step).(Lock)
 		if !isLock || !l.once {
@@ -115,21 +126,16 @@ func idsOf[S Step](ctx context.Context, steps []S, claims []wire.Claim, job wire
 		}
 		id.Name, id.Issued = claims[i].Name, l.issued
 	}
-	if call != nil {
-		call.IDs = ids
-	}
 	return ids, nil
 }
 
-// heldIDs is idsOf for held locks, under which the job's changes are not known beforehand.
+// heldIDs is idsOf for held locks, under which only a command knows its changes beforehand.
 func heldIDs(ctx context.Context, locks []Lock, claims []wire.Claim) (*session.IDs, error) {
 	if wire.IDs(claims) == 0 {
 		return nil, nil
 	}
-	return idsOf(ctx, locks, claims, wire.NewMemo(claims, nil).Done())
+	return idsOf(locks, claims, wire.NewMemo(claims, foreseen.Changes(ctx)).Done())
 }
 
 // endsJob reports whether an error says how the job of a Once id has ended.
-func endsJob(err error) bool {
-	return slices.ContainsFunc([]error{ErrAlreadyCommitted, ErrCondition, ErrIDReused, ErrCalledOff, ErrJobFailed}, func(end error) bool { return errors.Is(err, end) })
-}
+func endsJob(err error) bool { return endingOf(err) != nil }

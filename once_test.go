@@ -105,6 +105,7 @@ func TestEachEndingOfAJobIsToldApart(t *testing.T) {
 			a.pays(id("paid"), nil)
 			a.pays(id("paid"), lockledger.ErrAlreadyCommitted)
 			a.callsOff(id("paid"), lockledger.ErrAlreadyCommitted)
+			a.is("a job with no record", errOf(b.Acquire(b.ctx, id("paid"))), lockledger.ErrIDReused)
 
 			a.callsOff(id("off"), nil)
 			a.callsOff(id("off"), nil)
@@ -134,10 +135,12 @@ func TestABadDateWritesNothing(t *testing.T) {
 	t.Parallel()
 	b, now := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2}), time.Now()
 	for _, a := range b.attempts() {
-		for _, date := range []time.Time{{}, time.Unix(0, 0), time.UnixMilli(now.Unix()), now.Add(5 * time.Minute), now.AddDate(200, 0, 0), time.Unix(now.UnixMilli(), 0)} {
+		for _, date := range []time.Time{{}, time.Unix(0, 0), time.UnixMilli(now.Unix()), now.AddDate(200, 0, 0), time.Unix(now.UnixMilli(), 0)} {
 			a.pays(a.id("job").Issued(date), lockledger.ErrInvalid)
 			a.callsOff(a.id("job").Issued(date), lockledger.ErrInvalid)
 		}
+		a.pays(a.id("job").Issued(now.Add(5*time.Minute)), lockledger.ErrTooEarly)
+		a.callsOff(a.id("job").Issued(now.Add(5*time.Minute)), lockledger.ErrTooEarly)
 		a.pays(a.id("job").Issued(time.Now().Add(50*time.Second)), nil) // a producer's clock may be a little ahead
 		b.has(a.name, "1")
 	}
@@ -217,6 +220,7 @@ func TestADatedJobThatComesAfterTheRetentionIsRefused(t *testing.T) {
 	b.ctx = ctx
 	all := b.attempts()
 	for _, a := range all {
+		a.pays(a.id("kept"), nil)
 		a.pays(a.id("paid").Issued(issued), nil)
 		a.callsOff(a.id("off").Issued(issued), nil)
 	}
@@ -237,7 +241,13 @@ func TestADatedJobThatComesAfterTheRetentionIsRefused(t *testing.T) {
 		}
 		a.pays(a.id("new").Issued(time.Now()), nil)
 		a.pays(a.id("undated"), nil)
-		b.has(a.name, "3")
+		a.pays(a.id("kept"), lockledger.ErrAlreadyCommitted)
+		a.callsOff(a.id("kept"), lockledger.ErrAlreadyCommitted)
+		// A call-off that lacks the job's date cannot say how it ended, and still stops it.
+		a.callsOff(a.id("paid"), lockledger.ErrTooOld)
+		a.pays(a.id("paid"), lockledger.ErrTooOld)
+		a.callsOff(a.id("never seen"), nil)
+		b.has(a.name, "4")
 	}
 	go func() { calledOff <- b.CallOff(ctx, slow) }()
 	if _, err := b.TryAcquire(ctx, slow); !errors.Is(err, lockledger.ErrBusy) {
@@ -254,3 +264,58 @@ func TestADatedJobThatComesAfterTheRetentionIsRefused(t *testing.T) {
 }
 
 func errOf[T any](_ T, err error) error { return err }
+
+func TestACallIsDoneOnlyIfAllItsIDsAre(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2})
+	for call, post := range map[string]func(name string, one, two lockledger.Lock) error{
+		"Apply": func(name string, one, two lockledger.Lock) error {
+			return errOf(b.Apply(b.ctx, one, two, lockledger.Add(name, 1)))
+		},
+		"Acquire": func(name string, one, two lockledger.Lock) error {
+			g, err := b.Acquire(b.ctx, one, two, lockledger.Exclusive(name))
+			return payHeld(b, name, g, err)
+		},
+		"Update": func(name string, one, two lockledger.Lock) error {
+			return b.Update(b.ctx, func(*lockledger.Tx) error { return nil }, one, two, lockledger.Exclusive(name))
+		},
+	} {
+		for _, at := range [][2]int{{0, 0}, {0, 1}, {1, 0}} {
+			a := attempt{bank: b, label: fmt.Sprint(call, at), name: b.on(0, fmt.Sprint(call, at))}
+			id := func(shard int, job string) lockledger.Lock { return b.idOn(at[shard], a.label+job) }
+			done, fresh, other, off := id(0, "done"), id(1, "fresh"), id(0, "other"), id(1, "off")
+			b.check(errors.Join(post(a.name, done, done), b.CallOff(b.ctx, off)))
+			a.is("a done id beside a new one", post(a.name, done, fresh), lockledger.ErrIDReused)
+			a.is("a done id beside one that is called off", post(a.name, done, off), lockledger.ErrIDReused)
+			a.is("a new id beside one that is called off", post(a.name, other, off), lockledger.ErrIDReused)
+			a.is("two new ids", post(a.name, other, fresh), nil)
+			a.is("their repeat", post(a.name, other, fresh), lockledger.ErrAlreadyCommitted)
+			a.is("two that were done apart", post(a.name, done, fresh), lockledger.ErrAlreadyCommitted)
+		}
+	}
+}
+
+func TestAJobThatHasActedElsewhereIsRecordedThoughItsContextHasEnded(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2})
+	over, cancel := context.WithDeadline(b.ctx, time.Now())
+	defer cancel()
+	for n, end := range []struct {
+		call func(*lockledger.Grant, context.Context) error
+		want error
+	}{
+		{(*lockledger.Grant).Commit, lockledger.ErrAlreadyCommitted},
+		{(*lockledger.Grant).MarkDone, lockledger.ErrAlreadyCommitted},
+		{(*lockledger.Grant).MarkFailed, lockledger.ErrJobFailed},
+	} {
+		for _, at := range [][2]int{{0, 0}, {0, 1}, {1, 0}} {
+			locks := []lockledger.Lock{b.idOn(at[0], fmt.Sprint("letter", n, at)), lockledger.Exclusive(b.on(at[1], "order"))}
+			if err := end.call(b.hold(locks...), over); err != nil && !errors.Is(err, lockledger.ErrUnknownOutcome) {
+				t.Fatalf("call %d in shards %v gave %v", n, at, err)
+			}
+			if _, err := b.Acquire(b.ctx, locks...); !errors.Is(err, end.want) {
+				t.Fatalf("after call %d in shards %v, the repeat gets %v", n, at, err)
+			}
+		}
+	}
+}

@@ -8,9 +8,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
-	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/patient"
-	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
@@ -36,7 +34,7 @@ func TestOnlyAPatientApplyOutwaitsALongHold(t *testing.T) {
 		}()
 		go func() {
 			tries := 0
-			insisted <- patient.Insist(ctx, shell.Now(), func(ctx context.Context) error {
+			insisted <- patient.Insist(ctx, func(ctx context.Context) error {
 				r, err := holder.Apply(ctx, lockledger.Once(fmt.Sprint("{", held, "}", i)), lockledger.Add("{"+held+"}", 1), lockledger.Add(other, 1))
 				if tries++; err == nil && (tries > 1 || string(r.Value(other)) != "1") {
 					return fmt.Errorf("%d tries have left %q", tries, r.Value(other))
@@ -66,53 +64,6 @@ func TestOnlyAPatientApplyOutwaitsALongHold(t *testing.T) {
 	}
 	b.ctx = ctx
 	b.has("{"+held+"}", "2", others[0], "1", others[1], "1")
-}
-
-// The calls were made while the paid id was remembered, and reach the cluster only once it has lapsed.
-func TestALateCallGoesAheadOnlyIfItsIDHasNotLapsed(t *testing.T) {
-	t.Parallel()
-	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Retention: time.Second})
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
-	defer cancel()
-	b.ctx = ctx
-	began := shell.Now()
-	apply := func(ctx context.Context, id string) error {
-		_, err := b.Apply(ctx, lockledger.Once(id), lockledger.Add("a", 1))
-		return err
-	}
-	acquire := func(ctx context.Context, id string) error {
-		g, err := b.Acquire(ctx, lockledger.Once(id), lockledger.Exclusive("a"))
-		if err != nil {
-			return err
-		}
-		return g.Release(ctx)
-	}
-	b.check(apply(ctx, "paid"))
-	for errors.Is(acquire(ctx, "paid"), lockledger.ErrAlreadyCommitted) {
-		time.Sleep(100 * time.Millisecond)
-	}
-	for range 30 { // the log ages, so that a short look back would miss the id
-		time.Sleep(100 * time.Millisecond)
-		b.check(acquire(ctx, "other"))
-	}
-	for name, try := range map[string]func(context.Context, string) error{"Apply": apply, "Acquire": acquire} {
-		for _, outage := range []bool{false, true} {
-			for id, want := range map[string]error{"paid": session.ErrLapsed, fmt.Sprint(name, outage): nil} {
-				if err := patient.Insist(ctx, began, func(ctx context.Context) error {
-					if outage && !patient.Of(ctx).Repeated {
-						return lockledger.ErrUnavailable
-					}
-					return try(ctx, id)
-				}); !errors.Is(err, want) {
-					t.Errorf("%s under the id %q gave %v", name, id, err)
-				}
-			}
-		}
-	}
-	if _, err := b.TryAcquire(patient.Since(ctx, began), lockledger.Once("paid")); !errors.Is(err, session.ErrLapsed) {
-		t.Errorf("TryAcquire gave %v", err)
-	}
-	b.has("a", "3")
 }
 
 // If no try is told that the job is paid, the tries go on until the id has lapsed, and the next pays again.
@@ -160,18 +111,19 @@ func TestARepeatBehindAHeldIDIsToldHowItsOtherIDWasUsed(t *testing.T) {
 	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2})
 	for _, at := range [][2]int{{0, 0}, {0, 1}, {1, 0}} {
 		held, paid, off := b.idOn(at[0], fmt.Sprint("held", at)), b.idOn(at[1], fmt.Sprint("paid", at)), b.idOn(at[1], fmt.Sprint("off", at))
-		b.apply(nil, paid, lockledger.Add("a", 1))
+		// Across shards, the very same job would wait: the held id could be on its way to being saved too.
+		b.apply(nil, paid, lockledger.Add("a", int64(1+at[0]+at[1])))
 		b.check(b.CallOff(b.ctx, off))
 		_, err := b.Acquire(b.ctx, held)
 		b.check(err)
-		for id, want := range map[lockledger.Lock]error{paid: lockledger.ErrAlreadyCommitted, off: lockledger.ErrCalledOff} {
+		for _, id := range []lockledger.Lock{paid, off} {
 			for call, try := range map[string]func(context.Context) error{
 				"Apply":      func(ctx context.Context) error { _, err := b.Apply(ctx, held, id, lockledger.Add("a", 1)); return err },
 				"Acquire":    func(ctx context.Context) error { _, err := b.Acquire(ctx, held, id); return err },
 				"TryAcquire": func(ctx context.Context) error { _, err := b.TryAcquire(ctx, held, id); return err },
 			} {
 				ctx, cancel := context.WithTimeout(b.ctx, 5*time.Second)
-				if err := try(ctx); !errors.Is(err, want) {
+				if err := try(ctx); !errors.Is(err, lockledger.ErrIDReused) {
 					t.Fatalf("with the ids in shards %v, called off: %v, %s gave %v", at, id == off, call, err)
 				}
 				cancel()
@@ -200,7 +152,7 @@ func TestAnApplyThatWaitsWithoutLimitHearsThatItsJobWasPaidMeanwhile(t *testing.
 	time.AfterFunc(time.Second, func() { _ = first.Commit(b.ctx) })
 	ctx, cancel := context.WithTimeout(b.ctx, 30*time.Second)
 	defer cancel()
-	if err := patient.Insist(ctx, shell.Now(), func(ctx context.Context) error {
+	if err := patient.Insist(ctx, func(ctx context.Context) error {
 		_, err := b.Apply(ctx, id, lockledger.Add("a", 1))
 		return err
 	}); !errors.Is(err, lockledger.ErrAlreadyCommitted) {

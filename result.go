@@ -36,7 +36,7 @@ func (r *Result) Value(name string) []byte { return valueOf(r.state(name)) }
 func (r *Result) Int(name string) (int64, bool) { return r.state(name).Number() }
 
 // Version returns the record's version, which is what [Change.IfVersion] takes. See [Grant.Version].
-func (r *Result) Version(name string) uint64 { return r.state(name).Version }
+func (r *Result) Version(name string) uint64 { return r.state(name).Shown() }
 
 // Token is as [Grant.Token].
 func (r *Result) Token(name string) uint64 { return r.grant.Token(name) }

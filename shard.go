@@ -70,5 +70,5 @@ func (c *Client) sessionIn(n uint16) (id wire.ShortID, inUse bool) {
 	return id, inUse
 }
 
-// Retention is how long the cluster remembers a [Once] id. The owner can change it while the client runs.
+// Retention is how long the cluster remembers a dated [Once] id. The owner can change it while the client runs.
 func (c *Client) Retention() time.Duration { return c.member.Newest().File.Remembers() }

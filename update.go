@@ -45,7 +45,7 @@ func (c *Client) Update(ctx context.Context, f func(*Tx) error, locks ...Lock) e
 		}
 	}
 	early := c.earlyCommits
-	return repeat(ctx, ids != nil, func() (stage, error) {
+	err := repeat(ctx, ids != nil, func() (stage, error) {
 		began := c.begin()
 		g, err := c.newGrant(wire.Acquire, locks)
 		if err == nil {
@@ -63,6 +63,7 @@ func (c *Client) Update(ctx context.Context, f func(*Tx) error, locks ...Lock) e
 		g.handOver(began)
 		return g.update(ctx, f)
 	})
+	return c.forAllIDs(ctx, wire.Acquire, ids, err)
 }
 
 // update runs Update's function under a certified grant, which it ends.

@@ -30,7 +30,7 @@ func TestAJobIsRepeatedOnlyWhereThatIsSafe(t *testing.T) {
 		"unknown, then no cluster":  {true, []end{unknown, {atAcquire, ErrUnavailable}}, ErrUnknownOutcome},
 		"unknown, then refused":     {true, []end{unknown, {atFunction, own}}, own},
 		"unknown, then known":       {true, []end{unknown, lost, {atAcquire, ErrClosed}}, ErrClosed},
-		"unknown, and id forgotten": {true, []end{unknown, {atAcquire, ErrLapsed}}, ErrUnknownOutcome},
+		"unknown, and id forgotten": {true, []end{unknown, {atAcquire, ErrTooOld}}, ErrUnknownOutcome},
 		"unknown, then too old":     {true, []end{unknown, {atAcquire, ErrTooOld}}, ErrUnknownOutcome},
 		"lost, then too old":        {true, []end{lost, {atAcquire, ErrTooOld}}, ErrTooOld},
 		"unknown, then called off":  {true, []end{unknown, {atAcquire, ErrCalledOff}}, ErrCalledOff},

@@ -33,13 +33,13 @@ func TestValuesAndVersions(t *testing.T) {
 		}
 
 		g := acquire(ctx, t, c, locks...)
-		want(g, written, nil, 0)
+		want(g, written, nil, 1<<62)
 		want(g, rate, []byte("1.08"), 1)
 		g.Set(written, []byte("discarded"))
 		must(t, g.Release(ctx))
 
 		g = acquire(ctx, t, c, locks...)
-		want(g, written, nil, 0)
+		want(g, written, nil, 1<<62)
 		buffer := []byte("kept")
 		g.Set(written, buffer)
 		g.Set(emptied, []byte{})
@@ -50,7 +50,7 @@ func TestValuesAndVersions(t *testing.T) {
 		g = acquire(ctx, t, open(ctx, t, cl.profile()), locks...)
 		want(g, written, []byte("kept"), 1)
 		want(g, emptied, []byte{}, 1)
-		want(g, untouched, nil, 0)
+		want(g, untouched, nil, 1<<62)
 		want(g, rate, []byte("1.08"), 1)
 	})
 }
@@ -117,7 +117,7 @@ func TestOnce(t *testing.T) {
 		_, err := c.Acquire(ctx, lockledger.Exclusive(fresh()), lockledger.Once(id))
 		wantError(t, err, lockledger.ErrIDReused)
 		_, err = c.Acquire(ctx, lockledger.Once(id))
-		wantError(t, err, lockledger.ErrAlreadyCommitted)
+		wantError(t, err, lockledger.ErrIDReused)
 		wantValue(ctx, t, c, to, "7")
 		wantValue(ctx, t, c, id, "") // an id is not the record of that name
 	})

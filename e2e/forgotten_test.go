@@ -41,6 +41,8 @@ func TestAForgottenRecordStartsAgainAboveItsVersion(t *testing.T) {
 	c, operator := open(ctx, t, cl.profile(), lockledger.WithLease(patience)), filepath.Join(cl.dir, "operator")
 	cursor := strings.TrimSpace(succeed(ctx, t, "changes", "--profile", operator, "--cursor"))
 	names := strings.Fields("applied committed a b c d e f")
+	absent, err := c.Read(ctx, "applied")
+	must(t, err)
 	var token uint64
 	for _, name := range names {
 		must(t, put(ctx, c, name, "1"))
@@ -50,8 +52,10 @@ func TestAForgottenRecordStartsAgainAboveItsVersion(t *testing.T) {
 	}
 	eventually(ctx, t, "the last to be forgotten", func() bool {
 		read, err := c.Read(ctx, "f")
-		return err == nil && read.Version("f") == 0
+		return err == nil && read.Version("f") >= 1<<62
 	})
+	_, err = c.Apply(ctx, lockledger.Put("applied", []byte("stale")).IfVersion(absent.Version("applied")))
+	wantError(t, err, lockledger.ErrCondition)
 
 	applied, err := c.Apply(ctx, lockledger.Put("applied", []byte("again")).IfVersion(0))
 	if must(t, err); applied.Version("applied") != 3 || applied.Token("applied") <= token {

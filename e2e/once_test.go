@@ -30,8 +30,9 @@ func TestACallThatStartsAgainAfterItsIDHasLapsedPaysNothing(t *testing.T) {
 	near, far, inShard := open(ctx, t, cl.profile()), open(ctx, t, profile), file.Probes()
 	payer, payee, counter := "{"+inShard[0]+"}/payer", "{"+inShard[1]+"}/payee", "{"+inShard[0]+"}/counter"
 
+	issued := time.Now()
 	apply := func(c *lockledger.Client) error {
-		_, err := c.Apply(ctx, lockledger.Add(payer, -1), lockledger.Add(payee, 1), lockledger.Once(payer))
+		_, err := c.Apply(ctx, lockledger.Add(payer, -1), lockledger.Add(payee, 1), lockledger.Once(payer).Issued(issued))
 		return err
 	}
 	update := func(c *lockledger.Client, meanwhile func()) error {
@@ -40,12 +41,12 @@ func TestACallThatStartsAgainAfterItsIDHasLapsedPaysNothing(t *testing.T) {
 			n, _ := strconv.Atoi(string(tx.Value(counter)))
 			tx.Set(counter, []byte(strconv.Itoa(n+1)))
 			return nil
-		}, lockledger.Exclusive(counter), lockledger.Once(counter))
+		}, lockledger.Exclusive(counter), lockledger.Once(counter).Issued(issued))
 	}
-	holder, outcomes := acquire(ctx, t, near, lockledger.Shared(payee)), make(chan error, 2)
+	holder, applied, updated := acquire(ctx, t, near, lockledger.Shared(payee)), make(chan error, 1), make(chan error, 1)
 	running, healed := make(chan struct{}, 10), make(chan struct{})
-	go func() { outcomes <- apply(far) }()
-	go func() { outcomes <- update(far, func() { running <- struct{}{}; <-healed }) }()
+	go func() { applied <- apply(far) }()
+	go func() { updated <- update(far, func() { running <- struct{}{}; <-healed }) }()
 	<-running
 	eventually(ctx, t, "the Apply to wait in its second shard", func() bool {
 		g, err := near.TryAcquire(ctx, lockledger.Shared(payee))
@@ -57,9 +58,8 @@ func TestACallThatStartsAgainAfterItsIDHasLapsedPaysNothing(t *testing.T) {
 	link.Heal()
 	close(healed)
 
-	for range cap(outcomes) {
-		wantError(t, <-outcomes, lockledger.ErrUnavailable)
-	}
+	wantError(t, <-applied, lockledger.ErrUnavailable) // it waits for only 54 s
+	wantError(t, <-updated, lockledger.ErrTooOld)
 	if values, err := near.Get(ctx, payee, counter); err != nil || string(values[0]) != "1" || string(values[1]) != "1" {
 		t.Errorf("each job was to be done once, and they left %q: %v", values, err)
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/host/profiles"
-	"github.com/lockledger/lockledger/internal/host/shell"
 	clusters "github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
@@ -63,7 +62,7 @@ func TestAWaiterForADeadShardLeavesItsOtherRecordsFree(t *testing.T) {
 	}
 	again, done := make(chan bool, 100), make(chan error, 1)
 	go func() {
-		done <- patient.Insist(ctx, shell.Now(), func(ctx context.Context) error {
+		done <- patient.Insist(ctx, func(ctx context.Context) error {
 			again <- true
 			_, err := c.Apply(ctx, lockledger.Add(healthy, 1), lockledger.Add(dead, 1))
 			return err
@@ -179,7 +178,7 @@ func TestWaitersForADeadShardAllLetGoAtOnce(t *testing.T) {
 	must(t, redeliver(ctx))
 	held, done := acquire(ctx, t, c, lockledger.Exclusive(dead)), make(chan error)
 	add := func() {
-		done <- patient.Insist(ctx, shell.Now(), func(ctx context.Context) error {
+		done <- patient.Insist(ctx, func(ctx context.Context) error {
 			_, err := c.Apply(ctx, lockledger.Add(healthy, 1), lockledger.Add(dead, 1))
 			return err
 		})
@@ -203,7 +202,7 @@ func TestWaitersForADeadShardAllLetGoAtOnce(t *testing.T) {
 		t.Helper()
 		ctx, cancel := context.WithTimeout(ctx, 9*time.Second)
 		defer cancel()
-		wantError(t, patient.Insist(ctx, shell.Now(), redeliver), lockledger.ErrAlreadyCommitted)
+		wantError(t, patient.Insist(ctx, redeliver), lockledger.ErrAlreadyCommitted)
 	}
 	wantPaid()
 	putWithin(55 * time.Second)

@@ -18,7 +18,7 @@ const fee = 1
 var errRefused = errors.New("refused")
 
 // A line is one business line's books. Its name is only a prefix of its records' names:
-// it keeps the lines' accounts and job ids apart, but any worker's key can read and write both.
+// it keeps the lines' accounts and job ids apart, and a worker's key can be confined to it.
 type line struct {
 	c    *lockledger.Client
 	name string
@@ -35,7 +35,7 @@ func (l line) once(id string, issued time.Time) lockledger.Lock {
 	return lockledger.Once(l.record("job/" + id)).Issued(issued)
 }
 
-// open makes an account. A name is never used twice, since a closed account keeps its version.
+// open makes an account. The name of a closed one is free again after the cluster's retention.
 func (l line) open(ctx context.Context, id lockledger.Lock, member, number string, deposit int64) error {
 	_, err := l.c.Apply(ctx, id,
 		lockledger.Add(l.account(member+"/"+number), deposit).IfVersion(0).AtLeast(0),

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,7 +40,7 @@ func settle(ctx context.Context, c *lockledger.Client, j job) (outcome string, e
 		errors.Is(err, lockledger.ErrInvalid), errors.Is(err, lockledger.ErrTooLarge):
 		return "refused: " + err.Error(), nil
 	default:
-		return "", err // ErrUnknownOutcome too: the next delivery finds out
+		return "", err // ErrUnknownOutcome and ErrTooEarly too: the next delivery finds out
 	}
 }
 
@@ -55,12 +56,21 @@ func (j job) do(ctx context.Context, c *lockledger.Client) error {
 	case j.Line != "retail" && j.Line != "trade":
 		return fmt.Errorf("%w: there is no line %q", errRefused, j.Line)
 	case j.Do == "open":
-		return l.open(ctx, id, member, number, j.Amount)
+		return l.final(ctx, id, l.open(ctx, id, member, number, j.Amount))
 	case j.Do == "pay":
-		return l.pay(ctx, id, j.From, j.To, j.Amount)
+		return l.final(ctx, id, l.pay(ctx, id, j.From, j.To, j.Amount))
 	case j.Do == "close":
-		return l.close(ctx, id, j.From, j.To)
+		return l.final(ctx, id, l.close(ctx, id, j.From, j.To))
 	default:
 		return fmt.Errorf("%w: cannot do %q", errRefused, j.Do)
 	}
+}
+
+// final calls a refused job off, so that no later delivery does it once the balances have changed.
+// Only a refusal by a condition needs none of that, since the id remembers it.
+func (l line) final(ctx context.Context, id lockledger.Lock, err error) error {
+	if errors.Is(err, errRefused) || errors.Is(err, lockledger.ErrInvalid) {
+		return cmp.Or(l.c.CallOff(ctx, id), err)
+	}
+	return err
 }

@@ -135,3 +135,16 @@ func TestAStatementAddsUpWhileAccountsOpenAndClose(t *testing.T) {
 	done.Store(true)
 	readers.Wait()
 }
+
+func TestAJobThatCouldStillRunIsNotAcknowledgedAsRefused(t *testing.T) {
+	c := lockledgertest.Client(t)
+	early := job{ID: "early", Issued: time.Now().Add(time.Hour), Line: "retail", Do: "open", To: "m/early"}
+	if got, err := settle(t.Context(), c, early); err == nil {
+		t.Errorf("a job whose date has yet to come is acknowledged as %q", got)
+	}
+	expect(t, c, "settled", job{ID: "a", Do: "open", To: "m/a", Amount: 10})
+	closing := job{ID: "close", Do: "close", From: "m/a", To: "m/b"}
+	expect(t, c, "refused", closing)
+	expect(t, c, "settled", job{ID: "b", Do: "open", To: "m/b"})
+	expect(t, c, "called off", closing)
+}

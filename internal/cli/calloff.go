@@ -15,7 +15,7 @@ func init() {
 		summary: "Make sure that a job with a --once id never runs.",
 		detail: "If the job is under way, it waits for its end. Exits with 0 if the job has written nothing and never will, also on a repeat. " +
 			"Otherwise the status is 69 if the job is done, 68 if it has run and failed, 66 if it is too old for the cluster to tell, " +
-			"75 if the time ran out, and 74 if the outcome is unknown, so call it again. An undated job is stopped only for the cluster's retention.",
+			"75 if the time ran out, and 74 if the outcome is unknown, so call it again. Without --issued the status is 66 if the cluster may have forgotten the id, and the job is stopped all the same.",
 		example: "lockledger call-off --profile cluster/worker payment-8 --issued 2027-01-05T09:00:00Z",
 	})
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/host/foreseen"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 func init() {
@@ -28,7 +30,7 @@ func (c *deleteCommand) Run(ctx context.Context) error {
 		return err
 	}
 	name := string(c.Name)
-	c.id = c.Once
+	c.id, ctx = c.Once, foreseen.With(ctx, wire.EncodeChanges(wire.Change{Action: wire.Delete}))
 	client, g, err := c.acquire(ctx, name, append(c.locks(), lockledger.Exclusive(name)))
 	if err != nil {
 		return c.unwritten(err, func() error { return c.report(repeatOf{name, true}, func() {}) })

@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"github.com/lockledger/lockledger"
+	versions "github.com/lockledger/lockledger/internal/protocol/job"
 )
 
 func init() {
@@ -46,7 +47,7 @@ func (c *getCommand) Run(ctx context.Context) error {
 		return err
 	}
 	value := g.Value(name)
-	if value == nil && g.Version(name) > 0 {
+	if value == nil && versions.Written(g.Version(name)) > 0 {
 		return fmt.Errorf("%q has been deleted", name)
 	} else if value == nil {
 		return fmt.Errorf("%q has never been written, or was deleted more than the retention ago", name)

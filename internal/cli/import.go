@@ -19,8 +19,8 @@ func init() {
 		name: "import", group: groupData, order: 10, flags: &importCommand{},
 		summary: "Load records from CSV or JSON Lines, without overwriting any.",
 		detail: "Each row has a name and a value. The whole file is checked first, and with any bad row nothing is loaded. " +
-			"A record that exists is left alone, so running it again resumes an import that was stopped. " +
-			"It exits 1 if such a record has another value than the file.\n\n" +
+			"A record that exists, or was deleted within the retention, is left alone, so running it again resumes an import that was stopped. " +
+			"It exits 1 if such a record does not have the value in the file.\n\n" +
 			"CSV may be separated by comma, semicolon, tab or bar, with up to 19 lines of title above the header. JSON is one object after " +
 			"another, or one array. The name's column is the only one called name, name_base64, key, record, account or id, and the " +
 			"value's is value, value_base64 or balance. Other columns are left out, and identical rows count once.\n\n" +
@@ -45,6 +45,7 @@ type importCommand struct {
 	NoHeader    bool           `xor:"name,value" help:"The CSV file has no header, and each row is a name and a value."`
 	Total       *dataset.Total `placeholder:"AMOUNT" help:"Load nothing unless the values add up to exactly this. Write it with the file's decimal mark: 1250.50 or 1250,50."`
 	Count       *int           `placeholder:"N" help:"Load nothing unless the file has this many records."`
+	Revive      bool           `help:"Also load records that had been deleted before this run."`
 	DryRun      bool           `help:"Load nothing, and print the records as they are read, in JSON Lines. It needs no cluster."`
 }
 
@@ -88,6 +89,7 @@ func (c *importCommand) Run(ctx context.Context) error {
 		return err
 	}
 	loader := dataset.NewLoader(table)
+	loader.Revive = c.Revive
 	stop := showProgress(func() string {
 		n := loader.Counts()
 		return fmt.Sprintf("%d of %d records (%d%%)", n.Done(), n.Rows, 100*n.Done()/max(n.Rows, 1))
@@ -98,7 +100,7 @@ func (c *importCommand) Run(ctx context.Context) error {
 	if err != nil {
 		err = fmt.Errorf("%w\nThe import is incomplete: up to %d of %d records remain. Run the same command again to resume it", cmp.Or(context.Cause(w.ctx), err), n.Rows-n.Done(), n.Rows)
 	} else if n.Differ > 0 {
-		err = fmt.Errorf("%d records already have another value, and were left as they are:\n%s", n.Differ, strings.Join(n.FirstDiffering, "\n"))
+		err = fmt.Errorf("%d records already have another value or have been deleted, and were left as they are. --revive loads deleted ones again:\n%s", n.Differ, strings.Join(n.FirstDiffering, "\n"))
 	}
 	return errors.Join(err, c.report(n, func() {
 		fmt.Fprintf(stdout, "Loaded %d of %d records; %d were there already with the same value, and %d with another.\n", n.Loaded, n.Rows, n.Present, n.Differ)

@@ -22,13 +22,13 @@ const (
 
 // OnceFlags is embedded by the commands that can do a job once.
 type OnceFlags struct {
-	Once *verbatim `placeholder:"ID" help:"Do nothing if a job with this id has been done. The cluster remembers ids for its retention, by default an hour."`
+	Once *verbatim `placeholder:"ID" help:"Do nothing if a job with this id has been done. Without --issued, the cluster remembers the id for good."`
 	IssuedFlag
 }
 
 // IssuedFlag dates a Once id.
 type IssuedFlag struct {
-	Issued *issued `placeholder:"TIME" help:"When the job was made, such as 2027-01-05T09:00:00Z, and the same in every repeat. A repeat that comes after the retention then exits with 66, and does nothing."`
+	Issued *issued `placeholder:"TIME" help:"When the job was made, such as 2027-01-05T09:00:00Z, and the same in every repeat. The cluster then forgets the id after its retention. A repeat that comes later exits with 66, and does nothing."`
 }
 
 // issued is a time with its zone. Unlike a moment it cannot be relative, since each repeat would then give another.

@@ -6,6 +6,8 @@ import (
 	"os"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/host/foreseen"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 func init() {
@@ -39,7 +41,7 @@ func (c *putCommand) Run(ctx context.Context) error {
 	if len(value) > lockledger.MaxValue {
 		return fmt.Errorf("the value is too large: the limit is %d bytes", lockledger.MaxValue)
 	}
-	c.id = c.Once
+	c.id, ctx = c.Once, foreseen.With(ctx, wire.EncodeChanges(wire.Change{Action: wire.Put, Value: value}))
 	client, g, err := c.acquire(ctx, name, append(c.locks(), lockledger.Exclusive(name)))
 	if err != nil {
 		return c.unwritten(err, func() error { return c.report(repeatOf{name, true}, func() {}) })

@@ -133,20 +133,13 @@ func (c *runCommand) hold(ctx context.Context, argv []string) error {
 	c.id, locks = c.Once, append(locks, c.locks()...)
 	stops := catchStops(guard.Backlog) // before the grant, so that none falls between the wait and the command
 	defer signal.Stop(stops)
-	member, err := c.member()
-	if err != nil {
-		return err
-	}
-	client, g, err := c.acquire(ctx, name, locks, append(c.labelled(), lockledger.WithLease(c.Lease))...)
+	client, g, err := c.acquire(asRun(ctx), name, locks, append(c.labelled(), lockledger.WithLease(c.Lease))...)
 	if err != nil {
 		return err
 	}
 	defer client.Close()
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
-	}
-	if c.Once != nil && c.lacksRoom(ctx, member) {
-		return fmt.Errorf("%w, so %q could not be recorded as done, and the command was not run. See `lockledger status`", lockledger.ErrFull, *c.Once)
 	}
 	sessionOf := func(name string) string { return client.ShardOf(name).Session() }
 	env := environment(map[string]any{

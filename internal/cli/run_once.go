@@ -7,16 +7,13 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
-	"github.com/lockledger/lockledger/internal/protocol/cluster"
-	"github.com/lockledger/lockledger/internal/tools/inspect"
+	"github.com/lockledger/lockledger/internal/host/foreseen"
 )
 
 // This file records that the command of a `run --once` has succeeded.
 
-// lacksRoom is asked with the lock held. A shard that fills later still takes the id.
-func (c *runCommand) lacksRoom(ctx context.Context, member *cluster.Member) bool {
-	return inspect.Full(ctx, member, int(member.File.ShardOf([]byte(withID(c.Once)[0]))))
-}
+// asRun has the id remember that its job was a program, and no write. It leaves out the arguments, which may differ from host to host.
+func asRun(ctx context.Context) context.Context { return foreseen.With(ctx, []byte("run")) }
 
 // record waits out an outage, since the next host would do the job again if it gave up.
 // A success counts even if a signal came, so it gives up only a lease after one.

@@ -11,7 +11,6 @@ import (
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/patient"
-	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/inspect"
@@ -42,7 +41,6 @@ type waiter struct {
 	stop   context.CancelFunc
 	member *cluster.Member
 	client *lockledger.Client
-	began  time.Duration
 }
 
 // connect opens a client for a call on names. The caller closes it, and calls stop.
@@ -54,7 +52,6 @@ func (f WaitFlags) connect(ctx context.Context, names []string, options ...lockl
 	if w.member, err = f.member(); err != nil {
 		return w, err
 	}
-	w.began = shell.Now()
 	// A timeout is the only limit on waiting. Without one, a cluster that is down from the start is more likely a mistake.
 	var opened atomic.Pointer[lockledger.Client]
 	open := func(ctx context.Context) (err error) {
@@ -112,7 +109,7 @@ func whileServing(ctx context.Context, member *cluster.Member, names []string, c
 
 // insist makes a call that waits for a lock.
 func (w *waiter) insist(call func(context.Context) error) error {
-	return patient.Insist(w.ctx, w.began, call)
+	return patient.Insist(w.ctx, call)
 }
 
 // apply makes a call that the cluster ends by itself, on names and on the id, if there is one.
@@ -148,7 +145,7 @@ func (f WaitFlags) acquire(ctx context.Context, name string, locks []lockledger.
 	}
 	var grant *lockledger.Grant
 	if f.NoWait || deadlock != nil { // a shared lock can still be had inside another
-		grant, err = w.client.TryAcquire(patient.Since(w.ctx, w.began), locks...)
+		grant, err = w.client.TryAcquire(w.ctx, locks...)
 	} else {
 		err = w.insist(func(ctx context.Context) (err error) {
 			grant, err = w.client.Acquire(ctx, locks...)
@@ -168,8 +165,6 @@ func (f WaitFlags) acquire(ctx context.Context, name string, locks []lockledger.
 func explain(ctx context.Context, name string, err error) error {
 	_, aboutID := errors.AsType[*session.IDError](err)
 	switch cause := context.Cause(ctx); {
-	case errors.Is(err, lockledger.ErrLapsed): // which must not pass for an outage, since scripts repeat after those
-		return errors.New(err.Error() + "; check whether the job has been done before you repeat it")
 	case aboutID || errors.Is(err, lockledger.ErrCondition): // the cluster's answer counts, though the wait has ended too
 	case errors.Is(cause, errTimeout) && errors.Is(err, lockledger.ErrUnavailable):
 		return exitWith(exitBusy, err)

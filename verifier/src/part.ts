@@ -51,7 +51,7 @@ export function readItemPath(r: Reader): (item: Buffer) => Buffer {
   return (item) => climb(group(siblings.toSpliced(before, 0, item)), above);
 }
 
-const readOutcome = (r: Reader) => r.encoded(() => ({ tag: r.u8(), op: r.u64(), answer: r.u8(1, 22) }));
+const readOutcome = (r: Reader) => r.encoded(() => ({ tag: r.u8(), op: r.u64(), answer: r.u8(1, 24) }));
 
 export function readPart(r: Reader) {
   const stamp = readStamp(r);
@@ -62,7 +62,7 @@ export function readPart(r: Reader) {
     if (r.peek() === 0x03) {
       const outcome = readOutcome(r);
       leaves.push(sha256(outcome.encoded));
-      if (outcome.answer > 13) leastRules = 3;
+      if (outcome.answer > 13) leastRules = Math.max(leastRules, outcome.answer > 22 ? 4 : 3);
       continue;
     }
     const [item, last] = [readItem(r), grants.at(-1)];

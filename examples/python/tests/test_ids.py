@@ -1,11 +1,9 @@
 """Jobs with an id: repeats, dates and outcomes."""
 
 import contextlib
-import time
 from collections.abc import Callable
 from datetime import datetime, timedelta, timezone
 from typing import Any
-from unittest import mock
 
 from lockledger import Agent, AgentError, Change, Grant, Locks
 
@@ -35,7 +33,7 @@ class IdsTest(AgentTest):
             Deaf(SOCKET).apply([most], once="sum")
         self.assertEqual(agent.apply([{"name": "sum", "add": 1}]), {"sum": str(2**63 - 1)})
 
-    def test_no_retry_is_made_once_the_id_may_be_forgotten(self) -> None:
+    def test_a_retry_learns_the_outcome_however_late_it_comes(self) -> None:
         class Sleeper(Deaf):
             def call(self, method: str, body: object, timeout: float | None = None) -> Any:
                 try:
@@ -44,30 +42,12 @@ class IdsTest(AgentTest):
                     sleeps.enter_context(suspended(2 * 3600))
                     raise
 
-        # A retry that reached the cluster would be told already_exists: here the id is still known.
-        with contextlib.ExitStack() as sleeps, self.assertRaisesRegex(AgentError, "^unknown"):
+        with contextlib.ExitStack() as sleeps, self.assert_fails("already_exists"):
             Sleeper(SOCKET).apply([{"name": "late", "add": 1}], once="late apply", retry_for=86_400)
-        with contextlib.ExitStack() as sleeps, self.assertRaisesRegex(AgentError, "^unknown"):
+        with contextlib.ExitStack() as sleeps, self.assert_fails("already_exists"):
             Sleeper(SOCKET).update({"exclusive": ["late"], "once": "late update"}, lambda _: None, retry_for=86_400)
-        # The cluster can tell about a dated job, however late.
         with contextlib.ExitStack() as sleeps, self.assert_fails("already_exists"):
             Sleeper(SOCKET).apply([{"name": "late", "add": 1}], "late dated", 86_400, issued=datetime.now(timezone.utc))
-
-    def test_the_time_of_day_neither_fails_a_job_nor_hides_its_age(self) -> None:
-        class Late(Deaf):
-            def call(self, method: str, body: object, timeout: float | None = None) -> Any:
-                reply = super().call(method, body, timeout)
-                if method == "Stamp" and agent.get([name]) == ["1"]:
-                    clocks.enter_context(suspended(2 * 3600))
-                return reply
-
-        for off in -86_400, 86_400:
-            name = f"clock {off}"
-            with contextlib.ExitStack() as clocks, self.assertRaisesRegex(AgentError, "^unknown"):
-                clocks.enter_context(mock.patch("time.time", return_value=time.time() + off))
-                agent.apply([{"name": "clock", "add": 1}], once=f"first {name}")
-                Late(SOCKET).apply([{"name": name, "add": 1}], once=name, retry_for=86_400)
-        self.assertEqual(agent.get(["clock"]), ["2"])
 
     def test_a_date_reaches_the_cluster_from_every_call(self) -> None:
         calls: list[Callable[[datetime | str], object]] = [
@@ -79,7 +59,7 @@ class IdsTest(AgentTest):
         ]
         now = datetime.now(timezone(timedelta(hours=9)))
         for call in calls:
-            with self.assert_fails("invalid_argument"):
+            with self.assert_fails("out_of_range", "too-early"):
                 call(now + timedelta(hours=1))
             with self.assertRaisesRegex(ValueError, "time zone"):
                 call(datetime.now())

@@ -53,6 +53,8 @@ func (l *lane) doubt(op *wire.Op, hashes []hashed) wire.Answer {
 		if name := op.Claims[i].Name; l.peek(name, hashes[i]).Version == 0 {
 			if answer := l.doubtID(name, &op.Terms[i]); answer != 0 {
 				return answer
+			} else if l.doubtCallOff(op, i) {
+				return wire.Forgotten
 			}
 		}
 	}
@@ -64,7 +66,7 @@ func (l *Ledger) doubtID(name []byte, t *wire.Terms) wire.Answer {
 	switch {
 	case t.Issued > lastDate || t.Since.Batch >= uint64(l.work.index):
 		return wire.Nonsense
-	case t.Issued == 0 && l.traces.mayHave(name, l.ageSince(t.Since)):
+	case t.Issued == 0 && !l.has(wire.UndatedIDsKept) && l.traces.mayHave(name, l.ageSince(t.Since)):
 		return wire.Forgotten
 	case t.Issued == 0:
 		return 0
@@ -101,7 +103,7 @@ func (l *Ledger) doubtOldID(name []byte, issued date) wire.Answer {
 // raiseHorizon is for the ids that lapse at a mark. One whose date has not come yet is kept for another
 // retention, since forgetting it would refuse every job until that date.
 //
-// An undated id counts with the latest date that it could have had. So a job is also refused if it first came without its date.
+// An undated id is kept likewise. Earlier rules forget it, and count it with the latest date that it could have had.
 func (l *Ledger) raiseHorizon(m mark) {
 	if !l.has(wire.IDTerms) {
 		return
@@ -109,6 +111,8 @@ func (l *Ledger) raiseHorizon(m mark) {
 	today, undated := l.clock.today(), l.spentBy(m)+int64(wire.MaxAhead)
 	for n := l.firstID; n < m.ids; n++ {
 		switch d := l.ids.date(n); {
+		case l.lasts(n):
+			l.keepID(l.ids.at(n), 0)
 		case d == 0:
 			l.horizon = max(l.horizon, undated)
 		case d.nanos() <= today:

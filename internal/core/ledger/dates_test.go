@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -102,13 +103,13 @@ func TestADateThatHasNotComeKeepsOnlyItsOwnID(t *testing.T) {
 	l := onceLog(t)
 	l.Wait(year)
 	issued := l.Now
-	l.Stamp(l.Worker(1).Frame(payment(1, "ahead", dated(issued)), payment(2, "undated", wire.Terms{})))
+	l.Stamp(l.Worker(1).Frame(payment(1, "ahead", dated(issued)), payment(2, "beside", dated(issued-int64(2*year)))))
 	l.Wait(time.Second)
 	l.Wait(-year)
 	for n := range 3 {
 		outlive(l)
 		l.Ledger = reload(t, l)
-		if _, spent := l.Ledger.Memo([]byte(wire.OncePrefix + "undated")); spent {
+		if _, spent := l.Ledger.Memo([]byte(wire.OncePrefix + "beside")); spent {
 			t.Fatal("the id beside it is kept too")
 		}
 		pay(t, l, "ahead", dated(issued), "read")
@@ -120,7 +121,7 @@ func TestADateThatHasNotComeKeepsOnlyItsOwnID(t *testing.T) {
 }
 
 func TestClocksThatAreAheadWhileAnUndatedIDLapsesRefuseNoJob(t *testing.T) {
-	l := onceLog(t)
+	l := onceLogUnder(t, 3)
 	l.Stamp(spend(l))
 	l.Age(5 * time.Second)
 	l.Wait(year)
@@ -131,10 +132,10 @@ func TestClocksThatAreAheadWhileAnUndatedIDLapsesRefuseNoJob(t *testing.T) {
 
 func TestAJobThatWasPaidWithoutItsDateIsTooOldWithIt(t *testing.T) {
 	for name, change := range map[string]func(*lt.Log){
-		"under the present rules": func(l *lt.Log) { l.Rules = wire.Rules; outlive(l) },
-		"lapsed before them":      outlive,
-		"restored, then lapsed":   func(l *lt.Log) { restored(l); l.Rules = wire.Rules; outlive(l) },
-		"lapsed, then restored":   func(l *lt.Log) { outlive(l); restored(l) },
+		"under rules 3":         func(l *lt.Log) { l.Rules = 3; outlive(l) },
+		"lapsed before them":    outlive,
+		"restored, then lapsed": func(l *lt.Log) { restored(l); l.Rules = 3; outlive(l) },
+		"lapsed, then restored": func(l *lt.Log) { outlive(l); restored(l) },
 	} {
 		for _, rules := range []uint16{1, 2} {
 			t.Run(fmt.Sprint(name, rules), func(t *testing.T) {
@@ -152,7 +153,7 @@ func TestAJobThatWasPaidWithoutItsDateIsTooOldWithIt(t *testing.T) {
 }
 
 func TestJobsThatWereIssuedWhileAClusterWasDownRunAfterItsRestore(t *testing.T) {
-	l := onceLog(t)
+	l := onceLogUnder(t, 3)
 	l.Stamp(spend(l))
 	l.Age(5 * time.Second)
 	issued := l.Now + int64(wire.MaxAhead)
@@ -187,7 +188,7 @@ func TestAnApplyWithoutAWindowOutwaitsAnyHold(t *testing.T) {
 func TestEachEndingHasItsAnswer(t *testing.T) {
 	job := payment(0, "a", wire.Terms{}).Plan.Memo
 	other, alone := wire.NewMemo([]wire.Claim{{Name: []byte("other")}}, nil), wire.NewMemo(nil, nil)
-	for stored, want := range map[wire.Memo][4]string{
+	before := map[wire.Memo][4]string{
 		job:                   {"spent", "reused", "spent", "spent"},
 		job.Refused():         {"refused", "reused", "refused", "refused"},
 		job.Failed():          {"failed", "reused", "failed", "failed"},
@@ -195,13 +196,21 @@ func TestEachEndingHasItsAnswer(t *testing.T) {
 		alone.Done():          {"reused", "reused", "spent", "spent"},
 		alone.Done().Failed(): {"reused", "reused", "failed", "failed"},
 		alone:                 {"reused", "reused", "reused", "reused"},
-	} {
-		l := onceLog(t)
-		ask(l, lt.Acquire(1, lock.Exclusive, onceID), lt.Commit(1, string(stored[:])))
-		for i, asker := range []wire.Memo{job, other, alone.Done(), wire.CallOff} {
-			op := lt.Acquire(1, lock.Shared, onceID)
-			if op.Verb, op.Job = wire.Look, asker; ask(l, op) != want[i] {
-				t.Errorf("%x tells %x %q, want %q", stored, asker, ask(l, op), want[i])
+	}
+	now := maps.Clone(before)
+	now[job] = [4]string{"spent", "reused", "reused", "spent"}
+	now[job.Refused()] = [4]string{"refused", "reused", "reused", "refused"}
+	now[job.Failed()] = [4]string{"failed", "reused", "reused", "failed"}
+	now[alone] = [4]string{"too old", "too old", "too old", "too old"}
+	for rules, answers := range map[uint16]map[wire.Memo][4]string{3: before, wire.Rules: now} {
+		for stored, want := range answers {
+			l := onceLogUnder(t, rules)
+			ask(l, lt.Acquire(1, lock.Exclusive, onceID), lt.Commit(1, string(stored[:])))
+			for i, asker := range []wire.Memo{job, other, alone.Done(), wire.CallOff} {
+				op := lt.Acquire(1, lock.Shared, onceID)
+				if op.Verb, op.Job = wire.Look, asker; ask(l, op) != want[i] {
+					t.Errorf("under rules %d, %x tells %x %q, want %q", rules, stored, asker, ask(l, op), want[i])
+				}
 			}
 		}
 	}
@@ -344,14 +353,14 @@ func TestARestoreToMoreShardsRefusesWhatAnyOldOneForgot(t *testing.T) {
 
 // A restored id was spent before its new log began, and its trace must say so.
 func TestARestoredIDThatHasLapsedRefusesNoNewCall(t *testing.T) {
-	l := onceLog(t)
+	l := onceLogUnder(t, 3)
 	pay(t, l, "a", wire.Terms{}, "applied")
 	l.Age(l.File.Retention + wire.OnceWindow - 5*time.Second)
 	restored(l)
 	l.Age(10 * time.Second)
 	l.Ledger = reload(t, l)
 	since := func(waited time.Duration) wire.Terms {
-		return wire.Terms{Since: wire.SinceCall(l.Ledger.Tip().Index, waited)}
+		return wire.Terms{Since: lt.SinceCall(l.Ledger.Tip().Index, waited)}
 	}
 	pay(t, l, "a", since(wire.OnceWindow+10*time.Second), "forgotten")
 	pay(t, l, "a", since(0), "applied")

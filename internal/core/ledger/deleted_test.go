@@ -7,6 +7,7 @@ import (
 	"time"
 
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	versions "github.com/lockledger/lockledger/internal/protocol/job"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -100,5 +101,34 @@ func TestMemoryLevelsOffWhileNamesComeAndGo(t *testing.T) {
 	// Time alone frees the rest, as it must in a shard that they have filled.
 	if c.Age(3 * retention * time.Second); c.Ledger.CountWritten() != 0 {
 		t.Errorf("%d deleted records are left", c.Ledger.CountWritten())
+	}
+}
+
+func TestAVersionThatWasReadFailsOnceTheNameHasBeenWrittenAndForgotten(t *testing.T) {
+	c := newChanger(t, 2*time.Second)
+	ifAsRead := func() wire.Change {
+		k := putting
+		k.IfVersion, k.Version = true, versions.Unwritten(c.run(lt.Get(0, "order")).After.Floor)
+		return k
+	}
+	for round := range 3 {
+		stale := ifAsRead()
+		if got := c.change(stale, "order"); got.Kind != lock.Applied {
+			t.Fatalf("round %d: the version that has just been read gives %+v", round, got)
+		}
+		c.change(deleting, "order")
+		for second := range 6 {
+			if c.Wait(time.Second); c.change(stale, "order").Kind == lock.Applied {
+				t.Fatalf("round %d: a stale version holds after %d s", round, second+1)
+			}
+		}
+	}
+}
+
+func TestUnderRules3AnUnwrittenRecordHasOnlyVersionZero(t *testing.T) {
+	l := onceLogUnder(t, 3)
+	c, k := &changer{Log: l, client: l.Worker(1)}, putting
+	if k.IfVersion, k.Version = true, versions.Unwritten(0); c.change(k, "order").Kind != lock.Read {
+		t.Error("a version of later rules holds")
 	}
 }

@@ -155,7 +155,20 @@ func (l *lane) writesTooMuch() bool {
 }
 
 func (l *Ledger) stateOf(r *record) job.State {
+	if r.last.Version() == 0 {
+		var s lock.Summary
+		r.last.Summary(&s)
+		return l.unwritten(s.Floor)
+	}
 	return job.State{Version: r.last.Version(), HasValue: l.hasValue(r), Value: l.table.value(r)}
+}
+
+// unwritten is the state of a record whose chain has this floor, and no write yet.
+func (l *Ledger) unwritten(floor uint64) (s job.State) {
+	if l.has(wire.UnwrittenVersions) {
+		s.Unwritten = job.Unwritten(floor)
+	}
+	return s
 }
 
 // peek is what a ticket that was drawn now would find.
@@ -168,7 +181,7 @@ func (l *lane) peek(name []byte, hash hashed) job.State {
 			return job.State{Version: 1, HasValue: true, Value: memo[:]}
 		}
 	}
-	return job.State{}
+	return l.unwritten(l.VersionFloor())
 }
 
 // pass runs a job whose records are free.

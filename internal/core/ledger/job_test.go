@@ -105,7 +105,7 @@ func TestNoDelayLetsAnApplyOutliveItsID(t *testing.T) {
 	x.File.Retention = 10 * time.Second
 	log := ledgertest.New(t, x)
 	first := log.Worker(1)
-	log.Stamp(first.Frame(ledgertest.Add(1, 1, "\x00id", "paid")))
+	log.Stamp(first.Frame(lapsing(log, ledgertest.Add(1, 1, "\x00id", "paid"))))
 	log.Age(x.File.Retention + 5*time.Second)
 	late := log.Worker(2)
 	repeat := late.Frame(ledgertest.Add(1, log.Ledger.Tip().Index, "\x00id", "paid"))

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -17,14 +18,24 @@ import (
 const onceID = wire.OncePrefix + "transfer"
 
 // onceLog keeps Once ids for 100 s, of which the retention is 40.
-func onceLog(t *testing.T) *lt.Log {
-	l := newLog(t)
+func onceLog(t *testing.T) *lt.Log { return onceLogUnder(t, wire.Rules) }
+
+func onceLogUnder(t *testing.T, rules uint16) *lt.Log {
+	l := lt.NewUnder(t, cluster.Generate(1, 5, 1, 1), 0, rules)
 	l.File.Retention = 40 * time.Second
 	return l
 }
 
+// lapsing gives a request's id a date, under rules that would otherwise keep it for good. No test sets a clock so far back.
+func lapsing(l *lt.Log, op wire.Op) wire.Op {
+	if wire.UndatedIDsKept.In(cmp.Or(l.Rules, wire.Rules)) && wire.IDs(op.Claims) == 1 {
+		op.Terms = []wire.Terms{dated(l.Now - int64(20*year))}
+	}
+	return op
+}
+
 func spend(l *lt.Log) wire.Frame {
-	return l.Worker(1).Frame(lt.Acquire(1, lock.Exclusive, onceID), lt.Commit(1, "done"))
+	return l.Worker(1).Frame(lapsing(l, lt.Acquire(1, lock.Exclusive, onceID)), lt.Commit(1, "done"))
 }
 
 // look asks about the id in a batch of its own, which it takes back.
@@ -51,7 +62,7 @@ func TestOnceIDLapsesAMinuteAfterItsRetentionButARecordStays(t *testing.T) {
 	const saved = "taken, taken, written, written, not open"
 	write := func(id wire.ShortID, want string) []wire.Item {
 		c := l.Worker(id)
-		b := l.Stamp(c.Frame(lt.Acquire(1, lock.Exclusive, onceID, "account"), lt.Commit(1, "done", "7"), lt.Release(1)))
+		b := l.Stamp(c.Frame(lapsing(l, lt.Acquire(1, lock.Exclusive, onceID, "account")), lt.Commit(1, "done", "7"), lt.Release(1)))
 		l.Wait(time.Second)
 		return expect(t, b, c, want)
 	}
@@ -149,11 +160,7 @@ func TestNamesThatWereOnlyLockedLeaveMemoryAfterTheRetention(t *testing.T) {
 }
 
 // lookBackLog is under the rules in which a Look could ask about the past.
-func lookBackLog(t *testing.T) *lt.Log {
-	l := lt.NewUnder(t, cluster.Generate(1, 5, 1, 1), 0, uint16(wire.LapseTraces))
-	l.File.Retention = 40 * time.Second
-	return l
-}
+func lookBackLog(t *testing.T) *lt.Log { return onceLogUnder(t, uint16(wire.LapseTraces)) }
 
 func lookBack(l *lt.Log, id string, within time.Duration) wire.Answer {
 	return lookBackCiting(l, id, within, 0)

@@ -12,7 +12,7 @@ import (
 )
 
 // A Once id is a record only while it has open tickets. Its first write also puts it among
-// the spent ids, for the retention, and each later chain of the record starts from what is there.
+// the spent ids, and each later chain of the record starts from what is there. A dated id stays there for the retention.
 
 // The retention is measured in this many steps, and may last one or two more.
 const maxMarks = 1024
@@ -23,6 +23,7 @@ const searchGroup = 16
 // retention says which spent ids count, by their numbers.
 type retention struct {
 	firstID, spent uint64 // those from firstID up to spent
+	undated        uint64 // how many of those have no date
 	marks          []mark
 	// The ids below unmarked get the next mark, once a certificate reaches that batch. Zero is no batch.
 	unmarked, unmarkedBatch uint64
@@ -79,6 +80,7 @@ func (l *Ledger) mark(s *wire.Settlement) {
 	for len(l.marks) > 0 && l.age-l.marks[0].age > l.keep() && !l.stillOwed(l.marks[0]) {
 		l.leaveTraces(l.marks[0])
 		l.raiseHorizon(l.marks[0])
+		l.undated -= l.ids.countUndated(idWalk{l.firstID, l.marks[0].ids})
 		l.firstID, l.marks = l.marks[0].ids, l.marks[1:]
 	}
 }
@@ -127,13 +129,18 @@ func (l *lane) spend(name []byte, memo wire.Memo, issued date) {
 
 func (l *Ledger) keepID(id *spentID, issued date) {
 	l.ids.add(id, issued)
-	l.spent++
+	if l.spent++; issued == 0 {
+		l.undated++
+	}
 }
 
 // repeat is what a job is told when its id has a memo.
 func (l *Ledger) repeat(memo, job wire.Memo) wire.Answer {
-	if l.has(wire.IDEndings) {
+	switch {
+	case l.has(wire.JobsWithoutRecordsCompared):
 		return memo.Repeat(job)
+	case l.has(wire.IDEndings):
+		return memo.RepeatOrQuestion(job)
 	}
 	return memo.Answer(job)
 }
@@ -204,5 +211,6 @@ func (it *item) indexIDs() error {
 		return errors.New("snapshot has other Once ids than its head says")
 	}
 	l.ids.index(l.firstID, l.spent)
+	l.undated = l.ids.countUndated(idWalk{l.firstID, l.spent})
 	return nil
 }

@@ -26,7 +26,7 @@ func spendIDs(l *lt.Log, c *lt.Client, from, to int) {
 	var ops []wire.Op
 	for n := from; n < to; n++ {
 		memo := nthMemo(n)
-		ops = append(ops, lt.Acquire(uint64(n+1), lock.Exclusive, string(nthID(n))), lt.Commit(uint64(n+1), string(memo[:])))
+		ops = append(ops, lapsing(l, lt.Acquire(uint64(n+1), lock.Exclusive, string(nthID(n)))), lt.Commit(uint64(n+1), string(memo[:])))
 	}
 	c.Acked = 1 << 62
 	l.Stamp(c.Frame(ops...))

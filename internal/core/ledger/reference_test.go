@@ -170,8 +170,8 @@ func (m *reference) batch(body *wire.Body, scripts []script) {
 		}
 		m.dateDeletions(body.Settles.Position.Index)
 	}
-	maps.DeleteFunc(m.spent, func(_ string, id refID) bool {
-		return slices.ContainsFunc(m.dates, func(d refDate) bool { return d.batch >= id.batch && m.age-d.age > keep })
+	maps.DeleteFunc(m.spent, func(name string, id refID) bool {
+		return (m.rules < 4 || hasDate(m.file, name)) && slices.ContainsFunc(m.dates, func(d refDate) bool { return d.batch >= id.batch && m.age-d.age > keep })
 	})
 	defer m.lapse()
 	var ops []refOp
@@ -596,8 +596,10 @@ func (m *reference) enter(name []byte, r refRecord, kind lock.Kind, t refTicket)
 }
 
 func (m *reference) repeat(memo, job wire.Memo) wire.Answer {
-	if m.rules >= 3 {
+	if m.rules >= 4 {
 		return memo.Repeat(job)
+	} else if m.rules == 3 {
+		return memo.RepeatOrQuestion(job)
 	}
 	return memo.Answer(job)
 }

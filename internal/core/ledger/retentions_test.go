@@ -14,7 +14,7 @@ func logWithRetention(t *testing.T, d time.Duration) *lt.Log {
 	x := cluster.Generate(1, 3, 1, 1)
 	x.File.Retention = d
 	x.File.Sign(x.Owner)
-	return lt.New(t, x)
+	return lt.NewUnder(t, x, 0, 3) // later rules keep every undated id
 }
 
 func changeRetention(t *testing.T, l *lt.Log, d time.Duration) {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -102,21 +101,27 @@ func TestOnlyAQuorumsCurrentNoticesChangeTheRoom(t *testing.T) {
 	stays("hoarded notices", hoarded...)
 }
 
-func TestAFullShardRecordsAJobThatBeganBeforeItFilled(t *testing.T) {
-	s := newShards(t)
-	p, tag := s.party(0, 1), "{"+s.names[0]+"}"
-	begin := func(job string) uint64 {
-		p.op++
-		p.must(lt.Acquire(p.op, lock.Exclusive, wire.OncePrefix+tag+job, tag+job), 0)
-		return p.op
+func TestAFullShardRecordsEveryJobThatItGrants(t *testing.T) {
+	for rules, want := range map[uint16]string{
+		3:          "taken, full; queued; taken; full; written; full",
+		wire.Rules: "no room for id, not open; queued; taken; full; written; written",
+	} {
+		l := onceLogUnder(t, rules)
+		id := func(job string) string { return wire.OncePrefix + job }
+		ask(l, lt.Acquire(1, lock.Exclusive, id("done"), "order"), lt.Commit(1, "memo", "open"))
+		holder := l.Worker(1)
+		l.Stamp(holder.Frame(lt.Acquire(1, lock.Exclusive, id("grows"), "new"), lt.Acquire(2, lock.Exclusive, id("marks")), lt.Acquire(3, lock.Exclusive, id("writes"), "order")))
+		l.Append(wire.Body{Room: l.RoomNotices(true)})
+		l.Ledger = reload(t, l)
+		late := l.Stamp(l.Worker(2).Frame(lt.Acquire(1, lock.Exclusive, id("late")), lt.Commit(1, "memo"))).Part(2).Items()
+		got := []string{describe(late[0]) + ", " + describe(late[1]), ask(l, lt.Acquire(1, lock.Exclusive, id("grows"))), ask(l, lt.Acquire(1, lock.Exclusive, id("done")))}
+		for _, end := range []wire.Op{lt.Commit(1, "memo", "value"), lt.Commit(2, "memo"), lt.Commit(3, "memo", "paid")} {
+			got = append(got, describe(l.Stamp(holder.Frame(end)).Part(1).Items()[0]))
+		}
+		if all := strings.Join(got, "; "); all != want {
+			t.Errorf("under rules %d: %q, want %q", rules, all, want)
+		}
 	}
-	early, growing := begin("early"), begin("growing")
-	s.setFull(0, true)
-	late := begin("late")
-	s.wait(time.Second)
-	p.must(lt.Commit(late, "memo"), wire.Full)
-	p.must(lt.Commit(growing, "memo", "value"), wire.Full)
-	p.must(lt.Commit(early, "memo"), 0)
 }
 
 func TestAFullHomeRefusesBeforeItDecides(t *testing.T) {

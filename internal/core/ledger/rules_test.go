@@ -205,7 +205,7 @@ func TestRecordsSurviveHeavyInsertionAndRemoval(t *testing.T) {
 				kept[name] = value
 			}
 			op++
-			ops = append(ops, lt.Acquire(op, lock.Exclusive, name), lt.Commit(op, value))
+			ops = append(ops, lapsing(l, lt.Acquire(op, lock.Exclusive, name)), lt.Commit(op, value))
 		}
 		c.Acked = uint64(round)
 		l.Stamp(c.Frame(ops...))

@@ -18,7 +18,7 @@ func TestEachBatchRunsByTheRetentionOfItsEpoch(t *testing.T) {
 	x.File.Sign(x.Owner)
 	l, id := lt.New(t, x), wire.OncePrefix+"job"
 	c := l.Worker(1)
-	l.Stamp(c.Frame(lt.Acquire(1, lock.Shared, "idle"), lt.Release(1), lt.Add(2, wire.NoWindow, id, "n")))
+	l.Stamp(c.Frame(lt.Acquire(1, lock.Shared, "idle"), lt.Release(1), lapsing(l, lt.Add(2, wire.NoWindow, id, "n"))))
 	l.Age(wire.OnceWindow + 15*time.Second)
 	l.Stamp(c.Frame(lt.Acquire(3, lock.Shared, "young"), lt.Release(3)))
 	next := x.Change(func(f *cluster.File) { f.Retention = 20 * time.Second })

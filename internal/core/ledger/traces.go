@@ -11,7 +11,7 @@ import (
 )
 
 // This file keeps traces of the Once ids that lapsed last. With them a shard can tell
-// a call that has waited long whether its undated id may have lapsed meanwhile.
+// a call-off whether its id may have been forgotten. Under rules 2 and 3 it tells that to any call with an undated id.
 
 const (
 	// A look reads one row.
@@ -79,8 +79,10 @@ func (l *Ledger) leaveTraces(m mark) {
 	rows := make([]traceRow, traceRows)
 	copy(rows, l.traces.rows)
 	for n := l.firstID; n < m.ids; n++ {
-		at, digest := traceOf(idDigest(l.ids.at(n)[:]))
-		rows[at].kept = append(rows[at].kept, trace{digest, l.secondOf(m.age)})
+		if !l.lasts(n) {
+			at, digest := traceOf(idDigest(l.ids.at(n)[:]))
+			rows[at].kept = append(rows[at].kept, trace{digest, l.secondOf(m.age)})
+		}
 	}
 	l.traces.rows, l.traces.count = rows[:0], 0
 	for _, row := range rows {

@@ -9,9 +9,11 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
+// These tests are of rules 3, which forget undated ids.
+
 // waited is for an undated call that began so long ago, and has just heard of the tip.
 func waited(l *lt.Log, d time.Duration) wire.Terms {
-	return wire.Terms{Since: wire.SinceCall(l.Ledger.Tip().Index, d)}
+	return wire.Terms{Since: lt.SinceCall(l.Ledger.Tip().Index, d)}
 }
 
 // busyFor spends a thousand ids a second.
@@ -24,7 +26,7 @@ func busyFor(l *lt.Log, seconds int) {
 
 // The call began just as the id's retention ended, and its request arrives at every later moment.
 func TestAnUndatedRepeatIsNeverPaidHoweverLongItWaits(t *testing.T) {
-	l := onceLog(t)
+	l := onceLogUnder(t, 3)
 	pay(t, l, "a", waited(l, 0), "applied")
 	busyFor(l, 40)
 	began, first := l.Now, waited(l, 0)
@@ -48,7 +50,7 @@ func TestAnUndatedRepeatIsNeverPaidHoweverLongItWaits(t *testing.T) {
 }
 
 func TestAQuietShardServesAnUndatedCallHoweverLongItWaits(t *testing.T) {
-	l := onceLog(t)
+	l := onceLogUnder(t, 3)
 	pay(t, l, "a", waited(l, 0), "applied")
 	l.Age(2 * wire.TracedFor)
 	pay(t, l, "a", waited(l, year), "forgotten")
@@ -56,7 +58,7 @@ func TestAQuietShardServesAnUndatedCallHoweverLongItWaits(t *testing.T) {
 }
 
 func TestAnOutageOfABusyShardEndsNoUndatedCall(t *testing.T) {
-	l := onceLog(t)
+	l := onceLogUnder(t, 3)
 	busyFor(l, 40)
 	l.Age(2 * wire.TracedFor)
 	before := waited(l, 0)
@@ -69,7 +71,7 @@ func TestTracesOfEarlierRulesVouchForNoMoreThanTheyDid(t *testing.T) {
 	l.Stamp(spend(l))
 	busyFor(l, 40)
 	l.Age(110 * time.Second)
-	l.Ledger, l.Rules = reload(t, l), wire.Rules
+	l.Ledger, l.Rules = reload(t, l), 3
 	l.Age(time.Second)
 	l.Ledger = reload(t, l)
 	pay(t, l, onceID[1:], waited(l, 2*time.Minute), "forgotten")

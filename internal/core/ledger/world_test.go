@@ -136,6 +136,25 @@ func (w *world) play(body wire.Body, scripts []script) {
 	}
 }
 
+// hasDate is true of most ids in a hasty world, so that they lapse under the present rules too.
+func hasDate(file *cluster.File, id string) bool { return file.Hasty && id[len(id)-1] != '7' }
+
+// dateIDs gives those a date that rises with each batch, and is neither too old nor ahead.
+func (w *world) dateIDs(ops []wire.Op) {
+	for i := range ops {
+		if op := &ops[i]; w.File.Hasty && slices.Contains([]wire.Verb{wire.Acquire, wire.Try, wire.Apply}, op.Verb) {
+			op.Terms = nil
+			for _, id := range op.Claims[:wire.IDs(op.Claims)] {
+				var terms wire.Terms
+				if hasDate(w.File, string(id.Name)) {
+					terms.Issued = int64(wire.MaxAhead) + min(int64(w.Ledger.Tip().Index)*int64(time.Second), w.Ledger.Time())
+				}
+				op.Terms = append(op.Terms, terms)
+			}
+		}
+	}
+}
+
 // refused returns a test for the frames of sessions that the ledger does not take.
 func (w *world) refused() func(script) bool {
 	fits := map[wire.SessionID]ledger.Fit{}
@@ -190,6 +209,7 @@ func (w *world) scripts() (scripts []script) {
 			for range w.rand.IntN(w.maxOps + 1) {
 				f.ops = append(f.ops, w.op(&s))
 			}
+			w.dateIDs(f.ops)
 			raw := lt.Encode(f.ops...)
 			if w.oneIn(25) {
 				f.broken = w.malformed()
@@ -412,7 +432,7 @@ func (w *world) compareParts(b *lt.Batch) {
 
 func describe(it wire.Item) string {
 	if it.Answer != 0 {
-		return [...]string{"done", "busy", "not open", "denied", "overloaded", "nonsense", "orphaned", "spent", "refused", "reused", "late", "too large", "full", "called off", "failed", "too old", "ahead", "forgotten", "frozen", "stale"}[it.Answer-wire.Done]
+		return [...]string{"done", "busy", "not open", "denied", "overloaded", "nonsense", "orphaned", "spent", "refused", "reused", "late", "too large", "full", "called off", "failed", "too old", "ahead", "forgotten", "frozen", "stale", "forbidden", "expired", "no room for id", "needs date"}[it.Answer-wire.Done]
 	}
 	return it.Kind.String()
 }

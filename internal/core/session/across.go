@@ -68,7 +68,8 @@ func (r *Request) asked() ([]wire.Write, bool) {
 func (r *Request) ToReserve(writes []wire.Write) int {
 	state := func(i int) job.State { return r.Records[i].State() }
 	bytes := job.ToReserve(writes, state)
-	if !r.warned || !job.Grows(writes, state) {
+	isID := func(i int) bool { return wire.IsOnce(r.Op.Claims[i].Name) }
+	if !r.warned || !job.Grows(job.OnRecords(writes, isID), state) {
 		return bytes
 	}
 	return max(bytes, 1)

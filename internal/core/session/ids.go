@@ -6,37 +6,31 @@ import (
 	"fmt"
 	"slices"
 	"sort"
-	"time"
 
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// This file tells the shard how old a request's Once ids can be. The shard then decides whether one
-// that it does not know is new, or may have been forgotten.
+// This file gives the shard the dates of a request's Once ids, and reads its answers about them.
 
 var (
-	// ErrLapsed ends a call whose undated id the shard may have forgotten since the call began.
-	ErrLapsed = fmt.Errorf("%w: a Once id was out of reach for so long that an earlier commit may have been forgotten", ErrUnavailable)
+	// ErrForgotten ends the call-off of an undated id that the shard may have forgotten. Nothing has been saved.
+	ErrForgotten = errors.New("lockledger: the Once id may have been forgotten")
+	// ErrTooEarly ends a call whose date has yet to come.
+	ErrTooEarly = errors.New("lockledger: the job's date is over a minute ahead of the cluster's clocks, so it cannot run yet")
 
-	errAhead = fmt.Errorf("%w: the job's date is over a minute ahead of the cluster's clocks", ErrInvalid)
+	errNeedsDate = fmt.Errorf("%w of Once ids without a date, which it keeps for good. Give the job a date, or the witnesses more memory", ErrFull)
 )
 
-// IDs are the Once ids of one call. All its requests share them, through all its attempts.
-// Only the session of an id's own shard touches that id, so they need no lock.
+// IDs are the Once ids of one call. All its requests share them, and none changes them.
 type IDs struct {
-	Job   wire.Memo     // what the call asks with
-	Began time.Duration // when the call was made
-	List  []ID          // in the order of their names
+	Job  wire.Memo // what the call asks with
+	List []ID      // in the order of their names
 }
 
 // ID is one of them.
 type ID struct {
 	Name []byte
-	// The caller sets only Issued. The session fills in Since for an undated id.
 	wire.Terms
-	tied   bool          // Since has been filled in
-	tiedAt time.Duration // and when
-	freeAt time.Duration // the shard has shown that the id was unspent at some later time; zero if it has not
 }
 
 // IDError is what the cluster has said about a call's Once ids.
@@ -76,7 +70,6 @@ func (r *Request) id(i int) *ID {
 	if r.IDs == nil || i >= len(r.Op.Claims) || !wire.IsOnce(r.Op.Claims[i].Name) {
 		return nil
 	}
-	// This reads only names, since the other fields of other shards' ids may be changing.
 	list := r.IDs.List
 	return &list[sort.Search(len(list), func(at int) bool { return bytes.Compare(list[at].Name, r.Op.Claims[i].Name) >= 0 })]
 }
@@ -91,28 +84,6 @@ func (r *Request) ids(yield func(*ID) bool) {
 // newest is the latest batch that is known to be certified.
 func (s *Session) newest() uint64 { return max(s.header.Index, s.link.settled) }
 
-// dateIDs ties each undated id to the newest batch, unless it is tied to one. The sooner that happens the
-// better: an outage does not age the log, so after one a batch from before it still passes.
-func (s *Session) dateIDs(r *Request) {
-	for id := range r.ids {
-		if !id.tied {
-			s.tie(id, r.IDs.Began)
-		}
-	}
-}
-
-// tie says how long before the newest batch a spending of an undated id still matters. That
-// is a retention before the call began, or since the id was last seen free if that is less.
-func (s *Session) tie(id *ID, began time.Duration) {
-	if id.Issued != 0 {
-		return
-	}
-	id.Since, id.tied, id.tiedAt = wire.SinceCall(s.newest(), s.now-began), s.newest() > 0, s.now
-	if seen := wire.SinceLook(s.newest(), s.now-id.freeAt); id.freeAt != 0 && seen.Before < id.Since.Before+s.file.Remembers() {
-		id.Since = seen
-	}
-}
-
 // terms returns those of a request that is being framed. They last until the next call.
 func (s *Session) terms(r *Request) []wire.Terms {
 	s.termsRoom = s.termsRoom[:0]
@@ -120,28 +91,6 @@ func (s *Session) terms(r *Request) []wire.Terms {
 		s.termsRoom = append(s.termsRoom, id.Terms)
 	}
 	return s.termsRoom
-}
-
-// seenFree notes that the shard has found an id unspent, at some moment after this one.
-func (s *Session) seenFree(r *Request, id *ID, after time.Duration) {
-	id.freeAt = max(id.freeAt, after)
-	s.tie(id, r.IDs.Began)
-}
-
-// noteID is given each entry of a granted id, before the session advances to the entry's delivery. It reports whether the
-// id is spent. If not, nobody else can have spent it before this entry, which follows the last frame that renewed the lease.
-func (s *Session) noteID(r *Request, i int) (spent bool) {
-	id, rec := r.id(i), &r.Records[i]
-	switch {
-	case id == nil || !rec.Grant.Set():
-	case rec.Version > 0:
-		return true
-	case r.closing == 0:
-		s.seenFree(r, id, max(s.respites.renewed, r.called))
-	default:
-		s.seenFree(r, id, s.respites.renewed)
-	}
-	return false
 }
 
 // repeat returns the error of a request that has been granted a spent id, or nil. Such a request need not wait for its records.
@@ -158,21 +107,13 @@ var answersOnIDs = []wire.Answer{wire.Spent, wire.Refused, wire.Reused, wire.Cal
 
 // answeredIDs deals with an answer that is about a request's ids, and reports whether it was one.
 func (s *Session) answeredIDs(r *Request, answer wire.Answer) bool {
-	if r.id(0) == nil || r.Records[0].Ticket != 0 {
-		return false
-	}
-	if answer == wire.Done && r.Op.Verb == wire.Look {
-		for id := range r.ids {
-			s.seenFree(r, id, r.called)
-		}
-	}
-	if !slices.Contains(answersOnIDs, answer) {
+	if r.id(0) == nil || r.Records[0].Ticket != 0 || !slices.Contains(answersOnIDs, answer) {
 		return false
 	}
 	switch s.requests.Delete(r.Op.Number); {
 	case r.closing != 0 && r.Job == nil:
 		r.finish(nil)
-	case !s.mayAskAgain(r, answer):
+	case answer != wire.Ahead || s.datedAhead(r):
 		r.finish(aboutIDs(refusal(answer), r.Op.Claims))
 	case r.closing != 0:
 		r.finish(r.withdrawn())
@@ -185,26 +126,12 @@ func (s *Session) answeredIDs(r *Request, answer wire.Answer) bool {
 	return true
 }
 
-// mayAskAgain reports whether a refusal came only from stale knowledge, which the refusal itself has renewed.
-// An idle client's newest batch is old, and so is the log's time in the first batch after an outage.
-func (s *Session) mayAskAgain(r *Request, answer wire.Answer) bool {
-	switch answer {
-	case wire.Ahead:
-		for id := range r.ids {
-			if id.Issued > s.certifiedAt+int64(wire.MaxAhead) {
-				return false
-			}
+// datedAhead reports whether a request would be told Ahead again. In the first batch after an outage the log's time is still old.
+func (s *Session) datedAhead(r *Request) bool {
+	for id := range r.ids {
+		if id.Issued > s.certifiedAt+int64(wire.MaxAhead) {
+			return true
 		}
-		return true
-	case wire.Forgotten:
-		// The shard knows the age of a batch only for JobWindow, so a request that was long on its way has had no fair answer.
-		again := !r.redated
-		for id := range r.ids {
-			again = again || id.Issued == 0 && s.now-id.tiedAt > wire.JobWindow/2
-			id.tied = false
-		}
-		r.redated = true
-		return again
 	}
 	return false
 }

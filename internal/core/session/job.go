@@ -29,14 +29,15 @@ type Job struct {
 
 // State is the record as it was granted.
 func (rec *Record) State() job.State {
-	return job.State{Version: rec.Version, HasValue: rec.Value != nil, Value: rec.Value}
+	s := job.State{Version: rec.Version, HasValue: rec.Value != nil, Value: rec.Value}
+	if rec.Version == 0 {
+		s.Unwritten = job.Unwritten(rec.NextVersion() - 1)
+	}
+	return s
 }
 
 // cite ties a request that has yet to be sent to the newest certified batch. An Apply with no RunBy has no window either.
 func (s *Session) cite(r *Request) {
-	if r.IDs != nil {
-		s.dateIDs(r)
-	}
 	if r.Job == nil {
 		return
 	}

@@ -10,10 +10,10 @@ import (
 
 func TestOnlyACallThatHasDoneNothingIsRepeated(t *testing.T) {
 	for first, want := range map[error]int{
-		session.ErrLost: 2, session.ErrUnavailable: 2, session.ErrDenied: 1, session.ErrLapsed: 1, session.Unknown(session.ErrLost): 1,
+		session.ErrLost: 2, session.ErrUnavailable: 2, session.ErrDenied: 1, session.Unknown(session.ErrLost): 1,
 	} {
 		tries := 0
-		err := patient.Insist(t.Context(), 0, func(ctx context.Context) error {
+		err := patient.Insist(t.Context(), func(ctx context.Context) error {
 			if tries++; tries == 1 && !patient.Of(ctx).Repeated {
 				return first
 			}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"time"
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/host/profiles"
@@ -41,7 +42,8 @@ type Applier interface {
 type Request struct {
 	Names     []string
 	Exclusive bool
-	Once      string // empty for none
+	Once      string    // empty for none
+	Issued    time.Time // of that id, which the cluster would otherwise keep for good
 }
 
 // Grant follows the contract of [lockledger.Grant], its errors included. The
@@ -89,7 +91,7 @@ func (r Request) locks(locks []lockledger.Lock) []lockledger.Lock {
 		}
 	}
 	if r.Once != "" {
-		locks = append(locks, lockledger.Once(r.Once))
+		locks = append(locks, lockledger.Once(r.Once).Issued(r.Issued))
 	}
 	return locks
 }
@@ -114,7 +116,7 @@ func (c publicClient) Apply(ctx context.Context, r Request, amounts, into []int6
 		steps = append(steps, lockledger.Add(r.Names[i], amounts[i]))
 	}
 	if r.Once != "" {
-		steps = append(steps, lockledger.Once(r.Once))
+		steps = append(steps, lockledger.Once(r.Once).Issued(r.Issued))
 	}
 	result, err := c.Client.Apply(ctx, steps...)
 	return integers(result, err, r.Names, into)

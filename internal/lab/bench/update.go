@@ -58,6 +58,6 @@ func (u updater) Apply(ctx context.Context, r Request, amounts, into []int64) ([
 			balances = append(balances, balance)
 		}
 		return nil
-	}, Request{r.Names, true, r.Once}.locks(make([]lockledger.Lock, 0, 3))...)
+	}, Request{r.Names, true, r.Once, r.Issued}.locks(make([]lockledger.Lock, 0, 3))...)
 	return balances, err
 }

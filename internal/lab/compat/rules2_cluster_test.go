@@ -138,8 +138,8 @@ func checkServes(ctx context.Context, t *testing.T, c *lockledger.Client, want m
 		{"transfer", []string{"alice", "bob"}, lockledger.ErrAlreadyCommitted},
 		{"transfer", []string{"alice"}, lockledger.ErrIDReused},
 		{"slow", []string{"slow"}, lockledger.ErrAlreadyCommitted},
-		{"called off early", []string{"alice"}, lockledger.ErrIDReused},
-		{"called off late", []string{"alice"}, lockledger.ErrIDReused},
+		{"called off early", []string{"alice"}, lockledger.ErrTooOld},
+		{"called off late", []string{"alice"}, lockledger.ErrTooOld},
 	} {
 		locks := []lockledger.Lock{lockledger.Once(job.id)}
 		for _, name := range job.records {

@@ -44,7 +44,7 @@ func (t *trial) queueJobs(ctx context.Context) {
 }
 
 func payOnce(ctx context.Context, c *lockledger.Client, account string) error {
-	_, err := c.Apply(ctx, lockledger.Add(account, 1), lockledger.Once("payment"))
+	_, err := c.Apply(ctx, lockledger.Add(account, 1), lockledger.Once("payment").Issued(time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)))
 	return err
 }
 
@@ -85,5 +85,8 @@ func (t *trial) paidOnce(ctx context.Context) error {
 	if values, err := c.Get(ctx, "paid"); err != nil || string(values[0]) != "1" {
 		return errors.Join(err, fmt.Errorf("the account has %q", values))
 	}
-	return payOnce(ctx, c, "another")
+	if err := payOnce(ctx, c, "another"); !errors.Is(err, lockledger.ErrTooOld) {
+		return errors.Join(errors.New("the id has not lapsed"), err)
+	}
+	return nil
 }

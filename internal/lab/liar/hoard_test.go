@@ -11,6 +11,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/core/replica"
+	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
@@ -168,7 +169,10 @@ func TestHoardedCertificatesLapseNoOnceID(t *testing.T) {
 	id := sim.Exclusive(wire.OncePrefix + "job")
 	h.hoards = true
 	w.Run(w.File.Retention + wire.OnceWindow + 20*time.Second)
-	w.commit(w.hold(w.AddClient(cluster.Worker, 0), id), "")
+	dated := &session.IDs{List: []session.ID{{Name: id.Name, Terms: wire.Terms{Issued: 1}}}}
+	first := w.AddClient(cluster.Worker, 0).Ask(session.Request{Op: session.Op{Verb: wire.Acquire, Claims: []wire.Claim{id}}, IDs: dated})
+	w.need("a grant", first.AwaitGrant(2*time.Second))
+	w.commit(first, "")
 	posted := w.Now()
 	w.need("a stale log time", h.Wall()-h.book.Time() > int64(w.File.Retention+wire.OnceWindow))
 	h.hoards = false

@@ -1,11 +1,13 @@
 package liar_test
 
 import (
+	"errors"
 	"math"
 	"strconv"
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/lab/liar"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
@@ -52,6 +54,7 @@ func TestAnApplyThatIsStampedAfterItsIDHasLapsedWritesNothing(t *testing.T) {
 	pay := func(c *sim.Client, account string) *sim.Call { return c.Apply(sim.Once("job"), sim.Add(account, 1, 0)) }
 	paid := func(call *sim.Call) bool { return call.AwaitEnd(time.Second) && call.Request.Job.Verdict == job.Done }
 	leader, doomed, other := w.Leader(0), w.client(0), w.client(0)
+	doomed.Issued, other.Issued = 1, 1
 	w.orders[leader] = liar.Orders{Cheat: liar.LapsedApply}
 	w.Drop(sim.From(doomed.Node), sim.Is[*wire.Relay])
 	pay(doomed, "account")
@@ -66,7 +69,8 @@ func TestAnApplyThatIsStampedAfterItsIDHasLapsedWritesNothing(t *testing.T) {
 	if !read.AwaitEnd(time.Second) || read.Value(0) != "1" {
 		t.Errorf("the account has %q: %v", read.Value(0), read.Err)
 	}
-	w.need("the id to have lapsed", paid(pay(other, "another")))
+	again := pay(other, "another")
+	w.need("the id to have lapsed", w.within(time.Second, func() bool { return errors.Is(again.Err, session.ErrTooOld) }))
 }
 
 func TestAnApplyThatIsHeldBackOrCensoredIsRecordedLikeAnyWrite(t *testing.T) {

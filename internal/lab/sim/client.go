@@ -20,6 +20,8 @@ import (
 type Client struct {
 	*Node
 	Lease time.Duration
+	// Issued, if set, is the date of the Once ids in its jobs.
+	Issued int64
 }
 
 // AddClient starts a client with a key of its own. A lease of zero means 5 seconds.

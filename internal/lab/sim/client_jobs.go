@@ -44,15 +44,15 @@ func (c *Client) Apply(changes ...Change) *Call {
 	return c.submit(c.w.File.ShardOf(op.Claims[0].Name), session.Request{Op: op, Job: job, IDs: ids, RunBy: c.Now() + wire.JobWindow})
 }
 
-// idsAmong returns the Once ids of a call that begins now, or nil if it has none.
+// idsAmong returns the Once ids of a call, or nil if it has none.
 func (c *Client) idsAmong(claims []wire.Claim) *session.IDs {
 	n := wire.IDs(claims)
 	if n == 0 {
 		return nil
 	}
-	ids := &session.IDs{Job: wire.NewMemo(claims, nil).Done(), Began: c.Now()}
+	ids := &session.IDs{Job: wire.NewMemo(claims, nil).Done()}
 	for _, claim := range claims[:n] {
-		ids.List = append(ids.List, session.ID{Name: claim.Name})
+		ids.List = append(ids.List, session.ID{Name: claim.Name, Terms: wire.Terms{Issued: c.Issued}})
 	}
 	return ids
 }

@@ -109,7 +109,7 @@ func (r *run) updated(j *job, u *Update, ids int) {
 		}
 	case j.Once != 0 && errors.Is(j.Err, session.ErrAlreadyCommitted):
 		j.Answer = history.AlreadyCommitted
-	case errors.Is(j.Err, session.ErrLapsed), errors.Is(j.Err, context.Canceled): // minutes can pass in a run
+	case errors.Is(j.Err, context.Canceled):
 	case j.Once != 0 && r.fills && errors.Is(j.Err, session.ErrFull):
 	case !r.truthful(j, j.Ending != 0):
 		r.Failf("%v ended with %v", &j.Job, j.Err)

@@ -3,6 +3,7 @@
 package job
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"slices"
@@ -16,7 +17,27 @@ type State struct {
 	Version  uint64
 	HasValue bool
 	Value    []byte
+	// Unwritten is the version that callers are shown while Version is zero.
+	Unwritten uint64
 }
+
+// unwrittenFlag is above every version that a write can make, and fits a signed integer.
+const unwrittenFlag = 1 << 62
+
+// Unwritten is the version that callers are shown of a name with no known write, given its chain's floor. If the
+// name is written, deleted and forgotten, its next chain has a higher floor. So a condition on this version then fails.
+func Unwritten(floor uint64) uint64 { return unwrittenFlag | floor }
+
+// Written returns a version that a caller was shown as the log has it: zero in place of an Unwritten one.
+func Written(shown uint64) uint64 {
+	if shown >= unwrittenFlag {
+		return 0
+	}
+	return shown
+}
+
+// Shown is the version that callers see. From wire.UnwrittenVersions on, it is never zero.
+func (s State) Shown() uint64 { return cmp.Or(s.Version, s.Unwritten) }
 
 // Verdict is how a job ends.
 type Verdict uint8
@@ -79,7 +100,7 @@ func (r *Result) change(k *wire.Change, s State) Verdict {
 		w.Value = r.memo[:]
 	case k.IfExists && !s.HasValue:
 		return Missing
-	case k.IfVersion && s.Version != k.Version:
+	case k.IfVersion && k.Version != s.Version && k.Version != s.Shown():
 		return OtherVersion
 	case w.Delete && !s.HasValue:
 		return Done // a write would make every node keep the name for the retention

@@ -228,7 +228,7 @@ var (
 	revocation = wire.RevokeOp(2, x.File, x.File.Revoke(x.Owner, leader.Public()))
 )
 
-var dated, undated = wire.Terms{Issued: now}, wire.Terms{Since: wire.SinceCall(7, time.Second)}
+var dated, undated = wire.Terms{Issued: now}, wire.Terms{Since: lt.SinceCall(7, time.Second)}
 
 func withTerms(op wire.Op, terms ...wire.Terms) wire.Op {
 	op.Terms = terms

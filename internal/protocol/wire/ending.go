@@ -9,7 +9,8 @@ const (
 	JobRefused          // a condition of its Apply did not hold
 	JobCalledOff        // it never ran, and never will
 	JobFailed           // it ran under its locks, and wrote nothing but its id
-	// JobUnclear is for an id that was committed alone before IDEndings. That either called its job off or marked it as done.
+	// JobUnclear is for a job that must not run, and may have been done. Either its id was committed alone before
+	// IDEndings, which called it off or marked it as done, or it was called off when its id may have been forgotten.
 	JobUnclear
 )
 
@@ -28,6 +29,9 @@ const (
 
 // CallOff is the memo of a job that is called off. It fits any job.
 var CallOff = Memo{memoCalledOff}
+
+// Unclear is the memo of JobUnclear.
+var Unclear = noRecords
 
 // Done returns the memo that a job writes when it has finished, and with which it asks about its id.
 func (m Memo) Done() Memo {
@@ -64,22 +68,23 @@ func (m Memo) Ending() Ending {
 	return JobRefused
 }
 
-// Repeat is what a job is told when its id has this memo. A call that names no record only asks about the id, and fits any job.
+// Repeat is what a job is told when its id has this memo.
 func (m Memo) Repeat(job Memo) Answer {
-	if job != noRecords.Done() && m.Answer(job) == Reused {
+	if m.Ending() != JobUnclear && m.Answer(job) == Reused {
 		return Reused
 	}
-	switch m.Ending() {
-	case JobRefused:
-		return Refused
-	case JobCalledOff:
-		return CalledOff
-	case JobFailed:
-		return Failed
-	case JobUnclear:
-		if job != noRecords { // only the very same bytes are surely a repeat
-			return Reused
-		}
+	return [...]Answer{JobDone: Spent, JobRefused: Refused, JobCalledOff: CalledOff, JobFailed: Failed, JobUnclear: TooOld}[m.Ending()]
+}
+
+// RepeatOrQuestion is Repeat under rules 3, where a call that names no record only asks about the id, and fits any job.
+func (m Memo) RepeatOrQuestion(job Memo) Answer {
+	switch {
+	case m == Unclear && job == Unclear:
+		return Spent
+	case m == Unclear:
+		return Reused
+	case job == noRecords.Done():
+		return m.Repeat(m)
 	}
-	return Spent
+	return m.Repeat(job)
 }

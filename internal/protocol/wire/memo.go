@@ -18,8 +18,18 @@ type Memo [12]byte
 
 const memoNames, memoChanges = 1, 7
 
-// NewMemo describes a job. Its changes are those of an Apply, in an encoding that
-// does not depend on its Once ids, or nil under held locks, where they are not known beforehand.
+// EncodeChanges gives what a memo has a digest of. It does not depend on the job's Once ids.
+func EncodeChanges(changes ...Change) []byte {
+	c := codec.Writer(make([]byte, 0, 32*len(changes)))
+	for i := range changes {
+		if changes[i].Action != Spend {
+			changes[i].Code(&c)
+		}
+	}
+	return c.Rest()
+}
+
+// NewMemo describes a job. Its changes are nil if they are not known beforehand.
 func NewMemo(claims []Claim, changes []byte) (m Memo) {
 	var room [128]byte
 	c := codec.Writer(room[:0])

@@ -119,4 +119,13 @@ const (
 	DatedExpiry Feature = 4
 	// SignedTurns has witnesses and workers sign when they ran, so that a claim can leave out their shortest stalls.
 	SignedTurns Feature = 4
+
+	// UndatedIDsKept never forgets a Once id that has no date, and tells a call-off without one if its id may have been forgotten.
+	UndatedIDsKept Feature = 4
+	// GrantedIDsHaveRoom refuses a request whose new Once id could not be saved, and never a commit for its ids alone.
+	GrantedIDsHaveRoom Feature = 4
+	// JobsWithoutRecordsCompared tells a job with no record that another job has used its id. It also answers TooOld for JobUnclear.
+	JobsWithoutRecordsCompared Feature = 4
+	// UnwrittenVersions gives a name with no known write a version that is not zero, for a condition to expect.
+	UnwrittenVersions Feature = 4
 )

@@ -75,13 +75,16 @@ const (
 	Failed    // the Once id's job has run and failed
 	TooOld    // the dated id is unknown, and no later than one that has been forgotten
 	Ahead     // the id's date is over MaxAhead ahead of the log's time
-	Forgotten // the undated id is unknown, and may have been forgotten within its Since
+	Forgotten // the undated id is unknown, and may have been forgotten; from rules 4 only a call-off is told so
 	Frozen    // the shard is frozen or sealed, and draws no ticket
 	Stale     // the request of a CommitIf does not hold those values, and stays open
 	Forbidden // a name is outside the prefixes of the session's credential
 	Expired   // the session's credential has expired, so it is barred; given once, for GuestOp
 
-	lastAnswer = Expired
+	NoRoomForID // the shard is full, and the request would hold a new Once id
+	NeedsDate   // the Once id is new and undated, and the shard has as many of those as it keeps
+
+	lastAnswer = NeedsDate
 )
 
 // Outcome is the item that gives an Answer.

@@ -14,7 +14,7 @@ import (
 type Terms struct {
 	// Issued is when a dated id's job was issued, in Unix nanoseconds. It is zero for an undated id.
 	Issued int64
-	// Since is only for an undated id.
+	// Since is only for an undated id under rules 3. Later rules forget none, and clients leave it zero.
 	Since Since
 }
 
@@ -30,28 +30,11 @@ type Since struct {
 // MaxAhead is how far a date may be ahead of the log's time.
 const MaxAhead = time.Minute
 
-// TracedFor is how long a busy shard can still tell which ids it has forgotten. A request with an
-// undated id may take this long, and OnceWindow, to reach the shard.
+// TracedFor is how long a busy shard can still tell which ids it has forgotten.
 const TracedFor = 10 * time.Minute
 
 // NoWindow is what an Apply cites in order to wait without limit.
 const NoWindow = math.MaxUint64
-
-// SinceCall is for a call that began so long ago, and must find any spending within a retention before that.
-// The batch must be certified by now.
-func SinceCall(batch uint64, waited time.Duration) Since {
-	since := SinceLook(batch, waited)
-	since.Call = true
-	return since
-}
-
-// SinceLook is for a call whose Look, sent so long ago, found the id unspent.
-// A ninth of the wait and a tenth of OnceWindow are added for clocks whose rates differ.
-func SinceLook(batch uint64, waited time.Duration) Since {
-	const longest = 100 * 365 * 24 * time.Hour // so that a retention can be added
-	waited = min(max(waited, 0), longest)
-	return Since{Batch: batch, Before: waited + waited/9 + OnceWindow/10}
-}
 
 // Code implements codec.Format.
 func (t *Terms) Code(c *codec.Coder) {

@@ -117,7 +117,7 @@ func testBadCommit(t *testing.T, c *local.Cluster) {
 	expect(t, connect.CodeResourceExhausted, a.commit(g, full...))
 	expect(t, connect.CodeResourceExhausted, a.commit(g, text("w0", strings.Repeat("x", 9<<20))))
 	expect(t, ok, a.commit(g, full[:16]...))
-	if r := must(a.Get(t.Context(), &agentpb.GetRequest{Names: []string{"w15", "w16"}})).Records; r["w15"].Version != 1 || r["w16"].Version != 0 {
+	if r := must(a.Get(t.Context(), &agentpb.GetRequest{Names: []string{"w15", "w16"}})).Records; r["w15"].Version != 1 || r["w16"].Version != unwritten {
 		t.Errorf("versions %d and %d", r["w15"].Version, r["w16"].Version)
 	}
 }
@@ -333,3 +333,6 @@ func TestChosenLeaseOutlastsAnOutage(t *testing.T) {
 	}
 	expect(t, ok, a.commit(long, text("long", "kept")))
 }
+
+// unwritten is the version of a record that nobody has written, in a cluster that has forgotten none.
+const unwritten = 1 << 62

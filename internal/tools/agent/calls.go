@@ -48,7 +48,7 @@ func (a *Agent) Acquire(ctx context.Context, r *agentpb.AcquireRequest) (*agentp
 	if age < minHold {
 		return nil, fmt.Errorf("%w: a maximum age of %v; it must be at least %v", lockledger.ErrInvalid, age, minHold)
 	}
-	job, err := a.jobOf(ctx, r.Once, r)
+	once, err := idOf(r.Once, r.Issued)
 	if err != nil {
 		return nil, err
 	}
@@ -56,7 +56,7 @@ func (a *Agent) Acquire(ctx context.Context, r *agentpb.AcquireRequest) (*agentp
 	may := writable{names: r.Exclusive, bytes: lockledger.MaxCommit}
 	if r.Once != nil {
 		may.hasID, may.onlyID = true, len(locks) == 0
-		locks = append(locks, job.id)
+		locks = append(locks, once)
 		may.bytes -= len(wire.Memo{})
 	}
 	acquire := func(ctx context.Context, locks ...lockledger.Lock) (g *lockledger.Grant, err error) {
@@ -80,7 +80,7 @@ func (a *Agent) Acquire(ctx context.Context, r *agentpb.AcquireRequest) (*agentp
 		if r.NoWait {
 			err = try(ctx)
 		} else {
-			err = patient.Insist(ctx, job.began, try)
+			err = patient.Insist(ctx, try)
 		}
 		return g, err
 	}
@@ -90,7 +90,7 @@ func (a *Agent) Acquire(ctx context.Context, r *agentpb.AcquireRequest) (*agentp
 		return nil, err
 	}
 	defer answered()
-	g, err := a.holds.wait(patient.Since(ctx, job.began), acquire, locks)
+	g, err := a.holds.wait(ctx, acquire, locks)
 	if err != nil {
 		return nil, err
 	}
@@ -175,7 +175,7 @@ func reading[Request any, Reply proto.Message](ctx context.Context, a *Agent, ne
 
 func (a *Agent) read(ctx context.Context, r *agentpb.GetRequest) (*agentpb.GetResponse, error) {
 	var result *lockledger.Result
-	if err := patient.Insist(ctx, patient.Began(ctx), func(ctx context.Context) error {
+	if err := patient.Insist(ctx, func(ctx context.Context) error {
 		return a.sessions.use(ctx, r.Label, func(client *lockledger.Client) (err error) {
 			result, err = client.Read(ctx, r.Names...)
 			return err

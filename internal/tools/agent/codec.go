@@ -42,7 +42,7 @@ func (strictJSON) Unmarshal(b []byte, m any) error {
 
 // neverNull has the conditions and dates, in lower case. protojson takes a null for an absent field,
 // so a caller that has failed to look one of these up would write without it.
-var neverNull = []string{"atleast", "ifversion", "ifexists", "issued", "firsttried", "agems"}
+var neverNull = []string{"atleast", "ifversion", "ifexists", "issued"}
 
 // checkTokens refuses JSON that has too many tokens, or a null for one of neverNull.
 func checkTokens(b []byte) error {

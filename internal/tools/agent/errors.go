@@ -15,8 +15,6 @@ import (
 
 var (
 	errNoCall  = errors.New("no such call")
-	errTooLate = errors.New("the job was first tried longer ago than the cluster remembers a once id, so an earlier commit cannot be ruled out")
-	errNoStamp = errors.New("the stamp is not this agent's, or the agent has restarted since; call Stamp again")
 	errNoToken = errors.New("send the agent's token as Authorization: Bearer TOKEN")
 )
 
@@ -37,12 +35,11 @@ var kinds = []kind{
 	{lockledger.ErrCalledOff, connect.CodeFailedPrecondition, "called-off"},
 	{lockledger.ErrJobFailed, connect.CodeFailedPrecondition, "job-failed"},
 	{lockledger.ErrGap, connect.CodeFailedPrecondition, "gap"},
-	// These jobs may have been done. Callers would take failed_precondition for a refusal, and repeat what is unavailable.
+	// This job may have been done. Callers would take failed_precondition for a refusal, and repeat what is unavailable.
 	{lockledger.ErrTooOld, connect.CodeDeadlineExceeded, "too-old"},
-	{lockledger.ErrLapsed, connect.CodeDeadlineExceeded, "lapsed"},
-	{errTooLate, connect.CodeDeadlineExceeded, "lapsed"},
 	{lockledger.ErrIDReused, connect.CodeInvalidArgument, "id-reused"},
 	{lockledger.ErrTooLarge, connect.CodeResourceExhausted, ""},
+	{lockledger.ErrTooEarly, connect.CodeOutOfRange, "too-early"},
 	{lockledger.ErrFull, connect.CodeOutOfRange, ""},
 	{lockledger.ErrDenied, connect.CodePermissionDenied, ""},
 	{lockledger.ErrInvalid, connect.CodeInvalidArgument, ""},
@@ -51,7 +48,6 @@ var kinds = []kind{
 	{errStopping, connect.CodeUnavailable, ""},
 	{errFull, connect.CodeUnavailable, ""},
 	{errNoGrant, connect.CodeNotFound, ""},
-	{errNoStamp, connect.CodeNotFound, ""},
 	{errNoCall, connect.CodeUnimplemented, ""},
 	{errNoToken, connect.CodeUnauthenticated, ""},
 	{context.Canceled, connect.CodeCanceled, ""},

@@ -3,7 +3,6 @@ package agent
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -14,42 +13,31 @@ import (
 
 // This file reads a job's id and date from a request, and has the calls that save only a job's outcome.
 
-// job is what a request says of the job that it belongs to.
-type job struct {
-	id    lockledger.Lock // zero if the request has none
-	began time.Duration   // its first try, on the agent's clock, which matters only for an id without a date
-}
-
-// dates is a request that can date its job.
-type dates interface {
-	GetIssued() *timestamppb.Timestamp
-	GetFirstTried() *agentpb.Moment
-}
-
-func (a *Agent) jobOf(ctx context.Context, once *string, r dates) (j job, err error) {
-	issued, first := r.GetIssued(), r.GetFirstTried()
-	if j.began = patient.Began(ctx); once != nil {
-		j.id = lockledger.Once(*once)
+// idOf returns a request's id with its date, or a zero Lock if it has none.
+func idOf(once *string, issued *timestamppb.Timestamp) (id lockledger.Lock, err error) {
+	if once != nil {
+		id = lockledger.Once(*once)
 	}
 	switch {
-	case issued == nil && first == nil:
-	case once == nil:
-		err = fmt.Errorf("%w: issued and firstTried go with a once id", lockledger.ErrInvalid)
 	case issued == nil:
-		j.began, err = a.firstTried(first)
-	case first != nil:
-		err = fmt.Errorf("%w: a job that gives issued needs no firstTried; leave that out", lockledger.ErrInvalid)
+	case once == nil:
+		err = fmt.Errorf("%w: issued goes with a once id", lockledger.ErrInvalid)
 	case !issued.IsValid():
 		err = fmt.Errorf("%w: issued is no time: %d seconds and %d nanoseconds", lockledger.ErrInvalid, issued.Seconds, issued.Nanos)
 	default:
-		j.id = j.id.Issued(issued.AsTime())
+		id = id.Issued(issued.AsTime())
 	}
-	return j, err
+	return id, err
+}
+
+// Stamp answers callers that give firstTried, which has no effect.
+func (*Agent) Stamp(context.Context, *agentpb.StampRequest) (*agentpb.StampResponse, error) {
+	return &agentpb.StampResponse{Stamp: "unused"}, nil
 }
 
 // CallOff makes sure that a job never runs.
 func (a *Agent) CallOff(ctx context.Context, r *agentpb.CallOffRequest) (*agentpb.CallOffResponse, error) {
-	job, err := a.jobOf(ctx, &r.Once, r)
+	id, err := idOf(&r.Once, r.Issued)
 	if err != nil {
 		return nil, err
 	}
@@ -58,8 +46,8 @@ func (a *Agent) CallOff(ctx context.Context, r *agentpb.CallOffRequest) (*agentp
 		return nil, err
 	}
 	defer done()
-	return new(agentpb.CallOffResponse), patient.Insist(ctx, job.began, func(ctx context.Context) error {
-		return a.sessions.usual.CallOff(ctx, job.id)
+	return new(agentpb.CallOffResponse), patient.Insist(ctx, func(ctx context.Context) error {
+		return a.sessions.usual.CallOff(ctx, id)
 	})
 }
 

@@ -79,7 +79,7 @@ func testOutcomes(t *testing.T, c *local.Cluster) {
 		expect(t, connect.CodeNotFound, a.commit(g, text(failed.id, "late")))
 		expectRefusal(t, refused, "job-failed", second(failed.acquire(failed.id)))
 		expectRefusal(t, refused, "job-failed", failed.callOff())
-		if a.read(off.id).Version+a.read(failed.id).Version != 0 {
+		if a.read(off.id).Version != unwritten || a.read(failed.id).Version != unwritten {
 			t.Error("a job that was called off or failed has written")
 		}
 
@@ -122,7 +122,7 @@ func testOutcomes(t *testing.T, c *local.Cluster) {
 func testBadDates(t *testing.T, c *local.Cluster) {
 	a := startAgent(t, c.Profile(), roomy)
 	for _, issued := range []*timestamppb.Timestamp{
-		{}, {Seconds: time.Now().Unix(), Nanos: -1}, {Seconds: time.Now().UnixMilli()}, {Seconds: 1 << 62}, timestamppb.New(time.Now().Add(time.Hour)),
+		{}, {Seconds: time.Now().Unix(), Nanos: -1}, {Seconds: time.Now().UnixMilli()}, {Seconds: 1 << 62},
 		timestamppb.New(time.Now().AddDate(584, 0, 0)), // whose nanoseconds wrap around to the recent past
 	} {
 		job := datedJob{a, "misdated", issued}
@@ -130,8 +130,9 @@ func testBadDates(t *testing.T, c *local.Cluster) {
 			expectRefusal(t, connect.CodeInvalidArgument, "", err)
 		}
 	}
+	expectRefusal(t, connect.CodeOutOfRange, "too-early", datedJob{a, "misdated", timestamppb.New(time.Now().Add(time.Hour))}.apply())
 	now := time.Now().In(time.FixedZone("", 3600))
-	date, stamp := fmt.Sprintf(`"issued": %q`, now.Format(time.RFC3339Nano)), fmt.Sprintf(`"firstTried": {"stamp": %q}`, a.ago(0).Stamp)
+	date := fmt.Sprintf(`"issued": %q`, now.Format(time.RFC3339Nano))
 	post := func(fields string) (replies string) {
 		for method, start := range map[string]string{"Apply": `{"changes": [{"name": "misdated", "add": 1}], `, "Acquire": `{"shared": ["misdated"], `, "CallOff": "{"} {
 			_, reply := a.post(method, "application/json", []byte(start+fields+"}"))
@@ -141,7 +142,7 @@ func testBadDates(t *testing.T, c *local.Cluster) {
 	}
 	const id = `"once": "misdated", `
 	for _, fields := range []string{
-		date, `"once": null, ` + date, `"once": "", ` + date, id + date + ", " + stamp,
+		date, `"once": null, ` + date, `"once": "", ` + date,
 		id + `"issued": null`, id + `"issued": ""`, id + `"issued": {}`, id + fmt.Sprint(`"issued": `, now.Unix()),
 		id + fmt.Sprintf(`"issued": %q`, now.Format("2006-01-02T15:04:05")), id + fmt.Sprintf(`"issued": %q`, now.Format(time.DateOnly)),
 	} {

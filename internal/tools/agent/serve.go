@@ -33,7 +33,6 @@ type Listener struct {
 // returns when the agent can be closed without taking a lock from under one.
 // If admin is not nil, it serves health and metrics there to anybody.
 func (a *Agent) Serve(ctx context.Context, l *Listener, admin net.Listener) error {
-	go a.pauses.watch(ctx)
 	failed, open := make(chan error, 2), &files{place: map[net.Conn]*list.Element{}}
 	start := func(l net.Listener, rest http.Handler) *http.Server {
 		mux := http.NewServeMux()
@@ -51,7 +50,7 @@ func (a *Agent) Serve(ctx context.Context, l *Listener, admin net.Listener) erro
 		go func() { failed <- server.Serve(l) }()
 		return server
 	}
-	server := start(tcpListener{&backlog{Listener: l.Listener, pauses: &a.pauses}}, a.guard(l.token, a.routes()))
+	server := start(tcpListener{l.Listener}, a.guard(l.token, a.routes()))
 	if admin != nil {
 		pages := http.NewServeMux()
 		pages.Handle("GET /metrics", a.metrics)
@@ -75,7 +74,7 @@ func (a *Agent) routes() http.Handler {
 		connect.WithCompressMinBytes(math.MaxInt), // on one machine a reply gains nothing by compression
 		connect.WithCodec(strictProtobuf{}), connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(a.answer)))
-	admitted, mux := a.pauses.dating(asJSON(newIntake().admit(counted(calls), a.refuse))), http.NewServeMux()
+	admitted, mux := asJSON(newIntake().admit(counted(calls), a.refuse)), http.NewServeMux()
 	var names []string
 	methods := agentpb.File_lockledger_v1_agent_proto.Services().Get(0).Methods()
 	for i := range methods.Len() {

@@ -41,38 +41,32 @@ func testNoConditionIsPassedOverInJSON(t *testing.T, c *local.Cluster) {
 	a := startAgent(t, c.Profile(), roomy)
 	must(a.Apply(t.Context(), &agentpb.ApplyRequest{Changes: []*agentpb.Change{add("json", 5)}}))
 	const debit, invalid, unmet = `Apply {"changes": [{"name": "json", "add": -6, `, "invalid_argument", "failed_precondition"
-	stamp := a.ago(0).Stamp
 	for call, want := range map[string]string{
-		debit + `"atLeast": 0}]}`:                                 unmet,
-		debit + `"atLeast": "0"}]}`:                               unmet,
-		debit + `"ifVersion": 0}]}`:                               unmet,
-		debit + `"ifExists": false}]}`:                            invalid,
-		debit + `"ifExists": 0}]}`:                                invalid,
-		debit + `"ifExists": null}]}`:                             invalid,
-		debit + `"if_exists": null}]}`:                            invalid,
-		debit + `"atLeast": null}]}`:                              invalid,
-		debit + `"\u0061tLeast": null}]}`:                         invalid,
-		debit + `"ifVersion": null}]}`:                            invalid,
-		debit + `"atLeast": ""}]}`:                                invalid,
-		debit + `"atLeast": false}]}`:                             invalid,
-		debit + `"atLeast": "-010"}]}`:                            invalid,
-		debit + `"atLeast": -1.5}]}`:                              invalid,
-		debit + `"ifVersion": []}]}`:                              invalid,
-		debit + `"atleast": 0}]}`:                                 invalid,
-		debit + `"atLeast": 0, "atLeast": -9}]}`:                  invalid,
-		debit + `"atLeast": 0, "at_least": -9}]}`:                 invalid,
-		debit + `"delete": false}]}`:                              invalid,
-		debit + `"text": ""}]}`:                                   invalid,
-		debit + `"atLeast": -9}], "atLeast": 0}`:                  invalid,
-		debit + `"atLeast": -9}], "once": ""}`:                    invalid,
-		debit + `"atLeast": -9}], "once": false}`:                 invalid,
-		debit + `"atLeast": -9}], "once": "a", "once": null}`:     invalid,
-		debit + `"atLeast": -9}], "once": "a", "firstTried": {}}`: invalid,
-		debit + `"atLeast": -9}]} {"once": "a"}`:                  invalid,
-
-		debit + `"atLeast": -9}], "once": "a", "firstTried": null}`:                                      invalid,
-		debit + `"atLeast": -9}], "once": "a", "firstTried": {"stamp": "` + stamp + `", "ageMs": null}}`: invalid,
-		debit + `"atLeast": -9}], "firstTried": {"stamp": "` + stamp + `"}}`:                             invalid,
+		debit + `"atLeast": 0}]}`:                             unmet,
+		debit + `"atLeast": "0"}]}`:                           unmet,
+		debit + `"ifVersion": 0}]}`:                           unmet,
+		debit + `"ifExists": false}]}`:                        invalid,
+		debit + `"ifExists": 0}]}`:                            invalid,
+		debit + `"ifExists": null}]}`:                         invalid,
+		debit + `"if_exists": null}]}`:                        invalid,
+		debit + `"atLeast": null}]}`:                          invalid,
+		debit + `"\u0061tLeast": null}]}`:                     invalid,
+		debit + `"ifVersion": null}]}`:                        invalid,
+		debit + `"atLeast": ""}]}`:                            invalid,
+		debit + `"atLeast": false}]}`:                         invalid,
+		debit + `"atLeast": "-010"}]}`:                        invalid,
+		debit + `"atLeast": -1.5}]}`:                          invalid,
+		debit + `"ifVersion": []}]}`:                          invalid,
+		debit + `"atleast": 0}]}`:                             invalid,
+		debit + `"atLeast": 0, "atLeast": -9}]}`:              invalid,
+		debit + `"atLeast": 0, "at_least": -9}]}`:             invalid,
+		debit + `"delete": false}]}`:                          invalid,
+		debit + `"text": ""}]}`:                               invalid,
+		debit + `"atLeast": -9}], "atLeast": 0}`:              invalid,
+		debit + `"atLeast": -9}], "once": ""}`:                invalid,
+		debit + `"atLeast": -9}], "once": false}`:             invalid,
+		debit + `"atLeast": -9}], "once": "a", "once": null}`: invalid,
+		debit + `"atLeast": -9}]} {"once": "a"}`:              invalid,
 
 		`Apply {"changes": [{"name": "json", "add": null}]}`: invalid,
 		`Apply {"changes": [{"name": "", "add": 1}]}`:        invalid,
@@ -126,7 +120,7 @@ func testNoConditionIsPassedOverInGRPC(t *testing.T, c *local.Cluster) {
 			t.Errorf("%s gave %v", name, marks)
 		}
 	}
-	if r := a.read("grpc"); r.Version != 0 {
+	if r := a.read("grpc"); r.Version != unwritten {
 		t.Errorf("a refused call has written %v", r)
 	}
 }

@@ -38,6 +38,7 @@ var answers = map[wire.Answer]string{
 	wire.Late: "late", wire.TooLarge: "too large", wire.Full: "full", wire.Frozen: "frozen",
 	wire.CalledOff: "called off", wire.Failed: "already failed",
 	wire.TooOld: "too old", wire.Ahead: "dated ahead", wire.Forgotten: "may have been forgotten",
+	wire.NoRoomForID: "full", wire.NeedsDate: "full of undated ids",
 }
 
 // ticketless notes those in the batch's ith part. It must follow attempts.

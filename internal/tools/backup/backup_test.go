@@ -58,7 +58,9 @@ func TestWhatIsKept(t *testing.T) {
 	b := followtest.NewBank(t)
 	l, revoked := b.Disks[0], b.Client(cluster.Worker, 1).Credential.Key
 	tagged := "{" + b.Names[0] + "}"
-	l.Stamp(l.Worker(3).Frame(lt.Acquire(1, lock.Exclusive, wire.OncePrefix+tagged+"old", b.Names[0]), lt.Commit(1, "", "one")))
+	old := lt.Acquire(1, lock.Exclusive, wire.OncePrefix+tagged+"old", b.Names[0])
+	old.Terms = []wire.Terms{{Issued: l.Now}}
+	l.Stamp(l.Worker(3).Frame(old, lt.Commit(1, "", "one")))
 	l.Checkpoint()
 	l.Age(l.File.Retention + wire.OnceWindow + 5*time.Second)
 	l.Stamp(l.Open(4, l.Client(cluster.Operator, 0)).Frame(

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/job"
 )
 
 const chunkBytes = 128 << 10
@@ -21,7 +22,7 @@ type Counts struct {
 	Rows    int `json:"rows"`
 	Loaded  int `json:"loaded"`
 	Present int `json:"already_present"` // with the same value
-	Differ  int `json:"differ"`          // left with another value
+	Differ  int `json:"differ"`          // left with another value, or deleted
 	// FirstDiffering names some of those, by line.
 	FirstDiffering []string `json:"first_differing,omitempty"`
 }
@@ -32,6 +33,9 @@ func (c Counts) Done() int { return c.Loaded + c.Present + c.Differ }
 // Loader writes the rows whose records have never been written. So it is safe to
 // run again, and a second run resumes the first.
 type Loader struct {
+	// Revive has it write deleted records too, unless they are deleted during the run.
+	Revive bool
+
 	rows      []Row
 	mu        sync.Mutex
 	counts    Counts
@@ -90,8 +94,9 @@ func (l *Loader) Load(ctx context.Context, client *lockledger.Client, file *clus
 }
 
 func (l *Loader) retry(ctx context.Context, client *lockledger.Client, rows []*Row) error {
+	sent := map[string]uint64{}
 	for {
-		err := l.load(ctx, client, rows)
+		err := l.load(ctx, client, rows, sent)
 		if ctx.Err() != nil || errors.Is(err, lockledger.ErrFrozen) || !errors.Is(err, lockledger.ErrLost) && !errors.Is(err, lockledger.ErrUnknownOutcome) && !errors.Is(err, lockledger.ErrUnavailable) {
 			return err
 		}
@@ -99,7 +104,8 @@ func (l *Loader) retry(ctx context.Context, client *lockledger.Client, rows []*R
 	}
 }
 
-func (l *Loader) load(ctx context.Context, client *lockledger.Client, rows []*Row) error {
+// load is one try. Sent has the versions over which earlier tries have sent their writes, which may have been saved.
+func (l *Loader) load(ctx context.Context, client *lockledger.Client, rows []*Row, sent map[string]uint64) error {
 	locks := make([]lockledger.Lock, len(rows))
 	for i, row := range rows {
 		locks[i] = lockledger.Exclusive(row.Name)
@@ -111,10 +117,11 @@ func (l *Loader) load(ctx context.Context, client *lockledger.Client, rows []*Ro
 	var differing []*Row
 	loaded := 0
 	for _, row := range rows {
-		if value := g.Value(row.Name); value == nil {
+		if value := g.Value(row.Name); value == nil && l.mayWrite(g.Version(row.Name), sent[row.Name]) {
 			g.Set(row.Name, []byte(row.Value))
+			sent[row.Name] = g.Version(row.Name)
 			loaded++
-		} else if string(value) != row.Value {
+		} else if value == nil || string(value) != row.Value {
 			differing = append(differing, row)
 		}
 	}
@@ -130,4 +137,12 @@ func (l *Loader) load(ctx context.Context, client *lockledger.Client, rows []*Ro
 	slices.SortFunc(l.differing, func(a, b *Row) int { return a.Line - b.Line })
 	l.differing = l.differing[:min(len(l.differing), maxNamed)]
 	return nil
+}
+
+// mayWrite decides for a record with no value. If its version has changed since a write was sent, somebody may have deleted that write.
+func (l *Loader) mayWrite(version, sentOver uint64) bool {
+	if sentOver != 0 {
+		return version == sentOver
+	}
+	return l.Revive || job.Written(version) == 0
 }

@@ -1,10 +1,11 @@
-// Package dated model-checks dated Once ids and the outcomes of jobs, by ../rules.md.
+// Package dated model-checks Once ids, with and without dates, and the outcomes of jobs, by ../rules.md.
 //
 // It follows one id in its shard's certified log. The model has no clock: whatever rests on one, such as when an id
 // is forgotten, may happen at any time. Other ids appear only as steps that raise the horizon.
 package dated
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lockledger/lockledger/models/explore"
@@ -18,15 +19,14 @@ const (
 	ticketDefers    explore.Rule = "a request is not told too old while its id has a ticket"
 	lookDefers      explore.Rule = "a look is not told too old while its id has a ticket"
 	sameDateQueues  explore.Rule = "an old date queues only behind an oldest ticket of that date"
-	callOffIsDated  explore.Rule = "a call-off stores its date"
-	pinIsDated      explore.Rule = "a pin that its home has decided stores its date"
+	keepsUndated    explore.Rule = "an undated id is never forgotten"
+	callOffDoubts   explore.Rule = "an undated call-off of an id that may have been forgotten is saved as unclear"
 	memoHasEnding   explore.Rule = "the memo says how the job ended"
 	doubtStays      explore.Rule = "after an unanswered commit, too old is an unknown outcome"
-	restoresDates   explore.Rule = "a restore keeps each id's date"
 	restoresHighest explore.Rule = "a restore gives every shard the highest horizon"
 	restoresPins    explore.Rule = "a restore writes the id of a decided transfer"
 
-	endsOnce   explore.Promise = "an id is not spent again under the same or an earlier date"
+	endsOnce   explore.Promise = "an id is not spent again under the same or an earlier date, nor ever if it had none"
 	final      explore.Promise = "no delivery commits after its id and date were called too old"
 	trueAnswer explore.Promise = "a caller is told the job's true outcome"
 )
@@ -35,6 +35,7 @@ const (
 	maxCalls = 5
 	undated  = 0
 	lastDate = 2
+	forGood  = lastDate + 1
 )
 
 // An ending is what a memo says. It is also what a call has come to do.
@@ -45,14 +46,16 @@ const (
 	paid
 	failed
 	calledOff
+	unclear
 )
 
-func (e ending) String() string { return [...]string{"", "paid", "failed", "called off"}[e] }
+func (e ending) String() string { return [...]string{"", "paid", "failed", "called off", "unclear"}[e] }
 
 type call struct {
 	waits   bool // it has yet to draw a ticket
 	date    uint8
 	callOff bool
+	unsure  bool // the shard has told the call-off that it may have forgotten the id
 	decided bool // its ticket is a pin, whose home has committed
 	// It has sent a commit that was never answered, and that commit was saved.
 	doubt, wrote bool
@@ -139,6 +142,8 @@ func (m mover) request(s *state, c call) {
 	default:
 		m.Reach("an old date queues", true)
 	}
+	// The shard has a trace of each id that it has forgotten, or knows that it has dropped some.
+	c.unsure = c.callOff && c.date == undated && s.record == unspent && s.truth != unspent && m.Keeps(callOffDoubts)
 	s.queue[s.tickets] = c
 	s.tickets++
 }
@@ -160,18 +165,25 @@ func (m mover) serve() {
 	switch c := m.Now.queue[0]; {
 	case m.Now.tickets == 0:
 	case c.decided:
-		m.May(func(s *state) { m.store(s, paid, c.date, pinIsDated); s.close(0) }, "the pin is written")
+		m.May(func(s *state) { m.store(s, paid, c.date); s.close(0) }, "the pin is written")
 	case m.Now.record != unspent:
 		m.May(func(s *state) { m.Require(trueAnswer, s.record == s.truth); s.close(0) }, "the holder is told that the job is %v", m.Now.record)
+	case c.unsure:
+		m.May(func(s *state) { m.end(s, unclear); m.store(s, unclear, c.date); s.close(0) }, "the job is stopped, and may have been done")
 	case c.callOff:
-		m.May(func(s *state) { m.end(s, calledOff); m.store(s, calledOff, c.date, callOffIsDated); s.close(0) }, "the job is called off")
+		m.May(func(s *state) {
+			m.Require(trueAnswer, c.date != undated || s.truth != paid)
+			m.end(s, calledOff)
+			m.store(s, calledOff, c.date)
+			s.close(0)
+		}, "the job is called off")
 	default:
 		m.run(c)
 	}
 }
 
 func (m mover) run(c call) {
-	commit := func(s *state, how ending) { m.end(s, how); m.store(s, how, c.date, always); s.close(0) }
+	commit := func(s *state, how ending) { m.end(s, how); m.store(s, how, c.date); s.close(0) }
 	m.May(func(s *state) { commit(s, paid) }, "the job is paid")
 	m.May(func(s *state) { commit(s, failed) }, "the job fails")
 	m.May(func(s *state) { m.end(s, paid); s.queue[0].decided = true }, "the job is paid at a home in another shard")
@@ -182,25 +194,20 @@ func (m mover) run(c call) {
 	}
 }
 
-// always is a rule that no search removes.
-const always explore.Rule = "always"
-
 // end is the moment from which the job's outcome stands.
 func (m mover) end(s *state, how ending) {
 	date := s.queue[0].date
-	m.Require(endsOnce, date == undated || date > s.spentAs)
+	m.Require(endsOnce, date == undated && s.spentAs != forGood || date > s.spentAs)
 	m.Require(final, !s.tooOld[date])
-	s.truth, s.spentAs = how, max(s.spentAs, date)
+	s.truth, s.spentAs = how, max(s.spentAs, cmp.Or(date, forGood))
 }
 
-// store spends the id, with its date if the rule is kept.
-func (m mover) store(s *state, how ending, date uint8, dated explore.Rule) {
+// store spends the id.
+func (m mover) store(s *state, how ending, date uint8) {
 	if !m.Keeps(memoHasEnding) {
 		how = paid
 	}
-	if s.record, s.kept, s.date = how, how, date; !m.Keeps(dated) {
-		s.date = undated
-	}
+	s.record, s.kept, s.date = how, how, date
 }
 
 func (m mover) raise(s *state, date uint8) {
@@ -213,10 +220,9 @@ func (m mover) forget() {
 	for date := uint8(1); date <= lastDate; date++ {
 		m.May(func(s *state) { m.raise(s, date) }, "another id of date %d is forgotten", date)
 	}
-	if m.Now.kept == unspent {
+	if m.Now.kept == unspent || m.Now.date == undated && m.Keeps(keepsUndated) {
 		return
 	}
-	// An undated id raises the horizon by the clocks, which the steps above cover.
 	m.May(func(s *state) {
 		if m.Keeps(raisesHorizon) && s.date != undated {
 			m.raise(s, s.date)
@@ -235,10 +241,7 @@ func (m mover) restore() {
 	}
 	m.May(func(s *state) {
 		if c := s.queue[0]; c.decided && m.Keeps(restoresPins) {
-			m.store(s, paid, c.date, pinIsDated)
-		}
-		if !m.Keeps(restoresDates) {
-			s.date = undated
+			m.store(s, paid, c.date)
 		}
 		if !m.Keeps(restoresHighest) {
 			s.horizon = 0

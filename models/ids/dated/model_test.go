@@ -20,8 +20,8 @@ func TestEachSafeguardIsNeeded(t *testing.T) {
 	for rule, promise := range map[explore.Rule]explore.Promise{
 		raisesHorizon: endsOnce, neverFalls: endsOnce, refusesEqual: endsOnce, ticketKeeps: endsOnce,
 		ticketDefers: final, lookDefers: final, sameDateQueues: endsOnce,
-		callOffIsDated: endsOnce, pinIsDated: endsOnce, memoHasEnding: trueAnswer, doubtStays: trueAnswer,
-		restoresDates: endsOnce, restoresHighest: endsOnce, restoresPins: endsOnce,
+		keepsUndated: endsOnce, callOffDoubts: trueAnswer, memoHasEnding: trueAnswer, doubtStays: trueAnswer,
+		restoresHighest: endsOnce, restoresPins: endsOnce,
 	} {
 		explore.Needs(t, rule, small.model, promise)
 	}

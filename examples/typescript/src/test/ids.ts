@@ -30,41 +30,21 @@ test("a null id is none, so its job is not repeated", limit, async () => {
   assert.deepEqual(await agent.get(["null id"]), ["1"]);
 });
 
-test("no retry is made once the id may be forgotten", limit, async () => {
+test("a retry learns the outcome however late it comes", limit, async () => {
   const [sleeper, deaf] = [new Agent(socket), new Deaf(socket)];
   sleeper.call = (method, body, signal) =>
     deaf.call(method, body, signal).catch((error) => {
       suspend(error.code === "unknown" ? 2 * 3600 : 0);
       throw error;
     });
-  // A retry that reached the cluster would be told already_exists: here the id is still known.
-  const [day, unknown] = [86_400_000, { code: "unknown" }];
-  await assert.rejects(sleeper.apply([{ name: "late", add: 1n }], "late apply", day), unknown);
+  const [day, done] = [86_400_000, { code: "already_exists" }];
+  await assert.rejects(sleeper.apply([{ name: "late", add: 1n }], "late apply", day), done);
   await assert.rejects(
     sleeper.update({ exclusive: ["late"], once: "late update" }, () => {}, day),
-    unknown,
+    done,
   );
-  // The cluster can tell about a dated job, however late.
   const dated = sleeper.apply([{ name: "late", add: 1n }], { once: "late dated", issued: new Date() }, day);
   await assert.rejects(dated, { code: "already_exists" });
-});
-
-test("the time of day neither fails a job nor hides its age", limit, async (t) => {
-  const [day, today] = [86_400_000, Date.now()];
-  for (const off of [-day, day]) {
-    const name = `clock ${off}`;
-    const [late, deaf] = [new Agent(socket), new Deaf(socket)];
-    late.call = async (method, body, signal) => {
-      const reply = await deaf.call(method, body, signal);
-      suspend(method === "Stamp" && (await agent.get([name]))[0] === "1" ? 2 * 3600 : 0);
-      return reply;
-    };
-    const clock = t.mock.method(Date, "now", () => today + off);
-    await agent.apply([{ name: "clock", add: 1n }], `first ${name}`);
-    await assert.rejects(late.apply([{ name, add: 1n }], name, day), { code: "unknown" });
-    clock.mock.restore();
-  }
-  assert.deepEqual(await agent.get(["clock"]), ["2"]);
 });
 
 test("a date reaches the cluster from every call", limit, async () => {
@@ -73,7 +53,7 @@ test("a date reaches the cluster from every call", limit, async () => {
   const callOff = (issued: Issued) => agent.callOff({ once: "dated call-off", issued });
   const now = new Date();
   for (const call of [apply, update, callOff]) {
-    await assert.rejects(call(new Date(Date.now() + 3_600_000)), { code: "invalid_argument" });
+    await assert.rejects(call(new Date(Date.now() + 3_600_000)), { code: "out_of_range" });
     await assert.rejects(call(new Date("no date")), { code: "invalid_argument" });
     await call(now);
   }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/lab/drill/history"
+	versions "github.com/lockledger/lockledger/internal/protocol/job"
 )
 
 // hand makes one job's calls, and notes their results in the job. It returns
@@ -58,7 +59,7 @@ func (h *localHand) acquire(ctx context.Context, job *history.Job, try bool, can
 
 // note enters what a job found in a record.
 func note(l *history.Lock, token, version uint64, value []byte) {
-	l.Token = token
+	l.Token, version = token, versions.Written(version)
 	if l.Sum {
 		l.ReadHeldSum(value, version)
 	} else {

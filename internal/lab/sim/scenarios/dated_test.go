@@ -26,7 +26,7 @@ type datedJob struct {
 
 func (j *datedJob) request(verb wire.Verb, claims []wire.Claim, memo wire.Memo, c *sim.Client) session.Request {
 	id := session.ID{Name: j.claims[0].Name, Terms: wire.Terms{Issued: j.issued}}
-	return session.Request{Op: session.Op{Verb: verb, Claims: claims}, IDs: &session.IDs{Job: memo, Began: c.Now(), List: []session.ID{id}}}
+	return session.Request{Op: session.Op{Verb: verb, Claims: claims}, IDs: &session.IDs{Job: memo, List: []session.ID{id}}}
 }
 
 func (j *datedJob) hear(err error, success string) {

@@ -47,12 +47,11 @@ type AcquireRequest struct {
 	// The grant is lost this long after it was made, however often it is renewed.
 	// At least 100. Zero means the agent's --max-age, by default 600,000.
 	MaxAgeMs uint64 `protobuf:"varint,9,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
-	// With `once`, in place of `issued`. The call is deadline_exceeded, with the reason lapsed, if the id
-	// may have expired since then, or if that is longer ago than both the cluster's retention and a minute.
+	// Has no effect: the cluster keeps an id without a date for good.
 	FirstTried *Moment `protobuf:"bytes,10,opt,name=first_tried,json=firstTried,proto3" json:"first_tried,omitempty"`
 	// With `once`: when the job was issued, the same in every delivery. The job is then never done twice. One that
 	// is older than all that the cluster remembers is deadline_exceeded, with the reason too-old. A date before
-	// 2000, or over a minute ahead, is invalid.
+	// 2000 is invalid. One that is over a minute ahead is out_of_range, with the reason too-early, and a later try can run.
 	Issued *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=issued,proto3" json:"issued,omitempty"`
 	// What `lockledger locks` and the dashboard show beside these locks, in up to 100 bytes. If it is empty,
 	// or 32 other labels are in use, they show the agent's own. Each label has a session of its own.
@@ -175,13 +174,11 @@ func (x *AcquireRequest) GetLabel() string {
 	return ""
 }
 
-// Moment is a time that means the same however long a call takes to arrive, and whatever the time of day is.
+// Moment is the type of first_tried, which has no effect.
 type Moment struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// From Stamp. One that another agent gave, or this one before a restart, is not_found.
-	Stamp string `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	// How long ago the moment was, measured after the stamp arrived, on a clock that runs while the machine sleeps.
-	AgeMs         uint64 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stamp         string                 `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	AgeMs         uint64                 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -309,7 +306,8 @@ type Record struct {
 	//	*Record_Bytes
 	//	*Record_Text
 	Value isRecord_Value `protobuf_oneof:"value"`
-	// Rises with each write. Zero if the record was never written, or was deleted more than the retention ago.
+	// Each write gives a new one, and it is never zero. It is 2^62 or more if the record was never written, or was
+	// deleted more than the retention ago.
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// For fencing: a later holder has a higher one.
 	Token         uint64 `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
@@ -632,7 +630,7 @@ type Change struct {
 	Action isChange_Action `protobuf_oneof:"action"`
 	// The conditions. This one is for add, and tests the result.
 	AtLeast *int64 `protobuf:"varint,6,opt,name=at_least,json=atLeast,proto3,oneof" json:"at_least,omitempty"`
-	// Zero means a new record.
+	// A version that was read holds only if nobody has written since. Zero means a new record.
 	IfVersion *uint64 `protobuf:"varint,7,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
 	// The record has a value. False is invalid, since it could mean the opposite or no condition.
 	IfExists      *bool `protobuf:"varint,8,opt,name=if_exists,json=ifExists,proto3,oneof" json:"if_exists,omitempty"`

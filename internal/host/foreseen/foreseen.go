@@ -1,0 +1,18 @@
+// Package foreseen lets a command say what it will do under its locks before it has them. Its Once id then
+// remembers that, as it does the changes of an Apply, so that another job with the id is told apart.
+package foreseen
+
+import "context"
+
+type key struct{}
+
+// With returns a context for the call that takes the locks. Any bytes will do, if every repeat of the job gives the same.
+func With(ctx context.Context, changes []byte) context.Context {
+	return context.WithValue(ctx, key{}, changes)
+}
+
+// Changes returns what With was given, or nil.
+func Changes(ctx context.Context) []byte {
+	changes, _ := ctx.Value(key{}).([]byte)
+	return changes
+}
