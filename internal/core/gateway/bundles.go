@@ -35,7 +35,7 @@ func (g *Gateway) stepBundles() time.Duration {
 	due := g.sendBundles()
 	// The leader could prolong any wait for a certificate, by keeping its answer back.
 	if b.stuck = b.stuck || b.waiting[bulky] > 0 || b.waiting[writes] > 0 && (due >= g.never() || !b.window.hasRoom(writes)); b.stuck {
-		b.stuck = len(b.sent) > 0 && !g.uplink.Probe(g.now)
+		b.stuck = len(b.sent) > 0 && !g.uplink.Probe()
 	}
 	return due
 }
@@ -113,7 +113,7 @@ func (g *Gateway) sendBundle(w *worker, room int) {
 			cargo.Awaits = append(cargo.Awaits, wire.Await{Hello: wire.Hello{Session: a.Session, Acked: a.Acked}, Frame: a.Number, Unlinked: unlinked})
 		}
 	}
-	sent.number, sent.frames, sent.behind = g.uplink.Carry(g.now, &cargo), cargo.Frames, b.window.all()+b.window.open[bulky]
+	sent.number, sent.frames, sent.behind = g.uplink.Carry(&cargo), cargo.Frames, b.window.all()+b.window.open[bulky]
 	b.sent = append(b.sent, sent)
 	g.counts.Bundles++
 	g.counts.Frames += uint64(len(sent.senders))

@@ -39,7 +39,7 @@ func (g *Gateway) stepGreetings() time.Duration {
 	}
 	if !g.serves() {
 		if u.Made() == 0 {
-			u.Prod(g.now)
+			u.Prod()
 		}
 		return g.never()
 	}
@@ -60,7 +60,7 @@ func (g *Gateway) stepGreetings() time.Duration {
 		gr.proof = u.Made() + 1
 	}
 	if gr.proof != 0 {
-		u.Probe(g.now) // or the leader could keep a new worker's write waiting
+		u.Probe() // or the leader could keep a new worker's write waiting
 	}
 	if u.Stamped() < u.Made() {
 		return g.never()
@@ -68,6 +68,6 @@ func (g *Gateway) stepGreetings() time.Duration {
 	if due := u.LastSent() + heartbeat; len(gr.proving) == 0 && g.now < due {
 		return due
 	}
-	u.Prod(g.now)
+	u.Prod()
 	return g.never()
 }

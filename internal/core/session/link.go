@@ -103,7 +103,7 @@ func (s *Session) Disconnected(p core.Peer) {
 		return
 	}
 	if p.Role == core.Via {
-		s.now = s.env.Now()
+		s.wake()
 		s.lostGateway(s.route.find(p))
 	}
 	if p.Role == cluster.Coordinator {

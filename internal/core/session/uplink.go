@@ -115,19 +115,19 @@ func (u *Uplink) Skipped() []wire.Outcome {
 }
 
 // Prod sends an empty frame. If the session has no batch to cite yet, it asks for one instead.
-func (u *Uplink) Prod(now time.Duration) {
-	if u.now = now; u.reach() {
+func (u *Uplink) Prod() {
+	if u.wake(); u.reach() {
 		u.send(nil)
 	}
 }
 
 // Probe sends an empty frame that the witnesses answer too, unless one is under way. It reports whether it has.
 // Every earlier bundle is then known to be certified within a round, whatever the leader keeps back.
-func (u *Uplink) Probe(now time.Duration) bool {
+func (u *Uplink) Probe() bool {
 	if u.uplink.probed == u.Current() && u.uplink.probe > u.Stamped() {
 		return false
 	}
-	u.now = now
+	u.wake()
 	u.relay()
 	u.send(nil)
 	u.uplink.probed, u.uplink.probe = u.Current(), u.number
@@ -162,8 +162,8 @@ func (u *Uplink) Due(now time.Duration, full, hasWrite bool) time.Duration {
 }
 
 // Carry sends a bundle to the leader, and returns its number. The next Step relays it, as it does a write.
-func (u *Uplink) Carry(now time.Duration, c *Cargo) uint64 {
-	u.now = now
+func (u *Uplink) Carry(c *Cargo) uint64 {
+	u.wake()
 	u.await(c.Awaits)
 	f := u.frameOf(nil, c.Frames)
 	macs := u.macs(f)
@@ -194,7 +194,7 @@ func (u *Uplink) await(list []wire.Await) {
 // Vouches reports whether workers may be given a Bulk. They would blame the gateway for one that its leader has not signed.
 func (u *Uplink) Vouches(from core.Peer, m *wire.Bulk) bool {
 	d := m.Deliveries[0]
-	if u.now = u.env.Now(); from.Role == cluster.Witness {
+	if u.wake(); from.Role == cluster.Witness {
 		return true
 	}
 	if u.pestered(from, d) || !u.inSet(from, d.Header.Epoch) {
