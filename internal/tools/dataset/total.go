@@ -39,16 +39,25 @@ func isAmount(text string) bool {
 	return slices.ContainsFunc(notations, func(n notation) bool { return n.pattern.MatchString(text) })
 }
 
+// bareAmount takes off the signs, brackets and currency with which accountants write one.
+func bareAmount(text string) string {
+	text = afterDigits.ReplaceAllString(beforeDigits.ReplaceAllString(text, ""), "")
+	if strings.IndexAny(text, ".,") == 0 {
+		return "0" + text
+	}
+	return text
+}
+
 // noteFractions tells of amounts that can be loaded, but not added to afterwards.
 func (r *reader) noteFractions() {
 	first, count := Row{}, 0
 	for _, row := range r.Rows {
-		if _, whole := (job.State{HasValue: true, Value: []byte(row.Value)}).Number(); !whole && isAmount(row.Value) {
+		if _, whole := (job.State{HasValue: true, Value: []byte(row.Value)}).Number(); !whole && isAmount(bareAmount(row.Value)) {
 			first, count = cmp.Or(first, row), count+1
 		}
 	}
 	if count > 0 {
-		r.note("add takes only whole numbers, and will refuse %d of these amounts, such as %.40q on line %d; to use it, give them in cents", count, first.Value, first.Line)
+		r.note("add takes only whole numbers, and will refuse %d of these amounts, such as %.40q on line %d; to use it, give them in cents, with no other sign than a leading -", count, first.Value, first.Line)
 	}
 }
 
