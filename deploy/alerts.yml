@@ -152,7 +152,8 @@ groups:
           summary: Shard {{ $labels.shard }} has no coordinator to fail over to.
 
       - alert: LeaderKeepsChanging
-        expr: max by (shard) (delta(lockledger_epoch[10m])) > 20
+        # The upper 32 bits are the cluster file's version, and the count starts again with each.
+        expr: increase((max by (shard) (lockledger_epoch) % 2^32)[10m:15s]) > 20
         labels: {severity: ticket}
         annotations:
           summary: Shard {{ $labels.shard }} keeps changing epoch. The witnesses' logs give their complaints.

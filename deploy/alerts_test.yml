@@ -201,3 +201,13 @@ tests:
       - eval_time: 8m
         expr: count(ALERTS{alertname="InodesAlmostGone", alertstate="firing"})
         exp_samples: [{labels: '{}', value: 2}]
+
+  - name: the members change at 5m, and one shard's leaders then keep failing
+    interval: 1m
+    input_series:
+      - {series: 'lockledger_epoch{node="oslo",shard="0"}', values: 30x4 8589934593x5}
+      - {series: 'lockledger_epoch{node="oslo",shard="1"}', values: 30x4 8589934593+10x5}
+    promql_expr_test:
+      - eval_time: 9m
+        expr: count by (shard) (ALERTS{alertname="LeaderKeepsChanging"})
+        exp_samples: [{labels: '{shard="1"}', value: 1}]
