@@ -72,6 +72,10 @@ func saveTrust(dir string, files []*cluster.File) error {
 	if err != nil {
 		return err
 	}
+	model, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
 	savedFiles, err := loadTrust(dir, saved)
 	if err != nil {
 		return err
@@ -90,10 +94,13 @@ func saveTrust(dir string, files []*cluster.File) error {
 	if !settled {
 		// The note comes first and covers both files, so a crash between the two writes loses nothing.
 		text, _ := json.Marshal([]behind{before, after})
-		err = durable.WriteFile(notePath, append(text, '\n'), 0o644)
+		err = durable.WriteLike(notePath, append(text, '\n'), model)
 	}
 	if err == nil && newest != saved {
-		err = Save(newest, path)
+		var text []byte
+		if text, err = newest.Marshal(); err == nil {
+			err = durable.WriteLike(path, text, model)
+		}
 	}
 	if err == nil && settled {
 		err = os.RemoveAll(notePath)

@@ -13,6 +13,8 @@ import (
 
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
+
+	"github.com/lockledger/lockledger/internal/base/durable"
 )
 
 const minToken = 20
@@ -32,6 +34,9 @@ func ListenUnix(path string) (_ *Listener, err error) {
 		return nil, err
 	} else if !locked {
 		return nil, fmt.Errorf("another agent serves %s", path)
+	}
+	if err := durable.LeaveToOwner(lock.Path()); err != nil {
+		return nil, errors.Join(err, lock.Unlock())
 	}
 	if info, err := os.Lstat(path); err == nil && info.Mode().Type() == fs.ModeSocket {
 		// If it is not an agent's and still answers, it stays, and Listen fails.
@@ -61,7 +66,7 @@ func WithToken(l net.Listener, file string) (*Listener, error) {
 	info, err := os.Stat(file)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		err = renameio.WriteFile(file, []byte(rand.Text()+"\n"), 0o600)
+		err = errors.Join(renameio.WriteFile(file, []byte(rand.Text()+"\n"), 0o600), durable.LeaveToOwner(file))
 	case err == nil && info.Mode().Perm()&0o007 != 0:
 		err = fmt.Errorf("%s is open to every user; run chmod o= on it", file)
 	}
