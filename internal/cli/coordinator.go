@@ -19,7 +19,7 @@ func init() {
 type coordinatorCommand struct{ ServerFlags }
 
 func (c *coordinatorCommand) Run(ctx context.Context) error {
-	return c.serve(ctx, cluster.Coordinator, func() error {
-		return node.RunCoordinator(ctx, c.Dir, node.Options{Listen: c.Listen, Admin: c.Admin})
+	return c.serve(ctx, cluster.Coordinator, func(o node.Options) error {
+		return node.RunCoordinator(ctx, c.Dir, o)
 	})
 }

@@ -76,7 +76,7 @@ func (c *drillLiarCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.serve(ctx, role, func() error {
-		return liar.Run(ctx, role, c.Dir, node.Options{Listen: c.Listen, Admin: c.Admin})
+	return c.serve(ctx, role, func(o node.Options) error {
+		return liar.Run(ctx, role, c.Dir, o)
 	})
 }

@@ -28,7 +28,14 @@ func (p ProfileFlag) current(ctx context.Context) (*cluster.Member, error) {
 	if err != nil {
 		return nil, err
 	}
+	if !member.Credential.Role.IsClient() { // its links would take the place of that node's own
+		return nil, p.notAClient(member)
+	}
 	return ask.CatchUp(ctx, member), nil
+}
+
+func (p ProfileFlag) notAClient(member *cluster.Member) error {
+	return fmt.Errorf("%s is a %s's directory, not a client's", p.Profile, member.Credential.Role)
 }
 
 // unconfined is current, for a command that reads the log, a checkpoint or evidence.
@@ -48,7 +55,7 @@ func (p ProfileFlag) open(ctx context.Context, options ...lockledger.Option) (*l
 func (p ProfileFlag) client(ctx context.Context) (*cluster.Member, error) {
 	member, err := p.current(ctx)
 	if err == nil && !member.Credential.Role.May(cluster.Reader) {
-		return nil, fmt.Errorf("%s is a %s's directory, not a client's", p.Profile, member.Credential.Role)
+		return nil, p.notAClient(member)
 	}
 	return member, err
 }

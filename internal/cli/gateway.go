@@ -24,7 +24,7 @@ type gatewayCommand struct {
 }
 
 func (c *gatewayCommand) Run(ctx context.Context) error {
-	return ServerFlags{Dir: c.Dir}.serve(ctx, cluster.Gateway, func() error {
-		return node.RunGateway(ctx, c.Dir, node.Options{Listen: c.Listen, Admin: c.Admin})
+	return ServerFlags{Dir: c.Dir, Listen: c.Listen, Admin: c.Admin}.serve(ctx, cluster.Gateway, func(o node.Options) error {
+		return node.RunGateway(ctx, c.Dir, o)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
 
+	"github.com/lockledger/lockledger/internal/host/node"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
@@ -29,33 +31,51 @@ type ServerFlags struct {
 
 const pidName = "pid"
 
-// serve calls run as the only process with the directory's key, and keeps the
-// pid file meanwhile.
-func (f ServerFlags) serve(ctx context.Context, role cluster.Role, run func() error) error {
+// serve calls run as the only process with the directory's key, and keeps the pid file meanwhile.
+func (f ServerFlags) serve(ctx context.Context, role cluster.Role, run func(node.Options) error) error {
 	if _, err := loadServer(f.Dir, role); err != nil {
 		return err
 	}
+	// Neither lock is enough: the key's file may have been replaced, and the pid file may not have been written.
 	pidFile := filepath.Join(f.Dir, pidName)
-	key := flock.New(filepath.Join(f.Dir, cluster.KeyName))
+	key, pid := flock.New(filepath.Join(f.Dir, cluster.KeyName)), flock.New(pidFile, flock.SetFlag(os.O_RDONLY))
 	defer key.Close()
+	defer pid.Close()
 	wait, cancel := context.WithTimeout(ctx, predecessorWait)
 	defer cancel()
-	if _, err := key.TryLockContext(wait, 10*time.Millisecond); errors.Is(err, context.DeadlineExceeded) {
-		return fmt.Errorf("another process is running this %s; %s has its id", role, pidFile)
-	} else if err != nil {
-		return err
+	for _, lock := range []*flock.Flock{key, pid} {
+		if _, err := lock.TryLockContext(wait, 10*time.Millisecond); errors.Is(err, context.DeadlineExceeded) {
+			return fmt.Errorf("another process is running this %s; %s has its id", role, pidFile)
+		} else if err != nil && (lock == key || ctx.Err() != nil) {
+			return err
+		}
 	}
-	if err := renameio.WriteFile(pidFile, fmt.Appendln(nil, os.Getpid()), 0o644); err != nil {
-		return err
-	}
+	unwritten := writePID(pid)
 	defer os.Remove(pidFile)
-	if err := run(); ctx.Err() == nil || !errors.Is(err, context.Canceled) {
+	loaded := func(log *slog.Logger) {
+		if unwritten != nil { // the node may have made room by now
+			if err := writePID(pid); err != nil {
+				log.Warn("could not write the pid file", "err", err)
+			}
+		}
+	}
+	if err := run(node.Options{Listen: f.Listen, Admin: f.Admin, Loaded: loaded}); ctx.Err() == nil || !errors.Is(err, context.Canceled) {
 		if err != nil { // printing it blocks if nothing reads, and the node must end to be restarted
 			time.AfterFunc(lastWordsLimit, func() { os.Exit(exitFailure) })
 		}
 		return err
 	}
 	return nil
+}
+
+// writePID replaces the pid file, and locks the new one. If it fails, it leaves no earlier process's id there.
+func writePID(lock *flock.Flock) error {
+	lock.Close()
+	if err := renameio.WriteFile(lock.Path(), fmt.Appendln(nil, os.Getpid()), 0o644); err != nil {
+		os.Remove(lock.Path())
+		return err
+	}
+	return lock.Lock()
 }
 
 func loadServer(dir string, role cluster.Role) (*cluster.Member, error) {

@@ -35,8 +35,9 @@ func (c *witnessCommand) Run(ctx context.Context) error {
 	if c.Rebooted != "" && !c.Vouch {
 		return errors.New("--rebooted goes with --vouch")
 	}
-	return c.serve(ctx, cluster.Witness, func() error {
-		err := node.RunWitness(ctx, c.Dir, node.Options{Vouch: c.Vouch, Rebooted: c.Rebooted, Listen: c.Listen, Admin: c.Admin})
+	return c.serve(ctx, cluster.Witness, func(o node.Options) error {
+		o.Vouch, o.Rebooted = c.Vouch, c.Rebooted
+		err := node.RunWitness(ctx, c.Dir, o)
 		if moved, ok := errors.AsType[*store.MovedError](err); ok {
 			return fmt.Errorf("%w. Vouch there, or reboot that machine and add --rebooted %q", err, moved.From)
 		}

@@ -34,11 +34,16 @@ type Options struct {
 	Rebooted string // with Vouch: the machine that the disk came from has lost its marker
 	Listen   string // replaces the address in the cluster file, if set
 	Admin    string // where to serve metrics, health and profiles, if set
+	// Loaded, if set, is called once the stores are open.
+	Loaded func(*slog.Logger)
 	// Guest is for a node inside another program. It logs nothing, and leaves the collector and signals alone.
 	Guest bool
 	// Gateway, if set, makes a gateway's cores in place of the honest ones. It is for drills.
 	Gateway func(core.Env, session.Config) core.Core
 }
+
+// Started is the message that a node logs once it listens.
+const Started = "started"
 
 // Start puts a loaded core to work.
 type Start func(core.Env) core.Core
@@ -155,6 +160,9 @@ func run(ctx context.Context, dir string, o Options, load loader) error {
 	} else if err := n.loadAll(load); err != nil {
 		return err
 	}
+	if o.Loaded != nil {
+		o.Loaded(n.log)
+	}
 	sh := shell.New(member, n.log)
 	if sh.Reached = n.metrics.reached; !o.Guest {
 		sh.Memory = func() (used, limit int64) { return neededMemory(), n.memory.Load() }
@@ -174,7 +182,7 @@ func run(ctx context.Context, dir string, o Options, load loader) error {
 		return err
 	}
 	n.running.Store(true)
-	n.log.Info("started", "node", n.name(), "address", address, "shards", len(n.shards), "took", time.Since(started).Round(time.Millisecond))
+	n.log.Info(Started, "node", n.name(), "address", address, "shards", len(n.shards), "took", time.Since(started).Round(time.Millisecond))
 	if !o.Guest {
 		defer newThreads(member.Credential.Role, len(n.shards), runtime.GOMAXPROCS(0)).follow()()
 	}

@@ -106,6 +106,9 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 		return err
 	}
 	for _, role := range clientRoles {
+		if !hasKey(c.ProfileOf(role)) {
+			continue // it has been taken elsewhere
+		}
 		if err := c.route(role.String()); err != nil {
 			return err
 		}

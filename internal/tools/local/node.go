@@ -35,6 +35,7 @@ type Node struct {
 	mu      sync.Mutex
 	process *os.Process
 	exited  chan struct{}
+	logFrom int64 // where that process began to write
 }
 
 func newNode(c *Cluster, role cluster.Role, entry cluster.Node) *Node {
@@ -66,6 +67,9 @@ func (n *Node) Start(flags ...string) error {
 		return err
 	}
 	defer log.Close()
+	if n.logFrom, err = log.Seek(0, io.SeekEnd); err != nil {
+		return err
+	}
 	cmd := exec.Command(argv[0], argv[1:]...) //nolint:gosec // the caller's own command line
 	cmd.Env = slices.Concat(n.share(), os.Environ(), n.options.Env, []string{childVariable + "=1"})
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, childAttributes()

@@ -1,13 +1,18 @@
 package local
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	"net"
+	"os"
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/host/node"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/tools/inspect"
@@ -36,26 +41,34 @@ func (c *Cluster) awaitStart(ctx context.Context) error {
 		}()
 	}
 	for _, n := range c.Nodes() {
-		if err := poll(ctx, func() error { return n.listening(ctx) }); err != nil {
+		if err := poll(ctx, n.listening); err != nil {
 			return err
 		}
 	}
 	return c.Ready(ctx)
 }
 
-func (n *Node) listening(ctx context.Context) error {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", n.Address)
+var errStarting = errors.New("it does not listen yet")
+
+// listening takes only the process's own word, since another may answer at its address.
+func (n *Node) listening() error {
+	log, err := os.Open(n.Log())
 	if err != nil {
 		return err
 	}
-	return conn.Close()
+	defer log.Close()
+	said, err := io.ReadAll(io.NewSectionReader(log, n.logFrom, math.MaxInt64))
+	if err == nil && !bytes.Contains(said, []byte(" msg="+node.Started+" ")) {
+		return errStarting
+	}
+	return err
 }
 
 // Ready waits until a client has acquired and released a lock on every shard. If all the
-// clients' keys are revoked, their refusal shows that the cluster serves.
+// clients' keys are revoked, their refusal shows that the cluster serves. It skips profiles that have been taken elsewhere.
 func (c *Cluster) Ready(ctx context.Context) error {
 	for _, role := range []cluster.Role{cluster.Worker, cluster.Operator, cluster.Reader} {
-		if err := c.probe(ctx, c.ProfileOf(role)); !errors.Is(err, lockledger.ErrDenied) {
+		if err := c.probe(ctx, c.ProfileOf(role)); !errors.Is(err, lockledger.ErrDenied) && hasKey(c.ProfileOf(role)) {
 			return err
 		}
 	}
@@ -104,6 +117,7 @@ func poll(ctx context.Context, try func() error) error {
 			return nil
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
+		case errors.Is(err, errStarting):
 		case errors.Is(err, lockledger.ErrDenied), !network && !errors.Is(err, lockledger.ErrUnavailable) && !errors.Is(err, lockledger.ErrLost):
 			return err
 		}

@@ -1,0 +1,3 @@
+# A gateway does not start on a read-only profile
+
+An independent test of operations found this. It shares its cause, fix and test with [pid-file-blocks-full-disk-start](pid-file-blocks-full-disk-start.md).
