@@ -281,15 +281,41 @@ func TestOlderChangesComeFromTheArchiveAndNoneFromBeforeARestore(t *testing.T) {
 	}
 }
 
-func TestTheManualsReversalUndoesJustTheBadJobs(t *testing.T) {
-	t.Parallel()
-	const page = "../docs/changes.md"
+const feedManual = "../docs/changes.md"
+
+// buildReverse returns the directory that it has put the manual's program in. With standIn, that imports a package below the real one.
+func buildReverse(t *testing.T, standIn string) string {
 	dir := t.TempDir()
-	_, program, _ := strings.Cut(snippets(t, page, "go"), "package main")
+	_, program, _ := strings.Cut(snippets(t, feedManual, "go"), "package main")
+	program = strings.Replace(program, `/lockledger"`, "/lockledger"+standIn+`"`, 1)
 	must(t, os.WriteFile(filepath.Join(dir, "reverse.go"), []byte("package main"+program), 0o600))
 	output(t.Context(), t, nil, "go", "build", "-o", filepath.Join(dir, "reverse"), filepath.Join(dir, "reverse.go"))
+	return dir
+}
+
+func TestTheManualsProgramReversesEachCommitOnce(t *testing.T) {
+	t.Parallel()
+	dir := buildReverse(t, "/e2e/testdata/forgetful")
+	paidTwice, err := json.Marshal([]lockledger.Commit{
+		{Once: "pay", Writes: []lockledger.Write{{Name: "ann", New: []byte("10"), Version: 1}}},
+		{Once: "pay", Writes: []lockledger.Write{{Name: "ann", Old: []byte("10"), New: []byte("20"), Version: 2}}},
+	})
+	must(t, err)
+	feed := filepath.Join(dir, "feed")
+	must(t, os.WriteFile(feed, paidTwice, 0o600))
+	for run, want := range []int{2, 0} {
+		got := output(deadline(t), t, []string{"FEED=" + feed}, "sh", "-c", `LOCKLEDGER_PROFILE=$FEED "$0" cursor pay`, filepath.Join(dir, "reverse"))
+		if strings.Count(got, "posted [ann -10]") != want || strings.Count(got, "posted") != want {
+			t.Errorf("run %d should post %d reversals, but prints\n%s", run+1, want, got)
+		}
+	}
+}
+
+func TestTheManualsReversalUndoesJustTheBadJobs(t *testing.T) {
+	t.Parallel()
+	dir := buildReverse(t, "")
 	ownCluster(t, filepath.Join(dir, "cluster"), "--shards", "2", "--witnesses", "3")
-	_, script, _ := strings.Cut(snippets(t, page, "sh"), "export LOCKLEDGER_PROFILE")
+	_, script, _ := strings.Cut(snippets(t, feedManual, "sh"), "export LOCKLEDGER_PROFILE")
 	got := output(deadline(t), t, []string{"PATH=" + filepath.Dir(binary) + ":" + os.Getenv("PATH"), "IN=" + dir}, "sh", "-ec", `cd "$IN"; export LOCKLEDGER_PROFILE`+script)
 	if want := strings.Join(found(`get .* # (.*)`, script), ""); want == "" || !strings.HasSuffix(got, want) {
 		t.Errorf("it prints\n%s\nwhich does not end in %q", got, want)

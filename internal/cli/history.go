@@ -39,7 +39,7 @@ type historyCommand struct {
 	LogFlags
 	PeriodFlags
 	JSONFlag
-	Last  uint   `default:"100" help:"Show only this many of the newest entries; 0 shows all. All are checked."`
+	Last  *uint  `placeholder:"N" help:"Show only this many of the newest entries; 0 shows all. The default is 100, or all with --from. All are checked."`
 	Proof string `placeholder:"FILE" help:"A worker's proof of a grant on the record, to hold against the replay."`
 }
 
@@ -56,8 +56,18 @@ func (c *historyCommand) Validate() error {
 
 var keyOrItsStart = regexp.MustCompile(`^[0-9a-f]{8,64}$`)
 
+// last leaves out nothing of a period whose start is given, since its first write is the one to restore before.
+func (c *historyCommand) last() int {
+	if c.Last != nil {
+		return int(*c.Last)
+	} else if c.From.IsZero() {
+		return 100
+	}
+	return 0
+}
+
 func (c *historyCommand) query(ctx context.Context) (q history.Query, err error) {
-	q.Name, q.Last, q.Period = string(c.Name), int(c.Last), history.Period{From: c.From.Time, To: c.To.Time}
+	q.Name, q.Last, q.Period = string(c.Name), c.last(), history.Period{From: c.From.Time, To: c.To.Time}
 	q.Cuts = true
 	if q.File, q.Member, err = c.load(ctx); err != nil {
 		return q, err
@@ -122,6 +132,7 @@ func (c *historyCommand) print(h *history.History, period history.Period) {
 		fmt.Fprintf(stdout, "Replayed batches %d to %d of shard %d.\n", s.From, s.To, h.Shard)
 		printUnproved(s.UnprovedKeys)
 	}
+	printLeftOut(h.Total - len(h.Entries))
 	if len(h.Entries) > 0 {
 		columns("TIME (UTC)\tBATCH\tTICKET\tMODE\tSTEP\tKEY\tSESSION\tVERSION\tHOLDERS\tVALUE\tCUT BEFORE", func(out io.Writer) {
 			for _, e := range h.Entries {
@@ -153,6 +164,12 @@ func (c *historyCommand) print(h *history.History, period history.Period) {
 	}
 }
 
+func printLeftOut(entries int) {
+	if entries > 0 {
+		fmt.Fprintf(stdout, "Earlier entries that are left out: %d. --last 0 shows all.\n", entries)
+	}
+}
+
 func printStalled(shard uint16) {
 	fmt.Fprintf(stdout, "Shard %d has no leader or no majority of witnesses, so its last batches may be missing.\n", shard)
 }
@@ -181,6 +198,7 @@ func printWrites(w *history.Writes, period history.Period) {
 		fmt.Fprintf(stdout, "Replayed shard %d from %s to %s UTC.\n", r.Shard, r.From.Format(secondsLayout), r.To.Format(secondsLayout))
 	}
 	printUnproved(w.UnprovedKeys)
+	printLeftOut(w.Total - len(w.Writes))
 	if len(w.Writes) > 0 {
 		columns("TIME (UTC)\tSHARD\tBATCH\tKEY\tSESSION\tRECORD\tVERSION\tVALUE\tCUT BEFORE", func(out io.Writer) {
 			for _, e := range w.Writes {

@@ -27,3 +27,13 @@ func TestAHistorySaysWhichLogItLacks(t *testing.T) {
 		}
 	}
 }
+
+func TestAHistoryFromATimeLeavesOutNothingUnlessAsked(t *testing.T) {
+	var c historyCommand
+	usual := c.last()
+	c.From.Time = time.Unix(1, 0)
+	from := c.last()
+	if c.Last = new(uint(7)); usual != 100 || from != 0 || c.last() != 7 {
+		t.Errorf("it shows the last %d, with --from %d, and with --last 7 too %d", usual, from, c.last())
+	}
+}

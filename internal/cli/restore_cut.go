@@ -17,7 +17,7 @@ import (
 // ReplayFlags is embedded by restore.
 type ReplayFlags struct {
 	Archive string      `placeholder:"DIR" help:"Go on from the backup through this archive, up to --cut or --until. Every site needs it and the cut too."`
-	Cut     feed.Cursor `placeholder:"CUT" help:"With --archive: end exactly at this cut. History prints the cut before each write, and a cursor of changes without a dot is one too."`
+	Cut     feed.Cursor `placeholder:"CUT" help:"With --archive: end exactly at this cut. History prints the cut before each write, and the cursor of an export or of changes --cursor is one too."`
 	Until   time.Time   `placeholder:"TIME" help:"With --archive: look up the cut that keeps what history dates before this time, such as 2027-01-05T09:00:00.250Z."`
 }
 

@@ -1,14 +1,17 @@
 package compat
 
 import (
+	"errors"
 	"maps"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/tools/archive"
 	"github.com/lockledger/lockledger/internal/tools/follow"
 	"github.com/lockledger/lockledger/internal/tools/history"
@@ -33,6 +36,14 @@ func TestReleasedArchivesAreRestoredByCut(t *testing.T) {
 		for some := range slices.Chunk(writes, len(writes)/6) {
 			w := some[len(some)-1]
 			ledgers := []*ledger.Ledger{ledger.New(file, 0), ledger.New(file, 1)}
+			if w.Cut.IsZero() {
+				_, err := follow.Reach(t.Context(), file, ledgers, nil, kept.Log, follow.Target{Cut: beyondTheOtherShard(t, scope, w)})
+				r, _ := ledgers[w.Shard].Record([]byte(w.Record))
+				if err != nil && !errors.As(err, new(*follow.Refusal)) || ledgers[w.Shard].Tip().Index != w.Batch-1 || r.After.Version >= w.Version {
+					t.Errorf("%s: the replay up to %+v has version %d (%v)", name, w, r.After.Version, err)
+				}
+				continue
+			}
 			cut, err := follow.Reach(t.Context(), file, ledgers, nil, kept.Log, follow.Target{Cut: w.Cut})
 			if err != nil {
 				t.Errorf("%s: the cut before %+v: %v", name, w, err)
@@ -43,6 +54,25 @@ func TestReleasedArchivesAreRestoredByCut(t *testing.T) {
 			}
 		}
 	}
+}
+
+// beyondTheOtherShard returns the cut that 0.4.0 gave for a write, which must be from after the other shard's last batch.
+func beyondTheOtherShard(t *testing.T, scope follow.Scope, w history.Write) feed.CutID {
+	marks := make([]feed.Mark, 2)
+	for shard := range uint16(2) {
+		var last time.Time
+		must(scope.Steps(t.Context(), shard, func(step *follow.Step) error {
+			if shard == w.Shard && step.Header.Index == w.Batch {
+				return follow.ErrEnough
+			}
+			marks[shard], last = feed.MarkOf(step.Header.Index, step.Position.Hash), step.Earliest
+			return nil
+		}))
+		if shard != w.Shard && !last.Before(w.Time) {
+			t.Errorf("%+v has no cut, though the other shard's log reaches %v", w, last)
+		}
+	}
+	return feed.CutID{Shards: marks}
 }
 
 func writersIn(t *testing.T, scope follow.Scope) map[string]bool {

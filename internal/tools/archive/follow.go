@@ -178,7 +178,7 @@ func (c *copier) finish(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastWithin)
 	defer cancel()
 	if horizon, _, err := c.witnesses.Horizon(ctx); err == nil && c.begun() {
-		_ = c.copyLog(ctx, horizon)
+		_ = c.copyLog(ctx, horizon+1) // a batch from after now shows a restore that this shard had no other write until then
 	}
 }
 

@@ -29,6 +29,8 @@ type signed struct {
 	ledgers  []*ledger.Ledger
 	vouchers []follow.Vouchers
 	denials  []wire.Voucher
+	// changed has the last batch of each shard that began, completed or ended a freeze.
+	changed []uint64
 }
 
 // readSigned reads the file twice, since a ledger takes its input on trust and the vouchers come last.
@@ -42,8 +44,8 @@ func readSigned(path string) (*signed, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	ledgers, err := replay(path, sum, a)
-	return &signed{a.file, sum, ledgers, vouchers, a.denials}, err
+	ledgers, changed, err := replay(path, sum, a)
+	return &signed{a.file, sum, ledgers, vouchers, a.denials, changed}, err
 }
 
 func openSigned(path string) (*Backup, error) {
@@ -54,6 +56,11 @@ func openSigned(path string) (*Backup, error) {
 	cut, err := follow.NewCut(s.file, s.ledgers, s.vouchers, s.denials...)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	for shard, l := range s.ledgers {
+		if s.changed[shard] > l.Fixed() && !s.vouchers[shard].Bind(s.file) { // the next leader may drop the order
+			cut.State = cluster.Thawed
+		}
 	}
 	return fromCut(s.file, cut, s.sum), nil
 }
@@ -168,13 +175,14 @@ func (a *authority) signed(v wire.Voucher) bool {
 }
 
 // replay rebuilds the shards side by side, from a file that has been checked.
-func replay(path string, checked sig.Hash, a *authority) ([]*ledger.Ledger, error) {
+func replay(path string, checked sig.Hash, a *authority) (_ []*ledger.Ledger, changed []uint64, _ error) {
+	changed = make([]uint64, len(a.shards))
 	ledgers, queues := make([]*ledger.Ledger, len(a.shards)), make([]chan *block, len(a.shards))
 	var group errgroup.Group
 	for shard := range queues {
 		queues[shard] = make(chan *block, 16)
 		group.Go(func() (err error) {
-			ledgers[shard], err = rebuild(a.file, uint16(shard), queues[shard])
+			ledgers[shard], changed[shard], err = rebuild(a.file, uint16(shard), queues[shard])
 			for range queues[shard] { // so that the reader never waits
 			}
 			return err
@@ -199,10 +207,10 @@ func replay(path string, checked sig.Hash, a *authority) ([]*ledger.Ledger, erro
 	if err == nil && sum != checked {
 		err = errChanged
 	}
-	return ledgers, errors.Join(err, group.Wait())
+	return ledgers, changed, errors.Join(err, group.Wait())
 }
 
-func rebuild(file *cluster.File, shard uint16, blocks <-chan *block) (_ *ledger.Ledger, err error) {
+func rebuild(file *cluster.File, shard uint16, blocks <-chan *block) (_ *ledger.Ledger, changed uint64, err error) {
 	l, loader := ledger.New(file, shard), ledger.NewLoader(file, shard)
 	for b := range blocks {
 		switch b.tag {
@@ -213,12 +221,15 @@ func rebuild(file *cluster.File, shard uint16, blocks <-chan *block) (_ *ledger.
 		case tagBatch:
 			var body *wire.Body
 			if body, err = verify.Body(&b.batch); err == nil {
-				_, err = l.Replay(&b.batch.Header, body)
+				before := l.State()
+				if _, err = l.Replay(&b.batch.Header, body); l.State() != before {
+					changed = l.Tip().Index
+				}
 			}
 		}
 		if err != nil {
-			return nil, fmt.Errorf("shard %d of the backup: %w", shard, err)
+			return nil, 0, fmt.Errorf("shard %d of the backup: %w", shard, err)
 		}
 	}
-	return l, nil
+	return l, changed, nil
 }

@@ -222,15 +222,16 @@ func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
 		return l.pause(1, 2*time.Second)
 	}
 	stories["two of three clocks are put forward in turn, and stay so"] = func(l *timeline) (time.Time, int) {
+		l.unclear = true
 		l.signers = []int{0, 2}
 		for n := range 2 {
 			l.run(time.Second)
 			l.off[n] = time.Hour
 		}
-		moment, x := l.run(2 * time.Second)
-		return moment.Add(time.Hour), x
+		return l.run(2 * time.Second)
 	}
 	stories["a clock is set back in a stall, and all witnesses are heard"] = func(l *timeline) (time.Time, int) {
+		l.unclear = true
 		l.run(time.Second)
 		l.off[0] = -5 * time.Second
 		return l.wait(5200 * time.Millisecond)
@@ -319,6 +320,7 @@ func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
 		return l.run(time.Second)
 	}
 	stories["a witness is distant, and a clock has always been ahead"] = func(l *timeline) (time.Time, int) {
+		l.unclear = true
 		l.off[1], l.off[2] = 20*time.Second, 150*time.Millisecond
 		l.begin()
 		l.run(2 * time.Second)
@@ -565,8 +567,8 @@ func TestACutAtAMomentWithAWrongClockAndPauses(t *testing.T) {
 					for moment, want := range map[time.Time]int{first: x, second: y} {
 						got, err := l.until(t, moment)
 						if err != nil && wrong != 0 {
-							if sides := l.sides(t, moment); sides[0] > want || sides[len(sides)-1] < want-2 {
-								t.Errorf("the cuts that are offered have %v writes, which are not on each side of %d", sides, want)
+							if sides := l.sides(t, moment); !slices.ContainsFunc(sides, func(got int) bool { return want-2 <= got && got <= want }) {
+								t.Errorf("the cuts that are offered have %v writes, and none has about %d", sides, want)
 							}
 						} else if err != nil || got < want-2 || got > want {
 							t.Errorf("the cut has %d writes, not %d (%v)", got, want, err)

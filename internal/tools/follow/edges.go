@@ -45,6 +45,7 @@ func newWrite(l *ledger.Ledger, e *ledger.Step, step *Step) *Write {
 
 // keep notes a batch as the last of the cut so far.
 func (k *track) keep(step *Step) {
+	k.pass(step)
 	k.edge.When = step.When
 	if all := writes(k.Ledger); len(all) > 0 {
 		k.edge.Kept = newWrite(k.Ledger, &all[len(all)-1], step)
@@ -101,9 +102,10 @@ func (t *tracks) findDropped(k *track) error {
 		} else if err != nil {
 			return err
 		}
+		k.pass(step)
 		for _, e := range writes(k.Ledger) {
 			if !decided[wire.Ref{Shard: k.shard, Session: e.Session, Op: e.Op}] {
-				k.edge.Dropped = newWrite(k.Ledger, &e, step)
+				k.edge.Dropped, k.loss.acknowledged = newWrite(k.Ledger, &e, step), step.acknowledged()
 				return nil
 			}
 		}

@@ -59,9 +59,9 @@ func (vs Vouchers) horizon(file *cluster.File) (_ wire.Voucher, sure bool) {
 	return slices.MaxFunc(vs, byTip), vs.unanimous(file)
 }
 
-// bind reports whether the next epoch must keep the batch that was asked about. It opens on the highest tip
+// Bind reports whether the next epoch must keep the batch that was asked about. It opens on the highest tip
 // of a majority in good standing or, if there is no such majority, of all the witnesses.
-func (vs Vouchers) bind(file *cluster.File) bool {
+func (vs Vouchers) Bind(file *cluster.File) bool {
 	shard, without := vs.set(file), 0
 	for _, v := range vs {
 		if v.Good && !v.Has {

@@ -3,6 +3,7 @@ package follow
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
@@ -42,20 +43,21 @@ type outline struct {
 type reel struct {
 	scan  *scan
 	ahead []outline
-	ended bool
+	end   error   // why no more can be read
+	whole bool    // that counts as the end of the log
 	last  outline // that was taken, or the batch that the reel starts after
 }
 
-// read adds a batch to those ahead. Log that cannot be read is an earlier end.
+// read adds a batch to those ahead.
 func (r *reel) read(ctx context.Context) bool {
-	if r.ended {
+	if r.end != nil {
 		return false
 	}
 	b, err := r.scan.next(ctx)
-	if r.ended = err != nil; !r.ended {
+	if r.end = err; err == nil {
 		r.ahead = append(r.ahead, outline{b.Header.Index, b.Header.Prev, b.Position.Hash, b.span, b.cites(r.scan.file)})
 	}
-	return !r.ended
+	return err == nil
 }
 
 // head returns the next batch, or nil.
@@ -92,12 +94,12 @@ func (r *reel) due() int64 {
 	return r.ahead[0].when.earliest
 }
 
-// mark is where the shard stands. That is unknown before its log starts, and in a gap.
-func (r *reel) mark(ctx context.Context) (_ feed.Mark, known bool) {
+// mark is where the shard stands, when the merge has come to a time. That is unknown before its log starts, in a gap, and after what can be read, unless the log truly ends there.
+func (r *reel) mark(ctx context.Context, at int64) (_ feed.Mark, known bool) {
 	if head := r.head(ctx); head != nil {
 		return feed.MarkOf(r.last.index, r.last.hash), head.prev == r.last.hash
 	}
-	return feed.MarkOf(r.last.index, r.last.hash), r.last.index != 0
+	return feed.MarkOf(r.last.index, r.last.hash), r.last.index != 0 && (r.last.when.earliest == at || r.whole || errors.Is(r.end, errEnd))
 }
 
 type merge struct {
@@ -144,16 +146,16 @@ func (m *merge) take(ctx context.Context, r *reel) {
 	if id := (BatchID{r.scan.shard, b.index}); m.wanted[id] {
 		delete(m.wanted, id)
 		r.last.index, r.last.hash = b.index-1, b.prev // its own shard needs no earlier log
-		if cut := m.cut(ctx); !cut.IsZero() {
+		if cut := m.cut(ctx, b.when.earliest); !cut.IsZero() {
 			m.found = append(m.found, CutBefore{id, b.when.when(), cut})
 		}
 	}
 	r.last, r.ahead = b, r.ahead[1:]
 }
 
-func (m *merge) cut(ctx context.Context) (id feed.CutID) {
+func (m *merge) cut(ctx context.Context, at int64) (id feed.CutID) {
 	for _, r := range m.reels {
-		mark, known := r.mark(ctx)
+		mark, known := r.mark(ctx, at)
 		if !known {
 			return feed.CutID{}
 		}

@@ -29,6 +29,7 @@ func TestTheCutBeforeABatchKeepsTheShardsInStepWhenAllClocksJump(t *testing.T) {
 	for batch := first; batch <= len(a.Disks[0].Batches); batch++ {
 		batches = append(batches, follow.BatchID{Shard: 0, Batch: uint64(batch)}, follow.BatchID{Shard: 1, Batch: uint64(batch)})
 	}
+	a.pass(100 * time.Millisecond) // so that each log reaches past the other's last batch
 	cuts, err := follow.Scope{File: a.File, Archive: a}.CutsBefore(t.Context(), batches)
 	if err != nil || len(cuts) != len(batches) {
 		t.Fatalf("%d batches have %d cuts (%v)", len(batches), len(cuts), err)

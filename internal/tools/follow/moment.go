@@ -32,8 +32,8 @@ type passage struct {
 	// unsettled has the batches since before that may write and have wide ranges, until a certificate that covers them is in the log.
 	unsettled []scanned
 	// Each of these refuses the moment. A later batch that is wholly before it ends a doubt.
-	again, step, doubt error
-	stepAt             uint64
+	again, step, doubt, rival error
+	stepAt                    uint64
 
 	last  dated  // of the last batch that a majority has dated
 	times clocks // each witness's last that shows its clock's setting
@@ -135,26 +135,19 @@ func (p *passage) refusal() error {
 	if len(p.unsettled) > 0 && p.doubt == nil {
 		p.doubt = inDoubt(p.unsettled[0])
 	}
-	return cmp.Or(p.again, p.doubt, p.step)
+	return cmp.Or(p.again, p.doubt, p.step, p.rival)
 }
 
 func stamp(t int64) string { return time.Unix(0, t).UTC().Format(time.RFC3339Nano) }
 
 // lookUp sets the least and the most that a shard may keep. It reads the log to its end, since clocks may yet be set back over the moment.
 func (t *tracks) lookUp(ctx context.Context, k *track, moment time.Time) error {
-	s, err := t.scan(k.shard, k.start)
-	if err != nil {
-		return err
-	}
-	p := &passage{moment: nanos(moment), times: clocks{}}
-	for err == nil {
-		var b scanned
-		if b, err = s.next(ctx); err == nil && b.Header.Index == k.start+1 && b.Header.Prev != k.base.Hash {
-			return errOtherHistory
-		} else if err == nil {
-			p.add(b)
-		}
-	}
+	p, others, last := &passage{moment: nanos(moment), times: clocks{}}, new(rivals), k.start
+	err := t.read(ctx, k, func(b scanned) {
+		p.add(b)
+		others.add(b, b.earliest >= p.moment)
+		last = b.Header.Index
+	})
 	// Damage well after the moment is only an earlier end.
 	if ctx.Err() != nil || !errors.Is(err, io.EOF) && (p.after == 0 || p.end.earliest < p.moment+longStep) {
 		return err
@@ -163,14 +156,18 @@ func (t *tracks) lookUp(ctx context.Context, k *track, moment time.Time) error {
 		p.again = fmt.Errorf("the log passes that time more than once: it had reached %s before the backup", stamp(passed))
 	}
 	sides := p.sides
-	if len(sides) > 2*sidesAtEachEnd {
-		sides = slices.Delete(sides, sidesAtEachEnd, len(sides)-sidesAtEachEnd)
+	if errs := bothEnds(others.errors()); len(errs) > 0 && p.before != 0 {
+		more, why := t.tryErrors(ctx, k, p, errs)
+		sides, p.rival = slices.Compact(slices.Sorted(slices.Values(slices.Concat(sides, more)))), why
 	}
+	sides = bothEnds(sides)
 	if p.step != nil && !slices.Contains(sides, p.stepAt) {
 		sides = append(sides, p.stepAt)
 	}
 	switch why := p.refusal(); {
-	case s.at == k.start:
+	case ctx.Err() != nil:
+		return context.Cause(ctx)
+	case last == k.start:
 		return errors.New("the archive ends, or has a gap, at the backup; one that is running can be 30 s behind")
 	case p.before == 0:
 		return errors.New("the backup is not from before that time; give an older one")
@@ -181,6 +178,48 @@ func (t *tracks) lookUp(ctx context.Context, k *track, moment time.Time) error {
 	}
 	k.goal, k.limit = p.before, p.after-1
 	return nil
+}
+
+func bothEnds[T any](all []T) []T {
+	if len(all) <= 2*sidesAtEachEnd {
+		return all
+	}
+	return slices.Delete(all, sidesAtEachEnd, len(all)-sidesAtEachEnd)
+}
+
+// read gives each batch after the backup, and returns why there are no more.
+func (t *tracks) read(ctx context.Context, k *track, each func(scanned)) error {
+	s, err := t.scan(k.shard, k.start)
+	for err == nil {
+		var b scanned
+		if b, err = s.next(ctx); err == nil && b.Header.Index == k.start+1 && b.Header.Prev != k.base.Hash {
+			return errOtherHistory
+		} else if err == nil {
+			each(b)
+		}
+	}
+	return err
+}
+
+// tryErrors looks the moment up as if the clocks had been ahead by each of errs. If that may change what is kept, it says so, and returns the further sides.
+func (t *tracks) tryErrors(ctx context.Context, k *track, p *passage, errs []int64) (sides []uint64, why error) {
+	tries, differs := make([]passage, len(errs)), make([]bool, len(errs))
+	for i, ahead := range errs {
+		tries[i] = passage{moment: p.moment + ahead, times: clocks{}}
+	}
+	_ = t.read(ctx, k, func(b scanned) { // the first reading has judged how it ends
+		for i := range tries {
+			tries[i].add(b)
+			differs[i] = differs[i] || b.mayWrite() && (b.latest < tries[i].moment) != (b.Header.Index <= p.before)
+		}
+	})
+	for i, try := range tries {
+		if outside := try.before == 0 || try.after == 0; differs[i] || outside {
+			sides = append(sides, slices.DeleteFunc(try.sides, func(batch uint64) bool { return batch == k.start+1 })...) // that would be before the backup
+			why = cmp.Or(why, fmt.Errorf("the witnesses' clocks disagree or have been set, so most of them may have been off by %v at that time", time.Duration(errs[i]).Round(100*time.Millisecond)))
+		}
+	}
+	return sides, why
 }
 
 // nanos is UnixNano for any year.

@@ -31,7 +31,7 @@ type Target struct {
 	Inside *uint16
 }
 
-// Reach replays a backup's ledgers to exactly the target. If that names no one cut, or one that halves a transfer, the error is a *Refusal.
+// Reach replays a backup's ledgers to exactly the target. If that names no one cut, or one that halves a transfer or is not of one moment, the error is a *Refusal.
 func Reach(ctx context.Context, file *cluster.File, ledgers []*ledger.Ledger, vouchers []Vouchers, logs Logs, target Target) (*Cut, error) {
 	if n := len(target.Cut.Shards); n != 0 && n != len(ledgers) {
 		return nil, fmt.Errorf("that cut is of another cluster, or was not copied whole: its shards are %d, and the backup's %d", n, len(ledgers))
@@ -43,6 +43,7 @@ func Reach(ctx context.Context, file *cluster.File, ledgers []*ledger.Ledger, vo
 			return nil, err
 		}
 		k := &track{Replay: NewReplay(ctx, file, uint16(shard), l, source), shard: uint16(shard), base: l.Tip(), baseTime: l.LastCertified(), cites: map[ledger.Need]uint64{}}
+		k.loss.acknowledged = time.Unix(0, k.baseTime).UTC()
 		defer k.Close()
 		t.all = append(t.all, k)
 	}
@@ -53,8 +54,12 @@ func Reach(ctx context.Context, file *cluster.File, ledgers []*ledger.Ledger, vo
 	if err == nil {
 		err = t.ruleOut(ctx, vouchers)
 	}
+	if err == nil {
+		err = t.lookBeyond(ctx)
+	}
 	if refusal, ok := errors.AsType[*Refusal](err); ok {
-		return nil, errors.Join(refusal, t.findSides(ctx, refusal))
+		refusal.Sides, err = t.cutsBefore(ctx, false, refusal.batches...)
+		return nil, errors.Join(refusal, err)
 	}
 	if err != nil {
 		return nil, err
@@ -82,6 +87,9 @@ type track struct {
 	goal, limit uint64
 	edge        Edge
 	digests     digests
+	loss        loss
+	last        When // of the last batch that was replayed
+	setBack     bool // the clocks were, up to then
 	// cites has what the ledger has needed from beyond the cut, with a batch that is no earlier than the one which cited it.
 	cites map[ledger.Need]uint64
 }
@@ -195,14 +203,25 @@ func (t *tracks) advance(k *track) error {
 	}
 }
 
+// lookBeyond finds what the cut drops. One that was looked up for a time is of one moment already.
+func (t *tracks) lookBeyond(ctx context.Context) error {
+	for _, k := range t.all { // one at a time, since each reads the others, and may need a copy of its shard
+		k.edge.Unread = t.findDropped(k)
+	}
+	if t.target.Cut.IsZero() {
+		return nil
+	}
+	return t.together(ctx)
+}
+
 // finish completes the transfers that are under way, and says where each shard ends.
 func (t *tracks) finish(ctx context.Context, ledgers []*ledger.Ledger, vouchers []Vouchers) (*Cut, error) {
 	c := &Cut{Ledgers: ledgers, Vouchers: vouchers}
 	c.ID = c.Name()
-	for _, k := range t.all { // one at a time, since each reads the others, and may need a copy of its shard
+	for _, k := range t.all {
 		tip := k.Ledger.Tip()
 		c.Batches = append(c.Batches, tip.Index)
-		k.edge.Batch, k.edge.Unread = tip.Index, t.findDropped(k)
+		k.edge.Batch = tip.Index
 		if at := cmp.Or(k.edge.Latest, time.Unix(0, k.baseTime).UTC()); at.Unix() > 0 && at.After(c.Time) {
 			c.Time = at
 		}

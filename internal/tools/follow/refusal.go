@@ -38,16 +38,15 @@ func (r *Refusal) Error() string {
 	return text.String()
 }
 
-// findSides reads the archive again, from the backup.
-func (t *tracks) findSides(ctx context.Context, r *Refusal) (err error) {
+// cutsBefore reads the archive again, from the backup. If whole is set, it takes the archive's end for the log's.
+func (t *tracks) cutsBefore(ctx context.Context, whole bool, batches ...BatchID) ([]CutBefore, error) {
 	var reels []*reel
 	for _, k := range t.all {
 		s, err := t.scan(k.shard, k.start)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		reels = append(reels, &reel{scan: s, last: outline{index: k.base.Index, hash: k.base.Hash}})
+		reels = append(reels, &reel{scan: s, whole: whole, last: outline{index: k.base.Index, hash: k.base.Hash}})
 	}
-	r.Sides, err = cutsBefore(ctx, reels, r.batches)
-	return err
+	return cutsBefore(ctx, reels, batches)
 }

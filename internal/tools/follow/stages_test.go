@@ -11,7 +11,7 @@ import (
 	"github.com/lockledger/lockledger/internal/tools/follow"
 )
 
-// This file has logs in which all clocks are wrong for a while. No log shows the true time then, so a restore goes by a history's or refuses.
+// This file has logs in which all clocks are wrong for a while. No log shows the true time then, so a restore refuses if it sees a step, and lists the true cut.
 
 // stages is a log in which all clocks are off by so many seconds in turn, for 4 s each.
 type stages struct {
@@ -35,16 +35,21 @@ func newStages(t *testing.T, settings bool, offs ...int) *stages {
 	return s
 }
 
-func TestAMomentInAWhileOfWrongClocksIsTakenAsAHistoryShowsItOrRefused(t *testing.T) {
+// about allows for the time between two batches, by which the size of a step is in doubt.
+func about(sides []int, want int) bool {
+	return slices.ContainsFunc(sides, func(got int) bool { return want-1 <= got && got <= want+1 })
+}
+
+func TestAMomentInAWhileOfWrongClocksGetsItsCutOrIsRefused(t *testing.T) {
 	type offs = []int
 	for name, c := range map[string]struct {
 		offs           offs
 		backup, moment int           // stages
 		later          time.Duration // than that stage's true moment
-		refused        bool
+		refused        bool          // even without settings
 	}{
 		"behind since before the backup":           {offs{0, -3, -3, -3, 0}, 1, 1, 0, false},
-		"behind, and near the step that ends that": {offs{0, -3, -3, 0}, 1, 2, 0, true},
+		"behind, and near the step that ends that": {offs{0, -3, -3, 0}, 1, 2, 0, false},
 		"behind again after an old correction":     {offs{-3, 0, 0, -3, -3, -3, 0}, 3, 3, 0, false},
 		"shown by clocks that were ahead earlier":  {offs{0, 8, 0, 0, 0}, 2, 1, 8 * time.Second, true},
 		"passed before the clocks were set back":   {offs{0, 0, -5, -5}, 0, 1, 0, true},
@@ -58,8 +63,10 @@ func TestAMomentInAWhileOfWrongClocksIsTakenAsAHistoryShowsItOrRefused(t *testin
 				s.backup = s.backups[c.backup]
 				moment := s.moments[c.moment].Add(c.later)
 				// Without settings, clocks that are put forward look like an outage.
-				if c.refused && (settings || c.offs[c.moment] >= 0) {
-					s.sides(t, moment)
+				if settings || c.refused || !slices.IsSorted(c.offs[c.backup:]) {
+					if sides, want := s.sides(t, moment), s.counts[c.moment]+int(c.later/tick); !about(sides, want) {
+						t.Errorf("the cuts that are offered have %v writes, and none has %d", sides, want)
+					}
 				} else if got, err := s.until(t, moment); err != nil || got != s.datedBefore(t, moment) {
 					t.Errorf("the cut has %d writes, and a history dates %d before the moment (%v)", got, s.datedBefore(t, moment), err)
 				}
@@ -68,7 +75,7 @@ func TestAMomentInAWhileOfWrongClocksIsTakenAsAHistoryShowsItOrRefused(t *testin
 	}
 }
 
-func TestClocksThatWereSetBackInAStallAreNotCorrected(t *testing.T) {
+func TestATrueMomentAfterClocksWereSetBackInAStall(t *testing.T) {
 	const d = 8 * time.Second
 	l := newTimeline(t)
 	l.settings = true
@@ -80,8 +87,8 @@ func TestClocksThatWereSetBackInAStallAreNotCorrected(t *testing.T) {
 	l.shift(0)
 	l.run(2 * time.Second)
 	for _, moment := range []time.Time{moment.Add(-d), moment} {
-		if got, err := l.until(t, moment); err != nil || got != l.datedBefore(t, moment) {
-			t.Errorf("the cut has %d writes, and a history dates %d before the moment (%v)", got, l.datedBefore(t, moment), err)
+		if sides := l.sides(t, moment); !about(sides, want) {
+			t.Errorf("the cuts that are offered have %v writes, and none has %d", sides, want)
 		}
 	}
 	if got, err := l.restore(t, follow.Target{Cut: l.cutAfter(want)}); err != nil || got != want {
@@ -114,7 +121,7 @@ func TestAnOutageIsNotTakenForAStepOfTheClocks(t *testing.T) {
 
 func TestAMomentThatTheClocksSkippedIsRefused(t *testing.T) {
 	s := newStages(t, true, 0, 5)
-	if sides, step := s.sides(t, s.moments[1]), s.counts[0]+40; !slices.Equal(sides, []int{step}) {
+	if sides, step := s.sides(t, s.moments[1]), s.counts[0]+40; !slices.Contains(sides, step) || !about(sides, s.counts[1]) {
 		t.Errorf("the cuts that are offered have %v writes, and the step came after %d", sides, step)
 	}
 }
@@ -134,7 +141,7 @@ func TestAMomentThatTheLogHasNotSurelyPassedIsRefused(t *testing.T) {
 }
 
 func TestACutNeedsNoLogFromBeforeTheBackup(t *testing.T) {
-	s := newStages(t, true, 0, 0, 5)
+	s := newStages(t, true, 0, 0, 0)
 	s.backup = s.backups[1]
 	backup := s.backedUp(t)
 	logs := func(_ uint16, after uint64) (follow.Source, error) {

@@ -14,19 +14,23 @@ import (
 
 // This file reads all of a shard's log that a Scope has, for a reader that needs no state and so downloads none.
 
-// source gives that log, which may have gaps. Stop must be called.
+// source gives that log, which may have gaps. It ends with errEnd if it had all that was acknowledged before the call. Stop must be called.
 func (s Scope) source(ctx context.Context, shard uint16) (_ Source, stop func()) {
-	next, stop := iter.Pull(func(yield func(*Stretch) bool) { _ = s.stretches(ctx, shard, yield) }) // log that cannot be read is an earlier end
-	return pulled(next), stop
+	p := new(pulled)
+	p.next, stop = iter.Pull(func(yield func(*Stretch) bool) { p.end = s.stretches(ctx, shard, yield) })
+	return p, stop
 }
 
-type pulled func() (*Stretch, bool)
+type pulled struct {
+	next func() (*Stretch, bool)
+	end  error
+}
 
-func (p pulled) Next(context.Context) (*Stretch, error) {
-	if s, ok := p(); ok {
+func (p *pulled) Next(context.Context) (*Stretch, error) {
+	if s, ok := p.next(); ok {
 		return s, nil
 	}
-	return nil, io.EOF
+	return nil, cmp.Or(p.end, io.EOF)
 }
 
 func (s Scope) stretches(ctx context.Context, shard uint16, yield func(*Stretch) bool) error {
@@ -56,12 +60,16 @@ func (s Scope) stretches(ctx context.Context, shard uint16, yield func(*Stretch)
 	}
 	witnesses := Connect(s.Member, shard)
 	defer witnesses.Close()
-	horizon, _, err := witnesses.Horizon(ctx)
+	horizon, sure, err := witnesses.Horizon(ctx)
 	if err != nil {
 		return err
 	}
 	live := func() error {
-		return drain(witnesses.timedAfter(tip), func() bool { return tip.Index < horizon })
+		err := drain(witnesses.timedAfter(tip), func() bool { return tip.Index < horizon })
+		if err == nil && sure {
+			return errEnd
+		}
+		return err
 	}
 	if tip.Index != 0 {
 		if err := live(); !errors.Is(err, ErrGone) {

@@ -196,7 +196,7 @@ func (t *taking) undropped() error {
 func (t *taking) lasting() error {
 	for n, s := range t.shards {
 		switch vouchers := t.cut.Vouchers[n]; {
-		case !s.uncertified || !t.horizons.sure[n] || vouchers.bind(t.file):
+		case !s.uncertified || !t.horizons.sure[n] || vouchers.Bind(t.file):
 		case s.lookout.salvage:
 			t.cut.Vouchers[n] = slices.DeleteFunc(vouchers, func(v wire.Voucher) bool { return !v.Has })
 		default:

@@ -69,6 +69,10 @@ func newWorld(t *testing.T, seed uint64) *world {
 		}
 		w.now += int64(80 * time.Millisecond)
 	}
+	w.now += int64(time.Minute)
+	for _, s := range w.shards { // so that by any clock each log reaches past the others' writes
+		w.batch(s, true)
+	}
 	return w
 }
 
