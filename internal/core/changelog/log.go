@@ -60,9 +60,6 @@ func New(store core.ChangeStore, shards, perPage, maxUnsaved int) *Log {
 	return g
 }
 
-// Use has the Log write beside a running core from now on.
-func (g *Log) Use(env core.Env) { g.env = env }
-
 // Limit implements ledger.Recorder.
 func (*Log) Limit() int { return maxBatch }
 
@@ -136,6 +133,12 @@ func (g *Log) find(after uint64) feed.Page {
 	}
 	return nil
 }
+
+// Wanted reports whether the shard has a reader.
+func (g *Log) Wanted() bool { return g.wanted > 0 }
+
+// Certified is the last batch whose changes it has been given.
+func (g *Log) Certified() uint64 { return g.certified.Batch }
 
 // want notes that the shard has a reader.
 func (g *Log) want() {

@@ -1,5 +1,5 @@
 // Package learner is the core of a node that has no vote in its shard's present set: a newcomer, a member that
-// has yet to reach the last stop, or a node that was removed. It copies the log and serves it, and signs nothing.
+// has yet to reach the last stop, or a node that was removed. It copies the log and serves it, and signs no batch.
 package learner
 
 import (
@@ -32,7 +32,7 @@ type Learner struct {
 	stop    wire.Position
 	sources func() []Source
 	server  *serve.Server
-	changes *changelog.Log // nil on a coordinator
+	changes *changelog.Server // its Log is nil on a coordinator
 	disk    disk
 }
 
@@ -44,9 +44,10 @@ func New(r *replica.Replica, stop wire.Position, sources func() []Source) *Learn
 // Start returns the running core.
 func (l *Learner) Start(env core.Env) core.Core {
 	l.env = l.Attach(env, owner{l})
-	l.server = serve.New(serve.Config{Member: l.Member, Shard: l.Shard, Store: l.Store, LogPerReply: l.LogPerReply}, view{l}, l.env)
-	if l.changes, _ = l.Recorder.(*changelog.Log); l.changes != nil {
-		l.changes.Use(l.env)
+	l.server = serve.New(serve.Config{Member: l.Member, Shard: l.Shard, Store: l.Store, LogPerReply: l.LogPerReply, Retry: l.Lend}, view{l}, l.env)
+	changes, _ := l.Recorder.(*changelog.Log)
+	if l.changes = (&changelog.Server{Log: changes}); changes != nil {
+		l.changes.Attach(view{l}, l.env, func(wire.Message) {})
 	}
 	l.cutBack()
 	return l
@@ -69,18 +70,39 @@ func (l *Learner) Arrived() bool { return l.inSet(l.Ledger.Tip()) }
 
 // Receive implements core.Core.
 func (l *Learner) Receive(from core.Peer, m wire.Message) {
-	if from.Role == cluster.Witness {
+	switch _, hasReader := m.(*wire.FetchChanges); {
+	case from.Role != cluster.Witness:
+	case hasReader && l.changes.Log != nil:
+		l.WhenIdle(func() { l.Lend(from, m) })
+	default:
 		l.WhenIdle(func() { l.Replica.Receive(from, m) })
 	}
 }
 
-// Lend answers another node's request for the log or the checkpoint.
+// Has reports whether a client asks for batches, or their times or changes, from before the end of a witness's log.
+func (l *Learner) Has(m wire.Message) bool {
+	switch m := m.(type) {
+	case *wire.Fetch:
+		return m.From != 0 && m.From <= l.disk.index
+	case *wire.FetchTimes:
+		return m.From <= l.disk.index
+	case *wire.FetchChanges:
+		return m.Kind != wire.NoPage && m.After.Batch < l.changes.Certified()
+	}
+	return false
+}
+
+// Lend answers a request for what is on the disk.
 func (l *Learner) Lend(to core.Peer, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Fetch:
 		l.server.Batches(to, m)
 	case *wire.FetchChunk:
 		l.server.Chunk(to, m)
+	case *wire.FetchTimes:
+		l.server.Times(to, m)
+	case *wire.FetchChanges:
+		l.changes.Receive(to, m)
 	}
 }
 
@@ -94,6 +116,7 @@ func (l *Learner) Step() time.Duration {
 		l.Replica.Step()
 	}
 	l.flush()
+	l.changes.Step()
 	return l.env.Now() + stepEvery
 }
 
@@ -164,6 +187,10 @@ type view struct{ *Learner }
 func (v view) Now() time.Duration { return v.env.Now() }
 func (v view) Run() wire.Run      { return 0 }
 func (v view) Good() bool         { return false }
+func (v view) Today() int64       { return v.env.Wall() }
+func (v view) Tip() wire.Position { return v.Ledger.Tip() }
+func (v view) Worked() uint64     { return v.Ledger.Tip().Index }
+func (v view) Lags() bool         { return true }
 func (v view) Stopped() bool      { return true }
 func (v view) Saved() serve.Saved {
 	return serve.Saved{Index: v.disk.index, Truncations: v.disk.truncations}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/core/changelog"
 	"github.com/lockledger/lockledger/internal/core/election"
 	"github.com/lockledger/lockledger/internal/core/learner"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -117,11 +118,14 @@ func (c *Core) concerns(key sig.PublicKey) bool {
 	return c.takesPart(key) || !c.Established() || c.ahead.Set() > max(c.file.Set(), c.OrderVersion())
 }
 
-// fillIn sends a peer the next hand-over or the order that it lacks.
+// fillIn sends a peer the next hand-over, the order or the word of a reader that it lacks.
 func (c *Core) fillIn(to core.Peer, key sig.PublicKey, p *peer) {
 	c.tell(to, p.Set)
 	if c.isWitness() && p.Set == c.file.Set() && c.orderID().Outranks(p.Order) && c.takesPart(key) {
 		c.env.Send(to, &c.record.orders[len(c.record.orders)-1].Order)
+	}
+	if changes, ok := c.replica.Recorder.(*changelog.Log); ok && changes.Wanted() && to.Role == cluster.Witness && !p.Seated && c.takesPart(key) {
+		c.env.Send(to, &wire.FetchChanges{}) // so that it saves the changes while it waits for its seat
 	}
 }
 

@@ -54,6 +54,7 @@ type Core struct {
 	coordinator *coordinator.Coordinator
 	learner     *learner.Learner
 	bequest     *custody.Keeper // beside the learner of a removed witness
+	lateReaders []lateReader    // likewise
 	crossing    crossing
 	screenBy    atomic.Pointer[cluster.File] // the replica's file, for other goroutines
 

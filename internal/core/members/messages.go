@@ -66,6 +66,13 @@ func (c *Core) fromServer(from core.Peer, m wire.Message) {
 	case *wire.Custody, *wire.Evidence, *wire.Portion, *wire.FetchPortion:
 		c.passEvidence(from, m)
 		return
+	case *wire.Query:
+		if m.Topic == topicAdmits {
+			c.answerAdmission(from, m)
+			return
+		}
+	case *wire.Response:
+		c.serveAdmitted(from, m)
 	case *wire.Status:
 		if m.Promise.Set() != c.file.Set() {
 			// It is told without being asked, since one that has missed its own move hears nothing else.
@@ -139,6 +146,10 @@ func (c *Core) fromClient(from core.Peer, m wire.Message) {
 			return
 		}
 	case *wire.Fetch, *wire.FetchChunk, *wire.FetchSigned, *wire.FetchVoucher, *wire.FetchTimes, *wire.FetchChanges:
+		if c.hasLeft() && c.learner.Has(m) {
+			c.askAdmission(from, m)
+			return
+		}
 		if !c.seated() {
 			c.env.Send(from, &wire.Response{Problem: core.NotServing + c.Trouble()})
 			return

@@ -37,6 +37,9 @@ func ReadVote(store core.Store) (promise wire.Epoch, emptied bool, _ error) {
 // Emptied reports whether the witness has lost its disk, and not been in good standing since.
 func (w *Witness) Emptied() bool { return w.vote.Emptied }
 
+// Current reports whether it has loaded its state, and is in good standing.
+func (w *Witness) Current() bool { return !w.Loading() && w.good() }
+
 // Cross makes a witness of a replica whose disk has all of its log, and a promise in the set of its file.
 func Cross(r *replica.Replica, c Crossing) (*Witness, error) {
 	w, err := newWitness(r)

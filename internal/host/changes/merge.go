@@ -294,6 +294,7 @@ func (m *merge) deliver(s *shard, after uint32) error {
 	if len(m.events) > 1 {
 		cut = m.Cursor().Cut.String()
 	}
+	given := false // an event may turn out to have no write under the prefix
 	for i, e := range m.events {
 		c, err := m.complete(e)
 		if err = cmp.Or(err, m.ctx.Err()); err != nil {
@@ -310,10 +311,11 @@ func (m *merge) deliver(s *shard, after uint32) error {
 		if err := m.Each(c); err != nil {
 			return err
 		}
+		given = true
 	}
 	m.inside, s.at = feed.Cursor{}, b.Mark
 	s.queue[0], s.queue = queued{}, s.queue[1:]
-	if len(m.events) > 0 {
+	if given {
 		m.told = time.Now()
 	} else if time.Since(m.told) >= m.Progress {
 		return m.tellProgress()

@@ -216,3 +216,25 @@ func TestARogueWorkerHidesNoWriteAndStopsNoReader(t *testing.T) {
 		}
 	}
 }
+
+func TestATransferThatOnlyLocksUnderThePrefixCountsAsQuiet(t *testing.T) {
+	b := newBank(t, 1)
+	home, pin := b.shards[0].Worker(1), b.shards[1].Worker(1)
+	b.shards[0].Stamp(home.Frame(lt.Acquire(1, lock.Exclusive, b.take(0, "a/"))))
+	b.shards[1].Stamp(pin.Frame())
+	guard, decide := lt.Acquire(1, lock.Exclusive, b.take(1, "limits/")), lt.Commit(1, "paid")
+	guard.Verb, guard.Across = wire.Pin, &wire.Across{Home: wire.Ref{Session: home.ID, Op: 1}}
+	decide.Verb, decide.Across = wire.Decide, &wire.Across{Legs: wire.Legs{{Pin: wire.Ref{Shard: 1, Session: pin.ID, Op: 1}}}}
+	b.shards[1].Stamp(pin.Frame(guard))
+	tip := b.shards[1].Ledger.Tip()
+	b.shards[0].Stamp(home.Frame(wire.Op{Verb: wire.Cite, Shard: 1, Number: tip.Index, Hash: tip.Hash}, decide))
+	b.shards[1].Stamp(pin.Frame(lt.Release(1)))
+
+	_, logs := b.replay(feed.CutID{})
+	cursors := 0
+	r := changes.Reader{Source: logs, Prefix: "limits/", Progress: -1, Each: func(*changes.Commit) error { cursors++; return nil }} // always due
+	_, err := r.Read(t.Context(), feed.Cursor{Cut: feed.CutID{Shards: make([]feed.Mark, 3)}})
+	if batches := len(slices.Concat(logs...)); err != nil || cursors != batches+2 {
+		t.Errorf("%d cursors for the start, the end and %d batches: %v", cursors, batches, err)
+	}
+}

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -177,15 +179,16 @@ type stream struct {
 	wanted wire.FetchChanges
 	set    uint32      // of the witnesses in links
 	links  []*ask.Link // to each
+	former []*ask.Link // to those that have left
 	asked  int         // the witness, beyond a multiple of their number
 	due    time.Time   // of the next question
 }
 
 func (s *stream) close() {
-	for _, link := range s.links {
+	for _, link := range slices.Concat(s.links, s.former) {
 		link.Close()
 	}
-	s.links = nil
+	s.links, s.former = nil, nil
 }
 
 // next returns the next page, which is empty if the witnesses have nothing new. The first is never empty.
@@ -217,10 +220,11 @@ func (s *stream) askEach(ctx context.Context) ([]*feed.Batch, error) {
 		for n := range set.Witnesses {
 			s.links = append(s.links, ask.To(member, int(s.shard), core.Witness(n), askTimeout))
 		}
-		s.set = member.File.Set()
+		s.set, s.former = member.File.Set(), ask.Former(member, s.shard, askTimeout)
 	}
 	var failed failures
 	lacks := map[wire.PageLack]int{}
+	var unsure []string // the witnesses that may have the page
 	for range s.links {
 		s.due = time.Now().Add(askEvery)
 		m, err := s.ask(ctx, s.links[s.asked%len(s.links)])
@@ -234,17 +238,39 @@ func (s *stream) askEach(ctx context.Context) ([]*feed.Batch, error) {
 		default:
 			return s.take(m)
 		}
+		if err != nil || m.Lack != wire.NotKept {
+			unsure = append(unsure, set.Witnesses[s.asked%len(s.links)].Name)
+		}
 		s.asked++
 	}
-	switch {
-	case ask.CatchUpIn(ctx, s.source.Member, s.shard).File.Set() != s.set: // these witnesses have handed over
+	if ask.CatchUpIn(ctx, s.source.Member, s.shard).File.Set() != s.set { // these witnesses have handed over
 		return s.askEach(ctx)
-	case lacks[wire.NotKept] >= set.Quorum():
+	}
+	if lacks[wire.NotKept] >= set.Quorum() {
+		if m := s.askFormer(ctx); m != nil {
+			return s.take(m)
+		}
+	}
+	switch {
+	case len(unsure) == 0 && ctx.Err() == nil:
 		return nil, fmt.Errorf("%w: the witnesses of shard %d do not have those after batch %d", ErrGap, s.shard, s.wanted.After.Batch)
 	case lacks[wire.NotYet] >= set.Quorum() && s.wanted.Kind == wire.NextPage:
 		return nil, nil
+	case lacks[wire.NotKept] >= set.Quorum():
+		return nil, fmt.Errorf("only %s may still have those after batch %d, and gives no answer", strings.Join(unsure, " or "), s.wanted.After.Batch)
 	}
 	return nil, cmp.Or(failed.verdict(set.Quorum()), errors.New("the witnesses are behind the cursor"))
+}
+
+// askFormer returns the page from a witness that has left, or nil. It asks that one first the next time.
+func (s *stream) askFormer(ctx context.Context) *wire.Changes {
+	for i, link := range s.former {
+		if m, err := s.ask(ctx, link); err == nil && m.Lack == 0 {
+			s.former[0], s.former[i] = link, s.former[0]
+			return m
+		}
+	}
+	return nil
 }
 
 // ask gathers a page that takes several messages.

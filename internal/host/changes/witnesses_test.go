@@ -13,10 +13,11 @@ import (
 	"github.com/lockledger/lockledger/internal/host/changes"
 	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// scripted is a witness that answers only questions about changes.
+// scripted is a witness that answers questions about changes, and knows of no hand-over.
 type scripted struct {
 	env    core.Env
 	answer func() wire.Message
@@ -29,7 +30,7 @@ func (s scripted) Receive(from core.Peer, m wire.Message) {
 	if _, ok := m.(*wire.FetchChanges); ok {
 		s.env.Send(from, s.answer())
 	} else {
-		s.env.Hangup(from)
+		s.env.Send(from, &wire.NoHandOver{})
 	}
 }
 
@@ -75,5 +76,28 @@ func TestOneWitnessesClockEndsNoFeed(t *testing.T) {
 	_, err := source.Present(ctx, 0)
 	if errors.Is(err, session.ErrDenied) {
 		t.Error(err)
+	}
+}
+
+func TestAGapTakesTheWordOfEveryWitness(t *testing.T) {
+	lacking := func() wire.Message { return &wire.Changes{Good: true, Lack: wire.NotKept} }
+	read := func(third func() wire.Message) error {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour) // with a deadline, it waits out any outage
+		defer cancel()
+		return witnessesThat(t, lacking, lacking, third).Read(ctx, 0, feed.Mark{}, nil, func([]*feed.Batch) bool { return false })
+	}
+	if err := read(lacking); !errors.Is(err, changes.ErrGap) {
+		t.Errorf("where none has the changes: %v", err)
+	}
+	asked := 0
+	if err := read(func() wire.Message {
+		if asked++; asked < 4 {
+			return &wire.Response{Problem: core.NotServing}
+		}
+		var page feed.Page
+		page.Add(new(feed.Batch))
+		return &wire.Changes{Page: page}
+	}); err != nil {
+		t.Errorf("where the one that has them is away for a while: %v", err)
 	}
 }

@@ -44,6 +44,7 @@ type Log struct {
 	untimed bool             // no majority gave its times for the last stretch
 	larger  uint8            // as in a Fetch
 	spell   spell
+	behind  bool // the last batches came from witnesses that have left
 	// newSet says that a witness has batches of a set that is yet to be learned.
 	newSet bool
 	trial  time.Duration // if the source was just chosen for its pace, how long its first reply may take
@@ -58,7 +59,8 @@ func (l *Log) Next(ctx context.Context) (*Stretch, error) {
 	gone, foreign, tried := map[int]bool{}, map[int]bool{}, 0
 	// A log has stalled only if every witness has had its turn, however long a silent one took.
 	start, turns, tails := time.Now(), 0, 0
-	quiet := start
+	quiet, askedFormer := start, false
+	l.behind = l.behind && l.fetchFormer(ctx, false)
 	for l.settles == nil {
 		if l.drained {
 			select {
@@ -126,7 +128,13 @@ func (l *Log) Next(ctx context.Context) (*Stretch, error) {
 		l.source, turns = (l.source+1)%len(l.w.links), turns+1
 		// One witness that has just refilled must not cause a gap while those that have the log are away.
 		tried++
-		if len(gone) >= l.w.quorum() && tried >= 2*len(l.w.links) {
+		if len(gone) < l.w.quorum() || tried < 2*len(l.w.links) {
+			continue
+		}
+		if l.behind = !askedFormer && l.fetchFormer(ctx, true); l.behind {
+			clear(gone)
+			askedFormer, tried, start = true, 0, time.Now()
+		} else if ctx.Err() == nil {
 			return nil, fmt.Errorf("shard %d after batch %d: %w", l.w.shard, l.tip.Index, ErrGone)
 		}
 	}
@@ -178,7 +186,7 @@ func (l *Log) fetch(ctx context.Context) (int, error) {
 	if l.w.links[l.source].resting() {
 		return 0, nil
 	}
-	file, from := l.w.member.File, l.last().Index+1
+	from := l.last().Index + 1
 	asked, larger := time.Now(), l.larger
 	l.larger = 0
 	reply, err := askNth[*wire.Fetched](ctx, l.w, l.source, &wire.Fetch{From: from, Larger: larger})
@@ -191,8 +199,28 @@ func (l *Log) fetch(ctx context.Context) (int, error) {
 	if from < reply.First {
 		return 0, ErrGone
 	}
+	if got, err := l.hold(ctx, reply.Batches); err != nil || got < len(reply.Batches) {
+		return got, err
+	}
 	size := 0
-	for i, logged := range reply.Batches {
+	for _, logged := range reply.Batches {
+		size += len(logged)
+	}
+	l.drained = size < 128<<10 // or a busy shard would be asked all the time, for a few batches
+	if !l.drained {
+		l.spell = spell{run.bytes + size, run.took + took}
+	}
+	// Each reply costs round trips, which only large ones make up for at a distance. A thin link gains nothing by them.
+	if !l.drained && time.Since(asked) < askTimeout/3 {
+		l.larger = wire.MaxLarger
+	}
+	return len(reply.Batches), nil
+}
+
+// hold returns how many of the batches it has added to those held.
+func (l *Log) hold(ctx context.Context, batches [][]byte) (int, error) {
+	file := l.w.member.File
+	for i, logged := range batches {
 		b, err := replica.Parse(file, logged)
 		if err != nil {
 			return 0, err
@@ -210,20 +238,12 @@ func (l *Log) fetch(ctx context.Context) (int, error) {
 		if err := l.w.learnOrigins(ctx, b.Parsed); err != nil {
 			return i, err
 		}
-		l.held, size = append(l.held, b), size+len(logged)
+		l.held = append(l.held, b)
 		if s := b.Parsed.Settles; s != nil && l.holds(s.Position) && verify.Certificate(file, l.w.shard, s.Position, &s.Certificate) == nil {
 			l.settles = s
 		}
 	}
-	l.drained = size < 128<<10 // or a busy shard would be asked all the time, for a few batches
-	if !l.drained {
-		l.spell = spell{run.bytes + size, run.took + took}
-	}
-	// Each reply costs round trips, which only large ones make up for at a distance. A thin link gains nothing by them.
-	if !l.drained && time.Since(asked) < askTimeout/3 {
-		l.larger = wire.MaxLarger
-	}
-	return len(reply.Batches), nil
+	return len(batches), nil
 }
 
 // refused reports whether a witness turns this key away, which no waiting will change.

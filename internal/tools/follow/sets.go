@@ -21,7 +21,10 @@ var ErrChanged = errors.New("the cluster file has changed meanwhile")
 const handOverPatience = time.Second
 
 func (w *Witnesses) link(member *cluster.Member) {
-	w.member, w.links = member, nil
+	w.member, w.links, w.former = member, nil, nil
+	for _, l := range ask.Former(member, w.shard, askTimeout) {
+		w.former = append(w.former, &former{Link: l})
+	}
 	for n := range member.File.Shards[w.shard].Witnesses {
 		w.links = append(w.links, link{Link: ask.To(member, int(w.shard), core.Witness(n), askTimeout)})
 	}

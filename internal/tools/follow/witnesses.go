@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/host/ask"
@@ -27,6 +28,7 @@ type Witnesses struct {
 	member *cluster.Member
 	shard  uint16
 	links  []link
+	former []*former
 }
 
 type link struct {
@@ -52,6 +54,9 @@ func Connect(member *cluster.Member, shard uint16) *Witnesses {
 func (w *Witnesses) Close() {
 	for n := range w.links {
 		w.links[n].Close()
+	}
+	for _, f := range w.former {
+		f.Close()
 	}
 }
 
@@ -189,24 +194,24 @@ func (w *Witnesses) Hand(ctx context.Context, piece []byte) error {
 // times returns the witnesses' signed statements on when they handled a stretch, and how many have answered.
 // One that is down or behind gives none, or covers only its start.
 func (w *Witnesses) times(ctx context.Context, s *Stretch) ([]wire.Times, int) {
-	first, last := s.Batches[0].Position.Index, s.Settlement.Position.Index
-	answers, _ := poll(ctx, w, always, func(ctx context.Context, n int) (all []wire.Times, _ error) {
-		for from := first; from <= last; {
-			t, err := askNth[*wire.Times](ctx, w, n, &wire.FetchTimes{From: from, To: last})
-			if err != nil {
-				return nil, err
-			}
-			if len(t.Batches) == 0 || !s.covers(t) {
-				from = s.nextSet(from) // it may have joined there
-				continue
-			}
-			all, from = append(all, *t), t.Last.Index+1
-		}
-		return all, nil
+	answers, _ := poll(ctx, w, always, func(ctx context.Context, n int) ([]wire.Times, error) {
+		return s.gatherTimes(func(m *wire.FetchTimes) (*wire.Times, error) { return askNth[*wire.Times](ctx, w, n, m) })
 	})
-	var times []wire.Times
-	for _, a := range answers {
-		times = append(times, a...)
+	return append(slices.Concat(answers...), w.formerTimes(ctx, s)...), len(answers)
+}
+
+// gatherTimes returns one witness's times, or with an error those that it gave before that.
+func (s *Stretch) gatherTimes(fetch func(*wire.FetchTimes) (*wire.Times, error)) (all []wire.Times, _ error) {
+	for from, last := s.Batches[0].Position.Index, s.Settlement.Position.Index; from <= last; {
+		t, err := fetch(&wire.FetchTimes{From: from, To: last})
+		if err != nil {
+			return all, err
+		}
+		if len(t.Batches) == 0 || !s.covers(t) {
+			from = s.nextSet(from) // it may have joined there
+			continue
+		}
+		all, from = append(all, *t), t.Last.Index+1
 	}
-	return times, len(answers)
+	return all, nil
 }
