@@ -106,6 +106,11 @@ type Readiness struct {
 	Seated      bool // it takes part in Set
 	Established bool // Set has certified a batch
 	Kept        bool // it is a witness that takes part in Set, and its disk has not been emptied
+	Saves       bool // its disk has saved the order, and has not hung since
+	Decided     bool // the order came with the first shard's hand-over
+	Shard       uint16
+	// Prepared has a bit for each later shard that is ready for the order, and Stuck for each that cannot finish an earlier change.
+	Prepared, Stuck uint64
 }
 
 // Code implements codec.Format.
@@ -118,6 +123,11 @@ func (m *Readiness) Code(c *codec.Coder) {
 	c.Bool(&m.Seated)
 	c.Bool(&m.Established)
 	c.Bool(&m.Kept)
+	c.Bool(&m.Saves)
+	c.Bool(&m.Decided)
+	codec.U16(c, &m.Shard)
+	codec.U64(c, &m.Prepared)
+	codec.U64(c, &m.Stuck)
 }
 
 // StopSigned gives a witness a peer's countersignature of the stop, so that no leader can keep the certificate back.
