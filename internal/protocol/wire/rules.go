@@ -128,4 +128,7 @@ const (
 	JobsWithoutRecordsCompared Feature = 4
 	// UnwrittenVersions gives a name with no known write a version that is not zero, for a condition to expect.
 	UnwrittenVersions Feature = 4
+
+	// ListedSuccessors revokes a coordinator only if one of its successors is in the batch's cluster file, unless that is the first.
+	ListedSuccessors Feature = 4
 )
