@@ -3,11 +3,13 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,6 +27,8 @@ const (
 	// A read that waits for one record keeps writers from the rest of these.
 	namesPerRead = 64
 	readsAtOnce  = 16
+	// In a freeze, it looks this often whether the last holders have let go.
+	holdersPause = 200 * time.Millisecond
 )
 
 // readConfined returns the records under a prefix or, if that is empty, all that the key may read.
@@ -45,7 +49,14 @@ func (c *exportCommand) readConfined(ctx context.Context, member *cluster.Member
 	}
 	records := map[string]ledger.Kept{}
 	for _, prefix := range prefixes {
-		if err := readUnder(ctx, client, prefix, records); err != nil {
+		err := errNotStill
+		for pause := time.Duration(0); errors.Is(err, errNotStill); pause = holdersPause {
+			time.Sleep(pause)
+			if err = readUnder(ctx, client, prefix, records); errors.Is(err, lockledger.ErrFrozen) {
+				err = readFrozen(ctx, source, start.Cut, prefix, records)
+			}
+		}
+		if err != nil {
 			return nil, end, err
 		}
 	}

@@ -55,7 +55,7 @@ func keepsToPrefixes(m wire.Message) bool {
 		return true
 	case *wire.Query:
 		switch m.Topic {
-		case "locks", "session", "find", "lock", wire.NamesTopic, wire.PinsTopic, wire.DecidedTopic:
+		case "locks", "session", "find", "lock", wire.NamesTopic, wire.PinsTopic, wire.DecidedTopic, feed.FrozenTopic:
 			return true
 		case "status", "coordinators", "members", feed.StoodTopic:
 			return true

@@ -12,6 +12,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core/access"
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -29,10 +30,13 @@ type View interface {
 
 // Ledger is the part of a [ledger.Ledger] that changes none of the shard's state.
 type Ledger interface {
+	State() cluster.State
+	Tip() wire.Position
 	Has(wire.Position) bool
 	Fixed() uint64
 	Record(name []byte) (ledger.Record, bool)
 	Timed(*ledger.Record) iter.Seq2[ledger.Ticket, time.Duration]
+	Locked(yield func(ledger.Record) bool)
 	Queues() int
 	Numbering() uint32
 	Queued(i int) (ledger.Record, bool)
@@ -84,6 +88,10 @@ func (s *Server) Answer(to core.Peer, q *wire.Query) {
 		s.ListSessions(to, string(q.Argument))
 	case wire.NamesTopic:
 		s.ListNames(to, q.Argument)
+	case feed.FrozenTopic:
+		if names := new(feed.Wanted); s.decode(to, q, names) {
+			s.listFrozen(to, *names)
+		}
 	case wire.PinsTopic:
 		s.ListPins(to, q.Argument)
 	case wire.DecidedTopic:
