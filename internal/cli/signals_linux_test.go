@@ -277,6 +277,7 @@ func TestSignals(t *testing.T) {
 	// Each leaves the output open for as long as it lives.
 	for name, kill := range map[string]string{
 		"killing the group at the very start leaves no daemon": `setsid sh -c "kill -KILL -$RUN; sleep 50; echo alive"`,
+		"killing run and its guard ends the children":          `setsid sh -c "env -i sh -c \"kill -STOP $RUN $PPID; kill -KILL $RUN $PPID; sleep 50; echo alive\"; echo alive"; echo alive`,
 		"killing run and its guard ends the command":           `kill -STOP $RUN $PPID; kill -KILL $RUN $PPID; sleep 50 >&- 2>&- & wait; echo alive`,
 	} {
 		run(name, "RUN=$$ exec lockledger run $N -- sh -c 'echo in; "+kill+"'", func(t *testing.T, j job, _ string) {

@@ -20,7 +20,7 @@ type family struct {
 	empty  chan struct{}           // closed once this process has no child left but strangers
 	// failure is that of the first adopted process to fail. Read it only once empty is closed.
 	failure error
-	// Strangers are the children from before this program, by id. A shell that runs it by exec leaves it
+	// Strangers are the children from before the head, by id. A shell that runs this program by exec leaves it
 	// its own, such as the filter of `> >(gzip)`.
 	strangers sync.Map
 }
@@ -61,9 +61,15 @@ func (f *family) kin() []int {
 
 func (f *family) reap(head int, alone bool) {
 	defer close(f.empty)
-	// Only reaping takes a child off the list, so kin misses none here.
-	for alone || head != 0 || len(f.kin()) > 0 {
+	// Only reaping takes a child off the list, so kin misses none here, and is asked again only when all that it gave may have gone.
+	for left := 0; ; left-- {
+		if !alone && head == 0 && left <= 0 {
+			if left = len(f.kin()); left == 0 {
+				return
+			}
+		}
 		p, status, err := reapOne()
+		_, stranger := f.strangers.LoadAndDelete(p.pid)
 		switch {
 		case errors.Is(err, syscall.ECHILD):
 			return
@@ -71,11 +77,10 @@ func (f *family) reap(head int, alone bool) {
 		case p.pid == head:
 			f.exited <- status
 			head = 0 // an orphan may get the same id
-		case exitStatus(status) != 0 && !p.ours && f.failure == nil:
+		case exitStatus(status) != 0 && !p.ours && !stranger && f.failure == nil:
 			f.failure = fmt.Errorf("the job has failed, because its process %v outlived its parent and ended with status %d. "+
 				"If that is no failure, have the parent wait for it", p, exitStatus(status))
 		}
-		f.strangers.Delete(p.pid)
 	}
 }
 
@@ -85,11 +90,11 @@ func (f *family) stop(killAt time.Duration) {
 		return
 	}
 	if shell.Now() < killAt {
-		f.signal(syscall.SIGTERM)
+		f.terminate(killAt)
 	}
 	for ; !f.gone(); time.Sleep(tick / 5) {
 		if shell.Now() >= killAt {
-			f.signal(syscall.SIGKILL) // each time, for any that forked meanwhile
+			f.kill() // each time, for any that forked meanwhile
 		}
 	}
 }

@@ -4,7 +4,8 @@
 //
 // The process that holds the lease starts a guard, which starts the command.
 // The holder keeps sending the guard its deadline, so the guard stops the command
-// even if the holder is paused or killed. The holder stops it if the guard is.
+// even if the holder is paused or killed. The holder stops it if the guard is,
+// and a sweeper if both are killed.
 //
 // The command stays in the holder's process group, so the terminal treats it as the job
 // itself. Its process starts as a gate, and runs none of the command's code until the guard
@@ -80,8 +81,10 @@ func gate(guard *os.File, argv []string) (int, error) {
 // serve is the guard's process. It returns once the whole job has ended.
 func serve(link *os.File, argv []string) (int, error) {
 	g := guard{holder: holder{link: link}, relay: newRelay()}
+	env, dismiss := postSweeper() // first, so that it is no part of the family
+	defer dismiss()
 	var err error
-	if g.job, err = startFamily(asGate, argv, os.Environ(), commandAttributes()); err != nil {
+	if g.job, err = startFamily(asGate, argv, env, commandAttributes()); err != nil {
 		return Failed, err
 	}
 	// Outside the group, the guard escapes what is sent to it, such as Ctrl-Z. Another group of the same

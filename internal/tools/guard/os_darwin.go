@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"syscall"
+	"time"
 )
 
 const lastPassed = syscall.SIGUSR2
@@ -23,7 +24,15 @@ func self() string {
 
 func (f *family) gone() bool { return f.childless() && syscall.Kill(-f.head.Pid, 0) != nil }
 
-func (f *family) signal(s syscall.Signal) { _ = syscall.Kill(-f.head.Pid, s) }
+func (f *family) terminate(time.Duration) { _ = syscall.Kill(-f.head.Pid, syscall.SIGTERM) }
+
+func (f *family) kill() { _ = syscall.Kill(-f.head.Pid, syscall.SIGKILL) }
+
+// A sweeper needs /proc.
+
+func postSweeper() (env []string, dismiss func()) { return os.Environ(), func() {} }
+
+func sweep(*os.File, []string) (int, error) { return 0, nil }
 
 // running cannot name the processes without /proc.
 func (f *family) running() string {

@@ -3,12 +3,15 @@ package guard
 import (
 	"fmt"
 	"os"
-	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lockledger/lockledger/internal/host/shell"
 )
 
 const lastPassed = announcement - 1
@@ -31,20 +34,38 @@ func self() string { return "/proc/self/exe" }
 
 func (f *family) gone() bool { return f.childless() }
 
-// signal skips what it cannot read or reach: stop goes on until all have ended.
-// It reads only the family's part of /proc, since a busy host's whole takes too long.
-func (f *family) signal(s syscall.Signal) {
-	for queue := f.kin(); len(queue) > 0; queue = queue[1:] {
+// terminate sends SIGTERM to as many as it can reach before they must be killed.
+func (f *family) terminate(killAt time.Duration) {
+	for queue := f.kin(); len(queue) > 0 && shell.Now() < killAt; queue = queue[1:] {
 		queue = append(queue, children(queue[0])...) // first, or they would move to another parent
-		_ = syscall.Kill(queue[0], s)
+		_ = syscall.Kill(queue[0], syscall.SIGTERM)
 	}
 }
 
+// kill skips what it cannot read or reach: stop goes on until all have ended.
+func (f *family) kill() { killTrees(f.kin()) }
+
+// killTrees kills processes and their descendants, and reports whether it reached any.
+// It pauses them all first, since the dying would take the processors from it while the rest worked on.
+// It reads only their part of /proc, since a busy host's whole takes too long.
+func killTrees(pids []int) (reached bool) {
+	for paused, listed := 0, 0; listed < len(pids); listed++ {
+		for ; paused < len(pids); paused++ { // a signal costs far less than a listing
+			_ = syscall.Kill(pids[paused], syscall.SIGSTOP)
+		}
+		pids = append(pids, children(pids[listed])...)
+	}
+	// Children go first, since the kernel continues a paused process group whose parent has died.
+	for _, pid := range slices.Backward(pids) {
+		reached = syscall.Kill(pid, syscall.SIGKILL) == nil || reached
+	}
+	return reached
+}
+
 func children(pid int) (pids []int) {
-	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))
-	for _, list := range lists {
-		text, _ := os.ReadFile(list)
-		for word := range strings.FieldsSeq(string(text)) {
+	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+	for _, thread := range threads {
+		for word := range strings.FieldsSeq(procFile(pid, "task/"+thread.Name()+"/children")) {
 			if child, err := strconv.Atoi(word); err == nil {
 				pids = append(pids, child)
 			}

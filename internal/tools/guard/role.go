@@ -15,6 +15,8 @@ const (
 	asGuard    role = "lockledger run: guard"
 	asGate     role = "lockledger run: gate"
 	asSentinel role = "lockledger run: sentinel"
+	// A shell cannot choose the first argument. This is the path by which it holds this program open.
+	asSweeper role = "/proc/self/fd/3"
 )
 
 // Role returns the work of a process that this package has started, and otherwise nil.
@@ -24,7 +26,7 @@ func Role(args []string) func() (int, error) {
 	if len(args) < 2 {
 		return nil
 	}
-	play := map[role]func(*os.File, []string) (int, error){asGuard: serve, asGate: gate, asSentinel: watch}[role(args[0])]
+	play := map[role]func(*os.File, []string) (int, error){asGuard: serve, asGate: gate, asSentinel: watch, asSweeper: sweep}[role(args[0])]
 	fd, err := strconv.Atoi(args[1])
 	if play == nil || err != nil {
 		return nil

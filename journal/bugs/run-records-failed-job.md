@@ -1,0 +1,12 @@
+# `run --once` records a job whose filter has failed
+
+Found by an independent test of `run`. **It is open.**
+
+**How it shows.** A bash script sends a loop's output to `> >(sort -o report)`, and `sort` fails. If the script ends first, `run` adopts `sort` and exits with 70. If the script lasts longer, `run` exits with 0 and records the id.
+
+**Cause.** bash reaps the filter, drops its status, and itself ends with 0.
+
+**Why there is no fix.** Only tracing could show `run` that status, and it would not say what the status means. To the kernel this script is one that has started a child, collected a status of 2 and gone on.
+So is a correct script that runs `sort file || fallback`, or a `grep` with no match. The difference lies in bash's memory alone. Failing both would mean that such correct jobs are never recorded, and so are run again on every host.
+
+Only the script can say that its filter matters, by `wait $!` after it. The manual shows that.
