@@ -11,6 +11,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/listing"
 	"github.com/lockledger/lockledger/internal/host/ask"
+	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/inspect"
@@ -40,22 +41,14 @@ func heldWith(sessionOf func(name string) string, names []string) string {
 	return strings.Join(words, " ")
 }
 
-// enclosed names the first of these that an enclosing run holds. It asks the witnesses until one answers
-// or ctx ends, since the variable may be from another cluster, or have outlived its locks.
+// enclosed names the first of these that an enclosing run holds.
 func enclosed(ctx context.Context, member *cluster.Member, names []string) error {
 	held := strings.Fields(os.Getenv(heldVariable))
 	for _, name := range names {
 		if !slices.ContainsFunc(held, func(word string) bool { return strings.HasPrefix(word, heldWord(name, "")) }) {
 			continue
 		}
-		locks, err := inspect.Lock(ctx, ask.CatchUp(ctx, member), name)
-		for err != nil && ctx.Err() == nil {
-			time.Sleep(100 * time.Millisecond)
-			locks, err = inspect.Lock(ctx, ask.CatchUp(ctx, member), name)
-		}
-		if err != nil || len(locks.Records) == 0 || !slices.ContainsFunc(locks.Records[0].Tickets, func(t listing.Ticket) bool {
-			return slices.Contains(held, heldWord(name, t.Session))
-		}) {
+		if !stillHeld(ctx, member, name, held) {
 			continue
 		}
 		if id, once := strings.CutPrefix(name, wire.OncePrefix); once {
@@ -64,4 +57,21 @@ func enclosed(ctx context.Context, member *cluster.Member, names []string) error
 		return fmt.Errorf("%q is held by a `lockledger run` that started this command, so it would wait for ever; give run a name of its own", name)
 	}
 	return nil
+}
+
+// stillHeld asks the witnesses until one answers or ctx ends, since the variable may be from another cluster, or have
+// outlived its locks. A worker behind gateways may have no route to them, and then goes by the variable.
+func stillHeld(ctx context.Context, member *cluster.Member, name string, held []string) bool {
+	for ; ; time.Sleep(100 * time.Millisecond) {
+		switch locks, err := inspect.Lock(ctx, ask.CatchUp(ctx, member), name); {
+		case err == nil:
+			return len(locks.Records) > 0 && slices.ContainsFunc(locks.Records[0].Tickets, func(t listing.Ticket) bool {
+				return slices.Contains(held, heldWord(name, t.Session))
+			})
+		case ctx.Err() != nil:
+			return false
+		case len(profiles.Gateways()) > 0:
+			return true
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -36,4 +37,13 @@ func TestSilentWitnessesHideNoEnclosingRun(t *testing.T) {
 		t.Error("the command would wait for the run around it")
 	}
 	must(g.Release(ctx))
+
+	// A worker behind gateways may never reach a witness.
+	cl.Close()
+	t.Setenv(profiles.GatewaysVariable, "gateway.invalid:7410")
+	soon, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	if enclosed(soon, member, []string{"job"}) == nil {
+		t.Error("behind gateways, the command would wait for the run around it")
+	}
 }
