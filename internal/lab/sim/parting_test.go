@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -66,6 +67,40 @@ func TestAClientThatClosesInABusyOutageLeavesNoLock(t *testing.T) {
 	for _, name := range []string{"asked", "held"} {
 		if !w.AddClient(cluster.Worker, 0).Acquire(sim.Exclusive(name)).AwaitGrant(10 * time.Second) {
 			t.Errorf("the closed client still has %q", name)
+		}
+	}
+}
+
+func TestAClientThatClosesWithUnsentCommitsLeavesNoLock(t *testing.T) {
+	w := start(t, sim.Config{})
+	c := w.AddClient(cluster.Worker, 5*time.Minute)
+	var holders []*sim.Call
+	for n := range 20 {
+		holders = append(holders, c.Acquire(sim.Exclusive(fmt.Sprint(n))))
+	}
+	w.Run(time.Second)
+	for _, n := range w.Witnesses[:2] {
+		n.Pause()
+	}
+	for _, h := range holders {
+		h.Commit(strings.Repeat("x", 2000))
+	}
+	w.Run(100 * time.Millisecond)
+	c.Do(0, func() { c.Session(0).Close(func() {}) })
+	w.Run(2 * time.Second)
+	c.Stop()
+	for _, n := range w.Witnesses[:2] {
+		n.Resume()
+	}
+	w.Run(3 * time.Second)
+	other := w.AddClient(cluster.Worker, 0)
+	for n, h := range holders {
+		next := other.Acquire(sim.Exclusive(fmt.Sprint(n)))
+		if !next.AwaitGrant(10 * time.Second) {
+			t.Fatalf("the closed client still has record %d", n)
+		}
+		if h.Ended && next.Value(0) != "" {
+			t.Errorf("commit %d is saved, and ended with %v", n, h.Err)
 		}
 	}
 }

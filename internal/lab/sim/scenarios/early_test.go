@@ -106,6 +106,27 @@ func TestAClientPassesARecordAmongItsOwnCalls(t *testing.T) {
 	}
 }
 
+func TestAnUpdateThatWritesNothingDoesNotPassTheLargeCommitBeforeIt(t *testing.T) {
+	w := newWorld(t, sim.Config{Latency: 400 * time.Microsecond})
+	distance(w, 10*time.Millisecond)
+	c := updater(t, w)
+	commit(t, hold(t, c, "hot"), "0")
+	var updates []*sim.Update
+	for n := range 100 {
+		updates = append(updates, c.Update(func([]session.Record) []wire.Write {
+			if n%10 == 9 {
+				return nil
+			}
+			return []wire.Write{{Value: make([]byte, 1000)}}
+		}, sim.Exclusive("hot")))
+	}
+	for n, u := range updates {
+		if !u.AwaitEnd(soon) || u.Stale {
+			t.Fatalf("update %d ended with %v (stale: %v)", n, u.Err, u.Stale)
+		}
+	}
+}
+
 // voidReceipt has a client commit on a receipt whose batch no witness gets, and kills the leader.
 // Nobody else hears from the client until the rule is removed.
 func voidReceipt(t *testing.T, w *sim.World, c *sim.Client) (*sim.Update, *sim.Rule) {
