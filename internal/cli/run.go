@@ -33,8 +33,9 @@ func init() {
 			"before anyone else can be granted the lock, and the status is 76.\n\n" +
 			"With --once, a job that has succeeded is skipped with status 0. One that is too old, was called off or was marked as failed " +
 			"is not run either, and the status is 66, 67 or 68. A command that fails leaves its id free for another try.\n\n" +
-			"It cannot stop work that another process does for the command, nor a child that it may not signal. Killing both run and the " +
-			"guard process that it starts ends the command but not its children, and pausing both stops nothing. On macOS, which is " +
+			"It cannot stop work that another process does for the command, nor a child that it may not signal. If both run and the " +
+			"guard process that it starts are killed, the job's processes are found by a variable LOCKLEDGER_JOB_... in their environment. " +
+			"Pausing both stops nothing. On macOS, which is " +
 			"untested, it follows only the command's process group, which cannot read the terminal, and learns no status but the command's.\n\n" +
 			"The command also gets LOCKLEDGER_NAME, LOCKLEDGER_SESSION and, for other lockledger commands, LOCKLEDGER_HELD. " +
 			"These signals are not passed on: KILL, STOP, TSTP, TTIN, TTOU, CONT, CHLD, PIPE, URG, PROF, and the numbers 32 to 34, 63 and 64. " +
@@ -151,7 +152,7 @@ func (c *runCommand) hold(ctx context.Context, argv []string) error {
 	if end.Status != 0 || c.Once == nil {
 		return exitStatus(end.Status)
 	}
-	if err := c.record(ctx, g); err != nil {
+	if err := c.record(ctx, client, g, locks); err != nil {
 		return exitWith(exitMaybeSaved, fmt.Errorf("the command succeeded, but %q may not be recorded as done, so it may be run again: %w", *c.Once, err))
 	}
 	return exitStatus(0)

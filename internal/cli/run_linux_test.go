@@ -55,7 +55,7 @@ func TestTheJobIsItsWholeProcessTree(t *testing.T) {
 		{"an orphan fails while the command runs", `gone $( (sleep 0.1; exit 4) >&- & echo $!)`, `status 4`, "70 status 4"},
 		{"the rest goes on after a failure", `(gone $$; exit 4) & (gone $!; echo 1 >report) &`, `status 4`, "70 1 status 4"},
 		{"the rest is stopped if the command fails", `sleep 100 & asleep $!; exit 3`, `stopped\|"sleep"`, `3 stopped "sleep"`},
-		{"none works on while the others are killed", `trap "" TERM; mkfifo p; (for i in {1..100}; do (read <p; echo 1 >report) & done; exec sleep 100 >p) & asleep $!; exit 3`, `stopped`, "3 stopped"},
+		{"none works on while the others are killed", `trap "" TERM; mkfifo p; (for i in {1..100}; do (read <p; echo 1 >>report) & done; exec sleep 100 >p) & asleep $!; exit 3`, `stopped`, "3 stopped"},
 		{"a signal stops the rest", `(trap "exit 0" TERM; awaited; kill $RUN; while :; do sleep 0.01; done) &`, `stopped`, "143 stopped"},
 		{"so does one that the command had", `sleep 100 & asleep $!; trap "exit 0" TERM; kill $RUN; while :; do sleep 0.01; done`, `stopped`, "143 stopped"},
 		{"a success after a signal counts if it leaves nothing", `trap "exit 0" TERM; kill $RUN; while :; do :; done`, `.`, "0 done"},
@@ -69,6 +69,14 @@ func TestTheJobIsItsWholeProcessTree(t *testing.T) {
 		})
 	}
 
+	t.Run("a success is recorded though the lock is lost just after it", func(t *testing.T) {
+		t.Parallel()
+		j, _ := startJob(t, profile, `(exec lockledger run --once $N $N -- sh -c "echo in; touch ran; kill -STOP $BASHPID") &
+			until [ -e ran ]; do sleep 0.01; done
+			lockledger run $N -- true; kill -CONT $!; wait $!; echo $?
+			lockledger run --once $N $N -- echo twice`)
+		j.expect(t, "0\nexit status 0")
+	})
 	t.Run("Ctrl-C ends the wait and the script around it", func(t *testing.T) {
 		t.Parallel()
 		j, _ := startJob(t, profile, `lockledger run $N -- sh -c 'sleep 100 &' 2> >(trap "" INT; head -1; cat >/dev/null); echo on`)

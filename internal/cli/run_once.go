@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -17,7 +18,7 @@ func asRun(ctx context.Context) context.Context { return foreseen.With(ctx, []by
 
 // record waits out an outage, since the next host would do the job again if it gave up.
 // A success counts even if a signal came, so it gives up only a lease after one.
-func (c *runCommand) record(stopped context.Context, g *lockledger.Grant) error {
+func (c *runCommand) record(stopped context.Context, client *lockledger.Client, g *lockledger.Grant, locks []lockledger.Lock) error {
 	ctx, cancel := context.WithCancelCause(context.WithoutCancel(stopped))
 	defer cancel(nil)
 	defer context.AfterFunc(stopped, func() { time.AfterFunc(c.Lease, func() { cancel(context.Cause(stopped)) }) })()
@@ -26,5 +27,21 @@ func (c *runCommand) record(stopped context.Context, g *lockledger.Grant) error 
 	}).Stop()
 	patiently, stop := context.WithTimeout(ctx, math.MaxInt64) // a call with no deadline gives up in an outage
 	defer stop()
-	return g.MarkDone(patiently)
+	// The job ended under its lock, so it is done even if that has been lost since.
+	for maySave := false; ; {
+		err := g.MarkDone(patiently)
+		unknown := errors.Is(err, lockledger.ErrUnknownOutcome)
+		if !unknown && !errors.Is(err, lockledger.ErrLost) {
+			return err
+		}
+		maySave = maySave || unknown
+		switch g, err = client.Acquire(asRun(patiently), locks...); {
+		case errors.Is(err, lockledger.ErrAlreadyCommitted) && maySave:
+			return nil
+		case errors.Is(err, lockledger.ErrAlreadyCommitted):
+			return errors.New("the lock was lost, and another run has done the job a second time")
+		case err != nil:
+			return err
+		}
+	}
 }

@@ -81,6 +81,9 @@ func Hold(job Job) (End, error) {
 		case <-overdue:
 			s.close()
 			f.stop(0)
+			if exitStatus(<-f.exited) == 0 { // the guard had seen the job succeed in time
+				return End{Outlived: (<-last).Outlived}, nil
+			}
 			return End{Status: Lost}, errors.New("the lock was lost, so the job was killed")
 		case status := <-f.exited:
 			verdict := s.verdict(status.ExitStatus())
