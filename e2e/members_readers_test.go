@@ -78,6 +78,11 @@ func TestReadersGetWhatOnlyWitnessesThatHaveLeftHave(t *testing.T) {
 	r.run("verify --cluster @operator/cluster.json @kept")
 	r.says("changes acct/ --profile @reader --after "+cursor, "behind")
 
+	eventually(r.ctx, t, "a newcomer to spend its nonce", func() bool {
+		_, err := os.Stat(r.path("oslo/nonce"))
+		return os.IsNotExist(err)
+	})
+
 	// Those that have left do not see this revocation.
 	worker, err := profiles.LoadMember(r.path("worker"))
 	must(t, err)

@@ -20,6 +20,9 @@ func firstData(dir string, fill func(*cluster.File) error) error {
 	if err != nil {
 		return err
 	}
+	if member.File.Previous != nil {
+		return errors.New("this cluster is already running; start the witness without `init` or `restore`, and it copies the records from the others")
+	}
 	if err := nonce.Check(dir, member); errors.Is(err, nonce.ErrNone) || errors.Is(err, nonce.ErrUnsigned) {
 		return refuseFirstData(dir, member.File, err)
 	} else if err != nil {
@@ -47,6 +50,14 @@ func firstData(dir string, fill func(*cluster.File) error) error {
 		return err
 	}
 	fmt.Fprintf(stdout, "Made the first data of a witness of the cluster %s.\nStart it with `lockledger witness --dir %s`.\n", member.File.ID, dir)
+	return nil
+}
+
+// spendUnused is for a witness that serves a cluster whose first data it did not make. Its nonce would let it do so after losing its disk.
+func spendUnused(dir string, witness *cluster.Member) error {
+	if nonce.Check(dir, witness) == nil {
+		return nonce.Spend(dir)
+	}
 	return nil
 }
 

@@ -145,9 +145,6 @@ func (c *initCommand) plan() (*cluster.File, error) {
 
 func (c *initCommand) makeData() error {
 	return firstData(c.Dir, func(f *cluster.File) error {
-		if f.Previous != nil {
-			return errors.New("this cluster is already running; start the witness without `init`, and it copies the records from the others")
-		}
 		if f.Incarnation > 0 {
 			return fmt.Errorf("this cluster starts from a backup; run `lockledger restore BACKUP --dir %s`", c.Dir)
 		}

@@ -41,7 +41,12 @@ func (o OwnerFlag) sign(use func(*cluster.File, *sig.PrivateKey) error) error {
 		}
 		return fmt.Errorf("the key in %s is not the owner's", o.Owner)
 	}
-	return use(f, key)
+	err = use(f, key)
+	// A revocation must not wait for the other directory.
+	if untold := ownerdir.UpdateHeirs(o.Owner, f); untold != nil {
+		fmt.Fprintf(stderr, "The new owner has not been told: %v.\nCopy revoked/ and enrolled-%d/ from %s to its directory, or a restore there brings back old rights.\n", untold, f.Incarnation, o.Owner)
+	}
+	return err
 }
 
 // lockOwner returns the owner's key once no other command has it. Two at once would

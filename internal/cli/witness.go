@@ -37,6 +37,7 @@ func (c *witnessCommand) Run(ctx context.Context) error {
 	}
 	return c.serve(ctx, cluster.Witness, func(o node.Options) error {
 		o.Vouch, o.Rebooted = c.Vouch, c.Rebooted
+		o.Serving = func(m *cluster.Member) error { return spendUnused(c.Dir, m) }
 		err := node.RunWitness(ctx, c.Dir, o)
 		if moved, ok := errors.AsType[*store.MovedError](err); ok {
 			return fmt.Errorf("%w. Vouch there, or reboot that machine and add --rebooted %q", err, moved.From)

@@ -222,13 +222,13 @@ func TestATransferThatOnlyLocksUnderThePrefixCountsAsQuiet(t *testing.T) {
 	home, pin := b.shards[0].Worker(1), b.shards[1].Worker(1)
 	b.shards[0].Stamp(home.Frame(lt.Acquire(1, lock.Exclusive, b.take(0, "a/"))))
 	b.shards[1].Stamp(pin.Frame())
-	guard, decide := lt.Acquire(1, lock.Exclusive, b.take(1, "limits/")), lt.Commit(1, "paid")
+	guard, decide := lt.Acquire(1, lock.Exclusive, b.take(1, "a/"), b.take(1, "limits/")), lt.Commit(1, "paid")
 	guard.Verb, guard.Across = wire.Pin, &wire.Across{Home: wire.Ref{Session: home.ID, Op: 1}}
-	decide.Verb, decide.Across = wire.Decide, &wire.Across{Legs: wire.Legs{{Pin: wire.Ref{Shard: 1, Session: pin.ID, Op: 1}}}}
+	decide.Verb, decide.Across = wire.Decide, &wire.Across{Legs: wire.Legs{{Pin: wire.Ref{Shard: 1, Session: pin.ID, Op: 1}, Writes: decide.Writes}}}
 	b.shards[1].Stamp(pin.Frame(guard))
 	tip := b.shards[1].Ledger.Tip()
 	b.shards[0].Stamp(home.Frame(wire.Op{Verb: wire.Cite, Shard: 1, Number: tip.Index, Hash: tip.Hash}, decide))
-	b.shards[1].Stamp(pin.Frame(lt.Release(1)))
+	b.shards[1].Stamp(pin.Frame(lt.Commit(1, "paid")))
 
 	_, logs := b.replay(feed.CutID{})
 	cursors := 0

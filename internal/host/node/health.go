@@ -116,13 +116,16 @@ func (n *node) watch(ctx context.Context, files *files) (stop func()) {
 			}
 		})
 	}
-	states := make([]watched, len(n.shards))
+	states, serving := make([]watched, len(n.shards)), n.options.Serving
 	every(watchEvery, func() {
 		views := n.views()
 		for i, v := range views {
 			n.note(&states[i], &v)
 		}
 		files.follow(ctx, views)
+		if serving != nil && slices.ContainsFunc(views, func(v view) bool { return v.trouble == "" }) && serving(n.member) == nil {
+			serving = nil
+		}
 	})
 	every(watchEvery, n.measureMemory)
 	for _, s := range n.shards {

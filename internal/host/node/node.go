@@ -36,6 +36,8 @@ type Options struct {
 	Admin    string // where to serve metrics, health and profiles, if set
 	// Loaded, if set, is called once the stores are open.
 	Loaded func(*slog.Logger)
+	// Serving, if set, is called once the node is first ready in any shard, and again until it succeeds.
+	Serving func(*cluster.Member) error
 	// Guest is for a node inside another program. It logs nothing, and leaves the collector and signals alone.
 	Guest bool
 	// Gateway, if set, makes a gateway's cores in place of the honest ones. It is for drills.

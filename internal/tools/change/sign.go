@@ -57,7 +57,7 @@ func (d *Draft) Keep() error {
 		if err := ownerdir.Bequeath(d.dir, d.newOwner, d.Previous); err != nil {
 			return err
 		}
-		if err := ownerdir.KeepChange(d.newOwner, d.File); err != nil {
+		if err := errors.Join(ownerdir.NoteHeir(d.dir, d.newOwner, d.File), ownerdir.KeepChange(d.newOwner, d.File)); err != nil {
 			return err
 		}
 	}

@@ -29,11 +29,25 @@ func (l *Lineage) standInNote(f *cluster.File) string {
 
 // RememberLocal is Remember for a local cluster, and notes where its stand-in is.
 func (l *Lineage) RememberLocal(f *cluster.File, standIn string) error {
-	standIn, err := filepath.Abs(standIn)
+	return errors.Join(l.Remember("local", f), notePlace(l.standInNote(f), standIn))
+}
+
+func notePlace(note, dir string) error {
+	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return err
 	}
-	return errors.Join(l.Remember("local", f), durable.WriteFile(l.standInNote(f), []byte(standIn), 0o600))
+	return durable.WriteFile(note, []byte(dir), 0o600)
+}
+
+// notedPlace returns the directory in a note, and whether the key is still there.
+func notedPlace(note string, key sig.PublicKey) (string, bool) {
+	dir, err := os.ReadFile(note)
+	if err != nil {
+		return "", false
+	}
+	held, err := profiles.LoadKey(string(dir))
+	return string(dir), err == nil && held.Public() == key
 }
 
 // keepers returns the owner's directory, and f's stand-in if it has one. That is lost if it is no longer where it was made.
@@ -42,10 +56,8 @@ func (l *Lineage) keepers(f *cluster.File) (dirs []string, lost bool) {
 	if !slices.ContainsFunc(l.Local, func(g *cluster.File) bool { return g.ID == f.ID }) {
 		return dirs, false
 	}
-	if standIn, err := os.ReadFile(l.standInNote(f)); err == nil {
-		if key, err := profiles.LoadKey(string(standIn)); err == nil && key.Public() == f.Owner {
-			return append(dirs, string(standIn)), false
-		}
+	if standIn, found := notedPlace(l.standInNote(f), f.Owner); found {
+		return append(dirs, standIn), false
 	}
 	return dirs, true
 }
