@@ -1,7 +1,7 @@
 """The calls that a worker makes."""
 
 import inspect
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator
 from typing import Any, TypeVar
 
 from .attempts import Attempts
@@ -91,7 +91,7 @@ class Agent:
 
     def acquire(self, locks: Locks, timeout: float | None = None) -> Grant:
         """Waits for the locks. The grant renews itself until it is committed, released or lost."""
-        return self._acquire(locks, now(), Deadline(timeout))
+        return self._acquire(locks, Deadline(timeout))
 
     def update(
         self, locks: Locks, job: Callable[[Grant], T], retry_for: float = 60, *, timeout: float | None = None
@@ -102,7 +102,7 @@ class Agent:
         id is marked as failed, and update raises TypeError. The timeout bounds the wait for the locks.
 
         After a passing failure it starts again, so job may run more than once, unless it has itself ended the
-        grant. A commit that may have been saved is retried only with `once`, and only while the cluster knows the id.
+        grant. A commit that may have been saved is retried only with `once`.
         """
         if inspect.iscoroutinefunction(job) or inspect.isgeneratorfunction(job) or inspect.isasyncgenfunction(job):
             raise TypeError("job must be a plain function, since calling this one would not run it")
@@ -115,9 +115,8 @@ class Agent:
 
         def attempt() -> T:
             nonlocal refusal
-            sent = now()
-            with self._acquire(locks, attempts.since, attempts.deadline) as grant:
-                attempts.doubt, attempts.since = None, sent  # the id is still free, so no earlier commit was saved
+            with self._acquire(locks, attempts.deadline) as grant:
+                attempts.doubt = None  # the id is still free, so no earlier commit was saved
                 if not refusal:
                     attempts.in_job = True
                     result = _run_with_id(job, grant) if has_id else job(grant)
@@ -142,24 +141,12 @@ class Agent:
     def _repeat(self, method: str, request: dict[str, object], retry_for: float, timeout: float | None) -> Any:
         request = copy_of(request)
         attempts = Attempts("once" in request, retry_for, timeout)
+        return attempts.run(lambda: self.call(method, request, attempts.deadline.left()))
 
-        def attempt() -> Any:
-            return self.call(method, self._aged(request, attempts.since, attempts.deadline), attempts.deadline.left())
-
-        return attempts.run(attempt)
-
-    def _acquire(self, locks: Locks, since: float, deadline: Deadline) -> Grant:
-        request = self._aged(dict(locks, text=True), since, deadline)
+    def _acquire(self, locks: Locks, deadline: Deadline) -> Grant:
         sent = now()
-        reply = self.call("Acquire", request, deadline.left())
+        reply = self.call("Acquire", dict(locks, text=True), deadline.left())
         return Grant(self.call, reply["grant"], reply["records"], sent + int(reply["validMs"]) / 1000)
-
-    def _aged(self, request: Mapping[str, object], since: float, deadline: Deadline) -> Mapping[str, object]:
-        """Adds the age of an undated job, so that the agent can refuse an attempt whose id may have been forgotten."""
-        if request.get("once") is None or "issued" in request:
-            return request
-        stamp = self.call("Stamp", {}, deadline.left())["stamp"]  # before the age is measured
-        return dict(request, first_tried={"stamp": stamp, "age_ms": int(1000 * (now() - since))})
 
 
 def _run_with_id(job: Callable[[Grant], T], grant: Grant) -> T:

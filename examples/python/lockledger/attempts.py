@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 from typing import TypeVar
 
-from .clock import Deadline, now
+from .clock import Deadline
 from .errors import AgentError, is_interruption
 
 T = TypeVar("T")
@@ -24,7 +24,6 @@ class Attempts:
     def __init__(self, has_id: bool, retry_for: float, timeout: float | None) -> None:
         self._has_id, self._retry_for = has_id, retry_for
         self.deadline = Deadline(timeout)
-        self.since = now()  # a commit with the id may have been saved from then on
         self.doubt: AgentError | None = None  # the outcome of a write that may have been saved
         self.in_job = False  # an error is the caller's own
 

@@ -1,4 +1,4 @@
-"""The clock that measures leases and the age of a job."""
+"""The clock that measures leases and deadlines."""
 
 import time
 

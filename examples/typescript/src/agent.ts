@@ -8,7 +8,6 @@ import { AgentError, isAboutAnotherID } from "./errors.js";
 import { endJob, Grant } from "./grant.js";
 import { firstNotPlain } from "./plain.js";
 import {
-  type Age,
   type Calls,
   type Change,
   copyOf,
@@ -101,7 +100,7 @@ export class Agent {
 
   /** Waits for the locks. The grant renews itself until it is committed, released or lost. */
   async acquire(locks: Locks, signal?: AbortSignal): Promise<Grant> {
-    return this.#acquire(copyOf(locks), now(), signal);
+    return this.#acquire(copyOf(locks), signal);
   }
 
   /**
@@ -112,7 +111,7 @@ export class Agent {
    * ends the wait for the locks.
    *
    * After a passing failure it starts again, so job may run more than once, unless it has itself ended the grant.
-   * A commit that may have been saved is retried only with `once`, and only while the cluster knows the id.
+   * A commit that may have been saved is retried only with `once`.
    */
   async update<T>(
     locks: Locks,
@@ -131,11 +130,9 @@ export class Agent {
     let refusal: TypeError | undefined; // once it is set, further attempts only mark the id
 
     const attempt = async (): Promise<T> => {
-      const sent = now();
-      const grant = await this.#acquire(locks, attempts.since, signal);
+      const grant = await this.#acquire(locks, signal);
       try {
         attempts.doubt = undefined; // the id is still free, so no earlier commit was saved
-        attempts.since = sent;
         if (!refusal) {
           attempts.inJob = true;
           const returned = job(grant);
@@ -178,26 +175,13 @@ export class Agent {
   #repeat<M extends "Apply" | "CallOff">(method: M, body: Calls[M][0], retryForMs: number, signal?: AbortSignal) {
     body = copyOf(body);
     const attempts = new Attempts(hasID(body), retryForMs, signal);
-    return attempts.run(async () => {
-      const age = await this.#age(body, attempts.since, signal);
-      return this.call(method, { ...body, ...age }, signal);
-    });
+    return attempts.run(() => this.call(method, body, signal));
   }
 
-  async #acquire(locks: Locks, since: number, signal?: AbortSignal): Promise<Grant> {
-    const age = await this.#age(locks, since, signal);
+  async #acquire(locks: Locks, signal?: AbortSignal): Promise<Grant> {
     const sent = now();
-    const { grant, records, validMs } = await this.call("Acquire", { ...locks, ...age, text: true }, signal);
+    const { grant, records, validMs } = await this.call("Acquire", { ...locks, text: true }, signal);
     return new Grant((...args) => this.call(...args), grant, records, sent + Number(validMs));
-  }
-
-  /** Returns the age of an undated job, so that the agent can refuse an attempt whose id may have been forgotten. */
-  async #age(id: JobID, since: number, signal?: AbortSignal): Promise<Age> {
-    if (!hasID(id) || id.issued !== undefined) {
-      return {};
-    }
-    const { stamp } = await this.call("Stamp", {}, signal); // before the age is measured
-    return { firstTried: { stamp, ageMs: Math.ceil(now() - since) } };
   }
 }
 

@@ -13,8 +13,6 @@ const [firstPauseMs, longestPauseMs] = [100, 2000];
 
 /** Repeats a job for as long as that is safe. */
 export class Attempts {
-  /** A commit with the id may have been saved from then on. */
-  since = now();
   /** The outcome of a write that may have been saved. */
   doubt: AgentError | undefined;
   /** An error is the caller's own. */

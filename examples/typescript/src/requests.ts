@@ -39,16 +39,12 @@ interface Row {
 export type Records = Record<string, Row>;
 export type Write = { name: string } & ({ text: string } | { delete: true });
 
-export interface Age {
-  firstTried?: { stamp: string; ageMs: number };
-}
-
 /** The request and the reply of each call. */
 export interface Calls {
-  Acquire: [Locks & Age & { text: true }, { grant: string; records: Records; validMs: string }];
+  Acquire: [Locks & { text: true }, { grant: string; records: Records; validMs: string }];
   Get: [{ names: string[]; text: true }, { records: Records }];
-  Apply: [JobID & Age & { changes: Change[]; text: true }, { records: Records }];
-  CallOff: [JobID & Age, object];
+  Apply: [JobID & { changes: Change[]; text: true }, { records: Records }];
+  CallOff: [JobID, object];
   List: [{ prefix: string; after: string }, { names: string[]; binaryNames: string[]; next: string }];
   Changes: [{ prefix: string; after: string; untilNow: boolean; text: true }, Page];
   Commit: [{ grant: string; writes: Write[] }, object];
@@ -57,7 +53,6 @@ export interface Calls {
   Release: [{ grant: string }, object];
   Renew: [{ grant: string }, { validMs: string }];
   Watch: [{ grant: string }, { lost: boolean }];
-  Stamp: [object, { stamp: string }];
 }
 
 export type Call = <M extends keyof Calls>(method: M, body: Calls[M][0], signal?: AbortSignal) => Promise<Calls[M][1]>;

@@ -19,18 +19,20 @@ type Order struct {
 
 // Status is what a witness says of itself.
 type Status struct {
-	Version    string     `json:"version"`
-	Standing   string     `json:"standing"`
-	Emptied    bool       `json:"emptied"`
-	Epoch      wire.Epoch `json:"epoch"`
-	Leader     string     `json:"leader"` // empty until the epoch opens
-	Complaint  string     `json:"complaint,omitempty"`
-	Batch      uint64     `json:"batch"`
-	BatchEpoch wire.Epoch `json:"batch_epoch"`
-	Settled    uint64     `json:"settled"`
-	Records    int        `json:"records"`
-	IDs        int        `json:"once_ids"`
-	Sessions   int        `json:"sessions"`
+	Version     string     `json:"version"`
+	Standing    string     `json:"standing"`
+	Emptied     bool       `json:"emptied"`
+	Epoch       wire.Epoch `json:"epoch"`
+	Leader      string     `json:"leader"` // empty until the epoch opens
+	Complaint   string     `json:"complaint,omitempty"`
+	Batch       uint64     `json:"batch"`
+	BatchEpoch  wire.Epoch `json:"batch_epoch"`
+	Settled     uint64     `json:"settled"`
+	Records     int        `json:"records"`
+	IDs         int        `json:"once_ids"`
+	Undated     uint64     `json:"undated_ids"` // among those
+	MostUndated uint64     `json:"most_undated_ids"`
+	Sessions    int        `json:"sessions"`
 	// State says whether the owner has frozen the shard.
 	State cluster.State `json:"state"`
 	// Full means that the shard refuses to grow, and Fill how near this node is to asking for that.
@@ -123,6 +125,7 @@ func (w *Witness) Status() Status {
 	}
 	_, s.Sessions = w.Ledger.Size()
 	s.Records, s.IDs = w.Ledger.CountWritten(), w.Ledger.IDs()
+	s.Undated, s.MostUndated = w.Ledger.UndatedIDs()
 	s.State, s.Full, s.Fill = w.Ledger.State(), w.Ledger.Full(), w.room.fill
 	for n, node := range w.File.Coordinators {
 		c := w.election.Candidate(n)

@@ -25,3 +25,13 @@ func TestTwinsAndMissingInodesAreNamedOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestUndatedIDsAreWarnedOfBeforeTheyAreRefused(t *testing.T) {
+	shards := []Shard{assess(cluster.Generate(1, 3, 2, 1).File, 0, seats("ggg"))}
+	for kept, warnings := range map[uint64]int{79: 0, 81: 1} {
+		shards[0].Witnesses[1].Undated, shards[0].Witnesses[1].MostUndated = kept, 100
+		if got := adviseOnRoom(shards); len(got) != warnings {
+			t.Errorf("with %d of 100 the advice is %q", kept, got)
+		}
+	}
+}

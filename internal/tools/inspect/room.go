@@ -2,7 +2,6 @@ package inspect
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,35 +9,10 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/lockledger/lockledger/internal/core/witness"
-	"github.com/lockledger/lockledger/internal/protocol/cluster"
-	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // warnFrom is the share of a witness's limit on data from which status warns.
 const warnFrom = 0.8
-
-// Full reports whether a shard refuses to grow, by the first witness to answer that keeps up. It is false if none does.
-func Full(ctx context.Context, member *cluster.Member, shard int) bool {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	witnesses := member.File.Shards[shard].Witnesses
-	answers := make(chan Seat, len(witnesses))
-	for n := range witnesses {
-		go func() {
-			var s Seat
-			if Ask(ctx, member, shard, n, wire.Query{Topic: "status"}, &s.Status) != nil {
-				s = Seat{}
-			}
-			answers <- s
-		}()
-	}
-	for range witnesses {
-		if s := <-answers; s.current() && s.Peers >= member.File.Shards[shard].Quorum()-1 && s.Behind <= witness.MaxLag {
-			return s.Full
-		}
-	}
-	return false
-}
 
 // adviseOnRoom names the shards that are full, and the witnesses that are getting there or are short of inodes.
 func adviseOnRoom(shards []Shard) (advice []string) {
@@ -54,6 +28,10 @@ func adviseOnRoom(shards []Shard) (advice []string) {
 		} else if len(near) > 0 {
 			advice = append(advice, fmt.Sprintf("shard %d is almost full on %s: %s. Delete records, or give the nodes more %s",
 				s.Number, strings.Join(near, ", "), fill, fullest.Fill.Of))
+		}
+		if i := slices.IndexFunc(s.Witnesses, func(w Seat) bool { return float64(w.Undated) > warnFrom*float64(w.MostUndated) }); i >= 0 {
+			advice = append(advice, fmt.Sprintf("shard %d keeps %d ids without a date, and refuses new ones from %d on. Date the jobs, or give the witnesses more memory",
+				s.Number, s.Witnesses[i].Undated, s.Witnesses[i].MostUndated))
 		}
 		for _, name := range s.names(func(w *Seat) bool { return w.Disk != nil && w.Disk.FewInodes }) {
 			line := "the disk of " + name + " is nearly out of inodes, and it stops when it cannot make a file. Delete other files there; `df -i` shows the count"
