@@ -141,7 +141,11 @@ class Agent:
     def _repeat(self, method: str, request: dict[str, object], retry_for: float, timeout: float | None) -> Any:
         request = copy_of(request)
         attempts = Attempts("once" in request, retry_for, timeout)
-        return attempts.run(lambda: self.call(method, request, attempts.deadline.left()))
+
+        def attempt() -> Any:
+            return self.call(method, request, attempts.deadline.left())
+
+        return attempts.run(attempt)
 
     def _acquire(self, locks: Locks, deadline: Deadline) -> Grant:
         sent = now()

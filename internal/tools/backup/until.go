@@ -35,11 +35,20 @@ func OpenUntil(ctx context.Context, path, archiveDir string, target follow.Targe
 	if err != nil {
 		return nil, err
 	}
+	stopped, err := findStopped(ctx, file, signed.ledgers, kept.Log)
+	if err != nil {
+		return nil, err
+	}
+	if signed, err = readSigned(path); err != nil { // those ledgers have gone past the cut
+		return nil, err
+	}
 	cut, err := follow.Reach(ctx, file, signed.ledgers, signed.vouchers, kept.Log, target)
 	if err != nil {
 		return nil, err
 	}
 	// The owner signs this, and so every site must stop at the same batches.
 	sum := sig.Digest("lockledger/2/restore-until", signed.sum, codec.Append(nil, codec.Func(func(c *codec.Coder) { codec.U64s(c, &cut.Batches) })))
-	return fromCut(signed.file, cut, sum), nil
+	b := fromCut(signed.file, cut, sum)
+	stopped.addTo(b, cut)
+	return b, nil
 }
