@@ -33,7 +33,7 @@ type membersChangeCommand struct {
 	Remove         []string       `placeholder:"NAME" help:"Remove a witness or a coordinator."`
 	Move           []moveFlag     `sep:"none" placeholder:"NAME=HOST:PORT" help:"Give a node another address."`
 	Tolerance      *time.Duration `placeholder:"3ms" help:"How long a coordinator can hold a write back."`
-	Retention      *time.Duration `placeholder:"1h" help:"How long a Once id is remembered."`
+	Retention      *time.Duration `placeholder:"1h" help:"How long a dated Once id is remembered."`
 	NewOwner       string         `placeholder:"DIR" help:"Directory with the next owner's key, from keygen."`
 	RetireOldKeys  bool           `help:"End the clients' certificates that former owners' keys have made."`
 	Instead        bool           `help:"Take the place of an earlier change that has not taken effect."`

@@ -50,7 +50,7 @@ type restoreCommand struct {
 	NonceFlag
 
 	Move          bool `help:"Refuse a backup unless its cluster is the owner's present one and was sealed, so that no write is left behind and the old cluster never serves again."`
-	ForgetDeleted bool `help:"Forget deleted records at once, and not only after the retention. They then have version 0."`
+	ForgetDeleted bool `help:"Forget deleted records at once, and not only after the retention. Their names then count as new."`
 }
 
 // Validate is called by the parser.

@@ -33,7 +33,7 @@ type upCommand struct {
 	Coordinators *int           `placeholder:"2" help:"Coordinators of a new cluster."`
 	Shards       *int           `placeholder:"1" help:"Shards of a new cluster: 1 to 64."`
 	Gateways     *int           `placeholder:"0" help:"Also run so many gateways, and write their addresses to DIR/gateways."`
-	Retention    *time.Duration `placeholder:"1h" help:"How long a new cluster remembers a Once id or a deleted record."`
+	Retention    *time.Duration `placeholder:"1h" help:"How long a new cluster remembers a dated Once id or a deleted record."`
 	Admin        bool           `help:"Have each node serve metrics and health checks on a free loopback port, which its log names."`
 	ArchiveSize  byteSize       `default:"8GB" help:"Keep about this much of the log in DIR/archive (default: ${default}). 0 keeps none."`
 }

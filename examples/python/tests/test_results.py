@@ -30,7 +30,7 @@ class ResultsTest(AgentTest):
         result += [{(1,): {frozenset()}}, deep, result]
         self.assertIs(agent.update({"exclusive": ["plain"], "once": "plain"}, lambda _: result), result)
         with self.assert_fails("already_exists"):
-            agent.acquire({"once": "plain"})
+            agent.acquire({"exclusive": ["plain"], "once": "plain"})
 
     def test_any_other_result_is_never_run_and_fails_its_job(self) -> None:
         ran: list[object] = []

@@ -22,7 +22,7 @@ test("plain data is returned as it is", limit, async () => {
   const result: unknown[] = [undefined, null, true, 0.5, 1n, "a", Buffer.of(1), new Date(), Object.create(null), deep];
   result.push({ result }, new Map([[[1], new Set([2])]]));
   assert.ok((await agent.update({ exclusive: ["plain"], once: "plain" }, async () => result)) === result);
-  await assert.rejects(agent.acquire({ once: "plain" }), { code: "already_exists" });
+  await assert.rejects(agent.acquire({ exclusive: ["plain"], once: "plain" }), { code: "already_exists" });
 });
 
 test("any other result is never run, and fails its job", limit, async () => {
