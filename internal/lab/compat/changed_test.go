@@ -36,7 +36,7 @@ func TestWhatWasReleasedVerifiesWithAChangedFile(t *testing.T) {
 			t.Errorf("%v\n%s", err, out)
 		}
 	}
-	root := unpackRulesTwo(t)
+	root := unpackClusters(t, rulesTwo)
 	file := changeEverything(filepath.Join(root, "stopped"))
 	for _, name := range []string{"archive", "transfer.proof", "transfer.exhibit", "repeated.exhibit"} {
 		verifies(file, filepath.Join(root, name))

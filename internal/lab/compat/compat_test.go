@@ -20,10 +20,9 @@ import (
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/cli"
 	"github.com/lockledger/lockledger/internal/core/anyformat"
-	"github.com/lockledger/lockledger/internal/core/coordinator"
 	"github.com/lockledger/lockledger/internal/core/ledger"
+	"github.com/lockledger/lockledger/internal/core/members"
 	"github.com/lockledger/lockledger/internal/core/replica"
-	"github.com/lockledger/lockledger/internal/core/witness"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/host/store"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -158,13 +157,15 @@ func start(t *testing.T, dir string, file *cluster.File) (context.Context, *loca
 }
 
 // command runs lockledger, and returns all that it prints.
-func command(t *testing.T, args ...string) (string, error) {
+func command(t *testing.T, args ...string) (string, error) { return commandIn(t, "", args...) }
+
+func commandIn(t *testing.T, dir string, args ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, must(os.Executable()), args...)
 	cmd.Env = append(os.Environ(), "LOCKLEDGER_LOCAL_NODE=1", "GORACE=atexit_sleep_ms=0")
 	var problems strings.Builder
-	cmd.Stderr = &problems
+	cmd.Dir, cmd.Stderr = dir, &problems
 	out, err := cmd.Output()
 	if err != nil {
 		err = fmt.Errorf("%v: %w: %s", args, err, &problems)
@@ -212,12 +213,12 @@ func load(dir string, n cluster.Node) stored {
 	s := stored{records: map[string]record{}, tickets: map[string][]ledger.Ticket{}}
 	for shard, path := range shardDirs(dir, n) {
 		disk := must(store.Open(path, store.Options{}))
-		cfg := replica.Config{Member: member, Shard: uint16(shard), Store: disk}
+		cfg := members.Config{Config: replica.Config{Member: member, Shard: uint16(shard), Store: disk}, Vouched: true}
 		var state *ledger.Ledger
 		if member.Credential.Role == cluster.Coordinator {
-			state = must(coordinator.Load(cfg)).Ledger
+			state = must(members.Load(cfg)).Coordinator().Ledger
 		} else {
-			state = must(witness.Load(cfg, true)).Ledger // which refuses a disk that counts as emptied
+			state = must(members.Load(cfg)).Witness().Ledger // which refuses a disk that counts as emptied
 		}
 		for k := range state.Written {
 			into(s.records)(&k)

@@ -20,7 +20,7 @@ import (
 // A restore goes through each released archive, from an empty cluster, to the cut that a history gives for a write.
 func TestReleasedArchivesAreRestoredByCut(t *testing.T) {
 	t.Parallel()
-	for name, root := range map[string]string{"rules 1": unzip(t, rulesOne), "rules 2": unpackRulesTwo(t)} {
+	for name, root := range map[string]string{"rules 1": unzip(t, rulesOne), "rules 2": unpackClusters(t, rulesTwo)} {
 		dir := filepath.Join(root, "archive")
 		file := must(profiles.Load(filepath.Join(dir, cluster.FileName)))
 		kept := must(archive.Open(dir, file))

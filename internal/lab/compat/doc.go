@@ -34,6 +34,9 @@
 //	vectors.zip       its test vectors, which have every kind of evidence
 //	generator/        the program that wrote all of those
 //
+// rules3 is what 3ce2d3ab wrote, in files of the same names. Its clusters are one that was stopped, and the same one after a change of members.
+// They have ids with each ending, calls through a gateway, certificates that expire, a stall of the provider, its claim and a cursor of the feed.
+//
 // This shows which parts of the ledger the released logs reach:
 //
 //	go test ./internal/lab/compat -run LedgerLogs -coverpkg ./internal/core/ledger -coverprofile /tmp/cover

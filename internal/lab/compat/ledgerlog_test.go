@@ -7,7 +7,6 @@ import (
 	"encoding/gob"
 	"fmt"
 	"io"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -144,8 +143,8 @@ func readLedgerLog(r io.Reader) *ledgerLog {
 func TestReleasedLedgerLogsReplay(t *testing.T) {
 	t.Parallel()
 	var logs []*zip.File
-	for _, name := range []string{"ledgers.zip", "ledgers-more.zip"} {
-		archive := must(zip.OpenReader(filepath.Join(rulesTwo, name)))
+	for _, name := range []string{rulesTwo + "/ledgers.zip", rulesTwo + "/ledgers-more.zip", rulesThree + "/ledgers.zip"} {
+		archive := must(zip.OpenReader(name))
 		t.Cleanup(func() { check(archive.Close()) })
 		logs = append(logs, archive.File...)
 	}

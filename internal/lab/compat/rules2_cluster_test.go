@@ -26,9 +26,9 @@ import (
 
 // This file opens the nodes' directories and the backups of rules 2.
 
-// unpackRulesTwo returns a copy of the clusters. They are not a zip file, which would hold each batch seven times.
-func unpackRulesTwo(t *testing.T) string {
-	root, unpacked := t.TempDir(), must(zstd.NewReader(bytes.NewReader(read(rulesTwo, "clusters.tar.zst"))))
+// unpackClusters returns a copy of a fixture's clusters. They are not a zip file, which would hold each batch seven times.
+func unpackClusters(t *testing.T, fixture string) string {
+	root, unpacked := t.TempDir(), must(zstd.NewReader(bytes.NewReader(read(fixture, "clusters.tar.zst"))))
 	defer unpacked.Close()
 	for files := tar.NewReader(unpacked); ; {
 		header, err := files.Next()
@@ -49,7 +49,7 @@ func eachRulesTwoCluster(t *testing.T, test func(t *testing.T, dir string, file 
 	t.Parallel()
 	for _, name := range []string{"stopped", "killed", "restored"} {
 		t.Run(name, func(t *testing.T) {
-			dir, file := adopt(filepath.Join(unpackRulesTwo(t), name))
+			dir, file := adopt(filepath.Join(unpackClusters(t, rulesTwo), name))
 			test(t, dir, file)
 		})
 	}
@@ -69,7 +69,7 @@ func TestRules2NodesLoadWhatTheyHad(t *testing.T) {
 // The killed cluster's log begins with the stopped one's, and its witnesses have dropped none of it.
 func TestRules2WitnessLogReplaysFromItsFirstBatch(t *testing.T) {
 	t.Parallel()
-	dir, file := adopt(filepath.Join(unpackRulesTwo(t), "killed"))
+	dir, file := adopt(filepath.Join(unpackClusters(t, rulesTwo), "killed"))
 	for shard, path := range shardDirs(dir, file.Witnesses()[0]) {
 		disk, l := must(store.Open(path, store.Options{})), ledger.New(file, uint16(shard))
 		for _, last := disk.Bounds(); l.Tip().Index < last; {
@@ -157,7 +157,7 @@ func checkServes(ctx context.Context, t *testing.T, c *lockledger.Client, want m
 
 func TestRules2BackupIsRestored(t *testing.T) {
 	t.Parallel()
-	root := unpackRulesTwo(t)
+	root := unpackClusters(t, rulesTwo)
 	dir, old := adopt(filepath.Join(root, "stopped"))
 	path, restored := dir+".backup", filepath.Join(t.TempDir(), "restored")
 	b, want := backedUp(path)
@@ -178,7 +178,7 @@ func TestRules2BackupIsRestored(t *testing.T) {
 // Twelve transfers came between the backup and the end of the archive.
 func TestRules2ArchiveLeadsOnFromTheBackup(t *testing.T) {
 	t.Parallel()
-	root := unpackRulesTwo(t)
+	root := unpackClusters(t, rulesTwo)
 	dir, file := adopt(filepath.Join(root, "stopped"))
 	restored := filepath.Join(t.TempDir(), "restored")
 	last := decode[struct{ To time.Time }](string(read(root, "audit.json"))).To

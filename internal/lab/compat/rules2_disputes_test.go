@@ -47,7 +47,7 @@ func stillSays(t *testing.T, path string, got, said any) {
 
 func TestRules2ArchiveProofsAndExhibitsSayWhatTheySaid(t *testing.T) {
 	t.Parallel()
-	root := unpackRulesTwo(t)
+	root := unpackClusters(t, rulesTwo)
 	archive := filepath.Join(root, "archive")
 	run := func(args ...string) string {
 		return must(command(t, append(args, "--cluster", filepath.Join(root, "stopped", cluster.FileName))...))
