@@ -51,7 +51,9 @@ func (r *runbook) orderNewSites() {
 // archiveUpTo runs the archive until it has a value of acct/1, and returns that record's history.
 func (r *runbook) archiveUpTo(value string) (history string) {
 	for runs := 100 * time.Millisecond; !strings.Contains(history, value); runs *= 2 {
-		must(r.t, r.ctx.Err())
+		if r.ctx = deadline(r.t); runs > time.Minute {
+			r.t.Fatalf("the archive lacks %q:\n%s", value, history)
+		}
 		archive := r.start("archive --profile @reader --dir @kept", "kept.log")
 		time.Sleep(runs) // it saves as it stops
 		must(r.t, archive.Process.Signal(syscall.SIGTERM))
@@ -68,6 +70,7 @@ func TestReadersGetWhatOnlyWitnessesThatHaveLeftHave(t *testing.T) {
 	cursor := strings.TrimSpace(r.run("changes --profile @reader --cursor"))
 	r.run("put --profile @worker acct/1 behind")
 	r.checkpointed()
+	r.ctx = deadline(t) // for each step, since the whole takes as long as the machine needs
 	r.orderNewSites()
 	r.enact("owner", "all", "witness oslo", "witness rome", "witness bern")
 	r.run("put --profile @worker acct/1 latest")
@@ -75,6 +78,7 @@ func TestReadersGetWhatOnlyWitnessesThatHaveLeftHave(t *testing.T) {
 	if history := r.archiveUpTo("latest"); !strings.Contains(history, "behind") || strings.Contains(history, "GAP") {
 		t.Errorf("the archive has:\n%s", history)
 	}
+	r.ctx = deadline(t)
 	r.run("verify --cluster @operator/cluster.json @kept")
 	r.says("changes acct/ --profile @reader --after "+cursor, "behind")
 

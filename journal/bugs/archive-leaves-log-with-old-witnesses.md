@@ -12,7 +12,7 @@ Found by an independent test of backups and the archive.
 A witness that has left sees no later revocation, so simply serving would have let a revoked key read the old log. It asks the present witnesses about the reader's key at each request, and answers once one in good standing admits it.
 Having newcomers copy the old log would need no such question, but a store only appends, and a change would wait for gigabytes.
 
-**Test.** `TestReadersGetWhatOnlyWitnessesThatHaveLeftHave`.
+**Test.** `TestReadersGetWhatOnlyWitnessesThatHaveLeftHave`. Its first draft had one deadline for all steps, and passed it in one of 20 runs on three busy cores under the race detector. Each step now has its own.
 
 **Cost.** A round trip between witnesses for each such read. A reader of old log dials each witness that has left once, which takes 3 s if its host is gone. They are of no use while the present witnesses are down.
 `history` with no archive still starts at the present witnesses' oldest state, and says where that is.

@@ -61,13 +61,14 @@ class Agent:
         It then waits for more, unless until_now is set. With progress it also yields a commit with only
         a cursor, whenever the feed has moved on without any. It outlasts a restart of the agent.
         """
+        loop = ""
         while True:
-            request = {"prefix": prefix, "after": cursor, "until_now": until_now, "text": True}
+            request = {"prefix": prefix, "after": cursor, "until_now": until_now, "text": True, "loop": loop}
             page = self._repeat("Changes", request, retry_for, None)
             yield from commits_in(page, progress)
             if page["done"]:
                 return
-            cursor = page["cursor"]
+            cursor, loop = page["cursor"], page["loop"]
 
     def apply(
         self,

@@ -74,11 +74,12 @@ export class Agent {
    */
   async *changes(prefix: string, cursor = "", options: ChangesOptions = {}): AsyncGenerator<Commit> {
     const { untilNow = false, progress = false, retryForMs = 60_000, signal } = options;
-    for (let after = cursor, done = false; !done; ) {
+    for (let after = cursor, loop = "", done = false; !done; ) {
       const attempts = new Attempts(false, retryForMs, signal);
-      const page = await attempts.run(() => this.call("Changes", { prefix, after, untilNow, text: true }, signal));
+      const request = { prefix, after, untilNow, loop, text: true } as const;
+      const page = await attempts.run(() => this.call("Changes", request, signal));
       yield* commitsIn(page, progress);
-      [after, done] = [page.cursor, page.done];
+      [after, loop, done] = [page.cursor, page.loop, page.done];
     }
   }
 

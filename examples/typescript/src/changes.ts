@@ -42,6 +42,7 @@ export interface Page {
   }[];
   cursor: string;
   done: boolean;
+  loop: string;
 }
 
 /** Reads a page. With progress, a cursor beyond its last commit becomes a commit with no writes. */

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"crypto/rand"
 	"math"
 	"slices"
 	"sync"
@@ -36,7 +37,7 @@ func (a *Agent) pageOfChanges(ctx context.Context, r *agentpb.ChangesRequest) (*
 		now, err := a.sessions.usual.Cursor(ctx)
 		return &agentpb.ChangesResponse{Cursor: now, Done: r.UntilNow}, err
 	}
-	at := place{r.Prefix, r.After, r.UntilNow}
+	at := place{r.Prefix, r.After, r.UntilNow, r.Loop}
 	reader := a.readers.take(at)
 	if reader == nil {
 		reader = newReader(a.sessions.usual, at)
@@ -54,6 +55,8 @@ func (a *Agent) pageOfChanges(ctx context.Context, r *agentpb.ChangesRequest) (*
 type place struct {
 	prefix, cursor string
 	untilNow       bool
+	// loop names a reader that ends, since its end was fixed when it began, and is too early for any later caller.
+	loop string
 }
 
 // reader is a loop over the feed. It outlasts a call, since a new one would have to dial every witness. It ends with the client.
@@ -69,7 +72,7 @@ func newReader(client *lockledger.Client, at place) *reader {
 	r := &reader{place: at, commits: make(chan lockledger.Commit), stop: stop}
 	options := []lockledger.ChangesOption{lockledger.WithProgress(progressEvery)}
 	if at.untilNow {
-		options = append(options, lockledger.UntilNow())
+		options, r.loop = append(options, lockledger.UntilNow()), rand.Text()
 	}
 	go func() {
 		defer close(r.commits)
@@ -89,7 +92,7 @@ func newReader(client *lockledger.Client, at place) *reader {
 
 // page leaves an error that follows some commits to the next call.
 func (r *reader) page(ctx context.Context, text bool) (*agentpb.ChangesResponse, error) {
-	page := &agentpb.ChangesResponse{Cursor: r.cursor}
+	page := &agentpb.ChangesResponse{Cursor: r.cursor, Loop: r.loop}
 	var gathered <-chan time.Time
 	for size := 0; size < changesPerPage; {
 		select {

@@ -2,6 +2,7 @@ package agent_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -38,6 +39,25 @@ func testChanges(t *testing.T, c *local.Cluster) {
 		}
 		if got != commits || pages < 3 {
 			t.Errorf("%d commits in %d pages", got, pages)
+		}
+	}
+
+	// A loop ends at its own first call's present, and not at that of an earlier one which stopped at its cursor.
+	for _, goesOn := range []bool{false, true} {
+		r, late := &agentpb.ChangesRequest{Prefix: "fed/", After: start, UntilNow: true}, fmt.Sprint("late-", goesOn)
+		first := must(a.Changes(t.Context(), r))
+		must(client.Apply(t.Context(), lockledger.Once(late), lockledger.Put("fed/late", nil)))
+		if r.After = first.Cursor; goesOn {
+			r.Loop = first.Loop
+		}
+		given := false
+		for done := false; !done; {
+			page := must(a.Changes(t.Context(), r))
+			given = given || slices.ContainsFunc(page.Commits, func(c *agentpb.Committed) bool { return c.Once == late })
+			r.After, r.Loop, done = page.Cursor, page.Loop, page.Done
+		}
+		if (r.Loop == first.Loop) != goesOn || !goesOn && !given {
+			t.Errorf("going on: %v; the loop %q follows %q, and has the later commit: %v", goesOn, r.Loop, first.Loop, given)
 		}
 	}
 

@@ -1008,7 +1008,9 @@ type ChangesRequest struct {
 	// End with a page that is done, once every commit that was acknowledged before the first call has been given.
 	UntilNow bool `protobuf:"varint,3,opt,name=until_now,json=untilNow,proto3" json:"until_now,omitempty"`
 	// Give values as text, where they are UTF-8.
-	Text          bool `protobuf:"varint,4,opt,name=text,proto3" json:"text,omitempty"`
+	Text bool `protobuf:"varint,4,opt,name=text,proto3" json:"text,omitempty"`
+	// With until_now: the loop of the page before. A call without one is a first call. Do not save it with the cursor.
+	Loop          string `protobuf:"bytes,5,opt,name=loop,proto3" json:"loop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1071,13 +1073,22 @@ func (x *ChangesRequest) GetText() bool {
 	return false
 }
 
+func (x *ChangesRequest) GetLoop() string {
+	if x != nil {
+		return x.Loop
+	}
+	return ""
+}
+
 type ChangesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A page ends with the commit that takes it over 1 MiB.
 	Commits []*Committed `protobuf:"bytes,1,rep,name=commits,proto3" json:"commits,omitempty"`
 	// It follows these commits, and is the next call's after.
-	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	Done          bool   `protobuf:"varint,3,opt,name=done,proto3" json:"done,omitempty"`
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Done   bool   `protobuf:"varint,3,opt,name=done,proto3" json:"done,omitempty"`
+	// With until_now, it is the next call's loop.
+	Loop          string `protobuf:"bytes,4,opt,name=loop,proto3" json:"loop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1131,6 +1142,13 @@ func (x *ChangesResponse) GetDone() bool {
 		return x.Done
 	}
 	return false
+}
+
+func (x *ChangesResponse) GetLoop() string {
+	if x != nil {
+		return x.Loop
+	}
+	return ""
 }
 
 // Committed is what one commit has written under the prefix, in all shards.
@@ -2283,16 +2301,18 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\fListResponse\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12!\n" +
 	"\fbinary_names\x18\x02 \x03(\fR\vbinaryNames\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\fR\x04next\"o\n" +
+	"\x04next\x18\x03 \x01(\fR\x04next\"\x83\x01\n" +
 	"\x0eChangesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x1b\n" +
 	"\tuntil_now\x18\x03 \x01(\bR\buntilNow\x12\x12\n" +
-	"\x04text\x18\x04 \x01(\bR\x04text\"q\n" +
+	"\x04text\x18\x04 \x01(\bR\x04text\x12\x12\n" +
+	"\x04loop\x18\x05 \x01(\tR\x04loop\"\x85\x01\n" +
 	"\x0fChangesResponse\x122\n" +
 	"\acommits\x18\x01 \x03(\v2\x18.lockledger.v1.CommittedR\acommits\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
-	"\x04done\x18\x03 \x01(\bR\x04done\"\xaa\x01\n" +
+	"\x04done\x18\x03 \x01(\bR\x04done\x12\x12\n" +
+	"\x04loop\x18\x04 \x01(\tR\x04loop\"\xaa\x01\n" +
 	"\tCommitted\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x12\n" +
 	"\x04once\x18\x02 \x01(\tR\x04once\x12\x10\n" +
