@@ -35,7 +35,7 @@ type initCommand struct {
 	Witness     []nodeFlag    `sep:"none" placeholder:"NAME,HOST:PORT,KEY[,SITE]" help:"A witness. Those with the same SITE split that site's shards between them. A cluster has an odd number of sites, from 3 to 15."`
 	Coordinator []nodeFlag    `sep:"none" placeholder:"NAME,HOST:PORT,KEY" help:"A coordinator."`
 	Shards      int           `default:"1" help:"From 1 to 64. Only a backup and a restore can change it."`
-	Retention   time.Duration `default:"1h" help:"How long a Once id is remembered."`
+	Retention   time.Duration `default:"1h" help:"How long a dated Once id is remembered."`
 	Tolerance   time.Duration `default:"3ms" help:"How long a coordinator can hold a write back: the round trip from it to the nearest majority of witnesses, plus 2ms."`
 	NonceFlag
 

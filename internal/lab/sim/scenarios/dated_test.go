@@ -24,7 +24,7 @@ type datedJob struct {
 	heard map[string]int
 }
 
-func (j *datedJob) request(verb wire.Verb, claims []wire.Claim, memo wire.Memo, c *sim.Client) session.Request {
+func (j *datedJob) request(verb wire.Verb, claims []wire.Claim, memo wire.Memo) session.Request {
 	id := session.ID{Name: j.claims[0].Name, Terms: wire.Terms{Issued: j.issued}}
 	return session.Request{Op: session.Op{Verb: verb, Claims: claims}, IDs: &session.IDs{Job: memo, List: []session.ID{id}}}
 }
@@ -47,7 +47,7 @@ func (j *datedJob) apply(c *sim.Client, callOff bool) {
 	if callOff {
 		plan.Memo, plan.Changes, success = wire.CallOff, plan.Changes[:1], "called off"
 	}
-	r := j.request(wire.Apply, j.claims[:len(plan.Changes)], plan.Memo, c)
+	r := j.request(wire.Apply, j.claims[:len(plan.Changes)], plan.Memo)
 	r.Job = &session.Job{Plan: plan}
 	call := c.Ask(r)
 	call.Changed = func() {
@@ -62,7 +62,7 @@ func (j *datedJob) apply(c *sim.Client, callOff bool) {
 // hold pays the job under its locks, or marks it as failed.
 func (j *datedJob) hold(w *sim.World, c *sim.Client, fail bool) {
 	memo, success := wire.NewMemo(j.claims, nil), "paid"
-	call := c.Ask(j.request(wire.Acquire, j.claims, memo, c))
+	call := c.Ask(j.request(wire.Acquire, j.claims, memo))
 	call.Changed = func() {
 		switch {
 		case call.Ended:
