@@ -1,6 +1,8 @@
 package members
 
 import (
+	"time"
+
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -10,6 +12,21 @@ type env struct {
 	core.Env
 	jobs    int
 	clients map[core.Peer]wire.Hello
+
+	// Jobs are timed in laps, so that none has to read the clock. A lap lasts until the jobs that were under way at its start have ended.
+	lap, earlierJobs    int
+	lapBegan, lapBefore time.Duration
+}
+
+func (e *env) nextLap() {
+	if e.earlierJobs == 0 {
+		e.lap, e.earlierJobs, e.lapBegan, e.lapBefore = e.lap+1, e.jobs, e.Now(), e.lapBegan
+	}
+}
+
+// keepsUp reports whether all the jobs that had begun by a time have ended, and no later one hangs.
+func (e *env) keepsUp(since time.Duration) bool {
+	return e.lapBefore > since && e.Now()-e.lapBegan < hungAfter
 }
 
 func (e *env) Go(work, done func())      { e.Env.Go(work, e.counted(done)) }
@@ -17,7 +34,11 @@ func (e *env) Compute(work, done func()) { e.Env.Compute(work, e.counted(done)) 
 
 func (e *env) counted(done func()) func() {
 	e.jobs++
+	lap := e.lap
 	return func() {
+		if lap != e.lap {
+			e.earlierJobs--
+		}
 		if e.jobs--; done != nil {
 			done()
 		}

@@ -85,12 +85,14 @@ func (c *Core) uninformed() bool {
 
 // gossip returns when to speak again.
 func (c *Core) gossip() time.Duration {
-	speaks := (c.ordered() != nil || !c.seated() || c.uninformed() || c.ahead != c.cfg.Member.File && c.ahead.Set() > c.file.Set()) && !c.retired()
+	speaks := (c.Ordered() != nil || !c.seated() || c.uninformed() || c.ahead != c.cfg.Member.File && c.ahead.Set() > c.file.Set()) && !c.retired() || c.relays()
 	now := c.env.Now()
 	if now >= c.gossipAt && (speaks || len(c.peers) > 0) {
 		c.gossipAt = now + gossipEvery
 		c.followTips()
+		c.watchDisk()
 		own := c.readiness()
+		c.report(own)
 		c.eachPeer(func(to core.Peer, key sig.PublicKey) {
 			p := c.peer(to)
 			if p.unanswered {
@@ -121,8 +123,8 @@ func (c *Core) concerns(key sig.PublicKey) bool {
 // fillIn sends a peer the next hand-over, the order or the word of a reader that it lacks.
 func (c *Core) fillIn(to core.Peer, key sig.PublicKey, p *peer) {
 	c.tell(to, p.Set)
-	if c.isWitness() && p.Set == c.file.Set() && c.orderID().Outranks(p.Order) && c.takesPart(key) {
-		c.env.Send(to, &c.record.orders[len(c.record.orders)-1].Order)
+	if c.isWitness() && p.Set == c.file.Set() && c.order().replaces(p.Order, p.Decided) && c.takesPart(key) {
+		c.env.Send(to, &c.order().Order)
 	}
 	if changes, ok := c.replica.Recorder.(*changelog.Log); ok && changes.Wanted() && to.Role == cluster.Witness && !p.Seated && c.takesPart(key) {
 		c.env.Send(to, &wire.FetchChanges{}) // so that it saves the changes while it waits for its seat

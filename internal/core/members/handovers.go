@@ -50,10 +50,10 @@ func (c *Core) receiveHandOver(h *wire.HandOver) {
 	c.env.Log().Info("the shard is handed over", "version", next.Version, "batch", h.Header.Index)
 	left := c.file
 	c.file, c.established, c.crossing.leaving = next, false, true
-	c.gossipAt, c.chase, c.decision = 0, chase{}, decision{}
+	c.gossipAt, c.chase, c.others = 0, chase{}, others{}
 	c.record.handOvers = c.record.handOvers.with(h)
 	// In the first shard every order named the file that has gone (rule 13). Another may have a later decision already.
-	c.record.orders = slices.DeleteFunc(slices.Clone(c.record.orders), func(o order) bool { return c.cfg.Shard == 0 || o.file.Version <= next.Version })
+	c.record.orders = slices.DeleteFunc(slices.Clone(c.record.orders), func(o order) bool { return !o.decided() || o.file.Version <= next.Version })
 	c.saveRecord()
 	c.meet(next)
 	c.eachPeer(func(to core.Peer, key sig.PublicKey) {

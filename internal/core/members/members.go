@@ -2,7 +2,7 @@
 // a coordinator or a learner, each of which knows a single file, and replaces it after a hand-over.
 // The replica stays in memory. Comments cite the rules of models/members/rules.md by number.
 //
-// A change passes through the files in this order: orders.go takes the order in, readiness.go decides when
+// A change passes through the files in this order: orders.go takes the order in, readiness.go, moves.go and shards.go decide when
 // the set should stop, handovers.go takes and spreads the stop's certificate, and crossing.go starts the next core.
 package members
 
@@ -66,7 +66,7 @@ type Core struct {
 	gossipAt time.Duration
 	searchAt time.Duration
 	chase    chase
-	decision decision
+	others   others
 }
 
 // Load reads a node's disk. It blocks.
@@ -158,7 +158,7 @@ func (c *Core) Step() time.Duration {
 	if c.mayCross() {
 		next = 0
 	}
-	return min(next, c.gossip(), c.announceDecision())
+	return min(next, c.gossip(), c.announce())
 }
 
 // Witness returns the running witness, or nil. It must be called in the core's turn.

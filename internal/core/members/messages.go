@@ -16,11 +16,7 @@ func (c *Core) Receive(from core.Peer, m wire.Message) {
 	case cluster.Witness, cluster.Coordinator:
 		c.fromServer(from, m)
 	case core.Abroad:
-		if o, ok := m.(*wire.Order); !ok {
-			c.pass(from, m)
-		} else if c.cfg.Shard != 0 {
-			c.receiveOrder(o)
-		}
+		c.fromAbroad(from, m)
 	default:
 		c.fromClient(from, m)
 	}
@@ -56,10 +52,15 @@ func (c *Core) fromServer(from core.Peer, m wire.Message) {
 		return
 	case *wire.Order:
 		// A new coordinator has the order in its profile, and it is not for a provider or a removed site to hand that in.
-		if node, _ := c.roster.Node(from); from.Role == cluster.Witness && c.takesPart(node.Key) {
+		// A decision proves itself.
+		if node, _ := c.roster.Node(from); from.Role == cluster.Witness && (c.takesPart(node.Key) || len(m.File) == 0) {
 			c.receiveOrder(m)
 		}
 		return
+	case *wire.Carried:
+		if c.isWitness() && from.Role == cluster.Witness && !c.knows(from) {
+			from = core.Peer{Role: core.Abroad} // a learner has passed it on
+		}
 	case *wire.Fetch, *wire.FetchChunk:
 		c.lend(from, m)
 		return

@@ -1,11 +1,11 @@
 package members
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
@@ -16,10 +16,18 @@ import (
 
 // This file takes orders in (rules 1, 13 and 14).
 
-// ordered returns the file of the highest order, or nil.
-func (c *Core) ordered() *cluster.File {
+// order returns the highest order, or nil.
+func (c *Core) order() *order {
 	if n := len(c.record.orders); n > 0 {
-		return c.record.orders[n-1].file
+		return &c.record.orders[n-1]
+	}
+	return nil
+}
+
+// Ordered returns the file of the highest order, or nil. It must be called in the core's turn.
+func (c *Core) Ordered() *cluster.File {
+	if o := c.order(); o != nil {
+		return o.file
 	}
 	return nil
 }
@@ -28,15 +36,15 @@ func (c *Core) ordered() *cluster.File {
 func (c *Core) OrderVersion() uint32 { return c.orderID().Version }
 
 func (c *Core) orderID() wire.OrderID {
-	if n := len(c.record.orders); n > 0 {
-		return c.record.orders[n-1].id
+	if o := c.order(); o != nil {
+		return o.id
 	}
 	return wire.OrderID{}
 }
 
 // takesPart reports whether the present file or the order lists a node.
 func (c *Core) takesPart(key sig.PublicKey) bool {
-	return c.lists(c.file, key) || c.lists(c.ordered(), key)
+	return c.lists(c.file, key) || c.lists(c.Ordered(), key)
 }
 
 // HandIn takes an order from an operator, in the core's turn. Handing one in twice changes nothing.
@@ -47,7 +55,7 @@ func (c *Core) HandIn(text []byte) error {
 		return err
 	case c.cfg.Shard != 0 || !c.isWitness():
 		return errors.New("only the first shard's witnesses take orders")
-	case f.Set() != 0 && f.Digest() == c.file.Digest(), c.ordered() != nil && f.Digest() == c.ordered().Digest():
+	case f.Set() != 0 && f.Digest() == c.file.Digest(), c.Ordered() != nil && f.Digest() == c.Ordered().Digest():
 		return nil
 	case !c.seated():
 		return errors.New(core.NotServing + c.Trouble())
@@ -89,28 +97,23 @@ func (c *Core) couldWork(f *cluster.File) error {
 	return nil
 }
 
-// moves reports whether an order gives one of its nodes a new address, which nobody tries before the crossing.
-// The moves of files that a shard has skipped do not count, since together they could bar every order there.
-func moves(order *cluster.File, n cluster.Node) bool {
-	was, stays := order.Previous.Node(n.Key)
-	return stays && was.Address != n.Address
-}
-
-// receiveOrder takes an order from a witness.
+// receiveOrder takes an order from another node.
 func (c *Core) receiveOrder(m *wire.Order) {
-	if c.cfg.Shard != 0 {
+	if c.cfg.Shard != 0 && len(m.Decided) > 0 {
 		if f := c.decided(m.Decided); f != nil {
 			c.addOrder(newOrder(wire.Order{Decided: m.Decided}, f))
 		}
-	} else if f, err := cluster.Parse(m.File); err == nil && f.Succeeds(c.file) == nil {
-		c.addOrder(newOrder(wire.Order{File: m.File}, f))
+	} else if o := c.order(); o == nil || !o.decided() && !bytes.Equal(o.File, m.File) {
+		if f, err := cluster.Parse(m.File); err == nil && f.Succeeds(c.file) == nil {
+			c.addOrder(newOrder(wire.Order{File: m.File}, f))
+		}
 	}
 }
 
 // decided returns the file to which the first shard's hand-overs lead, or nil if that is no news or they are false.
 func (c *Core) decided(handOvers chain) *cluster.File {
 	first := handOvers.endOf(c.file.Set())
-	if first < 0 || handOvers.last().Header.Epoch.Set() < c.OrderVersion() {
+	if first < 0 || c.order().decided() && handOvers.last().Header.Epoch.Set() < c.OrderVersion() {
 		return nil
 	}
 	f := c.file
@@ -128,10 +131,19 @@ func (c *Core) decided(handOvers chain) *cluster.File {
 }
 
 func (c *Core) addOrder(o order) {
-	if !o.id.Outranks(c.orderID()) {
+	last := c.order()
+	if !o.replaces(c.orderID(), last.decided()) {
 		return
 	}
-	c.env.Log().Info("took an order", "version", o.file.Version)
+	if o.id == c.orderID() {
+		o.taken = last.taken
+	} else {
+		o.taken, c.others = c.env.Now(), others{}
+		c.env.Log().Info("took an order", "version", o.file.Version)
+	}
+	if o.decided() && !last.decided() {
+		c.record.orders = nil
+	}
 	c.record.orders = append(c.record.orders, o)
 	c.saveRecord()
 	c.meet(o.file)
@@ -148,30 +160,11 @@ func (c *Core) addOrder(o order) {
 
 // shareDecision gives the running core the file that the first shard has reached, so that it can check that shard's outcomes.
 func (c *Core) shareDecision() {
-	switch f := c.ordered(); {
-	case f == nil || c.cfg.Shard == 0:
+	switch f := c.Ordered(); {
+	case !c.order().decided():
 	case c.witness != nil:
 		c.witness.Newest = f
 	case c.coordinator != nil:
 		c.coordinator.Newest = f
 	}
-}
-
-// decision times those repeats.
-type decision struct{ at, gap time.Duration }
-
-// announceDecision gives the first shard's hand-overs to the site's witnesses of the other shards. It returns when to do so again.
-func (c *Core) announceDecision() time.Duration {
-	d, now := &c.decision, c.env.Now()
-	if c.cfg.Shard != 0 || len(c.record.handOvers) == 0 {
-		return now + time.Hour
-	}
-	if now >= d.at {
-		d.gap = min(max(2*d.gap, gossipEvery), slowestDecision)
-		d.at = now + d.gap
-		for shard := 1; shard < len(c.roster.Counterparts); shard++ {
-			c.env.Send(core.Counterpart(uint16(shard)), &wire.Order{Decided: c.record.handOvers})
-		}
-	}
-	return d.at
 }

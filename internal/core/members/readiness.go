@@ -1,6 +1,7 @@
 package members
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -56,7 +57,7 @@ func (c *Core) hearsMajority(f *cluster.File) bool {
 
 // ready reports whether the node could work in the order's set at once.
 func (c *Core) ready() bool {
-	f, r := c.ordered(), c.replica
+	f, r := c.Ordered(), c.replica
 	return f != nil && c.hasSeatIn(f) && !c.crossing.leaving && !r.Loading() && !r.Refilling() &&
 		c.chase.reached != 0 && c.env.Now()-c.chase.reached < caughtUpWithin && c.hearsMajority(f) &&
 		slices.ContainsFunc(f.Coordinators, func(n cluster.Node) bool { return n.Key == c.key || c.hears(n.Key) != nil })
@@ -64,6 +65,8 @@ func (c *Core) ready() bool {
 
 func (c *Core) readiness() wire.Readiness {
 	m := wire.Readiness{Set: c.file.Set(), Order: c.orderID(), Tip: c.replica.Ledger.Tip(), Seated: c.seated(), Established: c.Established(), Kept: c.kept()}
+	m.Shard, m.Decided, m.Saves = c.cfg.Shard, c.order().decided(), c.diskKeepsUp()
+	m.Prepared, m.Stuck = c.reported()
 	if m.Boot = c.bootOf(c.key); m.Boot != 0 && c.learner != nil && c.isWitness() && c.cfg.Store.Vote() == nil && c.isNewcomer() {
 		// A newcomer has lost no disk (rule 2). Its vote says so, should it restart before it has crossed.
 		c.learner.SaveVote(witness.VoteAt(0, false))
@@ -96,44 +99,79 @@ func (c *Core) bootOf(key sig.PublicKey) wire.Run {
 	return 0
 }
 
-// naming returns what a view change should say to stop the set for the order, or else what that waits for.
-func (c *Core) naming() (_ *wire.Naming, waits string) {
-	f := c.ordered()
+// diskKeepsUp reports whether the node has saved the order, and its disk has not hung since (rule 23).
+func (c *Core) diskKeepsUp() bool { return c.order() != nil && c.env.keepsUp(c.order().taken) }
+
+// watchDisk has a coordinator save a waiting order again and again, since nothing else would show that its disk has hung.
+func (c *Core) watchDisk() {
+	if c.env.nextLap(); !c.isWitness() && c.order() != nil && c.record.saved() && c.env.Now()-c.record.savedAt > hungAfter && !c.crossing.leaving {
+		c.saveRecord()
+	}
+}
+
+// able reports whether the order's set can count on a node. One with a slow disk is not counted on, but the stop still lists its nonce.
+func (c *Core) able(key sig.PublicKey) bool {
+	if key == c.key {
+		return c.bootOf(key) != 0 && c.diskKeepsUp()
+	}
+	return c.bootOf(key) != 0 && c.peers[key].Saves
+}
+
+// lacks says why the order's set could not take over this shard at once, if so.
+func (c *Core) lacks() string {
+	f := c.Ordered()
 	next := &f.Shards[c.cfg.Shard]
 	for _, n := range slices.Concat(next.Witnesses, f.Coordinators) {
 		switch {
+		case c.order().decided(): // there is no way back, so a majority will do (rule 25)
 		case c.lists(c.file, n.Key):
 		case c.hears(n.Key) == nil:
-			return nil, n.Name + " does not answer"
-		case c.bootOf(n.Key) == 0:
-			return nil, n.Name + " is catching up, or cannot be reached at " + n.Address
+			return n.Name + " does not answer"
+		case !c.able(n.Key):
+			return n.Name + " is catching up, or cannot be reached at " + n.Address
 		}
 	}
-	named, able := &wire.Naming{File: c.orderID().Digest}, 0
+	if untried := c.Untried(); len(untried) > 0 {
+		return untried[0].Name + " runs, but has not been reached at " + untried[0].Address
+	}
+	able := 0
 	for _, w := range next.Witnesses {
-		boot := c.bootOf(w.Key)
-		if named.Boots = append(named.Boots, boot); boot != 0 && !moves(f, w) {
+		if c.able(w.Key) && !moves(f, w) {
 			able++
 		}
 	}
 	switch {
 	case able < next.Quorum():
-		return nil, fmt.Sprintf("%d of the order's witnesses must be ready at the addresses that it gives them, and %d are", next.Quorum(), able)
-	case !slices.ContainsFunc(f.Coordinators, func(n cluster.Node) bool { return c.bootOf(n.Key) != 0 && !c.replica.Ledger.Revoked(n.Key) }):
-		return nil, "none of the order's coordinators is ready"
-	case !c.record.saved():
-		// A stop has only the order's digest, so the witnesses that name it must not forget its text.
-		return nil, "the order is being saved"
+		return fmt.Sprintf("%d of the order's witnesses must be ready, with working disks, at the addresses that it gives them, and %d are", next.Quorum(), able)
+	case !slices.ContainsFunc(f.Coordinators, func(n cluster.Node) bool { return c.able(n.Key) && !c.replica.Ledger.Revoked(n.Key) }):
+		return "none of the order's coordinators is ready, with a working disk"
 	}
-	return named, ""
+	return ""
+}
+
+// waits says why the witness does not want its set to stop for the order, if so.
+func (c *Core) waits() string {
+	if why := cmp.Or(c.lacks(), c.awaitedShard()); why != "" || c.record.saved() {
+		return why
+	}
+	// A stop has only the order's digest, so the witnesses that name it must not forget its text.
+	return "the order is being saved"
 }
 
 // askForStop tells the witness what its view changes should name.
 func (c *Core) askForStop() {
-	if c.witness != nil && c.ordered() != nil {
-		named, _ := c.naming()
-		c.witness.WantStop(c.ordered(), named)
+	o := c.order()
+	if c.witness == nil || o == nil || c.cfg.Shard != 0 && !o.decided() {
+		return
 	}
+	var named *wire.Naming
+	if c.waits() == "" {
+		named = &wire.Naming{File: o.id.Digest}
+		for _, w := range o.file.Shards[c.cfg.Shard].Witnesses {
+			named.Boots = append(named.Boots, c.bootOf(w.Key))
+		}
+	}
+	c.witness.WantStop(o.file, named)
 }
 
 // callSpare has a coordinator keep up while an order keeps it and removes another.
@@ -142,7 +180,7 @@ func (c *Core) callSpare() {
 	if c.coordinator == nil {
 		return
 	}
-	f := c.ordered()
+	f := c.Ordered()
 	leaves := func(n cluster.Node) bool { return !c.lists(f, n.Key) }
 	c.coordinator.MustFollow(c.lists(f, c.key) && slices.ContainsFunc(c.file.Coordinators, leaves))
 }

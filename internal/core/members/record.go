@@ -2,6 +2,7 @@ package members
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -16,17 +17,35 @@ type record struct {
 	orders []order
 
 	changed, saving bool
+	savedAt         time.Duration
 }
 
 // order is a cluster file that has yet to take effect, with the message that brought it.
+// Outside the first shard it is only a proposal until it is decided: the nodes get ready for it, and no view change names it.
 type order struct {
 	wire.Order
 	file *cluster.File
 	id   wire.OrderID
+	// withdraws is set if the file changes nothing but the version.
+	withdraws bool
+	taken     time.Duration // zero if it was read from the disk
+	reached   []cluster.Node
 }
 
 func newOrder(m wire.Order, f *cluster.File) order {
-	return order{m, f, wire.OrderID{Version: f.Version, Digest: f.Digest()}}
+	id := wire.OrderID{Version: f.Version, Digest: f.Digest()}
+	return order{Order: m, file: f, id: id, withdraws: f.Previous.Next(f.Version).Digest() == id.Digest}
+}
+
+// decided reports whether there is an order, and it came with the first shard's hand-over.
+func (o *order) decided() bool { return o != nil && len(o.Decided) > 0 }
+
+// replaces reports whether o takes the place of another order. A decision voids every proposal, even a higher one.
+func (o *order) replaces(other wire.OrderID, decided bool) bool {
+	if o == nil || o.decided() != decided {
+		return o.decided()
+	}
+	return o.id.Outranks(other)
 }
 
 // text is that of the order's file.
@@ -74,7 +93,7 @@ func (c *Core) saveRecord() {
 	if r.changed = r.saving; r.saving {
 		return
 	}
-	r.saving = true
+	r.saving, r.savedAt = true, c.env.Now()
 	encoded := codec.Append(nil, r)
 	var err error
 	c.env.Go(func() { err = c.cfg.Store.SaveMembers(encoded) }, func() {

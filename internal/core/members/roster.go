@@ -13,8 +13,11 @@ import (
 // newRoster numbers the nodes afresh, for a core with another file. Those that were removed stay, so that they can be told.
 func (c *Core) newRoster() {
 	c.met = nil
-	for _, line := range []*cluster.File{c.ordered(), c.file, c.ahead} {
+	for _, line := range []*cluster.File{c.Ordered(), c.file, c.ahead} {
 		c.met = slices.AppendSeq(c.met, line.Line)
+	}
+	for _, o := range c.record.orders { // the first shard may have decided for one that has been replaced here
+		c.met = append(c.met, o.file)
 	}
 	c.setRoster()
 }
@@ -31,8 +34,8 @@ func (c *Core) setRoster() {
 		r.Add(f, c.cfg.Shard, c.key)
 	}
 	// Until a node has the hand-overs that lead to a later file, that file has the better addresses.
-	trusted := []*cluster.File{c.file, c.ordered()}
-	if c.ahead.Set() > c.file.Set() && c.ordered() == nil {
+	trusted := []*cluster.File{c.file, c.Ordered()}
+	if c.ahead.Set() > c.file.Set() && c.Ordered() == nil {
 		trusted = []*cluster.File{c.ahead, c.file}
 	}
 	for i, w := range r.Witnesses {

@@ -49,18 +49,18 @@ func (c *Core) Status() Status {
 			s.ClientsBehind++
 		}
 	}
-	f := c.ordered()
+	f := c.Ordered()
 	if f == nil {
 		return s
 	}
 	if s.Waits = c.Trouble(); s.Seated && c.isWitness() {
-		_, s.Waits = c.naming()
+		s.Waits = c.waits()
 	}
 	for _, n := range f.Nodes() {
 		if !c.lists(f, n.Key) {
 			continue
 		}
-		m := Member{Name: n.Name, Role: f.ServerRole(n.Key).String(), New: !c.lists(c.file, n.Key), Moved: moves(f, n), Ready: c.bootOf(n.Key) != 0}
+		m := Member{Name: n.Name, Role: f.ServerRole(n.Key).String(), New: !c.lists(c.file, n.Key), Moved: moves(f, n), Ready: c.able(n.Key)}
 		if p := c.hears(n.Key); p != nil {
 			m.Heard, m.Batch = true, p.Tip.Index
 		} else if n.Key == c.key {
@@ -81,7 +81,7 @@ func (c *Core) Trouble() string {
 		return ""
 	case c.hasSeatIn(c.file):
 		return fmt.Sprintf("it is taking up version %d of the cluster file", c.file.Version)
-	case c.lists(c.ordered(), c.key) || own.Set() > c.file.Set():
+	case c.lists(c.Ordered(), c.key) || own.Set() > c.file.Set():
 		return fmt.Sprintf("it waits for version %d of the cluster file to take effect", cmp.Or(c.OrderVersion(), own.Version))
 	}
 	return fmt.Sprintf("version %d of the cluster file does not list it", c.file.Version)

@@ -7,6 +7,8 @@ const (
 	gossipEvery = 20 * time.Millisecond
 	// A node has caught up if it has all that it had heard of this long ago.
 	caughtUpWithin = 500 * time.Millisecond
+	// A disk hangs if one job beside the core takes this long. A crossing would wait for that job.
+	hungAfter = 2 * time.Second
 	// A coordinator looks this often whether it hears enough witnesses. If not, it asks the other coordinators whether those have been replaced.
 	searchEvery = 2 * time.Second
 	// The first shard repeats its decision ever more seldom, down to this. Links between shards carry no replies.

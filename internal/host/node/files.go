@@ -3,9 +3,11 @@ package node
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"net"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/lockledger/lockledger/internal/core/members"
 	"github.com/lockledger/lockledger/internal/host/profiles"
@@ -39,6 +41,45 @@ func (k *files) listen(ctx context.Context, f *cluster.File) (string, error) {
 	return address, nil
 }
 
+func (k *files) listenToo(ctx context.Context, f *cluster.File) {
+	if address, err := k.listen(ctx, f); err != nil {
+		k.warnOnce("cannot listen at its new address", f, err)
+	} else if address != "" {
+		k.log.Info("also listening", "address", address)
+	}
+}
+
+// tryAddresses looks for the nodes that an order moves at their new addresses. It only shakes hands, since a link would displace the one in use.
+func (k *files) tryAddresses(ctx context.Context, views []view) {
+	ctx, cancel := context.WithTimeout(ctx, stuckAfter)
+	defer cancel()
+	var trying sync.WaitGroup
+	for _, v := range views {
+		member := *k.member
+		member.File = v.ordered
+		for _, n := range v.untried {
+			trying.Go(func() {
+				if shakeHands(ctx, &member, n) == nil {
+					v.shard.loop.Do(func() { v.shard.members.Reached(n) })
+				}
+			})
+		}
+	}
+	trying.Wait()
+}
+
+func shakeHands(ctx context.Context, member *cluster.Member, with cluster.Node) error {
+	config, err := profiles.ClientTLS(member, with.Key)
+	if err != nil {
+		return err
+	}
+	conn, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", with.Address)
+	if err != nil {
+		return err
+	}
+	return conn.Close()
+}
+
 // follow is given every shard's view, again and again. What fails is tried again the next time.
 func (k *files) follow(ctx context.Context, views []view) {
 	var working []*cluster.File
@@ -47,12 +88,11 @@ func (k *files) follow(ctx context.Context, views []view) {
 			return
 		}
 		working = append(working, v.working)
-		if address, err := k.listen(ctx, v.file); err != nil {
-			k.warnOnce("cannot listen at its new address", v.file, err)
-		} else if address != "" {
-			k.log.Info("also listening", "address", address)
+		if k.listenToo(ctx, v.file); v.ordered != nil {
+			k.listenToo(ctx, v.ordered)
 		}
 	}
+	k.tryAddresses(ctx, views)
 	newest := slices.MaxFunc(views, func(a, b view) int { return cmp.Compare(a.file.Set(), b.file.Set()) }).file
 	for _, v := range views {
 		if v.file.Set() < newest.Set() {

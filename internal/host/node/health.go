@@ -34,6 +34,8 @@ type view struct {
 	file        *cluster.File // the newest that the shard has reached
 	working     *cluster.File // the newest whose witnesses have certified a batch
 	order       uint32
+	ordered     *cluster.File
+	untried     []cluster.Node
 	stall       *listing.Lock
 	stuck       bool
 	trouble     string // why it is not ready
@@ -78,6 +80,7 @@ func (s *shard) view() view {
 		return view{shard: s}
 	}
 	v := view{shard: s, file: s.members.File(), working: s.members.Working(), order: s.members.OrderVersion(), trouble: s.members.Trouble()}
+	v.ordered, v.untried = s.members.Ordered(), s.members.Untried()
 	quorum := v.file.Shards[s.number].Quorum()
 	var behind uint64
 	switch w, c := s.members.Witness(), s.members.Coordinator(); {

@@ -125,9 +125,12 @@ var mutants = []mutant{
 	{across + "ignore what a step cites", "core/ledger/cut.go", "add(s.cites, id)", "add(s.cites[:0], id)"},
 	{across + "leave a cut incomplete", "core/ledger/cut.go", "ledgers[f.To()].lanes[0].unpin(f)", "_ = f"},
 
-	{changing + "take an order of a lower version", "core/members/orders.go", "!o.id.Outranks(c.orderID())", "o.id == c.orderID()"},
+	{changing + "take an order of a lower version", "core/members/orders.go", "!o.replaces(c.orderID(), last.decided())", "o.id == c.orderID()"},
 	{changing + "take an order for another file", "core/members/orders.go", "err := f.Succeeds(c.file)", "err := error(nil)"},
 	{changing + "stop without the newcomers", "core/members/readiness.go", "case c.lists(c.file, n.Key):", "case true:"},
+	{changing + "wait for no other shard", "core/members/shards.go", "(prepared|stuck)>>shard&1 == 0", "(prepared|stuck)>>shard&1 == 2"},
+	{changing + "count on a hung disk", "core/members/readiness.go", " && c.env.keepsUp(c.order().taken)", ""},
+	{changing + "try no new address", "core/members/readiness.go", "len(untried) > 0", "false"},
 	{changing + "flag a newcomer's disk", "core/members/readiness.go", "witness.VoteAt(0, false)", "witness.VoteAt(0, true)"},
 	{changing + "countersign above the stop", "core/witness/round.go", "b.Position.Index >= w.Ledger.Stop()", "b.Position.Index == w.Ledger.Stop()"},
 	{changing + "store a stop with content", "core/witness/stop.go", "return body.Hash() != bare.Hash()", "return body.Hash() != bare.Hash() && false"},
@@ -138,7 +141,7 @@ var mutants = []mutant{
 	{changing + "ignore the fence", "core/members/members.go", "own.Set() > f.Set() && own.Includes(f)", "own == nil"},
 	{changing + "fence before the new set works", "core/members/fence.go", "if c.Established() {", "if true {"},
 	{changing + "give respites after the stop", "core/witness/messages.go", "!w.hasStop() && ", ""},
-	{changing + "check outcomes by the shard's own file", "core/members/orders.go", "case f == nil || c.cfg.Shard == 0:", "case true:"},
+	{changing + "check outcomes by the shard's own file", "core/members/orders.go", "case !c.order().decided():", "case true:"},
 }
 
 // These start the name of a mutant that needs requests across shards, busy clients, a coordinator with client keys, or changes of the cluster file.

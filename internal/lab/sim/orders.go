@@ -71,7 +71,7 @@ func (w *World) handedOver() {
 	}
 }
 
-// fenceSoon has a server look at the file beside its key, as a real one does from time to time.
+// fenceSoon has a server look at the file beside its key and try new addresses, as a real one does from time to time.
 func (l *loop) fenceSoon() {
 	if l.fenceDue || len(l.w.orders) == 0 || members.Of(l.core) == nil {
 		return
@@ -83,6 +83,12 @@ func (l *loop) fenceSoon() {
 			working = append(working, l.Members(shard).Working())
 			reached := l.Members(shard).File()
 			l.post(func() { members.Of(l.core).Elsewhere(reached) })
+		}
+		own := members.Of(l.core)
+		for _, n := range own.Untried() {
+			if slices.Contains(l.w.servers[n.Key].Addresses, n.Address) {
+				own.Reached(n)
+			}
 		}
 		if f := members.Fence(l.Member.File, working); f != nil {
 			l.w.logf("%s puts version %d beside its key", l.Node, f.Version)

@@ -157,6 +157,8 @@ func (m *Members) addShard(shard uint16, answers []*answer) {
 	}
 	if m.Order == nil {
 		m.Order = &Order{Version: informed.Order, Waits: informed.Waits}
+	} else if m.Order.Waits == members.WaitsFor(shard) && informed.Waits != "" {
+		m.Order.Waits += ": " + informed.Waits
 	}
 	var last uint64
 	for _, n := range informed.Members {

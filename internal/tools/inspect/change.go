@@ -40,7 +40,7 @@ func noteChanges(file *cluster.File, shards []Shard) (advice []string) {
 		var behind []int
 		for i := range shards {
 			if s := &shards[i]; s.file.Set() < o.Version {
-				s.coming, behind = append(s.coming, o.Shards[i]), append(behind, i)
+				s.coming, behind = append(s.coming, counted(s.file.Shards[i], o.Shards[i], o.Version <= file.Set())), append(behind, i)
 			}
 		}
 		if behind != nil {
@@ -51,14 +51,27 @@ func noteChanges(file *cluster.File, shards []Shard) (advice []string) {
 	return slices.Compact(advice)
 }
 
-// outlasts reports whether the named witnesses and the newcomers are a quorum of each set to come.
-// A hand-over waits for the newcomers, but not for a witness to appear at a new address.
+// counted returns the next set with only those newcomers for which its hand-over is sure to wait. The others' places are left blank.
+// Once the first shard has decided, that is just enough of them to make a quorum.
+func counted(present, next cluster.Shard, decided bool) cluster.Shard {
+	next.Witnesses = slices.Clone(next.Witnesses)
+	spare := len(next.Witnesses) - next.Quorum()
+	for n, w := range next.Witnesses {
+		if decided && spare > 0 && present.Witness(w.Key) < 0 {
+			next.Witnesses[n], spare = cluster.Node{}, spare-1
+		}
+	}
+	return next
+}
+
+// outlasts reports whether the named witnesses and the counted newcomers are a quorum of each set to come.
+// A witness that moves does not count, since it may have stopped for its move.
 func (s *Shard) outlasts(names []string) bool {
 	present := &s.file.Shards[s.Number]
 	return !slices.ContainsFunc(s.coming, func(next cluster.Shard) bool {
 		able := 0
 		for _, w := range next.Witnesses {
-			if n := present.Witness(w.Key); n < 0 || present.Witnesses[n].Address == w.Address && slices.Contains(names, present.Witnesses[n].Name) {
+			if n := present.Witness(w.Key); n < 0 && w != (cluster.Node{}) || n >= 0 && present.Witnesses[n].Address == w.Address && slices.Contains(names, present.Witnesses[n].Name) {
 				able++
 			}
 		}

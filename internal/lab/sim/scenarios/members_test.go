@@ -174,9 +174,14 @@ func TestAProviderCannotBlockItsReplacement(t *testing.T) {
 }
 
 func TestATransferIsFinishedWhileOneShardWaitsForItsNewcomer(t *testing.T) {
+	t.Run("one witness is new", func(t *testing.T) { transferInHalfDoneChange(t, 0, 1, 3) })
+	t.Run("all are new", func(t *testing.T) { transferInHalfDoneChange(t, 3, 4, 5) })
+}
+
+func transferInHalfDoneChange(t *testing.T, to ...int) {
 	w, c := written(t, sim.Config{Shards: 2})
-	order := begin(t, w, w.ChangeWitnesses(0, 1, 3))
-	slow := w.Drop(sim.To(w.Server(cluster.Witness, 3)), func(p *sim.Packet) bool { return p.Shard == 1 })
+	order := begin(t, w, w.ChangeWitnesses(to...))
+	mend := halfDone(t, w, order, sim.Is[*wire.Readiness])
 	if w.Run(time.Second); w.FileOf(0) != order.File || w.FileOf(1) == order.File {
 		t.Fatal("the shards should have different files")
 	}
@@ -189,22 +194,28 @@ func TestATransferIsFinishedWhileOneShardWaitsForItsNewcomer(t *testing.T) {
 	w.Run(100 * time.Millisecond)
 	c.Kill()
 	expectValue(t, c.Another(), names[1], "paid")
-	slow.Remove()
+	mend()
 	takesEffect(t, w, order)
 }
 
 func TestAShardSkipsFilesThatTogetherMoveAMajority(t *testing.T) {
 	w, _ := written(t, sim.Config{Shards: 2})
-	unready := w.Drop(sim.Is[*wire.Readiness], func(p *sim.Packet) bool { return p.Shard == 1 })
+	var mend func()
 	order := w.Fixture
 	for i, n := range w.Witnesses[:2] {
 		n.Addresses = append(n.Addresses, n.Name+".invalid:1")
 		order = begin(t, w, order.Change(func(f *cluster.File) {
 			f.Shards[0].Witnesses[i].Address, f.Shards[1].Witnesses[i].Address = n.Addresses[1], n.Addresses[1]
 		}))
-		w.Run(time.Second)
+		if i == 0 {
+			mend = halfDone(t, w, order, func(p *sim.Packet) bool { return sim.Is[*wire.Readiness](p) && slices.Contains(w.Coordinators, p.From) })
+		}
 	}
-	unready.Remove()
+	if !w.Until(soon, func() bool { return w.FileOf(0) == order.File }) || w.FileOf(1).Set() != 0 {
+		t.Fatal("the second shard should be two files behind")
+	}
+	w.Run(time.Second)
+	mend()
 	takesEffect(t, w, order)
 }
 

@@ -1,18 +1,23 @@
 package scenarios
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // givenASkippedFile returns a client that has started with a file which only the first shard ever took.
 func givenASkippedFile(t *testing.T, w *sim.World) *sim.Client {
 	t.Helper()
 	skipped := begin(t, w, w.ChangeWitnesses(0, 1, 3))
-	w.Drop(sim.To(w.Server(cluster.Witness, 3)), func(p *sim.Packet) bool { return p.Shard == 1 })
+	halfDone(t, w, skipped, func(p *sim.Packet) bool {
+		m, ok := p.Message.(*wire.Readiness)
+		return ok && m.Order.Version == skipped.File.Version && slices.Contains(w.Coordinators, p.From)
+	})
 	if w.Run(time.Second); w.FileOf(0) != skipped.File || w.FileOf(1) == skipped.File {
 		t.Fatal("the shards should have different files")
 	}
