@@ -41,6 +41,10 @@ func isAmount(text string) bool {
 
 // bareAmount takes off the signs, brackets and currency with which accountants write one.
 func bareAmount(text string) string {
+	const longest = 100 // no amount has more bytes, and searching a long value takes milliseconds
+	if len(text) > longest {
+		return text
+	}
 	text = afterDigits.ReplaceAllString(beforeDigits.ReplaceAllString(text, ""), "")
 	if strings.IndexAny(text, ".,") == 0 {
 		return "0" + text
