@@ -222,6 +222,7 @@ func (l *listener) admit(a *arrival, raw net.Conn) {
 		peer core.Peer
 		slot *slot
 	)
+	before := l.shell.rosters()
 	err := handshake(a.settled, raw, func() error {
 		dialler, shard, err := readGreeting(t)
 		if err != nil {
@@ -245,7 +246,8 @@ func (l *listener) admit(a *arrival, raw net.Conn) {
 	s.reader = raw
 	turn.give()
 	if err == nil {
-		loop.accept(newConn(t, s, l.shell.member.Credential.Role, peer.Role), peer, who.Key, func() { l.slots.give(slot) })
+		admitted := stillAdmits(before, t.ConnectionState().PeerCertificates[0])
+		loop.accept(newConn(t, s, l.shell.member.Credential.Role, peer.Role), peer, who.Key, admitted, func() { l.slots.give(slot) })
 		return
 	}
 	switch l.slots.give(slot); {

@@ -132,7 +132,7 @@ func (l *Loop) dial(k *link, to target, pause time.Duration) {
 }
 
 // accept serves a link, and calls ended once that is over. It may return before then.
-func (l *Loop) accept(c *Conn, p core.Peer, key sig.PublicKey, ended func()) {
+func (l *Loop) accept(c *Conn, p core.Peer, key sig.PublicKey, admitted func(*core.Roster) bool, ended func()) {
 	k, client := newLink(l, p, idOf(p, false)), p.Role.IsClient()
 	k.server.Key = key
 	poller, leave, err := l.crowd.seat(l, p)
@@ -141,7 +141,7 @@ func (l *Loop) accept(c *Conn, p core.Peer, key sig.PublicKey, ended func()) {
 		k.cancel(err)
 	}
 	// These go through the same queue as the link's messages, to stay in order.
-	l.inbox.put(event{task: Func(func() { l.adopt(k) })}, client, byOwner)
+	l.inbox.put(event{task: Func(func() { l.adopt(k, admitted) })}, client, byOwner)
 	k.serve(c, poller, func() {
 		leave()
 		l.inbox.put(event{task: Func(func() { l.broke(k) })}, client, byOwner)
@@ -151,7 +151,12 @@ func (l *Loop) accept(c *Conn, p core.Peer, key sig.PublicKey, ended func()) {
 
 // adopt prefers the newer link: a peer only dials again once it has given up
 // on the old one, which from here may look healthy for seconds more.
-func (l *Loop) adopt(k *link) {
+func (l *Loop) adopt(k *link, admitted func(*core.Roster) bool) {
+	if !admitted(l.roster.Load()) { // SetRoster could not see a link that was still in its handshake
+		k.forgotten = true
+		k.cancel(errReadmit)
+		return
+	}
 	if !l.renumber(k) {
 		return
 	}

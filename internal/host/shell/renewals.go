@@ -10,7 +10,8 @@ import (
 
 // The certificate is polled, since a watch on the file would miss a network disk's changes, and a swap of the links above it.
 const (
-	rereadCertificate = time.Second
+	// RereadCertificate is how soon a running client takes up a new one.
+	RereadCertificate = time.Second
 	// One that nothing is about to end is read seldom, or that would be a twentieth of what a crowd's clients do.
 	rereadLasting = 30 * time.Second
 )
@@ -19,9 +20,17 @@ const (
 func (s *Shell) rereadAfter() time.Duration {
 	m := s.member
 	if m.Rights().Expires() != 0 || m.Credential.Role == cluster.Gateway || len(m.Newest().File.Issuers) > 0 {
-		return rereadCertificate
+		return RereadCertificate
 	}
 	return rereadLasting
+}
+
+// rereadNow is for a new cluster file, which may end the certificate that has so far been read seldom.
+func (s *Shell) rereadNow() {
+	select {
+	case s.reread <- struct{}{}:
+	default:
+	}
 }
 
 // OnBadCertificate has report told when the profile gets a certificate that the member cannot take up. Otherwise that is logged.
@@ -33,11 +42,18 @@ const BadCertificate = "lockledger: cannot take up the profile's new certificate
 // watchCertificate gives each core a turn once a client has a renewed certificate, so that even an idle session takes it up in time.
 func (s *Shell) watchCertificate() {
 	known, failures := s.member.Renewed(), 0
-	for {
+	for soon := false; ; {
+		wait := s.rereadAfter()
+		if soon { // a session tells its member of a file only after its shell
+			wait = RereadCertificate
+		}
 		select {
 		case <-s.ctx.Done():
 			return
-		case <-time.After(s.rereadAfter()):
+		case <-s.reread:
+			soon = true
+		case <-time.After(wait):
+			soon = false
 		}
 		if err := s.member.Refresh(); err == nil {
 			failures = 0

@@ -23,7 +23,11 @@ var (
 // If the file ends some owner's certificates, every client's link breaks, so that each is checked again.
 func (e *env) SetRoster(r *core.Roster) {
 	l, links := (*Loop)(e), e.links
-	readmit := r.File.AdmitsFewer(l.roster.Swap(r).File)
+	last := l.roster.Swap(r).File
+	readmit := r.File.AdmitsFewer(last)
+	if r.File.Set() > last.Set() {
+		l.shell.rereadNow()
+	}
 	l.links = make(map[linkID]*link, len(links))
 	clear(l.retries)
 	for _, k := range links {
@@ -75,6 +79,13 @@ func (s *Shell) admits(state tls.ConnectionState) (err error) {
 // admitsTo finishes that check once the shard is known. There is work left only while shards are in the middle of a change.
 func (s *Shell) admitsTo(l *Loop, cert *x509.Certificate) bool {
 	return len(s.rosters()) == 1 || l.roster.Load().Admit(cert) == nil
+}
+
+// stillAdmits returns the check for the core's own turn. It has work only if the roster has changed since the handshake began.
+func stillAdmits(before []*core.Roster, cert *x509.Certificate) func(*core.Roster) bool {
+	return func(now *core.Roster) bool {
+		return slices.ContainsFunc(before, now.AdmitsAs) || now.Admit(cert) == nil
+	}
 }
 
 // rosters lists those of the shards, but only one of any that admit the same members.

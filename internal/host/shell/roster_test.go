@@ -1,6 +1,7 @@
 package shell
 
 import (
+	"context"
 	"errors"
 	"testing"
 
@@ -80,4 +81,37 @@ func TestAClientLosesItsLinkWhenItsCertificateIsRetired(t *testing.T) {
 	ask(t, client)
 	take(heir.Change(func(f *cluster.File) { f.Issuers = nil }).File)
 	wantClosed(t, client)
+}
+
+func TestALinkWhoseHandshakeSpansTheRetirementIsClosed(t *testing.T) {
+	n := newNetwork(t)
+	w, old := n.serve(n.Witness(0)), n.Client(cluster.Worker, 0)
+	retired := n.ChangeOwner().Change(func(f *cluster.File) { f.Issuers = nil }).File
+	busy := make(chan struct{})
+	welcomed, welcome := context.WithCancel(t.Context())
+	defer welcome()
+	go w.loop.Do(func() {
+		close(busy)
+		<-welcomed.Done()
+		(*env)(w.loop).SetRoster(core.NewRoster(retired, 0, w.shell.member.Credential.Key))
+	})
+	<-busy
+	client := n.dial(old, core.Witness(0))
+	welcome()
+	wantClosed(t, client)
+}
+
+func TestAClientThatHearsOfANewOwnerWatchesItsCertificate(t *testing.T) {
+	n, reads := newNetwork(t), make(chan struct{}, 64)
+	member := n.Client(cluster.Worker, 0)
+	member.Renewals = &cluster.Renewals{Load: func() (none *cluster.Issued, _ error) {
+		reads <- struct{}{}
+		return none, nil
+	}}
+	c, heir, began := n.start(member), n.ChangeOwner().File, Now()
+	c.loop.Do(func() { (*env)(c.loop).SetRoster(core.NewRoster(heir, 0, member.Credential.Key)) })
+	next(t, reads)
+	if next(t, reads); Now()-began >= rereadLasting {
+		t.Error("it has slept as if nothing could end its certificate")
+	}
 }

@@ -42,6 +42,7 @@ type Shell struct {
 	// Warnings of other releases have a limit of their own, so that no stranger's connections hide them.
 	quiet, quietOnReleases quietUntil
 	badCertificate         atomic.Pointer[func(error)]
+	reread                 chan struct{} // wakes watchCertificate
 	arrivals               arrivals
 	unsent                 [unsentKinds]unsent
 
@@ -58,6 +59,7 @@ func New(member *cluster.Member, log *slog.Logger) *Shell {
 	s.dials.otherRelease = map[uint16]map[int]error{}
 	s.arrivals.byKey, s.arrivals.parties = map[sig.PublicKey]int64{}, map[party]map[*longMessage]bool{}
 	s.unsent[replies].byLink, s.unsent[pages].byLink = map[*link]owed{}, map[*link]owed{}
+	s.reread = make(chan struct{}, 1)
 	s.KeepTo(core.Ample, 1)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	if member.Renewals != nil && member.Renewals.Load != nil {
