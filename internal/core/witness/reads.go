@@ -14,6 +14,11 @@ import (
 // This file hands requests that change nothing to packages serve and listing.
 
 func (w *Witness) receiveRead(from core.Peer, m wire.Message) {
+	// Until the replay has ended, the ledger may lack the revocation of this key.
+	if _, query := m.(*wire.Query); w.Loading() && from.Role.IsClient() && !query {
+		w.env.Send(from, &wire.Response{Problem: core.NotServing + "it is replaying its log"})
+		return
+	}
 	if from.Role == cluster.Coordinator && w.Ledger.Revoked(w.File.Coordinators[from.N].Key) {
 		w.refuseRevoked(from) // it may finish its epoch, but reads no more
 		return
