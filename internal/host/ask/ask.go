@@ -42,6 +42,7 @@ type Link struct {
 	silence time.Duration
 	conn    *shell.Conn
 	renewed *cluster.Issued // the member's, before the last dial
+	looked  time.Time       // at the profile's certificate
 	dial    *dial           // until a question takes its outcome
 }
 
@@ -152,8 +153,12 @@ func (l *Link) roundTrip(ctx context.Context, request wire.Message) (wire.Messag
 }
 
 // outdated reports whether the member has a newer certificate than the link was made with.
-func (l *Link) outdated() bool {
-	_ = l.member.Refresh() // the refusal stands if the profile has no better one
+// It reads the profile itself, since a command that runs no core has nothing else that does.
+func (l *Link) outdated(refused bool) bool {
+	if refused || time.Since(l.looked) >= shell.RereadCertificate {
+		_ = l.member.Refresh() // the last one stands if the profile has no better
+		l.looked = time.Now()
+	}
 	return l.member.Renewed() != l.renewed
 }
 
@@ -168,13 +173,15 @@ func For[Reply wire.Message](ctx context.Context, l *Link, request wire.Message)
 	if err != nil {
 		return none, err
 	}
-	if response, ok := m.(*wire.Response); ok && response.Problem != "" {
+	// A link has the rights of its handshake, which may be narrower or wider than the member's are now.
+	response, ok := m.(*wire.Response)
+	if l.outdated(ok && strings.HasPrefix(response.Problem, access.NotAllowed)) {
+		l.hangUp()
+		return For[Reply](ctx, l, request)
+	}
+	if ok && response.Problem != "" {
 		if why, unseated := strings.CutPrefix(response.Problem, core.NotServing); unseated {
 			return none, fmt.Errorf("%w: %s", ErrNotServing, why)
-		}
-		if strings.HasPrefix(response.Problem, access.NotAllowed) && l.outdated() {
-			l.hangUp()
-			return For[Reply](ctx, l, request)
 		}
 		return none, Refusal(response.Problem)
 	}

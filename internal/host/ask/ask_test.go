@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -41,6 +42,10 @@ func listen(t *testing.T) net.Listener {
 
 // connect returns a link to a witness, through a proxy that pauses after each KiB, and the proxy's connections.
 func connect(t *testing.T, pause time.Duration) (*ask.Link, <-chan net.Conn) {
+	return connectRenewing(t, pause, nil)
+}
+
+func connectRenewing(t *testing.T, pause time.Duration, load func(*cluster.Member) *cluster.Issued) (*ask.Link, <-chan net.Conn) {
 	t.Parallel()
 	x, front, back := cluster.Generate(1, 3, 1, 1), listen(t), listen(t)
 	x.File = x.File.WithAddresses(func(cluster.Node) string { return back.Addr().String() })
@@ -63,7 +68,11 @@ func connect(t *testing.T, pause time.Duration) (*ask.Link, <-chan net.Conn) {
 		}
 	}()
 	x.File = x.File.WithAddresses(func(cluster.Node) string { return front.Addr().String() })
-	link := ask.To(x.Client(cluster.Reader, 0), 0, core.Witness(0), silence)
+	member := x.Client(cluster.Reader, 0)
+	if load != nil {
+		member.Renewals = &cluster.Renewals{Load: func() (*cluster.Issued, error) { return load(member), nil }}
+	}
+	link := ask.To(member, 0, core.Witness(0), silence)
 	t.Cleanup(link.Close)
 	return link, conns
 }
@@ -134,5 +143,23 @@ func TestADialOutlivesItsQuestionButNotItsLink(t *testing.T) {
 		if link.Close(); closed {
 			<-conns
 		}
+	}
+}
+
+func TestALinkThatIsNeverRefusedTakesUpANewCertificate(t *testing.T) {
+	var copied atomic.Bool
+	link, conns := connectRenewing(t, 0, func(m *cluster.Member) *cluster.Issued {
+		if copied.Swap(false) {
+			return new(m.Current())
+		}
+		return nil
+	})
+	if err := query(t, link, "much"); err != nil {
+		t.Fatal(err)
+	}
+	copied.Store(true)
+	time.Sleep(shell.RereadCertificate)
+	if err := query(t, link, "much"); err != nil || len(conns) != 2 {
+		t.Fatalf("after %d dials: %v", len(conns), err)
 	}
 }
