@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"path/filepath"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -50,6 +51,10 @@ func (r *renewals) load() (*cluster.Issued, error) {
 		return nil, err
 	} else if next.Role != m.Credential.Role {
 		return nil, fmt.Errorf("%s is now a %s's, and a change of role needs a restart", path, next.Role)
+	}
+	// Both are judged by this machine's clock, so one that is far ahead refuses no renewal.
+	if now := time.Now().UnixNano(); next.Rights.ExpiredAt(now) && !m.Rights().ExpiredAt(now) {
+		return nil, fmt.Errorf("%s has expired", path)
 	}
 	r.last = der
 	return next, nil
