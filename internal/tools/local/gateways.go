@@ -15,6 +15,7 @@ import (
 	"github.com/lockledger/lockledger/internal/host/node"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/tools/ownerdir"
 )
 
 const (
@@ -84,6 +85,11 @@ func (c *Cluster) enrolGateway(dir string) ([]byte, error) {
 	host, _, _ := net.SplitHostPort(c.Witnesses[0].Address) // the cluster file has been checked
 	addresses, err := freeAddresses(host, 1)
 	if err != nil {
+		return nil, err
+	}
+	// The note comes first, so that no certificate exists of which the owner knows nothing.
+	note := ownerdir.Enrolment{Role: cluster.Gateway.String(), Issuer: c.File.Owner}
+	if err := ownerdir.NoteEnrolment(filepath.Join(c.dir, OwnerDir), c.File, key.Public(), note); err != nil {
 		return nil, err
 	}
 	return []byte(addresses[0]), profiles.Issue(c.File, dir, owner, key.Public(), cluster.Gateway)
