@@ -79,9 +79,13 @@ func TestRefusalsSayWhy(t *testing.T) {
 		t.Errorf("an idle shard: %v", err)
 	}
 	p := n.start(stranger)
-	p.send(core.Witness(0), &wire.Hello{})
-	if next(t, p.down); !errors.Is(p.shell.DialError(), ErrDenied) {
-		t.Errorf("DialError: %v", p.shell.DialError())
+	n.serve(n.Witness(1))
+	for i, server := range []core.Peer{core.Coordinator(0), core.Witness(0), core.Witness(1)} {
+		p.send(server, &wire.Hello{})
+		next(t, p.down)
+		if err, most := p.shell.DialError(), i == 2; errors.Is(err, ErrDenied) != most || !strings.Contains(err.Error(), ErrDenied.Error()) {
+			t.Errorf("DialError, once %d servers have refused: %v", i+1, err)
+		}
 	}
 }
 

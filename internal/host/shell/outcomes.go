@@ -16,9 +16,12 @@ type dialOutcomes struct {
 	latest error
 	// gateway is the outcome of the latest dial of one. It never stops a client, which then goes direct.
 	gateway error
-	// otherRelease has the witnesses whose last dial ended in ErrVersion, by shard and number.
-	otherRelease map[uint16]map[int]error
+	// refusals has the witnesses whose last dial ended in one of the verdicts, by shard and number.
+	refusals map[uint16]map[int]error
 }
+
+// verdicts make a client give up, so no single server's word is taken for one.
+var verdicts = []error{ErrVersion, ErrDenied}
 
 func (o *dialOutcomes) note(shard uint16, peer core.Peer, err error) {
 	o.mu.Lock()
@@ -27,30 +30,33 @@ func (o *dialOutcomes) note(shard uint16, peer core.Peer, err error) {
 		o.gateway = err
 		return
 	}
-	differs := errors.Is(err, ErrVersion)
-	if o.latest = err; differs {
-		o.latest = errors.New(err.Error()) // no longer ErrVersion, since one such server stops nothing
+	refused := slices.ContainsFunc(verdicts, func(v error) bool { return errors.Is(err, v) })
+	if o.latest = err; refused {
+		o.latest = errors.New(err.Error()) // no longer a verdict, since one such server stops nothing
 	}
 	switch {
 	case peer.Role != cluster.Witness:
-	case !differs:
-		delete(o.otherRelease[shard], peer.N)
-	case o.otherRelease[shard] == nil:
-		o.otherRelease[shard] = map[int]error{peer.N: err}
+	case !refused:
+		delete(o.refusals[shard], peer.N)
+	case o.refusals[shard] == nil:
+		o.refusals[shard] = map[int]error{peer.N: err}
 	default:
-		o.otherRelease[shard][peer.N] = err
+		o.refusals[shard][peer.N] = err
 	}
 }
 
-// DialError says why the latest dial failed, and is nil if it succeeded. It is ErrVersion only while most of a shard's witnesses
-// run another release, so that a site which has missed an upgrade keeps no client out.
+// DialError says why the latest dial failed, and is nil if it succeeded. It is ErrVersion or ErrDenied only while most of
+// a shard's witnesses say so, so that a site which has missed an upgrade or a change of owner keeps no client out.
 func (s *Shell) DialError() error {
 	o := &s.dials
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for shard, refusals := range o.otherRelease {
-		if len(refusals) >= s.member.File.Shards[shard].Quorum() {
-			return refusals[slices.Min(slices.Collect(maps.Keys(refusals)))]
+	for shard, refusals := range o.refusals {
+		for _, verdict := range verdicts {
+			alike := slices.DeleteFunc(slices.Sorted(maps.Keys(refusals)), func(n int) bool { return !errors.Is(refusals[n], verdict) })
+			if len(alike) >= s.member.File.Shards[shard].Quorum() {
+				return refusals[alike[0]]
+			}
 		}
 	}
 	return o.latest

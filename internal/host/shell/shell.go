@@ -56,7 +56,7 @@ func New(member *cluster.Member, log *slog.Logger) *Shell {
 		log = slog.New(slog.DiscardHandler)
 	}
 	s := &Shell{member: member, log: log, failed: make(chan error, 1), jobs: make(chan func()), loops: make(map[uint16]*Loop)}
-	s.dials.otherRelease = map[uint16]map[int]error{}
+	s.dials.refusals = map[uint16]map[int]error{}
 	s.arrivals.byKey, s.arrivals.parties = map[sig.PublicKey]int64{}, map[party]map[*longMessage]bool{}
 	s.unsent[replies].byLink, s.unsent[pages].byLink = map[*link]owed{}, map[*link]owed{}
 	s.reread = make(chan struct{}, 1)
