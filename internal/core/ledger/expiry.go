@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"math"
+	"slices"
 
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -41,9 +42,46 @@ func (l *Ledger) serve(s *session) {
 	}
 }
 
+// renewFirst runs the Renews of sessions that the batch would otherwise bar. Each is run again in its turn, and answered then.
+func (l *Ledger) renewFirst(frames []wire.Frame, sessions []*session) {
+	if !wire.RenewalsKeepLocks.In(l.rules) {
+		return
+	}
+	latest := max(l.clock.today(), l.work.date)
+	for i := range frames {
+		latest = max(latest, frames[i].Sent)
+	}
+	first := l.lanes[0]
+	for i, s := range sessions {
+		f := &frames[i]
+		if s == nil || !s.start.Rights.ExpiredAt(latest) || l.barred(s) || f.Unsigned() || f.IsBundle() {
+			continue
+		}
+		for ops, op := f.Ops, &first.op; len(ops) > 0; {
+			length := op.ReadUnder(l.rules, ops)
+			if length == 0 {
+				break
+			}
+			if ops = ops[length:]; op.Verb == wire.Renew {
+				l.touch(s)
+				first.renew(s, op.Renewal)
+			}
+		}
+	}
+}
+
+// mayYetRenew reports whether an expired session can be left unbarred, since it only holds locks.
+// Its lease is not renewed, and any operation bars it, but a Renew may be on its way.
+func (l *Ledger) mayYetRenew(s *session) bool {
+	return wire.RenewalsKeepLocks.In(l.rules) && s.requests.Len() > 0 &&
+		!slices.ContainsFunc(s.requests.Sorted(), func(req *request) bool { return !req.isLock() })
+}
+
 // barExpired bars a session at its first frame after its expiry. The time that the client has signed counts too.
 func (l *Ledger) barExpired(s *session, f *wire.Frame) {
-	if !l.barred(s) && (!f.Unsigned() && s.start.Rights.ExpiredAt(f.Sent) || l.outlived(s)) {
+	// An empty frame may only be ahead of a Renew. If its session waits for anything, findExpired bars that.
+	harmless := len(f.Ops) == 0 && s.requests.Len() > 0 && wire.RenewalsKeepLocks.In(l.rules)
+	if !harmless && !l.barred(s) && (!f.Unsigned() && s.start.Rights.ExpiredAt(f.Sent) || l.outlived(s)) {
 		l.endCredential(s)
 	}
 	l.serve(s)
@@ -68,7 +106,7 @@ func (l *lane) dismissExpired() {
 	l.work.expired = nil
 }
 
-// findExpired bars the expired sessions that have requests. It looks through all sessions, so it also notes when it is next needed.
+// findExpired bars the expired sessions that wait for anything. It looks through all sessions, so it also notes when it is next needed.
 func (l *Ledger) findExpired() {
 	was, found := l.nextExpiry, map[*session]bool{}
 	l.onUndo(func() { l.nextExpiry = was })
@@ -78,6 +116,7 @@ func (l *Ledger) findExpired() {
 		case expires == 0 || l.barred(s):
 		case expires > max(l.clock.today(), l.work.date):
 			l.nextExpiry = min(l.nextExpiry, expires)
+		case l.mayYetRenew(s):
 		case s.requests.Len() > 0 && l.outlived(s):
 			found[s] = true
 		}

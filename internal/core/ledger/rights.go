@@ -27,7 +27,7 @@ type checked struct {
 }
 
 // renew checks a signature while the whole shard waits. So a batch checks one for each key, and answers Busy to any other.
-// It also answers Busy while the session has a ticket that the new credential would not allow, or a gateway that could not carry it.
+// It also answers Busy while the session waits for something that the new credential would not allow, or a gateway that could not carry it.
 func (l *lane) renew(s *session, r *wire.Renewal) wire.Answer {
 	start, badge := s.start, s.badge
 	renewed := start
@@ -64,6 +64,9 @@ func (l *Ledger) keepsWithin(s *session, rights cluster.Rights) bool {
 		return false
 	}
 	for _, req := range s.requests.Sorted() {
+		if req.isLock() && wire.RenewalsKeepLocks.In(l.rules) {
+			continue
+		}
 		for i := range req.claims {
 			c := &req.claims[i]
 			if wire.Outside(rights, []wire.Claim{{Mode: c.Mode, Name: l.table.name(l.record(c))}}) != nil {
@@ -73,6 +76,9 @@ func (l *Ledger) keepsWithin(s *session, rights cluster.Rights) bool {
 	}
 	return true
 }
+
+// isLock reports whether a request has been given all that it ever will be, and does nothing more until its session's next operation.
+func (req *request) isLock() bool { return req.holds() && req.job == nil }
 
 // carrier returns the gateway's session that s has named, if that may read all that s may. Otherwise it is nil.
 func (l *Ledger) carrier(s *session) *session {

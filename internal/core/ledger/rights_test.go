@@ -147,7 +147,9 @@ func TestARenewalKeepsTheLocks(t *testing.T) {
 	for _, void := range []*cluster.Member{&stripped, l.Client(cluster.Worker, 0), l.ChangeOwner().Client(cluster.Worker, 7), until(-time.Second, "own/")} {
 		expectFirst(t, l, c, lt.Renew(2, void), wire.Denied)
 	}
-	expectFirst(t, l, c, lt.Renew(2, until(time.Hour, "new/")), wire.Busy)
+	waiter := l.Open(2, until(time.Second, "own/"))
+	l.Stamp(waiter.Frame(lt.Acquire(1, lock.Shared, "own/1")))
+	expectFirst(t, l, waiter, lt.Renew(2, until(time.Hour, "new/")), wire.Busy)
 
 	before := *c
 	expectFirst(t, l, c, lt.Renew(2, wider), wire.Done)
@@ -236,5 +238,24 @@ func TestTwoClientsDigestsOfOneValueDiffer(t *testing.T) {
 	}
 	if l.Ledger.RecordTip(); len(r.legs) != 2 || r.legs[0].Writes == r.legs[1].Writes {
 		t.Errorf("the feed has %x", r.legs)
+	}
+}
+
+func TestARenewalThatAnOutageHasKeptBackKeepsTheLock(t *testing.T) {
+	for _, together := range []bool{false, true} {
+		l := lt.New(t, cluster.Generate(1, 3, 1, 1))
+		c := l.Open(1, limited(t, l.Fixture, cluster.Worker, l.Now+int64(time.Second), "own/"))
+		expectFirst(t, l, c, lt.Acquire(1, lock.Exclusive, "own/1"), 0)
+		empty, renewal := c.Frame(), c.Frame(lt.Renew(2, limited(t, l.Fixture, cluster.Worker, 0, "own/")))
+		if l.Wait(2 * time.Second); together {
+			l.Stamp(empty, renewal)
+		} else {
+			if l.Stamp(empty); l.Ledger.Stamp(c.ID).Renewed != 1 {
+				t.Error("an expired credential has renewed a lease")
+			}
+			restartLedger(t, l)
+			l.Stamp(renewal)
+		}
+		expectFirst(t, l, c, lt.Commit(1, "1"), 0)
 	}
 }

@@ -33,7 +33,7 @@ type enrolment struct {
 	expired  bool            // and so the session is barred
 	misdated bool            // but only since a frame's date was ahead, so a new session can use the same credential
 
-	narrowing narrowing
+	spared []spared
 }
 
 func (s *Session) noteExpiry(it Certified) {
@@ -97,12 +97,11 @@ func (s *Session) noteRenewal() {
 // The session may still be under a wider credential than the latest, and the log goes by that one.
 func (s *Session) mayUse(g *gateway) bool {
 	covers := func(c *cluster.Issued) bool { return c == nil || g.rights.Covers(c.Rights) }
-	return g.rights.IsZero() || covers(s.credentials.latest) && covers(s.enrolled) && !g.rights.ExpiredAt(s.certifiedAt)
+	return g.rights.IsZero() || covers(s.credentials.latest) && covers(s.enrolled) && !s.sparedOutside(g.rights) && !g.rights.ExpiredAt(s.certifiedAt)
 }
 
 func (s *Session) stepCredential() time.Duration {
 	c := &s.credentials
-	s.releaseNarrowed()
 	if s.noteRenewal(); c.early && !s.retired && s.now >= c.retryAt { // an idle or expired session would never hear of that owner
 		c.retryAt = s.now + renewAgainAfter
 		if fetch := (&wire.FetchHandOver{Set: s.file.Set()}); s.route.carrier != nil {
@@ -125,9 +124,7 @@ func (s *Session) stepCredential() time.Duration {
 	case s.now < c.retryAt:
 		return c.retryAt
 	default:
-		if c.retryAt != 0 {
-			s.narrow()
-		}
+		s.narrow()
 		r := &renewal{session: s, to: c.latest}
 		r.Op = OpOf(wire.Op{Verb: wire.Renew, Renewal: &wire.Renewal{Role: r.to.Role, Rights: r.to.Rights, Enrolment: r.to.Signature, Badge: r.to.Badge}})
 		r.Watcher, c.renewing = r, true
@@ -150,9 +147,9 @@ func (r *renewal) Ended(err error) {
 	s, c := r.session, &r.session.credentials
 	switch c.renewing = false; {
 	case err == nil:
-		s.enrolled, s.narrowing.begun = r.to, false
+		s.enrol(r.to)
 	case errors.Is(err, ErrDenied) && !s.expired && s.enrolled != nil && c.latest == r.to:
-		c.latest, s.narrowing.begun = s.enrolled, false // the new one has expired already, or the session is evicted
+		c.latest = s.enrolled // the new one has expired already, or the session is evicted
 	default:
 		c.retryAt = s.now + renewAgainAfter
 	}

@@ -32,10 +32,8 @@ const (
 	// A commit that its home had no room for is sent again after a pause. Room comes with the next Forget,
 	// unless the pins' shard is down, so the pause doubles from forgetWithin up to this.
 	longestPostponement = time.Second
-	// A renewal that the log has put off is sent again after this long. A lock outside the new prefixes does that for as long as it is held.
+	// A renewal that the log has put off is sent again after this long.
 	renewAgainAfter = 250 * time.Millisecond
-	// Requests outside a narrower credential end a lease and this long before the old one expires, which leaves time for a failover.
-	narrowWithin = 3 * time.Second
 )
 
 // Missing answers.

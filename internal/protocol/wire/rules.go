@@ -117,6 +117,8 @@ const (
 const (
 	// DatedExpiry ends a credential by a batch's own date too, and bars its session without waiting for a frame.
 	DatedExpiry Feature = 4
+	// RenewalsKeepLocks takes a narrower credential while locks outside it are held, and lets a Renew come before an expiry that an outage has hidden.
+	RenewalsKeepLocks Feature = 4
 	// SignedTurns has witnesses and workers sign when they ran, so that a claim can leave out their shortest stalls.
 	SignedTurns Feature = 4
 

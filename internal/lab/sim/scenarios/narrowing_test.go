@@ -1,10 +1,11 @@
 package scenarios
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
+	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
@@ -17,5 +18,51 @@ func TestALateRenewalWithFewerPrefixesKeepsTheLocksWithinThem(t *testing.T) {
 	heldBy(t, c, "old/held")
 	c.Renew(ownFor(w, cluster.Worker, time.Hour))
 	w.Run(10 * time.Second)
-	knownbug.Shows(t, "late-narrowing-costs-locks", !within.Valid(), "a lock within the new prefixes is lost at the old certificate's expiry")
+	stillCommits(t, within)
+}
+
+func TestOtherPrefixesWorkWhileAnOldLockIsHeld(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	c := w.AddLimited(cluster.Worker, ownFor(w, cluster.Worker, time.Hour, "old/"), 0)
+	old := heldBy(t, c, "old/1")
+	c.Renew(ownFor(w, cluster.Worker, time.Hour, "new/"))
+	stillCommits(t, heldBy(t, c, "new/1"))
+	refusedWith(t, c.Get("old/2"), session.ErrForbidden)
+	stillCommits(t, old)
+}
+
+// List and Ping take such a refusal for an answer from the shard.
+func TestOnlyTheLogRefusesATryAfterANarrowerRenewal(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	c := w.AddLimited(cluster.Worker, ownFor(w, cluster.Worker, 30*time.Second, "old/"), time.Minute)
+	heldBy(t, c, "old/1")
+	c.Renew(ownFor(w, cluster.Worker, time.Hour))
+	w.Run(time.Second)
+	onEach(w.Servers(), (*sim.Node).Pause)
+	probe := c.Try(sim.Shared("probe"))
+	if w.Run(time.Second); probe.Err != nil {
+		t.Errorf("with every node paused it gets %v", probe.Err)
+	}
+	onEach(w.Servers(), (*sim.Node).Resume)
+	refusedWith(t, probe, session.ErrForbidden)
+}
+
+func TestARenewalDuringAnOutageKeepsTheLock(t *testing.T) {
+	for gateways := range 2 {
+		t.Run(fmt.Sprint(gateways, " gateways"), func(t *testing.T) {
+			w := newWorld(t, sim.Config{})
+			for range gateways {
+				w.AddGateway()
+			}
+			c := expiring(w, 8*time.Second)
+			held := heldBy(t, c, ownRecord)
+			onEach(w.Coordinators, (*sim.Node).Pause)
+			w.Run(4 * time.Second)
+			c.Renew(ownFor(w, cluster.Worker, time.Hour))
+			w.Run(8 * time.Second)
+			onEach(w.Coordinators, (*sim.Node).Resume)
+			w.Run(5 * time.Second)
+			stillCommits(t, held)
+		})
+	}
 }

@@ -3,6 +3,7 @@ package scenarios
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -104,7 +105,7 @@ func TestAnExpiredKeyLosesItsLockAndIsServedAgainOnceRenewed(t *testing.T) {
 	stillCommits(t, heldBy(t, c, ownRecord))
 }
 
-func TestNarrowerPrefixesWaitForTheLastLockOutsideThem(t *testing.T) {
+func TestNarrowerPrefixesSpareALockOutsideThem(t *testing.T) {
 	w := newWorld(t, sim.Config{})
 	c := w.AddLimited(cluster.Worker, ownFor(w, cluster.Worker, 5*time.Second, "old/"), 0)
 	kept, outside := heldBy(t, c, ownRecord), heldBy(t, c, "old/1")
@@ -255,20 +256,16 @@ func TestALockOutsideNarrowerPrefixesTakesNoOtherWithIt(t *testing.T) {
 			outside.AwaitGrant(soon)
 			heir, free := other.Acquire(claims...), heldBy(t, c, "old/free")
 			c.Renew(ownFor(w, cluster.Worker, time.Hour))
-			if !w.Until(7*time.Second, func() bool { return outside.Lost }) {
-				t.Fatal("the holder is not told in time")
-			}
-			promised := c.Session(0).TrustedUntil()
-			// Each shard's session begins to refuse at its own next try of the renewal.
-			if !w.Until(300*time.Millisecond, func() bool { return free.Lost }) {
-				t.Fatal("a shard is more than one try behind")
-			}
-			refusedWith(t, c.Get("old/free"), session.ErrForbidden)
 			refusedWith(t, waits, session.ErrForbidden)
-			if !heir.AwaitGrant(10*time.Second) || c.Now() < promised {
-				t.Errorf("granted: %v, %v before the holder's lease ends", heir.Granted, promised-c.Now())
+			w.Run(time.Second)
+			refusedWith(t, c.Get("old/other"), session.ErrForbidden)
+			if w.Run(20 * time.Second); !outside.Valid() || heir.Granted {
+				t.Fatalf("lost: %v; granted to another: %v", outside.Lost, heir.Granted)
 			}
-			w.Run(10 * time.Second)
+			if outside.Commit(slices.Repeat([]string{"1"}, len(claims))...); !outside.AwaitEnd(soon) || !heir.AwaitGrant(soon) {
+				t.Errorf("the commit gives %v; granted to the next: %v", outside.Err, heir.Granted)
+			}
+			stillCommits(t, free)
 			stillCommits(t, kept)
 		})
 	}

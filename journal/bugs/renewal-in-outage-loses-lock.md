@@ -1,0 +1,13 @@
+# A certificate that is renewed in time, but in an outage, costs the lock
+
+**Found by** an independent test of permissions. The coordinators were paused for 9 s, the renewal came 5 s before the expiry, and `run` lost its lock.
+
+**Cause.** The first batch after the outage barred the session, for its ticket or for an empty frame, before its `Renew` had run.
+
+**Fix.** Under rules 4 (`RenewalsKeepLocks`), a batch runs the `Renew`s of expiring sessions first. An expired session that only holds locks is barred at its next operation, and not by its empty frames, which renew no lease. So it gains nothing by the delay. A first version spared only empty frames dated before the expiry, and failed in the simulator: in an outage a session makes empty frames, and keeps its operations back.
+
+**What is left.** A session is still barred if it has a waiting request at the expiry, or if an operation reaches the log in an earlier batch than its `Renew`.
+
+**Test.** `TestARenewalThatAnOutageHasKeptBackKeepsTheLock`, `TestARenewalDuringAnOutageKeepsTheLock`.
+
+**Cost.** Two more looks at each frame of a batch. An idle holder that is not renewed learns of the expiry at its next call, or as its lease ends.
