@@ -10,4 +10,4 @@
 
 **Test.** `TestARenewalThatAnOutageHasKeptBackKeepsTheLock`, `TestARenewalDuringAnOutageKeepsTheLock`.
 
-**Cost.** Two more looks at each frame of a batch. An idle holder that is not renewed learns of the expiry at its next call, or as its lease ends.
+**Cost.** One more look at each frame's session of a batch. An idle holder that is not renewed learns of the expiry at its next call, or as its lease ends.

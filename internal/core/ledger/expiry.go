@@ -47,14 +47,11 @@ func (l *Ledger) renewFirst(frames []wire.Frame, sessions []*session) {
 	if !wire.RenewalsKeepLocks.In(l.rules) {
 		return
 	}
-	latest := max(l.clock.today(), l.work.date)
-	for i := range frames {
-		latest = max(latest, frames[i].Sent)
-	}
+	today := max(l.clock.today(), l.work.date)
 	first := l.lanes[0]
 	for i, s := range sessions {
 		f := &frames[i]
-		if s == nil || !s.start.Rights.ExpiredAt(latest) || l.barred(s) || f.Unsigned() || f.IsBundle() {
+		if s == nil || !s.start.Rights.ExpiredAt(today) || l.barred(s) || f.Unsigned() || f.IsBundle() {
 			continue
 		}
 		for ops, op := f.Ops, &first.op; len(ops) > 0; {
@@ -77,11 +74,12 @@ func (l *Ledger) mayYetRenew(s *session) bool {
 		!slices.ContainsFunc(s.requests.Sorted(), func(req *request) bool { return !req.isLock() })
 }
 
-// barExpired bars a session at its first frame after its expiry. The time that the client has signed counts too.
+// barExpired bars a session at its first frame after its expiry. Before batches had dates, the time that the client had signed counted too.
 func (l *Ledger) barExpired(s *session, f *wire.Frame) {
 	// An empty frame may only be ahead of a Renew. If its session waits for anything, findExpired bars that.
 	harmless := len(f.Ops) == 0 && s.requests.Len() > 0 && wire.RenewalsKeepLocks.In(l.rules)
-	if !harmless && !l.barred(s) && (!f.Unsigned() && s.start.Rights.ExpiredAt(f.Sent) || l.outlived(s)) {
+	admitted := !wire.DatedExpiry.In(l.rules) && !f.Unsigned() && s.start.Rights.ExpiredAt(f.Sent)
+	if !harmless && !l.barred(s) && (admitted || l.outlived(s)) {
 		l.endCredential(s)
 	}
 	l.serve(s)

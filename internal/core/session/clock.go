@@ -1,7 +1,6 @@
 package session
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -12,17 +11,6 @@ import (
 // Send times order a batch and show lateness; no lease depends on them.
 type clock struct {
 	offset int64
-	// The witnesses' time is at most this plus the lease clock's, which nobody can set. It is zero before the first certificate.
-	ceiling int64
-}
-
-// sendTime dates a new frame. A date past the credential's expiry bars the session, so a step of the local clock must not cause one.
-func (s *Session) sendTime(wall int64) int64 {
-	c, credential := &s.clock, cmp.Or(s.enrolled, s.credentials.latest)
-	if c.ceiling != 0 && credential.Rights.ExpiredAt(wall+c.offset) {
-		return min(wall+c.offset, c.ceiling+int64(s.now))
-	}
-	return wall + c.offset
 }
 
 // correct uses a frame that was sent before the witnesses saw its batch and

@@ -3,7 +3,6 @@ package session
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -31,16 +30,8 @@ type credentials struct {
 type enrolment struct {
 	enrolled *cluster.Issued // nil before the first frame
 	expired  bool            // and so the session is barred
-	misdated bool            // but only since a frame's date was ahead, so a new session can use the same credential
 
 	spared []spared
-}
-
-func (s *Session) noteExpiry(it Certified) {
-	rights := s.enrolled.Rights
-	s.expired = true
-	s.misdated = !rights.ExpiredAt(it.delivery.Certificate.Median()) &&
-		slices.ContainsFunc(s.frames, func(f sentFrame) bool { return rights.ExpiredAt(f.Sent) })
 }
 
 func (s *Session) whyBarred() error {
@@ -52,7 +43,7 @@ func (s *Session) whyBarred() error {
 
 // lacksCredential reports whether the client can do nothing until it is given a new one.
 func (s *Session) lacksCredential() bool {
-	return s.expired && !s.misdated && s.credentials.latest == s.enrolled
+	return s.expired && s.credentials.latest == s.enrolled
 }
 
 // CheckClaims refuses claims that some rights do not allow.

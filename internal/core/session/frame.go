@@ -26,7 +26,7 @@ func (s *Session) frameOf(ops []byte, carried []wire.Frame) *wire.Frame {
 	s.number, s.unacked = s.number+1, 0
 	timed := &timedFrame{Frame: s.next}
 	f, wall := &timed.Frame, s.env.Wall()
-	f.Number, f.Sent, f.Acked, f.Ops = s.number, s.sendTime(wall), s.stamp.Seq, ops
+	f.Number, f.Sent, f.Acked, f.Ops = s.number, wall+s.clock.offset, s.stamp.Seq, ops
 	if carried != nil {
 		f.Carry(carried)
 	}

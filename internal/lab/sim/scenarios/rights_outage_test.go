@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/access"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -184,9 +183,7 @@ func TestAMinorityOfFastClocksEndsNoCertificate(t *testing.T) {
 	onEach(w.Witnesses[:2], func(n *sim.Node) { n.StepWall(2 * time.Hour) })
 	onEach(w.Witnesses[3:], (*sim.Node).Pause)
 	w.Run(5 * time.Second)
-	held.Commit("1")
-	held.AwaitEnd(10 * time.Second)
-	knownbug.Shows(t, "fast-minority-ends-certificate", held.Err != nil, "a commit is refused an hour before its certificate expires")
+	stillCommits(t, held)
 }
 
 // The witnesses hear three clocks. The leader hears only two, of which one is slow.
