@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -45,6 +46,14 @@ type document struct {
 // Digest names the file, and is what its owner signs. It covers the canonical encoding:
 // every field, big-endian, with a 32-bit count before each list and string.
 func (f *File) Digest() sig.Hash {
+	var previous sig.Hash
+	if f.Previous != nil {
+		previous = f.Previous.Digest()
+	}
+	return f.digestAfter(previous)
+}
+
+func (f *File) digestAfter(previous sig.Hash) sig.Hash {
 	be := binary.BigEndian
 	b := be.AppendUint32(nil, f.Version)
 	b = be.AppendUint16(b, f.Incarnation)
@@ -71,7 +80,6 @@ func (f *File) Digest() sig.Hash {
 	for _, key := range f.Issuers {
 		b = append(b, key[:]...)
 	}
-	previous := f.Previous.Digest()
 	return sig.Digest("lockledger/2/cluster", f.ID, append(b, previous[:]...))
 }
 
@@ -151,7 +159,7 @@ func (d *document) file(previous *File) (f *File, err error) {
 	if f.Tolerance, err = time.ParseDuration(d.Tolerance); err != nil {
 		return nil, fmt.Errorf("tolerance: %w", err)
 	}
-	f.signed = f.Digest()
+	f.signed = f.digestAfter(cmp.Or(previous, f).signed)
 	return f, nil
 }
 
@@ -179,17 +187,28 @@ func decode(text []byte) (*document, error) {
 	return &d, nil
 }
 
-func (f *File) check() error {
+// checked is what the earlier files of a line have shown, so that no file has to go through them again.
+type checked struct {
+	digest sig.Hash // of the last
+	roles  map[sig.PublicKey]string
+}
+
+// sound is Sound, which is slow, for a key that no earlier file has.
+func (c *checked) sound(key sig.PublicKey) bool { return c.roles[key] != "" || key.Sound() }
+
+func (f *File) check() error { return f.checkLine(&checked{roles: map[sig.PublicKey]string{}}) }
+
+func (f *File) checkLine(before *checked) error {
 	if f.Previous != nil {
-		if err := f.Previous.check(); err != nil {
+		if err := f.Previous.checkLine(before); err != nil {
 			return err
 		}
 	}
-	if err := f.validate(); err != nil {
+	if err := f.validate(before); err != nil {
 		return err
 	}
-	digest := f.Digest()
-	if !sig.Verify(f.Owner, digest, f.Signature) || f.Consent != (sig.Signature{}) && !sig.Verify(f.Previous.Owner, digest, f.Consent) {
+	digest := f.digestAfter(before.digest)
+	if before.digest = digest; !sig.Verify(f.Owner, digest, f.Signature) || f.Consent != (sig.Signature{}) && !sig.Verify(f.Previous.Owner, digest, f.Consent) {
 		return errors.New("the owner's signature does not match: the cluster file was changed after signing; get a new copy from the owner")
 	}
 	return nil

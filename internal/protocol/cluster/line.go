@@ -213,18 +213,16 @@ func (f *File) validateChange() error {
 			return fmt.Errorf("%s would serve other shards than before, which a running witness cannot", w.Name)
 		}
 	}
-	return f.validateRoles()
+	return nil
 }
 
 // validateRoles refuses a key that has had another part in the cluster, since its old certificate and signatures remain.
-func (f *File) validateRoles() error {
-	now := f.roles()
-	for old := range f.Previous.Line {
-		for key, was := range old.roles() {
-			if is := now[key]; is != "" && is != was {
-				return fmt.Errorf("the key %s was that of %s, and cannot be that of %s; make a new one with `lockledger keygen`", key, was, is)
-			}
+func (f *File) validateRoles(before *checked) error {
+	for key, is := range f.roles() {
+		if was := before.roles[key]; was != "" && is != was {
+			return fmt.Errorf("the key %s was that of %s, and cannot be that of %s; make a new one with `lockledger keygen`", key, was, is)
 		}
+		before.roles[key] = is
 	}
 	return nil
 }

@@ -120,3 +120,21 @@ func TestOldCertificatesCountUntilRetired(t *testing.T) {
 		t.Error("a former owner can still revoke")
 	}
 }
+
+func TestParsingALineCostsInProportionToItsLength(t *testing.T) {
+	x := Generate(1, 3, 1, 1)
+	allocationsAt := func(version uint32) float64 {
+		for x.File.Version < version {
+			x = x.Change(func(f *File) { f.Tolerance++ })
+		}
+		text := marshal(t, x.File)
+		return testing.AllocsPerRun(1, func() {
+			if _, err := Parse(text); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+	if short, long := allocationsAt(25), allocationsAt(200); long > 12*short {
+		t.Errorf("25 files take %v allocations, and 200 take %v", short, long)
+	}
+}

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net" //nolint:depguard // only to parse an address
@@ -39,13 +40,13 @@ func CheckSize(witnesses, coordinators, shards int) error {
 	return nil
 }
 
-func (f *File) validate() error {
+func (f *File) validate(before *checked) error {
 	switch {
 	case f.Version == 0:
 		return errors.New("the version must be 1 or more")
 	case f.Retention <= 0 || f.Tolerance <= 0:
 		return errors.New("retention and tolerance must be above zero")
-	case !f.Owner.Sound():
+	case !before.sound(f.Owner):
 		return fmt.Errorf("the owner: %w", ErrUnsound)
 	}
 	if err := f.validateShards(); err != nil {
@@ -55,7 +56,7 @@ func (f *File) validate() error {
 	addresses := make(map[string]string)
 	names := make(map[string]bool)
 	for _, n := range f.Nodes() {
-		if err := n.validate(); err != nil {
+		if err := n.validate(before); err != nil {
 			return fmt.Errorf("node %q: %w", n.Name, err)
 		}
 		switch {
@@ -68,7 +69,7 @@ func (f *File) validate() error {
 		}
 		names[n.Name], keys[n.Key], addresses[n.Address] = true, n.Name, n.Name
 	}
-	return f.validateChange()
+	return cmp.Or(f.validateChange(), f.validateRoles(before))
 }
 
 func (f *File) validateShards() error {
@@ -95,11 +96,11 @@ func (f *File) validateShards() error {
 // ErrUnsound refuses a key whose signatures would prove nothing.
 var ErrUnsound = errors.New("not a usable Ed25519 public key; copy the one that `lockledger keygen` printed")
 
-func (n Node) validate() error {
+func (n Node) validate(before *checked) error {
 	if !namePattern.MatchString(n.Name) {
 		return errors.New("a name has 1 to 63 letters, digits, dots, dashes or underscores, and starts with a letter or digit")
 	}
-	if !n.Key.Sound() {
+	if !before.sound(n.Key) {
 		return ErrUnsound
 	}
 	host, port, err := net.SplitHostPort(n.Address)
