@@ -11,6 +11,7 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
+	"github.com/lockledger/lockledger/internal/tools/order"
 )
 
 func exists(path string) bool {
@@ -80,15 +81,15 @@ func readEvidence(ctx context.Context, path string) ([]byte, error) {
 }
 
 // readOrder gives read the file of an owner's order, and names the file if the order is refused.
-func readOrder[T any](path string, f *cluster.File, read func(io.Reader, *cluster.File) (T, error)) (none T, err error) {
+func readOrder[T any](path string, member *cluster.Member, read func(io.Reader, *cluster.File) (T, error)) (none T, err error) {
 	in, err := os.Open(path)
 	if err != nil {
 		return none, err
 	}
 	defer in.Close()
-	order, err := read(in, f)
+	signed, err := order.ReadForAnyShard(in, member, read)
 	if err != nil {
 		return none, fmt.Errorf("%s: %w", path, err)
 	}
-	return order, nil
+	return signed, nil
 }

@@ -87,7 +87,7 @@ func (c *FreezeFlags) submit(ctx context.Context, state cluster.State) error {
 	if err != nil {
 		return err
 	}
-	z, err := readOrder(c.Order, member.File, order.ReadFreeze)
+	z, err := readOrder(c.Order, member, order.ReadFreeze)
 	if err != nil {
 		return err
 	}

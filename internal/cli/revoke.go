@@ -77,7 +77,7 @@ func (c *revokeCommand) submit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	revocation, err := readOrder(c.Order, member.File, order.ReadRevocation)
+	revocation, err := readOrder(c.Order, member, order.ReadRevocation)
 	if err != nil {
 		return err
 	}

@@ -101,6 +101,9 @@ func submit(ctx context.Context, member *cluster.Member, first int, ops []wire.O
 				case <-ctx.Done():
 					answers[i] = context.Cause(ctx)
 				}
+				if errors.Is(answers[i], session.ErrDenied) {
+					answers[i] = cmp.Or(wrongOwner(member, shard, &op), answers[i])
+				}
 				if !errors.Is(answers[i], session.ErrBusy) {
 					return
 				}
