@@ -43,8 +43,7 @@ type view struct {
 
 // name is the one in the cluster file. A gateway has none there, and goes by the start of its key.
 func (n *node) name() string {
-	self, _ := n.member.File.Node(n.member.Credential.Key)
-	return cmp.Or(self.Name, fmt.Sprintf("%s-%.8s", n.member.Credential.Role, n.member.Credential.Key))
+	return cmp.Or(n.member.File.NameOf(n.member.Credential.Key), fmt.Sprintf("%s-%.8s", n.member.Credential.Role, n.member.Credential.Key))
 }
 
 // views is empty while the node loads.

@@ -150,8 +150,13 @@ func run(ctx context.Context, dir string, o Options, load loader) error {
 		return err
 	}
 	defer stopAdmin()
+	// A node that has left keeps its shards and its address. Its cores have the newest file, and so take no seat.
+	listed := *member
+	if !member.Credential.Role.IsClient() {
+		listed.File = member.File.LastWith(member.Credential.Key)
+	}
 	for number := range member.File.Shards {
-		if member.Credential.Role != cluster.Witness || member.File.Shards[number].Witness(member.Credential.Key) >= 0 {
+		if member.Credential.Role != cluster.Witness || listed.File.Shards[number].Witness(member.Credential.Key) >= 0 {
 			s := &shard{number: uint16(number), lanes: newLanes()}
 			defer s.lanes.Close()
 			n.shards = append(n.shards, s)
@@ -165,7 +170,7 @@ func run(ctx context.Context, dir string, o Options, load loader) error {
 	if o.Loaded != nil {
 		o.Loaded(n.log)
 	}
-	sh := shell.New(member, n.log)
+	sh := shell.New(&listed, n.log)
 	if sh.Reached = n.metrics.reached; !o.Guest {
 		sh.Memory = func() (used, limit int64) { return neededMemory(), n.memory.Load() }
 		sh.KeepTo(n.budget(), len(n.shards))
@@ -179,7 +184,7 @@ func run(ctx context.Context, dir string, o Options, load loader) error {
 		})
 	}
 	files := &files{node: n, shell: sh, saved: member.File}
-	address, err := files.listen(ctx, member.File)
+	address, err := files.listen(ctx, listed.File)
 	if err != nil {
 		return err
 	}

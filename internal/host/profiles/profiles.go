@@ -48,6 +48,9 @@ func LoadMember(dir string) (*cluster.Member, error) {
 		return nil, err
 	}
 	c, err := admit(f, key.Public(), path, der)
+	if err != nil { // a node that has left may still tell clients where the cluster has gone
+		c, err = admit(f.LastWith(key.Public()), key.Public(), path, der)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -173,12 +173,18 @@ func (f *File) AdmitsFewer(earlier *File) bool {
 
 // NameOf returns the name under which the line last listed a key, or "".
 func (f *File) NameOf(key sig.PublicKey) string {
-	for g := range f.Newest().Line {
-		if n, ok := g.Node(key); ok {
-			return n.Name
+	n, _ := f.Newest().LastWith(key).Node(key)
+	return n.Name
+}
+
+// LastWith returns the latest file up to f that lists a node with this key, or else f.
+func (f *File) LastWith(key sig.PublicKey) *File {
+	for g := range f.Line {
+		if g.ServerRole(key) != 0 {
+			return g
 		}
 	}
-	return ""
+	return f
 }
 
 // LeaderName is NameOf for a header's leader, whose key is zero if the witnesses have made the batch themselves.
