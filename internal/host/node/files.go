@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core/members"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/host/shell"
@@ -39,6 +42,19 @@ func (k *files) listen(ctx context.Context, f *cluster.File) (string, error) {
 	}
 	k.addresses = append(k.addresses, self.Address)
 	return address, nil
+}
+
+// misplaced reports whether listening has failed because an order has moved the node to an address that its host lacks.
+// Such a node must run all the same, since only by dialling its peers can it learn the correction.
+func misplaced(f *cluster.File, key sig.PublicKey, err error) bool {
+	self, _ := f.Node(key)
+	for earlier := range f.Line {
+		if was, listed := earlier.Node(key); listed && was.Address != self.Address {
+			_, unknownName := errors.AsType[*net.DNSError](err)
+			return unknownName || errors.Is(err, syscall.EADDRNOTAVAIL)
+		}
+	}
+	return false
 }
 
 func (k *files) listenToo(ctx context.Context, f *cluster.File) {

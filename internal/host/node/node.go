@@ -185,7 +185,7 @@ func run(ctx context.Context, dir string, o Options, load loader) error {
 	}
 	files := &files{node: n, shell: sh, saved: member.File}
 	address, err := files.listen(ctx, listed.File)
-	if err != nil {
+	if err != nil && (o.Listen != "" || !misplaced(listed.File, member.Credential.Key, err)) {
 		return err
 	}
 	n.running.Store(true)
