@@ -130,9 +130,13 @@ func (l *lane) revoke(by *session, op *wire.Op) wire.Answer {
 }
 
 // anyLeft reports whether one of the coordinators that an order names could still lead once a key is revoked.
-// The order names them because nodes may have different versions of the cluster file, and must all give the same answer.
+// The order names them because nodes may have different versions of the first cluster file, and must all give the same answer.
+// Any later file is the same for all, and may have removed some since the order was made.
 func (l *Ledger) anyLeft(coordinators []sig.PublicKey, revoking sig.PublicKey) bool {
-	return slices.ContainsFunc(coordinators, func(key sig.PublicKey) bool { return key != revoking && !l.revoked[key] })
+	onlyListed := l.has(wire.ListedSuccessors) && l.file.Set() != 0 && l.file.Coordinator(revoking) >= 0
+	return slices.ContainsFunc(coordinators, func(key sig.PublicKey) bool {
+		return key != revoking && !l.revoked[key] && (!onlyListed || l.file.Coordinator(key) >= 0)
+	})
 }
 
 func compareClients(a, b wire.Identity) int {

@@ -122,6 +122,18 @@ func TestNoRevocationLeavesAShardWithoutACoordinator(t *testing.T) {
 	}
 }
 
+func TestASuccessorThatHasBeenRemovedDoesNotCount(t *testing.T) {
+	for rules, want := range map[uint16]wire.Answer{3: wire.Done, wire.Rules: wire.Refused} {
+		x := cluster.Generate(1, 3, 2, 1)
+		l := lt.NewUnder(t, x, 0, rules)
+		l.HandOver(x.Change(func(f *cluster.File) { f.Coordinators = f.Coordinators[:1] }))
+		op := wire.RevokeOp(0, x.File, x.File.Revoke(x.Owner, x.File.Coordinators[0].Key))
+		if got := l.Stamp(l.Open(1, l.Client(cluster.Operator, 0)).Frame(op)).Part(1).Items()[0].Answer; got != want {
+			t.Errorf("under rules %d, the answer is %v", rules, got)
+		}
+	}
+}
+
 // Its own release could not read them, and so ran none of the frame's later operations.
 func TestRules2KnowNeitherOfTheNewOrders(t *testing.T) {
 	l := lt.NewUnder(t, cluster.Generate(1, 3, 1, 1), 0, 2)

@@ -3,6 +3,7 @@ package witness
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
@@ -63,6 +64,10 @@ func (w *Witness) nameOrder() *wire.Naming {
 	if w.handsOver() {
 		s.tryAt = w.now + 100*time.Millisecond<<min(s.tries, 6)
 		s.tries++
+	}
+	// A revocation may have entered the log since WantStop.
+	if s.named != nil && !slices.ContainsFunc(s.order.Coordinators, func(n cluster.Node) bool { return !w.Ledger.Revoked(n.Key) }) {
+		return nil
 	}
 	return s.named
 }
