@@ -19,7 +19,7 @@ var (
 )
 
 // SetRoster closes the links of servers that r lacks, and the core hears no more of those.
-// A dial to an address that has changed fails, so that the next Send dials the new one.
+// A link to an address that has changed breaks, so that the next Send dials the new one.
 // If the file ends some owner's certificates, every client's link breaks, so that each is checked again.
 func (e *env) SetRoster(r *core.Roster) {
 	l, links := (*Loop)(e), e.links
@@ -60,7 +60,7 @@ func (l *Loop) renumber(k *link) bool {
 		return false
 	}
 	k.peer.N, k.id = peer.N, idOf(peer, k.id.dialled())
-	if now, _ := roster.Node(peer); k.id.dialled() && now.Address != k.server.Address && !k.connected() {
+	if now, _ := roster.Node(peer); k.id.dialled() && now.Address != k.server.Address {
 		k.cancel(errMoved)
 	}
 	return true
