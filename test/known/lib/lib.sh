@@ -20,6 +20,13 @@ await() {
 }
 gone() { ! kill -0 "$1" 2>/dev/null; }
 
+# spawn NAME COMMAND... runs it in the background, with its output in NAME.log and its id in PID[NAME].
+spawn() {
+	"${@:2}" >>"$1.log" 2>&1 &
+	PID[$1]=$!
+	disown
+}
+
 # up [FLAG...] runs a local cluster in the folder c, and down ends it.
 up() {
 	lockledger up --dir c "$@" >up.log 2>&1 &
