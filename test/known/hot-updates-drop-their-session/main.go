@@ -1,4 +1,4 @@
-// 15,000 Updates of one client queue for a document of 60 KB, and each raises a counter beside it. The cluster drops the session. With
+// 15,000 Updates of a client with early commits queue for a document of 60 KB, and each raises a counter beside it. The cluster drops the session. With
 // CONTROL=1 the document is small.
 //
 // Symptom: ^WRONG: on a healthy cluster 15000 Updates gave .*(ErrUnknownOutcome|ErrLost)
@@ -24,7 +24,7 @@ func main() {
 	}
 	ctx := context.Background()
 	rig.Up()
-	client, other := rig.Open(), rig.Open()
+	client, other := rig.Open(lockledger.WithEarlyCommits()), rig.Open()
 	_, err := other.Apply(ctx, lockledger.Put("doc", bytes.Repeat([]byte{'x'}, size)), lockledger.Add("count", 0))
 	rig.Check(err)
 	unrelated, err := client.Acquire(ctx, lockledger.Exclusive("unrelated"))

@@ -1,4 +1,4 @@
-// 400 jobs on 16 documents of 60 KB are done, and then delivered again. The cluster drops the session. With CONTROL=1 as many new jobs come.
+// 1,500 jobs on 16 documents of 60 KB are done, and then delivered again. The cluster drops the session. With CONTROL=1 as many new jobs come.
 //
 // Symptom: ^WRONG: after finished jobs were delivered again, .*(ErrLost|ErrBusy)
 // Seconds: 60
@@ -19,7 +19,7 @@ import (
 func main() {
 	ctx := context.Background()
 	rig.Up("--witnesses", "3")
-	client, issued, jobs := rig.Open(), time.Now(), 400
+	client, issued, jobs := rig.Open(), time.Now(), 1500
 	var locks []lockledger.Lock
 	for n := range 16 {
 		name := fmt.Sprint("doc/", n)
