@@ -56,7 +56,9 @@ func Serve(ctx context.Context, l *Listener, member *cluster.Member) error {
 	d.searches = newShelf(ctx, maxLookups, d.fetchFound)
 	d.timelines = newShelf(ctx, maxTimelines, func(name string) fetch[*replay] { return (&follower{member: member, name: name}).advance })
 	background.Go(func() { d.monitor.sample(ctx) })
-	background.Go(func() { d.monitor.probe(ctx) })
+	if member.Rights().ReadsAll() {
+		background.Go(func() { d.monitor.probe(ctx) })
+	}
 	background.Go(func() { repeat(ctx, unwatchedEvery, func() { d.queues.ask() }) })
 
 	mux := http.NewServeMux()
@@ -113,7 +115,9 @@ type overview struct {
 func (d *dashboard) page(w http.ResponseWriter, r *http.Request) {
 	f, err := focusOf(r)
 	if err != nil {
-		http.Error(w, err.Error(), http.StatusBadRequest)
+		w.Header().Set("Content-Type", "text/html; charset=utf-8")
+		w.WriteHeader(http.StatusBadRequest)
+		render(w, "refused", err)
 		return
 	}
 	hottest, verdicts, queues := d.hottest.ask(), d.evidence.ask(), d.queues.ask()

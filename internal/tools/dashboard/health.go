@@ -23,6 +23,7 @@ type health struct {
 	Records, Sessions int // known only while every shard serves
 	Rate              float64
 	RateKnown, Probed bool
+	Confined          bool          // the profile has prefixes, so it makes no reads of its own
 	RateOfAll         bool          // no shard is left out of it
 	Median, Slowest   time.Duration // zero unless reads are being granted now
 
@@ -35,6 +36,11 @@ func (h *health) Current() bool { return isCurrent(h.At) }
 // heard reports whether any witness of the shard answers. If none does, nothing is known of its coordinators.
 func heard(s inspect.Shard) bool {
 	return slices.ContainsFunc(s.Witnesses, func(w inspect.Seat) bool { return w.Standing != inspect.Unreachable })
+}
+
+// refused reports whether the profile's rights keep it from learning if any shard serves.
+func refused(status *inspect.Cluster) bool {
+	return !slices.ContainsFunc(status.Shards, func(s inspect.Shard) bool { return !s.Refused() })
 }
 
 func newHealth(status *inspect.Cluster, samples []sample) *health {
@@ -74,10 +80,14 @@ func newHealth(status *inspect.Cluster, samples []sample) *health {
 
 func verdict(status *inspect.Cluster, troubles []string) (heading, tone string) {
 	switch {
+	case refused(status):
+		return "Not known", "warn"
 	case outageIn(status) != nil:
 		return "Not serving", "bad"
 	case !status.Serving:
 		return "Partly serving", "bad"
+	case slices.ContainsFunc(status.Shards, func(s inspect.Shard) bool { return s.State == cluster.Sealed }):
+		return "Sealed", "bad"
 	case slices.ContainsFunc(status.Shards, func(s inspect.Shard) bool { return s.State != cluster.Thawed }):
 		return "Frozen", "bad"
 	case slices.ContainsFunc(status.Shards, func(s inspect.Shard) bool { return s.Full }):
@@ -96,7 +106,9 @@ func troubles(status *inspect.Cluster) (all []string) {
 		}
 	}
 	for _, s := range status.Shards {
-		if !s.Serving {
+		if s.Refused() {
+			add("Nothing is known, since %s.", s.Problem)
+		} else if !s.Serving {
 			add("Shard %d is not serving: %s.", s.Number, s.Problem)
 		} else if s.Slow != "" {
 			add("Shard %d is slow: %s.", s.Number, s.Slow)
@@ -110,7 +122,7 @@ func troubles(status *inspect.Cluster) (all []string) {
 		}
 	}
 	for _, w := range status.Witnesses {
-		if w.Standing != wire.Good.String() && status.Serving {
+		if w.Standing != wire.Good.String() && outageIn(status) == nil {
 			add("%s is %s.", w.Name, w.Standing)
 		}
 	}

@@ -126,6 +126,9 @@ func outageIn(status *inspect.Cluster, shards ...int) error {
 		}
 		down = append(down, s.Number)
 	}
+	if refused(status) {
+		return errors.New("the witnesses refuse this profile")
+	}
 	if len(down) > 1 {
 		return errors.New("no shard is serving")
 	}
@@ -135,5 +138,9 @@ func outageIn(status *inspect.Cluster, shards ...int) error {
 func (m *monitor) health() *health {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return newHealth(m.status, m.samples)
+	h := newHealth(m.status, m.samples)
+	if h.Confined = !m.member.Rights().ReadsAll(); h.Confined || refused(m.status) {
+		h.Probed, h.LatencyChart.Gaps = false, nil
+	}
+	return h
 }

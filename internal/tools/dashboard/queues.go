@@ -29,10 +29,13 @@ type queue struct {
 
 func (q queue) delay() time.Duration { return max(q.Waited, q.Stalled) }
 
+// HeldFor is at least how long the oldest holder has been there. The log's count leaves out outages, and a witness's all before its start.
+func (q queue) HeldFor() time.Duration { return max(q.Tickets[0].Elapsed, q.Stalled) }
+
 // Uncounted reports whether there may be more waiters than the witness has counted.
 func (q queue) Uncounted() bool { return q.Length() == listing.MaxCounted }
 
-// waitTimer times the waits in queues that move, where a witness times only a waiter that stays first. The log's state holds no time for a ticket, but tickets are
+// waitTimer times the waits in queues that move, where a witness times only a waiter that stays first. The log's own count leaves out outages, but tickets are
 // drawn in order: one that is no higher than a ticket seen earlier was drawn before then.
 type waitTimer struct {
 	monitor *monitor
@@ -69,7 +72,7 @@ func (t *waitTimer) time(locks *listing.Locks, asked, answered time.Time) *queue
 			if last := first + uint64(l.Waiters) - 1; len(seen) == 0 || seen[len(seen)-1].ticket < last {
 				seen = append(seen, sighting{last, answered})
 			}
-			drawn[q.Record], q.Waited = seen, max(asked.Sub(seen[0].at), l.Waited)
+			drawn[q.Record], q.Waited = seen, max(asked.Sub(seen[0].at), l.Waited, l.Tickets[i].Elapsed)
 		}
 		if stall, ok := t.stallOf(&l, answered); ok {
 			if stalls[q.Record] = stall; l.Waiters > 0 {

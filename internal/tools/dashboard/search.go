@@ -2,6 +2,7 @@ package dashboard
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -49,14 +50,19 @@ func (d *dashboard) search(w http.ResponseWriter, r *http.Request) {
 	// The text may stand for several things, and then the page shows them all.
 	about := url.Values{}
 	isSession := !quoted && sessionID.MatchString(text)
-	if locks, _ := d.fetchFound(listing.Search{Text: text})(r.Context()); locks != nil && findsMore(text, locks) {
+	ctx, cancel := context.WithTimeout(r.Context(), probeTimeout)
+	defer cancel()
+	locks, err := d.fetchFound(listing.Search{Text: text})(ctx)
+	more := locks != nil && findsMore(text, locks)
+	if more || err != nil { // a shard that does not answer may have more, and the list says so
 		about.Set("find", text)
-	} else if isSession {
+	}
+	if !more && isSession {
 		about.Set("session", text)
 	}
 	if len(about) == 0 {
 		about.Set("record", text)
-	} else if locks, err := d.fetchRecord(listing.QueuePage{Name: text})(r.Context()); err != nil || len(locks.Records) > 0 {
+	} else if locks, err := d.fetchRecord(listing.QueuePage{Name: text})(ctx); err != nil || len(locks.Records) > 0 {
 		about.Set("record", text)
 	}
 	// http.Redirect would make the address absolute, and lose the secret.

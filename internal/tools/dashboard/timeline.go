@@ -34,11 +34,15 @@ type lane struct {
 
 // Outcome says how a ticket was closed. The log has one kind of step for leaving, whether or not the lock was held.
 func (l lane) Outcome() string {
-	switch kind := l.End.Kind; {
+	switch kind, barred := l.End.Kind, l.End.Why == "evicted" || l.End.Why == "revoked"; {
 	case l.End.Deleted:
 		return fmt.Sprint("deleted as version ", l.End.Version)
 	case kind == lock.Written.String() || kind == lock.Applied.String():
 		return fmt.Sprint("wrote version ", l.End.Version)
+	case barred && l.Ungranted:
+		return l.End.Why + " while waiting"
+	case barred:
+		return l.End.Why
 	case l.Granted:
 		return kind
 	case !l.Ungranted:
@@ -54,6 +58,8 @@ type step struct {
 	*history.Entry
 	order int
 }
+
+func (s *step) latest() time.Time { return cmp.Or(s.Latest, s.Time) }
 
 func newReplay(h *history.History) *replay {
 	lanes := map[uint64]lane{}
@@ -123,7 +129,9 @@ type row struct {
 	lane
 	Wait, Hold   *extent
 	Waited, Held time.Duration // negative if unknown
-	Mark         string
+	// These are set if a step's time is in doubt. Waited and Held are then the least that they can be.
+	WaitedUpTo, HeldUpTo time.Duration
+	Mark                 string
 }
 
 // window shows the tickets around one, or the newest.
@@ -171,20 +179,23 @@ func layOut(lanes []lane) (rows []row) {
 		}
 		return 100 * float64(1+slices.Index(orders, s.order)) / float64(1+len(orders))
 	}
-	between := func(from, to *step) (*extent, time.Duration) {
+	between := func(from, to *step) (_ *extent, least, most time.Duration) {
 		bar := &extent{x(from, 0), x(to, 100) - x(from, 0)}
-		if from == nil || to == nil {
-			return bar, -1
+		if from == nil || to == nil || to.OrEarlier {
+			return bar, -1, 0
 		}
-		return bar, max(0, to.Time.Sub(from.Time))
+		if !from.Latest.IsZero() || !to.Latest.IsZero() {
+			most = max(0, to.latest().Sub(from.Time))
+		}
+		return bar, max(0, to.Time.Sub(from.latest())), most
 	}
 	for _, l := range lanes {
 		r := row{lane: l, Waited: -1, Held: -1}
 		if l.Receipt != l.Grant || l.Ungranted {
-			r.Wait, r.Waited = between(l.Receipt, cmp.Or(l.Grant, l.End))
+			r.Wait, r.Waited, r.WaitedUpTo = between(l.Receipt, cmp.Or(l.Grant, l.End))
 		}
 		if l.Granted {
-			r.Hold, r.Held = between(l.Grant, l.End)
+			r.Hold, r.Held, r.HeldUpTo = between(l.Grant, l.End)
 		}
 		rows = append(rows, r)
 	}
