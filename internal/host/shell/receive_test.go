@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"encoding/binary"
 	"runtime"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
 
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/lab/seeded"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -18,7 +20,7 @@ func TestMessagesArriveWholeHoweverTheirBytesAreCut(t *testing.T) {
 	n := newNetwork(t)
 	w := n.serve(n.Witness(0))
 	conns := []*Conn{n.dial(n.Client(cluster.Worker, 0), core.Witness(0)), n.dial(n.Coordinator(0), core.Witness(0))}
-	rapid.Check(t, func(r *rapid.T) {
+	seeded.Check(t, func(r *rapid.T) {
 		message := func(most int) []byte {
 			text := make([]byte, rapid.IntRange(0, most).Draw(r, "size"))
 			for i := range text {
@@ -47,6 +49,73 @@ func TestMessagesArriveWholeHoweverTheirBytesAreCut(t *testing.T) {
 			if got := wire.Append(nil, next(t, w.got).m); !bytes.Equal(got, m) {
 				t.Fatalf("message %d has %d bytes, want %d", i, len(got), len(m))
 			}
+		}
+	})
+}
+
+// messagesIn is a naive reader of a link's bytes. It stops at the first that are wrong.
+func messagesIn(stream []byte) (messages [][]byte, wrong bool) {
+	var bulk []byte
+	for bulkSize := 0; len(stream) >= prefixBytes; {
+		prefix := binary.BigEndian.Uint32(stream)
+		size, isPiece := int(prefix&^pieceFlag), prefix&pieceFlag != 0
+		length := size
+		if isPiece {
+			length = min(core.PieceBytes, size-len(bulk))
+		}
+		if stream = stream[prefixBytes:]; size > wire.MaxClientMessage || isPiece && bulkSize != 0 && size != bulkSize {
+			return messages, true
+		} else if len(stream) < length {
+			break
+		}
+		m := stream[:length]
+		if stream = stream[length:]; isPiece {
+			if bulk, bulkSize = append(bulk, m...), size; len(bulk) < size {
+				continue
+			}
+			m, bulk, bulkSize = bulk, nil, 0
+		}
+		decoded, err := wire.Decode(m)
+		if err != nil {
+			return messages, true
+		}
+		messages = append(messages, wire.Append(nil, decoded))
+	}
+	return messages, false
+}
+
+// The filler lets a short input have pieces.
+func FuzzReadBody(f *testing.F) {
+	whole := wire.Append(nil, &wire.Response{JSON: []byte("1")})
+	short := append(binary.BigEndian.AppendUint32(nil, uint32(len(whole))), whole...)
+	long := wire.Append(nil, &wire.Evidence{Piece: make([]byte, core.PieceBytes)})
+	prefix := binary.BigEndian.AppendUint32(nil, pieceFlag|uint32(len(long)))
+	f.Add(short, uint32(0), short[:7])
+	f.Add(short, uint32(4), short)
+	f.Add(slices.Concat(prefix, long[:32]), uint32(core.PieceBytes-32), slices.Concat(short, prefix, long[core.PieceBytes:]))
+	f.Add(prefix, uint32(core.PieceBytes), []byte{128, 0, 0, 1, 0})
+	f.Fuzz(func(t *testing.T, head []byte, filler uint32, tail []byte) {
+		stream := slices.Concat(head, make([]byte, filler%(2*core.PieceBytes)), tail)
+		want, wrong := messagesIn(stream)
+		n := newNetwork(t)
+		w, c := n.serve(n.Witness(0)), n.dial(n.Client(cluster.Worker, 0), core.Witness(0))
+		if err := c.socket.writeThrough(c.tls, stream); err != nil && !wrong {
+			t.Fatal(err)
+		}
+		if wrong {
+			next(t, w.down)
+			want = want[:min(len(want), len(w.got))] // the last messages may end with the link
+		}
+		for i, m := range want {
+			if got := wire.Append(nil, next(t, w.got).m); !bytes.Equal(got, m) {
+				t.Fatalf("message %d has %d bytes, want %d", i, len(got), len(m))
+			}
+		}
+		if c.Close(); !wrong {
+			next(t, w.down)
+		}
+		if len(w.got) > 0 {
+			t.Fatal("a message too many")
 		}
 	})
 }

@@ -1,23 +1,14 @@
 package lock_test
 
 import (
-	"errors"
-	"flag"
 	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
 
+	"github.com/lockledger/lockledger/internal/lab/seeded"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 )
-
-func TestMain(m *testing.M) {
-	// A fixed seed, unless the command line gives another.
-	if err := errors.Join(flag.Set("rapid.seed", "1"), flag.Set("rapid.nofailfile", "true")); err != nil {
-		panic(err)
-	}
-	m.Run()
-}
 
 type place = lock.Place[struct{}]
 
@@ -169,7 +160,7 @@ func (m *machine) check(t *rapid.T) {
 }
 
 func TestQueueAgreesWithNaiveList(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		m := &machine{naive: naive{next: 1}, summary: lock.Summary{Next: 1}}
 		actions := map[string]func(*rapid.T){"join": m.join, "join again": m.join, "leave": m.leave, "grant": m.grant, "": m.check}
 		if rapid.Bool().Draw(t, "with undo") {
