@@ -106,11 +106,12 @@ func troubles(status *inspect.Cluster) (all []string) {
 		}
 	}
 	for _, s := range status.Shards {
-		if s.Refused() {
+		switch {
+		case s.Refused():
 			add("Nothing is known, since %s.", s.Problem)
-		} else if !s.Serving {
+		case !s.Serving:
 			add("Shard %d is not serving: %s.", s.Number, s.Problem)
-		} else if s.Slow != "" {
+		case s.Slow != "":
 			add("Shard %d is slow: %s.", s.Number, s.Slow)
 		}
 		for _, c := range s.Coordinators {

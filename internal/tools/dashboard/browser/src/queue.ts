@@ -49,11 +49,15 @@ await visit(url, async (page, faults) => {
   await checkWidths(page, "record");
 
   await page.setViewportSize({ width: 390, height: 800 });
-  const holder = await page.evaluate(() => {
+  // Just after a reload, the page may still be asking the witnesses.
+  const holder = await page.waitForFunction(() => {
     document.querySelector("#state span")?.append("Note: a witness is behind. ".repeat(40));
     return document.querySelector("#record .answer")?.getBoundingClientRect().bottom;
   });
-  assert.ok(holder && holder < 400, "the holder is at the top of a phone's screen, whatever advice there is");
+  assert.ok(
+    ((await holder.jsonValue()) as number) < 400,
+    "the holder is at the top of a phone's screen, whatever advice there is",
+  );
   const timeline = page.url();
   await page.locator("#record .answer .id").click();
   await search(page, await selected());
