@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"syscall"
@@ -129,24 +130,30 @@ const maxBatch = 16
 
 // sort says of each signal whether it went to the whole group, and whether it was announced.
 func (s *sentinel) sort(caught <-chan os.Signal, announced announcements, sorted chan<- received) {
-	had := recent{} // one that the sentinel has had may still be on its way here
+	had := recent{}    // one that the sentinel has had may still be on its way here
+	streaming := false // the next signal was here at the last answer, however long ago that was
 	for first := range caught {
 		batch := []os.Signal{first}
-		for asked := 0; asked < len(batch) && asked < maxBatch; {
+		maps.DeleteFunc(had, func(_ syscall.Signal, at time.Duration) bool { return !streaming && shell.Now()-at >= memory })
+		for asked := 0; asked < len(batch); {
 			asked = len(batch)
 			time.Sleep(tick) // a sender may take the processes one by one
 			answer, _ := s.ask()
 			for number := range answer {
 				had[number] = shell.Now()
 			}
-			for len(caught) > 0 {
+			for len(caught) > 0 && len(batch) < maxBatch {
 				batch = append(batch, <-caught)
 			}
 		}
+		streaming = len(caught) > 0
 		toGroup := map[syscall.Signal]bool{}
 		for _, each := range batch {
 			number, _ := each.(syscall.Signal)
-			toGroup[number] = had.take(number) || toGroup[number]
+			if _, ok := had[number]; ok {
+				toGroup[number] = true
+				delete(had, number)
+			}
 			sorted <- received{int64(number), toGroup[number], announced.take()}
 		}
 	}
