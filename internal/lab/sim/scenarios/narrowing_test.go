@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
@@ -63,6 +64,32 @@ func TestARenewalDuringAnOutageKeepsTheLock(t *testing.T) {
 			onEach(w.Coordinators, (*sim.Node).Resume)
 			w.Run(5 * time.Second)
 			stillCommits(t, held)
+		})
+	}
+}
+
+// As above, but the holder has another call under way.
+func TestARenewalDuringAnOutageKeepsABusyClientsLock(t *testing.T) {
+	for _, call := range []string{"waits for another lock", "has a call in flight"} {
+		t.Run(call, func(t *testing.T) {
+			w := newWorld(t, sim.Config{})
+			c, waits := expiring(w, 8*time.Second), call == "waits for another lock"
+			held := heldBy(t, c, ownRecord)
+			if waits {
+				heldBy(t, expiring(w, time.Hour), "own/other")
+				c.Acquire(sim.Exclusive("own/other"))
+				w.Run(100 * time.Millisecond)
+			}
+			onEach(w.Coordinators, (*sim.Node).Pause)
+			if !waits {
+				c.Get("own/other")
+			}
+			w.Run(4 * time.Second)
+			c.Renew(ownFor(w, cluster.Worker, time.Hour))
+			w.Run(8 * time.Second)
+			onEach(w.Coordinators, (*sim.Node).Resume)
+			w.Run(15 * time.Second)
+			knownbug.Shows(t, "renewal-in-outage-loses-lock", !held.Valid(), "a holder that "+call+" loses its lock, though it was renewed in time")
 		})
 	}
 }
