@@ -37,4 +37,4 @@ We had expected a whole copy to be harmless if it was rare. It is not, since the
 With 750 ms, the standby's fresh connection sometimes won on the link that it shared. A standby that gives up hangs up on that witness, since nothing else stops a message, and tries no other for 10 s.
 So a standby needs about 21 Mbit/s to outpace a leader at a MiB.
 
-One write of 1 MB a second at 10 Mbit/s lost epochs in 3 of 19 runs with no copy, and in 5 of 21 with 750 ms. So that [limit](../docs/limits.md#tell-a-thin-link-from-a-leader-that-reads-slowly) begins sooner than single runs had shown.
+One write of 1 MB a second at 10 Mbit/s lost epochs in 3 of 19 runs with no copy, and in 5 of 21 with 750 ms. So that [limit](bugs/thin-link-still-storms-epochs.md) begins sooner than single runs had shown.

@@ -3,6 +3,8 @@ package core
 import (
 	"reflect"
 	"testing"
+
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 )
 
 // taken adds up every field, so that a new holder cannot be left out.
@@ -27,4 +29,9 @@ func TestABudgetsPartsFitTheMemory(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestASmallNodesPartsFitItsMemory(t *testing.T) {
+	const memory = 400 << 20
+	knownbug.Shows(t, "small-node-passes-its-memory", taken(NewBudget(memory, 1), 1) > memory, "the parts add up to more than the memory")
 }

@@ -1,0 +1,41 @@
+package scenarios
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
+	"github.com/lockledger/lockledger/internal/lab/sim"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+)
+
+func TestASmallerWitnessKeepsWithinItsRoom(t *testing.T) {
+	w, c := written(t, sim.Config{})
+	small := w.Witnesses[2]
+	small.Capacity = 20_000
+	for _, name := range strings.Split("abcdefgh", "") {
+		call := hold(t, c, name)
+		call.Commit(strings.Repeat("x", 10_000))
+		w.Run(time.Second)
+	}
+	knownbug.Shows(t, "smaller-node-runs-out", small.Witness(0).Status().Fill.Data > 3*small.Capacity, "a witness holds three times what it has room for")
+}
+
+// The limit on unread replies is scaled down, so that one value passes it.
+func TestAWaiterKeepsItsOtherLocksWhenAValueGrows(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	w.File.Limits = func(uint16, uint64) cluster.Limits {
+		return cluster.Limits{Sessions: 100, Tickets: 100, Bytes: 1 << 20, Unread: 8 << 10, Silence: time.Hour}
+	}
+	w.Settle(soon)
+	c, writer := w.AddClient(cluster.Worker, 0), hold(t, w.AddClient(cluster.Worker, 0), "grows")
+	held := hold(t, c, "held")
+	c.Acquire(sim.Shared("grows"))
+	if w.Run(time.Second); !held.Valid() {
+		t.Fatal("the lock is lost before the value grows")
+	}
+	commit(t, writer, strings.Repeat("x", 16<<10))
+	w.Run(3 * time.Second)
+	knownbug.Shows(t, "growing-values-drop-sessions", held.Lost, "a client that reads all its replies loses its lock")
+}

@@ -1,0 +1,9 @@
+# Slow reader stalls ten seconds (open)
+
+Found by an independent review of what the journal and the manual admitted.
+
+**How it shows.** A leader that reads slowly can stall every reply for up to 10 s behind a large write, if no standby is faster.
+
+**Cause.** A thin link and a slow reader both leave the write in the witnesses' sockets, so both get the extra time. The test's small write waits 7.4 s.
+
+**Test.** `TestALeaderAndAStandbyThatReadSlowlyStallNoSmallWrite`, which is expected to fail. No fix has been tried since the review.
