@@ -75,7 +75,9 @@ type Candidate struct {
 	Spare   bool // see ChooseSpares
 
 	twins     twins
-	failed    wire.Epoch // the last that it lost through a complaint
+	spoke     time.Duration // when any message last came from it; zero while its link is down
+	unelected bool          // it has lacked view changes since it last opened an epoch
+	failed    wire.Epoch    // the last that it lost through a complaint
 	failures  int
 	tries     int           // of those, since the last conviction
 	overdrawn int           // epochs that it has opened since the log reached its limit of unsettled batches
@@ -93,14 +95,20 @@ func New(file *cluster.File, shard uint16, view View) *Election {
 // Candidate returns what is known of the nth coordinator.
 func (e *Election) Candidate(n int) Candidate { return e.candidates[n] }
 
-// Hear notes a coordinator's offer.
+// Hear notes a coordinator's offer. One without a boot number counts for nothing, or its sender would pass for unheard and escape Blame.
 func (e *Election) Hear(n int, offer wire.Offer) {
+	if offer.Boot == 0 {
+		return
+	}
 	e.candidates[n].twins.hear(e.candidates[n].Boot, offer.Boot, e.view.Now())
 	e.candidates[n].Offer, e.candidates[n].Heard = offer, e.view.Now()
 }
 
 // Lose notes that the link to a coordinator is down.
-func (e *Election) Lose(n int) { e.candidates[n].Heard = 0 }
+func (e *Election) Lose(n int) { e.candidates[n].Heard, e.candidates[n].spoke = 0, 0 }
+
+// Spoke notes any message from a coordinator.
+func (e *Election) Spoke(n int) { e.candidates[n].spoke = e.view.Now() }
 
 // Convict puts a coordinator last in every later choice.
 // The others get a fresh try, however they have failed before.
@@ -123,6 +131,16 @@ func (e *Election) Blame(epoch wire.Epoch) {
 		c.failed, c.fitAt, c.failedAt = epoch, e.view.Now(), e.view.Now()
 		c.failures++
 		c.tries++
+	}
+}
+
+// Unelected is Blame for a leader that says it has too few view changes. Those may go astray once, but only its own word shows it.
+func (e *Election) Unelected(epoch wire.Epoch) {
+	if n := e.leader(); n >= 0 {
+		if e.candidates[n].unelected {
+			e.Blame(epoch)
+		}
+		e.candidates[n].unelected = true
 	}
 }
 
@@ -154,9 +172,13 @@ func (e *Election) Stored(leader sig.PublicKey, opens bool, unsettled uint64) {
 		for n := range e.candidates {
 			e.candidates[n].overdrawn = 0
 		}
-	} else if n := e.file.Coordinator(leader); n >= 0 && opens {
-		e.candidates[n].overdrawn++
-		e.candidates[n].openedAt = e.view.Now()
+	}
+	if n := e.file.Coordinator(leader); n >= 0 && opens {
+		c := &e.candidates[n]
+		if c.unelected = false; unsettled > wire.MaxUnsettled {
+			c.overdrawn++
+			c.openedAt = e.view.Now()
+		}
 	}
 }
 
@@ -183,9 +205,13 @@ func (e *Election) Deposes(age time.Duration) bool {
 func reprieveAfter(changes int) time.Duration { return min(reprieve<<min(changes, 8), maxReprieve) }
 
 // Answers reports whether a coordinator is up and not revoked.
-func (e *Election) Answers(n int) bool {
-	c := &e.candidates[n]
-	return c.Heard != 0 && e.view.Now()-c.Heard < UpFor && !e.view.Revoked(e.file.Coordinators[n].Key)
+func (e *Election) Answers(n int) bool { return e.upAfter(n, e.candidates[n].Heard) }
+
+// Speaks is Answers by any message, and not only by its offers.
+func (e *Election) Speaks(n int) bool { return e.upAfter(n, e.candidates[n].spoke) }
+
+func (e *Election) upAfter(n int, heard time.Duration) bool {
+	return heard != 0 && e.view.Now()-heard < UpFor && !e.view.Revoked(e.file.Coordinators[n].Key)
 }
 
 func (e *Election) ready(n int) bool {

@@ -171,3 +171,13 @@ func TestACheatMakesWayHoweverOftenTheOtherHasFailed(t *testing.T) {
 		t.Error("an hour in the lead does not make up for earlier failures")
 	}
 }
+
+func TestABootNumberOfZeroEscapesNoBlame(t *testing.T) {
+	w := newWitness(2)
+	w.Hear(0, wire.Offer{Tip: w.Tip()})
+	w.Blame(1)
+	w.leading = 1
+	if w.pass(2 * time.Second); w.Misplaced() {
+		t.Error("the shard moves back to a coordinator that has just failed")
+	}
+}

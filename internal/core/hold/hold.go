@@ -10,6 +10,7 @@
 // and 200 ms more. If a later batch shows that the leader had the offer, it does so at once, and asks for the
 // next epoch. After a second it signs withheld-frame and asks likewise. It treats an expiry, an owner's order,
 // another shard's outcome and notices of a full shard in that last way.
+// A new epoch gives its leader a new second, but wipes out no record: see arrears.go.
 //
 // A witness's open offers take at most its share of 512 KiB, and keys take turns, so each key that
 // floods delays the others by a round. A frame larger than that share goes beside it, one at a time.
@@ -66,6 +67,7 @@ type Rule struct {
 	relays
 	offers
 	records records
+	habits  map[sig.PublicKey]habit // by coordinator
 	reach   reach
 
 	tip, countersigned uint64
@@ -79,7 +81,7 @@ type Rule struct {
 // New returns the rule of a shard's nth witness.
 func New(file *cluster.File, shard uint16, n int, w Witness) *Rule {
 	return &Rule{
-		witness: w, file: file, shard: shard, me: n,
+		witness: w, file: file, shard: shard, me: n, habits: map[sig.PublicKey]habit{},
 		relays: relays{
 			sessions: map[wire.SessionID][]*session{}, byLink: map[int]*session{}, byPrint: map[wire.Fingerprint]*relay{},
 			keys: map[sig.PublicKey]*key{}, forgers: map[sig.PublicKey]bool{}, Room: int(core.Ample.Frames),
@@ -173,18 +175,22 @@ func (r *Rule) Undone() {
 }
 
 // Opened says that an epoch has a leader, which is given every open offer. An offer
-// holds batches from its first time on, but counts against a leader only from now.
+// holds batches from its first time on, but can cost this leader its epoch only from now.
 func (r *Rule) Opened() {
-	r.records, r.countersigned = records{}, 0
+	for _, o := range r.open {
+		r.handOn(o)
+		r.owe(o)
+	}
+	r.records, r.countersigned, r.reach.census = records{}, 0, nil
 	r.forgetBrought()
-	r.Excuse()
 	r.Resend()
 }
 
-// Excuse has all that is open count against the leader only from now. It still holds batches.
+// Excuse is for an outage of the witnesses. All that is open counts against leaders only from now, but still holds batches.
 func (r *Rule) Excuse() {
 	for _, o := range r.open {
 		r.owe(o)
+		o.arrears = arrears{}
 	}
 	r.reach.census = nil
 }

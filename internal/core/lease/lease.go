@@ -22,6 +22,9 @@ const (
 	// to be heard, which is more than the shortest lease. TCP repeats a lost dial only after a second.
 	outageAfter  = 600 * time.Millisecond
 	rejoinWithin = 2 * time.Second
+	// The leader chooses how far apart its batches are, and what it leaves unsettled. So one silence is excused only
+	// this much of such time, which is as long as one epoch may go on without a certificate.
+	maxExcused = 3 * time.Second
 	// MaxSilent is the most sessions in a notice. A batch may take a notice of every
 	// witness, which must leave room for the rest of its body.
 	MaxSilent = wire.MaxBody / 4 / cluster.MaxWitnesses / (len(wire.SessionID{}) + 8)
@@ -92,6 +95,7 @@ type timer struct {
 	provedAt     time.Duration
 	spared       time.Duration // if set, the silence does not end before this
 	least        time.Duration // nor before it has lasted this long
+	excused      time.Duration // of this silence: see maxExcused
 	asked        time.Duration // of its last plea, by the client's clock
 }
 
@@ -107,7 +111,7 @@ type sign struct {
 // check starts the silence afresh from the sign, if that is true.
 func (t *timer) check() {
 	if s := t.sign; s != nil && sig.Verify(s.Key, s.Digest, s.Signature) {
-		t.since, t.proved, t.provedAt = max(t.since, s.at), s.number, s.at
+		t.since, t.proved, t.provedAt, t.excused = max(t.since, s.at), s.number, s.at, 0
 	}
 	t.sign = nil
 }
@@ -140,7 +144,7 @@ func (l *Timers) found(silent wire.Silent, lease, now time.Duration) {
 		heap.Push(&l.due, t)
 		l.hints.Add(&t.Session, t, len(l.timers))
 	} else if t.Silent != silent {
-		t.Silent, t.since, t.sign, t.spared, t.least = silent, now, nil, 0, 0
+		t.Silent, t.since, t.sign, t.spared, t.least, t.excused = silent, now, nil, 0, 0, 0
 	}
 }
 
@@ -180,9 +184,11 @@ func (l *Timers) Alive(silent wire.Silent, link int, f *wire.Frame, now time.Dur
 
 // Grew is given each batch that enters the log, which settles if it has a new certificate.
 func (l *Timers) Grew(now time.Duration, settles bool, parts []ledger.Part) {
-	outage := now-l.silence.last > outageAfter
-	if l.silence.step(now); outage {
+	gap := now - l.silence.last
+	if l.silence.step(now); gap > outageAfter {
 		l.spare()
+	} else {
+		l.excuse(gap - maxPerStep)
 	}
 	if settles {
 		l.grace.step(now)
@@ -205,8 +211,31 @@ func (l *Timers) spare() {
 	}
 }
 
+// excuse is given time that the silence clock leaves out, though it was no outage. Silences that have had their fill of that count it.
+// One that began within that time counts none, since no gap is as long as maxExcused.
+func (l *Timers) excuse(d time.Duration) {
+	if d <= 0 {
+		return
+	}
+	moved := false
+	for _, t := range l.due {
+		if t.excused += d; t.excused > maxExcused {
+			over := t.excused - maxExcused
+			t.since, t.spared, t.excused, moved = t.since-over, t.spared-over, maxExcused, true
+			t.look = min(t.look, t.end())
+		}
+	}
+	if moved {
+		heap.Init(&l.due)
+		l.scanned = min(l.scanned, l.settled-scanEvery+1) // the next certificate brings a scan, however little it settles
+	}
+}
+
 // EndEpoch drops the time that the last leader left unsettled.
-func (l *Timers) EndEpoch() { l.silence.total = l.settled }
+func (l *Timers) EndEpoch() {
+	l.excuse(l.silence.total - l.settled)
+	l.silence.total = l.settled
+}
 
 // Undone says that the ledger has changed other than by growing.
 func (l *Timers) Undone() { l.complete = false }

@@ -37,10 +37,9 @@ type outgoing struct {
 
 type incoming struct {
 	*wire.Carried
-	size  int
-	epoch wire.Epoch // in which the leader was last given it
-	since debt
-	sent  time.Duration
+	size int
+	debt
+	sent time.Duration
 	// alone is set while the peers may lack it.
 	alone bool
 }
@@ -126,14 +125,19 @@ func (w *Witness) stepCarry() {
 	}
 	travel := time.Duration(bytes) * time.Second >> 20
 	for _, in := range k.incoming[:given] {
+		if w.working() {
+			w.couldPay(&in.debt, evidence.WithheldOutcome)
+		}
 		if !w.epoch.opened || in.epoch == w.promise() && w.now-in.sent < remindEvery+travel {
 			continue
 		}
-		if in.epoch != w.promise() {
-			in.epoch, in.since = w.promise(), w.newDebt()
+		w.demand(&in.debt)
+		particulars := evidence.Particulars{Number: in.Origin().Index, Delay: w.age(&in.debt)}
+		if particulars.Delay > hold.Patience+travel {
+			w.rule.Ignored(evidence.WithheldOutcome, particulars)
 		}
-		if waited := w.age(in.since); waited > hold.Patience+travel {
-			w.rule.Ignored(evidence.WithheldOutcome, evidence.Particulars{Number: in.Origin().Index, Delay: waited})
+		if w.handedOn(&in.debt, hold.Patience+travel) {
+			w.recordHandedOn(&in.debt, particulars)
 		}
 		// It takes f+1 to replace a leader. Telling them of every parcel would triple what parcels cost.
 		if in.alone && in.sent != 0 {

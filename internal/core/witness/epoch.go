@@ -78,8 +78,9 @@ func (w *Witness) raise(e wire.Epoch, leader wire.Leader, why string) {
 		why += ", so that a restarted witness can vote again"
 	}
 	w.env.Log().Info("promised an epoch", "epoch", e, "leader", w.name(leader), "why", why, "complaint", complaint)
-	// View changes that go astray once are no fault of the leader's.
-	if complaint != "" && (complaint != fewViewChanges || w.epoch.failures > 1) {
+	if complaint == fewViewChanges && w.epoch.failures <= 1 {
+		w.election.Unelected(w.promise())
+	} else if complaint != "" {
 		w.election.Blame(w.promise())
 	}
 	if w.asks() {

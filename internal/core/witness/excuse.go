@@ -67,16 +67,6 @@ func (w *Witness) excuseOutage(leaderAnswers bool) {
 	}
 }
 
-// debt is when the leader was told of an expiry or a parcel.
-type debt struct{ at, grace time.Duration }
-
-func (w *Witness) newDebt() debt { return debt{w.now, w.leases.Grace()} }
-
-// age counts only time in which the shard has worked, and no further than the witness has followed it.
-func (w *Witness) age(d debt) time.Duration {
-	return min(w.leases.Grace()-d.grace, w.blame.until-max(d.at, w.blame.from))
-}
-
 // owed is the batch whose certificate the leader should put in the log next.
 type owed struct {
 	wire.Position

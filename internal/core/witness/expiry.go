@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,8 +18,7 @@ const maxTimed = 16
 
 // expiries times the sessions that this witness has told the leader are silent.
 type expiries struct {
-	epoch    wire.Epoch
-	since    map[wire.Silent]debt
+	since    map[wire.Silent]*debt
 	unheeded []ignored // by peer
 }
 
@@ -56,17 +56,14 @@ func (w *Witness) stepLeases() {
 func (w *Witness) noticed(silent []wire.Silent) {
 	e := &w.expiries
 	before, late := e.since, []wire.Silent(nil)
-	if e.epoch != w.promise() {
-		before = nil
-	}
-	e.epoch, e.since = w.promise(), map[wire.Silent]debt{}
+	e.since = map[wire.Silent]*debt{}
 	for _, s := range silent[:min(len(silent), maxTimed)] {
-		start, ok := before[s]
-		if !ok {
-			start = w.newDebt()
+		d := cmp.Or(before[s], new(debt))
+		e.since[s] = d
+		if w.demand(d); w.working() {
+			w.couldPay(d, evidence.WithheldExpiry)
 		}
-		e.since[s] = start
-		if w.age(start) >= hold.Patience {
+		if w.age(d) >= hold.Patience || w.handedOn(d, hold.Patience) {
 			late = append(late, s)
 		}
 	}
@@ -81,8 +78,16 @@ func (w *Witness) noticed(silent []wire.Silent) {
 				agree++
 			}
 		}
-		if agree >= w.shard.Quorum() {
-			w.rule.Ignored(evidence.WithheldExpiry, evidence.Particulars{Session: s.Session, Number: s.Renewed, Delay: w.age(e.since[s])})
+		if agree < w.shard.Quorum() {
+			continue
+		}
+		d := e.since[s]
+		particulars := evidence.Particulars{Session: s.Session, Number: s.Renewed, Delay: w.age(d)}
+		if particulars.Delay >= hold.Patience {
+			w.rule.Ignored(evidence.WithheldExpiry, particulars)
+		}
+		if w.handedOn(d, hold.Patience) {
+			w.recordHandedOn(d, particulars)
 		}
 	}
 }

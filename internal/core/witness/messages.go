@@ -13,6 +13,7 @@ func (w *Witness) Receive(from core.Peer, m wire.Message) {
 	switch from.Role {
 	case cluster.Coordinator:
 		w.pulse.Hear(from.N, w.leads(from.N), w.instant())
+		w.election.Spoke(from.N)
 	case cluster.Witness:
 		w.hearClock(from.N, m)
 		w.readiness.heard |= 1 << from.N

@@ -62,10 +62,18 @@ func (r ruled) Hangup(client core.Peer) {
 
 func (r ruled) Record(charge evidence.Charge, particulars evidence.Particulars, offer *evidence.Offer) {
 	w := r.w
-	accusation := evidence.Accusation{Charge: charge, Shard: w.Shard, Epoch: w.promise(), Accused: w.epoch.leader.Key}
+	accusation := w.againstLeader(charge)
 	if particulars.Header != nil {
 		accusation = evidence.Against(particulars.Header, charge)
 	}
+	w.recordDelay(accusation, particulars, offer)
+}
+
+func (w *Witness) againstLeader(charge evidence.Charge) evidence.Accusation {
+	return evidence.Accusation{Charge: charge, Shard: w.Shard, Epoch: w.promise(), Accused: w.epoch.leader.Key}
+}
+
+func (w *Witness) recordDelay(accusation evidence.Accusation, particulars evidence.Particulars, offer *evidence.Offer) {
 	if v, err := evidence.Make(w.File, evidence.NewDelay(w.Member, accusation, particulars, offer)); err == nil {
 		w.custody.Keep(v)
 	}
@@ -95,17 +103,18 @@ func (w *Witness) stepBy(wait time.Duration) time.Duration {
 	return w.stepped + max(w.rule.Due(w.now+wait)-w.now, 0)
 }
 
-// held spares only a new-view batch after which the rules allow no batch. Nothing can be stamped until it is certified.
+// held spares only an empty new-view batch after which the rules allow no batch. Nothing can be stamped until it is certified.
 func (w *Witness) held(b *pending) bool {
 	o := w.round.newView
-	newView := o != nil && o.Position == b.Position
+	newView := o != nil && o.Position == b.Position && o.Parsed.Load() == 0
 	stuck := newView && w.Ledger.Tip().Index-w.Ledger.Settled().Index >= wire.MaxUnsettled
 	return !stuck && w.rule.Holds(b.fixed, newView)
 }
 
+// leaderAnswers goes by any message, since a leader can send batches and leave out its heartbeat.
 func (w *Witness) leaderAnswers() bool {
 	n := w.File.Coordinator(w.epoch.leader.Key)
-	return n >= 0 && w.election.Answers(n)
+	return n >= 0 && w.election.Speaks(n)
 }
 
 // judge times a leader that is up, as far as the witness has stored what came from it.

@@ -41,6 +41,7 @@ type hoarder struct {
 	floods  bool
 	short   uint64       // so many fewer
 	padding []wire.Frame // in each
+	opening []wire.Frame // in a new-view batch
 	// Afterwards it logs all that it has kept, oldest first.
 	kept []*wire.Settlement
 }
@@ -98,7 +99,7 @@ func (h *hoarder) takeViewChange(s *wire.ViewChange) {
 		for h.book.Tip() != verify.Highest(h.viewChanges).Tip {
 			h.book.Undo()
 		}
-		h.cut(s.Epoch, &wire.Body{ViewChanges: h.viewChanges})
+		h.cut(s.Epoch, &wire.Body{ViewChanges: h.viewChanges, Frames: h.opening})
 		h.viewChanges = nil
 	}
 }

@@ -1,0 +1,22 @@
+# Who controls each excuse
+
+Each excuse spares an honest leader. Independent tests with altered coordinators showed that a leader could bring many about itself. This list is from reading `witness`, `hold`, `election` and `lease`.
+
+| excuse, credit or reset | who controls it | now |
+|---|---|---|
+| No judging, and no end to an outage, without a heartbeat | leader | Any message counts. |
+| An outage of witnesses restarts debts; slow disks and checks excuse silence | witnesses | Kept. |
+| An epoch restarts offers, expiries and parcels | provider | Only for deposing. After two epochs and a second, each leader gets a record. |
+| An epoch wipes out the habit of overtaking | provider | Kept for each coordinator. |
+| A new-view batch on a full log is not held | leader | Only if it is empty. Unchecked: whether settling it frees earlier held reads. |
+| Gaps under 600 ms and unsettled time count for no lease | leader | At most 3 s in one silence. |
+| Boot number zero escapes blame | leader | Such a heartbeat is ignored. |
+| "Too few view changes" escapes blame | leader | Once, until it opens an epoch. |
+| A refusal closes an offer, and certificates may lag 3 to 6 s | leader | **Open.** |
+| Leases are scanned, and expiries and parcels age, only at certificates | leader | **Open**, if every epoch ends without one. |
+| A gap over 600 ms counts as 150 ms of a lease | leader | Kept: it costs the epoch. |
+| An epoch restarts room notices and the census | provider | **Open.** |
+| Travel time, named offers, time for many expiries, catching up, doubled limits | leader, in part | Kept: each is bounded. |
+
+Not built: refusing to echo a batch that overtakes an overdue write. An honest successor cuts such batches while it fetches a large frame, so it needs a model first. Reads can thus still be ordered ahead of a held write, across epochs.
+Drafted but never run: a new charge for a certificate that is 500 ms late while a key lacks room for want of it. Holding batches instead looked unsafe, since an honest leader with a full pipeline cuts no batch that could log it.
