@@ -77,11 +77,15 @@ func (l *Ledger) mark(s *wire.Settlement) {
 	if l.unmarkedBatch != 0 && l.unmarkedBatch <= s.Position.Index {
 		l.marks, l.unmarkedBatch = append(l.marks, mark{l.unmarked, l.age, now}), 0
 	}
-	for len(l.marks) > 0 && l.age-l.marks[0].age > l.keep() && !l.stillOwed(l.marks[0]) {
-		l.leaveTraces(l.marks[0])
-		l.raiseHorizon(l.marks[0])
-		l.undated -= l.ids.countUndated(idWalk{l.firstID, l.marks[0].ids})
-		l.firstID, l.marks = l.marks[0].ids, l.marks[1:]
+	for end := l.lapseLimit(); len(l.marks) > 0 && l.age-l.marks[0].age > l.keep() && !l.stillOwed(l.marks[0]); l.marks = l.marks[1:] {
+		m := l.marks[0]
+		m.ids = min(m.ids, end)
+		l.leaveTraces(m)
+		l.raiseHorizon(m)
+		l.undated -= l.ids.countUndated(idWalk{l.firstID, m.ids})
+		if l.firstID = m.ids; m.ids < l.marks[0].ids {
+			break
+		}
 	}
 }
 

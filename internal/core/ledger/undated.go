@@ -22,6 +22,18 @@ func (l *Ledger) mostUndated() uint64 { return uint64(l.pool(allPools) / perID) 
 // lasts reports whether the nth spent id is kept for good.
 func (l *Ledger) lasts(n uint64) bool { return l.has(wire.UndatedIDsKept) && l.ids.date(n) == 0 }
 
+// Renewing this many ids takes about a millisecond.
+const mostRenewed = 1 << 14
+
+// lapseLimit is the first id that must wait for another certificate, even if it is due. An undated id is
+// copied in its turn, and once the retention has been shortened, all that the shard has ever had are due together.
+func (l *Ledger) lapseLimit() uint64 {
+	if l.has(wire.UndatedIDsKept) && l.undated > mostRenewed {
+		return l.firstID + mostRenewed
+	}
+	return math.MaxUint64
+}
+
 // countUndated counts those among a run of spent ids.
 func (t *spentIDs) countUndated(run idWalk) uint64 {
 	undated := run.end - run.next

@@ -98,3 +98,37 @@ func TestAnUndatedCallOffIsToldIfItsIDMayBeForgotten(t *testing.T) {
 		t.Error("a restored shard that has forgotten nothing is in doubt")
 	}
 }
+
+// They all come due together here, as they do once the retention is shortened.
+func TestNoBatchRenewsAllUndatedIDs(t *testing.T) {
+	const all, most = 40_000, 1 << 14
+	l := onceLog(t)
+	c := l.Worker(1)
+	c.Acked = 1 << 62
+	for n := 0; n < all; {
+		var ops []wire.Op
+		for ; len(ops) < 2000; n++ {
+			memo := nthMemo(n)
+			ops = append(ops, lt.Acquire(uint64(n+1), lock.Exclusive, string(nthID(n))), lt.Commit(uint64(n+1), string(memo[:])))
+		}
+		l.Stamp(c.Frame(ops...))
+	}
+	issued := dated(l.Now)
+	pay(t, l, "behind them", issued, "applied")
+	for range 250 {
+		before := l.Ledger.NextID()
+		l.Wait(time.Second)
+		if renewed := l.Ledger.NextID() - before; renewed > most {
+			t.Fatalf("one batch has renewed %d ids", renewed)
+		} else if renewed > 0 {
+			l.Undo()
+			l.Stamp()
+			l.Ledger = reload(t, l)
+			expectIDs(t, l.Ledger, 0, all, all)
+		}
+	}
+	if kept, _ := l.Ledger.UndatedIDs(); kept != all || l.Ledger.NextID() != 3*all+1 {
+		t.Errorf("after two retentions it keeps %d undated ids, and has numbered %d", kept, l.Ledger.NextID())
+	}
+	pay(t, l, "behind them", issued, "too old")
+}
