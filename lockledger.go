@@ -67,7 +67,7 @@ var (
 	// ErrCondition means that a condition of an Apply does not hold; see [ConditionError].
 	ErrCondition = session.ErrCondition
 	// ErrIDReused means that the [Once] id was used by a job with other records or
-	// other changes, so this job has not been done. Or else the call has several ids, which have not all ended in the same way.
+	// other changes, so this job has not been done. That does not hold if you put several ids in one call; see [Once].
 	ErrIDReused = session.ErrIDReused
 	// ErrInvalid means that a call makes no sense, such as one that names no record.
 	ErrInvalid = session.ErrInvalid

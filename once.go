@@ -23,6 +23,8 @@ import (
 //
 // A call with several ids gives ErrAlreadyCommitted only if all of them are done. If they have not all
 // ended in the same way, it gives ErrIDReused and writes nothing. Make one call for each id then.
+// An id remembers its whole call, so one that was saved with others can give ErrIDReused again. That job
+// may be done, so give it a new id only if [Client.CallOff] returns nil.
 //
 // An id that is unused does not show that its job has failed, since an Apply of unknown
 // outcome may still be on its way: repeat the job, or use [Client.CallOff].

@@ -295,6 +295,22 @@ func TestACallIsDoneOnlyIfAllItsIDsAre(t *testing.T) {
 	}
 }
 
+func TestACallOffTellsHowAJobThatSharedItsCallHasEnded(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2})
+	for amount, want := range map[int64]struct{ first, callOff error }{
+		10:  {nil, lockledger.ErrAlreadyCommitted},
+		-10: {lockledger.ErrCondition, nil},
+	} {
+		a := attempt{bank: b, label: fmt.Sprint(amount)}
+		one, two := b.idOn(0, a.label), b.idOn(1, a.label)
+		deposit := lockledger.Add(b.on(1, a.label), 10)
+		b.apply(want.first, one, lockledger.Add(b.on(0, a.label), amount).AtLeast(0), two, deposit)
+		b.apply(lockledger.ErrIDReused, two, deposit)
+		a.callsOff(two, want.callOff)
+	}
+}
+
 func TestAJobThatHasActedElsewhereIsRecordedThoughItsContextHasEnded(t *testing.T) {
 	t.Parallel()
 	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2})

@@ -19,21 +19,20 @@ func TestAJobIsRepeatedOnlyWhereThatIsSafe(t *testing.T) {
 		attempts []end
 		want     error
 	}{
-		"lost":                      {false, []end{{atAcquire, ErrLost}, lost, saved}, nil},
-		"always lost":               {false, slices.Repeat([]end{lost}, maxAttempts), ErrLost},
-		"held too long":             {false, []end{{atCommit, errHeldTooLong}}, errHeldTooLong},
-		"no cluster":                {false, []end{{atAcquire, ErrUnavailable}}, ErrUnavailable},
-		"the function's error":      {false, []end{{atFunction, own}}, own},
-		"unknown, with no id":       {false, []end{unknown}, ErrUnknownOutcome},
-		"unknown, and was saved":    {true, []end{unknown, {atAcquire, ErrAlreadyCommitted}}, ErrAlreadyCommitted},
-		"unknown, and was not":      {true, []end{unknown, {atAcquire, ErrLost}, saved}, nil},
-		"unknown, then no cluster":  {true, []end{unknown, {atAcquire, ErrUnavailable}}, ErrUnknownOutcome},
-		"unknown, then refused":     {true, []end{unknown, {atFunction, own}}, own},
-		"unknown, then known":       {true, []end{unknown, lost, {atAcquire, ErrClosed}}, ErrClosed},
-		"unknown, and id forgotten": {true, []end{unknown, {atAcquire, ErrTooOld}}, ErrUnknownOutcome},
-		"unknown, then too old":     {true, []end{unknown, {atAcquire, ErrTooOld}}, ErrUnknownOutcome},
-		"lost, then too old":        {true, []end{lost, {atAcquire, ErrTooOld}}, ErrTooOld},
-		"unknown, then called off":  {true, []end{unknown, {atAcquire, ErrCalledOff}}, ErrCalledOff},
+		"lost":                     {false, []end{{atAcquire, ErrLost}, lost, saved}, nil},
+		"always lost":              {false, slices.Repeat([]end{lost}, maxAttempts), ErrLost},
+		"held too long":            {false, []end{{atCommit, errHeldTooLong}}, errHeldTooLong},
+		"no cluster":               {false, []end{{atAcquire, ErrUnavailable}}, ErrUnavailable},
+		"the function's error":     {false, []end{{atFunction, own}}, own},
+		"unknown, with no id":      {false, []end{unknown}, ErrUnknownOutcome},
+		"unknown, and was saved":   {true, []end{unknown, {atAcquire, ErrAlreadyCommitted}}, ErrAlreadyCommitted},
+		"unknown, and was not":     {true, []end{unknown, {atAcquire, ErrLost}, saved}, nil},
+		"unknown, then no cluster": {true, []end{unknown, {atAcquire, ErrUnavailable}}, ErrUnknownOutcome},
+		"unknown, then refused":    {true, []end{unknown, {atFunction, own}}, own},
+		"unknown, then known":      {true, []end{unknown, lost, {atAcquire, ErrClosed}}, ErrClosed},
+		"unknown, then too old":    {true, []end{unknown, {atAcquire, ErrTooOld}}, ErrUnknownOutcome},
+		"lost, then too old":       {true, []end{lost, {atAcquire, ErrTooOld}}, ErrTooOld},
+		"unknown, then called off": {true, []end{unknown, {atAcquire, ErrCalledOff}}, ErrCalledOff},
 	} {
 		made := 0
 		err := repeat(t.Context(), c.hasID, func() (stage, error) {
