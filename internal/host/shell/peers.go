@@ -77,12 +77,15 @@ func (l *Loop) linkTo(p core.Peer) *link {
 	return k
 }
 
-// linkFor is linkTo, but a hand-over for a server that cannot be dialled goes back on that server's own link.
-// A server that has missed its own move listens at its old address until it has the hand-over.
+// linkFor is linkTo, but a hand-over or an order for a server that cannot be dialled goes back on that server's own link.
+// Only from these can it learn where to listen, if it has missed its own move or was moved to an address that it lacks.
 func (l *Loop) linkFor(m wire.Message, p core.Peer) *link {
 	k := l.linkTo(p)
-	if _, handOver := m.(*wire.HandOver); handOver && k != nil && !k.connected() {
-		return cmp.Or(l.links[idOf(p, false)], k)
+	switch m.(type) {
+	case *wire.HandOver, *wire.Order:
+		if p.Role != core.Abroad && k != nil && !k.connected() { // links between shards carry no replies
+			return cmp.Or(l.links[idOf(p, false)], k)
+		}
 	}
 	return k
 }

@@ -69,6 +69,16 @@ func TestADialTurnsToItsServersNewAddress(t *testing.T) {
 	next(t, w.got)
 }
 
+func TestAnOrderReachesAWitnessThatCannotBeDialled(t *testing.T) {
+	n := newNetwork(t)
+	w, misplaced := n.serve(n.Witness(0)), n.start(n.Witness(1))
+	misplaced.send(core.Witness(0), &wire.Hello{})
+	w.send(next(t, w.got).from, &wire.Order{File: []byte("correction")})
+	if o, _ := next(t, misplaced.got).m.(*wire.Order); o == nil || string(o.File) != "correction" {
+		t.Errorf("it has received %v", o)
+	}
+}
+
 func TestAClientLosesItsLinkWhenItsCertificateIsRetired(t *testing.T) {
 	n := newNetwork(t)
 	w := n.serve(n.Witness(0))
