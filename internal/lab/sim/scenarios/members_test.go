@@ -174,14 +174,27 @@ func TestAProviderCannotBlockItsReplacement(t *testing.T) {
 }
 
 func TestATransferIsFinishedWhileOneShardWaitsForItsNewcomer(t *testing.T) {
-	t.Run("one witness is new", func(t *testing.T) { transferInHalfDoneChange(t, 0, 1, 3) })
-	t.Run("all are new", func(t *testing.T) { transferInHalfDoneChange(t, 3, 4, 5) })
+	for name, change := range map[string]struct{ to, deaf []int }{
+		"one witness is new":            {to: []int{0, 1, 3}, deaf: []int{3}},
+		"all are new":                   {to: []int{3, 4, 5}},
+		"all are new, and two are deaf": {to: []int{3, 4, 5}, deaf: []int{4, 5}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, c := written(t, sim.Config{Shards: 2})
+			finish := dieInHalfDoneChange(t, w, c, change.to, change.deaf)
+			expectValue(t, c.Another(), w.File.Probes()[1], "paid")
+			finish()
+		})
+	}
 }
 
-func transferInHalfDoneChange(t *testing.T, to ...int) {
-	w, c := written(t, sim.Config{Shards: 2})
+// dieInHalfDoneChange has a worker die in a transfer while the second shard lags. There, the deaf witnesses receive nothing.
+func dieInHalfDoneChange(t *testing.T, w *sim.World, c *sim.Client, to, deaf []int) (finishChange func()) {
+	t.Helper()
 	order := begin(t, w, w.ChangeWitnesses(to...))
-	mend := halfDone(t, w, order, sim.Is[*wire.Readiness])
+	mend := halfDone(t, w, order, func(p *sim.Packet) bool {
+		return sim.Is[*wire.Readiness](p) || slices.ContainsFunc(deaf, func(n int) bool { return p.To == w.Server(cluster.Witness, n) })
+	})
 	if w.Run(time.Second); w.FileOf(0) != order.File || w.FileOf(1) == order.File {
 		t.Fatal("the shards should have different files")
 	}
@@ -193,9 +206,10 @@ func transferInHalfDoneChange(t *testing.T, to ...int) {
 	call.Commit("paid", "paid")
 	w.Run(100 * time.Millisecond)
 	c.Kill()
-	expectValue(t, c.Another(), names[1], "paid")
-	mend()
-	takesEffect(t, w, order)
+	return func() {
+		mend()
+		takesEffect(t, w, order)
+	}
 }
 
 func TestAShardSkipsFilesThatTogetherMoveAMajority(t *testing.T) {
