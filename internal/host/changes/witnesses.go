@@ -30,7 +30,11 @@ const (
 )
 
 // Witnesses is the Source of a running cluster, as one of its clients sees it.
-type Witnesses struct{ *cluster.Member }
+type Witnesses struct {
+	*cluster.Member
+	// Hasty takes a majority's word for a gap, for a reader that can look elsewhere.
+	Hasty bool
+}
 
 // Shards implements Source.
 func (w Witnesses) Shards() int { return len(w.File.Shards) }
@@ -252,7 +256,7 @@ func (s *stream) askEach(ctx context.Context) ([]*feed.Batch, error) {
 		}
 	}
 	switch {
-	case len(unsure) == 0 && ctx.Err() == nil:
+	case (len(unsure) == 0 || s.source.Hasty && lacks[wire.NotKept] >= set.Quorum()) && ctx.Err() == nil:
 		return nil, fmt.Errorf("%w: the witnesses of shard %d do not have those after batch %d", ErrGap, s.shard, s.wanted.After.Batch)
 	case lacks[wire.NotYet] >= set.Quorum() && s.wanted.Kind == wire.NextPage:
 		return nil, nil

@@ -101,3 +101,14 @@ func TestAGapTakesTheWordOfEveryWitness(t *testing.T) {
 		t.Errorf("where the one that has them is away for a while: %v", err)
 	}
 }
+
+func TestAReaderWithAnArchiveWaitsForNoAbsentWitness(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	lacking := func() wire.Message { return &wire.Changes{Good: true, Lack: wire.NotKept} }
+	source := witnessesThat(t, lacking, lacking, func() wire.Message { return &wire.Response{Problem: core.NotServing} })
+	source.Hasty = true
+	if err := source.Read(ctx, 0, feed.Mark{}, nil, func([]*feed.Batch) bool { return false }); !errors.Is(err, changes.ErrGap) {
+		t.Error(err)
+	}
+}

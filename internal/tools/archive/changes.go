@@ -27,7 +27,7 @@ type archived struct {
 // Read implements changes.Source.
 func (s archived) Read(ctx context.Context, shard uint16, after feed.Mark, prefix []byte, each func([]*feed.Batch) bool) error {
 	p := &pager{at: after, prefix: prefix, each: each}
-	for {
+	for s.Hasty = true; ; {
 		first := true
 		gap := s.Witnesses.Read(ctx, shard, p.at, prefix, func(batches []*feed.Batch) bool {
 			if first && p.begun {
@@ -42,9 +42,10 @@ func (s archived) Read(ctx context.Context, shard uint16, after feed.Mark, prefi
 		before := p.at
 		if err := s.replay(ctx, shard, p); err != nil || p.stopped {
 			return err
-		} else if p.at == before {
+		} else if p.at == before && !s.Hasty {
 			return fmt.Errorf("%w, and nor does the archive", gap)
 		}
+		s.Hasty = p.at != before // a witness that is away may have what the archive lacks
 	}
 }
 
