@@ -93,3 +93,13 @@ func TestARenewalDuringAnOutageKeepsABusyClientsLock(t *testing.T) {
 		})
 	}
 }
+
+func TestALockOutsideNarrowerPrefixesCommitsNothingAfterTheOldExpiry(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	c := w.AddLimited(cluster.Worker, ownFor(w, cluster.Worker, 10*time.Second, "old/"), 2*time.Second)
+	outside := heldBy(t, c, "old/1")
+	c.Renew(ownFor(w, cluster.Worker, time.Hour))
+	w.Run(30 * time.Second)
+	outside.Commit("late")
+	knownbug.Shows(t, "spared-lock-outlives-its-certificate", outside.AwaitEnd(soon) && !outside.Lost, "a key writes a record ten leases after its right to that has expired")
+}
