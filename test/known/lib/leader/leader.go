@@ -30,9 +30,6 @@ type altered struct {
 	cheat
 	pool  map[sig.Hash]pooled // frames that the log lacks
 	cutAt time.Duration
-	mute  bool // it sends no wire.Offer, the heartbeat
-	// opening returns the frames for a new-view batch, if set.
-	opening func() []wire.Frame
 }
 
 type pooled struct {
@@ -78,7 +75,7 @@ func (a *altered) Step() time.Duration {
 			a.lead()
 		}
 	}
-	if !a.mute && a.now >= a.offered+offerEvery {
+	if a.now >= a.offered+offerEvery {
 		a.offered = a.now
 		a.toWitnesses(&wire.Offer{Boot: a.self.Boot, Tip: a.Ledger.Tip(), Elected: a.elected})
 	}
@@ -100,19 +97,9 @@ func (a *altered) openEpoch() bool {
 	a.term.spread = spread{named: make([]named, n), links: make([]link, n)}
 	a.term.names.strains, a.term.parcels.in = make([]core.Strain, n), map[wire.Origin]uint64{}
 	a.env.Log().Info("leading", "epoch", a.promised, "after", a.Ledger.Tip().Index)
-	body := &wire.Body{ViewChanges: viewChanges}
-	if a.opening != nil {
-		body.Frames = a.opening()
-	}
-	a.send(a.batch(body))
+	a.send(a.batch(&wire.Body{ViewChanges: viewChanges}))
 	a.announce()
 	return true
-}
-
-// resign poses as a restarted process, so the witnesses end the epoch.
-func (a *altered) resign() {
-	a.term, a.self.Boot, a.offered = nil, wire.Run(a.env.Rand()|1), 0
-	a.intake.drop()
 }
 
 // frames returns those of the pool that pick accepts and the next batch can use.
