@@ -268,9 +268,24 @@ func (s *stream) askEach(ctx context.Context) ([]*feed.Batch, error) {
 
 // askFormer returns the page from a witness that has left, or nil. It asks that one first the next time.
 func (s *stream) askFormer(ctx context.Context) *wire.Changes {
+	pages := make([]*wire.Changes, len(s.former))
+	var asking sync.WaitGroup
 	for i, link := range s.former {
-		if m, err := s.ask(ctx, link); err == nil && m.Lack == 0 {
-			s.former[0], s.former[i] = link, s.former[0]
+		asking.Go(func() {
+			if m, err := s.ask(ctx, link); err == nil && m.Lack == 0 {
+				pages[i] = m
+			}
+		})
+		if i == 0 { // the rest are asked together, since most may be gone
+			if asking.Wait(); pages[0] != nil {
+				break
+			}
+		}
+	}
+	asking.Wait()
+	for i, m := range pages {
+		if m != nil {
+			s.former[0], s.former[i] = s.former[i], s.former[0]
 			return m
 		}
 	}
