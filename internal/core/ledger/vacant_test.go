@@ -5,10 +5,12 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/lockledger/lockledger/internal/lab/seeded"
 )
 
 func TestVacantGivesOutEachPlaceOnceAndTheLowestFirst(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		var v vacant
 		var sorted []uint32
 		t.Repeat(map[string]func(*rapid.T){
