@@ -1,3 +1,36 @@
 # What the fixes of 0.5.0 cost
 
-They have not been timed yet.
+`lockledger bench --workload workloads/harborline.json` ran in turns with 0.4.0, three times each, on a virtual machine of 32 cores (AMD EPYC) that ran nothing else. Its host had other tenants.
+Every answer was right in all twelve runs. Times are a transfer's, from being due to its acknowledgement, in ms, in the order of the runs.
+
+## With all of the first fixes
+
+That is up to "Show four ways in which a shard shuts out its users".
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| seconds that the processors waited for the host | 173, 9, 2 | 30, 13, 2 |
+| p50 at 120,000 grants a second | 21.0, 9.9, 9.2 | 13.8, 13.1, 11.8 |
+| p99 at that rate | 38.9, 16.9, 17.7 | 21.0, 20.7, 17.7 |
+| p50 in the burst | 1,024, 31, 23 | 46, 34, 25 |
+| p99 in the burst | 2,490, 75, 61 | 332, 97, 67 |
+| p99.9 in the burst | 8,126, 4,784, 2,359 | 6,423, 4,850, 3,244 |
+| p99 after it | 2,359, 55, 13 | 770, 21, 23 |
+| a node's memory at its peak, MiB | 1,510, 1,522, 1,502 | 1,550, 1,538, 1,517 |
+
+**A transfer takes about 3 ms longer at the steady rate,** in both pairs with a quiet host. That is what [one sync](one-sync.md) had gained, so we put it down to [the second](bugs/power-cut-hides-double-damage.md).
+No fix was timed by itself. The first run of 0.4.0 shows the host, and not the code. Memory was 15 to 40 MiB higher in every pair, and we have not looked for why.
+
+## Before the fixes to leaders, members and renewals
+
+This had the second sync, and the fixes to ids, versions and cuts.
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| seconds that the processors waited for the host | 147, 40, 13 | 36, 24, 48 |
+| p99 at 120,000 | 61.4, 19.2, 16.9 | 22.3, 25.1, 43.5 |
+| p99 in the burst | 860, 114, 71 | 154, 70, 696 |
+
+## Not in these runs
+
+The main job takes held locks, so it does not show what [`Update` lost](bugs/update-runs-unlocked.md) by waiting for its certified grant. Nor does it keep millions of undated ids.
