@@ -4,7 +4,7 @@ Each file here records one decision: the problem, the options with their numbers
 decision may have replaced an earlier one. [The manual](../README.md#documentation) describes the product as it is today.
 
 [bugs/](bugs) has a file for each bug, under the name that its test or [known issue](../README.md#known-issues) uses.
-"Format 1" is the data of release 0.1.0. "Rules 1", "rules 2" and "rules 3" are the lock rules of 0.2.0, 0.3.0 and 0.4.0.
+"Format 1" is the data of release 0.1.0. "Rules 1", "rules 2", "rules 3" and "rules 4" are the lock rules of 0.2.0, 0.3.0, 0.4.0 and 0.5.0. [What the fixes of 0.5.0 cost](cost-of-fixes.md) has a page of its own.
 
 ## Grants, proofs and signatures
 
@@ -23,6 +23,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 ## Cheating and evidence
 
 - [What counts as proof](evidence.md)
+- [Who controls each excuse](excuses.md)
 - [Room for evidence](evidence-room.md)
 - [Designs against holding a write back](delay-models.md)
 - [One rule against a held write](held-writes.md)
