@@ -6,7 +6,7 @@ Found by an independent test of the Go client.
 
 **Cause.** Large commits wait for credit, and a closing session sent only releases ahead of their turn. It did not count a commit that had been taken back as a release either.
 
-**Fix.** A closing session takes back every commit that cannot leave at once, and sends it as a release. The commit of a pin stays, since its transfer is decided.
+**Fix.** A closing session takes back every commit that cannot leave at once, and sends it as a release. The commit of a pin stays, since its transfer is decided. One with a `Once` id [first gets a second](close-drops-commits-of-ids.md).
 
 **Test.** `TestAClientThatClosesWithUnsentCommitsLeavesNoLock`.
 

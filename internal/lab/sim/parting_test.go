@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 func TestAClientThatClosesInAnOutageLeavesNoLock(t *testing.T) {
@@ -67,6 +69,44 @@ func TestAClientThatClosesInABusyOutageLeavesNoLock(t *testing.T) {
 	for _, name := range []string{"asked", "held"} {
 		if !w.AddClient(cluster.Worker, 0).Acquire(sim.Exclusive(name)).AwaitGrant(10 * time.Second) {
 			t.Errorf("the closed client still has %q", name)
+		}
+	}
+}
+
+// Jobs with ids may have acted elsewhere, so a healthy cluster must get their commits. In an outage they are still released.
+func TestAClientThatClosesSendsTheCommitsOfItsIDs(t *testing.T) {
+	for _, paused := range []int{0, 2} {
+		w := start(t, sim.Config{})
+		c := w.AddClient(cluster.Worker, 5*time.Minute)
+		var holders []*sim.Call
+		for n := range 20 {
+			claims := []wire.Claim{sim.Exclusive(fmt.Sprint(wire.OncePrefix, n)), sim.Exclusive(fmt.Sprint(n))}
+			ids := &session.IDs{Job: wire.NewMemo(claims, nil).Done(), List: []session.ID{{Name: claims[0].Name}}}
+			holders = append(holders, c.Ask(session.Request{Op: session.OpOf(wire.Op{Verb: wire.Acquire, Claims: claims}), IDs: ids}))
+		}
+		w.Run(time.Second)
+		for _, n := range w.Witnesses[:paused] {
+			n.Pause()
+		}
+		for _, h := range holders {
+			h.Commit(string(h.Request.IDs.Job[:]), strings.Repeat("x", 2000))
+		}
+		c.Do(0, func() { c.Session(0).Close(func() {}) })
+		w.Run(2 * time.Second)
+		c.Stop()
+		for _, n := range w.Witnesses[:paused] {
+			n.Resume()
+		}
+		w.Run(3 * time.Second)
+		other := w.AddClient(cluster.Worker, 0)
+		for n, h := range holders {
+			next := other.Acquire(sim.Exclusive(fmt.Sprint(n)))
+			if !next.AwaitGrant(10 * time.Second) {
+				t.Fatalf("with %d witnesses paused, the closed client still has record %d", paused, n)
+			}
+			if paused == 0 && next.Value(0) == "" {
+				t.Errorf("commit %d is not saved, and ended with %v", n, h.Err)
+			}
 		}
 	}
 }
