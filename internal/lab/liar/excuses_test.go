@@ -53,8 +53,8 @@ func TestFailoversWipeOutNoDebt(t *testing.T) {
 				w.cheat(n, cheat)
 			}
 			c.incur(w)
-			for i := range time.Duration(7) {
-				w.After((i+1)*600*ms, func() { w.Leader(0).Restart() })
+			for i := range 7 {
+				w.After(time.Duration(i+1)*600*ms, func() { w.Leader(0).Restart() })
 			}
 			w.need("a record against each", w.within(c.within, func() bool {
 				return w.recorded(w.Coordinators[0], c.charge) && w.recorded(w.Coordinators[1], c.charge)
