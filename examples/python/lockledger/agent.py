@@ -61,14 +61,15 @@ class Agent:
         It then waits for more, unless until_now is set. With progress it also yields a commit with only
         a cursor, whenever the feed has moved on without any. It outlasts a restart of the agent.
         """
-        loop = ""
+        loop, told = "", ""
         while True:
             request = {"prefix": prefix, "after": cursor, "until_now": until_now, "text": True, "loop": loop}
             page = self._repeat("Changes", request, retry_for, None)
-            yield from commits_in(page, progress)
+            yield from commits_in(page, progress and page["cursor"] != told)
             if page["done"]:
                 return
-            cursor, loop = page["cursor"], page["loop"]
+            cursor = told = page["cursor"]
+            loop = page["loop"]
 
     def apply(
         self,

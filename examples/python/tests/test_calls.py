@@ -5,6 +5,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timezone
 from typing import Any
+from unittest import mock
 
 from lockledger import Agent, AgentError, Grant
 from transfer import Refused, post
@@ -35,6 +36,11 @@ class CallsTest(AgentTest):
         self.assertEqual(second.writes, [("fed/a", "5", None, 2), ("fed/b", "", b"\xff", 2)])
         self.assertEqual([c.writes for c in agent.changes("fed/", first.cursor, until_now=True)], [second.writes])
         self.assertEqual([c.writes for c in agent.changes("fed/", second.cursor, until_now=True, progress=True)], [[]])
+
+    def test_an_end_in_a_page_of_its_own_repeats_no_cursor(self) -> None:
+        pages = [{"commits": [], "cursor": "later", "loop": "", "done": done} for done in (False, True)]
+        with mock.patch.object(Agent, "_repeat", side_effect=pages):
+            self.assertEqual([c.cursor for c in agent.changes("", "earlier", until_now=True, progress=True)], ["later"])
 
     def test_locks_shows_the_label(self) -> None:
         with Agent(SOCKET, label="settle-3").acquire({"exclusive": ["labelled"]}):

@@ -74,12 +74,12 @@ export class Agent {
    */
   async *changes(prefix: string, cursor = "", options: ChangesOptions = {}): AsyncGenerator<Commit> {
     const { untilNow = false, progress = false, retryForMs = 60_000, signal } = options;
-    for (let after = cursor, loop = "", done = false; !done; ) {
+    for (let after = cursor, told = "", loop = "", done = false; !done; ) {
       const attempts = new Attempts(false, retryForMs, signal);
       const request = { prefix, after, untilNow, loop, text: true } as const;
       const page = await attempts.run(() => this.call("Changes", request, signal));
-      yield* commitsIn(page, progress);
-      [after, loop, done] = [page.cursor, page.loop, page.done];
+      yield* commitsIn(page, progress && page.cursor !== told);
+      [after, told, loop, done] = [page.cursor, page.cursor, page.loop, page.done];
     }
   }
 
