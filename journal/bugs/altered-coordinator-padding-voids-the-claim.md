@@ -1,0 +1,11 @@
+# Padding shifts the blame for late replies to the witnesses
+
+**Found by** an independent test of cheating coordinators.
+
+**How it showed.** The leader delayed reads by 100 ms, and every 1.5 s sent 200 empty batches with the first held back. The healthy witnesses vouched for no second, so `claim` put about 70 late replies apart and claimed none.
+
+**Cause.** A witness's `slow` times a batch from its header's arrival, though the leader decides when the parent comes and how much there is to check. Each slow moment silences the witness's diary for 2 s.
+
+**Open.** No fix has been tried.
+
+**Case.** [test/known/altered-coordinator-padding-voids-the-claim](../../test/known/altered-coordinator-padding-voids-the-claim)

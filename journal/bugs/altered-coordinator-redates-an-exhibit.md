@@ -1,0 +1,11 @@
+# A second certificate moves an exhibit's time
+
+**Found by** an independent test of cheating coordinators.
+
+**How it showed.** The leader repeated a certified batch's header 2.5 s later, and got a new certificate. With that swapped in, the exhibit still verified, and gave exact times 2.5 s later.
+
+**Cause.** A witness countersigns a repeated header with a fresh `Seen`. `exhibit.Dated` takes any certificate of the batch's epoch for the first sighting.
+
+**Open.** No fix has been tried.
+
+**Case.** [test/known/altered-coordinator-redates-an-exhibit](../../test/known/altered-coordinator-redates-an-exhibit)

@@ -1,0 +1,11 @@
+# A gateway that starts in an outage carries no pleas
+
+**Found by** an independent test of gateways.
+
+**How it showed.** With both coordinators down, two gateways were restarted in turn. All 12 holders, which had no direct route, lost their locks though every witness was up.
+
+**Cause.** A gateway greets workers only after a frame of its own is certified. That cannot happen in an outage, so nobody attaches to it.
+
+**Open.** No fix has been tried.
+
+**Case.** [test/known/restarted-gateway-gives-no-respite](../../test/known/restarted-gateway-gives-no-respite)

@@ -1,0 +1,11 @@
+# An operator cannot see a confined gateway's state
+
+**Found by** an independent test of permissions.
+
+**How it showed.** A working gateway for one bank was "ready" in that bank's `status`, and "unreachable" in the operator's.
+
+**Cause.** `askGateway` dials like a worker, and so demands that the gateway's prefixes cover the asker's. An operator is never confined, so they never do.
+
+**Open.** No fix has been tried.
+
+**Case.** [test/known/status-hides-confined-gateway](../../test/known/status-hides-confined-gateway)
