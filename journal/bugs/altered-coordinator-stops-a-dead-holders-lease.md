@@ -7,3 +7,5 @@ An independent test with an altered coordinator found it. A lease of 5 s lasted 
 **Fix.** One silence is excused 3 s of these in all. Counting all of it would shorten a live holder's time in an ordinary failover. Each gap over 150 ms now costs a walk over the timers.
 
 **Test.** `TestALeaderCannotStopADeadHoldersLease`. [excuses.md](../excuses.md) has the shared cause and what is left.
+
+**Still open.** Leases are scanned only at certificates, so epochs that log none stop them all the same. `TestEpochsWithoutACertificateStopNoLease` shows that.

@@ -1,0 +1,59 @@
+package liar_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
+	"github.com/lockledger/lockledger/internal/lab/liar"
+	"github.com/lockledger/lockledger/internal/lab/sim"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// These tests show what a provider still gains by ending its epochs.
+
+func TestFailoversPutNoLateReadAheadOfAWrite(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, sim.Config{})
+	writer, reader := w.client(0), w.client(0)
+	w.need("first reads", writer.Get("a").AwaitEnd(time.Second) && reader.Get("a").AwaitEnd(time.Second))
+	for _, n := range w.Coordinators {
+		w.cheat(n, "censor-writes")
+	}
+	write := writer.Acquire(sim.Exclusive("a"))
+	var read *sim.Call
+	for i := range 5 {
+		if w.Run(300 * ms); i == 3 {
+			read = reader.Acquire(sim.Shared("a"))
+		}
+		w.Run(300 * ms)
+		w.Leader(0).Restart()
+	}
+	for _, n := range w.Coordinators {
+		w.orders[n] = liar.Orders{}
+	}
+	w.need("a grant", w.within(10*time.Second, func() bool { return read.Granted || write.Granted }))
+	knownbug.Shows(t, "altered-coordinator-failovers-hide-a-held-write", read.Granted, "a read is granted ahead of a write that was made 2 s before it")
+}
+
+func TestEpochsWithoutACertificateStopNoLease(t *testing.T) {
+	t.Parallel()
+	const lease = 5 * time.Second
+	w, s := newScripted(t)
+	holder := w.AddClient(cluster.Worker, lease)
+	w.hold(holder, sim.Exclusive("a"))
+	holder.Kill()
+	resigned, before := s.Now(), w.Certified(0).Index
+	s.hoards, s.step = true, func() {
+		if s.Now()-resigned > 2500*ms {
+			s.boot, resigned = s.boot+1, s.Now()
+		} else if s.certified() && s.Now()-s.sentAt >= 500*ms {
+			s.cut(s.book.Tip().Epoch, new(wire.Body))
+		}
+	}
+	notices := w.sent(sim.Is[*wire.Notice])
+	w.Run(4 * lease)
+	w.need("a log that grows", w.Certified(0).Index > before+30)
+	knownbug.Shows(t, "altered-coordinator-stops-a-dead-holders-lease", *notices == 0, "no witness gives notice in four leases, while batches are certified")
+}
