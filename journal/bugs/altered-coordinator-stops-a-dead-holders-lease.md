@@ -9,3 +9,5 @@ An independent test with an altered coordinator found it. A lease of 5 s lasted 
 **Test.** `TestALeaderCannotStopADeadHoldersLease`. [excuses.md](../excuses.md) has the shared cause and what is left.
 
 **Still open.** Leases are scanned only at certificates, so epochs that log none stop them all the same. `TestEpochsWithoutACertificateStopNoLease` shows that.
+
+An independent test of the fix added `TestNoPaceOfBatchesOrEpochsEndsALeaseEarly`.
