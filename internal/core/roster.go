@@ -22,6 +22,8 @@ type Roster struct {
 	Counterparts []cluster.Node
 	// Abroad lists the witnesses of all shards that may send here.
 	Abroad []cluster.Node
+	// Dismissed lists the coordinators that are revoked or removed. Their batches are thrown away unread.
+	Dismissed []sig.PublicKey
 
 	added []*cluster.File
 }

@@ -6,6 +6,12 @@
 
 **Cause.** Removed nodes may still connect, so that they can learn of their removal, and any server may send 64 MiB. A message is decoded before its sender's right to send it is checked, and a deletion grows from 2 bytes to 32.
 
-**Open.** No fix has been tried.
+**Fix.** Every link reads a message's first byte, and asks `wire.MaySend` whether that role sends that kind at that length. If not, the rest passes through a buffer of 4 KiB.
+Only witnesses send parcels. A coordinator's long messages are batches, replies and files, and a revoked or removed one has no batches. Clients apply the rule too.
+The link stays up, since an honest coordinator may not yet know that it is revoked, and would only dial again.
 
-**Case.** [test/known/altered-coordinator-removed-key-fills-witness-memory](../../test/known/altered-coordinator-removed-key-fills-witness-memory)
+**Test.** `TestWhatNoHonestPeerSendsIsSkipped`. On real processes the witnesses now peak at 41 MiB.
+
+**Cost.** One more read from the TLS buffer for each message.
+
+**Left.** By reading, a listed coordinator's proposal of 12 MiB can still take 16 times that while it is checked. A removed witness may still send parcels, since it passes them on during a change.

@@ -153,6 +153,7 @@ func (c *Core) Step() time.Duration {
 			c.bequest.Step()
 		}
 		c.collectStop()
+		c.followDismissals()
 	}
 	c.askCoordinators()
 	if c.mayCross() {

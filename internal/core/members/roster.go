@@ -3,6 +3,7 @@ package members
 import (
 	"slices"
 
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
@@ -43,6 +44,24 @@ func (c *Core) setRoster() {
 			r.Witnesses[i], _ = trusted[n].Node(w.Key)
 		}
 	}
+	for _, n := range r.Coordinators {
+		if c.dismissed(n.Key) {
+			r.Dismissed = append(r.Dismissed, n.Key)
+		}
+	}
 	c.roster = r
 	c.env.SetRoster(r)
+}
+
+func (c *Core) dismissed(key sig.PublicKey) bool {
+	return !c.takesPart(key) || c.replica.Ledger.Revoked(key)
+}
+
+// followDismissals keeps the roster in step with the log's revocations, which an epoch can also undo.
+func (c *Core) followDismissals() {
+	if slices.ContainsFunc(c.roster.Coordinators, func(n cluster.Node) bool {
+		return c.dismissed(n.Key) != slices.Contains(c.roster.Dismissed, n.Key)
+	}) {
+		c.setRoster()
+	}
 }

@@ -50,7 +50,14 @@ func (w *Witness) hasRoomFor(index uint64) bool {
 	return r.pending[index] == nil && r.bytes < w.batchRoom() && index > w.base() && index <= w.base()+maxAhead
 }
 
+// receiveNewView parses in the witness's turn what any coordinator may send, so it takes only a short body.
 func (w *Witness) receiveNewView(b *pending) {
+	if len(b.Body) > wire.MaxOpening {
+		if b.proposed.Opens() && b.Header.Epoch == w.promise() {
+			w.refuse(b, errPadded)
+		}
+		return
+	}
 	body, err := verify.ProposedBody(b.proposed)
 	if err != nil || len(body.ViewChanges) == 0 || !w.standing.listed {
 		return

@@ -2,6 +2,7 @@ package shell
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -28,7 +29,7 @@ func (k *link) gather(lot []letter, budget int, wait bool) ([]letter, error) {
 	c := k.conn
 	c.socket.allow(budget, wait)
 	for {
-		b, err := c.readPrefix()
+		b, err := c.readHead(k.dismissed)
 		if err != nil {
 			return lot, err
 		}
@@ -50,6 +51,8 @@ func (k *link) gather(lot []letter, budget int, wait bool) ([]letter, error) {
 	}
 }
 
+func (k *link) dismissed() bool { return slices.Contains(k.loop.roster.Load().Dismissed, k.server.Key) }
+
 var relayTag = wire.Append(nil, new(wire.Relay))[0]
 
 // pay finds room for a client's long message. A relay that finds none is skipped: it is only a copy, which the
@@ -58,10 +61,7 @@ func (k *link) pay(b *body) error {
 	if b.long != nil || b.skipped {
 		return nil
 	}
-	tag, err := k.conn.readTag(b)
-	if err != nil {
-		return err
-	}
+	tag := b.tag[0]
 	if b.long = k.loop.shell.arrivals.try(k, b.size, tag == relayTag); b.long == nil && tag != relayTag {
 		return errUnpaid
 	}

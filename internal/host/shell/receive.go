@@ -35,6 +35,7 @@ type receiving struct {
 
 // body is a message that has begun.
 type body struct {
+	tag        [1]byte
 	bytes      []byte // the message will keep these
 	size, have int
 	skipped    bool // its bytes are thrown away
@@ -51,7 +52,7 @@ func (c *Conn) Receive(ctx context.Context) (wire.Message, error) {
 	for {
 		c.socket.allow(readAheadBytes, true)
 		var m wire.Message
-		_, err := c.readPrefix()
+		_, err := c.readHead(func() bool { return false })
 		if err == nil {
 			m, err = c.readBody()
 		}
@@ -66,7 +67,19 @@ func (c *Conn) Receive(ctx context.Context) (wire.Message, error) {
 	}
 }
 
-// readPrefix returns the message that readBody will add to.
+// readHead returns the message that readBody will add to. That is skipped if no honest peer would send it: see wire.MaySend.
+func (c *Conn) readHead(dismissed func() bool) (*body, error) {
+	b, err := c.readPrefix()
+	if err != nil || b.have > 0 || b.size == 0 {
+		return b, err
+	}
+	n, err := c.tls.Read(b.tag[:])
+	if b.have = n; n > 0 {
+		b.bytes, b.skipped = b.tag[:], !wire.MaySend(c.peer, dismissed(), b.tag[0], b.size)
+	}
+	return b, err
+}
+
 func (c *Conn) readPrefix() (*body, error) {
 	r := &c.receiving
 	if r.into != nil {
@@ -157,14 +170,3 @@ func (c *Conn) readAside(b *body, until int) error {
 }
 
 func (b *body) grow(room int) { b.bytes = append(make([]byte, 0, room), b.bytes...) }
-
-// readTag returns the first byte of a message that is not empty, and takes no memory for the rest.
-func (c *Conn) readTag(b *body) (byte, error) {
-	if b.bytes == nil {
-		b.grow(1)
-	}
-	if err := c.readUntil(b, 1); err != nil {
-		return 0, err
-	}
-	return b.bytes[0], nil
-}
