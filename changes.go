@@ -69,11 +69,10 @@ func (c *Client) Changes(ctx context.Context, prefix, cursor string, options ...
 			if err := c.mayReadUnder(prefix); err != nil {
 				return err
 			}
-			var after feed.Cursor
-			if err := after.UnmarshalText([]byte(cursor)); err != nil && cursor != "" {
-				return fmt.Errorf("%w: %w", ErrInvalid, err)
+			after, err := c.startOf(ctx, cursor)
+			if err == nil {
+				_, err = r.Read(ctx, after)
 			}
-			_, err := r.Read(ctx, after)
 			return err
 		})
 		if err != nil {
@@ -82,12 +81,23 @@ func (c *Client) Changes(ctx context.Context, prefix, cursor string, options ...
 	}
 }
 
+func (c *Client) startOf(ctx context.Context, cursor string) (after feed.Cursor, _ error) {
+	if cursor == "" {
+		return c.witnesses().Now(ctx)
+	}
+	if err := after.UnmarshalText([]byte(cursor)); err != nil {
+		return after, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return after, nil
+}
+
 var errLoopLeft = errors.New("the caller has left its loop")
 
 // Cursor returns a cursor for [Client.Changes] that follows every commit which was acknowledged before the call, and no commit that begins after it.
+// If it has to wait for a shard, the cursor is still of when the call began. It gives [ErrGap] if that shard has gone on for too long to know.
 func (c *Client) Cursor(ctx context.Context) (cursor string, err error) {
 	err = c.readChanges(ctx, func(ctx context.Context) error {
-		now, err := c.witnesses().Cut(ctx)
+		now, err := c.witnesses().Now(ctx)
 		if err == nil {
 			cursor = now.String()
 		}

@@ -52,13 +52,14 @@ func (c *changesCommand) Validate() error {
 }
 
 func (c *changesCommand) Run(ctx context.Context) error {
+	began := changes.Begin()
 	member, err := c.client(ctx)
 	if err != nil {
 		return err
 	}
 	witnesses := changes.Witnesses{Member: member}
 	if c.Cursor {
-		return c.printCursor(ctx, witnesses)
+		return c.printCursor(ctx, witnesses, began)
 	}
 	out := bufio.NewWriterSize(stdout, 1<<16)
 	defer out.Flush()
@@ -73,7 +74,16 @@ func (c *changesCommand) Run(ctx context.Context) error {
 	if c.After.IsZero() && !c.Follow {
 		c.After = firstCursor(member.File)
 	}
-	end, err := readThroughOutages(ctx, r, c.After)
+	end := c.After
+	err = c.throughOutages(ctx, func() (err error) {
+		if end.IsZero() {
+			if end, err = witnesses.Cut(ctx, began); err != nil {
+				return err
+			}
+		}
+		end, err = r.Read(ctx, end)
+		return err
+	})
 	switch {
 	case c.Follow && ctx.Err() != nil: // which is how it ends
 		return nil
@@ -85,8 +95,8 @@ func (c *changesCommand) Run(ctx context.Context) error {
 	return err
 }
 
-func (c *changesCommand) printCursor(ctx context.Context, source changes.Witnesses) error {
-	now, err := source.Cut(ctx)
+func (c *changesCommand) printCursor(ctx context.Context, source changes.Witnesses, began changes.Start) error {
+	now, err := source.Cut(ctx, began)
 	if err != nil {
 		return err
 	}
@@ -105,10 +115,11 @@ func firstCursor(file *cluster.File) (first feed.Cursor) {
 	return first
 }
 
-func readThroughOutages(ctx context.Context, r changes.Reader, at feed.Cursor) (_ feed.Cursor, err error) {
+func (c *changesCommand) throughOutages(ctx context.Context, read func() error) error {
 	for {
-		if at, err = r.Read(ctx, at); !r.Follow || !errors.Is(err, lockledger.ErrUnavailable) || ctx.Err() != nil {
-			return at, err
+		err := read()
+		if !c.Follow || !errors.Is(err, lockledger.ErrUnavailable) || ctx.Err() != nil {
+			return err
 		}
 		complain(fmt.Errorf("%w; still waiting", err))
 	}

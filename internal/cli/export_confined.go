@@ -43,7 +43,7 @@ func (c *exportCommand) readConfined(ctx context.Context, member *cluster.Member
 	}
 	defer client.Close()
 	source := changes.Witnesses{Member: member}
-	start, err := changes.Now(ctx, source)
+	start, err := source.Now(ctx)
 	if err != nil {
 		return nil, end, err
 	}

@@ -1,9 +1,24 @@
-# Feed splits or repeats commit (open)
+# Feed splits or repeats commit (the split is open)
 
 Found by an independent review of what the journal and the manual admitted.
 
-**How it shows.** An altered client can make the change feed give its own commit across shards in parts, or twice to a reader that resumes inside it. It can hide no write.
+**How it showed.** An altered client could make the change feed give its own commit across shards in parts, or twice to a reader that resumed inside it. It could hide no write.
 
-**Cause.** No shard waits for another's proof before it writes its part. The test shows the parts, and not the repeat.
+## The repeat is fixed
 
-**Test.** `TestARoguesTransferComesWhole`, which is expected to fail. No fix has been tried since the review.
+**Cause.** A reader that resumes infers which pins' writes it has had: those that are held, and whose home remembers the same writes. A client broke that by writing something else under its pin, by having the home forget too soon, or by deciding one pin twice.
+
+**Fix.** Where that inference would be wrong, the cursor names the pin and the digest of the writes that were given. Such a cursor is 65 bytes longer for each pin. Other cursors, and all that users have saved, are as before. No pin is joined to two commits.
+
+**What lost on paper.** Reading the pin's shard up to its write before passing the home's `Forget` needs no new cursor. But the write may truly cite that `Forget`, and then neither can go first.
+
+**Test.** `TestARogueWorkerHidesNoWriteAndStopsNoReader` now wants every write exactly once, from every cursor. It failed at its first seed, and passes 300.
+
+## The split is open
+
+**Cause.** No shard waits for another's proof before it writes its part. So a client can write under its pin first, and decide at home later or never.
+
+**Why no reader can fix it.** The pin's write is certified and its locks are free, so others read it and build on it. Its record's later commits must follow it. A reader that kept it back for the home's decision would wait for as long as the altered client liked, and any worker could stop every reader. The feed shows what happened: two commits, which that client could as well have made without a pin.
+Only the ledger could forbid it, by having each pin's commit carry the home's certificate. That adds a proof and a quorum's signatures to every transfer, and has not been tried.
+
+**Test.** `TestARoguesTransferComesWhole`, which is expected to fail.

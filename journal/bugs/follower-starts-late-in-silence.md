@@ -4,8 +4,16 @@
 
 **How it showed.** `changes --follow` was started while one shard of two hung. Ten puts were then acknowledged in the healthy shard. After the outage the follower printed later commits, but not those ten, and gave no warning.
 
-**Cause.** `changes.Now` waits for every shard's present, and then reads on to a second set of presents to reach a cut, discarding the commits between. So "now" moves to the outage's end.
+**Cause.** `changes.Now` waited for every shard's present, and then read on to a second set of presents to reach a cut, discarding the commits between. So "now" moved to the outage's end.
 
-**Open.** No fix has been tried.
+**Fix.** "Now" is the instant at which the call began, and no outage moves it (`moment.Past`). Each shard is asked, whenever it can be reached, where its log stood just before and just after that instant. The reader goes from the first to the second, following cites, and so ends at a cut.
+Answers are kept while other shards are awaited, also across the retries of `--follow`. The agent waits out the outage, since a wrapper that asked again would start later. A witness now dates its batches by its steady clock too, in case its time of day has been set since.
+This also covers a single shard, and a reader that is cut off from a shard which goes on working.
 
-**Case.** [test/known/follower-starts-late-in-silence](../../test/known/follower-starts-late-in-silence)
+**What lost on paper.** Keeping each shard's first present is no cut: the late shard may have a transfer's pin whose decision lies after the early one's present, and that transfer would come in part. Refusing to start would end `--follow` in an outage.
+
+**Cost.** A start takes about seven more round trips with one shard, and two or three more with several. No grant or commit pays.
+A witness remembers 16,384 batches, so a reader that is cut off from a working shard for longer gets `ErrGap`. The very first reader of a busy shard may start up to 2 s late, since nothing keeps changes for it until it has linked.
+A witness knows nothing of the time before its own start. So a reader that is cut off while the shard works, and while a majority then restarts or is replaced, still starts at that restart.
+
+**Tests.** `TestAReaderThatStartsInAnOutageMissesNoCommit`, `TestAClockThatWasSetBackMovesNoSaving`.

@@ -162,7 +162,8 @@ func (r *reader) cut() (page feed.Page, _ wire.PageLack) {
 		if reached = at.Batch == r.After.Batch; err != nil || at.Batch > r.After.Batch {
 			return nil, wire.NotKept
 		} else if reached && at.Digest != r.After.Digest {
-			return nil, wire.OtherHistory
+			page.Add(&feed.Batch{Mark: at})
+			return page, wire.OtherHistory
 		}
 	}
 	if feed.AsksForAll(r.Prefix, r.peer.Rights) {

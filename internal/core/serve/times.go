@@ -59,7 +59,7 @@ func (r readiness) of(index uint64) wire.Ready {
 
 // Saved notes how the witness stood when it had saved a batch.
 func (s *Server) Saved(index uint64, ready wire.Ready) {
-	s.savings.add(index, s.env.Wall())
+	s.savings.add(saving{index, s.env.Wall(), s.env.Now()})
 	r := &s.readiness
 	if undone := r.next - index; undone > uint64(len(r.list)) {
 		r.list = nil // or a checkpoint has taken the log further

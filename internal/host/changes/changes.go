@@ -77,38 +77,15 @@ type Reader struct {
 	Moment func(context.Context) ([]uint64, error)
 }
 
-// Read delivers the commits after a cursor or, if that is zero, from now on. Even with an error, it returns the cursor at which it has ended.
-func (r Reader) Read(ctx context.Context, after feed.Cursor) (end feed.Cursor, err error) {
+// Read delivers the commits after a cursor. Even with an error, it returns the cursor at which it has ended.
+func (r Reader) Read(ctx context.Context, after feed.Cursor) (feed.Cursor, error) {
 	if len(r.Prefix) > wire.MaxName {
 		return after, fmt.Errorf("%w: a prefix of %d bytes; the limit is %d", session.ErrTooLarge, len(r.Prefix), wire.MaxName)
 	}
-	if after.IsZero() {
-		if after, err = Now(ctx, r.Source); err != nil {
-			return end, err
-		}
-	} else if n := len(after.Cut.Shards); n != r.Source.Shards() {
+	if n := len(after.Cut.Shards); n != r.Source.Shards() {
 		return after, fmt.Errorf("%w, or it was not copied whole: its shards are %d, and the cluster's %d", ErrOtherHistory, n, r.Source.Shards())
 	}
 	return r.run(ctx, after)
-}
-
-// Now returns a cut that has every commit which was acknowledged before the call.
-func Now(ctx context.Context, source Source) (feed.Cursor, error) {
-	return Reader{Source: source}.now(ctx)
-}
-
-func (r Reader) now(ctx context.Context) (feed.Cursor, error) {
-	presents, err := presents(ctx, r.Source)
-	if err != nil {
-		return feed.Cursor{}, err
-	}
-	// These batches need not be a cut. But they cite none beyond the next present, which is where the reader ends.
-	var recent feed.Cursor
-	for _, p := range presents {
-		recent.Cut.Shards = append(recent.Cut.Shards, p.Certified)
-	}
-	r.Prefix = feed.NoRecords
-	return r.run(ctx, recent)
 }
 
 func presents(ctx context.Context, source Source) ([]Present, error) {

@@ -24,7 +24,7 @@ type merge struct {
 	shards  []*shard
 	arrived chan arrival
 	pages   int         // that have arrived, which serves as a clock
-	inside  feed.Cursor // the last step that was delivered, if its batch has more
+	inside  feed.Cursor // the last step that was delivered, if its batch has more, and the cursor's Given
 	events  []event     // of that batch
 	told    time.Time   // when Each was last given a cursor
 	transfers
@@ -62,7 +62,7 @@ func (r Reader) run(ctx context.Context, after feed.Cursor) (feed.Cursor, error)
 	defer fetchers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	m := &merge{Reader: r, ctx: ctx, arrived: make(chan arrival, 2*len(after.Cut.Shards)), inside: after, transfers: newTransfers()}
+	m := &merge{Reader: r, ctx: ctx, arrived: make(chan arrival, 2*len(after.Cut.Shards)), inside: after, transfers: newTransfers(after.Given)}
 	for n, at := range after.Cut.Shards {
 		s := &shard{number: uint16(n), at: at, more: make(chan struct{}, 1), fetching: true}
 		m.shards = append(m.shards, s)
@@ -302,10 +302,11 @@ func (m *merge) deliver(s *shard, after uint32) error {
 		} else if c == nil {
 			continue
 		}
-		if i < len(m.events)-1 {
-			m.inside, c.Cursor = feed.Cursor{Shard: s.number, Step: e.number}, feed.Inside(cut, s.number, e.number)
+		if other := m.settle(e); i < len(m.events)-1 {
+			m.inside = feed.Cursor{Shard: s.number, Step: e.number, Given: slices.Concat(m.inside.Given, other)}
+			c.Cursor = m.inside.Before(cut)
 		} else {
-			m.inside, s.at = feed.Cursor{}, b.Mark
+			m.inside, s.at = feed.Cursor{Given: m.oddLegs()}, b.Mark
 			c.Cursor = m.Cursor().String()
 		}
 		if err := m.Each(c); err != nil {
@@ -313,7 +314,7 @@ func (m *merge) deliver(s *shard, after uint32) error {
 		}
 		given = true
 	}
-	m.inside, s.at = feed.Cursor{}, b.Mark
+	m.inside, s.at = feed.Cursor{Given: m.oddLegs()}, b.Mark
 	s.queue[0], s.queue = queued{}, s.queue[1:]
 	if given {
 		m.told = time.Now()
@@ -332,7 +333,7 @@ func (m *merge) tellProgress() error {
 
 // Cursor covers all that has been delivered.
 func (m *merge) Cursor() feed.Cursor {
-	at := feed.Cursor{Shard: m.inside.Shard, Step: m.inside.Step}
+	at := feed.Cursor{Shard: m.inside.Shard, Step: m.inside.Step, Given: m.inside.Given}
 	for _, s := range m.shards {
 		at.Cut.Shards = append(at.Cut.Shards, s.at)
 	}

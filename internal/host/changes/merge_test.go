@@ -208,7 +208,7 @@ func TestARogueWorkerHidesNoWriteAndStopsNoReader(t *testing.T) {
 			}
 			for _, c := range commits {
 				for _, w := range c.Writes {
-					if n := times[fmt.Sprint(w)]; n == 0 || n > 1 && b.honest[string(w.New)] > 0 {
+					if n := times[fmt.Sprint(w)]; n != 1 {
 						t.Fatalf("seed %d: %s comes %d times to a reader that resumes after %s", seed, w.New, n, commits[i].Cursor)
 					}
 				}

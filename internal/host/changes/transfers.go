@@ -14,11 +14,14 @@ import (
 // At any cursor, a pin's writes have been given if the pin has ended, or if it is held and its home remembers the
 // commit. That is also what a cut holds. A commit waits only for pins that are really held, so a worker
 // that makes one up cannot stall the feed. What a worker writes under a pin without its home is a commit of its own.
+// Where a worker makes that rule wrong for a pin, the cursor names the pin.
 
 type transfers struct {
 	pins    map[feed.Digest]*pin
 	decided map[feed.Digest]feed.Digest // the digest of each remembered leg's writes
 	ends    map[feed.Digest]*feed.Step  // of pins, in batches that have yet to be delivered
+	odd     map[feed.Digest]*pin        // those that a cursor after this batch must name
+	named   map[feed.Digest]feed.Digest // by the reader's first cursor, with their writes
 }
 
 type pin struct {
@@ -26,13 +29,21 @@ type pin struct {
 	shard   *shard
 	matters bool // it holds a record under the prefix
 	given   bool
+	writes  feed.Digest // that were given
+	// earlier is set if it was given before this reader began. An export then has what the home decided, whatever the pin goes on to write.
+	earlier bool
 	end     *feed.Step // once it is known
-	// decided is set if it was given before this reader began. An export then has what the home decided, whatever the pin goes on to write.
-	decided *feed.Digest
 }
 
-func newTransfers() transfers {
-	return transfers{map[feed.Digest]*pin{}, map[feed.Digest]feed.Digest{}, map[feed.Digest]*feed.Step{}}
+func newTransfers(given []feed.Leg) transfers {
+	t := transfers{
+		pins: map[feed.Digest]*pin{}, decided: map[feed.Digest]feed.Digest{}, ends: map[feed.Digest]*feed.Step{},
+		odd: map[feed.Digest]*pin{}, named: map[feed.Digest]feed.Digest{},
+	}
+	for _, leg := range given {
+		t.named[leg.ID] = leg.Writes
+	}
+	return t
 }
 
 // open takes the transfers that are under way in a shard at the reader's first cursor.
@@ -44,11 +55,27 @@ func (t *transfers) open(s *shard, b *feed.Batch) {
 
 // noteGiven follows the last shard's open.
 func (t *transfers) noteGiven() {
-	for id, p := range t.pins {
-		if writes, ok := t.decided[id]; ok {
-			p.decided = &writes
-		}
+	for _, p := range t.pins {
+		p.earlier = p.given
 	}
+}
+
+// check follows any change to what a pin has been given or its home remembers.
+func (t *transfers) check(p *pin) {
+	if p.given && p.matters && t.pins[p.id] == p && t.decided[p.id] != p.writes {
+		t.odd[p.id] = p
+	} else {
+		delete(t.odd, p.id)
+	}
+}
+
+// oddLegs is the Given of a cursor between two batches.
+func (t *transfers) oddLegs() (legs []feed.Leg) {
+	for _, p := range t.odd {
+		legs = append(legs, feed.Leg{ID: p.id, Writes: p.writes})
+	}
+	slices.SortFunc(legs, func(a, b feed.Leg) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+	return legs
 }
 
 // lookAhead notes the ends of pins in a batch that has arrived.
@@ -77,19 +104,24 @@ func (t *transfers) follow(s *shard, step *feed.Step) (e event) {
 		case feed.Commit:
 			t.decided[leg.ID] = leg.Writes
 		case feed.Pinned:
-			t.pins[leg.ID] = &pin{id: leg.ID, shard: s, matters: step.Writes.HasRecord()}
+			writes, given := t.named[leg.ID]
+			t.pins[leg.ID] = &pin{id: leg.ID, shard: s, matters: step.Writes.HasRecord(), given: given, writes: writes, earlier: given}
 		case feed.Forgotten:
 			delete(t.decided, leg.ID)
 		case feed.Unpinned:
 			p := cmp.Or(t.pins[leg.ID], new(pin)) // one that holds nothing under the prefix is not shown
-			if p.end = step; !p.given || p.decided != nil && *p.decided != leg.Writes {
+			if p.end = step; !p.given || p.earlier && p.writes != leg.Writes {
 				e.own = step
 			}
 			delete(t.pins, leg.ID)
 			delete(t.ends, leg.ID)
+			delete(t.odd, leg.ID)
 		}
-		if _, decided := t.decided[leg.ID]; decided && t.pins[leg.ID] != nil {
-			t.pins[leg.ID].given, e.pins = true, append(e.pins, t.pins[leg.ID])
+		if p := t.pins[leg.ID]; p != nil {
+			if writes, decided := t.decided[leg.ID]; decided && !p.given {
+				p.given, p.writes, e.pins = true, writes, append(e.pins, p)
+			}
+			t.check(p)
 		}
 	}
 	return e
@@ -122,6 +154,17 @@ func (m *merge) complete(e event) (*Commit, error) {
 	slices.Sort(c.IDs)
 	slices.SortFunc(c.Writes, func(a, b feed.Write) int { return bytes.Compare(a.Name, b.Name) })
 	return c, nil
+}
+
+// settle follows complete. It returns the event's pins that have written something else than their home decided.
+func (t *transfers) settle(e event) (other []feed.Leg) {
+	for _, p := range e.pins {
+		if written := p.end.Legs[0]; written.Writes != p.writes && p.matters {
+			p.writes, other = written.Writes, append(other, written)
+			t.check(p)
+		}
+	}
+	return other
 }
 
 func (c *Commit) add(step *feed.Step) {

@@ -165,8 +165,7 @@ func (w Witnesses) Read(ctx context.Context, shard uint16, after feed.Mark, pref
 	} else if after.Batch > present.Tip {
 		return fmt.Errorf("%w: it has batch %d of shard %d, whose log ends at batch %d", ErrOtherHistory, after.Batch, shard, present.Tip)
 	}
-	s := &stream{source: w, shard: shard, asked: rand.IntN(1 << 16)}
-	s.wanted = wire.FetchChanges{Kind: wire.FirstPage, After: wire.ShortPosition(after), Prefix: prefix}
+	s := w.stream(shard, after, prefix)
 	defer s.close()
 	for {
 		batches, err := s.next(ctx)
@@ -186,6 +185,11 @@ type stream struct {
 	former []*ask.Link // to those that have left
 	asked  int         // the witness, beyond a multiple of their number
 	due    time.Time   // of the next question
+}
+
+func (w Witnesses) stream(shard uint16, after feed.Mark, prefix []byte) *stream {
+	wanted := wire.FetchChanges{Kind: wire.FirstPage, After: wire.ShortPosition(after), Prefix: prefix}
+	return &stream{source: w, shard: shard, wanted: wanted, asked: rand.IntN(1 << 16)}
 }
 
 func (s *stream) close() {
@@ -236,7 +240,7 @@ func (s *stream) askEach(ctx context.Context) ([]*feed.Batch, error) {
 		case err != nil:
 			failed.add(err)
 		case m.Lack == wire.OtherHistory:
-			return nil, fmt.Errorf("%w: shard %d has no batch %v", ErrOtherHistory, s.shard, feed.Mark(s.wanted.After))
+			return nil, fmt.Errorf("%w: shard %d has no batch %v", otherBatch{m.Page}, s.shard, feed.Mark(s.wanted.After))
 		case m.Lack != 0:
 			lacks[m.Lack]++
 		default:

@@ -43,39 +43,63 @@ func (u *Unknown) Error() string {
 
 // Now returns the last batch that a majority of each shard had saved, at an instant during the call.
 func Now(ctx context.Context, member *cluster.Member) ([]uint64, error) {
-	began, shards := time.Now(), make([]shard, len(member.File.Shards))
-	for n := range shards {
-		in := member.In(uint16(n))
-		shards[n].set = &in.File.Shards[n]
-		for i := range shards[n].set.Witnesses {
-			link := ask.To(in, n, core.Witness(i), askTimeout)
-			defer link.Close()
-			shards[n].answering = append(shards[n].answering, &witness{link: link, began: began, clock: anyOffset})
-		}
-	}
-	askAll(ctx, shards, (*witness).readClock)
-	var clocks []offset
-	for _, s := range shards {
-		for _, w := range s.answering {
-			clocks = append(clocks, w.clock)
-		}
-	}
+	began := time.Now()
+	shards, clocks := readClocks(ctx, member, began, func(uint16) bool { return true })
+	defer hangUp(shards)
 	instant, usual := int64(time.Since(began)), commonest(clocks)
 	askAll(ctx, shards, func(w *witness, ctx context.Context) error { return w.askAbout(ctx, instant+w.clock.nearest(usual)) })
 	ends := make([]uint64, len(shards))
 	for n, s := range shards {
 		var known bool
 		if ends[n], known = s.end(); !known {
-			return nil, &Unknown{uint16(n), cmp.Or(s.failure, errors.New("it is changing its leader"))}
+			return nil, s.unknown()
 		}
 	}
 	return ends, nil
 }
 
+// readClocks links to the witnesses of the wanted shards. The caller must hang up.
+func readClocks(ctx context.Context, member *cluster.Member, began time.Time, wanted func(shard uint16) bool) (shards []shard, clocks []offset) {
+	for n := range uint16(len(member.File.Shards)) {
+		if !wanted(n) {
+			continue
+		}
+		in := member.In(n)
+		s := shard{number: n, set: &in.File.Shards[n]}
+		for i := range s.set.Witnesses {
+			link := ask.To(in, int(n), core.Witness(i), askTimeout)
+			s.links, s.answering = append(s.links, link), append(s.answering, &witness{link: link, began: began, clock: anyOffset})
+		}
+		shards = append(shards, s)
+	}
+	askAll(ctx, shards, (*witness).readClock)
+	for _, s := range shards {
+		for _, w := range s.answering {
+			clocks = append(clocks, w.clock)
+		}
+	}
+	return shards, clocks
+}
+
+func hangUp(shards []shard) {
+	for _, s := range shards {
+		for _, link := range s.links {
+			link.Close()
+		}
+	}
+}
+
 type shard struct {
+	number    uint16
 	set       *cluster.Shard
+	links     []*ask.Link
 	answering []*witness
 	failure   error // of one of the others
+	forgotten int   // how many of those were asked too late
+}
+
+func (s *shard) unknown() *Unknown {
+	return &Unknown{s.number, cmp.Or(s.failure, errors.New("it is changing its leader"))}
 }
 
 // end goes by a majority in good standing, or else by all the witnesses. One of either had each batch that was certified by then.
@@ -114,6 +138,9 @@ func askAll(ctx context.Context, shards []shard, f func(*witness, context.Contex
 				err := f(w, ctx)
 				mu.Lock()
 				defer mu.Unlock()
+				if errors.Is(err, ErrForgotten) {
+					s.forgotten++
+				}
 				if s.failure = cmp.Or(s.failure, err); err != nil {
 					return
 				}
@@ -132,6 +159,7 @@ type witness struct {
 	link       *ask.Link
 	began      time.Time
 	clock      offset // from the time since began
+	before     uint64 // see Bounds
 	feed.Stood        // its last answer
 }
 
@@ -162,8 +190,10 @@ func (w *witness) askAbout(ctx context.Context, then int64) error {
 			return err
 		case w.clock.least-w.clock.most > int64(wire.ClocksAgree):
 			return errors.New("a witness's clock was set meanwhile")
+		case w.Forgotten:
+			return ErrForgotten
 		case w.Unknown:
-			return errors.New("a witness was asked too late, or is handing over")
+			return errors.New("a witness is handing over")
 		case w.Wall >= then:
 			return nil
 		}

@@ -22,8 +22,9 @@ func TestACutHasOneSpelling(t *testing.T) {
 }
 
 func TestACursorHasOneSpelling(t *testing.T) {
+	given := strings.Repeat("a0", 32) + "."
 	var c feed.Cursor
-	for _, text := range []string{good, "3." + good, "3-1." + good} {
+	for _, text := range []string{good, "3." + good, "3-1." + good, given + good, given + given + "3-1." + good} {
 		if err := c.UnmarshalText([]byte(text)); err != nil || c.String() != text {
 			t.Errorf("%q gives %v (%v)", text, c, err)
 		}
@@ -43,7 +44,7 @@ func TestACursorHasOneSpelling(t *testing.T) {
 // A cursor that a narrow column has cut short must not name another place, or its reader would skip or repeat commits.
 // One that has lost whole shards is refused by the reader, which knows how many there are.
 func TestACursorThatIsCutShortNamesNoOtherPlace(t *testing.T) {
-	whole := feed.Cursor{Step: 12, Shard: 1}
+	whole := feed.Cursor{Step: 12, Shard: 1, Given: make([]feed.Leg, 1)}
 	if err := whole.Cut.UnmarshalText([]byte(good)); err != nil {
 		t.Fatal(err)
 	}

@@ -8,9 +8,11 @@ const StoodTopic = "stood"
 
 // Stood answers a query on StoodTopic.
 type Stood struct {
-	// Batch is the last that it had saved by then. Unknown is set if that was too long ago, or the log may go on in another set.
-	Batch   uint64 `json:"batch"`
-	Unknown bool   `json:"unknown"`
+	// Batch is the last that it had saved by then. Forgotten is set if that was too long ago, and Unknown
+	// then too, or if the log may go on in another set.
+	Batch     uint64 `json:"batch"`
+	Unknown   bool   `json:"unknown"`
+	Forgotten bool   `json:"forgotten"`
 	// The rest is as of the answer: its clock, its tip's epoch, and whether it is in good standing.
 	Wall  int64      `json:"wall"`
 	Epoch wire.Epoch `json:"epoch"`

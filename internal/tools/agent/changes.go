@@ -34,6 +34,8 @@ func (a *Agent) Changes(ctx context.Context, r *agentpb.ChangesRequest) (*agentp
 
 func (a *Agent) pageOfChanges(ctx context.Context, r *agentpb.ChangesRequest) (*agentpb.ChangesResponse, error) {
 	if r.After == "" {
+		ctx, cancel := throughOutages(ctx) // a caller that had to ask again would start later, and miss the commits between
+		defer cancel()
 		now, err := a.sessions.usual.Cursor(ctx)
 		return &agentpb.ChangesResponse{Cursor: now, Done: r.UntilNow}, err
 	}
@@ -67,8 +69,13 @@ type reader struct {
 	stop    context.CancelFunc
 }
 
+// throughOutages gives ctx a deadline, since a call that has one waits out any outage.
+func throughOutages(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, math.MaxInt64)
+}
+
 func newReader(client *lockledger.Client, at place) *reader {
-	ctx, stop := context.WithTimeout(context.Background(), math.MaxInt64) // with a deadline, it waits out any outage
+	ctx, stop := throughOutages(context.Background())
 	r := &reader{place: at, commits: make(chan lockledger.Commit), stop: stop}
 	options := []lockledger.ChangesOption{lockledger.WithProgress(progressEvery)}
 	if at.untilNow {

@@ -1,0 +1,75 @@
+package moment
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+)
+
+// This file finds where the logs stood at an instant that no outage may move.
+
+// ErrForgotten means that a shard has made too many batches since the instant.
+var ErrForgotten = errors.New("the witnesses were asked too late")
+
+// Past is an instant, and what is known of it so far.
+type Past struct {
+	at     time.Time
+	shards map[uint16]Bounds
+}
+
+// Bounds are two batches of one shard, a few round trips apart.
+type Bounds struct {
+	Before uint64 // a majority had saved it by the instant
+	After  uint64 // no later one had been certified by then. Those of all shards are of one moment, as in [Now].
+}
+
+// At returns an instant that has passed.
+func At(at time.Time) *Past { return &Past{at, map[uint16]Bounds{}} }
+
+// Age is how long ago it was.
+func (p *Past) Age() time.Duration { return time.Since(p.at) }
+
+// Find returns every shard's bounds. After [Unknown] it may be called again, and asks only the shards that have not answered.
+func (p *Past) Find(ctx context.Context, member *cluster.Member) (_ map[uint16]Bounds, err error) {
+	shards, clocks := readClocks(ctx, member, p.at, func(shard uint16) bool {
+		_, known := p.shards[shard]
+		return !known
+	})
+	defer hangUp(shards)
+	drift := int64(p.Age() / 1000) // the clocks have been read only now
+	usual, doubt := commonest(clocks), int64(0)
+	for _, c := range clocks {
+		doubt = max(doubt, c.most-c.nearest(usual))
+	}
+	askAll(ctx, shards, func(w *witness, ctx context.Context) error {
+		if err := w.askAbout(ctx, w.clock.least-drift); err != nil {
+			return err
+		}
+		w.before = w.Batch
+		return w.askAbout(ctx, w.clock.nearest(usual)+doubt+drift)
+	})
+	for _, s := range shards {
+		switch after, known := s.end(); {
+		case known:
+			p.shards[s.number] = Bounds{min(s.savedBefore(), after), after}
+		case s.forgotten > len(s.set.Witnesses)-s.set.Quorum():
+			return nil, fmt.Errorf("shard %d cannot say where its log stood: %w", s.number, ErrForgotten)
+		default:
+			err = s.unknown()
+		}
+	}
+	return p.shards, err
+}
+
+func (s *shard) savedBefore() uint64 {
+	var saved []uint64
+	for _, w := range s.answering {
+		saved = append(saved, w.before)
+	}
+	slices.Sort(saved)
+	return saved[len(saved)-s.set.Quorum()]
+}
