@@ -6,6 +6,6 @@
 
 **Cause.** From reading the code: a cut-off gateway answers greetings for about 600 ms more, while the client doubles its pause. The wait for an unanswered greeting comes on top, and the sum passes 1.8 s of trust.
 
-**Open.** No fix has been tried.
+**Fix.** A plea that goes unanswered is followed by one [by every way](dead-gateway-hosts-cost-locks.md), and that page has the cost.
 
-**Case.** [test/known/cut-off-gateways-cost-locks](../../test/known/cut-off-gateways-cost-locks)
+**Test.** `TestAHolderKeepsItsLockWhileAnyRouteToTheWitnessesWorks`.

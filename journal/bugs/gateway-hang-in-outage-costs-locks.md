@@ -6,6 +6,6 @@
 
 **Cause.** Greetings back off to 2.4 s in an outage, and only an unanswered greeting makes a gateway suspect. Pleas go through the carrier alone, and their silence is not counted.
 
-**Open.** No fix has been tried.
+**Fix.** A plea that goes unanswered is followed by one [by every way](dead-gateway-hosts-cost-locks.md), and that page has the cost. `stepSilentCarrier`, which moved a worker so that its pleas would get through, is gone.
 
-**Case.** [test/known/gateway-hang-in-outage-costs-locks](../../test/known/gateway-hang-in-outage-costs-locks)
+**Test.** `TestAHolderKeepsItsLockWhileAnyRouteToTheWitnessesWorks`.

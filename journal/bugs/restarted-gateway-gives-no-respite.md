@@ -6,6 +6,6 @@
 
 **Cause.** A gateway greets workers only after a frame of its own is certified. That cannot happen in an outage, so nobody attaches to it.
 
-**Open.** No fix has been tried.
+**Fix.** A plea that goes unanswered is followed by one [by every way](dead-gateway-hosts-cost-locks.md), and that page has the cost. A gateway passes pleas and respites for any worker, attached or not, and needs no session of its own for that.
 
-**Case.** [test/known/restarted-gateway-gives-no-respite](../../test/known/restarted-gateway-gives-no-respite)
+**Test.** `TestAHolderKeepsItsLockWhileAnyRouteToTheWitnessesWorks`.

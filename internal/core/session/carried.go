@@ -14,7 +14,7 @@ import (
 )
 
 // This file is a worker's side of the link to the gateway that carries it. The gateway finds the leader and relays
-// to the witnesses, so the worker does neither. It believes only signatures, MACs, and that its session has ended.
+// to the witnesses, so the worker does neither. It believes only signatures and MACs, and a second opinion that its session has ended.
 
 // naming is what the session's frames have said about where its parts should go.
 type naming struct {
@@ -23,6 +23,9 @@ type naming struct {
 	knocked  uint64 // the last frame that was made before any was certified
 	awaited  uint64 // the last frame whose part the witnesses were asked for
 	resentAt time.Duration
+	// The last gateway that has said that the session cannot go on, and the frame that was then the oldest.
+	refuser   sig.PublicKey
+	refusedIn uint64
 	light
 }
 
@@ -130,9 +133,12 @@ func (s *Session) fetchMissed() {
 
 func (s *Session) fromGateway(from core.Peer, m wire.Message) {
 	g := s.route.find(from)
-	if welcome, ok := m.(*wire.Welcome); ok {
+	switch m := m.(type) {
+	case *wire.Welcome:
 		g.rights = from.Rights
-		s.receiveWelcome(g, from.Key, welcome)
+		s.receiveWelcome(g, from.Key, m)
+	case *wire.Respite:
+		s.receiveRespite(m)
 	}
 	if g != s.route.carrier {
 		return
@@ -142,8 +148,6 @@ func (s *Session) fromGateway(from core.Peer, m wire.Message) {
 		s.receiveCarried(from, m)
 	case *wire.Receipt:
 		s.receiveReceipt(from, (*wire.Delivery)(m))
-	case *wire.Respite:
-		s.receiveRespite(m)
 	case *wire.Skipped:
 		s.receiveSkipped(m)
 	case *wire.Rejoined:
@@ -180,23 +184,34 @@ func (s *Session) receiveSkipped(m *wire.Skipped) {
 		return
 	}
 	switch {
+	case m.Why == wire.Busy || m.Frame > s.frames[0].Number && m.Why != wire.Denied && m.Why != wire.Reused:
+		if s.rename = true; s.mayRepair() {
+			s.resend()
+		}
+	case m.Why == wire.Overloaded && s.relays.overdue == 0: // room comes back by the second, so a knock has until then
+	case !s.believes(m.Why):
+		s.refuser, s.refusedIn = s.route.carrier.key, s.frames[0].Number
+		s.shun(s.route.carrier)
 	case m.Why == wire.Denied:
 		s.endAll(hearsay(refusal(wire.Denied)))
 	case m.Why == wire.Reused:
 		s.restart(errForged)
-	case m.Why == wire.Busy || m.Frame > s.frames[0].Number:
-		if s.rename = true; s.mayRepair() {
-			s.resend()
-		}
 	case m.Why == wire.NotOpen:
 		s.end(false, false)
-	case s.relays.overdue > 0: // room comes back by the second, so a knock has until then
+	default:
 		s.endAll(hearsay(errCrowded))
 	}
 	if r := &s.route; s.number == 0 { // the session has ended on the gateway's word alone, so the next tries the spare
 		r.demote(r.carrier)
 		r.carrier = r.gateways[slices.IndexFunc(r.gateways, (*gateway).usable)]
 	}
+}
+
+// believes reports whether the carrier's word may end the session. It may have been revoked, so whatever a caller
+// would notice takes a second gateway's word. The same one's does if no other route has served, unless a lock is at stake.
+func (s *Session) believes(why wire.Answer) bool {
+	unnoticed := s.requests.Len() == 0 && (why == wire.NotOpen || why == wire.Reused)
+	return unnoticed || s.refusedIn == s.frames[0].Number && (s.refuser != s.route.carrier.key || !s.holdsLock())
 }
 
 // hearsay quotes a gateway's reason. That may be false, so the error claims only that the session is not served.

@@ -15,6 +15,7 @@ import (
 
 // This file picks the gateway that carries a worker's frames. The worker keeps a link to one more as a spare. It moves when its
 // carrier's link breaks or falls silent, or when the spare completes a round and the carrier does not. So a failover moves nobody.
+// No worker is told of a revocation. But a revoked gateway completes no round, so requests go only to one that has just shown one.
 
 // The carrier and one spare.
 const linkedGateways = 2
@@ -29,8 +30,7 @@ type gateway struct {
 	askedAt time.Duration  // of the first Hello that it has not answered, or zero
 	down    bool           // it has not answered since its link broke or fell silent
 	retryAt time.Duration  // one that is down is not greeted again before this
-	// When it last answered a Hello, and how long that took.
-	answeredAt, took time.Duration
+	known   uint64         // the session's last certified batch, at the last Hello
 }
 
 func (g *gateway) linked() bool { return g.session != wire.SessionID{} }
@@ -41,6 +41,7 @@ type route struct {
 	gateways []*gateway // in the order of preference, which is random, so that workers spread evenly
 	carrier  *gateway
 	direct   bool
+	widened  bool // pleas have opened links that the session has no other use for
 	movedAt  time.Duration
 	moves    int // for lack of an answer, since the last certified frame
 
@@ -50,6 +51,9 @@ type route struct {
 	rival   *gateway
 	moveAt  time.Duration
 	doubted uint64
+
+	inquiry  inquiry
+	returnAt time.Duration // after a feigned outage, a session that is served stays direct until then
 }
 
 func newRoute(env core.Env, gateways int) route {
@@ -76,7 +80,7 @@ func (r *route) settled() bool {
 			return false
 		}
 	}
-	return r.carrier == r.gateways[0]
+	return r.carrier == r.gateways[0] && !r.widened
 }
 
 var errNoGateway = fmt.Errorf("%w directly, and nor does any gateway", ErrUnavailable)
@@ -101,7 +105,7 @@ func (s *Session) stepRoute() time.Duration {
 	if len(s.route.gateways) == 0 {
 		return s.never()
 	}
-	return min(s.stepWaiter(), s.stepRival(), s.stepSilentCarrier(), s.stepSurvey(), s.stepSilence())
+	return min(s.stepWaiter(), s.stepRival(), s.stepSurvey(), s.stepSilence(), s.stepInquiry())
 }
 
 // stepWaiter renews early while a request waits for its turn. Only an unanswered frame shows that its grant is with a gateway that hangs.
@@ -140,15 +144,19 @@ func (s *Session) stepSurvey() time.Duration {
 	if r.surveyedAt != 0 {
 		due = max(due, r.surveyedAt+doubtAfter<<min(max(r.surveys, 1), 4))
 	}
-	if s.now < due && (!calm || s.now < max(r.surveyedAt, r.movedAt)+s.regreetPause() || !s.busy() || r.settled()) {
+	if s.now < due && (!calm || s.now < max(r.surveyedAt, r.movedAt, r.returnAt)+s.regreetPause() || !s.busy() || r.settled()) {
 		return due
 	}
 	r.surveyedAt, r.surveys = s.now, r.surveys+1
 	// A slow answer may mean overload, which a handshake would add to. So a session that has a carrier mends its other links later.
 	mend := calm || r.carrier == nil || s.relays.overdue > 0
 	wanted := linkedGateways + s.relays.overdue/4 // both may answer and carry nothing
+	if calm && r.widened && !r.direct {
+		r.widened = false
+		s.leaveServers()
+	}
 	for _, g := range r.gateways {
-		switch {
+		switch g.known = s.header.Index; {
 		case wanted == 0 && g != r.carrier:
 			if calm {
 				s.env.Hangup(g.Peer)
@@ -188,23 +196,6 @@ func (s *Session) stepSilence() time.Duration {
 		}
 	}
 	return next
-}
-
-// stepSilentCarrier moves to a gateway that has answered a question which the carrier has not. That works in an outage too, when pleas must get through.
-func (s *Session) stepSilentCarrier() time.Duration {
-	r := &s.route
-	if r.carrier == nil || r.carrier.askedAt == 0 {
-		return s.never()
-	}
-	i := slices.IndexFunc(r.gateways, func(g *gateway) bool { return g.usable() && g.askedAt == 0 && g.answeredAt > r.carrier.askedAt })
-	if i < 0 {
-		return s.never()
-	}
-	if due := r.carrier.askedAt + silentAfter + 2*r.gateways[i].took; s.now < due {
-		return due
-	}
-	s.moveTo(r.gateways[i], false)
-	return s.now
 }
 
 // stepRival moves to a gateway that has shown the shard to work. If only the carrier has, the leader is keeping the answer back.
@@ -247,7 +238,7 @@ func (s *Session) lostGateway(g *gateway) {
 	s.gatewayDown(g)
 }
 
-// gatewayDown goes on with the spare, or else looks for another gateway, or else goes direct.
+// gatewayDown looks for another gateway, or else goes direct.
 func (s *Session) gatewayDown(g *gateway) {
 	r := &s.route
 	if g.askedAt = 0; g.down {
@@ -256,12 +247,10 @@ func (s *Session) gatewayDown(g *gateway) {
 	if g.down = true; g == r.carrier {
 		r.carrier = nil
 	}
-	if i := slices.IndexFunc(r.gateways, (*gateway).usable); i >= 0 && r.carrier == nil && !r.direct {
-		s.moveTo(r.gateways[i], false)
-	} else if !r.direct && !slices.ContainsFunc(r.gateways, func(g *gateway) bool { return !g.down }) {
+	if !r.direct && !slices.ContainsFunc(r.gateways, func(g *gateway) bool { return !g.down }) {
 		s.goDirect()
 	}
-	if s.now >= s.doubtAt() {
+	if s.now >= s.doubtAt() || r.carrier == nil && !r.direct {
 		r.surveyedAt, r.surveys = 0, 0
 	} else if r.carrier != nil {
 		r.surveyedAt = s.now
@@ -278,16 +267,14 @@ func (s *Session) receiveWelcome(g *gateway, key sig.PublicKey, m *wire.Welcome)
 		s.shun(g)
 		return
 	}
-	if g.askedAt != 0 {
-		g.answeredAt, g.took = s.now, s.now-g.askedAt
-	}
 	g.session, g.key, g.link, g.askedAt, g.down = m.Gateway, key, m.Link, 0, false
+	fresh := certified && m.Header.Index > cmp.Or(g.known, s.header.Index)
 	switch {
 	case r.direct && !certified && s.relays.up() >= s.file.Shards[s.Shard].Quorum():
 		return
-	case r.carrier == nil:
+	case r.carrier == nil && (fresh || s.stamp.Frame == 0): // a knock has no request
 		s.moveTo(g, false)
-	case !certified:
+	case !fresh:
 	case len(s.frames) > 0 && s.now >= s.doubtAt():
 		if m.Header.Index > s.header.Index {
 			s.noteRival(g)
@@ -301,9 +288,10 @@ func (s *Session) receiveWelcome(g *gateway, key sig.PublicKey, m *wire.Welcome)
 	}
 }
 
-// shun leaves a gateway that has sent something false.
+// shun leaves a gateway that has sent something false, or that only another can confirm.
 func (s *Session) shun(g *gateway) {
 	s.env.Hangup(g.Peer)
 	s.route.demote(g)
+	g.retryAt = s.now + silentAfter
 	s.lostGateway(g)
 }

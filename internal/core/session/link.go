@@ -119,6 +119,7 @@ func (s *Session) Disconnected(p core.Peer) {
 func (s *Session) receiveLead(from core.Peer, m *wire.Lead) {
 	l := &s.link
 	if !s.route.direct {
+		s.receiveInquired(from, m)
 		return
 	}
 	if from.Role != cluster.Witness {

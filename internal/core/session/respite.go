@@ -15,6 +15,7 @@ import (
 type respites struct {
 	renewed time.Duration // when the last certified renewal was first sent
 	pleaded time.Duration
+	asked   time.Duration // when the last plea was sent
 	// By witness: it signs no notice that could count before this, nor within a lease of renewed.
 	until [cluster.MaxWitnesses]time.Duration
 	// By witness: the Notices of the last respite that counted, or zero.
@@ -44,17 +45,37 @@ func (s *Session) stepPlea() time.Duration {
 		if s.leaving() {
 			closes = 0 // the releases are not lost, but only behind other bytes
 		}
+		// Keeping a lock must not wait for the choice of a gateway.
+		everyWay := r.asked > r.renewed && s.respiteEnd() < r.asked+wire.RespiteFor(s.Lease)
+		r.asked = s.now
 		for n, w := range s.file.Shards[s.Shard].Witnesses {
 			m := &wire.Plea{Respite: wire.Respite{Session: s.stamp.Session, Witness: uint8(n), Asked: s.now}, Closes: closes}
 			m.MAC = s.Signer.MAC(w.Key, m.Statement(s.file.ID, s.Signer.Public()))
-			if s.route.direct {
-				s.env.Send(core.Witness(n), m)
-			} else {
-				s.toLeader(m) // the gateway passes it to the witness
-			}
+			s.sendPlea(m, everyWay)
 		}
 	}
 	return s.now + s.renewEvery()
+}
+
+// sendPlea uses the session's route, or else every gateway and the witness itself. A crowd must not dial them all in each outage.
+func (s *Session) sendPlea(m *wire.Plea, everyWay bool) {
+	r := &s.route
+	everyWay = everyWay || !r.direct && !slices.ContainsFunc(r.gateways, (*gateway).usable)
+	if r.widened = r.widened || everyWay; r.direct || everyWay {
+		s.env.Send(core.Witness(int(m.Witness)), m)
+	}
+	for _, g := range r.gateways {
+		if everyWay || g == r.carrier || r.carrier == nil && g.usable() {
+			s.env.Send(g.Peer, m)
+		}
+	}
+}
+
+// respiteEnd is when the respites of a quorum no longer all last.
+func (s *Session) respiteEnd() time.Duration {
+	shard := &s.file.Shards[s.Shard]
+	ends := slices.Sorted(slices.Values(s.respites.until[:len(shard.Witnesses)]))
+	return ends[len(ends)-shard.Quorum()]
 }
 
 func (r *Request) needsRespite() bool {
@@ -74,7 +95,6 @@ func (s *Session) receiveRespite(m *wire.Respite) {
 	r.notices[m.Witness] = m.Notices
 	r.until[m.Witness] = max(r.until[m.Witness], m.Asked+wire.RespiteFor(s.Lease))
 	if s.now < s.trustUntil { // a lease that has run out stays lost
-		ends := slices.Sorted(slices.Values(r.until[:len(shard.Witnesses)]))
-		s.trustTo(ends[len(ends)-shard.Quorum()])
+		s.trustTo(s.respiteEnd())
 	}
 }

@@ -77,8 +77,5 @@ func TestAWorkerGoesDirectWhenItsGatewayFeignsAnOutage(t *testing.T) {
 		return !ok
 	})
 	read := c.Get("a")
-	w.Run(15 * time.Second)
-	knownbug.Shows(t, "lying-gateway-hangs-its-workers", !read.Ended && c.Session(0).Carrier() == 0, "a worker with a direct route waits for 15 s")
-	gateway.Kill()
-	w.need("the read", read.AwaitEnd(5*time.Second))
+	w.need("the read", read.AwaitEnd(15*time.Second) && read.Err == nil)
 }

@@ -348,10 +348,9 @@ func TestAWorkerLeavesAGatewayThatRefusesIt(t *testing.T) {
 		}
 		return ok
 	})
-	if w.worker.Acquire(sim.Shared("a")).AwaitGrant(time.Second) {
-		t.Fatal("the lie has had no effect")
+	if expect(t, w.worker, "a", ""); w.carrier() == liar || !w.held.Valid() {
+		t.Errorf("the worker is on %s, and has its lock: %v", w.carrier(), w.held.Valid())
 	}
-	expect(t, w.worker, "a", "")
 }
 
 func TestAGatewayThatStartsInAnOutageServesAfterIt(t *testing.T) {

@@ -77,8 +77,9 @@ func (r *run) watchLeases() {
 			set, n := seatOf(p)
 			id := inSet{frameID{p.Shard, m.Session, 0}, set}
 			all := l.respites[id]
-			last := &all[n]
-			*last = respite{max(last.asked, l.pleaded[frameID{p.Shard, m.Session, uint64(m.Asked)}]), r.now}
+			if asked := l.pleaded[frameID{p.Shard, m.Session, uint64(m.Asked)}]; asked > all[n].asked { // or it repeats an earlier one
+				all[n] = respite{asked, r.now}
+			}
 			l.respites[id] = all
 		case *wire.Delivery:
 			r.delivered(p, m)
@@ -132,7 +133,9 @@ func (r *run) delivered(p *Packet, m *wire.Delivery) {
 			return
 		}
 		id := func(n uint64) frameID { return frameID{p.Shard, part.Session, n} }
-		l.renewed[id(0)], l.generations[id(part.Seq)] = max(l.renewed[id(0)], part.Renewed), part.Generation
+		if l.generations[id(part.Seq)] = part.Generation; l.sent[id(part.Renewed)] != 0 { // no holder counts from a frame that its gateway has forged
+			l.renewed[id(0)] = max(l.renewed[id(0)], part.Renewed)
+		}
 		// A part that one witness delivers may yet be undone.
 		if len(m.Certificate.Signers) < quorum {
 			delete(l.generations, id(part.Seq))

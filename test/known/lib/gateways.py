@@ -48,18 +48,6 @@ class Gateway(Process):
     def metric(self, name):
         return sum(float(v) for v in re.findall(rf"^lockledger_{name}(?:{{.*}})? (\S+)", self.get("/metrics")[1], re.M))
 
-    def cut_off(self):
-        "Loses every packet between the gateway and the nodes."
-        nft(f"add element inet lab cut {{ {self.group} }}")
-
-    def rejoin(self):
-        nft(f"delete element inet lab cut {{ {self.group} }}")
-
-    def power_off(self):
-        "Its machine dies, so nobody closes its links."
-        nft(f"add element inet lab cut {{ {self.group} }}; add element inet lab off {{ {self.port} }}")
-        self.kill()
-
 
 class Cluster:
     def __init__(self, gateways, shards=1, witnesses=3, coordinators=2, coordinator_binary="lockledger"):
