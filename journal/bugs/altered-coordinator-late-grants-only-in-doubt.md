@@ -6,6 +6,7 @@
 
 **Cause.** A witness notes no time for a batch that it fetched from a peer. `Dates.Since` needs one majority with times for both batches, so the wait for the lock stays unknown.
 
-**Open.** No fix has been tried.
+**Fix.** A witness in good standing also dates the batches of its epoch that it fetches. Its time is late, but at most f are late for each of two certified batches, so the middle of the differences lies among the true ones.
+Such times are kept out of the comparison of clock rates.
 
-**Case.** [test/known/altered-coordinator-late-grants-only-in-doubt](../../test/known/altered-coordinator-late-grants-only-in-doubt)
+**Test.** `TestAWitnessDatesTheBatchesThatItHasToFetch`, with the cheat `rotate-majorities`. The fix costs nothing.

@@ -6,6 +6,9 @@
 
 **Cause.** The rules skip repeated and already stamped frames without blame, so witnesses certify such batches. An archive with `--size` stores them whole and discards its oldest log.
 
-**Open.** No fix has been tried.
+**Fix.** An honest leader's `cut` keeps only the frames that its ledger admits. So a witness now refuses a live batch with any other frame, with the same parcel twice, or with more notices than there are witnesses.
+It signs a finding, and the leader is convicted. The rules are unchanged, so old logs with such batches still replay.
 
-**Case.** [test/known/altered-coordinator-padding-flushes-the-archive](../../test/known/altered-coordinator-padding-flushes-the-archive)
+**Test.** `TestEveryCheatLeavesTheStrongestEvidence`, with `pad-old-frames`, `pad-copies` and `pad-notices`.
+
+**Cost.** One comparison of digests for each frame, beside the core.

@@ -6,6 +6,7 @@
 
 **Cause.** A witness's `slow` times a batch from its header's arrival, though the leader decides when the parent comes and how much there is to check. Each slow moment silences the witness's diary for 2 s.
 
-**Open.** No fix has been tried.
+**Fix.** A witness is slow only if the tip's child has waited for it alone: since the last header and the last echo that it or an ancestor needed. That is the time by which it already signs its work.
+A batch whose parent is missing counts for nothing, however long its checks take. Padding with frames [now convicts](altered-coordinator-padding-flushes-the-archive.md).
 
-**Case.** [test/known/altered-coordinator-padding-voids-the-claim](../../test/known/altered-coordinator-padding-voids-the-claim)
+**Test.** `TestALateParentMakesNoWitnessUnfit`, with the cheat `late-parents`. The fix costs nothing.

@@ -6,6 +6,8 @@
 
 **Cause.** A witness countersigns a repeated header with a fresh `Seen`. `exhibit.Dated` takes any certificate of the batch's epoch for the first sighting.
 
-**Open.** No fix has been tried.
+**Fix.** A witness remembers when it first saw each batch that may still be countersigned, and every countersignature has that time. One that restarts signs nothing more in that epoch, unless it resumes its run; it then asks for a new epoch at once.
 
-**Case.** [test/known/altered-coordinator-redates-an-exhibit](../../test/known/altered-coordinator-redates-an-exhibit)
+**Test.** `TestARepeatedHeaderKeepsItsDate`.
+
+**Cost.** 51 KB for each shard of a witness.

@@ -86,12 +86,14 @@ func (w owner) Adopt(b *replica.Batch) bool {
 	return true
 }
 
-// fetched dates a peer's batch by its header's arrival, if the leader has sent its proposal. A batch needs f+1 witnesses'
-// echoes but only one's header. So a leader could otherwise escape the others' blame, and leave audits without their times.
+// fetched dates a peer's batch of the present epoch by its header's arrival. A batch needs f+1 witnesses' echoes but only one's header.
+// So a leader could otherwise leave audits without the others' times, and escape the blame of those that have its proposal.
 func (w *Witness) fetched(b *replica.Batch) *pending {
 	fetched := &pending{Batch: *b}
 	switch held := w.round.pending[b.Position.Index]; {
-	case held == nil || b.Position.Epoch != w.promise():
+	case b.Position.Epoch != w.promise() || held == nil && !w.good():
+	case held == nil:
+		fetched.Seen = w.firstSeen(b.Position)
 	case held.Position == b.Position:
 		fetched.came, fetched.Seen = held.came, held.Seen
 	default:

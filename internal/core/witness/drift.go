@@ -44,7 +44,7 @@ func (w *Witness) compareClocks(b *pending) {
 		}
 	}
 	d.batch, d.seen = b.Position, b.Seen
-	if w.lag.worst[0] > spareWithin/2 { // a witness that falls ever further behind would take its own clock for fast
+	if b.came == 0 || w.lag.worst[0] > spareWithin/2 { // a witness that falls ever further behind would take its own clock for fast
 		d.seen = 0
 	}
 }

@@ -94,6 +94,9 @@ func (w *Witness) keep(b *pending) {
 		if body, err = verify.ProposedBody(b.proposed); err != nil {
 			return err
 		}
+		if repeats(body, len(w.peers)) {
+			return errRepeats
+		}
 		if err = verify.Statements(newest, &h, body); err != nil {
 			return err
 		}
@@ -170,7 +173,7 @@ func (w *Witness) receiveCompletion(from int, m *wire.Completion) {
 
 // giveHeader dates a batch by its header. By its proposal, a leader that kept the header back could get a certificate with an old time.
 func (w *Witness) giveHeader(b *pending, h *wire.Header, p wire.Position) {
-	b.Header, b.Position, b.came, b.Seen = *h, p, w.instant(), wire.WithSetting(w.env.Wall(), w.env.Now())
+	b.Header, b.Position, b.came, b.Seen = *h, p, w.instant(), w.firstSeen(p)
 	b.fixed = b.came
 }
 

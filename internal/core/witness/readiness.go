@@ -56,13 +56,28 @@ func (r *readiness) doubtAt(now time.Duration) wire.Doubt {
 // awaitsRound reports whether a round has been under way for so long that the peers must hear of this witness, even in an idle shard.
 func (w *Witness) awaitsRound() bool { return w.now-w.readiness.restedAt >= gossipEvery }
 
-// noteStored comes before the batch's echoes are forgotten. One that the leader never sent was owed since a peer had it.
-func (w *Witness) noteStored(b *pending) {
-	r, echoed := &w.readiness, w.instant()
+// ableAt is when others had sent all that the witness needs for the tip's child and for its ancestors.
+func (w *Witness) ableAt(b *pending) time.Duration {
+	echoed := w.instant()
 	if t := w.round.echoes[b.name]; t != nil && t.quorumAt != 0 {
 		echoed = t.quorumAt
 	}
-	r.able = max(r.able, b.came, echoed)
+	return max(w.readiness.able, b.came, echoed)
+}
+
+// nextWaited is how long the tip's child has waited for this witness alone.
+func (w *Witness) nextWaited() time.Duration {
+	tip := w.Ledger.Tip()
+	if b := w.round.pending[tip.Index+1]; b != nil && b.came != 0 && !b.refused && b.Header.Prev == tip.Hash && !w.misdated(b) {
+		return w.now - w.ableAt(b)
+	}
+	return 0
+}
+
+// noteStored comes before the batch's echoes are forgotten. One that the leader never sent was owed since a peer had it.
+func (w *Witness) noteStored(b *pending) {
+	r := &w.readiness
+	r.able = w.ableAt(b)
 	since := r.able
 	if b.proposed == nil {
 		since = r.levelAt

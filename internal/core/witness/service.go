@@ -75,7 +75,7 @@ func (w *Witness) keepsUpWith(foremost wire.Position) bool {
 
 // slow reports whether the shard may be waiting for this witness's disk or checks.
 func (w *Witness) slow() bool {
-	return w.disk.writing != nil && w.now-w.disk.writing.began > diary.Slow || w.checksFrom(w.now-diary.Slow)
+	return w.disk.writing != nil && w.now-w.disk.writing.began > diary.Slow || w.nextWaited() > diary.Slow
 }
 
 // wantsService is false while the owner's own orders keep the provider from serving.

@@ -143,6 +143,9 @@ var Cheats = append([]*Cheat{
 
 	{Name: "junk-findings", Does: "tries to fill the witnesses with findings that depose nobody, then enters a release that no frame asks for", Charge: evidence.WrongResult, batch: afterJunk(closeTicket(lock.Released, holder))},
 	{Name: "swap-body", Does: "sends witnesses a body that it has not signed", Charge: evidence.WrongBatch, batch: swapBody},
+	{Name: "pad-old-frames", Does: "pads a batch with a frame that the log already has", Charge: evidence.WrongBatch, batch: padOldFrame},
+	{Name: "pad-copies", Does: "pads a batch with a copy of one of its frames", Charge: evidence.WrongBatch, batch: padCopies},
+	{Name: "pad-notices", Does: "pads a batch with copies of old notices", Charge: evidence.WrongBatch, Needs: PastExpiry, batch: padNotices},
 	{Name: "unsigned-lie", Does: "serves a stale value once, without signing it", Charge: evidence.BadReply, delivery: unsignedLie},
 	{Name: "keep-back", Does: "keeps one delivery from a waiter", Charge: evidence.KeptBack, delivery: keepBack},
 	GatewayLies,
@@ -150,6 +153,8 @@ var Cheats = append([]*Cheat{
 	{Name: "shadow-session", Does: "answers workers and operators from sessions of its own that copy theirs, and releases their locks with a copy of their profile", Needs: Newcomers, hears: shadow},
 	{Name: "old-outcomes", Does: "has copies of workers' pins aborted, and stamps those outcomes again and again", Needs: SecondShard | Transfers, Shard: 1, hears: oldOutcomes},
 	{Name: "hoard-certificates", Does: "keeps certificates back, and runs requests on a stale log time", hears: hoard},
+	{Name: "late-parents", Does: "sends a batch long after its children, so that the witnesses seem slow", says: lateParent},
+	{Name: "rotate-majorities", Does: "sends each batch to another bare majority, so that no majority can time a wait", says: rotateMajorities},
 	{Name: "cite-ahead", Does: "tells new sessions to cite a batch that does not exist yet", Needs: Newcomers, says: citeAhead},
 	{Name: "junk-relays", Does: "is honest, while other keys try to get it blamed with junk, floods and backdated writes", Needs: Pests, hears: standBy},
 	LapsedApply,

@@ -85,6 +85,9 @@ type term struct {
 	// hoard spends certificates from this time and this batch on.
 	spendAt   time.Duration
 	spendFrom uint64
+	// lateParent keeps this batch back until then.
+	parent   uint64
+	parentAt time.Duration
 }
 
 var honesty = new(Cheat)
