@@ -47,6 +47,11 @@ func TestAClaimProvesTheProvidersOutageWithoutTheLog(t *testing.T) {
 		t.Errorf("a second claim under the same name ends with %d: %s", status, stderr)
 	}
 
+	early := summary(succeed(ctx, t, "claim", "--json", "--archive", archive, "--from", from, "--to", "2200-01-01T00:00:00Z", "--out", out+"-early"))
+	if early.To.After(time.Now()) {
+		t.Errorf("a claim speaks of the time until %v", early.To)
+	}
+
 	must(t, client.Close())
 	c.stop()
 	must(t, os.RemoveAll(archive))

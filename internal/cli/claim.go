@@ -57,8 +57,20 @@ func (c *claimCommand) Validate() error {
 	return nil
 }
 
+// endBy keeps a signed claim from saying that nothing went wrong in a time that is yet to come.
+func (c *claimCommand) endBy(now time.Time) error {
+	if !c.To.After(now) {
+		return nil
+	}
+	if c.To.Time = now; service.Between(c.From.Time, now).Len() == 0 {
+		return errors.New("the period has not begun, so there is nothing to claim")
+	}
+	fmt.Fprintln(os.Stderr, "lockledger: the period has not ended, so the claim stops at the present")
+	return nil
+}
+
 func (c *claimCommand) Run(ctx context.Context) error {
-	if err := refuseExisting(c.Out); err != nil {
+	if err := cmp.Or(refuseExisting(c.Out), c.endBy(time.Now())); err != nil {
 		return err
 	}
 	out, err := durable.Create(c.Out) // now, since the pass can take hours
@@ -124,7 +136,7 @@ func (c *claimCommand) count(ctx context.Context, file *cluster.File, member *cl
 		member = nil
 	}
 	if member != nil {
-		time.Sleep(min(time.Until(c.To.Time), 0) + statedWithin)
+		time.Sleep(time.Until(c.To.Time) + statedWithin)
 		if err := addStatements(ctx, statements, member); err != nil {
 			fmt.Fprintln(os.Stderr, "lockledger: the claim rests on the archive alone:", err)
 			member = nil

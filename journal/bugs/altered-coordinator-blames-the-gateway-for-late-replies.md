@@ -6,6 +6,9 @@
 
 **Cause.** As first traced: the worker names the same gateway when it asks again, and `heed` took any frame with a `Via` for a move. Only the time until the gateway's own answer was then counted.
 
-**Open.** No fix has been tried.
+**Fix.** A frame that names a gateway ends with a token for its link. `heed` now counts a move only if the gateway or that token is new. A link that lasts loses nothing, so a reply that is asked for again on it had not reached the gateway.
+The call is then timed to the gateway's pass of the batch that brought the reply.
 
-**Case.** [test/known/altered-coordinator-blames-the-gateway-for-late-replies](../../test/known/altered-coordinator-blames-the-gateway-for-late-replies)
+**Test.** `TestAReplyThatComesAnewIsChargedToWhoeverLostIt`. It also breaks the worker's link to the gateway, which a comparison of gateways alone would charge to the provider. The fix costs nothing.
+
+**Left.** By reading, a reply that is kept back until its worker really turns to another gateway is still listed apart. The log does not show that the first link was sound.

@@ -6,6 +6,9 @@
 
 **Cause.** A claim checks that the witnesses were fit, and deducts pauses of the worker's process. Nothing records that the worker could reach no witness either.
 
-**Open.** No fix has been tried.
+**Fix.** A session already greets the witnesses once a frame has waited for 150 ms. If neither a majority nor the leader answers in another 150 ms, it reports all the time since it last heard either as time away. Gateways do the same.
+That time may reach back into laps that have been sent, so `Laps.Add` moves the excess into those. No format changes.
 
-**Case.** [test/known/claim-charges-the-banks-delay](../../test/known/claim-charges-the-banks-delay)
+**Test.** `TestTheBanksOwnNetworkOutageIsNotClaimed`, for a worker and for a gateway. The fix sends no new message.
+
+**Left.** An outage that is over before the greeting looks exactly like a slow link to the provider. Seeing it would take a greeting with every call.

@@ -1,4 +1,4 @@
-# Claim misses outages (open)
+# Claim misses outages
 
 Found by an independent review of what the journal and the manual admitted.
 
@@ -6,4 +6,8 @@ Found by an independent review of what the journal and the manual admitted.
 
 **Cause.** A witness states an outage only in good standing, which after a reboot takes a coordinator. The test shows only the reboots.
 
-**Test.** `TestAnOutageCountsAfterMostWitnessesRebootInIt`, which is expected to fail. No fix has been tried since the review.
+**Fix.** Rebooted witnesses count as fit once they could open an epoch, which takes all of them, with their logs replayed. From then on they lack only a coordinator.
+
+**Test.** `TestAnOutageCountsAfterMostWitnessesRebootInIt`. The fix costs nothing.
+
+**Left.** The missing convictions and late calls across shards were not tried, and no test shows them.

@@ -6,6 +6,7 @@
 
 **Cause.** `tally.expired` keeps the workers' signed counts apart, and `Claimant.Claim` does not copy `ExpiredUnsent`.
 
-**Open.** No fix has been tried.
+**Fix.** The claim counts those calls under REQUESTS and UNKNOWN, on the day of their report, and under the coordinator that owed their session's last answer.
+They are not LATE, since the log does not say how long each waited. A column of their own would have changed the file's format and both verifiers.
 
-**Case.** [test/known/claim-omits-calls-that-gave-up](../../test/known/claim-omits-calls-that-gave-up)
+**Test.** `TestAClaimHasTheCallsThatGaveUpUnsent`. The fix costs nothing.

@@ -13,12 +13,13 @@ import (
 type queue struct {
 	since time.Duration // the first question that f+1 witnesses have yet to answer, or zero
 	trip  time.Duration // how long the last took
+	ended time.Duration // and when
 	least time.Duration // the session's shortest round
 }
 
 func (q *queue) asked(now time.Duration) { q.since = cmp.Or(q.since, now) }
 
-func (q *queue) answered(now time.Duration) { q.trip, q.since = now-q.since, 0 }
+func (q *queue) answered(now time.Duration) { q.trip, q.ended, q.since = now-q.since, now, 0 }
 
 // long reports whether the witnesses alone take longer than a whole round once did.
 func (q *queue) long(now time.Duration) bool {

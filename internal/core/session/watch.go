@@ -22,6 +22,7 @@ type watch struct {
 	unsent, unkept   wire.Doubt // since the last lap for a frame, and the last in kept
 	lappedAt         time.Duration
 	kept             wire.Laps
+	cutAt            time.Duration // the last turn in which the session was cut off
 }
 
 // wake reads the clock at the start of a turn.
@@ -29,6 +30,9 @@ func (s *Session) wake() {
 	w := &s.timing.watch
 	if s.now = s.env.Now(); w.every != 0 {
 		d := core.Slept(s.now-w.ran, w.every)
+		if s.cutOff() { // which may have begun at any time since the last sign of a network
+			d, w.cutAt = wire.Doubt{Away: s.now - min(w.ran, max(w.cutAt, s.link.heard, s.relays.queue.ended))}, s.now
+		}
 		w.unsent.Add(d)
 		w.unkept.Add(d)
 	}
@@ -36,6 +40,12 @@ func (s *Session) wake() {
 		w.kept.Add(wire.Lap{At: s.now, Doubt: w.unkept}, keptLaps)
 		w.unkept = wire.Doubt{}
 	}
+}
+
+// cutOff reports whether the witnesses are as silent as the leader. No provider can bring that about.
+func (s *Session) cutOff() bool {
+	asked := s.relays.queue.since
+	return asked != 0 && s.now-asked > doubtAfter && s.link.heard < s.relays.askedAt
 }
 
 // sleep is given Step's deadline, and returns the one to use.

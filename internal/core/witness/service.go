@@ -49,8 +49,9 @@ func (w *Witness) noteService() {
 		d.Convict(v.Accusation, cmp.Or(v.Seen, time.Unix(0, w.env.Wall())))
 	}
 	m, foremost := diary.Moment{Heard: 1 << w.me, Served: d.served, Leader: service.NoLeader}, w.disk.tip
+	awaits := w.allAwaitAnEpoch()
 	for n := range w.peers {
-		if p := &w.peers[n]; w.up(p) && p.Standing == wire.Good && d.missed&(1<<n) == 0 {
+		if p := &w.peers[n]; w.up(p) && (p.Standing == wire.Good || awaits) && d.missed&(1<<n) == 0 {
 			if m.Heard |= 1 << n; p.Tip.Rank(foremost) > 0 {
 				foremost = p.Tip
 			}
@@ -59,9 +60,19 @@ func (w *Witness) noteService() {
 	if n := w.File.Coordinator(w.epoch.leader.Key); n >= 0 {
 		m.Leader = uint8(n)
 	}
-	m.Fit = w.keepsUpWith(foremost) && w.good() && bits.OnesCount16(m.Heard) >= w.shard.Quorum() && !w.slow() && w.wantsService()
+	m.Fit = w.keepsUpWith(foremost) && (w.good() || awaits) && bits.OnesCount16(m.Heard) >= w.shard.Quorum() && !w.slow() && w.wantsService()
+	m.Common, _, _ = w.timeOfDay()
 	d.Note(m)
 	d.served, d.missed, d.convicted = false, 0, nil
+}
+
+// allAwaitAnEpoch reports whether most witnesses have rebooted, and lack only a coordinator to regain their standing.
+func (w *Witness) allAwaitAnEpoch() bool {
+	good := w.count(func(p *peer) bool { return w.up(p) && p.Standing == wire.Good })
+	if w.good() {
+		good++
+	}
+	return good < w.shard.Quorum() && w.standing.listed && w.couldOpen()
 }
 
 // keepsUpWith reports whether the witness has saved all that its peers had a moment ago.

@@ -49,7 +49,7 @@ type Name struct {
 // Span is consecutive seconds of which a witness says the same.
 type Span struct {
 	Range
-	Heard  uint16 // a bit for itself, and for each witness that it heard in good standing throughout
+	Heard  uint16 // a bit for itself, and for each witness that it heard ready to serve throughout
 	Served bool
 	Leader uint8 // if not Served, the coordinator that led or was called on to lead; otherwise NoLeader
 }

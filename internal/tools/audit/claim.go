@@ -49,7 +49,7 @@ func NewClaimant(file *cluster.File, terms Terms, statements service.Collection)
 	terms.From, terms.To = service.Time(c.period.From), service.Time(c.period.To)
 	c.Audit, c.vouched = New(file, terms), service.Judge(file, c.statements).Vouched
 	c.across, c.lapses = map[across]uint64{}, make([][]lapse, len(file.Shards))
-	c.tally.counted = c.count
+	c.tally.counted, c.tally.abandoned = c.count, c.countUnsent
 	c.tally.lapsed = func(shard uint16, first, last int64, h hindrance) {
 		c.lapses[shard] = append(c.lapses[shard], lapse{service.Range{From: first, To: last + 1}, h})
 	}
@@ -65,11 +65,7 @@ func (c *Claimant) count(shard uint16, r *request, late, known bool) {
 		return
 	}
 	at := row{uint32(called / claim.Day), r.coordinator}
-	n := c.counts[at]
-	if n == nil {
-		n = new(claim.Counts)
-		c.counts[at] = n
-	}
+	n := c.countsOf(at)
 	switch n.Requests++; {
 	case late && r.due() > c.tally.ReplyTime && c.vouchedFor(shard, r):
 		n.Late++
@@ -80,6 +76,19 @@ func (c *Claimant) count(shard uint16, r *request, late, known bool) {
 	case !known:
 		n.Unknown++
 	}
+}
+
+// countUnsent claims none of the calls, since nothing shows how long they waited.
+func (c *Claimant) countUnsent(coordinator sig.PublicKey, at int64, calls uint64) {
+	n := c.countsOf(row{uint32(min(second(at), c.period.To-1) / claim.Day), coordinator})
+	n.Requests, n.Unknown = n.Requests+calls, n.Unknown+calls
+}
+
+func (c *Claimant) countsOf(at row) *claim.Counts {
+	if c.counts[at] == nil {
+		c.counts[at] = new(claim.Counts)
+	}
+	return c.counts[at]
 }
 
 // during returns the seconds in which the call may have been under way.

@@ -20,12 +20,26 @@ type bundle struct {
 type carriage struct {
 	// Of a worker:
 	named bool          // it has said where its parts should go
-	moved time.Duration // when it last did
-	parts []madePart    // that it has yet to acknowledge
+	moved time.Duration // when it last did so on another link
+	link  link
+	parts []madePart // that it has yet to acknowledge
 	// Of a gateway:
 	unanswered []*bundle
 	passed     map[uint64]time.Duration // by batch, when a reply last went through
 	clock      time.Duration            // in its latest frame
+}
+
+// link is a worker's connection to a gateway. It is zero for a worker that is direct.
+type link struct {
+	gateway wire.SessionID
+	token   wire.Token
+}
+
+func linkOf(f *wire.Frame) link {
+	if n := f.Tokens.Len(); n > 0 {
+		return link{*f.Via, f.Tokens.At(n - 1)}
+	}
+	return link{}
 }
 
 type madePart struct{ part, batch uint64 }
@@ -53,7 +67,10 @@ func (s *session) heed(f *wire.Frame, t *wire.Timing) {
 		s.laps.Add(lap, keep)
 	}
 	if s.clock = t.Clock; f.Via != nil {
-		s.named, s.moved = true, t.Clock
+		// A link that lasts loses nothing, so whatever a worker asks for again on it had not reached the gateway.
+		if now := linkOf(f); now != s.link || now == (link{}) {
+			s.named, s.moved, s.link = true, t.Clock, now
+		}
 	}
 	for _, p := range t.Passed {
 		if s.passed == nil {
@@ -78,7 +95,7 @@ func (s *session) forgetPasses() {
 	maps.DeleteFunc(s.passed, func(_ uint64, at time.Duration) bool { return s.clock-at > time.Minute })
 }
 
-// moved reports whether the request's worker has turned to a gateway, or left one, since the call.
+// moved reports whether the request's worker has turned to a gateway, left one or dialled one again since the call.
 func (r *request) moved() bool { return r.session.named && r.session.moved >= r.called }
 
 // passedAt returns a time, by the gateway's clock, before which a carried request's reply had not reached it.

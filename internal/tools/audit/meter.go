@@ -63,6 +63,7 @@ type session struct {
 	replies []reply
 	leads   map[lead]*request   // whose calls are unreported
 	asked   map[uint64]*request // for locks, until they are booked
+	awaited sig.PublicKey       // the coordinator that owed its last answer, behind which unsent calls have waited
 
 	uncovered uncovered
 	laps      wire.Laps
@@ -396,6 +397,7 @@ func (m *meter) arrived(s *session, a wire.Arrival) {
 			r.round, r.first = max(0, since-r.kept), since
 			r.took.raise(since, since)
 			r.coordinator = m.terms.at(r.date())
+			s.awaited = r.coordinator
 			m.charge(r, a)
 		case r.lockWait.most >= 0:
 			if since-r.lockWait.most-r.first > r.first { // the grant was held for longer than the receipt

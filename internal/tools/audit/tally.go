@@ -73,6 +73,8 @@ type tally struct {
 	leftOut      map[sig.PublicKey]bool // whether Without names a key
 	// counted, if set, is given each call that is in a line.
 	counted func(shard uint16, r *request, late, known bool)
+	// abandoned, if set, is given the calls that gave up unsent.
+	abandoned func(coordinator sig.PublicKey, at int64, calls uint64)
 	// lapsed, if set, is given what a shard's witnesses may have added to replies from one second to another.
 	lapsed func(shard uint16, first, last int64, h hindrance)
 }
@@ -192,10 +194,12 @@ func (t *tally) count(l *line, n, called int64, took time.Duration, confirmed bo
 	}
 }
 
-func (t *tally) expired(calls int64) {
+func (t *tally) expired(s *session, coordinator sig.PublicKey, at, calls int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.unsent += calls
+	if t.unsent += calls; t.abandoned != nil && !t.leavesOut(s.author) {
+		t.abandoned(coordinator, at, uint64(calls))
+	}
 }
 
 func (t *tally) report() *Report {

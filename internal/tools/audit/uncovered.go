@@ -1,6 +1,10 @@
 package audit
 
-import "github.com/lockledger/lockledger/internal/protocol/wire"
+import (
+	"cmp"
+
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
 
 // A gateway could have forged an unsigned frame, and so its timing. A later signed frame covers it, since frames are chained.
 
@@ -19,7 +23,7 @@ func (m *meter) cover(s *session, f *wire.Frame) {
 		return
 	}
 	if m.over = append(m.over, u.requests...); u.expired > 0 {
-		m.expired(u.expired)
+		m.gaveUp(s, u.expired)
 	}
 	*u = uncovered{}
 }
@@ -38,8 +42,13 @@ func (m *meter) expiredCovered(s *session, calls int64) {
 	if s.uncovered.any {
 		s.uncovered.expired += calls
 	} else {
-		m.expired(calls)
+		m.gaveUp(s, calls)
 	}
+}
+
+// gaveUp dates such calls by their report, which is all that the log has of them.
+func (m *meter) gaveUp(s *session, calls int64) {
+	m.expired(s, cmp.Or(s.awaited, m.terms.last()), m.batch.when.Earliest.UnixNano(), calls)
 }
 
 // disbelieve books the requests that no signed frame will cover, as if their worker had reported nothing.

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/service"
 )
@@ -16,10 +15,10 @@ func TestAnOutageCountsAfterMostWitnessesRebootInIt(t *testing.T) {
 	onEach(w.Witnesses[1:], (*sim.Node).Reboot)
 	w.Run(25 * time.Second)
 	counted := judged(t, w, service.Collection{}).Unserved().Count(ever)
-	if counted < 3 {
-		t.Fatalf("only %d of the 5 seconds before the reboots are counted", counted)
+	// Each of the two stretches comes out up to 2 s short, and no witness speaks for 2 s after its start.
+	if counted < 24 || counted > 28 {
+		t.Errorf("an outage of 30 s counts as %d", counted)
 	}
-	knownbug.Shows(t, "claim-misses-outages", counted <= 5, "an outage of 30 s counts as 5 at most")
 }
 
 // Each witness in turn is cut off from the provider while the other two are served. One clock is behind by the time between.
@@ -37,10 +36,8 @@ func TestWrongClocksJoinNoTwoWitnessesOwnOutages(t *testing.T) {
 				cut.Remove()
 				w.Run(apart / 2)
 			}
-			if counted := judged(t, w, service.Collection{}).Unserved().Count(ever); behind > 0 {
-				knownbug.Shows(t, "claim-invents-a-second", counted > 0 && w.Stalled(0) == 0, "seconds are unserved, though the shard never stalled")
-			} else if counted > 0 {
-				t.Errorf("%d seconds are unserved with right clocks", counted)
+			if counted := judged(t, w, service.Collection{}).Unserved().Count(ever); counted > 0 {
+				t.Errorf("%d seconds are unserved, and the shard stalled for %v", counted, w.Stalled(0))
 			}
 		})
 	}

@@ -1,0 +1,67 @@
+package audit_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/lab/sim"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// These tests are about calls that a link has lost or kept waiting.
+
+func TestTheBanksOwnNetworkOutageIsNotClaimed(t *testing.T) {
+	for gateways := range 2 {
+		t.Run(fmt.Sprint(gateways, " gateways"), func(t *testing.T) {
+			b := newBank(t, gateways)
+			host := append(b.Gateways[:gateways:gateways], b.worker.Node)[0]
+			nodes := append(b.Witnesses[:3:3], b.Coordinators...)
+			b.After(800*time.Millisecond, b.Hold(sim.From(host), sim.To(nodes...)).Release)
+			for range 20 {
+				b.worker.Get(b.name(0))
+				b.Run(20 * time.Millisecond)
+			}
+			if s := b.claim(); s.Late != 0 || s.LateApart != 20 {
+				t.Errorf("%+v", s.Counts)
+			}
+		})
+	}
+}
+
+func TestAReplyThatComesAnewIsChargedToWhoeverLostIt(t *testing.T) {
+	for loser, late := range map[string]uint64{"the leader": 1, "the link to the gateway": 0} {
+		t.Run(loser, func(t *testing.T) {
+			b := newBank(t, 1)
+			lost := sim.Is[*wire.Bulk]
+			if late == 0 {
+				lost = sim.To(b.worker.Node)
+			}
+			rule := b.Drop(lost)
+			b.worker.Get(b.name(0))
+			b.Run(120 * time.Millisecond)
+			if rule.Remove(); late == 0 {
+				b.Break(b.worker.Node, b.Gateways[0])
+			} else {
+				b.worker.Get(b.name(0)) // whose reply shows the gap
+			}
+			if s := b.claim(); s.Late != late || s.LateApart != 1-late {
+				t.Errorf("%+v", s.Counts)
+			}
+		})
+	}
+}
+
+func TestAClaimHasTheCallsThatGaveUpUnsent(t *testing.T) {
+	const calls = 200
+	b := newBank(t, 0)
+	b.stall(5*time.Second, b.Coordinators...)
+	for range calls {
+		call := b.worker.Acquire(sim.Shared(b.name(0)))
+		b.After(100*time.Millisecond, call.Release)
+		b.Run(20 * time.Millisecond)
+	}
+	if s := b.claim(); s.Requests != calls || s.Late+s.LateApart+s.Unknown != calls {
+		t.Errorf("%d calls gave up, and the claim has %+v", calls, s.Counts)
+	}
+}

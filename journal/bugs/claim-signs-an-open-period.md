@@ -1,0 +1,13 @@
+# A claim is signed for a period that has not ended
+
+**Found by** an independent test of claims, as a lead.
+
+**How it showed.** `claim` took a `--to` in the future, and signed figures for all of that period.
+
+**Cause.** Nothing compared the period with the present.
+
+**Fix.** The period now stops at the present, and `claim` says so. One that has not begun is refused.
+
+**Test.** `TestAClaimProvesTheProvidersOutageWithoutTheLog`. The fix costs nothing.
+
+**Left.** The same lead had outages of 8.8 and 10 s counted as 6 and 7. That was not reproduced.
