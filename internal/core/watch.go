@@ -12,3 +12,15 @@ func Slept(gap, every time.Duration) wire.Doubt {
 	blind := min(gap, every+every/4)
 	return wire.Doubt{Away: gap - blind, Blind: blind}
 }
+
+// AddLap is Laps.Add, but moves back the time away that the lap has no room for. A process learns only later that it has been cut off.
+func AddLap(to *wire.Laps, lap wire.Lap, most int) {
+	to.Add(lap, most)
+	for laps, i := *to, len(*to)-1; i > 0; i-- {
+		over := laps[i].Away - (laps[i].At - laps[i-1].At)
+		if over <= 0 {
+			return
+		}
+		laps[i].Away, laps[i-1].Away = laps[i].Away-over, laps[i-1].Away+over
+	}
+}

@@ -12,3 +12,7 @@ It signs a finding, and the leader is convicted. The rules are unchanged, so old
 **Test.** `TestEveryCheatLeavesTheStrongestEvidence`, with `pad-old-frames`, `pad-copies` and `pad-notices`.
 
 **Cost.** One comparison of digests for each frame, beside the core.
+
+**Left.** [Empty batches and old parcels](empty-batches-fill-the-archive.md) still pad.
+
+`TestUnsettledBatchesAreBoundedInBytes` had padded with skipped frames. It now uses frames of a real session, with the same limits.

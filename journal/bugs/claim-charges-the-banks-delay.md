@@ -7,7 +7,7 @@
 **Cause.** A claim checks that the witnesses were fit, and deducts pauses of the worker's process. Nothing records that the worker could reach no witness either.
 
 **Fix.** A session already greets the witnesses once a frame has waited for 150 ms. If neither a majority nor the leader answers in another 150 ms, it reports all the time since it last heard either as time away. Gateways do the same.
-That time may reach back into laps that have been sent, so `Laps.Add` moves the excess into those. No format changes.
+That time may reach back into laps that have been sent, so `core.AddLap` moves the excess into those. No format changes.
 
 **Test.** `TestTheBanksOwnNetworkOutageIsNotClaimed`, for a worker and for a gateway. The fix sends no new message.
 

@@ -37,7 +37,7 @@ func (s *Session) wake() {
 		w.unkept.Add(d)
 	}
 	if w.ran = s.now; len(w.kept) == 0 || s.now >= w.kept[len(w.kept)-1].At+waiterWatch {
-		w.kept.Add(wire.Lap{At: s.now, Doubt: w.unkept}, keptLaps)
+		core.AddLap(&w.kept, wire.Lap{At: s.now, Doubt: w.unkept}, keptLaps)
 		w.unkept = wire.Doubt{}
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
-	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/core/replica"
@@ -39,9 +38,9 @@ type hoarder struct {
 	hoards bool
 	// If it floods too, it cuts as many batches as it may.
 	floods  bool
-	short   uint64       // so many fewer
-	padding []wire.Frame // in each
-	opening []wire.Frame // in a new-view batch
+	short   uint64              // so many fewer
+	padding func() []wire.Frame // in each
+	opening []wire.Frame        // in a new-view batch
 	// Afterwards it logs all that it has kept, oldest first.
 	kept []*wire.Settlement
 }
@@ -84,7 +83,9 @@ func (h *hoarder) Receive(from core.Peer, m wire.Message) {
 		for i, p := range h.result.Parts {
 			d := h.result.Deliver(i, 0, &h.tip.Header, h.certificate)
 			wire.SignDeliveries(h.member.File.ID, h.member.Key, []*wire.Delivery{d})
-			h.Send(h.clients[p.Session], d)
+			if to, linked := h.clients[p.Session]; linked {
+				h.Send(to, d)
+			}
 		}
 	}
 }
@@ -140,7 +141,11 @@ func (h *hoarder) Step() time.Duration {
 	switch idle := now - h.sentAt; {
 	case h.floods:
 		if tip.Index-h.book.Settled().Index < wire.MaxUnsettled-h.short && (h.padding == nil || h.certified()) {
-			h.cut(tip.Epoch, &wire.Body{Frames: h.padding})
+			body := new(wire.Body)
+			if h.padding != nil {
+				body.Frames = h.padding()
+			}
+			h.cut(tip.Epoch, body)
 			return now + ms/2
 		}
 	case !h.certified():
@@ -228,10 +233,23 @@ func TestALeaderThatLeavesNoRoomForBatchesStopsNoSuccessor(t *testing.T) {
 // Every node keeps what undoes an unsettled batch, and no checkpoint passes one.
 func TestUnsettledBatchesAreBoundedInBytes(t *testing.T) {
 	t.Parallel()
-	large := wire.Frame{Number: 2, Ops: make([]byte, wire.MaxOps)}
-	large.Sign(sig.NewPrivateKey([32]byte{}))
-	h := &hoarder{padding: []wire.Frame{large, large}}
+	h, ops := new(hoarder), make([]byte, wire.MaxOps)
 	w, c := flood(t, h)
+	// The witnesses refuse frames that the rules skip, so these are of a session of the leader's own.
+	own := w.AddClient(cluster.Worker, 0)
+	next := wire.Frame{Number: 1, Start: w.start(own, 1, h.book.Settled().Index, time.Minute)}
+	h.padding = func() (frames []wire.Frame) {
+		for range 2 {
+			if next.Sent, next.Ops = own.Wall(), ops; next.Start != nil {
+				next.SignFirst(own.Member.Key, own.Member.Key)
+			} else {
+				next.Sign(own.Member.Key)
+			}
+			frames = append(frames, next)
+			next = next.Next()
+		}
+		return frames
+	}
 	stored, unsigned := 0, map[uint64]int{} // in MiB
 	w.Tap(func(p *sim.Packet) {
 		if b, ok := p.Message.(*wire.Batch); ok {
@@ -246,7 +264,7 @@ func TestUnsettledBatchesAreBoundedInBytes(t *testing.T) {
 	}
 	// Nor must a large frame, which the successor is offered at once, take it past the limit.
 	w.succeed(func() *sim.Call {
-		first := wire.Frame{Number: 1, Sent: c.Wall(), Ops: large.Ops, Start: w.start(c, 1, h.book.Settled().Index, time.Second)}
+		first := wire.Frame{Number: 1, Sent: c.Wall(), Ops: ops, Start: w.start(c, 1, h.book.Settled().Index, time.Second)}
 		first.SignFirst(c.Member.Key, c.Member.Key)
 		other := c.Another()
 		for _, n := range w.Witnesses {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
@@ -87,4 +88,12 @@ func TestARevokedCoordinatorsBatchesAreNotRead(t *testing.T) {
 			t.Errorf("revoked: %v, read: %v", revoked, read)
 		}
 	}
+}
+
+func TestEmptyBatchesCannotFillTheLog(t *testing.T) {
+	t.Parallel()
+	w, _ := flood(t, new(hoarder))
+	from := w.Certified(0).Index
+	w.Run(200 * ms)
+	knownbug.Shows(t, "empty-batches-fill-the-archive", w.Certified(0).Index > from+300, "an idle shard certifies over 1,500 batches a second")
 }

@@ -16,7 +16,7 @@ const FirstLook = 25 * time.Millisecond
 
 // Doubt is what a process cannot vouch for in some stretch of time. It only knows when it had its turns.
 type Doubt struct {
-	// Away adds up the times by which its turns came later than it had asked, and those in which it was cut off.
+	// Away adds up the times by which its turns came later than it had asked.
 	Away time.Duration
 	// Blind is its longest sleep, apart from that. A stall within a sleep leaves no trace.
 	Blind time.Duration
@@ -40,7 +40,6 @@ type Laps []Lap
 
 // Add appends a lap, and keeps at most so many, which must be 48 or more. One that is not the latest is joined to the latest.
 func (m *Laps) Add(lap Lap, most int) {
-	defer m.spill()
 	if n := len(*m); n > 0 && lap.At <= (*m)[n-1].At {
 		(*m)[n-1].Add(lap.Doubt)
 		return
@@ -48,17 +47,6 @@ func (m *Laps) Add(lap Lap, most int) {
 		m.thin(lap.At, most)
 	}
 	*m = append(*m, lap)
-}
-
-// spill moves back what the latest lap has no room for. A process learns only later that it has been cut off.
-func (m *Laps) spill() {
-	for laps, i := *m, len(*m)-1; i > 0; i-- {
-		over := laps[i].Away - (laps[i].At - laps[i-1].At)
-		if over <= 0 {
-			return
-		}
-		laps[i].Away, laps[i-1].Away = laps[i].Away-over, laps[i-1].Away+over
-	}
 }
 
 // thin joins the laps that are short beside their age, so that a long wait is still covered.

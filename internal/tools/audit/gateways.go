@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -64,7 +65,7 @@ func (s *session) heed(f *wire.Frame, t *wire.Timing) {
 	}
 	s.pauses.add(t.Pauses)
 	for _, lap := range t.Laps {
-		s.laps.Add(lap, keep)
+		core.AddLap(&s.laps, lap, keep)
 	}
 	if s.clock = t.Clock; f.Via != nil {
 		// A link that lasts loses nothing, so whatever a worker asks for again on it had not reached the gateway.
