@@ -13,7 +13,7 @@ import (
 	"github.com/lockledger/lockledger/internal/tools/ownerdir"
 )
 
-// This file enrols a client, or renews its certificate. No certificate cancels an earlier one, so the owner's notes guard against taking a key to be more limited than it is.
+// This file enrols a client, or renews its certificate. A narrower one limits the earlier ones only once it is used, so the owner's notes guard against taking a key to be more limited than it is.
 
 // term is how long a certificate lasts, or zero for ever.
 type term time.Duration
@@ -45,10 +45,14 @@ func (c *enrolCommand) enrolClient(f *cluster.File, owner *sig.PrivateKey, role 
 	if err = cmp.Or(err, rights.Suit(role)); err != nil {
 		return "", err
 	}
-	if err := c.checkEarlier(f, role, rights); err != nil {
+	until, err := c.widerUntil(f, role, rights)
+	if err != nil {
 		return "", err
+	} else if !until.IsZero() {
+		e.Serial++
+		fmt.Fprintf(stderr, "An earlier certificate gives this key more until %s, or until its client uses this one. If it may never do so, use `lockledger revoke`.\n", until.Format(time.RFC3339))
 	}
-	if err := profiles.IssueNamed(f, c.Out, owner, c.Key, role, e.Name, rights); err != nil {
+	if err := profiles.IssueNamed(f, c.Out, owner, c.Key, role, e.Name, rights.WithSerial(e.Serial)); err != nil {
 		return "", err
 	}
 	if len(e.Read)+len(e.Write) > 0 {
@@ -63,7 +67,7 @@ func (c *enrolCommand) enrolClient(f *cluster.File, owner *sig.PrivateKey, role 
 
 // enrolment takes from the key's last certificate whatever the flags leave out, so that a renewal never lifts a limit by oversight.
 func (c *enrolCommand) enrolment(last ownerdir.Enrolment) ownerdir.Enrolment {
-	e := ownerdir.Enrolment{Role: c.Role, Name: cmp.Or(c.Name, last.Name), Read: last.Read, Write: last.Write, Issued: time.Now().UTC()}
+	e := ownerdir.Enrolment{Role: c.Role, Name: cmp.Or(c.Name, last.Name), Read: last.Read, Write: last.Write, Issued: time.Now().UTC(), Serial: last.Serial}
 	if len(c.Read)+len(c.Write) > 0 {
 		e.Read, e.Write = c.Read, c.Write
 	}
@@ -75,31 +79,27 @@ func (c *enrolCommand) enrolment(last ownerdir.Enrolment) ownerdir.Enrolment {
 	return e
 }
 
-// checkEarlier refuses to take from a key what an earlier certificate gives it for good, and warns if that is only for a time.
-func (c *enrolCommand) checkEarlier(f *cluster.File, role cluster.Role, rights cluster.Rights) error {
+// widerUntil returns when the last certificate that gives the key more expires, or zero. It refuses to take what one gives it for good.
+func (c *enrolCommand) widerUntil(f *cluster.File, role cluster.Role, rights cluster.Rights) (until time.Time, _ error) {
 	const instead = "which a new certificate would not cancel; bar it with `lockledger revoke`, and enrol a new key"
 	earlier, err := ownerdir.Enrolments(c.Owner, f, c.Key)
 	if err != nil {
-		return err
+		return until, err
 	}
-	var until time.Time
 	for _, e := range earlier {
 		has, _ := cluster.ParseRole(e.Role)
 		switch {
 		case standingOf(f, &e) != valid:
 		case has != role && !role.May(has):
-			return fmt.Errorf("this key has the role %s, %s", has, instead)
+			return until, fmt.Errorf("this key has the role %s, %s", has, instead)
 		case !exceeds(&e, rights):
 		case e.Expires.IsZero():
-			return fmt.Errorf("this key has more rights than that, with no expiry, %s", instead)
+			return until, fmt.Errorf("this key has more rights than that, with no expiry, %s", instead)
 		case e.Expires.After(until):
 			until = e.Expires
 		}
 	}
-	if !until.IsZero() {
-		fmt.Fprintf(stderr, "An earlier certificate gives this key more until %s. Only `lockledger revoke` ends that sooner.\n", until.Format(time.RFC3339))
-	}
-	return nil
+	return until, nil
 }
 
 // exceeds reports whether a certificate allows anything that some rights do not.

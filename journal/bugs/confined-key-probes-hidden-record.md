@@ -6,6 +6,8 @@
 
 **Cause.** `ListDecided` checks no rights. The asker picks `Claim` and `HasValue`, and the home shard has no names to check them against.
 
-**Open.** No fix has been tried.
+**Fix.** A confined key is given no place in a pin, which would show how many names sort before its own, and may ask about none. The home tells it only whether the transfer is decided. A token from the pin's witness for each place would keep the exact answer, but needs a signature for every pinned record of every list.
 
-**Case.** [test/known/confined-key-probes-hidden-record](../../test/known/confined-key-probes-hidden-record)
+**Test.** `TestAConfinedKeyIsToldOnlyThatATransferIsDecided`.
+
+**Cost.** A confined key's `List` waits for every decided transfer that pins one of its records, and not only those that make or delete one. That is a round, or about a second if the transfer's worker has died.

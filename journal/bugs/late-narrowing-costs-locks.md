@@ -9,3 +9,5 @@
 **Test.** `TestALateRenewalWithFewerPrefixesKeepsTheLocksWithinThem`. `TestALockOutsideNarrowerPrefixesTakesNoOtherWithIt` expected the outside locks to be lost, and now expects them to last and commit. `TestARenewalKeepsTheLocks` expects busy for a waiter in place of a holder.
 
 **Cost.** A lock outside the new prefixes can be held, and committed once, after the old certificate's expiry. Eviction or revocation ends it.
+
+**Later.** That cost was a bug, and [its fix](spared-lock-outlives-its-certificate.md) spares no lock. The log still takes the credential at once.

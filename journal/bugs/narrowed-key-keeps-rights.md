@@ -6,6 +6,12 @@
 
 **Cause.** Credentials have no serial number, and no node remembers a key's newest. Each is good until it expires.
 
-**Open.** No fix has been tried.
+**Fix.** `enrol` raises a serial in the credential whenever a valid earlier certificate gives more, by a prefix or by its term. A shard keeps the rights that came with a key's highest serial, and cuts every session and link with a lower one down to what both allow. Their locks outside that [end as the renewed client's own do](spared-lock-outlives-its-certificate.md). A client with a serial shows it to every shard, even one that it never uses.
 
-**Case.** [test/known/narrowed-key-keeps-rights](../../test/known/narrowed-key-keeps-rights)
+Refusing a lower serial outright would be simpler. But a key's processes take a new certificate up at different times, and the first would cost the others all their locks.
+
+**Limit.** The owner signs offline, so the cluster learns of a certificate only when its key uses it. A thief will not, so `enrol` still warns, and still refuses to narrow a certificate that never expires.
+
+**Test.** `TestANarrowerCertificateBindsTheKeysOtherClients`, `TestAReplacedCertificateKeepsOnlyWhatBothAllow`, `TestRules3KnowNoSerial`.
+
+**Cost.** A new form of `Rights`, which 0.4.0 cannot read, and an item in checkpoints. A map lookup for each client's message. A key that has been narrowed starts a session in every shard.

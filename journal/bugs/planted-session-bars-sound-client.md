@@ -1,4 +1,4 @@
-# Planted session bars sound client (open)
+# Planted session bars sound client
 
 Found by an independent review of what the journal and the manual admitted.
 
@@ -6,4 +6,8 @@ Found by an independent review of what the journal and the manual admitted.
 
 **Cause.** Under rules 2 a first frame only names its signer, and an eviction goes by that name.
 
-**Test.** `TestEvictingAPlantedSessionBarsNoSoundClient`, which is expected to fail. No fix has been tried since the review.
+**Fix.** Until its signer has signed a frame, a session counts as a client of its own, named by the hash of its id. `evict` is given that name, and under rules 4 (`UnprovedSignersStandAlone`) an eviction by it bars just that session.
+
+**Test.** `TestEvictingAPlantedSessionBarsNoSoundClient`. It used to build the order from the sound client's signer, which must bar that client. It now asks the ledger whose the session is, as `evict` does, and also checks that the planted one is barred.
+
+**Cost.** None for sessions that began under rules 3 or later.

@@ -6,6 +6,8 @@
 
 **Cause.** `enrol` always writes the owner's `cluster.json`, and protects a newer one only if `--out` is the profile. A client saves its own only at a hand-over.
 
-**Open.** No fix has been tried.
+**Fix.** A client also saves each file that it learns as `learned.json`, which `enrol` never writes. A new process uses that if it is a later file of `cluster.json`'s own line, so a restored cluster's file still replaces it. Having a running client put its file back would not help a profile that only commands use.
 
-**Case.** [test/known/renewal-rolls-back-cluster-file](../../test/known/renewal-rolls-back-cluster-file)
+**Test.** `TestAnOlderClusterFileTakesNoProfileBack`.
+
+**Cost.** One more file in a profile that has seen a change of members.

@@ -51,7 +51,7 @@ export function readItemPath(r: Reader): (item: Buffer) => Buffer {
   return (item) => climb(group(siblings.toSpliced(before, 0, item)), above);
 }
 
-const readOutcome = (r: Reader) => r.encoded(() => ({ tag: r.u8(), op: r.u64(), answer: r.u8(1, 24) }));
+const readOutcome = (r: Reader) => r.encoded(() => ({ tag: r.u8(), op: r.u64(), answer: r.u8(1, 25) }));
 
 export function readPart(r: Reader) {
   const stamp = readStamp(r);

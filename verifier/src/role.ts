@@ -4,17 +4,21 @@ import { firstBreak, must, type Reader, within } from "./reader.js";
 
 const [reader, worker, operator, gateway] = [1, 2, 3, 6];
 const withRights = 0x80;
+const withSerial = 0x80;
 
-function readPrefixes(r: Reader): number {
-  const prefixes = Array.from({ length: r.u8() }, () => r.bytes(0, 128));
+function readPrefixes(r: Reader, length: number): number {
+  const prefixes = Array.from({ length }, () => r.bytes(0, 128));
   must(!prefixes.some((prefix) => !isUtf8(prefix) || prefix.includes(0)), "malformed", "a prefix is not text");
   must(!firstBreak(prefixes, (a, b) => a.compare(b) < 0), "malformed", "prefixes are out of order");
   return prefixes.length;
 }
 
 function readRights(r: Reader, role: number): void {
-  const [read, write, expires] = [readPrefixes(r), readPrefixes(r), within(r.i64(), 0, Infinity)];
-  within(read + write, expires === 0n ? 1 : 0, role === operator ? 0 : 32);
+  const first = r.u8();
+  if (first >= withSerial) within(r.u32(), 1, Infinity);
+  const [read, write] = [readPrefixes(r, first % withSerial), readPrefixes(r, r.u8())];
+  const expires = within(r.i64(), 0, Infinity);
+  within(read + write, expires === 0n && first < withSerial ? 1 : 0, role === operator ? 0 : 32);
   must(role === worker || write === 0, "malformed", "only a worker has prefixes to write");
 }
 

@@ -23,10 +23,18 @@ func Check(rights cluster.Rights, m wire.Message, now int64) error {
 		return nil
 	case rights.ExpiredAt(now):
 		return cluster.ErrExpired
-	case rights.ReadsAll() || keepsToPrefixes(m):
+	case rights.ReadsAll() || KeepsToPrefixes(m):
 		return nil
 	}
 	return rights.RefuseRead(Everything)
+}
+
+// CheckReplaced refuses a feed of all that a certificate may read, if a newer one has left it less. Its reader would take a part for the whole.
+func CheckReplaced(certified, left cluster.Rights, m wire.Message) error {
+	if f, ok := m.(*wire.FetchChanges); ok && string(f.Prefix) == feed.Readable && !left.Covers(certified) {
+		return left.RefuseRead("all that its earlier certificate covers")
+	}
+	return nil
 }
 
 // Everything describes what only a key that reads all records may have.
@@ -48,8 +56,8 @@ func showsNothing(m wire.Message) bool {
 	return false
 }
 
-// keepsToPrefixes picks the messages whose handlers look at the peer's rights themselves, or give only totals and the cluster's members.
-func keepsToPrefixes(m wire.Message) bool {
+// KeepsToPrefixes picks the messages whose handlers look at the peer's rights themselves, or give only totals and the cluster's members.
+func KeepsToPrefixes(m wire.Message) bool {
 	switch m := m.(type) {
 	case *wire.FetchChanges:
 		return true

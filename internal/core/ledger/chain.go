@@ -14,6 +14,7 @@ type known struct {
 	time, today       int64
 	tickets           uint64
 	revoked           map[sig.PublicKey]bool
+	newest            map[sig.PublicKey]cluster.Rights
 	records, sessions int
 	ids               int
 	deferred          bool
@@ -32,7 +33,7 @@ func (l *Ledger) known() known {
 	}
 	ids := int(l.spent - l.firstID)
 	footprint := l.table.footprint.measure() + int64(ids)*perID + int64(len(l.ids.dates))*perDatePage + int64(l.traces.count)*perTrace
-	return known{l.rules, l.time, l.clock.today(), l.tickets, l.revoked, l.table.len(), len(l.sessions), ids, len(l.ready) > 0, l.room.full, footprint, l.table.footprint.records, l.stop, l.freeze.state, l.undated, l.mostUndated()}
+	return known{l.rules, l.time, l.clock.today(), l.tickets, l.revoked, l.newest, l.table.len(), len(l.sessions), ids, len(l.ready) > 0, l.room.full, footprint, l.table.footprint.records, l.stop, l.freeze.state, l.undated, l.mostUndated()}
 }
 
 // Tip is the last batch applied.
@@ -88,6 +89,14 @@ func (l *Ledger) Today() int64 { return l.known().today }
 
 // Revoked reports whether the owner has barred a key.
 func (l *Ledger) Revoked(key sig.PublicKey) bool { return l.known().revoked[key] }
+
+// Rights returns what is left of a certificate's, given the narrower ones of its key that the shard has seen.
+func (l *Ledger) Rights(key sig.PublicKey, certified cluster.Rights) cluster.Rights {
+	if l.busy { // without known, since each of a client's messages asks
+		return certified.Within(l.before.newest[key])
+	}
+	return certified.Within(l.newest[key])
+}
 
 // Drawn counts the tickets drawn in this incarnation: one for each record of each request.
 func (l *Ledger) Drawn() uint64 { return l.known().tickets - 1 - uint64(l.line.Incarnation)<<48 }

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"math"
-	"slices"
 
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -29,11 +28,16 @@ func (l *Ledger) expired(r cluster.Rights) bool {
 	return true
 }
 
-func (l *Ledger) outlived(s *session) bool { return l.expired(s.start.Rights) }
+func (l *Ledger) outlived(s *session) bool { return l.expired(s.rights) }
+
+// pastExpiry is outlived for a session that has a frame in the batch, and so has been asked that. Lanes may call it side by side.
+func (l *Ledger) pastExpiry(s *session) bool {
+	return !s.rights.IsZero() && s.rights.ExpiredAt(max(l.clock.today(), l.work.date))
+}
 
 // serve notes that the batch does something for a session whose rights are limited.
 func (l *Ledger) serve(s *session) {
-	expires, d := s.start.Rights.Expires(), &l.work.dating
+	expires, d := s.rights.Expires(), &l.work.dating
 	if expires == 0 || l.barred(s) || l.outlived(s) {
 		return
 	}
@@ -47,11 +51,10 @@ func (l *Ledger) renewFirst(frames []wire.Frame, sessions []*session) {
 	if !wire.RenewalsKeepLocks.In(l.rules) {
 		return
 	}
-	today := max(l.clock.today(), l.work.date)
 	first := l.lanes[0]
 	for i, s := range sessions {
 		f := &frames[i]
-		if s == nil || !s.start.Rights.ExpiredAt(today) || l.barred(s) || f.Unsigned() || f.IsBundle() {
+		if s == nil || !l.pastExpiry(s) || l.barred(s) || f.Unsigned() || f.IsBundle() {
 			continue
 		}
 		for ops, op := f.Ops, &first.op; len(ops) > 0; {
@@ -67,19 +70,16 @@ func (l *Ledger) renewFirst(frames []wire.Frame, sessions []*session) {
 	}
 }
 
-// mayYetRenew reports whether an expired session can be left unbarred, since it only holds locks.
-// Its lease is not renewed, and any operation bars it, but a Renew may be on its way.
+// mayYetRenew reports whether an expired session is left unbarred, since it has locks to lose and a Renew may be on its way.
+// Meanwhile it gets no ticket, commits nothing, and does not renew its lease.
 func (l *Ledger) mayYetRenew(s *session) bool {
-	return wire.RenewalsKeepLocks.In(l.rules) && s.requests.Len() > 0 &&
-		!slices.ContainsFunc(s.requests.Sorted(), func(req *request) bool { return !req.isLock() })
+	return wire.RenewalsKeepLocks.In(l.rules) && s.requests.Len() > 0 && s.rights.Expires() == s.start.Rights.Expires()
 }
 
 // barExpired bars a session at its first frame after its expiry. Before batches had dates, the time that the client had signed counted too.
 func (l *Ledger) barExpired(s *session, f *wire.Frame) {
-	// An empty frame may only be ahead of a Renew. If its session waits for anything, findExpired bars that.
-	harmless := len(f.Ops) == 0 && s.requests.Len() > 0 && wire.RenewalsKeepLocks.In(l.rules)
 	admitted := !wire.DatedExpiry.In(l.rules) && !f.Unsigned() && s.start.Rights.ExpiredAt(f.Sent)
-	if !harmless && !l.barred(s) && (admitted || l.outlived(s)) {
+	if !l.barred(s) && (admitted || l.outlived(s) && !l.mayYetRenew(s) || l.keepsForfeit(s)) {
 		l.endCredential(s)
 	}
 	l.serve(s)
@@ -92,35 +92,55 @@ func (l *Ledger) endCredential(s *session) {
 	s.evicted, l.work.expired = true, append(l.work.expired, s)
 }
 
-// dismissExpired ends the waiting requests of expired sessions, before the batch can grant any. A silent one's end too.
-func (l *lane) dismissExpired() {
+// dismissUnentitled ends the waiting requests that an expiry or a narrower credential has ruled out, before the batch can grant any.
+func (l *lane) dismissUnentitled() {
 	if !wire.DatedExpiry.In(l.rules) {
 		return
 	}
 	if max(l.clock.today(), l.work.date) >= l.nextExpiry {
 		l.findExpired()
 	}
-	l.dismiss(l.work.expired)
-	l.work.expired = nil
+	var ended []*request
+	for _, s := range l.work.expired {
+		why := wire.Expired
+		if l.barred(s) {
+			why = wire.Denied
+		}
+		for _, req := range s.requests.Sorted() {
+			if !req.isLock() {
+				ended = append(ended, l.turnAway(req, why))
+			}
+		}
+	}
+	for _, s := range l.work.narrowed {
+		ended = append(ended, l.endOutside(s)...)
+	}
+	l.work.expired, l.work.narrowed = nil, nil
+	for _, req := range ended {
+		l.wake(req)
+	}
 }
 
-// findExpired bars the expired sessions that wait for anything. It looks through all sessions, so it also notes when it is next needed.
+// findExpired finds the expired sessions that have requests, even silent ones. It looks through all sessions, so it also notes when it is next needed.
 func (l *Ledger) findExpired() {
 	was, found := l.nextExpiry, map[*session]bool{}
 	l.onUndo(func() { l.nextExpiry = was })
 	l.nextExpiry = math.MaxInt64
 	for _, s := range l.sessions {
-		switch expires := s.start.Rights.Expires(); {
+		switch expires := s.rights.Expires(); {
 		case expires == 0 || l.barred(s):
 		case expires > max(l.clock.today(), l.work.date):
 			l.nextExpiry = min(l.nextExpiry, expires)
-		case l.mayYetRenew(s):
 		case s.requests.Len() > 0 && l.outlived(s):
 			found[s] = true
 		}
 	}
 	for _, s := range byID(found) {
-		l.endCredential(s)
+		if l.mayYetRenew(s) {
+			l.work.expired = append(l.work.expired, s)
+		} else {
+			l.endCredential(s)
+		}
 	}
 }
 

@@ -88,7 +88,7 @@ func (l *lane) note(s *session, op *wire.Op, last *listed, at place) {
 		return
 	case op.Number <= s.lastOp:
 		return
-	case wire.Outside(s.start.Rights, op.Claims) != nil:
+	case wire.Outside(s.rights, op.Claims) != nil:
 		last.fate = inOrder // or the place of its refusal in the part would show whether the record exists and is free
 	case v == wire.Acquire || v == wire.Try || v.IsJob():
 		last.fate, l.opening = unshared, append(l.opening, at)

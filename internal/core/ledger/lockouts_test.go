@@ -42,11 +42,16 @@ func TestEvictingAPlantedSessionBarsNoSoundClient(t *testing.T) {
 		t.Fatal("no session is planted")
 	}
 	c.Rules = wire.Rules
-	if got := c.answer(c.Open(3, c.Client(cluster.Operator, 0)), planted.eviction()); got != wire.Done {
+	if got := c.answer(c.Open(3, c.Client(cluster.Operator, 0)), wire.Op{Verb: wire.EvictClient, Client: new(c.Ledger.Client(planted.ID))}); got != wire.Done {
 		t.Fatal("the eviction is answered with", got)
 	}
 	sound.Uncosigned = false
-	knownbug.Shows(t, "planted-session-bars-sound-client", c.answer(sound, lt.Acquire(1, lock.Exclusive, "a")) == wire.Denied, "the client whose signer was named is denied")
+	if h, _ := c.Ledger.Holder(planted.ID); !h.Barred {
+		t.Error("the planted session is not barred")
+	}
+	if got := c.answer(sound, lt.Acquire(1, lock.Exclusive, "a")); got != 0 {
+		t.Error("the client whose signer was named gets the answer", got)
+	}
 }
 
 func TestARefusedTransferGetsRoomBeforeLaterOnes(t *testing.T) {

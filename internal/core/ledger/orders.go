@@ -30,6 +30,15 @@ func (l *Ledger) RestoreRevocation(key sig.PublicKey) { l.revoked[key] = true }
 
 func (s *session) client() wire.Identity { return wire.Identity{Key: s.key, Signer: s.start.Signer} }
 
+// provedClient is whom to evict for s. Under rules 2 a first frame could name any client's signer.
+// So until that has signed a frame, the session counts as a client of its own.
+func (s *session) provedClient() wire.Identity {
+	if s.cosigned || s.stamp.Frame > 1 {
+		return s.client()
+	}
+	return wire.Identity{Key: s.key, Signer: sig.PublicKey(sig.Sum(s.stamp.Session[:]))}
+}
+
 // evictClient bars a client's sessions, and any that it starts later. It answers Full if it can do only the first.
 func (l *lane) evictClient(by *session, client wire.Identity) wire.Answer {
 	switch {
@@ -40,7 +49,9 @@ func (l *lane) evictClient(by *session, client wire.Identity) wire.Answer {
 	}
 	if a := l.quotas[client.Key]; a != nil {
 		own := maps.Clone(a.sessions)
-		maps.DeleteFunc(own, func(s *session, _ bool) bool { return s.start.Signer != client.Signer })
+		maps.DeleteFunc(own, func(s *session, _ bool) bool {
+			return s.client() != client && (!l.has(wire.UnprovedSignersStandAlone) || s.provedClient() != client)
+		})
 		for _, s := range byID(own) {
 			l.evictSession(by, s)
 		}
@@ -87,15 +98,20 @@ func (l *lane) dismiss(sessions []*session) {
 	for _, s := range sessions {
 		for _, req := range s.requests.Sorted() {
 			if !req.holds() {
-				l.answer(s, req.op, wire.Denied)
-				l.close(req, expired, nil)
-				ended = append(ended, req)
+				ended = append(ended, l.turnAway(req, wire.Denied))
 			}
 		}
 	}
 	for _, req := range ended {
 		l.wake(req)
 	}
+}
+
+// turnAway ends a waiting request, which it returns for the caller to wake.
+func (l *lane) turnAway(req *request, why wire.Answer) *request {
+	l.answer(req.session, req.op, why)
+	l.close(req, expired, nil)
+	return req
 }
 
 // revoke checks a signature while the whole shard waits. So only an operator may

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -8,16 +10,23 @@ import (
 
 // This file holds a session to its credential's prefixes, and lets it change to a renewed credential.
 
-// trespass refuses an operation that names anything outside the session's prefixes. It must come
+// trespass refuses an operation that names anything outside the session's prefixes, or comes after its expiry. It must come
 // before any look at a record or an id, or the choice of answer would tell something about that.
 func (l *Ledger) trespass(s *session, op *wire.Op) wire.Answer {
 	switch {
-	case wire.Outside(s.start.Rights, op.Claims) == nil:
+	case l.pastExpiry(s) && !l.barred(s) && !windsUp(op.Verb):
+		return wire.Expired
+	case wire.Outside(s.rights, op.Claims) == nil:
 		return 0
 	case l.barred(s):
 		return wire.Denied
 	}
 	return wire.Forbidden
+}
+
+// windsUp picks what an expired session may still send. See commitRefusal for its commits.
+func windsUp(v wire.Verb) bool {
+	return v.Commits() || v == wire.Release || v == wire.Abandon || v == wire.Forget || v == wire.Cite || v == wire.Renew
 }
 
 // checked is a renewal whose signature the batch has looked at.
@@ -27,13 +36,13 @@ type checked struct {
 }
 
 // renew checks a signature while the whole shard waits. So a batch checks one for each key, and answers Busy to any other.
-// It also answers Busy while the session waits for something that the new credential would not allow, or a gateway that could not carry it.
+// It also answers Busy while the session has a gateway that could not carry it under the new credential.
 func (l *lane) renew(s *session, r *wire.Renewal) wire.Answer {
 	start, badge := s.start, s.badge
 	renewed := start
 	renewed.Rights, renewed.Enrolment = r.Rights, r.Enrolment
 	credential := renewed.Credential(s.key)
-	if l.barred(s) || r.Role != start.Role || l.expired(r.Rights) {
+	if l.barred(s) || r.Role != start.Role || l.expired(r.Rights.Within(l.newest[s.key])) {
 		return wire.Denied
 	}
 	if l.work.renewals == nil {
@@ -55,26 +64,28 @@ func (l *lane) renew(s *session, r *wire.Renewal) wire.Answer {
 	}
 	s.start, s.badge = renewed, new(r.Badge)
 	l.onUndo(func() { s.start, s.badge = start, badge })
+	l.noteSerial(s)
+	l.confine(s)
 	l.serve(s)
 	return wire.Done
 }
 
 func (l *Ledger) keepsWithin(s *session, rights cluster.Rights) bool {
-	if g := l.carrier(s); g != nil && !g.start.Rights.Covers(rights) {
+	if g := l.carrier(s); g != nil && !g.rights.Covers(rights) {
 		return false
 	}
-	for _, req := range s.requests.Sorted() {
-		if req.isLock() && wire.RenewalsKeepLocks.In(l.rules) {
-			continue
-		}
-		for i := range req.claims {
-			c := &req.claims[i]
-			if wire.Outside(rights, []wire.Claim{{Mode: c.Mode, Name: l.table.name(l.record(c))}}) != nil {
-				return false
-			}
+	return l.has(wire.NarrowerRightsBind) || !slices.ContainsFunc(s.requests.Sorted(), func(req *request) bool { return l.outside(req, rights) })
+}
+
+// outside reports whether a request names anything that some rights do not allow.
+func (l *Ledger) outside(req *request, rights cluster.Rights) bool {
+	for i := range req.claims {
+		c := &req.claims[i]
+		if wire.Outside(rights, []wire.Claim{{Mode: c.Mode, Name: l.table.name(l.record(c))}}) != nil {
+			return true
 		}
 	}
-	return true
+	return false
 }
 
 // isLock reports whether a request has been given all that it ever will be, and does nothing more until its session's next operation.
@@ -86,7 +97,7 @@ func (l *Ledger) carrier(s *session) *session {
 		return nil
 	}
 	g := l.sessions[*s.via]
-	if g == nil || g.start.Role != cluster.Gateway || l.barred(g) || l.outlived(g) || !g.start.Rights.Covers(s.start.Rights) {
+	if g == nil || g.start.Role != cluster.Gateway || l.barred(g) || l.outlived(g) || !g.rights.Covers(s.start.Rights) {
 		return nil
 	}
 	return g

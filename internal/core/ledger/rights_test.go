@@ -126,10 +126,13 @@ func TestAnExpiredSessionIsBarredForGood(t *testing.T) {
 	if l.Ledger.Open(c.ID) != 1 {
 		t.Error("it waits until it sends a frame")
 	}
-	expectFirst(t, l, c, lt.Commit(1, "1"), wire.Denied)
+	expectFirst(t, l, c, lt.Commit(1, "1"), wire.Expired)
+	expectFirst(t, l, c, lt.Get(3, "own/3"), wire.Expired)
 	if stamp := l.Ledger.Stamp(c.ID); stamp.Renewed == stamp.Frame || l.Ledger.Open(c.ID) != 1 || l.Ledger.CountWritten() > 0 {
 		t.Errorf("it has the stamp %+v and %d tickets, and %d records are written", stamp, l.Ledger.Open(c.ID), l.Ledger.CountWritten())
 	}
+	l.Stamp(c.Frame(wire.Op{Verb: wire.Release, Number: 1}))
+	l.Stamp(c.Frame())
 	expectFirst(t, l, c, lt.Renew(3, limited(t, l.Fixture, cluster.Worker, 0, "own/")), wire.Denied)
 	expectFirst(t, l, c, lt.Get(4, "own/3"), wire.Denied)
 	expectFirst(t, l, l.Open(3, m), lt.Get(1, "own/3"), wire.Expired)
@@ -149,7 +152,7 @@ func TestARenewalKeepsTheLocks(t *testing.T) {
 	}
 	waiter := l.Open(2, until(time.Second, "own/"))
 	l.Stamp(waiter.Frame(lt.Acquire(1, lock.Shared, "own/1")))
-	expectFirst(t, l, waiter, lt.Renew(2, until(time.Hour, "new/")), wire.Busy)
+	expectFirst(t, l, waiter, lt.Renew(2, until(time.Hour, "new/")), wire.Forbidden) // for its waiting request
 
 	before := *c
 	expectFirst(t, l, c, lt.Renew(2, wider), wire.Done)

@@ -113,6 +113,9 @@ func (l *Ledger) SnapshotOf(share wire.Share) *Snapshot {
 	for _, k.item.client = range slices.SortedFunc(maps.Keys(l.evicted), compareClients) {
 		k.add(itemEvicted)
 	}
+	for _, k.item.client.Key = range slices.SortedFunc(maps.Keys(l.newest), compareKeys) {
+		k.add(itemNewest)
+	}
 	for _, k.item.ready = range l.ready {
 		k.add(itemReady)
 	}

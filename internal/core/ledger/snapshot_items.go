@@ -43,6 +43,8 @@ const (
 	itemBars       // of the session before it
 	itemBarredPin  // of a request of the session before it
 	itemRetentions // only if the retention has ever changed
+	itemNewest     // the rights of a key that has been narrowed
+	itemForfeits   // of the session before it
 )
 
 // item codes one item, straight from or into the ledger.
@@ -107,6 +109,10 @@ func (it *item) Code(c *codec.Coder) {
 		codec.U64(c, &it.l.stop)
 	case itemRoom:
 		it.l.room.code(c)
+	case itemNewest:
+		it.codeNewest(c)
+	case itemForfeits:
+		it.codeForfeits(c)
 	case itemBars:
 		it.codeBars(c)
 	case itemBarredPin:
@@ -191,7 +197,7 @@ func (it *item) codeSession(c *codec.Coder) {
 	codec.U64(c, &backlog)
 	if c.Reading() {
 		c.Require(it.l.sessions[s.stamp.Session] == nil, "session repeated")
-		s.backlog = int(backlog)
+		s.backlog, s.rights = int(backlog), s.start.Rights.Within(it.l.newest[s.key])
 		it.l.addSession(s)
 		it.l.roster.add(s)
 	}

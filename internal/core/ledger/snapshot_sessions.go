@@ -64,6 +64,9 @@ func (l *Ledger) preserve(s *session) {
 	if it.tag = itemGuest; s.guest {
 		saved.item = codec.Append(saved.item, &it)
 	}
+	if it.tag = itemForfeits; len(s.forfeits) > 0 {
+		saved.item = codec.Append(saved.item, &it)
+	}
 	saved.item = it.appendWho(it.appendIssued(saved.item))
 	saved.item = it.appendBars(saved.item)
 	for _, op := range slices.Sorted(maps.Keys(s.remembered)) {

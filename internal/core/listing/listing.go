@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/access"
 	"github.com/lockledger/lockledger/internal/core/ledger"
@@ -31,6 +32,8 @@ type View interface {
 // Ledger is the part of a [ledger.Ledger] that changes none of the shard's state.
 type Ledger interface {
 	State() cluster.State
+	Revoked(sig.PublicKey) bool
+	Rights(sig.PublicKey, cluster.Rights) cluster.Rights
 	Tip() wire.Position
 	Has(wire.Position) bool
 	Fixed() uint64
@@ -136,10 +139,12 @@ func (s *Server) respond(v any, to ...core.Peer) {
 	}
 }
 
-// send looks at the asker's expiry again, since its question may have waited through a pause.
+// send looks at the asker's rights again, since its question may have waited through a pause.
 func (s *Server) send(to core.Peer, answer *wire.Response) {
 	if to.Rights.Expires() != 0 && to.Rights.ExpiredAt(s.view.Today()) {
 		answer = access.Refusal(cluster.ErrExpired)
+	} else if l := s.view.Ledger(); l.Revoked(to.Key) || l.Rights(to.Key, to.Rights) != to.Rights {
+		answer = &wire.Response{Problem: "this key's rights have just changed; ask again"}
 	}
 	s.env.Send(to, answer)
 }

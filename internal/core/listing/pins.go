@@ -7,6 +7,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/core/access"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -15,6 +16,10 @@ import (
 
 // One answer looks at this many queues.
 const queuesPerAnswer = 16 * scanStep
+
+// anyClaim stands for a record's place in its pin. A home has no names, so it cannot tell a confined key's places from
+// those of hidden records. Such a key is given no place, and is told only whether the transfer is decided.
+const anyClaim = math.MaxUint16
 
 // asked decodes a client's query, and reports whether the ledger has the batch that it names. If not, it has been answered.
 func (s *Server) asked(from core.Peer, argument []byte, into codec.Format, certified *wire.Position) bool {
@@ -48,6 +53,9 @@ func (s *Server) ListPins(from core.Peer, argument []byte) {
 	}
 	for end := min(i+queuesPerAnswer, l.Queues()); i < end && len(page.Pins) < wire.NamesPerPage; i++ {
 		if name, pin, ok := l.Pinned(i); ok && bytes.HasPrefix(name, wanted.Prefix) && bytes.Compare(name, wanted.After) > 0 {
+			if !from.Rights.ReadsAll() {
+				pin.Claim = anyClaim
+			}
 			page.Pins = append(page.Pins, pin)
 		}
 	}
@@ -63,6 +71,10 @@ func (s *Server) ListDecided(from core.Peer, argument []byte) {
 	if !s.asked(from, argument, &wanted, &wanted.Certified) {
 		return
 	}
+	if !from.Rights.ReadsAll() && slices.ContainsFunc(wanted.Pins, func(p wire.PinnedRecord) bool { return p.Claim != anyClaim }) {
+		s.env.Send(from, access.Refusal(from.Rights.RefuseRead("a transfer's writes")))
+		return
+	}
 	// A commit can be large, so each is read once.
 	homes, owed := map[wire.Ref]wire.Legs{}, s.view.Ledger().Owed()
 	s.respond(wire.Pins{Pins: slices.DeleteFunc(wanted.Pins, func(p wire.PinnedRecord) bool {
@@ -73,7 +85,7 @@ func (s *Server) ListDecided(from core.Peer, argument []byte) {
 		}
 		return !slices.ContainsFunc(legs, func(leg wire.Leg) bool {
 			at, written := slices.BinarySearchFunc(leg.Writes, int(p.Claim), wire.Write.Compare)
-			return leg.Pin.Partial() == p.Pin && written && leg.Writes[at].Delete == p.HasValue
+			return leg.Pin.Partial() == p.Pin && (p.Claim == anyClaim || written && leg.Writes[at].Delete == p.HasValue)
 		})
 	})}, from)
 }

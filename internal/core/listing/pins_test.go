@@ -71,3 +71,26 @@ func TestAConfinedKeyIsToldOnlyOfPinsWithinItsPrefixes(t *testing.T) {
 		}
 	}
 }
+
+func TestAConfinedKeyIsToldOnlyThatATransferIsDecided(t *testing.T) {
+	w := &witness{t: t, log: lt.New(t, cluster.Generate(1, 3, 2, 2))}
+	w.Server = New(w, w)
+	c, pin := w.log.Worker(1), wire.Ref{Shard: 1, Op: 1}
+	legs := wire.Legs{{Pin: pin, Writes: []wire.Write{{Claim: 1, Delete: true}}}}
+	w.log.Stamp(c.Frame(lt.Acquire(1, lock.Exclusive, w.log.File.Probes()[0]), wire.Op{Verb: wire.Decide, Number: 1, Across: &wire.Across{Legs: legs}}))
+	confined := worker
+	confined.Rights, _ = cluster.NewRights([]string{"own/"}, nil, 0)
+	for _, hasValue := range []bool{false, true} {
+		ask := func(claim uint16) {
+			p := wire.PinnedRecord{Home: wire.Ref{Session: c.ID, Op: 1}.Partial(), Pin: pin.Partial(), Claim: claim, HasValue: hasValue}
+			w.sent = nil
+			w.ListDecided(confined, codec.Append(nil, &wire.DecidedWanted{Certified: w.log.Ledger.Tip(), Pins: []wire.PinnedRecord{p}}))
+		}
+		if ask(anyClaim); len(answer[wire.Pins](w).Pins) != 1 {
+			t.Error("its list would not wait for the transfer")
+		}
+		if ask(1); !strings.HasPrefix(w.sent[0].Problem, access.NotAllowed) {
+			t.Errorf("it is told %s", w.sent[0].JSON)
+		}
+	}
+}

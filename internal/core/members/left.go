@@ -30,8 +30,10 @@ func (c *Core) hasLeft() bool {
 	return c.isWitness() && c.learner != nil && !c.crossing.leaving && !c.takesPart(c.key) && c.cfg.Member.File.Set() <= c.file.Set()
 }
 
-// admission names the set too, since a later file may have retired the key's issuer.
-func (c *Core) admission(key sig.PublicKey) []byte { return fmt.Append(key[:], c.file.Set()) }
+// admission names the set and the key's serial too, since a later file may have retired its issuer, or a later certificate narrowed it.
+func (c *Core) admission(key sig.PublicKey) []byte {
+	return fmt.Append(key[:], c.file.Set(), c.replica.Ledger.Rights(key, cluster.Rights{}).Serial())
+}
 
 func (c *Core) askAdmission(from core.Peer, request wire.Message) {
 	c.lateReaders = slices.DeleteFunc(c.lateReaders, func(r lateReader) bool { return r.Peer == from })
@@ -59,7 +61,7 @@ func (c *Core) serveAdmitted(from core.Peer, m *wire.Response) {
 	}
 	c.lateReaders = slices.DeleteFunc(c.lateReaders, func(r lateReader) bool {
 		admitted := bytes.Equal(m.JSON, c.admission(r.Key))
-		if admitted && c.allows(r.Peer, r.request) {
+		if admitted && c.allows(r.Peer, r.Rights, r.request) {
 			c.learner.Lend(r.Peer, r.request)
 		}
 		return admitted

@@ -1,6 +1,8 @@
 package members
 
 import (
+	"cmp"
+
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/access"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -117,12 +119,12 @@ func (c *Core) lend(to core.Peer, m wire.Message) {
 }
 
 // allows refuses what a client's rights rule out. An expiry does not go by the log's time alone, since that stops in an outage.
-func (c *Core) allows(from core.Peer, m wire.Message) bool {
+func (c *Core) allows(from core.Peer, rights cluster.Rights, m wire.Message) bool {
 	today := max(c.env.Wall(), c.replica.Ledger.Today())
 	if c.witness != nil {
 		today = c.witness.Today()
 	}
-	err := access.Check(from.Rights, m, today)
+	err := cmp.Or(access.Check(rights, m, today), access.CheckReplaced(from.Rights, rights, m))
 	if err != nil {
 		c.env.Send(from, access.Refusal(err))
 	}
@@ -130,8 +132,12 @@ func (c *Core) allows(from core.Peer, m wire.Message) bool {
 }
 
 func (c *Core) fromClient(from core.Peer, m wire.Message) {
-	if !from.Rights.IsZero() && !c.allows(from, m) {
-		return
+	if rights := c.replica.Ledger.Rights(from.Key, from.Rights); !rights.IsZero() {
+		if !c.allows(from, rights, m) {
+			return
+		} else if access.KeepsToPrefixes(m) {
+			from.Rights = rights
+		}
 	}
 	switch m := m.(type) {
 	case *wire.Hello:

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -15,6 +16,7 @@ var (
 	errExpired = fmt.Errorf("%w: %w", ErrDenied, cluster.ErrExpired)
 	// ErrForbidden is the ErrDenied of a name outside the key's prefixes.
 	ErrForbidden = fmt.Errorf("%w", ErrDenied)
+	errReplaced  = fmt.Errorf("%w: this key has a newer certificate, which does not allow that", ErrForbidden)
 )
 
 // credentials are the client's. The log's enrolment says which of them a session has.
@@ -22,6 +24,7 @@ type credentials struct {
 	offered  *cluster.Issued // the member's last renewal that the session has looked at
 	latest   *cluster.Issued // the last that the shard's cluster file accepts
 	early    bool            // offered is from an owner whom the shard's file does not know yet
+	shown    uint32          // the highest serial that the shard has been given
 	renewing bool
 	retryAt  time.Duration
 }
@@ -31,7 +34,7 @@ type enrolment struct {
 	enrolled *cluster.Issued // nil before the first frame
 	expired  bool            // and so the session is barred
 
-	spared []spared
+	forfeits []forfeit
 }
 
 func (s *Session) whyBarred() error {
@@ -88,11 +91,12 @@ func (s *Session) noteRenewal() {
 // The session may still be under a wider credential than the latest, and the log goes by that one.
 func (s *Session) mayUse(g *gateway) bool {
 	covers := func(c *cluster.Issued) bool { return c == nil || g.rights.Covers(c.Rights) }
-	return g.rights.IsZero() || covers(s.credentials.latest) && covers(s.enrolled) && !s.sparedOutside(g.rights) && !g.rights.ExpiredAt(s.certifiedAt)
+	return g.rights.IsZero() || covers(s.credentials.latest) && covers(s.enrolled) && !s.forfeitOutside(g.rights) && !g.rights.ExpiredAt(s.certifiedAt)
 }
 
 func (s *Session) stepCredential() time.Duration {
 	c := &s.credentials
+	s.releaseForfeits()
 	if s.noteRenewal(); c.early && !s.retired && s.now >= c.retryAt { // an idle or expired session would never hear of that owner
 		c.retryAt = s.now + renewAgainAfter
 		if fetch := (&wire.FetchHandOver{Set: s.file.Set()}); s.route.carrier != nil {
@@ -107,7 +111,13 @@ func (s *Session) stepCredential() time.Duration {
 			r.finish(errExpired)
 		}
 		s.outbox.sweep()
-	case s.enrolled == nil || s.closed:
+	case s.closed:
+	case s.enrolled == nil:
+		// A shard that the client never uses must see a narrower certificate too, or the wider one would still work there.
+		if serial := c.latest.Rights.Serial(); serial > c.shown && !c.renewing {
+			c.shown = serial
+			s.askRenewal()
+		}
 	case s.expired:
 		s.restart(errExpired)
 		return s.now
@@ -115,13 +125,16 @@ func (s *Session) stepCredential() time.Duration {
 	case s.now < c.retryAt:
 		return c.retryAt
 	default:
-		s.narrow()
-		r := &renewal{session: s, to: c.latest}
-		r.Op = OpOf(wire.Op{Verb: wire.Renew, Renewal: &wire.Renewal{Role: r.to.Role, Rights: r.to.Rights, Enrolment: r.to.Signature, Badge: r.to.Badge}})
-		r.Watcher, c.renewing = r, true
-		s.Submit(&r.Request)
+		s.askRenewal()
 	}
 	return s.never()
+}
+
+func (s *Session) askRenewal() {
+	r := &renewal{session: s, to: s.credentials.latest}
+	r.Op = OpOf(wire.Op{Verb: wire.Renew, Renewal: &wire.Renewal{Role: r.to.Role, Rights: r.to.Rights, Enrolment: r.to.Signature, Badge: r.to.Badge}})
+	r.Watcher, s.credentials.renewing = r, true
+	s.Submit(&r.Request)
 }
 
 // renewal is a Renew, and its watcher.
@@ -138,7 +151,7 @@ func (r *renewal) Ended(err error) {
 	s, c := r.session, &r.session.credentials
 	switch c.renewing = false; {
 	case err == nil:
-		s.enrol(r.to)
+		s.enrolled = r.to
 	case errors.Is(err, ErrDenied) && !s.expired && s.enrolled != nil && c.latest == r.to:
 		c.latest = s.enrolled // the new one has expired already, or the session is evicted
 	default:
@@ -146,21 +159,41 @@ func (r *renewal) Ended(err error) {
 	}
 }
 
-// answeredRights deals with the refusal of a request for its session's credential, and reports whether it
-// was one. If the client already has a credential that allows the request, that is sent again after the renewal.
+// answeredRights deals with the refusal of a request or a commit for its session's credential, and reports whether it has.
 func (s *Session) answeredRights(r *Request, answer wire.Answer) bool {
-	if answer != wire.Forbidden && (answer != wire.Denied || !s.expired) || len(r.Records) == 0 || r.Records[0].Ticket != 0 || r.closing != 0 {
+	drawn := len(r.Records) > 0 && r.Records[0].Ticket != 0
+	if answer == wire.Expired && drawn && r.sent && r.closing == wire.Commit && s.awaitsRenewal() {
+		r.sent = false
+		s.outbox.close(r)
+		return true
+	}
+	barred := answer == wire.Denied && s.expired && len(r.Records) > 0
+	if answer != wire.Forbidden && answer != wire.Expired && !barred || drawn || r.closing != 0 {
 		return false
 	}
 	s.requests.Delete(r.Op.Number)
-	s.noteRenewal()
-	switch err := CheckClaims(s.credentials.latest.Rights, r.Op.Claims); {
-	case s.lacksCredential():
-		r.finish(errExpired)
-	case err != nil && !s.expired:
-		r.finish(err)
-	default:
-		s.resubmit(r)
-	}
+	s.refusedRights(r, answer)
 	return true
+}
+
+// awaitsRenewal reports whether the client has a credential that the log has yet to take.
+func (s *Session) awaitsRenewal() bool {
+	s.noteRenewal()
+	return s.credentials.latest != s.enrolled && !s.closed
+}
+
+// refusedRights ends a request that has no ticket left. If a renewal is about to allow it, it is sent again instead.
+func (s *Session) refusedRights(r *Request, answer wire.Answer) {
+	if r.closing == 0 && s.awaitsRenewal() && (answer != wire.Forbidden || wire.Outside(s.credentials.latest.Rights, r.Op.Claims) == nil) {
+		s.resubmit(r)
+	} else {
+		r.finish(s.whyRefused(r, answer))
+	}
+}
+
+func (s *Session) whyRefused(r *Request, answer wire.Answer) error {
+	if answer != wire.Forbidden {
+		return errExpired
+	}
+	return cmp.Or(CheckClaims(s.credentials.latest.Rights, r.Op.Claims), errReplaced)
 }

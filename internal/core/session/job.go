@@ -62,8 +62,6 @@ func (r *Request) withdrawn() error {
 		return nil
 	case r.late:
 		return ErrLate
-	case r.forbidden:
-		return ErrForbidden
 	}
 	return ErrClosed // whoever else withdraws a job has ended it before
 }

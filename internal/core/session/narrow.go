@@ -2,48 +2,47 @@ package session
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// The log takes a narrower credential once the session waits for nothing outside it. Locks that are held stay.
+// This file gives up the locks that the log has called Forfeited, since a narrower certificate of the key does not allow them.
 
-// spared is a request that has outlasted the credential which allowed it.
-type spared struct {
-	number uint64
-	under  cluster.Rights
+// forfeit is such a lock, until it is closed.
+type forfeit struct {
+	number    uint64
+	under     cluster.Rights // which allowed it
+	releaseAt time.Duration  // zero until the turn in which its holder is told has ended
 }
 
-// narrow ends the waiting requests that the latest credential does not allow.
-func (s *Session) narrow() {
-	for _, r := range slices.Clone(s.requests.Sorted()) {
-		if r.closing != 0 || r.finished || r.Op.Verb == wire.Try { // a Try never waits, and a probe needs the log's own answer
-			continue
-		}
-		switch err := CheckClaims(s.credentials.latest.Rights, r.Op.Claims); {
-		case err == nil:
-		case r.Op.Verb.IsJob():
-			r.forbidden = true
-			s.Release(r) // the answer shows whether it has run
-		case !r.granted && !r.recalled:
-			s.Withdraw(r, err)
+// forfeit tells the holder. That may be another process, which counts on its lease whatever it is told, so the release waits.
+func (s *Session) forfeit(r *Request) {
+	if !r.granted && !r.recalled {
+		s.Withdraw(r, s.whyRefused(r, wire.Forbidden))
+		return
+	}
+	if r.promised = true; r.Rounds != nil {
+		r.Rounds.promised = s.trustUntil + s.margin()
+	}
+	r.abandon(ErrLost)
+}
+
+// releaseForfeits releases those that nobody counts on any more. The lease's steps come often enough for that.
+func (s *Session) releaseForfeits() {
+	s.forfeits = slices.DeleteFunc(s.forfeits, func(f forfeit) bool { return s.requests.Get(f.number) == nil })
+	for i, f := range s.forfeits {
+		if r := s.requests.Get(f.number); r.promised && f.releaseAt == 0 {
+			s.forfeits[i].releaseAt = s.trustUntil + s.margin()
+		} else if r.promised && s.now >= f.releaseAt {
+			r.promised = false
+			s.drop(r)
 		}
 	}
 }
 
-// enrol notes that the log has taken a credential.
-func (s *Session) enrol(next *cluster.Issued) {
-	s.spared = slices.DeleteFunc(s.spared, func(p spared) bool { return s.requests.Get(p.number) == nil })
-	for _, r := range s.requests.Sorted() {
-		if wire.Outside(next.Rights, r.Op.Claims) != nil {
-			s.spared = append(s.spared, spared{r.Op.Number, s.enrolled.Rights})
-		}
-	}
-	s.enrolled = next
-}
-
-// sparedOutside reports whether a lock is still held under an earlier credential that some rights do not cover.
-func (s *Session) sparedOutside(rights cluster.Rights) bool {
-	return slices.ContainsFunc(s.spared, func(p spared) bool { return s.requests.Get(p.number) != nil && !rights.Covers(p.under) })
+// forfeitOutside reports whether a lock is still open under an earlier credential that some rights do not cover.
+func (s *Session) forfeitOutside(rights cluster.Rights) bool {
+	return slices.ContainsFunc(s.forfeits, func(f forfeit) bool { return s.requests.Get(f.number) != nil && !rights.Covers(f.under) })
 }

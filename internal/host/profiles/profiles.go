@@ -31,6 +31,7 @@ func LoadMember(dir string) (*cluster.Member, error) {
 	var key *sig.PrivateKey
 	f, err := Load(filepath.Join(dir, cluster.FileName))
 	if err == nil {
+		f = orLearned(dir, f)
 		key, err = LoadKey(dir)
 	}
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {

@@ -20,6 +20,17 @@ import (
 // Until it has seen every shard hand over to that one, behindName says where each stands.
 const behindName = "shards.json"
 
+// learnedName is a copy of that file. A renewal brings the owner's cluster.json, which may be older.
+const learnedName = "learned.json"
+
+// orLearned returns a profile's cluster file, or the later one of its line that the profile has learned.
+func orLearned(dir string, given *cluster.File) *cluster.File {
+	if learned, err := Load(filepath.Join(dir, learnedName)); err == nil && learned.Set() > given.Set() && learned.Includes(given) {
+		return learned
+	}
+	return given
+}
+
 type behind struct {
 	File sig.Hash `json:"file"` // the digest of the cluster.json that it goes with
 	Sets []uint32 `json:"sets"`
@@ -68,10 +79,11 @@ func saveTrust(dir string, files []*cluster.File) error {
 		return err
 	}
 	path, notePath := filepath.Join(dir, cluster.FileName), filepath.Join(dir, behindName)
-	saved, err := Load(path)
+	given, err := Load(path)
 	if err != nil {
 		return err
 	}
+	saved := orLearned(dir, given)
 	model, err := os.Stat(path)
 	if err != nil {
 		return err
@@ -96,10 +108,10 @@ func saveTrust(dir string, files []*cluster.File) error {
 		text, _ := json.Marshal([]behind{before, after})
 		err = durable.WriteLike(notePath, append(text, '\n'), model)
 	}
-	if err == nil && newest != saved {
+	if err == nil && newest != given {
 		var text []byte
 		if text, err = newest.Marshal(); err == nil {
-			err = durable.WriteLike(path, text, model)
+			err = errors.Join(durable.WriteLike(filepath.Join(dir, learnedName), text, model), durable.WriteLike(path, text, model))
 		}
 	}
 	if err == nil && settled {

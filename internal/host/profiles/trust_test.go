@@ -48,3 +48,30 @@ func TestAProfileKeepsEachShardsFileAndNeverGoesBack(t *testing.T) {
 		t.Error("the note outlasts the change")
 	}
 }
+
+func TestAnOlderClusterFileTakesNoProfileBack(t *testing.T) {
+	x, dir := cluster.Generate(1, 3, 1, 2), t.TempDir()
+	key := x.Client(cluster.Worker, 0).Key
+	copyIn := func(from *cluster.Fixture) *cluster.Member {
+		failed := errors.Join(Issue(from.File, dir, from.Owner, key.Public(), cluster.Worker), Save(from.File, filepath.Join(dir, cluster.FileName)))
+		m, err := LoadMember(dir)
+		if failed != nil || err != nil {
+			t.Fatal(failed, err)
+		}
+		return m
+	}
+	if err := SaveKey(dir, key); err != nil {
+		t.Fatal(err)
+	}
+	m := copyIn(x)
+	m.Adopt(0, x.ChangeWitnesses(0, 1, 3).File)
+	if err := m.SaveTrust(); err != nil {
+		t.Fatal(err)
+	}
+	if m = copyIn(x); m.In(0).File.Set() != 2 || m.In(1).File.Set() != 0 {
+		t.Errorf("after a renewal it trusts the sets %d and %d", m.In(0).File.Set(), m.In(1).File.Set())
+	}
+	if other := cluster.Generate(2, 3, 1, 2); copyIn(other).File.ID != other.File.ID {
+		t.Error("it cannot move to another cluster")
+	}
+}

@@ -33,6 +33,13 @@ func (w *World) AddLimited(role cluster.Role, rights cluster.Rights, lease time.
 	return w.addClient(w.Limited(role, len(w.Clients), rights), lease)
 }
 
+// AnotherWithin is Another with a certificate of its own.
+func (c *Client) AnotherWithin(rights cluster.Rights) *Client {
+	m := *c.Member
+	m.Credential, m.Renewals = c.w.File.EnrolWithin(c.w.Owner, c.key(), c.role(), rights), new(cluster.Renewals)
+	return c.w.addClient(&m, c.Lease)
+}
+
 // Renew gives a client or a gateway a new certificate from the present owner.
 func (n *Node) Renew(rights cluster.Rights) {
 	n.Member.Renew(&cluster.Issued{Credential: n.w.File.EnrolWithin(n.w.Owner, n.key(), n.role(), rights)})

@@ -28,6 +28,8 @@ type Rights struct{ limits unique.Handle[rightsLimits] }
 type rightsLimits struct {
 	read, write prefixes
 	expires     int64
+	serial      uint32
+	nothing     bool // Within has left no prefix
 }
 
 // prefixes has a zero byte after each. No prefix contains one, since that byte starts the record of a Once id.
@@ -81,10 +83,14 @@ func NewRights(read, write []string, expires int64) (Rights, error) {
 	if expires < 0 {
 		return Rights{}, errors.New("an expiry must be from 1970 to 2262")
 	}
-	if limits := (rightsLimits{joinPrefixes(read), joinPrefixes(write), expires}); limits != (rightsLimits{}) {
-		return Rights{unique.Make(limits)}, nil
+	return rightsLimits{read: joinPrefixes(read), write: joinPrefixes(write), expires: expires}.rights(), nil
+}
+
+func (limits rightsLimits) rights() Rights {
+	if limits == (rightsLimits{}) {
+		return Rights{}
 	}
-	return Rights{}, nil
+	return Rights{unique.Make(limits)}
 }
 
 // IsZero reports whether there is no limit at all.
@@ -105,7 +111,7 @@ func (r Rights) Prefixes() (read, write []string) {
 // inForce is stated with the empty prefix for a key that has none.
 func (r Rights) inForce() rightsLimits {
 	limits := r.stated()
-	if limits.read == "" && limits.write == "" {
+	if limits.read == "" && limits.write == "" && !limits.nothing {
 		limits.write = everything
 	}
 	return limits
@@ -208,21 +214,34 @@ func CodeRole(c *codec.Coder, role *Role, r *Rights) {
 // Code implements codec.Format, for rights that set some limit.
 func (r *Rights) Code(c *codec.Coder) {
 	read, write := r.Prefixes()
-	expires := r.Expires()
-	for _, list := range []*[]string{&read, &write} {
-		n := uint8(len(*list))
-		if codec.U8(c, &n); c.Reading() {
-			*list = make([]string, n)
-		}
-		for i := range *list {
-			c.String(&(*list)[i])
-			c.Require(i == 0 || (*list)[i-1] < (*list)[i], "prefixes out of order")
-		}
+	expires, serial, reads, writes := r.Expires(), r.Serial(), uint8(len(read)), uint8(len(write))
+	if serial != 0 {
+		reads |= withSerial
 	}
+	if codec.U8(c, &reads); reads&withSerial != 0 {
+		codec.U32(c, &serial)
+		c.Require(serial != 0, "a serial of zero")
+	}
+	codePrefixes(c, &read, reads&^withSerial)
+	codec.U8(c, &writes)
+	codePrefixes(c, &write, writes)
 	if codec.U64(c, &expires); c.Reading() && c.Err() == nil {
-		var err error
-		*r, err = NewRights(read, write, expires)
+		rights, err := NewRights(read, write, expires)
+		*r = rights.WithSerial(serial)
 		c.Require(err == nil && !r.IsZero(), "not a limit on a credential")
+	}
+}
+
+// withSerial is added to the first count of Rights that have a serial.
+const withSerial = 0x80
+
+func codePrefixes(c *codec.Coder, list *[]string, n uint8) {
+	if c.Reading() {
+		*list = make([]string, n)
+	}
+	for i := range *list {
+		c.String(&(*list)[i])
+		c.Require(i == 0 || (*list)[i-1] < (*list)[i], "prefixes out of order")
 	}
 }
 
@@ -231,5 +250,5 @@ func (r Rights) Size() int {
 	if r.IsZero() {
 		return 0
 	}
-	return 10 + 3*MaxPrefixes + len(r.stated().read) + len(r.stated().write)
+	return 14 + 3*MaxPrefixes + len(r.stated().read) + len(r.stated().write)
 }

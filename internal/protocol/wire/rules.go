@@ -117,7 +117,9 @@ const (
 const (
 	// DatedExpiry ends a credential by a batch's own date too, and bars its session without waiting for a frame.
 	DatedExpiry Feature = 4
-	// RenewalsKeepLocks takes a narrower credential while locks outside it are held, and lets a Renew come before an expiry that an outage has hidden.
+	// NarrowerRightsBind takes a narrower credential at once, for all of its key's sessions if it has a higher serial, and ends the requests outside it.
+	NarrowerRightsBind Feature = 4
+	// RenewalsKeepLocks bars no expired session that has a request, and runs its Renew first, since an outage may have kept that back.
 	RenewalsKeepLocks Feature = 4
 	// SignedTurns has witnesses and workers sign when they ran, so that a claim can leave out their shortest stalls.
 	SignedTurns Feature = 4
@@ -133,4 +135,6 @@ const (
 
 	// ListedSuccessors revokes a coordinator only if one of its successors is in the batch's cluster file, unless that is the first.
 	ListedSuccessors Feature = 4
+	// UnprovedSignersStandAlone lets an eviction name just one session, if its signer has signed none of its frames.
+	UnprovedSignersStandAlone Feature = 4
 )

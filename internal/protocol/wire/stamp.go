@@ -79,12 +79,13 @@ const (
 	Frozen    // the shard is frozen or sealed, and draws no ticket
 	Stale     // the request of a CommitIf does not hold those values, and stays open
 	Forbidden // a name is outside the prefixes of the session's credential
-	Expired   // the session's credential has expired, so it is barred; given once, for GuestOp
+	Expired   // the session's credential has expired; for GuestOp, it is also barred
 
 	NoRoomForID // the shard is full, and the request would hold a new Once id
 	NeedsDate   // the Once id is new and undated, and the shard has as many of those as it keeps
+	Forfeited   // unasked: the session's rights no longer allow this lock, which it must release
 
-	lastAnswer = NeedsDate
+	lastAnswer = Forfeited
 )
 
 // Outcome is the item that gives an Answer.

@@ -126,7 +126,7 @@ func noteRoles(dir string, f *cluster.File) error {
 
 // noteOf keeps the credential's limits, since a renewal copies them from the note.
 func noteOf(c cluster.Credential, f *cluster.File) ownerdir.Enrolment {
-	e := ownerdir.Enrolment{Role: c.Role.String(), Issuer: f.Owner}
+	e := ownerdir.Enrolment{Role: c.Role.String(), Issuer: f.Owner, Serial: c.Rights.Serial()}
 	if e.Read, e.Write = c.Rights.Prefixes(); c.Rights.Expires() != 0 {
 		e.Issued, e.Expires = time.Now().UTC(), time.Unix(0, c.Rights.Expires()).UTC()
 	}

@@ -24,6 +24,7 @@ type Enrolment struct {
 	Issued  time.Time     `json:"issued,omitzero"`
 	Expires time.Time     `json:"expires,omitzero"`
 	Issuer  sig.PublicKey `json:"issuer,omitzero"`
+	Serial  uint32        `json:"serial,omitzero"`
 }
 
 // Rights returns the limits that the certificate sets.
@@ -32,7 +33,8 @@ func (e *Enrolment) Rights() (cluster.Rights, error) {
 	if !e.Expires.IsZero() {
 		expires = e.Expires.UnixNano()
 	}
-	return cluster.NewRights(e.Read, e.Write, expires)
+	rights, err := cluster.NewRights(e.Read, e.Write, expires)
+	return rights.WithSerial(e.Serial), err
 }
 
 // Each incarnation has its own notes, since a restore voids all certificates.

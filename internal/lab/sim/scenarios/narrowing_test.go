@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
@@ -29,7 +28,9 @@ func TestOtherPrefixesWorkWhileAnOldLockIsHeld(t *testing.T) {
 	c.Renew(ownFor(w, cluster.Worker, time.Hour, "new/"))
 	stillCommits(t, heldBy(t, c, "new/1"))
 	refusedWith(t, c.Get("old/2"), session.ErrForbidden)
-	stillCommits(t, old)
+	if !old.Lost {
+		t.Error("the old lock's holder is not told")
+	}
 }
 
 // List and Ping take such a refusal for an answer from the shard.
@@ -70,26 +71,36 @@ func TestARenewalDuringAnOutageKeepsTheLock(t *testing.T) {
 
 // As above, but the holder has another call under way.
 func TestARenewalDuringAnOutageKeepsABusyClientsLock(t *testing.T) {
-	for _, call := range []string{"waits for another lock", "has a call in flight"} {
+	for _, call := range []string{"waits for another lock", "has a call in flight", "has a commit in flight"} {
 		t.Run(call, func(t *testing.T) {
 			w := newWorld(t, sim.Config{})
 			c, waits := expiring(w, 8*time.Second), call == "waits for another lock"
 			held := heldBy(t, c, ownRecord)
+			var ahead *sim.Call
+			other := heldBy(t, c, "own/second")
 			if waits {
-				heldBy(t, expiring(w, time.Hour), "own/other")
-				c.Acquire(sim.Exclusive("own/other"))
+				ahead = heldBy(t, expiring(w, time.Hour), "own/other")
+				other = c.Acquire(sim.Exclusive("own/other"))
 				w.Run(100 * time.Millisecond)
 			}
 			onEach(w.Coordinators, (*sim.Node).Pause)
-			if !waits {
-				c.Get("own/other")
+			if call == "has a commit in flight" {
+				other.Commit("1")
+			} else if !waits {
+				other = c.Get("own/other")
 			}
 			w.Run(4 * time.Second)
 			c.Renew(ownFor(w, cluster.Worker, time.Hour))
 			w.Run(8 * time.Second)
 			onEach(w.Coordinators, (*sim.Node).Resume)
 			w.Run(15 * time.Second)
-			knownbug.Shows(t, "renewal-in-outage-loses-lock", !held.Valid(), "a holder that "+call+" loses its lock, though it was renewed in time")
+			stillCommits(t, held)
+			if waits {
+				stillCommits(t, ahead)
+			}
+			if other.AwaitEnd(soon); other.Err != nil || !other.Granted && !other.Ended {
+				t.Errorf("the other call gets %v", other.Err)
+			}
 		})
 	}
 }
@@ -101,5 +112,26 @@ func TestALockOutsideNarrowerPrefixesCommitsNothingAfterTheOldExpiry(t *testing.
 	c.Renew(ownFor(w, cluster.Worker, time.Hour))
 	w.Run(30 * time.Second)
 	outside.Commit("late")
-	knownbug.Shows(t, "spared-lock-outlives-its-certificate", outside.AwaitEnd(soon) && !outside.Lost, "a key writes a record ten leases after its right to that has expired")
+	if next := heldBy(t, w.AddClient(cluster.Worker, 0), "old/1"); !outside.Lost || next.Value(0) != "" {
+		t.Errorf("lost: %v; the record has %q", outside.Lost, next.Value(0))
+	}
+}
+
+// The narrower certificate's client asks for nothing, in any shard.
+func TestANarrowerCertificateBindsTheKeysOtherClients(t *testing.T) {
+	w := newWorld(t, sim.Config{Shards: 2})
+	old := w.AddLimited(cluster.Worker, ownFor(w, cluster.Worker, time.Hour, "old/"), 2*time.Second)
+	kept, outside := heldBy(t, old, ownRecord), heldBy(t, old, "old/held")
+	old.AnotherWithin(ownFor(w, cluster.Worker, time.Minute).WithSerial(1))
+	if w.Run(time.Second); !outside.Lost {
+		t.Error("the holder is not told")
+	}
+	for n := range 8 {
+		refusedWith(t, old.Get(fmt.Sprint("old/", n)), session.ErrForbidden)
+		refusedWith(t, old.Another().Get(fmt.Sprint("old/", n)), session.ErrForbidden)
+	}
+	w.Run(20 * time.Second)
+	stillCommits(t, kept)
+	w.Run(time.Minute)
+	refusedWith(t, old.Get(ownRecord), cluster.ErrExpired)
 }

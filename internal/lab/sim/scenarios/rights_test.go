@@ -3,7 +3,6 @@ package scenarios
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -105,18 +104,6 @@ func TestAnExpiredKeyLosesItsLockAndIsServedAgainOnceRenewed(t *testing.T) {
 	stillCommits(t, heldBy(t, c, ownRecord))
 }
 
-func TestNarrowerPrefixesSpareALockOutsideThem(t *testing.T) {
-	w := newWorld(t, sim.Config{})
-	c := w.AddLimited(cluster.Worker, ownFor(w, cluster.Worker, 5*time.Second, "old/"), 0)
-	kept, outside := heldBy(t, c, ownRecord), heldBy(t, c, "old/1")
-	c.Renew(ownFor(w, cluster.Worker, time.Hour))
-	w.Run(time.Second)
-	stillCommits(t, outside)
-	w.Run(10 * time.Second)
-	refusedWith(t, c.Get("old/1"), session.ErrForbidden)
-	stillCommits(t, kept)
-}
-
 func TestAWorkerSendsNothingToAGatewayThatMayNotReadIt(t *testing.T) {
 	w := newWorld(t, sim.Config{})
 	g := w.AddGateway()
@@ -179,16 +166,16 @@ func TestAWorkerThatStillHoldsAWiderLockSendsNothingToANarrowGateway(t *testing.
 	c := w.AddLimited(cluster.Worker, ownFor(w, cluster.Worker, time.Hour, "old/"), 0)
 	kept, outside := heldBy(t, c, ownRecord), heldBy(t, c, "old/1")
 	c.Renew(ownFor(w, cluster.Worker, time.Hour))
-	frames := 0
+	frames, promised := 0, c.Session(0).TrustedUntil()
 	w.Tap(func(p *sim.Packet) {
-		if p.To == g && sim.Is[*wire.Frame](p) {
+		if p.To == g && sim.Is[*wire.Frame](p) && c.Now() < promised {
 			frames++
 		}
 	})
 	if w.Run(30 * time.Second); frames > 0 {
 		t.Errorf("the gateway has had %d frames, and the lock is lost: %v", frames, outside.Lost)
 	}
-	if stillCommits(t, outside); !w.Until(time.Minute, func() bool { return c.Session(0).Carrier() == 0 }) {
+	if !w.Until(time.Minute, func() bool { return c.Session(0).Carrier() == 0 }) {
 		t.Error("it never uses the gateway")
 	}
 	stillCommits(t, kept)
@@ -256,16 +243,19 @@ func TestALockOutsideNarrowerPrefixesTakesNoOtherWithIt(t *testing.T) {
 			outside.AwaitGrant(soon)
 			heir, free := other.Acquire(claims...), heldBy(t, c, "old/free")
 			c.Renew(ownFor(w, cluster.Worker, time.Hour))
+			if !w.Until(time.Second, func() bool { return outside.Lost }) {
+				t.Fatal("the holder is not told in time")
+			}
+			promised := c.Session(0).TrustedUntil()
+			if !w.Until(300*time.Millisecond, func() bool { return free.Lost }) {
+				t.Fatal("a shard is behind")
+			}
+			refusedWith(t, c.Get("old/free"), session.ErrForbidden)
 			refusedWith(t, waits, session.ErrForbidden)
-			w.Run(time.Second)
-			refusedWith(t, c.Get("old/other"), session.ErrForbidden)
-			if w.Run(20 * time.Second); !outside.Valid() || heir.Granted {
-				t.Fatalf("lost: %v; granted to another: %v", outside.Lost, heir.Granted)
+			if !heir.AwaitGrant(10*time.Second) || c.Now() < promised {
+				t.Errorf("granted: %v, %v before the holder's lease ends", heir.Granted, promised-c.Now())
 			}
-			if outside.Commit(slices.Repeat([]string{"1"}, len(claims))...); !outside.AwaitEnd(soon) || !heir.AwaitGrant(soon) {
-				t.Errorf("the commit gives %v; granted to the next: %v", outside.Err, heir.Granted)
-			}
-			stillCommits(t, free)
+			w.Run(20 * time.Second)
 			stillCommits(t, kept)
 		})
 	}
