@@ -1,0 +1,11 @@
+# An inner `run --once` records a job that the outer `run` stopped for a lost lock
+
+**Found by** an independent test of the clients and connectors. **It is open.**
+
+**Promise.** A job is reported as done only if it was. One that is stopped for a lost lock has status 76, and leaves its id free.
+
+**How it shows.** Under `run books -- run --once settle job`, the program exits with 0 on SIGTERM. The outer `run` was paused, or killed, so its guard stopped the program halfway. The inner one recorded a success, and every repeat was skipped with status 0. With one `run`, or with `--once` on the outer, the repeat runs.
+
+**Cause.** The outer guard sends SIGTERM to every process of its job. The inner `run` cannot tell that from an operator's, after which it takes the program's status 0 for a success. It records that in the tenth of a lease before SIGKILL.
+
+**Test.** `test/known/nested-run-records-half-a-job`.
