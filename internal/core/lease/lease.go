@@ -60,6 +60,8 @@ type Timers struct {
 	settled time.Duration
 	scanned time.Duration
 	shared  time.Duration
+	// unscanned is what the silence clock has gained since the last scan, in any epoch.
+	unscanned time.Duration
 	// timers has one for each session that holds or waits, and for some that did. So has due, the earliest first.
 	timers map[wire.SessionID]*timer
 	due    queue
@@ -185,6 +187,7 @@ func (l *Timers) Alive(silent wire.Silent, link int, f *wire.Frame, now time.Dur
 // Grew is given each batch that enters the log, which settles if it has a new certificate.
 func (l *Timers) Grew(now time.Duration, settles bool, parts []ledger.Part) {
 	gap := now - l.silence.last
+	l.unscanned += min(gap, maxPerStep)
 	if l.silence.step(now); gap > outageAfter {
 		l.spare()
 	} else {
@@ -240,8 +243,10 @@ func (l *Timers) EndEpoch() {
 // Undone says that the ledger has changed other than by growing.
 func (l *Timers) Undone() { l.complete = false }
 
-// ScanDue reports whether enough time has been settled since the last scan.
-func (l *Timers) ScanDue() bool { return l.settled-l.scanned >= scanEvery }
+// ScanDue reports whether enough time has been settled since the last scan. Time that no epoch settles ends silences too: see excuse.
+func (l *Timers) ScanDue() bool {
+	return l.settled-l.scanned >= scanEvery || l.unscanned >= outageAfter
+}
 
 // Scan returns the sessions that have been silent for their lease, in order.
 func (l *Timers) Scan(sessions Ledger, now time.Duration) (expired []wire.Silent) {

@@ -59,5 +59,8 @@ func (w *Witness) recordHandedOn(d *debt, particulars evidence.Particulars) {
 	}
 }
 
-// working reports whether the log has a certificate from this epoch. An honest leader takes no notice or parcel before that.
-func (w *Witness) working() bool { return w.Ledger.Settled().Epoch == w.promise() }
+// working reports whether the log has a certificate from this epoch, since an honest leader takes no notice or parcel before that.
+// A leader that logs none is not spared once it has had frames countersigned.
+func (w *Witness) working() bool {
+	return w.Ledger.Settled().Epoch == w.promise() || w.round.servedIn == w.promise()
+}

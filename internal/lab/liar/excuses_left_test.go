@@ -1,6 +1,7 @@
 package liar_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/lockledger/lockledger/internal/lab/liar"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -49,11 +51,18 @@ func TestEpochsWithoutACertificateStopNoLease(t *testing.T) {
 		if s.Now()-resigned > 2500*ms {
 			s.boot, resigned = s.boot+1, s.Now()
 		} else if s.certified() && s.Now()-s.sentAt >= 500*ms {
-			s.cut(s.book.Tip().Epoch, new(wire.Body))
+			slices.SortFunc(s.frames, wire.CompareFrames)
+			s.cut(s.book.Tip().Epoch, &wire.Body{Frames: s.book.Admit(s.frames)})
+			s.frames = nil
 		}
 	}
 	notices := w.sent(sim.Is[*wire.Notice])
 	w.Run(4 * lease)
 	w.need("a log that grows", w.Certified(0).Index > before+30)
-	knownbug.Shows(t, "altered-coordinator-stops-a-dead-holders-lease", *notices == 0, "no witness gives notice in four leases, while batches are certified")
+	w.need("a notice", *notices > 0)
+	reader := w.AddClient(cluster.Worker, 0)
+	w.need("a record, if it serves others meanwhile", w.within(2*lease, func() bool {
+		reader.Get("b").AwaitEnd(time.Second)
+		return w.recorded(w.Coordinators[0], evidence.WithheldExpiry)
+	}))
 }
