@@ -34,6 +34,8 @@ const (
 	longestTrial = 400 * time.Millisecond
 	// One whose link has proved thin fetches no other for this long, so that its copies take little of that link.
 	trialRest = 10 * time.Second
+	// A new leader waits at most this long for the frames that it has been offered by name. Witnesses find it silent after twice as long.
+	offersGather = 300 * time.Millisecond
 	// A leader waits this long for view changes that would make a stop. The witnesses give up on it after three times as long.
 	stopGather = 50 * time.Millisecond
 )

@@ -3,7 +3,7 @@
 // unless a batch soon brings the write. It countersigns no batch that came more than the tolerance
 // after the relay of an offer which is still open. A leader that sits on a write thus stalls all its replies.
 //
-// The rule can delay a countersignature, have a delay record signed and ask for
+// The rule can delay a countersignature or an echo, have a delay record signed and ask for
 // an epoch. It cannot cause a countersignature or a promise, so no mistake here can cost safety.
 //
 // The witness signs the delay record held-write once writes have been overtaken for a tenth of the time
@@ -73,6 +73,7 @@ type Rule struct {
 	tip, countersigned uint64
 	held               float64       // see Held
 	came               time.Duration // the latest time at which a batch came that is to be countersigned
+	excused            time.Duration // the last call of Excuse
 	// doubt is set when the log has changed, or a later batch has come, since the last Look.
 	doubt      bool
 	inspecting bool // see inspect
@@ -93,9 +94,7 @@ func New(file *cluster.File, shard uint16, n int, w Witness) *Rule {
 // Holds reports whether a batch that came at this time must wait for its countersignature. A large
 // frame spares a new-view batch, since the leader may take no such frame until that is certified.
 func (r *Rule) Holds(came time.Duration, newView bool) bool {
-	if came > r.came {
-		r.came, r.doubt = came, true
-	}
+	r.noteCame(came)
 	for _, o := range r.open {
 		if came-o.first <= r.file.Tolerance {
 			break
@@ -113,6 +112,13 @@ func (r *Rule) Holds(came time.Duration, newView bool) bool {
 		}
 	}
 	return false
+}
+
+// noteCame has the next Look check the offers that a batch is late for.
+func (r *Rule) noteCame(came time.Duration) {
+	if came > r.came {
+		r.came, r.doubt = came, true
+	}
 }
 
 // largeWriteWaits reports whether a worker's large frame waits for its turn behind another.
@@ -192,7 +198,7 @@ func (r *Rule) Excuse() {
 		r.owe(o)
 		o.arrears = arrears{}
 	}
-	r.reach.census = nil
+	r.reach.census, r.excused = nil, r.witness.Now()
 }
 
 // Look does all that needs the ledger. That is once for a link's session, and otherwise only

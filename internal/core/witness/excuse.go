@@ -48,7 +48,7 @@ func (w *Witness) followPeers() {
 		return
 	}
 	b.chased, b.chasedAt = foremost, w.now
-	if next := w.round.pending[tip.Index+1]; next != nil && next.came != 0 {
+	if next := w.round.pending[tip.Index+1]; next != nil && next.came != 0 && (next.barred == 0 || w.echoed(next)) {
 		b.until = min(b.until, next.came)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/liar"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -13,7 +12,7 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// These tests show what a provider still gains by ending its epochs.
+// In these tests the provider tries to gain by ending its epochs.
 
 func TestFailoversPutNoLateReadAheadOfAWrite(t *testing.T) {
 	t.Parallel()
@@ -36,7 +35,9 @@ func TestFailoversPutNoLateReadAheadOfAWrite(t *testing.T) {
 		w.orders[n] = liar.Orders{}
 	}
 	w.need("a grant", w.within(10*time.Second, func() bool { return read.Granted || write.Granted }))
-	knownbug.Shows(t, "altered-coordinator-failovers-hide-a-held-write", read.Granted, "a read is granted ahead of a write that was made 2 s before it")
+	if read.Granted {
+		t.Error("a read is granted ahead of a write that was made 2 s before it")
+	}
 }
 
 func TestEpochsWithoutACertificateStopNoLease(t *testing.T) {
