@@ -250,7 +250,7 @@ func (l *Timers) ScanDue() bool {
 
 // Scan returns the sessions that have been silent for their lease, in order.
 func (l *Timers) Scan(sessions Ledger, now time.Duration) (expired []wire.Silent) {
-	l.scanned = l.settled
+	l.scanned, l.unscanned = l.settled, 0
 	l.respites.sweep(now)
 	if !l.complete {
 		for silent, lease := range sessions.Leases {

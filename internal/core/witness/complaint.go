@@ -40,6 +40,8 @@ func (w *Witness) complaint() string {
 		return "its first batch follows one that has since been undone"
 	case w.stuckOnDate():
 		return "its batch is too early or too late for a credential's expiry"
+	case w.stuckOnBar():
+		return "it puts a request far ahead of a write"
 	case w.stopped(n):
 		return "it has stopped"
 	case w.now-e.heard > silenceLimit<<patience+e.expiry:
