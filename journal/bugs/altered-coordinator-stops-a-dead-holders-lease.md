@@ -8,6 +8,6 @@ An independent test with an altered coordinator found it. A lease of 5 s lasted 
 
 **Test.** `TestALeaderCannotStopADeadHoldersLease`. [excuses.md](../excuses.md) has the shared cause and what is left.
 
-**Still open.** Leases are scanned only at certificates, so epochs that log none stop them all the same. `TestEpochsWithoutACertificateStopNoLease` shows that.
+**Epochs without a certificate.** Leases were scanned only at certificates, so epochs that logged none stopped them all the same. Now 600 ms of batches bring a scan too. A leader that has had frames countersigned also counts as able to expire a session, so it gets a delay record if it does not. Silence is counted as before, so no lease is shorter. `TestEpochsWithoutACertificateStopNoLease` shows both.
 
 An independent test of the fix added `TestNoPaceOfBatchesOrEpochsEndsALeaseEarly`.
