@@ -2,6 +2,7 @@ package wire
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/merkle"
@@ -13,6 +14,8 @@ import (
 type Bulk struct {
 	// Deliveries are all those that SignDeliveries was given together, in that order. There is at least one.
 	Deliveries []*Delivery
+	// Long lets other messages pass it on its link, except other long ones. It is not sent.
+	Long bool
 }
 
 // MaxBulk is the most deliveries in a Bulk.
@@ -69,6 +72,15 @@ func sharedTop(a, b merkle.Path) (n int) {
 
 // Session is whom a delivery that was read from a Bulk is for, by its own word.
 func (d *Delivery) Session() SessionID { return SessionID(d.Parts[0][1:]) }
+
+// Coming is the leader's word that a long reply is on its way to a session's gateway, which passes the word on.
+type Coming struct{ Session SessionID }
+
+// ComingEvery is how often the leader repeats it.
+const ComingEvery = 100 * time.Millisecond
+
+// Code implements codec.Format.
+func (m *Coming) Code(c *codec.Coder) { m.Session.Code(c) }
 
 // Seconded is a witness's countersignature on a reply that was over an Await's Limit. It names the session, since the delivery has no part.
 type Seconded struct {

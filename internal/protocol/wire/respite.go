@@ -8,17 +8,23 @@ import (
 )
 
 // Plea asks a witness for a Respite, when a holder's renewals are not being certified.
-// A gateway can repeat it, so it counts only if Asked has risen.
+// A gateway can repeat it, so it prolongs a respite only if Asked has risen.
 type Plea struct {
 	// Respite lacks its Notices. Its MAC is by the session's signer, so that nobody else can keep a dead session's locks.
 	Respite
 	// Closes is the last frame that ends a request, or is to. A respite would keep that one's locks too.
 	Closes uint64
+	// The plea was made Since after a frame left that is stamped in the certified Batch, or before it.
+	// So the witness can tell its age, however long a gateway has kept it back.
+	Batch uint64
+	Since time.Duration
 }
 
 func (p *Plea) covered(c *codec.Coder) {
 	p.head(c)
 	codec.U64(c, &p.Closes)
+	codec.U64(c, &p.Batch)
+	codec.U64(c, &p.Since)
 }
 
 // Code implements codec.Format.
@@ -32,7 +38,7 @@ func (p *Plea) Statement(cluster sig.Hash, signer sig.PublicKey) *sig.Statement 
 	return &sig.Statement{Key: signer, Digest: digest("lockledger/2/plea", cluster, p.covered)}
 }
 
-// Respite is a witness's word that from now on it signs no notice of the session for RespiteFor its lease.
+// Respite is a witness's word that it signs no further notice of the session until RespiteFor its lease after the plea was made.
 type Respite struct {
 	Session SessionID
 	Witness uint8
