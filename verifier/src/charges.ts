@@ -27,6 +27,7 @@ export const charges = {
   "forged-outcome": [75, "stamped a parcel that no other shard certified for this one"],
   "false-opening": [76, "opened an epoch without the seals for it"],
   "false-receipt": [77, "signed two different parts for one place in a session"],
+  "overtaken-write": [96, "the log has, or may have, a later request ahead of a write"],
 } as const;
 
 export type Charge = keyof typeof charges;

@@ -1,4 +1,4 @@
-// A piece of evidence and its verdict, with the forms that rest on somebody's word: findings, reports and delay records.
+// A piece of evidence and its verdict, with the forms that rest on somebody's word: findings, reports, delay records and overtakings.
 import { chargeNumbered, charges, type Fault } from "./charges.js";
 import {
   badBatch,
@@ -14,7 +14,21 @@ import {
 import { type Cluster, inEpoch, inEpochOf, readHeader, type Signed } from "./cluster.js";
 import { zeroHash } from "./crypto.js";
 import { readExcerpt, sessionOf } from "./frame.js";
-import { ascend, decode, hex, int, isZero, must, type Read, type Reader, sessionName } from "./reader.js";
+import { drawsWrite } from "./lock.js";
+import { checkUnder, readShown } from "./proof.js";
+import {
+  ascend,
+  attempt,
+  decode,
+  hex,
+  int,
+  isZero,
+  must,
+  type Read,
+  type Reader,
+  Refusal,
+  sessionName,
+} from "./reader.js";
 import { readClientRole } from "./role.js";
 
 type Check = (cluster: Cluster) => Verdict;
@@ -25,6 +39,7 @@ const forms: Read<Check>[] = [
   report,
   delayRecord,
   ...[rivalProposals, misfit, badProposal, twoParts].map(proof),
+  overtaking,
 ];
 
 /** Returns what the evidence shows, or refuses it. */
@@ -140,10 +155,46 @@ function delayRecord(r: Reader): Check {
       const fits = sessions.every((s) => s.equals(particulars.session)) && frame.number === particulars.number;
       must(fits && frame.shard === accusation.shard, "unsigned", "the offer is of another frame");
     }
-    const ms = particulars.delay / 1_000_000n;
-    const id = [offer?.opener.key ?? zeroHash, int(1, witness), int(1, ms ? ms.toString(2).length : 0)];
+    const id = [offer?.opener.key ?? zeroHash, int(1, witness), magnitude(particulars.delay)];
     const signers = [cluster.shards[accusation.shard]?.[witness]?.name as string];
     return verdict(cluster, accusation, particulars, { kind: "delay", deposes: false, signers }, ...id);
+  });
+}
+
+function magnitude(nanoseconds: bigint): Buffer {
+  const ms = nanoseconds / 1_000_000n;
+  return int(1, ms ? ms.toString(2).length : 0);
+}
+
+function overtaking(r: Reader): Check {
+  const { receipt, called, sent, answered, count, encoded, signature } = r.signed(() => ({
+    receipt: readShown(r),
+    called: r.i64(),
+    sent: r.i64(),
+    answered: r.i64(),
+    count: r.u32(),
+  }));
+  must(0n <= called && called <= sent && sent <= answered, "malformed", "the times are out of order");
+  must(count > 0, "malformed", "the count is zero");
+  const { item, found, opener, header, certificate } = receipt;
+  return inEpoch(header.epoch, (cluster) => {
+    const session = attempt(() => checkUnder(receipt));
+    must(!(session instanceof Refusal), "unsigned", "the receipt is not in the batch");
+    must(cluster.certifiesHeader(certificate, header), "unsigned", "no quorum of witnesses certified the batch");
+    must(cluster.signed(opener.key, "overtaking", signature, encoded), "unsigned", "the worker did not record this");
+    const latest = (item.before ?? item.after).latestSend;
+    // biome-ignore lint/complexity/useMathMinMax: Math.min takes no bigint
+    const lead = (latest > answered ? answered : latest) - called;
+    must(drawsWrite(item) && lead > 0n, "no-cheat", "the entry is not the receipt of an overtaken write");
+    const exact = latest !== sent && latest <= answered;
+    const detail = `session ${sessionName(session)}, by ${exact ? "" : "up to "}${Number(lead) / 1e6} ms, the worst of ${count}`;
+    return verdict(
+      cluster,
+      { charge: "overtaken-write", shard: header.shard, epoch: header.epoch, accused: zeroHash },
+      { header, record: found.name, detail },
+      { kind: "overtaking", deposes: false, signers: [hex(opener.key)] },
+      ...[opener.key, int(8, answered / 1_000_000_000n), magnitude(lead), int(1, Number(exact))],
+    );
   });
 }
 
@@ -181,10 +232,10 @@ const bearsOn = (cluster: Cluster, { header }: Particulars, accusation: Accusati
     header.leader.equals(accusation.accused) &&
     cluster.headerSigned(header));
 
-/** The accused coordinator's name. A gateway has none. */
+/** The accused coordinator's name. A gateway has none, and an overtaking accuses nobody. */
 function accusedOf(cluster: Cluster, accusation: Accusation): string {
   const node = cluster.coordinator(accusation.accused);
-  const fits = !node === (accusation.charge === "bad-gateway");
+  const fits = !node === (accusation.charge === "bad-gateway" || accusation.charge === "overtaken-write");
   must(fits && accusation.shard < cluster.shards.length, "stranger", "the cluster has no such coordinator or shard");
   return node?.name ?? "";
 }
@@ -193,7 +244,7 @@ function verdict(
   cluster: Cluster,
   accusation: Accusation,
   { header, record, detail = "" }: Omit<Fault, "charge"> & { header?: Signed },
-  basis: { kind: "proof" | "finding" | "report" | "delay"; deposes: boolean; signers: string[] },
+  basis: { kind: "proof" | "finding" | "report" | "delay" | "overtaking"; deposes: boolean; signers: string[] },
   ...extras: Buffer[]
 ) {
   return {

@@ -2,7 +2,7 @@
 import { hashOnce, sha256, zeroHash } from "./crypto.js";
 import { int, must, type Reader, successor, within } from "./reader.js";
 
-const [taken, granted, read] = [2, 3, 7];
+const [queued, taken, granted, read] = [1, 2, 3, 7];
 export const applied = 8;
 const [shared, exclusive] = [1, 2];
 const [isFloor, isRestored] = [1n << 63n, 1n << 62n];
@@ -68,6 +68,8 @@ export const isGrant = ({ kind }: { kind: number }): boolean => kind === granted
 /** A Get or an Apply that finds a record free draws, is granted and closes its ticket in one step. */
 const passes = (kind: number) => kind === read || kind === applied;
 const draws = (kind: number) => kind === taken || passes(kind);
+
+export const drawsWrite = ({ kind, mode }: Step): boolean => mode === exclusive && (kind === queued || draws(kind));
 
 /** An entry. A grant has the summary before it too. */
 export type Item = Entry & { before?: Summary };

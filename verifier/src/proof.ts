@@ -13,7 +13,7 @@ function readEntryShown(r: Reader) {
   return { item, found, content: item.kind === applied ? { name: found.name, value: readValue(r) } : found };
 }
 
-const readShown = (r: Reader) => ({
+export const readShown = (r: Reader) => ({
   ...readEntryShown(r),
   climbItems: readItemPath(r),
   opener: { short: r.u64(), key: r.key(), frame: r.hash() },
@@ -57,12 +57,21 @@ export interface Proven {
   batch: string;
 }
 
-function checkShown(cluster: Cluster, shown: ReturnType<typeof readShown>): Proven {
-  const { item, found, content, opener, later, header, certificate } = shown;
+type Shown = ReturnType<typeof readShown>;
+
+/** Returns the session of an entry that is under its header, or refuses it. */
+export function checkUnder(shown: Shown): Buffer {
+  const { item, opener, later, header } = shown;
   const session = sessionOf(opener.short, opener.key, opener.frame);
   const part = chained({ session, ...shown.standing }, shown.climbItems(entryHash(item)));
   must(!firstBreak([part, ...later], continues), "chain", "the session's parts do not connect");
   must(climb((later.at(-1) ?? part).hash, shown.partPath).equals(header.root), "root", "the entry is not in the batch");
+  return session;
+}
+
+function checkShown(cluster: Cluster, shown: Shown): Proven {
+  const { item, found, content, opener, header, certificate } = shown;
+  const session = checkUnder(shown);
   const file = cluster.at(header.epoch);
   const blanked = isZero(header.signature) && (isZero(header.leader) || file.coordinator(header.leader) !== undefined);
   must(blanked || file.headerSigned(header), "header", "no coordinator signed the batch");

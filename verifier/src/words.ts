@@ -20,11 +20,13 @@ export function tellVerdict(v: Verdict): string[] {
     finding: `the word of ${v.signers.join(", ")}, which is ${v.deposes ? "a" : "less than a"} quorum of the witnesses`,
     delay: `the word and the clock of one witness, ${v.signers.join()}`,
     report: `the word of one client alone, ${v.signers.join()}`,
+    overtaking: `a certified receipt, and for the name, the count and the write's times on the word of ${v.signers.join()}`,
   };
+  const who = v.kind === "overtaking" ? "nobody is accused, but" : v.coordinator || `the gateway with the key ${v.key}`;
   const record = v.record && `record ${quote(v.record)}, `;
   const batch = v.batch === "0" ? "" : `, batch ${v.batch}`;
   return [
-    `Valid ${v.kind} ${v.id} (${v.charge}): ${v.coordinator || `the gateway with the key ${v.key}`} ${v.deed}.`,
+    `Valid ${v.kind} ${v.id} (${v.charge}): ${who} ${v.deed}.`,
     ...(v.detail ? [`In particular: ${v.detail}.`] : []),
     `Where: ${record}shard ${v.shard}, epoch ${v.epoch}${batch}.`,
     `It rests on ${restsOn[v.kind]}. It ${v.deposes ? "deposes" : "does not depose"} the coordinator.`,

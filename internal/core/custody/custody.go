@@ -256,7 +256,7 @@ func (k *Keeper) ReceivePiece(from core.Peer, m *wire.Evidence) {
 			}
 		}
 		if err == nil && v.Kind != evidence.KindProof &&
-			(v.Shard != k.Shard || len(v.Signers) > 1 || from.Role.IsClient() && v.Epoch > k.view.Epoch()) {
+			(v.Kind == evidence.KindOvertaking || v.Shard != k.Shard || len(v.Signers) > 1 || from.Role.IsClient() && v.Epoch > k.view.Epoch()) {
 			err = errMisdirected
 		}
 		if err != nil {

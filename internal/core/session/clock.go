@@ -37,13 +37,3 @@ func (c *clock) behind(s *Session) bool {
 	return n > 0 && s.frames[n-1].Sent-(s.env.Wall()+c.offset) > int64(10*time.Millisecond) &&
 		slices.ContainsFunc(s.frames, func(f sentFrame) bool { return len(f.Ops) > 0 })
 }
-
-// overtaken is wire.Overtaken for a receipt that has just come.
-func (s *Session) overtaken(receipt *wire.Item) time.Duration {
-	for i := range s.frames {
-		if f := &s.frames[i]; f.lastOp >= receipt.Op {
-			return wire.Overtaken(receipt.After.LatestSend, f.Sent, s.now-f.at)
-		}
-	}
-	return -1
-}

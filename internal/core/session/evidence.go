@@ -31,6 +31,8 @@ type evidenceState struct {
 	pieces   handover                     // strongest first
 	headers  handover                     // oldest first
 	receipts receipts
+
+	overtakings overtakings
 }
 
 // handover is what the witnesses are owed. The first is offered again and again, until f+1 have settled it.
@@ -187,7 +189,7 @@ func (s *Session) servePortion(from core.Peer, m *wire.FetchPortion) {
 }
 
 func (s *Session) stepEvidence() time.Duration {
-	return min(s.stepHandover(&s.evidence.pieces), s.stepHandover(&s.evidence.headers))
+	return min(s.stepHandover(&s.evidence.pieces), s.stepHandover(&s.evidence.headers), s.stepOvertakings())
 }
 
 func (s *Session) stepHandover(e *handover) time.Duration {

@@ -73,6 +73,8 @@ const (
 	showAfter = 1500 * time.Millisecond
 	// Evidence that the witnesses have yet to take is sent again this often.
 	offerEvery = 250 * time.Millisecond
+	// Overtaken writes share one record for this long, since an honest leader under load has many.
+	gatherOvertakings = time.Second
 )
 
 // Timing replies for the audit.

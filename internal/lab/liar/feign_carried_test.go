@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 )
 
@@ -23,6 +22,7 @@ func TestALeaderThatReadsAGatewaySlowlyLeavesARecordOfTheOvertaking(t *testing.T
 	w.Leader(0).Bandwidth = 70_000
 
 	var reads []*sim.Call
+	var last *sim.Call
 	for i := range 200 {
 		long := others[i%len(others)].Acquire(sim.Exclusive(fmt.Sprint("long/", i)))
 		long.Changed = func() {
@@ -32,16 +32,19 @@ func TestALeaderThatReadsAGatewaySlowlyLeavesARecordOfTheOvertaking(t *testing.T
 			}
 		}
 		if name := fmt.Sprint("contended/", i); i%5 == 0 {
-			writer.Acquire(sim.Exclusive(name)) // never released, so the read is granted only if it goes first
+			last = writer.Acquire(sim.Exclusive(name)) // never released, so the read is granted only if it goes first
 			w.After(30*ms, func() { reads = append(reads, reader.Acquire(sim.Shared(name))) })
 		}
 		w.Run(20 * ms)
 	}
-	recorded := w.within(2*time.Second, func() bool {
-		return slices.ContainsFunc(w.Witnesses, func(n *sim.Node) bool { return len(w.held(n)) > 0 })
-	})
+	w.Run(2 * time.Second)
 	made := len(reads)
 	passed := len(slices.DeleteFunc(reads, func(read *sim.Call) bool { return !read.Granted }))
 	t.Logf("%d of %d reads passed a write that was made 30 ms before them", passed, made)
-	knownbug.Shows(t, "slow-reading-hides-overtaking", passed > made/4 && !recorded, "over a quarter of the writes are overtaken, and no witness has any evidence")
+	w.need("a cheat that works", passed > made/4)
+	w.need("the last receipt", w.within(time.Minute, func() bool { return last.Request.Records[0].Ticket != 0 }))
+	w.need("a record of each", w.within(2*time.Second, func() bool {
+		lead, count := w.overtakings(true)
+		return count >= passed && lead >= 29*ms
+	}))
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/liar"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -42,12 +41,13 @@ func (w *world) overtake(trouble func(writer *sim.Client, near *sim.Node)) (answ
 func TestOneOvertakenWriteStallsTheReadAndIsRecorded(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, sim.Config{})
-	leader := w.Leader(0)
 	if w.overtake(func(*sim.Client, *sim.Node) {}) {
 		t.Error("the read is answered while the write is held")
 	}
-	recorded := w.within(2*time.Second, func() bool { return w.recorded(leader, evidence.HeldWrite) })
-	knownbug.Shows(t, "rare-overtaking-unrecorded", !recorded, "a read is put ahead of one write with no record")
+	w.need("the writer's record", w.within(2*time.Second, func() bool {
+		lead, count := w.overtakings(true)
+		return count == 1 && lead >= 49*ms && lead <= 53*ms
+	}))
 }
 
 const answeredAhead = "a later read is answered while a write is held"

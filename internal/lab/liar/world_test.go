@@ -26,11 +26,13 @@ type world struct {
 	orders map[*sim.Node]liar.Orders
 	lied   map[*sim.Node]time.Duration
 	// made is the evidence that each client has told its application of.
-	made    map[*sim.Client][]*evidence.Verdict
-	holders map[string][]*sim.Call
-	saved   map[string]int // the count that was last acknowledged in each record
-	commits int
-	honest  map[wire.ShortID]bool // the sessions of real clients
+	made map[*sim.Client][]*evidence.Verdict
+	// overtaken is the same for its records of overtakings.
+	overtaken map[*sim.Client][]*evidence.Verdict
+	holders   map[string][]*sim.Call
+	saved     map[string]int // the count that was last acknowledged in each record
+	commits   int
+	honest    map[wire.ShortID]bool // the sessions of real clients
 }
 
 func newWorld(t *testing.T, cfg sim.Config) *world {
@@ -39,6 +41,7 @@ func newWorld(t *testing.T, cfg sim.Config) *world {
 	w := &world{
 		World: sim.New(cfg), t: t, rng: rand.New(rand.NewPCG(cfg.Seed, 7)), orders: map[*sim.Node]liar.Orders{}, lied: map[*sim.Node]time.Duration{},
 		made: map[*sim.Client][]*evidence.Verdict{}, holders: map[string][]*sim.Call{}, saved: map[string]int{}, honest: map[wire.ShortID]bool{},
+		overtaken: map[*sim.Client][]*evidence.Verdict{},
 	}
 	t.Cleanup(func() {
 		if err := w.Err(); err != nil {
@@ -83,7 +86,10 @@ func (w *world) cheat(n *sim.Node, name string) {
 func (w *world) client(lease time.Duration) *sim.Client {
 	c := w.AddClient(cluster.Worker, lease)
 	w.honest[c.Session(0).Short()] = true
-	c.Do(0, func() { c.Session(0).Evidence = func(v *evidence.Verdict) { w.made[c] = append(w.made[c], v) } })
+	c.Do(0, func() {
+		c.Session(0).Evidence = func(v *evidence.Verdict) { w.made[c] = append(w.made[c], v) }
+		c.Session(0).Overtaken = func(v *evidence.Verdict) { w.overtaken[c] = append(w.overtaken[c], v) }
+	})
 	return c
 }
 

@@ -29,6 +29,9 @@ const (
 	endReports
 )
 
+// OvertakenWrite stands for the charge of an Overtaking, which makes none. It is not encoded.
+const OvertakenWrite Charge = 96
+
 // The charges of a delay record. Their numbers are signed.
 const (
 	HeldWrite       Charge = iota + 48 // an offered write held batches that overtook it, or were cut by a leader that had it
@@ -73,6 +76,8 @@ var chargeNames = []string{
 	ForgedFrame: "forged-frame", ForgedNotice: "forged-notice", ForgedOutcome: "forged-outcome",
 	FalseOpening: "false-opening", FalseReceipt: "false-receipt",
 
+	OvertakenWrite: "overtaken-write",
+
 	Retired + 2: "wrong-frame", Retired + 4: "withheld-frame", Retired + 5: "withheld-expiry", Retired + 6: "late-writes",
 	Retired + 8: "withheld-outcome", Retired + 36: "overtaken", Retired + 77: "false-batch",
 }
@@ -81,6 +86,8 @@ var chargeNames = []string{
 func (c Charge) Kind() Kind {
 	c %= Retired
 	switch {
+	case c == OvertakenWrite:
+		return KindOvertaking
 	case c >= Forked:
 		return KindProof
 	case c >= HeldWrite:

@@ -3,8 +3,9 @@
 //
 // A piece is Magic, the cluster's id, one byte for its form, and that form's
 // fields. Forms 1 to 4 and 8 to 11 are proofs, which rest on the accused coordinator's own
-// signature. Form 5 is a finding of witnesses, form 6 a worker's report, and
-// form 7 a witness's delay record. Every byte of a piece is fixed by a signature in it.
+// signature. Form 5 is a finding of witnesses, form 6 a worker's report,
+// form 7 a witness's delay record, and form 12 a worker's record of an overtaking.
+// Every byte of a piece is fixed by a signature in it.
 package evidence
 
 import (
@@ -47,7 +48,7 @@ type Exhibit interface {
 // An exhibit's form is its position here.
 var forms = []Exhibit{
 	1: (*Fork)(nil), (*BadDelivery)(nil), (*BadBatch)(nil), (*BadGrant)(nil), (*Finding)(nil), (*Report)(nil), (*Delay)(nil),
-	(*RivalProposals)(nil), (*Misfit)(nil), (*BadProposal)(nil), (*TwoParts)(nil),
+	(*RivalProposals)(nil), (*Misfit)(nil), (*BadProposal)(nil), (*TwoParts)(nil), (*Overtaking)(nil),
 }
 
 type piece struct {
@@ -146,6 +147,8 @@ const (
 	KindFinding Kind = "finding"
 	KindDelay   Kind = "delay"
 	KindReport  Kind = "report"
+	// KindOvertaking accuses nobody.
+	KindOvertaking Kind = "overtaking"
 )
 
 // Strength orders kinds: a higher one is harder to dispute.
@@ -224,8 +227,13 @@ func (v *Verdict) Slot() string {
 	return v.ID
 }
 
-// FileName is the name under which the piece is saved.
-func (v *Verdict) FileName() string { return fmt.Sprintf("%s-%v-%s.evidence", v.Kind, v.Charge, v.ID) }
+// FileName is the name under which the piece is saved. All before the ID is its sort.
+func (v *Verdict) FileName() string {
+	if e, ok := v.Exhibit.(*Overtaking); ok {
+		return fmt.Sprintf("%s-under-%dms-%s.evidence", v.Kind, uint64(1)<<e.Magnitude(), v.ID)
+	}
+	return fmt.Sprintf("%s-%v-%s.evidence", v.Kind, v.Charge, v.ID)
+}
 
 // Join returns the strongest piece that v and another with its ID, or nil, make together.
 func (v *Verdict) Join(f *cluster.File, other *Verdict) (*Verdict, error) {

@@ -63,6 +63,14 @@ func Mend(f *cluster.File, p *wire.Proof) {
 
 // Signed checks that an entry is under a header that a coordinator signed.
 func Signed(f *cluster.File, s *wire.Shown) error {
+	if err := Under(s); err != nil {
+		return err
+	}
+	return Header(f, &s.Header)
+}
+
+// Under checks that an entry is under its header.
+func Under(s *wire.Shown) error {
 	part, err := Hops(&s.Stamp, s.Stamp.PartHash(s.Path.Root(s.Entry.Hash())), s.Later)
 	if err != nil {
 		return err
@@ -70,7 +78,7 @@ func Signed(f *cluster.File, s *wire.Shown) error {
 	if s.PartPath.Root(part) != s.Header.Root {
 		return ErrRoot
 	}
-	return Header(f, &s.Header)
+	return nil
 }
 
 // Hops checks that later parts follow the one with this stamp and hash, and returns the hash of the last.
