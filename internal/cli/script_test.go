@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"os/signal"
@@ -13,6 +14,10 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/host/ask"
+	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
 
@@ -54,6 +59,7 @@ func TestScripts(t *testing.T) {
 					ts.Setenv(fmt.Sprint("NONCE", i), "--nonce="+filepath.Base(dir)+","+strings.TrimSpace(ts.ReadFile("stdout")))
 				}
 			},
+			"unserved": unserved,
 			// await FILE PATTERN waits until the file matches.
 			"await": func(ts *testscript.TestScript, _ bool, args []string) {
 				pattern := regexp.MustCompile("(?m)" + args[1])
@@ -66,4 +72,21 @@ func TestScripts(t *testing.T) {
 			},
 		},
 	})
+}
+
+// unserved DIR WHY asks a witness for its log with a node's key, which no command would use, and expects that refusal.
+func unserved(ts *testscript.TestScript, _ bool, args []string) {
+	member, err := profiles.LoadMember(ts.MkAbs(args[0]))
+	ts.Check(err)
+	link := ask.To(member, 0, core.Witness(0), 10*time.Second)
+	defer link.Close()
+	// The node itself may take its link back, and a witness sends a node other messages too.
+	for start := time.Now(); time.Since(start) < time.Minute; time.Sleep(10 * time.Millisecond) {
+		if _, err = ask.For[*wire.Fetched](context.Background(), link, &wire.Fetch{}); err == nil {
+			break
+		} else if strings.Contains(err.Error(), args[1]) {
+			return
+		}
+	}
+	ts.Fatalf("a request for the log gives %v", err)
 }

@@ -162,10 +162,13 @@ func (r *renewal) Ended(err error) {
 // answeredRights deals with the refusal of a request or a commit for its session's credential, and reports whether it has.
 func (s *Session) answeredRights(r *Request, answer wire.Answer) bool {
 	drawn := len(r.Records) > 0 && r.Records[0].Ticket != 0
-	if answer == wire.Expired && drawn && r.sent && r.closing == wire.Commit && s.awaitsRenewal() {
-		r.sent = false
-		s.outbox.close(r)
-		return true
+	if answer == wire.Expired && drawn {
+		if r.sent && r.closing == wire.Commit && s.awaitsRenewal() {
+			r.sent = false
+			s.outbox.close(r)
+			return true
+		}
+		r.finish(errExpired) // and it is released like any refused commit
 	}
 	barred := answer == wire.Denied && s.expired && len(r.Records) > 0
 	if answer != wire.Forbidden && answer != wire.Expired && !barred || drawn || r.closing != 0 {
