@@ -113,6 +113,8 @@ func (c *Client) readChanges(ctx context.Context, read func(context.Context) err
 	reading, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.open, cancel)()
+	reading, done := c.feedLinks.Share(reading)
+	defer done()
 	switch err := read(reading); {
 	case err == nil || errors.Is(err, errLoopLeft):
 		return nil

@@ -212,7 +212,7 @@ func (c *Client) askWitnesses(ctx context.Context, k *cursor, query wire.Query, 
 	if errors.Is(err, ErrDenied) {
 		return fmt.Errorf("lockledger: %w", err)
 	}
-	return fmt.Errorf("%w: no witness of shard %d lists its names: %w", ErrUnavailable, k.shard, err)
+	return fmt.Errorf("%w: no witness of shard %d lists its names: %w", ErrUnavailable, k.shard, ask.Untimed(ctx, err))
 }
 
 // lister is the witness that has last listed a shard's names, and so has an index.

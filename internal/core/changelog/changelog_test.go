@@ -281,3 +281,25 @@ func BenchmarkServe(b *testing.B) {
 		})
 	}
 }
+
+func TestACrowdHasALongPageReadOnce(t *testing.T) {
+	w := start()
+	w.ask(wire.FetchChanges{})
+	w.commit(true, wire.MaxValue, slices.Repeat([]string{"a", "b"}, 100)...)
+	w.commit(true, 1<<10, "c")
+	first := w.ask(after(0))
+	disk := w.disk
+	w.disk = nil
+	if again := w.ask(after(0)); !first.More || !bytes.Equal(first.Page, again.Page) {
+		t.Error("the page is read again for the next reader")
+	}
+	w.disk = disk
+	other := after(0)
+	if other.Prefix = []byte("a"); bytes.Equal(w.ask(other).Page, first.Page) {
+		t.Error("the reader of another prefix gets the same page")
+	}
+	w.now += time.Second
+	if w.run(); w.long != nil {
+		t.Error("the page outlasts its readers")
+	}
+}

@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -42,6 +43,18 @@ type Server struct {
 	told    uint64 // the peers of a reader, at the page that began after this batch
 	readers []reader
 	served  uint64
+	long    *longPage // belongs to the work beside the core, while there is any
+}
+
+// longPage is the last that took several messages. A crowd of readers asks for the same one.
+type longPage struct {
+	reader
+	until time.Duration
+}
+
+func (p *longPage) suits(r *reader) bool {
+	return p != nil && p.Kind == r.Kind && p.After == r.After && bytes.Equal(p.Prefix, r.Prefix) &&
+		(p.peer.Rights == r.peer.Rights || p.peer.Rights.ReadsAll() && r.peer.Rights.ReadsAll())
 }
 
 type reader struct {
@@ -100,6 +113,9 @@ func (s *Server) answer(lack wire.PageLack) *wire.Changes {
 
 // Step answers the readers whose batches have come, and those who have waited long enough.
 func (s *Server) Step() {
+	if !s.working && s.long != nil && s.view.Now() >= s.long.until {
+		s.long = nil
+	}
 	var due []reader
 	s.readers = slices.DeleteFunc(s.readers, func(r reader) bool {
 		switch come := r.After.Batch < s.certified.Batch || r.After.Batch == s.certified.Batch && r.Kind == wire.FirstPage; {
@@ -124,7 +140,7 @@ func (s *Server) serve(readers []reader) {
 	s.working = true
 	s.env.Go(func() {
 		for i := range readers {
-			readers[i].fill(s.store)
+			s.fill(&readers[i])
 		}
 	}, func() {
 		s.working = false
@@ -135,14 +151,23 @@ func (s *Server) serve(readers []reader) {
 	})
 }
 
-// fill gives the answer as much of its page as one message holds. It keeps none of the rest,
+// fill gives the answer as much of its page as one message holds. The answer keeps none of the rest,
 // since a link limits what waits for a slow reader by the messages' sizes.
-func (r *reader) fill(store core.ChangeStore) {
+func (s *Server) fill(r *reader) {
 	const perMessage = 4 * core.ChangesPerPage
-	if r.page == nil {
-		r.page = store.ReadChanges(r.After.Batch + 1)
+	var page feed.Page
+	var lack wire.PageLack
+	if s.long.suits(r) {
+		page = s.long.page
+	} else {
+		if r.page == nil {
+			r.page = s.store.ReadChanges(r.After.Batch + 1)
+		}
+		page, lack = r.cut()
 	}
-	page, lack := r.cut()
+	if len(page) > perMessage {
+		s.long = &longPage{reader{FetchChanges: r.FetchChanges, peer: r.peer, page: page}, r.giveUp + readerPatience}
+	}
 	page = page[min(int(r.Offset), len(page)):]
 	r.answer.Lack, r.answer.Page, r.answer.More = lack, slices.Clone(page[:min(len(page), perMessage)]), len(page) > perMessage
 	r.page = nil

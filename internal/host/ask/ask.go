@@ -106,7 +106,7 @@ func (l *Link) exchange(ctx context.Context, request wire.Message) (m wire.Messa
 	}
 	if l.conn != nil {
 		m, err = l.roundTrip(ctx, request)
-		if silent := errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded); err == nil || silent || ctx.Err() != nil {
+		if err == nil || timedOut(err) || ctx.Err() != nil {
 			return m, err
 		}
 		l.hangUp()
@@ -163,7 +163,16 @@ func (l *Link) outdated(refused bool) bool {
 }
 
 // For sends a request, which must be safe to repeat, and returns its reply.
-func For[Reply wire.Message](ctx context.Context, l *Link, request wire.Message) (none Reply, err error) {
+func For[Reply wire.Message](ctx context.Context, l *Link, request wire.Message) (none Reply, _ error) {
+	link, giveBack, err := l.borrow(ctx)
+	if err != nil {
+		return none, err
+	}
+	defer giveBack()
+	return replyTo[Reply](ctx, link, request)
+}
+
+func replyTo[Reply wire.Message](ctx context.Context, l *Link, request wire.Message) (none Reply, err error) {
 	defer func() {
 		if err != nil {
 			l.hangUp()
@@ -177,7 +186,7 @@ func For[Reply wire.Message](ctx context.Context, l *Link, request wire.Message)
 	response, ok := m.(*wire.Response)
 	if l.outdated(ok && strings.HasPrefix(response.Problem, access.NotAllowed)) {
 		l.hangUp()
-		return For[Reply](ctx, l, request)
+		return replyTo[Reply](ctx, l, request)
 	}
 	if ok && response.Problem != "" {
 		if why, unseated := strings.CutPrefix(response.Problem, core.NotServing); unseated {
@@ -190,6 +199,18 @@ func For[Reply wire.Message](ctx context.Context, l *Link, request wire.Message)
 		return none, errNoReply
 	}
 	return reply, nil
+}
+
+// Untimed returns a question's error for a user to see. A server's timeout must not pass for the end of the user's context.
+func Untimed(ctx context.Context, err error) error {
+	if ctx.Err() == nil && timedOut(err) {
+		return errors.New(err.Error())
+	}
+	return err
+}
+
+func timedOut(err error) bool {
+	return errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded)
 }
 
 // Query decodes the response that answers q.

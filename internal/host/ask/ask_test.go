@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -161,5 +162,28 @@ func TestALinkThatIsNeverRefusedTakesUpANewCertificate(t *testing.T) {
 	time.Sleep(shell.RereadCertificate)
 	if err := query(t, link, "much"); err != nil || len(conns) != 2 {
 		t.Fatalf("after %d dials: %v", len(conns), err)
+	}
+}
+
+func TestACrowdOfCallersSharesAFewLinks(t *testing.T) {
+	link, conns := connect(t, 0)
+	pool := &ask.Pool{PerServer: 2}
+	ctx, done := pool.Share(t.Context())
+	var callers sync.WaitGroup
+	var answered atomic.Int64
+	for range cap(conns) {
+		own := *link
+		callers.Go(func() {
+			defer own.Close()
+			if _, err := ask.For[*wire.Response](ctx, &own, &wire.Query{}); err == nil {
+				answered.Add(1)
+			}
+		})
+	}
+	callers.Wait()
+	done()
+	// On a stalled machine a question may time out, which costs its link.
+	if failed := cap(conns) - int(answered.Load()); len(conns) > pool.PerServer+failed || failed == cap(conns) {
+		t.Errorf("%d answers took %d links", answered.Load(), len(conns))
 	}
 }

@@ -90,8 +90,13 @@ func later(ctx context.Context, member *cluster.Member, trusted *cluster.File, s
 
 // lastKnownTo returns the file to which one node's hand-overs lead, or nil if it does not answer.
 func lastKnownTo(ctx context.Context, member *cluster.Member, trusted *cluster.File, shard uint16, node core.Peer) (last *cluster.File) {
-	link := To(member, int(shard), node, handOverWithin)
-	defer link.Close()
+	own := To(member, int(shard), node, handOverWithin)
+	defer own.Close()
+	link, giveBack, err := own.borrow(ctx)
+	if err != nil {
+		return nil
+	}
+	defer giveBack()
 	for ; ; last = trusted {
 		reply, err := link.exchange(ctx, &wire.FetchHandOver{Set: trusted.Set()})
 		if err != nil {

@@ -15,7 +15,7 @@ import (
 // The first hangs up at once, and the others only when all of them have been dialled.
 func TestWitnessesThatHaveLeftAreNotAwaitedInTurn(t *testing.T) {
 	member := cluster.Generate(1, 5, 1, 1).Client(cluster.Reader, 0)
-	var s stream
+	s := stream{source: Witnesses{Member: member}}
 	defer s.close()
 	var dialled sync.WaitGroup
 	dialled.Add(len(member.File.Shards[0].Witnesses))

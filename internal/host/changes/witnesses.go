@@ -87,7 +87,7 @@ func retry(ctx context.Context, shard uint16, since time.Time, failure error) er
 	}
 	sleep(ctx, retryAfter)
 	if ctx.Err() != nil || outOfPatience(ctx, since) {
-		return fmt.Errorf("%w: reading the changes of shard %d: %w", session.ErrUnavailable, shard, failure)
+		return fmt.Errorf("%w: reading the changes of shard %d: %w", session.ErrUnavailable, shard, ask.Untimed(ctx, failure))
 	}
 	return nil
 }
@@ -185,6 +185,13 @@ type stream struct {
 	former []*ask.Link // to those that have left
 	asked  int         // the witness, beyond a multiple of their number
 	due    time.Time   // of the next question
+	begun  parts
+}
+
+// parts is the start of a long page. Any witness can go on with it, since all have the same bytes for a batch.
+type parts struct {
+	page    []byte
+	renewed *cluster.Issued // the reader's certificate, which decides what the page has
 }
 
 func (w Witnesses) stream(shard uint16, after feed.Mark, prefix []byte) *stream {
@@ -204,7 +211,11 @@ func (s *stream) next(ctx context.Context) ([]*feed.Batch, error) {
 	sleep(ctx, time.Until(s.due))
 	var outage error
 	for since := time.Now(); ; {
+		had := len(s.begun.page)
 		batches, err := s.askEach(ctx)
+		if len(s.begun.page) > had {
+			since = time.Now()
+		}
 		switch {
 		case err == nil || errors.Is(err, ErrGap) || errors.Is(err, ErrOtherHistory):
 			return batches, err
@@ -235,7 +246,7 @@ func (s *stream) askEach(ctx context.Context) ([]*feed.Batch, error) {
 	var unsure []string // the witnesses that may have the page
 	for range s.links {
 		s.due = time.Now().Add(askEvery)
-		m, err := s.ask(ctx, s.links[s.asked%len(s.links)])
+		m, err := s.ask(ctx, s.links[s.asked%len(s.links)], &s.begun)
 		switch {
 		case err != nil:
 			failed.add(err)
@@ -276,7 +287,7 @@ func (s *stream) askFormer(ctx context.Context) *wire.Changes {
 	var asking sync.WaitGroup
 	for i, link := range s.former {
 		asking.Go(func() {
-			if m, err := s.ask(ctx, link); err == nil && m.Lack == 0 {
+			if m, err := s.ask(ctx, link, new(parts)); err == nil && m.Lack == 0 {
 				pages[i] = m
 			}
 		})
@@ -296,16 +307,22 @@ func (s *stream) askFormer(ctx context.Context) *wire.Changes {
 	return nil
 }
 
-// ask gathers a page that takes several messages.
-func (s *stream) ask(ctx context.Context, link *ask.Link) (*wire.Changes, error) {
-	var page []byte
-	for wanted := s.wanted; ; wanted.Offset = uint32(len(page)) {
-		m, err := ask.For[*wire.Changes](ctx, link, new(wanted))
-		if err != nil || page == nil && !m.More {
-			return m, err
+// ask gathers a page that takes several messages. It keeps what it has if the witness fails or is too busy.
+func (s *stream) ask(ctx context.Context, link *ask.Link, begun *parts) (*wire.Changes, error) {
+	for wanted := s.wanted; ; {
+		if wanted.Offset = uint32(len(begun.page)); wanted.Offset == 0 {
+			begun.renewed = s.source.Renewed()
 		}
-		if page = append(page, m.Page...); !m.More {
-			m.Page = page
+		m, err := ask.For[*wire.Changes](ctx, link, new(wanted))
+		switch {
+		case err != nil || m.Lack != 0 || wanted.Offset == 0 && !m.More:
+			return m, err
+		case len(m.Page) == 0 || s.source.Renewed() != begun.renewed: // this witness's page ends sooner, or has other records
+			begun.page = nil
+		case m.More:
+			begun.page = append(begun.page, m.Page...)
+		default:
+			m.Page, begun.page = append(begun.page, m.Page...), nil
 			return m, nil
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,15 +21,15 @@ import (
 // scripted is a witness that answers questions about changes, and knows of no hand-over.
 type scripted struct {
 	env    core.Env
-	answer func() wire.Message
+	answer func(*wire.FetchChanges) wire.Message
 }
 
 func (s scripted) Disconnected(core.Peer) {}
 func (s scripted) Step() time.Duration    { return s.env.Now() + time.Hour }
 
 func (s scripted) Receive(from core.Peer, m wire.Message) {
-	if _, ok := m.(*wire.FetchChanges); ok {
-		s.env.Send(from, s.answer())
+	if question, ok := m.(*wire.FetchChanges); ok {
+		s.env.Send(from, s.answer(question))
 	} else {
 		s.env.Send(from, &wire.NoHandOver{})
 	}
@@ -36,6 +37,14 @@ func (s scripted) Receive(from core.Peer, m wire.Message) {
 
 // witnessesThat starts a witness for each answer.
 func witnessesThat(t *testing.T, answers ...func() wire.Message) changes.Witnesses {
+	var all []func(*wire.FetchChanges) wire.Message
+	for _, answer := range answers {
+		all = append(all, func(*wire.FetchChanges) wire.Message { return answer() })
+	}
+	return witnessesAnswering(t, all...)
+}
+
+func witnessesAnswering(t *testing.T, answers ...func(*wire.FetchChanges) wire.Message) changes.Witnesses {
 	x, ports := cluster.Generate(1, len(answers), 1, 1), map[string]net.Listener{}
 	x.File = x.File.WithAddresses(func(n cluster.Node) string {
 		l, err := net.Listen("tcp", "127.0.0.1:0")
@@ -109,6 +118,31 @@ func TestAReaderWithAnArchiveWaitsForNoAbsentWitness(t *testing.T) {
 	source := witnessesThat(t, lacking, lacking, func() wire.Message { return &wire.Response{Problem: core.NotServing} })
 	source.Hasty = true
 	if err := source.Read(ctx, 0, feed.Mark{}, nil, func([]*feed.Batch) bool { return false }); !errors.Is(err, changes.ErrGap) {
+		t.Error(err)
+	}
+}
+
+// Each witness is too busy for every other question, so no reader is given two parts running.
+func TestABusyWitnessCostsAReaderNoPartOfALongPage(t *testing.T) {
+	var page feed.Page
+	page.Add(new(feed.Batch))
+	var asked atomic.Int64
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	busy := func(m *wire.FetchChanges) wire.Message {
+		if m.Kind == wire.NoPage {
+			return &wire.Changes{Good: true}
+		}
+		n := asked.Add(1)
+		if n > int64(4*len(page)) {
+			cancel()
+		}
+		if n%2 == 0 {
+			return &wire.Changes{Lack: wire.NotYet}
+		}
+		return &wire.Changes{Page: page[m.Offset:][:1], More: int(m.Offset) < len(page)-1}
+	}
+	if err := witnessesAnswering(t, busy, busy, busy).Read(ctx, 0, feed.Mark{}, nil, func([]*feed.Batch) bool { return false }); err != nil {
 		t.Error(err)
 	}
 }
