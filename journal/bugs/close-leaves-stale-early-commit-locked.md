@@ -6,6 +6,6 @@
 
 **Cause.** `Session.Close` skips requests that are already closing. A stale early commit keeps its grant, and is released only on an answer for which the closed client does not wait.
 
-**Open.** No fix has been tried.
+**Fix.** A closing session sends a release behind each early commit whose grant it has not seen certified with the same values. If the commit is saved, the release finds nothing. That costs one frame, and only such a client pays it.
 
-**Case.** [test/known/close-leaves-stale-early-commit-locked](../../test/known/close-leaves-stale-early-commit-locked)
+**Test.** `TestAClientThatClosesOnAStaleEarlyCommitLeavesNoLock`.

@@ -6,6 +6,10 @@
 
 **Cause.** Each reader dials every witness of every shard. `checkFiles` counts one file a call, and only at accept, so those links eat the holders' reserve.
 
-**Open.** No fix has been tried.
+**Fix.** All of a `Client`'s readers share a pool of links (`ask.Pool`), and each borrows one for a single question. The pool keeps within an eighth of the process's open files. That also covers Go programs, and spares the witnesses' files.
 
-**Case.** [test/known/feed-readers-take-the-agents-files](../../test/known/feed-readers-take-the-agents-files)
+**What lost on paper.** Reserving each reader's files before it dials would have let that agent serve three readers.
+
+**Cost.** Beyond that many links, readers take turns.
+
+**Test.** `TestACrowdOfCallersSharesAFewLinks`.

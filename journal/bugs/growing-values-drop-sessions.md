@@ -1,9 +1,11 @@
-# Growing values drop sessions (open)
+# Growing values dropped sessions
 
 Found by an independent review of what the journal and the manual admitted.
 
-**How it shows.** If values grow by [tens of MiB](../../docs/operations.md#the-allowance) while requests wait for them, a live client loses its session and its locks.
+**How it showed.** If values grew by tens of MiB while requests waited for them, a live client lost its session and its locks.
 
-**Cause.** A request is admitted by its values' size when it is made. If its grant then passes the limit, the session is dropped. The test scales that limit down.
+**Cause.** A request was admitted by its values' size when it was made. If its grant then passed the limit, the session was dropped.
 
-**Test.** `TestAWaiterKeepsItsOtherLocksWhenAValueGrows`, which is expected to fail. No fix has been tried since the review.
+**Fix.** A waiter whose grant finds no room is asked again. See [timed-out-waiters-drop-their-session](timed-out-waiters-drop-their-session.md).
+
+**Tests.** `TestAWaiterKeepsItsOtherLocksWhenAValueGrows` scales the limit down, and `TestPartStopsGrowingOnceNoMessageHoldsIt` has the real one.

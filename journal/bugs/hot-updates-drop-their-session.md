@@ -6,6 +6,6 @@
 
 **Cause.** `waitsBefore` counts a value once for a session's neighbouring waiters, expecting one writer at a time. Early commits share frames, and each releases another whole grant, until `weigh` drops the session.
 
-**Open.** No fix has been tried.
+**Fix.** A waiter whose grant finds no room is asked again. See [timed-out-waiters-drop-their-session](timed-out-waiters-drop-their-session.md).
 
-**Case.** [test/known/hot-updates-drop-their-session](../../test/known/hot-updates-drop-their-session)
+**Test.** `TestAQueueThatPassesAtOnceCostsItsClientNoLock`.

@@ -6,6 +6,6 @@
 
 **Cause.** `askWitnesses` and the feed's `retry` wrap the last dial's error, and a timeout from package net can match that value.
 
-**Open.** No fix has been tried.
+**Fix.** Both keep only the text of a timeout, unless the caller's context has ended (`ask.Untimed`). It costs nothing.
 
-**Case.** [test/known/outage-matches-a-deadline](../../test/known/outage-matches-a-deadline)
+**Test.** `TestAnOutageIsNotTheCallersDeadline`, for the feed.

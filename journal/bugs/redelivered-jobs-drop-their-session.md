@@ -6,6 +6,6 @@
 
 **Cause.** An `Acquire` with a spent id still joins its queues, and then gives up. Many releases come together, and each grants all the values to the next waiter, as in [timed-out-waiters-drop-their-session](timed-out-waiters-drop-their-session.md).
 
-**Open.** No fix has been tried.
+**Fix.** A waiter whose grant finds no room is asked again. See [timed-out-waiters-drop-their-session](timed-out-waiters-drop-their-session.md).
 
-**Case.** [test/known/redelivered-jobs-drop-their-session](../../test/known/redelivered-jobs-drop-their-session)
+**Test.** `TestAQueueThatPassesAtOnceCostsItsClientNoLock`.

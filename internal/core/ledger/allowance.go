@@ -190,10 +190,10 @@ func (l *Ledger) roomBeside() bool {
 	return within(l.pool(forRequests), all, all)
 }
 
-// overflows reports whether a session must be dropped, since values have grown while tickets waited. Modest keys' go last.
-func (l *Ledger) overflows(s *session) bool {
+// overflows reports whether grants have passed the pool by so much that a session must be dropped, or by one part in so many of that. Modest keys' go last.
+func (l *Ledger) overflows(s *session, parts int) bool {
 	pool := l.pool(forRequests)
-	over := l.usage.requests - largestRequest - pool
+	over := parts * (l.usage.requests - largestRequest - pool)
 	return over > pool/2 && s.quota.requests > pool/modest || over > pool/4*3
 }
 

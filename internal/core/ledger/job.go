@@ -139,14 +139,14 @@ func (l *Ledger) free(claims []wire.Claim, hashes []hashed) bool {
 
 // tooLarge reports whether the values of so many records might not fit a delivery.
 func (l *Ledger) tooLarge(claims []wire.Claim, hashes []hashed) bool {
-	if len(claims) <= wire.MaxGetBytes/wire.MaxValue {
-		return false
-	}
-	total := 0
+	return len(claims) > wire.MaxGetBytes/wire.MaxValue && l.valueBytes(claims, hashes) > wire.MaxGetBytes
+}
+
+func (l *Ledger) valueBytes(claims []wire.Claim, hashes []hashed) (total int) {
 	for i, wanted := range claims {
 		total += l.valueLen(wanted.Name, hashes[i])
 	}
-	return total > wire.MaxGetBytes
+	return total
 }
 
 // writesTooMuch holds an Apply to the limit of the commit that it would be across shards. Only running it shows how long its sums are.

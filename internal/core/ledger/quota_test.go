@@ -77,7 +77,12 @@ func TestSessionsOfOneKeyShareALimitOnUnreadBytes(t *testing.T) {
 }
 
 func TestPartStopsGrowingOnceNoMessageHoldsIt(t *testing.T) {
-	l := newLog(t)
+	overfillPart(t, uint16(wire.SwampedWaitersAskAgain)-1)
+	overfillPart(t, wire.Rules)
+}
+
+func overfillPart(t *testing.T, rules uint16) {
+	l := lt.NewUnder(t, newLog(t).Fixture, 0, rules)
 	writer, reader, beside := otherKey(l, 1), l.Worker(2), l.Worker(3)
 	const n = 2 * wire.MaxMessage / wire.MaxValue
 	var names []string
@@ -102,8 +107,12 @@ func TestPartStopsGrowingOnceNoMessageHoldsIt(t *testing.T) {
 	if size := slices.MaxFunc(b.Result.Parts[1].Unacked, func(a, b wire.Rope) int { return a.Size() - b.Size() }).Size(); size > wire.MaxMessage {
 		t.Errorf("a part of %d MiB", size>>20)
 	}
-	if got := dropped(b.Result); !slices.Equal(got, []wire.SessionID{reader.ID}) {
-		t.Errorf("dropped: %v", got)
+	var want []wire.SessionID
+	if !wire.SwampedWaitersAskAgain.In(rules) {
+		want = append(want, reader.ID)
+	}
+	if got := dropped(b.Result); !slices.Equal(got, want) {
+		t.Errorf("dropped under rules %d: %v", rules, got)
 	}
 	expect(t, b, beside, "granted")
 }

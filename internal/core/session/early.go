@@ -29,12 +29,14 @@ type Early struct {
 	places  []place  // of the claims that are known to have queued
 	offer   []Record // a claim has a Ticket once a receipt has shown its grant
 	basis   sig.Hash // of the offer that has been made
+	trailed bool     // see trailEarlyCommits
 }
 
 // wanting is about a session's requests that want a receipt.
 type wanting struct {
-	count  int
-	places map[place]waiter
+	count   int
+	places  map[place]waiter
+	guessed bool // one has ever committed early
 }
 
 func (r *Request) early() *Early { return r.earlyWatcher().Early() }
@@ -149,7 +151,7 @@ func (s *Session) CommitEarly(r *Request, writes []wire.Write) {
 	case !r.offered || r.closing != 0: // it has been asked again since the offer, or its grant is lost
 		r.earlyWatcher().Stale()
 	default:
-		r.guessed = true
+		r.guessed, s.wanting.guessed = true, true
 		next := s.passOn(r, writes)
 		s.Commit(r, writes)
 		s.offer(next)
@@ -166,7 +168,7 @@ func (r *Request) CommittedEarly() bool { return r.commitsEarly() }
 // answeredEarly is given each answer to such a request, and reports whether it has dealt with it.
 // A refusal of the request itself only undoes the commit, which then found nothing to save.
 func (s *Session) answeredEarly(r *Request, answer wire.Answer) bool {
-	if answer != wire.Stale && r.Records[0].Ticket != 0 {
+	if answer != wire.Stale && r.Records[0].Ticket != 0 && !r.sentBack(answer) {
 		return false
 	}
 	if o := &s.outbox; !r.sent {

@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // lastCall is how long a closing session goes on sending commits with ids. It leaves half of a client's wait for their releases.
@@ -14,6 +17,7 @@ const lastCall = time.Second
 func (s *Session) part() {
 	s.partBy = cmp.Or(s.partBy, s.now+lastCall)
 	s.takeBackCommits()
+	s.trailEarlyCommits()
 	if _, room := s.due(); len(s.frames) == 0 || room && !s.Stalled() {
 		return
 	}
@@ -40,4 +44,29 @@ func (s *Session) takeBackCommits() {
 			o.closings = append(o.closings, r)
 		}
 	}
+}
+
+// trailEarlyCommits sends a release behind each early commit that may yet be stale. That would keep its locks, and the session may not stay to hear of it.
+func (s *Session) trailEarlyCommits() {
+	if !s.wanting.guessed {
+		return
+	}
+	doubtful := slices.DeleteFunc(s.requests.Sorted(), func(r *Request) bool {
+		return !r.commitsEarly() || !r.sent || r.early().trailed || r.AsOffered()
+	})
+	for len(doubtful) > 0 && s.mayCarry() {
+		c := codec.Writer(nil)
+		for len(doubtful) > 0 && len(c.Rest()) < frameBytes {
+			r := pop(&doubtful)
+			r.early().trailed = true
+			(&wire.Op{Verb: wire.Release, Number: r.Op.Number}).Code(&c)
+		}
+		s.lastClose = s.number + 1
+		s.send(c.Rest())
+	}
+}
+
+// freedByTrailer reports whether an answer shows that such a release has ended the request.
+func (r *Request) freedByTrailer(answer wire.Answer) bool {
+	return answer == wire.NotOpen && r.Op.Early && r.early().trailed
 }

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// A request that is over one of the shard's limits draws no ticket, and waits here. The log
+// A request that is over one of the shard's limits draws no ticket or loses those that it has, and waits here. The log
 // keeps even what it refuses, so it is sent again only as fast as others like it are taken.
 
 type refused struct {
@@ -18,6 +20,11 @@ type refused struct {
 
 // ErrOverLimit is the ErrBusy of a request that would have had to wait for room, and not for a lock.
 var ErrOverLimit = fmt.Errorf("%w, or may be: the client or its key has too much under way to ask", ErrBusy)
+
+// sentBack reports whether an answer has ended a waiting request, since its session had no room for a grant.
+func (r *Request) sentBack(answer wire.Answer) bool {
+	return answer == wire.Overloaded && !r.allHeld()
+}
 
 // overloaded takes a request that the ledger has answered so. One that was not to wait has its answer.
 func (s *Session) overloaded(r *Request) {

@@ -338,10 +338,14 @@ func TestDroppedSessionFreesNoOtherShardsLockUnderItsHolder(t *testing.T) {
 		}
 		a, b, names := w.AddClient(cluster.Worker, 0), w.AddClient(cluster.Worker, 0), onEachShard(w, "")
 		large, kept := onEachShard(w, "large")[dropped], sim.Exclusive(names[1-dropped])
-		call, writer := hold(t, a, names), hold(t, b, []string{large})
-		a.Acquire(sim.Shared(large))
-		w.Run(100 * time.Millisecond)
-		writer.Commit(strings.Repeat("x", 16<<10))
+		call := hold(t, a, names)
+		var many []wire.Claim // whose entries alone pass the limit
+		for n := 1000; len(many) < 64; n++ {
+			if claim := sim.Shared(fmt.Sprint(large, n)); w.File.ShardOf(claim.Name) == dropped {
+				many = append(many, claim)
+			}
+		}
+		a.Acquire(many...)
 		if !w.Until(2*time.Second, func() bool { return call.Lost }) {
 			t.Fatal("the session was not dropped")
 		}

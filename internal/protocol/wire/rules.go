@@ -133,6 +133,9 @@ const (
 	// UnwrittenVersions gives a name with no known write a version that is not zero, for a condition to expect.
 	UnwrittenVersions Feature = 4
 
+	// SwampedWaitersAskAgain answers Overloaded to a waiter whose session has no room for its grant. Before it, the session was dropped.
+	SwampedWaitersAskAgain Feature = 4
+
 	// ListedSuccessors revokes a coordinator only if one of its successors is in the batch's cluster file, unless that is the first.
 	ListedSuccessors Feature = 4
 	// UnprovedSignersStandAlone lets an eviction name just one session, if its signer has signed none of its frames.

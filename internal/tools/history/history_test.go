@@ -23,8 +23,10 @@ type queue struct {
 	holder, writer, reader *lt.Client
 }
 
-func newQueue(t *testing.T) queue {
-	l := lt.New(t, cluster.Generate(1, 3, 1, 1))
+func newQueue(t *testing.T) queue { return newQueueUnder(t, wire.Rules) }
+
+func newQueueUnder(t *testing.T, rules uint16) queue {
+	l := lt.NewUnder(t, cluster.Generate(1, 3, 1, 1), 0, rules)
 	q := queue{l, l.Worker(3), l.Worker(2), l.Worker(1)}
 	l.Stamp(q.holder.Frame(lt.Acquire(1, lock.Exclusive, "x", "y")))
 	l.Stamp(q.writer.Frame(lt.Acquire(1, lock.Exclusive, "x")))
@@ -139,7 +141,7 @@ func TestOtherLies(t *testing.T) {
 }
 
 func TestGrantsToDroppedSessionsAreInTheHistory(t *testing.T) {
-	q := newQueue(t)
+	q := newQueueUnder(t, uint16(wire.SwampedWaitersAskAgain)-1)
 	q.File.Limits = func(uint16, uint64) cluster.Limits {
 		return cluster.Limits{Sessions: 10, Tickets: 10, Bytes: 1 << 20, Unread: 2000, Silence: time.Hour}
 	}

@@ -194,6 +194,30 @@ func TestAStaleCommitWhoseCallerHasGoneReleasesItsLock(t *testing.T) {
 	expectValue(t, c, "a", "10")
 }
 
+func TestAClientThatClosesOnAStaleEarlyCommitLeavesNoLock(t *testing.T) {
+	for _, stays := range []bool{false, true} {
+		t.Run(strconv.FormatBool(stays), func(t *testing.T) {
+			w := newWorld(t, sim.Config{})
+			c, rival := w.AddClient(cluster.Worker, 5*time.Minute), updater(t, w)
+			expectValue(t, c, "unused", "")
+			_, muted := voidReceipt(t, w, c)
+			commit(t, hold(t, rival, "a"), "10")
+			if !stays {
+				w.Drop(sim.To(c.Node), sim.Is[*wire.Delivery])
+			}
+			drained := false
+			c.Do(0, func() { c.Session(0).Close(func() { drained = true }) })
+			muted.Remove()
+			if w.Run(2 * time.Second); drained != stays {
+				t.Errorf("it has heard its answers: %v, and has drained: %v", stays, drained)
+			}
+			if c.Stop(); !rival.Try(sim.Exclusive("a")).AwaitGrant(soon) {
+				t.Error("its lock is still held")
+			}
+		})
+	}
+}
+
 func TestAnUpdateThatBeginsInAnOutageSendsNoCommit(t *testing.T) {
 	w := newWorld(t, sim.Config{})
 	c := updater(t, w)

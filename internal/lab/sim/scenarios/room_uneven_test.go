@@ -37,5 +37,7 @@ func TestAWaiterKeepsItsOtherLocksWhenAValueGrows(t *testing.T) {
 	}
 	commit(t, writer, strings.Repeat("x", 16<<10))
 	w.Run(3 * time.Second)
-	knownbug.Shows(t, "growing-values-drop-sessions", held.Lost, "a client that reads all its replies loses its lock")
+	if !held.Valid() {
+		t.Error("a client that reads all its replies loses its lock")
+	}
 }
