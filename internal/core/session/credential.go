@@ -154,6 +154,8 @@ func (r *renewal) Ended(err error) {
 		s.enrolled = r.to
 	case errors.Is(err, ErrDenied) && !s.expired && s.enrolled != nil && c.latest == r.to:
 		c.latest = s.enrolled // the new one has expired already, or the session is evicted
+	case s.enrolled == nil && errors.Is(err, ErrUnavailable):
+		c.shown = 0 // it has waited in vain, and was never sent
 	default:
 		c.retryAt = s.now + renewAgainAfter
 	}
@@ -162,13 +164,13 @@ func (r *renewal) Ended(err error) {
 // answeredRights deals with the refusal of a request or a commit for its session's credential, and reports whether it has.
 func (s *Session) answeredRights(r *Request, answer wire.Answer) bool {
 	drawn := len(r.Records) > 0 && r.Records[0].Ticket != 0
-	if answer == wire.Expired && drawn {
-		if r.sent && r.closing == wire.Commit && s.awaitsRenewal() {
+	if answer == wire.Expired && (drawn || r.closing != 0) {
+		if drawn && r.sent && r.closing == wire.Commit && s.awaitsRenewal() {
 			r.sent = false
 			s.outbox.close(r)
 			return true
 		}
-		r.finish(errExpired) // and it is released like any refused commit
+		r.finish(errExpired) // the rest is as for any refusal
 	}
 	barred := answer == wire.Denied && s.expired && len(r.Records) > 0
 	if answer != wire.Forbidden && answer != wire.Expired && !barred || drawn || r.closing != 0 {

@@ -135,3 +135,24 @@ func TestANarrowerCertificateBindsTheKeysOtherClients(t *testing.T) {
 	w.Run(time.Minute)
 	refusedWith(t, old.Get(ownRecord), cluster.ErrExpired)
 }
+
+func TestAShardThatWasDownIsShownTheNarrowerCertificate(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	old := w.AddLimited(cluster.Worker, ownFor(w, cluster.Worker, time.Hour, "old/"), 0)
+	onEach(w.Servers(), (*sim.Node).Pause)
+	old.AnotherWithin(ownFor(w, cluster.Worker, time.Hour).WithSerial(1))
+	w.Run(3 * session.Patience)
+	onEach(w.Servers(), (*sim.Node).Resume)
+	w.Run(5 * time.Second)
+	refusedWith(t, old.Get("old/1"), session.ErrForbidden)
+}
+
+func TestANarrowedGatewayAndWorkerStillWorkTogether(t *testing.T) {
+	w := newWorld(t, sim.Config{Shards: 2})
+	w.AddGateway().Renew(ownFor(w, cluster.Gateway, time.Hour).WithSerial(1))
+	w.Run(time.Second)
+	c := w.AddLimited(cluster.Worker, ownFor(w, cluster.Worker, time.Hour).WithSerial(1), 0)
+	if stillCommits(t, heldBy(t, c, ownRecord)); c.Session(0).Carrier() != 0 {
+		t.Error("the worker goes direct")
+	}
+}
