@@ -6,6 +6,10 @@
 
 **Cause.** `saveTrust` waits for `flock` without a limit or a context. Since the file stays unsaved, every new command tries to save it too.
 
-**Open.** No fix has been tried.
+**Fix.** A process waits a second for another's lock. It then goes on with the new file in memory, and warns as it does of a profile that it cannot write. The next command learns the file again, and saves it.
 
-**Case.** [test/known/paused-command-hangs-its-profile](../../test/known/paused-command-hangs-its-profile)
+**What lost on paper.** Not waiting at all would warn whenever two healthy commands learn of a change together. Saving without the lock would let the paused process put an older file back.
+
+**Cost.** While that process stays paused, each command takes a second or two longer.
+
+**Test.** `TestAPausedProcessHangsNoOtherOfItsProfile`.

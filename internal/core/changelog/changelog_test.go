@@ -159,7 +159,7 @@ func TestSavingEndsWhenNobodyAsksAndAHungDiskTakesBoundedMemory(t *testing.T) {
 	if w.ask(wire.FetchChanges{}); len(w.disk) == 0 {
 		t.Error("a new reader starts no saving")
 	}
-	for range 100 {
+	for n := 0; n < 100 && !w.Congested(); n++ {
 		w.commit(true, 1<<20, "a")
 	}
 	if held := size(w.unsaved) + size(w.pages); held > maxUnsaved+4<<20 {

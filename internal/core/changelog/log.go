@@ -1,7 +1,7 @@
 // Package changelog keeps what a witness's certified batches have changed, and serves that to readers of the change feed.
 //
 // The last few MiB are always in memory. Once a reader has asked, they also go to the disk, until no cursor that
-// was given out can still be of use. No grant rests on any of it, and a reader has no state here between two
+// was given out can still be of use. A reader has no state here between two
 // questions, so one that stops reading holds nothing back. See journal/change-feed.md.
 package changelog
 
@@ -32,8 +32,7 @@ type Log struct {
 	store             core.ChangeStore
 	env               core.Env // nil while the witness loads, when the Log may block
 	perPage, inMemory int
-	// If the disk falls this far behind, pages are lost, and readers get them from another witness.
-	maxUnsaved int
+	maxUnsaved        int // see Congested
 
 	certified feed.Mark
 	open      feed.Open
@@ -134,6 +133,10 @@ func (g *Log) find(after uint64) feed.Page {
 	return nil
 }
 
+// Congested reports whether further batches must wait for the disk. A delete is short in the log and
+// long here, so every witness would otherwise have to drop the same pages.
+func (g *Log) Congested() bool { return size(g.unsaved) >= g.maxUnsaved }
+
 // Wanted reports whether the shard has a reader.
 func (g *Log) Wanted() bool { return g.wanted > 0 }
 
@@ -152,7 +155,7 @@ func (g *Log) want() {
 }
 
 func (g *Log) queue(p page) {
-	if p.last > 0 && size(g.unsaved) < g.maxUnsaved {
+	if p.last > 0 {
 		g.unsaved, g.wanted = append(g.unsaved, p), g.wanted-len(p.bytes)
 		g.save()
 	}

@@ -28,11 +28,17 @@ type Config struct {
 	// Crew is the ledger's, and may be nil.
 	Crew ledger.Crew
 	// Recorder is told what the ledger's certified batches have changed, and may be nil.
-	Recorder ledger.Recorder
+	Recorder Recorder
 	// Budget is the node's. Zero means core.Ample.
 	Budget core.Budget
 	// Gauge is told the ledger's footprint in a witness's turn, and must not block. Nil means that there is no limit.
 	Gauge func(footprint int64) core.Fill
+}
+
+// Recorder is a ledger's, whose work may fall behind.
+type Recorder interface {
+	ledger.Recorder
+	Congested() bool
 }
 
 // Batch is a batch with its body parsed.

@@ -109,13 +109,20 @@ func (m *merge) await(shards ...*shard) error {
 			return s.err
 		}
 	}
-	if m.Idle != nil && len(m.arrived) == 0 {
-		if err := m.Idle(); err != nil {
+	if len(m.arrived) == 0 {
+		if err := m.idle(); err != nil {
 			return err
 		}
 	}
 	m.take(<-m.arrived)
 	return nil
+}
+
+func (m *merge) idle() error {
+	if m.Idle == nil {
+		return nil
+	}
+	return m.Idle()
 }
 
 func (m *merge) take(a arrival) {
@@ -142,11 +149,18 @@ func (m *merge) awaitUntil(s *shard, done func() bool) error {
 			return err
 		case len(s.queue) > queued:
 			since = time.Now()
-		case s.pages > pages && s.err == nil && !m.Follow && outOfPatience(m.ctx, since):
-			return fmt.Errorf("%w: shard %d does not certify the end of its log", session.ErrUnavailable, s.number)
+		case s.pages > pages && s.err == nil && m.stalled(s, since) != nil:
+			return m.stalled(s, since)
 		}
 	}
 	return nil
+}
+
+func (m *merge) stalled(s *shard, since time.Time) error {
+	if m.Follow || !outOfPatience(m.ctx, since) {
+		return nil
+	}
+	return fmt.Errorf("%w: shard %d does not certify the end of its log", session.ErrUnavailable, s.number)
 }
 
 // resume waits until every shard has accepted the cursor, and then finishes the batch that the cursor is inside.

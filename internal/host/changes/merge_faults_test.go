@@ -1,13 +1,16 @@
 package changes_test
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/changes"
+	"github.com/lockledger/lockledger/internal/host/changes/changestest"
 	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/feed"
 )
@@ -41,4 +44,49 @@ func TestADeadWorkersTransferHoldsUpNoLaterCommit(t *testing.T) {
 	steps[2]()
 	_, all := b.readAll()
 	knownbug.Shows(t, "feed-reader-waits-and-grows", waits && len(commits) < len(all)-1, "other commits are kept back until the transfer's last shard is written")
+}
+
+// counted notes how many pages the shards' first readings have fetched, which are those that a reader keeps.
+type counted struct {
+	changestest.Logs
+	pages *atomic.Int64
+}
+
+func (c counted) Read(ctx context.Context, shard uint16, after feed.Mark, prefix []byte, each func([]*feed.Batch) bool) error {
+	return c.Logs.Read(ctx, shard, after, prefix, func(batches []*feed.Batch) bool {
+		if after.Batch == 0 && len(batches) > 0 {
+			c.pages.Add(1)
+		}
+		return each(batches)
+	})
+}
+
+func TestAReaderKeepsLittleWhileItWaitsForADeadWorker(t *testing.T) {
+	b := newBank(t, 1)
+	steps := b.transfer(false)
+	steps[0]()
+	steps[1]()
+	_, logs := b.replay(feed.CutID{})
+	steps[2]()
+	_, whole := b.replay(feed.CutID{})
+	for n := range logs { // a lease's batches come before the pin's write
+		rest := whole[n][len(logs[n]):]
+		for range 3000 {
+			logs[n] = append(logs[n], &feed.Batch{Mark: feed.Mark{Batch: uint64(len(logs[n]) + 1)}})
+		}
+		for _, batch := range rest {
+			batch.Batch = uint64(len(logs[n]) + 1)
+			logs[n] = append(logs[n], batch)
+		}
+	}
+	source, commits := counted{logs, new(atomic.Int64)}, 0
+	_, err := changes.Reader{Source: source, Each: func(c *changes.Commit) error {
+		if commits++; len(c.Writes) != 2 || source.pages.Load() > 100 {
+			t.Errorf("the transfer has %d writes, and %d pages were kept for it", len(c.Writes), source.pages.Load())
+		}
+		return nil
+	}}.Read(t.Context(), feed.Cursor{Cut: feed.CutID{Shards: make([]feed.Mark, len(logs))}})
+	if err != nil || commits != 1 {
+		t.Errorf("%d commits: %v", commits, err)
+	}
 }

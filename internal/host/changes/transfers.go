@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -140,7 +141,11 @@ func (m *merge) complete(e event) (*Commit, error) {
 			p.end = cmp.Or(p.end, m.ends[p.id])
 			return p.end != nil
 		}
-		if err := m.awaitUntil(p.shard, ended); err != nil {
+		err := m.awaitUntil(p.shard, func() bool { return ended() || p.shard.farAhead() })
+		if err == nil && !ended() {
+			err = m.scout(p.shard, ended)
+		}
+		if err != nil {
 			return nil, err
 		}
 		c.add(p.end)
@@ -154,6 +159,41 @@ func (m *merge) complete(e event) (*Commit, error) {
 	slices.Sort(c.IDs)
 	slices.SortFunc(c.Writes, func(a, b feed.Write) int { return bytes.Compare(a.Name, b.Name) })
 	return c, nil
+}
+
+// farAhead reports whether the shard's queue has as many pages as a reader keeps. A live worker's pin ends long before that.
+func (s *shard) farAhead() bool {
+	const keptPages = 64
+	return s.ready() && s.queue[len(s.queue)-1].page-s.queue[0].page >= keptPages
+}
+
+// scout reads on beyond a shard's queue until done, which may take a dead worker's lease.
+// It keeps only the ends of the pins that were held at its start. The rest is fetched again in its turn.
+func (m *merge) scout(s *shard, done func() bool) error {
+	if err := m.idle(); err != nil {
+		return err
+	}
+	var held feed.Open
+	var failure error
+	since := time.Now()
+	err := m.Source.Read(m.ctx, s.number, s.queue[len(s.queue)-1].Mark, []byte(m.Prefix), func(batches []*feed.Batch) bool {
+		if held == nil {
+			held = feed.Open{}
+			held.FollowBatch(batches[0])
+		}
+		for _, b := range batches {
+			since = time.Now()
+			for _, step := range b.Steps {
+				if step.Kind == feed.Unpinned && held[step.Legs[0].ID].Kind == feed.Pinned {
+					step.Writes = slices.Clone(step.Writes) // or it would keep its page
+					m.ends[step.Legs[0].ID] = &step
+				}
+			}
+		}
+		failure = m.stalled(s, since)
+		return failure == nil && !done()
+	})
+	return cmp.Or(err, failure)
 }
 
 // settle follows complete. It returns the event's pins that have written something else than their home decided.

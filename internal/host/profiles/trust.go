@@ -1,6 +1,7 @@
 package profiles
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -8,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -71,11 +74,27 @@ func noteOf(newest *cluster.File, files []*cluster.File) behind {
 	return note
 }
 
+// A save takes a few syncs. A process that gives up on another's goes on with the file in memory, and the next learns it again.
+const otherSaveWithin = time.Second
+
+// saving lets a process's own saves wait for each other without limit, since none of them can be paused alone.
+var saving sync.Mutex
+
 // saveTrust moves a profile forward to these files. Many processes may share it, so none takes it back.
 func saveTrust(dir string, files []*cluster.File) error {
+	wait, cancel := context.WithTimeout(context.Background(), otherSaveWithin)
+	defer cancel()
+	saving.Lock()
+	defer saving.Unlock()
 	lock := flock.New(dir, flock.SetFlag(os.O_RDONLY))
 	defer lock.Close()
-	if err := lock.Lock(); err != nil {
+	locked, err := lock.TryLock()
+	if err == nil && !locked {
+		locked, err = lock.TryLockContext(wait, otherSaveWithin/100)
+	}
+	if !locked && wait.Err() != nil {
+		return errors.New("another process has the profile locked, and may be paused")
+	} else if err != nil {
 		return err
 	}
 	path, notePath := filepath.Join(dir, cluster.FileName), filepath.Join(dir, behindName)

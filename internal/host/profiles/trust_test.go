@@ -5,6 +5,9 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
+
+	"github.com/gofrs/flock"
 
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
@@ -73,5 +76,21 @@ func TestAnOlderClusterFileTakesNoProfileBack(t *testing.T) {
 	}
 	if other := cluster.Generate(2, 3, 1, 2); copyIn(other).File.ID != other.File.ID {
 		t.Error("it cannot move to another cluster")
+	}
+}
+
+func TestAPausedProcessHangsNoOtherOfItsProfile(t *testing.T) {
+	x, dir := cluster.Generate(1, 3, 1, 1), t.TempDir()
+	paused := flock.New(dir, flock.SetFlag(os.O_RDONLY))
+	if err := errors.Join(Save(x.File, filepath.Join(dir, cluster.FileName)), paused.Lock()); err != nil {
+		t.Fatal(err)
+	}
+	defer time.AfterFunc(time.Minute, func() { paused.Close() }).Stop()
+	files := []*cluster.File{x.ChangeWitnesses(0, 1, 3).File}
+	if saveTrust(dir, files) == nil {
+		t.Error("it has waited until the other went on")
+	}
+	if err := errors.Join(paused.Close(), saveTrust(dir, files)); err != nil {
+		t.Error(err)
 	}
 }
