@@ -1,0 +1,14 @@
+# `restore --until` invents an error of the clocks
+
+**Found by** an independent test of the operator's tools.
+
+**Promise.** With right clocks, `--until` keeps every write that was acknowledged by then. A pause of a witness is no reason to refuse ([data.md](../../docs/data.md#to-a-time)).
+
+**How it showed.** All witnesses shared one clock. After pauses of 0.3 s under load, `restore --until` exited 1, and said that most clocks may have been off by 25 to 145 s. In a soak of 100 s with kills and pauses, it refused all six times that were tried.
+
+**Cause.** `follow.rivals.add` sets each steady clock's level to the majority's level plus its lead, and `findLevel` then takes the median of those as the next level. A lead is the first sample of its run, and may be 100 ms out of date.
+Once most leads are above zero, the level climbs with every batch, though no clock has made a step.
+
+**Open.** No fix has been tried.
+
+**Case.** [test/known/until-invents-a-clock-error](../../test/known/until-invents-a-clock-error)
