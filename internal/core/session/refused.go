@@ -40,7 +40,7 @@ func (s *Session) overloaded(r *Request) {
 	if r.retried {
 		f.taken--
 	}
-	r.attempt, f.requests = attempt{finished: r.finished}, append(f.requests, r)
+	r.attempt, f.requests = attempt{finished: r.finished, made: r.made}, append(f.requests, r)
 }
 
 // stepRefused sends twice as many as were taken last time, and at least a frame's worth.
