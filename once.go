@@ -140,4 +140,9 @@ func heldIDs(ctx context.Context, locks []Lock, claims []wire.Claim) (*session.I
 }
 
 // endsJob reports whether an error says how the job of a Once id has ended.
-func endsJob(err error) bool { return endingOf(err) != nil }
+func endsJob(err error) bool {
+	if mixed, is := errors.AsType[*mixedIDs](err); is {
+		return !mixed.tooOld
+	}
+	return endingOf(err) != nil && !errors.Is(err, ErrTooOld)
+}

@@ -40,20 +40,44 @@ func (c *Client) forAllIDs(ctx context.Context, verb wire.Verb, ids *session.IDs
 		})
 	}
 	asking.Wait()
-	var alike []string
 	for i, err := range answers {
-		switch unused := err == nil || errors.Is(err, ErrFull) || heldIsUnused && errors.Is(err, ErrBusy); {
-		case errors.Is(err, ending):
-			alike = append(alike, string(wire.UserName(claims[i].Name)))
-		case !unused && !endsJob(err):
-			return err
+		if errors.Is(err, ErrFull) || heldIsUnused && errors.Is(err, ErrBusy) {
+			answers[i] = nil
 		}
 	}
-	if len(alike) == len(claims) || len(alike) == 0 { // with none, the error was that of Update's function
+	return jointAnswer(ids.List, answers, first)
+}
+
+// jointAnswer returns first if each id has ended so. An unused one has no answer.
+func jointAnswer(ids []session.ID, answers []error, first error) error {
+	mixed := &mixedIDs{IDError: &session.IDError{How: ErrIDReused}, of: len(ids)}
+	for i, err := range answers {
+		switch {
+		case errors.Is(err, endingOf(first)):
+			mixed.IDs = append(mixed.IDs, string(wire.UserName(ids[i].Name)))
+		case err != nil && endingOf(err) == nil:
+			return err
+		}
+		mixed.tooOld = mixed.tooOld || errors.Is(err, ErrTooOld)
+	}
+	if len(mixed.IDs) == len(ids) {
 		return first
 	}
-	return fmt.Errorf("%w; not all of this call's %d ids have ended in the same way, so make one call for each", &session.IDError{How: ErrIDReused, IDs: alike}, len(claims))
+	return mixed
 }
+
+// mixedIDs is the ErrIDReused of a call whose ids have not all ended alike.
+type mixedIDs struct {
+	*session.IDError
+	of     int
+	tooOld bool // one of them is
+}
+
+func (m *mixedIDs) Error() string {
+	return fmt.Sprintf("%v; not all of this call's %d ids have ended in the same way, so make one call for each", m.IDError, m.of)
+}
+
+func (m *mixedIDs) Unwrap() error { return m.IDError }
 
 // askID returns what a job is told about one of its ids: nil if that is unused.
 func (c *Client) askID(ctx context.Context, verb wire.Verb, claim wire.Claim, id *session.IDs) error {
@@ -67,9 +91,9 @@ func (c *Client) askID(ctx context.Context, verb wire.Verb, claim wire.Claim, id
 	return nil
 }
 
-// endingOf returns the error in err that says how the job of a Once id has ended, or nil.
+// endingOf returns the error in err that says why a Once id can be used no more, or nil.
 func endingOf(err error) error {
-	endings := []error{ErrAlreadyCommitted, ErrCondition, ErrIDReused, ErrCalledOff, ErrJobFailed}
+	endings := []error{ErrAlreadyCommitted, ErrCondition, ErrIDReused, ErrCalledOff, ErrJobFailed, ErrTooOld}
 	if i := slices.IndexFunc(endings, func(end error) bool { return errors.Is(err, end) }); i >= 0 {
 		return endings[i]
 	}

@@ -239,6 +239,10 @@ func TestADatedJobThatComesAfterTheRetentionIsRefused(t *testing.T) {
 			a.pays(a.id(job).Issued(issued), lockledger.ErrTooOld)
 			a.callsOff(a.id(job).Issued(issued), lockledger.ErrTooOld)
 		}
+		old, add := a.id("paid").Issued(issued), lockledger.Add(a.name, 1)
+		a.is("an old id beside a new one", errOf(b.Apply(ctx, old, a.id("unused"), add)), lockledger.ErrIDReused)
+		a.is("an old id beside a done one", errOf(b.Acquire(ctx, old, a.id("kept"), lockledger.Exclusive(a.name))), lockledger.ErrIDReused)
+		a.is("two old ids", errOf(b.Apply(ctx, old, a.id("off").Issued(issued), add)), lockledger.ErrTooOld)
 		a.pays(a.id("new").Issued(time.Now()), nil)
 		a.pays(a.id("undated"), nil)
 		a.pays(a.id("kept"), lockledger.ErrAlreadyCommitted)

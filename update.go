@@ -45,7 +45,7 @@ func (c *Client) Update(ctx context.Context, f func(*Tx) error, locks ...Lock) e
 		}
 	}
 	early := c.earlyCommits
-	err := repeat(ctx, ids != nil, func() (stage, error) {
+	attempt := func() (stage, error) {
 		began := c.begin()
 		g, err := c.newGrant(wire.Acquire, locks)
 		if err == nil {
@@ -62,8 +62,14 @@ func (c *Client) Update(ctx context.Context, f func(*Tx) error, locks ...Lock) e
 		}
 		g.handOver(began)
 		return g.update(ctx, f)
+	}
+	return repeat(ctx, ids != nil, func() (stage, error) {
+		at, err := attempt()
+		if at != atFunction {
+			err = c.forAllIDs(ctx, wire.Acquire, ids, err) // here, since only the whole answer can end a doubt
+		}
+		return at, err
 	})
-	return c.forAllIDs(ctx, wire.Acquire, ids, err)
 }
 
 // update runs Update's function under a certified grant, which it ends.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+
+	"github.com/lockledger/lockledger/internal/core/session"
 )
 
 func TestAJobIsRepeatedOnlyWhereThatIsSafe(t *testing.T) {
@@ -14,6 +16,9 @@ func TestAJobIsRepeatedOnlyWhereThatIsSafe(t *testing.T) {
 	}
 	saved, lost, unknown := end{atCommit, nil}, end{atCommit, ErrLost}, end{atCommit, ErrUnknownOutcome}
 	own := fmt.Errorf("of another grant: %w", ErrLost)
+	mixed := func(answers ...error) end {
+		return end{atAcquire, jointAnswer([]session.ID{{Name: []byte("a")}, {Name: []byte("b")}}, answers, answers[0])}
+	}
 	for name, c := range map[string]struct {
 		hasID    bool
 		attempts []end
@@ -31,6 +36,8 @@ func TestAJobIsRepeatedOnlyWhereThatIsSafe(t *testing.T) {
 		"unknown, then refused":    {true, []end{unknown, {atFunction, own}}, own},
 		"unknown, then known":      {true, []end{unknown, lost, {atAcquire, ErrClosed}}, ErrClosed},
 		"unknown, then too old":    {true, []end{unknown, {atAcquire, ErrTooOld}}, ErrUnknownOutcome},
+		"unknown, then mixed":      {true, []end{unknown, mixed(ErrAlreadyCommitted, nil)}, ErrIDReused},
+		"unknown, then one is old": {true, []end{unknown, mixed(ErrAlreadyCommitted, ErrTooOld)}, ErrUnknownOutcome},
 		"lost, then too old":       {true, []end{lost, {atAcquire, ErrTooOld}}, ErrTooOld},
 		"unknown, then called off": {true, []end{unknown, {atAcquire, ErrCalledOff}}, ErrCalledOff},
 	} {

@@ -297,8 +297,8 @@ func TestTheManualsProgramReversesEachCommitOnce(t *testing.T) {
 	t.Parallel()
 	dir := buildReverse(t, "/e2e/testdata/forgetful")
 	paidTwice, err := json.Marshal([]lockledger.Commit{
-		{Once: "pay", Writes: []lockledger.Write{{Name: "ann", New: []byte("10"), Version: 1}}},
-		{Once: "pay", Writes: []lockledger.Write{{Name: "ann", Old: []byte("10"), New: []byte("20"), Version: 2}}},
+		{Once: "pay", IDs: []string{"pay"}, Writes: []lockledger.Write{{Name: "ann", New: []byte("10"), Version: 1}}},
+		{Once: "pay", IDs: []string{"pay"}, Writes: []lockledger.Write{{Name: "ann", Old: []byte("10"), New: []byte("20"), Version: 2}}},
 	})
 	must(t, err)
 	feed := filepath.Join(dir, "feed")
@@ -307,6 +307,14 @@ func TestTheManualsProgramReversesEachCommitOnce(t *testing.T) {
 		got := output(deadline(t), t, []string{"FEED=" + feed}, "sh", "-c", `LOCKLEDGER_PROFILE=$FEED "$0" cursor pay`, filepath.Join(dir, "reverse"))
 		if strings.Count(got, "posted [ann -10]") != want || strings.Count(got, "posted") != want {
 			t.Errorf("run %d should post %d reversals, but prints\n%s", run+1, want, got)
+		}
+	}
+	for _, ids := range [][]string{{"invoice", "pay"}, {"pay", "rent"}} {
+		mixed, err := json.Marshal([]lockledger.Commit{{Once: ids[0], IDs: ids, Writes: []lockledger.Write{{Name: "ann", New: []byte("10"), Version: 1}}}})
+		must(t, errors.Join(err, os.WriteFile(feed, mixed, 0o600)))
+		got := output(deadline(t), t, []string{"FEED=" + feed}, "sh", "-c", `! LOCKLEDGER_PROFILE=$FEED "$0" cursor pay 2>&1`, filepath.Join(dir, "reverse"))
+		if strings.Contains(got, "posted") || !strings.Contains(got, "nothing is reversed") {
+			t.Errorf("a commit of %q should stop it, but it prints\n%s", ids, got)
 		}
 	}
 }

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
+	drills "github.com/lockledger/lockledger/internal/lab/drill"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 )
 
 func TestProgramInAnotherModule(t *testing.T) {
@@ -114,7 +116,17 @@ func TestProofVerifiesOffline(t *testing.T) {
 type drillCounts struct {
 	Faults, Grants, Violations int
 	Held                       bool
-	Missed                     []string
+	Missed, Problems           []string
+	Complaints                 int
+	DisplacedWaiters           int `json:"displaced_waiters"`
+	LostLocks                  int `json:"lost_locks"`
+	Overload                   *drills.Overload
+}
+
+// starved reports whether lost locks are all that has failed, in a drill whose own process could not keep up with its jobs.
+// It starts all of three times the capacity, unless it runs a second or more behind.
+func (c drillCounts) starved() bool {
+	return c.LostLocks > 0 && c.Overload != nil && c.Overload.Offered < 2.99 && c.Violations+c.DisplacedWaiters+c.Complaints+len(c.Problems) == 0
 }
 
 // status is the exit status of a drill whose promises held. Its times depend on the machine, and fail no test.
@@ -137,8 +149,11 @@ func runDrill(t *testing.T, flags ...string) (counts drillCounts) {
 	ctx, cancel := context.WithTimeout(t.Context(), 6*patience)
 	defer cancel()
 	stdout, stderr, status := command(ctx, t, append([]string{"drill", "faults", "--json", "--rate", "1000"}, flags...)...)
-	if err := json.Unmarshal([]byte(stdout), &counts); err != nil || status != counts.status() || !counts.Held || counts.Violations != 0 || counts.Grants == 0 {
-		t.Fatalf("exit status %d, %v\n%s%s", status, err, stderr, stdout)
+	if err := json.Unmarshal([]byte(stdout), &counts); err == nil && status == 1 && counts.starved() {
+		knownbug.Met(t, "starved-program-loses-locks", strings.Join(counts.Missed, "; "))
+	} else if err != nil || status != counts.status() || !counts.Held || counts.Violations != 0 || counts.Grants == 0 {
+		// The verdict comes last, where a log that is cut short still has it.
+		t.Fatalf("%s%s\nexit status %d, %v: %+v", stderr, stdout, status, err, counts)
 	}
 	return counts
 }

@@ -33,3 +33,24 @@ something that the system does not promise, and it stays replaced. The original 
 
 The search did find that pacing could delay a renewal, and renewals delay operations, once rounds take most of a second. That
 is [fixed](slow-witnesses.md), and all the runs above came after the fix.
+
+## The same in `overload-patient`
+
+That scenario later failed once in CI, with a log that kept only its events. They showed a capacity of 14,135 jobs a second, a surge of 10 s that took 11.1, and 423,000 jobs where about 575,000 were due.
+With 32 threads on 8 cores and 60 busy loops beside them, the first run gave 14,147, 11.8 s and 445,000, and lost 12 locks. So the drill's own process had very likely starved. The verdict itself was not in the log, and now comes last.
+
+Probes showed up to 30,000 runnable goroutines, sleeps that ended up to 2.4 s late, and single sessions with rounds of 6 to 10 s while others had 250 ms.
+A renewal needs a timer, the client's loop and a link's reader to run in turn, and Go has no priorities. Each row takes turns with its neighbour, and counts the runs that lost a lock:
+
+| change | 60 busy loops | 30 |
+|---|---|---|
+| none | 6 of 6 | 1 of 5 |
+| A: callers that find the inbox locked leave their task in a list without a lock | 6 of 6 | 2 of 5 |
+| B: the drill leaves out a job that it cannot start within 250 ms | 3 of 4 | |
+| A and B | 1 of 4 | |
+| A, with no garbage collection; with 8 threads | 1 of 1 each | |
+
+Before A, 89% of all waiting for locks was for the inbox's, and afterwards none. Yet it saved no lease, so it was not kept; the commit "Try a queue without a lock for callers that find the inbox locked" has it. B changes the test's load, and is no cure either.
+
+Renewing from outside the Go scheduler would take a second process or a thread in C, and would keep the locks of a program that cannot use them.
+So this is the open bug [starved-program-loses-locks](bugs/starved-program-loses-locks.md). The drill still fails on any lost lock. CI expects one only in a run that also left jobs unstarted, as every such run above did, and nothing else has failed.

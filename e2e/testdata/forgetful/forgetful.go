@@ -22,6 +22,7 @@ type Write struct {
 
 type Commit struct {
 	Once   string
+	IDs    []string
 	Writes []Write
 }
 
@@ -59,7 +60,7 @@ func (c *Client) Apply(_ context.Context, steps ...Step) (any, error) {
 		return nil, ErrAlreadyCommitted
 	}
 	fmt.Println("posted", steps[1:])
-	c.spent, c.feed = append(c.spent, steps[0]), append(c.feed, Commit{string(steps[0]), []Write{{}}})
+	c.spent, c.feed = append(c.spent, steps[0]), append(c.feed, Commit{string(steps[0]), []string{string(steps[0])}, []Write{{}}})
 	text, err := json.Marshal(c.feed)
 	return nil, errors.Join(err, os.WriteFile(c.path, text, 0o600))
 }

@@ -1,8 +1,9 @@
 // An Update has two ids, in two shards. Its commit is saved, its reply is lost, and the second shard goes down.
-// Update then gives an error which says that nothing was written. With CONTROL=1 the second id is a record instead.
+// Update must not say that nothing was written. With CONTROL=1 the second id is a record instead.
 //
 // Symptom: ^WRONG: Update has written, and gave
 // Seconds: 70
+// Fixed: yes
 package main
 
 import (

@@ -1,0 +1,13 @@
+# A program with more calls than its cores can run loses its locks
+
+**Found by** the project's own scenario `overload-patient`, which failed once in CI. It was part of [overload-collapse](overload-collapse.md). **It is open.**
+
+**Promise.** An overloaded client keeps the locks that it has.
+
+**How it shows.** With tens of thousands of runnable goroutines, a holder is told that its grant is lost. No rule is broken.
+
+**Cause.** The client's own goroutines wait behind the program's, so no renewal is sent and read within a lease.
+
+**Tried.** [Three changes](../starved-holder.md#the-same-in-overload-patient), none of which helped.
+
+**Test.** `test/known/starved-program-loses-locks`. `TestEveryScenario` knows the symptom too.
