@@ -6,6 +6,9 @@
 
 **Cause.** `returnToGateway` and `Uplink.Returned` discard anything above `maxReturned`, 256 KiB, and `stepHandover` uses direct links only.
 
-**Open.** No fix has been tried.
+**Fix.** A worker no longer pushes two kinds of small proof at its gateways. It offers them every proof as it does the witnesses, until each has taken it, and a gateway fetches a large one in portions.
+The gateway checks it beside its turn, one at a time for each key, and hands it on. So a proof also survives a broken link.
 
-**Case.** [test/known/altered-coordinator-carried-worker-cannot-convict](../../test/known/altered-coordinator-carried-worker-cannot-convict)
+**Test.** `TestALieOfAnySizeConvictsThroughAGateway`, with lies of 1 and 9 MiB.
+
+**Cost.** One more round trip to the gateway for each proof. Like a witness, a gateway can hold a piece of up to 64 MiB for each key.

@@ -10,3 +10,6 @@
 A batch whose parent is missing counts for nothing, however long its checks take. Padding with frames [now convicts](altered-coordinator-padding-flushes-the-archive.md).
 
 **Test.** `TestALateParentMakesNoWitnessUnfit`, with the cheat `late-parents`. The fix costs nothing.
+
+**On real processes** the claim now has 59 of 72 replies as late, and 82 of 89 without padding. Those are 100 ms late against a limit of 50, and about 50 ms of each are in doubt anyway: 24 for the worker's sleeps, 18 for the witnesses', and 8 for their work.
+So with a second cluster on the same three cores, nearly all were listed apart, with or without padding.

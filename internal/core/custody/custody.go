@@ -54,7 +54,7 @@ type Keeper struct {
 	agreed   map[evidence.Accusation]uint16 // the witnesses that have signed each finding
 	checking map[core.Peer]bool
 
-	assemblies  map[core.Peer]*assembly
+	assemblies  Assemblies
 	headers     []wire.Header // as loaded
 	headerLists [][]byte      // in the store
 
@@ -81,7 +81,7 @@ func Load(cfg Config, view View, convicted func(*evidence.Verdict)) (*Keeper, er
 	k := &Keeper{
 		Config: cfg, view: view, convicted: convicted,
 		bySlot: map[string]*piece{}, dossiers: map[string]*dossier{}, pools: map[poolKey]*pool{},
-		agreed: map[evidence.Accusation]uint16{}, checking: map[core.Peer]bool{}, assemblies: map[core.Peer]*assembly{},
+		agreed: map[evidence.Accusation]uint16{}, checking: map[core.Peer]bool{}, assemblies: Assemblies{},
 		spread: make([]handover, len(cfg.File.Shards[cfg.Shard].Witnesses)), abroad: make([]export, len(cfg.File.Coordinators)),
 	}
 	pieces, err := cfg.Store.Evidence()
@@ -202,7 +202,7 @@ func (k *Keeper) drop(p *piece) {
 func (k *Keeper) Step() {
 	k.flush()
 	k.offer()
-	k.dropStalled()
+	k.assemblies.DropStalled(len(k.File.Shards[k.Shard].Witnesses), k.view.Now())
 }
 
 // Beside runs one job at a time for each peer. Clients get one for each key, and few more together.

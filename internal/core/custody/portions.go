@@ -21,32 +21,42 @@ type assembly struct {
 	grewAt time.Duration
 }
 
-// ReceivePortion adds to a piece, and asks for what follows.
+// Assemblies has the pieces that are on their way in, by sender.
+type Assemblies map[core.Peer]*assembly
+
+// ReceivePortion takes a piece with its last portion.
 func (k *Keeper) ReceivePortion(from core.Peer, m *wire.Portion) {
+	if whole := k.assemblies.Add(k.env, from, m, k.view.Now()); whole != nil {
+		k.ReceivePiece(from, whole)
+	}
+}
+
+// Add adds to a piece, and asks for what follows. It returns the piece once that is whole.
+func (all Assemblies) Add(env core.Env, from core.Peer, m *wire.Portion, now time.Duration) *wire.Evidence {
 	sender := from
 	if from.Role.IsClient() {
 		sender = core.Peer{Role: from.Role, Key: from.Key}
 	}
-	a := k.assemblies[sender]
+	a := all[sender]
 	switch {
 	case a == nil && m.Offset == 0 && m.Size <= evidence.MaxSize:
 		a = &assembly{from: from, Portion: wire.Portion{Piece: m.Piece, Size: m.Size}}
-		k.assemblies[sender] = a
+		all[sender] = a
 	case a == nil || a.from != from || a.Piece != m.Piece || m.Offset != uint64(len(a.Bytes)) ||
 		uint64(len(m.Bytes)) != min(wire.PortionBytes, a.Size-m.Offset):
-		return
+		return nil
 	}
-	a.Bytes, a.grewAt = append(a.Bytes, m.Bytes...), k.view.Now()
+	a.Bytes, a.grewAt = append(a.Bytes, m.Bytes...), now
 	if have := uint64(len(a.Bytes)); have >= a.Size {
-		delete(k.assemblies, sender)
-		k.ReceivePiece(from, &wire.Evidence{Piece: a.Bytes})
+		delete(all, sender)
+		return &wire.Evidence{Piece: a.Bytes}
 	} else if from.Role != core.Abroad { // that link is one-way
-		k.env.Send(from, &wire.FetchPortion{Piece: a.Piece, Offset: have})
+		env.Send(from, &wire.FetchPortion{Piece: a.Piece, Offset: have})
 	}
+	return nil
 }
 
-// dropStalled makes way for the sender's next offer.
-func (k *Keeper) dropStalled() {
-	patience := portionWithin * time.Duration(len(k.File.Shards[k.Shard].Witnesses))
-	maps.DeleteFunc(k.assemblies, func(_ core.Peer, a *assembly) bool { return k.view.Now()-a.grewAt > patience })
+// DropStalled makes way for the sender's next offer.
+func (all Assemblies) DropStalled(witnesses int, now time.Duration) {
+	maps.DeleteFunc(all, func(_ core.Peer, a *assembly) bool { return now-a.grewAt > portionWithin*time.Duration(witnesses) })
 }

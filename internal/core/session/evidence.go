@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"errors"
 	"math/bits"
 	"slices"
@@ -21,8 +22,6 @@ const (
 	// since a cheat can name any epoch that it likes.
 	reportsPerEpoch    = 32
 	maxUnsettledPieces = 16
-	// A gateway checks a false delivery of up to this size, if a worker returns it.
-	maxReturned = 256 << 10
 )
 
 type evidenceState struct {
@@ -45,7 +44,14 @@ type owed struct {
 	*evidence.Verdict // unless it is a header
 	offer             wire.Message
 	hash              sig.Hash
-	settled           uint16 // witnesses
+	settled           uint16      // witnesses
+	carriers          []core.Peer // the gateways that have taken it
+}
+
+func (o *owed) isProof() bool { return o.Verdict != nil && o.Kind == evidence.KindProof }
+
+func (o *owed) isFor(p core.Peer) bool {
+	return p.Role == cluster.Witness || p.Role == core.Via && o.isProof()
 }
 
 func (h *handover) find(hash sig.Hash) int {
@@ -91,39 +97,26 @@ func (s *Session) submit(v *evidence.Verdict) {
 	if s.Evidence != nil {
 		s.Evidence(v)
 	}
-	if s.route.carrier != nil && s.returnToGateway(v) {
-		return
+	if s.route.carrier != nil && v.Charge == evidence.VoidReceipt {
+		return // or each honest failover would have a crowd of workers dial the witnesses
 	}
 	// An honest failover can void a large receipt, whose report is not worth the links' time.
 	if e, hash := &s.evidence.pieces, (&wire.Evidence{Piece: v.Piece}).Hash(); v.Deposes || wire.Whole(v.Piece) {
 		// An offer is small, so thousands of workers with one story cost a witness little.
 		e.owed = append(e.owed, &owed{Verdict: v, hash: hash, offer: &wire.Custody{Step: wire.Offered, Piece: hash, Slot: v.Slot()}})
-		slices.SortStableFunc(e.owed, func(a, b *owed) int { return b.Kind.Strength() - a.Kind.Strength() })
+		slices.SortStableFunc(e.owed, func(a, b *owed) int {
+			return cmp.Or(b.Kind.Strength()-a.Kind.Strength(), len(a.carriers)-len(b.carriers))
+		})
 		e.owed, e.offerAt = e.owed[:min(len(e.owed), maxUnsettledPieces)], 0
 	}
 }
 
-// returnToGateway gives the gateway a proof, since the worker may have no route to the witnesses. It reports whether they need hear no more.
-// That is so for the report of a void receipt, or each honest failover would have a crowd of workers dial them.
-func (s *Session) returnToGateway(v *evidence.Verdict) (enough bool) {
-	switch e := v.Exhibit.(type) {
-	case *evidence.BadDelivery:
-		if wire.Size(&e.Delivery) <= maxReturned {
-			s.toGateways(&e.Delivery)
-		}
-	case *evidence.TwoParts:
-		if len(v.Piece) <= maxReturned {
-			s.toGateways(&wire.Evidence{Piece: v.Piece})
-		}
-	}
-	return v.Charge == evidence.VoidReceipt
-}
-
-// toGateways sends to the spare too, since the carrier may be in league with the leader.
-func (s *Session) toGateways(m wire.Message) {
+// offerToGateways offers each the first proof that it has yet to take, since the worker may have no route to the witnesses.
+// The spare gets it too, since the carrier may be in league with the leader.
+func (s *Session) offerToGateways(e *handover) {
 	for _, g := range s.route.gateways {
-		if g.linked() {
-			s.env.Send(g.Peer, m)
+		if i := slices.IndexFunc(e.owed, func(o *owed) bool { return o.isProof() && !slices.Contains(o.carriers, g.Peer) }); i >= 0 && g.linked() {
+			s.env.Send(g.Peer, e.owed[i].offer)
 		}
 	}
 }
@@ -165,12 +158,29 @@ func (s *Session) caught(from core.Peer, d *wire.Delivery, fault error) {
 	s.report(accusation, particulars, d)
 }
 
+// receiveAboutEvidence reports whether the message was one for this file. Witnesses and gateways send the same.
+func (s *Session) receiveAboutEvidence(from core.Peer, m wire.Message) bool {
+	switch m := m.(type) {
+	case *wire.Custody:
+		s.receiveCustody(from, m)
+	case *wire.FetchPortion:
+		s.servePortion(from, m)
+	default:
+		return false
+	}
+	return true
+}
+
 func (s *Session) receiveCustody(from core.Peer, m *wire.Custody) {
 	for _, e := range []*handover{&s.evidence.pieces, &s.evidence.headers} {
 		switch i := e.find(m.Piece); {
-		case i < 0 || from.Role != cluster.Witness:
+		case i < 0 || !e.owed[i].isFor(from):
 		case m.Step == wire.Wanted && e.owed[i].Verdict != nil:
 			s.env.Send(from, wire.Hand(e.owed[i].Piece, m.Piece))
+		case m.Step == wire.Settled && from.Role == core.Via:
+			if o, g := e.owed[i], s.route.find(from); !slices.Contains(o.carriers, g.Peer) {
+				o.carriers, e.offerAt = append(o.carriers, g.Peer), 0
+			}
 		case m.Step == wire.Settled:
 			// The witnesses spread it, and one of any f+1 will be up.
 			if e.owed[i].settled |= 1 << from.N; bits.OnesCount16(e.owed[i].settled) >= s.file.Shards[s.Shard].Quorum() {
@@ -181,10 +191,9 @@ func (s *Session) receiveCustody(from core.Peer, m *wire.Custody) {
 }
 
 func (s *Session) servePortion(from core.Peer, m *wire.FetchPortion) {
-	if e := &s.evidence.pieces; from.Role == cluster.Witness {
-		if i := e.find(m.Piece); i >= 0 {
-			s.env.Send(from, m.From(e.owed[i].Piece))
-		}
+	e := &s.evidence.pieces
+	if i := e.find(m.Piece); i >= 0 && e.owed[i].isFor(from) {
+		s.env.Send(from, m.From(e.owed[i].Piece))
 	}
 }
 
@@ -198,6 +207,7 @@ func (s *Session) stepHandover(e *handover) time.Duration {
 	}
 	if s.now >= e.offerAt {
 		e.offerAt = s.now + offerEvery
+		s.offerToGateways(e)
 		for n := range s.file.Shards[s.Shard].Witnesses {
 			if first := e.owed[0]; first.settled&(1<<n) == 0 {
 				s.env.Send(core.Witness(n), first.offer)

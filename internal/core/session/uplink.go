@@ -212,18 +212,9 @@ func (u *Uplink) Vouches(from core.Peer, m *wire.Bulk) bool {
 	return true
 }
 
-// Returned takes what a worker holds against its leader: a false delivery, or the proof of a false receipt.
-// The witnesses get it if it is true, since the worker may have no route to them.
-func (u *Uplink) Returned(m wire.Message) {
-	if wire.Size(m) > maxReturned {
-		return
-	}
-	switch m := m.(type) {
-	case *wire.Delivery:
-		u.prove(&evidence.BadDelivery{Delivery: *m})
-	case *wire.Evidence:
-		if both, ok := evidence.Decode(m.Piece).(*evidence.TwoParts); ok {
-			u.prove(both)
-		}
+// HandOn gives the witnesses a worker's proof.
+func (u *Uplink) HandOn(v *evidence.Verdict) {
+	if u.novel(v.Accusation) {
+		u.submit(v)
 	}
 }

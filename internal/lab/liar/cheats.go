@@ -166,7 +166,7 @@ var Cheats = append([]*Cheat{
 
 // Find returns the cheat, or the accomplice's part, with this name.
 func Find(name string) (*Cheat, error) {
-	for _, c := range append(slices.Clone(Cheats), forkAgain, stampReadsNow, feignSlowLink, trickle, censorWrites, muteCensor, muteHolder) {
+	for _, c := range append(slices.Clone(Cheats), forkAgain, spoilLarge, stampReadsNow, feignSlowLink, trickle, censorWrites, muteCensor, muteHolder) {
 		if c.Name == name {
 			return c, nil
 		}

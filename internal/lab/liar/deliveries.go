@@ -96,6 +96,15 @@ func staleValue(l *liar, p *part) bool {
 	})
 }
 
+// spoilLarge lies only in replies whose proof is costly to hand on.
+var spoilLarge = &Cheat{Name: "spoil-large-replies", delivery: inPart(func(_ *liar, p *part) bool {
+	i := slices.IndexFunc(p.items, func(it item) bool { return len(it.Value) == wire.MaxValue })
+	if i >= 0 {
+		p.items[i].Value = make([]byte, wire.MaxValue)
+	}
+	return i >= 0
+})}
+
 func replayGrant(l *liar, p *part) bool {
 	return l.recall(p, p.Session, func(it *item, old item) bool {
 		earlier := old.Op != it.Op

@@ -2,9 +2,11 @@ package audit_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -16,7 +18,7 @@ func TestTheBanksOwnNetworkOutageIsNotClaimed(t *testing.T) {
 		t.Run(fmt.Sprint(gateways, " gateways"), func(t *testing.T) {
 			b := newBank(t, gateways)
 			host := append(b.Gateways[:gateways:gateways], b.worker.Node)[0]
-			nodes := append(b.Witnesses[:3:3], b.Coordinators...)
+			nodes := slices.Concat(b.Witnesses, b.Coordinators)
 			b.After(800*time.Millisecond, b.Hold(sim.From(host), sim.To(nodes...)).Release)
 			for range 20 {
 				b.worker.Get(b.name(0))
@@ -64,4 +66,15 @@ func TestAClaimHasTheCallsThatGaveUpUnsent(t *testing.T) {
 	if s := b.claim(); s.Requests != calls || s.Late+s.LateApart+s.Unknown != calls {
 		t.Errorf("%d calls gave up, and the claim has %+v", calls, s.Counts)
 	}
+}
+
+func TestAReplyThatTheLeaderNeverGivesTheGatewayIsClaimed(t *testing.T) {
+	b := newBank(t, 2)
+	b.After(2*time.Second, b.Drop(sim.From(b.Coordinators...), sim.Is[*wire.Bulk]).Remove)
+	b.worker.Get(b.name(0))
+	s := b.claim()
+	if s.Late+s.LateApart != 1 {
+		t.Fatalf("cannot stage: %+v", s.Counts)
+	}
+	knownbug.Shows(t, "forced-move-excuses-a-late-reply", s.Late == 0, "a reply that the leader has kept back is listed apart")
 }
