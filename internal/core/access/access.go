@@ -5,6 +5,8 @@
 package access
 
 import (
+	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -35,6 +37,17 @@ func CheckReplaced(certified, left cluster.Rights, m wire.Message) error {
 		return left.RefuseRead("all that its earlier certificate covers")
 	}
 	return nil
+}
+
+// Keys is what a shard's log says of them.
+type Keys interface {
+	Revoked(sig.PublicKey) bool
+	Rights(sig.PublicKey, cluster.Rights) cluster.Rights
+}
+
+// Curtailed reports whether a key has been revoked or narrowed while a peer's question waited.
+func Curtailed(keys Keys, p core.Peer) bool {
+	return keys.Revoked(p.Key) || keys.Rights(p.Key, p.Rights) != p.Rights
 }
 
 // Everything describes what only a key that reads all records may have.

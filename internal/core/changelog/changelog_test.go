@@ -24,10 +24,13 @@ type witness struct {
 	sent  []*wire.Changes
 	lasts []uint64
 	disk  [][]byte
+
+	curtailed bool
 }
 
 func (w *witness) Today() int64                     { return int64(w.now) }
 func (w *witness) Now() time.Duration               { return w.now }
+func (w *witness) Curtailed(core.Peer) bool         { return w.curtailed }
 func (*witness) Tip() wire.Position                 { return wire.Position{} }
 func (*witness) Worked() uint64                     { return 0 }
 func (*witness) Good() bool                         { return true }
@@ -301,5 +304,18 @@ func TestACrowdHasALongPageReadOnce(t *testing.T) {
 	w.now += time.Second
 	if w.run(); w.long != nil {
 		t.Error("the page outlasts its readers")
+	}
+}
+
+func TestAWaitingReaderGetsNoCommitOnceItsRightsHaveEnded(t *testing.T) {
+	w := start()
+	w.commit(true, 1, "before")
+	if w.ask(after(1)) != nil {
+		t.Fatal("the question does not wait")
+	}
+	w.curtailed = true
+	w.commit(true, 1, "after")
+	if w.run(); len(w.sent) != 1 || len(w.sent[0].Page) > 0 {
+		t.Errorf("it is sent %+v", w.sent)
 	}
 }

@@ -26,6 +26,8 @@ type View interface {
 	Now() time.Duration
 	// Today is the time by which credentials expire.
 	Today() int64
+	// Curtailed reports whether a peer's key has been revoked or narrowed since it had these rights.
+	Curtailed(core.Peer) bool
 	Tip() wire.Position
 	// Worked is the last batch that had anything to do.
 	Worked() uint64
@@ -121,6 +123,8 @@ func (s *Server) Step() {
 		switch come := r.After.Batch < s.certified.Batch || r.After.Batch == s.certified.Batch && r.Kind == wire.FirstPage; {
 		case r.peer.Rights.Expires() != 0 && r.peer.Rights.ExpiredAt(s.view.Today()): // it may have waited through a pause
 			s.env.Send(r.peer, access.Refusal(cluster.ErrExpired))
+		case s.view.Curtailed(r.peer): // its next question is judged afresh
+			s.env.Send(r.peer, s.answer(wire.NotYet))
 		case come && !s.working && len(due) < readersAtOnce:
 			r.page, r.answer = s.find(r.After.Batch), s.answer(0)
 			due = append(due, r)

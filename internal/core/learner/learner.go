@@ -9,6 +9,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/core/access"
 	"github.com/lockledger/lockledger/internal/core/changelog"
 	"github.com/lockledger/lockledger/internal/core/replica"
 	"github.com/lockledger/lockledger/internal/core/serve"
@@ -192,6 +193,9 @@ func (v view) Tip() wire.Position { return v.Ledger.Tip() }
 func (v view) Worked() uint64     { return v.Ledger.Tip().Index }
 func (v view) Lags() bool         { return true }
 func (v view) Stopped() bool      { return true }
+
+func (v view) Curtailed(p core.Peer) bool { return access.Curtailed(v.Ledger, p) }
+
 func (v view) Saved() serve.Saved {
 	return serve.Saved{Index: v.disk.index, Truncations: v.disk.truncations}
 }

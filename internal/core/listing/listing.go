@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
-	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/access"
 	"github.com/lockledger/lockledger/internal/core/ledger"
@@ -32,8 +31,7 @@ type View interface {
 // Ledger is the part of a [ledger.Ledger] that changes none of the shard's state.
 type Ledger interface {
 	State() cluster.State
-	Revoked(sig.PublicKey) bool
-	Rights(sig.PublicKey, cluster.Rights) cluster.Rights
+	access.Keys
 	Tip() wire.Position
 	Has(wire.Position) bool
 	Fixed() uint64
@@ -143,7 +141,7 @@ func (s *Server) respond(v any, to ...core.Peer) {
 func (s *Server) send(to core.Peer, answer *wire.Response) {
 	if to.Rights.Expires() != 0 && to.Rights.ExpiredAt(s.view.Today()) {
 		answer = access.Refusal(cluster.ErrExpired)
-	} else if l := s.view.Ledger(); l.Revoked(to.Key) || l.Rights(to.Key, to.Rights) != to.Rights {
+	} else if access.Curtailed(s.view.Ledger(), to) {
 		answer = &wire.Response{Problem: "this key's rights have just changed; ask again"}
 	}
 	s.env.Send(to, answer)

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/core/access"
 	"github.com/lockledger/lockledger/internal/core/desk"
 	"github.com/lockledger/lockledger/internal/core/listing"
 	"github.com/lockledger/lockledger/internal/core/serve"
@@ -28,6 +30,7 @@ func (v view) Ledger() listing.Ledger         { return v.w.Ledger }
 func (v view) Sessions() desk.Ledger          { return v.w.Ledger }
 func (v view) Leader() sig.PublicKey          { return v.w.epoch.leader.Key }
 func (v view) Revoked(key sig.PublicKey) bool { return v.w.Ledger.Revoked(key) }
+func (v view) Curtailed(p core.Peer) bool     { return access.Curtailed(v.w.Ledger, p) }
 func (v view) Peer(n int) (wire.Run, bool)    { return v.w.peers[n].Run, v.w.up(&v.w.peers[n]) }
 
 func (v view) Stopped() bool {
