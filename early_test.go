@@ -160,3 +160,25 @@ func TestAllThatAFunctionDoesWithATrueReceiptCounts(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEarlyRunSeesTheVersionOfAForgottenRecord(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Retention: time.Second})
+	early, err := lockledger.Open(b.ctx, b.cluster.Profile(), lockledger.WithEarlyCommits())
+	b.check(err)
+	defer early.Close()
+	version := func(c *lockledger.Client) (seen uint64) {
+		b.check(c.Update(b.ctx, func(tx *lockledger.Tx) error { seen = tx.Version("order"); return nil }, lockledger.Exclusive("order")))
+		return seen
+	}
+	b.apply(nil, lockledger.Put("order", nil))
+	b.apply(nil, lockledger.Delete("order"))
+	for version(b.Client) < 1<<62 {
+		time.Sleep(100 * time.Millisecond)
+	}
+	for range 20 {
+		if got, want := version(early), version(b.Client); got != want {
+			t.Fatalf("the function saw version %#x, and the record has %#x", got, want)
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
 
@@ -336,6 +337,29 @@ func TestAJobThatHasActedElsewhereIsRecordedThoughItsContextHasEnded(t *testing.
 			if _, err := b.Acquire(b.ctx, locks...); !errors.Is(err, end.want) {
 				t.Fatalf("after call %d in shards %v, the repeat gets %v", n, at, err)
 			}
+		}
+	}
+}
+
+func TestCloseLetsTheCommitOfAnIDReserveRoomInAnotherShard(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2})
+	for n := range 5 {
+		worker, receipt := b.open(), b.on(1, fmt.Sprint("receipt", n))
+		job := []lockledger.Lock{b.idOn(0, fmt.Sprint("letter", n)), lockledger.Exclusive(receipt)}
+		g, err := worker.Acquire(b.ctx, job...)
+		b.check(err)
+		g.Set(receipt, make([]byte, 2000))
+		brief, cancel := context.WithTimeout(b.ctx, 100*time.Microsecond)
+		if err := g.Commit(brief); !errors.Is(err, lockledger.ErrUnknownOutcome) {
+			b.check(err)
+		}
+		cancel()
+		closing := time.Now()
+		b.check(worker.Close())
+		gaveUp := time.Since(closing) >= session.LastCall
+		if _, err := b.Acquire(b.ctx, job...); !errors.Is(err, lockledger.ErrAlreadyCommitted) && !gaveUp {
+			t.Fatalf("Close did not wait for the commit, and the repeat gets %v", err)
 		}
 	}
 }

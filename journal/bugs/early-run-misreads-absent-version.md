@@ -8,6 +8,8 @@
 
 **Cause.** An absent record's version is 2⁶² plus its chain's floor. `runEarly` and `completeOffer` leave the floor out of the offer, so the function always sees 2⁶². Neither `AsOffered` nor the basis of `CommitIf` covers the floor, so that run counts. The fix for [deleted-record-is-new-again](deleted-record-is-new-again.md) missed this path.
 
-**Open.** No fix has been tried.
+**Fix.** An offer keeps the floor. The client and, under rules 4, the shard compare the version that the function was shown.
 
-**Case.** [test/known/early-run-misreads-absent-version](../../test/known/early-run-misreads-absent-version)
+**Cost.** One small allocation for each absent record of an early run.
+
+**Tests.** `TestAnEarlyRunSeesTheVersionOfAForgottenRecord` and `TestAnEarlyCommitIsStaleOnceItsAbsentRecordHasBeenWrittenAndForgotten`.

@@ -125,6 +125,20 @@ func TestAVersionThatWasReadFailsOnceTheNameHasBeenWrittenAndForgotten(t *testin
 	}
 }
 
+func TestAnEarlyCommitIsStaleOnceItsAbsentRecordHasBeenWrittenAndForgotten(t *testing.T) {
+	c := newChanger(t, 2*time.Second)
+	c.change(putting, "order")
+	c.change(deleting, "order")
+	c.Age(time.Minute)
+	held := c.run(lt.Acquire(0, lock.Exclusive, "order"))
+	for _, version := range []uint64{0, versions.Unwritten(0), versions.Unwritten(held.After.Floor)} {
+		got := firstAnswer(c.Log, c.client, commitIf(lt.Commit(held.Op, "new"), seen{"order", "", version}))
+		if fresh := version > versions.Unwritten(0); (got == 0) != fresh || (got == wire.Stale) == fresh {
+			t.Fatalf("on version %#x the answer is %d", version, got)
+		}
+	}
+}
+
 func TestUnderRules3AnUnwrittenRecordHasOnlyVersionZero(t *testing.T) {
 	l := onceLogUnder(t, 3)
 	c, k := &changer{Log: l, client: l.Worker(1)}, putting

@@ -18,8 +18,12 @@ func (l *Ledger) holdsBasis(req *request, op *wire.Op) bool {
 	}
 	basis := make(wire.Basis, 0, wire.UsualBasis)
 	for i := range req.claims {
-		last := &l.record(&req.claims[i]).last
-		basis = basis.Add(last.Content(), last.Version())
+		r := l.record(&req.claims[i])
+		version := r.last.Version()
+		if version == 0 {
+			version = l.stateOf(r).Shown()
+		}
+		basis = basis.Add(r.last.Content(), version)
 	}
 	return basis.Hash() == op.Hash
 }

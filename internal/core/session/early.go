@@ -74,7 +74,7 @@ func (s *Session) runEarly(parts []*wire.Part) {
 			switch r := s.requests.Get(it.Op); {
 			case r == nil || !r.wantsReceipt() || !r.claims(it):
 			case it.Kind.Grants():
-				r.early().offer[it.Claim] = Record{Ticket: it.Ticket, Version: it.After.Version, Value: valueOf(&it.Content)}
+				r.early().offer[it.Claim] = offered(it.Ticket, it.After.Version, it.After.NextVersion(), valueOf(&it.Content))
 				r.awaited, shown = r.awaited || hasWaiters(it), append(shown, r)
 			case it.Kind.Draws():
 				s.noteQueued(r, it)
@@ -82,6 +82,15 @@ func (s *Session) runEarly(parts []*wire.Part) {
 		}
 	}
 	s.offer(shown)
+}
+
+// offered keeps a record's floor too, since an absent one's version is made from that.
+func offered(ticket, version, next uint64, value []byte) Record {
+	rec := Record{Ticket: ticket, Version: version, Value: value}
+	if next != version+1 {
+		rec.ending().floor = next - 1
+	}
+	return rec
 }
 
 // offer makes an offer to each of the requests that has been sent, and has a value for every claim.
@@ -109,7 +118,7 @@ func (r *Request) completeOffer() bool {
 	for i := range r.Records {
 		rec := &r.early().offer[i]
 		if certified := &r.Records[i]; certified.Grant.Set() {
-			*rec = Record{Ticket: certified.Ticket, Version: certified.Version, Value: certified.Value}
+			*rec = offered(certified.Ticket, certified.Version, certified.NextVersion(), certified.Value)
 		}
 		if rec.Ticket == 0 || wire.IsOnce(r.Op.Claims[i].Name) && rec.Version > 0 {
 			return false
@@ -123,7 +132,7 @@ func (r *Request) basisOf(records []Record) sig.Hash {
 	for i := range records {
 		rec := &records[i]
 		content := (&wire.Content{Name: r.Op.Claims[i].Name, HasValue: rec.Value != nil, Value: rec.Value}).Hash()
-		basis = basis.Add(&content, rec.Version)
+		basis = basis.Add(&content, rec.State().Shown())
 	}
 	return basis.Hash()
 }
@@ -132,7 +141,7 @@ func (r *Request) basisOf(records []Record) sig.Hash {
 func (r *Request) AsOffered() bool {
 	for i := range r.Records {
 		a, b := &r.Records[i], &r.early().offer[i]
-		if !a.Grant.Set() || a.Version != b.Version || (a.Value == nil) != (b.Value == nil) || !bytes.Equal(a.Value, b.Value) {
+		if !a.Grant.Set() || a.State().Shown() != b.State().Shown() || (a.Value == nil) != (b.Value == nil) || !bytes.Equal(a.Value, b.Value) {
 			return false
 		}
 	}

@@ -9,13 +9,13 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// lastCall is how long a closing session goes on sending commits with ids. It leaves half of a client's wait for their releases.
-const lastCall = time.Second
+// LastCall is how long a closing session goes on sending commits with ids. It leaves half of a client's wait for their releases.
+const LastCall = time.Second
 
 // part sends a closing session's releases at once if answers are missing. They would wait for one that
 // it will not stay for, and its requests could then be granted to nobody, for a whole lease.
 func (s *Session) part() {
-	s.partBy = cmp.Or(s.partBy, s.now+lastCall)
+	s.partBy = cmp.Or(s.partBy, s.now+LastCall)
 	s.takeBackCommits()
 	s.trailEarlyCommits()
 	if _, room := s.due(); len(s.frames) == 0 || room && !s.Stalled() {

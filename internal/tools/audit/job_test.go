@@ -17,6 +17,7 @@ import (
 	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/exhibit"
+	versions "github.com/lockledger/lockledger/internal/protocol/job"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/archive"
@@ -86,7 +87,7 @@ func TestAnExhibitShowsAJobsTimesAndNoValue(t *testing.T) {
 func TestAnExhibitShowsAnEarlyCommitLikeAnyOther(t *testing.T) {
 	id, acct := wire.Content{Name: []byte(wire.OncePrefix + "pay-7")}, wire.Content{Name: []byte("acct"), HasValue: true, Value: []byte("own-value")}
 	early := lt.Commit(1, "", "own-value")
-	early.Verb, early.Hash = wire.CommitIf, wire.Basis{}.Add(new(id.Hash()), 0).Add(new(acct.Hash()), 1).Hash()
+	early.Verb, early.Hash = wire.CommitIf, wire.Basis{}.Add(new(id.Hash()), versions.Unwritten(0)).Add(new(acct.Hash()), 1).Hash()
 	steps := func(s *scene, made *exhibit.Exhibit) (steps []string) {
 		for _, step := range must(exhibit.Check(s.File, codec.Append(nil, made))).Attempts[0].Steps {
 			steps = append(steps, fmt.Sprint(step.Kind, *step.ReplyMS))
