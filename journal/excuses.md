@@ -12,11 +12,10 @@ Each excuse spares an honest leader. Independent tests with altered coordinators
 | Gaps under 600 ms and unsettled time count for no lease | leader | At most 3 s in one silence. |
 | Boot number zero escapes blame | leader | Such a heartbeat is ignored. |
 | "Too few view changes" escapes blame | leader | Once, until it opens an epoch. |
-| A refusal closes an offer, and certificates may lag 3 to 6 s | leader | **Open.** |
+| A refusal closes an offer, and certificates may lag 3 to 6 s | leader | [Such a refusal holds later batches](bugs/altered-coordinator-hoarder-answers-reads-first.md) until it is settled. |
 | Leases are scanned, and expiries and parcels age, only at certificates | leader | Batches bring scans too, and a leader that serves frames is a debtor. |
 | A gap over 600 ms counts as 150 ms of a lease | leader | Kept: it costs the epoch. |
 | An epoch restarts room notices and the census | provider | **Open.** |
 | Travel time, named offers, time for many expiries, catching up, doubled limits | leader, in part | Kept: each is bounded. |
 
 Witnesses also [refuse to echo](bugs/altered-coordinator-failovers-hide-a-held-write.md#the-order) a batch that overtakes an overdue write.
-Drafted but never run: a new charge for a certificate that is 500 ms late while a key lacks room for want of it. Holding batches instead looked unsafe, since an honest leader with a full pipeline cuts no batch that could log it.

@@ -1,4 +1,4 @@
-# A rare overtaking leaves no delay record (open)
+# A rare overtaking leaves no delay record
 
 Found by [trying the hold rule as its opponent](../held-writes-review.md).
 
@@ -28,4 +28,15 @@ and with it every earlier offer. Witnesses recorded each overtaking by more than
 | 30 ms | 33 ms | 51 ms |
 | 120 ms | 130 ms | 237 ms |
 
-**Test.** `TestOneOvertakenWriteStallsTheReadAndIsRecorded`, which is expected to fail.
+**Fix.** Both attempts looked for a record that blames. One that blames nobody need not tell the two apart. The worker signs the certified receipt with its own times, and saves it (form 12).
+
+- It counts from the call, since a leader can have a write refused or kept in its client.
+- One postdated request hides a record's true send times until its date. The record then gives an upper bound, and is ranked apart from exact ones.
+- It holds a path to the receipt and not the delivery, which a leader could make too large. It does not need the header's signature, which a leader could garble.
+- Files are kept by size, so that many small overtakings push out no large one.
+
+The witnesses' count of a habit stays: it is the only record that names a leader which feigns distance.
+
+**Cost.** A comparison for each exclusive ticket. A session that is overtaken signs, checks and saves at most two records a second.
+
+**Tests.** `TestOneOvertakenWriteStallsTheReadAndIsRecorded` now asks for the worker's record in place of a witness's. See also `liar/overtaking_test.go` and `TestAWorkerSavesAnOvertakingAndAnOutsiderChecksIt`.

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/core/hold"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
 )
 
@@ -46,8 +47,10 @@ func (w *Witness) complaint() string {
 		return "it has stopped"
 	case w.now-e.heard > silenceLimit<<patience+e.expiry:
 		return "it is silent"
-	case w.now-e.settled > unsettledLimit<<patience && !w.checksFrom(e.settled+unsettledLimit<<patience):
+	case w.settlesNothing(0, unsettledLimit<<patience):
 		return "it settles nothing"
+	case e.opened && w.round.pinch.since != 0 && w.settlesNothing(w.round.pinch.since, hold.Patience<<patience):
+		return "it settles nothing, and requests are refused for that"
 	case e.opened:
 		return w.rule.Complaint()
 	}

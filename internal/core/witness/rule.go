@@ -103,12 +103,13 @@ func (w *Witness) stepBy(wait time.Duration) time.Duration {
 	return w.stepped + max(w.rule.Due(w.now+wait)-w.now, 0)
 }
 
-// held spares only an empty new-view batch after which the rules allow no batch. Nothing can be stamped until it is certified.
+// held reports whether b's countersignature must wait. An empty new-view batch waits for no settlement, since its leader has no other
+// certificate to log. Nor does it wait for an offer if the rules allow no batch after it.
 func (w *Witness) held(b *pending) bool {
 	o := w.round.newView
 	newView := o != nil && o.Position == b.Position && o.Parsed.Load() == 0
 	stuck := newView && w.Ledger.Tip().Index-w.Ledger.Settled().Index >= wire.MaxUnsettled
-	return !stuck && w.rule.Holds(b.fixed, newView)
+	return !stuck && w.rule.Holds(b.fixed, newView) || !newView && w.round.pinch.holds(b)
 }
 
 // leaderAnswers goes by any message, since a leader can send batches and leave out its heartbeat.

@@ -1,7 +1,6 @@
 """alter.py CHEAT OUT builds an altered program, with the Go file CHEAT added to its package in internal/core.
 
 A method in CHEAT takes the place of the package's own, which it can call as honestName.
-If CHEAT has a `type cheat`, it steers the small leader in lib/leader, and that is the program.
 """
 import json
 import re
@@ -11,9 +10,8 @@ import tempfile
 from pathlib import Path
 
 cheat, out = Path(sys.argv[1]), sys.argv[2]
-leader, text = Path(__file__).parent / "leader", cheat.read_text()
+text = cheat.read_text()
 package = Path("internal/core", re.search(r"^package (\w+)", text, re.M)[1]).resolve()
-leads = "\ntype cheat " in text
 
 files = {}
 for receiver, name in re.findall(r"^(func \(\w+ \*\w+\) )(\w+)\(", text, re.M):
@@ -21,13 +19,11 @@ for receiver, name in re.findall(r"^(func \(\w+ \*\w+\) )(\w+)\(", text, re.M):
         source = files.get(path) or path.read_text()
         if f"{receiver}{name}(" in source:
             files[path] = source.replace(f"{receiver}{name}(", f"{receiver}honest{name[0].upper()}{name[1:]}(")
-for path in [cheat, leader / "leader.go"] if leads else [cheat]:
-    files[package / f"altered_{path.name}"] = path.read_text().replace("//go:build ignore", "")
+files[package / f"altered_{cheat.name}"] = text.replace("//go:build ignore", "")
 
 with tempfile.TemporaryDirectory() as scratch:
     for path, source in files.items():
         Path(scratch, path.name).write_text(source)
     overlay = Path(scratch, "overlay.json")
     overlay.write_text(json.dumps({"Replace": {str(path): f"{scratch}/{path.name}" for path in files}}))
-    program = leader / "main.go" if leads else "./cmd/lockledger"
-    sys.exit(subprocess.call(["go", "build", "-overlay", overlay, "-ldflags=-s -w", "-o", out, program]))
+    sys.exit(subprocess.call(["go", "build", "-overlay", overlay, "-ldflags=-s -w", "-o", out, "./cmd/lockledger"]))
