@@ -49,7 +49,9 @@ func TestAQueueThatPassesAtOnceCostsItsClientNoLock(t *testing.T) {
 			for n := range calls {
 				queue = append(queue, kind.call(c, n))
 			}
-			w.Run(time.Second)
+			if kind.want == nil { // a repeat leaves its queue at once
+				w.Run(time.Second)
+			}
 			if blocker.Release(); kind.givesUp {
 				for _, call := range queue {
 					call.Release()
