@@ -117,7 +117,9 @@ func (l *Learner) Step() time.Duration {
 		l.Replica.Step()
 	}
 	l.flush()
-	l.changes.Step()
+	if l.changes.Log != nil {
+		l.changes.Step()
+	}
 	return l.env.Now() + stepEvery
 }
 
