@@ -59,8 +59,11 @@ func (c *Core) hearsMajority(f *cluster.File) bool {
 func (c *Core) ready() bool {
 	f, r := c.Ordered(), c.replica
 	return f != nil && c.hasSeatIn(f) && !c.crossing.leaving && !r.Loading() && !r.Refilling() &&
-		c.chase.reached != 0 && c.env.Now()-c.chase.reached < caughtUpWithin && c.hearsMajority(f) &&
-		slices.ContainsFunc(f.Coordinators, func(n cluster.Node) bool { return n.Key == c.key || c.hears(n.Key) != nil })
+		c.chase.reached != 0 && c.env.Now()-c.chase.reached < caughtUpWithin && c.hearsMajority(f) && c.hearsCoordinator(f)
+}
+
+func (c *Core) hearsCoordinator(f *cluster.File) bool {
+	return slices.ContainsFunc(f.Coordinators, func(n cluster.Node) bool { return n.Key == c.key || c.hears(n.Key) != nil })
 }
 
 func (c *Core) readiness() wire.Readiness {
@@ -121,6 +124,7 @@ func (c *Core) able(key sig.PublicKey) bool {
 func (c *Core) lacks() string {
 	f := c.Ordered()
 	next := &f.Shards[c.cfg.Shard]
+	unready := ""
 	for _, n := range slices.Concat(next.Witnesses, f.Coordinators) {
 		switch {
 		case c.order().decided(): // there is no way back, so a majority will do (rule 25)
@@ -128,8 +132,14 @@ func (c *Core) lacks() string {
 		case c.hears(n.Key) == nil:
 			return n.Name + " does not answer"
 		case !c.able(n.Key):
-			return n.Name + " is catching up, or cannot be reached at " + n.Address
+			unready = cmp.Or(unready, n.Name+" is catching up, or cannot be reached at "+n.Address)
 		}
+	}
+	if !c.hearsCoordinator(f) { // which keeps every witness from being ready
+		return "none of the order's coordinators answers"
+	}
+	if unready != "" {
+		return unready
 	}
 	if untried := c.Untried(); len(untried) > 0 {
 		return untried[0].Name + " runs, but has not been reached at " + untried[0].Address

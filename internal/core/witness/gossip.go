@@ -128,6 +128,7 @@ func (w *Witness) tellCoordinators(status wire.Status) {
 	for n := range w.File.Coordinators {
 		s := status
 		s.Spare, s.Relief = w.election.Candidate(n).Spare, w.election.Relieves(n)
+		s.Revoked = w.Ledger.Revoked(w.File.Coordinators[n].Key)
 		w.env.Send(core.Coordinator(n), &s)
 	}
 }

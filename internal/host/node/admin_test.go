@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -170,5 +172,44 @@ func checkNames(t *testing.T, pages ...string) {
 		if !strings.Contains(string(manual), "`"+match[1]+"`") && !strings.Contains(string(ofArchive), "`lockledger_"+match[1]+"`") {
 			t.Errorf("the manual lacks the metric %s", match[1])
 		}
+	}
+}
+
+func TestARevokedCoordinatorIsNotReady(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	c := startWithAdmin(ctx, t, 2)
+	defer c.Close()
+	order, revoked := filepath.Join(t.TempDir(), "order.json"), c.Coordinators[1]
+	command(ctx, t, "revoke", "--owner", filepath.Join(c.Dir(), "owner"), "--key", revoked.Name, "--out", order)
+	command(ctx, t, "revoke", "--profile", filepath.Join(c.Dir(), "operator"), order)
+	await(ctx, t, "(?s)^503 .*its key has been revoked", func() string { return page(t, revoked, "/readyz") })
+}
+
+func TestANodeMovesThoughListenRepeatsItsOldAddress(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	dir := t.TempDir()
+	c, err := local.Start(ctx, dir, local.Options{Witnesses: 3, Coordinators: 1, Shards: 1, Command: func(name string, argv []string) []string {
+		m, err := profiles.LoadMember(filepath.Join(dir, name))
+		must(t, err)
+		self, _ := m.File.Node(m.Credential.Key)
+		return append(argv, "--listen", self.Address)
+	}})
+	must(t, err)
+	defer c.Close()
+	entry, out := c.Witnesses[0], filepath.Join(t.TempDir(), "change")
+	free, err := c.Reserve("unused")
+	must(t, err)
+	command(ctx, t, "members", "change", "--owner", filepath.Join(c.Dir(), "owner"), "--out", out, "--move", entry.Name+"="+free.Address)
+	command(ctx, t, "members", "submit", "--profile", filepath.Join(c.Dir(), "operator"), filepath.Join(out, "order.json"))
+}
+
+func command(ctx context.Context, t *testing.T, args ...string) {
+	t.Helper()
+	cmd := exec.CommandContext(ctx, os.Args[0], args...)
+	cmd.Env = append(os.Environ(), "LOCKLEDGER_LOCAL_NODE=1")
+	if out, err := cmd.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
 	}
 }

@@ -23,25 +23,48 @@ type files struct {
 	*node
 	shell     *shell.Shell
 	saved     *cluster.File
-	addresses []string // as the files give them
+	addresses []string // as the files or --listen give them
 	warned    map[string]uint32
 }
 
-// listen makes the node answer at its address in f, and returns where it has begun to listen. With --listen that never changes.
+// listen makes the node answer at its address in f, and returns where it has begun to listen. The first call obeys --listen to the letter.
 func (k *files) listen(ctx context.Context, f *cluster.File) (string, error) {
 	self, listed := f.Node(k.member.Credential.Key)
-	address := k.options.Listen
-	if !listed && address == "" || slices.Contains(k.addresses, self.Address) || address != "" && k.addresses != nil {
+	flag := k.options.Listen
+	wanted := cmp.Or(flag, self.Address)
+	if flag != "" && listed && k.addresses != nil {
+		wanted = followMoves(flag, f, self)
+	}
+	if wanted == "" || slices.Contains(k.addresses, wanted) {
 		return "", nil
 	}
-	if address == "" {
+	address := wanted
+	if wanted == self.Address && wanted != flag {
 		address = listenAddress(ctx, f, self, net.DefaultResolver.LookupNetIP)
 	}
 	if err := k.shell.ListenOn(address); err != nil {
 		return "", err
 	}
-	k.addresses = append(k.addresses, self.Address)
+	k.addresses = append(k.addresses, wanted)
 	return address, nil
+}
+
+// followMoves brings a --listen up to date that repeats an earlier address of the node, or only its port.
+// Any other is behind a translation, of which the file says nothing.
+func followMoves(flag string, f *cluster.File, self cluster.Node) string {
+	host, port, _ := net.SplitHostPort(flag)
+	_, newPort, _ := net.SplitHostPort(self.Address)
+	address := flag
+	for earlier := range f.Line {
+		was, _ := earlier.Node(self.Key)
+		if was.Address == flag {
+			return self.Address
+		}
+		if _, oldPort, _ := net.SplitHostPort(was.Address); oldPort == port {
+			address = net.JoinHostPort(host, newPort)
+		}
+	}
+	return address
 }
 
 // misplaced reports whether listening has failed because an order has moved the node to an address that its host lacks.

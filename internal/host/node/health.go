@@ -93,7 +93,9 @@ func (s *shard) view() view {
 			v.coordinator.Behind = 0 // nothing is asked of it
 		}
 		behind = v.coordinator.Behind
-		if v.coordinator.Witnesses < quorum {
+		if v.coordinator.Revoked {
+			v.trouble = "its key has been revoked"
+		} else if v.coordinator.Witnesses < quorum {
 			v.trouble = "it hears too few witnesses"
 		}
 	}

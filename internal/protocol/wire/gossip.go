@@ -53,8 +53,9 @@ type Status struct {
 	// those at these indexes may have frames whose signatures no witness has checked.
 	Unchecked []uint64
 
-	Spare  bool // to a coordinator: enough others follow the shard
-	Relief bool // to a coordinator: another could take over at once
+	Spare   bool // to a coordinator: enough others follow the shard
+	Relief  bool // to a coordinator: another could take over at once
+	Revoked bool // to a coordinator: the log revokes its key, so it is given no more of that
 
 	Room Room
 }
@@ -82,6 +83,7 @@ func (s *Status) Code(c *codec.Coder) {
 	codec.U64s(c, &s.Unchecked)
 	c.Bool(&s.Spare)
 	c.Bool(&s.Relief)
+	c.Bool(&s.Revoked)
 	// Left out while all is well, so that nodes without it can be replaced one by one.
 	if c.Reading() && len(c.Rest()) > 0 || s.Room != (Room{}) {
 		c.Bool(&s.Room.Short)

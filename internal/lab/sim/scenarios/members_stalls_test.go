@@ -45,3 +45,15 @@ func TestAMajorityServesThoughAMemberRestartsAtTheStop(t *testing.T) {
 		})
 	}
 }
+
+func TestAChangeThatLacksACoordinatorSaysSo(t *testing.T) {
+	w, _ := written(t, sim.Config{})
+	for _, c := range w.Coordinators {
+		c.Kill()
+	}
+	begin(t, w, w.ChangeWitnesses(0, 1, 3))
+	w.Run(2 * time.Second)
+	if why := w.Witnesses[0].Members(0).Status().Waits; why != "none of the order's coordinators answers" {
+		t.Errorf("it waits because %q", why)
+	}
+}
