@@ -89,7 +89,8 @@ func (b *basis) onlyHeir() bool {
 // recognise reports whether anything but the backup itself says that it is of this owner's cluster.
 // It takes no directory's word that cannot know: a guess that is too low would issue the tokens of an earlier restore again.
 func (c *restoreCommand) recognise(backedUp *cluster.File, known *basis) (ours bool, _ error) {
-	counts, fresh := ownerdir.Vouch(known.All(), backedUp), len(known.All()) == 0
+	// A local cluster's new owner is a stand-in too, so this directory still counts for it.
+	counts, fresh := ownerdir.Vouch(known.All(), backedUp) || slices.ContainsFunc(known.Local, backedUp.Includes), len(known.All()) == 0
 	ours = c.Cluster != "" || backedUp.Owner == known.owner.Public() || ownerdir.Vouch(known.Hosted, backedUp) || counts && c.Local != ""
 	switch {
 	case known.signedAway():

@@ -21,7 +21,8 @@ import (
 
 func (c *restoreCommand) hosts(b *backup.Backup, known *basis) error {
 	path, old, owner, highest := filepath.Join(c.Owner, cluster.FileName), known.present, known.owner, c.highest(known)
-	revoked, err := known.Revoked(known.backedUp, b.Revoked)
+	keepers := known.Keepers(known.backedUp, false)
+	revoked, err := keepers.Revoked(b.Revoked)
 	if err != nil {
 		return err
 	}
@@ -54,7 +55,7 @@ func (c *restoreCommand) hosts(b *backup.Backup, known *basis) error {
 	if err := ownerdir.KeepOrders(c.Owner, f, owner, revoked); err != nil {
 		return err
 	}
-	if err := known.CarryEnrolments(known.backedUp, c.Owner, f); err != nil {
+	if err := keepers.CarryEnrolments(c.Owner, f); err != nil {
 		return err
 	}
 	if err := known.Replace(old, highest); err != nil {

@@ -70,14 +70,15 @@ func (c *restoreCommand) local(b *backup.Backup, known *basis) error {
 	if err := durable.WriteFile(filepath.Join(standInDir, standInName), []byte("This key is for this cluster alone, and cannot restore.\n"), 0o600); err != nil {
 		return err
 	}
-	revoked, err := known.Revoked(old, b.Revoked)
+	keepers := known.Keepers(old, true)
+	revoked, err := keepers.Revoked(b.Revoked)
 	if err != nil {
 		return err
 	}
 	if err := ownerdir.KeepOrders(standInDir, restored, standIn, revoked); err != nil {
 		return err
 	}
-	if err := known.CarryEnrolments(old, standInDir, restored); err != nil {
+	if err := keepers.CarryEnrolments(standInDir, restored); err != nil {
 		return err
 	}
 	if err := b.Seed(dirs...); err != nil {

@@ -8,6 +8,8 @@
 
 **Cause.** `ownerdir.Bequeath` does not copy the file `stand-in`, which is what keeps that directory from restoring. So two directories count incarnations.
 
-**Open.** No fix has been tried.
+**Fix.** The heir of a stand-in is a stand-in, and cannot restore. The first owner's directory now recognises its local cluster after any change of its file, so it restores that cluster's backups with no `--above`. It follows the stand-in's note of its heir, to find what the heir has enrolled and revoked.
 
-**Case.** [test/known/stand-ins-heir-repeats-tokens](../../test/known/stand-ins-heir-repeats-tokens)
+**Test.** `TestScripts/restore-stand-ins`.
+
+**Cost.** A heir that an earlier release made has no mark, and nothing in it says for sure whose heir it is. The changelog says not to restore with one.

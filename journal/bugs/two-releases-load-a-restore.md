@@ -9,6 +9,10 @@ With two such sites the leader was shown as `CHEATED`, and the cluster was down.
 
 **Cause.** `ledger.Restored` now raises the floor of versions, so the two releases make different states from one backup. The cluster's id and the hash of batch 1 are the same for both, so nothing refuses either.
 
-**Open.** No fix has been tried.
+**Fix.** The half of a restored cluster's id that names the backup now names the rules too. So `restore --dir` refuses files that the owner signed with another release, before it spends the nonce. That holds for 0.4.0 as it is, and for each later change of the rules.
 
-**Case.** [test/known/two-releases-load-a-restore](../../test/known/two-releases-load-a-restore)
+**Test.** `TestTwoReleasesNeverLoadOneRestore`. The first case, with a real 0.4.0, ended with that release's refusal.
+
+**Cost.** A restore that is half done cannot be finished after an upgrade. The owner signs again.
+
+**Rejected.** Changing the hash of batch 1. Both sites would load without a word, spend their nonces, and only then disagree.

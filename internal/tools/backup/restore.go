@@ -1,9 +1,11 @@
 package backup
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,13 +14,14 @@ import (
 	"github.com/lockledger/lockledger/internal/host/node"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // clusterID is half a new id, so that no two restores share one, and half a hash of
 // the backup. So by signing the cluster file the owner also names the one backup
-// that every site must load.
+// that every site must load. It names the rules too, since another release may make another state of that backup.
 func clusterID(random []byte, backup sig.Hash) (id sig.Hash) {
-	bound := sig.Digest("lockledger/1/restore", backup, random)
+	bound := sig.Digest("lockledger/1/restore", backup, binary.BigEndian.AppendUint16(slices.Clone(random), wire.Rules))
 	copy(id[copy(id[:], random):], bound[:])
 	return id
 }
@@ -76,7 +79,7 @@ func (b *Backup) Seed(dirs ...string) error {
 	if file.ID == clusterID(file.ID[:randomBytes], b.Sum) {
 		b.ForgetDeleted()
 	} else if file.ID != clusterID(file.ID[:randomBytes], b.contents()) {
-		return fmt.Errorf("the owner did not sign %s for this backup; get the files that the owner's `lockledger restore` made, and the same backup",
+		return fmt.Errorf("the owner did not sign %s for this backup and this release; get the files that the owner's `lockledger restore` made, the same backup and the same release",
 			filepath.Join(dirs[0], cluster.FileName))
 	}
 	restore := func(k *ledger.Kept) {

@@ -11,8 +11,10 @@ import (
 
 // Until an order for a new owner's key takes effect, only the old directory can enrol and revoke. The new one must learn of that.
 
+const heirPrefix = "heir-"
+
 func heirNote(dir string, order *cluster.File) string {
-	return filepath.Join(dir, "heir-"+order.Owner.String())
+	return filepath.Join(dir, heirPrefix+order.Owner.String())
 }
 
 // NoteHeir records where the directory of an order's new owner is.

@@ -15,7 +15,7 @@ import (
 )
 
 // A cluster from `restore --local` has a stand-in for the owner's directory, which enrols and revokes its keys.
-// A restore of that cluster carries on what the stand-in remembers.
+// Later restores carry on what the stand-in remembers.
 
 // ErrNotesLost says that a key may have limits of which the directory has no note.
 var ErrNotesLost = errors.New("the notes of an earlier cluster's enrolments were not found when it was restored")
@@ -46,26 +46,75 @@ func notedPlace(note string, key sig.PublicKey) (string, bool) {
 	if err != nil {
 		return "", false
 	}
-	held, err := profiles.LoadKey(string(dir))
-	return string(dir), err == nil && held.Public() == key
+	return string(dir), holdsKey(string(dir), key)
 }
 
-// keepers returns the owner's directory, and f's stand-in if it has one. That is lost if it is no longer where it was made.
-func (l *Lineage) keepers(f *cluster.File) (dirs []string, lost bool) {
-	dirs = []string{l.dir}
-	if !slices.ContainsFunc(l.Local, func(g *cluster.File) bool { return g.ID == f.ID }) {
-		return dirs, false
-	}
-	if standIn, found := notedPlace(l.standInNote(f), f.Owner); found {
-		return append(dirs, standIn), false
-	}
-	return dirs, true
+func holdsKey(dir string, key sig.PublicKey) bool {
+	held, err := profiles.LoadKey(dir)
+	return err == nil && held.Public() == key
 }
 
-// Revoked adds to the keys that a backup bars those that the owner or the backed-up cluster's stand-in has an order against.
-func (l *Lineage) Revoked(backedUp *cluster.File, barred []sig.PublicKey) ([]sig.PublicKey, error) {
-	dirs, _ := l.keepers(backedUp)
-	for _, dir := range dirs {
+// standIns returns the directories that have enrolled for a local cluster and are still in place, the latest owner's first.
+func (l *Lineage) standIns(f *cluster.File) (dirs []string) {
+	for notes := []string{l.standInNote(f)}; len(notes) > 0; notes = notes[1:] {
+		place, err := os.ReadFile(notes[0])
+		dir := string(place)
+		if err != nil || slices.Contains(dirs, dir) {
+			continue
+		}
+		own, err := profiles.Load(filepath.Join(dir, cluster.FileName))
+		if err != nil || own.ID != f.ID {
+			continue
+		}
+		if holdsKey(dir, own.Owner) {
+			dirs = slices.Insert(dirs, 0, dir)
+		} else {
+			dirs = append(dirs, dir) // its key is destroyed, or has yet to take over
+		}
+		heirs, _ := fs.Glob(os.DirFS(dir), heirPrefix+"*") // fails only for a bad pattern
+		for _, name := range heirs {
+			notes = append(notes, filepath.Join(dir, name))
+		}
+	}
+	return dirs
+}
+
+// Keepers are the directories whose revocations and enrolments a restore carries on.
+type Keepers struct {
+	backedUp *cluster.File
+	own      []string // the owner's, and the stand-ins of the backup's cluster
+	others   []string // the stand-ins of other local clusters
+	lost     bool     // the backup's cluster has a stand-in that is no longer where it was made
+}
+
+// Keepers finds those for a restore. One from real hosts to real hosts heeds no stand-in,
+// since those are rehearsals to it, and anybody on their machines can use their keys.
+func (l *Lineage) Keepers(backedUp *cluster.File, toLocal bool) *Keepers {
+	k := &Keepers{backedUp: backedUp, own: []string{l.dir}}
+	fromLocal := false
+	for _, f := range l.Local {
+		if dirs := l.standIns(f); f.ID == backedUp.ID {
+			k.own, fromLocal = append(k.own, dirs...), true
+			k.lost = !slices.ContainsFunc(dirs, func(dir string) bool { return hasOwned(dir, backedUp) })
+		} else {
+			k.others = append(k.others, dirs...)
+		}
+	}
+	if !fromLocal && !toLocal {
+		k.others = nil
+	}
+	return k
+}
+
+// hasOwned reports whether a directory has the key of f's owner, or of a later one.
+func hasOwned(dir string, f *cluster.File) bool {
+	own, err := profiles.Load(filepath.Join(dir, cluster.FileName))
+	return holdsKey(dir, f.Owner) || err == nil && own.Includes(f) && holdsKey(dir, own.Owner)
+}
+
+// Revoked adds to the keys that a backup bars those that any keeper has an order against.
+func (k *Keepers) Revoked(barred []sig.PublicKey) ([]sig.PublicKey, error) {
+	for _, dir := range slices.Concat(k.own, k.others) {
 		keys, err := Revoked(dir)
 		if err != nil {
 			return nil, err
@@ -76,20 +125,50 @@ func (l *Lineage) Revoked(backedUp *cluster.File, barred []sig.PublicKey) ([]sig
 }
 
 // CarryEnrolments gives the directory that enrols for a restored cluster the earlier notes that it lacks, so that each key keeps its limits.
-func (l *Lineage) CarryEnrolments(backedUp *cluster.File, to string, restored *cluster.File) error {
-	dirs, lost := l.keepers(backedUp)
-	for _, from := range dirs {
+func (k *Keepers) CarryEnrolments(to string, restored *cluster.File) error {
+	for _, from := range k.own {
 		for earlier := new(cluster.File); earlier.Incarnation < restored.Incarnation; earlier.Incarnation++ {
 			if err := copyMissing(enrolledDir(from, earlier), enrolledDir(to, earlier)); err != nil {
 				return err
 			}
 		}
 	}
-	if !lost {
-		return nil
+	if notes := enrolledDir(to, k.backedUp); k.lost {
+		if err := errors.Join(durable.MakeDir(notes), durable.WriteFile(filepath.Join(notes, lostName), nil, 0o600)); err != nil {
+			return err
+		}
 	}
-	notes := enrolledDir(to, backedUp)
-	return errors.Join(durable.MakeDir(notes), durable.WriteFile(filepath.Join(notes, lostName), nil, 0o600))
+	for _, from := range k.others {
+		if err := carryNewer(from, to, &cluster.File{Incarnation: restored.Incarnation - 1}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// carryNewer notes under the incarnation last each key's latest enrolment in one directory, unless the other has a later one.
+// It goes by their dates, since a rehearsal has a higher incarnation than the cluster that serves on beside it.
+func carryNewer(from, to string, last *cluster.File) error {
+	for f := new(cluster.File); f.Incarnation <= last.Incarnation; f.Incarnation++ {
+		keys, err := Enrolled(from, f)
+		if err != nil {
+			return err
+		}
+		for _, key := range keys {
+			theirs, err := LastEnrolment(from, f, key)
+			if err != nil {
+				return err
+			}
+			ours, err := LastEnrolment(to, last, key)
+			if err == nil && theirs.Issued.After(ours.Issued) {
+				err = NoteEnrolment(to, last, key, theirs)
+			}
+			if err != nil && !errors.Is(err, ErrNotesLost) { // a lost note may be the latest, so enrol must ask
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // copyMissing copies the files that one directory has and another lacks.
