@@ -3,7 +3,8 @@
 from __future__ import annotations
 
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from typing import Any, NoReturn
 
 from .clock import now
@@ -54,17 +55,22 @@ class Grant:
 
     def text(self, name: str) -> str | None:
         """Returns the value as it was granted: None for a record that has none."""
-        return text_of(self._records_for(name), name)
+        with self._reading(name):
+            return text_of(self._records, name)
 
     def token(self, name: str) -> int:
         """Returns the fencing token: a later holder has a higher one."""
-        return int(self._records_for(name)[name]["token"])
+        with self._reading(name):
+            return int(self._records[name]["token"])
 
-    def _records_for(self, name: str) -> Records:
+    @contextmanager
+    def _reading(self, name: str) -> Iterator[None]:
         self._owner.require_for_work()
-        if name not in self._records:
+        try:
+            yield
+        except (KeyError, ValueError, TypeError):
             self._missed = repr(name)
-        return self._records
+            raise
 
     def set(self, name: str, text: str) -> None:
         """Gives the value that commit will write. If a record is set twice, the commit fails."""
@@ -137,7 +143,7 @@ class Grant:
             self.release()
             raise AgentError("aborted", "the grant is lost")
         if self._missed and not fails:
-            raise AgentError("invalid_argument", f"a step of the job has failed: the grant lacks {self._missed}")
+            raise AgentError("invalid_argument", f"a step of the job has failed: it cannot read {self._missed}")
         with self._writing:
             if method == "MarkDone" and self._writes:
                 raise AgentError("invalid_argument", "mark_done would drop what has been set: call commit")

@@ -47,15 +47,16 @@ class GrantsTest(AgentTest):
         self.assertEqual(len(runs), 2)
 
     def test_a_job_that_hides_the_refusal_of_one_of_its_steps_is_not_committed(self) -> None:
-        for read in Grant.text, Grant.token:
+        agent.call("Apply", {"changes": [{"name": "no text", "bytes": "/w=="}]})
+        for read, name in (Grant.text, "not held"), (Grant.token, "not held"), (Grant.text, "no text"):
 
             def job(grant: Grant) -> None:
                 grant.set("hiding", "debit")
-                with contextlib.suppress(KeyError):
-                    read(grant, "not held")
+                with contextlib.suppress(KeyError, ValueError):
+                    read(grant, name)
 
             with self.assert_fails("invalid_argument"):
-                agent.update({"exclusive": ["hiding"], "once": "hiding"}, job)
+                agent.update({"exclusive": ["hiding", "no text"], "once": "hiding"}, job)
         self.assertEqual(agent.get(["hiding"]), [None])
 
     def test_a_signal_handler_that_ends_the_grant_during_its_commit_does_not_hang(self) -> None:

@@ -17,7 +17,7 @@ export class Grant {
   readonly #loss: Loss;
   /** A list, so that the agent sees and refuses a record that is set twice. */
   readonly #writes: Write[] = [];
-  /** A record that the job has asked for and does not hold. That step has failed, even if the job hides it. */
+  /** A record that the job has asked for in vain. That step has failed, even if the job hides it. */
   #missed: string | undefined;
   #jobOver = false;
   #ended = false;
@@ -40,19 +40,21 @@ export class Grant {
 
   /** Returns the value as it was granted: undefined for a record that has none. */
   text(name: string): string | undefined {
-    return textOf(this.#recordsFor(name), name);
+    return this.#read(textOf, name);
   }
 
   /** Returns the fencing token: a later holder has a higher one. */
   token(name: string): bigint {
-    return BigInt(rowOf(this.#recordsFor(name), name).token);
+    return BigInt(this.#read(rowOf, name).token);
   }
 
-  #recordsFor(name: string): Records {
-    if (!Object.hasOwn(this.#records, name)) {
+  #read<T>(read: (records: Records, name: string) => T, name: string): T {
+    try {
+      return read(this.#records, name);
+    } catch (error) {
       this.#missed = String(name);
+      throw error;
     }
-    return this.#records;
   }
 
   /** Gives the value that commit will write. If a record is set twice, the commit fails. */
@@ -134,7 +136,7 @@ export class Grant {
       throw new AgentError("aborted", "the grant is lost");
     }
     if (this.#missed !== undefined && method !== "MarkFailed") {
-      throw new AgentError("invalid_argument", `a step of the job has failed: the grant does not hold ${this.#missed}`);
+      throw new AgentError("invalid_argument", `a step of the job has failed: it cannot read ${this.#missed}`);
     }
     if (method === "MarkDone" && this.#writes.length > 0) {
       throw new AgentError("invalid_argument", "markDone would drop what has been set: call commit");

@@ -143,12 +143,19 @@ test("a Renew that gets no answer is sent again before the grant is lost", limit
 });
 
 test("a job that hides the refusal of one of its steps is not committed", limit, async () => {
-  for (const read of ["text", "token"] as const) {
+  // @ts-expect-error: only other clients write such a value
+  await agent.call("Apply", { changes: [{ name: "no text", bytes: "/w==" }] });
+  const locks = { exclusive: ["hiding", "no text"], once: "hiding" };
+  for (const [read, name] of [
+    ["text", "not held"],
+    ["token", "not held"],
+    ["text", "no text"],
+  ] as const) {
     const job = async (grant: Grant) => {
-      const steps = [async () => grant.set("hiding", "debit"), async () => grant[read]("not held")];
+      const steps = [async () => grant.set("hiding", "debit"), async () => grant[read](name)];
       await Promise.allSettled(steps.map((step) => step()));
     };
-    await assert.rejects(agent.update({ exclusive: ["hiding"], once: "hiding" }, job), { code: "invalid_argument" });
+    await assert.rejects(agent.update(locks, job), { code: "invalid_argument" });
   }
   assert.deepEqual(await agent.get(["hiding"]), [undefined]);
 });
