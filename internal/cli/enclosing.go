@@ -41,14 +41,22 @@ func heldWith(sessionOf func(name string) string, names []string) string {
 	return strings.Join(words, " ")
 }
 
+// heldAround returns the names in heldVariable.
+func heldAround() (names []string) {
+	for word := range strings.FieldsSeq(os.Getenv(heldVariable)) {
+		encoded, _, _ := strings.Cut(word, ":")
+		if name, err := hex.DecodeString(encoded); err == nil {
+			names = append(names, string(name))
+		}
+	}
+	return names
+}
+
 // enclosed names the first of these that an enclosing run holds.
 func enclosed(ctx context.Context, member *cluster.Member, names []string) error {
-	held := strings.Fields(os.Getenv(heldVariable))
+	held, around := strings.Fields(os.Getenv(heldVariable)), heldAround()
 	for _, name := range names {
-		if !slices.ContainsFunc(held, func(word string) bool { return strings.HasPrefix(word, heldWord(name, "")) }) {
-			continue
-		}
-		if !stillHeld(ctx, member, name, held) {
+		if !slices.Contains(around, name) || !stillHeld(ctx, member, name, held) {
 			continue
 		}
 		if id, once := strings.CutPrefix(name, wire.OncePrefix); once {

@@ -52,8 +52,12 @@ func (c *exportCommand) readConfined(ctx context.Context, member *cluster.Member
 		err := errNotStill
 		for pause := time.Duration(0); errors.Is(err, errNotStill); pause = holdersPause {
 			time.Sleep(pause)
-			if err = readUnder(ctx, client, prefix, records); errors.Is(err, lockledger.ErrFrozen) {
+			if err = readUnder(ctx, client, member, prefix, records); errors.Is(err, lockledger.ErrFrozen) {
 				err = readFrozen(ctx, source, start.Cut, prefix, records)
+			}
+			if errors.Is(err, errNotStill) { // the freeze may be waiting for a run around this command
+				visible := slices.DeleteFunc(heldAround(), func(name string) bool { return !member.Rights().Reads([]byte(name)) })
+				err = cmp.Or(enclosed(ctx, member, visible), err)
 			}
 		}
 		if err != nil {
@@ -84,20 +88,25 @@ func outermost(prefixes []string) (kept []string) {
 	return kept
 }
 
-func readUnder(ctx context.Context, client *lockledger.Client, prefix string, into map[string]ledger.Kept) error {
-	var names []string
+func readUnder(ctx context.Context, client *lockledger.Client, member *cluster.Member, prefix string, into map[string]ledger.Kept) error {
+	var names, around []string
+	held := heldAround()
 	for name, err := range client.List(ctx, prefix) {
 		if err != nil {
 			return err
 		}
-		names = append(names, name)
+		if slices.Contains(held, name) {
+			around = append(around, name)
+		} else {
+			names = append(names, name)
+		}
 	}
 	var mu sync.Mutex
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(readsAtOnce)
-	for some := range slices.Chunk(names, namesPerRead) {
+	for _, some := range slices.AppendSeq(slices.Collect(slices.Chunk(around, 1)), slices.Chunk(names, namesPerRead)) {
 		reads.Go(func() error {
-			found, err := readSome(ctx, client, some)
+			found, err := readSome(ctx, client, member, some)
 			mu.Lock()
 			defer mu.Unlock()
 			for _, k := range found {
@@ -110,13 +119,19 @@ func readUnder(ctx context.Context, client *lockledger.Client, prefix string, in
 }
 
 // readSome holds locks, since a Get gives no versions.
-func readSome(ctx context.Context, client *lockledger.Client, names []string) (found []ledger.Kept, _ error) {
+func readSome(ctx context.Context, client *lockledger.Client, member *cluster.Member, names []string) (found []ledger.Kept, _ error) {
 	var locks []lockledger.Lock
 	for _, name := range names {
 		locks = append(locks, lockledger.Shared(name))
 	}
-	g, err := client.Acquire(ctx, locks...)
-	if err != nil {
+	acquire, deadlock := client.Acquire, enclosed(ctx, member, names)
+	if deadlock != nil {
+		acquire = client.TryAcquire // that run's lock may be shared
+	}
+	g, err := acquire(ctx, locks...)
+	if errors.Is(err, lockledger.ErrBusy) {
+		return nil, cmp.Or(deadlock, err)
+	} else if err != nil {
 		return nil, err
 	}
 	for _, name := range names {

@@ -77,6 +77,24 @@ func TestTheJobIsItsWholeProcessTree(t *testing.T) {
 			lockledger run --once $N $N -- echo twice`)
 		j.expect(t, "0\nexit status 0")
 	})
+	t.Run("and though its place in the queue is lost after that", func(t *testing.T) {
+		t.Parallel()
+		j, _ := startJob(t, profile, `(exec lockledger run --lease 3s --once $N $N -- sh -c "echo in; touch ran; kill -STOP $BASHPID") &
+			until [ -e ran ]; do sleep 0.01; done
+			waits() { lockledger locks $N | grep -q waits; }; export -f waits
+			lockledger run $N -- bash -c "kill -CONT $!; until waits; do sleep 0.1; done; kill -STOP $!; while waits; do sleep 0.1; done"
+			kill -CONT $!; wait $!; echo $?
+			lockledger run --once $N $N -- echo twice`)
+		j.expect(t, "0\nexit status 0")
+	})
+	t.Run("an inner run records no job that the outer has stopped", func(t *testing.T) {
+		t.Parallel()
+		// The long lease leaves the inner run time to record. The pipe closes once all have ended.
+		j, _ := startJob(t, profile, `(exec lockledger run --lease 5m $N/outer -- lockledger run --once $N $N -- \
+				sh -c "trap 'exit 0' TERM; echo in; kill -KILL $BASHPID; while :; do :; done") | cat
+			lockledger run --once $N $N -- echo again`)
+		j.expect(t, "again\nexit status 0")
+	})
 	t.Run("Ctrl-C ends the wait and the script around it", func(t *testing.T) {
 		t.Parallel()
 		j, _ := startJob(t, profile, `lockledger run $N -- sh -c 'sleep 100 &' 2> >(trap "" INT; head -1; cat >/dev/null); echo on`)

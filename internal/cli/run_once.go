@@ -9,6 +9,7 @@ import (
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/host/foreseen"
+	"github.com/lockledger/lockledger/internal/host/patient"
 )
 
 // This file records that the command of a `run --once` has succeeded.
@@ -35,7 +36,11 @@ func (c *runCommand) record(stopped context.Context, client *lockledger.Client, 
 			return err
 		}
 		maySave = maySave || unknown
-		switch g, err = client.Acquire(asRun(patiently), locks...); {
+		err = patient.Insist(asRun(patiently), func(ctx context.Context) (err error) {
+			g, err = client.Acquire(ctx, locks...)
+			return err
+		})
+		switch {
 		case errors.Is(err, lockledger.ErrAlreadyCommitted) && maySave:
 			return nil
 		case errors.Is(err, lockledger.ErrAlreadyCommitted):

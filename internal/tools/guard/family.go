@@ -27,10 +27,11 @@ type family struct {
 
 // process is a member of a family, as messages name it.
 type process struct {
-	pid   int
-	name  string
-	ended bool // it only waits to be reaped
-	ours  bool // it is in the session that this process leads, so it is the guard's bystander and no part of the job
+	pid    int
+	parent int
+	name   string
+	ended  bool // it only waits to be reaped
+	ours   bool // it is in the session that this process leads, so it is the guard's bystander and no part of the job
 }
 
 func (p process) String() string { return fmt.Sprintf("%q (%d)", p.name, p.pid) }

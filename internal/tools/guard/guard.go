@@ -134,6 +134,9 @@ func (g *guard) awaitJob() (int, error) {
 	} else if left := g.job.running(); left != "" {
 		err = fmt.Errorf("the command failed, so what it left running was stopped: %s", left)
 	}
+	if status == 0 && stoppedFromOutside() {
+		return Lost, errors.New("the run around this one has stopped the job")
+	}
 	if status != Lost && g.catchUp() >= g.Until+g.Grace {
 		return Lost, errors.New("the job may have outlasted the lock")
 	}

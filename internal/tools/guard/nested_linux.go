@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -37,4 +38,25 @@ func catchAnnouncements() announcements {
 		}
 	}()
 	return times
+}
+
+// A command may exit with 0 on SIGTERM, and a run within the job cannot tell a guard's signal from an operator's.
+// So a guard takes this name before it sends any. It adopts orphans, and so stays among that run's ancestors.
+const stoppingName = "run: stops job"
+
+func showStopping() { _ = os.WriteFile("/proc/self/comm", []byte(stoppingName), 0) } // the job must be stopped regardless
+
+// stoppedFromOutside reports whether an enclosing run has begun to stop its job.
+func stoppedFromOutside() bool {
+	for pid := os.Getppid(); pid > 0; {
+		switch p := describe(pid); {
+		case p.name == stoppingName:
+			return true
+		case p.parent == 0 && errors.Is(syscall.Kill(pid, 0), syscall.ESRCH): // its children have another parent by now
+			pid = os.Getppid()
+		default:
+			pid = p.parent
+		}
+	}
+	return false
 }

@@ -64,3 +64,6 @@ func settle(func() bool) {}
 func announce(*os.Process) {}
 
 func catchAnnouncements() announcements { return nil }
+
+// An enclosing run is found only in /proc.
+func stoppedFromOutside() bool { return false }

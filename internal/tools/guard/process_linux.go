@@ -43,7 +43,8 @@ func describe(pid int) process {
 		return process{pid: pid, ended: true}
 	}
 	state, session, threads := fields[0], fields[3], fields[17]
-	return process{pid: pid, name: stat[from+1 : to], ended: state == "Z" && threads == "1", ours: session == strconv.Itoa(os.Getpid())}
+	parent, _ := strconv.Atoi(fields[1])
+	return process{pid: pid, parent: parent, name: stat[from+1 : to], ended: state == "Z" && threads == "1", ours: session == strconv.Itoa(os.Getpid())}
 }
 
 // childInfo is the start of the kernel's siginfo_t for a child, whose fields unix.Siginfo hides.
