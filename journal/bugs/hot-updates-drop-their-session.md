@@ -9,3 +9,5 @@
 **Fix.** A waiter whose grant finds no room is asked again. See [timed-out-waiters-drop-their-session](timed-out-waiters-drop-their-session.md).
 
 **Test.** `TestAQueueThatPassesAtOnceCostsItsClientNoLock`.
+
+On three busy cores, the 15,000 calls then all succeeded, in 20 to 50 s. A call that is asked again after an offer gets no second one, and commits in the ordinary way.

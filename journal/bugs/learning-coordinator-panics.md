@@ -1,8 +1,12 @@
-# A coordinator that was learning the log panicked at each start
+# A coordinator with no seat panics at each start
 
-**Found by** an independent test of the core, minutes after the fix of [feed-readers-never-pass-a-large-commit](feed-readers-never-pass-a-large-commit.md) had caused it. No release had it.
+**Found by** an independent test of the core.
 
-**Cause.** A learner stepped its server of the feed even on a coordinator, which has no changes. That was harmless until the step began to look at them, to drop its cached page.
+**Promise.** Service resumes once faults end, whatever the coordinators' disks hold. A coordinator can be replaced.
+
+**How it showed.** In a run with random faults, both coordinators started on old or empty disks after changes of members. Each panicked, and the cluster stayed down. A new coordinator panics likewise, with no fault.
+
+**Cause.** `Learner.Step` calls `changelog.Server.Step`, whose `Log` is nil on a coordinator. Since 974eade1 that function reads through `Log` even when it has no reader.
 
 **Fix.** Only a witness's learner steps it. That costs nothing.
 

@@ -22,7 +22,9 @@ const (
 	changesPerPage = 1 << 20
 	pageGathers    = 10 * time.Millisecond
 	// A call that has waited this long for a commit gets only a newer cursor.
-	progressEvery = 5 * time.Second
+	progressEvery = 4 * time.Second
+	// If there is none by then, as in an outage, it gets its own back.
+	answerWithin = 5 * time.Second
 	// This many readers are kept for their callers' next calls.
 	maxIdleReaders = 16
 )
@@ -67,6 +69,8 @@ type reader struct {
 	commits chan lockledger.Commit
 	err     error // once commits is closed
 	stop    context.CancelFunc
+	// spared is until when it is kept beyond maxIdleReaders. One that has had no page in a whole call may be in the middle of a long one.
+	spared time.Time
 }
 
 // throughOutages gives ctx a deadline, since a call that has one waits out any outage.
@@ -101,6 +105,7 @@ func newReader(client *lockledger.Client, at place) *reader {
 func (r *reader) page(ctx context.Context, text bool) (*agentpb.ChangesResponse, error) {
 	page := &agentpb.ChangesResponse{Cursor: r.cursor, Loop: r.loop}
 	var gathered <-chan time.Time
+	silent := time.After(answerWithin)
 	for size := 0; size < changesPerPage; {
 		select {
 		case commit, more := <-r.commits:
@@ -111,12 +116,15 @@ func (r *reader) page(ctx context.Context, text bool) (*agentpb.ChangesResponse,
 				return page, nil
 			}
 			if r.cursor, page.Cursor = commit.Cursor, commit.Cursor; gathered == nil {
-				gathered = time.After(pageGathers)
+				gathered, silent = time.After(pageGathers), nil
 			}
 			if len(commit.Writes) > 0 {
 				c := committed(commit, text)
 				page.Commits, size = append(page.Commits, c), size+proto.Size(c)
 			}
+		case <-silent:
+			r.spared = time.Now().Add(answerWithin)
+			return page, nil
 		case <-gathered:
 			return page, nil
 		case <-ctx.Done():
@@ -177,8 +185,14 @@ func (idle *idleReaders) take(at place) (r *reader) {
 func (idle *idleReaders) keep(r *reader) {
 	idle.mu.Lock()
 	defer idle.mu.Unlock()
-	if idle.list = append(idle.list, r); len(idle.list) > maxIdleReaders {
-		idle.list[0].stop()
-		idle.list = slices.Delete(idle.list, 0, 1)
+	idle.list = append(idle.list, r)
+	for i, kept := len(idle.list)-1, 0; i >= 0; i-- {
+		if time.Now().Before(idle.list[i].spared) {
+			continue
+		}
+		if kept++; kept > maxIdleReaders {
+			idle.list[i].stop()
+			idle.list = slices.Delete(idle.list, i, i+1)
+		}
 	}
 }

@@ -74,7 +74,7 @@ type AgentClient interface {
 	// List gives a page of the names that have a value, in the order of their bytes.
 	List(context.Context, *ListRequest) (*ListResponse, error)
 	// Changes gives the next page of the change feed: the commits after a cursor that have written under a prefix.
-	// It waits for one, and after 5 seconds gives only a newer cursor. A call may be repeated, also at another agent.
+	// It waits up to 5 seconds for one, and then gives only a cursor. A call may be repeated, also at another agent.
 	// A cursor that is too old is failed_precondition, with the reason gap.
 	Changes(context.Context, *ChangesRequest) (*ChangesResponse, error)
 	// Commit saves all the writes or none, and releases the locks. Two writes to
@@ -341,7 +341,7 @@ type AgentHandler interface {
 	// List gives a page of the names that have a value, in the order of their bytes.
 	List(context.Context, *ListRequest) (*ListResponse, error)
 	// Changes gives the next page of the change feed: the commits after a cursor that have written under a prefix.
-	// It waits for one, and after 5 seconds gives only a newer cursor. A call may be repeated, also at another agent.
+	// It waits up to 5 seconds for one, and then gives only a cursor. A call may be repeated, also at another agent.
 	// A cursor that is too old is failed_precondition, with the reason gap.
 	Changes(context.Context, *ChangesRequest) (*ChangesResponse, error)
 	// Commit saves all the writes or none, and releases the locks. Two writes to
