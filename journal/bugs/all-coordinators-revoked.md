@@ -1,4 +1,4 @@
-# All coordinators revoked (open)
+# All coordinators revoked
 
 Found by an independent review of what the journal and the manual admitted.
 
@@ -6,4 +6,8 @@ Found by an independent review of what the journal and the manual admitted.
 
 **Cause.** Nodes may have different versions of the first cluster file, and must reach the same result. So under it the successors that an order names go unchecked.
 
-**Test.** `TestAnInventedSuccessorRevokesNoLastCoordinator`, which is expected to fail. No fix has been tried since the review.
+**Fix.** Under the first file, a successor counts only if it is the first coordinator, which every version has, or if the order proves it. The proof is the operator's version of that file as the owner signed it, in a new operation (`RevokeListed`). Every node reads it alike. Going by the coordinators that have led would need no new format, but would not count a standby.
+
+**Test.** `TestAnInventedSuccessorRevokesNoLastCoordinator`, which also has a forged file and a true later version.
+
+**Cost.** A revocation carries the first file, about 60 bytes for each witness of each shard, and one more signature is checked.

@@ -43,6 +43,7 @@ function readDecision(r: Reader): void {
 }
 
 const [get, apply, hold, reserve, evictClient, revoke, freeze, commitIf, renew] = [14, 15, 16, 17, 18, 19, 20, 21, 22];
+const revokeListed = 23;
 const [add, subtract, put, spend] = [1, 2, 3, 5];
 const memoSize = 12;
 
@@ -88,7 +89,7 @@ function readTerms(r: Reader, verb: number, names: Buffer[]): void {
 function readToFirstClaim(r: Reader): Buffer | undefined {
   while (!r.done) {
     const first = r.u8();
-    const verb = within(first % termsBit, 1, renew);
+    const verb = within(first % termsBit, 1, revokeListed);
     r.u64();
     if (verb === 7 || verb === 8) readRef(r);
     if ([1, 2, 7, 8, 13, get, apply, hold].includes(verb)) {
@@ -102,8 +103,12 @@ function readToFirstClaim(r: Reader): Buffer | undefined {
     if (verb === commitIf) r.hash();
     if (verb === 4 || verb === commitIf) readWrites(r);
     if (verb === 5) r.session();
-    if (verb === 6 || verb === revoke) r.take(32 + 64);
-    if (verb === revoke) r.short(() => r.key(), 0, 255);
+    if (verb === 6 || verb === revoke || verb === revokeListed) r.take(32 + 64);
+    if (verb === revoke || verb === revokeListed) r.short(() => r.key(), 0, 255);
+    if (verb === revokeListed) {
+      r.bytes();
+      r.sig();
+    }
     if (verb === evictClient) r.take(32 + 32);
     if (verb === freeze) {
       r.u8(0, 2);

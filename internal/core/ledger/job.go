@@ -192,7 +192,7 @@ func (l *lane) pass(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 		l.result.Run(op.Plan, state)
 		if writes = l.result.Writes; l.writesTooMuch() {
 			return wire.TooLarge
-		} else if l.room.full && job.Grows(writes, state) {
+		} else if l.fullFor(s) && job.Grows(writes, state) {
 			return wire.Full
 		}
 	}

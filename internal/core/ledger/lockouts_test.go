@@ -28,10 +28,16 @@ func TestNewDatedJobsRunOnceTheClocksAreMended(t *testing.T) {
 func TestAnInventedSuccessorRevokesNoLastCoordinator(t *testing.T) {
 	x := cluster.Generate(1, 3, 1, 1)
 	l, last := lt.New(t, x), x.File.Coordinators[0].Key
-	op := wire.RevokeOp(0, x.File, x.File.Revoke(x.Owner, last))
-	op.Successors = []sig.PublicKey{{1}}
-	l.Stamp(l.Open(1, l.Client(cluster.Operator, 0)).Frame(op))
-	knownbug.Shows(t, "all-coordinators-revoked", l.Ledger.Revoked(last), "the only coordinator is revoked")
+	c, order := l.Open(1, l.Client(cluster.Operator, 0)), x.File.Revoke(x.Owner, last)
+	bare, later := wire.RevokeOp(0, x.File, order), *x.File
+	bare.Successors, later.Coordinators = []sig.PublicKey{{1}}, []cluster.Node{x.File.Coordinators[0], {Key: sig.PublicKey{1}}}
+	if l.Stamp(c.Frame(bare, wire.RevokeOp(0, &later, order))); l.Ledger.Revoked(last) {
+		t.Fatal("the only coordinator is revoked")
+	}
+	later.Sign(x.Owner)
+	if l.Stamp(c.Frame(wire.RevokeOp(0, &later, order))); !l.Ledger.Revoked(last) {
+		t.Error("a successor from a later version of the file does not count")
+	}
 }
 
 func TestEvictingAPlantedSessionBarsNoSoundClient(t *testing.T) {

@@ -128,7 +128,7 @@ func (l *lane) revoke(by *session, op *wire.Op) wire.Answer {
 	case !l.file.Ordered(order):
 		l.bar(by)
 		return wire.Denied
-	case l.has(wire.Successors) && !l.anyLeft(op.Successors, order.Key):
+	case l.has(wire.Successors) && !l.anyLeft(op):
 		return wire.Refused
 	}
 	l.revoked = maps.Clone(l.revoked)
@@ -147,12 +147,22 @@ func (l *lane) revoke(by *session, op *wire.Op) wire.Answer {
 
 // anyLeft reports whether one of the coordinators that an order names could still lead once a key is revoked.
 // The order names them because nodes may have different versions of the first cluster file, and must all give the same answer.
-// Any later file is the same for all, and may have removed some since the order was made.
-func (l *Ledger) anyLeft(coordinators []sig.PublicKey, revoking sig.PublicKey) bool {
-	onlyListed := l.has(wire.ListedSuccessors) && l.file.Set() != 0 && l.file.Coordinator(revoking) >= 0
-	return slices.ContainsFunc(coordinators, func(key sig.PublicKey) bool {
-		return key != revoking && !l.revoked[key] && (!onlyListed || l.file.Coordinator(key) >= 0)
-	})
+// Every version starts with the same coordinator, and any other needs the order's listing.
+// A later file is the same for all, and may have removed some since the order was made.
+func (l *Ledger) anyLeft(op *wire.Op) bool {
+	revoking, listed := op.Revocation.Key, func(sig.PublicKey) bool { return true }
+	switch {
+	case !l.has(wire.ListedSuccessors):
+	case l.file.Set() == 0:
+		proved := []sig.PublicKey{l.file.Coordinators[0].Key}
+		if op.Listing != nil {
+			proved = append(proved, l.file.CoordinatorsIn(op.Listing)...)
+		}
+		listed = func(key sig.PublicKey) bool { return slices.Contains(proved, key) }
+	case l.file.Coordinator(revoking) >= 0:
+		listed = func(key sig.PublicKey) bool { return l.file.Coordinator(key) >= 0 }
+	}
+	return slices.ContainsFunc(op.Successors, func(key sig.PublicKey) bool { return key != revoking && !l.revoked[key] && listed(key) })
 }
 
 func compareClients(a, b wire.Identity) int {

@@ -88,6 +88,7 @@ func (l *Ledger) finish() *Result {
 	}
 	result.Tree = merkle.New(leaves)
 	l.endJournal()
+	l.growth.bytes = max(l.growth.bytes, 0) // records from before the count may have been deleted
 	w.frames, w.plan = emptied(w.frames), wire.Plan{}
 	if w.parts, w.grants = w.parts[:0], nil; w.room > min(maxUnusedRoom, l.pool(forRequests)/8) {
 		w.parts, w.unused, w.room = nil, nil, 0
@@ -124,6 +125,9 @@ func (s *session) endPart(sealer *wire.Sealer) {
 func (l *Ledger) report(s *session, p *Part) {
 	w := &l.work
 	l.unsettle(s, s.part.Size())
+	if s.added != (intake{}) {
+		l.bookIntake(s)
+	}
 	if s.requests.Large() {
 		w.journal.large = append(w.journal.large, largeSession{s, s.stamp.Seq})
 	}

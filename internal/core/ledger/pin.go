@@ -69,7 +69,7 @@ func (l *lane) pin(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 	answer := l.acquire(s, op, hashes)
 	if answer == 0 {
 		req := s.requests.Get(op.Number)
-		req.cross = &crossing{home: op.Across.Home, hasHome: true, warned: l.room.full}
+		req.cross = &crossing{home: op.Across.Home, hasHome: true, warned: l.fullFor(s)}
 		l.notePinned(req)
 	}
 	return answer

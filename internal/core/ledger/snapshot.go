@@ -116,6 +116,12 @@ func (l *Ledger) SnapshotOf(share wire.Share) *Snapshot {
 	for _, k.item.client.Key = range slices.SortedFunc(maps.Keys(l.newest), compareKeys) {
 		k.add(itemNewest)
 	}
+	if l.has(wire.FillersStopFirst) {
+		k.add(itemGrowth)
+	}
+	for _, k.item.client.Key = range slices.SortedFunc(maps.Keys(l.intakes), compareKeys) {
+		k.add(itemIntake)
+	}
 	for _, k.item.ready = range l.ready {
 		k.add(itemReady)
 	}

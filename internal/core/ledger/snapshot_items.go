@@ -45,6 +45,8 @@ const (
 	itemRetentions // only if the retention has ever changed
 	itemNewest     // the rights of a key that has been narrowed
 	itemForfeits   // of the session before it
+	itemGrowth     // see fillers.go
+	itemIntake     // of one key
 )
 
 // item codes one item, straight from or into the ledger.
@@ -113,6 +115,10 @@ func (it *item) Code(c *codec.Coder) {
 		it.codeNewest(c)
 	case itemForfeits:
 		it.codeForfeits(c)
+	case itemGrowth:
+		it.l.growth.code(c)
+	case itemIntake:
+		it.codeIntake(c)
 	case itemBars:
 		it.codeBars(c)
 	case itemBarredPin:

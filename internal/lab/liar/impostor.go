@@ -52,7 +52,7 @@ func shadow(l *liar, from core.Peer, m wire.Message) bool {
 	for i, op := range ops {
 		releases = append(releases, wire.Op{Verb: wire.Release, Number: op.Number})
 		switch op.Verb {
-		case wire.Revoke:
+		case wire.Revoke, wire.RevokeListed:
 			// Any order that has been made already, for an answer that says "done".
 			ops[i].Revocation = &cluster.Revocation{Key: keys.Revoked.Credential.Key}
 		case wire.Apply:

@@ -53,7 +53,8 @@ func (f *File) Digest() sig.Hash {
 	return f.digestAfter(previous)
 }
 
-func (f *File) digestAfter(previous sig.Hash) sig.Hash {
+// canonical is all of that for a first file, and the start for a later one.
+func (f *File) canonical() []byte {
 	be := binary.BigEndian
 	b := be.AppendUint32(nil, f.Version)
 	b = be.AppendUint16(b, f.Incarnation)
@@ -73,10 +74,19 @@ func (f *File) digestAfter(previous sig.Hash) sig.Hash {
 	for _, shard := range f.Shards {
 		appendNodes(shard.Witnesses)
 	}
+	return b
+}
+
+func (f *File) firstDigest(canonical []byte) sig.Hash {
+	return sig.Digest("lockledger/1/cluster", f.ID, canonical)
+}
+
+func (f *File) digestAfter(previous sig.Hash) sig.Hash {
+	b := f.canonical()
 	if f.Previous == nil {
-		return sig.Digest("lockledger/1/cluster", f.ID, b)
+		return f.firstDigest(b)
 	}
-	b = be.AppendUint32(b, uint32(len(f.Issuers)))
+	b = binary.BigEndian.AppendUint32(b, uint32(len(f.Issuers)))
 	for _, key := range f.Issuers {
 		b = append(b, key[:]...)
 	}

@@ -215,6 +215,9 @@ func frames() []piece {
 		badBatch("a cosignature taken off", of(with(cosigned(), func(f *wire.Frame) { f.Cosignature = nil })), evidence.ForgedFrame, record),
 		voidBatch("a later frame in the layout of a cosigned one", of(with(frame(2, now), func(f *wire.Frame) { f.Cosignature = new(sig.Signature) }, signFrame)), "unsigned"),
 		badBatch("an altered frame with an eviction and a revocation", forged(eviction, revocation, acquire(record)), evidence.ForgedFrame, record),
+		badBatch("an altered frame with a listed revocation", forged(listedRevocation, acquire(record)), evidence.ForgedFrame, record),
+		badBatch("an altered frame with a renewal that has only a serial", forged(with(renewal(cluster.Worker), func(op *wire.Op) { op.Renewal.Rights = cluster.Rights{}.WithSerial(1) }), acquire(record)), evidence.ForgedFrame, record),
+		badBatch("a serial added", of(with(limited(cluster.Worker, nil, "b"), func(f *wire.Frame) { f.Start.Rights = f.Start.Rights.WithSerial(1) }, signFirst)), evidence.ForgedFrame, record),
 		badBatch("an altered frame with too many successors", forged(with(revocation, func(op *wire.Op) { op.Successors = make([]sig.PublicKey, 256) }), acquire(record)), evidence.ForgedFrame, ""),
 	}
 }
@@ -224,8 +227,9 @@ func cosigned() wire.Frame {
 }
 
 var (
-	eviction   = wire.Op{Verb: wire.EvictClient, Number: 1, Client: &wire.Identity{Key: worker.Credential.Key, Signer: signer.Public()}}
-	revocation = wire.RevokeOp(2, x.File, x.File.Revoke(x.Owner, leader.Public()))
+	eviction         = wire.Op{Verb: wire.EvictClient, Number: 1, Client: &wire.Identity{Key: worker.Credential.Key, Signer: signer.Public()}}
+	listedRevocation = wire.RevokeOp(2, x.File, x.File.Revoke(x.Owner, leader.Public()))
+	revocation       = with(listedRevocation, func(op *wire.Op) { op.Verb = wire.Revoke })
 )
 
 var dated, undated = wire.Terms{Issued: now}, wire.Terms{Since: lt.SinceCall(7, time.Second)}

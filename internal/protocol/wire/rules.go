@@ -136,8 +136,10 @@ const (
 	// SwampedWaitersAskAgain answers Overloaded to a waiter whose session has no room for its grant. Before it, the session was dropped.
 	SwampedWaitersAskAgain Feature = 4
 
-	// ListedSuccessors revokes a coordinator only if one of its successors is in the batch's cluster file, unless that is the first.
+	// ListedSuccessors revokes a coordinator only if one of its successors is in the batch's cluster file. For the first file, it adds RevokeListed.
 	ListedSuccessors Feature = 4
 	// UnprovedSignersStandAlone lets an eviction name just one session, if its signer has signed none of its frames.
 	UnprovedSignersStandAlone Feature = 4
+	// FillersStopFirst lets the other keys go on for a while in a shard that confined keys have filled, and leaves them room for undated ids.
+	FillersStopFirst Feature = 4
 )
