@@ -9,7 +9,7 @@
 **Fix.** The roster lists the coordinators that are revoked or removed, and the shell [skips their batches unread](altered-coordinator-removed-key-fills-witness-memory.md).
 A standby that is not revoked could do the same, so `receiveNewView` now parses no body over 16 KiB. An honest one has only view changes.
 
-**Tests.** `TestARevokedCoordinatorsBatchesAreNotRead`, `TestWhatNoHonestPeerSendsIsSkipped` and `TestTheLargestHonestOpeningFits`. On real processes, calls now stall for 0 ms of 15 s, and the removal takes effect.
+**Tests.** `TestAStandbysLongOpeningIsNotRead`, `TestARevokedCoordinatorsBatchesAreNotRead`, `TestWhatNoHonestPeerSendsIsSkipped` and `TestTheLargestHonestOpeningFits`. On real processes, calls now stall for 0 ms of 15 s, and the removal takes effect.
 
 **Cost.** A lie that a coordinator sends after its revocation leaves no evidence. Nor does a long body for an epoch that has not begun. Neither is ever run.
 

@@ -61,7 +61,7 @@ func showsNothing(m wire.Message) bool {
 		return true
 	case *wire.Attach, *wire.Awaited: // a gateway gets a part only if it is that part's Carrier
 		return true
-	case *wire.Evidence, *wire.Portion, *wire.Custody, *wire.Uncertified, *wire.Delivery: // these hand evidence in
+	case *wire.Evidence, *wire.Portion, *wire.Custody, *wire.Uncertified: // these hand evidence in
 		return true
 	case *wire.Query:
 		return m.Topic == "" || m.Topic == "version"

@@ -1,3 +1,7 @@
+// The race detector makes these megabytes take fifteen times as long.
+
+//go:build !race
+
 package liar_test
 
 import (

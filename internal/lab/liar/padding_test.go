@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -17,7 +18,7 @@ func TestALateParentMakesNoWitnessUnfit(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, sim.Config{})
 	w.Run(3 * time.Second)
-	w.contend(20 * ms)
+	w.contend(200 * ms)
 	for _, n := range w.Witnesses {
 		n.Slow = 4 * ms
 	}
@@ -96,4 +97,19 @@ func TestEmptyBatchesCannotFillTheLog(t *testing.T) {
 	from := w.Certified(0).Index
 	w.Run(200 * ms)
 	knownbug.Shows(t, "empty-batches-fill-the-archive", w.Certified(0).Index > from+300, "an idle shard certifies over 1,500 batches a second")
+}
+
+func TestAStandbysLongOpeningIsNotRead(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, sim.Config{})
+	standby := w.otherThan(w.Leader(0))
+	body := &wire.Body{ViewChanges: make([]wire.ViewChange, 1000)}
+	b := junk(standby, 1000, 0)
+	b.Body, b.Header.Body = codec.Append(nil, body), body.Hash()
+	b.Header.Signature = standby.Member.Key.Sign(b.Header.Digest(w.File.ID))
+	standby.Send(0, w.Witnesses[0], b)
+	w.Run(200 * ms)
+	if w.charged(w.Witnesses[0], standby, evidence.FalseOpening) != nil {
+		t.Error("the witness has parsed it")
+	}
 }

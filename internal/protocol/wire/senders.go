@@ -23,7 +23,7 @@ func kindOf(tag byte) Message {
 func MaySend(sender cluster.Role, dismissed bool, tag byte, size int) bool {
 	kind := kindOf(tag)
 	if _, parcel := kind.(*Carried); parcel {
-		return sender != cluster.Coordinator && !sender.IsClient()
+		return sender != cluster.Coordinator && !sender.IsClient() && size <= MaxBody
 	}
 	if sender != cluster.Coordinator {
 		return true
