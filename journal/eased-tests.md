@@ -114,3 +114,17 @@ Five fixes were undone to see their tests fail. The pin's rule was caught. The o
 | The agent watches its own listener's queue. | `TestAnAgentThatCouldNotAcceptDatesItsCallsFromBeforeThat` |
 | `audit --job` prints where the archive ends. | `TestScripts/dispute` |
 | A witness tells `--safe-to-stop` when it last heard a peer. | `TestStatusTellsWhenAWitnessStoppedAndWhenItStarted`, which also checks how long it has run |
+
+## The tests of cuts
+
+af33bad2 made `restore --until` refuse where it used to guess, and eased or deleted the tests of the guesses.
+
+| eased | now |
+|---|---|
+| Four wrong cuts that were expected to fail were deleted. | Their stories are in `stages_test.go`, and must give a refusal that lists the true cut. A step forward in log without settings is still [not seen](bugs/until-follows-wrong-clocks.md#why-it-refuses-and-does-not-choose). |
+| Seven more stories of `excursion_test.go` went with them. | They are back in `TestAWhileOfWrongClocksIsFoundFromAnyBackupAndBeforeAnyStep`. Five asked only for a refusal, which must now also list the true cut, to within two batches. Two asked for the cut itself, and get such a refusal, for the reason below. |
+| A doubt that begins after the moment had to leave its cut alone, in `crossing_test.go`. | The story is back, as a refusal that lists that cut. The one clock that fell behind may be the only one that was put right. |
+| Twelve stories of `TestACutAtAMomentWhateverTheClocksDo`, and `TestACutAtAMomentWithAWrongClockAndPauses` with a wrong clock, accept a refusal. | Not put back. Each has a wrong clock, and a twin with the same log and another true cut. To demand an answer is to demand [a wrong one](bugs/until-follows-wrong-clocks.md) for the twin. The refusal must list the true cut. |
+| Two stories expect one write fewer. | Not put back. No majority had that write at the moment, so nobody had been told of it. |
+
+No story in which all clocks are right, and the witnesses gave their times, accepts a refusal.

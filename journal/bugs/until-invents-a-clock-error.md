@@ -9,6 +9,10 @@
 **Cause.** `follow.rivals.add` sets each steady clock's level to the majority's level plus its lead, and `findLevel` then takes the median of those as the next level. A lead is the first sample of its run, and may be 100 ms out of date.
 Once most leads are above zero, the level climbs with every batch, though no clock has made a step.
 
-**Open.** No fix has been tried.
+**Fix.** The level is worked out again only in a batch in which some clock has made a step, and moves only by more than the 500 ms that distance can explain. Right clocks make no step, so it stays at zero.
+The second condition keeps one clock that steps again and again from adding up the others' leads. Leads and steps are found as before, so [until-follows-wrong-clocks](until-follows-wrong-clocks.md) stays fixed, with its tests unchanged.
 
-**Case.** [test/known/until-invents-a-clock-error](../../test/known/until-invents-a-clock-error)
+**Test.** `TestRightClocksGiveTheCutAfterEveryWitnessWasHeldUp` invented an error of 6.8 s without the fix. The older stories missed this because their paused witnesses came back with a lead of exactly zero.
+On real processes, after 18 pauses of up to 2 s and 6 kills under load, all 24 times that were tried gave a cut. Half of them lay inside a fault.
+
+**Cost.** None.

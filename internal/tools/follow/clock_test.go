@@ -309,6 +309,13 @@ func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
 		l.off[1] = 0
 		return l.run(time.Second)
 	}
+	stories["after the moment a witness goes down, and then a clock falls far behind"] = func(l *timeline) (time.Time, int) {
+		l.unclear = true
+		moment, x := l.run(time.Second)
+		l.run(3 * time.Second)
+		l.tellers, l.off[1] = []int{0, 1}, -time.Hour
+		return moment, x
+	}
 	stories["a clock drifts ahead past a distant witness's times"] = func(l *timeline) (time.Time, int) {
 		l.unclear = true
 		l.signers, l.off[1] = []int{0, 2}, 130*time.Millisecond

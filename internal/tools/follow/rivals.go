@@ -45,12 +45,13 @@ func (r *rivals) add(b scanned, reached bool) {
 		r.set, r.clocks = b.set, map[int]*rival{}
 	}
 	var steady []*rival
+	stepped := false
 	for n, t := range b.times {
 		if r.clocks[n] == nil {
 			r.clocks[n] = &rival{last: t, level: r.level}
 		}
 		c := r.clocks[n]
-		c.step(t, b.Header.Rules)
+		stepped = c.step(t, b.Header.Rules) || stepped
 		if len(b.times) >= b.quorum && b.width() <= apart && c.keepsUp(t-b.clamp(t), b.latest) {
 			steady = append(steady, c)
 			if c.steady = c.lead; r.passed && !c.heard {
@@ -58,19 +59,22 @@ func (r *rivals) add(b scanned, reached bool) {
 			}
 		}
 	}
-	r.findLevel(b.quorum)
+	if stepped {
+		r.findLevel(b.quorum)
+	}
 	for _, c := range steady { // or a clock's return would count as a step, where its leaving went unseen
 		c.level = r.level + c.lead
 	}
 }
 
 // step tells a leap from an outage by the clock's setting.
-func (c *rival) step(t int64, rules uint16) {
+func (c *rival) step(t int64, rules uint16) (stepped bool) {
 	by := t - c.last
 	if by < -apart || by > apart && wire.ClockSettings.In(rules) && wire.SteppedBy(c.last, t, time.Duration(by), time.Duration(apart)) {
-		c.level += by
+		c.level, stepped = c.level+by, true
 	}
 	c.last = t
+	return stepped
 }
 
 // keepsUp tells a lead from a pause, after which a witness's times are late by ever less.
@@ -81,6 +85,7 @@ func (c *rival) keepsUp(lead, now int64) bool {
 	return between(now, c.since).width() > 3*near
 }
 
+// findLevel follows a step of most clocks. A smaller change comes from their leads, which are rough, and would add up for ever.
 func (r *rivals) findLevel(quorum int) {
 	levels := clocks{}
 	for n, c := range r.clocks {
@@ -90,7 +95,7 @@ func (r *rivals) findLevel(quorum int) {
 		return
 	}
 	middle, _ := levels.middle(quorum)
-	if level := middle.clamp(r.level); level != r.level {
+	if level := middle.clamp(r.level); between(level, r.level).width() > apart {
 		r.level, r.levels = level, append(r.levels, r.level, level)
 	}
 }

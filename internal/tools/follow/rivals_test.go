@@ -24,3 +24,26 @@ func TestAMomentIsRefusedIfAnyWitnessKeepsAnotherTime(t *testing.T) {
 		})
 	}
 }
+
+// Each witness in turn is held up, and then sees batches a little late before it has caught up.
+func TestRightClocksGiveTheCutAfterEveryWitnessWasHeldUp(t *testing.T) {
+	l := newTimeline(t)
+	l.settings = true
+	before, x := l.run(2 * time.Second)
+	for n := range l.off {
+		for late := 180 * time.Millisecond; late > 0; late -= 110 * time.Millisecond {
+			l.off[n], l.unset[n] = late, late
+			l.run(tick)
+			l.wait(2 * tick)
+		}
+		l.off[n], l.unset[n] = 0, 0
+		l.run(time.Second)
+	}
+	after, y := l.run(time.Second)
+	l.run(2 * time.Second)
+	for moment, want := range map[time.Time]int{before: x, after: y} {
+		if got, err := l.until(t, moment); err != nil || got != want {
+			t.Errorf("the cut has %d writes, not %d (%v)", got, want, err)
+		}
+	}
+}

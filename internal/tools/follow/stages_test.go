@@ -75,6 +75,32 @@ func TestAMomentInAWhileOfWrongClocksGetsItsCutOrIsRefused(t *testing.T) {
 	}
 }
 
+// The size of each step is in doubt by a batch, and an error here is made of at most two.
+func TestAWhileOfWrongClocksIsFoundFromAnyBackupAndBeforeAnyStep(t *testing.T) {
+	type offs = []int
+	for name, c := range map[string]struct {
+		offs           offs
+		backup, moment int // stages
+	}{
+		"ahead at the backup":                  {offs{0, 5, 5, 5, 0}, 1, 2},
+		"put right in two steps":               {offs{0, -10, -10, -10, -10, -5, 0}, 1, 1},
+		"behind again at the end":              {offs{0, -3, -3, 0, -3}, 0, 1},
+		"behind twice, and again at the end":   {offs{0, -3, 0, 0, -3, -3, 0, -3}, 0, 4},
+		"behind at the backup, and at the end": {offs{0, -3, -3, 0, -3}, 1, 1},
+		"right after the while of the backup":  {offs{0, -3, 0}, 1, 2},
+		"right between two whiles ahead":       {offs{0, 3, 3, 0, 0, 0, 3, 0}, 1, 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newStages(t, true, c.offs...)
+			s.backup = s.backups[c.backup]
+			if sides, want := s.sides(t, s.moments[c.moment]), s.counts[c.moment]; !about(sides, want-1) && !about(sides, want+1) {
+				t.Errorf("the cuts that are offered have %v writes, and none has %d", sides, want)
+			}
+		})
+	}
+}
+
 func TestATrueMomentAfterClocksWereSetBackInAStall(t *testing.T) {
 	const d = 8 * time.Second
 	l := newTimeline(t)
