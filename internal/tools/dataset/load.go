@@ -1,6 +1,7 @@
 package dataset
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,17 +34,20 @@ func (c Counts) Done() int { return c.Loaded + c.Present + c.Differ }
 // Loader writes the rows whose records have never been written. So it is safe to
 // run again, and a second run resumes the first.
 type Loader struct {
-	// Revive has it write deleted records too, unless they are deleted during the run.
+	// Revive has it write deleted records too, if they are found deleted in a pass before the first write.
 	Revive bool
 
 	rows      []Row
 	mu        sync.Mutex
 	counts    Counts
 	differing []*Row
+	revivable map[string]uint64 // the versions that that pass has found
 }
 
 // NewLoader returns a Loader that has done nothing.
-func NewLoader(t *Table) *Loader { return &Loader{rows: t.Rows, counts: Counts{Rows: len(t.Rows)}} }
+func NewLoader(t *Table) *Loader {
+	return &Loader{rows: t.Rows, counts: Counts{Rows: len(t.Rows)}, revivable: map[string]uint64{}}
+}
 
 // Counts may be called while Load runs.
 func (l *Loader) Counts() Counts {
@@ -56,8 +60,24 @@ func (l *Loader) Counts() Counts {
 	return counts
 }
 
-// Load keeps each request within one shard, where it needs one round to lock and one to commit.
+// Load returns once every row's outcome is known, or with the first error.
 func (l *Loader) Load(ctx context.Context, client *lockledger.Client, file *cluster.File) error {
+	if l.Revive {
+		err := l.inChunks(ctx, file, func(ctx context.Context, rows []*Row) error {
+			return retry(ctx, func() error { return l.findDeleted(ctx, client, rows) })
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return l.inChunks(ctx, file, func(ctx context.Context, rows []*Row) error {
+		sent := map[string]uint64{}
+		return retry(ctx, func() error { return l.load(ctx, client, rows, sent) })
+	})
+}
+
+// inChunks keeps each request within one shard, where it needs one round to lock and one to commit.
+func (l *Loader) inChunks(ctx context.Context, file *cluster.File, do func(context.Context, []*Row) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	pace := newPace()
 	chunks := make([]struct {
@@ -69,10 +89,13 @@ func (l *Loader) Load(ctx context.Context, client *lockledger.Client, file *clus
 		group.Go(func() error {
 			began := time.Now()
 			defer func() { pace.end(time.Since(began)) }()
-			return l.retry(ctx, client, rows)
+			return do(ctx, rows)
 		})
 	}
-	for i := 0; i < len(l.rows) && ctx.Err() == nil; i++ {
+	for i := range l.rows {
+		if ctx.Err() != nil {
+			return cmp.Or(group.Wait(), context.Cause(ctx))
+		}
 		row := &l.rows[i]
 		c := &chunks[file.ShardOf([]byte(row.Name))]
 		c.rows, c.bytes = append(c.rows, row), c.bytes+len(row.Value)
@@ -86,17 +109,12 @@ func (l *Loader) Load(ctx context.Context, client *lockledger.Client, file *clus
 			send(c.rows)
 		}
 	}
-	err := group.Wait()
-	if err == nil && l.Counts().Done() < len(l.rows) {
-		err = context.Cause(ctx)
-	}
-	return err
+	return group.Wait()
 }
 
-func (l *Loader) retry(ctx context.Context, client *lockledger.Client, rows []*Row) error {
-	sent := map[string]uint64{}
+func retry(ctx context.Context, try func() error) error {
 	for {
-		err := l.load(ctx, client, rows, sent)
+		err := try()
 		if ctx.Err() != nil || errors.Is(err, lockledger.ErrFrozen) || !errors.Is(err, lockledger.ErrLost) && !errors.Is(err, lockledger.ErrUnknownOutcome) && !errors.Is(err, lockledger.ErrUnavailable) {
 			return err
 		}
@@ -104,20 +122,39 @@ func (l *Loader) retry(ctx context.Context, client *lockledger.Client, rows []*R
 	}
 }
 
-// load is one try. Sent has the versions over which earlier tries have sent their writes, which may have been saved.
-func (l *Loader) load(ctx context.Context, client *lockledger.Client, rows []*Row, sent map[string]uint64) error {
+func locksOf(rows []*Row, mode func(string) lockledger.Lock) []lockledger.Lock {
 	locks := make([]lockledger.Lock, len(rows))
 	for i, row := range rows {
-		locks[i] = lockledger.Exclusive(row.Name)
+		locks[i] = mode(row.Name)
 	}
-	g, err := client.Acquire(ctx, locks...)
+	return locks
+}
+
+func (l *Loader) findDeleted(ctx context.Context, client *lockledger.Client, rows []*Row) error {
+	g, err := client.Acquire(ctx, locksOf(rows, lockledger.Shared)...)
+	if err != nil {
+		return err
+	}
+	l.mu.Lock()
+	for _, row := range rows {
+		if version := g.Version(row.Name); g.Value(row.Name) == nil && job.Written(version) != 0 {
+			l.revivable[row.Name] = version
+		}
+	}
+	l.mu.Unlock()
+	return g.Release(ctx)
+}
+
+// load is one try. Sent has the versions over which earlier tries have sent their writes, which may have been saved.
+func (l *Loader) load(ctx context.Context, client *lockledger.Client, rows []*Row, sent map[string]uint64) error {
+	g, err := client.Acquire(ctx, locksOf(rows, lockledger.Exclusive)...)
 	if err != nil {
 		return err
 	}
 	var differing []*Row
 	loaded := 0
 	for _, row := range rows {
-		if value := g.Value(row.Name); value == nil && l.mayWrite(g.Version(row.Name), sent[row.Name]) {
+		if value := g.Value(row.Name); value == nil && l.mayWrite(row.Name, g.Version(row.Name), sent[row.Name]) {
 			g.Set(row.Name, []byte(row.Value))
 			sent[row.Name] = g.Version(row.Name)
 			loaded++
@@ -140,9 +177,9 @@ func (l *Loader) load(ctx context.Context, client *lockledger.Client, rows []*Ro
 }
 
 // mayWrite decides for a record with no value. If its version has changed since a write was sent, somebody may have deleted that write.
-func (l *Loader) mayWrite(version, sentOver uint64) bool {
+func (l *Loader) mayWrite(name string, version, sentOver uint64) bool {
 	if sentOver != 0 {
 		return version == sentOver
 	}
-	return l.Revive || job.Written(version) == 0
+	return job.Written(version) == 0 || version == l.revivable[name]
 }

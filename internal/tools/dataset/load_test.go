@@ -26,3 +26,30 @@ func TestARetryUndoesNoDelete(t *testing.T) {
 		}
 	}
 }
+
+func TestReviveUndoesNoDeleteThatFollowsItsFirstWrite(t *testing.T) {
+	ctx, c := t.Context(), lockledgertest.Client(t)
+	apply := func(steps ...lockledger.Step) {
+		if _, err := c.Apply(ctx, steps...); err != nil {
+			t.Fatal(err)
+		}
+	}
+	apply(lockledger.Add("before", 1), lockledger.Add("during", 1), lockledger.Add("twice", 1))
+	apply(lockledger.Delete("before"), lockledger.Delete("twice"))
+	l := NewLoader(new(Table))
+	l.Revive = true
+	rows := []*Row{{Name: "before", Value: "1"}, {Name: "during", Value: "1"}, {Name: "twice", Value: "1"}, {Name: "new", Value: "1"}}
+	if err := l.findDeleted(ctx, c, rows); err != nil {
+		t.Fatal(err)
+	}
+	apply(lockledger.Add("twice", 1), lockledger.Add("new", 1))
+	apply(lockledger.Delete("during"), lockledger.Delete("twice"), lockledger.Delete("new"))
+	if err := l.load(ctx, c, rows, map[string]uint64{}); err != nil {
+		t.Fatal(err)
+	}
+	for _, row := range rows {
+		if values, err := c.Get(ctx, row.Name); err != nil || (values[0] != nil) != (row.Name == "before") {
+			t.Errorf("%s has %q, %v", row.Name, values, err)
+		}
+	}
+}
