@@ -79,7 +79,7 @@
 //	   It is a bad record unless one slot starts with a whole record of kind 10
 //	10 in a slot: one write's records, with every bit inverted. They belong where the synced part of the segment ended
 //
-// Version 2 is the same without kinds 9 and 10, and is still read. The file end is still written as version 2.
+// Version 2 is the same without kinds 9 and 10, and is still read. Only its log may lack the file end, which is still written as version 2.
 //
 // # Simulation
 //

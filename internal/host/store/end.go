@@ -32,9 +32,12 @@ func (s *Store) syncEnd(g *segment, end int64) (err error) {
 }
 
 // checkEnd holds the log to endFile, and returns how much of the current segment
-// that shows to be synced. A store has none if an earlier release wrote it.
-func (s *Store) checkEnd() (synced int64, err error) {
+// that shows to be synced. Only a log that is empty, or wholly of the oldest version, may lack the file.
+func (s *Store) checkEnd(logVersion uint32) (synced int64, err error) {
 	if s.end, err = s.dir.Open(endFile); errors.Is(err, fs.ErrNotExist) {
+		if logVersion > oldestVersion && (s.last > 0 || len(s.vote) > 0) {
+			return 0, damaged(endFile, "it is missing, so the log may have lost its end too")
+		}
 		return 0, nil
 	} else if err != nil {
 		return 0, err

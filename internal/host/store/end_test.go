@@ -60,12 +60,44 @@ func TestDamagedTailIsNeverTakenForATornOne(t *testing.T) {
 	}
 }
 
+func TestLossOfTheEndFileHidesNoLostWrite(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(t, seed)
+		w.reopen()
+		for range 1 + seed {
+			w.acknowledge(700)
+		}
+		g := w.store.current()
+		from := g.end
+		w.acknowledge(700)
+		last := w.store.current()
+		w.disk.Crash()
+		w.must(w.disk.Mount().Remove(endFile))
+		if last == g {
+			w.edit(g.name(), func(f vfs.File) error { return f.Truncate(from) })
+		} else {
+			w.must(w.disk.Mount().Remove(last.name()))
+		}
+		if err := w.open(); !errors.Is(err, core.ErrDamaged) {
+			w.must(err)
+			w.must(w.model.differs(w.store))
+		}
+	}
+}
+
 func TestStoreWithoutAnEndFileGetsOne(t *testing.T) {
 	w := newWorld(t, 1)
 	w.reopen()
 	w.run(30)
 	w.must(w.disk.Mount().Remove(endFile))
 	w.disk.Kill()
+	files, err := w.disk.Mount().List()
+	w.must(err)
+	for _, e := range withPrefix(files, segmentPrefix) {
+		h, err := decodeFileHeader(e.Name, w.content(e.Name))
+		w.must(err)
+		w.overwrite(e.Name, h.encodeAs(oldestVersion), 0)
+	}
 	w.reopen()
 	g := w.store.current()
 	w.disk.Crash()

@@ -2,7 +2,9 @@ package scenarios
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,6 +16,27 @@ import (
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
+
+// makeVersion2 leaves a log that is accepted without the file end.
+func makeVersion2(dir vfs.Dir, files []vfs.Entry) error {
+	for _, file := range files {
+		if !strings.HasPrefix(file.Name, "log-") {
+			continue
+		}
+		f, err := dir.Open(file.Name)
+		if err != nil {
+			return err
+		}
+		header := make([]byte, 28)
+		_, readErr := f.ReadAt(header, 0)
+		header[8] = 2
+		_, err = f.WriteAt(binary.LittleEndian.AppendUint32(header, crc32.Checksum(header, crc32.MakeTable(crc32.Castagnoli))), 0)
+		if err := errors.Join(readErr, err, f.Sync(), f.Close()); err != nil {
+			return err
+		}
+	}
+	return errors.Join(dir.Remove("end"), dir.Sync())
+}
 
 // Each file is damaged in turn, and the power is cut at each step of setting the disk
 // aside. An older log that opened as sound would hide that the witness has lost data.
@@ -44,13 +67,13 @@ func TestDamagedDiskComesBackEmptyOrWhole(t *testing.T) {
 	for i, file := range slices.Repeat(files, 20) {
 		for step, cut := 1, true; cut; step++ {
 			n.Restore(sound)
-			n.Disk(0).Flip(file.Name, 8*20) // in the header
-			// On a disk of the previous release, only the order of the moves keeps an older log from passing.
+			// On a disk of an early release, only the order of the moves keeps an older log from passing.
 			if i >= 10*len(files) && file.Name != "end" {
-				if err := n.Disk(0).Mount().Remove("end"); err != nil || n.Disk(0).Mount().Sync() != nil {
-					t.Fatal("cannot stage: the file end stays:", err)
+				if err := makeVersion2(n.Disk(0).Mount(), files); err != nil {
+					t.Fatal("cannot stage:", err)
 				}
 			}
+			n.Disk(0).Flip(file.Name, 8*20) // in the header
 			n.AsideFailsAt = step
 			if n.Start(); errors.Is(n.Failure, memfs.ErrDown) {
 				cuts++
