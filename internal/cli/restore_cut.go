@@ -66,6 +66,9 @@ func printCut(b *backup.Backup) {
 		fmt.Fprintf(stdout, "Shard %d ends with batch %d, %s.\n  Last write kept: %s.\n  First write dropped: %s.\n",
 			shard, edge.Batch, when, describeWrite(edge.Kept, "none since the backup"), dropped)
 	}
+	for _, unread := range b.Unread {
+		fmt.Fprintf(stdout, "Not read from the archive: %v. A job that was stopped there stays so only if a later state remembers it.\n", unread)
+	}
 }
 
 func describeWrite(w *follow.Write, none string) string {

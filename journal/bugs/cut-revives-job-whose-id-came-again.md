@@ -9,6 +9,12 @@ If the second was called off too, the second was paid one retention after the re
 
 **Cause.** `backup.stopped` has one entry for each id, whatever the dates. `noteEndings` deletes it when a later job is done, and keeps the earlier date when a later job has the same memo. The restored shard has the cut's horizon, which is below those dates.
 
-**Open.** No fix has been tried.
+The same happened if the cut itself remembered the id from an earlier job. The later call-off was then left out.
 
-**Case.** [test/known/cut-revives-job-whose-id-came-again](../../test/known/cut-revives-job-whose-id-came-again)
+**Fix.** Every ending of such an id is kept until the cut is known. Those after the cut are then merged with the cut's own. The entry gets the latest date, so it is forgotten only when the horizon refuses all of them. If the jobs ended in different ways, the id gives `ErrTooOld`, so that no job gets another's answer.
+
+**Test.** `TestARestoreToACutStopsEachJobOfAnIDThatCameAgain`.
+
+**Cost.** The second job, whose write the restore took back, needs a new id to run again.
+
+**Rejected.** Raising the restored horizon to the first job's date would free the id for the second. It would also refuse every other job up to that date which the restore took back.

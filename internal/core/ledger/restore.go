@@ -26,11 +26,6 @@ type Kept struct {
 	spentBy int64
 }
 
-// KeptID is a Once id that has just been given a memo. Issued is zero if it has no date.
-func KeptID(name []byte, memo wire.Memo, issued int64) Kept {
-	return Kept{Name: []byte(wire.OncePrefix), Version: 1, id: new(newSpentID(name, memo)), issued: dateOf(issued)}
-}
-
 // Compact returns all that a ledger keeps of a Once id.
 func (k *Kept) Compact() [32]byte {
 	if k.id != nil {

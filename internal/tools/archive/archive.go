@@ -128,6 +128,24 @@ func (a *Archive) Log(shard uint16, after uint64) (follow.Source, error) {
 	return nil, cmp.Or(err, fmt.Errorf("the archive lacks the log of shard %d after batch %d; one that is running can be 30 s behind", shard, after))
 }
 
+// NextState returns the first saved state from a batch on that can be read, and the unbroken log that follows it.
+// The state is nil if there is none. The error says why any were passed over.
+func (a *Archive) NextState(shard uint16, from uint64) (*ledger.Ledger, follow.Source, error) {
+	runs, failures := a.index(shard)
+	for _, r := range runs {
+		for _, s := range r.Spans {
+			if s.Base < from {
+				continue
+			}
+			l, err := a.base(shard, s.Base)
+			if failures = errors.Join(failures, err); err == nil {
+				return l, &reader{Archive: a, shard: shard, at: s.Base, last: r.Last}, failures
+			}
+		}
+	}
+	return nil, nil, failures
+}
+
 // reader is the follow.Source for the batches after at, up to last.
 type reader struct {
 	*Archive

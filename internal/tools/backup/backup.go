@@ -42,6 +42,8 @@ type Backup struct {
 	// Cut and Edges are set if it has gone on through an archive. See follow.Cut.
 	Cut   feed.CutID    `json:"-"`
 	Edges []follow.Edge `json:"-"`
+	// Unread is what that archive lacks after the cut.
+	Unread []error `json:"-"`
 
 	// File names those witnesses. It comes from the backup, and so vouches only for itself.
 	File *cluster.File `json:"-"`

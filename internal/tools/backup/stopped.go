@@ -1,8 +1,13 @@
 package backup
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"fmt"
+	"io"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
@@ -10,56 +15,106 @@ import (
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
+	"github.com/lockledger/lockledger/internal/tools/archive"
 	"github.com/lockledger/lockledger/internal/tools/follow"
 )
 
 // A restore to a cut takes back later writes with their ids, so those jobs may run again. A job that ended with
 // no write has nothing to take back, and its caller has been told that it will never run. This file keeps such jobs stopped.
 
-// stopped has those jobs, by the names of their ids.
-type stopped map[string]stop
-
-type stop struct {
-	memo   wire.Memo
-	issued int64
+// stopped is what an archive shows of those jobs.
+type stopped struct {
+	endings map[ledger.IDKey][]ending // of each id, from that of its first such job on
+	unread  []error                   // what the archive lacks
 }
 
-// findStopped replays the logs from a backup for as far as they can be read, since damage beyond a cut must not prevent a restore to it.
-func findStopped(ctx context.Context, file *cluster.File, ledgers []*ledger.Ledger, logs follow.Logs) (stopped, error) {
-	found := stopped{}
-	for shard, l := range ledgers {
-		source, err := logs(uint16(shard), l.Tip().Index)
+type ending struct {
+	ledger.EndedJob
+	shard uint16
+	batch uint64 // the last that shows it
+}
+
+// wrote reports whether a restore can take the job back.
+func wrote(job ledger.EndedJob) bool {
+	return job.Memo.Ending() == wire.JobDone && job.Memo != doneElsewhere
+}
+
+var doneElsewhere = wire.NewMemo(nil, nil).Done()
+
+// findStopped replays an archive from a backup to its end. After a gap or damage it goes on from the next saved state,
+// since neither must prevent a restore to an earlier cut.
+func findStopped(ctx context.Context, file *cluster.File, ledgers []*ledger.Ledger, kept *archive.Archive) (*stopped, error) {
+	s := &stopped{endings: map[ledger.IDKey][]ending{}}
+	for n, l := range ledgers {
+		shard, next := uint16(n), l.Tip().Index
+		ledgers[n] = nil // so that a later state can have its memory
+		source, err := kept.Log(shard, next)
 		if err != nil {
 			return nil, err
 		}
-		open := map[string]int64{} // the dates of the ids that have tickets
-		for r := range l.Locked {
-			if wire.IsOnce(r.Name) {
-				open[string(r.Name)] = 0
+		for ctx.Err() == nil {
+			s.replay(follow.NewReplay(ctx, file, shard, l, source), shard)
+			reached := l.Tip().Index
+			if l, source, err = kept.NextState(shard, max(next, reached)); err != nil {
+				s.unread = append(s.unread, err)
 			}
+			if l == nil {
+				break
+			}
+			s.noteState(l, shard, reached)
+			next = l.Tip().Index + 1
 		}
-		replay := follow.NewReplay(ctx, file, uint16(shard), l, source)
-		for step, err := replay.Step(); err == nil; step, err = replay.Step() {
-			found.noteRequests(step, open)
-			found.noteEndings(step.Ledger, open)
-		}
-		replay.Close()
 	}
-	return found, context.Cause(ctx)
+	return s, context.Cause(ctx)
 }
 
-// noteRequests adds the ids that a batch asks for to open, and stops those that it calls too old.
-func (s stopped) noteRequests(step *follow.Step, open map[string]int64) {
+func (s *stopped) note(e ending) {
+	earlier := s.endings[e.Key]
+	if i := slices.IndexFunc(earlier, func(o ending) bool { return o.EndedJob == e.EndedJob }); i >= 0 {
+		earlier[i].batch = e.batch // earlier rules forget an undated id, so the cut may lack it
+	} else if len(earlier) > 0 || !wrote(e.EndedJob) {
+		s.endings[e.Key] = append(earlier, e)
+	}
+}
+
+// noteState takes from a saved state the jobs that ended after a batch. Nobody has signed it, so it can stop a job and never show it as done.
+func (s *stopped) noteState(l *ledger.Ledger, shard uint16, after uint64) {
+	if l.Tip().Index == after {
+		return
+	}
+	s.unread = append(s.unread, fmt.Errorf("batches %d to %d of shard %d", after+1, l.Tip().Index, shard))
+	l.EndedJobs(0, func(job ledger.EndedJob) {
+		if job.Memo == doneElsewhere {
+			job.Memo = wire.Unclear
+		}
+		s.note(ending{job, shard, l.Tip().Index})
+	})
+}
+
+func (s *stopped) replay(r *follow.Replay, shard uint16) {
+	defer r.Close()
+	for n := r.Ledger.EndedJobs(math.MaxUint64, nil); ; {
+		step, err := r.Step()
+		if step == nil {
+			if !errors.Is(err, io.EOF) {
+				s.unread = append(s.unread, err)
+			}
+			return
+		}
+		note := func(job ledger.EndedJob) { s.note(ending{job, shard, step.Header.Index}) }
+		n = step.Ledger.EndedJobs(n, note)
+		eachTooOld(step, note)
+	}
+}
+
+// eachTooOld passes on the jobs that a batch calls too old.
+func eachTooOld(step *follow.Step, note func(ledger.EndedJob)) {
 	var op wire.Op
 	for _, f := range step.Result.Frames {
 		_ = op.ReadEach(f.Ops, func() bool { // nonsense was never run
 			for i, terms := range op.Terms {
-				id := string(op.Claims[i].Name)
-				if issued, asked := open[id]; !asked || issued != 0 && (terms.Issued == 0 || terms.Issued > issued) {
-					open[id] = terms.Issued // of several, the one that is kept longest
-				}
 				if terms.Issued != 0 && terms.Issued <= step.Ledger.Horizon() && toldTooOld(step.Result, f.Session, op.Number) {
-					s[id] = stop{wire.Unclear, terms.Issued}
+					note(ledger.NewEndedJob(op.Claims[i].Name, wire.Unclear, terms.Issued))
 				}
 			}
 			return true
@@ -85,45 +140,73 @@ func toldTooOld(r *ledger.Result, session wire.SessionID, op uint64) bool {
 	return false
 }
 
-// noteEndings takes out of open the ids that are spent, or have no ticket left.
-func (s stopped) noteEndings(l *ledger.Ledger, open map[string]int64) {
-	for id, issued := range open {
-		memo, spent := l.Memo([]byte(id))
-		_, held := l.Record([]byte(id))
-		switch hadRecords := memo != wire.NewMemo(nil, nil).Done(); {
-		case spent && memo.Ending() == wire.JobDone && hadRecords:
-			delete(s, id)
-		case spent && s[id].memo != memo: // a repeat may give another date
-			s[id] = stop{memo, issued}
-		case held && !spent:
-			continue
-		}
-		delete(open, id)
+// merge gives one entry for two endings of an id. With different dates they are two jobs, which one entry cannot tell
+// apart. It then lasts until both are too old, and gives neither the answer of the other.
+func merge(a, b ledger.EndedJob) ledger.EndedJob {
+	if a.Issued != b.Issued && a.Memo != b.Memo {
+		a.Memo = wire.Unclear
 	}
+	if a.Issued != 0 && (b.Issued == 0 || b.Issued > a.Issued) {
+		a.Issued = b.Issued
+	}
+	return a
 }
 
-// addTo gives a backup the ids that its cut lacks. They go into its sum, so that every site must find the same.
-func (s stopped) addTo(b *Backup, cut *follow.Cut) {
-	var ids []ledger.Kept
+// after returns one entry for each id that has a job which was stopped after a cut, and is not too old there.
+func (s *stopped) after(batches []uint64, horizon int64) map[ledger.IDKey]ledger.EndedJob {
+	jobs := map[ledger.IDKey]ledger.EndedJob{}
+	for key, endings := range s.endings {
+		for _, e := range endings {
+			switch job, has := jobs[key]; {
+			case e.batch <= batches[e.shard] || e.Issued != 0 && e.Issued <= horizon:
+			case has:
+				jobs[key] = merge(job, e.EndedJob)
+			case !wrote(e.EndedJob):
+				jobs[key] = e.EndedJob
+			}
+		}
+	}
+	return jobs
+}
+
+// addTo gives a backup the ids that its cut lacks, or has for an earlier job. They go into its sum, so that every site must find the same.
+func (s *stopped) addTo(b *Backup) error {
+	jobs, ofCut, replaced := s.after(b.Batches, b.horizon), b.Each, 0
+	later := func(k *ledger.Kept) (job ledger.EndedJob, has bool) {
+		if wire.IsOnce(k.Name) {
+			job, has = jobs[k.EndedJob().Key]
+		}
+		return job, has
+	}
+	err := ofCut(func(k *ledger.Kept) {
+		if job, has := later(k); !has {
+			return
+		} else if jobs[job.Key] = merge(k.EndedJob(), job); jobs[job.Key] == k.EndedJob() {
+			delete(jobs, job.Key)
+		} else {
+			replaced++
+		}
+	})
+	if err != nil || len(jobs) == 0 {
+		return err
+	}
+	sorted := slices.SortedFunc(maps.Values(jobs), func(a, b ledger.EndedJob) int { return bytes.Compare(a.Key[:], b.Key[:]) })
 	summed := codec.Writer(nil)
-	for _, id := range slices.Sorted(maps.Keys(s)) {
-		name, stop := []byte(id), s[id]
-		if _, spent := cut.Ledgers[b.File.ShardOf(name)].Memo(name); !spent && (stop.issued == 0 || stop.issued > b.horizon) {
-			ids = append(ids, ledger.KeptID(name, stop.memo, stop.issued))
-			summed.Bytes(&name)
-			summed.Fixed(stop.memo[:])
-			codec.U64(&summed, &stop.issued)
-		}
+	for _, job := range sorted {
+		summed.Fixed(job.Key[:])
+		summed.Fixed(job.Memo[:])
+		codec.U64(&summed, &job.Issued)
 	}
-	if len(ids) == 0 {
-		return
-	}
-	b.Sum, b.OnceIDs = sig.Digest("lockledger/2/restore-stopped", b.Sum, summed.Rest()), b.OnceIDs+len(ids)
-	ofCut := b.Each
+	b.Sum, b.OnceIDs = sig.Digest("lockledger/2/restore-stopped", b.Sum, summed.Rest()), b.OnceIDs+len(jobs)-replaced
 	b.Each = func(f func(*ledger.Kept)) error {
-		for i := range ids {
-			f(&ids[i])
+		for _, job := range sorted {
+			f(new(job.Kept()))
 		}
-		return ofCut(f)
+		return ofCut(func(k *ledger.Kept) {
+			if _, has := later(k); !has {
+				f(k)
+			}
+		})
 	}
+	return nil
 }

@@ -35,7 +35,7 @@ func OpenUntil(ctx context.Context, path, archiveDir string, target follow.Targe
 	if err != nil {
 		return nil, err
 	}
-	stopped, err := findStopped(ctx, file, signed.ledgers, kept.Log)
+	stopped, err := findStopped(ctx, file, signed.ledgers, kept)
 	if err != nil {
 		return nil, err
 	}
@@ -49,6 +49,6 @@ func OpenUntil(ctx context.Context, path, archiveDir string, target follow.Targe
 	// The owner signs this, and so every site must stop at the same batches.
 	sum := sig.Digest("lockledger/2/restore-until", signed.sum, codec.Append(nil, codec.Func(func(c *codec.Coder) { codec.U64s(c, &cut.Batches) })))
 	b := fromCut(signed.file, cut, sum)
-	stopped.addTo(b, cut)
-	return b, nil
+	b.Unread = stopped.unread
+	return b, stopped.addTo(b)
 }

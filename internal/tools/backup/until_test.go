@@ -1,8 +1,11 @@
 package backup
 
 import (
+	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -75,42 +78,135 @@ func archiveUnder(t *testing.T, d *followtest.Disk, file *cluster.File) string {
 	return dir
 }
 
-func TestARestoreToACutKeepsLaterJobsStopped(t *testing.T) {
-	d := followtest.NewDisk(t)
-	issued, sessions := d.Now, wire.ShortID(10)
-	end := func(id string, issued int64, memo wire.Memo) {
-		op := lt.Acquire(1, lock.Exclusive, wire.OncePrefix+id)
-		op.Terms, sessions = []wire.Terms{{Issued: issued}}, sessions+1
-		d.Stamp(d.Worker(sessions).Frame(op, lt.Commit(1, string(memo[:]))))
-	}
-	paid, elsewhere := wire.NewMemo([]wire.Claim{{Name: []byte("x")}}, nil), wire.NewMemo(nil, nil).Done()
-	end("before the cut", issued, paid)
+// jobLog is a shard in which jobs end.
+type jobLog struct {
+	*followtest.Disk
+	t       *testing.T
+	session wire.ShortID
+	backup  string
+	moment  follow.Target
+}
+
+var paid, elsewhere = wire.NewMemo([]wire.Claim{{Name: []byte("x")}}, nil), wire.NewMemo(nil, nil).Done()
+
+func newJobLog(t *testing.T) *jobLog { return &jobLog{Disk: followtest.NewDisk(t), t: t, session: 10} }
+
+func (d *jobLog) end(id string, issued int64, memo wire.Memo) {
+	op := lt.Acquire(1, lock.Exclusive, wire.OncePrefix+id)
+	op.Terms, d.session = []wire.Terms{{Issued: issued}}, d.session+1
+	d.Stamp(d.Worker(d.session).Frame(op, lt.Commit(1, string(memo[:]))))
+}
+
+func (d *jobLog) backUp() {
 	d.Show()
 	d.Checkpoint()
-	followtest.Serve(t, 3, d)
-	path := backUpUnder(t, d, d.File)
+	followtest.Serve(d.t, 3, d.Disk)
+	d.backup = backUpUnder(d.t, d.Disk, d.File)
+}
+
+func (d *jobLog) cut() {
 	d.Put(2, "y", "v")
 	d.Stamp()
-	moment := follow.Target{Until: time.Unix(0, d.Now+1)}
+	d.moment = follow.Target{Until: time.Unix(0, d.Now+1)}
 	d.Wait(time.Minute)
-	d.Age(d.File.Retention + 2*wire.OnceWindow)
-	want := map[string]wire.Memo{"called off": wire.CallOff, "failed": paid.Failed(), "refused": paid.Refused(), "done elsewhere": elsewhere}
-	for id, memo := range want {
-		end(id, d.Now, memo)
-	}
-	end("too old", issued, paid)
-	end("paid", d.Now, paid)
-	d.Stamp()
-	want["too old"], want["before the cut"], want["paid"] = wire.Unclear, paid, wire.Memo{}
+}
 
-	b, err := OpenUntil(t.Context(), path, archiveUnder(t, d, d.File), moment)
-	check(t, err)
-	l := b.emptyShard(d.File, 0)
-	check(t, b.Each(l.Restore))
-	l.EndRestore()
-	for id, memo := range want {
-		if got, _ := l.Memo([]byte(wire.OncePrefix + id)); got != memo {
-			t.Errorf("%q has the memo %x, want %x", id, got, memo)
+func (d *jobLog) forget() { d.Age(d.File.Retention + 2*wire.OnceWindow) }
+
+// restore goes to the cut, and checks that it keeps just these ids, each once.
+func (d *jobLog) restore(archiveDir string, want ...ledger.EndedJob) *Backup {
+	d.t.Helper()
+	b, err := OpenUntil(d.t.Context(), d.backup, archiveDir, d.moment)
+	check(d.t, err)
+	var got []ledger.EndedJob
+	check(d.t, b.Each(func(k *ledger.Kept) {
+		if wire.IsOnce(k.Name) {
+			got = append(got, k.EndedJob())
 		}
+	}))
+	if len(got) != len(want) || b.OnceIDs != len(want) || slices.ContainsFunc(want, func(j ledger.EndedJob) bool { return !slices.Contains(got, j) }) {
+		d.t.Errorf("it counts %d ids, and keeps\n%x, want\n%x", b.OnceIDs, got, want)
+	}
+	return b
+}
+
+func ended(id string, issued int64, memo wire.Memo) ledger.EndedJob {
+	return ledger.NewEndedJob([]byte(wire.OncePrefix+id), memo, issued)
+}
+
+func TestARestoreToACutKeepsLaterJobsStopped(t *testing.T) {
+	d := newJobLog(t)
+	issued := d.Now
+	d.end("before the cut", issued, paid)
+	d.backUp()
+	d.cut()
+	d.forget()
+	want := []ledger.EndedJob{ended("before the cut", issued, paid), ended("too old", issued, wire.Unclear)}
+	for id, memo := range map[string]wire.Memo{"called off": wire.CallOff, "failed": paid.Failed(), "refused": paid.Refused(), "done elsewhere": elsewhere} {
+		want = append(want, ended(id, d.Now, memo))
+		d.end(id, d.Now, memo)
+	}
+	d.end("too old", issued, paid)
+	d.end("before the cut", issued, paid)
+	d.end("paid", d.Now, paid)
+	d.Stamp()
+	d.restore(archiveUnder(t, d.Disk, d.File), want...)
+}
+
+func TestARestoreToACutStopsEachJobOfAnIDThatCameAgain(t *testing.T) {
+	d := newJobLog(t)
+	first := d.Now
+	d.end("paid before the cut", first, paid)
+	d.backUp()
+	d.cut()
+	d.end("paid later", first, wire.CallOff)
+	d.end("twice", first, wire.CallOff)
+	d.forget()
+	second := d.Now
+	d.end("paid before the cut", second, wire.CallOff)
+	d.end("paid later", second, paid)
+	d.end("twice", second, wire.CallOff)
+	d.Stamp()
+	d.restore(archiveUnder(t, d.Disk, d.File),
+		ended("paid before the cut", second, wire.Unclear), ended("paid later", second, wire.Unclear), ended("twice", second, wire.CallOff))
+}
+
+func TestARestoreToACutReadsOnPastGapsAndDamage(t *testing.T) {
+	d, dir := newJobLog(t), t.TempDir()
+	issued := d.Now
+	d.end("before the cut", issued, elsewhere)
+	d.backUp()
+	d.cut()
+	keeper, err := archive.Keep(dir, d.File)
+	check(t, err)
+	defer keeper.Close()
+	log, _, err := keeper.Resume(t.Context(), 0)
+	check(t, err)
+	check(t, log.Begin(ledger.New(d.File, 0)))
+	check(t, log.Add(followtest.Stretch(d.Log, 1, len(d.Batches)), d.Ledger))
+	run := func(id string) (logFile string) {
+		d.Stamp()
+		check(t, log.Begin(d.Ledger))
+		first := len(d.Batches) + 1
+		d.end(id, issued, wire.CallOff)
+		check(t, log.Add(followtest.Stretch(d.Log, first, len(d.Batches)), d.Ledger))
+		check(t, log.Flush())
+		return filepath.Join(dir, "shard-0", fmt.Sprintf("log-%012d", first))
+	}
+	d.end("in the gap", issued, wire.CallOff)
+	d.end("paid in the gap", issued, paid)
+	d.end("done on no witness's word", issued, elsewhere)
+	damaged := run("after the gap")
+	run("at the end")
+	want := []ledger.EndedJob{ended("before the cut", issued, elsewhere), ended("done on no witness's word", issued, wire.Unclear)}
+	for _, id := range []string{"in the gap", "after the gap", "at the end"} {
+		want = append(want, ended(id, issued, wire.CallOff))
+	}
+	if b := d.restore(dir, want...); len(b.Unread) != 2 {
+		t.Errorf("of two gaps, it reports %v", b.Unread)
+	}
+	check(t, os.Truncate(damaged, 40))
+	if b := d.restore(dir, want...); !strings.Contains(fmt.Sprint(b.Unread), damaged) {
+		t.Errorf("of a damaged file, it reports %v", b.Unread)
 	}
 }
