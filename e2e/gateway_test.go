@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -97,6 +98,42 @@ func TestAGatewayReportsItsState(t *testing.T) {
 	c.kill(t, "witness-0", "witness-1")
 	awaitPage("/readyz", "most witnesses do not answer")
 	awaitPage("/healthz", "^ok")
+}
+
+func TestStatusShowsAGatewayThatTheProfileCannotUse(t *testing.T) {
+	ctx := begin(t)
+	c := ownCluster(t, t.TempDir(), "--witnesses", "3", "--gateways", "1")
+	c.kill(t, "gateway-0")
+	dir := filepath.Join(c.dir, "gateway-0")
+	must(t, os.Remove(filepath.Join(dir, "key.pem")))
+	must(t, os.Remove(filepath.Join(dir, "cert.pem")))
+	enrolAs(ctx, t, c, "gateway", dir, "--read", "tenant/")
+	c.start(t, "gateway-0")
+	eventually(ctx, t, "status to show the gateway", func() bool {
+		out, _, _ := command(ctx, t, "status", "--profile", filepath.Join(c.dir, "operator"), "--gateways", c.gateways(t)[0])
+		return strings.Contains(out, "  ready (its prefixes do not cover this profile's)")
+	})
+}
+
+// A gateway may send a node at most 8 MiB, as any client may.
+func TestAGatewayPassesOnAReplyOfOver8MiB(t *testing.T) {
+	ctx := begin(t)
+	c := ownCluster(t, t.TempDir(), "--witnesses", "3", "--shards", "1", "--gateways", "1")
+	writer, value := open(ctx, t, c.profile()), make([]byte, 64<<10)
+	var names []string
+	for range 9 {
+		var changes []lockledger.Step
+		for range 15 {
+			names = append(names, "large/"+strconv.Itoa(len(names)))
+			changes = append(changes, lockledger.Put(names[len(names)-1], value))
+		}
+		_, err := writer.Apply(ctx, changes...)
+		must(t, err)
+	}
+	profile, network := c.distantProfile(t)
+	network.Cut()
+	_, err := open(ctx, t, profile, lockledger.WithGateways(c.gateways(t)...)).Get(ctx, names...)
+	must(t, err)
 }
 
 func TestOpenRefusesABadListOfGateways(t *testing.T) {

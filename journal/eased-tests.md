@@ -128,3 +128,12 @@ af33bad2 made `restore --until` refuse where it used to guess, and eased or dele
 | Two stories expect one write fewer. | Not put back. No majority had that write at the moment, so nobody had been told of it. |
 
 No story in which all clocks are right, and the witnesses gave their times, accepts a refusal.
+
+## Four tests of gateways
+
+| change | verdict |
+|---|---|
+| `TestAGatewayDoesNotFeedALastingOverloadWithCopies` ignored lost locks. | That hid a bug. It demands again that none is lost, and passes. |
+| `TestSlowGatewaysMakeAWorkerNeitherDialNorSendMore` allows three frames for each read, not two. | Right. Each grant comes 1.5 s after its request, and a holder renews every second, so the third frame is a renewal that is due. |
+| `TestAWorkerWithNoRouteToTheWitnessesStillConvictsTheLeader` has one honest gateway, not two of which one makes no evidence. | Put back: the test now has both set-ups. The old one passed with each of eight seeds. |
+| `TestAGatewaysForgeryFreesNoTrustedLockAndWritesNothing` wants the new session after the next commit, not by the heir's grant. | Right. The promise is that the worker has stopped trusting its lock by that grant, which the test now watches for 100 ms. A worker that has lost its lease and hears nothing may learn of the forgery only from its next call. |

@@ -125,7 +125,11 @@ func printStatus(c *inspect.Cluster) {
 		fmt.Fprintln(stdout)
 		columns("GATEWAY\tSTATE\tWORKERS\tVERSION", func(out io.Writer) {
 			for _, g := range c.Gateways {
-				fmt.Fprintf(out, "%s\t%s\t%d\t%s\n", g.Address, cmp.Or(g.Problem, "ready"), g.Workers, cmp.Or(g.Version, "-"))
+				state := cmp.Or(g.Problem, "ready")
+				if g.ForOthers {
+					state += " (its prefixes do not cover this profile's)"
+				}
+				fmt.Fprintf(out, "%s\t%s\t%d\t%s\n", g.Address, state, g.Workers, cmp.Or(g.Version, "-"))
 			}
 		})
 	}

@@ -20,13 +20,15 @@ const longCopies = wire.OfferBytes/cluster.MaxWitnesses - wire.OfferOverhead
 // IsBulk reports whether a message of this size takes the bulk queue. Short ones of the same kinds
 // do only while that queue is busy, so that they keep their place behind the long ones.
 func IsBulk(m wire.Message, size int, busy bool) bool {
-	switch m.(type) {
+	switch m := m.(type) {
 	case *wire.Chunk, *wire.SignedChunk, *wire.Fetched, *wire.Evidence, *wire.Portion:
 		return busy || size > PieceBytes
 	case *wire.Relay:
 		return busy || size > longRelay
 	case *wire.Copies: // which need no order
 		return size > longCopies
+	case *wire.Bulk:
+		return m.Long
 	}
 	return false
 }

@@ -6,6 +6,8 @@
 
 **Cause.** From reading the code: a reader mistakes a slow reply for a silent gateway and moves, which fetches another copy. Those requests do not count as bulky, and renewals queue behind the copies.
 
-**Open.** No fix has been tried.
+No reply of over 8 MiB could [leave a gateway at all](large-read-loops-through-gateways.md), so the readers went on until they were direct.
 
-**Case.** [test/known/large-reads-cost-others-locks](../../test/known/large-reads-cost-others-locks)
+**Fix.** Each reply is sent once, and [other workers' replies pass it](large-reply-delays-gateway.md).
+
+**Test.** `TestLargeRepliesCrossAGatewayOnceAndCostNoLock`. On three cores the first run now takes 3 s and 731 MB, and costs no lock and no read. One copy on each link would be 526 MB. In that run one reader still moved once.

@@ -6,6 +6,6 @@
 
 **Cause.** `askGateway` dials like a worker, and so demands that the gateway's prefixes cover the asker's. An operator is never confined, so they never do.
 
-**Open.** No fix has been tried.
+**Fix.** A question about its state has no record, so any enrolled gateway may be asked. `status` adds that the profile cannot use that gateway, which keeps it of use for checking a client's list.
 
-**Case.** [test/known/status-hides-confined-gateway](../../test/known/status-hides-confined-gateway)
+**Test.** `TestStatusShowsAGatewayThatTheProfileCannotUse`.

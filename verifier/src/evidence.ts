@@ -135,7 +135,7 @@ const readOffer = (r: Reader) => ({
 
 function delayRecord(r: Reader): Check {
   const { accusation, witness, particulars, offer, encoded, signature } = r.signed(() => ({
-    accusation: readAccusation(r, 48, 52),
+    accusation: readAccusation(r, 40, 52),
     witness: r.u8(),
     particulars: readParticulars(r),
     offer: r.optional(readOffer),
@@ -146,6 +146,7 @@ function delayRecord(r: Reader): Check {
     "only a charge about a frame has an offer, and must",
   );
   must(particulars.delay >= 0n, "malformed", "the delay is below zero");
+  const kind = accusation.charge === "false-bundle" ? "report" : "delay";
   return inEpoch(accusation.epoch, (cluster) => {
     const signed = cluster.witnessSigned(accusation.shard, witness, "delay", signature, encoded);
     must(signed && bearsOn(cluster, particulars, accusation), "unsigned", `witness ${witness} did not record this`);
@@ -154,10 +155,11 @@ function delayRecord(r: Reader): Check {
       const sessions = [sessionOf(opener.short, opener.key, opener.frame), frame.session];
       const fits = sessions.every((s) => s.equals(particulars.session)) && frame.number === particulars.number;
       must(fits && frame.shard === accusation.shard, "unsigned", "the offer is of another frame");
+      must(kind === "delay" || opener.key.equals(accusation.accused), "unsigned", "the bundle is another key's");
     }
     const id = [offer?.opener.key ?? zeroHash, int(1, witness), magnitude(particulars.delay)];
     const signers = [cluster.shards[accusation.shard]?.[witness]?.name as string];
-    return verdict(cluster, accusation, particulars, { kind: "delay", deposes: false, signers }, ...id);
+    return verdict(cluster, accusation, particulars, { kind, deposes: false, signers }, ...id);
   });
 }
 
@@ -235,7 +237,7 @@ const bearsOn = (cluster: Cluster, { header }: Particulars, accusation: Accusati
 /** The accused coordinator's name. A gateway has none, and an overtaking accuses nobody. */
 function accusedOf(cluster: Cluster, accusation: Accusation): string {
   const node = cluster.coordinator(accusation.accused);
-  const fits = !node === (accusation.charge === "bad-gateway" || accusation.charge === "overtaken-write");
+  const fits = !node === ["bad-gateway", "false-bundle", "overtaken-write"].includes(accusation.charge);
   must(fits && accusation.shard < cluster.shards.length, "stranger", "the cluster has no such coordinator or shard");
   return node?.name ?? "";
 }

@@ -19,7 +19,7 @@ export function tellVerdict(v: Verdict): string[] {
     proof: `${v.coordinator}'s own signature, and needs nobody else's word`,
     finding: `the word of ${v.signers.join(", ")}, which is ${v.deposes ? "a" : "less than a"} quorum of the witnesses`,
     delay: `the word and the clock of one witness, ${v.signers.join()}`,
-    report: `the word of one client alone, ${v.signers.join()}`,
+    report: `the word of one ${v.charge === "false-bundle" ? "witness" : "client"} alone, ${v.signers.join()}`,
     overtaking: `a certified receipt, and for the name, the count and the write's times on the word of ${v.signers.join()}`,
   };
   const who = v.kind === "overtaking" ? "nobody is accused, but" : v.coordinator || `the gateway with the key ${v.key}`;

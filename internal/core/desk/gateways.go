@@ -62,7 +62,7 @@ func (d *Desk) deliverBulk(g *gateway, h *wire.Header, result *ledger.Result, ce
 		}
 	}
 	for lot := range core.Lots(deliveries, core.BulkBytes) {
-		d.env.Send(g.link, &wire.Bulk{Deliveries: lot})
+		d.env.Send(g.link, &wire.Bulk{Deliveries: lot, Long: wire.Size(lot[0]) > core.BulkBytes})
 	}
 	return len(g.awaited) == 0
 }

@@ -110,7 +110,11 @@ func (g *Gateway) sendBundle(w *worker, room int) {
 			cargo.MACs = append(cargo.MACs, make([]sig.MAC, witnesses)...)
 		}
 		if a.await != nil || unlinked {
-			cargo.Awaits = append(cargo.Awaits, wire.Await{Hello: wire.Hello{Session: a.Session, Acked: a.Acked}, Frame: a.Number, Unlinked: unlinked})
+			await := wire.Await{Hello: wire.Hello{Session: a.Session, Acked: a.Acked}, Frame: a.Number, Unlinked: unlinked}
+			if a.await != nil {
+				await.Limit = a.await.Limit
+			}
+			cargo.Awaits = append(cargo.Awaits, await)
 		}
 	}
 	sent.number, sent.frames, sent.behind = g.uplink.Carry(&cargo), cargo.Frames, b.window.all()+b.window.open[bulky]

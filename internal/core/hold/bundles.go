@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -44,15 +46,28 @@ func (r *Rule) inspect(now time.Duration) {
 	if i < 0 {
 		return
 	}
-	o, sound := r.open[i], false
+	o, sound, altered := r.open[i], false, false
 	file, shard, bundled := r.file, r.shard, o.Bundled
 	r.inspecting = true
-	r.witness.Go(func() { sound = verify.Bundled(file, shard, bundled) == nil }, func() {
+	r.witness.Go(func() {
+		sound = verify.Bundled(file, shard, bundled) == nil
+		altered = !sound && slices.ContainsFunc(bundled, falselySigned)
+	}, func() {
+		if altered && o.ofGateway() {
+			r.witness.Record(evidence.FalseBundle, evidence.Particulars{Session: o.Session, Number: o.Number},
+				&evidence.Offer{Opener: o.session.opener, Frame: o.Excerpt(), At: r.witness.Wall()})
+		}
 		if r.inspecting, o.sound = false, sound; !sound {
 			r.forged(o.session)
 			r.sweep()
 		}
 	})
+}
+
+// falselySigned ignores a frame's enrolment, which an honest gateway may have checked under another cluster file.
+func falselySigned(f wire.Frame) bool {
+	s := f.Statement()
+	return !f.Unsigned() && !sig.Verify(s.Key, s.Digest, s.Signature)
 }
 
 // noteSlowBundle is given each offer that has held batches, as the log accepts its frame.

@@ -53,8 +53,8 @@ func TestABundleWithAFalseFrameIsClosedAndBlamesNoLeader(t *testing.T) {
 	forged := w.Worker(1).Frame(write(1))
 	forged.Signature[0]++
 	w.relayBundle(forged)
-	if w.holds(25*time.Millisecond) || !w.hungUp {
-		t.Error("it still holds batches, or its gateway keeps the link")
+	if w.holds(25*time.Millisecond) || !w.hungUp || w.reports != 1 {
+		t.Error("it still holds batches, or its gateway keeps the link or goes unreported")
 	}
 	w.holds(3 * hold.Patience)
 	if w.rule.Judge(w.now); w.records > 0 {

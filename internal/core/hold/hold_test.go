@@ -26,7 +26,8 @@ type witness struct {
 	rule    *hold.Rule
 	now     time.Duration
 	offered []wire.Frame
-	records int
+	records int // against the leader
+	reports int // about gateways
 	hungUp  bool
 	// unlinked is what relays say.
 	unlinked bool
@@ -38,16 +39,23 @@ func newWitness(t *testing.T) *witness {
 	return w
 }
 
-func (w *witness) Now() time.Duration                                            { return w.now }
-func (w *witness) Wall() int64                                                   { return w.Log.Now }
-func (w *witness) Offer(m *wire.Offers)                                          { w.offered = append(w.offered, m.Frames...) }
-func (w *witness) Record(evidence.Charge, evidence.Particulars, *evidence.Offer) { w.records++ }
-func (*witness) CutOff() bool                                                    { return false }
-func (*witness) Confirm(core.Peer, *wire.Stamped)                                {}
-func (*witness) Backlogged() bool                                                { return false }
-func (*witness) Detour(*wire.Offers)                                             {}
-func (w *witness) Go(work, done func())                                          { work(); done() }
-func (w *witness) Hangup(core.Peer)                                              { w.hungUp = true }
+func (w *witness) Now() time.Duration             { return w.now }
+func (w *witness) Wall() int64                    { return w.Log.Now }
+func (w *witness) Offer(m *wire.Offers)           { w.offered = append(w.offered, m.Frames...) }
+func (*witness) CutOff() bool                     { return false }
+func (*witness) Confirm(core.Peer, *wire.Stamped) {}
+func (*witness) Backlogged() bool                 { return false }
+func (*witness) Detour(*wire.Offers)              {}
+func (w *witness) Go(work, done func())           { work(); done() }
+func (w *witness) Hangup(core.Peer)               { w.hungUp = true }
+
+func (w *witness) Record(charge evidence.Charge, _ evidence.Particulars, _ *evidence.Offer) {
+	if charge == evidence.FalseBundle {
+		w.reports++
+	} else {
+		w.records++
+	}
+}
 
 func (w *witness) take(c *lt.Client, frames ...wire.Frame) {
 	from := core.Peer{Role: c.Member.Credential.Role, N: int(c.Short), Key: c.Member.Credential.Key}

@@ -3,6 +3,7 @@ package lease
 import (
 	"cmp"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -16,26 +17,63 @@ type respites struct {
 	latest time.Duration // when this process last gave one, or zero
 	// An earlier process may have given any session one as late as this.
 	inherited time.Duration
+	marks     []mark // ascending
+}
+
+const maxMarks = 4096
+
+// A mark is a time by which a batch was certified.
+type mark struct {
+	batch uint64
+	at    time.Duration
 }
 
 // respiteFor allows for clocks that differ in rate by 1%.
 func respiteFor(lease time.Duration) time.Duration { return wire.RespiteFor(lease) * 101 / 100 }
 
-// Respite keeps a session from being found silent for a while.
-func (l *Timers) Respite(session wire.SessionID, lease, now time.Duration) {
-	l.respites.until[session], l.respites.latest = now+respiteFor(lease), now
+// Respite keeps a session from being found silent for a while after its plea was made, and reports whether any of that is left.
+// A gateway could keep a dead holder's locks if that ran from the plea's arrival, by saving pleas up or repeating one.
+func (l *Timers) Respite(m *wire.Plea, lease, now time.Duration) bool {
+	r := &l.respites
+	until, last := min(now, r.settledBy(m.Batch, now)+atMost(m.Since))+respiteFor(lease), r.until[m.Session]
+	if t := l.timers[m.Session]; t != nil { // a session without one holds nothing
+		if m.Asked <= t.asked { // the way that the first copy took may not lead back
+			return now < last
+		}
+		if last != 0 && t.asked != 0 {
+			until = min(until, last+atMost(m.Asked-t.asked))
+		}
+		t.asked = m.Asked
+	}
+	r.until[m.Session], r.latest = max(last, until), now
+	return now < until
 }
 
-// Asked notes a plea's time, and reports whether that is later than the last one's. A gateway
-// could otherwise keep a dead holder's locks by repeating a plea. A session without a timer holds nothing.
-func (l *Timers) Asked(session wire.SessionID, at time.Duration) bool {
-	t := l.timers[session]
-	if t == nil {
-		return true
+// atMost is the longest that a span on a client's clock can be on the witness's. Spans add up over hours, so it allows twice the 1%.
+func atMost(d time.Duration) time.Duration { return d + d/50 }
+
+// Settled is told how far the log is known to be certified, which dates pleas.
+func (l *Timers) Settled(batch uint64, now time.Duration) {
+	r := &l.respites
+	if n := len(r.marks); n > 0 && (batch <= r.marks[n-1].batch || now-r.marks[n-1].at < scanEvery) {
+		return
 	}
-	risen := at > t.asked
-	t.asked = max(t.asked, at)
-	return risen
+	if len(r.marks) == maxMarks { // so the older they are, the further apart
+		for i := range maxMarks / 2 {
+			r.marks[i] = r.marks[2*i+1]
+		}
+		r.marks = r.marks[:maxMarks/2]
+	}
+	r.marks = append(r.marks, mark{batch, now})
+}
+
+// settledBy returns a time by which all the frames up to a certified batch had been sent.
+func (r *respites) settledBy(batch uint64, now time.Duration) time.Duration {
+	i, _ := slices.BinarySearchFunc(r.marks, batch, func(m mark, batch uint64) int { return cmp.Compare(m.batch, batch) })
+	if i == len(r.marks) {
+		return now
+	}
+	return r.marks[i].at
 }
 
 // Overdue reports whether the log lacks a session's frame, and has grown for a whole lease without any of its frames.

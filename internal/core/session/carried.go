@@ -112,7 +112,11 @@ func (s *Session) shown(index uint64) {
 func (s *Session) awaitPart() {
 	if s.number > 0 && !s.deaf() {
 		s.awaited = s.number + 1
-		s.toLeader(&wire.Awaited{List: []wire.Await{{Hello: *s.hello(), Frame: s.awaited}}})
+		await := wire.Await{Hello: *s.hello(), Frame: s.awaited}
+		if s.flowing() {
+			await.Limit = limitOf(max(smallCopy, s.carried()))
+		}
+		s.toLeader(&wire.Awaited{List: []wire.Await{await}})
 		s.prod()
 	}
 }
@@ -150,6 +154,8 @@ func (s *Session) fromGateway(from core.Peer, m wire.Message) {
 		s.receiveReceipt(from, (*wire.Delivery)(m))
 	case *wire.Skipped:
 		s.receiveSkipped(m)
+	case *wire.Coming:
+		s.route.comingAt = s.now
 	case *wire.Rejoined:
 		if s.mayRepair() {
 			s.fetchMissed()

@@ -36,8 +36,35 @@ func (s *Session) flowing() bool {
 	if len(s.frames) == 0 || s.carried() > wire.MaxMessage || s.atLastChance() {
 		return false
 	}
+	if !s.route.direct {
+		return s.route.flowedAt == s.now
+	}
 	l := &s.link
 	return s.arriving() || l.progress > s.frames[0].at && s.now-l.progress < overdueAfter && l.bypassed == 0
+}
+
+// noteFlow takes a long reply that is on its way through the carrier for an answer, since a move would bring it again from the start.
+// The gateway can feign that, so it ends with the time that the records which the session awaits could take.
+func (s *Session) noteFlow() {
+	r := &s.route
+	if r.carrier == nil || len(s.frames) == 0 {
+		return
+	}
+	if at := max(r.comingAt, s.env.Arriving(r.carrier.Peer)); at == 0 || s.now-at >= silentAfter {
+		return
+	}
+	awaited := 0
+	for _, request := range s.requests.Sorted() {
+		if !request.granted {
+			awaited += len(request.Op.Claims) * wire.MaxValue
+		}
+	}
+	if s.carried() >= awaited {
+		return
+	}
+	if r.flowedAt, r.rival = s.now, nil; r.carrier.askedAt != 0 {
+		r.carrier.askedAt = s.now
+	}
 }
 
 // lastChance is when a holder needs the witnesses' answer, whatever that costs. Respites do not put it off, or a leader could hold a reply for minutes.
@@ -66,9 +93,12 @@ func (s *Session) limited(m wire.Relay, rank int, flowing bool) *wire.Relay {
 		}
 		limit = max(limit, s.carried())
 	}
-	m.Limit = uint8(bits.Len(uint(limit)) - 1)
+	m.Limit = limitOf(limit)
 	return &m
 }
+
+// limitOf rounds down to what a message's Limit can say.
+func limitOf(bytes int) uint8 { return uint8(bits.Len(uint(bytes)) - 1) }
 
 // mayRepeat reports whether the unanswered frames are worth sending to p again. Large
 // ones are more likely under way than lost, at first and for as long as the link has a backlog.

@@ -40,7 +40,7 @@ func (s *Session) stepInquiry() time.Duration {
 		q.again = 0
 		s.env.Send(s.inquired(), s.hello())
 	}
-	if due := max(s.link.progress, q.at) + feignedAfter + s.regreetPause()/2; s.now < due {
+	if due := max(s.link.progress, s.route.flowedAt, q.at) + feignedAfter + s.regreetPause()/2; s.now < due {
 		return due
 	}
 	s.endInquiry()

@@ -52,6 +52,9 @@ type route struct {
 	moveAt  time.Duration
 	doubted uint64
 
+	// When the carrier last passed on a wire.Coming, and when a long reply was last seen to be on its way.
+	comingAt, flowedAt time.Duration
+
 	inquiry  inquiry
 	returnAt time.Duration // after a feigned outage, a session that is served stays direct until then
 }
@@ -105,6 +108,7 @@ func (s *Session) stepRoute() time.Duration {
 	if len(s.route.gateways) == 0 {
 		return s.never()
 	}
+	s.noteFlow()
 	return min(s.stepWaiter(), s.stepRival(), s.stepSurvey(), s.stepSilence(), s.stepInquiry())
 }
 
@@ -130,7 +134,7 @@ func (s *Session) doubtAt() time.Duration {
 		return s.now
 	case len(s.frames) > 0:
 		// A round that is no slower than the last few casts no doubt on the gateway, and a crowd's questions would slow the next.
-		return max(s.frames[0].at, r.movedAt) + max(doubtAfter, min(2*slices.Min(s.outbox.crowd.rounds[:]), s.renewEvery()))
+		return max(s.frames[0].at, r.movedAt, r.flowedAt) + max(doubtAfter, min(2*slices.Min(s.outbox.crowd.rounds[:]), s.renewEvery()))
 	}
 	return s.never()
 }

@@ -49,7 +49,7 @@ func (s *Session) stepPlea() time.Duration {
 		everyWay := r.asked > r.renewed && s.respiteEnd() < r.asked+wire.RespiteFor(s.Lease)
 		r.asked = s.now
 		for n, w := range s.file.Shards[s.Shard].Witnesses {
-			m := &wire.Plea{Respite: wire.Respite{Session: s.stamp.Session, Witness: uint8(n), Asked: s.now}, Closes: closes}
+			m := &wire.Plea{Respite: wire.Respite{Session: s.stamp.Session, Witness: uint8(n), Asked: s.now}, Closes: closes, Batch: s.header.Index, Since: s.now - r.renewed}
 			m.MAC = s.Signer.MAC(w.Key, m.Statement(s.file.ID, s.Signer.Public()))
 			s.sendPlea(m, everyWay)
 		}

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"math/bits"
 	"slices"
 	"time"
 
@@ -184,7 +183,7 @@ func (u *Uplink) await(list []wire.Await) {
 		m := &wire.Awaited{Opener: *u.first, List: slices.Clone(list)}
 		for i := range m.List {
 			if a := &m.List[i]; int(a.Frame%uint64(u.Witnesses())) != w.N {
-				a.Limit = uint8(bits.Len(smallCopy) - 1)
+				a.Limit = limitOf(smallCopy)
 			}
 		}
 		u.env.Send(w.Peer, m)

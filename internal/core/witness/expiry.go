@@ -30,6 +30,7 @@ type ignored struct {
 
 // stepLeases signs a notice for the sessions that have been silent for their lease.
 func (w *Witness) stepLeases() {
+	w.leases.Settled(w.Ledger.Settled().Index, w.env.Now())
 	if !w.leases.ScanDue() {
 		return
 	}

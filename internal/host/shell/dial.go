@@ -41,6 +41,8 @@ type target struct {
 	roster *core.Roster
 	peer   core.Peer
 	shard  uint16 // the one that the server is asked for
+	// anyPrefixes is for a gateway that will be sent no record.
+	anyPrefixes bool
 }
 
 func targetOf(roster *core.Roster, shard uint16, peer core.Peer) (_ target, listed bool) {
@@ -48,7 +50,7 @@ func targetOf(roster *core.Roster, shard uint16, peer core.Peer) (_ target, list
 		shard = uint16(peer.N)
 	}
 	node, listed := roster.Node(peer)
-	return target{node, roster, peer, shard}, listed
+	return target{Node: node, roster: roster, peer: peer, shard: shard}, listed
 }
 
 func dial(ctx context.Context, member *cluster.Member, server target, silence, lease time.Duration) (*Conn, error) {

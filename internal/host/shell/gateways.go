@@ -13,13 +13,21 @@ import (
 
 // This file dials gateways. No cluster file lists them, so any key that the owner has enrolled as a gateway will do.
 
-// DialGateway connects to a gateway's core for one shard. The context bounds only the dial.
-func DialGateway(ctx context.Context, member *cluster.Member, shard uint16, address string) (*Conn, error) {
-	return dial(ctx, member, gatewayAt(address, rosterOf(member, shard), shard, core.Gateway(0)), 0, 0)
+// DialGateway connects to a gateway's core for one shard, to ask about its state. It also reports whether the
+// gateway's prefixes cover the member's, without which it may be sent no call. The context bounds only the dial.
+func DialGateway(ctx context.Context, member *cluster.Member, shard uint16, address string) (_ *Conn, covers bool, _ error) {
+	t := gatewayAt(address, rosterOf(member, shard), shard, core.Gateway(0))
+	t.anyPrefixes = true
+	c, err := dial(ctx, member, t, 0, 0)
+	if err != nil {
+		return nil, false, err
+	}
+	who, err := profiles.PeerOf(c.tls)
+	return c, err == nil && who.Rights.Covers(member.Rights()), nil
 }
 
 func gatewayAt(address string, roster *core.Roster, shard uint16, peer core.Peer) target {
-	return target{cluster.Node{Name: "gateway", Address: address}, roster, peer, shard}
+	return target{Node: cluster.Node{Name: "gateway", Address: address}, roster: roster, peer: peer, shard: shard}
 }
 
 // target returns the server or gateway that p stands for, and whether there is one.
@@ -35,7 +43,7 @@ func (t target) isGateway(state tls.ConnectionState, worker cluster.Rights) erro
 	c, err := t.roster.File.Admit(state.PeerCertificates[0])
 	if err == nil && c.Role != cluster.Gateway {
 		return fmt.Errorf("a %s answers there, not a gateway", c.Role)
-	} else if err == nil && !c.Rights.Covers(worker) {
+	} else if err == nil && !t.anyPrefixes && !c.Rights.Covers(worker) {
 		return errors.New("its prefixes do not cover all of this client's")
 	}
 	return err

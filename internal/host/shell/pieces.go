@@ -20,18 +20,20 @@ type bulkQueue struct {
 	// Only whoever writes touches these.
 	encoded []byte
 	gone    int
+	finish  func()
 	charged charge
 }
 
 type bulkMessage struct {
 	wire.Message
 	charged charge
+	finish  func() // see core.Env.SendFinished
 }
 
 func (q *bulkQueue) busy() bool { return q.leaving || len(q.waiting) > 0 }
 
-func (q *bulkQueue) add(m wire.Message, size int, charged charge) {
-	q.waiting, q.bytes = append(q.waiting, bulkMessage{m, charged}), q.bytes+size
+func (q *bulkQueue) add(m bulkMessage, size int) {
+	q.waiting, q.bytes = append(q.waiting, m), q.bytes+size
 }
 
 // next takes the oldest message. It returns nil if there is none, or if the last still has pieces to go.
@@ -44,6 +46,7 @@ func (q *bulkQueue) next() wire.Message {
 	}
 	m := q.waiting[0]
 	q.waiting[0], q.waiting, q.bytes, q.charged = bulkMessage{}, q.waiting[1:], q.bytes-wire.Size(m.Message), m.charged
+	q.finish = m.finish
 	return m.Message
 }
 
@@ -57,6 +60,10 @@ func (k *link) writePiece(m wire.Message) (err error) {
 			return c.socket.keepUnsent(0)
 		case m == nil:
 			return nil
+		}
+		if q.finish != nil {
+			q.finish()
+			q.finish = nil
 		}
 		q.encoded = wire.Append(make([]byte, 0, wire.Size(m)), m)
 		if err := cmp.Or(c.fits(m, len(q.encoded)), c.socket.keepUnsent(unsentPieces)); err != nil {

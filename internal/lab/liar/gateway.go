@@ -23,6 +23,9 @@ var GatewayLies = &Cheat{
 	Charge: evidence.BadGateway, Needs: LyingGateway,
 }
 
+// GatewayAlters changes each signed frame that has operations, and bundles it under its worker's signature.
+var GatewayAlters = forging("gateway-alters", "changes its workers' signed frames", func(*victim) {})
+
 // Gateway makes one shard's core of a gateway. It is honest unless its cheat needs a LyingGateway.
 func (p *Plan) Gateway(env core.Env, cfg session.Config) core.Core {
 	cfg.Signer = sig.NewPrivateKey(sha256.Sum256(fmt.Append(nil, env.Rand())))
@@ -101,6 +104,12 @@ func (g *crooked) Receive(from core.Peer, m wire.Message) {
 	}
 	f, isFrame := m.(*wire.Frame)
 	switch {
+	case isFrame && g.cheat() == GatewayAlters && !f.Unsigned() && len(f.Ops) > 0:
+		altered := *f
+		altered.Sent++
+		altered.Rehash()
+		m = &altered
+		g.noteLie()
 	case isFrame && g.forges(from, f):
 		return
 	case !g.meddles():

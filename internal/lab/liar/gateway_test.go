@@ -1,6 +1,7 @@
 package liar_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/liar"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -196,10 +198,67 @@ func TestAGatewayCannotMakeAWorkerCiteALaterBatch(t *testing.T) {
 
 func TestAWorkerWithNoRouteToTheWitnessesStillConvictsTheLeader(t *testing.T) {
 	t.Parallel()
+	for _, start := range []func(*world){
+		func(w *world) { w.AddGateway(); w.Run(100 * ms) },
+		func(w *world) { w.gateways(2) }, // the first can be told to lie, and so makes no evidence
+	} {
+		w := newWorld(t, sim.Config{})
+		start(w)
+		w.Drop(sim.To(w.Servers()...), func(p *sim.Packet) bool { return p.From.Member.Credential.Role == cluster.Worker })
+		c, _ := liar.Find("stale-value")
+		w.catch(c, 0)
+	}
+}
+
+// The gateway hands in each plea as late as the last one allows.
+func TestAGatewayGainsNothingByKeepingPleasBack(t *testing.T) {
+	t.Parallel()
+	for _, onRespites := range []time.Duration{0, 3 * time.Second} {
+		w, c, _, heir := stranded(t)
+		delete(w.orders, w.Gateways[0])
+		w.Run(onRespites)
+		began, rounds := w.Now(), map[time.Duration]time.Duration{}
+		w.Drop(sim.To(w.Witnesses...), func(p *sim.Packet) bool {
+			m, ok := p.Message.(*wire.Plea)
+			if ok {
+				rounds[m.Asked] = cmp.Or(rounds[m.Asked], time.Duration(len(rounds)+1)*1500*ms)
+				w.After(began+rounds[m.Asked]-w.Now(), func() { w.Deliver(p) })
+			}
+			return ok
+		})
+		w.Run(1700 * ms)
+		if c.Kill(); !heir.AwaitGrant(c.Lease+500*ms) || len(rounds) < 3 {
+			t.Errorf("after %v on respites, %d pleas were kept back, and the lock has passed on: %v", onRespites, len(rounds), heir.Granted)
+		}
+	}
+}
+
+func TestAGatewaysForgedRenewalsKeepNoDeadHoldersLock(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, sim.Config{})
-	w.AddGateway() // one that can be told to lie makes no evidence
-	w.Run(100 * ms)
-	w.Drop(sim.To(w.Servers()...), func(p *sim.Packet) bool { return p.From.Member.Credential.Role == cluster.Worker })
-	c, _ := liar.Find("stale-value")
-	w.catch(c, 0)
+	direct, gateway := w.client(0), w.gateways(1)
+	c := w.client(2 * time.Second)
+	w.hold(c, sim.Exclusive("a"))
+	cheat, _ := liar.Find("gateway-renews-for-ever")
+	w.orders[gateway] = liar.Orders{Cheat: cheat}
+	w.hold(c, sim.Exclusive("b"))
+	c.Pause() // this cheat needs its victim's link
+	died := w.Now()
+	w.need("the heir's grant", direct.Acquire(sim.Exclusive("a")).AwaitGrant(2*c.Lease+500*ms))
+	knownbug.Shows(t, "altered-gateway-keeps-dead-holders-lock", w.Now()-died > c.Lease+500*ms, "forged renewals keep the lock for a second lease")
+}
+
+func TestWitnessesReportAGatewayThatAltersASignedFrame(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, sim.Config{})
+	gateway := w.gateways(1)
+	c, leader := w.client(0), w.Leader(0)
+	w.hold(c, sim.Exclusive("a"))
+	w.orders[gateway] = liar.Orders{Cheat: liar.GatewayAlters}
+	c.Apply(sim.Add("sum", 100, 0))
+	w.Run(time.Second)
+	if w.blamesOnly(gateway); !slices.ContainsFunc(w.held(w.Witnesses[0]), func(v *evidence.Verdict) bool { return v.Charge == evidence.FalseBundle }) {
+		t.Error("no witness has reported it")
+	}
+	w.need("the same leader", w.Leader(0) == leader)
 }

@@ -84,8 +84,15 @@ func (l *loop) Arriving(from core.Peer) time.Duration {
 // Backlogged implements core.Env. A real link takes about a packet at once.
 func (l *loop) Backlogged(to core.Peer) bool {
 	const packet = 1500
-	server := l.server(to)
-	r := route{l.id, server.id, l.shard}
+	var receiver *Node
+	if !to.Role.IsClient() {
+		receiver = l.server(to)
+	} else if k := l.linkTo(to); k != nil {
+		receiver = k.client.Node
+	} else {
+		return false
+	}
+	r := route{l.id, receiver.id, l.shard}
 	wait := l.w.network.busy[r] - l.w.now
-	return len(l.w.network.bulk[r]) > 0 || wait > 0 && wait*time.Duration(l.w.network.bandwidth(l.Node, server)) > packet*time.Second
+	return len(l.w.network.bulk[r]) > 0 || wait > 0 && wait*time.Duration(l.w.network.bandwidth(l.Node, receiver)) > packet*time.Second
 }

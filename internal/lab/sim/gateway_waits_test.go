@@ -11,6 +11,22 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
+// fillLarge writes so many MiB, and returns the claims that read them.
+func fillLarge(t *testing.T, c *sim.Client, mib int) (all []wire.Claim) {
+	t.Helper()
+	for n := range mib {
+		call := c.Acquire(largestRequest(n)...)
+		call.AwaitGrant(time.Second)
+		if call.Commit(largestValues()...); !call.AwaitEnd(time.Second) {
+			t.Fatalf("no commit: %v", call.Err)
+		}
+		for _, claim := range largestRequest(n) {
+			all = append(all, sim.Shared(string(claim.Name)))
+		}
+	}
+	return all
+}
+
 // waitBesideLargeReply returns the longest that a small read takes while another client reads 8 MiB.
 // The links carry 250 Mbit/s, so that takes as long as 32 MiB at 1 Gbit/s.
 func waitBesideLargeReply(t *testing.T, gateways int) (longest time.Duration) {
@@ -21,17 +37,7 @@ func waitBesideLargeReply(t *testing.T, gateways int) (longest time.Duration) {
 	}
 	w.Run(100 * time.Millisecond)
 	bulky, small := w.AddClient(cluster.Worker, 0), w.AddClient(cluster.Worker, 0)
-	var all []wire.Claim
-	for n := range 8 {
-		call := bulky.Acquire(largestRequest(n)...)
-		call.AwaitGrant(time.Second)
-		if call.Commit(largestValues()...); !call.AwaitEnd(time.Second) {
-			t.Fatalf("no commit: %v", call.Err)
-		}
-		for _, c := range largestRequest(n) {
-			all = append(all, sim.Shared(string(c.Name)))
-		}
-	}
+	all := fillLarge(t, bulky, 8)
 	put(t, small, "small", "1")
 	each(w.Servers(), func(n *sim.Node) { n.Throttle(250_000_000 / 8) })
 	for read := bulky.Acquire(all...); !read.Granted; w.Run(10 * time.Millisecond) {
@@ -51,7 +57,43 @@ func TestALargeReplyDelaysNoOtherWorker(t *testing.T) {
 	if waitBesideLargeReply(t, 0) > limit {
 		t.Error("a small read waits on direct links too")
 	}
-	knownbug.Shows(t, "large-reply-delays-gateway", waitBesideLargeReply(t, 1) > limit, "a small read waits behind another worker's large reply")
+	if waitBesideLargeReply(t, 1) > limit {
+		t.Error("a small read waits behind another worker's large reply")
+	}
+}
+
+// Each reply takes 2 s of the thin link, which is longer than any wait for a gateway and than the others' lease.
+func TestLargeRepliesCrossAGatewayOnceAndCostNoLock(t *testing.T) {
+	const bandwidth = 1 << 20
+	for name, slow := range map[string]func(*carried) []*sim.Node{
+		"to the gateways": func(w *carried) []*sim.Node { return w.Servers() },
+		"to the readers":  func(w *carried) []*sim.Node { return w.Gateways },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := startCarried(t, 2)
+			w.Drop(fromWorker, sim.To(w.Servers()...))
+			all, holders := fillLarge(t, w.worker, 2), w.holders(3, 2*time.Second)
+			each(slow(w), func(n *sim.Node) { n.Throttle(bandwidth) })
+			copies := 0
+			w.Tap(func(p *sim.Packet) {
+				if slices.Contains(w.Gateways, p.To) && p.Size() > bandwidth {
+					copies++
+				}
+			})
+			var reads []*sim.Call
+			for range 3 {
+				reads = append(reads, w.AddClient(cluster.Reader, 20*time.Second).Acquire(all...))
+			}
+			for _, read := range reads {
+				if !read.AwaitGrant(7 * time.Second) {
+					t.Fatalf("no reply after %d copies: %v", copies, read.Err)
+				}
+			}
+			if w.keep(holders, time.Second); copies != len(reads) {
+				t.Errorf("%d replies were sent %d times", len(reads), copies)
+			}
+		})
+	}
 }
 
 func TestAWorkerSoonLeavesAGatewayAndASpareThatBothHang(t *testing.T) {

@@ -24,12 +24,9 @@ type leases struct {
 	generations map[frameID]uint32
 	// pleaded is when each plea left, with its Asked as the number.
 	pleaded map[frameID]time.Duration
-	// respites is under frame 0, and by witness.
-	respites map[inSet][cluster.MaxWitnesses]respite
+	// respites is when the latest plea left that each witness has granted, under frame 0.
+	respites map[inSet][cluster.MaxWitnesses]time.Duration
 }
-
-// respite is the latest that a witness has given.
-type respite struct{ asked, given time.Duration }
 
 type frameID struct {
 	shard   uint16
@@ -47,7 +44,7 @@ func (r *run) watchLeases() {
 	l := &r.leases
 	l.sent, l.length, l.renewed = map[frameID]time.Duration{}, map[wire.SessionID]time.Duration{}, map[frameID]uint64{}
 	l.noticed, l.generations = map[inSet]uint{}, map[frameID]uint32{}
-	l.pleaded, l.respites = map[frameID]time.Duration{}, map[inSet][cluster.MaxWitnesses]respite{}
+	l.pleaded, l.respites = map[frameID]time.Duration{}, map[inSet][cluster.MaxWitnesses]time.Duration{}
 	note := func(f *wire.Frame) {
 		if id := (frameID{f.Shard, f.Session, f.Number}); l.sent[id] == 0 {
 			l.sent[id] = r.now
@@ -77,9 +74,7 @@ func (r *run) watchLeases() {
 			set, n := seatOf(p)
 			id := inSet{frameID{p.Shard, m.Session, 0}, set}
 			all := l.respites[id]
-			if asked := l.pleaded[frameID{p.Shard, m.Session, uint64(m.Asked)}]; asked > all[n].asked { // or it repeats an earlier one
-				all[n] = respite{asked, r.now}
-			}
+			all[n] = max(all[n], l.pleaded[frameID{p.Shard, m.Session, uint64(m.Asked)}])
 			l.respites[id] = all
 		case *wire.Delivery:
 			r.delivered(p, m)
@@ -112,9 +107,9 @@ func (r *run) noticed(p *Packet, m *wire.Notice) {
 		if silence := r.now - l.sent[id]; float64(silence) < float64(l.length[s.Session])/(1-maxDrift) {
 			r.Failf("lease: %s gave notice of session %v only %v after its frame %d", p.From, s.Session, silence, s.Renewed)
 		}
-		given := l.respites[inSet{frameID{p.Shard, s.Session, 0}, set}][n].given
-		if given != 0 && float64(r.now-given) < float64(wire.RespiteFor(l.length[s.Session]))/(1-maxDrift) {
-			r.Failf("lease: %s gave notice of session %v only %v after a respite", p.From, s.Session, r.now-given)
+		asked := l.respites[inSet{frameID{p.Shard, s.Session, 0}, set}][n]
+		if asked != 0 && float64(r.now-asked) < float64(wire.RespiteFor(l.length[s.Session]))/(1-maxDrift) {
+			r.Failf("lease: %s gave notice of session %v only %v after a plea that it had granted", p.From, s.Session, r.now-asked)
 		}
 	}
 }
@@ -182,7 +177,7 @@ func (r *run) respited(renewal frameID, lease time.Duration) bool {
 		}
 		n := 0
 		for w, last := range r.leases.respites[inSet{frameID{renewal.shard, renewal.session, 0}, f.Set()}] {
-			if last.given != 0 && r.leases.noticed[inSet{renewal, f.Set()}]>>w&1 == 0 && float64(r.now-last.asked) <= float64(wire.RespiteFor(lease)-lease/10)/(1-maxDrift) {
+			if last != 0 && r.leases.noticed[inSet{renewal, f.Set()}]>>w&1 == 0 && float64(r.now-last) <= float64(wire.RespiteFor(lease)-lease/10)/(1-maxDrift) {
 				n++
 			}
 		}

@@ -93,7 +93,7 @@ var mutants = []mutant{
 	{keyed + "name a session by its short id", "protocol/wire/session.go", `*(*sig.Hash)(s[8:]) = digest("lockledger/2/session", sig.Hash{}, o.Code)`, ""},
 	{keyed + "name a session by its short id", "core/session/delivery.go", " || !s.own(&last.Stamp)", ""},
 	{keyed + "believe a gateway's respite", "core/session/respite.go", "!s.Signer.Told(", "false && !s.Signer.Told("},
-	{keyed + "heed a plea that a gateway repeats", "core/lease/respite.go", "risen := at > t.asked", "risen := true"},
+	{keyed + "heed a plea that a gateway has kept back", "core/lease/respite.go", "r.settledBy(m.Batch, now)+atMost(m.Since)", "now"},
 	{keyed + "cite another shard's batch on a gateway's word", "core/session/gateways.go", "m.Header.Shard != s.Shard", "false"},
 	{keyed + "hold no batch for a bundle", "core/hold/hold.go", "o.holds = s.mayWrite &&", "o.holds = !o.IsBundle() && s.mayWrite &&"},
 	{keyed + "stamp a bundle unchecked", "core/coordinator/intake.go", "a.IsBundle() && !a.sound()", "false"},

@@ -29,6 +29,12 @@ const (
 	endReports
 )
 
+// FalseBundle is the charge of a witness's report, which has the form of a delay record: a gateway's bundle
+// has a frame whose signature is false. The accused is the gateway's key. Its number is signed.
+const FalseBundle Charge = 40
+
+func (c Charge) againstGateway() bool { return c == BadGateway || c == FalseBundle }
+
 // OvertakenWrite stands for the charge of an Overtaking, which makes none. It is not encoded.
 const OvertakenWrite Charge = 96
 
@@ -67,6 +73,7 @@ var chargeNames = []string{
 	WrongResult: "wrong-result", WrongBatch: "wrong-batch", Usurped: "usurped",
 
 	BadReply: "bad-reply", WrongReply: "wrong-reply", KeptBack: "kept-back", VoidReceipt: "void-receipt", BadGateway: "bad-gateway",
+	FalseBundle: "false-bundle",
 
 	HeldWrite: "held-write", WithheldFrame: "withheld-frame", WithheldExpiry: "withheld-expiry", WithheldOutcome: "withheld-outcome",
 	WithheldRoom: "withheld-room",

@@ -14,6 +14,7 @@ import (
 
 // Delay is a delay record: one witness's word, by its own clock, that the leader
 // kept something waiting. It deposes nobody, since a slow link looks the same.
+// With the charge FalseBundle it is a report about a gateway, and the offer is that bundle.
 type Delay struct {
 	Accusation Accusation
 	Witness    uint8
@@ -46,8 +47,11 @@ func (o *Offer) Code(c *codec.Coder) {
 // have different IDs, so a short delay early in an epoch does not stand in for a long one.
 func Magnitude(d time.Duration) uint8 { return uint8(bits.Len64(uint64(d / time.Millisecond))) }
 
-// NewDelay signs a record, as a witness of the accusation's shard.
+// NewDelay signs a record, as a witness of the accusation's shard. One about a false bundle accuses that bundle's key.
 func NewDelay(witness *cluster.Member, accusation Accusation, a Particulars, offer *Offer) *Delay {
+	if accusation.Charge == FalseBundle {
+		accusation.Accused = offer.Opener.Key
+	}
 	e := &Delay{Accusation: accusation, Witness: uint8(witness.File.Shards[accusation.Shard].Witness(witness.Credential.Key)), Particulars: a, Offer: offer}
 	e.Signature = witness.Key.Sign(e.digest(witness.File))
 	return e
@@ -58,7 +62,7 @@ func (e *Delay) signed(c *codec.Coder) {
 	codec.U8(c, &e.Witness)
 	e.Particulars.Code(c)
 	codec.Optional(c, &e.Offer, (*Offer).Code)
-	c.Require(e.Accusation.Charge >= HeldWrite && e.Accusation.Charge < endDelays, "not a delay record's charge")
+	c.Require(e.Accusation.Charge == FalseBundle || e.Accusation.Charge >= HeldWrite && e.Accusation.Charge < endDelays, "not a delay record's charge")
 	c.Require((e.Offer != nil) == (e.Accusation.Charge <= WithheldFrame), "an offer must come with a charge about a frame, and with no other")
 	c.Require(e.Delay >= 0, "a delay below zero")
 }
@@ -76,6 +80,9 @@ func (e *Delay) digest(f *cluster.File) sig.Hash {
 // fits reports whether the offer is of the frame that the particulars name.
 func (e *Delay) fits() bool {
 	frame := &e.Offer.Frame.Head
+	if e.Accusation.Charge == FalseBundle && e.Offer.Opener.Key != e.Accusation.Accused {
+		return false
+	}
 	return e.Offer.Opener.Session() == e.Session && frame.Session == e.Session && frame.Number == e.Number && frame.Shard == e.Accusation.Shard
 }
 
@@ -100,5 +107,8 @@ func (e *Delay) check(f *cluster.File) (*Verdict, error) {
 	name := f.Shards[e.Accusation.Shard].Witnesses[e.Witness].Name
 	v.Record, v.Signers, v.Worker = string(e.Record), []string{name}, worker
 	v.RestsOn = fmt.Sprintf("the word and the clock of one witness, %s. It convicts nobody.", name)
+	if v.Kind == KindReport {
+		v.Summary, v.RestsOn = "A witness says that "+v.Summary, fmt.Sprintf("the word of one witness, %s. It convicts nobody.", name)
+	}
 	return v, nil
 }

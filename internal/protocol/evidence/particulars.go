@@ -67,6 +67,8 @@ func (a *Particulars) deed(charge Charge) string {
 		return "signed a header in an epoch that another coordinator leads"
 	case BadReply, BadGateway:
 		return fmt.Sprintf("sent session %v a reply%s that fails its checks", a.Session, on)
+	case FalseBundle:
+		return fmt.Sprintf("carried a frame with a false signature, in bundle %d of session %v", a.Number, a.Session)
 	case WrongReply:
 		return fmt.Sprintf("sent session %v a certified reply%s that does not fit what it had asked for and been given", a.Session, on)
 	case KeptBack:

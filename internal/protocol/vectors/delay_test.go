@@ -31,7 +31,7 @@ func delays() []piece {
 		if e.Offer != nil {
 			key = worker.Credential.Key
 		}
-		v := accuse(evidence.KindDelay, e.Accusation, e.Header, string(e.Record), append(key[:], 3, magnitude)...)
+		v := accuse(e.Accusation.Charge.Kind(), e.Accusation, e.Header, string(e.Record), append(key[:], 3, magnitude)...)
 		v.Signers = []string{cluster.NodeName(cluster.Witness, 3)}
 		return piece{name, "main", evidence.Encode(x.File, e), v, ""}
 	}
@@ -58,6 +58,10 @@ func delays() []piece {
 		fails("an accused who is no coordinator", delay(charge, func(e *evidence.Delay) { e.Header, e.Accusation.Accused = nil, outsider.Public() }), "stranger"),
 		fails("a shard that does not exist", delay(evidence.WithheldExpiry, func(e *evidence.Delay) { e.Header, e.Accusation.Shard = nil, 2 }), "unsigned"),
 	}
+	bundle := func(accused sig.PublicKey) *evidence.Delay {
+		return delay(evidence.FalseBundle, func(e *evidence.Delay) { e.Header, e.Accusation.Accused = nil, accused })
+	}
+	all = append(all, recorded("a false bundle", bundle(worker.Credential.Key), 7), fails("another key's bundle", bundle(outsider.Public()), "unsigned"))
 	for charge := evidence.HeldWrite; charge <= evidence.WithheldRoom; charge++ {
 		all = append(all, recorded(charge.String(), delay(charge), 7))
 	}

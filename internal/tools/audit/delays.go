@@ -23,7 +23,7 @@ func DelayRecords(verdicts []*evidence.Verdict, terms Terms) []Delayed {
 	byKey := map[sig.PublicKey]Delayed{}
 	for _, v := range verdicts {
 		e, ok := v.Exhibit.(*evidence.Delay)
-		if !ok || e.Offer == nil {
+		if !ok || e.Offer == nil || e.Accusation.Charge == evidence.FalseBundle {
 			continue
 		}
 		if at := time.Unix(0, e.Offer.At); at.Before(terms.From) || !terms.To.IsZero() && !at.Before(terms.To) {

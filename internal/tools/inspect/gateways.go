@@ -21,6 +21,8 @@ type Gateway struct {
 	Workers int              `json:"workers"` // in the shard that has most
 	Version string           `json:"version,omitempty"`
 	Shards  []gateway.Status `json:"shards"`
+	// ForOthers is set if its prefixes do not cover the asking profile's, which therefore cannot use it.
+	ForOthers bool `json:"for_others,omitempty"`
 }
 
 // Gateways asks each gateway about every shard at once.
@@ -34,7 +36,11 @@ func Gateways(ctx context.Context, member *cluster.Member, addresses []string) [
 		for shard := range all[i].Shards {
 			asking.Go(func() {
 				s := &all[i].Shards[shard]
-				if err := askGateway(ctx, member, uint16(shard), address, s); err != nil {
+				covers, err := askGateway(ctx, member, uint16(shard), address, s)
+				if shard == 0 {
+					all[i].ForOthers = err == nil && !covers
+				}
+				if err != nil {
 					*s = gateway.Status{Shard: uint16(shard), Problem: Unreachable + ": " + brief(err)}
 				} else if s.Problem != "" {
 					s.Problem = fmt.Sprintf("not ready in shard %d: %s", shard, s.Problem)
@@ -60,22 +66,22 @@ func (g *Gateway) sum() {
 	}
 }
 
-func askGateway(ctx context.Context, member *cluster.Member, shard uint16, address string, into *gateway.Status) error {
-	conn, err := shell.DialGateway(ctx, member, shard, address)
+func askGateway(ctx context.Context, member *cluster.Member, shard uint16, address string, into *gateway.Status) (covers bool, err error) {
+	conn, covers, err := shell.DialGateway(ctx, member, shard, address)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer conn.Close()
 	if err := conn.Send(&wire.Query{Topic: "status"}); err != nil {
-		return err
+		return false, err
 	}
 	m, err := conn.Receive(ctx)
 	if err != nil {
-		return err
+		return false, err
 	}
 	response, ok := m.(*wire.Response)
 	if !ok {
-		return errors.New("its answer is no status")
+		return false, errors.New("its answer is no status")
 	}
-	return json.Unmarshal(response.JSON, into)
+	return covers, json.Unmarshal(response.JSON, into)
 }
