@@ -55,7 +55,7 @@ func (s *Session) noteOvertaking(receipt Certified) {
 		return
 	}
 	// It counts from the call, since a leader can have a write refused, or keep it waiting in its client.
-	unsent := max(f.at-cmp.Or(r.made, f.at), 0)
+	unsent := max(cmp.Or(r.made, ticksOf(f.at)).until(f.at), 0)
 	trip := evidence.Trip{Called: f.Sent - int64(unsent), Sent: f.Sent, Answered: f.Sent + int64(s.now-f.at)}
 	lead, exact := trip.Lead(receipt.Item)
 	if lead <= s.file.Tolerance {

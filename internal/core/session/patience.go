@@ -18,7 +18,7 @@ type patience struct {
 
 // note starts a call's wait.
 func (p *patience) note(r *Request) {
-	if r.waited = p.waited; r.mayBeWithdrawn() {
+	if r.waited = ticksOf(p.waited); r.mayBeWithdrawn() {
 		p.expect(r.RunBy)
 	}
 }
@@ -39,7 +39,7 @@ func (s *Session) giveUp(wait time.Duration) {
 	}
 	for _, r := range s.calls() {
 		queued := (r.closing == 0 || r.late || r.commitsEarly() && !r.AsOffered()) && len(r.Records) > 0 && r.Records[0].Ticket != 0
-		if !queued && r.Deadline <= s.now && min(p.waited-r.waited, s.now-r.called) >= Patience {
+		if !queued && r.Deadline <= s.now && min(r.waited.until(p.waited), s.now-r.called) >= Patience {
 			s.fail(r, s.unavailable())
 		}
 	}

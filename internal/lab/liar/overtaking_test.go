@@ -82,9 +82,9 @@ func TestWritesThatKeepTheirPlaceLeaveNoRecord(t *testing.T) {
 	for _, claim := range []wire.Claim{sim.Exclusive("a"), sim.Exclusive("a"), sim.Shared("a")} {
 		c := w.client(0)
 		w.hold(c, sim.Shared("cold"))
-		w.work(c, claim, 20*ms)
+		w.work(c, claim, 40*ms)
 	}
-	if w.Run(2 * time.Second); w.commits < 50 || len(w.overtaken) > 0 {
+	if w.Run(1500 * ms); w.commits < 50 || len(w.overtaken) > 0 {
 		t.Errorf("%d clients have records, after %d commits", len(w.overtaken), w.commits)
 	}
 }

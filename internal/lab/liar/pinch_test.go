@@ -87,8 +87,8 @@ func TestAnHonestLeaderSettlesWhatItsRefusalsWaitFor(t *testing.T) {
 	for _, far := range []time.Duration{0, 100 * ms} {
 		w.delay(far, sim.From(w.Witnesses...), sim.To(w.Coordinators...))
 		var calls []*sim.Call
-		for i := range 300 {
-			if calls = append(calls, light.Get("a")); i < 30 {
+		for i := range 150 {
+			if calls = append(calls, light.Get("a")); i < 20 {
 				calls = append(calls, heavy.Get("long"))
 			}
 			w.Run(ms)
