@@ -54,10 +54,11 @@ type witness struct {
 	// Facts about its whole past, which no witness can read.
 	preVoted [capSet]uint8 // 1 + its highest promise in each set that it ever entered
 	damaged  [capSet]bool
+	replaced uint8 // a bit for each set in which f+1 peers have listed a run after its first
 }
 
 type marker struct {
-	valid                   bool
+	valid, seeded           bool
 	set, promise, tip, stop uint8
 	headers                 uint8 // how many there were when it left
 }
@@ -69,6 +70,7 @@ type header struct {
 	late                      bool  // it is above its own set's stop
 	hasty                     bool  // a stop that lists no majority, though nobody has restarted since its last view change
 	listed                    group // a stop: whose present boot nonce it holds
+	seeded                    group // a stop: whose present machine has the seed of its first run
 	fresh, echoes             group
 	certified                 uint8  // 1 + the lowest epoch that certifies it, or 0
 	line                      uint32 // itself and its ancestors

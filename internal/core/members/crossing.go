@@ -21,6 +21,8 @@ type crossing struct {
 	leaving bool
 	// last is the witness of the set before, if its log had the stop.
 	last *witness.Witness
+	// entered is the last set in which this process has been a witness.
+	entered uint32
 	// fewerIssuers is set once a file has stopped admitting the clients of some owner.
 	fewerIssuers bool
 }
@@ -74,6 +76,9 @@ func (c *Core) takeFile() {
 	if c.crossing.last = nil; c.hasSeatIn(c.file) && r.Ledger.Has(c.stop()) {
 		c.crossing.last = c.witness
 	}
+	if c.witness != nil && c.witness.Current() {
+		c.cfg.Vouched = false // the word has been used
+	}
 	last := c.coordinator
 	c.witness, c.coordinator, c.learner, c.bequest = nil, nil, nil, nil
 	if !c.isWitness() && c.hasSeatIn(c.file) {
@@ -94,7 +99,7 @@ func (c *Core) takeSeat() {
 	})
 	_, emptied, err := witness.ReadVote(store)
 	vote := witness.VoteAt(max(cluster.FirstEpoch(c.file.Set()), c.replica.Ledger.Tip().Epoch), emptied && !listed)
-	crossing := witness.Crossing{Good: listed, Leader: h.Header.Leader, Last: c.crossing.last}
+	crossing := witness.Crossing{Good: listed, Vouched: c.cfg.Vouched && !emptied, Leader: h.Header.Leader, Last: c.crossing.last}
 	var next *witness.Witness
 	c.env.Go(func() {
 		if err == nil {
@@ -121,12 +126,13 @@ func (c *Core) startCore() {
 	c.shareDecision()
 	switch {
 	case c.witness != nil:
-		c.running = c.witness.Start(c.env)
-	case c.learner != nil:
-		// The marker speaks of a log that the learner is free to change.
-		if err := c.cfg.Store.SetMarker(nil); err != nil {
-			c.env.Fail(fmt.Errorf("marker: %w", err))
+		if h := c.record.handOvers.last(); h != nil {
+			c.witness.Seats = witness.SeatsOf(c.file, c.cfg.Shard, h)
 		}
+		c.running, c.crossing.entered = c.witness.Start(c.env), c.file.Set()
+		c.keepBoot()
+	case c.learner != nil:
+		c.keepBoot()
 		c.running = c.learner.Start(c.env)
 		c.loadBequest()
 	case c.cfg.Wrap != nil:
@@ -143,4 +149,15 @@ func (c *Core) startCore() {
 			p.request = nil
 		}
 	})
+}
+
+// keepBoot leaves the boot nonce to the machine's next process, in case this one ends before it has crossed.
+func (c *Core) keepBoot() {
+	if c.witness != nil {
+		c.witness.KeepSeed(c.boot)
+	} else if c.isWitness() {
+		if err := witness.KeepOnlySeeds(c.cfg.Store, c.boot, c.crossing.entered); err != nil {
+			c.env.Fail(fmt.Errorf("marker: %w", err))
+		}
+	}
 }

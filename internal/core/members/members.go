@@ -37,7 +37,7 @@ type Core struct {
 	key     sig.PublicKey
 	env     *env
 	replica *replica.Replica
-	// boot names this process. No disk or marker keeps it (rule 2).
+	// boot names this process. No disk keeps it (rule 2).
 	boot wire.Run
 
 	record record

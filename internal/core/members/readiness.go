@@ -93,6 +93,7 @@ func (c *Core) bootOf(key sig.PublicKey) wire.Run {
 	if key == c.key && c.ready() {
 		if c.boot == 0 {
 			c.boot = wire.Run(c.env.Rand() | 1)
+			c.keepBoot()
 		}
 		return c.boot
 	}

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
@@ -17,6 +18,8 @@ import (
 type Crossing struct {
 	// Good says that the stop lists this process, which is then in good standing at once.
 	Good bool
+	// Vouched is the operator's word that the disk was current, so that the key has signed nothing in this set.
+	Vouched bool
 	// Leader made the stop. It is the first choice, since the clients have links to it.
 	Leader sig.PublicKey
 	// Last is this process's witness of the set before, or nil. The log must not have grown since it retired.
@@ -47,6 +50,7 @@ func Cross(r *replica.Replica, c Crossing) (*Witness, error) {
 		return nil, err
 	}
 	w.epoch.leader.Key, w.standing.crossed = c.Leader, c.Good
+	w.standing.vouched, w.standing.late = c.Vouched, c.Vouched
 	if last := c.Last; last != nil {
 		w.now, w.started, w.signatures, w.carrier = last.now, last.now, last.signatures, last.carrier
 		w.diary.Diary = last.diary.Diary
@@ -57,9 +61,12 @@ func Cross(r *replica.Replica, c Crossing) (*Witness, error) {
 	return w, errors.Join(w.loadEvidence(), w.listUnchecked(first-1))
 }
 
-// beginGood starts the first run of this key in its set.
+// beginGood starts the first run of this key in its set, with the stop's roll.
 func (w *Witness) beginGood() {
-	w.standing = standing{run: w.newRun(), listed: true}
+	clear(w.peers)
+	w.inheritRoll(w.Seats.runs)
+	w.takeOver(true)
+	w.standing = standing{run: cmp.Or(w.Seats.run(w.me), w.newRun()), listed: true}
 	w.setStanding(wire.Good)
 	w.mark()
 }

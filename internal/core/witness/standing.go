@@ -25,6 +25,7 @@ type standing struct {
 	run     wire.Run
 	vouched bool
 	crossed bool    // see Crossing.Good
+	late    bool    // see Crossing.Vouched
 	nonce   uint64  // while resuming
 	found   *marker // while resuming: what an earlier process left, if anything
 	listed  bool    // f+1 peers know this run, so it may pre-vote and sign view changes
@@ -46,6 +47,8 @@ type marker struct {
 	// sinceRespite lets the next process keep this one's word to holders.
 	sinceRespite time.Duration
 	notices      uint64
+	// seeds may give this machine a seat in a set after that of promise. A learner's marker has nothing else.
+	seeds []wire.Run
 }
 
 func (m *marker) Code(c *codec.Coder) {
@@ -56,6 +59,9 @@ func (m *marker) Code(c *codec.Coder) {
 		codec.U64s(c, &m.confirms)
 		codec.U64(c, &m.sinceRespite)
 		codec.U64(c, &m.notices)
+	}
+	if !c.Reading() || len(c.Rest()) > 0 {
+		codec.U64s(c, &m.seeds)
 	}
 }
 
@@ -69,7 +75,7 @@ func (w *Witness) mark() bool {
 	}
 	var encoded []byte
 	if m != nil {
-		m.confirms = make([]wire.Run, len(w.peers))
+		m.confirms, m.seeds = make([]wire.Run, len(w.peers)), withSeeds(m.seeds, w.seeds...)
 		for n := range w.peers {
 			if p := &w.peers[n]; p.vouched || p.inherited {
 				m.confirms[n] = p.run
@@ -86,14 +92,9 @@ func (w *Witness) mark() bool {
 
 func (w *Witness) begin() {
 	w.leases.Restarted()
-	s, m := &w.standing, new(marker)
-	if codec.Decode(w.Store.Marker(), m) == nil {
-		s.found = m
-		for n, run := range m.confirms {
-			if run != 0 && n < len(w.peers) {
-				w.peers[n] = peer{run: run, challenge: w.env.Rand() | 1, inherited: true}
-			}
-		}
+	s, m := &w.standing, w.findMarker()
+	if s.found = m; m != nil {
+		w.inheritRoll(m.confirms)
 	}
 	switch {
 	case s.crossed:
@@ -107,6 +108,14 @@ func (w *Witness) begin() {
 		w.setStanding(wire.Resuming)
 	default:
 		w.recover()
+	}
+}
+
+func (w *Witness) inheritRoll(runs []wire.Run) {
+	for n, run := range runs {
+		if run != 0 && n < len(w.peers) && n != w.me {
+			w.peers[n] = peer{run: run, challenge: w.env.Rand() | 1, inherited: true}
+		}
 	}
 }
 
@@ -144,6 +153,7 @@ func (w *Witness) resume() {
 	if !s.vouched {
 		w.leases.Inherit(s.found.sinceRespite)
 		s.notices = s.found.notices
+		w.seeds = withSeeds(s.found.seeds, w.seeds...)
 	}
 	w.takeOver(!s.vouched)
 	s.nonce, s.listed, s.echoAbove = 0, true, w.promise()
@@ -155,6 +165,8 @@ func (w *Witness) stepStanding() {
 	s, quorum := &w.standing, w.shard.Quorum()
 	answered := func(p *peer) bool { return p.YourNonce == s.nonce }
 	switch {
+	case s.Standing == wire.Resuming && s.late && w.count(func(p *peer) bool { return answered(p) && p.YourProgress != nil && p.YourProgress.Promise != 0 }) > 0:
+		w.recover() // the key has served in this set, so the disk was an old copy
 	case s.Standing == wire.Resuming && s.vouched:
 		if n := slices.IndexFunc(w.peers, func(p peer) bool { return answered(&p) && w.lacks(p.YourProgress) }); n >= 0 {
 			heard := w.peers[n].YourProgress

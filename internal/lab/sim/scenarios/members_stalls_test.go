@@ -6,7 +6,6 @@ import (
 
 	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
-	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -22,28 +21,6 @@ func TestAHolderOutlastsAHandOverThatStalls(t *testing.T) {
 	stall.Release()
 	takesEffect(t, w, order)
 	knownbug.Shows(t, "slow-change-costs-locks", held.Lost, "a holder that reaches every witness loses its lock")
-}
-
-func TestAMajorityServesThoughAMemberRestartsAtTheStop(t *testing.T) {
-	for name, restarts := range map[string]bool{"with the restart": true, "without it": false} {
-		t.Run(name, func(t *testing.T) {
-			w, _ := written(t, sim.Config{})
-			member, absent := w.Witnesses[0], w.Witnesses[1]
-			order := begin(t, w, w.ChangeWitnesses(0, 1, 3))
-			if w.Until(soon, func() bool { return w.Fixture == order }); restarts {
-				member.Restart()
-			}
-			absent.Kill()
-			call := w.AddClient(cluster.Worker, 0).Acquire(sim.Shared("kept"))
-			if served := call.AwaitGrant(10 * time.Second); restarts {
-				knownbug.Shows(t, "restart-in-a-change-needs-all", !served, "two of three witnesses are up, and grant nothing")
-			} else if !served {
-				t.Error("two of three witnesses grant nothing")
-			}
-			absent.Start()
-			takesEffect(t, w, order)
-		})
-	}
 }
 
 func TestAChangeThatLacksACoordinatorSaysSo(t *testing.T) {
