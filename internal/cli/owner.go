@@ -43,8 +43,11 @@ func (o OwnerFlag) sign(use func(*cluster.File, *sig.PrivateKey) error) error {
 	}
 	err = use(f, key)
 	// A revocation must not wait for the other directory.
-	if untold := ownerdir.UpdateHeirs(o.Owner, f); untold != nil {
-		fmt.Fprintf(stderr, "The new owner has not been told: %v.\nCopy revoked/ and enrolled-%d/ from %s to its directory, or a restore there brings back old rights.\n", untold, f.Incarnation, o.Owner)
+	switch untold := ownerdir.UpdateHeirs(o.Owner, f); {
+	case errors.Is(untold, ownerdir.ErrSucceeded):
+		fmt.Fprintf(stderr, "The key in %s has been replaced. Repeat this command with the new owner's directory.\n", o.Owner)
+	case untold != nil:
+		fmt.Fprintf(stderr, "The new owner has not been told: %v.\nOnce the change has taken effect, repeat this command with its directory, or a restore there brings back old rights.\n", untold)
 	}
 	return err
 }

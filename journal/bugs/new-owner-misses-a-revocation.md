@@ -11,4 +11,4 @@ Refusing the revocation would be safe for the restore, but a leak cannot wait fo
 
 **Test.** The transcript `restore-newest.txtar`.
 
-**Cost.** None. If the new directory is out of reach, the command still signs, and says what to copy by hand.
+**Cost.** None. If the new directory is out of reach, the command still signs, and says to repeat it there.

@@ -13,6 +13,9 @@ import (
 
 const heirPrefix = "heir-"
 
+// ErrSucceeded says that the new owner's directory is in use, so that its notes may be newer than the old one's.
+var ErrSucceeded = errors.New("the new owner has taken over")
+
 func heirNote(dir string, order *cluster.File) string {
 	return filepath.Join(dir, heirPrefix+order.Owner.String())
 }
@@ -41,6 +44,9 @@ func updateHeir(dir string, f *cluster.File, version uint32) error {
 	heir, found := notedPlace(heirNote(dir, order), order.Owner)
 	if !found {
 		return fmt.Errorf("the directory of version %d's owner is out of reach", version)
+	}
+	if has, err := profiles.Load(filepath.Join(heir, cluster.FileName)); err == nil && has.Owner == order.Owner {
+		return ErrSucceeded
 	}
 	return Bequeath(dir, heir, f)
 }
