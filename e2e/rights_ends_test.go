@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -118,6 +119,16 @@ func (r *runbook) wantRefused(up bool) {
 	}
 }
 
+// passToHeir replaces the owner's key, and renews some profiles under the new one.
+func (r *runbook) passToHeir(dirs ...string) {
+	r.keygen("heir")
+	r.run("members change --owner @owner --out @over --new-owner @heir")
+	r.enact("heir", "over")
+	for _, dir := range dirs {
+		r.run(fmt.Sprintf("enrol --owner @heir --role %s --out @%s --key %s", strings.TrimSuffix(dir, "-0"), dir, r.keygen(dir)))
+	}
+}
+
 func TestNoWayToActOrReadOutlastsItsCredential(t *testing.T) {
 	t.Parallel()
 	for name, end := range endsOfACredential {
@@ -125,12 +136,7 @@ func TestNoWayToActOrReadOutlastsItsCredential(t *testing.T) {
 			r := newRunbook(t, "--coordinators", "1", "--gateways", "1")
 			key := r.keygen("tenant")
 			r.run("enrol --owner @owner --role worker --out @tenant --write old/ --write own/ --expires 1h --key " + key)
-			r.keygen("heir")
-			r.run("members change --owner @owner --out @over --new-owner @heir")
-			r.enact("heir", "over")
-			for dir, role := range map[string]string{"operator": "operator", "gateway-0": "gateway"} {
-				r.run(fmt.Sprintf("enrol --owner @heir --role %s --out @%s --key %s", role, dir, r.keygen(dir)))
-			}
+			r.passToHeir("operator", "gateway-0")
 			r.copyProfile("tenant", "copy")
 			other := open(r.ctx, t, r.path("operator"), lockledger.WithLease(time.Minute))
 			ahead := acquire(r.ctx, t, other, lockledger.Exclusive("old/busy"))
@@ -173,5 +179,37 @@ func TestNoWayToActOrReadOutlastsItsCredential(t *testing.T) {
 				t.Errorf("these have been written: %q", names)
 			}
 		})
+	}
+}
+
+func TestAClientThatMissesItsRetirementIsStillTold(t *testing.T) {
+	r := newRunbook(t, "--coordinators", "1")
+	r.copyProfile("worker", "tenant")
+	r.passToHeir("operator")
+	all := ways{}
+	all.addAgent(r)
+	agent := r.processes[len(r.processes)-1].Process
+	must(t, agent.Signal(syscall.SIGSTOP))
+	nodes := []string{"witness-0", "witness-1", "witness-2", "coordinator-0"}
+	r.kill(t, nodes...) // which ends its links
+	r.cluster.start(t, nodes...)
+	r.run("put --profile @operator a 1 --timeout " + patience.String())
+	endsOfACredential["retired"](r, "")
+	must(t, agent.Signal(syscall.SIGCONT))
+	wantError(t, all["agent, open link"](), lockledger.ErrDenied)
+	must(t, agent.Kill()) // or it would wait for its grant
+}
+
+func TestAnIdleClientShowsItsNarrowerCertificateToEveryShard(t *testing.T) {
+	ctx, profile, old := begin(t), t.TempDir(), t.TempDir()
+	cl := sharded(t)
+	enrolAs(ctx, t, cl, "worker", profile, "--write", "old/", "--write", "own/", "--expires", "1h")
+	copyProfile(t, profile, old)
+	enrolAs(ctx, t, cl, "worker", profile, "--write", "own/")
+	open(ctx, t, profile)
+	c := open(ctx, t, old)
+	for shard := range uint16(3) {
+		name := onShard(t, cl, "old/", shard)
+		eventually(ctx, t, "the refusal of "+name, func() bool { return errors.Is(errorOf(c.Get(ctx, name)), lockledger.ErrDenied) })
 	}
 }

@@ -12,6 +12,6 @@ Refusing a lower serial outright would be simpler. But a key's processes take a 
 
 **Limit.** The owner signs offline, so the cluster learns of a certificate only when its key uses it. A thief will not, so `enrol` still warns, and still refuses to narrow a certificate that never expires.
 
-**Test.** `TestANarrowerCertificateBindsTheKeysOtherClients`, `TestAReplacedCertificateKeepsOnlyWhatBothAllow`, `TestRules3KnowNoSerial`, and `TestNoWayToActOrReadOutlastsItsCredential` on real processes. A first version showed the certificate only once, and so missed a shard that was down: `TestAShardThatWasDownIsShownTheNarrowerCertificate`.
+**Test.** `TestANarrowerCertificateBindsTheKeysOtherClients`, `TestAReplacedCertificateKeepsOnlyWhatBothAllow`, `TestRules3KnowNoSerial`, and `TestNoWayToActOrReadOutlastsItsCredential` on real processes. A first version showed the certificate only once, and so missed a shard that was down: `TestAShardThatWasDownIsShownTheNarrowerCertificate`. It also missed those that a real client had not yet started, which the simulator hid: `TestAnIdleClientShowsItsNarrowerCertificateToEveryShard`.
 
 **Cost.** A new form of `Rights`, which 0.4.0 cannot read, and an item in checkpoints. A map lookup for each client's message. A key that has been narrowed starts a session in every shard, so its `Close` can wait for one that is down.

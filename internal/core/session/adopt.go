@@ -26,6 +26,21 @@ func (s *Session) refuseIfRetired() {
 	}
 }
 
+// failIfShutOut is for a client that has missed the hand-over which retires its certificate, and can no longer get a link to ask for it.
+// That has no proof, so it only ends the calls that are waiting, and only if the shard has served this certificate before.
+func (s *Session) failIfShutOut() {
+	served := s.stamp.Frame > 0 && s.enrolled.Credential == s.Member.Current().Credential
+	if !served || s.route.carrier != nil || s.ShutOut == nil || !s.ShutOut() {
+		return
+	}
+	s.wake()
+	for _, r := range s.calls() {
+		if !r.granted || r.closing != 0 {
+			s.fail(r, errRetired)
+		}
+	}
+}
+
 // unenrolledBy reports whether a file accepts none of the client's certificates.
 func (s *Session) unenrolledBy(f *cluster.File) bool {
 	return !f.Enrolled(s.credentials.latest.Credential) && !f.Enrolled(s.Member.Current().Credential)

@@ -134,7 +134,9 @@ func (s *Session) askRenewal() {
 	r := &renewal{session: s, to: s.credentials.latest}
 	r.Op = OpOf(wire.Op{Verb: wire.Renew, Renewal: &wire.Renewal{Role: r.to.Role, Rights: r.to.Rights, Enrolment: r.to.Signature, Badge: r.to.Badge}})
 	r.Watcher, s.credentials.renewing = r, true
-	s.Submit(&r.Request)
+	if s.Submit(&r.Request); r.to.Rights.Serial() != 0 && s.Narrowed != nil {
+		s.Narrowed()
+	}
 }
 
 // renewal is a Renew, and its watcher.

@@ -113,6 +113,7 @@ func (s *Session) Disconnected(p core.Peer) {
 		s.link.linked = false
 	} else if p.Role == cluster.Witness {
 		s.relays.witnesses[s.relays.find(p)] = witness{Peer: p}
+		s.failIfShutOut()
 	}
 }
 
