@@ -63,13 +63,13 @@ func (b *Backup) Succeed(f *cluster.File, highest uint16) error {
 func (b *Backup) Seed(dirs ...string) error {
 	var file *cluster.File
 	ledgers := map[uint16]*ledger.Ledger{}
-	members := make([]*cluster.Member, len(dirs))
-	for i, dir := range dirs {
+	members := map[string]*cluster.Member{}
+	for _, dir := range dirs {
 		member, err := profiles.LoadMember(dir)
 		if err != nil {
 			return err
 		}
-		file, members[i] = member.File, member
+		file, members[dir] = member.File, member
 		for shard := range uint16(len(file.Shards)) {
 			if serves(member, shard) && ledgers[shard] == nil {
 				ledgers[shard] = b.emptyShard(file, shard)
@@ -99,12 +99,7 @@ func (b *Backup) Seed(dirs ...string) error {
 	for shard, l := range ledgers {
 		l.RestoreVersionFloor(b.floor)
 		l.EndRestore()
-		var serving []string
-		for i, member := range members {
-			if serves(member, shard) {
-				serving = append(serving, dirs[i])
-			}
-		}
+		serving := slices.DeleteFunc(slices.Clone(dirs), func(dir string) bool { return !serves(members[dir], shard) })
 		group.Go(func() error { return node.Install(l, shard, serving) })
 	}
 	return group.Wait()
