@@ -500,7 +500,11 @@ func (m *reference) basis(claims []wire.Claim) sig.Hash {
 	for _, c := range claims {
 		r := m.records[string(c.Name)]
 		content := (&wire.Content{Name: c.Name, HasValue: r.exists, Value: r.value}).Hash()
-		all = binary.BigEndian.AppendUint64(append(all, content[:]...), r.version)
+		shown := r.version
+		if shown == 0 && m.rules >= 4 {
+			shown = 1<<62 + r.floor
+		}
+		all = binary.BigEndian.AppendUint64(append(all, content[:]...), shown)
 	}
 	return sig.Sum(all)
 }
