@@ -1,6 +1,9 @@
 package lockledger
 
 import (
+	"context"
+	"time"
+
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/session"
 )
@@ -21,4 +24,14 @@ func (c *Client) RenameFirstShard() (renamed bool) {
 func (c *Client) MakeNoEvidence() {
 	s := c.shard(0)
 	s.loop.Do(func() { s.session.Observer = true })
+}
+
+// ApplyWithin is Apply with another limit than 54 s.
+func (c *Client) ApplyWithin(ctx context.Context, limit time.Duration, steps ...Step) error {
+	a, err := c.newApply(ctx, steps)
+	if err == nil {
+		a.grant.request.RunBy = recently().now + limit
+		_, err = a.runForAllIDs(ctx)
+	}
+	return err
 }

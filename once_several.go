@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
@@ -14,8 +15,8 @@ import (
 
 // A call ends at the first of its Once ids that turns out to be used. This file asks about the others, since the answer must hold for them all.
 
-// forAllIDs returns the error of a call with the given verb, whose request has ended with first.
-func (c *Client) forAllIDs(ctx context.Context, verb wire.Verb, ids *session.IDs, first error) error {
+// forAllIDs returns the error of a call with the given verb and RunBy, whose request has ended with first.
+func (c *Client) forAllIDs(ctx context.Context, verb wire.Verb, ids *session.IDs, runBy time.Duration, first error) error {
 	if ids == nil || len(ids.List) == 1 {
 		return first
 	}
@@ -36,7 +37,7 @@ func (c *Client) forAllIDs(ctx context.Context, verb wire.Verb, ids *session.IDs
 	var asking sync.WaitGroup
 	for i := range claims {
 		asking.Go(func() {
-			answers[i] = c.askID(ctx, verb, claims[i], &session.IDs{Job: ids.Job, List: ids.List[i : i+1]})
+			answers[i] = c.askID(ctx, verb, runBy, claims[i], &session.IDs{Job: ids.Job, List: ids.List[i : i+1]})
 		})
 	}
 	asking.Wait()
@@ -80,10 +81,10 @@ func (m *mixedIDs) Error() string {
 func (m *mixedIDs) Unwrap() error { return m.IDError }
 
 // askID returns what a job is told about one of its ids: nil if that is unused.
-func (c *Client) askID(ctx context.Context, verb wire.Verb, claim wire.Claim, id *session.IDs) error {
+func (c *Client) askID(ctx context.Context, verb wire.Verb, runBy time.Duration, claim wire.Claim, id *session.IDs) error {
 	g := new(Grant)
 	g.init(c, verb, []wire.Claim{claim}, nil)
-	g.request.IDs = id
+	g.request.IDs, g.request.RunBy = id, runBy
 	if err := g.take(ctx); err != nil {
 		return err
 	}

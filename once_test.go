@@ -363,3 +363,16 @@ func TestCloseLetsTheCommitOfAnIDReserveRoomInAnotherShard(t *testing.T) {
 		}
 	}
 }
+
+func TestAnApplyWaitsForItsOtherIDsOnlyUntilItsLimit(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2})
+	done, held, pay := b.idOn(0, "done"), b.idOn(1, "held"), lockledger.Add(b.on(0, "payee"), 1)
+	b.check(errOf(b.Apply(b.ctx, done, pay)))
+	g, err := b.Acquire(b.ctx, held)
+	b.check(err)
+	if err := b.ApplyWithin(b.ctx, 2*time.Second, done, held, pay); !errors.Is(err, session.ErrLate) {
+		t.Errorf("it gave %v", err)
+	}
+	b.check(g.Release(b.ctx))
+}

@@ -66,7 +66,7 @@ func (c *Client) Update(ctx context.Context, f func(*Tx) error, locks ...Lock) e
 	return repeat(ctx, ids != nil, func() (stage, error) {
 		at, err := attempt()
 		if at != atFunction {
-			err = c.forAllIDs(ctx, wire.Acquire, ids, err) // here, since only the whole answer can end a doubt
+			err = c.forAllIDs(ctx, wire.Acquire, ids, 0, err) // here, since only the whole answer can end a doubt
 		}
 		return at, err
 	})
