@@ -4,6 +4,7 @@ import "./arguments.js";
 import "./calls.js";
 import "./grants.js";
 import "./ids.js";
+import "./manual.js";
 import "./results.js";
 import "./rights.js";
 import "./transport.js";
