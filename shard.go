@@ -29,7 +29,7 @@ func (s Shard) Stalled() bool { return s.client.shard(s.n).session.Stalled() }
 
 // Ping returns nil once the shard has answered a new request, which shows that the client would be served. It needs no right to any record.
 func (s Shard) Ping(ctx context.Context) error {
-	err := s.client.probe(ctx, s.client.member.File.Probes()[s.n])
+	err := s.client.probe(ctx, s.client.member.File.ProbeWithin(s.n, s.client.member.Rights()))
 	if errors.Is(err, ErrBusy) && !errors.Is(err, session.ErrOverLimit) {
 		return nil // an answer all the same
 	}

@@ -2,11 +2,14 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/lockledger/lockledger"
 )
 
 // A local restore has an owner's directory of its own, which must not take a confined key for a new one.
@@ -56,5 +59,34 @@ func TestStatusCallsNoShardDownThatRefusesAnExpiredProfile(t *testing.T) {
 	})
 	if !strings.Contains(out, "UNKNOWN") || strings.Contains(said, "is not serving") {
 		t.Errorf("%s%s", out, said)
+	}
+}
+
+func TestStatusCallsNoShardDownThatRefusesARevokedProfile(t *testing.T) {
+	r := newRunbook(t, "--coordinators", "1")
+	r.run("revoke --owner @owner --out @order.json --key " + r.keygen("reader"))
+	r.run("revoke --profile @operator @order.json")
+	var out, said string
+	eventually(r.ctx, t, "the witnesses to refuse", func() bool {
+		out, said, _ = command(r.ctx, t, r.words("status --profile @reader")...)
+		return strings.Contains(said, "enrol a new key")
+	})
+	if !strings.Contains(out, "UNKNOWN") || strings.Contains(said, "is not serving") {
+		t.Errorf("%s%s", out, said)
+	}
+}
+
+func TestAConfinedKeysPingFailsInAFreeze(t *testing.T) {
+	r := newRunbook(t, "--coordinators", "1", "--shards", "2")
+	var own []lockledger.Shard
+	for _, prefix := range []string{"bank/", "{bank}/", strings.Repeat("b", 128)} {
+		c := open(r.ctx, t, enrolled(r.ctx, t, r.cluster, "--write", prefix))
+		must(t, errors.Join(c.Shard(0).Ping(r.ctx), c.Shard(1).Ping(r.ctx)))
+		own = append(own, c.ShardOf(prefix))
+	}
+	r.run("freeze --owner @owner --out @freeze.json")
+	r.run("freeze --profile @operator @freeze.json")
+	for _, shard := range own {
+		wantError(t, shard.Ping(r.ctx), lockledger.ErrFrozen)
 	}
 }

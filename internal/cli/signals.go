@@ -81,7 +81,7 @@ func untilStopped(command *kong.Node) (_ context.Context, settle func()) {
 var writers = []string{"add", "call-off", "delete", "put"}
 
 // servers run until a signal comes, which is their success.
-var servers = []string{"agent", "archive", "coordinator", "dashboard", "up", "witness"}
+var servers = []string{"agent", "archive", "coordinator", "dashboard", "gateway", "up", "witness"}
 
 // interruptible reports whether SIGINT should end a command that has a status of its own to give.
 func interruptible(command *kong.Node) bool {

@@ -6,6 +6,10 @@
 
 **Cause.** The probe accepts `Forbidden` as success, and the ledger checks prefixes before the freeze.
 
-**Open.** No fix has been tried.
+**Fix.** `Ping`, which both health checks use, tries a name under one of the key's prefixes. It falls back on the refusal only in a shard where the key can have no record, as with the prefix `{bank}/`.
 
-**Case.** [test/known/confined-agent-ready-in-freeze](../../test/known/confined-agent-ready-in-freeze)
+**Test.** `TestAConfinedKeysPingFailsInAFreeze`, which fails without the fix.
+
+**Cost.** A confined key's probe now takes a ticket, as other keys' probes do.
+
+**Dropped on paper.** Having the ledger answer `Frozen` first. That changes what a batch does, and takes `List` from confined keys in a freeze.

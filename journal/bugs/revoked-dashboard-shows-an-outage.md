@@ -8,6 +8,8 @@
 
 **Cause.** `inspect.Shard.Refused` matches the start of only one of the two messages that `problem` has for a refused profile.
 
-**Open.** No fix has been tried.
+**Fix.** Both messages now start alike. The page says "Not known", and `status` says `UNKNOWN`.
 
-**Case.** [test/known/revoked-dashboard-shows-an-outage](../../test/known/revoked-dashboard-shows-an-outage)
+**Test.** `TestStatusCallsNoShardDownThatRefusesARevokedProfile`, which fails without the fix. The dashboard asks the same method, and its browser test covers what follows from that.
+
+**Cost.** None.

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 )
 
 // ShardOf returns the shard that keeps the named record. Only the text inside
@@ -38,6 +39,28 @@ func (f *File) Probes() map[uint16]string {
 		names[f.ShardOf([]byte(name))] = name
 	}
 	return names
+}
+
+// ProbeWithin is a shard's probe for a key, which it may lock if it may lock anything there.
+// The refusal of any other name would not show that the shard is frozen.
+func (f *File) ProbeWithin(shard uint16, r Rights) string {
+	probe := f.Probes()[shard]
+	if r.Reads([]byte(probe)) {
+		return probe
+	}
+	for _, prefix := range slices.Concat(r.Prefixes()) {
+		for i, last := 0, uint64(0); ; i++ {
+			name := fmt.Appendf(nil, "%s%d.%s", prefix, i, probe)
+			route := Route(name)
+			if f.ShardAt(route) == shard {
+				return string(name)
+			} else if route == last {
+				break // the prefix alone chooses the shard
+			}
+			last = route
+		}
+	}
+	return probe
 }
 
 // FirstLister is the witness that clients ask for a shard's names while it answers, so that only one keeps an index.

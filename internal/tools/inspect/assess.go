@@ -149,9 +149,10 @@ func (s *Shard) problem() string {
 	case denied >= 0 && all-len(down) < s.Quorum && strings.HasPrefix(s.Witnesses[denied].Error, access.NotAllowed):
 		return refusesProfile + s.Witnesses[denied].Error
 	case denied >= 0 && all-len(down) < s.Quorum:
-		return fmt.Sprintf("the witnesses refuse this profile (%s). Ask the owner to enrol a new key", s.Witnesses[denied].Error)
+		return refusesProfile + s.Witnesses[denied].Error + ". Ask the owner to enrol a new key"
 	case len(down) == all:
-		return fmt.Sprintf("no witness answers (%s: %s). Start them, for a local cluster with `lockledger up`, or check the network",
+		return fmt.Sprintf("no witness answers (%s: %s). Start them, for a local cluster with `lockledger up`, or check the network. "+
+			"If all have been replaced, copy a member's cluster.json into this profile",
 			s.Witnesses[0].Name, s.Witnesses[0].Error)
 	case len(emptied) >= s.Quorum && neverRan:
 		return fmt.Sprintf("%d of %d witnesses have emptied disks (%s). Put their data back, or make a new cluster with `lockledger restore`. "+
