@@ -1,9 +1,22 @@
-# Slow change costs locks (open)
+# A hand-over that stalled cost holders their locks
 
 Found by an independent review of what the journal and the manual admitted.
 
-**How it shows.** A hand-over that stalls for longer than a lease and a respite costs holders their locks.
+**How it showed.** A hand-over that stalled for longer than a lease and a respite cost holders their locks.
 
-**Cause.** A witness gives no respite once its log has the stop, since the new set may already be expiring the holder.
+**Cause.** A witness gave no respite once its log had the stop, since the new set might already be expiring the holder. Nor did the new set give any before its first batch, which waits for a coordinator. The model had never asked for that.
 
-**Test.** `TestAHolderOutlastsAHandOverThatStalls`, which is expected to fail. No fix has been tried since the review.
+**Fix.** A witness that has crossed gives respites at once. One that has its own set's stop withholds them, and puts a random number in its gossip. It sends them once a majority of the next set has repeated that number without having the hand-over.
+Any first batch of that set needs one of those, and so comes after the plea. No witness of the new set gives notice until a respite after that batch. These are rules 10 and 11 of [the model](../../models/members/rules.md).
+
+**What does not work.** The model refutes both of these:
+
+- Waiting a respite only from the crossing, as before. A member that crosses alone can then sign a notice, while the holder assumes on adopting the file that none has.
+- Counting any member's answer. One that crossed, and restarted on an old disk, says that it has not. So only the processes that the stop lists count.
+
+**Tests.** `TestAHolderOutlastsAHandOverThatStalls`, and `TestRespitesEndWhenAStalledHandOverGoesOn` for stale answers.
+
+**Cost.** Between the stop and the hand-over a respite takes up to 40 ms and a round trip longer. A dead holder's lock can outlast a change by the time that the new set takes to open.
+
+**What is left.** A witness gives no respite from when it has the hand-over until it has saved that and its first promise. If most of the new set's disks stall just then, for longer than a lease and a respite, holders lose their locks. So they do if the hand-over reaches the holder and only a minority of the witnesses.
+`TestAHolderOutlastsDisksThatStallInTheCrossing` shows the first, and is expected to fail. A listed process could safely give the new set's respites while it waits for its disk, but no core runs then that could. That is untried.

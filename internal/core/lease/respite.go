@@ -82,6 +82,9 @@ func (l *Timers) Overdue(session wire.SessionID, frame uint64) bool {
 	return t != nil && t.Renewed < frame && t.end() < l.settled
 }
 
+// RespiteAll is Respite for every session.
+func (l *Timers) RespiteAll(now time.Duration) { l.respites.inherited, l.respites.latest = now, now }
+
 // SinceRespite is for how long the witness has certainly given none.
 func (l *Timers) SinceRespite(now time.Duration) time.Duration {
 	return now - cmp.Or(l.respites.latest, l.respites.inherited)

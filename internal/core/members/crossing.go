@@ -2,7 +2,6 @@ package members
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
@@ -10,7 +9,6 @@ import (
 	"github.com/lockledger/lockledger/internal/core/learner"
 	"github.com/lockledger/lockledger/internal/core/witness"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
-	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // This file replaces the running core (rules 6 and 7). After a hand-over a witness first becomes a learner,
@@ -94,9 +92,7 @@ func (c *Core) takeSeat() {
 	store, h := c.cfg.Store, c.record.handOvers.last()
 	me := c.file.Shards[c.cfg.Shard].Witness(c.key)
 	// Only a process that ran before the stop is sure that its key has signed nothing in this set.
-	listed := c.boot != 0 && slices.ContainsFunc(h.ViewChanges, func(v wire.ViewChange) bool {
-		return me < len(v.Order.Boots) && v.Order.Boots[me] == c.boot
-	})
+	listed := listsBoot(h.ViewChanges, me, c.boot)
 	_, emptied, err := witness.ReadVote(store)
 	vote := witness.VoteAt(max(cluster.FirstEpoch(c.file.Set()), c.replica.Ledger.Tip().Epoch), emptied && !listed)
 	crossing := witness.Crossing{Good: listed, Vouched: c.cfg.Vouched && !emptied, Leader: h.Header.Leader, Last: c.crossing.last}

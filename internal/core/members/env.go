@@ -10,8 +10,9 @@ import (
 // env counts the work that runs beside the core, since a core can be replaced only when there is none.
 type env struct {
 	core.Env
-	jobs    int
-	clients map[core.Peer]wire.Hello
+	jobs       int
+	clients    map[core.Peer]wire.Hello
+	sentParcel func(*wire.Carried)
 
 	// Jobs are timed in laps, so that none has to read the clock. A lap lasts until the jobs that were under way at its start have ended.
 	lap, earlierJobs    int
@@ -49,4 +50,11 @@ func (e *env) counted(done func()) func() {
 func (e *env) Hangup(p core.Peer) {
 	delete(e.clients, p)
 	e.Env.Hangup(p)
+}
+
+func (e *env) Send(to core.Peer, m wire.Message) {
+	e.Env.Send(to, m)
+	if parcel, ok := m.(*wire.Carried); ok && to.Role == core.Abroad {
+		e.sentParcel(parcel)
+	}
 }

@@ -85,7 +85,7 @@ func (c *Core) uninformed() bool {
 
 // gossip returns when to speak again.
 func (c *Core) gossip() time.Duration {
-	speaks := (c.Ordered() != nil || !c.seated() || c.uninformed() || c.ahead != c.cfg.Member.File && c.ahead.Set() > c.file.Set()) && !c.retired() || c.relays()
+	speaks := (c.Ordered() != nil || !c.seated() || c.uninformed() || c.lag.shards != 0 || c.ahead != c.cfg.Member.File && c.ahead.Set() > c.file.Set()) && !c.retired() || c.relays()
 	now := c.env.Now()
 	if now >= c.gossipAt && (speaks || len(c.peers) > 0) {
 		c.gossipAt = now + gossipEvery
@@ -100,6 +100,7 @@ func (c *Core) gossip() time.Duration {
 			}
 			if p.owed || speaks && c.concerns(key) && (c.isWitness() || to.Role == cluster.Witness) {
 				m := own
+				m.Answer = p.Ask
 				if c.hears(key) == nil {
 					m.Boot = 0 // so a nonce shows that the link works both ways
 				}

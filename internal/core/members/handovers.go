@@ -31,11 +31,19 @@ func (c *Core) collectStop() {
 	if h == nil {
 		return
 	}
-	digest, _ := wire.StopFor(h.ViewChanges)
-	if i := slices.IndexFunc(c.record.orders, func(o order) bool { return o.id.Digest == digest }); i >= 0 {
-		h.File = c.record.orders[i].text()
+	if o := c.orderOf(h.ViewChanges); o != nil {
+		h.File = o.text()
 		c.receiveHandOver(h)
 	}
+}
+
+// orderOf returns the order that a stop names, or nil.
+func (c *Core) orderOf(stop []wire.ViewChange) *order {
+	digest, _ := wire.StopFor(stop)
+	if i := slices.IndexFunc(c.record.orders, func(o order) bool { return o.id.Digest == digest }); i >= 0 {
+		return &c.record.orders[i]
+	}
+	return nil
 }
 
 // receiveHandOver takes the hand-over that ends the present set, from anybody.
@@ -50,7 +58,7 @@ func (c *Core) receiveHandOver(h *wire.HandOver) {
 	c.env.Log().Info("the shard is handed over", "version", next.Version, "batch", h.Header.Index)
 	left := c.file
 	c.file, c.established, c.crossing.leaving = next, false, true
-	c.gossipAt, c.chase, c.others = 0, chase{}, others{}
+	c.gossipAt, c.chase, c.others, c.question = 0, chase{}, others{}, question{}
 	c.record.handOvers = c.record.handOvers.with(h)
 	// In the first shard every order named the file that has gone (rule 13). Another may have a later decision already.
 	c.record.orders = slices.DeleteFunc(slices.Clone(c.record.orders), func(o order) bool { return !o.decided() || o.file.Version <= next.Version })

@@ -67,6 +67,8 @@ type Core struct {
 	searchAt time.Duration
 	chase    chase
 	others   others
+	question question
+	lag      lag
 }
 
 // Load reads a node's disk. It blocks.
@@ -132,7 +134,7 @@ func (c *Core) hasSeatIn(f *cluster.File) bool {
 
 // Start returns the running core.
 func (c *Core) Start(e core.Env) core.Core {
-	c.env = &env{Env: e, clients: c.clients}
+	c.env = &env{Env: e, clients: c.clients, sentParcel: c.copyParcel}
 	c.searchAt = e.Now() + searchEvery
 	c.newRoster()
 	c.startCore()
@@ -152,6 +154,7 @@ func (c *Core) Step() time.Duration {
 		if c.bequest != nil {
 			c.bequest.Step()
 		}
+		c.askNextSet()
 		c.collectStop()
 		c.followDismissals()
 	}

@@ -60,6 +60,10 @@ func (c *Core) fromServer(from core.Peer, m wire.Message) {
 		}
 		return
 	case *wire.Carried:
+		if m.Parcel.To != c.cfg.Shard && c.learner != nil && int(m.Parcel.To) < len(c.roster.Counterparts) { // see copyParcel
+			c.env.Send(core.Counterpart(m.Parcel.To), m)
+			return
+		}
 		if c.isWitness() && from.Role == cluster.Witness && !c.knows(from) {
 			from = core.Peer{Role: core.Abroad} // a learner has passed it on
 		}

@@ -70,6 +70,7 @@ func (c *Core) readiness() wire.Readiness {
 	m := wire.Readiness{Set: c.file.Set(), Order: c.orderID(), Tip: c.replica.Ledger.Tip(), Seated: c.seated(), Established: c.Established(), Kept: c.kept()}
 	m.Shard, m.Decided, m.Saves = c.cfg.Shard, c.order().decided(), c.diskKeepsUp()
 	m.Prepared, m.Stuck = c.reported()
+	m.Ask, m.Lagging, m.LagsIn = c.question.number, c.lag.shards, c.lag.set
 	if m.Boot = c.bootOf(c.key); m.Boot != 0 && c.learner != nil && c.isWitness() && c.cfg.Store.Vote() == nil && c.isNewcomer() {
 		// A newcomer has lost no disk (rule 2). Its vote says so, should it restart before it has crossed.
 		c.learner.SaveVote(witness.VoteAt(0, false))

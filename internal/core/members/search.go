@@ -23,9 +23,9 @@ func (c *Core) askCoordinators() {
 	}
 }
 
-// Elsewhere is given a file that another of the node's shards has reached. Until this
-// shard has it too, the node also speaks to that file's nodes. It must be called in the core's turn.
-func (c *Core) Elsewhere(f *cluster.File) {
+// elsewhere is given a file that another of the node's shards has reached. Until this
+// shard has it too, the node also speaks to that file's nodes.
+func (c *Core) elsewhere(f *cluster.File) {
 	if f.Set() > max(c.file.Set(), c.ahead.Set()) {
 		c.ahead = f
 		c.meet(f)

@@ -55,10 +55,7 @@ func (w *Witness) receive(from core.Peer, m wire.Message) {
 			w.desk.Await(from, m)
 			return
 		case *wire.Plea:
-			// The next set knows nothing of this one's respites, and may have begun once the stop is in the log.
-			if !w.hasStop() && w.desk.Plead(m) && w.mark() {
-				w.env.Send(from, &m.Respite)
-			}
+			w.receivePlea(from, m)
 			return
 		case *wire.Hello: // even a revoked key must make a frame, to be refused
 			w.desk.Greet(from)

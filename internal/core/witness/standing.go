@@ -72,6 +72,9 @@ func (w *Witness) mark() bool {
 	if w.good() {
 		m, set = &marker{run: w.standing.run, promise: w.disk.vote.ViewChange.Epoch, tip: w.disk.tip}, w.Store.SetMarker
 		m.sinceRespite, m.notices = w.leases.SinceRespite(w.env.Now()), w.standing.notices
+		if w.stopping.sparesAll {
+			m.sinceRespite = 0
+		}
 	}
 	var encoded []byte
 	if m != nil {
@@ -162,6 +165,7 @@ func (w *Witness) resume() {
 }
 
 func (w *Witness) stepStanding() {
+	defer w.keepLastSetsWord() // in any standing, and after a marker's word has been inherited
 	s, quorum := &w.standing, w.shard.Quorum()
 	answered := func(p *peer) bool { return p.YourNonce == s.nonce }
 	switch {

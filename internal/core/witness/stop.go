@@ -27,6 +27,9 @@ type stopping struct {
 	batch   *replica.Batch // the stop, once it has been read from the log
 	reading bool
 	signed  [cluster.MaxWitnesses]wire.StopSigned // the latest of each witness
+
+	withheld  []withheld
+	sparesAll bool // see keepLastSetsWord
 }
 
 // WantStop says what the witness's view changes should name for an order. While that is not nil, it pre-votes to leave each epoch that brings no stop.

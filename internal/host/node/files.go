@@ -122,21 +122,19 @@ func shakeHands(ctx context.Context, member *cluster.Member, with cluster.Node) 
 // follow is given every shard's view, again and again. What fails is tried again the next time.
 func (k *files) follow(ctx context.Context, views []view) {
 	var working []*cluster.File
+	reached := map[uint16]*cluster.File{}
 	for _, v := range views {
 		if v.working == nil { // it is stuck, or a gateway's
 			return
 		}
-		working = append(working, v.working)
+		working, reached[v.shard.number] = append(working, v.working), v.file
 		if k.listenToo(ctx, v.file); v.ordered != nil {
 			k.listenToo(ctx, v.ordered)
 		}
 	}
 	k.tryAddresses(ctx, views)
-	newest := slices.MaxFunc(views, func(a, b view) int { return cmp.Compare(a.file.Set(), b.file.Set()) }).file
 	for _, v := range views {
-		if v.file.Set() < newest.Set() {
-			v.shard.loop.Do(func() { v.shard.members.Elsewhere(newest) })
-		}
+		v.shard.loop.Do(func() { v.shard.members.Beside(reached) })
 	}
 	f := members.Fence(k.saved, working)
 	if f == nil {

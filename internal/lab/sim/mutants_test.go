@@ -140,7 +140,7 @@ var mutants = []mutant{
 	{changing + "tell nobody", "core/members/gossip.go", "c.tell(to, p.Set)", ""},
 	{changing + "ignore the fence", "core/members/members.go", "own.Set() > f.Set() && own.Includes(f)", "own == nil"},
 	{changing + "fence before the new set works", "core/members/fence.go", "if c.Established() {", "if true {"},
-	{changing + "give respites after the stop", "core/witness/messages.go", "!w.hasStop() && ", ""},
+	{changing + "give respites after the stop", "core/witness/respite.go", "case !w.hasOwnStop():", "case true:"},
 	{changing + "check outcomes by the shard's own file", "core/members/orders.go", "case !c.order().decided():", "case true:"},
 }
 

@@ -79,11 +79,12 @@ func (l *loop) fenceSoon() {
 	l.fenceDue = true
 	l.after(l.w.upTo(fenceEvery), func() {
 		var working []*cluster.File
+		reached := map[uint16]*cluster.File{}
 		for shard := range uint16(l.w.Shards) {
 			working = append(working, l.Members(shard).Working())
-			reached := l.Members(shard).File()
-			l.post(func() { members.Of(l.core).Elsewhere(reached) })
+			reached[shard] = l.Members(shard).File()
 		}
+		l.post(func() { members.Of(l.core).Beside(reached) })
 		own := members.Of(l.core)
 		for _, n := range own.Untried() {
 			if slices.Contains(l.w.servers[n.Key].Addresses, n.Address) {

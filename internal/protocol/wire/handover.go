@@ -111,6 +111,11 @@ type Readiness struct {
 	Shard       uint16
 	// Prepared has a bit for each later shard that is ready for the order, and Stuck for each that cannot finish an earlier change.
 	Prepared, Stuck uint64
+	// Answer repeats the hearer's last Ask, and so shows that this message is later than that one.
+	Ask, Answer uint64
+	// Lagging has a bit for each shard in which a coordinator is in a set before Set, and LagsIn is the earliest of those.
+	Lagging uint64
+	LagsIn  uint32
 }
 
 // Code implements codec.Format.
@@ -128,6 +133,10 @@ func (m *Readiness) Code(c *codec.Coder) {
 	codec.U16(c, &m.Shard)
 	codec.U64(c, &m.Prepared)
 	codec.U64(c, &m.Stuck)
+	codec.U64(c, &m.Ask)
+	codec.U64(c, &m.Answer)
+	codec.U64(c, &m.Lagging)
+	codec.U32(c, &m.LagsIn)
 }
 
 // StopSigned gives a witness a peer's countersignature of the stop, so that no leader can keep the certificate back.

@@ -1,4 +1,4 @@
-// Package leases model-checks a holder's lease across a change of witnesses, by ../rules.md. The product cannot change them yet.
+// Package leases model-checks a holder's lease across a change of witnesses, by ../rules.md.
 //
 // It begins at the holder's last certified renewal, and runs without end. Three witnesses hand over to three, of which
 // any number are new. models/respites shows how a holder makes sure that a respite follows no notice, so here a witness
@@ -12,14 +12,17 @@ import (
 )
 
 const (
-	stopEndsRespites explore.Rule = "a witness whose log has a stop gives no respite"
+	stopEndsRespites explore.Rule = "a witness whose log has a stop gives a respite only while a majority of the new set has not crossed"
+	onlyListed       explore.Rule = "only a process that the stop lists may say that it has not crossed"
+	firstBatch       explore.Rule = "a witness signs no notice within a respite of storing its set's first batch"
 	onlyGood         explore.Rule = "only a witness in good standing gives a respite"
-	silenceRestarts  explore.Rule = "silences restart at the crossing"
 	noticesInSet     explore.Rule = "a notice counts only in its own set"
 	respitesInSet    explore.Rule = "the holder needs a majority's respites from one set"
 	learnersWait     explore.Rule = "a witness gives respites for the new set only once it has crossed"
 
 	oneHolder explore.Promise = "a lock does not expire while its holder trusts it"
+	// A holder that adopts the new file relies on this, to count the new set's first respites.
+	cleanSlate explore.Promise = "the new set has signed no notice while the old set's respites last"
 )
 
 const (
@@ -34,6 +37,7 @@ const (
 type seat struct {
 	signedStop, hasStop bool
 	damaged, crossed    bool
+	begun               bool     // it has the new set's first batch
 	quiet               uint8    // until it may sign a notice
 	noticed             [2]bool  // by set
 	counted             [2]uint8 // of the respites that the holder has from it, by set
@@ -112,6 +116,7 @@ func (m mover) step(change func(*state), format string, args ...any) {
 	m.May(func(s *state) {
 		change(s)
 		m.Require(oneHolder, !m.trusts(s) || !m.mayExpire(s))
+		m.Require(cleanSlate, !m.hasRespites(s, oldSet) || !m.Keeps(respitesInSet) || count(s.seats[:], func(w seat) bool { return w.noticed[newSet] }) == 0)
 		m.Reach("the holder lives on the new set's respites", s.elapsed == lease && m.hasRespites(s, newSet) && !m.hasRespites(s, oldSet))
 	}, format, args...)
 }
@@ -124,7 +129,12 @@ func (m mover) judge(i int) {
 		}
 	}
 	inOld := i < size && !w.crossed
-	if inOld && (!w.hasStop || !m.Keeps(stopEndsRespites)) && (!w.damaged || !m.Keeps(onlyGood)) {
+	// The answers come after the plea, from which the holder counts. A process that has restarted on an old disk may have forgotten its crossing.
+	waiting := count(m.members(&m.Now, newSet), func(w seat) bool { return !w.crossed })
+	if m.oldDisks && !m.Keeps(onlyListed) {
+		waiting++
+	}
+	if inOld && (!w.hasStop || waiting >= quorum || !m.Keeps(stopEndsRespites)) && (!w.damaged || !m.Keeps(onlyGood)) {
 		give(oldSet, "old")
 	}
 	if w.crossed || i >= size && !m.Keeps(learnersWait) {
@@ -132,6 +142,7 @@ func (m mover) judge(i int) {
 	}
 	switch {
 	case m.Now.elapsed < lease || w.quiet > 0:
+	case w.crossed && !w.begun && m.Keeps(firstBatch):
 	case w.crossed:
 		m.step(func(s *state) { s.seats[i].noticed[newSet] = true }, "%c signs a notice in the new set", who)
 	case inOld && !w.damaged:
@@ -142,11 +153,10 @@ func (m mover) judge(i int) {
 func (m mover) handOver(i int) {
 	w, who := m.Now.seats[i], 'A'+i
 	if i >= m.newcomers && !w.crossed && m.Now.stopped() {
-		m.step(func(s *state) {
-			if s.seats[i].crossed = true; m.Keeps(silenceRestarts) {
-				s.seats[i].quiet = lease
-			}
-		}, "%c crosses", who)
+		m.step(func(s *state) { s.seats[i].crossed, s.seats[i].quiet = true, respite }, "%c crosses", who)
+	}
+	if w.crossed && !w.begun && m.Keeps(firstBatch) && count(m.Now.seats[:], func(w seat) bool { return w.crossed }) >= quorum {
+		m.step(func(s *state) { s.seats[i].begun, s.seats[i].quiet = true, respite }, "%c stores the first batch", who)
 	}
 	switch {
 	case i >= size || w.crossed:

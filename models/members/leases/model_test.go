@@ -19,9 +19,10 @@ func TestPromisesHold(t *testing.T) {
 }
 
 func TestEachSafeguardIsNeeded(t *testing.T) {
-	explore.Needs(t, stopEndsRespites, twoNew, oneHolder)
-	explore.Needs(t, onlyGood, scene{2, true}.model, oneHolder)
-	explore.Needs(t, silenceRestarts, twoNew, oneHolder)
+	explore.Needs(t, stopEndsRespites, twoNew, cleanSlate)
+	explore.Needs(t, onlyGood, scene{2, true}.model, cleanSlate)
+	explore.Needs(t, onlyListed, scene{2, true}.model, cleanSlate)
+	explore.Needs(t, firstBatch, twoNew, cleanSlate)
 	explore.Needs(t, noticesInSet, oneNew, oneHolder)
 	explore.Needs(t, respitesInSet, oneNew, oneHolder)
 	explore.Needs(t, learnersWait, twoNew, oneHolder)

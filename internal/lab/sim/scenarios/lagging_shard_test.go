@@ -7,6 +7,7 @@ import (
 	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 func TestAClientWithTheNewestFileUsesAShardThatLags(t *testing.T) {
@@ -34,16 +35,25 @@ func TestAClientWithTheNewestFileUsesAShardThatLags(t *testing.T) {
 
 func TestATransferIsFinishedWhileAShardThatLagsHasNoNewcomerLeft(t *testing.T) {
 	w, c := written(t, sim.Config{Shards: 2})
-	newcomers := []int{3, 4, 5}
+	newcomers, left := []int{3, 4, 5}, w.Witnesses
 	finish := dieInHalfDoneChange(t, w, c, newcomers, newcomers)
 	next, name := c.Another(), w.File.Probes()[1]
 	commit(t, hold(t, next, "{"+name+"}neighbour"), "served")
 	call := next.Acquire(sim.Exclusive(name))
-	granted := call.AwaitGrant(30 * time.Second)
-	knownbug.Shows(t, "dead-newcomers-strand-locks", !granted && call.Err == nil, "a dead worker keeps its lock")
+	if !call.AwaitGrant(30*time.Second) || call.Value(0) != "paid" {
+		t.Fatalf("a dead worker keeps its lock: %v", call.Err)
+	}
+	commit(t, call, "seen")
 
 	finish()
-	if !call.AwaitGrant(30*time.Second) || call.Value(0) != "paid" {
-		t.Fatalf("the transfer is not finished once the shard has followed: %v", call.Err)
+	w.Run(2 * time.Second)
+	leaked := w.Hold(sim.To(left...), sim.Is[*wire.Carried])
+	names := w.File.Probes()
+	transfer := next.Acquire(sim.Exclusive(names[0]), sim.Exclusive(names[1]))
+	transfer.AwaitGrant(soon)
+	w.Drop(sim.From(next.Node), ofSecondShard)
+	transfer.Commit("again", "again")
+	if expectValue(t, w.AddClient(cluster.Worker, 0), name, "again"); len(leaked.Held) > 0 {
+		t.Error("the sites that have left still get parcels")
 	}
 }
