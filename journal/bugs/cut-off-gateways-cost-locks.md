@@ -9,3 +9,6 @@
 **Fix.** A plea that goes unanswered is followed by one [by every way](dead-gateway-hosts-cost-locks.md), and that page has the cost.
 
 **Test.** `TestAHolderKeepsItsLockWhileAnyRouteToTheWitnessesWorks`.
+
+**What is left.** With a lease of 2 s, the new links have 600 ms in which to open and bring a respite. With 90 holders, three runs lost no lock. Two others lost 8 and 28, while four such clusters shared three cores.
+Slow handshakes are the likely cause, which was not confirmed.
