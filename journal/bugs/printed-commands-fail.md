@@ -15,3 +15,5 @@ It covers deployment, the power cut, the three restores, import, freezing, chang
 the installing of packages, the examples of `run` that start a server, and the commands that measure.
 
 **Cost.** About 20 s of tests, which run side by side.
+
+The Python test first compared replies as text. The agent's JSON library varies its spaces from build to build, so the test now parses them.

@@ -1,5 +1,6 @@
 """The manual's examples of the agent and of Python, as printed and in their order."""
 
+import json
 import re
 import subprocess
 import sys
@@ -31,7 +32,7 @@ class Manual(unittest.TestCase):
         replies = run("sh", "-ec", calls)
         self.assertNotIn('"code"', replies)
         for shown in re.findall("^# (.*)", calls, re.MULTILINE):
-            self.assertIn(shown, replies)
+            self.assertIn(json.loads(shown), [json.loads(reply) for reply in replies.splitlines()])
         run(
             sys.executable, "-Bc", f"import sys; sys.path[0] = {str(Path.cwd())!r}\n" + printed("wrappers.md", "python")
         )
