@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -83,6 +84,24 @@ func TestAShardThatAClientHasNotUsedIsFoundThroughAnother(t *testing.T) {
 	killRemoved(w)
 	if !client.Acquire(sim.Shared(names[1])).AwaitGrant(time.Second) {
 		t.Error("the client is stranded in the other shard")
+	}
+}
+
+func TestACoordinatorReturnsAfterAllOtherNodesWereReplaced(t *testing.T) {
+	w, _ := written(t, sim.Config{})
+	away, others := w.Coordinators[1], w.ChangeWitnesses(3, 4, 5).File.Shards
+	away.Kill()
+	changeTo(t, w, w.Change(func(f *cluster.File) {
+		f.Shards, f.Coordinators = others, []cluster.Node{w.Node(cluster.Coordinator, 5), w.Node(cluster.Coordinator, 1)}
+	}))
+	killRemoved(w)
+	away.Start()
+	returned := func() bool { return away.Members(0).File().Set() == w.File.Set() }
+	knownbug.Shows(t, "node-stranded-by-changes", !w.Until(10*time.Second, returned), "a coordinator that the file lists never learns of that file")
+
+	w.Server(cluster.Witness, 0).Start()
+	if !w.Until(10*time.Second, returned) {
+		t.Error("a witness that has left does not tell it either")
 	}
 }
 
