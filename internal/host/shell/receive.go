@@ -75,7 +75,7 @@ func (c *Conn) readHead(dismissed func() bool) (*body, error) {
 	}
 	n, err := c.tls.Read(b.tag[:])
 	if b.have = n; n > 0 {
-		b.bytes, b.skipped = b.tag[:], !wire.MaySend(c.peer, dismissed(), b.tag[0], b.size)
+		b.bytes, b.skipped = b.tag[:], !wire.MaySend(c.peer, c.self, dismissed(), b.tag[0], b.size)
 	}
 	return b, err
 }

@@ -31,6 +31,8 @@ func TestWhatNoHonestPeerSendsIsSkipped(t *testing.T) {
 		"a worker's parcel":           {n.dial(n.Client(cluster.Worker, 0), core.Witness(0)), parcel, false},
 		"a coordinator's parcel":      {listed, parcel, false},
 		"a coordinator's long list":   {listed, &wire.Named{Frames: make([]wire.FrameName, 1<<14)}, false},
+		"a coordinator's delivery":    {listed, new(wire.Delivery), false},
+		"a coordinator's receipt":     {listed, new(wire.Receipt), false},
 		"a coordinator's proposal":    {listed, &wire.Proposed{Body: make([]byte, wire.MaxBody)}, true},
 		"a dismissed one's proposal":  {dismissed, new(wire.Proposed), false},
 		"a dismissed one's offer":     {dismissed, new(wire.Offer), true},

@@ -18,9 +18,9 @@ func kindOf(tag byte) Message {
 	return messages[tag]
 }
 
-// MaySend reports whether an honest node could send so long a message with this first byte.
+// MaySend reports whether an honest node could send this receiver so long a message with this first byte.
 // A dismissed coordinator is one that has been revoked or removed, and so cuts no batch.
-func MaySend(sender cluster.Role, dismissed bool, tag byte, size int) bool {
+func MaySend(sender, receiver cluster.Role, dismissed bool, tag byte, size int) bool {
 	kind := kindOf(tag)
 	if _, parcel := kind.(*Carried); parcel {
 		return sender != cluster.Coordinator && !sender.IsClient() && size <= MaxBody
@@ -32,7 +32,7 @@ func MaySend(sender cluster.Role, dismissed bool, tag byte, size int) bool {
 	case *Proposed, *Abridged, *Completion, *MACs, *Copies:
 		return !dismissed && size <= maxOfBatch
 	case *Delivery, *Receipt, *Bulk:
-		return !dismissed
+		return !dismissed && receiver.IsClient()
 	case *HandOver, *Order, *Query, *Response:
 		return size <= MaxClientMessage
 	}
