@@ -1,7 +1,20 @@
 # What the fixes of 0.5.0 cost
 
 `lockledger bench --workload workloads/harborline.json` ran in turns with 0.4.0, three times each, on a virtual machine of 32 cores (AMD EPYC) that ran nothing else. Its host had other tenants.
-Every answer was right in all twelve runs. Times are a transfer's, from being due to its acknowledgement, in ms, in the order of the runs.
+Every answer was right in all runs. Times are a transfer's, from being due to its acknowledgement, in ms, in the order of the runs.
+
+## The fixes to overtaking, padding, credentials and gateways
+
+These ran in turns with the commit before them, "Keep the tests of lockouts from the race detector, as their helpers are". The host was busy, and its noise hides any cost.
+
+| | before | after |
+|---|---|---|
+| seconds that the processors waited for the host | 93, 23, 11 | 15, 327, 28 |
+| seconds of processor time | 903, 824, 804 | 835, 809, 819 |
+| p50 at 120,000 grants a second | 23.6, 14.9, 13.8 | 13.4, 36.4, 12.8 |
+| p99 at that rate | 82.9, 149.5, 27.9 | 23.6, 69.6, 24.8 |
+| p99 in the burst | 2,523, 762, 414 | 89, 4,391, 500 |
+| a node's memory at its peak, MiB | 1,514, 1,549, 1,492 | 1,525, 1,492, 1,508 |
 
 ## With all of the first fixes
 
