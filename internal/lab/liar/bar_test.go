@@ -61,6 +61,36 @@ func TestFailoversPutNoLateReadAheadOfALargeWrite(t *testing.T) {
 	knownbug.Shows(t, "failovers-pass-a-large-write", passed, "a read has the old value, 2 s after a write of 192 KiB")
 }
 
+// The provider stays away until a key's other writes fill the witnesses' room for offers, and then takes only what they offer of that writer's.
+func TestNoLateReadPassesAWriteThatWaitsItsTurn(t *testing.T) {
+	t.Parallel()
+	passed := func(size int) bool {
+		w := newWorld(t, sim.Config{Coordinators: 1})
+		writer, reader, leader := w.client(0), w.client(0), w.Leader(0)
+		w.need("first reads", writer.Get("a").AwaitEnd(time.Second) && reader.Get("a").AwaitEnd(time.Second))
+		w.Drop(sim.From(writer.Node), sim.To(leader))
+		leader.Kill()
+		put := func(name string, size int) sim.Change {
+			return sim.Change{Name: name, Change: wire.Change{Action: wire.Put, Value: make([]byte, size)}}
+		}
+		for range 12 {
+			writer.Another().Apply(put("other", size))
+		}
+		w.Run(200 * ms)
+		write := writer.Apply(put("a", 3))
+		w.Run(2 * time.Second)
+		read := reader.Get("a")
+		w.Run(500 * ms)
+		leader.Start()
+		w.need("both answers", write.AwaitEnd(3*time.Second) && write.Err == nil && read.AwaitEnd(time.Second) && read.Err == nil)
+		return read.Value(0) == ""
+	}
+	if passed(1) {
+		t.Error("the read passes a write that was offered")
+	}
+	knownbug.Shows(t, "late-read-passes-a-queued-write", passed(wire.MaxValue), "a read has the old value, 2 s after a write of 3 bytes")
+}
+
 // The provider lets the write age while no epoch is open.
 func TestANewViewBatchPutsNoLateReadAheadOfAWrite(t *testing.T) {
 	t.Parallel()
