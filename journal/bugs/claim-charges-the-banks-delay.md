@@ -12,3 +12,4 @@ That time may reach back into laps that have been sent, so `core.AddLap` moves t
 **Test.** `TestTheBanksOwnNetworkOutageIsNotClaimed`, for a worker and for a gateway. The fix sends no new message.
 
 **Left.** An outage that is over before the greeting looks exactly like a slow link to the provider. Seeing it would take a greeting with every call.
+`TestTheBanksOwnShortOutageIsNotClaimed` is expected to fail for that: 119 ms of an outage of 200 are charged.

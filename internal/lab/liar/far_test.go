@@ -5,9 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // One client's writes reach the leader late both directly and as offers, so the others' requests overtake them.
@@ -29,4 +32,30 @@ func TestAFarLeaderGetsNoRecordForASlowClientsWrites(t *testing.T) {
 		}
 	}
 	knownbug.Shows(t, "far-leader-gets-delay-record", blamed, "an honest leader gets a delay record for a held write")
+}
+
+// Everything takes 40 ms to reach the leader. A sound client goes by the witnesses' clocks, so the key signs its own frames.
+func TestReadsThatAreDatedAheadEarnAnHonestLeaderNoRecord(t *testing.T) {
+	t.Parallel()
+	blames := func(ahead time.Duration) bool {
+		w := newWorld(t, sim.Config{})
+		w.busy(2)
+		c, leader := w.AddClient(cluster.Worker, 0), w.Leader(0)
+		w.delay(40*ms, sim.To(w.Coordinators...))
+		w.Run(300 * ms)
+		for short := range wire.ShortID(200) {
+			f := &wire.Frame{Number: 1, Sent: c.Wall() + int64(ahead), Start: w.start(c, 1+short, w.Certified(0).Index, time.Second)}
+			f.Ops = codec.Append(nil, &wire.Op{Verb: wire.Get, Number: 1, Claims: []wire.Claim{sim.Shared("busy0"), sim.Shared("busy1"), sim.Shared("busy2"), sim.Shared("busy3")}})
+			f.Sign(c.Member.Key)
+			f.SignFirst(c.Member.Key, c.Member.Key)
+			c.Send(0, leader, f)
+			w.Run(10 * ms)
+		}
+		w.convictsNobody()
+		return slices.ContainsFunc(w.Witnesses, func(n *sim.Node) bool { return w.charged(n, leader, evidence.HeldWrite) != nil })
+	}
+	if blames(0) {
+		t.Error("it has a record though the dates are true")
+	}
+	knownbug.Shows(t, "fast-dates-blame-honest-leader", blames(39*ms), "an honest leader gets a delay record for a held write")
 }

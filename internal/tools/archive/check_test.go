@@ -11,6 +11,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -152,4 +153,12 @@ func TestAKeyInTheFirstStateIsProvedOrSaidNotToBe(t *testing.T) {
 	if err != nil || !h.Entries[0].Unproved || h.Spans[0].UnprovedKeys != 1 {
 		t.Errorf("without the proof: %+v (%v)", h, err)
 	}
+}
+
+// No later batch has a step on the record.
+func TestAnIdleRecordInTheFirstStateCannotBeAltered(t *testing.T) {
+	f := newForgery(t)
+	f.ok(f.rotate(Limits{Size: 1}))
+	f.replaceInState([]byte("idle"), []byte("busy"))
+	knownbug.Shows(t, "unproved-old-states", f.verify() == nil, "an archive verifies with a record that its keeper has renamed")
 }

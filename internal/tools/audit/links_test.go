@@ -8,6 +8,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -77,4 +78,41 @@ func TestAReplyThatTheLeaderNeverGivesTheGatewayIsClaimed(t *testing.T) {
 		t.Fatalf("cannot stage: %+v", s.Counts)
 	}
 	knownbug.Shows(t, "forced-move-excuses-a-late-reply", s.Late == 0, "a reply that the leader has kept back is listed apart")
+}
+
+// The outage is over before the worker has greeted the witnesses in vain.
+func TestTheBanksOwnShortOutageIsNotClaimed(t *testing.T) {
+	b := newBank(t, 0)
+	b.After(200*time.Millisecond, b.Hold(sim.From(b.worker.Node)).Release)
+	b.worker.Get(b.name(0))
+	s := b.claim()
+	if s.Late+s.LateApart != 1 {
+		t.Fatalf("cannot stage: %+v", s.Counts)
+	}
+	knownbug.Shows(t, "claim-charges-the-banks-delay", s.Late == 1, "the provider is charged with 200 ms in which the worker had no network")
+}
+
+// The call queues in the first shard, so it asks the second in a later round.
+func TestALateLaterRoundAcrossShardsIsClaimed(t *testing.T) {
+	for gateways := range 2 {
+		t.Run(fmt.Sprint(gateways, " gateways"), func(t *testing.T) {
+			b := newBank(t, gateways)
+			holder := b.AddClient(cluster.Worker, 0)
+			held := holder.Acquire(sim.Exclusive(b.name(0)))
+			held.AwaitGrant(time.Second)
+			call := b.worker.Acquire(sim.Exclusive(b.name(0)), sim.Exclusive(b.name(1)))
+			b.Run(500 * time.Millisecond)
+			held.Release()
+			b.delay(400*time.Millisecond, sim.From(b.Coordinators...), sim.To(append(b.Gateways[:gateways:gateways], b.worker.Node)...), func(p *sim.Packet) bool { return p.Shard == 1 })
+			s := b.claim(holder.Member.Credential.Key.String()[:8])
+			if !call.Granted || s.Late+s.LateApart != 1 {
+				t.Fatalf("cannot stage: %+v", s.Counts)
+			}
+			if gateways > 0 {
+				knownbug.Shows(t, "claim-misses-later-rounds", s.Late == 0, "a grant that the leader has kept back is not claimed")
+			} else if s.Late != 1 {
+				t.Errorf("%+v", s.Counts)
+			}
+		})
+	}
 }

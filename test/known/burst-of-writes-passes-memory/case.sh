@@ -11,7 +11,7 @@ WRAP="env GOMEMLIMIT=400MiB" cluster 3
 load=(300 2)
 ! control || load=(4 $((load[0] / 2)))
 mib() { awk '/^RssAnon/ { print int($2 / 1024) }' "/proc/${PID[$1]}/status"; }
-"$CASE" 120 "${load[@]}" 16 1 &
+burst 120 "${load[@]}" 16 1 &
 await 100 test -e filled || broken "the shard was not filled"
 echo "before: $(mib w0), $(mib w1) and $(mib w2) MiB"
 touch go

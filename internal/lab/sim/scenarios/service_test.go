@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
@@ -205,8 +206,9 @@ func TestAnOutageIsCountedAcrossAChangeOfAllWitnesses(t *testing.T) {
 	}
 }
 
-func TestAConvictionIsStatedOnceThroughRestarts(t *testing.T) {
-	w, c := serving(t, sim.Config{})
+// forkOfLeader has the leader sign a second header for its next batch.
+func forkOfLeader(t *testing.T, w *sim.World) *evidence.Verdict {
+	t.Helper()
 	var h wire.Header
 	w.Tap(func(p *sim.Packet) {
 		if sim.Is[*wire.Batch](p) {
@@ -214,13 +216,43 @@ func TestAConvictionIsStatedOnceThroughRestarts(t *testing.T) {
 		}
 	})
 	w.Run(time.Second)
-	rival, cheat, when := h, w.Leader(0).Member.Key, w.Witnesses[0].Wall()/1e9
+	rival, cheat := h, w.Leader(0).Member.Key
 	rival.Root[0]++
 	rival.Signature = cheat.Sign(rival.Digest(w.File.ID))
 	proof, err := evidence.Make(w.File, evidence.NewFork(w.File, h, rival))
 	if err != nil {
 		t.Fatal(err)
 	}
+	return proof
+}
+
+func TestAConvictionThatSpreadsSlowlyIsStated(t *testing.T) {
+	w, c := serving(t, sim.Config{})
+	proof := forkOfLeader(t, w)
+	onEach(w.Witnesses[1:], (*sim.Node).Kill)
+	c.Send(0, w.Witnesses[0], &wire.Evidence{Piece: proof.Piece})
+	for _, n := range w.Witnesses[1:] {
+		w.Run(70 * time.Second)
+		n.Start()
+	}
+	w.Run(5 * time.Second)
+	kept, stated := service.Collection{}, map[uint8]bool{}
+	r := judged(t, w, kept)
+	for _, s := range kept.Sorted() {
+		if len(s.Convictions) > 0 {
+			stated[s.Witness] = true
+		}
+	}
+	if len(stated) != len(w.Witnesses) {
+		t.Fatalf("cannot stage: only %v have stated it", stated)
+	}
+	knownbug.Shows(t, "claim-misses-a-conviction", len(r.Convictions) == 0, "a conviction that every witness has stated is not counted")
+}
+
+func TestAConvictionIsStatedOnceThroughRestarts(t *testing.T) {
+	w, c := serving(t, sim.Config{})
+	proof := forkOfLeader(t, w)
+	when := w.Witnesses[0].Wall() / 1e9
 	c.Send(0, w.Witnesses[0], &wire.Evidence{Piece: proof.Piece})
 	w.Run(5 * time.Second)
 	onEach(w.Witnesses, (*sim.Node).Reboot)

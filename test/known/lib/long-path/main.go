@@ -1,7 +1,7 @@
 //go:build linux
 
 // "wire" joins two new TUN devices, near and far, and delays each packet by 100 ms once there is a file "delayed".
-// "write" makes that file, writes for 20 s, and prints the longest that another client's small write took.
+// "write" makes that file, writes for 20 s, and prints the longest that another client's small write took. "small" leaves the large writes out.
 package main
 
 import (
@@ -63,7 +63,7 @@ func main() {
 		steps = append(steps, lockledger.Put(fmt.Sprint("doc/", i), make([]byte, 65000)))
 	}
 	go func() {
-		for time.Sleep(100 * time.Millisecond); ; time.Sleep(time.Second) {
+		for time.Sleep(100 * time.Millisecond); os.Args[1] == "write"; time.Sleep(time.Second) {
 			rig.Must(large.Apply(ctx, steps...))
 		}
 	}()
