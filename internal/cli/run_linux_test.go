@@ -95,6 +95,13 @@ func TestTheJobIsItsWholeProcessTree(t *testing.T) {
 			lockledger run --once $N $N -- echo again`)
 		j.expect(t, "again\nexit status 0")
 	})
+	t.Run("but records one that begins after the outer's SIGTERM", func(t *testing.T) {
+		t.Parallel()
+		j, _ := startJob(t, profile, `(exec lockledger run --lease 5m $N/outer -- \
+				sh -c "trap 'lockledger run --once \$N \$N -- echo tidied; exit' TERM; echo in; kill -KILL $BASHPID; while :; do :; done") | cat
+			lockledger run --once $N $N -- echo again`)
+		j.expect(t, "tidied\nexit status 0")
+	})
 	t.Run("Ctrl-C ends the wait and the script around it", func(t *testing.T) {
 		t.Parallel()
 		j, _ := startJob(t, profile, `lockledger run $N -- sh -c 'sleep 100 &' 2> >(trap "" INT; head -1; cat >/dev/null); echo on`)

@@ -20,6 +20,7 @@ import (
 	"io/fs"
 	"os"
 	"os/exec"
+	"slices"
 	"syscall"
 	"time"
 
@@ -95,6 +96,7 @@ func serve(link *os.File, argv []string) (int, error) {
 	g.relay.beside.start()
 	tell(link)
 	g.read()
+	g.awaitStoppers()
 	status, err := Lost, errors.New("the lock was lost before the command started")
 	if g.lost() == nil {
 		tell(g.job.link)
@@ -120,6 +122,23 @@ type guard struct {
 	relay    *relay
 	stopBy   syscall.Signal // the latest signal that asked the job to stop, or zero
 	outlived bool           // as in report
+	spent    []int          // the stoppers that had sent all their SIGTERMs before the command began
+}
+
+// awaitStoppers lets enclosing runs finish sending SIGTERM. A job that begins after that, as from a script's trap, is whole if it succeeds.
+func (g *guard) awaitStoppers() {
+	for ; g.lost() == nil; time.Sleep(tick) {
+		if guards, sending := stoppers(); !sending {
+			g.spent = guards
+			return
+		}
+	}
+}
+
+// stoppedFromOutside reports whether an enclosing run's SIGTERM may have reached the job, by itself or through a script that passed it on.
+func (g *guard) stoppedFromOutside() bool {
+	guards, _ := stoppers()
+	return slices.ContainsFunc(guards, func(pid int) bool { return g.stopBy != 0 || !slices.Contains(g.spent, pid) })
 }
 
 // awaitJob returns the job's status once it has ended or must be stopped. The status is 0 only if no process is left.
@@ -134,7 +153,7 @@ func (g *guard) awaitJob() (int, error) {
 	} else if left := g.job.running(); left != "" {
 		err = fmt.Errorf("the command failed, so what it left running was stopped: %s", left)
 	}
-	if status == 0 && stoppedFromOutside() {
+	if status == 0 && g.stoppedFromOutside() {
 		return Lost, errors.New("the run around this one has stopped the job")
 	}
 	if status != Lost && g.catchUp() >= g.Until+g.Grace {

@@ -41,22 +41,21 @@ func catchAnnouncements() announcements {
 }
 
 // A command may exit with 0 on SIGTERM, and a run within the job cannot tell a guard's signal from an operator's.
-// So a guard takes this name before it sends any. It adopts orphans, and so stays among that run's ancestors.
-const stoppingName = "run: stops job"
+// So a guard takes one name before it sends any, and another once it has sent all. It adopts orphans, and so stays among that run's ancestors.
+const stoppingName, stoppedName = "run: stops job", "run: awaits end"
 
-func showStopping() { _ = os.WriteFile("/proc/self/comm", []byte(stoppingName), 0) } // the job must be stopped regardless
+func takeName(name string) { _ = os.WriteFile("/proc/self/comm", []byte(name), 0) } // the job must be stopped regardless
 
-// stoppedFromOutside reports whether an enclosing run has begun to stop its job.
-func stoppedFromOutside() bool {
+// stoppers returns the guards of enclosing runs that have begun to stop their jobs, and whether any is still sending SIGTERM.
+func stoppers() (guards []int, sending bool) {
 	for pid := os.Getppid(); pid > 0; {
-		switch p := describe(pid); {
-		case p.name == stoppingName:
-			return true
-		case p.parent == 0 && errors.Is(syscall.Kill(pid, 0), syscall.ESRCH): // its children have another parent by now
+		p := describe(pid)
+		if p.name == stoppingName || p.name == stoppedName {
+			guards, sending = append(guards, pid), sending || p.name == stoppingName
+		}
+		if pid = p.parent; pid == 0 && errors.Is(syscall.Kill(p.pid, 0), syscall.ESRCH) { // its children have another parent by now
 			pid = os.Getppid()
-		default:
-			pid = p.parent
 		}
 	}
-	return false
+	return guards, sending
 }

@@ -66,4 +66,4 @@ func announce(*os.Process) {}
 func catchAnnouncements() announcements { return nil }
 
 // An enclosing run is found only in /proc.
-func stoppedFromOutside() bool { return false }
+func stoppers() (guards []int, sending bool) { return nil, false }

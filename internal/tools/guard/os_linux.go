@@ -36,7 +36,8 @@ func (f *family) gone() bool { return f.childless() }
 
 // terminate sends SIGTERM to as many as it can reach before they must be killed.
 func (f *family) terminate(killAt time.Duration) {
-	showStopping()
+	takeName(stoppingName)
+	defer takeName(stoppedName)
 	for queue := f.kin(); len(queue) > 0 && shell.Now() < killAt; queue = queue[1:] {
 		queue = append(queue, children(queue[0])...) // first, or they would move to another parent
 		_ = syscall.Kill(queue[0], syscall.SIGTERM)
