@@ -262,3 +262,22 @@ func TestWitnessesReportAGatewayThatAltersASignedFrame(t *testing.T) {
 	}
 	w.need("the same leader", w.Leader(0) == leader)
 }
+
+// With no earlier plea to go by, a witness has only the batch that this one cites.
+func TestAGatewayGainsNothingByKeepingAFirstPleaBack(t *testing.T) {
+	t.Parallel()
+	w, c, _, heir := stranded(t)
+	delete(w.orders, w.Gateways[0])
+	lastMoment, kept := w.Now()+c.Lease-200*ms, 0
+	w.Drop(sim.To(w.Witnesses...), func(p *sim.Packet) bool {
+		if sim.Is[*wire.Plea](p) {
+			kept++
+			w.After(lastMoment-w.Now(), func() { w.Deliver(p) })
+		}
+		return sim.Is[*wire.Plea](p)
+	})
+	w.need("a plea", w.within(time.Second, func() bool { return kept >= len(w.Witnesses) }))
+	if c.Kill(); !heir.AwaitGrant(c.Lease + 500*ms) {
+		t.Error("the lock has not passed on")
+	}
+}

@@ -36,6 +36,7 @@ type hoarder struct {
 
 	// While it hoards, it logs no certificate, and has the tip countersigned afresh every second.
 	hoards bool
+	ticks  bool // it cuts an empty batch instead, since a witness dates each batch only once
 	// If it floods too, it cuts as many batches as it may.
 	floods  bool
 	short   uint64              // so many fewer
@@ -150,7 +151,9 @@ func (h *hoarder) Step() time.Duration {
 		}
 	case !h.certified():
 	case h.hoards && len(h.frames) == 0:
-		if idle > 990*ms {
+		if idle > 990*ms && h.ticks {
+			h.cut(tip.Epoch, new(wire.Body))
+		} else if idle > 990*ms {
 			h.sendTip()
 		}
 	case len(h.frames) > 0 || h.behind() || idle > 50*ms:
@@ -173,7 +176,7 @@ func TestHoardedCertificatesLapseNoOnceID(t *testing.T) {
 	w.Coordinators[0].Restart()
 	w.Run(time.Second)
 	id := sim.Exclusive(wire.OncePrefix + "job")
-	h.hoards = true
+	h.hoards, h.ticks = true, true
 	w.Run(w.File.Retention + wire.OnceWindow + 20*time.Second)
 	dated := &session.IDs{List: []session.ID{{Name: id.Name, Terms: wire.Terms{Issued: 1}}}}
 	first := w.AddClient(cluster.Worker, 0).Ask(session.Request{Op: session.Op{Verb: wire.Acquire, Claims: []wire.Claim{id}}, IDs: dated})
