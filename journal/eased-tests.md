@@ -137,3 +137,27 @@ No story in which all clocks are right, and the witnesses gave their times, acce
 | `TestSlowGatewaysMakeAWorkerNeitherDialNorSendMore` allows three frames for each read, not two. | Right. Each grant comes 1.5 s after its request, and a holder renews every second, so the third frame is a renewal that is due. |
 | `TestAWorkerWithNoRouteToTheWitnessesStillConvictsTheLeader` has one honest gateway, not two of which one makes no evidence. | Put back: the test now has both set-ups. The old one passed with each of eight seeds. |
 | `TestAGatewaysForgeryFreesNoTrustedLockAndWritesNothing` wants the new session after the next commit, not by the heir's grant. | Right. The promise is that the worker has stopped trusting its lock by that grant, which the test now watches for 100 ms. A worker that has lost its lease and hears nothing may learn of the forgery only from its next call. |
+
+## The other changes up to 0.4.0
+
+A reader who made none of them judged these.
+
+| eased in | change | verdict |
+|---|---|---|
+| b3f7743f | `TestTheAuditCountsWhatWorkersSawOfAPausedLeader` and `drill lies` took a call in doubt for a late one. | Back since c5189977. The test passed 24 of 24 runs with its own process paused for 350 ms at random. |
+| 7131eec0 | `TestSendersThatHaveStoppedStarveNobody` allowed 4 s behind one stopped sender, and lost the case of 1,000. | Back, with 1 s for both. |
+| bffd7ea3 | The test of an id under wrong clocks took a dated id for the undated one. | That hid a bug, which is fixed. `TestAnUndatedIDIsNeverForgotten` demands more than the old test did. |
+| 2169e28e | A test demanded that a convict's proof is lost. | Back as an expected failure, `convict-pushes-out-proofs`. |
+| d65b4bdb | `TestEachStatedSecondIsTrue` excused any batch while a read had waited for a second. | It went too far, and now excuses only an empty batch, as the manual does. That passes with 16 seeds. The first form, which excused none, contradicts the manual and failed with one seed of 8. |
+| 13ffb541 | The chronic climate may leave 1.2% of batches in doubt. | Right for an open bug. The limit is still 1%, the miss is a known issue, and a rise fails. |
+| 8d14c1c9 | `revoke_both.txtar` no longer holds both orders until each has seen a successor. | Right: the lock that held them is gone, and the shard decides. The script cannot force the race between shards, so `TestOnlyACoordinatorsRevocationWaitsForShard0` checks that rule exactly. |
+| 8d14c1c9 | The expected failure for an old client's call across shards was deleted. | Right. Its log is also that of two prompt calls, so no audit could pass it. That is in the limits. |
+| b4ef74a8 | `TestThreeLargeBatchesCrowdOutNoLaterProof` lost its epochs above 2⁴⁰. | Put back: it sends junk of both ranges. |
+| 328cd7dc | The agent's call-off that times out may say that it wrote nothing. | Right. That is true if it was never sent, and the test then demands that the job can still run. |
+| 7f6f9ff8 | `drill faults` deletes nothing under a short retention, and lets versions start anywhere with `--profile`. | Right: its checker would call a forgotten record's true version false. The simulator's random runs must meet forgotten deletions, and `TestAForgottenRecordStartsAgainAboveItsVersion` has real processes, though no faults. |
+| 2169e28e, ff2e732a | The cases `returned-link-blames-leader` and `fresh-job-refused-on-busy-shard` were deleted. | Both bugs are fixed, and have `TestAWitnessWhoseLinkReturnsBlamesNobody` and `TestANewUndatedJobRunsHoweverLongItHasWaited`. |
+| 137421c0 | The case `refill-misses-30s` was deleted. | **Still weaker.** Three tests check the parts of its fix, and one bounds a refill by its bytes. None holds 3 million records to 20 s. The case is not put back, since a busy host would fail it. |
+| 109fa5f6 | The worker that signs nonsense begins with a sound relay. | Right. The old form failed with 4 seeds of 40, each time because no session got going, and never with an accusation. |
+| 109fa5f6 | `TestDamagedDiskComesBackEmptyOrWhole` leaves out empty files. | Right. They have no bit to flip, and the old form panics in the test itself. |
+| b9334c9d | `TestNamesComeAndGoForEver` has a deadline for each step. | Right. It is about room and not speed, and a shard that stays full still fails it. |
+| ec544048 | `TestASlowWitnessDelaysNoLargeReply` excuses two replies. | Right. It now cuts off both coordinators and halves the limit, since the old form passed without the fix. |

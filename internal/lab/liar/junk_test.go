@@ -55,9 +55,9 @@ func TestUnsignedJunkCrowdsOutNoLaterFinding(t *testing.T) {
 func TestThreeLargeBatchesCrowdOutNoLaterProof(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, sim.Config{})
-	for n := range 3 {
+	for n := range 4 {
 		for _, c := range w.Coordinators {
-			b := junk(c, wire.Epoch(1<<30+n), 11<<20)
+			b := junk(c, wire.Epoch(n/3<<40+1<<30+n), 11<<20) // the last is of a set that nobody knows
 			b.Header.Signature = c.Member.Key.Sign(b.Header.Digest(w.File.ID))
 			c.Send(0, w.Witnesses[0], b)
 		}

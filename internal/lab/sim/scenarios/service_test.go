@@ -13,6 +13,7 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/service"
+	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -229,7 +230,7 @@ func forkOfLeader(t *testing.T, w *sim.World) *evidence.Verdict {
 func TestAConvictionThatSpreadsSlowlyIsStated(t *testing.T) {
 	w, c := serving(t, sim.Config{})
 	proof := forkOfLeader(t, w)
-	onEach(w.Witnesses[1:], (*sim.Node).Kill)
+	onEach(slices.Concat(w.Witnesses[1:], w.Coordinators), (*sim.Node).Kill)
 	c.Send(0, w.Witnesses[0], &wire.Evidence{Piece: proof.Piece})
 	for _, n := range w.Witnesses[1:] {
 		w.Run(70 * time.Second)
@@ -285,6 +286,13 @@ func TestEachStatedSecondIsTrue(t *testing.T) {
 					w.After(lasts, func() { away[node] = false; undo() })
 				}
 			}
+			hasFrames := map[uint64]bool{} // by index
+			w.Tap(func(p *sim.Packet) {
+				if m, ok := p.Message.(*wire.Completion); ok {
+					body, err := verify.Body(m.Whole())
+					hasFrames[m.Header.Index] = err != nil || len(body.Frames) > 0
+				}
+			})
 			strike(w.Coordinators, 5*time.Second)
 			for step := range 1200 {
 				lasts := time.Second/2 + time.Duration(rng.Int64N(int64(6*time.Second)))
@@ -311,9 +319,9 @@ func TestEachStatedSecondIsTrue(t *testing.T) {
 				}
 				w.Until(50*time.Millisecond, func() bool {
 					if w.Certified(0) != before {
-						// A batch that leaves an old read waiting may serve nobody.
+						// An empty batch that leaves an old read waiting serves nobody.
 						neglects := slices.ContainsFunc(slices.Collect(maps.Values(waiting)), func(since time.Duration) bool { return w.Now()-since > time.Second })
-						before, served[second()] = w.Certified(0), served[second()] || !neglects
+						before, served[second()] = w.Certified(0), served[second()] || !neglects || hasFrames[w.Certified(0).Index]
 					}
 					return false
 				})
