@@ -10,6 +10,18 @@ import (
 )
 
 func TestAReaderThatStartsInAnOutageMissesNoCommit(t *testing.T) {
+	startCutOff(t, func(*cluster) {})
+}
+
+func TestAReaderThatIsCutOffUntilTheWitnessesHaveRestartedMissesNoCommit(t *testing.T) {
+	startCutOff(t, func(c *cluster) {
+		c.kill(t, "witness-0", "witness-1", "witness-2")
+		c.start(t, "witness-0", "witness-1", "witness-2")
+	})
+}
+
+// startCutOff has a reader begin while it reaches nobody. Ten commits follow, then meanwhile, and then its links return.
+func startCutOff(t *testing.T, meanwhile func(*cluster)) {
 	ctx := begin(t)
 	c := ownCluster(t, t.TempDir(), "--shards", "2")
 	client := open(ctx, t, c.profile())
@@ -35,6 +47,7 @@ func TestAReaderThatStartsInAnOutageMissesNoCommit(t *testing.T) {
 	}()
 	time.Sleep(time.Second) // far more than a round trip
 	pay()
+	meanwhile(c)
 	links.Heal()
 	commits := 0
 	for commit, err := range client.Changes(ctx, "acct/", <-cursor, lockledger.UntilNow()) {

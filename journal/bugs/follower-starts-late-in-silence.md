@@ -14,6 +14,23 @@ This also covers a single shard, and a reader that is cut off from a shard which
 
 **Cost.** A start takes about seven more round trips with one shard, and two or three more with several. No grant or commit pays.
 A witness remembers 16,384 batches, so a reader that is cut off from a working shard for longer gets `ErrGap`. The very first reader of a busy shard may start up to 2 s late, since nothing keeps changes for it until it has linked.
-A witness knows nothing of the time before its own start. So a reader that is cut off while the shard works, and while a majority then restarts or is replaced, still starts at that restart.
 
 **Tests.** `TestAReaderThatStartsInAnOutageMissesNoCommit`, `TestAClockThatWasSetBackMovesNoSaving`.
+
+## After a restart or a change of members
+
+**Found by** the author of that fix, and reproduced by an independent test of it.
+
+**How it showed.** A reader was cut off while ten commits were made and three witnesses of five then restarted. It started after the ten, with no error.
+
+**Cause.** A witness answered for any time before its start with the batch that it had started from.
+
+**Fix.** For such a time it searches its log, beside the core, for the first batch that was seen later (`serve.BeforeStart`). A newcomer has no times of its own there, so it goes by the certificates in the batches.
+If the log no longer reaches back that far, the reader gets `ErrGap`.
+
+**What lost on paper.** Giving a gap for every time before the start would end each `--follow` that began while its shard was down.
+
+**Cost.** About twenty reads of a batch, only for such a question. With a majority of newcomers the start can be late by the 100 ms that clocks may differ by.
+No steady clock spans a restart, so if most witnesses' clocks are also set between the reader's start and their answer, the start moves by that much.
+
+**Tests.** `TestAReaderThatIsCutOffUntilTheWitnessesHaveRestartedMissesNoCommit`, `TestAWitnessFindsATimeBeforeItsStartInItsLog`.

@@ -22,4 +22,4 @@ If the session has 55 MiB on its way, its key 768 MiB, or the allowance is half 
 A client whose link needs longer than its lease for 55 MiB can still miss its renewals.
 
 **Tests.** `TestAQueueThatPassesAtOnceCostsItsClientNoLock`, `TestWaitersThatAreSentBackAreAllServedAcrossShards`, `TestAWaiterKeepsItsOtherLocksWhenAValueGrows`.
-Three tests had used this bug to get a session dropped. `TestPartStopsGrowingOnceNoMessageHoldsIt` now checks both rules, `TestGrantsToDroppedSessionsAreInTheHistory` reads a log of rules 3, and `TestDroppedSessionFreesNoOtherShardsLockUnderItsHolder` passes its scaled limit with entries in place of a value.
+Three tests had used this bug to get a session dropped. `TestPartStopsGrowingOnceNoMessageHoldsIt` now checks both rules, `TestGrantsToDroppedSessionsAreInTheHistory` reads a log of rules 3, beside `TestGrantsToSessionsThatWereDroppedEarlierAreInTheHistory` for rules 4, and `TestDroppedSessionFreesNoOtherShardsLockUnderItsHolder` passes its scaled limit with entries in place of a value.

@@ -46,3 +46,23 @@ func TestACheckpointKeepsPaceWithTheLog(t *testing.T) {
 		r.Grew(1 << 19)
 	}
 }
+
+type lateRecorder struct{ ledger.Recorder }
+
+func (lateRecorder) Congested() bool { return true }
+
+// The change feed drops no page, so only this bounds its memory.
+func TestBatchesWaitForARecorderThatIsBehind(t *testing.T) {
+	disk, err := store.Open(t.TempDir(), store.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer disk.Close()
+	r, err := replica.Load(replica.Config{Member: cluster.Generate(1, 3, 1, 1).Witness(0), Store: disk})
+	if err != nil || r.Congested() {
+		t.Fatal("a new replica fails or is congested:", err)
+	}
+	if r.Recorder = (lateRecorder{}); !r.Congested() {
+		t.Error("it takes more batches")
+	}
+}

@@ -1,8 +1,14 @@
 package serve
 
 import (
+	"strconv"
 	"testing"
 	"time"
+
+	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/feed"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 func TestAWitnessSaysWhereItsLogStood(t *testing.T) {
@@ -34,5 +40,46 @@ func TestAClockThatWasSetBackMovesNoSaving(t *testing.T) {
 	w.savings.add(saving{3, int64(time.Hour) + 300, 300})
 	if got := w.Stood([]byte("250")); got.Batch != 2 {
 		t.Errorf("it stood at %+v, not at batch 2", got)
+	}
+}
+
+func TestAWitnessFindsATimeBeforeItsStartInItsLog(t *testing.T) {
+	w := start()
+	for i := range w.log {
+		w.log[i].Body = codec.Append(nil, new(wire.Body))
+	}
+	stoodAt := func(then int64) feed.Stood {
+		argument := strconv.AppendInt(nil, then, 10)
+		stood := w.Stood(argument)
+		if w.Server.failed(w.BeforeStart(argument, &stood)()) {
+			t.Fatal(w.failed)
+		}
+		return stood
+	}
+	expect := func(batches map[int64]uint64) {
+		t.Helper()
+		for then, want := range batches {
+			if got := stoodAt(then); got.Batch != want || got.Unknown {
+				t.Errorf("at %d it stood at %+v, not at batch %d", then, got, want)
+			}
+		}
+	}
+	expect(map[int64]uint64{99: 0, 100: 1, 299: 2, 300: 3, 999: 3})
+	if w.BeforeStart([]byte("1000"), &feed.Stood{Wall: 1000}) != nil {
+		t.Error("it reads its log for a time since its start")
+	}
+
+	for i := range w.log { // a newcomer has them all from peers
+		var body wire.Body
+		if i > 0 {
+			signers := []wire.Countersignature{{Seen: 100*int64(i) + int64(wire.ClocksAgree)}}
+			body.Settles = &wire.Settlement{Position: w.position(uint64(i)), Certificate: wire.Certificate{Signers: signers}}
+		}
+		w.log[i].Seen, w.log[i].Body = 0, codec.Append(nil, &body)
+	}
+	expect(map[int64]uint64{99: 0, 100: 1, 199: 1, 999: 3})
+
+	if w.readErr = core.ErrGone; !stoodAt(100).Forgotten {
+		t.Error("it speaks for a log that it has dropped")
 	}
 }

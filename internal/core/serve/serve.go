@@ -70,11 +70,12 @@ type Server struct {
 	signings  signings
 	readiness readiness
 	savings   savings
+	began     time.Duration
 }
 
 // New returns a Server that knows the time of no countersignature yet.
 func New(cfg Config, view View, env core.Env) *Server {
-	return &Server{Config: cfg, view: view, env: env, reading: map[core.Peer]bool{}}
+	return &Server{Config: cfg, view: view, env: env, reading: map[core.Peer]bool{}, began: env.Now()}
 }
 
 // Reply answers a request with what read returns, beside the core. A peer has one read at a

@@ -86,7 +86,7 @@ func (w *Witness) answer(to core.Peer, q *wire.Query) {
 		}
 		w.env.Send(to, listing.Response(names))
 	case q.Topic == feed.StoodTopic:
-		w.env.Send(to, listing.Response(w.server.Stood(q.Argument)))
+		w.answerStood(to, q)
 	case q.Topic == service.Topic:
 		w.answerService(to, q)
 	case q.Topic == "evidence":
@@ -107,6 +107,19 @@ func (w *Witness) answer(to core.Peer, q *wire.Query) {
 	default:
 		w.listing.Answer(to, q)
 	}
+}
+
+func (w *Witness) answerStood(to core.Peer, q *wire.Query) {
+	stood := w.server.Stood(q.Argument)
+	search := w.server.BeforeStart(q.Argument, &stood)
+	if search == nil {
+		w.env.Send(to, listing.Response(stood))
+		return
+	}
+	w.server.Reply(to, q, func() (wire.Message, error) {
+		err := search()
+		return listing.Response(stood), err
+	})
 }
 
 // PrepareNames builds the index if this is the witness that clients ask first. It must be called in the core's turn.

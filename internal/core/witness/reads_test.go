@@ -2,6 +2,7 @@ package witness
 
 import (
 	"testing"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/custody"
@@ -19,6 +20,7 @@ type slowEnv struct {
 	sent int
 }
 
+func (e *slowEnv) Now() time.Duration           { return 0 }
 func (e *slowEnv) Go(work, done func())         { work(); e.done = append(e.done, done) }
 func (e *slowEnv) Send(core.Peer, wire.Message) { e.sent++ }
 

@@ -152,3 +152,18 @@ func TestGrantsToDroppedSessionsAreInTheHistory(t *testing.T) {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
+
+func TestGrantsToSessionsThatWereDroppedEarlierAreInTheHistory(t *testing.T) {
+	q := newQueue(t)
+	q.File.Limits = func(uint16, uint64) cluster.Limits {
+		return cluster.Limits{Sessions: 10, Tickets: 100, Bytes: 1 << 20, Unread: 2000, Silence: time.Hour}
+	}
+	many := strings.Split("ABCDEFGHIJKLMNOPQRSTUVWXYZ", "") // whose entries alone pass the limit
+	if b := q.Stamp(q.writer.Frame(lt.Acquire(2, lock.Shared, many...))); !b.Result.Parts[0].Dropped {
+		t.Fatal("the writer keeps its session")
+	}
+	q.Stamp(q.holder.Frame(lt.Commit(1, strings.Repeat("x", 3000))))
+	if got, want := steps(q.read(t, history.Query{Name: "x"})), "3 taken v0, 2 queued v0, 1 queued v0, 3 written v1, 2 granted v1"; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
