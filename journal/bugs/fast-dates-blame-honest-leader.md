@@ -11,3 +11,4 @@ Those runs used the real client, which dates its frames by the witnesses' clocks
 **Cause.** A witness ignores only dates that lie after it saw the batch. A slow link to the leader leaves room for a false date before that, so an earlier read looks as if it had overtaken a write. [Why it is left](../held-writes-review.md#what-is-left).
 
 **Test.** `TestReadsThatAreDatedAheadEarnAnHonestLeaderNoRecord`, which is expected to fail. With 40 ms to the leader, reads that are dated 39 ms ahead earn it a record within 2 s. True dates earn none.
+That holds with 100 seeds. When the key read only half of the busy records, 4 seeds of 60 left no record.

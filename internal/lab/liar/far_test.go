@@ -1,6 +1,7 @@
 package liar_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -37,6 +38,10 @@ func TestAFarLeaderGetsNoRecordForASlowClientsWrites(t *testing.T) {
 // Everything takes 40 ms to reach the leader. A sound client goes by the witnesses' clocks, so the key signs its own frames.
 func TestReadsThatAreDatedAheadEarnAnHonestLeaderNoRecord(t *testing.T) {
 	t.Parallel()
+	var all []wire.Claim
+	for i := range 8 {
+		all = append(all, sim.Shared(fmt.Sprint("busy", i)))
+	}
 	blames := func(ahead time.Duration) bool {
 		w := newWorld(t, sim.Config{})
 		w.busy(2)
@@ -45,7 +50,7 @@ func TestReadsThatAreDatedAheadEarnAnHonestLeaderNoRecord(t *testing.T) {
 		w.Run(300 * ms)
 		for short := range wire.ShortID(200) {
 			f := &wire.Frame{Number: 1, Sent: c.Wall() + int64(ahead), Start: w.start(c, 1+short, w.Certified(0).Index, time.Second)}
-			f.Ops = codec.Append(nil, &wire.Op{Verb: wire.Get, Number: 1, Claims: []wire.Claim{sim.Shared("busy0"), sim.Shared("busy1"), sim.Shared("busy2"), sim.Shared("busy3")}})
+			f.Ops = codec.Append(nil, &wire.Op{Verb: wire.Get, Number: 1, Claims: all})
 			f.Sign(c.Member.Key)
 			f.SignFirst(c.Member.Key, c.Member.Key)
 			c.Send(0, leader, f)
