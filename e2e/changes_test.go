@@ -177,10 +177,10 @@ func TestTheFeedGoesOnWhileEveryWitnessIsReplaced(t *testing.T) {
 		r.enact("owner", "to-"+name, "witness "+name)
 		r.kill(t, old)
 		soFar := int(paid.Load())
-		eventually(r.ctx, t, "the reader to follow", func() bool { return strings.Count(read(t, r.path("followed")), "\n") > soFar })
+		eventually(r.ctx, t, "the reader to follow", func() bool { return strings.Count(read(t, r.path("followed")), `"once":`) > soFar })
 	}
 	jobs := int(stop())
-	eventually(r.ctx, t, "the last payment", func() bool { return strings.Count(read(t, r.path("followed")), "\n") >= jobs })
+	eventually(r.ctx, t, "the last payment", func() bool { return strings.Count(read(t, r.path("followed")), `"once":`) >= jobs })
 	ids := found(`"once":"(\d+)"`, read(t, r.path("followed")))
 	if slices.Sort(ids); len(ids) != jobs || len(slices.Compact(ids)) != jobs {
 		t.Errorf("of %d jobs, the feed has %q", jobs, ids)

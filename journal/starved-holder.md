@@ -54,3 +54,6 @@ Before A, 89% of all waiting for locks was for the inbox's, and afterwards none.
 
 Renewing from outside the Go scheduler would take a second process or a thread in C, and would keep the locks of a program that cannot use them.
 So this is the open bug [starved-program-loses-locks](bugs/starved-program-loses-locks.md). The drill still fails on any lost lock. CI expects one only in a run that also left jobs unstarted, as every such run above did, and nothing else has failed.
+
+A second reader found that weaker than before, since it excuses any number of lost locks in such a run, and advised the drill's own mark of 2.7 times the capacity.
+We kept 2.99: one run lost a lock at 2.67, and two at 2.8 came within 0.7 s of it.
