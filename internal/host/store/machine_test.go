@@ -33,3 +33,18 @@ func TestVouchingNeedsTheMarkersMachine(t *testing.T) {
 		check(t, s.Close())
 	}
 }
+
+// A newcomer's marker can give its machine a seat, though it has never been in good standing.
+func TestAnAmendedMarkerTiesOnlyADiskThatNamesNoMachine(t *testing.T) {
+	dir := t.TempDir()
+	for _, machine := range []string{"a", "b"} {
+		s, err := Open(dir, Options{Machine: machine})
+		check(t, err)
+		check(t, s.AmendMarker([]byte("seed")))
+		check(t, s.Close())
+	}
+	_, err := Open(dir, Options{Machine: "b", Vouched: true})
+	if moved, ok := errors.AsType[*MovedError](err); !ok || moved.From != "a" {
+		t.Fatalf("got %v, want a refusal that names the first machine", err)
+	}
+}

@@ -37,6 +37,11 @@ func (s *Store) AmendMarker(b []byte) error {
 	if len(b) > maxMarkerBytes {
 		return fmt.Errorf("a marker of %d bytes is over the limit of %d", len(b), maxMarkerBytes)
 	}
+	if b != nil && s.markedOn == "" { // a newcomer's marker can give this machine a seat
+		if err := s.noteMachine(); err != nil {
+			return err
+		}
+	}
 	return s.marker.set(b)
 }
 
