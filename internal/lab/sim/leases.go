@@ -19,6 +19,7 @@ type leases struct {
 	sent    map[frameID]time.Duration // when each frame first left its client
 	length  map[wire.SessionID]time.Duration
 	renewed map[frameID]uint64 // the last renewal sent to a session, under frame 0
+	logged  map[frameID]uint64 // likewise, with forged ones, since notices name those
 	noticed map[inSet]uint     // which witnesses have given notice of the silence after a frame
 	// generations is by certified part, whose number stands in for the frame's.
 	generations map[frameID]uint32
@@ -43,7 +44,7 @@ type inSet struct {
 func (r *run) watchLeases() {
 	l := &r.leases
 	l.sent, l.length, l.renewed = map[frameID]time.Duration{}, map[wire.SessionID]time.Duration{}, map[frameID]uint64{}
-	l.noticed, l.generations = map[inSet]uint{}, map[frameID]uint32{}
+	l.logged, l.noticed, l.generations = map[frameID]uint64{}, map[inSet]uint{}, map[frameID]uint32{}
 	l.pleaded, l.respites = map[frameID]time.Duration{}, map[inSet][cluster.MaxWitnesses]time.Duration{}
 	note := func(f *wire.Frame) {
 		if id := (frameID{f.Shard, f.Session, f.Number}); l.sent[id] == 0 {
@@ -128,7 +129,8 @@ func (r *run) delivered(p *Packet, m *wire.Delivery) {
 			return
 		}
 		id := func(n uint64) frameID { return frameID{p.Shard, part.Session, n} }
-		if l.generations[id(part.Seq)] = part.Generation; l.sent[id(part.Renewed)] != 0 { // no holder counts from a frame that its gateway has forged
+		l.logged[id(0)], l.generations[id(part.Seq)] = max(l.logged[id(0)], part.Renewed), part.Generation
+		if l.sent[id(part.Renewed)] != 0 { // no holder counts from a frame that its gateway has forged
 			l.renewed[id(0)] = max(l.renewed[id(0)], part.Renewed)
 		}
 		// A part that one witness delivers may yet be undone.
@@ -171,13 +173,15 @@ func (r *run) checkTrustIn(j *job, shard uint16) {
 
 // respited reports whether f+1 witnesses of one set have given no notice of the silence after a frame, and have promised to give none for a tenth of the lease.
 func (r *run) respited(renewal frameID, lease time.Duration) bool {
+	session := frameID{renewal.shard, renewal.session, 0}
+	logged := frameID{renewal.shard, renewal.session, r.leases.logged[session]}
 	for f := range r.FileOf(renewal.shard).Line {
-		if r.mayExpire(renewal, f) {
+		if r.mayExpire(renewal, f) || r.mayExpire(logged, f) {
 			return false // whatever an earlier set has promised
 		}
-		n := 0
-		for w, last := range r.leases.respites[inSet{frameID{renewal.shard, renewal.session, 0}, f.Set()}] {
-			if last != 0 && r.leases.noticed[inSet{renewal, f.Set()}]>>w&1 == 0 && float64(r.now-last) <= float64(wire.RespiteFor(lease)-lease/10)/(1-maxDrift) {
+		n, noticed := 0, r.leases.noticed[inSet{renewal, f.Set()}]|r.leases.noticed[inSet{logged, f.Set()}]
+		for w, last := range r.leases.respites[inSet{session, f.Set()}] {
+			if last != 0 && noticed>>w&1 == 0 && float64(r.now-last) <= float64(wire.RespiteFor(lease)-lease/10)/(1-maxDrift) {
 				n++
 			}
 		}
