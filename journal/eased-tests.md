@@ -161,3 +161,11 @@ A reader who made none of them judged these.
 | 109fa5f6 | `TestDamagedDiskComesBackEmptyOrWhole` leaves out empty files. | Right. They have no bit to flip, and the old form panics in the test itself. |
 | b9334c9d | `TestNamesComeAndGoForEver` has a deadline for each step. | Right. It is about room and not speed, and a shard that stays full still fails it. |
 | ec544048 | `TestASlowWitnessDelaysNoLargeReply` excuses two replies. | Right. It now cuts off both coordinators and halves the limit, since the old form passed without the fix. |
+
+## Dated pleas
+
+| change | verdict |
+|---|---|
+| The simulator times a respite from its plea, not from the answer. | Right. The holder counts from the plea, and its own check is unchanged. |
+| The simulator ignores a renewal that a gateway has forged. | Right for a lease's age, since such a frame was taken to have left at time zero. But notices that named it were ignored too, and that check is back. It hid no bug in the seeds tried. |
+| `TestAWorkerLeavesAGatewayThatRefusesIt` no longer wants the first call to fail. | Stricter. The call must succeed on another gateway, with the lock kept. It fails if the worker believes the first refusal. |

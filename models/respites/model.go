@@ -4,6 +4,7 @@
 // It begins at a holder's last certified renewal and runs without end, for three witnesses. Any answer may be
 // late or lost, a witness may restart or reboot at any time, and the leader keeps every notice for ever.
 // A witness may refuse any plea. Clocks run at one rate: models/sessions has their drift, and later renewals.
+// A plea arrives at once. The dating of late ones is left to TestNoRespiteEndsBeforeItsHolderStopsCountingIt.
 //
 //	go test ./models/respites -v
 package respites
