@@ -10,7 +10,7 @@
 
 Refusing a lower serial outright would be simpler. But a key's processes take a new certificate up at different times, and the first would cost the others all their locks.
 
-**Limit.** The owner signs offline, so the cluster learns of a certificate only when its key uses it. A thief will not, so `enrol` still warns, and still refuses to narrow a certificate that never expires.
+**Limit.** The owner signs offline, so the cluster learns of a certificate only when its key uses it. A thief will not, so `enrol` still warns, and still refuses to narrow a certificate that never expires. `test/known/unused-narrowing-binds-nothing` shows it. The fix also caused [old-notes-lock-a-key-out](old-notes-lock-a-key-out.md).
 
 **Test.** `TestANarrowerCertificateBindsTheKeysOtherClients`, `TestAReplacedCertificateKeepsOnlyWhatBothAllow`, `TestRules3KnowNoSerial`, and `TestNoWayToActOrReadOutlastsItsCredential` on real processes. A first version showed the certificate only once, and so missed a shard that was down: `TestAShardThatWasDownIsShownTheNarrowerCertificate`. It also missed those that a real client had not yet started, which the simulator hid: `TestAnIdleClientShowsItsNarrowerCertificateToEveryShard`.
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -69,5 +70,31 @@ func TestAConfinedKeyLeavesOthersRoomForUndatedIDs(t *testing.T) {
 	taken := first.makes(wire.OncePrefix, 9000)
 	if restartLedger(t, l); taken != 7000 || first.makes(wire.OncePrefix, 1) != 0 || second.makes(wire.OncePrefix, 100) != 100 {
 		t.Errorf("the first key takes %d of 8000", taken)
+	}
+}
+
+func TestOtherKeysGoOnAfterAConfinedKeysFlood(t *testing.T) {
+	for kind, job := range map[string]func(l *lt.Log, number uint64, name string) []wire.Op{
+		"dated ids": func(l *lt.Log, number uint64, name string) []wire.Op {
+			spend := lt.Add(number, wire.NoWindow, wire.OncePrefix+name)
+			spend.Terms = []wire.Terms{{Issued: l.Now}}
+			return []wire.Op{spend}
+		},
+		"deleted records": func(_ *lt.Log, number uint64, name string) []wire.Op {
+			remove := lt.Add(number+1, wire.NoWindow, name)
+			remove.Plan.Changes[0] = wire.Change{Action: wire.Delete}
+			return []wire.Op{lt.Add(number, wire.NoWindow, name), remove}
+		},
+	} {
+		l := lt.New(t, cluster.Generate(1, 3, 1, 1))
+		flooder, other := newTenant(l, 1), newTenant(l, 2)
+		for n := range uint64(300) {
+			items := l.Stamp(flooder.Frame(job(l, 2*n+1, fmt.Sprint(flooder.prefix, n))...)).Part(flooder.Short).Items()
+			if got := describe(items[len(items)-1]); got != "applied" {
+				t.Fatalf("%s: job %d is told %q", kind, n, got)
+			}
+		}
+		l.Append(wire.Body{Room: l.RoomNotices(true)})
+		knownbug.Shows(t, "confined-key-floods-shard", other.makes("", 1) == 0, "another key is refused after a flood of "+kind)
 	}
 }

@@ -128,7 +128,9 @@ func TestASuccessorThatHasBeenRemovedDoesNotCount(t *testing.T) {
 		l := lt.NewUnder(t, x, 0, rules)
 		l.HandOver(x.Change(func(f *cluster.File) { f.Coordinators = f.Coordinators[:1] }))
 		op := wire.RevokeOp(0, x.File, x.File.Revoke(x.Owner, x.File.Coordinators[0].Key))
-		op.Verb = wire.Revoke
+		if !wire.ListedSuccessors.In(rules) {
+			op.Verb = wire.Revoke
+		}
 		if got := l.Stamp(l.Open(1, l.Client(cluster.Operator, 0)).Frame(op)).Part(1).Items()[0].Answer; got != want {
 			t.Errorf("under rules %d, the answer is %v", rules, got)
 		}
