@@ -207,4 +207,5 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [The final check](final-check.md)
 - [The independent check of 0.4.0](independent-check.md)
 - [Where the documents disagreed](contradictions.md)
+- [Promises that got weaker](weakened-promises.md)
 - [What belongs in the manual](manual.md)

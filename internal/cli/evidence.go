@@ -19,7 +19,8 @@ func init() {
 		detail: "A proof rests on the coordinator's own signature, a finding on witnesses' word, and a report on one worker's. " +
 			"Each piece is checked before it is shown.\n\n" +
 			"For each shard, a witness keeps 32 MiB each of proofs and findings against a coordinator, and 128 MiB each of reports and delay records. " +
-			"Beyond that it drops the oldest of the charge that takes the most room. A report over 8 MiB stays with the client that made it.",
+			"Beyond that it drops the oldest of the charge that takes the most room, but never the first or latest conviction on a charge. " +
+			"A report over 8 MiB stays with the client that made it.",
 		example: "lockledger evidence list --profile cluster/worker\nlockledger evidence export --profile cluster/worker --out evidence",
 	})
 }

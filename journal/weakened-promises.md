@@ -1,0 +1,67 @@
+# Promises that got weaker
+
+An independent comparison found 25 promises that 0.4.0 made more weakly than an earlier release, and 23 places where its documents disagreed. This is where each stands in 0.5.0.
+The verdicts come from reading the manual, the help texts and the bugs' pages. The old reproductions were not run again for it.
+
+- **Kept:** the stronger promise holds again.
+- **Open:** the breach is a [known issue](../README.md#known-issues), with a test that is expected to fail.
+- **Limit:** no fix is possible, or the change ended a worse bug.
+- **Unsettled:** it is none of those yet. It still needs a fix, an argument, or a known issue with a test.
+
+## Weaker than in an earlier release
+
+| the stronger promise | today |
+|---|---|
+| `Update` runs its function under its locks, on checked values. | Kept, unless the client asks for early commits: [update-runs-unlocked](bugs/update-runs-unlocked.md). |
+| Wrong clocks cannot have an undated job paid twice. | Kept, since such ids stay for good: [racing-clocks-pay-undated-twice](bugs/racing-clocks-pay-undated-twice.md). |
+| A leader can hold a large write only briefly. | Open: [slow-reader-stalls-ten-seconds](bugs/slow-reader-stalls-ten-seconds.md), [credit-lets-reads-pass-writes](bugs/credit-lets-reads-pass-writes.md). |
+| Version 0 means that a name was never written. | Kept for every version that a read gives. `IfVersion(0)` on a long-deleted name is a limit, since [remembering each deletion](deleted-records.md) takes unbounded room. |
+| Only its client acts in a session. | Open: a gateway's lock in a worker's name (its known issue is still to be added), [altered-gateway-keeps-dead-holders-lock](bugs/altered-gateway-keeps-dead-holders-lock.md). A revoked gateway ends no session any more. That a worker's only route can delay or drop its frames is a limit. |
+| A wrapper saves all of a job or none. | Open: [wrapper-saves-half-a-job](bugs/wrapper-saves-half-a-job.md). It is no longer among the limits. Spending the id on a result that cannot be saved ended a worse bug, [refused-result-pays-twice](bugs/refused-result-pays-twice.md). |
+| A restore to a time sees through wrong clocks, or fails. | Kept where the log shows a disagreement or a setting. Clocks that are all wrong alike are a limit: [until-follows-wrong-clocks](bugs/until-follows-wrong-clocks.md). |
+| An `Apply` writes nothing after 54 s. | Open: [apply-runs-after-54-s](bugs/apply-runs-after-54-s.md). Only a write that is already in a batch is [beyond a fix](bugs/sent-apply-runs-after-outage.md). |
+| A slow link costs an honest leader no epoch. | Open: [thin-link-still-storms-epochs](bugs/thin-link-still-storms-epochs.md). |
+| Damage is told from a torn write. | Kept, at a second sync a round: [power-cut-hides-double-damage](bugs/power-cut-hides-double-damage.md). |
+| Tokens rise after every restore. | A limit if unspent nonces are put back, since every input is then as it was: [tokens-repeat-or-fall](bugs/tokens-repeat-or-fall.md). |
+| No flood displaces a proof. | Open: [convict-pushes-out-proofs](bugs/convict-pushes-out-proofs.md). |
+| All locks are free when `Commit` returns. | Unsettled. Across shards some stay for a round more, which was [chosen for speed](all-shards-at-once.md). No read misses the write. |
+| `run` stops what a job leaves behind, and frees the lock. | A limit. [A daemon looks like a slow filter](run-whole-tree.md), and stopping those lost output: [run-kills-output-filter](bugs/run-kills-output-filter.md). |
+| An audit times replies as workers saw them. | Taking off the bank's own delay ended false charges such as [claim-charges-a-paused-gateway](bugs/claim-charges-a-paused-gateway.md). Later rounds behind a gateway are open: `claim-misses-later-rounds`. |
+| An exhibit has every attempt, and its maker can change none. | Open: [exhibit-omits-held-repeat](bugs/exhibit-omits-held-repeat.md), [exhibit-can-be-altered](bugs/exhibit-can-be-altered.md). |
+| An undated call waits as long as its caller does. | Kept. `ErrLapsed` never comes: [new-undated-job-refused](bugs/new-undated-job-refused.md). |
+| Committing an id alone calls its job off. | A limit, since that could not be told from a finished job. `CallOff` does it, and such an old id gives `ErrTooOld`, which invites no second payment. |
+| Any profile can export, without locks. | A limit for confined keys, which must not get a whole shard. Without locks they could [see half a transfer](bugs/confined-export-fails-in-freeze.md). Other keys are as before. |
+| The agent's error code says whether it wrote. | A limit, since gRPC's libraries make the same codes: [grpc-unavailable-pays-twice](bugs/grpc-unavailable-pays-twice.md). |
+| Nodes upgrade in turn, and old clients go on. | A limit. Old clients had [three bugs that could not be fixed](one-release.md). An old `archive` logs why it is refused, but does not stop. |
+| A node needs twice its records in memory, and four times on disk. | Unsettled. The manual has the larger figures and smaller allowances of [the budget](memory-budget.md). Whether the old ones could be safe has not been tried. |
+| A faulty worker harms only what it locks. | Partly kept, since other keys retain some room: [confined-key-fills-shard](bugs/confined-key-fills-shard.md). Filling a shard with dated ids or deletions is unsettled. |
+| The earlier latencies and speed targets. | Unsettled. Even the eased targets are [missed](../docs/performance.md). The earlier ones were 1.3 and 2 times the floor, and 720 hand-offs a second. |
+| Witnesses have ten minutes of log. | A limit, since a bounded disk cannot promise a time at every load. The archive keeps the log. |
+
+## Where the documents disagreed
+
+| the question | today |
+|---|---|
+| Can `Update` act on a leader's lie? | Kept: not by default. `WithEarlyCommits` states its own risk. |
+| Does a read that passes a write leave a record? | Kept: [rare-overtaking-unrecorded](bugs/rare-overtaking-unrecorded.md). Still open are [late-writes-keep-the-lead](bugs/late-writes-keep-the-lead.md) and [late-read-passes-a-queued-write](bugs/late-read-passes-a-queued-write.md). |
+| Does a worker catch a stale read alone? | For grants it does, by the certificate that it holds. Lists and the feed rest on witnesses, which are assumed not to lie. |
+| Does a restore undo a payment or a call-off? | A restore to a cut keeps later jobs stopped. What neither backup nor archive holds is a limit, and the promise now says so. |
+| Can a version come twice? | Kept: [restore-repeats-versions](bugs/restore-repeats-versions.md). No read gives 0. |
+| Does a worker behind a gateway sign every request? | Only its writes, as the Go comment and the format now say. Open: a gateway's lock in a worker's name (its known issue is still to be added). |
+| Must gateways be trusted, even once revoked? | Workers leave a revoked one: [altered-gateway-revoked-gateway-still-trusted](bugs/altered-gateway-revoked-gateway-still-trusted.md). Its two forgeries are open, as above. |
+| Does evidence need a route to the witnesses? | Kept for proofs against a leader, which gateways hand on at any size. Other evidence needs one, as the manual says. |
+| Is any wrong answer open? | Yes, and the README says so. Half a job is listed there, and the second payment is fixed. |
+| Does an error mean that `Update` wrote nothing? | It no longer [denies its commit](bugs/update-denies-its-own-commit.md). `ErrAlreadyCommitted` says that the job is done, by whichever attempt. |
+| Does a repeat with `--once` exit with 0? | The help was right, and the manual is corrected. After a refused `add`, 0 would claim a payment. |
+| Can a key be held to a prefix? | Yes. The example no longer denies it. |
+| Does a node keep to its budget? | Open: [small-node-passes-its-memory](bugs/small-node-passes-its-memory.md). The page of limits now gives the same memory as the sizing. |
+| Which convictions do witnesses keep? | The first and the latest on each charge. The help is corrected. |
+| Does `export` work in a freeze? | Kept: [confined-export-fails-in-freeze](bugs/confined-export-fails-in-freeze.md). |
+| Does every transfer across shards take two rounds? | Unsettled. A first call, or one that must [reserve room](pin-reservations.md), takes more, as the manual says. |
+| Does a refill take 20 s, and a failover with no standby keep locks? | Kept: [refill-misses-30s](bugs/refill-misses-30s.md), [no-standby-loses-locks](bugs/no-standby-loses-locks.md). The refill was not timed again on separate machines. |
+| Does everyone learn a new cluster file unaided? | The help keeps that promise. Open: [node-stranded-by-changes](bugs/node-stranded-by-changes.md). |
+| What does `evict` bar? | One client. A process that has the key can open another, so only revoking bars it. The page of limits is corrected. |
+| Does the feed give each commit once and whole? | No write comes twice. Parts are open: [feed-splits-or-repeats-commit](bugs/feed-splits-or-repeats-commit.md). |
+| Do 25,000 workers get their rate and their burst? | Unsettled. As separate clients, or on separate machines, they [miss those targets](../docs/performance.md#separate-machines). |
+| Does each deletion raise the version? | Yes. `delete` of a record with no value deletes nothing. |
+| Do witnesses need 4 cores or 8? | The figure was measured with 8, and the sizing is corrected. |
