@@ -26,6 +26,15 @@ var GatewayLies = &Cheat{
 // GatewayAlters changes each signed frame that has operations, and bundles it under its worker's signature.
 var GatewayAlters = forging("gateway-alters", "changes its workers' signed frames", func(*victim) {})
 
+// GatewayLocks asks for the record "unasked" in a worker's session.
+var GatewayLocks = forging("gateway-locks", "takes a lock in a worker's name", func(v *victim) {
+	op := v.op
+	op.Number++
+	op.Claims = []wire.Claim{op.Claims[0]}
+	op.Claims[0].Name = []byte("unasked")
+	v.onceHeld(func() { v.forge([]wire.Op{op}, ownSecret.Latch()) })
+})
+
 // Gateway makes one shard's core of a gateway. It is honest unless its cheat needs a LyingGateway.
 func (p *Plan) Gateway(env core.Env, cfg session.Config) core.Core {
 	cfg.Signer = sig.NewPrivateKey(sha256.Sum256(fmt.Append(nil, env.Rand())))

@@ -248,6 +248,25 @@ func TestAGatewaysForgedRenewalsKeepNoDeadHoldersLock(t *testing.T) {
 	knownbug.Shows(t, "altered-gateway-keeps-dead-holders-lock", w.Now()-died > c.Lease+500*ms, "forged renewals keep the lock for a second lease")
 }
 
+func TestAGatewayTakesNoLockInAWorkersName(t *testing.T) {
+	t.Parallel()
+	staysFree := func(cheat *liar.Cheat) bool {
+		w := newWorld(t, sim.Config{})
+		direct, gateway := w.client(0), w.gateways(1)
+		c := w.client(2 * time.Second)
+		w.hold(c, sim.Exclusive("a"))
+		w.orders[gateway] = liar.Orders{Cheat: cheat}
+		w.hold(c, sim.Exclusive("b"))
+		c.Pause() // or it would notice, and end its session
+		w.Run(200 * ms)
+		return direct.Acquire(sim.Exclusive("unasked")).AwaitGrant(500 * ms)
+	}
+	if !staysFree(nil) {
+		t.Fatal("the record is locked behind an honest gateway")
+	}
+	knownbug.Shows(t, "gateway-locks-in-workers-name", !staysFree(liar.GatewayLocks), "a record that no worker asked for is locked")
+}
+
 func TestWitnessesReportAGatewayThatAltersASignedFrame(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, sim.Config{})
