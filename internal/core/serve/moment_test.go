@@ -7,6 +7,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -43,12 +44,13 @@ func TestAClockThatWasSetBackMovesNoSaving(t *testing.T) {
 	}
 }
 
-func TestAWitnessFindsATimeBeforeItsStartInItsLog(t *testing.T) {
+// restarted returns a witness whose log is from before its start, and what it says of a time.
+func restarted(t *testing.T) (*witness, func(then int64) feed.Stood) {
 	w := start()
 	for i := range w.log {
 		w.log[i].Body = codec.Append(nil, new(wire.Body))
 	}
-	stoodAt := func(then int64) feed.Stood {
+	return w, func(then int64) feed.Stood {
 		argument := strconv.AppendInt(nil, then, 10)
 		stood := w.Stood(argument)
 		if w.Server.failed(w.BeforeStart(argument, &stood)()) {
@@ -56,6 +58,18 @@ func TestAWitnessFindsATimeBeforeItsStartInItsLog(t *testing.T) {
 		}
 		return stood
 	}
+}
+
+// The reader began at 150, after the first batch. It asks about that instant by the clock as it is now, which has been set ahead.
+func TestClocksThatAreSetAcrossARestartMoveNoStart(t *testing.T) {
+	const began, step = 150, 500
+	_, stoodAt := restarted(t)
+	got := stoodAt(began + step)
+	knownbug.Shows(t, "clock-step-moves-feed-start", !got.Unknown && got.Batch > stoodAt(began).Batch, "the witness names a batch from after the reader began")
+}
+
+func TestAWitnessFindsATimeBeforeItsStartInItsLog(t *testing.T) {
+	w, stoodAt := restarted(t)
 	expect := func(batches map[int64]uint64) {
 		t.Helper()
 		for then, want := range batches {

@@ -1,0 +1,3 @@
+# A claim leaves out a carried call's later rounds
+
+**It is open.** It is what the fix for [claim-misses-outages](claim-misses-outages.md) left, and that page has its cause and its test.
