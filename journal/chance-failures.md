@@ -157,3 +157,9 @@ So the holder with the default lease is now in another process, and the heirs' c
 | The audit's lower bound | It leaves out calls that were late for another cause than the pause, which the test does not stage. |
 | The TypeScript worker | The blow could now find an idle worker, but only if the test falls over 100 jobs behind it. Left. |
 | The stampede's crowd | Its checks are the same, but it no longer queues behind the other load. Any shared record brings back a chain of waits that ends at a slow holder. Left. |
+
+## Eleven browsers at once
+
+Two of the dashboard's tests failed together on 13 cores, beside three drills: their holders had lost their locks, and reads took about 280 ms. Each such test runs a cluster and a browser, and all eleven ran at once.
+On 4 cores, four at a time, reads were as slow and one failed again. Its search had got no answer about a record in time, and so kept that record's card, as it should. With all eleven there, one failed and no other finished.
+So they starve each other. They now run four at a time, with the same limits.
