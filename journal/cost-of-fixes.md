@@ -3,6 +3,19 @@
 `lockledger bench --workload workloads/harborline.json` ran in turns with 0.4.0, three times each, on a virtual machine of 32 cores (AMD EPYC) that ran nothing else. Its host had other tenants.
 Every answer was right in all runs. Times are a transfer's, from being due to its acknowledgement, in ms, in the order of the runs.
 
+## All of them, on a busy host
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| seconds that the processors waited for the host | 181, 35, 32 | 57, 38, 16 |
+| p50 at 120,000 grants a second | 20.5, 12.3, 12.3 | 19.2, 14.3, 13.1 |
+| p99 at that rate | 82, 60, 69 | 103, 68, 33 |
+| thousands of grants a second in the burst of 400,000 | 366, 396, 398 | 368, 377, 382 |
+| p99 in the burst | 2,163, 109, 143 | 1,950, 1,524, 508 |
+| a node's memory at its peak, MiB | 1,510, 1,512, 1,527 | 1,492, 1,520, 1,499 |
+
+**On this host 0.5.0 fell behind in the burst each time,** where 0.4.0 twice kept up. We have not found which fix costs that.
+
 ## The fixes to overtaking, padding, credentials and gateways
 
 These ran in turns with the commit before them, "Keep the tests of lockouts from the race detector, as their helpers are". The host was busy, and its noise hides any cost.
