@@ -1,6 +1,11 @@
 package e2e
 
 import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -10,18 +15,42 @@ import (
 )
 
 func TestAReaderThatStartsInAnOutageMissesNoCommit(t *testing.T) {
-	startCutOff(t, func(*cluster) {})
+	startCutOff(t, nil, func(*cluster) {})
 }
 
 func TestAReaderThatIsCutOffUntilTheWitnessesHaveRestartedMissesNoCommit(t *testing.T) {
-	startCutOff(t, func(c *cluster) {
+	startCutOff(t, nil, func(c *cluster) {
 		c.kill(t, "witness-0", "witness-1", "witness-2")
 		c.start(t, "witness-0", "witness-1", "witness-2")
 	})
 }
 
+var allWitnesses = []string{"witness-0", "witness-1", "witness-2", "witness-3", "witness-4"}
+
+func TestAReadersStartOutlastsARestartOfEveryWitness(t *testing.T) {
+	startCutOff(t, nil, func(c *cluster) {
+		c.kill(t, allWitnesses...)
+		c.start(t, allWitnesses...)
+	})
+}
+
+// A test cannot set the machine's clock, so it alters what the witnesses have noted of it.
+func TestAReaderGetsAGapIfNoClockSpansTheTimeSinceItsStart(t *testing.T) {
+	startCutOff(t, lockledger.ErrGap, func(c *cluster) {
+		c.kill(t, allWitnesses...)
+		must(t, filepath.WalkDir(c.dir, func(path string, file fs.DirEntry, _ error) error {
+			if file == nil || file.Name() != "clock" {
+				return nil
+			}
+			note, err := os.ReadFile(path)
+			return errors.Join(err, os.WriteFile(path, bytes.ReplaceAll(note, []byte(`est":1`), []byte(`est":2`)), 0o600))
+		}))
+		c.start(t, allWitnesses...)
+	})
+}
+
 // startCutOff has a reader begin while it reaches nobody. Ten commits follow, then meanwhile, and then its links return.
-func startCutOff(t *testing.T, meanwhile func(*cluster)) {
+func startCutOff(t *testing.T, want error, meanwhile func(*cluster)) {
 	ctx := begin(t)
 	c := ownCluster(t, t.TempDir(), "--shards", "2")
 	client := open(ctx, t, c.profile())
@@ -40,8 +69,8 @@ func startCutOff(t *testing.T, meanwhile func(*cluster)) {
 	began, cursor := changes.Begin(), make(chan string)
 	go func() {
 		cut, err := changes.Witnesses{Member: member}.Cut(ctx, began)
-		if err != nil {
-			t.Error(err)
+		if !errors.Is(err, want) {
+			t.Errorf("its start gives %v, not %v", err, want)
 		}
 		cursor <- cut.String()
 	}()
@@ -49,8 +78,11 @@ func startCutOff(t *testing.T, meanwhile func(*cluster)) {
 	pay()
 	meanwhile(c)
 	links.Heal()
-	commits := 0
-	for commit, err := range client.Changes(ctx, "acct/", <-cursor, lockledger.UntilNow()) {
+	after, commits := <-cursor, 0
+	if want != nil {
+		return
+	}
+	for commit, err := range client.Changes(ctx, "acct/", after, lockledger.UntilNow()) {
 		if commits++; err != nil || len(commit.Writes) != 2 {
 			t.Fatal(commit, err)
 		}

@@ -30,7 +30,6 @@ If the log no longer reaches back that far, the reader gets `ErrGap`.
 
 **What lost on paper.** Giving a gap for every time before the start would end each `--follow` that began while its shard was down.
 
-**Cost.** About twenty reads of a batch, only for such a question. With a majority of newcomers the start can be late by the 100 ms that clocks may differ by.
-No steady clock spans a restart, so if most witnesses' clocks are also set between the reader's start and their answer, the start moves by that much. That is open, and `TestClocksThatAreSetAcrossARestartMoveNoStart` shows it. A fix needs the log to say which setting of the clock each time is from.
+**Cost.** About twenty reads of a batch, only for such a question. Those times count only if [no clock was set meanwhile](clock-step-moves-feed-start.md).
 
 **Tests.** `TestAReaderThatIsCutOffUntilTheWitnessesHaveRestartedMissesNoCommit`, `TestAWitnessFindsATimeBeforeItsStartInItsLog`.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strconv"
 
+	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/replica"
 	"github.com/lockledger/lockledger/internal/protocol/feed"
@@ -21,13 +22,30 @@ func (s *Server) BeforeStart(argument []byte, stood *feed.Stood) func() error {
 	read := s.reader()
 	return func() error {
 		first, _ := s.Store.Bounds()
-		batch, err := s.lastSeenBy(then, first, stood.Batch, read)
+		from, since := s.Store.OneClock()
+		if stood.Unsure = then < since; stood.Unsure {
+			from = first
+		}
+		batch, err := s.lastSeenBy(then, max(first, from), stood.Batch, read)
+		if err == nil && !stood.Unsure && batch > 0 {
+			stood.Unsure, err = s.unseenBy(then, batch, read)
+		}
 		if errors.Is(err, core.ErrGone) || batch < stood.Batch && batch < first && first > 1 {
 			stood.Forgotten, stood.Unknown = true, true
 		}
 		stood.Batch = batch
 		return err
 	}
+}
+
+// unseenBy reports whether the log has a later time for a batch, or none because that came from a peer.
+func (s *Server) unseenBy(then int64, index uint64, read func(from, to uint64, maxBytes int) ([][]byte, error)) (bool, error) {
+	var b wire.Logged
+	logged, err := read(index, index, 1)
+	if len(logged) > 0 && err == nil {
+		err = codec.Decode(logged[0], &b)
+	}
+	return b.Seen == 0 || b.Seen > then, err
 }
 
 // lastSeenBy returns the batch before the first that is known to have been seen after a time, or else last.

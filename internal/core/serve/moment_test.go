@@ -7,7 +7,6 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/core"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -63,9 +62,17 @@ func restarted(t *testing.T) (*witness, func(then int64) feed.Stood) {
 // The reader began at 150, after the first batch. It asks about that instant by the clock as it is now, which has been set ahead.
 func TestClocksThatAreSetAcrossARestartMoveNoStart(t *testing.T) {
 	const began, step = 150, 500
-	_, stoodAt := restarted(t)
-	got := stoodAt(began + step)
-	knownbug.Shows(t, "clock-step-moves-feed-start", !got.Unknown && got.Batch > stoodAt(began).Batch, "the witness names a batch from after the reader began")
+	w, stoodAt := restarted(t)
+	if got := stoodAt(began); got.Batch != 1 || got.Unsure {
+		t.Errorf("with its clock left alone, it says %+v", got)
+	}
+	w.timed, w.setAt = 4, 900
+	if got := stoodAt(began + step); !got.Unsure {
+		t.Errorf("it is sure of a batch from after the reader began: %+v", got)
+	}
+	if got := stoodAt(950); got.Batch != 3 || got.Unsure {
+		t.Errorf("of a time since the setting, it says %+v", got)
+	}
 }
 
 func TestAWitnessFindsATimeBeforeItsStartInItsLog(t *testing.T) {
@@ -92,6 +99,9 @@ func TestAWitnessFindsATimeBeforeItsStartInItsLog(t *testing.T) {
 		w.log[i].Seen, w.log[i].Body = 0, codec.Append(nil, &body)
 	}
 	expect(map[int64]uint64{99: 0, 100: 1, 199: 1, 999: 3})
+	if !stoodAt(199).Unsure {
+		t.Error("it is sure of other witnesses' clocks")
+	}
 
 	if w.readErr = core.ErrGone; !stoodAt(100).Forgotten {
 		t.Error("it speaks for a log that it has dropped")

@@ -45,6 +45,7 @@ type Saved struct {
 type Store interface {
 	Bounds() (first, last uint64)
 	ReadTo(from, to uint64, maxBytes int) ([][]byte, error)
+	OneClock() (first uint64, since int64)
 	Checkpoint() (index uint64, size int64)
 	ReadChunk(index uint64, offset int64) (chunk []byte, next int64, err error)
 }

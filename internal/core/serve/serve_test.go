@@ -29,6 +29,8 @@ type witness struct {
 	saved   Saved
 	stopped bool
 	log     []wire.Logged // log[i] has index i+1
+	timed   uint64        // see OneClock
+	setAt   int64
 	readErr error
 	asked   int // bytes, by the last read
 	jobs    []func()
@@ -45,6 +47,7 @@ func (w *witness) Good() bool                       { return true }
 func (w *witness) Stopped() bool                    { return w.stopped }
 func (w *witness) Saved() Saved                     { return w.saved }
 func (w *witness) Bounds() (first, last uint64)     { return 1, uint64(len(w.log)) }
+func (w *witness) OneClock() (uint64, int64)        { return max(w.timed, 1), w.setAt }
 func (w *witness) Checkpoint() (uint64, int64)      { return 0, 0 }
 func (w *witness) Go(work, done func())             { w.jobs = append(w.jobs, work, done) }
 func (w *witness) Send(_ core.Peer, m wire.Message) { w.sent = append(w.sent, m) }

@@ -160,6 +160,7 @@ type witness struct {
 	began      time.Time
 	clock      offset // from the time since began
 	before     uint64 // see Bounds
+	unsure     bool   // of either bound
 	feed.Stood        // its last answer
 }
 

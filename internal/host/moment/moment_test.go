@@ -38,3 +38,22 @@ func TestAShardEndsWithAllThatMayHaveBeenCertified(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUnsureWitnessCountsOnlyIfASureOneBearsItOut(t *testing.T) {
+	at := func(batch uint64, unsure bool) *witness {
+		w := &witness{before: batch - 1, unsure: unsure}
+		w.Batch = batch
+		return w
+	}
+	for forgotten, answers := range [][]*witness{
+		{at(10, false), at(10, true), at(11, true)},
+		{at(10, false), at(5, false), at(7, true)},
+		{at(10, false), at(90, true), at(90, true)},
+		{at(90, true), at(90, true), at(90, true)},
+	} {
+		s := shard{answering: answers}
+		if s.dropUnsure(); s.forgotten != forgotten || len(s.answering) != 3-forgotten {
+			t.Errorf("%d were left out, not %d", s.forgotten, forgotten)
+		}
+	}
+}

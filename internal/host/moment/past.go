@@ -12,7 +12,7 @@ import (
 
 // This file finds where the logs stood at an instant that no outage may move.
 
-// ErrForgotten means that a shard has made too many batches since the instant.
+// ErrForgotten means that a shard has made too many batches since the instant, or that no clock spans the time since.
 var ErrForgotten = errors.New("the witnesses were asked too late")
 
 // Past is an instant, and what is known of it so far.
@@ -49,10 +49,13 @@ func (p *Past) Find(ctx context.Context, member *cluster.Member) (_ map[uint16]B
 		if err := w.askAbout(ctx, w.clock.least-drift); err != nil {
 			return err
 		}
-		w.before = w.Batch
-		return w.askAbout(ctx, w.clock.nearest(usual)+doubt+drift)
+		w.before, w.unsure = w.Batch, w.Unsure
+		err := w.askAbout(ctx, w.clock.nearest(usual)+doubt+drift)
+		w.unsure = w.unsure || w.Unsure
+		return err
 	})
 	for _, s := range shards {
+		s.dropUnsure()
 		switch after, known := s.end(); {
 		case known:
 			p.shards[s.number] = Bounds{min(s.savedBefore(), after), after}
@@ -72,4 +75,13 @@ func (s *shard) savedBefore() uint64 {
 	}
 	slices.Sort(saved)
 	return saved[len(saved)-s.set.Quorum()]
+}
+
+// dropUnsure takes a witness that is unsure to have forgotten, unless one that is sure bears it out.
+func (s *shard) dropUnsure() {
+	all := s.answering
+	s.answering = slices.DeleteFunc(slices.Clone(all), func(w *witness) bool {
+		return w.unsure && !slices.ContainsFunc(all, func(o *witness) bool { return !o.unsure && o.before <= w.Batch && w.before <= o.Batch })
+	})
+	s.forgotten += len(all) - len(s.answering)
 }

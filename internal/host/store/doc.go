@@ -19,6 +19,7 @@
 //	members-0       the shard's hand-overs and orders, if it has had any
 //	service-0       the witness's statements of service, for claims against the provider
 //	machine         the user and host that have the witness's marker
+//	clock           the first batch that was saved since the machine's clock was last set
 //	scratch-X       a file that waits up to 10 minutes for reuse, so that steady load allocates no blocks
 //	damaged-TIME-X  a damaged store that was set aside, until its room is needed
 //	format1         the data from before an upgrade

@@ -13,6 +13,8 @@ type Stood struct {
 	Batch     uint64 `json:"batch"`
 	Unknown   bool   `json:"unknown"`
 	Forgotten bool   `json:"forgotten"`
+	// Unsure is set if Batch rests on times of other clocks, or of this one before it may have been set.
+	Unsure bool `json:"unsure"`
 	// The rest is as of the answer: its clock, its tip's epoch, and whether it is in good standing.
 	Wall  int64      `json:"wall"`
 	Epoch wire.Epoch `json:"epoch"`

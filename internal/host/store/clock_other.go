@@ -1,0 +1,5 @@
+//go:build !linux
+
+package store
+
+func clockSetting() func() setting { return nil }
