@@ -14,7 +14,20 @@ Every answer was right in all runs. Times are a transfer's, from being due to it
 | p99 in the burst | 2,163, 109, 143 | 1,950, 1,524, 508 |
 | a node's memory at its peak, MiB | 1,510, 1,512, 1,527 | 1,492, 1,520, 1,499 |
 
-**On this host 0.5.0 fell behind in the burst each time,** where 0.4.0 twice kept up. We have not found which fix costs that.
+**On this host 0.5.0 fell behind in the burst each time,** where 0.4.0 twice kept up.
+
+## The second sync by itself
+
+That code ran in turns with a copy that leaves out [the second sync](bugs/power-cut-hides-double-damage.md), four times each.
+
+| | one sync | two |
+|---|---|---|
+| seconds that the processors waited for the host | 17, 2, 5, 1 | 21, 5, 3, 2 |
+| p50 at 120,000 grants a second | 11.3, 9.9, 10.2, 10.0 | 14.1, 13.2, 12.0, 12.4 |
+| thousands of grants a second in the burst | 388, 399, 399, 399 | 379, 379, 399, 399 |
+| p99 in the burst | 1,196, 53, 70, 79 | 1,671, 598, 72, 73 |
+
+**It costs a transfer 2 to 3 ms,** which is all that 0.5.0 has lost at the steady rate. On a quiet host both keep up with the burst. On a busy one both fall behind, and two syncs seem to do so sooner.
 
 ## The fixes to overtaking, padding, credentials and gateways
 
@@ -45,7 +58,7 @@ That is up to "Show four ways in which a shard shuts out its users".
 | a node's memory at its peak, MiB | 1,510, 1,522, 1,502 | 1,550, 1,538, 1,517 |
 
 **A transfer takes about 3 ms longer at the steady rate,** in both pairs with a quiet host. That is what [one sync](one-sync.md) had gained, so we put it down to [the second](bugs/power-cut-hides-double-damage.md).
-No fix was timed by itself. The first run of 0.4.0 shows the host, and not the code. Memory was 15 to 40 MiB higher in every pair, and we have not looked for why.
+The first run of 0.4.0 shows the host, and not the code. Memory was 15 to 40 MiB higher in every pair, and we have not looked for why.
 
 ## Before the fixes to leaders, members and renewals
 

@@ -60,7 +60,7 @@ The list now names the signals that are kept, with a reason for each, and passes
 Two of our own uses were in the way. The question to the sentinel must have a higher number than any signal that is passed on, so it moved from SIGVTALRM to 64.
 A guard announced each signal to a nested `run` by that number plus 40, which cannot cover them all, so one signal, 63, now announces the next.
 Two announcements within a moment can merge. A signal that was also sent by name then arrives twice, which is the safe side.
-Go leaves signal 34, glibc's `SIGRTMIN`, to musl, and cannot catch it. It ends `run`, and the guard stops the job.
+Go leaves signal 34, glibc's `SIGRTMIN`, to musl, and cannot catch it. So `run` [ignores it](bugs/signal-34-kills-run.md).
 
 ## Tests
 

@@ -147,6 +147,16 @@ func TestRunPassesOnEverySignal(t *testing.T) {
 			j.expect(t, "exit status 7")
 		})
 	}
+	t.Run("signal 34 to the group, which Go cannot catch", func(t *testing.T) {
+		t.Parallel()
+		j, _ := startJob(t, profile, fmt.Sprintf(trapping, "34"))
+		j.signalGroup(34)
+		if got := j.line(); got != "34" {
+			t.Fatalf("the command got %q", got)
+		}
+		_ = j.Process.Signal(syscall.SIGTERM)
+		j.expect(t, "exit status 7")
+	})
 	t.Run("SIGABRT ends a waiting run by that signal", func(t *testing.T) {
 		t.Parallel()
 		j, _ := startJob(t, profile, `ulimit -c 0; lockledger run $N -- sh -c 'touch held; exec sleep 50' >&- 2>&- & until [ -e held ]; do sleep 0.01; done

@@ -93,6 +93,7 @@ func serve(link *os.File, argv []string) (int, error) {
 	if _, err := syscall.Setsid(); err != nil {
 		return Failed, err
 	}
+	ignoreUncatchable()
 	g.relay.beside.start()
 	tell(link)
 	g.read()

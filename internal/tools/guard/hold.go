@@ -46,6 +46,7 @@ func Hold(job Job) (End, error) {
 	// The sentinel starts after the gate, so whatever the group gives it has reached the command's
 	// process too. It is ready before the first note opens the gate, so it misses nothing that the command sees.
 	await(f.link)
+	ignoreUncatchable()
 	s, err := startSentinel()
 	if err != nil {
 		f.stop(0)

@@ -59,9 +59,11 @@ func (*bystander) shared(syscall.Signal, int) bool { return false }
 // settle need not wait: the command has a group of its own, so every signal is passed on.
 func settle(func() bool) {}
 
-// macOS has no real-time signals to announce another with.
+// macOS has no real-time signals.
 
 func announce(*os.Process) {}
+
+func ignoreUncatchable() {}
 
 func catchAnnouncements() announcements { return nil }
 

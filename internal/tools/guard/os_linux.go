@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -15,6 +16,18 @@ import (
 )
 
 const lastPassed = announcement - 1
+
+// uncatchable is glibc's SIGRTMIN. Go leaves it to musl, so os/signal can neither catch nor ignore it.
+const uncatchable = 34
+
+// ignoreUncatchable lets this process outlive a signal that is meant for the command.
+// Children inherit that, so call it only once the gate has started.
+func ignoreUncatchable() {
+	const ignore, setSize = 1, 8
+	action := [5]uintptr{ignore} // the kernel's sigaction, which starts with the handler
+	//nolint:gosec // it fails only for bad arguments
+	_, _, _ = unix.RawSyscall6(unix.SYS_RT_SIGACTION, uncatchable, uintptr(unsafe.Pointer(&action)), 0, setSize, 0, 0)
+}
 
 // adoptOrphans keeps even a daemon among this process's descendants, so that
 // having no child means that the whole family has ended.

@@ -26,7 +26,7 @@ func postSweeper() (env []string, dismiss func()) {
 	defer program.Close()
 	mark := "LOCKLEDGER_JOB_" + rand.Text() + "=1" // a name of its own, so that an enclosing run's stays
 	ignored := strings.Trim(fmt.Sprintf("%d", passed), "[]")
-	script := fmt.Sprintf("trap '' %s; read line; exec %s 0 %s", ignored, asSweeper, mark)
+	script := fmt.Sprintf("trap '' %s %d; read line; exec %s 0 %s", ignored, uncatchable, asSweeper, mark)
 	waiter := exec.Command("/bin/sh", "-c", script) //nolint:gosec,noctx // every word is ours, and dismiss ends it
 	waiter.ExtraFiles, waiter.SysProcAttr = []*os.File{program}, &syscall.SysProcAttr{Setsid: true}
 	// Only this process has the pipe's other end.
