@@ -39,6 +39,8 @@ type Status struct {
 	Sending  bool    // a large frame has yet to leave it for the leader
 	Nonce    uint64  // while resuming, what peers must answer
 	Wall     int64   // its time of day, in Unix nanoseconds
+	// Horizon, unless it is zero, is the send time after which a frame may be too late to pass a write that waits at the witness.
+	Horizon int64
 
 	// The rest concerns the witness that receives this.
 	YourRun   Run    // as the sender's roll has it
@@ -74,6 +76,7 @@ func (s *Status) Code(c *codec.Coder) {
 	c.Bool(&s.Sending)
 	codec.U64(c, &s.Nonce)
 	codec.U64(c, &s.Wall)
+	codec.U64(c, &s.Horizon)
 	codec.U64(c, &s.YourRun)
 	codec.U64(c, &s.Challenge)
 	codec.U64(c, &s.Answer)
