@@ -13,6 +13,8 @@ A batch that came from a peer makes a witness unsure too. That ends the 100 ms b
 
 **What lost on paper.** The reader's own time of day would not notice a slow clock that is put right at a boot, which is the likeliest step. Starting early in doubt would break `Cursor`'s promise to follow every earlier commit.
 
+**What failed.** A reader that meets a gap in its first 2 s starts afresh, which is meant for changes that nobody had yet asked to be kept. That swallowed the new `ErrGap` too, whenever the restart was quick. It no longer does.
+
 **Cost.** One system call for each write to the log, and a small file at each boot or setting of the clock.
 A reader without a cursor gets `ErrGap` if all witnesses reboot before it first reaches them, though their clocks may be right. No clock spans that time, so any answer could be wrong. It can also get one if most reboot or are replaced.
 

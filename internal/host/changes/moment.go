@@ -56,7 +56,7 @@ func (w Witnesses) Cut(ctx context.Context, then Start) (feed.Cursor, error) {
 	// Until its first reader has linked, a busy witness keeps only a moment's changes. That reader starts once it has.
 	const linking = 2 * time.Second
 	cut, err := w.cut(ctx, then)
-	if errors.Is(err, ErrGap) && then.Age() < linking {
+	if errors.Is(err, ErrGap) && !errors.Is(err, moment.ErrForgotten) && then.Age() < linking {
 		return w.cut(ctx, Begin())
 	}
 	return cut, err
