@@ -1,12 +1,14 @@
 package changelog
 
 import (
+	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/lockledger/lockledger/internal/core"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
@@ -22,7 +24,7 @@ func TestAMassDeleteLeavesNoGap(t *testing.T) {
 		for n := range wire.MaxRecords {
 			step.Writes.Add(feed.Write{Name: []byte{byte(w.certified.Batch), byte(n)}, Old: old})
 		}
-		w.Add(&feed.Batch{Mark: feed.Mark{Batch: w.certified.Batch + 1}, Steps: []feed.Step{step}}, true)
+		w.Add(&feed.Draft{Mark: feed.Mark{Batch: w.certified.Batch + 1}, Steps: []feed.DraftStep{{Step: step}}})
 	}
 	if !w.Congested() {
 		t.Error("further batches need not wait, so the memory has no bound")
@@ -36,21 +38,65 @@ func TestAMassDeleteLeavesNoGap(t *testing.T) {
 	}
 }
 
-// scaled has a limit on a batch that two values pass.
-type scaled struct{ *Log }
-
-func (scaled) Limit() int { return 3 * wire.MaxValue / 2 }
-
+// One batch replaces 208 MiB.
 func TestAHugeBatchLeavesNoGap(t *testing.T) {
+	const commits, perWrite = 13, wire.MaxRequest / wire.MaxValue
 	w, l := start(), lt.New(t, cluster.Generate(1, 3, 1, 1))
-	l.Ledger.RecordChanges(scaled{w.Server.Log})
-	w.ask(wire.FetchChanges{})
-	c, value := l.Worker(1), strings.Repeat("x", wire.MaxValue)
-	l.Stamp(c.Frame(lt.Acquire(1, lock.Exclusive, "a"), lt.Commit(1, value)))
-	l.Stamp(c.Frame(lt.Acquire(2, lock.Exclusive, "b"), lt.Commit(2, value)))
-	before := l.Ledger.Tip()
-	l.Stamp(c.Frame(lt.Acquire(3, lock.Exclusive, "a", "b"), lt.Commit(3, "", "")))
+	l.Ledger.RecordChanges(w.Server.Log)
+	valueOf := func(name string) string { return strings.Repeat(name, wire.MaxValue/len(name)) }
+	var frames []wire.Frame
+	for n := range wire.ShortID(commits) {
+		c, op := l.Worker(n+1), uint64(1)
+		var all []string
+		for ; len(all) < wire.MaxRecords; op++ {
+			var values []string
+			for range perWrite {
+				all = append(all, fmt.Sprintf("%02d/%03d", n, len(all)))
+				values = append(values, valueOf(all[len(all)-1]))
+			}
+			l.Stamp(c.Frame(lt.Acquire(op, lock.Exclusive, all[len(all)-perWrite:]...), lt.Commit(op, values...)))
+		}
+		l.Stamp(c.Frame(lt.Acquire(op, lock.Exclusive, all...)))
+		frames = append(frames, c.Frame(lt.Commit(op, make([]string, len(all))...)))
+	}
 	l.Ledger.RecordTip()
-	answer := w.ask(wire.FetchChanges{Kind: wire.NextPage, After: wire.ShortPosition(feed.MarkOf(before.Index, before.Hash))})
-	knownbug.Shows(t, "mass-delete-gaps-the-feed", answer.Lack == wire.NotKept, "the changes of a batch over the limit are not kept")
+	w.ask(wire.FetchChanges{})
+	question := wire.FetchChanges{Kind: wire.NextPage, After: wire.ShortPosition(w.certified)}
+	var before, now runtime.MemStats
+	runtime.ReadMemStats(&before)
+	l.Stamp(frames...)
+	l.Ledger.RecordTip()
+	if runtime.ReadMemStats(&now); now.TotalAlloc > before.TotalAlloc+16<<20 {
+		t.Errorf("the batch takes another %d MiB", (now.TotalAlloc-before.TotalAlloc)>>20)
+	}
+
+	var joiner feed.Joiner
+	var whole []*feed.Batch
+	for page := feed.Page(nil); len(whole) == 0; question.Step, question.Offset = joiner.Step, uint32(len(page)) {
+		m := w.ask(question)
+		if m.Lack != 0 {
+			t.Fatalf("the changes after step %d are lacking, for reason %d", question.Step, m.Lack)
+		}
+		if page = append(page, m.Page...); !m.More {
+			batches, _ := page.Batches()
+			whole, page = joiner.Join(batches, m.To), nil
+		}
+	}
+	right := 0
+	for _, step := range whole[0].Steps {
+		for write := range step.Writes.All {
+			if string(write.Old) == valueOf(string(write.Name)) {
+				right++
+			}
+		}
+	}
+	if right != commits*wire.MaxRecords {
+		t.Errorf("%d writes come with their old values", right)
+	}
+
+	first, _ := slices.BinarySearchFunc(w.lasts, core.PageEnd{Batch: whole[0].Batch, Step: 1}, core.PageEnd.Compare)
+	w.lasts, w.disk, question.Step = w.lasts[first+1:], w.disk[first+1:], 0
+	if w.ask(question).Lack != wire.NotKept {
+		t.Error("the batch is served without its first section")
+	}
 }

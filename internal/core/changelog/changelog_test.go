@@ -22,7 +22,7 @@ type witness struct {
 	now   time.Duration
 	jobs  []func()
 	sent  []*wire.Changes
-	lasts []uint64
+	lasts []core.PageEnd
 	disk  [][]byte
 
 	curtailed bool
@@ -41,16 +41,16 @@ func (w *witness) Send(_ core.Peer, m wire.Message) { w.sent = append(w.sent, m.
 func (*witness) ChangesSaved() uint64               { return 0 }
 func (*witness) SyncChanges() error                 { return nil }
 
-func (w *witness) SaveChanges(last uint64, page []byte) error {
+func (w *witness) SaveChanges(last core.PageEnd, page []byte) error {
 	w.lasts, w.disk = append(w.lasts, last), append(w.disk, slices.Clone(page))
 	return nil
 }
 
-func (w *witness) ReadChanges(batch uint64) []byte {
-	if i, _ := slices.BinarySearch(w.lasts, batch); i < len(w.disk) {
-		return w.disk[i]
+func (w *witness) ReadChanges(least core.PageEnd) ([]byte, core.PageEnd) {
+	if i, _ := slices.BinarySearchFunc(w.lasts, least, core.PageEnd.Compare); i < len(w.disk) {
+		return w.disk[i], w.lasts[i]
 	}
-	return nil
+	return nil, core.PageEnd{}
 }
 
 func (w *witness) DropChanges() error {
@@ -77,12 +77,12 @@ func (w *witness) run() {
 }
 
 // commit adds a batch that gives records a value of some length.
-func (w *witness) commit(whole bool, length int, names ...string) {
+func (w *witness) commit(length int, names ...string) {
 	step := feed.Step{Number: 1}
 	for _, name := range names {
 		step.Writes.Add(feed.Write{Name: []byte(name), New: make([]byte, length)})
 	}
-	w.Add(&feed.Batch{Mark: feed.Mark{Batch: w.certified.Batch + 1}, Steps: []feed.Step{step}}, whole)
+	w.Add(&feed.Draft{Mark: feed.Mark{Batch: w.certified.Batch + 1}, Steps: []feed.DraftStep{{Step: step}}})
 }
 
 // ask returns nil if the question waits.
@@ -101,20 +101,19 @@ func after(batch uint64) wire.FetchChanges {
 
 func TestNoRecordOutsideThePrefixLeavesTheWitness(t *testing.T) {
 	w := start()
-	w.commit(true, 1, wire.OncePrefix+"mine", "bank-7/a", "bank-8/a")
-	w.commit(true, 1, wire.OncePrefix+"bank-8's job", "bank-8/b")
+	w.commit(1, wire.OncePrefix+"mine", "bank-7/a", "bank-8/a")
+	w.commit(1, wire.OncePrefix+"bank-8's job", "bank-8/b")
 	page := w.ask(wire.FetchChanges{Kind: wire.FirstPage, Prefix: []byte("bank-7/")}).Page
 	if !bytes.Contains(page, []byte("bank-7/a")) || !bytes.Contains(page, []byte("mine")) || bytes.Contains(page, []byte("bank-8")) {
 		t.Errorf("the page is %q", page)
 	}
 }
 
-func TestALargePageComesInPiecesAndABatchThatIsNotWholeIsAGap(t *testing.T) {
+func TestALargePageComesInPieces(t *testing.T) {
 	w := start()
 	w.ask(wire.FetchChanges{})
-	w.commit(true, 9<<20, "large")
-	w.commit(false, 1, "too large")
-	w.commit(true, 1, "small")
+	w.commit(9<<20, "large")
+	w.commit(1, "small")
 	var page feed.Page
 	for m, more := after(0), true; more; m.Offset = uint32(len(page)) {
 		piece := w.ask(m)
@@ -125,8 +124,8 @@ func TestALargePageComesInPiecesAndABatchThatIsNotWholeIsAGap(t *testing.T) {
 	if batches, err := page.Batches(); err != nil || len(batches) != 1 || len(batches[0].Steps[0].Writes) < 9<<20 {
 		t.Errorf("%d batches (%v)", len(batches), err)
 	}
-	if gap, later := w.ask(after(1)), w.ask(after(2)); gap.Lack != wire.NotKept || !bytes.Contains(later.Page, []byte("small")) {
-		t.Errorf("the gap gives %+v, and the batch after it %+v", gap, later)
+	if later := w.ask(after(1)); !bytes.Contains(later.Page, []byte("small")) {
+		t.Errorf("the batch after it gives %+v", later)
 	}
 }
 
@@ -135,7 +134,7 @@ func TestAReaderWaitsForTheNextBatchButNotForEver(t *testing.T) {
 	if w.ask(after(0)) != nil {
 		t.Fatal("it is answered at once")
 	}
-	w.commit(true, 1, "a")
+	w.commit(1, "a")
 	if w.run(); len(w.sent) != 1 || len(w.sent[0].Page) == 0 {
 		t.Fatalf("the next batch brings %+v", w.sent)
 	}
@@ -151,7 +150,7 @@ func TestSavingEndsWhenNobodyAsksAndAHungDiskTakesBoundedMemory(t *testing.T) {
 	w.ask(wire.FetchChanges{})
 	w.wanted = 20 << 10 // in place of core.ChangesKept
 	for n := range 40 {
-		w.commit(true, 1<<10, "a")
+		w.commit(1<<10, "a")
 		if w.run(); n == 10 && len(w.disk) < 10 {
 			t.Fatalf("%d pages are saved", len(w.disk))
 		}
@@ -163,7 +162,7 @@ func TestSavingEndsWhenNobodyAsksAndAHungDiskTakesBoundedMemory(t *testing.T) {
 		t.Error("a new reader starts no saving")
 	}
 	for n := 0; n < 100 && !w.Congested(); n++ {
-		w.commit(true, 1<<20, "a")
+		w.commit(1<<20, "a")
 	}
 	if held := size(w.unsaved) + size(w.pages); held > maxUnsaved+4<<20 {
 		t.Errorf("%d MiB wait for the disk", held>>20)
@@ -174,7 +173,7 @@ func TestAPageThatWaitsForASlowDiskIsNoGap(t *testing.T) {
 	w := start()
 	w.ask(wire.FetchChanges{})
 	for range 20 {
-		w.commit(true, 1<<10, "a")
+		w.commit(1<<10, "a")
 	}
 	w.jobs = nil // the disk hangs
 	for batch := range uint64(20) {
@@ -186,7 +185,7 @@ func TestAPageThatWaitsForASlowDiskIsNoGap(t *testing.T) {
 
 func TestOneLinksQuestionsCrowdOutNoOtherReader(t *testing.T) {
 	w := start()
-	w.commit(true, 1, "a")
+	w.commit(1, "a")
 	for range 2 * maxReaders {
 		w.Receive(core.Peer{Role: cluster.Reader, N: 1}, new(after(1<<40)))
 	}
@@ -199,7 +198,7 @@ func TestOneLinksQuestionsCrowdOutNoOtherReader(t *testing.T) {
 func TestAnAnswerKeepsLittleMoreMemoryThanItsSize(t *testing.T) {
 	w := start()
 	w.ask(wire.FetchChanges{})
-	w.commit(true, 1<<20, "a")
+	w.commit(1<<20, "a")
 	end := after(0)
 	end.Offset = 1 << 20
 	var before, now runtime.MemStats
@@ -223,7 +222,7 @@ func TestNoPageChangesWhileItIsInUse(t *testing.T) {
 		w.ask(wire.FetchChanges{})
 		var checkpoints []func() error
 		for n := range 400 {
-			w.commit(true, 500, "a")
+			w.commit(500, "a")
 			if batch := w.certified.Batch; n%7 == 0 {
 				w.Receive(core.Peer{Role: cluster.Reader}, new(after(batch-1)))
 			} else if n%61 == 0 {
@@ -243,8 +242,8 @@ func TestNoPageChangesWhileItIsInUse(t *testing.T) {
 			}
 		}
 		for i, page := range w.disk {
-			if batches, err := feed.Page(page).Batches(); err != nil || batches[len(batches)-1].Batch != w.lasts[i] {
-				t.Fatalf("seed %d: the page up to batch %d is saved with other batches (%v)", seed, w.lasts[i], err)
+			if batches, err := feed.Page(page).Batches(); err != nil || batches[len(batches)-1].Batch != w.lasts[i].Batch {
+				t.Fatalf("seed %d: the page up to batch %d is saved with other batches (%v)", seed, w.lasts[i].Batch, err)
 			}
 		}
 		if slices.ContainsFunc(w.sent, func(m *wire.Changes) bool { return m.Lack == wire.NotKept }) {
@@ -256,7 +255,7 @@ func TestNoPageChangesWhileItIsInUse(t *testing.T) {
 // forgetful is a disk that takes no time or memory.
 type forgetful struct{ *witness }
 
-func (forgetful) SaveChanges(uint64, []byte) error { return nil }
+func (forgetful) SaveChanges(core.PageEnd, []byte) error { return nil }
 
 // BenchmarkServe gives a witness's cost for 10 ms of the burst, in which a reader of all records asks once.
 func BenchmarkServe(b *testing.B) {
@@ -264,7 +263,7 @@ func BenchmarkServe(b *testing.B) {
 	for range 2 {
 		step.Writes.Add(feed.Write{Name: []byte("bench/1234567"), Old: make([]byte, 128), New: make([]byte, 128)})
 	}
-	batch := feed.Batch{Steps: slices.Repeat([]feed.Step{step}, 36)}
+	batch := feed.Draft{Steps: slices.Repeat([]feed.DraftStep{{Step: step}}, 36)}
 	for _, reader := range []string{"none", "stopped", "following"} {
 		b.Run(reader, func(b *testing.B) {
 			b.ReportAllocs()
@@ -275,7 +274,7 @@ func BenchmarkServe(b *testing.B) {
 			for b.Loop() {
 				for range 10 {
 					batch.Batch = w.certified.Batch + 1
-					w.Add(&batch, true)
+					w.Add(&batch)
 				}
 				if w.run(); reader == "following" {
 					w.ask(after(batch.Batch - 10))
@@ -288,8 +287,8 @@ func BenchmarkServe(b *testing.B) {
 func TestACrowdHasALongPageReadOnce(t *testing.T) {
 	w := start()
 	w.ask(wire.FetchChanges{})
-	w.commit(true, wire.MaxValue, slices.Repeat([]string{"a", "b"}, 100)...)
-	w.commit(true, 1<<10, "c")
+	w.commit(wire.MaxValue, slices.Repeat([]string{"a", "b"}, 100)...)
+	w.commit(1<<10, "c")
 	first := w.ask(after(0))
 	disk := w.disk
 	w.disk = nil
@@ -309,12 +308,12 @@ func TestACrowdHasALongPageReadOnce(t *testing.T) {
 
 func TestAWaitingReaderGetsNoCommitOnceItsRightsHaveEnded(t *testing.T) {
 	w := start()
-	w.commit(true, 1, "before")
+	w.commit(1, "before")
 	if w.ask(after(1)) != nil {
 		t.Fatal("the question does not wait")
 	}
 	w.curtailed = true
-	w.commit(true, 1, "after")
+	w.commit(1, "after")
 	if w.run(); len(w.sent) != 1 || len(w.sent[0].Page) > 0 {
 		t.Errorf("it is sent %+v", w.sent)
 	}

@@ -16,8 +16,8 @@ import (
 const (
 	// All of a witness's shards together keep about this much in memory. It covers the time that word of a first reader takes to reach each witness.
 	inMemory = 8 << 20
-	// A batch that changes more is left out, since the store could not hold its page.
-	maxBatch = 192 << 20
+	// A batch that would fill more than so many pages is kept in sections of that size.
+	pagesPerSection = 4
 )
 
 // page is a feed.Page of the batches after one, up to last. Only the newest still grows, and none of its bytes change.
@@ -25,6 +25,26 @@ type page struct {
 	after, last uint64
 	head        int // bytes of the open transfers
 	bytes       feed.Page
+	// A section of a long batch follows bytes, and is encoded only when it is needed. Its steps are as in wire.Changes.
+	section  *feed.Draft
+	from, to uint32
+	weight   int
+}
+
+func (p *page) end() core.PageEnd { return core.PageEnd{Batch: p.last, Step: p.to} }
+
+func (p *page) encoded() feed.Page {
+	if p.section == nil {
+		return p.bytes
+	}
+	whole := slices.Grow(slices.Clip(p.bytes), p.weight+p.weight/64)
+	whole.Add(p.section.Fill(new(feed.Batch)))
+	return whole
+}
+
+// goesOnFrom reports whether the page has what follows a batch, and a step of the next.
+func (p *page) goesOnFrom(after uint64, step uint32) bool {
+	return p.after <= after && p.from <= step && p.end().Compare(core.PageEnd{Batch: after + 1, Step: step + 1}) >= 0
 }
 
 // Log is a ledger.Recorder. It runs in its witness's turn, and writes beside it.
@@ -36,8 +56,9 @@ type Log struct {
 
 	certified feed.Mark
 	open      feed.Open
-	pages     []page    // oldest first; there may be gaps between them
-	spare     feed.Page // memory for the next
+	pages     []page     // oldest first; there may be gaps between them
+	spare     feed.Page  // memory for the next
+	batch     feed.Batch // likewise
 	// Pages are in use beside the core while readers are being served, and a checkpoint may have those up to a batch.
 	working bool
 	lentTo  uint64
@@ -59,9 +80,6 @@ func New(store core.ChangeStore, shards, perPage, maxUnsaved int) *Log {
 	return g
 }
 
-// Limit implements ledger.Recorder.
-func (*Log) Limit() int { return maxBatch }
-
 // Begin implements ledger.Recorder.
 func (g *Log) Begin(b *feed.Batch) {
 	g.certified, g.open = b.Mark, feed.Open{}
@@ -70,33 +88,61 @@ func (g *Log) Begin(b *feed.Batch) {
 }
 
 // Add implements ledger.Recorder.
-func (g *Log) Add(b *feed.Batch, whole bool) {
-	g.certified = b.Mark
-	g.open.FollowBatch(b)
-	p := g.newest()
-	if whole {
-		p.bytes.Add(b)
-		p.last = b.Batch
+func (g *Log) Add(d *feed.Draft) {
+	long := d.Size() > pagesPerSection*g.perPage
+	if long {
+		g.addSections(d)
+	} else {
+		g.newest().bytes.Add(d.Fill(&g.batch))
+		g.newest().last = d.Batch
+		clear(g.batch.Steps)
 	}
+	g.certified = d.Mark
+	for i := range d.Steps {
+		g.open.Follow(&d.Steps[i].Step)
+	}
+	p := g.newest()
 	askedEarly := g.wanted > 0 && p.after == 0 // before there was a page to save
-	if !whole || askedEarly || len(p.bytes) >= max(g.perPage, 4*p.head) {
+	if long || askedEarly || len(p.bytes) >= max(g.perPage, 4*p.head) {
 		g.turnPage()
+	}
+}
+
+// addSections gives each its own page. Only the first needs the open transfers, since no reader starts inside a batch.
+func (g *Log) addSections(d *feed.Draft) {
+	if p := g.newest(); p.after < p.last {
+		g.turnPage()
+	}
+	for section := range d.Sections(pagesPerSection * g.perPage) {
+		if before := g.newest(); before.section != nil {
+			before.to = section.Steps[0].Number - 1
+			next := page{after: before.after, from: before.to}
+			next.bytes.Add(&feed.Batch{Mark: g.certified})
+			g.endPage()
+			g.pages = append(g.pages, next)
+		}
+		p := g.newest()
+		p.last, p.section, p.weight = d.Batch, section, section.Size()
 	}
 }
 
 func (g *Log) newest() *page { return &g.pages[len(g.pages)-1] }
 
-// turnPage ends the newest page, and begins another.
-func (g *Log) turnPage() {
+func (g *Log) endPage() {
 	if len(g.pages) > 0 && g.wanted > 0 {
 		g.queue(*g.newest())
 	}
 	for size(g.pages) > g.inMemory {
-		if oldest := g.pages[0]; !g.inUse(oldest) && cap(oldest.bytes) <= 2*g.perPage {
+		if oldest := g.pages[0]; !g.inUse(oldest) && oldest.section == nil && cap(oldest.bytes) <= 2*g.perPage {
 			g.spare = oldest.bytes[:0]
 		}
 		g.pages = slices.Delete(g.pages, 0, 1)
 	}
+}
+
+// turnPage ends the newest page, and begins another.
+func (g *Log) turnPage() {
+	g.endPage()
 	p := page{after: g.certified.Batch, last: g.certified.Batch, bytes: g.spare}
 	if g.spare = nil; p.bytes == nil && len(g.pages) > 0 && len(g.newest().bytes) >= g.perPage {
 		p.bytes = make(feed.Page, 0, g.perPage+g.perPage/4) // growing by degrees would copy it four times
@@ -113,24 +159,24 @@ func (g *Log) inUse(p page) bool {
 
 func size(pages []page) (bytes int) {
 	for i := range pages {
-		bytes += cap(pages[i].bytes)
+		bytes += cap(pages[i].bytes) + pages[i].weight
 	}
 	return bytes
 }
 
-// find returns the page in memory that goes on from a batch, or nil.
-func (g *Log) find(after uint64) feed.Page {
+// find returns the page in memory that goes on from a batch and a step, or an empty one.
+func (g *Log) find(after uint64, step uint32) page {
 	for i, p := range g.pages {
-		if p.after <= after && (after < p.last || i == len(g.pages)-1) {
-			return p.bytes
+		if p.goesOnFrom(after, step) || p.after <= after && i == len(g.pages)-1 {
+			return p
 		}
 	}
 	for _, p := range g.unsaved { // which the disk may not have yet
-		if p.after <= after && after < p.last {
-			return p.bytes
+		if p.goesOnFrom(after, step) {
+			return p
 		}
 	}
-	return nil
+	return page{}
 }
 
 // Congested reports whether further batches must wait for the disk. A delete is short in the log and
@@ -156,7 +202,7 @@ func (g *Log) want() {
 
 func (g *Log) queue(p page) {
 	if p.last > 0 {
-		g.unsaved, g.wanted = append(g.unsaved, p), g.wanted-len(p.bytes)
+		g.unsaved, g.wanted = append(g.unsaved, p), g.wanted-len(p.bytes)-p.weight
 		g.save()
 	}
 }
@@ -193,7 +239,7 @@ func (g *Log) save() {
 
 func (g *Log) write(pages []page) error {
 	for _, p := range pages {
-		if err := g.store.SaveChanges(p.last, p.bytes); err != nil {
+		if err := g.store.SaveChanges(p.end(), p.encoded()); err != nil {
 			return err
 		}
 	}

@@ -51,11 +51,13 @@ type Server struct {
 // longPage is the last that took several messages. A crowd of readers asks for the same one.
 type longPage struct {
 	reader
+	page  feed.Page
+	to    uint32
 	until time.Duration
 }
 
 func (p *longPage) suits(r *reader) bool {
-	return p != nil && p.Kind == r.Kind && p.After == r.After && bytes.Equal(p.Prefix, r.Prefix) &&
+	return p != nil && p.Kind == r.Kind && p.After == r.After && p.Step == r.Step && bytes.Equal(p.Prefix, r.Prefix) &&
 		(p.peer.Rights == r.peer.Rights || p.peer.Rights.ReadsAll() && r.peer.Rights.ReadsAll())
 }
 
@@ -63,7 +65,7 @@ type reader struct {
 	*wire.FetchChanges
 	peer   core.Peer
 	giveUp time.Duration
-	page   feed.Page // if it is in memory
+	kept   page // if it is in memory
 	answer *wire.Changes
 }
 
@@ -126,7 +128,7 @@ func (s *Server) Step() {
 		case s.view.Curtailed(r.peer): // its next question is judged afresh
 			s.env.Send(r.peer, s.answer(wire.NotYet))
 		case come && !s.working && len(due) < readersAtOnce:
-			r.page, r.answer = s.find(r.After.Batch), s.answer(0)
+			r.kept, r.answer = s.find(r.After.Batch, r.Step), s.answer(0)
 			due = append(due, r)
 		case s.view.Now() >= r.giveUp || !come && s.view.Lags():
 			s.env.Send(r.peer, s.answer(wire.NotYet))
@@ -145,6 +147,7 @@ func (s *Server) serve(readers []reader) {
 	s.env.Go(func() {
 		for i := range readers {
 			s.fill(&readers[i])
+			readers[i].kept = page{}
 		}
 	}, func() {
 		s.working = false
@@ -161,25 +164,27 @@ func (s *Server) fill(r *reader) {
 	const perMessage = 4 * core.ChangesPerPage
 	var page feed.Page
 	var lack wire.PageLack
-	if s.long.suits(r) {
-		page = s.long.page
+	if r.answer.From = r.Step; s.long.suits(r) {
+		page, r.answer.To = s.long.page, s.long.to
 	} else {
-		if r.page == nil {
-			r.page = s.store.ReadChanges(r.After.Batch + 1)
+		kept, end := r.kept.encoded(), r.kept.end()
+		if kept == nil {
+			kept, end = s.store.ReadChanges(core.PageEnd{Batch: r.After.Batch + 1, Step: r.Step + 1})
 		}
-		page, lack = r.cut()
+		if page, lack = r.cut(kept); lack == 0 {
+			r.answer.To = end.Step
+		}
 	}
 	if len(page) > perMessage {
-		s.long = &longPage{reader{FetchChanges: r.FetchChanges, peer: r.peer, page: page}, r.giveUp + readerPatience}
+		s.long = &longPage{reader{FetchChanges: r.FetchChanges, peer: r.peer}, page, r.answer.To, r.giveUp + readerPatience}
 	}
 	page = page[min(int(r.Offset), len(page)):]
 	r.answer.Lack, r.answer.Page, r.answer.More = lack, slices.Clone(page[:min(len(page), perMessage)]), len(page) > perMessage
-	r.page = nil
 }
 
 // cut makes the reader's page from the one that is kept.
-func (r *reader) cut() (page feed.Page, _ wire.PageLack) {
-	kept, open := r.page, feed.Open{}
+func (r *reader) cut(kept feed.Page) (page feed.Page, _ wire.PageLack) {
+	open := feed.Open{}
 	for reached := false; !reached; {
 		var at feed.Mark
 		var err error
@@ -195,8 +200,11 @@ func (r *reader) cut() (page feed.Page, _ wire.PageLack) {
 			return page, wire.OtherHistory
 		}
 	}
+	if b, err := new(kept).Next(); err == nil && len(b.Steps) > 0 && b.Steps[0].Number-1 > r.Step { // an earlier section is gone
+		return nil, wire.NotKept
+	}
 	if feed.AsksForAll(r.Prefix, r.peer.Rights) {
-		if r.Kind == wire.NextPage && kept.AllMatters() {
+		if r.Kind == wire.NextPage && r.Step == 0 && kept.AllMatters() {
 			return kept, 0
 		}
 		page = slices.Grow(page, len(kept))
@@ -208,6 +216,9 @@ func (r *reader) cut() (page feed.Page, _ wire.PageLack) {
 		b, err := kept.Next()
 		if err != nil {
 			return nil, wire.NotKept
+		}
+		if b.Batch == r.After.Batch+1 {
+			b.Steps = slices.DeleteFunc(b.Steps, func(s feed.Step) bool { return s.Number <= r.Step })
 		}
 		page.Add(b.Under(r.Prefix, r.peer.Rights))
 	}

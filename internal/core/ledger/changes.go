@@ -19,34 +19,32 @@ import (
 type Recorder interface {
 	// Begin is given the ledger's tip, with the transfers that are open there.
 	Begin(*feed.Batch)
-	// Add is given each later batch, once the log shows that it is certified. One that is not whole lacks some writes.
-	Add(b *feed.Batch, whole bool)
-	// Limit is the most bytes of writes that a whole batch may have.
-	Limit() int
+	// Add is given each later batch, once the log shows that it is certified.
+	Add(*feed.Draft)
 }
 
 // recording is a ledger's Recorder, with memory that serves one batch after another.
 type recording struct {
 	Recorder
-	limit int
 	order []*note
-	batch feed.Batch
+	batch feed.Draft
 }
 
 // notes is what one lane has noted in one batch.
 type notes struct {
 	list   []note
 	writes feed.Writes // of all in list, and then of the request that is ending
+	olds   [][]byte    // see feed.DraftStep
 	legs   []feed.Leg
 	cites  []feed.Cite
 }
 
-// note is a step whose writes and legs are stretches of its lane's.
+// note is a step whose writes, old values and legs are stretches of its lane's.
 type note struct {
-	kind         feed.Kind
-	pass, lane   uint8
-	session      *session
-	writes, legs [2]int
+	kind               feed.Kind
+	pass, lane         uint8
+	session            *session
+	writes, olds, legs [2]int
 }
 
 // The passes of passes.go.
@@ -74,7 +72,7 @@ func (l *Ledger) RecordChanges(r Recorder) {
 			open.Follow(&feed.Step{Kind: feed.Commit, Legs: addLegs(nil, wire.Ref{Shard: l.shard, Session: id, Op: op}, s.salt(), m.decode())})
 		}
 	}
-	l.recording = &recording{Recorder: r, limit: r.Limit()}
+	l.recording = &recording{Recorder: r}
 	r.Begin(open.After(feed.MarkOf(l.Tip().Index, l.Tip().Hash)))
 }
 
@@ -96,14 +94,14 @@ func (l *Ledger) recordUpTo(index uint64) {
 
 // add puts a batch's notes into an order that does not depend on the lanes. In the first two passes no two requests share a record.
 func (r *recording) add(at wire.Position, j *journal) {
-	b, size := &r.batch, 0
+	b := &r.batch
 	for i := range j.lanes {
 		lane := &j.lanes[i].notes
 		for n := range lane.list {
 			lane.list[n].lane = uint8(i)
 			r.order = append(r.order, &lane.list[n])
 		}
-		b.Cites, size = append(b.Cites, lane.cites...), size+len(lane.writes)
+		b.Cites = append(b.Cites, lane.cites...)
 	}
 	slices.SortFunc(r.order, func(a, b *note) int {
 		switch {
@@ -116,35 +114,37 @@ func (r *recording) add(at wire.Position, j *journal) {
 	})
 	for i, n := range r.order {
 		lane := &j.lanes[n.lane].notes
-		b.Steps = append(b.Steps, feed.Step{
+		b.Steps = append(b.Steps, feed.DraftStep{Olds: lane.olds[n.olds[0]:n.olds[1]], Step: feed.Step{
 			Number: uint32(i + 1), Kind: n.kind, Key: n.session.key,
 			Legs: lane.legs[n.legs[0]:n.legs[1]], Writes: lane.writes[n.writes[0]:n.writes[1]],
-		})
+		}})
 	}
 	slices.SortFunc(b.Cites, func(a, b feed.Cite) int {
 		return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Batch, b.Batch), bytes.Compare(a.Digest[:], b.Digest[:]))
 	})
 	b.Mark, b.Cites = feed.MarkOf(at.Index, at.Hash), slices.Compact(b.Cites)
-	r.Add(b, size <= r.limit)
+	r.Add(b)
 	r.order, b.Steps, b.Cites = emptied(r.order), emptied(b.Steps), b.Cites[:0]
 }
 
 // emptied keeps the memory for another batch, unless it is unusually much.
 func (n *notes) emptied() notes {
-	if cap(n.writes) > 1<<19 || cap(n.list)+cap(n.legs)+cap(n.cites) > 1<<13 {
+	if cap(n.writes) > 1<<19 || cap(n.list)+cap(n.olds)+cap(n.legs)+cap(n.cites) > 1<<13 {
 		return notes{}
 	}
-	return notes{list: emptied(n.list), writes: n.writes[:0], legs: n.legs[:0], cites: n.cites[:0]}
+	return notes{list: emptied(n.list), writes: n.writes[:0], olds: emptied(n.olds), legs: n.legs[:0], cites: n.cites[:0]}
 }
 
 // noteWrite must come before the table has the write.
 func (l *lane) noteWrite(r *record, hadValue bool, write *wire.Write, version uint64) {
-	if l.recording == nil || len(l.notes.writes) > l.recording.limit {
+	if l.recording == nil {
 		return
 	}
 	w := feed.Write{Name: l.table.name(r), Version: version}
 	if hadValue {
-		w.Old = notNil(l.table.value(r))
+		if w.Old = notNil(l.table.value(r)); len(w.Old) == 0 || len(w.Old) >= wire.LongValue {
+			l.notes.olds, w.Old = append(l.notes.olds, w.Old), []byte{}
+		}
 	}
 	if !write.Delete && !r.once {
 		w.New = notNil(write.Value)
@@ -153,7 +153,7 @@ func (l *lane) noteWrite(r *record, hadValue bool, write *wire.Write, version ui
 }
 
 func notNil(value []byte) []byte {
-	if value == nil {
+	if len(value) == 0 {
 		return []byte{}
 	}
 	return value
@@ -162,10 +162,10 @@ func notNil(value []byte) []byte {
 // noteStep makes a step of the writes and legs since the last, if there are any. Pass is the one that runs if the lanes are side by side.
 func (l *lane) noteStep(kind feed.Kind, s *session, pass uint8) {
 	all := &l.notes
-	n := note{kind: kind, pass: pass, session: s}
+	n := note{kind: kind, pass: pass, session: s, olds: [2]int{1: len(all.olds)}}
 	if len(all.list) > 0 {
 		last := &all.list[len(all.list)-1]
-		n.writes[0], n.legs[0] = last.writes[1], last.legs[1]
+		n.writes[0], n.olds[0], n.legs[0] = last.writes[1], last.olds[1], last.legs[1]
 	}
 	if !l.beside {
 		n.pass = orderedPass

@@ -3,7 +3,6 @@ package ledger_test
 import (
 	"bytes"
 	"fmt"
-	"math"
 	"reflect"
 	"testing"
 
@@ -29,9 +28,9 @@ func mirrorOf(w *world, l *ledger.Ledger) *mirror {
 }
 
 func (*mirror) Begin(*feed.Batch) {}
-func (*mirror) Limit() int        { return math.MaxInt }
 
-func (m *mirror) Add(b *feed.Batch, _ bool) {
+func (m *mirror) Add(d *feed.Draft) {
+	b := d.Fill(new(feed.Batch))
 	for _, step := range b.Steps {
 		for w := range feed.Writes(bytes.Clone(step.Writes)).All {
 			if wire.IsOnce(w.Name) {
@@ -76,7 +75,7 @@ func TestChangesGiveTheRecordsWhateverTheLanesAndUndos(t *testing.T) {
 // pages is a ledger.Recorder that keeps all.
 type pages struct{ copier }
 
-func (p *pages) Add(b *feed.Batch, _ bool) { p.page.Add(b) }
+func (p *pages) Add(d *feed.Draft) { p.page.Add(d.Fill(new(feed.Batch))) }
 
 func TestCommitsThatLanesRunSideBySideHaveOneOrder(t *testing.T) {
 	l, byLanes, inOne := lt.New(t, cluster.Generate(1, 3, 1, 1)), new(pages), new(pages)
@@ -114,9 +113,9 @@ func TestCommitsThatLanesRunSideBySideHaveOneOrder(t *testing.T) {
 type copier struct{ page feed.Page }
 
 func (*copier) Begin(*feed.Batch) {}
-func (*copier) Limit() int        { return math.MaxInt }
 
-func (c *copier) Add(b *feed.Batch, _ bool) {
+func (c *copier) Add(d *feed.Draft) {
+	b := d.Fill(new(feed.Batch))
 	if c.page.Add(b); len(c.page) > 8<<20 {
 		c.page = c.page[:0]
 	}

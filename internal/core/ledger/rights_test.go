@@ -222,10 +222,10 @@ func TestAGatewayCanForgeNoRequestOutsideItsOwnPrefixes(t *testing.T) {
 
 type legsRecorder struct{ legs []feed.Leg }
 
-func (*legsRecorder) Limit() int        { return 1 << 20 }
 func (*legsRecorder) Begin(*feed.Batch) {}
 
-func (r *legsRecorder) Add(b *feed.Batch, _ bool) {
+func (r *legsRecorder) Add(d *feed.Draft) {
+	b := d.Fill(new(feed.Batch))
 	for _, step := range b.Steps {
 		r.legs = append(r.legs, step.Legs...)
 	}

@@ -110,9 +110,8 @@ func (b *bank) run(rogues bool) {
 // recorder is a ledger.Recorder that keeps all.
 type recorder struct{ feed.Page }
 
-func (*recorder) Begin(*feed.Batch)           {}
-func (*recorder) Limit() int                  { return math.MaxInt }
-func (r *recorder) Add(b *feed.Batch, _ bool) { r.Page.Add(b) }
+func (*recorder) Begin(*feed.Batch)   {}
+func (r *recorder) Add(d *feed.Draft) { r.Page.Add(d.Fill(new(feed.Batch))) }
 
 // replay returns each shard's ledger at a cut, or at its end, and the changes so far.
 func (b *bank) replay(cut feed.CutID) (ledgers []*ledger.Ledger, logs changestest.Logs) {

@@ -186,11 +186,13 @@ type stream struct {
 	asked  int         // the witness, beyond a multiple of their number
 	due    time.Time   // of the next question
 	begun  parts
+	joiner feed.Joiner
 }
 
-// parts is the start of a long page. Any witness can go on with it, since all have the same bytes for a batch.
+// parts is the start of a long page. Any witness whose page ends at the same step can go on with it, since all have the same bytes for a batch.
 type parts struct {
 	page    []byte
+	to      uint32
 	renewed *cluster.Issued // the reader's certificate, which decides what the page has
 }
 
@@ -211,12 +213,15 @@ func (s *stream) next(ctx context.Context) ([]*feed.Batch, error) {
 	sleep(ctx, time.Until(s.due))
 	var outage error
 	for since := time.Now(); ; {
-		had := len(s.begun.page)
+		had, step := len(s.begun.page), s.wanted.Step
 		batches, err := s.askEach(ctx)
 		if len(s.begun.page) > had {
 			since = time.Now()
 		}
 		switch {
+		case len(batches) == 0 && s.wanted.Step > step:
+			since, outage = time.Now(), nil
+			continue
 		case err == nil || errors.Is(err, ErrGap) || errors.Is(err, ErrOtherHistory):
 			return batches, err
 		case ctx.Err() != nil && outage == nil:
@@ -317,10 +322,10 @@ func (s *stream) ask(ctx context.Context, link *ask.Link, begun *parts) (*wire.C
 		switch {
 		case err != nil || m.Lack != 0 || wanted.Offset == 0 && !m.More:
 			return m, err
-		case len(m.Page) == 0 || s.source.Renewed() != begun.renewed: // this witness's page ends sooner, or has other records
-			begun.page = nil
+		case len(m.Page) == 0 || s.source.Renewed() != begun.renewed || wanted.Offset > 0 && m.To != begun.to:
+			begun.page = nil // this witness's page ends elsewhere, or has other records
 		case m.More:
-			begun.page = append(begun.page, m.Page...)
+			begun.page, begun.to = append(begun.page, m.Page...), m.To
 		default:
 			m.Page, begun.page = append(begun.page, m.Page...), nil
 			return m, nil
@@ -333,7 +338,10 @@ func (s *stream) take(m *wire.Changes) ([]*feed.Batch, error) {
 	if err != nil || len(batches) == 0 {
 		return nil, cmp.Or(err, errors.New("a witness has sent an empty page"))
 	}
-	s.wanted.Kind, s.wanted.After = wire.NextPage, wire.ShortPosition(batches[len(batches)-1].Mark)
+	s.wanted.Kind, s.wanted.Step, s.begun = wire.NextPage, m.To, parts{}
+	if batches = s.joiner.Join(batches, m.To); len(batches) > 0 {
+		s.wanted.After = wire.ShortPosition(batches[len(batches)-1].Mark)
+	}
 	if s.wanted.After.Batch < m.Certified.Batch {
 		s.due = time.Time{}
 	} else if m.Lags {

@@ -31,7 +31,7 @@ type changesFile struct {
 }
 
 type savedPage struct {
-	last        uint64 // batch
+	last        core.PageEnd
 	offset, end int64
 }
 
@@ -41,7 +41,7 @@ func (f *changesFile) last() savedPage { return f.pages[len(f.pages)-1] }
 // loadChanges finds the pages. Only the last file can have a torn one, since each is synced before the next begins.
 func (s *Store) loadChanges(files []vfs.Entry) error {
 	for i, e := range files {
-		if f := s.indexChanges(e, i == len(files)-1); len(f.pages) > 0 && f.last().last > s.changes.last() {
+		if f := s.indexChanges(e, i == len(files)-1); len(f.pages) > 0 && f.last().last.Compare(s.changes.last()) > 0 {
 			s.changes.files, s.changes.next = append(s.changes.files, f), f.number+1
 		} else if err := s.dir.Remove(e.Name); err != nil {
 			return err
@@ -68,7 +68,8 @@ func (s *Store) indexChanges(e vfs.Entry, mayBeTorn bool) *changesFile {
 		if err != nil || len(head) < recordHeaderSize || le.Uint64(head) != found.salt || end+recordSize(head) > e.Size {
 			break
 		}
-		page := savedPage{last: le.Uint64(head[recordHeaderSize-8:]), offset: end, end: end + recordSize(head)}
+		last := core.PageEnd{Batch: le.Uint64(head[recordHeaderSize-8:]), Step: le.Uint32(head[recordHeaderSize-16:])}
+		page := savedPage{last: last, offset: end, end: end + recordSize(head)}
 		if mayBeTorn && readPage(f, found.salt, page) == nil {
 			break
 		}
@@ -89,9 +90,9 @@ func readPage(f vfs.File, salt uint64, p savedPage) []byte {
 	return r.body
 }
 
-func (c *changes) last() uint64 {
+func (c *changes) last() core.PageEnd {
 	if len(c.files) == 0 {
-		return 0
+		return core.PageEnd{}
 	}
 	return c.files[len(c.files)-1].last().last
 }
@@ -100,40 +101,40 @@ func (c *changes) last() uint64 {
 func (s *Store) ChangesSaved() uint64 {
 	s.changes.mu.Lock()
 	defer s.changes.mu.Unlock()
-	return s.changes.last()
+	return s.changes.last().Batch
 }
 
 // ReadChanges implements core.Store.
-func (s *Store) ReadChanges(batch uint64) []byte {
-	file, page := s.changes.find(batch)
+func (s *Store) ReadChanges(least core.PageEnd) ([]byte, core.PageEnd) {
+	file, page := s.changes.find(least)
 	if file == nil {
-		return nil
+		return nil, page.last
 	}
 	f, err := s.dir.Open(file.name())
 	if err != nil {
-		return nil
+		return nil, page.last
 	}
 	defer f.Close()
-	return readPage(f, file.salt, page)
+	return readPage(f, file.salt, page), page.last
 }
 
-func (c *changes) find(batch uint64) (*changesFile, savedPage) {
+func (c *changes) find(least core.PageEnd) (*changesFile, savedPage) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, f := range c.files {
-		if f.last().last >= batch {
-			return f, f.pages[sort.Search(len(f.pages), func(i int) bool { return f.pages[i].last >= batch })]
+		if f.last().last.Compare(least) >= 0 {
+			return f, f.pages[sort.Search(len(f.pages), func(i int) bool { return f.pages[i].last.Compare(least) >= 0 })]
 		}
 	}
 	return nil, savedPage{}
 }
 
 // SaveChanges implements core.Store.
-func (s *Store) SaveChanges(last uint64, page []byte) error {
+func (s *Store) SaveChanges(last core.PageEnd, page []byte) error {
 	c := &s.changes
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if last <= c.last() {
+	if last.Compare(c.last()) <= 0 {
 		return nil
 	}
 	room, err := s.room()
@@ -152,7 +153,7 @@ func (s *Store) SaveChanges(last uint64, page []byte) error {
 }
 
 // appendPage writes in small steps, so that no sync of the log waits behind much of it.
-func (s *Store) appendPage(last uint64, page []byte) (err error) {
+func (s *Store) appendPage(last core.PageEnd, page []byte) (err error) {
 	c := &s.changes
 	var file *changesFile
 	var at int64
@@ -172,7 +173,7 @@ func (s *Store) appendPage(last uint64, page []byte) (err error) {
 		buf = append(buf, file.encode()...)
 	}
 	offset := at + int64(len(buf))
-	if buf = (record{kind: kindData, index: last, body: page}).append(buf, file.salt, offset); len(buf) <= 2*core.ChangesPerPage {
+	if buf = (record{kind: kindData, synced: int64(last.Step), index: last.Batch, body: page}).append(buf, file.salt, offset); len(buf) <= 2*core.ChangesPerPage {
 		c.buf = buf
 	}
 	for piece := range slices.Chunk(buf, stepBytes) {

@@ -60,7 +60,8 @@
 //	   (in a checkpoint, counted from the end of the header)
 //	4  length of the body
 //	1  kind
-//	8  in the log, how much of the segment was synced before this write
+//	8  in the log, how much of the segment was synced before this write;
+//	   in a page of changes that ends inside its last batch, the last step
 //	8  batch index
 //	   body
 //

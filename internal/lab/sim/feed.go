@@ -52,10 +52,11 @@ func (f *FeedReader) CatchUp(limit time.Duration) bool {
 
 type feedCore struct {
 	*FeedReader
-	env   core.Env
-	shard uint16
-	set   uint32
-	due   time.Duration
+	env    core.Env
+	shard  uint16
+	set    uint32
+	due    time.Duration
+	joiner feed.Joiner
 }
 
 func (*feedCore) Disconnected(core.Peer) {}
@@ -63,9 +64,9 @@ func (*feedCore) Disconnected(core.Peer) {}
 // Step also resumes from an earlier batch now and then.
 func (c *feedCore) Step() time.Duration {
 	if now := c.env.Now(); now >= c.due {
-		m, log := &wire.FetchChanges{Kind: wire.NextPage}, c.Logs[c.shard]
+		m, log := &wire.FetchChanges{Kind: wire.NextPage, Step: c.joiner.Step}, c.Logs[c.shard]
 		if c.w.rng.IntN(8) == 0 {
-			m.Kind, log = wire.FirstPage, log[:c.w.rng.IntN(len(log)+1)]
+			m.Kind, m.Step, log = wire.FirstPage, 0, log[:c.w.rng.IntN(len(log)+1)]
 		}
 		if len(log) > 0 {
 			m.After = wire.ShortPosition(log[len(log)-1].Mark)
@@ -90,12 +91,27 @@ func (c *feedCore) Receive(from core.Peer, m wire.Message) {
 	if answer.Lack == wire.OtherHistory {
 		err = errors.New("it denies a batch that another has given")
 	}
-	for _, b := range batches {
+	for _, b := range c.whole(batches, answer) {
 		err = errors.Join(err, c.take(b))
 	}
 	if err != nil {
 		c.w.Failf("the changes of shard %d from witness %d: %w", c.shard, from.N, err)
 	}
+}
+
+// whole joins the sections of the next batch. It drops those that answer an earlier question.
+func (c *feedCore) whole(batches []*feed.Batch, m *wire.Changes) []*feed.Batch {
+	if len(batches) == 0 || m.From == 0 && m.To == 0 {
+		return batches
+	}
+	section := 0
+	if m.From == 0 {
+		section = len(batches) - 1
+	}
+	if m.From != c.joiner.Step || batches[section].Batch != uint64(len(c.Logs[c.shard]))+1 {
+		return batches[:section]
+	}
+	return c.joiner.Join(batches, m.To)
 }
 
 func (c *feedCore) take(b *feed.Batch) error {
@@ -105,7 +121,7 @@ func (c *feedCore) take(b *feed.Batch) error {
 	case b.Batch > uint64(len(chain)) || b.Mark != feed.MarkOf(b.Batch, chain[b.Batch-1]):
 		return fmt.Errorf("batch %v is not certified", b.Mark)
 	case b.Batch == uint64(len(log))+1:
-		c.Logs[c.shard] = append(log, b)
+		c.Logs[c.shard], c.joiner = append(log, b), feed.Joiner{}
 	case !same(log[b.Batch-1]) && !same(c.Logs.OpenAfter(c.shard, b.Mark)):
 		return fmt.Errorf("batch %v, or the transfers that are open after it, differ from what came before", b.Mark)
 	}

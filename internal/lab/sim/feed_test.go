@@ -104,3 +104,27 @@ func TestACoordinatorGetsNoChanges(t *testing.T) {
 		t.Errorf("%d pages and %d refusals", len(pages.Held), len(refusals.Held))
 	}
 }
+
+func TestABatchOfSeveralPagesComesWholeFromAnyWitnesses(t *testing.T) {
+	w := newFeedWorld(t)
+	w.askOnce()
+	for range 3 {
+		var calls []*sim.Call
+		for n := range 8 {
+			calls = append(calls, w.client.Acquire(sim.Exclusive(fmt.Sprint("large/", n))))
+		}
+		w.Run(time.Second)
+		for _, call := range calls {
+			w.commits++
+			call.Commit(fmt.Sprint(w.commits, strings.Repeat(" ", wire.LongValue)))
+		}
+		w.Run(time.Second)
+	}
+	w.wantAllCommits()
+	for _, n := range w.Witnesses {
+		n.Crash()
+		n.Start()
+	}
+	w.Settle(20 * time.Second)
+	w.wantAllCommits()
+}

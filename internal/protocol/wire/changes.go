@@ -31,6 +31,7 @@ const (
 type FetchChanges struct {
 	Kind   PageKind
 	After  ShortPosition
+	Step   uint32 // the last that the reader has of the next batch
 	Prefix []byte
 	Offset uint32 // how much of the page the reader already has
 }
@@ -39,9 +40,11 @@ type FetchChanges struct {
 func (m *FetchChanges) Code(c *codec.Coder) {
 	codec.U8(c, &m.Kind)
 	m.After.Code(c)
+	codec.U32(c, &m.Step)
 	c.Bytes(&m.Prefix)
 	codec.U32(c, &m.Offset)
 	c.Require(m.Kind <= NextPage && len(m.Prefix) <= MaxName, "unknown kind of page, or too long a prefix")
+	c.Require(m.Step == 0 || m.Kind == NextPage, "a first page inside a batch")
 }
 
 // PageLack is why a witness gives no page.
@@ -59,6 +62,8 @@ type Changes struct {
 	Lack PageLack
 	Page []byte // from the Offset on
 	More bool   // the page goes on beyond this message
+	// The page has its first batch after step From, and its last up to step To. Zero stands for all of it.
+	From, To uint32
 
 	Certified ShortPosition // the last batch that the witness can serve
 	Worked    uint64        // no later batch of its log has changed anything, or can be cited
@@ -73,6 +78,8 @@ func (m *Changes) Code(c *codec.Coder) {
 	c.Require(m.Lack <= OtherHistory, "unknown reason")
 	c.Bytes(&m.Page)
 	c.Bool(&m.More)
+	codec.U32(c, &m.From)
+	codec.U32(c, &m.To)
 	m.Certified.Code(c)
 	codec.U64(c, &m.Worked)
 	codec.U64(c, &m.Tip)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/ledger"
@@ -77,14 +76,13 @@ type pager struct {
 	otherHistory bool
 }
 
-func (*pager) Limit() int { return math.MaxInt }
-
 func (p *pager) Begin(b *feed.Batch) {
 	p.open = feed.Open{}
 	p.approach(b)
 }
 
-func (p *pager) Add(b *feed.Batch, _ bool) {
+func (p *pager) Add(d *feed.Draft) {
+	b := d.Fill(new(feed.Batch))
 	if b.Batch != p.at.Batch+1 || p.otherHistory {
 		p.approach(b)
 		return
