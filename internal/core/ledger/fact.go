@@ -61,7 +61,7 @@ func compareFacts(a, b wire.Fact) int {
 
 func (m remembered) facts(home wire.Ref) (facts []wire.Fact) {
 	for _, leg := range m.decode() {
-		facts = append(facts, wire.Fact{Kind: wire.Committed, Home: home, Pin: leg.Pin, Writes: leg.Writes})
+		facts = append(facts, wire.Fact{Kind: wire.Committed, Home: home, Pin: leg.Pin, Writes: wire.PackWrites(leg.Writes)})
 	}
 	return facts
 }
@@ -141,8 +141,8 @@ func (l *lane) unpin(f wire.Fact) (bereft *session) {
 		req.session.orphans--
 		bereft = req.session
 	}
-	if f.Kind == wire.Committed && l.writable(req, f.Writes) && !l.overfills(req, f.Writes) {
-		l.close(req, committed, f.Writes)
+	if writes := f.Writes.Unpack(); f.Kind == wire.Committed && l.writable(req, writes) && !l.overfills(req, writes) {
+		l.close(req, committed, writes)
 	} else {
 		l.close(req, expired, nil)
 		l.wake(req)

@@ -19,7 +19,7 @@ func TestWhatNoHonestPeerSendsIsSkipped(t *testing.T) {
 	<-set
 	listed, dismissed := n.dial(n.Coordinator(0), core.Witness(0)), n.dial(n.Coordinator(1), core.Witness(0))
 	parcel := &wire.Carried{Headers: make([]wire.Header, 1)}
-	fact := wire.Fact{Kind: wire.Committed, Writes: []wire.Write{{Value: make([]byte, wire.MaxValue)}}}
+	fact := wire.Fact{Kind: wire.Committed, Writes: wire.PackWrites([]wire.Write{{Value: make([]byte, wire.MaxValue)}})}
 	long := &wire.Carried{Headers: parcel.Headers, Parcel: wire.Parcel{Facts: slices.Repeat([]wire.Fact{fact}, wire.MaxBody/wire.MaxValue)}}
 	for name, c := range map[string]struct {
 		from    *Conn

@@ -82,7 +82,7 @@ func roomNotice(n int, edits ...func(*wire.RoomNotice)) wire.RoomNotice {
 func carried(to uint16, shards ...uint16) wire.Carried {
 	home, pin := wire.Ref{Session: session, Op: 1}, wire.Ref{Shard: 1, Session: stranger.Session, Op: 1}
 	m := wire.Carried{Path: merkle.Path{{Left: true, Hash: label("left")}}, Parcel: wire.Parcel{To: to, Facts: []wire.Fact{
-		{Kind: wire.IsOrphan, Home: home, Pin: pin, Key: worker.Credential.Key}, {Kind: wire.Committed, Home: pin, Pin: home, Writes: []wire.Write{{Value: []byte("75")}}},
+		{Kind: wire.IsOrphan, Home: home, Pin: pin, Key: worker.Credential.Key}, {Kind: wire.Committed, Home: pin, Pin: home, Writes: wire.PackWrites([]wire.Write{{Value: []byte("75")}})},
 	}}}
 	h := header(func(h *wire.Header) { h.Root = m.Path.Root(m.Parcel.Leaf()) })
 	for _, shard := range shards {

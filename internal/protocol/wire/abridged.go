@@ -70,7 +70,7 @@ func (a *Abridged) Restore(frames []*Frame) (*Proposed, bool) {
 	for i, g := range a.Gaps {
 		size += len(g.Before) + frames[i].Size()
 	}
-	if size > MaxMessage-1<<10 {
+	if size > maxOfBatch {
 		return nil, false
 	}
 	c := codec.Writer(make([]byte, 0, size))

@@ -98,7 +98,7 @@ type Fact struct {
 	Kind      FactKind
 	Home, Pin Ref
 	Key       sig.PublicKey // whose pin it is: the enrolled key for IsOrphan, the signer for IsSignersOrphan
-	Writes    []Write       // Committed
+	Writes    PackedWrites  // Committed
 }
 
 // Code implements codec.Format.
@@ -111,12 +111,14 @@ func (f *Fact) Code(c *codec.Coder) {
 	case IsOrphan, IsSignersOrphan:
 		c.Fixed(f.Key[:])
 	case Committed:
-		codeWrites(c, &f.Writes)
+		f.Writes.code(c)
 	}
 }
 
 // Size is an upper bound on the fact's encoding.
-func (f *Fact) Size() int { return 1 + 2*refSize + len(f.Key) + writesSize(f.Writes) }
+func (f *Fact) Size() int {
+	return 1 + 2*refSize + len(f.Key) + sizeOfWrites(f.Writes.Len(), int(f.Writes.values))
+}
 
 // To is the shard that the fact is for.
 func (f *Fact) To() uint16 {
@@ -141,7 +143,7 @@ func (p *Parcel) Code(c *codec.Coder) {
 }
 
 // Leaf returns the parcel's leaf hash.
-func (p *Parcel) Leaf() sig.Hash { return hash(p.Code, merkle.Leaf) }
+func (p *Parcel) Leaf() sig.Hash { return hashPieces(p.Code, merkle.NewLeaf()) }
 
 // Carried is a parcel with the proof that its shard certified it.
 type Carried struct {

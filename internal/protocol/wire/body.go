@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"crypto/sha256"
+
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -96,7 +98,7 @@ func (b *Body) framesHash() sig.Hash {
 }
 
 func (b *Body) hashWith(frames sig.Hash) sig.Hash {
-	rest := hash(b.codeRest, sig.Sum)
+	rest := hashPieces(b.codeRest, sha256.New())
 	return sig.Sum(append(frames[:], rest[:]...))
 }
 

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"slices"
+
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/merkle"
 	"github.com/lockledger/lockledger/internal/base/sig"
@@ -15,6 +17,7 @@ type Delivery struct {
 	Certificate Certificate
 	Path        merkle.Path // from the last part to the header's root
 	Parts       [][]byte
+	surplus     surplus
 
 	// The header's leader signs one tree over all the deliveries that it sends together.
 	SignedPath merkle.Path
@@ -43,22 +46,47 @@ func (d *Delivery) signed(c *codec.Coder) {
 	d.codeParts(c)
 }
 
+// surplus is the parts of a long list after one that is too short for a stamp. No check gets
+// that far, and as a list they could take six times their length. The signature still covers them.
+type surplus struct {
+	count   uint32
+	encoded []byte
+}
+
 func (d *Delivery) codeParts(c *codec.Coder) {
-	if d.Ropes == nil {
-		c.ByteLists(&d.Parts)
+	if d.Ropes != nil {
+		codec.List(c, &d.Ropes, (*Rope).write)
 		return
 	}
-	codec.List(c, &d.Ropes, (*Rope).write)
+	n := uint32(len(d.Parts)) + d.surplus.count
+	if codec.U32(c, &n); c.Reading() {
+		d.readParts(c, n)
+		return
+	}
+	for _, part := range d.Parts {
+		n = uint32(len(part))
+		codec.U32(c, &n)
+		c.Piece(part)
+	}
+	c.Piece(d.surplus.encoded)
+}
+
+func (d *Delivery) readParts(c *codec.Coder, n uint32) {
+	const shortList = 64
+	d.Parts, d.surplus = slices.Grow([][]byte(nil), min(int(n), len(c.Rest())/StampSize)), surplus{}
+	var part []byte
+	for more := n > 0; more && c.Err() == nil; more = len(d.Parts) < int(n) && (len(part) >= StampSize || n <= shortList) {
+		c.Bytes(&part)
+		d.Parts = append(d.Parts, part)
+	}
+	for start := c.Rest(); len(d.Parts)+int(d.surplus.count) < int(n) && c.Err() == nil; {
+		c.Bytes(&part)
+		d.surplus = surplus{d.surplus.count + 1, start[:len(start)-len(c.Rest())]}
+	}
 }
 
 // leaf stands for d in the tree that the leader signs.
-func (d *Delivery) leaf() sig.Hash {
-	b, _ := scratch.Get().(*[]byte)
-	defer scratch.Put(b)
-	h := merkle.NewLeaf()
-	*b = codec.Stream(*b, codec.Func(d.signed), func(piece []byte) { h.Write(piece) })
-	return sig.Hash(h.Sum((*b)[:0]))
-}
+func (d *Delivery) leaf() sig.Hash { return hashPieces(d.signed, merkle.NewLeaf()) }
 
 // Code implements codec.Format.
 func (d *Delivery) Code(c *codec.Coder) {

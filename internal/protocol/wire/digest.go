@@ -1,6 +1,7 @@
 package wire
 
 import (
+	hashes "hash"
 	"sync"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
@@ -16,6 +17,14 @@ func hash(f codec.Func, sum func([]byte) sig.Hash) sig.Hash {
 	defer scratch.Put(b)
 	*b = codec.Append((*b)[:0], f)
 	return sum(*b)
+}
+
+// hashPieces copies none of the pieces that may be long.
+func hashPieces(f codec.Func, h hashes.Hash) sig.Hash {
+	b, _ := scratch.Get().(*[]byte)
+	defer scratch.Put(b)
+	*b = codec.Stream(*b, f, func(piece []byte) { h.Write(piece) })
+	return sig.Hash(h.Sum((*b)[:0]))
 }
 
 func digest(d sig.Domain, cluster sig.Hash, f codec.Func) sig.Hash {

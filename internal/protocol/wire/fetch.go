@@ -39,6 +39,10 @@ type Fetched struct {
 // Code implements codec.Format.
 func (f *Fetched) Code(c *codec.Coder) {
 	codec.U64(c, &f.From)
+	if ahead, n := *c, uint32(0); c.Reading() {
+		codec.U32(&ahead, &n)
+		c.Require(int(n) <= 1+len(c.Rest())/32, "more batches than there is room for")
+	}
 	c.ByteLists(&f.Batches)
 	codec.U64(c, &f.First)
 	codec.U64(c, &f.Checkpoint)

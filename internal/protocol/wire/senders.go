@@ -2,7 +2,7 @@ package wire
 
 import "github.com/lockledger/lockledger/internal/protocol/cluster"
 
-// This file judges a message by its first byte, since decoding can take sixteen times its length in memory.
+// This file judges a message by its first byte, since decoding can take three times its length in memory.
 
 const (
 	// maxShort has room for any message that holds no frame, value or file.

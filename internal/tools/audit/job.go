@@ -314,7 +314,7 @@ func (f *finder) outline(between []*replica.Batch, p *exhibit.Part) {
 
 func carriesWrites(b *replica.Batch) bool {
 	return slices.ContainsFunc(b.Parsed.Carried, func(c wire.Carried) bool {
-		return slices.ContainsFunc(c.Parcel.Facts, func(fact wire.Fact) bool { return len(fact.Writes) > 0 })
+		return slices.ContainsFunc(c.Parcel.Facts, func(fact wire.Fact) bool { return fact.Writes.Len() > 0 })
 	})
 }
 

@@ -289,7 +289,7 @@ func TestAnExhibitThatNoWitnessDatesShowsNoValue(t *testing.T) {
 	called := l.Now
 	l.Stamp(c.Frame(lt.Acquire(1, lock.Exclusive, jobName), lt.Commit(1, "")))
 	parcel := wire.Parcel{To: home, Facts: []wire.Fact{{
-		Kind: wire.Committed, Home: wire.Ref{Shard: other.Shard}, Pin: wire.Ref{Shard: home}, Writes: []wire.Write{{Value: []byte("other-value")}},
+		Kind: wire.Committed, Home: wire.Ref{Shard: other.Shard}, Pin: wire.Ref{Shard: home}, Writes: wire.PackWrites([]wire.Write{{Value: []byte("other-value")}}),
 	}}}
 	from := other.Stamp().Header
 	from.Root = parcel.Leaf()
