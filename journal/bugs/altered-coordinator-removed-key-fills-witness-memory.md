@@ -14,4 +14,4 @@ The link stays up, since an honest coordinator may not yet know that it is revok
 
 **Cost.** One more read from the TLS buffer for each message.
 
-**Left.** A listed coordinator could [do the same with a reply](reply-fills-a-witness.md), and its proposal of 12 MiB can still [take 16 times that](proposal-of-deletions-swells.md) while it is checked. A removed witness may still send parcels, since it passes them on during a change.
+**Left.** A listed coordinator could [do the same with a reply](reply-fills-a-witness.md), and its proposal of 12 MiB could [take 16 times that](proposal-of-deletions-swells.md) while it was checked. A removed witness may still send parcels, since it passes them on during a change.

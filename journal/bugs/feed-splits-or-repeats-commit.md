@@ -19,6 +19,17 @@ Found by an independent review of what the journal and the manual admitted.
 **Cause.** No shard waits for another's proof before it writes its part. So a client can write under its pin first, and decide at home later or never.
 
 **Why no reader can fix it.** The pin's write is certified and its locks are free, so others read it and build on it. Its record's later commits must follow it. A reader that kept it back for the home's decision would wait for as long as the altered client liked, and any worker could stop every reader. The feed shows what happened: two commits, which that client could as well have made without a pin.
-Only the ledger could forbid it, by having each pin's commit carry the home's certificate. That adds a proof and a quorum's signatures to every transfer, and has not been tried.
+
+**An attempt in the ledger, which failed.** A pin ignored its worker's commit, and was written only by its home's certified fact, which the home stated at once. That was built, and run on real processes with every answer right.
+A client that wrote before it decided then gave one commit. But one that decided first, and pinned ten batches later, still gave two in each of 50 readings. A home cannot tell whether a pin exists, and its fact is true for ever.
+The attempt also broke two promises, since a pin's records stayed locked until the parcel came:
+
+| | before | with the attempt |
+|---|---|---|
+| `TestATransferAcrossShardsTakesTwoRounds` | passes | 2 shards take 1.53 times as long as one, and 4 take 2.86 times |
+| `TestLocksAreFreeOnEveryShardOnceACallEnds` | passes | a record is still locked |
+| transfers a second, in two runs of 2 shards on 3 shared cores | 7,022 and 9,449 | 5,027 and 5,662 |
+
+To close the second way too, the home would need proof of each pin's grant before it decides. That is another parcel, or a certificate to check for each transfer, on top of those costs. It has not been built.
 
 **Test.** `TestARoguesTransferComesWhole`, which is expected to fail.

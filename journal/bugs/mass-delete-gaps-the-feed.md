@@ -1,4 +1,4 @@
-# Mass delete gaps the feed (open for one batch over 192 MiB)
+# Mass delete gaps the feed
 
 Found by an independent review of what the journal and the manual admitted.
 
@@ -12,5 +12,16 @@ Found by an independent review of what the journal and the manual admitted.
 
 **Test.** `TestAMassDeleteLeavesNoGap`. The older check of that memory's bound now heeds `Congested`, as a witness does.
 
-**Still open.** A single batch with over 192 MiB of old and new values is left out, since one record of the store cannot hold its page. That takes 13 of the largest commits in one round, and `TestAHugeBatchLeavesNoGap` shows it with a scaled limit.
-It needs pages that end inside a batch, or a rule that puts commits off. Neither has been tried.
+## One batch of over 192 MiB
+
+**Cause.** Such a batch was left out, since one record of the store could not hold its page. That takes 13 of the largest commits in one round.
+
+**Fix.** A batch of over 4 MiB is kept and served in sections, which end between two commits. A reader asks by step, so it can change witnesses inside a batch, and joins the sections.
+The ledger's notes and the sections only point to long old values, which the undo holds anyway. A section is encoded when it is saved or served. So a batch that replaces 208 MiB allocates under 16 MiB, where one just below the old limit was copied twice.
+
+**What lost on paper.** Raising the limit would have had every witness copy most of its shard at once. A rule that puts commits off would have changed what a batch does, for the sake of a feed that may have no reader.
+
+**Cost.** Twelve more bytes in a question and its answer. A reader still holds a whole batch. Witnesses keep 1 GiB of changes, so a larger batch is too old at once.
+
+**Tests.** `TestAHugeBatchLeavesNoGap`, now at full size, `TestPagesThatEndInsideABatchOutlastARestart`, `TestABatchOfSeveralPagesComesWholeFromAnyWitnesses` and `TestTheFeedHasEveryDeleteOfALongBatch`.
+The simulator's random runs make no batch that long. With sections cut to 150 bytes for a trial, 48 runs with a reader passed.
