@@ -36,6 +36,9 @@ var endsOfACredential = map[string]func(r *runbook, key string){
 		r.run("enrol --owner @heir --role worker --out @tenant --write own/ --key " + key)
 		r.run("put --profile @tenant own/1 1")
 	},
+	"narrowed and never used": func(r *runbook, key string) {
+		r.run("enrol --owner @heir --role worker --out @unused --write own/ --key " + key)
+	},
 	"narrowed elsewhere": func(r *runbook, key string) {
 		r.copyProfile("tenant", "elsewhere")
 		r.run("enrol --owner @heir --role worker --out @elsewhere --write own/ --key " + key)
@@ -198,18 +201,4 @@ func TestAClientThatMissesItsRetirementIsStillTold(t *testing.T) {
 	must(t, agent.Signal(syscall.SIGCONT))
 	wantError(t, all["agent, open link"](), lockledger.ErrDenied)
 	must(t, agent.Kill()) // or it would wait for its grant
-}
-
-func TestAnIdleClientShowsItsNarrowerCertificateToEveryShard(t *testing.T) {
-	ctx, profile, old := begin(t), t.TempDir(), t.TempDir()
-	cl := sharded(t)
-	enrolAs(ctx, t, cl, "worker", profile, "--write", "old/", "--write", "own/", "--expires", "1h")
-	copyProfile(t, profile, old)
-	enrolAs(ctx, t, cl, "worker", profile, "--write", "own/")
-	open(ctx, t, profile)
-	c := open(ctx, t, old)
-	for shard := range uint16(3) {
-		name := onShard(t, cl, "old/", shard)
-		eventually(ctx, t, "the refusal of "+name, func() bool { return errors.Is(errorOf(c.Get(ctx, name)), lockledger.ErrDenied) })
-	}
 }

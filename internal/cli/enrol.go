@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -22,6 +23,7 @@ func init() {
 			"With --read or --write, the client can neither see nor lock any other record. A Once id counts as a name to write.\n\n" +
 			"For a client that is already enrolled, it renews the certificate, and keeps the name, the prefixes and the term unless you give others. " +
 			"A running client takes the new one up by itself. " +
+			"One that may allow less is also handed to every shard, if they can be reached. Otherwise an operator hands it in with `revoke`. " +
 			"For a node that the cluster file already lists, it makes the certificate again.",
 		example: `lockledger enrol --owner owner --role worker --name settlement --key $KEY --out public/worker-1
 lockledger enrol --owner owner --role worker --name bank-7 --key $KEY --out public/bank-7 \
@@ -42,13 +44,19 @@ type enrolCommand struct {
 	Write   []string      `sep:"none" placeholder:"PREFIX" help:"Likewise to read and write. With neither flag, a new client has every record."`
 	ReadAll bool          `help:"Let it read every record, whatever it may write."`
 	Expires *term         `placeholder:"DURATION" help:"End the certificate after this long, such as 2160h. A new client's default is never."`
+
+	narrowing *narrowing
 }
 
-func (c *enrolCommand) Run() error {
+func (c *enrolCommand) Run(ctx context.Context) error {
 	if c.ReadAll {
 		c.Read = []string{""}
 	}
-	return c.sign(c.enrol)
+	err := c.sign(c.enrol)
+	if err == nil && c.narrowing != nil {
+		c.narrowing.deliver(ctx, c.Out)
+	}
+	return err
 }
 
 func (c *enrolCommand) enrol(f *cluster.File, owner *sig.PrivateKey) error {
@@ -70,7 +78,7 @@ func (c *enrolCommand) enrol(f *cluster.File, owner *sig.PrivateKey) error {
 		return fmt.Errorf("the owner has revoked this key; enrol a new one. If the order was never submitted and never will be, delete %s", ownerdir.OrderPath(c.Owner, c.Key))
 	case c.Address != "" && role != cluster.Coordinator:
 		return errors.New("--address is for a new coordinator")
-	case !role.IsClient() && (len(c.Read)+len(c.Write) > 0 || c.Expires != nil):
+	case !role.IsClient() && (c.choosesPrefixes() || c.Expires != nil):
 		return errors.New("--read, --write and --expires are for clients and gateways")
 	case !role.IsClient() && (c.Name == "") != (c.Address == ""):
 		return errors.New("a node's --name and --address must be used together")

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
@@ -13,7 +12,7 @@ import (
 	"github.com/lockledger/lockledger/internal/tools/ownerdir"
 )
 
-// This file enrols a client, or renews its certificate. A narrower one limits the earlier ones only once it is used, so the owner's notes guard against taking a key to be more limited than it is.
+// This file enrols a client, or renews its certificate. A narrower one limits the earlier ones only once the shards have it, so the owner's notes guard against taking a key to be more limited than it is.
 
 // term is how long a certificate lasts, or zero for ever.
 type term time.Duration
@@ -33,7 +32,7 @@ func (t *term) UnmarshalText(text []byte) error {
 func (c *enrolCommand) enrolClient(f *cluster.File, owner *sig.PrivateKey, role cluster.Role) (limits string, _ error) {
 	last, err := ownerdir.LastEnrolment(c.Owner, f, c.Key)
 	if errors.Is(err, ownerdir.ErrNotesLost) {
-		if c.Expires == nil || len(c.Read)+len(c.Write) == 0 && role != cluster.Operator {
+		if c.Expires == nil || !c.choosesPrefixes() && role != cluster.Operator {
 			return "", fmt.Errorf("give this key's limits, as --expires and --read or --write, and check that it was not revoked: %w", err)
 		}
 	} else if err != nil {
@@ -48,12 +47,12 @@ func (c *enrolCommand) enrolClient(f *cluster.File, owner *sig.PrivateKey, role 
 	until, err := c.widerUntil(f, role, rights)
 	if err != nil {
 		return "", err
-	} else if !until.IsZero() {
-		e.Serial++
-		fmt.Fprintf(stderr, "An earlier certificate gives this key more until %s, or until its client uses this one. If it may never do so, use `lockledger revoke`.\n", until.Format(time.RFC3339))
 	}
-	if err := profiles.IssueNamed(f, c.Out, owner, c.Key, role, e.Name, rights.WithSerial(e.Serial)); err != nil {
+	if err := profiles.IssueNamed(f, c.Out, owner, c.Key, role, e.Name, rights); err != nil {
 		return "", err
+	}
+	if !until.IsZero() || last.Role != "" && c.choosesPrefixes() {
+		c.narrowing = &narrowing{f.EnrolWithin(owner, c.Key, role, rights), newCourier(f, owner), until}
 	}
 	if len(e.Read)+len(e.Write) > 0 {
 		reads, writes := describePrefixes(&e)
@@ -65,10 +64,12 @@ func (c *enrolCommand) enrolClient(f *cluster.File, owner *sig.PrivateKey, role 
 	return limits, ownerdir.NoteEnrolment(c.Owner, f, c.Key, e)
 }
 
+func (c *enrolCommand) choosesPrefixes() bool { return len(c.Read)+len(c.Write) > 0 }
+
 // enrolment takes from the key's last certificate whatever the flags leave out, so that a renewal never lifts a limit by oversight.
 func (c *enrolCommand) enrolment(last ownerdir.Enrolment) ownerdir.Enrolment {
-	e := ownerdir.Enrolment{Role: c.Role, Name: cmp.Or(c.Name, last.Name), Read: last.Read, Write: last.Write, Issued: time.Now().UTC(), Serial: last.Serial}
-	if len(c.Read)+len(c.Write) > 0 {
+	e := ownerdir.Enrolment{Role: c.Role, Name: cmp.Or(c.Name, last.Name), Read: last.Read, Write: last.Write, Issued: time.Now().UTC()}
+	if e.Follow(last, c.choosesPrefixes()); c.choosesPrefixes() {
 		e.Read, e.Write = c.Read, c.Write
 	}
 	if c.Expires != nil && *c.Expires != 0 {
@@ -88,11 +89,13 @@ func (c *enrolCommand) widerUntil(f *cluster.File, role cluster.Role, rights clu
 	}
 	for _, e := range earlier {
 		has, _ := cluster.ParseRole(e.Role)
-		switch {
+		switch its, err := e.Rights(); {
+		case err != nil:
+			return until, err
 		case standingOf(f, &e) != valid:
 		case has != role && !role.May(has):
 			return until, fmt.Errorf("this key has the role %s, %s", has, instead)
-		case !exceeds(&e, rights):
+		case rights.Spans(its) && !its.Outlasts(rights):
 		case e.Expires.IsZero():
 			return until, fmt.Errorf("this key has more rights than that, with no expiry, %s", instead)
 		case e.Expires.After(until):
@@ -100,12 +103,4 @@ func (c *enrolCommand) widerUntil(f *cluster.File, role cluster.Role, rights clu
 		}
 	}
 	return until, nil
-}
-
-// exceeds reports whether a certificate allows anything that some rights do not.
-func exceeds(e *ownerdir.Enrolment, rights cluster.Rights) bool {
-	read, write := prefixesOf(e)
-	return slices.ContainsFunc(read, func(prefix string) bool { return !rights.Reads([]byte(prefix)) }) ||
-		slices.ContainsFunc(write, func(prefix string) bool { return !rights.Writes([]byte(prefix)) }) ||
-		rights.Expires() != 0 && (e.Expires.IsZero() || e.Expires.UnixNano() > rights.Expires())
 }

@@ -45,7 +45,9 @@ func TestTheOwnersCommandsTakeTurns(t *testing.T) {
 	var changes errgroup.Group
 	for n := range each {
 		c := node(fmt.Sprint("provider-", n))
-		changes.Go((&enrolCommand{OwnerFlag: owner, Role: "coordinator", Key: c.Key, Out: filepath.Join(dir, c.Name), Name: c.Name, Address: c.Address}).Run)
+		changes.Go(func() error {
+			return (&enrolCommand{OwnerFlag: owner, Role: "coordinator", Key: c.Key, Out: filepath.Join(dir, c.Name), Name: c.Name, Address: c.Address}).Run(t.Context())
+		})
 		changes.Go((&toleranceCommand{owner, 5 * time.Millisecond}).Run)
 	}
 	if err := changes.Wait(); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 
 	"github.com/lockledger/lockledger/internal/base/durable"
@@ -19,7 +20,8 @@ func init() {
 		summary: "Bar a client's or a coordinator's key for good.",
 		detail: "The owner signs an order, offline. An operator then submits it to the running cluster. " +
 			"A revoked client loses its locks when its lease has run out, and a revoked coordinator stops leading at once. " +
-			"Proofs and evidence from before still verify.",
+			"Proofs and evidence from before still verify.\n\n" +
+			"Given a client's cert.pem in place of an order, it takes from that key whatever only its earlier certificates allow.",
 		example: `lockledger revoke --owner owner --key $KEY --out order.json   # offline
 lockledger revoke --profile operator order.json`,
 	})
@@ -76,6 +78,9 @@ func (c *revokeCommand) submit(ctx context.Context) error {
 	member, err := ProfileFlag{c.Profile}.operator(ctx)
 	if err != nil {
 		return err
+	}
+	if filepath.Ext(c.Order) == filepath.Ext(cluster.CertificateName) {
+		return c.narrow(ctx, member)
 	}
 	revocation, err := readOrder(c.Order, member, order.ReadRevocation)
 	if err != nil {

@@ -15,7 +15,10 @@ function readPrefixes(r: Reader, length: number): number {
 
 function readRights(r: Reader, role: number): void {
   const first = r.u8();
-  if (first >= withSerial) within(r.u32(), 1, Infinity);
+  if (first >= withSerial) {
+    within(r.u64(), 1, Infinity);
+    r.u64();
+  }
   const [read, write] = [readPrefixes(r, first % withSerial), readPrefixes(r, r.u8())];
   const expires = within(r.i64(), 0, Infinity);
   within(read + write, expires === 0n && first < withSerial ? 1 : 0, role === operator ? 0 : 32);

@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// This file holds all of a key's sessions to the first credential that the shard has seen with the key's highest serial.
+// This file holds all of a key's sessions to the newest of its credentials that the shard has seen, from an operator or from the key itself.
 // A lock outside that commits nothing. It is not taken away, since its holder may still trust its lease.
 
 // An honest client releases such a lock one lease after it is told. This leaves it time for a failover as well.
@@ -26,15 +28,40 @@ func (f *forfeit) code(c *codec.Coder) {
 	codec.U64(c, &f.by)
 }
 
-// noteSerial is given each session that has a new credential.
-func (l *Ledger) noteSerial(s *session) {
-	if s.start.Rights.Serial() <= l.newest[s.key].Serial() {
-		return
+// narrow takes a credential from an operator, as revoke takes an order. It answers Refused if a later one stays in force.
+func (l *lane) narrow(by *session, c cluster.Credential) wire.Answer {
+	switch {
+	case !l.may(by, cluster.Operator):
+		return wire.Denied
+	case c.Rights.HasSerial() && l.newest[c.Key] == c.Rights:
+		return wire.Done
+	case l.newest[c.Key].Newest(c.Rights) == l.newest[c.Key]:
+		return wire.Refused
+	case !l.file.FromOwner(c):
+		l.bar(by)
+		return wire.Denied
 	}
+	if l.setNewest(c.Key, l.newest[c.Key].Newest(c.Rights)); l.newest[c.Key] != c.Rights {
+		return wire.Refused
+	}
+	return wire.Done
+}
+
+// noteNewest is given each credential that a session takes up. A key that never had a limit needs no entry.
+func (l *Ledger) noteNewest(key sig.PublicKey, rights cluster.Rights) {
+	was, limited := l.newest[key]
+	if now := was.Newest(rights); now != was && (limited || !now.IsZero()) {
+		l.setNewest(key, now)
+	}
+}
+
+func (l *Ledger) setNewest(key sig.PublicKey, rights cluster.Rights) {
 	l.newest = maps.Clone(l.newest)
-	l.newest[s.key] = s.start.Rights
-	for _, other := range byID(s.quota.sessions) {
-		l.confine(other)
+	l.newest[key] = rights
+	if a := l.quotas[key]; a != nil {
+		for _, s := range byID(a.sessions) {
+			l.confine(s)
+		}
 	}
 }
 

@@ -13,12 +13,12 @@ import (
 
 // narrowed has the key of limited, with "own/" alone and a higher serial.
 func narrowed(t *testing.T, x *cluster.Fixture) *cluster.Member {
-	return x.Limited(cluster.Worker, 7, limited(t, x, cluster.Worker, 0, "own/").Credential.Rights.WithSerial(1))
+	return x.Limited(cluster.Worker, 7, limited(t, x, cluster.Worker, 0, "own/").Credential.Rights.WithSerial(cluster.Serial{Issued: 1, Chosen: 1}))
 }
 
 // The holder is altered: it does not release what it is told to.
 func TestALockOutsideANarrowerCredentialCommitsNothingAndDoesNotLast(t *testing.T) {
-	for _, own := range []bool{true, false} {
+	for _, shownBy := range []string{"the holder", "another session", "an operator"} {
 		l := lt.New(t, cluster.Generate(1, 3, 1, 1))
 		wide := limited(t, l.Fixture, cluster.Worker, 0, "old/", "own/")
 		c := l.Open(1, wide)
@@ -26,10 +26,13 @@ func TestALockOutsideANarrowerCredentialCommitsNothingAndDoesNotLast(t *testing.
 		l.Stamp(l.Open(2, narrowed(t, l.Fixture)).Frame())
 		l.Undo()
 		expectFirst(t, l, c, lt.Get(4, "old/2"), 0)
-		if own {
+		switch shownBy {
+		case "the holder":
 			l.Stamp(c.Frame(lt.Renew(5, narrowed(t, l.Fixture))))
-		} else {
+		case "another session":
 			l.Stamp(l.Open(2, narrowed(t, l.Fixture)).Frame())
+		default:
+			expectFirst(t, l, l.Open(2, l.Client(cluster.Operator, 0)), lt.Narrow(1, narrowed(t, l.Fixture)), wire.Done)
 		}
 		if restartLedger(t, l); l.Ledger.Open(c.ID) != 2 {
 			t.Fatalf("it has %d tickets, and not just its two locks", l.Ledger.Open(c.ID))
@@ -67,4 +70,25 @@ func TestRules3KnowNoSerial(t *testing.T) {
 		t.Error("it has begun")
 	}
 	expectFirst(t, l, l.Open(2, limited(t, l.Fixture, cluster.Worker, 0, "own/")), lt.Renew(1, narrowed(t, l.Fixture)), wire.Nonsense)
+	expectFirst(t, l, l.Open(3, l.Client(cluster.Operator, 0)), lt.Narrow(1, narrowed(t, l.Fixture)), wire.Nonsense)
+}
+
+func TestOnlyAnOperatorHandsInOnlyTheOwnersNewestCredential(t *testing.T) {
+	l := lt.New(t, cluster.Generate(1, 3, 1, 1))
+	wide, narrow := limited(t, l.Fixture, cluster.Worker, 0, "old/", "own/"), narrowed(t, l.Fixture)
+	c, operator, forged := l.Open(1, wide), l.Open(2, l.Client(cluster.Operator, 0)), *narrow
+	forged.Credential.Signature[0]++
+	expectFirst(t, l, c, lt.Narrow(1, narrow), wire.Denied)
+	expectFirst(t, l, l.Open(3, l.Client(cluster.Operator, 0)), lt.Narrow(1, &forged), wire.Denied)
+	expectFirst(t, l, l.Open(4, l.Client(cluster.Operator, 0)), lt.Narrow(1, narrow), wire.Done)
+	l.Undo()
+	expectFirst(t, l, c, lt.Get(2, "old/1"), 0)
+	expectFirst(t, l, operator, lt.Narrow(1, narrow), wire.Done)
+	restartLedger(t, l)
+	expectFirst(t, l, operator, lt.Narrow(2, narrow), wire.Done)
+	expectFirst(t, l, c, lt.Get(3, "old/1"), wire.Forbidden)
+	lifted := l.Limited(cluster.Worker, 7, cluster.Rights{}.WithSerial(cluster.Serial{Issued: 2, Chosen: 2}))
+	expectFirst(t, l, l.Open(5, lifted), lt.Get(1, "any"), 0)
+	restartLedger(t, l)
+	expectFirst(t, l, operator, lt.Narrow(3, narrow), wire.Refused)
 }

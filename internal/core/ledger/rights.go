@@ -64,7 +64,7 @@ func (l *lane) renew(s *session, r *wire.Renewal) wire.Answer {
 	}
 	s.start, s.badge = renewed, new(r.Badge)
 	l.onUndo(func() { s.start, s.badge = start, badge })
-	l.noteSerial(s)
+	l.noteNewest(s.key, s.start.Rights)
 	l.confine(s)
 	l.serve(s)
 	return wire.Done

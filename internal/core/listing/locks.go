@@ -155,7 +155,7 @@ func (s *Server) ListLocks(to core.Peer, session string) { s.list(to, subject{se
 
 func (s *Server) list(to core.Peer, wanted subject) {
 	if !to.Rights.ReadsAll() {
-		wanted.rights = to.Rights
+		wanted.rights = to.Rights.WithSerial(cluster.Serial{})
 	}
 	waiting, running := s.scans[wanted]
 	if len(waiting) >= maxAskers || !running && !wanted.isAll() && s.scansWith(wanted.rights) >= maxScans {

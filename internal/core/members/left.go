@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -23,6 +24,7 @@ const (
 type lateReader struct {
 	core.Peer
 	request wire.Message
+	shown   admission
 }
 
 // hasLeft reports whether the node is a witness with no part in the present file or a later one.
@@ -30,27 +32,41 @@ func (c *Core) hasLeft() bool {
 	return c.isWitness() && c.learner != nil && !c.crossing.leaving && !c.takesPart(c.key) && c.cfg.Member.File.Set() <= c.file.Set()
 }
 
-// admission names the set and the key's serial too, since a later file may have retired its issuer, or a later certificate narrowed it.
-func (c *Core) admission(key sig.PublicKey) []byte {
-	return fmt.Append(key[:], c.file.Set(), c.replica.Ledger.Rights(key, cluster.Rights{}).Serial())
+// admission is the certificate that a reader has shown.
+type admission struct {
+	key       sig.PublicKey
+	role      cluster.Role
+	certified cluster.Rights
 }
 
-func (c *Core) askAdmission(from core.Peer, request wire.Message) {
+func (a *admission) Code(c *codec.Coder) {
+	c.Fixed(a.key[:])
+	cluster.CodeRole(c, &a.role, &a.certified)
+}
+
+// judge adds what this node's log says of a reader: the set, since a later file may have retired its issuer, and what later certificates have left it.
+func (c *Core) judge(a admission) []byte {
+	left := c.replica.Ledger.Rights(a.key, a.certified)
+	read, write := left.Prefixes()
+	return fmt.Appendf(codec.Append(nil, &a), "%d %q %q %t %d", c.file.Set(), read, write, left.ReadsAll(), left.Expires())
+}
+
+func (c *Core) askAdmission(from core.Peer, certified cluster.Rights, request wire.Message) {
+	shown := admission{from.Key, from.Role, certified}
 	c.lateReaders = slices.DeleteFunc(c.lateReaders, func(r lateReader) bool { return r.Peer == from })
-	c.lateReaders = append(c.lateReaders[max(0, len(c.lateReaders)+1-maxLateReaders):], lateReader{from, request})
+	c.lateReaders = append(c.lateReaders[max(0, len(c.lateReaders)+1-maxLateReaders):], lateReader{from, request, shown})
 	for n := range c.file.Shards[c.cfg.Shard].Witnesses {
-		c.env.Send(core.Witness(n), &wire.Query{Topic: topicAdmits, Argument: c.admission(from.Key)})
+		c.env.Send(core.Witness(n), &wire.Query{Topic: topicAdmits, Argument: c.judge(shown)})
 	}
 }
 
 func (c *Core) answerAdmission(to core.Peer, q *wire.Query) {
-	var key sig.PublicKey
-	copy(key[:], q.Argument)
-	switch {
-	case to.Role != cluster.Witness || !c.seated() || c.witness == nil || !c.witness.Current():
-	case !bytes.Equal(q.Argument, c.admission(key)):
+	a, r := admission{}, codec.Reader(q.Argument)
+	switch a.Code(&r); {
+	case r.Err() != nil || to.Role != cluster.Witness || !c.seated() || c.witness == nil || !c.witness.Current():
+	case !bytes.Equal(q.Argument, c.judge(a)):
 		c.peer(to).owed = true // it lacks a hand-over
-	case !c.replica.Ledger.Revoked(key):
+	case !c.replica.Ledger.Revoked(a.key):
 		c.env.Send(to, &wire.Response{JSON: q.Argument})
 	}
 }
@@ -60,7 +76,7 @@ func (c *Core) serveAdmitted(from core.Peer, m *wire.Response) {
 		return
 	}
 	c.lateReaders = slices.DeleteFunc(c.lateReaders, func(r lateReader) bool {
-		admitted := bytes.Equal(m.JSON, c.admission(r.Key))
+		admitted := bytes.Equal(m.JSON, c.judge(r.shown))
 		if admitted && c.allows(r.Peer, r.Rights, r.request) {
 			c.learner.Lend(r.Peer, r.request)
 		}

@@ -136,7 +136,8 @@ func (c *Core) allows(from core.Peer, rights cluster.Rights, m wire.Message) boo
 }
 
 func (c *Core) fromClient(from core.Peer, m wire.Message) {
-	if rights := c.replica.Ledger.Rights(from.Key, from.Rights); !rights.IsZero() {
+	certified := from.Rights
+	if rights := c.replica.Ledger.Rights(from.Key, certified); !rights.IsZero() {
 		if !c.allows(from, rights, m) {
 			return
 		} else if access.KeepsToPrefixes(m) {
@@ -158,7 +159,7 @@ func (c *Core) fromClient(from core.Peer, m wire.Message) {
 		}
 	case *wire.Fetch, *wire.FetchChunk, *wire.FetchSigned, *wire.FetchVoucher, *wire.FetchTimes, *wire.FetchChanges:
 		if c.hasLeft() && c.learner.Has(m) {
-			c.askAdmission(from, m)
+			c.askAdmission(from, certified, m)
 			return
 		}
 		if !c.seated() {

@@ -24,7 +24,6 @@ type credentials struct {
 	offered  *cluster.Issued // the member's last renewal that the session has looked at
 	latest   *cluster.Issued // the last that the shard's cluster file accepts
 	early    bool            // offered is from an owner whom the shard's file does not know yet
-	shown    uint32          // the highest serial that the shard has been given
 	renewing bool
 	retryAt  time.Duration
 }
@@ -111,13 +110,7 @@ func (s *Session) stepCredential() time.Duration {
 			r.finish(errExpired)
 		}
 		s.outbox.sweep()
-	case s.closed:
-	case s.enrolled == nil:
-		// A shard that the client never uses must see a narrower certificate too, or the wider one would still work there.
-		if serial := c.latest.Rights.Serial(); serial > c.shown && !c.renewing {
-			c.shown = serial
-			s.askRenewal()
-		}
+	case s.closed || s.enrolled == nil:
 	case s.expired:
 		s.restart(errExpired)
 		return s.now
@@ -134,9 +127,7 @@ func (s *Session) askRenewal() {
 	r := &renewal{session: s, to: s.credentials.latest}
 	r.Op = OpOf(wire.Op{Verb: wire.Renew, Renewal: &wire.Renewal{Role: r.to.Role, Rights: r.to.Rights, Enrolment: r.to.Signature, Badge: r.to.Badge}})
 	r.Watcher, s.credentials.renewing = r, true
-	if s.Submit(&r.Request); r.to.Rights.Serial() != 0 && s.Narrowed != nil {
-		s.Narrowed()
-	}
+	s.Submit(&r.Request)
 }
 
 // renewal is a Renew, and its watcher.
@@ -156,8 +147,6 @@ func (r *renewal) Ended(err error) {
 		s.enrolled = r.to
 	case errors.Is(err, ErrDenied) && !s.expired && s.enrolled != nil && c.latest == r.to:
 		c.latest = s.enrolled // the new one has expired already, or the session is evicted
-	case s.enrolled == nil && errors.Is(err, ErrUnavailable):
-		c.shown = 0 // it has waited in vain, and was never sent
 	default:
 		c.retryAt = s.now + renewAgainAfter
 	}

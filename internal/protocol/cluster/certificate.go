@@ -18,7 +18,7 @@ import (
 
 // A certificate holds its member's Credential as the URI
 // lockledger:ROLE:SIGNATURE, so that one file is all that the owner hands out.
-// A credential with limits ends in :RIGHTS, their encoding in hex.
+// A credential with limits or a serial ends in :RIGHTS, their encoding in hex.
 // If the member has a name, that is the common name, and the URI's query is the owner's signature for its Badge.
 const credentialScheme = "lockledger"
 
@@ -33,7 +33,7 @@ func Certify(owner *sig.PrivateKey, c Credential, b Badge) ([]byte, error) {
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth},
 		URIs:        []*url.URL{{Scheme: credentialScheme, Opaque: fmt.Sprintf("%s:%x", c.Role, c.Signature[:])}},
 	}
-	if !c.Rights.IsZero() {
+	if c.Rights != (Rights{}) {
 		template.URIs[0].Opaque += fmt.Sprintf(":%x", codec.Append(nil, &c.Rights))
 	}
 	if b.Name != "" {

@@ -77,7 +77,10 @@ func (f *File) Enrolled(c Credential) bool {
 	return ok
 }
 
-// Issuer returns that owner. Any former one will do for a node, since the file must also list its key.
+// FromOwner reports whether c is signed by the present owner, who alone gives orders.
+func (f *File) FromOwner(c Credential) bool { return sig.Verify(f.Owner, c.digest(f.ID), c.Signature) }
+
+// Issuer returns the owner for whom c is Enrolled. Any former one will do for a node, since the file must also list its key.
 func (f *File) Issuer(c Credential) (sig.PublicKey, bool) {
 	keys := append([]sig.PublicKey{f.Owner}, f.Issuers...)
 	if c.Role == Coordinator || c.Role == Witness {

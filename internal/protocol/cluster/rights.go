@@ -22,13 +22,15 @@ const (
 var ErrExpired = errors.New("the credential has expired; ask the owner for a new certificate")
 
 // Rights limit a client's credential to some prefixes, and to a time. The zero value sets no limit.
-// Equal rights compare equal with ==, at the cost of one pointer.
-type Rights struct{ limits unique.Handle[rightsLimits] }
+// Equal rights compare equal with ==, at the cost of two pointers.
+type Rights struct {
+	limits unique.Handle[rightsLimits]
+	serial unique.Handle[Serial]
+}
 
 type rightsLimits struct {
 	read, write prefixes
 	expires     int64
-	serial      uint32
 	nothing     bool // Within has left no prefix
 }
 
@@ -90,11 +92,11 @@ func (limits rightsLimits) rights() Rights {
 	if limits == (rightsLimits{}) {
 		return Rights{}
 	}
-	return Rights{unique.Make(limits)}
+	return Rights{limits: unique.Make(limits)}
 }
 
-// IsZero reports whether there is no limit at all.
-func (r Rights) IsZero() bool { return r == Rights{} }
+// IsZero reports whether there is no limit at all. There may still be a serial.
+func (r Rights) IsZero() bool { return r.limits == unique.Handle[rightsLimits]{} }
 
 func (r Rights) stated() rightsLimits {
 	if r.IsZero() {
@@ -183,7 +185,7 @@ func refuse(verb, what string, allowed prefixes) error {
 // Suit refuses rights that make no sense for a role.
 func (r Rights) Suit(role Role) error {
 	switch limits := r.stated(); {
-	case !role.IsClient() && !r.IsZero():
+	case !role.IsClient() && r != Rights{}:
 		return fmt.Errorf("a %s's certificate has no prefixes and no expiry", role)
 	case role == Operator && limits.read+limits.write != "":
 		return errors.New("an operator has no prefixes, since its orders reach every record")
@@ -196,10 +198,10 @@ func (r Rights) Suit(role Role) error {
 // withRights is added to a role that is followed by Rights.
 const withRights = 0x80
 
-// CodeRole codes a role with its rights. Without any limit, that is the role's byte alone.
+// CodeRole codes a role with its rights. Without a limit or a serial, that is the role's byte alone.
 func CodeRole(c *codec.Coder, role *Role, r *Rights) {
 	first := *role
-	if !r.IsZero() {
+	if *r != (Rights{}) {
 		first |= withRights
 	}
 	if codec.U8(c, &first); c.Reading() {
@@ -211,16 +213,15 @@ func CodeRole(c *codec.Coder, role *Role, r *Rights) {
 	}
 }
 
-// Code implements codec.Format, for rights that set some limit.
+// Code implements codec.Format, for rights that have some limit or a serial.
 func (r *Rights) Code(c *codec.Coder) {
 	read, write := r.Prefixes()
 	expires, serial, reads, writes := r.Expires(), r.Serial(), uint8(len(read)), uint8(len(write))
-	if serial != 0 {
+	if r.HasSerial() {
 		reads |= withSerial
 	}
 	if codec.U8(c, &reads); reads&withSerial != 0 {
-		codec.U32(c, &serial)
-		c.Require(serial != 0, "a serial of zero")
+		serial.code(c)
 	}
 	codePrefixes(c, &read, reads&^withSerial)
 	codec.U8(c, &writes)
@@ -228,7 +229,7 @@ func (r *Rights) Code(c *codec.Coder) {
 	if codec.U64(c, &expires); c.Reading() && c.Err() == nil {
 		rights, err := NewRights(read, write, expires)
 		*r = rights.WithSerial(serial)
-		c.Require(err == nil && !r.IsZero(), "not a limit on a credential")
+		c.Require(err == nil && *r != Rights{}, "not a limit on a credential")
 	}
 }
 
@@ -247,8 +248,8 @@ func codePrefixes(c *codec.Coder, list *[]string, n uint8) {
 
 // Size is an upper bound on what the rights add to a role's encoding.
 func (r Rights) Size() int {
-	if r.IsZero() {
+	if r == (Rights{}) {
 		return 0
 	}
-	return 14 + 3*MaxPrefixes + len(r.stated().read) + len(r.stated().write)
+	return 26 + 3*MaxPrefixes + len(r.stated().read) + len(r.stated().write)
 }

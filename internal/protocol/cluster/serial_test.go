@@ -19,7 +19,7 @@ func TestAReplacedCertificateKeepsOnlyWhatBothAllow(t *testing.T) {
 		}
 	}
 	for _, plain := range all {
-		newer := plain.WithSerial(1)
+		newer := plain.WithSerial(cluster.Serial{Issued: 1, Chosen: 1})
 		if read := new(cluster.Rights); codec.Decode(codec.Append(nil, &newer), read) != nil || *read != newer {
 			t.Fatalf("%x is not read back", codec.Append(nil, &newer))
 		}
@@ -36,5 +36,20 @@ func TestAReplacedCertificateKeepsOnlyWhatBothAllow(t *testing.T) {
 				t.Fatalf("%x within %x", codec.Append(nil, &old), codec.Append(nil, &newer))
 			}
 		}
+	}
+}
+
+func TestARenewalThatCopiesOldPrefixesMovesOnlyTheExpiry(t *testing.T) {
+	rights := func(expires int64, issued, chosen uint64, write ...string) cluster.Rights {
+		r, _ := cluster.NewRights(nil, write, expires)
+		return r.WithSerial(cluster.Serial{Issued: issued, Chosen: chosen})
+	}
+	first, narrower, copied := rights(60, 1, 1, "a", "b"), rights(8, 2, 2, "a"), rights(120, 3, 1, "a", "b")
+	newest := narrower.Newest(copied)
+	if left := copied.Within(newest); newest != copied.Newest(narrower) || left.Expires() != 120 || !left.Writes([]byte("a")) || left.Reads([]byte("b")) {
+		t.Errorf("the newest rights are %x", codec.Append(nil, &newest))
+	}
+	if first.Within(first.Newest(copied)) != first {
+		t.Error("a plain renewal counts as a narrowing")
 	}
 }

@@ -216,8 +216,11 @@ func frames() []piece {
 		voidBatch("a later frame in the layout of a cosigned one", of(with(frame(2, now), func(f *wire.Frame) { f.Cosignature = new(sig.Signature) }, signFrame)), "unsigned"),
 		badBatch("an altered frame with an eviction and a revocation", forged(eviction, revocation, acquire(record)), evidence.ForgedFrame, record),
 		badBatch("an altered frame with a listed revocation", forged(listedRevocation, acquire(record)), evidence.ForgedFrame, record),
-		badBatch("an altered frame with a renewal that has only a serial", forged(with(renewal(cluster.Worker), func(op *wire.Op) { op.Renewal.Rights = cluster.Rights{}.WithSerial(1) }), acquire(record)), evidence.ForgedFrame, record),
-		badBatch("a serial added", of(with(limited(cluster.Worker, nil, "b"), func(f *wire.Frame) { f.Start.Rights = f.Start.Rights.WithSerial(1) }, signFirst)), evidence.ForgedFrame, record),
+		badBatch("an altered frame with a narrowing", forged(wire.Op{Verb: wire.Narrow, Credential: &worker.Credential}, acquire(record)), evidence.ForgedFrame, record),
+		badBatch("an altered frame with a renewal that has only a serial", forged(with(renewal(cluster.Worker), func(op *wire.Op) {
+			op.Renewal.Rights = cluster.Rights{}.WithSerial(cluster.Serial{Issued: 1, Chosen: 1})
+		}), acquire(record)), evidence.ForgedFrame, record),
+		badBatch("a serial added", of(with(limited(cluster.Worker, nil, "b"), func(f *wire.Frame) { f.Start.Rights = f.Start.Rights.WithSerial(cluster.Serial{Issued: 1, Chosen: 1}) }, signFirst)), evidence.ForgedFrame, record),
 		badBatch("an altered frame with too many successors", forged(with(revocation, func(op *wire.Op) { op.Successors = make([]sig.PublicKey, 256) }), acquire(record)), evidence.ForgedFrame, ""),
 	}
 }

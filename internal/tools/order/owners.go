@@ -29,7 +29,7 @@ func ReadForAnyShard[T any](r io.Reader, member *cluster.Member, read func(io.Re
 // wrongOwner says why a shard denies an order, if that is because its own owner has not signed it.
 func wrongOwner(member *cluster.Member, shard int, op *wire.Op) error {
 	f := member.In(uint16(shard)).File
-	if op.Revocation != nil && !f.Ordered(*op.Revocation) || op.Freeze != nil && !f.OrderedFreeze(*op.Freeze) {
+	if op.Revocation != nil && !f.Ordered(*op.Revocation) || op.Freeze != nil && !f.OrderedFreeze(*op.Freeze) || op.Credential != nil && !f.FromOwner(*op.Credential) {
 		return fmt.Errorf("shard %d runs version %d of the cluster file; sign the order with that one's owner too, whose key is %.16s", shard, f.Version, f.Owner)
 	}
 	return nil

@@ -10,7 +10,8 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
 
-const maxFileBytes = 4096
+// The longest order is a certificate with all the prefixes that it can have.
+const maxFileBytes = 16 << 10
 
 // revocationFile carries an order from the owner's offline machine.
 type revocationFile struct {

@@ -17,14 +17,14 @@ import (
 
 // Enrolment is the owner's note of one certificate that a client has been given.
 type Enrolment struct {
-	Role    string        `json:"role"`
-	Name    string        `json:"name"`
-	Read    []string      `json:"read"`
-	Write   []string      `json:"write"`
-	Issued  time.Time     `json:"issued,omitzero"`
-	Expires time.Time     `json:"expires,omitzero"`
-	Issuer  sig.PublicKey `json:"issuer,omitzero"`
-	Serial  uint32        `json:"serial,omitzero"`
+	Role    string         `json:"role"`
+	Name    string         `json:"name"`
+	Read    []string       `json:"read"`
+	Write   []string       `json:"write"`
+	Issued  time.Time      `json:"issued,omitzero"`
+	Expires time.Time      `json:"expires,omitzero"`
+	Issuer  sig.PublicKey  `json:"issuer,omitzero"`
+	Serial  cluster.Serial `json:"serial,omitzero"`
 }
 
 // Rights returns the limits that the certificate sets.
@@ -35,6 +35,17 @@ func (e *Enrolment) Rights() (cluster.Rights, error) {
 	}
 	rights, err := cluster.NewRights(e.Read, e.Write, expires)
 	return rights.WithSerial(e.Serial), err
+}
+
+// Follow places e after the last note of its key, even if the clock has gone back since. Prefixes that it only copies keep their age.
+func (e *Enrolment) Follow(last Enrolment, chosen bool) {
+	if last.Serial == (cluster.Serial{}) && !last.Issued.IsZero() { // as 0.4.0 wrote it
+		last.Serial.Chosen = uint64(last.Issued.UnixNano())
+	}
+	e.Serial = cluster.Serial{Issued: max(uint64(e.Issued.UnixNano()), last.Serial.Issued+1, last.Serial.Chosen+1), Chosen: max(last.Serial.Chosen, 1)}
+	if chosen {
+		e.Serial.Chosen = e.Serial.Issued
+	}
 }
 
 // Each incarnation has its own notes, since a restore voids all certificates.

@@ -153,6 +153,11 @@ func Renew(number uint64, m *cluster.Member) wire.Op {
 	return wire.Op{Verb: wire.Renew, Number: number, Renewal: &wire.Renewal{Role: c.Role, Rights: c.Rights, Enrolment: c.Signature, Badge: m.Badge}}
 }
 
+// Narrow hands in a member's credential.
+func Narrow(number uint64, m *cluster.Member) wire.Op {
+	return wire.Op{Verb: wire.Narrow, Number: number, Credential: &m.Credential}
+}
+
 // SinceCall is what a client of rules 3 said of an undated id, in a call that began so long before it heard of a batch.
 func SinceCall(batch uint64, waited time.Duration) wire.Since {
 	return wire.Since{Batch: batch, Before: waited + waited/9 + wire.OnceWindow/10, Call: true}

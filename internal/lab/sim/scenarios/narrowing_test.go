@@ -8,6 +8,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // The renewal comes 3 s before the expiry, which is less than the lease that the holder outside it has been promised.
@@ -117,12 +118,20 @@ func TestALockOutsideNarrowerPrefixesCommitsNothingAfterTheOldExpiry(t *testing.
 	}
 }
 
-// The narrower certificate's client asks for nothing, in any shard.
+// narrowEverywhere gives every shard a later certificate of a client's key, which nobody uses.
+func narrowEverywhere(w *sim.World, c *sim.Client, rights cluster.Rights) {
+	operator := w.AddClient(cluster.Operator, 0)
+	later := w.File.EnrolWithin(w.Owner, c.Member.Credential.Key, cluster.Worker, rights.WithSerial(cluster.Serial{Issued: 1, Chosen: 1}))
+	for shard := range uint16(w.Shards) {
+		operator.Submit(shard, wire.Op{Verb: wire.Narrow, Credential: &later})
+	}
+}
+
 func TestANarrowerCertificateBindsTheKeysOtherClients(t *testing.T) {
 	w := newWorld(t, sim.Config{Shards: 2})
 	old := w.AddLimited(cluster.Worker, ownFor(w, cluster.Worker, time.Hour, "old/"), 2*time.Second)
 	kept, outside := heldBy(t, old, ownRecord), heldBy(t, old, "old/held")
-	old.AnotherWithin(ownFor(w, cluster.Worker, time.Minute).WithSerial(1))
+	narrowEverywhere(w, old, ownFor(w, cluster.Worker, time.Minute))
 	if w.Run(time.Second); !outside.Lost {
 		t.Error("the holder is not told")
 	}
@@ -136,22 +145,18 @@ func TestANarrowerCertificateBindsTheKeysOtherClients(t *testing.T) {
 	refusedWith(t, old.Get(ownRecord), cluster.ErrExpired)
 }
 
-func TestAShardThatWasDownIsShownTheNarrowerCertificate(t *testing.T) {
+func TestANarrowerCertificateThatIsNotHandedInBindsWhereItIsUsed(t *testing.T) {
 	w := newWorld(t, sim.Config{})
 	old := w.AddLimited(cluster.Worker, ownFor(w, cluster.Worker, time.Hour, "old/"), 0)
-	onEach(w.Servers(), (*sim.Node).Pause)
-	old.AnotherWithin(ownFor(w, cluster.Worker, time.Hour).WithSerial(1))
-	w.Run(3 * session.Patience)
-	onEach(w.Servers(), (*sim.Node).Resume)
-	w.Run(5 * time.Second)
+	heldBy(t, old.AnotherWithin(ownFor(w, cluster.Worker, time.Hour).WithSerial(cluster.Serial{Issued: 1, Chosen: 1})), ownRecord)
 	refusedWith(t, old.Get("old/1"), session.ErrForbidden)
 }
 
 func TestANarrowedGatewayAndWorkerStillWorkTogether(t *testing.T) {
 	w := newWorld(t, sim.Config{Shards: 2})
-	w.AddGateway().Renew(ownFor(w, cluster.Gateway, time.Hour).WithSerial(1))
+	w.AddGateway().Renew(ownFor(w, cluster.Gateway, time.Hour).WithSerial(cluster.Serial{Issued: 1, Chosen: 1}))
 	w.Run(time.Second)
-	c := w.AddLimited(cluster.Worker, ownFor(w, cluster.Worker, time.Hour).WithSerial(1), 0)
+	c := w.AddLimited(cluster.Worker, ownFor(w, cluster.Worker, time.Hour).WithSerial(cluster.Serial{Issued: 1, Chosen: 1}), 0)
 	if stillCommits(t, heldBy(t, c, ownRecord)); c.Session(0).Carrier() != 0 {
 		t.Error("the worker goes direct")
 	}
