@@ -8,7 +8,7 @@ import (
 // WithGateways has the client reach the cluster through gateways, each given as HOST:PORT. Without this option, the client
 // takes them from LOCKLEDGER_GATEWAYS, with commas between. With no address, it connects directly whatever that variable says.
 //
-// The client picks one gateway and a spare, and moves when one dies or stalls. It still signs its own writes and checks
+// The client picks one gateway and a spare, and moves when one dies or stalls. It still signs its own requests and checks
 // its own grants. While no gateway answers, it goes to the cluster directly. docs/gateways.md says when to use them.
 func WithGateways(addresses ...string) Option {
 	return func(c *Client) { c.gateways = slices.Clone(addresses) }

@@ -16,7 +16,7 @@ The verdicts come from reading the manual, the help texts and the bugs' pages. T
 | Wrong clocks cannot have an undated job paid twice. | Kept, since such ids stay for good: [racing-clocks-pay-undated-twice](bugs/racing-clocks-pay-undated-twice.md). |
 | A leader can hold a large write only briefly. | Open: [slow-reader-stalls-ten-seconds](bugs/slow-reader-stalls-ten-seconds.md), [credit-lets-reads-pass-writes](bugs/credit-lets-reads-pass-writes.md). |
 | Version 0 means that a name was never written. | Kept for every version that a read gives. `IfVersion(0)` on a long-deleted name is a limit, since [remembering each deletion](deleted-records.md) takes unbounded room. |
-| Only its client acts in a session. | Open: [gateway-locks-in-workers-name](bugs/gateway-locks-in-workers-name.md), [altered-gateway-keeps-dead-holders-lock](bugs/altered-gateway-keeps-dead-holders-lock.md). A revoked gateway ends no session any more. That a worker's only route can delay or drop its frames is a limit. |
+| Only its client acts in a session. | Kept: [gateway-locks-in-workers-name](bugs/gateway-locks-in-workers-name.md), [altered-gateway-keeps-dead-holders-lock](bugs/altered-gateway-keeps-dead-holders-lock.md). A revoked gateway ends no session any more. That a worker's only route can delay or drop its frames is a limit. |
 | A wrapper saves all of a job or none. | Open: [wrapper-saves-half-a-job](bugs/wrapper-saves-half-a-job.md). It is no longer among the limits. Spending the id on a result that cannot be saved ended a worse bug, [refused-result-pays-twice](bugs/refused-result-pays-twice.md). |
 | A restore to a time sees through wrong clocks, or fails. | Kept where the log shows a disagreement or a setting. Clocks that are all wrong alike are a limit: [until-follows-wrong-clocks](bugs/until-follows-wrong-clocks.md). |
 | An `Apply` writes nothing after 54 s. | Open: [apply-runs-after-54-s](bugs/apply-runs-after-54-s.md). Only a write that is already in a batch is [beyond a fix](bugs/sent-apply-runs-after-outage.md). |
@@ -47,8 +47,8 @@ The verdicts come from reading the manual, the help texts and the bugs' pages. T
 | Does a worker catch a stale read alone? | For grants it does, by the certificate that it holds. Lists and the feed rest on witnesses, which are assumed not to lie. |
 | Does a restore undo a payment or a call-off? | A restore to a cut keeps later jobs stopped. What neither backup nor archive holds is a limit, and the promise now says so. |
 | Can a version come twice? | Kept: [restore-repeats-versions](bugs/restore-repeats-versions.md). No read gives 0. |
-| Does a worker behind a gateway sign every request? | Only its writes, as the Go comment and the format now say. Open: [gateway-locks-in-workers-name](bugs/gateway-locks-in-workers-name.md). |
-| Must gateways be trusted, even once revoked? | Workers leave a revoked one: [altered-gateway-revoked-gateway-still-trusted](bugs/altered-gateway-revoked-gateway-still-trusted.md). Its two forgeries are open, as above. |
+| Does a worker behind a gateway sign every request? | Yes: [gateway-locks-in-workers-name](bugs/gateway-locks-in-workers-name.md). |
+| Must gateways be trusted, even once revoked? | Workers leave a revoked one: [altered-gateway-revoked-gateway-still-trusted](bugs/altered-gateway-revoked-gateway-still-trusted.md). It can forge nothing. |
 | Does evidence need a route to the witnesses? | Kept for proofs against a leader, which gateways hand on at any size. Other evidence needs one, as the manual says. |
 | Is any wrong answer open? | Yes, and the README says so. Half a job is listed there, and the second payment is fixed. |
 | Does an error mean that `Update` wrote nothing? | It no longer [denies its commit](bugs/update-denies-its-own-commit.md). `ErrAlreadyCommitted` says that the job is done, by whichever attempt. |

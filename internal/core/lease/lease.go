@@ -48,6 +48,7 @@ func (c *stepped) reading(now time.Duration) time.Duration {
 type Ledger interface {
 	Leases(yield func(wire.Silent, time.Duration) bool)
 	Current(wire.Silent) bool
+	Holds(wire.SessionID) bool
 }
 
 // Timers runs in its witness's turn. Each now is by Env.Now.
@@ -99,6 +100,7 @@ type timer struct {
 	least        time.Duration // nor before it has lasted this long
 	excused      time.Duration // of this silence: see maxExcused
 	asked        time.Duration // of its last plea, by the client's clock
+	date
 }
 
 // sign is a sign of life: a frame that the log lacks. Its signature is checked only if
@@ -114,13 +116,16 @@ type sign struct {
 func (t *timer) check() {
 	if s := t.sign; s != nil && sig.Verify(s.Key, s.Digest, s.Signature) {
 		t.since, t.proved, t.provedAt, t.excused = max(t.since, s.at), s.number, s.at, 0
+		t.date = date{}
 	}
 	t.sign = nil
 }
 
-// end allows for clocks that differ in rate by 1%.
-func (t *timer) end() time.Duration {
-	end := t.since + t.lease + t.lease/100
+func (t *timer) end() time.Duration { return t.endFrom(t.since) }
+
+// endFrom allows for clocks that differ in rate by 1%.
+func (t *timer) endFrom(start time.Duration) time.Duration {
+	end := start + t.lease + t.lease/100
 	return max(end, t.spared, t.since+t.least)
 }
 
@@ -139,13 +144,14 @@ func (h *queue) Pop() any {
 }
 
 // found starts a silence, unless it is the one that is being timed.
-func (l *Timers) found(silent wire.Silent, lease, now time.Duration) {
+func (l *Timers) found(silent wire.Silent, lease, now time.Duration, made ledger.Made) {
 	if t := l.hinted(&silent.Session); t == nil {
-		t = &timer{Silent: silent, since: now, lease: lease}
+		t = &timer{Silent: silent, since: now, lease: lease, date: date{clock: made.Clock}}
 		t.look, l.timers[silent.Session] = t.end(), t
 		heap.Push(&l.due, t)
 		l.hints.Add(&t.Session, t, len(l.timers))
 	} else if t.Silent != silent {
+		t.date = t.next(made, now-t.since)
 		t.Silent, t.since, t.sign, t.spared, t.least, t.excused = silent, now, nil, 0, 0, 0
 	}
 }
@@ -200,7 +206,7 @@ func (l *Timers) Grew(now time.Duration, settles bool, parts []ledger.Part) {
 	l.fetch(parts)
 	for i := range parts {
 		if p := &parts[i]; p.Lease != 0 {
-			l.found(wire.Silent{Session: p.Session, Renewed: p.Renewed}, p.Lease, l.silence.total)
+			l.found(wire.Silent{Session: p.Session, Renewed: p.Renewed}, p.Lease, l.silence.total, p.Made)
 		}
 	}
 }
@@ -254,7 +260,7 @@ func (l *Timers) Scan(sessions Ledger, now time.Duration) (expired []wire.Silent
 	l.respites.sweep(now)
 	if !l.complete {
 		for silent, lease := range sessions.Leases {
-			if l.found(silent, lease, l.silence.reading(now)); l.restarted {
+			if l.found(silent, lease, l.silence.reading(now), ledger.Made{}); l.restarted {
 				l.timers[silent.Session].least = rejoinWithin
 			}
 		}
@@ -268,13 +274,13 @@ func (l *Timers) Scan(sessions Ledger, now time.Duration) (expired []wire.Silent
 			heap.Pop(&l.due)
 			continue
 		}
-		if t.end() < l.settled {
+		if t.holdersEnd() < l.settled {
 			t.check()
 		}
-		if t.end() < l.settled && !l.respites.cover(t, now) {
+		if t.holdersEnd() < l.settled && !l.respites.cover(t, now) && (t.end() < l.settled || sessions.Holds(t.Session)) {
 			expired = append(expired, t.Silent)
 		}
-		t.look = max(t.end(), l.settled)
+		t.look = max(t.holdersEnd(), l.settled)
 		heap.Fix(&l.due, 0)
 	}
 	slices.SortFunc(expired, func(a, b wire.Silent) int { return a.Session.Compare(b.Session) })

@@ -31,10 +31,12 @@ type shard struct {
 	*Timers
 	now    time.Duration
 	silent wire.Silent
+	waits  bool
 }
 
 func (s *shard) Leases(yield func(wire.Silent, time.Duration) bool) { yield(s.silent, time.Second) }
 func (s *shard) Current(silent wire.Silent) bool                    { return silent == s.silent }
+func (s *shard) Holds(wire.SessionID) bool                          { return !s.waits }
 
 func start() *shard {
 	s := &shard{Timers: New(0), now: time.Hour}

@@ -140,7 +140,7 @@ func (l *Ledger) report(s *session, p *Part) {
 	if g := l.carrier(s); g != nil {
 		p.Carrier = g.key
 	}
-	p.Lease, p.Unacked = s.lease(), s.unacked
+	p.Lease, p.Made, p.Unacked = s.lease(), s.takeMade(), s.unacked
 	p.Dropped = !l.weigh(s, 0)
 }
 

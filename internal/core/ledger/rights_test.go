@@ -204,7 +204,7 @@ func TestEarlierRulesSkipASessionWithLimits(t *testing.T) {
 }
 
 func TestAGatewayCanForgeNoRequestOutsideItsOwnPrefixes(t *testing.T) {
-	l := lt.New(t, cluster.Generate(1, 3, 1, 1))
+	l := lt.NewUnder(t, cluster.Generate(1, 3, 1, 1), 0, 3) // later rules let it forge none
 	g := l.Open(1, limited(t, l.Fixture, cluster.Gateway, 0, "own/"))
 	covered, free := l.Open(2, limited(t, l.Fixture, cluster.Worker, 0, "own/")), l.Worker(3)
 	l.Stamp(g.Frame())

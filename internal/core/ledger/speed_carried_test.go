@@ -16,7 +16,6 @@ import (
 type carriers struct {
 	gateways [8]wire.Frame // the last of each
 	now      int64
-	signed   map[int]int64 // when each session last was
 }
 
 func (c *carriers) open() *wire.Body {
@@ -30,25 +29,11 @@ func (c *carriers) open() *wire.Body {
 	return body
 }
 
-// lighten gives a session's frame its tokens, and signs it as seldom as a client does.
-func (c *carriers) lighten(session int, f *wire.Frame) {
+// route dates a session's frame, and has the first name a gateway.
+func (c *carriers) route(session int, f *wire.Frame) {
 	c.now += int64(5 * time.Microsecond)
 	if f.Sent = c.now; f.Number == 1 {
 		f.Via = new(c.gateways[session%len(c.gateways)].Session)
-	}
-	var op wire.Op
-	f.Light = f.Number > 1 && c.signed[session] != 0 && c.now-c.signed[session] < int64(3*time.Second)
-	_ = op.ReadEach(f.Ops, func() bool { f.Light = f.Light && !op.NeedsSignature(); return true })
-	_ = op.ReadEach(f.Ops, func() bool {
-		if secret := wire.LinkToken(op.Number); op.Verb == wire.Acquire {
-			f.Tokens = f.Tokens.With(secret.Latch())
-		} else if f.Light {
-			f.Tokens = f.Tokens.With(secret)
-		}
-		return true
-	})
-	if !f.Light {
-		c.signed[session] = c.now
 	}
 }
 
@@ -74,7 +59,7 @@ func (c *carriers) bundle(frames [8][]wire.Frame) *wire.Body {
 // BenchmarkCarried is BenchmarkExtend for a crowd behind gateways, while the log's time runs.
 func BenchmarkCarried(b *testing.B) {
 	t := filled(b, harborline())
-	t.carriers = &carriers{signed: map[int]int64{}}
+	t.carriers = new(carriers)
 	t.extend(b, t.carriers.open())
 	// Each crowd has the keys of the one before, whose sessions the ledger still has.
 	for _, sessions := range []int{2000, 25_000, 25_000} {

@@ -3,14 +3,15 @@ package ledger
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/prefetch"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// This file has the rules for frames that a gateway carries without their worker's signature, and so could have forged.
-// Such a frame cannot write, cannot release a lock that its worker trusts, and cannot keep a dead worker's locks for long.
+// This file limits how late a gateway may hand in a frame. It also replays the frames that gateways carried
+// without their worker's signature under rules 3. Those cannot write, nor release a lock that their worker trusts.
 
 // carriage is what is kept of a session that has ever named a gateway.
 type carriage struct {
@@ -54,6 +55,27 @@ func (l *Ledger) timely(s *session, f *wire.Frame) bool {
 	return l.vouched(s)
 }
 
+// Made says when a renewing frame was made. It is zero unless its session has ever named a gateway. No rule reads it.
+type Made struct {
+	Clock time.Duration // see wire.Timing
+	// Proof says that its worker had the answer to the last frame that was a proof.
+	Proof bool
+}
+
+// takeMade is called once for each part, when that has ended.
+func (s *session) takeMade() Made {
+	made := Made{s.clock, s.asked == s.stamp.Seq}
+	s.clock = 0
+	return made
+}
+
+// Holds reports whether any of a session's tickets is granted.
+func (l *Ledger) Holds(id wire.SessionID) bool {
+	l.assertIdle()
+	s := l.sessions[id]
+	return s != nil && slices.ContainsFunc(s.requests.Sorted(), func(req *request) bool { return req.held > 0 && !req.isOrphan() })
+}
+
 // moves returns, for each session with a new frame that names a gateway, the number of the first.
 func (l *Ledger) moves(frames []wire.Frame) (moves map[*session]uint64) {
 	for _, f := range wire.WithSigned(frames) {
@@ -87,15 +109,14 @@ func (l *Ledger) harmless(rules uint16, ops []byte) bool {
 		}
 		ops = ops[length:]
 	}
-	return wire.UnsignedFrames.In(rules)
+	return runsUnsigned(rules)
 }
 
-// Displaced reports whether a worker's own frame shows that the log has a forged one. The session cannot go on then.
-func (l *Ledger) Displaced(f *wire.Frame) bool {
-	l.assertIdle()
-	return displaced(f, l.sessions[f.Session])
+func runsUnsigned(rules uint16) bool {
+	return wire.UnsignedFrames.In(rules) && !wire.SignedFrames.In(rules)
 }
 
+// displaced reports whether a worker's own frame shows that the log has a forged one.
 func displaced(f *wire.Frame, s *session) bool {
 	switch {
 	case s == nil || s.asked == 0 || s.signed == s.stamp.Frame || f.Number <= s.signed:

@@ -6,20 +6,23 @@ import (
 	"time"
 
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 var secretA, secretB, gatewaysSecret = wire.Token{1}, wire.Token{2}, wire.Token{3}
 
-// carried is a worker that has named a gateway. Its requests 1 and 2 hold "a" and "b" with latches, and 3 holds "c" without one.
+// carried is a worker that has named a gateway under rules 3. Its requests 1 and 2 hold "a" and "b" with latches, and 3 holds "c" without one.
 type carried struct {
 	*lt.Log
 	c, named, stranger *lt.Client
 }
 
 func newCarried(t *testing.T) carried {
-	l, named, stranger := withGateways(t)
+	l := lt.NewUnder(t, cluster.Generate(1, 3, 1, 1), 0, 3)
+	named, stranger := l.Open(101, l.Client(cluster.Gateway, 0)), l.Open(102, l.Client(cluster.Gateway, 1))
+	l.Stamp(named.Frame(), stranger.Frame())
 	c := l.Worker(1)
 	c.Via = &named.ID
 	l.Stamp(named.Bundle(c.Frame()))
@@ -40,6 +43,20 @@ func (w carried) held() (names string) {
 func (w carried) takes(by *lt.Client, frames ...wire.Frame) bool {
 	w.Stamp(by.Bundle(frames...))
 	return w.Ledger.Stamp(w.c.ID).Frame == frames[len(frames)-1].Number
+}
+
+func TestNoUnsignedFrameRunsOnceTheRulesHaveRisen(t *testing.T) {
+	for _, ops := range [][]wire.Op{nil, {lt.Release(1)}, {lt.Acquire(4, lock.Exclusive, "d")}} {
+		w := newCarried(t)
+		w.Rules, w.c.Tokens = wire.Rules, []wire.Token{secretA}
+		f := w.c.Unsigned(ops...)
+		if w.takes(w.named, f) || w.held() != "abc" {
+			t.Errorf("%v has run without a signature", ops)
+		}
+		if f.Sign(w.c.Signer); !w.takes(w.named, f) {
+			t.Errorf("%v has not run with one", ops)
+		}
+	}
 }
 
 func TestAnUnsignedReleaseNeedsItsOwnSecret(t *testing.T) {

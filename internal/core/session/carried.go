@@ -1,12 +1,14 @@
 package session
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
@@ -26,7 +28,8 @@ type naming struct {
 	// The last gateway that has said that the session cannot go on, and the frame that was then the oldest.
 	refuser   sig.PublicKey
 	refusedIn uint64
-	light
+	heldAt    time.Duration // since when grants have been held back, or zero
+	tooOld    uint64        // the last frame that has renewed nothing because of its age
 }
 
 // name has a new frame say where the parts should go, if they may be going elsewhere.
@@ -39,11 +42,17 @@ func (s *Session) name(f *wire.Frame) {
 	}
 	if s.rename || f.Number == 1 {
 		if f.Via = new(wire.SessionID); s.route.carrier != nil {
-			*f.Via = s.route.carrier.session
+			*f.Via, f.Tokens = s.route.carrier.session, f.Tokens.With(wire.LinkToken(s.route.carrier.link))
 		}
 		s.rename, s.namedIn = false, f.Number
-		s.noteNamed(f.Number)
 	}
+}
+
+// unvouched takes the log's word that a part's frames were too old to renew the lease.
+func (s *Session) unvouched(it Certified) {
+	var stamp wire.Stamp
+	_ = codec.Decode(it.delivery.Parts[it.part][:wire.StampSize], &stamp) // as the delivery's check has
+	s.tooOld = stamp.Frame
 }
 
 // inCrowd reports whether a late answer is more likely queued than lost. A carried
@@ -80,7 +89,6 @@ func (s *Session) goDirect() {
 	s.route.direct, s.route.movedAt, s.rename, s.partial = true, s.now, true, nil
 	s.link.greeted, s.link.redialAt = false, 0
 	s.relays.asked(s.now)
-	s.signAll()
 }
 
 // leaveServers closes the links of a session that was direct, and forgets who leads.
@@ -190,7 +198,7 @@ func (s *Session) receiveSkipped(m *wire.Skipped) {
 		return
 	}
 	switch {
-	case m.Why == wire.Busy || m.Frame > s.frames[0].Number && m.Why != wire.Denied && m.Why != wire.Reused:
+	case m.Why == wire.Busy || m.Frame > s.frames[0].Number && m.Why != wire.Denied:
 		if s.rename = true; s.mayRepair() {
 			s.resend()
 		}
@@ -200,8 +208,6 @@ func (s *Session) receiveSkipped(m *wire.Skipped) {
 		s.shun(s.route.carrier)
 	case m.Why == wire.Denied:
 		s.endAll(hearsay(refusal(wire.Denied)))
-	case m.Why == wire.Reused:
-		s.restart(errForged)
 	case m.Why == wire.NotOpen:
 		s.end(false, false)
 	default:
@@ -216,7 +222,7 @@ func (s *Session) receiveSkipped(m *wire.Skipped) {
 // believes reports whether the carrier's word may end the session. It may have been revoked, so whatever a caller
 // would notice takes a second gateway's word. The same one's does if no other route has served, unless a lock is at stake.
 func (s *Session) believes(why wire.Answer) bool {
-	unnoticed := s.requests.Len() == 0 && (why == wire.NotOpen || why == wire.Reused)
+	unnoticed := s.requests.Len() == 0 && why == wire.NotOpen
 	return unnoticed || s.refusedIn == s.frames[0].Number && (s.refuser != s.route.carrier.key || !s.holdsLock())
 }
 
@@ -252,4 +258,16 @@ func (s *Session) behindGateway() time.Duration {
 		return last + waited
 	}
 	return 0
+}
+
+// leaseIsThin reports whether grants should wait for one more renewal. A request that has queued in
+// a gateway has used up its lease there, and the rest might end before any respite could come.
+func (s *Session) leaseIsThin() bool {
+	return s.route.carrier != nil && s.trustUntil-s.now < s.Lease/2 && (s.heldAt == 0 || s.respites.renewed < s.heldAt)
+}
+
+func (s *Session) noteHeldBack() {
+	if s.heldAt = cmp.Or(s.heldAt, s.now); len(s.heldBack) == 0 {
+		s.heldAt = 0
+	}
 }

@@ -128,7 +128,7 @@ func (s *Session) leaving() bool {
 
 // repeat gives the leader the overdue frames again. While any witness answers, those with long values are left to its offers, since copies would fill a thin link.
 func (s *Session) repeat() {
-	if s.signAll(); !s.behindQueue() {
+	if !s.behindQueue() {
 		s.greetLeader()
 	}
 	alone := s.relays.answered == 0 && s.relays.overdue > 1

@@ -31,19 +31,15 @@ func (s *Session) frameOf(ops []byte, carried []wire.Frame) *wire.Frame {
 		f.Carry(carried)
 	}
 	s.name(f)
-	s.lighten(f)
 	s.time(timed)
 	if n := len(s.frames); n > 0 {
 		f.Sent = max(f.Sent, s.frames[n-1].Sent) // or they would sort out of order in one batch
 	} else {
 		s.link.progress = s.now
 	}
-	switch {
-	case s.number == 1:
+	if s.number == 1 {
 		s.start(f)
-	case f.Light:
-		f.Rehash()
-	default:
+	} else {
 		f.Sign(s.Signer)
 	}
 	s.next = f.Next()
@@ -78,11 +74,8 @@ func (s *Session) drawSeed() (seed [32]byte) {
 	return seed
 }
 
-// macs tells each witness that f is the session's own. An unsigned frame has none.
+// macs tells each witness that f is the session's own.
 func (s *Session) macs(f *wire.Frame) *wire.MACs {
-	if f.Unsigned() {
-		return &wire.MACs{For: f.Number}
-	}
 	key, statement, witnesses := s.Signer, f.Statement(), s.file.Shards[s.Shard].Witnesses
 	if f.Number == 1 {
 		key = s.Member.Key

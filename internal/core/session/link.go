@@ -215,7 +215,6 @@ func (s *Session) rejoin() {
 
 // resend gives the leader the unanswered frames. The greeting has it send their answers again too.
 func (s *Session) resend() {
-	s.signAll()
 	s.greetLeader()
 	for _, f := range s.frames {
 		s.toLeader(f.Frame)

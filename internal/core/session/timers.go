@@ -12,8 +12,6 @@ const (
 	forgetWithin = 50 * time.Millisecond
 	// While one bundle is uncertified, the next waits at least this long for more frames, unless it is full.
 	bundleGap = 2 * time.Millisecond
-	// A carried session signs a frame at least this often, to show that its worker lives. That leaves 2 s of the default lease for it to be stamped.
-	signEvery = 3 * time.Second
 	// A guest that has been idle for this long knocks before its requests, and a first frame cites a batch that is no older.
 	// The ledger forgets a guest after 3 s of silence, and with it refuses the key's first frames that cite no later batch.
 	// The rest of that time is for a frame to arrive, through a failover if need be.

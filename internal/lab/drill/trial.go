@@ -101,7 +101,7 @@ func (t *trial) play(r *run) {
 		t.problem(liar.Order(t.gateways[0].Dir(), liar.Orders{Cheat: t.cheat}))
 		defer func() { t.problem(liar.Order(t.gateways[0].Dir(), liar.Orders{})) }()
 	}
-	if t.cheat.Charge == evidence.BadGateway {
+	if t.cheat.Charge == evidence.BadGateway || t.cheat.Forges() {
 		t.catchGateway()
 		return
 	}
@@ -161,7 +161,7 @@ func (t *trial) play(r *run) {
 func (t *trial) catchGateway() {
 	t.within(trialPatience, "no worker reported the gateway", func(ctx context.Context) error {
 		lied, err := liar.AwaitLie(ctx, t.gateways[0].Dir())
-		if err != nil {
+		if err != nil || t.cheat.Harmless() {
 			return err
 		}
 		return t.awaitEvidence(ctx, t.gateways[0], lied)

@@ -159,7 +159,7 @@ var Cheats = append([]*Cheat{
 	{Name: "junk-relays", Does: "is honest, while other keys try to get it blamed with junk, floods and backdated writes", Needs: Pests, hears: standBy},
 	LapsedApply,
 	LateReplies,
-	{Name: "other-gateway-forges", Does: "alters workers' unsigned frames with the key of a gateway that they have not named", Needs: SecondShard | Transfers | Gateways, hears: forgeAsOtherGateway},
+	{Name: "other-gateway-forges", Does: "alters workers' frames, and bundles them unsigned with the key of a gateway that they have not named", Needs: SecondShard | Transfers | Gateways, hears: forgeAsOtherGateway},
 	{Name: "random", Does: "drops, replays, reorders, re-signs and borrows messages, across sessions, shards and epochs", Needs: SecondShard | Transfers, everywhere: true, hears: hearAtRandom, says: sayAtRandom},
 	{Name: "random-with-gateway", Does: "lies at random, and so does a gateway", Needs: SecondShard | Transfers | LyingGateway, everywhere: true, hears: hearAtRandom, says: sayAtRandom},
 }, Forgeries...)

@@ -1,55 +1,50 @@
 package liar
 
 import (
-	"slices"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
-	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// This file is a gateway that forges unsigned frames for a worker that has named it. Each forgery is a counterexample of models/gateway/locks.
+// This file is a gateway that forges unsigned frames for a worker that has named it. Rules 3 ran such frames.
 
-// Forgeries are the cheats that do so once, and leave the coordinator honest.
+// Forgeries are the cheats that do so for one request, and leave the coordinator honest.
 var Forgeries = []*Cheat{
-	forging("gateway-releases", "releases a held lock without its secret", func(v *victim) {
-		v.onceHeld(func() { v.forge(v.release(), v.latch) })
-	}),
-	forging("gateway-reuses-secret", "releases a held lock with the secret of an earlier one", func(v *victim) {
-		v.onceHeld(func() { v.forge(v.release(), v.secret) })
+	forging("gateway-releases", "releases a held lock", func(v *victim) {
+		v.onceHeld(func() { v.forge(v.release(), ownSecret) })
 	}),
 	forging("gateway-swaps-latch", "puts its own latch on a request, and releases the lock", func(v *victim) {
 		swapped := *v.request
-		swapped.Tokens = slices.Repeat(wire.Tokens{}.With(ownSecret.Latch()), swapped.Tokens.Len())
+		swapped.Light, swapped.Signature, swapped.Tokens = true, sig.Signature{}, wire.Tokens{}.With(ownSecret.Latch())
 		v.carryForged(&swapped)
-		v.after(heldAfter, func() { v.forge(v.release(), ownSecret) })
-	}),
-	forging("gateway-relatches", "repeats a request with its own latch, and releases the lock", func(v *victim) {
-		v.onceHeld(func() { v.forge(append([]wire.Op{v.op}, v.release()...), ownSecret.Latch(), ownSecret) })
+		v.forge(v.release(), ownSecret)
+		v.carry(v.request)
 	}),
 	forging("gateway-writes", "commits a value of its own under a worker's lock", func(v *victim) {
 		v.onceHeld(func() {
-			last := v.last
 			v.forge([]wire.Op{{Verb: wire.Commit, Number: v.op.Number, Writes: []wire.Write{{Value: []byte("forged")}}}}, ownSecret)
-			v.last = last // the log has skipped that, and the worker would never know
-			v.forge(nil, ownSecret)
 		})
 	}),
 	forging("gateway-guesses-renewal", "has a renewal stamped before its worker makes it", func(v *victim) {
-		v.onceHeld(func() { v.forge(nil, v.latch) })
+		v.onceHeld(func() { v.forge(nil, ownSecret) })
 	}),
 	forging("gateway-renews-for-ever", "goes on renewing a session that its worker has left", func(v *victim) {
 		v.onceHeld(v.renewForEver)
 	}),
+	GatewayLocks,
 }
 
 func forging(name, does string, forge func(*victim)) *Cheat {
-	return &Cheat{Name: name, Does: "is honest, while a gateway " + does, Charge: evidence.BadGateway, Needs: LyingGateway, forge: forge}
+	return &Cheat{Name: name, Does: "is honest, while a gateway " + does, Needs: LyingGateway, forge: forge}
 }
 
-// By then a free lock has been granted. The worker hears of a forgery this long after it, so it goes on trusting its grant meanwhile.
+// Forges reports whether the lie is a gateway's forged frame.
+func (c *Cheat) Forges() bool { return c.forge != nil }
+
+// By then a free lock has been granted.
 const heldAfter = 50 * time.Millisecond
 
 var ownSecret = wire.Token{1}
@@ -60,12 +55,9 @@ type victim struct {
 	link   core.Peer
 	attach *wire.Attach
 	last   *wire.Frame // that has been carried
-	// secret is the last that the worker has revealed, before the request.
-	secret wire.Token
-	// request is the unsigned frame that the forgery is aimed at. It asks for an exclusive lock in op, with the latch.
+	// request is the frame that the forgery is aimed at. It asks for an exclusive lock in op.
 	request *wire.Frame
 	op      wire.Op
-	latch   wire.Token
 	forged  bool
 }
 
@@ -80,7 +72,7 @@ func (g *crooked) forges(from core.Peer, f *wire.Frame) bool {
 		return !v.forged // or the worker's release might come first
 	}
 	cheat := g.cheat()
-	if v.last = f; !f.Unsigned() || !v.asksToWrite(f) || cheat == nil {
+	if v.last = f; f.Via != nil || !v.asksToWrite(f) || cheat == nil {
 		return false
 	}
 	forge := cheat.forge
@@ -94,14 +86,11 @@ func (g *crooked) forges(from core.Peer, f *wire.Frame) bool {
 	return true
 }
 
-// asksToWrite notes the first exclusive request in an unsigned frame, and any secret before it.
+// asksToWrite notes the first exclusive request in a frame.
 func (v *victim) asksToWrite(f *wire.Frame) bool {
-	ops := slices.DeleteFunc(decode(f), func(op wire.Op) bool { return !op.Verb.TakesToken(true) })
-	for i, op := range ops[:min(len(ops), f.Tokens.Len())] {
-		if op.Verb == wire.Release {
-			v.secret = f.Tokens.At(i)
-		} else if op.Claims[0].Mode == lock.Exclusive {
-			v.op, v.latch = op, f.Tokens.At(i)
+	for _, op := range decode(f) {
+		if op.Verb.TakesToken(false) && op.Claims[0].Mode == lock.Exclusive {
+			v.op = op
 			return true
 		}
 	}

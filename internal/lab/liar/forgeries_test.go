@@ -20,73 +20,29 @@ func (w *world) blamesOnly(gateway *sim.Node) int {
 	return len(held)
 }
 
-// The worker finds out from the gateway's own delivery, or from its spare, or from the witnesses.
 func TestAGatewaysForgeryFreesNoTrustedLockAndWritesNothing(t *testing.T) {
 	t.Parallel()
 	const lease = 2 * time.Second
 	for _, cheat := range liar.Forgeries {
-		for _, from := range []string{"delivery", "spare", "witnesses"} {
-			t.Run(cheat.Name+"/"+from, func(t *testing.T) {
-				t.Parallel()
-				w := newWorld(t, sim.Config{})
-				direct, gateway := w.client(0), w.gateways(1)
-				if from == "spare" {
-					w.AddGateway()
-				}
-				c := w.client(lease)
-				apart := w.Drop(sim.From(c.Node), func(p *sim.Packet) bool { return p.To != gateway })
-				w.hold(c, sim.Shared("earlier")).Release()
-				w.Run(50 * ms)
-				apart.Remove()
-				if from != "delivery" {
-					w.Drop(sim.From(gateway), sim.To(c.Node), func(*sim.Packet) bool { return w.lied[gateway] != 0 })
-				}
-				w.orders[gateway] = liar.Orders{Cheat: cheat}
-				first, holder := c.Session(0).Current(), c.Acquire(sim.Exclusive("a"))
-				w.Run(20 * ms)
-				heir := direct.Acquire(sim.Exclusive("a"))
-				w.need("the heir's grant", heir.AwaitGrant(2*lease+time.Second))
-				if w.Until(100*ms, holder.Valid) || heir.Value(0) != "" {
-					t.Errorf("the heir has read %q. The worker trusts its lock: %v", heir.Value(0), holder.Valid())
-				}
-				w.commit(w.hold(c, sim.Exclusive("b")), "later")
-				w.need("a new session", c.Session(0).Current() != first)
-				w.Run(500 * ms)
-				if reports := w.blamesOnly(gateway); reports == 0 && from == "delivery" {
-					t.Error("the gateway has not been reported")
-				}
-			})
-		}
-	}
-}
-
-// A gateway could have a frame that it has guessed stamped early. The worker would count its lease from later, and outlast it.
-func TestEveryUnsignedFrameHasATokenThatItsGatewayHasNeverSeen(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, sim.Config{})
-	w.gateways(1)
-	c, seen, unsigned, all := w.client(0), map[wire.Token]bool{}, 0, 0
-	w.Tap(func(p *sim.Packet) {
-		if f, ok := p.Message.(*wire.Frame); ok && p.From == c.Node {
-			before := len(seen)
-			for i := range f.Tokens.Len() {
-				seen[f.Tokens.At(i)] = true
+		t.Run(cheat.Name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, sim.Config{})
+			direct, gateway := w.client(0), w.gateways(1)
+			c := w.client(lease)
+			w.hold(c, sim.Shared("earlier")).Release()
+			w.Run(50 * ms)
+			w.orders[gateway] = liar.Orders{Cheat: cheat}
+			first, holder := c.Session(0).Current(), w.hold(c, sim.Exclusive("a"))
+			heir := direct.Acquire(sim.Exclusive("a"))
+			if heir.AwaitGrant(2*lease) || !holder.Valid() {
+				t.Fatalf("the heir has the lock: %v. The worker trusts it: %v", heir.Granted, holder.Valid())
 			}
-			if all++; f.Light {
-				if unsigned++; len(seen) == before {
-					t.Errorf("frame %d has none", f.Number)
-				}
-			}
-		}
-	})
-	holder := w.hold(c, sim.Exclusive("a"))
-	for range 10 {
-		w.hold(c, sim.Shared("b")).Release()
-		w.Run(1500 * ms)
-		w.need("a read", c.Get("b").AwaitEnd(time.Second))
-	}
-	if !holder.Valid() || unsigned < all*2/3 {
-		t.Errorf("%d of %d frames were unsigned. The lock is held: %v", unsigned, all, holder.Valid())
+			w.need("the lie", w.lied[gateway] != 0)
+			w.commit(holder, "true")
+			w.need("the worker's value", heir.AwaitGrant(time.Second) && heir.Value(0) == "true")
+			w.need("the same session", c.Session(0).Current() == first)
+			w.blamesOnly(gateway)
+		})
 	}
 }
 
@@ -106,7 +62,7 @@ func TestACopyOfTheProfileCannotSendUnsignedFramesThroughAGateway(t *testing.T) 
 	})
 	holder, thief := w.hold(c, sim.Exclusive("a")), c.Another()
 	forged := last.Next()
-	forged.Light, forged.Sent, forged.Tokens = true, last.Sent, last.Tokens
+	forged.Light, forged.Sent, forged.Tokens = true, last.Sent, wire.Tokens{}.With(wire.Token{1})
 	forged.Rehash()
 	for _, m := range append(sent, &forged) {
 		thief.Send(0, gateway, m)

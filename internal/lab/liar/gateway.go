@@ -113,7 +113,7 @@ func (g *crooked) Receive(from core.Peer, m wire.Message) {
 	}
 	f, isFrame := m.(*wire.Frame)
 	switch {
-	case isFrame && g.cheat() == GatewayAlters && !f.Unsigned() && len(f.Ops) > 0:
+	case isFrame && g.cheat() == GatewayAlters && len(f.Ops) > 0:
 		altered := *f
 		altered.Sent++
 		altered.Rehash()
@@ -144,10 +144,6 @@ func (g *crooked) Send(to core.Peer, m wire.Message) {
 }
 
 func (g *crooked) toWorker(to core.Peer, m wire.Message) {
-	if v := g.victims[to]; v != nil && v.forged {
-		v.after(heldAfter, func() { g.Env.Send(to, m) })
-		return
-	}
 	if d, ok := m.(*wire.Delivery); ok && !g.lied && g.atRandom() && d.Signature != (sig.Signature{}) {
 		// The first lie is one that must be reported. A later one may go to a worker that has already left.
 		g.Env.Send(to, withOtherValue(d))
@@ -247,7 +243,7 @@ func forgeInBundle(d *draft) bool {
 	return d.withFrames(frames) && d.publish()
 }
 
-// forgeAsOtherGateway is a leader that has a gateway's key. It bundles an earlier version of each unsigned frame that an honest gateway brings.
+// forgeAsOtherGateway is a leader that has a gateway's key. It bundles an earlier, unsigned version of each frame that an honest gateway brings.
 func forgeAsOtherGateway(l *liar, _ core.Peer, m wire.Message) bool {
 	key := l.plan.Orders().Gateway
 	honest, ok := m.(*wire.Frame)
@@ -256,14 +252,14 @@ func forgeAsOtherGateway(l *liar, _ core.Peer, m wire.Message) bool {
 	}
 	from := core.Peer{Role: cluster.Gateway, N: -1, Key: key.Credential.Key}
 	for _, f := range honest.Bundled {
-		if !f.Unsigned() {
+		if f.Via != nil {
 			continue
 		}
 		if l.asGateway == nil {
 			l.asGateway = new(l.startAsGateway(key, &f))
 			l.honest.Receive(from, l.asGateway)
 		}
-		f.Sent--
+		f.Sent, f.Light, f.Signature, f.Tokens = f.Sent-1, true, sig.Signature{}, wire.Tokens{}.With(ownSecret)
 		f.Rehash()
 		l.asGateway = new(bundleAfter(l.asGateway, key, f))
 		l.honest.Receive(from, l.asGateway)

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/liar"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -243,9 +242,34 @@ func TestAGatewaysForgedRenewalsKeepNoDeadHoldersLock(t *testing.T) {
 	w.orders[gateway] = liar.Orders{Cheat: cheat}
 	w.hold(c, sim.Exclusive("b"))
 	c.Pause() // this cheat needs its victim's link
-	died := w.Now()
-	w.need("the heir's grant", direct.Acquire(sim.Exclusive("a")).AwaitGrant(2*c.Lease+500*ms))
-	knownbug.Shows(t, "altered-gateway-keeps-dead-holders-lock", w.Now()-died > c.Lease+500*ms, "forged renewals keep the lock for a second lease")
+	w.need("the heir's grant", direct.Acquire(sim.Exclusive("a")).AwaitGrant(c.Lease+500*ms))
+	w.need("the lie", w.lied[gateway] != 0)
+}
+
+// The gateway hands in each true frame just before the lease of the last would end.
+func TestAGatewayGainsNothingByKeepingRenewalsBack(t *testing.T) {
+	t.Parallel()
+	for _, most := range []int{1, 3} {
+		w := newWorld(t, sim.Config{})
+		direct, gateway := w.client(0), w.gateways(1)
+		c := w.client(5 * time.Second)
+		w.hold(c, sim.Exclusive("a"))
+		heir := direct.Acquire(sim.Exclusive("a"))
+		w.Run(2500 * ms)
+		kept := map[uint64]bool{}
+		w.Drop(sim.From(c.Node), func(p *sim.Packet) bool {
+			f, ok := p.Message.(*wire.Frame)
+			if ok && p.To == gateway && !kept[f.Number] {
+				kept[f.Number] = true
+				w.After(time.Duration(len(kept))*3500*ms, func() { w.Deliver(p) })
+			}
+			return ok || p.To != gateway
+		})
+		w.need("the renewals", w.within(c.Lease, func() bool { return len(kept) >= most }))
+		if c.Pause(); !heir.AwaitGrant(c.Lease + 500*ms) {
+			t.Errorf("%d frames that were kept back have prolonged the lease", most)
+		}
+	}
 }
 
 func TestAGatewayTakesNoLockInAWorkersName(t *testing.T) {
@@ -257,14 +281,17 @@ func TestAGatewayTakesNoLockInAWorkersName(t *testing.T) {
 		w.hold(c, sim.Exclusive("a"))
 		w.orders[gateway] = liar.Orders{Cheat: cheat}
 		w.hold(c, sim.Exclusive("b"))
-		c.Pause() // or it would notice, and end its session
+		c.Pause() // or its next frame might come first
 		w.Run(200 * ms)
+		w.need("the lie", cheat == nil || w.lied[gateway] != 0)
 		return direct.Acquire(sim.Exclusive("unasked")).AwaitGrant(500 * ms)
 	}
 	if !staysFree(nil) {
 		t.Fatal("the record is locked behind an honest gateway")
 	}
-	knownbug.Shows(t, "gateway-locks-in-workers-name", !staysFree(liar.GatewayLocks), "a record that no worker asked for is locked")
+	if !staysFree(liar.GatewayLocks) {
+		t.Error("a record that no worker asked for is locked")
+	}
 }
 
 func TestWitnessesReportAGatewayThatAltersASignedFrame(t *testing.T) {

@@ -38,7 +38,7 @@ func atRandom(c *liar.Cheat) bool { return strings.HasPrefix(c.Name, "random") }
 func TestHarmlessCheatsBreakNoPromise(t *testing.T) {
 	t.Parallel()
 	for _, c := range liar.Cheats {
-		for seed := uint64(0); c.Harmless() && c != liar.LapsedApply && (seed == 0 || atRandom(c) && seed < 4); seed++ {
+		for seed := uint64(0); c.Harmless() && !c.Forges() && c != liar.LapsedApply && (seed == 0 || atRandom(c) && seed < 4); seed++ {
 			t.Run(fmt.Sprint(c.Name, "/", seed), func(t *testing.T) {
 				t.Parallel()
 				w := worldFor(t, c, sim.Config{Seed: seed})

@@ -8,8 +8,8 @@ import (
 	"github.com/lockledger/lockledger/internal/base/sig"
 )
 
-// A light frame counts without a signature, in a bundle of the gateway that its session has named. That gateway can
-// forge one. But it cannot write in it, nor release a lock whose secret the worker has yet to reveal. See models/gateway/rules.md.
+// Under rules 3, a light frame counts without a signature, in a bundle of the gateway that its session has named.
+// That gateway could forge one, so later rules skip it and no client makes one.
 
 // A Token is a latch, a latch's secret, or bytes that no rule reads.
 type Token [16]byte
@@ -59,7 +59,7 @@ func (f *Frame) Unsigned() bool { return f.Light && f.Signature == sig.Signature
 // VouchedFor is how long, in the log's age, a signed frame shows that a worker behind a gateway lives.
 func VouchedFor(lease time.Duration) time.Duration { return min(lease, 10*time.Second) }
 
-// LinkToken ends the tokens of a frame that names a gateway. It shows that the session's signer uses that link, and not just a copy of its profile.
+// LinkToken ends the tokens of a frame that names a gateway. It shows an audit whether the worker has dialled again.
 func LinkToken(link uint64) (t Token) {
 	be.PutUint64(t[:], link)
 	return t

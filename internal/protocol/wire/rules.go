@@ -121,6 +121,8 @@ const (
 	NarrowerRightsBind Feature = 4
 	// RenewalsKeepLocks bars no expired session that has a request, and runs its Renew first, since an outage may have kept that back.
 	RenewalsKeepLocks Feature = 4
+	// SignedFrames skips every frame that its client has not signed, and keeps no latches.
+	SignedFrames Feature = 4
 	// SignedTurns has witnesses and workers sign when they ran, so that a claim can leave out their shortest stalls.
 	SignedTurns Feature = 4
 

@@ -223,6 +223,15 @@ func (t *Timing) Fit(b []byte, f *Frame) []byte {
 	}
 }
 
+// Clock returns that of f's Timing, or zero if it has none.
+func (f *Frame) Clock() time.Duration {
+	n, _ := binary.Uvarint(f.Timing)
+	return time.Duration(min(n, maxMicros)) * time.Microsecond
+}
+
+// The bound keeps sums from overflowing.
+const maxMicros = 1 << 50
+
 // Read decodes f's Timing into t, whose lists it reuses. It reports whether f has a well-formed one.
 func (t *Timing) Read(f *Frame) bool {
 	b, ok := f.Timing, true
@@ -235,8 +244,7 @@ func (t *Timing) Read(f *Frame) bool {
 		b = b[size:]
 		return n
 	}
-	// The bounds keep sums from overflowing.
-	micros := func() time.Duration { return time.Duration(get(1<<50)) * time.Microsecond }
+	micros := func() time.Duration { return time.Duration(get(maxMicros)) * time.Microsecond }
 	*t = Timing{
 		Clock: micros(), LastOp: get(1 << 62), Expired: get(1 << 32),
 		Waits: t.Waits[:0], Arrivals: t.Arrivals[:0], Calls: t.Calls[:0], Laps: t.Laps[:0], Passed: t.Passed[:0],

@@ -12,7 +12,7 @@ import (
 
 func TestAnUnsignedTimingCountsOnlyOnceASignedFrameCoversIt(t *testing.T) {
 	for _, covered := range []bool{false, true} {
-		s := newScene(t)
+		s := sceneOf(lt.NewUnder(t, cluster.Generate(1, 5, 2, 1), 0, 3))
 		c, holder, gateway := s.client, s.worker(2), s.Open(9, s.Client(cluster.Gateway, 0))
 		s.after(1, gateway.Frame(), holder.frame(lt.Acquire(1, lock.Shared, "acct")))
 		c.Via, c.next = &gateway.ID, wire.Timing{LastOp: 1, Waits: []wire.Wait{{Ops: 1, Opens: true}}}
