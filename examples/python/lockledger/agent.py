@@ -51,7 +51,7 @@ class Agent:
 
     def cursor(self, timeout: float | None = None) -> str:
         """Returns a cursor for changes that follows every commit so far."""
-        return str(self.call("Changes", {}, timeout)["cursor"])
+        return str(self._first_page({}, now(), Deadline(timeout))["cursor"])
 
     def changes(
         self, prefix: str, cursor: str = "", *, until_now: bool = False, progress: bool = False, retry_for: float = 60
@@ -61,15 +61,26 @@ class Agent:
         It then waits for more, unless until_now is set. With progress it also yields a commit with only
         a cursor, whenever the feed has moved on without any. It outlasts a restart of the agent.
         """
-        loop, told = "", ""
-        while True:
+        called = now()
+
+        def page_after(cursor: str, loop: str) -> Any:
             request = {"prefix": prefix, "after": cursor, "until_now": until_now, "text": True, "loop": loop}
-            page = self._repeat("Changes", request, retry_for, None)
-            yield from commits_in(page, progress and page["cursor"] != told)
-            if page["done"]:
-                return
-            cursor = told = page["cursor"]
-            loop = page["loop"]
+            if cursor:
+                return self._repeat("Changes", request, retry_for, None)
+            attempts = Attempts(False, retry_for, None)
+            return attempts.run(lambda: self._first_page(request, called, attempts.deadline))
+
+        def commits(cursor: str) -> Iterator[Commit]:
+            loop, told = "", ""
+            while True:
+                page = page_after(cursor, loop)
+                yield from commits_in(page, progress and page["cursor"] != told)
+                if page["done"]:
+                    return
+                cursor = told = page["cursor"]
+                loop = page["loop"]
+
+        return commits(cursor)
 
     def apply(
         self,
@@ -148,6 +159,11 @@ class Agent:
             return self.call(method, request, attempts.deadline.left())
 
         return attempts.run(attempt)
+
+    def _first_page(self, request: dict[str, object], called: float, deadline: Deadline) -> dict[str, Any]:
+        """Returns the page with the cursor of an earlier moment, however long the agent has been away since."""
+        self.call("Stamp", {}, deadline.left())  # first, so that the age includes a wait for a socket or a paused agent
+        return dict(self.call("Changes", request | {"age_ms": int(1000 * (now() - called))}, deadline.left()))
 
     def _acquire(self, locks: Locks, deadline: Deadline) -> Grant:
         sent = now()

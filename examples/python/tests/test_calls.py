@@ -2,6 +2,7 @@
 
 import signal
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timezone
 from typing import Any
@@ -36,6 +37,27 @@ class CallsTest(AgentTest):
         self.assertEqual(second.writes, [("fed/a", "5", None, 2), ("fed/b", "", b"\xff", 2)])
         self.assertEqual([c.writes for c in agent.changes("fed/", first.cursor, until_now=True)], [second.writes])
         self.assertEqual([c.writes for c in agent.changes("fed/", second.cursor, until_now=True, progress=True)], [[]])
+
+    def test_changes_start_at_the_call_though_the_agent_is_away(self) -> None:
+        def add(job: str) -> None:
+            command = [BINARY, "add", "--profile", f"{CLUSTER}/worker", "away/a", "1", "--once", job]
+            subprocess.check_output(command)
+
+        for how in signal.SIGSTOP, signal.SIGKILL:
+            with self.subTest(how), ThreadPoolExecutor(1) as pool:
+                add(f"before-{how}")
+                self.server.process.send_signal(how)
+                first = pool.submit(agent.changes("away/").__next__)
+                time.sleep(0.5)  # a start is only as exact as a few round trips
+                add(f"during-{how}")
+                if how == signal.SIGSTOP:
+                    self.server.process.send_signal(signal.SIGCONT)
+                else:
+                    self.server.stop()
+                    self.server = Program("agent", "--profile", f"{CLUSTER}/worker")
+                while not first.done():
+                    agent.apply([{"name": "away/a", "add": 1}])
+                self.assertEqual(first.result().once, f"during-{how}")
 
     def test_an_end_in_a_page_of_its_own_repeats_no_cursor(self) -> None:
         pages = [{"commits": [], "cursor": "later", "loop": "", "done": done} for done in (False, True)]

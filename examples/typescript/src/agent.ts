@@ -65,19 +65,23 @@ export class Agent {
 
   /** Returns a cursor for changes that follows every commit so far. */
   async cursor(signal?: AbortSignal): Promise<string> {
-    return (await this.call("Changes", { prefix: "", after: "", untilNow: true, text: true }, signal)).cursor;
+    return (await this.#page({ prefix: "", after: "", untilNow: true, text: true }, performance.now(), signal)).cursor;
   }
 
   /**
    * Yields each commit after cursor that has written under prefix, once, and then waits for more.
    * An empty cursor starts now. It outlasts a restart of the agent.
    */
-  async *changes(prefix: string, cursor = "", options: ChangesOptions = {}): AsyncGenerator<Commit> {
+  changes(prefix: string, cursor = "", options: ChangesOptions = {}): AsyncGenerator<Commit> {
+    return this.#commits(prefix, cursor, options, performance.now());
+  }
+
+  async *#commits(prefix: string, cursor: string, options: ChangesOptions, called: number): AsyncGenerator<Commit> {
     const { untilNow = false, progress = false, retryForMs = 60_000, signal } = options;
     for (let after = cursor, told = "", loop = "", done = false; !done; ) {
       const attempts = new Attempts(false, retryForMs, signal);
       const request = { prefix, after, untilNow, loop, text: true } as const;
-      const page = await attempts.run(() => this.call("Changes", request, signal));
+      const page = await attempts.run(() => this.#page(request, called, signal));
       yield* commitsIn(page, progress && page.cursor !== told);
       [after, told, loop, done] = [page.cursor, page.cursor, page.loop, page.done];
     }
@@ -177,6 +181,15 @@ export class Agent {
     body = copyOf(body);
     const attempts = new Attempts(hasID(body), retryForMs, signal);
     return attempts.run(() => this.call(method, body, signal));
+  }
+
+  /** Without a cursor, the page has that of when its reader was called, however long the agent has been away since. */
+  async #page(request: Calls["Changes"][0], called: number, signal?: AbortSignal) {
+    if (request.after) {
+      return this.call("Changes", request, signal);
+    }
+    await this.call("Stamp", {}, signal); // first, so that the age includes a wait for a socket or a paused agent
+    return this.call("Changes", { ...request, ageMs: Math.floor(performance.now() - called) }, signal);
   }
 
   async #acquire(locks: Locks, signal?: AbortSignal): Promise<Grant> {

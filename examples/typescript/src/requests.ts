@@ -46,7 +46,8 @@ export interface Calls {
   Apply: [JobID & { changes: Change[]; text: true }, { records: Records }];
   CallOff: [JobID, object];
   List: [{ prefix: string; after: string }, { names: string[]; binaryNames: string[]; next: string }];
-  Changes: [{ prefix: string; after: string; untilNow: boolean; loop?: string; text: true }, Page];
+  Changes: [{ prefix: string; after: string; untilNow: boolean; loop?: string; ageMs?: number; text: true }, Page];
+  Stamp: [object, object];
   Commit: [{ grant: string; writes: Write[] }, object];
   MarkDone: [{ grant: string }, object];
   MarkFailed: [{ grant: string }, object];

@@ -45,8 +45,18 @@ type Start struct{ *moment.Past }
 // Begin returns the present instant.
 func Begin() Start { return Start{moment.At(time.Now())} }
 
+type calledAt struct{}
+
+// CalledAt returns a context for a call that began earlier, in another process.
+func CalledAt(ctx context.Context, at time.Time) context.Context {
+	return context.WithValue(ctx, calledAt{}, at)
+}
+
 // Now is [Witnesses.Cut] at the start of the call.
 func (w Witnesses) Now(ctx context.Context) (feed.Cursor, error) {
+	if at, earlier := ctx.Value(calledAt{}).(time.Time); earlier {
+		return w.Cut(ctx, Start{moment.At(at)})
+	}
 	return w.Cut(ctx, Begin())
 }
 

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/host/changes"
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
 )
 
@@ -38,7 +39,8 @@ func (a *Agent) pageOfChanges(ctx context.Context, r *agentpb.ChangesRequest) (*
 	if r.After == "" {
 		ctx, cancel := throughOutages(ctx) // a caller that had to ask again would start later, and miss the commits between
 		defer cancel()
-		now, err := a.sessions.usual.Cursor(ctx)
+		age := time.Duration(min(r.AgeMs, milliseconds(forEver))) * time.Millisecond
+		now, err := a.sessions.usual.Cursor(changes.CalledAt(ctx, time.Now().Add(-age)))
 		return &agentpb.ChangesResponse{Cursor: now, Done: r.UntilNow}, err
 	}
 	at := place{r.Prefix, r.After, r.UntilNow, r.Loop}

@@ -30,7 +30,7 @@ func idOf(once *string, issued *timestamppb.Timestamp) (id lockledger.Lock, err 
 	return id, err
 }
 
-// Stamp answers callers that give firstTried, which has no effect.
+// Stamp answers callers that wait for the agent, or give firstTried, which has no effect.
 func (*Agent) Stamp(context.Context, *agentpb.StampRequest) (*agentpb.StampResponse, error) {
 	return &agentpb.StampResponse{Stamp: "unused"}, nil
 }

@@ -5,6 +5,7 @@ import { type ChildProcess, spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { createInterface } from "node:readline";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Agent } from "../agent.js";
 import { agent, binary, dir, limit, put, restartAgent, server, socket, stop } from "./rig.js";
 
@@ -25,6 +26,20 @@ test("changes come once, with their old values", limit, async () => {
   }
   assert.deepEqual(rest, ["fed-2"]);
 });
+
+for (const away of ["paused", "restarted"]) {
+  test(`changes start at the call though the agent is ${away}`, limit, async () => {
+    const add = (id: string) => spawnSync(binary, ["add", "--profile", `${dir}/c/worker`, "away/a", "1", "--once", id]);
+    add(`before-${away}`);
+    server.kill("SIGSTOP");
+    const start = agent.changes("away/", "", { progress: true }).next();
+    await sleep(500); // a start is only as exact as a few round trips
+    add(`during-${away}`);
+    await (away === "paused" ? server.kill("SIGCONT") : restartAgent());
+    const { value } = await agent.changes("away/", (await start).value.cursor, { untilNow: true }).next();
+    assert.equal(value?.once, `during-${away}`);
+  });
+}
 
 test("locks shows the label", limit, async () => {
   const grant = await new Agent(socket, { label: "settle-3" }).acquire({ exclusive: ["labelled"] });

@@ -1010,7 +1010,10 @@ type ChangesRequest struct {
 	// Give values as text, where they are UTF-8.
 	Text bool `protobuf:"varint,4,opt,name=text,proto3" json:"text,omitempty"`
 	// With until_now: the loop of the page before. A call without one is a first call. Do not save it with the cursor.
-	Loop          string `protobuf:"bytes,5,opt,name=loop,proto3" json:"loop,omitempty"`
+	Loop string `protobuf:"bytes,5,opt,name=loop,proto3" json:"loop,omitempty"`
+	// With an empty after: give the cursor of this long ago. A reader that had to wait for the agent gives
+	// that time, rounded down, and so misses no commit. If the witnesses cannot tell any more, that is a gap.
+	AgeMs         uint64 `protobuf:"varint,6,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1078,6 +1081,13 @@ func (x *ChangesRequest) GetLoop() string {
 		return x.Loop
 	}
 	return ""
+}
+
+func (x *ChangesRequest) GetAgeMs() uint64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
 }
 
 type ChangesResponse struct {
@@ -2301,13 +2311,14 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\fListResponse\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12!\n" +
 	"\fbinary_names\x18\x02 \x03(\fR\vbinaryNames\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\fR\x04next\"\x83\x01\n" +
+	"\x04next\x18\x03 \x01(\fR\x04next\"\x9a\x01\n" +
 	"\x0eChangesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x1b\n" +
 	"\tuntil_now\x18\x03 \x01(\bR\buntilNow\x12\x12\n" +
 	"\x04text\x18\x04 \x01(\bR\x04text\x12\x12\n" +
-	"\x04loop\x18\x05 \x01(\tR\x04loop\"\x85\x01\n" +
+	"\x04loop\x18\x05 \x01(\tR\x04loop\x12\x15\n" +
+	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\"\x85\x01\n" +
 	"\x0fChangesResponse\x122\n" +
 	"\acommits\x18\x01 \x03(\v2\x18.lockledger.v1.CommittedR\acommits\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
