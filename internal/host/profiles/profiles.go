@@ -27,11 +27,13 @@ const (
 )
 
 // LoadMember reads a profile, and checks that its parts belong together.
+// If a client's cluster.json is older than what it has learned, it puts that back, since people pass that file on as the newest.
 func LoadMember(dir string) (*cluster.Member, error) {
+	var f *cluster.File
 	var key *sig.PrivateKey
-	f, err := Load(filepath.Join(dir, cluster.FileName))
+	given, err := Load(filepath.Join(dir, cluster.FileName))
 	if err == nil {
-		f = orLearned(dir, f)
+		f = orLearned(dir, given)
 		key, err = LoadKey(dir)
 	}
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
@@ -67,6 +69,9 @@ func LoadMember(dir string) (*cluster.Member, error) {
 		m.Trust = cluster.NewTrust(files)
 		m.Trust.Save = func(files []*cluster.File) error { return saveTrust(dir, files) }
 		m.Renewals = &cluster.Renewals{Load: (&renewals{member: m, dir: dir, last: der}).load}
+		if f != given {
+			_ = m.SaveTrust() // a profile that cannot be written works all the same
+		}
 	}
 	return m, nil
 }

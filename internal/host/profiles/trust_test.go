@@ -74,6 +74,9 @@ func TestAnOlderClusterFileTakesNoProfileBack(t *testing.T) {
 	if m = copyIn(x); m.In(0).File.Set() != 2 || m.In(1).File.Set() != 0 {
 		t.Errorf("after a renewal it trusts the sets %d and %d", m.In(0).File.Set(), m.In(1).File.Set())
 	}
+	if f, err := Load(filepath.Join(dir, cluster.FileName)); err != nil || f.Version != 2 {
+		t.Errorf("the file that its operator would take to the owner is still the old one (%v)", err)
+	}
 	if other := cluster.Generate(2, 3, 1, 2); copyIn(other).File.ID != other.File.ID {
 		t.Error("it cannot move to another cluster")
 	}
