@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -115,4 +116,64 @@ func TestAWitnessSavesTheChangesWhileItWaitsForItsSeat(t *testing.T) {
 		saved, _ := filepath.Glob(r.path("oslo/data/*/changes-*"))
 		return len(saved) > 0
 	})
+}
+
+// holdAtArchive starts a command, and holds it where it has its cluster file and opens its archive, as a long replay would.
+// The function that it returns gives the command a copy of an archive, and returns what it then prints.
+func (r *runbook) holdAtArchive(name, line string) func(archive string) (string, error) {
+	r.copyProfile("reader", name)
+	dir := r.path(name + "/archive")
+	pipe := filepath.Join(dir, "cluster.json")
+	must(r.t, os.Mkdir(dir, 0o700))
+	must(r.t, syscall.Mkfifo(pipe, 0o600))
+	cmd := r.start(fmt.Sprintf("%s --profile @%s --archive @%[2]s/archive", strings.ReplaceAll(line, "OUT", "@"+name+"/out"), name), name+"/log")
+	held, err := os.OpenFile(pipe, os.O_WRONLY, 0)
+	must(r.t, err)
+	return func(archive string) (string, error) {
+		must(r.t, os.Remove(pipe))
+		text, err := os.ReadFile(r.path(archive + "/cluster.json"))
+		must(r.t, err)
+		must(r.t, os.WriteFile(pipe, text, 0o600))
+		must(r.t, os.CopyFS(filepath.Join(dir, "shard-0"), os.DirFS(r.path(archive+"/shard-0"))))
+		_, err = held.Write(text)
+		must(r.t, errors.Join(err, held.Close()))
+		failed := cmd.Wait()
+		out, err := os.ReadFile(r.path(name + "/log"))
+		return string(out), errors.Join(failed, err)
+	}
+}
+
+func TestReadersGoOnAcrossAChangeThatComesWhileTheyRun(t *testing.T) {
+	r := newRunbook(t, "--coordinators", "1", "--archive-size", "0")
+	r.run("put --profile @worker acct/1 archived")
+	r.archiveUpTo("archived")
+	must(t, os.CopyFS(r.path("behind"), os.DirFS(r.path("kept"))))
+	var checks []func()
+	for line, want := range map[string]string{
+		"history acct/1":                      "latest",
+		"history --key " + r.keygen("worker"): "latest",
+		"audit --job pay-1 --out OUT":         "Saved the exhibit",
+		"audit --from 1h":                     "Every signature",
+		"claim --from 1h --to 0s --out OUT":   "Saved the claim",
+	} {
+		for _, archive := range []string{"behind", "kept"} {
+			if archive == "kept" && want == "Every signature" {
+				continue // that audit is itself the archive's keeper
+			}
+			finish := r.holdAtArchive(fmt.Sprint("held-", len(checks)), line)
+			checks = append(checks, func() {
+				if out, err := finish(archive); err != nil || !strings.Contains(out, want) || strings.Contains(out, "may be missing") || strings.Contains(out, "archive alone") {
+					t.Errorf("%s, with the archive %q: %v\n%s", line, archive, err, out)
+				}
+			})
+		}
+	}
+	r.ctx = deadline(t)
+	r.orderNewSites()
+	r.enact("owner", "all", "witness oslo", "witness rome", "witness bern")
+	r.run("put --profile @worker --once pay-1 acct/1 latest")
+	r.archiveUpTo("latest")
+	for _, check := range checks {
+		check()
+	}
 }

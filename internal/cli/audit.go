@@ -88,7 +88,7 @@ func (c *auditCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if c.Job != nil {
-		return c.job(ctx, file, member)
+		return acrossChanges(ctx, file, member, c.job)
 	}
 	a, err := c.audit(ctx, file, member)
 	report, finished := a.Report(), err == nil
@@ -137,6 +137,7 @@ func (c *auditCommand) audit(ctx context.Context, file *cluster.File, member *cl
 		case err != nil || only:
 			return a, err
 		}
+		file = member.Newest().File // the pass may have crossed a change
 	}
 	a := begin(true)
 	return a, auditArchive(ctx, a, c.Archive, file, rest, c.From.Time)

@@ -15,6 +15,7 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/claim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/service"
+	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/tools/archive"
 	"github.com/lockledger/lockledger/internal/tools/audit"
 )
@@ -73,15 +74,22 @@ func (c *claimCommand) Run(ctx context.Context) error {
 	if err := cmp.Or(refuseExisting(c.Out), c.endBy(time.Now())); err != nil {
 		return err
 	}
+	file, signer, err := c.load(ctx)
+	if err != nil {
+		return err
+	}
+	if c.Cluster != "" {
+		return c.write(ctx, file, signer)
+	}
+	return acrossChanges(ctx, file, signer, c.write)
+}
+
+func (c *claimCommand) write(ctx context.Context, file *cluster.File, signer *cluster.Member) error {
 	out, err := durable.Create(c.Out) // now, since the pass can take hours
 	if err != nil {
 		return err
 	}
 	defer out.Abort()
-	file, signer, err := c.load(ctx)
-	if err != nil {
-		return err
-	}
 	made, err := c.count(ctx, file, signer)
 	if err != nil {
 		return err
@@ -137,7 +145,11 @@ func (c *claimCommand) count(ctx context.Context, file *cluster.File, member *cl
 	}
 	if member != nil {
 		time.Sleep(time.Until(c.To.Time) + statedWithin)
-		if err := addStatements(ctx, statements, member); err != nil {
+		err := addStatements(ctx, statements, member)
+		if ask.CatchUp(ctx, member).File.Set() > file.Set() { // the new witnesses have statements too
+			return nil, verify.ErrUnknownSet
+		}
+		if err != nil {
 			fmt.Fprintln(os.Stderr, "lockledger: the claim rests on the archive alone:", err)
 			member = nil
 		}

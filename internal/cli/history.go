@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/format1"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/archive"
@@ -66,12 +67,9 @@ func (c *historyCommand) last() int {
 	return 0
 }
 
-func (c *historyCommand) query(ctx context.Context) (q history.Query, err error) {
+func (c *historyCommand) query(ctx context.Context, file *cluster.File, member *cluster.Member) (q history.Query, err error) {
 	q.Name, q.Last, q.Period = string(c.Name), c.last(), history.Period{From: c.From.Time, To: c.To.Time}
-	q.Cuts = true
-	if q.File, q.Member, err = c.load(ctx); err != nil {
-		return q, err
-	}
+	q.File, q.Member, q.Cuts = file, member, true
 	if c.Proof != "" {
 		content, err := readEvidence(ctx, c.Proof)
 		if err != nil {
@@ -97,7 +95,15 @@ func (c *historyCommand) query(ctx context.Context) (q history.Query, err error)
 }
 
 func (c *historyCommand) Run(ctx context.Context) error {
-	q, err := c.query(ctx)
+	file, member, err := c.load(ctx)
+	if err != nil {
+		return err
+	}
+	return acrossChanges(ctx, file, member, c.read)
+}
+
+func (c *historyCommand) read(ctx context.Context, file *cluster.File, member *cluster.Member) error {
+	q, err := c.query(ctx, file, member)
 	if err != nil {
 		return err
 	}

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/host/ask"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/verify"
 )
 
 // LogFlags is embedded by the commands that read the witnesses' log, an archive or both.
@@ -31,6 +33,20 @@ func (f LogFlags) load(ctx context.Context) (*cluster.File, *cluster.Member, err
 		return nil, nil, err
 	}
 	return member.File, member, nil
+}
+
+// acrossChanges calls read again if it has met a cluster file that took effect after it began. It must print no result before such an error.
+func acrossChanges(ctx context.Context, file *cluster.File, member *cluster.Member, read func(context.Context, *cluster.File, *cluster.Member) error) error {
+	for {
+		err := read(ctx, file, member)
+		if member == nil || !errors.Is(err, verify.ErrUnknownSet) {
+			return err
+		}
+		if member = ask.CatchUp(ctx, member); member.File.Set() <= file.Set() {
+			return err
+		}
+		file = member.File
+	}
 }
 
 // PeriodFlags is embedded by the commands that can read a part of the log.

@@ -173,6 +173,9 @@ func (w *Witnesses) survey(ctx context.Context) ([]holding, error) {
 // standing has answered, it is sure: no acknowledged write lies beyond it.
 func (w *Witnesses) Horizon(ctx context.Context) (index uint64, sure bool, err error) {
 	holdings, err := w.survey(ctx)
+	for w.CatchUp(ctx) { // a set that has handed over cannot say where the log ends
+		holdings, err = w.survey(ctx)
+	}
 	good := 0
 	for _, h := range holdings {
 		index = max(index, h.last)
