@@ -257,3 +257,20 @@ func TestAProviderThatHasVanishedIsReplaced(t *testing.T) {
 	r.run("audit --profile @reader --job pay-1 --out @pay-1.exhibit")
 	r.run("verify --cluster @reader/cluster.json @pay-1.exhibit")
 }
+
+func TestAWitnessThatTheOwnerHasYetToRecordIsNotCalledRevoked(t *testing.T) {
+	r := newRunbook(t, "--coordinators", "1", "--archive-size", "0")
+	r.run("members change --owner @owner --out @change --replace witness-0=" + r.newNode("riga", 9001))
+	r.run("revoke --owner @owner --out @order.json --key " + r.keygen("riga"))
+	r.enact("owner", "change", "witness riga")
+	r.refuses("revoke --profile @operator @order.json", "members change --replace")
+}
+
+func TestMembersShowsWhichNodesLackACopiedFile(t *testing.T) {
+	r := newRunbook(t, "--coordinators", "1", "--archive-size", "0")
+	r.run("tolerance --owner @owner 9ms")
+	text, err := os.ReadFile(r.path("owner/cluster.json"))
+	must(t, err)
+	must(t, os.WriteFile(r.path("operator/cluster.json"), text, 0o600))
+	r.says("members --profile @operator", "version 1, OLD")
+}

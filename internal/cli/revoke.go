@@ -86,6 +86,9 @@ func (c *revokeCommand) submit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if f := member.File; f.ServerRole(revocation.Key) == cluster.Witness { // the owner's file may not list it yet
+		return fmt.Errorf("that is the key of the witness %s, which no revocation stops; take it out with `lockledger members change --replace`", f.NameOf(revocation.Key))
+	}
 	if err := order.Revoke(ctx, member, revocation); err != nil {
 		return err
 	}

@@ -20,6 +20,7 @@ const (
 // Status is what a node says of its shard's changes.
 type Status struct {
 	Set         uint32 `json:"set"`
+	Version     uint32 `json:"version"`     // of its file, which can differ between the nodes of the first set
 	Seated      bool   `json:"seated"`      // the node takes part in Set
 	Established bool   `json:"established"` // Set has certified a batch
 	Order       uint32 `json:"order"`       // its version, or zero
@@ -43,7 +44,7 @@ type Member struct {
 
 // Status must be called in the core's turn.
 func (c *Core) Status() Status {
-	s := Status{Set: c.file.Set(), Seated: c.seated(), Established: c.Established(), Order: c.OrderVersion()}
+	s := Status{Set: c.file.Set(), Version: c.file.Version, Seated: c.seated(), Established: c.Established(), Order: c.OrderVersion()}
 	for _, hello := range c.clients {
 		if hello.Set < s.Set {
 			s.ClientsBehind++

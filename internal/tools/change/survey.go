@@ -128,12 +128,12 @@ func Survey(ctx context.Context, member *cluster.Member) (*Members, error) {
 func (m *Members) addNode(n cluster.Node, answers []*answer) {
 	node := Node{Node: n, Role: m.file.ServerRole(n.Key).String()}
 	for _, a := range answers {
-		switch version := cmp.Or(a.Set, m.file.OfSet(0).Version); {
+		switch {
 		case a.node != n:
 		case a.err != nil:
 			node.Error = a.err.Error()
 		default:
-			node.Version, m.ClientsBehind = min(cmp.Or(node.Version, version), version), max(m.ClientsBehind, a.ClientsBehind)
+			node.Version, m.ClientsBehind = min(cmp.Or(node.Version, a.Version), a.Version), max(m.ClientsBehind, a.ClientsBehind)
 		}
 	}
 	m.Nodes = append(m.Nodes, node)
