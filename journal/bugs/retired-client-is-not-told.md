@@ -10,6 +10,6 @@
 
 **Test.** `TestAClientThatMissesItsRetirementIsStillTold`.
 
-**What is left.** A worker that can reach only gateways, and misses the hand-over, still gets `ErrUnavailable`. One gateway's word is not enough. `test/known/retired-worker-behind-gateways` shows it. An agent's call without a deadline was still waiting after 150 s.
+A worker that can reach only gateways needed [another fix](retired-worker-behind-gateways.md).
 
 **Cost.** None while the links work.

@@ -37,3 +37,6 @@ func (g *Gateway) sendHandOver(w *worker, set uint32) {
 		g.env.Send(w.Peer, h)
 	}
 }
+
+// HandOver implements core.HandOverKeeper.
+func (g *Gateway) HandOver(set uint32) *wire.HandOver { return g.uplink.HandOver(set) }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"syscall"
@@ -76,7 +77,14 @@ func dial(ctx context.Context, member *cluster.Member, server target, silence, l
 	s := newSocket(raw)
 	s.silence = silence
 	t := tls.Client(s, config)
-	if err := handshake(ctx, raw, func() error { return greet(t, server.shard) }); err != nil {
+	err = handshake(ctx, raw, func() error {
+		err := greet(t, server.shard)
+		if errors.Is(err, errRetired) && server.peer.Role == core.Via {
+			return takeFarewell(t, server.roster.File.Set())
+		}
+		return err
+	})
+	if err != nil {
 		return nil, fmt.Errorf("%s at %s: %w", server.Name, server.Address, err)
 	}
 	return newConn(t, s, member.Credential.Role, server.peer.Role), nil

@@ -45,6 +45,7 @@ const (
 	wrongRole
 	crowded
 	noMemory
+	retired // see farewell.go
 )
 
 func (a answer) err() error {
@@ -57,6 +58,8 @@ func (a answer) err() error {
 		return errors.New("the server is not running that shard")
 	case wrongRole:
 		return fmt.Errorf("%w in that role for that shard", ErrDenied)
+	case retired:
+		return errRetired
 	case crowded:
 		return errors.New("the server is at its limit of open files")
 	case noMemory:

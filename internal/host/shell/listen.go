@@ -204,6 +204,7 @@ func (l *listener) run(socket net.Listener) {
 func (l *listener) admit(a *arrival, raw net.Conn) {
 	s, turn := newSocket(raw), &inTurn{Reader: raw}
 	s.reader = turn
+	var isRetired bool
 	t := tls.Server(s, &tls.Config{MinVersion: l.config.MinVersion, GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		queue := l.turns
 		if profiles.ClaimsStaff(hello) {
@@ -211,10 +212,16 @@ func (l *listener) admit(a *arrival, raw net.Conn) {
 		}
 		err := turn.take(a.settled, queue)
 		a.since.Store(int64(Now()))
-		if err != nil || l.shell.member.Renewed() == nil {
+		if err != nil || l.shell.member.Credential.Role != cluster.Gateway {
 			return l.config, err
 		}
-		return l.shell.serverTLS() // a gateway has a new certificate
+		config := l.config
+		if l.shell.member.Renewed() != nil {
+			if config, err = l.shell.serverTLS(); err != nil {
+				return nil, err
+			}
+		}
+		return sparingRetired(config, &isRetired), nil
 	}})
 	var (
 		who  cluster.Credential
@@ -234,6 +241,9 @@ func (l *listener) admit(a *arrival, raw net.Conn) {
 		if dialler.protocol != protocol {
 			_, err = t.Write(thisRelease.refusal())
 			return errors.Join(dialler.diallerDiffers(), err)
+		}
+		if isRetired {
+			return errors.Join(cluster.ErrRetired, l.shell.bidFarewell(a.settled, t, t.ConnectionState().PeerCertificates[0], shard))
 		}
 		var verdict answer
 		if loop, peer, verdict = l.place(who, t.ConnectionState().PeerCertificates[0], shard); peer.Role.IsClient() {

@@ -123,6 +123,9 @@ func (l *Loop) dial(k *link, to target, pause time.Duration) {
 				l.retry(k.id).broke(lived)
 			}
 			l.broke(k)
+			if proved, ok := errors.AsType[*farewellError](err); ok {
+				l.core.Receive(k.peer, &proved.handOver)
+			}
 		})
 	}
 	if err != nil {

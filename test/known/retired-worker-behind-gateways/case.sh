@@ -3,6 +3,7 @@
 #
 # Symptom: ^WRONG: a retired worker waits as in an outage
 # Seconds: 20
+# Fixed: yes
 . "$KNOWN/lib/profiles.sh"
 far_host
 control || HOST=127.0.0.1 # which is another address on the far host
