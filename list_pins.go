@@ -9,7 +9,7 @@ import (
 )
 
 // A transfer is saved once its home has decided. Its other shards have their writes a round later,
-// or after its worker's lease. So a listing first waits for those that make or delete one of its names.
+// or within 2 s if its worker dies. So a listing first waits for those that make or delete one of its names.
 
 // awaitTransfers leaves the cursor of a shard with a batch that has them. Homes has each shard's first batch of the listing.
 func (c *Client) awaitTransfers(ctx context.Context, k *cursor, homes []cursor) error {

@@ -25,14 +25,16 @@ type shards struct {
 	ever  []*wire.Carried
 }
 
-func newShards(t *testing.T) *shards {
+func newShards(t *testing.T) *shards { return newShardsUnder(t, wire.Rules) }
+
+func newShardsUnder(t *testing.T, rules uint16) *shards {
 	x, s := cluster.Generate(1, 3, 1, 3), &shards{t: t}
 	for shard := range uint16(3) {
 		n := 0
 		for x.File.ShardOf(fmt.Append(nil, n)) != shard {
 			n++
 		}
-		s.logs, s.names = append(s.logs, lt.NewShard(t, x, shard)), append(s.names, fmt.Sprint(n))
+		s.logs, s.names = append(s.logs, lt.NewUnder(t, x, shard, rules)), append(s.names, fmt.Sprint(n))
 	}
 	return s
 }

@@ -100,10 +100,10 @@ func (l *Ledger) toRestate(s *session, home uint16) []*request {
 }
 
 // restate names some orphans of every window, and every commit that its worker has not
-// finished within a lease, as far as the parcels have room. Commits that crowd their pool get only the shortest lease.
+// finished within the shortest lease, as far as the parcels have room. Before PromptLegs, a worker had its own lease unless its commits crowded their pool.
 func (l *Ledger) restate() {
 	patience := wire.MaxLease
-	if pool, parts := l.debtPool(); l.has(wire.CommitPool) && slices.Max(l.debts) > pool/parts/2 {
+	if pool, parts := l.debtPool(); l.has(wire.PromptLegs) || l.has(wire.CommitPool) && slices.Max(l.debts) > pool/parts/2 {
 		patience = wire.MinLease
 	}
 	var facts []wire.Fact

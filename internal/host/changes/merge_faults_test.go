@@ -2,13 +2,10 @@ package changes_test
 
 import (
 	"context"
-	"errors"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 
-	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/changes"
 	"github.com/lockledger/lockledger/internal/host/changes/changestest"
 	"github.com/lockledger/lockledger/internal/lab/knownbug"
@@ -26,24 +23,6 @@ func TestARoguesTransferComesWhole(t *testing.T) {
 	_, commits := b.readAll()
 	parts := len(commits) == 2 && !slices.ContainsFunc(commits, func(c *changes.Commit) bool { return len(c.Writes) != 1 })
 	knownbug.Shows(t, "feed-splits-or-repeats-commit", parts, "one transfer comes as two commits")
-}
-
-// The worker dies once its home has decided. The reader is given all the log that there is.
-func TestADeadWorkersTransferHoldsUpNoLaterCommit(t *testing.T) {
-	b := newBank(t, 1)
-	steps := b.transfer(false)
-	steps[0]()
-	steps[1]()
-	for range 20 {
-		b.local()
-	}
-	_, logs := b.replay(feed.CutID{})
-	commits, err := logs.After("", "")
-	// Either the source or the reader may give up first.
-	waits := errors.Is(err, session.ErrUnavailable) || err != nil && strings.Contains(err.Error(), "waits for ever")
-	steps[2]()
-	_, all := b.readAll()
-	knownbug.Shows(t, "feed-reader-waits-and-grows", waits && len(commits) < len(all)-1, "other commits are kept back until the transfer's last shard is written")
 }
 
 // counted notes how many pages the shards' first readings have fetched, which are those that a reader keeps.

@@ -167,7 +167,7 @@ func (s *shard) farAhead() bool {
 	return s.ready() && s.queue[len(s.queue)-1].page-s.queue[0].page >= keptPages
 }
 
-// scout reads on beyond a shard's queue until done, which may take a dead worker's lease.
+// scout reads on beyond a shard's queue until done, which may take as long as the home is down.
 // It keeps only the ends of the pins that were held at its start. The rest is fetched again in its turn.
 func (m *merge) scout(s *shard, done func() bool) error {
 	if err := m.idle(); err != nil {

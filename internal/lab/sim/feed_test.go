@@ -128,3 +128,33 @@ func TestABatchOfSeveralPagesComesWholeFromAnyWitnesses(t *testing.T) {
 	w.Settle(20 * time.Second)
 	w.wantAllCommits()
 }
+
+// Workers with the longest lease die at every moment of a transfer.
+func TestADeadWorkersLeaseHoldsUpNoLaterCommit(t *testing.T) {
+	w := start(t, sim.Config{Shards: 2})
+	f, acknowledged := w.AddFeedReader(), 0
+	for i := range 60 {
+		c := w.AddClient(cluster.Worker, wire.MaxLease)
+		call := c.Acquire(exclusive(onEachShard(w, fmt.Sprint(i, "/")))...)
+		call.Changed = func() { call.Commit("x", "x") }
+		w.Run(time.Duration(i) * 400 * time.Microsecond)
+		if c.Kill(); call.Ended && call.Err == nil {
+			acknowledged++
+		}
+	}
+	hold(t, w.AddClient(cluster.Worker, 0), onEachShard(w, "later/")).Commit("y", "y")
+	w.Run(300 * time.Millisecond)
+	if _, err := f.Logs.After("", ""); err == nil {
+		t.Fatal("no worker has left a transfer unfinished")
+	}
+	w.Run(1700 * time.Millisecond)
+	commits, err := f.Logs.After("", "")
+	if err != nil || len(commits) <= acknowledged || string(commits[len(commits)-1].Writes[0].New) != "y" {
+		t.Fatalf("after 2 s the feed has %d commits, of over %d (%v)", len(commits), acknowledged, err)
+	}
+	for _, c := range commits {
+		if len(c.Writes) != 2 {
+			t.Errorf("a transfer comes with %d writes", len(c.Writes))
+		}
+	}
+}

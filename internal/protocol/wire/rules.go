@@ -137,6 +137,8 @@ const (
 
 	// SwampedWaitersAskAgain answers Overloaded to a waiter whose session has no room for its grant. Before it, the session was dropped.
 	SwampedWaitersAskAgain Feature = 4
+	// PromptLegs has the witnesses finish a decided transfer after the shortest lease, however long its worker's is.
+	PromptLegs Feature = 4
 
 	// ListedSuccessors revokes a coordinator only if one of its successors is in the batch's cluster file. For the first file, it adds RevokeListed.
 	ListedSuccessors Feature = 4
