@@ -5,6 +5,8 @@ type Fill struct {
 	Data  int64  `json:"data"`
 	Limit int64  `json:"limit"`
 	Of    string `json:"of"` // what sets the limit: memory or disk
+	// ByMemory is what the limit would be on any disk, or zero for none.
+	ByMemory int64 `json:"-"`
 	// Allowance is the memory that one shard may take beside its records, or zero for any.
 	Allowance int64 `json:"allowance"`
 }

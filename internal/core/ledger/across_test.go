@@ -184,7 +184,11 @@ func (p *party) expire() {
 
 // transfer returns a worker that holds all three records.
 func transfer(t *testing.T) (s *shards, home, one, two *party) {
-	s = newShards(t)
+	return transferUnder(t, wire.Rules)
+}
+
+func transferUnder(t *testing.T, rules uint16) (s *shards, home, one, two *party) {
+	s = newShardsUnder(t, rules)
 	home, one, two = s.party(0, 1), s.party(1, 1), s.party(2, 1)
 	home.must(home.acquire(), 0)
 	one.must(one.pin(home.ref()), 0)
@@ -248,15 +252,17 @@ func TestARefusedCommitOrphansAPin(t *testing.T) {
 }
 
 func TestACommitThatIsNeverForgottenGoesAfterALease(t *testing.T) {
-	s, home, one, two := transfer(t)
-	home.must(home.decide("a", one.ref(), two.ref()), 0)
-	one.must(lt.Commit(1, "a"), 0)
-	s.wait(4 * time.Second)
-	s.carry()
-	s.expect("a1+commit a1 -*")
-	s.wait(2 * time.Second)
-	s.carry()
-	s.expect("a1 a1 a1")
+	for rules, lease := range map[uint16]time.Duration{uint16(wire.PromptLegs) - 1: 5 * time.Second, wire.Rules: wire.MinLease} {
+		s, home, one, two := transferUnder(t, rules)
+		home.must(home.decide("a", one.ref(), two.ref()), 0)
+		one.must(lt.Commit(1, "a"), 0)
+		s.wait(lease - tick)
+		s.carry()
+		s.expect("a1+commit a1 -*")
+		s.wait(time.Second + tick)
+		s.carry()
+		s.expect("a1 a1 a1")
+	}
 }
 
 func TestABuggyWorkerCannotSpoilAnothersTransfer(t *testing.T) {

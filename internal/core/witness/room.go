@@ -31,18 +31,20 @@ type roomRequest struct {
 //
 // A shard should be full when the witnesses that have room, of those that are up, are too few to carry it.
 // Counting those that are short would not do: with f down, the loss of one more stops the shard.
+// It should also be full when any is short of memory, since that one would be killed, and again at each start.
 func (w *Witness) judgeRoom() (own wire.Room) {
 	r, full, quorum := &w.room, w.Ledger.Full(), w.shard.Quorum()
 	if w.Gauge != nil {
 		r.fill = w.Gauge(w.Ledger.Footprint())
-		own.Short = r.fill.Share() >= 1 || full && r.fill.Share() >= LiftBelow
+		short := func(f core.Fill) bool { return f.Share() >= 1 || full && f.Share() >= LiftBelow }
+		own.Short, own.OfMemory = short(r.fill), r.fill.ByMemory > 0 && short(core.Fill{Data: r.fill.Data, Limit: r.fill.ByMemory})
 	}
 	up, roomy := 1+w.count(w.up), w.count(func(p *peer) bool { return w.up(p) && p.Standing == wire.Good && !p.Room.Short })
 	short := own.Short || w.count(func(p *peer) bool { return w.up(p) && p.Room.Short }) > 0
 	if !own.Short {
 		roomy++
 	}
-	want := short && roomy < quorum
+	want := short && roomy < quorum || own.OfMemory || w.count(func(p *peer) bool { return w.up(p) && p.Room.OfMemory }) > 0
 	notice := &wire.RoomNotice{Shard: w.Shard, Witness: uint8(w.me), Full: want, Batch: w.Ledger.Tip().Index}
 	// This goes first, since it needs no other witness's notice. A leader under rules 1 could not read it.
 	if allowance := min(uint64(r.fill.Allowance), wire.MaxAllowance); allowance != 0 && wire.Allowances.In(w.Ledger.Rules()) && allowance != w.Ledger.Allowance(w.me) {

@@ -42,6 +42,8 @@ type Node struct {
 	AsideFailsAt int
 	// Capacity, unless it is 0, is the footprint that a witness has room for in each shard.
 	Capacity int64
+	// SmallDisk makes that a limit of its disk, and not of its memory.
+	SmallDisk bool
 	// Allowance, unless it is 0, is the memory that a witness has beside that.
 	Allowance int64
 	// Failure is why the process last stopped by itself, or did not start.
@@ -213,7 +215,11 @@ func (n *Node) load(shard uint16, vouched bool) (func(core.Env) core.Core, error
 	cfg := replica.Config{Member: n.Member, Shard: shard, Store: s, CheckpointAfter: n.w.CheckpointAfter, LogPerReply: n.w.LogPerReply}
 	cfg.Crew = lanes(1 + n.Member.Credential.Key[0]%3)
 	cfg.Gauge = func(footprint int64) core.Fill {
-		return core.Fill{Data: footprint, Limit: cmp.Or(n.Capacity, math.MaxInt64), Of: "memory", Allowance: n.Allowance}
+		fill := core.Fill{Data: footprint, Limit: cmp.Or(n.Capacity, math.MaxInt64), Of: "memory", ByMemory: n.Capacity, Allowance: n.Allowance}
+		if n.SmallDisk {
+			fill.Of, fill.ByMemory = "disk", 0
+		}
+		return fill
 	}
 	if n.Load != nil {
 		return n.Load(cfg)

@@ -91,6 +91,7 @@ func (s *Status) Code(c *codec.Coder) {
 	if c.Reading() && len(c.Rest()) > 0 || s.Room != (Room{}) {
 		c.Bool(&s.Room.Short)
 		c.Bool(&s.Room.Unheeded)
+		c.Bool(&s.Room.OfMemory)
 		c.Require(s.Room != Room{}, "nothing to say about room")
 	}
 }
@@ -98,6 +99,7 @@ func (s *Status) Code(c *codec.Coder) {
 // Room is what a witness tells its peers about its memory and disk.
 type Room struct {
 	Short    bool // it should take no more data
+	OfMemory bool // it is short of that
 	Unheeded bool // it has long been giving the leader a RoomNotice
 }
 

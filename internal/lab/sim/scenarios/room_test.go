@@ -46,7 +46,7 @@ func (w *roomy) expectGrowth(want error) {
 
 func (w *roomy) limit(capacity int64, witnesses ...*sim.Node) {
 	for _, n := range witnesses {
-		n.Capacity = capacity
+		n.Capacity, n.SmallDisk = capacity, true
 	}
 }
 

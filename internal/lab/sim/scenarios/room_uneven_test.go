@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
@@ -19,7 +18,12 @@ func TestASmallerWitnessKeepsWithinItsRoom(t *testing.T) {
 		call.Commit(strings.Repeat("x", 10_000))
 		w.Run(time.Second)
 	}
-	knownbug.Shows(t, "smaller-node-runs-out", small.Witness(0).Status().Fill.Data > 3*small.Capacity, "a witness holds three times what it has room for")
+	if data := small.Witness(0).Status().Fill.Data; data > 2*small.Capacity {
+		t.Errorf("a witness holds %d bytes, with room for %d", data, small.Capacity)
+	}
+	small.Kill()
+	w.Run(3 * time.Second)
+	commit(t, hold(t, c, "without it"), "the shard grows again")
 }
 
 // The limit on unread replies is scaled down, so that one value passes it.
