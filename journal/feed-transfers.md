@@ -1,6 +1,6 @@
 # Transfers in the change feed, and cursors
 
-**Problem.** A transfer across shards must be one event. Its home decides it, but only each pin's shard knows that pin's names and old values, and writes them a round later, or a lease later if the worker dies.
+**Problem.** A transfer across shards must be one event. Its home decides it, but only each pin's shard knows that pin's names and old values, and writes them a round later, or up to 2 s later if the worker dies.
 A cursor must also fit an export and a restore, which count a transfer from its decision on.
 
 ## Where the event goes, and in what order

@@ -1,4 +1,4 @@
-# Feed reader waits and grows (the wait is open)
+# Feed reader waits and grows
 
 Found by an independent review of what the journal and the manual admitted.
 
@@ -10,5 +10,13 @@ Found by an independent review of what the journal and the manual admitted.
 
 **Test.** `TestAReaderKeepsLittleWhileItWaitsForADeadWorker`.
 
-**Still open.** The wait, which `TestADeadWorkersTransferHoldsUpNoLaterCommit` shows. The home's records are free after the decision, so later commits can depend on the transfer, and more on those.
-A reader that let the rest pass would have to name all that it had kept back in each cursor, without bound. No fix has been tried.
+**Fix of the wait.** A decided transfer has only one outcome, so a lease protects nothing there. From rules 4 the home states any commit that is unfinished after a second, as it already did when commits crowded their pool.
+The reader then goes on within 2 s, where a lease may be 5 minutes. The transfer's records are free as soon.
+
+**What lost on paper.** Letting later commits pass. The home's records are free after the decision, so later commits can depend on the transfer, and more on those. Each cursor would have to name all that had been kept back, without bound.
+Stating every commit at once was part of [another attempt](feed-splits-or-repeats-commit.md), which cost 28 to 40% of the transfers.
+
+**Cost.** A live worker that takes over a second to finish a transfer now causes parcels between the shards.
+
+**Tests.** `TestADeadWorkersLeaseHoldsUpNoLaterCommit` kills workers with the longest lease at every moment of a transfer. `TestACommitThatIsNeverForgottenGoesAfterALease` checks the old rules and the new.
+The earlier test of this bug gave the reader a log in which no time passed, so it could not tell a second from a lease. It is gone, and would still fail.
