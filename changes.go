@@ -55,6 +55,7 @@ func WithProgress(every time.Duration) ChangesOption {
 //
 // It gives [ErrGap] if the cursor is too old, and [ErrInvalid] if that is of another cluster or from before a restore.
 func (c *Client) Changes(ctx context.Context, prefix, cursor string, options ...ChangesOption) iter.Seq2[Commit, error] {
+	ctx = changes.CalledAt(ctx, time.Now())
 	return func(yield func(Commit, error) bool) {
 		r := changes.Reader{Source: c.witnesses(), Prefix: prefix, Follow: true, Each: func(commit *changes.Commit) error {
 			if !yield(commitOf(commit), nil) {
