@@ -27,7 +27,7 @@ func init() {
 			"Values are stored as text, so 1.250,50 is those eight characters. Spaces around an unquoted cell are dropped, CRLF in a cell " +
 			"becomes LF, and a JSON value that is no string loses its white space.\n\n" +
 			"It refuses a file whose name column is in doubt, and a name in two rows that differ. In CSV it also refuses a row with too " +
-			"many or too few cells, an amount that a comma may have split, stray quotes around other rows, a footer such as \"Total EUR\", and a spoilt cell such as a blank, #N/A, NULL or 4.00012E+15. To load a " +
+			"many or too few cells, an amount that a comma may have split, stray quotes around other rows, an amount's row just above the header, a footer such as \"Total EUR\", and a spoilt cell such as a blank, #N/A, NULL or 4.00012E+15. To load a " +
 			"record that only looks like one of those, give it in JSON Lines.",
 		example: `lockledger import --profile cluster/worker --count 2000 --total 1250000.50 accounts.csv
 lockledger import --profile cluster/worker --name-column IBAN --value-column Saldo konten.csv`,

@@ -6,7 +6,7 @@
 
 **Cause.** The loader wrote every record that had no value, and did not look at its version.
 
-**Fix.** It writes only records that have no known write, and reports a deleted one as it does one with another value. `--revive` is for whoever has deleted records in order to load them again. With or without that, a retry writes only over the very version over which it first sent the write, which [shows any write since](deleted-record-is-new-again.md), however long ago.
+**Fix.** It writes only records that have no known write, and reports a deleted one as it does one with another value. `--revive` is for whoever has deleted records in order to load them again. With or without that, a retry writes only over the very version over which it first sent the write, which [shows any write since](deleted-record-is-new-again.md), however long ago. It also writes [where no write can have been forgotten yet](import-skips-new-records.md).
 
 **Tests.** `TestARetryUndoesNoDelete`, and `deleted.txtar` in `TestScripts`.
 

@@ -38,7 +38,7 @@ func newCSVReader(text []byte, separator rune) *csv.Reader {
 // findLayout takes the first line that names both columns, under any separator.
 func (r *reader) findLayout() (*layout, error) {
 	number, offset := 0, 0
-	var first []byte
+	var first, above []byte
 	for line := range bytes.Lines(r.text) {
 		number++
 		if number > maxTitleLines {
@@ -62,6 +62,9 @@ func (r *reader) findLayout() (*layout, error) {
 			case !r.NoHeader && hasName && hasValue && name.at != value.at:
 				index := func(word string) int { return slices.IndexFunc(cells, func(h string) bool { return is(h, word) }) }
 				l := &layout{separator, cells, name, value, index("version"), index("escaped"), number, offset}
+				if l.isRecord(above) {
+					return nil, fmt.Errorf("line %d, %.80q, looks like a record, and the header comes after it; put the header first, or an empty line under a title", number-1, above)
+				}
 				if r.Name == "" {
 					return l, l.doubtKey()
 				}
@@ -74,10 +77,17 @@ func (r *reader) findLayout() (*layout, error) {
 		if r.NoHeader && first != nil {
 			return nil, fmt.Errorf("line %d, %.80q, does not split into a name and a value in exactly one way; add a header line, such as name,value", number, first)
 		}
+		above = bytes.TrimRight(line, "\r\n")
 	}
 	return nil, fmt.Errorf("no header has exactly one column for names (%s) and one for values (%s); the file starts with %.80q. "+
 		"Choose the columns with --name-column and --value-column, or give --no-header if each row is a name and a value",
 		cmp.Or(r.Name, strings.Join(nameHeadings, ", ")), cmp.Or(r.Value, strings.Join(valueHeadings, ", ")), first)
+}
+
+// isRecord tells a row with an amount from a title. Sorting a whole file puts such rows above its header.
+func (l *layout) isRecord(line []byte) bool {
+	cells, _ := newCSVReader(line, l.separator).Read()
+	return len(cells) == len(l.headings) && filled(cells[l.name.at]) && isAmount(bareAmount(strings.TrimSpace(cells[l.value.at])))
 }
 
 func (r *reader) readCSV() error {

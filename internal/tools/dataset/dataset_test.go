@@ -69,10 +69,13 @@ var files = []struct {
 	{what: "a replacement that is meant", text: "\xff\xfek\x00e\x00y\x00,\x00v\x00a\x00l\x00u\x00e\x00\n\x00a\x00,\x00\xfd\xff", want: "2:a=\ufffd"},
 	{what: "a replacement in UTF-8", text: "name,value\na,\ufffd", Options: Options{Encoding: "utf-8"}, want: "2:a=\ufffd"},
 	{what: "a rule under the header", text: "id,value\n--,-----\na,1\n", want: "3:a=1"},
+	{what: "a count that is set apart", text: "Rows,1\n\nname,value\na,1\n", want: "4:a=1"},
 	{what: "an address", text: "name,value,address\na,1,\"1 High St\nLeeds, Yorkshire, UK\"\n", want: "2:a=1"},
 	{what: "limits that could be thousands", text: "account,balance,limit\na,1,500\nb,2000.5,70\nc,3,none\n", want: "2:a=1 3:b=2000.5 4:c=3"},
 	{what: "facts about the account", text: "Account,Account Type,Parent Account,Balance\n1,giro,7,5\n", want: "2:1=5"},
 
+	{what: "a header that was sorted among the rows", text: "acct/1,100\nacct/2,250\nname,value\nsavings/1,7\n", problem: `line 2, "acct/2,250", looks like a record`},
+	{what: "a header that was sorted to the end", text: "00123;Ann;(1.250,50)\r\naccount;holder;balance\r\n", problem: "looks like a record"},
 	{what: "mixed line ends", text: "Title\nname,value,note\ra,1,x\r\n", problem: "line 2 has carriage returns"},
 	{what: "the wrong encoding", text: "name,value\nM\xfcller,1\nM\xf6ller,1\n", Options: Options{Encoding: "utf-8"}, problem: "line 2 has bytes that are no text"},
 	{what: "UTF-16 cut short", text: "\xff\xfek\x00e\x00y\x00,\x00v\x00a\x00l\x00u\x00e\x00\n\x00a\x00,\x001\x002", problem: "line 2 has bytes that are no text"},

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/job"
 )
@@ -71,7 +72,7 @@ func (l *Loader) Load(ctx context.Context, client *lockledger.Client, file *clus
 		}
 	}
 	return l.inChunks(ctx, file, func(ctx context.Context, rows []*Row) error {
-		sent := map[string]uint64{}
+		sent := map[string]sending{}
 		return retry(ctx, func() error { return l.load(ctx, client, rows, sent) })
 	})
 }
@@ -145,18 +146,33 @@ func (l *Loader) findDeleted(ctx context.Context, client *lockledger.Client, row
 	return g.Release(ctx)
 }
 
-// load is one try. Sent has the versions over which earlier tries have sent their writes, which may have been saved.
-func (l *Loader) load(ctx context.Context, client *lockledger.Client, rows []*Row, sent map[string]uint64) error {
+// sending is a write that may have been saved.
+type sending struct {
+	over          uint64 // the record's version
+	at, retention time.Duration
+}
+
+// inDoubt reports whether the write may have been saved, deleted and forgotten. Half the retention is left for clocks to err.
+func (s sending) inDoubt(version uint64, retention time.Duration) bool {
+	return s.over != 0 && version != s.over && job.Written(version) == 0 && shell.Now()-s.at >= min(s.retention, retention)/2
+}
+
+// load is one try. Sent has the writes of earlier ones.
+func (l *Loader) load(ctx context.Context, client *lockledger.Client, rows []*Row, sent map[string]sending) error {
 	g, err := client.Acquire(ctx, locksOf(rows, lockledger.Exclusive)...)
 	if err != nil {
 		return err
 	}
 	var differing []*Row
-	loaded := 0
+	loaded, now, retention := 0, shell.Now(), client.Retention()
 	for _, row := range rows {
-		if value := g.Value(row.Name); value == nil && l.mayWrite(row.Name, g.Version(row.Name), sent[row.Name]) {
+		if sent[row.Name].inDoubt(g.Version(row.Name), retention) {
+			_ = g.Release(ctx) // the import ends either way
+			return fmt.Errorf("line %d: the import was held up for too long to tell whether %q was loaded and then deleted", row.Line, row.Name)
+		}
+		if value := g.Value(row.Name); value == nil && l.mayWrite(row.Name, g.Version(row.Name), sent[row.Name].over) {
 			g.Set(row.Name, []byte(row.Value))
-			sent[row.Name] = g.Version(row.Name)
+			sent[row.Name] = sending{g.Version(row.Name), now, retention}
 			loaded++
 		} else if value == nil || string(value) != row.Value {
 			differing = append(differing, row)
@@ -177,9 +193,7 @@ func (l *Loader) load(ctx context.Context, client *lockledger.Client, rows []*Ro
 }
 
 // mayWrite decides for a record with no value. If its version has changed since a write was sent, somebody may have deleted that write.
+// But the version of a name with no known write also changes when other names are forgotten.
 func (l *Loader) mayWrite(name string, version, sentOver uint64) bool {
-	if sentOver != 0 {
-		return version == sentOver
-	}
-	return job.Written(version) == 0 || version == l.revivable[name]
+	return job.Written(version) == 0 || version == cmp.Or(sentOver, l.revivable[name])
 }

@@ -2,8 +2,11 @@ package dataset
 
 import (
 	"testing"
+	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/host/shell"
+	"github.com/lockledger/lockledger/internal/protocol/job"
 	"github.com/lockledger/lockledger/lockledgertest"
 )
 
@@ -11,7 +14,7 @@ import (
 func TestARetryUndoesNoDelete(t *testing.T) {
 	c := lockledgertest.Client(t)
 	for name, revive := range map[string]bool{"plain": false, "revived": true} {
-		l, rows, sent := &Loader{Revive: revive}, []*Row{{Name: name, Value: "1"}}, map[string]uint64{}
+		l, rows, sent := &Loader{Revive: revive}, []*Row{{Name: name, Value: "1"}}, map[string]sending{}
 		if err := l.load(t.Context(), c, rows, sent); err != nil {
 			t.Fatal(err)
 		}
@@ -22,6 +25,20 @@ func TestARetryUndoesNoDelete(t *testing.T) {
 			t.Fatal(err)
 		}
 		if values, err := c.Get(t.Context(), name); err != nil || values[0] != nil {
+			t.Errorf("%s has %q, %v", name, values, err)
+		}
+	}
+}
+
+// The first try's commit was lost, and the shard has since forgotten other records.
+func TestARetryWritesANewRecordWhoseVersionHasMoved(t *testing.T) {
+	c := lockledgertest.Client(t)
+	for name, age := range map[string]time.Duration{"recent": time.Minute, "may be forgotten": c.Retention()} {
+		sent := map[string]sending{name: {job.Unwritten(1 << 20), shell.Now() - age, c.Retention()}}
+		if err := new(Loader).load(t.Context(), c, []*Row{{Name: name, Value: "1"}}, sent); (err == nil) != (name == "recent") {
+			t.Fatalf("%s: %v", name, err)
+		}
+		if values, err := c.Get(t.Context(), name); err != nil || (values[0] != nil) != (name == "recent") {
 			t.Errorf("%s has %q, %v", name, values, err)
 		}
 	}
@@ -44,7 +61,7 @@ func TestReviveUndoesNoDeleteThatFollowsItsFirstWrite(t *testing.T) {
 	}
 	apply(lockledger.Add("twice", 1), lockledger.Add("new", 1))
 	apply(lockledger.Delete("during"), lockledger.Delete("twice"), lockledger.Delete("new"))
-	if err := l.load(ctx, c, rows, map[string]uint64{}); err != nil {
+	if err := l.load(ctx, c, rows, map[string]sending{}); err != nil {
 		t.Fatal(err)
 	}
 	for _, row := range rows {
