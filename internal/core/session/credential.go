@@ -124,9 +124,8 @@ func (s *Session) stepCredential() time.Duration {
 }
 
 func (s *Session) askRenewal() {
-	r := &renewal{session: s, to: s.credentials.latest}
-	r.Op = OpOf(wire.Op{Verb: wire.Renew, Renewal: &wire.Renewal{Role: r.to.Role, Rights: r.to.Rights, Enrolment: r.to.Signature, Badge: r.to.Badge}})
-	r.Watcher, s.credentials.renewing = r, true
+	r := &renewal{session: s}
+	r.Op.Verb, r.Watcher, s.credentials.renewing = wire.Renew, r, true
 	s.Submit(&r.Request)
 }
 
@@ -134,7 +133,13 @@ func (s *Session) askRenewal() {
 type renewal struct {
 	Request
 	session *Session
-	to      *cluster.Issued
+	to      *cluster.Issued // once it is in a frame
+}
+
+// choose takes the credential as the Renew is framed. An older one would replace that of a session which has begun since.
+func (r *renewal) choose() *wire.Renewal {
+	r.to = r.session.credentials.latest
+	return &wire.Renewal{Role: r.to.Role, Rights: r.to.Rights, Enrolment: r.to.Signature, Badge: r.to.Badge}
 }
 
 func (*renewal) Granted() {}
