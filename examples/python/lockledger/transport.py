@@ -16,6 +16,7 @@ from .clock import Deadline, now
 from .errors import AgentError, note_interruption
 from .requests import as_json
 from .sockets import Share
+from .turns import Turn
 
 # These may have written if they get no reply.
 _WRITING = ("Apply", "CallOff", "Commit", "MarkDone", "MarkFailed")
@@ -38,22 +39,22 @@ class Transport:
             f"POST /lockledger.v1.Agent/{method} HTTP/1.1\r\nHost: agent\r\nAuthorization: Bearer {self._token}\r\n"
             f"Content-Type: application/json\r\nContent-Length: {len(content)}\r\n\r\n"
         )
-        exchange = _Exchange(self._at, method, head.encode() + content, _names_in(body), Deadline(timeout))
+        exchange = _Exchange(self._at, method, head.encode() + content, _claims_in(body), Deadline(timeout))
         # Signal handlers run only in the main thread. Once the program is exiting, that can start no other.
         main = threading.main_thread()
         return exchange.run_aside() if threading.get_ident() == main.ident and main.is_alive() else exchange.run()
 
 
-def _names_in(body: object) -> frozenset[str]:
-    """Returns the records that a request may wait for. The agent will refuse any part that is malformed."""
+def _claims_in(body: object) -> dict[str, bool]:
+    """Returns the records that a request may wait for, and if it wants each alone. The agent refuses a bad part."""
 
     def listed(field: str) -> list[object]:
         value = body.get(field) if isinstance(body, dict) else None
         return list(value) if isinstance(value, (list, tuple)) else []
 
     changed = [change.get("name") for change in listed("changes") if isinstance(change, dict)]
-    names = listed("exclusive") + listed("shared") + listed("names") + changed
-    return frozenset(name for name in names if isinstance(name, str))
+    groups = {False: listed("shared") + listed("names"), True: listed("exclusive") + changed}
+    return {name: alone for alone, names in groups.items() for name in names if isinstance(name, str)}
 
 
 def _counted_from_call(reply: Any, waited: float) -> Any:
@@ -65,9 +66,9 @@ class _Exchange:
     """A request and its reply."""
 
     def __init__(
-        self, at: str | tuple[str, int], method: str, request: bytes, names: frozenset[str], deadline: Deadline
+        self, at: str | tuple[str, int], method: str, request: bytes, claims: dict[str, bool], deadline: Deadline
     ) -> None:
-        self._at, self._method, self._request, self._names, self._deadline = at, method, request, names, deadline
+        self._at, self._method, self._request, self._claims, self._deadline = at, method, request, claims, deadline
         self._sock: socket.socket | None = None
         self._abandoned = False
 
@@ -145,12 +146,21 @@ class _Exchange:
 
     def _await_socket(self, family: int) -> socket.socket:
         """Asks again after ever longer pauses, since nothing announces that the process has closed a file."""
-        share = _SHARES.get(self._method, Share.WAITER)
-        longest = 0.01
-        while not (sock := sockets.try_open(family, share, self._names)):
-            pause = random.SystemRandom().uniform(0, longest)  # the module's own generator belongs to the program
-            if self._abandoned or self._deadline.within(pause):
-                raise TimeoutError("this process is short of open files")
-            time.sleep(pause)
-            longest = longest if share is Share.HOLDER else min(2 * longest, 1)
-        return sock
+        turn = Turn(_SHARES.get(self._method, Share.WAITER), self._claims)
+        try:
+            while earlier := turn.ahead():
+                if not earlier.left.wait(0.1):
+                    self._allowed(0)
+            longest = 0.01
+            while not (sock := sockets.try_open(family, turn.share, frozenset(self._claims))):
+                # The module's own generator belongs to the program.
+                time.sleep(self._allowed(random.SystemRandom().uniform(0, longest)))
+                longest = longest if turn.share is Share.HOLDER else min(2 * longest, 1)
+            return sock
+        finally:
+            turn.leave()
+
+    def _allowed(self, pause: float) -> float:
+        if self._abandoned or self._deadline.within(pause):
+            raise TimeoutError("this process is short of open files")
+        return pause

@@ -126,6 +126,21 @@ class TransportTest(AgentTest):
         with agent.acquire({"exclusive": [f"wanted/{n}" for n in range(64)], "hold_ms": 60_000}):
             self.assertEqual(self.output_of(source), "[None]")
 
+    def test_calls_that_wait_for_a_file_keep_their_order(self) -> None:
+        source = """
+            import resource
+            from concurrent.futures import ThreadPoolExecutor
+            resource.setrlimit(resource.RLIMIT_NOFILE, (32, 32))
+            runs = []
+            with ThreadPoolExecutor(100) as pool, agent.acquire({"exclusive": ["ordered"], "hold_ms": 20_000}):
+                for n in range(100):
+                    pool.submit(agent.update, {"exclusive": ["ordered"]}, lambda _, n=n: runs.append(n))
+                    time.sleep(0.01)
+            # Up to 16 can get their files at once, and reach the agent in any order.
+            print(len(runs), [n for place, n in enumerate(runs) if n - place > 16])
+        """
+        self.assertEqual(self.output_of(source), "100 []")
+
     def test_the_time_for_retries_counts_from_the_first_failure(self) -> None:
         failures = [AgentError("unavailable", "the agent has restarted")]
 

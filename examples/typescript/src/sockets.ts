@@ -5,6 +5,7 @@
 
 import { readdirSync, readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
+import { Turn } from "./turns.js";
 
 /** How much of those files the calls may already use when another starts. */
 export const shares = {
@@ -38,13 +39,29 @@ const named = new Map<string, number>();
  */
 export async function withRoom<T>(
   share: number,
+  claims: Map<string, boolean>,
+  signal: AbortSignal | undefined,
+  call: (opened: () => void) => Promise<T>,
+): Promise<T> {
+  const turn = new Turn(share, claims);
+  try {
+    await turn.come(signal);
+    return await inTurn(turn, [...claims.keys()], signal, call);
+  } finally {
+    turn.leave();
+  }
+}
+
+async function inTurn<T>(
+  turn: Turn,
   names: string[],
   signal: AbortSignal | undefined,
   call: (opened: () => void) => Promise<T>,
 ): Promise<T> {
-  for (let longest = 10; ; longest = share === shares.holder ? longest : Math.min(2 * longest, 1000)) {
+  for (let longest = 10; ; longest = turn.share === shares.holder ? longest : Math.min(2 * longest, 1000)) {
     signal?.throwIfAborted();
-    if (hasRoom(names.some((name) => named.has(name)) ? shares.queued : share)) {
+    if (hasRoom(names.some((name) => named.has(name)) ? shares.queued : turn.share)) {
+      turn.leave();
       const ticket = {};
       connecting.add(ticket);
       count(names, 1);

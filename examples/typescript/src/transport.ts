@@ -48,7 +48,7 @@ export class Transport {
     let response: IncomingMessage;
     let reply: { code?: unknown; message?: string; validMs?: string };
     try {
-      [response, reply] = await withRoom(shareOf(method), namesIn(body), signal, async (opened) => {
+      [response, reply] = await withRoom(shareOf(method), claimsIn(body), signal, async (opened) => {
         waited = performance.now() - began;
         const incoming = await this.#post(method, content, signal, () => {
           opened();
@@ -115,11 +115,16 @@ export class Transport {
   }
 }
 
-/** Returns the records that a request may wait for. The agent will refuse any part that is malformed. */
-function namesIn(body: object): string[] {
+/** Returns the records that a request may wait for, and if it wants each alone. The agent refuses a bad part. */
+function claimsIn(body: object): Map<string, boolean> {
   const { exclusive, shared, names, changes } = body as Record<string, unknown>;
-  const parts = [exclusive, shared, names, changes].filter(Array.isArray).flat();
-  return parts.map((part) => part?.name ?? part).filter((name) => typeof name === "string");
+  const claims = (lists: unknown[], alone: boolean) =>
+    lists
+      .filter(Array.isArray)
+      .flat()
+      .map((part): [string, boolean] => [part?.name ?? part, alone])
+      .filter(([name]) => typeof name === "string");
+  return new Map([...claims([shared, names], false), ...claims([exclusive, changes], true)]);
 }
 
 function shareOf(method: string): number {

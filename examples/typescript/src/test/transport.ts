@@ -157,6 +157,22 @@ test("the agent is reached on TCP with its token, which nothing shows", limit, a
   await sleep(1000);
 });
 
+test("calls that wait for a file keep their order", limit, async () => {
+  const source = `
+    import { setTimeout as sleep } from "node:timers/promises";
+    const [runs, jobs] = [[], []];
+    const first = await agent.acquire({ exclusive: ["ordered"], holdMs: 20_000 });
+    for (let n = 0; n < 150; n++) {
+      jobs.push(agent.update({ exclusive: ["ordered"] }, () => void runs.push(n)));
+      await sleep(5);
+    }
+    await first.commit();
+    await Promise.all(jobs);
+    // Up to 32 can get their files at once, and reach the agent in any order.
+    console.log(runs.length, runs.filter((n, place) => n - place > 32));`;
+  assert.equal(await outputOf(source, 64), "150 []");
+});
+
 test("waiters leave a holder the files to work and commit", limit, async () => {
   const source = `
     import { closeSync, openSync } from "node:fs";
