@@ -15,16 +15,16 @@ import (
 
 // takeOnce is take for a request with Once ids.
 func (g *Grant) takeOnce(ctx context.Context) error {
-	if err := g.client.mayClaim(g.claims()); err != nil {
+	if err := g.admit(ctx); err != nil {
 		return err
 	}
 	n := len(g.request.IDs.List)
-	looks := &looks{g, deadlineOf(ctx), make([]*look, n), make(chan *look, n)}
+	looks := &looks{grant: g, deadline: deadlineOf(ctx), open: make([]*look, n), answers: make(chan *look, n)}
 	defer looks.stop()
 	for i := range n {
 		looks.send(i)
 	}
-	if err := g.start(ctx, looks); err != nil {
+	if err := g.send(ctx, looks); err != nil {
 		return err
 	}
 	return g.taken(g.unlessBlocked(ctx, looks.await))
@@ -36,6 +36,7 @@ type looks struct {
 	deadline time.Duration
 	open     []*look
 	answers  chan *look
+	refused  bool // one was never sent
 }
 
 // look is one look at an id, and the watcher of its request.
@@ -114,7 +115,11 @@ func (ls *looks) until(ctx context.Context, event <-chan struct{}) (heard bool, 
 			if _, aboutID := errors.AsType[*session.IDError](l.err); aboutID || errors.Is(l.err, ErrCondition) {
 				return heard, l.err
 			}
+			ls.refused = ls.refused || errors.Is(l.err, session.ErrOverloaded)
 		}
+	}
+	if ls.refused && ls.grant.busy() {
+		return true, session.ErrOverloaded
 	}
 	return true, nil
 }

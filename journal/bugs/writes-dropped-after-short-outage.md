@@ -9,6 +9,6 @@ Found by an independent test of the Go client.
 **Fix.** A round counts for at most four times the one before, as it does for the pacer. Skipped requests are kept. They are sent, newest first, when nothing else waits and the crowd has passed, and are
 ended with all others that are unsent. Sending them back as soon as the queue is empty would undo the skipping, since that is what empties it.
 
-**Test.** `TestSkippedRequestsAreSentOrEnded`, which failed before.
+**Test.** `TestSkippedRequestsAreSentOrEnded`, which failed before. Since [nothing is skipped](later-calls-pass-waiters.md), it is `TestHurriedRequestsAreSentOrEndedIfNoCallHasFailed`.
 
 **Cost.** An overloaded client keeps its skipped requests until a while after their deadlines.

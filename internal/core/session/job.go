@@ -49,7 +49,7 @@ func (s *Session) cite(r *Request) {
 // Withdraw ends a job whose caller has given up. An Apply that has been sent may still run.
 func (s *Session) Withdraw(r *Request, cause error) {
 	if !r.framed && !r.finished {
-		s.expiredUnsent()
+		s.gaveUp(r)
 	}
 	r.abandon(cause)
 	s.Release(r)

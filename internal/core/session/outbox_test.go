@@ -29,6 +29,7 @@ func TestWhatAnOverloadedSessionFrames(t *testing.T) {
 		o := &s.outbox
 		o.pacer.Finished(0, 60*ms)
 		o.window, o.writeRound, s.open = window{size: leastWrites, base: 5 * ms}, c.writeRound, c.open
+		o.shedding = shedding{until: shedsFor, upTo: c.deadline}
 		var requests []*Request
 		for i := range 1000 {
 			mode := lock.Shared
@@ -91,20 +92,20 @@ func TestHowLongABusySessionGathers(t *testing.T) {
 	}
 }
 
-func TestSkippedRequestsAreSentOrEnded(t *testing.T) {
+func TestHurriedRequestsAreSentOrEndedIfNoCallHasFailed(t *testing.T) {
 	const ms = time.Millisecond
 	for _, closes := range []bool{false, true} {
 		s := waiting(cluster.Generate(1, 3, 1, 1))
 		o := &s.outbox
 		o.pacer.Finished(0, 60*ms)
-		o.window, o.writeRound, s.open = window{size: leastWrites, base: 5 * ms}, 60*ms, [2]int{0, leastWrites - 1}
+		o.window, o.writeRound, s.open = window{size: leastWrites, base: 5 * ms}, 60*ms, [2]int{0, leastWrites}
 		requests := make([]*Request, 1000)
 		for i := range requests {
 			requests[i] = &Request{Op: OpOf(lt.Acquire(0, lock.Exclusive, "a")), Watcher: deaf{}, Deadline: s.now + 250*ms}
 			s.Submit(requests[i])
 		}
 		if s.pack(); o.packed[writes] > 0 {
-			t.Fatal("the hurried writes were not skipped")
+			t.Fatal("the window was not full")
 		}
 		if closes {
 			s.Close(func() {})

@@ -51,7 +51,7 @@ func (s *Session) sounded(trip time.Duration) {
 	slow := trip > d.base+core.UsualJitter && 3*trip > d.base+longRound
 	if slow && d.slow {
 		d.former = cmp.Or(d.former, d.base)
-		if len(o.skipped[reads])+len(o.skipped[writes]) > 0 {
+		if s.sheds() {
 			d.size = 0 // overloaded witnesses answer slowly too, and a wide window would then fail every hurried request
 		}
 		o.window = window{size: max(o.window.size, 2*d.size), shards: o.window.shards, base: d.round}

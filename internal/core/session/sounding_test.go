@@ -25,10 +25,10 @@ func TestOneQuickGreetingShowsThatThePathIsNoLonger(t *testing.T) {
 func TestSlowGreetingsReopenTheWindowOnlyIfNothingIsBeingShed(t *testing.T) {
 	const ms, round = time.Millisecond, 150 * time.Millisecond
 	log := lt.New(t, cluster.Generate(1, 3, 1, 1))
-	for skipped, want := range []int{2 * firstWindow, pausedWindow} {
+	for shed, want := range []int{2 * firstWindow, pausedWindow} {
 		s := New(void{}, Config{Member: log.Client(cluster.Worker, 0), ID: 1, Lease: 5 * time.Second})
 		o := &s.outbox
-		o.window.base, o.crowded, o.skipped[reads] = 5*ms, true, make([]*Request, skipped)
+		o.window.base, o.crowded, o.shedding.until = 5*ms, true, time.Duration(shed)*shedsFor
 		for range 2 {
 			s.now += round
 			s.sound(round)
@@ -36,7 +36,7 @@ func TestSlowGreetingsReopenTheWindowOnlyIfNothingIsBeingShed(t *testing.T) {
 			s.sounded(60 * ms)
 		}
 		if o.window.size != want {
-			t.Errorf("with %d skipped requests the window is %d, want %d", skipped, o.window.size, want)
+			t.Errorf("with %d shed requests the window is %d, want %d", shed, o.window.size, want)
 		}
 	}
 }

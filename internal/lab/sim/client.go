@@ -79,7 +79,18 @@ func (c *Client) Acquire(claims ...wire.Claim) *Call { return c.claim(wire.Acqui
 // AcquireWithin asks for a record, and tells the session that its worker will give up after d.
 func (c *Client) AcquireWithin(d time.Duration, claim wire.Claim) *Call {
 	op := session.OpOf(wire.Op{Verb: wire.Acquire, Claims: []wire.Claim{claim}})
-	return c.submit(c.w.File.ShardOf(claim.Name), session.Request{Op: op, Deadline: c.Now() + d})
+	call := &Call{Request: session.Request{Op: op, Deadline: c.Now() + d}, client: c, shard: c.w.File.ShardOf(claim.Name)}
+	r := &call.Request
+	r.Watcher = watcher{call}
+	c.Do(call.shard, func() {
+		s := c.Session(call.shard)
+		if _, admitted := s.Admit(&r.Op, c.Now(), r.Deadline); admitted {
+			s.Submit(r)
+		} else {
+			r.Abandon(session.ErrOverloaded)
+		}
+	})
+	return call
 }
 
 // Try is Acquire without waiting.

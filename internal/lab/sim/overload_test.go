@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
@@ -185,21 +184,24 @@ func TestOverloadShedsCostlyWrites(t *testing.T) {
 	}
 }
 
-// The collapse spares most seeds, so it counts as cured only if it spares them all.
+// A collapse can spare most seeds.
 func TestOverloadOnVeryThinLinks(t *testing.T) {
 	t.Parallel()
-	goodput := 100
-	for seed := uint64(0); goodput >= 70 && seed < 12; seed++ {
-		s := seededSurge(t, seed, 16, 150_000)
-		s.value = strings.Repeat("x", 1000)
-		inPeriod := 2 * s.capacity(2000)
-		during := s.offer(3*inPeriod, 2*time.Second, 2)
-		if s.Run(time.Second / 2); s.lost()+s.accusations() > 0 {
-			t.Errorf("seed %d: %d lost locks and %d accusations", seed, s.lost(), s.accusations())
-		}
-		goodput = 100 * slices.Min(during) / inPeriod
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := seededSurge(t, seed, 16, 150_000)
+			s.value = strings.Repeat("x", 1000)
+			inPeriod := 2 * s.capacity(2000)
+			during := s.offer(3*inPeriod, 2*time.Second, 2)
+			s.Run(time.Second / 2)
+			goodput := 100 * slices.Min(during) / inPeriod
+			t.Logf("%d%% of %d jobs a second succeeded; %d lost locks; %d accusations", goodput, inPeriod/2, s.lost(), s.accusations())
+			if goodput < 70 || s.lost()+s.accusations() > 0 {
+				t.Error("want 70%, and no lost lock or accusation")
+			}
+		})
 	}
-	knownbug.Shows(t, "overload-collapse", goodput < 70, fmt.Sprintf("%d%% of the capacity succeeded", goodput))
 }
 
 // This is the scenario stampede, on links that its load fills to a quarter, and to three quarters.

@@ -1,13 +1,15 @@
 package scenarios
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
+	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 func TestACallWithANearDeadlineKeepsItsTurnAfterSlowRounds(t *testing.T) {
@@ -23,5 +25,67 @@ func TestACallWithANearDeadlineKeepsItsTurnAfterSlowRounds(t *testing.T) {
 		c.Acquire(sim.Exclusive(fmt.Sprint(n)))
 	}
 	w.Until(250*time.Millisecond, func() bool { return earlier.Granted || later.Granted })
-	knownbug.Shows(t, "later-calls-pass-waiters", later.Granted && !earlier.Granted && !earlier.Ended, "a later call has the lock, while an earlier one still has time")
+	if !earlier.Granted || later.Granted {
+		t.Errorf("the earlier call is granted %v, and the later %v", earlier.Granted, later.Granted)
+	}
+}
+
+func TestNoCallIsRefusedForAnOutageThatItOutlasts(t *testing.T) {
+	for _, outage := range []time.Duration{100 * time.Millisecond, 400 * time.Millisecond, 2 * time.Second} {
+		t.Run(outage.String(), func(t *testing.T) {
+			w := newWorld(t, sim.Config{})
+			c := w.AddClient(cluster.Worker, 0)
+			hold(t, c, "first")
+			w.After(outage, w.Hold(sim.To(c.Node)).Release)
+			var calls []*sim.Call
+			for n := range 4000 {
+				claim := []func(string) wire.Claim{sim.Shared, sim.Exclusive}[n%2]
+				calls = append(calls, c.AcquireWithin(outage+time.Second, claim(fmt.Sprint(n))))
+				if w.Run(outage / 3000); n%100 == 0 {
+					w.After(20*time.Millisecond, c.AcquireWithin(20*time.Millisecond, sim.Exclusive("hurried")).Release)
+				}
+			}
+			w.Run(time.Second)
+			for n, call := range calls {
+				if !call.Granted {
+					t.Fatalf("call %d has no grant: %v", n, call.Err)
+				}
+			}
+		})
+	}
+}
+
+func TestAnOverloadedClientRefusesCallsAndKeepsTheRestInOrder(t *testing.T) {
+	const deadline = 250 * time.Millisecond
+	w := newWorld(t, sim.Config{})
+	c := w.AddClient(cluster.Worker, 0)
+	held := hold(t, c, "first")
+	for _, n := range w.Servers() {
+		n.Bandwidth = 50_000
+	}
+	var calls []*sim.Call
+	for range 20_000 {
+		call := c.AcquireWithin(deadline, sim.Shared("a"))
+		call.Changed = call.Release
+		w.After(deadline, call.Release)
+		calls = append(calls, call)
+		w.Run(200 * time.Microsecond)
+	}
+	w.Run(time.Second)
+	var last uint64
+	var granted, refused int
+	for n, call := range calls {
+		if errors.Is(call.Err, session.ErrOverloaded) {
+			refused++
+		} else if call.Granted {
+			ticket := call.Request.Records[0].Ticket
+			if ticket <= last {
+				t.Fatalf("call %d has passed an earlier one", n)
+			}
+			granted, last = granted+1, ticket
+		}
+	}
+	if expired := len(calls) - granted - refused; granted == 0 || refused < 10*expired || refused == 0 || !held.Valid() {
+		t.Errorf("%d calls were granted, %d refused and %d left to their deadlines; the lock is kept: %v", granted, refused, expired, held.Valid())
+	}
 }

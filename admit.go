@@ -1,0 +1,34 @@
+package lockledger
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/core/session"
+)
+
+// unsent is one count for all clients, since their callers share the process's cores.
+var unsent atomic.Int64
+
+// admit refuses a call that the key may not make, or that the client is too far behind to finish.
+func (g *Grant) admit(ctx context.Context) error {
+	c := g.client
+	if err := c.mayClaim(g.claims()); err != nil {
+		return err
+	}
+	deadline := deadlineOf(ctx)
+	if deadline == 0 {
+		return nil
+	}
+	pause, admitted := c.shard(c.member.File.ShardOf(g.claims()[0].Name)).session.Admit(&g.request.Op, recently().now, deadline)
+	if admitted {
+		return nil
+	}
+	select {
+	case <-time.After(pause):
+		return session.ErrOverloaded
+	case <-ctx.Done():
+		return ended(ctx)
+	}
+}

@@ -1,0 +1,168 @@
+package session
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync/atomic"
+	"time"
+)
+
+// This file refuses the calls that an overloaded session could not finish, before they cost anything. Left to wait for their
+// deadlines, they would take the process's memory and cores from the calls that can finish, and from the renewals.
+//
+// No call is refused until one with about as much time has given up unsent, or the process has very many unsent. So a mere pause or burst fails no call.
+
+// ErrOverloaded ends a call that has not been sent, before its deadline.
+var ErrOverloaded = fmt.Errorf("lockledger: too many calls wait for this one to finish in time (%w)", context.DeadlineExceeded)
+
+const (
+	// The collector scans every waiting goroutine. So with more unsent requests than this in one process, a call may wait for only a share of its time.
+	manyUnsent  = 16 << 10
+	shareOfTime = 4
+	// A line's pace is that of about this long. A shorter memory would admit calls in waves.
+	paceMemory = time.Second
+	// A session goes on refusing until no call has failed for this long.
+	shedsFor = time.Second
+)
+
+// door is the outbox as callers see it. It has no lock, since a starved caller could keep that from the session.
+type door struct {
+	round     atomic.Int64 // zero unless the session is saturated
+	lines     [2]line
+	passing   atomic.Bool // a write is under way, and an earlier read is unsent
+	closed    atomic.Bool // the last read was refused
+	shedsUpTo atomic.Int64
+	refused   atomic.Uint64
+	at        time.Duration // the last turn
+	unsent    int           // its part of Config.Unsent
+}
+
+// line is the unsent requests of one class.
+type line struct {
+	length atomic.Int64 // beyond what the window has room for, with those admitted since the last turn
+	window atomic.Int64
+	since  atomic.Int64 // when the oldest came
+	each   atomic.Int64 // how long one takes to leave
+	// Only the session uses these: how many have been framed in what time.
+	framed, span float64
+}
+
+// tooLong reports whether a new request would wait for longer than it may. That is only an estimate,
+// so the oldest must bear it out, and the line always has enough to fill the window again.
+func (l *line) tooLong(now, mayWait time.Duration) bool {
+	length, window := l.length.Load(), l.window.Load()
+	return length >= window && time.Duration(length*l.each.Load()) > mayWait && now-time.Duration(l.since.Load()) > mayWait/2
+}
+
+// Admit reports whether a new call may submit its request. Any goroutine may call it. If not, the caller
+// should wait for pause before it gives ErrOverloaded, so that a loop asks no faster than if it were served.
+func (s *Session) Admit(op *Op, now, deadline time.Duration) (pause time.Duration, admitted bool) {
+	d := &s.outbox.door
+	round := time.Duration(d.round.Load())
+	if round == 0 || deadline == 0 {
+		return 0, true
+	}
+	mayWait := deadline - now - roundsPerJob*round
+	if s.Unsent.Load() > manyUnsent {
+		mayWait /= shareOfTime
+	} else if deadline-now > time.Duration(d.shedsUpTo.Load()) {
+		return 0, true
+	}
+	refuse := d.lines[reads].tooLong(now, mayWait)
+	if op.Exclusive() {
+		// Writes pass reads and cost several times as much, so they would take all the capacity unless they are refused as often.
+		refuse = refuse && d.closed.Load() && d.passing.Load() || d.lines[writes].tooLong(now, mayWait)
+	} else {
+		d.closed.Store(refuse)
+	}
+	if refuse {
+		d.refused.Add(1)
+		return round, false
+	}
+	d.lines[op.class()].length.Add(1)
+	return 0, true
+}
+
+// noteSaturation is given each round, after the window.
+func (o *outbox) noteSaturation(round time.Duration) {
+	o.saturated = o.window.queues(min(round, o.pacer.Round())) && (o.saturated || o.crowded && o.window.late)
+}
+
+// shedding says which calls may be refused: those with no more time than others that are failing anyway.
+type shedding struct{ until, upTo time.Duration }
+
+func (s *Session) sheds() bool { return s.now < s.outbox.shedding.until }
+
+// gaveUp notes a call that has been given up before it was in a frame.
+func (s *Session) gaveUp(r *Request) {
+	if s.noteUnsent(); r.made != 0 {
+		waited := r.made.until(s.now)
+		s.outbox.shedding.upTo = max(s.outbox.shedding.upTo, waited+waited/4)
+	}
+}
+
+func (s *Session) noteUnsent() {
+	if s.expiredUnsent(); !s.sheds() {
+		s.outbox.shedding.upTo = 0
+	}
+	s.outbox.shedding.until = s.now + shedsFor
+}
+
+// stepDoor shows callers the outbox as a turn leaves it. In an outage they wait, since all may be served soon after it.
+func (s *Session) stepDoor() {
+	o := &s.outbox
+	d := &o.door
+	if d.refused.Load() > 0 {
+		for range d.refused.Swap(0) {
+			s.shed()
+		}
+	}
+	if s.closed || s.Stalled() || len(s.frames) == 0 && o.empty() && s.now-s.lastPart > o.pacer.Round() {
+		o.saturated = false
+	}
+	if !o.saturated {
+		if d.round.Load() != 0 {
+			d.round.Store(0)
+			s.countUnsent(0)
+		}
+		return
+	}
+	s.countUnsent(len(o.requests[reads]) + len(o.requests[writes]))
+	passed := float64(s.now - d.at)
+	kept := math.Exp(-passed / float64(paceMemory))
+	d.at = s.now
+	for class := range o.requests {
+		l, queue, since := &d.lines[class], &o.requests[class], s.now
+		for len(*queue) > 0 && (*queue)[0].finished {
+			pop(queue)
+		}
+		if len(*queue) > 0 {
+			since = (*queue)[0].called
+		}
+		l.length.Store(int64(len(*queue) - max(s.room(class), 0)))
+		l.window.Store(int64(o.window.of(class)))
+		l.since.Store(int64(since))
+		if l.framed, l.span = l.framed*kept, l.span*kept+passed; d.round.Load() == 0 {
+			l.framed, l.span = float64(o.window.of(class)), float64(o.pacer.Round())
+		}
+		l.each.Store(int64(l.span / max(l.framed, 1)))
+	}
+	if !s.sheds() {
+		o.shedding.upTo = 0
+	}
+	d.shedsUpTo.Store(int64(o.shedding.upTo))
+	d.passing.Store(s.open[writes]+len(o.requests[writes]) > 0 && o.readIsFirst())
+	d.round.Store(int64(o.pacer.Round()))
+}
+
+func (s *Session) countUnsent(n int) {
+	s.Unsent.Add(int64(n - s.outbox.door.unsent))
+	s.outbox.door.unsent = n
+}
+
+// shed notes a call that is refused. To an audit it is one that has given up unsent.
+func (s *Session) shed() {
+	s.noteUnsent()
+	s.outbox.window.shed(s.outbox.pacer.Path())
+}
