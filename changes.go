@@ -84,7 +84,7 @@ func (c *Client) Changes(ctx context.Context, prefix, cursor string, options ...
 
 func (c *Client) startOf(ctx context.Context, cursor string) (after feed.Cursor, _ error) {
 	if cursor == "" {
-		return c.witnesses().Now(ctx)
+		return c.witnesses().Cut(ctx, changes.Begin())
 	}
 	if err := after.UnmarshalText([]byte(cursor)); err != nil {
 		return after, fmt.Errorf("%w: %w", ErrInvalid, err)

@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -49,8 +50,24 @@ func TestAReaderGetsAGapIfNoClockSpansTheTimeSinceItsStart(t *testing.T) {
 	})
 }
 
+// Until they hear of a reader, witnesses keep only 8 MiB of changes.
+func TestAFirstReaderSkipsNoCommitThatIsNoLongerKept(t *testing.T) {
+	startCutOff(t, lockledger.ErrGap, func(c *cluster) {
+		var puts []lockledger.Step
+		for n := range 16 {
+			puts = append(puts, lockledger.Put(fmt.Sprint("{large}", n), make([]byte, 64<<10)))
+		}
+		client := open(t.Context(), t, c.profile())
+		for range 5 {
+			_, err := client.Apply(t.Context(), puts...)
+			must(t, err)
+		}
+	})
+}
+
 // startCutOff has a reader begin while it reaches nobody. Ten commits follow, then meanwhile, and then its links return.
-func startCutOff(t *testing.T, want error, meanwhile func(*cluster)) {
+// It must start before those commits, or get the allowed error.
+func startCutOff(t *testing.T, allowed error, meanwhile func(*cluster)) {
 	ctx := begin(t)
 	c := ownCluster(t, t.TempDir(), "--shards", "2")
 	client := open(ctx, t, c.profile())
@@ -69,17 +86,19 @@ func startCutOff(t *testing.T, want error, meanwhile func(*cluster)) {
 	began, cursor := changes.Begin(), make(chan string)
 	go func() {
 		cut, err := changes.Witnesses{Member: member}.Cut(ctx, began)
-		if !errors.Is(err, want) {
-			t.Errorf("its start gives %v, not %v", err, want)
+		if err == nil {
+			cursor <- cut.String()
+		} else if !errors.Is(err, allowed) {
+			t.Error(err)
 		}
-		cursor <- cut.String()
+		close(cursor)
 	}()
 	time.Sleep(time.Second) // far more than a round trip
 	pay()
 	meanwhile(c)
 	links.Heal()
 	after, commits := <-cursor, 0
-	if want != nil {
+	if after == "" {
 		return
 	}
 	for commit, err := range client.Changes(ctx, "acct/", after, lockledger.UntilNow()) {

@@ -96,7 +96,7 @@ func (c *changesCommand) Run(ctx context.Context) error {
 }
 
 func (c *changesCommand) printCursor(ctx context.Context, source changes.Witnesses, began changes.Start) error {
-	now, err := source.Cut(ctx, began)
+	now, err := source.Soon(ctx, began)
 	if err != nil {
 		return err
 	}

@@ -13,7 +13,7 @@ This also covers a single shard, and a reader that is cut off from a shard which
 **What lost on paper.** Keeping each shard's first present is no cut: the late shard may have a transfer's pin whose decision lies after the early one's present, and that transfer would come in part. Refusing to start would end `--follow` in an outage.
 
 **Cost.** A start takes about seven more round trips with one shard, and two or three more with several. No grant or commit pays.
-A witness remembers 16,384 batches, so a reader that is cut off from a working shard for longer gets `ErrGap`. The very first reader of a busy shard may start up to 2 s late, since nothing keeps changes for it until it has linked.
+A witness remembers 16,384 batches, so a reader that is cut off from a working shard for longer gets `ErrGap`. The very first reader of a busy shard [can get it sooner](first-reader-starts-late.md), since nothing keeps changes for it until it has linked.
 
 **Tests.** `TestAReaderThatStartsInAnOutageMissesNoCommit`, `TestAClockThatWasSetBackMovesNoSaving`.
 

@@ -309,15 +309,17 @@ func (m *merge) deliver(s *shard, after uint32) error {
 		cut = m.Cursor().Cut.String()
 	}
 	given := false // an event may turn out to have no write under the prefix
+	var other []feed.Leg
 	for i, e := range m.events {
 		c, err := m.complete(e)
 		if err = cmp.Or(err, m.ctx.Err()); err != nil {
 			return err
-		} else if c == nil {
+		}
+		if other = append(other, m.settle(e)...); c == nil {
 			continue
 		}
-		if other := m.settle(e); i < len(m.events)-1 {
-			m.inside = feed.Cursor{Shard: s.number, Step: e.number, Given: slices.Concat(m.inside.Given, other)}
+		if i < len(m.events)-1 {
+			m.inside, other = feed.Cursor{Shard: s.number, Step: e.number, Given: slices.Concat(m.inside.Given, other)}, nil
 			c.Cursor = m.inside.Before(cut)
 		} else {
 			m.inside, s.at = feed.Cursor{Given: m.oddLegs()}, b.Mark

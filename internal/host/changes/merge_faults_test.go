@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/host/changes"
 	"github.com/lockledger/lockledger/internal/host/changes/changestest"
@@ -68,4 +70,43 @@ func TestAReaderKeepsLittleWhileItWaitsForADeadWorker(t *testing.T) {
 	if err != nil || commits != 1 {
 		t.Errorf("%d commits: %v", commits, err)
 	}
+}
+
+// idling is a source whose shards go on saying that they have nothing new.
+type idling struct{ changestest.Logs }
+
+func (l idling) Read(ctx context.Context, shard uint16, after feed.Mark, prefix []byte, each func([]*feed.Batch) bool) error {
+	return l.Logs.Read(ctx, shard, after, prefix, func(batches []*feed.Batch) bool {
+		if len(batches) == 0 {
+			time.Sleep(time.Millisecond)
+		}
+		return each(batches)
+	})
+}
+
+func TestARogueThatKeepsAForgottenPinStopsNoReaderAndHidesNoWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBank(t, 1)
+		steps := b.transfer(false)
+		steps[0]()
+		steps[1]()
+		steps[3]()
+		b.local()
+		_, logs := b.replay(feed.CutID{})
+		var commits []*changes.Commit
+		_, err := changes.Reader{Source: idling{logs}, Each: func(c *changes.Commit) error {
+			commits = append(commits, c)
+			return nil
+		}}.Read(t.Context(), feed.Cursor{Cut: feed.CutID{Shards: make([]feed.Mark, len(logs))}})
+		if err != nil || len(commits) != 4 {
+			t.Fatalf("%d commits: %v", len(commits), err)
+		}
+		steps[2]()
+		ledgers, logs := b.replay(feed.CutID{})
+		for i, c := range commits {
+			rest, err := logs.After("", c.Cursor)
+			b.must(err)
+			b.wantRecords(slices.Concat(commits[:i+1], rest), ledgers)
+		}
+	})
 }

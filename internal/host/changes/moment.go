@@ -52,27 +52,28 @@ func CalledAt(ctx context.Context, at time.Time) context.Context {
 	return context.WithValue(ctx, calledAt{}, at)
 }
 
-// Now is [Witnesses.Cut] at the start of the call.
+// Now is [Witnesses.Soon] at the start of the call, or [Witnesses.Cut] at the instant given to [CalledAt].
 func (w Witnesses) Now(ctx context.Context) (feed.Cursor, error) {
 	if at, earlier := ctx.Value(calledAt{}).(time.Time); earlier {
 		return w.Cut(ctx, Start{moment.At(at)})
 	}
-	return w.Cut(ctx, Begin())
+	return w.Soon(ctx, Begin())
+}
+
+// Soon is [Witnesses.Cut] for a caller that waits for the cursor, and so is served as well by an instant before that returns.
+// Until its first reader has linked, a busy witness keeps only a moment's changes.
+func (w Witnesses) Soon(ctx context.Context, then Start) (feed.Cursor, error) {
+	const linking = 2 * time.Second
+	cut, err := w.Cut(ctx, then)
+	if errors.Is(err, ErrGap) && !errors.Is(err, moment.ErrForgotten) && then.Age() < linking {
+		return w.Cut(ctx, Begin())
+	}
+	return cut, err
 }
 
 // Cut returns a cut that has every commit which was acknowledged before an instant, and none that began more than
 // a round trip after it, however long a shard takes to answer. After an outage's error it may be given the same instant again.
 func (w Witnesses) Cut(ctx context.Context, then Start) (feed.Cursor, error) {
-	// Until its first reader has linked, a busy witness keeps only a moment's changes. That reader starts once it has.
-	const linking = 2 * time.Second
-	cut, err := w.cut(ctx, then)
-	if errors.Is(err, ErrGap) && !errors.Is(err, moment.ErrForgotten) && then.Age() < linking {
-		return w.cut(ctx, Begin())
-	}
-	return cut, err
-}
-
-func (w Witnesses) cut(ctx context.Context, then Start) (feed.Cursor, error) {
 	var recent []Present
 	var stood map[uint16]moment.Bounds
 	// Side by side, so that the witnesses which are up keep the changes from now on, and are asked while they remember.

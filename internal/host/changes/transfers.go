@@ -19,11 +19,19 @@ import (
 
 type transfers struct {
 	pins    map[feed.Digest]*pin
-	decided map[feed.Digest]feed.Digest // the digest of each remembered leg's writes
+	decided map[feed.Digest]decision    // for each remembered leg
 	ends    map[feed.Digest]*feed.Step  // of pins, in batches that have yet to be delivered
 	odd     map[feed.Digest]*pin        // those that a cursor after this batch must name
 	named   map[feed.Digest]feed.Digest // by the reader's first cursor, with their writes
 }
+
+type decision struct {
+	home   *shard
+	writes feed.Digest
+}
+
+// unwritten stands for the writes of a pin that was not waited for. Any that it makes later are a commit of their own.
+var unwritten = feed.Digest{1}
 
 type pin struct {
 	id      feed.Digest
@@ -34,11 +42,13 @@ type pin struct {
 	// earlier is set if it was given before this reader began. An export then has what the home decided, whatever the pin goes on to write.
 	earlier bool
 	end     *feed.Step // once it is known
+	home    *shard     // once that has decided
+	endsBy  uint64     // see forgotten
 }
 
 func newTransfers(given []feed.Leg) transfers {
 	t := transfers{
-		pins: map[feed.Digest]*pin{}, decided: map[feed.Digest]feed.Digest{}, ends: map[feed.Digest]*feed.Step{},
+		pins: map[feed.Digest]*pin{}, decided: map[feed.Digest]decision{}, ends: map[feed.Digest]*feed.Step{},
 		odd: map[feed.Digest]*pin{}, named: map[feed.Digest]feed.Digest{},
 	}
 	for _, leg := range given {
@@ -63,7 +73,7 @@ func (t *transfers) noteGiven() {
 
 // check follows any change to what a pin has been given or its home remembers.
 func (t *transfers) check(p *pin) {
-	if p.given && p.matters && t.pins[p.id] == p && t.decided[p.id] != p.writes {
+	if p.given && p.matters && t.pins[p.id] == p && t.decided[p.id].writes != p.writes {
 		t.odd[p.id] = p
 	} else {
 		delete(t.odd, p.id)
@@ -103,7 +113,7 @@ func (t *transfers) follow(s *shard, step *feed.Step) (e event) {
 	for _, leg := range step.Legs {
 		switch step.Kind {
 		case feed.Commit:
-			t.decided[leg.ID] = leg.Writes
+			t.decided[leg.ID] = decision{s, leg.Writes}
 		case feed.Pinned:
 			writes, given := t.named[leg.ID]
 			t.pins[leg.ID] = &pin{id: leg.ID, shard: s, matters: step.Writes.HasRecord(), given: given, writes: writes, earlier: given}
@@ -119,8 +129,8 @@ func (t *transfers) follow(s *shard, step *feed.Step) (e event) {
 			delete(t.odd, leg.ID)
 		}
 		if p := t.pins[leg.ID]; p != nil {
-			if writes, decided := t.decided[leg.ID]; decided && !p.given {
-				p.given, p.writes, e.pins = true, writes, append(e.pins, p)
+			if d, decided := t.decided[leg.ID]; decided && !p.given {
+				p.given, p.home, p.writes, e.pins = true, d.home, d.writes, append(e.pins, p)
 			}
 			t.check(p)
 		}
@@ -137,18 +147,14 @@ func (e event) matters() bool {
 func (m *merge) complete(e event) (*Commit, error) {
 	c := &Commit{Writes: make([]feed.Write, 0, 2)}
 	for _, p := range e.pins {
-		ended := func() bool {
-			p.end = cmp.Or(p.end, m.ends[p.id])
-			return p.end != nil
-		}
-		err := m.awaitUntil(p.shard, func() bool { return ended() || p.shard.farAhead() })
-		if err == nil && !ended() {
-			err = m.scout(p.shard, ended)
-		}
-		if err != nil {
+		if err := m.awaitEnd(p); err != nil {
 			return nil, err
+		} else if p.end != nil {
+			c.add(p.end)
+		} else {
+			p.writes, p.earlier = unwritten, true
+			m.check(p)
 		}
-		c.add(p.end)
 	}
 	if e.own != nil {
 		c.add(e.own)
@@ -161,6 +167,19 @@ func (m *merge) complete(e event) (*Commit, error) {
 	return c, nil
 }
 
+func (t *transfers) ended(p *pin) bool {
+	p.end = cmp.Or(p.end, t.ends[p.id])
+	return p.end != nil
+}
+
+// fetched is the last batch that has arrived.
+func (s *shard) fetched() uint64 {
+	if !s.ready() {
+		return s.at.Batch
+	}
+	return s.queue[len(s.queue)-1].Batch.Batch
+}
+
 // farAhead reports whether the shard's queue has as many pages as a reader keeps. A live worker's pin ends long before that.
 func (s *shard) farAhead() bool {
 	const keptPages = 64
@@ -169,20 +188,20 @@ func (s *shard) farAhead() bool {
 
 // scout reads on beyond a shard's queue until done, which may take as long as the home is down.
 // It keeps only the ends of the pins that were held at its start. The rest is fetched again in its turn.
-func (m *merge) scout(s *shard, done func() bool) error {
+func (m *merge) scout(s *shard, done func(read uint64) bool) error {
 	if err := m.idle(); err != nil {
 		return err
 	}
 	var held feed.Open
 	var failure error
-	since := time.Now()
+	since, read := time.Now(), s.fetched()
 	err := m.Source.Read(m.ctx, s.number, s.queue[len(s.queue)-1].Mark, []byte(m.Prefix), func(batches []*feed.Batch) bool {
 		if held == nil {
 			held = feed.Open{}
 			held.FollowBatch(batches[0])
 		}
 		for _, b := range batches {
-			since = time.Now()
+			since, read = time.Now(), b.Batch
 			for _, step := range b.Steps {
 				if step.Kind == feed.Unpinned && held[step.Legs[0].ID].Kind == feed.Pinned {
 					step.Writes = slices.Clone(step.Writes) // or it would keep its page
@@ -191,7 +210,7 @@ func (m *merge) scout(s *shard, done func() bool) error {
 			}
 		}
 		failure = m.stalled(s, since)
-		return failure == nil && !done()
+		return failure == nil && !done(read)
 	})
 	return cmp.Or(err, failure)
 }
@@ -199,7 +218,11 @@ func (m *merge) scout(s *shard, done func() bool) error {
 // settle follows complete. It returns the event's pins that have written something else than their home decided.
 func (t *transfers) settle(e event) (other []feed.Leg) {
 	for _, p := range e.pins {
-		if written := p.end.Legs[0]; written.Writes != p.writes && p.matters {
+		if !p.matters {
+			continue
+		} else if p.end == nil {
+			other = append(other, feed.Leg{ID: p.id, Writes: unwritten})
+		} else if written := p.end.Legs[0]; written.Writes != p.writes {
 			p.writes, other = written.Writes, append(other, written)
 			t.check(p)
 		}
