@@ -13,5 +13,6 @@ A MAC for each witness would be cheaper, but a replay cannot check one, and witn
 **Tests.** `TestAGatewayTakesNoLockInAWorkersName` and `TestNoUnsignedFrameRunsOnceTheRulesHaveRisen`. The test of each forgery used to expect that the worker loses its session and reports the gateway. It now demands that the worker keeps its session and its lock.
 Eight mutants of the old safeguards no longer change anything, and one that runs an unsigned frame replaces them.
 
-**Cost.** A signature on each frame, to make, carry and check. Nobody reports a gateway for an unsigned frame, which now has no effect.
+**Cost.** A signature on each frame, to make, carry and check. With 400 clients, two gateways and the cluster on three cores of a busy host, three alternating runs served 2,784, 2,790 and 3,148 grants a second before, and 2,446, 2,763 and 2,528 after.
+Separate machines were not measured, and there signatures once took 58% of the leader's time. Nobody reports a gateway for an unsigned frame, which now has no effect.
 The longer frames made two tests of overload lose locks, by [a bug that was there before](overloaded-gateway-costs-locks.md).

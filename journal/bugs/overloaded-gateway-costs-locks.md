@@ -4,8 +4,26 @@
 
 **How it shows.** In the simulator a gateway gets three frames a second through for each of 20 busy clients, and holders lose their locks.
 
-**Cause, in part.** A request that queued in the gateway had used up its lease there. Its caller got the grant with too little left for a respite to arrive.
+| cause | fix |
+|---|---|
+| A request used up its lease in the gateway's queue. Its caller got the grant with too little left for a respite to arrive. | A carried grant with under half of its lease left waits for one more renewal. |
+| That renewal, a commit or a release waited behind its own client's requests. Only a plea lets those pass, and nobody pleaded for such locks. | A carried session pleads for them too. |
+| The window allowed for two of the shortest recent rounds. In a lasting overload those had the window's own queue in them, so it grew. | A longer round counts only if its bundle had little ahead of it. |
+| Pleading workers had no window, and pleas waited behind their frames. | They have one of their own. |
 
-**Fix, in part.** A carried grant with under half of its lease left waits for one more renewal.
+Each row is one simulated minute, with 15 kB/s on each of the gateway's links. One job in five writes. The figures are locks lost before their job was done, and commits that failed.
 
-**Test.** `TestBusyClientsThatAllHoldLocksOutlastAnOverloadedGateway` is still expected to fail.
+| clients, workers in each, hold | the first fix | the first two | all four |
+|---|---|---|---|
+| 20, 32, 200 ms | 0 and 19 | 0 and 0 | 0 and 0 |
+| 20, 64, 200 ms | 195 and 165 | 29 and 91 | 0 and 0 |
+| 40, 32, 3 s | 51 and 89 of 3,284 jobs | 419 and 119 of 3,087 | 1,201 and 231 of 5,800 |
+
+In the last row more locks are lost than before, and fewer calls fail in other ways: 762 against 1,827.
+
+**Cost.** More pleas in an outage. If a gateway's path grows to over half a second, its window closes before it opens again.
+
+**Open.** Pleas still share each link with a second or two of bundles, which a lease of 2 s does not outlast. With half as many frames for each client, the default lease does not either.
+Holding a client's new requests back while its earlier ones were late was tried. It cut the losses in some of these runs and raised them in another, and a leader could use it to delay writes. A link for pleas alone has not been tried.
+
+**Test.** `TestBusyClientsThatAllHoldLocksOutlastAnOverloadedGateway` allows no job to lose its lock. Its holder with a lease of 2 s is expected to.

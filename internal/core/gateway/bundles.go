@@ -24,7 +24,8 @@ type bundle struct {
 	senders []*worker // of each frame
 	at      time.Duration
 	bytes   [classes]int
-	behind  int // the bytes that were uncertified once it had left
+	// The bytes that were uncertified before it left, and after.
+	ahead, behind int
 }
 
 func (g *Gateway) stepBundles() time.Duration {
@@ -34,6 +35,7 @@ func (g *Gateway) stepBundles() time.Duration {
 	}
 	due := g.sendBundles()
 	// The leader could prolong any wait for a certificate, by keeping its answer back.
+	b.stuck = b.stuck || b.waiting[upkeep] > 0 && !b.window.hasRoom(upkeep)
 	if b.stuck = b.stuck || b.waiting[bulky] > 0 || b.waiting[writes] > 0 && (due >= g.never() || !b.window.hasRoom(writes)); b.stuck {
 		b.stuck = len(b.sent) > 0 && !g.uplink.Probe()
 	}
@@ -92,7 +94,7 @@ func (g *Gateway) sendBundle(w *worker, room int) {
 	b, witnesses, unlinked := &g.bundles, g.uplink.Witnesses(), g.uplink.Unlinked()
 	most := min(b.queued.frames, room/new(wire.Frame).Size())
 	cargo := session.Cargo{Frames: make([]wire.Frame, 0, most), Receipts: g.wantReceipts > 0}
-	sent := bundle{senders: make([]*worker, 0, most), at: g.now}
+	sent := bundle{senders: make([]*worker, 0, most), at: g.now, ahead: b.window.all() + b.window.open[bulky]}
 	for ; w != nil; w = b.ready() {
 		size := w.queue[0].Size()
 		if room -= size; room < 0 && len(sent.senders) > 0 {

@@ -15,17 +15,19 @@ type window struct {
 	open [classes]int // bytes in those
 	best [2]int
 	span time.Duration
+	path time.Duration // a round without queues
 }
 
 func (w *window) all() int { return w.open[upkeep] + w.open[writes] + w.open[reads] }
 
 // hasRoom counts only writes against writes, so that no reads keep one from the witnesses.
+// Upkeep has a window too, since every worker may be pleading, and the pleas wait behind all that has left.
 func (w *window) hasRoom(c class) bool {
 	size := max(w.best[0], w.best[1])
 	if size == 0 {
 		size = firstWindow
 	}
-	return c == upkeep || c == writes && w.open[writes] < max(size, leastWrites) || w.all() < size
+	return c == upkeep && w.open[upkeep] < size || c == writes && w.open[writes] < max(size, leastWrites) || w.all() < size
 }
 
 // certified is given a bundle's round, and the shortest of late.
@@ -33,8 +35,12 @@ func (w *window) certified(b *bundle, now, path time.Duration) {
 	for c, bytes := range b.bytes {
 		w.open[c] -= bytes
 	}
+	// In a lasting overload even the shortest round has the window's own queue in it, and the window would grow without end.
+	if w.path == 0 || path < w.path || b.ahead < leastWindow {
+		w.path = path
+	}
 	if now/windowSpan != w.span {
 		w.span, w.best = now/windowSpan, [2]int{leastWindow, w.best[0]}
 	}
-	w.best[0] = max(w.best[0], int(time.Duration(b.behind)*(windowTime+2*path)/max(now-b.at, 1)))
+	w.best[0] = max(w.best[0], int(time.Duration(b.behind)*(windowTime+2*w.path)/max(now-b.at, 1)))
 }

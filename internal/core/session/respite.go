@@ -25,7 +25,7 @@ type respites struct {
 // stepPlea asks every witness for a respite, once a renewal is missing and a respite would outlast the lease.
 func (s *Session) stepPlea() time.Duration {
 	r := &s.respites
-	if s.requests.Len() == 0 || s.now >= s.trustUntil {
+	if s.requests.Len() == 0 || s.now >= s.trustUntil && (len(s.heldBack) == 0 || !s.queuesWithLocks()) {
 		return s.never()
 	}
 	due := max(r.renewed+max(2*s.renewEvery(), s.Lease-wire.RespiteFor(s.Lease)), r.pleaded+s.renewEvery())
@@ -37,7 +37,7 @@ func (s *Session) stepPlea() time.Duration {
 	if s.deaf() && s.trustUntil+s.margin() > r.renewed+s.Lease {
 		s.sendReleases()
 	}
-	if r.pleaded = s.now; slices.ContainsFunc(s.requests.Sorted(), (*Request).needsRespite) {
+	if r.pleaded = s.now; s.queuesWithLocks() || slices.ContainsFunc(s.requests.Sorted(), (*Request).needsRespite) {
 		closes := s.lastClose
 		if s.outbox.hasRelease() {
 			closes = s.number + 1
@@ -55,6 +55,13 @@ func (s *Session) stepPlea() time.Duration {
 		}
 	}
 	return s.now + s.renewEvery()
+}
+
+// queuesWithLocks reports whether a gateway may be keeping a frame that a lock depends on: its commit or release,
+// or the renewal that its grant is held back for. A plea lets that pass the queue, and keeps the lock until then.
+func (s *Session) queuesWithLocks() bool {
+	return s.route.carrier != nil && !s.deaf() &&
+		(len(s.heldBack) > 0 || slices.ContainsFunc(s.requests.Sorted(), func(r *Request) bool { return r.granted && !r.lost }))
 }
 
 // sendPlea uses the session's route, or else every gateway and the witness itself. A crowd must not dial them all in each outage.

@@ -127,14 +127,20 @@ func TestBusyHoldersMakeFewerFramesWhileTheirGatewayIsBehind(t *testing.T) {
 	}
 }
 
-// A holder's renewal passes the crowd, but takes the requests before it along. Losses begin at about 32 workers, so 64 are tried too.
+// A holder's renewal passes the crowd, but takes the requests before it along.
 func TestBusyClientsThatAllHoldLocksOutlastAnOverloadedGateway(t *testing.T) {
 	t.Parallel()
-	var lost [2]int
+	var shortLeaseLost [2]bool
 	for i, workers := range []int{32, 64} {
-		t.Run(fmt.Sprint(workers), func(t *testing.T) { lost[i] = startCarried(t, 1).lostInOverload(workers) })
+		t.Run(fmt.Sprint(workers), func(t *testing.T) {
+			w := startCarried(t, 1)
+			if lost := w.lostInOverload(workers); lost > 0 {
+				t.Errorf("%d jobs have lost their locks", lost)
+			}
+			shortLeaseLost[i] = !w.held.Valid()
+		})
 	}
 	t.Cleanup(func() {
-		knownbug.Shows(t, "overloaded-gateway-costs-locks", lost != [2]int{}, "every client's requests pass the gateway's window, and locks are lost")
+		knownbug.Shows(t, "overloaded-gateway-costs-locks", shortLeaseLost != [2]bool{}, "a holder with a lease of 2 s loses its lock")
 	})
 }
