@@ -69,3 +69,21 @@ func TestAMoveToMoreShardsLosesNoTransfer(t *testing.T) {
 	ownCluster(t, r.path("new"))
 	wantValue(r.ctx, t, open(r.ctx, t, r.path("new/worker")), "total", fmt.Sprint(paid.Load()))
 }
+
+func TestARehearsedMoveDoesNotStopTheRealOne(t *testing.T) {
+	r := newRunbook(t, "--coordinators", "1", "--archive-size", "0")
+	move := func(from, to string) {
+		r.ctx = deadline(t)
+		r.run("freeze --seal --owner " + from + "owner --out " + from + "seal.json")
+		r.run("freeze --seal --profile " + from + "operator " + from + "seal.json")
+		r.run("backup --profile " + from + "operator " + from + "last.backup")
+		r.run("restore " + from + "last.backup --move --shards 2 --owner @owner --local " + to)
+	}
+	r.run("backup --profile @reader @early.backup")
+	r.run("restore @early.backup --owner @owner --local @trial")
+	ownCluster(t, r.path("trial"), "--archive-size", "0")
+	move("@trial/", "@tried")
+	move("@", "@new")
+	r.refuses("restore @last.backup --move --owner @owner --local @again", "has taken its place")
+	r.refuses("restore @trial/last.backup --move --owner @owner --local @again", "has taken its place")
+}

@@ -118,7 +118,7 @@ func (c *restoreCommand) highest(known *basis) uint16 {
 
 // checkCurrent refuses to go on from a state that the owner may have left behind.
 func (c *restoreCommand) checkCurrent(known *basis) error {
-	if serving := max(known.present.Incarnation, known.Moved); c.Move && known.backedUp.Incarnation < serving {
+	if serving := max(known.present.Incarnation, known.MovedTo(known.backedUp)); c.Move && known.backedUp.Incarnation < serving {
 		return fmt.Errorf("%s is of incarnation %d, and lacks every write to incarnation %d, which has taken its place; seal that cluster, and take a new backup. "+
 			"To start over with a move whose new cluster never served, leave out --move", c.File, known.backedUp.Incarnation, serving)
 	}

@@ -87,6 +87,11 @@ func (c *restoreCommand) local(b *backup.Backup, known *basis) error {
 	if err := local.Move(building, c.Local); err != nil {
 		return err
 	}
+	if b.State == cluster.Sealed {
+		if err := known.NoteSealed(old); err != nil {
+			return err
+		}
+	}
 	if c.Move {
 		if err := known.NoteMove(restored); err != nil {
 			return err

@@ -26,8 +26,8 @@ type Lineage struct {
 	Local []*cluster.File
 	// Present is cluster.json, or nil.
 	Present *cluster.File
-	// Moved is the incarnation of the last move to a local cluster, which leaves cluster.json as it was.
-	Moved uint16
+	// moved is the incarnation of the last move to a local cluster, which leaves cluster.json as it was.
+	moved uint16
 	above uint16
 }
 
@@ -55,7 +55,7 @@ func LoadLineage(dir string) (*Lineage, error) {
 		return nil, err
 	}
 	l := &Lineage{dir: dir}
-	if err := errors.Join(readNumber(filepath.Join(dir, aboveName), &l.above), readNumber(filepath.Join(dir, movedName), &l.Moved)); err != nil {
+	if err := errors.Join(readNumber(filepath.Join(dir, aboveName), &l.above), readNumber(filepath.Join(dir, movedName), &l.moved)); err != nil {
 		return nil, err
 	}
 	for _, e := range entries {
@@ -97,7 +97,25 @@ func (l *Lineage) Remember(kind string, f *cluster.File) error {
 	return profiles.Save(f, filepath.Join(l.dir, fmt.Sprintf("%s-%d.json", kind, f.Incarnation)))
 }
 
-// NoteMove records that a local cluster has taken the place of every earlier one.
+func (l *Lineage) sealedNote(f *cluster.File) string {
+	return filepath.Join(l.dir, fmt.Sprint("sealed-", f.Incarnation))
+}
+
+// NoteSealed records that a local cluster has been made from f's sealed backup.
+func (l *Lineage) NoteSealed(f *cluster.File) error {
+	return durable.WriteFile(l.sealedNote(f), nil, 0o600)
+}
+
+// MovedTo returns the incarnation of the last local move, or zero if no local cluster goes on from f's seal.
+// Then that move may have been a rehearsal, beside which f served on.
+func (l *Lineage) MovedTo(f *cluster.File) uint16 {
+	if _, err := os.Lstat(l.sealedNote(f)); errors.Is(err, fs.ErrNotExist) {
+		return 0
+	}
+	return l.moved
+}
+
+// NoteMove records that a local cluster has taken the place of every earlier one that has been noted as sealed.
 func (l *Lineage) NoteMove(to *cluster.File) error {
 	return durable.WriteFile(filepath.Join(l.dir, movedName), fmt.Appendln(nil, to.Incarnation), 0o600)
 }
