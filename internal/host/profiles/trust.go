@@ -45,12 +45,11 @@ func loadTrust(dir string, newest *cluster.File) ([]*cluster.File, error) {
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return files, nil
+	} else if err != nil {
+		return nil, err
 	}
 	var notes []behind
-	if err == nil {
-		err = json.Unmarshal(text, &notes)
-	}
-	if err != nil {
+	if err := json.Unmarshal(text, &notes); err != nil {
 		return nil, fmt.Errorf("%s: %w; delete it, and get the current %s from any member", path, err, cluster.FileName)
 	}
 	for _, note := range notes {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -95,5 +96,18 @@ func TestAPausedProcessHangsNoOtherOfItsProfile(t *testing.T) {
 	}
 	if err := errors.Join(paused.Close(), saveTrust(dir, files)); err != nil {
 		t.Error(err)
+	}
+}
+
+// Without its notes, a client would trust sets that a lagging shard has not begun.
+func TestOnlyDamagedNotesAreToBeDeleted(t *testing.T) {
+	unreadable, damaged := t.TempDir(), t.TempDir()
+	if err := errors.Join(os.Mkdir(filepath.Join(unreadable, behindName), 0o700), os.WriteFile(filepath.Join(damaged, behindName), []byte("[{"), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	for dir, want := range map[string]bool{unreadable: false, damaged: true} {
+		if _, err := loadTrust(dir, cluster.Generate(1, 3, 1, 2).File); err == nil || strings.Contains(err.Error(), "delete it") != want {
+			t.Errorf("damaged: %v; the error is: %v", want, err)
+		}
 	}
 }
