@@ -34,7 +34,7 @@ The verdicts come from reading the manual, the help texts and the bugs' pages. T
 | The agent's error code says whether it wrote. | A limit, since gRPC's libraries make the same codes: [grpc-unavailable-pays-twice](bugs/grpc-unavailable-pays-twice.md). |
 | Nodes upgrade in turn, and old clients go on. | A limit. Old clients had [three bugs that could not be fixed](one-release.md). An old `archive` logs why it is refused, but does not stop. |
 | A node needs twice its records in memory, and four times on disk. | Unsettled. The manual has the larger figures and smaller allowances of [the budget](memory-budget.md). Whether the old ones could be safe has not been tried. |
-| A faulty worker harms only what it locks. | Partly kept, since other keys retain some room: [confined-key-fills-shard](bugs/confined-key-fills-shard.md). Filling a shard with dated ids or deletions is the open bug [confined-key-floods-shard](bugs/confined-key-floods-shard.md). |
+| A faulty worker harms only what it locks. | Partly kept, since other keys retain some room: [confined-key-fills-shard](bugs/confined-key-fills-shard.md), [confined-key-floods-shard](bugs/confined-key-floods-shard.md). |
 | The earlier latencies and speed targets. | Unsettled. Even the eased targets are [missed](../docs/performance.md). The earlier ones were 1.3 and 2 times the floor, and 720 hand-offs a second. |
 | Witnesses have ten minutes of log. | A limit, since a bounded disk cannot promise a time at every load. The archive keeps the log. |
 

@@ -44,14 +44,18 @@ func (c *enrolCommand) enrolClient(f *cluster.File, owner *sig.PrivateKey, role 
 	if err = cmp.Or(err, rights.Suit(role)); err != nil {
 		return "", err
 	}
-	until, err := c.widerUntil(f, role, rights)
+	earlier, err := ownerdir.Enrolments(c.Owner, f, c.Key)
+	if err != nil {
+		return "", err
+	}
+	until, err := widerUntil(f, earlier, role, rights)
 	if err != nil {
 		return "", err
 	}
 	if err := profiles.IssueNamed(f, c.Out, owner, c.Key, role, e.Name, rights); err != nil {
 		return "", err
 	}
-	if !until.IsZero() || last.Role != "" && c.choosesPrefixes() {
+	if !until.IsZero() || len(earlier) > 0 && c.choosesPrefixes() {
 		c.narrowing = &narrowing{f.EnrolWithin(owner, c.Key, role, rights), newCourier(f, owner), until}
 	}
 	if len(e.Read)+len(e.Write) > 0 {
@@ -81,12 +85,8 @@ func (c *enrolCommand) enrolment(last ownerdir.Enrolment) ownerdir.Enrolment {
 }
 
 // widerUntil returns when the last certificate that gives the key more expires, or zero. It refuses to take what one gives it for good.
-func (c *enrolCommand) widerUntil(f *cluster.File, role cluster.Role, rights cluster.Rights) (until time.Time, _ error) {
+func widerUntil(f *cluster.File, earlier []ownerdir.Enrolment, role cluster.Role, rights cluster.Rights) (until time.Time, _ error) {
 	const instead = "which a new certificate would not cancel; bar it with `lockledger revoke`, and enrol a new key"
-	earlier, err := ownerdir.Enrolments(c.Owner, f, c.Key)
-	if err != nil {
-		return until, err
-	}
 	for _, e := range earlier {
 		has, _ := cluster.ParseRole(e.Role)
 		switch its, err := e.Rights(); {

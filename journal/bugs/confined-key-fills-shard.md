@@ -10,7 +10,7 @@
 
 **Not built.** A quota in the credential is a new flag, and helps nobody who leaves it out. A fixed share would refuse one bank that rightly has most of a shard. So would any limit by this count, which overstates a key whose records others delete. That is why the count only gives room, above the witnesses' limit.
 
-**What is left.** The others' room is bounded, so the owner must still delete the filler's records or add memory. A second key of the same tenant can use that room up. Dated ids and deleted records are not counted, since they lapse, so a flood of those still stops everybody for up to a retention (`TestOtherKeysGoOnAfterAConfinedKeysFlood`). The counts start at zero after an upgrade or a restore.
+**What is left.** The others' room is bounded, so the owner must still delete the filler's records or add memory. A second key of the same tenant can use that room up. Dated ids and deleted records were not counted at first: see [confined-key-floods-shard](confined-key-floods-shard.md). The counts start at zero after an upgrade or a restore.
 
 **Test.** `TestOtherKeysGoOnInAShardThatAConfinedKeyHasFilled`, `TestAConfinedKeyLeavesOthersRoomForUndatedIDs`.
 

@@ -6,6 +6,6 @@ Found by an independent review of what the journal and the manual admitted.
 
 **Cause.** A request was admitted by its values' size when it was made. If its grant then passed the limit, the session was dropped.
 
-**Fix.** A waiter whose grant finds no room is asked again. See [timed-out-waiters-drop-their-session](timed-out-waiters-drop-their-session.md).
+**Fix.** A waiter whose grant finds no room waits for it. See [timed-out-waiters-drop-their-session](timed-out-waiters-drop-their-session.md).
 
 **Tests.** `TestAWaiterKeepsItsOtherLocksWhenAValueGrows` scales the limit down, and `TestPartStopsGrowingOnceNoMessageHoldsIt` has the real one.

@@ -6,8 +6,8 @@
 
 **Cause.** Each release grants all the values to the next waiter, whose own release follows. `waitsBefore` had counted them only once, and at 63 MiB `weigh` drops the session.
 
-**Fix.** What a waiter will be sent cannot be known when it joins a queue, so each grant is now weighed when it is due (`ledger/swamp.go`, the feature `SwampedWaitersAskAgain` of rules 4).
-If the session has 55 MiB on its way, its key 768 MiB, or the allowance is half way to dropping sessions, the request is released and answered `Overloaded`. Its client asks again, as after any such answer, and keeps its session and its locks.
+**Fix.** What a waiter will be sent cannot be known when it joins a queue, so each grant is now weighed when it is due (`ledger/swamp.go`, the feature `SwampedWaitersStall` of rules 4).
+If the session has 55 MiB on its way, its key 768 MiB, or the allowance is half way to dropping sessions, the grant is put off, and its client keeps its session and its locks. At first the request was sent back instead, which [cost it its place](swamped-waiter-loses-its-place.md).
 `waitsBefore` stays as an estimate for admission, and no longer has to be right.
 
 **What lost on paper.**
@@ -16,9 +16,8 @@ If the session has 55 MiB on its way, its key 768 MiB, or the allowance is half 
 |---|---|
 | Count the value for every waiter. | 270 waiters for one document would shut out all their client's other calls, and values could still grow. |
 | Send an unchanged value once in a part, or pace the client's releases and early commits. | Each mends one or two of the four cases. |
-| Put the grant off, and keep the waiter's place. | A record would be free yet have waiters. The lock rules then oblige the shard to grant a new reader ahead of them, and everybody would wait for the one slow client. |
 
-**Cost.** A waiter that is sent back loses its place in the queue, as it did when its session was dropped. Each request and each grant after a wait take a few more comparisons.
+**Cost.** Each request and each grant after a wait take a few more comparisons.
 A client whose link needs longer than its lease for 55 MiB can still miss its renewals.
 
 **Tests.** `TestAQueueThatPassesAtOnceCostsItsClientNoLock`, `TestWaitersThatAreSentBackAreAllServedAcrossShards`, `TestAWaiterKeepsItsOtherLocksWhenAValueGrows`.

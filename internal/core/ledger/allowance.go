@@ -248,24 +248,17 @@ func debtsOf(legs wire.Legs) (owed []debt) {
 	return owed
 }
 
-func (a *quota) owe(m remembered, sign int) {
+func (s *session) owe(m remembered, sign int) {
 	for _, d := range m.debts {
-		a.debts[d.shard] += sign * d.bytes
-		(*a.allDebts)[d.shard] += sign * d.bytes
+		s.quota.debts[d.shard] += sign * d.bytes
+		(*s.quota.allDebts)[d.shard] += sign * d.bytes
+		s.take(d.shard, sign*d.bytes)
 	}
 }
 
 // debtPool is split between the higher shards.
 func (l *Ledger) debtPool() (pool, parts int) {
 	return min(l.pool(forCommits), maxCommits), max(len(l.file.Shards)-1-int(l.shard), 1)
-}
-
-// mayRemember reports whether there is room for a commit's legs.
-func (l *Ledger) mayRemember(s *session, legs wire.Legs) bool {
-	pool, parts := l.debtPool()
-	return !l.has(wire.CommitPool) || !slices.ContainsFunc(debtsOf(legs), func(d debt) bool {
-		return !admits(pool, parts, l.debts, s.quota.debts, s.owed, d)
-	})
 }
 
 // nameWear is what a new chain adds to the wear, so that the idle names fit their pool.

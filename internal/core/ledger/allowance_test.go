@@ -222,19 +222,21 @@ func TestReservationsOfAllKeysAreBounded(t *testing.T) {
 	reserve := func(client *lt.Client, op uint64) wire.Answer {
 		return c.answer(client, wire.Op{Verb: wire.Reserve, Number: op, Across: &wire.Across{Pin: wire.Ref{Shard: 1, Session: client.ID, Op: 1}, Bytes: wire.MaxRequest}})
 	}
-	var last *lt.Client
+	var next, last *lt.Client
 	for _, name := range namesIn(c.Log, "", 50) {
 		pin := lt.Acquire(1, lock.Exclusive, name)
 		pin.Verb, pin.Across, last = wire.Pin, new(wire.Across), c.client()
 		if c.answer(last, pin); reserve(last, 2) == wire.Done {
 			reserved, first = reserved+wire.MaxRequest, last
+		} else if next == nil {
+			next = last
 		}
 	}
 	if reserved == 0 || reserved > smallNode/16+wire.MaxRequest {
 		t.Fatalf("%d MiB are reserved", reserved>>20)
 	}
-	if c.answer(first, lt.Release(1)); reserve(last, 3) != wire.Done {
-		t.Error("a pin's end has made no room")
+	if c.answer(first, lt.Release(1)); reserve(last, 3) != wire.Overloaded || reserve(next, 3) != wire.Done {
+		t.Error("a pin's end has not made room for the first that was refused")
 	}
 }
 
@@ -417,6 +419,7 @@ func TestReservationsForAFailedHomeHoldUpOnlyItsTransfers(t *testing.T) {
 		if *client = before; reserve(0) {
 			t.Error("a release that was undone has made room")
 		}
+		c.Age(6 * time.Second) // the refused pins do not ask again, and so give up their places
 		if c.answer(client, lt.Release(1)); reserve(1) || !reserve(0) {
 			t.Error("a pin's end has not made room for its own home alone")
 		}

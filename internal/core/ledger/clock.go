@@ -37,7 +37,7 @@ func clockAt(time int64) clock { return clock{shown: time, reading: time, steady
 // What a minority's clocks add is counted afresh whenever the majority's move on, so their errors do not add up.
 func (l *Ledger) tick(s *wire.Settlement) {
 	k, now := &l.clock, s.Certificate.Time()
-	latest := s.Certificate.Latest()
+	latest, before := s.Certificate.Latest(), k.today()
 	switch {
 	case now > k.shown:
 		k.show(now, uint64(l.work.index))
@@ -58,6 +58,8 @@ func (l *Ledger) tick(s *wire.Settlement) {
 		k.steady = l.time
 	}
 	l.uptime.advance(now)
+	l.noteLeap(before)
+	l.advancePeriod()
 	l.mark(s)
 	l.markDeletions(s)
 }

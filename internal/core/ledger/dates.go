@@ -9,7 +9,7 @@ import (
 
 // This file decides whether a Once id that the shard does not know is surely new.
 //
-// Invariant: every dated id that has been spent is either still kept, or dated no later than the horizon.
+// Invariant: every dated id that has been spent is either still kept, or dated no later than the horizon and in none of its gaps.
 // No clock has a part in that. Clocks only choose when to forget, so wrong ones can only cause refusals.
 
 // dates is the state for that.
@@ -44,9 +44,6 @@ func (l *Ledger) Horizon() int64 {
 	return max(l.horizon, l.clock.today()-int64(l.file.Remembers()))
 }
 
-// RestoreHorizon raises the horizon of a restored shard. Its ids may have been in any old shard, so it needs that of each.
-func (l *Ledger) RestoreHorizon(horizon int64) { l.horizon = max(l.horizon, horizon) }
-
 // doubt refuses a request that has an unknown id which may not be new. An id cannot be forgotten while it has a ticket, so this one check is enough.
 func (l *lane) doubt(op *wire.Op, hashes []hashed) wire.Answer {
 	for i := range op.Terms {
@@ -70,7 +67,7 @@ func (l *Ledger) doubtID(name []byte, t *wire.Terms) wire.Answer {
 		return wire.Forgotten
 	case t.Issued == 0:
 		return 0
-	case t.Issued <= l.horizon:
+	case Lapsed{l.horizon, l.gaps}.Has(t.Issued):
 		return l.doubtOldID(name, dateOf(t.Issued))
 	case t.Issued-int64(wire.MaxAhead) > max(l.latest, l.clock.today()):
 		return wire.Ahead
@@ -117,6 +114,7 @@ func (l *Ledger) raiseHorizon(m mark) {
 			l.horizon = max(l.horizon, undated)
 		case d.nanos() <= today:
 			l.horizon = max(l.horizon, d.nanos())
+			l.closeGaps(d.times())
 		default:
 			l.keepID(l.ids.at(n), d)
 		}

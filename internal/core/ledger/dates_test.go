@@ -51,7 +51,7 @@ func restored(l *lt.Log) {
 func restoredFrom(file *cluster.File, shard uint16, old ...*ledger.Ledger) *ledger.Ledger {
 	l := ledger.Restored(file, shard)
 	for _, from := range old {
-		l.RestoreHorizon(from.Horizon())
+		l.RestoreLapsed(from.Lapsed())
 		for k := range from.Written {
 			if k.Shard(file) == shard {
 				l.Restore(&k)

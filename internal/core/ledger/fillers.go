@@ -19,20 +19,67 @@ const (
 	spareShare = 16
 )
 
-// intake is what a confined key has added, less what it has removed. Dated ids are left out, since they lapse.
-type intake struct{ bytes, undated int64 }
+// intake is what a confined key has added, less what it has removed.
+type intake struct {
+	bytes, undated int64
+	lapsing        lapsing
+}
+
+// added is a session's intake in one batch.
+type added struct{ bytes, undated, lapsing int64 }
+
+// lapsing counts the bytes of dated ids and deleted records in the last two periods. A period lasts a retention, so all of one were kept at once.
+type lapsing struct{ period, earlier, latest int64 }
+
+func (a lapsing) plus(period, bytes int64) lapsing {
+	if period == a.period+1 {
+		a = lapsing{period, a.latest, 0}
+	} else if period != a.period {
+		a = lapsing{period: period}
+	}
+	if a.latest = max(a.latest+bytes, 0); a.earlier+a.latest == 0 {
+		return lapsing{}
+	}
+	return a
+}
+
+func (a lapsing) in(period int64) int64 {
+	a = a.plus(period, 0)
+	return max(a.earlier, a.latest)
+}
+
+func (a *lapsing) code(c *codec.Coder) {
+	codec.U64(c, &a.period)
+	codec.U64(c, &a.earlier)
+	codec.U64(c, &a.latest)
+}
+
+// period is the present one, with the log's age and the batch at its start.
+type period struct{ number, age, batch int64 }
+
+func (l *Ledger) advancePeriod() {
+	if p := &l.growth.period; l.has(wire.FillersStopFirst) && l.age-p.age >= max(int64(l.file.Remembers()), maxAgeStep) {
+		*p = period{p.number + 1, l.age, l.work.index}
+	}
+}
 
 // growth is all keys', from wire.FillersStopFirst on.
 type growth struct {
 	bytes   int64           // as in intake
 	fillers []sig.PublicKey // of a full shard; replaced, not changed
 	spare   int64           // for the others' records, and all spent ids
+	lapsing lapsing
+	period  period
 }
 
 func (g *growth) code(c *codec.Coder) {
 	codec.U64(c, &g.bytes)
 	codec.List(c, &g.fillers, func(key *sig.PublicKey, c *codec.Coder) { c.Fixed(key[:]) })
 	codec.U64(c, &g.spare)
+	g.lapsing.code(c)
+	codec.U64(c, &g.period.number)
+	codec.U64(c, &g.period.age)
+	codec.U64(c, &g.period.batch)
 }
 
 // fullFor reports whether the shard refuses to grow for a session. That does not change while lanes run side by side.
@@ -54,46 +101,64 @@ func (l *Ledger) findFillers() {
 	if g.fillers, g.spare = nil, 0; !l.room.full {
 		return
 	}
+	lapsing := g.lapsing.in(g.period.number)
+	size := func(own intake) int64 { return min(own.bytes, g.bytes) + own.lapsing.in(g.period.number) }
 	for _, own := range l.intakes {
-		most = max(most, min(own.bytes, g.bytes))
+		most = max(most, size(own))
 	}
 	for _, key := range slices.SortedFunc(maps.Keys(l.intakes), compareKeys) {
-		if l.intakes[key].bytes >= max(most/2, g.bytes/fillerShare) {
-			g.fillers, g.spare = append(g.fillers, key), g.bytes/spareShare+l.idBytes()
+		if size(l.intakes[key]) >= max(most/2, (g.bytes+lapsing)/fillerShare) {
+			// Not of their sum, since records may have taken the place of what has lapsed.
+			g.fillers, g.spare = append(g.fillers, key), max(g.bytes, lapsing)/spareShare+l.idBytes()
 		}
 	}
 }
 
-// noteGrowth must come before a write is stored.
-func (l *lane) noteGrowth(c *claim, r *record, hadValue bool, write *wire.Write) {
-	added := intake{bytes: int64(len(write.Value)) - int64(r.valueLen)}
-	switch record := int64(perRecord + 2*int(r.nameLen)); {
+// noteGrowth must come before the write of step u is stored.
+func (l *lane) noteGrowth(c *claim, u *stepUndo, hadValue bool, write *wire.Write) {
+	r := l.record(c)
+	more, record := added{bytes: int64(len(write.Value)) - int64(r.valueLen)}, int64(perRecord+2*int(r.nameLen))
+	switch {
 	case r.once && c.Owner.issued != 0:
-		return
+		more = added{lapsing: perID}
 	case r.once:
-		added = intake{perID, 1}
+		more = added{bytes: perID, undated: 1}
 	case hadValue && write.Delete:
-		added.bytes -= record
-	case !hadValue && !write.Delete:
-		added.bytes += record
+		more.bytes, more.lapsing = more.bytes-record, record
+	case write.Delete:
+		more.lapsing = record
+	case !hadValue:
+		more.bytes += record
 	}
-	if added.bytes == 0 || !l.has(wire.FillersStopFirst) {
+	if !hadValue && !r.once && u.last.Version() > 0 && u.touched >= max(l.growth.period.batch, l.deletions.forgotten.before) {
+		more.lapsing -= record // it was deleted in this period
+	}
+	if more == (added{}) || !l.has(wire.FillersStopFirst) {
 		return
 	}
-	if l.grown += added.bytes; l.room.full && !r.once {
-		l.spareUsed += max(added.bytes, 0) // a deleted record's memory is not free at once
+	if l.grown, l.lapsing = l.grown+more.bytes, l.lapsing+more.lapsing; l.room.full && !r.once {
+		l.spareUsed += max(more.bytes, 0) // a deleted record's memory is not free at once
 	}
 	if s := c.Owner.request.session; !s.rights.Writes(nil) {
-		s.added = intake{s.added.bytes + added.bytes, s.added.undated + added.undated}
+		s.added = added{s.added.bytes + more.bytes, s.added.undated + more.undated, s.added.lapsing + more.lapsing}
 	}
+}
+
+// bookLapsing sums the lanes first, since nodes deal the work differently, and the count stops at zero.
+func (l *Ledger) bookLapsing() {
+	var bytes int64
+	for _, n := range l.lanes {
+		bytes, n.lapsing = bytes+n.lapsing, 0
+	}
+	l.growth.lapsing = l.growth.lapsing.plus(l.growth.period.number, bytes)
 }
 
 // bookIntake gives a session's key what the session has added in this batch.
 func (l *Ledger) bookIntake(s *session) {
 	key, was := s.key, l.intakes[s.key]
-	l.setIntake(key, intake{max(was.bytes+s.added.bytes, 0), was.undated + s.added.undated})
+	l.setIntake(key, intake{max(was.bytes+s.added.bytes, 0), was.undated + s.added.undated, was.lapsing.plus(l.growth.period.number, s.added.lapsing)})
 	l.onUndo(func() { l.setIntake(key, was) })
-	s.added = intake{}
+	s.added = added{}
 }
 
 func (l *Ledger) setIntake(key sig.PublicKey, now intake) {
@@ -107,6 +172,7 @@ func (it *item) codeIntake(c *codec.Coder) {
 	c.Fixed(key[:])
 	own := it.l.intakes[*key]
 	codec.U64(c, &own.bytes)
+	own.lapsing.code(c)
 	if codec.U64(c, &own.undated); c.Reading() {
 		it.l.setIntake(*key, own)
 	}

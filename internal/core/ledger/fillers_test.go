@@ -3,9 +3,9 @@ package ledger_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -87,14 +87,25 @@ func TestOtherKeysGoOnAfterAConfinedKeysFlood(t *testing.T) {
 		},
 	} {
 		l := lt.New(t, cluster.Generate(1, 3, 1, 1))
+		l.File.Retention = time.Minute
 		flooder, other := newTenant(l, 1), newTenant(l, 2)
+		flooder.op = 600
 		for n := range uint64(300) {
 			items := l.Stamp(flooder.Frame(job(l, 2*n+1, fmt.Sprint(flooder.prefix, n))...)).Part(flooder.Short).Items()
 			if got := describe(items[len(items)-1]); got != "applied" {
 				t.Fatalf("%s: job %d is told %q", kind, n, got)
 			}
 		}
+		restartLedger(t, l)
 		l.Append(wire.Body{Room: l.RoomNotices(true)})
-		knownbug.Shows(t, "confined-key-floods-shard", other.makes("", 1) == 0, "another key is refused after a flood of "+kind)
+		if restartLedger(t, l); other.makes("", 1) != 1 || flooder.makes("", 1) != 0 || other.makes("", 100) == 100 {
+			t.Errorf("after a flood of %s, the other key has no room or no limit, or the flooder goes on", kind)
+		}
+		l.Append(wire.Body{Room: l.RoomNotices(false)})
+		l.Age(3 * l.File.Retention)
+		other.makes("", 100)
+		if l.Append(wire.Body{Room: l.RoomNotices(true)}); flooder.makes("", 1) != 1 {
+			t.Errorf("%s that have lapsed still count", kind)
+		}
 	}
 }

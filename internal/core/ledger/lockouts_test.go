@@ -3,26 +3,39 @@
 package ledger_test
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// This file has the ways in which a shard can still shut out those that it should serve.
+// This file has the ways in which a shard could shut out those that it should serve.
 
 func TestNewDatedJobsRunOnceTheClocksAreMended(t *testing.T) {
 	l := onceLog(t)
 	l.Wait(year)
-	pay(t, l, "in the fault", dated(l.Now), "applied")
+	ahead := l.Now - 1
+	pay(t, l, "in the fault", dated(ahead), "applied")
+	pay(t, l, "in the leap", dated(ahead-int64(year/2)), "applied")
 	outlive(l)
 	l.Wait(-year)
 	outlive(l)
-	knownbug.Shows(t, "dated-jobs-refused-for-long", ask(l, payment(1, "new", dated(l.Now))) == "too old", "a job of this moment is too old")
+	mended := l.Now
+	pay(t, l, "new", dated(mended), "applied")
+	for n, then := range []func(){func() { restartLedger(t, l) }, func() { restored(l) }} {
+		outlive(l)
+		then()
+		pay(t, l, fmt.Sprint("new ", n), dated(l.Now), "applied")
+		pay(t, l, "new", dated(mended), "too old")
+		pay(t, l, "in the leap", dated(ahead-int64(year/2)), "too old")
+		pay(t, l, "in the fault", dated(ahead), "too old")
+	}
 }
 
 func TestAnInventedSuccessorRevokesNoLastCoordinator(t *testing.T) {
@@ -78,9 +91,52 @@ func TestARefusedTransferGetsRoomBeforeLaterOnes(t *testing.T) {
 	const rounds = 10
 	refused, passed := op, 0
 	for done := op - 1; passed < rounds && !decided(workers[refused-1], refused); done, passed = op, passed+1 {
+		restartLedger(t, c.Log)
 		if c.answer(workers[done-1], wire.Op{Verb: wire.Forget, Number: done}); !transfer() {
 			break
 		}
 	}
-	knownbug.Shows(t, "large-transfer-starves", passed == rounds, "later transfers take all the room that comes free")
+	if passed > 0 || !decided(workers[refused-1], refused) {
+		t.Errorf("%d later transfers take the room that comes free", passed)
+	}
+	// The last has a place now, and never asks again.
+	if c.answer(workers[refused-1], wire.Op{Verb: wire.Forget, Number: refused}); transfer() {
+		t.Error("the next in line is passed")
+	}
+	if c.Age(6 * time.Second); !transfer() {
+		t.Error("a place is kept for a worker that has gone")
+	}
+}
+
+// A job that has been called too old may have been settled by hand since.
+func TestLeapingClocksPayNoJobTwiceAndTakeBackNoTooOld(t *testing.T) {
+	inGaps := 0
+	for seed := range uint64(10) {
+		l, random := onceLog(t), rand.New(rand.NewPCG(seed, 1))
+		var dates []int64
+		ended := map[int]bool{}
+		for range 300 {
+			switch roll := random.IntN(20); roll {
+			case 0, 1:
+				l.Wait(time.Duration(random.IntN(1200)-600) * time.Second)
+			case 2:
+				outlive(l)
+			case 3:
+				restored(l)
+			default:
+				dates = append(dates, l.Now-random.Int64N(int64(2*time.Minute)))
+				n := max(random.IntN(len(dates)), roll%2*(len(dates)-1))
+				got := ask(l, payment(1, fmt.Sprint(n), dated(dates[n])))
+				if got == "applied" && ended[n] {
+					t.Fatalf("seed %d: job %d is paid after its end", seed, n)
+				} else if got == "applied" && dates[n] <= l.Ledger.Horizon() {
+					inGaps++
+				}
+				ended[n] = ended[n] || got == "applied" || got == "too old"
+			}
+		}
+	}
+	if inGaps == 0 {
+		t.Error("no job has run in a gap")
+	}
 }

@@ -31,6 +31,7 @@ type retention struct {
 	pastRetentions []pastRetention // oldest first
 
 	traces traces // of those below firstID
+	gaps   []gap  // replaced, not changed
 	dates
 }
 

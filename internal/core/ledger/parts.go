@@ -87,6 +87,7 @@ func (l *Ledger) finish() *Result {
 		leaves = append(leaves, result.Parcels[i].Leaf())
 	}
 	result.Tree = merkle.New(leaves)
+	l.bookLapsing()
 	l.endJournal()
 	l.growth.bytes = max(l.growth.bytes, 0) // records from before the count may have been deleted
 	w.frames, w.plan = emptied(w.frames), wire.Plan{}
@@ -125,7 +126,7 @@ func (s *session) endPart(sealer *wire.Sealer) {
 func (l *Ledger) report(s *session, p *Part) {
 	w := &l.work
 	l.unsettle(s, s.part.Size())
-	if s.added != (intake{}) {
+	if s.added != (added{}) {
 		l.bookIntake(s)
 	}
 	if s.requests.Large() {

@@ -93,7 +93,7 @@ func (l *lane) decide(s *session, op *wire.Op) wire.Answer {
 	if refusal := l.commitRefusal(req, op.Writes); refusal != 0 {
 		return refusal
 	}
-	if !l.mayRemember(s, legs) {
+	if !l.takesRoom(req, debtsOf(legs)) {
 		if !l.has(wire.OneAnswerToDecide) {
 			l.answer(s, op.Number, wire.Full)
 		}
@@ -130,8 +130,8 @@ func (l *Ledger) remember(s *session, op uint64, at int64, legs wire.Legs) {
 const smallMap = 32
 
 func (s *session) keep(op uint64, m remembered) {
-	s.quota.owe(s.remembered[op], -1)
-	s.quota.owe(m, 1)
+	s.owe(s.remembered[op], -1)
+	s.owe(m, 1)
 	switch {
 	case m.legs == nil:
 		delete(s.remembered, op)

@@ -77,7 +77,7 @@ func TestSessionsOfOneKeyShareALimitOnUnreadBytes(t *testing.T) {
 }
 
 func TestPartStopsGrowingOnceNoMessageHoldsIt(t *testing.T) {
-	overfillPart(t, uint16(wire.SwampedWaitersAskAgain)-1)
+	overfillPart(t, uint16(wire.SwampedWaitersStall)-1)
 	overfillPart(t, wire.Rules)
 }
 
@@ -108,11 +108,19 @@ func overfillPart(t *testing.T, rules uint16) {
 		t.Errorf("a part of %d MiB", size>>20)
 	}
 	var want []wire.SessionID
-	if !wire.SwampedWaitersAskAgain.In(rules) {
+	if !wire.SwampedWaitersStall.In(rules) {
 		want = append(want, reader.ID)
 	}
 	if got := dropped(b.Result); !slices.Equal(got, want) {
 		t.Errorf("dropped under rules %d: %v", rules, got)
+	}
+	if want == nil { // the reader is ahead in that queue, and needs three deliveries
+		for range 2 {
+			reader.Acked = l.Ledger.Stamp(reader.ID).Seq
+			if b = l.Stamp(reader.Frame()); len(dropped(b.Result)) > 0 || l.Ledger.Open(reader.ID) != n {
+				t.Fatal("the reader has lost its session or a place")
+			}
+		}
 	}
 	expect(t, b, beside, "granted")
 }

@@ -107,6 +107,12 @@ func (l *Ledger) SnapshotOf(share wire.Share) *Snapshot {
 	if l.hasTimes() {
 		k.add(itemTimes)
 	}
+	if len(l.gaps) > 0 {
+		k.add(itemGaps)
+	}
+	if len(l.places) > 0 {
+		k.add(itemPlaces)
+	}
 	if len(l.floors) > 0 {
 		k.add(itemFloors)
 	}

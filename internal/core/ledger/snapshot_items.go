@@ -47,6 +47,9 @@ const (
 	itemForfeits   // of the session before it
 	itemGrowth     // see fillers.go
 	itemIntake     // of one key
+	itemStalls     // of the session before it
+	itemPlaces     // only if there are any
+	itemGaps       // likewise
 )
 
 // item codes one item, straight from or into the ledger.
@@ -119,6 +122,12 @@ func (it *item) Code(c *codec.Coder) {
 		it.l.growth.code(c)
 	case itemIntake:
 		it.codeIntake(c)
+	case itemStalls:
+		it.codeStalls(c)
+	case itemPlaces:
+		codec.List(c, &it.l.places, (*linePlace).code)
+	case itemGaps:
+		codec.List(c, &it.l.gaps, (*gap).code)
 	case itemBars:
 		it.codeBars(c)
 	case itemBarredPin:

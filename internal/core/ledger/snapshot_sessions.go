@@ -67,6 +67,9 @@ func (l *Ledger) preserve(s *session) {
 	if it.tag = itemForfeits; len(s.forfeits) > 0 {
 		saved.item = codec.Append(saved.item, &it)
 	}
+	if it.tag = itemStalls; len(l.stalls[s].order) > 0 {
+		saved.item = codec.Append(saved.item, &it)
+	}
 	saved.item = it.appendWho(it.appendIssued(saved.item))
 	saved.item = it.appendBars(saved.item)
 	for _, op := range slices.Sorted(maps.Keys(s.remembered)) {

@@ -135,10 +135,10 @@ const (
 	// UnwrittenVersions gives a name with no known write a version that is not zero, for a condition to expect.
 	UnwrittenVersions Feature = 4
 
-	// SwampedWaitersAskAgain answers Overloaded to a waiter whose session has no room for its grant. Before it, the session was dropped.
-	SwampedWaitersAskAgain Feature = 4
 	// PromptLegs has the witnesses finish a decided transfer after the shortest lease, however long its worker's is.
 	PromptLegs Feature = 4
+	// SwampedWaitersStall puts off the grant of a waiter whose session has no room for it. Before it, the session was dropped.
+	SwampedWaitersStall Feature = 4
 
 	// ListedSuccessors revokes a coordinator only if one of its successors is in the batch's cluster file. For the first file, it adds RevokeListed.
 	ListedSuccessors Feature = 4
@@ -146,4 +146,8 @@ const (
 	UnprovedSignersStandAlone Feature = 4
 	// FillersStopFirst lets the other keys go on for a while in a shard that confined keys have filled, and leaves them room for undated ids.
 	FillersStopFirst Feature = 4
+	// RefusedTransfersKeepPlace keeps later transfers from taking the room for which an earlier one waits.
+	RefusedTransfersKeepPlace Feature = 4
+	// GapsInHorizon calls no job too old for a date over which the clocks have leapt.
+	GapsInHorizon Feature = 4
 )

@@ -106,4 +106,5 @@ func (o *Outcome) Code(c *codec.Coder) {
 
 // GuestOp is no request's number. NotOpen for it warns a session that it may be forgotten after seconds of silence.
 // Overloaded for it says that no node has the session's earlier parts any more.
+// Busy says that a grant waits until the session has acknowledged its parts.
 const GuestOp = 0

@@ -53,7 +53,7 @@ type Backup struct {
 	Each func(func(*ledger.Kept)) error `json:"-"`
 
 	deleted []iter.Seq[ledger.Kept] // of each shard that has any
-	horizon int64                   // the highest of the shards, since an id may move to any new one
+	lapsed  ledger.Lapsed           // in any of the shards, since an id may move to any new one
 	floor   uint64                  // of versions, likewise
 }
 
@@ -73,7 +73,7 @@ func fromCut(file *cluster.File, cut *follow.Cut, sum sig.Hash) *Backup {
 	b := &Backup{Sum: sum, Time: cut.Time, Batches: cut.Batches, Salvaged: cut.Salvaged, State: cut.State, Doubts: cut.Doubts, Cut: cut.ID, Edges: cut.Edges, File: file, Witnesses: len(cut.Vouchers[0])}
 	for shard, l := range cut.Ledgers {
 		b.Witnesses, b.Revoked = min(b.Witnesses, cut.Vouchers[shard].Having()), slices.AppendSeq(b.Revoked, l.Revocations())
-		b.horizon, b.floor = max(b.horizon, l.Horizon()), max(b.floor, l.VersionFloor())
+		b.lapsed, b.floor = b.lapsed.With(l.Lapsed()), max(b.floor, l.VersionFloor())
 		for range l.Deleted {
 			b.deleted = append(b.deleted, l.Deleted)
 			break

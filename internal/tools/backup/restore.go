@@ -108,7 +108,7 @@ func (b *Backup) Seed(dirs ...string) error {
 // emptyShard returns a shard of the new cluster, with what every shard gets from the backup.
 func (b *Backup) emptyShard(file *cluster.File, shard uint16) *ledger.Ledger {
 	l := ledger.Restored(file, shard)
-	l.RestoreHorizon(b.horizon)
+	l.RestoreLapsed(b.lapsed)
 	for _, key := range b.Revoked {
 		l.RestoreRevocation(key)
 	}

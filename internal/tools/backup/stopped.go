@@ -113,7 +113,7 @@ func eachTooOld(step *follow.Step, note func(ledger.EndedJob)) {
 	for _, f := range step.Result.Frames {
 		_ = op.ReadEach(f.Ops, func() bool { // nonsense was never run
 			for i, terms := range op.Terms {
-				if terms.Issued != 0 && terms.Issued <= step.Ledger.Horizon() && toldTooOld(step.Result, f.Session, op.Number) {
+				if terms.Issued != 0 && step.Ledger.Lapsed().Has(terms.Issued) && toldTooOld(step.Result, f.Session, op.Number) {
 					note(ledger.NewEndedJob(op.Claims[i].Name, wire.Unclear, terms.Issued))
 				}
 			}
@@ -153,12 +153,12 @@ func merge(a, b ledger.EndedJob) ledger.EndedJob {
 }
 
 // after returns one entry for each id that has a job which was stopped after a cut, and is not too old there.
-func (s *stopped) after(batches []uint64, horizon int64) map[ledger.IDKey]ledger.EndedJob {
+func (s *stopped) after(batches []uint64, lapsed ledger.Lapsed) map[ledger.IDKey]ledger.EndedJob {
 	jobs := map[ledger.IDKey]ledger.EndedJob{}
 	for key, endings := range s.endings {
 		for _, e := range endings {
 			switch job, has := jobs[key]; {
-			case e.batch <= batches[e.shard] || e.Issued != 0 && e.Issued <= horizon:
+			case e.batch <= batches[e.shard] || e.Issued != 0 && lapsed.Has(e.Issued):
 			case has:
 				jobs[key] = merge(job, e.EndedJob)
 			case !wrote(e.EndedJob):
@@ -171,7 +171,7 @@ func (s *stopped) after(batches []uint64, horizon int64) map[ledger.IDKey]ledger
 
 // addTo gives a backup the ids that its cut lacks, or has for an earlier job. They go into its sum, so that every site must find the same.
 func (s *stopped) addTo(b *Backup) error {
-	jobs, ofCut, replaced := s.after(b.Batches, b.horizon), b.Each, 0
+	jobs, ofCut, replaced := s.after(b.Batches, b.lapsed), b.Each, 0
 	later := func(k *ledger.Kept) (job ledger.EndedJob, has bool) {
 		if wire.IsOnce(k.Name) {
 			job, has = jobs[k.EndedJob().Key]

@@ -37,7 +37,7 @@ func openUnsigned(path string) (*Backup, error) {
 	}
 	b.Sum, b.Time, b.Batches, b.Salvaged, b.Revoked = sum, h.Time, h.Batches, h.Salvaged, h.Revoked
 	if !h.Time.IsZero() { // format 1 kept no dates, so all that it can have forgotten counts
-		b.horizon = h.Time.Add(-b.File.Remembers()).UnixNano()
+		b.lapsed.Horizon = h.Time.Add(-b.File.Remembers()).UnixNano()
 	}
 	b.Each = func(f func(*ledger.Kept)) error {
 		_, again, err := readUnsigned(path, f)

@@ -141,7 +141,7 @@ func TestOtherLies(t *testing.T) {
 }
 
 func TestGrantsToDroppedSessionsAreInTheHistory(t *testing.T) {
-	q := newQueueUnder(t, uint16(wire.SwampedWaitersAskAgain)-1)
+	q := newQueueUnder(t, uint16(wire.SwampedWaitersStall)-1)
 	q.File.Limits = func(uint16, uint64) cluster.Limits {
 		return cluster.Limits{Sessions: 10, Tickets: 10, Bytes: 1 << 20, Unread: 2000, Silence: time.Hour}
 	}

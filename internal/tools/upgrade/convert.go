@@ -223,7 +223,7 @@ func write(ctx context.Context, w *pack.Writer, f *cluster.File, s *Summary, sha
 
 func (o *old) upgraded(f *cluster.File, shard uint16, name sig.Hash) *ledger.Ledger {
 	l := ledger.Upgraded(f, shard, wire.Position{Epoch: wire.Epoch(o.Epoch), Index: o.Batch, Hash: name}, o.ledger.Tickets())
-	l.RestoreHorizon(o.ledger.Time() - int64(f.Remembers())) // format 1 kept no dates, so all that it can have forgotten counts
+	l.RestoreLapsed(ledger.Lapsed{Horizon: o.ledger.Time() - int64(f.Remembers())}) // format 1 kept no dates, so all that it can have forgotten counts
 	for _, key := range o.ledger.Revoked() {
 		l.RestoreRevocation(key)
 	}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
@@ -40,6 +39,8 @@ func TestAWaiterWithNoRoomKeepsItsPlace(t *testing.T) {
 		}
 	})
 	t.Run("large", func(t *testing.T) {
-		knownbug.Shows(t, "swamped-waiter-loses-its-place", passed(t, 20<<10), "a later read is granted ahead of a waiting write")
+		if passed(t, 20<<10) {
+			t.Error("a later read is granted ahead of a waiting write")
+		}
 	})
 }

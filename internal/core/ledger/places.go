@@ -1,0 +1,124 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file gives the room for transfers across shards to the oldest that asks. A refused worker asks again, so its place is only a promise to leave it room.
+// Each key has one place for each pool and shard, so a long line costs no more than a short one.
+
+// A worker asks again within a second. A place lasts this long, and so does the patience with a shard that frees no room.
+const placeKept = int64(5 * time.Second)
+
+// linePlace is the place of a request. If its debt is for a lower shard, it is a pin's reservation, and otherwise a commit's leg.
+type linePlace struct {
+	request wire.Ref
+	debt
+	since, asked int64 // the log's age when the key got it, and when the request was last refused
+}
+
+func (p *linePlace) code(c *codec.Coder) {
+	bytes := uint32(p.bytes)
+	p.request.Code(c)
+	codec.U16(c, &p.shard)
+	if codec.U32(c, &bytes); c.Reading() {
+		p.bytes = int(bytes)
+	}
+	codec.U64(c, &p.since)
+	codec.U64(c, &p.asked)
+}
+
+func (req *request) olderThan(other *request) bool {
+	return cmp.Or(int(int32(req.made-other.made)), req.session.stamp.Session.Compare(other.session.stamp.Session), cmp.Compare(req.op, other.op)) < 0
+}
+
+// takesRoom reports whether a request may have all that it asks for. Otherwise it gets a place wherever it lacks room.
+// One that waits for a shard which frees none gets no other, so that a shard which is down holds up no transfer that does not need it.
+func (l *Ledger) takesRoom(req *request, asked []debt) bool {
+	lacking := slices.DeleteFunc(asked, func(d debt) bool { return l.hasRoom(req.session, d) && !l.jumps(req, d) })
+	if !l.has(wire.RefusedTransfersKeepPlace) || len(lacking)+len(l.places) == 0 {
+		return len(lacking) == 0
+	}
+	l.places = slices.DeleteFunc(slices.Clone(l.places), func(p linePlace) bool {
+		return l.waiter(p) == nil || l.waiter(p) == req && !slices.Contains(lacking, p.debt)
+	})
+	if n := slices.IndexFunc(lacking, func(d debt) bool {
+		p := l.placeOf(req.session, d.shard)
+		return p != nil && l.age-p.since > placeKept
+	}); n >= 0 {
+		lacking = lacking[n : n+1]
+	}
+	for _, d := range lacking {
+		if p := l.placeOf(req.session, d.shard); p == nil {
+			l.places = append(l.places, linePlace{l.ref(req), d, l.age, l.age})
+		} else if !l.waiter(*p).olderThan(req) {
+			*p = linePlace{l.ref(req), d, p.since, l.age}
+		}
+	}
+	return len(lacking) == 0
+}
+
+// waiter returns the request that has a place, or nil if that has lapsed.
+func (l *Ledger) waiter(p linePlace) *request {
+	if l.age-p.asked > placeKept {
+		return nil
+	}
+	return l.request(p.request)
+}
+
+func (l *Ledger) placeOf(s *session, shard uint16) *linePlace {
+	for i, p := range l.places {
+		if p.shard == shard && l.waiter(p).session.key == s.key {
+			return &l.places[i]
+		}
+	}
+	return nil
+}
+
+// jumps reports whether a debt would leave no room for an older request. One whose key or session has taken more than the asker's must wait for its own to end.
+func (l *Ledger) jumps(req *request, d debt) bool {
+	if len(l.places) == 0 {
+		return false
+	}
+	all, own := l.taken(req.session, d.shard)
+	return slices.ContainsFunc(l.places, func(p linePlace) bool {
+		first := l.waiter(p)
+		if p.shard != d.shard || first == nil || !first.olderThan(req) {
+			return false
+		}
+		if _, its := l.taken(first.session, d.shard); *its > *own || first.session.taken[d.shard] > req.session.taken[d.shard] {
+			return false
+		}
+		*all, *own = *all+d.bytes, *own+d.bytes
+		defer func() { *all, *own = *all-d.bytes, *own-d.bytes }()
+		return !l.hasRoom(first.session, p.debt)
+	})
+}
+
+// taken is what all keys, and a session's, have for a shard.
+func (l *Ledger) taken(s *session, shard uint16) (all, own *int) {
+	if shard < l.shard {
+		return &l.reserves[shard], &s.quota.reserves[shard]
+	}
+	return &l.debts[shard], &s.quota.debts[shard]
+}
+
+func (l *Ledger) hasRoom(s *session, d debt) bool {
+	if d.shard < l.shard {
+		return l.mayReserve(s, d.shard, d.bytes)
+	}
+	pool, parts := l.debtPool()
+	return !l.has(wire.CommitPool) || admits(pool, parts, l.debts, s.quota.debts, s.owed, d)
+}
+
+func (s *session) take(shard uint16, bytes int) {
+	if s.taken == nil {
+		s.taken = map[uint16]int{}
+	}
+	s.taken[shard] += bytes
+}
