@@ -108,6 +108,30 @@ func (u *Uplink) Passed(batch uint64) {
 	u.notePass(batch)
 }
 
+// In an outage links come and go, and no frame reports them.
+const keptStays = 1 << 14
+
+// Left notes that a worker has left, which had been attached since a time.
+func (u *Uplink) Left(worker wire.SessionID, since time.Duration, part uint64) {
+	if t := &u.timing; len(t.next.Stays) < keptStays {
+		u.wake()
+		t.next.Stays = append(t.next.Stays, wire.Stay{Session: worker.Tag(), From: since - t.zero, To: u.now - t.zero, Part: part})
+	}
+}
+
+// ReportStays gets them into the log ahead of their workers' own reports, and returns when it is next due. Witnesses hold batches for those frames.
+func (u *Uplink) ReportStays(now time.Duration) time.Duration {
+	if due := u.LastSent() + bundleGap; len(u.timing.next.Stays) > 0 && now < due {
+		return due
+	}
+	for len(u.timing.next.Stays) > 0 && len(u.frames) < maxBundles/2 {
+		u.wake()
+		u.send(nil)
+		u.lastWrite = u.number
+	}
+	return now + time.Hour
+}
+
 // notePass is also given the gateway's own replies, which show when each bundle was answered.
 func (s *Session) notePass(batch uint64) {
 	t := &s.timing.next

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 )
@@ -13,6 +14,7 @@ const (
 	MaxArrivals = 32
 	MaxLaps     = 4
 	MaxPassed   = 64
+	MaxStays    = 16
 	MaxRounds   = 2048
 	MaxTiming   = 2048
 )
@@ -46,6 +48,7 @@ type Timing struct {
 	// Laps are those that no earlier frame has reported, oldest first. So is Passed, which only a gateway has.
 	Laps   []Lap
 	Passed []Pass
+	Stays  []Stay // likewise
 	// Pauses stand in place of Laps in the log of 0.4.0. They are read, and never written.
 	Pauses []Pause
 }
@@ -58,6 +61,16 @@ type Pass struct {
 	Batch uint64
 	At    time.Duration // like Timing.Clock
 }
+
+// Stay is a gateway's word on a worker that has left it. Its times are like Timing.Clock.
+type Stay struct {
+	Session  uint64 // see SessionID.Tag
+	From, To time.Duration
+	Part     uint64 // the last that had come for it by then
+}
+
+// Tag tells a session from others in a Stay. Unlike the short id, no client can choose it.
+func (s SessionID) Tag() uint64 { return be.Uint64(s[8:]) }
 
 // Round says what an operation is to its call.
 type Round uint8
@@ -125,6 +138,7 @@ const (
 	withCalls  = 256  // Rounds and Calls
 	withPauses = 512  // in the log of 0.4.0: Pauses and Passed
 	withLaps   = 1024 // Laps and Passed, and the rest of each Call
+	withStays  = 2048
 )
 
 const maxPauses = 8
@@ -175,6 +189,9 @@ func (t *Timing) Append(b []byte, f *Frame) []byte {
 	if len(t.Laps)+len(t.Passed) > 0 {
 		count += withLaps
 	}
+	if len(t.Stays) > 0 {
+		count += withStays
+	}
 	put(micros(t.Clock), t.LastOp, t.Expired, count)
 	for _, w := range t.Waits {
 		ops := w.Ops << 1
@@ -204,22 +221,28 @@ func (t *Timing) Append(b []byte, f *Frame) []byte {
 			put(p.Batch, micros(t.Clock-p.At))
 		}
 	}
+	if count&withStays != 0 {
+		put(uint64(len(t.Stays)))
+		for _, s := range t.Stays {
+			put(s.Session, micros(t.Clock-s.From), micros(t.Clock-s.To), s.Part)
+		}
+	}
 	for _, a := range t.Arrivals {
 		put(micros(t.Clock-a.At), f.Number-a.Frame, a.Frames, f.Acked-a.Part, a.Parts)
 	}
 	return b
 }
 
-// Fit is Append, after dropping from t what a frame has no room for: its last Calls and, if that is not enough, its Rounds.
+// Fit is Append, after dropping from t what a frame has no room for: its last Calls and Stays and, if that is not enough, its Rounds.
 func (t *Timing) Fit(b []byte, f *Frame) []byte {
 	for {
 		encoded := t.Append(b, f)
-		if len(encoded)-len(b) <= MaxTiming || len(t.Calls)+len(t.Rounds.bits) == 0 {
+		if len(encoded)-len(b) <= MaxTiming || len(t.Calls)+len(t.Stays)+len(t.Rounds.bits) == 0 {
 			return encoded
 		} else if len(t.Calls) == 0 {
 			t.Rounds = Rounds{}
 		}
-		t.Calls = t.Calls[:len(t.Calls)/2]
+		t.Calls, t.Stays = t.Calls[:len(t.Calls)/2], t.Stays[:len(t.Stays)/2]
 	}
 }
 
@@ -247,9 +270,9 @@ func (t *Timing) Read(f *Frame) bool {
 	micros := func() time.Duration { return time.Duration(get(maxMicros)) * time.Microsecond }
 	*t = Timing{
 		Clock: micros(), LastOp: get(1 << 62), Expired: get(1 << 32),
-		Waits: t.Waits[:0], Arrivals: t.Arrivals[:0], Calls: t.Calls[:0], Laps: t.Laps[:0], Passed: t.Passed[:0],
+		Waits: t.Waits[:0], Arrivals: t.Arrivals[:0], Calls: t.Calls[:0], Laps: t.Laps[:0], Passed: t.Passed[:0], Stays: t.Stays[:0],
 	}
-	count := get(withLaps + withCalls + MaxWaits)
+	count := get(withStays + withLaps + withCalls + MaxWaits)
 	if count%withCalls > MaxWaits {
 		return false
 	}
@@ -286,6 +309,11 @@ func (t *Timing) Read(f *Frame) bool {
 	if count&(withPauses|withLaps) != 0 {
 		for range get(MaxPassed) {
 			t.Passed = append(t.Passed, Pass{get(1 << 62), t.Clock - micros()})
+		}
+	}
+	if count&withStays != 0 {
+		for range get(MaxStays) {
+			t.Stays = append(t.Stays, Stay{get(math.MaxUint64), t.Clock - micros(), t.Clock - micros(), get(math.MaxUint64)})
 		}
 	}
 	for len(b) > 0 {

@@ -72,7 +72,8 @@ func (m *meter) charge(r reply, a wire.Arrival) {
 	s, timer := r.session, r.session
 	d := debt{r.called + r.kept, a.At, r.batch}
 	if b := r.bundle; b != nil {
-		timer, d.from, d.to = b.gateway, b.made, s.passedAt(r, a)
+		timer, d.from, d.to = b.gateway, b.made, s.lackedUntil(r)
+		d.to = max(d.to, s.passedAt(r, a))
 	} else if r.moved() {
 		return // the reply came anew, and nothing shows who lost the first
 	} else if !r.grant {

@@ -1,7 +1,9 @@
 package audit
 
 import (
+	"cmp"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
@@ -27,6 +29,7 @@ type carriage struct {
 	// Of a gateway:
 	unanswered []*bundle
 	passed     map[uint64]time.Duration // by batch, when a reply last went through
+	stays      map[uint64][]wire.Stay   // by their Session
 	clock      time.Duration            // in its latest frame
 }
 
@@ -43,7 +46,10 @@ func linkOf(f *wire.Frame) link {
 	return link{}
 }
 
-type madePart struct{ part, batch uint64 }
+type madePart struct {
+	part, batch uint64
+	owed        *session // the gateway that the leader had to give it to, if any
+}
 
 // carried follows the reading of a bundle, and notes which frames were in it. Of two copies, the rules take the first.
 func (m *meter) carried(f *wire.Frame) {
@@ -73,6 +79,12 @@ func (s *session) heed(f *wire.Frame, t *wire.Timing) {
 			s.named, s.moved, s.link = true, t.Clock, now
 		}
 	}
+	for _, stay := range t.Stays {
+		if s.stays == nil {
+			s.stays = map[uint64][]wire.Stay{}
+		}
+		s.stays[stay.Session] = append(s.stays[stay.Session], stay)
+	}
 	for _, p := range t.Passed {
 		if s.passed == nil {
 			s.passed = map[uint64]time.Duration{}
@@ -82,6 +94,14 @@ func (s *session) heed(f *wire.Frame, t *wire.Timing) {
 			s.unanswered[0].answered = p.At
 		}
 	}
+}
+
+// made returns nil for a part that is forgotten, or has gone to no gateway.
+func (s *session) made(part uint64) *madePart {
+	if i, found := slices.BinarySearchFunc(s.parts, part, func(p madePart, part uint64) int { return cmp.Compare(p.part, part) }); found {
+		return &s.parts[i]
+	}
+	return nil
 }
 
 // forgetParts drops those that a worker has reported.
@@ -94,6 +114,7 @@ func (s *session) forgetParts(upTo uint64) {
 // forgetPasses drops those whose replies live workers have reported.
 func (s *session) forgetPasses() {
 	maps.DeleteFunc(s.passed, func(_ uint64, at time.Duration) bool { return s.clock-at > time.Minute })
+	maps.DeleteFunc(s.stays, func(_ uint64, all []wire.Stay) bool { return s.clock-all[len(all)-1].To > time.Minute })
 }
 
 // moved reports whether the request's worker has turned to a gateway, left one or dialled one again since the call.
@@ -102,10 +123,24 @@ func (r *request) moved() bool { return r.session.named && r.session.moved >= r.
 // passedAt returns a time, by the gateway's clock, before which a carried request's reply had not reached it.
 func (s *session) passedAt(r reply, a wire.Arrival) time.Duration {
 	// After a move the reply comes anew, and nothing shows who lost the first.
-	if s.forgetParts(a.Part - 1); len(s.parts) > 0 && s.parts[0].part == a.Part && !r.moved() {
-		if at, ok := r.bundle.gateway.passed[s.parts[0].batch]; ok {
+	if p := s.made(a.Part); p != nil && !r.moved() {
+		if at, ok := r.bundle.gateway.passed[p.batch]; ok {
 			return at
 		}
 	}
 	return r.bundle.answered // no frame is answered sooner than its bundle
+}
+
+// lackedUntil returns when a request's worker left its gateway, if that says that the reply had not come by then. Otherwise it is zero.
+func (s *session) lackedUntil(r reply) time.Duration {
+	g := r.bundle.gateway
+	if p := s.made(r.part); p == nil || p.owed != g {
+		return 0
+	}
+	for _, stay := range g.stays[s.id.Tag()] {
+		if stay.From <= r.bundle.made && r.bundle.made < stay.To && stay.Part < r.part {
+			return stay.To
+		}
+	}
+	return 0
 }

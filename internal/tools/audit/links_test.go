@@ -77,7 +77,36 @@ func TestAReplyThatTheLeaderNeverGivesTheGatewayIsClaimed(t *testing.T) {
 	if s.Late+s.LateApart != 1 {
 		t.Fatalf("cannot stage: %+v", s.Counts)
 	}
-	knownbug.Shows(t, "forced-move-excuses-a-late-reply", s.Late == 0, "a reply that the leader has kept back is listed apart")
+	if s.Late != 1 {
+		t.Error("a reply that the leader has kept back is listed apart")
+	}
+}
+
+func TestAMoveThatTheBankHasCausedIsNotClaimed(t *testing.T) {
+	for name, fail := range map[string]func(*bank, *sim.Node){
+		"its replies are lost": func(b *bank, g *sim.Node) { b.Drop(sim.From(g), sim.To(b.worker.Node)) },
+		"it hangs":             func(b *bank, g *sim.Node) { b.stall(400*time.Millisecond, g) },
+		"it is cut off": func(b *bank, g *sim.Node) {
+			b.After(time.Second, b.Hold(sim.From(b.Servers()...), sim.To(g)).Release)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBank(t, 2)
+			b.worker.Get(b.name(0)).AwaitEnd(time.Second)
+			first, failed := b.worker.Session(0).Carrier(), false
+			b.Tap(func(p *sim.Packet) {
+				if f, ok := p.Message.(*wire.Frame); ok && f.IsBundle() && !failed {
+					failed = true
+					b.After(0, func() { fail(b, p.From) })
+				}
+			})
+			b.worker.Get(b.name(0)).AwaitEnd(time.Second)
+			moved := b.worker.Session(0).Carrier() != first
+			if s := b.claim(); !moved || s.Late != 0 || s.LateApart != 1 {
+				t.Errorf("the worker has moved: %v, and the claim has %+v", moved, s.Counts)
+			}
+		})
+	}
 }
 
 // The outage is over before the worker has greeted the witnesses in vain.

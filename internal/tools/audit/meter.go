@@ -244,7 +244,11 @@ func (m *meter) add(step *follow.Step) {
 		}
 		s := m.sessions[p.Session]
 		if s.part = p.Seq; p.Via != nil {
-			s.parts = append(s.parts, madePart{p.Seq, m.batch.index})
+			made := madePart{part: p.Seq, batch: m.batch.index}
+			if !p.Astray && p.Carrier != (sig.PublicKey{}) {
+				made.owed = m.sessions[*p.Via]
+			}
+			s.parts = append(s.parts, made)
 		}
 	}
 	m.terms.add(step)
