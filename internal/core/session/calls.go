@@ -20,6 +20,7 @@ type Rounds struct {
 	drawn          time.Duration // when its first receipt came
 	session        wire.ShortID  // in which Op was last framed
 	op             uint64        // and its number there, or zero
+	ledEnd         bool          // its end has been framed as Leading
 
 	promised time.Duration // see Promised
 }
@@ -33,7 +34,7 @@ func (s *Session) round(r *Request) wire.Round {
 		return wire.Sole
 	case r.closing != 0:
 		round := n.Closing
-		n.closed = s.now
+		n.closed, n.ledEnd = s.now, n.ledEnd || round == wire.Leading
 		n.Closing = wire.Following // if it has to be sent again
 		return round
 	default:
@@ -59,17 +60,45 @@ func (s *Session) reportCall(call wire.Call) {
 }
 
 // Interval is when a round began and ended, and how much of that may be the worker's own.
-type Interval struct{ From, To, Doubt time.Duration }
+type Interval struct {
+	From, To, Doubt time.Duration
+	// Carried is set if it was framed in a session that has gateways.
+	Carried, Leads bool
+	Shard          uint16
+
+	closes  bool
+	session wire.ShortID
+	op      uint64
+}
+
+// Overlaps reports whether two rounds were under way at once.
+func (i Interval) Overlaps(other Interval) bool { return i.From < other.To && other.From < i.To }
+
+// ReportRound says which call a round of this session was part of.
+func (s *Session) ReportRound(round, lead Interval, call wire.Call) {
+	if round.session != s.short {
+		return
+	}
+	if call.Op, call.Kind, call.Rounds = round.op, wire.CallRead, wire.LeadOf(lead.Shard, lead.op); round.closes {
+		call.Kind = wire.CallEnd
+	}
+	if round.Overlaps(lead) {
+		call.Rounds += wire.BesideLead
+	}
+	s.reportCall(call)
+}
 
 // Opening is the wait of a request with Rounds for its first answer. It is empty if the session never took the request.
 func (s *Session) Opening(r *Request) Interval {
-	switch {
-	case r.Rounds.asked == 0:
+	n, to := r.Rounds, s.now
+	if n.asked == 0 {
 		return Interval{}
-	case len(r.Records) > 0 && r.Records[0].Ticket != 0:
-		return s.interval(r.Rounds.asked, r.Rounds.opened, r.Rounds.drawn)
+	} else if len(r.Records) > 0 && r.Records[0].Ticket != 0 {
+		to = n.drawn
 	}
-	return s.interval(r.Rounds.asked, r.Rounds.opened, s.now)
+	round := s.interval(n, n.asked, n.opened, to)
+	round.Leads = n.Opening == wire.Leading
+	return round
 }
 
 // Closing is the time since its end was asked for, if it has been.
@@ -77,5 +106,7 @@ func (s *Session) Closing(r *Request) Interval {
 	if r.closing == 0 {
 		return Interval{}
 	}
-	return s.interval(r.called, r.Rounds.closed, s.now)
+	round := s.interval(r.Rounds, r.called, r.Rounds.closed, s.now)
+	round.Leads, round.closes = r.Rounds.ledEnd, true
+	return round
 }

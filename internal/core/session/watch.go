@@ -92,14 +92,15 @@ func (s *Session) lap() {
 }
 
 // interval returns a round of a call across shards. It vouches for no time before the round's frame.
-func (s *Session) interval(from, framed, to time.Duration) Interval {
+func (s *Session) interval(n *Rounds, from, framed, to time.Duration) Interval {
 	w := &s.timing.watch
-	if framed < from || framed > to {
-		return Interval{from, to, to - from}
+	round := Interval{From: from, To: to, Doubt: to - from, Shard: s.Shard, session: n.session, op: n.op}
+	if from <= framed && framed <= to {
+		d := w.kept.Between(framed, to)
+		d.Add(w.unkept)
+		round.Doubt, round.Carried = framed-from+d.Round(), len(s.route.gateways) > 0
 	}
-	d := w.kept.Between(framed, to)
-	d.Add(w.unkept)
-	return Interval{from, to, framed - from + d.Round()}
+	return round
 }
 
 // Passed notes that workers are being handed replies under a batch's certificate.

@@ -78,8 +78,37 @@ func (l *leg) closingRound() wire.Round {
 // endCall must come before the caller hears, since that may close the client.
 func (r *Request) endCall() {
 	if c := &r.call; c.open && (!r.applies || c.concluded) {
-		r.report(c.sum())
+		sum := c.sum()
+		r.report(sum)
+		r.reportRounds(sum)
 	}
+}
+
+// reportRounds picks the longest carried rounds that do not overlap, so that a claim can add up what the provider took of each.
+func (r *Request) reportRounds(sum wire.Call) {
+	var lead session.Interval
+	var others, picked []session.Interval
+	for _, round := range r.call.rounds { // sum has sorted them, and the last attempt leads
+		if round.Leads {
+			lead = round
+		} else if round.Carried && round.To > round.From {
+			others = append(others, round)
+		}
+	}
+	if !lead.Carried {
+		return
+	}
+	slices.SortStableFunc(others, func(a, b session.Interval) int { return cmp.Compare(b.To-b.From, a.To-a.From) })
+	for _, round := range others {
+		if !slices.ContainsFunc(picked, round.Overlaps) {
+			picked = append(picked, round)
+			r.reportRound(round, lead, sum)
+		}
+	}
+}
+
+func (r *Request) reportRound(round, lead session.Interval, sum wire.Call) {
+	r.sessions.Do(round.Shard, func() { r.sessions.Session(round.Shard).ReportRound(round, lead, sum) })
 }
 
 func (r *Request) report(sum wire.Call) {

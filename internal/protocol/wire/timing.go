@@ -122,6 +122,13 @@ type Call struct {
 	Rounds uint64
 }
 
+// BesideLead marks a round that overlapped its call's leading one. A carried call is also reported for its other rounds, each in its own
+// session, since only the gateways' timings show who delayed those. Such a Call has the same Took and Doubt, and LeadOf in place of Rounds.
+const BesideLead = 1
+
+// LeadOf tells a client's calls apart, among those that took equally long.
+func LeadOf(shard uint16, op uint64) uint64 { return uint64(uint32(op)<<9 | uint32(uint8(shard))<<1) }
+
 // CallKind says what a call asked for.
 type CallKind uint8
 

@@ -17,6 +17,7 @@ func TestATimingPlacesRequestsAndSurvivesItsEncoding(t *testing.T) {
 		Arrivals: []wire.Arrival{{At: 990 * ms, Frame: 7, Frames: 2, Part: 19, Parts: 3}},
 		Laps:     []wire.Lap{{At: 700 * ms, Doubt: wire.Doubt{Away: 90 * ms, Blind: 5 * ms}}},
 		Passed:   []wire.Pass{{Batch: 1 << 40, At: 980 * ms}},
+		Stays:    []wire.Stay{{Session: 1 << 63, From: 10 * ms, To: 970 * ms, Part: 4}},
 	}
 	var read wire.Timing
 	if f.Timing = sent.Append(nil, &f); !read.Read(&f) || !reflect.DeepEqual(read, sent) {

@@ -85,7 +85,8 @@ func (m *meter) charge(r reply, a wire.Arrival) {
 	} else if r.grant { // the wait behind a holder had begun by the receipt
 		d.from, waited = r.receipted+r.lockWait.most, waited-r.first-r.lockWait.most
 	}
-	if r.receipted = d.to; d.to <= d.from || !r.queued && waited <= m.ReplyTime {
+	addsUp := r.queued || r.role != wire.Sole && r.bundle != nil
+	if r.receipted = d.to; d.to <= d.from || !addsUp && waited <= m.ReplyTime {
 		return
 	}
 	r.charged += max(0, min(d.to-d.from, waited)-m.excuse(timer, d))

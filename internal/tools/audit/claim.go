@@ -21,8 +21,10 @@ type Claimant struct {
 	vouched    []service.Seconds
 	counts     map[row]*claim.Counts
 	// A late call across shards may have waited for any shard's witnesses, so it is judged once all have been read.
-	across map[across]uint64
-	lapses [][]lapse // by shard, in the order of the log
+	across  map[across]uint64
+	lapses  [][]lapse // by shard, in the order of the log
+	carried []carriedCall
+	rounds  map[callID]otherRounds
 }
 
 // across is what late calls across shards can share.
@@ -50,6 +52,7 @@ func NewClaimant(file *cluster.File, terms Terms, statements service.Collection)
 	c.Audit, c.vouched = New(file, terms), service.Judge(file, c.statements).Vouched
 	c.across, c.lapses = map[across]uint64{}, make([][]lapse, len(file.Shards))
 	c.tally.counted, c.tally.abandoned = c.count, c.countUnsent
+	c.rounds, c.tally.chargedRound = map[callID]otherRounds{}, c.addRound
 	c.tally.lapsed = func(shard uint16, first, last int64, h hindrance) {
 		c.lapses[shard] = append(c.lapses[shard], lapse{service.Range{From: first, To: last + 1}, h})
 	}
@@ -71,6 +74,9 @@ func (c *Claimant) count(shard uint16, r *request, late, known bool) {
 		n.Late++
 	case late && r.call != nil && r.call.Rounds > 0 && r.bundle == nil && !r.moved() && c.vouchedFor(shard, r):
 		c.across[across{at, r.during(), r.call.Rounds, (r.call.Took - r.call.Doubt).Truncate(time.Millisecond)}]++
+	case late && r.call != nil && r.bundle != nil && c.vouchedFor(shard, r):
+		id := callID{r.session.author.Key, wire.LeadOf(shard, r.op), r.call.Took, r.call.Doubt}
+		c.carried = append(c.carried, carriedCall{at, id, r.due()})
 	case late:
 		n.LateApart++
 	case !known:
@@ -138,6 +144,7 @@ func (c *Claimant) vouchedFor(shard uint16, r *request) bool {
 // Claim returns what the pass has found, to be sealed.
 func (c *Claimant) Claim() *claim.Claim {
 	c.judgeAcross()
+	c.judgeCarried()
 	report := c.Report()
 	m := &claim.Claim{Cluster: c.file.ID, Period: c.period, ReplyTime: c.tally.ReplyTime, Without: report.Without}
 	for _, r := range report.Runs {

@@ -137,9 +137,31 @@ func TestALateLaterRoundAcrossShardsIsClaimed(t *testing.T) {
 			if !call.Granted || s.Late+s.LateApart != 1 {
 				t.Fatalf("cannot stage: %+v", s.Counts)
 			}
-			if gateways > 0 {
-				knownbug.Shows(t, "claim-misses-later-rounds", s.Late == 0, "a grant that the leader has kept back is not claimed")
-			} else if s.Late != 1 {
+			if s.Late != 1 {
+				t.Errorf("%+v", s.Counts)
+			}
+		})
+	}
+}
+
+// The first shard leads each release, and only the second is slow.
+func TestAnotherRoundOfACarriedCallIsChargedToWhoeverDelayedIt(t *testing.T) {
+	const calls = 3
+	for culprit, late := range map[string]uint64{"the leader": calls, "the gateway": 0} {
+		t.Run(culprit, func(t *testing.T) {
+			b := newBank(t, 1)
+			from := sim.From(b.Coordinators...)
+			if late == 0 {
+				from = sim.From(b.Gateways...)
+			}
+			for range calls {
+				call := b.worker.Acquire(sim.Exclusive(b.name(0)), sim.Exclusive(b.name(1)))
+				call.AwaitGrant(time.Second)
+				call.Release()
+				b.delay(250*time.Millisecond, from, sim.To(b.Gateways[0], b.worker.Node), func(p *sim.Packet) bool { return p.Shard == 1 })
+				b.Run(time.Second)
+			}
+			if s := b.claim(); s.Late != late || s.LateApart != calls-late {
 				t.Errorf("%+v", s.Counts)
 			}
 		})

@@ -61,7 +61,8 @@ type session struct {
 	author  follow.Author
 	part    uint64 // its latest
 	replies []reply
-	leads   map[lead]*request   // whose calls are unreported
+	leads   map[lead]*request // whose calls are unreported
+	rounds  map[lead]chargedRound
 	asked   map[uint64]*request // for locks, until they are booked
 	awaited sig.PublicKey       // the coordinator that owed its last answer, behind which unsent calls have waited
 
@@ -266,6 +267,7 @@ func (m *meter) add(step *follow.Step) {
 		m.giveUp(func(id wire.SessionID) bool { _, known := step.Ledger.Holder(id); return !known })
 		for _, s := range m.sessions {
 			s.forgetPasses()
+			s.forgetRounds()
 		}
 	}
 	m.flush()
@@ -300,6 +302,7 @@ func (m *meter) frame(f *wire.Frame) {
 	for _, a := range t.Arrivals {
 		m.arrived(s, a)
 	}
+	m.joinRounds(s, t.Calls)
 	if len(t.Arrivals) < wire.MaxArrivals {
 		m.unreported(s, f.Acked)
 		s.forgetParts(f.Acked)
@@ -403,6 +406,7 @@ func (m *meter) arrived(s *session, a wire.Arrival) {
 			r.coordinator = m.terms.at(r.date())
 			s.awaited = r.coordinator
 			m.charge(r, a)
+			s.noteRound(r.request)
 		case r.lockWait.most >= 0:
 			if since-r.lockWait.most-r.first > r.first { // the grant was held for longer than the receipt
 				r.coordinator = r.granter

@@ -75,6 +75,8 @@ type tally struct {
 	counted func(shard uint16, r *request, late, known bool)
 	// abandoned, if set, is given the calls that gave up unsent.
 	abandoned func(coordinator sig.PublicKey, at int64, calls uint64)
+	// chargedRound, if set, is given the provider's share of a round that did not lead its call.
+	chargedRound func(id callID, besideLead bool, charged time.Duration)
 	// lapsed, if set, is given what a shard's witnesses may have added to replies from one second to another.
 	lapsed func(shard uint16, first, last int64, h hindrance)
 }
