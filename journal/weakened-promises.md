@@ -26,7 +26,7 @@ The verdicts come from reading the manual, the help texts and the bugs' pages. T
 | No flood displaces a proof. | Open: [convict-pushes-out-proofs](bugs/convict-pushes-out-proofs.md). |
 | All locks are free when `Commit` returns. | Unsettled. Across shards some stay for a round more, which was [chosen for speed](all-shards-at-once.md). No read misses the write. |
 | `run` stops what a job leaves behind, and frees the lock. | A limit. [A daemon looks like a slow filter](run-whole-tree.md), and stopping those lost output: [run-kills-output-filter](bugs/run-kills-output-filter.md). |
-| An audit times replies as workers saw them. | Taking off the bank's own delay ended false charges such as [claim-charges-a-paused-gateway](bugs/claim-charges-a-paused-gateway.md). Later rounds behind a gateway are open: `claim-misses-later-rounds`. |
+| An audit times replies as workers saw them. | Taking off the bank's own delay ended false charges such as [claim-charges-a-paused-gateway](bugs/claim-charges-a-paused-gateway.md). [Later rounds](bugs/claim-misses-later-rounds.md) count behind a gateway too. |
 | An exhibit has every attempt, and its maker can change none. | Open: [exhibit-omits-held-repeat](bugs/exhibit-omits-held-repeat.md), [exhibit-can-be-altered](bugs/exhibit-can-be-altered.md). |
 | An undated call waits as long as its caller does. | Kept. `ErrLapsed` never comes: [new-undated-job-refused](bugs/new-undated-job-refused.md). |
 | Committing an id alone calls its job off. | A limit, since that could not be told from a finished job. `CallOff` does it, and such an old id gives `ErrTooOld`, which invites no second payment. |

@@ -11,4 +11,4 @@ The call is then timed to the gateway's pass of the batch that brought the reply
 
 **Test.** `TestAReplyThatComesAnewIsChargedToWhoeverLostIt`. It also breaks the worker's link to the gateway, which a comparison of gateways alone would charge to the provider. The fix costs nothing.
 
-**Left.** A leader can still [force a real move](forced-move-excuses-a-late-reply.md).
+A leader that forces a real move needed [another fix](forced-move-excuses-a-late-reply.md).

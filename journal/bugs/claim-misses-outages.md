@@ -10,7 +10,8 @@ Found by an independent review of what the journal and the manual admitted.
 
 **Test.** `TestAnOutageCountsAfterMostWitnessesRebootInIt`. The fix costs nothing.
 
-**Left.** No fix was tried for these two. Each is a known issue, with a test that is expected to fail.
+**Left.** This is a known issue, with a test that is expected to fail.
 
 - `claim-misses-a-conviction`: in `TestAConvictionThatSpreadsSlowlyIsStated`, three witnesses see a proof 70 s apart. All state it, and it is not counted. The minute keeps a claim's maker from moving an old conviction into its period. A change of witnesses is not staged.
-- `claim-misses-later-rounds`: in `TestALateLaterRoundAcrossShardsIsClaimed`, the second shard's reply is about 300 ms late. That is claimed for a direct call, and listed apart for a carried one. At 150 ms both are listed apart.
+
+A late call across shards has [its own fix](claim-misses-later-rounds.md).

@@ -1,11 +1,14 @@
-# A leader that forces a worker to move escapes the charge
+# A leader that forced a worker to move escaped the charge
 
 **Found by** trying longer delays against [the fix for gaps](altered-coordinator-blames-the-gateway-for-late-replies.md).
 
 **How it showed.** The leader answered two gateways, and gave neither a worker's reply. The worker turned to its spare, which got the reply from the witnesses. The claim listed the call apart.
 
-**Cause.** After a move, a call is timed only to the first gateway's own answer. A gateway reports its passes by batch and not by worker, so the log looks the same as if the worker's link to it had stalled.
+**Cause.** After a move, a call was timed only to the first gateway's own answer. A gateway reported its passes by batch and not by worker, so the log looked the same as if the worker's link to it had stalled.
 
-**Open.** No fix has been built. The gateway would have to sign which of a bundle's frames it has had no reply for, which changes the format of a timing and both verifiers.
+**Fix.** When a worker leaves, its gateway signs a *stay*: how long it was attached, and how far its parts had come without a gap. A reply that the leader owed that gateway, and that had not come, is charged up to the move.
+A list of unanswered frames would have missed a grant, which the gateway does not know to be due. A pass for each worker would have added bytes to every reply.
 
-**Test.** `TestAReplyThatTheLeaderNeverGivesTheGatewayIsClaimed`, which is expected to fail.
+**Tests.** `TestAReplyThatTheLeaderNeverGivesTheGatewayIsClaimed`, and `TestAMoveThatTheBankHasCausedIsNotClaimed` for a gateway that hangs, is cut off or loses the reply.
+
+**Cost.** About 20 bytes of log for each worker that leaves a gateway, and a frame if no bundle is about to leave. No rule and no verifier reads them.
