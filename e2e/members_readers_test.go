@@ -88,7 +88,16 @@ func TestReadersGetWhatOnlyWitnessesThatHaveLeftHave(t *testing.T) {
 		return os.IsNotExist(err)
 	})
 
-	// Those that have left do not see this revocation.
+	// Those that have left see none of these certificates.
+	renew := "enrol --owner @owner --role reader --key " + r.keygen("tenant")
+	r.run(renew + " --out @tenant --read acct/ --expires 1h")
+	r.copyProfile("tenant", "copy")
+	r.run(renew + " --out @tenant")
+	r.says("get acct/1 --profile @tenant", "latest")
+	r.says("changes acct/ --profile @tenant --after "+cursor, "behind")
+	r.says("changes acct/ --profile @copy --after "+cursor, "behind")
+
+	// Nor do they see this revocation.
 	worker, err := profiles.LoadMember(r.path("worker"))
 	must(t, err)
 	left := ask.Former(worker, 0, time.Second)[0]

@@ -48,6 +48,7 @@ func (l *Ledger) finishBundles(u unbundled) {
 				l.noteCarried(f, b)
 			}
 		}
+		l.barOverreach(b)
 	}
 	if u.skipped {
 		l.reportSkipped(u.bundles)

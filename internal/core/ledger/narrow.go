@@ -80,6 +80,21 @@ func (l *Ledger) confine(s *session) {
 	}
 }
 
+// barOverreach ends a gateway's credential if it has carried a worker that only its replaced certificate covers.
+// The worker goes by that certificate, and would go on giving it requests for as long as it completes rounds.
+func (l *Ledger) barOverreach(bundle *wire.Frame) {
+	g := l.sessions[bundle.Session]
+	if g == nil || g.rights.Covers(g.start.Rights) || l.barred(g) {
+		return
+	}
+	for i := range bundle.Bundled {
+		if s := l.sessions[bundle.Bundled[i].Session]; s != nil && g.start.Rights.Covers(s.start.Rights) && !g.rights.Covers(s.start.Rights) {
+			l.endCredential(g)
+			return
+		}
+	}
+}
+
 // endOutside turns away the waiting requests that a session's rights no longer allow, and tells it of such locks.
 func (l *lane) endOutside(s *session) (ended []*request) {
 	was, told := s.forfeits, map[uint64]bool{}

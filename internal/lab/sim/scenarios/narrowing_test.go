@@ -161,3 +161,36 @@ func TestANarrowedGatewayAndWorkerStillWorkTogether(t *testing.T) {
 		t.Error("the worker goes direct")
 	}
 }
+
+// The gateway never takes its new certificate up, so its workers see only the wider one.
+func TestANarrowedGatewayKeepsOnlyWorkersThatItStillCovers(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	g := w.AddGateway()
+	covered, outside := w.AddLimited(cluster.Worker, ownFor(w, cluster.Worker, time.Hour), 0), w.AddClient(cluster.Worker, 0)
+	later := w.File.EnrolWithin(w.Owner, g.Member.Credential.Key, cluster.Gateway, ownFor(w, cluster.Gateway, time.Hour).WithSerial(cluster.Serial{Issued: 1, Chosen: 1}))
+	operator := w.AddClient(cluster.Operator, 0)
+	operator.Submit(0, wire.Op{Verb: wire.Narrow, Credential: &later})
+	w.Run(100 * time.Millisecond)
+	operator.Kill()
+	w.Run(time.Second)
+	if stillCommits(t, heldBy(t, covered, ownRecord)); covered.Session(0).Carrier() != 0 {
+		t.Error("a worker that it covers goes direct")
+	}
+	held := heldBy(t, outside, "old/held")
+	w.Tap(func(p *sim.Packet) {
+		if f, ok := p.Message.(*wire.Frame); ok && p.To == g && p.From == outside.Node && len(f.Ops) > 0 {
+			t.Error("it is given a request outside its prefixes")
+		}
+	})
+	for n := range 10 {
+		stillCommits(t, heldBy(t, outside, fmt.Sprint("old/", n)))
+		w.Run(3 * time.Second)
+	}
+	stillCommits(t, held)
+	g.Renew(later.Rights)
+	w.Run(time.Minute)
+	c := covered.Another()
+	if stillCommits(t, heldBy(t, c, ownRecord)); c.Session(0).Carrier() != 0 {
+		t.Error("it does not serve under its new certificate")
+	}
+}
