@@ -12,4 +12,5 @@ That time may reach back into laps that have been sent, so `core.AddLap` moves t
 **Test.** `TestTheBanksOwnNetworkOutageIsNotClaimed`, for a worker and for a gateway. The fix sends no new message.
 
 **Left.** An outage that is over before the greeting looks exactly like a slow link to the provider. Seeing it would take a greeting with every call.
+Even that would miss an outage that drops only the frame, which TCP sends again 200 ms later. No fix has been built.
 `TestTheBanksOwnShortOutageIsNotClaimed` is expected to fail for that: 119 ms of an outage of 200 are charged.

@@ -120,8 +120,11 @@ func (u *Uplink) Left(worker wire.SessionID, since time.Duration, part uint64) {
 	}
 }
 
-// ReportStays gets them into the log ahead of their workers' own reports, and returns when it is next due. Witnesses hold batches for those frames.
-func (u *Uplink) ReportStays(now time.Duration) time.Duration {
+// Step is that of any session, and reports the workers that have left.
+func (u *Uplink) Step() time.Duration { return min(u.reportStays(u.env.Now()), u.Session.Step()) }
+
+// reportStays gets them into the log ahead of their workers' own reports, and returns when it is next due. Witnesses hold batches for those frames.
+func (u *Uplink) reportStays(now time.Duration) time.Duration {
 	if due := u.LastSent() + bundleGap; len(u.timing.next.Stays) > 0 && now < due {
 		return due
 	}
