@@ -54,7 +54,7 @@ The verdicts come from reading the manual, the help texts and the bugs' pages. T
 | Does an error mean that `Update` wrote nothing? | It no longer [denies its commit](bugs/update-denies-its-own-commit.md). `ErrAlreadyCommitted` says that the job is done, by whichever attempt. |
 | Does a repeat with `--once` exit with 0? | The help was right, and the manual is corrected. After a refused `add`, 0 would claim a payment. |
 | Can a key be held to a prefix? | Yes. The example no longer denies it. |
-| Does a node keep to its budget? | Open under 400 MiB for each shard: [small-node-passes-its-memory](bugs/small-node-passes-its-memory.md). The page of limits now gives the same memory as the sizing. |
+| Does a node keep to its budget? | Open: [small-node-passes-its-memory](bugs/small-node-passes-its-memory.md). The page of limits now gives the same memory as the sizing. |
 | Which convictions do witnesses keep? | The first and the latest on each charge. The help is corrected. |
 | Does `export` work in a freeze? | Kept: [confined-export-fails-in-freeze](bugs/confined-export-fails-in-freeze.md). |
 | Does every transfer across shards take two rounds? | Unsettled. A first call, or one that must [reserve room](pin-reservations.md), takes more, as the manual says. |

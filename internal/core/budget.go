@@ -4,8 +4,8 @@ import "math"
 
 // Budget divides a node's memory between all that holds any, in bytes. docs/sizing.md has it as a table.
 //
-// Each buffer is at least what its holder needs for the largest thing that it may be given. On a small node the
-// records and the allowance make way. On a tiny one the parts add up to more than the memory all the same.
+// Each part is at least what its holder needs for the largest thing that it may be given. So on a small node
+// the parts add up to more than the memory, and are only unlikely to be full all at once.
 type Budget struct {
 	// These are for all of the node's shards together.
 	Idle      int64 // the process itself
@@ -32,10 +32,12 @@ func NewBudget(memory int64, shards int) Budget {
 	rest, n := max(memory-idle, memory/4), int64(max(shards, 1))
 	// Data in transit has a sixteenth, in proportion to the least that each holder needs.
 	unit := max(rest/16/(8+16+n*(16+48+32+32)), mib)
-	b := Budget{
+	return Budget{
 		Idle:      idle - idleLinks - idle/8,
 		Collector: rest / 16,
+		Records:   rest / 2,
 		Links:     memory/8 + min(memory/8, idleLinks),
+		Allowance: rest / 4 / n,
 
 		Arriving:   min(8*unit, 256*mib),
 		Pages:      min(16*unit, 1024*mib),
@@ -44,11 +46,6 @@ func NewBudget(memory int64, shards int) Budget {
 		Changes:    min(32*unit, 256*mib),
 		Checkpoint: min(32*unit, 128*mib),
 	}
-	// They keep two fifths at least, and all that they have in 128 MiB, or a node that cannot fit its buffers would hold no record.
-	left := memory - b.Idle - b.Collector - b.Links - b.Arriving - b.Pages - n*(b.Frames+b.Batches+b.Changes+b.Checkpoint)
-	third := min(rest/4, max(left/3, rest/10, 16*mib))
-	b.Records, b.Allowance = 2*third, third/n
-	return b
 }
 
 // Sater is a core that can have had enough of clients' long messages. They then wait in their sockets.

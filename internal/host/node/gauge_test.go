@@ -13,7 +13,7 @@ func TestTheGaugeAddsUpShardsAndTakesTheTighterLimit(t *testing.T) {
 		memory, used, free int64
 		want               core.Fill
 	}{
-		{1088, 100, 50_000, core.Fill{Limit: 368, Of: "memory", ByMemory: 368}},
+		{1088, 100, 50_000, core.Fill{Limit: 512, Of: "memory", ByMemory: 512}},
 		{64, 100, 50_000, core.Fill{Limit: 8, Of: "memory", ByMemory: 8}},
 		{50_000, 28, 600, core.Fill{Limit: 100, Of: "disk", ByMemory: 24_968}},
 		{50_000, 328, 0, core.Fill{Limit: 100, Of: "disk", ByMemory: 24_968}}, // old log has taken the room
@@ -25,7 +25,7 @@ func TestTheGaugeAddsUpShardsAndTakesTheTighterLimit(t *testing.T) {
 		}
 		n.gauge(n.shards[0], 3)
 		c.want.Data, c.want.Limit, c.want.ByMemory = 7, c.want.Limit*mib, c.want.ByMemory*mib
-		c.want.Allowance = c.want.ByMemory / 4 // whatever the disk
+		c.want.Allowance = max(c.memory-64, c.memory/4) * mib / 8 // whatever the disk
 		if got := n.gauge(n.shards[1], 4); got != c.want {
 			t.Errorf("got %+v, want %+v", got, c.want)
 		}
