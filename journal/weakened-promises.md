@@ -43,7 +43,7 @@ The verdicts come from reading the manual, the help texts and the bugs' pages. T
 | the question | today |
 |---|---|
 | Can `Update` act on a leader's lie? | Kept: not by default. `WithEarlyCommits` states its own risk. |
-| Does a read that passes a write leave a record? | Kept: [rare-overtaking-unrecorded](bugs/rare-overtaking-unrecorded.md). Still open are [late-writes-keep-the-lead](bugs/late-writes-keep-the-lead.md) and [late-read-passes-a-queued-write](bugs/late-read-passes-a-queued-write.md). |
+| Does a read that passes a write leave a record? | Kept: [rare-overtaking-unrecorded](bugs/rare-overtaking-unrecorded.md). Still open is [late-writes-keep-the-lead](bugs/late-writes-keep-the-lead.md). |
 | Does a worker catch a stale read alone? | For grants it does, by the certificate that it holds. Lists and the feed rest on witnesses, which are assumed not to lie. |
 | Does a restore undo a payment or a call-off? | A restore to a cut keeps later jobs stopped. What neither backup nor archive holds is a limit, and the promise now says so. |
 | Can a version come twice? | Kept: [restore-repeats-versions](bugs/restore-repeats-versions.md). No read gives 0. |

@@ -9,13 +9,16 @@ func (c *Coordinator) gathersOffers() bool {
 	if t.gathered {
 		return false
 	}
-	stored := 0
+	stored, heard := 0, 0
 	for n := range c.witnesses {
 		if c.witnesses[n].Tip.Epoch == t.epoch {
 			stored++
 		}
+		if c.witnesses[n].heard != 0 { // and so its horizon
+			heard++
+		}
 	}
-	t.gathered = t.latest != nil || stored >= c.shard.Quorum() && (!c.lacksNamed() || c.now-t.pacer.Last() > offersGather)
+	t.gathered = t.latest != nil && heard >= c.shard.Quorum() || stored >= c.shard.Quorum() && (!c.lacksNamed() || c.now-t.pacer.Last() > offersGather)
 	return !t.gathered
 }
 

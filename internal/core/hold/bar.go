@@ -5,19 +5,19 @@ import (
 	"math"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/core/clearance"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // A held batch keeps its place in the log, and a later epoch inherits it. So holding only delays the requests that overtake a write.
-// This file bounds how far they can: the witness echoes no proposal that has one which was sent over the write's patience later.
+// This file bounds how far they can: the witness echoes no proposal that has one which was sent over Patience later.
 
-// overdue yields the open offers that had waited their patience by a time, in however many epochs.
-// It leaves out large frames, which a new leader cannot take until it has had a batch certified.
+// overdue yields the open offers that had waited for Patience by a time, in however many epochs.
+// It leaves out large frames, which bar only once they are listed (line.go).
 func (r *Rule) overdue(by time.Duration) iter.Seq[*relay] {
 	return func(yield func(*relay) bool) {
 		for _, o := range r.open {
-			waited := by - max(o.first, r.excused)
-			if waited <= Patience || o.open && !r.large(o) && waited > o.patience() && !yield(o) {
+			if by-max(o.first, r.excused) <= Patience || o.open && !r.large(o) && !yield(o) {
 				return
 			}
 		}
@@ -29,7 +29,12 @@ func (r *Rule) Overdue(came time.Duration) bool {
 	for range r.overdue(came) {
 		return true
 	}
-	return false
+	return r.line.horizon != 0
+}
+
+// limit is the last send time of a request that may pass a write, given that write's own and when its second began.
+func (r *Rule) limit(sent int64, began time.Duration) int64 {
+	return max(min(sent, math.MaxInt64-int64(Patience)), r.witness.Wall()-int64(r.witness.Now()-began)) + int64(Patience)
 }
 
 type place struct {
@@ -40,21 +45,34 @@ type place struct {
 // Bars reports whether a proposal must not be echoed. It is given all the frames that the log would gain by it, bundled ones too.
 func (r *Rule) Bars(came time.Duration, frames []wire.Frame) bool {
 	r.noteCame(came)
-	latest, brought := latestSends(frames, math.MaxInt64), map[place]bool{}
+	latest, brought := clearance.LatestSends(frames, math.MaxInt64), map[place]bool{}
 	for i := range frames {
 		brought[place{frames[i].Session, frames[i].Number}] = true
 	}
-	for o := range r.overdue(came) {
+	lacks := func(o *relay) bool {
 		lacking := o.session.stamped + 1 // the rules skip a frame that follows a gap
 		for brought[place{o.Session, lacking}] {
 			lacking++
 		}
-		if o.Number < lacking || o.checked && !o.holds {
+		return o.Number >= lacking && (o.holds || !o.checked)
+	}
+	for o := range r.overdue(came) {
+		if !lacks(o) {
 			continue
 		}
-		limit, passed := max(o.Sent, r.witness.Wall()-int64(r.witness.Now()-o.first))+int64(o.patience()), false
+		limit, passed := r.limit(o.Sent, o.first), false
 		if o.rivals(latest, func(_ []byte, sent int64) { passed = passed || sent > limit }); passed {
 			return true
+		}
+	}
+	for name, sent := range latest {
+		for _, e := range r.line.byRecord[name] {
+			if sent <= e.limit {
+				break
+			}
+			if e.relay != nil && came-e.lined > Patience && lacks(e.relay) {
+				return true
+			}
 		}
 	}
 	return false

@@ -24,6 +24,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/core/clearance"
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/core/replica"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -48,6 +49,10 @@ type Witness interface {
 	Backlogged() bool
 	// CutOff reports whether the log grows though the leader is not heard. Offers then take the detour too.
 	CutOff() bool
+	// Horizon returns the nth witness's last Status.Horizon, and whether it is up and in good standing.
+	Horizon(n int) (horizon int64, votes bool)
+	// Inquire sends m to the nth witness, unless that is this one.
+	Inquire(n int, m *wire.Inquiry)
 	// Record signs and keeps a delay record against the leader. The offer may be nil.
 	Record(charge evidence.Charge, particulars evidence.Particulars, offer *evidence.Offer)
 	// Confirm tells a client that the log has its frames.
@@ -66,6 +71,8 @@ type Rule struct {
 
 	relays
 	offers
+	line    line
+	behind  behind
 	records records
 	habits  map[sig.PublicKey]habit // by coordinator
 	reach   reach
@@ -87,6 +94,8 @@ func New(file *cluster.File, shard uint16, n int, w Witness) *Rule {
 			sessions: map[wire.SessionID][]*session{}, byLink: map[int]*session{}, byPrint: map[wire.Fingerprint]*relay{},
 			keys: map[sig.PublicKey]*key{}, forgers: map[sig.PublicKey]bool{}, Room: int(core.Ample.Frames),
 		},
+		line:   line{byRecord: map[string][]*listing{}},
+		behind: behind{gate: clearance.New(len(file.Shards[shard].Witnesses), file.Shards[shard].Quorum())},
 		offers: offers{share: wire.OfferBytes / len(file.Shards[shard].Witnesses)},
 	}
 }
@@ -111,7 +120,7 @@ func (r *Rule) Holds(came time.Duration, newView bool) bool {
 			return true
 		}
 	}
-	return false
+	return !newView && r.behind.heldFrom != 0 && came-r.behind.heldFrom > r.file.Tolerance
 }
 
 // noteCame has the next Look check the offers that a batch is late for.

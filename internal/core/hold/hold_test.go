@@ -42,6 +42,8 @@ func newWitness(t *testing.T) *witness {
 func (w *witness) Now() time.Duration             { return w.now }
 func (w *witness) Wall() int64                    { return w.Log.Now }
 func (w *witness) Offer(m *wire.Offers)           { w.offered = append(w.offered, m.Frames...) }
+func (*witness) Horizon(int) (int64, bool)        { return 0, true }
+func (*witness) Inquire(int, *wire.Inquiry)       {}
 func (*witness) CutOff() bool                     { return false }
 func (*witness) Confirm(core.Peer, *wire.Stamped) {}
 func (*witness) Backlogged() bool                 { return false }

@@ -58,17 +58,22 @@ func (r *Rule) Frame(digest sig.Hash) *wire.Frame {
 // waitBehindLarge withdraws the offers that follow a large one of their session. No leader can stamp those before it has spread that.
 func (r *Rule) waitBehindLarge() {
 	for _, o := range r.open {
-		if s := o.session; o.open && r.large(o) {
-			for _, later := range s.frames[s.find(o.Number+1):] {
-				if later.open {
-					r.withdraw(later)
-					later.first = 0
-				}
-			}
-			s.offered = o.Number
+		if o.open && r.large(o) {
+			r.withdrawAfter(o.session, o.Number)
 		}
 	}
 	r.sweep()
+}
+
+// withdrawAfter has a session's offers after a frame wait for their turn again.
+func (r *Rule) withdrawAfter(s *session, number uint64) {
+	for _, later := range s.frames[s.find(number+1):] {
+		if later.open {
+			r.withdraw(later)
+			later.first = 0
+		}
+	}
+	s.offered = number
 }
 
 // detourLarge sends each open large offer through the peers, once. It is for a witness that the leader cannot ask for it.

@@ -113,7 +113,7 @@ func (w *Witness) news() wire.Status {
 		Run: w.standing.run, Standing: w.standing.Standing, Nonce: w.standing.nonce, Wall: w.env.Wall(),
 		Promise: viewChange.Epoch, Leader: viewChange.Leader, Tip: w.disk.tip, Asks: w.asks(), Emptied: w.vote.Emptied, Saving: w.Saving(),
 	}
-	status.Room, status.Sending = w.judgeRoom(), w.epoch.ahead.sentAt != 0
+	status.Room, status.Sending, status.Horizon = w.judgeRoom(), w.epoch.ahead.sentAt != 0, w.rule.Horizon()
 	if w.promiseSaved() {
 		status.Leader, status.PreVote = w.epoch.leader, w.epoch.preVote
 	}

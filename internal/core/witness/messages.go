@@ -97,7 +97,7 @@ func (w *Witness) ofTheRound(m wire.Message) bool {
 		return m.Header.Epoch == w.promise() && w.epoch.opened
 	case *wire.Abridged:
 		return m.Proposal.Epoch == w.promise() && w.epoch.opened
-	case *wire.Relay, *wire.Awaited, *wire.MACs, *wire.Echo, *wire.Offers, *wire.Copies, *wire.FetchFrame:
+	case *wire.Relay, *wire.Awaited, *wire.MACs, *wire.Echo, *wire.Offers, *wire.Copies, *wire.FetchFrame, *wire.Inquiry, *wire.Clearance:
 		return true
 	}
 	return false
@@ -117,6 +117,10 @@ func (w *Witness) fromWitness(from core.Peer, m wire.Message) {
 		w.sendLarge(from, m.Digest)
 	case *wire.Copies:
 		w.receiveCopies(m)
+	case *wire.Inquiry:
+		w.env.Send(from, w.rule.Answer(m))
+	case *wire.Clearance:
+		w.rule.Cleared(from.N, m)
 	case *wire.ViewChange:
 		w.collect(from.N, m)
 	case *wire.Proposed:
@@ -151,6 +155,10 @@ func (w *Witness) fromCoordinator(n int, m wire.Message) {
 			w.receiveFetchFrame(core.Coordinator(n), m)
 		} else if w.standby(n) && !w.env.Backlogged(core.Coordinator(n)) {
 			w.sendLarge(core.Coordinator(n), m.Digest)
+		}
+	case *wire.Inquiry:
+		if w.leads(n) {
+			w.offerToLeader(w.rule.Answer(m))
 		}
 	case *wire.Kept:
 		if w.standby(n) {

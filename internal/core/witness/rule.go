@@ -53,6 +53,21 @@ func (r ruled) CutOff() bool {
 	return !w.leaderAnswers() && w.epoch.opened && w.now-w.epoch.heard < upFor/2
 }
 
+func (r ruled) Horizon(n int) (horizon int64, votes bool) {
+	w := r.w
+	if n == w.me {
+		return w.rule.Horizon(), true
+	}
+	p := &w.peers[n]
+	return p.Horizon, w.up(p) && p.Standing == wire.Good
+}
+
+func (r ruled) Inquire(n int, m *wire.Inquiry) {
+	if n != r.w.me {
+		r.w.env.Send(core.Witness(n), m)
+	}
+}
+
 func (r ruled) Confirm(client core.Peer, m *wire.Stamped) { r.w.env.Send(client, m) }
 
 func (r ruled) Hangup(client core.Peer) {

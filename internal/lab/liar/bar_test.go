@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/liar"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -57,8 +56,9 @@ func TestFailoversPutNoLateGetAheadOfAnApply(t *testing.T) {
 
 func TestFailoversPutNoLateReadAheadOfALargeWrite(t *testing.T) {
 	t.Parallel()
-	passed := newWorld(t, sim.Config{}).passedInFailovers(3, wire.MaxValue)
-	knownbug.Shows(t, "failovers-pass-a-large-write", passed, "a read has the old value, 2 s after a write of 192 KiB")
+	if newWorld(t, sim.Config{}).passedInFailovers(3, wire.MaxValue) {
+		t.Error("a read has the old value, 2 s after a write of 192 KiB")
+	}
 }
 
 // The provider stays away until a key's other writes fill the witnesses' room for offers, and then takes only what they offer of that writer's.
@@ -88,7 +88,9 @@ func TestNoLateReadPassesAWriteThatWaitsItsTurn(t *testing.T) {
 	if passed(1) {
 		t.Error("the read passes a write that was offered")
 	}
-	knownbug.Shows(t, "late-read-passes-a-queued-write", passed(wire.MaxValue), "a read has the old value, 2 s after a write of 3 bytes")
+	if passed(wire.MaxValue) {
+		t.Error("a read has the old value, 2 s after a write of 3 bytes")
+	}
 }
 
 // The provider lets the write age while no epoch is open.

@@ -1,0 +1,142 @@
+package liar_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/lab/sim"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// These tests are of the writes that wait for their turn at the witnesses.
+
+// queueUp gives only some witnesses a new session's frames of 60 KiB. The last ones lock a record each, and release it. Each is dated so far ahead of the one before.
+func (w *world) queueUp(to []*sim.Node, frames int, ahead time.Duration, names ...string) (stamped func() bool) {
+	c := w.AddClient(cluster.Worker, 0)
+	f := wire.Frame{Number: 1, Sent: c.Wall(), Start: w.start(c, 1, w.Certified(0).Index, time.Minute)}
+	f.SignFirst(c.Member.Key, c.Member.Key)
+	hello, opener := wire.Hello{Session: f.Session}, f.Opener()
+	relay := func() {
+		for _, n := range to {
+			c.Send(0, n, &wire.Relay{Hello: hello, Opener: opener, Frames: []wire.Frame{f}})
+		}
+	}
+	relay()
+	for i := range frames {
+		last := f
+		f = last.Next()
+		f.Number, f.Sent = last.Number+1, last.Sent+int64(ahead)
+		if n := i - frames + len(names); n >= 0 {
+			f.Ops = codec.Append(nil, &wire.Op{Verb: wire.Acquire, Number: uint64(n + 1), Claims: []wire.Claim{sim.Exclusive(names[n])}})
+		}
+		for len(f.Ops) < 60<<10 {
+			f.Ops = codec.Append(f.Ops, &wire.Op{Verb: wire.Release, Number: uint64(max(i-frames+len(names), 0) + 1)})
+		}
+		f.Sign(c.Member.Key)
+		relay()
+	}
+	return func() bool { return w.Idle(to[0].Witness(0).Replica).Stamp(f.Session).Frame == f.Number }
+}
+
+func TestAQueueOfSecondsDelaysOnlyTheReadsOfItsRecords(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ has, down, gateways int }{{5, 0, 0}, {3, 0, 0}, {1, 2, 0}, {5, 0, 1}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, sim.Config{Witnesses: 5, Latency: 20 * ms})
+			if c.gateways > 0 {
+				w.gateways(c.gateways)
+			}
+			reader := w.client(0)
+			for _, n := range w.Witnesses[5-c.down:] {
+				n.Kill()
+			}
+			w.need("a first read", reader.Get("a").AwaitEnd(3*time.Second))
+			epoch, stamped := w.Certified(0).Epoch, w.queueUp(w.Witnesses[:c.has], 60, 0, "queued")
+			w.Run(1200 * ms)
+			if took := w.timePuts(reader, 3); took > 300*ms || stamped() {
+				t.Fatalf("another record's write takes %v, or the queue has gone", took)
+			}
+			if w.need("the read", reader.Get("queued").AwaitEnd(15*time.Second)); !stamped() {
+				t.Error("the read has passed the write")
+			}
+			if w.clears(); w.Certified(0).Epoch != epoch {
+				t.Error("the epoch changed")
+			}
+		})
+	}
+}
+
+func TestALeaderThatIgnoresTheHorizonIsReplacedAndPassesNoWrite(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, sim.Config{Witnesses: 5, Latency: 20 * ms})
+	reader, leader := w.client(0), w.Leader(0)
+	w.need("a first read", reader.Get("a").AwaitEnd(3*time.Second))
+	w.Drop(sim.From(leader), func(p *sim.Packet) bool {
+		m, ok := p.Message.(*wire.Inquiry)
+		if ok {
+			for _, f := range m.Frames {
+				p.To.Send(0, leader, &wire.Clearance{Frames: []wire.Cleared{{Digest: f.Digest, Passes: true}}})
+			}
+		}
+		return ok
+	})
+	stamped := w.queueUp(w.Witnesses, 60, 0, "queued")
+	w.Run(1100 * ms)
+	read := reader.Get("queued")
+	w.need("another leader", w.Until(2*time.Second, func() bool { return w.Leader(0) == w.otherThan(leader) }))
+	if w.need("the read", read.AwaitEnd(15*time.Second)); !stamped() {
+		t.Error("the read has passed the write")
+	}
+}
+
+// Each queue writes the others' records, with dates that rise or fall by seconds.
+func TestFalseDatesJamNoQueue(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, sim.Config{Witnesses: 5, Latency: 20 * ms})
+	epoch := w.Certified(0).Epoch
+	queues := []func() bool{
+		w.queueUp(w.Witnesses, 12, 3*time.Second, "a", "b", "a", "b", "a", "b", "a", "b"),
+		w.queueUp(w.Witnesses[:3], 12, -3*time.Second, "b", "a"),
+		w.queueUp(w.Witnesses[2:], 12, 0, "a", "b"),
+	}
+	for _, stamped := range queues {
+		w.need("a queue's end", w.within(15*time.Second, stamped))
+	}
+	if w.clears(); w.Certified(0).Epoch != epoch {
+		t.Error("the epoch changed")
+	}
+}
+
+// The provider stays away until a write of 192 KiB, and another of the same record, have waited for seconds.
+func TestAnHonestLeaderOpensAnEpochOnALargeWriteAndALateOne(t *testing.T) {
+	t.Parallel()
+	for _, down := range []int{0, 2} {
+		w := newWorld(t, sim.Config{Witnesses: 5, Coordinators: 1})
+		first, second, leader := w.client(0), w.client(0), w.Leader(0)
+		w.need("first reads", first.Get("0").AwaitEnd(time.Second) && second.Get("0").AwaitEnd(time.Second))
+		for _, n := range w.Witnesses[:down] {
+			n.Kill()
+		}
+		w.Drop(sim.From(first.Node), sim.To(leader, w.Witnesses[4]), func(p *sim.Packet) bool { return p.Size() > wire.MaxValue })
+		leader.Kill()
+		var changes []sim.Change
+		for i := range 3 {
+			changes = append(changes, sim.Change{Name: fmt.Sprint(i), Change: wire.Change{Action: wire.Put, Value: make([]byte, wire.MaxValue)}})
+		}
+		large := first.Apply(changes...)
+		w.Run(2 * time.Second)
+		small := putOf(second, "0", 3)
+		w.Run(2 * time.Second)
+		leader.Start()
+		w.need("both writes", small.AwaitEnd(3*time.Second) && small.Err == nil && large.AwaitEnd(3*time.Second) && large.Err == nil)
+		read := second.Get("0")
+		if w.need("the read", read.AwaitEnd(time.Second)); len(read.Value(0)) != 3 {
+			t.Errorf("with %d witnesses down, the later write came first", down)
+		}
+		w.clears()
+	}
+}
