@@ -11,5 +11,5 @@ Arrival decides nothing, so a flood before the fork gains no more than one after
 
 **Test.** `TestNoFloodOfVoidHeadersHidesAFork` in `accuse`.
 
-**Cost.** A cheat can make the saved file 7 MB. With a flood it can still push out a half that is eight epochs old, or one too far from the log ever to be certified.
+**Cost.** A cheat can make the saved file 7 MB. With a flood it can still push out a half too far from the log ever to be certified. [One that is eight epochs old](flood-hides-half-a-fork.md) needed a further fix.
 A witness that has restarted since an epoch, and holds no header of it, goes by the first that it is shown.

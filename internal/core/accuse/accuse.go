@@ -32,8 +32,8 @@ type Custody interface {
 	Keep(*evidence.Verdict)
 	Testified(accusation evidence.Accusation, witness int) bool
 	Beside(from core.Peer, work, done func())
-	Headers() []wire.Header
-	SaveHeaders(headers []wire.Header, done func())
+	Headers() (headers []wire.Header, led int)
+	SaveHeaders(headers []wire.Header, led int, done func())
 }
 
 // Config says whose Accuser it is.
@@ -68,11 +68,10 @@ func New(cfg Config, view View) *Accuser {
 	ring := 4 * cfg.MaxAhead
 	a := &Accuser{
 		Config: cfg, view: view, looks: make([]looks, len(cfg.File.Coordinators)), proposals: make([]*seenProposal, ring),
-		chain: headers{slots: make([]*seenHeader, ring)}, loose: &loose{share: min(termsEach, maxTerms/len(cfg.File.Coordinators))},
+		chain: headers{slots: make([]*seenHeader, ring)}, loose: &loose{share: min(termsEach, maxTerms/2/len(cfg.File.Coordinators))},
 	}
-	for _, h := range cfg.Custody.Headers() {
-		a.loose.record(&h, h.Position(cfg.File.ID), view.Promise())
-	}
+	saved, led := cfg.Custody.Headers()
+	a.loose.restore(cfg.File.ID, saved, led, view.Promise())
 	a.saving.promise = view.Promise()
 	return a
 }

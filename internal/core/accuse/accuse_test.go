@@ -32,6 +32,7 @@ type witness struct {
 	kept []*evidence.Verdict
 
 	saved   []wire.Header
+	led     int
 	saves   []func() // under way
 	settled int
 }
@@ -46,10 +47,10 @@ func (w *witness) Send(core.Peer, wire.Message)          { w.settled++ }
 func (w *witness) Go(work, done func())                  { w.jobs++; work(); done() }
 func (w *witness) Beside(_ core.Peer, work, done func()) { w.Go(work, done) }
 
-func (w *witness) Headers() []wire.Header { return w.saved }
+func (w *witness) Headers() ([]wire.Header, int) { return w.saved, w.led }
 
-func (w *witness) SaveHeaders(headers []wire.Header, done func()) {
-	w.saves = append(w.saves, func() { w.saved = headers; done() })
+func (w *witness) SaveHeaders(headers []wire.Header, led int, done func()) {
+	w.saves = append(w.saves, func() { w.saved, w.led = headers, led; done() })
 }
 
 func (w *witness) Testified(a evidence.Accusation, _ int) bool {

@@ -69,7 +69,9 @@ func rival(hs shelf, h *wire.Header, p wire.Position) *seenHeader {
 
 // Stored is given the header of each batch that enters the log.
 func (a *Accuser) Stored(h *wire.Header, p wire.Position) {
-	a.loose.logged(p)
+	if a.loose.logged(h) && h.Epoch < a.view.Promise() {
+		a.saving.owed = true
+	}
 	a.extend(h, p)
 }
 
@@ -193,9 +195,8 @@ func (a *Accuser) Recall() {
 	last := a.view.SavedIndex()
 	for index := last - min(last, a.MaxAhead); index <= last; index++ {
 		if h := a.logged(index); h != nil {
-			p := h.Position(a.File.ID)
-			a.loose.logged(p)
-			a.chain.record(&h.Header, p)
+			a.loose.logged(&h.Header)
+			a.chain.record(&h.Header, h.Position(a.File.ID))
 		}
 	}
 }

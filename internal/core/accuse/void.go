@@ -36,18 +36,16 @@ func (a *Accuser) Step() {
 	if s.busy || !s.owed && s.promise == promise {
 		return
 	}
-	var void []wire.Header
 	for _, t := range a.loose.terms {
-		if t.epoch < promise {
-			void, s.owed = t.appendTo(void), s.owed || t.epoch >= s.promise
-		}
+		s.owed = s.owed || s.promise <= t.epoch && t.epoch < promise
 	}
 	if s.promise = promise; !s.owed {
 		return
 	}
 	earlier := s.waiting
 	s.owed, s.busy, s.waiting = false, true, nil
-	a.Custody.SaveHeaders(void, func() {
+	void, led := a.loose.void(promise)
+	a.Custody.SaveHeaders(void, led, func() {
 		s.busy = false
 		if a.Step(); !s.busy { // so those that came meanwhile were in this save too
 			earlier, s.waiting = append(earlier, s.waiting...), nil

@@ -55,8 +55,8 @@ type Keeper struct {
 	checking map[core.Peer]bool
 
 	assemblies  Assemblies
-	headers     []wire.Header // as loaded
-	headerLists [][]byte      // in the store
+	void        headerList // as loaded
+	headerLists [][]byte   // in the store
 
 	disk   disk
 	spread []handover // by peer
