@@ -6,4 +6,6 @@ Found by an independent review of what the journal and the manual admitted.
 
 **Cause.** A thin link and a slow reader both leave the write in the witnesses' sockets, so both get the extra time. The test's small write waits 7.4 s.
 
+**Why it is left.** The stall is what P8 demands: no later request is answered before the large write is in the log. In the test every coordinator reads 150 KB a second, so none can have the MiB in under 7 s. Holding only the requests for that write's records would end the stall, and weaken P8.
+
 **Test.** `TestALeaderAndAStandbyThatReadSlowlyStallNoSmallWrite`, which is expected to fail. No fix has been tried since the review.
