@@ -170,7 +170,8 @@ func (w *Witness) stepStanding() {
 	answered := func(p *peer) bool { return p.YourNonce == s.nonce }
 	switch {
 	case s.Standing == wire.Resuming && s.late && w.count(func(p *peer) bool { return answered(p) && p.YourProgress != nil && p.YourProgress.Promise != 0 }) > 0:
-		w.recover() // the key has served in this set, so the disk was an old copy
+		// The process ends, or its other shards and its next crossing would still take the word.
+		w.env.Fail(fmt.Errorf("nobody can vouch for this disk, which is an old copy: it was made before version %d of the cluster file, under which this witness has served", w.File.Version))
 	case s.Standing == wire.Resuming && s.vouched:
 		if n := slices.IndexFunc(w.peers, func(p peer) bool { return answered(&p) && w.lacks(p.YourProgress) }); n >= 0 {
 			heard := w.peers[n].YourProgress
