@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/core/members"
+	"github.com/lockledger/lockledger/internal/core/replica"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
@@ -27,7 +30,11 @@ func TestARefutedWordIsNotUsedAtTheNextCrossing(t *testing.T) {
 	}
 	a.Crash()
 	a.Restore(old)
-	a.Vouch()
+	a.Load = func(cfg replica.Config) (func(core.Env) core.Core, error) { // with its own Load, a node may stop
+		c, err := members.Load(members.Config{Config: cfg, Vouched: true})
+		return c.Start, err
+	}
+	a.Start()
 	if w.Run(time.Second); a.Failure == nil || !strings.Contains(a.Failure.Error(), "old copy") {
 		t.Errorf("the witness should stop once C has refuted the word: %v", a.Failure)
 	}
@@ -40,6 +47,7 @@ func TestARefutedWordIsNotUsedAtTheNextCrossing(t *testing.T) {
 		t.Error("a disk that is known to be old counts as current")
 	}
 	w.Run(5 * time.Second)
+	a.Load = nil
 	a.Start()
 	b.Start()
 	expectValue(t, w.AddClient(cluster.Worker, 0), "kept", "after")
