@@ -18,5 +18,10 @@ Any first batch of that set needs one of those, and so comes after the plea. No 
 
 **Cost.** Between the stop and the hand-over a respite takes up to 40 ms and a round trip longer. A dead holder's lock can outlast a change by the time that the new set takes to open.
 
-**What is left.** A witness gives no respite from when it has the hand-over until it has saved that and its first promise. If most of the new set's disks stall just then, for longer than a lease and a respite, holders lose their locks. So they do if the hand-over reaches the holder and only a minority of the witnesses.
-`TestAHolderOutlastsDisksThatStallInTheCrossing` shows the first, and is expected to fail. A listed process could safely give the new set's respites while it waits for its disk, but no core runs then that could. That is untried.
+**Two more ways,** which a later fix closed:
+
+- A witness gave no respite from when it had the hand-over until it had saved that and its first promise. A process that the stop lists now answers at once, from the sessions in its memory.
+  It needs no note of that, since its key has signed no notice in the new set, and a witness begins by waiting out any respite. The model now has the hand-over and the seat as two steps.
+- If the hand-over reached only the holder and a minority, the rest went on answering for the old set. A witness with an order now asks whoever pleads for the hand-over, and checks it like any other.
+
+`TestAHolderOutlastsDisksThatStallInTheCrossing` and `TestAHolderOutlastsAHandOverThatOnlyAMinorityHas` failed before. While an order waits, each plea costs one more short message.

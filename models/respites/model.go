@@ -18,6 +18,8 @@ const (
 	witnesses, quorum = 3, 2
 	// In ticks.
 	lease, respite = 3, 2
+	// Times that have passed are told apart only up to this.
+	long = 2
 )
 
 type safeguard string
@@ -34,9 +36,13 @@ const (
 	newCount     safeguard = "a witness without a marker has a new count"
 	onlyGood     safeguard = "only a run in good standing signs notices"
 	lastCounted  safeguard = "the holder compares with a respite that counted"
+	timeNotice   safeguard = "a notice ends its witness's time without one"
+	markTime     safeguard = "the marker has that time before the notice leaves"
+	newTime      safeguard = "a witness without a marker counts that time from its start"
+	coversGap    safeguard = "that time must reach back into the lease or the last respite"
 )
 
-var safeguards = []safeguard{keepWord, markRespite, waitAtReboot, fromAsking, inTime, majority, countNotice, markNotice, newCount, onlyGood, lastCounted}
+var safeguards = []safeguard{keepWord, markRespite, waitAtReboot, fromAsking, inTime, majority, countNotice, markNotice, newCount, onlyGood, lastCounted, timeNotice, markTime, newTime, coversGap}
 
 // seat is all that concerns one witness. Its times are the ticks that are left.
 type seat struct {
@@ -47,6 +53,10 @@ type seat struct {
 	counted uint8 // of the last that the holder has counted
 	// The count of notices as each knows it, or zero. Only equality matters, so rename keeps the values few.
 	counts [4]uint8
+	// The ticks since its last notice, as it, its marker and its answer have them.
+	since [3]uint8
+	// The ticks since the lease and the respites that the holder has counted ended.
+	gap uint8
 }
 
 const (
@@ -88,17 +98,17 @@ func (s state) notices() (notices int) {
 }
 
 // key is the same for states that differ only in the order of the witnesses.
-func (s state) key() (key [witnesses + 1]uint32) {
+func (s state) key() (key [witnesses + 1]uint64) {
 	for n, w := range s.seats {
-		for _, field := range append([]uint8{w.quiet, w.marked, w.answer, w.counted}, w.counts[:]...) {
-			key[n] = key[n]<<3 | uint32(field)
+		for _, field := range slices.Concat([]uint8{w.quiet, w.marked, w.answer, w.counted, w.gap}, w.counts[:], w.since[:]) {
+			key[n] = key[n]<<3 | uint64(field)
 		}
 		if key[n] <<= 1; w.noticed {
 			key[n]++
 		}
 	}
 	slices.Sort(key[:witnesses])
-	key[witnesses] = uint32(s.lease)<<8 | uint32(s.trust)
+	key[witnesses] = uint64(s.lease)<<8 | uint64(s.trust)
 	return key
 }
 
@@ -117,12 +127,14 @@ func (m model) steps(s state, offer func(text string, witness int, next state)) 
 			offer(text, n, next)
 		}
 		with("witness %d gives a respite", func(w *seat) {
-			w.counts[ofAnswer] = w.counts[ofWitness]
+			w.counts[ofAnswer], w.since[ofAnswer] = w.counts[ofWitness], w.since[ofWitness]
 			if w.quiet, w.answer = respite, respite; m.keeps(markRespite) {
 				w.marked = respite
 			}
 		})
-		with("witness %d restarts", func(w *seat) { w.quiet, w.counts[ofWitness] = w.marked, w.counts[ofMarker] })
+		with("witness %d restarts", func(w *seat) {
+			w.quiet, w.counts[ofWitness], w.since[ofWitness] = w.marked, w.counts[ofMarker], w.since[ofMarker]
+		})
 		with("witness %d reboots", func(w *seat) {
 			if w.quiet, w.marked = 0, 0; m.keeps(waitAtReboot) {
 				w.quiet, w.marked = respite, respite
@@ -132,6 +144,9 @@ func (m model) steps(s state, offer func(text string, witness int, next state)) 
 				count = max(w.counts[ofHolder], 1)
 			}
 			w.counts[ofWitness], w.counts[ofMarker] = count, count
+			if w.since[ofWitness], w.since[ofMarker] = long, long; m.keeps(newTime) {
+				w.since[ofWitness], w.since[ofMarker] = 0, 0
+			}
 		})
 		if s.lease == 0 && (w.quiet == 0 || !m.keeps(keepWord)) {
 			with("witness %d signs a notice", func(w *seat) {
@@ -140,6 +155,12 @@ func (m model) steps(s state, offer func(text string, witness int, next state)) 
 				}
 				if m.keeps(markNotice) {
 					w.counts[ofMarker] = w.counts[ofWitness]
+				}
+				if m.keeps(timeNotice) {
+					w.since[ofWitness] = 0
+				}
+				if m.keeps(markTime) {
+					w.since[ofMarker] = 0
 				}
 			})
 			if !m.keeps(onlyGood) {
@@ -156,6 +177,10 @@ func (m model) tick(s state) state {
 	left := []*uint8{&s.lease, &s.trust}
 	for n := range s.seats {
 		w := &s.seats[n]
+		w.since[ofWitness], w.since[ofMarker] = min(w.since[ofWitness]+1, long), min(w.since[ofMarker]+1, long)
+		if s.lease == 0 && w.counted == 0 {
+			w.gap = min(w.gap+1, long)
+		}
 		if left = append(left, &w.quiet, &w.marked, &w.counted); m.keeps(fromAsking) {
 			left = append(left, &w.answer)
 		}
@@ -163,19 +188,26 @@ func (m model) tick(s state) state {
 	for _, ticks := range left {
 		*ticks = max(*ticks, 1) - 1
 	}
+	for n := range s.seats {
+		if w := &s.seats[n]; w.answer == 0 { // nobody reads these now
+			w.counts[ofAnswer], w.since[ofAnswer] = 0, 0
+			w.rename()
+		}
+	}
 	return s
 }
 
 func (m model) hear(s state, n int) state {
 	w := &s.seats[n]
 	counts := s.lease > 0 || w.counted > 0 || w.counts[ofAnswer] == w.counts[ofHolder] || !m.keeps(inTime)
+	counts = counts || w.since[ofAnswer] > w.gap || w.since[ofAnswer] > 0 && !m.keeps(coversGap)
 	if counts {
-		w.counted = max(w.counted, w.answer)
+		w.counted, w.gap = max(w.counted, w.answer), 0
 	}
 	if counts || !m.keeps(lastCounted) {
 		w.counts[ofHolder] = w.counts[ofAnswer]
 	}
-	w.answer, w.counts[ofAnswer] = 0, 0
+	w.answer, w.counts[ofAnswer], w.since[ofAnswer] = 0, 0, 0
 	w.rename()
 	var ends [witnesses]uint8
 	for n, w := range s.seats {
@@ -202,7 +234,7 @@ type visit struct {
 func (m model) search() (visits []visit, trace []string) {
 	first := seat{counts: [4]uint8{ofWitness: 1, ofMarker: 1}}
 	visits = []visit{{state: state{lease, lease, [witnesses]seat{first, first, first}}}}
-	seen := map[[witnesses + 1]uint32]bool{visits[0].key(): true}
+	seen := map[[witnesses + 1]uint64]bool{visits[0].key(): true}
 	for i := 0; i < len(visits); i++ {
 		if visits[i].unsafe() {
 			for ; i > 0; i = visits[i].parent {

@@ -57,7 +57,7 @@ const Everything = "the log, or anything else that covers all records"
 // own sessions. The lock rules limit those, by the session's credential, which may be newer than the link's.
 func showsNothing(m wire.Message) bool {
 	switch m := m.(type) {
-	case *wire.Frame, *wire.MACs, *wire.Relay, *wire.Hello, *wire.Plea, *wire.FetchHandOver:
+	case *wire.Frame, *wire.MACs, *wire.Relay, *wire.Hello, *wire.Plea, *wire.FetchHandOver, *wire.HandOver:
 		return true
 	case *wire.Attach, *wire.Awaited: // a gateway gets a part only if it is that part's Carrier
 		return true

@@ -27,9 +27,11 @@ func (w *witness) Now() time.Duration    { return time.Hour }
 func (w *witness) Good() bool            { return !w.recovering }
 func (w *witness) Promise() wire.Epoch   { return 1 }
 func (w *witness) Leader() sig.PublicKey { return w.log.File.Coordinators[1].Key }
-func (w *witness) Notices() uint64       { return 1 }
-func (w *witness) Opened() bool          { return true }
-func (w *witness) Sessions() Ledger      { return w.log.Ledger }
+
+func (w *witness) Notices() (uint64, time.Duration) { return 1, 0 }
+
+func (w *witness) Opened() bool     { return true }
+func (w *witness) Sessions() Ledger { return w.log.Ledger }
 
 func (w *witness) Send(to core.Peer, m wire.Message) {
 	if lead, ok := m.(*wire.Lead); ok {

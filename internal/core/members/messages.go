@@ -153,6 +153,12 @@ func (c *Core) fromClient(from core.Peer, m wire.Message) {
 			c.env.Send(from, &wire.NoHandOver{Set: c.file.Set()})
 		}
 		return
+	case *wire.HandOver:
+		c.receiveHandOver(m)
+		return
+	case *wire.Plea:
+		c.receivePlea(from, m)
+		return
 	case *wire.Query:
 		if c.answer(from, m) {
 			return

@@ -3,6 +3,8 @@ package members
 import (
 	"slices"
 
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/core/desk"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -12,6 +14,32 @@ import (
 type question struct {
 	number uint64
 	send   func() // the respites that waited when it was drawn, or nil
+}
+
+// receivePlea answers for a listed process that is on its way to its seat, since its disk may stall.
+// It keeps no note: the key has signed no notice in the new set, and a witness begins by waiting out any respite.
+func (c *Core) receivePlea(from core.Peer, m *wire.Plea) {
+	if c.order() != nil || c.clients[from].Set > c.file.Set() { // a holder that has the hand-over counts no respite of this set
+		c.env.Send(from, &wire.FetchHandOver{Set: c.file.Set()})
+	}
+	if !c.awaitsSeat() {
+		c.pass(from, m)
+		return
+	}
+	member := c.member()
+	c.replica.WhenIdle(func() {
+		if start, ok := desk.Pleader(member, c.replica.Ledger, m); ok {
+			desk.Seal(member, start, &m.Respite)
+			c.env.Send(from, &m.Respite)
+		}
+	})
+}
+
+// awaitsSeat reports whether the last stop lists this process, which has yet to be a witness after it.
+func (c *Core) awaitsSeat() bool {
+	h := c.record.handOvers.last()
+	return h != nil && c.crossing.entered < c.file.Set() && c.isWitness() && c.hasSeatIn(c.file) &&
+		listsBoot(h.ViewChanges, c.file.Shards[c.cfg.Shard].Witness(c.key), c.boot)
 }
 
 func (c *Core) askNextSet() {

@@ -105,6 +105,7 @@ func (s *Session) receiveHandOver(from core.Peer, h *wire.HandOver) {
 		return
 	}
 	s.adopt(next)
+	s.handOver = h
 	s.Member.Adopt(s.Shard, next)
 	member := s.Member
 	s.env.Go(func() { err = member.SaveTrust() }, func() {
@@ -112,6 +113,14 @@ func (s *Session) receiveHandOver(from core.Peer, h *wire.HandOver) {
 			s.Adopted(next, err)
 		}
 	})
+}
+
+// showHandOver answers a witness that may have heard of the last one from nobody else.
+func (s *Session) showHandOver(to core.Peer, ends uint32) {
+	if h := s.handOver; h != nil && to.Role == cluster.Witness && h.Header.Epoch.Set() == ends && s.now >= s.showAt[to.N] {
+		s.showAt[to.N] = s.now + redialAfter // a gateway is asked at each of its workers' pleas
+		s.env.Send(to, h)
+	}
 }
 
 // adopt forgets all that goes by a server's position, and asks the new witnesses who leads.

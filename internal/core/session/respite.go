@@ -89,14 +89,16 @@ func (r *Request) needsRespite() bool {
 	return r.holds() && (r.closing == 0 || r.closing == wire.Commit)
 }
 
-// receiveRespite counts one only if it arrives before its witness can have signed a notice, or that has signed none since one that counted.
+// receiveRespite counts one only if it arrives before its witness can have signed a notice,
+// or that has signed none since then, or since a respite that counted.
 func (s *Session) receiveRespite(m *wire.Respite) {
 	r, shard := &s.respites, &s.file.Shards[s.Shard]
 	if int(m.Witness) >= len(shard.Witnesses) || m.Session != s.stamp.Session || !s.Signer.Told(m.Statement(s.file.SetID(), shard.Witnesses[m.Witness].Key), m.MAC) {
 		return
 	}
 	unchanged := m.Notices != 0 && m.Notices == r.notices[m.Witness]
-	if !unchanged && s.now >= max(r.until[m.Witness], r.renewed+s.Lease) {
+	noticedBy := s.now - m.SinceNotice + m.SinceNotice/50 // twice the 1% by which clocks may differ
+	if !unchanged && noticedBy >= max(r.until[m.Witness], r.renewed+s.Lease) {
 		return
 	}
 	r.notices[m.Witness] = m.Notices

@@ -43,7 +43,8 @@ func (w *Witness) stepLeases() {
 	if len(silent) == 0 || !w.good() {
 		return
 	}
-	if w.standing.notices++; !w.mark() {
+	w.standing.notices++
+	if w.standing.noticedAt = w.env.Now(); !w.mark() {
 		return
 	}
 	notice := &wire.Notice{Shard: w.Shard, Witness: uint8(w.me), Silent: silent[:min(len(silent), lease.MaxSilent)]}

@@ -30,6 +30,8 @@ type standing struct {
 	found   *marker // while resuming: what an earlier process left, if anything
 	listed  bool    // f+1 peers know this run, so it may pre-vote and sign view changes
 	notices uint64  // that the run has signed
+	// While it is good: by Env.Now, no run has signed one since.
+	noticedAt time.Duration
 	// A resumed run has forgotten what it echoed in this epoch.
 	echoAbove wire.Epoch
 	resumeAt  time.Duration // while resuming on the operator's word, once f peers have answered
@@ -49,6 +51,9 @@ type marker struct {
 	notices      uint64
 	// seeds may give this machine a seat in a set after that of promise. A learner's marker has nothing else.
 	seeds []wire.Run
+	// noticedAt is the run's, by the machine's two clocks. It is zero if that is not known.
+	noticedAt   time.Duration
+	noticedWall int64
 }
 
 func (m *marker) Code(c *codec.Coder) {
@@ -63,6 +68,19 @@ func (m *marker) Code(c *codec.Coder) {
 	if !c.Reading() || len(c.Rest()) > 0 {
 		codec.U64s(c, &m.seeds)
 	}
+	if !c.Reading() || len(c.Rest()) > 0 {
+		codec.U64(c, &m.noticedAt)
+		codec.U64(c, &m.noticedWall)
+	}
+}
+
+// sinceNotice includes the time for which no process ran. It goes by the clock that has gained
+// less, since the wall clock can jump, and a new time namespace can move the other.
+func (m *marker) sinceNotice(now time.Duration, wall int64) time.Duration {
+	if m.noticedAt == 0 {
+		return 0
+	}
+	return max(0, min(now-m.noticedAt, time.Duration(wall-m.noticedWall)))
 }
 
 // mark records the saved state, and reports whether the witness may go on. While it resumes,
@@ -72,6 +90,7 @@ func (w *Witness) mark() bool {
 	if w.good() {
 		m, set = &marker{run: w.standing.run, promise: w.disk.vote.ViewChange.Epoch, tip: w.disk.tip}, w.Store.SetMarker
 		m.sinceRespite, m.notices = w.leases.SinceRespite(w.env.Now()), w.standing.notices
+		m.noticedAt, m.noticedWall = w.standing.noticedAt, w.env.Wall()-int64(w.env.Now()-w.standing.noticedAt)
 		if w.stopping.sparesAll {
 			m.sinceRespite = 0
 		}
@@ -138,7 +157,7 @@ func (w *Witness) setStanding(s wire.Standing) {
 	if w.standing.Standing != s {
 		w.env.Log().Info("standing", "is", s.String(), "epoch", w.promise(), "batch", w.Ledger.Tip().Index)
 	}
-	w.standing.Standing, w.gossipAt = s, 0
+	w.standing.Standing, w.standing.noticedAt, w.gossipAt = s, w.env.Now(), 0
 }
 
 // recover starts a new run, which countersigns nothing until an epoch opens in
@@ -153,14 +172,14 @@ func (w *Witness) recover() {
 // resume takes the disk as current (rules 11 and 13).
 func (w *Witness) resume() {
 	s := &w.standing
-	if !s.vouched {
+	if w.setStanding(wire.Good); !s.vouched {
+		s.noticedAt -= s.found.sinceNotice(s.noticedAt, w.env.Wall())
 		w.leases.Inherit(s.found.sinceRespite)
 		s.notices = s.found.notices
 		w.seeds = withSeeds(s.found.seeds, w.seeds...)
 	}
 	w.takeOver(!s.vouched)
 	s.nonce, s.listed, s.echoAbove = 0, true, w.promise()
-	w.setStanding(wire.Good)
 	w.mark()
 }
 

@@ -21,7 +21,6 @@ func (v view) Run() wire.Run                  { return v.w.standing.run }
 func (v view) Writing() uint64                { return v.w.Writing() }
 func (v view) Good() bool                     { return v.w.good() }
 func (v view) Promise() wire.Epoch            { return v.w.promise() }
-func (v view) Notices() uint64                { return uint64(v.w.standing.run) + v.w.standing.notices }
 func (v view) Opened() bool                   { return v.w.epoch.opened }
 func (v view) Base() uint64                   { return v.w.base() }
 func (v view) SavedIndex() uint64             { return v.w.disk.index }
@@ -32,6 +31,11 @@ func (v view) Leader() sig.PublicKey          { return v.w.epoch.leader.Key }
 func (v view) Revoked(key sig.PublicKey) bool { return v.w.Ledger.Revoked(key) }
 func (v view) Curtailed(p core.Peer) bool     { return access.Curtailed(v.w.Ledger, p) }
 func (v view) Peer(n int) (wire.Run, bool)    { return v.w.peers[n].Run, v.w.up(&v.w.peers[n]) }
+
+func (v view) Notices() (mark uint64, since time.Duration) {
+	s := &v.w.standing
+	return uint64(s.run) + s.notices, v.w.env.Now() - s.noticedAt
+}
 
 func (v view) Stopped() bool {
 	return v.w.Ledger.Stop() != 0 || v.w.disk.tip.Epoch.Set() != v.w.File.Set()

@@ -10,7 +10,7 @@ import (
 // Plea asks a witness for a Respite, when a holder's renewals are not being certified.
 // A gateway can repeat it, so it prolongs a respite only if Asked has risen.
 type Plea struct {
-	// Respite lacks its Notices. Its MAC is by the session's signer, so that nobody else can keep a dead session's locks.
+	// Respite lacks its Notices and SinceNotice. Its MAC is by the session's signer, so that nobody else can keep a dead session's locks.
 	Respite
 	// Closes is the last frame that ends a request, or is to. A respite would keep that one's locks too.
 	Closes uint64
@@ -45,6 +45,8 @@ type Respite struct {
 	Asked   time.Duration // by the client's clock
 	// Notices is the same in two respites only if the witness has signed no notice between them, of any session.
 	Notices uint64
+	// SinceNotice is for how long the witness has certainly signed none, by its own clock.
+	SinceNotice time.Duration
 	// MAC is by the witness, so that no gateway can make a holder outlast its lease.
 	MAC sig.MAC
 }
@@ -58,6 +60,7 @@ func (r *Respite) head(c *codec.Coder) {
 func (r *Respite) covered(c *codec.Coder) {
 	r.head(c)
 	codec.U64(c, &r.Notices)
+	codec.U64(c, &r.SinceNotice)
 }
 
 // Code implements codec.Format.

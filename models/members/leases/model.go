@@ -18,7 +18,7 @@ const (
 	onlyGood         explore.Rule = "only a witness in good standing gives a respite"
 	noticesInSet     explore.Rule = "a notice counts only in its own set"
 	respitesInSet    explore.Rule = "the holder needs a majority's respites from one set"
-	learnersWait     explore.Rule = "a witness gives respites for the new set only once it has crossed"
+	learnersWait     explore.Rule = "a witness gives respites for the new set only once it has the hand-over"
 
 	oneHolder explore.Promise = "a lock does not expire while its holder trusts it"
 	// A holder that adopts the new file relies on this, to count the new set's first respites.
@@ -36,7 +36,9 @@ const (
 // A seat is all that concerns one witness. Its times are the ticks that are left.
 type seat struct {
 	signedStop, hasStop bool
-	damaged, crossed    bool
+	damaged             bool
+	crossed             bool     // it has the hand-over
+	seated              bool     // it has saved that, and started afresh as a witness of the new set
 	begun               bool     // it has the new set's first batch
 	quiet               uint8    // until it may sign a notice
 	noticed             [2]bool  // by set
@@ -142,7 +144,7 @@ func (m mover) judge(i int) {
 	}
 	switch {
 	case m.Now.elapsed < lease || w.quiet > 0:
-	case w.crossed && !w.begun && m.Keeps(firstBatch):
+	case w.crossed && !w.seated, w.crossed && !w.begun && m.Keeps(firstBatch):
 	case w.crossed:
 		m.step(func(s *state) { s.seats[i].noticed[newSet] = true }, "%c signs a notice in the new set", who)
 	case inOld && !w.damaged:
@@ -153,9 +155,12 @@ func (m mover) judge(i int) {
 func (m mover) handOver(i int) {
 	w, who := m.Now.seats[i], 'A'+i
 	if i >= m.newcomers && !w.crossed && m.Now.stopped() {
-		m.step(func(s *state) { s.seats[i].crossed, s.seats[i].quiet = true, respite }, "%c crosses", who)
+		m.step(func(s *state) { s.seats[i].crossed = true }, "%c gets the hand-over", who)
 	}
-	if w.crossed && !w.begun && m.Keeps(firstBatch) && count(m.Now.seats[:], func(w seat) bool { return w.crossed }) >= quorum {
+	if w.crossed && !w.seated {
+		m.step(func(s *state) { s.seats[i].seated, s.seats[i].quiet = true, respite }, "%c takes its seat", who)
+	}
+	if w.seated && !w.begun && m.Keeps(firstBatch) && count(m.Now.seats[:], func(w seat) bool { return w.seated }) >= quorum {
 		m.step(func(s *state) { s.seats[i].begun, s.seats[i].quiet = true, respite }, "%c stores the first batch", who)
 	}
 	switch {

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -49,7 +48,37 @@ func TestAHolderOutlastsDisksThatStallInTheCrossing(t *testing.T) {
 	slow[0].Slow, slow[1].Slow = 0, 0
 	w.Run(10 * time.Second)
 	takesEffect(t, w, order)
-	knownbug.Shows(t, "slow-change-costs-locks", held.Lost, "a holder that reaches every witness loses its lock")
+	if held.Lost {
+		t.Fatal("a holder that reaches every witness has lost its lock")
+	}
+	commit(t, held, "kept")
+}
+
+// No node but the first witness hears from another that the stop is certified.
+func TestAHolderOutlastsAHandOverThatOnlyAMinorityHas(t *testing.T) {
+	for gateways := range 2 {
+		t.Run(fmt.Sprint(gateways, " gateways"), func(t *testing.T) {
+			w := newWorld(t, sim.Config{})
+			for range gateways {
+				w.AddGateway()
+			}
+			c := w.AddClient(cluster.Worker, time.Second)
+			held, first := hold(t, c, "held"), w.Witnesses[0]
+			order := begin(t, w, w.ChangeWitnesses(0, 1, 3))
+			stall := w.Drop(handsOver, func(p *sim.Packet) bool {
+				return p.To != first && !p.To.Member.Credential.Role.IsClient() && !p.From.Member.Credential.Role.IsClient()
+			})
+			if !w.Until(soon, func() bool { return c.Session(0).File().Set() != 0 }) || !held.Valid() {
+				t.Fatal("the holder has not got the hand-over with its lock")
+			}
+			w.Run(10 * time.Second)
+			stall.Remove()
+			if takesEffect(t, w, order); held.Lost {
+				t.Fatal("a holder that reaches every witness has lost its lock")
+			}
+			commit(t, held, "kept")
+		})
+	}
 }
 
 // Witnesses 0 and 1 and the holder never learn that the stall has ended, and the new set's last words to them are that it has not crossed.

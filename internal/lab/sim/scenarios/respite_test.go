@@ -267,13 +267,28 @@ func TestAWitnessThatHasBeenAwayGivesRespitesAgain(t *testing.T) {
 				t.Fatal("the lock is lost too early")
 			}
 			w.Witnesses[1].Kill()
-			if w.Run(8 * time.Second); c.from == 0 {
-				knownbug.Shows(t, "returned-witness-gives-no-respite", !holder.Valid(), "a holder loses its lock though two good witnesses of three answer it throughout")
-			} else if !holder.Valid() {
+			if w.Run(8 * time.Second); !holder.Valid() {
 				t.Error("the lock is lost, though two good witnesses of three answer throughout")
 			}
 		})
 	}
+}
+
+// Over so long a time, the clocks may have drifted by more than the lease and the witness's age together.
+func TestAWitnessThatMissedALongOutageGivesRespitesAgain(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	holder := hold(t, w.AddClient(cluster.Worker, time.Second), "a")
+	for _, n := range append(w.Witnesses[:1:1], w.Coordinators...) {
+		n.Kill()
+	}
+	w.Run(50 * (w.Now() + 2*time.Second))
+	w.Witnesses[0].Start()
+	if w.Run(time.Second); !holder.Valid() {
+		t.Fatal("the lock is lost too early")
+	}
+	w.Witnesses[1].Kill()
+	w.Run(2 * time.Second)
+	knownbug.Shows(t, "returned-witness-gives-no-respite", !holder.Valid(), "a holder loses its lock though two good witnesses of three answer it throughout")
 }
 
 // The second witness gives a respite and then notice, which the leader keeps. It must not seem to have been merely away.
