@@ -113,7 +113,10 @@ func (j *judge) date(times clocks, signers []int, logged clocks) span {
 		running := t-j.times[n] > step/2 // which a paused witness's times are not
 		// No pause puts a time in a certificate that far ahead of a later batch.
 		fast := when.width() <= apart && logged[n] > when.latest+apart
-		if agreed || fast || lag < j.excuse[n] || !j.unsure && lag > j.lag[n]+near {
+		// A range may start at the fast clock's own time, which does not show that it has lost its lead.
+		stepped, known := j.stepped(j.times[n], t)
+		lost := lag < j.excuse[n] && (when.width() <= near || stepped || !known)
+		if agreed || fast || lost || !j.unsure && lag > j.lag[n]+near {
 			j.excuse[n] = max(lag, 0)
 		}
 		if running && when.width() <= apart && backers >= j.quorum && -near <= lag && lag <= apart && (agreed || !outage) {

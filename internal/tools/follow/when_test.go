@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/replica"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -180,10 +179,7 @@ func TestNoWeatherGivesABatchAWrongDate(t *testing.T) {
 					t.Errorf("seed %d: %d batches have a wrong date", seed, wrong)
 				}
 			}
-			if many := doubted > batches*c.percent/100; name == "chronic" {
-				// The upper bound keeps the mark from hiding a rise.
-				knownbug.Shows(t, "audit-doubts-a-paused-witness", many && doubted < batches*12/1000, "from 1% to 1.2% of the batches are in doubt")
-			} else if many {
+			if doubted > batches*c.percent/100 {
 				t.Errorf("%d of %d batches are in doubt", doubted, batches)
 			}
 		})
@@ -216,6 +212,23 @@ func TestAPauseExcusesNoLeadOverASlowClock(t *testing.T) {
 		s, sent, _ := w.stretch()
 		if spans := d.date(s, w.quorums); i > 2 && spans[len(spans)-1].latest < sent[len(sent)-1]-near {
 			t.Fatalf("stretch %d is dated %v early", i, time.Duration(sent[len(sent)-1]-spans[len(spans)-1].latest))
+		}
+	}
+}
+
+func TestAPauseBesideAFastClockLeavesNoLastingDoubt(t *testing.T) {
+	w, d := newWeather(0, climate{rules: wire.Rules}), newJudgedDater(0)
+	w.off, w.far = []int64{2 * longStep, 0, 0}, make([]int64, 3)
+	for i := range 60 {
+		switch i {
+		case 30:
+			w.down = 1
+		case 40:
+			w.resume[2] = w.now + 4*longStep
+		}
+		s, sent, _ := w.stretch()
+		if spans := d.date(s, w.quorums); i > 41 && between(spans[0].earliest, sent[0]).width()+spans[0].width() > near {
+			t.Fatalf("stretch %d is dated %v", i, spans[0].when())
 		}
 	}
 }
