@@ -34,6 +34,10 @@ func printClaim(s *claim.Summary) {
 	for _, c := range s.Convicted {
 		fmt.Fprintf(stdout, "Shard %d: %s was convicted of %v at %s, by the evidence %s.\n", c.Shard, c.Coordinator, c.Charge, c.Time.Format(secondsLayout), c.ID)
 	}
+	for _, c := range s.Undated {
+		fmt.Fprintf(stdout, "Shard %d: %s was convicted of %v at %s or earlier, by the evidence %s. Its day is not proved, so the table lacks it.\n",
+			c.Shard, c.Coordinator, c.Charge, c.Time.Format(secondsLayout), c.ID)
+	}
 	for _, shard := range s.Shards {
 		if shard.UnvouchedSeconds > 0 {
 			fmt.Fprintf(stdout, "Shard %d: the witnesses do not vouch for %d s. Replies that were late then are listed apart, and not claimed.\n", shard.Shard, shard.UnvouchedSeconds)

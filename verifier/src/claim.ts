@@ -62,7 +62,7 @@ export function checkClaim(cluster: Cluster, input: Buffer) {
   const claim = decode(input, readClaim);
   const { period, signer, signature, encoded } = claim;
   must(claim.id.equals(cluster.id), "cluster", "the claim is from another cluster");
-  const { outages, convictions } = judge(cluster, claim.statements);
+  const { outages, convictions, undated } = judge(cluster, claim.statements);
   const line = [...cluster.sets.values()].sort((a, b) => b.version - a.version);
   const sealed = signer
     ? cluster.signed(signer.key, "claim", signature, encoded) &&
@@ -94,11 +94,11 @@ export function checkClaim(cluster: Cluster, input: Buffer) {
       from = to;
     }
   }
-  const convicted: string[] = [];
-  for (const [accusation, seen] of convictions) {
-    if (seen < period.from || seen >= period.to) continue;
+  const inPeriod = (times: Map<string, number>) => [...times].filter(([, t]) => period.from <= t && t < period.to);
+  const idOf = ([accusation]: [string, number]) =>
+    hex(cluster.digest("accusation", Buffer.from(accusation, "hex")).subarray(0, 8));
+  for (const [accusation, seen] of inPeriod(convictions)) {
     for (const sum of sumsAt(seen, accusation.slice(-64))) sum.convictions++;
-    convicted.push(hex(cluster.digest("accusation", Buffer.from(accusation, "hex")).subarray(0, 8)));
   }
   return {
     from: timeOf(period.from),
@@ -107,7 +107,8 @@ export function checkClaim(cluster: Cluster, input: Buffer) {
     signer: signer ? hex(signer.key) : "",
     without: claim.without,
     ...all.figures,
-    convicted,
+    convicted: inPeriod(convictions).map(idOf),
+    undated: inPeriod(undated).map(idOf),
     days: [...days].sort(([a], [b]) => (a < b ? -1 : 1)).map(([, { sum, ...row }]) => ({ ...row, ...sum.figures })),
   };
 }

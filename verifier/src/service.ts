@@ -27,7 +27,7 @@ type Word = Service["spans"][number] & { witness: number };
 
 const fileOf = (cluster: Cluster, s: Service) => cluster.at(BigInt(s.set) << 32n);
 
-/** Checks the statements. It returns the unserved seconds of every shard, and when a majority first had each accusation. */
+/** Checks the statements. It returns the unserved seconds of every shard, and when majorities first had each accusation. */
 export function judge(cluster: Cluster, statements: Service[]) {
   const juries = new Map<string, Service[]>();
   for (const s of statements) {
@@ -39,6 +39,7 @@ export function judge(cluster: Cluster, statements: Service[]) {
   }
   const outages: (Seconds & { key: string })[] = [];
   const convictions = new Map<string, number>();
+  const undated = new Map<string, number>();
   for (const jury of juries.values()) {
     const any = jury[0] as Service;
     const file = fileOf(cluster, any);
@@ -46,11 +47,13 @@ export function judge(cluster: Cluster, statements: Service[]) {
     for (const [seconds, said] of unserved(jury)) {
       if (meet(said, quorum)) outages.push({ ...seconds, key: agreedLeader(file, said, quorum) });
     }
-    for (const [accusation, seen] of convicted(jury, quorum)) {
-      convictions.set(accusation, Math.min(seen, convictions.get(accusation) ?? seen));
+    for (const { accusation, seen, dated } of convicted(jury, quorum)) {
+      const first = dated ? convictions : undated;
+      first.set(accusation, Math.min(seen, first.get(accusation) ?? seen));
     }
   }
-  return { outages, convictions };
+  for (const accusation of convictions.keys()) undated.delete(accusation);
+  return { outages, convictions, undated };
 }
 
 /** Yields the unserved spans that hold between each two seconds at which any begins or ends. */
@@ -94,15 +97,15 @@ const seenTogether = 60;
 /** The set is the upper half of the epoch, which follows the charge and the shard. */
 const setOf = (accusation: Buffer) => accusation.readUInt32BE(3);
 
-/** Yields an accusation about the jury's own set, each time that a quorum have seen it together. */
-function* convicted(jury: Service[], quorum: number): Generator<[string, number]> {
+/** Yields an accusation each time that a quorum have seen it. It is dated if they did so together, and in its own set. */
+function* convicted(jury: Service[], quorum: number) {
   const sightings = new Map<string, Map<number, number>>();
-  const all = jury.flatMap(({ convictions, witness, set }) =>
-    convictions.filter((c) => setOf(c.accusation) === set).map((c) => ({ ...c, witness })),
-  );
-  for (const { accusation, seen, witness } of all.sort((a, b) => a.seen - b.seen)) {
+  const all = jury.flatMap(({ convictions, witness, set }) => convictions.map((c) => ({ ...c, witness, set })));
+  for (const { accusation, seen, witness, set } of all.sort((a, b) => a.seen - b.seen)) {
     const latest = (sightings.get(hex(accusation)) ?? new Map<number, number>()).set(witness, seen);
     sightings.set(hex(accusation), latest);
-    if ([...latest.values()].filter((t) => seen - t <= seenTogether).length >= quorum) yield [hex(accusation), seen];
+    if (latest.size < quorum) continue;
+    const together = [...latest.values()].filter((t) => seen - t <= seenTogether).length >= quorum;
+    yield { accusation: hex(accusation), seen, dated: together && setOf(accusation) === set };
   }
 }

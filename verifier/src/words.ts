@@ -68,6 +68,7 @@ export function tellClaim(c: Claim): string[] {
     `Valid claim from ${c.from} to ${c.to}, against a reply time of ${c.replyTimeMs} ms:`,
     ...[...c.days, { ...c, day: "in", coordinator: "all" }].map(row),
     ...c.convicted.map((id) => `One conviction is by the evidence ${id}.`),
+    ...c.undated.map((id) => `A further conviction, by the evidence ${id}, may be older than the period.`),
     ...c.without.map((key) => `The calls of the key ${key} are left out.`),
     "A quorum of witnesses has signed each unserved second and each conviction.",
     `The counts of requests are not proved. ${c.signer ? `They are the word of ${c.signer}` : "Nobody has signed them"}.`,

@@ -71,6 +71,7 @@ test("claims", () => {
   for (const v of load<"cluster" | "bytes">("claims")) {
     const got = outcome(() => {
       const claim = check(v).claim ?? assert.fail(v.name);
+      assert.deepEqual(claim.undated, v.undated ?? [], v.name);
       const figures = ({ unservedSeconds, convictions, late }: Omit<Claim["days"][number], "day" | "coordinator">) => ({
         unservedSeconds,
         convictions,

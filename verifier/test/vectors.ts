@@ -11,6 +11,7 @@ type Vector<Fields extends string> = Record<Fields | "name", string> & {
   entries?: unknown;
   verdict?: unknown;
   figures?: unknown;
+  undated?: unknown;
 };
 
 export function load<Fields extends string>(file: string): Vector<Fields>[] {

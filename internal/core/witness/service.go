@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"cmp"
 	"math/bits"
 	"slices"
 	"strconv"
@@ -46,8 +45,9 @@ func (w *Witness) noteHeard(n int) {
 func (w *Witness) noteService() {
 	d := &w.diary
 	for _, v := range d.convicted {
-		d.Convict(v.Accusation, cmp.Or(v.Seen, time.Unix(0, w.env.Wall())))
+		d.Convict(v)
 	}
+	d.Restate(w.custody.AwaitsMajority)
 	m, foremost := diary.Moment{Heard: 1 << w.me, Served: d.served, Leader: service.NoLeader}, w.disk.tip
 	awaits := w.allAwaitAnEpoch()
 	for n := range w.peers {

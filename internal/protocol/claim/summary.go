@@ -28,6 +28,8 @@ type Summary struct {
 	Shards       []Shard      `json:"shards"`
 	Outages      []Outage     `json:"outages"`
 	Convicted    []Conviction `json:"convicted"`
+	// Undated convictions are proved too, but each may be older than its time, so no figure counts it.
+	Undated []Conviction `json:"undated,omitempty"`
 }
 
 // Figures are those of the period, or of a part of it.
@@ -114,15 +116,24 @@ func (m *Claim) summary(f *cluster.File, record *service.Record) *Summary {
 	}
 	for _, c := range record.Convictions {
 		if m.Period.Has(c.Seen) {
-			s.Convicted = append(s.Convicted, Conviction{c.Name(f.ID), service.Time(c.Seen), f.NameOf(c.Accused), c.Accusation})
+			s.Convicted = append(s.Convicted, named(f, c))
 			for _, sum := range sums(c.Seen/Day, c.Accused) {
 				sum.Convictions++
 			}
 		}
 	}
+	for _, c := range record.Undated {
+		if m.Period.Has(c.Seen) {
+			s.Undated = append(s.Undated, named(f, c))
+		}
+	}
 	s.countSeconds()
 	s.Coordinators, s.Days = coordinators.rows(f), days.rows(f)
 	return s
+}
+
+func named(f *cluster.File, c service.Conviction) Conviction {
+	return Conviction{c.Name(f.ID), service.Time(c.Seen), f.NameOf(c.Accused), c.Accusation}
 }
 
 func (s *Figures) countSeconds() {

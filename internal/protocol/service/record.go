@@ -22,6 +22,8 @@ type Record struct {
 	Outages []Outage
 	// Convictions are those that a majority of some shard's witnesses have seen together, in order of time.
 	Convictions []Conviction
+	// Undated are the others that a majority has stated. Each is as certain, but may be older than its time.
+	Undated []Conviction
 }
 
 // Outage is consecutive seconds in which a shard was not served.
@@ -57,21 +59,21 @@ func Judge(f *cluster.File, statements []*Statement) *Record {
 	for _, s := range statements {
 		juries[jury{s.Shard, s.Set}] = append(juries[jury{s.Shard, s.Set}], s)
 	}
-	r, convicted := &Record{Vouched: make([]Seconds, len(f.Shards))}, map[evidence.Accusation]int64{}
+	r, dated, stated := &Record{Vouched: make([]Seconds, len(f.Shards))}, firstSeen{}, firstSeen{}
 	for _, j := range slices.SortedFunc(maps.Keys(juries), func(a, b jury) int { return cmp.Or(cmp.Compare(a.shard, b.shard), cmp.Compare(a.set, b.set)) }) {
 		file := f.OfSet(j.set)
 		sweep(juries[j], func(seconds Range, said []word) { r.judge(file, j.shard, seconds, said) })
-		convict(convicted, juries[j], file.Shards[j.shard].Quorum())
+		all, quorum := sightings(juries[j]), file.Shards[j.shard].Quorum()
+		stated.note(all, quorum, LastSecond)
+		dated.note(slices.DeleteFunc(all, func(c sighting) bool { return c.Epoch.Set() != j.set }), quorum, SeenTogether)
 	}
 	for shard := range r.Vouched {
 		r.Vouched[shard] = Union(r.Vouched[shard])
 	}
-	for accusation, seen := range convicted {
-		r.Convictions = append(r.Convictions, Conviction{accusation, seen})
+	for accusation := range dated {
+		delete(stated, accusation)
 	}
-	slices.SortFunc(r.Convictions, func(a, b Conviction) int {
-		return cmp.Or(cmp.Compare(a.Seen, b.Seen), cmp.Compare(a.Name(f.ID), b.Name(f.ID)))
-	})
+	r.Convictions, r.Undated = dated.sorted(f), stated.sorted(f)
 	return r
 }
 
@@ -153,33 +155,49 @@ func (h *hearing) meet(needed int, among uint16) bool {
 	return needed == 0
 }
 
-// Witnesses spread fresh evidence in far fewer seconds than this.
-const seenTogether = 60
-
-// convict notes when a majority had seen each conviction, unless another jury's majority had seen it sooner.
+// SeenTogether is within how many seconds a majority must have seen a conviction to date it.
 //
 // A witness that is new or has refilled states old convictions again, and a claim with only such statements would move them
 // into its period. So the majority must have seen a conviction together, and it must be about an epoch of their own set.
-func convict(convicted map[evidence.Accusation]int64, statements []*Statement, quorum int) {
-	type sighting struct {
-		Conviction
-		witness uint8
-	}
-	var all []sighting
+const SeenTogether = 60
+
+type sighting struct {
+	Conviction
+	witness uint8
+}
+
+// sightings are in order of time.
+func sightings(statements []*Statement) (all []sighting) {
 	for _, s := range statements {
 		for _, c := range s.Convictions {
-			if c.Epoch.Set() == s.Set {
-				all = append(all, sighting{c, s.Witness})
-			}
+			all = append(all, sighting{c, s.Witness})
 		}
 	}
 	slices.SortFunc(all, func(a, b sighting) int { return cmp.Compare(a.Seen, b.Seen) })
+	return all
+}
+
+// firstSeen has the earliest time by which any jury's majority had seen each conviction.
+type firstSeen map[evidence.Accusation]int64
+
+// note takes one jury's sightings. A majority's must lie within so many seconds.
+func (convicted firstSeen) note(all []sighting, quorum int, within int64) {
 	recent := map[evidence.Accusation][]sighting{} // one for each witness
 	for _, c := range all {
-		others := slices.DeleteFunc(recent[c.Accusation], func(old sighting) bool { return old.witness == c.witness || c.Seen-old.Seen > seenTogether })
+		others := slices.DeleteFunc(recent[c.Accusation], func(old sighting) bool { return old.witness == c.witness || c.Seen-old.Seen > within })
 		recent[c.Accusation] = append(others, c)
 		if first, known := convicted[c.Accusation]; len(others)+1 >= quorum && (!known || c.Seen < first) {
 			convicted[c.Accusation] = c.Seen
 		}
 	}
+}
+
+func (convicted firstSeen) sorted(f *cluster.File) (all []Conviction) {
+	for accusation, seen := range convicted {
+		all = append(all, Conviction{accusation, seen})
+	}
+	slices.SortFunc(all, func(a, b Conviction) int {
+		return cmp.Or(cmp.Compare(a.Seen, b.Seen), cmp.Compare(a.Name(f.ID), b.Name(f.ID)))
+	})
+	return all
 }

@@ -26,6 +26,7 @@ type claimed struct {
 	Bytes   hexed     `json:"bytes"`
 	Figures []figures `json:"figures,omitempty"` // the whole period's, and then each day's
 	Failure string    `json:"failure,omitempty"`
+	Undated []string  `json:"undated,omitempty"`
 }
 
 // around returns the seconds between two that count from now, which is a midnight.
@@ -58,7 +59,7 @@ func claimOf(statements ...[]service.Statement) claim.Claim {
 func claimCases() []claimed {
 	const eve, day, first, second = "2029-12-31", "2030-01-01", "coordinator-0", "coordinator-1"
 	shows := func(name string, m claim.Claim, all ...figures) claimed {
-		return claimed{name, "main", m.Seal(worker), all, ""}
+		return claimed{name, "main", m.Seal(worker), all, "", nil}
 	}
 	under := func(cluster string, c claimed) claimed { return with(c, func(c *claimed) { c.Cluster = cluster }) }
 	ten, tenSeconds := spans(0, unserved(0, 10, 0)), []figures{{Unserved: 10}, {day, first, 10, 0, 0}}
@@ -67,6 +68,10 @@ func claimCases() []claimed {
 	}
 	fork := func(seen int64) service.Statement {
 		return service.Statement{Convictions: []service.Conviction{{Accusation: evidence.Against(new(header()), evidence.Forked), Seen: now/1e9 + seen}}}
+	}
+	undated := func(c claimed) claimed {
+		c.Undated = []string{fork(0).Convictions[0].Name(id)}
+		return c
 	}
 	full := with(claimOf(stated(x, ten, 0, 1, 2)), func(m *claim.Claim) {
 		m.Without, m.Runs = []sig.PublicKey{outsider.Public()}, []claim.Run{{Shard: 1, First: 1, Last: 9, Seconds: around(-5, 50)}}
@@ -77,12 +82,12 @@ func claimCases() []claimed {
 		m := full
 		m.Replies, m.Statements = slices.Clone(m.Replies), slices.Clone(m.Statements)
 		edit(&m)
-		return claimed{name, "main", m.Seal(worker), nil, failure}
+		return claimed{name, "main", m.Seal(worker), nil, failure, nil}
 	}
 	replyTime := len(claim.Magic) + 32 + 16 + 7
 	return []claimed{
 		shows("every field", full, whole...),
-		{"no signer", "main", full.Seal(nil), whole, ""},
+		{"no signer", "main", full.Seal(nil), whole, "", nil},
 		under("retired", shows("a signer whose owner has retired", full, whole...)),
 		shows("a minority", claimOf(stated(x, ten, 0, 1)), figures{}),
 		shows("one witness three times", claimOf(stated(x, ten, 0, 0, 0)), figures{}),
@@ -96,9 +101,10 @@ func claimCases() []claimed {
 		shows("a conviction that a majority has by the second day", claimOf(stated(x, fork(-1), 0, 1), stated(x, fork(1), 2)), figures{Convictions: 1}, figures{day, first, 0, 1, 0}),
 		shows("a conviction that a minority has", claimOf(stated(x, fork(1), 0, 1, 1)), figures{}),
 		under("changed", shows("an old conviction that a later set repeats", claimOf(stated(x, fork(-500), 0, 1, 2), stated(replaced, fork(1), 0, 1)), figures{})),
-		under("changed", shows("an old conviction that only a later set states", claimOf(stated(replaced, fork(1), 0, 1)), figures{})),
+		under("changed", undated(shows("an old conviction that only a later set states", claimOf(stated(replaced, fork(1), 0, 1)), figures{}))),
 		shows("a conviction that a majority has seen within a minute", claimOf(stated(x, fork(1), 0, 1), stated(x, fork(61), 2)), figures{Convictions: 1}, figures{day, first, 0, 1, 0}),
-		shows("a conviction that no majority has seen together", claimOf(stated(x, fork(1), 0, 1), stated(x, fork(62), 2)), figures{}),
+		undated(shows("a conviction that no majority has seen together", claimOf(stated(x, fork(1), 0, 1), stated(x, fork(62), 2)), figures{})),
+		shows("an undated conviction from before the period", claimOf(stated(x, fork(-500), 0, 1), stated(x, fork(-200), 2), stated(x, fork(1), 3)), figures{}),
 		under("changed", shows("a later set's majority", claimOf(stated(replaced, ten, 0, 1)), tenSeconds...)),
 		under("changed", shows("witnesses of two sets", claimOf(stated(x, ten, 1, 2), stated(replaced, ten, 0)), figures{})),
 
@@ -113,9 +119,9 @@ func claimCases() []claimed {
 		refused("a day outside the period", "malformed", func(m *claim.Claim) { m.Replies[0].Day++ }),
 		refused("more late replies than requests", "malformed", func(m *claim.Claim) { m.Replies[0].Late = 7 }),
 		refused("a stranger's replies", "stranger", func(m *claim.Claim) { m.Replies[0].Coordinator = outsider.Public() }),
-		{"a signer that nobody enrolled", "main", full.Seal(&cluster.Member{Key: outsider, Credential: x.File.Enrol(outsider, outsider.Public(), cluster.Reader)}), nil, "unsigned"},
-		{"a changed reply time", "main", patched(full.Seal(worker), replyTime, 1), nil, "unsigned"},
-		{"a changed reply time and no signer", "main", patched(full.Seal(nil), replyTime, 1), nil, "unsigned"},
+		{"a signer that nobody enrolled", "main", full.Seal(&cluster.Member{Key: outsider, Credential: x.File.Enrol(outsider, outsider.Public(), cluster.Reader)}), nil, "unsigned", nil},
+		{"a changed reply time", "main", patched(full.Seal(worker), replyTime, 1), nil, "unsigned", nil},
+		{"a changed reply time and no signer", "main", patched(full.Seal(nil), replyTime, 1), nil, "unsigned", nil},
 	}
 }
 
@@ -126,6 +132,9 @@ func TestClaims(t *testing.T) {
 		var got []figures
 		s, err := claim.Check(files[c.Cluster], c.Bytes)
 		if err == nil {
+			if !slices.EqualFunc(s.Undated, c.Undated, func(v claim.Conviction, id string) bool { return v.ID == id }) {
+				t.Errorf("%s: the undated convictions are %+v", c.Name, s.Undated)
+			}
 			for _, r := range append([]claim.Row{{Figures: s.Figures}}, s.Days...) {
 				got = append(got, figures{r.Day, r.Coordinator, r.UnservedSeconds, r.Convictions, r.Late})
 			}

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
@@ -247,7 +246,47 @@ func TestAConvictionThatSpreadsSlowlyIsStated(t *testing.T) {
 	if len(stated) != len(w.Witnesses) {
 		t.Fatalf("cannot stage: only %v have stated it", stated)
 	}
-	knownbug.Shows(t, "claim-misses-a-conviction", len(r.Convictions) == 0, "a conviction that every witness has stated is not counted")
+	if len(r.Convictions) != 1 || len(r.Undated) != 0 {
+		t.Fatalf("a conviction that every witness has stated is counted as %+v", r.Convictions)
+	}
+	// No further majority has seen it together, by which a maker could choose its date.
+	for out := range uint8(len(w.Witnesses)) {
+		some := slices.DeleteFunc(kept.Sorted(), func(s *service.Statement) bool { return s.Witness == out })
+		if v := service.Judge(w.File, some).Convictions; len(v) > 0 && v[0] != r.Convictions[0] {
+			t.Errorf("without witness %d it is dated %d s later", out, v[0].Seen-r.Convictions[0].Seen)
+		}
+	}
+}
+
+func expectUndated(t *testing.T, w *sim.World, proof *evidence.Verdict) {
+	t.Helper()
+	if r := judged(t, w, service.Collection{}); len(r.Convictions) != 0 || len(r.Undated) != 1 || r.Undated[0].Accusation != proof.Accusation {
+		t.Errorf("the convictions are %+v, and the undated ones %+v", r.Convictions, r.Undated)
+	}
+}
+
+func TestAConvictionWhoseOnlyHolderRestartsIsListed(t *testing.T) {
+	w, c := serving(t, sim.Config{})
+	proof := forkOfLeader(t, w)
+	onEach(slices.Concat(w.Witnesses[1:], w.Coordinators), (*sim.Node).Kill)
+	c.Send(0, w.Witnesses[0], &wire.Evidence{Piece: proof.Piece})
+	w.Run(70 * time.Second)
+	w.Witnesses[0].Kill()
+	onEach(w.Witnesses[:2], (*sim.Node).Start)
+	w.Run(70 * time.Second)
+	w.Witnesses[2].Start()
+	w.Run(5 * time.Second)
+	expectUndated(t, w, proof)
+}
+
+func TestAConvictionThatOnlyLaterWitnessesSeeIsListed(t *testing.T) {
+	w, c := serving(t, sim.Config{})
+	proof := forkOfLeader(t, w)
+	takesEffect(t, w, begin(t, w, w.ChangeWitnesses(0, 1, 3)))
+	w.Run(5 * time.Second)
+	c.Send(0, w.Witnesses[0], &wire.Evidence{Piece: proof.Piece})
+	w.Run(5 * time.Second)
+	expectUndated(t, w, proof)
 }
 
 func TestAConvictionIsStatedOnceThroughRestarts(t *testing.T) {
