@@ -9,7 +9,9 @@
 **Fix.** One key may still take all. But a full node closes a link of its largest key for a newcomer whose key would have under a seventh as many.
 That is the longest silent of the key's newest eighth. So a second key gets the eighth that the allowance would leave it, and a key that leaks can take no more than that from another.
 
-**Tests.** `TestOneKeysLinksLeaveRoomForAnotherKey`, which failed before, and `TestAKeyMayTakeAllFilesAndGivesBackOnlyItsLastAndQuietest`.
+**Replaced.** That fix [cost holders their locks](crowded-links-cost-a-lock.md), so each key now leaves an eighth free.
+
+**Test.** `TestOneKeysLinksLeaveRoomForAnotherKey`, which failed before.
 
 **Cost.** The client whose link is closed fares like one that came too late. If it holds a lock it can lose it: the leader closes a holder's link only if all of that eighth are busy, but to a witness a holder looks idle.
 

@@ -247,7 +247,7 @@ func (l *listener) admit(a *arrival, raw net.Conn) {
 		}
 		var verdict answer
 		if loop, peer, verdict = l.place(who, t.ConnectionState().PeerCertificates[0], shard); peer.Role.IsClient() {
-			slot, verdict = l.slots.take(peer, s)
+			slot, verdict = l.slots.take(peer)
 		}
 		_, err = t.Write([]byte{byte(verdict)})
 		return errors.Join(verdict.err(), err)

@@ -120,11 +120,11 @@ func TestOneKeysLinksLeaveRoomForAnotherKey(t *testing.T) {
 		turns: make(turns, 1), staffTurns: make(turns, 1), slots: &slots{files: files, staff: 1},
 	}
 	go l.run(n.ports["witness-0"])
-	for range files {
+	for range files * greed / (greed + 1) {
 		defer must(Dial(t.Context(), n.Client(cluster.Worker, 0), 0, core.Witness(0)))(t).Close()
 	}
-	defer must(Dial(t.Context(), n.Client(cluster.Worker, 1), 0, core.Witness(0)))(t).Close()
 	if _, err := Dial(t.Context(), n.Client(cluster.Worker, 0), 0, core.Witness(0)); err == nil || !strings.Contains(err.Error(), crowded.err().Error()) {
-		t.Errorf("the key that has made way is told %v", err)
+		t.Errorf("the key that has its share is told %v", err)
 	}
+	defer must(Dial(t.Context(), n.Client(cluster.Worker, 1), 0, core.Witness(0)))(t).Close()
 }

@@ -45,9 +45,7 @@ func (k *link) gather(lot []letter, budget int, wait bool) ([]letter, error) {
 		if next.message == nil {
 			continue
 		}
-		if lot = append(lot, next); k.peer.Role.IsClient() {
-			c.socket.hear()
-		}
+		lot = append(lot, next)
 	}
 }
 

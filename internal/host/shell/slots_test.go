@@ -1,31 +1,17 @@
 package shell
 
 import (
-	"net"
 	"testing"
-	"time"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
 
-type closable struct {
-	net.Conn
-	closed bool
-}
-
-func (c *closable) Close() error { c.closed = true; return nil }
-
-func closed(link *slot) bool {
-	c, _ := link.socket.Conn.(*closable)
-	return c.closed
-}
-
 // takeAll opens idle links of a key until one is refused.
 func takeAll(s *slots, role cluster.Role, key byte) (links []*slot, verdict answer) {
 	for {
-		link, verdict := s.take(core.Peer{Role: role, Key: sig.PublicKey{key}}, &socket{Conn: new(closable), made: time.Now().Add(-time.Hour)})
+		link, verdict := s.take(core.Peer{Role: role, Key: sig.PublicKey{key}})
 		if link == nil {
 			return links, verdict
 		}
@@ -33,31 +19,23 @@ func takeAll(s *slots, role cluster.Role, key byte) (links []*slot, verdict answ
 	}
 }
 
-func TestAKeyMayTakeAllFilesAndGivesBackOnlyItsLastAndQuietest(t *testing.T) {
+func TestEachKeyLeavesAnEighthOfTheFreeFiles(t *testing.T) {
 	s := &slots{files: 800}
 	first, verdict := takeAll(s, cluster.Worker, 1)
-	if len(first) != 800 || verdict != crowded {
+	if len(first) != 700 || verdict != crowded {
 		t.Fatalf("one key gets %d of 800, and then %v", len(first), verdict.err())
 	}
-	holder := first[790]
-	holder.socket.hear()
 	second, _ := takeAll(s, cluster.Worker, 2)
 	again, _ := takeAll(s, cluster.Worker, 1)
 	third, _ := takeAll(s, cluster.Reader, 3)
-	if len(second) != 100 || len(again) != 0 || len(third) != 87 {
+	if len(second) != 88 || len(again) != 0 || len(third) != 11 {
 		t.Errorf("a second key gets %d, the first then %d, and a third %d", len(second), len(again), len(third))
 	}
-	open := 0
-	for i, link := range first {
-		if !closed(link) {
-			open++
-		} else if i < 500 || link == holder {
-			t.Errorf("link %d is closed", i)
-		}
+	for _, link := range first {
 		s.give(link)
 	}
-	if others := len(second) + len(third); open+others != 800 || s.used != others || len(s.byKey) != 2 {
-		t.Errorf("%d were open beside %d, and %d of %d keys are left", open, others, s.used, len(s.byKey))
+	if s.used != len(second)+len(third) || len(s.byKey) != 2 {
+		t.Errorf("%d links of %d keys are left", s.used, len(s.byKey))
 	}
 }
 
@@ -65,8 +43,15 @@ func TestLinksTakeOnlyTheirShareOfTheMemoryThatIsLeft(t *testing.T) {
 	s, records := &slots{files: 1 << 20, staff: 2}, 0
 	s.memory = func() (used, limit int64) { return int64(records+s.used) * perLink, 1000 * perLink }
 	links, verdict := takeAll(s, cluster.Worker, 1)
-	if len(links) != 2*1000/linksShare || verdict != noMemory {
+	if len(links) != 219 || verdict != noMemory { // seven eighths of 250
 		t.Fatalf("%d links are admitted, and then %v", len(links), verdict.err())
+	}
+	for key := range byte(5) {
+		more, _ := takeAll(s, cluster.Worker, 2+key)
+		links = append(links, more...)
+	}
+	if len(links) != 2*1000/linksShare {
+		t.Fatalf("all keys together get %d links", len(links))
 	}
 	for _, link := range links {
 		s.give(link)

@@ -76,7 +76,7 @@ var mutants = []mutant{
 	{"expire on a void notice", "core/ledger/session.go", "s.stamp.Renewed == silent.Renewed && ", ""},
 	{"give notice without allowing for drift", "core/lease/lease.go", "start + t.lease + t.lease/100", "start + t.lease - t.lease/8"},
 	{"trust a lease from the reply's arrival", "core/session/delivery.go", "s.renew(f.at)", "s.renew(s.now)"},
-	{"count a respite that may follow a notice", "core/session/respite.go", "!unchanged && noticedBy >= max(r.until[m.Witness], r.renewed+s.Lease)", "!unchanged && false"},
+	{"count a respite that may follow a notice", "core/session/respite.go", "!unchanged && noticedBy >= max(r.until[m.Witness], r.renewed+s.Lease)", "!unchanged && noticedBy > s.now"},
 	{"forget notices in a restart", "core/witness/standing.go", "s.notices = s.found.notices", "s.notices = 0"},
 	{"forget the time of a notice", "core/witness/expiry.go", "w.standing.noticedAt = w.env.Now(); ", ""},
 	{"trust the respites of a minority", "core/session/respite.go", "len(ends)-shard.Quorum()", "len(ends)-shard.Quorum()+1"},
