@@ -55,7 +55,7 @@ func WithProgress(every time.Duration) ChangesOption {
 //
 // It gives [ErrGap] if the cursor is too old, and [ErrInvalid] if that is of another cluster or from before a restore.
 func (c *Client) Changes(ctx context.Context, prefix, cursor string, options ...ChangesOption) iter.Seq2[Commit, error] {
-	ctx = changes.CalledAt(ctx, time.Now())
+	began := changes.Begin()
 	return func(yield func(Commit, error) bool) {
 		r := changes.Reader{Source: c.witnesses(), Prefix: prefix, Follow: true, Each: func(commit *changes.Commit) error {
 			if !yield(commitOf(commit), nil) {
@@ -70,7 +70,7 @@ func (c *Client) Changes(ctx context.Context, prefix, cursor string, options ...
 			if err := c.mayReadUnder(prefix); err != nil {
 				return err
 			}
-			after, err := c.startOf(ctx, cursor)
+			after, err := c.startOf(ctx, cursor, began)
 			if err == nil {
 				_, err = r.Read(ctx, after)
 			}
@@ -82,9 +82,9 @@ func (c *Client) Changes(ctx context.Context, prefix, cursor string, options ...
 	}
 }
 
-func (c *Client) startOf(ctx context.Context, cursor string) (after feed.Cursor, _ error) {
+func (c *Client) startOf(ctx context.Context, cursor string, began changes.Start) (after feed.Cursor, _ error) {
 	if cursor == "" {
-		return c.witnesses().Cut(ctx, changes.Begin())
+		return c.witnesses().Cut(ctx, began)
 	}
 	if err := after.UnmarshalText([]byte(cursor)); err != nil {
 		return after, fmt.Errorf("%w: %w", ErrInvalid, err)

@@ -12,6 +12,8 @@ An age needs no common clock. It is rounded down and leaves out the request's ow
 
 **Tests.** `TestChangesStartAtTheCallAndNotAtTheLoop` in Go, `test_changes_start_at_the_call_though_the_agent_is_away` in Python, and "changes start at the call though the agent is paused" and "restarted" in TypeScript.
 
+**What failed.** Another fix, made at the same time, had `Changes` read the clock in its loop again. The Go test showed that in the next full run.
+
 **Cost.** One more call to the agent for each start from now. If the agent was away for longer than a busy shard remembers, the reader gets the reason `gap`, where it used to skip.
 
 **What is left.** A pause of the agent or the worker that begins between the reading of the age and the agent's reading of the request still moves the start.
