@@ -10,8 +10,4 @@ Found by an independent review of what the journal and the manual admitted.
 
 **Test.** `TestAnOutageCountsAfterMostWitnessesRebootInIt`. The fix costs nothing.
 
-**Left.** This is a known issue, with a test that is expected to fail.
-
-- `claim-misses-a-conviction`: in `TestAConvictionThatSpreadsSlowlyIsStated`, three witnesses see a proof 70 s apart. All state it, and it is not counted. The minute keeps a claim's maker from moving an old conviction into its period. A change of witnesses is not staged.
-
-A late call across shards has [its own fix](claim-misses-later-rounds.md).
+**Left.** [A conviction that spread slowly](claim-misses-a-conviction.md) and [a late call across shards](claim-misses-later-rounds.md) have fixes of their own.

@@ -45,6 +45,7 @@ const (
 	WithheldExpiry                     // f+1 silence notices had no effect
 	WithheldOutcome                    // another shard's certified word on a transfer stayed unstamped
 	WithheldRoom                       // f+1 notices that the shard is full, or no longer is, had no effect
+	UnknownSet                         // a batch had another shard's outcome under a cluster file that did not reach the witness
 	endDelays
 )
 
@@ -76,7 +77,7 @@ var chargeNames = []string{
 	FalseBundle: "false-bundle",
 
 	HeldWrite: "held-write", WithheldFrame: "withheld-frame", WithheldExpiry: "withheld-expiry", WithheldOutcome: "withheld-outcome",
-	WithheldRoom: "withheld-room",
+	WithheldRoom: "withheld-room", UnknownSet: "unknown-set",
 
 	Forked: "fork", JumpedQueue: "jumped-queue", PassedOver: "passed-over", Conflict: "conflict", StaleValue: "stale-value",
 	FalseCertificate: "false-certificate", FalseEntry: "false-entry", FalseDelivery: "false-delivery", Reordered: "reordered",

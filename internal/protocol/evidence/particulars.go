@@ -63,6 +63,8 @@ func (a *Particulars) deed(charge Charge) string {
 		return fmt.Sprintf("left another shard's certified word on a transfer, from that shard's batch %d, unstamped for %v", a.Number, delay)
 	case WithheldRoom:
 		return fmt.Sprintf("kept out of the log for %v what a majority of witnesses had said of their memory or disk", delay)
+	case UnknownSet:
+		return fmt.Sprintf("stamped another shard's outcome under version %d of the cluster file, which a witness did not know to be in force %v later", a.Number, delay)
 	case Usurped:
 		return "signed a header in an epoch that another coordinator leads"
 	case BadReply, BadGateway:

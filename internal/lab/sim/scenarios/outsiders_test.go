@@ -7,9 +7,9 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/sig"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -44,7 +44,16 @@ func TestAnUnknownSetHidesNoLie(t *testing.T) {
 			signAndSend(w, leader, wire.Header{Rules: wire.Rules, Epoch: tip.Epoch, Index: tip.Index + 9, Leader: leader.Member.Credential.Key}, body)
 			w.Run(time.Second)
 			if cheats := w.Witnesses[0].Witness(0).Status().Cheats; body.Settles == nil {
-				knownbug.Shows(t, "unknown-set-hides-a-lie", len(cheats) == 0, "an outcome of a set that never existed leaves no evidence")
+				// A witness cannot tell this from a change that it has missed, so each records it and none convicts.
+				signers := map[string]bool{}
+				for _, v := range w.Witnesses[0].Witness(0).Evidence() {
+					if e, ok := v.Exhibit.(*evidence.Delay); ok && v.Charge == evidence.UnknownSet && v.Coordinator == leader.Name && v.Epoch == tip.Epoch && e.Number == 9 {
+						signers[v.Signers[0]] = true
+					}
+				}
+				if len(signers) != len(w.Witnesses) || len(cheats) > 0 {
+					t.Errorf("%v have recorded it, and %v are convicted", signers, cheats)
+				}
 			} else if !slices.Equal(cheats, []string{leader.Name}) {
 				t.Errorf("there is evidence against %v", cheats)
 			}
