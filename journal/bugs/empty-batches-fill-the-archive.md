@@ -9,4 +9,8 @@
 **Open.** A budget for batches that do nothing was designed and not built. An honest leader cuts one whenever a witness offers a frame that turns out not to fit, which any client can cause.
 So ending the epoch at the budget would let a client depose honest leaders. Slowing the replay instead would give a cheat a backlog at the witnesses, which excuses it from the rule against held writes.
 
+An honest leader could pace such batches itself, so that no client can push it over the budget. That was not built, since it would not end the padding:
+a cheat can give each true frame a batch of its own, as an honest leader on a quiet shard does, and can still repeat parcels.
+What would end it is an archive that saves a period's late replies before it drops their log. Those would rest on the keeper's word, since only the log proves them.
+
 **Test.** `TestEmptyBatchesCannotFillTheLog`, which is expected to fail.

@@ -17,6 +17,9 @@ It says so if the saved file lacks any, and `verify` says what no exhibit has.
 | Save the outcome on the maker's word. | It could pass off any job's answer as this one's, in a file that `verify` calls valid. |
 | Draw the id's ticket alone. | Clients expect an entry for each record of a request, or none. The id may be held too, so the repeat would wait again. |
 | Put the id into the outcome. | Released clients could not parse their parts. |
+| Enclose the signed frame. | It can hold other jobs' values, which an exhibit must not show. |
+
+New rules could put the id into the outcome, since clients now upgrade with the nodes. That changes the ledger, every client's parser, the exhibit and both verifiers, and was not tried. It would prove nothing in released logs.
 
 **Tests.** `TestARepeatBehindAHoldIsListedWithItsJob` in `e2e` takes the place of the finder's script, which passed unchanged. `TestAJobThatNeverDrewATicketIsFound`, `TestAnArchiveFindsARepeatThatOnlyLooked` and `TestAJobsSearchListsWhatWasAnsweredWithoutATicket` are in `audit`. The last check of the latter is expected to fail.
 
