@@ -158,7 +158,7 @@ func (c *Core) Step() time.Duration {
 		c.collectStop()
 		c.followDismissals()
 	}
-	c.askCoordinators()
+	c.search()
 	if c.mayCross() {
 		next = 0
 	}

@@ -154,7 +154,10 @@ func (c *Core) fromClient(from core.Peer, m wire.Message) {
 		}
 		return
 	case *wire.HandOver:
-		c.receiveHandOver(m)
+		before := c.file
+		if c.receiveHandOver(m); c.file != before {
+			c.askClient()
+		}
 		return
 	case *wire.Plea:
 		c.receivePlea(from, m)

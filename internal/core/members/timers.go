@@ -10,6 +10,7 @@ const (
 	// A disk hangs if one job beside the core takes this long. A crossing would wait for that job.
 	hungAfter = 2 * time.Second
 	// A coordinator looks this often whether it hears enough witnesses. If not, it asks the other coordinators whether those have been replaced.
+	// Any node looks as often whether a client knows of a later set.
 	searchEvery = 2 * time.Second
 	// The first shard repeats its decision ever more seldom, down to this. Links between shards carry no replies.
 	slowestDecision = 10 * time.Second

@@ -2,6 +2,7 @@ package session
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -87,6 +88,10 @@ func (s *Session) stranger(p core.Peer) bool {
 }
 
 func (s *Session) receiveHandOver(from core.Peer, h *wire.HandOver) {
+	if c := &s.courier; c.pupil != nil && from.Role == cluster.Witness && h.Header.Epoch.Set() == c.set {
+		s.env.Send(*c.pupil, h)
+		c.pupil = nil
+	}
 	ends, current := h.Header.Epoch.Set(), s.inSet(from, h.Header.Epoch)
 	if !current && !verify.Skips(s.file, s.Shard, h) && (s.uplink == nil || !s.uplink.wants(ends) || s.file.OfSet(ends) == nil) {
 		return
@@ -105,7 +110,7 @@ func (s *Session) receiveHandOver(from core.Peer, h *wire.HandOver) {
 		return
 	}
 	s.adopt(next)
-	s.handOver = h
+	s.courier.last = h
 	s.Member.Adopt(s.Shard, next)
 	member := s.Member
 	s.env.Go(func() { err = member.SaveTrust() }, func() {
@@ -115,17 +120,42 @@ func (s *Session) receiveHandOver(from core.Peer, h *wire.HandOver) {
 	})
 }
 
-// showHandOver answers a witness that may have heard of the last one from nobody else.
+// courier brings hand-overs to nodes that hear of them from no other node. Those check them.
+type courier struct {
+	last   *wire.HandOver // that the session has adopted
+	showAt map[core.Peer]time.Duration
+	// The node that waits for an earlier one, if any, and the set that it is in.
+	pupil *core.Peer
+	set   uint32
+}
+
 func (s *Session) showHandOver(to core.Peer, ends uint32) {
-	if h := s.handOver; h != nil && to.Role == cluster.Witness && h.Header.Epoch.Set() == ends && s.now >= s.showAt[to.N] {
-		s.showAt[to.N] = s.now + redialAfter // a gateway is asked at each of its workers' pleas
-		s.env.Send(to, h)
+	c := &s.courier
+	if to.Role == core.Via || ends >= s.file.Set() || s.now < c.showAt[to] {
+		return
+	}
+	if c.showAt == nil {
+		c.showAt = map[core.Peer]time.Duration{}
+	}
+	// A gateway is asked at each of its workers' pleas. A coordinator may ask only to fill the client's link, and no lock waits for it.
+	if c.showAt[to] = s.now + redialAfter; to.Role == cluster.Coordinator {
+		c.showAt[to] = s.now + regreetAfter
+	}
+	if c.last != nil && c.last.Header.Epoch.Set() == ends {
+		s.env.Send(to, c.last)
+		return
+	}
+	c.pupil, c.set = &to, ends
+	for _, w := range s.relays.witnesses {
+		if w.up {
+			s.env.Send(w.Peer, &wire.FetchHandOver{Set: ends})
+		}
 	}
 }
 
 // adopt forgets all that goes by a server's position, and asks the new witnesses who leads.
 func (s *Session) adopt(next *cluster.File) {
-	s.file = next
+	s.file, s.courier = next, courier{}
 	s.credentials.offered = nil // it may be the new owner's
 	s.noteRenewal()
 	if s.retired = s.unenrolledBy(next); s.retired || s.enrolled != nil && !next.Enrolled(s.enrolled.Credential) {

@@ -97,11 +97,61 @@ func TestACoordinatorReturnsAfterAllOtherNodesWereReplaced(t *testing.T) {
 	killRemoved(w)
 	away.Start()
 	returned := func() bool { return away.Members(0).File().Set() == w.File.Set() }
-	knownbug.Shows(t, "node-stranded-by-changes", !w.Until(10*time.Second, returned), "a coordinator that the file lists never learns of that file")
+	if !w.Until(10*time.Second, returned) {
+		t.Error("a coordinator that the file lists never learns of that file")
+	}
+}
+
+func TestAClientReturnsAfterAllNodesWereReplaced(t *testing.T) {
+	w, away := written(t, sim.Config{})
+	others := w.ChangeWitnesses(3, 4, 5).File.Shards
+	away.Kill()
+	changeTo(t, w, w.Change(func(f *cluster.File) {
+		f.Shards, f.Coordinators = others, []cluster.Node{w.Node(cluster.Coordinator, 5)}
+	}))
+	killRemoved(w)
+	call := away.Another().Acquire(sim.Exclusive("kept"))
+	knownbug.Shows(t, "node-stranded-by-changes", !call.AwaitGrant(10*time.Second), "a client never finds the cluster")
 
 	w.Server(cluster.Witness, 0).Start()
-	if !w.Until(10*time.Second, returned) {
+	if !call.AwaitGrant(10 * time.Second) {
 		t.Error("a witness that has left does not tell it either")
+	}
+}
+
+// The client starts with the newest file, so it has seen no hand-over itself.
+func TestAClientTellsANodeWhosePeersWereAllReplaced(t *testing.T) {
+	for _, role := range []cluster.Role{cluster.Witness, cluster.Coordinator} {
+		t.Run(role.String(), func(t *testing.T) {
+			w, earlier := written(t, sim.Config{Shards: 2})
+			away, witnesses, coordinator := w.Server(role, 1), []int{3, 4, 5}, 1
+			if role == cluster.Witness {
+				witnesses, coordinator = []int{3, 4, 1}, 6
+			}
+			earlier.Kill()
+			away.Kill()
+			changeTo(t, w, w.ChangeWitnesses(0, 1, 2))
+			others := w.ChangeWitnesses(witnesses...).File.Shards
+			changeTo(t, w, w.Change(func(f *cluster.File) {
+				f.Shards, f.Coordinators = others, []cluster.Node{w.Node(cluster.Coordinator, 5), w.Node(cluster.Coordinator, coordinator)}
+			}))
+			killRemoved(w)
+			away.Start()
+			c := w.AddClient(cluster.Worker, 0)
+			for shard := range uint16(w.Shards) {
+				commit(t, hold(t, c, w.File.Probes()[shard]), "1")
+				if !w.Until(10*time.Second, func() bool { return away.Members(shard).File().Set() == w.File.Set() }) {
+					t.Fatalf("it never learns of the file in shard %d", shard)
+				}
+			}
+			w.Run(time.Second)
+			if role == cluster.Witness {
+				w.Witnesses[0].Kill()
+			} else {
+				w.Coordinators[0].Kill()
+			}
+			expectValue(t, c, "kept", "before")
+		})
 	}
 }
 
