@@ -45,6 +45,7 @@ var (
 	ErrTooLarge = session.ErrTooLarge
 	// ErrFull means that a shard is near the end of its memory or disk, and the call would
 	// have added a record or a [Once] id to it, or made its values longer in all. The locks go back.
+	// If it refuses [Grant.Commit], the grant's Once ids are saved as failed, since their job may have acted elsewhere.
 	// A shard can also be full only for new ids that have no date.
 	ErrFull = session.ErrFull
 	// ErrDenied means that the profile's role or prefixes forbid the request, that its certificate has expired,

@@ -10,4 +10,4 @@
 
 **Test.** `TestAFullShardRecordsEveryJobThatItGrants`, under rules 3 and 4.
 
-**What is left.** A commit that adds a record or makes values longer is still refused, with its id. Otherwise each open ticket could add 64 KiB to a full shard.
+**What was left.** A commit that added a record or made values longer [was still refused](full-shard-frees-a-held-id.md), with its id.

@@ -12,14 +12,14 @@ import (
 // what happens when it does not finish. The rules are those of models/commit.
 // A session is not forgotten while it has an orphan or a remembered commit.
 
-// crossing is the state of a request that has to do with another shard.
+// crossing is the state of a request that has to do with another shard, or with a full one.
 type crossing struct {
 	home     wire.Ref
 	hasHome  bool
 	orphan   bool
 	barred   *wire.Ref // a pin that it cannot commit with; see bars.go
 	aborted  bool      // it cannot commit with any
-	warned   bool      // it is a pin that was drawn in a full shard
+	warned   bool      // it was drawn in a full shard
 	reserved uint32    // bytes by which it may grow a full shard
 }
 

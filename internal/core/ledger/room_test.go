@@ -26,7 +26,7 @@ func TestAFullShardRefusesOnlyGrowth(t *testing.T) {
 	commit := func(want wire.Answer, names string, values ...string) {
 		t.Helper()
 		p.op++
-		p.must(lt.Acquire(p.op, lock.Exclusive, strings.Fields(strings.ReplaceAll(names, "/", tag))...), 0)
+		p.must(lt.Acquire(p.op, lock.Exclusive, strings.Fields(strings.ReplaceAll(names, "/", tag))...), map[bool]wire.Answer{true: wire.Full}[p.log.Ledger.Full()]) // a warning
 		if p.must(lt.Commit(p.op, values...), want); want != 0 {
 			p.must(lt.Release(p.op), 0)
 		}
@@ -61,7 +61,7 @@ func TestAnApplyObeysAFullShardWhetherOrNotItWaits(t *testing.T) {
 	s.setFull(0, true)
 	p.must(apply(add), 0)
 	p.must(apply(add), wire.Full)
-	holder.must(holder.acquire(), 0)
+	holder.must(holder.acquire(), wire.Full) // a warning
 	p.must(apply(add), 0)
 	b := s.append(p.log, wire.Body{Frames: []wire.Frame{holder.Frame(lt.Release(1))}})
 	if items := partOf(t, b, p.ID).Items(); items[len(items)-1].Answer != wire.Full {
@@ -115,7 +115,7 @@ func TestAFullShardRecordsEveryJobThatItGrants(t *testing.T) {
 		l.Ledger = reload(t, l)
 		late := l.Stamp(l.Worker(2).Frame(lt.Acquire(1, lock.Exclusive, id("late")), lt.Commit(1, "memo"))).Part(2).Items()
 		got := []string{describe(late[0]) + ", " + describe(late[1]), ask(l, lt.Acquire(1, lock.Exclusive, id("grows"))), ask(l, lt.Acquire(1, lock.Exclusive, id("done")))}
-		for _, end := range []wire.Op{lt.Commit(1, "memo", "value"), lt.Commit(2, "memo"), lt.Commit(3, "memo", "paid")} {
+		for _, end := range []wire.Op{lt.Commit(1, "memo", strings.Repeat("x", wire.FreeGrowth+1)), lt.Commit(2, "memo"), lt.Commit(3, "memo", "paid")} {
 			got = append(got, describe(l.Stamp(holder.Frame(end)).Part(1).Items()[0]))
 		}
 		if all := strings.Join(got, "; "); all != want {
@@ -124,10 +124,28 @@ func TestAFullShardRecordsEveryJobThatItGrants(t *testing.T) {
 	}
 }
 
+func TestOnlyAHolderThatAskedBeforeItsShardFilledMayAddALittle(t *testing.T) {
+	for rules, want := range map[uint16]string{3: "full full full", wire.Rules: "written full full"} {
+		l := onceLogUnder(t, rules)
+		holder, most := l.Worker(1), strings.Repeat("x", wire.FreeGrowth)
+		l.Stamp(holder.Frame(lt.Acquire(1, lock.Exclusive, "little"), lt.Acquire(2, lock.Exclusive, "much")))
+		l.Append(wire.Body{Room: l.RoomNotices(true)})
+		l.Stamp(holder.Frame(lt.Acquire(3, lock.Exclusive, "late")))
+		l.Ledger = reload(t, l)
+		var got []string
+		for _, end := range []wire.Op{lt.Commit(1, most), lt.Commit(2, most+"x"), lt.Commit(3, "x")} {
+			got = append(got, describe(l.Stamp(holder.Frame(end)).Part(1).Items()[0]))
+		}
+		if all := strings.Join(got, " "); all != want {
+			t.Errorf("under rules %d: %q, want %q", rules, all, want)
+		}
+	}
+}
+
 func TestAFullHomeRefusesBeforeItDecides(t *testing.T) {
 	s, home, one, two := transfer(t)
 	s.setFull(0, true)
-	home.must(home.decide("a", one.ref(), two.ref()), wire.Full)
+	home.must(home.decide(strings.Repeat("x", wire.FreeGrowth+1), one.ref(), two.ref()), wire.Full)
 	for _, p := range []*party{home, one, two} {
 		p.must(lt.Release(1), 0)
 	}

@@ -77,7 +77,7 @@ func (l *Ledger) preserve(s *session) {
 	}
 	if l.room.changed != 0 {
 		for _, req := range s.requests.Sorted() {
-			if req.hasHome() && req.cross.warned {
+			if req.warned() {
 				saved.warned = append(saved.warned, req.op)
 			}
 		}

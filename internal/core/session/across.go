@@ -28,6 +28,8 @@ type Leg interface {
 	Pledged() ([]wire.Write, bool)
 	// Broken reports whether any of the legs has been lost.
 	Broken() bool
+	// Failed says that the home has refused the commit for lack of room. The one that follows must only save the job's ids as failed.
+	Failed()
 	// Postponed says whether the home's commit waits for room, and so has written nothing. It reports whether the caller has given up.
 	Postponed(waits bool) (withdrawn bool)
 }
@@ -69,7 +71,7 @@ func (r *Request) ToReserve(writes []wire.Write) int {
 	state := func(i int) job.State { return r.Records[i].State() }
 	bytes := job.ToReserve(writes, state)
 	isID := func(i int) bool { return wire.IsOnce(r.Op.Claims[i].Name) }
-	if !r.warned || !job.Grows(job.OnRecords(writes, isID), state) {
+	if r.room != warned || !job.Grows(job.OnRecords(writes, isID), state) {
 		return bytes
 	}
 	return max(bytes, 1)

@@ -25,6 +25,8 @@ var (
 type IDs struct {
 	Job  wire.Memo // what the call asks with
 	List []ID      // in the order of their names
+	// Outside says that the job may act elsewhere while it holds them, and then write records.
+	Outside bool
 }
 
 // ID is one of them.

@@ -55,9 +55,11 @@ func (s *Session) Withdraw(r *Request, cause error) {
 	s.Release(r)
 }
 
-// withdrawn is the error of a request that has ended by its release.
+// withdrawn is the error of a request that has ended as it last asked to.
 func (r *Request) withdrawn() error {
 	switch {
+	case r.room == failedForRoom && r.closing == wire.Commit && r.Rounds == nil:
+		return ErrFailedForRoom
 	case !r.Op.Verb.IsJob() || r.ran:
 		return nil
 	case r.late:

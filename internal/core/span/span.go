@@ -64,6 +64,7 @@ type Request struct {
 	pledged   bool
 	postponed bool // see session.Leg
 	withdrawn bool // likewise
+	failed    bool // likewise
 	committed bool
 	granted   bool // the watcher has heard
 	lost      bool // likewise
@@ -355,6 +356,9 @@ func (v reservation) Ended(err error) {
 	defer r.mu.Unlock()
 	switch r.call.add(l.session().Opening(v.request)); {
 	case r.phase != reserving:
+	case errors.Is(err, session.ErrFull) && r.ids != nil && r.ids.Outside:
+		r.fail()
+		r.decide()
 	case err != nil:
 		r.release(err)
 	default:
@@ -363,12 +367,39 @@ func (v reservation) Ended(err error) {
 	}
 }
 
-func (r *Request) decide() {
-	home, pins := r.legs[0], r.legs[1:]
+// Failed implements session.Leg.
+func (l *leg) Failed() {
+	l.whole.mu.Lock()
+	defer l.whole.mu.Unlock()
+	l.whole.fail()
+	l.whole.listPins()
+}
+
+// fail replaces the writes with those that save the job's ids as failed.
+func (r *Request) fail() {
+	r.failed = true
+	for _, l := range r.legs {
+		l.writes = r.ids.Failure(l.request.Op.Claims)
+	}
+}
+
+// LacksRoom is that of any leg of a granted request.
+func (r *Request) LacksRoom() bool {
+	return !r.all(func(l *leg) bool { return !l.request.LacksRoom() })
+}
+
+// listPins puts the pins' writes into the home's commit.
+func (r *Request) listPins() {
+	pins := r.legs[1:]
 	r.home.Legs = make(wire.Legs, len(pins))
 	for i := range pins {
 		r.home.Legs[i] = wire.Leg{Pin: pins[i].ref, Writes: pins[i].writes}
 	}
+}
+
+func (r *Request) decide() {
+	home := r.legs[0]
+	r.listPins()
 	r.phase, r.pledged = deciding, true
 	home.end(func() {
 		r.citePins()
@@ -390,7 +421,10 @@ func (r *Request) decided(err error) {
 	case err == nil:
 		r.legs[0].session().AwaitPins()
 		r.committed, r.deadline = true, 0 // the answer is known, so no caller need outwait an outage for it
-		r.close(1, nil, func(l *leg) {
+		if r.failed {
+			err = session.ErrFailedForRoom
+		}
+		r.close(1, err, func(l *leg) {
 			l.citeHome()
 			l.session().Commit(&l.request, l.writes)
 		})

@@ -372,6 +372,18 @@ func fill(t *testing.T, w *sim.World, shard uint16) {
 	}
 }
 
+func TestAJobKnowsAtItsGrantThatOneOfItsShardsIsFull(t *testing.T) {
+	for full := range uint16(2) {
+		w := start(t, sim.Config{Shards: 2})
+		c := w.AddClient(cluster.Worker, time.Minute)
+		early := hold(t, c, onEachShard(w, "early"))
+		fill(t, w, full)
+		if late := hold(t, c, onEachShard(w, "late")); early.LacksRoom() || !late.LacksRoom() {
+			t.Errorf("with shard %d full, the earlier is warned: %v, and the later: %v", full, early.LacksRoom(), late.LacksRoom())
+		}
+	}
+}
+
 func TestALongValueIsRefusedOnlyBeforeItsTransferIsDecided(t *testing.T) {
 	w := start(t, sim.Config{Shards: 2})
 	a, b := w.AddClient(cluster.Worker, time.Minute), w.AddClient(cluster.Worker, time.Minute)
@@ -418,7 +430,7 @@ func TestAPinThatIsReleasedAfterARefusalCitesIt(t *testing.T) {
 	call := hold(t, w.AddClient(cluster.Worker, time.Minute), onEachShard(w, ""))
 	fill(t, w, 0)
 	before := w.Certified(0).Index
-	call.Commit("x", "x")
+	call.Commit(strings.Repeat("x", wire.FreeGrowth+1), "x")
 	if w.Run(time.Second); !errors.Is(call.Err, session.ErrFull) {
 		t.Fatalf("the commit ends with %v", call.Err)
 	}

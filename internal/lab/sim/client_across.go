@@ -66,3 +66,6 @@ func Conclude(attempts ...*Call) {
 	}
 	span.Conclude(all)
 }
+
+// LacksRoom is that of a granted call across shards.
+func (c *Call) LacksRoom() bool { return c.span.LacksRoom() }

@@ -130,6 +130,8 @@ const (
 	UndatedIDsKept Feature = 4
 	// GrantedIDsHaveRoom refuses a request whose new Once id could not be saved, and never a commit for its ids alone.
 	GrantedIDsHaveRoom Feature = 4
+	// EarlierHoldersHaveRoom lets any holder that asked before its shard filled add FreeGrowth, and warns those that ask later and may have a Once id.
+	EarlierHoldersHaveRoom Feature = 4
 	// JobsWithoutRecordsCompared tells a job with no record that another job has used its id. It also answers TooOld for JobUnclear.
 	JobsWithoutRecordsCompared Feature = 4
 	// UnwrittenVersions gives a name with no known write a version that is not zero, for a condition to expect.
