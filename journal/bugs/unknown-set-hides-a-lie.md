@@ -7,7 +7,7 @@ No honest certificate is of another set than its batch, and no batch settles one
 a later set, so that doubt remains, but it counts only when nothing else fails.
 
 A batch whose only lie was such an outcome then still left no evidence. Now each witness that has not learned of the set 400 ms later signs a record with the charge `unknown-set`,
-which names the leader, the epoch and the version. The owner knows whether that version exists. The cost is a new charge, which a verifier of 0.4.0 refuses.
+which names the leader, the epoch and the version. The owner knows whether that version exists. The cost is a new charge, which a verifier of 0.4.0 refuses. Its first number, 53, failed the released vectors, which have that as malformed.
 
 The record deposes nobody. By reading, the first shard can decide a change while most of another's witnesses know nothing of it, and an honest leader then sends just such a batch.
 The test used to wait for a conviction, which would have hit that leader too. It now demands the record from every witness.

@@ -14,7 +14,7 @@ export const charges = {
   "withheld-expiry": [50, "let a session keep its locks after a quorum had found it silent"],
   "withheld-outcome": [51, "left a parcel from another shard unstamped"],
   "withheld-room": [52, "left out a quorum's notices of their memory or disk"],
-  "unknown-set": [53, "stamped a parcel under a cluster file that the witness did not know"],
+  "unknown-set": [54, "stamped a parcel under a cluster file that the witness did not know"],
   fork: [64, "signed two histories"],
   "jumped-queue": [65, "granted a ticket ahead of an earlier one"],
   "passed-over": [66, "granted a ticket only after a later one"],

@@ -135,7 +135,7 @@ const readOffer = (r: Reader) => ({
 
 function delayRecord(r: Reader): Check {
   const { accusation, witness, particulars, offer, encoded, signature } = r.signed(() => ({
-    accusation: readAccusation(r, 40, 53),
+    accusation: readAccusation(r, 40, 54),
     witness: r.u8(),
     particulars: readParticulars(r),
     offer: r.optional(readOffer),

@@ -45,6 +45,7 @@ const (
 	WithheldExpiry                     // f+1 silence notices had no effect
 	WithheldOutcome                    // another shard's certified word on a transfer stayed unstamped
 	WithheldRoom                       // f+1 notices that the shard is full, or no longer is, had no effect
+	noDelay                            // released vectors have this number as no charge
 	UnknownSet                         // a batch had another shard's outcome under a cluster file that did not reach the witness
 	endDelays
 )

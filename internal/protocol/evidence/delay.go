@@ -62,8 +62,9 @@ func (e *Delay) signed(c *codec.Coder) {
 	codec.U8(c, &e.Witness)
 	e.Particulars.Code(c)
 	codec.Optional(c, &e.Offer, (*Offer).Code)
-	c.Require(e.Accusation.Charge == FalseBundle || e.Accusation.Charge >= HeldWrite && e.Accusation.Charge < endDelays, "not a delay record's charge")
-	c.Require((e.Offer != nil) == (e.Accusation.Charge <= WithheldFrame), "an offer must come with a charge about a frame, and with no other")
+	charge := e.Accusation.Charge
+	c.Require(charge == FalseBundle || charge >= HeldWrite && charge < endDelays && charge != noDelay, "not a delay record's charge")
+	c.Require((e.Offer != nil) == (charge <= WithheldFrame), "an offer must come with a charge about a frame, and with no other")
 	c.Require(e.Delay >= 0, "a delay below zero")
 }
 

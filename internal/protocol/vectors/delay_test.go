@@ -45,7 +45,9 @@ func delays() []piece {
 		recorded("without a header", delay(evidence.WithheldExpiry, func(e *evidence.Delay) { e.Header = nil }), 7),
 		fails("a delay below zero", lasting(-1), "malformed"),
 		fails("charge 47", delay(47), "malformed"),
-		fails("charge 54", delay(54), "malformed"),
+		fails("charge 53", delay(53), "malformed"),
+		fails("charge 55", delay(55), "malformed"),
+		recorded("unknown-set", delay(evidence.UnknownSet), 7),
 		fails("a write without its offer", delay(charge, func(e *evidence.Delay) { e.Offer = nil }), "malformed"),
 		fails("an expiry with an offer", delay(evidence.WithheldExpiry, func(e *evidence.Delay) { e.Offer = offer(opener) }), "malformed"),
 		fails("in another witness's name", delay(charge, func(e *evidence.Delay) { e.Witness = 2 }), "unsigned"),
@@ -62,7 +64,7 @@ func delays() []piece {
 		return delay(evidence.FalseBundle, func(e *evidence.Delay) { e.Header, e.Accusation.Accused = nil, accused })
 	}
 	all = append(all, recorded("a false bundle", bundle(worker.Credential.Key), 7), fails("another key's bundle", bundle(outsider.Public()), "unsigned"))
-	for charge := evidence.HeldWrite; charge <= evidence.UnknownSet; charge++ {
+	for charge := evidence.HeldWrite; charge <= evidence.WithheldRoom; charge++ {
 		all = append(all, recorded(charge.String(), delay(charge), 7))
 	}
 	for _, u := range unfitParticulars {
