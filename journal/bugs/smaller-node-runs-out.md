@@ -11,6 +11,9 @@ Disks still go by the majority, since other programs can fill one at any time, w
 
 **Cost.** One small witness now stops a shard's growth, until it is given more memory or stopped. While it is down, the shard can outgrow it.
 
+**What failed.** A random run of the simulator then found a shard full, a second after every witness had room. Late copies of old statuses brought the shortage back, and one peer's word was now enough.
+The seed passed on the next commits by chance, so it was traced on the one where it had failed. A witness now keeps each peer's newest word on room. `TestLateWordOfAShortageFillsNoShard` fails without that.
+
 **No fix for a coordinator.** It is not trusted. If its word could make a shard full, the provider could refuse writes, and no claim would count that. It cannot lead without the whole shard either.
 
 **Test.** `TestASmallerWitnessKeepsWithinItsRoom`. The older tests of a minority without room now limit its disks.

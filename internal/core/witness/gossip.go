@@ -17,6 +17,7 @@ type peer struct {
 	vouched     bool
 	inherited   bool          // the marker vouches for run, which counts once this witness has resumed
 	progress    wire.Progress // the last heard in good standing
+	lastRoom    lastRoom
 }
 
 func (w *Witness) up(p *peer) bool { return w.now-p.heard < upFor }
@@ -44,6 +45,7 @@ func (w *Witness) receiveStatus(n int, s *wire.Status) {
 	}
 	w.noteHeard(n)
 	p.Status, p.heard = *s, w.now
+	p.Room = p.lastRoom.update(s, w.now)
 	if s.Standing == wire.Good {
 		p.progress = wire.Progress{Promise: s.Promise, Tip: s.Tip}
 	}

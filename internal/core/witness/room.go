@@ -27,6 +27,21 @@ type roomRequest struct {
 	allowance uint64
 }
 
+// lastRoom is a peer's newest word on its room. One witness's shortage fills the shard, so an overtaken status must not bring it back.
+type lastRoom struct {
+	wire.Room
+	sent  int64
+	heard time.Duration
+}
+
+// update takes an older status only if no newer one has come for a while, since the peer's clock has then been set back.
+func (l *lastRoom) update(s *wire.Status, now time.Duration) wire.Room {
+	if s.Wall >= l.sent || now-l.heard >= upFor {
+		*l = lastRoom{s.Room, s.Wall, now}
+	}
+	return l.Room
+}
+
 // judgeRoom gives notice if the log is wrong about the shard's room, and returns what to tell the peers.
 //
 // A shard should be full when the witnesses that have room, of those that are up, are too few to carry it.

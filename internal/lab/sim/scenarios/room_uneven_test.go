@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
@@ -24,6 +25,20 @@ func TestASmallerWitnessKeepsWithinItsRoom(t *testing.T) {
 	small.Kill()
 	w.Run(3 * time.Second)
 	commit(t, hold(t, c, "without it"), "the shard grows again")
+}
+
+func TestLateWordOfAShortageFillsNoShard(t *testing.T) {
+	w := newRoomy(t, 3)
+	w.Weather = sim.Weather{Repeat: 1, Longest: 3 * time.Second}
+	w.Witnesses[1].Capacity, w.Witnesses[2].Capacity = 1, 1
+	w.Run(3 * time.Second)
+	w.expectGrowth(session.ErrFull)
+	w.Weather = sim.Weather{}
+	w.Witnesses[1].Capacity, w.Witnesses[2].Capacity = 0, 0
+	w.Run(time.Second)
+	if w.Until(3*time.Second, w.Witnesses[0].Witness(0).Ledger.Full) {
+		t.Error("the shard is full again, though every witness has room")
+	}
 }
 
 // The limit on unread replies is scaled down, so that one value passes it.
