@@ -202,6 +202,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Checking `Get` and `Apply` from outside](checking-one-round.md)
 - [The healthy holder that lost its lock](starved-holder.md)
 - [Tests that failed by chance](chance-failures.md)
+- [Failures that had no explanation](unexplained-failures.md)
 - [Tests that had been eased](eased-tests.md)
 - [A review by a reader who wrote none of it](review.md)
 - [The final check](final-check.md)

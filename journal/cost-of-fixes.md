@@ -29,6 +29,29 @@ That code ran in turns with a copy that leaves out [the second sync](bugs/power-
 
 **It costs a transfer 2 to 3 ms,** which is all that 0.5.0 has lost at the steady rate. On a quiet host both keep up with the burst. On a busy one both fall behind, and two syncs seem to do so sooner.
 
+## Signing every frame behind gateways
+
+`gateways-2000` ran in 4 processes, in turns with the commit before [that fix](bugs/gateway-locks-in-workers-name.md). Both served over 79,000 of the 80,000 grants a second.
+
+| | before | after |
+|---|---|---|
+| seconds that the processors waited for the host | 34, 6, 21 | 53, 49, 63 |
+| p99 at 20,000 grants a second | 99, 92, 82 | 129, 162, 197 |
+| p50 at 80,000 | 86, 69, 72 | 99, 112, 97 |
+| p99 at 80,000 | 252, 184, 197 | 303, 344, 315 |
+
+The host was busier in each later run, so the fix may cost less than that. With 25,000 clients in 8 processes and 300,000 records, 0.4.0 took turns with all the fixes up to then:
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| seconds that the processors waited for the host | 19, 79, 8 | 13, 48, 11 |
+| seconds of processor time | 947, 911, 961 | 1,075, 1,163, 1,053 |
+| p99 at 5,000 grants a second | 29, 55, 27 | 36, 47, 38 |
+| thousands served of 20,000 | 19.5, 19.6, 19.8 | 19.6, 12.0, 19.1 |
+| p99 at 20,000 | 446, 455, 184 | 483, 3,998, 500 |
+
+No call failed. At 50,000 a second on 3 million records, neither that fix nor the commit before it ended within the 110 s allowed, set-up included.
+
 ## The fixes to overtaking, padding, credentials and gateways
 
 These ran in turns with the commit before them, "Keep the tests of lockouts from the race detector, as their helpers are". The host was busy, and its noise hides any cost.

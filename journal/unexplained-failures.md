@@ -1,0 +1,21 @@
+# Failures that had no explanation
+
+A review of this journal listed eleven failures that had been seen and never explained. This is what a second look found.
+The new runs had three or four cores of a busy machine, since most of the failures had come on one.
+
+| failure | attempt | result |
+|---|---|---|
+| `TestSignals` lost a signal. | The guard was paused on purpose. | It was [a bug](bugs/run-swallows-signal-sent-by-name.md), now fixed. |
+| [Eight shards and 160 clients](thin-shards.md) served almost nothing. | Six runs began flat out, with 25,000 workers. | All six served 500 to 1,200 grants a second, and 1,400 to 4,500 calls failed. No answer was wrong. In the run that we read, gaps reached 4 s and every failure was a lost grant. We take it for [stampede-on-two-cores](bugs/stampede-on-two-cores.md). |
+| [Drills that change witnesses](crossing.md) did not end within two minutes. | Four ran with 3 million records and no such limit. | All ended, in 137 to 230 s, with no violation. So they are slow on a busy host, and no hang was seen. |
+| [25,000 clients behind gateways](gateways.md) collapsed at their start. | Three runs on 32 cores, at up to 20,000 grants a second. | No call failed. The overload of the first report was not repeated. |
+| [A witness stopped](round-figures.md), and its log was lost. | Nothing can be read now. A recorder has since run 1.4 million calls under 2,200 faults. | It reported no such stop. The replay's fault of that time is still the likeliest cause. |
+| [A resumed witness stayed deaf](bugs/pause-passes-for-a-replay.md). | None beyond the simulator's. | Its cause there gives just that symptom, and is fixed. |
+| [A stall shrank on the dashboard](bugs/stall-shrinks-on-the-page.md). | None beyond the staged change of witness. | The browser's test is unchanged. |
+| Both coordinators died with empty logs, in `TestFailoverKeepsHoldersAndWaiters`. | 20 runs under the race detector. | All passed. The cause is unknown. |
+| [`overload` lost a lock](eased-tests.md). | The load's process was starved on purpose. | That gave the same symptom: see [the starved holder](starved-holder.md). |
+| `TestSlowLiveSnapshotKeepsItsEpochAndItsWaiters` and `TestMistakesInTheStepsAreRefused` each failed once. | 30 and 20 runs. | All passed. The causes are unknown. |
+| [Refills had gaps](bugs/refill-misses-30s.md) of 356 and 802 ms, and [separate machines](late-limits.md) one of 3 s. | None, since nothing measured their disks then. | The causes are unknown. |
+
+Two later tests had each run out of their 45 s once, on crowded cores: `TestTheFeedGoesOnWhileEveryWitnessIsReplaced` and `TestCutsAndRestoreUnderTransfersAcrossShards`. Each then passed 20 runs of 20.
+Later, tests in three unrelated checkouts timed out while other work loaded the one disk. Nodes that were starting had written no log after a minute. A stalled disk may so explain both, but nobody has shown it.
