@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/host/ask"
@@ -41,10 +42,10 @@ func WhileServing(ctx context.Context, member *cluster.Member, shard int, answer
 			if status.Err() != nil && found == 0 {
 				go ask.CatchUpIn(ctx, member, uint16(shard)) // in time for the second look
 			}
-			switch down = status.Err(); {
+			switch down = status.verdict(); {
 			case down == nil || answered():
 				return
-			case status.mostAreUp() && status.count(func(w *Seat) bool { return w.busy }) > 0:
+			case status.inWave():
 				found, pause = 0, 2*pause // it may well serve, and each check adds to the wave
 			default:
 				found, pause = found+1, suspectAfter
@@ -69,10 +70,35 @@ func silence(ctx context.Context, member *cluster.Member, shard int, answered fu
 		return nil
 	}
 	first := ShardStatus(ctx, member.In(uint16(shard)), shard)
-	if left := time.Until(end); left > recheck || left < recheck/2 || first.mostAreUp() || new(ShardStatus(ctx, member.In(uint16(shard)), shard)).mostAreUp() {
+	if left := time.Until(end); left > recheck || left < recheck/2 || first.mostAreUp() || first.inWave() || new(ShardStatus(ctx, member.In(uint16(shard)), shard)).mostAreUp() {
 		return nil
 	}
-	return first.Err()
+	return first.verdict()
+}
+
+// verdict is Err, but does not take silence for proof that the shard serves nobody.
+func (s *Shard) verdict() error {
+	if !s.Serving && !s.Refused() && !s.mostAreUp() && s.mostMayBeUp() {
+		return silentError{s}
+	}
+	return s.Err()
+}
+
+type silentError struct{ shard *Shard }
+
+func (silentError) Unwrap() error { return ErrNotServing }
+
+func (e silentError) Error() string {
+	return fmt.Sprintf("shard %d does not answer in time. Its machines or this one may be overloaded, or else: %s", e.shard.Number, e.shard.Problem)
+}
+
+// inWave reports whether a wave of clients may be all that ails the shard. A witness that is starved of cores cannot even turn them away.
+func (s *Shard) inWave() bool {
+	return s.mostMayBeUp() && s.count(func(w *Seat) bool { return w.busy }) > 0
+}
+
+func (s *Shard) mostMayBeUp() bool {
+	return s.count(func(w *Seat) bool { return w.reachable() || w.busy || w.silent }) >= s.Quorum
 }
 
 func (s *Shard) mostAreUp() bool {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"syscall"
@@ -83,6 +84,7 @@ type Seat struct {
 
 	denied       bool
 	busy         bool // it is up, but turned the handshake away
+	silent       bool // it has neither answered nor refused
 	foreign      bool // another cluster's node has its address
 	otherRelease bool
 }
@@ -142,6 +144,7 @@ func ShardStatus(ctx context.Context, member *cluster.Member, shard int) Shard {
 				_, refused := errors.AsType[ask.Refusal](err)
 				*s = Seat{Status: witness.Status{Standing: Unreachable}, Error: brief(err), denied: refused || errors.Is(err, shell.ErrDenied)}
 				s.foreign, s.busy, s.otherRelease = errors.Is(err, cluster.ErrForeign), errors.Is(err, shell.ErrBusy), errors.Is(err, shell.ErrVersion)
+				s.silent = errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded)
 			}
 			s.Name = w.Name
 		})
