@@ -7,3 +7,5 @@ Found by an independent review of what the journal and the manual admitted.
 **Cause.** Such a node [moves only a few MiB a second](../memory-budget.md#long-messages). Where the small write waits was not traced, and no fix was tried.
 
 **Test.** [full-small-node-starves-calls](../../test/known/full-small-node-starves-calls), which is expected to fail. Its first form asked for 4 s, after the review's "many seconds", and did not see that.
+
+It has not shown in four runs since. In the last, the slowest small write still took 955 ms, so the wait is shorter and not gone.

@@ -150,3 +150,37 @@ Other work took cores from that host while it measured the capacity, at 69,000 j
 
 With deadlines of 2 s, writes succeed at 2.4 times their capacity and crowd out the reads. The last row evens that out. It was not kept, since a leader could then keep writes in their clients by answering a little late.
 The bug stays open, because the scenarios have not been seen to pass. With A and two of the rejected rules, `overload` gave 30%, and with A and one of them `overload-patient` gave 2%.
+
+## Refusing calls
+
+**Two causes.** A call that could not finish kept its goroutine until its deadline. With deadlines of 2 s the drill had 200,000 to 300,000, and their stacks, timers and collections took its cores.
+On thin links, the leader's links to the witnesses were full of frames with no request for an exclusive lock. Their clients relayed those anyway, a moment later, with the next write.
+
+**Changes.** A session [refuses](../../docs/client.md) what it cannot finish, if possible on the caller's goroutine. A refusal takes a round, or thousands of loops would spin on it. A saturated writer relays each frame at once, and tells the leader.
+
+| simulator, 1,000 bytes on 150 KB a second | capacity | worst 2 s | an honest leader accused |
+|---|---|---|---|
+| before, 7 seeds | 839 to 1,755 | 20 to 109% | in 2 |
+| after, 12 seeds | 6,641 to 10,659 | 103 to 162% | in none |
+
+The old test stopped at its first collapse, and so never reached the seeds with an accusation.
+
+| real processes, worst 2 s | deadlines of 250 ms | of 2 s | goroutines with 2 s |
+|---|---|---|---|
+| before, on 6 cores | 26, 58% | 1, 17, 17%; 12 locks lost in the first | up to 316,000 |
+| before, on 8 | | 24% | up to 207,000 |
+| after, on 8 | 63, 46% | 31, 75, 25%; no lock lost | up to 103,000 and 37,000 in the first two |
+
+The load average was 10 to 220 on 32 cores, so single runs say little. **The bug stays open, since the scenarios still miss.** Earlier forms of the change gave 47 to 83% on 6 cores.
+
+| also tried | result |
+|---|---|
+| Refuse only in the session's turn | 43% with either deadline. |
+| Refuse whenever rounds are long | After an outage it refused calls that had time enough. So a call is refused only once others with as much time have given up, or the process has very many. |
+| One frame a round | Seeds fell into a good state or a bad one, from 43 to 284%. |
+| Relay only the frames with commits | 68 to 107% with short values, against 122 to 208%. |
+| Go on refusing while one frame is overdue | 43%, beside the run with 75%. |
+
+**Tests.** `TestOverloadOnVeryThinLinks`, `TestWhichCallsASaturatedSessionAdmits` and `TestNoCallIsRefusedForAnOutageThatItOutlasts`.
+
+**Cost.** A call can fail before its deadline. A process with over 16,384 calls unsent can be refused some that would have finished. A saturated writer sends more of its frames to every witness.
