@@ -30,5 +30,11 @@ func (d date) next(made ledger.Made, after time.Duration) date {
 	return d
 }
 
+// sooner dates the same frame from a start that is so much sooner. If this witness found it later than
+// a peer did, the date has that delay in it already, and the lease would end early if it counted twice.
+func (d date) sooner(by time.Duration) date {
+	return date{d.clock, max(d.early-by, 0), max(d.sinceProof-by, 0)}
+}
+
 // holdersEnd is end for a session that holds a lock. One that only waits asks for no respite, and a slow gateway should not cost it its place.
 func (t *timer) holdersEnd() time.Duration { return t.endFrom(t.since - t.early) }

@@ -16,7 +16,7 @@ func (s *shard) renewBy(made ledger.Made, lease time.Duration, settles bool) {
 
 func TestNoDatedLeaseEndsBeforeItsHolderStopsCountingIt(t *testing.T) {
 	dated := 0
-	for seed := range uint64(2000) {
+	for seed := range uint64(4000) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		upTo := func(d time.Duration) time.Duration { return time.Duration(r.Int64N(int64(d))) + 1 }
 		s, lease, gap, renewEvery := start(), time.Second+upTo(10*time.Second), upTo(2*outageAfter), 1+r.IntN(60)
@@ -29,6 +29,8 @@ func TestNoDatedLeaseEndsBeforeItsHolderStopsCountingIt(t *testing.T) {
 				s.renewBy(ledger.Made{Clock: (made * 99 / 100).Truncate(time.Microsecond), Proof: r.IntN(3) == 0}, lease, r.IntN(2) == 0)
 			case r.IntN(30) == 0:
 				s.EndEpoch()
+			case seed >= 2000 && r.IntN(20) == 0: // a peer may have found the frame as soon as it was made
+				s.Adopt([]wire.Silence{{Silent: s.silent, Lasted: upTo(s.now - made)}}, s.now)
 			default:
 				s.Grew(s.now, r.IntN(2) == 0, nil)
 			}

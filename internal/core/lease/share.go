@@ -40,6 +40,7 @@ func (l *Timers) Adopt(silences []wire.Silence, now time.Duration) {
 			since = max(since, t.provedAt)
 		}
 		if since < t.since {
+			t.date = t.sooner(t.since - since)
 			t.since, moved = since, true
 			t.excused = min(t.excused, maxExcused-outageAfter) // the peer may have counted the gap that is under way here
 			t.look = min(t.look, t.end())
