@@ -48,8 +48,8 @@ const readRoomNotice = (r: Reader) =>
   r.signed(() => ({ shard: r.u16(), witness: r.u8(), says: readRoom(r), batch: r.u64() }));
 
 function readFact(r: Reader): void {
-  const [kind, _home, _pin] = [r.u8(1, 16), readRef(r), readRef(r)];
-  if (kind !== 16) within(kind, 1, 5);
+  const [kind, _home, _pin] = [r.u8(1, 17), readRef(r), readRef(r)];
+  if (kind < 16) within(kind, 1, 5);
   if (kind === 1 || kind === 5) r.key();
   if (kind === 2) readWrites(r);
 }

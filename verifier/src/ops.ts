@@ -43,7 +43,7 @@ function readDecision(r: Reader): void {
 }
 
 const [get, apply, hold, reserve, evictClient, revoke, freeze, commitIf, renew] = [14, 15, 16, 17, 18, 19, 20, 21, 22];
-const [revokeListed, narrow] = [23, 24];
+const [revokeListed, narrow, holdOn] = [23, 24, 25];
 const [add, subtract, put, spend] = [1, 2, 3, 5];
 const memoSize = 12;
 
@@ -89,7 +89,8 @@ function readTerms(r: Reader, verb: number, names: Buffer[]): void {
 function readToFirstClaim(r: Reader): Buffer | undefined {
   while (!r.done) {
     const first = r.u8();
-    const verb = within(first % termsBit, 1, narrow);
+    const named = within(first % termsBit, 1, holdOn);
+    const verb = named === holdOn ? hold : named; // they have one layout
     r.u64();
     if (verb === 7 || verb === 8) readRef(r);
     if ([1, 2, 7, 8, 13, get, apply, hold].includes(verb)) {

@@ -85,7 +85,9 @@ func (l *lane) unpack(m *wire.Carried) {
 		case wire.Aborted:
 			unpin(f)
 		case wire.IsSealed:
-			l.freeze = freeze{cluster.Sealed, f.Home.Op}
+			l.setFreeze(freeze{cluster.Sealed, f.Home.Op})
+		case wire.IsComplete:
+			l.below.completed = max(l.below.completed, f.Home.Op)
 		case wire.Finished:
 			l.finished(f.Home, f.Pin)
 		}

@@ -95,3 +95,30 @@ func TestOnlyTheFirstShardSealsTheOthers(t *testing.T) {
 		t.Errorf("the cluster is %v", got)
 	}
 }
+
+func TestAFrozenShardWritesALaterPinOnlyOnItsHomesWord(t *testing.T) {
+	s := newShards(t)
+	home, one, cheat := s.party(0, 1), s.party(1, 1), s.party(2, 1)
+	home.must(home.acquire(), 0)
+	for _, l := range s.logs {
+		expectFreeze(t, l, cluster.Frozen, 1, wire.Busy)
+	}
+	for _, p := range []*party{one, cheat} {
+		p.log.Ledger = reload(t, p.log)
+		p.must(p.pin(home.ref()), 0)
+		p.log.Ledger = reload(t, p.log)
+	}
+	home.must(home.decide("a", one.ref()), 0)
+	one.must(lt.Commit(1, "b"), wire.Orphaned)
+	cheat.must(lt.Commit(1, "b"), wire.Orphaned)
+	s.carry()
+	s.expect("a1 a1 -")
+	for _, l := range s.logs {
+		operator := l.Open(99, l.Client(cluster.Operator, 0))
+		s.append(l, wire.Body{Frames: []wire.Frame{operator.Frame(freezeOp(l.Fixture, cluster.Frozen, 1))}})
+		s.carry()
+		l.Ledger = reload(t, l)
+		expectFreeze(t, l, cluster.Frozen, 1, wire.Done)
+	}
+	cheat.must(cheat.pin(home.ref()), wire.Frozen)
+}

@@ -20,6 +20,7 @@ type crossing struct {
 	barred   *wire.Ref // a pin that it cannot commit with; see bars.go
 	aborted  bool      // it cannot commit with any
 	warned   bool      // it was drawn in a full shard
+	frozen   bool      // it is a pin that was drawn in a frozen shard, so only its home's word writes it
 	reserved uint32    // bytes by which it may grow a full shard
 }
 
@@ -69,7 +70,7 @@ func (l *lane) pin(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 	answer := l.acquire(s, op, hashes)
 	if answer == 0 {
 		req := s.requests.Get(op.Number)
-		req.cross = &crossing{home: op.Across.Home, hasHome: true, warned: l.fullFor(s)}
+		req.cross = &crossing{home: op.Across.Home, hasHome: true, warned: l.fullFor(s), frozen: l.freeze.state != cluster.Thawed}
 		l.notePinned(req)
 	}
 	return answer

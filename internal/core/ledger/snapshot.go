@@ -92,6 +92,9 @@ func (l *Ledger) SnapshotOf(share wire.Share) *Snapshot {
 	if l.freeze.number != 0 {
 		k.add(itemFreeze)
 	}
+	if l.below != (below{}) {
+		k.add(itemBelow)
+	}
 	if l.stop != 0 {
 		k.add(itemStop)
 	}

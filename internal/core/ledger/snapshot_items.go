@@ -50,6 +50,8 @@ const (
 	itemStalls     // of the session before it
 	itemPlaces     // only if there are any
 	itemGaps       // likewise
+	itemBelow      // see freeze.go
+	itemFrozenPin  // of the session before it
 )
 
 // item codes one item, straight from or into the ledger.
@@ -106,6 +108,10 @@ func (it *item) Code(c *codec.Coder) {
 		}
 	case itemFreeze:
 		it.l.freeze.code(c)
+	case itemBelow:
+		it.l.below.code(c)
+	case itemFrozenPin:
+		it.codeFrozenPin(c)
 	case itemDeletions:
 		it.l.deletions.code(c)
 	case itemRetentions:

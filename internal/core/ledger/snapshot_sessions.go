@@ -71,7 +71,7 @@ func (l *Ledger) preserve(s *session) {
 		saved.item = codec.Append(saved.item, &it)
 	}
 	saved.item = it.appendWho(it.appendIssued(saved.item))
-	saved.item = it.appendBars(saved.item)
+	saved.item = it.appendFrozenPins(it.appendBars(saved.item))
 	for _, op := range slices.Sorted(maps.Keys(s.remembered)) {
 		saved.commits = append(saved.commits, savedCommit{op, s.remembered[op]})
 	}

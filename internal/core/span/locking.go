@@ -87,14 +87,19 @@ func (r *Request) giveBack(n int) {
 		if !l.tried {
 			continue
 		}
-		next := new(leg)
-		next.init(r, l.n, l.shard, l.request.Op.Claims)
-		l.givenBack, r.legs[l.n] = true, next
+		l.replace()
 		l.do(func() {
 			l.session().Unask(&l.request)
 			l.session().Release(&l.request)
 		})
 	}
+}
+
+// replace puts a leg that is yet to be asked in l's place.
+func (l *leg) replace() {
+	next := new(leg)
+	next.init(l.whole, l.n, l.shard, l.request.Op.Claims)
+	l.givenBack, l.whole.legs[l.n] = true, next
 }
 
 // Granted implements session.Watcher.
@@ -157,6 +162,10 @@ func (l *leg) endedEarly(err error) {
 	case l.triedInVain(err):
 		r.giveBack(l.n)
 		r.advance(l.session().Now())
+	case errors.Is(err, session.ErrFrozen) && l.n > 0 && !l.tried && !r.pins && r.asks != wire.Try && l.request.Op.Verb != wire.HoldOn:
+		// A reader's leg names no home, so the shard took it for a new request.
+		l.replace()
+		r.ask(l.n, wire.HoldOn)
 	case err == nil:
 		r.release(session.ErrLost)
 	default:

@@ -84,7 +84,7 @@ type leg struct {
 	writes            []wire.Write
 	asked, open, held bool
 	tried             bool // it was asked for beside the home, and not to wait
-	givenBack         bool // it was tried, and is no part of the request any more
+	givenBack         bool // it was tried or refused, and is no part of the request any more
 	saved             bool // it has ended as the worker asked
 }
 

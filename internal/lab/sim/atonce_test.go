@@ -222,20 +222,21 @@ func TestATransferThatMeetsAFrozenShardKeepsNoOtherFromFreezing(t *testing.T) {
 	for frozen := range uint16(3) {
 		w := start(t, sim.Config{Shards: 3})
 		c, operator := regular(t, w, time.Minute), w.AddClient(cluster.Operator, 0)
-		freeze := func(shard uint16) {
+		freeze := func(shard uint16, want error) {
 			t.Helper()
 			order := operator.Submit(shard, wire.Op{Verb: wire.Freeze, Freeze: new(w.File.Freeze(w.Owner, cluster.Frozen, 1))})
-			if !order.AwaitEnd(time.Second) {
+			if order.AwaitEnd(time.Second); !order.Ended || !errors.Is(order.Err, want) {
 				t.Fatalf("after shard %d, the freeze of %d ends with %v", frozen, shard, order.Err)
 			}
 		}
-		freeze(frozen)
+		freeze(frozen, map[bool]error{true: session.ErrBusy}[frozen > 0]) // none is complete before those below it
 		call := c.Acquire(exclusive(onEachShard(w, ""))...)
 		if w.Run(100 * time.Millisecond); !errors.Is(call.Err, session.ErrFrozen) {
 			t.Fatalf("with shard %d frozen, it ends with %v", frozen, call.Err)
 		}
 		for shard := range uint16(3) {
-			freeze(shard)
+			freeze(shard, nil)
+			w.Run(100 * time.Millisecond) // for the next to hear of it
 		}
 	}
 }

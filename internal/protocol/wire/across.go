@@ -91,6 +91,8 @@ const (
 
 	// IsSealed is about no transfer. From rules 3 it tells Pin.Shard that the first shard has taken the seal whose number is Home.Op.
 	IsSealed FactKind = 16
+	// IsComplete is likewise. From rules 4 it tells Pin.Shard that every lower shard has completed the freeze or seal whose number is Home.Op.
+	IsComplete FactKind = 17
 )
 
 // Fact stays true for ever, since no session's id recurs. So it may be applied late, and any number of times.
@@ -104,7 +106,7 @@ type Fact struct {
 // Code implements codec.Format.
 func (f *Fact) Code(c *codec.Coder) {
 	codec.U8(c, &f.Kind)
-	c.Require(f.Kind >= IsOrphan && f.Kind <= IsSignersOrphan || f.Kind == IsSealed, "unknown kind of fact")
+	c.Require(f.Kind >= IsOrphan && f.Kind <= IsSignersOrphan || f.Kind == IsSealed || f.Kind == IsComplete, "unknown kind of fact")
 	f.Home.Code(c)
 	f.Pin.Code(c)
 	switch f.Kind {
@@ -122,7 +124,7 @@ func (f *Fact) Size() int {
 
 // To is the shard that the fact is for.
 func (f *Fact) To() uint16 {
-	if f.Kind == Committed || f.Kind == Aborted || f.Kind == IsSealed {
+	if f.Kind == Committed || f.Kind == Aborted || f.Kind == IsSealed || f.Kind == IsComplete {
 		return f.Pin.Shard
 	}
 	return f.Home.Shard

@@ -139,6 +139,8 @@ const (
 
 	// PromptLegs has the witnesses finish a decided transfer after the shortest lease, however long its worker's is.
 	PromptLegs Feature = 4
+	// WaitersPassFreeze has a frozen shard take Pin and HoldOn, which it adds, until the shard below it is complete.
+	WaitersPassFreeze Feature = 4
 	// SwampedWaitersStall puts off the grant of a waiter whose session has no room for it. Before it, the session was dropped.
 	SwampedWaitersStall Feature = 4
 

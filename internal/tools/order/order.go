@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
@@ -84,6 +85,7 @@ func submit(ctx context.Context, member *cluster.Member, first int, ops []wire.O
 	defer sh.Close()
 	answers, id := make([]error, len(ops)), wire.ShortID(rand.Uint64())
 	var waiting sync.WaitGroup
+	var failed atomic.Bool
 	for i, op := range ops {
 		shard, ended := first+i, make(watcher, 1)
 		var s *session.Session
@@ -105,6 +107,11 @@ func submit(ctx context.Context, member *cluster.Member, first int, ops []wire.O
 					answers[i] = cmp.Or(wrongOwner(member, shard, &op), answers[i])
 				}
 				if !errors.Is(answers[i], session.ErrBusy) {
+					failed.CompareAndSwap(false, answers[i] != nil)
+					return
+				}
+				if op.Verb == wire.Freeze && failed.Load() { // it may be waiting for that shard, whose error says more
+					answers[i] = nil
 					return
 				}
 			}

@@ -2,6 +2,8 @@ package scenarios
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -47,4 +49,54 @@ func TestASealCompletesByItselfThroughFaults(t *testing.T) {
 			t.Errorf("shard %d is %v, and has %q", shard, l.State(), r.Value)
 		}
 	}
+}
+
+func TestCallsThatWaitInALowerShardGoOnInAFreeze(t *testing.T) {
+	for _, state := range []cluster.State{cluster.Frozen, cluster.Sealed} {
+		t.Run(state.String(), func(t *testing.T) { waitersGoOn(t, state) })
+	}
+}
+
+func waitersGoOn(t *testing.T, state cluster.State) {
+	w := newWorld(t, sim.Config{Shards: 3})
+	worker, operator, names := w.AddClient(cluster.Worker, time.Minute), w.AddClient(cluster.Operator, 0), w.File.Probes()
+	ask := func(verb wire.Verb, claim func(string) wire.Claim) *sim.Call {
+		op := session.Op{Verb: verb}
+		for _, name := range slices.Sorted(maps.Values(names)) {
+			op.Claims = append(op.Claims, claim(name))
+		}
+		call := worker.Ask(session.Request{Op: op})
+		w.Run(time.Second)
+		return call
+	}
+	freeze := func(want error) {
+		t.Helper()
+		for shard := range uint16(3) {
+			call := operator.Submit(shard, wire.Op{Verb: wire.Freeze, Freeze: new(w.File.Freeze(w.Owner, state, 1))})
+			if w.Run(time.Second); !call.Ended || !errors.Is(call.Err, want) {
+				t.Fatalf("shard %d answers %v, want %v", shard, call.Err, want)
+			}
+		}
+	}
+	holder := w.AddClient(cluster.Worker, time.Minute).Acquire(sim.Exclusive(names[0]))
+	holder.AwaitGrant(soon)
+	transfer, shared, get := ask(wire.Acquire, sim.Exclusive), ask(wire.Acquire, sim.Shared), ask(wire.Get, sim.Shared)
+	freeze(session.ErrBusy)
+	if late := ask(wire.Acquire, sim.Exclusive); !errors.Is(late.Err, session.ErrFrozen) {
+		t.Fatalf("a new transfer gives %v", late.Err)
+	}
+	if holder.Release(); !transfer.AwaitGrant(soon) {
+		t.Fatalf("the transfer that waited gives %v", transfer.Err)
+	}
+	if transfer.Commit("1", "1", "1"); !transfer.AwaitEnd(soon) {
+		t.Fatalf("its commit gives %v", transfer.Err)
+	}
+	for _, read := range []*sim.Call{shared, get} {
+		if read.AwaitGrant(soon); !read.Granted || read.Value(0)+read.Value(1)+read.Value(2) != "111" {
+			t.Fatalf("a read that waited gives %v, or misses a write", read.Err)
+		}
+		read.Release()
+	}
+	w.Run(time.Second)
+	freeze(nil)
 }
