@@ -19,7 +19,7 @@ The verdicts come from reading the manual, the help texts and the bugs' pages. T
 | Only its client acts in a session. | Kept: [gateway-locks-in-workers-name](bugs/gateway-locks-in-workers-name.md), [altered-gateway-keeps-dead-holders-lock](bugs/altered-gateway-keeps-dead-holders-lock.md). A revoked gateway ends no session any more. That a worker's only route can delay or drop its frames is a limit. |
 | A wrapper saves all of a job or none. | Open: [wrapper-saves-half-a-job](bugs/wrapper-saves-half-a-job.md). It is no longer among the limits. Spending the id on a result that cannot be saved ended a worse bug, [refused-result-pays-twice](bugs/refused-result-pays-twice.md). |
 | A restore to a time sees through wrong clocks, or fails. | Kept where the log shows a disagreement or a setting. Clocks that are all wrong alike are a limit: [until-follows-wrong-clocks](bugs/until-follows-wrong-clocks.md). |
-| An `Apply` writes nothing after 54 s. | Open: [apply-runs-after-54-s](bugs/apply-runs-after-54-s.md). Only a write that is already in a batch is [beyond a fix](bugs/sent-apply-runs-after-outage.md). |
+| An `Apply` writes nothing after 54 s. | Kept: [apply-runs-after-54-s](bugs/apply-runs-after-54-s.md). Only a write that is already in a batch is [beyond a fix](bugs/sent-apply-runs-after-outage.md). |
 | A slow link costs an honest leader no epoch. | Open: [thin-link-still-storms-epochs](bugs/thin-link-still-storms-epochs.md). |
 | Damage is told from a torn write. | Kept, at a second sync a round: [power-cut-hides-double-damage](bugs/power-cut-hides-double-damage.md). |
 | Tokens rise after every restore. | A limit if unspent nonces are put back, since every input is then as it was: [tokens-repeat-or-fall](bugs/tokens-repeat-or-fall.md). |

@@ -9,7 +9,6 @@ This is what is left of [apply-writes-late-after-outage](apply-writes-late-after
 **Why no fix is possible.** A majority may have the batch on disk when it fails, with its signatures still on their way. That batch is then in every later log, and others may have seen its certificate.
 A batch that one witness fewer has stored looks the same to the next leader, so that must be kept too. The client's withdrawal, which was built, comes after it in the log.
 
-An `Apply` that is first put into a batch after the outage could be refused, but only by the witnesses' time of day, since the log has not aged. A step of their clocks would then fail calls that are in time,
-and a caller could still not count on the 54 s. Both cases go only if the client confirms each `Apply` in a second round, and one round is a promise too.
+An `Apply` that is first put into a batch after the outage [is refused](apply-runs-after-54-s.md). This case goes only if the client confirms each `Apply` in a second round, and one round is a promise too.
 
 **Test.** `TestAnApplyThatAnOutageCatchesIsToldTheTruth`. Dated ids changed none of this, so the manual now lists it as a limit. `CallOff` is the way to settle such a job.

@@ -74,6 +74,9 @@ function readPlan(r: Reader, names: Buffer[]): void {
 }
 
 const termsBit = 0x80;
+const deadlineBit = 0x40;
+
+const readDeadline = (r: Reader) => must(r.i64() > 0n, "malformed", "a deadline before 1970");
 
 function readTerms(r: Reader, verb: number, names: Buffer[]): void {
   const ids = names.filter((name) => name[0] === 0).length;
@@ -89,8 +92,10 @@ function readTerms(r: Reader, verb: number, names: Buffer[]): void {
 function readToFirstClaim(r: Reader): Buffer | undefined {
   while (!r.done) {
     const first = r.u8();
-    const named = within(first % termsBit, 1, holdOn);
+    const named = within(first % deadlineBit, 1, holdOn);
     const verb = named === holdOn ? hold : named; // they have one layout
+    const hasDeadline = (first & deadlineBit) !== 0;
+    must(!hasDeadline || verb === apply || verb === 9, "malformed", "a deadline with a verb that takes none");
     r.u64();
     if (verb === 7 || verb === 8) readRef(r);
     if ([1, 2, 7, 8, 13, get, apply, hold].includes(verb)) {
@@ -98,6 +103,7 @@ function readToFirstClaim(r: Reader): Buffer | undefined {
       if (verb === 13) r.take(memoSize);
       if (verb === apply) readPlan(r, names);
       if (first >= termsBit) readTerms(r, verb, names);
+      if (hasDeadline) readDeadline(r);
       return names[0];
     }
     must(first < termsBit, "malformed", "terms with a verb that takes none");
@@ -126,6 +132,7 @@ function readToFirstClaim(r: Reader): Buffer | undefined {
       r.sig();
     }
     if (verb === 9) readDecision(r);
+    if (hasDeadline) readDeadline(r);
     if (verb === 12) r.take(2 + 32);
     if (verb === reserve) {
       readRef(r);

@@ -10,9 +10,9 @@ import (
 // This file bars the sessions whose credentials have expired, by the log's time of day or the batch's own date.
 
 // Dating is what a batch has assumed about the time of day. The rules cannot check that, so the witnesses do.
-// Both are expiries, in Unix nanoseconds, or zero for none.
+// Both are expiries of credentials or deadlines of writes, in Unix nanoseconds, or zero for none.
 type Dating struct {
-	Serves int64 // the earliest among the credentials that it has served
+	Serves int64 // the earliest among those that it has served
 	Ends   int64 // the latest among those that have expired only by the batch's date
 }
 
@@ -147,6 +147,10 @@ func (l *Ledger) findExpired() {
 // endDating returns what the batch has assumed. One that brings nothing has no date, and only carries on with what earlier ones brought.
 func (l *Ledger) endDating() Dating {
 	d := l.work.dating
+	for _, n := range l.lanes {
+		d.add(n.dating)
+		n.dating = Dating{}
+	}
 	if l.work.journal.load == 0 {
 		d.Serves = 0
 	}

@@ -26,7 +26,16 @@ const (
 
 // waitingJob is the rest of a request that is a job.
 type waitingJob struct {
-	apply []byte // an encoded wire.Plan, so that it keeps no batch alive; empty for a Get
+	apply []byte // an encoded wire.Plan and then any deadline, so that it keeps no batch alive; empty for a Get
+}
+
+// read decodes an Apply.
+func (j *waitingJob) read(plan *wire.Plan) (deadline int64, ok bool) {
+	c := codec.Reader(j.apply)
+	if plan.Code(&c); len(c.Rest()) > 0 {
+		codec.U64(&c, &deadline)
+	}
+	return deadline, c.Err() == nil && len(c.Rest()) == 0
 }
 
 func (req *request) cost() int { return len(req.claims) + len(req.job.apply)/bytesPerCost }
@@ -78,6 +87,9 @@ func (l *lane) startJob(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 	case op.Plan.Cited < l.window.stale:
 		return wire.Late
 	}
+	if l.missed(op.Deadline) {
+		return wire.Late
+	}
 	if l.free(op.Claims, hashes) {
 		return l.pass(s, op, hashes)
 	}
@@ -89,6 +101,9 @@ func (l *lane) startJob(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 			plan.Cited = uint64(l.work.index)
 		}
 		waiting.apply = codec.Append(make([]byte, 0, 32*len(op.Claims)), &plan)
+		if op.Deadline != 0 {
+			waiting.apply = binary.BigEndian.AppendUint64(waiting.apply, uint64(op.Deadline))
+		}
 	}
 	req := l.open(s, op, hashes, waiting)
 	s.keepBytes(len(waiting.apply))
@@ -249,10 +264,10 @@ func (l *lane) runReady() {
 func (l *lane) runJob(req *request) {
 	w, role := &l.work, cluster.Reader
 	applies := len(req.job.apply) > 0
+	var deadline int64
 	if applies {
 		role = cluster.Worker
-		c := codec.Reader(req.job.apply)
-		w.plan.Code(&c)
+		deadline, _ = req.job.read(&w.plan)
 	}
 	switch {
 	case !l.may(req.session, role):
@@ -260,7 +275,7 @@ func (l *lane) runJob(req *request) {
 		l.close(req, released, nil)
 	case !applies:
 		l.close(req, committed, nil)
-	case w.plan.Cited < l.window.stale:
+	case w.plan.Cited < l.window.stale || l.missed(deadline):
 		l.answer(req.session, req.op, wire.Late)
 		l.close(req, released, nil)
 	default:
@@ -285,7 +300,8 @@ func (it *item) codeJob(c *codec.Coder, req *request) {
 	codec.Optional(c, &req.job, func(j *waitingJob, c *codec.Coder) {
 		if c.Bytes(&j.apply); c.Reading() && len(j.apply) > 0 {
 			var decoded wire.Plan
-			c.Require(codec.Decode(j.apply, &decoded) == nil && len(decoded.Changes) == len(req.claims), "bad job")
+			_, ok := j.read(&decoded)
+			c.Require(ok && len(decoded.Changes) == len(req.claims), "bad job")
 			j.apply = append([]byte{}, j.apply...)
 			req.session.legs += len(j.apply)
 		}

@@ -94,6 +94,9 @@ func (l *lane) decide(s *session, op *wire.Op) wire.Answer {
 	if refusal := l.commitRefusal(req, op.Writes); refusal != 0 {
 		return refusal
 	}
+	if l.missed(op.Deadline) {
+		return wire.Late
+	}
 	if !l.takesRoom(req, debtsOf(legs)) {
 		if !l.has(wire.OneAnswerToDecide) {
 			l.answer(s, op.Number, wire.Full)

@@ -46,6 +46,15 @@ func (s *Session) cite(r *Request) {
 	}
 }
 
+// deadline is a request's RunBy by the witnesses' clocks, or zero. It takes the later of two guesses at those, so that no slow clock makes every Apply late.
+func (s *Session) deadline(r *Request) int64 {
+	if r.RunBy == 0 {
+		return 0
+	}
+	now := max(s.env.Wall()+s.clock.offset, s.certifiedAt+int64(s.now-s.lastPart))
+	return max(now+int64(r.RunBy-s.now), 0)
+}
+
 // Withdraw ends a job whose caller has given up. An Apply that has been sent may still run.
 func (s *Session) Withdraw(r *Request, cause error) {
 	if !r.framed && !r.finished {

@@ -15,8 +15,11 @@ import (
 // dial is void with a clock that can be set.
 type dial struct {
 	void
-	now time.Duration
+	now  time.Duration
+	wall int64
 }
+
+func (d *dial) Wall() int64 { return d.wall }
 
 func (d *dial) Now() time.Duration { return d.now }
 
@@ -35,7 +38,7 @@ func (a *applying) Ended(err error) { a.ended, a.err = true, err }
 
 // startApply sends an Apply that adds one to "a" and to "b", once the witnesses have told of a batch.
 func startApply(log *lt.Log, batch uint64) *applying {
-	a := &applying{log: log, clock: dial{now: time.Second}}
+	a := &applying{log: log, clock: dial{now: time.Second, wall: log.Now}}
 	a.Session = New(&a.clock, Config{Member: log.Client(cluster.Worker, 0), ID: 1, Lease: 5 * time.Second, Observer: true})
 	op := lt.Add(0, 0, "a", "b")
 	a.request = Request{Op: OpOf(op), Job: &Job{Plan: *op.Plan}, RunBy: time.Hour, Watcher: a}

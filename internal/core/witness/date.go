@@ -7,7 +7,7 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// This file holds a leader to the witnesses' time of day, wherever a credential's expiry depends on that.
+// This file holds a leader to the witnesses' time of day, wherever a credential's expiry or a write's deadline depends on that.
 
 // hearClock must see a peer's messages in their order and as they come, even while the ledger is busy.
 func (w *Witness) hearClock(n int, m wire.Message) {

@@ -28,6 +28,7 @@ func TestCallsEndAlikeWithinAndAcrossShards(t *testing.T) {
 		"and with an outage meanwhile":         func(c *calls) { c.lateApply(65 * time.Second) },
 		"an Apply that is just in time":        (*calls).timelyApply,
 		"an Apply that an outage keeps unsent": (*calls).unsentApply,
+		"an Apply sent to a paused leader":     (*calls).applyToAPausedLeader,
 		"a call late in an outage":             (*calls).lateCall,
 		"a Commit with time left":              func(c *calls) { c.endsAfterAnOutage("1") },
 		"a Commit that needs room":             func(c *calls) { c.endsAfterAnOutage(strings.Repeat("x", 1000)) },
@@ -158,6 +159,28 @@ func (c *calls) unsentApply() {
 	call.Request.Deadline = c.worker.Now() + time.Hour
 	call.Commit("1", "1")
 	c.ends(call, wire.JobWindow-22*time.Second, session.ErrLate, "")
+}
+
+// The leader finds the write in its socket when it goes on, and the log has not aged meanwhile.
+func (c *calls) applyToAPausedLeader() {
+	const outage = 65 * time.Second
+	whole(c.t, c.worker, c.names) // so that it has its links
+	pause := func() {
+		each(c.Coordinators, (*sim.Node).Pause)
+		c.After(outage, func() { each(c.Coordinators, (*sim.Node).Resume) })
+	}
+	var call *sim.Call
+	if c.Shards == 1 {
+		pause()
+		call = c.apply()
+	} else {
+		call = c.ask(session.Request{RunBy: c.worker.Now() + wire.JobWindow})
+		call.AwaitGrant(time.Second)
+		pause()
+		call.Commit("1", "1")
+	}
+	call.Request.Deadline = c.worker.Now() + time.Hour
+	c.ends(call, outage, session.ErrLate, "")
 }
 
 func (c *calls) lateCall() {

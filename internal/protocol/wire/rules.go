@@ -117,6 +117,8 @@ const (
 const (
 	// DatedExpiry ends a credential by a batch's own date too, and bars its session without waiting for a frame.
 	DatedExpiry Feature = 4
+	// Deadlines lets an Apply or a Decide say from what time of day on it is late. The log's age cannot show that, since it stands still in an outage.
+	Deadlines Feature = 4
 	// NarrowerRightsBind takes a narrower credential at once, for all of its key's sessions if it has a later serial, and ends the requests outside it. It adds Narrow.
 	NarrowerRightsBind Feature = 4
 	// RenewalsKeepLocks bars no expired session that has a request, and runs its Renew first, since an outage may have kept that back.
