@@ -6,4 +6,7 @@ Found by an independent review of what the journal and the manual admitted.
 
 **Cause.** Shards are asked at once, and only the home can say that a dead worker's pin is in no commit.
 
-**Test.** `TestAKilledWorkersTryIsFreedThoughItsHomeIsDown`, which is expected to fail. No fix has been tried since the review.
+**Why it is open.** The pin's shard has the same log whether the home failed before it granted the request, or after it had committed and told the worker so. Freeing the pin would post half a transfer in the second case.
+Only a further step tells them apart: the worker confirms each pin before it commits, which adds a round to every transfer. Even then a worker that is killed after that step strands its pin. This has not been built.
+
+**Test.** `TestAKilledWorkersTryIsFreedThoughItsHomeIsDown`, which is expected to fail.
