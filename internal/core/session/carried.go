@@ -29,6 +29,7 @@ type naming struct {
 	refuser   sig.PublicKey
 	refusedIn uint64
 	heldAt    time.Duration // since when grants have been held back, or zero
+	longRoute bool          // see thinLeases
 	tooOld    uint64        // the last frame that has renewed nothing because of its age
 }
 
@@ -260,14 +261,20 @@ func (s *Session) behindGateway() time.Duration {
 	return 0
 }
 
-// leaseIsThin reports whether grants should wait for one more renewal. A request that has queued in
-// a gateway has used up its lease there, and the rest might end before any respite could come.
+// A route that leaves a thin lease for so many leases in a row is taken to be that long.
+const thinLeases = 4
+
+// leaseIsThin reports whether grants should wait for a prompter renewal. A request that has queued in a gateway has
+// used up its lease there, and the rest might end before any respite could come. On a long route they wait for just one.
 func (s *Session) leaseIsThin() bool {
-	return s.route.carrier != nil && s.trustUntil-s.now < s.Lease/2 && (s.heldAt == 0 || s.respites.renewed < s.heldAt)
+	return s.route.carrier != nil && !s.leaseIsAmple() && (!s.longRoute || s.heldAt == 0 || s.respites.renewed < s.heldAt)
 }
+
+func (s *Session) leaseIsAmple() bool { return s.trustUntil-s.now >= s.Lease/2 }
 
 func (s *Session) noteHeldBack() {
 	if s.heldAt = cmp.Or(s.heldAt, s.now); len(s.heldBack) == 0 {
 		s.heldAt = 0
 	}
+	s.longRoute = !s.leaseIsAmple() && (s.longRoute || s.heldAt != 0 && s.now-s.heldAt >= thinLeases*s.Lease)
 }

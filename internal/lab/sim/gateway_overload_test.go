@@ -144,3 +144,34 @@ func TestBusyClientsThatAllHoldLocksOutlastAnOverloadedGateway(t *testing.T) {
 		knownbug.Shows(t, "overloaded-gateway-costs-locks", shortLeaseLost != [2]bool{}, "a holder with a lease of 2 s loses its lock")
 	})
 }
+
+// slowUplink delays all that the gateways send to the nodes, so that no renewal or respite leaves the worker half of its lease.
+func (w *carried) slowUplink() (end func()) {
+	return w.Drop(sim.From(w.Gateways...), sim.To(w.Servers()...), func(p *sim.Packet) bool {
+		w.After(w.worker.Lease*9/20, func() { w.Deliver(p) })
+		return true
+	}).Remove
+}
+
+func TestACarriedGrantWaitsUntilHalfOfItsLeaseIsLeft(t *testing.T) {
+	w := startCarried(t, 1)
+	w.Drop(sim.From(w.worker.Node), sim.To(w.Servers()...))
+	w.After(2*w.worker.Lease, w.slowUplink())
+	if !w.worker.Acquire(sim.Exclusive("late")).AwaitGrant(3 * w.worker.Lease) {
+		t.Fatal("no grant")
+	}
+	if left := w.worker.Session(0).TrustedUntil() - w.worker.Now(); left < w.worker.Lease/2 {
+		t.Errorf("the grant came with %v left", left)
+	}
+}
+
+func TestARouteThatStaysSlowStillBringsGrants(t *testing.T) {
+	w := startCarried(t, 1)
+	w.Drop(sim.From(w.worker.Node), sim.To(w.Servers()...))
+	w.slowUplink()
+	for i, limit := range []time.Duration{6 * w.worker.Lease, 3 * w.worker.Lease / 2} {
+		if !w.worker.Acquire(sim.Exclusive(fmt.Sprint("late", i))).AwaitGrant(limit) {
+			t.Fatalf("call %d has no grant after %v", i, limit)
+		}
+	}
+}
