@@ -19,11 +19,24 @@ Each row is one simulated minute, with 15 kB/s on each of the gateway's links. O
 | 20, 64, 200 ms | 195 and 165 | 29 and 91 | 0 and 0 |
 | 40, 32, 3 s | 51 and 89 of 3,284 jobs | 419 and 119 of 3,087 | 1,201 and 231 of 5,800 |
 
-In the last row more locks are lost than before, and fewer calls fail in other ways: 762 against 1,827.
+In the last row more locks were lost than before, and fewer calls failed in other ways: 762 against 1,827.
 
-**Cost.** More pleas in an outage. If a gateway's path grows to over half a second, its window closes before it opens again.
+An independent test switched each fix off in turn. Pleas for held-back grants caused most of that rise: they kept grants alive that used to expire unseen. But the one more renewal was as late as the request, so callers got locks that were lost at once.
+Undoing the pleas and their window mended that row, and made 609 commits fail with 20 clients of 64 workers. So a grant now waits until half of its lease is left. These runs are of later code, with one seed each:
+
+| clients, workers in each, hold | the first fix | all four | and the longer wait |
+|---|---|---|---|
+| 20, 64, 200 ms | not run | 0 and 4 | 0 and 4 |
+| 30, 32, 3 s | 1,261 and 233 | 466 and 73 | 0 and 0 |
+| 40, 32, 3 s | 136 and 129 of 3,195 jobs | 1,799 and 357 of 5,656 | 70 and 38 of 5,522 |
+| the same, with the simulator's `Throttle` on the links to workers too | 179 and 90 of 2,997 | 941 and 193 of 5,253 | 464 and 125 of 5,159 |
+
+The last row still loses more locks than with the first fix alone, though 453 calls fail in other ways against 1,540. A wait of at most one lease left 1,088 lost in the third row, and one of two leases left 160.
+
+**Cost.** If every round takes over two fifths of a client's lease, its first grant waits for four leases. More pleas in an outage. If a gateway's path grows to over half a second, its window closes before it opens again.
 
 **Open.** Pleas still share each link with a second or two of bundles, which a lease of 2 s does not outlast. With half as many frames for each client, the default lease does not either.
 Holding a client's new requests back while its earlier ones were late was tried. It cut the losses in some of these runs and raised them in another, and a leader could use it to delay writes. A link for pleas alone has not been tried.
 
 **Test.** `TestBusyClientsThatAllHoldLocksOutlastAnOverloadedGateway` allows no job to lose its lock. Its holder with a lease of 2 s is expected to.
+`TestACarriedGrantWaitsUntilHalfOfItsLeaseIsLeft` and `TestARouteThatStaysSlowStillBringsGrants` check the wait and its end.
