@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -22,8 +24,8 @@ func TestANarrowerCertificateBindsEveryShardThoughNobodyUsesIt(t *testing.T) {
 }
 
 // withTenant has a key with "old/" and "own/" in the profiles "tenant" and "copy". It returns the start of a command that renews it.
-func withTenant(t *testing.T) (_ *runbook, enrol string) {
-	r := newRunbook(t, "--coordinators", "1")
+func withTenant(t *testing.T, flags ...string) (_ *runbook, enrol string) {
+	r := newRunbook(t, append(flags, "--coordinators", "1")...)
 	enrol = "enrol --role worker --key " + r.keygen("tenant")
 	r.run(enrol + " --out @tenant --owner @owner --write old/ --write own/ --expires 1h")
 	r.copyProfile("tenant", "copy")
@@ -46,6 +48,22 @@ func TestAnOperatorHandsInWhatTheOwnerCouldNot(t *testing.T) {
 	r.refuses("revoke --profile @operator @copy/cert.pem", "a later certificate")
 	r.wantRefused(true)
 	r.run("put --profile @copy own/1 1")
+}
+
+func TestAnIdleClientShowsItsNarrowerCertificateToEveryShard(t *testing.T) {
+	r, enrol := withTenant(t, "--shards", "3")
+	nodes := []string{"witness-0", "witness-1", "witness-2", "coordinator-0"}
+	r.kill(t, nodes...)
+	r.run(enrol + " --owner @owner --write own/")
+	r.cluster.start(t, nodes...)
+	r.run("put --profile @copy old/secret 1 --timeout " + patience.String())
+	open(r.ctx, t, r.path("tenant"))
+	c := open(r.ctx, t, r.path("copy"))
+	for n, shards := 0, map[lockledger.Shard]bool{}; len(shards) < 3; n++ {
+		name := fmt.Sprint("old/", n)
+		shards[c.ShardOf(name)] = true
+		eventually(r.ctx, t, "the refusal of "+name, func() bool { return errors.Is(errorOf(c.Get(r.ctx, name)), lockledger.ErrDenied) })
+	}
 }
 
 func TestOldNotesCanNarrowAKeyAndWidenItOnlyIfAsked(t *testing.T) {

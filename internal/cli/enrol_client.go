@@ -52,6 +52,8 @@ func (c *enrolCommand) enrolClient(f *cluster.File, owner *sig.PrivateKey, role 
 	if err != nil {
 		return "", err
 	}
+	e.Serial = e.Serial.Marked(!until.IsZero())
+	rights = rights.WithSerial(e.Serial)
 	if err := profiles.IssueNamed(f, c.Out, owner, c.Key, role, e.Name, rights); err != nil {
 		return "", err
 	}

@@ -24,6 +24,7 @@ type credentials struct {
 	offered  *cluster.Issued // the member's last renewal that the session has looked at
 	latest   *cluster.Issued // the last that the shard's cluster file accepts
 	early    bool            // offered is from an owner whom the shard's file does not know yet
+	shown    uint64          // when the last narrower one that the shard has been given was issued
 	renewing bool
 	retryAt  time.Duration
 }
@@ -110,7 +111,13 @@ func (s *Session) stepCredential() time.Duration {
 			r.finish(errExpired)
 		}
 		s.outbox.sweep()
-	case s.closed || s.enrolled == nil:
+	case s.closed:
+	case s.enrolled == nil:
+		// Nobody may have handed a narrower certificate in, and the wider one would then still work in a shard that the client never uses.
+		if serial := c.latest.Rights.Serial(); serial.Narrows() && serial.Issued > c.shown && !c.renewing {
+			c.shown = serial.Issued
+			s.askRenewal()
+		}
 	case s.expired:
 		s.restart(errExpired)
 		return s.now
@@ -126,7 +133,9 @@ func (s *Session) stepCredential() time.Duration {
 func (s *Session) askRenewal() {
 	r := &renewal{session: s}
 	r.Op.Verb, r.Watcher, s.credentials.renewing = wire.Renew, r, true
-	s.Submit(&r.Request)
+	if s.Submit(&r.Request); s.credentials.latest.Rights.Serial().Narrows() && s.Narrowed != nil {
+		s.Narrowed()
+	}
 }
 
 // renewal is a Renew, and its watcher.
@@ -152,6 +161,8 @@ func (r *renewal) Ended(err error) {
 		s.enrolled = r.to
 	case errors.Is(err, ErrDenied) && !s.expired && s.enrolled != nil && c.latest == r.to:
 		c.latest = s.enrolled // the new one has expired already, or the session is evicted
+	case s.enrolled == nil && errors.Is(err, ErrUnavailable):
+		c.shown = 0 // it has waited in vain, and was never sent
 	default:
 		c.retryAt = s.now + renewAgainAfter
 	}

@@ -22,6 +22,17 @@ func (s *Serial) code(c *codec.Coder) {
 	c.Require(s.Issued != 0, "a serial of zero")
 }
 
+// Narrows reports whether the owner knew of a valid certificate that gives the key more. The last bit of Issued says so.
+func (s Serial) Narrows() bool { return s.Issued&1 == 1 }
+
+// Marked sets that bit, and never makes the serial earlier.
+func (s Serial) Marked(narrows bool) Serial {
+	if s.Narrows() != narrows {
+		s.Issued++
+	}
+	return s
+}
+
 // HasSerial reports whether Serial is other than zero.
 func (r Rights) HasSerial() bool { return r.serial != unique.Handle[Serial]{} }
 

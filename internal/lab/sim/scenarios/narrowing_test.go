@@ -152,6 +152,17 @@ func TestANarrowerCertificateThatIsNotHandedInBindsWhereItIsUsed(t *testing.T) {
 	refusedWith(t, old.Get("old/1"), session.ErrForbidden)
 }
 
+func TestAShardThatWasDownIsShownTheNarrowerCertificate(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	old := w.AddLimited(cluster.Worker, ownFor(w, cluster.Worker, time.Hour, "old/"), 0)
+	onEach(w.Servers(), (*sim.Node).Pause)
+	old.AnotherWithin(ownFor(w, cluster.Worker, time.Hour).WithSerial(cluster.Serial{Issued: 2, Chosen: 2}.Marked(true)))
+	w.Run(3 * session.Patience)
+	onEach(w.Servers(), (*sim.Node).Resume)
+	w.Run(5 * time.Second)
+	refusedWith(t, old.Get("old/1"), session.ErrForbidden)
+}
+
 func TestANarrowedGatewayAndWorkerStillWorkTogether(t *testing.T) {
 	w := newWorld(t, sim.Config{Shards: 2})
 	w.AddGateway().Renew(ownFor(w, cluster.Gateway, time.Hour).WithSerial(cluster.Serial{Issued: 1, Chosen: 1}))
