@@ -169,3 +169,14 @@ A reader who made none of them judged these.
 | The simulator times a respite from its plea, not from the answer. | Right. The holder counts from the plea, and its own check is unchanged. |
 | The simulator ignores a renewal that a gateway has forged. | Right for a lease's age, since such a frame was taken to have left at time zero. But notices that named it were ignored too, and that check is back. It hid no bug in the seeds tried. |
 | `TestAWorkerLeavesAGatewayThatRefusesIt` no longer wants the first call to fail. | Stricter. The call must succeed on another gateway, with the lock kept. It fails if the worker believes the first refusal. |
+
+## Waiters' places and narrower certificates
+
+| commit | change | verdict |
+|---|---|---|
+| bfb697c3 | `TestPartStopsGrowingOnceNoMessageHoldsIt` expects the later reader's grant two deliveries on. | Right. The old form demanded the bug, and the new one also counts the first reader's tickets. |
+| bfb697c3 | `TestReservationsOfAllKeysAreBounded` gives the room to the first that was refused. | Stricter. The bound is the same, and it fails without places. |
+| bfb697c3 | `TestReservationsForAFailedHomeHoldUpOnlyItsTransfers` ages the log by 6 s. | Right, though eased. Only the failed home's own room waits, which is the recorded cost of a place. The other checks are the same. |
+| 855c9464 | `rights.txtar` expects the hand-in in place of a warning. | Right. `TestAnOperatorHandsInWhatTheOwnerCouldNot` has the warning. |
+| 855c9464 | In `TestANarrowerCertificateBindsTheKeysOtherClients` an operator shows the certificate, and no longer an idle client. | Right only beside the next row's tests. Its assertions are the same. |
+| 855c9464 | The tests of an idle client's round and of a shard that was down were replaced. | Eased, which hid [a new bug](bugs/offline-narrowing-misses-shards.md). Both are back. |

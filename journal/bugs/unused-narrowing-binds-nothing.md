@@ -6,10 +6,10 @@
 
 **Cause.** Only the key's own client told the shards, and a thief would not. To tell them all, each command of a narrowed key also left a session in every shard.
 
-**Fix.** A certificate is an order, which an operator's session hands to every shard (verb 24, rules 4). `enrol` does that itself, with an operator's key that exists only in its memory. It does so whenever its notes show a wider certificate, and whenever a known key is given prefixes, since the notes may lack one. Only the present owner's signature counts, or a former owner could end any key. Clients no longer go round the shards.
+**Fix.** A certificate is an order, which an operator's session hands to every shard (verb 24, rules 4). `enrol` does that itself, with an operator's key that exists only in its memory. It does so whenever its notes show a wider certificate, and whenever a known key is given prefixes, since the notes may lack one. Only the present owner's signature counts, or a former owner could end any key.
 
-**What no fix can do.** While the owner's machine is cut off, the cluster is in the same state whether or not the owner has signed. Somebody must carry the file, as for a revocation. `enrol` then says so, and `revoke` takes the certificate. If nobody does that, it binds only the shards in which its key uses it, where an honest client used to reach them all.
+**What no fix can do.** While the owner's machine is cut off, the cluster is in the same state whether or not the owner has signed. Somebody must carry the file, as for a revocation. `enrol` then says so, and `revoke` takes the certificate. This fix also stopped clients from going round the shards, which was [a mistake](offline-narrowing-misses-shards.md).
 
-**Test.** `TestANarrowerCertificateBindsEveryShardThoughNobodyUsesIt`, `TestAnOperatorHandsInWhatTheOwnerCouldNot` and a row of `TestNoWayToActOrReadOutlastsItsCredential` on real processes, and `TestOnlyAnOperatorHandsInOnlyTheOwnersNewestCredential`. The first two replace the tests of an idle client's round and of a shard that was down. The script that showed the bug passed unchanged.
+**Test.** `TestANarrowerCertificateBindsEveryShardThoughNobodyUsesIt`, `TestAnOperatorHandsInWhatTheOwnerCouldNot` and a row of `TestNoWayToActOrReadOutlastsItsCredential` on real processes, and `TestOnlyAnOperatorHandsInOnlyTheOwnersNewestCredential`. The script that showed the bug passed unchanged.
 
 **Cost.** A verb. Such an `enrol` dials the cluster's nodes, and can take 5 s if they are out of reach.
