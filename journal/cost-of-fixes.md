@@ -3,7 +3,24 @@
 `lockledger bench --workload workloads/harborline.json` ran in turns with 0.4.0, three times each, on a virtual machine of 32 cores (AMD EPYC) that ran nothing else. Its host had other tenants.
 Every answer was right in all runs. Times are a transfer's, from being due to its acknowledgement, in ms, in the order of the runs.
 
-## All of them, on a busy host
+## The latest runs
+
+That is up to "Take a witness's delay off a dated lease only once". The manual has these figures.
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| seconds that the processors waited for the host | 16, 5, 11 | 2, 41, 7 |
+| p50 at 120,000 grants a second | 11.0, 8.8, 10.0 | 12.3, 15.1, 12.4 |
+| p99 at that rate | 23, 15, 19 | 23, 29, 45 |
+| thousands of grants a second in the burst of 400,000 | 388, 399, 399 | 398, 390, 398 |
+| p99 in the burst | 1,245, 42, 62 | 124, 492, 103 |
+| p99.9 in the burst | 7,143, 1,409, 2,720 | 5,046, 6,881, 6,685 |
+| p99 after it | 1,556, 26, 14 | 30, 1,212, 1,409 |
+| a node's memory at its peak, MiB | 1,517, 1,504, 1,500 | 1,513, 1,635, 1,623 |
+
+The hottest accounts fall further behind, as they must with longer rounds. We have not found why two runs took 120 MiB more.
+
+## Before the fixes to narrowing, large writes and overload, on a busy host
 
 | | 0.4.0 | 0.5.0 |
 |---|---|---|
