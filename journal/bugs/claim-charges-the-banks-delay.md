@@ -14,3 +14,6 @@ That time may reach back into laps that have been sent, so `core.AddLap` moves t
 **Left.** An outage that is over before the greeting looks exactly like a slow link to the provider. Seeing it would take a greeting with every call.
 Even that would miss an outage that drops only the frame, which TCP sends again 200 ms later. No fix has been built.
 `TestTheBanksOwnShortOutageIsNotClaimed` is expected to fail for that: 119 ms of an outage of 200 are charged.
+
+An independent test of gateways found two more forms in the simulator. A gateway whose workers only wait has no frame out, so an outage of 400 ms was charged for a grant: `TestAGatewaysOwnOutageDuringAWaitIsNotClaimed`.
+And now that [later rounds count](claim-misses-later-rounds.md), an outage of 150 ms is charged in those too. Outages of 1 s and 3 s were charged in no case.

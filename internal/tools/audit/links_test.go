@@ -121,6 +121,22 @@ func TestTheBanksOwnShortOutageIsNotClaimed(t *testing.T) {
 	knownbug.Shows(t, "claim-charges-the-banks-delay", s.Late == 1, "the provider is charged with 200 ms in which the worker had no network")
 }
 
+// A gateway whose workers only wait has no frame out, so it greets no witness until one of them renews.
+func TestAGatewaysOwnOutageDuringAWaitIsNotClaimed(t *testing.T) {
+	b := newBank(t, 2)
+	holder := b.AddClient(cluster.Worker, 0)
+	b.Drop(sim.From(holder.Node), sim.To(b.Gateways...))
+	held := holder.Acquire(sim.Exclusive(b.name(0)))
+	held.AwaitGrant(20 * time.Second)
+	waiter := b.worker.Acquire(sim.Exclusive(b.name(0)))
+	b.Run(300 * time.Millisecond)
+	b.After(400*time.Millisecond, b.Hold(sim.From(b.Servers()...), sim.To(b.Gateways...)).Release)
+	if held.Release(); !held.Granted || !waiter.AwaitGrant(5*time.Second) {
+		t.Fatal("cannot stage: no grant")
+	}
+	knownbug.Shows(t, "claim-charges-the-banks-delay", b.claim().Late == 1, "the provider is charged with a grant that its gateway could not receive for 400 ms")
+}
+
 // The call queues in the first shard, so it asks the second in a later round.
 func TestALateLaterRoundAcrossShardsIsClaimed(t *testing.T) {
 	for gateways := range 2 {
