@@ -180,3 +180,13 @@ A reader who made none of them judged these.
 | 855c9464 | `rights.txtar` expects the hand-in in place of a warning. | Right. `TestAnOperatorHandsInWhatTheOwnerCouldNot` has the warning. |
 | 855c9464 | In `TestANarrowerCertificateBindsTheKeysOtherClients` an operator shows the certificate, and no longer an idle client. | Right only beside the next row's tests. Its assertions are the same. |
 | 855c9464 | The tests of an idle client's round and of a shard that was down were replaced. | Eased, which hid [a new bug](bugs/offline-narrowing-misses-shards.md). Both are back. |
+
+## Signed frames and overloaded gateways
+
+| change | verdict |
+|---|---|
+| The forgery test no longer wants the session ended and the gateway reported, and has one route in place of three. | Right, and stricter about locks. A forged frame does not run, so the worker must keep its lock and session and commit. The routes were those by which it learned of a forgery that ran. No test now demands a report of the attempt. |
+| `TestEveryUnsignedFrameHasATokenThatItsGatewayHasNeverSeen` was deleted. | Right. No client makes such a frame, and `TestNoUnsignedFrameRunsOnceTheRulesHaveRisen` fails if one runs. |
+| The cheats `gateway-reuses-secret` and `gateway-relatches` were deleted. | Right. Both needed a worker's latch, and no worker makes one. |
+| Eight mutants were deleted. | Right. Three were in code that is gone. Each of the other five was applied again, and fails a test of the ledger under rules 3. |
+| The expected failure of an overloaded gateway now looks at a holder with a lease of 2 s. | Stricter. The workload is the same, and a lost job now fails the test. It does not show the loss of a default lease, which the known issue also names. |
