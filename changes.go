@@ -55,7 +55,7 @@ func WithProgress(every time.Duration) ChangesOption {
 //
 // It gives [ErrGap] if the cursor is too old, and [ErrInvalid] if that is of another cluster or from before a restore.
 func (c *Client) Changes(ctx context.Context, prefix, cursor string, options ...ChangesOption) iter.Seq2[Commit, error] {
-	began := changes.Begin()
+	start := c.startOf(ctx, cursor)
 	return func(yield func(Commit, error) bool) {
 		r := changes.Reader{Source: c.witnesses(), Prefix: prefix, Follow: true, Each: func(commit *changes.Commit) error {
 			if !yield(commitOf(commit), nil) {
@@ -70,7 +70,7 @@ func (c *Client) Changes(ctx context.Context, prefix, cursor string, options ...
 			if err := c.mayReadUnder(prefix); err != nil {
 				return err
 			}
-			after, err := c.startOf(ctx, cursor, began)
+			after, err := start(ctx)
 			if err == nil {
 				_, err = r.Read(ctx, after)
 			}
@@ -82,14 +82,24 @@ func (c *Client) Changes(ctx context.Context, prefix, cursor string, options ...
 	}
 }
 
-func (c *Client) startOf(ctx context.Context, cursor string, began changes.Start) (after feed.Cursor, _ error) {
-	if cursor == "" {
-		return c.witnesses().Cut(ctx, began)
+// startOf looks for the present at once. By the time of the loop, the witnesses may have forgotten it.
+func (c *Client) startOf(ctx context.Context, cursor string) func(context.Context) (feed.Cursor, error) {
+	if cursor != "" {
+		return func(context.Context) (after feed.Cursor, _ error) {
+			if err := after.UnmarshalText([]byte(cursor)); err != nil {
+				return after, fmt.Errorf("%w: %w", ErrInvalid, err)
+			}
+			return after, nil
+		}
 	}
-	if err := after.UnmarshalText([]byte(cursor)); err != nil {
-		return after, fmt.Errorf("%w: %w", ErrInvalid, err)
-	}
-	return after, nil
+	start := c.witnesses().CutOnce(changes.Begin())
+	go func() {
+		_ = c.readChanges(ctx, func(ctx context.Context) error { // the loop shares a failure, or tries again
+			_, err := start(ctx)
+			return err
+		})
+	}()
+	return start
 }
 
 var errLoopLeft = errors.New("the caller has left its loop")

@@ -1,6 +1,7 @@
 package lockledger_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -24,5 +25,23 @@ func TestChangesStartAtTheCallAndNotAtTheLoop(t *testing.T) {
 	}
 	if commits != 1 {
 		t.Errorf("the feed has %d commits", commits)
+	}
+}
+
+// Witnesses that know of no reader keep only 8 MiB.
+func TestALateLoopGetsNoGap(t *testing.T) {
+	t.Parallel()
+	c := lockledgertest.Client(t)
+	feed := c.Changes(t.Context(), "acct/", "", lockledger.UntilNow())
+	time.Sleep(2 * time.Second)
+	for n := range 200 {
+		if _, err := c.Apply(t.Context(), lockledger.Put(fmt.Sprint("large/", n%4), make([]byte, 60<<10))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, err := range feed {
+		if err != nil {
+			t.Fatal(err)
+		}
 	}
 }

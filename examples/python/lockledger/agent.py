@@ -1,6 +1,8 @@
 """The calls that a worker makes."""
 
+import contextlib
 import inspect
+import threading
 from collections.abc import Callable, Iterator
 from typing import Any, TypeVar
 
@@ -62,11 +64,26 @@ class Agent:
         a cursor, whenever the feed has moved on without any. It outlasts a restart of the agent.
         """
         called = now()
+        request: dict[str, object] = {"prefix": prefix, "until_now": until_now, "text": True}
+        early: list[Any] = []
+
+        def start_early() -> None:
+            with contextlib.suppress(Exception):  # the loop then asks for itself
+                early.append(self._first_page(request, called, Deadline(60)))
+
+        # If the loop does not follow at once, the witnesses could forget where it starts.
+        starter = threading.Timer(0.01, start_early)
+        starter.daemon = True
+        if not cursor:
+            with contextlib.suppress(RuntimeError):  # a program that is exiting can start no thread
+                starter.start()
 
         def page_after(cursor: str, loop: str) -> Any:
-            request = {"prefix": prefix, "after": cursor, "until_now": until_now, "text": True, "loop": loop}
             if cursor:
-                return self._repeat("Changes", request, retry_for, None)
+                return self._repeat("Changes", request | {"after": cursor, "loop": loop}, retry_for, None)
+            starter.cancel()
+            if early:
+                return early[0]
             attempts = Attempts(False, retry_for, None)
             return attempts.run(lambda: self._first_page(request, called, attempts.deadline))
 

@@ -2,6 +2,7 @@
 
 import signal
 import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timezone
@@ -58,6 +59,15 @@ class CallsTest(AgentTest):
                 while not first.done():
                     agent.apply([{"name": "away/a", "add": 1}])
                 self.assertEqual(first.result().once, f"during-{how}")
+
+    def test_a_late_loop_needs_no_witness_to_remember_its_start(self) -> None:
+        with mock.patch.object(Agent, "_first_page", return_value={"commits": [], "cursor": "c", "done": True}) as ask:
+            feed = agent.changes("late/", until_now=True, progress=True)
+            for starter in threading.enumerate():
+                if isinstance(starter, threading.Timer) and starter.interval < 1:
+                    starter.join()
+            ask.assert_called_once()
+        self.assertEqual([c.cursor for c in feed], ["c"])
 
     def test_an_end_in_a_page_of_its_own_repeats_no_cursor(self) -> None:
         pages = [{"commits": [], "cursor": "later", "loop": "", "done": done} for done in (False, True)]

@@ -73,15 +73,25 @@ export class Agent {
    * An empty cursor starts now. It outlasts a restart of the agent.
    */
   changes(prefix: string, cursor = "", options: ChangesOptions = {}): AsyncGenerator<Commit> {
-    return this.#commits(prefix, cursor, options, performance.now());
+    const called = performance.now();
+    const first = { prefix, after: "", untilNow: options.untilNow ?? false, text: true } as const;
+    // By the time of the loop, the witnesses may have forgotten where it starts. After a failure it asks for itself.
+    const early = cursor ? undefined : this.#page(first, called, options.signal).catch(() => undefined);
+    return this.#commits(prefix, cursor, options, called, early);
   }
 
-  async *#commits(prefix: string, cursor: string, options: ChangesOptions, called: number): AsyncGenerator<Commit> {
+  async *#commits(
+    prefix: string,
+    cursor: string,
+    options: ChangesOptions,
+    called: number,
+    early?: Promise<Calls["Changes"][1] | undefined>,
+  ): AsyncGenerator<Commit> {
     const { untilNow = false, progress = false, retryForMs = 60_000, signal } = options;
     for (let after = cursor, told = "", loop = "", done = false; !done; ) {
       const attempts = new Attempts(false, retryForMs, signal);
       const request = { prefix, after, untilNow, loop, text: true } as const;
-      const page = await attempts.run(() => this.#page(request, called, signal));
+      const page = (!after && (await early)) || (await attempts.run(() => this.#page(request, called, signal)));
       yield* commitsIn(page, progress && page.cursor !== told);
       [after, told, loop, done] = [page.cursor, page.cursor, page.loop, page.done];
     }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
@@ -98,5 +99,20 @@ func TestAHugeBatchLeavesNoGap(t *testing.T) {
 	w.lasts, w.disk, question.Step = w.lasts[first+1:], w.disk[first+1:], 0
 	if w.ask(question).Lack != wire.NotKept {
 		t.Error("the batch is served without its first section")
+	}
+}
+
+func TestOneOfManyShardsKeepsItsChangesWhileAFirstReaderLinks(t *testing.T) {
+	for wait, want := range map[time.Duration]wire.PageLack{linking / 2: 0, linking: wire.NotKept} {
+		w := start()
+		w.inMemory /= 8
+		for range 3 {
+			w.commit(1<<10, "a")
+		}
+		w.now += wait
+		w.commit(1, "a")
+		if lack := w.ask(after(0)).Lack; lack != want {
+			t.Errorf("after %v the answer is %d, not %d", wait, lack, want)
+		}
 	}
 }

@@ -8,6 +8,7 @@ package changelog
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/feed"
@@ -16,6 +17,8 @@ import (
 const (
 	// All of a witness's shards together keep about this much in memory. It covers the time that word of a first reader takes to reach each witness.
 	inMemory = 8 << 20
+	// One of many shards has less than a page of that. So each may use all of it for the pages that a first reader can still be linking for.
+	linking = 2 * time.Second
 	// A batch that would fill more than so many pages is kept in sections of that size.
 	pagesPerSection = 4
 )
@@ -29,6 +32,7 @@ type page struct {
 	section  *feed.Draft
 	from, to uint32
 	weight   int
+	needed   time.Duration // until then, see linking
 }
 
 func (p *page) end() core.PageEnd { return core.PageEnd{Batch: p.last, Step: p.to} }
@@ -106,6 +110,7 @@ func (g *Log) Add(d *feed.Draft) {
 	if long || askedEarly || len(p.bytes) >= max(g.perPage, 4*p.head) {
 		g.turnPage()
 	}
+	g.trim(1)
 }
 
 // addSections gives each its own page. Only the first needs the open transfers, since no reader starts inside a batch.
@@ -131,9 +136,23 @@ func (g *Log) newest() *page { return &g.pages[len(g.pages)-1] }
 func (g *Log) endPage() {
 	if len(g.pages) > 0 && g.wanted > 0 {
 		g.queue(*g.newest())
+	} else if len(g.pages) > 0 && g.env != nil {
+		g.newest().needed = g.env.Now() + linking
 	}
-	for size(g.pages) > g.inMemory {
-		if oldest := g.pages[0]; !g.inUse(oldest) && oldest.section == nil && cap(oldest.bytes) <= 2*g.perPage {
+	g.trim(0)
+}
+
+// trim drops the oldest pages. So many of the newest still grow, and do not count.
+func (g *Log) trim(growing int) {
+	for len(g.pages) > growing {
+		oldest, room := g.pages[0], g.inMemory
+		if oldest.needed != 0 && g.env.Now() < oldest.needed {
+			room = inMemory / core.ChangesPerPage * g.perPage
+		}
+		if size(g.pages[:len(g.pages)-growing]) <= room {
+			return
+		}
+		if !g.inUse(oldest) && oldest.section == nil && cap(oldest.bytes) <= 2*g.perPage {
 			g.spare = oldest.bytes[:0]
 		}
 		g.pages = slices.Delete(g.pages, 0, 1)

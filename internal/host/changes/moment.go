@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/lockledger/lockledger/internal/host/moment"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -106,6 +107,25 @@ func (w Witnesses) Cut(ctx context.Context, then Start) (feed.Cursor, error) {
 		return feed.Cursor{}, err
 	}
 	return Reader{Source: w, Prefix: feed.NoRecords, Moment: func(context.Context) ([]uint64, error) { return ends, nil }}.run(ctx, from)
+}
+
+// CutOnce returns [Witnesses.Cut] of one instant. Calls that overlap share a search, and a cut that has been found is kept.
+func (w Witnesses) CutOnce(then Start) func(context.Context) (feed.Cursor, error) {
+	var search singleflight.Group
+	var found feed.Cursor
+	return func(ctx context.Context) (feed.Cursor, error) {
+		cut, err, _ := search.Do("", func() (any, error) {
+			if !found.IsZero() {
+				return found, nil
+			}
+			cut, err := w.Cut(ctx, then)
+			if err == nil {
+				found = cut
+			}
+			return found, err
+		})
+		return cut.(feed.Cursor), err
+	}
 }
 
 // markOf learns a certified batch's digest, by asking for the changes after it without one.

@@ -41,6 +41,14 @@ for (const away of ["paused", "restarted"]) {
   });
 }
 
+test("changes ask for their start before the loop", limit, async (t) => {
+  const call = t.mock.method(agent, "call");
+  const feed = agent.changes("late/", "", { untilNow: true });
+  assert.equal(call.mock.callCount(), 1);
+  assert.ok((await feed.next()).done);
+  assert.equal(call.mock.callCount(), 2);
+});
+
 test("locks shows the label", limit, async () => {
   const grant = await new Agent(socket, { label: "settle-3" }).acquire({ exclusive: ["labelled"] });
   const { stdout } = spawnSync(binary, ["locks", "--profile", `${dir}/c/reader`, "labelled"], { encoding: "utf8" });
