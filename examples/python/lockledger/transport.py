@@ -39,7 +39,7 @@ class Transport:
             f"POST /lockledger.v1.Agent/{method} HTTP/1.1\r\nHost: agent\r\nAuthorization: Bearer {self._token}\r\n"
             f"Content-Type: application/json\r\nContent-Length: {len(content)}\r\n\r\n"
         )
-        exchange = _Exchange(self._at, method, head.encode() + content, _claims_in(body), Deadline(timeout))
+        exchange = _Exchange(self._at, method, head.encode() + content, body, Deadline(timeout))
         # Signal handlers run only in the main thread. Once the program is exiting, that can start no other.
         main = threading.main_thread()
         return exchange.run_aside() if threading.get_ident() == main.ident and main.is_alive() else exchange.run()
@@ -66,9 +66,11 @@ class _Exchange:
     """A request and its reply."""
 
     def __init__(
-        self, at: str | tuple[str, int], method: str, request: bytes, claims: dict[str, bool], deadline: Deadline
+        self, at: str | tuple[str, int], method: str, request: bytes, body: object, deadline: Deadline
     ) -> None:
-        self._at, self._method, self._request, self._claims, self._deadline = at, method, request, claims, deadline
+        self._at, self._method, self._request, self._deadline = at, method, request, deadline
+        self._claims = _claims_in(body)
+        self._no_wait = isinstance(body, dict) and body.get("no_wait", body.get("noWait")) is True
         self._sock: socket.socket | None = None
         self._abandoned = False
 
@@ -149,8 +151,7 @@ class _Exchange:
         turn = Turn(_SHARES.get(self._method, Share.WAITER), self._claims)
         try:
             while earlier := turn.ahead():
-                if not earlier.left.wait(0.1):
-                    self._allowed(0)
+                self._follow(earlier)
             longest = 0.01
             while not (sock := sockets.try_open(family, turn.share, frozenset(self._claims))):
                 # The module's own generator belongs to the program.
@@ -159,6 +160,13 @@ class _Exchange:
             return sock
         finally:
             turn.leave()
+
+    def _follow(self, earlier: Turn) -> None:
+        """Waits for it to leave. That wakes seldom, since thousands of waiters would starve the holders' threads."""
+        if self._no_wait and not earlier.left.wait(0.1):  # a call that has room is only passing through
+            raise AgentError("failed_precondition", "an earlier call waits for a record", "busy")
+        while not earlier.left.wait(min(self._deadline.left() or 1, 1)):
+            self._allowed(0)
 
     def _allowed(self, pause: float) -> float:
         if self._abandoned or self._deadline.within(pause):

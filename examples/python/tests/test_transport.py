@@ -11,6 +11,8 @@ from unittest import mock
 
 from lockledger import Agent, AgentError, Change, Grant
 from lockledger.attempts import Attempts
+from lockledger.sockets import Share
+from lockledger.turns import Turn
 
 from .rig import CLUSTER, SOCKET, AgentTest, Program, agent, never, scratch
 
@@ -140,6 +142,19 @@ class TransportTest(AgentTest):
             print(len(runs), [n for place, n in enumerate(runs) if n - place > 16])
         """
         self.assertEqual(self.output_of(source), "100 []")
+
+    def test_a_call_that_must_not_wait_is_busy_behind_one_that_waits_for_a_file(self) -> None:
+        self.addCleanup(Turn(Share.ACQUIRE, {"tried": True}).leave)
+        with self.assert_fails("failed_precondition", "busy"):
+            agent.acquire({"exclusive": ["tried"], "no_wait": True}, timeout=2)
+
+    def test_a_call_that_waits_for_its_turn_searches_its_line_once(self) -> None:
+        self.addCleanup(Turn(Share.ACQUIRE, {"lined": True}).leave)
+        with mock.patch.object(Turn, "ahead", autospec=True, side_effect=Turn.ahead) as ahead:
+            with self.assert_fails("unavailable"):
+                agent.call("Get", {"names": ["lined"]}, timeout=0.5)
+        searcher = next(call for call in ahead.call_args_list if "lined" in call.args[0]._claims)
+        self.assertEqual(ahead.call_args_list.count(searcher), 1)
 
     def test_the_time_for_retries_counts_from_the_first_failure(self) -> None:
         failures = [AgentError("unavailable", "the agent has restarted")]

@@ -5,7 +5,7 @@
 
 import { readdirSync, readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Turn } from "./turns.js";
+import type { Turn } from "./turns.js";
 
 /** How much of those files the calls may already use when another starts. */
 export const shares = {
@@ -38,15 +38,16 @@ const named = new Map<string, number>();
  * Without room it asks again after ever longer pauses, since nothing announces that the process has closed a file.
  */
 export async function withRoom<T>(
-  share: number,
-  claims: Map<string, boolean>,
+  turn: Turn,
   signal: AbortSignal | undefined,
   call: (opened: () => void) => Promise<T>,
 ): Promise<T> {
-  const turn = new Turn(share, claims);
   try {
-    await turn.come(signal);
-    return await inTurn(turn, [...claims.keys()], signal, call);
+    // A call that has room leaves its lines at once, so that it makes no other busy.
+    if (turn.ahead()) {
+      await turn.come(signal);
+    }
+    return await inTurn(turn, turn.names, signal, call);
   } finally {
     turn.leave();
   }

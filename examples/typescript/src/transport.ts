@@ -5,6 +5,7 @@ import { json } from "node:stream/consumers";
 import { AgentError } from "./errors.js";
 import { type Calls, encode } from "./requests.js";
 import { shares, withRoom } from "./sockets.js";
+import { Turn } from "./turns.js";
 
 /** The path of the agent's socket, or where it listens and its token. */
 export type Address = string | { host: string; port: number; token: string };
@@ -48,7 +49,9 @@ export class Transport {
     let response: IncomingMessage;
     let reply: { code?: unknown; message?: string; validMs?: string };
     try {
-      [response, reply] = await withRoom(shareOf(method), claimsIn(body), signal, async (opened) => {
+      const { noWait, no_wait } = body as Record<string, unknown>;
+      const turn = new Turn(shareOf(method), claimsIn(body), (noWait ?? no_wait) === true);
+      [response, reply] = await withRoom(turn, signal, async (opened) => {
         waited = performance.now() - began;
         const incoming = await this.#post(method, content, signal, () => {
           opened();
@@ -62,6 +65,9 @@ export class Transport {
       }
     } catch (error) {
       if (!sent && !signal?.aborted) {
+        if (error instanceof AgentError) {
+          throw error;
+        }
         this.#resolved = undefined;
       }
       const cause = signal?.aborted ? signal.reason : error;

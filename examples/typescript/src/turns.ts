@@ -1,62 +1,119 @@
 // Keeps the calls that wait for a socket in the order in which their records would serve them.
+//
+// No step searches a line. With many thousands of calls that would block the event loop, and so the renewals.
 
-import { EventEmitter, once } from "node:events";
+import { AgentError } from "./errors.js";
 
-/** The waiting calls that name each record, oldest first. */
-const lines = new Map<string, Turn[]>();
+/** A call's place among the waiting calls that name one record. */
+interface Place {
+  readonly turn: Turn;
+  readonly name: string;
+  readonly alone: boolean;
+  before: Place | undefined;
+  after: Place | undefined;
+  /** The nearest earlier call that wants the record alone. It may have left. */
+  writer: Place | undefined;
+}
 
-/** A call's place among those, until `leave`. */
+/** The last place in each record's line. */
+const lines = new Map<string, Place>();
+
+/** A call's places, until `leave`. */
 export class Turn {
   share: number;
-  readonly #claims: Map<string, boolean>;
-  readonly #events = new EventEmitter().setMaxListeners(0);
+  left = false;
+  readonly names: string[];
+  readonly #noWait: boolean;
+  readonly #places: Place[] = [];
+  readonly #followers = new Set<() => void>();
   #behind: Turn | undefined;
 
   /** The claims say of each record whether the call wants it alone. */
-  constructor(share: number, claims: Map<string, boolean>) {
+  constructor(share: number, claims: Map<string, boolean>, noWait: boolean) {
     this.share = share;
-    this.#claims = claims;
-    for (const name of claims.keys()) {
-      const line = lines.get(name) ?? [];
-      line.push(this);
-      lines.set(name, line);
+    this.names = [...claims.keys()];
+    this.#noWait = noWait;
+    for (const [name, alone] of claims) {
+      const before = lines.get(name);
+      const writer = before?.alone ? before : before?.writer;
+      const place = { turn: this, name, alone, before, after: undefined, writer };
+      if (before) {
+        before.after = place;
+      }
+      lines.set(name, place);
+      this.#places.push(place);
     }
   }
 
   /** Waits for the earlier calls that must go first. Those get this one's share, or they could keep a holder waiting. */
   async come(signal: AbortSignal | undefined): Promise<void> {
-    for (this.#behind = this.#conflicting(); this.#behind; this.#behind = this.#conflicting()) {
+    for (this.#behind = this.ahead(); this.#behind; this.#behind = this.ahead()) {
+      signal?.throwIfAborted();
+      if (this.#noWait) {
+        throw new AgentError("failed_precondition", "an earlier call waits for a record", { reason: "busy" });
+      }
       for (let next: Turn | undefined = this.#behind; next && next.share < this.share; next = next.#behind) {
         next.share = this.share;
       }
-      await once(this.#behind.#events, "left", { signal });
+      await this.#behind.#leftOrAborted(signal);
     }
   }
 
-  #conflicting(): Turn | undefined {
-    for (const [name, alone] of this.#claims) {
-      const line = lines.get(name) ?? [];
-      for (let i = line.indexOf(this) - 1; i >= 0; i--) {
-        const earlier = line[i];
-        if (earlier && (alone || earlier.#claims.get(name))) {
-          return earlier;
-        }
+  #leftOrAborted(signal: AbortSignal | undefined): Promise<void> {
+    return new Promise((resolve) => {
+      const wake = () => {
+        this.#followers.delete(wake);
+        signal?.removeEventListener("abort", wake);
+        resolve();
+      };
+      this.#followers.add(wake);
+      signal?.addEventListener("abort", wake);
+    });
+  }
+
+  /** Returns an earlier call that must go first. */
+  ahead(): Turn | undefined {
+    for (const place of this.#places) {
+      this.#skipWritersThatLeft(place);
+      const earlier = place.alone ? place.before : place.writer;
+      if (earlier) {
+        return earlier.turn;
       }
     }
     return undefined;
   }
 
+  #skipWritersThatLeft(place: Place): void {
+    for (let writer = place.writer; writer?.turn.left; writer = writer.writer) {
+      place.writer = writer.writer;
+    }
+  }
+
   /** Lets later calls go. It may be called again. */
   leave(): void {
-    for (const name of this.#claims.keys()) {
-      const line = lines.get(name) ?? [];
-      if (line.includes(this)) {
-        line.splice(line.indexOf(this), 1);
-      }
-      if (line.length === 0) {
-        lines.delete(name);
-      }
+    this.left = true;
+    this.#behind = undefined;
+    for (const place of this.#places.splice(0)) {
+      this.#skipWritersThatLeft(place);
+      unlink(place);
     }
-    this.#events.emit("left");
+    for (const wake of this.#followers) {
+      wake();
+    }
+  }
+}
+
+function unlink(place: Place): void {
+  const { name, before, after } = place;
+  place.before = place.after = undefined;
+  if (before) {
+    before.after = after;
+  }
+  if (after) {
+    after.before = before;
+  } else if (before) {
+    lines.set(name, before);
+  } else {
+    lines.delete(name);
   }
 }

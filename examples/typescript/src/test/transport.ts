@@ -14,6 +14,7 @@ import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { inspect, promisify } from "node:util";
 import { Agent, AgentError } from "../agent.js";
 import { Attempts } from "../attempts.js";
+import { Turn } from "../turns.js";
 import { agent, binary, dir, limit, socket } from "./rig.js";
 
 /** Runs source to its end in a process that may have so many open files, with `agent` defined. */
@@ -171,6 +172,29 @@ test("calls that wait for a file keep their order", limit, async () => {
     // Up to 32 can get their files at once, and reach the agent in any order.
     console.log(runs.length, runs.filter((n, place) => n - place > 32));`;
   assert.equal(await outputOf(source, 64), "150 []");
+});
+
+test("a call that must not wait is busy behind one that waits for a file", limit, async () => {
+  const source = `
+    await agent.acquire({ exclusive: ["crowded"], holdMs: 20_000 });
+    Array.from({ length: 64 }, () => agent.acquire({ exclusive: ["crowded"] }));
+    agent.acquire({ exclusive: ["crowded", "tried"] });
+    const tried = agent.acquire({ exclusive: ["tried"], noWait: true }, AbortSignal.timeout(5000));
+    console.log(await tried.catch((error) => error.reason));
+    process.exit();`;
+  assert.equal(await outputOf(source, 64), "busy");
+});
+
+test("a long line of calls does not keep the event loop from its renewals", limit, async () => {
+  const before = process.cpuUsage();
+  const turns = Array.from({ length: 50_000 }, (_, n) => new Turn(1, new Map([["lined", n === 0]]), false));
+  const waits = turns.map((turn) => turn.come(undefined));
+  turns[0]?.leave();
+  await Promise.all(waits);
+  for (const turn of turns) {
+    turn.leave();
+  }
+  assert.ok(process.cpuUsage(before).user < 5e6);
 });
 
 test("waiters leave a holder the files to work and commit", limit, async () => {
