@@ -190,3 +190,12 @@ A reader who made none of them judged these.
 | The cheats `gateway-reuses-secret` and `gateway-relatches` were deleted. | Right. Both needed a worker's latch, and no worker makes one. |
 | Eight mutants were deleted. | Right. Three were in code that is gone. Each of the other five was applied again, and fails a test of the ledger under rules 3. |
 | The expected failure of an overloaded gateway now looks at a holder with a lease of 2 s. | Stricter. The workload is the same, and a lost job now fails the test. It does not show the loss of a default lease, which the known issue also names. |
+
+## Refusals under overload
+
+| change | verdict |
+|---|---|
+| `TestSkippedRequestsAreSentOrEnded` is renamed, and starts with a full window. | Right. Nothing is skipped any more, and it still demands that all 1,000 are sent, or ended by a close. |
+| `TestWhatAnOverloadedSessionFrames` starts with a session that sheds. | Right. That is now the condition, and the counts are the same. |
+| `TestOverloadOnVeryThinLinks` is no longer an expected failure. | Stricter. All 12 seeds must reach the same 70%. |
+| Nor is `TestACallWithANearDeadlineKeepsItsTurnAfterSlowRounds`. | Stricter. The earlier call must be granted, so a refusal fails it too. |
