@@ -145,7 +145,7 @@ class Agent:
 
         def attempt() -> T:
             nonlocal refusal
-            with self._acquire(locks, attempts.deadline) as grant:
+            with self._acquire(locks, attempts.deadline, repeatable=True) as grant:
                 attempts.doubt = None  # the id is still free, so no earlier commit was saved
                 if not refusal:
                     attempts.in_job = True
@@ -182,9 +182,9 @@ class Agent:
         self.call("Stamp", {}, deadline.left())  # first, so that the age includes a wait for a socket or a paused agent
         return dict(self.call("Changes", request | {"age_ms": int(1000 * (now() - called))}, deadline.left()))
 
-    def _acquire(self, locks: Locks, deadline: Deadline) -> Grant:
+    def _acquire(self, locks: Locks, deadline: Deadline, repeatable: bool = False) -> Grant:
         sent = now()
-        reply = self.call("Acquire", dict(locks, text=True), deadline.left())
+        reply = self.call("Acquire", dict(locks, text=True, repeatable=repeatable), deadline.left())
         return Grant(self.call, reply["grant"], reply["records"], sent + int(reply["validMs"]) / 1000)
 
 

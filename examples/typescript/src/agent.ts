@@ -145,7 +145,7 @@ export class Agent {
     let refusal: TypeError | undefined; // once it is set, further attempts only mark the id
 
     const attempt = async (): Promise<T> => {
-      const grant = await this.#acquire(locks, signal);
+      const grant = await this.#acquire(locks, signal, true);
       try {
         attempts.doubt = undefined; // the id is still free, so no earlier commit was saved
         if (!refusal) {
@@ -202,9 +202,9 @@ export class Agent {
     return this.call("Changes", { ...request, ageMs: Math.floor(performance.now() - called) }, signal);
   }
 
-  async #acquire(locks: Locks, signal?: AbortSignal): Promise<Grant> {
+  async #acquire(locks: Locks, signal?: AbortSignal, repeatable = false): Promise<Grant> {
     const sent = now();
-    const { grant, records, validMs } = await this.call("Acquire", { ...locks, text: true }, signal);
+    const { grant, records, validMs } = await this.call("Acquire", { ...locks, text: true, repeatable }, signal);
     return new Grant((...args) => this.call(...args), grant, records, sent + Number(validMs));
   }
 }

@@ -41,7 +41,7 @@ export type Write = { name: string } & ({ text: string } | { delete: true });
 
 /** The request and the reply of each call. */
 export interface Calls {
-  Acquire: [Locks & { text: true }, { grant: string; records: Records; validMs: string }];
+  Acquire: [Locks & { text: true; repeatable?: boolean }, { grant: string; records: Records; validMs: string }];
   Get: [{ names: string[]; text: true }, { records: Records }];
   Apply: [JobID & { changes: Change[]; text: true }, { records: Records }];
   CallOff: [JobID, object];

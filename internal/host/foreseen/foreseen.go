@@ -16,3 +16,13 @@ func Changes(ctx context.Context) []byte {
 	changes, _ := ctx.Value(key{}).([]byte)
 	return changes
 }
+
+type repeatable struct{}
+
+// Repeatable returns a context for the locks of a job that will have no effect but its writes.
+func Repeatable(ctx context.Context) context.Context {
+	return context.WithValue(ctx, repeatable{}, true)
+}
+
+// IsRepeatable reports whether ctx comes from Repeatable.
+func IsRepeatable(ctx context.Context) bool { return ctx.Value(repeatable{}) != nil }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/host/foreseen"
 	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
@@ -61,6 +62,9 @@ func (a *Agent) Acquire(ctx context.Context, r *agentpb.AcquireRequest) (*agentp
 	}
 	acquire := func(ctx context.Context, locks ...lockledger.Lock) (g *lockledger.Grant, err error) {
 		try := func(ctx context.Context) error {
+			if r.Repeatable {
+				ctx = foreseen.Repeatable(ctx)
+			}
 			client, giveBack, err := a.sessions.borrow(ctx, time.Duration(r.LeaseMs)*time.Millisecond, r.Label)
 			switch {
 			case err != nil:

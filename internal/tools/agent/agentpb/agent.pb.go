@@ -55,7 +55,10 @@ type AcquireRequest struct {
 	Issued *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=issued,proto3" json:"issued,omitempty"`
 	// What `lockledger locks` and the dashboard show beside these locks, in up to 100 bytes. If it is empty,
 	// or 32 other labels are in use, they show the agent's own. Each label has a session of its own.
-	Label         string `protobuf:"bytes,12,opt,name=label,proto3" json:"label,omitempty"`
+	Label string `protobuf:"bytes,12,opt,name=label,proto3" json:"label,omitempty"`
+	// With `once`: the job has no effect but its writes, as under Go's Update. If a full shard refuses its
+	// Commit, the id then stays free for another try. Otherwise it is saved as failed.
+	Repeatable    bool `protobuf:"varint,13,opt,name=repeatable,proto3" json:"repeatable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +175,13 @@ func (x *AcquireRequest) GetLabel() string {
 		return x.Label
 	}
 	return ""
+}
+
+func (x *AcquireRequest) GetRepeatable() bool {
+	if x != nil {
+		return x.Repeatable
+	}
+	return false
 }
 
 // Moment is the type of first_tried, which has no effect.
@@ -2220,7 +2230,7 @@ var File_lockledger_v1_agent_proto protoreflect.FileDescriptor
 
 const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x19lockledger/v1/agent.proto\x12\rlockledger.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xff\x02\n" +
+	"\x19lockledger/v1/agent.proto\x12\rlockledger.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9f\x03\n" +
 	"\x0eAcquireRequest\x12\x1c\n" +
 	"\texclusive\x18\x01 \x03(\tR\texclusive\x12\x16\n" +
 	"\x06shared\x18\x02 \x03(\tR\x06shared\x12\x17\n" +
@@ -2236,7 +2246,10 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	" \x01(\v2\x15.lockledger.v1.MomentR\n" +
 	"firstTried\x122\n" +
 	"\x06issued\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\x06issued\x12\x14\n" +
-	"\x05label\x18\f \x01(\tR\x05labelB\a\n" +
+	"\x05label\x18\f \x01(\tR\x05label\x12\x1e\n" +
+	"\n" +
+	"repeatable\x18\r \x01(\bR\n" +
+	"repeatableB\a\n" +
 	"\x05_once\"5\n" +
 	"\x06Moment\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\tR\x05stamp\x12\x15\n" +
