@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -16,7 +17,7 @@ const maxDrift = 0.005
 // leases holds each side of a lease to its own half of the bargain, so that an
 // error shows even when the other side's margin would have hidden it.
 type leases struct {
-	sent    map[frameID]time.Duration // when each frame first left its client
+	sent    map[frameID]time.Duration // when its client made each frame
 	length  map[wire.SessionID]time.Duration
 	renewed map[frameID]uint64 // the last renewal sent to a session, under frame 0
 	logged  map[frameID]uint64 // likewise, with forged ones, since notices name those
@@ -52,6 +53,14 @@ func (r *run) watchLeases() {
 		}
 		if f.Start != nil {
 			l.length[f.Session] = f.Start.Lease
+		}
+	}
+	// Both sides count from when a frame was made, which can be long before it finds a route.
+	r.stepped = func(turned *loop) {
+		if s, ok := turned.core.(*session.Session); ok {
+			for id := (frameID{s.Shard, s.Current(), s.Framed()}); id.number > 0 && l.sent[id] == 0; id.number-- {
+				l.sent[id] = r.now
+			}
 		}
 	}
 	r.Tap(func(p *Packet) {
@@ -95,7 +104,12 @@ func (r *run) watchLeases() {
 
 // seatOf returns the set of the witness that sends a packet, and its position there.
 func seatOf(p *Packet) (set uint32, n int) {
-	f := p.From.Witness(p.Shard).File
+	var f *cluster.File
+	if w := p.From.Witness(p.Shard); w != nil {
+		f = w.File
+	} else { // it gives respites on the way to its seat
+		f = p.From.Members(p.Shard).File()
+	}
 	return f.Set(), f.Shards[p.Shard].Witness(p.From.key())
 }
 

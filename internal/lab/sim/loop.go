@@ -78,6 +78,9 @@ func (l *loop) turn() {
 	l.fenceSoon()
 	now := l.Now()
 	next := min(l.core.Step(), now+maxSleep)
+	if l.w.stepped != nil {
+		l.w.stepped(l)
+	}
 	if next <= now {
 		l.spins++
 		if l.spins > maxSpins {
