@@ -199,3 +199,9 @@ A reader who made none of them judged these.
 | `TestWhatAnOverloadedSessionFrames` starts with a session that sheds. | Right. That is now the condition, and the counts are the same. |
 | `TestOverloadOnVeryThinLinks` is no longer an expected failure. | Stricter. All 12 seeds must reach the same 70%. |
 | Nor is `TestACallWithANearDeadlineKeepsItsTurnAfterSlowRounds`. | Stricter. The earlier call must be granted, so a refusal fails it too. |
+
+## An unknown set
+
+| change | verdict |
+|---|---|
+| `TestAnUnknownSetHidesNoLie` demands a record from every witness, and no longer a conviction. | Right for the bug as listed, which was that no evidence is left: a witness cannot tell an invented set from one that it has missed. It is **weaker** in that the liar is not convicted. |

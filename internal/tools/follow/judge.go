@@ -25,6 +25,8 @@ type judge struct {
 	slow map[int]int
 	// lag is how far each witness was above the last batch's time. excuse is how much of that came while the rest ran on evenly.
 	lag, excuse clocks
+	// former is each excuse before the witness's time last ran on, since the start of a pause looks like that too.
+	former clocks
 	// unsure is set from the start and after each outage, in which any clock may have jumped, until the signers prove to agree.
 	unsure bool
 	// punctual has each witness's last time that was close to a sure date, and margin its lag then.
@@ -38,7 +40,7 @@ type judge struct {
 }
 
 func newJudge(quorum int) *judge {
-	return &judge{quorum: quorum, slow: map[int]int{}, punctual: clocks{}, margin: clocks{}, times: clocks{}, lag: clocks{}, excuse: clocks{}, unsure: true}
+	return &judge{quorum: quorum, slow: map[int]int{}, punctual: clocks{}, margin: clocks{}, times: clocks{}, lag: clocks{}, excuse: clocks{}, former: clocks{}, unsure: true}
 }
 
 func (times clocks) around(at int64) clocks {
@@ -116,7 +118,12 @@ func (j *judge) date(times clocks, signers []int, logged clocks) span {
 		// A range may start at the fast clock's own time, which does not show that it has lost its lead.
 		stepped, known := j.stepped(j.times[n], t)
 		lost := lag < j.excuse[n] && (when.width() <= near || stepped || !known)
-		if agreed || fast || lost || !j.unsure && lag > j.lag[n]+near {
+		if running {
+			j.former[n] = j.excuse[n]
+		}
+		if agreed && !running { // a pause is no lead
+			j.excuse[n] = min(j.former[n], max(lag, 0))
+		} else if agreed || fast || lost || !j.unsure && lag > j.lag[n]+near {
 			j.excuse[n] = max(lag, 0)
 		}
 		if running && when.width() <= apart && backers >= j.quorum && -near <= lag && lag <= apart && (agreed || !outage) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/replica"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -249,6 +250,19 @@ func TestAClockThatLosesAStallMisdatesNoBatch(t *testing.T) {
 	if old+frozen > 0 {
 		t.Errorf("%d and %d batches have a wrong date", old, frozen)
 	}
+}
+
+// A witness has its clock set right and is paused. It then signs beside one whose machine has stood still for a second.
+func TestAPausedWitnessDoesNotPassForAFastClock(t *testing.T) {
+	if _, _, wrong := newWeather(572, climate{rules: wire.Rules, roams: true, freezes: true}).dates(3 * near); wrong > 0 {
+		t.Errorf("%d batches have a wrong date", wrong)
+	}
+}
+
+// A clock is a second slow, and its witness is paused for as long, so it seems to agree for one batch.
+func TestAPauseRedeemsNoSlowClock(t *testing.T) {
+	_, _, wrong := newWeather(1651, climate{rules: wire.Rules, freezes: true}).dates(longStep)
+	knownbug.Shows(t, "audit-dates-a-second-early", wrong > 0, "a batch is dated a second early")
 }
 
 func (w *weather) quorums(uint32) int { return w.quorum }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
@@ -256,6 +257,32 @@ func TestAConvictionThatSpreadsSlowlyIsStated(t *testing.T) {
 			t.Errorf("without witness %d it is dated %d s later", out, v[0].Seen-r.Convictions[0].Seen)
 		}
 	}
+}
+
+// Two witnesses see a proof together, and neither learns that of the other. The third returns over a minute later.
+func TestNoMakerMovesAConviction(t *testing.T) {
+	w, c := serving(t, sim.Config{})
+	proof := &wire.Evidence{Piece: forkOfLeader(t, w).Piece}
+	onEach(slices.Concat(w.Witnesses[1:], w.Coordinators), (*sim.Node).Kill)
+	c.Send(0, w.Witnesses[0], proof)
+	w.Run(2 * time.Second)
+	w.Witnesses[0].Kill()
+	w.Witnesses[1].Start()
+	w.Run(5 * time.Second)
+	c.Send(0, w.Witnesses[1], proof)
+	w.Run(70 * time.Second)
+	w.Witnesses[2].Start()
+	w.Run(5 * time.Second)
+	w.Witnesses[0].Start()
+	w.Run(5 * time.Second)
+	kept := service.Collection{}
+	all := judged(t, w, kept).Convictions
+	if len(all) != 1 {
+		t.Fatalf("the convictions are %+v", all)
+	}
+	some := service.Judge(w.File, slices.DeleteFunc(kept.Sorted(), func(s *service.Statement) bool { return s.Witness == 0 })).Convictions
+	moved := len(some) > 0 && some[0].Seen > all[0].Seen+service.SeenTogether
+	knownbug.Shows(t, "claim-counts-a-conviction-twice", moved, "without one witness's statements, a conviction is dated over a minute later")
 }
 
 func expectUndated(t *testing.T, w *sim.World, proof *evidence.Verdict) {
