@@ -205,3 +205,11 @@ A reader who made none of them judged these.
 | change | verdict |
 |---|---|
 | `TestAnUnknownSetHidesNoLie` demands a record from every witness, and no longer a conviction. | Right for the bug as listed, which was that no evidence is left: a witness cannot tell an invented set from one that it has missed. It is **weaker** in that the liar is not convicted. |
+
+## Full and frozen shards
+
+| commit | change | verdict |
+|---|---|---|
+| 0a677c1a | `TestAFullHomeRefusesBeforeItDecides`, `TestAFullShardRecordsEveryJobThatItGrants` and `TestAPinThatIsReleasedAfterARefusalCitesIt` write 257 bytes. | Right. That is the least that is still refused, and the assertions are the same. A new test has the limit from both sides, and rules 3. |
+| 0a677c1a | `TestAFullShardRefusesOnlyGrowth` and `TestAnApplyObeysAFullShardWhetherOrNotItWaits` expect a warning with the grant. | Right. The answers to their writes are the same. |
+| 0d4d17cb | `TestATransferThatMeetsAFrozenShardKeepsNoOtherFromFreezing` expects busy from a shard that is frozen before those below it, and waits 100 ms between shards. | Right, though eased by the fix's recorded cost. The transfer must still be refused, and every shard must still complete. |
