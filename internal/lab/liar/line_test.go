@@ -140,3 +140,42 @@ func TestAnHonestLeaderOpensAnEpochOnALargeWriteAndALateOne(t *testing.T) {
 		w.clears()
 	}
 }
+
+func TestAReleaseBehindALateReadCostsNoLockAndNoPlace(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ has, gateways int }{{5, 0}, {3, 0}, {5, 1}, {3, 1}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, sim.Config{Witnesses: 5, Latency: 20 * ms})
+			if c.gateways > 0 {
+				w.gateways(c.gateways)
+			}
+			holder := w.client(2 * time.Second)
+			reader, waiter := holder, w.client(2*time.Second)
+			if c.gateways > 0 {
+				reader = w.client(0)
+			}
+			kept, released := holder.Acquire(sim.Exclusive("a")), holder.Acquire(sim.Exclusive("b"))
+			w.need("the locks", kept.AwaitGrant(3*time.Second) && released.AwaitGrant(3*time.Second))
+			first := waiter.Acquire(sim.Exclusive("a"))
+			w.Run(500 * ms)
+			second := w.client(time.Minute).Acquire(sim.Exclusive("a"))
+			w.Run(500 * ms)
+			stamped := w.queueUp(w.Witnesses[:c.has], 300, 0, "queued")
+			w.Run(1200 * ms)
+			read := reader.Get("queued")
+			waiter.Get("queued")
+			w.Run(100 * ms)
+			released.Release()
+			w.Run(8 * time.Second)
+			w.need("a queue of several leases", !stamped())
+			if w.need("the read", read.AwaitEnd(time.Minute)); !kept.Valid() {
+				t.Error("the other lock is lost")
+			}
+			if kept.Release(); !first.AwaitGrant(3*time.Second) || second.Valid() {
+				t.Error("the first waiter has lost its place")
+			}
+			w.clears()
+		})
+	}
+}
