@@ -1,4 +1,4 @@
-# A late read cost a gateway's workers their locks and places
+# A late read cost a gateway's workers their locks and places (open)
 
 **Found by** an independent test of the [bar for waiting writes](late-read-passes-a-queued-write.md), which caused it.
 
@@ -7,8 +7,9 @@ Holders there that released one lock lost their others. In another run a waiter'
 
 **Cause.** Witnesses give no respite once a release has been missing for a lease. Waiters asked for none.
 
-**Fix.** A witness goes on giving respites until a lease after the majority's horizon was last in the past. A waiter behind a gateway asks for them too, and is refused like a holder whose release is missing.
+**Tried.** The commit "Keep locks and places while a gateway waits behind a late request" has witnesses give respites for as long as requests are barred, and waiters behind a gateway ask for them.
+It passed the simulator's test. In its one run on real processes the holders kept their locks through a stall of 11 s, but a waiter still failed. It also leaves a lock held whose release cannot arrive, and had no wider testing, so the next commit took it out.
 
-**Cost.** While writes wait for over a second, a release that cannot arrive leaves its lock held. Waiters send more pleas in an overload. The gateway still stalls.
+The bar stays, since without it reads pass a write unseen.
 
-**Test.** `TestAReleaseBehindALateReadCostsNoLockAndNoPlace`.
+**Test.** `TestAReleaseBehindALateReadCostsNoLockAndNoPlace`, whose cases with a gateway are expected to fail.

@@ -28,7 +28,6 @@ func (w *witness) Good() bool            { return !w.recovering }
 func (w *witness) Promise() wire.Epoch   { return 1 }
 func (w *witness) Leader() sig.PublicKey { return w.log.File.Coordinators[1].Key }
 
-func (w *witness) Barred(time.Duration) bool        { return false }
 func (w *witness) Notices() (uint64, time.Duration) { return 1, 0 }
 
 func (w *witness) Opened() bool     { return true }

@@ -21,12 +21,6 @@ type behind struct {
 	// The leader may have had to ask about frames that were sent after this horizon, which was last seen then.
 	doubted   int64
 	doubtedAt time.Duration
-	barredAt  time.Duration // when that horizon was last in the past, or zero
-}
-
-// Barred reports whether an honest leader may lately have had to keep new frames behind a write.
-func (r *Rule) Barred(within time.Duration) bool {
-	return r.behind.barredAt != 0 && r.witness.Now()-r.behind.barredAt < within
 }
 
 // Cleared takes a peer's answers.
@@ -58,9 +52,6 @@ func (r *Rule) stepBehind(now time.Duration) {
 			b.doubted = math.MaxInt64
 		}
 		b.doubted, b.doubtedAt = min(b.doubted, b.gate.Horizon()), now
-		if b.gate.Horizon() < r.witness.Wall() {
-			b.barredAt = now
-		}
 	}
 	if r.survey(now) {
 		for _, o := range r.open {

@@ -37,8 +37,7 @@ func (s *Session) stepPlea() time.Duration {
 	if s.deaf() && s.trustUntil+s.margin() > r.renewed+s.Lease {
 		s.sendReleases()
 	}
-	holds := s.queuesWithLocks() || slices.ContainsFunc(s.requests.Sorted(), (*Request).needsRespite)
-	if r.pleaded = s.now; holds || s.queuesWithPlaces() {
+	if r.pleaded = s.now; s.queuesWithLocks() || slices.ContainsFunc(s.requests.Sorted(), (*Request).needsRespite) {
 		closes := s.lastClose
 		if s.outbox.hasRelease() {
 			closes = s.number + 1
@@ -46,11 +45,8 @@ func (s *Session) stepPlea() time.Duration {
 		if s.leaving() {
 			closes = 0 // the releases are not lost, but only behind other bytes
 		}
-		if !holds {
-			closes = s.number + 1 // or it could keep a grant that it never hears of
-		}
 		// Keeping a lock must not wait for the choice of a gateway.
-		everyWay := holds && r.asked > r.renewed && s.respiteEnd() < r.asked+wire.RespiteFor(s.Lease)
+		everyWay := r.asked > r.renewed && s.respiteEnd() < r.asked+wire.RespiteFor(s.Lease)
 		r.asked = s.now
 		for n, w := range s.file.Shards[s.Shard].Witnesses {
 			m := &wire.Plea{Respite: wire.Respite{Session: s.stamp.Session, Witness: uint8(n), Asked: s.now}, Closes: closes, Batch: s.header.Index, Since: s.now - r.renewed}
@@ -66,13 +62,6 @@ func (s *Session) stepPlea() time.Duration {
 func (s *Session) queuesWithLocks() bool {
 	return s.route.carrier != nil && !s.deaf() &&
 		(len(s.heldBack) > 0 || slices.ContainsFunc(s.requests.Sorted(), func(r *Request) bool { return r.granted && !r.lost }))
-}
-
-// queuesWithPlaces reports whether a gateway may be keeping the renewal that a waiter's place depends on.
-func (s *Session) queuesWithPlaces() bool {
-	return s.route.carrier != nil && s.route.carrier.usable() && slices.ContainsFunc(s.requests.Sorted(), func(r *Request) bool {
-		return r.framed && !r.granted && r.closing == 0 && r.called <= s.respites.renewed
-	})
 }
 
 // sendPlea uses the session's route, or else every gateway and the witness itself. A crowd must not dial them all in each outage.

@@ -52,5 +52,3 @@ func (v view) Epoch() wire.Epoch {
 	}
 	return latest
 }
-
-func (v view) Barred(within time.Duration) bool { return v.w.rule.Barred(within) }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
 
@@ -70,4 +71,15 @@ func TestLinksTakeOnlyTheirShareOfTheMemoryThatIsLeft(t *testing.T) {
 	if other, _ := takeAll(s, cluster.Operator, 2); len(other) <= s.staff {
 		t.Errorf("another key gets %d", len(other))
 	}
+}
+
+func TestTheSameLinksFitInAnyOrder(t *testing.T) {
+	before, after := &slots{files: 800}, &slots{files: 800}
+	large, _ := takeAll(before, cluster.Worker, 1)
+	small, _ := takeAll(before, cluster.Worker, 2)
+	for range small {
+		after.take(core.Peer{Role: cluster.Worker, Key: sig.PublicKey{2}})
+	}
+	again, _ := takeAll(after, cluster.Worker, 1)
+	knownbug.Shows(t, "redial-refuses-admitted-client", len(again) < len(large), "links that fitted are refused when another key dials first")
 }
