@@ -213,3 +213,13 @@ A reader who made none of them judged these.
 | 0a677c1a | `TestAFullHomeRefusesBeforeItDecides`, `TestAFullShardRecordsEveryJobThatItGrants` and `TestAPinThatIsReleasedAfterARefusalCitesIt` write 257 bytes. | Right. That is the least that is still refused, and the assertions are the same. A new test has the limit from both sides, and rules 3. |
 | 0a677c1a | `TestAFullShardRefusesOnlyGrowth` and `TestAnApplyObeysAFullShardWhetherOrNotItWaits` expect a warning with the grant. | Right. The answers to their writes are the same. |
 | 0d4d17cb | `TestATransferThatMeetsAFrozenShardKeepsNoOtherFromFreezing` expects busy from a shard that is frozen before those below it, and waits 100 ms between shards. | Right, though eased by the fix's recorded cost. The transfer must still be refused, and every shard must still complete. |
+
+## The feed, room, and the simulator's leases
+
+An independent reader judged these changes.
+
+| change | verdict |
+|---|---|
+| `TestADeadWorkersTransferHoldsUpNoLaterCommit` demanded no wait, and was expected to fail. `TestADeadWorkersLeaseHoldsUpNoLaterCommit` allows 2 s. | **Weaker,** since later commits still wait. It holds the manual's bound. |
+| The tests of a minority without room limit its disks, and not its memory. | Right. Their assertions are unchanged, and memory has its own test. |
+| A batch that is too long no longer has to give a gap. | Right. A missing section still must. |
