@@ -163,3 +163,9 @@ So the holder with the default lease is now in another process, and the heirs' c
 Two of the dashboard's tests failed together on 13 cores, beside three drills: their holders had lost their locks, and reads took about 280 ms. Each such test runs a cluster and a browser, and all eleven ran at once.
 On 4 cores, four at a time, reads were as slow and one failed again. Its search had got no answer about a record in time, and so kept that record's card, as it should. With all eleven there, one failed and no other finished.
 So they starve each other. They now run four at a time, with the same limits.
+
+## An audit that counted 19 too few
+
+`TestTheAuditCountsWhatWorkersSawOfAPausedLeader` failed once, with eight clusters on seven cores of a busy machine. Callers saw 1,525 calls that were far too late, and the audit counted 1,506.
+It then passed 20 runs on free cores, and 12 on one core beside three busy loops. Pausing the test's own process for 450 ms at a time failed it in the same way, in two runs of six.
+So the likely cause is a stall of the worker, whose time the audit rightly takes off. The test is unchanged.

@@ -223,3 +223,4 @@ An independent reader judged these changes.
 | `TestADeadWorkersTransferHoldsUpNoLaterCommit` demanded no wait, and was expected to fail. `TestADeadWorkersLeaseHoldsUpNoLaterCommit` allows 2 s. | **Weaker,** since later commits still wait. It holds the manual's bound. |
 | The tests of a minority without room limit its disks, and not its memory. | Right. Their assertions are unchanged, and memory has its own test. |
 | A batch that is too long no longer has to give a gap. | Right. A missing section still must. |
+| The simulator counts a lease from when its frame was made, and not from when that left. | Right, by reading. In seed 1035156256 a frame waited 94 ms for a gateway, so a notice after 1.04 s seemed to come after 0.95. The holder has always counted from the making. The check of witnesses is looser by that wait, and the check of holders stricter. |

@@ -13,3 +13,5 @@
 **Test.** `TestANarrowerCertificateBindsEveryShardThoughNobodyUsesIt`, `TestAnOperatorHandsInWhatTheOwnerCouldNot` and a row of `TestNoWayToActOrReadOutlastsItsCredential` on real processes, and `TestOnlyAnOperatorHandsInOnlyTheOwnersNewestCredential`. The script that showed the bug passed unchanged.
 
 **Cost.** A verb. Such an `enrol` dials the cluster's nodes, and can take 5 s if they are out of reach.
+
+**A lead, from reading.** A client shows its certificate to every shard only if the owner's notes had a wider one. If an owner is both cut off and without that note, the certificate binds only where it is used.
