@@ -104,20 +104,6 @@ func (k *Keeper) offer() {
 	}
 }
 
-// AwaitsMajority reports whether the evidence with an ID is kept, and too few of the witnesses that are up are known to hold it.
-func (k *Keeper) AwaitsMajority(id string) bool {
-	if k.dossiers[id] == nil {
-		return false
-	}
-	holders := 1
-	for n, h := range k.spread {
-		if run, up := k.view.Peer(n); up && run == h.run && !slices.ContainsFunc(h.owed, func(p *piece) bool { return p.ID == id }) {
-			holders++
-		}
-	}
-	return holders < k.File.Shards[k.Shard].Quorum()
-}
-
 // ReceiveCustody takes a step of a handover, in either direction.
 func (k *Keeper) ReceiveCustody(from core.Peer, m *wire.Custody) {
 	if m.Step == wire.Offered {

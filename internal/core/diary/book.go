@@ -1,7 +1,6 @@
 package diary
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -21,15 +20,7 @@ const (
 	keptStatements = 256
 	// What is against the provider is saved at once, and the rest this often.
 	saveEvery = time.Minute
-	// For so many seconds, a sighting is sure to count together with those that peers make meanwhile.
-	fresh = service.SeenTogether / 2
 )
-
-// spreading is a conviction whose evidence has yet to reach a majority.
-type spreading struct {
-	service.Conviction
-	id string
-}
 
 type book struct {
 	store core.ServiceStore
@@ -38,7 +29,6 @@ type book struct {
 	name       service.Name
 	statements []service.Statement
 	convicted  map[evidence.Accusation]bool
-	spreading  []spreading
 
 	changed, saving bool
 	saveAt          time.Duration
@@ -102,35 +92,13 @@ func (b *book) write(p service.Span) {
 }
 
 // Convict notes evidence that deposes a coordinator, unless it has been noted before.
-func (d *Diary) Convict(v *evidence.Verdict) {
-	if d.convicted[v.Accusation] {
+func (d *Diary) Convict(a evidence.Accusation, seen time.Time) {
+	if d.convicted[a] {
 		return
 	}
-	now := time.Unix(0, d.env.Wall())
-	seen := cmp.Or(v.Seen, now).Unix()
-	d.state(v.Accusation, seen)
-	if now.Unix()-seen <= fresh { // an old one from the disk must not get a new date
-		d.spreading = append(d.spreading, spreading{service.Conviction{Accusation: v.Accusation, Seen: seen}, v.ID})
-	}
-}
-
-// Restate notes a conviction once more if its evidence has been slow to reach a majority, which must see it together.
-func (d *Diary) Restate(awaitsMajority func(id string) bool) {
-	d.spreading = slices.DeleteFunc(d.spreading, func(c spreading) bool {
-		if awaitsMajority(c.id) {
-			return false
-		}
-		if now := second(d.env.Wall()); now-c.Seen > fresh {
-			d.state(c.Accusation, now)
-		}
-		return true
-	})
-}
-
-func (b *book) state(a evidence.Accusation, seen int64) {
-	s := b.latest(service.LastSecond)
-	s.Convictions = append(s.Convictions, service.Conviction{Accusation: a, Seen: min(max(seen, 0), service.LastSecond-1)})
-	b.convicted[a], b.saveAt = true, 0
+	s := d.latest(service.LastSecond)
+	s.Convictions = append(s.Convictions, service.Conviction{Accusation: a, Seen: min(max(seen.Unix(), 0), service.LastSecond-1)})
+	d.convicted[a], d.saveAt = true, 0
 }
 
 // Since returns copies of the statements from the one that was begun then, or all if none was.

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"strconv"
@@ -45,9 +46,8 @@ func (w *Witness) noteHeard(n int) {
 func (w *Witness) noteService() {
 	d := &w.diary
 	for _, v := range d.convicted {
-		d.Convict(v)
+		d.Convict(v.Accusation, cmp.Or(v.Seen, time.Unix(0, w.env.Wall())))
 	}
-	d.Restate(w.custody.AwaitsMajority)
 	m, foremost := diary.Moment{Heard: 1 << w.me, Served: d.served, Leader: service.NoLeader}, w.disk.tip
 	awaits := w.allAwaitAnEpoch()
 	for n := range w.peers {
