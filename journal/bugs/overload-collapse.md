@@ -181,6 +181,9 @@ The load average was 10 to 220 on 32 cores, so single runs say little. **The bug
 | Relay only the frames with commits | 68 to 107% with short values, against 122 to 208%. |
 | Go on refusing while one frame is overdue | 43%, beside the run with 75%. |
 
+**A fault of the change.** The scenario `slow-witness` then failed in 2 of 40 runs, at 1,000 grants a second. A few of its calls have only 8 ms. One gave up unsent in a slow round, and so another was refused.
+Calls with under 50 ms are now never refused. A limit of one round would not do, since rounds were short again by then.
+
 **Tests.** `TestOverloadOnVeryThinLinks`, `TestWhichCallsASaturatedSessionAdmits` and `TestNoCallIsRefusedForAnOutageThatItOutlasts`.
 
 **Cost.** A call can fail before its deadline. A process with over 16,384 calls unsent can be refused some that would have finished. A saturated writer sends more of its frames to every witness.

@@ -24,6 +24,8 @@ const (
 	paceMemory = time.Second
 	// A session goes on refusing until no call has failed for this long.
 	shedsFor = time.Second
+	// A call with less time is never refused. Such calls give up unsent at any load, and end too soon to pile up.
+	brief = 50 * time.Millisecond
 )
 
 // door is the outbox as callers see it. It has no lock, since a starved caller could keep that from the session.
@@ -60,7 +62,7 @@ func (l *line) tooLong(now, mayWait time.Duration) bool {
 func (s *Session) Admit(op *Op, now, deadline time.Duration) (pause time.Duration, admitted bool) {
 	d := &s.outbox.door
 	round := time.Duration(d.round.Load())
-	if round == 0 || deadline == 0 {
+	if round == 0 || deadline == 0 || deadline-now < brief {
 		return 0, true
 	}
 	mayWait := deadline - now - roundsPerJob*round

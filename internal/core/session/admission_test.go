@@ -20,6 +20,7 @@ func TestWhichCallsASaturatedSessionAdmits(t *testing.T) {
 		"no call has failed":          {time: 250 * ms, want: true},
 		"more hurried ones have":      {time: 500 * ms, failing: 250 * ms, want: true},
 		"others like it have":         {time: 250 * ms, failing: 250 * ms},
+		"it is too brief to pile up":  {time: 8 * ms, failing: 10 * ms, want: true},
 		"it has time enough":          {time: 2000 * ms, failing: 2000 * ms, want: true},
 		"the process has many unsent": {time: 2000 * ms, elsewhere: manyUnsent},
 		"its wait is short even then": {time: time.Minute, elsewhere: manyUnsent, want: true},
