@@ -71,6 +71,15 @@ func (c *FreezeFlags) order(f *cluster.File, owner *sig.PrivateKey, state cluste
 	if err != nil {
 		return err
 	}
+	if state == cluster.Sealed {
+		known, err := ownerdir.LoadLineage(c.Owner)
+		if err == nil {
+			err = known.NoteSeal(f, number)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	text, err := order.EncodeFreeze(f, f.Freeze(owner, state, number))
 	if err != nil {
 		return err

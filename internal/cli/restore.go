@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -97,7 +98,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := c.checkCurrent(known); err != nil {
+	if err := cmp.Or(c.checkMove(b, known), c.checkCurrent(known)); err != nil {
 		return err
 	}
 	c.describe(b, ours)

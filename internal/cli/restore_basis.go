@@ -11,6 +11,7 @@ import (
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/tools/backup"
 	"github.com/lockledger/lockledger/internal/tools/ownerdir"
 )
 
@@ -116,12 +117,26 @@ func (c *restoreCommand) highest(known *basis) uint16 {
 	return max(*cmp.Or(c.Above, new(uint16)), known.Highest())
 }
 
-// checkCurrent refuses to go on from a state that the owner may have left behind.
-func (c *restoreCommand) checkCurrent(known *basis) error {
-	if serving := max(known.present.Incarnation, known.MovedTo(known.backedUp)); c.Move && known.backedUp.Incarnation < serving {
+// checkMove refuses to move a cluster whose place another may have taken.
+func (c *restoreCommand) checkMove(b *backup.Backup, known *basis) error {
+	if !c.Move {
+		return nil
+	}
+	if serving := max(known.present.Incarnation, known.MovedTo(known.backedUp)); known.backedUp.Incarnation < serving {
 		return fmt.Errorf("%s is of incarnation %d, and lacks every write to incarnation %d, which has taken its place; seal that cluster, and take a new backup. "+
 			"To start over with a move whose new cluster never served, leave out --move", c.File, known.backedUp.Incarnation, serving)
 	}
+	unnoted, err := known.PerhapsMovedTo(known.backedUp, b.FreezeNumber, c.highest(known))
+	if unnoted == 0 {
+		return err
+	}
+	return fmt.Errorf("%s is of incarnation %d, and %s has no note of whether incarnation %d has taken its place, since an earlier release or a lost directory signed that. "+
+		"If clients have used a later cluster than the backup's, seal the last one, and take a new backup. If those were only rehearsals, leave out --move: the backup is sealed",
+		c.File, known.backedUp.Incarnation, c.Owner, unnoted)
+}
+
+// checkCurrent refuses to go on from a cluster file that the owner may have left behind.
+func (c *restoreCommand) checkCurrent(known *basis) error {
 	for _, order := range known.orders {
 		if c.Cluster == "" && known.inDoubt(order) && (c.Out != "" || order.Retention > known.settings().Retention) {
 			return fmt.Errorf("%s has signed version %d of the cluster file, and does not know whether that took effect; give the newest cluster.json that any member has as --cluster", c.Owner, order.Version)

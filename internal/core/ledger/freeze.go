@@ -126,6 +126,9 @@ func (l *Ledger) announceSeal() {
 	}
 }
 
+// FreezeNumber is that of the last order that the shard has taken. No order follows a seal.
+func (l *Ledger) FreezeNumber() uint64 { return l.freeze.number }
+
 // StateOf takes the ledgers of a cut. It returns Thawed unless all are complete under one order.
 func StateOf(ledgers []*Ledger) cluster.State {
 	for _, l := range ledgers {

@@ -47,6 +47,8 @@ type Backup struct {
 
 	// File names those witnesses. It comes from the backup, and so vouches only for itself.
 	File *cluster.File `json:"-"`
+	// FreezeNumber is that of the owner's order, unless State is Thawed.
+	FreezeNumber uint64 `json:"-"`
 	// Revoked has only coordinators' keys in format 1.
 	Revoked []sig.PublicKey `json:"-"`
 	// Each passes on every record that has a value. Nothing may be made of them before it has returned without an error.
@@ -71,6 +73,7 @@ func Open(path string) (*Backup, error) {
 
 func fromCut(file *cluster.File, cut *follow.Cut, sum sig.Hash) *Backup {
 	b := &Backup{Sum: sum, Time: cut.Time, Batches: cut.Batches, Salvaged: cut.Salvaged, State: cut.State, Doubts: cut.Doubts, Cut: cut.ID, Edges: cut.Edges, File: file, Witnesses: len(cut.Vouchers[0])}
+	b.FreezeNumber = cut.Ledgers[0].FreezeNumber()
 	for shard, l := range cut.Ledgers {
 		b.Witnesses, b.Revoked = min(b.Witnesses, cut.Vouchers[shard].Having()), slices.AppendSeq(b.Revoked, l.Revocations())
 		b.lapsed, b.floor = b.lapsed.With(l.Lapsed()), max(b.floor, l.VersionFloor())

@@ -91,7 +91,7 @@ func Record(dir string, inForce *cluster.File) error {
 }
 
 // remembered matches what an owner's directory keeps beside its key.
-var remembered = regexp.MustCompile(`^(above|moved|sealed-[0-9]+|stand-in(-[0-9]+)?|last-freeze|cluster\.json|(cluster|local)-[0-9]+\.json|(revoked|(enrolled|changes)-[0-9]+)/[^/]+)$`)
+var remembered = regexp.MustCompile(`^(above|moved|sealed-[0-9]+|seal-[0-9]+-[0-9]+|stand-in(-[0-9]+)?|last-freeze|cluster\.json|(cluster|local)-[0-9]+\.json|(revoked|(enrolled|changes)-[0-9]+)/[^/]+)$`)
 
 // Bequeath copies what an owner's directory remembers to that of the next owner.
 func Bequeath(from, to string, f *cluster.File) error {
