@@ -16,4 +16,4 @@ An age needs no common clock. It is rounded down and leaves out the request's ow
 
 **Cost.** One more call to the agent for each start from now. If the agent was away for longer than a busy shard remembers, the reader gets the reason `gap`, where it used to skip.
 
-**What is left.** A pause of the agent or the worker that begins between the reading of the age and the agent's reading of the request still moves the start.
+**What it left.** A pause between the reading of the age and the agent's reading of the request still moved the start. That was [mended later](busy-worker-feed-misses-commit.md).

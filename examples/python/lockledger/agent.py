@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 
 from .attempts import Attempts
 from .changes import Commit, commits_in
-from .clock import Deadline, now
+from .clock import Deadline, Instant, now
 from .errors import AgentError, is_about_another_id, is_interruption
 from .grant import Grant
 from .plain import first_not_plain
@@ -53,7 +53,8 @@ class Agent:
 
     def cursor(self, timeout: float | None = None) -> str:
         """Returns a cursor for changes that follows every commit so far."""
-        return str(self._first_page({}, now(), Deadline(timeout))["cursor"])
+        # Any moment during the call will do, and with a wrong clock a time of day could be just before it.
+        return str(self._first_page({"since_us": 0}, Instant(), Deadline(timeout))["cursor"])
 
     def changes(
         self, prefix: str, cursor: str = "", *, until_now: bool = False, progress: bool = False, retry_for: float = 60
@@ -63,7 +64,7 @@ class Agent:
         It then waits for more, unless until_now is set. With progress it also yields a commit with only
         a cursor, whenever the feed has moved on without any. It outlasts a restart of the agent.
         """
-        called = now()
+        called = Instant()
         request: dict[str, object] = {"prefix": prefix, "until_now": until_now, "text": True}
         early: list[Any] = []
 
@@ -177,10 +178,11 @@ class Agent:
 
         return attempts.run(attempt)
 
-    def _first_page(self, request: dict[str, object], called: float, deadline: Deadline) -> dict[str, Any]:
+    def _first_page(self, request: dict[str, object], called: Instant, deadline: Deadline) -> dict[str, Any]:
         """Returns the page with the cursor of an earlier moment, however long the agent has been away since."""
-        self.call("Stamp", {}, deadline.left())  # first, so that the age includes a wait for a socket or a paused agent
-        return dict(self.call("Changes", request | {"age_ms": int(1000 * (now() - called))}, deadline.left()))
+        since = called.by_clock(lambda: int(self.call("Stamp", {}, deadline.left())["nowUs"]) / 1e6)
+        start = {"since_us": int(1e6 * since), "age_ms": int(1000 * called.age())}
+        return dict(self.call("Changes", start | request, deadline.left()))
 
     def _acquire(self, locks: Locks, deadline: Deadline, repeatable: bool = False) -> Grant:
         sent = now()

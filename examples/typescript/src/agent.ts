@@ -3,7 +3,7 @@
 import { types } from "node:util";
 import { Attempts } from "./attempts.js";
 import { type ChangesOptions, type Commit, commitsIn, type Written } from "./changes.js";
-import { now } from "./clock.js";
+import { Instant, now } from "./clock.js";
 import { AgentError, isAboutAnotherID } from "./errors.js";
 import { endJob, Grant } from "./grant.js";
 import { firstNotPlain } from "./plain.js";
@@ -65,7 +65,9 @@ export class Agent {
 
   /** Returns a cursor for changes that follows every commit so far. */
   async cursor(signal?: AbortSignal): Promise<string> {
-    return (await this.#page({ prefix: "", after: "", untilNow: true, text: true }, performance.now(), signal)).cursor;
+    // Any moment during the call will do, and with a wrong clock a time of day could be just before it.
+    const request = { prefix: "", after: "", untilNow: true, sinceUs: 0, text: true } as const;
+    return (await this.#page(request, new Instant(), signal)).cursor;
   }
 
   /**
@@ -73,7 +75,7 @@ export class Agent {
    * An empty cursor starts now. It outlasts a restart of the agent.
    */
   changes(prefix: string, cursor = "", options: ChangesOptions = {}): AsyncGenerator<Commit> {
-    const called = performance.now();
+    const called = new Instant();
     const first = { prefix, after: "", untilNow: options.untilNow ?? false, text: true } as const;
     // By the time of the loop, the witnesses may have forgotten where it starts. After a failure it asks for itself.
     const early = cursor ? undefined : this.#page(first, called, options.signal).catch(() => undefined);
@@ -84,7 +86,7 @@ export class Agent {
     prefix: string,
     cursor: string,
     options: ChangesOptions,
-    called: number,
+    called: Instant,
     early?: Promise<Calls["Changes"][1] | undefined>,
   ): AsyncGenerator<Commit> {
     const { untilNow = false, progress = false, retryForMs = 60_000, signal } = options;
@@ -194,12 +196,13 @@ export class Agent {
   }
 
   /** Without a cursor, the page has that of when its reader was called, however long the agent has been away since. */
-  async #page(request: Calls["Changes"][0], called: number, signal?: AbortSignal) {
+  async #page(request: Calls["Changes"][0], called: Instant, signal?: AbortSignal) {
     if (request.after) {
       return this.call("Changes", request, signal);
     }
-    await this.call("Stamp", {}, signal); // first, so that the age includes a wait for a socket or a paused agent
-    return this.call("Changes", { ...request, ageMs: Math.floor(performance.now() - called) }, signal);
+    const since = await called.byClock(async () => Number((await this.call("Stamp", {}, signal)).nowUs) / 1000);
+    const start = { sinceUs: Math.floor(1000 * since), ageMs: Math.floor(called.age()) };
+    return this.call("Changes", { ...start, ...request }, signal);
   }
 
   async #acquire(locks: Locks, signal?: AbortSignal, repeatable = false): Promise<Grant> {

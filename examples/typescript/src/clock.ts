@@ -11,3 +11,26 @@ export function now(): number {
   slept = Math.max(slept, up - awake);
   return awake + slept;
 }
+
+/** The moment at which it was made. */
+export class Instant {
+  readonly #at = performance.now();
+  /** Date has only whole milliseconds, and the origin misses any sleep or step since the program began. */
+  readonly #timeOfDay = within(Date.now(), performance.timeOrigin + this.#at, Date.now() + 1);
+
+  /** Returns how many milliseconds ago it was. */
+  age(): number {
+    return performance.now() - this.#at;
+  }
+
+  /** Returns its time by another clock. That is taken to agree with ours, unless a reading shows otherwise. */
+  async byClock(read: () => Promise<number>): Promise<number> {
+    const least = this.age();
+    const theirs = await read();
+    return within(theirs - this.age(), this.#timeOfDay, theirs - least);
+  }
+}
+
+function within(least: number, value: number, most: number): number {
+  return Math.min(Math.max(value, least), most);
+}

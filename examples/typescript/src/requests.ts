@@ -46,8 +46,11 @@ export interface Calls {
   Apply: [JobID & { changes: Change[]; text: true }, { records: Records }];
   CallOff: [JobID, object];
   List: [{ prefix: string; after: string }, { names: string[]; binaryNames: string[]; next: string }];
-  Changes: [{ prefix: string; after: string; untilNow: boolean; loop?: string; ageMs?: number; text: true }, Page];
-  Stamp: [object, object];
+  Changes: [
+    { prefix: string; after: string; untilNow: boolean; loop?: string; ageMs?: number; sinceUs?: number; text: true },
+    Page,
+  ];
+  Stamp: [object, { nowUs: string }];
   Commit: [{ grant: string; writes: Write[] }, object];
   MarkDone: [{ grant: string }, object];
   MarkFailed: [{ grant: string }, object];

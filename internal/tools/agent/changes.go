@@ -39,8 +39,7 @@ func (a *Agent) pageOfChanges(ctx context.Context, r *agentpb.ChangesRequest) (*
 	if r.After == "" {
 		ctx, cancel := throughOutages(ctx) // a caller that had to ask again would start later, and miss the commits between
 		defer cancel()
-		age := time.Duration(min(r.AgeMs, milliseconds(forEver))) * time.Millisecond
-		now, err := a.sessions.usual.Cursor(changes.CalledAt(ctx, time.Now().Add(-age)))
+		now, err := a.sessions.usual.Cursor(changes.CalledAt(ctx, startOf(r)))
 		return &agentpb.ChangesResponse{Cursor: now, Done: r.UntilNow}, err
 	}
 	at := place{r.Prefix, r.After, r.UntilNow, r.Loop}
@@ -55,6 +54,16 @@ func (a *Agent) pageOfChanges(ctx context.Context, r *agentpb.ChangesRequest) (*
 		a.readers.keep(reader)
 	}
 	return page, err
+}
+
+// startOf is when a reader without a cursor began. It keeps the monotonic clock's reading, which no later step of the time of day moves.
+func startOf(r *agentpb.ChangesRequest) time.Time {
+	now := time.Now()
+	age := time.Duration(min(r.AgeMs, milliseconds(forEver))) * time.Millisecond
+	if r.SinceUs != 0 && r.SinceUs < uint64(now.UnixMicro()) {
+		age = max(age, now.Sub(time.UnixMicro(int64(r.SinceUs))))
+	}
+	return now.Add(-age)
 }
 
 // place is all that decides which commits come next.

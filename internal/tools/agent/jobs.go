@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -30,9 +31,9 @@ func idOf(once *string, issued *timestamppb.Timestamp) (id lockledger.Lock, err 
 	return id, err
 }
 
-// Stamp answers callers that wait for the agent, or give firstTried, which has no effect.
+// Stamp gives the time of day. Older callers also need a stamp for firstTried, which has no effect.
 func (*Agent) Stamp(context.Context, *agentpb.StampRequest) (*agentpb.StampResponse, error) {
-	return &agentpb.StampResponse{Stamp: "unused"}, nil
+	return &agentpb.StampResponse{Stamp: "unused", NowUs: uint64(time.Now().UnixMicro())}, nil
 }
 
 // CallOff makes sure that a job never runs.

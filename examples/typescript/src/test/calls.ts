@@ -41,6 +41,29 @@ for (const away of ["paused", "restarted"]) {
   });
 }
 
+test("changes start at the call however late the request arrives", limit, async (t) => {
+  const slow = new Agent(socket);
+  const call = t.mock.method(slow, "call", async (...args: Parameters<Agent["call"]>) => {
+    if (args[0] === "Changes") {
+      call.mock.restore();
+      await sleep(500); // a start is only as exact as a few round trips
+      await agent.apply([{ name: "slow/a", add: 1n }], "slow-during");
+      await sleep(500);
+    }
+    return agent.call(...args);
+  });
+  await agent.apply([{ name: "slow/a", add: 1n }], "slow-before");
+  const feed = slow.changes("slow/", "", { progress: true });
+  await feed.next();
+  await agent.apply([{ name: "slow/a", add: 1n }], "slow-after");
+  for await (const commit of feed) {
+    if (commit.once) {
+      assert.equal(commit.once, "slow-during");
+      break;
+    }
+  }
+});
+
 test("changes ask for their start before the loop", limit, async (t) => {
   const call = t.mock.method(agent, "call");
   const feed = agent.changes("late/", "", { untilNow: true });

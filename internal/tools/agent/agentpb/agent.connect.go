@@ -99,7 +99,7 @@ type AgentClient interface {
 	// that dies does not keep its locks for a long hold. A Watch with a deadline
 	// changes nothing. If a Watch fails, open another.
 	Watch(context.Context, *WatchRequest) (*WatchResponse, error)
-	// Stamp answers at once, which shows that the agent runs. Its reply has no use, since first_tried has no effect.
+	// Stamp answers at once, with the agent's time of day.
 	Stamp(context.Context, *StampRequest) (*StampResponse, error)
 }
 
@@ -366,7 +366,7 @@ type AgentHandler interface {
 	// that dies does not keep its locks for a long hold. A Watch with a deadline
 	// changes nothing. If a Watch fails, open another.
 	Watch(context.Context, *WatchRequest) (*WatchResponse, error)
-	// Stamp answers at once, which shows that the agent runs. Its reply has no use, since first_tried has no effect.
+	// Stamp answers at once, with the agent's time of day.
 	Stamp(context.Context, *StampRequest) (*StampResponse, error)
 }
 

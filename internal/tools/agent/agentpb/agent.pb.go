@@ -1023,7 +1023,10 @@ type ChangesRequest struct {
 	Loop string `protobuf:"bytes,5,opt,name=loop,proto3" json:"loop,omitempty"`
 	// With an empty after: give the cursor of this long ago. A reader that had to wait for the agent gives
 	// that time, rounded down, and so misses no commit. If the witnesses cannot tell any more, that is a gap.
-	AgeMs         uint64 `protobuf:"varint,6,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	AgeMs uint64 `protobuf:"varint,6,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// With an empty after: give the cursor of this time of day, in microseconds since 1970, if that is earlier still.
+	// Unlike an age, it holds however long the request takes to arrive. It goes by the agent's clock, which Stamp shows.
+	SinceUs       uint64 `protobuf:"varint,7,opt,name=since_us,json=sinceUs,proto3" json:"since_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1096,6 +1099,13 @@ func (x *ChangesRequest) GetLoop() string {
 func (x *ChangesRequest) GetAgeMs() uint64 {
 	if x != nil {
 		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *ChangesRequest) GetSinceUs() uint64 {
+	if x != nil {
+		return x.SinceUs
 	}
 	return 0
 }
@@ -2183,8 +2193,11 @@ func (*StampRequest) Descriptor() ([]byte, []int) {
 }
 
 type StampResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stamp         string                 `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For first_tried, which has no effect.
+	Stamp string `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// In microseconds since 1970.
+	NowUs         uint64 `protobuf:"varint,2,opt,name=now_us,json=nowUs,proto3" json:"now_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2224,6 +2237,13 @@ func (x *StampResponse) GetStamp() string {
 		return x.Stamp
 	}
 	return ""
+}
+
+func (x *StampResponse) GetNowUs() uint64 {
+	if x != nil {
+		return x.NowUs
+	}
+	return 0
 }
 
 var File_lockledger_v1_agent_proto protoreflect.FileDescriptor
@@ -2324,14 +2344,15 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\fListResponse\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12!\n" +
 	"\fbinary_names\x18\x02 \x03(\fR\vbinaryNames\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\fR\x04next\"\x9a\x01\n" +
+	"\x04next\x18\x03 \x01(\fR\x04next\"\xb5\x01\n" +
 	"\x0eChangesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x1b\n" +
 	"\tuntil_now\x18\x03 \x01(\bR\buntilNow\x12\x12\n" +
 	"\x04text\x18\x04 \x01(\bR\x04text\x12\x12\n" +
 	"\x04loop\x18\x05 \x01(\tR\x04loop\x12\x15\n" +
-	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\"\x85\x01\n" +
+	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\x12\x19\n" +
+	"\bsince_us\x18\a \x01(\x04R\asinceUs\"\x85\x01\n" +
 	"\x0fChangesResponse\x122\n" +
 	"\acommits\x18\x01 \x03(\v2\x18.lockledger.v1.CommittedR\acommits\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
@@ -2392,9 +2413,10 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\x05grant\x18\x01 \x01(\tR\x05grant\"#\n" +
 	"\rWatchResponse\x12\x12\n" +
 	"\x04lost\x18\x01 \x01(\bR\x04lost\"\x0e\n" +
-	"\fStampRequest\"%\n" +
+	"\fStampRequest\"<\n" +
 	"\rStampResponse\x12\x14\n" +
-	"\x05stamp\x18\x01 \x01(\tR\x05stamp2\xa5\a\n" +
+	"\x05stamp\x18\x01 \x01(\tR\x05stamp\x12\x15\n" +
+	"\x06now_us\x18\x02 \x01(\x04R\x05nowUs2\xa5\a\n" +
 	"\x05Agent\x12H\n" +
 	"\aAcquire\x12\x1d.lockledger.v1.AcquireRequest\x1a\x1e.lockledger.v1.AcquireResponse\x12<\n" +
 	"\x03Get\x12\x19.lockledger.v1.GetRequest\x1a\x1a.lockledger.v1.GetResponse\x12B\n" +
