@@ -25,12 +25,17 @@ class Share(enum.Enum):
 
 
 _lock = threading.RLock()
-_names_of: dict[socket.socket, frozenset[str]] = {}  # every open socket, with the records that its call names
-_named: Counter[str] = Counter()  # how many open calls name each record
+# A record's name, and whether a call that only reads it would probably wait too.
+_Name = tuple[str, bool]
+_names_of: dict[socket.socket, list[_Name]] = {}  # every open socket, with the records that its call names
+_named: Counter[_Name] = Counter()  # how many open calls name each record
 
 
-def try_open(family: int, share: Share, names: frozenset[str]) -> socket.socket | None:
+def try_open(family: int, share: Share, claims: dict[str, bool]) -> socket.socket | None:
     """Returns a socket for `close`, or None if the call must wait for others to end."""
+    # A writer seldom waits for a record that it shares, and the holder that it does wait for may have to read that.
+    reads = not any(claims.values())
+    names = [(name, False) for name in claims] + [(name, True) for name, alone in claims.items() if alone or reads]
     with _lock:
         try:
             sock = socket.socket(family)
@@ -38,7 +43,7 @@ def try_open(family: int, share: Share, names: frozenset[str]) -> socket.socket 
             if error.errno == errno.EMFILE and _names_of:
                 return None
             raise
-        if not _has_room(sock, Share.QUEUED if any(name in _named for name in names) else share):
+        if not _has_room(sock, Share.QUEUED if any((name, reads) in _named for name in claims) else share):
             sock.close()
             return None
         _names_of[sock] = names

@@ -15,6 +15,12 @@ from transfer import Refused, post
 from .rig import BINARY, CLUSTER, SOCKET, AgentTest, Program, agent, put
 
 
+def await_starts() -> None:
+    for starter in threading.enumerate():
+        if isinstance(starter, threading.Timer) and starter.interval < 1:
+            starter.join()
+
+
 class CallsTest(AgentTest):
     def test_names_come_in_order_over_several_pages(self) -> None:
         names = [f"member/{n:04}" for n in range(1200)]
@@ -61,33 +67,29 @@ class CallsTest(AgentTest):
                 self.assertEqual(first.result().once, f"during-{how}")
 
     def test_changes_start_at_the_call_however_late_the_request_arrives(self) -> None:
-        call, time_of_day, added = agent.call, time.time, threading.Event()
+        call, time_of_day = agent.call, time.time
 
         def late(method: str, body: object, timeout: float | None = None) -> Any:
-            if method == "Changes" and not added.is_set():  # as when other threads keep this one from running
+            if "since_us" in str(body):  # as when other threads keep this one from running
                 time.sleep(0.5)  # a start is only as exact as a few round trips
                 call("Apply", {"changes": [{"name": "slow/a", "add": 1}], "once": f"during{wrong}"})
                 time.sleep(0.5)
-                added.set()
             return call(method, body, timeout)
 
         for wrong in 0, -86400, 86400:
             with self.subTest(wrong), mock.patch.object(agent, "call", late):
                 agent.apply([{"name": "slow/a", "add": 1}])
                 time.sleep(0.5 if wrong else 0)  # the clocks are then compared, which takes a round trip too
-                added.clear()
                 with mock.patch("time.time", lambda: time_of_day() + wrong):
                     feed = agent.changes("slow/")
-                added.wait()
+                await_starts()
                 agent.apply([{"name": "slow/a", "add": 1}])
                 self.assertEqual(next(feed).once, f"during{wrong}")
 
     def test_a_late_loop_needs_no_witness_to_remember_its_start(self) -> None:
         with mock.patch.object(Agent, "_first_page", return_value={"commits": [], "cursor": "c", "done": True}) as ask:
             feed = agent.changes("late/", until_now=True, progress=True)
-            for starter in threading.enumerate():
-                if isinstance(starter, threading.Timer) and starter.interval < 1:
-                    starter.join()
+            await_starts()
             ask.assert_called_once()
         self.assertEqual([c.cursor for c in feed], ["c"])
 

@@ -128,6 +128,19 @@ class TransportTest(AgentTest):
         with agent.acquire({"exclusive": [f"wanted/{n}" for n in range(64)], "hold_ms": 60_000}):
             self.assertEqual(self.output_of(source), "[None]")
 
+    def test_a_holder_can_read_a_record_that_its_waiters_would_share(self) -> None:
+        source = """
+            import resource, threading
+            resource.setrlimit(resource.RLIMIT_NOFILE, (64, 64))
+            for _ in range(64):
+                locks = {"exclusive": ["sought"], "shared": ["rate"]}
+                threading.Thread(target=agent.acquire, args=(locks,), daemon=True).start()
+            time.sleep(0.5)
+            print(agent.get(["rate"], timeout=20))
+        """
+        with agent.acquire({"exclusive": ["sought"], "hold_ms": 60_000}):
+            self.assertEqual(self.output_of(source), "[None]")
+
     def test_calls_that_wait_for_a_file_keep_their_order(self) -> None:
         source = """
             import resource

@@ -32,6 +32,11 @@ let calls = 0;
 const connecting = new Set<object>();
 /** How many calls name each record. */
 const named = new Map<string, number>();
+/**
+ * Likewise, but without the records that writers share. A writer seldom waits for one of those, and the holder that it
+ * does wait for may have to read it.
+ */
+const readsWait = new Map<string, number>();
 
 /**
  * Runs call once there is room for its socket. The call reports when it has opened that.
@@ -47,7 +52,7 @@ export async function withRoom<T>(
     if (turn.ahead()) {
       await turn.come(signal);
     }
-    return await inTurn(turn, turn.names, signal, call);
+    return await inTurn(turn, signal, call);
   } finally {
     turn.leave();
   }
@@ -55,17 +60,24 @@ export async function withRoom<T>(
 
 async function inTurn<T>(
   turn: Turn,
-  names: string[],
   signal: AbortSignal | undefined,
   call: (opened: () => void) => Promise<T>,
 ): Promise<T> {
+  const names = [...turn.claims.keys()];
+  const written = names.filter((name) => turn.claims.get(name));
+  const reads = written.length === 0;
+  const count = (step: number) => {
+    calls += step;
+    tally(named, names, step);
+    tally(readsWait, reads ? names : written, step);
+  };
   for (let longest = 10; ; longest = turn.share === shares.holder ? longest : Math.min(2 * longest, 1000)) {
     signal?.throwIfAborted();
-    if (hasRoom(names.some((name) => named.has(name)) ? shares.queued : turn.share)) {
+    if (hasRoom(names.some((name) => (reads ? readsWait : named).has(name)) ? shares.queued : turn.share)) {
       turn.leave();
       const ticket = {};
       connecting.add(ticket);
-      count(names, 1);
+      count(1);
       try {
         return await call(() => connecting.delete(ticket));
       } catch (error) {
@@ -75,7 +87,7 @@ async function inTurn<T>(
         }
       } finally {
         connecting.delete(ticket);
-        count(names, -1);
+        count(-1);
       }
     }
     await sleep(Math.random() * longest, undefined, { signal });
@@ -86,12 +98,11 @@ function hasRoom(share: number): boolean {
   return calls === 0 || calls < share * (limit - otherFiles());
 }
 
-function count(names: string[], step: number): void {
-  calls += step;
+function tally(counts: Map<string, number>, names: string[], step: number): void {
   for (const name of names) {
-    named.set(name, (named.get(name) ?? 0) + step);
-    if (named.get(name) === 0) {
-      named.delete(name);
+    counts.set(name, (counts.get(name) ?? 0) + step);
+    if (counts.get(name) === 0) {
+      counts.delete(name);
     }
   }
 }

@@ -22,7 +22,7 @@ const lines = new Map<string, Place>();
 export class Turn {
   share: number;
   left = false;
-  readonly names: string[];
+  readonly claims: Map<string, boolean>;
   readonly #noWait: boolean;
   readonly #places: Place[] = [];
   readonly #followers = new Set<() => void>();
@@ -31,7 +31,7 @@ export class Turn {
   /** The claims say of each record whether the call wants it alone. */
   constructor(share: number, claims: Map<string, boolean>, noWait: boolean) {
     this.share = share;
-    this.names = [...claims.keys()];
+    this.claims = claims;
     this.#noWait = noWait;
     for (const [name, alone] of claims) {
       const before = lines.get(name);

@@ -231,6 +231,17 @@ test("calls that wait for many records leave a holder the files to read", limit,
   assert.equal(await outputOf(source, 128).finally(() => holder.release()), "[ undefined ]");
 });
 
+test("a holder can read a record that its waiters would share", limit, async () => {
+  const holder = await agent.acquire({ exclusive: ["sought"] });
+  const source = `
+    import { setTimeout as sleep } from "node:timers/promises";
+    Array.from({ length: 128 }, () => agent.acquire({ exclusive: ["sought"], shared: ["rate"] }));
+    await sleep(500);
+    console.log(await agent.get(["rate"], AbortSignal.timeout(20_000)));
+    process.exit();`;
+  assert.equal(await outputOf(source, 128).finally(() => holder.release()), "[ undefined ]");
+});
+
 test("more holders than files all commit", limit, async () => {
   const source = `
     const grants = await Promise.all(Array.from({ length: 80 }, (_, n) => agent.acquire({ exclusive: ["many/" + n] })));
