@@ -34,7 +34,7 @@ func init() {
 type exportCommand struct {
 	File string `arg:"" default:"-" help:"The file to make, which appears only once it is whole. The default is standard output."`
 	CutFlags
-	Format dataset.Format `enum:",csv,jsonl" default:"" placeholder:"csv|jsonl" help:"By default the file's name decides, and otherwise it is CSV."`
+	Format dataset.Format `enum:",csv,jsonl" default:"" placeholder:"csv|jsonl" help:"By default the file's name decides, and otherwise it is CSV. A name that ends in .tsv gets tabs."`
 	JSON   bool           `name:"json" help:"The same as --format jsonl."`
 	Prefix verbatim       `placeholder:"TEXT" help:"Only records whose names start like this."`
 }

@@ -11,3 +11,6 @@
 **Test.** The sorted headers in `TestRead`.
 
 **Cost.** A title such as `Rows,3`, just above a header of two columns, now needs an empty line under it. The error says so. Rows whose values are not amounts still look like a title.
+
+A later test met that cost with `Balances,2026`. The refusal stays: the same bytes are an account called Balances that a sort has put first, and to guess wrongly loses a record with status 0.
+Of 132 other variants of three small files, as spreadsheets and people save them, none was misread, and those with ordinary titles were read.

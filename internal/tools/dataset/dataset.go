@@ -21,14 +21,17 @@ type Format string
 // The formats.
 const (
 	CSV       Format = "csv"
+	TSV       Format = "tsv" // CSV with tabs. Read finds the separator of either.
 	JSONLines Format = "jsonl"
 )
 
 // FormatOf goes by a file's extension.
 func FormatOf(path string) Format {
 	switch strings.ToLower(filepath.Ext(path)) {
-	case ".csv", ".tsv":
+	case ".csv":
 		return CSV
+	case ".tsv":
+		return TSV
 	case ".jsonl", ".ndjson", ".json":
 		return JSONLines
 	}

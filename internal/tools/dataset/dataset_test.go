@@ -210,7 +210,7 @@ func FuzzRead(f *testing.F) {
 
 func FuzzRoundTrip(f *testing.F) {
 	for _, s := range []string{"", "a", "=1+1", "-25", "-2+3", "@x", "'a", "base64:AA", "a\r\nb", "a\nb", " a", "a ", "\ta", "\xff\x00", "\ufeffa", "\ufffd", `"`, `\.`, "＝1", "name",
-		"x;=1+1;", "x; \"@A1", "x|+1+1", "a\n=1+1", "#N/A", "1E+15", "Total", "a\x1a"} {
+		"x;=1+1;", "x; \"@A1", "x|+1+1", "a\n=1+1", "#N/A", "1E+15", "Total", "a\x1a", "x,=1+1", "1,5"} {
 		f.Add("x"+s, s)
 		f.Add(s, "value")
 	}
@@ -218,13 +218,13 @@ func FuzzRoundTrip(f *testing.F) {
 		if name == "" || name[0] == 0 || len(name) > wire.MaxName || len(value) > wire.MaxValue {
 			return
 		}
-		for _, format := range []Format{CSV, JSONLines} {
+		for _, format := range []Format{CSV, TSV, JSONLines} {
 			var file bytes.Buffer
 			if err := Write(&file, format, []ledger.Kept{{Name: []byte(name), Value: []byte(value), Version: 1}}); err != nil {
 				t.Fatal(err)
 			}
-			if format == CSV {
-				checkNoFormula(t, file.String())
+			if own, ok := map[Format]rune{CSV: ',', TSV: '\t'}[format]; ok {
+				checkNoFormula(t, file.String(), own)
 			}
 			table, err := Read(bytes.NewReader(file.Bytes()), Options{})
 			if err != nil || len(table.Rows) != 1 || table.Rows[0].Name != name || table.Rows[0].Value != value {
@@ -235,14 +235,16 @@ func FuzzRoundTrip(f *testing.F) {
 }
 
 // checkNoFormula reads the file as spreadsheets do that are set to each separator.
-func checkNoFormula(t *testing.T, file string) {
+func checkNoFormula(t *testing.T, file string, own rune) {
 	t.Helper()
-	rows, err := csv.NewReader(strings.NewReader(file)).ReadAll()
+	reader := csv.NewReader(strings.NewReader(file))
+	reader.Comma = own
+	rows, err := reader.ReadAll()
 	if err != nil {
 		t.Fatal(err)
 	}
 	cells := rows[1]
-	for _, separator := range ";\t|" {
+	for _, separator := range strings.ReplaceAll(separators, string(own), "") {
 		for _, cell := range strings.FieldsFunc(file, func(r rune) bool { return r == separator || r == '\n' })[1:] {
 			cells = append(cells, cell, strings.TrimPrefix(strings.TrimLeft(cell, " "), `""`))
 		}

@@ -18,9 +18,13 @@ import (
 // Write writes records so that Read gives back the same bytes.
 func Write(out io.Writer, format Format, records []ledger.Kept) error {
 	buffered := bufio.NewWriterSize(out, 1<<20)
-	write := writeCSV
-	if format == JSONLines {
+	write := withCommas.write
+	switch format {
+	case TSV:
+		write = withTabs.write
+	case JSONLines:
 		write = writeJSON
+	case CSV:
 	}
 	if err := write(buffered, records); err != nil {
 		return err
@@ -66,15 +70,32 @@ const (
 	escapedRow   = "yes"
 )
 
-func writeCSV(out io.Writer, records []ledger.Kept) error {
+// dialect is a way to separate cells.
+type dialect struct {
+	separator rune
+	// A spreadsheet that splits on another separator sees no quotes around our cell,
+	// so a cell of its own starts after each such separator and each line end.
+	splits       string
+	innerFormula *regexp.Regexp
+}
+
+func newDialect(separator rune, splits string) dialect {
+	return dialect{separator, splits, regexp.MustCompile(`[` + splits + `][\s\pZ"]*[` + formulaStarts + `]`)}
+}
+
+// No cell keeps a tab, which is a control character.
+var withCommas, withTabs = newDialect(',', ";|\n"), newDialect('\t', ",;|\n")
+
+func (d dialect) write(out io.Writer, records []ledger.Kept) error {
 	w := csv.NewWriter(out)
+	w.Comma = d.separator
 	err := w.Write([]string{"name", "value", "version", "escaped"})
 	for i := 0; err == nil && i < len(records); i++ {
 		k := &records[i]
-		name, value, escaped := escape(string(k.Name)), string(k.Value), ""
+		name, value, escaped := d.escape(string(k.Name)), string(k.Value), ""
 		// Not so a name: to a spreadsheet that splits elsewhere, it starts a cell that runs on into the value.
 		if !negativeNumber.MatchString(value) {
-			value = escape(value)
+			value = d.escape(value)
 		}
 		if name != string(k.Name) || value != string(k.Value) || name == "name" {
 			escaped = escapedRow
@@ -91,19 +112,14 @@ func writeCSV(out io.Writer, records []ledger.Kept) error {
 // A spreadsheet runs a cell that starts with one of these, full-width forms included.
 const formulaStarts = "-=+@－＝＋＠"
 
-var (
-	negativeNumber = regexp.MustCompile(`^-[0-9]+(\.[0-9]+)?$`)
-	// A spreadsheet that splits on another separator sees no quotes around our cell,
-	// so a cell of its own starts after each such separator and each line end.
-	innerFormula = regexp.MustCompile(`[;|\n][\s\pZ"]*[` + formulaStarts + `]`)
-)
+var negativeNumber = regexp.MustCompile(`^-[0-9]+(\.[0-9]+)?$`)
 
-func escape(cell string) string {
+func (d dialect) escape(cell string) string {
 	control := func(r rune) bool { return r < ' ' && r != '\n' || r == utf8.RuneError }
 	first, _ := utf8.DecodeRuneInString(cell)
 	switch {
 	case strings.ContainsFunc(cell, control) || strings.TrimRightFunc(cell, unicode.IsSpace) != cell,
-		strings.ContainsAny(cell, ";|\n") && innerFormula.MatchString(cell):
+		strings.ContainsAny(cell, d.splits) && d.innerFormula.MatchString(cell):
 		return binaryPrefix + base64.StdEncoding.EncodeToString([]byte(cell))
 	case strings.ContainsRune(formulaStarts+textPrefix, first) || unicode.IsSpace(first) || strings.HasPrefix(cell, binaryPrefix),
 		spoilt(cell) != nil: // so that Read knows that no spreadsheet did it
