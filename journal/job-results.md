@@ -52,7 +52,7 @@ leaves a mark, and `update` fails such a job. At first an explicit `commit` igno
 with `acquire`, a debit in the parent and a credit in a child, it saved the debit alone and spent the id. So `commit` and `mark_done` refuse too.
 
 The child also closes its copies of the sockets as it is forked. The agent learns of a worker's death when its `Watch` hangs up, and a copy kept a dead worker's lock for its whole hold, up to a minute.
-A fork that C code makes runs no such hook. The hold still bounds that.
+A fork that C code makes runs no such hook. The agent then [looks for the process itself](bugs/forked-child-keeps-locks.md).
 
 ## Another id's answer
 

@@ -121,3 +121,30 @@ class ForksTest(AgentTest):
         self.assertEqual(parent.stdout.readline(), "forked\n")
         parent.kill()
         self.assertEqual(agent.get(["orphaned"], timeout=30), [None])
+
+    def test_nor_does_a_child_that_c_code_has_forked(self) -> None:
+        source = """
+            import ctypes, socket, threading
+            sent, sendall = threading.Event(), socket.socket.sendall
+            def noting(sock, request):
+                sendall(sock, request)
+                if b"/Watch " in request:
+                    sent.set()
+            socket.socket.sendall = noting
+            agent.acquire({{"exclusive": ["{name}"], "hold_ms": 60_000}})
+            sent.wait()
+            libc = ctypes.PyDLL(None)
+            if libc.fork() == 0:
+                libc.getchar()  # it keeps the GIL, which a thread that was not copied may be asking for
+                libc._exit(0)
+            print("forked")
+            sys.stdin.read()
+        """
+        for name in "reaped", "unreaped":
+            parent = self.worker(source.format(name=name))
+            assert parent.stdout
+            self.assertEqual(parent.stdout.readline(), "forked\n")
+            parent.kill()
+            if name == "reaped":
+                parent.wait()
+        self.assertEqual(agent.get(["reaped", "unreaped"], timeout=45), [None, None])

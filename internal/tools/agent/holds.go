@@ -259,10 +259,14 @@ func (t *holds) watch(ctx context.Context, id string) (lost bool, _ error) {
 	} else if err != nil {
 		return false, err
 	}
-	select {
-	case <-h.over:
-	case <-h.grant.Lost():
-	case <-ctx.Done():
+	_, timed := ctx.Deadline()
+	for look := time.Tick(defaultHold / 5); !h.endsBefore(ctx, look); {
+		// A forked child can keep a dead caller's connection open. This is repeated, since a Renew may have been on its way.
+		if !timed && callerHasDied(ctx) {
+			t.mu.Lock()
+			t.abandon(h)
+			t.mu.Unlock()
+		}
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -270,12 +274,31 @@ func (t *holds) watch(ctx context.Context, id string) (lost bool, _ error) {
 		// A caller that dies hangs up, but so does an HTTP library that tires of a
 		// silent call. So the promise stands, and a live caller's next Renew restores
 		// the hold. A deadline that passes says nothing of the caller at all.
-		if _, timed := ctx.Deadline(); !timed && t.byID[id] == h {
-			h.cutShort()
+		if !timed {
+			t.abandon(h)
 		}
 		return false, ctx.Err()
 	}
 	return h.lost || t.byID[id] == h, nil
+}
+
+// endsBefore reports whether the hold or ctx ends before the next tick.
+func (h *hold) endsBefore(ctx context.Context, tick <-chan time.Time) bool {
+	select {
+	case <-h.over:
+	case <-h.grant.Lost():
+	case <-ctx.Done():
+	case <-tick:
+		return false
+	}
+	return true
+}
+
+// abandon cuts a hold short, unless it has ended. The caller has the mutex.
+func (t *holds) abandon(h *hold) {
+	if t.byID[h.id] == h {
+		h.cutShort()
+	}
 }
 
 // drain turns away new requests, and waits until every grant has been ended by
