@@ -39,8 +39,8 @@ func init() {
 			"untested, it follows only the command's process group, which cannot read the terminal, and learns no status but the command's.\n\n" +
 			"The command also gets LOCKLEDGER_NAME, LOCKLEDGER_SESSION and, for other lockledger commands, LOCKLEDGER_HELD. " +
 			"These signals are not passed on: KILL, STOP, TSTP, TTIN, TTOU, CONT, CHLD, PIPE, URG, PROF, and the numbers 32 to 34, 63 and 64. " +
-			"On a system with no cat, a signal to a whole " +
-			"service reaches the command twice. Under cron use `setsid -w lockledger run`, or the kernel may send SIGHUP to the job's process group if one of its " +
+			"A signal to a whole service reaches the command twice " +
+			"if its sender is slow, or the system has no cat. Under cron use `setsid -w lockledger run`, or the kernel may send SIGHUP to the job's process group if one of its " +
 			"processes is paused when the command ends.",
 		example: "lockledger run --profile cluster/worker jobs/end-of-day -- ./settle.sh\nlockledger run --shared --timeout 30s fx/eur -- sh -c 'echo $LOCKLEDGER_TOKEN'\n" +
 			"lockledger run --once interest/2027-01-06 --issued 2027-01-06T22:00:00Z jobs/interest -- ./interest.sh",

@@ -34,7 +34,7 @@ type cat struct {
 func (b *bystander) start() {
 	path, err := exec.LookPath("cat")
 	if err != nil {
-		return
+		path = "/bin/cat" // a service's path may have only its own programs
 	}
 	theirs, ours, err := os.Pipe()
 	if err != nil {
@@ -46,7 +46,7 @@ func (b *bystander) start() {
 	runtime.LockOSThread() // a child inherits its thread's mask
 	defer runtime.UnlockOSThread()
 	if unix.PthreadSigmask(unix.SIG_BLOCK, &blocked, &was) == nil {
-		command := exec.Command(path) //nolint:gosec,noctx // it is on the path that the command has, and close ends it
+		command := exec.Command(path) //nolint:gosec,noctx // it is the system's, or on the path that the command has, and close ends it
 		command.Stdin = theirs
 		err = command.Start()
 		_ = unix.PthreadSigmask(unix.SIG_SETMASK, &was, nil)

@@ -1,6 +1,6 @@
 #!/bin/bash
-# SIGTERM goes to a job's command and to each of run's processes, as when systemd stops a service. With no cat on the path, the command gets it twice.
-# With CONTROL=1 there is a cat.
+# SIGTERM goes to a job's command and to each of run's processes, as when systemd stops a service. If the sender is slow, the command gets it twice.
+# With CONTROL=1 it reaches run last.
 #
 # Symptom: ^WRONG: the command got the signal 2 times
 # Seconds: 5
@@ -10,7 +10,6 @@
 up --witnesses 3
 mkdir bin
 ln -s "$(command -v sleep)" bin
-control && ln -s "$(command -v cat)" bin
 cat >job <<'END'
 trap 'echo >>got' TERM
 echo $$ >pid
@@ -29,10 +28,12 @@ around() {
 	echo "$1"
 }
 mapfile -t rest < <(around $run)
-# The command gets it first, or a second copy could merge with the first.
-kill -TERM "$(cat pid)"
+first=("$run") later=("${rest[@]::${#rest[@]}-1}" "$(cat pid)")
+control && first=("$(cat pid)") later=("${rest[@]}")
+kill -TERM "${first[@]}"
+# Otherwise a second copy could merge with the first.
 await 30 test -s got || broken "the command did not get it"
-kill -TERM "${rest[@]}"
+kill -TERM "${later[@]}"
 sleep 1
 touch enough
 wait $run
