@@ -185,6 +185,21 @@ func TestPrintedCommandsOfPermissions(t *testing.T) {
 	r.refuses("put --profile @profile bank-9/1 1", strings.TrimSpace(r.block("not allowed")))
 }
 
+func TestPrintedCommandsOfUpkeep(t *testing.T) {
+	r, _ := newLocalReader(t, "changes.md")
+	r.sh("lockledger put acct/1 before")
+	r.swaps = []string{"1204-9f3c2a71d0b4e655", found(`Cursor: (\S+)`, r.enter("exec 2>&1\n"+r.line("balances.jsonl")))[0], " --follow", ""}
+	r.sh("lockledger put acct/1 after")
+	r.matches(r.enter(r.line("--after")), "before.*after")
+
+	r.page, r.swaps = "deploy.md", []string{"10.0.9.7", "127.0.0.1"}
+	r.set("KEY", r.keygen("cluster/reader"))
+	r.follow("revoke --owner", "[Rr]evoked")
+	r.set("KEY", r.keygen("provider-3"))
+	r.follow("lockledger tolerance", "")
+	r.matches(read(t, r.path("owner/cluster.json")), "provider-3")
+}
+
 func TestPrintedCommandsOfGateways(t *testing.T) {
 	newReader(t, "gateways.md").follow("--gateways 2", "serving.*GATEWAY")
 }

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"net/http"
 	"net/http/httptest"
 	"regexp"
 	"testing"
@@ -20,22 +21,43 @@ func shows(t *testing.T, template string, data any, pattern string) {
 	}
 }
 
+// waitsOn gives the long waits of a record with a holder and a waiter.
+func waitsOn(l listing.Lock) answer[*queues] {
+	l.Name, l.Holders, l.Waiters = []byte("a"), 1, 1
+	now := time.Now()
+	return answer[*queues]{Value: (&waitTimer{monitor: new(monitor)}).time(&listing.Locks{Locked: 1, Records: []listing.Lock{l}}, now, now), At: now}
+}
+
 func TestAWaitOutlastsItsWitnessesAndAHoldItsOutages(t *testing.T) {
 	for pattern, l := range map[string]listing.Lock{
 		"<b>2m2s</b>.*for 2m10s": {Waited: 12 * time.Second, Stalled: 12 * time.Second, Tickets: []listing.Ticket{{Held: true, Elapsed: 130 * time.Second}, {Elapsed: 122 * time.Second}}},
 		"<b>1m0s</b>.*for 1m0s":  {Waited: time.Minute, Stalled: time.Minute, Tickets: []listing.Ticket{{Held: true, Elapsed: 9 * time.Second}, {Elapsed: 8 * time.Second}}},
 	} {
-		l.Name, l.Holders, l.Waiters = []byte("a"), 1, 1
-		now := time.Now()
-		timed := (&waitTimer{monitor: new(monitor)}).time(&listing.Locks{Locked: 1, Records: []listing.Lock{l}}, now, now)
-		shows(t, "waits", answer[*queues]{Value: timed, At: now}, pattern)
+		shows(t, "waits", waitsOn(l), pattern)
 	}
 }
 
-func TestATimeInDoubtIsShownAsARange(t *testing.T) {
+// timeInDoubt gives the timeline of a ticket whose receipt has only a range of times.
+func timeInDoubt() any {
 	at := func(second int64) time.Time { return time.Unix(second, 0) }
 	w := newReplay(&history.History{Entries: []history.Entry{
 		{Ticket: 1, Kind: "queued", Time: at(0), Latest: at(5)}, {Ticket: 1, Kind: "granted", Time: at(7)}, {Ticket: 1, Kind: "released", Time: at(8)},
 	}}).window(0, nil)
-	shows(t, "timeline", overview{Timeline: answer[*window]{Value: w, At: time.Now()}}, `00:00:00.000 to 00:00:05.000.*"Waited">2 s to 7 s<.*"Held">1 s<`)
+	return overview{Timeline: answer[*window]{Value: w, At: time.Now()}}
+}
+
+func TestATimeInDoubtIsShownAsARange(t *testing.T) {
+	shows(t, "timeline", timeInDoubt(), `00:00:00.000 to 00:00:05.000.*"Waited">2 s to 7 s<.*"Held">1 s<`)
+}
+
+// RareStates serves them to the browser's tests, with the page's style. They are made for each request, or they would be out of date.
+func RareStates() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/assets/", http.FileServerFS(assets))
+	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
+		render(w, "head", nil)
+		render(w, "waits", waitsOn(listing.Lock{Waited: 12 * time.Second, Tickets: []listing.Ticket{{Held: true, Elapsed: 130 * time.Second}, {Elapsed: 122 * time.Second}}}))
+		render(w, "timeline", timeInDoubt())
+	})
+	return mux
 }
