@@ -6,7 +6,7 @@ The verdicts come from reading the manual, the help texts and the bugs' pages. T
 - **Kept:** the stronger promise holds again.
 - **Open:** the breach is a [known issue](../README.md#known-issues), with a test that is expected to fail.
 - **Limit:** no fix is possible, or the change ended a worse bug.
-- **Unsettled:** it is none of those yet. It still needs a fix, an argument, or a known issue with a test.
+- **Missed:** it is a target for speed. The manual states the stronger target and the measured miss. No work on speed was done for 0.5.0.
 
 ## Weaker than in an earlier release
 
@@ -24,7 +24,7 @@ The verdicts come from reading the manual, the help texts and the bugs' pages. T
 | Damage is told from a torn write. | Kept, at a second sync a round: [power-cut-hides-double-damage](bugs/power-cut-hides-double-damage.md). |
 | Tokens rise after every restore. | A limit if unspent nonces are put back, since every input is then as it was: [tokens-repeat-or-fall](bugs/tokens-repeat-or-fall.md). |
 | No flood displaces a proof. | Open: [convict-pushes-out-proofs](bugs/convict-pushes-out-proofs.md). |
-| All locks are free when `Commit` returns. | Unsettled. Across shards some stay for a round more, which was [chosen for speed](all-shards-at-once.md). No read misses the write. |
+| All locks are free when `Commit` returns. | Open: [commit-leaves-locks-a-round](bugs/commit-leaves-locks-a-round.md). |
 | `run` stops what a job leaves behind, and frees the lock. | A limit. [A daemon looks like a slow filter](run-whole-tree.md), and stopping those lost output: [run-kills-output-filter](bugs/run-kills-output-filter.md). |
 | An audit times replies as workers saw them. | Taking off the bank's own delay ended false charges such as [claim-charges-a-paused-gateway](bugs/claim-charges-a-paused-gateway.md). [Later rounds](bugs/claim-misses-later-rounds.md) count behind a gateway too. |
 | An exhibit has every attempt, and its maker can change none. | Open: [exhibit-omits-held-repeat](bugs/exhibit-omits-held-repeat.md), [exhibit-can-be-altered](bugs/exhibit-can-be-altered.md). |
@@ -33,9 +33,9 @@ The verdicts come from reading the manual, the help texts and the bugs' pages. T
 | Any profile can export, without locks. | A limit for confined keys, which must not get a whole shard. Without locks they could [see half a transfer](bugs/confined-export-fails-in-freeze.md). Other keys are as before. |
 | The agent's error code says whether it wrote. | A limit, since gRPC's libraries make the same codes: [grpc-unavailable-pays-twice](bugs/grpc-unavailable-pays-twice.md). |
 | Nodes upgrade in turn, and old clients go on. | A limit. Old clients had [three bugs that could not be fixed](one-release.md). An old `archive` logs why it is refused, but does not stop. |
-| A node needs twice its records in memory, and four times on disk. | Unsettled. The manual has the larger figures and smaller allowances of [the budget](memory-budget.md). Whether the old ones could be safe has not been tried. |
+| A node needs twice its records in memory, and four times on disk. | Kept, but for 64 MiB: a shard is full at half the memory and a quarter of the disk, as in 0.3.0. The manual's 2.5 and five times keep it under the alert at 80%. The smaller allowance is a limit, since [the budget](memory-budget.md) ended three bugs in which nodes passed their memory. |
 | A faulty worker harms only what it locks. | Partly kept, since other keys retain some room: [confined-key-fills-shard](bugs/confined-key-fills-shard.md), [confined-key-floods-shard](bugs/confined-key-floods-shard.md). |
-| The earlier latencies and speed targets. | Unsettled. Even the eased targets are [missed](../docs/performance.md). The earlier ones were 1.3 and 2 times the floor, and 720 hand-offs a second. |
+| The earlier latencies and speed targets. | [Missed](../docs/performance.md). The targets are again 1.3 and 2 times the floor, and 720 hand-offs a second. |
 | Witnesses have ten minutes of log. | A limit, since a bounded disk cannot promise a time at every load. The archive keeps the log. |
 
 ## Where the documents disagreed
@@ -57,11 +57,11 @@ The verdicts come from reading the manual, the help texts and the bugs' pages. T
 | Does a node keep to its budget? | Open: [small-node-passes-its-memory](bugs/small-node-passes-its-memory.md). The page of limits now gives the same memory as the sizing. |
 | Which convictions do witnesses keep? | The first and the latest on each charge. The help is corrected. |
 | Does `export` work in a freeze? | Kept: [confined-export-fails-in-freeze](bugs/confined-export-fails-in-freeze.md). |
-| Does every transfer across shards take two rounds? | Unsettled. A first call, or one that must [reserve room](pin-reservations.md), takes more, as the manual says. |
+| Does every transfer across shards take two rounds? | A limit in two cases. [Reserving room](pin-reservations.md) ended a bug by which one key could overfill a shard. A client's first call must open its session first, or its home could not [bar an aborted pin](all-shards-at-once.md#a-bar-of-fixed-size), and would save half a transfer. |
 | Does a refill take 20 s, and a failover with no standby keep locks? | Kept: [refill-misses-30s](bugs/refill-misses-30s.md), [no-standby-loses-locks](bugs/no-standby-loses-locks.md). The refill was not timed again on separate machines. |
 | Does everyone learn a new cluster file unaided? | The help keeps that promise. Open: [node-stranded-by-changes](bugs/node-stranded-by-changes.md). |
 | What does `evict` bar? | One client. A process that has the key can open another, so only revoking bars it. The page of limits is corrected. |
 | Does the feed give each commit once and whole? | No write comes twice. Parts are open: [feed-splits-or-repeats-commit](bugs/feed-splits-or-repeats-commit.md). |
-| Do 25,000 workers get their rate and their burst? | Unsettled. As separate clients, or on separate machines, they [miss those targets](../docs/performance.md#separate-machines). |
+| Do 25,000 workers get their rate and their burst? | [Missed](../docs/performance.md#separate-machines) as separate clients, or on separate machines. The README says both. |
 | Does each deletion raise the version? | Yes. `delete` of a record with no value deletes nothing. |
 | Do witnesses need 4 cores or 8? | The figure was measured with 8, and the sizing is corrected. |

@@ -5,6 +5,7 @@ Found by an independent test of upgrades. **It is open.**
 **How it shows.** A gRPC caller opens an account with `if_exists: false`, by which it means "only if there is none". The agent refuses that from today's stubs. From those of 0.3.0 it answers OK, and overwrites the balance, as 0.3.0 did.
 
 **Cause.** The field was a plain `bool` then, and protobuf does not send a false one. The request is byte for byte that of a write with no condition, from stubs of any release.
+`protoc --encode` gave the same 13 bytes for it under the schema of 0.3.0 as for a plain write under those of 0.3.0, 0.4.0 and 0.5.0.
 
 **Why there is no fix.** The agent must give the same answer to the same bytes, so whatever refuses this call refuses a correct one too.
 

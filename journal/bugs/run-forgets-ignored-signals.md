@@ -6,9 +6,9 @@
 
 **Cause.** Go's runtime sets its handlers in `initsig`, before any of our code runs. It keeps the earlier ones in a private table, and `signal.Ignored` knows only of those that it has left alone. `exec` then resets each caught signal to its default.
 
-**Why there is no fix yet.** Each way to learn the earlier state was weighed, and none was built:
+**Why there is no fix yet.** No way to learn the earlier state fits a static Go program:
 
-- A C constructor runs early enough, but would make the release need cgo.
+- A C constructor was tried in a small program. It saw the ignored SIGTERM, where `signal.Ignored` did not. But it needs cgo, and releases are static builds without it, for each system from one machine.
 - The linker refuses a `go:linkname` of the runtime's private table.
 - The parent's entry in `/proc` is no guide. An interactive shell ignores SIGTERM and SIGQUIT, and its children must not.
 

@@ -12,5 +12,17 @@ If another host has done the job meanwhile, it says so. A `run` that wakes from 
 **Cost.** Such a `run` waits behind the lock's next holder.
 
 **What is open.** The job's last act and the record are on different machines, so a crash can fall between them. The cluster then sees just what it sees of a `run` that died before its job did anything.
-A mark saved before the job starts would let it refuse both. But then no other host would take over from one that has crashed, which is what `run --once` on every host is for, and each crash would need an operator.
-So a job runs at least once, and only writes with ids of their own happen exactly once. `test/known/run-once-runs-twice` shows it.
+Whatever the next `run` does is wrong for one of the two: it does a finished job again, or never does an unfinished one.
+
+**The attempt.** A build of about 50 lines saved a second id before each start, and a third after each failure. A `run` that found a start with no failure refused, with status 74. Each row is one trial on real processes, with a second `run` of the same id:
+
+| the first `run` | payments today | with the marks |
+|---|---|---|
+| is killed after the job has paid | 2 | 1 |
+| is killed before that | 1 | 0 |
+| loses its lock before that | 1 | 0 |
+
+So it ends this bug, but only by ending the promise that a job which has not succeeded is run again. That is why the manual starts the job on every host, and each reboot or lost lease during a job would now stop it everywhere, for good.
+Nor does it make a repeat safe, since a job that pays and then fails is still run again. It was not kept.
+
+No rule keeps both promises. A job runs at least once, and only writes with ids of their own happen exactly once. `test/known/run-once-runs-twice` shows it.

@@ -9,4 +9,6 @@ Found by an independent test of `run`. **It is open.**
 **Why there is no fix.** Only tracing could show `run` that status, and it would not say what the status means. To the kernel this script is one that has started a child, collected a status of 2 and gone on.
 So is a correct script that runs `sort file || fallback`, or a `grep` with no match. The difference lies in bash's memory alone. Failing both would mean that such correct jobs are never recorded, and so are run again on every host.
 
+Knowing that the child was a filter would not help. We traced this script, and one that adds `wait $! || true` because its filter is optional. Their waits, statuses and exits were the same, line for line, since bash had reaped the filter before either asked.
+
 Only the script can say that its filter matters, by `wait $!` after it. The manual shows that.

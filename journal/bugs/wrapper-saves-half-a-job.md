@@ -12,4 +12,4 @@ They now spoil the grant, [as in Go](hidden-failure-saves-half.md), so the commi
 **Cost.** A job can no longer use that error to find out whether it holds a record.
 
 **What has no fix.** A job whose `zip` met a short list, or that caught its own exception, makes the same calls and returns the same value as a correct job that writes less. Any rule that refuses one refuses the other.
-[job-results.md](../job-results.md#what-no-rule-ends) has the rules that were weighed, and why a hidden `StopIteration` is not traced. `test/known/wrapper-saves-half-a-job` shows it.
+[job-results.md](../job-results.md#what-no-rule-ends) has the rules that were weighed, and why a hidden `StopIteration` is not traced. From Python 3.12, `sys.monitoring` could see that one exception without displacing a debugger. It was not tried, since the short `zip` raises nothing and would remain. `test/known/wrapper-saves-half-a-job` shows it.

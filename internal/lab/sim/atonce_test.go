@@ -8,6 +8,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -57,6 +58,23 @@ func TestATransferAcrossShardsTakesTwoRounds(t *testing.T) {
 		if t.Logf("%d shards take %.2f times as long as one", shards, ratio); ratio > 1.3 {
 			t.Fail()
 		}
+	}
+}
+
+// The worker is far from the higher shard, and the other client near.
+func TestACommitAcrossShardsFreesItsLocksBeforeItReturns(t *testing.T) {
+	w := start(t, sim.Config{Shards: 2})
+	c, other, names := regular(t, w, 0), regular(t, w, 0), onEachShard(w, "")
+	call := hold(t, c, names)
+	far := w.Hold(sim.From(c.Node), inShard(1))
+	call.Commit("x", "x")
+	returned := call.AwaitEnd(100*time.Millisecond) && call.Err == nil
+	try := other.Try(sim.Exclusive(names[1]))
+	try.AwaitGrant(100 * time.Millisecond)
+	knownbug.Shows(t, "commit-leaves-locks-a-round", returned && errors.Is(try.Err, session.ErrBusy), "a try is busy after the commit has returned")
+	far.Release()
+	if got := whole(t, other, names); got != "x" {
+		t.Errorf("the records have %q", got)
 	}
 }
 
