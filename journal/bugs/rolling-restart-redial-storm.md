@@ -84,3 +84,11 @@ The first pair ran while the host was short of processor time. So first calls co
 A trace of one idle client in the simulator confirmed part of the earlier guess. The leader told it twice of the epoch that a restart opens, and it then took its link to that same leader for lost.
 So its next write reached the witnesses first, and cost two greetings and one more signed frame. It now keeps the link, and the leader tells it once: `TestAWitnessThatRestartsCostsAnIdleClientOnlyOneMessageFromEachNode`.
 [Polled links](../polled-links.md) help too. The handshakes remain, at about 0.7 ms each for the witness, of which a seventh is ours and the rest TLS and the kernel.
+
+## What its case hid
+
+The case failed CI with another symptom, which was [a bug of its own](lagging-witness-reads-its-backlog.md). The gaps remain after that fix: 0.7 to 1.0 s.
+
+The case itself had two faults. It gave `--safe-to-stop` 20 s, as it had before the rule that 15 s must pass, so runs without the hang used 15 to 19 of them. In the longest, two witnesses had lately been 300 ms behind, and were rightly no spares.
+Now the case fails after 20 s if a witness is not good, as in the hang. If all are, it waits 20 s more, and then judges the restarts that it has made.
+It also took only the gap for this bug, though the known issue says that slower cores fail calls and cost locks, with or without a restart. With three spinning loops beside the nodes that happened in both runs, so the machine's speed decided whether CI passed.
