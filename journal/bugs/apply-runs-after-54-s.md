@@ -23,3 +23,5 @@ These were dropped on paper:
 A write that is already in a batch is [beyond a fix](sent-apply-runs-after-outage.md). Another part was [apply-waits-for-its-other-ids](apply-waits-for-its-other-ids.md).
 
 **Tests.** "An Apply sent to a paused leader" in `TestCallsEndAlikeWithinAndAcrossShards`, and `TestAWaitingApplyKeepsItsDeadline`.
+
+**The agent's `Apply` and the commands carry no deadline,** and that breaks no promise. They [wait for as long as their caller](waiters-give-up.md), so the 54 s were never theirs. A caller that gives up after its changes were sent is told that the outcome is unknown, as in Go, and can call the job off.

@@ -1,9 +1,22 @@
-# After an outage, a lightly loaded client refuses calls (open)
+# After an outage, a lightly loaded client refused calls
 
-**Found by** an independent test of [the refusal of calls in an overload](overload-collapse.md#refusing-calls), which caused it. That page has the figures, and an attempt that failed.
+**Found by** an independent test of [the refusal of calls in an overload](overload-collapse.md#refusing-calls), which caused it. That page has the figures, and a first attempt that failed.
 
-**How it shows.** An outage outlasts the calls' deadlines. The client then refuses new calls that would have succeeded. They write nothing.
+**How it showed.** An outage outlasted the calls' deadlines. The client then refused new calls that would have succeeded: about 900 of 5,000. They wrote nothing.
 
-**Cause.** Calls that miss their deadlines in an outage look like those that miss them in an overload. The earlier fix stays, since a lasting collapse is worse than a moment's refusals.
+**Cause.** Any call that gave up unsent counted as a sign of overload, and so did a large backlog. An outage gives both. It also leaves the estimate of a round long, so new calls looked hopeless, and each refusal kept the refusals going.
 
-**Test.** [outage-starts-refusals](../../test/known/outage-starts-refusals), which is expected to fail.
+**Fix.** A call counts only if, for all of its time, the session's answers left requests waiting for the window. That begins with an answer, so a call that was made in an outage does not count, however short the outage is. A call across shards counts from its first request.
+A backlog counts once the window has been full for an eighth of the new call's time. A client that was overloaded before the outage still is.
+
+**What failed.** These were tried in the simulator, in place of the full window.
+
+| a call counts if, for all of its time | result |
+|---|---|
+| the session was saturated, and no answer was overdue | Answers are overdue in an overload too. Twice as many calls were left to their deadlines as the test allows. |
+| the session was saturated | Long writes wait for credit while rounds are short. Four loads kept 14 to 50% of their capacity. |
+
+**Cost.** Refusals begin about a round later. The simulator's overloads keep 113 to 300% of their capacity, against 103 to 300% before. Overload was not measured again on real processes.
+A client that cannot work off an outage's backlog within a new call's deadline is overloaded, and does refuse calls. That happened on two cores that also ran the nodes and two other busy programs.
+
+**Tests.** `TestNoCallIsRefusedAfterAnOutageThatOutlastsItsDeadline`, `TestNoCallAcrossShardsIsRefusedAfterAnOutage` and `TestWhichCallsASaturatedSessionAdmits`.

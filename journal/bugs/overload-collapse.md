@@ -188,5 +188,5 @@ Calls with under 50 ms are now never refused. A limit of one round would not do,
 
 **Cost.** A call can fail before its deadline. A process with over 16,384 calls unsent can be refused some that would have finished. A saturated writer sends more of its frames to every witness.
 
-An outage that outlasts the deadlines also starts refusals, under a light load. With 1,000 mixed calls a second on two shards, deadlines of 1 s and all witnesses paused for 1.5 s, about 880 of 4,000 calls were refused.
+An outage that outlasted the deadlines also [started refusals](outage-starts-refusals.md), under a light load. With 1,000 mixed calls a second on two shards, deadlines of 1 s and all witnesses paused for 1.5 s, about 880 of 4,000 calls were refused.
 In four such pauses 2,543 to 2,578 succeeded, against 2,842 to 2,933 before the change. Ignoring the calls that give up after waiting in an outage did not help: 2,504 to 2,893 succeeded.

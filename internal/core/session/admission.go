@@ -12,6 +12,7 @@ import (
 // deadlines, they would take the process's memory and cores from the calls that can finish, and from the renewals.
 //
 // No call is refused until one with about as much time has given up unsent, or the process has very many unsent. So a mere pause or burst fails no call.
+// Either counts only once answers have left the window full. An outage has no answers, so the calls that pile up in one start no refusals.
 
 // ErrOverloaded ends a call that has not been sent, before its deadline.
 var ErrOverloaded = fmt.Errorf("lockledger: too many calls wait for this one to finish in time (%w)", context.DeadlineExceeded)
@@ -31,6 +32,7 @@ const (
 // door is the outbox as callers see it. It has no lock, since a starved caller could keep that from the session.
 type door struct {
 	round     atomic.Int64 // zero unless the session is saturated
+	fullSince atomic.Int64 // every answer since has found requests waiting for the window; zero if the last has not
 	lines     [2]line
 	passing   atomic.Bool // a write is under way, and an earlier read is unsent
 	closed    atomic.Bool // the last read was refused
@@ -38,6 +40,12 @@ type door struct {
 	refused   atomic.Uint64
 	at        time.Duration // the last turn
 	unsent    int           // its part of Config.Unsent
+}
+
+// fullFor reports whether the window has been full for so long.
+func (d *door) fullFor(span, now time.Duration) bool {
+	since := time.Duration(d.fullSince.Load())
+	return since != 0 && now-since >= span
 }
 
 // line is the unsent requests of one class.
@@ -66,7 +74,7 @@ func (s *Session) Admit(op *Op, now, deadline time.Duration) (pause time.Duratio
 		return 0, true
 	}
 	mayWait := deadline - now - roundsPerJob*round
-	if s.Unsent.Load() > manyUnsent {
+	if s.Unsent.Load() > manyUnsent && d.fullFor((deadline-now)/shareOfTime/2, now) { // as the oldest must in tooLong
 		mayWait /= shareOfTime
 	} else if deadline-now > time.Duration(d.shedsUpTo.Load()) {
 		return 0, true
@@ -87,8 +95,13 @@ func (s *Session) Admit(op *Op, now, deadline time.Duration) (pause time.Duratio
 }
 
 // noteSaturation is given each round, after the window.
-func (o *outbox) noteSaturation(round time.Duration) {
+func (o *outbox) noteSaturation(round, now time.Duration) {
 	o.saturated = o.window.queues(min(round, o.pacer.Round())) && (o.saturated || o.crowded && o.window.late)
+	if o.crowded {
+		o.door.fullSince.CompareAndSwap(0, int64(now))
+	} else {
+		o.door.fullSince.Store(0)
+	}
 }
 
 // shedding says which calls may be refused: those with no more time than others that are failing anyway.
@@ -96,11 +109,17 @@ type shedding struct{ until, upTo time.Duration }
 
 func (s *Session) sheds() bool { return s.now < s.outbox.shedding.until }
 
-// gaveUp notes a call that has been given up before it was in a frame.
+// gaveUp notes a call that has been given up before it was in a frame. That shows an overload if the window was full for all of its time.
 func (s *Session) gaveUp(r *Request) {
-	if s.noteUnsent(); r.made != 0 {
-		waited := r.made.until(s.now)
+	waited := r.made.until(s.now)
+	if r.Rounds != nil && r.Rounds.Began != 0 {
+		waited = s.now - r.Rounds.Began
+	}
+	if r.made != 0 && s.outbox.door.fullFor(waited, s.now) {
+		s.noteUnsent()
 		s.outbox.shedding.upTo = max(s.outbox.shedding.upTo, waited+waited/4)
+	} else {
+		s.expiredUnsent()
 	}
 }
 
@@ -120,7 +139,11 @@ func (s *Session) stepDoor() {
 			s.shed()
 		}
 	}
-	if s.closed || s.Stalled() || len(s.frames) == 0 && o.empty() && s.now-s.lastPart > o.pacer.Round() {
+	idle := len(s.frames) == 0 && o.empty() && s.now-s.lastPart > o.pacer.Round()
+	if idle {
+		d.fullSince.Store(0)
+	}
+	if s.closed || s.Stalled() || idle {
 		o.saturated = false
 	}
 	if !o.saturated {

@@ -15,6 +15,7 @@ func TestWhichCallsASaturatedSessionAdmits(t *testing.T) {
 	for name, c := range map[string]struct {
 		time, failing time.Duration
 		elsewhere     int64 // unsent requests of the process
+		resumed       bool  // answers have only just returned
 		stalled, want bool
 	}{
 		"no call has failed":          {time: 250 * ms, want: true},
@@ -23,6 +24,7 @@ func TestWhichCallsASaturatedSessionAdmits(t *testing.T) {
 		"it is too brief to pile up":  {time: 8 * ms, failing: 10 * ms, want: true},
 		"it has time enough":          {time: 2000 * ms, failing: 2000 * ms, want: true},
 		"the process has many unsent": {time: 2000 * ms, elsewhere: manyUnsent},
+		"an outage has left those":    {time: 2000 * ms, elsewhere: manyUnsent, resumed: true, want: true},
 		"its wait is short even then": {time: time.Minute, elsewhere: manyUnsent, want: true},
 		"the cluster does not answer": {time: 250 * ms, failing: 250 * ms, elsewhere: manyUnsent, stalled: true, want: true},
 	} {
@@ -32,7 +34,10 @@ func TestWhichCallsASaturatedSessionAdmits(t *testing.T) {
 		for range 1000 {
 			s.Submit(&Request{Op: OpOf(lt.Acquire(0, lock.Shared, "a")), Watcher: deaf{}})
 		}
-		s.now += 600 * ms
+		o.door.fullSince.Store(int64(s.now + ms))
+		if s.now += 600 * ms; c.resumed {
+			o.door.fullSince.Store(int64(s.now - 60*ms))
+		}
 		o.window, o.saturated, o.shedding, s.open = window{size: 100}, true, shedding{s.now + shedsFor, c.failing}, [2]int{100, 1}
 		s.Unsent.Store(c.elsewhere)
 		s.stalled.Store(c.stalled)

@@ -14,6 +14,8 @@ const maxCalls = 256
 // Rounds is what a request's operations are to such a call.
 type Rounds struct {
 	Opening, Closing wire.Round
+	// Began, if set, is when the call made an earlier request in another shard.
+	Began time.Duration
 
 	asked          time.Duration // for Op
 	opened, closed time.Duration // when Op and its end were last framed
@@ -24,6 +26,9 @@ type Rounds struct {
 
 	promised time.Duration // see Promised
 }
+
+// Asked is when the request was last submitted. It runs in the session's turn.
+func (n *Rounds) Asked() time.Duration { return n.asked }
 
 // round returns what the operation that is being packed is to its call.
 func (s *Session) round(r *Request) wire.Round {

@@ -28,7 +28,7 @@ func (r *Request) verb(n int, verb wire.Verb) wire.Verb {
 func (r *Request) ask(n int, verb wire.Verb) bool {
 	l := r.legs[n]
 	if l.request.Op.Verb = r.verb(n, verb); n > 0 {
-		l.request.Op.Rest = r.homed
+		l.request.Op.Rest, l.rounds.Began = r.homed, r.began
 	}
 	if !l.do(l.submit) {
 		r.release(session.ErrClosed)
@@ -45,8 +45,9 @@ func (l *leg) submit() {
 	}
 }
 
-// nameHome has the pins that are asked for from now on name this request. Earlier ones may still be reading the last name.
+// nameHome runs in the home's turn, and has the pins that are asked for from now on name this request. Earlier ones may still be reading the last name.
 func (r *Request) nameHome(home wire.Ref) {
+	r.began = r.legs[0].rounds.Asked()
 	if r.home.Home = home; r.pins {
 		r.homed = &wire.Op{Across: &wire.Across{Home: home}}
 	}

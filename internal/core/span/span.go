@@ -54,6 +54,7 @@ type Request struct {
 	mu        sync.Mutex
 	phase     phase
 	call      call
+	began     time.Duration // when the home was asked
 	deadline  time.Duration // of the Commit or Release
 	home      wire.Across
 	homed     *wire.Op      // what a pin says of its home

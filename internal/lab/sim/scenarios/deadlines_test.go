@@ -3,6 +3,7 @@ package scenarios
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -87,5 +88,76 @@ func TestAnOverloadedClientRefusesCallsAndKeepsTheRestInOrder(t *testing.T) {
 	}
 	if expired := len(calls) - granted - refused; granted == 0 || refused < 10*expired || refused == 0 || !held.Valid() {
 		t.Errorf("%d calls were granted, %d refused and %d left to their deadlines; the lock is kept: %v", granted, refused, expired, held.Valid())
+	}
+}
+
+// The calls that fail in an outage, and its backlog, are no sign of an overload.
+func TestNoCallIsRefusedAfterAnOutageThatOutlastsItsDeadline(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct{ outage, deadline, every time.Duration }{
+		{250 * ms, 100 * ms, ms}, // too short for an answer to be overdue
+		{1000 * ms, 1000 * ms, ms},
+		{1500 * ms, 1000 * ms, ms},
+		{1500 * ms, 250 * ms, ms},
+		{6000 * ms, 5000 * ms, ms / 5}, // the process has very many unsent
+	} {
+		t.Run(fmt.Sprint(c.outage, " ", c.deadline), func(t *testing.T) {
+			w := newWorld(t, sim.Config{})
+			client := w.AddClient(cluster.Worker, 0)
+			hold(t, client, "first")
+			w.After(200*ms, func() { w.After(c.outage, w.Hold(sim.To(client.Node)).Release) })
+			var calls []*sim.Call
+			for n := range int((c.outage + time.Second) / c.every) {
+				call := client.AcquireWithin(c.deadline, []func(string) wire.Claim{sim.Shared, sim.Exclusive}[n%2](fmt.Sprint(n)))
+				call.Changed = call.Release
+				w.After(c.deadline, call.Release)
+				calls = append(calls, call)
+				w.Run(c.every)
+			}
+			expectNoRefusal(t, w, calls)
+		})
+	}
+}
+
+// Such a call comes to its second shard with little time left, which it has not lost to a full window.
+func TestNoCallAcrossShardsIsRefusedAfterAnOutage(t *testing.T) {
+	const outage, deadline = 1500 * time.Millisecond, time.Second
+	w := newWorld(t, sim.Config{Shards: 2})
+	w.Latency = 20 * time.Millisecond
+	for _, n := range w.Servers() {
+		n.Bandwidth = 600_000
+	}
+	client := w.AddClient(cluster.Worker, 0)
+	var names [2][]string
+	for n := 0; min(len(names[0]), len(names[1])) < 3000; n++ {
+		shard := w.File.ShardOf([]byte(fmt.Sprint(n)))
+		names[shard] = append(names[shard], fmt.Sprint(n))
+	}
+	w.After(500*time.Millisecond, func() { w.After(outage, w.Hold(sim.To(client.Node)).Release) })
+	var calls []*sim.Call
+	for n := range 3000 {
+		both := []string{names[0][n], names[1][n]}
+		slices.Sort(both)
+		op := wire.Op{Verb: wire.Acquire, Claims: []wire.Claim{sim.Exclusive(both[0]), sim.Exclusive(both[1])}}
+		call := client.Ask(session.Request{Op: session.OpOf(op), Deadline: client.Now() + deadline})
+		call.Changed = call.Release
+		w.After(deadline, call.Release)
+		calls = append(calls, call)
+		w.Run(time.Millisecond)
+	}
+	expectNoRefusal(t, w, calls)
+}
+
+func expectNoRefusal(t *testing.T, w *sim.World, calls []*sim.Call) {
+	t.Helper()
+	w.Run(time.Second)
+	var refused int
+	for _, call := range calls {
+		if errors.Is(call.Err, session.ErrOverloaded) {
+			refused++
+		}
+	}
+	if last := calls[len(calls)-1]; refused > 0 || !last.Granted {
+		t.Errorf("%d of %d calls were refused; the last was granted: %v", refused, len(calls), last.Granted)
 	}
 }
