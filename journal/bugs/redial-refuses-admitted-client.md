@@ -1,9 +1,15 @@
-# A restarted node refuses clients that it had admitted (open)
+# A restarted node refused clients that it had admitted
 
 **Found by** an independent test of the fix for [crowded-links-cost-a-lock](crowded-links-cost-a-lock.md), which caused it.
 
-**How it shows.** Nodes with room for 113 links had 98 of one key and 12 of another. After a restart they refused some of the first key's, in six runs of six. No lock was lost.
+**How it showed.** Nodes with room for 113 links had 98 of one key and 12 of another. After a restart they refused some of the first key's, in six runs of six. No lock was lost.
 
-**Cause.** A key's share depends on what is free when it dials, so it is smaller if the other key comes first. No fix was tried. The earlier fix stays, since that bug cost a lock.
+**Cause.** A key's share depended on what was free when it dialled, so it was smaller if the other key came first. The two rules for memory had the same fault.
 
-**Test.** `TestTheSameLinksFitInAnyOrder`, which is expected to fail. A second reader found the other tests of links as exact under the new rule as under the old.
+**Fix.** A node asks only whether the links that it would then have fit. The largest key may have seven eighths of the room, the two largest that and seven eighths of the rest, and so on.
+Any part of a set that fits also fits, so the order cannot matter. Keys that leak leave the others as much as before.
+When memory is nearly full, the share that is owed to the smaller keys does not count against the largest.
+
+**Cost.** In the last eighth of its room, a node sorts the keys' counts at each dial.
+
+**Test.** `TestTheSameLinksFitInAnyOrder` redials five keys' links in 20 orders, under each of the limits.
