@@ -10,7 +10,7 @@ import (
 
 type sentFrame struct {
 	*wire.Frame
-	at       time.Duration // when it was first sent, which is what a lease counts from
+	at       time.Duration // when it was made, which a lease counts from. It may have left later
 	wall     int64
 	lastOp   uint64
 	requests [2]int // by class

@@ -13,7 +13,7 @@ import (
 // An expiry takes f+1 notices, so there is none while f+1 witnesses cannot have signed one.
 
 type respites struct {
-	renewed time.Duration // when the last certified renewal was first sent
+	renewed time.Duration // when the last certified renewal was made
 	pleaded time.Duration
 	asked   time.Duration // when the last plea was sent
 	// By witness: it signs no notice that could count before this, nor within a lease of renewed.
@@ -25,7 +25,7 @@ type respites struct {
 // stepPlea asks every witness for a respite, once a renewal is missing and a respite would outlast the lease.
 func (s *Session) stepPlea() time.Duration {
 	r := &s.respites
-	if s.requests.Len() == 0 || s.now >= s.trustUntil && (len(s.heldBack) == 0 || !s.queuesWithLocks()) {
+	if s.requests.Len() == 0 || s.now >= s.trustUntil && (len(s.heldBack) == 0 || !s.queuesWithLocks()) && !s.queuesWithTickets() {
 		return s.never()
 	}
 	due := max(r.renewed+max(2*s.renewEvery(), s.Lease-wire.RespiteFor(s.Lease)), r.pleaded+s.renewEvery())
@@ -34,10 +34,12 @@ func (s *Session) stepPlea() time.Duration {
 	}
 	// Respites keep all of a session's locks, so those that it has given up must not wait until it hears again.
 	// Not before it lives on them: the frame would renew a lease that is about to be lost.
-	if s.deaf() && s.trustUntil+s.margin() > r.renewed+s.Lease {
+	if s.deaf() && s.now < s.trustUntil && s.trustUntil+s.margin() > r.renewed+s.Lease {
 		s.sendReleases()
 	}
-	if r.pleaded = s.now; s.queuesWithLocks() || slices.ContainsFunc(s.requests.Sorted(), (*Request).needsRespite) {
+	holds := s.now < s.trustUntil && slices.ContainsFunc(s.requests.Sorted(), (*Request).needsRespite) ||
+		(s.now < s.trustUntil || len(s.heldBack) > 0) && s.queuesWithLocks()
+	if r.pleaded = s.now; holds || s.queuesWithTickets() {
 		closes := s.lastClose
 		if s.outbox.hasRelease() {
 			closes = s.number + 1
@@ -45,8 +47,11 @@ func (s *Session) stepPlea() time.Duration {
 		if s.leaving() {
 			closes = 0 // the releases are not lost, but only behind other bytes
 		}
+		if !holds {
+			closes = s.number + 1 // or it could keep a grant that it never hears of
+		}
 		// Keeping a lock must not wait for the choice of a gateway.
-		everyWay := r.asked > r.renewed && s.respiteEnd() < r.asked+wire.RespiteFor(s.Lease)
+		everyWay := holds && r.asked > r.renewed && s.respiteEnd() < r.asked+wire.RespiteFor(s.Lease)
 		r.asked = s.now
 		for n, w := range s.file.Shards[s.Shard].Witnesses {
 			m := &wire.Plea{Respite: wire.Respite{Session: s.stamp.Session, Witness: uint8(n), Asked: s.now}, Closes: closes, Batch: s.header.Index, Since: s.now - r.renewed}
@@ -62,6 +67,14 @@ func (s *Session) stepPlea() time.Duration {
 func (s *Session) queuesWithLocks() bool {
 	return s.route.carrier != nil && !s.deaf() &&
 		(len(s.heldBack) > 0 || slices.ContainsFunc(s.requests.Sorted(), func(r *Request) bool { return r.granted && !r.lost }))
+}
+
+// queuesWithTickets reports whether a waiter's place, or a commit that has left, depends on frames that wait at a gateway.
+// A direct session's relays show the witnesses that it lives. A carried one has only its pleas.
+func (s *Session) queuesWithTickets() bool {
+	return s.route.carrier != nil && len(s.frames) > 0 && slices.ContainsFunc(s.requests.Sorted(), func(r *Request) bool {
+		return len(r.Records) > 0 && r.Records[0].Ticket != 0 && !r.lost && (r.closing == 0 || r.closing == wire.Commit)
+	})
 }
 
 // sendPlea uses the session's route, or else every gateway and the witness itself. A crowd must not dial them all in each outage.

@@ -1,6 +1,8 @@
 package witness
 
 import (
+	"time"
+
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -16,8 +18,9 @@ type withheld struct {
 }
 
 func (w *Witness) receivePlea(from core.Peer, m *wire.Plea) {
+	stalled := func(within time.Duration) bool { return w.rule.Stalled(from, within) }
 	switch s := &w.stopping; {
-	case !w.desk.Plead(m) || !w.mark():
+	case !w.desk.Plead(m, stalled) || !w.mark():
 	case !w.hasOwnStop():
 		w.env.Send(from, &m.Respite)
 	case len(s.withheld) < maxWithheld: // the next set knows nothing of this respite, and may have begun

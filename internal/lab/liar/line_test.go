@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -171,10 +170,6 @@ func TestAReleaseBehindALateReadCostsNoLockAndNoPlace(t *testing.T) {
 			w.Run(8 * time.Second)
 			w.need("a queue of several leases", !stamped())
 			w.need("the read", read.AwaitEnd(time.Minute))
-			if c.gateways > 0 {
-				knownbug.Shows(t, "late-read-costs-a-gateways-locks", kept.Lost, "the other lock is lost")
-				return
-			}
 			if !kept.Valid() {
 				t.Error("the other lock is lost")
 			}
