@@ -6,4 +6,4 @@
 
 **Test.** `TestBrowserNamesWhoIsEvictedAndSaysSoAfterwards` and `TestBrowserSearchSaysThatAShardIsLeftOut`.
 
-**What is left.** Long advice scrolls on purpose, so that the tables beneath stay in place. A click or tap now opens it, which has no test. We did not find the clipped names.
+**What is left.** Long advice scrolls on purpose, so that the tables beneath stay in place. A click or tap now opens it, as `TestBrowserShowsRareStates` checks. We did not find the clipped names.

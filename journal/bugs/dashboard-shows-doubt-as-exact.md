@@ -4,6 +4,6 @@
 
 **Cause and fix.** The timeline ignored `Entry.Latest`. A receipt, a wait and a hold are now ranges if either end is in doubt.
 
-**Test.** `TestATimeInDoubtIsShownAsARange` gives such a history to the page's template, and `TestBrowserShowsALongWaitAndATimeInDoubt` reads it in Chromium.
+**Test.** `TestATimeInDoubtIsShownAsARange` gives such a history to the page's template, and `TestBrowserShowsRareStates` reads it in Chromium.
 
 **Cost.** None.

@@ -111,11 +111,12 @@ func TestBrowserSearchSaysThatAShardIsLeftOut(t *testing.T) {
 	visit(t, nil, "says", url, " | #state | Partly serving.*witness-2 is unreachable", "search "+prefix+" | #found | Some shards are left out")
 }
 
-func TestBrowserShowsALongWaitAndATimeInDoubt(t *testing.T) {
+func TestBrowserShowsRareStates(t *testing.T) {
 	if !*browser {
 		t.Skip("run `npm run check` in browser/")
 	}
 	server := httptest.NewServer(dashboard.RareStates())
 	defer server.Close()
 	visit(t, nil, "says", server.URL, " | #waits tr | 2m2s.*for 2m10s", " | #ticket-1 | 00:00:00.000 to 00:00:05.000.*2 s to 7 s")
+	visit(t, nil, "advice", server.URL)
 }

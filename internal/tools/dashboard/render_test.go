@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -56,6 +57,7 @@ func RareStates() http.Handler {
 	mux.Handle("/assets/", http.FileServerFS(assets))
 	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
 		render(w, "head", nil)
+		render(w, "state", health{Troubles: slices.Repeat([]string{"A witness is unreachable, so start it again."}, 30)})
 		render(w, "waits", waitsOn(listing.Lock{Waited: 12 * time.Second, Tickets: []listing.Ticket{{Held: true, Elapsed: 130 * time.Second}, {Elapsed: 122 * time.Second}}}))
 		render(w, "timeline", timeInDoubt())
 	})
