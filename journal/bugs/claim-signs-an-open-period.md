@@ -10,4 +10,4 @@
 
 **Test.** `TestAClaimProvesTheProvidersOutageWithoutTheLog`. The fix costs nothing.
 
-**Left.** The same lead had outages of 8.8 and 10 s counted as 6 and 7. That was not reproduced. With both coordinators paused for 10 s, four claims counted 8, 9, 9 and 9. The second and fourth outages ended with a change of leader.
+**Left.** The same lead had outages of 8.8 and 10 s counted as 6 and 7. That was not reproduced. With both coordinators paused for 10 s, four claims counted 8, 9, 9 and 9. The second and fourth outages ended with a change of leader. With the only coordinator killed and another started, five outages of 8.8 to 9.1 s each counted 8.
