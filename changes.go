@@ -49,6 +49,7 @@ func WithProgress(every time.Duration) ChangesOption {
 // Changes yields every commit after a cursor that has written a record under a prefix, and then waits for more. Each comes once, and
 // each record's writes come in order. An empty cursor starts now. Any other is that of a [Commit], or comes from
 // [Client.Cursor] or `lockledger export`. An error is the last thing that it yields.
+// Without a cursor, the call itself waits for the witnesses to mark the start, for up to a second.
 //
 // The commits are certified. They are one witness's word, and come with no proof. The loop goes on through failovers and
 // restarts, and holds nothing up however slow it is. A transfer across shards comes once all of them have its writes.
@@ -93,14 +94,23 @@ func (c *Client) startOf(ctx context.Context, cursor string) func(context.Contex
 		}
 	}
 	start := c.witnesses().CutOnce(changes.Begin())
+	searched := make(chan struct{})
 	go func() {
+		defer close(searched)
 		_ = c.readChanges(ctx, func(ctx context.Context) error { // the loop shares a failure, or tries again
 			_, err := start(ctx)
 			return err
 		})
 	}()
+	select {
+	case <-searched:
+	case <-time.After(startsWithin):
+	}
 	return start
 }
+
+// The start can be later than the call by a trip to the furthest witness, so the caller's next commit must wait that long.
+const startsWithin = time.Second
 
 var errLoopLeft = errors.New("the caller has left its loop")
 

@@ -48,15 +48,17 @@ func Begin() Start { return Start{moment.At(time.Now())} }
 
 type calledAt struct{}
 
-// CalledAt returns a context for a call that began earlier, in another process.
-func CalledAt(ctx context.Context, at time.Time) context.Context {
-	return context.WithValue(ctx, calledAt{}, at)
+// CalledAt returns a context for a call that began earlier, in another process. For prompt, see [moment.Past].
+func CalledAt(ctx context.Context, at time.Time, prompt bool) context.Context {
+	then := Start{moment.At(at)}
+	then.Prompt = prompt
+	return context.WithValue(ctx, calledAt{}, then)
 }
 
 // Now is [Witnesses.Soon] at the start of the call, or [Witnesses.Cut] at the instant given to [CalledAt].
 func (w Witnesses) Now(ctx context.Context) (feed.Cursor, error) {
-	if at, earlier := ctx.Value(calledAt{}).(time.Time); earlier {
-		return w.Cut(ctx, Start{moment.At(at)})
+	if then, earlier := ctx.Value(calledAt{}).(Start); earlier {
+		return w.Cut(ctx, then)
 	}
 	return w.Soon(ctx, Begin())
 }

@@ -57,3 +57,24 @@ func TestAnUnsureWitnessCountsOnlyIfASureOneBearsItOut(t *testing.T) {
 		}
 	}
 }
+
+func TestADistantMinorityDelaysNoPromptStart(t *testing.T) {
+	near, further, far := offset{999, 1001}, offset{998, 1003}, offset{900, 1100}
+	for _, c := range []struct {
+		clocks        []offset
+		majority, all int64
+	}{
+		{[]offset{far, near, further}, 3, 100},
+		{[]offset{far, near}, 100, 100},
+		{[]offset{near}, 1, 1},
+		{nil, 0, 0},
+	} {
+		s := shard{set: &cluster.Generate(1, 3, 1, 1).File.Shards[0]}
+		for _, clock := range c.clocks {
+			s.answering = append(s.answering, &witness{clock: clock})
+		}
+		if majority, all := s.doubt(1000, true), s.doubt(1000, false); majority != c.majority || all != c.all {
+			t.Errorf("%v: the doubts are %d and %d", c.clocks, majority, all)
+		}
+	}
+}

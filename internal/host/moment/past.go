@@ -19,6 +19,9 @@ var ErrForgotten = errors.New("the witnesses were asked too late")
 type Past struct {
 	at     time.Time
 	shards map[uint16]Bounds
+	// Prompt is for a caller that goes on at once, and may commit sooner than a distant witness's clock can be read.
+	// Only a majority of each shard is then sure to be asked about no earlier instant.
+	Prompt bool
 }
 
 // Bounds are two batches of one shard, a few round trips apart.
@@ -28,7 +31,7 @@ type Bounds struct {
 }
 
 // At returns an instant that has passed.
-func At(at time.Time) *Past { return &Past{at, map[uint16]Bounds{}} }
+func At(at time.Time) *Past { return &Past{at: at, shards: map[uint16]Bounds{}} }
 
 // Age is how long ago it was.
 func (p *Past) Age() time.Duration { return time.Since(p.at) }
@@ -42,8 +45,8 @@ func (p *Past) Find(ctx context.Context, member *cluster.Member) (_ map[uint16]B
 	defer hangUp(shards)
 	drift := int64(p.Age() / 1000) // the clocks have been read only now
 	usual, doubt := commonest(clocks), int64(0)
-	for _, c := range clocks {
-		doubt = max(doubt, c.most-c.nearest(usual))
+	for _, s := range shards {
+		doubt = max(doubt, s.doubt(usual, p.Prompt))
 	}
 	askAll(ctx, shards, func(w *witness, ctx context.Context) error {
 		if err := w.askAbout(ctx, w.clock.least-drift); err != nil {
@@ -66,6 +69,18 @@ func (p *Past) Find(ctx context.Context, member *cluster.Member) (_ map[uint16]B
 		}
 	}
 	return p.shards, err
+}
+
+// doubt is how much further ahead than it is taken to be the clock of any witness may be, or of any in the nearest majority.
+func (s *shard) doubt(usual int64, majority bool) int64 {
+	doubts := []int64{0}
+	for _, w := range s.answering {
+		doubts = append(doubts, w.clock.most-w.clock.nearest(usual))
+	}
+	if slices.Sort(doubts); majority {
+		return doubts[min(s.set.Quorum(), len(s.answering))]
+	}
+	return doubts[len(s.answering)]
 }
 
 func (s *shard) savedBefore() uint64 {

@@ -39,7 +39,7 @@ func (a *Agent) pageOfChanges(ctx context.Context, r *agentpb.ChangesRequest) (*
 	if r.After == "" {
 		ctx, cancel := throughOutages(ctx) // a caller that had to ask again would start later, and miss the commits between
 		defer cancel()
-		now, err := a.sessions.usual.Cursor(changes.CalledAt(ctx, startOf(r)))
+		now, err := a.sessions.usual.Cursor(changes.CalledAt(ctx, startOf(r), r.SinceUs != 0))
 		return &agentpb.ChangesResponse{Cursor: now, Done: r.UntilNow}, err
 	}
 	at := place{r.Prefix, r.After, r.UntilNow, r.Loop}

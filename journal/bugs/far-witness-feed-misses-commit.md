@@ -1,0 +1,17 @@
+# With one distant witness, a feed skipped the commits just after its call
+
+**Found by** an independent test of the feed's start, with a proxy in front of one witness.
+
+**How it showed.** One of three witnesses was 15 ms away each way, and nothing had failed. A program started a feed with no cursor, and a commit followed at once. The feed skipped it with no error: 20 times of 20 in Go and in Python, and 19 in TypeScript. With no delay, none of 60 did. A Go program whose cores were all busy skipped one in about 230.
+
+**Cause.** A reader asks the witnesses where their logs stood at its call, and knows their clocks only to within a trip. So that its cursor follows every earlier commit, it moves the instant later by its largest doubt. The near majority commits in much less than that.
+This is right for `Cursor`, whose caller is still waiting then. But `Changes` had already returned.
+
+**Fix.** Go's `Changes` waits until its start is found, or for a second. The start is then within the call.
+A TypeScript generator cannot wait. So for `since_us`, which both wrappers give, the agent uses the doubt of each shard's nearest majority. No commit from the same machine reaches a majority sooner. `Cursor` keeps the largest doubt.
+
+**Tests.** `TestADistantReaderMissesNoCommitThatFollowsItsCall` and `TestADistantMinorityDelaysNoPromptStart`. The first case then skipped none in 120 feeds.
+
+**Cost.** `Changes` without a cursor takes a few round trips, and a second in an outage. If a distant witness's clock is ahead by less than its trip, a wrapper's feed could begin with a commit that another site had acknowledged within that time before the call.
+
+**What is left.** A wrapper's start is still only as exact as the agent's trip to a majority. `cursor` is exact.
