@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
@@ -33,7 +34,7 @@ func (c *Core) collectStop() {
 	}
 	if o := c.orderOf(h.ViewChanges); o != nil {
 		h.File = o.text()
-		c.receiveHandOver(h)
+		_ = c.takeHandOver(h) // it is the witness's own
 	}
 }
 
@@ -46,14 +47,25 @@ func (c *Core) orderOf(stop []wire.ViewChange) *order {
 	return nil
 }
 
-// receiveHandOver takes the hand-over that ends the present set, from anybody.
-func (c *Core) receiveHandOver(h *wire.HandOver) {
-	if h.Header.Epoch.Set() != c.file.Set() {
+// receiveHandOver takes the hand-over that ends the present set, from anybody. Checks run in the core's turn, so after a
+// false one a link must wait. It is not closed, since an honest client passes on unchecked what a witness has sent it.
+func (c *Core) receiveHandOver(from core.Peer, h *wire.HandOver) {
+	now := c.env.Now()
+	if now < c.unheeded[from] || c.takeHandOver(h) == nil {
 		return
+	}
+	maps.DeleteFunc(c.unheeded, func(_ core.Peer, until time.Duration) bool { return until <= now })
+	c.unheeded[from] = now + unheededFor
+}
+
+// takeHandOver ignores one that ends another set.
+func (c *Core) takeHandOver(h *wire.HandOver) error {
+	if h.Header.Epoch.Set() != c.file.Set() {
+		return nil
 	}
 	next, err := verify.HandOver(c.file, c.cfg.Shard, h)
 	if err != nil {
-		return
+		return err
 	}
 	c.env.Log().Info("the shard is handed over", "version", next.Version, "batch", h.Header.Index)
 	left := c.file
@@ -72,6 +84,7 @@ func (c *Core) receiveHandOver(h *wire.HandOver) {
 	for _, client := range c.sortedClients() {
 		c.env.Send(client, h)
 	}
+	return nil
 }
 
 // sortedClients has a fixed order, so that a simulated run can be repeated.

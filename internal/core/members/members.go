@@ -62,6 +62,7 @@ type Core struct {
 	met      []*cluster.File // whose nodes the roster has besides
 	peers    map[sig.PublicKey]*peer
 	clients  map[core.Peer]wire.Hello
+	unheeded map[core.Peer]time.Duration // until when, for a false hand-over
 	pupils   []pupil
 	gossipAt time.Duration
 	searchAt time.Duration
@@ -75,7 +76,7 @@ type Core struct {
 func Load(cfg Config) (*Core, error) {
 	c := &Core{
 		cfg: cfg, key: cfg.Member.Credential.Key, file: cfg.Member.File.OfSet(0), ahead: cfg.Member.File,
-		peers: map[sig.PublicKey]*peer{}, clients: map[core.Peer]wire.Hello{},
+		peers: map[sig.PublicKey]*peer{}, clients: map[core.Peer]wire.Hello{}, unheeded: map[core.Peer]time.Duration{},
 	}
 	if err := c.loadRecord(); err != nil {
 		return nil, fmt.Errorf("hand-overs: %w", err)

@@ -47,7 +47,7 @@ func (c *Core) fromServer(from core.Peer, m wire.Message) {
 	var epoch wire.Epoch
 	switch m := m.(type) {
 	case *wire.HandOver:
-		c.receiveHandOver(m)
+		c.receiveHandOver(from, m)
 		return
 	case *wire.Readiness:
 		c.receiveReadiness(from, m)
@@ -155,7 +155,7 @@ func (c *Core) fromClient(from core.Peer, m wire.Message) {
 		return
 	case *wire.HandOver:
 		before := c.file
-		if c.receiveHandOver(m); c.file != before {
+		if c.receiveHandOver(from, m); c.file != before {
 			c.askClient()
 		}
 		return
