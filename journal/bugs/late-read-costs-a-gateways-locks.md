@@ -14,10 +14,10 @@ The bar is unchanged, and so is the rule by which a respite counts.
 
 | the case on real processes | runs | a holder lost a lock | the waiter lost its place |
 |---|---|---|---|
-| before | 9 | 3 | 8 |
-| after | 6 | 0 | 0 |
+| before | 15 | 7 | 13 |
+| after | 12 | 0 | 0 |
 
-One run before and two after ended in a [storm of epochs](thin-link-still-storms-epochs.md), in which calls ran into their deadline of 50 s.
+Two runs before and four after ended in a [storm of epochs](thin-link-still-storms-epochs.md), in which calls ran into their deadline of 50 s. So few runs cannot show whether that has become likelier.
 
 **What failed.** A first attempt excused every session while any write was listed. It was taken out because the waiter still failed on real processes.
 This fix seemed to fail in the same way, until the load program was rebuilt: half of the change is in the client.

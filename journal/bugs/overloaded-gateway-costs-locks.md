@@ -38,5 +38,22 @@ The last row still loses more locks than with the first fix alone, though 453 ca
 **Open.** Pleas still share each link with a second or two of bundles, which a lease of 2 s does not outlast. With half as many frames for each client, the default lease does not either.
 Holding a client's new requests back while its earlier ones were late was tried. It cut the losses in some of these runs and raised them in another, and a leader could use it to delay writes. A link for pleas alone has not been tried.
 
+A trace of the test showed two more causes.
+
+- The window follows the rounds, and so only the leader's link. Each witness's link carries the pleas too, and falls ever further behind, while the leader gives the witnesses the bundles that they lack. A respite took 1 s at first, and 7 s after a minute.
+- A bundle with little ahead of it can be slow by its own size. Its round then counts as the path, and the window triples.
+
+Both were mended for a trial. The gateway timed the witnesses' links with pleas of its own, and kept each bundle in the window for that long. Only a small bundle could lengthen the path.
+These are single runs of 80 s. Each cell has the locks lost before their job was done, the other failed calls, and the jobs done.
+
+| clients, workers in each, hold, writes | as it is | the path alone | both |
+|---|---|---|---|
+| 20, 64, 200 ms, none | 0, 0, 12,379 | 0, 0, 12,767 | 0, 185, 7,901 |
+| 20, 64, 200 ms, one in five | 0, 0, 11,387 | 0, 0, 10,992 | 29, 30, 5,404 |
+| 40, 32, 3 s, one in five | 95, 0, 5,901 | 51, 556, 4,579 | 85, 772, 2,079 |
+| 60, 32, 3 s, one in five | 263, 2,448, 714 | 1,003, 1,723, 3,121 | 388, 2,452, 944 |
+
+With both, respites took under 4 s. But the lease of 2 s was lost in every run and far less was served, so neither change was kept.
+
 **Test.** `TestBusyClientsThatAllHoldLocksOutlastAnOverloadedGateway` allows no job to lose its lock. Its holder with a lease of 2 s is expected to.
 `TestACarriedGrantWaitsUntilHalfOfItsLeaseIsLeft` and `TestARouteThatStaysSlowStillBringsGrants` check the wait and its end.
