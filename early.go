@@ -195,6 +195,9 @@ func (e *earlyRun) commit(ctx context.Context) (verdict, error) {
 		g.drop()
 		return runCut, ended(ctx)
 	}
+	if err := g.dropIfForbidden(); err != nil {
+		return runCut, err
+	}
 	home := g.home()
 	if !home.loop.Give(e) {
 		return runCut, ErrClosed
