@@ -21,6 +21,7 @@ class Share(enum.Enum):
     WATCH = 5 / 8  # a grant is safe without its Watch, which only brings news sooner
     ACQUIRE = 3 / 4  # it starts another job, and must leave room for the calls of those that run
     WAITER = 7 / 8  # any other call that may wait, such as a read that a holder's job makes
+    TRY = 15 / 16  # it has no_wait, so it must not wait here either, and is soon answered
     HOLDER = 1  # it renews or ends a grant
 
 

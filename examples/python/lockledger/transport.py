@@ -153,7 +153,8 @@ class _Exchange:
             while earlier := turn.ahead():
                 self._follow(earlier)
             longest = 0.01
-            while not (sock := sockets.try_open(family, turn.share, self._claims)):
+            claims = {} if self._no_wait else self._claims
+            while not (sock := sockets.try_open(family, Share.TRY if self._no_wait else turn.share, claims)):
                 # The module's own generator belongs to the program.
                 time.sleep(self._allowed(random.SystemRandom().uniform(0, longest)))
                 longest = longest if turn.share is Share.HOLDER else min(2 * longest, 1)

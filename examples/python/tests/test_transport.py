@@ -161,6 +161,19 @@ class TransportTest(AgentTest):
         with self.assert_fails("failed_precondition", "busy"):
             agent.acquire({"exclusive": ["tried"], "no_wait": True}, timeout=2)
 
+    def test_a_call_that_must_not_wait_gets_a_file_beside_waiters(self) -> None:
+        source = """
+            import resource, threading
+            resource.setrlimit(resource.RLIMIT_NOFILE, (64, 64))
+            for n in range(64):
+                threading.Thread(target=agent.acquire, args=({"exclusive": [f"taken/{n}"]},), daemon=True).start()
+            time.sleep(0.5)
+            with agent.acquire({"exclusive": ["untaken"], "no_wait": True}, timeout=20) as grant:
+                print(grant.text("untaken"))
+        """
+        with agent.acquire({"exclusive": [f"taken/{n}" for n in range(64)], "hold_ms": 60_000}):
+            self.assertEqual(self.output_of(source), "None")
+
     def test_a_call_that_waits_for_its_turn_searches_its_line_once(self) -> None:
         self.addCleanup(Turn(Share.ACQUIRE, {"lined": True}).leave)
         with mock.patch.object(Turn, "ahead", autospec=True, side_effect=Turn.ahead) as ahead:

@@ -17,6 +17,8 @@ export const shares = {
   acquire: 3 / 4,
   /** Any other call that may wait, such as a read that a holder's job makes. */
   waiter: 7 / 8,
+  /** It has noWait, so it must not wait here either, and is soon answered. */
+  try: 15 / 16,
   /** It renews or ends a grant. */
   holder: 1,
 };
@@ -63,7 +65,7 @@ async function inTurn<T>(
   signal: AbortSignal | undefined,
   call: (opened: () => void) => Promise<T>,
 ): Promise<T> {
-  const names = [...turn.claims.keys()];
+  const names = turn.noWait ? [] : [...turn.claims.keys()];
   const written = names.filter((name) => turn.claims.get(name));
   const reads = written.length === 0;
   const count = (step: number) => {
@@ -73,7 +75,8 @@ async function inTurn<T>(
   };
   for (let longest = 10; ; longest = turn.share === shares.holder ? longest : Math.min(2 * longest, 1000)) {
     signal?.throwIfAborted();
-    if (hasRoom(names.some((name) => (reads ? readsWait : named).has(name)) ? shares.queued : turn.share)) {
+    const share = names.some((name) => (reads ? readsWait : named).has(name)) ? shares.queued : turn.share;
+    if (hasRoom(turn.noWait ? shares.try : share)) {
       turn.leave();
       const ticket = {};
       connecting.add(ticket);

@@ -23,7 +23,7 @@ export class Turn {
   share: number;
   left = false;
   readonly claims: Map<string, boolean>;
-  readonly #noWait: boolean;
+  readonly noWait: boolean;
   readonly #places: Place[] = [];
   readonly #followers = new Set<() => void>();
   #behind: Turn | undefined;
@@ -32,7 +32,7 @@ export class Turn {
   constructor(share: number, claims: Map<string, boolean>, noWait: boolean) {
     this.share = share;
     this.claims = claims;
-    this.#noWait = noWait;
+    this.noWait = noWait;
     for (const [name, alone] of claims) {
       const before = lines.get(name);
       const writer = before?.alone ? before : before?.writer;
@@ -49,7 +49,7 @@ export class Turn {
   async come(signal: AbortSignal | undefined): Promise<void> {
     for (this.#behind = this.ahead(); this.#behind; this.#behind = this.ahead()) {
       signal?.throwIfAborted();
-      if (this.#noWait) {
+      if (this.noWait) {
         throw new AgentError("failed_precondition", "an earlier call waits for a record", { reason: "busy" });
       }
       for (let next: Turn | undefined = this.#behind; next && next.share < this.share; next = next.#behind) {

@@ -242,6 +242,19 @@ test("a holder can read a record that its waiters would share", limit, async () 
   assert.equal(await outputOf(source, 128).finally(() => holder.release()), "[ undefined ]");
 });
 
+test("a call that must not wait gets a file beside waiters", limit, async () => {
+  const holder = await agent.acquire({ exclusive: Array.from({ length: 128 }, (_, n) => `taken/${n}`) });
+  const source = `
+    import { setTimeout as sleep } from "node:timers/promises";
+    Array.from({ length: 128 }, (_, n) => agent.acquire({ exclusive: ["taken/" + n] }));
+    await sleep(500);
+    const grant = await agent.acquire({ exclusive: ["untaken"], noWait: true }, AbortSignal.timeout(20_000));
+    console.log(grant.text("untaken"));
+    await grant.release();
+    process.exit();`;
+  assert.equal(await outputOf(source, 128).finally(() => holder.release()), "undefined");
+});
+
 test("more holders than files all commit", limit, async () => {
   const source = `
     const grants = await Promise.all(Array.from({ length: 80 }, (_, n) => agent.acquire({ exclusive: ["many/" + n] })));
