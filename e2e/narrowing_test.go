@@ -24,9 +24,11 @@ func TestANarrowerCertificateBindsEveryShardThoughNobodyUsesIt(t *testing.T) {
 }
 
 // withTenant has a key with "old/" and "own/" in the profiles "tenant" and "copy". It returns the start of a command that renews it.
+// The copy "unaware" of the owner's directory has no note of that key.
 func withTenant(t *testing.T, flags ...string) (_ *runbook, enrol string) {
 	r := newRunbook(t, append(flags, "--coordinators", "1")...)
 	enrol = "enrol --role worker --key " + r.keygen("tenant")
+	r.copyProfile("owner", "unaware")
 	r.run(enrol + " --out @tenant --owner @owner --write old/ --write own/ --expires 1h")
 	r.copyProfile("tenant", "copy")
 	return r, enrol + " --out @tenant"
@@ -57,6 +59,18 @@ func TestAnIdleClientShowsItsNarrowerCertificateToEveryShard(t *testing.T) {
 	r.run(enrol + " --owner @owner --write own/")
 	r.cluster.start(t, nodes...)
 	r.run("put --profile @copy old/secret 1 --timeout " + patience.String())
+	wantEveryShardShown(t, r)
+}
+
+func TestAClientShowsEveryShardANarrowingThatTheOwnersNotesDoNot(t *testing.T) {
+	r, enrol := withTenant(t, "--shards", "3")
+	r.run(enrol + " --owner @unaware --write own/")
+	r.run(enrol + " --owner @unaware")
+	r.run("put --profile @copy old/secret 1")
+	wantEveryShardShown(t, r)
+}
+
+func wantEveryShardShown(t *testing.T, r *runbook) {
 	open(r.ctx, t, r.path("tenant"))
 	c := open(r.ctx, t, r.path("copy"))
 	for n, shards := 0, map[lockledger.Shard]bool{}; len(shards) < 3; n++ {

@@ -52,7 +52,8 @@ func (c *enrolCommand) enrolClient(f *cluster.File, owner *sig.PrivateKey, role 
 	if err != nil {
 		return "", err
 	}
-	e.Serial = e.Serial.Marked(!until.IsZero())
+	confined := len(e.Read)+len(e.Write) > 0
+	e.Serial = e.Serial.Marked(confined || !until.IsZero()) // the notes may lack a wider certificate
 	rights = rights.WithSerial(e.Serial)
 	if err := profiles.IssueNamed(f, c.Out, owner, c.Key, role, e.Name, rights); err != nil {
 		return "", err
@@ -60,7 +61,7 @@ func (c *enrolCommand) enrolClient(f *cluster.File, owner *sig.PrivateKey, role 
 	if !until.IsZero() || len(earlier) > 0 && c.choosesPrefixes() {
 		c.narrowing = &narrowing{f.EnrolWithin(owner, c.Key, role, rights), newCourier(f, owner), until}
 	}
-	if len(e.Read)+len(e.Write) > 0 {
+	if confined {
 		reads, writes := describePrefixes(&e)
 		limits = fmt.Sprintf("It may read %s, and write %s.\n", reads, writes)
 	}

@@ -10,4 +10,4 @@
 
 **Tests.** `TestAnIdleClientShowsItsNarrowerCertificateToEveryShard`, now with an `enrol` that reaches no node, and `TestAShardThatWasDownIsShownTheNarrowerCertificate`.
 
-**Cost.** Each client or command with such a certificate has a session in every shard. That ends at the first renewal after the wider one has expired.
+**Cost.** Each client or command with such a certificate has a session in every shard. [A later fix](unnoted-narrowing-misses-shards.md) marks every certificate that has prefixes.

@@ -14,4 +14,4 @@
 
 **Cost.** A verb. Such an `enrol` dials the cluster's nodes, and can take 5 s if they are out of reach.
 
-**A lead, from reading.** A client shows its certificate to every shard only if the owner's notes had a wider one. If an owner is both cut off and without that note, the certificate binds only where it is used.
+A certificate from an owner who lacked the note of the wider one [still bound only where it was used](unnoted-narrowing-misses-shards.md).

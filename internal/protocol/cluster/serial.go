@@ -22,7 +22,7 @@ func (s *Serial) code(c *codec.Coder) {
 	c.Require(s.Issued != 0, "a serial of zero")
 }
 
-// Narrows reports whether the owner knew of a valid certificate that gives the key more. The last bit of Issued says so.
+// Narrows reports whether an earlier certificate may give the key more. The last bit of Issued says so.
 func (s Serial) Narrows() bool { return s.Issued&1 == 1 }
 
 // Marked sets that bit, and never makes the serial earlier.
