@@ -102,7 +102,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		return err
 	}
 	c.describe(b, ours)
-	fmt.Fprintf(stdout, "The new cluster's retention is %v.\n", known.settings().Retention)
+	fmt.Fprintf(stdout, "The new cluster's retention is %v.\n", known.retention)
 	if c.ForgetDeleted {
 		b.ForgetDeleted()
 	}

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/host/profiles"
@@ -25,6 +26,8 @@ type basis struct {
 	backedUp, present *cluster.File
 	// orders are the changes that the directory has signed for the present cluster.
 	orders []*cluster.File
+	// retention is that of the settings, unless a stand-in has raised it.
+	retention time.Duration
 }
 
 // loadBasis weighs the files of the owner, --cluster and the archive, in that order of trust.
@@ -46,6 +49,12 @@ func (c *restoreCommand) loadBasis(backedUp *cluster.File, owner *sig.PrivateKey
 		}
 	}
 	b := &basis{Lineage: known, owner: owner, backedUp: backedUp.NewestOf(files), present: cmp.Or(known.Present, backedUp).NewestOf(files)}
+	b.retention = b.settings().Retention
+	if c.Local != "" || slices.ContainsFunc(known.Local, backedUp.Includes) { // from hosts to hosts, local clusters are rehearsals
+		if b.retention, err = known.RaisedRetention(b.settings()); err != nil {
+			return nil, err
+		}
+	}
 	b.orders, err = ownerdir.Changes(c.Owner, b.present)
 	return b, err
 }

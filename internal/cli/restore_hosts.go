@@ -87,7 +87,7 @@ func (c *restoreCommand) hosts(b *backup.Backup, known *basis) error {
 // plan describes a cluster like the old one, apart from what the flags change.
 func (c *restoreCommand) plan(known *basis, revoked []sig.PublicKey) (*cluster.File, error) {
 	old, settings := known.present, known.settings()
-	like := initCommand{Witness: c.Witness, Coordinator: c.Coordinator, Shards: cmp.Or(c.Shards, len(old.Shards)), Retention: settings.Retention, Tolerance: settings.Tolerance}
+	like := initCommand{Witness: c.Witness, Coordinator: c.Coordinator, Shards: cmp.Or(c.Shards, len(old.Shards)), Retention: known.retention, Tolerance: settings.Tolerance}
 	for _, shard := range old.Shards {
 		for site, n := range shard.Witnesses {
 			if w := (nodeFlag{n, old.Shards[0].Witnesses[site].Name}); len(c.Witness) == 0 && !slices.Contains(like.Witness, w) {

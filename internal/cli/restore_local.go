@@ -50,7 +50,7 @@ func (c *restoreCommand) local(b *backup.Backup, known *basis) error {
 		if err := c.checkOvertakes(f, known); err != nil {
 			return err
 		}
-		f.Retention, f.Tolerance = known.settings().Retention, known.settings().Tolerance
+		f.Retention, f.Tolerance = known.retention, known.settings().Tolerance
 		if err := b.Succeed(f, highest); err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/base/durable"
 	"github.com/lockledger/lockledger/internal/base/sig"
@@ -77,6 +78,35 @@ func (l *Lineage) standIns(f *cluster.File) (dirs []string) {
 		}
 	}
 	return dirs
+}
+
+// RaisedRetention returns the longest retention to which a stand-in has raised that of f's cluster or of a later one, or else f's own.
+// An order counts though it may not have taken effect, since a longer retention forgets no id.
+func (l *Lineage) RaisedRetention(f *cluster.File) (time.Duration, error) {
+	longest := f.Retention
+	for _, from := range l.Local {
+		if from.ID == f.ID {
+			from = f
+		} else if from.Incarnation < f.Incarnation {
+			continue
+		}
+		for _, dir := range l.standIns(from) {
+			own, err := profiles.Load(filepath.Join(dir, cluster.FileName))
+			if err != nil {
+				return 0, err
+			}
+			orders, err := Changes(dir, own)
+			if err != nil {
+				return 0, err
+			}
+			for _, g := range append(orders, own) {
+				if g.Version >= own.Version && g.Version > from.Version && g.Retention > from.Retention {
+					longest = max(longest, g.Retention)
+				}
+			}
+		}
+	}
+	return longest, nil
 }
 
 // Keepers are the directories whose revocations and enrolments a restore carries on.
