@@ -40,6 +40,8 @@ type Member struct {
 	Heard bool   `json:"heard"`
 	Ready bool   `json:"ready"`
 	Batch uint64 `json:"batch"`
+	// Revoked is set if the shard lends it nothing, so that it cannot catch up.
+	Revoked bool `json:"revoked,omitempty"`
 }
 
 // Status must be called in the core's turn.
@@ -62,6 +64,7 @@ func (c *Core) Status() Status {
 			continue
 		}
 		m := Member{Name: n.Name, Role: f.ServerRole(n.Key).String(), New: !c.lists(c.file, n.Key), Moved: moves(f, n), Ready: c.able(n.Key)}
+		m.Revoked = c.replica.Ledger.Revoked(n.Key)
 		if p := c.hears(n.Key); p != nil {
 			m.Heard, m.Batch = true, p.Tip.Index
 		} else if n.Key == c.key {

@@ -82,6 +82,11 @@ func (m *Members) Progress() string {
 		return "no change is under way"
 	}
 	for _, n := range m.Order.Newcomers {
+		if !n.Ready && n.Revoked && len(m.Behind) == 0 { // a shard that is behind needs only a majority
+			return n.String()
+		}
+	}
+	for _, n := range m.Order.Newcomers {
 		if !n.Ready && n.Heard && n.Batch < n.Of {
 			return n.String()
 		}

@@ -60,10 +60,14 @@ type Newcomer struct {
 	Ready bool   `json:"ready"`
 	Batch uint64 `json:"batch"`
 	Of    uint64 `json:"of"` // the shard's last batch
+
+	Revoked bool `json:"revoked,omitempty"`
 }
 
 func (n Newcomer) String() string {
 	switch {
+	case n.Revoked:
+		return fmt.Sprintf("the key of %s is revoked, so it cannot catch up; withdraw the change, or sign it again with --instead and a new key", n.Name)
 	case n.Ready:
 		return fmt.Sprintf("%s is ready in shard %d", n.Name, n.Shard)
 	case !n.Heard:
@@ -166,7 +170,7 @@ func (m *Members) addShard(shard uint16, answers []*answer) {
 	}
 	for _, n := range informed.Members {
 		if n.New {
-			m.Order.Newcomers = append(m.Order.Newcomers, Newcomer{n.Name, shard, n.Heard, n.Ready, n.Batch, last})
+			m.Order.Newcomers = append(m.Order.Newcomers, Newcomer{n.Name, shard, n.Heard, n.Ready, n.Batch, last, n.Revoked})
 		}
 	}
 }

@@ -34,7 +34,9 @@ type Hot struct {
 // If only some shards answer, it returns theirs beside the error.
 func Hottest(ctx context.Context, member *cluster.Member, n int) ([]Hot, error) {
 	samples := make([]sample, len(member.File.Shards))
-	answered, err := eachShard(member, func(shard int) error { return samples[shard].take(ctx, member, shard) })
+	answered, err := eachShard(member, func(shard int) error {
+		return withInformant(ctx, member, shard, func(member *cluster.Member, n int, s *Shard) error { return samples[shard].take(ctx, member, n, s) })
+	})
 	if !answered {
 		return nil, err
 	}
@@ -59,18 +61,12 @@ type sample struct {
 
 func (s *sample) span() time.Duration { return time.Duration(s.newest - s.oldest) }
 
-func (s *sample) take(ctx context.Context, member *cluster.Member, shard int) error {
-	member = inShard(ctx, member, shard)
-	status := ShardStatus(ctx, member, shard)
-	informant, err := status.informant()
-	if err != nil {
-		return err
-	}
+func (s *sample) take(ctx context.Context, member *cluster.Member, informant int, status *Shard) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*answerTimeout)
 	defer cancel()
-	link := ask.To(member, shard, core.Witness(informant), 2*answerTimeout)
+	link := ask.To(member, status.Number, core.Witness(informant), 2*answerTimeout)
 	defer link.Close()
-	s.counts = map[string]struct{ shared, exclusive int }{}
+	*s = sample{counts: map[string]struct{ shared, exclusive int }{}}
 	for end := status.Batch + 1; end > 1 && s.span() < sampleSpan && s.bytes < sampleBytes; {
 		first := end - min(end-1, stride)
 		for next := first; next < end; {

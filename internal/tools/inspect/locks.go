@@ -9,10 +9,12 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core/listing"
+	"github.com/lockledger/lockledger/internal/host/ask"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -102,15 +104,35 @@ func Queue(ctx context.Context, member *cluster.Member, page listing.QueuePage) 
 	return locks, err
 }
 
-// askFreshest passes over a witness that is catching up, whose answer would be old news.
 func askFreshest(ctx context.Context, member *cluster.Member, shard int, q wire.Query, answer any) error {
-	member = inShard(ctx, member, shard)
-	s := ShardStatus(ctx, member, shard)
-	n, err := s.informant()
-	if err != nil {
-		return err
+	return withInformant(ctx, member, shard, func(member *cluster.Member, n int, _ *Shard) error { return Ask(ctx, member, shard, n, q, answer) })
+}
+
+// A question waits so long for a hand-over that has got in its way.
+const handOverWithin = 5 * time.Second
+
+// withInformant passes over a witness that is catching up, whose answer would be old news.
+// It gives use the member with the file that numbers that witness, and calls it again if the shard hands over meanwhile.
+func withInformant(ctx context.Context, member *cluster.Member, shard int, use func(member *cluster.Member, n int, s *Shard) error) error {
+	var giveUp time.Time
+	for member = inShard(ctx, member, shard); ; member = ask.CatchUpIn(ctx, member, uint16(shard)) {
+		s := ShardStatus(ctx, member, shard)
+		n, err := s.informant()
+		if err == nil {
+			in := *member
+			in.File = s.file
+			err = use(&in, n, &s)
+		}
+		if giveUp.IsZero() && (errors.Is(err, ask.ErrNotServing) || s.count(func(w *Seat) bool { return w.unseated }) > 0) {
+			giveUp = time.Now().Add(handOverWithin)
+		} else if time.Now().After(giveUp) {
+			return err
+		}
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+		time.Sleep(50 * time.Millisecond)
 	}
-	return Ask(ctx, member, shard, n, q, answer)
 }
 
 // ErrNotServing is what Shard.Err wraps, unless the asker was refused.

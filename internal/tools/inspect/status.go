@@ -87,6 +87,7 @@ type Seat struct {
 	silent       bool // it has neither answered nor refused
 	foreign      bool // another cluster's node has its address
 	otherRelease bool
+	unseated     bool // it has left, or has yet to take up its file
 }
 
 // Coordinator is one coordinator in one shard, as the witnesses see it.
@@ -145,6 +146,7 @@ func ShardStatus(ctx context.Context, member *cluster.Member, shard int) Shard {
 				*s = Seat{Status: witness.Status{Standing: Unreachable}, Error: brief(err), denied: refused || errors.Is(err, shell.ErrDenied)}
 				s.foreign, s.busy, s.otherRelease = errors.Is(err, cluster.ErrForeign), errors.Is(err, shell.ErrBusy), errors.Is(err, shell.ErrVersion)
 				s.silent = errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded)
+				s.unseated = errors.Is(err, ask.ErrNotServing)
 			}
 			s.Name = w.Name
 		})
