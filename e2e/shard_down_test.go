@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"sync"
 	"syscall"
@@ -247,4 +248,23 @@ func TestWaitersForADeadShardAllLetGoAtOnce(t *testing.T) {
 		must(t, <-done)
 	}
 	wantValue(ctx, t, c, healthy, "17")
+}
+
+// Each command is a new client, which would take 30 s to learn that the shard is down.
+func TestACommandWithATimeoutTakesNothingWhileOneOfItsShardsIsDown(t *testing.T) {
+	ctx := begin(t)
+	cl, second := apart(t)
+	c, healthy, dead := open(ctx, t, cl.profile(), lockledger.WithLease(time.Minute)), onShard(t, cl, "fees", 0), onShard(t, cl, "account", 1)
+	cl.kill(t, second...)
+	add := exec.CommandContext(ctx, binary, "add", "--profile", cl.profile(), "--timeout", "1h", healthy, "1", dead, "1")
+	must(t, add.Start())
+	for range 30 {
+		time.Sleep(100 * time.Millisecond)
+		g, err := c.TryAcquire(ctx, lockledger.Exclusive(healthy))
+		must(t, err)
+		must(t, g.Release(ctx))
+	}
+	cl.start(t, second...)
+	must(t, add.Wait())
+	wantValue(ctx, t, c, healthy, "1")
 }

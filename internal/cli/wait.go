@@ -41,6 +41,8 @@ type waiter struct {
 	stop   context.CancelFunc
 	member *cluster.Member
 	client *lockledger.Client
+	// wary is set if a shard that is down from the start does not end the wait. A new client would hold the other shards' records for 30 s.
+	wary bool
 }
 
 // connect opens a client for a call on names. The caller closes it, and calls stop.
@@ -61,6 +63,7 @@ func (f WaitFlags) connect(ctx context.Context, names []string, options ...lockl
 	}
 	if f.Timeout != nil {
 		w.ctx, w.stop = context.WithTimeoutCause(ctx, *f.Timeout, errTimeout)
+		w.wary = true
 		err = w.insist(open)
 	} else {
 		w.ctx, w.stop = whileServing(ctx, w.member, withID(f.id, names...), opened.Load)
@@ -109,7 +112,7 @@ func whileServing(ctx context.Context, member *cluster.Member, names []string, c
 
 // insist makes a call that waits for a lock.
 func (w *waiter) insist(call func(context.Context) error) error {
-	return patient.Insist(w.ctx, call)
+	return (&patient.Call{Wary: w.wary}).Insist(w.ctx, call)
 }
 
 // apply makes a call that the cluster ends by itself, on names and on the id, if there is one.

@@ -10,4 +10,4 @@ Found by an independent test of the clients.
 
 **Test.** `TestWaitersForADeadShardAllLetGoAtOnce`.
 
-**Cost.** Those calls lose their places in the healthy shard too. Separate commands are separate clients, so each with a `--timeout` still takes its own 30 s.
+**Cost.** Those calls lose their places in the healthy shard too. Separate commands are separate clients, and needed [a fix of their own](timed-commands-hold-for-dead-shard.md).

@@ -14,3 +14,6 @@ But a refused `TryAcquire` leaves no trace, and a brief waiter is gone before th
 A call also still lost its place whenever anybody did wait, and each look opened a connection to a witness.
 
 **Test.** `test/known/dead-shard-costs-waiter-its-place`.
+
+**Dropped on paper.** The call could free shard 0's record, keep its ticket in shard 1, and afterwards only try for the first, which cannot deadlock. But that ticket is a pin, which names its home request, and is an orphan once that has ended. Giving a pin a new home would change the rules that keep a transfer whole.
+The call would also still lose its place in shard 0, and both places whenever that try is refused. So one of the two known issues must stay for each call: a record that a later call gets is a place lost.

@@ -12,6 +12,8 @@ import (
 type Call struct {
 	// Repeated is true after the first try.
 	Repeated bool
+	// Wary is true if even the first try waits for all its shards before it takes anything.
+	Wary bool
 }
 
 type key struct{}
@@ -25,7 +27,11 @@ func Of(ctx context.Context) *Call {
 // Insist makes a call. It repeats it while it has done
 // nothing, since an outage or a pause can cost it its place in the queue.
 func Insist(ctx context.Context, try func(context.Context) error) error {
-	call := new(Call)
+	return new(Call).Insist(ctx, try)
+}
+
+// Insist is the function of that name, for a call with settings of its own.
+func (call *Call) Insist(ctx context.Context, try func(context.Context) error) error {
 	for ctx = context.WithValue(ctx, key{}, call); ; call.Repeated = true {
 		err := try(ctx)
 		passing := errors.Is(err, session.ErrLost) || errors.Is(err, session.ErrUnavailable) && !errors.Is(err, session.ErrFrozen)
