@@ -12,4 +12,4 @@
 
 **Cost.** None was seen.
 
-**What is left.** A wrapper cannot know which record a call waits for. So if half of the files are taken by reads that each name both `hot` and `rate`, the holder's read of `rate` still waits. That follows from the code, and was not run.
+**What is left.** Waiters that are themselves reads [can still do this](waiting-reads-starve-a-job.md).
