@@ -5,9 +5,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"strconv"
-	"strings"
-	"syscall"
 	"time"
 )
 
@@ -20,23 +17,5 @@ func Up(flags ...string) {
 	ready := regexp.MustCompile(`(?m)^ready`)
 	for patience := Within(time.Minute); !ready.Match(Must(os.ReadFile("up.log"))); time.Sleep(50 * time.Millisecond) {
 		Check(patience.Err())
-	}
-}
-
-// PIDs lists the processes of Up's nodes whose names match a pattern.
-func PIDs(pattern string) (pids []int) {
-	for _, file := range Must(filepath.Glob("c/" + pattern + "/pid")) {
-		pids = append(pids, Must(strconv.Atoi(strings.TrimSpace(string(Must(os.ReadFile(file)))))))
-	}
-	if pids == nil {
-		Broken("no node is called %s", pattern)
-	}
-	return pids
-}
-
-// Signal sends those processes a signal.
-func Signal(pattern string, s syscall.Signal) {
-	for _, pid := range PIDs(pattern) {
-		Check(syscall.Kill(pid, s))
 	}
 }
