@@ -29,6 +29,8 @@ type judge struct {
 	former clocks
 	// unsure is set from the start and after each outage, in which any clock may have jumped, until the signers prove to agree.
 	unsure bool
+	// disputed counts the batches for which that lasts yet after clocks have differed, since a pause can hide that for a moment.
+	disputed int
 	// punctual has each witness's last time that was close to a sure date, and margin its lag then.
 	punctual, margin clocks
 	times            clocks // each witness's last
@@ -103,6 +105,10 @@ func (j *judge) date(times clocks, signers []int, logged clocks) span {
 	case !outage && maps.Equal(logged, j.signed):
 		j.unsure = false
 	}
+	if j.disputed = max(j.disputed-1, 0); differ && !agreed {
+		j.disputed = probation
+	}
+	j.unsure = j.unsure || j.disputed > 0
 	j.outlast(times, when, step)
 	if !j.backed(when, times, own, logged) {
 		when = span{min(own.least(), when.earliest), middle.latest}
@@ -121,9 +127,12 @@ func (j *judge) date(times clocks, signers []int, logged clocks) span {
 		if running {
 			j.former[n] = j.excuse[n]
 		}
-		if agreed && !running { // a pause is no lead
+		switch {
+		case agreed && !running: // a pause is no lead
 			j.excuse[n] = min(j.former[n], max(lag, 0))
-		} else if agreed || fast || lost || !j.unsure && lag > j.lag[n]+near {
+		case lost && stepped && j.disputed > 0: // the range may start at a slow clock's time
+			j.excuse[n] = max(t-when.latest, 0)
+		case agreed || fast || lost || !j.unsure && lag > j.lag[n]+near:
 			j.excuse[n] = max(lag, 0)
 		}
 		if running && when.width() <= apart && backers >= j.quorum && -near <= lag && lag <= apart && (agreed || !outage) {

@@ -1,6 +1,11 @@
 package follow
 
-import "maps"
+import (
+	"maps"
+	"slices"
+
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
 
 // This file dates stretches for an audit. A batch has the time that a history gives it, unless that is a wide range.
 // Then it has that of the clocks which a judge trusts.
@@ -12,6 +17,7 @@ type judgedDater struct {
 	plain  *dater
 	before int64  // the earliest time of the last batch that had one
 	logged clocks // the times in the last certificate in the log
+	middle span   // of the last batch that was judged
 }
 
 func newJudgedDater(before int64) *judgedDater {
@@ -76,10 +82,22 @@ func (d *judgedDater) judged(s *Stretch, quorum quorums) []dated {
 // Either that signer was held up, or the earlier one's clock has lost as much in a stall. Both times then bound the date.
 func (d *judgedDater) rival(times clocks) int64 {
 	middle, _ := times.middle(d.quorum)
-	if rival := min(d.highest(d.signed), middle.latest); rival > d.last.latest+apart {
+	highest := d.highest(d.signed)
+	if d.leapt(middle) { // an excuse from before may be what a pause has left
+		highest = slices.Max(slices.Collect(maps.Values(d.signed)))
+	}
+	d.middle = middle
+	if rival := min(highest, middle.latest); rival > d.last.latest+apart {
 		return rival
 	}
 	return 0
+}
+
+// leapt reports whether the middle time shows a stall. While clocks differ, its later end is enough.
+// Under the first rules every step of a clock looks like that, and too much would be in doubt.
+func (d *judgedDater) leapt(middle span) bool {
+	return wire.ClockSettings.In(d.rules) && d.middle != (span{}) &&
+		middle.latest-d.middle.latest > apart && (d.disputed > 0 || middle.earliest-d.middle.earliest > apart)
 }
 
 // offer returns the times that a batch may have, best first.

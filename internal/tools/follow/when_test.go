@@ -259,10 +259,32 @@ func TestAPausedWitnessDoesNotPassForAFastClock(t *testing.T) {
 	}
 }
 
-// A clock is a second slow, and its witness is paused for as long, so it seems to agree for one batch.
+// A slow clock's witness is paused for about as long as it is slow, so the clocks seem not to differ for one batch.
 func TestAPauseRedeemsNoSlowClock(t *testing.T) {
-	_, _, wrong := newWeather(1651, climate{rules: wire.Rules, freezes: true}).dates(longStep)
-	knownbug.Shows(t, "audit-dates-a-second-early", wrong > 0, "a batch is dated a second early")
+	for c, seeds := range map[climate][]uint64{
+		{rules: wire.Rules, freezes: true}:              {158, 480, 1150, 1651},
+		{rules: wire.Rules, freezes: true, roams: true}: {956, 1808, 3176, 3904, 4146},
+		{rules: wire.FirstRules}:                        {1335},
+	} {
+		for _, seed := range seeds {
+			if _, _, wrong := newWeather(seed, c).dates(3 * near); wrong > 0 {
+				t.Errorf("seed %d: %d batches have a wrong date", seed, wrong)
+			}
+		}
+	}
+}
+
+// A fast clock is set right while another is slow, and those two are then all that sign.
+func TestAClockThatIsSetRightKeepsNoExcuseBesideASlowOne(t *testing.T) {
+	if _, _, wrong := newWeather(5466, climate{rules: wire.Rules, roams: true, freezes: true}).dates(3 * near); wrong > 0 {
+		t.Errorf("%d batches have a wrong date", wrong)
+	}
+}
+
+// One witness is down, and a second is paused. Meanwhile the third has its clock set back, which times without settings do not show.
+func TestAClockSetBackInAStallMisdatesNoOldBatch(t *testing.T) {
+	_, _, wrong := newWeather(3216, climate{rules: wire.FirstRules}).dates(longStep)
+	knownbug.Shows(t, "audit-dates-a-second-early", wrong > 0, "batches of rules 1 are dated two seconds early")
 }
 
 func (w *weather) quorums(uint32) int { return w.quorum }
