@@ -113,7 +113,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [A restore takes a cut, and only looks a time up](restore-by-cut.md)
 - [A cluster begins only once](first-start-nonces.md)
 - [What format 2 changed, and why in one step](format-2.md)
-- [Upgrading from format 1](upgrade.md)
+- [Upgrading from format 1, and from every release to 0.5.0](upgrade.md)
 - [Raising the rules number](rules.md)
 - [Freezing what rules 2 did](fixture-of-rules-2.md)
 - [One release at a time](one-release.md)

@@ -1,4 +1,6 @@
-# Upgrading from format 1
+# Upgrading
+
+This page has the design of the upgrade from format 1, and then [a trial of every upgrade to 0.5.0](#from-every-release-to-050).
 
 ## The problem
 
@@ -56,3 +58,48 @@ every statement that applies a batch. That harness is not kept, since it needs t
 - Old evidence was first mapped onto today's charges by name. Format 2 had already dropped two of them, which the old vectors showed at once. Old charges now have numbers of their own.
 - Witnesses kept each testimony of a finding apart, and counted them when loading. An old piece has no form that today's code can count, so the upgrade joins them into one.
 - A test expected two vouched witnesses of three to give the same state as all three. They gave fewer transfers, rightly: the third had batches that nobody had certified.
+
+## From every release to 0.5.0
+
+Fixtures show that old files open. This trial asked whether a cluster that each release's own programs had run comes through the manual's steps. It used real processes on three crowded cores, and its script is not part of CI.
+
+Each of 0.1.0, 0.2.0, 0.3.0 and 0.4.0 ran two shards, twice. Its own Go client made transfers with ids, and noted each job before it was sent and after it was answered. The cluster also had deletes, a revoked key,
+killed coordinators, a restart and held locks. As far as the release had them, it had refused, failed, called-off and dated jobs, a confined key, and commands with `--once`.
+In one run the transfers stopped first, and `up` did the rest. In the other the nodes stopped under load and started one by one, after the conversion for real hosts in the case of 0.1.0.
+
+| check, for each release that has the thing | result |
+|---|---|
+| Records, versions and deleted records | The same. Every acknowledged job is there once and whole, and no refused one. |
+| Tokens and held locks | Tokens rise, and the old holder has been told of its loss. |
+| A repeat of every job and command | Each gets its first answer, and writes nothing. |
+| Proofs, exhibits, claims, and `verify`, `audit` and `history` of the old archive | The same JSON, apart from the differences below, also with a later cluster file. |
+| 243 pieces of evidence from the releases' own `drill lies` | The same JSON, leaving the wording of summaries aside. |
+| Cursors of 0.4.0, from exports and from single commits | Each gives just the rest, also through a change of members. |
+| A stop, a kill of all nodes and a change of members, each under load | The books and the repeats hold, also when the newcomers are needed for a majority. |
+| Restores of the old backup, of a new one into three shards, and from an old backup to a cut beyond the upgrade | The same records and versions as the export of that moment, and the same answers to repeats. |
+| Old exports in CSV and JSON Lines | They import whole. |
+| The programs and commands in 0.4.0's README and tutorial, but for `go test` | They work unchanged, and print what the pages say. |
+
+These less common states came through too, from 0.4.0 unless another release is named:
+
+- One cluster through all five releases, with a witness that lagged at the last upgrade and one that then lost its disk.
+- A checkpoint and a backup that 0.3.0 or 0.4.0 wrote under load.
+- A freeze, a seal, and orders that were signed before the upgrade and submitted after it.
+- A cluster that had been moved or rehearsed, and one with a new owner's key and a pending change of members.
+- Forgotten ids and deletions. Dated jobs are too old, `call-off` denies no payment, and versions go on rising.
+- Confined certificates, renewed and narrowed after the upgrade.
+- The way back. 0.4.0 does not start on the new data or harm it, and restores its own backup.
+
+### What differs
+
+- **An undated `call-off` gives status 66 more often than the changelog said.** It always does so for an unknown id in a cluster that has run 0.1.0 or 0.2.0. So it does in one that was restored from a backup of 0.3.0 or earlier, or after any id was forgotten, since [a restore keeps no traces](bugs/call-off-denies-a-paid-job.md). 0.4.0 exited with 0. The job is stopped, and the answer is never false, so only the changelog and the manual were corrected.
+- **An id that 0.2.0 or 0.3.0 saved with no record gives `ErrTooOld`.** The changelog still promised `ErrIDReused`, and was corrected.
+- In files of 0.1.0 and 0.2.0, times and a few counts differ from what those releases printed, and an exhibit may have a bound in place of a time. All of that is as 0.4.0 reads the same files.
+- One audit of 0.4.0's log had two requests in doubt, and now counts them as late.
+- 0.4.0's wrappers pass 45 of their 49 Python tests and 40 of their 44 TypeScript tests with the new agent. The rest meet three changes that the changelog lists: `too-early`, the end of `lapsed`, and asking about an id without its records.
+
+### Backups under faults
+
+Four runs with three or four shards took exports and backups all the time, through 26 faults each: killed and paused nodes and workers, emptied disks, a killed archive and changes of members. One had an upgrade in the middle.
+Every export had all jobs that were acknowledged before it began, no half job, and no job that was sent after a missing one had been acknowledged. Its cursor was a cut, and every backup went on through the archive.
+Restores of the slowest backups, to cuts from `history`, and to 44 random times passed the same checks. `--until` refused 4 more, for which it had only a range. No clock was wrong in these runs.
