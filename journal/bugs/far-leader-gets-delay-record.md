@@ -8,7 +8,19 @@ It is what remained of [honest-delay-records](honest-delay-records.md).
 
 **What failed.** A [fence before every request](rare-overtaking-unrecorded.md) doubled a read's time. Dropping the count of a habit would end this bug, but no record would then name that cheat.
 
-**Not tried.** A leader can see in its own log that an offered write was overtaken. From then on it could keep each request back until its date is as old as an offer's trip, as `coordinator/postpone.go` keeps other frames back.
-Only a shard with such links would pay. That might also end [fast-dates-blame-honest-leader](fast-dates-blame-honest-leader.md), and let a habit cost the lead. Tests that play the cheat by delaying an honest leader's links would need a real cheat.
+**Waiting for the witnesses' time** cured only a steady delay. The leader's reading of their clocks is behind by just an offer's trip. So we had it keep back each request that was dated later, by up to 500 ms,
+unless a witness had offered it (in `coordinator/postpone.go`). An offer must wake a frame that is kept back at once: while it could wait 10 ms more, every run still had a record. In the simulator:
+
+| | today | with the wait |
+|---|---|---|
+| runs with a record, in the test's case | 6 of 6 | 0 of 6 |
+| the same, if the witnesses' links stall for 120 ms of every 250 | 6 of 6 | 6 of 6 |
+| a lone read, with no delay from the witnesses to the leader | 2.8 ms | 2.8 ms |
+| with 30 ms | 34 ms | 64 ms |
+| with 120 ms | 123 ms | 246 ms |
+
+A reading runs on by the leader's own clock, so it does not show a stall. Witnesses also took long links for full ones, which failed `TestLongLinksWithRoomCarryNoNames`, and one test of a stalled gateway no longer met its stall. We did not keep it.
+
+**Not tried.** The leader could wait only once it has seen an offered write overtaken. That would spare most shards the cost, but not cure stalls, and any worker could bring it on by backdating a write.
 
 **Test.** `TestAFarLeaderGetsNoRecordForASlowClientsWrites`, which is expected to fail.

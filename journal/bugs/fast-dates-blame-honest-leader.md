@@ -10,5 +10,8 @@ Those runs used the real client, which dates its frames by the witnesses' clocks
 
 **Cause.** A witness ignores only dates that lie after it saw the batch. A slow link to the leader leaves room for a false date before that, so an earlier read looks as if it had overtaken a write. [Why it is left](../held-writes-review.md#what-is-left).
 
+**What failed.** A leader that [keeps each request back until its date](far-leader-gets-delay-record.md) got no record in the test's case. But it got one again when the key relayed the same reads through the witnesses.
+It must stamp an offer at once, whatever its date. Witnesses would have to keep such a relay back too, which was not tried.
+
 **Test.** `TestReadsThatAreDatedAheadEarnAnHonestLeaderNoRecord`, which is expected to fail. With 40 ms to the leader, reads that are dated 39 ms ahead earn it a record within 2 s. True dates earn none.
 That holds with 100 seeds. When the key read only half of the busy records, 4 seeds of 60 left no record.

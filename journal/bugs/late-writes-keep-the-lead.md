@@ -17,4 +17,7 @@ which `TestSlowLinksThatLetReadsOvertakeCostAnHonestLeaderNoEpoch` now guards.
 
 Keeping the honest one from overtaking, so that any record could depose, [failed too](rare-overtaking-unrecorded.md).
 
+We also tried that complaint with a leader that [waits for the witnesses' time](far-leader-gets-delay-record.md). The cheat was replaced, and an honest leader on steady slow links kept the lead in 6 runs of 6.
+But one whose links stalled for 120 ms of every 250 had lost it in 3 runs of 6, 2 s after its first record.
+
 **Tests.** `TestEveryCheatLeavesTheStrongestEvidence` and `drill lies` demand another leader. `TestALeaderThatHoldsWritesAndFeignsDistanceIsReplaced` is expected to fail.

@@ -8,4 +8,14 @@ Found by an independent review of what the journal and the manual admitted.
 
 **Why it is left.** The stall is what P8 demands: no later request is answered before the large write is in the log. In the test every coordinator reads 150 KB a second, so none can have the MiB in under 7 s. Holding only the requests for that write's records would end the stall, and weaken P8.
 
-**Test.** `TestALeaderAndAStandbyThatReadSlowlyStallNoSmallWrite`, which is expected to fail. No fix has been tried since the review.
+**What failed.** Less extra time for the leader only makes the stall longer, since its successor is as slow. In the test's case:
+
+| extra time | the small write waits | failovers | delay records |
+|---|---|---|---|
+| 8 s, as today | 7.4 s | 0 | 0 |
+| 2 s | 7.7 s | 1 | 5 |
+| none | 9.3 s | 6 | 40 |
+
+An honest leader on a thin link would get those records too.
+
+**Test.** `TestALeaderAndAStandbyThatReadSlowlyStallNoSmallWrite`, which is expected to fail.

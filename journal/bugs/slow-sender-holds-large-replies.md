@@ -10,6 +10,9 @@ While the client's witnesses are slow to answer too, one of over 2 KiB can be he
 **Tried.** Asking for the copy whenever the witnesses answer a greeting at once. A link that serves each connection in turn passes greetings at once however full it is.
 `TestALargeReplyIsSentOnce` then had its reply three times, so we took that back.
 
+We also took the slowest link for 512 KiB a second, in place of 32. The test's reply of 128 KiB then came after 0.9 s, in place of 4 s, so its symptom went. But one of a MiB was still held for 4 s.
+And an honest leader's client, with 100 KB a second on each connection, got the smaller reply twice. That only moves the bound, so we took it back.
+
 **Left to try.** Timing a sample from a witness would give the link's true rate. It must outlast the burst that a shaper allows.
 
 **Test.** `TestALeaderThatSendsSlowlyHoldsNoLargeReply`, which is expected to fail.
