@@ -1,4 +1,4 @@
-# An audit could date a batch seconds early (open for log of 0.2.0)
+# An audit could date a batch seconds early (partly open)
 
 **Found by** running the generator of clock weather with more seeds. It has not been shown on real processes.
 
@@ -12,12 +12,22 @@
 
 **Fix.** A doubt outlasts the last sign of differing clocks by ten certified batches. No excuse counts for the batch after a stall. During a doubt, a clock that has been set has its lead measured from the end of the range.
 
-**Tests.** `TestAPauseRedeemsNoSlowClock` and `TestAClockThatIsSetRightKeepsNoExcuseBesideASlowOne`. The judge is still a set of rules of thumb, so other weather may yet mislead it.
+**Tests.** `TestAPauseRedeemsNoSlowClock` and `TestAClockThatIsSetRightKeepsNoExcuseBesideASlowOne`.
 
-**Cost.** Up to 0.2% more of the generated batches are in doubt.
+**Cost.** In 2,000 fresh logs of plain weather, 0.89% of the batches are in doubt, where 0.63% were.
 
 **What failed.** Giving all ten batches a range left a lasting doubt after a pause. Keeping the history's range after every leap of its end put up to 1.8% in doubt, where the test allows 1%.
 
-**What is left.** Times in log of rules 1 do not show that a clock was set. With one witness down, a clock that is set back while another witness is paused gives the very times of a clock that jumps ahead.
-Only a lasting doubt is right for both. Dropping the excuses after a stall was tried there too. It put 1.06% in doubt, and cured none of the three seeds, which are 1 to 5 s early.
-`TestAClockSetBackInAStallMisdatesNoOldBatch` is expected to fail.
+**What is left.** The judge is a set of rules of thumb. Of 14,000 fresh logs in seven climates, six still had a wrong date:
+
+| weather | error | before the fix |
+|---|---|---|
+| Rules 1, whose times do not show that a clock was set (two logs) | 1 s and 8 s early | the same |
+| A machine stands still through a stall, and another witness goes missing | 6 s early | the same |
+| A clock is a second fast beside a paused witness (one seed, in two climates) | 1 s late | the same in the one that was compared |
+| Two of five clocks are 3 s fast, and two right witnesses are paused | 3 s late | right, so the fix brought this one |
+
+Under rules 1, a clock that is set back during another witness's pause gives the very times of one that jumps ahead, so only a lasting doubt is right for both.
+Dropping the excuses after a stall was tried there too. It put 1.06% in doubt, and cured none of three seeds.
+A sure cure is to give an audit the history's range. Beside a wrong clock and a missing witness, that leaves every batch in doubt.
+`TestNoRareWeatherMisdatesAnAudit` is expected to fail.

@@ -11,9 +11,17 @@ That time may reach back into laps that have been sent, so `core.AddLap` moves t
 
 **Test.** `TestTheBanksOwnNetworkOutageIsNotClaimed`, for a worker and for a gateway. The fix sends no new message.
 
-**Left.** An outage that is over before the greeting looks exactly like a slow link to the provider. Seeing it would take a greeting with every call.
-Even that would miss an outage that drops only the frame, which TCP sends again 200 ms later. No fix has been built.
-`TestTheBanksOwnShortOutageIsNotClaimed` is expected to fail for that: 119 ms of an outage of 200 are charged.
+**Two more forms.** An outage under 300 ms was over before the greeting had been out for long enough: 119 ms of 200 were charged.
+And an independent test of gateways found that a session which only waits for a grant has no frame out, so it greeted nobody, and an outage of 400 ms was charged.
 
-An independent test of gateways found two more forms in the simulator. A gateway whose workers only wait has no frame out, so an outage of 400 ms was charged for a grant: `TestAGatewaysOwnOutageDuringAWaitIsNotClaimed`.
-And now that [later rounds count](claim-misses-later-rounds.md), an outage of 150 ms is charged in those too. Outages of 1 s and 3 s were charged in no case.
+**Their fix.** A session that awaits any reply greets the witnesses once it has heard nothing for a usual round and four looks at its clock. That is 20 ms with a frame out, and 40 ms for a gateway or the first waiter.
+What excuses is unchanged: the leader and a majority must both be silent for 150 ms. A lower threshold was rejected, since a leader can keep witnesses busy for tens of milliseconds.
+A greeting that an outage drops is late by TCP's 200 ms anyway.
+
+**Tests.** `TestTheBanksOwnShortOutageIsNotClaimed`, `TestAGatewaysOwnOutageDuringAWaitIsNotClaimed` and `TestAWorkersOwnOutageDuringAWaitIsNotClaimed`, all in the simulator.
+
+**Cost.** Up to 25 greetings a second to each witness from a waiter or a quiet gateway, and three more for a late frame. It has not been timed.
+
+**Left.** An outage that falls between two greetings can still drop the frame or the reply, which TCP sends again 200 ms later.
+Every process of the bank then sees just what it would if the provider had dropped that packet, so excusing one would excuse the other. `TestAnOutageThatLosesOnlyTheFrameIsNotClaimed` is expected to fail.
+The gap is wider for a direct worker far back in a queue, which looks seldom. One in a crowd or with a full window sends no such greetings, since they would add to an overload.

@@ -109,7 +109,7 @@ func TestAMoveThatTheBankHasCausedIsNotClaimed(t *testing.T) {
 	}
 }
 
-// The outage is over before the worker has greeted the witnesses in vain.
+// The outage is over before the frame is overdue.
 func TestTheBanksOwnShortOutageIsNotClaimed(t *testing.T) {
 	b := newBank(t, 0)
 	b.After(200*time.Millisecond, b.Hold(sim.From(b.worker.Node)).Release)
@@ -118,10 +118,43 @@ func TestTheBanksOwnShortOutageIsNotClaimed(t *testing.T) {
 	if s.Late+s.LateApart != 1 {
 		t.Fatalf("cannot stage: %+v", s.Counts)
 	}
-	knownbug.Shows(t, "claim-charges-the-banks-delay", s.Late == 1, "the provider is charged with 200 ms in which the worker had no network")
+	if s.Late != 0 {
+		t.Error("the provider is charged with 200 ms in which the worker had no network")
+	}
 }
 
-// A gateway whose workers only wait has no frame out, so it greets no witness until one of them renews.
+// The network is back before the worker greets the witnesses. It has lost only the frame, which TCP sends again after 200 ms.
+func TestAnOutageThatLosesOnlyTheFrameIsNotClaimed(t *testing.T) {
+	b := newBank(t, 0)
+	b.After(200*time.Millisecond, b.Hold(sim.From(b.worker.Node), sim.To(b.Coordinators...)).Release)
+	b.worker.Get(b.name(0))
+	knownbug.Shows(t, "claim-charges-the-banks-delay", b.claim().Late == 1, "the provider is charged with a frame that the worker's network has lost")
+}
+
+func TestAWorkersOwnOutageDuringAWaitIsNotClaimed(t *testing.T) {
+	for culprit, late := range map[string]uint64{"the leader": 1, "the worker's network": 0} {
+		t.Run(culprit, func(t *testing.T) {
+			b := newBank(t, 0)
+			held := b.AddClient(cluster.Worker, 0).Acquire(sim.Exclusive(b.name(0)))
+			held.AwaitGrant(time.Second)
+			waiter := b.worker.Acquire(sim.Exclusive(b.name(0)))
+			b.Run(300 * time.Millisecond)
+			from := b.Coordinators
+			if late == 0 {
+				from = b.Servers()
+			}
+			b.After(400*time.Millisecond, b.Hold(sim.From(from...), sim.To(b.worker.Node)).Release)
+			if held.Release(); !held.Granted || !waiter.AwaitGrant(5*time.Second) {
+				t.Fatal("cannot stage: no grant")
+			}
+			if s := b.claim(); s.Late != late || s.LateApart != 1-late {
+				t.Errorf("%+v", s.Counts)
+			}
+		})
+	}
+}
+
+// A gateway whose workers only wait has no frame out.
 func TestAGatewaysOwnOutageDuringAWaitIsNotClaimed(t *testing.T) {
 	b := newBank(t, 2)
 	holder := b.AddClient(cluster.Worker, 0)
@@ -134,7 +167,9 @@ func TestAGatewaysOwnOutageDuringAWaitIsNotClaimed(t *testing.T) {
 	if held.Release(); !held.Granted || !waiter.AwaitGrant(5*time.Second) {
 		t.Fatal("cannot stage: no grant")
 	}
-	knownbug.Shows(t, "claim-charges-the-banks-delay", b.claim().Late == 1, "the provider is charged with a grant that its gateway could not receive for 400 ms")
+	if b.claim().Late != 0 {
+		t.Error("the provider is charged with a grant that its gateway could not receive for 400 ms")
+	}
 }
 
 // The call queues in the first shard, so it asks the second in a later round.

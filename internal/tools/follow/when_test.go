@@ -281,10 +281,16 @@ func TestAClockThatIsSetRightKeepsNoExcuseBesideASlowOne(t *testing.T) {
 	}
 }
 
-// One witness is down, and a second is paused. Meanwhile the third has its clock set back, which times without settings do not show.
-func TestAClockSetBackInAStallMisdatesNoOldBatch(t *testing.T) {
-	_, _, wrong := newWeather(3216, climate{rules: wire.FirstRules}).dates(longStep)
-	knownbug.Shows(t, "audit-dates-a-second-early", wrong > 0, "batches of rules 1 are dated two seconds early")
+// Each has a wrong clock beside a witness that is missing or paused.
+func TestNoRareWeatherMisdatesAnAudit(t *testing.T) {
+	for seed, c := range map[uint64]climate{
+		3216: {rules: wire.FirstRules},
+		8136: {rules: wire.Rules, roams: true, freezes: true},
+		9329: {rules: wire.Rules, drifts: true},
+	} {
+		_, _, wrong := newWeather(seed, c).dates(longStep)
+		knownbug.Shows(t, "audit-dates-a-second-early", wrong > 0, "an audit's date is wrong by seconds")
+	}
 }
 
 func (w *weather) quorums(uint32) int { return w.quorum }
