@@ -30,7 +30,7 @@ func TestAStalledGatewayCostsNoCommitAndNoPlaceOfAWaiterThatMissesRespites(t *te
 	written, held := w.hold(writer, sim.Exclusive("a")), w.hold(direct, sim.Exclusive("b"))
 	first := waiter.Acquire(sim.Exclusive("b"))
 	w.Run(500 * ms)
-	read := w.stallGateway(reader, 200)
+	read := w.stallGateway(reader, 300)
 	written.Commit("1")
 	w.After(2*waiter.Lease, w.Drop(sim.To(waiter.Node), sim.Is[*wire.Respite]).Remove)
 	w.Run(4 * waiter.Lease)
