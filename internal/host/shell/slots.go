@@ -1,8 +1,6 @@
 package shell
 
 import (
-	"maps"
-	"slices"
 	"sync"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
@@ -10,12 +8,11 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
 
-// This file shares a node's open files and memory between clients' links. One key may take most of them,
+// This file shares a node's open files and memory between clients' links. One key may take most of what is free,
 // since all workers may share it. No link is ever taken back, since any may be a holder's, and to a witness those look idle.
-// The rules look only at how many links each key would have, so the same links fit again after a restart, in any order.
 
 const (
-	// The largest key may have this many times the room that it leaves, the next likewise of the rest, and so on.
+	// A key may have this many times the links that it leaves free.
 	greed = 7
 	// About what an idle link takes, nearly all of it in TLS.
 	perLink = 12 << 10
@@ -47,73 +44,51 @@ type slot struct {
 func (s *slots) take(client core.Peer) (*slot, answer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if verdict := s.room(s.byKey[client.Key]); verdict != welcome {
+		if client.Role != cluster.Operator || s.extra >= s.staff {
+			return nil, verdict
+		}
+		s.extra++
+		return &slot{staff: true}, welcome
+	}
 	if s.byKey == nil {
 		s.byKey = map[sig.PublicKey]int{}
 	}
-	verdict := s.add(client.Key)
-	if verdict == welcome {
-		return &slot{key: client.Key}, welcome
-	}
-	if client.Role != cluster.Operator || s.extra >= s.staff {
-		return nil, verdict
-	}
-	s.extra++
-	return &slot{staff: true}, welcome
+	s.byKey[client.Key]++
+	s.used++
+	return &slot{key: client.Key}, welcome
 }
 
-func (s *slots) count(key sig.PublicKey, links int) {
-	s.used += links
-	if s.byKey[key] += links; s.byKey[key] == 0 {
-		delete(s.byKey, key)
+// room says whether a key that has so many links may open another.
+func (s *slots) room(own int) answer {
+	switch {
+	case own/greed >= s.files-s.used:
+		return crowded
+	case s.lacksMemory(own):
+		return noMemory
 	}
+	return welcome
 }
 
-// add counts one more link of a key, if all of them then fit.
-func (s *slots) add(key sig.PublicKey) (verdict answer) {
-	var used, limit int64
-	if s.memory != nil {
-		used, limit = s.memory()
-	}
-	switch s.count(key, 1); {
-	case !s.shared(s.files):
-		verdict = crowded
-	case s.memory != nil && (!s.shared(int((core.NewBudget(limit, 1).Links+perLink-1)/perLink)) || s.fills(key, used, limit)):
-		verdict = noMemory
-	default:
-		return welcome
-	}
-	s.count(key, -1)
-	return verdict
-}
-
-// shared reports whether the links fit a room, and the largest keys leave their part of it to the others.
-func (s *slots) shared(room int) bool {
-	if s.used <= room/(greed+1)*greed {
-		return true // whoever has them
-	}
-	allowed, taken := 0, 0
-	for _, links := range slices.Backward(slices.Sorted(maps.Values(s.byKey))) {
-		allowed += ((room-allowed)*greed + greed) / (greed + 1)
-		if taken += links; taken > allowed {
-			return false
-		}
-	}
-	return true
-}
-
-// fills reports whether the memory is too full for a key's newest link. That leaves out
-// the other keys' share beside the largest, which may have come before the memory filled.
-func (s *slots) fills(key sig.PublicKey, used, limit int64) bool {
-	fullWithout := func(links int) bool {
-		return int64(s.used-1-links)*perLink > limit/linksShare && used-int64(links)*perLink >= limit/100*refusePercent
-	}
-	if !fullWithout(0) {
+func (s *slots) lacksMemory(own int) bool {
+	if s.memory == nil {
 		return false
 	}
-	largest := slices.Max(slices.Collect(maps.Values(s.byKey)))
-	others, share := s.used-largest, largest/greed
-	owed := s.byKey[key] < largest && others <= share
-	return !owed && fullWithout(min(others, share))
+	used, limit := s.memory()
+	links := int64(s.used) * perLink
+	if int64(own/greed)*perLink >= core.NewBudget(limit, 1).Links-links {
+		return true
+	}
+	return links > limit/linksShare && used >= limit/100*refusePercent && !s.owesRoom(own)
+}
+
+// owesRoom reports whether a key is one of those that lack their share beside the largest, which may have come before the memory filled.
+func (s *slots) owesRoom(own int) bool {
+	largest := 0
+	for _, links := range s.byKey {
+		largest = max(largest, links)
+	}
+	return own < largest && s.used-largest < largest/greed
 }
 
 // give is called once a link has ended. The slot is nil if it had none.
@@ -125,6 +100,9 @@ func (s *slots) give(link *slot) {
 	case link.staff:
 		s.extra--
 	default:
-		s.count(link.key, -1)
+		s.used--
+		if s.byKey[link.key]--; s.byKey[link.key] == 0 {
+			delete(s.byKey, link.key)
+		}
 	}
 }
