@@ -8,10 +8,10 @@
 This is right for `Cursor`, whose caller is still waiting then. But `Changes` had already returned.
 
 **Fix.** Go's `Changes` waits until its start is found, or for a second. The start is then within the call.
-A TypeScript generator cannot wait. So for `since_us`, which both wrappers give, the agent uses the doubt of each shard's nearest majority. No commit from the same machine reaches a majority sooner. `Cursor` keeps the largest doubt.
+A TypeScript generator cannot wait. So for `since_us`, which both wrappers give, the agent used the doubt of each shard's nearest majority, and [now uses none](waiting-feed-starts-late.md). `Cursor` keeps the largest doubt.
 
-**Tests.** `TestADistantReaderMissesNoCommitThatFollowsItsCall` and `TestADistantMinorityDelaysNoPromptStart`. The first case then skipped none in 120 feeds.
+**Tests.** `TestADistantReaderMissesNoCommitThatFollowsItsCall` and `TestNoOtherWitnessDelaysAPromptStart`. The first case then skipped none in 120 feeds.
 
-**Cost.** `Changes` without a cursor takes a few round trips, and a second in an outage. If a distant witness's clock is ahead by less than its trip, a wrapper's feed could begin with a commit that another site had acknowledged within that time before the call.
+**Cost.** `Changes` without a cursor takes a few round trips, and a second in an outage.
 
 **What is left.** A wrapper's start is still only as exact as the agent's trip to a majority. `cursor` is exact.

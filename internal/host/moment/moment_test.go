@@ -58,23 +58,20 @@ func TestAnUnsureWitnessCountsOnlyIfASureOneBearsItOut(t *testing.T) {
 	}
 }
 
-func TestADistantMinorityDelaysNoPromptStart(t *testing.T) {
-	near, further, far := offset{999, 1001}, offset{998, 1003}, offset{900, 1100}
+func TestNoOtherWitnessDelaysAPromptStart(t *testing.T) {
+	near, further, far, farAndAhead := offset{999, 1001}, offset{998, 1003}, offset{900, 1100}, offset{4900, 5100}
 	for _, c := range []struct {
-		clocks        []offset
-		majority, all int64
+		clocks          []offset
+		prompt, waiting int64
 	}{
-		{[]offset{far, near, further}, 3, 100},
-		{[]offset{far, near}, 100, 100},
-		{[]offset{near}, 1, 1},
-		{nil, 0, 0},
+		{[]offset{far, near, further}, 1001, 1100},
+		{[]offset{far, near}, 1001, 1100},
+		{[]offset{near, farAndAhead}, 1001, 1200},
+		{[]offset{near}, 1001, 1001},
 	} {
-		s := shard{set: &cluster.Generate(1, 3, 1, 1).File.Shards[0]}
-		for _, clock := range c.clocks {
-			s.answering = append(s.answering, &witness{clock: clock})
-		}
-		if majority, all := s.doubt(1000, true), s.doubt(1000, false); majority != c.majority || all != c.all {
-			t.Errorf("%v: the doubts are %d and %d", c.clocks, majority, all)
+		prompt, waiting := (&Past{Prompt: true}).latest(c.clocks, 0)(near), new(Past).latest(c.clocks, 0)(near)
+		if prompt != c.prompt || waiting != c.waiting {
+			t.Errorf("%v: the near one is asked about %d and %d", c.clocks, prompt, waiting)
 		}
 	}
 }

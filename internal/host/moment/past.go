@@ -19,15 +19,14 @@ var ErrForgotten = errors.New("the witnesses were asked too late")
 type Past struct {
 	at     time.Time
 	shards map[uint16]Bounds
-	// Prompt is for a caller that goes on at once, and may commit sooner than a distant witness's clock can be read.
-	// Only a majority of each shard is then sure to be asked about no earlier instant.
+	// Prompt is for a caller that has gone on at once, so that any margin after the instant could hold its next commit.
 	Prompt bool
 }
 
 // Bounds are two batches of one shard, a few round trips apart.
 type Bounds struct {
 	Before uint64 // a majority had saved it by the instant
-	After  uint64 // no later one had been certified by then. Those of all shards are of one moment, as in [Now].
+	After  uint64 // no later one had been certified by then. Unless Prompt, those of all shards are of one moment, as in [Now].
 }
 
 // At returns an instant that has passed.
@@ -44,16 +43,13 @@ func (p *Past) Find(ctx context.Context, member *cluster.Member) (_ map[uint16]B
 	})
 	defer hangUp(shards)
 	drift := int64(p.Age() / 1000) // the clocks have been read only now
-	usual, doubt := commonest(clocks), int64(0)
-	for _, s := range shards {
-		doubt = max(doubt, s.doubt(usual, p.Prompt))
-	}
+	latest := p.latest(clocks, drift)
 	askAll(ctx, shards, func(w *witness, ctx context.Context) error {
 		if err := w.askAbout(ctx, w.clock.least-drift); err != nil {
 			return err
 		}
 		w.before, w.unsure = w.Batch, w.Unsure
-		err := w.askAbout(ctx, w.clock.nearest(usual)+doubt+drift)
+		err := w.askAbout(ctx, latest(w.clock))
 		w.unsure = w.unsure || w.Unsure
 		return err
 	})
@@ -71,16 +67,17 @@ func (p *Past) Find(ctx context.Context, member *cluster.Member) (_ map[uint16]B
 	return p.shards, err
 }
 
-// doubt is how much further ahead than it is taken to be the clock of any witness may be, or of any in the nearest majority.
-func (s *shard) doubt(usual int64, majority bool) int64 {
-	doubts := []int64{0}
-	for _, w := range s.answering {
-		doubts = append(doubts, w.clock.most-w.clock.nearest(usual))
+// latest gives the time, by each of the clocks, of the bound after the instant.
+func (p *Past) latest(clocks []offset, drift int64) func(offset) int64 {
+	if p.Prompt {
+		// That is when a message that was sent at the instant would have arrived. A clock that was set back has crossed bounds.
+		return func(c offset) int64 { return max(c.least, c.most) }
 	}
-	if slices.Sort(doubts); majority {
-		return doubts[min(s.set.Quorum(), len(s.answering))]
+	usual, doubt := commonest(clocks), int64(0)
+	for _, c := range clocks {
+		doubt = max(doubt, c.most-c.nearest(usual))
 	}
-	return doubts[len(s.answering)]
+	return func(c offset) int64 { return c.nearest(usual) + doubt + drift }
 }
 
 func (s *shard) savedBefore() uint64 {
