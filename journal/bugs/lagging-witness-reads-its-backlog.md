@@ -21,3 +21,5 @@ With the fix, the case ran to its end beside one and two loops, and each wait wa
 **Cost.** While an offer is overdue or a large write is listed, an echo waits for the witness's own replay.
 
 **Lesson.** A check that runs only when something is late must not cost more the later it gets. The simulator charges nothing for computing, so it could not show this.
+
+**A slip.** The new test's file took the name of an existing one, and so replaced four tests. An independent reader of the change noticed, and brought them back unchanged.
