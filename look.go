@@ -102,9 +102,9 @@ func (g *Grant) dismiss(answer error) {
 	}
 }
 
-// until waits for an event, for ctx to end, or for a look that shows that the job is not to run. A Try is busy only if none does.
+// until waits for an event, for ctx to end, or for a look that shows that the job is not to run. A Try is busy, or a shard frozen, only if none does.
 func (ls *looks) until(ctx context.Context, event <-chan struct{}) (heard bool, _ error) {
-	for !heard || ls.grant.busy() && ls.unanswered() {
+	for !heard || ls.unanswered() && (ls.grant.busy() || ls.grant.frozen()) {
 		select {
 		case <-event:
 			heard, event = true, nil
@@ -127,4 +127,9 @@ func (ls *looks) until(ctx context.Context, event <-chan struct{}) (heard bool, 
 // busy reports whether the event that was heard is the refusal of a Try.
 func (g *Grant) busy() bool {
 	return g.request.Op.Verb == wire.Try && !g.granted && errors.Is(g.err, ErrBusy)
+}
+
+// frozen reports whether that event is a freeze's refusal of a request across shards. Within one, the shard looks at the ids first.
+func (g *Grant) frozen() bool {
+	return g.client.spans(g.claims()) && !g.granted && errors.Is(g.err, ErrFrozen)
 }

@@ -81,8 +81,8 @@ func (g *Grant) awaitShards(ctx context.Context, looks *looks) error {
 			return err
 		}
 	}
-	if <-probed; looks != nil && errors.Is(down, ErrBusy) {
-		g.err = down // so that it waits for its looks, like any busy Try
+	if <-probed; looks != nil && (errors.Is(down, ErrBusy) || errors.Is(down, ErrFrozen)) {
+		g.err = down // so that it waits for its looks, like any request that is refused so
 		if _, err := looks.until(ctx, probed); err != nil {
 			return err
 		}

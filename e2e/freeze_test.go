@@ -39,6 +39,28 @@ func TestAFreezeWaitsForTheLastHolderAndCanBeThawed(t *testing.T) {
 	r.run("audit --profile @reader")
 }
 
+// The id's shard answers that the job is done, and the other shard that it is frozen. Either answer can come first.
+func TestARepeatAcrossShardsIsToldThatItIsDoneDuringAFreeze(t *testing.T) {
+	r := newRunbook(t, "--shards", "2", "--coordinators", "1")
+	a, b := onShard(t, r.cluster, "a", 0), onShard(t, r.cluster, "b", 1)
+	client := open(r.ctx, t, r.profile())
+	apply := func(id int) error {
+		return errorOf(client.Apply(r.ctx, lockledger.Once(fmt.Sprint("job", id)), lockledger.Add(a, 1), lockledger.Add(b, 1)))
+	}
+	const jobs = 40
+	for id := range jobs {
+		must(t, apply(id))
+	}
+	r.run("freeze --owner @owner --out @freeze.json")
+	r.run("freeze --profile @operator @freeze.json")
+	for id := range jobs {
+		wantError(t, apply(id), lockledger.ErrAlreadyCommitted)
+		r.run(fmt.Sprintf("add --profile @worker --timeout 1h --once job%d %s 1 %s 1", id, a, b))
+	}
+	wantError(t, apply(jobs), lockledger.ErrFrozen)
+	r.refuses(fmt.Sprintf("add --profile @worker --timeout 1h --once new %s 1 %s 1", a, b), "frozen")
+}
+
 func TestAMoveToMoreShardsLosesNoTransfer(t *testing.T) {
 	r := newRunbook(t, "--shards", "2")
 	client := open(r.ctx, t, r.profile())
