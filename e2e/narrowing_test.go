@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 )
 
 func TestANarrowerCertificateBindsEveryShardThoughNobodyUsesIt(t *testing.T) {
@@ -68,6 +69,24 @@ func TestAClientShowsEveryShardANarrowingThatTheOwnersNotesDoNot(t *testing.T) {
 	r.run(enrol + " --owner @unaware")
 	r.run("put --profile @copy old/secret 1")
 	wantEveryShardShown(t, r)
+}
+
+func TestEnrolHandsInANarrowingThatTheOwnersNotesDoNotShow(t *testing.T) {
+	r, fewer := withTenant(t)
+	shorter := "enrol --role worker --out @plain --key " + r.keygen("plain")
+	r.run(shorter + " --owner @owner --expires 1h")
+	r.copyProfile("plain", "longer")
+	r.run(fewer + " --owner @unaware --write own/ --expires 1h")
+	r.run(shorter + " --owner @unaware --expires 1ms")
+	served := func(profile string) bool {
+		_, _, status := command(r.ctx, t, r.words("put old/1 1 --profile "+profile)...)
+		return status == 0
+	}
+	knownbug.Shows(t, "unnoted-narrowing-is-not-handed-in", served("@copy") && served("@longer"), "earlier certificates write outside the new prefixes, and after the new expiry")
+	r.says("revoke --profile @operator @tenant/cert.pem", "In every shard")
+	r.refuses("put old/1 1 --profile @copy", "newer certificate")
+	r.says("revoke --profile @operator @plain/cert.pem", "In every shard")
+	r.refuses("put old/1 1 --profile @longer", "expired")
 }
 
 func wantEveryShardShown(t *testing.T, r *runbook) {

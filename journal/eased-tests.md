@@ -224,3 +224,9 @@ An independent reader judged these changes.
 | The tests of a minority without room limit its disks, and not its memory. | Right. Their assertions are unchanged, and memory has its own test. |
 | A batch that is too long no longer has to give a gap. | Right. A missing section still must. |
 | The simulator counts a lease from when its frame was made, and not from when that left. | Right, by reading. In seed 1035156256 a frame waited 94 ms for a gateway, so a notice after 1.04 s seemed to come after 0.95. The holder has always counted from the making. The check of witnesses is looser by that wait, and the check of holders stricter. |
+
+## Moves
+
+| commit | change | verdict |
+|---|---|---|
+| 763c8beb | The case `move-misses-an-older-move` gave way to the transcript `restore-unnoted.txtar`. | Right. The case left a note that 0.4.0 never wrote, and the transcript has 0.4.0's own files. It lacks the case's second move, so a second reader ran that after a real move by 0.4.0. The first backup was refused before and after it. |

@@ -10,6 +10,6 @@
 
 **Test.** `TestAClientShowsEveryShardANarrowingThatTheOwnersNotesDoNot`.
 
-**Cost.** Each client or command of a confined key has a session in every shard.
+**Cost.** Each client or command of a confined key has a session in every shard, which at first [made waves of commands fail](confined-commands-dial-every-shard.md).
 
-**What is left.** Without a note of the longer certificate, `enrol` cannot know that a term is shorter, and so does not mark one that has only an expiry. Nor does it hand in what it takes for a key's first certificate. Doing either always would give every client a session in every shard, or cost each offline `enrol` 5 s. We tried neither. An operator can hand in any certificate, and the manual says when to.
+**What is left** is [an open bug](unnoted-narrowing-is-not-handed-in.md).

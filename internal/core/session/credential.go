@@ -156,6 +156,9 @@ func (*renewal) Lost()    {}
 
 func (r *renewal) Ended(err error) {
 	s, c := r.session, &r.session.credentials
+	if s.Shown != nil {
+		s.Shown()
+	}
 	switch c.renewing = false; {
 	case err == nil:
 		s.enrolled = r.to

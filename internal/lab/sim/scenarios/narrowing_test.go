@@ -205,3 +205,18 @@ func TestANarrowedGatewayKeepsOnlyWorkersThatItStillCovers(t *testing.T) {
 		t.Error("it does not serve under its new certificate")
 	}
 }
+
+// The leader still answers the session's last report, with a receipt that no witness is there to take.
+func TestCloseDoesNotWaitForAHungShardThatWasOnlyShownACertificate(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	old := w.AddLimited(cluster.Worker, ownFor(w, cluster.Worker, time.Hour, "old/"), 0)
+	c := old.AnotherWithin(ownFor(w, cluster.Worker, time.Hour).WithSerial(cluster.Serial{Issued: 2, Chosen: 2}.Marked(true)))
+	w.Run(time.Second)
+	onEach(w.Witnesses, (*sim.Node).Pause)
+	w.Run(10 * time.Second)
+	drained := false
+	c.Do(0, func() { c.Session(0).Close(func() { drained = true }) })
+	if w.Run(100 * time.Millisecond); !drained {
+		t.Error("it waits")
+	}
+}
