@@ -11,17 +11,22 @@ That time may reach back into laps that have been sent, so `core.AddLap` moves t
 
 **Test.** `TestTheBanksOwnNetworkOutageIsNotClaimed`, for a worker and for a gateway. The fix sends no new message.
 
-**Two more forms.** An outage under 300 ms was over before the greeting had been out for long enough: 119 ms of 200 were charged.
-And an independent test of gateways found that a session which only waits for a grant has no frame out, so it greeted nobody, and an outage of 400 ms was charged.
+**Left.** An outage that is over before the greeting looks exactly like a slow link to the provider: 119 ms of an outage of 200 are charged. Since [later rounds count](claim-misses-later-rounds.md), that holds in those too.
+And a session that only waits for a grant has no frame out, so it greets nobody. On real processes, six of six outages of 250 ms were charged for such a worker.
+`TestTheBanksOwnShortOutageIsNotClaimed`, `TestAWorkersOwnOutageDuringAWaitIsNotClaimed` and `TestAGatewaysOwnOutageDuringAWaitIsNotClaimed` are expected to fail.
 
-**Their fix.** A session that awaits any reply greets the witnesses once it has heard nothing for a usual round and four looks at its clock. That is 20 ms with a frame out, and 40 ms for a gateway or the first waiter.
-What excuses is unchanged: the leader and a majority must both be silent for 150 ms. A lower threshold was rejected, since a leader can keep witnesses busy for tens of milliseconds.
-A greeting that an outage drops is late by TCP's 200 ms anyway.
+**What failed.** A fix had every session that awaits a reply greet the witnesses after 20 to 40 ms of silence. It worked: none of those six outages was charged, and a cut of the link to the leader alone still was.
+It was undone, because an independent test found that it lost locks:
 
-**Tests.** `TestTheBanksOwnShortOutageIsNotClaimed`, `TestAGatewaysOwnOutageDuringAWaitIsNotClaimed` and `TestAWorkersOwnOutageDuringAWaitIsNotClaimed`, all in the simulator.
+| on real processes | without the greetings | with them |
+|---|---|---|
+| what one waiter sends to five witnesses | 7 kbit/s | 147 kbit/s |
+| a write beside 100 waiters behind 2 Mbit/s, in three runs | 15 to 32 ms | 5 s, and grants were lost |
+| p99.9 of 2,000 busy clients, in two quiet runs | 0.5 and 0.6 s | 1.0 and 1.2 s |
 
-**Cost.** Up to 25 greetings a second to each witness from a waiter or a quiet gateway, and three more for a late frame. It has not been timed.
+Idle waiters form no crowd, so nothing held their greetings back. A failover beside 1,000 waiters or 2,000 readers was no slower.
+A rest of 16 times a greeting's queueing still lost grants on the thin link. A gap of 150 ms for waiters charged one of the six outages, and was not tried on the thin link. Nor were greetings by gateways alone.
+`TestAWaiterDoesNotKeepGreetingTheWitnesses` fails with the undone fix.
 
-**Left.** An outage that falls between two greetings can still drop the frame or the reply, which TCP sends again 200 ms later.
-Every process of the bank then sees just what it would if the provider had dropped that packet, so excusing one would excuse the other. `TestAnOutageThatLosesOnlyTheFrameIsNotClaimed` is expected to fail.
-The gap is wider for a direct worker far back in a queue, which looks seldom. One in a crowd or with a full window sends no such greetings, since they would add to an overload.
+No rate of greetings is a whole cure. An outage between two of them can drop only the frame or the reply, which TCP sends again 200 ms later.
+Every process of the bank then sees just what it would if the provider had dropped that packet.

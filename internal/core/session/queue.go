@@ -33,9 +33,6 @@ func (s *Session) stepQueue() time.Duration {
 	if base := s.outbox.window.base; base != 0 {
 		q.least = min(cmp.Or(q.least, base), base)
 	}
-	if s.needsSign() {
-		s.ask(s.hello())
-	}
 	if len(s.frames) == 0 || r.overdue > 0 || q.since != 0 || s.outbox.crowd.large() || s.outbox.crowded {
 		return s.never()
 	}

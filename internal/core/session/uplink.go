@@ -26,7 +26,6 @@ type uplink struct {
 	probed      wire.SessionID
 	certificate wire.Certificate // of the last certified delivery
 	receipted   wire.Epoch       // the latest of which workers have been given receipts
-	carriedAt   time.Duration    // its last bundle, or zero
 	// By each set that they end or skip: the hand-overs that it has checked, and when it may ask again for another.
 	handOvers map[uint32]*wire.HandOver
 	fetchAt   map[uint32]time.Duration
@@ -164,7 +163,6 @@ func (u *Uplink) Due(now time.Duration, full, hasWrite bool) time.Duration {
 // Carry sends a bundle to the leader, and returns its number. The next Step relays it, as it does a write.
 func (u *Uplink) Carry(c *Cargo) uint64 {
 	u.wake()
-	u.uplink.carriedAt = u.now
 	u.await(c.Awaits)
 	f := u.frameOf(nil, c.Frames)
 	macs := u.macs(f)

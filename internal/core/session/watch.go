@@ -14,9 +14,6 @@ import (
 // A session remembers at most so many of its own laps, for the rounds of calls across shards.
 const keptLaps = 96
 
-// A session greets the witnesses after so many looks at its clock without a sign of a network.
-const silentLooks = 4
-
 type watch struct {
 	ran   time.Duration // the last turn
 	every time.Duration // how soon that asked for the next, or zero if no reply was awaited
@@ -49,23 +46,6 @@ func (s *Session) wake() {
 func (s *Session) cutOff() bool {
 	asked := s.relays.queue.since
 	return asked != 0 && s.now-asked > doubtAfter && s.link.heard < s.relays.askedAt
-}
-
-// needsSign reports whether the session awaits a reply, and has heard nothing for a usual round and several looks.
-// Only a greeting can then show cutOff. A crowd sends none, as in stepQueue, but its gateways are few.
-func (s *Session) needsSign() bool {
-	r, o, every := &s.relays, &s.outbox, s.timing.watch.every
-	if every == 0 || r.queue.since != 0 || r.overdue > 0 || s.uplink == nil && (o.crowd.large() || o.crowded) {
-		return false
-	}
-	if u := s.uplink; u != nil && (u.carriedAt == 0 || s.now-u.carriedAt >= carriesFor) { // none of its workers waits
-		return false
-	}
-	since := max(s.link.heard, r.queue.ended)
-	if len(s.frames) > 0 {
-		since = max(since, s.frames[0].at)
-	}
-	return s.now-since >= slices.Min(o.crowd.rounds[:])+silentLooks*every
 }
 
 // sleep is given Step's deadline, and returns the one to use.

@@ -109,7 +109,7 @@ func TestAMoveThatTheBankHasCausedIsNotClaimed(t *testing.T) {
 	}
 }
 
-// The outage is over before the frame is overdue.
+// The outage is over before the worker has greeted the witnesses in vain.
 func TestTheBanksOwnShortOutageIsNotClaimed(t *testing.T) {
 	b := newBank(t, 0)
 	b.After(200*time.Millisecond, b.Hold(sim.From(b.worker.Node)).Release)
@@ -118,43 +118,43 @@ func TestTheBanksOwnShortOutageIsNotClaimed(t *testing.T) {
 	if s.Late+s.LateApart != 1 {
 		t.Fatalf("cannot stage: %+v", s.Counts)
 	}
-	if s.Late != 0 {
-		t.Error("the provider is charged with 200 ms in which the worker had no network")
-	}
+	knownbug.Shows(t, "claim-charges-the-banks-delay", s.Late == 1, "the provider is charged with 200 ms in which the worker had no network")
 }
 
-// The network is back before the worker greets the witnesses. It has lost only the frame, which TCP sends again after 200 ms.
-func TestAnOutageThatLosesOnlyTheFrameIsNotClaimed(t *testing.T) {
-	b := newBank(t, 0)
-	b.After(200*time.Millisecond, b.Hold(sim.From(b.worker.Node), sim.To(b.Coordinators...)).Release)
-	b.worker.Get(b.name(0))
-	knownbug.Shows(t, "claim-charges-the-banks-delay", b.claim().Late == 1, "the provider is charged with a frame that the worker's network has lost")
+// waitBehind has the worker queue for a lock, and returns the holder's call and its own.
+func (b *bank) waitBehind() (held, waiter *sim.Call) {
+	held = b.AddClient(cluster.Worker, 0).Acquire(sim.Exclusive(b.name(0)))
+	held.AwaitGrant(time.Second)
+	waiter = b.worker.Acquire(sim.Exclusive(b.name(0)))
+	b.Run(300 * time.Millisecond)
+	return held, waiter
 }
 
 func TestAWorkersOwnOutageDuringAWaitIsNotClaimed(t *testing.T) {
-	for culprit, late := range map[string]uint64{"the leader": 1, "the worker's network": 0} {
-		t.Run(culprit, func(t *testing.T) {
-			b := newBank(t, 0)
-			held := b.AddClient(cluster.Worker, 0).Acquire(sim.Exclusive(b.name(0)))
-			held.AwaitGrant(time.Second)
-			waiter := b.worker.Acquire(sim.Exclusive(b.name(0)))
-			b.Run(300 * time.Millisecond)
-			from := b.Coordinators
-			if late == 0 {
-				from = b.Servers()
-			}
-			b.After(400*time.Millisecond, b.Hold(sim.From(from...), sim.To(b.worker.Node)).Release)
-			if held.Release(); !held.Granted || !waiter.AwaitGrant(5*time.Second) {
-				t.Fatal("cannot stage: no grant")
-			}
-			if s := b.claim(); s.Late != late || s.LateApart != 1-late {
-				t.Errorf("%+v", s.Counts)
-			}
-		})
+	b := newBank(t, 0)
+	held, waiter := b.waitBehind()
+	b.After(400*time.Millisecond, b.Hold(sim.From(b.Servers()...), sim.To(b.worker.Node)).Release)
+	if held.Release(); !held.Granted || !waiter.AwaitGrant(5*time.Second) {
+		t.Fatal("cannot stage: no grant")
+	}
+	knownbug.Shows(t, "claim-charges-the-banks-delay", b.claim().Late == 1, "the provider is charged with a grant that the worker could not receive for 400 ms")
+}
+
+// Greetings would show that outage. But those of many waiters fill a thin link, which costs locks.
+func TestAWaiterDoesNotKeepGreetingTheWitnesses(t *testing.T) {
+	b, greetings := newBank(t, 0), 0
+	b.waitBehind()
+	b.Tap(func(p *sim.Packet) {
+		if p.From == b.worker.Node && p.To == b.Witnesses[0] && sim.Is[*wire.Hello](p) {
+			greetings++
+		}
+	})
+	if b.Run(3 * time.Second); greetings > 3 {
+		t.Errorf("a witness was greeted %d times in 3 s", greetings)
 	}
 }
 
-// A gateway whose workers only wait has no frame out.
+// A gateway whose workers only wait has no frame out, so it greets no witness until one of them renews.
 func TestAGatewaysOwnOutageDuringAWaitIsNotClaimed(t *testing.T) {
 	b := newBank(t, 2)
 	holder := b.AddClient(cluster.Worker, 0)
@@ -167,9 +167,7 @@ func TestAGatewaysOwnOutageDuringAWaitIsNotClaimed(t *testing.T) {
 	if held.Release(); !held.Granted || !waiter.AwaitGrant(5*time.Second) {
 		t.Fatal("cannot stage: no grant")
 	}
-	if b.claim().Late != 0 {
-		t.Error("the provider is charged with a grant that its gateway could not receive for 400 ms")
-	}
+	knownbug.Shows(t, "claim-charges-the-banks-delay", b.claim().Late == 1, "the provider is charged with a grant that its gateway could not receive for 400 ms")
 }
 
 // The call queues in the first shard, so it asks the second in a later round.
