@@ -118,7 +118,7 @@ func (j *judge) date(times clocks, signers []int, logged clocks) span {
 	j.last, j.signed = when, own
 	for n, t := range times {
 		lag := t - when.earliest
-		running := t-j.times[n] > step/2 // which a paused witness's times are not
+		running := j.running(n, t, step)
 		// No pause puts a time in a certificate that far ahead of a later batch.
 		fast := when.width() <= apart && logged[n] > when.latest+apart
 		// A range may start at the fast clock's own time, which does not show that it has lost its lead.
@@ -181,6 +181,7 @@ func (j *judge) findSlow(times, logged clocks, signed int64) {
 // outlast ends a doubt where distance keeps a majority from agreeing, but not from running in step. The clocks far below it are slow.
 func (j *judge) outlast(times clocks, when span, step int64) {
 	bloc := times.around(when.latest)
+	maps.DeleteFunc(bloc, func(n int, t int64) bool { return !j.running(n, t, step) })
 	if when.width() <= longStep || len(bloc) < j.quorum {
 		j.outlasted = 0
 		return
@@ -196,6 +197,9 @@ func (j *judge) outlast(times clocks, when span, step int64) {
 		}
 	}
 }
+
+// running reports whether a witness's time has moved on since the last batch. A paused one's has not.
+func (j *judge) running(n int, t, step int64) bool { return t-j.times[n] > step/2 }
 
 // steady reports whether the majority that agrees was on time for the last batch, and so has none that is still catching up.
 func (j *judge) steady(times clocks, middle span) bool {

@@ -281,12 +281,19 @@ func TestAClockThatIsSetRightKeepsNoExcuseBesideASlowOne(t *testing.T) {
 	}
 }
 
+// Two of five clocks are fast, and a paused witness's time passes theirs.
+func TestAPausedWitnessMakesNoMajorityWithFastClocks(t *testing.T) {
+	if _, _, wrong := newWeather(9329, climate{rules: wire.Rules, drifts: true}).dates(longStep); wrong > 0 {
+		t.Errorf("%d batches have a wrong date", wrong)
+	}
+}
+
 // Each has a wrong clock beside a witness that is missing or paused.
 func TestNoRareWeatherMisdatesAnAudit(t *testing.T) {
 	for seed, c := range map[uint64]climate{
-		3216: {rules: wire.FirstRules},
-		8136: {rules: wire.Rules, roams: true, freezes: true},
-		9329: {rules: wire.Rules, drifts: true},
+		3216:  {rules: wire.FirstRules},
+		8136:  {rules: wire.Rules, roams: true, freezes: true},
+		20928: {rules: wire.Rules}, // a witness is paused for as long as another's clock is fast, which misleads a history too
 	} {
 		_, _, wrong := newWeather(seed, c).dates(longStep)
 		knownbug.Shows(t, "audit-dates-a-second-early", wrong > 0, "an audit's date is wrong by seconds")
