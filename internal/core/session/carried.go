@@ -75,7 +75,7 @@ func (s *Session) moveTo(g *gateway, overdue bool) {
 	} else if r.carrier != g && s.first != nil {
 		s.toLeader(new(wire.Attach)) // its link stays, as the spare
 	}
-	r.carrier, r.direct, r.movedAt, r.rival = g, false, s.now, nil
+	r.carrier, r.direct, r.returned, r.movedAt, r.rival = g, false, r.direct, s.now, nil
 	s.rename, s.partial, s.link.greeted = true, nil, true
 	if s.resend(); overdue {
 		s.awaitPart()

@@ -42,6 +42,7 @@ type route struct {
 	carrier  *gateway
 	direct   bool
 	widened  bool // pleas have opened links that the session has no other use for
+	returned bool // its last move was from the direct route, to whichever gateway answered first
 	movedAt  time.Duration
 	moves    int // for lack of an answer, since the last certified frame
 
@@ -283,7 +284,7 @@ func (s *Session) receiveWelcome(g *gateway, key sig.PublicKey, m *wire.Welcome)
 		if m.Header.Index > s.header.Index {
 			s.noteRival(g)
 		}
-	case len(s.frames) > 0 && s.frames[0].at <= r.movedAt: // or the one that it has left could take it back before each answer
+	case len(s.frames) > 0 && s.frames[0].at <= r.movedAt && !r.returned: // or the one that it has left could take it back before each answer
 	case slices.Index(r.gateways, g) < slices.Index(r.gateways, r.carrier):
 		s.moveTo(g, false) // or a gateway that has restarted would stay idle
 	}

@@ -24,8 +24,12 @@ type carried struct {
 }
 
 func startCarried(t *testing.T, gateways int) *carried {
+	return startCarriedIn(t, sim.Config{}, gateways)
+}
+
+func startCarriedIn(t *testing.T, cfg sim.Config, gateways int) *carried {
 	t.Parallel()
-	w := &carried{World: start(t, sim.Config{}), t: t}
+	w := &carried{World: start(t, cfg), t: t}
 	for range gateways {
 		w.AddGateway()
 	}
@@ -141,6 +145,26 @@ func TestAWorkerGoesDirectWhileEveryGatewayIsDown(t *testing.T) {
 				c.mend(g)
 			}
 			if w.writeWithin(50*time.Millisecond, 5*time.Second); w.carrier() != first {
+				t.Errorf("the worker is on %v, and not back on %v", w.carrier(), first)
+			}
+		})
+	}
+}
+
+// In these runs the spare is the first to answer.
+func TestAWorkerIsSoonBackOnItsGatewayWhenAllReturnTogether(t *testing.T) {
+	for _, seed := range []uint64{5, 25} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w := startCarriedIn(t, sim.Config{Seed: seed}, 2)
+			first := w.carrier()
+			for _, g := range w.Gateways {
+				g.Kill()
+			}
+			w.write(3 * time.Second)
+			for _, g := range w.Gateways {
+				g.Start()
+			}
+			if w.writeWithin(50*time.Millisecond, 4100*time.Millisecond); w.carrier() != first {
 				t.Errorf("the worker is on %v, and not back on %v", w.carrier(), first)
 			}
 		})
