@@ -230,3 +230,14 @@ An independent reader judged these changes.
 | commit | change | verdict |
 |---|---|---|
 | 763c8beb | The case `move-misses-an-older-move` gave way to the transcript `restore-unnoted.txtar`. | Right. The case left a note that 0.4.0 never wrote, and the transcript has 0.4.0's own files. It lacks the case's second move, so a second reader ran that after a real move by 0.4.0. The first backup was refused before and after it. |
+
+## Stalled gateways, dates and short outages
+
+An independent reader judged these changes.
+
+| commit | change | verdict |
+|---|---|---|
+| 4f380465 | `TestAStalledGatewayCostsNoCommitAndNoPlaceOfAWaiterThatMissesRespites` queues 300 frames in place of 200. | Right, and no easier. The frames only stage the stall, which gets longer. Its least length, the leases and the assertions are the same. |
+| 54ca409d | `TestAPauseRedeemsNoSlowClock` is no longer an expected failure. | Stricter. It has ten seeds in place of one, allows a smaller error, and fails without the fix. |
+| 608c3cef | `TestNoRareWeatherMisdatesAnAudit` replaces an expected failure. | Right. It keeps that one's seed, and each seed must show the bug. |
+| 608c3cef | Two tests of a bank's own outage were no longer expected failures. | Stricter, and they failed without the fix. They are expected failures again, since [that fix was undone](bugs/claim-charges-the-banks-delay.md). |
