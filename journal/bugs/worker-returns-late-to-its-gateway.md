@@ -8,6 +8,6 @@
 
 **Fix.** That rule does not apply after a move from the direct route, which has left no gateway. All 25 runs then took 3 s at most.
 
-**Test.** `TestAWorkerIsSoonBackOnItsGatewayWhenAllReturnTogether`.
+**Test.** `TestAWorkerIsSoonBackOnItsGatewayWhenAllReturnTogether`. On real processes, 100 workers had their former spread over two gateways after 3 s in two of two restarts. Without the fix, one of two took over 6 s.
 
 **Cost.** None: the second move only comes sooner.
