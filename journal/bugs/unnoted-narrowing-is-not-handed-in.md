@@ -7,7 +7,7 @@ Fewer prefixes likewise bind nothing until a client runs with them.
 
 **Cause.** `enrol` takes the certificate for the key's first, or for no shorter than the last. So it does not hand it in, and marks it for every shard only if it has prefixes.
 
-**Tried.** `enrol` handed in and marked every certificate that has any limit. That ended the bug in the same script. It is not in this release, since it would burden every key with an expiry and every first enrolment, and there was no time to test that in full:
+**Tried.** `enrol` handed in and marked every certificate that has any limit. That ended the bug in the same script. The tests of the commands and of credentials passed, but for two that expect no hand-in, and the rest were not run. So the fix did not fail. It was held back for lack of time to test a change that burdens every key with an expiry:
 
 - Each `enrol` that reached no node took 3 s, where it took under 0.1. Most owners are offline, and they would still need an operator.
 - A client that used two records on 32 shards had 170 open files, where it had 25. The same cost for confined keys had just [made commands fail](confined-commands-dial-every-shard.md).
