@@ -207,6 +207,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [A review by a reader who wrote none of it](review.md)
 - [The final check](final-check.md)
 - [The independent check of 0.4.0](independent-check.md)
+- [The independent testers' reproductions](reproductions.md)
 - [Where the documents disagreed](contradictions.md)
 - [Promises that got weaker](weakened-promises.md)
 - [What belongs in the manual](manual.md)

@@ -1,0 +1,61 @@
+# The independent testers' reproductions
+
+Independent testers, all models, left a script for each bug that they found. The scripts run the real programs, and are kept outside this repository.
+280 of the 281 were run unchanged on commit b367c3ef, "Say which outages and clocks still mislead a claim or an audit". They ran nine at a time, on seven cores of a busy machine.
+
+| result | scripts |
+|---|---|
+| right at once | 252 |
+| right once Prometheus was on the path | 2 |
+| right with fewer beside them | 11 |
+| wrong, since the bug is open | 2 |
+| no longer fit the product | 13 |
+| left out | 1 |
+
+## Open bugs
+
+Each is a [known issue](../README.md#known-issues), with a test of the same name that is expected to fail.
+
+| reproduction | what it shows |
+|---|---|
+| [`old-stub-drops-condition`](bugs/old-stub-drops-condition.md) | With the stubs of 0.3.0, `if_exists: false` overwrites a record. |
+| [`run-records-failed-job`](bugs/run-records-failed-job.md) | `run --once` records a job whose filter has failed. |
+| [`rolling-restart-redial-storm`](bugs/rolling-restart-redial-storm.md) | It was left out, since it needs 12 cores. |
+
+## Scripts that no longer fit
+
+`emptied-shard-stays-full` says that the product is wrong, and the others cannot set up their case. We ran a copy of each but the last, with the change that the table gives. **All 12 copies were right,** in one run each and without their controls.
+
+| reproduction | why it does not fit | the copy | the test that has its case |
+|---|---|---|---|
+| `emptied-shard-stays-full` | It waits 90 s, and deleted names are kept for the retention of an hour. | has a retention of 5 s | `TestMemoryLevelsOffWhileNamesComeAndGo` |
+| `altered-client-decide-has-no-quota` | Its first frame lacks the second signature. | signs it twice | `TestCommitsForAFailedShardHoldUpOnlyItsTransfers` |
+| `reader-blocks-exhibit` | The same. | signs it twice | `TestARefusedRequestThatNamesAJobIsNoAttempt` |
+| `altered-coordinator-carried-worker-cannot-convict` | Its patch does not apply. | patches today's lines | `TestALieOfAnySizeConvictsThroughAGateway` |
+| `altered-gateway-keeps-dead-holders-lock` | The same. | patches today's lines | `TestAGatewayGainsNothingByKeepingPleasBack`, `TestAGatewaysForgedRenewalsKeepNoDeadHoldersLock` |
+| `altered-coordinator-removed-key-fills-witness-memory` | It does not compile, since a fact's writes are now packed in memory. | calls `PackWrites` | `TestWhatNoHonestPeerSendsIsSkipped` |
+| `altered-coordinator-revoked-key-stops-the-shard` | The same. | calls `PackWrites` | `TestARevokedCoordinatorsBatchesAreNotRead`, `TestAStandbysLongOpeningIsNotRead` |
+| `clock-set-back-keeps-ids` | Its ids have no date. Those are now kept for good, and use up their room. | dates them, and does not expect an undated id to lapse | `TestTheLogAgesAfterClocksAreSetBack` |
+| `close-leaves-stale-early-commit-locked` | `Update` no longer commits early by default. | opens `WithEarlyCommits` | `TestAClientThatClosesOnAStaleEarlyCommitLeavesNoLock` |
+| `exhibit-can-be-altered` | It cannot parse a first frame's badge and second signature. | parses them | `TestAnExhibitThatIsRearrangedIsRefused`, `TestAMakerCannotChooseALaterCertificate`. [Part of the bug is open](bugs/exhibit-can-be-altered.md), which the script does not try. |
+| `until-drops-earlier-write` | `restore` refuses a moment that it cannot place, and offers two cuts. | takes the later cut, which had every write in all four outages | `TestACutAtAMomentWhateverTheClocksDo` |
+| `upgrade-forgets-a-restore` | `restore` needs the sites' nonces. | gives them | `TestAnUpgradeLeavesALaterIncarnationWithItsOwner` |
+| `reverse-skips-a-job-paid-twice` | An undated job can no longer be paid twice. | none | `TestTheManualsProgramReversesEachCommitOnce` |
+
+## Scripts that need free cores
+
+Each was right when it was run once more, alone or beside up to three others.
+
+| reproduction | with nine at a time | its test |
+|---|---|---|
+| `near-witnesses-lost` | **Wrong:** 5,947 of 48,000 calls failed. Alone, none did. | `TestARoundTripThatGrowsStallsNoJob` |
+| `altered-coordinator-padding-voids-the-claim` | **Wrong:** the claim had 4 of 63 replies as late. Alone, it had 64 of 77. | `TestALateParentMakesNoWitnessUnfit` |
+| `old-profile-cannot-catch-up` | **Wrong:** after 150 changes, two of three reads ran out of their 10 s. | `TestParsingALineCostsInProportionToItsLength` |
+| `change-stalls-longer-each-time` | It had time for 182 of its 200 changes. | the same |
+| `altered-coordinator-hoarder-answers-reads-first` | Its load was too slow. | `TestHoardedCertificatesLetNoReadPassARefusedWrite` |
+| `altered-coordinator-padding-flushes-the-archive` | Its first claim put every late reply down to the witnesses. | `TestEveryCheatLeavesTheStrongestEvidence` |
+| `audit-blames-prompt-provider` | A reply was late before any fault. | `TestMissingWitnessesMakeNoGrantLate` |
+| `full-archive-cannot-shrink` | Its load did not fill the disk. | `TestLimitsApplyBeforeAnyLogComes` |
+| `keep-stops-after-gap` | Its load made no gap. | `TestKeepPassesASpanWithoutATime` |
+| `size-ignored-while-behind` | Its load made too little log. | `TestAnArchiveThatIsBehindKeepsToItsLimits` |
+| `set-aside-fills-the-disk` | Its load was too slow. | `TestDataThatWasSetAsideGivesWay` |
