@@ -210,7 +210,7 @@ func FuzzRead(f *testing.F) {
 
 func FuzzRoundTrip(f *testing.F) {
 	for _, s := range []string{"", "a", "=1+1", "-25", "-2+3", "@x", "'a", "base64:AA", "a\r\nb", "a\nb", " a", "a ", "\ta", "\xff\x00", "\ufeffa", "\ufffd", `"`, `\.`, "＝1", "name",
-		"x;=1+1;", "x; \"@A1", "x|+1+1", "a\n=1+1", "#N/A", "1E+15", "Total", "a\x1a", "x,=1+1", "1,5"} {
+		"x;=1+1;", "x; \"@A1", "x|+1+1", "a\n=1+1", "#N/A", "1E+15", "Total", "a\x1a", "x,=1+1", "1,5", "x,"} {
 		f.Add("x"+s, s)
 		f.Add(s, "value")
 	}

@@ -80,7 +80,11 @@ type dialect struct {
 }
 
 func newDialect(separator rune, splits string) dialect {
-	return dialect{separator, splits, regexp.MustCompile(`[` + splits + `][\s\pZ"]*[` + formulaStarts + `]`)}
+	starts := `[` + formulaStarts + `]`
+	if separator == '\t' {
+		starts += `|$` // the tab that follows would start the cell, and may hide the next one's minus
+	}
+	return dialect{separator, splits, regexp.MustCompile(`[` + splits + `][\s\pZ"]*(` + starts + `)`)}
 }
 
 // No cell keeps a tab, which is a control character.
