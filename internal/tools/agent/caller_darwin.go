@@ -2,5 +2,5 @@ package agent
 
 import "context"
 
-// callerHasDied cannot tell on macOS, so only a hang-up shows that.
-func callerHasDied(context.Context) bool { return false }
+// opener cannot tell on macOS, so only a hang-up shows a death.
+func opener(context.Context) (pid int32, died bool) { return 0, false }

@@ -8,27 +8,27 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// callerHasDied reports whether the process that opened a call's connection has ended. It is false in any doubt,
+// opener returns the process that opened a call's connection, and whether that has ended. The latter is false in any doubt,
 // as over TCP, or for a process outside the agent's PID namespace.
-func callerHasDied(ctx context.Context) bool {
+func opener(ctx context.Context) (pid int32, died bool) {
 	conn, ok := ctx.Value(connKey{}).(*net.UnixConn)
 	if !ok {
-		return false
+		return 0, false
 	}
 	raw, err := conn.SyscallConn()
 	if err != nil {
-		return false
+		return 0, false
 	}
 	var peer *unix.Ucred
 	if raw.Control(func(fd uintptr) { peer, err = unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED) }) != nil || err != nil {
-		return false
+		return 0, false
 	}
 	// The file is not kept, since the agent counts one for each call.
 	process, err := unix.PidfdOpen(int(peer.Pid), 0)
 	if err != nil {
-		return errors.Is(err, unix.ESRCH)
+		return peer.Pid, errors.Is(err, unix.ESRCH)
 	}
 	defer unix.Close(process)
 	ended, _ := unix.Poll([]unix.PollFd{{Fd: int32(process), Events: unix.POLLIN}}, 0) // its parent may not have reaped it
-	return ended > 0
+	return peer.Pid, ended > 0
 }

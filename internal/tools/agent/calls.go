@@ -108,7 +108,7 @@ func (a *Agent) Acquire(ctx context.Context, r *agentpb.AcquireRequest) (*agentp
 		a.holds.discard(g)
 		return nil, err
 	}
-	id, until, err := a.holds.add(g, may, length, age)
+	id, until, err := a.holds.add(ctx, g, may, length, age)
 	reply.Grant, reply.ValidMs = id, milliseconds(until.Sub(asked))
 	return reply, err
 }

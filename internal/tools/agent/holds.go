@@ -35,6 +35,7 @@ type hold struct {
 	writable writable
 	length   time.Duration
 	over     chan struct{} // closed when it leaves the table
+	taker    int32         // the process that acquired it, if that is known
 
 	// Under the table's mutex.
 	lapses   time.Time
@@ -133,8 +134,11 @@ func (t *holds) discard(g *lockledger.Grant) {
 }
 
 // add returns the grant's id, and until when its caller can rely on it.
-func (t *holds) add(g *lockledger.Grant, may writable, length, age time.Duration) (string, time.Time, error) {
+func (t *holds) add(ctx context.Context, g *lockledger.Grant, may writable, length, age time.Duration) (string, time.Time, error) {
 	h := &hold{id: rand.Text(), grant: g, writable: may, length: length, over: make(chan struct{}), oldest: time.Now().Add(age)}
+	if pid, died := opener(ctx); !died { // else the caller has inherited the connection, as a daemon may
+		h.taker = pid
+	}
 	t.mu.Lock()
 	h.timer = time.AfterFunc(length, func() { t.lapse(h) })
 	t.byID[h.id] = h
@@ -262,7 +266,7 @@ func (t *holds) watch(ctx context.Context, id string) (lost bool, _ error) {
 	_, timed := ctx.Deadline()
 	for look := time.Tick(defaultHold / 5); !h.endsBefore(ctx, look); {
 		// A forked child can keep a dead caller's connection open. This is repeated, since a Renew may have been on its way.
-		if !timed && callerHasDied(ctx) {
+		if pid, died := opener(ctx); !timed && died && pid == h.taker {
 			t.mu.Lock()
 			t.abandon(h)
 			t.mu.Unlock()

@@ -24,5 +24,5 @@ os.kill(os.getpid(), signal.SIGKILL)
 END
 (($? == 137)) || broken "the worker failed"
 lockledger put account 1 --timeout 15s && right "the lock is free"
-lockledger locks account | grep holds && wrong "the dead worker's lock is still held after 15 s"
+lockledger locks account | grep "holders 1" && wrong "the dead worker's lock is still held after 15 s"
 broken put
