@@ -241,3 +241,15 @@ An independent reader judged these changes.
 | 54ca409d | `TestAPauseRedeemsNoSlowClock` is no longer an expected failure. | Stricter. It has ten seeds in place of one, allows a smaller error, and fails without the fix. |
 | 608c3cef | `TestNoRareWeatherMisdatesAnAudit` replaces an expected failure. | Right. It keeps that one's seed, and each seed must show the bug. |
 | 608c3cef | Two tests of a bank's own outage were no longer expected failures. | Stricter, and they failed without the fix. They are expected failures again, since [that fix was undone](bugs/claim-charges-the-banks-delay.md). |
+
+## Forks, signals, tabs and the feed's start
+
+An independent reader judged the first three. The last two are that reader's own.
+
+| change | verdict |
+|---|---|
+| The case `forked-child-keeps-locks` goes over TCP, asks for a hold of a minute and waits 15 s. | Right. That is what stays open, and the Unix socket has a plain test, which fails without the fix. Its search for `holds` also matched "Nobody holds", and now looks for a holder. |
+| The case `signal-comes-twice` stages a slow sender, and not a path without `cat`. | Right. The row names that trigger, the control keeps the old one, and both give their verdicts. A system with no `cat` at all has no case. |
+| `FuzzRoundTrip` also covers tabs. | Stricter. CSV is split on the same separators as before. Run as a fuzzer it failed at once, on [a cell that ends in a comma](bugs/export-tsv-has-commas.md). |
+| `TestNoOtherWitnessDelaysAPromptStart` replaces the test of a majority's doubt. | That doubt is gone. It has the same clocks and a wrong one, and allows a prompt start no delay by any other witness. |
+| `TestAnAgentOverItsLimitIsNotReady` waits 3 minutes for its answer, and not 20 s. Its lock has a holder that renews. | It asserted speed by accident. Under the race detector it failed once on crowded cores, and on half a core the right answer came after 56 and 59 s. The answer that it demands is the same. |

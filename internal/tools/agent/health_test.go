@@ -62,17 +62,20 @@ func testMetrics(t *testing.T, c *local.Cluster) {
 
 func TestAnAgentOverItsLimitIsNotReady(t *testing.T) {
 	t.Parallel()
-	a := startAgent(t, startCluster(t).Profile(), withLease(time.Minute))
-	g := a.lock("held", time.Minute)
+	profile := startCluster(t).Profile()
+	a, holder := startAgent(t, profile, withLease(time.Minute)), must(lockledger.Open(t.Context(), profile, lockledger.WithLease(time.Minute)))
+	defer holder.Close()
+	g := must(holder.Acquire(t.Context(), lockledger.Exclusive("held")))
 	large := &agentpb.ApplyRequest{Changes: []*agentpb.Change{{Name: "held", Action: &agentpb.Change_Bytes{Bytes: make([]byte, lockledger.MaxValue)}}}}
 	var waiters sync.WaitGroup
 	for range 300 {
 		waiters.Go(func() { _, _ = a.Apply(t.Context(), large) }) // they only take up room
 	}
-	await(t, "/readyz to fail for the limit", func() bool {
+	// Under the race detector, the requests take most of a minute on half a core.
+	awaitFor(t, 3*time.Minute, "/readyz to fail for the limit", func() bool {
 		_, body := page(unixClient(a.socket, false), "http://agent/readyz")
 		return strings.Contains(body, "too much under way")
 	})
-	expect(t, ok, a.release(g))
+	expect(t, ok, g.Release(t.Context()))
 	waiters.Wait()
 }

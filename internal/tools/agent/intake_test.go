@@ -69,8 +69,13 @@ func testLargeRequests(t *testing.T, c *local.Cluster) {
 
 func await(t *testing.T, what string, done func() bool) {
 	t.Helper()
+	awaitFor(t, 20*time.Second, what, done)
+}
+
+func awaitFor(t *testing.T, patience time.Duration, what string, done func() bool) {
+	t.Helper()
 	for start := time.Now(); !done(); time.Sleep(10 * time.Millisecond) {
-		if time.Since(start) > 20*time.Second {
+		if time.Since(start) > patience {
 			t.Fatal("waited in vain for", what)
 		}
 	}
