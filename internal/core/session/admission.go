@@ -96,6 +96,10 @@ func (s *Session) Admit(op *Op, now, deadline time.Duration) (pause time.Duratio
 
 // noteSaturation is given each round, after the window.
 func (o *outbox) noteSaturation(round, now time.Duration) {
+	if o.door.fullSince.Load() == 0 {
+		o.silence = silence{answered: now}
+	}
+	o.silence.end(now)
 	o.saturated = o.window.queues(min(round, o.pacer.Round())) && (o.saturated || o.crowded && o.window.late)
 	if o.crowded {
 		o.door.fullSince.CompareAndSwap(0, int64(now))
@@ -104,18 +108,36 @@ func (o *outbox) noteSaturation(round, now time.Duration) {
 	}
 }
 
+// silence is the time between answers. An outage that begins while the window is full leaves it full, so only this shows that one.
+type silence struct {
+	answered      time.Duration // the last answer
+	length, ended time.Duration // of the longest, until as much time has passed again
+}
+
+func (q *silence) end(now time.Duration) {
+	if length := now - q.answered; length > q.length-(now-q.ended) {
+		q.length, q.ended = length, now
+	}
+	q.answered = now
+}
+
+// explains reports whether a call that has waited so long has met a silence of over half that time.
+func (q *silence) explains(waited, now time.Duration) bool {
+	return now-q.answered > waited/2 || q.length > waited/2 && now-q.ended < waited
+}
+
 // shedding says which calls may be refused: those with no more time than others that are failing anyway.
 type shedding struct{ until, upTo time.Duration }
 
 func (s *Session) sheds() bool { return s.now < s.outbox.shedding.until }
 
-// gaveUp notes a call that has been given up before it was in a frame. That shows an overload if the window was full for all of its time.
+// gaveUp notes a call that has been given up before it was in a frame. That shows an overload if the window was full for all of its time, and answers kept coming.
 func (s *Session) gaveUp(r *Request) {
 	waited := r.made.until(s.now)
 	if r.Rounds != nil && r.Rounds.Began != 0 {
 		waited = s.now - r.Rounds.Began
 	}
-	if r.made != 0 && s.outbox.door.fullFor(waited, s.now) {
+	if r.made != 0 && s.outbox.door.fullFor(waited, s.now) && !s.outbox.silence.explains(waited, s.now) {
 		s.noteUnsent()
 		s.outbox.shedding.upTo = max(s.outbox.shedding.upTo, waited+waited/4)
 	} else {

@@ -106,17 +106,40 @@ func TestNoCallIsRefusedAfterAnOutageThatOutlastsItsDeadline(t *testing.T) {
 			client := w.AddClient(cluster.Worker, 0)
 			hold(t, client, "first")
 			w.After(200*ms, func() { w.After(c.outage, w.Hold(sim.To(client.Node)).Release) })
-			var calls []*sim.Call
-			for n := range int((c.outage + time.Second) / c.every) {
-				call := client.AcquireWithin(c.deadline, []func(string) wire.Claim{sim.Shared, sim.Exclusive}[n%2](fmt.Sprint(n)))
-				call.Changed = call.Release
-				w.After(c.deadline, call.Release)
-				calls = append(calls, call)
-				w.Run(c.every)
-			}
-			expectNoRefusal(t, w, calls)
+			expectNoRefusal(t, w, callSteadily(w, client, c.outage+time.Second, c.every, c.deadline))
 		})
 	}
+}
+
+// Each outage but the first begins while the last one's backlog keeps the window full.
+func TestNoCallIsRefusedAfterOutagesInQuickSuccession(t *testing.T) {
+	const ms, outages = time.Millisecond, 3
+	for _, c := range []struct{ outage, between, deadline time.Duration }{
+		{400 * ms, 100 * ms, 250 * ms},
+		{1500 * ms, 30 * ms, 1000 * ms},
+	} {
+		t.Run(fmt.Sprint(c.outage), func(t *testing.T) {
+			w := newWorld(t, sim.Config{})
+			w.Latency = 10 * ms
+			client := w.AddClient(cluster.Worker, 0)
+			hold(t, client, "first")
+			for n := range outages {
+				w.After(200*ms+time.Duration(n)*(c.outage+c.between), func() { w.After(c.outage, w.Hold(sim.To(client.Node)).Release) })
+			}
+			expectNoRefusal(t, w, callSteadily(w, client, outages*(c.outage+c.between)+time.Second, ms, c.deadline))
+		})
+	}
+}
+
+func callSteadily(w *sim.World, client *sim.Client, span, every, deadline time.Duration) (calls []*sim.Call) {
+	for n := range int(span / every) {
+		call := client.AcquireWithin(deadline, []func(string) wire.Claim{sim.Shared, sim.Exclusive}[n%2](fmt.Sprint(n)))
+		call.Changed = call.Release
+		w.After(deadline, call.Release)
+		calls = append(calls, call)
+		w.Run(every)
+	}
+	return calls
 }
 
 // Such a call comes to its second shard with little time left, which it has not lost to a full window.
