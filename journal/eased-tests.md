@@ -253,3 +253,12 @@ An independent reader judged the first three. The last two are that reader's own
 | `FuzzRoundTrip` also covers tabs. | Stricter. CSV is split on the same separators as before. Run as a fuzzer it failed at once, on [a cell that ends in a comma](bugs/export-tsv-has-commas.md). |
 | `TestNoOtherWitnessDelaysAPromptStart` replaces the test of a majority's doubt. | That doubt is gone. It has the same clocks and a wrong one, and allows a prompt start no delay by any other witness. |
 | `TestAnAgentOverItsLimitIsNotReady` waits 3 minutes for its answer, and not 20 s. Its lock has a holder that renews. | It asserted speed by accident. Under the race detector it failed once on crowded cores, and on half a core the right answer came after 56 and 59 s. The answer that it demands is the same. |
+
+## Refusals after an outage
+
+An independent reader judged these changes.
+
+| change | verdict |
+|---|---|
+| `TestWhichCallsASaturatedSessionAdmits` sets since when the window has been full. | Right. Refusals now need that. Each old case keeps its answer, and a new one has the other side. |
+| The case `outage-starts-refusals` is replaced by two tests in the simulator. | Right. They fail without the fix. Its load on real processes had 895 of 5,000 calls refused before, and none after. Neither covered [outages in quick succession](bugs/outage-starts-refusals.md), which now have a fix and a test. |
