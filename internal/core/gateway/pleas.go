@@ -12,6 +12,10 @@ func (g *Gateway) passPlea(w *worker, m *wire.Plea) {
 	if int(m.Witness) >= g.uplink.Witnesses() {
 		return
 	}
+	// Waiters need respites only while bundles stand still. In an overload their pleas would fill the links ahead of holders'.
+	if m.Closes == wire.OnlyWaits && g.now-g.bundles.window.moved < min(m.Since/2, standstill) {
+		return
+	}
 	if w.pleads != m.Session {
 		g.pleading.remove(w.pleads, w)
 		w.pleads, g.pleading[m.Session] = m.Session, append(g.pleading[m.Session], w)

@@ -12,4 +12,6 @@ const (
 	windowTime = 500 * time.Millisecond
 	// The window follows the best round of this span and the one before, so that a pause does not close it.
 	windowSpan = time.Second
+	// Bundles stand still if none is certified for this long. For a short lease, half of the waiter's own wait is enough.
+	standstill = time.Second
 )

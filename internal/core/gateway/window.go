@@ -12,10 +12,11 @@ const (
 
 // window limits the requests in uncertified bundles.
 type window struct {
-	open [classes]int // bytes in those
-	best [2]int
-	span time.Duration
-	path time.Duration // a round without queues
+	open  [classes]int // bytes in those
+	best  [2]int
+	span  time.Duration
+	path  time.Duration // a round without queues
+	moved time.Duration // when a bundle was last certified
 }
 
 func (w *window) all() int { return w.open[upkeep] + w.open[writes] + w.open[reads] }
@@ -35,6 +36,7 @@ func (w *window) certified(b *bundle, now, path time.Duration) {
 	for c, bytes := range b.bytes {
 		w.open[c] -= bytes
 	}
+	w.moved = now
 	// In a lasting overload even the shortest round has the window's own queue in it, and the window would grow without end.
 	if w.path == 0 || path < w.path || b.ahead < leastWindow {
 		w.path = path

@@ -15,7 +15,7 @@ import (
 type respites struct {
 	renewed time.Duration // when the last certified renewal was made
 	pleaded time.Duration
-	asked   time.Duration // when the last plea was sent
+	asked   time.Duration // when the last plea for a lock was sent
 	// By witness: it signs no notice that could count before this, nor within a lease of renewed.
 	until [cluster.MaxWitnesses]time.Duration
 	// By witness: the Notices of the last respite that counted, or zero.
@@ -48,11 +48,13 @@ func (s *Session) stepPlea() time.Duration {
 			closes = 0 // the releases are not lost, but only behind other bytes
 		}
 		if !holds {
-			closes = s.number + 1 // or it could keep a grant that it never hears of
+			closes = wire.OnlyWaits
 		}
 		// Keeping a lock must not wait for the choice of a gateway.
 		everyWay := holds && r.asked > r.renewed && s.respiteEnd() < r.asked+wire.RespiteFor(s.Lease)
-		r.asked = s.now
+		if holds { // a gateway may drop the others
+			r.asked = s.now
+		}
 		for n, w := range s.file.Shards[s.Shard].Witnesses {
 			m := &wire.Plea{Respite: wire.Respite{Session: s.stamp.Session, Witness: uint8(n), Asked: s.now}, Closes: closes, Batch: s.header.Index, Since: s.now - r.renewed}
 			m.MAC = s.Signer.MAC(w.Key, m.Statement(s.file.ID, s.Signer.Public()))

@@ -48,6 +48,18 @@ func TestAHolderOutlastsACrowdThatOverloadsItsGateway(t *testing.T) {
 	}
 }
 
+// No window limits pleas, so a holder's would wait behind those of the waiters.
+func TestWaitersPleasCostNoHolderItsLockInAnOverload(t *testing.T) {
+	w := startCarried(t, 1)
+	for _, c := range w.overload(200, 4*time.Second, 45_000) {
+		c.Acquire(sim.Shared("held"))
+		w.Run(10 * time.Millisecond)
+	}
+	if w.Run(12 * time.Second); !w.held.Valid() {
+		t.Error("the holder has lost its lock")
+	}
+}
+
 // Each question brings two answers and a certificate to check, which costs more than the frame that was slow.
 func TestAWorkerWhoseRoundsAreAllSlowDoesNotAskItsGatewaysAboutEach(t *testing.T) {
 	w := startCarried(t, 2)

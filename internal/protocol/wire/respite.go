@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"math"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
@@ -19,6 +20,10 @@ type Plea struct {
 	Batch uint64
 	Since time.Duration
 }
+
+// OnlyWaits is the Closes of a session that pleads only for a place in a queue, or for a commit that has left.
+// No log has that frame, so the session cannot keep a grant that it never hears of.
+const OnlyWaits = math.MaxUint64
 
 func (p *Plea) covered(c *codec.Coder) {
 	p.head(c)
