@@ -262,3 +262,13 @@ An independent reader judged these changes.
 |---|---|
 | `TestWhichCallsASaturatedSessionAdmits` sets since when the window has been full. | Right. Refusals now need that. Each old case keeps its answer, and a new one has the other side. |
 | The case `outage-starts-refusals` is replaced by two tests in the simulator. | Right. They fail without the fix. Its load on real processes had 895 of 5,000 calls refused before, and none after. Neither covered [outages in quick succession](bugs/outage-starts-refusals.md), which now have a fix and a test. |
+
+## A witness that lags
+
+An independent reader judged 55483415, without running the case.
+
+| change | verdict |
+|---|---|
+| The case `rolling-restart-redial-storm` waits 40 s for `--safe-to-stop` if every witness is good, and then judges the restarts that it has made. | Right to wait longer, since 15 of the 20 s now go to a rule, and a witness that still hangs after 20 s fails it as before. **Weaker** in that a witness which is never safe to stop no longer fails it. |
+| It takes lost locks and failed calls for its symptom, even before the restarts. | **Weaker.** The known issue already named both, so they are this bug's. But another bug that fails calls under this load would now pass for it, and on slow cores the control can show the symptom. |
+| Its new test replaced the whole of `sim/backlog_test.go`, and so deleted four tests of earlier bugs. | **Wrong,** and not mentioned. They are back unchanged, and pass. No other test had gone since 735ba330. |

@@ -22,7 +22,7 @@ Two runs before and four after ended in a [storm of epochs](thin-link-still-stor
 **What failed.** A first attempt excused every session while any write was listed. It was taken out because the waiter still failed on real processes.
 This fix seemed to fail in the same way, until the load program was rebuilt: half of the change is in the client.
 
-**Cost.** The gateway still stalls. Waiters send pleas in an outage or an overload. A waiter that can send but not hear keeps its grant for one more respite.
+**Cost.** The gateway still stalls. Waiters send pleas in an outage or an overload, which [at first cost holders their locks](waiters-pleas-crowd-out-holders.md). A waiter that can send but not hear keeps its grant for one more respite.
 A dishonest gateway that keeps its own bundles waiting, by a flood, can withhold a live worker's release for that long, unless the worker has another gateway.
 
 **Tests.** `TestAReleaseBehindALateReadCostsNoLockAndNoPlace`, `TestOnlyAGatewayWhoseNextFrameWaitsIsStalled`, and those in `liar/stall_test.go`.
