@@ -12,6 +12,8 @@ Independent testers, all models, left a script for each bug that they found. The
 | no longer fit the product | 13 |
 | left out | 1 |
 
+Twelve commits later, on 81debdc7, we reran 117 of the 252, chosen by name for what had changed. All were right.
+
 ## Open bugs
 
 Each is a [known issue](../README.md#known-issues), with a test of the same name that is expected to fail.
