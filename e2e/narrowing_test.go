@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/lockledger/lockledger"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 )
 
 func TestANarrowerCertificateBindsEveryShardThoughNobodyUsesIt(t *testing.T) {
@@ -65,9 +64,12 @@ func TestAnIdleClientShowsItsNarrowerCertificateToEveryShard(t *testing.T) {
 
 func TestAClientShowsEveryShardANarrowingThatTheOwnersNotesDoNot(t *testing.T) {
 	r, enrol := withTenant(t, "--shards", "3")
+	nodes := []string{"witness-0", "witness-1", "witness-2", "coordinator-0"}
+	r.kill(t, nodes...)
 	r.run(enrol + " --owner @unaware --write own/")
 	r.run(enrol + " --owner @unaware")
-	r.run("put --profile @copy old/secret 1")
+	r.cluster.start(t, nodes...)
+	r.run("put --profile @copy old/secret 1 --timeout " + patience.String())
 	wantEveryShardShown(t, r)
 }
 
@@ -78,14 +80,7 @@ func TestEnrolHandsInANarrowingThatTheOwnersNotesDoNotShow(t *testing.T) {
 	r.copyProfile("plain", "longer")
 	r.run(fewer + " --owner @unaware --write own/ --expires 1h")
 	r.run(shorter + " --owner @unaware --expires 1ms")
-	served := func(profile string) bool {
-		_, _, status := command(r.ctx, t, r.words("put old/1 1 --profile "+profile)...)
-		return status == 0
-	}
-	knownbug.Shows(t, "unnoted-narrowing-is-not-handed-in", served("@copy") && served("@longer"), "earlier certificates write outside the new prefixes, and after the new expiry")
-	r.says("revoke --profile @operator @tenant/cert.pem", "In every shard")
 	r.refuses("put old/1 1 --profile @copy", "newer certificate")
-	r.says("revoke --profile @operator @plain/cert.pem", "In every shard")
 	r.refuses("put old/1 1 --profile @longer", "expired")
 }
 

@@ -58,7 +58,7 @@ func (c *enrolCommand) enrolClient(f *cluster.File, owner *sig.PrivateKey, role 
 	if err := profiles.IssueNamed(f, c.Out, owner, c.Key, role, e.Name, rights); err != nil {
 		return "", err
 	}
-	if !until.IsZero() || len(earlier) > 0 && c.choosesPrefixes() {
+	if confined || !e.Expires.IsZero() { // likewise
 		c.narrowing = &narrowing{f.EnrolWithin(owner, c.Key, role, rights), newCourier(f, owner), until}
 	}
 	if confined {

@@ -12,4 +12,4 @@
 
 **Cost.** Each client or command of a confined key has a session in every shard, which at first [made waves of commands fail](confined-commands-dial-every-shard.md).
 
-**What is left** is [an open bug](unnoted-narrowing-is-not-handed-in.md).
+**What was left** is [a bug of its own](unnoted-narrowing-is-not-handed-in.md).
