@@ -15,6 +15,8 @@ That time may reach back into laps that have been sent, so `core.AddLap` moves t
 And a session that only waits for a grant has no frame out, so it greets nobody. On real processes, six of six outages of 250 ms were charged for such a worker.
 `TestTheBanksOwnShortOutageIsNotClaimed`, `TestAWorkersOwnOutageDuringAWaitIsNotClaimed` and `TestAGatewaysOwnOutageDuringAWaitIsNotClaimed` are expected to fail.
 
+A leader can also [make the witnesses silent](withheld-header-excuses-late-reply.md), which passes for such an outage.
+
 **What failed.** A fix had every session that awaits a reply greet the witnesses after 20 to 40 ms of silence. It worked: none of those six outages was charged, and a cut of the link to the leader alone still was.
 It was undone, because an independent test found that it lost locks:
 

@@ -116,14 +116,14 @@ func (l *loop) SendFinished(to core.Peer, m wire.Message, finish func()) {
 }
 
 // Go runs work and done at two separate later times, so a crash can come between.
-func (l *loop) Go(work, done func()) { l.beside(l.w.Work+l.Slow, work, done) }
+func (l *loop) Go(work, done func()) { l.beside(0, l.w.Work+l.Slow, work, done) }
 
 // Compute is part of the core's own pace, which Slow does not change.
-func (l *loop) Compute(work, done func()) { l.beside(l.w.Work, work, done) }
+func (l *loop) Compute(work, done func()) { l.beside(l.Applying, l.w.Work, work, done) }
 
-func (l *loop) beside(most time.Duration, work, done func()) {
+func (l *loop) beside(least, most time.Duration, work, done func()) {
 	half := most / 2
-	l.after(l.w.upTo(half), func() {
+	l.after(least+l.w.upTo(half), func() {
 		work()
 		if done != nil {
 			l.after(l.w.upTo(half), func() { l.post(done) })

@@ -34,6 +34,8 @@ type Node struct {
 	Machine string
 	// Slow is the longest that work beside the core takes on top of Config.Work.
 	Slow time.Duration
+	// Applying is added to the time of each batch in its ledgers.
+	Applying time.Duration
 	// Bandwidth, unless it is 0, is the bytes a second that each link to the node carries.
 	Bandwidth int
 	// Line, if set, is one queue for all that is sent to the nodes that share it.

@@ -121,6 +121,44 @@ func TestTheBanksOwnShortOutageIsNotClaimed(t *testing.T) {
 	knownbug.Shows(t, "claim-charges-the-banks-delay", s.Late == 1, "the provider is charged with 200 ms in which the worker had no network")
 }
 
+// Witnesses answer no greeting and send no status while they replay a batch, nor for as long again while they await its header.
+func TestAWithheldHeaderDoesNotPassForTheBanksOutage(t *testing.T) {
+	const replay, delay = 85 * time.Millisecond, 450 * time.Millisecond
+	for name, withheld := range map[string]bool{"the header": true, "the whole batch": false} {
+		t.Run(name, func(t *testing.T) {
+			b := newBank(t, 0)
+			leader := sim.From(b.Coordinators...)
+			proposals := b.Hold(leader, func(p *sim.Packet) bool { return sim.Is[*wire.Proposed](p) || sim.Is[*wire.Abridged](p) })
+			headers := b.Hold(leader, func(p *sim.Packet) bool { return sim.Is[*wire.Completion](p) || sim.Is[*wire.Batch](p) })
+			applying := func(d time.Duration) {
+				for _, n := range b.Witnesses {
+					n.Applying = d
+				}
+			}
+			applying(replay)
+			call := b.worker.Get(b.name(0))
+			if b.Run(140 * time.Millisecond); withheld {
+				proposals.Release()
+			}
+			if b.Run(delay - 140*time.Millisecond); !withheld {
+				proposals.Release()
+			}
+			if headers.Release(); call.Granted {
+				t.Fatal("cannot stage: the reply has come")
+			}
+			b.Run(replay / 2)
+			applying(0)
+			s := b.claim()
+			if s.Late+s.LateApart != 1 || !withheld && s.Late != 1 {
+				t.Fatalf("cannot stage: %+v", s.Counts)
+			}
+			if withheld {
+				knownbug.Shows(t, "withheld-header-excuses-late-reply", s.Late == 0, "the provider is not charged with a header that it kept back for 450 ms")
+			}
+		})
+	}
+}
+
 // waitBehind has the worker queue for a lock, and returns the holder's call and its own.
 func (b *bank) waitBehind() (held, waiter *sim.Call) {
 	held = b.AddClient(cluster.Worker, 0).Acquire(sim.Exclusive(b.name(0)))
