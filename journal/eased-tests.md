@@ -272,3 +272,14 @@ An independent reader judged 55483415, without running the case.
 | The case `rolling-restart-redial-storm` waits 40 s for `--safe-to-stop` if every witness is good, and then judges the restarts that it has made. | Right to wait longer, since 15 of the 20 s now go to a rule, and a witness that still hangs after 20 s fails it as before. **Weaker** in that a witness which is never safe to stop no longer fails it. |
 | It takes lost locks and failed calls for its symptom, even before the restarts. | **Weaker.** The known issue already named both, so they are this bug's. But another bug that fails calls under this load would now pass for it, and on slow cores the control can show the symptom. |
 | Its new test replaced the whole of `sim/backlog_test.go`, and so deleted four tests of earlier bugs. | **Wrong,** and not mentioned. They are back unchanged, and pass. No other test had gone since 735ba330. |
+
+## Hand-ins, and a second reading
+
+An independent reader judged these changes. The first two had been judged only by their author.
+
+| commit | change | verdict |
+|---|---|---|
+| eb442f4d | `TestAnAgentOverItsLimitIsNotReady` waits 3 minutes, and its lock has another holder. | Right to wait longer: it injects no fault, and no promise says how fast 300 large requests are read. **Weaker** in one way that was not mentioned. The release used to go through the agent that was over this limit, and no longer does. The old version still passed three runs of three without the race detector. `testLimit` and `testStalledUploads` release or renew at the agent's other limits. |
+| 1768da99 | `TestNoOtherWitnessDelaysAPromptStart` replaces `TestADistantMinorityDelaysNoPromptStart`. | Right, and stricter for a prompt start. A waiting one has the same bounds for the same clocks. The case with no clock went, since no witness is then asked. On real processes 214 feeds skipped no commit, with an agent or witnesses paused or distant. |
+| c924ddaa | `TestEnrolHandsInANarrowingThatTheOwnersNotesDoNotShow` is no longer an expected failure. | Stricter. It demands the same refusals with no operator's help, and fails without the fix. `TestAnOperatorHandsInWhatTheOwnerCouldNot` still covers that help, though only for prefixes. |
+| c924ddaa | `TestAClientShowsEveryShardANarrowingThatTheOwnersNotesDoNot` enrols while the nodes are down, and its `put` waits for their restart. | Right, or `enrol` would do the client's work. The assertions are the same, and it fails if the certificate is not marked. |
