@@ -8,7 +8,7 @@ An independent test of evidence listed a part twice, and led another's headers o
 A step needs its batch's own certificate, or a quorum of the witnesses' times for it. Where those disagree, both bounds are shown.
 A maker that has neither must prove that the log has no earlier certificate, with the outline of each batch up to the certified one: its body less the frames. Any other exhibit is refused, unless it says that it withholds the time.
 
-The times and outlines lie in a preface with a length, so the parts are laid out as before. The original reproduction reads the file unchanged, and passes.
+The times and outlines lie in a preface with a length, so the parts are laid out as before. The original reproduction then passed unchanged. Since first frames have two signatures it cannot parse them, and [a copy that can](../reproductions.md) passes.
 
 **What failed.** At first any longer chain passed as `no_later_than`, so a maker could still trade a step's time for any later one.
 
