@@ -280,6 +280,7 @@ An independent reader judged these changes. The first two had been judged only b
 | commit | change | verdict |
 |---|---|---|
 | eb442f4d | `TestAnAgentOverItsLimitIsNotReady` waits 3 minutes, and its lock has another holder. | Right to wait longer: it injects no fault, and no promise says how fast 300 large requests are read. **Weaker** in one way that was not mentioned. The release used to go through the agent that was over this limit, and no longer does. The old version still passed three runs of three without the race detector. `testLimit` and `testStalledUploads` release or renew at the agent's other limits. |
+| | Its lock is the agent's again, and is renewed while the test waits. | That puts the release back, and adds the renewals. It passed 20 runs of 20 under the race detector, beside a load. |
 | 1768da99 | `TestNoOtherWitnessDelaysAPromptStart` replaces `TestADistantMinorityDelaysNoPromptStart`. | Right, and stricter for a prompt start. A waiting one has the same bounds for the same clocks. The case with no clock went, since no witness is then asked. On real processes 214 feeds skipped no commit, with an agent or witnesses paused or distant. |
 | c924ddaa | `TestEnrolHandsInANarrowingThatTheOwnersNotesDoNotShow` is no longer an expected failure. | Stricter. It demands the same refusals with no operator's help, and fails without the fix. `TestAnOperatorHandsInWhatTheOwnerCouldNot` still covers that help, though only for prefixes. |
 | c924ddaa | `TestAClientShowsEveryShardANarrowingThatTheOwnersNotesDoNot` enrols while the nodes are down, and its `put` waits for their restart. | Right, or `enrol` would do the client's work. The assertions are the same, and it fails if the certificate is not marked. |

@@ -62,10 +62,8 @@ func testMetrics(t *testing.T, c *local.Cluster) {
 
 func TestAnAgentOverItsLimitIsNotReady(t *testing.T) {
 	t.Parallel()
-	profile := startCluster(t).Profile()
-	a, holder := startAgent(t, profile, withLease(time.Minute)), must(lockledger.Open(t.Context(), profile, lockledger.WithLease(time.Minute)))
-	defer holder.Close()
-	g := must(holder.Acquire(t.Context(), lockledger.Exclusive("held")))
+	a := startAgent(t, startCluster(t).Profile(), withLease(time.Minute))
+	g := a.lock("held", time.Minute)
 	large := &agentpb.ApplyRequest{Changes: []*agentpb.Change{{Name: "held", Action: &agentpb.Change_Bytes{Bytes: make([]byte, lockledger.MaxValue)}}}}
 	var waiters sync.WaitGroup
 	for range 300 {
@@ -73,9 +71,10 @@ func TestAnAgentOverItsLimitIsNotReady(t *testing.T) {
 	}
 	// Under the race detector, the requests take most of a minute on half a core.
 	awaitFor(t, 3*time.Minute, "/readyz to fail for the limit", func() bool {
+		expect(t, ok, a.renew(g))
 		_, body := page(unixClient(a.socket, false), "http://agent/readyz")
 		return strings.Contains(body, "too much under way")
 	})
-	expect(t, ok, g.Release(t.Context()))
+	expect(t, ok, a.release(g))
 	waiters.Wait()
 }
