@@ -19,6 +19,8 @@ In those three runs all six holders now keep their locks.
 | 250 wait, 1.4 Mbit/s | 10 | 10 | 0 |
 | the same, 1 Mbit/s | 10 | 10 | 10 |
 
+An independent test repeated the 250 waiters at 1.6 Mbit/s. Holders lost locks in 6 of 12 runs with this fix, and in 4 of 10 with a gateway that passed no waiter's plea. A single run thus says little.
+
 So only the simulator shows that the pleas made things worse. The stall's own case still passes: in two runs, with stalls of 17 and 44 s, four waiters and four commits with leases of 2 to 5 s lost nothing. Without their pleas, 15 of those 16 failed.
 
 **What failed.** Pleading less often saved the holders in one of the three simulated runs. Letting a waiter's plea move no frames ahead changed nothing.
