@@ -5,7 +5,37 @@ Every answer was right in all runs. Times are a transfer's, from being due to it
 
 ## The latest runs
 
-That is up to "Take a witness's delay off a dated lease only once". The manual has these figures.
+That is with every fix of 0.5.0. The manual has these figures. Every answer was right.
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| seconds that the processors waited for the host | 6, 13, 2 | 21, 5, 6 |
+| p50 at 120,000 grants a second | 10.4, 10.8, 9.5 | 14.0, 13.8, 14.1 |
+| p99 at that rate | 21, 18, 19 | 25, 27, 41 |
+| thousands of grants a second in the burst of 400,000 | 398, 399, 399 | 373, 390, 396 |
+| p99 in the burst | 103, 55, 49 | 1,393, 451, 172 |
+| p99.9 in the burst | 5,505, 2,687, 1,819 | 8,061, 6,554, 6,619 |
+| p99 after it | 38, 16, 13 | 2,458, 934, 1,229 |
+| a node's memory at its peak, MiB | 1,478, 1,511, 1,513 | 1,515, 1,501, 1,519 |
+
+**The fixes cost a transfer 3.6 ms at the steady rate, and about eight times the p99 in the burst.** The hottest accounts then need seconds more to catch up.
+Three more pairs, on "Make a grant's draft under its mutex, since Close reads it", had a p50 of 11.4, 9.3 and 9.5 against 13.1, 13.8 and 13.4. Their p99 in the burst was 696, 68 and 61 against 121, 430 and 201.
+0.5.0 took 1,673 to 1,743 MiB in those, and 0.4.0 1,505 to 1,533. We have not found why its peak varies so.
+
+## The fixes to a lagging witness, to pleas and to admission
+
+These ran in turns with the commit before them, "Refuse no call that is too brief to pile up". The host was slower than above, and its noise hides any cost.
+
+| | before | after |
+|---|---|---|
+| seconds that the processors waited for the host | 128, 14, 4 | 28, 5, 9 |
+| p50 at 120,000 grants a second | 23.3, 15.5, 14.0 | 15.9, 15.4, 15.5 |
+| p99 in the burst | 4,260, 745, 1,507 | 2,130, 1,098, 2,392 |
+| a node's memory at its peak, MiB | 1,494, 1,615, 1,629 | 1,722, 1,526, 1,759 |
+
+## Before deadlines in the log
+
+That is up to "Take a witness's delay off a dated lease only once".
 
 | | 0.4.0 | 0.5.0 |
 |---|---|---|
@@ -44,7 +74,7 @@ That code ran in turns with a copy that leaves out [the second sync](bugs/power-
 | thousands of grants a second in the burst | 388, 399, 399, 399 | 379, 379, 399, 399 |
 | p99 in the burst | 1,196, 53, 70, 79 | 1,671, 598, 72, 73 |
 
-**It costs a transfer 2 to 3 ms,** which is all that 0.5.0 has lost at the steady rate. On a quiet host both keep up with the burst. On a busy one both fall behind, and two syncs seem to do so sooner.
+**It costs a transfer 2 to 3 ms,** which is most of what 0.5.0 has lost at the steady rate. On a quiet host both keep up with the burst. On a busy one both fall behind, and two syncs seem to do so sooner.
 
 ## Signing every frame behind gateways
 
