@@ -1,6 +1,21 @@
 # The final check
 
-The newest check is [that of format 2](#the-check-of-format-2), which ended at f79abfe. From [the check of format 1](#the-check-of-format-1) on, this page is about the release before.
+The newest check is [that of 0.5.0](#the-check-of-050). [That of format 2](#the-check-of-format-2) ended at f79abfe. From [the check of format 1](#the-check-of-format-1) on, this page is about the release before that.
+
+## The check of 0.5.0
+
+Models that wrote none of the product made a recorder, a driver of faults and a checker, which share no code with it. Every node, gateway and client was a process in a network namespace of its own, on one busy machine.
+The record had locks, jobs with several ids, call-offs, the agent, confined keys, the feed and exports. The faults were kills, pauses, cuts, lost and damaged disks, power cuts, clock steps, changes of members, freezes and renewals.
+
+| code | runs | calls | faults | lost writes, conflicting grants or stale reads |
+|---|---|---|---|---|
+| while the last fixes landed | 50 | 1.18 million | 2,040 | none |
+| c924ddaa, after which only tests and documents changed | 17 | 510,000 | 857 | none, and every other rule held too |
+
+The first runs found [a commit outside a narrowed certificate](bugs/narrowed-client-commits-after-outage.md), and a data race in `Close`. [The reproductions](reproductions.md) and [the upgrades](upgrade.md#on-the-final-code) were also repeated on the final code.
+
+**Its limits.** It judges the order of receipts only to about 200 ms, and gaps only over 3 s. Refusals for overload and after a jump of the clocks are only noted.
+Of 92 lies that were planted in each of two records, it caught 88. The first four misses had been badly aimed, and were caught once that was mended. Nobody examined the other four.
 
 ## The check of format 2
 

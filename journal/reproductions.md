@@ -14,6 +14,20 @@ Independent testers, all models, left a script for each bug that they found. The
 
 Twelve commits later, on 81debdc7, we reran 117 of the 252, chosen by name for what had changed. All were right.
 
+## On the final code
+
+All 281 ran unchanged on c924ddaa, "Hand in every certificate that has a limit, and list a refusal of honest leaders", twelve at a time on 15 busy cores. Only tests and documents have changed since.
+
+| result | scripts |
+|---|---|
+| right at once | 263 |
+| right when run alone: `altered-coordinator-padding-voids-the-claim` and `rolling-restart-redial-storm` | 2 |
+| wrong, since the bug is open | 2 |
+| no longer fit: the 13 below, and `renewal-in-outage-loses-lock` | 14 |
+
+The 12 copies were right again. `rolling-restart-redial-storm` lost no lock and failed no call, but had a gap of 610 ms, which the project's own case counts as the bug.
+`renewal-in-outage-loses-lock` gives `enrol` 2 s, and in an outage that [now takes 5](bugs/unnoted-narrowing-is-not-handed-in.md). A copy that does not wait for it was right, as was its control. `TestARenewalDuringAnOutageKeepsTheLock` has its case.
+
 ## Open bugs
 
 Each is a [known issue](../README.md#known-issues), with a test of the same name that is expected to fail.
@@ -22,7 +36,7 @@ Each is a [known issue](../README.md#known-issues), with a test of the same name
 |---|---|
 | [`old-stub-drops-condition`](bugs/old-stub-drops-condition.md) | With the stubs of 0.3.0, `if_exists: false` overwrites a record. |
 | [`run-records-failed-job`](bugs/run-records-failed-job.md) | `run --once` records a job whose filter has failed. |
-| [`rolling-restart-redial-storm`](bugs/rolling-restart-redial-storm.md) | It was left out, since it needs 12 cores. |
+| [`rolling-restart-redial-storm`](bugs/rolling-restart-redial-storm.md) | Transfers stop for over 500 ms. It needs 12 cores, and was left out of the first run. |
 
 ## Scripts that no longer fit
 

@@ -19,3 +19,6 @@ The new runs had three or four cores of a busy machine, since most of the failur
 
 Two later tests had each run out of their 45 s once, on crowded cores: `TestTheFeedGoesOnWhileEveryWitnessIsReplaced` and `TestCutsAndRestoreUnderTransfersAcrossShards`. Each then passed 20 runs of 20.
 Later, tests in three unrelated checkouts timed out while other work loaded the one disk. Nodes that were starting had written no log after a minute. A stalled disk may so explain both, but nobody has shown it.
+
+Four tests on real processes failed once, most by running out of time, while they shared four cores with a recorder's load: `TestEachEndingOfAJobIsToldApart`, `TestABadDateWritesNothing`, `TestNoWayToActOrReadOutlastsItsCredential` and `TestAGatewayIsGivenNoValueOnceItsCredentialHasEnded`.
+They passed with more processor time. We take that for the cause, but did not prove it.

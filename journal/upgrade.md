@@ -98,6 +98,12 @@ These less common states came through too, from 0.4.0 unless another release is 
 - One audit of 0.4.0's log had two requests in doubt, and now counts them as late.
 - 0.4.0's wrappers pass 45 of their 49 Python tests and 40 of their 44 TypeScript tests with the new agent. The rest meet three changes that the changelog lists: `too-early`, the end of `lapsed`, and asking about an id without its records.
 
+### On the final code
+
+The whole trial ran again on c924ddaa, after which only tests and documents changed. 22 of its 23 parts passed.
+The other, 0.4.0 under load, differed in one way: `history` gave no cut for a record's last write in the old archive, where 0.4.0 gave one. The other shard's archive ended before that write, and 0.4.0 had taken its end for the cut.
+That guess was a bug, which "Restore only to a cut of one moment, and doubt every clock that disagrees" ended on purpose. The trial was not changed.
+
 ### Backups under faults
 
 Four runs with three or four shards took exports and backups all the time, through 26 faults each: killed and paused nodes and workers, emptied disks, a killed archive and changes of members. One had an upgrade in the middle.

@@ -9,7 +9,8 @@ Fewer prefixes likewise bound nothing until a client ran with them.
 
 **Fix.** `enrol` hands in every certificate that has any limit, whatever its notes say. If it cannot, it says so, and prints the command for an operator.
 
-**Cost.** Such an `enrol` takes 3 s if it reaches no node, where it took under 0.1. That holds for a key's first certificate too.
+**Cost.** Such an `enrol` takes 3 s if it reaches no node, where it took under 0.1. That holds for a key's first certificate too, and in an outage it is 5 s.
+The certificate is written first, but a script that then copies it to the worker does so that much later.
 
 **Tried, and not kept.** Also marking each certificate with an expiry, so that its client shows it to every shard. A client that used two records on 32 shards then had 170 open files, where it had 25.
 The same cost for confined keys had just [made commands fail](confined-commands-dial-every-shard.md). The promise does not rest on it, since whoever has the key need never run that client.
