@@ -7,6 +7,7 @@ import (
 	"encoding/gob"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -21,11 +22,14 @@ import (
 // ledgerLog is what the released ledger was given for one shard, and what it made of that. It is stored as a gob.
 // Signatures are blank, since a ledger takes them on trust and they would not compress.
 type ledgerLog struct {
-	File    string // a cluster.File as JSON. It is not a cluster file's text, because tests set retentions that no owner can sign.
-	Hasty   bool
-	Shard   uint16
-	Start   [][]byte // the snapshot from which it starts, if any
+	File  string // a cluster.File as JSON. It is not a cluster file's text, because tests set retentions that no owner can sign.
+	Hasty bool
+	Shard uint16
+	Start [][]byte // the snapshot from which it starts, if any
+	// From the fixture of rules 4 on, an index may fall or repeat. The batches that it replaces were undone.
 	Batches []loggedBatch
+
+	limits cluster.Limits // of the batch that is being replayed
 }
 
 type loggedBatch struct {
@@ -41,18 +45,16 @@ type loggedBatch struct {
 func (g *ledgerLog) file() *cluster.File {
 	file := decode[cluster.File](g.File)
 	file.Hasty = g.Hasty
-	var limits []cluster.Limits
-	for _, b := range g.Batches {
-		if b.Limits != "" {
-			limits = append(limits, decode[cluster.Limits](b.Limits))
-		}
-	}
-	if limits != nil {
-		file.Limits = func(_ uint16, tip uint64) cluster.Limits {
-			return limits[min(max(int(tip+1)-int(g.Batches[0].Index), 0), len(limits)-1)]
-		}
+	if g.useLimitsOf(&g.Batches[0]); g.Batches[0].Limits != "" {
+		file.Limits = func(uint16, uint64) cluster.Limits { return g.limits }
 	}
 	return &file
+}
+
+func (g *ledgerLog) useLimitsOf(b *loggedBatch) {
+	if b.Limits != "" {
+		g.limits = decode[cluster.Limits](b.Limits)
+	}
 }
 
 func (g *ledgerLog) load(file *cluster.File, state [][]byte) *ledger.Ledger {
@@ -74,6 +76,9 @@ func snapshot(l *ledger.Ledger) (chunks [][]byte) {
 // replay applies the batch, and fails unless it has the root and the grants that it had. The root covers every
 // byte that the batch gave its clients and the other shards.
 func (b *loggedBatch) replay(l *ledger.Ledger) error {
+	for l.Tip().Index >= b.Index {
+		l.Undo()
+	}
 	var body wire.Body
 	if err := codec.Decode(b.Body, &body); err != nil {
 		return err
@@ -114,20 +119,29 @@ func contents(l *ledger.Ledger) string {
 	return fmt.Sprintf("%s written, %s deleted, %s tickets, %s revoked", sum(written), sum(deleted), sum(tickets), sum(revoked))
 }
 
-// check replays the log from its start, from each released snapshot, and from this program's snapshot of the same batch.
+// check replays the log to its end from its start, from each released snapshot, and from this program's snapshot of the same batch.
 func (g *ledgerLog) check() error {
+	type origin struct {
+		name   string
+		loaded uint64 // the batch, which a snapshot cannot undo
+		ledger *ledger.Ledger
+	}
 	file := g.file()
-	ledgers, origins := []*ledger.Ledger{g.load(file, g.Start)}, []string{"the start"}
-	ledgers[0].Crew = new(ledgertest.Crew)
-	for _, b := range g.Batches {
-		for n, l := range ledgers {
-			if err := b.replay(l); err != nil {
-				return fmt.Errorf("batch %d under rules %d, from %s: %w", b.Index, b.Rules, origins[n], err)
+	first := g.load(file, g.Start)
+	first.Crew = new(ledgertest.Crew)
+	origins := []origin{{"the start", 0, first}}
+	for n, b := range g.Batches {
+		g.useLimitsOf(&b)
+		origins = slices.DeleteFunc(origins, func(o origin) bool { return o.loaded >= b.Index })
+		for _, o := range origins {
+			if err := b.replay(o.ledger); err != nil {
+				return fmt.Errorf("batch %d (step %d) under rules %d, from %s: %w", b.Index, n, b.Rules, o.name, err)
 			}
 		}
 		if b.State != nil {
-			ledgers = append(ledgers[:1], g.load(file, b.State), g.load(file, snapshot(ledgers[0])))
-			origins = append(origins[:1], fmt.Sprint("the released snapshot of batch ", b.Index), fmt.Sprint("a new snapshot of batch ", b.Index))
+			origins = append(origins,
+				origin{fmt.Sprint("the released snapshot of batch ", b.Index), b.Index, g.load(file, b.State)},
+				origin{fmt.Sprint("a new snapshot of batch ", b.Index), b.Index, g.load(file, snapshot(first))})
 		}
 	}
 	return nil
@@ -142,18 +156,24 @@ func readLedgerLog(r io.Reader) *ledgerLog {
 // Each log is named after the released test that played it, which says what the log is about.
 func TestReleasedLedgerLogsReplay(t *testing.T) {
 	t.Parallel()
-	var logs []*zip.File
-	for _, name := range []string{rulesTwo + "/ledgers.zip", rulesTwo + "/ledgers-more.zip", rulesThree + "/ledgers.zip"} {
-		archive := must(zip.OpenReader(name))
-		t.Cleanup(func() { check(archive.Close()) })
-		logs = append(logs, archive.File...)
-	}
-	for _, f := range logs {
-		t.Run(f.Name, func(t *testing.T) {
+	replay := func(name string, log io.Reader) {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if err := readLedgerLog(must(f.Open())).check(); err != nil {
+			if err := readLedgerLog(log).check(); err != nil {
 				t.Error(err)
 			}
 		})
+	}
+	for _, name := range []string{rulesTwo + "/ledgers.zip", rulesTwo + "/ledgers-more.zip", rulesThree + "/ledgers.zip"} {
+		archive := must(zip.OpenReader(name))
+		t.Cleanup(func() { check(archive.Close()) })
+		for _, f := range archive.File {
+			replay(f.Name, must(f.Open()))
+		}
+	}
+	for _, name := range []string{"ledgers"} {
+		for header, log := range untar(filepath.Join(rulesFour, name+".tar.zst")) {
+			replay("rules4/"+header.Name, bytes.NewReader(log))
+		}
 	}
 }

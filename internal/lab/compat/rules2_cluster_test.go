@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"iter"
 	"maps"
 	"os"
 	"path/filepath"
@@ -28,18 +29,27 @@ import (
 
 // unpackClusters returns a copy of a fixture's clusters. They are not a zip file, which would hold each batch seven times.
 func unpackClusters(t *testing.T, fixture string) string {
-	root, unpacked := t.TempDir(), must(zstd.NewReader(bytes.NewReader(read(fixture, "clusters.tar.zst"))))
-	defer unpacked.Close()
-	for files := tar.NewReader(unpacked); ; {
-		header, err := files.Next()
-		if errors.Is(err, io.EOF) {
-			return root
-		}
-		check(err)
+	root := t.TempDir()
+	for header, content := range untar(filepath.Join(fixture, "clusters.tar.zst")) {
 		if path := filepath.Join(root, header.Name); header.Typeflag == tar.TypeDir {
 			check(os.MkdirAll(path, 0o700))
 		} else {
-			check(os.WriteFile(path, must(io.ReadAll(files)), 0o600))
+			check(os.WriteFile(path, content, 0o600))
+		}
+	}
+	return root
+}
+
+// untar yields each entry of a .tar.zst file.
+func untar(path string) iter.Seq2[*tar.Header, []byte] {
+	return func(yield func(*tar.Header, []byte) bool) {
+		unpacked := must(zstd.NewReader(bytes.NewReader(read(path))))
+		defer unpacked.Close()
+		for files := tar.NewReader(unpacked); ; {
+			header, err := files.Next()
+			if errors.Is(err, io.EOF) || !yield(must(header, err), must(io.ReadAll(files))) {
+				return
+			}
 		}
 	}
 }
