@@ -21,13 +21,13 @@ func init() {
 		detail: "Each row has a name and a value. The whole file is checked first, and with any bad row nothing is loaded. " +
 			"A record that exists, or was deleted within the retention, is left alone, so running it again resumes an import that was stopped. " +
 			"It exits 1 if such a record does not have the value in the file.\n\n" +
-			"CSV may be separated by comma, semicolon, tab or bar, with up to 19 lines of title above the header. JSON is one object after " +
+			"CSV may be separated by comma, semicolon, tab or bar, with up to 19 lines of title above the header. If a title is longer, or has cells where a name and a value would be, give --header-line. JSON is one object after " +
 			"another, or one array. The name's column is the only one called name, name_base64, key, record, account or id, and the " +
 			"value's is value, value_base64 or balance. Other columns are left out, and identical rows count once.\n\n" +
 			"Values are stored as text, so 1.250,50 is those eight characters. Spaces around an unquoted cell are dropped, CRLF in a cell " +
 			"becomes LF, and a JSON value that is no string loses its white space.\n\n" +
 			"It refuses a file whose name column is in doubt, and a name in two rows that differ. In CSV it also refuses a row with too " +
-			"many or too few cells, an amount that a comma may have split, stray quotes around other rows, an amount's row just above the header, a footer such as \"Total EUR\", and a spoilt cell such as a blank, #N/A, NULL or 4.00012E+15. To load a " +
+			"many or too few cells, an amount that a comma may have split, stray quotes around other rows, a row above the header, a footer such as \"Total EUR\", and a spoilt cell such as a blank, #N/A, NULL or 4.00012E+15. To load a " +
 			"record that only looks like one of those, give it in JSON Lines.",
 		example: `lockledger import --profile cluster/worker --count 2000 --total 1250000.50 accounts.csv
 lockledger import --profile cluster/worker --name-column IBAN --value-column Saldo konten.csv`,
@@ -42,7 +42,8 @@ type importCommand struct {
 	Encoding    string         `placeholder:"NAME" help:"Such as windows-1252, for a file that is not UTF-8 and has no byte order mark."`
 	NameColumn  string         `xor:"name" placeholder:"HEADING" help:"The column or field with the records' names."`
 	ValueColumn string         `xor:"value" placeholder:"HEADING" help:"The column or field with their values."`
-	NoHeader    bool           `xor:"name,value" help:"The CSV file has no header, and each row is a name and a value."`
+	NoHeader    bool           `xor:"name,value,header" help:"The CSV file has no header, and each row is a name and a value."`
+	HeaderLine  *int           `xor:"header" placeholder:"N" help:"The CSV file's header is on this line, counted from 1. All above it is left out."`
 	Total       *dataset.Total `placeholder:"AMOUNT" help:"Load nothing unless the values add up to exactly this. Write it with the file's decimal mark: 1250.50 or 1250,50."`
 	Count       *int           `placeholder:"N" help:"Load nothing unless the file has this many records."`
 	Revive      bool           `help:"Also load records that had been deleted before this run."`
@@ -53,6 +54,9 @@ type importCommand struct {
 func (c *importCommand) Validate() error {
 	if c.Profile == "" && !c.DryRun {
 		return errors.New("missing flags: --profile=DIR")
+	}
+	if c.HeaderLine != nil && *c.HeaderLine < 1 {
+		return errors.New("--header-line counts from 1")
 	}
 	return nil
 }
@@ -112,7 +116,7 @@ func (c *importCommand) read(ctx context.Context) (*dataset.Table, error) {
 	table, err := readInput(ctx, c.File, func(in io.Reader) (*dataset.Table, error) {
 		return dataset.Read(in, dataset.Options{
 			Format: cmp.Or(c.Format, dataset.FormatOf(c.File)), Encoding: c.Encoding, Name: c.NameColumn, Value: c.ValueColumn, NoHeader: c.NoHeader,
-			Count: c.Count, Total: c.Total,
+			HeaderLine: *cmp.Or(c.HeaderLine, new(int)), Count: c.Count, Total: c.Total,
 		})
 	})
 	if err != nil {

@@ -38,19 +38,22 @@ func newCSVReader(text []byte, separator rune) *csv.Reader {
 // findLayout takes the first line that names both columns, under any separator.
 func (r *reader) findLayout() (*layout, error) {
 	number, offset := 0, 0
-	var first, above []byte
+	var first []byte
 	for line := range bytes.Lines(r.text) {
 		number++
-		if number > maxTitleLines {
+		if number > cmp.Or(r.HeaderLine, maxTitleLines) {
 			break
 		}
-		if first == nil && len(bytes.TrimSpace(line)) > 0 {
+		if number >= r.HeaderLine && first == nil && len(bytes.TrimSpace(line)) > 0 {
 			first = bytes.TrimSpace(line)
 		}
 		if endsLinesWithCR(line) {
 			return nil, fmt.Errorf("line %d has carriage returns inside it, and the lines above end otherwise; save the file with one kind of line end", number)
 		}
-		offset += len(line)
+		above := r.text[:offset]
+		if offset += len(line); number < r.HeaderLine {
+			continue
+		}
 		var found []*layout
 		for _, separator := range separators {
 			cells, _ := newCSVReader(line, separator).Read()
@@ -62,8 +65,8 @@ func (r *reader) findLayout() (*layout, error) {
 			case !r.NoHeader && hasName && hasValue && name.at != value.at:
 				index := func(word string) int { return slices.IndexFunc(cells, func(h string) bool { return is(h, word) }) }
 				l := &layout{separator, cells, name, value, index("version"), index("escaped"), number, offset}
-				if l.isRecord(above) {
-					return nil, fmt.Errorf("line %d, %.80q, looks like a record, and the header comes after it; put the header first, or an empty line under a title", number-1, above)
+				if err := l.checkTitle(above); err != nil && r.HeaderLine == 0 {
+					return nil, err
 				}
 				if r.Name == "" {
 					return l, l.doubtKey()
@@ -77,17 +80,36 @@ func (r *reader) findLayout() (*layout, error) {
 		if r.NoHeader && first != nil {
 			return nil, fmt.Errorf("line %d, %.80q, does not split into a name and a value in exactly one way; add a header line, such as name,value", number, first)
 		}
-		above = bytes.TrimRight(line, "\r\n")
 	}
-	return nil, fmt.Errorf("no header has exactly one column for names (%s) and one for values (%s); the file starts with %.80q. "+
+	where := "the file starts with"
+	if r.HeaderLine != 0 {
+		where = fmt.Sprintf("line %d is", r.HeaderLine)
+	}
+	return nil, fmt.Errorf("no header has exactly one column for names (%s) and one for values (%s); %s %.80q. "+
 		"Choose the columns with --name-column and --value-column, or give --no-header if each row is a name and a value",
-		cmp.Or(r.Name, strings.Join(nameHeadings, ", ")), cmp.Or(r.Value, strings.Join(valueHeadings, ", ")), first)
+		cmp.Or(r.Name, strings.Join(nameHeadings, ", ")), cmp.Or(r.Value, strings.Join(valueHeadings, ", ")), where, first)
 }
 
-// isRecord tells a row with an amount from a title. Sorting a whole file puts such rows above its header.
-func (l *layout) isRecord(line []byte) bool {
-	cells, _ := newCSVReader(line, l.separator).Read()
-	return len(cells) == len(l.headings) && filled(cells[l.name.at]) && isAmount(bareAmount(strings.TrimSpace(cells[l.value.at])))
+// checkTitle fails if any line above the header has a name and a value. Sorting or joining files puts rows there,
+// and nothing in such a line tells it from a title.
+func (l *layout) checkTitle(above []byte) error {
+	number := 0
+	for line := range bytes.Lines(above) {
+		number++
+		c := newCSVReader(line, l.separator)
+		c.LazyQuotes = true // a damaged row is a row too
+		if cells, _ := c.Read(); l.hasRecord(cells) {
+			return fmt.Errorf("line %d, %.80q, looks like a record, and the header comes after it. Put the header first or, if all above it is a title, give --header-line %d",
+				number, bytes.TrimRight(line, "\r\n"), l.line)
+		}
+	}
+	return nil
+}
+
+// hasRecord reports whether cells have a name and a value. Only export writes an empty value.
+func (l *layout) hasRecord(cells []string) bool {
+	has := func(c column) bool { return filled(strings.TrimSpace(cellAt(cells, c.at))) }
+	return has(l.name) && (has(l.value) || l.exported(cells))
 }
 
 func (r *reader) readCSV() error {
@@ -204,14 +226,19 @@ func isRule(cells []string) bool {
 }
 
 // swallowed finds rows that two stray quotes, such as ditto marks, have made into one cell. They
-// split as rows do, and either have an amount for a value or follow a quote that stood alone.
+// split as rows do, and have an amount for a value, follow a quote that stood alone, or fill the columns without the spaces of prose.
 func (l *layout) swallowed(cells []string, raw []byte) error {
 	alone := slices.ContainsFunc(cells, func(cell string) bool {
 		return strings.Contains(cell, "\n") && strings.IndexAny(strings.TrimLeft(cell, " "), "\n"+string(l.separator)) == 0
 	})
-	for _, line := range strings.Split(strings.Trim(string(raw), "\r\n"), "\n")[1:] {
+	fills := func(line string) bool {
 		split := strings.Split(line, string(l.separator))
-		if len(split) > max(l.name.at, l.value.at) && (alone || isAmount(strings.TrimSpace(split[l.value.at]))) {
+		return len(split) == len(l.headings) && l.hasRecord(split) && !strings.Contains(line, string(l.separator)+" ")
+	}
+	lines := strings.Split(strings.Trim(string(raw), "\r\n"), "\n")
+	for _, line := range lines[1:] {
+		split := strings.Split(line, string(l.separator))
+		if fills(lines[0]) && fills(line) || len(split) > max(l.name.at, l.value.at) && (alone || isAmount(strings.TrimSpace(split[l.value.at]))) {
 			return fmt.Errorf("a quote opens here and takes in %.60q, which looks like a row; delete the stray quotes %s", strings.TrimSpace(line), ifMeant)
 		}
 	}

@@ -44,6 +44,7 @@ type Options struct {
 	Encoding    string // of a file without a byte order mark; the default is UTF-8
 	Name, Value string // columns or fields, where they have unusual headings
 	NoHeader    bool
+	HeaderLine  int // of a CSV file, if all above it is to be left out unseen
 	// The control totals, where they are known.
 	Count *int
 	Total *Total
