@@ -1,6 +1,7 @@
 package sig
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding"
 	"encoding/binary"
@@ -14,6 +15,24 @@ const (
 	// MaxShort is the length of the longest message that a Hasher takes.
 	MaxShort = shortBlocks*sha256.BlockSize - leastPadding
 )
+
+// Sum and Hasher read the hash from the library's marshalled state. If a release of Go moved it,
+// this program would sign wrong hashes and accuse honest nodes, so it refuses to start instead.
+func init() {
+	if !readsState(stateAt) {
+		panic("this release of Go lays out SHA-256's state in a new way: build lockledger with the Go that its go.mod names")
+	}
+}
+
+// readsState reports whether the hash of a padded message starts at that offset of the marshalled state.
+func readsState(offset int) bool {
+	var room [sha256.BlockSize]byte
+	h := sha256.New()
+	h.Write(pad(room[:], 0))
+	state, err := h.(encoding.BinaryAppender).AppendBinary(nil)
+	want := sha256.Sum256(nil)
+	return err == nil && len(state) >= offset && bytes.HasPrefix(state[offset:], want[:])
+}
 
 // Sum is sha256.Sum256, and a quarter faster for an input of a few blocks. Sum256 would copy
 // its state and feed each block by itself. This pads first, feeds all at once, and reads the state.

@@ -16,6 +16,14 @@ func TestSumIsSHA256AtEveryLength(t *testing.T) {
 	}
 }
 
+func TestTheCheckAtTheStartNoticesAMovedState(t *testing.T) {
+	for offset := range 200 {
+		if got := readsState(offset); got != (offset == stateAt) {
+			t.Errorf("offset %d: %v", offset, got)
+		}
+	}
+}
+
 // Lengths are mixed, so that each message follows others of every length in the Hasher's memory.
 func TestHasherIsSHA256AtEveryLength(t *testing.T) {
 	b := make([]byte, MaxShort)
