@@ -39,7 +39,7 @@ var GatewayLocks = forging("gateway-locks", "takes a lock in a worker's name", f
 func (p *Plan) Gateway(env core.Env, cfg session.Config) core.Core {
 	cfg.Signer = sig.NewPrivateKey(sha256.Sum256(fmt.Append(nil, env.Rand())))
 	cfg.Observer = true // its own lies would make its session report the leader
-	g := &crooked{meddler: meddler{Env: env}, plan: p, signer: cfg.Signer}
+	g := &crooked{meddler: meddler{Env: &forgiving{Env: env}}, plan: p, signer: cfg.Signer}
 	g.victims, g.attached = map[core.Peer]*victim{}, map[core.Peer]*wire.Attach{}
 	g.honest = gateway.New(g, cfg)
 	return g

@@ -14,6 +14,29 @@ type meddler struct {
 	timers []timer // ascending by time
 }
 
+// forgiving drops what is sent to a server that the roster no longer has, as a real node's Env does.
+// A meddler's timers can outlast a change of members. The simulator's Env takes such a message for a bug.
+type forgiving struct {
+	core.Env
+	roster *core.Roster
+}
+
+// SetRoster implements core.Env.
+func (e *forgiving) SetRoster(r *core.Roster) {
+	e.roster = r
+	e.Env.SetRoster(r)
+}
+
+// Send implements core.Env.
+func (e *forgiving) Send(to core.Peer, m wire.Message) {
+	if e.roster != nil && !to.Role.IsClient() {
+		if _, listed := e.roster.Node(to); !listed {
+			return
+		}
+	}
+	e.Env.Send(to, m)
+}
+
 type timer struct {
 	at time.Duration
 	f  func()

@@ -22,6 +22,7 @@ import (
 const FeedSeeds = FullSeeds / 8
 
 // FeedReader fetches each shard's changes, every page from a witness that it picks at random.
+// Like a real reader, it also asks those that have left once a majority has not kept the page.
 // It fails the World on a batch that is not certified, or that two answers give differently.
 type FeedReader struct {
 	*Node
@@ -54,9 +55,11 @@ type feedCore struct {
 	*FeedReader
 	env    core.Env
 	shard  uint16
-	set    uint32
-	due    time.Duration
-	joiner feed.Joiner
+	roster *core.Roster
+	// lacking has the present witnesses that have not kept a page.
+	lacking map[core.Peer]bool
+	due     time.Duration
+	joiner  feed.Joiner
 }
 
 func (*feedCore) Disconnected(core.Peer) {}
@@ -71,21 +74,35 @@ func (c *feedCore) Step() time.Duration {
 		if len(log) > 0 {
 			m.After = wire.ShortPosition(log[len(log)-1].Mark)
 		}
-		file := c.w.FileOf(c.shard)
-		if file.Set() != c.set {
-			c.set = file.Set()
-			c.env.SetRoster(core.NewRoster(file, c.shard, c.key()))
-		}
-		c.env.Send(core.Witness(c.w.rng.IntN(len(file.Shards[c.shard].Witnesses))), m)
+		c.env.Send(c.pickWitness(), m)
 		c.due = now + 10*time.Millisecond
 	}
 	return c.due
+}
+
+func (c *feedCore) pickWitness() core.Peer {
+	file := c.w.FileOf(c.shard)
+	if c.roster == nil || file.Set() != c.roster.File.Set() {
+		c.roster, c.lacking = core.NewRoster(file, c.shard, c.key()), map[core.Peer]bool{}
+		for earlier := range file.Line {
+			c.roster.Add(earlier, c.shard, c.key())
+		}
+		c.env.SetRoster(c.roster)
+	}
+	from := file.Shards[c.shard].Witnesses
+	if len(c.lacking) >= file.Shards[c.shard].Quorum() {
+		from = c.roster.Witnesses
+	}
+	return core.Witness(c.w.rng.IntN(len(from)))
 }
 
 func (c *feedCore) Receive(from core.Peer, m wire.Message) {
 	answer, ok := m.(*wire.Changes)
 	if !ok {
 		return
+	}
+	if answer.Lack == wire.NotKept && from.N < len(c.roster.File.Shards[c.shard].Witnesses) {
+		c.lacking[from] = true
 	}
 	batches, err := feed.Page(answer.Page).Batches()
 	if answer.Lack == wire.OtherHistory {
