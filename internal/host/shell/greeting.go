@@ -22,7 +22,7 @@ import (
 
 const (
 	// protocol rises with every change to the messages or the rules. Only ends with the same one talk.
-	protocol = 4
+	protocol = 5
 	// firstNamed is the first protocol whose ends give their version.
 	firstNamed = 3
 )

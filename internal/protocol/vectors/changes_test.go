@@ -42,7 +42,7 @@ func signedAs(owner *cluster.Fixture, f *cluster.File) *cluster.File {
 }
 
 func changes(t *testing.T) []piece {
-	log := ledgertest.New(t, x)
+	log := ledgertest.NewUnder(t, x, 0, 4)
 	stale := log.Notice(0, wire.Silent{})
 	log.HandOver(replaced)
 	log.HandOver(changed)
@@ -66,7 +66,7 @@ func changes(t *testing.T) []piece {
 		return &evidence.BadBatch{Batch: wire.Batch{Header: h, Body: encode(&body)}}, h
 	}
 	word := wire.Carried{Certificate: ahead.Certificate}
-	word.Headers = []wire.Header{{Rules: wire.Rules, Shard: 1, Epoch: word.Certificate.Epoch, Root: word.Path.Root(word.Parcel.Leaf())}}
+	word.Headers = []wire.Header{{Rules: 4, Shard: 1, Epoch: word.Certificate.Epoch, Root: word.Path.Root(word.Parcel.Leaf())}}
 	carrying, _ := signed(settling, wire.Body{Carried: []wire.Carried{word}})
 	forged := oldWorker(3)
 	forged[0].Signature[0]++

@@ -3,7 +3,7 @@ package wire
 // Rules numbers what a batch does: its verbs and its limits. A coordinator signs, and a witness
 // countersigns, only batches under these. A released number is replayed for ever, so any change to
 // what a batch does is a new Feature under a number that has not been released. See journal/rules.md.
-const Rules = 4
+const Rules = 5
 
 // FirstRules are those of a shard before its first batch.
 const FirstRules = 1
@@ -156,4 +156,10 @@ const (
 	RefusedTransfersKeepPlace Feature = 4
 	// GapsInHorizon calls no job too old for a date over which the clocks have leapt.
 	GapsInHorizon Feature = 4
+)
+
+// The features of rules 5.
+const (
+	// NumbersEndLines lets Add read a number that has one final line end, as shells write it.
+	NumbersEndLines Feature = 5
 )
