@@ -1,41 +1,12 @@
 package e2e
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 )
-
-// readmeProgram is what the README leaves to its reader. It takes the README's statements, and then its functions.
-const readmeProgram = `package main
-
-import (
-	"context"
-	"errors"
-	"log"
-	"time"
-
-	"github.com/lockledger/lockledger"
-)
-
-func main() {
-	ctx, issued := context.Background(), time.Now()
-	%s
-	for range 2 {
-		if err != nil {
-			log.Fatal(err)
-		}
-		err = transfer(ctx, c, "job", issued, "acct/1", "acct/2", 25)
-	}
-	if err := errors.Join(err, c.Close()); err != nil {
-		log.Fatal(err)
-	}
-}
-
-func %s`
 
 func snippets(t *testing.T, page, language string) (text string) {
 	t.Helper()
@@ -57,7 +28,7 @@ func TestREADMESnippetsRun(t *testing.T) {
 	for line := range strings.Lines(snippets(t, "../README.md", "sh")) {
 		line, _, _ = strings.Cut(line, "#")
 		switch words := strings.Fields(line); {
-		case len(words) == 0, strings.HasPrefix(line, "go test"): // that is what runs this
+		case len(words) == 0, words[0] == "git", strings.HasPrefix(line, "go test"): // those led to this
 		case words[0] == "go":
 			shell("..", line)
 		case strings.HasPrefix(line, "lockledger up --dir "):
@@ -66,10 +37,9 @@ func TestREADMESnippetsRun(t *testing.T) {
 			shell(dir, line)
 		}
 	}
-	statements, functions, _ := strings.Cut(snippets(t, "../README.md", "go"), "\nfunc ")
-	must(t, os.WriteFile(filepath.Join(bin, "main.go"), fmt.Appendf(nil, readmeProgram, statements, functions), 0o600))
+	must(t, os.WriteFile(filepath.Join(bin, "main.go"), []byte(snippets(t, "../README.md", "go")), 0o600))
 	shell("..", `go build -o "$GOBIN/readme" "$GOBIN/main.go"`)
-	if got := shell(dir, "readme && lockledger get acct/1 --profile cluster/worker"); got != "75" {
+	if got := shell(dir, "readme && readme && lockledger get acct/1 --profile cluster/worker"); got != "75" {
 		t.Errorf("after one transfer that was sent twice, acct/1 holds %q", got)
 	}
 }

@@ -1,4 +1,4 @@
-// Package knownbug marks a check in a Go test as expected to fail. Each bug is described in the README's known issues.
+// Package knownbug marks a check in a Go test as expected to fail. Each bug is described in docs/known-issues.md.
 package knownbug
 
 import "testing"
