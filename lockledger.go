@@ -26,8 +26,8 @@ const (
 	MaxCommit  = wire.MaxRequest // bytes of values in a commit or an Apply
 )
 
-// Tell these apart with [errors.Is]. After any of them but [ErrUnknownOutcome],
-// the call wrote nothing.
+// Tell these apart with [errors.Is]. After any of them but [ErrUnknownOutcome]
+// and [ErrAlreadyCommitted], the call wrote nothing.
 var (
 	// ErrBusy means that TryAcquire would have had to wait.
 	ErrBusy = session.ErrBusy
@@ -55,6 +55,7 @@ var (
 	// has not arrived. It is saved whole or not at all; [Once] makes a retry safe.
 	ErrUnknownOutcome = session.ErrUnknownOutcome
 	// ErrAlreadyCommitted means that a commit with the same [Once] id is saved.
+	// From [Client.Update], that may be the call's own commit, if its reply was lost.
 	ErrAlreadyCommitted = session.ErrAlreadyCommitted
 	// ErrCalledOff means that [Client.CallOff] has stopped the job with this [Once] id. It has not been done, and never will be.
 	ErrCalledOff = session.ErrCalledOff
