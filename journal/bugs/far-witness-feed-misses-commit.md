@@ -14,4 +14,4 @@ A TypeScript generator cannot wait. So for `since_us`, which both wrappers give,
 
 **Cost.** `Changes` without a cursor takes a few round trips, and a second in an outage.
 
-**What is left.** A wrapper's start is still only as exact as the agent's trip to a majority. `cursor` is exact.
+**What it left.** A wrapper's start could still be late by the agent's trip to a majority. That was [mended later](distant-wrapper-feed-skips-commits.md). `cursor` is exact.

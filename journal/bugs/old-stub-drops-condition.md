@@ -16,3 +16,5 @@ Found by an independent test of upgrades. **It is open.**
 | Refusing a write without a condition if the record exists | The same, and no program could overwrite a record. |
 
 The field never meant "only if there is none", so a program that has the bug already lost its data under 0.3.0. Stubs from 0.4.0 on make the mistake loud, and `if_version: 0` is the condition that it wanted.
+
+A second independent reading found no fix either. The case stays, and [the agent's page](../../docs/agent.md) warns of it beside the rule for `ifExists`.

@@ -160,7 +160,8 @@ type witness struct {
 	began      time.Time
 	clock      offset // from the time since began
 	before     uint64 // see Bounds
-	unsure     bool   // of either bound
+	latest     uint64 // the last batch that it can have had at the instant
+	unsure     bool   // of any of those
 	feed.Stood        // its last answer
 }
 

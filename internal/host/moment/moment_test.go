@@ -58,20 +58,22 @@ func TestAnUnsureWitnessCountsOnlyIfASureOneBearsItOut(t *testing.T) {
 	}
 }
 
-func TestNoOtherWitnessDelaysAPromptStart(t *testing.T) {
+func TestNoWitnessDelaysAPromptStart(t *testing.T) {
 	near, further, far, farAndAhead := offset{999, 1001}, offset{998, 1003}, offset{900, 1100}, offset{4900, 5100}
 	for _, c := range []struct {
 		clocks          []offset
-		prompt, waiting int64
+		prompt, waiting [2]int64
 	}{
-		{[]offset{far, near, further}, 1001, 1100},
-		{[]offset{far, near}, 1001, 1100},
-		{[]offset{near, farAndAhead}, 1001, 1200},
-		{[]offset{near}, 1001, 1001},
+		{[]offset{far, near, further}, [2]int64{799, 999}, [2]int64{999, 1100}},
+		{[]offset{far, near}, [2]int64{799, 999}, [2]int64{999, 1100}},
+		{[]offset{near, farAndAhead}, [2]int64{799, 999}, [2]int64{999, 1200}},
+		{[]offset{near}, [2]int64{997, 999}, [2]int64{999, 1001}},
 	} {
-		prompt, waiting := (&Past{Prompt: true}).latest(c.clocks, 0)(near), new(Past).latest(c.clocks, 0)(near)
-		if prompt != c.prompt || waiting != c.waiting {
-			t.Errorf("%v: the near one is asked about %d and %d", c.clocks, prompt, waiting)
+		for past, want := range map[*Past][2]int64{{Prompt: true}: c.prompt, {}: c.waiting} {
+			before, after := past.times(c.clocks, 0)
+			if got := [2]int64{before(near), after(near)}; got != want {
+				t.Errorf("%v, prompt %v: the near one is asked about %v, not %v", c.clocks, past.Prompt, got, want)
+			}
 		}
 	}
 }

@@ -19,14 +19,20 @@ var ErrForgotten = errors.New("the witnesses were asked too late")
 type Past struct {
 	at     time.Time
 	shards map[uint16]Bounds
-	// Prompt is for a caller that has gone on at once, so that any margin after the instant could hold its next commit.
+	// Prompt is for a caller that has gone on at once, so that any time after the instant could hold its next commit.
+	// Both bounds then lie before the instant, and may leave out a commit that was acknowledged just before it.
 	Prompt bool
+	// doubt is the most by which a prompt After may lie before the instant, in nanoseconds.
+	doubt int64
 }
 
 // Bounds are two batches of one shard, a few round trips apart.
 type Bounds struct {
-	Before uint64 // a majority had saved it by the instant
-	After  uint64 // no later one had been certified by then. Unless Prompt, those of all shards are of one moment, as in [Now].
+	// Before was saved by a majority by the instant. It cites no batch beyond another shard's After.
+	Before uint64
+	// After is where the shard ends. Unless Prompt, no later batch had been certified by the instant,
+	// and those of all shards are of one moment, as in [Now].
+	After uint64
 }
 
 // At returns an instant that has passed.
@@ -43,19 +49,26 @@ func (p *Past) Find(ctx context.Context, member *cluster.Member) (_ map[uint16]B
 	})
 	defer hangUp(shards)
 	drift := int64(p.Age() / 1000) // the clocks have been read only now
-	latest := p.latest(clocks, drift)
-	askAll(ctx, shards, func(w *witness, ctx context.Context) error {
-		if err := w.askAbout(ctx, w.clock.least-drift); err != nil {
-			return err
+	before, after := p.times(clocks, drift)
+	late := p.Prompt && len(p.shards) > 0
+	askAll(ctx, shards, func(w *witness, ctx context.Context) (err error) {
+		if late {
+			if w.latest, err = w.batchAt(ctx, w.clock.most+drift); err != nil {
+				return err
+			}
 		}
-		w.before, w.unsure = w.Batch, w.Unsure
-		err := w.askAbout(ctx, latest(w.clock))
-		w.unsure = w.unsure || w.Unsure
+		if w.before, err = w.batchAt(ctx, before(w.clock)); err == nil {
+			_, err = w.batchAt(ctx, after(w.clock))
+		}
 		return err
 	})
 	for _, s := range shards {
 		s.dropUnsure()
 		switch after, known := s.end(); {
+		case known && late && slices.ContainsFunc(s.answering, func(w *witness) bool { return w.latest != w.Batch }):
+			// The bounds that were found earlier had less doubt, so they may cite a batch that this one leaves out.
+			clear(p.shards)
+			return p.Find(ctx, member)
 		case known:
 			p.shards[s.number] = Bounds{min(s.savedBefore(), after), after}
 		case s.forgotten > len(s.set.Witnesses)-s.set.Quorum():
@@ -67,17 +80,26 @@ func (p *Past) Find(ctx context.Context, member *cluster.Member) (_ map[uint16]B
 	return p.shards, err
 }
 
-// latest gives the time, by each of the clocks, of the bound after the instant.
-func (p *Past) latest(clocks []offset, drift int64) func(offset) int64 {
+// times gives the times of the two bounds, by each of the clocks.
+func (p *Past) times(clocks []offset, drift int64) (before, after func(offset) int64) {
+	earliest := func(c offset) int64 { return min(c.least, c.most) - drift } // a clock that was set back has crossed bounds
 	if p.Prompt {
-		// That is when a message that was sent at the instant would have arrived. A clock that was set back has crossed bounds.
-		return func(c offset) int64 { return max(c.least, c.most) }
+		for _, c := range clocks {
+			p.doubt = max(p.doubt, c.most-c.least+2*drift)
+		}
+		return func(c offset) int64 { return earliest(c) - p.doubt }, earliest
 	}
 	usual, doubt := commonest(clocks), int64(0)
 	for _, c := range clocks {
 		doubt = max(doubt, c.most-c.nearest(usual))
 	}
-	return func(c offset) int64 { return c.nearest(usual) + doubt + drift }
+	return earliest, func(c offset) int64 { return c.nearest(usual) + doubt + drift }
+}
+
+func (w *witness) batchAt(ctx context.Context, then int64) (uint64, error) {
+	err := w.askAbout(ctx, then)
+	w.unsure = w.unsure || w.Unsure
+	return w.Batch, err
 }
 
 func (s *shard) savedBefore() uint64 {
