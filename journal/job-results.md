@@ -31,6 +31,8 @@ A job that has called `commit` has said that it is finished, and an error would 
 
 ## What no rule ends
 
+The milder form below has since been [adopted](bugs/wrapper-saves-half-a-job.md), with `keep`. This is why it first lost.
+
 `list(map(f, names))` takes a `StopIteration` from `f` for the end of `names`, and returns a plain list. The job has then set one record of two, and returned normally.
 So has a job that caught its own exception, one whose `zip` met a short list, and one that rightly wrote only one of its records. All four make the same calls and return the same value.
 A thread or promise that the job has left behind is like them, except that its late `set` raises.

@@ -17,7 +17,7 @@ The verdicts come from reading the manual, the help texts and the bugs' pages. T
 | A leader can hold a large write only briefly. | Open: [slow-reader-stalls-ten-seconds](bugs/slow-reader-stalls-ten-seconds.md), [credit-lets-reads-pass-writes](bugs/credit-lets-reads-pass-writes.md). |
 | Version 0 means that a name was never written. | Kept for every version that a read gives. `IfVersion(0)` on a long-deleted name is a limit, since [remembering each deletion](deleted-records.md) takes unbounded room. |
 | Only its client acts in a session. | Kept: [gateway-locks-in-workers-name](bugs/gateway-locks-in-workers-name.md), [altered-gateway-keeps-dead-holders-lock](bugs/altered-gateway-keeps-dead-holders-lock.md). A revoked gateway ends no session any more. That a worker's only route can delay or drop its frames is a limit. |
-| A wrapper saves all of a job or none. | Open: [wrapper-saves-half-a-job](bugs/wrapper-saves-half-a-job.md). It is no longer among the limits. Spending the id on a result that cannot be saved ended a worse bug, [refused-result-pays-twice](bugs/refused-result-pays-twice.md). |
+| A wrapper saves all of a job or none. | Restored, with `keep`: [wrapper-saves-half-a-job](bugs/wrapper-saves-half-a-job.md). Spending the id on a result that cannot be saved ended a worse bug, [refused-result-pays-twice](bugs/refused-result-pays-twice.md). |
 | A restore to a time sees through wrong clocks, or fails. | Kept where the log shows a disagreement or a setting. Clocks that are all wrong alike are a limit: [until-follows-wrong-clocks](bugs/until-follows-wrong-clocks.md). |
 | An `Apply` writes nothing after 54 s. | Kept: [apply-runs-after-54-s](bugs/apply-runs-after-54-s.md). Only a write that is already in a batch is [beyond a fix](bugs/sent-apply-runs-after-outage.md). |
 | A slow link costs an honest leader no epoch. | Open: [thin-link-still-storms-epochs](bugs/thin-link-still-storms-epochs.md). |

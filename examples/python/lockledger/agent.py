@@ -2,12 +2,13 @@
 
 import contextlib
 import inspect
+import os
 import threading
 from collections.abc import Callable, Iterator
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 from .attempts import Attempts
-from .changes import Commit, commits_in
+from .changes import Commit, commits_in, value_of
 from .clock import Deadline, Instant, now
 from .errors import AgentError, is_about_another_id, is_interruption
 from .grant import Grant
@@ -21,11 +22,12 @@ T = TypeVar("T")
 class Agent:
     """A client of `lockledger agent`. Any number of threads and forked processes may share one."""
 
-    def __init__(self, at: str | tuple[str, int], token: str = "", *, label: str = "") -> None:
+    def __init__(self, at: str | os.PathLike[str] | tuple[str, int], token: str = "", *, label: str = "") -> None:
         """Takes the path of the agent's socket, or its host and port and its token.
 
         `lockledger locks` shows the label beside this client's locks, in place of the agent's own.
         """
+        at = os.fspath(at) if isinstance(at, os.PathLike) else at
         self._transport, self._label = Transport(at, token), label
 
     def call(self, method: str, body: object, timeout: float | None = None) -> Any:
@@ -112,7 +114,8 @@ class Agent:
         """Makes all the changes or none, in one round, and returns the new values. It retries as update does."""
         request = with_id({"changes": changes, "text": True}, once, issued)
         records = self._repeat("Apply", request, retry_for, timeout)["records"]
-        return {name: text_of(records, name) for name in records}
+        # The changes are saved, so nothing may raise now. Only a field that Change lacks can have made a value bytes.
+        return {name: cast(str | None, value_of(record)) for name, record in records.items()}
 
     def call_off(
         self, once: str, retry_for: float = 60, *, issued: Issued | None = None, timeout: float | None = None
@@ -129,8 +132,9 @@ class Agent:
     ) -> T:
         """Runs job under the locks and commits what it has set, or nothing if it raises. Returns job's result.
 
-        The job is over when it returns, and its result must be plain data. Otherwise nothing is written, its `once`
-        id is marked as failed, and update raises TypeError. The timeout bounds the wait for the locks.
+        The job is over when it returns. Its result must be plain data, and if it writes any of its exclusive records,
+        it must set, delete or keep each of them. Otherwise nothing is written, its `once` id is marked as failed, and
+        update raises TypeError. The timeout bounds the wait for the locks.
 
         After a passing failure it starts again, so job may run more than once, unless it has itself ended the
         grant. A commit that may have been saved is retried only with `once`.
@@ -148,17 +152,23 @@ class Agent:
             nonlocal refusal
             with self._acquire(locks, attempts.deadline, repeatable=True) as grant:
                 attempts.doubt = None  # the id is still free, so no earlier commit was saved
-                if not refusal:
-                    attempts.in_job = True
-                    result = _run_with_id(job, grant) if has_id else job(grant)
-                    refusal = _refusal_of(result, grant) if grant._end_job() else None
-                    attempts.in_job = grant.released
-                if refusal:
-                    if has_id:
-                        grant.mark_failed()
-                    raise refusal
-                grant.commit()
-                return result
+                grant._to_account_for = locks.get("exclusive") or ()
+                try:
+                    if not refusal:
+                        attempts.in_job = True
+                        result = _run_with_id(job, grant) if has_id else job(grant)
+                        refusal = _refusal_of(result, grant) if grant._end_job() else None
+                        attempts.in_job = grant.released
+                    if not refusal:
+                        grant.commit()
+                        return result
+                except TypeError as error:
+                    if error is not grant._incomplete:  # which comes from this commit, or from the job's own
+                        raise
+                    refusal, attempts.in_job = error, False
+                if has_id:
+                    grant.mark_failed()
+                raise refusal
 
         try:
             return attempts.run(attempt)

@@ -38,10 +38,9 @@ def _commit(commit: Any) -> Commit:
 
 def _write(write: Any) -> Write:
     name = write["name"] or b64decode(write["binaryName"])
-    return Write(name, _value(write.get("old")), _value(write.get("new")), int(write["version"]))
+    return Write(name, value_of(write.get("old", {})), value_of(write.get("new", {})), int(write["version"]))
 
 
-def _value(value: dict[str, str] | None) -> str | bytes | None:
-    if value is None:
-        return None
-    return value["text"] if "text" in value else b64decode(value["bytes"])
+def value_of(fields: dict[str, str]) -> str | bytes | None:
+    """Reads a Value or a Record of a reply."""
+    return b64decode(fields["bytes"]) if "bytes" in fields else fields.get("text")

@@ -3,11 +3,18 @@
 import time
 from collections.abc import Callable
 
+_LONGEST_WAIT = (2**31 - 1) // 1000  # poll takes milliseconds in 32 bits, which is 24 days
+
 
 def now() -> float:
     """Returns seconds that run on while the machine sleeps, as leases do. Windows has only a clock that may not."""
     clock = getattr(time, "CLOCK_BOOTTIME", getattr(time, "CLOCK_MONOTONIC", None))
     return time.monotonic() if clock is None else time.clock_gettime(clock)
+
+
+def limit_of(timeout: float | None) -> float | None:
+    """Returns None for a timeout that is too long for the system to wait out, such as math.inf."""
+    return None if timeout is None or timeout > _LONGEST_WAIT else timeout
 
 
 class Instant:
@@ -21,10 +28,14 @@ class Instant:
         return now() - self._at
 
     def by_clock(self, read: Callable[[], float]) -> float:
-        """Returns its time by another clock. That is taken to agree with ours, unless a reading shows otherwise."""
+        """Returns its time by another clock. That is taken to agree with ours, unless a reading shows otherwise.
+
+        It is then the earliest that the reading allows, so that nothing after the moment counts as before it.
+        """
         least = self.age()
         theirs = read()
-        return min(max(self._time_of_day, theirs - self.age()), theirs - least)
+        earliest = theirs - self.age()
+        return self._time_of_day if earliest <= self._time_of_day <= theirs - least else earliest
 
 
 class Deadline:
@@ -35,7 +46,7 @@ class Deadline:
 
     def left(self) -> float | None:
         """Returns the timeout for the next step. It is never zero, which a socket takes for another mode."""
-        return None if self._at is None else max(self._at - now(), 0.001)
+        return None if self._at is None else limit_of(max(self._at - now(), 0.001))
 
     def within(self, seconds: float) -> bool:
         """Reports whether it ends in so many seconds."""

@@ -2,7 +2,9 @@
 
 
 class AgentError(Exception):
-    """A call has failed. Unless `code` is "unknown", it has written nothing.
+    """A call has failed. It has written nothing, unless `code` is "unknown" or "already_exists".
+
+    After "already_exists" the job is done: by another delivery, or by a try of this call whose reply was lost.
 
     `reason` tells apart errors that share a code, such as "called-off", "job-failed" and "too-old". It may be empty.
     """

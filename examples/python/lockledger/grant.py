@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any, NoReturn
 
@@ -28,6 +28,9 @@ class Grant:
         self._lost = Loss(self._owner, valid_until)
         self._writing = threading.RLock()  # a write is either in the commit or refused
         self._writes: list[Change] = []  # a list, so that the agent sees and refuses a record that is set twice
+        self._kept: list[str] = []
+        self._to_account_for: Sequence[str] = ()  # the exclusive records of a job of `update`
+        self._incomplete: TypeError | None = None  # why commit has refused that job
         self._job_over = False
         self._missed: str | None = None  # a record that a step asked for in vain, even if the job has hidden that
         self._saving = threading.RLock()
@@ -80,6 +83,16 @@ class Grant:
         """Has commit remove the value."""
         self._write({"name": name, "delete": True})
 
+    def keep(self, name: str) -> None:
+        """Says that the job leaves a record as it is. If that is also set or deleted, the commit fails.
+
+        A job of `update` that writes any of its exclusive records must set, delete or keep each of them.
+        """
+        with self._reading(name), self._writing:
+            if name not in self._records:
+                raise KeyError(name)
+            self._kept.append(name)
+
     def _write(self, write: Change) -> None:
         self._owner.require_for_work()
         with self._writing:
@@ -88,6 +101,19 @@ class Grant:
             if self._job_over:
                 raise ValueError(f"{write['name']} is changed after its job has returned")
             self._writes.append(write)
+
+    def _require_whole(self) -> None:
+        """Raises if the writes may be only a part of the job, as after a failure that the job has hidden."""
+        written = {write["name"] for write in self._writes if isinstance(write["name"], str)}
+        if both := written.intersection(self._kept):
+            raise AgentError("invalid_argument", f"{min(both)!r} is both kept and written")
+        omitted = set(self._to_account_for).difference(written, self._kept)
+        if omitted and not written.isdisjoint(self._to_account_for):
+            self._incomplete = TypeError(
+                "a job that writes must set, delete or keep each of its exclusive records,"
+                f" and this one has left out {min(omitted)!r}, so no record was written"
+            )
+            raise self._incomplete
 
     def _end_job(self) -> bool:
         """Refuses all later writes. Reports whether the job has left it to `update` to end the grant."""
@@ -147,6 +173,8 @@ class Grant:
         with self._writing:
             if method == "MarkDone" and self._writes:
                 raise AgentError("invalid_argument", "mark_done would drop what has been set: call commit")
+            if method == "Commit":
+                self._require_whole()
             self._doubt = AgentError("unknown", "the commit was interrupted")
         try:
             self._call(method, dict(self._grant, writes=self._writes) if method == "Commit" else self._grant, None)

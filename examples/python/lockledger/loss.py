@@ -5,7 +5,7 @@ import threading
 from collections.abc import Callable
 from typing import Any
 
-from .clock import now
+from .clock import limit_of, now
 from .errors import AgentError
 from .owner import Owner
 
@@ -35,7 +35,7 @@ class Loss(threading.Event):
 
     def wait(self, timeout: float | None = None) -> bool:
         self._owner.require_for_work()
-        if self._lapses(timeout) or self._lapses(0):
+        if self._lapses(limit_of(timeout)) or self._lapses(0):
             self.set()
         return self.known
 

@@ -1,11 +1,13 @@
 """Reads, changes, conditions and the example."""
 
+import math
 import signal
 import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timezone
+from pathlib import Path
 from typing import Any
 from unittest import mock
 
@@ -53,9 +55,9 @@ class CallsTest(AgentTest):
         for how in signal.SIGSTOP, signal.SIGKILL:
             with self.subTest(how), ThreadPoolExecutor(1) as pool:
                 add(f"before-{how}")
+                time.sleep(0.5)  # the start's doubt is on this side
                 self.server.process.send_signal(how)
                 first = pool.submit(agent.changes("away/").__next__)
-                time.sleep(0.5)  # a start is only as exact as a few round trips
                 add(f"during-{how}")
                 if how == signal.SIGSTOP:
                     self.server.process.send_signal(signal.SIGCONT)
@@ -71,7 +73,6 @@ class CallsTest(AgentTest):
 
         def late(method: str, body: object, timeout: float | None = None) -> Any:
             if "since_us" in str(body):  # as when other threads keep this one from running
-                time.sleep(0.5)  # a start is only as exact as a few round trips
                 call("Apply", {"changes": [{"name": "slow/a", "add": 1}], "once": f"during{wrong}"})
                 time.sleep(0.5)
             return call(method, body, timeout)
@@ -79,12 +80,25 @@ class CallsTest(AgentTest):
         for wrong in 0, -86400, 86400:
             with self.subTest(wrong), mock.patch.object(agent, "call", late):
                 agent.apply([{"name": "slow/a", "add": 1}])
-                time.sleep(0.5 if wrong else 0)  # the clocks are then compared, which takes a round trip too
+                time.sleep(0.5)  # the start's doubt is on this side
                 with mock.patch("time.time", lambda: time_of_day() + wrong):
                     feed = agent.changes("slow/")
                 await_starts()
                 agent.apply([{"name": "slow/a", "add": 1}])
                 self.assertEqual(next(feed).once, f"during{wrong}")
+
+    def test_changes_skip_nothing_though_the_clock_is_ahead_and_every_call_is_slow(self) -> None:
+        class Slow(Agent):
+            def call(self, method: str, body: object, timeout: float | None = None) -> Any:
+                time.sleep(0.5)
+                return super().call(method, body, timeout)
+
+        with mock.patch("time.time", return_value=time.time() + 86400):
+            feed = Slow(SOCKET).changes("ahead/")
+        agent.apply([{"name": "ahead/a", "add": 1}], "ahead-first")
+        await_starts()
+        agent.apply([{"name": "ahead/a", "add": 1}], "ahead-second")
+        self.assertEqual(next(feed).once, "ahead-first")
 
     def test_a_late_loop_needs_no_witness_to_remember_its_start(self) -> None:
         with mock.patch.object(Agent, "_first_page", return_value={"commits": [], "cursor": "c", "done": True}) as ask:
@@ -136,6 +150,25 @@ class CallsTest(AgentTest):
         self.assertEqual(agent.apply([{"name": "gone/1", "delete": True, "if_version": 1}]), {"gone/1": None})
         agent.update({"exclusive": ["gone/2"]}, lambda grant: grant.delete("gone/2"))
         self.assertEqual(list(agent.names("gone/")), [])
+
+    def test_apply_returns_a_value_that_is_not_text(self) -> None:
+        digest: Any = {"name": "digest/receipt", "bytes": "/wCc"}
+        saved = agent.apply([{"name": "digest/balance", "add": 10}, digest])
+        self.assertEqual(saved, {"digest/balance": "10", "digest/receipt": b"\xff\x00\x9c"})
+
+    def test_the_socket_may_be_a_path(self) -> None:
+        self.assertEqual(Agent(Path(SOCKET)).apply([{"name": "by path", "add": 1}]), {"by path": "1"})
+
+    def test_a_timeout_may_be_endless(self) -> None:
+        for timeout in math.inf, 1e30, 2**32 / 1000 + 0.01:  # the last is 10 ms in 32 bits
+            with self.subTest(timeout):
+                holder = agent.acquire({"exclusive": ["endless"]}, timeout)
+                threading.Timer(0.2, holder.release).start()
+                self.assertEqual(agent.get(["endless"], timeout), [None])
+                agent.apply([{"name": "endless", "text": "1"}], retry_for=timeout, timeout=timeout)
+                agent.update({"exclusive": ["endless"]}, lambda grant: grant.delete("endless"), timeout=timeout)
+                with agent.acquire({"exclusive": ["endless"], "max_age_ms": 200}) as aging:
+                    self.assertTrue(aging.lost.wait(timeout))
 
     def test_a_condition_that_is_false_null_or_empty_is_refused(self) -> None:
         put("guarded", "500")

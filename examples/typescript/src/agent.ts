@@ -2,10 +2,10 @@
 
 import { types } from "node:util";
 import { Attempts } from "./attempts.js";
-import { type ChangesOptions, type Commit, commitsIn, type Written } from "./changes.js";
+import { type ChangesOptions, type Commit, commitsIn, contentOf, type Written } from "./changes.js";
 import { Instant, now } from "./clock.js";
 import { AgentError, isAboutAnotherID } from "./errors.js";
-import { endJob, Grant } from "./grant.js";
+import { beginJob, endJob, Grant, isIncomplete } from "./grant.js";
 import { firstNotPlain } from "./plain.js";
 import {
   type Calls,
@@ -107,7 +107,8 @@ export class Agent {
     signal?: AbortSignal,
   ): Promise<Map<string, string | undefined>> {
     const { records } = await this.#repeat("Apply", { ...jobID(id), changes, text: true }, retryForMs, signal);
-    return new Map(Object.keys(records).map((name) => [name, textOf(records, name)]));
+    // The changes are saved, so nothing may throw now. Only a field that Change lacks can have made a value bytes.
+    return new Map(Object.entries(records).map(([name, row]) => [name, contentOf(row) as string | undefined]));
   }
 
   /** Makes sure that a job will never run. It throws already_exists if the job is done, and may be repeated. */
@@ -123,9 +124,9 @@ export class Agent {
   /**
    * Runs job under the locks and commits what it has set, or nothing if it throws. Returns job's result.
    *
-   * The job is over when it returns, or when the promise that it returns has settled, and its result must be plain
-   * data. Otherwise nothing is written, its `once` id is marked as failed, and update throws a TypeError. The signal
-   * ends the wait for the locks.
+   * The job is over when it returns, or when the promise that it returns has settled. Its result must be plain
+   * data, and if it writes any of its exclusive records, it must set, delete or keep each of them. Otherwise nothing is
+   * written, its `once` id is marked as failed, and update throws a TypeError. The signal ends the wait for the locks.
    *
    * After a passing failure it starts again, so job may run more than once, unless it has itself ended the grant.
    * A commit that may have been saved is retried only with `once`.
@@ -150,16 +151,25 @@ export class Agent {
       const grant = await this.#acquire(locks, signal, true);
       try {
         attempts.doubt = undefined; // the id is still free, so no earlier commit was saved
-        if (!refusal) {
-          attempts.inJob = true;
-          const returned = job(grant);
-          const result = (types.isPromise(returned) ? await returned : returned) as T; // await would run any `then`
-          refusal = grant[endJob]() ? refusalOf(result) : undefined;
-          attempts.inJob = grant.released;
+        grant[beginJob](locks.exclusive ?? []);
+        try {
           if (!refusal) {
-            await grant.commit();
-            return result;
+            attempts.inJob = true;
+            const returned = job(grant);
+            const result = (types.isPromise(returned) ? await returned : returned) as T; // await would run any `then`
+            refusal = grant[endJob]() ? refusalOf(result) : undefined;
+            attempts.inJob = grant.released;
+            if (!refusal) {
+              await grant.commit();
+              return result;
+            }
           }
+        } catch (error) {
+          // That refusal comes from this commit, or from the job's own.
+          if (!grant[isIncomplete](error)) {
+            throw error;
+          }
+          [refusal, attempts.inJob] = [error, false];
         }
         if (hasID(locks)) {
           await grant.markFailed();

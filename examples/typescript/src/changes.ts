@@ -28,7 +28,7 @@ export interface ChangesOptions {
   signal?: AbortSignal;
 }
 
-type Value = { text: string } | { bytes: string };
+type Value = { text?: string; bytes?: string };
 
 /** The reply of Changes. */
 export interface Page {
@@ -67,4 +67,5 @@ export function commitsIn(page: Page, progress: boolean): Commit[] {
 
 const decode = (base64: string): Uint8Array => Buffer.from(base64, "base64");
 
-const contentOf = (value: Value | undefined) => value && ("text" in value ? value.text : decode(value.bytes));
+/** Reads a Value or a Record of a reply. */
+export const contentOf = (value: Value | undefined) => (value?.bytes === undefined ? value?.text : decode(value.bytes));

@@ -23,11 +23,15 @@ export class Instant {
     return performance.now() - this.#at;
   }
 
-  /** Returns its time by another clock. That is taken to agree with ours, unless a reading shows otherwise. */
+  /**
+   * Returns its time by another clock. That is taken to agree with ours, unless a reading shows otherwise.
+   * It is then the earliest that the reading allows, so that nothing after the moment counts as before it.
+   */
   async byClock(read: () => Promise<number>): Promise<number> {
     const least = this.age();
     const theirs = await read();
-    return within(theirs - this.age(), this.#timeOfDay, theirs - least);
+    const earliest = theirs - this.age();
+    return earliest <= this.#timeOfDay && this.#timeOfDay <= theirs - least ? this.#timeOfDay : earliest;
   }
 }
 

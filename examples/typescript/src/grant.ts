@@ -6,8 +6,10 @@ import { type Call, type Records, rowOf, textOf, type Write } from "./requests.j
 
 type Saving = "Commit" | "MarkDone" | "MarkFailed";
 
-/** The key of a method that only `update` calls. */
+/** The keys of methods that only `update` calls. */
+export const beginJob = Symbol("beginJob");
 export const endJob = Symbol("endJob");
+export const isIncomplete = Symbol("isIncomplete");
 
 /** Locks that are held. Its state is private, so a copy that is sent to another thread or process can do nothing. */
 export class Grant {
@@ -19,6 +21,11 @@ export class Grant {
   readonly #writes: Write[] = [];
   /** A record that the job has asked for in vain. That step has failed, even if the job hides it. */
   #missed: string | undefined;
+  readonly #kept = new Set<string>();
+  /** The exclusive records of a job of `update`. */
+  #toAccountFor: string[] = [];
+  /** Why commit has refused that job. */
+  #incomplete: TypeError | undefined;
   #jobOver = false;
   #ended = false;
   /** The call that saves the grant's outcome: it is on its way, or is or may be saved. */
@@ -67,6 +74,15 @@ export class Grant {
     this.#write({ name, delete: true });
   }
 
+  /**
+   * Says that the job leaves a record as it is. If that is also set or deleted, the commit fails.
+   * A job of `update` that writes any of its exclusive records must set, delete or keep each of them.
+   */
+  keep(name: string): void {
+    this.#read(rowOf, name);
+    this.#kept.add(name);
+  }
+
   #write(write: Write): void {
     if (this.#ended || this.#saving) {
       throw new Error(`${write.name} is changed after the grant has ended`);
@@ -75,6 +91,33 @@ export class Grant {
       throw new Error(`${write.name} is changed after its job has returned`);
     }
     this.#writes.push(write);
+  }
+
+  /** Throws if the writes may be only a part of the job, as after a failure that the job has hidden. */
+  #requireWhole(): void {
+    const written = new Set(this.#writes.map(({ name }) => name));
+    const both = [...this.#kept].find((name) => written.has(name));
+    if (both !== undefined) {
+      throw new AgentError("invalid_argument", `${JSON.stringify(both)} is both kept and written`);
+    }
+    const omitted = this.#toAccountFor.find((name) => !written.has(name) && !this.#kept.has(name));
+    if (omitted !== undefined && this.#toAccountFor.some((name) => written.has(name))) {
+      this.#incomplete = new TypeError(
+        "a job that writes must set, delete or keep each of its exclusive records," +
+          ` and this one has left out ${JSON.stringify(omitted)}, so no record was written`,
+      );
+      throw this.#incomplete;
+    }
+  }
+
+  /** Has commit refuse a job that writes only some of these records, and does not keep the others. */
+  [beginJob](exclusive: string[]): void {
+    this.#toAccountFor = exclusive;
+  }
+
+  /** Reports whether error is that refusal. */
+  [isIncomplete](error: unknown): error is TypeError {
+    return error !== undefined && error === this.#incomplete;
   }
 
   /** Refuses all later writes. Reports whether the job has left it to `update` to end the grant. */
@@ -109,7 +152,7 @@ export class Grant {
     this.#saving ??= {
       method,
       outcome: this.#save(method).catch((error) => {
-        if (error instanceof AgentError && error.code !== "unknown") {
+        if (this[isIncomplete](error) || (error instanceof AgentError && error.code !== "unknown")) {
           this.#saving = undefined;
         }
         throw error;
@@ -140,6 +183,9 @@ export class Grant {
     }
     if (method === "MarkDone" && this.#writes.length > 0) {
       throw new AgentError("invalid_argument", "markDone would drop what has been set: call commit");
+    }
+    if (method === "Commit") {
+      this.#requireWhole();
     }
     await this.#call(method, { grant: this.#grant, ...(method === "Commit" && { writes: this.#writes }) });
     this.#ended = true;

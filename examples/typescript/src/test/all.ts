@@ -8,3 +8,4 @@ import "./manual.js";
 import "./results.js";
 import "./rights.js";
 import "./transport.js";
+import "./whole.js";

@@ -6,7 +6,7 @@ import { once } from "node:events";
 import { createInterface } from "node:readline";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Agent } from "../agent.js";
+import { Agent, type Change } from "../agent.js";
 import { agent, binary, dir, limit, put, restartAgent, server, socket, stop } from "./rig.js";
 
 const issued = new Date().toISOString();
@@ -31,9 +31,9 @@ for (const away of ["paused", "restarted"]) {
   test(`changes start at the call though the agent is ${away}`, limit, async () => {
     const add = (id: string) => spawnSync(binary, ["add", "--profile", `${dir}/c/worker`, "away/a", "1", "--once", id]);
     add(`before-${away}`);
+    await sleep(500); // the start's doubt is on this side
     server.kill("SIGSTOP");
     const start = agent.changes("away/", "", { progress: true }).next();
-    await sleep(500); // a start is only as exact as a few round trips
     add(`during-${away}`);
     await (away === "paused" ? server.kill("SIGCONT") : restartAgent());
     const { value } = await agent.changes("away/", (await start).value.cursor, { untilNow: true }).next();
@@ -46,13 +46,13 @@ test("changes start at the call however late the request arrives", limit, async 
   const call = t.mock.method(slow, "call", async (...args: Parameters<Agent["call"]>) => {
     if (args[0] === "Changes") {
       call.mock.restore();
-      await sleep(500); // a start is only as exact as a few round trips
       await agent.apply([{ name: "slow/a", add: 1n }], "slow-during");
       await sleep(500);
     }
     return agent.call(...args);
   });
   await agent.apply([{ name: "slow/a", add: 1n }], "slow-before");
+  await sleep(500); // the start's doubt is on this side
   const feed = slow.changes("slow/", "", { progress: true });
   await feed.next();
   await agent.apply([{ name: "slow/a", add: 1n }], "slow-after");
@@ -62,6 +62,19 @@ test("changes start at the call however late the request arrives", limit, async 
       break;
     }
   }
+});
+
+test("changes skip nothing though the clock is ahead and every call is slow", limit, async (t) => {
+  const slow = new Agent(socket);
+  slow.call = (method, body, signal) => sleep(500).then(() => agent.call(method, body, signal));
+  const tomorrow = Date.now() + 86_400_000;
+  const ahead = t.mock.method(Date, "now", () => tomorrow);
+  const feed = slow.changes("ahead/", "", { progress: true });
+  ahead.mock.restore();
+  await agent.apply([{ name: "ahead/a", add: 1n }], "ahead-first");
+  const start = await feed.next();
+  const { value } = await agent.changes("ahead/", start.value.cursor, { untilNow: true }).next();
+  assert.equal(value?.once, "ahead-first");
 });
 
 test("changes ask for their start before the loop", limit, async (t) => {
@@ -146,6 +159,12 @@ test("records are deleted by Apply and under a lock", limit, async () => {
   await agent.apply([{ name: "gone/1", delete: true, ifVersion: 1n }]);
   await agent.update({ exclusive: ["gone/2"] }, (grant) => grant.delete("gone/2"));
   assert.deepEqual(await agent.get(["gone/1", "gone/2"]), [undefined, undefined]);
+});
+
+test("apply returns a value that is not text", limit, async () => {
+  const digest = { name: "digest/receipt", bytes: "/wCc" } as unknown as Change;
+  const saved = await agent.apply([{ name: "digest/balance", add: 10n }, digest]);
+  assert.deepEqual([saved.get("digest/balance"), saved.get("digest/receipt")], ["10", Buffer.of(0xff, 0, 0x9c)]);
 });
 
 test("names come in order over several pages", limit, async () => {
