@@ -139,7 +139,7 @@ func (c *restoreCommand) checkMove(b *backup.Backup, known *basis) error {
 	if unnoted == 0 {
 		return err
 	}
-	return fmt.Errorf("%s is of incarnation %d, and %s has no note of whether incarnation %d has taken its place, since an earlier release or a lost directory signed that. "+
+	return fmt.Errorf("%s is of incarnation %d, and %s has no note of whether incarnation %d has taken its place, or was only a rehearsal. "+
 		"If clients have used a later cluster than the backup's, seal the last one, and take a new backup. If those were only rehearsals, leave out --move: the backup is sealed",
 		c.File, known.backedUp.Incarnation, c.Owner, unnoted)
 }

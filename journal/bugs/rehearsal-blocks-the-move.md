@@ -10,4 +10,4 @@
 
 **Test.** `TestARehearsedMoveDoesNotStopTheRealOne`.
 
-**Cost.** If a cluster was restored locally from an unsealed backup and sealed afterwards, `--move` takes its sealed backup once, even after a later local move. Nothing tells that from a rehearsal.
+**Cost.** If a cluster was restored locally from an unsealed backup and sealed afterwards, `--move` takes its sealed backup once, even after a later local move. I thought that nothing tells that from a rehearsal, but [the order of the seals does](move-takes-a-replaced-clusters-backup.md).

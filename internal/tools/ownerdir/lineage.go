@@ -97,56 +97,6 @@ func (l *Lineage) Remember(kind string, f *cluster.File) error {
 	return profiles.Save(f, filepath.Join(l.dir, fmt.Sprintf("%s-%d.json", kind, f.Incarnation)))
 }
 
-func (l *Lineage) sealedNote(f *cluster.File) string {
-	return filepath.Join(l.dir, fmt.Sprint("sealed-", f.Incarnation))
-}
-
-// NoteSealed records that a local cluster has been made from f's sealed backup.
-func (l *Lineage) NoteSealed(f *cluster.File) error {
-	return durable.WriteFile(l.sealedNote(f), nil, 0o600)
-}
-
-// MovedTo returns the incarnation of the last local move, or zero if no local cluster goes on from f's seal.
-// Then that move may have been a rehearsal, beside which f served on.
-func (l *Lineage) MovedTo(f *cluster.File) uint16 {
-	if _, err := os.Lstat(l.sealedNote(f)); errors.Is(err, fs.ErrNotExist) {
-		return 0
-	}
-	return l.moved
-}
-
-// NoteMove records that a local cluster has taken the place of every earlier one that has been noted as sealed.
-func (l *Lineage) NoteMove(to *cluster.File) error {
-	return durable.WriteFile(filepath.Join(l.dir, movedName), fmt.Appendln(nil, to.Incarnation), 0o600)
-}
-
-func (l *Lineage) sealNote(f *cluster.File, number uint64) string {
-	return filepath.Join(l.dir, fmt.Sprintf("seal-%d-%d", f.Incarnation, number))
-}
-
-// NoteSeal records which incarnations came before an order to seal f, and so cannot have been moves from it.
-func (l *Lineage) NoteSeal(f *cluster.File, number uint64) error {
-	return durable.WriteFile(l.sealNote(f, number), fmt.Appendln(nil, l.Highest()), 0o600)
-}
-
-// PerhapsMovedTo returns the last incarnation that may have been a move from f's seal of that number, though no note says so, or zero.
-// Those are the local clusters of releases before 0.5.0, and all that a lost directory signed, up to above.
-func (l *Lineage) PerhapsMovedTo(f *cluster.File, seal uint64, above uint16) (uint16, error) {
-	unnoted, before := l.above, f.Incarnation
-	if above > l.Highest() {
-		unnoted = above
-	}
-	for _, local := range l.Local {
-		if _, err := os.Lstat(l.standInNote(local)); err != nil {
-			unnoted = max(unnoted, local.Incarnation)
-		}
-	}
-	if err := readNumber(l.sealNote(f, seal), &before); err != nil || unnoted <= before {
-		return 0, err
-	}
-	return unnoted, nil
-}
-
 // Replace remembers a cluster that a restore goes on from, and that incarnations up to above are spent.
 // The number comes first, since a directory that knows a cluster is trusted to count for it.
 func (l *Lineage) Replace(old *cluster.File, above uint16) error {
