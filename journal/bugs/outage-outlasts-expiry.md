@@ -32,4 +32,4 @@ With an even number of clocks it allows any time between the two middle ones. Th
   A witness now tells coordinators the later of its own time and the time that it holds them to. So at least one witness finds the date late enough and stores the batch, and the others follow it.
 
 **What is left.** With f witnesses down and another's clock slow, an honest leader goes by the slow clock, and may serve a key that expired in an outage.
-With one of three down and another's clock fast, a dishonest leader can end a certificate early by as much.
+With one of three down and another's clock fast, a dishonest leader can end a certificate early by as much. Both were [mended later](absent-witness-lets-a-wrong-clock-decide.md).

@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -183,6 +184,49 @@ func TestAMinorityOfFastClocksEndsNoCertificate(t *testing.T) {
 	onEach(w.Witnesses[:2], func(n *sim.Node) { n.StepWall(2 * time.Hour) })
 	onEach(w.Witnesses[3:], (*sim.Node).Pause)
 	w.Run(5 * time.Second)
+	stillCommits(t, held)
+}
+
+// With f witnesses down, the clocks that can be heard have no majority. The absent ones' last readings tell which is wrong.
+func TestASlowClockBesideAbsentWitnessesKeepsNoExpiryBack(t *testing.T) {
+	for _, witnesses := range []int{3, 5} {
+		for _, outage := range []string{"the leader dies", "all are suspended"} {
+			t.Run(fmt.Sprintf("%d witnesses, %s", witnesses, outage), func(t *testing.T) {
+				w := newWorld(t, sim.Config{Witnesses: witnesses})
+				c, other := expiring(w, 8*time.Second), expiring(w, time.Hour)
+				held, kept := heldBy(t, c, ownRecord), heldBy(t, other, sim.OwnPrefix+"kept")
+				w.Run(time.Second)
+				onEach(w.Witnesses[witnesses/2+1:], (*sim.Node).Kill)
+				w.Witnesses[1].StepWall(-2 * time.Hour)
+				w.Run(4 * time.Second)
+				outages[outage](w, func() {
+					c.StepWall(-time.Hour)
+					held.Commit("late")
+				})
+				if held.AwaitEnd(10 * time.Second); !errors.Is(held.Err, cluster.ErrExpired) {
+					t.Errorf("the late commit gives %v", held.Err)
+				}
+				stillCommits(t, kept)
+				nobodyIsAccused(t, w)
+			})
+		}
+	}
+}
+
+func TestALeaderAndAFastClockBesideAnAbsentWitnessBringNoExpiryForward(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	held := heldBy(t, expiring(w, time.Hour), ownRecord)
+	w.Run(time.Second)
+	w.Witnesses[2].Kill()
+	w.Run(5 * time.Second)
+	lie := misleadLeader(w, 2*time.Hour)
+	w.Witnesses[1].StepWall(2 * time.Hour)
+	busy := w.AddClient(cluster.Worker, time.Minute)
+	for range 10 {
+		busy.Get("a")
+		w.Run(500 * time.Millisecond)
+	}
+	lie.Remove()
 	stillCommits(t, held)
 }
 
