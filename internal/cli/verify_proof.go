@@ -30,7 +30,8 @@ type provenEntry struct {
 	Shard       uint16        `json:"shard"`
 	Epoch       uint64        `json:"epoch"`
 	Batch       uint64        `json:"batch"`
-	Time        time.Time     `json:"time"`
+	Time        time.Time     `json:"time"`        // the earliest at which a signer saw the batch, by its own clock
+	LatestTime  time.Time     `json:"latest_time"` // and the latest: any one of those clocks may be wrong
 	Coordinator string        `json:"coordinator"`
 	Witnesses   []string      `json:"witnesses"`
 	Summary     string        `json:"summary"`
@@ -45,7 +46,8 @@ func describeShown(f *cluster.File, s *wire.Shown) provenEntry {
 	e := provenEntry{
 		Record: string(s.Name), Step: s.Kind.String(), Mode: s.Mode.String(), Ticket: s.Ticket, Version: s.After.Version,
 		ValueHash: s.ValueHash(), Session: s.Stamp.Session.String(), Key: s.Opener.Key, Shard: h.Shard, Epoch: uint64(h.Epoch), Batch: h.Index,
-		Time: time.Unix(0, s.Certificate.Time()).UTC(), Coordinator: f.LeaderName(h.Leader),
+		Time: time.Unix(0, s.Certificate.Time()).UTC(), LatestTime: time.Unix(0, s.Certificate.Latest()).UTC(),
+		Coordinator: f.LeaderName(h.Leader),
 	}
 	for _, signer := range s.Certificate.Signers {
 		e.Witnesses = append(e.Witnesses, f.At(s.Certificate.Epoch).Shards[h.Shard].Witnesses[signer.Witness].Name)
@@ -94,12 +96,23 @@ func describeFormat1(f *cluster.File, s *format1.Shown) provenEntry {
 	e := provenEntry{
 		Record: string(s.Name), Step: s.Kind.String(), Mode: s.Mode.String(), Ticket: s.Ticket, Version: s.After.Version,
 		ValueHash: s.After.Value, Session: s.Session.String(), Shard: h.Shard, Epoch: h.Epoch, Batch: h.Index,
-		Time: time.Unix(0, s.Certificate.Time()).UTC(), Coordinator: f.NameOf(h.Leader), Summary: s.String(),
+		Time: time.Unix(0, s.Certificate.Time()).UTC(), LatestTime: time.Unix(0, s.Certificate.Latest()).UTC(),
+		Coordinator: f.NameOf(h.Leader), Summary: s.String(),
 	}
 	for _, signer := range s.Certificate.Signers {
 		e.Witnesses = append(e.Witnesses, f.Shards[h.Shard].Witnesses[signer.Witness].Name)
 	}
 	return e
+}
+
+// seen gives both ends, since a proof has too few clocks to outvote a wrong one.
+func (e *provenEntry) seen() string {
+	const layout = "2006-01-02 15:04:05.000 MST"
+	first, last := e.Time.Format(layout), e.LatestTime.Format(layout)
+	if first == last {
+		return "at " + first
+	}
+	return fmt.Sprintf("between %s and %s, by their own clocks", first, last)
 }
 
 func printEntries(entries []provenEntry) {
@@ -109,8 +122,8 @@ func printEntries(entries []provenEntry) {
 		if e.Key != (sig.PublicKey{}) {
 			fmt.Fprintf(stdout, "  Asked by the key %v.\n", e.Key)
 		}
-		fmt.Fprintf(stdout, "  Stamped by %s (shard %d, epoch %d, batch %d) and countersigned by %s at %s.\n",
-			e.Coordinator, e.Shard, e.Epoch, e.Batch, strings.Join(e.Witnesses, ", "), e.Time.Format("2006-01-02 15:04:05.000 MST"))
+		fmt.Fprintf(stdout, "  Stamped by %s (shard %d, epoch %d, batch %d) and countersigned by %s, who saw it %s.\n",
+			e.Coordinator, e.Shard, e.Epoch, e.Batch, strings.Join(e.Witnesses, ", "), e.seen())
 	}
 	fmt.Fprintln(stdout, "The order was checked against the entry before each grant. Older history rests on those witnesses' word.")
 }

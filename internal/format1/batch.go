@@ -166,6 +166,15 @@ func (t *Certificate) Time() (earliest int64) {
 	return earliest
 }
 
+// Latest is the latest witness time, in Unix nanoseconds.
+func (t *Certificate) Latest() int64 {
+	latest := t.Time()
+	for _, s := range t.Signers {
+		latest = max(latest, s.seen)
+	}
+	return latest
+}
+
 // leader names one coordinator process.
 type leader struct {
 	key  sig.PublicKey

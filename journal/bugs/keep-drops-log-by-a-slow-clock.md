@@ -12,7 +12,7 @@ An exhibit whose signers are over a second apart brings the other witnesses' tim
 
 A call whose reply is unreported needed [a fix of its own](exhibit-goes-by-a-slow-clock.md).
 
-**Not changed.** A proof's time is its certificate's earliest, as its format says.
+**Not changed.** A proof's time is its certificate's earliest, as its format says. The verifiers [now give both ends](proof-dated-by-a-slow-clock.md).
 
 **Tests.** `TestOneWrongClockNeitherAgesLogNorKeepsIt` in `archive` and `TestAWrongClockMovesNoTimeInAnExhibit` in `audit`, which failed before.
 

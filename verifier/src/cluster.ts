@@ -37,6 +37,10 @@ type Certificate = ReturnType<typeof readCertificate>;
 /** The earliest time at which one of a checked certificate's witnesses saw the batch. */
 export const timeOf = ({ signers }: Certificate): bigint => signers.reduce((a, b) => (b.seen < a.seen ? b : a)).seen;
 
+/** The latest such time. Any one of those witnesses' clocks may be wrong. */
+export const latestTimeOf = ({ signers }: Certificate): bigint =>
+  signers.reduce((a, b) => (b.seen > a.seen ? b : a)).seen;
+
 /** What the owner signs has one version in both formats. */
 const ownersDomains = ["cluster", "credential", "revocation"];
 

@@ -1,5 +1,5 @@
 // Grant proofs.
-import { type Cluster, readCertificate, readHeader, timeOf } from "./cluster.js";
+import { type Cluster, latestTimeOf, readCertificate, readHeader, timeOf } from "./cluster.js";
 import { climb, readPath } from "./crypto.js";
 import { sessionOf } from "./frame.js";
 import { applied, checkContent, checkItem, entryHash, readContent, readItem, readValue, valueHash } from "./lock.js";
@@ -50,8 +50,9 @@ export interface Proven {
   op: string;
   /** The enrolled key that asked, which format 1 does not show. */
   key: string | null;
-  /** Unix nanoseconds. */
+  /** The earliest and the latest time at which a signer saw the batch, by its own clock, in Unix nanoseconds. */
   time: string;
+  latestTime: string;
   shard: number;
   epoch: string;
   batch: string;
@@ -91,6 +92,7 @@ function checkShown(cluster: Cluster, shown: Shown): Proven {
     op: String(item.op),
     key: hex(opener.key),
     time: String(timeOf(certificate)),
+    latestTime: String(latestTimeOf(certificate)),
     shard: header.shard,
     epoch: String(header.epoch),
     batch: String(header.index),

@@ -54,9 +54,12 @@ export function* tellProof(entries: Proven[]): Generator<string> {
     const value = e.value === null ? hash : `, value ${quote(e.value)}`;
     const old = e.replaced === undefined ? "" : ` in place of ${e.replaced === null ? "none" : quote(e.replaced)}`;
     const who = e.key ? `asked by the key ${e.key}, ` : "";
-    const when = new Date(Number(BigInt(e.time) / 1_000_000n)).toISOString();
+    const [first, last] = [e.time, e.latestTime].map((time) =>
+      new Date(Number(BigInt(time) / 1_000_000n)).toISOString(),
+    );
+    const when = first === last ? `at ${first}` : `between ${first} and ${last}`;
     const where = `shard ${e.shard}, epoch ${e.epoch}, batch ${e.batch}`;
-    yield `  ${quote(e.record)}: ${ticket} was ${happened[e.kind - 1]}; version ${e.version}${value}${old}\n    ${who}witnessed at ${when} (${where})`;
+    yield `  ${quote(e.record)}: ${ticket} was ${happened[e.kind - 1]}; version ${e.version}${value}${old}\n    ${who}witnessed ${when} (${where})`;
   }
 }
 

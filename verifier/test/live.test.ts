@@ -108,7 +108,7 @@ test("both agree on a real proof", async () => {
   const facts = (e: Proven) => [e.ticket, e.version, e.session.slice(0, 16), e.key, e.shard, e.epoch, e.batch].join();
   assert.deepEqual(entries.map(facts), theirs.entries.map(facts));
   const words = run(process.execPath, [main, "--cluster", cluster, proof], 0);
-  const by = `asked by the key ${theirs.entries[1].key}, witnessed at ${theirs.entries[1].time.slice(0, 19)}`;
+  const by = `asked by the key ${theirs.entries[1].key}, witnessed (at|between) ${theirs.entries[1].time.slice(0, 19)}`;
   assert.match(words, /"acct\/1": exclusive .* granted .*; version 1, value "100"\n/);
   assert.match(words, new RegExp(`with a write; version 2, value "75"\\n +${by}`));
   bothRefuseAltered(cluster, proof);

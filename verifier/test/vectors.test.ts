@@ -5,6 +5,7 @@ import { checkClusterFile } from "../src/clusterfile.js";
 import { verifies } from "../src/crypto.js";
 import { checkFile } from "../src/file.js";
 import { attempt, hex, Refusal } from "../src/reader.js";
+import { tellProof } from "../src/words.js";
 import { clusterFiles, clusterNamed, load, loadBoth, unhex } from "./vectors.js";
 
 function outcome(check: () => unknown): unknown {
@@ -40,15 +41,23 @@ function check(v: { cluster: string; bytes: string }) {
 
 test("proofs", () => {
   for (const v of load<"cluster" | "bytes">("proofs")) {
-    const got = outcome(() => check(v).entries.map(({ valueHash, ...rest }) => rest));
+    const got = outcome(() => check(v).entries.map(({ valueHash, latestTime, ...rest }) => rest));
     assert.deepEqual({ [v.name]: got }, { [v.name]: v.failure ?? v.entries });
   }
+});
+
+test("one slow clock does not date a proof", () => {
+  const v = load<"cluster" | "bytes">("proofs").find((v) => !v.failure);
+  const entry = v && check(v).entries[0];
+  assert.ok(entry && BigInt(entry.latestTime) > BigInt(entry.time));
+  const words = [...tellProof([{ ...entry, time: "0", latestTime: "7200000000000" }])].join();
+  assert.match(words, /witnessed between 1970-01-01T00:00:00.000Z and 1970-01-01T02:00:00.000Z/);
 });
 
 test("proofs of format 1", () => {
   for (const v of load<"cluster" | "bytes">("1/proofs")) {
     const got = outcome(() =>
-      check(v).entries.map(({ session, op, key, time, valueHash, value, ...rest }) => ({
+      check(v).entries.map(({ session, op, key, time, latestTime, valueHash, value, ...rest }) => ({
         ...rest,
         value: value ?? "",
       })),

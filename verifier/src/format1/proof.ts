@@ -1,5 +1,5 @@
 // Grant proofs.
-import { type Cluster, readCertificate, timeOf } from "../cluster.js";
+import { type Cluster, latestTimeOf, readCertificate, timeOf } from "../cluster.js";
 import { climb, leaf, readPath } from "../crypto.js";
 import type { Proven } from "../proof.js";
 import { decode, hex, isZero, must, type Reader, sessionName } from "../reader.js";
@@ -55,6 +55,7 @@ function checkShown(cluster: Cluster, shown: ReturnType<typeof readShown>): Prov
     valueHash: hex(entry.after.value),
     key: null,
     time: String(timeOf(certificate)),
+    latestTime: String(latestTimeOf(certificate)),
     session: sessionName(entry.session),
     op: String(entry.op),
     shard: header.shard,
