@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,7 +27,7 @@ func init() {
 	register(command{
 		name: "verify", group: groupDisputes, order: 20, flags: &verifyCommand{},
 		summary: "Check evidence, a grant's proof, a job's exhibit, a claim or an archive offline, and say what it shows.",
-		detail:  "It needs only the cluster file, and talks to nobody. It exits 0 if every file verifies.",
+		detail:  "It needs only the cluster file, and talks to nobody. It exits 0 if every file verifies, 1 if one does not, and otherwise 3 if only a later release can judge one.",
 		example: "lockledger verify --cluster cluster/cluster.json evidence/*",
 	})
 }
@@ -66,23 +67,28 @@ func (t *trusted) print() {
 
 func (c *verifyCommand) Run(ctx context.Context) error {
 	f, err := profiles.Load(c.Cluster)
-	if err != nil {
+	if errors.Is(err, cluster.ErrLaterRelease) {
+		return c.cannotJudge(c.Cluster, err)
+	} else if err != nil {
 		return err
 	}
-	var failed error
+	var outcome error
 	for n, path := range c.Files {
 		if len(c.Files) > 1 && !c.JSON {
 			fmt.Fprintf(stdout, "\n%s:\n", oneWord(path))
 		}
 		err := c.verify(ctx, f, path)
-		if err != nil && (n == len(c.Files)-1 || ctx.Err() != nil) {
+		switch {
+		case err == nil:
+		case errors.Is(err, exitCannotJudge):
+			outcome = cmp.Or(outcome, err)
+		case n == len(c.Files)-1 || ctx.Err() != nil:
 			return err
-		}
-		if err != nil { // said at once, under the file's name
-			failed = exitWith(exitFailure, err)
+		default: // said at once, under the file's name
+			outcome = exitWith(exitFailure, err)
 		}
 	}
-	return failed
+	return outcome
 }
 
 func (c *verifyCommand) verify(ctx context.Context, f *cluster.File, path string) error {
@@ -94,7 +100,9 @@ func (c *verifyCommand) verify(ctx context.Context, f *cluster.File, path string
 		return err
 	}
 	result, err := verifyFile(f, content)
-	if err != nil {
+	if later := needsLaterRelease(f, err); later != nil {
+		return c.cannotJudge(path, later)
+	} else if err != nil {
 		return errors.Join(c.report(verified{File: path, Problem: err.Error()}, func() {}), fmt.Errorf("%s does not verify: %w", path, err))
 	}
 	result.File, result.Cluster = path, newTrusted(f)
@@ -147,7 +155,7 @@ func verifyFile(f *cluster.File, content []byte) (*verified, error) {
 		return result, err
 	}
 	if !bytes.HasPrefix(content, []byte(wire.ProofMagic)) {
-		return nil, errors.New("it is neither evidence nor a grant's proof, in a format that this program knows")
+		return nil, errUnknownFormat
 	}
 	proof, err := verify.Proof(f, content)
 	if err != nil {
@@ -174,6 +182,9 @@ func (c *verifyCommand) verifyArchive(ctx context.Context, file *cluster.File, p
 	}
 	if err == nil {
 		err = a.Archive(ctx, kept, nil)
+	}
+	if later := needsLaterRelease(file, err); later != nil && a.Forged() == nil {
+		return c.cannotJudge(path, later)
 	}
 	if err = errors.Join(err, a.Forged()); err != nil {
 		err = fmt.Errorf("%s does not verify: %w", path, err)

@@ -3,7 +3,7 @@
 import { type Body, bodyFault, readBody, readRest } from "./body.js";
 import type { Charge, Fault } from "./charges.js";
 import { type Cluster, inEpoch, inEpochOf, readCertificate, readHeader, readProposal, type Signed } from "./cluster.js";
-import { climb, leaf, readPath, sha256 } from "./crypto.js";
+import { climb, digest, leaf, readPath, sha256, verifies } from "./crypto.js";
 import { checkItem, entryHash, isGrant, judge, readEntry } from "./lock.js";
 import { type Chained, chained, continues, type Part, readPart, readStamp } from "./part.js";
 import { attempt, decode, firstBreak, must, type Reader, Refusal } from "./reader.js";
@@ -37,8 +37,14 @@ export function badDelivery(r: Reader): Cheat {
   }));
   const [signedPath, signature] = [readPath(r), r.sig()];
   return inEpochOf(header, (cluster) => {
-    const signed = cluster.signed(header.leader, "deliveries", signature, climb(leaf(encoded), signedPath));
+    const root = climb(leaf(encoded), signedPath);
+    const signedIn = (version: number) =>
+      verifies(header.leader, digest(version, "deliveries", cluster.id, root), signature);
+    const earlier = signedIn(2);
+    const signed = earlier || signedIn(3);
     must(cluster.coordinator(header.leader) && signed, "unsigned", "no coordinator signed the delivery");
+    // The accused chooses its header's number, so a high one excuses nothing.
+    const rules = Math.min(header.rules, earlier ? 4 : cluster.rules);
 
     const raw = decode(span, (r) => r.list(() => r.bytes()));
     const parts = raw
@@ -46,7 +52,7 @@ export function badDelivery(r: Reader): Cheat {
       .filter((p): p is Part => !(p instanceof Refusal));
     const record = parts.flatMap((part) => part.grants)[0]?.content.name;
     const last = parts.at(-1);
-    const known = parts.every((part) => part.leastRules <= header.rules);
+    const known = parts.every((part) => part.leastRules <= rules);
     const whole = last && known && parts.length === raw.length && !firstBreak(parts, continues);
     if (!whole || !climb(last.hash, path).equals(header.root)) return { charge: "false-delivery", header, record };
 

@@ -44,6 +44,11 @@ export const latestTimeOf = ({ signers }: Certificate): bigint =>
 /** What the owner signs has one version in both formats. */
 const ownersDomains = ["cluster", "credential", "revocation"];
 
+/** The latest rules that this verifier can judge. */
+const knownRules = 5;
+/** The latest that a file allows if it names none. */
+export const unnamedRules = 5;
+
 export class Cluster {
   constructor(
     readonly id: Buffer,
@@ -61,11 +66,20 @@ export class Cluster {
   issuers: Buffer[] = [];
   /** What a changed file's notices have in place of the cluster id. */
   setId: Buffer | undefined;
+  /** The latest rules that the file allows. */
+  rules = unnamedRules;
+
+  /** Refuses to judge under rules that this verifier does not know. */
+  checkRules(): void {
+    const why = `version ${this.version} of the cluster file has rules ${this.rules}, and this verifier knows only those up to ${knownRules}`;
+    must(this.rules <= knownRules, "later", why);
+  }
 
   /** The file by which an epoch is judged. */
   at(epoch: bigint): Cluster {
     const file = this.format > 1 && this.sets.size > 0 ? this.sets.get(epoch >> 32n) : this;
     must(file, "file", `it needs version ${epoch >> 32n} of the cluster file, which this one does not include`);
+    file.checkRules();
     return file;
   }
 
@@ -77,8 +91,8 @@ export class Cluster {
   }
 
   inFormat(format: number): Cluster {
-    const { id, version, owner, coordinators, shards } = this.at(0n);
-    return new Cluster(id, version, owner, coordinators, shards, format);
+    const { id, version, owner, coordinators, shards, rules } = this.sets.get(0n) ?? this;
+    return Object.assign(new Cluster(id, version, owner, coordinators, shards, format), { rules });
   }
 
   coordinator(key: Buffer): Node | undefined {
@@ -151,4 +165,4 @@ export const inEpoch =
 export const inEpochOf =
   <T>({ epoch, rules = 3 }: { epoch: bigint; rules?: number | undefined }, check: (cluster: Cluster) => T) =>
   (cluster: Cluster): T =>
-    check(rules < 3 && !cluster.sets.get(epoch >> 32n)?.setId ? cluster.beforeSets() : cluster.at(epoch));
+    check((rules < 3 && !cluster.sets.get(epoch >> 32n)?.setId ? cluster.beforeSets() : cluster).at(epoch));

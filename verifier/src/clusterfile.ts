@@ -1,5 +1,5 @@
 // Reads and checks cluster.json.
-import { Cluster, type Node } from "./cluster.js";
+import { Cluster, type Node, unnamedRules } from "./cluster.js";
 import { digest as digestOf, isSound, verifies } from "./crypto.js";
 import { counted, hex, int, must, Refusal } from "./reader.js";
 
@@ -12,7 +12,12 @@ function valid(condition: unknown, why: string): asserts condition {
 /** Returns the cluster, and the digest that its owner signed. */
 export function checkClusterFile(input: Buffer): { cluster: Cluster; digest: Buffer } {
   valid(input.length <= maxClusterFile, "it is over 7 MiB");
-  const { earlier = [], ...last } = object(json(input), members, "issuers consent earlier");
+  const value = json(input);
+  // The format is read first, since a later one may have other members.
+  const format = (value as { format?: unknown } | null)?.format;
+  const later = Number.isSafeInteger(format) && Number(format) > 3;
+  must(!later, "later", `the cluster file has format ${format}, and this verifier reads only those up to 3`);
+  const { earlier = [], ...last } = object(value, members, "rules issuers consent earlier");
   const line: Checked[] = [];
   for (const file of [...array(earlier, 0, 500), last]) line.push(checkOne(file, line));
   return line.at(-1) as Checked;
@@ -20,12 +25,14 @@ export function checkClusterFile(input: Buffer): { cluster: Cluster; digest: Buf
 
 const members = "format id version incarnation owner retention tolerance coordinators shards signature";
 
-type Checked = { cluster: Cluster; digest: Buffer; incarnation: number };
+type Checked = { cluster: Cluster; digest: Buffer; incarnation: number; named: number };
 
 /** Checks a file that follows these. */
 function checkOne(value: unknown, line: Checked[]): Checked {
-  const [file, previous] = [object(value, members, "issuers consent"), line.at(-1)];
-  valid(file.format === (previous ? 2 : 1), "a first file has format 1, and a later one format 2");
+  const [file, previous] = [object(value, members, "rules issuers consent"), line.at(-1)];
+  const named = file.rules === undefined ? 0 : integer(file.rules, unnamedRules, 2 ** 16 - 1);
+  const format = named ? 3 : previous ? 2 : 1;
+  valid(file.format === format, "a file with rules has format 3, another first file 1, and another later one 2");
   const incarnation = integer(file.incarnation, 0, 2 ** 16 - 1);
   const version = integer(file.version, 1, 2 ** 32 - 1);
   const owner = key(file.owner);
@@ -38,6 +45,7 @@ function checkOne(value: unknown, line: Checked[]): Checked {
   checkDistinct(owner, coordinators, shards);
 
   const cluster = new Cluster(bytes(file.id, 32), version, owner, coordinators, shards);
+  cluster.rules = named || unnamedRules;
   const values = [
     int(4, version),
     int(2, incarnation),
@@ -49,9 +57,9 @@ function checkOne(value: unknown, line: Checked[]): Checked {
     ...shards.map(encodeNodes),
   ];
   const issuers = array(file.issuers ?? [], 0, Infinity).map(key);
-  const digest = previous
-    ? digestOf(2, "cluster", cluster.id, ...values, int(4, issuers.length), Buffer.concat(issuers), previous.digest)
-    : cluster.digest("cluster", ...values);
+  if (previous) values.push(int(4, issuers.length), Buffer.concat(issuers), previous.digest);
+  if (named) values.push(int(2, named));
+  const digest = digestOf(previous ? 2 : 1, "cluster", cluster.id, ...values);
   valid(verifies(owner, digest, bytes(file.signature, 64)), "the owner did not sign it");
   const former = previous?.cluster.owner ?? owner;
   const consents = former.equals(owner)
@@ -62,10 +70,11 @@ function checkOne(value: unknown, line: Checked[]): Checked {
   valid(issuers.every(owned), "only a former owner can be an issuer");
   if (previous) {
     valid(incarnation === previous.incarnation, "a change keeps the incarnation");
+    valid(named >= previous.named, "a change keeps the rules, or names later ones");
     checkChange(cluster, previous.cluster);
     Object.assign(cluster, { issuers, setId: digest, sets: previous.cluster.sets.set(BigInt(version), cluster) });
   }
-  return { cluster, digest, incarnation };
+  return { cluster, digest, incarnation, named };
 }
 
 function checkChange(next: Cluster, old: Cluster): void {

@@ -5,7 +5,7 @@ import { checkEvidence } from "./evidence.js";
 import * as evidence1 from "./format1/evidence.js";
 import * as proof1 from "./format1/proof.js";
 import { checkProof, type Proven, proofMagic } from "./proof.js";
-import { must } from "./reader.js";
+import { attempt, must, Refusal } from "./reader.js";
 
 const maxOther = (64 << 20) + 1024;
 /** The proof of a large read shows up to 256 MiB of values, twice. */
@@ -13,10 +13,17 @@ export const maxFile = 1 << 30;
 
 export type Verdict = ReturnType<typeof checkEvidence | typeof evidence1.checkEvidence>;
 
-export function checkFile(
-  cluster: Cluster,
-  input: Buffer,
-): { entries: Proven[] } | { verdict: Verdict } | { claim: Claim } {
+type Shown = { entries: Proven[] } | { verdict: Verdict } | { claim: Claim };
+
+export function checkFile(cluster: Cluster, input: Buffer): Shown {
+  const result = attempt(() => checkByFormat(cluster, input));
+  if (!(result instanceof Refusal)) return result;
+  // What does not decode names no epoch, and may be of the newest file's rules.
+  if (result.failure === "malformed") cluster.checkRules();
+  throw result;
+}
+
+function checkByFormat(cluster: Cluster, input: Buffer): Shown {
   must(input.length <= maxFile, "malformed", "the file is over 1 GiB");
   const startsWith = (magic: string) => input.toString("latin1", 0, magic.length) === magic;
   if (startsWith(proofMagic)) return { entries: checkProof(cluster, input) };

@@ -1,4 +1,5 @@
-// The command. It exits with 0 if the input verifies, 1 if it does not, and 2 if it could not be checked.
+// The command. It exits with 0 if the input verifies, 1 if it does not, 2 if it could not be checked,
+// and 3 if only a later verifier can judge it.
 import { once } from "node:events";
 import { createReadStream } from "node:fs";
 import { buffer } from "node:stream/consumers";
@@ -70,6 +71,11 @@ async function main(): Promise<number> {
   const checked = attempt(() => check(clusterFile, input));
   if (checked instanceof Refusal) {
     const { failure, message: reason } = checked;
+    if (failure === "later") {
+      const words = `Cannot judge: ${reason}. That neither convicts nor acquits. Use a later verifier.`;
+      console.log(values.json ? JSON.stringify({ cannot_judge: true, failure, reason }) : words);
+      return 3;
+    }
     console.log(values.json ? JSON.stringify({ valid: false, failure, reason }) : `Not valid (${failure}): ${reason}.`);
     return 1;
   }

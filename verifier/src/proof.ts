@@ -72,6 +72,7 @@ export function checkUnder(shown: Shown): Buffer {
 
 function checkShown(cluster: Cluster, shown: Shown): Proven {
   const { item, found, content, opener, header, certificate } = shown;
+  cluster.sets.get(header.epoch >> 32n)?.checkRules(); // before its hashes, which other rules may make in another way
   const session = checkUnder(shown);
   const file = cluster.at(header.epoch);
   const blanked = isZero(header.signature) && (isZero(header.leader) || file.coordinator(header.leader) !== undefined);

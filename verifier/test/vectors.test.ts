@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Claim } from "../src/claim.js";
 import { checkClusterFile } from "../src/clusterfile.js";
-import { verifies } from "../src/crypto.js";
+import { digest, verifies } from "../src/crypto.js";
 import { checkFile } from "../src/file.js";
 import { attempt, hex, Refusal } from "../src/reader.js";
 import { tellProof } from "../src/words.js";
@@ -22,8 +22,10 @@ test("signatures", () => {
 test("statements", () => {
   for (const v of load<"cluster" | "domain" | "message" | "digest" | "key" | "signature">("statements")) {
     const cluster = clusterNamed(v.cluster);
-    assert.equal(hex(cluster.digest(v.domain, unhex(v.message))), v.digest, v.name);
-    assert.ok(cluster.signed(unhex(v.key), v.domain, unhex(v.signature), unhex(v.message)), v.name);
+    const message = unhex(v.message);
+    const signed = v.version ? digest(v.version, v.domain, cluster.id, message) : cluster.digest(v.domain, message);
+    assert.equal(hex(signed), v.digest, v.name);
+    assert.ok(verifies(unhex(v.key), signed, unhex(v.signature)), v.name);
   }
 });
 

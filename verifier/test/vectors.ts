@@ -8,6 +8,7 @@ export const repository = fileURLToPath(new URL("../../..", import.meta.url));
 
 type Vector<Fields extends string> = Record<Fields | "name", string> & {
   failure?: string;
+  version?: number;
   entries?: unknown;
   verdict?: unknown;
   figures?: unknown;

@@ -87,7 +87,7 @@ func (a *Accuser) Refused(proposed *wire.Proposed, b *wire.Batch, fault error) {
 		}
 		if proof != nil {
 			a.Custody.Keep(proof)
-		} else if !errors.Is(fault, verify.ErrUnknownSet) {
+		} else if !verify.Unjudged(fault) {
 			a.testify(charge, &b.Header)
 		}
 	})

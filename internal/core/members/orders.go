@@ -2,6 +2,7 @@ package members
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -60,7 +61,7 @@ func (c *Core) HandIn(text []byte) error {
 	case !c.seated():
 		return errors.New(core.NotServing + c.Trouble())
 	}
-	if err := f.Succeeds(c.file); err != nil {
+	if err := c.mayFollow(f); err != nil {
 		return err
 	}
 	if f.Version <= c.OrderVersion() {
@@ -72,6 +73,9 @@ func (c *Core) HandIn(text []byte) error {
 	c.addOrder(newOrder(wire.Order{File: text}, f))
 	return nil
 }
+
+// mayFollow refuses an order that does not replace the file in force, or whose rules this node could not run.
+func (c *Core) mayFollow(f *cluster.File) error { return cmp.Or(f.Succeeds(c.file), f.CheckRules()) }
 
 // couldWork refuses an order for which the set would never stop, even once its newcomers are ready.
 func (c *Core) couldWork(f *cluster.File) error {
@@ -104,7 +108,7 @@ func (c *Core) receiveOrder(m *wire.Order) {
 			c.addOrder(newOrder(wire.Order{Decided: m.Decided}, f))
 		}
 	} else if o := c.order(); o == nil || !o.decided() && !bytes.Equal(o.File, m.File) {
-		if f, err := cluster.Parse(m.File); err == nil && f.Succeeds(c.file) == nil {
+		if f, err := cluster.Parse(m.File); err == nil && c.mayFollow(f) == nil {
 			c.addOrder(newOrder(wire.Order{File: m.File}, f))
 		}
 	}

@@ -42,6 +42,9 @@ func LoadMember(dir string) (*cluster.Member, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := f.CheckRules(); err != nil {
+		return nil, fmt.Errorf("%s: %w", dir, err)
+	}
 	path := filepath.Join(dir, cluster.CertificateName)
 	der, err := readPEM(path, certificateBlock)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -111,3 +111,14 @@ func TestOnlyDamagedNotesAreToBeDeleted(t *testing.T) {
 		}
 	}
 }
+
+func TestAProfileUnderUnknownRulesIsRefused(t *testing.T) {
+	x, dir := cluster.Generate(1, 3, 1, 1).Change(func(f *cluster.File) { f.Rules = cluster.KnownRules + 1 }), t.TempDir()
+	key := x.Witness(0).Key
+	if err := errors.Join(SaveKey(dir, key), Issue(x.File, dir, x.Owner, key.Public(), cluster.Witness)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := LoadMember(dir); !errors.Is(err, cluster.ErrLaterRelease) {
+		t.Errorf("it loads with %v", err)
+	}
+}

@@ -15,10 +15,11 @@ import (
 	"github.com/lockledger/lockledger/internal/base/sig"
 )
 
-// A file that replaces another has its own format, so an older release refuses it by name.
+// A file that replaces another has its own format, and so has one that names its rules, so an older release refuses it by name.
 const (
 	firstFormat   = 1
 	changedFormat = 2
+	ruledFormat   = 3
 )
 
 // MaxFileBytes bounds the text of a cluster file, with those before it. It fits in a client's message.
@@ -31,6 +32,7 @@ type document struct {
 	ID           sig.Hash        `json:"id"`
 	Version      uint32          `json:"version"`
 	Incarnation  uint16          `json:"incarnation"`
+	Rules        uint16          `json:"rules,omitzero"`
 	Owner        sig.PublicKey   `json:"owner"`
 	Retention    string          `json:"retention"`
 	Tolerance    string          `json:"tolerance"`
@@ -53,7 +55,7 @@ func (f *File) Digest() sig.Hash {
 	return f.digestAfter(previous)
 }
 
-// canonical is all of that for a first file, and the start for a later one.
+// canonical is the start of that, which all files have.
 func (f *File) canonical() []byte {
 	be := binary.BigEndian
 	b := be.AppendUint32(nil, f.Version)
@@ -77,6 +79,14 @@ func (f *File) canonical() []byte {
 	return b
 }
 
+// appendRules ends the encoding. All before it gives its own length, so a file cannot lose or gain its rules and keep its signature.
+func (f *File) appendRules(b []byte) []byte {
+	if f.Rules == 0 {
+		return b
+	}
+	return binary.BigEndian.AppendUint16(b, f.Rules)
+}
+
 func (f *File) firstDigest(canonical []byte) sig.Hash {
 	return sig.Digest("lockledger/1/cluster", f.ID, canonical)
 }
@@ -84,13 +94,13 @@ func (f *File) firstDigest(canonical []byte) sig.Hash {
 func (f *File) digestAfter(previous sig.Hash) sig.Hash {
 	b := f.canonical()
 	if f.Previous == nil {
-		return f.firstDigest(b)
+		return f.firstDigest(f.appendRules(b))
 	}
 	b = binary.BigEndian.AppendUint32(b, uint32(len(f.Issuers)))
 	for _, key := range f.Issuers {
 		b = append(b, key[:]...)
 	}
-	return sig.Digest("lockledger/2/cluster", f.ID, append(b, previous[:]...))
+	return sig.Digest("lockledger/2/cluster", f.ID, f.appendRules(append(b, previous[:]...)))
 }
 
 // Sign makes f the word of this owner.
@@ -118,7 +128,10 @@ func (f *File) Marshal() ([]byte, error) {
 }
 
 func (f *File) format() int {
-	if f.Previous == nil {
+	switch {
+	case f.Rules != 0:
+		return ruledFormat
+	case f.Previous == nil:
 		return firstFormat
 	}
 	return changedFormat
@@ -126,7 +139,7 @@ func (f *File) format() int {
 
 func (f *File) document() document {
 	return document{
-		Format: f.format(), ID: f.ID, Version: f.Version, Incarnation: f.Incarnation, Owner: f.Owner,
+		Format: f.format(), ID: f.ID, Version: f.Version, Incarnation: f.Incarnation, Rules: f.Rules, Owner: f.Owner,
 		Retention: f.Retention.String(), Tolerance: f.Tolerance.String(),
 		Coordinators: f.Coordinators, Shards: f.Shards, Issuers: f.Issuers, Signature: f.Signature, Consent: f.Consent,
 	}
@@ -157,11 +170,11 @@ func Parse(text []byte) (*File, error) {
 
 func (d *document) file(previous *File) (f *File, err error) {
 	f = &File{
-		ID: d.ID, Version: d.Version, Incarnation: d.Incarnation, Owner: d.Owner, Coordinators: d.Coordinators, Shards: d.Shards,
+		ID: d.ID, Version: d.Version, Incarnation: d.Incarnation, Rules: d.Rules, Owner: d.Owner, Coordinators: d.Coordinators, Shards: d.Shards,
 		Previous: previous, Issuers: d.Issuers, Signature: d.Signature, Consent: d.Consent,
 	}
 	if d.Format != f.format() || d.Earlier != nil {
-		return nil, fmt.Errorf("bad cluster file: version %d has format %d, which does not fit the earlier files", d.Version, d.Format)
+		return nil, fmt.Errorf("bad cluster file: version %d has format %d, which does not fit its rules or the earlier files", d.Version, d.Format)
 	}
 	if f.Retention, err = time.ParseDuration(d.Retention); err != nil {
 		return nil, fmt.Errorf("retention: %w", err)
@@ -183,11 +196,11 @@ func decode(text []byte) (*document, error) {
 	if err := json.Unmarshal(text, &head); err != nil {
 		return nil, fmt.Errorf("not a cluster file: %w", err)
 	}
-	if head.Format == 0 {
+	if head.Format < firstFormat {
 		return nil, errors.New(`not a cluster file: it has no "format"`)
 	}
-	if head.Format != firstFormat && head.Format != changedFormat {
-		return nil, fmt.Errorf("the cluster file has format %d, and this program reads formats %d and %d", head.Format, firstFormat, changedFormat)
+	if head.Format > ruledFormat {
+		return nil, fmt.Errorf("the cluster file has format %d, and this program reads only those up to %d; %w", head.Format, ruledFormat, ErrLaterRelease)
 	}
 	// encoding/json takes a repeated member, or one in other capitals, so a file could show one owner and hold another.
 	var d document

@@ -26,6 +26,8 @@ type File struct {
 	// Tolerance is how long after taking up a write a witness still countersigns batches without it.
 	// It should be the round trip from the leader to the nearest f+1 witnesses, plus 2 ms.
 	Tolerance time.Duration
+	// Rules are the latest that the file's batches may have, or zero if it names none: see MaxRules.
+	Rules uint16
 	// Previous is the file that this one replaces, or nil in a cluster's first.
 	Previous *File
 	// Issuers are the former owners whose certificates for clients still count.
@@ -61,7 +63,7 @@ const (
 // New describes a new cluster, which its owner has yet to Sign. Each site
 // lists its witnesses, over which the shards are dealt in turn.
 func New(coordinators []Node, sites [][]Node, shards int) *File {
-	f := &File{ID: NewID(), Version: 1, Coordinators: coordinators, Retention: DefaultRetention, Tolerance: DefaultTolerance}
+	f := &File{ID: NewID(), Version: 1, Rules: KnownRules, Coordinators: coordinators, Retention: DefaultRetention, Tolerance: DefaultTolerance}
 	for s := range shards {
 		var shard Shard
 		for _, site := range sites {

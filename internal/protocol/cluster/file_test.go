@@ -81,7 +81,7 @@ func TestOtherTextIsNamed(t *testing.T) {
 		{"{}", `no "format"`},
 		{good + good, "not a cluster file"},
 		{good + strings.Repeat(" ", MaxFileBytes), "larger than"},
-		{`{"format": 3, "more": 1}`, "has format 3"},
+		{`{"format": 4, "more": 1}`, "has format 4"},
 		{strings.Replace(good, `"version"`, `"verzion"`, 1), "verzion"},
 		{strings.Replace(good, "7400", "7401", 1), "changed after signing"},
 	} {

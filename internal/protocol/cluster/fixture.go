@@ -33,6 +33,7 @@ func Generate(seed uint64, witnesses, coordinators, shards int) *Fixture {
 	}
 	x.File = New(leaders, sites, shards)
 	x.File.ID = sha256.Sum256(fmt.Appendf(nil, "fixture %d", seed))
+	x.File.Rules = 0 // the released vectors have these files, and tests run logs of any rules under them
 	x.File.Sign(x.Owner)
 	return x
 }

@@ -90,7 +90,7 @@ func (f *File) standsFor(g *File) bool {
 	sameKeys := func(a, b Shard) bool {
 		return slices.EqualFunc(a.Witnesses, b.Witnesses, func(v, w Node) bool { return v.Key == w.Key })
 	}
-	return f.ID == g.ID && f.Owner == g.Owner && f.Version >= g.Version && slices.EqualFunc(f.Shards, g.Shards, sameKeys)
+	return f.ID == g.ID && f.Owner == g.Owner && f.Rules == g.Rules && f.Version >= g.Version && slices.EqualFunc(f.Shards, g.Shards, sameKeys)
 }
 
 // Includes reports whether g is f or one of the files before it.

@@ -12,7 +12,7 @@ type Listing struct {
 }
 
 // Listing is for a first file.
-func (f *File) Listing() *Listing { return &Listing{f.canonical(), f.Signature} }
+func (f *File) Listing() *Listing { return &Listing{f.appendRules(f.canonical()), f.Signature} }
 
 // Code implements codec.Format.
 func (l *Listing) Code(c *codec.Coder) {

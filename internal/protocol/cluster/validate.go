@@ -69,7 +69,7 @@ func (f *File) validate(before *checked) error {
 		}
 		names[n.Name], keys[n.Key], addresses[n.Address] = true, n.Name, n.Name
 	}
-	return cmp.Or(f.validateChange(), f.validateRoles(before))
+	return cmp.Or(f.validateRules(), f.validateChange(), f.validateRoles(before))
 }
 
 func (f *File) validateShards() error {

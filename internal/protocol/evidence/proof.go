@@ -17,7 +17,7 @@ import (
 
 // A proof must be beyond an honest coordinator whatever workers send it and
 // whatever fails, so each is one of its own statements that no log could excuse.
-// None looks at a header's FileVersion, which the accused chooses.
+// None looks at a header's FileVersion, and none is excused by its Rules, since the accused chooses those.
 
 // proven finishes the verdict on something that h's leader signed.
 func proven(f *cluster.File, h *wire.Header, charge Charge, record []byte, deed, signed string) (*Verdict, error) {
@@ -35,7 +35,7 @@ func acquits(fault error) error {
 	switch {
 	case fault == nil:
 		return ErrNoCheat
-	case errors.Is(fault, verify.ErrUnknownSet):
+	case verify.Unjudged(fault):
 		return fault
 	}
 	return nil
@@ -98,10 +98,11 @@ func (e *BadDelivery) epoch() wire.Epoch { return e.Header.Epoch }
 
 func (e *BadDelivery) check(f *cluster.File) (*Verdict, error) {
 	d := &e.Delivery
-	if !verify.Delivered(f, d) {
+	rules, signed := verify.DeliveredUnder(f, d)
+	if !signed {
 		return nil, ErrUnsigned
 	}
-	_, fault := verify.Delivery(d)
+	_, fault := verify.DeliveryUnder(rules, d)
 	if fault == nil && len(d.Certificate.Signers) > 0 {
 		fault = verify.Certified(f, d)
 	}

@@ -115,6 +115,11 @@ func (p *Part) code(c *codec.Coder) {
 }
 
 func (p *Part) check(f *cluster.File) error {
+	for i := range p.Headers { // first, since their rules may be unknown
+		if err := verify.Logged(f, &p.Headers[i]); err != nil {
+			return err
+		}
+	}
 	if p.Path.Root(p.Stamp.PartHash(p.Root)) != p.Headers[0].Root {
 		return verify.ErrRoot
 	}
@@ -129,11 +134,6 @@ func (p *Part) check(f *cluster.File) error {
 		}
 		if i > 0 && p.Entries[i-1].Path.Compare(p.Entries[i].Path) >= 0 {
 			return errors.New("an entry is repeated, or out of its order")
-		}
-	}
-	for i := range p.Headers {
-		if err := verify.Logged(f, &p.Headers[i]); err != nil {
-			return err
 		}
 	}
 	return verify.Chain(f, p.Headers, &p.Certificate)

@@ -109,6 +109,7 @@ func claimCases() []claimed {
 		under("changed", shows("witnesses of two sets", claimOf(stated(x, ten, 1, 2), stated(replaced, ten, 0)), figures{})),
 
 		refused("a set that the file lacks", "file", func(m *claim.Claim) { m.Statements = stated(replaced, ten, 0, 1) }),
+		under("raised", refused("a set of unknown rules", "later", func(m *claim.Claim) { m.Statements = stated(raised, ten, 0, 1, 2) })),
 		refused("a statement made longer", "unsigned", func(m *claim.Claim) { m.Statements[0].Spans = []service.Span{unserved(0, 11, 0)} }),
 		refused("a statement under another's name", "unsigned", func(m *claim.Claim) { m.Statements[0].Witness = 3 }),
 		refused("a witness that the shard lacks", "unsigned", func(m *claim.Claim) { m.Statements[0].Witness = 200 }),
@@ -126,7 +127,6 @@ func claimCases() []claimed {
 }
 
 func TestClaims(t *testing.T) {
-	files := map[string]*cluster.File{"main": x.File, "changed": changed.File, "retired": retired.File}
 	cases := claimCases()
 	for _, c := range cases {
 		var got []figures

@@ -18,7 +18,10 @@ var (
 		f.Version = 2
 		f.Coordinators = append(f.Coordinators, cluster.Node{Name: "coordinator-new", Key: sig.NewPrivateKey(label("new")).Public(), Address: "new.invalid:7400"})
 	})
-	files = map[string]*cluster.File{"main": x.File, "twin": twin, "newer": newer, "changed": changed.File, "retired": retired.File, "ousted": ousted.File}
+	files = map[string]*cluster.File{
+		"main": x.File, "twin": twin, "newer": newer, "changed": changed.File, "retired": retired.File, "ousted": ousted.File,
+		"ruled": ruled, "raised": raised.File, "unknown": unknownFromStart,
+	}
 )
 
 // amended is the main file, signed again after the edits.
@@ -57,6 +60,9 @@ func members(f *cluster.File) map[string]any {
 	if f.Previous != nil {
 		all["format"] = 2
 	}
+	if f.Rules != 0 {
+		all["format"], all["rules"] = 3, f.Rules
+	}
 	if len(f.Issuers) > 0 {
 		all["issuers"] = f.Issuers
 	}
@@ -67,10 +73,14 @@ func members(f *cluster.File) map[string]any {
 }
 
 func fileDigest(f *cluster.File) sig.Hash {
-	if f.Previous == nil {
-		return digest("cluster", f.ID, canonical(f))
+	var rules []byte
+	if f.Rules != 0 {
+		rules = put(nil, f.Rules)
 	}
-	return sig.Digest("lockledger/2/cluster", f.ID, put(canonical(f), uint32(len(f.Issuers)), f.Issuers, fileDigest(f.Previous)))
+	if f.Previous == nil {
+		return digest("cluster", f.ID, put(canonical(f), rules))
+	}
+	return sig.Digest("lockledger/2/cluster", f.ID, put(canonical(f), uint32(len(f.Issuers)), f.Issuers, fileDigest(f.Previous), rules))
 }
 
 // canonical is the ClusterFile of the specification, without its signature.
@@ -165,13 +175,20 @@ func TestClusters(t *testing.T) {
 		witness("port zero", func(n *cluster.Node) { n.Address = "witness.invalid:0" }),
 		{Name: "an owner of small order", Failure: "invalid", Text: text(new(with(*plain, func(f *cluster.File) { f.Owner, f.Signature = identity, sig.Signature{1} })))},
 	}
-	bad := badLines()
-	for _, name := range slices.Sorted(maps.Keys(bad)) {
-		cases = append(cases, vector{Name: name, Text: bad[name], Failure: "invalid"})
+	for _, bad := range []map[string]string{badLines(), badRules()} {
+		for _, name := range slices.Sorted(maps.Keys(bad)) {
+			cases = append(cases, vector{Name: name, Text: bad[name], Failure: "invalid"})
+		}
 	}
+	cases = append(cases,
+		valid("ruled", string(must(ruled.Marshal())), ruled),
+		valid("raised", line(raised.File), raised.File),
+		valid("unknown", text(unknownFromStart), unknownFromStart),
+		vector{Name: "a later format", Text: strings.Replace(text(plain), `"format":1`, `"format":999,"quorum":1`, 1), Failure: "later"},
+	)
 	for _, c := range cases {
 		f, err := cluster.Parse([]byte(c.Text))
-		if (err == nil) != (c.Failure == "") || err == nil && !sig.Verify(f.Owner, c.Digest, f.Signature) {
+		if (err == nil) != (c.Failure == "") || (failure(err) == "later") != (c.Failure == "later") || err == nil && !sig.Verify(f.Owner, c.Digest, f.Signature) {
 			t.Errorf("%s: got %v, want the failure %q", c.Name, err, c.Failure)
 		}
 	}

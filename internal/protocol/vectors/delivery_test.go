@@ -14,7 +14,14 @@ func sent(d wire.Delivery, edits ...func(*wire.Delivery)) wire.Delivery {
 	return sentBy(leader, with(d, edits...))
 }
 
+// sentBy signs as the releases up to 0.5.0 did.
 func sentBy(key *sig.PrivateKey, d wire.Delivery) wire.Delivery {
+	d = sentNowBy(key, d)
+	d.Signature = key.Sign(d.EarlierDigest(id))
+	return d
+}
+
+func sentNowBy(key *sig.PrivateKey, d wire.Delivery) wire.Delivery {
 	wire.SignDeliveries(id, key, []*wire.Delivery{{}, &d})
 	return d
 }

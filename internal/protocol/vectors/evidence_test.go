@@ -90,6 +90,7 @@ func TestEvidence(t *testing.T) {
 		{"piece", envelopes()}, {"fork", forks()}, {"delivery", deliveries()}, {"batch", batches()},
 		{"grant", grants()}, {"finding", findings()}, {"report", reports()}, {"delay", delays()},
 		{"proposal", proposals()}, {"change", changes(t)}, {"receipt", falseReceipts()}, {"overtaking", overtakings()},
+		{"rules", underRules()},
 	} {
 		for _, p := range group.pieces {
 			p.Name = group.name + ": " + p.Name

@@ -195,6 +195,12 @@ func TestProofs(t *testing.T) {
 	}
 	invalid("a false second entry", "value", proof(one(taken), one(stale)))
 	invalid("an uncertified write", "certificate", proof(one(taken), with(one(written), func(s *wire.Shown) { s.Certificate.Signers = nil })))
+	unknown := under(one(taken), func(h *wire.Header) { h.Rules, h.Epoch = unknownRules, raisedEpoch })
+	cases = append(cases,
+		vector{"from before the rules were raised", "raised", proof(one(taken)), listed([]wire.Shown{one(taken)}), ""},
+		vector{"under unknown rules", "raised", proof(unknown), nil, "later"},
+		vector{"another tree under unknown rules", "raised", proof(with(unknown, func(s *wire.Shown) { s.Op++ })), nil, "later"},
+	)
 
 	for _, c := range cases {
 		var got []shownEntry

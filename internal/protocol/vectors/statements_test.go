@@ -30,6 +30,7 @@ func TestStatements(t *testing.T) {
 		Name      string        `json:"name"`
 		Cluster   string        `json:"cluster"`
 		Domain    string        `json:"domain"`
+		Version   int           `json:"version,omitempty"`
 		Message   hexed         `json:"message"`
 		Digest    sig.Hash      `json:"digest"`
 		Key       sig.PublicKey `json:"key"`
@@ -37,7 +38,7 @@ func TestStatements(t *testing.T) {
 	}
 	var cases []vector
 	add := func(domain string, key *sig.PrivateKey, message []byte, s sig.Signature) {
-		c := vector{domain, "main", domain, message, digest(domain, id, message), key.Public(), s}
+		c := vector{domain, "main", domain, 0, message, digest(domain, id, message), key.Public(), s}
 		if cases = append(cases, c); !sig.Verify(c.Key, c.Digest, s) {
 			t.Errorf("%s: the product signs something else", domain)
 		}
@@ -81,5 +82,9 @@ func TestStatements(t *testing.T) {
 	plain, ops := encode(new(with(f, func(f *wire.Frame) { f.Cosignature = nil }))), sha256.Sum256(f.Ops)
 	add("cosignature", signer, append(plain[:len(plain)-4-len(f.Ops)-64], ops[:]...), *f.Cosignature)
 	structure("proposal", leader, new(proposal()))
+	anew := vector{"deliveries from rules 5", "main", "deliveries", 3, root[:], sha256.Sum256(put([]byte("lockledger/3/deliveries\x00"), id, root)), leader.Public(), sentNowBy(leader, d).Signature}
+	if cases = append(cases, anew); !sig.Verify(anew.Key, anew.Digest, anew.Signature) {
+		t.Errorf("%s: the product signs something else", anew.Name)
+	}
 	publish(t, "statements.json", cases)
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/protocol/claim"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/service"
@@ -53,7 +54,7 @@ var failures = map[string]error{
 	"malformed": codec.ErrMalformed, "cluster": verify.ErrCluster, "chain": verify.ErrChain, "root": verify.ErrRoot,
 	"header": verify.ErrHeader, "certificate": verify.ErrCertificate, "value": verify.ErrValue,
 	"ticket": lock.ErrTicket, "passed-over": lock.ErrPassedOver, "conflict": lock.ErrConflict, "jumped": lock.ErrJumped,
-	"file": verify.ErrUnknownSet, "unsigned": evidence.ErrUnsigned, "no-cheat": evidence.ErrNoCheat,
+	"file": verify.ErrUnknownSet, "later": cluster.ErrLaterRelease, "unsigned": evidence.ErrUnsigned, "no-cheat": evidence.ErrNoCheat,
 }
 
 // failure gives an error the name that docs/formats.md has for it.

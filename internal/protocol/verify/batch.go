@@ -50,7 +50,7 @@ func bodyNamed(hash sig.Hash, encoded []byte) (*wire.Body, error) {
 // Batch checks everything about a body that does not depend on the log.
 func Batch(f *cluster.File, h *wire.Header, body *wire.Body) error {
 	err := Statements(f, h, body)
-	if at := f.At(h.Epoch); at != nil && (err == nil || errors.Is(err, ErrUnknownSet)) {
+	if at := f.At(h.Epoch); at != nil && at.CheckRules() == nil && (err == nil || Unjudged(err)) {
 		return cmp.Or(AllFrames(at, h.Shard, body.Frames), err)
 	}
 	return err
@@ -84,7 +84,7 @@ func Statements(f *cluster.File, h *wire.Header, body *wire.Body) error {
 	// Only another shard's outcome can be of a later set. That comes last, or a leader could hide any lie behind one.
 	var unknown error
 	for i := range body.Carried {
-		if err := Carried(f, h.Shard, &body.Carried[i]); errors.Is(err, ErrUnknownSet) {
+		if err := Carried(f, h.Shard, &body.Carried[i]); Unjudged(err) {
 			unknown = err
 		} else if err != nil {
 			return err

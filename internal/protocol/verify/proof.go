@@ -27,6 +27,9 @@ func Proof(f *cluster.File, b []byte) (*wire.Proof, error) {
 	}
 	for i := range p.Entries {
 		s := &p.Entries[i]
+		if _, err := FileAt(f, s.Header.Epoch); errors.Is(err, cluster.ErrLaterRelease) {
+			return nil, err // before its hashes, which other rules may make in another way
+		}
 		err := Signed(f, s)
 		if h := &s.Header; errors.Is(err, ErrHeader) && h.Signature == (sig.Signature{}) && (h.Leaderless() || f.At(h.Epoch).Coordinator(h.Leader) >= 0) {
 			err = nil // see Mend

@@ -100,7 +100,17 @@ func (d *Delivery) Digest(cluster sig.Hash) sig.Hash {
 	return deliveriesDigest(cluster, d.SignedPath.Root(d.leaf()))
 }
 
+// The releases up to 0.5.0 take a part that they cannot read for a cheat. They do not know this domain, so they convict nobody by it.
 func deliveriesDigest(cluster, root sig.Hash) sig.Hash {
+	return sig.Digest("lockledger/3/deliveries", cluster, root[:])
+}
+
+// EarlierDeliveryRules are the last under which leaders signed the EarlierDigest.
+const EarlierDeliveryRules = 4
+
+// EarlierDigest is Digest in the domain of the releases up to 0.5.0.
+func (d *Delivery) EarlierDigest(cluster sig.Hash) sig.Hash {
+	root := d.SignedPath.Root(d.leaf())
 	return sig.Digest("lockledger/2/deliveries", cluster, root[:])
 }
 

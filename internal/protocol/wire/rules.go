@@ -1,9 +1,11 @@
 package wire
 
+import "github.com/lockledger/lockledger/internal/protocol/cluster"
+
 // Rules numbers what a batch does: its verbs and its limits. A coordinator signs, and a witness
 // countersigns, only batches under these. A released number is replayed for ever, so any change to
 // what a batch does is a new Feature under a number that has not been released. See journal/rules.md.
-const Rules = 5
+const Rules = cluster.KnownRules
 
 // FirstRules are those of a shard before its first batch.
 const FirstRules = 1

@@ -88,6 +88,17 @@ const (
 	lastAnswer = Forfeited
 )
 
+// In reports whether batches under the given rules can have the answer.
+func (a Answer) In(rules uint16) bool {
+	switch {
+	case a > Forfeited:
+		return rules > EarlierDeliveryRules
+	case a >= NoRoomForID:
+		return GrantedIDsHaveRoom.In(rules)
+	}
+	return a < CalledOff || IDEndings.In(rules)
+}
+
 // Outcome is the item that gives an Answer.
 type Outcome struct {
 	Op     uint64

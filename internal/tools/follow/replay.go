@@ -150,12 +150,8 @@ func (r *Replay) Step() (*Step, error) {
 		c.err = fmt.Errorf("batch %d does not follow batch %d, where the replay stands", b.Header.Index, tip.Index)
 		return nil, c.err
 	}
-	if b.Header.Rules > wire.Rules {
-		c.err = fmt.Errorf("batch %d is run by rules %d, and this release of lockledger knows only those up to %d; use a newer one", b.Header.Index, b.Header.Rules, wire.Rules)
-		return nil, c.err
-	}
 	when, broken := c.dates[r.next], c.faults[r.next]
-	if errors.Is(broken, verify.ErrUnknownSet) {
+	if verify.Unjudged(broken) {
 		c.err = fmt.Errorf("batch %d: %w", b.Header.Index, broken)
 		return nil, c.err
 	}

@@ -89,9 +89,10 @@ func TestOrdersThatAreRefused(t *testing.T) {
 	w.Run(time.Second)
 	stolen := withVersion(old.ChangeWitnesses(0, 1, 5), 9)
 	moved := w.Change(func(f *cluster.File) { f.Shards[0].Witnesses[1].Address = "elsewhere.invalid:1" })
+	later := w.Change(func(f *cluster.File) { f.Rules = wire.Rules + 1 })
 	for order, why := range map[*cluster.Fixture]string{
 		old: "already in force", void: "is in force", stolen: "is in force", moved: "witness-1 moves, witness-3 does not answer",
-		cluster.Generate(w.Seed+1, 3, 2, 1).ChangeOwner(): "another cluster",
+		cluster.Generate(w.Seed+1, 3, 2, 1).ChangeOwner(): "another cluster", later: "use a later release",
 	} {
 		var refusal error
 		w.Witnesses[0].HandIn(order.File, func(err error) { refusal = err })
