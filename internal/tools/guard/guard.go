@@ -63,8 +63,9 @@ const quiet = 250 * time.Millisecond
 type report struct {
 	Awaited string // names processes that go on after the command; empty in the last report
 	// The rest is set in the last report, once the whole job has ended.
-	Outlived bool   // the command was still running when word of a SIGINT came
-	Trouble  string // why the job has failed, if the command's status does not say it all
+	Outlived  bool   // the command was still running when word of a SIGINT came
+	Unstarted bool   // the gate was never opened
+	Trouble   string // why the job has failed, if the command's status does not say it all
 }
 
 // gate becomes the command when its guard says so.
@@ -99,13 +100,14 @@ func serve(link *os.File, argv []string) (int, error) {
 	g.read()
 	g.awaitStoppers()
 	status, err := Lost, errors.New("the lock was lost before the command started")
-	if g.lost() == nil {
+	unstarted := g.lost() != nil
+	if !unstarted {
 		tell(g.job.link)
 		status, err = g.awaitJob()
 	}
 	g.relay.beside.close()
 	g.job.stop(min(g.Until, shell.Now()) + g.Grace)
-	last := report{Outlived: g.outlived}
+	last := report{Outlived: g.outlived, Unstarted: unstarted}
 	if err != nil {
 		last.Trouble = err.Error()
 	}

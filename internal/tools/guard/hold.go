@@ -18,6 +18,7 @@ import (
 type End struct {
 	Status   int
 	Outlived bool // the command had a SIGINT while it ran, so its status is its answer to that
+	CutOff   bool // the job may have started, and was stopped or outlasted its lock, so no status tells whether it had done its work
 }
 
 // Job is a command to run under a lease.
@@ -86,7 +87,7 @@ func Hold(job Job) (End, error) {
 			if exitStatus(<-f.exited) == 0 { // the guard had seen the job succeed in time
 				return End{Outlived: (<-last).Outlived}, nil
 			}
-			return End{Status: Lost}, errors.New("the lock was lost, so the job was killed")
+			return End{Status: Lost, CutOff: true}, errors.New("the lock was lost, so the job was killed")
 		case status := <-f.exited:
 			verdict := s.verdict(status.ExitStatus())
 			s.close()
@@ -97,12 +98,12 @@ func Hold(job Job) (End, error) {
 			if status.Signaled() && slices.Contains(passed, os.Signal(status.Signal())) {
 				return End{Status: exitStatus(status)}, nil // it had not yet caught them, so it had started nothing
 			} else if status.Signaled() {
-				return End{Status: Lost}, fmt.Errorf("the command's guard ended (%v), so the job was killed", status.Signal())
+				return End{Status: Lost, CutOff: true}, fmt.Errorf("the command's guard ended (%v), so the job was killed", status.Signal())
 			}
 			if r.Trouble != "" {
 				err = errors.New(r.Trouble)
 			}
-			return End{verdict, r.Outlived}, err
+			return End{Status: verdict, Outlived: r.Outlived, CutOff: !ok && verdict != Failed || verdict == Lost && err != nil && !r.Unstarted}, err
 		}
 	}
 }
