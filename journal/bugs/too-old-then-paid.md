@@ -14,4 +14,4 @@
 
 **Not chosen.** Carrying the archive's last horizon is simpler, but would refuse every dropped payment that is older than the retention, and delivering those again is what follows such a restore.
 
-**What is left.** A restore knows only what its backup and archive hold, so one with no archive takes these answers back. A job that held a record and was marked as done, as `run --once` is, has the memo of a payment, and is taken back like one.
+**What is left.** A restore knows only what its backup and archive hold, so one with no archive takes these answers back. A job that held a record and was marked as done [was taken back like a payment](cut-repeats-a-run-job.md).

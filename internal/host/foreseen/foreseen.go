@@ -4,6 +4,9 @@ package foreseen
 
 import "context"
 
+// Run stands for the changes of a `run`, which makes none.
+const Run = "run"
+
 type key struct{}
 
 // With returns a context for the call that takes the locks. Any bytes will do, if every repeat of the job gives the same.

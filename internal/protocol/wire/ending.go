@@ -24,7 +24,7 @@ const (
 	memoRefused    = 1
 	memoCalledOff  = 3
 	memoFailed     = 4
-	memoMarkedDone = 5 // an id alone
+	memoMarkedDone = 5 // done, and no record was written
 )
 
 // CallOff is the memo of a job that is called off. It fits any job.
@@ -39,6 +39,18 @@ func (m Memo) Done() Memo {
 		m[0] = memoMarkedDone
 	}
 	return m
+}
+
+// DoneElsewhere returns the memo of the same job, had it finished without setting or deleting a record.
+func (m Memo) DoneElsewhere() Memo {
+	m[0] = memoMarkedDone
+	return m
+}
+
+// HasChanges reports whether the memo was made from these changes.
+func (m Memo) HasChanges(changes []byte) bool {
+	other := NewMemo(nil, changes)
+	return string(m[memoChanges:]) == string(other[memoChanges:])
 }
 
 // Refused returns the memo of the same job, had its conditions failed.

@@ -13,6 +13,7 @@ import (
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core/ledger"
+	"github.com/lockledger/lockledger/internal/host/foreseen"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/archive"
@@ -20,7 +21,7 @@ import (
 )
 
 // A restore to a cut takes back later writes with their ids, so those jobs may run again. A job that ended with
-// no write has nothing to take back, and its caller has been told that it will never run. This file keeps such jobs stopped.
+// no write has nothing to take back, and its caller has been told that it will never run, or never again. This file keeps such jobs stopped.
 
 // stopped is what an archive shows of those jobs.
 type stopped struct {
@@ -36,10 +37,13 @@ type ending struct {
 
 // wrote reports whether a restore can take the job back.
 func wrote(job ledger.EndedJob) bool {
-	return job.Memo.Ending() == wire.JobDone && job.Memo != doneElsewhere
+	return job.Memo.Ending() == wire.JobDone && !doneElsewhere(job.Memo)
 }
 
-var doneElsewhere = wire.NewMemo(nil, nil).Done()
+// doneElsewhere reports whether a job is done, and wrote no record. Up to release 0.5.0, a `run` did not say so in its ending.
+func doneElsewhere(m wire.Memo) bool {
+	return m.Ending() == wire.JobDone && (m == m.DoneElsewhere() || m.HasChanges([]byte(foreseen.Run)))
+}
 
 // findStopped replays an archive from a backup to its end. After a gap or damage it goes on from the next saved state,
 // since neither must prevent a restore to an earlier cut.
@@ -84,7 +88,7 @@ func (s *stopped) noteState(l *ledger.Ledger, shard uint16, after uint64) {
 	}
 	s.unread = append(s.unread, fmt.Errorf("batches %d to %d of shard %d", after+1, l.Tip().Index, shard))
 	l.EndedJobs(0, func(job ledger.EndedJob) {
-		if job.Memo == doneElsewhere {
+		if doneElsewhere(job.Memo) {
 			job.Memo = wire.Unclear
 		}
 		s.note(ending{job, shard, l.Tip().Index})

@@ -142,7 +142,10 @@ func TestARestoreToACutKeepsLaterJobsStopped(t *testing.T) {
 	d.cut()
 	d.forget()
 	want := []ledger.EndedJob{ended("before the cut", issued, paid), ended("too old", issued, wire.Unclear)}
-	for id, memo := range map[string]wire.Memo{"called off": wire.CallOff, "failed": paid.Failed(), "refused": paid.Refused(), "done elsewhere": elsewhere} {
+	for id, memo := range map[string]wire.Memo{
+		"called off": wire.CallOff, "failed": paid.Failed(), "refused": paid.Refused(), "done elsewhere": elsewhere,
+		"done elsewhere under a lock": paid.DoneElsewhere(), "a run of 0.5.0": wire.NewMemo([]wire.Claim{{Name: []byte("x")}}, []byte("run")),
+	} {
 		want = append(want, ended(id, d.Now, memo))
 		d.end(id, d.Now, memo)
 	}
