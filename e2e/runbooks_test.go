@@ -169,6 +169,7 @@ func TestPrintedCommandsOfDisputes(t *testing.T) {
 	r.follow("--once pay-7", "-25.25")
 	r.sh("for job in settle interest; do printf '#!/bin/sh\\necho %s\\n' $job >$job.sh; chmod +x $job.sh; done")
 	r.follow("./settle.sh", "^settle.interest$")
+	r.follow("--again", "^interest")
 	r.page = "audit.md"
 	r.follow("--job payment-7", "pay-7")
 	r.page = "claims.md"

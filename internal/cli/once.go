@@ -13,11 +13,12 @@ import (
 
 // None of these says that the call has written anything.
 const (
-	exitRefused   = 65 // EX_DATAERR: a condition does not hold
-	exitTooOld    = 66
-	exitCalledOff = 67
-	exitJobFailed = 68
-	exitDone      = 69 // only call-off counts that as a failure
+	exitRefused    = 65 // EX_DATAERR: a condition does not hold
+	exitTooOld     = 66
+	exitCalledOff  = 67
+	exitJobFailed  = 68
+	exitDone       = 69 // only call-off counts that as a failure
+	exitMayHaveRun = 71 // an earlier run has started the job, and left no ending
 )
 
 // OnceFlags is embedded by the commands that can do a job once.

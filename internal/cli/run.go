@@ -32,7 +32,10 @@ func init() {
 			"what is left is stopped and the job has failed. If the lock is lost, or run is killed or paused, the job gets SIGTERM and then SIGKILL " +
 			"before anyone else can be granted the lock, and the status is 76.\n\n" +
 			"With --once, a job that has succeeded is skipped with status 0. One that is too old, was called off or was marked as failed " +
-			"is not run either, and the status is 66, 67 or 68. A command that fails leaves its id free for another try.\n\n" +
+			"is not run either, and the status is 66, 67 or 68. A command that fails leaves its id free for another try. " +
+			"If an earlier run started the job and then died or lost its lock, the job may have been done. It is then not run, and the status is 71, unless you give --again. " +
+			"A job that any earlier run has started finds 1 in LOCKLEDGER_REPEAT. " +
+			"bash drops the status of a filter such as `> >(sort)`, so put `wait $!` after one, or a job whose filter has failed can be recorded as done.\n\n" +
 			"It cannot stop work that another process does for the command, nor a child that it may not signal. If both run and the " +
 			"guard process that it starts are killed, the job's processes are found by a variable LOCKLEDGER_JOB_... in their environment. " +
 			"Pausing both stops nothing. On macOS, which is " +
@@ -55,9 +58,10 @@ type runCommand struct {
 	Lease  time.Duration `default:"5s" help:"How long the lock outlasts a silent holder: 1s to 5m. A tenth of it passes between SIGTERM and SIGKILL."`
 	LabelFlag
 	OnceFlags
+	Again bool `help:"With --once, run the job even if an earlier run may have done it. One that is recorded as done is still skipped."`
 
-	outlived bool  // the command ran on after a signal
-	trouble  error // why the job has failed, if the command's status does not say
+	outlived bool    // the command ran on after a signal
+	troubles []error // what the status does not say
 }
 
 // Validate takes the -- off the command, where kong leaves it. It refuses a name that comes after --, since that is the
@@ -65,6 +69,8 @@ type runCommand struct {
 func (c *runCommand) Validate(parsed *kong.Context) error {
 	own := parsed.Args[:len(parsed.Args)-len(c.Command)]
 	switch {
+	case c.Again && c.Once == nil:
+		return errors.New("--again repeats the job of --once, and there is none")
 	case len(c.Command) == 0: // kong reports that
 	case c.Command[0] == "--":
 		if c.Command = c.Command[1:]; len(c.Command) == 0 {
@@ -107,8 +113,8 @@ func (c *runCommand) Run(ctx context.Context) error {
 		return exitWith(guard.StatusOf(err), err)
 	}
 	err := c.hold(ctx, argv)
-	if c.trouble != nil { // only now, so that a slow reader does not hold up the lock
-		complain(c.trouble)
+	for _, trouble := range c.troubles { // only now, so that a slow reader does not hold up the lock
+		complain(trouble)
 	}
 	_, told := errors.AsType[exitStatus](err)
 	switch {
@@ -127,35 +133,49 @@ func (c *runCommand) Run(ctx context.Context) error {
 
 func (c *runCommand) hold(ctx context.Context, argv []string) error {
 	name := string(c.Name)
-	locks := []lockledger.Lock{lockledger.Exclusive(name)}
-	if c.Shared {
-		locks[0] = lockledger.Shared(name)
-	}
-	c.id, locks = c.Once, append(locks, c.locks()...)
+	c.id = c.Once
 	stops := catchStops(guard.Backlog) // before the grant, so that none falls between the wait and the command
 	defer signal.Stop(stops)
-	client, g, err := c.acquire(asRun(ctx), name, locks, append(c.labelled(), lockledger.WithLease(c.Lease))...)
+	w, err := c.connect(asRun(ctx), append([]string{name}, c.firstMarks()...), append(c.labelled(), lockledger.WithLease(c.Lease))...)
 	if err != nil {
 		return err
 	}
-	defer client.Close()
-	if ctx.Err() != nil {
+	defer w.stop()
+	defer w.close()
+	g, err := c.take(&w, name, c.jobLocks())
+	if err != nil {
+		return err
+	} else if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	sessionOf := func(name string) string { return client.ShardOf(name).Session() }
-	env := environment(map[string]any{
-		"LOCKLEDGER_NAME": name, "LOCKLEDGER_TOKEN": g.Token(name), "LOCKLEDGER_SESSION": sessionOf(name),
-		heldVariable: heldWith(sessionOf, withID(c.Once, name)),
-	})
-	end, err := guard.Hold(guard.Job{Argv: argv, Env: env, Caught: stops, Remaining: g.Remaining, Grace: c.Lease / 10, Awaiting: sayAwaited})
-	c.outlived, c.trouble = end.Outlived, err
-	if end.Status != 0 || c.Once == nil {
-		return exitStatus(end.Status)
+	run := func(env map[string]any) guard.End {
+		sessionOf := func(name string) string { return w.client.ShardOf(name).Session() }
+		env["LOCKLEDGER_NAME"], env["LOCKLEDGER_TOKEN"], env["LOCKLEDGER_SESSION"] = name, g.Token(name), sessionOf(name)
+		env[heldVariable] = heldWith(sessionOf, withID(c.Once, name))
+		w.stop()
+		end, err := guard.Hold(guard.Job{Argv: argv, Env: environment(env), Caught: stops, Remaining: g.Remaining, Grace: c.Lease / 10, Awaiting: sayAwaited})
+		c.outlived = end.Outlived
+		c.report(err)
+		return end
 	}
-	if err := c.record(ctx, client, g, locks); err != nil {
-		return exitWith(exitMaybeSaved, fmt.Errorf("the command succeeded, but %q may not be recorded as done, so it may be run again: %w", *c.Once, err))
+	if c.Once != nil {
+		return c.runOnce(ctx, &w, g, run)
 	}
-	return exitStatus(0)
+	return exitStatus(run(map[string]any{}).Status)
+}
+
+// report keeps an error, if there is one, to be printed once the lock is released.
+func (c *runCommand) report(err error) {
+	if err != nil {
+		c.troubles = append(c.troubles, err)
+	}
+}
+
+func (c *runCommand) jobLocks() []lockledger.Lock {
+	if c.Shared {
+		return append(c.locks(), lockledger.Shared(string(c.Name)))
+	}
+	return append(c.locks(), lockledger.Exclusive(string(c.Name)))
 }
 
 func sayAwaited(names string) {

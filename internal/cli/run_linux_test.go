@@ -37,7 +37,7 @@ func TestTheJobIsItsWholeProcessTree(t *testing.T) {
 			until grep -q zombie /proc/$guard/status; do sleep 0.05; done; kill -CONT $run) >&- 2>&- &
 		(RUN=$BASHPID; export RUN; exec lockledger run --once $N --lease 5s $N -- bash -c '%s' 2>said)
 		status=$?; kill $! 2>/dev/null
-		lockledger run --once $N $N -- false 2>/dev/null && recorded=done
+		lockledger run --once $N --again $N -- false 2>/dev/null && recorded=done
 		echo $status $(cat report) $recorded $(grep -o '%s' said)`
 	for _, c := range []struct{ name, command, message, want string }{
 		{"nothing is said of a job that leaves nothing", `true`, `.`, "0 done"},
@@ -92,8 +92,9 @@ func TestTheJobIsItsWholeProcessTree(t *testing.T) {
 		// The long lease leaves the inner run time to record. The pipe closes once all have ended.
 		j, _ := startJob(t, profile, `(exec lockledger run --lease 5m $N/outer -- lockledger run --once $N $N -- \
 				sh -c "trap 'exit 0' TERM; echo in; kill -KILL $BASHPID; while :; do :; done") | cat
-			lockledger run --once $N $N -- echo again`)
-		j.expect(t, "again\nexit status 0")
+			lockledger run --once $N $N -- echo silently; echo $?
+			lockledger run --once $N --again $N -- echo again`)
+		j.expect(t, "71\nagain\nexit status 0")
 	})
 	t.Run("but records one that begins after the outer's SIGTERM", func(t *testing.T) {
 		t.Parallel()
@@ -174,7 +175,7 @@ func TestRunDoesNotTakeAJobThatEndedOtherwiseForDone(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer client.Close()
-	g, err := client.Acquire(ctx, lockledger.Exclusive("job"), lockledger.Once("failed"))
+	g, err := client.Acquire(asRun(ctx), lockledger.Exclusive("job"), lockledger.Once("failed"))
 	if err == nil {
 		err = errors.Join(g.MarkFailed(ctx), client.CallOff(ctx, lockledger.Once("off")))
 	}

@@ -142,11 +142,20 @@ func (f WaitFlags) acquire(ctx context.Context, name string, locks []lockledger.
 		return nil, nil, err
 	}
 	defer w.stop()
+	grant, err := f.take(&w, name, locks)
+	if err != nil {
+		w.close()
+		return nil, nil, err
+	}
+	return w.client, grant, nil
+}
+
+// take is acquire for a client that is open.
+func (f WaitFlags) take(w *waiter, name string, locks []lockledger.Lock) (grant *lockledger.Grant, err error) {
 	var deadlock error
 	if f.Timeout == nil && !f.NoWait {
 		deadlock = enclosed(w.ctx, w.member, withID(f.id, name))
 	}
-	var grant *lockledger.Grant
 	if f.NoWait || deadlock != nil { // a shared lock can still be had inside another
 		grant, err = w.client.TryAcquire(w.ctx, locks...)
 	} else {
@@ -155,14 +164,13 @@ func (f WaitFlags) acquire(ctx context.Context, name string, locks []lockledger.
 			return err
 		})
 	}
-	if err != nil {
-		w.close()
-		if deadlock != nil && errors.Is(err, lockledger.ErrBusy) {
-			return nil, nil, exitWith(exitBusy, deadlock)
-		}
-		return nil, nil, explain(w.ctx, name, err)
+	switch {
+	case deadlock != nil && errors.Is(err, lockledger.ErrBusy):
+		return nil, exitWith(exitBusy, deadlock)
+	case err != nil:
+		return nil, explain(w.ctx, name, err)
 	}
-	return w.client, grant, nil
+	return grant, nil
 }
 
 func explain(ctx context.Context, name string, err error) error {

@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/lockledger/lockledger"
+)
+
+func TestAJobThatMayHaveRunWaitsForAPerson(t *testing.T) {
+	profile := startSmallCluster(t)
+	// `try COMMAND FLAGS` prints "ran" or "repeated" if the job starts, and then run's status. In COMMAND, $RUN is run itself.
+	// `behind COMMAND` runs a command once the paused run has lost its lock.
+	const script = `export GORACE="$GORACE atexit_sleep_ms=0"; echo in
+		try() { (export RUN=$BASHPID; exec lockledger run --once "${ID:-$N}" "${@:2}" $N -- \
+			sh -c '[ "$LOCKLEDGER_REPEAT" ] && echo repeated || echo ran; '"$1"); echo $?; }
+		behind() { until [ -s paused ]; do sleep 0.01; done; lockledger run $N -- true; "$@"; kill -CONT $(cat paused); wait; }
+		pause='echo $RUN >paused; kill -STOP $RUN'; die='kill -KILL $RUN'
+		`
+	for _, c := range []struct{ name, script, want string }{
+		{"run is killed after the job's work", `try "$die"; try true; try true --shared; try true --again; try false; try false --again`, "ran 137 71 71 repeated 0 0 0"},
+		{"a repeat is killed too", `try "$die"; try "$die" --again; try true; try true --again`, "ran 137 repeated 137 71 repeated 0"},
+		{"a repeat fails", `try "$die"; try false --again; try true`, "ran 137 repeated 1 repeated 0"},
+		{"a first run with --again is no repeat", `LOCKLEDGER_REPEAT=1 try true --again`, "ran 0"},
+		{"failures leave it free", `try "exit 3"; try "exit 76"; try 'kill -KILL $$'; try 'kill $RUN; exec sleep 100'; try true`, "ran 3 repeated 76 repeated 137 repeated 143 repeated 0"},
+		{"the last of many tries counts", `for i in {1..11}; do try false >/dev/null; done; try "$die"; try true`, "repeated 137 71"},
+		{"its guard is killed", `try 'kill -KILL $PPID; exec sleep 100'; try true`, "ran 76 71"},
+		{"the lock is lost during the job", `try "$pause; exec sleep 100" & behind try true; try true`, "ran 71 76 71"},
+		{"the lock is lost after a success", `try "$pause" & behind try true; try false`, "ran 71 0 0"},
+		{"the lock is lost after a failure", `try "$pause; exit 3" & behind try true; try true`, "ran 71 3 repeated 0"},
+		{"a late failure does not clear a repeat's mark", `try "$pause; exit 3" & behind try "$die" --again; try true`, "ran repeated 137 3 71"},
+		{"a dated job", `day=--issued=2020-01-05T09:00:00Z; try false $day; try "$die" $day; try true $day`, "ran 1 repeated 137 71"},
+		{"the longest ids", fmt.Sprintf(`long=%s; ID=${long}a try "$die"; ID=${long}a try true; ID=${long}b try true`, strings.Repeat("x", lockledger.MaxName-2)), "ran 137 71 ran 0"},
+		{"it can be called off", `try "$die"; lockledger call-off $N; try true --again`, "ran 137 67"},
+		{"--again needs an id", `lockledger run --again $N -- echo ran; echo $?`, "2"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			j, _ := startJob(t, profile, script+c.script)
+			j.expect(t, strings.ReplaceAll(c.want, " ", "\n")+"\nexit status 0")
+		})
+	}
+
+	t.Run("a restore has lost an earlier mark", func(t *testing.T) {
+		t.Parallel()
+		client, err := lockledger.Open(t.Context(), profile)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer client.Close()
+		g, err := client.Acquire(asRun(t.Context()), lockledger.Once(string(markName(verbatim(t.Name()), 2))))
+		if err == nil {
+			err = g.MarkFailed(t.Context())
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		j, _ := startJob(t, profile, script+`try "$die"; try true`)
+		j.expect(t, "repeated\n137\n71\nexit status 0")
+	})
+}
