@@ -79,15 +79,20 @@ func (w ways) addClient(r *runbook, route string, options ...lockledger.Option) 
 	})
 }
 
-func (w ways) addAgent(r *runbook) {
+// startAgent returns a client whose every request goes to a new agent.
+func (r *runbook) startAgent(profile string) *http.Client {
 	dir, err := os.MkdirTemp(filepath.Dir(binary), "") // a socket's path must be short
 	must(r.t, err)
 	socket := filepath.Join(dir, "s")
-	r.start("agent --profile @tenant --socket "+socket, "agent.log")
+	r.start("agent --profile @"+profile+" --socket "+socket, "agent.log")
 	eventually(r.ctx, r.t, "the agent", func() bool { return strings.Contains(read(r.t, r.path("agent.log")), "ready") })
-	client := http.Client{Timeout: patience, Transport: &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+	return &http.Client{Timeout: patience, Transport: &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "unix", socket)
 	}}}
+}
+
+func (w ways) addAgent(r *runbook) {
+	client := r.startAgent("tenant")
 	call := func(method, body string) (grant string, _ error) {
 		response, err := client.Post("http://agent/lockledger.v1.Agent/"+method, "application/json", strings.NewReader(body))
 		if err != nil {

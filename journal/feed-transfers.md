@@ -24,7 +24,7 @@ A narrow database column does just that. A checksum would have caught it, but no
 
 A reader that starts at a cut sees pins' writes whose decisions lie before it. Passing over every write without a known decision would let an altered client hide writes from the feed.
 So each page begins with the transfers that are open there, and a pin's write is passed over only if its decision is among them and has the same digest.
-An altered client can still make its own commit come in parts. It could also make it come twice, until [cursors named such pins](bugs/feed-splits-or-repeats-commit.md). `TestARogueWorkerHidesNoWriteAndStopsNoReader` shuffles such a client's steps and falsifies its cites.
+An altered client can still make its own commit come in parts, which are now marked. It could also make it come twice, until [cursors named such pins](bugs/feed-splits-or-repeats-commit.md). `TestARogueWorkerHidesNoWriteAndStopsNoReader` shuffles such a client's steps and falsifies its cites.
 
 A false cite must not stall the reader. It stops waiting once a majority says that the log has no such batch, and it compares digests only when two batches wait for each other.
 

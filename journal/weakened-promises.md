@@ -61,7 +61,7 @@ The verdicts come from reading the manual, the help texts and the bugs' pages. T
 | Does a refill take 20 s, and a failover with no standby keep locks? | Kept: [refill-misses-30s](bugs/refill-misses-30s.md), [no-standby-loses-locks](bugs/no-standby-loses-locks.md). The refill was not timed again on separate machines. |
 | Does everyone learn a new cluster file unaided? | The help keeps that promise. Open: [node-stranded-by-changes](bugs/node-stranded-by-changes.md). |
 | What does `evict` bar? | One client. A process that has the key can open another, so only revoking bars it. The page of limits is corrected. |
-| Does the feed give each commit once and whole? | No write comes twice. Parts are open: [feed-splits-or-repeats-commit](bugs/feed-splits-or-repeats-commit.md). |
+| Does the feed give each commit once and whole? | No write comes twice. The parts of an altered client's commit are marked: [feed-splits-or-repeats-commit](bugs/feed-splits-or-repeats-commit.md). |
 | Do 25,000 workers get their rate and their burst? | [Missed](../docs/performance.md#separate-machines) as separate clients, or on separate machines. The README says both. |
 | Does each deletion raise the version? | Yes. `delete` of a record with no value deletes nothing. |
 | Do witnesses need 4 cores or 8? | The figure was measured with 8, and the sizing is corrected. |

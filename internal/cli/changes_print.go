@@ -36,6 +36,9 @@ func appendCommit(b []byte, c *changes.Commit) []byte {
 	for _, id := range c.IDs {
 		b = fmt.Appendf(b, " once %s", oneWord(id))
 	}
+	if c.Partial {
+		b = append(b, " partial"...)
+	}
 	for _, w := range c.Writes {
 		b = fmt.Appendf(b, "\n  %s %s -> %s version %d", oneWord(string(w.Name)), valueOrNone(w.Old), valueOrNone(w.New), w.Version)
 	}
@@ -57,6 +60,9 @@ func appendCommitJSON(b []byte, c *changes.Commit) []byte {
 		ids, _ := exactJSON(c.IDs) // strings always encode
 		_ = ids.Compact()
 		b = fmt.Appendf(b, `"ids":%s,`, ids)
+	}
+	if c.Partial {
+		b = append(b, `"partial":true,`...)
 	}
 	if b = append(b, `"key":"`...); len(c.Writes) > 0 {
 		b = hex.AppendEncode(b, c.Key[:])

@@ -1,4 +1,4 @@
-# Feed splits or repeats commit (the split is open)
+# Feed splits or repeats commit
 
 Found by an independent review of what the journal and the manual admitted.
 
@@ -14,7 +14,7 @@ Found by an independent review of what the journal and the manual admitted.
 
 **Test.** `TestARogueWorkerHidesNoWriteAndStopsNoReader` now wants every write exactly once, from every cursor. It failed at its first seed, and passes 300.
 
-## The split is open
+## The split is marked
 
 **Cause.** No shard waits for another's proof before it writes its part. So a client can write under its pin first, and decide at home later or never.
 
@@ -32,4 +32,24 @@ The attempt also broke two promises, since a pin's records stayed locked until t
 
 To close the second way too, the home would need proof of each pin's grant before it decides. That is another parcel, or a certificate to check for each transfer, on top of those costs. It has not been built.
 
-**Test.** `TestARoguesTransferComesWhole`, which is expected to fail.
+**Fix.** The client really made two commits, so the feed says so: each part is `Partial`. The wrong answer was that half a transfer looked like a whole one. The reader marks:
+
+- a pin's write that comes without its decision;
+- a decision that names a pin which is not held then, since it has ended, is yet to come or is made up;
+- a decision whose pin outlasts the home's memory of it, so that the reader stops waiting.
+
+A pin that is held at the decision and then writes other values, or none, is not marked. All that it wrote comes in the one commit.
+
+**What stood in the way.** Under a prefix, witnesses left out the grant of a pin that held nothing there. A decision with an unknown pin could then be an honest transfer to another prefix, so only the pin's part could have been marked, and not the home's.
+
+| option | what is wrong with it |
+|---|---|
+| Remember pins that wrote early, and mark their decision when it comes. | It misses a decision that comes first, grows without bound, and is lost when the reader resumes. |
+| Wait for the unknown pin's end, which every reader is shown. | A made-up pin stalls the reader until the home forgets it. |
+| **Show every pin's grant, without the names that the reader has not asked for.** | 45 bytes more for each such pin, to a reader of a prefix. It was shown that pin's decision and end already, so a confined key learns only when it was granted. |
+
+The reader still waits only for pins that hold a record under its prefix, or an id. What witnesses store is unchanged, so changes that older releases saved are marked too.
+
+**Tests.** `TestEachPartOfARoguesTransferIsMarked` replaces `TestARoguesTransferComesWhole`, which wanted what no reader can give. It has five wrong orders, each read whole, under one record's name, and from each cursor.
+`TestARogueWorkerHidesNoWriteAndStopsNoReader` wants both parts marked in its random orders, and the simulator's runs with a reader want no honest commit marked.
+`TestEveryReaderOfTheFeedIsToldOfAPartialCommit` has an altered client on a real cluster, read through Go, the agent and the command.

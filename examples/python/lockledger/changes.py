@@ -14,13 +14,17 @@ class Write(NamedTuple):
 
 
 class Commit(NamedTuple):
-    """What one commit has written under a prefix. `once` is the first of its ids, or empty."""
+    """What one commit has written under a prefix. `once` is the first of its ids, or empty.
+
+    `partial` marks one part of a commit across shards that an altered client has made in separate steps.
+    """
 
     cursor: str
     once: str
     ids: list[str | bytes]
     key: str
     writes: list[Write]
+    partial: bool = False
 
 
 def commits_in(page: Any, progress: bool) -> list[Commit]:
@@ -33,7 +37,8 @@ def commits_in(page: Any, progress: bool) -> list[Commit]:
 
 def _commit(commit: Any) -> Commit:
     ids = commit["ids"] + [b64decode(encoded) for encoded in commit["binaryIds"]]
-    return Commit(commit["cursor"], commit["once"], ids, commit["key"], [_write(write) for write in commit["writes"]])
+    writes = [_write(write) for write in commit["writes"]]
+    return Commit(commit["cursor"], commit["once"], ids, commit["key"], writes, commit["partial"])
 
 
 def _write(write: Any) -> Write:

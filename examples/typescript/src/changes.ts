@@ -15,6 +15,8 @@ export interface Commit {
   ids: (string | Uint8Array)[];
   key: string;
   writes: Written[];
+  /** Marks one part of a commit across shards that an altered client has made in separate steps. */
+  partial: boolean;
 }
 
 /** How to read the feed. */
@@ -39,6 +41,7 @@ export interface Page {
     binaryIds: string[];
     key: string;
     writes: { name: string; binaryName: string; old?: Value; new?: Value; version: string }[];
+    partial: boolean;
   }[];
   cursor: string;
   done: boolean;
@@ -47,7 +50,7 @@ export interface Page {
 
 /** Reads a page. With progress, a cursor beyond its last commit becomes a commit with no writes. */
 export function commitsIn(page: Page, progress: boolean): Commit[] {
-  const commits: Commit[] = page.commits.map(({ cursor, once, ids, binaryIds, key, writes }) => ({
+  const commits: Commit[] = page.commits.map(({ cursor, once, ids, binaryIds, key, writes, partial }) => ({
     cursor,
     once,
     ids: [...ids, ...binaryIds.map(decode)],
@@ -58,9 +61,10 @@ export function commitsIn(page: Page, progress: boolean): Commit[] {
       new: contentOf(write.new),
       version: BigInt(write.version),
     })),
+    partial,
   }));
   if (progress && commits.at(-1)?.cursor !== page.cursor) {
-    commits.push({ cursor: page.cursor, once: "", ids: [], key: "", writes: [] });
+    commits.push({ cursor: page.cursor, once: "", ids: [], key: "", writes: [], partial: false });
   }
   return commits;
 }

@@ -45,12 +45,14 @@ type Present struct {
 	Tip uint64
 }
 
-// Commit is one commit, whole across shards. Its writes point into a page, which nothing changes.
+// Commit is one commit, whole across shards unless it is Partial. Its writes point into a page, which nothing changes.
 type Commit struct {
 	Cursor string
 	IDs    []string // sorted
 	Key    sig.PublicKey
 	Writes []feed.Write // sorted by name
+	// Partial marks a piece of a transfer whose client did not keep the order of its steps.
+	Partial bool
 }
 
 // Once returns the first id, if there is any.

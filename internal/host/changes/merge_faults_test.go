@@ -10,21 +10,49 @@ import (
 
 	"github.com/lockledger/lockledger/internal/host/changes"
 	"github.com/lockledger/lockledger/internal/host/changes/changestest"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/feed"
 )
 
-func TestARoguesTransferComesWhole(t *testing.T) {
-	b := newBank(t, 1)
-	steps := b.transfer(false)
-	steps[1], steps[2] = steps[2], steps[1] // the pin is written before its home decides
-	for _, step := range steps {
-		step()
+func TestEachPartOfARoguesTransferIsMarked(t *testing.T) {
+	const pin, decide, write, forget = 0, 1, 2, 3
+	for name, c := range map[string]struct {
+		order []int
+		parts int
+	}{
+		"in the right order":              {[]int{pin, decide, write, forget}, 0},
+		"the write before the decision":   {[]int{pin, write, decide}, 2},
+		"the pin after the decision":      {[]int{decide, pin, write}, 2},
+		"the pin after the home's forget": {[]int{decide, forget, pin, write}, 2},
+		"a write that is never decided":   {[]int{pin, write}, 1},
+		"a decision whose pin is made up": {[]int{decide}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBank(t, 1)
+			steps := b.transfer(false)
+			for _, step := range c.order {
+				steps[step]()
+			}
+			clear(b.honest)
+			logs, commits := b.readAll()
+			if len(commits) != max(c.parts, 1) {
+				t.Fatalf("%d commits", len(commits))
+			}
+			// Each part is marked also for a reader that sees no other, or starts after it.
+			for _, commit := range commits {
+				for _, w := range commit.Writes {
+					alone, err := logs.After(string(w.Name), "")
+					b.must(err)
+					later, err := logs.After("", commit.Cursor)
+					b.must(err)
+					for _, got := range slices.Concat(commits, alone, later) {
+						if len(alone) != 1 || got.Partial != (c.parts > 0) {
+							t.Errorf("%d commits under %s, and Partial is %v at %s", len(alone), w.Name, got.Partial, got.Cursor)
+						}
+					}
+				}
+			}
+		})
 	}
-	clear(b.honest)
-	_, commits := b.readAll()
-	parts := len(commits) == 2 && !slices.ContainsFunc(commits, func(c *changes.Commit) bool { return len(c.Writes) != 1 })
-	knownbug.Shows(t, "feed-splits-or-repeats-commit", parts, "one transfer comes as two commits")
 }
 
 // counted notes how many pages the shards' first readings have fetched, which are those that a reader keeps.
@@ -100,6 +128,9 @@ func TestARogueThatKeepsAForgottenPinStopsNoReaderAndHidesNoWrite(t *testing.T) 
 		}}.Read(t.Context(), feed.Cursor{Cut: feed.CutID{Shards: make([]feed.Mark, len(logs))}})
 		if err != nil || len(commits) != 4 {
 			t.Fatalf("%d commits: %v", len(commits), err)
+		}
+		if !slices.ContainsFunc(commits, func(c *changes.Commit) bool { return c.Partial }) {
+			t.Error("the home's part is not marked")
 		}
 		steps[2]()
 		ledgers, logs := b.replay(feed.CutID{})

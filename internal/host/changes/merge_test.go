@@ -46,6 +46,9 @@ func (b *bank) take(shard int, prefix string) string {
 	}
 }
 
+// anotherValue is what some rogues write under a pin, in place of what their home decides.
+const anotherValue = "another value"
+
 // transfer returns the steps of one. A rogue's come in any order after its home's grant, and it cites what it likes.
 func (b *bank) transfer(rogue bool) []func() {
 	b.short++
@@ -72,7 +75,7 @@ func (b *bank) transfer(rogue bool) []func() {
 	}
 	if b.honest[value] = 2; rogue {
 		delete(b.honest, value)
-		write = []wire.Op{write, lt.Commit(1, "another value"), lt.Release(1)}[b.rng.IntN(3)]
+		write = []wire.Op{write, lt.Commit(1, anotherValue), lt.Release(1)}[b.rng.IntN(3)]
 		b.rng.Shuffle(len(steps), func(i, j int) { steps[i], steps[j] = steps[j], steps[i] })
 		steps = append(steps[b.rng.IntN(2):], func() { b.shards[p].Stamp(pin.Frame(write)) }, func() { b.shards[h].Stamp(home.Frame(lt.Release(1))) })
 	}
@@ -162,11 +165,24 @@ func (b *bank) readAll() (changestest.Logs, []*changes.Commit) {
 	b.must(err)
 	b.wantRecords(commits, ledgers)
 	for _, c := range commits {
-		if writes, honest := b.honest[string(c.Writes[0].New)]; honest && len(c.Writes) != writes {
-			b.t.Fatalf("%s has %d of its %d writes", c.Writes[0].New, len(c.Writes), writes)
+		if writes, honest := b.honest[string(c.Writes[0].New)]; honest && (len(c.Writes) != writes || c.Partial) {
+			b.t.Fatalf("%s has %d of its %d writes, and Partial is %v", c.Writes[0].New, len(c.Writes), writes, c.Partial)
 		}
 	}
 	return logs, commits
+}
+
+// wantPartsMarked fails unless all commits that share a job's value are marked.
+func (b *bank) wantPartsMarked(commits []*changes.Commit) {
+	b.t.Helper()
+	first := map[string]*changes.Commit{}
+	for _, c := range commits {
+		value := string(c.Writes[0].New)
+		if other := first[value]; other != nil && value != anotherValue && (!other.Partial || !c.Partial) {
+			b.t.Fatalf("%s comes in parts, whose marks are %v and %v", value, other.Partial, c.Partial)
+		}
+		first[value] = c
+	}
 }
 
 func TestEachTransferComesOnceAndEachCursorBetweenBatchesIsACut(t *testing.T) {
@@ -199,6 +215,7 @@ func TestARogueWorkerHidesNoWriteAndStopsNoReader(t *testing.T) {
 		for i, c := range commits {
 			rest, err := logs.After("", c.Cursor)
 			b.must(err)
+			b.wantPartsMarked(slices.Concat(commits[:i+1], rest))
 			times := map[string]int{}
 			for _, c := range slices.Concat(commits[:i+1], rest) {
 				for _, w := range c.Writes {

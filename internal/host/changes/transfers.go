@@ -16,6 +16,8 @@ import (
 // commit. That is also what a cut holds. A commit waits only for pins that are really held, so a worker
 // that makes one up cannot stall the feed. What a worker writes under a pin without its home is a commit of its own.
 // Where a worker makes that rule wrong for a pin, the cursor names the pin.
+//
+// A transfer is whole if each pin that its home names is held at the decision, and is seen to end. Any other piece is marked as partial.
 
 type transfers struct {
 	pins    map[feed.Digest]*pin
@@ -37,6 +39,7 @@ type pin struct {
 	id      feed.Digest
 	shard   *shard
 	matters bool // it holds a record under the prefix
+	awaited bool // it holds such a record, or a Once id
 	given   bool
 	writes  feed.Digest // that were given
 	// earlier is set if it was given before this reader began. An export then has what the home decided, whatever the pin goes on to write.
@@ -103,24 +106,32 @@ type event struct {
 	number uint32     // of its step
 	own    *feed.Step // nil if it has only those
 	pins   []*pin
+	// partial is set for a decision that lacks one of its pins, and for a pin that comes without its decision.
+	partial bool
 }
 
 // follow takes a shard's next step, and returns what is to be given in its place.
 func (t *transfers) follow(s *shard, step *feed.Step) (e event) {
-	if e.number = step.Number; step.Kind == feed.Commit {
+	if e.number, e.partial = step.Number, step.Kind != feed.Commit; step.Kind == feed.Commit {
 		e.own = step
 	}
 	for _, leg := range step.Legs {
 		switch step.Kind {
 		case feed.Commit:
 			t.decided[leg.ID] = decision{s, leg.Writes}
+			if p := t.pins[leg.ID]; p == nil || p.given {
+				e.partial = true
+			}
 		case feed.Pinned:
 			writes, given := t.named[leg.ID]
-			t.pins[leg.ID] = &pin{id: leg.ID, shard: s, matters: step.Writes.HasRecord(), given: given, writes: writes, earlier: given}
+			t.pins[leg.ID] = &pin{
+				id: leg.ID, shard: s, matters: step.Writes.HasRecord(), awaited: len(step.Writes) > 0,
+				given: given, writes: writes, earlier: given,
+			}
 		case feed.Forgotten:
 			delete(t.decided, leg.ID)
 		case feed.Unpinned:
-			p := cmp.Or(t.pins[leg.ID], new(pin)) // one that holds nothing under the prefix is not shown
+			p := cmp.Or(t.pins[leg.ID], new(pin))
 			if p.end = step; !p.given || p.earlier && p.writes != leg.Writes {
 				e.own = step
 			}
@@ -130,7 +141,9 @@ func (t *transfers) follow(s *shard, step *feed.Step) (e event) {
 		}
 		if p := t.pins[leg.ID]; p != nil {
 			if d, decided := t.decided[leg.ID]; decided && !p.given {
-				p.given, p.home, p.writes, e.pins = true, d.home, d.writes, append(e.pins, p)
+				if p.given, p.home, p.writes = true, d.home, d.writes; p.awaited {
+					e.pins = append(e.pins, p)
+				}
 			}
 			t.check(p)
 		}
@@ -145,14 +158,14 @@ func (e event) matters() bool {
 
 // complete waits for the event's pins to end. It returns nil if nothing under the prefix was written after all.
 func (m *merge) complete(e event) (*Commit, error) {
-	c := &Commit{Writes: make([]feed.Write, 0, 2)}
+	c := &Commit{Writes: make([]feed.Write, 0, 2), Partial: e.partial}
 	for _, p := range e.pins {
 		if err := m.awaitEnd(p); err != nil {
 			return nil, err
 		} else if p.end != nil {
 			c.add(p.end)
 		} else {
-			p.writes, p.earlier = unwritten, true
+			p.writes, p.earlier, c.Partial = unwritten, true, true
 			m.check(p)
 		}
 	}

@@ -70,6 +70,7 @@ const Readable = NoRecords + "*"
 // Under removes from b all that a reader of a prefix has no need of, and returns b. It leaves b's encoded writes as they were.
 //
 // A step of a transfer stays, with its Once ids, since the transfer may write under the prefix in another shard.
+// So does the grant of a pin that has nothing left, or its transfer would seem to lack it.
 // Only the records and ids that the reader's rights cover stay at all.
 func (b *Batch) Under(prefix []byte, rights cluster.Rights) *Batch {
 	if string(prefix) == Readable {
@@ -82,9 +83,7 @@ func (b *Batch) Under(prefix []byte, rights cluster.Rights) *Batch {
 	return b
 }
 
-func (s Step) needless() bool {
-	return len(s.Legs) == 0 && !s.Writes.HasRecord() || s.Kind == Pinned && len(s.Writes) == 0
-}
+func (s Step) needless() bool { return len(s.Legs) == 0 && !s.Writes.HasRecord() }
 
 // AsksForAll reports whether [Batch.Under] leaves every write.
 func AsksForAll(prefix []byte, rights cluster.Rights) bool {

@@ -146,7 +146,7 @@ func (r *reader) page(ctx context.Context, text bool) (*agentpb.ChangesResponse,
 }
 
 func committed(commit lockledger.Commit, text bool) *agentpb.Committed {
-	c := &agentpb.Committed{Cursor: commit.Cursor, Key: commit.Key}
+	c := &agentpb.Committed{Cursor: commit.Cursor, Key: commit.Key, Partial: commit.Partial}
 	for _, id := range commit.IDs {
 		if utf8.ValidString(id) {
 			c.Ids = append(c.Ids, id)

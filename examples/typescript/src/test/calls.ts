@@ -7,6 +7,7 @@ import { createInterface } from "node:readline";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Agent, type Change } from "../agent.js";
+import { commitsIn } from "../changes.js";
 import { agent, binary, dir, limit, put, restartAgent, server, socket, stop } from "./rig.js";
 
 const issued = new Date().toISOString();
@@ -25,6 +26,15 @@ test("changes come once, with their old values", limit, async () => {
     rest.push(commit.once);
   }
   assert.deepEqual(rest, ["fed-2"]);
+});
+
+test("a partial commit is marked", limit, async () => {
+  const after = await agent.cursor();
+  await agent.apply([{ name: "parts/a", add: 1n }]);
+  const { value: whole } = await agent.changes("parts/", after, { untilNow: true }).next();
+  const part = { cursor: "c", once: "", ids: [], binaryIds: [], key: "", writes: [], partial: true }; // an altered client's
+  const [marked] = commitsIn({ commits: [part], cursor: "c", done: true, loop: "" }, false);
+  assert.deepEqual([whole.partial, marked?.partial], [false, true]);
 });
 
 for (const away of ["paused", "restarted"]) {

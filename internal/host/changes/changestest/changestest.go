@@ -104,6 +104,7 @@ func Describe(prefix string, commits []*changes.Commit) (all []string) {
 }
 
 // CheckResuming fails unless a reader of a prefix has its share of all commits, and gets just the rest after some of its cursors.
+// It is for honest clients, none of whose commits may be marked as partial.
 func (l Logs) CheckResuming(rng *rand.Rand, prefix string, all []*changes.Commit) error {
 	cursor, want := "", all
 	for range 6 {
@@ -112,6 +113,9 @@ func (l Logs) CheckResuming(rng *rand.Rand, prefix string, all []*changes.Commit
 			return err
 		} else if !slices.Equal(Describe("", got), Describe(prefix, want)) {
 			return fmt.Errorf("under %q after %q come\n%q\nin place of\n%q", prefix, cursor, Describe("", got), Describe(prefix, want))
+		}
+		if i := slices.IndexFunc(got, func(c *changes.Commit) bool { return c.Partial }); i >= 0 {
+			return fmt.Errorf("under %q after %q, %q is marked as partial", prefix, cursor, Describe("", got[i:i+1]))
 		}
 		if len(got) == 0 {
 			break

@@ -1191,8 +1191,11 @@ type Committed struct {
 	Key    string     `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	Writes []*Written `protobuf:"bytes,4,rep,name=writes,proto3" json:"writes,omitempty"`
 	// All of the job's ids. Only a Go client or a command can have given several, or one that is not UTF-8.
-	Ids           []string `protobuf:"bytes,5,rep,name=ids,proto3" json:"ids,omitempty"`
-	BinaryIds     [][]byte `protobuf:"bytes,6,rep,name=binary_ids,json=binaryIds,proto3" json:"binary_ids,omitempty"`
+	Ids       []string `protobuf:"bytes,5,rep,name=ids,proto3" json:"ids,omitempty"`
+	BinaryIds [][]byte `protobuf:"bytes,6,rep,name=binary_ids,json=binaryIds,proto3" json:"binary_ids,omitempty"`
+	// Marks one part of a commit across shards that an altered client has made in separate steps.
+	// The other parts come as commits of their own, or were never made.
+	Partial       bool `protobuf:"varint,7,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1267,6 +1270,13 @@ func (x *Committed) GetBinaryIds() [][]byte {
 		return x.BinaryIds
 	}
 	return nil
+}
+
+func (x *Committed) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
 }
 
 type Written struct {
@@ -2357,7 +2367,7 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\acommits\x18\x01 \x03(\v2\x18.lockledger.v1.CommittedR\acommits\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
 	"\x04done\x18\x03 \x01(\bR\x04done\x12\x12\n" +
-	"\x04loop\x18\x04 \x01(\tR\x04loop\"\xaa\x01\n" +
+	"\x04loop\x18\x04 \x01(\tR\x04loop\"\xc4\x01\n" +
 	"\tCommitted\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x12\n" +
 	"\x04once\x18\x02 \x01(\tR\x04once\x12\x10\n" +
@@ -2365,7 +2375,8 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\x06writes\x18\x04 \x03(\v2\x16.lockledger.v1.WrittenR\x06writes\x12\x10\n" +
 	"\x03ids\x18\x05 \x03(\tR\x03ids\x12\x1d\n" +
 	"\n" +
-	"binary_ids\x18\x06 \x03(\fR\tbinaryIds\"\xa8\x01\n" +
+	"binary_ids\x18\x06 \x03(\fR\tbinaryIds\x12\x18\n" +
+	"\apartial\x18\a \x01(\bR\apartial\"\xa8\x01\n" +
 	"\aWritten\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x03old\x18\x02 \x01(\v2\x14.lockledger.v1.ValueR\x03old\x12&\n" +
