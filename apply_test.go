@@ -270,8 +270,8 @@ func testOnce(b *bank) {
 	if _, err := b.Apply(b.ctx, pay("early", 10)...); err != lockledger.ErrCondition { //nolint:errorlint // it is to be bare
 		b.t.Fatalf("a refused job, repeated after money had come, gave %v", err)
 	}
-	if _, err := b.Acquire(b.ctx, lockledger.Exclusive(from), lockledger.Exclusive(to), lockledger.Once("early")); !errors.Is(err, lockledger.ErrCondition) {
-		b.t.Fatalf("the same under held locks gave %v", err)
+	if _, err := b.Acquire(b.ctx, lockledger.Exclusive(from), lockledger.Exclusive(to), lockledger.Once("early")); !errors.Is(err, lockledger.ErrIDReused) {
+		b.t.Fatalf("its id under held locks gave %v", err)
 	}
 	b.apply(nil, pay("paid", 10)...)
 	b.apply(lockledger.ErrAlreadyCommitted, pay("paid", 10)...)

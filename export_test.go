@@ -6,6 +6,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // RenameFirstShard gives its session another id, as five idle minutes would. It is false if the session has started.
@@ -34,4 +35,11 @@ func (c *Client) ApplyWithin(ctx context.Context, limit time.Duration, steps ...
 		_, err = a.runForAllIDs(ctx)
 	}
 	return err
+}
+
+// SaveIDAsEarlierReleases has the grant's Once id remember only its records' names, as up to 0.5.0.
+func (g *Grant) SaveIDAsEarlierReleases() {
+	ids := *g.request.IDs
+	ids.Job = wire.NewMemo(g.claims(), nil)
+	g.request.IDs = &ids
 }

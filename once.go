@@ -14,9 +14,10 @@ import (
 )
 
 // Once makes a job safe to repeat. The id is saved together with the job's writes, and a later call
-// with it gets [ErrAlreadyCommitted], or [ErrIDReused] if the first had other records. Of an Apply, the
-// id also remembers the changes, and whether a condition refused them. A repeat is answered without
-// waiting for its records, also by TryAcquire.
+// with it gets [ErrAlreadyCommitted], or [ErrIDReused] if the first was another job.
+// Of an Apply, the id remembers the records, the changes, and whether a condition refused them. Of a job under held
+// locks it remembers the locks, so two such jobs on the same locks pass for one. An Apply never passes for a job under
+// held locks, nor the other way round. A repeat is answered without waiting for its records, also by TryAcquire.
 //
 // An id without a date is remembered for good, in about 48 bytes on every node. Once a shard has no room for more of
 // those, new ones give [ErrFull]. So a busy program should date its jobs with [Lock.Issued].
@@ -136,7 +137,11 @@ func heldIDs(ctx context.Context, locks []Lock, claims []wire.Claim) (*session.I
 	if wire.IDs(claims) == 0 {
 		return nil, nil
 	}
-	return idsOf(locks, claims, wire.NewMemo(claims, foreseen.Changes(ctx)).Done())
+	changes := foreseen.Changes(ctx)
+	if changes == nil {
+		changes = wire.UnknownChanges(claims)
+	}
+	return idsOf(locks, claims, wire.NewMemo(claims, changes).Done())
 }
 
 // endsJob reports whether an error says how the job of a Once id has ended.

@@ -117,7 +117,11 @@ func TestEachEndingOfAJobIsToldApart(t *testing.T) {
 			g := b.hold(id("failed"), lockledger.Exclusive(a.name))
 			g.Set(a.name, []byte("half a job"))
 			b.check(g.MarkFailed(b.ctx))
-			a.pays(id("failed"), lockledger.ErrJobFailed)
+			if strings.HasPrefix(a.label, "Apply") { // which is another job
+				a.pays(id("failed"), lockledger.ErrIDReused)
+			} else {
+				a.pays(id("failed"), lockledger.ErrJobFailed)
+			}
 			a.callsOff(id("failed"), lockledger.ErrJobFailed)
 
 			b.apply(lockledger.ErrCondition, id("refused"), lockledger.Add(a.name, -9).AtLeast(0))
@@ -129,6 +133,54 @@ func TestEachEndingOfAJobIsToldApart(t *testing.T) {
 			a.callsOff(id("elsewhere"), lockledger.ErrAlreadyCommitted)
 			b.has(a.name, fmt.Sprint(n+1))
 		}
+	}
+}
+
+func TestAnIDIsDoneOnlyForItsOwnKindOfJob(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2})
+	for _, a := range b.attempts() {
+		paid, applied := a.id("paid"), strings.HasPrefix(a.label, "Apply")
+		a.pays(paid, nil)
+		for call, pay := range payments {
+			want := lockledger.ErrIDReused
+			if applied == (call == "Apply") {
+				want = lockledger.ErrAlreadyCommitted
+			}
+			a.is("its id in "+call, pay(b, paid, a.name), want)
+		}
+		a.is("its id with a shared lock", errOf(b.Acquire(b.ctx, paid, lockledger.Shared(a.name))), lockledger.ErrIDReused)
+		a.callsOff(paid, lockledger.ErrAlreadyCommitted)
+
+		other := a.id("not done")
+		if applied {
+			b.check(b.hold(other, lockledger.Exclusive(a.name)).MarkFailed(b.ctx))
+		} else {
+			b.apply(lockledger.ErrCondition, other, lockledger.Add(a.name, -9).AtLeast(0))
+		}
+		a.pays(other, lockledger.ErrIDReused)
+		b.has(a.name, "1")
+	}
+}
+
+func TestAnIDThatAnEarlierReleaseSavedUnderHeldLocksIsDoneOnlyForSuchAJob(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2})
+	for _, a := range b.attempts() {
+		paid, want := a.id("paid"), lockledger.ErrAlreadyCommitted
+		if strings.HasPrefix(a.label, "Apply") {
+			want = lockledger.ErrIDReused
+		}
+		g := b.hold(paid, lockledger.Exclusive(a.name))
+		g.SaveIDAsEarlierReleases()
+		b.check(payHeld(b, a.name, g, nil))
+		b.has(a.name, "1")
+		a.pays(paid, want)
+		holder := b.hold(lockledger.Exclusive(a.name)) // so that the shard answers, and not the client
+		a.pays(paid, want)
+		b.check(holder.Release(b.ctx))
+		a.callsOff(paid, lockledger.ErrAlreadyCommitted)
+		b.has(a.name, "1")
 	}
 }
 

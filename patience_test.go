@@ -72,21 +72,27 @@ func TestARepeatBehindAHoldIsToldThatItsJobIsPaid(t *testing.T) {
 	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2})
 	for _, at := range [][2]int{{0, 0}, {0, 1}, {1, 0}} {
 		name := b.on(at[1], fmt.Sprint("a", at))
-		paid, refused := b.idOn(at[0], "paid"+name), b.idOn(at[0], "refused"+name)
+		id := func(job string) lockledger.Lock { return b.idOn(at[0], job+name) }
 		change, tooMuch, account := lockledger.Add(name, 1), lockledger.Add(name, -2).AtLeast(0), lockledger.Exclusive(name)
-		b.apply(nil, paid, change)
-		b.apply(lockledger.ErrCondition, refused, tooMuch)
+		b.apply(nil, id("applied"), change)
+		b.apply(lockledger.ErrCondition, id("refused"), tooMuch)
+		b.check(b.hold(id("committed"), account).Commit(b.ctx))
+		b.check(b.hold(id("failed"), account).MarkFailed(b.ctx))
 		_, err := b.Acquire(b.ctx, account)
 		b.check(err)
+		done, reused, other := lockledger.ErrAlreadyCommitted, lockledger.ErrIDReused, []lockledger.Lock{lockledger.Shared(b.on(at[1], "other"))}
 		for _, c := range []struct {
-			id     lockledger.Lock
-			change lockledger.Step
-			beside []lockledger.Lock
-			want   error
+			id              lockledger.Lock
+			change          lockledger.Step
+			beside          []lockledger.Lock
+			toApply, toHeld error
 		}{
-			{paid, change, nil, lockledger.ErrAlreadyCommitted},
-			{refused, tooMuch, nil, lockledger.ErrCondition},
-			{paid, tooMuch, []lockledger.Lock{lockledger.Shared(b.on(at[1], "other"))}, lockledger.ErrIDReused},
+			{id("applied"), change, nil, done, reused},
+			{id("refused"), tooMuch, nil, lockledger.ErrCondition, reused},
+			{id("applied"), tooMuch, other, reused, reused},
+			{id("committed"), change, nil, reused, done},
+			{id("failed"), change, nil, reused, lockledger.ErrJobFailed},
+			{id("committed"), change, other, reused, reused},
 		} {
 			locks := append([]lockledger.Lock{c.id, account}, c.beside...)
 			for call, try := range map[string]func(context.Context) error{
@@ -95,9 +101,13 @@ func TestARepeatBehindAHoldIsToldThatItsJobIsPaid(t *testing.T) {
 				"TryAcquire": func(ctx context.Context) error { _, err := b.TryAcquire(ctx, locks...); return err },
 				"Update":     func(ctx context.Context) error { return b.Update(ctx, nil, locks...) },
 			} {
+				want := c.toHeld
+				if call == "Apply" {
+					want = c.toApply
+				}
 				ctx, cancel := context.WithTimeout(b.ctx, 5*time.Second)
-				if err := try(ctx); !errors.Is(err, c.want) {
-					t.Errorf("with the id and the record in shards %v, %s gave %v, want %v", at, call, err, c.want)
+				if err := try(ctx); !errors.Is(err, want) {
+					t.Errorf("with the id and the record in shards %v, %s gave %v, want %v", at, call, err, want)
 				}
 				cancel()
 			}
@@ -145,11 +155,12 @@ func TestAnApplyThatWaitsWithoutLimitHearsThatItsJobWasPaidMeanwhile(t *testing.
 	t.Parallel()
 	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1})
 	id, account := lockledger.Once("job"), lockledger.Exclusive("a")
-	first, err := b.Acquire(b.ctx, id, account)
-	b.check(err)
+	holder := b.hold(account)
+	go func() { _, _ = b.Apply(b.ctx, id, lockledger.Add("a", 1)) }() // the first delivery
+	time.Sleep(time.Second)
 	go func() { _, _ = b.Acquire(b.ctx, account) }() // for good
 	time.Sleep(time.Second)
-	time.AfterFunc(time.Second, func() { _ = first.Commit(b.ctx) })
+	time.AfterFunc(time.Second, func() { _ = holder.Release(b.ctx) })
 	ctx, cancel := context.WithTimeout(b.ctx, 30*time.Second)
 	defer cancel()
 	if err := patient.Insist(ctx, func(ctx context.Context) error {

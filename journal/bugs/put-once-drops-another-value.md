@@ -12,4 +12,4 @@
 
 **Cost.** A repeated `put` whose value differs each time, such as the time of day, now exits with 1.
 
-**What is left.** A memo with no digest still fits any changes. `Update` and `Commit` do not know theirs beforehand, and a retry may rightly compute other values. If such a memo fitted no `Apply`, a job that was retried across the upgrade, or after its program had moved from `Update` to `Apply`, would be told to take a new id, and would be paid twice.
+**What was left,** until [update-passes-for-apply](update-passes-for-apply.md). A memo with no digest still fits any changes. `Update` and `Commit` do not know theirs beforehand, and a retry may rightly compute other values. If such a memo fitted no `Apply`, a job that was retried across the upgrade, or after its program had moved from `Update` to `Apply`, would be told to take a new id, and would be paid twice.

@@ -12,6 +12,7 @@ from typing import Any
 from unittest import mock
 
 from lockledger import Agent, AgentError, Grant
+from lockledger.changes import commits_in
 from transfer import Refused, post
 
 from .rig import BINARY, CLUSTER, SOCKET, AgentTest, Program, agent, put
@@ -46,6 +47,28 @@ class CallsTest(AgentTest):
         self.assertEqual(second.writes, [("fed/a", "5", None, 2), ("fed/b", "", b"\xff", 2)])
         self.assertEqual([c.writes for c in agent.changes("fed/", first.cursor, until_now=True)], [second.writes])
         self.assertEqual([c.writes for c in agent.changes("fed/", second.cursor, until_now=True, progress=True)], [[]])
+
+    def test_a_partial_commit_is_marked(self) -> None:
+        start = agent.cursor()
+        agent.apply([{"name": "parts/a", "add": 1}])
+        page = agent.call("Changes", {"prefix": "parts/", "after": start})
+        while not page["commits"]:
+            page = agent.call("Changes", {"prefix": "parts/", "after": page["cursor"]})
+        page["commits"].append({**page["commits"][0], "partial": True})  # only an altered client makes one
+        self.assertEqual([commit.partial for commit in commits_in(page, False)], [False, True])
+
+    def test_an_update_and_an_apply_are_never_the_same_job(self) -> None:
+        def update(job: str) -> None:
+            agent.update({"exclusive": ["kinds"], "once": job}, lambda grant: grant.set("kinds", "1"))
+
+        def apply(job: str) -> None:
+            agent.apply([{"name": "kinds", "text": "1"}], job)
+
+        for first, second in (update, apply), (apply, update):
+            first(first.__name__)
+            with self.assertRaises(AgentError) as refused:
+                second(first.__name__)
+            self.assertEqual(refused.exception.reason, "id-reused")
 
     def test_changes_start_at_the_call_though_the_agent_is_away(self) -> None:
         def add(job: str) -> None:

@@ -216,6 +216,35 @@ func TestEachEndingHasItsAnswer(t *testing.T) {
 	}
 }
 
+func TestAMemoWithoutChangesFitsAnApplyOnlyBeforeRules5(t *testing.T) {
+	records := []wire.Claim{{Mode: lock.Exclusive, Name: []byte("a")}}
+	memo := func(changes []byte) wire.Memo { return wire.NewMemo(records, changes) }
+	held, put := memo(wire.UnknownChanges(records)), memo(wire.EncodeChanges(wire.Change{Action: wire.Put}))
+	for _, c := range []struct {
+		rules  uint16
+		stored wire.Memo
+		want   [3]string // to a job under held locks, the command put, and an Apply
+	}{
+		{4, memo(nil), [3]string{"spent", "spent", "spent"}},
+		{5, memo(nil), [3]string{"spent", "spent", "reused"}},
+		{5, wire.Memo{}, [3]string{"spent", "spent", "spent"}}, // of format 1
+		{5, wire.Unclear, [3]string{"too old", "too old", "too old"}},
+		{5, wire.CallOff, [3]string{"called off", "called off", "called off"}},
+		{4, held, [3]string{"spent", "reused", "reused"}},
+		{5, held, [3]string{"spent", "reused", "reused"}},
+		{5, put, [3]string{"reused", "spent", "spent"}},
+	} {
+		l := onceLogUnder(t, c.rules)
+		ask(l, lt.Acquire(1, lock.Exclusive, onceID), lt.Commit(1, string(c.stored[:])))
+		for i, asker := range []wire.Memo{held, put, put.OfApply()} {
+			op := lt.Acquire(1, lock.Shared, onceID)
+			if op.Verb, op.Job = wire.Look, asker; ask(l, op) != c.want[i] {
+				t.Errorf("under rules %d, %x tells %x %q, want %q", c.rules, c.stored, asker, ask(l, op), c.want[i])
+			}
+		}
+	}
+}
+
 // deliveries sends a pool of dated jobs again and again to one shard, whose clocks do anything.
 type deliveries struct {
 	*lt.Log

@@ -124,7 +124,7 @@ func (l *lane) repeats(s *session, op *wire.Op) wire.Answer {
 	}
 	for i := 0; i < len(op.Claims) && wire.IsOnce(op.Claims[i].Name); i++ { // ids sort first
 		if memo, spent := l.ids.find(l.searchFor(op.Claims[i].Name)); spent && l.may(s, cluster.Worker) {
-			return l.repeat(memo, op.Plan.Memo)
+			return l.repeat(memo, op.Plan.Memo.OfApply())
 		}
 	}
 	return 0

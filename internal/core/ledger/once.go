@@ -142,6 +142,8 @@ func (l *Ledger) keepID(id *spentID, issued date) {
 // repeat is what a job is told when its id has a memo.
 func (l *Ledger) repeat(memo, job wire.Memo) wire.Answer {
 	switch {
+	case l.has(wire.AppliesToldFromHeldJobs):
+		return memo.RepeatOfKind(job)
 	case l.has(wire.JobsWithoutRecordsCompared):
 		return memo.Repeat(job)
 	case l.has(wire.IDEndings):

@@ -396,7 +396,7 @@ func (m *reference) acquire(id wire.SessionID, op wire.Op, sent int64) wire.Answ
 		}
 		for _, c := range op.Claims {
 			if id, spent := m.spent[string(c.Name)]; spent && m.rules >= 2 && op.Verb == wire.Apply && !op.Plan.Memo.Alone() {
-				return m.repeat(id.memo, op.Plan.Memo)
+				return m.repeat(id.memo, op.Plan.Memo.OfApply())
 			}
 		}
 		m.jobs[refJob{id, op.Number}] = op
@@ -600,9 +600,12 @@ func (m *reference) enter(name []byte, r refRecord, kind lock.Kind, t refTicket)
 }
 
 func (m *reference) repeat(memo, job wire.Memo) wire.Answer {
-	if m.rules >= 4 {
+	switch {
+	case m.rules >= 5:
+		return memo.RepeatOfKind(job)
+	case m.rules == 4:
 		return memo.Repeat(job)
-	} else if m.rules == 3 {
+	case m.rules == 3:
 		return memo.RepeatOrQuestion(job)
 	}
 	return memo.Answer(job)

@@ -64,7 +64,7 @@ func aboutIDs(how error, claims []wire.Claim) error {
 
 // Repeated is the error of a job that has been granted the id of a claim, and found it spent.
 func Repeated(claim wire.Claim, rec *Record, job wire.Memo) error {
-	return aboutIDs(refusal(wire.ReadMemo(rec.Value).Repeat(job)), []wire.Claim{claim})
+	return aboutIDs(refusal(wire.ReadMemo(rec.Value).RepeatOfKind(job)), []wire.Claim{claim})
 }
 
 // id returns the id that the ith claim names, or nil if it names a record.

@@ -29,7 +29,23 @@ func EncodeChanges(changes ...Change) []byte {
 	return c.Rest()
 }
 
-// NewMemo describes a job. Its changes are nil if they are not known beforehand.
+// UnknownChanges stands for the changes of a job that works them out under its locks: it gives the mode of each record.
+// It differs from all that EncodeChanges gives, so no Apply passes for such a job. It is nil for a job that names no record.
+func UnknownChanges(claims []Claim) []byte {
+	records := claims[IDs(claims):]
+	if len(records) == 0 {
+		return nil
+	}
+	modes := append(make([]byte, 0, len(heldLabel)+len(records)), heldLabel...)
+	for i := range records {
+		modes = append(modes, byte(records[i].Mode))
+	}
+	return modes
+}
+
+const heldLabel = "held"
+
+// NewMemo describes a job. With nil for its changes, it fits any job on the same records.
 func NewMemo(claims []Claim, changes []byte) (m Memo) {
 	var room [128]byte
 	c := codec.Writer(room[:0])
@@ -82,6 +98,26 @@ func (m Memo) Answer(job Memo) Answer {
 		return Refused
 	}
 	return Spent
+}
+
+// No saved memo starts with this.
+const memoOfApply = 255
+
+// OfApply returns the memo with which an Apply asks about its id. That of a call-off stays as it is.
+func (m Memo) OfApply() Memo {
+	if m[memoChanges] != 0 {
+		m[0] = memoOfApply
+	}
+	return m
+}
+
+// RepeatOfKind is Repeat from AppliesToldFromHeldJobs on. Up to 0.5.0, jobs under held locks saved no digest of their
+// changes. Such a memo has to fit any of those on its records, but it is never an Apply's.
+func (m Memo) RepeatOfKind(job Memo) Answer {
+	if job[0] == memoOfApply && m[memoNames] != 0 && m[memoChanges] == 0 && m != Unclear {
+		return Reused
+	}
+	return m.Repeat(job)
 }
 
 func differ(a, b []byte) bool { return a[0] != 0 && b[0] != 0 && string(a) != string(b) }

@@ -164,4 +164,6 @@ const (
 const (
 	// NumbersEndLines lets Add read a number that has one final line end, as shells write it.
 	NumbersEndLines Feature = 5
+	// AppliesToldFromHeldJobs answers Reused to an Apply whose id an earlier release saved under held locks.
+	AppliesToldFromHeldJobs Feature = 5
 )

@@ -65,6 +65,12 @@ func testOutcomes(t *testing.T, c *local.Cluster) {
 		expectRefusal(t, connect.CodeAlreadyExists, "", paid.apply())
 		expectRefusal(t, connect.CodeAlreadyExists, "", paid.callOff())
 		expectRefusal(t, connect.CodeInvalidArgument, "id-reused", second(paid.acquire("another")))
+		expectRefusal(t, connect.CodeInvalidArgument, "id-reused", second(paid.acquire(paid.id)))
+
+		held := job("held")
+		expect(t, ok, a.commit(must(held.acquire(held.id)), text(held.id, "1")))
+		expectRefusal(t, connect.CodeAlreadyExists, "", second(held.acquire(held.id)))
+		expectRefusal(t, connect.CodeInvalidArgument, "id-reused", held.apply())
 
 		off := job("off")
 		expect(t, ok, off.callOff())
