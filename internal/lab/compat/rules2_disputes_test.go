@@ -69,8 +69,10 @@ func TestRules2ArchiveProofsAndExhibitsSayWhatTheySaid(t *testing.T) {
 
 func TestEveryVectorOfRules2Evidence(t *testing.T) { checkEvidenceVectors(t, rulesTwo) }
 
-func TestEveryVectorOfRules2Proofs(t *testing.T) {
-	eachVector(t, rulesTwo, "proofs.json", func(v *vector, f *cluster.File, b []byte) {
+func TestEveryVectorOfRules2Proofs(t *testing.T) { checkProofVectors(t, rulesTwo) }
+
+func checkProofVectors(t *testing.T, fixture string) {
+	eachVector(t, fixture, "proofs.json", func(v *vector, f *cluster.File, b []byte) {
 		got, err := verify.Proof(f, b)
 		if (err != nil) != (v.Failure != "") || err == nil && len(got.Entries) != len(v.Entries) {
 			t.Fatalf("%s: %+v and %v, want %d entries and %q", v.Name, got, err, len(v.Entries), v.Failure)

@@ -1,6 +1,7 @@
 package compat
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -13,13 +14,15 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
 
-// This file opens all that 0.4.0 stored.
+// This file opens all that 0.4.0 stored. The fixture of 0.5.0 has the same parts, and rules4_test.go checks them likewise.
 
 const rulesThree = "testdata/rules3"
 
-func TestRules3NodesLoadWhatTheyHad(t *testing.T) {
+func TestRules3NodesLoadWhatTheyHad(t *testing.T) { checkNodesLoad(t, rulesThree) }
+
+func checkNodesLoad(t *testing.T, fixture string) {
 	t.Parallel()
-	root := unpackClusters(t, rulesThree)
+	root := unpackClusters(t, fixture)
 	for path, want := range decode[map[string]string](string(read(root, "nodes.json"))) {
 		dir, name := filepath.Split(filepath.Join(root, path))
 		if got := load(dir, cluster.Node{Name: name}).String(); got != want {
@@ -29,16 +32,21 @@ func TestRules3NodesLoadWhatTheyHad(t *testing.T) {
 }
 
 func TestRules3ClusterAndBackupsServeEveryRecordAndID(t *testing.T) {
+	checkClusterAndBackups(t, rulesThree, func(context.Context, *testing.T, *lockledger.Client, string) {})
+}
+
+// checkClusterAndBackups runs the stopped cluster from its disks, and a restore of each backup. It gives more a client of each, and the directory.
+func checkClusterAndBackups(t *testing.T, fixture string, more func(ctx context.Context, t *testing.T, c *lockledger.Client, dir string)) {
 	t.Parallel()
 	for _, from := range []string{"disks", "stopped", "changed"} {
 		t.Run(from, func(t *testing.T) {
-			root := unpackClusters(t, rulesThree)
+			root := unpackClusters(t, fixture)
 			dir := filepath.Join(root, "stopped")
 			_, want := backedUp(dir + ".backup")
 			if from != "disks" {
 				old := filepath.Join(root, from)
 				_, want = backedUp(old + ".backup")
-				dir = filepath.Join(root, "restored")
+				dir = filepath.Join(t.TempDir(), "restored")
 				must(command(t, "restore", old+".backup", "--owner", filepath.Join(old, "owner"), "--local", dir))
 			}
 			_, file := adopt(dir)
@@ -66,6 +74,7 @@ func TestRules3ClusterAndBackupsServeEveryRecordAndID(t *testing.T) {
 					t.Errorf("the dated job: %v", err)
 				}
 			}
+			more(ctx, t, c, dir)
 		})
 	}
 }
@@ -73,13 +82,18 @@ func TestRules3ClusterAndBackupsServeEveryRecordAndID(t *testing.T) {
 func TestRules3ArchiveProofsExhibitsAndClaimSayWhatTheySaid(t *testing.T) {
 	t.Parallel()
 	root := unpackClusters(t, rulesThree)
-	run := func(line string) any {
-		return decode[any](must(commandIn(t, root, strings.Fields(line+" --json --cluster changed/owner/cluster.json")...)))
-	}
 	said := decode[map[string]any](string(read(root, "said.json")))
 	// That release took a gateway's time off each reply, and an audit now gives it as the worker saw it. Only these two medians have such calls.
 	for _, class := range []string{"reads", "writes"} {
 		delete(said["audit --archive archive"].(map[string]any)[class].(map[string]any)["provider"].(map[string]any), "p50_ms")
+	}
+	checkSaid(t, root, said)
+}
+
+// checkSaid repeats each command whose output the released program has saved.
+func checkSaid(t *testing.T, root string, said map[string]any) {
+	run := func(line string) any {
+		return decode[any](must(commandIn(t, root, strings.Fields(line+" --json --cluster changed/owner/cluster.json")...)))
 	}
 	for line, want := range said {
 		stillSays(t, line, run(line), want)
