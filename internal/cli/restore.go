@@ -26,6 +26,7 @@ func init() {
 lockledger up --dir restored
 
 lockledger restore monday.backup --archive cluster/archive --cut 1204-9f3c2a71d0b4e655   # see what that keeps
+lockledger restore monday.backup --archive cluster/archive --to-end --owner cluster/owner --local restored
 
 lockledger nonce --dir /var/lib/lockledger/witness                   # each site
 lockledger restore monday.backup --owner owner --out public \

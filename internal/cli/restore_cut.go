@@ -16,24 +16,25 @@ import (
 
 // ReplayFlags is embedded by restore.
 type ReplayFlags struct {
-	Archive string      `placeholder:"DIR" help:"Go on from the backup through this archive, up to --cut or --until. Every site needs it and the cut too."`
+	Archive string      `placeholder:"DIR" help:"Go on from the backup through this archive, up to --cut, --until or --to-end. Every site needs it and the cut too."`
 	Cut     feed.Cursor `placeholder:"CUT" help:"With --archive: end exactly at this cut. History prints the cut before each write, and the cursor of an export or of changes --cursor is one too."`
 	Until   time.Time   `placeholder:"TIME" help:"With --archive: look up the cut that keeps what history dates before this time, such as 2027-01-05T09:00:00.250Z."`
+	ToEnd   bool        `help:"With --archive: keep all that it has, but for half of a transfer across shards and what follows that."`
 }
 
 func (f *ReplayFlags) check() error {
 	switch {
-	case !f.Cut.IsZero() && !f.Until.IsZero():
-		return errors.New("give --cut or --until, not both")
-	case (f.Archive == "") != (f.Cut.IsZero() && f.Until.IsZero()):
-		return errors.New("--archive and --cut or --until go together")
+	case !f.Cut.IsZero() && !f.Until.IsZero(), f.ToEnd && (!f.Cut.IsZero() || !f.Until.IsZero()):
+		return errors.New("give only one of --cut, --until and --to-end")
+	case (f.Archive == "") != (f.Cut.IsZero() && f.Until.IsZero() && !f.ToEnd):
+		return errors.New("--archive and one of --cut, --until and --to-end go together")
 	}
 	return nil
 }
 
 // replay opens a backup and goes on through the archive.
 func (f *ReplayFlags) replay(ctx context.Context, path string, known []*cluster.File) (*backup.Backup, error) {
-	target := follow.Target{Cut: f.Cut.Cut, Until: f.Until}
+	target := follow.Target{Cut: f.Cut.Cut, Until: f.Until, ToEnd: f.ToEnd}
 	if f.Cut.Step != 0 {
 		target.Inside = &f.Cut.Shard
 	}
@@ -65,10 +66,24 @@ func printCut(b *backup.Backup) {
 		}
 		fmt.Fprintf(stdout, "Shard %d ends with batch %d, %s.\n  Last write kept: %s.\n  First write dropped: %s.\n",
 			shard, edge.Batch, when, describeWrite(edge.Kept, "none since the backup"), dropped)
+		if end := edge.End; end != nil && end.Needs != nil {
+			fmt.Fprintf(stdout, "  NOT KEPT: batches %d to %d, since the first depends on batch %d of shard %d, which %s. They may hold half a transfer.\n",
+				edge.Batch+1, end.Last, end.Needs.Batch, end.Needs.Shard, whyMissing(b.Edges, *end.Needs))
+		}
+	}
+	if b.Edges[0].End != nil {
+		fmt.Fprintln(stdout, "That is the archive's last cut. Writes that it never got are lost, and each shard's archive ends at its own time.")
 	}
 	for _, unread := range b.Unread {
 		fmt.Fprintf(stdout, "Not read from the archive: %v. A job that was stopped there stays so only if a later state remembers it.\n", unread)
 	}
+}
+
+func whyMissing(edges []follow.Edge, batch follow.BatchID) string {
+	if batch.Batch > edges[batch.Shard].End.Last {
+		return "the archive lacks"
+	}
+	return "is not kept"
 }
 
 func describeWrite(w *follow.Write, none string) string {

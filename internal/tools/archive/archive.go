@@ -128,6 +128,21 @@ func (a *Archive) Log(shard uint16, after uint64) (follow.Source, error) {
 	return nil, cmp.Or(err, fmt.Errorf("the archive lacks the log of shard %d after batch %d; one that is running can be 30 s behind", shard, after))
 }
 
+// Ends returns the last batch that the index of each shard lists.
+func (a *Archive) Ends() ([]uint64, error) {
+	ends := make([]uint64, len(a.file.Shards))
+	for shard := range ends {
+		runs, err := a.index(uint16(shard))
+		if err != nil {
+			return nil, err
+		}
+		for _, r := range runs {
+			ends[shard] = r.Last
+		}
+	}
+	return ends, nil
+}
+
 // NextState returns the first saved state from a batch on that can be read, and the unbroken log that follows it.
 // The state is nil if there is none. The error says why any were passed over.
 func (a *Archive) NextState(shard uint16, from uint64) (*ledger.Ledger, follow.Source, error) {

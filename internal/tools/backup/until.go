@@ -35,6 +35,11 @@ func OpenUntil(ctx context.Context, path, archiveDir string, target follow.Targe
 	if err != nil {
 		return nil, err
 	}
+	if target.ToEnd {
+		if target.Listed, err = kept.Ends(); err != nil {
+			return nil, err
+		}
+	}
 	stopped, err := findStopped(ctx, file, signed.ledgers, kept)
 	if err != nil {
 		return nil, err

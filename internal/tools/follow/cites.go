@@ -22,11 +22,18 @@ const (
 	absurd = 1 << 32
 )
 
+// nextLook is the first batch, from one on, after which a replay looks at its ledger's cites.
+func (k *track) nextLook(batch uint64) uint64 {
+	return k.start + (batch-k.start+lookEvery-1)/lookEvery*lookEvery
+}
+
+// beyond reports whether a cited batch is after a shard's last, and could exist.
+func beyond(last, cited uint64) bool { return cited > last && cited-last <= absurd }
+
 // noteCites adds what a ledger, which stands at a batch, needs from beyond the cut.
 func (t *tracks) noteCites(k *track, at uint64) {
 	for need := range k.Ledger.Cited {
-		goal := t.all[need.Shard].goal
-		if _, known := k.cites[need]; !known && need.Index > goal && need.Index-goal <= absurd {
+		if _, known := k.cites[need]; !known && beyond(t.all[need.Shard].goal, need.Index) {
 			k.cites[need] = at
 		}
 	}
@@ -90,9 +97,9 @@ func (t *tracks) ruleOut(ctx context.Context, vouchers []Vouchers) error {
 			}
 		}
 		for shard, need := range latest {
-			if follows, err := t.follows(ctx, t.all[shard], k, k.cites[need]); err != nil {
+			if cited, err := t.lastCited(ctx, t.all[shard], k, k.cites[need]); err != nil {
 				return err
-			} else if !follows {
+			} else if cited == 0 {
 				return fmt.Errorf("a transfer might be half there: by batch %d of shard %d, session %v depends on batch %d of shard %d, whose archive ends at batch %d; "+
 					"give an archive that reaches further, or an earlier cut", k.cites[need], k.shard, need.Session, need.Index, shard, t.all[shard].digests.scan.at)
 			}
@@ -101,25 +108,23 @@ func (t *tracks) ruleOut(ctx context.Context, vouchers []Vouchers) error {
 	return nil
 }
 
-// follows reports whether a shard's archive ends after a batch of another, as a true cite of that or a later one shows.
-func (t *tracks) follows(ctx context.Context, k, other *track, batch uint64) (bool, error) {
-	theirs := digests{tracks: t, shard: other.shard, after: max(batch, other.start+1) - 1}
-	s, err := t.scan(k.shard, k.start)
-	for err == nil && s.at < k.digests.scan.at {
-		var b scanned
-		if b, err = s.next(ctx); err != nil {
-			break
-		}
+// lastCited returns the last batch of another shard, from one on, that a shard's archive truly cites, or zero.
+// That archive ends after the batch was made, so up to there the other shard cannot truly cite anything beyond it.
+func (t *tracks) lastCited(ctx context.Context, k, other *track, from uint64) (last uint64, failed error) {
+	theirs := digests{tracks: t, shard: other.shard, after: max(from, other.start+1) - 1}
+	_ = t.read(ctx, k, func(b scanned) { // log that cannot be read is an earlier end
 		for _, c := range b.cites(t.file) {
-			if c.shard != other.shard || c.Index <= theirs.after {
+			if c.shard != other.shard || c.Index <= max(theirs.after, last) {
 				continue
 			}
-			if digest, found, err := theirs.of(ctx, c.Index); err != nil || found && digest == c.Hash {
-				return err == nil, err
+			if digest, found, err := theirs.of(ctx, c.Index); err != nil {
+				failed = err
+			} else if found && digest == c.Hash {
+				last = c.Index
 			}
 		}
-	}
-	return false, err
+	})
+	return last, cmp.Or(context.Cause(ctx), failed)
 }
 
 // digests has those of a shard's batches after one, as far as they have been asked for.
@@ -133,11 +138,13 @@ type digests struct {
 }
 
 // of finds none beyond the archive. Log that cannot be read is an earlier end.
-func (d *digests) of(ctx context.Context, batch uint64) (_ sig.Hash, found bool, err error) {
+func (d *digests) of(ctx context.Context, batch uint64) (_ sig.Hash, found bool, _ error) {
 	if d.scan == nil {
-		if d.scan, err = d.tracks.scan(d.shard, d.after); err != nil {
+		s, err := d.tracks.scan(d.shard, d.after)
+		if err != nil {
 			return sig.Hash{}, false, err
 		}
+		d.scan = s
 	}
 	for d.scan.at < batch && !d.ended {
 		b, err := d.scan.next(ctx)

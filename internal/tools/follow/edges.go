@@ -22,6 +22,8 @@ type Edge struct {
 	Dropped *Write
 	// Unread is why the log after the cut could not be replayed.
 	Unread error
+	// End may be set if the cut is the archive's last, and is if that was asked for.
+	End *End
 }
 
 // Write is one record's, or the spending of a Once id.

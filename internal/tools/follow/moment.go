@@ -168,13 +168,13 @@ func (t *tracks) lookUp(ctx context.Context, k *track, moment time.Time) error {
 	case ctx.Err() != nil:
 		return context.Cause(ctx)
 	case last == k.start:
-		return errors.New("the archive ends, or has a gap, at the backup; one that is running can be 30 s behind")
+		return fmt.Errorf("%w, at the backup; one that is running can be 30 s behind", errArchiveEnds)
 	case p.before == 0:
 		return errors.New("the backup is not from before that time; give an older one")
 	case why != nil && len(sides) > 0:
 		return refuse(why, k.shard, sides...)
 	case p.after == 0:
-		return fmt.Errorf("the archive ends, or has a gap, at %s", stamp(p.end.earliest))
+		return fmt.Errorf("%w, at %s", errArchiveEnds, stamp(p.end.earliest))
 	}
 	k.goal, k.limit = p.before, p.after-1
 	return nil

@@ -18,15 +18,21 @@ import (
 
 // This file replays each shard on from a backup to a cut.
 
-var errOtherHistory = errors.New("the archive does not go on from the backup's last batch, so they are of different histories")
+var (
+	errOtherHistory = errors.New("the archive does not go on from the backup's last batch, so they are of different histories")
+	errArchiveEnds  = errors.New("the archive ends, or has a gap")
+)
 
 // Logs gives a shard's log after any batch.
 type Logs func(shard uint16, after uint64) (Source, error)
 
-// Target says where a replay from a backup ends: at a cut or, if there is none, at the one that is looked up for a time.
+// Target says where a replay from a backup ends: at a cut, at the one that is looked up for a time, or at the archive's last.
 type Target struct {
 	Cut   feed.CutID
 	Until time.Time
+	ToEnd bool
+	// Listed goes with ToEnd. It has the last batch that the archive lists for each shard, even after a gap.
+	Listed []uint64
 	// Inside is set for a cursor that lies inside this shard's batch after the cut, and so is refused.
 	Inside *uint16
 }
@@ -61,7 +67,9 @@ func Reach(ctx context.Context, file *cluster.File, ledgers []*ledger.Ledger, vo
 		refusal.Sides, err = t.cutsBefore(ctx, false, refusal.batches...)
 		return nil, errors.Join(refusal, err)
 	}
-	if err != nil {
+	if errors.Is(err, errArchiveEnds) {
+		return nil, t.offerEnd(ctx, err)
+	} else if err != nil {
 		return nil, err
 	}
 	return t.finish(ctx, ledgers, vouchers)
@@ -72,6 +80,7 @@ type tracks struct {
 	logs   Logs
 	target Target
 	all    []*track
+	ends   []End // set if the target is the last cut
 	// liars have cited a digest that is not the batch's.
 	liars map[wire.SessionID]bool
 }
@@ -119,6 +128,11 @@ func (t *tracks) scan(shard uint16, after uint64) (*scan, error) {
 }
 
 func (t *tracks) reach(ctx context.Context) error {
+	if t.target.ToEnd {
+		if err := t.aimAtEnd(ctx); err != nil {
+			return err
+		}
+	}
 	err := t.each(func(k *track) (err error) {
 		if t.target.Cut.IsZero() {
 			err = t.lookUp(ctx, k, t.target.Until)
@@ -181,13 +195,13 @@ func (t *tracks) refuseInside(ctx context.Context, shard uint16) error {
 }
 
 func beyondArchive(batch uint64) error {
-	return fmt.Errorf("the archive ends, or has a gap, before batch %d; one that is running can be 30 s behind", batch)
+	return fmt.Errorf("%w, before batch %d; one that is running can be 30 s behind", errArchiveEnds, batch)
 }
 
 func (t *tracks) advance(k *track) error {
 	for {
 		at := k.Ledger.Tip().Index
-		if at == k.goal || (at-k.start)%lookEvery == 0 {
+		if at == k.goal || at == k.nextLook(at) {
 			t.noteCites(k, at)
 		}
 		if at == k.goal {
@@ -208,10 +222,13 @@ func (t *tracks) lookBeyond(ctx context.Context) error {
 	for _, k := range t.all { // one at a time, since each reads the others, and may need a copy of its shard
 		k.edge.Unread = t.findDropped(k)
 	}
-	if t.target.Cut.IsZero() {
+	if t.target.Cut.IsZero() || t.ends != nil {
 		return nil
 	}
-	return t.together(ctx)
+	if err := t.together(ctx); err != nil && !t.isEnd(ctx) {
+		return err
+	}
+	return nil
 }
 
 // finish completes the transfers that are under way, and says where each shard ends.
@@ -221,7 +238,9 @@ func (t *tracks) finish(ctx context.Context, ledgers []*ledger.Ledger, vouchers 
 	for _, k := range t.all {
 		tip := k.Ledger.Tip()
 		c.Batches = append(c.Batches, tip.Index)
-		k.edge.Batch = tip.Index
+		if k.edge.Batch = tip.Index; t.ends != nil {
+			k.edge.End = &t.ends[k.shard]
+		}
 		if at := cmp.Or(k.edge.Latest, time.Unix(0, k.baseTime).UTC()); at.Unix() > 0 && at.After(c.Time) {
 			c.Time = at
 		}

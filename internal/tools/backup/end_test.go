@@ -1,0 +1,53 @@
+package backup
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/lockledger/lockledger/internal/core/ledger"
+	"github.com/lockledger/lockledger/internal/tools/archive"
+	"github.com/lockledger/lockledger/internal/tools/follow"
+	"github.com/lockledger/lockledger/internal/tools/follow/followtest"
+)
+
+func TestNeitherAGapNorDamagePassesForTheEndOfAnArchive(t *testing.T) {
+	d, dir := newJobLog(t), t.TempDir()
+	d.Put(1, "in the backup", "v")
+	d.backUp()
+	keeper, err := archive.Keep(dir, d.File)
+	check(t, err)
+	defer keeper.Close()
+	log, _, err := keeper.Resume(t.Context(), 0)
+	check(t, err)
+	add := func(first int) {
+		check(t, log.Add(followtest.Stretch(d.Log, first, len(d.Batches)), d.Ledger))
+		check(t, log.Flush())
+	}
+	refused := func(why string) {
+		t.Helper()
+		if _, err := OpenUntil(t.Context(), d.backup, dir, follow.Target{ToEnd: true}); err == nil || !strings.Contains(err.Error(), why) || !strings.Contains(err.Error(), "--cut ") {
+			t.Errorf("got %v, want %q and a cut", err, why)
+		}
+	}
+	check(t, log.Begin(ledger.New(d.File, 0)))
+	add(1)
+	last := len(d.Batches) + 1
+	d.Put(2, "in the last file", "v")
+	add(last)
+	if b, err := OpenUntil(t.Context(), d.backup, dir, follow.Target{ToEnd: true}); err != nil || b.Records != 2 {
+		t.Errorf("the whole archive gives %+v, %v", b, err)
+	}
+
+	d.Put(3, "in the gap", "v")
+	check(t, log.Begin(d.Ledger))
+	d.Stamp()
+	add(len(d.Batches))
+	refused("it has a gap there")
+
+	damaged := filepath.Join(dir, "shard-0", fmt.Sprintf("log-%012d", last))
+	check(t, os.Truncate(damaged, 40))
+	refused(damaged)
+}

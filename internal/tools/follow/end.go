@@ -1,0 +1,121 @@
+package follow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/lockledger/lockledger/internal/protocol/feed"
+)
+
+// This file finds the last cut in an archive. Each shard's log ends at a moment of its own, so one may have half of a transfer
+// that another never got. It is taken back to before its first batch that depends on a missing one, and so on until none does.
+
+// End is how one shard's archive ends, and how much of it the last cut keeps.
+type End struct {
+	Last uint64 // the last batch that can be read, without a gap from the backup
+	// Needs is the batch outside the cut on which the first dropped one depends. It is nil if the cut keeps Last.
+	Needs *BatchID
+
+	keep feed.Mark
+	why  error // no more can be read
+}
+
+// findEnd returns the last cut, and how it ends in each shard.
+func (t *tracks) findEnd(ctx context.Context) (cut feed.CutID, _ []End, _ error) {
+	ends := make([]End, len(t.all))
+	_ = t.each(func(k *track) error {
+		e := &ends[k.shard]
+		e.keep = feed.MarkOf(k.start, k.base.Hash)
+		e.why = t.read(ctx, k, func(b scanned) { e.keep = feed.MarkOf(b.Header.Index, b.Position.Hash) })
+		e.Last = e.keep.Batch
+		return nil
+	})
+	for moved := len(ends) > 1; moved; {
+		before := slices.Clone(ends)
+		if err := t.each(func(k *track) error { return t.takeBack(ctx, k, before, &ends[k.shard]) }); err != nil {
+			return cut, nil, err
+		}
+		moved = !slices.EqualFunc(before, ends, func(a, b End) bool { return a.keep == b.keep })
+	}
+	for _, e := range ends {
+		cut.Shards = append(cut.Shards, e.keep)
+	}
+	return cut, ends, context.Cause(ctx)
+}
+
+// takeBack ends a shard before its first batch with a cite beyond what another keeps, unless the archive shows that cite to be false.
+func (t *tracks) takeBack(ctx context.Context, k *track, ends []End, e *End) error {
+	dropped, citedBack := make([]digests, len(ends)), map[uint16]uint64{}
+	for shard := range ends {
+		dropped[shard] = digests{tracks: t, shard: uint16(shard), after: ends[shard].keep.Batch}
+	}
+	mayBeTrue := func(c cite, batch uint64) (_ bool, err error) {
+		if c.Index <= ends[c.shard].Last {
+			digest, _, err := dropped[c.shard].of(ctx, c.Index)
+			return digest == c.Hash, err
+		}
+		if _, known := citedBack[c.shard]; !known {
+			citedBack[c.shard], err = t.lastCited(ctx, t.all[c.shard], k, batch)
+		}
+		// ruleOut dates a cite by the next look, and must come to the same answer.
+		return citedBack[c.shard] < min(k.nextLook(batch), e.keep.Batch), err
+	}
+	s, err := t.scan(k.shard, k.start)
+	for err == nil && s.at < e.keep.Batch {
+		var b scanned
+		if b, err = s.next(ctx); err != nil {
+			break
+		}
+		for _, c := range b.cites(t.file) {
+			if !beyond(ends[c.shard].keep.Batch, c.Index) {
+				continue
+			}
+			if needed, err := mayBeTrue(c, b.Header.Index); err != nil || needed {
+				e.keep, e.Needs = feed.MarkOf(b.Header.Index-1, b.Header.Prev), &BatchID{c.shard, c.Index}
+				return err
+			}
+		}
+	}
+	return err
+}
+
+// aimAtEnd makes the last cut the target. It fails if the archive goes on after a gap or damage, since that cut would then drop log that exists.
+func (t *tracks) aimAtEnd(ctx context.Context) (err error) {
+	if t.target.Cut, t.ends, err = t.findEnd(ctx); err != nil {
+		return err
+	}
+	return t.each(func(k *track) error {
+		e, listed := t.ends[k.shard], t.target.Listed[k.shard]
+		switch {
+		case errors.Is(e.why, errOtherHistory):
+			return e.why
+		case e.Last >= listed:
+			return nil
+		case errors.Is(e.why, io.EOF):
+			e.why = errors.New("it has a gap there")
+		}
+		return fmt.Errorf("the archive goes up to batch %d, but cannot be replayed after batch %d: %w\nGive a later backup, another copy of the archive, or this cut:\n"+
+			"  --cut %v   keeps what comes before that", listed, e.Last, e.why, t.target.Cut)
+	})
+}
+
+// isEnd reports whether the target is the last cut. Its shards need not end together, since no cut has more of any.
+func (t *tracks) isEnd(ctx context.Context) bool {
+	cut, ends, err := t.findEnd(ctx)
+	if err == nil && slices.Equal(cut.Shards, t.target.Cut.Shards) {
+		t.ends = ends
+	}
+	return t.ends != nil
+}
+
+// offerEnd adds the last cut to the error for a target that lies beyond the archive.
+func (t *tracks) offerEnd(ctx context.Context, why error) error {
+	cut, _, err := t.findEnd(ctx)
+	if err != nil {
+		return errors.Join(why, err)
+	}
+	return fmt.Errorf("%w\nTo keep all that it has, give --to-end, or this cut:\n  --cut %v", why, cut)
+}

@@ -1,0 +1,108 @@
+package follow_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/tools/follow"
+)
+
+func (a *archived) end() follow.Target {
+	return follow.Target{ToEnd: true, Listed: []uint64{uint64(len(a.stretches[0])), uint64(len(a.stretches[1]))}}
+}
+
+// Wherever each shard's archive ends, the last cut is the greatest of all that have the transfer whole, and a site can give it as a cut.
+func TestTheEndOfAnArchiveHasAllButHalfATransfer(t *testing.T) {
+	a := newArchived(t)
+	first := len(a.Disks[0].Batches)
+	a.Transfer(func(int) { a.pass(time.Millisecond) })
+	a.Put(0, 8, "{"+a.Names[0]+"}/later", "x")
+	a.pass(time.Millisecond)
+	all := a.stretches
+	var whole [][2]uint64
+	for home := first; home <= len(all[0]); home++ {
+		for pin := first; pin <= len(all[1]); pin++ {
+			if _, err := a.restore(t, a.cutAt(home, pin)); err == nil || !strings.Contains(err.Error(), "halve") {
+				whole = append(whole, [2]uint64{uint64(home), uint64(pin)})
+			}
+		}
+	}
+	outcomes := map[string]bool{}
+	for home := first; home <= len(all[0]); home++ {
+		for pin := first; pin <= len(all[1]); pin++ {
+			a.stretches[0], a.stretches[1] = all[0][:home], all[1][:pin]
+			cut, err := a.restore(t, a.end())
+			if err != nil {
+				t.Fatalf("with batches %d and %d: %v", home, pin, err)
+			}
+			want := make([]uint64, 2)
+			for _, w := range whole {
+				if w[0] <= uint64(home) && w[1] <= uint64(pin) {
+					want = []uint64{max(want[0], w[0]), max(want[1], w[1])}
+				}
+			}
+			got := a.Values(cut)
+			if outcomes[got[0]] = true; got[0] != got[1] || !slices.Equal(cut.Batches, want) {
+				t.Errorf("with batches %d and %d, it keeps %v and has %q, want %v", home, pin, cut.Batches, got, want)
+			}
+			for shard, edge := range cut.Edges {
+				last := uint64(len(a.stretches[shard]))
+				if needs := edge.End.Needs; edge.End.Last != last || (needs != nil) != (edge.Batch < last) || needs != nil && needs.Batch <= want[needs.Shard] {
+					t.Errorf("with batches %d and %d, it keeps %v, and says of shard %d: %+v", home, pin, want, shard, edge.End)
+				} else if needs != nil {
+					outcomes["taken back"] = true
+				}
+			}
+			if _, err := a.restore(t, follow.Target{Cut: cut.ID}); err != nil {
+				t.Errorf("with batches %d and %d, its cut is refused: %v", home, pin, err)
+			}
+		}
+	}
+	if len(outcomes) != 3 {
+		t.Errorf("the only outcomes are %v", outcomes)
+	}
+}
+
+func TestTheEndOfAnArchiveKeepsAShardThatGoesOnLonger(t *testing.T) {
+	a, _, early := inTurn(t, 3*time.Second)
+	a.stretches[1] = a.stretches[1][:early-1]
+	for _, target := range []follow.Target{a.end(), a.cutAt(len(a.stretches[0]), early-1)} {
+		if cut, err := a.restore(t, target); err != nil {
+			t.Error(err)
+		} else if got := a.Values(cut); got != [2]string{"after", "before"} || cut.Edges[1].End == nil {
+			t.Errorf("the cut has %q, and ends with %+v", got, cut.Edges[1])
+		}
+	}
+}
+
+func TestAFalseCiteCostsTheEndOfAnArchiveNothingOnceItIsShownFalse(t *testing.T) {
+	a := newArchived(t)
+	a.citeAhead(1_000_000)
+	lied := uint64(len(a.Disks[0].Batches))
+	a.pass(time.Millisecond)
+	if cut, err := a.restore(t, a.end()); err != nil || cut.Batches[0] != lied-1 {
+		t.Fatalf("while the cite may be true: %+v, %v", cut, err)
+	}
+	for range 400 {
+		a.pass(time.Millisecond)
+	}
+	a.Transfer(a.keep)
+	if cut, err := a.restore(t, a.end()); err != nil || !slices.Equal(cut.Batches, a.end().Listed) || a.Values(cut) != after {
+		t.Errorf("after a later transfer: %+v, %v", cut, err)
+	}
+}
+
+func TestWhatLiesBeyondAnArchiveIsRefusedWithItsLastCut(t *testing.T) {
+	a := newArchived(t)
+	a.pass(time.Millisecond)
+	last := a.cutAt(len(a.stretches[0]), len(a.stretches[1]))
+	afterGap := a.end()
+	afterGap.Listed[1] += 100
+	for want, target := range map[string]follow.Target{"give --to-end": {Until: a.moment(0).Add(time.Hour)}, "it has a gap there": afterGap} {
+		if _, err := a.restore(t, target); err == nil || !strings.Contains(err.Error(), want) || !strings.Contains(err.Error(), "--cut "+last.Cut.String()) {
+			t.Errorf("got %v, want %q and the cut %v", err, want, last.Cut)
+		}
+	}
+}
