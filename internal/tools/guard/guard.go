@@ -83,10 +83,11 @@ func gate(guard *os.File, argv []string) (int, error) {
 // serve is the guard's process. It returns once the whole job has ended.
 func serve(link *os.File, argv []string) (int, error) {
 	g := guard{holder: holder{link: link}, relay: newRelay()}
-	env, dismiss := postSweeper() // first, so that it is no part of the family
+	mark := newMark()
+	dismiss := postSweeper(mark) // first, so that it is no part of the family
 	defer dismiss()
 	var err error
-	if g.job, err = startFamily(asGate, argv, env, commandAttributes()); err != nil {
+	if g.job, err = startFamily(asGate, argv, append(os.Environ(), mark), commandAttributes()); err != nil {
 		return Failed, err
 	}
 	// Outside the group, the guard escapes what is sent to it, such as Ctrl-Z. Another group of the same

@@ -37,6 +37,13 @@ type Job struct {
 // Hold runs a job under a guard, and returns once none of its processes is left.
 // The error says why it has failed, if the command's own status does not.
 func Hold(job Job) (End, error) {
+	if anyGuardHidden() {
+		return holdBlind(job)
+	}
+	return hold(job)
+}
+
+func hold(job Job) (End, error) {
 	catchIn(job.Caught)
 	announced := catchAnnouncements()
 	f, err := startFamily(asGuard, job.Argv, job.Env, nil)

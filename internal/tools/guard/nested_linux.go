@@ -48,14 +48,30 @@ func takeName(name string) { _ = os.WriteFile("/proc/self/comm", []byte(name), 0
 
 // stoppers returns the guards of enclosing runs that have begun to stop their jobs, and whether any is still sending SIGTERM.
 func stoppers() (guards []int, sending bool) {
-	for pid := os.Getppid(); pid > 0; {
-		p := describe(pid)
+	for _, p := range ancestors() {
 		if p.name == stoppingName || p.name == stoppedName {
-			guards, sending = append(guards, pid), sending || p.name == stoppingName
-		}
-		if pid = p.parent; pid == 0 && errors.Is(syscall.Kill(p.pid, 0), syscall.ESRCH) { // its children have another parent by now
-			pid = os.Getppid()
+			guards, sending = append(guards, p.pid), sending || p.name == stoppingName
 		}
 	}
 	return guards, sending
+}
+
+func guardsInSight() (n int) {
+	for _, p := range ancestors() {
+		if strings.HasPrefix(procFile(p.pid, "cmdline"), string(asGuard)) {
+			n++
+		}
+	}
+	return n
+}
+
+func ancestors() (all []process) {
+	for pid := os.Getppid(); pid > 0; {
+		p := describe(pid)
+		all = append(all, p)
+		if pid = p.parent; pid == 0 && errors.Is(syscall.Kill(p.pid, 0), syscall.ESRCH) { // its children have another parent by now
+			all, pid = nil, os.Getppid()
+		}
+	}
+	return all
 }

@@ -30,7 +30,7 @@ func (f *family) kill() { _ = syscall.Kill(-f.head.Pid, syscall.SIGKILL) }
 
 // A sweeper needs /proc.
 
-func postSweeper() (env []string, dismiss func()) { return os.Environ(), func() {} }
+func postSweeper(string) (dismiss func()) { return func() {} }
 
 func sweep(*os.File, []string) (int, error) { return 0, nil }
 
@@ -68,4 +68,7 @@ func ignoreUncatchable() {}
 func catchAnnouncements() announcements { return nil }
 
 // An enclosing run is found only in /proc.
+
+func guardsInSight() int { return 0 }
+
 func stoppers() (guards []int, sending bool) { return nil, false }

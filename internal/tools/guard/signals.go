@@ -28,10 +28,10 @@ var kept = []syscall.Signal{
 	syscall.SIGURG, syscall.SIGPROF, 32, 33, 34, // Go's runtime and the C libraries reserve them
 }
 
-// asksToStop reports whether a signal ends the wait for what the command has left running.
-func asksToStop(s syscall.Signal) bool {
-	return slices.Contains([]syscall.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGABRT, syscall.SIGTERM}, s)
-}
+// stopSignals end the wait for what the command has left running.
+var stopSignals = []syscall.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGABRT, syscall.SIGTERM}
+
+func asksToStop(s syscall.Signal) bool { return slices.Contains(stopSignals, s) }
 
 // Backlog is how many signals can wait to be passed on.
 const Backlog = 64

@@ -1,7 +1,6 @@
 package guard
 
 import (
-	"crypto/rand"
 	"fmt"
 	"os"
 	"os/exec"
@@ -16,24 +15,23 @@ import (
 // So a shell waits for the guard's end, and then starts this program again as the sweeper.
 // That knows the job's processes by a mark in their environment.
 
-// postSweeper returns the environment for the job, and a function to call once the job has ended.
+// postSweeper returns a function to call once the job with that mark has ended.
 // Without a shell there is no sweeper.
-func postSweeper() (env []string, dismiss func()) {
+func postSweeper(mark string) (dismiss func()) {
 	program, err := os.Open(self())
 	if err != nil {
-		return os.Environ(), func() {}
+		return func() {}
 	}
 	defer program.Close()
-	mark := "LOCKLEDGER_JOB_" + rand.Text() + "=1" // a name of its own, so that an enclosing run's stays
 	ignored := strings.Trim(fmt.Sprintf("%d", passed), "[]")
 	script := fmt.Sprintf("trap '' %s %d; read line; exec %s 0 %s", ignored, uncatchable, asSweeper, mark)
 	waiter := exec.Command("/bin/sh", "-c", script) //nolint:gosec,noctx // every word is ours, and dismiss ends it
 	waiter.ExtraFiles, waiter.SysProcAttr = []*os.File{program}, &syscall.SysProcAttr{Setsid: true}
 	// Only this process has the pipe's other end.
 	if _, err := waiter.StdinPipe(); err != nil || waiter.Start() != nil {
-		return os.Environ(), func() {}
+		return func() {}
 	}
-	return append(os.Environ(), mark), func() {
+	return func() {
 		_ = waiter.Process.Kill() // both fail only if it has ended
 		_ = waiter.Wait()
 	}
