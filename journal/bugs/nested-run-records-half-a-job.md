@@ -14,4 +14,4 @@
 
 **Rejected.** Telling the inner `run` by a signal. A shell between the two can pass SIGTERM on before the outer guard's walk gets there, and a walk beforehand would use up a large job's grace.
 
-**Limits.** It needs `/proc`, so it does not hold on macOS, or for an inner `run` in another namespace of process ids.
+**Limits.** It needs `/proc`, so it does not hold on macOS, or for an inner `run` in another namespace of process ids. Those were [mended later](hidden-run-records-half-a-job.md).
