@@ -34,7 +34,7 @@ I expected the plain middle time to be sound, and it is not. A paused witness's 
 No rule without memory can tell that from one slow clock. A paused witness cannot keep agreeing, which is all that the 300 ms test.
 
 I also expected to delete the judge. An audit cannot do without it: with one wrong clock and one witness missing, every request near the end of a period would be `MAYBE OUTSIDE`.
-So it stays, for `audit` alone, and may only choose inside the plain range. It cannot overrule a majority, which ended the wrong dates in log of rules 1.
+So it stayed for `audit` alone, [until it too was deleted](bugs/audit-dates-a-second-early.md#the-second-fix-no-judge). It could only choose inside the plain range. It cannot overrule a majority, which ended the wrong dates in log of rules 1.
 Its look-ahead went too. A batch that waited for a paused witness now keeps both signers' times, which ended the wrong dates after a machine stood still.
 Those batches are all of the rise from 0.6%: without the time that they truly waited, the figure is 0.6% again.
 In the climate with a clock that is always wrong, the rise is from 0.98% to 1.19%, past the test's limit of 1%. Leaving out that time would ease the test, so the miss is a known issue. Three cures lost:

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/tools/audit"
 )
@@ -46,7 +47,7 @@ func (c *auditCommand) printDelays(r *audit.Report) {
 		if o.Evicted != "" {
 			did = fmt.Sprintf("evicted session %s, of the key %s", o.Evicted, o.Of.Label())
 		}
-		fmt.Fprintf(stdout, "At %s UTC, in batch %d of shard %d, %s %s.\n", o.Time.Format(millisLayout), o.Batch, o.Shard, o.By.Label(), did)
+		fmt.Fprintf(stdout, "At %s, in batch %d of shard %d, %s %s.\n", describeRange(o.Time, o.Latest, " UTC"), o.Batch, o.Shard, o.By.Label(), did)
 	}
 	if r.Unlisted > 0 {
 		fmt.Fprintf(stdout, "%d requests that are late or unconfirmed are in log of format 1. They are counted, but not listed.\n", r.Unlisted)
@@ -92,10 +93,18 @@ func (c *auditCommand) list(r *audit.Request) {
 		} else if r.InDoubt {
 			verdict = "in doubt"
 		}
-		line := fmt.Sprintf("%s  %-7s  %s  key %s  session %s  op %d  batch %d/%d", r.Called.Format(millisLayout), r.Class, verdict, r.Label(), r.Session, r.Op, r.Shard, r.Batch)
+		line := fmt.Sprintf("%s  %-7s  %s  key %s  session %s  op %d  batch %d/%d", describeRange(r.Called, r.Latest, ""), r.Class, verdict, r.Label(), r.Session, r.Op, r.Shard, r.Batch)
 		if r.Record != "" {
 			line += "  " + oneWord(r.Record)
 		}
 		fmt.Fprintln(stdout, line)
 	})
+}
+
+// describeRange gives one time in a zone, or bounds if there is a latest.
+func describeRange(earliest, latest time.Time, zone string) string {
+	if latest.IsZero() {
+		return earliest.Format(millisLayout) + zone
+	}
+	return describeBounds(earliest, latest)
 }

@@ -1,4 +1,4 @@
-# A clock that is set back during a stall misdated batches (partly open)
+# A clock that is set back during a stall misdated batches
 
 Found by [the generator of weather](until-trusts-jump-beside-distant-witness.md), in 5 of 2,000 logs.
 
@@ -19,7 +19,7 @@ The first batch after the stall looks like one whose later signer was paused. It
 | any witness's may be the wrong one | about 40 | 8 | 0 |
 | and machines stand still | not run | about 740 | 29 |
 
-**What is left.** Log of rules 1 has no settings, so its two stories stay the same bytes. One must be misdated, or both refused, and a lone jump ahead is the commoner fault.
+**What that left,** until [every reader took the range](audit-dates-a-second-early.md#the-second-fix-no-judge), which holds both stories. Log of rules 1 has no settings, so its two stories stay the same bytes. One must be misdated, or both refused, and a lone jump ahead is the commoner fault.
 A machine that stands still is missed if its witness's next time comes late by as much as its clock has lost, through a pause or a second stall. Up to there it has signed what a right clock would beside a paused witness.
 
 **A second fix.** The early clock used to win unless the next batch showed it behind, so it won when its witness was unheard, held up, or had its clock set. Under rules 2 it must now show that it is on time, or the batch is in doubt.

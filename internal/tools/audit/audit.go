@@ -237,7 +237,7 @@ func (s *auditor) beginAfter(index uint64, certified int64, unproved int) {
 
 // replay goes on to the first certificate at or after until.
 func (s *auditor) replay(ctx context.Context, l *ledger.Ledger, source follow.Source, until uint64) error {
-	r := follow.NewJudgedReplay(ctx, s.file, s.shard, l, source)
+	r := follow.NewReplay(ctx, s.file, s.shard, l, source)
 	defer r.Close()
 	for {
 		step, err := r.Step()
@@ -290,8 +290,8 @@ func (s *auditor) note(step *follow.Step) {
 	defer s.tally.mu.Unlock()
 	s.run.Last, s.checked, s.run.To = step.Header.Index, step.Header.Index, step.Earliest
 	for _, o := range step.Result.Orders {
-		if s.tally.covers(s.run.To.UnixNano()) {
-			s.tally.orders = append(s.tally.orders, newOrder(step, s.run.To, o))
+		if s.tally.overlaps(step.Earliest.UnixNano(), step.Latest.UnixNano()) {
+			s.tally.orders = append(s.tally.orders, newOrder(step, o))
 		}
 	}
 	s.run.Frames += uint64(wire.CountWithBundled(step.Parsed.Frames))

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/protocol/claim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -208,12 +209,26 @@ func TestAPeriodKeepsTheCallsWhoseBatchesAreInDoubt(t *testing.T) {
 	s.Append(wire.Body{Frames: []wire.Frame{s.client.frame()}})
 	log := followtest.Whole{Log: s.Log, Stretches: followtest.Source{first, followtest.Stretch(s.Log, len(s.Batches), len(s.Batches))}}
 	for from, want := range map[time.Duration][2]int64{-2 * time.Hour: {1, 0}, -time.Minute: {1, 1}, time.Minute: {0, 0}} {
-		a := audit.New(s.File, audit.Terms{From: now.Add(from), ReplyTime: 20 * time.Millisecond})
+		a := audit.New(s.File, audit.Terms{From: now.Add(from), ReplyTime: 20 * time.Millisecond, List: func(r *audit.Request) {
+			if r.Called.After(now.Add(-time.Hour)) || !r.Latest.Equal(now) {
+				t.Errorf("it is listed as from %v to %v", r.Called, r.Latest)
+			}
+		}})
 		if err := a.Archive(t.Context(), log, nil); err != nil {
 			t.Fatal(err)
 		}
 		if r := a.Report(); [2]int64{r.Writes.Late, r.MaybeOutside} != want {
 			t.Errorf("from %v: %d late and %d perhaps outside, want %v", from, r.Writes.Late, r.MaybeOutside, want)
+		}
+	}
+	// A claim has the call in one period only, and does not call it late or prompt unless it is surely of that one.
+	for to, want := range map[time.Duration]claim.Counts{-time.Minute: {Requests: 1, Unknown: 1}, time.Minute: {Requests: 1, LateApart: 1}} {
+		c := audit.NewClaimant(s.File, audit.Terms{From: now.Add(-2 * time.Hour), To: now.Add(to), ReplyTime: 20 * time.Millisecond}, nil)
+		if err := c.Archive(t.Context(), log, nil); err != nil {
+			t.Fatal(err)
+		}
+		if got := c.Claim().Replies; len(got) != 1 || got[0].Counts != want {
+			t.Errorf("to %v: %+v, want %+v", to, got, want)
 		}
 	}
 }

@@ -61,7 +61,7 @@ func NewClaimant(file *cluster.File, terms Terms, statements service.Collection)
 
 func second(unixNano int64) int64 { return unixNano / int64(time.Second) }
 
-// count goes by a call's likeliest time, so that no two periods have the same one.
+// count goes by a call's likeliest time, so that no two periods have the same one. It claims none that may lie outside the period.
 func (c *Claimant) count(shard uint16, r *request, late, known bool) {
 	called := second(r.date())
 	if !c.period.Has(called) {
@@ -69,7 +69,10 @@ func (c *Claimant) count(shard uint16, r *request, late, known bool) {
 	}
 	at := row{uint32(called / claim.Day), r.coordinator}
 	n := c.countsOf(at)
+	first, last := r.period()
 	switch n.Requests++; {
+	case late && (!c.period.Has(second(first)) || !c.period.Has(second(last))):
+		n.Unknown++
 	case late && r.due() > c.tally.ReplyTime && c.vouchedFor(shard, r):
 		n.Late++
 	case late && r.call != nil && r.call.Rounds > 0 && r.bundle == nil && !r.moved() && c.vouchedFor(shard, r):

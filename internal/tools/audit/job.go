@@ -87,7 +87,7 @@ func Job(ctx context.Context, file *cluster.File, member *cluster.Member, kept *
 		if place.Last <= f.seen {
 			continue
 		}
-		scope := follow.Scope{File: file, Member: member, Judged: true}
+		scope := follow.Scope{File: file, Member: member}
 		if kept != nil {
 			scope.Archive = kept.After(max(place.First-1, f.seen))
 		}

@@ -147,9 +147,12 @@ func (r *request) date() int64 {
 	return min(max(r.sent, r.when.Earliest.UnixNano()-int64(r.round)), r.when.Latest.UnixNano()) - int64(r.kept)
 }
 
+// inDispute reports whether a batch's range is too wide to be given as one time.
+func inDispute(when follow.When) bool { return when.Latest.Sub(when.Earliest) > time.Second }
+
 // period bounds date. Where the witnesses' clocks disagree, the worker's estimate may follow a wrong one.
 func (r *request) period() (first, last int64) {
-	if r.when.Latest.Sub(r.when.Earliest) <= time.Second {
+	if !inDispute(r.when) {
 		return r.date(), r.date()
 	}
 	return min(r.date(), r.when.Earliest.UnixNano()-int64(r.kept)), r.when.Latest.UnixNano() - int64(r.kept)

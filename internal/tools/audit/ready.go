@@ -160,13 +160,13 @@ func (m *meter) notePadding(step *follow.Step) {
 
 // cut is the first batch of a second.
 type cut struct {
-	index uint64
-	at    int64
+	index      uint64
+	at, latest int64 // the ends of its range
 }
 
 // noteSeconds passes on the hindrance between each two cuts, once the next has come.
 func (m *meter) noteSeconds() {
-	now := cut{m.batch.index, m.batch.when.Earliest.UnixNano()}
+	now := cut{m.batch.index, m.batch.when.Earliest.UnixNano(), m.batch.when.Latest.UnixNano()}
 	from, to := m.cuts[0], m.cuts[1]
 	if m.lapsed == nil || second(now.at) == second(to.at) {
 		return
@@ -176,6 +176,6 @@ func (m *meter) noteSeconds() {
 		h.sending = max(h.sending, h.Blind) // any of these batches may be a call's
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		m.lapsed(m.shard, second(from.at), second(to.at), h)
+		m.lapsed(m.shard, second(from.at), second(to.latest), h)
 	}
 }

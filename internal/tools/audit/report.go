@@ -23,7 +23,9 @@ type Terms struct {
 
 // Request is one that is late, unconfirmed or in doubt.
 type Request struct {
+	// Called is the earliest time at which it may have been called, if Latest is set. Then the witnesses' times are over a second apart.
 	Called time.Time `json:"called"`
+	Latest time.Time `json:"latest,omitzero"`
 	Shard  uint16    `json:"shard"`
 	Batch  uint64    `json:"batch"`
 	Class  string    `json:"class"`
@@ -68,17 +70,22 @@ type Report struct {
 
 // Order is an eviction or a revocation that took effect in one shard.
 type Order struct {
-	Time  time.Time     `json:"time"`
-	Shard uint16        `json:"shard"`
-	Batch uint64        `json:"batch"`
-	By    follow.Author `json:"by"` // who handed it in
+	// Time is the earliest that it may have, if Latest is set.
+	Time   time.Time     `json:"time"`
+	Latest time.Time     `json:"latest,omitzero"`
+	Shard  uint16        `json:"shard"`
+	Batch  uint64        `json:"batch"`
+	By     follow.Author `json:"by"` // who handed it in
 	// Evicted is a session, and Of its key. Without one, Of has been revoked.
 	Evicted string        `json:"evicted,omitempty"`
 	Of      follow.Author `json:"of"`
 }
 
-func newOrder(step *follow.Step, at time.Time, o ledger.Order) Order {
-	order := Order{Time: at, Shard: step.Header.Shard, Batch: step.Header.Index, By: follow.AuthorOf(step.Ledger, o.By), Of: follow.Author{Key: o.Key}}
+func newOrder(step *follow.Step, o ledger.Order) Order {
+	order := Order{Time: step.Earliest, Shard: step.Header.Shard, Batch: step.Header.Index, By: follow.AuthorOf(step.Ledger, o.By), Of: follow.Author{Key: o.Key}}
+	if inDispute(step.When) {
+		order.Latest = step.Latest
+	}
 	if o.Evicts() {
 		order.Evicted, order.Of = o.Session.String(), follow.AuthorOf(step.Ledger, o.Session)
 	}

@@ -173,6 +173,9 @@ func (t *tally) bookCall(shard uint16, r *request, called int64) {
 		Called: instant(called), Shard: shard, Batch: r.index, Class: r.class.String(),
 		Author: r.session.author, Session: r.session.id.String(), Op: r.op, Record: r.name, Late: late, InDoubt: inDoubt,
 	}
+	if first, last := r.period(); first != last {
+		listed.Called, listed.Latest = instant(first), instant(last)
+	}
 	if late {
 		listed.ProviderMS, listed.UnsentMS, listed.ChargedMS = milliseconds(took.least), milliseconds(r.kept), milliseconds(r.due())
 	}

@@ -16,7 +16,12 @@ type terms []term
 
 func (t *terms) add(step *follow.Step) {
 	if n := len(*t); !step.Header.Leaderless() && (n == 0 || (*t)[n-1].leader != step.Header.Leader) {
-		*t = append(*t, term{step.Earliest.UnixNano(), step.Header.Leader})
+		from := step.Earliest.UnixNano()
+		if inDispute(step.When) { // calls are then dated by their workers, who set their clocks by certificates
+			_, certificate := step.Stretch.Certify(step.Offset)
+			from = min(max(from, certificate.Median()), step.Latest.UnixNano())
+		}
+		*t = append(*t, term{from, step.Header.Leader})
 	}
 }
 

@@ -29,7 +29,7 @@ type Replay struct {
 	stop    context.CancelFunc
 	current *checked
 	next    int
-	date    func(*Stretch, quorums) []dated
+	dater   *dater
 	lead    lead
 }
 
@@ -68,7 +68,7 @@ func (s *Step) Past(t time.Time) bool { return !s.Earliest.Add(-s.lead).Before(t
 func NewReplay(ctx context.Context, file *cluster.File, shard uint16, l *ledger.Ledger, source Source) *Replay {
 	ctx, stop := context.WithCancel(ctx)
 	r := &Replay{Ledger: l, file: file, shard: shard, start: l.Tip().Index, stop: stop, ahead: make(chan *checked, min(runtime.GOMAXPROCS(0), 8))}
-	r.date, r.lead.last = newDater(l.LastCertified()).date, l.LastCertified()
+	r.dater, r.lead.last = newDater(l.LastCertified()), l.LastCertified()
 	go func() {
 		defer close(r.ahead)
 		for {
@@ -81,13 +81,6 @@ func NewReplay(ctx context.Context, file *cluster.File, shard uint16, l *ledger.
 			}
 		}
 	}()
-	return r
-}
-
-// NewJudgedReplay is NewReplay for an audit. Where clocks disagree, its steps have the times of those that seem right.
-func NewJudgedReplay(ctx context.Context, file *cluster.File, shard uint16, l *ledger.Ledger, source Source) *Replay {
-	r := NewReplay(ctx, file, shard, l, source)
-	r.date = newJudgedDater(l.LastCertified()).date
 	return r
 }
 
@@ -119,7 +112,7 @@ func (r *Replay) upcoming() *checked {
 		if <-r.current.done; r.current.err == nil {
 			r.file = r.current.Under(r.file)
 			r.Ledger.Learn(r.file)
-			r.current.dates = r.date(r.current.Stretch, quorumsOf(r.file, r.shard))
+			r.current.dates = r.dater.date(r.current.Stretch, quorumsOf(r.file, r.shard))
 		}
 		// A saved state may lie inside a stretch.
 		for c := r.current; c.err == nil && r.next+1 < len(c.Batches) && c.Batches[r.next].Header.Index <= r.start; {

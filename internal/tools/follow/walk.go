@@ -24,8 +24,6 @@ type Scope struct {
 	File    *cluster.File
 	Member  *cluster.Member
 	Archive Archive
-	// Judged has Steps date the batches as NewJudgedReplay does.
-	Judged bool
 	// Begin, if set, is shown the state before each unbroken run.
 	Begin func(*ledger.Ledger)
 }
@@ -104,11 +102,7 @@ type Walked struct {
 // Steps is a Walk that calls each after every batch.
 func (s Scope) Steps(ctx context.Context, shard uint16, each func(*Step) error) (w Walked, err error) {
 	w.Current, err = s.Walk(ctx, shard, func(l *ledger.Ledger, source Source, until uint64) error {
-		replay := NewReplay
-		if s.Judged {
-			replay = NewJudgedReplay
-		}
-		r := replay(ctx, s.File, shard, l, source)
+		r := NewReplay(ctx, s.File, shard, l, source)
 		defer r.Close()
 		for l.Tip().Index < until {
 			step, err := r.Step()

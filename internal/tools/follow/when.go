@@ -17,6 +17,8 @@ const (
 	near = int64(wire.ClocksAgree)
 	// Distance keeps the times of witnesses with right clocks no further apart.
 	apart = int64(500 * time.Millisecond)
+	// Witnesses have kept agreeing once their times have run on together for this long, in steps that are no longer.
+	lasting = 3 * near
 	// A longer step from one batch to the next is an outage or a jump of the clocks.
 	longStep = int64(time.Second)
 )
@@ -58,9 +60,19 @@ type dated struct {
 type dater struct {
 	set    uint32 // of the last certified batch
 	before int64  // the earliest time of the last certified batch, or zero
-	// agreeing has the time since which each witness has been one of a majority that agrees.
-	agreeing clocks
+	// agreeing has the witnesses that were a majority which agreed on that batch's time.
+	agreeing map[int]agreement
 }
+
+// agreement is a run of certified batches in which a witness was one of a majority that agrees, and its time made no leap.
+type agreement struct {
+	first, last int64 // its times
+	signed      bool  // it is in one of their certificates
+}
+
+// punctual reports whether the witness has shown that it does not get batches late.
+// A paused one's times leap and then stand still, and one that lags signs too late for a certificate.
+func (a agreement) punctual() bool { return a.signed && between(a.first, a.last).width() > lasting }
 
 func newDater(before int64) *dater { return &dater{before: before} }
 
@@ -77,19 +89,25 @@ func (d *dater) date(s *Stretch, quorum quorums) []dated {
 	return all
 }
 
-// certified dates a batch by its middle time. A paused witness's time is late, and may be the middle one. So the range starts at
-// the earliest signer's, unless a majority has kept agreeing on a later time: a paused witness's times stand still, and cannot.
+// certified dates a batch by its middle time. A witness that gets a batch late may give that time, or agree with a fast clock.
+// So the range starts at the earliest signer's, unless a majority of punctual witnesses agrees on a later time.
 func (d *dater) certified(b *dated, quorum int) span {
 	if b.set != d.set {
 		d.set, d.agreeing = b.set, nil
 	}
 	middle, agreed := b.times.middle(quorum)
-	steady, agreeing := 0, clocks{}
+	punctual, agreeing := 0, map[int]agreement{}
 	for n, t := range b.times {
-		if agreed && between(t, middle.clamp(t)).width() <= near {
-			if agreeing[n] = cmp.Or(d.agreeing[n], t); between(t, agreeing[n]).width() > 3*near {
-				steady++
-			}
+		if !agreed || between(t, middle.clamp(t)).width() > near {
+			continue
+		}
+		a := d.agreeing[n]
+		if between(a.last, t).width() > lasting {
+			a = agreement{first: t}
+		}
+		a.last, a.signed = t, a.signed || slices.Contains(b.signers, n)
+		if agreeing[n] = a; a.punctual() {
+			punctual++
 		}
 	}
 	d.agreeing = agreeing
@@ -97,7 +115,7 @@ func (d *dater) certified(b *dated, quorum int) span {
 	for _, n := range b.signers {
 		first = min(first, b.times[n])
 	}
-	if first < middle.earliest-near && steady < quorum {
+	if first < middle.earliest-near && punctual < quorum {
 		middle.earliest = first
 	}
 	return middle

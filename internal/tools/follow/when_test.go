@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/replica"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -17,8 +16,8 @@ type climate struct {
 	rules uint16
 	// One is wrong from the start; any may be the wrong one; one drifts; one's machine stands still with both of its clocks.
 	chronic, roams, drifts, freezes bool
-	// The judge is made to take a right clock for slow, or to excuse a lead, as a mistake in its rules might.
-	muddled bool
+	// A witness gets each batch seconds late for a while, as behind a full link.
+	lags bool
 }
 
 // weather makes a log without signatures. A minority's clocks jump, and any witness may be far, paused, down, or unheard by the leader or the archive.
@@ -81,6 +80,11 @@ func (w *weather) change() {
 		if w.drifts {
 			w.drift = int64(w.IntN(3)-1) * int64(10*time.Millisecond)
 		}
+	case 9, 10:
+		if w.lags {
+			clear(w.far)
+			w.far[n] = seconds * int64(w.IntN(2))
+		}
 	}
 }
 
@@ -122,88 +126,107 @@ func (w *weather) stretch() (s *Stretch, sent []int64, certified int64) {
 	return s, sent, certified
 }
 
-// dates counts a log's batches, those that an audit has in doubt, and the dates that are wrong by more than slack, in a history or an audit.
-func (w *weather) dates(slack int64) (batches, doubted, wrong int) {
+func (w *weather) quorums(uint32) int { return w.quorum }
+
+// sound returns the witnesses that have right clocks, get batches at once, and are heard.
+func (w *weather) sound() (sound []int) {
+	for n, off := range w.off {
+		if off == 0 && w.far[n] == 0 && w.resume[n] <= w.now && n != w.down && n != w.mute {
+			sound = append(sound, n)
+		}
+	}
+	return sound
+}
+
+// dates counts a log's batches whose dates are wrong by more than slack, and those that are in doubt without cause.
+// There is none if a majority has been sound for a second and all of it has signed meanwhile.
+// If all signers' clocks are right, there is none beyond the time that the batch waited.
+func (w *weather) dates(slack int64) (wrong, needless int) {
 	const stretches = 400
-	plain, d := newDater(0), newJudgedDater(0)
+	var sound, unsigned []int
+	var since int64
+	d := newDater(0)
 	for i := range stretches {
+		before := w.now
 		if i > 20 {
 			w.change()
 		}
-		if turn := i / 50; w.muddled && i%50 == 49 && turn%2 == 0 {
-			d.slow[turn%len(w.far)] = 1000
-		} else if w.muddled && i%50 == 49 {
-			d.excuse[turn%len(w.far)] = 1000 * longStep
-		}
+		now := w.sound()
 		s, sent, certified := w.stretch()
-		history := plain.date(s, w.quorums)
-		for j, audit := range d.date(s, w.quorums) {
-			if batches++; audit.width() > longStep {
-				doubted++
+		if !slices.Equal(now, sound) || certified-before > lasting {
+			sound, unsigned, since = now, slices.Clone(now), certified
+		}
+		dates, rightSigners := d.date(s, w.quorums), true
+		for j, when := range dates {
+			if when.latest < sent[j]-slack || when.earliest > certified+slack {
+				wrong++
 			}
-			for _, when := range []span{history[j].span, audit.span} {
-				if when.latest < sent[j]-slack || when.earliest > certified+slack {
-					wrong++
-				}
+			if len(sound) >= w.quorum && len(unsigned) == 0 && certified-since > longStep && when.width() > near {
+				needless++
 			}
+		}
+		for n := range signedBy(&s.Settlement) {
+			unsigned, rightSigners = slices.DeleteFunc(unsigned, func(o int) bool { return o == n }), rightSigners && w.off[n] == 0
+		}
+		if last := len(dates) - 1; rightSigners && dates[last].width() > certified-sent[last]+near {
+			needless++
 		}
 	}
-	return batches, doubted, wrong
+	return wrong, needless
 }
 
-// A date may be in doubt, but it must not be wrong. In an audit, doubt must stay rare.
+// A date may be in doubt while the weather gives cause, but it must not be wrong.
+// The hard seeds have misled an earlier rule, each with a wrong clock beside a witness that is missing or held up.
 func TestNoWeatherGivesABatchAWrongDate(t *testing.T) {
 	for name, c := range map[string]struct {
 		climate
-		seeds   uint64
-		hard    []uint64 // later seeds that have failed
-		slack   int64
-		percent int
+		seeds uint64
+		hard  []uint64
+		slack int64
 	}{
-		"rules 1": {climate{rules: wire.FirstRules}, 500, nil, 3 * near, 1},
-		"rules 2": {climate{rules: wire.Rules}, 500, []uint64{1108, 1201, 1335, 1640}, 3 * near, 1},
-		"chronic": {climate{rules: wire.Rules, chronic: true}, 100, nil, 3 * near, 1},
-		"roaming": {climate{rules: wire.Rules, roams: true}, 100, []uint64{116, 144, 310, 414, 678, 980, 1028, 1642}, 3 * near, 1},
-		"muddled": {climate{rules: wire.Rules, roams: true, muddled: true}, 100, nil, longStep, 5},
+		"rules 1":  {climate{rules: wire.FirstRules}, 500, []uint64{1108, 1335, 3216}, 3 * near},
+		"rules 2":  {climate{rules: wire.Rules}, 500, []uint64{1108, 1201, 1335, 1640}, 3 * near},
+		"chronic":  {climate{rules: wire.Rules, chronic: true}, 100, nil, 3 * near},
+		"roaming":  {climate{rules: wire.Rules, roams: true}, 100, []uint64{116, 144, 310, 414, 678, 980, 1028, 1642}, 3 * near},
+		"freezing": {climate{rules: wire.Rules, freezes: true}, 100, []uint64{158, 480, 1150, 1651}, 3 * near},
+		"roaming and freezing": {
+			climate{rules: wire.Rules, roams: true, freezes: true}, 100,
+			[]uint64{572, 614, 620, 676, 833, 956, 1198, 1808, 3176, 3904, 4146, 5466, 8136}, 3 * near,
+		},
+		"lagging": {climate{rules: wire.Rules, lags: true}, 100, nil, 3 * near},
 		// It drifts by 40%, and is for a while too close to tell from distance.
-		"drifting": {climate{rules: wire.Rules, drifts: true}, 100, nil, longStep, 4},
+		"drifting": {climate{rules: wire.Rules, drifts: true}, 100, []uint64{9329}, longStep},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			batches, doubted := 0, 0
 			for seed := range c.seeds {
 				c.hard = append(c.hard, seed)
 			}
 			for _, seed := range c.hard {
-				all, unsure, wrong := newWeather(seed, c.climate).dates(c.slack)
-				if batches, doubted = batches+all, doubted+unsure; wrong > 0 {
-					t.Errorf("seed %d: %d batches have a wrong date", seed, wrong)
+				if wrong, needless := newWeather(seed, c.climate).dates(c.slack); wrong+needless > 0 {
+					t.Errorf("seed %d: %d batches have a wrong date, and %d are in doubt without cause", seed, wrong, needless)
 				}
-			}
-			if doubted > batches*c.percent/100 {
-				t.Errorf("%d of %d batches are in doubt", doubted, batches)
 			}
 		})
 	}
 }
 
-func TestADistantWitnessHelpsToTellAClockThatHasAlwaysBeenWrong(t *testing.T) {
-	for _, off := range []int64{-20 * longStep, 20 * longStep} {
-		w, d := newWeather(0, climate{rules: wire.Rules}), newJudgedDater(0)
-		w.off, w.far = []int64{off, 0, 0}, []int64{0, 0, int64(150 * time.Millisecond)}
-		w.now += longStep // no signature is lost for the next three seconds
-		for i := range 50 {
-			s, sent, _ := w.stretch()
-			if spans := d.date(s, w.quorums); i > 20 && between(spans[0].earliest, sent[0]).width()+spans[0].width() > apart {
-				t.Fatalf("with a clock off by %v, stretch %d is dated %v", time.Duration(off), i, spans[0].when())
-			}
+// The two then seem to be a majority that outvotes a slow clock.
+func TestAWitnessThatIsLateByAFastClocksLeadMisdatesNoBatch(t *testing.T) {
+	for name, w := range map[string]*weather{
+		"paused":        newWeather(20928, climate{rules: wire.Rules}),
+		"lagging":       newWeather(20134, climate{rules: wire.Rules, lags: true}),
+		"lagging, of 5": newWeather(20297, climate{rules: wire.Rules, lags: true}),
+	} {
+		if wrong, _ := w.dates(3 * near); wrong > 0 {
+			t.Errorf("%s: %d batches have a wrong date", name, wrong)
 		}
 	}
 }
 
-// The witness that was paused is the only right one afterwards, and must not be excused for what its pause has left.
+// The witness that was paused is the only right one afterwards.
 func TestAPauseExcusesNoLeadOverASlowClock(t *testing.T) {
-	w, d := newWeather(0, climate{rules: wire.Rules}), newJudgedDater(0)
+	w, d := newWeather(0, climate{rules: wire.Rules}), newDater(0)
 	w.off, w.far, w.now = []int64{0, -3 * near, 0}, []int64{0, 0, near / 2}, w.now+longStep
 	w.resume[0] = w.now + 3*apart
 	for i := range 50 {
@@ -217,87 +240,19 @@ func TestAPauseExcusesNoLeadOverASlowClock(t *testing.T) {
 	}
 }
 
-func TestAPauseBesideAFastClockLeavesNoLastingDoubt(t *testing.T) {
-	w, d := newWeather(0, climate{rules: wire.Rules}), newJudgedDater(0)
-	w.off, w.far = []int64{2 * longStep, 0, 0}, make([]int64, 3)
-	for i := range 60 {
-		switch i {
-		case 30:
-			w.down = 1
-		case 40:
-			w.resume[2] = w.now + 4*longStep
-		}
-		s, sent, _ := w.stretch()
-		if spans := d.date(s, w.quorums); i > 41 && between(spans[0].earliest, sent[0]).width()+spans[0].width() > near {
-			t.Fatalf("stretch %d is dated %v", i, spans[0].when())
-		}
-	}
-}
-
-// A machine stands still through a stall. Just after, its witness is unheard (88, 676), has its clock set (614, 620) or is paused (1198).
-func TestAClockThatCannotBeCheckedAfterAStallDatesNoBatch(t *testing.T) {
-	for _, seed := range []uint64{88, 676, 614, 620, 1198} {
-		if _, _, wrong := newWeather(seed, climate{rules: wire.Rules, roams: true, freezes: true}).dates(longStep); wrong > 0 {
-			t.Errorf("seed %d: %d batches have a wrong date", seed, wrong)
-		}
-	}
-}
-
-// In the first log a clock is set back during a stall. In the second one stands still, and its witness is then paused for just as long.
-func TestAClockThatLosesAStallMisdatesNoBatch(t *testing.T) {
-	_, _, old := newWeather(1108, climate{rules: wire.FirstRules}).dates(longStep)
-	_, _, frozen := newWeather(833, climate{rules: wire.Rules, roams: true, freezes: true}).dates(longStep)
-	if old+frozen > 0 {
-		t.Errorf("%d and %d batches have a wrong date", old, frozen)
-	}
-}
-
-// A witness has its clock set right and is paused. It then signs beside one whose machine has stood still for a second.
-func TestAPausedWitnessDoesNotPassForAFastClock(t *testing.T) {
-	if _, _, wrong := newWeather(572, climate{rules: wire.Rules, roams: true, freezes: true}).dates(3 * near); wrong > 0 {
-		t.Errorf("%d batches have a wrong date", wrong)
-	}
-}
-
-// A slow clock's witness is paused for about as long as it is slow, so the clocks seem not to differ for one batch.
-func TestAPauseRedeemsNoSlowClock(t *testing.T) {
-	for c, seeds := range map[climate][]uint64{
-		{rules: wire.Rules, freezes: true}:              {158, 480, 1150, 1651},
-		{rules: wire.Rules, freezes: true, roams: true}: {956, 1808, 3176, 3904, 4146},
-		{rules: wire.FirstRules}:                        {1335},
-	} {
-		for _, seed := range seeds {
-			if _, _, wrong := newWeather(seed, c).dates(3 * near); wrong > 0 {
-				t.Errorf("seed %d: %d batches have a wrong date", seed, wrong)
+// No majority agrees, so either of two clocks may be the wrong one.
+func TestAWrongClockBesideADistantOrMissingWitnessLeavesOnlyItsErrorInDoubt(t *testing.T) {
+	for _, off := range []int64{-20 * longStep, 2 * longStep, 20 * longStep} {
+		for _, down := range []int{-1, 1} {
+			w, d := newWeather(0, climate{rules: wire.Rules}), newDater(0)
+			w.off, w.far, w.down = []int64{off, 0, 0}, []int64{0, 0, int64(150 * time.Millisecond)}, down
+			for i := range 50 {
+				s, sent, certified := w.stretch()
+				b := d.date(s, w.quorums)[len(sent)-1]
+				if b.earliest > certified || b.latest < sent[len(sent)-1]-near || b.width() > max(off, -off)+apart {
+					t.Fatalf("with a clock off by %v, stretch %d is dated %v", time.Duration(off), i, b.when())
+				}
 			}
 		}
 	}
 }
-
-// A fast clock is set right while another is slow, and those two are then all that sign.
-func TestAClockThatIsSetRightKeepsNoExcuseBesideASlowOne(t *testing.T) {
-	if _, _, wrong := newWeather(5466, climate{rules: wire.Rules, roams: true, freezes: true}).dates(3 * near); wrong > 0 {
-		t.Errorf("%d batches have a wrong date", wrong)
-	}
-}
-
-// Two of five clocks are fast, and a paused witness's time passes theirs.
-func TestAPausedWitnessMakesNoMajorityWithFastClocks(t *testing.T) {
-	if _, _, wrong := newWeather(9329, climate{rules: wire.Rules, drifts: true}).dates(longStep); wrong > 0 {
-		t.Errorf("%d batches have a wrong date", wrong)
-	}
-}
-
-// Each has a wrong clock beside a witness that is missing or paused.
-func TestNoRareWeatherMisdatesAnAudit(t *testing.T) {
-	for seed, c := range map[uint64]climate{
-		3216:  {rules: wire.FirstRules},
-		8136:  {rules: wire.Rules, roams: true, freezes: true},
-		20928: {rules: wire.Rules}, // a witness is paused for as long as another's clock is fast, which misleads a history too
-	} {
-		_, _, wrong := newWeather(seed, c).dates(longStep)
-		knownbug.Shows(t, "audit-dates-a-second-early", wrong > 0, "an audit's date is wrong by seconds")
-	}
-}
-
-func (w *weather) quorums(uint32) int { return w.quorum }
