@@ -57,7 +57,7 @@ func (c *auditCommand) job(ctx context.Context, file *cluster.File, member *clus
 	err = c.report(result, func() {
 		printJob(job, made.Ticketless)
 		for _, u := range made.Undated {
-			fmt.Fprintf(stdout, "Batch %d was certified at %s UTC or earlier. Too few witnesses gave their times for it, and an exhibit could prove that bound only by showing values. "+
+			fmt.Fprintf(stdout, "Batch %d was seen at %s UTC or earlier. Too few witnesses gave their times for it, and an exhibit could prove that bound only by showing values. "+
 				"Ask them without --archive while they still have it.\n", u.Batch, u.NoLaterThan.Format(millisLayout))
 		}
 		for _, gap := range made.Gaps {
@@ -115,8 +115,8 @@ func printJob(job *exhibit.Job, ticketless []audit.Ticketless) {
 		}
 		t := &ticketless[0]
 		head(t.Look, t.Session)
-		fmt.Fprintf(stdout, "It was answered %q without a ticket in batch %d, certified at %s. Its worker had it: %s.\n",
-			t.Answer, t.Batch, describeDate(t.Certified, t.NoEarlierThan, t.NoLaterThan), describeReply(&exhibit.Step{ReplyMS: t.ReplyMS}))
+		fmt.Fprintf(stdout, "It was answered %q without a ticket in batch %d, seen at %s and certified at %s. Its worker had it: %s.\n",
+			t.Answer, t.Batch, describeSeen(&t.When), describeCertified(&t.When), describeReply(&exhibit.Step{ReplyMS: t.ReplyMS}))
 		ticketless = ticketless[1:]
 	}
 }
@@ -128,9 +128,9 @@ func printAttempt(a *exhibit.Attempt) {
 	} else if !a.Called.IsZero() {
 		fmt.Fprintf(stdout, "It was called at %s UTC by its worker's clock, and its client kept it for %.1f ms.\n", a.Called.Format(millisLayout), a.UnsentMS)
 	}
-	columns("CERTIFIED (UTC)\tBATCH\tLEADER\tRECORD\tMODE\tTICKET\tSTEP\tVERSION\tORDER\tWORKER HAD IT", func(out io.Writer) {
+	columns("SEEN (UTC)\tCERTIFIED (UTC)\tBATCH\tLEADER\tRECORD\tMODE\tTICKET\tSTEP\tVERSION\tORDER\tWORKER HAD IT", func(out io.Writer) {
 		for _, s := range a.Steps {
-			fmt.Fprintf(out, "%s\t%d\t%s\t%s\t%s\t%d\t%s\t%d\t%s\t%s\n", describeDate(s.Certified, s.NoEarlierThan, s.NoLaterThan), s.Batch, s.Coordinator,
+			fmt.Fprintf(out, "%s\t%s\t%d\t%s\t%s\t%s\t%d\t%s\t%d\t%s\t%s\n", describeSeen(&s.When), describeCertified(&s.When), s.Batch, s.Coordinator,
 				recordOrJob(s.Record), s.Mode, s.Ticket, s.Kind, s.Version, describePlace(&s), describeReply(&s))
 		}
 	})
@@ -155,10 +155,23 @@ func printEnding(a *exhibit.Attempt) {
 	}
 }
 
+func describeSeen(w *exhibit.When) string {
+	return describeDate(w.Seen, w.SeenNoEarlierThan, w.SeenNoLaterThan)
+}
+
+func describeCertified(w *exhibit.When) string {
+	if w.Certified.IsZero() && w.NoEarlierThan.IsZero() {
+		return "an unknown time"
+	}
+	return describeDate(w.Certified, w.NoEarlierThan, w.NoLaterThan)
+}
+
 func describeDate(exact, earliest, latest time.Time) string {
 	switch {
 	case !exact.IsZero():
 		return exact.Format(millisLayout)
+	case !earliest.IsZero() && latest.IsZero():
+		return earliest.Format(millisLayout) + " or later"
 	case !earliest.IsZero():
 		return describeBounds(earliest, latest)
 	case latest.IsZero():

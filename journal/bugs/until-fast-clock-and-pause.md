@@ -22,6 +22,6 @@ That rule was [replaced in its turn](until-trusts-jump-beside-distant-witness.md
 
 **Test.** `TestACutAtAMomentWithAWrongClockAndPauses` crosses five errors of a clock with each missing witness and four orders of pauses. Half of its 80 stories failed before. Single stories had missed those, twice. Two more in `TestACutAtAMomentWhateverTheClocksDo` failed under the first attempt.
 
-**Not changed.** Exhibits still give the middle witness's time, as their format says.
+Exhibits went on giving the middle witness's time, until [a later fix](exhibit-blames-provider-for-witnesses.md).
 
 **Cost.** Where witnesses are over 100 ms apart, `history` gives the nearest one's time in place of the middle one's.

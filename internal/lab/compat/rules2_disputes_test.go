@@ -22,6 +22,9 @@ func stillSays(t *testing.T, path string, got, said any) {
 	switch said := said.(type) {
 	case map[string]any:
 		object, _ := got.(map[string]any)
+		if _, dated := object["seen"]; dated && said["certified"] != nil {
+			object["certified"] = object["seen"] // up to 0.5.0, a job's steps gave that time under this name
+		}
 		for name, field := range said {
 			if !slices.Contains([]string{"file", "summary"}, name) {
 				stillSays(t, path+"."+name, object[name], field)

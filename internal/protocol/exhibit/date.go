@@ -11,7 +11,7 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// This file says when the witnesses saw a part's batch. Every later certificate is for that batch too, so none is taken on the maker's word.
+// This file finds what the witnesses say of a part's batch, and dates a call by it. Every later certificate is for that batch too, so none is taken on the maker's word.
 
 // date is exact, or else bounds, or nothing if it is withheld. Only sent gives both.
 type date struct{ exact, earliest, latest time.Time }
@@ -54,11 +54,6 @@ func (d date) before(by time.Duration) date {
 // Distance does not put witnesses' times further apart than this. One of them has a wrong clock, or was held up.
 const apart = int64(time.Second)
 
-// Dated reports whether the part's certificate says when the witnesses first saw its batch.
-func (p *Part) Dated() bool {
-	return p.ownCertificate() && p.Certificate.Latest()-p.Certificate.Time() <= apart
-}
-
 func (p *Part) ownCertificate() bool {
 	return len(p.Headers) == 1 && p.Certificate.Epoch == p.Headers[0].Epoch
 }
@@ -68,47 +63,50 @@ func (p *Part) ownCertificate() bool {
 func (p *Part) NeedsOutlines() bool { return wire.ExhibitOutlines.In(p.Headers[0].Rules) }
 
 // date also reports whether the exhibit has all that a maker must give for it.
-func (e *Exhibit) date(f *cluster.File, p *Part, settles map[sig.Hash]uint64) (_ date, proved bool) {
-	if p.Dated() {
-		return date{exact: instant(p.Certificate.Median())}, true
-	}
-	// A maker may leave out some witnesses, so these bound the middle time whatever the others would say.
-	if seen, quorum := e.seen(f, p), f.At(p.Headers[0].Epoch).Shards[p.Headers[0].Shard].Quorum(); len(seen) >= quorum {
-		least, most := seen[len(seen)-quorum], seen[quorum-1]
-		backers := slices.DeleteFunc(slices.Clone(seen), func(t int64) bool { return t < least-apart || t > most+apart })
-		if most-least <= int64(wire.ClocksAgree) && len(backers) >= quorum {
-			return date{exact: instant(least)}, true
-		}
-		return date{earliest: instant(seen[0]), latest: instant(most)}, true
+func (e *Exhibit) date(f *cluster.File, p *Part, times []wire.Times, settles map[sig.Hash]uint64) (_ When, proved bool) {
+	first := &p.Headers[0]
+	if when, ok := WhenHandled(p.handled(times), f.At(first.Epoch).Shards[first.Shard].Quorum()); ok {
+		return when, true
 	}
 	outlined := !p.NeedsOutlines() || !slices.ContainsFunc(p.Headers[1:], func(h wire.Header) bool {
 		index, given := settles[h.Body]
-		return !given || index >= p.Headers[0].Index
+		return !given || index >= first.Index
 	})
 	if outlined {
-		return date{latest: instant(p.Certificate.Latest())}, true
+		return When{SeenNoLaterThan: instant(p.Certificate.Latest())}, true
 	}
 	// Only another shard's writes can put values into an outline.
-	return date{}, len(f.Shards) > 1 && slices.Contains(e.Withheld, p.Headers[0].Index)
+	return When{}, len(f.Shards) > 1 && slices.Contains(e.Withheld, first.Index)
 }
 
-// seen returns the witnesses' times for a part's batch, ascending.
-func (e *Exhibit) seen(f *cluster.File, p *Part) []int64 {
-	first, times := p.Headers[0].Index, map[uint8]int64{}
-	if p.ownCertificate() {
-		for _, s := range p.Certificate.Signers {
-			times[s.Witness] = s.Seen
+// certifiedTimes returns the times that end at a batch of any part. A shard has one certified log, so they speak of that.
+func (e *Exhibit) certifiedTimes(f *cluster.File) []wire.Times {
+	certified := map[wire.Position]bool{}
+	for i := range e.Parts {
+		for j := range e.Parts[i].Headers {
+			certified[e.Parts[i].Headers[j].Position(f.ID)] = true
 		}
 	}
-	for i := range e.Times {
-		t := &e.Times[i]
-		if n := t.Last.Index - first; n < uint64(min(len(p.Headers), len(t.Batches))) && p.Headers[n].Position(f.ID) == t.Last {
-			if seen := t.Batches[len(t.Batches)-1-int(n)].Seen; seen != 0 {
-				times[t.Witness] = seen
+	return slices.DeleteFunc(slices.Clone(e.Times), func(t wire.Times) bool { return !certified[t.Last] })
+}
+
+// handled returns what each witness says of a part's batch.
+func (p *Part) handled(times []wire.Times) []wire.Handled {
+	all := map[uint8]wire.Handled{}
+	if p.ownCertificate() {
+		for _, s := range p.Certificate.Signers {
+			all[s.Witness] = wire.Handled{Seen: s.Seen}
+		}
+	}
+	for i := range times {
+		t := &times[i]
+		if back := t.Last.Index - p.Headers[0].Index; back < uint64(len(t.Batches)) {
+			if h := t.Batches[len(t.Batches)-1-int(back)]; h.Seen != 0 {
+				all[t.Witness] = h
 			}
 		}
 	}
-	return slices.Sorted(maps.Values(times))
+	return slices.Collect(maps.Values(all))
 }
 
 // settles has, by each outlined body's hash, the batch whose certificate it logs, or zero.

@@ -30,7 +30,7 @@ type Exhibit struct {
 	Cluster sig.Hash
 	Job     []byte // the record of its Once id
 	Parts   []Part // in the order of the log
-	// Times date the parts whose certificate is from a later batch or epoch, or whose signers disagree.
+	// Times say when the witnesses saw the parts' batches, and when they signed. A certificate gives only the first.
 	Times []wire.Times
 	// Outlines show, where those are too few, that the log had no earlier certificate.
 	Outlines []wire.Outline

@@ -44,13 +44,10 @@ func (a *Attempt) Unended() bool { return a.open > 0 }
 
 // Step is one entry of an attempt.
 type Step struct {
-	Batch       uint64    `json:"batch"`
-	Coordinator string    `json:"coordinator"`
-	Certified   time.Time `json:"certified,omitzero"` // when witnesses saw the batch
-	// Bounds take its place if too few witnesses can say, or they disagree. The first may be missing.
-	NoEarlierThan time.Time `json:"no_earlier_than,omitzero"`
-	NoLaterThan   time.Time `json:"no_later_than,omitzero"`
-	// TimeWithheld is set in place of all three if the exhibit's maker gives no proof of any.
+	Batch       uint64 `json:"batch"`
+	Coordinator string `json:"coordinator"`
+	When
+	// TimeWithheld is set in place of all its times if the exhibit's maker gives no proof of any.
 	TimeWithheld bool   `json:"time_withheld,omitempty"`
 	Record       string `json:"record"`
 	Kind         string `json:"step"`
@@ -75,10 +72,10 @@ func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 
 
 func (e *Exhibit) read(f *cluster.File) (*Job, error) {
 	job := &Job{ID: string(e.Job[1:]), Shard: f.ShardOf(e.Job)}
-	arrivals, settles, endings := e.arrivals(), e.settles(), e.endings()
+	arrivals, times, settles, endings := e.arrivals(), e.certifiedTimes(f), e.settles(), e.endings()
 	for i := range e.Parts {
 		p := &e.Parts[i]
-		when, proved := e.date(f, p, settles)
+		when, proved := e.date(f, p, times, settles)
 		if !proved && len(p.Entries) > 0 {
 			return nil, errors.New("a step's time has been taken out, or replaced by that of a later certificate")
 		}
@@ -139,11 +136,11 @@ func (a *Attempt) date(claimed time.Time, known date) {
 	}
 }
 
-func (a *Attempt) step(f *cluster.File, p *Part, e *Entry, when date, arrivals []wire.Arrival) Step {
+func (a *Attempt) step(f *cluster.File, p *Part, e *Entry, when When, arrivals []wire.Arrival) Step {
 	h := &p.Headers[0]
 	step := Step{
 		Batch: h.Index, Coordinator: f.LeaderName(h.Leader),
-		Certified: when.exact, NoEarlierThan: when.earliest, NoLaterThan: when.latest, TimeWithheld: when == date{},
+		When: when, TimeWithheld: when == When{},
 		Record: string(e.Name), Kind: e.Kind.String(), Mode: e.Mode.String(), Ticket: e.Ticket, Version: e.After.Version,
 	}
 	var t wire.Timing
@@ -159,7 +156,7 @@ func (a *Attempt) step(f *cluster.File, p *Part, e *Entry, when date, arrivals [
 				round = arrivals[reply].At - t.Clock
 			}
 			a.called, a.UnsentMS = new(t.Clock-kept), milliseconds(kept)
-			a.date(instant(last.Sent).Add(-kept), when.sent(instant(last.Sent), round).before(kept))
+			a.date(instant(last.Sent).Add(-kept), when.seen().sent(instant(last.Sent), round).before(kept))
 			lead := wire.Overtaken(e.After.LatestSend, last.Sent, round)
 			step.OvertakenMS, step.OvertakenUnknown = milliseconds(max(0, lead)), lead < 0
 		}

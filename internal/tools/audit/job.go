@@ -33,7 +33,7 @@ type Found struct {
 	Forged *follow.Fault
 	// Ticketless are in the order of the log, and not in the exhibit.
 	Ticketless []Ticketless
-	// Undated has an upper bound for each batch whose time the exhibit withholds.
+	// Undated has a time by which witnesses saw each batch whose time the exhibit withholds.
 	Undated []Undated
 }
 
@@ -171,6 +171,7 @@ type finder struct {
 	since stopwatch                 // its last step
 	// uncovered has a session's frames since a light one that reports on the job, until one that had to be signed.
 	uncovered map[wire.SessionID][]wire.Excerpt
+	extended  extension // the last
 }
 
 func (f *finder) step(step *follow.Step, until uint64) error {
@@ -266,7 +267,7 @@ func (f *finder) part(step *follow.Step, i int) error {
 	}
 	if reports || len(p.Entries) > 0 {
 		p.Headers, p.Certificate = step.Stretch.Certify(step.Offset)
-		if len(p.Entries) > 0 && !p.Dated() {
+		if len(p.Entries) > 0 {
 			f.date(step, &p)
 		}
 		f.Parts = append(f.Parts, p)
@@ -281,13 +282,32 @@ func (f *finder) memo(k *wire.Content) {
 	}
 }
 
-// date adds the witnesses' times for a part's batch, if a majority has them. They name the stretch's last batch, so the headers must lead there.
+func whenHandled(step *follow.Step) (exhibit.When, bool) {
+	return exhibit.WhenHandled(step.Stretch.Dates(step.Offset), step.File.Shards[step.Header.Shard].Quorum())
+}
+
+// extension is a part whose headers go on to the end of a stretch, with those that it would have otherwise.
+type extension struct {
+	stretch     *follow.Stretch
+	part        int
+	headers     []wire.Header
+	certificate wire.Certificate
+}
+
+// date adds the witnesses' times for the next part's batch, if a majority has them. They name a later batch of the stretch, so headers
+// must lead there. Those may be thousands, so a later part takes them over from an earlier one.
 func (f *finder) date(step *follow.Step, p *exhibit.Part) {
 	s := step.Stretch
-	if s.Dates(step.Offset).Seen(step.File.Shards[step.Header.Shard].Quorum()) == 0 {
+	if _, dated := whenHandled(step); !dated {
 		f.outline(s.Batches[step.Offset:][1:len(p.Headers)], p)
 		return
 	}
+	if x := f.extended; x.stretch == s && !slices.ContainsFunc(s.Times, func(t wire.Times) bool {
+		return x.headers[0].Index <= t.Last.Index && t.Last.Index < step.Header.Index
+	}) {
+		f.Parts[x.part].Headers, f.Parts[x.part].Certificate = x.headers, x.certificate
+	}
+	f.extended = extension{s, len(f.Parts), p.Headers, p.Certificate}
 	p.Headers, p.Certificate = nil, s.Settlement.Certificate
 	for _, b := range s.Batches[step.Offset:] {
 		p.Headers = append(p.Headers, b.Header)

@@ -140,7 +140,7 @@ func beforeAnOutage(t *testing.T, tellers int) (_ *lt.Log, _ *exhibit.Exhibit, s
 	l.Append(wire.Body{Frames: []wire.Frame{l.Worker(2).Frame(lt.Acquire(1, lock.Exclusive, "other-name"))}})
 	stretch := followtest.Stretch(l, 1, 4)
 	for n, at := range []int64{seen, seen, l.Now}[:tellers] {
-		followtest.Time(l, stretch, n, func(uint64) wire.Handled { return wire.Handled{Seen: at} })
+		followtest.Time(l, stretch, n, func(uint64) wire.Handled { return wire.Handled{Seen: at, Signed: at} })
 	}
 	s := newShelf(t, l)
 	s.add(stretch)
@@ -158,7 +158,7 @@ func TestAMakerCannotTakeOutAStepsTime(t *testing.T) {
 			t.Errorf("with the times of %d witnesses: %v", left, err)
 		} else if err == nil {
 			step := job.Attempts[0].Steps[0]
-			if left == 3 && step.Certified.UnixNano() != seen || left == 2 && (!step.Certified.IsZero() || step.NoEarlierThan.UnixNano() != seen || step.NoLaterThan.UnixNano() != l.Now) {
+			if left == 3 && step.Certified.UnixNano() != seen || left == 2 && (!step.Certified.IsZero() || step.NoEarlierThan.UnixNano() != seen || step.SeenNoLaterThan.UnixNano() != l.Now) {
 				t.Errorf("with the times of %d witnesses: %+v", left, step)
 			}
 		}
@@ -172,12 +172,14 @@ func TestAWrongClockMovesNoTimeInAnExhibit(t *testing.T) {
 		tellers, later   int // how many witnesses give times, and how many batches come before the certificate
 		earliest, latest time.Duration
 	}{
-		"a signer is slow":                  {[]time.Duration{-far, 0, 0, 0, 0}, 5, 0, 0, 0},
-		"and two witnesses are distant":     {[]time.Duration{-far, 0, 0, far / 100, far / 100}, 5, 0, 0, 0},
-		"and two are down":                  {[]time.Duration{-far, 0, 0}, 3, 0, -far, 0},
-		"and none has times":                {[]time.Duration{-far, 0, 0}, 0, 0, -far, 0},
-		"two are fast and one held up":      {[]time.Duration{0, far, 0, far, far / 4}, 5, 1, 0, far / 4},
-		"a signer of a later batch is slow": {[]time.Duration{-far, 0, 0}, 0, 1, -far, 0},
+		"a signer is fast":                         {[]time.Duration{far, 0, 0, 0, 0}, 5, 0, 0, 0},
+		"a signer is slow":                         {[]time.Duration{-far, 0, 0, 0, 0}, 5, 0, -far, 0},
+		"and two witnesses are distant":            {[]time.Duration{-far, 0, 0, far / 100, far / 100}, 5, 0, -far, 0},
+		"two are fast, and one is held up as long": {[]time.Duration{0, far, far, 0, far}, 5, 0, 0, far},
+		"and two are down":                         {[]time.Duration{-far, 0, 0}, 3, 0, -far, 0},
+		"and none has times":                       {[]time.Duration{-far, 0, 0}, 0, 0, -far, 0},
+		"two are fast and one held up":             {[]time.Duration{0, far, 0, far, far / 4}, 5, 1, 0, far / 4},
+		"a signer of a later batch is slow":        {[]time.Duration{-far, 0, 0}, 0, 1, -far, 0},
 	} {
 		s := newScene(t)
 		s.Now -= int64(far) // the worker goes by the slow clock too
@@ -196,7 +198,7 @@ func TestAWrongClockMovesNoTimeInAnExhibit(t *testing.T) {
 		_, job := kept.job(nil)
 		a := job.Attempts[0]
 		step := a.Steps[0]
-		if cmp.Or(step.Certified, step.NoEarlierThan, now.Add(-far)).Sub(now) != c.earliest || cmp.Or(step.Certified, step.NoLaterThan).Sub(now) != c.latest ||
+		if cmp.Or(step.Seen, step.SeenNoEarlierThan, now.Add(-far)).Sub(now) != c.earliest || cmp.Or(step.Seen, step.SeenNoLaterThan).Sub(now) != c.latest ||
 			c.earliest == 0 && now.Sub(cmp.Or(a.Called, a.CalledNoEarlierThan)) > time.Second || c.earliest == 0 && c.latest == 0 && a.Called.IsZero() {
 			t.Errorf("%s: at %v, a call of %v has %+v", name, now, a.Called, step)
 		}
@@ -216,7 +218,7 @@ func TestAnUnconfirmedCallIsNotDatedByASlowClock(t *testing.T) {
 	kept.add(followtest.Skew(s.Log, followtest.Stretch(s.Log, 1, len(s.Batches)), 5, -slow, 0, 0, 0, 0))
 	_, job := kept.job(nil)
 	a := job.Attempts[0]
-	if seen := a.Steps[0].Certified; !a.Called.IsZero() || !a.CalledNoEarlierThan.IsZero() || !a.CalledNoLaterThan.Equal(seen) || seen.Sub(a.CalledUnconfirmed) < slow {
+	if seen := a.Steps[0].SeenNoLaterThan; !a.Called.IsZero() || !a.CalledNoEarlierThan.IsZero() || !a.CalledNoLaterThan.Equal(seen) || seen.Sub(a.CalledUnconfirmed) < slow {
 		t.Errorf("%+v", a)
 	}
 }
@@ -312,7 +314,7 @@ func TestAnExhibitThatNoWitnessDatesShowsNoValue(t *testing.T) {
 	a := must(exhibit.Check(l.File, saved)).Attempts[0]
 	step := a.Steps[1]
 	if step.Kind != "written" || !step.TimeWithheld || a.CalledUnconfirmed.UnixNano() != called ||
-		!cmp.Or(step.Certified, step.NoEarlierThan, step.NoLaterThan, a.Called, a.CalledNoEarlierThan, a.CalledNoLaterThan).IsZero() {
+		step.When != (exhibit.When{}) || !cmp.Or(a.Called, a.CalledNoEarlierThan, a.CalledNoLaterThan).IsZero() {
 		t.Errorf("%+v", a)
 	}
 	found.Withheld[0]++
@@ -338,5 +340,5 @@ func TestAMakerCannotPassOffAKnownTimeAsUnknown(t *testing.T) {
 	l, honest, _ := beforeAnOutage(t, 3)
 	honest.Times, honest.Outlines = nil, []wire.Outline{l.Batches[3].Body.Outline()}
 	job, err := exhibit.Check(l.File, codec.Append(nil, honest))
-	knownbug.Shows(t, "exhibit-can-be-altered", err == nil && job.Attempts[0].Steps[0].Certified.IsZero(), "a step just before an outage verifies with only the outage's end as its bound")
+	knownbug.Shows(t, "exhibit-can-be-altered", err == nil && job.Attempts[0].Steps[0].Seen.IsZero(), "a step just before an outage verifies with only the outage's end as its bound")
 }

@@ -129,7 +129,7 @@ func TestAnExhibitDoesNotDateAStepByTheEndOfAnOutage(t *testing.T) {
 		s := newShelf(t, l)
 		s.add(stretch)
 		found, job := s.job(nil)
-		if step := job.Attempts[0].Steps[0]; step.Certified.IsZero() != (tellers == 1) || tellers == 2 && step.Certified.UnixNano() != before || tellers == 1 && step.NoLaterThan.UnixNano() != l.Now {
+		if step := job.Attempts[0].Steps[0]; step.Seen.IsZero() != (tellers == 1) || tellers == 2 && step.Seen.UnixNano() != before || tellers == 1 && step.SeenNoLaterThan.UnixNano() != l.Now {
 			t.Errorf("with the times of %d witnesses: %+v", tellers, step)
 		}
 		if tellers == 2 {

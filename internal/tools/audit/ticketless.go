@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/exhibit"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/follow"
 )
@@ -20,11 +21,8 @@ type Ticketless struct {
 	Look   bool   `json:"look,omitempty"`
 	Batch  uint64 `json:"batch"`
 	Answer string `json:"answer"`
-	// These are as in an exhibit's step.
-	Certified     time.Time `json:"certified,omitzero"`
-	NoEarlierThan time.Time `json:"no_earlier_than,omitzero"`
-	NoLaterThan   time.Time `json:"no_later_than,omitzero"`
-	ReplyMS       *float64  `json:"reply_ms,omitempty"`
+	exhibit.When
+	ReplyMS *float64 `json:"reply_ms,omitempty"`
 
 	session wire.SessionID
 	part    uint64
@@ -66,10 +64,9 @@ func (f *finder) ticketless(step *follow.Step, i int) error {
 			continue
 		}
 		t.Batch, t.Answer, t.part = step.Header.Index, answers[it.Answer], whole.Seq
-		if step.Earliest.Equal(step.Latest) {
-			t.Certified = step.Earliest
-		} else {
-			t.NoEarlierThan, t.NoLaterThan = step.Earliest, step.Latest
+		var dated bool
+		if t.When, dated = whenHandled(step); !dated {
+			t.When = exhibit.WhenSeen(step.Earliest, step.Latest)
 		}
 		f.Ticketless = append(f.Ticketless, t)
 		f.owed[whole.Session], f.since.total = whole.Seq, 0

@@ -1,0 +1,100 @@
+package audit_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/base/codec"
+	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/exhibit"
+	"github.com/lockledger/lockledger/internal/protocol/lock"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+	"github.com/lockledger/lockledger/internal/tools/follow/followtest"
+)
+
+// This file checks when an exhibit says that a step was certified.
+
+func TestAnExhibitDatesNoCertificateBeforeItsMajoritySigned(t *testing.T) {
+	const none = -1 << 40
+	for name, c := range map[string]struct {
+		seen, signed     []int64 // in milliseconds. The first three sign the certificate, and only those with a second time give their times.
+		earliest, latest int64
+	}{
+		"all are prompt":                      {[]int64{0, 0, 0, 1, 1}, []int64{2, 3, 4, 5, 6}, 4, 4},
+		"two are paused":                      {[]int64{0, 0, 0, 5000, 5000}, []int64{1, 1, 1, 5001, 5001}, 1, 1},
+		"three are paused":                    {[]int64{0, 0, 800, 800, 800}, []int64{1, 1, 801, 802, 802}, 801, 801},
+		"and only the signers give times":     {[]int64{0, 0, 800}, []int64{1, 1, 801}, 1, 801},
+		"and none does, as in an old exhibit": {[]int64{0, 0, 800}, nil, 0, none},
+		"three are paused for long":           {[]int64{0, 0, 5000, 5000, 5000}, []int64{1, 1, 5001, 5001, 5001}, 1, 5001},
+		"three disks stall":                   {[]int64{0, 0, 0, 0, 0}, []int64{1, 1, 5000, 5001, 5001}, 5000, 5000},
+		"and none gives times":                {[]int64{0, 0, 0}, nil, 0, none},
+		"two are fast, and one disk stalls":   {[]int64{0, 0, 0, 5000, 5000}, []int64{1, 1, 5000, 5001, 5001}, 1, 5001},
+		"one is slow":                         {[]int64{-20000, 0, 0, 0, 0}, []int64{-19999, 1, 1, 1, 2}, -19999, 2},
+		"and is paused while two are down":    {[]int64{-15000, 0, 0}, []int64{-14999, 1, 1}, -14999, none},
+		"and three disks stall for as long":   {[]int64{-5000, 0, 0, 0, 0}, []int64{0, 1, 1, 5000, 5000}, 0, none},
+	} {
+		l := lt.New(t, cluster.Generate(1, 5, 1, 1))
+		l.Stamp(l.Worker(1).Frame(lt.Acquire(1, lock.Exclusive, jobName), lt.Commit(1, "")))
+		var off []time.Duration
+		for _, seen := range c.seen {
+			off = append(off, time.Duration(seen*ms))
+		}
+		stretch := followtest.Skew(l, followtest.Stretch(l, 1, len(l.Batches)), 0, off...)
+		for n, signed := range c.signed {
+			followtest.Time(l, stretch, n, func(uint64) wire.Handled { return wire.Handled{Seen: l.Now + c.seen[n]*ms, Signed: l.Now + signed*ms} })
+		}
+		kept := newShelf(t, l)
+		kept.add(stretch)
+		_, job := kept.job(nil)
+		at := func(milliseconds int64) (t time.Time) {
+			if milliseconds != none {
+				t = time.Unix(0, l.Now+milliseconds*ms).UTC()
+			}
+			return t
+		}
+		step, want := job.Attempts[0].Steps[0], [3]time.Time{{}, at(c.earliest), at(c.latest)}
+		if c.earliest == c.latest {
+			want = [3]time.Time{at(c.earliest)}
+		}
+		if got := [3]time.Time{step.Certified, step.NoEarlierThan, step.NoLaterThan}; got != want {
+			t.Errorf("%s: got %v, want %v", name, got, want)
+		}
+	}
+}
+
+func TestAnExhibitHasTheRestOfALongStretchOnlyOnce(t *testing.T) {
+	const attempts, rest = 10, 100
+	l := lt.New(t, cluster.Generate(1, 3, 1, 1))
+	for n := range wire.ShortID(attempts) {
+		l.Stamp(l.Worker(n+1).Frame(lt.Acquire(1, lock.Exclusive, jobName), wire.Op{Verb: wire.Release, Number: 1}))
+	}
+	for range rest {
+		l.Stamp()
+	}
+	stretch := followtest.Stretch(l, 1, len(l.Batches))
+	signed := func(index uint64) int64 { return l.Now + int64(index)*ms }
+	for n := range 3 {
+		followtest.Time(l, stretch, n, func(index uint64) wire.Handled { return wire.Handled{Seen: signed(index) - ms, Signed: signed(index)} })
+	}
+	kept := newShelf(t, l)
+	kept.add(stretch)
+	found, job := kept.job(nil)
+	headers := 0
+	for _, p := range found.Parts {
+		headers += len(p.Headers)
+	}
+	if headers > attempts+rest || len(job.Attempts) != attempts {
+		t.Errorf("%d headers for %d attempts", headers, len(job.Attempts))
+	}
+	for _, a := range job.Attempts {
+		if step := a.Steps[0]; step.Certified.UnixNano() != signed(step.Batch) {
+			t.Errorf("%+v", step)
+		}
+	}
+	// Without the last part, nothing shows that the times are of the certified log.
+	found.Parts = found.Parts[:attempts-1]
+	if step := must(exhibit.Check(l.File, codec.Append(nil, &found.Exhibit))).Attempts[0].Steps[0]; !step.Certified.IsZero() {
+		t.Errorf("%+v", step)
+	}
+}
