@@ -29,6 +29,7 @@ class Agent:
         """
         at = os.fspath(at) if isinstance(at, os.PathLike) else at
         self._transport, self._label = Transport(at, token), label
+        self._same_machine = isinstance(at, str)
 
     def call(self, method: str, body: object, timeout: float | None = None) -> Any:
         """Makes one of the calls in agent.proto, once."""
@@ -190,7 +191,7 @@ class Agent:
 
     def _first_page(self, request: dict[str, object], called: Instant, deadline: Deadline) -> dict[str, Any]:
         """Returns the page with the cursor of an earlier moment, however long the agent has been away since."""
-        since = called.by_clock(lambda: int(self.call("Stamp", {}, deadline.left())["nowUs"]) / 1e6)
+        since = called.by_clock(lambda: int(self.call("Stamp", {}, deadline.left())["nowUs"]) / 1e6, self._same_machine)
         start = {"since_us": int(1e6 * since), "age_ms": int(1000 * called.age())}
         return dict(self.call("Changes", start | request, deadline.left()))
 

@@ -27,15 +27,15 @@ class Instant:
         """Returns how many seconds ago it was."""
         return now() - self._at
 
-    def by_clock(self, read: Callable[[], float]) -> float:
-        """Returns its time by another clock. That is taken to agree with ours, unless a reading shows otherwise.
+    def by_clock(self, read: Callable[[], float], same_machine: bool) -> float:
+        """Returns its time by another clock: the earliest that a reading allows, so that nothing later is before it.
 
-        It is then the earliest that the reading allows, so that nothing after the moment counts as before it.
+        A clock on the same machine is taken to agree with ours, unless the reading shows otherwise.
         """
         least = self.age()
         theirs = read()
         earliest = theirs - self.age()
-        return self._time_of_day if earliest <= self._time_of_day <= theirs - least else earliest
+        return self._time_of_day if same_machine and earliest <= self._time_of_day <= theirs - least else earliest
 
 
 class Deadline:

@@ -7,6 +7,7 @@ import time
 import traceback
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 from unittest import mock
 
 from lockledger import Agent, AgentError, Change, Grant
@@ -95,6 +96,20 @@ class TransportTest(AgentTest):
             with self.assertRaises(ValueError) as caught:
                 Agent(at, mangled).apply(ADD)
             self.assertNotIn(token.strip(), "".join(traceback.format_exception(caught.exception)))
+
+    def test_changes_on_tcp_skip_nothing_though_the_clock_is_ahead_by_less_than_a_trip(self) -> None:
+        class Far(Agent):
+            def call(self, method: str, body: object, timeout: float | None = None) -> Any:
+                time.sleep(0.5)
+                return super().call(method, body, timeout)
+
+        tcp = Program("agent", "--profile", f"{CLUSTER}/worker", "--listen", "127.0.0.1:0")
+        self.addCleanup(tcp.stop)
+        far = Far(("127.0.0.1", int(tcp.ready.split(":")[-1])), Path(CLUSTER, "worker/agent.token").read_text())
+        with mock.patch("time.time", return_value=time.time() + 0.4):
+            feed = far.changes("far/", progress=True)
+        agent.apply([{"name": "far/a", "add": 1}], "far")
+        self.assertEqual([commit.once for commit in agent.changes("far/", next(feed).cursor, until_now=True)], ["far"])
 
     def test_waiters_leave_a_holder_the_files_to_work_and_commit(self) -> None:
         source = """

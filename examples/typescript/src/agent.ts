@@ -27,6 +27,7 @@ export { type Address, AgentError, type Change, Grant, type Issued, type JobID, 
 export class Agent {
   readonly #transport: Transport;
   readonly #label: string | undefined;
+  readonly #sameMachine: boolean;
 
   /**
    * Takes the path of the agent's socket, or where it listens and its token.
@@ -35,6 +36,7 @@ export class Agent {
   constructor(at: Address, { label }: { label?: string } = {}) {
     this.#transport = new Transport(at);
     this.#label = label;
+    this.#sameMachine = typeof at === "string";
   }
 
   /** Makes one of the calls in agent.proto, once. */
@@ -210,7 +212,8 @@ export class Agent {
     if (request.after) {
       return this.call("Changes", request, signal);
     }
-    const since = await called.byClock(async () => Number((await this.call("Stamp", {}, signal)).nowUs) / 1000);
+    const readClock = async () => Number((await this.call("Stamp", {}, signal)).nowUs) / 1000;
+    const since = await called.byClock(readClock, this.#sameMachine);
     const start = { sinceUs: Math.floor(1000 * since), ageMs: Math.floor(called.age()) };
     return this.call("Changes", { ...start, ...request }, signal);
   }

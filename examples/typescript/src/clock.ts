@@ -24,14 +24,15 @@ export class Instant {
   }
 
   /**
-   * Returns its time by another clock. That is taken to agree with ours, unless a reading shows otherwise.
-   * It is then the earliest that the reading allows, so that nothing after the moment counts as before it.
+   * Returns its time by another clock: the earliest that a reading allows, so that nothing later is before it.
+   * A clock on the same machine is taken to agree with ours, unless the reading shows otherwise.
    */
-  async byClock(read: () => Promise<number>): Promise<number> {
+  async byClock(read: () => Promise<number>, sameMachine: boolean): Promise<number> {
     const least = this.age();
     const theirs = await read();
     const earliest = theirs - this.age();
-    return earliest <= this.#timeOfDay && this.#timeOfDay <= theirs - least ? this.#timeOfDay : earliest;
+    const agrees = sameMachine && earliest <= this.#timeOfDay && this.#timeOfDay <= theirs - least;
+    return agrees ? this.#timeOfDay : earliest;
   }
 }
 

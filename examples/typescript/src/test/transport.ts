@@ -280,3 +280,17 @@ test("a holder needs none of the program's pools or settings", limit, async (t) 
     openSync(fifo, "w");`;
   assert.equal(await outputOf(source, 1024), "9007199254740993");
 });
+
+test("changes on TCP skip nothing though the clock is ahead by less than a trip", limit, async (t) => {
+  const far = new Agent(await listen(t));
+  const call = far.call.bind(far);
+  far.call = (method, body, signal) => sleep(500).then(() => call(method, body, signal));
+  const soon = Date.now() + 400;
+  const ahead = t.mock.method(Date, "now", () => soon);
+  const feed = far.changes("far/", "", { progress: true });
+  ahead.mock.restore();
+  await agent.apply([{ name: "far/a", add: 1n }], "far");
+  const start = await feed.next();
+  const { value } = await agent.changes("far/", start.value.cursor, { untilNow: true }).next();
+  assert.equal(value?.once, "far");
+});
