@@ -1022,10 +1022,11 @@ type ChangesRequest struct {
 	// With until_now: the loop of the page before. A call without one is a first call. Do not save it with the cursor.
 	Loop string `protobuf:"bytes,5,opt,name=loop,proto3" json:"loop,omitempty"`
 	// With an empty after: give the cursor of this long ago. A reader that had to wait for the agent gives
-	// that time, rounded down, and so misses no commit. If the witnesses cannot tell any more, that is a gap.
+	// that time, rounded down, and so starts where its first try would have. If the witnesses cannot tell any more, that is a gap.
 	AgeMs uint64 `protobuf:"varint,6,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// With an empty after: give the cursor of this time of day, in microseconds since 1970, if that is earlier still.
 	// Unlike an age, it holds however long the request takes to arrive. It goes by the agent's clock, which Stamp shows.
+	// The cursor is never after that time, and may be a trip to the witnesses before it.
 	SinceUs       uint64 `protobuf:"varint,7,opt,name=since_us,json=sinceUs,proto3" json:"since_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
