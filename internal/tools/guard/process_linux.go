@@ -44,7 +44,8 @@ func describe(pid int) process {
 	}
 	state, session, threads := fields[0], fields[3], fields[17]
 	parent, _ := strconv.Atoi(fields[1])
-	return process{pid: pid, parent: parent, name: stat[from+1 : to], ended: state == "Z" && threads == "1", ours: session == strconv.Itoa(os.Getpid())}
+	ended := state == "Z" && threads == "1" || state == "X" || threads == "0" // the last two while it is being reaped
+	return process{pid: pid, parent: parent, name: stat[from+1 : to], ended: ended, ours: session == strconv.Itoa(os.Getpid())}
 }
 
 // childInfo is the start of the kernel's siginfo_t for a child, whose fields unix.Siginfo hides.
