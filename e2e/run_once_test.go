@@ -3,8 +3,10 @@ package e2e
 import (
 	"bufio"
 	"context"
+	"errors"
 	"io"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -12,17 +14,17 @@ import (
 	"time"
 )
 
-// job is a `run --once` whose command succeeds when its input ends.
+// job is a `run --once` whose command exits with the status that it reads, or succeeds when its input ends.
 type job struct {
 	run    *exec.Cmd
 	args   []string
-	input  io.Closer
+	input  io.WriteCloser
 	output *bufio.Reader
 }
 
 func startJob(ctx context.Context, t *testing.T, cl *cluster, id string, flags ...string) *job {
 	t.Helper()
-	j := &job{args: slices.Concat([]string{"run", "--profile", cl.profile()}, flags, []string{"--once", id, id, "--", "sh", "-c", "echo ran; cat"})}
+	j := &job{args: slices.Concat([]string{"run", "--profile", cl.profile()}, flags, []string{"--once", id, id, "--", "sh", "-c", "echo ran; read status; exit ${status:-0}"})}
 	j.run = exec.CommandContext(ctx, binary, j.args...)
 	input, err := j.run.StdinPipe()
 	must(t, err)
@@ -90,4 +92,44 @@ func TestASuccessIsSentWhileTheWitnessesHang(t *testing.T) {
 		}
 	}
 	t.Fatal(ctx.Err())
+}
+
+func TestAFailureIsRecordedInAFreezeAndAfterAnOutage(t *testing.T) {
+	r := newRunbook(t, "--shards", "2", "--coordinators", "1")
+	ctx, cl := r.ctx, r.cluster
+	fail := func(j *job) {
+		_, err := io.WriteString(j.input, "3\n")
+		must(t, errors.Join(err, j.input.Close()))
+	}
+	wantFailed := func(j *job) {
+		if rest, _ := io.ReadAll(j.output); j.run.Wait() == nil || j.run.ProcessState.ExitCode() != 3 {
+			t.Errorf("%v: %s", j.run.ProcessState, rest)
+		}
+	}
+	frozen := startJob(ctx, t, cl, "frozen", "--lease", "1m")
+	r.run("freeze --owner @owner --out @freeze.json")
+	r.run("thaw --owner @owner --out @thaw.json")
+	freeze := exec.CommandContext(ctx, binary, "freeze", "--profile", filepath.Join(cl.dir, "operator"), filepath.Join(cl.dir, "freeze.json")) // it waits for the job
+	must(t, freeze.Start())
+	eventually(ctx, t, "both shards to freeze", func() bool {
+		status, _, _ := command(ctx, t, "status", "--profile", cl.profile())
+		return strings.Count(status, "FROZEN") == 2
+	})
+	fail(frozen)
+	wantFailed(frozen)
+	must(t, freeze.Wait())
+	r.run("thaw --profile @operator @thaw.json")
+
+	down := startJob(ctx, t, cl, "down")
+	cl.kill(t, "coordinator-0")
+	fail(down)
+	down.wantLine(t, "waiting until")
+	cl.start(t, "coordinator-0")
+	wantFailed(down)
+
+	for _, j := range []*job{frozen, down} {
+		if again := succeed(ctx, t, j.args...); again != "ran\n" {
+			t.Errorf("the next host printed %q", again)
+		}
+	}
 }

@@ -46,3 +46,24 @@ The end of the sequence is found in doubling steps, since a job under cron can f
 - If the write of a start has an unknown outcome and the lock is lost too, `run` cannot tell its own mark from the next holder's. It exits with 76, and the next run may get 71 for a job that never started.
 - `call-off` does not read the marks. That would make every call-off depend on another shard and its horizon. Its promise is about records, and the manual says so beside status 71.
 - A dated job that is retried more than a retention after its start now always gets 66, since its mark is forgotten. Before, it did so only if the shard had forgotten some other id of that date.
+
+## What it costs, and how it was tried
+
+A first run takes three more rounds: two to take the marks, and one to save the start. These are means of 40 runs of `true`, alternately, on two shards. Clusters and commands shared four cores of a busy machine, with steal under 0.1 of a core.
+
+| build | ms for each run |
+|---|---|
+| 0.5.0 | 126, 119, 108 |
+| with marks | 125, 137, 122 |
+
+One run after 250 failures of its id took 290 ms.
+
+Then `run` got a signal at a random moment of its first 260 ms, 72 times for each signal, on three shards. A plain second `run` followed. No job paid twice.
+
+| signal | paid once, and the second run exited with 0 | 71, and had paid | 71, and had not |
+|---|---|---|---|
+| SIGKILL | 53 | 4 | 15 |
+| SIGTERM | 72 | 0 | 0 |
+| SIGSTOP for longer than the lease | 72 | 0 | 0 |
+
+The four would have paid twice before. The fifteen are the price.
