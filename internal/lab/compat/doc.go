@@ -37,6 +37,10 @@
 // rules3 is what 3ce2d3ab wrote, in files of the same names. Its clusters are one that was stopped, and the same one after a change of members.
 // They have ids with each ending, calls through a gateway, certificates that expire, a stall of the provider, its claim and a cursor of the feed.
 //
+// rules4 is what 7f80ba02 wrote. Its clusters also have the ids of Update and of the commands, a narrowed and a revoked key, a freeze and a restore.
+// Its logs, in ledgers.tar.zst and ledgers-more.tar.zst, keep their undone batches and have up to eight snapshots each.
+// They fail if the ledger loses any use of a feature of rules 4. journal/fixture-of-rules-4.md says what they miss.
+//
 // This shows which parts of the ledger the released logs reach:
 //
 //	go test ./internal/lab/compat -run LedgerLogs -coverpkg ./internal/core/ledger -coverprofile /tmp/cover

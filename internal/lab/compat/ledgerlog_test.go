@@ -171,7 +171,7 @@ func TestReleasedLedgerLogsReplay(t *testing.T) {
 			replay(f.Name, must(f.Open()))
 		}
 	}
-	for _, name := range []string{"ledgers"} {
+	for _, name := range []string{"ledgers", "ledgers-more"} {
 		for header, log := range untar(filepath.Join(rulesFour, name+".tar.zst")) {
 			replay("rules4/"+header.Name, bytes.NewReader(log))
 		}
