@@ -26,20 +26,30 @@ func TestTheCheckAtTheStartNoticesAMovedState(t *testing.T) {
 
 // Lengths are mixed, so that each message follows others of every length in the Hasher's memory.
 func TestHasherIsSHA256AtEveryLength(t *testing.T) {
-	b := make([]byte, MaxShort)
+	t.Run("by this processor's way", func(t *testing.T) { testHasher(t, (*Hasher).Flush) })
+	t.Run("by the library", func(t *testing.T) {
+		testHasher(t, func(h *Hasher) {
+			sumByLibrary(h.messages[:h.n])
+			h.n = 0
+		})
+	})
+}
+
+func testHasher(t *testing.T, flush func(*Hasher)) {
+	b := make([]byte, 2*MaxShort) // each message starts elsewhere, so that no block of one passes for another's
 	_, _ = rand.NewChaCha8([32]byte{}).Read(b)
 	var h Hasher
 	random, sums := rand.New(rand.NewPCG(1, 1)), make([]Hash, MaxShort+1)
 	for range 20 {
 		clear(sums)
 		for _, n := range random.Perm(len(sums)) {
-			if copy(h.Add(&sums[n], n), b); random.IntN(40) == 0 {
-				h.Flush()
+			if copy(h.Add(&sums[n], n), b[n:]); h.n == together || random.IntN(40) == 0 {
+				flush(&h)
 			}
 		}
-		h.Flush()
+		flush(&h)
 		for n, got := range sums {
-			if want := Hash(sha256.Sum256(b[:n])); got != want {
+			if want := Hash(sha256.Sum256(b[n:][:n])); got != want {
 				t.Fatalf("%d bytes: %v, want %v", n, got, want)
 			}
 		}
