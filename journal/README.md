@@ -3,8 +3,8 @@
 Each file here records one decision: the problem, the options with their numbers, why one won, and the guesses that were wrong. It tells the project's history, so a later
 decision may have replaced an earlier one. [The manual](../README.md#documentation) describes the product as it is today.
 
-[bugs/](bugs) has a file for each bug, under the name that its test or [known issue](../README.md#known-issues) uses.
-"Format 1" is the data of release 0.1.0. "Rules 1", "rules 2", "rules 3" and "rules 4" are the lock rules of 0.2.0, 0.3.0, 0.4.0 and 0.5.0. [What the fixes of 0.5.0 cost](cost-of-fixes.md) has a page of its own.
+[bugs/](bugs) has a file for each bug, under the name that its test or [known issue](../docs/known-issues.md) uses.
+"Format 1" is the data of release 0.1.0. "Rules 1" to "rules 5" are the lock rules of 0.2.0 to 0.6.0. [What the fixes of 0.5.0 cost](cost-of-fixes.md) has a page of its own.
 
 ## Grants, proofs and signatures
 
@@ -99,6 +99,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [A condition is obeyed or refused, and never passed over](no-silent-conditions.md)
 - [Stopping `run`'s command in time](run-guard.md)
 - [A job is its whole process tree](run-whole-tree.md)
+- [`run --once` marks a job before it starts](run-marks.md)
 - [Signals, statuses and leftovers](signals.md)
 - [What `import` refuses](import-doubt.md)
 - [A statement from a listing](settlement-example.md)
@@ -116,6 +117,8 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Upgrading from format 1, and from every release to 0.5.0](upgrade.md)
 - [Raising the rules number](rules.md)
 - [Freezing what rules 2 did](fixture-of-rules-2.md)
+- [Freezing what rules 4 did](fixture-of-rules-4.md)
+- [The cluster file names its rules](rules-in-the-file.md)
 - [One release at a time](one-release.md)
 
 ## Watching and auditing
@@ -211,3 +214,4 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Where the documents disagreed](contradictions.md)
 - [Promises that got weaker](weakened-promises.md)
 - [What belongs in the manual](manual.md)
+- [What the fixes had left](leftovers.md)
