@@ -153,7 +153,11 @@ groups:
 
       - alert: LeaderKeepsChanging
         # The upper 32 bits are the cluster file's version, and the count starts again with each.
-        expr: increase((max by (shard) (lockledger_epoch) % 2^32)[10m:15s]) > 20
+        # Each node counts for itself, up to 10 a minute, since one that catches up passes many old epochs at once.
+        expr: >
+          max by (shard) (sum_over_time(
+            clamp(lockledger_epoch % 2^32 - (lockledger_epoch offset 1m > 0) % 2^32, 0, 10)[10m:1m]
+          )) > 20
         labels: {severity: ticket}
         annotations:
           summary: Shard {{ $labels.shard }} keeps changing epoch. The witnesses' logs give their complaints.

@@ -211,3 +211,16 @@ tests:
       - eval_time: 9m
         expr: count by (shard) (ALERTS{alertname="LeaderKeepsChanging"})
         exp_samples: [{labels: '{shard="1"}', value: 1}]
+
+  - name: a node that lags is the only one scraped at 3m, and later catches up; another starts from nothing
+    interval: 1m
+    input_series:
+      - {series: 'lockledger_epoch{node="oslo",shard="0"}', values: 500 500 500 stale 500x5}
+      - {series: 'lockledger_epoch{node="rome",shard="0"}', values: 400x6 501x2}
+      - {series: 'lockledger_epoch{node="bern",shard="0"}', values: 500 0 500 stale 0 500 0 500 0 501}
+      - {series: 'lockledger_epoch{node="oslo",shard="1"}', values: 500+3x9}
+      - {series: 'lockledger_epoch{node="rome",shard="1"}', values: 400x9}
+    promql_expr_test:
+      - eval_time: 9m
+        expr: count by (shard) (ALERTS{alertname="LeaderKeepsChanging"})
+        exp_samples: [{labels: '{shard="1"}', value: 1}]
