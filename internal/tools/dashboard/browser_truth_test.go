@@ -1,18 +1,15 @@
 package dashboard_test
 
 import (
-	"context"
 	"fmt"
 	"net/http/httptest"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/base/sig"
-	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/tools/dashboard"
 	"github.com/lockledger/lockledger/internal/tools/local"
@@ -71,17 +68,9 @@ func TestBrowserSaysWhatItsProfileCannotKnow(t *testing.T) {
 	other := must(lockledger.Open(t.Context(), c.Profile()))
 	defer other.Close()
 	must(other.Acquire(t.Context(), lockledger.Exclusive("hidden")))
-	serveAs := func(name, flags string) string {
-		key := sig.GenerateKey()
-		operate(t, c, fmt.Sprintf("enrol --owner owner --role reader --key %s --out %s %s", key.Public(), name, flags))
-		check(t, profiles.SaveKey(filepath.Join(c.Dir(), name), key))
-		member := must(profiles.LoadMember(filepath.Join(c.Dir(), name)))
-		url, _ := listen(t, func(ctx context.Context, l *dashboard.Listener) error { return dashboard.Serve(ctx, l, member) })
-		return url
-	}
-	visit(t, nil, "says", serveAs("confined", "--read own/"), " | #latency | not measured",
+	visit(t, nil, "says", serveAs(t, c, "confined", "--read own/"), " | #latency | not measured",
 		"open ?session="+other.Session()+" | #session | waits for nothing among the records that this profile may read")
-	visit(t, nil, "says", serveAs("expiring", "--expires 5s"), " | #state | Not known.*refuse this profile")
+	visit(t, nil, "says", serveAs(t, c, "expiring", "--expires 5s"), " | #state | Not known.*refuse this profile")
 }
 
 func TestBrowserSearchSaysThatAShardIsLeftOut(t *testing.T) {

@@ -43,6 +43,13 @@ func refused(status *inspect.Cluster) bool {
 	return !slices.ContainsFunc(status.Shards, func(s inspect.Shard) bool { return !s.Refused() })
 }
 
+// Unknown reports whether a witness may be unreachable only to this profile.
+func (h *health) Unknown(w inspect.Witness) bool { return unknown(h.Cluster, w) }
+
+func unknown(status *inspect.Cluster, w inspect.Witness) bool {
+	return w.Standing == inspect.Unreachable && slices.ContainsFunc(status.Shards, func(s inspect.Shard) bool { return s.Refused() })
+}
+
 func newHealth(status *inspect.Cluster, samples []sample) *health {
 	h := &health{Cluster: status, Troubles: troubles(status), Probed: len(samples) > 0}
 	h.Verdict, h.Tone = verdict(status, h.Troubles)
@@ -114,6 +121,11 @@ func troubles(status *inspect.Cluster) (all []string) {
 		case s.Slow != "":
 			add("Shard %d is slow: %s.", s.Number, s.Slow)
 		}
+		if s.State == cluster.Sealed {
+			add("A sealed cluster refuses new requests, reads included, for good.")
+		} else if s.State != cluster.Thawed {
+			add("A frozen cluster refuses new requests, reads included, until it is thawed.")
+		}
 		for _, c := range s.Coordinators {
 			if c.Cheated {
 				add("%s was caught cheating.", c.Name)
@@ -123,7 +135,7 @@ func troubles(status *inspect.Cluster) (all []string) {
 		}
 	}
 	for _, w := range status.Witnesses {
-		if w.Standing != wire.Good.String() && outageIn(status) == nil {
+		if w.Standing != wire.Good.String() && outageIn(status) == nil && !unknown(status, w) {
 			add("%s is %s.", w.Name, w.Standing)
 		}
 	}

@@ -23,10 +23,10 @@ func shows(t *testing.T, template string, data any, pattern string) {
 }
 
 // waitsOn gives the long waits of a record with a holder and a waiter.
-func waitsOn(l listing.Lock) answer[*queues] {
+func waitsOn(l listing.Lock) overview {
 	l.Name, l.Holders, l.Waiters = []byte("a"), 1, 1
 	now := time.Now()
-	return answer[*queues]{Value: (&waitTimer{monitor: new(monitor)}).time(&listing.Locks{Locked: 1, Records: []listing.Lock{l}}, now, now), At: now}
+	return overview{Queues: answer[*queues]{Value: (&waitTimer{monitor: new(monitor)}).time(&listing.Locks{Locked: 1, Records: []listing.Lock{l}}, now, now), At: now}}
 }
 
 func TestAWaitOutlastsItsWitnessesAndAHoldItsOutages(t *testing.T) {

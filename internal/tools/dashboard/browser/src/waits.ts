@@ -35,7 +35,7 @@ await visit(url, async (page, faults) => {
   await see(page, "#waits a", "stuck");
   const waited = await seconds("Waited at least");
   assert.ok(waited <= (Date.now() - came) / 1000, `a waiter of ${Date.now() - came} ms has waited ${waited} s`);
-  assert.ok((await seconds("Stood still")) >= 4);
+  assert.ok((await seconds("Stood still at least")) >= 4);
 
   // More queues have stood still than a witness lists, and then a longer one forms.
   await ask("stall many");
