@@ -32,7 +32,8 @@ type Change struct {
 }
 
 // Add adds to a record whose whole value is a decimal 64-bit integer of up to 64 bytes,
-// or that has no value and counts as 0. Any other value, or an overflow, is [ErrInvalid].
+// or that has no value and counts as 0. The integer may have one final line end, and the
+// sum has none. Any other value, or an overflow, is [ErrInvalid].
 // Several Adds to one record add up, and all their conditions hold for the sum.
 func Add(name string, amount int64) Change {
 	return Change{name: name, action: wire.Add, amount: amount, floor: math.MinInt64}

@@ -17,7 +17,7 @@ func init() {
 	register(command{
 		name: "add", group: groupLocks, order: 22, flags: &addCommand{},
 		summary: "Add amounts to records that hold integers, all or nothing.",
-		detail: "Within a shard it takes one round. Prints each record's new value, one a line. A record without a value counts as 0. " +
+		detail: "Within a shard it takes one round. Prints each record's new value, one a line. A record without a value counts as 0, and a number may have one final line end. " +
 			"Exits with 65 if a condition refuses the amounts, and with 74 if they are or may be saved although something failed. " +
 			"With --once, a repeat exits as the first call did, and a call that exits with 1 or 75 has not used the id.",
 		example: "lockledger add --profile cluster/worker acct/1 100\nlockledger add acct/1 -25 acct/2 24 fees 1 --at-least 0 --once payment-7 --issued 2027-01-05T09:00:00Z",

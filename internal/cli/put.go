@@ -15,14 +15,15 @@ func init() {
 		name: "put", group: groupLocks, order: 20, flags: &putCommand{},
 		summary: "Write a record's value under an exclusive lock.",
 		detail: "Exits with 0 once a majority of the witnesses has the value on disk, and with 74 if it is or may be saved although something failed. A value is 64 KiB at most. " +
-			"An empty standard input is refused, since that is what a failed command leaves in a pipe. Give '' for an empty value.",
+			"An empty standard input is refused, since that is what a failed command leaves in a pipe. " +
+			`Give "" for an empty value. The bytes are kept exactly, with any final line end, which add accepts after a number.`,
 		example: "lockledger put --profile cluster/worker acct/1 100\nlockledger put acct/2 -- -25\nlockledger put fx/rates < rates.json",
 	})
 }
 
 type putCommand struct {
 	Name  verbatim  `arg:"" help:"The record."`
-	Value *verbatim `arg:"" optional:"" help:"The value. Without it, standard input is read."`
+	Value *verbatim `arg:"" optional:"" help:"The value. Without it, or with a dash, standard input is read."`
 	WaitFlags
 	OnceFlags
 	JSONFlag
@@ -54,7 +55,7 @@ func (c *putCommand) Run(ctx context.Context) error {
 }
 
 func (c *putCommand) value(ctx context.Context) ([]byte, error) {
-	if c.Value != nil {
+	if c.Value != nil && *c.Value != "-" {
 		return []byte(*c.Value), nil
 	}
 	if isTerminal(os.Stdin) {

@@ -175,7 +175,7 @@ func (l *Ledger) stateOf(r *record) job.State {
 		r.last.Summary(&s)
 		return l.unwritten(s.Floor)
 	}
-	return job.State{Version: r.last.Version(), HasValue: l.hasValue(r), Value: l.table.value(r)}
+	return job.State{Version: r.last.Version(), HasValue: l.hasValue(r), Value: l.table.value(r), Bare: !l.has(wire.NumbersEndLines)}
 }
 
 // unwritten is the state of a record whose chain has this floor, and no write yet.

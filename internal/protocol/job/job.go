@@ -3,6 +3,7 @@
 package job
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"math/bits"
@@ -19,6 +20,8 @@ type State struct {
 	Value    []byte
 	// Unwritten is the version that callers are shown while Version is zero.
 	Unwritten uint64
+	// Bare is set in log from before wire.NumbersEndLines, where a value with a line end is no number.
+	Bare bool
 }
 
 // unwrittenFlag is above every version that a write can make, and fits a signed integer.
@@ -121,14 +124,18 @@ func (r *Result) change(k *wire.Change, s State) Verdict {
 // maxNumber leaves room for leading zeros. A job of a few bytes must not make every node read a long value.
 const maxNumber = 64
 
-// Number reads a value as Add does. A record without one is zero.
+// Number reads a value as Add does. A record without one is zero, and one final LF or CRLF is left out.
 func (s State) Number() (n int64, ok bool) {
 	if !s.HasValue {
 		return 0, true
 	} else if len(s.Value) > maxNumber {
 		return 0, false
 	}
-	n, err := strconv.ParseInt(string(s.Value), 10, 64)
+	digits := s.Value
+	if line, ended := bytes.CutSuffix(digits, []byte("\n")); ended && !s.Bare {
+		digits = bytes.TrimSuffix(line, []byte("\r"))
+	}
+	n, err := strconv.ParseInt(string(digits), 10, 64)
 	return n, err == nil
 }
 
