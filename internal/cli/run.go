@@ -15,6 +15,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/host/foreseen"
 	"github.com/lockledger/lockledger/internal/tools/guard"
 )
 
@@ -143,9 +144,12 @@ func (c *runCommand) hold(ctx context.Context, argv []string) error {
 	defer w.stop()
 	defer w.close()
 	g, err := c.take(&w, name, c.jobLocks())
-	if err != nil {
+	switch {
+	case errors.Is(err, lockledger.ErrIDReused):
+		return c.askAsWorker(w)
+	case err != nil:
 		return err
-	} else if ctx.Err() != nil {
+	case ctx.Err() != nil:
 		return context.Cause(ctx)
 	}
 	run := func(env map[string]any) guard.End {
@@ -162,6 +166,16 @@ func (c *runCommand) hold(ctx context.Context, argv []string) error {
 		return c.runOnce(ctx, &w, g, run)
 	}
 	return exitStatus(run(map[string]any{}).Status)
+}
+
+// askAsWorker returns what a worker that takes the same locks is told of a used id. Both do unknown work
+// under those locks, so the worker may have done this job, although its memo is not that of a run.
+func (c *runCommand) askAsWorker(w waiter) error {
+	w.ctx = foreseen.With(w.ctx, nil)
+	if _, err := c.take(&w, string(c.Name), c.jobLocks()); err != nil {
+		return err
+	}
+	return lockledger.ErrIDReused // it has been forgotten since
 }
 
 // report keeps an error, if there is one, to be printed once the lock is released.

@@ -175,15 +175,23 @@ func TestRunDoesNotTakeAJobThatEndedOtherwiseForDone(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer client.Close()
-	g, err := client.Acquire(asRun(ctx), lockledger.Exclusive("job"), lockledger.Once("failed"))
+	g, err := client.Acquire(ctx, lockledger.Exclusive("job"), lockledger.Once("failed"))
 	if err == nil {
 		err = errors.Join(g.MarkFailed(ctx), client.CallOff(ctx, lockledger.Once("off")))
+	}
+	if err == nil {
+		g, err = client.Acquire(ctx, lockledger.Exclusive("job"), lockledger.Once("worked"))
+	}
+	if err == nil {
+		err = g.MarkDone(ctx)
 	}
 	if err != nil {
 		t.Fatal(err)
 	}
 	const day = " --issued 2020-01-05T09:00:00Z"
 	for _, c := range []struct{ flags, want string }{
+		{"--once worked", "exit status 0"},
+		{"--once worked --shared", "exit status 125"},
 		{"--once off", "exit status 67"},
 		{"--once off --no-wait", "exit status 67"},
 		{"--once failed", "exit status 68"},

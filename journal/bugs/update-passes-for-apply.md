@@ -27,3 +27,5 @@ The date is left out too. A worker that wrongly dates each delivery by its own c
 
 **Tests.** `TestAnIDIsDoneOnlyForItsOwnKindOfJob`, `TestAnIDThatAnEarlierReleaseSavedUnderHeldLocksIsDoneOnlyForSuchAJob`, `TestAMemoWithoutChangesFitsAnApplyOnlyBeforeRules5`, and the agent's `testOutcomes`.
 Older tests that saved an id by one kind of call and repeated it by the other now repeat it by its own kind, or expect `ErrIDReused`. `TestARepeatBehindAHoldIsToldThatItsJobIsPaid` has both kinds, each against both.
+
+**One pair had to stay.** `run` is itself a job under held locks, and an independent reproduction repeats a wrapper's job with it. That got status 125. So a `run` that is told its id is another job's asks again as a worker with the same lock would, and goes by that answer. A worker that repeats a `run` still gets `ErrIDReused`.
