@@ -75,6 +75,14 @@ function readPlan(r: Reader, names: Buffer[]): void {
 
 const termsBit = 0x80;
 const deadlineBit = 0x40;
+const nonceBit = 0x20;
+
+const withClaims = [1, 2, 7, 8, 13, get, apply, hold];
+
+function readNonce(r: Reader, verb: number): void {
+  const drawn = r.take(16).some((byte) => byte !== 0);
+  must(drawn && [...withClaims, 4, 9].includes(verb), "malformed", "a nonce of zeros, or with a verb that takes none");
+}
 
 const readDeadline = (r: Reader) => must(r.i64() > 0n, "malformed", "a deadline before 1970");
 
@@ -92,13 +100,14 @@ function readTerms(r: Reader, verb: number, names: Buffer[]): void {
 function readToFirstClaim(r: Reader): Buffer | undefined {
   while (!r.done) {
     const first = r.u8();
-    const named = within(first % deadlineBit, 1, holdOn);
+    const named = within(first % nonceBit, 1, holdOn);
     const verb = named === holdOn ? hold : named; // they have one layout
     const hasDeadline = (first & deadlineBit) !== 0;
     must(!hasDeadline || verb === apply || verb === 9, "malformed", "a deadline with a verb that takes none");
     r.u64();
+    if (first & nonceBit) readNonce(r, verb);
     if (verb === 7 || verb === 8) readRef(r);
-    if ([1, 2, 7, 8, 13, get, apply, hold].includes(verb)) {
+    if (withClaims.includes(verb)) {
       const names = readNames(r, verb);
       if (verb === 13) r.take(memoSize);
       if (verb === apply) readPlan(r, names);

@@ -53,6 +53,9 @@ export function readItemPath(r: Reader): (item: Buffer) => Buffer {
 
 const readOutcome = (r: Reader) => r.encoded(() => ({ tag: r.u8(), op: r.u64(), answer: r.u8(1, 25) }));
 
+export const readEcho = (r: Reader) =>
+  r.encoded(() => ({ first: r.literal("\x04"), op: r.u64(), answer: r.u8(0, 25), tag: r.take(16) }));
+
 export function readPart(r: Reader) {
   const stamp = readStamp(r);
   const leaves: Buffer[] = [];
@@ -63,6 +66,11 @@ export function readPart(r: Reader) {
       const outcome = readOutcome(r);
       leaves.push(sha256(outcome.encoded));
       if (outcome.answer > 13) leastRules = Math.max(leastRules, outcome.answer > 22 ? 4 : 3);
+      continue;
+    }
+    if (r.peek() === 0x04) {
+      leaves.push(sha256(readEcho(r).encoded));
+      leastRules = Math.max(leastRules, 5);
       continue;
     }
     const [item, last] = [readItem(r), grants.at(-1)];

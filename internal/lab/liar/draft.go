@@ -222,6 +222,8 @@ func (p *part) encode() ([]byte, sig.Hash) {
 	for i := range p.items {
 		var packed wire.Packed
 		switch it := &p.items[i]; {
+		case it.Answer == wire.Echoed:
+			w.Echo(it.Echo())
 		case it.Answer != 0:
 			w.Outcome(it.Op, it.Answer)
 		case it.Kind.Grants():

@@ -216,6 +216,7 @@ func frames() []piece {
 		voidBatch("a later frame in the layout of a cosigned one", of(with(frame(2, now), func(f *wire.Frame) { f.Cosignature = new(sig.Signature) }, signFrame)), "unsigned"),
 		badBatch("an altered frame with an eviction and a revocation", forged(eviction, revocation, acquire(record)), evidence.ForgedFrame, record),
 		badBatch("an altered frame with a listed revocation", forged(listedRevocation, acquire(record)), evidence.ForgedFrame, record),
+		badBatch("an altered frame with nonces", forged(wire.Op{Verb: wire.Commit, Nonce: wire.Nonce{1}}, with(acquire(record), func(op *wire.Op) { op.Nonce[15] = 1 })), evidence.ForgedFrame, record),
 		badBatch("an altered frame with a narrowing", forged(wire.Op{Verb: wire.Narrow, Credential: &worker.Credential}, acquire(record)), evidence.ForgedFrame, record),
 		badBatch("an altered frame with a renewal that has only a serial", forged(with(renewal(cluster.Worker), func(op *wire.Op) {
 			op.Renewal.Rights = cluster.Rights{}.WithSerial(cluster.Serial{Issued: 1, Chosen: 1})

@@ -256,8 +256,15 @@ func (p part) then(items ...wire.Item) part {
 	return next
 }
 
+func echoItem(op uint64, a wire.Answer, tag wire.Tag) (it wire.Item) {
+	it.Op, it.Answer, it.Value = op, wire.Echoed, append([]byte{byte(a)}, tag[:]...)
+	return it
+}
+
 func leafBytes(it wire.Item) []byte {
-	if it.Answer != 0 {
+	if it.Answer == wire.Echoed {
+		return encode(new(it.Echo()))
+	} else if it.Answer != 0 {
 		return encode(&wire.Outcome{Op: it.Op, Answer: it.Answer})
 	}
 	return encode(&it.Entry)

@@ -52,6 +52,9 @@ func underRules() []piece {
 		return fails(name, &evidence.BadDelivery{Delivery: d}, failure)
 	}
 	honest, cheat, novel := deliver(partOf(taken)), deliver(partOf(stale)), answering(unknownAnswer, 0)
+	echoing := func(grant wire.Item, a wire.Answer) wire.Delivery {
+		return deliver(partOf(busy, echoItem(busy.Op, a, wire.Tag{1}), grant, echoItem(grant.Op, 0, wire.Tag{2})))
+	}
 	fork := func(rules uint16, e wire.Epoch) *evidence.Fork {
 		a := header(func(h *wire.Header) { h.Rules, h.Epoch = rules, e })
 		return evidence.NewFork(x.File, a, signedBy(leader, with(a, func(h *wire.Header) { h.Root = label("rival") })))
@@ -64,6 +67,10 @@ func underRules() []piece {
 	return []piece{
 		void("an honest delivery in the new domain", in(5, epoch, honest), "no-cheat"),
 		void("the last answer of rules 4, under rules 5", in(5, epoch, answering(wire.Forfeited, 0)), "no-cheat"),
+		void("echoes under rules 5", in(5, epoch, echoing(taken, wire.Busy)), "no-cheat"),
+		lie("a stale value among echoes", in(5, epoch, echoing(stale, wire.Busy)), evidence.StaleValue, record),
+		lie("echoes under rules 4", in(4, epoch, echoing(taken, wire.Busy)), evidence.FalseDelivery, record),
+		lie("an echo with an unknown answer", in(5, epoch, echoing(taken, unknownAnswer)), evidence.FalseDelivery, ""),
 		void("the new domain, by the other coordinator", sentNowBy(standby, in(5, epoch, cheat)), "unsigned"),
 		lie("a stale value in the new domain", in(5, epoch, cheat), evidence.StaleValue, record),
 		lie("the same, in a file that names its rules", in(5, epoch, cheat), evidence.StaleValue, record).in("ruled"),

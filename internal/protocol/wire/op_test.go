@@ -24,6 +24,9 @@ func TestNextAgreesWithCodeWhicheverByteIsChangedOrCut(t *testing.T) {
 	}
 	for _, op := range []Op{
 		{Verb: Release, Number: 1 << 60},
+		{Verb: Acquire, Number: 7, Nonce: Nonce{3: 1}, Claims: []Claim{{lock.Exclusive, []byte("a")}}},
+		{Verb: Commit, Number: 7, Nonce: Nonce{1, 15: 2}, Writes: []Write{{Claim: 0, Value: []byte("a")}}},
+		{Verb: Apply, Number: 9, Nonce: Nonce{1}, Deadline: 5, Claims: []Claim{{lock.Exclusive, []byte("a")}}, Plan: &Plan{Changes: []Change{{Action: Add}}}},
 		{Verb: Acquire, Number: 7, Claims: []Claim{{lock.Exclusive, []byte("a")}}},
 		{Verb: Acquire, Number: 7, Claims: []Claim{{lock.Shared, []byte("a")}, {lock.Exclusive, []byte("b")}}},
 		{Verb: Commit, Number: 7, Writes: []Write{{Claim: 0, Value: []byte("a")}, {Claim: 2, Value: []byte{}}, {Claim: 3, Value: []byte("bc")}}},

@@ -40,6 +40,10 @@ type Change struct {
 // Code implements codec.Format. Reading reuses the slice.
 func (p *Plan) Code(c *codec.Coder) {
 	codec.U64(c, &p.Cited)
+	p.codeChanges(c)
+}
+
+func (p *Plan) codeChanges(c *codec.Coder) {
 	codeCount(c, &p.Changes, MaxRecords, 1)
 	total := 0
 	for i := range p.Changes {

@@ -166,4 +166,6 @@ const (
 	NumbersEndLines Feature = 5
 	// AppliesToldFromHeldJobs answers Reused to an Apply whose id an earlier release saved under held locks.
 	AppliesToldFromHeldJobs Feature = 5
+	// Echoes lets an operation have a nonce, which its part then echoes.
+	Echoes Feature = 5
 )

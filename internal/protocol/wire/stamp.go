@@ -9,6 +9,7 @@ import (
 // First bytes of what is hashed into trees. An entry's is 0x10 or more, and a wide tree's nodes take 1 and 2.
 const (
 	tagOutcome = 0x03
+	tagEcho    = 0x04
 	tagStamp   = 0x20
 	tagParcel  = 0x21
 )

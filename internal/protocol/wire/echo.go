@@ -1,0 +1,114 @@
+package wire
+
+import (
+	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/base/sig"
+)
+
+// A worker behind an agent has no session of its own. It gives each call a nonce, and the log echoes that
+// together with what was asked. So the worker can tell its own request from all others. See journal/echoes.md.
+
+// Nonce is a caller's random number. Zero is none.
+type Nonce [16]byte
+
+// withNonce is the bit of an operation's first byte that says that a nonce follows its number.
+const withNonce = 0x20
+
+func (v Verb) takesNonce() bool { return v.asks() != 0 }
+
+// The kinds of operation that a tag tells apart. An agent is free to choose among the verbs of one kind.
+const (
+	asksLocks = iota + 1
+	asksApply
+	asksLook
+	asksCommit
+)
+
+func (v Verb) asks() uint8 {
+	switch v {
+	case Acquire, Try, Pin, TryPin, Get, Hold, HoldOn:
+		return asksLocks
+	case Apply:
+		return asksApply
+	case Look:
+		return asksLook
+	case Commit, Decide:
+		return asksCommit
+	}
+	return 0
+}
+
+// Tag stands for a nonce and what its operation asked.
+type Tag [16]byte
+
+// AppendAsked appends what the operation's Tag is a hash of. That leaves out all that only its session can know.
+func (op *Op) AppendAsked(b []byte) []byte {
+	c, kind := codec.Writer(b), op.Verb.asks()
+	codec.U8(&c, &kind)
+	if c.Fixed(op.Nonce[:]); kind == asksCommit {
+		codeWrites(&c, &op.Writes)
+		return c.Rest()
+	}
+	op.codeClaims(&c, MaxGet, 0)
+	switch kind {
+	case asksLook:
+		c.Fixed(op.Job[:])
+	case asksApply:
+		op.Plan.codeChanges(&c)
+	}
+	for i := range op.Terms {
+		codec.U64(&c, &op.Terms[i].Issued)
+	}
+	return c.Rest()
+}
+
+// Tag returns the tag of an operation that has a nonce.
+func (op *Op) Tag() Tag {
+	var room [160]byte
+	sum := sig.Sum(op.AppendAsked(room[:0]))
+	return Tag(sum[:])
+}
+
+// Echoes reports whether the log echoes an operation that has had this answer. Its entries prove a commit that is saved.
+func (op *Op) Echoes(answer Answer) bool {
+	return op.Nonce != Nonce{} && (answer != 0 || op.Verb.asks() != asksCommit)
+}
+
+// NonceEcho is the item that follows all else that an operation with a nonce has added to its part.
+type NonceEcho struct {
+	Op     uint64
+	Answer Answer // zero if the request has drawn its tickets
+	Tag    Tag
+}
+
+const echoSize = outcomeSize + len(Tag{})
+
+// Code implements codec.Format.
+func (e *NonceEcho) Code(c *codec.Coder) {
+	c.Tag(tagEcho)
+	codec.U64(c, &e.Op)
+	codec.U8(c, &e.Answer)
+	c.Fixed(e.Tag[:])
+	c.Require(e.Answer <= lastAnswer, "unknown answer")
+}
+
+// Hash is the echo's leaf in its part.
+func (e *NonceEcho) Hash() sig.Hash {
+	var room [echoSize]byte
+	c := codec.Writer(room[:0])
+	e.Code(&c)
+	return sig.Sum(c.Rest())
+}
+
+// Echoed is the Answer of an Item that is an echo. No outcome has it.
+const Echoed Answer = 0x80
+
+// Echo returns the echo that an Echoed item is.
+func (it *Item) Echo() NonceEcho { return NonceEcho{it.Op, Answer(it.Value[0]), Tag(it.Value[1:])} }
+
+// Echo adds an echo.
+func (w *PartWriter) Echo(e NonceEcho) {
+	c := codec.Writer(w.extend(echoSize)[:0])
+	e.Code(&c)
+	w.leaves = append(w.leaves, sig.Sum(c.Rest()))
+}
