@@ -13,22 +13,31 @@ var unsent atomic.Int64
 
 // admit refuses a call that the key may not make, or that the client is too far behind to finish.
 func (g *Grant) admit(ctx context.Context) error {
-	c := g.client
-	if err := c.mayClaim(g.claims()); err != nil {
+	pause, err := g.admission(ctx)
+	if pause == 0 {
 		return err
-	}
-	deadline := deadlineOf(ctx)
-	if deadline == 0 {
-		return nil
-	}
-	pause, admitted := c.shard(c.member.File.ShardOf(g.claims()[0].Name)).session.Admit(&g.request.Op, recently().now, deadline)
-	if admitted {
-		return nil
 	}
 	select {
 	case <-time.After(pause):
-		return session.ErrOverloaded
+		return err
 	case <-ctx.Done():
 		return ended(ctx)
 	}
+}
+
+// admission is admit, but returns how long its caller should wait before it gives the refusal.
+func (g *Grant) admission(ctx context.Context) (pause time.Duration, _ error) {
+	c := g.client
+	if err := c.mayClaim(g.claims()); err != nil {
+		return 0, err
+	}
+	deadline := deadlineOf(ctx)
+	if deadline == 0 {
+		return 0, nil
+	}
+	pause, admitted := c.shard(c.member.File.ShardOf(g.claims()[0].Name)).session.Admit(&g.request.Op, recently().now, deadline)
+	if admitted {
+		return 0, nil
+	}
+	return pause, session.ErrOverloaded
 }

@@ -36,6 +36,14 @@ func (c *Client) Read(ctx context.Context, names ...string) (*Result, error) {
 }
 
 func (c *Client) startRead(ctx context.Context, names []string) (*Result, error) {
+	r, err := c.newRead(names)
+	if err != nil {
+		return nil, err
+	}
+	return r, r.grant.start(ctx, nil)
+}
+
+func (c *Client) newRead(names []string) (*Result, error) {
 	locks := make([]Lock, 0, 4)
 	for _, name := range names {
 		locks = append(locks, Shared(name))
@@ -46,7 +54,7 @@ func (c *Client) startRead(ctx context.Context, names []string) (*Result, error)
 		return nil, err
 	}
 	r.grant.init(c, wire.Get, wanted, records)
-	return r, r.grant.start(ctx, nil)
+	return r, nil
 }
 
 // awaitJob waits for the end of a request that ends by itself.

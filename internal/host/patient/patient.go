@@ -32,11 +32,18 @@ func Insist(ctx context.Context, try func(context.Context) error) error {
 
 // Insist is the function of that name, for a call with settings of its own.
 func (call *Call) Insist(ctx context.Context, try func(context.Context) error) error {
-	for ctx = context.WithValue(ctx, key{}, call); ; call.Repeated = true {
-		err := try(ctx)
-		passing := errors.Is(err, session.ErrLost) || errors.Is(err, session.ErrUnavailable) && !errors.Is(err, session.ErrFrozen)
-		if !passing || errors.Is(err, session.ErrUnknownOutcome) || ctx.Err() != nil {
+	for ctx = call.In(ctx); ; call.Repeated = true {
+		if err := try(ctx); !Passing(err) || ctx.Err() != nil {
 			return err
 		}
 	}
+}
+
+// In returns the context for a try of the call.
+func (call *Call) In(ctx context.Context) context.Context { return context.WithValue(ctx, key{}, call) }
+
+// Passing reports whether a try has done nothing, and another may succeed.
+func Passing(err error) bool {
+	passing := errors.Is(err, session.ErrLost) || errors.Is(err, session.ErrUnavailable) && !errors.Is(err, session.ErrFrozen)
+	return passing && !errors.Is(err, session.ErrUnknownOutcome)
 }
