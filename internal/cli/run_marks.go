@@ -31,6 +31,7 @@ type marks struct {
 
 	last    int  // the highest that is known to be saved, or zero
 	started bool // that one is a start
+	inDoubt bool // this run's start follows one that has no ending
 	// failure is the mark after this run's start. It is held from before that, so that a shard which fills or freezes meanwhile still takes it.
 	failure *lockledger.Grant
 }
@@ -60,6 +61,7 @@ func (m *marks) start(waiting, writing context.Context, again bool) (repeat bool
 		}
 	}
 	n := m.last + 1
+	m.inDoubt = m.started
 	for start != nil { // a mark that is found saved is this run's own, since it has had the lock all along
 		if err = start.MarkDone(writing); !mustRetake(err) {
 			break

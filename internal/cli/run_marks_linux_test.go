@@ -22,6 +22,11 @@ func TestAJobThatMayHaveRunWaitsForAPerson(t *testing.T) {
 		{"run is killed after the job's work", `try "$die"; try true; try true --shared; try true --again; try false; try false --again`, "ran 137 71 71 repeated 0 0 0"},
 		{"a repeat is killed too", `try "$die"; try "$die" --again; try true; try true --again`, "ran 137 repeated 137 71 repeated 0"},
 		{"a repeat fails", `try "$die"; try false --again; try true`, "ran 137 repeated 1 repeated 0"},
+		{"a repeat cannot start", `try "$die"; echo '#!/missing' >bad; chmod +x bad; lockledger run --once $N --again $N -- ./bad; echo $?; try true`, "ran 137 127 71"},
+		{"a repeat is interrupted", `try "$die"; try 'kill $RUN; exec sleep 100' --again; try true`, "ran 137 repeated 143 71"},
+		{"the run around it is killed", `(export OUTER=$BASHPID; exec lockledger run $N/outer -- lockledger run --once $N $N -- sh -c 'echo ran; kill -KILL $OUTER; exec sleep 100')
+			lockledger run $N/outer -- true; try true`, "ran 71"},
+		{"a run that is out of sight may have stopped it", `LOCKLEDGER_JOB_HIDDEN=1 try 'kill $RUN; exec sleep 100'; try true`, "ran 143 71"},
 		{"a first run with --again is no repeat", `LOCKLEDGER_REPEAT=1 try true --again`, "ran 0"},
 		{"failures leave it free", `try "exit 3"; try "exit 76"; try 'kill -KILL $$'; try 'kill $RUN; exec sleep 100'; try true`, "ran 3 repeated 76 repeated 137 repeated 143 repeated 0"},
 		{"the last of many tries counts", `for i in {1..11}; do try false >/dev/null; done; try "$die"; try true`, "repeated 137 71"},

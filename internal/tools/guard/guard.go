@@ -157,7 +157,7 @@ func (g *guard) awaitJob() (int, error) {
 	} else if left := g.job.running(); left != "" {
 		err = fmt.Errorf("the command failed, so what it left running was stopped: %s", left)
 	}
-	if status == 0 && g.stoppedFromOutside() {
+	if g.stoppedFromOutside() { // then neither a success nor a failure is the job's own
 		return Lost, errors.New("the run around this one has stopped the job")
 	}
 	if status != Lost && g.catchUp() >= g.Until+g.Grace {
