@@ -26,3 +26,4 @@ The tests of released exhibits compare the old `certified` with `seen`. In `Test
 
 **What no rule can see.** Two stories have the same bytes as a healthy majority beside one faulty witness. In one, a slow clock's witness is held up for just as long as it is slow, while the rest of a majority is held up too.
 In the other, a fast clock agrees with a paused witness, and the prompt witness's times are missing.
+Both give an exact time that is 5 s wrong in `TestADelayThatEqualsAClocksErrorMisdatesNoExhibit`, and are the known issue `equal-delay-misdates-an-exhibit`.

@@ -1,6 +1,7 @@
 package compat
 
 import (
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"path/filepath"
@@ -15,6 +16,12 @@ import (
 
 // This file checks the archive, proofs, exhibits and evidence of rules 2.
 
+// instantOf reads a time that JSON has given. Anything else is the zero time.
+func instantOf(value any) time.Time {
+	at, _ := time.Parse(time.RFC3339Nano, fmt.Sprint(value))
+	return at
+}
+
 // stillSays fails where got, decoded from JSON, lacks or contradicts something that the released program said.
 // It may say more. Paths and prose are left out, and times may differ by the distance between two certificates.
 func stillSays(t *testing.T, path string, got, said any) {
@@ -23,6 +30,10 @@ func stillSays(t *testing.T, path string, got, said any) {
 	case map[string]any:
 		object, _ := got.(map[string]any)
 		if _, dated := object["seen"]; dated && said["certified"] != nil {
+			// A step that had a time has none that is earlier now.
+			if from := cmp.Or(object["certified"], object["no_earlier_than"]); instantOf(from).Before(instantOf(object["seen"])) {
+				t.Errorf("%s is certified from %v, and seen at %v", path, from, object["seen"])
+			}
 			object["certified"] = object["seen"] // up to 0.5.0, a job's steps gave that time under this name
 		}
 		for name, field := range said {
@@ -40,9 +51,8 @@ func stillSays(t *testing.T, path string, got, said any) {
 			stillSays(t, fmt.Sprint(path, "[", i, "]"), list[i], said[i])
 		}
 	default:
-		now, _ := time.Parse(time.RFC3339Nano, fmt.Sprint(got))
 		then, notTime := time.Parse(time.RFC3339Nano, fmt.Sprint(said))
-		if got != said && (notTime != nil || now.Sub(then).Abs() > 100*time.Millisecond) {
+		if got != said && (notTime != nil || instantOf(got).Sub(then).Abs() > 100*time.Millisecond) {
 			t.Errorf("%s is %v, and was %v", path, got, said)
 		}
 	}

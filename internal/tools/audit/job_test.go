@@ -158,11 +158,16 @@ func TestAMakerCannotTakeOutAStepsTime(t *testing.T) {
 			t.Errorf("with the times of %d witnesses: %v", left, err)
 		} else if err == nil {
 			step := job.Attempts[0].Steps[0]
-			if left == 3 && step.Certified.UnixNano() != seen || left == 2 && (!step.Certified.IsZero() || step.NoEarlierThan.UnixNano() != seen || step.SeenNoLaterThan.UnixNano() != l.Now) {
+			if left == 3 && step.Certified.UnixNano() != seen || left == 2 && (!step.Certified.IsZero() || step.NoEarlierThan.UnixNano() != seen || step.SeenNoLaterThan.UnixNano() != l.Now || !step.NoLaterThan.IsZero()) {
 				t.Errorf("with the times of %d witnesses: %+v", left, step)
 			}
 		}
 	}
+}
+
+// allows reports whether a time, or else whichever of its bounds are known, is true to within a second.
+func allows(truth, exact, earliest, latest time.Time) bool {
+	return cmp.Or(exact, earliest, truth).Sub(truth) <= time.Second && truth.Sub(cmp.Or(exact, latest, truth)) <= time.Second
 }
 
 func TestAWrongClockMovesNoTimeInAnExhibit(t *testing.T) {
@@ -201,6 +206,9 @@ func TestAWrongClockMovesNoTimeInAnExhibit(t *testing.T) {
 		if cmp.Or(step.Seen, step.SeenNoEarlierThan, now.Add(-far)).Sub(now) != c.earliest || cmp.Or(step.Seen, step.SeenNoLaterThan).Sub(now) != c.latest ||
 			c.earliest == 0 && now.Sub(cmp.Or(a.Called, a.CalledNoEarlierThan)) > time.Second || c.earliest == 0 && c.latest == 0 && a.Called.IsZero() {
 			t.Errorf("%s: at %v, a call of %v has %+v", name, now, a.Called, step)
+		}
+		if !allows(now, step.Certified, step.NoEarlierThan, step.NoLaterThan) || !allows(now, a.Called, a.CalledNoEarlierThan, a.CalledNoLaterThan) {
+			t.Errorf("%s: the call and its certificate were at %v, and it has %+v", name, now, a)
 		}
 	}
 }

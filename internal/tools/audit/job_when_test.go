@@ -6,6 +6,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/exhibit"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
@@ -14,6 +15,24 @@ import (
 )
 
 // This file checks when an exhibit says that a step was certified.
+
+// stepHandledAt dates a step of five witnesses by their times, which are in milliseconds after now.
+func stepHandledAt(t *testing.T, seen, signed []int64) (_ exhibit.When, now time.Time) {
+	l := lt.New(t, cluster.Generate(1, 5, 1, 1))
+	l.Stamp(l.Worker(1).Frame(lt.Acquire(1, lock.Exclusive, jobName), lt.Commit(1, "")))
+	var off []time.Duration
+	for _, at := range seen {
+		off = append(off, time.Duration(at*ms))
+	}
+	stretch := followtest.Skew(l, followtest.Stretch(l, 1, len(l.Batches)), 0, off...)
+	for n, at := range signed {
+		followtest.Time(l, stretch, n, func(uint64) wire.Handled { return wire.Handled{Seen: l.Now + seen[n]*ms, Signed: l.Now + at*ms} })
+	}
+	kept := newShelf(t, l)
+	kept.add(stretch)
+	_, job := kept.job(nil)
+	return job.Attempts[0].Steps[0].When, time.Unix(0, l.Now).UTC()
+}
 
 func TestAnExhibitDatesNoCertificateBeforeItsMajoritySigned(t *testing.T) {
 	const none = -1 << 40
@@ -34,26 +53,14 @@ func TestAnExhibitDatesNoCertificateBeforeItsMajoritySigned(t *testing.T) {
 		"and is paused while two are down":    {[]int64{-15000, 0, 0}, []int64{-14999, 1, 1}, -14999, none},
 		"and three disks stall for as long":   {[]int64{-5000, 0, 0, 0, 0}, []int64{0, 1, 1, 5000, 5000}, 0, none},
 	} {
-		l := lt.New(t, cluster.Generate(1, 5, 1, 1))
-		l.Stamp(l.Worker(1).Frame(lt.Acquire(1, lock.Exclusive, jobName), lt.Commit(1, "")))
-		var off []time.Duration
-		for _, seen := range c.seen {
-			off = append(off, time.Duration(seen*ms))
-		}
-		stretch := followtest.Skew(l, followtest.Stretch(l, 1, len(l.Batches)), 0, off...)
-		for n, signed := range c.signed {
-			followtest.Time(l, stretch, n, func(uint64) wire.Handled { return wire.Handled{Seen: l.Now + c.seen[n]*ms, Signed: l.Now + signed*ms} })
-		}
-		kept := newShelf(t, l)
-		kept.add(stretch)
-		_, job := kept.job(nil)
+		step, now := stepHandledAt(t, c.seen, c.signed)
 		at := func(milliseconds int64) (t time.Time) {
 			if milliseconds != none {
-				t = time.Unix(0, l.Now+milliseconds*ms).UTC()
+				t = now.Add(time.Duration(milliseconds * ms))
 			}
 			return t
 		}
-		step, want := job.Attempts[0].Steps[0], [3]time.Time{{}, at(c.earliest), at(c.latest)}
+		want := [3]time.Time{{}, at(c.earliest), at(c.latest)}
 		if c.earliest == c.latest {
 			want = [3]time.Time{at(c.earliest)}
 		}
@@ -61,6 +68,17 @@ func TestAnExhibitDatesNoCertificateBeforeItsMajoritySigned(t *testing.T) {
 			t.Errorf("%s: got %v, want %v", name, got, want)
 		}
 	}
+}
+
+// Each has the bytes of a healthy majority, beside two witnesses that are paused or down.
+func TestADelayThatEqualsAClocksErrorMisdatesNoExhibit(t *testing.T) {
+	const bug, symptom = "equal-delay-misdates-an-exhibit", "a step has one exact time, which is 5 s wrong"
+	// Three are paused for 5 s, and the clock of one of those is 5 s slow.
+	early, now := stepHandledAt(t, []int64{0, 0, 0, 5000, 5000}, []int64{1, 1, 1, 5001, 5001})
+	knownbug.Shows(t, bug, early.Certified.Equal(now.Add(time.Millisecond)), symptom)
+	// Two clocks are 5 s fast, one witness is paused as long, and nobody has heard the two prompt ones.
+	late, now := stepHandledAt(t, []int64{5000, 5000, 5000}, []int64{5001, 5001, 5001})
+	knownbug.Shows(t, bug, late.Seen.Equal(now.Add(5*time.Second)), symptom)
 }
 
 func TestAnExhibitHasTheRestOfALongStretchOnlyOnce(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/replica"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -141,13 +142,14 @@ func (w *weather) sound() (sound []int) {
 // dates counts a log's batches whose dates are wrong by more than slack, and those that are in doubt without cause.
 // There is none if a majority has been sound for a second and all of it has signed meanwhile.
 // If all signers' clocks are right, there is none beyond the time that the batch waited.
+// Nor is there ever any beyond the time since the last certificate's batch, and the clocks' errors then and now.
 func (w *weather) dates(slack int64) (wrong, needless int) {
 	const stretches = 400
 	var sound, unsigned []int
-	var since int64
+	var since, lastSent int64
 	d := newDater(0)
 	for i := range stretches {
-		before := w.now
+		before, offs := w.now, slices.Clone(w.off)
 		if i > 20 {
 			w.change()
 		}
@@ -157,11 +159,14 @@ func (w *weather) dates(slack int64) (wrong, needless int) {
 			sound, unsigned, since = now, slices.Clone(now), certified
 		}
 		dates, rightSigners := d.date(s, w.quorums), true
+		offs = append(offs, w.off...)
+		widest := certified - lastSent + slices.Max(offs) - slices.Min(offs) + near
+		lastSent = sent[len(sent)-1]
 		for j, when := range dates {
 			if when.latest < sent[j]-slack || when.earliest > certified+slack {
 				wrong++
 			}
-			if len(sound) >= w.quorum && len(unsigned) == 0 && certified-since > longStep && when.width() > near {
+			if len(sound) >= w.quorum && len(unsigned) == 0 && certified-since > longStep && when.width() > near || when.width() > widest {
 				needless++
 			}
 		}
@@ -222,6 +227,19 @@ func TestAWitnessThatIsLateByAFastClocksLeadMisdatesNoBatch(t *testing.T) {
 			t.Errorf("%s: %d batches have a wrong date", name, wrong)
 		}
 	}
+}
+
+// One clock is 5 s fast, and another witness gets each batch 5 s late. That one is needed for the first certificate only.
+// The times are just those of one slow clock beside two right ones.
+func TestALaggingWitnessThatHasSignedMisdatesNoBatch(t *testing.T) {
+	const lag, apace = 5 * longStep, near
+	d, sent := newDater(0), int64(time.Hour)
+	var when span
+	for signers := []int{0, 1}; sent < int64(time.Hour)+2*lag; signers = []int{0, 2} {
+		sent += apace
+		when = d.certified(&dated{times: clocks{0: sent + lag, 1: sent + lag, 2: sent}, signers: signers}, 2)
+	}
+	knownbug.Shows(t, "equal-lag-misdates-a-history", when.earliest > sent+longStep, "a batch that was certified at once is dated 5 s late")
 }
 
 // The witness that was paused is the only right one afterwards.

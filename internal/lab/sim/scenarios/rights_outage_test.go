@@ -325,3 +325,25 @@ func TestAListOfLocksHasNoWholeSessionID(t *testing.T) {
 		t.Errorf("session %x is listed as %s", id[:], shown)
 	}
 }
+
+// The machine's readings of other clocks stand still with its own, so the absent witness's seems to agree with the slow one.
+func TestAMachineThatStoodStillBesideAnAbsentWitnessStopsNoShard(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	c, other := expiring(w, 20*time.Second), w.AddClient(cluster.Worker, time.Minute)
+	held, kept := heldBy(t, c, ownRecord), heldBy(t, other, "a")
+	w.Run(time.Second)
+	w.Witnesses[2].Kill()
+	w.Run(4 * time.Second)
+	still := w.Witnesses[1]
+	still.Pause()
+	still.SetRate(0.001)
+	w.Run(30 * time.Second)
+	still.SetRate(1)
+	still.Resume()
+	held.Commit("late")
+	w.Run(3 * time.Second)
+	stillCommits(t, kept)
+	if held.AwaitEnd(soon); held.Err == nil {
+		t.Error("the late commit is not refused")
+	}
+}

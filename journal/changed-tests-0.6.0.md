@@ -1,0 +1,21 @@
+# The tests that the fixes of 0.6.0 changed
+
+A test that is wrong may be replaced only by one as strict, and someone who did not write the change must check that. This is that check.
+
+| test | what changed | verdict |
+|---|---|---|
+| `TestNoWeatherGivesABatchAWrongDate` | Its limit on the share of batches in doubt went. Each doubt must have a cause. | The limit was wrong: only a guess met it. Every seed of the deleted tests is still run, none with more slack. **But it was weaker:** where there was a cause, a range could be of any width. Now none may exceed the clocks' errors plus the time since the last certified batch. |
+| Its climate `muddled` | Deleted. | It falsified the judge's memory, and there is no judge. |
+| Two tests of a wrong clock beside a distant or missing witness | They wanted one time. Their successor wants a range no wider than the error. | Right, since no majority agrees there. |
+| `TestAWrongClockMovesNoTimeInAnExhibit` | It reads SEEN. Two cases with a slow signer want a range. | The range is right: two fast clocks and two paused witnesses give the same bytes. **But it was weaker:** it no longer looked at CERTIFIED, nor at the call's time in those two cases. Now both must allow the true time in every case. |
+| `TestAMakerCannotTakeOutAStepsTime` | Its upper bound is now SEEN's. | **Weaker:** CERTIFIED's upper bound was unchecked. It must now be absent, as two witnesses prove none. |
+| Three more tests of exhibits | They read the renamed fields. | As strict. One now checks six fields for zero, where it checked three. |
+| `stillSays`, for released exhibits | The old `certified` is compared with `seen`. | **Weaker:** it overwrote the new `certified` unread. That, or its lower bound, must now be there and be no earlier than `seen`. |
+| `testOnce`, `TestEachEndingOfAJobIsToldApart` | An id that the other kind of call has used gives `ErrIDReused`. | As strict. The old expectation was the bug, and each ending is still repeated by its own kind. |
+| `TestARepeatBehindAHoldIsToldThatItsJobIsPaid`, the agent's `testOutcomes` | More cases, with both kinds. | Stricter. |
+| `TestAnApplyThatWaitsWithoutLimitHearsThatItsJobWasPaidMeanwhile` | The first delivery is an `Apply`. | As strict. The repeat still waits behind a holder that never leaves. |
+| `TestRunDoesNotTakeAJobThatEndedOtherwiseForDone` | Its worker marks the id with `run`'s own digest. | **Weaker:** no user can do that, and it hid that a worker's failed id now gives 125, where the manual said 68. The manual is mended, and a row has a plain worker. |
+| `TestTheJobIsItsWholeProcessTree` | Its probe has `--again`, and a stopped inner job wants 71. | As strict. With the command `false`, only a recorded success gives 0. |
+| The known case `run-once-runs-twice` | Removed. | The first row of `TestAJobThatMayHaveRunWaitsForAPerson` kills `run` at the same point, and wants no second start. |
+| The known case `wrapper-saves-half-a-job` | Removed. | `test_whole.py` has the same hidden `StopIteration`, and wants no record saved. |
+| The expected failure `audit-dates-a-second-early` | Removed. | Its three seeds must now pass, with less slack. |
