@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/lockledger/lockledger/internal/host/echoed"
 	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -40,6 +41,7 @@ func (c *Client) startRead(ctx context.Context, names []string) (*Result, error)
 	if err != nil {
 		return nil, err
 	}
+	r.grant.request.Trail = echoed.Of(ctx)
 	return r, r.grant.start(ctx, nil)
 }
 

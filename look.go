@@ -60,6 +60,7 @@ func (ls *looks) send(claim int) {
 	c, ids := ls.grant.client, ls.grant.request.IDs
 	l := &look{claim: claim, shard: c.shard(c.member.File.ShardOf(ids.List[claim].Name)), answers: ls.answers}
 	l.Op = session.OpOf(wire.Op{Verb: wire.Look, Claims: ls.grant.claims()[claim : claim+1], Job: ids.Job})
+	l.Trail = ls.grant.request.Trail
 	l.IDs, l.Watcher, l.Deadline, ls.open[claim] = ids, l, ls.deadline, l
 	if !l.shard.loop.Do(func() { l.shard.session.Submit(&l.Request) }) {
 		l.Ended(ErrClosed)

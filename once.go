@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/host/echoed"
 	"github.com/lockledger/lockledger/internal/host/foreseen"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -136,6 +137,9 @@ func idsOf[S Step](steps []S, claims []wire.Claim, job wire.Memo) (*session.IDs,
 func heldIDs(ctx context.Context, locks []Lock, claims []wire.Claim) (*session.IDs, error) {
 	if wire.IDs(claims) == 0 {
 		return nil, nil
+	}
+	if trail := echoed.Of(ctx); trail != nil && trail.Job != (wire.Memo{}) {
+		return idsOf(locks, claims, trail.Job)
 	}
 	changes := foreseen.Changes(ctx)
 	if changes == nil {

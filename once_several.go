@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/host/echoed"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -17,7 +18,7 @@ import (
 
 // forAllIDs returns the error of a call with the given verb and RunBy, whose request has ended with first.
 func (c *Client) forAllIDs(ctx context.Context, verb wire.Verb, ids *session.IDs, runBy time.Duration, first error) error {
-	if ids == nil || len(ids.List) == 1 {
+	if ids == nil || len(ids.List) == 1 || echoed.Of(ctx) != nil { // an agent's caller asks about the others itself
 		return first
 	}
 	ending := endingOf(first)

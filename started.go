@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/host/echoed"
 	"github.com/lockledger/lockledger/internal/host/started"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -63,7 +64,7 @@ func (startedCalls) Apply(ctx context.Context, c *Client, l started.Listener, st
 
 // startFor is start for a call that has a listener.
 func (g *Grant) startFor(ctx context.Context, l started.Listener, step string, began time.Duration, finish func(context.Context) error) (started.Call, error) {
-	g.held().listener = l
+	g.held().listener, g.request.Trail = l, echoed.Of(ctx)
 	pause, err := g.admission(ctx)
 	if pause > 0 {
 		return g.client.refusedFor(pause, step, began, err), nil

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -110,7 +111,7 @@ func (s *Session) offer(requests []*Request) {
 // claims reports whether an entry is about a record that the request has asked for, in that mode.
 func (r *Request) claims(it *wire.Item) bool {
 	i := int(it.Claim)
-	return i < len(r.Op.Claims) && r.Op.Claims[i].Mode == it.Mode && (!it.Kind.Grants() || bytes.Equal(r.Op.Claims[i].Name, it.Name))
+	return i < len(r.Op.Claims) && verify.Fits(r.Op.Claims[i], it)
 }
 
 // completeOffer adds the certified grants to the offer. It reports whether that has every claim, and shows no Once id as spent.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/lockledger/lockledger/internal/protocol/job"
-	"github.com/lockledger/lockledger/internal/protocol/lock"
+	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -133,8 +133,5 @@ func (r *Request) citedTooEarly() bool { return r.Records[0].Ticket == 0 }
 // wrote reports whether an entry that ends the record's ticket has this write.
 func (rec *Record) wrote(w *wire.Write, e *wire.Item) bool {
 	rec.ending().written = w
-	return e.Kind.Writes() && rec.Grant.Set() && e.After.Version == rec.NextVersion() && e.After.Content == w.Content(e.Name).Hash()
+	return rec.Grant.Set() && verify.Ends(&e.Entry, e.Name, w, rec.NextVersion())
 }
-
-// unchanged reports whether a kind ends a ticket, as its worker asked, without a write.
-func unchanged(k lock.Kind) bool { return k == lock.Released || k == lock.Read }

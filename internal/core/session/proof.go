@@ -2,7 +2,6 @@ package session
 
 import (
 	"github.com/lockledger/lockledger/internal/protocol/lock"
-	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -30,14 +29,10 @@ func (p *Prover) Add(rec *Record, committed bool) {
 
 func (p *Prover) show(s Source) wire.Shown {
 	if p.parsed[s.delivery] == nil {
-		parts, err := verify.Delivery(s.delivery.Delivery)
-		if err != nil {
-			panic("session: a checked delivery has changed: " + err.Error())
-		}
 		if p.parsed == nil {
 			p.parsed = map[*accepted][]*wire.Part{}
 		}
-		p.parsed[s.delivery] = parts
+		p.parsed[s.delivery] = s.delivery.parse()
 	}
 	return wire.Show(s.delivery.Delivery, p.parsed[s.delivery][s.part:], int(s.index), *s.delivery.opener)
 }

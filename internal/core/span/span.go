@@ -50,6 +50,7 @@ type Request struct {
 	asks         wire.Verb
 	askBy, runBy time.Duration // the Deadline and RunBy of its locks
 	ids          *session.IDs
+	trail        *session.Trail
 
 	mu        sync.Mutex
 	phase     phase
@@ -96,7 +97,7 @@ type place struct{ shard, leg, claim uint16 }
 // one call at a time but in any session's turn, and must not call the request.
 func Submit(sessions Sessions, file *cluster.File, whole *session.Request) *Request {
 	op := &whole.Op
-	r := &Request{sessions: sessions, watcher: whole.Watcher, places: make([]place, len(op.Claims))}
+	r := &Request{sessions: sessions, watcher: whole.Watcher, trail: whole.Trail, places: make([]place, len(op.Claims))}
 	r.asks, r.applies, r.askBy, r.runBy, r.ids = op.Verb, op.Applies, whole.Deadline, whole.RunBy, whole.IDs
 	shards := make([]uint16, 0, 8)
 	for i, claim := range op.Claims {
@@ -133,7 +134,7 @@ func Submit(sessions Sessions, file *cluster.File, whole *session.Request) *Requ
 
 func (l *leg) init(r *Request, n int, shard uint16, claims []wire.Claim) {
 	l.whole, l.n, l.shard, l.rounds = r, n, shard, session.Rounds{Opening: wire.Following, Closing: wire.Following}
-	l.request = session.Request{Op: session.Op{Claims: claims}, IDs: r.ids, Watcher: l, Deadline: r.askBy, RunBy: r.runBy, Rounds: &l.rounds}
+	l.request = session.Request{Op: session.Op{Claims: claims}, IDs: r.ids, Trail: r.trail, Watcher: l, Deadline: r.askBy, RunBy: r.runBy, Rounds: &l.rounds}
 }
 
 func (l *leg) session() *session.Session { return l.whole.sessions.Session(l.shard) }

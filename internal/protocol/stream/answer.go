@@ -10,7 +10,7 @@ type Answer struct {
 
 	ValidMs uint32   // Acquire, Renew
 	Records []Record // Acquire, Get, Apply
-	Proof   []byte   // or Other's JSON
+	Proof   []byte   // or Other's JSON, or the hand-over
 
 	Version  uint16 // Hello
 	MaxCalls uint32 // Hello

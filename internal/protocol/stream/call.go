@@ -25,6 +25,9 @@ type Call struct {
 	Version uint16 // Hello
 	Text    string // Hello's token, or Other's method
 	JSON    []byte // Other
+
+	Shard uint16 // HandOver
+	Set   uint32 // likewise
 }
 
 // Lock is a record to take.
@@ -225,6 +228,9 @@ func (call *Call) code(c *codec.Coder) (known bool) {
 		for i := range call.Changes {
 			call.Changes[i].code(c)
 		}
+	case HandOver:
+		codec.U16(c, &call.Shard)
+		codec.U32(c, &call.Set)
 	case Other:
 		codeText(c, &call.Text)
 		codeRest(c, &call.JSON)

@@ -44,6 +44,7 @@ const (
 	Stamp
 	Other
 	Cancel
+	HandOver
 )
 
 // The agent sends these.
@@ -57,6 +58,7 @@ const (
 var callNames = [...]string{
 	Hello: "Hello", Acquire: "Acquire", Release: "Release", Commit: "Commit", MarkDone: "MarkDone", MarkFailed: "MarkFailed",
 	Renew: "Renew", Get: "Get", Apply: "Apply", CallOff: "CallOff", Stamp: "Stamp", Other: "Other", Cancel: "Cancel",
+	HandOver: "HandOver",
 }
 
 // IsCall reports whether this version knows the kind as a caller's.

@@ -57,8 +57,8 @@ func show(parts ...part) wire.Shown { return showAt(0, parts...) }
 func showAt(i int, parts ...part) wire.Shown {
 	d := deliver(parts...)
 	s := wire.Shown{
-		Item: parts[0].items[i], Path: merkle.NewWide(parts[0].leaves()).Path(i), Opener: firstFrames[parts[0].stamp.Session].Opener(), Stamp: parts[0].stamp,
-		PartPath: d.Path, Header: d.Header, Certificate: d.Certificate,
+		Item: parts[0].items[i], Path: merkle.NewWide(parts[0].leaves()).Path(i),
+		Place: wire.Place{Opener: firstFrames[parts[0].stamp.Session].Opener(), Stamp: parts[0].stamp, PartPath: d.Path, Header: d.Header, Certificate: d.Certificate},
 	}
 	if s.Kind == lock.Applied {
 		s.Wrote = wire.Content{Name: s.Name, HasValue: true, Value: []byte("75")}

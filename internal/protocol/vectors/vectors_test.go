@@ -54,6 +54,7 @@ var failures = map[string]error{
 	"malformed": codec.ErrMalformed, "cluster": verify.ErrCluster, "chain": verify.ErrChain, "root": verify.ErrRoot,
 	"header": verify.ErrHeader, "certificate": verify.ErrCertificate, "value": verify.ErrValue,
 	"ticket": lock.ErrTicket, "passed-over": lock.ErrPassedOver, "conflict": lock.ErrConflict, "jumped": lock.ErrJumped,
+	"call": verify.ErrNotThisCall, "old-set": verify.ErrOldSet, "shard": verify.ErrForeign,
 	"file": verify.ErrUnknownSet, "later": cluster.ErrLaterRelease, "unsigned": evidence.ErrUnsigned, "no-cheat": evidence.ErrNoCheat,
 }
 

@@ -73,8 +73,11 @@ func Signed(f *cluster.File, s *wire.Shown) error {
 }
 
 // Under checks that an entry is under its header.
-func Under(s *wire.Shown) error {
-	part, err := Hops(&s.Stamp, s.Stamp.PartHash(s.Path.Root(s.Entry.Hash())), s.Later)
+func Under(s *wire.Shown) error { return placed(&s.Place, s.Path.Root(s.Entry.Hash())) }
+
+// placed checks that the part whose items have this root is under its header.
+func placed(s *wire.Place, items sig.Hash) error {
+	part, err := Hops(&s.Stamp, s.Stamp.PartHash(items), s.Later)
 	if err != nil {
 		return err
 	}

@@ -31,6 +31,11 @@ type Shown struct {
 	Item
 	Wrote Content         // what an Applied entry left
 	Path  merkle.WidePath // to the root of its part's items
+	Place
+}
+
+// Place ties a part to a certified header, given the root of its items.
+type Place struct {
 	// Opener gives the stamp's Session, and so shows whose key asked.
 	Opener Opener
 	Stamp  Stamp
@@ -77,6 +82,11 @@ func (s *Shown) Code(c *codec.Coder) {
 		s.Wrote.codeValue(c)
 	}
 	CodeWidePath(c, &s.Path)
+	s.Place.Code(c)
+}
+
+// Code implements codec.Format.
+func (s *Place) Code(c *codec.Coder) {
 	s.Opener.Code(c)
 	if c.Reading() {
 		s.Stamp.Session = s.Opener.Session()
@@ -91,16 +101,16 @@ func (s *Shown) Code(c *codec.Coder) {
 // Show extracts the ith item of the first of parts, which are the last of d.
 // Unless that is a grant, the caller must fill in its content.
 func Show(d *Delivery, parts []*Part, i int, opener Opener) Shown {
-	s := Shown{
-		Path: parts[0].Path(i), Opener: opener, Stamp: parts[0].Stamp,
-		PartPath: d.Path, Header: d.Header, Certificate: d.Certificate,
-	}
+	s := Shown{Path: parts[0].Path(i), Place: placeOf(d, parts, opener)}
 	for at, it := range parts[0].All {
 		if at == i {
 			s.Item = *it
 			break
 		}
 	}
-	s.Later = Hops(parts[1:])
 	return s
+}
+
+func placeOf(d *Delivery, parts []*Part, opener Opener) Place {
+	return Place{opener, parts[0].Stamp, Hops(parts[1:]), d.Path, d.Header, d.Certificate}
 }

@@ -1,0 +1,297 @@
+package verify
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/job"
+	"github.com/lockledger/lockledger/internal/protocol/lock"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file works out what an agent's proof says about a call. Nothing else that the agent says counts. See docs/checks.md.
+
+// ErrNotThisCall refuses a certified entry.
+var ErrNotThisCall = errors.New("it shows an entry of another request, or one that the call did not ask for")
+
+// Unproved is the answer of a proof that is true, but does not show how the call has ended.
+const Unproved wire.Answer = 0
+
+// Call is what a worker has asked of an agent, and what it has been shown.
+type Call struct {
+	// Op is an Acquire, Try, Get or Apply with a nonce, in any number of shards. Its Job is what it asks about its ids with.
+	wire.Op
+
+	// Tickets has one for each claim.
+	Tickets []Ticket
+	// Result is what an Apply's plan gives for the granted values.
+	Result job.Result
+	// About has the ids of which an answer is about one.
+	About []wire.Claim
+
+	legs   []leg // ascending by shard
+	echoes []echo
+}
+
+// Ticket has the entries that have granted and closed a claim. Each is unset until it has been shown.
+type Ticket struct{ Grant, End Seen }
+
+// Seen is a certified item.
+type Seen struct {
+	*wire.Leaf
+	Place *wire.Place
+}
+
+// State is the record as a grant found it.
+func (s Seen) State() job.State {
+	found := s.Shows()
+	return job.State{Version: found.Version, HasValue: s.HasValue, Value: s.Value, Unwritten: job.Unwritten(found.Floor)}
+}
+
+func (s Seen) ref() wire.Ref {
+	return wire.Ref{Shard: s.Place.Header.Shard, Session: s.Place.Stamp.Session, Op: s.Op}
+}
+
+// leg is the call's request in one shard.
+type leg struct {
+	shard  uint16
+	claims []int // their places in the call
+	echo   *echo
+}
+
+type echo struct {
+	request wire.Ref
+	answer  wire.Answer
+	tag     wire.Tag
+}
+
+// Check returns what a proof shows: Done, Unproved or a refusal. Done means that all is granted, and that an Apply has
+// written its Result. After a Behind, the same proof may be checked again. After any other error the agent has lied.
+func (c *Call) Check(t *Trust, proof []byte) (wire.Answer, error) {
+	if err := c.take(t, proof); err != nil {
+		return Unproved, err
+	}
+	for i, id := range c.Claims[:wire.IDs(c.Claims)] {
+		if grant := c.Tickets[i].Grant; grant.Leaf != nil && grant.Shows().Version > 0 {
+			c.About = []wire.Claim{id}
+			return wire.ReadMemo(grant.Value).RepeatOfKind(c.Job), nil
+		}
+	}
+	switch {
+	case !c.granted():
+		return c.refusal(t.Now[0]), nil
+	case c.Verb != wire.Apply:
+		return wire.Done, nil
+	}
+	c.Result.Run(c.Plan, func(i int) job.State { return c.Tickets[i].Grant.State() })
+	switch {
+	case c.Result.Bytes() > wire.MaxRequest:
+		return wire.TooLarge, nil
+	case c.Result.Verdict != job.Done && len(c.Result.Writes) == 0:
+		return wire.Done, nil // the values show that it had nothing to write
+	case !c.Saved(c.Result.Writes):
+		return c.commitRefusal(c.Result.Writes), nil
+	case c.Job == wire.CallOff && c.Plan.Memo == wire.Unclear:
+		c.About = c.Claims
+		return wire.TooOld, nil
+	}
+	return wire.Done, nil
+}
+
+// CheckCommit is Check for the commit of a granted Acquire or Try. Done means that every shard has saved its share of the writes.
+func (c *Call) CheckCommit(t *Trust, proof []byte, writes []wire.Write) (wire.Answer, error) {
+	if err := c.take(t, proof); err != nil {
+		return Unproved, err
+	} else if !c.Saved(writes) {
+		return c.commitRefusal(writes), nil
+	}
+	return wire.Done, nil
+}
+
+func (c *Call) granted() bool {
+	return !slices.ContainsFunc(c.Tickets, func(t Ticket) bool { return t.Grant.Leaf == nil })
+}
+
+// Saved reports whether each ticket has been shown to end with its write, or with none if it has none.
+func (c *Call) Saved(writes []wire.Write) bool {
+	for i, t := range c.Tickets {
+		var write *wire.Write
+		if len(writes) > 0 && int(writes[0].Claim) == i {
+			write, writes = &writes[0], writes[1:]
+		}
+		if t.End.Leaf == nil {
+			return false
+		} else if found := t.Grant.Shows(); !Ends(&t.End.Entry, c.Claims[i].Name, write, max(found.Version, found.Floor)+1) {
+			return false
+		}
+	}
+	return true
+}
+
+// take checks a proof, and gives each of its items its place in the call.
+func (c *Call) take(t *Trust, proof []byte) error {
+	clippings, err := t.clippings(proof)
+	if err != nil {
+		return err
+	}
+	var entries []Seen
+	for i := range clippings {
+		for n := range clippings[i].Leaves {
+			if s := (Seen{&clippings[i].Leaves[n], &clippings[i].Place}); s.Answer == wire.Echoed {
+				c.echoes = append(c.echoes, echo{s.ref(), s.Echo().Answer, s.Echo().Tag})
+			} else {
+				entries = append(entries, s)
+			}
+		}
+	}
+	if c.Tickets == nil {
+		c.Tickets = make([]Ticket, len(c.Claims))
+		c.split(t.Now[0])
+		c.findRequests()
+	}
+	for _, s := range entries {
+		if err := c.takeEntry(s); err != nil {
+			return &EntryError{s.Item, err}
+		}
+	}
+	return nil
+}
+
+func (c *Call) split(f *cluster.File) {
+	for i, claim := range c.Claims {
+		shard := f.ShardOf(claim.Name)
+		n, found := slices.BinarySearchFunc(c.legs, shard, func(l leg, shard uint16) int { return int(l.shard) - int(shard) })
+		if !found {
+			c.legs = slices.Insert(c.legs, n, leg{shard: shard})
+		}
+		c.legs[n].claims = append(c.legs[n].claims, i)
+	}
+}
+
+// findRequests gives each leg the echo of the call's nonce with just that shard's claims. Across shards, an Apply is an Acquire and a commit.
+func (c *Call) findRequests() {
+	for n := range c.legs {
+		l, asked := &c.legs[n], c.Op
+		if len(c.legs) > 1 {
+			asked = c.some(wire.Acquire, l.claims...)
+		}
+		l.echo = c.echoOf(l.shard, &asked)
+	}
+	// A call-off that is told Forgotten goes on to save its id as unclear.
+	if c.Job == wire.CallOff && c.legs[0].echo == nil {
+		c.Plan = &wire.Plan{Changes: c.Plan.Changes, Memo: wire.Unclear}
+		c.legs[0].echo = c.echoOf(c.legs[0].shard, &c.Op)
+	}
+}
+
+// some returns an operation on some of the call's claims.
+func (c *Call) some(verb wire.Verb, claims ...int) wire.Op {
+	op := wire.Op{Verb: verb, Nonce: c.Nonce, Job: c.Job}
+	for _, i := range claims {
+		if op.Claims = append(op.Claims, c.Claims[i]); i < len(c.Terms) {
+			op.Terms = append(op.Terms, c.Terms[i])
+		}
+	}
+	return op
+}
+
+func (c *Call) echoOf(shard uint16, asked *wire.Op) *echo {
+	tag := asked.Tag()
+	for i := range c.echoes {
+		if e := &c.echoes[i]; e.tag == tag && e.request.Shard == shard {
+			return e
+		}
+	}
+	return nil
+}
+
+// takeEntry takes a grant or an end, if it belongs to an echoed request.
+func (c *Call) takeEntry(s Seen) error {
+	n := slices.IndexFunc(c.legs, func(l leg) bool { return l.echo != nil && l.echo.request == s.ref() })
+	if n < 0 || int(s.Claim) >= len(c.legs[n].claims) {
+		return ErrNotThisCall
+	}
+	i := c.legs[n].claims[s.Claim]
+	switch t := &c.Tickets[i]; {
+	case !Fits(c.Claims[i], &s.Item), s.Kind.Passes() && !c.Verb.IsJob():
+		return ErrNotThisCall
+	case s.Kind.Grants() && t.Grant.Leaf == nil:
+		if t.Grant = s; s.Kind.Passes() {
+			t.End = s
+		}
+		return item(&s.Item, false)
+	case (s.Kind == lock.Written || s.Kind == lock.Released) && t.Grant.Leaf != nil && t.End.Leaf == nil && s.Ticket == t.Grant.Ticket:
+		t.End = s
+		return nil
+	}
+	return ErrNotThisCall
+}
+
+// An agent can bring other answers about at will, by its choice of verb, home or deadline, so they prove nothing.
+var (
+	answersOnIDs = []wire.Answer{wire.Spent, wire.Refused, wire.Reused, wire.CalledOff, wire.Failed, wire.TooOld, wire.Ahead}
+	refusals     = []wire.Answer{wire.Denied, wire.TooLarge, wire.Full, wire.Frozen, wire.Forbidden, wire.Expired, wire.NoRoomForID, wire.NeedsDate}
+)
+
+// refusal returns the answer of a look or a request that has been refused. One about an id comes first, as it does for a direct client.
+func (c *Call) refusal(f *cluster.File) wire.Answer {
+	for i, id := range c.Claims[:wire.IDs(c.Claims)] {
+		look := c.some(wire.Look, i)
+		if e := c.echoOf(f.ShardOf(id.Name), &look); e != nil && slices.Contains(answersOnIDs, e.answer) {
+			c.About = look.Claims
+			return e.answer
+		}
+	}
+	answer := Unproved
+	for _, l := range c.legs {
+		switch e := l.echo; {
+		case e == nil:
+		case slices.Contains(answersOnIDs, e.answer):
+			claims := c.some(c.Verb, l.claims...).Claims
+			c.About = claims[:wire.IDs(claims)]
+			return e.answer
+		case answer != Unproved:
+		case slices.Contains(refusals, e.answer), c.Verb == wire.Try && (e.answer == wire.Busy || e.answer == wire.Overloaded):
+			answer = e.answer
+		}
+	}
+	return answer
+}
+
+// commitRefusal returns the answer with which the lowest shard has refused its share of the writes.
+func (c *Call) commitRefusal(writes []wire.Write) wire.Answer {
+	home, commit := &c.legs[0], wire.Op{Verb: wire.Commit, Nonce: c.Nonce}
+	for _, w := range writes {
+		if at, own := slices.BinarySearch(home.claims, int(w.Claim)); own {
+			w.Claim = uint16(at)
+			commit.Writes = append(commit.Writes, w)
+		}
+	}
+	if e := c.echoOf(home.shard, &commit); e != nil && e.request == home.echo.request && slices.Contains(refusals, e.answer) {
+		return e.answer
+	}
+	return Unproved
+}
+
+// Proof returns what `lockledger verify` checks offline: the grants, and the ends that have been shown, which had these writes.
+func (c *Call) Proof(f *cluster.File, writes []wire.Write) *wire.Proof {
+	p := &wire.Proof{Cluster: f.ID}
+	for i, t := range c.Tickets {
+		grant := wire.Shown{Item: t.Grant.Item, Path: t.Grant.Path, Place: *t.Grant.Place}
+		left := grant.Content
+		if at, written := slices.BinarySearchFunc(writes, i, wire.Write.Compare); written {
+			left = *writes[at].Content(grant.Name)
+		}
+		if grant.Kind == lock.Applied {
+			grant.Wrote = left
+		}
+		if p.Entries = append(p.Entries, grant); t.End.Leaf != nil && t.End != t.Grant && t.End.After.Content == left.Hash() {
+			end := wire.Shown{Item: t.End.Item, Path: t.End.Path, Place: *t.End.Place}
+			end.Content = left
+			p.Entries = append(p.Entries, end)
+		}
+	}
+	Mend(f, p)
+	return p
+}

@@ -1,0 +1,104 @@
+package wire
+
+import (
+	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/base/merkle"
+	"github.com/lockledger/lockledger/internal/base/sig"
+)
+
+// This file has the proof that an agent gives a worker: the items of one call, cut out of the parts that the agent was sent.
+
+// maxLeaves has room for a grant and an end of each record of a Get, and for all echoes.
+const maxLeaves = 3 * MaxGet
+
+// Clippings are the proof of one call. They follow one another until the bytes end.
+type Clippings []Clipping
+
+// Clipping is some items of one part.
+type Clipping struct {
+	Place
+	Leaves []Leaf
+}
+
+// Leaf is an echo or an entry, with its path to the root of its part's items. Only a grant has its Content.
+type Leaf struct {
+	Item
+	Path merkle.WidePath
+}
+
+// Hash is where the path starts.
+func (l *Leaf) Hash() sig.Hash {
+	if l.Answer == Echoed {
+		return new(l.Echo()).Hash()
+	}
+	return l.Entry.Hash()
+}
+
+// Code implements codec.Format.
+func (l *Leaf) Code(c *codec.Coder) {
+	switch rest := c.Rest(); {
+	case c.Reading() && len(rest) > 0 && rest[0] == tagEcho:
+		if new(NonceEcho).Code(c); c.Err() == nil {
+			l.setOutcome(rest[:echoSize])
+		}
+	case l.Answer == Echoed:
+		new(l.Echo()).Code(c)
+	default:
+		if l.codeEntry(c); l.Kind.Grants() {
+			l.Content.Code(c)
+		}
+	}
+	CodeWidePath(c, &l.Path)
+}
+
+// Code implements codec.Format.
+func (all *Clippings) Code(c *codec.Coder) {
+	for i, leaves := 0, 0; i < len(*all) || c.Reading() && len(c.Rest()) > 0; i++ {
+		if c.Reading() {
+			*all = append(*all, Clipping{})
+		}
+		e := &(*all)[i]
+		e.Place.Code(c) //nolint:staticcheck // e.Code would read as the whole clipping
+		const leastLeaf = echoSize + 6
+		codeCount(c, &e.Leaves, maxLeaves-leaves, leastLeaf)
+		c.Require(len(e.Leaves) > 0, "a clipping with no item")
+		for n := range e.Leaves {
+			e.Leaves[n].Code(c)
+		}
+		leaves += len(e.Leaves)
+	}
+}
+
+// Cutter cuts clippings from one part. It has all that they share, so each costs only its own items. Any goroutine may use it.
+type Cutter struct {
+	place    []byte
+	tree     *merkle.Wide
+	entries  []*Item  // by position
+	outcomes [][]byte // likewise
+}
+
+// NewCutter is for the first of parts, which are the last of d. It keeps that part.
+func NewCutter(d *Delivery, parts []*Part, opener Opener) *Cutter {
+	p, place := parts[0], placeOf(d, parts, opener)
+	leaves := p.leaves(nil)
+	k := &Cutter{codec.Append(nil, &place), merkle.NewWide(leaves), make([]*Item, 0, len(leaves)), make([][]byte, 0, len(leaves))}
+	for entry, outcome := range p.inOrder {
+		k.entries, k.outcomes = append(k.entries, entry), append(k.outcomes, outcome)
+	}
+	return k
+}
+
+// Append appends the clipping with the entries and echoes at these positions.
+func (k *Cutter) Append(b []byte, positions []int) []byte {
+	c := codec.Writer(be.AppendUint16(append(b, k.place...), uint16(len(positions))))
+	for _, i := range positions {
+		l := Leaf{Path: k.tree.Path(i)}
+		if k.entries[i] != nil {
+			l.Item = *k.entries[i]
+		} else {
+			l.setOutcome(k.outcomes[i])
+		}
+		l.Code(&c)
+	}
+	return c.Rest()
+}
