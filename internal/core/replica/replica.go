@@ -99,6 +99,7 @@ type Replica struct {
 	owner        Owner
 	logged       int64  // bytes of log since the last checkpoint began
 	shared       uint64 // a batch of the ledger at which a witness has a checkpoint
+	growth       growth
 	saving       *checkpoint
 	fetch        fetch
 	refill       *refill
@@ -150,7 +151,10 @@ func (r *Replica) Replay(b *Batch) (*ledger.Result, error) {
 }
 
 // Grew counts a batch of so many bytes towards the next checkpoint.
-func (r *Replica) Grew(bytes int) { r.logged += int64(bytes) }
+func (r *Replica) Grew(bytes int) {
+	r.logged += int64(bytes)
+	r.growth.add(bytes)
+}
 
 // Rewind undoes the batches after p. It is false if p is not in reach.
 func (r *Replica) Rewind(p wire.Position) bool {

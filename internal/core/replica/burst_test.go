@@ -1,0 +1,154 @@
+package replica_test
+
+import (
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/core/replica"
+	"github.com/lockledger/lockledger/internal/host/store"
+	"github.com/lockledger/lockledger/internal/host/store/memfs"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/lock"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+const mib = 1 << 20
+
+// loaded is a standby with a checkpoint of 40 MiB, whose log grows as fast as a test says.
+type loaded struct {
+	installer
+	log    *ledgertest.Log
+	client *ledgertest.Client
+	disk   *memfs.Disk
+	op     uint64
+	wrote  int // times that a checkpoint has grown or ended
+}
+
+const records = 640
+
+func newLoaded(t *testing.T) *loaded {
+	t.Helper()
+	s := &loaded{log: ledgertest.New(t, cluster.Generate(1, 3, 1, 1)), disk: memfs.New(1)}
+	s.r, s.client = s.start(t), s.log.Worker(1)
+	s.r.Ledger, s.r.Wrote = s.log.Ledger, func() { s.wrote++ }
+	s.r.Attach(s, s)
+	for n := range records {
+		s.write(n)
+	}
+	for s.checkpoint() == 0 {
+		s.run(time.Second/100, 9*mib)
+	}
+	return s
+}
+
+func (s *loaded) start(t *testing.T) *replica.Replica {
+	t.Helper()
+	disk, err := store.Simulate(store.Machine{Dir: s.disk.Mount(), Now: s.Now, Rand: rand.Uint64, Marker: new([]byte)}, store.Options{SegmentBytes: 8 << 10})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r, err := replica.Load(replica.Config{Member: s.log.Witness(0), Store: disk, CheckpointAfter: 4 * mib})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func (s *loaded) write(n int) {
+	s.op++
+	s.client.Acked = s.op - 1
+	s.log.Stamp(s.client.Frame(ledgertest.Acquire(s.op, lock.Exclusive, strconv.Itoa(n)), ledgertest.Commit(s.op, strings.Repeat("x", wire.MaxValue))))
+}
+
+func (s *loaded) checkpoint() uint64 {
+	index, _ := s.r.Store.Checkpoint()
+	return index
+}
+
+// run adds a batch every 10 ms, and counts it as its share of so many bytes a second.
+func (s *loaded) run(d time.Duration, perSecond int) {
+	for end := s.now + d; s.now < end; s.now += time.Second / 100 {
+		s.log.Stamp()
+		s.r.Grew(perSecond / 100)
+		s.r.Step()
+	}
+}
+
+func (s *loaded) runUntilSaving() {
+	for !s.r.Saving() {
+		s.run(time.Second/100, 9*mib)
+	}
+}
+
+// A burst is noticed within this time.
+const noticed = 150 * time.Millisecond
+
+func TestNoCheckpointIsWrittenInABurstAndOneFollowsIt(t *testing.T) {
+	s := newLoaded(t)
+	s.run(noticed, 30*mib)
+	wrote, before := s.wrote, s.checkpoint()
+	if s.run(time.Second, 30*mib); s.wrote != wrote || s.r.Saving() {
+		t.Fatal("it has written in the burst")
+	}
+	if s.run(2*time.Second, 9*mib); s.checkpoint() == before {
+		t.Error("it has written none after the burst")
+	}
+}
+
+func TestACheckpointWaitsOutAShortBurst(t *testing.T) {
+	s := newLoaded(t)
+	s.runUntilSaving()
+	begun := s.r.Writing()
+	s.run(noticed, 30*mib)
+	wrote := s.wrote
+	if s.run(time.Second/4, 30*mib); s.wrote != wrote {
+		t.Fatal("it has written in the burst")
+	}
+	for s.r.Saving() {
+		s.run(time.Second/100, 9*mib)
+	}
+	if s.checkpoint() != begun {
+		t.Errorf("the checkpoint is of batch %d, and not the one begun at %d", s.checkpoint(), begun)
+	}
+}
+
+func TestABurstThatChangesManyRecordsEndsACheckpointAndIsNotHeldBack(t *testing.T) {
+	s := newLoaded(t)
+	s.runUntilSaving()
+	s.run(noticed, 30*mib)
+	for n := range 100 {
+		s.write(records - 1 - n)
+		if s.run(time.Second/500, 20*mib); s.r.Congested() {
+			t.Fatal("batches are held back")
+		}
+	}
+	if s.r.Saving() || s.r.Queued() > 0 {
+		t.Errorf("it keeps %d bytes for the checkpoint", s.r.Queued())
+	}
+}
+
+func TestTheLogStaysBoundedUnderALastingPeak(t *testing.T) {
+	s := newLoaded(t)
+	_, size := s.r.Store.Checkpoint()
+	const perBatch = 60 * mib / 100
+	for range 500 {
+		s.run(time.Second/100, 100*perBatch)
+		if logged := int64(s.log.Ledger.Tip().Index-s.checkpoint()) * perBatch; logged > 2*size && s.now > 3*time.Second {
+			t.Fatalf("%d MiB of log follow a checkpoint of %d", logged/mib, size/mib)
+		}
+	}
+}
+
+func TestACheckpointThatAPeerCopiesGoesOnInABurst(t *testing.T) {
+	s := newLoaded(t)
+	s.run(time.Second/5, 30*mib)
+	s.r.SaveNow()
+	begun := s.r.Writing()
+	if s.run(time.Second/2, 30*mib); s.checkpoint() != begun {
+		t.Errorf("the checkpoint is of batch %d, and not the one begun at %d", s.checkpoint(), begun)
+	}
+}
