@@ -17,6 +17,7 @@ A test that is wrong may be replaced only by one as strict, and someone who did 
 | `TestRunDoesNotTakeAJobThatEndedOtherwiseForDone` | Its worker marks the id with `run`'s own digest. | **Weaker:** no user can do that, and it hid that a worker's failed id now gives 125, where the manual said 68. `run` now asks again as a worker, and the test has a plain one again. |
 | `TestTheJobIsItsWholeProcessTree` | Its probe has `--again`, and a stopped inner job wants 71. | As strict. With the command `false`, only a recorded success gives 0. |
 | `TestRead`, of `import` | A count above an empty line needs `--header-line`. A refusal names line 1, not 2. | Right. That count has the bytes of a row above a second file, which a new case wants refused, and line 1 is the first such row. |
+| `dispute.txtar`, `run_waits.txtar` | One more id and write, and a new message. | As strict. The counts are exact, the mark is named, and the status is still 74. |
 | The known case `run-once-runs-twice` | Removed. | The first row of `TestAJobThatMayHaveRunWaitsForAPerson` kills `run` at the same point, and wants no second start. |
 | The known case `wrapper-saves-half-a-job` | Removed. | `test_whole.py` has the same hidden `StopIteration`, and wants no record saved. |
 | The expected failure `audit-dates-a-second-early` | Removed. | Its three seeds must now pass, with less slack. |

@@ -27,7 +27,7 @@ type marks struct {
 	client *lockledger.Client
 	id     verbatim
 	date   IssuedFlag
-	lock   *lockledger.Grant // the job's, under which they are read and written
+	lock   *lockledger.Grant // the job's, under which a run reads and writes them
 
 	last    int  // the highest that is known to be saved, or zero
 	started bool // that one is a start
@@ -71,6 +71,19 @@ func (m *marks) start(waiting, writing context.Context, again bool) (repeat bool
 	}
 	m.last, m.started = n, true
 	return n > 1, err
+}
+
+// endInStart reports whether the last mark is a start. It needs no lock, since it is for a job that can never start again.
+func (m *marks) endInStart(ctx context.Context) (bool, error) {
+	free, err := m.takeNext(ctx)
+	switch {
+	case errors.Is(err, lockledger.ErrFull) && m.last == 0: // only a new id needs room
+		return false, nil
+	case err != nil:
+		return false, err
+	}
+	_ = free.Release(ctx) // it goes back, however that ends
+	return m.started, nil
 }
 
 // clear saves the mark of a failure after this run's start. If the lock is lost, it gets a new one from relock.
@@ -118,24 +131,25 @@ func (m *marks) takeNext(ctx context.Context) (*lockledger.Grant, error) {
 	}
 }
 
-// take returns a grant of the nth mark, or else notes that it is saved and returns nil. It fails unless the job's lock has lasted until then.
+// take returns a grant of the nth mark, or else notes that it is saved and returns nil. It fails if the job's lock is lost by then.
 func (m *marks) take(ctx context.Context, n int) (g *lockledger.Grant, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	lost := m.lock.Lost()
-	go func() {
-		select {
-		case <-lost:
-			cancel()
-		case <-ctx.Done():
-		}
-	}()
+	if lock := m.lock; lock != nil {
+		go func() {
+			select {
+			case <-lock.Lost():
+				cancel()
+			case <-ctx.Done():
+			}
+		}()
+	}
 	err = patient.Insist(asRun(ctx), func(ctx context.Context) (err error) {
 		g, err = m.client.Acquire(ctx, m.date.dated(markName(m.id, n)))
 		return err
 	})
 	switch started := errors.Is(err, lockledger.ErrAlreadyCommitted); {
-	case m.lock.Remaining() == 0:
+	case m.lock != nil && m.lock.Remaining() == 0:
 		if g != nil {
 			_ = g.Release(ctx) // it goes back, however that ends
 		}

@@ -16,6 +16,7 @@ func TestAJobThatMayHaveRunWaitsForAPerson(t *testing.T) {
 		try() { (export RUN=$BASHPID; exec lockledger run --once "${ID:-$N}" "${@:2}" $N -- \
 			sh -c '[ "$LOCKLEDGER_REPEAT" ] && echo repeated || echo ran; '"$1"); echo $?; }
 		behind() { until [ -s paused ]; do sleep 0.01; done; lockledger run $N -- true; "$@"; kill -CONT $(cat paused); wait; }
+		off() { lockledger call-off "${ID:-$N}"; echo $?; }
 		pause='echo $RUN >paused; kill -STOP $RUN'; die='kill -KILL $RUN'
 		`
 	for _, c := range []struct{ name, script, want string }{
@@ -37,7 +38,9 @@ func TestAJobThatMayHaveRunWaitsForAPerson(t *testing.T) {
 		{"a late failure does not clear a repeat's mark", `try "$pause; exit 3" & behind try "$die" --again; try true`, "ran repeated 137 3 71"},
 		{"a dated job", `day=--issued=2020-01-05T09:00:00Z; try false $day; try "$die" $day; try true $day`, "ran 1 repeated 137 71"},
 		{"the longest ids", fmt.Sprintf(`long=%s; ID=${long}a try "$die"; ID=${long}a try true; ID=${long}b try true`, strings.Repeat("x", lockledger.MaxName-2)), "ran 137 71 ran 0"},
-		{"it can be called off", `try "$die"; lockledger call-off $N; try true --again`, "ran 137 67"},
+		{"a call-off stops it, and says that it may have run", `try "$die"; off; off; try true --again`, "ran 137 71 71 67"},
+		{"also after failures", `try false; try false; try "$die"; off`, "ran 1 repeated 1 repeated 137 71"},
+		{"a job that has failed or never run is just called off", `try false; off; ID=$N/new off`, "ran 1 0 0"},
 		{"--again needs an id", `lockledger run --again $N -- echo ran; echo $?`, "2"},
 	} {
 		t.Run(c.name, func(t *testing.T) {

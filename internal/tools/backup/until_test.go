@@ -2,6 +2,7 @@ package backup
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -154,6 +156,21 @@ func TestARestoreToACutKeepsLaterJobsStopped(t *testing.T) {
 	d.end("paid", d.Now, paid)
 	d.Stamp()
 	d.restore(archiveUnder(t, d.Disk, d.File), want...)
+}
+
+// Up to 0.5.0, MarkDone under a lock saved the memo of a commit that writes.
+func TestARestoreToACutKeepsAJobThatAnEarlierReleaseMarkedAsDone(t *testing.T) {
+	d := newJobLog(t)
+	d.backUp()
+	d.cut()
+	n := d.Ledger.EndedJobs(math.MaxUint64, nil)
+	d.Stamp(d.Worker(20).Frame(lt.Acquire(1, lock.Exclusive, wire.OncePrefix+"letter", "x"), lt.Commit(1, string(paid[:]))))
+	if d.Stamp(); d.Ledger.EndedJobs(math.MaxUint64, nil) != n+1 {
+		t.Fatal("the job is not done")
+	}
+	b, err := OpenUntil(t.Context(), d.backup, archiveUnder(t, d.Disk, d.File), d.moment)
+	check(t, err)
+	knownbug.Shows(t, "cut-repeats-an-old-job", b.OnceIDs == 0, "the restore frees the id of a job that wrote no record")
 }
 
 func TestARestoreToACutStopsEachJobOfAnIDThatCameAgain(t *testing.T) {
