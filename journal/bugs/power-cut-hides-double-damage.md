@@ -19,3 +19,4 @@ The copies stay, since they repair a bad sector in the last write without a refi
 `TestAWriteTakesOneSync` demanded the cause, and became `TestAWriteTakesTwoSyncs`.
 
 **Cost.** A second sync in every round. One sync had gained nearly 3 ms of a transfer's time at 120,000 grants a second, and nothing in the burst. [The cost of 0.5.0's fixes](../cost-of-fixes.md) has the new runs.
+Since 0.6.0, [blanks](../blanks.md) notice this damage with one sync.

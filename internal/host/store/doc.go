@@ -6,7 +6,7 @@
 // a series of segments, each of which starts by restating the vote and the
 // checkpoint, so the oldest can go at any time. Syncing over written blocks is
 // much cheaper than growing a file, so a goroutine prepares the next segment
-// from zeros or from a dropped one. A Write never waits for it, and makes the
+// by filling a new or a dropped one with blanks. A Write never waits for it, and makes the
 // current segment longer instead.
 //
 // # Files
@@ -35,15 +35,17 @@
 // The disk must honour flushes, and leave each sector either old or new when the power fails. A failed
 // write or sync stops the node. Every start and read checks for bad checksums and missing or unreadable files. A bad
 // record of the log is repaired if a slot has a copy of it. If not, it is damage if the file end, a later record or
-// a later copy shows that it had been synced. The store is then set aside,
+// a later copy shows that it had been synced, or if its write lies within the blanks and has none left. The store is then set aside,
 // all but its intact evidence and hand-overs. Otherwise it is the torn end of the log, which is dropped. A file of
 // another version is refused and left unchanged.
 //
 // A Write puts its records at the end of the log and a copy into one of the segment's two slots, and syncs both at once.
-// It then writes and syncs the file end, so no damage to a Write that has returned can pass for a torn end.
-// Records that are too large for a slot, or among the first of a segment, get no copy.
+// A power cut before that sync has ended leaves a blank in the write, and damage leaves none.
+// Records that are too large for a slot, among the first of a segment or beyond its blanks are followed by a sync of the file end.
+// So no damage to a Write that has returned can pass for a torn end. A sector that the disk loses after
+// flushing it is blank again, and hides the loss of the last Write if the copy is bad too.
 //
-// # Format, version 3
+// # Format, version 4
 //
 // Integers are little-endian and checksums are CRC-32C. Every file starts with a header:
 //
@@ -73,15 +75,20 @@
 //	4  drops the batches after the index
 //	5  names the checkpoint, by its index, salt and size
 //	6  the same, and empties the log
-//	7  in the file end, which has the last segment's header: how much of that is synced.
-//	   It may also follow a segment's last record
+//	7  in the file end, which has the last segment's header: how much of that is synced,
+//	   and as its index how far that was filled with blanks, or 0. It may also follow a segment's last record
 //	8  a checkpoint's chunk, a piece of evidence, the hand-overs and orders, or a page of changes that ends with the batch index
 //	9  reserves the segment's slots. The checksum leaves out its body, which is padding up to a multiple of
 //	   4 KiB and then two slots of one size: an eighth of the segment, and at most 256 KiB.
 //	   It is a bad record unless one slot starts with a whole record of kind 10
 //	10 in a slot: one write's records, with every bit inverted. They belong where the synced part of the segment ended
+//	11 begins each write after the slots, which ends at the offset in its index.
+//	   The checksum leaves out its body, which pads the write to a multiple of 512 bytes
 //
-// Version 2 is the same without kinds 9 and 10, and is still read. Only its log may lack the file end, which is still written as version 2.
+// A blank is a sector of 512 bytes that repeats the file's salt, inverted, and the sector's offset.
+//
+// Versions 2 and 3 are still read. They have no blanks and no kind 11, and version 2 has no kinds 9 and 10.
+// Only its log may lack the file end, which is still written as version 2.
 //
 // # Simulation
 //

@@ -6,7 +6,8 @@ import (
 	"slices"
 )
 
-// A segment's slots hold a second copy of each of its last two writes, so that a bad sector there costs no refill.
+// A segment's slots hold a second copy of each of its last two writes, so that a bad sector there costs no refill,
+// and a sector that has lost its flush, and is still blank, does not pass for a tear.
 // A write that is bad in the log alone is taken from its copy, whether it was torn or damaged.
 //
 // The slots are a record early in the segment, so a file that is cut short loses the log before it
@@ -32,11 +33,11 @@ func slotsOf(r record, offset int64) slots {
 	return slots{[2]int64{from, from + size}, size}
 }
 
-// reserveSlots returns a record that gives g slots at offset, if it should get them there.
+// reserveSlots returns a record that gives g, which has none, slots at offset, if it should get them there.
 func reserveSlots(g *segment, offset int64) (record, bool) {
 	size := min(g.size/8/blockSize*blockSize, maxSlotBytes)
 	r := record{kind: kindSlots, reserved: roundUp(offset+recordHeaderSize) + 2*size - offset - recordHeaderSize}
-	return r, g.slots.size == 0 && size > 0 && offset >= slotsAfter && offset+r.size() <= g.size
+	return r, size > 0 && offset >= slotsAfter && offset+r.size() <= g.size
 }
 
 // appendCopy appends the blocks of the slot at offset, with a copy of the write that goes at g.end.
@@ -45,7 +46,8 @@ func appendCopy(b []byte, g *segment, write []byte, offset int64) []byte {
 	b = append(append(b, zeros[:recordHeaderSize]...), write...)
 	body := b[start+recordHeaderSize:]
 	invert(body)
-	return padded(record{kind: kindCopy, synced: g.end, body: body}.append(b[:start], g.salt, offset))
+	r := record{kind: kindCopy, synced: g.end, body: body}
+	return g.padded(r.append(b[:start], g.salt, offset), offset+r.size())
 }
 
 var ones = slices.Repeat([]byte{0xff}, blockSize)
@@ -58,15 +60,15 @@ func invert(b []byte) {
 }
 
 // writeCopy puts a write into the older slot of g, if it fits.
-func (s *Store) writeCopy(g *segment, write []byte) error {
+func (s *Store) writeCopy(g *segment, write []byte) (fits bool, err error) {
 	if recordHeaderSize+int64(len(write)) > g.slots.size {
-		return nil
+		return false, nil
 	}
 	at := &g.slots.at
 	at[0], at[1] = at[1], at[0]
 	s.copy = appendCopy(s.copy[:0], g, write, at[0])
-	_, err := g.file.WriteAt(s.copy, at[0])
-	return err
+	_, err = g.file.WriteAt(s.copy, at[0])
+	return true, err
 }
 
 // patch is bytes that belong at an offset of a segment.

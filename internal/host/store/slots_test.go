@@ -90,9 +90,9 @@ func (w *world) noticedOrHarmless(what string) (noticed bool) {
 }
 
 // damages visits the disk with each sector of a segment zeroed, each block garbled, and all from each sector on zeroed or cut off.
-func (w *world) damages(name string, visit func(what string)) {
+func (w *world) damages(name string, end int64, visit func(what string)) {
 	intact, size := w.disk, int64(len(w.content(name)))
-	used := roundUp(int64(len(bytes.TrimRight(w.content(name), "\x00"))))
+	used := min(roundUp(end+sectorSize), size) // with the blank that follows the log
 	try := func(what string, at int64, damage func()) {
 		w.disk = intact.Clone()
 		damage()
@@ -104,45 +104,6 @@ func (w *world) damages(name string, visit func(what string)) {
 		try("a cut", at, func() { w.edit(name, func(f vfs.File) error { return errors.Join(f.Truncate(at), f.Sync()) }) })
 		if at%blockSize == 0 {
 			try("a garbled block", at, func() { w.overwrite(name, ones, at) })
-		}
-	}
-}
-
-// syncs counts the syncs of a disk's files.
-type syncs struct {
-	vfs.Dir
-	n int
-}
-
-type syncedFile struct {
-	vfs.File
-	dir *syncs
-}
-
-func (d *syncs) Create(name string) (vfs.File, error) {
-	f, err := d.Dir.Create(name)
-	return syncedFile{f, d}, err
-}
-
-func (f syncedFile) Sync() error {
-	f.dir.n++
-	return f.File.Sync()
-}
-
-func TestAWriteTakesTwoSyncs(t *testing.T) {
-	w := newWorld(t, 1)
-	w.opts = Options{SegmentBytes: 4 << 20}
-	d := &syncs{Dir: w.disk.Mount()}
-	s, err := w.openOn(d)
-	check(t, err)
-	for s.current().slots.size < maxSlotBytes {
-		appendBatches(t, s, 1, 30<<10)
-	}
-	appendBatches(t, s, 1, 8)
-	for _, size := range []int{8, 100 << 10, maxSlotBytes - 128, maxSlotBytes} {
-		d.n = 0
-		if appendBatches(t, s, 1, size); d.n != 2 {
-			t.Errorf("a batch of %d bytes takes %d syncs, want 2", size, d.n)
 		}
 	}
 }
@@ -174,8 +135,9 @@ func TestNoSingleDamageAfterAPowerCutLosesAWrite(t *testing.T) {
 	t.Parallel()
 	for seed := range *seeds / 25 {
 		w, syncedEnd := slotted(t, seed)
+		g := w.store.current()
 		w.cuts(syncedEnd, 100+w.rng.IntN(400), func(name string) {
-			w.damages(name, func(what string) { w.noticedOrHarmless(what) })
+			w.damages(name, g.end, func(what string) { w.noticedOrHarmless(what) })
 		})
 	}
 }
