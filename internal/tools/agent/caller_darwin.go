@@ -1,6 +1,6 @@
 package agent
 
-import "context"
+import "net"
 
 // opener cannot tell on macOS, so only a hang-up shows a death.
-func opener(context.Context) (pid int32, died bool) { return 0, false }
+func opener(*net.UnixConn) (pid int32, died bool) { return 0, false }

@@ -1,20 +1,15 @@
 package agent
 
 import (
-	"context"
 	"errors"
 	"net"
 
 	"golang.org/x/sys/unix"
 )
 
-// opener returns the process that opened a call's connection, and whether that has ended. The latter is false in any doubt,
-// as over TCP, or for a process outside the agent's PID namespace.
-func opener(ctx context.Context) (pid int32, died bool) {
-	conn, ok := ctx.Value(connKey{}).(*net.UnixConn)
-	if !ok {
-		return 0, false
-	}
+// opener returns the process that opened a connection, and whether that has ended. The latter is false in any doubt,
+// as for a process outside the agent's PID namespace.
+func opener(conn *net.UnixConn) (pid int32, died bool) {
 	raw, err := conn.SyscallConn()
 	if err != nil {
 		return 0, false

@@ -30,11 +30,6 @@ const (
 	maxIdleReaders = 16
 )
 
-// Changes gives the next page of commits.
-func (a *Agent) Changes(ctx context.Context, r *agentpb.ChangesRequest) (*agentpb.ChangesResponse, error) {
-	return reading(ctx, a, a.shards.all(), r, a.pageOfChanges)
-}
-
 func (a *Agent) pageOfChanges(ctx context.Context, r *agentpb.ChangesRequest) (*agentpb.ChangesResponse, error) {
 	if r.After == "" {
 		ctx, cancel := throughOutages(ctx) // a caller that had to ask again would start later, and miss the commits between

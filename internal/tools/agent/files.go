@@ -77,19 +77,19 @@ func (f *files) closeIdle() (closed int) {
 	return closed
 }
 
-// withUsed notes what share of the open files was in use when a connection was accepted. Idle ones make way for it.
-func (f *files) withUsed(ctx context.Context, conn net.Conn) context.Context {
+// used returns what share of the open files was in use when a connection was accepted. Idle ones make way for it.
+func (f *files) used(conn net.Conn) float64 {
 	var limit syscall.Rlimit
 	raw, err := conn.(syscall.Conn).SyscallConn()
 	if err != nil || syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
-		return ctx
+		return 0
 	}
 	var used float64
 	_ = raw.Control(func(fd uintptr) { used = float64(fd) }) // fails only once it is closed
 	if used > waitersShare*float64(limit.Cur) {
 		used -= float64(f.closeIdle())
 	}
-	return context.WithValue(ctx, filesKey{}, used/float64(limit.Cur))
+	return used / float64(limit.Cur)
 }
 
 func filesUsed(ctx context.Context) float64 {

@@ -12,7 +12,15 @@ import (
 type connKey struct{}
 
 func (f *files) withConn(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(f.withUsed(ctx, conn), connKey{}, conn)
+	return context.WithValue(context.WithValue(ctx, filesKey{}, f.used(conn)), connKey{}, conn)
+}
+
+// openerOf is opener for a call's connection.
+func openerOf(ctx context.Context) (pid int32, died bool) {
+	if conn, ok := ctx.Value(connKey{}).(*net.UnixConn); ok {
+		return opener(conn)
+	}
+	return 0, false
 }
 
 // untilHangUp keeps the call of a caller that has only shut its sending side, which net/http takes for a hang-up.

@@ -13,11 +13,11 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/protocol/stream"
 )
 
 const (
-	// maxMessage has room for the largest commit, even as JSON with every byte escaped.
-	maxMessage = 8 << 20
+	maxMessage = stream.MaxCall
 	// grpcFraming comes before a message.
 	grpcFraming = 5
 	// A body up to smallBody always gets in, so that no flood can stop a renewal.

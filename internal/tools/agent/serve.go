@@ -17,6 +17,7 @@ import (
 	"connectrpc.com/grpchealth"
 	"connectrpc.com/grpcreflect"
 
+	"github.com/lockledger/lockledger/internal/host/agentlink"
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
 )
 
@@ -43,14 +44,15 @@ func (a *Agent) Serve(ctx context.Context, l *Listener, admin net.Listener) erro
 			ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 64 << 10, Protocols: new(http.Protocols),
 			// If waiters could use up a connection's streams, the holder's Commit would never get through.
 			// A stream that is cut off for not being read ends only once its reset is written, so a caller that reads nothing loses its connection.
-			HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 3*a.holds.limits.Grants + 100, WriteByteTimeout: transferTimeout},
+			HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 3*a.limits.Grants + 100, WriteByteTimeout: transferTimeout},
 		}
 		server.Protocols.SetHTTP1(true)
 		server.Protocols.SetUnencryptedHTTP2(true)
 		go func() { failed <- server.Serve(l) }()
 		return server
 	}
-	server := start(tcpListener{l.Listener}, a.guard(l.token, a.routes()))
+	serveStream := func(conn net.Conn) { a.serveLocal(conn, l.token, open.used(conn)) }
+	server := start(tcpListener{withoutStreams(l.Listener, open, serveStream)}, a.guard(l.token, a.routes()))
 	if admin != nil {
 		pages := http.NewServeMux()
 		pages.Handle("GET /metrics", a.metrics)
@@ -61,7 +63,8 @@ func (a *Agent) Serve(ctx context.Context, l *Listener, admin net.Listener) erro
 	case err = <-failed:
 	case <-ctx.Done():
 	}
-	a.holds.drain()
+	a.drain()
+	a.links.close(time.Now().Add(time.Second))
 	lastReplies, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
 	_ = server.Shutdown(lastReplies) // only idle callers are left
@@ -81,7 +84,7 @@ func (a *Agent) routes() http.Handler {
 		names = append(names, string(methods.Get(i).Name()))
 		mux.Handle("POST "+prefix+names[i], admitted)
 	}
-	unknown := fmt.Errorf("%w; POST to %s and one of %s", errNoCall, prefix, strings.Join(names, ", "))
+	unknown := fmt.Errorf("%w; POST to %s and one of %s", agentlink.ErrNoCall, prefix, strings.Join(names, ", "))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { a.refuse(w, r, unknown) })
 	mux.Handle("GET /metrics", a.metrics)
 	reflector := grpcreflect.NewStaticReflector(agentpb.AgentName, grpchealth.HealthV1ServiceName)
@@ -122,27 +125,24 @@ type refuser func(http.ResponseWriter, *http.Request, error)
 var errorWriter = connect.NewErrorWriter()
 
 func (a *Agent) refuse(w http.ResponseWriter, r *http.Request, err error) {
-	refusal := withCode(err)
-	a.metrics.calls.WithLabelValues("", refusal.Code().String()).Inc()
-	_ = errorWriter.Write(w, r, refusal) // fails only if the caller has gone
+	a.metrics.refused(err)
+	_ = errorWriter.Write(w, r, withCode(err)) // fails only if the caller has gone
 }
 
 // answer surrounds each call once its request is decoded.
 func (a *Agent) answer(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
 		decoded(ctx)
-		call, code, start := path.Base(request.Spec().Procedure), "ok", time.Now()
+		start := time.Now()
 		if err = undecoded(request.Any()); err == nil {
 			response, err = next(ctx, request)
 			downloadOf(ctx).sending()
 		}
-		if err != nil {
+		if a.metrics.count(path.Base(request.Spec().Procedure), time.Since(start), err); err != nil {
 			refusal := withCode(err)
 			addUnmet(refusal, err, request.Peer().Protocol)
-			response, err, code = nil, refusal, refusal.Code().String()
+			response, err = nil, refusal
 		}
-		a.metrics.calls.WithLabelValues(call, code).Inc()
-		a.metrics.seconds.WithLabelValues(call).Observe(time.Since(start).Seconds())
 		return response, err
 	}
 }

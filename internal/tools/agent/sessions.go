@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -41,7 +42,7 @@ type borrowed struct {
 	err    error
 }
 
-// borrow returns a client whose lease is at least that long, until giveBack. It has the
+// borrow returns a client whose lease is at least that long, until any giveBack. It has the
 // label too, unless too many others are in use: a label is no reason to fail a call.
 func (s *sessions) borrow(ctx context.Context, atLeast time.Duration, label string) (_ *lockledger.Client, giveBack func(), _ error) {
 	if err := cluster.CheckLabel(label); err != nil {
@@ -58,25 +59,19 @@ func (s *sessions) borrow(ctx context.Context, atLeast time.Duration, label stri
 		b = s.enter(terms{lease: wanted.lease})
 	}
 	if b == nil {
-		return s.usual, func() {}, nil
+		return s.usual, nil, nil
 	}
 	select {
 	case <-ctx.Done():
-		s.leave(b)
-		return nil, nil, context.Cause(ctx)
 	case <-b.opened:
-		return b.client, func() { s.leave(b) }, b.err
 	}
-}
-
-// use runs a call that keeps no lock.
-func (s *sessions) use(ctx context.Context, label string, call func(*lockledger.Client) error) error {
-	client, giveBack, err := s.borrow(ctx, 0, label)
-	if err != nil {
-		return err
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if b.client == nil {
+		b.users--
+		return nil, nil, cmp.Or(b.err, context.Cause(ctx))
 	}
-	defer giveBack()
-	return call(client)
+	return b.client, func() { s.leave(b) }, nil
 }
 
 // enter counts a user of the client with those terms, and opens that if need be. It returns nil for the usual terms, or if there is no room.

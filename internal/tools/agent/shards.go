@@ -1,13 +1,13 @@
 package agent
 
 import (
-	"context"
 	"errors"
 	"iter"
 	"math/bits"
 	"sync/atomic"
 
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/stream"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -32,14 +32,23 @@ type shards struct {
 
 func (s *shards) all() shardSet { return 1<<len(s.file.Shards) - 1 }
 
-func (s *shards) of(id *string, names []string) (set shardSet) {
-	if id != nil {
-		set = 1 << s.file.ShardOf([]byte(wire.OncePrefix+*id))
+func (s *shards) of(c *call) (set shardSet) {
+	if len(s.file.Shards) == 1 || c.Kind == stream.Other {
+		return s.all()
 	}
-	for _, name := range names {
-		set |= 1 << s.file.ShardOf([]byte(name))
+	for _, id := range c.IDs {
+		set |= 1 << s.file.ShardOf([]byte(wire.OncePrefix+id.Name))
+	}
+	for i := range len(c.Locks) + len(c.Changes) {
+		set |= 1 << s.file.ShardOf([]byte(c.name(i)))
 	}
 	return set
+}
+
+func (s *shards) count(set shardSet, by int64) {
+	for n := range set.each() {
+		s.calls[n].Add(by)
+	}
 }
 
 // stalled returns the shards whose answers are overdue, and how many calls need them.
@@ -52,27 +61,21 @@ func (a *Agent) stalled() (set shardSet, calls int) {
 	return set, calls
 }
 
-// enter admits a call that needs these shards until it calls answered. It is open until it leaves the holds.
-func (a *Agent) enter(ctx context.Context, needs shardSet) (answered func(), _ error) {
-	if filesUsed(ctx) > stalledShare {
-		if stalled, _ := a.stalled(); needs&stalled != 0 && stalled != a.shards.all() {
-			return nil, errNoFiles
+// enter admits a request. It counts for its shards until it is answered, and is open until it leaves the room.
+func (a *Agent) enter(c *call) error {
+	if c.needs = a.shards.of(c); c.filesUsed > stalledShare {
+		if stalled, _ := a.stalled(); c.needs&stalled != 0 && stalled != a.shards.all() {
+			return errNoFiles
 		}
 	}
-	err := a.holds.enter(0)
+	err := a.room.enter(0)
 	if errors.Is(err, errGrants) {
-		if stalled, calls := a.stalled(); needs&stalled == 0 {
-			err = a.holds.enter(calls)
+		if stalled, calls := a.stalled(); c.needs&stalled == 0 {
+			err = a.room.enter(calls)
 		}
 	}
-	if err != nil {
-		return nil, err
+	if err == nil {
+		a.shards.count(c.needs, 1)
 	}
-	count := func(by int64) {
-		for n := range needs.each() {
-			a.shards.calls[n].Add(by)
-		}
-	}
-	count(1)
-	return func() { count(-1) }, nil
+	return err
 }

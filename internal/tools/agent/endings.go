@@ -1,0 +1,103 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/host/started"
+	"github.com/lockledger/lockledger/internal/protocol/lock"
+	"github.com/lockledger/lockledger/internal/protocol/stream"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file has the calls that end a grant: Commit, MarkDone, MarkFailed and Release. No limit ever refuses one.
+
+// They wait this long for their outcome, if the caller does.
+const outcomeTimeout = 30 * time.Second
+
+func (c *call) beginEnding() {
+	g, err := c.named()
+	if err == nil {
+		err = c.checkEnding(g)
+	}
+	if err != nil {
+		c.answer(nil, err)
+		return
+	}
+	g.endHold(false)
+	if c.ends, c.grant, g.endedBy = g, g.grant, c; c.deadline == 0 || c.deadline > c.asked+outcomeTimeout {
+		c.deadline = c.asked + outcomeTimeout
+	}
+	for _, w := range c.Changes {
+		if w.Value == nil {
+			c.grant.Delete(w.Name)
+		} else {
+			c.grant.Set(w.Name, w.Value)
+		}
+	}
+	switch c.Changes = nil; {
+	case c.Kind == stream.Release:
+		c.await(unwaited.Release((*briefContext)(c), c.grant), nil)
+	case c.Kind == stream.Commit && !c.Has(stream.ProofFile):
+		c.await(unwaited.Commit((*briefContext)(c), c.grant))
+	default:
+		c.await(started.Call{}, nil)
+	}
+	if c.state == sent && unwaited.Ready(c.grant) { // the session had ended the grant, and says no more
+		g.Notify()
+	}
+}
+
+// checkEnding refuses a call that leaves its grant as it is.
+func (c *call) checkEnding(g *call) error {
+	switch {
+	case c.Kind == stream.Release:
+		return nil
+	case c.Kind != stream.Commit && len(g.IDs) == 0:
+		return fmt.Errorf("%w: the grant has no once id to mark; commit or release it", lockledger.ErrInvalid)
+	case c.Kind == stream.Commit && len(g.Locks) == 0:
+		return fmt.Errorf("%w: the grant holds an id and no record; end it with MarkDone or MarkFailed, or release it and call CallOff", lockledger.ErrInvalid)
+	}
+	return checkWrites(c.Changes, g.Locks, lockledger.MaxCommit-len(g.IDs)*len(wire.Memo{}))
+}
+
+// checkWrites comes before the first is Set, since none can be taken back and the caller may mend its commit and try again.
+func checkWrites(writes []stream.Change, locks []stream.Lock, most int) error {
+	total := 0
+	for i, w := range writes {
+		switch total += len(w.Value); {
+		case !slices.Contains(locks, stream.Lock{Mode: lock.Exclusive, Name: w.Name}):
+			return fmt.Errorf("%w: the grant does not hold %.300q exclusively", lockledger.ErrInvalid, w.Name)
+		case slices.ContainsFunc(writes[:i], func(earlier stream.Change) bool { return earlier.Name == w.Name }):
+			return fmt.Errorf("%w: %q is written twice, and one write would hide the other", lockledger.ErrInvalid, w.Name)
+		case len(w.Value) > lockledger.MaxValue || total > most:
+			return fmt.Errorf("%w: %d bytes for %q; the limit is %d for a value and %d for this commit",
+				lockledger.ErrTooLarge, len(w.Value), w.Name, lockledger.MaxValue, most)
+		}
+	}
+	return nil
+}
+
+func (c *call) runEnding(ctx context.Context) error {
+	switch {
+	case c.finish != nil:
+		return c.finish(ctx)
+	case c.Kind == stream.MarkDone:
+		return c.grant.MarkDone(ctx)
+	case c.Kind == stream.MarkFailed:
+		return c.grant.MarkFailed(ctx)
+	}
+	err := c.grant.Commit(ctx)
+	if err == nil && c.Has(stream.ProofFile) {
+		c.proof = c.grant.Proof()
+	}
+	return err
+}
+
+func (c *call) concludeEnding(err error) {
+	c.answer(&stream.Answer{Proof: c.proof}, err)
+	c.ends.leave() // a commit that the client refuses leaves the locks held
+}

@@ -1,0 +1,89 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"unicode/utf8"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lockledger/lockledger/internal/host/agentlink"
+	"github.com/lockledger/lockledger/internal/protocol/stream"
+	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
+)
+
+// This file has the calls that are too rare to need messages of their own on the stream. They change nothing.
+
+const namesPerPage = 1000
+
+// other is such a call, in the messages of agent.proto.
+type other struct {
+	name    string
+	request otherRequest
+	reply   proto.Message
+	asJSON  bool
+}
+
+// otherRequest reads only names under its prefix.
+type otherRequest interface {
+	proto.Message
+	GetPrefix() string
+}
+
+func (c *call) parseOther() error {
+	c.other = &other{name: c.Text, asJSON: true}
+	switch c.Text {
+	case "List":
+		c.other.request = new(agentpb.ListRequest)
+	case "Changes":
+		c.other.request = new(agentpb.ChangesRequest)
+	default:
+		c.other = nil
+		return fmt.Errorf("%w as %.100q; Other takes List and Changes", agentlink.ErrNoCall, c.Text)
+	}
+	_ = strictJSON("").Unmarshal(c.JSON, c.other.request) // it leaves any error in the message
+	return undecoded(c.other.request)
+}
+
+func (o *other) run(ctx context.Context, c *call) (err error) {
+	switch a := c.table.agent; r := o.request.(type) {
+	case *agentpb.ListRequest:
+		o.reply, err = a.page(ctx, r)
+	case *agentpb.ChangesRequest:
+		o.reply, err = a.pageOfChanges(ctx, r)
+	}
+	if err == nil && o.asJSON {
+		c.proof, err = strictJSON("").Marshal(o.reply)
+	}
+	return err
+}
+
+func (a *Agent) page(ctx context.Context, r *agentpb.ListRequest) (*agentpb.ListResponse, error) {
+	page, last := new(agentpb.ListResponse), ""
+	for name, err := range a.sessions.usual.ListAfter(ctx, r.Prefix, string(r.After)) {
+		switch {
+		case err != nil:
+			return nil, err
+		case len(page.Names)+len(page.BinaryNames) == namesPerPage:
+			page.Next = []byte(last)
+			return page, nil
+		case utf8.ValidString(name):
+			page.Names = append(page.Names, name)
+		default:
+			page.BinaryNames = append(page.BinaryNames, []byte(name))
+		}
+		last = name
+	}
+	return page, nil
+}
+
+// method names a call as agent.proto does. An unknown one has no name.
+func (c *call) method() string {
+	switch {
+	case c.Kind == stream.Other && c.other != nil:
+		return c.other.name
+	case c.Kind == stream.Other || !c.Kind.IsCall():
+		return ""
+	}
+	return c.Kind.String()
+}

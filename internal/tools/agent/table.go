@@ -1,0 +1,145 @@
+package agent
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/protocol/stream"
+)
+
+// sweepGap is the least time between two sweeps of a table, each of which looks at all its calls.
+const sweepGap = 5 * time.Millisecond
+
+var epoch = time.Now()
+
+// clock is never zero.
+func clock() time.Duration { return time.Since(epoch) + 1 }
+
+func timeOf(t time.Duration) time.Time { return epoch.Add(t - 1) }
+
+// caller is where a table's calls come from: one stream, or all gRPC and JSON requests. Its methods are called under the table's mutex.
+type caller interface {
+	// admit may refuse a request before it counts as open.
+	admit(*call) error
+	// left follows admit, once the request or its grant is over.
+	left(*call)
+	// behind reports whether so many answers are unread that no more values should be added.
+	behind() bool
+	answer(c *call, a *stream.Answer, err error)
+	// ended says that a grant is in the table no more.
+	ended(grant *call, lost bool)
+}
+
+// table has one caller's calls and grants. An ordinary call has no goroutine, context or timer.
+// The session notifies the table's desk when it can be finished, and one alarm serves all deadlines and holds.
+type table struct {
+	agent  *Agent
+	caller caller
+	desk   *desk
+
+	mu      sync.Mutex
+	calls   map[uint32]*call // those under way, and each grant as its Acquire
+	lost    []*call          // grants whose locks have yet to go
+	alarm   *time.Timer
+	alarmAt time.Duration // zero if it is not set
+	closed  bool
+}
+
+func (t *table) init(a *Agent, from caller) {
+	t.agent, t.caller, t.desk, t.calls = a, from, a.desks.next(), map[uint32]*call{}
+}
+
+// take begins a call whose number is free. It is answered exactly once, perhaps before take returns. The caller has the mutex.
+func (t *table) take(c *call) {
+	c.table = t
+	if c.TimeoutMs != 0 {
+		c.deadline = c.asked + time.Duration(c.TimeoutMs)*time.Millisecond
+	}
+	switch c.Kind {
+	case stream.Stamp:
+		c.answer(&stream.Answer{NowUs: uint64(time.Now().UnixMicro())}, nil)
+	case stream.Renew:
+		c.renew()
+	case stream.Commit, stream.MarkDone, stream.MarkFailed, stream.Release:
+		c.beginEnding()
+	default:
+		c.beginRequest()
+	}
+}
+
+// setDue has the sweep come to a call at that time, or never if it is zero.
+func (t *table) setDue(c *call, at time.Duration) {
+	if c.due = at; at != 0 && (t.alarmAt == 0 || at < t.alarmAt) {
+		t.setAlarm(at)
+	}
+}
+
+func (t *table) setAlarm(at time.Duration) {
+	if t.alarmAt = at; t.alarm == nil {
+		t.alarm = time.AfterFunc(at-clock(), t.sweep)
+	} else {
+		t.alarm.Reset(at - clock())
+	}
+}
+
+// sweep deals with all that is due. The alarm is never put off when a call ends, so it often finds nothing.
+func (t *table) sweep() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now, next := clock(), time.Duration(0)
+	isDue := func(c *call) bool {
+		if c.due > now && (next == 0 || c.due < next) {
+			next = c.due
+		}
+		return c.due != 0 && c.due <= now
+	}
+	for _, c := range t.calls {
+		switch {
+		case !isDue(c):
+		case c.state == held:
+			t.agent.room.lapsed.Add(1)
+			c.lose(now)
+		default:
+			c.detach()
+		}
+	}
+	t.lost = slices.DeleteFunc(t.lost, func(g *call) bool {
+		due := isDue(g)
+		if due {
+			g.leave()
+		}
+		return due
+	})
+	if t.alarmAt = 0; next != 0 {
+		t.setAlarm(max(next, now+sweepGap))
+	}
+}
+
+// close is for a caller that has gone. Its grants last as promised, and its commits and releases go on.
+func (t *table) close() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.closed = true
+	for _, c := range t.calls {
+		if c.state == held {
+			c.cutShort()
+		} else if !c.Kind.EndsGrant() {
+			c.giveUp(context.Canceled)
+		}
+	}
+}
+
+// stop is for an agent that takes no more requests.
+func (t *table) stop() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, c := range t.calls {
+		if c.state == held {
+			c.cutShort()
+		} else if !c.Kind.EndsGrant() {
+			c.detach() // its context then ends with the agent
+		}
+	}
+}
