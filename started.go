@@ -6,6 +6,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/host/echoed"
 	"github.com/lockledger/lockledger/internal/host/started"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -137,3 +138,6 @@ func (startedCalls) Remaining(g *Grant, now time.Duration) time.Duration {
 	}
 	return until - now
 }
+
+// Member returns the client's, which knows each cluster file that its sessions have adopted.
+func (startedCalls) Member(c *Client) *cluster.Member { return c.member }

@@ -61,12 +61,18 @@ func (f *Failure) code(c *codec.Coder) {
 
 // Append appends the message that answers a call of some kind.
 func (a *Answer) Append(b []byte, to Kind, number uint32) []byte {
+	return a.AppendWith(b, to, number, func(b []byte) []byte { return b })
+}
+
+// AppendWith is Append for an answer whose proof is written in place.
+func (a *Answer) AppendWith(b []byte, to Kind, number uint32, appendProof func([]byte) []byte) []byte {
 	kind := Done
 	if a.Failure != nil {
 		kind = Failed
 	}
 	c := begin(b, kind, number)
 	a.code(&c, to)
+	c = codec.Writer(appendProof(c.Rest()))
 	return end(&c, len(b))
 }
 

@@ -275,6 +275,8 @@ func (call *Call) CheckOptions() error {
 		return errors.New("a nonce of zeros")
 	case call.Has(withIDs) && len(call.IDs) == 0:
 		return errors.New("an empty list of ids")
+	case call.Has(withMemo) && !call.Has(withNonce):
+		return errors.New("a memo goes with a nonce")
 	case call.Has(withNonce) && call.Has(ProofFile):
 		return errors.New("a call with a nonce gets its own kind of proof, and no file")
 	}

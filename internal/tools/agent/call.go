@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/host/started"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/stream"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -22,6 +24,7 @@ var unwaited = started.Calls.(interface {
 	Ready(*lockledger.Grant) bool
 	GrantOf(*lockledger.Result) *lockledger.Grant
 	Remaining(*lockledger.Grant, time.Duration) time.Duration
+	Member(*lockledger.Client) *cluster.Member
 })
 
 type state uint8
@@ -47,7 +50,8 @@ type call struct {
 	finish func(context.Context) error // of one that is sent
 	cancel context.CancelCauseFunc     // of one that is detached
 	grant  *lockledger.Grant           // what it waits for, holds or ends
-	proof  []byte
+	proof  []byte                      // as a file, or the answer of a call that has only bytes
+	trail  *session.Trail              // if it or its grant has a nonce
 
 	*request // unless it is about a grant
 	ends     *call
@@ -98,7 +102,7 @@ func (c *call) tried(err error, now moment) {
 
 // insists reports whether the call waits through an outage.
 func (c *call) insists() bool {
-	return c.request != nil && c.Kind != stream.Other && !c.Has(stream.NoWait)
+	return c.request != nil && c.Kind != stream.Other && c.Kind != stream.HandOver && !c.Has(stream.NoWait)
 }
 
 // detach gives a call a goroutine, which does or finishes it as any user of the client would.

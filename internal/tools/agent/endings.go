@@ -28,6 +28,9 @@ func (c *call) beginEnding() {
 		return
 	}
 	g.endHold(false)
+	if c.Kind != stream.Release {
+		c.trail = g.trail
+	}
 	if c.ends, c.grant, g.endedBy = g, g.grant, c; c.deadline == 0 || c.deadline > c.asked+outcomeTimeout {
 		c.deadline = c.asked + outcomeTimeout
 	}
@@ -56,6 +59,8 @@ func (c *call) checkEnding(g *call) error {
 	switch {
 	case c.Kind == stream.Release:
 		return nil
+	case c.Has(stream.ProofFile) && g.HasNonce():
+		return fmt.Errorf("%w: a grant with a nonce gets its own kind of proof, and no file", lockledger.ErrInvalid)
 	case c.Kind != stream.Commit && len(g.IDs) == 0:
 		return fmt.Errorf("%w: the grant has no once id to mark; commit or release it", lockledger.ErrInvalid)
 	case c.Kind == stream.Commit && len(g.Locks) == 0:

@@ -235,7 +235,7 @@ func parse(m stream.Message) (c *call, _ error) {
 	case stream.Apply, stream.Other:
 		m = bytes.Clone(m)
 		fallthrough
-	case stream.Acquire, stream.Get, stream.CallOff:
+	case stream.Acquire, stream.Get, stream.CallOff, stream.HandOver:
 		c = newRequest()
 		c.size = len(m)
 	default:
@@ -285,7 +285,12 @@ func (l *link) answer(c *call, a *stream.Answer, err error) {
 			a.Failure.Unmet = []stream.Unmet{{Name: e.Name, Record: stream.Record{Version: e.Version, Value: e.Value}}}
 		}
 	}
-	l.write(a, c.Kind, c.Number)
+	if c.trail == nil {
+		l.write(a, c.Kind, c.Number)
+	} else if !l.closed {
+		l.out = a.AppendWith(l.out, c.Kind, c.Number, c.trail.AppendNew)
+		l.queue()
+	}
 }
 
 func (l *link) ended(grant *call, lost bool) {

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/host/echoed"
 	"github.com/lockledger/lockledger/internal/host/foreseen"
 	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/host/started"
@@ -15,7 +17,7 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// This file has the calls that name no grant: Acquire, Get, Apply, CallOff and Other.
+// This file has the calls that name no grant: Acquire, Get, Apply, CallOff, Other and HandOver.
 
 // request is what such a call has besides.
 type request struct {
@@ -50,6 +52,10 @@ func (c *call) beginRequest() {
 	err := c.check()
 	if err == nil {
 		err = c.enter()
+	}
+	if err == nil && c.HasNonce() {
+		c.trail = session.NewTrail(c.Nonce)
+		c.trail.Job = c.Memo
 	}
 	switch {
 	case err != nil:
@@ -114,8 +120,15 @@ func (c *call) borrow(ctx context.Context) (err error) {
 	return err
 }
 
+func (c *call) withTrail(ctx context.Context) context.Context {
+	if c.trail == nil {
+		return ctx
+	}
+	return echoed.With(ctx, c.trail)
+}
+
 func (c *call) start() (s started.Call, err error) {
-	ctx := (*briefContext)(c)
+	ctx := c.withTrail((*briefContext)(c))
 	switch c.Kind {
 	case stream.Acquire:
 		verb := wire.Acquire
@@ -140,7 +153,7 @@ func (c *call) runRequest(ctx context.Context) (err error) {
 	if c.Kind == stream.Apply || c.Kind == stream.CallOff {
 		grace = defaultHold
 	}
-	ctx, cancel := c.table.agent.room.untilStopping(ctx, grace)
+	ctx, cancel := c.table.agent.room.untilStopping(c.withTrail(ctx), grace)
 	defer cancel()
 	if c.Has(stream.Repeatable) {
 		ctx = foreseen.Repeatable(ctx)
@@ -177,6 +190,8 @@ func (c *call) try(ctx context.Context) (err error) {
 		err = c.client.CallOff(ctx, once(c.IDs[0]))
 	case c.Kind == stream.Other:
 		err = c.other.run(ctx, c)
+	case c.Kind == stream.HandOver:
+		c.proof, err = c.table.agent.handOver(ctx, c.Shard, c.Set)
 	case c.Has(stream.NoWait):
 		c.grant, err = c.client.TryAcquire(ctx, c.locks()...)
 	default:
@@ -191,11 +206,13 @@ func (c *call) concludeRequest(err error, now moment) {
 	c.table.agent.shards.count(c.needs, -1)
 	c.granted = err == nil
 	if writes := c.Kind == stream.Apply || c.Kind == stream.CallOff; err == nil && !writes && c.table.caller.behind() {
-		err = errBehind
+		err, c.proof, c.trail = errBehind, nil, nil
 	}
 	a := &stream.Answer{Proof: c.proof}
 	if c.proof = nil; err == nil && c.Kind == stream.Acquire {
-		a.ValidMs, err = c.beginHold(now)
+		if a.ValidMs, err = c.beginHold(now); err != nil {
+			a.Proof, c.trail = nil, nil // they would show a grant
+		}
 	}
 	if err == nil {
 		a.Records = c.records()
