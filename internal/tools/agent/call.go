@@ -158,7 +158,13 @@ var firstTry = new(patient.Call).In(context.Background())
 
 func (*briefContext) Done() <-chan struct{} { return nil }
 func (*briefContext) Err() error            { return nil }
-func (*briefContext) Value(key any) any     { return firstTry.Value(key) }
+
+func (c *briefContext) Value(key any) any {
+	if !(*call)(c).insists() {
+		return nil
+	}
+	return firstTry.Value(key)
+}
 
 func (c *briefContext) Deadline() (time.Time, bool) {
 	if c.deadline == 0 {

@@ -36,7 +36,7 @@ func (a *Agent) Acquire(ctx context.Context, r *agentpb.AcquireRequest) (_ *agen
 	ctx, cancel := context.WithTimeoutCause(ctx, c.length, errUnread) // it has the locks meanwhile
 	defer cancel()
 	if err := out.await(ctx, a.replies.others, share); err != nil {
-		go a.unary.about(context.Background(), reply.Grant, stream.Call{Kind: stream.Release}) //nolint:errcheck // the locks go back all the same
+		_, _ = a.unary.about(noWaiting, reply.Grant, stream.Call{Kind: stream.Release}) // the locks go back all the same
 		return nil, err
 	}
 	waited := clock() - c.asked

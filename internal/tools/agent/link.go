@@ -122,7 +122,7 @@ func (l *link) serve(welcome func(hello *stream.Call) (maxCalls int, _ error)) {
 	if refused, is := errors.AsType[refusal](err); is {
 		l.refuse(refused.error)
 	}
-	l.table.close()
+	l.close()
 	if errors.As(err, new(refusal)) {
 		_ = l.socket.SetReadDeadline(time.Now().Add(linger)) // it fails only on a closed connection
 		_, _ = io.Copy(io.Discard, l.socket.Conn)

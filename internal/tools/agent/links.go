@@ -71,7 +71,7 @@ func (ls *links) stop() {
 		l.mu.Lock()
 		l.notice(stream.Stopping, 0)
 		l.mu.Unlock()
-		l.table.stop()
+		l.stop()
 	}
 }
 
