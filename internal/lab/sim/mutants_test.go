@@ -121,7 +121,7 @@ var mutants = []mutant{
 	{across + "leave a cut incomplete", "core/ledger/cut.go", "ledgers[f.To()].lanes[0].unpin(f)", "_ = f"},
 
 	{changing + "take an order of a lower version", "core/members/orders.go", "!o.replaces(c.orderID(), last.decided())", "o.id == c.orderID()"},
-	{changing + "take an order for another file", "core/members/orders.go", "err := f.Succeeds(c.file)", "err := error(nil)"},
+	{changing + "take an order for another file", "core/members/orders.go", "f.Succeeds(c.file)", "error(nil)"},
 	{changing + "stop without the newcomers", "core/members/readiness.go", "case c.lists(c.file, n.Key):", "case true:"},
 	{changing + "wait for no other shard", "core/members/shards.go", "(prepared|stuck)>>shard&1 == 0", "(prepared|stuck)>>shard&1 == 2"},
 	{changing + "count on a hung disk", "core/members/readiness.go", " && c.env.keepsUp(c.order().taken)", ""},
