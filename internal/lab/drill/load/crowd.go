@@ -28,7 +28,7 @@ func (l *Load) NewCrowd(ctx context.Context, size int) (*Crowd, error) {
 	opening.SetLimit(16)
 	for i := range size {
 		opening.Go(func() (err error) {
-			c.surge.clients[i], err = l.open(ctx)
+			c.surge.clients[i], err = l.open(ctx, i)
 			return err
 		})
 	}

@@ -75,8 +75,8 @@ type Load struct {
 func Open(ctx context.Context, config Config) (*Load, error) {
 	l := &Load{config: config, began: time.Now(), stopping: make(chan struct{}), errors: map[string]int{}}
 	l.calls, l.endCalls = context.WithCancel(context.Background())
-	for range config.Clients {
-		client, err := l.open(ctx)
+	for i := range config.Clients {
+		client, err := l.open(ctx, i)
 		if err != nil {
 			l.Close()
 			return nil, err
@@ -86,9 +86,13 @@ func Open(ctx context.Context, config Config) (*Load, error) {
 	return l, nil
 }
 
-func (l *Load) open(ctx context.Context) (*lockledger.Client, error) {
-	return lockledger.Open(ctx, l.config.Profile, lockledger.WithGateways(l.config.Gateways...), lockledger.WithEarlyCommits(),
-		lockledger.WithLogger(slog.New(slog.DiscardHandler)))
+// open makes the nth client. Every second one commits early, so that both kinds of Update meet the faults.
+func (l *Load) open(ctx context.Context, n int) (*lockledger.Client, error) {
+	options := []lockledger.Option{lockledger.WithGateways(l.config.Gateways...), lockledger.WithLogger(slog.New(slog.DiscardHandler))}
+	if n%2 == 0 {
+		options = append(options, lockledger.WithEarlyCommits())
+	}
+	return lockledger.Open(ctx, l.config.Profile, options...)
 }
 
 // Close ends the workers and the clients.

@@ -42,8 +42,8 @@ func (w *worker) ofConvoy() uint32 {
 // NewSurge opens a surge's clients, and as many again that only hold locks during it. Close closes them.
 func (l *Load) NewSurge(ctx context.Context, deadline time.Duration) (*Surge, error) {
 	s := &Surge{Load: l, first: len(l.clients) + len(l.extra), deadline: deadline}
-	for range 2 * surgeClients {
-		client, err := l.open(ctx)
+	for i := range 2 * surgeClients {
+		client, err := l.open(ctx, i)
 		if err != nil {
 			return nil, err
 		}
