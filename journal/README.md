@@ -215,3 +215,4 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Promises that got weaker](weakened-promises.md)
 - [What belongs in the manual](manual.md)
 - [What the fixes had left](leftovers.md)
+- [The tests that 0.6.0 changed](changed-tests-0.6.0.md)
