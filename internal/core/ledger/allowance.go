@@ -136,7 +136,7 @@ func total(bytes []int) (sum int) {
 
 func (l *Ledger) requested() int { return l.usage.requests + l.allowance.unsettled.size() }
 
-// outgrows reports whether a request has to wait for room. Its caller has the ledger to itself.
+// outgrows reports whether a request has to wait for room.
 func (l *Ledger) outgrows(s *session, op *wire.Op, hashes []hashed) bool {
 	if l.allowance.least == 0 {
 		return false
@@ -178,16 +178,6 @@ func (l *Ledger) unqueued(claims []wire.Claim, hashes []hashed) bool {
 		}
 	}
 	return true
-}
-
-// roomBeside reports whether the second pass, which does not ask outgrows, could not be refused by it.
-func (l *Ledger) roomBeside() bool {
-	const most = perTicket + undoPerTicket + 2*(wire.MaxName+wire.LongValue)
-	all := l.requested()
-	for _, n := range l.lanes[:l.work.lanes] {
-		all += most * len(n.named)
-	}
-	return within(l.pool(forRequests), all, all)
 }
 
 // overflows reports whether grants have passed the pool by so much that a session must be dropped, or by one part in so many of that. Modest keys' go last.

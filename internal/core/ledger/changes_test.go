@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -54,7 +56,7 @@ func (m *mirror) Add(d *feed.Draft) {
 	}
 }
 
-func TestChangesGiveTheRecordsWhateverTheLanesAndUndos(t *testing.T) {
+func TestChangesGiveTheRecordsWhateverTheUndos(t *testing.T) {
 	eachWorld(t, *seeds/2, func(w *world) {
 		undone := mirrorOf(w, w.Ledger)
 		for range 150 {
@@ -64,48 +66,53 @@ func TestChangesGiveTheRecordsWhateverTheLanesAndUndos(t *testing.T) {
 		}
 		w.Ledger.RecordTip()
 		plain := ledger.New(w.File, 0)
-		oneLane := mirrorOf(w, plain)
+		straight := mirrorOf(w, plain)
 		w.replay(plain)
-		if plain.RecordTip(); !bytes.Equal(undone.page, oneLane.page) {
+		if plain.RecordTip(); !bytes.Equal(undone.page, straight.page) {
 			w.t.Fatal("two ledgers give the same log's changes differently, so a cursor would not carry over")
 		}
 	}, "undone", "written", "applied", "id", "pass 1", "pass 2")
 }
 
-// pages is a ledger.Recorder that keeps all.
-type pages struct{ copier }
+// keys is a ledger.Recorder that notes whose each step is.
+type keys []sig.PublicKey
 
-func (p *pages) Add(d *feed.Draft) { p.page.Add(d.Fill(new(feed.Batch))) }
+func (*keys) Begin(*feed.Batch) {}
 
-func TestCommitsThatLanesRunSideBySideHaveOneOrder(t *testing.T) {
-	l, byLanes, inOne := lt.New(t, cluster.Generate(1, 3, 1, 1)), new(pages), new(pages)
-	var clients []*lt.Client
-	for n := range 12 {
-		clients = append(clients, l.Worker(wire.ShortID(1+n*7%12)))
+func (k *keys) Add(d *feed.Draft) {
+	for _, step := range d.Steps {
+		*k = append(*k, step.Key)
 	}
-	for round := range uint64(9) {
-		var frames []wire.Frame
-		for n, c := range clients {
-			name := fmt.Sprint("acct/", n)
-			frames = append(frames, c.Frame([]wire.Op{
-				lt.Acquire(round+1, lock.Exclusive, name), lt.Commit(round, "1"), lt.Add(round+1, l.Ledger.Tip().Index, name),
-			}[round%3]))
+}
+
+// A cursor names a step by its number, so an old log must give its steps in the order that its release did.
+func TestABatchsCommitsGoByTheirFramesOrUnderThreePassesByTheirSessions(t *testing.T) {
+	for _, rules := range []uint16{4, wire.Rules} {
+		l := lt.NewUnder(t, cluster.Generate(1, 3, 1, 1), 0, rules)
+		var clients []*lt.Client
+		var got, byFrame keys
+		bySession := make(keys, 12)
+		for n := range bySession {
+			c := l.Open(wire.ShortID(1+n*7%12), l.Client(cluster.Worker, n))
+			clients, byFrame, bySession[n*7%12] = append(clients, c), append(byFrame, c.Member.Credential.Key), c.Member.Credential.Key
 		}
-		l.Stamp(frames...)
-	}
-	for recorder, crew := range map[*pages]ledger.Crew{byLanes: new(lt.Crew), inOne: nil} {
-		witness := ledger.New(l.File, 0)
-		witness.Crew = crew
-		witness.RecordChanges(recorder)
-		for _, b := range l.Batches {
-			if _, err := witness.Replay(&b.Header, &b.Body); err != nil {
-				t.Fatal(err)
+		l.Ledger.RecordChanges(&got)
+		for round := range uint64(3) {
+			var frames []wire.Frame
+			for n, c := range clients {
+				name := fmt.Sprint("acct/", n)
+				op := []wire.Op{lt.Acquire(1, lock.Exclusive, name), lt.Commit(1, "1"), lt.Add(2, l.Ledger.Tip().Index, name)}[round]
+				frames = append(frames, c.Raw(l.Now+int64(n), lt.Encode(op)))
 			}
+			l.Stamp(frames...)
 		}
-		witness.RecordTip()
-	}
-	if n := bytes.Count(inOne.page, []byte("acct/")); n != 6*len(clients) || !bytes.Equal(byLanes.page, inOne.page) {
-		t.Fatalf("%d writes, whose order may depend on the lanes", n)
+		want := bySession
+		if wire.OnePass.In(rules) {
+			want = byFrame
+		}
+		if l.Ledger.RecordTip(); !slices.Equal(got, slices.Concat(want, want)) {
+			t.Errorf("rules %d: %v, want twice %v", rules, got, want)
+		}
 	}
 }
 

@@ -102,7 +102,7 @@ func Complete(ledgers []*Ledger) {
 			s := home.sessions[id]
 			for _, op := range slices.Sorted(maps.Keys(s.remembered)) {
 				for _, f := range s.remembered[op].facts(wire.Ref{Shard: home.shard, Session: id, Op: op}) {
-					ledgers[f.To()].lanes[0].unpin(f)
+					ledgers[f.To()].unpin(f)
 				}
 			}
 		}

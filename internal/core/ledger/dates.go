@@ -45,7 +45,7 @@ func (l *Ledger) Horizon() int64 {
 }
 
 // doubt refuses a request that has an unknown id which may not be new. An id cannot be forgotten while it has a ticket, so this one check is enough.
-func (l *lane) doubt(op *wire.Op, hashes []hashed) wire.Answer {
+func (l *Ledger) doubt(op *wire.Op, hashes []hashed) wire.Answer {
 	for i := range op.Terms {
 		if name := op.Claims[i].Name; l.peek(name, hashes[i]).Version == 0 {
 			if answer := l.doubtID(name, &op.Terms[i]); answer != 0 {

@@ -9,15 +9,15 @@ import (
 const deadlineGrace = int64(2 * time.Second)
 
 // missed reports whether the log's time of day or the batch's date has reached a deadline, if there is one. The witnesses check either answer.
-func (l *lane) missed(deadline int64) bool {
+func (l *Ledger) missed(deadline int64) bool {
 	switch now := max(l.clock.today(), l.work.date); {
 	case deadline == 0:
 		return false
 	case now < deadline:
-		l.dating.add(Dating{Serves: max(deadline, now+deadlineGrace)})
+		l.work.dating.add(Dating{Serves: max(deadline, now+deadlineGrace)})
 		return false
 	case l.clock.today() < deadline:
-		l.dating.add(Dating{Ends: deadline})
+		l.work.dating.add(Dating{Ends: deadline})
 	}
 	return true
 }

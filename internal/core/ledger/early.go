@@ -5,7 +5,7 @@ import "github.com/lockledger/lockledger/internal/protocol/wire"
 // commitIf is a commit that its client has made from a receipt, which may have been false or undone.
 // Unless the request holds exactly the values that the client saw, it is stale, and the request keeps its place.
 // That answer comes before any other refusal, since a false value could have caused the others.
-func (l *lane) commitIf(s *session, op *wire.Op) wire.Answer {
+func (l *Ledger) commitIf(s *session, op *wire.Op) wire.Answer {
 	if req := s.requests.Get(op.Number); req != nil && !l.holdsBasis(req, op) {
 		return wire.Stale
 	}

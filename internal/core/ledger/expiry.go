@@ -30,7 +30,7 @@ func (l *Ledger) expired(r cluster.Rights) bool {
 
 func (l *Ledger) outlived(s *session) bool { return l.expired(s.rights) }
 
-// pastExpiry is outlived for a session that has a frame in the batch, and so has been asked that. Lanes may call it side by side.
+// pastExpiry is outlived for a session that has a frame in the batch, and so has been asked that.
 func (l *Ledger) pastExpiry(s *session) bool {
 	return !s.rights.IsZero() && s.rights.ExpiredAt(max(l.clock.today(), l.work.date))
 }
@@ -51,20 +51,19 @@ func (l *Ledger) renewFirst(frames []wire.Frame, sessions []*session) {
 	if !wire.RenewalsKeepLocks.In(l.rules) {
 		return
 	}
-	first := l.lanes[0]
 	for i, s := range sessions {
 		f := &frames[i]
 		if s == nil || !l.pastExpiry(s) || l.barred(s) || f.Unsigned() || f.IsBundle() {
 			continue
 		}
-		for ops, op := f.Ops, &first.op; len(ops) > 0; {
+		for ops, op := f.Ops, &l.op; len(ops) > 0; {
 			length := op.ReadUnder(l.rules, ops)
 			if length == 0 {
 				break
 			}
 			if ops = ops[length:]; op.Verb == wire.Renew {
 				l.touch(s)
-				first.renew(s, op.Renewal)
+				l.renew(s, op.Renewal)
 			}
 		}
 	}
@@ -93,7 +92,7 @@ func (l *Ledger) endCredential(s *session) {
 }
 
 // dismissUnentitled ends the waiting requests that an expiry or a narrower credential has ruled out, before the batch can grant any.
-func (l *lane) dismissUnentitled() {
+func (l *Ledger) dismissUnentitled() {
 	if !wire.DatedExpiry.In(l.rules) {
 		return
 	}
@@ -147,10 +146,6 @@ func (l *Ledger) findExpired() {
 // endDating returns what the batch has assumed. One that brings nothing has no date, and only carries on with what earlier ones brought.
 func (l *Ledger) endDating() Dating {
 	d := l.work.dating
-	for _, n := range l.lanes {
-		d.add(n.dating)
-		n.dating = Dating{}
-	}
 	if l.work.journal.load == 0 {
 		d.Serves = 0
 	}

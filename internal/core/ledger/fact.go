@@ -67,7 +67,7 @@ func (m remembered) facts(home wire.Ref) (facts []wire.Fact) {
 }
 
 // unpack applies what another shard has certified.
-func (l *lane) unpack(m *wire.Carried) {
+func (l *Ledger) unpack(m *wire.Carried) {
 	l.follow(&l.carried, m.Origin().Shard, m.Headers[0].Cite(l.file.ID))
 	answered := map[*session]answers{}
 	unpin := func(f wire.Fact) {
@@ -134,7 +134,7 @@ func (s *session) mayOwn(orphan wire.Fact, rules uint16) bool {
 }
 
 // unpin ends a pin by its own home's outcome. If that was an orphan, it returns its session.
-func (l *lane) unpin(f wire.Fact) (bereft *session) {
+func (l *Ledger) unpin(f wire.Fact) (bereft *session) {
 	req := l.request(f.Pin)
 	if req == nil || !req.pinned() || req.cross.home != f.Home || f.Kind == wire.Aborted && !req.isOrphan() {
 		return nil

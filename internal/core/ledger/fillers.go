@@ -82,7 +82,7 @@ func (g *growth) code(c *codec.Coder) {
 	codec.U64(c, &g.period.batch)
 }
 
-// fullFor reports whether the shard refuses to grow for a session. That does not change while lanes run side by side.
+// fullFor reports whether the shard refuses to grow for a session.
 func (l *Ledger) fullFor(s *session) bool {
 	return l.room.full && (l.growth.spare <= l.idBytes() || slices.Contains(l.growth.fillers, s.key))
 }
@@ -115,7 +115,7 @@ func (l *Ledger) findFillers() {
 }
 
 // noteGrowth must come before the write of step u is stored.
-func (l *lane) noteGrowth(c *claim, u *stepUndo, hadValue bool, write *wire.Write) {
+func (l *Ledger) noteGrowth(c *claim, u *stepUndo, hadValue bool, write *wire.Write) {
 	r := l.record(c)
 	more, record := added{bytes: int64(len(write.Value)) - int64(r.valueLen)}, int64(perRecord+2*int(r.nameLen))
 	switch {
@@ -144,13 +144,11 @@ func (l *lane) noteGrowth(c *claim, u *stepUndo, hadValue bool, write *wire.Writ
 	}
 }
 
-// bookLapsing sums the lanes first, since nodes deal the work differently, and the count stops at zero.
-func (l *Ledger) bookLapsing() {
-	var bytes int64
-	for _, n := range l.lanes {
-		bytes, n.lapsing = bytes+n.lapsing, 0
-	}
-	l.growth.lapsing = l.growth.lapsing.plus(l.growth.period.number, bytes)
+// bookGrowth adds a batch's sums at its end. They stop at zero, since records from before the count may have been deleted.
+func (l *Ledger) bookGrowth() {
+	g := &l.growth
+	g.lapsing, g.bytes, g.spare = g.lapsing.plus(g.period.number, l.lapsing), max(g.bytes+l.grown, 0), g.spare-l.spareUsed
+	l.grown, l.lapsing, l.spareUsed = 0, 0, 0
 }
 
 // bookIntake gives a session's key what the session has added in this batch.

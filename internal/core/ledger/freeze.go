@@ -82,7 +82,7 @@ func (it *item) codeFrozenPin(c *codec.Coder) {
 }
 
 // takeFreeze answers Busy until the order is complete, so an operator repeats it to find that out.
-func (l *lane) takeFreeze(by *session, order *cluster.Freeze) wire.Answer {
+func (l *Ledger) takeFreeze(by *session, order *cluster.Freeze) wire.Answer {
 	asked := freeze{order.State, order.Number}
 	switch sealed := l.freeze.state == cluster.Sealed; {
 	case !l.may(by, cluster.Operator):

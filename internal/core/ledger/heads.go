@@ -27,7 +27,7 @@ type unhashedEntry struct {
 func (u *unhashed) last() *unhashedEntry { return &u.entries[u.n-1] }
 
 // hashLater must follow each new entry.
-func (l *lane) hashLater(r *record) {
+func (l *Ledger) hashLater(r *record) {
 	if l.unhashed.n == len(l.unhashed.entries) {
 		l.hashEntries()
 	}
@@ -37,7 +37,7 @@ func (l *lane) hashLater(r *record) {
 }
 
 // hashWrite gives the last entry the content that a write leaves. It must come before show.
-func (l *lane) hashWrite(write *wire.Write) {
+func (l *Ledger) hashWrite(write *wire.Write) {
 	u := l.unhashed.last()
 	switch value := write.Value; {
 	case len(value) == 0: // only that hash tells an empty value from none, so it cannot wait
@@ -52,7 +52,7 @@ func (l *lane) hashWrite(write *wire.Write) {
 }
 
 // show returns a session's part, to which the caller must add the last entry.
-func (l *lane) show(s *session) *wire.PartWriter {
+func (l *Ledger) show(s *session) *wire.PartWriter {
 	u := l.unhashed.last()
 	u.part = l.touch(s)
 	u.item = u.part.Mark()
@@ -60,7 +60,7 @@ func (l *lane) show(s *session) *wire.PartWriter {
 }
 
 // hashEntries completes the entries that wait, in their records and their parts.
-func (l *lane) hashEntries() {
+func (l *Ledger) hashEntries() {
 	entries, h := l.unhashed.entries[:l.unhashed.n], &l.hasher
 	h.Flush()
 	for i := range entries {
@@ -85,7 +85,7 @@ func (l *lane) hashEntries() {
 }
 
 // needHead brings a headless record up to date. After a load or an undo, its entry is not among those that wait.
-func (l *lane) needHead(r *record) {
+func (l *Ledger) needHead(r *record) {
 	for i := range l.unhashed.n {
 		if l.unhashed.entries[i].record == r {
 			l.hashEntries()

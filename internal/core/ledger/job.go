@@ -79,7 +79,7 @@ func (w *window) code(c *codec.Coder) {
 }
 
 // startJob is the end of acquire for a job.
-func (l *lane) startJob(s *session, op *wire.Op, hashes []hashed) wire.Answer {
+func (l *Ledger) startJob(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 	switch {
 	case op.Verb != wire.Apply || l.waitsFreely(op.Plan):
 	case op.Plan.Cited >= uint64(l.work.index):
@@ -118,7 +118,7 @@ func (l *Ledger) waitsFreely(p *wire.Plan) bool {
 // repeats returns what a Look would tell an Apply whose Once id is spent, or zero. That answers one
 // that would have to wait, or its job could be tried in vain until the id had lapsed. A job that
 // names no record needs the id's value, and no other request says which job it is for.
-func (l *lane) repeats(s *session, op *wire.Op) wire.Answer {
+func (l *Ledger) repeats(s *session, op *wire.Op) wire.Answer {
 	if !l.has(wire.RepeatsAnsweredAtOnce) || op.Verb != wire.Apply || op.Plan.Memo.Alone() || op.Plan.Cited >= uint64(l.work.index) && !l.waitsFreely(op.Plan) {
 		return 0
 	}
@@ -165,7 +165,7 @@ func (l *Ledger) valueBytes(claims []wire.Claim, hashes []hashed) (total int) {
 }
 
 // writesTooMuch holds an Apply to the limit of the commit that it would be across shards. Only running it shows how long its sums are.
-func (l *lane) writesTooMuch() bool {
+func (l *Ledger) writesTooMuch() bool {
 	return l.has(wire.ApplyLimitedLikeCommit) && l.result.Bytes() > wire.MaxRequest
 }
 
@@ -187,7 +187,7 @@ func (l *Ledger) unwritten(floor uint64) (s job.State) {
 }
 
 // peek is what a ticket that was drawn now would find.
-func (l *lane) peek(name []byte, hash hashed) job.State {
+func (l *Ledger) peek(name []byte, hash hashed) job.State {
 	if r := l.table.find(name, hash); r != nil && !l.lapsed(r, &l.counters) {
 		return l.stateOf(r)
 	}
@@ -200,7 +200,7 @@ func (l *lane) peek(name []byte, hash hashed) job.State {
 }
 
 // pass runs a job whose records are free.
-func (l *lane) pass(s *session, op *wire.Op, hashes []hashed) wire.Answer {
+func (l *Ledger) pass(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 	var writes []wire.Write
 	if op.Verb == wire.Apply {
 		state := func(i int) job.State { return l.peek(op.Claims[i].Name, hashes[i]) }
@@ -231,7 +231,7 @@ func (l *lane) pass(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 	return 0
 }
 
-func (l *lane) passRecord(c *claim, write *wire.Write) {
+func (l *Ledger) passRecord(c *claim, write *wire.Write) {
 	r, undo, predecessor := l.beginDraw(c)
 	e, before := &l.entry, l.content(r)
 	step := lock.Step{Kind: lock.Read, Mode: c.Mode, Ticket: e.After.Next}
@@ -251,7 +251,7 @@ func (l *lane) passRecord(c *claim, write *wire.Write) {
 }
 
 // runReady runs the jobs that hold all their tickets, in the order in which they came to. The rest wait for the next batch.
-func (l *lane) runReady() {
+func (l *Ledger) runReady() {
 	for len(l.ready) > 0 && l.work.mayRun > 0 {
 		req := l.request(l.ready[0])
 		if l.ready = l.ready[1:]; req != nil && req.job != nil { // or else it has been released, or has expired
@@ -261,7 +261,7 @@ func (l *lane) runReady() {
 	}
 }
 
-func (l *lane) runJob(req *request) {
+func (l *Ledger) runJob(req *request) {
 	w, role := &l.work, cluster.Reader
 	applies := len(req.job.apply) > 0
 	var deadline int64

@@ -82,7 +82,6 @@ func TestOnlyCommittingAnIDCallsItsJobOff(t *testing.T) {
 func TestAJobIsPaidOnceHoweverOftenOneBatchHasIt(t *testing.T) {
 	for _, ids := range []int{1, 100, 6000} { // the last fill several buckets, and pass the limit
 		log := jobLog(t)
-		log.Ledger.Crew = new(ledgertest.Crew)
 		var frames []wire.Frame
 		for session := range 3 {
 			var ops []wire.Op
@@ -98,7 +97,7 @@ func TestAJobIsPaidOnceHoweverOftenOneBatchHasIt(t *testing.T) {
 			}
 			frames = append(frames, log.Worker(wire.ShortID(session+1)).Frame(ops...))
 		}
-		for range 4 { // each time in another number of lanes
+		for range 2 { // an undo must take back the ids
 			log.Stamp(frames...)
 			wantValue(t, log.Ledger, "paid", fmt.Sprint(ids))
 			wantValue(t, log.Ledger, "other", "1")

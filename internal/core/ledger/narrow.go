@@ -29,7 +29,7 @@ func (f *forfeit) code(c *codec.Coder) {
 }
 
 // narrow takes a credential from an operator, as revoke takes an order. It answers Refused if a later one stays in force.
-func (l *lane) narrow(by *session, c cluster.Credential) wire.Answer {
+func (l *Ledger) narrow(by *session, c cluster.Credential) wire.Answer {
 	switch {
 	case !l.may(by, cluster.Operator):
 		return wire.Denied
@@ -96,7 +96,7 @@ func (l *Ledger) barOverreach(bundle *wire.Frame) {
 }
 
 // endOutside turns away the waiting requests that a session's rights no longer allow, and tells it of such locks.
-func (l *lane) endOutside(s *session) (ended []*request) {
+func (l *Ledger) endOutside(s *session) (ended []*request) {
 	was, told := s.forfeits, map[uint64]bool{}
 	l.onUndo(func() { s.forfeits = was })
 	for _, f := range was {

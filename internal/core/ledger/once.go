@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
-	"github.com/lockledger/lockledger/internal/base/prefetch"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -16,9 +15,6 @@ import (
 
 // The retention is measured in this many steps, and may last one or two more.
 const maxMarks = 1024
-
-// An hour's ids have some 20 buckets, so this many searches fetch about as much as a group of operations.
-const searchGroup = 16
 
 // retention says which spent ids count, by their numbers.
 type retention struct {
@@ -101,23 +97,8 @@ func (l *Ledger) Memo(name []byte) (wire.Memo, bool) {
 	return l.ids.find(new(l.ids.newSearch(name, l.firstID)))
 }
 
-// searchAhead looks up the ids that the lane has noted. That takes two hashes and a cache miss
-// for each bucket, so lanes do it side by side, and leave only the batch's own ids to look among.
-func (l *lane) searchAhead() {
-	for group := range slices.Chunk(l.searches, searchGroup) {
-		var sum byte
-		for i := range group {
-			sum += l.ids.fetch(&group[i])
-		}
-		prefetch.Keep(sum)
-		for i := range group {
-			l.ids.find(&group[i])
-		}
-	}
-}
-
 // searchFor returns the search for an id, which is a new one unless the last was for the same.
-func (l *lane) searchFor(name []byte) *search {
+func (l *Ledger) searchFor(name []byte) *search {
 	if !bytes.Equal(l.search.name, name) {
 		l.idName = append(l.idName[:0], name...) // the table may give a name's room to another
 		l.search = l.ids.newSearch(l.idName, l.firstID)
@@ -126,7 +107,7 @@ func (l *lane) searchFor(name []byte) *search {
 }
 
 // spend keeps an id that has been written.
-func (l *lane) spend(name []byte, memo wire.Memo, issued date) {
+func (l *Ledger) spend(name []byte, memo wire.Memo, issued date) {
 	id := l.searchFor(name).id
 	copy(id[idMemo:], memo[:])
 	l.keepID(&id, issued)
@@ -153,7 +134,7 @@ func (l *Ledger) repeat(memo, job wire.Memo) wire.Answer {
 }
 
 // revive gives the first entry of an id's chain the memo as its value, if the id is spent.
-func (l *lane) revive(r *record, first *wire.Entry) {
+func (l *Ledger) revive(r *record, first *wire.Entry) {
 	if memo, spent := l.ids.find(l.searchFor(l.table.name(r))); spent {
 		l.table.setValue(r, memo[:])
 		first.After.Write((&wire.Content{Name: l.table.name(r), HasValue: true, Value: memo[:]}).Hash())

@@ -40,7 +40,7 @@ func (s *session) provedClient() wire.Identity {
 }
 
 // evictClient bars a client's sessions, and any that it starts later. It answers Full if it can do only the first.
-func (l *lane) evictClient(by *session, client wire.Identity) wire.Answer {
+func (l *Ledger) evictClient(by *session, client wire.Identity) wire.Answer {
 	switch {
 	case !l.may(by, cluster.Operator):
 		return wire.Denied
@@ -65,7 +65,7 @@ func (l *lane) evictClient(by *session, client wire.Identity) wire.Answer {
 }
 
 // evict bars one session.
-func (l *lane) evict(by *session, id wire.SessionID) wire.Answer {
+func (l *Ledger) evict(by *session, id wire.SessionID) wire.Answer {
 	s := l.sessions[id]
 	switch {
 	case !l.may(by, cluster.Operator):
@@ -77,12 +77,12 @@ func (l *lane) evict(by *session, id wire.SessionID) wire.Answer {
 	return wire.Done
 }
 
-func (l *lane) evictSession(by, s *session) {
+func (l *Ledger) evictSession(by, s *session) {
 	l.bar(s)
 	l.work.orders = append(l.work.orders, Order{By: by.stamp.Session, Key: s.key, Session: s.stamp.Session})
 }
 
-func (l *lane) bar(s *session) {
+func (l *Ledger) bar(s *session) {
 	if l.touch(s); !s.evicted {
 		s.evicted = true
 		l.dismiss([]*session{s})
@@ -90,7 +90,7 @@ func (l *lane) bar(s *session) {
 }
 
 // dismiss denies the requests that barred sessions are waiting for. Their tickets end as in an expiry, which every client expects.
-func (l *lane) dismiss(sessions []*session) {
+func (l *Ledger) dismiss(sessions []*session) {
 	if !l.has(wire.BarredWaitersDenied) {
 		return
 	}
@@ -108,7 +108,7 @@ func (l *lane) dismiss(sessions []*session) {
 }
 
 // turnAway ends a waiting request, which it returns for the caller to wake.
-func (l *lane) turnAway(req *request, why wire.Answer) *request {
+func (l *Ledger) turnAway(req *request, why wire.Answer) *request {
 	l.answer(req.session, req.op, why)
 	l.close(req, expired, nil)
 	return req
@@ -116,7 +116,7 @@ func (l *lane) turnAway(req *request, why wire.Answer) *request {
 
 // revoke checks a signature while the whole shard waits. So only an operator may
 // ask for that, and a session that hands in a false order can ask no more.
-func (l *lane) revoke(by *session, op *wire.Op) wire.Answer {
+func (l *Ledger) revoke(by *session, op *wire.Op) wire.Answer {
 	order := *op.Revocation
 	switch {
 	case !by.start.Role.May(cluster.Operator):

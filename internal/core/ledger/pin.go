@@ -60,7 +60,7 @@ func (l *Ledger) orphan(req *request) wire.Fact {
 }
 
 // pin is acquire for a request that names its home.
-func (l *lane) pin(s *session, op *wire.Op, hashes []hashed) wire.Answer {
+func (l *Ledger) pin(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 	if op.Across.Home.Shard >= l.shard {
 		return wire.Nonsense
 	}
@@ -77,7 +77,7 @@ func (l *lane) pin(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 }
 
 // decide commits a whole transfer at its home.
-func (l *lane) decide(s *session, op *wire.Op) wire.Answer {
+func (l *Ledger) decide(s *session, op *wire.Op) wire.Answer {
 	req, legs := s.requests.Get(op.Number), op.Across.Legs
 	switch {
 	case req == nil:

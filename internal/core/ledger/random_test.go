@@ -77,7 +77,7 @@ func TestRefusedBatchLeavesNoTrace(t *testing.T) {
 	})
 }
 
-// The passes take operations out of order, which no record's tickets may show.
+// The three passes of old rules take operations out of order, which no record's tickets may show.
 func TestEachRecordDrawsItsTicketsInTheOrderOfTheFrames(t *testing.T) {
 	type request struct {
 		session wire.SessionID
@@ -113,7 +113,7 @@ func TestEachRecordDrawsItsTicketsInTheOrderOfTheFrames(t *testing.T) {
 	}, "shared", "pass 1", "pass 2")
 }
 
-// A client relies on the order of its own operations, whichever passes take them.
+// A client relies on the order of its own operations.
 func TestAFramesOperationsOnOneRecordKeepTheirEffect(t *testing.T) {
 	try := func(op uint64) wire.Op {
 		o := ledgertest.Acquire(op, lock.Exclusive, "a")
@@ -125,7 +125,7 @@ func TestAFramesOperationsOnOneRecordKeepTheirEffect(t *testing.T) {
 		want string
 	}{
 		"commit, then read":       {[]wire.Op{ledgertest.Commit(2, "new"), ledgertest.Get(3, "a")}, "written read=new"},
-		"read, then commit":       {[]wire.Op{ledgertest.Get(3, "a"), ledgertest.Commit(2, "new")}, "written read=new"},
+		"read, then commit":       {[]wire.Op{ledgertest.Get(3, "a"), ledgertest.Commit(2, "new")}, "queued written granted=new released"},
 		"release, then try":       {[]wire.Op{ledgertest.Release(2), try(3)}, "taken=old"},
 		"take, release, and take": {[]wire.Op{ledgertest.Release(2), try(3), ledgertest.Release(3), try(4), try(5)}, "taken=old taken=old busy"},
 		"commit, then release":    {[]wire.Op{ledgertest.Commit(2, "new"), ledgertest.Release(2)}, "written not open"},

@@ -266,7 +266,7 @@ func (m *reference) passes(ops []refOp) {
 	}
 	for pass, takes := range []func(refOp) bool{closesAlone, opensAlone, func(refOp) bool { return true }} {
 		ops = slices.DeleteFunc(ops, func(op refOp) bool {
-			if !takes(op) {
+			if !takes(op) || m.rules >= 5 && pass < 2 {
 				return false
 			}
 			m.taken[pass]++

@@ -158,10 +158,10 @@ func (l *Ledger) RestoreHolder(short wire.ShortID, key sig.PublicKey, lease time
 	f.Rehash()
 	l.begin()
 	l.work.limits = l.limits()
-	s, first := l.accept(&f, nil), l.lanes[0]
-	first.frame = &framed{session: s}
+	s := l.accept(&f, nil)
+	l.frame = &framed{session: s}
 	for i, held := range locks {
-		first.open(s, &wire.Op{Number: uint64(i + 1), Claims: []wire.Claim{held}}, []hashed{l.hash(held.Name)}, nil)
+		l.open(s, &wire.Op{Number: uint64(i + 1), Claims: []wire.Claim{held}}, []hashed{l.hash(held.Name)}, nil)
 	}
 	l.finish()
 	s.drop()

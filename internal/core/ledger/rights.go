@@ -37,7 +37,7 @@ type checked struct {
 
 // renew checks a signature while the whole shard waits. So a batch checks one for each key, and answers Busy to any other.
 // It also answers Busy while the session has a gateway that could not carry it under the new credential.
-func (l *lane) renew(s *session, r *wire.Renewal) wire.Answer {
+func (l *Ledger) renew(s *session, r *wire.Renewal) wire.Answer {
 	start, badge := s.start, s.badge
 	renewed := start
 	renewed.Rights, renewed.Enrolment = r.Rights, r.Enrolment

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -25,7 +24,6 @@ type Snapshot struct {
 	ids      idWalk
 	rows     []traceRow // yet to be written
 	next     slot
-	saving   sync.Mutex // for lanes
 	chunks   chunks
 	// was has what records with long values were, so that a read need not copy one.
 	was map[*record]*record
@@ -144,8 +142,6 @@ func (s *Snapshot) note(r *record) {
 		s.save(r)
 		return
 	}
-	s.saving.Lock()
-	defer s.saving.Unlock()
 	if r.saved != s.l.saves && s.was[r] == nil {
 		s.was[r] = new(*r)
 	}
@@ -155,8 +151,6 @@ func (s *Snapshot) save(r *record) {
 	if r.saved == s.l.saves {
 		return
 	}
-	s.saving.Lock()
-	defer s.saving.Unlock()
 	if r.saved = s.l.saves; r.valueLen >= wire.LongValue {
 		was := cmp.Or(s.was[r], r)
 		delete(s.was, r)

@@ -74,7 +74,7 @@ func (ld *Loader) Ledger() (*Ledger, error) {
 		r := l.record(c)
 		var after lock.Summary
 		r.last.Summary(&after)
-		l.lanes[0].queue(r).Restore(&after, c)
+		l.queue(r).Restore(&after, c)
 		if after.Holds(c.Ticket) {
 			c.Owner.request.held++
 			c.Owner.request.session.locked += toCopy(c, r)

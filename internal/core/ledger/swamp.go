@@ -80,7 +80,7 @@ func (l *Ledger) setStalls(s *session, now stalls) {
 }
 
 // resumeStalled follows the acknowledgements in a batch's frames. Sessions that share their room take turns.
-func (l *lane) resumeStalled() {
+func (l *Ledger) resumeStalled() {
 	if len(l.stalls) == 0 || l.stop != 0 {
 		return
 	}
@@ -99,7 +99,7 @@ func (l *lane) resumeStalled() {
 
 // resumeFirst reports whether it has ended a session's oldest stall. A client that leaves its replies unread for longer than its
 // lease has lost its locks anyway. Its waiters are then sent back, or one that only renews could keep a free record from everybody.
-func (l *lane) resumeFirst(s *session) bool {
+func (l *Ledger) resumeFirst(s *session) bool {
 	k := l.stalls[s]
 	first := k.order[0]
 	req := s.requests.Get(first.op)

@@ -102,7 +102,7 @@ func (l *Ledger) countsUnsigned(f *wire.Frame, s *session, bundle *wire.Frame, m
 
 // harmless reports whether the rules allow these operations without a signature.
 func (l *Ledger) harmless(rules uint16, ops []byte) bool {
-	for op := &l.lanes[0].op; len(ops) > 0; {
+	for op := &l.op; len(ops) > 0; {
 		length := op.ReadUnder(rules, ops)
 		if length == 0 || op.NeedsSignature() {
 			return false

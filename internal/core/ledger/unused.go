@@ -39,10 +39,3 @@ func (u *unusedRequests) take() *request {
 	req.clear()
 	return req
 }
-
-// takeUpTo leaves the clearing to the caller. Its result lasts until the next add.
-func (u *unusedRequests) takeUpTo(n int) (taken []*request) {
-	kept := max(len(u.all)-n, 0)
-	taken, u.all, u.cleared = u.all[kept:], u.all[:kept], min(u.cleared, kept)
-	return taken
-}

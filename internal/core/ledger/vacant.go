@@ -2,8 +2,8 @@ package ledger
 
 import "math/bits"
 
-// vacant is the set of queues that are not in use. It gives out the lowest first, so those that a lane takes lie side by side.
-// A stack would soon be shuffled, and lanes would then share cache lines. See journal/replay-at-the-knee.md.
+// vacant is the set of queues that are not in use. It gives out the lowest first, so those in use lie side by side.
+// A stack would soon be shuffled, and each would then be a cache miss. See journal/replay-at-the-knee.md.
 type vacant struct {
 	words []uint64
 	from  int // the words before this one are zero
@@ -28,7 +28,7 @@ func (v *vacant) take() (n uint32, ok bool) {
 	return 0, false
 }
 
-// takeQueue returns an empty queue that no record or lane has. No lane may be running beside the caller.
+// takeQueue returns an empty queue that no record has.
 func (l *Ledger) takeQueue() uint32 {
 	n, ok := l.vacant.take()
 	if !ok {

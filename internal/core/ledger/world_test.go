@@ -514,7 +514,7 @@ func playWorlds(t *testing.T, seeds uint64, hasty bool, play func(*world), event
 		}
 	}
 	for _, event := range events {
-		if len(seen) > 0 && seen[event] == 0 {
+		if possible := !hasty || event != "pass 1" && event != "pass 2"; possible && len(seen) > 0 && seen[event] == 0 { // a hasty world has one pass
 			t.Errorf("no seed reached %q: %v", event, seen)
 		}
 	}

@@ -25,8 +25,6 @@ type Config struct {
 	LeaveLog bool
 	// KeepsNoLog is for an owner that has promised nobody its ledger, which may so be dropped when a refill's first chunk comes.
 	KeepsNoLog bool
-	// Crew is the ledger's, and may be nil.
-	Crew ledger.Crew
 	// Recorder is told what the ledger's certified batches have changed, and may be nil.
 	Recorder Recorder
 	// Budget is the node's. Zero means core.Ample.
@@ -119,7 +117,7 @@ func (r *Replica) Attach(env core.Env, owner Owner) core.Env {
 
 // use makes l the replica's ledger.
 func (r *Replica) use(l *ledger.Ledger) {
-	r.Ledger, l.Crew = l, r.Crew
+	r.Ledger = l
 	l.RecordChanges(r.Recorder)
 }
 
@@ -133,16 +131,8 @@ func (r *Replica) Forget() {
 	}
 }
 
-// aloneBytes is the size up to which Replay keeps a batch on one thread. When batches follow each other
-// with no pause, that thread's caches have all that the next one releases, and a second thread only takes it from them.
-const aloneBytes = 96 << 10
-
 // Replay applies a child of the tip that a witness has stored.
 func (r *Replica) Replay(b *Batch) (*ledger.Result, error) {
-	if len(b.Body) <= aloneBytes {
-		r.Ledger.Crew = nil
-		defer func() { r.Ledger.Crew = r.Crew }()
-	}
 	result, err := r.Ledger.Replay(&b.Header, b.Parsed)
 	if err == nil {
 		r.Grew(wire.Size(&b.Batch))

@@ -89,7 +89,7 @@ func (n *node) open(s *shard, load loader, vouched bool) error {
 	}
 	runtime.GC() // of the log's buffers, which are large enough to overshoot the collector's limit
 	gauge := func(footprint int64) core.Fill { return n.gauge(s, footprint) }
-	if s.start, err = load(replica.Config{Member: n.member, Shard: s.number, Store: n.metrics.measure(disk, s), Gauge: gauge, Budget: n.budget(), Crew: s.lanes}, vouched); err != nil {
+	if s.start, err = load(replica.Config{Member: n.member, Shard: s.number, Store: n.metrics.measure(disk, s), Gauge: gauge, Budget: n.budget()}, vouched); err != nil {
 		return errors.Join(err, disk.Close())
 	}
 	s.store = disk

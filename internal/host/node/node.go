@@ -111,7 +111,6 @@ type node struct {
 type shard struct {
 	number  uint16
 	store   *store.Store
-	lanes   lanes
 	start   Start
 	core    core.Core
 	members *members.Core    // the same, for a witness or a coordinator
@@ -157,8 +156,7 @@ func run(ctx context.Context, dir string, o Options, load loader) error {
 	}
 	for number := range member.File.Shards {
 		if member.Credential.Role != cluster.Witness || listed.File.Shards[number].Witness(member.Credential.Key) >= 0 {
-			s := &shard{number: uint16(number), lanes: newLanes()}
-			defer s.lanes.Close()
+			s := &shard{number: uint16(number)}
 			n.shards = append(n.shards, s)
 		}
 	}

@@ -14,7 +14,6 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/core/ledger"
-	"github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -128,7 +127,6 @@ func (g *ledgerLog) check() error {
 	}
 	file := g.file()
 	first := g.load(file, g.Start)
-	first.Crew = new(ledgertest.Crew)
 	origins := []origin{{"the start", 0, first}}
 	for n, b := range g.Batches {
 		g.useLimitsOf(&b)

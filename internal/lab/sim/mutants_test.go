@@ -118,7 +118,7 @@ var mutants = []mutant{
 	{across + "release a pin when its lease is lost", "core/session/across.go", "r.isPin() && r.granted", "false"},
 	{across + "forget before every pin is written", "core/span/span.go", "r.all(func(l *leg) bool { return l.saved })", "true"},
 	{across + "ignore what a step cites", "core/ledger/cut.go", "add(s.cites, id)", "add(s.cites[:0], id)"},
-	{across + "leave a cut incomplete", "core/ledger/cut.go", "ledgers[f.To()].lanes[0].unpin(f)", "_ = f"},
+	{across + "leave a cut incomplete", "core/ledger/cut.go", "ledgers[f.To()].unpin(f)", "_ = f"},
 
 	{changing + "take an order of a lower version", "core/members/orders.go", "!o.replaces(c.orderID(), last.decided())", "o.id == c.orderID()"},
 	{changing + "take an order for another file", "core/members/orders.go", "f.Succeeds(c.file)", "error(nil)"},

@@ -215,7 +215,6 @@ func (n *Node) load(shard uint16, vouched bool) (func(core.Env) core.Core, error
 		return nil, err
 	}
 	cfg := replica.Config{Member: n.Member, Shard: shard, Store: s, CheckpointAfter: n.w.CheckpointAfter, LogPerReply: n.w.LogPerReply}
-	cfg.Crew = lanes(1 + n.Member.Credential.Key[0]%3)
 	cfg.Gauge = func(footprint int64) core.Fill {
 		fill := core.Fill{Data: footprint, Limit: cmp.Or(n.Capacity, math.MaxInt64), Of: "memory", ByMemory: n.Capacity, Allowance: n.Allowance}
 		if n.SmallDisk {
@@ -340,14 +339,3 @@ func (n *Node) Wipe() {
 }
 
 func (n *Node) isWitness() bool { return n.role() == cluster.Witness }
-
-// lanes is a ledger.Crew of one thread. Nodes have different numbers, and must agree all the same.
-type lanes int
-
-func (n lanes) Lanes(int) int { return int(n) }
-
-func (lanes) Each(n int, do func(int)) {
-	for i := range n {
-		do(n - 1 - i)
-	}
-}

@@ -168,4 +168,6 @@ const (
 	AppliesToldFromHeldJobs Feature = 5
 	// Echoes lets an operation have a nonce, which its part then echoes.
 	Echoes Feature = 5
+	// OnePass runs a batch's operations in the order of its frames. Before it, those that met no other ran first.
+	OnePass Feature = 5
 )

@@ -16,7 +16,7 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// throng makes batches in which many sessions mostly meet nobody, so that every lane has work.
+// throng makes batches in which many sessions mostly meet nobody.
 // The reference is too slow for those.
 type throng struct {
 	*lt.Log
@@ -121,8 +121,7 @@ func (g *throng) body() wire.Body {
 	return body
 }
 
-// Under the race detector, this also shows that lanes share nothing.
-func TestLanesChangeNoResultUndoSnapshotOrIndex(t *testing.T) {
+func TestExpressStepsChangeNoResultUndoSnapshotOrIndex(t *testing.T) {
 	for seed := range *seeds {
 		g := newThrong(t, seed)
 		many, one := g.Ledger, ledger.New(g.File, 1)
@@ -142,7 +141,7 @@ func TestLanesChangeNoResultUndoSnapshotOrIndex(t *testing.T) {
 			snapshot := many.Snapshot()
 			for range 5 {
 				body := g.body()
-				for range g.rand.IntN(3) { // each time with another number of lanes
+				for range g.rand.IntN(3) { // each time with other express steps
 					g.Append(body)
 					g.Undo()
 				}
@@ -173,14 +172,14 @@ func TestLanesChangeNoResultUndoSnapshotOrIndex(t *testing.T) {
 	}
 }
 
-// The second pass does not watch a key's limits, so only a batch that names few records has one, in any number of lanes.
+// The second pass does not watch a key's limits, so only a batch that names few records has one.
 func TestTheSecondPassExceedsALimitByABoundedAmount(t *testing.T) {
 	const sessions, each, limit = 32, 512, 100
 	x := cluster.Generate(1, 3, 1, 1)
 	x.File.Limits = func(uint16, uint64) cluster.Limits {
 		return cluster.Limits{Sessions: 100, Tickets: limit, Bytes: 1 << 30, Unread: 1 << 30}
 	}
-	l := lt.New(t, x)
+	l := lt.NewUnder(t, x, 0, 4)
 	frames := func(op func(number uint64, name string) wire.Op) (all []wire.Frame) {
 		for s := range sessions {
 			var ops []wire.Op
@@ -195,13 +194,11 @@ func TestTheSecondPassExceedsALimitByABoundedAmount(t *testing.T) {
 	acquires := frames(func(n uint64, name string) wire.Op { return lt.Acquire(n, lock.Shared, name) })
 	oneMore := append(slices.Clone(acquires), l.Worker(sessions+1).Frame(lt.Get(1, "more")))
 	for want, batch := range map[int][]wire.Frame{sessions * each: acquires, each: oneMore} {
-		for range 4 { // each time with another number of lanes
-			l.Stamp(batch...)
-			if got := len(slices.Collect(l.Ledger.Locked)); got != want {
-				t.Errorf("%d frames have locked %d records, want %d", len(batch), got, want)
-			}
-			l.Undo()
+		l.Stamp(batch...)
+		if got := len(slices.Collect(l.Ledger.Locked)); got != want {
+			t.Errorf("%d frames have locked %d records, want %d", len(batch), got, want)
 		}
+		l.Undo()
 	}
 }
 

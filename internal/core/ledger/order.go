@@ -1,0 +1,72 @@
+package ledger
+
+import "github.com/lockledger/lockledger/internal/protocol/wire"
+
+// This file is the ledger's main loop. It runs a batch's operations in the order of the frames.
+
+// run does each frame's operations, up to the first that does not parse.
+func (l *Ledger) run() {
+	if !l.has(wire.OnePass) {
+		l.runPasses()
+		return
+	}
+	l.resume()
+	for i := range l.work.frames {
+		for f, at := &l.work.frames[i], 0; at < len(f.ops); {
+			at = l.addToGroup(f, at, nil, (*Ledger).take)
+		}
+	}
+	l.runGroup((*Ledger).take)
+}
+
+// resume does what earlier batches have left, and what this one's frames have changed by being accepted.
+func (l *Ledger) resume() {
+	l.dismissUnentitled()
+	l.resumeStalled()
+	l.runReady()
+}
+
+func (l *Ledger) take(u *upcoming) {
+	s, op := u.frame.session, &u.op
+	if l.enterFrame(u.frame); u.broken || asks(op) && op.Number <= s.lastOp {
+		l.answer(s, op.Number, wire.Nonsense)
+		return
+	}
+	if asks(op) {
+		s.lastOp = op.Number
+	}
+	l.lookUp(u)
+	s.charge(0)
+	answer := l.do(s, op, u.hashes)
+	if answer != 0 {
+		l.answer(s, op.Number, answer)
+	}
+	if op.Echoes(answer) {
+		l.touch(s).Echo(wire.NonceEcho{Op: op.Number, Answer: answer, Tag: op.Tag()})
+	}
+	l.runReady()
+}
+
+// asks reports whether an operation is a new request, whose number must rise.
+func asks(op *wire.Op) bool { return len(op.Claims) > 0 && op.Verb != wire.Look }
+
+// enterFrame must come before each operation that runs in order.
+func (l *Ledger) enterFrame(f *framed) {
+	if f == l.frame {
+		return
+	}
+	if l.frame != nil {
+		l.frame.session.charge(0)
+	}
+	l.frame, f.full = f, l.full(f.session)
+}
+
+// lookUp finds an operation's records once, for all the rules that ask.
+func (l *Ledger) lookUp(u *upcoming) {
+	if u.namesID() {
+		l.search = u.search
+	}
+	for i := range u.hashes {
+		l.table.settle(u.op.Claims[i].Name, &u.hashes[i])
+	}
+}
