@@ -162,9 +162,8 @@ func (l *Ledger) outgrows(s *session, op *wire.Op, hashes []hashed) bool {
 	return own > pool/modest || all > pool+largestRequest
 }
 
-// countTickets adds a request's tickets to its session's, or with a sign of -1 takes them off.
-func (req *request) countTickets(sign int) {
-	s, n := req.session, len(req.claims)
+// countTickets adds the tickets of one request, or with a sign of -1 takes them off.
+func (s *session) countTickets(n, sign int) {
 	if s.tickets += sign * n; n > fewRecords {
 		s.bulk += sign * n
 	}

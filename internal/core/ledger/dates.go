@@ -91,10 +91,15 @@ func (l *Ledger) doubtOldID(name []byte, issued date) wire.Answer {
 	switch r := l.table.find(name, l.hash(name)); {
 	case r == nil || r.queue == 0:
 		return wire.TooOld
-	case l.queues[r.queue].Oldest().Owner.issued == issued:
+	case l.oldestIssued(r) == issued:
 		return 0
 	}
 	return wire.Overloaded
+}
+
+func (l *Ledger) oldestIssued(r *record) date {
+	l.needQueue(r)
+	return l.queues[r.queue].Oldest().Owner.issued
 }
 
 // raiseHorizon is for the ids that lapse at a mark. One whose date has not come yet is kept for another

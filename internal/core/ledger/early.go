@@ -13,12 +13,15 @@ func (l *Ledger) commitIf(s *session, op *wire.Op) wire.Answer {
 }
 
 func (l *Ledger) holdsBasis(req *request, op *wire.Op) bool {
-	if !req.holds() || req.pinned() || req.job != nil {
-		return false
-	}
+	return req.holds() && !req.pinned() && req.job == nil &&
+		l.isBasis(op, len(req.claims), func(i int) *record { return l.record(&req.claims[i]) })
+}
+
+// isBasis reports whether a request's records hold what a commit-if expects.
+func (l *Ledger) isBasis(op *wire.Op, claims int, recordOf func(int) *record) bool {
 	basis := make(wire.Basis, 0, wire.UsualBasis)
-	for i := range req.claims {
-		r := l.record(&req.claims[i])
+	for i := range claims {
+		r := recordOf(i)
 		version := r.last.Version()
 		if version == 0 {
 			version = l.stateOf(r).Shown()

@@ -115,11 +115,10 @@ func (l *Ledger) findFillers() {
 }
 
 // noteGrowth must come before the write of step u is stored.
-func (l *Ledger) noteGrowth(c *claim, u *stepUndo, hadValue bool, write *wire.Write) {
-	r := l.record(c)
+func (l *Ledger) noteGrowth(r *record, u *stepUndo, issued date, hadValue bool, write *wire.Write) {
 	more, record := added{bytes: int64(len(write.Value)) - int64(r.valueLen)}, int64(perRecord+2*int(r.nameLen))
 	switch {
-	case r.once && c.Owner.issued != 0:
+	case r.once && issued != 0:
 		more = added{lapsing: perID}
 	case r.once:
 		more = added{bytes: perID, undated: 1}
@@ -139,7 +138,7 @@ func (l *Ledger) noteGrowth(c *claim, u *stepUndo, hadValue bool, write *wire.Wr
 	if l.grown, l.lapsing = l.grown+more.bytes, l.lapsing+more.lapsing; l.room.full && !r.once {
 		l.spareUsed += max(more.bytes, 0) // a deleted record's memory is not free at once
 	}
-	if s := c.Owner.request.session; !s.rights.Writes(nil) {
+	if s := u.session; !s.rights.Writes(nil) {
 		s.added = added{s.added.bytes + more.bytes, s.added.undated + more.undated, s.added.lapsing + more.lapsing}
 	}
 }

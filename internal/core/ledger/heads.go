@@ -13,6 +13,16 @@ import (
 type unhashed struct {
 	entries [32]unhashedEntry
 	n       int
+	echoes  [32]unhashedEcho
+	echoed  int
+	asked   []byte
+}
+
+// unhashedEcho is an echo that lacks its tag.
+type unhashedEcho struct {
+	part  *wire.PartWriter
+	item  wire.Mark
+	asked sig.Hash
 }
 
 // unhashedEntry is its record's last.
@@ -26,7 +36,6 @@ type unhashedEntry struct {
 
 func (u *unhashed) last() *unhashedEntry { return &u.entries[u.n-1] }
 
-// hashLater must follow each new entry.
 func (l *Ledger) hashLater(r *record) {
 	if l.unhashed.n == len(l.unhashed.entries) {
 		l.hashEntries()
@@ -59,10 +68,31 @@ func (l *Ledger) show(s *session) *wire.PartWriter {
 	return u.part
 }
 
-// hashEntries completes the entries that wait, in their records and their parts.
+// echo adds the echo of an operation's nonce to its part.
+func (l *Ledger) echo(s *session, op *wire.Op, answer wire.Answer) {
+	all := &l.unhashed
+	if all.echoed == len(all.echoes) {
+		l.hashEntries()
+	}
+	u := &all.echoes[all.echoed]
+	u.part, u.item = s.part, s.part.BeginEcho(op.Number, answer)
+	all.echoed, all.asked = all.echoed+1, op.AppendAsked(all.asked[:0])
+	if len(all.asked) > sig.MaxShort {
+		u.asked, all.asked = sig.Sum(all.asked), emptied(all.asked)
+	} else {
+		copy(l.hasher.Add(&u.asked, len(all.asked)), all.asked)
+	}
+}
+
+// hashEntries completes the entries and echoes that wait, in their records and their parts.
 func (l *Ledger) hashEntries() {
 	entries, h := l.unhashed.entries[:l.unhashed.n], &l.hasher
 	h.Flush()
+	for i := range l.unhashed.echoed {
+		u := &l.unhashed.echoes[i]
+		u.part.CompleteEcho(h, u.item, wire.Tag(u.asked[:]))
+		u.part = nil
+	}
 	for i := range entries {
 		if u := &entries[i]; u.writes {
 			wire.AddContent(h, u.record.last.Content(), l.table.name(u.record), &u.value)
@@ -81,7 +111,17 @@ func (l *Ledger) hashEntries() {
 			u.part = nil
 		}
 	}
-	l.unhashed.n = 0
+	l.unhashed.n, l.unhashed.echoed = 0, 0
+}
+
+// needHeads is needHead for many records, while no entry waits. After a load, each is headless until its first step.
+func (l *Ledger) needHeads(records []*record) {
+	for _, r := range records {
+		if r.headless {
+			*(*wire.Packed)(l.hasher.Add(&r.head, len(r.last))), r.headless = r.last, false
+		}
+	}
+	l.hasher.Flush()
 }
 
 // needHead brings a headless record up to date. After a load or an undo, its entry is not among those that wait.

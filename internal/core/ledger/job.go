@@ -211,19 +211,19 @@ func (l *Ledger) pass(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 			return wire.Full
 		}
 	}
-	if s.passer == nil {
-		s.passer = &claim{Owner: owner{request: &request{session: s}}}
-	}
-	c := s.passer
-	c.Owner.request.op = op.Number
 	for i, wanted := range op.Claims {
-		c.Mode, c.Owner.slot, c.Position = wanted.Mode, l.table.ensure(wanted.Name, hashes[i]), uint16(i)
-		c.Owner.issued = issued(op, i)
-		var write *wire.Write
-		if len(writes) > 0 && int(writes[0].Claim) == i {
-			write, writes = &writes[0], writes[1:]
+		r := l.table.need(wanted.Name, &hashes[i])
+		switch step := (wire.AloneStep{Kind: lock.Read, Mode: wanted.Mode, Op: op.Number, Claim: uint16(i)}); {
+		case r.queue != 0:
+			l.readBeside(r, s, step)
+		case len(writes) == 0 || int(writes[0].Claim) != i:
+			l.drawAlone(r, s, step, nil)
+		default:
+			step.Kind = lock.Applied
+			u, hadValue := l.drawAlone(r, s, step, &writes[0])
+			l.store(r, u, r.last.Version(), issued(op, i), hadValue, &writes[0])
+			writes = writes[1:]
 		}
-		l.passRecord(c, write)
 	}
 	if op.Verb == wire.Apply {
 		l.noteStep(feed.Commit, s, openingPass)
@@ -231,23 +231,16 @@ func (l *Ledger) pass(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 	return 0
 }
 
-func (l *Ledger) passRecord(c *claim, write *wire.Write) {
-	r, undo, predecessor := l.beginDraw(c)
-	e, before := &l.entry, l.content(r)
-	step := lock.Step{Kind: lock.Read, Mode: c.Mode, Ticket: e.After.Next}
-	if write != nil {
-		step.Kind = lock.Applied
-	}
-	c.Ticket = step.Ticket
-	e.After.Grant(step, l.frame.sent)
-	if l.enter(r, step.Kind, c); write != nil {
-		l.hashWrite(write)
-	}
-	// The part takes the old value from the table, so the new one is stored last.
-	if l.deliver(c.Owner.request.session, r, predecessor, &before); write != nil {
-		l.noteWrite(r, before.HasValue, write, e.After.Version)
-		l.store(c, undo, before.HasValue, write)
-	}
+// readBeside passes a record that readers hold.
+func (l *Ledger) readBeside(r *record, s *session, step wire.AloneStep) {
+	l.needQueue(r)
+	e, predecessor, content := &l.entry, l.beginDraw(r, l.edit(r, s)), l.content(r)
+	r.last.Summary(&e.After)
+	e.Step, e.Op, e.Claim, e.Prev = lock.Step{Kind: step.Kind, Mode: step.Mode, Ticket: e.After.Next}, step.Op, step.Claim, r.head
+	e.After.Grant(e.Step, l.frame.sent)
+	e.Pack(&r.last)
+	l.entered(r)
+	l.deliver(s, r, predecessor, &content)
 }
 
 // runReady runs the jobs that hold all their tickets, in the order in which they came to. The rest wait for the next batch.

@@ -1,6 +1,10 @@
 package ledger
 
-import "github.com/lockledger/lockledger/internal/protocol/wire"
+import (
+	"math/bits"
+
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
 
 // This file is the ledger's main loop. It runs a batch's operations in the order of the frames.
 
@@ -36,15 +40,23 @@ func (l *Ledger) take(u *upcoming) {
 		s.lastOp = op.Number
 	}
 	l.lookUp(u)
-	s.charge(0)
-	answer := l.do(s, op, u.hashes)
+	answer, taken := wire.Answer(0), false
+	if l.General = bits.RotateLeft64(l.General, 1); l.General&1 == 0 {
+		answer, taken = l.takeExpress(s, op, u.hashes)
+	}
+	if !taken {
+		s.charge(0) // so that no limit sees which of the earlier operations were express
+		answer = l.do(s, op, u.hashes)
+	}
 	if answer != 0 {
 		l.answer(s, op.Number, answer)
 	}
 	if op.Echoes(answer) {
-		l.touch(s).Echo(wire.NonceEcho{Op: op.Number, Answer: answer, Tag: op.Tag()})
+		l.echo(s, op, answer)
 	}
-	l.runReady()
+	if !taken {
+		l.runReady()
+	}
 }
 
 // asks reports whether an operation is a new request, whose number must rise.

@@ -20,8 +20,9 @@ func TestAgreesWithNaiveReference(t *testing.T) {
 		for range 200 {
 			w.step()
 		}
-		w.replay(ledger.New(w.File, 0))
-		w.replay(ledger.New(w.File, 0).Colliding())
+		for _, l := range followers(w.File, 0) {
+			w.replay(l)
+		}
 	}, "queued", "taken", "granted", "released", "written", "expired", "read", "applied", "done", "busy", "not open", "denied", "nonsense", "spent", "refused", "reused", "skipped", "forgotten", "lapsed",
 		"floor", "pass 1", "pass 2", "pass 3")
 }
@@ -49,8 +50,9 @@ func TestLargeBatchesAgreeWithNaiveReference(t *testing.T) {
 				w.undo(1)
 			}
 		}
-		w.replay(ledger.New(w.File, 0))
-		w.replay(ledger.New(w.File, 0).Colliding())
+		for _, l := range followers(w.File, 0) {
+			w.replay(l)
+		}
 	}, "undone", "granted", "written")
 }
 

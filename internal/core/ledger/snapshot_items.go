@@ -235,8 +235,8 @@ func (it *item) codeSession(c *codec.Coder) {
 		it.codeRequest(c, *req)
 		if c.Reading() {
 			c.Require(s.requests.Get((*req).op) == nil, "request repeated")
-			s.requests.Put((*req).op, *req)
-			(*req).countTickets(1)
+			s.requests.firm.Put((*req).op, *req)
+			s.countTickets(len((*req).claims), 1)
 		}
 	})
 }

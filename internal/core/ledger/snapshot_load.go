@@ -77,7 +77,7 @@ func (ld *Loader) Ledger() (*Ledger, error) {
 		l.queue(r).Restore(&after, c)
 		if after.Holds(c.Ticket) {
 			c.Owner.request.held++
-			c.Owner.request.session.locked += toCopy(c, r)
+			c.Owner.request.session.locked += toCopy(c.Mode, r)
 		}
 	}
 	for _, s := range l.sessions {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -74,7 +75,13 @@ func (g *throng) closing(of wire.Op) wire.Op {
 }
 
 func (g *throng) request() wire.Op {
-	names := []string{g.names[g.rand.IntN(len(g.names))], g.names[g.rand.IntN(len(g.names))]}[:1+g.rand.IntN(2)]
+	names := make([]string, 1+g.rand.IntN(2))
+	if g.rand.IntN(40) == 0 {
+		names = make([]string, 20)
+	}
+	for i := range names {
+		names[i] = g.names[g.rand.IntN(len(g.names))]
+	}
 	slices.Sort(names)
 	names, g.number = slices.Compact(names), g.number+1
 	op := lt.Acquire(g.number, lock.Exclusive, names...)
@@ -112,7 +119,9 @@ func (g *throng) body() wire.Body {
 		}
 		g.open[n] = nil
 		for range g.rand.IntN(10) {
-			g.open[n] = append(g.open[n], g.request())
+			op := g.request()
+			op.Nonce[0] = byte(g.rand.IntN(3))
+			g.open[n] = append(g.open[n], op)
 		}
 		c.Acked = 1 << 62
 		body.Frames = append(body.Frames, c.Frame(g.open[n]...), c.Frame(ops...))
@@ -121,14 +130,28 @@ func (g *throng) body() wire.Body {
 	return body
 }
 
+// plainResult leaves out what a ledger that has been loaded does not know, or keeps in another form.
+func plainResult(r *ledger.Result) ledger.Result {
+	plain := *r
+	plain.Parts = slices.Clone(r.Parts)
+	for i := range plain.Parts {
+		p := &plain.Parts[i]
+		p.Since, p.Unacked = 0, slices.Clone(p.Unacked)
+		for n, part := range p.Unacked {
+			p.Unacked[n] = wire.RopeOf(part.Bytes())
+		}
+	}
+	return plain
+}
+
 func TestExpressStepsChangeNoResultUndoSnapshotOrIndex(t *testing.T) {
 	for seed := range *seeds {
 		g := newThrong(t, seed)
-		many, one := g.Ledger, ledger.New(g.File, 1)
+		many, others := g.Ledger, followers(g.File, 1)
 		follow := func(l *ledger.Ledger) {
 			for _, b := range g.Batches[l.Tip().Index:] {
-				if _, err := l.Replay(&b.Header, &b.Body); err != nil {
-					t.Fatalf("seed %d, batch %d: %v", seed, b.Header.Index, err)
+				if result, err := l.Replay(&b.Header, &b.Body); err != nil || !reflect.DeepEqual(plainResult(result), plainResult(b.Result)) {
+					t.Fatalf("seed %d, batch %d has another result: %v", seed, b.Header.Index, err)
 				}
 			}
 			if recordsOf(l) != recordsOf(many) || !bytes.Equal(l.SessionBytes(), many.SessionBytes()) || l.Accounts() != many.Accounts() {
@@ -141,10 +164,12 @@ func TestExpressStepsChangeNoResultUndoSnapshotOrIndex(t *testing.T) {
 			snapshot := many.Snapshot()
 			for range 5 {
 				body := g.body()
-				for range g.rand.IntN(3) { // each time with other express steps
+				for range g.rand.IntN(3) {
+					many.General = mixOfSteps(g.rand.Uint64())
 					g.Append(body)
 					g.Undo()
 				}
+				many.General = mixOfSteps(g.rand.Uint64())
 				g.Append(body)
 			}
 			chunks, err := drain(snapshot, func() {})
@@ -155,12 +180,13 @@ func TestExpressStepsChangeNoResultUndoSnapshotOrIndex(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			follow(one)
-			follow(loaded)
+			for _, l := range append(others, loaded) {
+				follow(l)
+			}
 		}
 		index.Apply(feed.Upto(many.Tip().Index))
 		var written []string
-		for k := range one.Written {
+		for k := range others[0].Written {
 			if !wire.IsOnce(k.Name) {
 				written = append(written, string(k.Name))
 			}

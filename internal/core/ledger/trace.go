@@ -41,7 +41,7 @@ func (l *Ledger) trace(name []byte) (steps []Step, before map[*record]Step) {
 		if !known {
 			step = Step{Entry: r.last.Unpack(), Content: l.content(r)}
 		}
-		step.Session = u.claim.Owner.request.session.stamp.Session
+		step.Session = u.session.stamp.Session
 		steps = append(steps, step)
 		if step.Entry = u.last.Unpack(); u.replaced {
 			step.HasValue, step.Value = len(replaced) > 0 || hasEmptyValue(step.Name, &u.last), replaced

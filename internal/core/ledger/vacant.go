@@ -33,6 +33,9 @@ func (l *Ledger) takeQueue() uint32 {
 	n, ok := l.vacant.take()
 	if !ok {
 		n, l.queues = uint32(len(l.queues)), append(l.queues, queue{})
+		if int(n/lonesInPage) == len(l.lones) {
+			l.lones = append(l.lones, new([lonesInPage]lone))
+		}
 	}
 	return n
 }

@@ -32,6 +32,9 @@ func (l *Ledger) noteWait(req *request) {
 // waited, in whole seconds. It goes by the log's age, so an outage counts as a second at most.
 func (l *Ledger) Timed(r *Record) iter.Seq2[Ticket, time.Duration] {
 	return func(yield func(Ticket, time.Duration) bool) {
+		if r.lone != nil {
+			yield(r.loneTicket(), l.elapsed(&request{made: r.lone.made}))
+		}
 		for c := range r.queue.Places {
 			if !yield(r.ticket(c), l.elapsed(c.Owner.request)) {
 				return

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -78,10 +79,25 @@ func (w *world) oneIn(n int) bool { return w.rand.IntN(n) == 0 }
 
 func pick[T any](w *world, list []T) T { return list[w.rand.IntN(len(list))] }
 
+// mixOfSteps is a Ledger.General that has all, none, half or a quarter of the operations take general steps.
+func mixOfSteps(n uint64) uint64 {
+	random := rand.NewPCG(n, 0)
+	half := random.Uint64()
+	return []uint64{math.MaxUint64, half, half & random.Uint64(), 0, 0, 0}[random.Uint64()%6]
+}
+
+// followers are new ledgers that take every express step that they can, or none, or have one hash for all names.
+func followers(file *cluster.File, shard uint16) []*ledger.Ledger {
+	general := ledger.New(file, shard)
+	general.General = math.MaxUint64
+	return []*ledger.Ledger{ledger.New(file, shard), general, ledger.New(file, shard).Colliding()}
+}
+
 // step appends one random batch.
 func (w *world) step() {
 	w.t.Helper()
 	var body wire.Body
+	w.Ledger.General = mixOfSteps(w.Ledger.Tip().Index + uint64(w.seen["undone"]))
 	if w.upgrades && w.oneIn(50) {
 		w.Rules = wire.Rules
 	}

@@ -112,3 +112,18 @@ func (w *PartWriter) Echo(e NonceEcho) {
 	e.Code(&c)
 	w.leaves = append(w.leaves, sig.Sum(c.Rest()))
 }
+
+// BeginEcho is Echo for one whose tag is not known yet. CompleteEcho must follow.
+func (w *PartWriter) BeginEcho(op uint64, a Answer) Mark {
+	m, c := w.Mark(), codec.Writer(w.extend(echoSize)[:0])
+	(&NonceEcho{Op: op, Answer: a}).Code(&c)
+	w.leaves = append(w.leaves, sig.Hash{})
+	return m
+}
+
+// CompleteEcho adds the tag. The Hasher must be flushed before the part gets another item.
+func (w *PartWriter) CompleteEcho(h *sig.Hasher, m Mark, tag Tag) {
+	echo := w.buf[m.offset:][:echoSize]
+	*(*Tag)(echo[outcomeSize:]) = tag
+	copy(h.Add(&w.leaves[m.item], echoSize), echo)
+}

@@ -50,6 +50,7 @@ func NewShard(tb testing.TB, x *cluster.Fixture, shard uint16) *Log {
 // NewUnder is NewShard for a log that begins under any rules.
 func NewUnder(tb testing.TB, x *cluster.Fixture, shard, rules uint16) *Log {
 	l := &Log{Fixture: x, Shard: shard, Rules: rules, Ledger: ledger.New(x.File, shard), Now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano(), tb: tb}
+	l.Ledger.General = 0x0840_2103_0010_8a01 // so that every test mixes both kinds of step
 	l.NewView(1, nil)
 	l.Stamp()
 	return l

@@ -1,0 +1,64 @@
+package wire
+
+import (
+	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/protocol/lock"
+)
+
+// This file takes the steps of a record's only ticket on its packed entry. Those are most of what a node does.
+// Each gives what package lock would, and leaves the content of a write to the caller.
+
+// AloneStep is a step that draws and grants a ticket.
+type AloneStep struct {
+	Kind  lock.Kind
+	Mode  lock.Mode
+	Claim uint16
+	Op    uint64
+}
+
+// Mode is that of the entry's ticket.
+func (p *Packed) Mode() lock.Mode { return lock.Mode(p[0] & 15) }
+
+// Op is the number of the entry's request.
+func (p *Packed) Op() uint64 { return be.Uint64(p[101:]) }
+
+// DrawAlone turns the last entry of a record with no open ticket, whose hash it is given, into the next.
+func (p *Packed) DrawAlone(s AloneStep, hash *sig.Hash, sent int64) {
+	var open, exclusive uint64
+	if s.Kind == lock.Taken {
+		open, exclusive = 1, uint64(s.Mode-lock.Shared)
+	}
+	p.follow(s.Kind, s.Mode, hash) // first, since a restored floor goes by Next
+	be.PutUint64(p[73:], be.Uint64(p[73:])+1)
+	be.PutUint64(p[81:], 1<<32|open)      // Ticket, Oldest
+	be.PutUint64(p[89:], exclusive<<32|1) // OldestExclusive, Granted
+	be.PutUint32(p[97:], uint32(open))    // Holders
+	be.PutUint64(p[101:], s.Op)
+	be.PutUint16(p[109:], s.Claim)
+	be.PutUint64(p[111:], uint64(max(int64(be.Uint64(p[111:])), sent)))
+}
+
+// CloseAlone turns the grant of a record's only ticket, whose hash it is given, into that ticket's end.
+func (p *Packed) CloseAlone(kind lock.Kind, hash *sig.Hash) {
+	be.PutUint64(p[85:], 0) // Oldest, OldestExclusive
+	be.PutUint32(p[97:], 0) // Holders
+	p.follow(kind, p.Mode(), hash)
+}
+
+func (p *Packed) follow(kind lock.Kind, mode lock.Mode, prev *sig.Hash) {
+	p[0] = kindAndMode(lock.Step{Kind: kind, Mode: mode})
+	if *(*sig.Hash)(p[1:]) = *prev; kind.Writes() {
+		be.PutUint64(p[65:], max(p.versionAndFloor())+1)
+	}
+}
+
+// PackedGrant is Grant for an entry that is packed. Complete must follow.
+func (w *PartWriter) PackedGrant(e, predecessor *Packed, k *Content) {
+	w.leaves = append(w.leaves, sig.Hash{})
+	b := (*[grantSize]byte)(w.extend(grantSize))
+	b[0] = e[0]
+	be.PutUint64(b[1:], e.ticket(81))
+	*(*[18]byte)(b[9:]) = [18]byte(e[101:]) // Op, Claim, LatestSend
+	*(*Packed)(b[27:]) = *predecessor
+	w.endGrant(e.Kind(), e.Content(), predecessor, k)
+}
