@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/agent"
 )
@@ -18,8 +19,9 @@ import (
 func init() {
 	register(command{
 		name: "agent", group: groupLocks, order: 90, flags: &agentCommand{},
-		summary: "Serve local workers in other languages over gRPC and HTTP/JSON, verifying for them.",
-		detail: "Callers act with the profile's key, so the socket is open to this user alone, and TCP needs a token. " +
+		summary: "Let workers in any language share a few sessions: over a stream, gRPC or HTTP/JSON.",
+		detail: "Local callers act with the profile's key, so the socket is open to this user alone, and --listen needs a token. " +
+			"With --serve, each caller shows a certificate of its own, and is held to that. " +
 			"It prints a line that starts with \"ready\". On SIGTERM it refuses new requests and renewals, and lets holders finish first.",
 		example: "lockledger agent --profile cluster/worker\n" +
 			"curl --unix-socket cluster/worker/agent.sock http://agent/lockledger.v1.Agent/Get \\\n" +
@@ -32,16 +34,27 @@ type agentCommand struct {
 	LabelFlag
 	Socket    string        `xor:"listen" placeholder:"PATH" help:"The Unix socket (default: agent.sock in the profile)."`
 	Listen    string        `xor:"listen" placeholder:"ADDRESS" help:"Serve TCP on this loopback address instead, to callers with the token."`
+	Serve     string        `placeholder:"ADDR" help:"Also serve enrolled keys over TLS here: 0.0.0.0:7430."`
 	TokenFile string        `placeholder:"FILE" help:"The token for --listen, made if missing (default: agent.token in the profile)."`
 	Admin     string        `placeholder:"ADDR" help:"Also serve metrics and health checks here, without authentication: 127.0.0.1:9400."`
 	Lease     time.Duration `default:"5s" help:"How long locks outlast an agent that is dead or cut off, unless a caller asks for longer: 1s to 5m."`
-	MaxGrants int           `default:"25000" help:"Grants that may be open or waited for at once. As many again are admitted beside calls that wait for a failed shard."`
+	MaxGrants *int          `placeholder:"25000" help:"Grants that may be open or waited for at once (default: 25000, or 100000 with --serve). As many again are admitted beside calls that wait for a failed shard."`
 	MaxAge    time.Duration `default:"10m" help:"The longest that a grant lasts, however often it is renewed, unless its caller names an age."`
+}
+
+func (c *agentCommand) maxGrants() int {
+	switch {
+	case c.MaxGrants != nil:
+		return *c.MaxGrants
+	case c.Serve != "": // no key there gets over half
+		return 100_000
+	}
+	return 25_000
 }
 
 func (c *agentCommand) Validate() error {
 	switch {
-	case c.MaxGrants < 1 || c.MaxGrants > 1_000_000:
+	case c.maxGrants() < 1 || c.maxGrants() > 1_000_000:
 		return errors.New("--max-grants must be from 1 to 1000000")
 	case c.MaxAge < time.Second:
 		return errors.New("--max-age must be at least 1s")
@@ -54,7 +67,7 @@ func (c *agentCommand) Validate() error {
 }
 
 func (c *agentCommand) Run(ctx context.Context) error {
-	a, err := agent.Open(ctx, c.Profile, agent.Limits{Grants: c.MaxGrants, Age: c.MaxAge, Lease: c.Lease}, func(e lockledger.Evidence) {
+	a, err := agent.Open(ctx, c.Profile, agent.Limits{Grants: c.maxGrants(), Age: c.MaxAge, Lease: c.Lease}, func(e lockledger.Evidence) {
 		fmt.Fprintf(os.Stderr, "lockledger: evidence: %s Kept in: %s\n", e.Summary, cmp.Or(e.Path, fmt.Sprint("nowhere: ", e.Err)))
 	}, c.labelled()...)
 	if err != nil {
@@ -68,12 +81,21 @@ func (c *agentCommand) Run(ctx context.Context) error {
 		}
 		defer admin.Close()
 	}
+	var network net.Listener
+	serving := ""
+	if c.Serve != "" {
+		if network, err = shell.ListenForGuests(ctx, c.Serve); err != nil {
+			return fmt.Errorf("--serve: %w", err)
+		}
+		defer network.Close()
+		serving = fmt.Sprint("; enrolled keys on ", network.Addr())
+	}
 	listener, err := c.listen()
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(stdout, "ready: %s %s\n", listener.Addr().Network(), listener.Addr())
-	return a.Serve(ctx, listener, admin)
+	fmt.Fprintf(stdout, "ready: %s %s%s\n", listener.Addr().Network(), listener.Addr(), serving)
+	return a.Serve(ctx, listener, network, admin)
 }
 
 func (c *agentCommand) listen() (*agent.Listener, error) {

@@ -33,6 +33,7 @@ type upCommand struct {
 	Coordinators *int           `placeholder:"2" help:"Coordinators of a new cluster."`
 	Shards       *int           `placeholder:"1" help:"Shards of a new cluster: 1 to 64."`
 	Gateways     *int           `placeholder:"0" help:"Also run so many gateways, and write their addresses to DIR/gateways."`
+	Agents       *int           `placeholder:"0" help:"Also run so many agents that serve enrolled keys, and write their addresses to DIR/agents."`
 	Retention    *time.Duration `placeholder:"1h" help:"How long a new cluster remembers a dated Once id or a deleted record."`
 	Admin        bool           `help:"Have each node serve metrics and health checks on a free loopback port, which its log names."`
 	ArchiveSize  byteSize       `default:"8GB" help:"Keep about this much of the log in DIR/archive (default: ${default}). 0 keeps none."`
@@ -56,6 +57,9 @@ func (c *upCommand) options() (o local.Options, err error) {
 	o.Shards = given("--shards", c.Shards)
 	if o.Gateways = c.Gateways; c.Gateways != nil && (*c.Gateways < 0 || *c.Gateways > local.MaxGateways) {
 		err = fmt.Errorf("--gateways must be from 0 to %d", local.MaxGateways)
+	}
+	if o.Agents = c.Agents; c.Agents != nil && (*c.Agents < 0 || *c.Agents > local.MaxAgents) {
+		err = fmt.Errorf("--agents must be from 0 to %d", local.MaxAgents)
 	}
 	if c.Retention != nil {
 		o.Retention = *c.Retention
@@ -83,6 +87,9 @@ func (c *upCommand) Run(ctx context.Context) error {
 	if len(running.Gateways) > 0 {
 		fmt.Fprintf(stdout, "To use the gateways: export %s=%s\n", profiles.GatewaysVariable, strings.Join(running.GatewayAddresses(), ","))
 	}
+	if len(running.Agents) > 0 {
+		fmt.Fprintf(stdout, "To use the agents: export LOCKLEDGER_AGENTS=%s\n", strings.Join(running.AgentAddresses(), ","))
+	}
 	if c.ArchiveSize > 0 {
 		defer c.archive(ctx, running)()
 	}
@@ -90,7 +97,7 @@ func (c *upCommand) Run(ctx context.Context) error {
 		go func() {
 			<-n.Exited()
 			if ctx.Err() == nil {
-				fmt.Fprintf(os.Stderr, "%s has stopped; see %s. To restart it: lockledger %s --dir %s\n", n.Name, n.Log(), n.Role, n.Dir())
+				fmt.Fprintf(os.Stderr, "%s has stopped; see %s. To restart it: lockledger %s\n", n.Name, n.Log(), strings.Join(n.Command(), " "))
 			}
 		}()
 	}

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/core/access"
 	"github.com/lockledger/lockledger/internal/core/listing"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/feed"
@@ -102,10 +103,20 @@ func (w *Witness) answer(to core.Peer, q *wire.Query) {
 			answer = w.Evidence()
 		}
 		w.server.Reply(to, q, func() (wire.Message, error) { return listing.Response(answer), nil })
-	case !w.good() && listing.OfLocks(q):
+	case !w.good() && (listing.OfLocks(q) || q.Topic == access.KeysTopic):
 		w.env.Send(to, &wire.Response{Problem: "the witness is " + w.standing.String() + ", so its view of the locks may be old"})
+	case q.Topic == access.KeysTopic:
+		w.answerKeys(to, q)
 	default:
 		w.listing.Answer(to, q)
+	}
+}
+
+func (w *Witness) answerKeys(to core.Peer, q *wire.Query) {
+	if found, err := access.Curtailments(w.Ledger, to.Rights, q.Argument); err != nil {
+		w.env.Send(to, &wire.Response{Problem: err.Error()})
+	} else {
+		w.env.Send(to, listing.Response(found))
 	}
 }
 

@@ -102,8 +102,7 @@ func (s *Shell) serve(socket net.Listener) error {
 	handshakes, clients := shareFiles(int(min(files.Cur, math.MaxInt32)), len(s.member.File.Shards))
 	staff := handshakes / staffShare
 	l := &listener{shell: s, config: config, handshakes: handshakes - staff, slots: &slots{memory: s.Memory, files: clients, staff: staff}}
-	l.turns = make(turns, max(runtime.GOMAXPROCS(0)/coresPerHandshake, 1))
-	l.staffTurns = make(turns, cap(l.turns))
+	l.turns, l.staffTurns = newTurns(), newTurns()
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -127,6 +126,8 @@ func shareFiles(limit, shards int) (handshakes, clients int) {
 // turns bounds the handshakes that compute at once. Go runs goroutines in turn, so the thousands
 // that follow a restart would keep the cores' own turns waiting until frames were overdue.
 type turns chan struct{}
+
+func newTurns() turns { return make(turns, max(runtime.GOMAXPROCS(0)/coresPerHandshake, 1)) }
 
 // inTurn reads for a handshake, which has a turn from the peer's hello until it next waits for the peer.
 type inTurn struct {
@@ -180,24 +181,32 @@ func (a *arrival) makeRoom() {
 }
 
 func (l *listener) run(socket net.Listener) {
-	recent := make([]*arrival, l.handshakes)
-	for i := 0; l.shell.ctx.Err() == nil; i = (i + 1) % len(recent) {
+	failed := func(err error) { l.shell.warn(&l.shell.quiet, "cannot accept", "error", err) }
+	acceptEach(l.shell.ctx, socket, l.handshakes, failed, func(a *arrival, raw net.Conn) {
+		l.shell.goroutines.Go(func() { l.admit(a, raw) })
+	})
+}
+
+// acceptEach keeps to so many handshakes under way, until ctx ends.
+func acceptEach(ctx context.Context, socket net.Listener, handshakes int, failed func(error), arrived func(*arrival, net.Conn)) {
+	recent := make([]*arrival, handshakes)
+	for i := 0; ctx.Err() == nil; i = (i + 1) % len(recent) {
 		if old := recent[i]; old != nil {
 			old.makeRoom()
 		}
 		raw, err := socket.Accept()
 		if err != nil {
-			if l.shell.ctx.Err() == nil {
-				l.shell.warn(&l.shell.quiet, "cannot accept", "error", err)
+			if ctx.Err() == nil {
+				failed(err)
 				time.Sleep(acceptPause)
 			}
 			continue
 		}
 		a := new(arrival)
 		a.since.Store(int64(Now()))
-		a.settled, a.settle = context.WithCancel(l.shell.ctx)
+		a.settled, a.settle = context.WithCancel(ctx)
 		recent[i] = a
-		l.shell.goroutines.Go(func() { l.admit(a, raw) })
+		arrived(a, raw)
 	}
 }
 

@@ -38,6 +38,7 @@ type link struct {
 	conn   io.ReadWriter // the socket, or TLS over it
 	bytes  atomic.Int64  // its part of links.bytes
 	cutOff atomic.Bool
+	guest  *guest // nil for a local caller
 
 	// Under the table's mutex.
 	out      []byte
@@ -120,13 +121,12 @@ func (l *link) serve(welcome func(hello *stream.Call) (maxCalls int, _ error)) {
 		}
 	}
 	if refused, is := errors.AsType[refusal](err); is {
-		l.refuse(refused.error)
-	}
-	l.close()
-	if errors.As(err, new(refusal)) {
-		_ = l.socket.SetReadDeadline(time.Now().Add(linger)) // it fails only on a closed connection
+		l.dismiss(refused.error)
 		_, _ = io.Copy(io.Discard, l.socket.Conn)
 	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.close()
 }
 
 // refusal ends a stream whose caller can still be told why.
@@ -134,11 +134,16 @@ type refusal struct{ error }
 
 func invalid(err error) error { return fmt.Errorf("%w: %w", lockledger.ErrInvalid, err) }
 
-func (l *link) refuse(why error) {
-	l.agent.metrics.refused(why)
+// dismiss tells the caller why its stream ends. Any goroutine may call it.
+func (l *link) dismiss(why error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.write(&stream.Answer{Failure: agentlink.FailureOf(why)}, 0, 0)
+	if !l.closed {
+		l.agent.metrics.refused(why)
+		l.write(&stream.Answer{Failure: agentlink.FailureOf(why)}, 0, 0)
+		l.close()
+		time.AfterFunc(linger, l.cut)
+	}
 }
 
 func (l *link) greet(in *arrivals, welcome func(*stream.Call) (int, error)) error {
@@ -215,6 +220,7 @@ func (l *link) receive(m stream.Message, at time.Duration) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch earlier := l.calls[c.Number]; {
+	case l.closed:
 	case c.Kind == stream.Cancel:
 		if earlier != nil {
 			earlier.giveUp(context.Canceled)
@@ -256,10 +262,15 @@ func parse(m stream.Message) (c *call, _ error) {
 }
 
 func (l *link) admit(c *call) error {
-	if c.size > smallBody {
-		if l.requests >= linkBytes {
-			return errLinkBytes
+	if c.size > smallBody && l.requests >= linkBytes {
+		return errLinkBytes
+	}
+	if l.guest != nil {
+		if err := l.guest.admit(c); err != nil {
+			return err
 		}
+	}
+	if c.size > smallBody {
 		l.requests += c.size
 		l.charge(c.size)
 	}
@@ -267,6 +278,9 @@ func (l *link) admit(c *call) error {
 }
 
 func (l *link) left(c *call) {
+	if l.guest != nil {
+		l.guest.weigh(-weightOf(c))
+	}
 	if c.size > smallBody {
 		l.requests -= c.size
 		l.charge(-c.size)

@@ -84,7 +84,7 @@ func serve(t *testing.T, l *agent.Listener, admin net.Listener, profile string, 
 	ctx, cancel := context.WithCancel(context.Background())
 	var serving sync.WaitGroup
 	serving.Go(func() {
-		if err := a.Serve(ctx, l, admin); err != nil {
+		if err := a.Serve(ctx, l, nil, admin); err != nil {
 			t.Error(err)
 		}
 		a.Close()

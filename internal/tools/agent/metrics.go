@@ -18,10 +18,11 @@ import (
 
 type metrics struct {
 	http.Handler
-	calls    *prometheus.CounterVec
-	seconds  *prometheus.HistogramVec
-	steps    *prometheus.HistogramVec
-	evidence prometheus.Counter
+	calls      *prometheus.CounterVec
+	seconds    *prometheus.HistogramVec
+	steps      *prometheus.HistogramVec
+	evidence   prometheus.Counter
+	handshakes prometheus.Counter
 
 	// To look a metric up by its labels takes longer than the rest of a call's counting, so those of successes are kept.
 	callsOK sync.Map // of callMetrics, by name
@@ -99,6 +100,7 @@ func newMetrics(a *Agent) *metrics {
 			Name: "client_seconds", Help: "Time that the agent's client took to acquire, commit or release, and for which it held a grant.",
 			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 21),
 		}, []string{"step", "code"}),
-		evidence: add.NewCounter(prometheus.CounterOpts{Name: "evidence_total", Help: "Pieces of evidence that the agent has found."}),
+		handshakes: add.NewCounter(prometheus.CounterOpts{Name: "failed_handshakes_total", Help: "Connections to --serve that did not get through TLS."}),
+		evidence:   add.NewCounter(prometheus.CounterOpts{Name: "evidence_total", Help: "Pieces of evidence that the agent has found."}),
 	}
 }

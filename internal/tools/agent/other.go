@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lockledger/lockledger/internal/host/agentlink"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/stream"
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
 )
@@ -22,6 +23,7 @@ type other struct {
 	request otherRequest
 	reply   proto.Message
 	asJSON  bool
+	rights  *cluster.Rights // of a caller on the network
 }
 
 // otherRequest reads only names under its prefix.
@@ -50,7 +52,11 @@ func (o *other) run(ctx context.Context, c *call) (err error) {
 	case *agentpb.ListRequest:
 		o.reply, err = a.page(ctx, r)
 	case *agentpb.ChangesRequest:
-		o.reply, err = a.pageOfChanges(ctx, r)
+		var page *agentpb.ChangesResponse
+		if page, err = a.pageOfChanges(ctx, r); err == nil && o.rights != nil {
+			hideIDs(page, o.rights)
+		}
+		o.reply = page
 	}
 	if err == nil && o.asJSON {
 		c.proof, err = strictJSON("").Marshal(o.reply)

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"path"
 	"strings"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -32,8 +33,8 @@ type Listener struct {
 
 // Serve answers calls until ctx ends. It then lets the holders finish, and
 // returns when the agent can be closed without taking a lock from under one.
-// If admin is not nil, it serves health and metrics there to anybody.
-func (a *Agent) Serve(ctx context.Context, l *Listener, admin net.Listener) error {
+// If network is not nil, it serves enrolled keys there. If admin is not, it serves health and metrics there to anybody.
+func (a *Agent) Serve(ctx context.Context, l *Listener, network, admin net.Listener) error {
 	failed, open := make(chan error, 2), &files{place: map[net.Conn]*list.Element{}}
 	start := func(l net.Listener, rest http.Handler) *http.Server {
 		mux := http.NewServeMux()
@@ -57,6 +58,13 @@ func (a *Agent) Serve(ctx context.Context, l *Listener, admin net.Listener) erro
 		pages := http.NewServeMux()
 		pages.Handle("GET /metrics", a.metrics)
 		defer start(admin, pages).Close()
+	}
+	if network != nil {
+		var serving sync.WaitGroup
+		defer serving.Wait()
+		until, end := context.WithCancel(context.Background())
+		defer end()
+		serving.Go(func() { a.serveNetwork(a.room.stopping, until, network) })
 	}
 	var err error
 	select {

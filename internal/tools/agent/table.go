@@ -117,10 +117,8 @@ func (t *table) sweep() {
 	}
 }
 
-// close is for a caller that has gone. Its grants last as promised, and its commits and releases go on.
+// close is for a caller that has gone. Its grants last as promised, and its commits and releases go on. The caller has the mutex.
 func (t *table) close() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
 	t.closed = true
 	for _, c := range t.calls {
 		if c.state == held {

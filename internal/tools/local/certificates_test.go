@@ -31,7 +31,7 @@ func unstarted(t *testing.T) *Cluster {
 
 func TestTheOwnerHasANoteOfALocalGateway(t *testing.T) {
 	c := unstarted(t)
-	_, err := c.gateway("gateway-0")
+	_, err := c.unlistedNode("gateway-0", cluster.Gateway)
 	succeeds(t, err)
 	key, err := profiles.LoadKey(filepath.Join(c.dir, "gateway-0"))
 	succeeds(t, err)

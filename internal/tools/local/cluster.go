@@ -1,7 +1,7 @@
 // Package local runs a cluster on this machine, one process for each node.
 //
 // Its directory holds cluster.json, owner/ with the owner's key, the profiles
-// worker/, reader/ and operator/, and witness-N/, coordinator-N/ and gateway-N/.
+// worker/, reader/ and operator/, and witness-N/, coordinator-N/, gateway-N/ and agent-N/.
 package local
 
 import (
@@ -40,7 +40,7 @@ type Options struct {
 	// Zero means the default for a new cluster, and whatever an old one has.
 	Retention time.Duration
 	// Nil means none for a new cluster, and as many as an old one last had.
-	Gateways *int
+	Gateways, Agents *int
 
 	// Binary runs the nodes. The default is this program.
 	Binary string
@@ -63,6 +63,7 @@ type Cluster struct {
 	Witnesses    []*Node
 	Coordinators []*Node
 	Gateways     []*Node
+	Agents       []*Node
 
 	dir     string
 	options Options
@@ -102,7 +103,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	for _, leader := range c.own(c.File.Coordinators) {
 		c.Coordinators = append(c.Coordinators, newNode(c, cluster.Coordinator, leader))
 	}
-	if err := c.addGateways(); err != nil {
+	if c.Gateways, err = c.addUnlisted(gateways, c.options.Gateways); err != nil {
 		return err
 	}
 	for _, role := range clientRoles {
@@ -113,7 +114,14 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	for _, n := range c.Nodes() {
+	if err := c.startAll(ctx, c.Nodes()); err != nil {
+		return err
+	}
+	return c.startAgents(ctx)
+}
+
+func (c *Cluster) startAll(ctx context.Context, nodes []*Node) error {
+	for _, n := range nodes {
 		if err := c.route(n.Name); err != nil {
 			return err
 		}
@@ -121,7 +129,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	return c.awaitStart(ctx)
+	return c.awaitStart(ctx, nodes)
 }
 
 func (c *Cluster) open() error {
@@ -233,8 +241,10 @@ func (c *Cluster) Enrol(name string, role cluster.Role) (string, error) {
 	return dir, c.route(name)
 }
 
-// Nodes lists the witnesses, the coordinators and then the gateways.
-func (c *Cluster) Nodes() []*Node { return slices.Concat(c.Witnesses, c.Coordinators, c.Gateways) }
+// Nodes lists the witnesses, the coordinators, the gateways and then the agents.
+func (c *Cluster) Nodes() []*Node {
+	return slices.Concat(c.Witnesses, c.Coordinators, c.Gateways, c.Agents)
+}
 
 // Node returns the node with a name such as witness-0, or nil.
 func (c *Cluster) Node(name string) *Node {
@@ -249,10 +259,12 @@ func (c *Cluster) Node(name string) *Node {
 // Close stops every node and waits for it. The directory stays.
 func (c *Cluster) Close() {
 	var stopping sync.WaitGroup
-	for _, n := range c.Nodes() {
-		stopping.Go(n.Stop)
+	for _, nodes := range [][]*Node{c.Agents, c.Nodes()} { // agents need the others to give their locks back
+		for _, n := range nodes {
+			stopping.Go(n.Stop)
+		}
+		stopping.Wait()
 	}
-	stopping.Wait()
 	if c.Witnesses != nil {
 		// A marker is of use only while peers that knew its witness are still up.
 		_ = store.RemoveMarkers(c.File.ID.String()) // one that stays does no harm

@@ -53,7 +53,7 @@ func (n *Node) Log() string { return filepath.Join(n.dir, "log") }
 
 // Start runs the node, with any extra flags, and does not wait for it to serve.
 func (n *Node) Start(flags ...string) error {
-	argv := append([]string{n.options.Binary, n.Role.String(), "--dir", n.dir}, flags...)
+	argv := slices.Concat([]string{n.options.Binary}, n.Command(), flags)
 	if n.options.Command != nil {
 		argv = n.options.Command(n.Name, argv)
 	}

@@ -24,13 +24,13 @@ const (
 )
 
 // awaitStart gives up as soon as any node exits, and says what it logged last.
-func (c *Cluster) awaitStart(ctx context.Context) error {
+func (c *Cluster) awaitStart(ctx context.Context, nodes []*Node) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	ctx, release := context.WithTimeoutCause(ctx, startTimeout,
 		fmt.Errorf("the cluster was not ready within %v; each node's directory in %s has its log", startTimeout, c.dir))
 	defer release()
-	for _, n := range c.Nodes() {
+	for _, n := range nodes {
 		exited := n.Exited()
 		go func() {
 			select {
@@ -40,7 +40,7 @@ func (c *Cluster) awaitStart(ctx context.Context) error {
 			}
 		}()
 	}
-	for _, n := range c.Nodes() {
+	for _, n := range nodes {
 		if err := poll(ctx, n.listening); err != nil {
 			return err
 		}
@@ -58,7 +58,11 @@ func (n *Node) listening() error {
 	}
 	defer log.Close()
 	said, err := io.ReadAll(io.NewSectionReader(log, n.logFrom, math.MaxInt64))
-	if err == nil && !bytes.Contains(said, []byte(" msg="+node.Started+" ")) {
+	word := " msg=" + node.Started + " "
+	if n.Role == agents.role {
+		word = "ready: "
+	}
+	if err == nil && !bytes.Contains(said, []byte(word)) {
 		return errStarting
 	}
 	return err

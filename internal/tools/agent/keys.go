@@ -1,0 +1,194 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/core/access"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+)
+
+// The witnesses enforce only the agent's own certificate. This file holds each caller on the network to its own.
+
+const (
+	// An expiry is noticed as soon as the witnesses would.
+	reviewEvery = 250 * time.Millisecond
+	// A key without links is remembered this long, so that a worker can come back in an outage.
+	rememberKey = time.Minute
+)
+
+var (
+	errRevoked  = fmt.Errorf("%w: this key has been revoked", lockledger.ErrDenied)
+	errNoPrefix = fmt.Errorf("%w: a newer certificate has left this one no prefix", lockledger.ErrDenied)
+	errExpired  = fmt.Errorf("%w: %w", lockledger.ErrDenied, cluster.ErrExpired)
+	errRetired  = fmt.Errorf("%w: %w", lockledger.ErrDenied, cluster.ErrRetired)
+	errNarrowed = fmt.Errorf("%w: a newer certificate has narrowed this key, and the stream had calls outside its prefixes", lockledger.ErrUnavailable)
+	errKeyLinks = fmt.Errorf("%w: this key has its share of the open files", errFull)
+)
+
+// key is one certificate that callers have shown.
+type key struct {
+	cluster.Credential
+	place  int // among all that have ever come
+	rights atomic.Pointer[cluster.Rights]
+	weight atomic.Int64
+	known  chan struct{} // closed once a majority of some shard's witnesses has answered for it
+
+	// Under the keys' mutex.
+	answered []uint16 // for each shard, a bit for each witness; nil once it is known
+	denial   error
+	links    map[*link]struct{}
+	idle     time.Time
+}
+
+// keys are those of the callers on the network.
+type keys struct {
+	member *cluster.Member
+	files  int // that their links may take
+	weight atomic.Int64
+
+	mu      sync.Mutex
+	byCert  map[cluster.Credential]*key
+	inOrder []*key
+	arrived chan struct{} // closed and replaced when a key is added
+	places  int
+	links   int
+}
+
+// join adds a link to its key. It must leave, unless there is an error.
+func (ks *keys) join(l *link, c cluster.Credential) (*key, error) {
+	ks.mu.Lock()
+	defer ks.mu.Unlock()
+	k := ks.byCert[c]
+	if k == nil {
+		ks.places++
+		k = &key{Credential: c, place: ks.places, known: make(chan struct{}), answered: make([]uint16, len(ks.member.File.Shards)), links: map[*link]struct{}{}, idle: time.Now()}
+		k.rights.Store(&c.Rights)
+		ks.byCert[c], ks.inOrder = k, append(ks.inOrder, k)
+		close(ks.arrived)
+		ks.arrived = make(chan struct{})
+	}
+	if len(k.links) >= 7*(ks.files-ks.links) { // all workers may have one key, so it can take seven eighths of what the others leave
+		return nil, errKeyLinks
+	}
+	k.links[l] = struct{}{}
+	ks.links++
+	return k, nil
+}
+
+func (ks *keys) leave(l *link, k *key) {
+	ks.mu.Lock()
+	defer ks.mu.Unlock()
+	delete(k.links, l)
+	k.idle = time.Now()
+	ks.links--
+}
+
+// denied says why a key is not served, if it is not.
+func (ks *keys) denied(k *key) error {
+	ks.mu.Lock()
+	defer ks.mu.Unlock()
+	if k.denial == nil && k.rights.Load().ExpiredAt(time.Now().UnixNano()) {
+		return errExpired
+	}
+	return k.denial
+}
+
+// after returns the next keys to ask about, and a channel that is closed when another comes.
+func (ks *keys) after(place int) (lot []*key, all int, arrived <-chan struct{}) {
+	ks.mu.Lock()
+	defer ks.mu.Unlock()
+	from, _ := slices.BinarySearchFunc(ks.inOrder, place+1, func(k *key, place int) int { return cmp.Compare(k.place, place) })
+	return slices.Clone(ks.inOrder[from:min(from+access.MaxKeys, len(ks.inOrder))]), len(ks.inOrder), ks.arrived
+}
+
+// heard takes a witness's answer. Any one can take rights away, since the others may not have come as far.
+func (ks *keys) heard(from witness, lot []*key, found []access.Curtailment) {
+	ks.mu.Lock()
+	defer ks.mu.Unlock()
+	for _, c := range found {
+		if c.N >= 0 && c.N < len(lot) {
+			lot[c.N].curtail(c)
+		}
+	}
+	for _, k := range lot {
+		if k.answered == nil {
+			continue
+		}
+		if k.answered[from.shard] |= 1 << from.n; from.areMajority(k.answered[from.shard]) {
+			k.answered = nil
+			close(k.known)
+		}
+	}
+}
+
+func (k *key) curtail(c access.Curtailment) {
+	left, err := cluster.NewRights(c.Read, c.Write, c.Expires)
+	switch was := k.rights.Load(); {
+	case c.Revoked:
+		k.deny(errRevoked)
+	case c.Nothing || err != nil:
+		k.deny(errNoPrefix)
+	case !left.Spans(*was) || was.Outlasts(left):
+		left = was.WithSerial(cluster.Serial{}).Within(left.WithSerial(cluster.Serial{Issued: 1, Chosen: 1}))
+		k.rights.Store(&left)
+		for l := range k.links {
+			go l.confine()
+		}
+	}
+}
+
+func (k *key) deny(why error) {
+	if k.denial == nil {
+		k.denial = why
+		k.dismiss(why)
+	}
+}
+
+func (k *key) dismiss(why error) {
+	for l := range k.links {
+		go l.dismiss(why) // a busy link must not hold up all keys
+	}
+}
+
+// review ends the links of certificates that have expired or been retired, and forgets idle keys.
+func (ks *keys) review(ctx context.Context) {
+	for checked, tick := ks.member.Newest().File, time.Tick(reviewEvery); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+		file, now := ks.member.Newest().File, time.Now()
+		ks.mu.Lock()
+		ks.inOrder = slices.DeleteFunc(ks.inOrder, func(k *key) bool {
+			if k.rights.Load().ExpiredAt(now.UnixNano()) {
+				k.dismiss(errExpired) // not for good, since this clock may be wrong
+			}
+			forget := len(k.links) == 0 && now.Sub(k.idle) > rememberKey
+			if forget {
+				delete(ks.byCert, k.Credential)
+			}
+			return forget
+		})
+		var suspects []*key
+		if file != checked && file.AdmitsFewer(checked) {
+			suspects = slices.Clone(ks.inOrder)
+		}
+		ks.mu.Unlock()
+		checked = file
+		for _, k := range suspects {
+			if !file.Enrolled(k.Credential) {
+				ks.mu.Lock()
+				k.deny(errRetired)
+				ks.mu.Unlock()
+			}
+		}
+	}
+}
