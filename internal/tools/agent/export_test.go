@@ -20,3 +20,10 @@ func SetTransferTimeout(t *testing.T, d time.Duration) {
 }
 
 const MaxLabelled = maxLabelled
+
+// SetAllLinksBytes is like SetReplyRoom.
+func SetAllLinksBytes(t *testing.T, bytes int64) {
+	usual := allLinksBytes
+	allLinksBytes = bytes
+	t.Cleanup(func() { allLinksBytes = usual })
+}
