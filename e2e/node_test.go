@@ -138,6 +138,7 @@ func TestUpStopsAndReopens(t *testing.T) {
 	if number(g.Value(name)) != 5 || g.Version(name) != 1 || g.Token(name) <= token {
 		t.Errorf("got %q at version %d with token %d, after a write of 5 with token %d", g.Value(name), g.Version(name), g.Token(name), token)
 	}
-	_, err = c.Acquire(ctx, lockledger.Shared(name), lockledger.Once(name))
+	must(t, g.Release(ctx))
+	_, err = c.Acquire(ctx, lockledger.Exclusive(name), lockledger.Once(name))
 	wantError(t, err, lockledger.ErrAlreadyCommitted)
 }
