@@ -1,0 +1,77 @@
+package ledger
+
+import (
+	"unsafe"
+
+	"github.com/lockledger/lockledger/internal/base/prefetch"
+)
+
+// This file keeps a short name and value right behind their record, which saves each grant a second place in memory.
+// All records of a run have the same room for that. It is chosen by the records that the table has when the run begins.
+
+const (
+	recordSize = int(unsafe.Sizeof(record{}))
+	roomStep   = 16
+	// With longer values, finding them takes little of a grant's time, and a wrong choice would waste more.
+	mostRoom = 192
+)
+
+// run is some records, each followed by its room.
+type run struct {
+	bytes []byte
+	room  uint8
+}
+
+func (n *run) at(i int) *record {
+	return (*record)(unsafe.Pointer(&n.bytes[i*(recordSize+int(n.room))])) //nolint:gosec // a record has no pointer, and each step is aligned
+}
+
+func (r *record) isBeside() bool { return uint32(r.nameLen)+r.valueLen <= uint32(r.room) }
+
+// beside is for a record of the table, and not for a copy.
+func (r *record) beside() []byte { return r.span(int(r.nameLen) + int(r.valueLen))[recordSize:] }
+
+// span is a record and up to mostRoom bytes after it.
+func (r *record) span(more int) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(r)), recordSize+more) //nolint:gosec // its run has that many
+}
+
+// fetchWhole loads a record and what probably lies beside it, without waiting to learn how much that is.
+func (t *table) fetchWhole(r *record) byte { return prefetch.Bytes(r.span(int(t.room))) }
+
+func (t *table) addRun(records int) {
+	t.room = bestRoom(t.sample())
+	t.runs = append(t.runs, run{newRun[byte](records*(recordSize+int(t.room))+mostRoom, t.eager), t.room})
+}
+
+// sample returns some written records, from all over the table's runs.
+func (t *table) sample() (sample []*record) {
+	const most = 255 // odd, so that names which take turns are all among them
+	for n := range uint64(most) {
+		if at := slot(n * uint64(t.slots-1) / most); len(t.runs) > 0 && t.at(at).counted {
+			sample = append(sample, t.at(at))
+		}
+	}
+	return sample
+}
+
+// bestRoom is the one that most of a sample fit, among those that take at most a sixteenth more memory than none.
+func bestRoom(sample []*record) (best uint8) {
+	var mostFits, least int
+	for room := 0; room <= mostRoom; room += roomStep {
+		fits, bytes := 0, len(sample)*(recordSize+room)
+		for _, r := range sample {
+			if int(r.nameLen)+int(r.valueLen) <= room {
+				fits++
+			} else {
+				bytes += class(r.blobLen()) + ownerSize
+			}
+		}
+		if room == 0 {
+			least = bytes
+		} else if fits > mostFits && bytes <= least+least/16 {
+			best, mostFits = uint8(room), fits
+		}
+	}
+	return best
+}
