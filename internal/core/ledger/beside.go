@@ -2,8 +2,6 @@ package ledger
 
 import (
 	"unsafe"
-
-	"github.com/lockledger/lockledger/internal/base/prefetch"
 )
 
 // This file keeps a short name and value right behind their record, which saves each grant a second place in memory.
@@ -36,8 +34,18 @@ func (r *record) span(more int) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(r)), recordSize+more) //nolint:gosec // its run has that many
 }
 
-// fetchWhole loads a record and what probably lies beside it, without waiting to learn how much that is.
-func (t *table) fetchWhole(r *record) byte { return prefetch.Bytes(r.span(int(t.room))) }
+// fetchWhole loads records and what probably lies beside them, without waiting to learn how much that is.
+// The fewer instructions a record takes, the more misses overlap, so there is no inner loop.
+func (t *table) fetchWhole(records []*record) (sum byte) {
+	const line = 64
+	last := recordSize + int(t.room) - 1
+	fifth, sixth := min(4*line, last), min(5*line, last)
+	for _, r := range records {
+		b := (*[recordSize + mostRoom]byte)(r.span(mostRoom))
+		sum += b[0] + b[line] + b[2*line] + b[min(3*line, last)] + b[fifth] + b[sixth] + b[last]
+	}
+	return sum
+}
 
 func (t *table) addRun(records int) {
 	t.room = bestRoom(t.sample())

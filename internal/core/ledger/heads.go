@@ -114,7 +114,7 @@ func (l *Ledger) hashEntries() {
 	l.unhashed.n, l.unhashed.echoed = 0, 0
 }
 
-// needHeads is needHead for many records, while no entry waits. After a load, each is headless until its first step.
+// needHeads is needHead for many records, while no entry waits. Most are headless, since a load or a lone release leaves them so.
 func (l *Ledger) needHeads(records []*record) {
 	for _, r := range records {
 		if r.headless {
@@ -124,7 +124,7 @@ func (l *Ledger) needHeads(records []*record) {
 	l.hasher.Flush()
 }
 
-// needHead brings a headless record up to date. After a load or an undo, its entry is not among those that wait.
+// needHead brings a headless record up to date. After a load, an undo or a lone release, its entry is not among those that wait.
 func (l *Ledger) needHead(r *record) {
 	for i := range l.unhashed.n {
 		if l.unhashed.entries[i].record == r {

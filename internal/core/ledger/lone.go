@@ -35,10 +35,9 @@ func (l *Ledger) addLone(r *record, s *session, made uint32, issued date) *lone 
 	return t
 }
 
-func (l *Ledger) removeLone(r *record) {
-	l.lone(r.queue).session = nil
-	l.vacant.add(r.queue)
-	r.queue = 0
+func (l *Ledger) removeLone(t *lone) {
+	l.vacant = append(l.vacant, t.record.queue)
+	t.session, t.record.queue = nil, 0
 }
 
 // requests are a session's open ones. Get and Sorted make lone ones firm, so the general rules cannot miss any.
@@ -109,7 +108,7 @@ func (l *Ledger) undoLone(r *record, kind lock.Kind, op uint64, u *stepUndo) {
 	open := &u.session.requests.lone
 	next := open.Take(op)
 	if kind.Draws() {
-		l.removeLone(r)
+		l.removeLone(l.lone(r.queue))
 		return
 	}
 	t := l.addLone(r, u.session, u.made, u.issued)

@@ -30,23 +30,25 @@ func (l *Ledger) resume() {
 	l.runReady()
 }
 
-func (l *Ledger) take(u *upcoming) {
+func (l *Ledger) take(u *upcoming, hashes []hashed) {
 	s, op := u.frame.session, &u.op
-	if l.enterFrame(u.frame); u.broken || asks(op) && op.Number <= s.lastOp {
+	if u.frame != l.frame {
+		l.enterFrame(u.frame)
+	}
+	if u.broken || asks(op) && op.Number <= s.lastOp {
 		l.answer(s, op.Number, wire.Nonsense)
 		return
-	}
-	if asks(op) {
+	} else if asks(op) {
 		s.lastOp = op.Number
+		l.lookUp(op, hashes)
 	}
-	l.lookUp(u)
 	answer, taken := wire.Answer(0), false
 	if l.General = bits.RotateLeft64(l.General, 1); l.General&1 == 0 {
-		answer, taken = l.takeExpress(s, op, u.hashes)
+		answer, taken = l.takeExpress(s, op, hashes)
 	}
 	if !taken {
 		s.charge(0) // so that no limit sees which of the earlier operations were express
-		answer = l.do(s, op, u.hashes)
+		answer = l.do(s, op, hashes)
 	}
 	if answer != 0 {
 		l.answer(s, op.Number, answer)
@@ -62,11 +64,8 @@ func (l *Ledger) take(u *upcoming) {
 // asks reports whether an operation is a new request, whose number must rise.
 func asks(op *wire.Op) bool { return len(op.Claims) > 0 && op.Verb != wire.Look }
 
-// enterFrame must come before each operation that runs in order.
+// enterFrame must come before a frame's first operation that runs in order.
 func (l *Ledger) enterFrame(f *framed) {
-	if f == l.frame {
-		return
-	}
 	if l.frame != nil {
 		l.frame.session.charge(0)
 	}
@@ -74,11 +73,8 @@ func (l *Ledger) enterFrame(f *framed) {
 }
 
 // lookUp finds an operation's records once, for all the rules that ask.
-func (l *Ledger) lookUp(u *upcoming) {
-	if u.namesID() {
-		l.search = u.search
-	}
-	for i := range u.hashes {
-		l.table.settle(u.op.Claims[i].Name, &u.hashes[i])
+func (l *Ledger) lookUp(op *wire.Op, hashes []hashed) {
+	for i := range hashes {
+		l.table.settle(op.Claims[i].Name, &hashes[i])
 	}
 }
