@@ -124,3 +124,51 @@ func TestSlotsFillEachRunInTurn(t *testing.T) {
 		}
 	}
 }
+
+// Values move to and from their records' room, in runs that have different rooms.
+func TestValuesOfAnySizeSurviveMovesAndRemovals(t *testing.T) {
+	const records = 8 * shortestRun
+	var table table
+	table.init()
+	random, values := rand.New(rand.NewPCG(1, 3)), make([][]byte, records)
+	name := func(n int) []byte { return fmt.Appendf(nil, "%0*d", 1+n%3*6, n) }
+	hash := func(n int) hashed { return hashed{hash: uint64(n) * 0x9e3779b97f4a7c15} }
+	set := func(n, size int) {
+		values[n] = bytes.Repeat([]byte{byte(random.Uint32())}, size)
+		table.setValue(table.at(table.ensure(name(n), hash(n))), values[n])
+	}
+	for n := range records {
+		set(n, []int{128, 140}[min(n/shortestRun, 1)])
+	}
+	if first, second, last := table.runs[0].room, table.runs[1].room, table.room; first != 0 || second != 144 || last != 160 {
+		t.Errorf("the runs have rooms of %d, %d and %d bytes", first, second, last)
+	}
+	for i := range 4 * records {
+		if n := random.IntN(records); random.IntN(5) > 0 {
+			set(n, []int{0, 8, 125 + random.IntN(40), 1000, wire.LongValue}[random.IntN(5)])
+		} else if values[n] != nil {
+			table.remove(table.find(name(n), hash(n)).slot, hash(n).hash)
+			values[n] = nil
+		}
+		if i%1000 == 0 {
+			table.tidy()
+		}
+	}
+	for n, want := range values {
+		if r := table.find(name(n), hash(n)); (r == nil) != (want == nil) || r != nil && !bytes.Equal(table.value(r), want) {
+			t.Fatalf("record %d is lost or has another value", n)
+		}
+	}
+}
+
+func TestRecordsGetNoRoomThatMostWouldWaste(t *testing.T) {
+	for want, sizes := range map[uint8][]uint32{0: {2000, 300}, 32: {8, 8, 8, 8, 8, 20, 128}, 144: {128, 120}} {
+		var sample []*record
+		for _, size := range sizes {
+			sample = append(sample, &record{nameLen: 12, valueLen: size})
+		}
+		if got := bestRoom(sample); got != want {
+			t.Errorf("values of %v bytes get %d, want %d", sizes, got, want)
+		}
+	}
+}
