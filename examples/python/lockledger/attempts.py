@@ -1,8 +1,7 @@
 """When a job may be tried again."""
 
 import random
-import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from .clock import Deadline
@@ -27,13 +26,13 @@ class Attempts:
         self.doubt: AgentError | None = None  # the outcome of a write that may have been saved
         self.in_job = False  # an error is the caller's own
 
-    def run(self, attempt: Callable[[], T]) -> T:
+    async def run(self, attempt: Callable[[], Awaitable[T]], sleep: Callable[[float], Awaitable[None]]) -> T:
         """Returns the result of the first attempt that succeeds."""
         longest = _FIRST_PAUSE
         retrying: Deadline | None = None  # it counts from the first failure
         while True:
             try:
-                return attempt()
+                return await attempt()
             except AgentError as error:
                 if self.in_job or is_interruption(error) or error.code == "already_exists" or error.reason in _SETTLED:
                     raise
@@ -44,5 +43,5 @@ class Attempts:
                     raise self.doubt or error  # any other error would say that nothing was written
             if self.deadline.within(2 * longest):
                 longest = _FIRST_PAUSE
-            time.sleep(random.SystemRandom().uniform(longest / 2, longest))
+            await sleep(random.SystemRandom().uniform(longest / 2, longest))
             longest = min(2 * longest, _LONGEST_PAUSE)

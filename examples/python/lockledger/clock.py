@@ -1,15 +1,15 @@
 """The clock that measures leases and deadlines."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
+_CLOCK = getattr(time, "CLOCK_BOOTTIME", getattr(time, "CLOCK_MONOTONIC", None))
 _LONGEST_WAIT = (2**31 - 1) // 1000  # poll takes milliseconds in 32 bits, which is 24 days
 
 
 def now() -> float:
     """Returns seconds that run on while the machine sleeps, as leases do. Windows has only a clock that may not."""
-    clock = getattr(time, "CLOCK_BOOTTIME", getattr(time, "CLOCK_MONOTONIC", None))
-    return time.monotonic() if clock is None else time.clock_gettime(clock)
+    return time.monotonic() if _CLOCK is None else time.clock_gettime(_CLOCK)
 
 
 def limit_of(timeout: float | None) -> float | None:
@@ -27,13 +27,13 @@ class Instant:
         """Returns how many seconds ago it was."""
         return now() - self._at
 
-    def by_clock(self, read: Callable[[], float], same_machine: bool) -> float:
+    async def by_clock(self, read: Callable[[], Awaitable[float]], same_machine: bool) -> float:
         """Returns its time by another clock: the earliest that a reading allows, so that nothing later is before it.
 
         A clock on the same machine is taken to agree with ours, unless the reading shows otherwise.
         """
         least = self.age()
-        theirs = read()
+        theirs = await read()
         earliest = theirs - self.age()
         return self._time_of_day if same_machine and earliest <= self._time_of_day <= theirs - least else earliest
 
@@ -45,7 +45,7 @@ class Deadline:
         self._at = None if timeout is None else now() + timeout
 
     def left(self) -> float | None:
-        """Returns the timeout for the next step. It is never zero, which a socket takes for another mode."""
+        """Returns the timeout for the next step. It is never zero."""
         return None if self._at is None else limit_of(max(self._at - now(), 0.001))
 
     def within(self, seconds: float) -> bool:

@@ -2,30 +2,29 @@
 
 from __future__ import annotations
 
+import asyncio
 import threading
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, NoReturn
 
+from .blocking import finish
 from .clock import now
 from .errors import AgentError, is_interruption, note_grant
-from .loss import Loss
+from .link import Granted
+from .loss import AsyncLoss, Loss, seen_lost
 from .owner import Owner
 from .requests import Change, Records, text_of
 
+Call = Callable[[str, object, float | None], Awaitable[Any]]
 
-class Grant:
-    """Locks that are held. Leaving a `with` block releases them, unless they were committed.
 
-    The threads of the process that took it may share it. Every use in another process raises RuntimeError.
-    """
+class Held:
+    """What Grant and AsyncGrant have in common."""
 
-    def __init__(
-        self, call: Callable[[str, object, float | None], Any], grant: str, records: Records, valid_until: float
-    ) -> None:
-        self._call, self._grant, self._records = call, {"grant": grant}, records
+    def __init__(self, call: Call, reply: Granted) -> None:
+        self._call, self._grant, self._hold = call, {"grant": reply["grant"]}, reply.hold
+        self._records: Records = reply["records"]
         self._owner = Owner()
-        self._lost = Loss(self._owner, valid_until)
         self._writing = threading.RLock()  # a write is either in the commit or refused
         self._writes: list[Change] = []  # a list, so that the agent sees and refuses a record that is set twice
         self._kept: list[str] = []
@@ -34,43 +33,36 @@ class Grant:
         self._job_over = False
         self._missed: str | None = None  # a record that a step asked for in vain, even if the job has hidden that
         self._saving = threading.RLock()
-        self._in_save = False  # under that lock, so only a signal handler can find it set
+        self._in_save = False  # under that lock, so only a signal handler or another task can find it set
         self._saved_by: str | None = None  # the call that has saved the grant's outcome
         self._doubt: AgentError | None = None  # the outcome of such a call that may have been saved
         self._ended = False
         self.released = False  # given back without a commit, before it was lost
-        try:
-            self._lost.put_off(lambda method, timeout: call(method, self._grant, timeout))
-        except BaseException:
-            self.release()  # nobody will have this object, and a thread that has started would renew it
-            raise
+        self._hold.kept = True  # last, or a grant that nobody has got would be renewed
 
     def remaining(self) -> float:
         """Returns for how many seconds nobody else can have the records: zero once the grant is lost."""
-        left = self._lost.at - now()
-        return 0 if self._lost.is_set() else max(0, left)
-
-    @property
-    def lost(self) -> threading.Event:
-        """Is set before anyone else can have the records, or once the grant has ended."""
         self._owner.require_for_work()
-        return self._lost
+        left = self._hold.until - now()
+        return 0 if seen_lost(self._hold) else max(0, left)
 
     def text(self, name: str) -> str | None:
         """Returns the value as it was granted: None for a record that has none."""
-        with self._reading(name):
-            return text_of(self._records, name)
+        text: str | None = self._read(name, text_of)
+        return text
 
     def token(self, name: str) -> int:
         """Returns the fencing token: a later holder has a higher one."""
-        with self._reading(name):
-            return int(self._records[name]["token"])
+        return int(self._read(name, dict.__getitem__)["token"])
 
-    @contextmanager
-    def _reading(self, name: str) -> Iterator[None]:
+    def version(self, name: str) -> int:
+        """Returns the version as it was granted. Each write gives a new one."""
+        return int(self._read(name, dict.__getitem__)["version"])
+
+    def _read(self, name: str, read: Callable[[Records, str], Any]) -> Any:
         self._owner.require_for_work()
         try:
-            yield
+            return read(self._records, name)
         except (KeyError, ValueError, TypeError):
             self._missed = repr(name)
             raise
@@ -88,9 +80,8 @@ class Grant:
 
         A job of `update` that writes any of its exclusive records must set, delete or keep each of them.
         """
-        with self._reading(name), self._writing:
-            if name not in self._records:
-                raise KeyError(name)
+        self._read(name, dict.__getitem__)
+        with self._writing:
             self._kept.append(name)
 
     def _write(self, write: Change) -> None:
@@ -122,26 +113,14 @@ class Grant:
             self._job_over = True
             return not (self._saved_by or self._doubt or self.released)
 
-    def commit(self) -> None:
-        """Saves all that has been set, or none of it: none once `lost` was seen set. A repeat has the first outcome."""
-        self._save("Commit")
-
-    def mark_done(self) -> None:
-        """Saves the `once` id as done, in place of commit. It is for a job whose work is all outside lockledger."""
-        self._save("MarkDone")
-
-    def mark_failed(self) -> None:
-        """Saves the `once` id as failed, and none of what has been set. A repeat of the job gets "job-failed"."""
-        self._save("MarkFailed")
-
-    def _save(self, method: str) -> None:
+    async def _save(self, method: str) -> None:
         self._owner.require()
         with self._saving:
             if self._in_save:
-                raise AgentError("unknown", "a signal handler has interrupted the commit")
+                raise AgentError("unknown", "another commit of the grant is under way, or was interrupted")
             try:
                 self._in_save = True
-                self._save_once(method)
+                await self._save_once(method)
             except AgentError as error:
                 if not is_interruption(error):
                     note_grant(error, self._owner)
@@ -149,7 +128,7 @@ class Grant:
             finally:
                 self._in_save = False
 
-    def _save_once(self, method: str) -> None:
+    async def _save_once(self, method: str) -> None:
         fails = method == "MarkFailed"
         if self._doubt:
             raise self._doubt
@@ -165,8 +144,8 @@ class Grant:
             raise refusal
         # The agent holds on for longer, and would save the part of a job that stopped for the loss.
         # One that has not seen it is whole, however late, and the agent knows whether the locks have lasted.
-        if self._lost.known and not fails:
-            self.release()
+        if self._hold.known and not fails:
+            await self._release()
             raise AgentError("aborted", "the grant is lost")
         if self._missed and not fails:
             raise AgentError("invalid_argument", f"a step of the job has failed: it cannot read {self._missed}")
@@ -177,34 +156,105 @@ class Grant:
                 self._require_whole()
             self._doubt = AgentError("unknown", "the commit was interrupted")
         try:
-            self._call(method, dict(self._grant, writes=self._writes) if method == "Commit" else self._grant, None)
+            body = dict(self._grant, writes=self._writes) if method == "Commit" else self._grant
+            await self._call(method, body, None)
         except AgentError as error:
             if not is_interruption(error):
                 self._doubt = error if error.code == "unknown" else None
             raise
         self._ended, self._saved_by, self._doubt = True, method, None  # ended first, so no write slips in
-        self._lost.set()
+        self._hold.lose()
 
-    def release(self) -> None:
-        """Gives the locks back. It does nothing after a commit, and needs no reply: without renewals they go anyway."""
+    async def _release(self) -> None:
         self._owner.require()
         if not self._ended:
-            self._ended, self.released = True, not self._lost.is_set()
-            self._lost.set()
+            self._ended, self.released = True, not seen_lost(self._hold)
+            self._hold.lose()
             try:
-                self._call("Release", self._grant, 5)
+                await self._call("Release", self._grant, None)
             except AgentError as error:
                 if is_interruption(error):
                     raise
+
+    async def _leave(self) -> None:
+        if self._owner.is_here():  # a forked child leaves its parent's block when it exits
+            await self._release()
+
+    def __reduce__(self) -> NoReturn:
+        self._owner.note_refusal()  # a process pool shows this error only to a job that reads its futures
+        raise RuntimeError("a grant cannot be copied or sent to another process: send its values and tokens")
+
+
+class Grant(Held):
+    """Locks that are held. Leaving a `with` block releases them, unless they were committed.
+
+    The threads of the process that took it may share it. Every use in another process raises RuntimeError.
+    """
+
+    _loss: Loss | None = None
+
+    @property
+    def lost(self) -> threading.Event:
+        """Is set before anyone else can have the records, or once the grant has ended."""
+        self._owner.require_for_work()
+        self._loss = self._loss or Loss(self._owner, self._hold)
+        return self._loss
+
+    def commit(self) -> None:
+        """Saves all that has been set, or none of it: none once `lost` was seen set. A repeat has the first outcome."""
+        finish(self._save("Commit"))
+
+    def mark_done(self) -> None:
+        """Saves the `once` id as done, in place of commit. It is for a job whose work is all outside lockledger."""
+        finish(self._save("MarkDone"))
+
+    def mark_failed(self) -> None:
+        """Saves the `once` id as failed, and none of what has been set. A repeat of the job gets "job-failed"."""
+        finish(self._save("MarkFailed"))
+
+    def release(self) -> None:
+        """Gives the locks back. It does nothing after a commit, and needs no reply: without renewals they go anyway."""
+        finish(self._release())
 
     def __enter__(self) -> Grant:
         self._owner.require_for_work()
         return self
 
     def __exit__(self, *_: object) -> None:
-        if self._owner.is_here():  # a forked child leaves its parent's block when it exits
-            self.release()
+        finish(self._leave())
 
-    def __reduce__(self) -> NoReturn:
-        self._owner.note_refusal()  # a process pool shows this error only to a job that reads its futures
-        raise RuntimeError("a grant cannot be copied or sent to another process: send its values and tokens")
+
+class AsyncGrant(Held):
+    """A Grant for the tasks of the event loop that took it. Leaving an `async with` block releases it."""
+
+    _loss: AsyncLoss | None = None
+
+    @property
+    def lost(self) -> asyncio.Event:
+        """Is set before anyone else can have the records, or once the grant has ended."""
+        self._owner.require_for_work()
+        self._loss = self._loss or AsyncLoss(self._owner, self._hold)
+        return self._loss
+
+    async def commit(self) -> None:
+        """Is like Grant.commit."""
+        await self._save("Commit")
+
+    async def mark_done(self) -> None:
+        """Is like Grant.mark_done."""
+        await self._save("MarkDone")
+
+    async def mark_failed(self) -> None:
+        """Is like Grant.mark_failed."""
+        await self._save("MarkFailed")
+
+    async def release(self) -> None:
+        """Is like Grant.release."""
+        await self._release()
+
+    async def __aenter__(self) -> AsyncGrant:
+        self._owner.require_for_work()
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self._leave()

@@ -1,72 +1,64 @@
-"""Keeps a grant alive, and tells its holder when it is lost."""
+"""Tells a holder when its grant is lost."""
 
+import asyncio
 import contextlib
+import math
 import threading
-from collections.abc import Callable
-from typing import Any
+from typing import Literal
 
-from .clock import limit_of, now
-from .errors import AgentError
+from .clock import Deadline, now
 from .owner import Owner
+from .stream import Hold
 
-# Makes a call about one grant, given the method and a timeout.
-GrantCall = Callable[[str, float | None], Any]
+
+def seen_lost(hold: Hold) -> bool:
+    """Reads the clock, since after a pause the job may run before the stream does. The loss is then known."""
+    if not hold.known and now() >= hold.until:
+        hold.lose()
+    return hold.known
 
 
 class Loss(threading.Event):
-    """Is set when a grant is lost or has ended.
+    """Is set when a grant is lost or has ended."""
 
-    It reads the clock whenever it is asked, since after a pause the caller may run before its own threads do.
-    """
-
-    def __init__(self, owner: Owner, at: float) -> None:
+    def __init__(self, owner: Owner, hold: Hold) -> None:
         super().__init__()
-        self._owner = owner
-        self.at = at  # when the agent's promise runs out
-        self.known = False  # the job has seen it, or the grant is known to be over
+        self._owner, self._hold = owner, hold
+        hold.wakers.append(super().set)
 
     def set(self) -> None:
         self._owner.require()
-        self.known = True
-        super().set()
+        self._hold.lose()
 
     def is_set(self) -> bool:
-        return self.wait(0)
+        self._owner.require_for_work()
+        return seen_lost(self._hold)
 
     def wait(self, timeout: float | None = None) -> bool:
+        deadline = Deadline(timeout)
+        while not self.is_set() and not deadline.within(0):
+            super().wait(min(self._hold.until - now(), deadline.left() or math.inf))
+        return self._hold.known
+
+
+class AsyncLoss(asyncio.Event):
+    """Is set when a grant is lost or has ended."""
+
+    def __init__(self, owner: Owner, hold: Hold) -> None:
+        super().__init__()
+        self._owner, self._hold = owner, hold
+        hold.wakers.append(super().set)
+
+    def set(self) -> None:
+        self._owner.require()
+        self._hold.lose()
+
+    def is_set(self) -> bool:
         self._owner.require_for_work()
-        if self._lapses(limit_of(timeout)) or self._lapses(0):
-            self.set()
-        return self.known
+        return seen_lost(self._hold)
 
-    def _lapses(self, within: float | None) -> bool:
-        """Waits as wait does, but does not count as telling the job."""
-        if now() >= self.at:
-            super().set()
-        return super().wait(within)
-
-    def put_off(self, call: GrantCall) -> None:
-        """Starts the threads that watch and renew the grant until this is set."""
-        threading.Thread(target=self._watch, args=(call,), daemon=True).start()
-        threading.Thread(target=self._renew, args=(call,), daemon=True).start()
-
-    def _watch(self, call: GrantCall) -> None:
-        while True:
-            try:
-                call("Watch", None)
-            except AgentError as error:
-                # An agent that is full still holds the locks. One that gives no answer has died.
-                if error.code == "unavailable" and not error.__cause__:
-                    if self._lapses((self.at - now()) / 3):
-                        return
-                    continue
-            return self.set()
-
-    def _renew(self, call: GrantCall) -> None:
-        # The timeouts cover an agent that hangs, and so never answers Watch.
-        while not self._lapses((self.at - now()) / 3) and (left := self.at - now()) > 0.01:
-            sent = now()
-            with contextlib.suppress(AgentError):  # what was promised still stands
-                self.at = sent + int(call("Renew", left / 2)["validMs"]) / 1000
-        self.at = 0
-        self._lapses(0)
+    async def wait(self) -> Literal[True]:
+        while not self.is_set():
+            with contextlib.suppress(asyncio.TimeoutError):
+                await asyncio.wait_for(super().wait(), self._hold.until - now())
+        return True

@@ -1,18 +1,29 @@
 """Ties a grant to the process that took it."""
 
+import itertools
 import mmap
 import os
+from collections.abc import Iterator
+
+_free: dict[int, Iterator[tuple[mmap.mmap, int]]] = {}  # by process id
+
+
+def _shared_byte(pid: int) -> tuple[mmap.mmap, int]:
+    """Returns a byte that forked children will share. A page for each would cost more than the rest of a grant."""
+    while not (byte := next(_free.get(pid, iter(())), None)):
+        _free[pid] = zip(itertools.repeat(mmap.mmap(-1, mmap.PAGESIZE)), range(mmap.PAGESIZE))
+    return byte
 
 
 class Owner:
     """The process that made this object.
 
-    A fork copies a grant but not its threads. The copy would soon report a false loss, and its writes would go nowhere.
+    A fork copies a grant but not its stream. The copy would soon report a false loss, and its writes would go nowhere.
     """
 
     def __init__(self) -> None:
         self._pid = os.getpid()
-        self._refused = mmap.mmap(-1, 1)  # forked children share this byte
+        self._page, self._refused = _shared_byte(self._pid)
 
     def is_here(self) -> bool:
         """Reports whether the caller is that process."""
@@ -31,10 +42,10 @@ class Owner:
 
     def note_refusal(self) -> None:
         """Notes that a part of the job was refused the grant."""
-        self._refused[0] = 1
+        self._page[self._refused] = 1
 
     def refusal(self) -> RuntimeError | None:
         """Returns an error if a part of the job was refused the grant, in any process."""
-        if self._refused[0] == 0:
+        if self._page[self._refused] == 0:
             return None
         return RuntimeError("the job tried to use its grant in another process, so no record was written")

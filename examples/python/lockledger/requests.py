@@ -1,9 +1,8 @@
 """The parts of requests and replies that callers give and get."""
 
-import json
 from collections.abc import Mapping
 from datetime import datetime
-from typing import Any, TypedDict
+from typing import Any, NamedTuple, TypedDict
 
 Records = dict[str, dict[str, str]]
 
@@ -39,6 +38,13 @@ class Change(TypedDict, total=False):
     if_exists: bool
 
 
+class Record(NamedTuple):
+    """A record as it was read. `text` is None if it has no value, and `version` is for `if_version`."""
+
+    text: str | None
+    version: int
+
+
 def with_id(request: Mapping[str, object], once: str | None, issued: Issued | None) -> dict[str, object]:
     """Returns request with a job's id and date, where they are given."""
     return dict(request, **{key: value for key, value in (("once", once), ("issued", issued)) if value is not None})
@@ -53,9 +59,13 @@ def as_json(value: object) -> str:
     return value.isoformat()
 
 
-def copy_of(request: Mapping[str, object]) -> Any:
-    """Returns request as it would be sent now, so that every attempt sends the same, whatever the caller changes."""
-    return json.loads(json.dumps(dict(request), default=as_json))
+def copy_of(value: Any) -> Any:
+    """Returns value as it would be sent now, so that every attempt sends the same, whatever the caller changes."""
+    if isinstance(value, (list, tuple)):
+        return [part if type(part) is str else copy_of(part) for part in value]
+    if isinstance(value, dict):
+        return {key: part if type(part) is str else copy_of(part) for key, part in value.items()}
+    return value
 
 
 def text_of(records: Records, name: str) -> str | None:

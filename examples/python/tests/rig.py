@@ -16,6 +16,8 @@ from unittest import mock
 
 from lockledger import Agent, AgentError, Grant
 
+from .relay import Filter, Relay, unchanged
+
 scratch = tempfile.TemporaryDirectory()
 BINARY, CLUSTER = f"{scratch.name}/lockledger", f"{scratch.name}/c"
 SOCKET = f"{CLUSTER}/worker/agent.sock"
@@ -83,6 +85,11 @@ class AgentTest(unittest.TestCase):
         with self.assertRaises(AgentError) as caught:
             yield
         self.assertEqual((caught.exception.code, caught.exception.reason), (code, reason), caught.exception)
+
+    def relay(self, on_call: Filter = unchanged, on_answer: Filter = unchanged) -> Relay:
+        relay = Relay(f"{tempfile.mkdtemp(dir=scratch.name)}/relay", SOCKET, on_call, on_answer)
+        self.addCleanup(relay.close)
+        return relay
 
     def worker(self, source: str) -> "subprocess.Popen[str]":
         """Runs source in a process of its own, with `agent` defined."""

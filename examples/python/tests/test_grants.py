@@ -4,9 +4,8 @@ import contextlib
 import signal
 import threading
 from collections.abc import Callable
-from typing import Any
 
-from lockledger import Agent, AgentError, Change, Grant
+from lockledger import Agent, AgentError, Change, Grant, wire
 
 from .rig import SOCKET, AgentTest, Deaf, agent, suspended
 
@@ -86,24 +85,19 @@ class GrantsTest(AgentTest):
     def test_a_grant_that_is_reported_lost_is_never_committed(self) -> None:
         with agent.acquire({"exclusive": ["half"], "once": "half", "hold_ms": 60_000}) as grant:
             grant.set("half", "a job")
-            grant.lost.set()  # as when Watch fails, while the agent still holds the locks
+            grant.lost.set()  # as when its time runs out, while the agent still holds the locks
             with self.assertRaisesRegex(AgentError, "^aborted"):
                 grant.commit()
         self.assertEqual(agent.get(["half"]), [None])
         agent.update({"exclusive": ["half"], "once": "half"}, lambda grant: None)
 
-    def test_a_watch_that_is_refused_is_opened_again_and_loses_nothing(self) -> None:
-        watches = threading.Semaphore(0)
-
-        class Full(Agent):
-            def call(self, method: str, body: object, timeout: float | None = None) -> Any:
-                if method != "Watch":
-                    return super().call(method, body, timeout)
-                watches.release()
-                raise AgentError("unavailable", "the agent is full")
-
-        with Full(SOCKET).acquire({"exclusive": ["unwatched"]}) as grant:
-            self.assertTrue(watches.acquire(timeout=10) and watches.acquire(timeout=10))
+    def test_a_renew_that_gets_no_answer_is_sent_again_and_loses_nothing(self) -> None:
+        relay = self.relay(
+            lambda kind, body: None if relay.kinds.count(wire.RENEW) == 1 and kind == wire.RENEW else body
+        )
+        with Agent(relay.path).acquire({"exclusive": ["stuck"], "hold_ms": 10_000, "lease_ms": 15_000}) as grant:
+            while relay.kinds.count(wire.RENEW) < 2:
+                self.assertFalse(grant.lost.wait(0.05))
             grant.commit()
 
     def test_a_grant_is_lost_as_soon_as_the_agent_dies(self) -> None:

@@ -130,14 +130,14 @@ class ResultsTest(AgentTest):
             except ValueError as error:
                 errors.append(error)
 
-        def commit_late(grant: Grant) -> None:
+        async def commit_late(grant: Grant, method: str) -> None:
             thread = threading.Thread(target=leftover)
             thread.start()
             thread.join()
-            commit(grant)
+            await commit(grant, method)
 
-        commit = Grant.commit
-        with mock.patch.object(Grant, "commit", commit_late):
+        commit = Grant._save
+        with mock.patch.object(Grant, "_save", commit_late):
             agent.update({"exclusive": ["leftover"]}, grants.append)
         leftover()
         self.assertEqual((len(errors), agent.get(["leftover"])), (2, [None]))

@@ -1,5 +1,6 @@
 """Whose an error is, what it says was written, and what calls take from their process."""
 
+import asyncio
 import signal
 import socket
 import threading
@@ -10,11 +11,10 @@ from pathlib import Path
 from typing import Any
 from unittest import mock
 
-from lockledger import Agent, AgentError, Change, Grant
+from lockledger import Agent, AgentError, Change, Grant, wire
 from lockledger.attempts import Attempts
-from lockledger.sockets import Share
-from lockledger.turns import Turn
 
+from .relay import CUT
 from .rig import CLUSTER, SOCKET, AgentTest, Program, agent, never, scratch
 
 ADD: list[Change] = [{"name": "unsent", "add": 1}]
@@ -65,7 +65,7 @@ class TransportTest(AgentTest):
                 agent.apply([{"name": "timed", "add": 1}], "timed", timeout=1)
 
     def test_pauses_grow_while_a_job_is_refused(self) -> None:
-        with mock.patch("lockledger.attempts.time") as time, self.assertRaises(StopIteration):
+        with mock.patch("lockledger.agent.time") as time, self.assertRaises(StopIteration):
             time.sleep.side_effect = [None] * 9
             Agent(SOCKET + ".gone").apply(ADD)
         pauses = [call.args[0] for call in time.sleep.call_args_list]
@@ -80,9 +80,13 @@ class TransportTest(AgentTest):
             with self.assert_fails("unavailable"):
                 Agent(mute.getsockname()).apply(ADD, retry_for=0)
             mute.listen()
-            threading.Thread(target=lambda: mute.accept()[0].close()).start()
-            with self.assert_fails("unknown"):
+            threading.Thread(target=lambda: [mute.accept()[0].close() for _ in range(2)]).start()
+            with self.assert_fails("unavailable"):
                 Agent(mute.getsockname()).apply(ADD, retry_for=0)
+        relay = self.relay(lambda kind, body: CUT if kind == wire.APPLY else body)
+        with self.assert_fails("unknown"):
+            Agent(relay.path).apply(ADD)
+        self.assertEqual(relay.kinds.count(wire.APPLY), 1)
 
     def test_the_agent_is_reached_on_tcp_with_its_token_which_no_error_shows(self) -> None:
         tcp = Program("agent", "--profile", f"{CLUSTER}/worker", "--listen", "127.0.0.1:0")
@@ -156,7 +160,7 @@ class TransportTest(AgentTest):
         with agent.acquire({"exclusive": ["sought"], "hold_ms": 60_000}):
             self.assertEqual(self.output_of(source), "[None]")
 
-    def test_calls_that_wait_for_a_file_keep_their_order(self) -> None:
+    def test_more_waiters_than_files_keep_their_order(self) -> None:
         source = """
             import resource
             from concurrent.futures import ThreadPoolExecutor
@@ -166,15 +170,22 @@ class TransportTest(AgentTest):
                 for n in range(100):
                     pool.submit(agent.update, {"exclusive": ["ordered"]}, lambda _, n=n: runs.append(n))
                     time.sleep(0.01)
-            # Up to 16 can get their files at once, and reach the agent in any order.
+            # The pool's threads may start late.
             print(len(runs), [n for place, n in enumerate(runs) if n - place > 16])
         """
         self.assertEqual(self.output_of(source), "100 []")
 
-    def test_a_call_that_must_not_wait_is_busy_behind_one_that_waits_for_a_file(self) -> None:
-        self.addCleanup(Turn(Share.ACQUIRE, {"tried": True}).leave)
-        with self.assert_fails("failed_precondition", "busy"):
-            agent.acquire({"exclusive": ["tried"], "no_wait": True}, timeout=2)
+    def test_a_holder_can_read_a_record_that_its_waiting_reads_name(self) -> None:
+        source = """
+            import resource, threading
+            resource.setrlimit(resource.RLIMIT_NOFILE, (64, 64))
+            with agent.acquire({"exclusive": ["read by all"]}):
+                for _ in range(300):
+                    threading.Thread(target=agent.get, args=(["read by all", "rate"],), daemon=True).start()
+                time.sleep(0.5)
+                print(agent.get(["rate"], timeout=20))
+        """
+        self.assertEqual(self.output_of(source), "[None]")
 
     def test_a_call_that_must_not_wait_gets_a_file_beside_waiters(self) -> None:
         source = """
@@ -189,24 +200,16 @@ class TransportTest(AgentTest):
         with agent.acquire({"exclusive": [f"taken/{n}" for n in range(64)], "hold_ms": 60_000}):
             self.assertEqual(self.output_of(source), "None")
 
-    def test_a_call_that_waits_for_its_turn_searches_its_line_once(self) -> None:
-        self.addCleanup(Turn(Share.ACQUIRE, {"lined": True}).leave)
-        with mock.patch.object(Turn, "ahead", autospec=True, side_effect=Turn.ahead) as ahead:
-            with self.assert_fails("unavailable"):
-                agent.call("Get", {"names": ["lined"]}, timeout=0.5)
-        searcher = next(call for call in ahead.call_args_list if "lined" in call.args[0]._claims)
-        self.assertEqual(ahead.call_args_list.count(searcher), 1)
-
     def test_the_time_for_retries_counts_from_the_first_failure(self) -> None:
         failures = [AgentError("unavailable", "the agent has restarted")]
 
-        def attempt() -> str:
+        async def attempt() -> str:
             if failures:
                 time.sleep(1.1)
                 raise failures.pop()
             return "done"
 
-        self.assertEqual(Attempts(False, 1, None).run(attempt), "done")
+        self.assertEqual(asyncio.run(Attempts(False, 1, None).run(attempt, asyncio.sleep)), "done")
 
     def test_more_holders_than_files_all_commit(self) -> None:
         source = """
@@ -222,4 +225,13 @@ class TransportTest(AgentTest):
 
     def test_a_call_can_be_made_as_the_program_exits(self) -> None:
         self.output_of("import atexit; atexit.register(agent.apply, [{'name': 'at exit', 'add': 1}])")
-        self.assertEqual(agent.get(["at exit"]), ["1"])
+        self.output_of(
+            """
+            import atexit, threading
+            def refuse(_):
+                raise RuntimeError("can't create new thread at interpreter shutdown")  # as from Python 3.12
+            threading.Thread.start = refuse
+            atexit.register(agent.apply, [{'name': 'at exit', 'add': 1}])
+            """
+        )
+        self.assertEqual(agent.get(["at exit"]), ["2"])

@@ -3,9 +3,10 @@
 import { types } from "node:util";
 import { Attempts } from "./attempts.js";
 import { type ChangesOptions, type Commit, commitsIn, contentOf, type Written } from "./changes.js";
-import { Instant, now } from "./clock.js";
+import { Instant } from "./clock.js";
 import { AgentError, isAboutAnotherID } from "./errors.js";
 import { beginJob, endJob, Grant, isIncomplete } from "./grant.js";
+import { held, Link } from "./link.js";
 import { firstNotPlain } from "./plain.js";
 import {
   type Calls,
@@ -15,17 +16,21 @@ import {
   type Issued,
   type JobID,
   type Locks,
+  type Read,
+  rowOf,
   textOf,
   withOwnFields,
 } from "./requests.js";
-import { type Address, Transport } from "./transport.js";
+import { type Address, localRoute } from "./route.js";
+import type { Hold } from "./stream.js";
+import { Request } from "./wire.js";
 
-export type { ChangesOptions, Commit, Written };
+export type { ChangesOptions, Commit, Read, Written };
 export { type Address, AgentError, type Change, Grant, type Issued, type JobID, type Locks };
 
-/** A client of `lockledger agent`. */
+/** A client of `lockledger agent`. Thousands of its calls can be under way at once. */
 export class Agent {
-  readonly #transport: Transport;
+  readonly #link: Link;
   readonly #label: string | undefined;
   readonly #sameMachine: boolean;
 
@@ -34,7 +39,7 @@ export class Agent {
    * `lockledger locks` shows the label beside this client's locks, in place of the agent's own.
    */
   constructor(at: Address, { label }: { label?: string } = {}) {
-    this.#transport = new Transport(at);
+    this.#link = Link.of(localRoute(at));
     this.#label = label;
     this.#sameMachine = typeof at === "string";
   }
@@ -42,14 +47,24 @@ export class Agent {
   /** Makes one of the calls in agent.proto, once. */
   call<M extends keyof Calls>(method: M, body: Calls[M][0], signal?: AbortSignal): Promise<Calls[M][1]> {
     const labelled = this.#label && ["Acquire", "Apply", "Get"].includes(method);
-    return this.#transport.call(method, labelled ? { label: this.#label, ...withOwnFields(body) } : body, signal);
+    try {
+      const request = new Request(method, labelled ? { label: this.#label, ...withOwnFields(body) } : body);
+      return this.#link.call(request, signal) as Promise<Calls[M][1]>;
+    } catch (error) {
+      return Promise.reject(error);
+    }
   }
 
   /** Reads records at one moment. One that has no value is undefined. */
   async get(names: string[], signal?: AbortSignal): Promise<(string | undefined)[]> {
+    return (await this.read(names, signal)).map(({ text }) => text);
+  }
+
+  /** Is like get, and also gives each record's version. */
+  async read(names: string[], signal?: AbortSignal): Promise<Read[]> {
     const asked = copyOf(names);
     const { records } = await this.call("Get", { names: asked, text: true }, signal);
-    return asked.map((name) => textOf(records, name));
+    return asked.map((name) => ({ text: textOf(records, name), version: BigInt(rowOf(records, name).version) }));
   }
 
   /** Yields the names that start with prefix and have a value, in order. */
@@ -219,9 +234,8 @@ export class Agent {
   }
 
   async #acquire(locks: Locks, signal?: AbortSignal, repeatable = false): Promise<Grant> {
-    const sent = now();
-    const { grant, records, validMs } = await this.call("Acquire", { ...locks, text: true, repeatable }, signal);
-    return new Grant((...args) => this.call(...args), grant, records, sent + Number(validMs));
+    const reply = await this.call("Acquire", { ...locks, text: true, repeatable }, signal);
+    return new Grant((...args) => this.call(...args), Reflect.get(reply, held) as Hold, reply.records);
   }
 }
 

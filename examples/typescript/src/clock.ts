@@ -3,13 +3,20 @@
 import { uptime } from "node:os";
 
 let slept = Number.NEGATIVE_INFINITY;
+let lastRead = Number.NEGATIVE_INFINITY;
 
 /** Milliseconds that run on while the machine sleeps, as leases do. The uptime counts that, but is too coarse alone. */
 export function now(): number {
   const up = uptime() * 1000;
+  lastRead = performance.now();
+  slept = Math.max(slept, up - lastRead);
+  return lastRead + slept;
+}
+
+/** Is like now, but can miss a sleep in the last millisecond, and is then early. The uptime is read from a file. */
+export function recently(): number {
   const awake = performance.now();
-  slept = Math.max(slept, up - awake);
-  return awake + slept;
+  return awake - lastRead < 1 ? awake + slept : now();
 }
 
 /** The moment at which it was made. */

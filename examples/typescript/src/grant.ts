@@ -3,6 +3,7 @@
 import { AgentError, noteGrant } from "./errors.js";
 import { Loss } from "./loss.js";
 import { type Call, type Records, rowOf, textOf, type Write } from "./requests.js";
+import type { Hold } from "./stream.js";
 
 type Saving = "Commit" | "MarkDone" | "MarkFailed";
 
@@ -33,11 +34,11 @@ export class Grant {
   /** Given back without a commit, before it was lost. */
   released = false;
 
-  constructor(call: Call, grant: string, records: Records, validUntil: number) {
+  constructor(call: Call, hold: Hold, records: Records) {
     this.#call = call;
-    this.#grant = grant;
+    this.#grant = hold.name;
     this.#records = records;
-    this.#loss = new Loss(call, grant, validUntil);
+    this.#loss = new Loss(call, hold);
   }
 
   /** Aborts before anyone else can have the records, or once the grant has ended. */
@@ -53,6 +54,11 @@ export class Grant {
   /** Returns the fencing token: a later holder has a higher one. */
   token(name: string): bigint {
     return BigInt(this.#read(rowOf, name).token);
+  }
+
+  /** Returns the version as it was granted. Each write gives a new one. */
+  version(name: string): bigint {
+    return BigInt(this.#read(rowOf, name).version);
   }
 
   #read<T>(read: (records: Records, name: string) => T, name: string): T {
@@ -196,9 +202,9 @@ export class Grant {
   async release(): Promise<void> {
     if (!this.#ended) {
       this.#ended = true;
-      this.released = !this.lost.aborted;
+      this.released = !this.#loss.isOver;
       this.#loss.lose();
-      await this.#call("Release", { grant: this.#grant }, AbortSignal.timeout(5000)).catch(() => {});
+      await this.#call("Release", { grant: this.#grant }).catch(() => {});
     }
   }
 }

@@ -1,98 +1,87 @@
 // Keeps a grant alive, and tells its holder when it is lost.
 
-import { now } from "./clock.js";
-import type { AgentError } from "./errors.js";
+import { now, recently } from "./clock.js";
 import type { Call } from "./requests.js";
+import type { Hold } from "./stream.js";
 
 export class Loss {
-  private readonly losing = new AbortController();
-  /** It aborts with `losing`, and is the job's: only the job's looks at the clock make a loss known. */
-  private readonly told = new AbortController();
-  private watching = false;
+  /** Whether the job may have seen the loss. Unlike signal, it does not read the clock. */
+  known = false;
+  /** Both are costly, and are made only when needed. Only the job's looks at the clock make a loss known. */
+  private told?: AbortController;
+  private renewing?: AbortController;
+  private promised = 0;
   private stopAt = 0;
-  /** When the latest Renew that has succeeded was sent. The late answer to an earlier one promises less. */
-  private renewed = 0;
   private renewal?: NodeJS.Timeout;
   private expiry?: NodeJS.Timeout;
 
-  /** Watches and renews the grant until it is lost. */
+  /** Renews the grant until it is lost. */
   constructor(
     private readonly call: Call,
-    private readonly grant: string,
-    validUntil: number,
+    private readonly hold: Hold,
   ) {
-    for (const key of ["aborted", "reason", "throwIfAborted"]) {
-      // A job may keep the signal, and must then still get an answer by the clock.
-      Object.defineProperty(this.told.signal, key, { get: () => Reflect.get(AbortSignal.prototype, key, this.signal) });
-    }
-    this.watch();
-    this.trust(validUntil);
+    this.known = hold.lost !== undefined;
+    hold.onEnd.push(() => this.lose());
+    this.trust();
   }
 
   /** Aborts before anyone else can have the records, or once the grant has ended. */
   get signal(): AbortSignal {
+    if (!this.told) {
+      this.told = new AbortController();
+      for (const key of ["aborted", "reason", "throwIfAborted"]) {
+        // A job may keep the signal, and must then still get an answer by the clock.
+        const get = () => Reflect.get(AbortSignal.prototype, key, this.signal);
+        Object.defineProperty(this.told.signal, key, { get });
+      }
+      if (this.known) {
+        this.told.abort();
+      }
+    }
     if (!this.known && now() >= this.stopAt) {
       this.lose(); // a busy event loop has not yet run the timer
     }
     return this.told.signal;
   }
 
-  /** Whether the job may have seen the loss. Unlike signal, it does not read the clock. */
-  get known(): boolean {
-    return this.losing.signal.aborted;
+  /** Whether the grant is lost, by a cheap clock that is too coarse to promise anything. */
+  get isOver(): boolean {
+    return this.known || recently() >= this.stopAt;
   }
 
   lose(): void {
+    this.known = true;
     clearTimeout(this.renewal);
     clearTimeout(this.expiry);
-    this.losing.abort();
-    this.told.abort();
+    this.renewing?.abort();
+    this.told?.abort();
   }
 
-  private watch(): void {
-    this.watching = true;
-    this.call("Watch", { grant: this.grant }, this.losing.signal).then(
-      () => this.lose(),
-      (error: AgentError) => {
-        this.watching = false;
-        // An agent that is full still holds the locks. One that gives no answer has died.
-        if (error.code !== "unavailable" || error.cause !== undefined) {
-          this.lose();
-        }
-      },
-    );
-  }
-
-  // The timer covers an agent that hangs, and so never answers Watch.
-  private trust(until: number): void {
-    const left = until - now();
-    clearTimeout(this.expiry);
-    if (!this.known) {
-      this.stopAt = until - left / 10;
-      this.expiry = setTimeout(() => this.lose(), left * 0.9);
-      this.renewIn(left / 3, until);
+  private trust(): void {
+    if (!this.known && this.hold.until > this.promised) {
+      this.promised = this.hold.until;
+      const left = this.promised - recently();
+      this.stopAt = this.promised - left / 10;
+      clearTimeout(this.expiry);
+      this.expiry = undefined;
+      this.renewIn(left / 3);
     }
   }
 
-  private renewIn(ms: number, promised: number): void {
+  private renewIn(ms: number): void {
     clearTimeout(this.renewal);
-    this.renewal = setTimeout(() => this.renew(promised), ms);
+    this.renewal = setTimeout(() => this.renew(), Math.max(1, Math.floor(ms)));
   }
 
-  private renew(promised: number): void {
-    if (!this.watching) {
-      this.watch();
-    }
-    const sent = now();
+  private renew(): void {
+    const at = recently();
+    // The timer covers an agent that hangs. Most grants end before they need one.
+    this.expiry ??= setTimeout(() => this.lose(), Math.max(1, this.stopAt - at));
     // Another follows unless this one succeeds. It is left to run, since it may only be slow.
-    this.renewIn((promised - sent) / 2, promised);
-    this.call("Renew", { grant: this.grant }, this.losing.signal).then(
-      ({ validMs }) => {
-        if (sent > this.renewed) {
-          this.renewed = sent;
-          this.trust(sent + Number(validMs));
-        }
-      },
+    this.renewIn((this.promised - at) / 2);
+    this.renewing ??= new AbortController();
+    this.call("Renew", { grant: this.hold.name }, this.renewing.signal).then(
+      () => this.trust(),
       () => {}, // what was promised still stands
     );
   }

@@ -1,7 +1,6 @@
 // The agent's calls, and the parts of them that callers give and get.
 
 import type { Page } from "./changes.js";
-import { AgentError } from "./errors.js";
 
 /** When a job was issued: a Date, or the same in RFC 3339. */
 export type Issued = Date | string;
@@ -29,8 +28,14 @@ export type Change = { name: string; ifVersion?: bigint; ifExists?: boolean } & 
   | { delete: true }
 );
 
+/** A record as it was read. `text` is undefined if it has no value, and `version` is for `ifVersion`. */
+export interface Read {
+  text: string | undefined;
+  version: bigint;
+}
+
 // JSON carries 64-bit numbers as strings.
-interface Row {
+export interface Row {
   text?: string;
   bytes?: string;
   version: string;
@@ -64,12 +69,11 @@ export type Call = <M extends keyof Calls>(method: M, body: Calls[M][0], signal?
 /** Whether a job has an id. The agent takes a null, as from JSON, for none. */
 export const hasID = ({ once }: JobID) => typeof once === "string";
 
-const conditions = ["atLeast", "ifVersion", "ifExists", "at_least", "if_version", "if_exists"];
-
 /** Every field that a caller may give, in both of the agent's spellings. */
 const fields = [
   ...["once", "issued", "label", "exclusive", "shared", "names", "changes", "writes", "name", "add", "text", "delete"],
-  ...["noWait", "holdMs", "leaseMs", "maxAgeMs", "no_wait", "hold_ms", "lease_ms", "max_age_ms", ...conditions],
+  ...["noWait", "holdMs", "leaseMs", "maxAgeMs", "no_wait", "hold_ms", "lease_ms", "max_age_ms"],
+  ...["atLeast", "ifVersion", "ifExists", "at_least", "if_version", "if_exists"],
 ];
 
 /** Makes an object's inherited fields its own. A spread and JSON would drop them, and a class's getters are such. */
@@ -83,23 +87,24 @@ export function withOwnFields<T>(value: T): T {
 }
 
 /** Returns a request as it would be sent now, so that its caller can change the arguments while the call goes on. */
-export const copyOf = <T extends object>(body: T): T => JSON.parse(encode(body));
-
-/** Writes a request as JSON. It refuses a condition that JSON would drop, since the write would then have none. */
-export function encode(body: object): string {
-  return JSON.stringify(body, function (this: Record<string, unknown>, key, converted) {
-    const given = this[key]; // as it was before any toJSON that the program has put on BigInt or Date
-    if (conditions.includes(key) && ["undefined", "function", "symbol"].includes(typeof given)) {
-      throw new AgentError("invalid_argument", `the condition ${key} has no value: give it one, or leave it out`);
-    }
-    if (given instanceof Date) {
-      if (Number.isNaN(given.getTime())) {
-        throw new AgentError("invalid_argument", `${key} is not a valid date`);
-      }
-      return given.toISOString();
-    }
-    return typeof given === "bigint" ? String(given) : withOwnFields(converted);
-  });
+export function copyOf<T>(value: T): T {
+  if (typeof value !== "object" || value === null) {
+    return value;
+  }
+  if (Array.isArray(value)) {
+    return Array.from(value, copyOf) as T;
+  }
+  if (value instanceof Date) {
+    return new Date(value) as T;
+  }
+  if ("toJSON" in value && typeof value.toJSON === "function") {
+    return copyOf(value.toJSON());
+  }
+  const copy = { ...withOwnFields(value) };
+  for (const key in copy) {
+    copy[key] = copyOf(copy[key]);
+  }
+  return copy;
 }
 
 export function rowOf(records: Records, name: string): Row {

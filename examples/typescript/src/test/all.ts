@@ -7,5 +7,6 @@ import "./ids.js";
 import "./manual.js";
 import "./results.js";
 import "./rights.js";
+import "./stream.js";
 import "./transport.js";
 import "./whole.js";

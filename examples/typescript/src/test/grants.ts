@@ -60,17 +60,15 @@ test("a job that stops when its grant is lost is not committed, though the agent
   assert.deepEqual(await agent.get(["half"]), ["run 2"]);
 });
 
-test("a Watch that is refused is opened again, and loses nothing", limit, async () => {
+test("a Renew that is refused is sent again, and loses nothing", limit, async () => {
   const full = new Agent(socket);
-  let watches = 0;
-  full.call = (method, body, signal) => {
-    watches += Number(method === "Watch");
-    return method === "Watch"
+  let renewals = 0;
+  full.call = (method, body, signal) =>
+    method === "Renew" && ++renewals === 1
       ? Promise.reject(new AgentError("unavailable", "the agent is full"))
       : agent.call(method, body, signal);
-  };
-  const grant = await full.acquire({ exclusive: ["unwatched"] });
-  while (watches < 2 && !grant.lost.aborted) {
+  const grant = await full.acquire({ exclusive: ["unrenewed"] });
+  while (renewals < 2 && !grant.lost.aborted) {
     await sleep(50);
   }
   await grant.commit();

@@ -2,19 +2,18 @@
 
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
-import { subscribe, unsubscribe } from "node:diagnostics_channel";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
-import http from "node:http";
 import { createServer } from "node:net";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { type TestContext, test } from "node:test";
-import { setImmediate, setTimeout as sleep } from "node:timers/promises";
+import { setTimeout as sleep } from "node:timers/promises";
 import { inspect, promisify } from "node:util";
 import { Agent, AgentError } from "../agent.js";
 import { Attempts } from "../attempts.js";
-import { Turn } from "../turns.js";
+import { kinds } from "../wire.js";
+import { relay, unchanged } from "./relay.js";
 import { agent, binary, dir, limit, socket } from "./rig.js";
 
 /** Runs source to its end in a process that may have so many open files, with `agent` defined. */
@@ -74,49 +73,16 @@ test("the time for retries counts from the first failure", limit, async () => {
   assert.equal(tries, 2);
 });
 
-/** Stands for an agent that answers reads, and leaves each write that has come whole to `saved`. Returns its path. */
-async function serve(t: TestContext, name: string, saved: (request: http.IncomingMessage) => void): Promise<string> {
-  const path = join(dir, name);
-  const server = http.createServer((request, response) => {
-    request.resume().on("end", () => (request.url?.endsWith("Apply") ? saved(request) : response.end("{}")));
-  });
-  t.after(() => server.close());
-  await once(server.listen(path), "listening");
-  return path;
-}
-
-test("a write is not sent again after a broken pipe, which can follow its last byte", limit, async (t) => {
-  let [outgoing, writes] = [undefined as http.ClientRequest | undefined, 0];
-  const note = (message: unknown) => {
-    outgoing = (message as { request: http.ClientRequest }).request;
-  };
-  subscribe("http.client.request.start", note);
-  t.after(() => unsubscribe("http.client.request.start", note));
-  const path = await serve(t, "broken", () => {
-    writes++;
-    outgoing?.destroy(Object.assign(new Error("write EPIPE"), { code: "EPIPE" }));
-  });
-  for (const client = new Agent(path); !outgoing?.reusedSocket; writes = 0) {
-    await client.get([]);
-    await setImmediate(); // the connection is now in the pool
-    await assert.rejects(client.apply([{ name: "paid", add: 1n }], undefined, 1000), { code: "unknown" });
-    assert.equal(writes, 1);
-  }
-});
-
-test("a write is not sent again under the program's limit on sockets", limit, async (t) => {
-  let writes = 0;
-  const path = await serve(t, "limited", (request) => {
-    writes++;
-    request.socket.destroy();
-  });
+test("a write is not sent again after its stream has broken, whatever the program's limits", limit, async (t) => {
+  const { path, calls } = await relay(t, unchanged, (kind, body) => (kind === kinds.Apply ? "cut" : body));
   const source = `
     import http from "node:http";
     http.Agent.defaultMaxSockets = 1;
     const client = new Agent(${JSON.stringify(path)});
-    client.get([]);
+    client.get(["paid"]);
     await client.apply([{ name: "paid", add: 1n }]).catch((error) => console.log(error.code));`;
-  assert.deepEqual([await outputOf(source, 1024), writes], ["unknown", 1]);
+  assert.equal(await outputOf(source, 1024), "unknown");
+  assert.deepEqual([calls.filter((kind) => kind === kinds.Apply).length, await agent.get(["paid"])], [1, ["1"]]);
 });
 
 test("a write is unknown only once it has left", limit, async (t) => {
@@ -126,14 +92,15 @@ test("a write is unknown only once it has left", limit, async (t) => {
   const mute = createServer((connection) => connection.once("data", () => connection.destroy())).listen(path);
   t.after(() => mute.close());
   await once(mute, "listening");
-  await assert.rejects(apply(), { code: "unknown" });
+  await assert.rejects(apply(), { code: "unavailable" });
+  const cutting = await relay(t, (kind, body) => (kind === kinds.Apply ? "cut" : body));
+  await assert.rejects(new Agent(cutting.path).apply([{ name: "unsent", add: 1n }]), { code: "unknown" });
 });
 
 test("a write to an agent that has died since the last call is not unknown", limit, async (t) => {
   const at = await listen(t);
   const [remote, add] = [new Agent(at), [{ name: "unsent", add: 1n }]];
   await remote.get(["unsent"]);
-  await setImmediate(); // the connection is now in the pool
   process.kill(at.pid, "SIGKILL");
   // The event loop gets no turn in which to see the death.
   do {
@@ -158,7 +125,7 @@ test("the agent is reached on TCP with its token, which nothing shows", limit, a
   await sleep(1000);
 });
 
-test("calls that wait for a file keep their order", limit, async () => {
+test("more waiters than files keep their order", limit, async () => {
   const source = `
     import { setTimeout as sleep } from "node:timers/promises";
     const [runs, jobs] = [[], []];
@@ -169,16 +136,16 @@ test("calls that wait for a file keep their order", limit, async () => {
     }
     await first.commit();
     await Promise.all(jobs);
-    // Up to 32 can get their files at once, and reach the agent in any order.
-    console.log(runs.length, runs.filter((n, place) => n - place > 32));`;
+    console.log(runs.length, runs.filter((n, place) => n !== place));`;
   assert.equal(await outputOf(source, 64), "150 []");
 });
 
-test("a call that must not wait is busy behind one that waits for a file", limit, async () => {
+test("a call that must not wait is busy behind one that waits", limit, async () => {
   const source = `
     await agent.acquire({ exclusive: ["crowded"], holdMs: 20_000 });
     Array.from({ length: 64 }, () => agent.acquire({ exclusive: ["crowded"] }));
     agent.acquire({ exclusive: ["crowded", "tried"] });
+    await agent.get(["uncrowded"]); // the others are now queued
     const tried = agent.acquire({ exclusive: ["tried"], noWait: true }, AbortSignal.timeout(5000));
     console.log(await tried.catch((error) => error.reason));
     process.exit();`;
@@ -186,15 +153,21 @@ test("a call that must not wait is busy behind one that waits for a file", limit
 });
 
 test("a long line of calls does not keep the event loop from its renewals", limit, async () => {
+  const holder = await agent.acquire({ exclusive: ["lined"] });
   const before = process.cpuUsage();
-  const turns = Array.from({ length: 50_000 }, (_, n) => new Turn(1, new Map([["lined", n === 0]]), false));
-  const waits = turns.map((turn) => turn.come(undefined));
-  turns[0]?.leave();
-  await Promise.all(waits);
-  for (const turn of turns) {
-    turn.leave();
-  }
+  const reads = Promise.allSettled(Array.from({ length: 50_000 }, () => agent.get(["lined"])));
+  await holder.commit();
+  await reads;
   assert.ok(process.cpuUsage(before).user < 5e6);
+});
+
+test("a holder can read a record that its waiting reads name", limit, async () => {
+  const source = `
+    const grant = await agent.acquire({ exclusive: ["read by all"] });
+    Array.from({ length: 300 }, () => agent.get(["read by all", "rate"]));
+    console.log(await agent.get(["rate"], AbortSignal.timeout(20_000)));
+    await grant.release();`;
+  assert.equal(await outputOf(source, 64), "[ undefined ]");
 });
 
 test("waiters leave a holder the files to work and commit", limit, async () => {
@@ -267,8 +240,7 @@ test("a holder needs none of the program's pools or settings", limit, async (t) 
   const source = `
     import { execFileSync } from "node:child_process";
     import { open, openSync } from "node:fs";
-    import http from "node:http";
-    http.globalAgent.maxSockets = 1;
+        http.globalAgent.maxSockets = 1;
     BigInt.prototype.toJSON = function () { return Number(this); };
     const remote = new Agent(${JSON.stringify({ ...at, host: "localhost", token: at.token.trim() })});
     const grant = await remote.acquire({ exclusive: ["pools"] });

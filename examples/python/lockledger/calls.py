@@ -1,0 +1,199 @@
+"""What each call does, written once for Agent and AsyncAgent."""
+
+import abc
+import contextlib
+import inspect
+import os
+from collections.abc import Awaitable, Callable, Coroutine
+from typing import Any, Generic, TypeVar, cast
+
+from .attempts import Attempts
+from .changes import Commit, commits_in, value_of
+from .clock import Deadline, Instant
+from .errors import AgentError, is_about_another_id, is_interruption
+from .grant import Held
+from .link import Granted
+from .plain import first_not_plain
+from .requests import Change, Issued, Locks, Record, copy_of, text_of, with_id
+from .route import Route
+from .wire import Request
+
+T = TypeVar("T")
+G = TypeVar("G", bound=Held)
+Later = Coroutine[Any, Any, T]
+
+
+class Calls(abc.ABC, Generic[G]):
+    """A client of `lockledger agent`. The methods that are not `async` copy their arguments before they return."""
+
+    def __init__(self, at: str | os.PathLike[str] | tuple[str, int], token: str = "", *, label: str = "") -> None:
+        """Takes the path of the agent's socket, or its host and port and its token.
+
+        `lockledger locks` shows the label beside this client's locks, in place of the agent's own.
+        """
+        at = os.fspath(at) if isinstance(at, os.PathLike) else at
+        self._route, self._label = Route(at, token), label
+        self._same_machine = isinstance(at, str)
+
+    @abc.abstractmethod
+    def _call(self, method: str, body: object, timeout: float | None) -> Awaitable[Any]:
+        """Goes through the public `call`."""
+
+    @abc.abstractmethod
+    async def _sleep(self, seconds: float) -> None:
+        """Pauses the thread or the task."""
+
+    @abc.abstractmethod
+    def _grant_of(self, reply: Granted) -> G:
+        """Returns the kind of grant that callers get."""
+
+    @abc.abstractmethod
+    async def _result_of(self, returned: object) -> Any:
+        """Waits until a job that has returned is over."""
+
+    def _request(self, method: str, body: object) -> Request:
+        if self._label and method in ("Acquire", "Apply", "Get") and isinstance(body, dict):
+            body = {"label": self._label} | body
+        return Request(method, body)
+
+    async def _read(self, names: list[str], timeout: float | None) -> list[Record]:
+        records = (await self._call("Get", {"names": names, "text": True}, timeout))["records"]
+        return [Record(text_of(records, name), int(records[name]["version"])) for name in names]
+
+    async def _get(self, names: list[str], timeout: float | None) -> list[str | None]:
+        return [record.text for record in await self._read(names, timeout)]
+
+    async def _names_after(self, prefix: str, after: str, timeout: float | None) -> tuple[list[str], str]:
+        page = await self._call("List", {"prefix": prefix, "after": after}, timeout)
+        if page["binaryNames"]:
+            raise ValueError(f"a name that starts with {prefix} is not text")
+        return page["names"], page["next"]
+
+    async def _cursor(self, timeout: float | None) -> str:
+        # Any moment during the call will do, and with a wrong clock a time of day could be just before it.
+        return str((await self._first_page({"since_us": 0}, Instant(), Deadline(timeout)))["cursor"])
+
+    async def _first_page(self, request: dict[str, object], called: Instant, deadline: Deadline) -> Any:
+        """Returns the page with the cursor of an earlier moment, however long the agent has been away since."""
+
+        async def read_clock() -> float:
+            return int((await self._call("Stamp", {}, deadline.left()))["nowUs"]) / 1e6
+
+        since = await called.by_clock(read_clock, self._same_machine)
+        start = {"since_us": int(1e6 * since), "age_ms": int(1000 * called.age())}
+        return await self._call("Changes", start | request, deadline.left())
+
+    def _apply(
+        self, changes: list[Change], once: str | None, retry_for: float, issued: Issued | None, timeout: float | None
+    ) -> Later[dict[str, str | None]]:
+        request = with_id({"changes": copy_of(changes), "text": True}, once, issued)
+
+        async def values() -> dict[str, str | None]:
+            records = (await self._repeat("Apply", request, retry_for, timeout))["records"]
+            # The changes are saved, so nothing may raise now. Only a field that Change lacks can make a value bytes.
+            return {name: cast(str | None, value_of(record)) for name, record in records.items()}
+
+        return values()
+
+    async def _repeat(self, method: str, request: dict[str, object], retry_for: float, timeout: float | None) -> Any:
+        attempts = Attempts("once" in request, retry_for, timeout)
+        return await attempts.run(lambda: self._call(method, request, attempts.deadline.left()), self._sleep)
+
+    async def _acquire(self, locks: Locks, timeout: float | None, repeatable: bool = False) -> G:
+        return self._grant_of(await self._call("Acquire", dict(locks, text=True, repeatable=repeatable), timeout))
+
+    async def _update(self, locks: Locks, job: Callable[[G], object], retry_for: float, timeout: float | None) -> Any:
+        if inspect.isgeneratorfunction(job) or inspect.isasyncgenfunction(job):
+            raise TypeError("job must be a plain function, since calling this one would not run it")
+        has_id = locks.get("once") is not None
+        if has_id and not (locks.get("exclusive") or locks.get("shared")):
+            raise AgentError("invalid_argument", "update needs a record: for an id alone, use call_off or mark_done")
+        attempts = Attempts(has_id, retry_for, timeout)
+        refusal: Exception | None = None  # once it is set, further attempts only mark the id
+
+        async def run(grant: G) -> Any:
+            try:
+                return await self._result_of(job(grant))
+            except AgentError as error:
+                # The caller would take an answer such as already_exists for this job's own.
+                if has_id and is_about_another_id(error, grant._owner):
+                    raise RuntimeError(f"the job has failed on an answer about another id: {error}") from error
+                raise
+
+        async def attempt() -> Any:
+            nonlocal refusal
+            grant = await self._acquire(locks, attempts.deadline.left(), repeatable=True)
+            try:
+                attempts.doubt = None  # the id is still free, so no earlier commit was saved
+                grant._to_account_for = locks.get("exclusive") or ()
+                try:
+                    if not refusal:
+                        attempts.in_job = True
+                        result = await run(grant)
+                        refusal = _refusal_of(result, grant) if grant._end_job() else None
+                        attempts.in_job = grant.released
+                    if not refusal:
+                        await grant._save("Commit")
+                        return result
+                except TypeError as error:
+                    if error is not grant._incomplete:  # which comes from this commit, or from the job's own
+                        raise
+                    refusal, attempts.in_job = error, False
+                if has_id:
+                    await grant._save("MarkFailed")
+                raise refusal
+            finally:
+                await grant._leave()
+
+        try:
+            return await attempts.run(attempt, self._sleep)
+        except AgentError as error:
+            if not refusal or is_interruption(error):
+                raise
+            if error.reason == "job-failed":  # an attempt without a reply has marked it
+                raise refusal from None
+            raise type(refusal)(f"{refusal}. Its id may not be marked as failed: {error}") from error
+
+
+def _refusal_of(result: object, grant: Held) -> Exception | None:
+    """Returns why a job that has returned may not be whole, or None if it can be committed."""
+    if kind := first_not_plain(result):
+        return TypeError(f"a job must return plain data, not a value of type {kind}, so no record was written")
+    return grant._owner.refusal()
+
+
+class Feed:
+    """One reader's place in the change feed."""
+
+    def __init__(
+        self, calls: Calls[Any], prefix: str, cursor: str, until_now: bool, progress: bool, retry_for: float
+    ) -> None:
+        self._called = Instant()
+        self._calls, self._cursor, self._progress, self._retry_for = calls, cursor, progress, retry_for
+        self._request: dict[str, object] = {"prefix": prefix, "until_now": until_now, "text": True}
+        self._early: Any = None
+        self._loop = self._told = ""
+        self.done = False
+
+    async def start_early(self) -> None:
+        """Asks for the first cursor. By the time of the loop, the witnesses could have forgotten where it starts."""
+        with contextlib.suppress(Exception):  # the loop then asks for itself
+            self._early = await self._calls._first_page(self._request, self._called, Deadline(60))
+
+    async def next_commits(self) -> list[Commit]:
+        """Returns those of the next page."""
+        calls = self._calls
+        if self._cursor:
+            request = self._request | {"after": self._cursor, "loop": self._loop}
+            page = await calls._repeat("Changes", request, self._retry_for, None)
+        elif not (page := self._early):
+            attempts = Attempts(False, self._retry_for, None)
+            page = await attempts.run(
+                lambda: calls._first_page(self._request, self._called, attempts.deadline), calls._sleep
+            )
+        commits = commits_in(page, self._progress and page["cursor"] != self._told)
+        self.done = page["done"]
+        if not self.done:
+            self._cursor = self._told = page["cursor"]
+            self._loop = page["loop"]
+        return commits

@@ -1,0 +1,114 @@
+"""Makes each call on a stream that works."""
+
+from __future__ import annotations
+
+import asyncio
+import itertools
+import struct
+from typing import Any
+
+from . import wire
+from .clock import limit_of, now
+from .errors import AgentError
+from .route import Route
+from .stream import Call, Elsewhere, Hold, Stream
+from .wire import Request
+
+_links: dict[tuple[asyncio.AbstractEventLoop, object], Link] = {}
+
+
+class Granted(dict[str, Any]):
+    """The reply of Acquire."""
+
+    hold: Hold
+
+
+class Link:
+    """One event loop's streams along one route."""
+
+    def __init__(self, route: Route) -> None:
+        self._route = route
+        self._addresses = itertools.cycle(route.addresses)
+        self._stream: Stream | None = None
+        self.holds: dict[bytes, Hold] = {}
+
+    def stream(self) -> Stream:
+        """Returns the one for new calls."""
+        if not self._stream or self._stream.retired:
+            self._stream = Stream(self._route, next(self._addresses), self.holds)
+        return self._stream
+
+
+def _link_of(route: Route) -> Link:
+    key = asyncio.get_running_loop(), route.key
+    if key not in _links:
+        for old in list(_links):
+            if old[0].is_closed():
+                _links.pop(old, None)
+        _links[key] = Link(route)
+    return _links[key]
+
+
+async def make_call(route: Route, request: Request, timeout: float | None) -> Any:
+    """Returns the reply, or raises AgentError. It moves to another stream only if that can repeat no write."""
+    link, began, timeout = _link_of(route), now(), limit_of(timeout)
+    hold = None
+    if request.grant is not None:
+        if not (hold := link.holds.get(request.grant)):
+            raise AgentError("not_found", "the grant has ended")
+        if request.method == "Watch":
+            return await _watch(hold, timeout)
+    for moves_left in range(len(route.addresses), -1, -1):
+        stream = hold.stream if hold else link.stream()
+        call = stream.submit(request, hold)
+        assert call.answer
+        timer = None if timeout is None else call.answer.get_loop().call_later(began + timeout - now(), _expire, call)
+        try:
+            kind, body = await call.answer
+            return _with_grant(call, _believe(call, kind, body), body, began)
+        except Elsewhere as elsewhere:
+            if not moves_left:
+                raise elsewhere.error from None
+        except BaseException:
+            stream.abandon(call)
+            raise
+        finally:
+            if timer:
+                timer.cancel()
+
+
+def _believe(call: Call, kind: int, body: bytes) -> Any:
+    try:
+        if kind == wire.DONE:
+            return call.request.reply(body)
+        error, _ = wire.failure(body)
+    except (ValueError, IndexError, struct.error) as damage:
+        raise call.unanswered(f"its answer cannot be read: {damage}") from damage
+    raise Elsewhere(error) if error.code == "unavailable" and error.reason == "stopping" and not call.hold else error
+
+
+def _with_grant(call: Call, reply: Any, body: bytes, began: float) -> Any:
+    if call.request.kind == wire.ACQUIRE and call.hold:
+        reply = Granted(reply, grant=call.hold.name.decode())
+        reply.hold = call.hold
+    elif call.request.kind != wire.RENEW:
+        return reply
+    # The caller counts the agent's promise from before the call was sent.
+    reply["validMs"] = str(wire.U32.unpack_from(body)[0] + int(1000 * (call.sent - began)))
+    return reply
+
+
+def _expire(call: Call) -> None:
+    if call.answer and not call.answer.done():
+        call.answer.set_exception(call.unanswered("the time is up"))
+
+
+async def _watch(hold: Hold, timeout: float | None) -> Any:
+    """Answers Watch, which the stream does not need."""
+    loop, ended = asyncio.get_running_loop(), asyncio.Event()
+    hold.wakers.append(lambda: hold.known and loop.call_soon_threadsafe(ended.set))
+    try:
+        await asyncio.wait_for(ended.wait(), timeout)
+    except asyncio.TimeoutError:
+        raise AgentError("unavailable", "no reply from the agent: the time is up") from None
+    return {"lost": hold.lost}

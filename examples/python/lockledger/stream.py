@@ -1,0 +1,293 @@
+"""One connection to an agent, with its calls and grants. All of it runs on one event loop."""
+
+from __future__ import annotations
+
+import asyncio
+import math
+import os
+import struct
+from collections.abc import Callable
+from typing import Any, cast
+
+from . import wire
+from .clock import now
+from .errors import AgentError
+from .route import Address, Route
+from .wire import Request
+
+# A connection that has been quiet for longer may be dead without showing it, and a write into it would have an
+# unknown outcome although it never arrived. So a Stamp goes first. A busy worker's is never that quiet.
+_FRESH = 0.02
+_TICK = 0.5
+_SILENT_TICKS = 6  # ticks are counted, since time also passes while this process is too busy to listen
+_RELEASE_WAIT = 5
+_STAMP = Request("Stamp", {})
+
+
+class Elsewhere(Exception):
+    """A call has ended with `error`, and can safely be made again on another stream."""
+
+    def __init__(self, error: AgentError) -> None:
+        self.error = error
+
+
+class Hold:
+    """An open grant. Any thread may read it, set `kept`, add a waker, and call `lose`."""
+
+    __slots__ = "stream", "number", "name", "until", "due", "kept", "known", "lost", "wakers", "checks"
+
+    def __init__(self, stream: Stream, number: int) -> None:
+        self.stream, self.number, self.name = stream, number, b"%b-%d" % (stream.name, number)
+        self.until = 0.0  # when the agent's promise runs out
+        self.due = 0.0  # when to renew it
+        self.kept = False  # somebody wants it renewed
+        self.known = False  # its job has seen the time run out, or the grant is known to be over
+        self.lost = True  # unless its own caller has ended it
+        self.wakers: list[Callable[[], object]] = []  # for those who wait for either
+        self.checks: Any = None  # what its proof has shown, if the agent is not believed
+
+    def lose(self) -> None:
+        """Stops renewing, and tells those who wait."""
+        self.known, self.kept = True, False
+        self.wake()
+
+    def wake(self) -> None:
+        """Has those who wait look again."""
+        for wake in self.wakers:
+            wake()
+
+
+class Call:
+    """A call under way. `answer` gets the kind and body of the agent's message."""
+
+    __slots__ = "request", "number", "body", "hold", "answer", "sent"
+
+    def __init__(self, request: Request, number: int, body: bytes, hold: Hold | None, answer: Any) -> None:
+        self.request, self.number, self.body, self.hold = request, number, body, hold
+        self.answer: asyncio.Future[tuple[int, bytes]] | None = answer  # None if nobody waits
+        self.sent = 0.0
+
+    def unanswered(self, why: str) -> AgentError:
+        """Returns its error if no answer comes."""
+        if not self.sent:
+            return AgentError("unavailable", f"cannot reach the agent: {why}")
+        return AgentError("unknown" if self.request.writes else "unavailable", f"no reply from the agent: {why}")
+
+
+class Stream(asyncio.Protocol):
+    """Sends all the calls of one turn of the loop in one write, and renews the grants that are kept."""
+
+    def __init__(self, route: Route, address: Address, holds_by_name: dict[bytes, Hold]) -> None:
+        self.name = os.urandom(8).hex().encode()
+        self.retired = False  # new calls go to another
+        self._route, self._address, self._holds_by_name = route, address, holds_by_name
+        self._loop = asyncio.get_running_loop()
+        self._transport: asyncio.Transport | None = None
+        self._calls: dict[int, Call] = {}
+        self._holds: dict[int, Hold] = {}
+        self._outbox: list[Call] = []
+        self._number = self._probe = 1  # nothing else is sent until the probe, a Hello or Stamp, is answered
+        self._greeted = False
+        self._inbox = bytearray()
+        self._heard, self._quiet_ticks = 0.0, 0
+        self._sweep_at = math.inf
+        self._sweeper: asyncio.TimerHandle | None = None
+        self._task = self._loop.create_task(self._run())
+
+    async def _run(self) -> None:
+        """Lasts as long as the stream, so that the end of the program's event loop closes it."""
+        connecting = self._loop.create_task(self._connect())
+        try:
+            while not self.retired or self._calls or self._holds:
+                await asyncio.sleep(_TICK)
+                self._tick()
+        finally:
+            connecting.cancel()
+            self._end("the stream is closed")
+
+    async def _connect(self) -> None:
+        try:
+            await self._route.connect(self._address, self)
+        except (OSError, ValueError) as error:
+            self._end(f"{self._address}: {error}")
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._transport.write(wire.message(wire.HELLO, self._probe, wire.hello(self._route.token)))
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self._end(str(error or "it has closed the connection"))
+
+    def submit(self, request: Request, hold: Hold | None, nonce: bytes = b"", awaited: bool = True) -> Call:
+        """Starts a call."""
+        body = request.encode(nonce, hold.number if hold else 0)
+        call = Call(request, self._next_number(), body, hold, self._loop.create_future() if awaited else None)
+        self._calls[call.number] = call
+        if not self._outbox:
+            self._loop.call_soon(self._flush)
+        self._outbox.append(call)
+        return call
+
+    def abandon(self, call: Call) -> None:
+        """Gives a call up. A grant that it has had, or still gets, is released."""
+        call.answer = None
+        if self._calls.get(call.number) is not call:
+            if call.request.kind == wire.ACQUIRE and call.hold:
+                self.discard(call.hold)
+        elif call.request.kind == wire.RELEASE:
+            pass  # it is still worth sending
+        elif not call.sent:
+            del self._calls[call.number]
+        elif self._transport and not call.hold:
+            self._transport.write(wire.message(wire.CANCEL, call.number, b""))
+
+    def discard(self, hold: Hold) -> None:
+        """Releases a grant that nobody will get."""
+        if self._holds.get(hold.number) is hold:
+            self.submit(Request("Release", {}), hold, awaited=False)
+
+    def _next_number(self) -> int:
+        while True:
+            self._number = number = self._number % 0xFFFFFFFF + 1
+            if number not in self._calls and number not in self._holds:
+                return number
+
+    def _flush(self, probed: bool = False) -> None:
+        if self._probe or not self._transport:
+            return
+        calls, at = [call for call in self._outbox if call.number in self._calls], now()
+        if not probed and at - self._heard > _FRESH and any(call.request.writes for call in calls):
+            return self._send_probe()
+        self._outbox = []
+        for call in calls:
+            call.sent = at
+        self._transport.write(b"".join([wire.message(call.request.kind, call.number, call.body) for call in calls]))
+
+    def _send_probe(self) -> None:
+        if self._transport and not self._probe:
+            self._probe = self._next_number()
+            self._transport.write(wire.message(wire.STAMP, self._probe, _STAMP.encode()))
+
+    def data_received(self, data: bytes) -> None:
+        self._heard, self._quiet_ticks = now(), 0
+        inbox, at = self._inbox, 0
+        inbox += data
+        try:
+            while self._transport and len(inbox) - at >= wire.HEAD.size:
+                length, kind, number = wire.HEAD.unpack_from(inbox, at)
+                start, end = at + wire.HEAD.size, at + 4 + length
+                if inbox.startswith(b"HTTP/", at):
+                    raise ValueError("it has no stream, so upgrade it to 0.6.0 or later")
+                if not 5 <= length <= wire.MAX_ANSWER:
+                    raise ValueError(f"a message of {length} bytes")
+                if end > len(inbox):
+                    break
+                self._receive(kind, number, bytes(inbox[start:end]))
+                at = end
+        except (ValueError, IndexError, struct.error) as error:
+            self._end(f"its answer cannot be read: {error}")
+        del inbox[:at]
+
+    def _receive(self, kind: int, number: int, body: bytes) -> None:
+        if kind == wire.DONE or kind == wire.FAILED:
+            if call := self._calls.get(number):
+                self._answer(call, kind, body)
+            elif number == self._probe and (kind == wire.DONE or self._greeted):
+                self._probe, self._greeted = 0, True
+                self._flush(probed=True)
+            elif kind == wire.FAILED:
+                refusal, _ = wire.failure(body)
+                self._end(refusal.message, None if self._greeted else refusal)
+        elif kind == wire.LOST and number in self._holds:
+            self._forget(self._holds[number])
+        elif kind == wire.STOPPING:
+            self.retired = True
+
+    def _answer(self, call: Call, kind: int, body: bytes) -> None:
+        asked, hold = call.request.kind, call.hold
+        if asked == wire.ACQUIRE and kind == wire.DONE:
+            call.hold = hold = Hold(self, call.number)
+            self._trust(hold, call.sent, body)
+            self._holds[hold.number] = self._holds_by_name[hold.name] = hold
+        elif hold and asked == wire.RENEW:
+            if kind == wire.DONE and hold.until:  # otherwise what was promised still stands
+                self._trust(hold, call.sent, body)
+        elif hold and (
+            kind == wire.DONE or wire.failure(body)[0].code not in ("invalid_argument", "resource_exhausted")
+        ):
+            hold.lost = False
+            self._forget(hold)
+        del self._calls[call.number]
+        if call.answer and not call.answer.done():
+            call.answer.set_result((kind, body))
+        elif asked == wire.ACQUIRE and hold and not call.answer:
+            self.discard(hold)
+
+    def _forget(self, hold: Hold) -> None:
+        if self._holds_by_name.pop(hold.name, None):
+            del self._holds[hold.number]
+            hold.lose()
+
+    def _trust(self, hold: Hold, sent: float, answer: bytes) -> None:
+        until = sent + wire.U32.unpack_from(answer)[0] / 1000
+        if until > hold.until:  # the late answer to an earlier Renew promises less
+            hold.until, hold.due = until, self._heard + (until - self._heard) / 3
+            self._sweep_by(hold.due)
+
+    def _sweep_by(self, due: float) -> None:
+        if due < self._sweep_at:
+            if self._sweeper:
+                self._sweeper.cancel()
+            self._sweep_at, self._sweeper = due, self._loop.call_later(due - now(), self._sweep)
+
+    def _sweep(self) -> None:
+        """Renews the grants that are due, and those that nearly are, so that many grants need few sweeps."""
+        self._sweep_at, at = math.inf, now()
+        for hold in self._holds.values():
+            left = hold.until - at
+            if left < 0.01:
+                hold.until, hold.due = 0, math.inf
+                hold.wake()
+            elif hold.due - at < left / 8:
+                hold.due = at + left / 2  # another follows unless this one succeeds
+                if hold.kept:
+                    self.submit(Request("Renew", {}), hold, awaited=False)
+        self._sweep_by(min((hold.due for hold in self._holds.values()), default=math.inf))
+
+    def _tick(self) -> None:
+        overdue = now() - _RELEASE_WAIT
+        for call in self._calls.values():
+            if call.request.kind == wire.RELEASE and (call.sent or self._heard) <= overdue:
+                self._fail(call, "it has not confirmed the release")
+        self._quiet_ticks = self._quiet_ticks + 1 if self._calls and self._route.can_move else 0
+        if self._quiet_ticks > 1:
+            self._send_probe()
+        if self._quiet_ticks >= _SILENT_TICKS:
+            self._leave()
+
+    def _leave(self) -> None:
+        """Gives up on a silent agent, but not on what it has promised."""
+        self.retired = True
+        if not any(hold.until for hold in self._holds.values()):
+            return self._end("it is silent")
+        for call in list(self._calls.values()):
+            if call.answer and not call.hold:
+                self._fail(call, "it is silent")
+                self.abandon(call)
+
+    def _fail(self, call: Call, why: str, refusal: AgentError | None = None) -> None:
+        if not call.answer or call.answer.done():
+            return
+        error = AgentError(refusal.code, why, refusal.reason) if refusal else call.unanswered(why)
+        call.answer.set_exception(error if call.hold or error.code == "unknown" else Elsewhere(error))
+
+    def _end(self, why: str, refusal: AgentError | None = None) -> None:
+        self.retired = True
+        calls, self._calls, self._outbox = self._calls, {}, []
+        for call in calls.values():
+            self._fail(call, why, refusal)
+        for hold in list(self._holds.values()):
+            self._forget(hold)
+        if self._transport:
+            self._transport.abort()
+            self._transport = None

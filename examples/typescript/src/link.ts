@@ -1,0 +1,144 @@
+// Makes each call on a stream that works.
+
+import { recently } from "./clock.js";
+import { AgentError } from "./errors.js";
+import type { Route } from "./route.js";
+import { type Call, Elsewhere, type Hold, Stream } from "./stream.js";
+import { failure, kinds, type Request } from "./wire.js";
+
+/** The key under which the reply of Acquire has its Hold. */
+export const held = Symbol("held");
+
+const links = new Map<string, Link>();
+
+/** This thread's streams along one route. */
+export class Link {
+  readonly #route: Route;
+  readonly #holds = new Map<string, Hold>();
+  #stream: Stream | undefined;
+  #dialled = 0;
+
+  private constructor(route: Route) {
+    this.#route = route;
+  }
+
+  static of(route: Route): Link {
+    const link = links.get(route.key) ?? new Link(route);
+    links.set(route.key, link);
+    return link;
+  }
+
+  /** Returns the reply, or throws an AgentError. It moves to another stream only if that can repeat no write. */
+  async call(request: Request, signal: AbortSignal | undefined): Promise<object> {
+    const began = recently();
+    const hold = request.grant === undefined ? undefined : this.#holds.get(request.grant);
+    if (request.grant !== undefined && !hold) {
+      throw new AgentError("not_found", "the grant has ended");
+    }
+    if (hold && request.method === "Watch") {
+      return watch(hold, signal);
+    }
+    for (let movesLeft = this.#route.dials.length; ; movesLeft--) {
+      if (signal?.aborted) {
+        throw gaveUp(signal);
+      }
+      const stream = hold?.stream ?? this.#current();
+      const call = stream.submit(request, hold);
+      const forget = signal && onAbort(signal, () => giveUp(stream, call, signal));
+      try {
+        const body = await new Promise<Buffer>((resolve, reject) => {
+          call.waiter = { resolve, reject };
+        });
+        return withGrant(call, believe(call, body), body, began);
+      } catch (error) {
+        if (!(error instanceof Elsewhere)) {
+          if (call.waiter) {
+            stream.abandon(call);
+          }
+          throw error;
+        }
+        if (movesLeft === 0) {
+          throw error.error;
+        }
+      } finally {
+        forget?.();
+      }
+    }
+  }
+
+  #current(): Stream {
+    if (!this.#stream || this.#stream.retired) {
+      const { dials, token } = this.#route;
+      const dial = dials[this.#dialled++ % dials.length] as (typeof dials)[number];
+      this.#stream = new Stream(dial(), token, false, this.#holds);
+    }
+    return this.#stream;
+  }
+}
+
+function believe(call: Call, body: Buffer): object {
+  let error: AgentError;
+  try {
+    if (!call.failed) {
+      return call.request.reply(body);
+    }
+    error = failure(body).error;
+  } catch (damage) {
+    throw call.unanswered(damage);
+  }
+  throw error.code === "unavailable" && error.reason === "stopping" && !call.hold ? new Elsewhere(error) : error;
+}
+
+function withGrant({ request, hold, sent }: Call, reply: object, body: Buffer, began: number): object {
+  if (request.kind !== kinds.Acquire && request.kind !== kinds.Renew) {
+    return reply;
+  }
+  // The caller counts the agent's promise from before the call was sent.
+  const validMs = String(body.readUInt32BE() + Math.floor(sent - began));
+  return request.kind === kinds.Renew
+    ? { validMs }
+    : Object.assign(reply, { grant: hold?.name, validMs, [held]: hold });
+}
+
+function giveUp(stream: Stream, call: Call, signal: AbortSignal): void {
+  if (call.waiter && stream.awaits(call)) {
+    call.waiter.reject(call.unanswered(signal.reason));
+    stream.abandon(call);
+  }
+}
+
+const gaveUp = ({ reason }: AbortSignal) =>
+  new AgentError("unavailable", `the call was given up: ${reason}`, { cause: reason });
+
+/** Answers Watch, which the stream does not need. */
+function watch(hold: Hold, signal: AbortSignal | undefined): Promise<object> {
+  return new Promise((resolve, reject) => {
+    const forget = signal && onAbort(signal, () => reject(gaveUp(signal)));
+    hold.onEnd.push(() => resolve({ lost: hold.lost }), forget ?? (() => {}));
+    if (signal?.aborted) {
+      reject(gaveUp(signal));
+    }
+  });
+}
+
+const reactions = new WeakMap<AbortSignal, Set<() => void>>();
+
+/** Gives a signal only one listener, since Node warns of many. It returns how to undo this. */
+function onAbort(signal: AbortSignal, react: () => void): () => void {
+  const all = reactions.get(signal) ?? new Set();
+  if (all.add(react).size === 1) {
+    reactions.set(signal, all);
+    signal.addEventListener("abort", reactTo);
+  }
+  return () => {
+    if (all.delete(react) && all.size === 0) {
+      signal.removeEventListener("abort", reactTo);
+    }
+  };
+}
+
+function reactTo({ target }: Event): void {
+  for (const react of reactions.get(target as AbortSignal) ?? []) {
+    react();
+  }
+}

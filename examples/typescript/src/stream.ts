@@ -1,0 +1,299 @@
+// One connection to an agent, with its calls and grants.
+
+import { randomUUID } from "node:crypto";
+import type { Socket } from "node:net";
+import { recently } from "./clock.js";
+import { AgentError } from "./errors.js";
+import type { Bytes } from "./fields.js";
+import { failure, hello, kinds, message, Request, u16 } from "./wire.js";
+
+/**
+ * A connection that has been quiet for longer may be dead without showing it, and a write into it would have an unknown
+ * outcome although it never arrived. So a Stamp goes first. A busy worker's is never that quiet.
+ */
+const freshMs = 20;
+/** Ticks are counted, since time also passes while this process is too busy to listen. */
+const [tickMs, silentTicks, releaseTicks] = [500, 6, 10];
+const [headSize, maxAnswer] = [9, 2 ** 31];
+const release = new Request("Release", {});
+
+/** A call has ended with `error`, and can safely be made again on another stream. */
+export class Elsewhere {
+  constructor(readonly error: AgentError) {}
+}
+
+/** An open grant. */
+export interface Hold {
+  readonly stream: Stream;
+  readonly number: number;
+  readonly name: string;
+  /** When the agent's promise runs out. */
+  until: number;
+  /** Set once it is over: whether that is a loss, and not its own caller's doing. */
+  lost?: boolean;
+  readonly onEnd: (() => void)[];
+  /** What its proof has shown, if the agent is not believed. */
+  checks?: unknown;
+}
+
+/** A call under way. */
+export class Call {
+  /** When it was sent, or zero. */
+  sent = 0;
+  ticks = 0;
+  failed = false;
+  /** It gets the body of the agent's answer. Nobody waits if it is not set. */
+  waiter: { resolve(body: Buffer): void; reject(error: AgentError | Elsewhere): void } | undefined;
+
+  constructor(
+    readonly request: Request,
+    readonly number: number,
+    readonly body: Bytes,
+    public hold: Hold | undefined,
+  ) {}
+
+  /** Returns its error if no answer comes. */
+  unanswered(why: unknown, cause = why): AgentError {
+    const message = `${this.sent ? "no reply from" : "cannot reach"} the agent: ${why}`;
+    return new AgentError(this.sent && this.request.writes ? "unknown" : "unavailable", message, { cause });
+  }
+}
+
+/** Sends all the calls of one turn of the event loop in one write. It keeps the program running only while any wait. */
+export class Stream {
+  /** New calls go to another. */
+  retired = false;
+  readonly #name = randomUUID();
+  readonly #calls = new Map<number, Call>();
+  readonly #holds = new Map<number, Hold>();
+  readonly #ticker = setInterval(() => this.#tick(), tickMs).unref();
+  #outbox: Call[] = [];
+  #number = 1;
+  /** Nothing else is sent until this Hello or Stamp is answered. */
+  #probe = 1;
+  #greeted = false;
+  #heard = 0;
+  #quietTicks = 0;
+  /** What has come of the next message, and how many more bytes it needs at least. */
+  #inbox: Buffer[] = [];
+  #missing = 0;
+
+  constructor(
+    private readonly socket: Socket,
+    token: string,
+    private readonly canMove: boolean,
+    private readonly holdsByName: Map<string, Hold>,
+  ) {
+    socket.on("data", (data) => this.#read(data));
+    socket.on("error", (error) => this.#end(error));
+    socket.on("end", () => this.#end(new Error("it has closed the connection")));
+    socket.write(message(kinds.Hello, this.#probe, hello(token)), "latin1");
+  }
+
+  /** Starts a call. */
+  submit(request: Request, hold: Hold | undefined, nonce: Bytes = ""): Call {
+    const call = new Call(request, this.#nextNumber(), request.encode(nonce, hold?.number), hold);
+    this.#calls.set(call.number, call);
+    this.socket.ref();
+    if (this.#outbox.push(call) === 1) {
+      setImmediate(() => this.#flush());
+    }
+    return call;
+  }
+
+  /** Whether the call is still without its answer. */
+  awaits(call: Call): boolean {
+    return this.#calls.get(call.number) === call;
+  }
+
+  /** Gives a call up. A grant that it has had, or still gets, is released. */
+  abandon(call: Call): void {
+    call.waiter = undefined;
+    if (!this.awaits(call)) {
+      if (call.request.kind === kinds.Acquire && call.hold && call.hold.lost === undefined) {
+        this.submit(release, call.hold);
+      }
+    } else if (!call.sent && call.request.kind !== kinds.Release) {
+      this.#calls.delete(call.number);
+    } else if (!call.hold) {
+      this.socket.write(message(kinds.Cancel, call.number, ""), "latin1");
+    }
+  }
+
+  #nextNumber(): number {
+    do {
+      this.#number = (this.#number % 0x3fff_ffff) + 1; // V8 keeps such numbers without a box
+    } while (this.#calls.has(this.#number) || this.#holds.has(this.#number));
+    return this.#number;
+  }
+
+  #flush(probed = false): void {
+    if (this.#probe) {
+      return;
+    }
+    const calls = this.#outbox.filter((call) => this.#calls.has(call.number));
+    if (!probed && recently() - this.#heard > freshMs && calls.some((call) => call.request.writes)) {
+      this.#sendProbe();
+      return;
+    }
+    this.#outbox = [];
+    let bytes = "";
+    const sent = recently();
+    for (const call of calls) {
+      call.sent = sent;
+      bytes += message(call.request.kind, call.number, call.body);
+      if (bytes.length > 1 << 20) {
+        this.socket.write(bytes, "latin1"); // a string's length has a limit
+        bytes = "";
+      }
+    }
+    this.socket.write(bytes, "latin1");
+  }
+
+  #sendProbe(): void {
+    if (!this.#probe) {
+      this.#probe = this.#nextNumber();
+      this.socket.write(message(kinds.Stamp, this.#probe, u16(0)), "latin1");
+    }
+  }
+
+  #read(data: Buffer): void {
+    [this.#heard, this.#quietTicks] = [recently(), 0];
+    this.#inbox.push(data);
+    this.#missing -= data.length;
+    if (this.#missing > 0) {
+      return;
+    }
+    const bytes = this.#inbox.length > 1 ? Buffer.concat(this.#inbox) : data;
+    let at = 0;
+    try {
+      for (this.#missing = 0; !this.socket.destroyed && bytes.length - at >= headSize; ) {
+        const length = bytes.readUInt32BE(at);
+        if (!this.#greeted && bytes.toString("latin1", 0, 5) === "HTTP/") {
+          throw new Error("it has no stream, so upgrade it to 0.6.0 or later");
+        }
+        if (length < 5 || length > maxAnswer) {
+          throw new RangeError(`a message of ${length} bytes`);
+        }
+        const end = at + 4 + length;
+        if (end > bytes.length) {
+          this.#missing = end - bytes.length;
+          break;
+        }
+        this.#receive(bytes.readUInt8(at + 4), bytes.readUInt32BE(at + 5), bytes.subarray(at + headSize, end));
+        at = end;
+      }
+    } catch (error) {
+      this.#end(error);
+    }
+    this.#inbox = at < bytes.length ? [bytes.subarray(at)] : [];
+    if (this.#calls.size === 0) {
+      this.socket.unref();
+    }
+  }
+
+  #receive(kind: number, number: number, body: Buffer): void {
+    if (kind === kinds.Done || kind === kinds.Failed) {
+      const call = this.#calls.get(number);
+      if (call) {
+        call.failed = kind === kinds.Failed;
+        this.#answer(call, body);
+      } else if (number === this.#probe && (kind === kinds.Done || this.#greeted)) {
+        [this.#probe, this.#greeted] = [0, true];
+        this.#flush(true);
+      } else if (kind === kinds.Failed) {
+        this.#end(failure(body).error, !this.#greeted);
+      }
+    } else if (kind === kinds.Lost) {
+      this.#forget(this.#holds.get(number), true);
+    } else if (kind === kinds.Stopping) {
+      this.retired = true;
+    }
+  }
+
+  #answer(call: Call, body: Buffer): void {
+    const { number, hold, failed, request } = call;
+    if (request.kind === kinds.Acquire && !failed) {
+      const until = call.sent + body.readUInt32BE();
+      call.hold = { stream: this, number, name: `${this.#name}-${number}`, until, onEnd: [] };
+      this.#holds.set(number, call.hold);
+      this.holdsByName.set(call.hold.name, call.hold);
+    } else if (hold && request.kind === kinds.Renew) {
+      hold.until = Math.max(hold.until, failed ? 0 : call.sent + body.readUInt32BE());
+    } else if (hold && !(failed && ["invalid_argument", "resource_exhausted"].includes(failure(body).error.code))) {
+      this.#forget(hold, false);
+    }
+    this.#calls.delete(number);
+    if (call.waiter) {
+      call.waiter.resolve(body);
+    } else {
+      this.abandon(call);
+    }
+  }
+
+  #forget(hold: Hold | undefined, lost: boolean): void {
+    if (hold && hold.lost === undefined) {
+      hold.lost = lost;
+      this.#holds.delete(hold.number);
+      this.holdsByName.delete(hold.name);
+      for (const tell of hold.onEnd) {
+        tell();
+      }
+    }
+  }
+
+  #tick(): void {
+    let awaited = false;
+    for (const call of this.#calls.values()) {
+      if (call.request.kind === kinds.Release && ++call.ticks >= releaseTicks) {
+        this.#fail(call, call.unanswered("it has not confirmed the release"));
+      }
+      awaited ||= call.waiter !== undefined;
+    }
+    if (!awaited) {
+      this.socket.unref();
+    }
+    this.#quietTicks = this.#calls.size > 0 && this.canMove ? this.#quietTicks + 1 : 0;
+    if (this.#quietTicks > 1) {
+      this.#sendProbe();
+    }
+    if (this.#quietTicks >= silentTicks) {
+      this.#leave();
+    } else if (this.retired && this.#calls.size + this.#holds.size === 0) {
+      this.#end(new Error("the stream is closed"));
+    }
+  }
+
+  /** Gives up on a silent agent, but not on what it has promised. */
+  #leave(): void {
+    this.retired = true;
+    const silent = new Error("it is silent");
+    if (![...this.#holds.values()].some((hold) => hold.until > recently())) {
+      this.#end(silent);
+    }
+    for (const call of this.#calls.values()) {
+      if (call.waiter && !call.hold) {
+        this.#fail(call, call.unanswered(silent));
+        this.abandon(call);
+      }
+    }
+  }
+
+  #fail(call: Call, error: AgentError): void {
+    call.waiter?.reject(call.hold || error.code === "unknown" ? error : new Elsewhere(error));
+    call.waiter = undefined;
+  }
+
+  #end(why: unknown, isRefusal = false): void {
+    this.retired = true;
+    clearInterval(this.#ticker);
+    this.socket.destroy();
+    for (const call of this.#calls.values()) {
+      this.#fail(call, isRefusal ? (why as AgentError) : call.unanswered(why));
+    }
+    this.#calls.clear();
+    for (const hold of this.#holds.values()) {
+      this.#forget(hold, true);
+    }
+  }
+}
