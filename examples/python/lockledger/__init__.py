@@ -1,4 +1,7 @@
-"""Takes locks and changes records through `lockledger agent`. It needs only the standard library of Python 3.10."""
+"""Takes locks and changes records through `lockledger agent`.
+
+It needs Python 3.10, and for agents on the network the package `cryptography`.
+"""
 
 from .agent import Agent
 from .async_agent import AsyncAgent

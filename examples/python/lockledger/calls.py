@@ -4,7 +4,7 @@ import abc
 import contextlib
 import inspect
 import os
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from typing import Any, Generic, TypeVar, cast
 
 from .attempts import Attempts
@@ -26,14 +26,28 @@ Later = Coroutine[Any, Any, T]
 class Calls(abc.ABC, Generic[G]):
     """A client of `lockledger agent`. The methods that are not `async` copy their arguments before they return."""
 
-    def __init__(self, at: str | os.PathLike[str] | tuple[str, int], token: str = "", *, label: str = "") -> None:
+    def __init__(
+        self,
+        at: str | os.PathLike[str] | tuple[str, int] | None = None,
+        token: str = "",
+        *,
+        label: str = "",
+        agents: Sequence[str] | None = None,
+        profile: str | os.PathLike[str] | None = None,
+    ) -> None:
         """Takes the path of the agent's socket, or its host and port and its token.
+
+        In their place it takes `agents` on the network, each as HOST:PORT, and the worker's `profile`. It then checks
+        every answer. The defaults are LOCKLEDGER_AGENTS and LOCKLEDGER_PROFILE. With no agents, it uses the socket in
+        the profile.
 
         `lockledger locks` shows the label beside this client's locks, in place of the agent's own.
         """
+        if at is not None and (agents is not None or profile is not None):
+            raise ValueError("give either the agent's address, or agents and a profile")
         at = os.fspath(at) if isinstance(at, os.PathLike) else at
-        self._route, self._label = Route(at, token), label
-        self._same_machine = isinstance(at, str)
+        self._route = _route_of_profile(agents, profile) if at is None else Route(at, token)
+        self._label, self._same_machine = label, isinstance(self._route.addresses[0], str)
 
     @abc.abstractmethod
     def _call(self, method: str, body: object, timeout: float | None) -> Awaitable[Any]:
@@ -153,6 +167,23 @@ class Calls(abc.ABC, Generic[G]):
             if error.reason == "job-failed":  # an attempt without a reply has marked it
                 raise refusal from None
             raise type(refusal)(f"{refusal}. Its id may not be marked as failed: {error}") from error
+
+
+def _route_of_profile(agents: Sequence[str] | None, profile: str | os.PathLike[str] | None) -> Route:
+    directory = os.environ.get("LOCKLEDGER_PROFILE", "") if profile is None else os.fspath(profile)
+    if not directory:
+        raise ValueError("give the agent's address or a profile, or set LOCKLEDGER_PROFILE")
+    listed = os.environ.get("LOCKLEDGER_AGENTS", "") if agents is None else agents
+    if not listed and agents is None:
+        return Route(os.path.join(directory, "agent.sock"), "")
+    try:
+        from .network import Network
+    except ImportError as error:
+        why = (
+            "an agent on the network must be checked, which needs the package cryptography: install lockledger[verify]"
+        )
+        raise ImportError(why) from error
+    return Network.of(tuple(listed.split(",") if isinstance(listed, str) else listed), os.path.abspath(directory))
 
 
 def _refusal_of(result: object, grant: Held) -> Exception | None:

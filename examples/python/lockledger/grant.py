@@ -59,6 +59,13 @@ class Held:
         """Returns the version as it was granted. Each write gives a new one."""
         return int(self._read(name, dict.__getitem__)["version"])
 
+    def proof(self) -> bytes:
+        """Returns a file for `lockledger verify`, with the grant and any commit. It needs agents on the network."""
+        self._owner.require()
+        if not self._hold.checks:
+            raise ValueError("only agents on the network give each grant a proof")
+        return bytes(self._hold.checks.proof_file())
+
     def _read(self, name: str, read: Callable[[Records, str], Any]) -> Any:
         self._owner.require_for_work()
         try:

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import itertools
-import struct
+import random
 from typing import Any
 
 from . import wire
@@ -28,7 +28,7 @@ class Link:
 
     def __init__(self, route: Route) -> None:
         self._route = route
-        self._addresses = itertools.cycle(route.addresses)
+        self._addresses = itertools.cycle(random.SystemRandom().sample(route.addresses, len(route.addresses)))
         self._stream: Stream | None = None
         self.holds: dict[bytes, Hold] = {}
 
@@ -59,13 +59,14 @@ async def make_call(route: Route, request: Request, timeout: float | None) -> An
         if request.method == "Watch":
             return await _watch(hold, timeout)
     for moves_left in range(len(route.addresses), -1, -1):
+        exchange = route.exchange(request, hold)
         stream = hold.stream if hold else link.stream()
-        call = stream.submit(request, hold)
+        call = stream.submit(request, hold, exchange.nonce)
         assert call.answer
         timer = None if timeout is None else call.answer.get_loop().call_later(began + timeout - now(), _expire, call)
         try:
             kind, body = await call.answer
-            return _with_grant(call, _believe(call, kind, body), body, began)
+            return _with_grant(call, await exchange.outcome(stream, call, kind, body), body, began)
         except Elsewhere as elsewhere:
             if not moves_left:
                 raise elsewhere.error from None
@@ -75,16 +76,6 @@ async def make_call(route: Route, request: Request, timeout: float | None) -> An
         finally:
             if timer:
                 timer.cancel()
-
-
-def _believe(call: Call, kind: int, body: bytes) -> Any:
-    try:
-        if kind == wire.DONE:
-            return call.request.reply(body)
-        error, _ = wire.failure(body)
-    except (ValueError, IndexError, struct.error) as damage:
-        raise call.unanswered(f"its answer cannot be read: {damage}") from damage
-    raise Elsewhere(error) if error.code == "unavailable" and error.reason == "stopping" and not call.hold else error
 
 
 def _with_grant(call: Call, reply: Any, body: bytes, began: float) -> Any:

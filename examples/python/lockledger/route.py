@@ -7,9 +7,14 @@ import socket
 from typing import Any
 
 from . import forks
+from .exchange import Exchange
+from .stream import Hold, Stream
+from .wire import Request
 
 # The path of a socket, or a host and a port.
 Address = str | tuple[str, int]
+
+_BELIEVING = Exchange()
 
 
 class Route:
@@ -18,7 +23,7 @@ class Route:
     can_move = False
 
     def __init__(self, at: Address, token: str) -> None:
-        self.addresses = [at]
+        self.addresses: list[Address] = [at]
         self.token = token.strip()  # the token's file ends in a newline
         if not re.fullmatch("[ -~]{0,1000}", self.token):
             raise ValueError("the token must be one line of ASCII: give the content of the agent's token file")
@@ -28,6 +33,17 @@ class Route:
     async def connect(self, address: Address, protocol: asyncio.Protocol) -> None:
         """Connects protocol, or raises OSError."""
         await asyncio.get_running_loop().create_connection(lambda: protocol, sock=await dial(address))
+
+    async def admit(self, stream: Stream, transport: asyncio.BaseTransport) -> None:
+        """Raises ValueError unless an agent has answered there."""
+
+    def identity(self) -> object:
+        """Returns a value that changes when the worker must show another certificate."""
+        return None
+
+    def exchange(self, request: Request, hold: Hold | None) -> Exchange:
+        """Starts a try of a call. It raises AgentError for one that must not be sent."""
+        return _BELIEVING
 
 
 async def dial(address: Address) -> socket.socket:

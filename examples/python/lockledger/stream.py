@@ -5,15 +5,18 @@ from __future__ import annotations
 import asyncio
 import math
 import os
+import ssl
 import struct
 from collections.abc import Callable
-from typing import Any, cast
+from typing import TYPE_CHECKING, Any, cast
 
 from . import wire
 from .clock import now
 from .errors import AgentError
-from .route import Address, Route
 from .wire import Request
+
+if TYPE_CHECKING:
+    from .route import Address, Route
 
 # A connection that has been quiet for longer may be dead without showing it, and a write into it would have an
 # unknown outcome although it never arrived. So a Stamp goes first. A busy worker's is never that quiet.
@@ -21,6 +24,7 @@ _FRESH = 0.02
 _TICK = 0.5
 _SILENT_TICKS = 6  # ticks are counted, since time also passes while this process is too busy to listen
 _RELEASE_WAIT = 5
+_HELLO_NUMBER = 1
 _STAMP = Request("Stamp", {})
 
 
@@ -80,14 +84,18 @@ class Stream(asyncio.Protocol):
     def __init__(self, route: Route, address: Address, holds_by_name: dict[bytes, Hold]) -> None:
         self.name = os.urandom(8).hex().encode()
         self.retired = False  # new calls go to another
-        self._route, self._address, self._holds_by_name = route, address, holds_by_name
+        self.address = address
+        self.peer = b""  # the agent's key, if it has shown one
+        self._route, self._identity, self._holds_by_name = route, route.identity(), holds_by_name
         self._loop = asyncio.get_running_loop()
         self._transport: asyncio.Transport | None = None
         self._calls: dict[int, Call] = {}
         self._holds: dict[int, Hold] = {}
         self._outbox: list[Call] = []
-        self._number = self._probe = 1  # nothing else is sent until the probe, a Hello or Stamp, is answered
-        self._greeted = False
+        self._number = _HELLO_NUMBER
+        self._probe = _HELLO_NUMBER  # no call is sent until this Hello or Stamp is answered
+        self._greeted = asyncio.Event()
+        self._ended = False
         self._inbox = bytearray()
         self._heard, self._quiet_ticks = 0.0, 0
         self._sweep_at = math.inf
@@ -107,22 +115,36 @@ class Stream(asyncio.Protocol):
 
     async def _connect(self) -> None:
         try:
-            await self._route.connect(self._address, self)
+            await self._route.connect(self.address, self)
+            await self._greeted.wait()
+            if self._transport:
+                await self._route.admit(self, self._transport)
+                self._probe = 0
+                self._flush(probed=True)
         except (OSError, ValueError) as error:
-            self._end(f"{self._address}: {error}")
+            self._end(f"{self.address}: {error}")
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self._transport.write(wire.message(wire.HELLO, self._probe, wire.hello(self._route.token)))
 
     def connection_lost(self, error: Exception | None) -> None:
-        self._end(str(error or "it has closed the connection"))
+        why = str(error or "it has closed the connection")
+        refused = isinstance(error, ssl.SSLError) and "CERTIFICATE" in why and not self._greeted.is_set()
+        self._end(why, AgentError("permission_denied", why) if refused else None)
 
     def submit(self, request: Request, hold: Hold | None, nonce: bytes = b"", awaited: bool = True) -> Call:
         """Starts a call."""
-        body = request.encode(nonce, hold.number if hold else 0)
+        body = request.encode(nonce, hold.number if hold else 0, checked=bool(nonce or hold and hold.checks))
         call = Call(request, self._next_number(), body, hold, self._loop.create_future() if awaited else None)
         self._calls[call.number] = call
+        if self._ended:
+            self._calls.clear()
+            self._fail(call, "the stream is closed")
+            return call
+        if request.kind == wire.HAND_OVER and self._transport:  # the agent may be admitted only after it
+            self._transport.write(wire.message(request.kind, call.number, body))
+            return call
         if not self._outbox:
             self._loop.call_soon(self._flush)
         self._outbox.append(call)
@@ -148,7 +170,7 @@ class Stream(asyncio.Protocol):
 
     def _next_number(self) -> int:
         while True:
-            self._number = number = self._number % 0xFFFFFFFF + 1
+            self._number = number = max(self._number % 0xFFFFFFFF, _HELLO_NUMBER) + 1
             if number not in self._calls and number not in self._holds:
                 return number
 
@@ -192,12 +214,14 @@ class Stream(asyncio.Protocol):
         if kind == wire.DONE or kind == wire.FAILED:
             if call := self._calls.get(number):
                 self._answer(call, kind, body)
-            elif number == self._probe and (kind == wire.DONE or self._greeted):
-                self._probe, self._greeted = 0, True
+            elif number == self._probe != _HELLO_NUMBER:
+                self._probe = 0
                 self._flush(probed=True)
+            elif number == _HELLO_NUMBER and kind == wire.DONE:
+                self._greeted.set()
             elif kind == wire.FAILED:
                 refusal, _ = wire.failure(body)
-                self._end(refusal.message, None if self._greeted else refusal)
+                self._end(refusal.message, None if self._greeted.is_set() else refusal)
         elif kind == wire.LOST and number in self._holds:
             self._forget(self._holds[number])
         elif kind == wire.STOPPING:
@@ -255,6 +279,7 @@ class Stream(asyncio.Protocol):
         self._sweep_by(min((hold.due for hold in self._holds.values()), default=math.inf))
 
     def _tick(self) -> None:
+        self.retired = self.retired or self._route.identity() != self._identity
         overdue = now() - _RELEASE_WAIT
         for call in self._calls.values():
             if call.request.kind == wire.RELEASE and (call.sent or self._heard) <= overdue:
@@ -282,7 +307,7 @@ class Stream(asyncio.Protocol):
         call.answer.set_exception(error if call.hold or error.code == "unknown" else Elsewhere(error))
 
     def _end(self, why: str, refusal: AgentError | None = None) -> None:
-        self.retired = True
+        self.retired = self._ended = True
         calls, self._calls, self._outbox = self._calls, {}, []
         for call in calls.values():
             self._fail(call, why, refusal)

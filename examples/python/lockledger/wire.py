@@ -12,6 +12,7 @@ from .requests import Records, as_json
 HELLO, ACQUIRE, RELEASE, COMMIT, MARK_DONE, MARK_FAILED, RENEW, GET, APPLY, CALL_OFF, STAMP, OTHER, CANCEL = range(
     1, 14
 )
+HAND_OVER = 14
 DONE, FAILED, LOST, STOPPING = range(128, 132)
 ENDS_GRANT = RELEASE, COMMIT, MARK_DONE, MARK_FAILED
 HEAD, U16, U32, U64, I64 = Struct(">IBI"), Struct(">H"), Struct(">I"), Struct(">Q"), Struct(">q")
@@ -28,9 +29,9 @@ _CODES = (
     " unauthenticated"
 ).split()
 _RECORD, _NO_VALUE = Struct(">QQI"), 0xFFFFFFFF
-_NONCE, _IDS, _LABEL = 2, 4, 64
+_NONCE, _IDS, _LABEL, _PROOF_FILE = 2, 4, 64, 512
 _TIMES = (8, "hold_ms", U32), (16, "lease_ms", U32), (32, "max_age_ms", U64)
-_FLAGS = (128, "no_wait"), (256, "repeatable"), (512, "proof")
+_FLAGS = (128, "no_wait"), (256, "repeatable"), (_PROOF_FILE, "proof")
 _MAX_BODY = (8 << 20) - 64  # a longer message would end the stream, and with it the other calls
 
 # A record's version, token and value.
@@ -86,9 +87,9 @@ class Request:
             if fields.get(name):
                 self._bits |= bit
 
-    def encode(self, nonce: bytes = b"", grant: int = 0) -> bytes:
-        """Returns the body of its message."""
-        bits = U16.pack(self._bits | _NONCE if nonce else self._bits)
+    def encode(self, nonce: bytes = b"", grant: int = 0, checked: bool = False) -> bytes:
+        """Returns the body of its message. A worker that checks its answer makes its own file of the proof."""
+        bits = U16.pack((self._bits & ~_PROOF_FILE if checked else self._bits) | (_NONCE if nonce else 0))
         return b"".join((bits, nonce, self._options, U32.pack(grant) if grant else b"", self._body))
 
     def reply(self, body: bytes) -> Any:
@@ -136,6 +137,13 @@ def message(kind: int, number: int, body: bytes) -> bytes:
 def hello(token: str) -> bytes:
     """Returns the body of Hello."""
     return U16.pack(1) + _text(token.encode())
+
+
+def hand_over(shard: int, trusted_set: int) -> Request:
+    """Returns the call for the hand-over that ends a set."""
+    request = Request("Stamp", {})
+    request.method, request.kind, request._body = "HandOver", HAND_OVER, U16.pack(shard) + U32.pack(trusted_set)
+    return request
 
 
 def failure(body: bytes) -> tuple[AgentError, bytes]:

@@ -80,7 +80,8 @@ class TransportTest(AgentTest):
             with self.assert_fails("unavailable"):
                 Agent(mute.getsockname()).apply(ADD, retry_for=0)
             mute.listen()
-            threading.Thread(target=lambda: [mute.accept()[0].close() for _ in range(2)]).start()
+            for _ in range(2):
+                threading.Thread(target=lambda: mute.accept()[0].close()).start()
             with self.assert_fails("unavailable"):
                 Agent(mute.getsockname()).apply(ADD, retry_for=0)
         relay = self.relay(lambda kind, body: CUT if kind == wire.APPLY else body)

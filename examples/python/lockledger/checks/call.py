@@ -1,0 +1,162 @@
+"""Works out what proofs say about one call. Nothing else that the agent says counts."""
+
+from . import form as forms
+from .clippings import APPLIED, READ, RELEASED, WRITTEN, Echo, Seen, certified, check_grant, content_hash
+from .cluster import Cluster
+from .encoding import Refusal, counted, must, number
+from .form import Form, Writes, commit_tag, encode_changes, tag_of
+from .plan import DONE, TOO_LARGE, TOO_OLD, UNPROVED, UNWRITTEN, Found, Result, answer_of_used_id, run_plan
+from .signatures import verifies
+from .trust import Trust
+
+# An agent can bring other answers about at will, so they prove nothing.
+_ABOUT_IDS, _REFUSALS, _BUSY = (8, 9, 10, 14, 15, 16, 17), (4, 12, 13, 19, 21, 22, 23, 24), (2, 5)
+
+
+class Checked:
+    """A call, and what it has been shown. After Behind the same proof may be checked again."""
+
+    def __init__(self, trust: Trust, form: Form, nonce: bytes) -> None:
+        self.form, self.nonce, self._trust = form, nonce, trust
+        self.result = Result(DONE, b"", {})  # what an Apply or a commit has written
+        self._echoes: list[Echo] = []
+        self._grants: dict[int, Seen] = {}  # by the claim's position
+        self._ends: dict[int, Seen] = {}
+        self._legs: dict[int, list[int]] = {}  # the positions of each shard's claims
+        for at, claim in enumerate(form.claims):
+            self._legs.setdefault(trust.files[0].shard_of(claim.name), []).append(at)
+        self._requests: dict[int, Echo | None] = {}  # each leg's echo, lowest shard first
+
+    def spans_shards(self) -> bool:
+        """Reports whether it has several legs."""
+        return len(self._legs) > 1
+
+    def check(self, then: list[Cluster], proof: bytes) -> int:
+        """Returns DONE, UNPROVED or a refusal. DONE means that all is granted, and that an Apply has its result."""
+        self._take(then, proof)
+        form = self.form
+        for at, claim in enumerate(form.claims):
+            if claim.issued is not None and at in self._grants and (found := self._found(at)).version < UNWRITTEN:
+                return answer_of_used_id(found.value, form.job)
+        if len(self._grants) < len(form.claims):
+            return self._refusal()
+        if not form.applies:
+            return DONE
+        self.result = verdict, _, writes = run_plan(form, self.granted())
+        if sum(len(value or b"") for value in writes.values()) > forms.MAX_COMMIT:
+            return TOO_LARGE
+        answer = self._judge(writes) if writes or verdict == DONE else DONE
+        return TOO_OLD if answer == DONE and form.memo == forms.UNCLEAR else answer
+
+    def check_commit(self, then: list[Cluster], proof: bytes, writes: Writes) -> int:
+        """Is check for the end of a granted Acquire. DONE means that every shard has saved its share of the writes."""
+        self._take(then, proof)
+        answer = self._judge(writes)
+        if answer == DONE:
+            self.result = Result(DONE, b"", writes)
+        return answer
+
+    def granted(self) -> list[Found]:
+        """Returns each claim's record as it was granted."""
+        return [self._found(at) for at in range(len(self.form.claims))]
+
+    def left(self) -> dict[bytes, Found]:
+        """Returns each record as the call has left it."""
+        records = self.granted()
+        for at, value in self.result.writes.items():
+            records[at] = Found(self._ends[at].entry.after.version, records[at].token, value)
+        return {claim.name: record for claim, record in zip(self.form.claims, records)}
+
+    def proof_file(self) -> bytes:
+        """Returns what `lockledger verify` checks: the grants, and the ends of a call that is done."""
+        cluster, entries = self._trust.files[0], []
+        for at, grant in sorted(self._grants.items()):
+            value, end = self.result.writes.get(at, grant.entry.value), self._ends.get(at)
+            optional = b"\0" if value is None else b"\1" + counted(value)
+            entries.append(_shown(cluster, grant, optional if grant.entry.kind == APPLIED else b""))
+            if end and end is not grant and end.entry.after.content == content_hash(grant.entry.name, value):
+                entries.append(_shown(cluster, end, counted(grant.entry.name) + optional))
+        return b"".join([b"lockledger/2/proof\n", cluster.id, number(4, len(entries)), *entries])
+
+    def _found(self, at: int) -> Found:
+        grant = self._grants[at].entry
+        assert grant.before
+        return Found(grant.before.version or UNWRITTEN + grant.before.floor, grant.ticket, grant.value)
+
+    def _take(self, then: list[Cluster], proof: bytes) -> None:
+        echoes, entries = certified(self._trust, then, proof)
+        self._echoes += echoes
+        if not self._requests:
+            self._find_requests()
+            # A call-off of an id that may have been forgotten goes on to save it as unclear.
+            if self.form.job == forms.CALLED_OFF and not any(self._requests.values()):
+                self.form = self.form._replace(memo=forms.UNCLEAR)
+                self._find_requests()
+        for seen in entries:
+            self._take_entry(seen)
+
+    def _find_requests(self) -> None:
+        form = self.form
+        for shard, leg in sorted(self._legs.items()):
+            claims = [form.claims[at] for at in leg]
+            if form.applies and not self.spans_shards():  # across shards it runs as an acquire and a commit
+                tag = tag_of(2, self.nonce, claims, number(2, len(claims)) + encode_changes(claims) + form.memo)
+            else:
+                tag = tag_of(1, self.nonce, claims)
+            self._requests[shard] = self._echo(shard, tag)
+
+    def _echo(self, shard: int, tag: bytes) -> Echo | None:
+        return next((echo for echo in self._echoes if echo.tag == tag and echo.request[0] == shard), None)
+
+    def _take_entry(self, seen: Seen) -> None:
+        entry, shard = seen.entry, seen.request[0]
+        echo, why = self._requests.get(shard), "it has an entry that the call did not ask for"
+        if not echo or echo.request != seen.request or entry.claim >= len(self._legs[shard]):
+            raise Refusal("call", why)
+        at = self._legs[shard][entry.claim]
+        claim, grant, passes = self.form.claims[at], self._grants.get(at), entry.kind in (READ, APPLIED)
+        must(entry.mode == claim.mode, "call", why)
+        if entry.before:
+            must(not grant and entry.name == claim.name and (self.form.passes or not passes), "call", why)
+            check_grant(entry, entry.before)
+            self._grants[at] = seen
+        else:
+            closes = entry.kind in (RELEASED, WRITTEN) and grant and grant.entry.ticket == entry.ticket
+            must(closes and at not in self._ends, "call", why)
+        if passes or not entry.before:
+            self._ends[at] = seen
+
+    def _refusal(self) -> int:
+        shard_of, form = self._trust.files[0].shard_of, self.form
+        ids = [claim for claim in form.claims if claim.issued is not None]
+        looks = [self._echo(shard_of(claim.name), tag_of(3, self.nonce, [claim], form.job)) for claim in ids]
+        legs = [echo.answer for echo in self._requests.values() if echo]
+        about_ids = [answer for answer in [echo.answer for echo in looks if echo] + legs if answer in _ABOUT_IDS]
+        refusals = [answer for answer in legs if answer in _REFUSALS or form.no_wait and answer in _BUSY]
+        return (about_ids + refusals + [UNPROVED])[0]
+
+    def _judge(self, writes: Writes) -> int:
+        if all(self._ends_with(at, writes) for at in range(len(self.form.claims))):
+            return DONE
+        shard, home = next(iter(self._requests.items()))
+        own = {place: writes[at] for place, at in enumerate(self._legs[shard]) if at in writes}
+        echo = self._echo(shard, commit_tag(self.nonce, own))
+        return echo.answer if echo and home and echo.request == home.request and echo.answer in _REFUSALS else UNPROVED
+
+    def _ends_with(self, at: int, writes: Writes) -> bool:
+        if at not in self._ends:
+            return False
+        grant, end = self._grants[at].entry, self._ends[at].entry
+        if at not in writes:
+            return end.kind in (RELEASED, READ)
+        assert grant.before
+        written = content_hash(grant.name, writes[at]), max(grant.before.version, grant.before.floor) + 1
+        return end.kind in (WRITTEN, APPLIED) and (end.after.content, end.after.version) == written
+
+
+def _shown(cluster: Cluster, seen: Seen, rest: bytes) -> bytes:
+    place, header = seen.place, seen.place.header
+    # No check has needed the leader's signature. A file with a garbled one is refused, and one with a blank is not.
+    signed = any(header.leader) and verifies(header.leader, cluster.header_digest(header), header.signature)
+    signature = header.signature if signed else bytes(64)
+    return b"".join([seen.item, rest, seen.path, place.encoded, header.signed, signature, place.certificate])

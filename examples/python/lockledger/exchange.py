@@ -1,0 +1,23 @@
+"""Turns an agent's answer into a call's outcome."""
+
+import struct
+from typing import Any
+
+from . import wire
+from .stream import Call, Elsewhere, Stream
+
+
+class Exchange:
+    """One try of a call, at an agent that is believed."""
+
+    nonce = b""
+
+    async def outcome(self, stream: Stream, call: Call, kind: int, body: bytes) -> Any:
+        """Returns the reply, or raises AgentError or Elsewhere."""
+        try:
+            if kind == wire.DONE:
+                return call.request.reply(body)
+            error, _ = wire.failure(body)
+        except (ValueError, IndexError, struct.error) as damage:
+            raise call.unanswered(f"its answer cannot be read: {damage}") from damage
+        raise Elsewhere(error) if error.reason == "stopping" and error.code != "unknown" and not call.hold else error

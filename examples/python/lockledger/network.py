@@ -1,0 +1,230 @@
+"""The way to agents on the network, which are not believed. It needs the package `cryptography`."""
+
+from __future__ import annotations
+
+import asyncio
+import functools
+import logging
+import os
+import re
+import ssl
+import struct
+from base64 import b64encode
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from cryptography import x509
+
+from . import wire
+from .checks import plan
+from .checks.call import Checked
+from .checks.encoding import Refusal
+from .checks.form import Writes, form_of, require_room
+from .checks.trust import Behind
+from .errors import AgentError
+from .exchange import Exchange
+from .fields import EXCLUSIVE, invalid
+from .profile import Credential, Profile
+from .route import Address, Route, dial
+from .stream import Call, Elsewhere, Hold, Stream
+from .wire import Request
+
+_ERRORS = {
+    2: ("failed_precondition", "a record is busy", "busy"),
+    4: ("permission_denied", "the agent's role forbids it, or it has been evicted or revoked", ""),
+    5: ("failed_precondition", "a record is busy", "busy"),
+    8: ("already_exists", "a job with this id has been committed", ""),
+    9: ("failed_precondition", "a condition has refused the job with this id", "condition"),
+    10: ("invalid_argument", "this id has been used for another job", "id-reused"),
+    12: ("resource_exhausted", "the request is too large", ""),
+    13: ("out_of_range", "the shard is full", ""),
+    14: ("failed_precondition", "the job has been called off", "called-off"),
+    15: ("failed_precondition", "the job has been marked as failed", "job-failed"),
+    16: ("deadline_exceeded", "the job is older than all that the cluster remembers", "too-old"),
+    17: ("out_of_range", "the job's date is over a minute ahead", "too-early"),
+    19: ("unavailable", "the cluster is frozen", "frozen"),
+    21: ("permission_denied", "a name is outside the agent's prefixes", ""),
+    22: ("permission_denied", "the agent's credential has expired", ""),
+    23: ("out_of_range", "the shard has no room for an id", ""),
+    24: ("out_of_range", "the shard has no room for an id without a date", ""),
+}
+_VERDICTS = {
+    plan.MISSING: "has no value",
+    plan.OTHER_VERSION: "is at another version",
+    plan.BELOW_FLOOR: "would be left below its floor",
+    plan.NOT_A_NUMBER: "is not a decimal 64-bit integer",
+    plan.OVERFLOW: "would overflow 64 bits",
+}
+# A worker acts on these, so they count only with a proof.
+_NEED_PROOF = "busy", "condition", "id-reused", "called-off", "job-failed", "too-old", "too-early"
+_log = logging.getLogger("lockledger")
+
+
+class Network(Route):
+    """Reaches any of several agents with TLS."""
+
+    can_move = True
+
+    def __init__(self, agents: tuple[str, ...], profile: str) -> None:
+        self.addresses, self.token, self.key = [_address(agent) for agent in agents or ("",)], "", (agents, profile)
+        self.profile = Profile(Path(profile))
+
+    @staticmethod
+    @functools.cache
+    def of(agents: tuple[str, ...], profile: str) -> Network:
+        """Returns the process's, since clients that share streams must trust the same files."""
+        return Network(agents, profile)
+
+    async def connect(self, address: Address, protocol: asyncio.Protocol) -> None:
+        loop, tls = asyncio.get_running_loop(), self.profile.tls()
+        await loop.create_connection(lambda: protocol, sock=await dial(address), ssl=tls, server_hostname="")
+
+    async def admit(self, stream: Stream, transport: asyncio.BaseTransport) -> None:
+        tls: ssl.SSLObject = transport.get_extra_info("ssl_object")
+        agent = Credential(x509.load_der_x509_certificate(tls.getpeercert(True) or b""))
+        try:
+            while not agent.is_from(self.profile.newest()):  # only a later file may name its owner
+                await self.follow(stream, 0)
+        except (Refusal, Elsewhere, AgentError) as error:
+            raise ValueError("its certificate is not from this cluster's owner") from error
+        stream.peer = agent.key
+
+    def identity(self) -> object:
+        return self.profile.certificate_age()
+
+    def exchange(self, request: Request, hold: Hold | None) -> Exchange:
+        if request.kind == wire.OTHER:
+            raise AgentError("unimplemented", f"{request.method} has no proof, so it needs an agent on this machine")
+        if request.kind in (wire.RELEASE, wire.RENEW, wire.STAMP):
+            return super().exchange(request, hold)
+        return _Proving(self, request, hold)
+
+    async def follow(self, stream: Stream, shard: int) -> None:
+        """Takes one step towards a later cluster file in a shard."""
+        trusted = self.profile.trust.files[shard]
+        call = stream.submit(wire.hand_over(shard, trusted.set), None)
+        assert call.answer
+        try:
+            kind, body = await call.answer
+        except BaseException:
+            stream.abandon(call)
+            raise
+        if self.profile.trust.files[shard] is not trusted:
+            return  # another call has taken that step
+        if kind != wire.DONE:
+            raise Refusal("file", "it cites a later cluster file, and shows no hand-over")
+        try:
+            self.profile.follow(shard, body)
+        except Behind as behind:
+            await self.follow(stream, behind.shard)
+
+
+class _Proving(Exchange):
+    """One try of a call, whose outcome only its proof decides."""
+
+    def __init__(self, network: Network, request: Request, hold: Hold | None) -> None:
+        self._network, self._request, trust = network, request, network.profile.trust
+        then = trust.files
+        self._check: Callable[[bytes], int]
+        if hold:
+            self._checked: Checked = hold.checks
+            writes = _writes_of(request, self._checked)
+            self._check = lambda proof: self._checked.check_commit(then, proof, writes)
+        else:
+            self.nonce = os.urandom(16)
+            self._checked = Checked(trust, form_of(request), self.nonce)
+            self._check = lambda proof: self._checked.check(then, proof)
+
+    async def outcome(self, stream: Stream, call: Call, kind: int, body: bytes) -> Any:
+        try:
+            return await self._proved(stream, call, kind, body)
+        except BaseException:
+            if call.hold:  # it was granted falsely, or a failure has left it open
+                stream.discard(call.hold)
+            raise
+
+    async def _proved(self, stream: Stream, call: Call, kind: int, body: bytes) -> Any:
+        request, checked = self._request, self._checked
+        try:
+            start = 4 if request.kind == wire.ACQUIRE else 0  # after validMs
+            said, proof = wire.failure(body) if kind == wire.FAILED else (None, body[start:])
+            answer = await self._shown(stream, proof)
+        except (Refusal, ValueError, IndexError, struct.error) as refusal:
+            unjudged = isinstance(refusal, Refusal) and refusal.failure in ("file", "later")
+            raise self._leave(stream, call, str(refusal), None if unjudged else body) from refusal
+        except Elsewhere as elsewhere:
+            raise self._leave(stream, call, elsewhere.error.message, None) from None
+        if said and (answer == plan.UNPROVED or answer == plan.DONE and not request.writes):
+            raise _hearsay(said, request)
+        if answer == plan.UNPROVED:
+            # It may have no proof from a shard that is down.
+            lie = None if request.writes and checked.spans_shards() else body
+            raise self._leave(stream, call, "it says that the call is done, and its proof does not show that", lie)
+        if answer != plan.DONE:
+            raise AgentError(*_ERRORS[answer])
+        verdict, name, _ = checked.result
+        if verdict != plan.DONE:
+            why = f'"{name.decode()}" {_VERDICTS[verdict]}'
+            raise AgentError("failed_precondition", why, "condition") if verdict in plan.CONDITIONS else invalid(why)
+        if call.hold:
+            call.hold.checks = checked
+        reply: dict[str, object] = (
+            {"proof": b64encode(checked.proof_file()).decode()} if request.fields.get("proof") else {}
+        )
+        if request.kind in (wire.ACQUIRE, wire.GET, wire.APPLY):
+            left = checked.left()
+            reply["records"] = request.records([left[name] for _, name in request.locks])
+        return reply
+
+    async def _shown(self, stream: Stream, proof: bytes) -> int:
+        while True:
+            try:
+                return self._check(proof)
+            except Behind as behind:
+                await self._network.follow(stream, behind.shard)
+
+    def _leave(self, stream: Stream, call: Call, why: str, lie: bytes | None) -> Exception:
+        """Sends later calls to another agent, and keeps the evidence of a lie."""
+        stream.retired, why = True, f"the agent at {stream.address} has given no true answer: {why}"
+        if lie is not None:
+            checked = self._checked
+            why += "; " + self._network.profile.report(stream.peer, checked.form.claims[0].name, checked.nonce + lie)
+            _log.warning("lockledger: %s", why)
+        return AgentError("unknown", why) if call.request.writes else Elsewhere(AgentError("unavailable", why))
+
+
+def _hearsay(said: AgentError, request: Request) -> Exception:
+    """Returns the error for a failure that has no proof."""
+    why = f"the agent says, with no proof: {said}"
+    if request.writes:
+        return AgentError("unknown", why)
+    if said.code in ("already_exists", "unknown") or said.reason in _NEED_PROOF:
+        return AgentError("unavailable", why)
+    return Elsewhere(said) if said.reason == "stopping" else said
+
+
+def _writes_of(request: Request, checked: Checked) -> Writes:
+    """Returns what the end of a grant must write, or refuses it as an honest agent would."""
+    claims, given = checked.form.claims, request.fields.get("writes", ())
+    ids = [at for at, claim in enumerate(claims) if claim.issued is not None]
+    if len(ids) == (len(claims) if request.kind == wire.COMMIT else 0):
+        raise invalid("commit needs a record, and mark_done and mark_failed need an id")
+    writable = {claim.name: at for at, claim in enumerate(claims) if claim.mode == EXCLUSIVE and at not in ids}
+    writes: Writes = {}
+    for write in given:
+        if write.name not in writable or writable[write.name] in writes:
+            raise invalid(f'"{write.name.decode():.300}" is written twice, or the grant does not hold it exclusively')
+        writes[writable[write.name]] = write.value
+    require_room(claims, writes.values())
+    ending = b"\4" if request.kind == wire.MARK_FAILED else b"\0" if given else b"\5"
+    granted = checked.granted()
+    saved = {at: value for at, value in writes.items() if value is not None or granted[at].value is not None}
+    return dict.fromkeys(ids, ending + checked.form.job[1:]) | saved
+
+
+def _address(agent: str) -> Address:
+    parts = re.fullmatch(r"(?:\[([^][]+)\]|([^][:]+)):([0-9]{1,5})", agent.strip())
+    if not parts or not 0 < int(parts[3]) < 65536:
+        raise ValueError(f"an agent's address must be HOST:PORT, and not {agent!r}")
+    return parts[1] or parts[2], int(parts[3])
