@@ -24,7 +24,7 @@ function readRoll(r: Reader) {
   return { emptied: (flags & 1) === 1, roll, order };
 }
 
-const readViewChange = (r: Reader) =>
+export const readViewChange = (r: Reader) =>
   r.signed(() => ({
     shard: r.u16(),
     epoch: r.u64(),

@@ -1,5 +1,5 @@
 // Who is who in a cluster, and what counts as their word: headers and certificates.
-import { digest, verifies, zeroHash } from "./crypto.js";
+import { digest, sha256, verifies, zeroHash } from "./crypto.js";
 import { ascend, int, must, type Reader } from "./reader.js";
 
 export interface Node {
@@ -102,6 +102,12 @@ export class Cluster {
   /** Nothing reaches the quorum of a shard that does not exist. */
   quorum(shard: number): number {
     return Math.floor((this.shards[shard]?.length ?? Infinity) / 2) + 1;
+  }
+
+  /** The shard that keeps a record. */
+  shardOf(name: Buffer): number {
+    const tag = /^[^{]*\{([^}]+)\}/.exec(name.toString("latin1"))?.[1];
+    return Number(sha256(tag ? Buffer.from(tag, "latin1") : name).readBigUInt64BE() % BigInt(this.shards.length));
   }
 
   digest(domain: string, ...message: Buffer[]): Buffer {

@@ -1,5 +1,5 @@
 // Digests, signatures and trees.
-import { createHash } from "node:crypto";
+import { createHash, createPublicKey, verify } from "node:crypto";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import type { Reader } from "./reader.js";
 
@@ -19,8 +19,12 @@ export const zeroHash = Buffer.alloc(32);
 export const digest = (version: number, domain: string, cluster: Buffer, ...message: Buffer[]): Buffer =>
   sha256(Buffer.from(`lockledger/${version}/${domain}\0`), cluster, ...message);
 
+export const publicKey = (key: Buffer) =>
+  createPublicKey({ format: "jwk", key: { kty: "OKP", crv: "Ed25519", x: key.toString("base64url") } });
+
+/** Node's own check is twenty times as fast. All that it accepts is valid, but it refuses some that is valid too. */
 export const verifies = (key: Buffer, digest: Buffer, signature: Buffer): boolean =>
-  ed25519.verify(signature, digest, key, { zip215: true });
+  verify(null, digest, publicKey(key), signature) || ed25519.verify(signature, digest, key, { zip215: true });
 
 /** Whether the key is the canonical encoding of a point of order exactly L. */
 export function isSound(key: Buffer): boolean {

@@ -31,6 +31,8 @@ import {
 } from "./reader.js";
 import { readClientRole } from "./role.js";
 
+export const evidenceMagic = "lockledger/2/evidence\n";
+
 type Check = (cluster: Cluster) => Verdict;
 
 const forms: Read<Check>[] = [
@@ -45,7 +47,7 @@ const forms: Read<Check>[] = [
 /** Returns what the evidence shows, or refuses it. */
 export function checkEvidence(cluster: Cluster, input: Buffer): Verdict {
   const { id, check } = decode(input, (r) => {
-    r.literal("lockledger/2/evidence\n");
+    r.literal(evidenceMagic);
     return { id: r.hash(), check: (forms[r.u8(1, forms.length) - 1] as Read<Check>)(r) };
   });
   must(id.equals(cluster.id), "cluster", "the evidence is from another cluster");

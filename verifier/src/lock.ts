@@ -88,12 +88,13 @@ export function readItem(r: Reader): Item {
   if (passes(kind) && after.oldest === step.ticket) after.oldest = 0n;
   if (passes(kind) && after.oldestExclusive === step.ticket) after.oldestExclusive = 0n;
   if (kind === applied) {
-    // biome-ignore lint/complexity/useMathMinMax: Math.max takes no bigint
-    const above = before.version > before.floor ? before.version : before.floor;
-    [after.version, after.floor, after.content] = [successor(above), 0n, r.hash()];
+    [after.version, after.floor, after.content] = [versionAfter(before), 0n, r.hash()];
   }
   return { ...step, prev: entryHash(predecessor), after, before };
 }
+
+/** The version that a write gives. */
+export const versionAfter = ({ version, floor }: Summary): bigint => successor(version > floor ? version : floor);
 
 function draw(s: Summary, { kind, mode }: Step): Summary {
   if (!draws(kind)) return s;

@@ -1,5 +1,5 @@
 // Grant proofs.
-import { type Cluster, latestTimeOf, readCertificate, readHeader, timeOf } from "./cluster.js";
+import { type Cluster, type Header, latestTimeOf, readCertificate, readHeader, timeOf } from "./cluster.js";
 import { climb, readPath } from "./crypto.js";
 import { sessionOf } from "./frame.js";
 import { applied, checkContent, checkItem, entryHash, readContent, readItem, readValue, valueHash } from "./lock.js";
@@ -13,13 +13,18 @@ function readEntryShown(r: Reader) {
   return { item, found, content: item.kind === applied ? { name: found.name, value: readValue(r) } : found };
 }
 
-export const readShown = (r: Reader) => ({
-  ...readEntryShown(r),
-  climbItems: readItemPath(r),
+/** Where a part is in its batch. */
+export const readPlace = (r: Reader) => ({
   opener: { short: r.u64(), key: r.key(), frame: r.hash() },
   standing: readStanding(r),
   later: r.list(() => chained(readStamp(r), r.hash())),
   partPath: readPath(r),
+});
+
+export const readShown = (r: Reader) => ({
+  ...readEntryShown(r),
+  climbItems: readItemPath(r),
+  ...readPlace(r),
   header: readHeader(r),
   certificate: readCertificate(r),
 });
@@ -61,12 +66,16 @@ export interface Proven {
 type Shown = ReturnType<typeof readShown>;
 
 /** Returns the session of an entry that is under its header, or refuses it. */
-export function checkUnder(shown: Shown): Buffer {
-  const { item, opener, later, header } = shown;
+export const checkUnder = (shown: Shown): Buffer =>
+  checkPlace(shown, shown.climbItems(entryHash(shown.item)), shown.header);
+
+/** The same for a part whose items have this root. */
+export function checkPlace(place: ReturnType<typeof readPlace>, itemsRoot: Buffer, header: Header): Buffer {
+  const { opener, standing, later, partPath } = place;
   const session = sessionOf(opener.short, opener.key, opener.frame);
-  const part = chained({ session, ...shown.standing }, shown.climbItems(entryHash(item)));
+  const part = chained({ session, ...standing }, itemsRoot);
   must(!firstBreak([part, ...later], continues), "chain", "the session's parts do not connect");
-  must(climb((later.at(-1) ?? part).hash, shown.partPath).equals(header.root), "root", "the entry is not in the batch");
+  must(climb((later.at(-1) ?? part).hash, partPath).equals(header.root), "root", "the entry is not in the batch");
   return session;
 }
 

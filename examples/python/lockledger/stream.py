@@ -23,7 +23,7 @@ if TYPE_CHECKING:
 _FRESH = 0.02
 _TICK = 0.5
 _SILENT_TICKS = 6  # ticks are counted, since time also passes while this process is too busy to listen
-_RELEASE_WAIT = 5
+_BRIEF_WAIT = 5  # for the calls that take no timeout from their callers
 _HELLO_NUMBER = 1
 _STAMP = Request("Stamp", {})
 
@@ -143,6 +143,7 @@ class Stream(asyncio.Protocol):
             self._fail(call, "the stream is closed")
             return call
         if request.kind == wire.HAND_OVER and self._transport:  # the agent may be admitted only after it
+            call.sent = now()
             self._transport.write(wire.message(request.kind, call.number, body))
             return call
         if not self._outbox:
@@ -280,10 +281,10 @@ class Stream(asyncio.Protocol):
 
     def _tick(self) -> None:
         self.retired = self.retired or self._route.identity() != self._identity
-        overdue = now() - _RELEASE_WAIT
+        overdue = now() - _BRIEF_WAIT
         for call in self._calls.values():
-            if call.request.kind == wire.RELEASE and (call.sent or self._heard) <= overdue:
-                self._fail(call, "it has not confirmed the release")
+            if call.request.kind in (wire.RELEASE, wire.HAND_OVER) and (call.sent or self._heard) <= overdue:
+                self._fail(call, "it is overdue")
         self._quiet_ticks = self._quiet_ticks + 1 if self._calls and self._route.can_move else 0
         if self._quiet_ticks > 1:
             self._send_probe()

@@ -30,7 +30,13 @@ class StreamTest(AgentTest):
         changes += [{}, {"text": None}, {"text": 5}, {"text": "\ud800"}, {"delete": False}, {"bytes": "*"}]
         changes += [{"add": True}, {"add": 0.5}, {"add": 2**63}, {"add": "010"}, {"add": 1, "if_version": -1}]
         changes += [{"add": 1, "name": "n" * 70_000}, {"text": "", "at_least": 0}]
-        dates = "1970-01-01T00:00:00Z", "2027-02-30T00:00:00Z", "2027-01-01", "0001-01-01T00:00:00Z", "9999-01-01T00:00:00Z"
+        dates = (
+            "1970-01-01T00:00:00Z",
+            "2027-02-30T00:00:00Z",
+            "2027-01-01",
+            "0001-01-01T00:00:00Z",
+            "9999-01-01T00:00:00Z",
+        )
         locks: list[Any] = [{"once": "bad", "issued": date} for date in (*dates, None)]
         locks += [{"issued": "2027-01-01T00:00:00Z"}, {"once": ""}, {"shared": "ab"}, {"hold_ms": -1}, {"nowait": True}]
         with agent.acquire({"exclusive": ["bystander"]}) as grant:

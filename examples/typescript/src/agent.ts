@@ -1,5 +1,6 @@
-// Takes locks and changes records through `lockledger agent`. It needs only Node.
+// Takes locks and changes records through `lockledger agent`. Only agents on the network need another package.
 
+import { join } from "node:path";
 import { types } from "node:util";
 import { Attempts } from "./attempts.js";
 import { type ChangesOptions, type Commit, commitsIn, contentOf, type Written } from "./changes.js";
@@ -7,6 +8,7 @@ import { Instant } from "./clock.js";
 import { AgentError, isAboutAnotherID } from "./errors.js";
 import { beginJob, endJob, Grant, isIncomplete } from "./grant.js";
 import { held, Link } from "./link.js";
+import { type Agents, Network } from "./network.js";
 import { firstNotPlain } from "./plain.js";
 import {
   type Calls,
@@ -25,7 +27,7 @@ import { type Address, localRoute } from "./route.js";
 import type { Hold } from "./stream.js";
 import { Request } from "./wire.js";
 
-export type { ChangesOptions, Commit, Read, Written };
+export type { Agents, ChangesOptions, Commit, Read, Written };
 export { type Address, AgentError, type Change, Grant, type Issued, type JobID, type Locks };
 
 /** A client of `lockledger agent`. Thousands of its calls can be under way at once. */
@@ -36,12 +38,17 @@ export class Agent {
 
   /**
    * Takes the path of the agent's socket, or where it listens and its token.
+   *
+   * In their place it takes agents on the network and the worker's profile. It then checks every answer. The defaults
+   * are LOCKLEDGER_AGENTS and LOCKLEDGER_PROFILE. With no agents, it uses the socket in the profile.
+   *
    * `lockledger locks` shows the label beside this client's locks, in place of the agent's own.
    */
-  constructor(at: Address, { label }: { label?: string } = {}) {
-    this.#link = Link.of(localRoute(at));
+  constructor(at: Address | Agents = {}, { label }: { label?: string } = {}) {
+    const way = typeof at === "string" || "port" in at ? at : wayOfProfile(at);
+    this.#link = Link.of(way instanceof Network ? way : localRoute(way));
     this.#label = label;
-    this.#sameMachine = typeof at === "string";
+    this.#sameMachine = typeof way === "string";
   }
 
   /** Makes one of the calls in agent.proto, once. */
@@ -237,6 +244,15 @@ export class Agent {
     const reply = await this.call("Acquire", { ...locks, text: true, repeatable }, signal);
     return new Grant((...args) => this.call(...args), Reflect.get(reply, held) as Hold, reply.records);
   }
+}
+
+/** Returns the way to the agents, or else the path of the profile's socket. */
+function wayOfProfile({ agents, profile = process.env.LOCKLEDGER_PROFILE, ...others }: Agents): Network | string {
+  if (!profile || Object.keys(others).length > 0) {
+    throw new TypeError("give the agent's address, or agents and a profile, or set LOCKLEDGER_PROFILE");
+  }
+  const listed = agents ?? (process.env.LOCKLEDGER_AGENTS || undefined)?.split(",");
+  return listed ? new Network(listed, profile) : join(profile, "agent.sock");
 }
 
 /** Takes an id that is given alone or with its date. Anything else, such as a misspelt date, is for the agent to refuse. */

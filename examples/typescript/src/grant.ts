@@ -15,7 +15,7 @@ export const isIncomplete = Symbol("isIncomplete");
 /** Locks that are held. Its state is private, so a copy that is sent to another thread or process can do nothing. */
 export class Grant {
   readonly #call: Call;
-  readonly #grant: string;
+  readonly #hold: Hold;
   readonly #records: Records;
   readonly #loss: Loss;
   /** A list, so that the agent sees and refuses a record that is set twice. */
@@ -36,7 +36,7 @@ export class Grant {
 
   constructor(call: Call, hold: Hold, records: Records) {
     this.#call = call;
-    this.#grant = hold.name;
+    this.#hold = hold;
     this.#records = records;
     this.#loss = new Loss(call, hold);
   }
@@ -59,6 +59,14 @@ export class Grant {
   /** Returns the version as it was granted. Each write gives a new one. */
   version(name: string): bigint {
     return BigInt(this.#read(rowOf, name).version);
+  }
+
+  /** Returns a file for `lockledger verify`, with the grant and any commit. It needs agents on the network. */
+  proof(): Uint8Array {
+    if (!this.#hold.checks) {
+      throw new Error("only agents on the network give each grant a proof");
+    }
+    return this.#hold.checks.proofFile();
   }
 
   #read<T>(read: (records: Records, name: string) => T, name: string): T {
@@ -193,7 +201,7 @@ export class Grant {
     if (method === "Commit") {
       this.#requireWhole();
     }
-    await this.#call(method, { grant: this.#grant, ...(method === "Commit" && { writes: this.#writes }) });
+    await this.#call(method, { grant: this.#hold.name, ...(method === "Commit" && { writes: this.#writes }) });
     this.#ended = true;
     this.#loss.lose();
   }
@@ -204,7 +212,7 @@ export class Grant {
       this.#ended = true;
       this.released = !this.#loss.isOver;
       this.#loss.lose();
-      await this.#call("Release", { grant: this.#grant }).catch(() => {});
+      await this.#call("Release", { grant: this.#hold.name }).catch(() => {});
     }
   }
 }

@@ -1,10 +1,11 @@
 // Makes each call on a stream that works.
 
+import type { Socket } from "node:net";
 import { recently } from "./clock.js";
 import { AgentError } from "./errors.js";
 import type { Route } from "./route.js";
 import { type Call, Elsewhere, type Hold, Stream } from "./stream.js";
-import { failure, kinds, type Request } from "./wire.js";
+import { kinds, type Request } from "./wire.js";
 
 /** The key under which the reply of Acquire has its Hold. */
 export const held = Symbol("held");
@@ -19,6 +20,7 @@ export class Link {
   #dialled = 0;
 
   private constructor(route: Route) {
+    route.open?.();
     this.#route = route;
   }
 
@@ -42,19 +44,16 @@ export class Link {
       if (signal?.aborted) {
         throw gaveUp(signal);
       }
+      const exchange = this.#route.exchange(request, hold);
       const stream = hold?.stream ?? this.#current();
-      const call = stream.submit(request, hold);
+      const call = stream.submit(request, hold, exchange.nonce);
       const forget = signal && onAbort(signal, () => giveUp(stream, call, signal));
       try {
-        const body = await new Promise<Buffer>((resolve, reject) => {
-          call.waiter = { resolve, reject };
-        });
-        return withGrant(call, believe(call, body), body, began);
+        const body = await call.answer();
+        return withGrant(call, await exchange.outcome(stream, call, body), body, began);
       } catch (error) {
         if (!(error instanceof Elsewhere)) {
-          if (call.waiter) {
-            stream.abandon(call);
-          }
+          stream.discard(request.kind === kinds.Acquire ? call.hold : undefined);
           throw error;
         }
         if (movesLeft === 0) {
@@ -68,25 +67,17 @@ export class Link {
 
   #current(): Stream {
     if (!this.#stream || this.#stream.retired) {
-      const { dials, token } = this.#route;
-      const dial = dials[this.#dialled++ % dials.length] as (typeof dials)[number];
-      this.#stream = new Stream(dial(), token, false, this.#holds);
+      const { dials } = this.#route;
+      let socket: Socket;
+      try {
+        socket = (dials[this.#dialled++ % dials.length] as () => Socket)();
+      } catch (cause) {
+        throw new AgentError("unavailable", `cannot reach the agent: ${cause}`, { cause });
+      }
+      this.#stream = new Stream(socket, this.#route, this.#holds);
     }
     return this.#stream;
   }
-}
-
-function believe(call: Call, body: Buffer): object {
-  let error: AgentError;
-  try {
-    if (!call.failed) {
-      return call.request.reply(body);
-    }
-    error = failure(body).error;
-  } catch (damage) {
-    throw call.unanswered(damage);
-  }
-  throw error.code === "unavailable" && error.reason === "stopping" && !call.hold ? new Elsewhere(error) : error;
 }
 
 function withGrant({ request, hold, sent }: Call, reply: object, body: Buffer, began: number): object {

@@ -2,9 +2,11 @@
 
 import { randomUUID } from "node:crypto";
 import type { Socket } from "node:net";
+import type { Checked } from "./checks.js";
 import { recently } from "./clock.js";
 import { AgentError } from "./errors.js";
 import type { Bytes } from "./fields.js";
+import type { Route } from "./route.js";
 import { failure, hello, kinds, message, Request, u16 } from "./wire.js";
 
 /**
@@ -13,8 +15,10 @@ import { failure, hello, kinds, message, Request, u16 } from "./wire.js";
  */
 const freshMs = 20;
 /** Ticks are counted, since time also passes while this process is too busy to listen. */
-const [tickMs, silentTicks, releaseTicks] = [500, 6, 10];
-const [headSize, maxAnswer] = [9, 2 ** 31];
+const [tickMs, silentTicks, briefTicks] = [500, 6, 10];
+const [headSize, maxAnswer, helloNumber] = [9, 2 ** 31, 1];
+/** These take no signal from their callers. */
+const brief = [kinds.Release, kinds.HandOver];
 const release = new Request("Release", {});
 
 /** A call has ended with `error`, and can safely be made again on another stream. */
@@ -33,7 +37,7 @@ export interface Hold {
   lost?: boolean;
   readonly onEnd: (() => void)[];
   /** What its proof has shown, if the agent is not believed. */
-  checks?: unknown;
+  checks?: Checked;
 }
 
 /** A call under way. */
@@ -42,7 +46,7 @@ export class Call {
   sent = 0;
   ticks = 0;
   failed = false;
-  /** It gets the body of the agent's answer. Nobody waits if it is not set. */
+  /** Nobody waits if it is not set. */
   waiter: { resolve(body: Buffer): void; reject(error: AgentError | Elsewhere): void } | undefined;
 
   constructor(
@@ -51,6 +55,13 @@ export class Call {
     readonly body: Bytes,
     public hold: Hold | undefined,
   ) {}
+
+  /** Returns the body of the agent's answer. It fails with an AgentError or Elsewhere. */
+  answer(): Promise<Buffer> {
+    return new Promise((resolve, reject) => {
+      this.waiter = { resolve, reject };
+    });
+  }
 
   /** Returns its error if no answer comes. */
   unanswered(why: unknown, cause = why): AgentError {
@@ -63,14 +74,18 @@ export class Call {
 export class Stream {
   /** New calls go to another. */
   retired = false;
+  /** Where the agent is, and its key, if it has shown one. */
+  address = "";
+  peer: Buffer | undefined;
+  readonly #identity: unknown;
   readonly #name = randomUUID();
   readonly #calls = new Map<number, Call>();
   readonly #holds = new Map<number, Hold>();
   readonly #ticker = setInterval(() => this.#tick(), tickMs).unref();
   #outbox: Call[] = [];
-  #number = 1;
+  #number = helloNumber;
   /** Nothing else is sent until this Hello or Stamp is answered. */
-  #probe = 1;
+  #probe = helloNumber;
   #greeted = false;
   #heard = 0;
   #quietTicks = 0;
@@ -80,22 +95,30 @@ export class Stream {
 
   constructor(
     private readonly socket: Socket,
-    token: string,
-    private readonly canMove: boolean,
+    private readonly route: Route,
     private readonly holdsByName: Map<string, Hold>,
   ) {
+    this.#identity = route.identity?.();
     socket.on("data", (data) => this.#read(data));
-    socket.on("error", (error) => this.#end(error));
+    socket.on("error", (error: NodeJS.ErrnoException) => {
+      const refused = !this.#greeted && /ALERT_.*CERTIFICATE/.test(error.code ?? "");
+      this.#end(refused ? new AgentError("permission_denied", error.message) : error, refused);
+    });
     socket.on("end", () => this.#end(new Error("it has closed the connection")));
-    socket.write(message(kinds.Hello, this.#probe, hello(token)), "latin1");
+    socket.write(message(kinds.Hello, this.#probe, hello(route.token)), "latin1");
   }
 
   /** Starts a call. */
   submit(request: Request, hold: Hold | undefined, nonce: Bytes = ""): Call {
-    const call = new Call(request, this.#nextNumber(), request.encode(nonce, hold?.number), hold);
+    const body = request.encode(nonce, hold?.number, Boolean(nonce || hold?.checks));
+    const call = new Call(request, this.#nextNumber(), body, hold);
     this.#calls.set(call.number, call);
     this.socket.ref();
-    if (this.#outbox.push(call) === 1) {
+    if (this.socket.destroyed) {
+      setImmediate(() => this.#end(new Error("the stream is closed")));
+    } else if (request.kind === kinds.HandOver) {
+      this.socket.write(message(request.kind, call.number, body), "latin1"); // the agent may be admitted only after it
+    } else if (this.#outbox.push(call) === 1) {
       setImmediate(() => this.#flush());
     }
     return call;
@@ -110,9 +133,7 @@ export class Stream {
   abandon(call: Call): void {
     call.waiter = undefined;
     if (!this.awaits(call)) {
-      if (call.request.kind === kinds.Acquire && call.hold && call.hold.lost === undefined) {
-        this.submit(release, call.hold);
-      }
+      this.discard(call.request.kind === kinds.Acquire ? call.hold : undefined);
     } else if (!call.sent && call.request.kind !== kinds.Release) {
       this.#calls.delete(call.number);
     } else if (!call.hold) {
@@ -120,15 +141,22 @@ export class Stream {
     }
   }
 
+  /** Releases a grant that nobody will use. */
+  discard(hold: Hold | undefined): void {
+    if (hold && hold.lost === undefined) {
+      this.submit(release, hold);
+    }
+  }
+
   #nextNumber(): number {
     do {
-      this.#number = (this.#number % 0x3fff_ffff) + 1; // V8 keeps such numbers without a box
+      this.#number = Math.max(this.#number % 0x3fff_ffff, helloNumber) + 1; // V8 keeps such numbers without a box
     } while (this.#calls.has(this.#number) || this.#holds.has(this.#number));
     return this.#number;
   }
 
   #flush(probed = false): void {
-    if (this.#probe) {
+    if (this.#probe || this.socket.destroyed) {
       return;
     }
     const calls = this.#outbox.filter((call) => this.#calls.has(call.number));
@@ -148,6 +176,11 @@ export class Stream {
       }
     }
     this.socket.write(bytes, "latin1");
+  }
+
+  #resume(): void {
+    this.#probe = 0;
+    this.#flush(true);
   }
 
   #sendProbe(): void {
@@ -198,9 +231,15 @@ export class Stream {
       if (call) {
         call.failed = kind === kinds.Failed;
         this.#answer(call, body);
-      } else if (number === this.#probe && (kind === kinds.Done || this.#greeted)) {
-        [this.#probe, this.#greeted] = [0, true];
-        this.#flush(true);
+      } else if (number === this.#probe && number !== helloNumber) {
+        this.#resume();
+      } else if (number === helloNumber && kind === kinds.Done && !this.#greeted) {
+        this.#greeted = true;
+        this.address = `${this.socket.remoteAddress}:${this.socket.remotePort}`;
+        Promise.resolve(this.route.admit?.(this, this.socket)).then(
+          () => this.#resume(),
+          (error) => this.#end(error),
+        );
       } else if (kind === kinds.Failed) {
         this.#end(failure(body).error, !this.#greeted);
       }
@@ -243,17 +282,18 @@ export class Stream {
   }
 
   #tick(): void {
+    this.retired ||= this.route.identity?.() !== this.#identity;
     let awaited = false;
     for (const call of this.#calls.values()) {
-      if (call.request.kind === kinds.Release && ++call.ticks >= releaseTicks) {
-        this.#fail(call, call.unanswered("it has not confirmed the release"));
+      if (brief.includes(call.request.kind) && ++call.ticks >= briefTicks) {
+        this.#fail(call, call.unanswered("it is overdue"));
       }
       awaited ||= call.waiter !== undefined;
     }
     if (!awaited) {
       this.socket.unref();
     }
-    this.#quietTicks = this.#calls.size > 0 && this.canMove ? this.#quietTicks + 1 : 0;
+    this.#quietTicks = this.#calls.size > 0 && this.route.canMove ? this.#quietTicks + 1 : 0;
     if (this.#quietTicks > 1) {
       this.#sendProbe();
     }

@@ -7,7 +7,7 @@ import type { Records, Row } from "./requests.js";
 
 export const kinds = {
   ...{ Hello: 1, Acquire: 2, Release: 3, Commit: 4, MarkDone: 5, MarkFailed: 6, Renew: 7, Get: 8, Apply: 9 },
-  ...{ CallOff: 10, Stamp: 11, Other: 12, Cancel: 13, Done: 128, Failed: 129, Lost: 130, Stopping: 131 },
+  ...{ CallOff: 10, Stamp: 11, Other: 12, Cancel: 13, HandOver: 14, Done: 128, Failed: 129, Lost: 130, Stopping: 131 },
 };
 export const [shared, exclusive] = [1, 2];
 
@@ -18,7 +18,7 @@ const codes = [
   ...["permission_denied", "resource_exhausted", "failed_precondition", "aborted", "out_of_range", "unimplemented"],
   ...["internal", "unavailable", "data_loss", "unauthenticated"],
 ];
-const noValue = 0xffff_ffff;
+const [noValue, proofFile] = [0xffff_ffff, 512];
 /** A longer message would end the stream, and with it the other calls. */
 const maxBody = (8 << 20) - 64;
 
@@ -93,7 +93,7 @@ export class Request {
     this.#option(16, !!leaseMs && u32(Number(leaseMs)));
     this.#option(32, !!maxAgeMs && u64(maxAgeMs));
     this.#option(64, !!label && text(label));
-    this.#bits |= (noWait ? 128 : 0) | (repeatable ? 256 : 0) | (proof ? 512 : 0);
+    this.#bits |= (noWait ? 128 : 0) | (repeatable ? 256 : 0) | (proof ? proofFile : 0);
   }
 
   #option(bit: number, argument: Bytes | false): void {
@@ -103,9 +103,15 @@ export class Request {
     }
   }
 
-  /** Returns the body of its message. */
-  encode(nonce: Bytes = "", grant = 0): Bytes {
-    return u16(this.#bits | (nonce ? 2 : 0)) + nonce + this.#options + (grant ? u32(grant) : "") + this.#body;
+  /** Returns the body of its message. A worker that checks its answer makes its own file of the proof. */
+  encode(nonce: Bytes, grant: number | undefined, checked: boolean): Bytes {
+    return (
+      u16((checked ? this.#bits & ~proofFile : this.#bits) | (nonce ? 2 : 0)) +
+      nonce +
+      this.#options +
+      (grant ? u32(grant) : "") +
+      this.#body
+    );
   }
 
   /** Reads the body of its Done, and returns it as the agent's JSON would have it. */
@@ -144,6 +150,10 @@ export const message = (kind: number, number: number, body: Bytes): Bytes =>
 
 /** Returns the body of Hello. */
 export const hello = (token: string): Bytes => u16(1) + text(token);
+
+/** Returns the call for the hand-over that ends a set. */
+export const handOver = (shard: number, set: number): Request =>
+  Object.assign(new Request("Stamp", {}), { kind: kinds.HandOver, encode: () => u16(0) + u16(shard) + u32(set) });
 
 /** Reads the body of a Failed. */
 export function failure(body: Buffer): { error: AgentError; proof: Buffer } {

@@ -44,7 +44,14 @@ test("a bad call is refused, and costs no other its grant", limit, async () => {
   for (const change of [...changes, { add: 1, name: "n".repeat(70_000) }]) {
     await assert.rejects(agent.apply([{ name: "bad", ...change } as Change]), { code: "invalid_argument" });
   }
-  const dates = [new Date(0), "2027-02-30T00:00:00Z", "2027-01-01", "0001-01-01T00:00:00Z", "9999-01-01T00:00:00Z", null];
+  const dates = [
+    new Date(0),
+    "2027-02-30T00:00:00Z",
+    "2027-01-01",
+    "0001-01-01T00:00:00Z",
+    "9999-01-01T00:00:00Z",
+    null,
+  ];
   const locks = [{ issued: new Date() }, { once: "" }, { shared: "ab" }, { holdMs: -1 }, { nowait: true }];
   for (const lock of [...locks, ...dates.map((issued) => ({ once: "bad", issued }))]) {
     await assert.rejects(agent.acquire({ exclusive: ["bad"], ...lock } as Locks), { code: "invalid_argument" });

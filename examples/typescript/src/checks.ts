@@ -1,0 +1,62 @@
+// What this package uses of the package `lockledger-verifier`, which only workers with agents on the network need.
+
+import { createRequire } from "node:module";
+import type { Found } from "./wire.js";
+
+export interface Step {
+  name: Buffer;
+  add?: bigint;
+  value?: Buffer;
+  atLeast?: bigint;
+  ifVersion?: bigint;
+  ifExists?: boolean;
+}
+
+export interface Asked {
+  method: string;
+  locks: { mode: number; name: Buffer }[];
+  changes?: Step[];
+  once?: Buffer;
+  issued?: bigint;
+  noWait?: boolean;
+  label?: Buffer;
+}
+
+/** A call, and what its proofs have shown. The checks return the log's answer, or zero if they show none. */
+export interface Checked {
+  readonly nonce: Buffer;
+  readonly spansShards: boolean;
+  readonly result: { verdict: number; stoppedBy?: Buffer };
+  check(then: unknown, proof: Buffer): number;
+  writesOf(method: string, given: Step[]): unknown;
+  checkCommit(then: unknown, proof: Buffer, writes: unknown): number;
+  left(): Map<string, Found>;
+  proofFile(): Buffer;
+}
+
+export interface Profile {
+  readonly trust: { readonly files: unknown };
+  read(name: string): Buffer;
+  setIn(shard: number): number;
+  begin(asked: Asked): Checked;
+  keyOfAgent(certificate: Buffer): Buffer | undefined;
+  certificateAge(): number;
+  follow(shard: number, handOver: Buffer): void;
+  report(agent: Buffer, checked: Checked, answer: Buffer): string;
+}
+
+/** A failed check. One that has a `shard` can go on after that shard's next hand-over. */
+export type Refusal = Error & { failure: string; shard?: number };
+
+export const isRefusal = (error: unknown): error is Refusal => error instanceof Error && "failure" in error;
+
+export function openProfile(dir: string): Profile {
+  let verifier: { Profile: new (dir: string) => Profile };
+  try {
+    verifier = createRequire(import.meta.url)("lockledger-verifier");
+  } catch (cause) {
+    const why = "an agent on the network must be checked, which needs the package lockledger-verifier and Node 20.19";
+    throw new Error(why, { cause });
+  }
+  return new verifier.Profile(dir);
+}

@@ -1,0 +1,255 @@
+// The way to agents on the network, which are not believed.
+
+import type { Socket } from "node:net";
+import { resolve } from "node:path";
+import { connect, type TLSSocket } from "node:tls";
+import { type Checked, isRefusal, openProfile, type Profile, type Step } from "./checks.js";
+import { AgentError } from "./errors.js";
+import { type Bytes, type Step as Given, invalid } from "./fields.js";
+import { believing, type Exchange, type Route } from "./route.js";
+import { type Call, Elsewhere, type Hold, type Stream } from "./stream.js";
+import { type Found, failure, handOver, kinds, type Request } from "./wire.js";
+
+/** Agents on the network, each as HOST:PORT, and the directory of the worker's profile. */
+export interface Agents {
+  agents?: string[];
+  profile?: string;
+}
+
+const [unproved, done, lastCondition] = [0, 1, 5];
+const errors: Record<number, [code: string, message: string, reason?: string]> = {
+  2: ["failed_precondition", "a record is busy", "busy"],
+  4: ["permission_denied", "the agent's role forbids it, or it has been evicted or revoked"],
+  5: ["failed_precondition", "a record is busy", "busy"],
+  8: ["already_exists", "a job with this id has been committed"],
+  9: ["failed_precondition", "a condition has refused the job with this id", "condition"],
+  10: ["invalid_argument", "this id has been used for another job", "id-reused"],
+  12: ["resource_exhausted", "the request is too large"],
+  13: ["out_of_range", "the shard is full"],
+  14: ["failed_precondition", "the job has been called off", "called-off"],
+  15: ["failed_precondition", "the job has been marked as failed", "job-failed"],
+  16: ["deadline_exceeded", "the job is older than all that the cluster remembers", "too-old"],
+  17: ["out_of_range", "the job's date is over a minute ahead", "too-early"],
+  19: ["unavailable", "the cluster is frozen", "frozen"],
+  21: ["permission_denied", "a name is outside the agent's prefixes"],
+  22: ["permission_denied", "the agent's credential has expired"],
+  23: ["out_of_range", "the shard has no room for an id"],
+  24: ["out_of_range", "the shard has no room for an id without a date"],
+};
+const verdicts: Record<number, string> = {
+  3: "has no value",
+  4: "is at another version",
+  5: "would be left below its floor",
+  6: "is not a decimal 64-bit integer",
+  7: "would overflow 64 bits",
+};
+/** A worker acts on these, so they count only with a proof. */
+const needProof = ["busy", "condition", "id-reused", "called-off", "job-failed", "too-old", "too-early"];
+
+/** Reaches any of several agents with TLS. */
+export class Network implements Route {
+  readonly key: string;
+  readonly token = "";
+  readonly canMove = true;
+  readonly dials: (() => Socket)[];
+  readonly #dir: string;
+  #profile: Profile | undefined;
+
+  constructor(agents: string[], dir: string) {
+    this.#dir = resolve(dir);
+    this.key = JSON.stringify([agents, this.#dir]);
+    const shuffled = (agents.length > 0 ? agents : [""]).map((agent) => ({ at: addressOf(agent), by: Math.random() }));
+    this.dials = shuffled.sort((a, b) => a.by - b.by).map(({ at }) => this.#dial.bind(this, at));
+  }
+
+  get profile(): Profile {
+    this.#profile ??= openProfile(this.#dir);
+    return this.#profile;
+  }
+
+  open(): void {
+    this.profile.read("key.pem");
+  }
+
+  #dial(at: { host: string; port: number }): Socket {
+    const [cert, key] = [this.profile.read("cert.pem"), this.profile.read("key.pem")];
+    // admit takes the place of the check of host names.
+    return connect({ ...at, cert, key, minVersion: "TLSv1.3", rejectUnauthorized: false }).setNoDelay();
+  }
+
+  async admit(stream: Stream, socket: Socket): Promise<void> {
+    const certificate = (socket as TLSSocket).getPeerCertificate().raw;
+    for (stream.peer = this.profile.keyOfAgent(certificate); !stream.peer; ) {
+      // Only a later file may name its owner.
+      await this.follow(stream, 0).catch((cause) => {
+        throw new Error("its certificate is not from this cluster's owner", { cause });
+      });
+      stream.peer = this.profile.keyOfAgent(certificate);
+    }
+  }
+
+  identity(): number {
+    return this.profile.certificateAge();
+  }
+
+  exchange(request: Request, hold: Hold | undefined): Exchange {
+    if (request.kind === kinds.Other) {
+      throw new AgentError("unimplemented", `${request.method} has no proof, so it needs an agent on this machine`);
+    }
+    try {
+      return ["Release", "Renew", "Stamp"].includes(request.method) ? believing : new Proving(this, request, hold);
+    } catch (error) {
+      if (!isRefusal(error)) {
+        throw error;
+      }
+      throw error.failure === "too-large"
+        ? new AgentError("resource_exhausted", error.message)
+        : invalid(error.message);
+    }
+  }
+
+  /** Takes one step towards a later cluster file in a shard. */
+  async follow(stream: Stream, shard: number): Promise<void> {
+    const trusted = this.profile.setIn(shard);
+    const call = stream.submit(handOver(shard, trusted), undefined);
+    const body = await call.answer().catch((error) => {
+      throw error instanceof Elsewhere ? error.error : error;
+    });
+    if (this.profile.setIn(shard) !== trusted) {
+      return; // another call has taken that step
+    }
+    if (call.failed) {
+      throw new AgentError("unavailable", "it cites a later cluster file, and shows no hand-over");
+    }
+    try {
+      this.profile.follow(shard, body);
+    } catch (error) {
+      if (!isRefusal(error) || error.shard === undefined) {
+        throw error;
+      }
+      await this.follow(stream, error.shard);
+    }
+  }
+}
+
+/** One try of a call, whose outcome only its proof decides. */
+class Proving implements Exchange {
+  readonly nonce: Bytes = "";
+  readonly #checked: Checked;
+  readonly #check: (proof: Buffer) => number;
+
+  constructor(
+    private readonly network: Network,
+    { method, locks, fields }: Request,
+    hold: Hold | undefined,
+  ) {
+    const then = network.profile.trust.files;
+    if (hold?.checks) {
+      this.#checked = hold.checks;
+      const writes = this.#checked.writesOf(method, fields.writes?.map(stepOf) ?? []);
+      this.#check = (proof) => this.#checked.checkCommit(then, proof, writes);
+      return;
+    }
+    this.#checked = network.profile.begin({
+      method,
+      locks: locks.map(({ mode, name }) => ({ mode, name: bufferOf(name) })),
+      changes: fields.changes?.map(stepOf),
+      once: optional(fields.once),
+      issued: fields.issued,
+      noWait: fields.noWait,
+      label: optional(fields.label),
+    });
+    this.nonce = this.#checked.nonce.toString("latin1");
+    this.#check = (proof) => this.#checked.check(then, proof);
+  }
+
+  async outcome(stream: Stream, call: Call, body: Buffer): Promise<object> {
+    try {
+      return await this.#proved(stream, call, body);
+    } catch (error) {
+      stream.discard(call.hold); // it was granted falsely, or a failure has left it open
+      throw error;
+    }
+  }
+
+  async #proved(stream: Stream, call: Call, body: Buffer): Promise<object> {
+    const [{ request }, checked] = [call, this.#checked];
+    let said: { error?: AgentError; proof: Buffer };
+    let answer: number;
+    try {
+      said = call.failed ? failure(body) : { proof: body.subarray(request.kind === kinds.Acquire ? 4 : 0) };
+      answer = await this.#shown(stream, said.proof);
+    } catch (error) {
+      const lied = error instanceof RangeError || (isRefusal(error) && !["file", "later"].includes(error.failure));
+      throw this.#leave(stream, call, (error as Error).message, lied ? body : undefined);
+    }
+    if (said.error && (answer === unproved || (answer === done && !request.writes))) {
+      throw hearsay(said.error, request);
+    }
+    if (answer === unproved) {
+      const lie = request.writes && checked.spansShards ? undefined : body; // a shard that is down gives no proof
+      throw this.#leave(stream, call, "it says that the call is done, and its proof does not show that", lie);
+    }
+    if (answer !== done) {
+      const [code, message, reason] = errors[answer] as (typeof errors)[number];
+      throw new AgentError(code, message, { reason });
+    }
+    const { verdict, stoppedBy } = checked.result;
+    if (verdict !== done) {
+      const why = `${JSON.stringify(`${stoppedBy}`)} ${verdicts[verdict]}`;
+      throw verdict <= lastCondition
+        ? new AgentError("failed_precondition", why, { reason: "condition" })
+        : invalid(why);
+    }
+    if (call.hold) {
+      call.hold.checks = checked;
+    }
+    const left = checked.left();
+    const records = request.records(request.locks.map(({ name }) => left.get(name) as Found));
+    return request.fields.proof ? { records, proof: checked.proofFile().toString("base64") } : { records };
+  }
+
+  async #shown(stream: Stream, proof: Buffer): Promise<number> {
+    for (;;) {
+      try {
+        return this.#check(proof);
+      } catch (error) {
+        if (!isRefusal(error) || error.shard === undefined) {
+          throw error;
+        }
+        await this.network.follow(stream, error.shard);
+      }
+    }
+  }
+
+  /** Sends later calls to another agent, and keeps the evidence of a lie. */
+  #leave(stream: Stream, call: Call, what: string, lie: Buffer | undefined): AgentError | Elsewhere {
+    stream.retired = true;
+    let why = `the agent at ${stream.address} has given no true answer: ${what}`;
+    if (lie && stream.peer) {
+      why += `; ${this.network.profile.report(stream.peer, this.#checked, lie)}`;
+      process.emitWarning(`lockledger: ${why}`);
+    }
+    return call.request.writes ? new AgentError("unknown", why) : new Elsewhere(new AgentError("unavailable", why));
+  }
+}
+
+/** Returns the error for a failure that has no proof. */
+function hearsay(said: AgentError, request: Request): AgentError | Elsewhere {
+  if (request.writes || ["already_exists", "unknown"].includes(said.code) || needProof.includes(said.reason)) {
+    return new AgentError(request.writes ? "unknown" : "unavailable", `the agent says, with no proof: ${said.message}`);
+  }
+  return said.reason === "stopping" ? new Elsewhere(said) : said;
+}
+
+const bufferOf = (bytes: Bytes) => Buffer.from(bytes, "latin1");
+const optional = (bytes: Bytes | undefined) => (bytes === undefined ? undefined : bufferOf(bytes));
+const stepOf = (step: Given): Step => ({ ...step, name: bufferOf(step.name), value: optional(step.value) });
+
+function addressOf(agent: string): { host: string; port: number } {
+  const [, bracketed, host = bracketed, port] = /^(?:\[([^[\]]+)\]|([^[\]:]+)):(\d{1,5})$/.exec(agent.trim()) ?? [];
+  if (!host || !(Number(port) > 0 && Number(port) < 65_536)) {
+    throw new TypeError(`an agent's address must be HOST:PORT, and not ${JSON.stringify(agent)}`);
+  }
+  return { host, port: Number(port) };
+}

@@ -1,0 +1,230 @@
+// Works out what proofs say about one call. Nothing else that the agent says counts.
+import type { Cluster } from "../cluster.js";
+import { sha256 } from "../crypto.js";
+import { applied, checkItem, shows, valueHash, versionAfter } from "../lock.js";
+import { proofMagic } from "../proof.js";
+import { counted, int, must } from "../reader.js";
+import { certified, type Echo, type Seen } from "./clippings.js";
+import {
+  type Claim,
+  calledOff,
+  commitTag,
+  encodeChange,
+  exclusive,
+  type Form,
+  isID,
+  maxCommit,
+  requireRoom,
+  type Step,
+  tagOf,
+  unclear,
+  type Writes,
+  withEnding,
+} from "./form.js";
+import { answerOfUsedID, answers, type Found, type Result, runPlan, unwritten } from "./plan.js";
+import type { Trust } from "./trust.js";
+
+const [released, written, read] = [4, 5, 7];
+// An agent can bring other answers about at will, so they prove nothing.
+const aboutIDs = [8, 9, 10, 14, 15, 16, 17];
+const refusals = [4, 12, 13, 19, 21, 22, 23, 24];
+const busy = [2, 5];
+
+/** A claim, with the entries that have granted and closed it. */
+type Ticket = Claim & { at: number; grant?: Seen; end?: Seen };
+type Leg = { shard: number; tickets: Ticket[]; echo?: Echo };
+
+/** A call, and what it has been shown. After Behind the same proof may be checked again. */
+export class Checked {
+  /** What an Apply or a commit has written. */
+  result: Result = { verdict: answers.done, writes: new Map() };
+  readonly #tickets: Ticket[];
+  /** The lowest shard comes first. */
+  readonly #legs: Leg[] = [];
+  #echoes: Echo[] | undefined;
+
+  constructor(
+    private readonly trust: Trust,
+    public form: Form,
+    readonly nonce: Buffer,
+  ) {
+    this.#tickets = form.claims.map((claim, at) => ({ ...claim, at }));
+    for (const ticket of this.#tickets) {
+      const shard = this.#cluster.shardOf(ticket.name);
+      const leg = this.#legs.find((leg) => leg.shard === shard);
+      if (leg) leg.tickets.push(ticket);
+      else this.#legs.push({ shard, tickets: [ticket] });
+    }
+    this.#legs.sort((a, b) => a.shard - b.shard);
+  }
+
+  get #cluster(): Cluster {
+    return this.trust.files[0] as Cluster;
+  }
+
+  get spansShards(): boolean {
+    return this.#legs.length > 1;
+  }
+
+  /** Returns done, unproved or a refusal. Done means that all is granted, and that an Apply has its result. */
+  check(then: readonly Cluster[], proof: Buffer): number {
+    this.#take(then, proof);
+    const used = this.#tickets.find((t) => isID(t) && t.grant && shows(t.grant.item).version > 0n);
+    if (used) return answerOfUsedID(used.grant?.content?.value, this.form.job);
+    if (this.#tickets.some((t) => !t.grant)) return this.#refusal();
+    if (!this.form.applies) return answers.done;
+    this.result = runPlan(this.form, this.granted());
+    const { verdict, writes } = this.result;
+    if ([...writes.values()].reduce((sum, value) => sum + (value?.length ?? 0), 0) > maxCommit) return answers.tooLarge;
+    const answer = writes.size > 0 || verdict === answers.done ? this.#judge(writes) : answers.done;
+    return answer === answers.done && this.form.memo === unclear ? answers.tooOld : answer;
+  }
+
+  /** Returns what a Commit, MarkDone or MarkFailed must write. It fails with **invalid** or **too-large**. */
+  writesOf(method: string, given: Step[]): Writes {
+    const ids = this.#tickets.filter(isID);
+    const fits = method === "Commit" ? ids.length < this.#tickets.length : ids.length > 0;
+    must(fits, "invalid", "commit needs a record, and markDone and markFailed need an id");
+    const memo = withEnding(method === "MarkFailed" ? 4 : given.length > 0 ? 0 : 5, this.form.job);
+    const writes: Writes = new Map(ids.map(({ at }) => [at, memo]));
+    const writable = new Set(this.#tickets.filter((t) => t.mode === exclusive && !isID(t)));
+    for (const { name, value } of given) {
+      const ticket = this.#tickets.find((t) => t.name.equals(name));
+      const why = `"${name.subarray(0, 300)}" is written twice, or the grant does not hold it exclusively`;
+      must(ticket && writable.delete(ticket), "invalid", why);
+      if (value || ticket.grant?.content?.value) writes.set(ticket.at, value);
+    }
+    requireRoom(this.#tickets, given);
+    return writes;
+  }
+
+  /** Is check for the end of a granted Acquire. Done means that every shard has saved its share of the writes. */
+  checkCommit(then: readonly Cluster[], proof: Buffer, writes: Writes): number {
+    this.#take(then, proof);
+    const answer = this.#judge(writes);
+    if (answer === answers.done) this.result = { verdict: answer, writes };
+    return answer;
+  }
+
+  /** Returns each claim's record as it was granted. */
+  granted(): Found[] {
+    return this.#tickets.map(({ grant }) => {
+      const { item, content } = grant as Seen;
+      return {
+        version: shows(item).version || unwritten + shows(item).floor,
+        token: item.ticket,
+        value: content?.value,
+      };
+    });
+  }
+
+  /** Returns each record as the call has left it, by its name in latin1. */
+  left(): Map<string, Found> {
+    const [granted, { writes }] = [this.granted(), this.result];
+    return new Map(
+      this.#tickets.map(({ name, at, end }) => {
+        const found = granted[at] as Found;
+        const now =
+          end && writes.has(at) ? { ...found, version: end.item.after.version, value: writes.get(at) } : found;
+        return [name.toString("latin1"), now];
+      }),
+    );
+  }
+
+  /** Returns what `lockledger verify` checks: the grants, and the ends of a call that is done. */
+  proofFile(): Buffer {
+    const { writes } = this.result;
+    const entries = this.#tickets.flatMap(({ name, at, grant, end }) => {
+      if (!grant) return [];
+      const value = writes.has(at) ? writes.get(at) : grant.content?.value;
+      const optional = value ? [Buffer.of(1), counted(value)] : [Buffer.of(0)];
+      const ends = end && end !== grant && end.item.after.content.equals(contentHash(name, value));
+      const first = this.#shown(grant, grant.item.kind === applied ? optional : []);
+      return ends ? [first, this.#shown(end, [counted(name), ...optional])] : [first];
+    });
+    return Buffer.concat([Buffer.from(proofMagic), this.#cluster.id, int(4, entries.length), ...entries]);
+  }
+
+  #shown({ encoded, path, place, batch }: Seen, rest: Buffer[]): Buffer {
+    const [{ header }, certified] = [batch, Buffer.from(batch.encoded)];
+    // No check has needed the leader's signature. A file with a garbled one is refused, and one with a blank is not.
+    if (!this.#cluster.signed(header.leader, "header", header.signature, header.encoded))
+      certified.fill(0, header.encoded.length, header.encoded.length + 64);
+    return Buffer.concat([encoded, ...rest, path, place, certified]);
+  }
+
+  #take(then: readonly Cluster[], proof: Buffer): void {
+    const { echoes, entries } = certified(this.trust, then, proof);
+    const isFirst = !this.#echoes;
+    this.#echoes = [...(this.#echoes ?? []), ...echoes];
+    if (isFirst) this.#findRequests();
+    // A call-off of an id that may have been forgotten goes on to save it as unclear.
+    if (isFirst && this.form.job === calledOff && !this.#legs[0]?.echo) {
+      this.form = { ...this.form, memo: unclear };
+      this.#findRequests();
+    }
+    for (const seen of entries) this.#takeEntry(seen);
+  }
+
+  #findRequests(): void {
+    const { applies, claims, memo } = this.form;
+    for (const leg of this.#legs) {
+      // Across shards an Apply runs as an acquire and a commit.
+      const plan = applies && !this.spansShards && [int(2, claims.length), ...claims.map(encodeChange), memo];
+      leg.echo = this.#echo(leg.shard, plan ? tagOf(2, this.nonce, claims, plan) : tagOf(1, this.nonce, leg.tickets));
+    }
+  }
+
+  #echo(shard: number, tag: Buffer): Echo | undefined {
+    return this.#echoes?.find((echo) => echo.shard === shard && echo.tag.equals(tag));
+  }
+
+  #takeEntry(seen: Seen): void {
+    const [{ item, content }, why] = [seen, "it has an entry that the call did not ask for"];
+    const ticket = this.#legs.find((leg) => leg.echo?.request === seen.request)?.tickets[item.claim];
+    const passes = item.kind === read || item.kind === applied;
+    must(ticket?.mode === item.mode, "call", why);
+    if (content) {
+      must(!ticket.grant && content.name.equals(ticket.name) && (this.form.passes || !passes), "call", why);
+      checkItem(item, content);
+      ticket.grant = seen;
+    } else {
+      const closes = item.kind === released || item.kind === written;
+      must(closes && ticket.grant?.item.ticket === item.ticket && !ticket.end, "call", why);
+    }
+    if (passes || !content) ticket.end = seen;
+  }
+
+  #refusal(): number {
+    const { job, noWait } = this.form;
+    const look = (id: Claim) => this.#echo(this.#cluster.shardOf(id.name), tagOf(3, this.nonce, [id], [job]));
+    const looks = this.#tickets.filter(isID).map((id) => look(id)?.answer ?? 0);
+    const legs = this.#legs.map((leg) => leg.echo?.answer ?? 0);
+    const refusal = legs.find((answer) => refusals.includes(answer) || (noWait && busy.includes(answer)));
+    return [...looks, ...legs].find((answer) => aboutIDs.includes(answer)) ?? refusal ?? answers.unproved;
+  }
+
+  #judge(writes: Writes): number {
+    if (this.#tickets.every((ticket) => endsWith(ticket, writes))) return answers.done;
+    const home = this.#legs[0] as Leg;
+    const own = [...home.tickets.entries()].filter(([, { at }]) => writes.has(at));
+    const tag = commitTag(
+      this.nonce,
+      own.map(([place, { at }]) => [place, writes.get(at)]),
+    );
+    const echo = this.#echo(home.shard, tag);
+    return echo && echo.request === home.echo?.request && refusals.includes(echo.answer)
+      ? echo.answer
+      : answers.unproved;
+  }
+}
+
+const contentHash = (name: Buffer, value: Buffer | undefined) => sha256(valueHash({ name, value }), name);
+
+function endsWith({ name, at, grant, end }: Ticket, writes: Writes): boolean {
+  if (!grant || !end) return false;
+  const { kind, after } = end.item;
+  if (!writes.has(at)) return kind === released || kind === read;
+  const isNext = after.version === versionAfter(shows(grant.item));
+  return (kind === written || kind === applied) && isNext && after.content.equals(contentHash(name, writes.get(at)));
+}

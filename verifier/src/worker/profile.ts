@@ -1,0 +1,149 @@
+// A worker's profile: its certificate, the cluster files that it has learned, and its evidence.
+// This is all that the package `lockledger` uses of the verifier, to check agents on the network as docs/checks.md says.
+import { createPrivateKey, randomBytes, sign, X509Certificate } from "node:crypto";
+import { existsSync, mkdirSync, readFileSync, renameSync, rmSync, statSync, writeFileSync } from "node:fs";
+import { dirname, join } from "node:path";
+import type { Cluster } from "../cluster.js";
+import { checkClusterFile } from "../clusterfile.js";
+import { publicKey } from "../crypto.js";
+import { evidenceMagic } from "../evidence.js";
+import { attempt, counted, hex, int, must, Refusal } from "../reader.js";
+import { Checked } from "./call.js";
+import { type Asked, formOf } from "./form.js";
+import { includes, setOf, Trust } from "./trust.js";
+
+export { Refusal };
+
+/** A gateway's key is the provider's, which must not be able to pose as an agent. */
+const roles = ["reader", "worker", "operator"];
+const [badAgent, maxReceived] = [37, 64 << 10];
+
+/** What a client's certificate says. `role` is as the owner has signed it. */
+function credentialIn(certificate: X509Certificate) {
+  const pattern = /^URI:lockledger:(\w+):([0-9a-f]{128})(?::([0-9a-f]+))?(?:\?[0-9a-f]*)?$/;
+  const [, name = "stranger", enrolment = "", rights = ""] = pattern.exec(certificate.subjectAltName ?? "") ?? [];
+  const isClient = roles.includes(name) && certificate.publicKey.asymmetricKeyType === "ed25519";
+  must(isClient, "stranger", `it has the certificate of a ${name}`);
+  return {
+    key: Buffer.from(certificate.publicKey.export({ format: "jwk" }).x ?? "", "base64url"),
+    role: Buffer.concat([Buffer.of(roles.indexOf(name) + 1 + (rights ? 128 : 0)), Buffer.from(rights, "hex")]),
+    enrolment: Buffer.from(enrolment, "hex"),
+  };
+}
+
+/** The directory that `lockledger enrol` has filled. Other processes may share it. */
+export class Profile {
+  readonly trust: Trust;
+
+  constructor(private readonly dir: string) {
+    this.trust = new Trust(this.#trustedFiles());
+    for (const shard of this.trust.files.keys()) {
+      // One that is damaged is asked for again.
+      const follow = () => this.trust.follow(shard, this.read(this.#handOverName(shard)));
+      while (existsSync(join(dir, this.#handOverName(shard))) && !attempt(follow));
+    }
+  }
+
+  read(name: string): Buffer {
+    return readFileSync(join(this.dir, name));
+  }
+
+  /** Also reads what a Go program has learned in this profile. */
+  #trustedFiles(): Cluster[] {
+    const has = (name: string) => existsSync(join(this.dir, name));
+    const given = checkClusterFile(this.read("cluster.json"));
+    const learned = has("learned.json") ? attempt(() => checkClusterFile(this.read("learned.json"))) : given;
+    const isLater =
+      !(learned instanceof Refusal) &&
+      setOf(learned.cluster) > setOf(given.cluster) &&
+      includes(learned.cluster, given.cluster);
+    const { cluster, digest } = isLater ? learned : given;
+    const notes: { file: string; sets: number[] }[] = has("shards.json")
+      ? JSON.parse(`${this.read("shards.json")}`)
+      : [];
+    const sets = notes.findLast(({ file }) => file === hex(digest))?.sets;
+    return cluster.shards.map((_, shard) => cluster.sets.get(BigInt(sets?.[shard] ?? -1)) ?? cluster);
+  }
+
+  get #newest(): Cluster {
+    return this.trust.files.reduce((a, b) => (setOf(b) > setOf(a) ? b : a));
+  }
+
+  /** Returns the set that is trusted in a shard. */
+  setIn(shard: number): number {
+    return Number(setOf(this.trust.files[shard] as Cluster));
+  }
+
+  /** Starts the checks of a call, under a new nonce. */
+  begin(asked: Asked): Checked {
+    return new Checked(this.trust, formOf(asked), randomBytes(16));
+  }
+
+  /** Returns the key in an agent's certificate, if the owner in the newest file has made that. */
+  keyOfAgent(der: Buffer): Buffer | undefined {
+    const [certificate, cluster] = [new X509Certificate(der), this.#newest];
+    const { key, role, enrolment } = credentialIn(certificate);
+    const made = [cluster.owner, ...cluster.issuers].some((owner) => certificate.verify(publicKey(owner)));
+    return made && cluster.enrolled(key, role, enrolment) ? key : undefined;
+  }
+
+  /** Returns a number that changes when the worker's certificate is renewed. */
+  certificateAge(): number {
+    try {
+      return statSync(join(this.dir, "cert.pem")).mtimeMs;
+    } catch {
+      return 0;
+    }
+  }
+
+  /** Checks a hand-over, and saves it for the next start. */
+  follow(shard: number, handOver: Buffer): void {
+    const name = this.#handOverName(shard);
+    this.trust.follow(shard, handOver);
+    try {
+      save(join(this.dir, name), handOver);
+    } catch (error) {
+      process.emitWarning(`lockledger: could not save the new cluster file: ${error}`);
+    }
+  }
+
+  /** Each has its own name, so no process can take another's progress back. */
+  #handOverName(shard: number): string {
+    return `hand-overs/shard-${shard}-after-${this.setIn(shard)}`;
+  }
+
+  /** Saves a signed report of an agent's first lie, for `lockledger verify`. Returns where, or why it cannot. */
+  report(agent: Buffer, { form, nonce }: Checked, answer: Buffer): string {
+    const path = join(this.dir, "evidence", `report-bad-agent-${hex(agent.subarray(0, 8))}.bin`);
+    const [cluster, record] = [this.#newest, form.claims[0]?.name as Buffer];
+    try {
+      const { key, role, enrolment } = credentialIn(new X509Certificate(this.read("cert.pem")));
+      const accusation = [
+        int(1, badAgent),
+        int(2, cluster.shardOf(record)),
+        int(8, (setOf(cluster) << 32n) | 1n),
+        agent,
+      ];
+      const particulars = [Buffer.alloc(1 + 40 + 8), counted(record), Buffer.alloc(8)];
+      const received = counted(Buffer.concat([nonce, answer]).subarray(0, maxReceived));
+      const report = Buffer.concat([...accusation, key, role, enrolment, ...particulars, received]);
+      const signature = sign(null, cluster.digest("report", report), createPrivateKey(this.read("key.pem")));
+      const piece = Buffer.concat([Buffer.from(evidenceMagic), cluster.id, Buffer.of(6), report, signature]);
+      if (!existsSync(path)) save(path, piece);
+      return `the evidence is in ${path}`;
+    } catch (error) {
+      return `the evidence could not be saved: ${error}`;
+    }
+  }
+}
+
+function save(path: string, content: Buffer): void {
+  mkdirSync(dirname(path), { recursive: true, mode: 0o700 });
+  const draft = join(dirname(path), `.${hex(randomBytes(8))}`);
+  try {
+    writeFileSync(draft, content, { mode: 0o600, flush: true });
+    renameSync(draft, path);
+  } finally {
+    rmSync(draft, { force: true });
+  }
+}
