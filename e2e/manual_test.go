@@ -111,6 +111,7 @@ func TestManualAndPackagesHaveTheProgramsVersion(t *testing.T) {
 		"CHANGELOG.md":                          `\A[^#]*# Changelog[^#]*## (.*)`,
 		"examples/python/pyproject.toml":        `(?m)^version = "(.*)"`,
 		"examples/typescript/package.json":      `"version": "(.*)"`,
+		"verifier/package.json":                 `"version": "(.*)"`,
 		"examples/typescript/package-lock.json": `"name": "lockledger",\s+"version": "(.*)"`,
 	} {
 		if got := slices.Compact(found(pattern, read(t, "../"+file))); !slices.Equal(got, []string{build.Version}) {

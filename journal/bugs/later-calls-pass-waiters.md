@@ -2,7 +2,7 @@
 
 Found by an independent review of what the journal and the manual admitted.
 
-**How it showed.** After slow rounds, a busy client held back calls whose deadline was near, and later calls passed them. Python and TypeScript calls beyond their share of [open files](../../docs/wrappers.md#processes-and-open-files) waited in no fixed order.
+**How it showed.** After slow rounds, a busy client held back calls whose deadline was near, and later calls passed them. Python and TypeScript calls beyond their share of [open files](../../docs/wrappers.md#processes) waited in no fixed order.
 
 **Cause.** A full window set aside the calls that its recent rounds said could not finish, and sent them later if it had room. In the wrappers, each waiting call asked for a file after random pauses.
 
