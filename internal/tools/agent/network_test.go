@@ -213,7 +213,7 @@ func testStrangers(t *testing.T, c *local.Cluster) {
 		defer conn.Close()
 		must(io.WriteString(conn, says))
 	}
-	conn := must(tls.Dial("tcp", a.address, &tls.Config{InsecureSkipVerify: true})) //nolint:gosec // it shows no certificate either
+	conn := must(tls.Dial("tcp", a.address, &tls.Config{InsecureSkipVerify: true})) // it shows no certificate
 	if _, err := agentlink.Open(t.Context(), conn, ""); err == nil {
 		t.Error("a caller without a certificate is served")
 	}
