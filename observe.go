@@ -1,10 +1,6 @@
 package lockledger
 
-import (
-	"time"
-
-	"github.com/lockledger/lockledger/internal/host/shell"
-)
+import "time"
 
 // Event is a step of a grant's life that has ended.
 type Event struct {
@@ -19,18 +15,23 @@ type Event struct {
 // The calls come from the goroutines that use the client, so they must be quick.
 func WithObserver(observe func(Event)) Option { return func(c *Client) { c.observe = observe } }
 
-// begin is the time at which a step begins, if anybody observes it. Reading the clock is a system call.
+var processBegan = time.Now()
+
+// stopwatch times the steps. A session's clock would take two system calls for each reading, which was a fifth of an agent's work.
+func stopwatch() time.Duration { return time.Since(processBegan) }
+
+// begin is the time at which a step begins, if anybody observes it.
 func (c *Client) begin() time.Duration {
 	if c.observe == nil {
 		return 0
 	}
-	return shell.Now()
+	return stopwatch()
 }
 
 // observed reports a step that began then, and returns its error.
 func (c *Client) observed(step string, began time.Duration, err error) error {
 	if c.observe != nil {
-		c.observe(Event{step, shell.Now() - began, err})
+		c.observe(Event{step, stopwatch() - began, err})
 	}
 	return err
 }
@@ -50,8 +51,8 @@ func (g *Grant) observedGrant(took time.Duration) {
 // observedEnd reports a hold and the step that has ended it. Both come after that step, so that a panic leaves no lock held.
 func (g *Grant) observedEnd(step string, began time.Duration, err error) error {
 	if c := g.client; c.observe != nil {
-		took := shell.Now() - began
-		c.observe(Event{Step: "hold", Took: began - g.hold.began})
+		took := stopwatch() - began
+		c.observe(Event{Step: "hold", Took: began - g.hold.observed})
 		c.observe(Event{step, took, err})
 	}
 	return err

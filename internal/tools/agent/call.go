@@ -45,6 +45,7 @@ type call struct {
 	deadline time.Duration // or zero
 	due      time.Duration // for the sweep
 	state    state
+	writes   bool // it is a request for an exclusive lock; this never changes
 	repeated bool // a try has failed
 
 	finish func(context.Context) error // of one that is sent

@@ -3,20 +3,27 @@ package agent
 import (
 	"context"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
 
-// maxDesks bounds how many goroutines each delivery wakes.
-const maxDesks = 8
+const (
+	// maxDesks bounds how many goroutines each delivery wakes.
+	maxDesks = 8
+	// With proofs, more answers than this would outgrow the processor's cache before they were written.
+	callsPerWrite = 128
+)
 
 // desk finishes the calls of some tables in lots, and then gives each of their links all its answers in one write. It never waits for a caller.
 type desk struct {
-	wake chan struct{}
+	wake    chan struct{}
+	flushed []*link // these two are only room
+	spare   []byte
 
-	mu       sync.Mutex
-	notified []*call
-	unsent   []*link
+	mu            sync.Mutex
+	writes, reads []*call // that have been notified
+	unsent        []*link
 }
 
 type desks struct {
@@ -37,7 +44,13 @@ func (ds *desks) start() {
 
 func (ds *desks) next() *desk { return &ds.all[int(ds.last.Add(1))%len(ds.all)] }
 
-func (d *desk) post(c *call) { put(d, &d.notified, c) }
+func (d *desk) post(c *call) {
+	if c.writes {
+		put(d, &d.writes, c)
+	} else {
+		put(d, &d.reads, c)
+	}
+}
 
 func (d *desk) send(l *link) { put(d, &d.unsent, l) }
 
@@ -53,7 +66,6 @@ func put[T any](d *desk, list *[]T, item T) {
 
 // swap returns a list, and leaves the last lot's room in its place.
 func swap[T any](d *desk, list *[]T, last []T) (lot []T) {
-	clear(last)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	lot, *list = *list, last[:0]
@@ -61,26 +73,41 @@ func swap[T any](d *desk, list *[]T, last []T) (lot []T) {
 }
 
 func (d *desk) run(done <-chan struct{}) {
-	var calls []*call
-	var links []*link
-	var spare []byte
+	var writes, reads []*call
 	for {
 		select {
 		case <-d.wake:
 		case <-done:
 			return
 		}
-		if calls = swap(d, &d.notified, calls); len(calls) > 0 {
-			now := readClocks()
-			for _, c := range calls {
-				c.table.mu.Lock()
-				c.look(now)
-				c.table.mu.Unlock()
-			}
+		// Others wait for a writer, so it goes first.
+		writes, reads = swap(d, &d.writes, writes), swap(d, &d.reads, reads)
+		d.finish(writes)
+		d.finish(reads)
+		d.flush()
+		clear(writes)
+		clear(reads)
+	}
+}
+
+func (d *desk) finish(calls []*call) {
+	for lot := range slices.Chunk(calls, callsPerWrite) {
+		now := readClocks()
+		for _, c := range lot {
+			c.table.mu.Lock()
+			c.look(now)
+			c.table.mu.Unlock()
 		}
-		links = swap(d, &d.unsent, links)
-		for _, l := range links {
-			spare = l.flush(spare)
+		if len(lot) == callsPerWrite {
+			d.flush()
 		}
 	}
+}
+
+func (d *desk) flush() {
+	d.flushed = swap(d, &d.unsent, d.flushed)
+	for _, l := range d.flushed {
+		d.spare = l.flush(d.spare)
+	}
+	clear(d.flushed)
 }

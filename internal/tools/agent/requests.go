@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lockledger/lockledger"
@@ -49,6 +50,7 @@ var noWaiting = func() context.Context {
 }()
 
 func (c *call) beginRequest() {
+	c.writes = len(c.Changes)+len(c.IDs) > 0 || slices.ContainsFunc(c.Locks, func(l stream.Lock) bool { return l.Mode == lock.Exclusive })
 	err := c.check()
 	if err == nil {
 		err = c.enter()
