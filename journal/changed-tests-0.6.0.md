@@ -21,3 +21,8 @@ A test that is wrong may be replaced only by one as strict, and someone who did 
 | The known case `run-once-runs-twice` | Removed. | The first row of `TestAJobThatMayHaveRunWaitsForAPerson` kills `run` at the same point, and wants no second start. |
 | The known case `wrapper-saves-half-a-job` | Removed. | `test_whole.py` has the same hidden `StopIteration`, and wants no record saved. |
 | The expected failure `audit-dates-a-second-early` | Removed. | Its three seeds must now pass, with less slack. |
+| `TestAWriteTakesTwoSyncs` | It became `TestAWriteWithACopyTakesOneSync`. | The old one demanded what the blanks replace. The counts are still exact, and a write without a copy still wants two. What the second sync guarded is still tested by `TestDamageToBothCopiesIsNoticed`. |
+| `TestNoSingleDamageAfterAPowerCutLosesAWrite` | It finds the log's end by the store's offset, not by trailing zeros. | As strict. It damages the same sectors, and the blank after them. |
+| Two reproductions of a damaged last sector | They take blanks for zeros when they look for the log's end. | As strict. Nothing else differs, and both pass. |
+| `testSums` | `"1\n"` is no longer among the bad numbers. Two others are. | Right, since rules 5 take one final line end. The ledger's test of numbers has both sides of that. |
+| `TestUpStopsAndReopens` | It repeats its job with the job's own lock mode, after a release. | As strict. It still wants `ErrAlreadyCommitted` after the restart, and another mode now rightly gives `ErrIDReused`. |
