@@ -6,7 +6,7 @@
 #   sudo mv /etc/lockledger/witness/nonce /var/lib/lockledger/witness/
 #   sudo chown -R 65532:65532 /etc/lockledger/witness /var/lib/lockledger/witness
 #   docker compose -f deploy/compose.yaml run --rm witness init --dir /node
-#   docker compose -f deploy/compose.yaml up -d witness        (or coordinator, or archive)
+#   docker compose -f deploy/compose.yaml up -d witness        (or coordinator, archive or agent)
 #
 # For a coordinator, replace witness throughout and leave out init. To vouch, stop the service and run:
 #
@@ -57,6 +57,14 @@ services:
     command: [archive, --profile, /node/profile, --dir, /node/log, --admin, "127.0.0.1:9402"]
     volumes:
       - {type: bind, source: /var/lib/lockledger/archive, target: /node}
+
+  # This one is for the workers' side, and never for the provider's. See docs/agent.md.
+  agent:
+    <<: *node
+    profiles: [agent]
+    command: [agent, --profile, /node, --serve, "0.0.0.0:7430", --admin, "127.0.0.1:9430"]
+    volumes:
+      - {type: bind, source: /var/lib/lockledger/agent, target: /node}
 
 # These are mounted read-only, and keep their owner and mode.
 secrets:

@@ -27,3 +27,10 @@ func SetAllLinksBytes(t *testing.T, bytes int64) {
 	allLinksBytes = bytes
 	t.Cleanup(func() { allLinksBytes = usual })
 }
+
+// SetBlindAfter is like SetReplyRoom.
+func SetBlindAfter(t *testing.T, d time.Duration) {
+	usual := blindAfter
+	blindAfter = d
+	t.Cleanup(func() { blindAfter = usual })
+}

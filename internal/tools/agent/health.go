@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -22,13 +23,17 @@ type health struct {
 	client   *lockledger.Client
 	shards   int
 	stopping context.Context
-	probing  singleflight.Group // however many ask, the cluster sees one probe at a time
+	standing atomic.Pointer[standing] // if it serves the network
+	probing  singleflight.Group       // however many ask, the cluster sees one probe at a time
 }
 
 // ready asks for locks, since nothing less shows that the agent's own session works.
 func (h *health) ready() error {
 	if h.stopping.Err() != nil {
 		return errStopping
+	}
+	if s := h.standing.Load(); s != nil && s.blindAt(clock()) {
+		return errBlind
 	}
 	_, err, _ := h.probing.Do("", func() (any, error) {
 		ctx, cancel := context.WithTimeoutCause(context.Background(), probeTimeout, fmt.Errorf("no grant within %v", probeTimeout))

@@ -23,13 +23,18 @@ const (
 	helloTimeout = 10 * time.Second
 	// A refused stream stays open this long, since to close it with unread bytes could destroy the refusal.
 	linger = time.Second
-	// A link with this many bytes of requests under way gets no more admitted, and one with as many unread gets no more values.
+	// A link with this many bytes of requests under way gets no more admitted. One with as many unread gets no more values,
+	// and one on the network that holds as many no more grants.
 	linkBytes = 32 << 20
 	// A link keeps no larger buffer for its answers.
 	keptBuffer = 1 << 20
 )
 
-var errLinkBytes = fmt.Errorf("%w: this caller has %d MiB of requests under way", errFull, linkBytes>>20)
+var (
+	errLinkBytes = fmt.Errorf("%w: this caller has %d MiB of requests under way", errFull, linkBytes>>20)
+	errBehind    = fmt.Errorf("%w: this caller has not read %d MiB of answers", errFull, linkBytes>>20)
+	errKept      = fmt.Errorf("%w: this caller holds %d MiB of values", errFull, linkBytes>>20)
+)
 
 // link is the agent's end of one stream. A goroutine reads it, and its desk writes it.
 type link struct {
@@ -45,6 +50,7 @@ type link struct {
 	queued   bool // the desk is yet to write out
 	flushing bool
 	requests int // bytes of the large ones under way
+	kept     int // bytes of its large grants
 }
 
 func (a *Agent) newLink(conn net.Conn) (*link, error) {
@@ -281,13 +287,25 @@ func (l *link) left(c *call) {
 	if l.guest != nil {
 		l.guest.weigh(-weightOf(c))
 	}
+	if c.kept > 0 {
+		l.kept -= c.kept
+		l.charge(-c.kept)
+	}
 	if c.size > smallBody {
 		l.requests -= c.size
 		l.charge(-c.size)
 	}
 }
 
-func (l *link) behind() bool { return len(l.out)+int(l.socket.unread.Load()) >= linkBytes }
+func (l *link) mayRead(c *call) error {
+	switch {
+	case len(l.out)+int(l.socket.unread.Load()) >= linkBytes:
+		return errBehind
+	case c.Kind == stream.Acquire && l.kept >= linkBytes:
+		return errKept
+	}
+	return nil
+}
 
 func (l *link) answer(c *call, a *stream.Answer, err error) {
 	if l.agent.metrics.count(c.method(), clock()-c.asked, err); a == nil {
@@ -299,11 +317,16 @@ func (l *link) answer(c *call, a *stream.Answer, err error) {
 			a.Failure.Unmet = []stream.Unmet{{Name: e.Name, Record: stream.Record{Version: e.Version, Value: e.Value}}}
 		}
 	}
+	before := len(l.out)
 	if c.trail == nil {
 		l.write(a, c.Kind, c.Number)
 	} else if !l.closed {
 		l.out = a.AppendWith(l.out, c.Kind, c.Number, c.trail.AppendNew)
 		l.queue()
+	}
+	if size := len(l.out) - before; size > smallBody && c.state == held && l.guest != nil {
+		c.kept, l.kept = size, l.kept+size
+		l.charge(size)
 	}
 }
 

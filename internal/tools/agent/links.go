@@ -10,7 +10,7 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/stream"
 )
 
-// allLinksBytes bounds what all streams keep in memory: messages that are arriving, requests under way and unread answers.
+// allLinksBytes bounds what all streams keep in memory: messages that are arriving, requests under way, held values and unread answers.
 var allLinksBytes int64 = 512 << 20
 
 // links are the open streams.

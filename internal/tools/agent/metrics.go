@@ -85,7 +85,7 @@ func newMetrics(a *Agent) *metrics {
 	gauge("open_grants", "Grants held, waited for or on their way back.", func() int { return int(a.room.open.Load()) })
 	gauge("max_grants", "The limit on open grants.", func() int { return a.limits.Grants })
 	gauge("streams", "Open streams.", a.links.count)
-	gauge("stream_bytes", "Bytes that streams keep: of large requests, and unread answers.", func() int { return int(a.links.bytes.Load()) })
+	gauge("stream_bytes", "Bytes that streams keep: of large requests, held values and unread answers.", func() int { return int(a.links.bytes.Load()) })
 	add.NewCounterFunc(prometheus.CounterOpts{Name: "lapsed_grants_total", Help: "Grants that their callers neither committed nor released in time."},
 		func() float64 { return float64(a.room.lapsed.Load()) })
 	return &metrics{

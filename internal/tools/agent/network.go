@@ -44,6 +44,8 @@ func (a *Agent) serveNetwork(accepting, until context.Context, l net.Listener) {
 	limit, member := int(min(files.Cur, math.MaxInt32)), unwaited.Member(a.sessions.usual)
 	n := &network{keys: keys{member: member, files: int(waitersShare * float64(limit)), byCert: map[cluster.Credential]*key{}, arrived: make(chan struct{})}}
 	n.standing.keys = &n.keys
+	n.standing.heard.Store(int64(clock()))
+	a.health.standing.Store(&n.standing)
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { n.keys.review(until) })

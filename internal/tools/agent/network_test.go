@@ -204,6 +204,24 @@ func testACallerThatReadsNothing(t *testing.T, c *local.Cluster) {
 	if kept := a.metric("stream_bytes"); kept > 40<<20 {
 		t.Errorf("the unread answers take %d MiB", kept>>20)
 	}
+
+	shared := func() *stream.Call {
+		g := &stream.Call{Kind: stream.Acquire, Options: stream.Options{HoldMs: 60_000}}
+		for _, l := range all.Locks {
+			g.Locks = append(g.Locks, stream.Lock{Mode: lock.Shared, Name: l.Name})
+		}
+		return g
+	}
+	var held []*stream.Call
+	for range 32 {
+		held = append(held, s.hold(shared()))
+	}
+	s.expect(agentlink.ErrFull, shared())
+	s.expect(nil, all)
+	s.expect(nil, ending(stream.Release, held[0]))
+	for _, g := range append(held[1:], s.hold(shared())) {
+		s.expect(nil, ending(stream.Release, g))
+	}
 }
 
 func testStrangers(t *testing.T, c *local.Cluster) {
@@ -232,4 +250,27 @@ func TestTheLinkWithMostBytesMakesRoom(t *testing.T) {
 	s.expect(nil, &stream.Call{Kind: stream.Apply, Changes: []stream.Change{put("a", strings.Repeat("x", 60_000))}})
 	_, _ = io.Copy(io.Discard, hog) // it returns once the agent has hung up
 	await(t, "its bytes to go", func() bool { return a.metric("stream_bytes") == 0 && a.metric("streams") == 1 })
+}
+
+// It is not parallel, since it changes a time.
+func TestAnAgentThatCannotLearnOfRevocationsTakesNoRequests(t *testing.T) {
+	agent.SetBlindAfter(t, 3*time.Second)
+	c := startCluster(t)
+	a := startServing(t, c, 1000)
+	s := a.worker()
+	refused := func() bool {
+		_, _, err := s.Ask(t.Context(), with(get("a"), stream.Options{TimeoutMs: 100}))
+		return err != nil && strings.Contains(err.Error(), "which keys are revoked")
+	}
+	c.Witnesses[0].Pause()
+	c.Witnesses[1].Pause()
+	await(t, "a refusal", refused)
+	if _, why := page(unixClient(a.socket, false), "http://agent/readyz"); !strings.Contains(why, "which keys are revoked") {
+		t.Errorf("/readyz says %s", why)
+	}
+	c.Witnesses[0].Resume()
+	await(t, "service", func() bool {
+		_, _, err := s.Ask(t.Context(), get("a"))
+		return err == nil
+	})
 }

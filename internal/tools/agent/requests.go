@@ -26,6 +26,7 @@ type request struct {
 	needs     shardSet
 	filesUsed float64
 	size      int // of its message
+	kept      int // bytes of its grant that count for its link
 	client    *lockledger.Client
 	giveBack  func()
 	result    *lockledger.Result
@@ -202,13 +203,13 @@ func (c *call) try(ctx context.Context) (err error) {
 	return err
 }
 
-var errBehind = fmt.Errorf("%w: this caller has not read %d MiB of answers", errFull, linkBytes>>20)
-
 func (c *call) concludeRequest(err error, now moment) {
 	c.table.agent.shards.count(c.needs, -1)
 	c.granted = err == nil
-	if writes := c.Kind == stream.Apply || c.Kind == stream.CallOff; err == nil && !writes && c.table.caller.behind() {
-		err, c.proof, c.trail = errBehind, nil, nil
+	if writes := c.Kind == stream.Apply || c.Kind == stream.CallOff; err == nil && !writes {
+		if err = c.table.caller.mayRead(c); err != nil {
+			c.proof, c.trail = nil, nil
+		}
 	}
 	a := &stream.Answer{Proof: c.proof}
 	if c.proof = nil; err == nil && c.Kind == stream.Acquire {

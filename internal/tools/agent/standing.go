@@ -23,11 +23,12 @@ const (
 	// Each key is asked about this often, unless that takes more than so many questions.
 	askEvery, mostQuestions = time.Second, 4
 	witnessSilence          = 5 * time.Second
-	// Without a majority's word for this long, the agent takes no new requests from the network. A client gives up an outage as soon.
-	blindAfter = 30 * time.Second
 )
 
-var errBlind = fmt.Errorf("%w: no majority of witnesses tells the agent whether this key is revoked", lockledger.ErrUnavailable)
+// Without a majority's word for this long, the agent takes no new requests from the network. A client gives up an outage as soon.
+var blindAfter = 30 * time.Second
+
+var errBlind = fmt.Errorf("%w: no majority of witnesses tells the agent which keys are revoked", lockledger.ErrUnavailable)
 
 type witness struct {
 	file     *cluster.File
@@ -41,7 +42,7 @@ func (w witness) areMajority(set uint16) bool {
 // standing keeps the keys up to date.
 type standing struct {
 	keys  *keys
-	heard atomic.Int64 // by clock, from a majority of some shard
+	heard atomic.Int64 // by clock, from a majority of some shard; at first, the start
 }
 
 func (s *standing) blindAt(now time.Duration) bool {

@@ -25,8 +25,8 @@ type caller interface {
 	admit(*call) error
 	// left follows admit, once the request or its grant is over.
 	left(*call)
-	// behind reports whether so many answers are unread that no more values should be added.
-	behind() bool
+	// mayRead refuses the answer of a request that has written nothing, if the caller has too many values already.
+	mayRead(*call) error
 	answer(c *call, a *stream.Answer, err error)
 	// ended says that a grant is in the table no more.
 	ended(grant *call, lost bool)
