@@ -89,8 +89,6 @@ func (l *Ledger) discard(at slot, settled *journal) {
 	if r.nameLen == 0 || !l.lapsed(r, &settled.counters) || r.once && r.touched > settled.index {
 		return
 	}
-	if l.snapshot != nil {
-		l.snapshot.save(r) // in the snapshot's state it may not have lapsed
-	}
+	l.beforeRemoval(r)
 	l.table.remove(at, l.hash(l.table.name(r)).hash)
 }

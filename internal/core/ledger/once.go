@@ -191,12 +191,15 @@ func (it *item) codeIDs(c *codec.Coder) {
 // indexIDs follows the last of a snapshot's items.
 func (it *item) indexIDs() error {
 	l := it.l
-	whole := it.idsRead == l.spent-l.firstID
+	whole := it.idsRead == l.spent-max(l.firstID, it.follows.firstID)
 	for n := l.firstID; whole && n < l.spent; n += idsInPage - n%idsInPage {
 		whole = l.ids.pages[n/idsInPage] != nil
 	}
 	if !whole {
 		return errors.New("snapshot has other Once ids than its head says")
+	}
+	if it.follows.index != 0 {
+		l.ids.dropBefore(l.firstID)
 	}
 	l.ids.index(l.firstID, l.spent)
 	l.undated = l.ids.countUndated(idWalk{l.firstID, l.spent})

@@ -17,14 +17,16 @@ const chunkSize = 128 << 10
 // walks the sessions and the table a chunk at a time, and what is about to change is saved
 // first, so it needs neither a pause nor a second copy of the state.
 type Snapshot struct {
-	Position wire.Position
-	l        *Ledger
-	share    wire.Share
-	sessions sessionWalk
-	ids      idWalk
-	rows     []traceRow // yet to be written
-	next     slot
-	chunks   chunks
+	Position   wire.Position
+	l          *Ledger
+	share      wire.Share
+	forDisk    bool // it is a checkpoint or a supplement
+	supplement bool
+	sessions   sessionWalk
+	ids        idWalk
+	rows       []traceRow // yet to be written
+	next       slot
+	chunks     chunks
 	// was has what records with long values were, so that a read need not copy one.
 	was map[*record]*record
 }
@@ -74,16 +76,26 @@ func (l *Ledger) Snapshot() *Snapshot { return l.SnapshotOf(wire.Share{}) }
 // SnapshotOf begins a snapshot of one share. A Loader takes the chunks of all shares, interleaved
 // in any way. Its caller must see to it that they are of one batch, and that each has ended.
 func (l *Ledger) SnapshotOf(share wire.Share) *Snapshot {
+	s := l.newSnapshot(share)
+	if share.N == 0 {
+		s.writeHead()
+	}
+	return s
+}
+
+func (l *Ledger) newSnapshot(share wire.Share) *Snapshot {
 	l.assertIdle()
 	assert(l.snapshot == nil, "two snapshots at once")
 	assert(l.restoring == nil, "snapshot before EndRestore")
 	s := &Snapshot{Position: l.Tip(), l: l, share: share, ids: idWalk{l.firstID, l.spent}, was: map[*record]*record{}}
-	l.snapshot = s
+	l.snapshot, s.chunks.item.l = s, l
 	l.saves++
-	k := &s.chunks
-	if k.item.l = l; share.N != 0 {
-		return s
-	}
+	return s
+}
+
+// writeHead adds all that is neither a record, an id nor a session, and starts the walk through those.
+func (s *Snapshot) writeHead() {
+	l, k := s.l, &s.chunks
 	if k.add(itemHead); l.room.changed != 0 {
 		k.add(itemRoom)
 	}
@@ -133,11 +145,13 @@ func (l *Ledger) SnapshotOf(share wire.Share) *Snapshot {
 		k.add(itemReady)
 	}
 	s.sessions = sessionWalk{lists: maps.Clone(l.roster).take(math.MaxInt64), unsettled: map[*quota]unsettled{}}
-	return s
 }
 
 // note must come before any change to r, and save too before one to its value.
 func (s *Snapshot) note(r *record) {
+	if s.omits(r) {
+		return
+	}
 	if r.valueLen < wire.LongValue {
 		s.save(r)
 		return
@@ -148,7 +162,7 @@ func (s *Snapshot) note(r *record) {
 }
 
 func (s *Snapshot) save(r *record) {
-	if r.saved == s.l.saves {
+	if r.saved == s.l.saves || s.omits(r) {
 		return
 	}
 	if r.saved = s.l.saves; r.valueLen >= wire.LongValue {
@@ -157,9 +171,11 @@ func (s *Snapshot) save(r *record) {
 		was.blob = r.blob // which may have moved
 		r = was
 	}
-	if r.last.Kind() != 0 && (!r.once || r.queue != 0) && s.share.Has(s.l.table.name(r)) {
+	if tag := s.itemOf(r); tag != 0 {
 		s.chunks.item.record = r
-		s.chunks.add(itemRecord)
+		if s.chunks.add(tag); s.forDisk {
+			s.l.table.changes[r.slot] |= onDisk
+		}
 	}
 }
 
@@ -177,8 +193,13 @@ func (s *Snapshot) Next() (taken [][]byte, last bool, err error) {
 		s.writeSessions()
 	}
 	t := &s.l.table
-	for ; s.next < t.slots && len(s.chunks.full) == 0; s.next++ {
-		s.save(t.at(s.next))
+	for s.next < t.slots && len(s.chunks.full) == 0 {
+		if s.supplement {
+			s.writeDue()
+		} else {
+			s.save(t.at(s.next))
+			s.next++
+		}
 	}
 	for len(s.chunks.full) == 0 && s.ids.left() {
 		s.writeIDs()

@@ -54,6 +54,13 @@ const (
 	itemFrozenPin  // of the session before it
 )
 
+// Only a supplement has these.
+const (
+	itemFollows = iota + 0xf0
+	itemEntry   // of a record that keeps its value
+	itemRemoved // a record's name
+)
+
 // item codes one item, straight from or into the ledger.
 type item struct {
 	l         *Ledger
@@ -71,9 +78,15 @@ type item struct {
 	ids       idWalk
 	idsRead   uint64
 	arrivals  arrivals
+	entry     record  // only last and touched
+	follows   follows // zero outside a supplement
+
+	supplements bool // may be read
+	whole       bool // the item before was a snapshot's last
 }
 
 func (it *item) Code(c *codec.Coder) {
+	it.whole = it.tag == itemEnd
 	codec.U8(c, &it.tag)
 	switch it.tag {
 	case itemHead:
@@ -142,6 +155,12 @@ func (it *item) Code(c *codec.Coder) {
 		it.codeWarned(c)
 	case itemRecord:
 		it.codeRecord(c)
+	case itemFollows:
+		it.codeFollows(c)
+	case itemEntry:
+		it.codeEntry(c)
+	case itemRemoved:
+		it.codeRemoved(c)
 	case itemIDs:
 		it.codeIDs(c)
 	case itemTimes:
@@ -311,6 +330,6 @@ func (it *item) codeRecord(c *codec.Coder) {
 	c.Bytes(&value)
 	c.Require(len(name) >= 1 && len(name) <= wire.MaxName, "bad name")
 	if c.Require(len(value) <= wire.MaxValue, "value too large"); c.Reading() && c.Err() == nil {
-		a.add(it.l, name, value)
+		a.add(it.l, name, value, false)
 	}
 }

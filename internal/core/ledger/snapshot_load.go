@@ -35,6 +35,9 @@ func (ld *Loader) Add(chunk []byte) error {
 	return c.Err()
 }
 
+// AllowSupplements lets the chunks of supplements follow. They must come from the node's own disk.
+func (ld *Loader) AllowSupplements() { ld.item.supplements = true }
+
 // Tip is the snapshot's batch, once the first chunk has been added.
 func (ld *Loader) Tip() wire.Position { return ld.item.l.Tip() }
 
@@ -43,6 +46,9 @@ func (ld *Loader) Ledger() (*Ledger, error) {
 	l := ld.item.l
 	if ld.item.tag != itemEnd {
 		return nil, errors.New("snapshot is incomplete")
+	}
+	if ld.item.arrivals.stray {
+		return nil, errors.New("supplement has the entry of a missing record")
 	}
 	if rows := len(l.traces.rows); rows != 0 && rows != traceRows {
 		return nil, errors.New("snapshot lacks rows of traces")
