@@ -174,7 +174,9 @@ func (l owner) Installed()                        { l.disk.index = l.Ledger.Tip(
 // MaySave puts checkpoints off for as long as it can, since a learner should catch up first.
 func (l owner) MaySave(times int64) bool { return times >= replica.Overdue }
 
-func (l owner) Commit(w core.CheckpointWriter, index uint64) func() error {
+func (l owner) MaySupplement() bool { return false }
+
+func (l owner) Commit(w core.StateWriter, index uint64) func() error {
 	switch {
 	case l.KeepsNoLog:
 		return w.Install

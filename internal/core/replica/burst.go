@@ -10,6 +10,8 @@ const (
 	lately, usually = 200 * time.Millisecond, time.Minute
 	// Below this many bytes a second the log leaves the disk enough time, whatever is usual.
 	leastBurst = 16 << 20
+	// longestWait is in times Config.CheckpointAfter. That is 512 MiB, or 7 million grants.
+	longestWait = 16
 )
 
 // growth is how fast the log grows, in bytes a second, as two moving averages.
@@ -30,19 +32,13 @@ func (g *growth) advance(now time.Duration) {
 
 func (g *growth) bursts() bool { return g.late > max(2*g.usual, leastBurst) }
 
-// givesWay reports whether checkpoints wait for a burst to end. They stop waiting once the log
-// is a quarter longer than the last of them, since a disk is sure to hold little more.
+// givesWay reports whether checkpoints and supplements wait for a burst to end. They stop waiting once a start would have much
+// to replay, or the log is a quarter longer than the last checkpoint. A disk is sure to hold little more.
 func (r *Replica) givesWay() bool {
 	if !r.growth.bursts() {
 		return false
 	}
-	logged := r.logged
-	if c := r.saving; c != nil {
-		if c.asked {
-			return false
-		}
-		logged += c.logged
-	}
 	_, size := r.Store.Checkpoint()
-	return logged < size+size/4
+	b := r.unsaved()
+	return b.tail < longestWait*r.CheckpointAfter && b.logged < size+size/4
 }

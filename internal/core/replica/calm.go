@@ -14,5 +14,5 @@ func (r *Replica) Idle() bool { return r.Ledger.Tip().Index > r.Ledger.Worked()+
 
 // Calm reports whether nothing waits for this node.
 func (r *Replica) Calm() bool {
-	return r.Idle() && r.saving == nil && r.refill == nil && r.liveSnapshot == nil
+	return r.Idle() && r.saving == nil && r.supplementing == nil && r.refill == nil && r.liveSnapshot == nil
 }

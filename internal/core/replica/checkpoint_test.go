@@ -14,9 +14,10 @@ import (
 // installer is a standby that does its work at once.
 type installer struct{ standby }
 
-func (*installer) Go(work, done func())                                  { work(); done() }
-func (*installer) MaySave(int64) bool                                    { return true }
-func (*installer) Commit(w core.CheckpointWriter, _ uint64) func() error { return w.Install }
+func (*installer) Go(work, done func())                             { work(); done() }
+func (*installer) MaySave(int64) bool                               { return true }
+func (*installer) MaySupplement() bool                              { return true }
+func (*installer) Commit(w core.StateWriter, _ uint64) func() error { return w.Install }
 
 // No time passes, so the usual rate allows next to nothing.
 func TestACheckpointKeepsPaceWithTheLog(t *testing.T) {
@@ -41,9 +42,9 @@ func TestACheckpointKeepsPaceWithTheLog(t *testing.T) {
 			r.Step()
 		}
 		if index, _ := disk.Checkpoint(); (index != 0) != (halves == 2) {
-			t.Fatalf("after %d KiB of log, the checkpoint is of batch %d", halves<<9, index)
+			t.Fatalf("after %d KiB of log, the checkpoint is of batch %d", 3*halves<<9, index)
 		}
-		r.Grew(1 << 19)
+		r.Grew(3 << 19)
 	}
 }
 

@@ -58,6 +58,7 @@ func (r *Replica) ServeLiveSnapshot(to core.Peer, m *wire.FetchChunk, mayBegin b
 func (r *Replica) beginLiveSnapshot(to core.Peer, share wire.Share) {
 	l := &liveSnapshot{to: to, share: share, tip: r.Ledger.Tip(), first: int64(r.env.Rand()>>33|1) << 32}
 	r.liveSnapshot = l
+	r.abandon(r.supplementing)
 	from := r.Ledger.Fixed() + 1
 	var logged [][]byte
 	var err error

@@ -13,7 +13,7 @@ import (
 
 // This file is a node's start. One core fills the ledger, while another reads, checks and parses what comes next.
 
-// Load reads the newest checkpoint and replays the log after it, as far as Config.LeaveLog lets it. It blocks.
+// Load reads the newest checkpoint with its supplements, and replays the log after them, as far as Config.LeaveLog lets it. It blocks.
 func Load(cfg Config) (*Replica, error) {
 	r := &Replica{Config: cfg, File: cfg.Member.File}
 	r.Budget = cmp.Or(r.Budget, core.Ample)
@@ -58,7 +58,14 @@ func (r *Replica) loadCheckpoint() (err error) {
 	if unread != nil {
 		return unread
 	}
-	r.Ledger, err = loader.Ledger()
+	loader.AllowSupplements()
+	r.logged += r.Store.Supplemented().Logged
+	if err := r.Store.ReadSupplements(index, loader.Add); err != nil {
+		return err
+	}
+	if r.Ledger, err = loader.Ledger(); err == nil {
+		r.Ledger.LoadedFrom(index)
+	}
 	return err
 }
 

@@ -90,7 +90,7 @@ func (r *Replica) beginRefill(index uint64, sources ...core.Peer) {
 func (r *Replica) stepRefill() {
 	f := r.refill
 	switch {
-	case f.busy || r.saving != nil && !f.live():
+	case f.busy || (r.saving != nil || r.supplementing != nil) && !f.live():
 	case f.writer == nil && !f.live():
 		var writer core.CheckpointWriter
 		r.forRefill(func() (err error) {
@@ -112,7 +112,7 @@ func (r *Replica) stepRefill() {
 		if f.installing = true; f.spools {
 			r.loadSpooled()
 		} else {
-			r.endRefill(core.CheckpointWriter.Install, func() { r.install(f.loaded) })
+			r.endRefill(core.CheckpointWriter.Install, func() { r.install(f) })
 		}
 	}
 	for _, s := range f.streams {
@@ -238,13 +238,15 @@ func (r *Replica) loadSpooled() {
 			return
 		}
 		r.refill = nil
-		r.install(f.loaded)
+		r.install(f)
 	})
 }
 
-func (r *Replica) install(l *ledger.Ledger) {
-	r.use(l)
-	r.logged, r.fetch.refilled, r.refillFailed = 0, true, false
+func (r *Replica) install(f *refill) {
+	if r.use(f.loaded); !f.live() {
+		r.Ledger.LoadedFrom(f.checkpoint)
+	}
+	r.backlog, r.fetch.refilled, r.refillFailed = backlog{}, true, false
 	r.env.Log().Info("copied the state", "batch", r.Ledger.Tip().Index)
 	r.owner.Installed()
 }

@@ -16,7 +16,7 @@ type Config struct {
 	Member *cluster.Member
 	Shard  uint16
 	Store  core.Store
-	// CheckpointAfter is the least log, in bytes, between two checkpoints. Zero means 32 MiB.
+	// CheckpointAfter is the least log, in bytes, between two checkpoints, and half of it is before a supplement. Zero means 32 MiB.
 	// One that is being written may keep four times as much in memory, if the Budget has that.
 	CheckpointAfter int64
 	// LogPerReply is the usual size of a witness's answer to a Fetch. Zero means 512 KiB.
@@ -79,9 +79,11 @@ type Owner interface {
 	Installed()
 	// MaySave reports whether to begin a checkpoint, when the log since the last is so many times as long as needs one.
 	MaySave(times int64) bool
-	// Commit returns how to commit this node's own checkpoint of a certified
+	// MaySupplement reports whether to begin a supplement.
+	MaySupplement() bool
+	// Commit returns how to commit this node's own checkpoint or supplement of a certified
 	// batch, or nil if it must wait.
-	Commit(w core.CheckpointWriter, index uint64) func() error
+	Commit(w core.StateWriter, index uint64) func() error
 }
 
 // Replica is a ledger and the work that keeps it current and saved.
@@ -97,13 +99,16 @@ type Replica struct {
 	env          core.Env
 	waiting      []func() // for the ledger
 	owner        Owner
-	logged       int64  // bytes of log since the last checkpoint began
 	shared       uint64 // a batch of the ledger at which a witness has a checkpoint
-	growth       growth
-	saving       *checkpoint
 	fetch        fetch
 	refill       *refill
 	liveSnapshot *liveSnapshot
+
+	backlog // since the last saves began
+	growth  growth
+	// At most one of these has not been abandoned.
+	saving, supplementing *save
+	lastSupplement        int64 // its size
 
 	unreplayed   *wire.Position // the end of the log, while it is loading
 	refillFailed bool           // the last one lost its source
@@ -144,7 +149,7 @@ func (r *Replica) Replay(b *Batch) (*ledger.Result, error) {
 
 // Grew counts a batch of so many bytes towards the next checkpoint.
 func (r *Replica) Grew(bytes int) {
-	r.logged += int64(bytes)
+	r.backlog.add(backlog{int64(bytes), int64(bytes)})
 	r.growth.add(bytes)
 }
 

@@ -42,7 +42,7 @@ func (r *Replica) askFresh(f *refill) {
 		return
 	}
 	r.timesCopy = false
-	if r.env.Now()-f.flowed > time.Duration(f.taken)*time.Second/checkpointRate {
+	if r.env.Now()-f.flowed > time.Duration(f.taken)*time.Second/copiedRate {
 		r.env.Send(f.streams[0].source, &wire.Fetch{From: pastTheLog, Fresh: true})
 	}
 }

@@ -21,7 +21,7 @@ type rota struct {
 // MaySave lets one witness write at a time, so that a round can do without
 // another that is slow for a moment. When that is too few, up to f do.
 // Each waits a different time after another has finished, or all would begin. The order goes
-// round, since a start takes as long as the oldest checkpoint's log. One that is behind or has yet to
+// round, so that no witness's log grows long. One that is behind or has yet to
 // rejoin writes none: it should catch up, and may have to send a live snapshot.
 func (w owner) MaySave(times int64) bool {
 	if w.rota.urgent = times >= replica.Overdue || w.logFillsItsRoom(); w.rota.urgent {
@@ -41,6 +41,9 @@ func (w owner) MaySave(times int64) bool {
 	w.rota.at, w.gossipAt, w.rota.last = 0, 0, w.me
 	return true
 }
+
+// MaySupplement needs no turn, since a supplement takes little of the disk.
+func (w owner) MaySupplement() bool { return w.good() && !w.behindBy(nearTip) }
 
 // saveFor begins a checkpoint out of turn, for a witness that refills. A coordinator could slow the shard by asking, so it gets none.
 func (w *Witness) saveFor(peer core.Peer, m *wire.Fetch) {
@@ -63,7 +66,7 @@ func (w *Witness) behindBy(batches uint64) bool {
 	return w.count(func(p *peer) bool { return w.up(p) && p.Tip.Index > w.Ledger.Tip().Index+batches }) > 0
 }
 
-func (w owner) Commit(writer core.CheckpointWriter, index uint64) func() error {
+func (w owner) Commit(writer core.StateWriter, index uint64) func() error {
 	if w.disk.index < index {
 		return nil
 	}

@@ -238,7 +238,7 @@ func (w *Witness) forgeries(batches []*unchecked) (map[*unchecked]*evidence.Verd
 
 // commitChecked returns how to commit a checkpoint of the batch at index. Neither a restart
 // nor a peer that installs it looks behind it, so it first checks what is still listed there.
-func (w *Witness) commitChecked(writer core.CheckpointWriter, index uint64) func() error {
+func (w *Witness) commitChecked(writer core.StateWriter, index uint64) func() error {
 	behind := slices.DeleteFunc(slices.Clone(w.signatures.unchecked), func(u *unchecked) bool { return u.Index > index })
 	return func() error {
 		if proofs, err := w.forgeries(behind); err != nil || len(proofs) > 0 {

@@ -15,11 +15,13 @@ import (
 // checkpoint is a file of chunks. Offsets count from the end of its header.
 type checkpoint struct {
 	checkpointRef
-	room      int64         // the size that the file had from an earlier use
+	room      int64         // the file's size, once it is written
 	offsets   []int64       // of its chunks
 	flushed   int64         // while it is being written, the offset up to which the file has it
 	keepUntil time.Duration // even if replaced
 	dropped   bool
+
+	supplements supplements
 }
 
 func (c checkpointRef) name() string { return fileName(checkpointPrefix, c.salt) }
@@ -41,8 +43,27 @@ func (c *checkpoint) readChunk(f io.ReaderAt, buf []byte, offset int64) ([]byte,
 	return r.body, nil
 }
 
+// readRecord reads the record at an offset into *buf, which it may grow. The record must end by limit.
+func (c *checkpoint) readRecord(f io.ReaderAt, buf *[]byte, offset, limit int64) (record, error) {
+	*buf = slices.Grow((*buf)[:0], recordHeaderSize)
+	b, err := readAt(f, (*buf)[:recordHeaderSize], fileHeaderSize+offset)
+	if err != nil {
+		return record{}, err
+	}
+	if n := recordSize(b); n > 0 && n <= min(limit-offset, recordHeaderSize+MaxBytes) && le.Uint64(b) == c.salt {
+		*buf = slices.Grow((*buf)[:0], int(n))
+		if b, err = readAt(f, (*buf)[:n], fileHeaderSize+offset); err != nil {
+			return record{}, err
+		}
+		if r, ok := decodeRecord(b, c.salt, offset); ok {
+			return r, nil
+		}
+	}
+	return record{}, damaged(c.name(), "bad chunk at offset %d", offset)
+}
+
 // loadCheckpoint verifies the checkpoint that the log names.
-func (s *Store) loadCheckpoint() error {
+func (s *Store) loadCheckpoint(files []vfs.Entry) error {
 	c := &checkpoint{checkpointRef: s.checkpoint}
 	if c.size == 0 {
 		return nil
@@ -60,30 +81,30 @@ func (s *Store) loadCheckpoint() error {
 	} else if h != c.fileHeader {
 		return damaged(c.name(), "not the checkpoint that the log names")
 	}
-	return c.walk(f, func(offset int64, _ []byte) error {
+	for _, e := range withPrefix(files, c.name()) {
+		c.room = e.Size
+	}
+	if err := c.walk(f, func(offset int64, _ []byte) error {
 		c.offsets = append(c.offsets, offset)
 		return nil
-	})
+	}); err != nil {
+		return err
+	}
+	return c.loadSupplements(f, s.last)
 }
 
 // walk verifies each chunk, and lends it to visit.
 func (c *checkpoint) walk(f io.ReaderAt, visit func(offset int64, chunk []byte) error) error {
-	buf := make([]byte, recordHeaderSize)
+	var buf []byte
 	for offset := int64(0); offset < c.size; {
-		header, err := readAt(f, buf[:recordHeaderSize], fileHeaderSize+offset)
-		if err != nil {
-			return err
-		}
-		n := min(recordSize(header), c.size-offset, recordHeaderSize+MaxBytes)
-		buf = slices.Grow(buf[:0], int(n))
-		chunk, err := c.readChunk(f, buf[:n], offset)
+		r, err := c.readRecord(f, &buf, offset, c.size)
 		if err == nil {
-			err = visit(offset, chunk)
+			err = visit(offset, r.body)
 		}
 		if err != nil {
 			return err
 		}
-		offset += n
+		offset += r.size()
 	}
 	return nil
 }

@@ -34,7 +34,7 @@ func (s *Store) leaveSegment(e vfs.Entry) {
 }
 
 func (s *Store) leaveCheckpoint(e vfs.Entry) {
-	s.leave(&s.oldCheckpoints, e, len(s.oldCheckpoints) == 0 && e.Size < 2*s.checkpoint.size)
+	s.leave(&s.oldCheckpoints, e, len(s.oldCheckpoints) == 0 && e.Size < 3*s.checkpoint.size)
 }
 
 func (s *Store) leave(waiting *[]leftover, e vfs.Entry, fits bool) {

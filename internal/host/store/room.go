@@ -4,7 +4,7 @@ import "sync"
 
 // A store needs its newest checkpoint, the one being written, and the log since. All else that
 // it keeps gives way, in this order: pages of changes, older log, files that wait for reuse, data that was set
-// aside, and replaced checkpoints that are still being read.
+// aside, replaced checkpoints that are still being read, and supplements.
 
 // room is how much may be kept that the node could do without: no more than the
 // disk has free, beyond the next two segments. So as other files grow, that gives way.

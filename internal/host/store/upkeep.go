@@ -94,7 +94,10 @@ func (s *Store) tidyFor(growth int64) (more bool, err error) {
 	if e, ok := s.takeTrash(room); ok {
 		return true, s.shrink(e, room < 0)
 	}
-	return room < 0 && (s.dropAside() || s.dropCheckpoint(0)), nil
+	if room >= 0 || s.dropAside() || s.dropCheckpoint(0) {
+		return room < 0, nil
+	}
+	return s.dropSupplements()
 }
 
 // dropSegment takes the oldest segment out of the log, if its time has come.
@@ -144,7 +147,7 @@ func (s *Store) dropCheckpoint(keep int) bool {
 	defer s.mu.Unlock()
 	replaced := len(s.checkpoints) - 1
 	for i := range replaced {
-		if c := s.checkpoints[i]; s.now() >= c.keepUntil || replaced > keep && i == 0 {
+		if c := s.checkpoints[i]; c.supplements.users == 0 && (s.now() >= c.keepUntil || replaced > keep && i == 0) {
 			s.checkpoints, c.dropped = slices.Delete(s.checkpoints, i, i+1), true
 			s.leaveCheckpoint(c.entry())
 			return true

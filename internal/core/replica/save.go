@@ -1,0 +1,187 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/core/ledger"
+)
+
+// This file writes a checkpoint or a supplement, a little in each turn.
+
+const (
+	// usualRate is in bytes a second. Faster would take the disk from the log. It is
+	// exceeded only while records queue up in memory, or by perLogged.
+	usualRate = 64 << 20
+	// copiedRate replaces it for a checkpoint that a peer waits for.
+	copiedRate = 128 << 20
+	// perLogged is the least bytes of a save for each byte of log meanwhile. So one ends before the log has grown by a quarter of its size.
+	perLogged = 4
+	// mostPerStep is about how many bytes one turn of the core may encode.
+	mostPerStep = 256 << 10
+	// mostToKeepUp replaces that for a save that has fallen behind the log.
+	mostToKeepUp = 3 << 20
+)
+
+// save is a checkpoint or a supplement of the node's own, while it is written.
+type save struct {
+	snapshot *ledger.Snapshot
+	writer   core.StateWriter // nil until the store has given one
+	covers   backlog
+	busy     bool
+	written  bool
+	asked    bool // a peer copies it
+	due      time.Duration
+	size     int64 // so far
+}
+
+func (c *save) abort() error {
+	if c.writer != nil {
+		c.writer.Abort()
+	}
+	return nil
+}
+
+// timeFor is how long so many bytes take at its rate.
+func (c *save) timeFor(bytes int) time.Duration {
+	if c.asked {
+		return time.Duration(bytes) * time.Second / copiedRate
+	}
+	return time.Duration(bytes) * time.Second / usualRate
+}
+
+func (r *Replica) open(c *save, open func() (core.StateWriter, error)) {
+	r.forSave(c, func() (err error) {
+		c.writer, err = open()
+		return err
+	}, func() {})
+}
+
+// forSave is onDisk for a save. If the store can do without that, it ends in the next step.
+func (r *Replica) forSave(c *save, work func() error, done func()) {
+	var refused bool
+	supplement := c == r.supplementing
+	r.onDisk(&c.busy, func() error {
+		err := work()
+		if refused = supplement && errors.Is(err, core.ErrGone); refused {
+			return nil
+		}
+		return err
+	}, func() {
+		if refused {
+			c.covers = backlog{} // or it would be due again at once
+			r.abandon(c)
+		}
+		done()
+	})
+}
+
+// abandon lets the ledger go on without a save, which may be nil. What it would have covered is then due again.
+func (r *Replica) abandon(c *save) {
+	if c != nil {
+		c.snapshot.Abandon()
+		r.backlog.add(c.covers)
+		c.covers = backlog{}
+	}
+}
+
+func (r *Replica) stepSave(c *save) {
+	certified, abandoned := c.snapshot.Kept()
+	queued, waits := int64(0), !c.asked && r.givesWay()
+	if abandoned == nil {
+		queued = int64(c.snapshot.Queued())
+	}
+	crowded := queued > r.mostQueued()/4
+	// Records that change queue up, so only a short burst can be waited out. And no batch is held back for a supplement.
+	if !c.written && (waits && crowded || c == r.supplementing && queued > r.mostQueued()) {
+		r.abandon(c)
+		abandoned = ledger.ErrAbandoned
+	}
+	switch {
+	case c.busy:
+	case abandoned != nil || r.refill != nil:
+		r.abandon(c)
+		r.end(c, c.abort, false)
+	case c.written:
+		if certified {
+			r.commit(c)
+		}
+	case !waits && (r.env.Now() >= c.due || c.size < perLogged*r.tail || crowded):
+		r.writeChunks(c)
+	}
+}
+
+func (r *Replica) writeChunks(c *save) {
+	// A little credit lets a core that is seldom idle, or steps seldom, keep the rate. What
+	// had to be written before it was due leaves no debt.
+	now := r.env.Now()
+	c.due = min(max(c.due, now-c.timeFor(mostPerStep)), now)
+	var chunks [][]byte
+	for goal := min(perLogged*r.tail, c.size+mostToKeepUp); (c.due <= now || c.size < goal) && !c.written; {
+		next, last, err := c.snapshot.Next()
+		if c.written = last; err != nil {
+			return
+		}
+		for _, chunk := range next {
+			c.size, c.due = c.size+int64(len(chunk)), c.due+c.timeFor(len(chunk))
+		}
+		chunks = append(chunks, next...)
+	}
+	r.forSave(c, func() error {
+		for _, chunk := range chunks {
+			if err := c.writer.Write(chunk); err != nil {
+				return err
+			}
+		}
+		return nil
+	}, func() {
+		c.snapshot.Reuse(chunks)
+		r.wrote()
+	})
+}
+
+func (r *Replica) commit(c *save) {
+	if commit := r.owner.Commit(c.writer, c.snapshot.Position.Index); commit != nil {
+		r.end(c, commit, true)
+	}
+}
+
+func (r *Replica) end(c *save, how func() error, commits bool) {
+	c.snapshot.Abandon()
+	c.covers = backlog{}
+	r.forSave(c, how, func() {
+		// The owner's commit may have aborted it after all.
+		index, _ := r.Store.Checkpoint()
+		if c == r.saving {
+			r.saving = nil
+		} else {
+			index, r.supplementing, r.lastSupplement = r.Store.Supplemented().Index, nil, c.size
+		}
+		if commits && index == c.snapshot.Position.Index {
+			c.snapshot.Stored()
+		}
+		r.wrote()
+	})
+}
+
+func (r *Replica) wrote() {
+	if r.Wrote != nil {
+		r.Wrote()
+	}
+}
+
+// onDisk runs work with *busy set. A disk that fails stops the node.
+func (r *Replica) onDisk(busy *bool, work func() error, done func()) {
+	var err error
+	*busy = true
+	r.env.Go(func() { err = work() }, func() {
+		if err != nil {
+			r.env.Fail(fmt.Errorf("checkpoint: %w", err))
+			return
+		}
+		*busy = false
+		done()
+	})
+}
