@@ -19,15 +19,15 @@ import (
 // supplements is the whole ones of a checkpoint.
 type supplements struct {
 	core.Supplemented
-	chunks []extent
+	chunks []chunkRange
 	end    int64 // where the next begins, or zero for the first
 	tag    int64 // of the last
 	users  int   // that write or read them, and need the file as it is
 	closed bool  // they were dropped, so the next would lack those before it
 }
 
-// extent is where a record lies.
-type extent struct{ start, end int64 }
+// chunkRange is where a record lies.
+type chunkRange struct{ start, end int64 }
 
 // nextSupplement is on a fresh block, so that no write touches what is whole.
 func (c *checkpoint) nextSupplement() int64 {
@@ -40,7 +40,7 @@ const sealSize = 16
 
 // loadSupplements verifies those that the file has. A witness's count only if the log reaches them.
 func (c *checkpoint) loadSupplements(f io.ReaderAt, last uint64) error {
-	var chunks []extent
+	var chunks []chunkRange
 	var tag int64
 	var buf []byte
 	for offset := c.nextSupplement(); ; {
@@ -55,7 +55,7 @@ func (c *checkpoint) loadSupplements(f io.ReaderAt, last uint64) error {
 			return nil
 		}
 		if end := offset + r.size(); r.kind == kindData {
-			chunks, offset = append(chunks, extent{offset, end}), end
+			chunks, offset = append(chunks, chunkRange{offset, end}), end
 			continue
 		}
 		if len(r.body) != sealSize || int64(le.Uint64(r.body)) != c.supplements.tag || r.kind == kindCommit && r.index > last {
@@ -67,7 +67,7 @@ func (c *checkpoint) loadSupplements(f io.ReaderAt, last uint64) error {
 }
 
 // add takes in a supplement by its last record.
-func (p *supplements) add(seal record, offset int64, chunks []extent) {
+func (p *supplements) add(seal record, offset int64, chunks []chunkRange) {
 	p.Supplemented = core.Supplemented{Index: seal.index, Logged: int64(le.Uint64(seal.body[8:]))}
 	p.chunks, p.end, p.tag = append(p.chunks, chunks...), offset+seal.size(), seal.synced
 }
@@ -112,7 +112,7 @@ func (s *Store) ReadSupplements(index uint64, take func(chunk []byte) error) err
 		chunk []byte
 		err   error
 	}
-	for _, u := range ahead.Map(c.supplements.chunks, 2*s.readsAhead(), func(at extent) (u unpacked) {
+	for _, u := range ahead.Map(c.supplements.chunks, 2*s.readsAhead(), func(at chunkRange) (u unpacked) {
 		if u.chunk, u.err = c.readChunk(named{s.dir, c.name()}, make([]byte, at.end-at.start), at.start); u.err == nil {
 			u.chunk, u.err = s2.Decode(nil, u.chunk)
 		}
@@ -152,7 +152,7 @@ type supplementWriter struct {
 	done   func() // nil once it has finished
 	seal   record
 	offset int64 // of the next record
-	chunks []extent
+	chunks []chunkRange
 	packed []byte
 }
 
@@ -203,7 +203,7 @@ func (w *supplementWriter) Write(chunk []byte) error {
 	}
 	w.packed = s2.Encode(w.packed[:cap(w.packed)], chunk)
 	r := record{kind: kindData, synced: w.seal.synced, body: w.packed}
-	w.chunks = append(w.chunks, extent{w.offset, w.offset + r.size()})
+	w.chunks = append(w.chunks, chunkRange{w.offset, w.offset + r.size()})
 	return w.add(r)
 }
 

@@ -1,0 +1,54 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+)
+
+// restarted loads what a power cut leaves, and returns how many batches a start would have to replay.
+func (s *loaded) restarted(t *testing.T) (behind uint64) {
+	t.Helper()
+	was := s.disk
+	s.disk = was.Clone()
+	s.disk.Crash()
+	r := s.start(t)
+	s.disk, behind = was, s.log.Ledger.Tip().Index-r.Ledger.Tip().Index
+	if got, want := r.Logged()+int64(behind)*9*mib/100, s.r.Logged(); got < want*99/100 && !s.r.Saving() {
+		t.Errorf("a start counts %d bytes of log towards the next checkpoint, and not %d", got, want)
+	}
+	for _, b := range s.log.Batches[r.Ledger.Tip().Index:] {
+		if _, err := r.Ledger.Replay(&b.Header, &b.Body); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := r.Ledger.Matches(s.log.Ledger); err != nil {
+		t.Fatal(err)
+	}
+	return behind
+}
+
+func TestSupplementsLeaveAStartLittleToReplay(t *testing.T) {
+	s := newLoaded(t)
+	checkpoint := s.checkpoint()
+	for n := range 4 {
+		s.write(n)
+		s.run(time.Second/4, 9*mib)
+	}
+	if behind := s.restarted(t); behind > 30 || s.checkpoint() != checkpoint {
+		t.Errorf("a start would replay %d batches, with a checkpoint that is %d old", behind, s.log.Ledger.Tip().Index-s.checkpoint())
+	}
+}
+
+func TestWhatASupplementLeftUnwrittenComesWithTheNext(t *testing.T) {
+	s := newLoaded(t)
+	for n := range 40 {
+		s.write(n)
+		if s.run(time.Second/50, 9*mib); n < 30 {
+			s.r.AbandonCheckpoint()
+		}
+	}
+	s.run(time.Second/4, 9*mib)
+	if behind := s.restarted(t); behind > 40 {
+		t.Errorf("a start would replay %d batches", behind)
+	}
+}
