@@ -96,7 +96,7 @@ func TestACheckpointAndItsSupplementsLoadToTheSameLedger(t *testing.T) {
 	}, "whole false", "abandoned", "undone", "lapsed", "spent")
 }
 
-func stored(t *testing.T, s *ledger.Snapshot) (chunks [][]byte) {
+func stored(t testing.TB, s *ledger.Snapshot) (chunks [][]byte) {
 	t.Helper()
 	chunks, err := drain(s, func() {})
 	if err != nil {
