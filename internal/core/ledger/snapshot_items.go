@@ -78,7 +78,7 @@ type item struct {
 	ids       idWalk
 	idsRead   uint64
 	arrivals  arrivals
-	entry     record  // only last and touched
+	arrival   arrival // that is written
 	follows   follows // zero outside a supplement
 
 	supplements bool // may be read
@@ -153,12 +153,10 @@ func (it *item) Code(c *codec.Coder) {
 		it.codeBarredPin(c)
 	case itemWarned:
 		it.codeWarned(c)
-	case itemRecord:
+	case itemRecord, itemEntry:
 		it.codeRecord(c)
 	case itemFollows:
 		it.codeFollows(c)
-	case itemEntry:
-		it.codeEntry(c)
 	case itemRemoved:
 		it.codeRemoved(c)
 	case itemIDs:
@@ -316,20 +314,25 @@ func (it *item) readName(c *codec.Coder) slot {
 	return it.l.table.ensure(name, it.l.hash(name))
 }
 
+// codeRecord codes an itemRecord or an itemEntry. The second is of a record whose value the
+// disk has. The hash of its content is then the same too, so zeros stand for that, which compress.
 func (it *item) codeRecord(c *codec.Coder) {
-	t, r, a := &it.l.table, it.record, &it.arrivals
-	var name, value []byte
+	t, r, in := &it.l.table, it.record, &it.arrival
 	if c.Reading() {
-		r = &a.group[a.n].record
+		in = extend(&it.arrivals.list)
 	} else {
-		name, value = t.name(r), t.value(r)
+		in.name, in.value, in.last, in.touched = t.name(r), t.value(r), r.last, r.touched
 	}
-	c.Bytes(&name)
-	r.last.Code(c)
-	codec.U64(c, &r.touched)
-	c.Bytes(&value)
-	c.Require(len(name) >= 1 && len(name) <= wire.MaxName, "bad name")
-	if c.Require(len(value) <= wire.MaxValue, "value too large"); c.Reading() && c.Err() == nil {
-		a.add(it.l, name, value, false)
+	if in.onlyEntry = it.tag == itemEntry; in.onlyEntry {
+		clear(in.last.Content()[:])
+		in.value = nil
 	}
+	c.Bytes(&in.name)
+	in.last.Code(c)
+	if codec.U64(c, &in.touched); !in.onlyEntry {
+		c.Bytes(&in.value)
+	}
+	c.Require(len(in.name) >= 1 && len(in.name) <= wire.MaxName, "bad name")
+	c.Require(len(in.value) <= wire.MaxValue, "value too large")
+	c.Require(!in.onlyEntry || it.follows.index != 0, "an entry outside a supplement")
 }

@@ -189,33 +189,13 @@ func (it *item) codeFollows(c *codec.Coder) {
 		return
 	}
 	was := it.l
-	c.Require(it.supplements && it.whole, "supplement out of place")
+	c.Require(it.supplements && it.whole && len(it.arrivals.list) == 0, "supplement out of place")
 	if c.Require(it.follows.index <= was.Tip().Index, "a supplement before it is missing"); c.Err() != nil {
 		return
 	}
-	it.arrivals.enter(was)
 	it.l, it.session, it.idsRead = New(was.line, was.shard), nil, 0
 	it.l.seed, it.l.table, it.l.ids = was.seed, was.table, was.ids
 	it.l.ids.dropBefore(was.firstID)
-}
-
-// codeEntry codes the last entry of a record whose value the disk has. The content's hash is then the same too, and zeros compress.
-func (it *item) codeEntry(c *codec.Coder) {
-	a := &it.arrivals
-	var name []byte
-	r := &it.entry
-	if c.Reading() {
-		r = &a.group[a.n].record
-	} else {
-		name, r.last, r.touched = it.l.table.name(it.record), it.record.last, it.record.touched
-		clear(r.last.Content()[:])
-	}
-	c.Bytes(&name)
-	c.Fixed(r.last[:])
-	codec.U64(c, &r.touched)
-	if c.Require(it.follows.index != 0 || !c.Reading(), "an entry outside a supplement"); c.Reading() && c.Err() == nil {
-		a.add(it.l, name, nil, true)
-	}
 }
 
 func (it *item) codeRemoved(c *codec.Coder) {

@@ -17,10 +17,8 @@ import (
 func loadSupplemented(file *cluster.File, chunks [][]byte) (*ledger.Ledger, error) {
 	loader := ledger.NewLoader(file, 0)
 	loader.AllowSupplements()
-	for _, chunk := range chunks {
-		if err := loader.Add(chunk); err != nil {
-			return nil, err
-		}
+	if err := loader.AddAll(chunks); err != nil {
+		return nil, err
 	}
 	return loader.Ledger()
 }
