@@ -31,6 +31,8 @@ func Load(cfg Config) (*Replica, error) {
 	return r, nil
 }
 
+var errUnwanted = errors.New("the loader has failed")
+
 func (r *Replica) loadCheckpoint() (err error) {
 	index, size := r.Store.Checkpoint()
 	if index == 0 {
@@ -38,30 +40,46 @@ func (r *Replica) loadCheckpoint() (err error) {
 		return nil
 	}
 	var unread error
-	chunks := func(yield func([]byte) bool) {
-		for offset, more := int64(0), true; more; {
+	var oversized bool
+	groups := func(yield func([][]byte) bool) {
+		var group [][]byte
+		take := func(chunk []byte) error {
+			if group = append(group, chunk); len(group) == ledger.ChunksAtOnce {
+				if !yield(group) {
+					return errUnwanted
+				}
+				group = nil
+			}
+			return nil
+		}
+		for offset, more := int64(0), true; more; more = unread == nil && offset != 0 {
 			var chunk []byte
-			chunk, offset, unread = r.Store.ReadChunk(index, offset)
-			more = unread == nil && yield(chunk) && offset != 0
+			if chunk, offset, unread = r.Store.ReadChunk(index, offset); unread == nil {
+				oversized, unread = oversized || len(chunk) > wire.MaxMessage-ChunkBytes, take(chunk)
+			}
+		}
+		if unread == nil {
+			unread = r.Store.ReadSupplements(index, take)
+		}
+		if unread == nil {
+			yield(group)
 		}
 	}
 	loader := ledger.NewLoader(r.File, r.Shard)
-	for chunk := range ahead.Of(chunks, 64) {
-		if err := loader.Add(chunk); err != nil {
+	loader.AllowSupplements()
+	// First, since the store may drop them when they are no longer being read.
+	r.logged = r.Store.Supplemented().Logged
+	for group := range ahead.Of(groups, 2) {
+		if err := loader.AddAll(group); err != nil {
 			return err
-		}
-		// An earlier release could write a chunk that no message holds. Nobody can copy this checkpoint, so the next is due.
-		if len(chunk) > wire.MaxMessage-ChunkBytes {
-			r.logged = Overdue * max(size, r.CheckpointAfter)
 		}
 	}
 	if unread != nil {
 		return unread
 	}
-	loader.AllowSupplements()
-	r.logged += r.Store.Supplemented().Logged
-	if err := r.Store.ReadSupplements(index, loader.Add); err != nil {
-		return err
+	// An earlier release could write a chunk that no message holds. Nobody can copy this checkpoint, so the next is due.
+	if oversized {
+		r.logged = Overdue * max(size, r.CheckpointAfter)
 	}
 	if r.Ledger, err = loader.Ledger(); err == nil {
 		r.Ledger.LoadedFrom(index)

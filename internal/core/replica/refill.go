@@ -171,22 +171,21 @@ func (r *Replica) loadChunks() {
 		r.use(ledger.New(r.File, r.Shard))
 		r.shared = 0
 	}
-	var chunks []*wire.Chunk
+	var chunks [][]byte
 	for _, s := range f.streams {
-		chunks, s.arrived = append(chunks, s.arrived...), nil
+		for _, chunk := range s.arrived {
+			chunks = append(chunks, chunk.Bytes)
+		}
+		s.arrived = nil
 	}
 	complete := !slices.ContainsFunc(f.streams, (*stream).running)
 	var tooNew bool // the source has had a hand-over that this node has yet to get
 	r.forRefill(func() (err error) {
-		for _, chunk := range chunks {
-			if err := f.take(chunk.Bytes); errors.Is(err, verify.ErrUnknownSet) {
-				tooNew = true
-				return nil
-			} else if err != nil {
-				return err
-			}
+		if err = f.takeAll(chunks); errors.Is(err, verify.ErrUnknownSet) {
+			tooNew = true
+			return nil
 		}
-		if complete && !f.spools {
+		if err == nil && complete && !f.spools {
 			f.loaded, err = f.loader.Ledger()
 		}
 		return err
@@ -200,11 +199,18 @@ func (r *Replica) loadChunks() {
 	})
 }
 
-// take loads and saves the next chunk. It blocks.
-func (f *refill) take(chunk []byte) (err error) {
+// takeAll loads the next chunks, and saves those of a checkpoint. It blocks.
+func (f *refill) takeAll(chunks [][]byte) (err error) {
 	if f.live() {
-		return f.loader.Add(chunk)
+		return f.loader.AddAll(chunks)
 	}
+	for i := 0; err == nil && i < len(chunks); i++ {
+		err = f.take(chunks[i])
+	}
+	return err
+}
+
+func (f *refill) take(chunk []byte) (err error) {
 	if f.unpacked, err = s2.Decode(f.unpacked, chunk); err != nil {
 		return err
 	}
