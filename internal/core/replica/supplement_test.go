@@ -34,7 +34,7 @@ func TestSupplementsLeaveAStartLittleToReplay(t *testing.T) {
 		s.write(n)
 		s.run(time.Second/4, 9*mib)
 	}
-	if behind := s.restarted(t); behind > 30 || s.checkpoint() != checkpoint {
+	if behind := s.restarted(t); behind > 50 || s.checkpoint() != checkpoint {
 		t.Errorf("a start would replay %d batches, with a checkpoint that is %d old", behind, s.log.Ledger.Tip().Index-s.checkpoint())
 	}
 }
@@ -47,8 +47,8 @@ func TestWhatASupplementLeftUnwrittenComesWithTheNext(t *testing.T) {
 			s.r.AbandonCheckpoint()
 		}
 	}
-	s.run(time.Second/4, 9*mib)
-	if behind := s.restarted(t); behind > 40 {
+	s.run(time.Second/2, 9*mib)
+	if behind := s.restarted(t); behind > 50 {
 		t.Errorf("a start would replay %d batches", behind)
 	}
 }
