@@ -127,9 +127,9 @@ func (r *Replica) fetched(from core.Peer, m *wire.Fetched) {
 	if len(m.Batches) == 0 {
 		f.forked, f.branch = false, nil
 	}
-	if next := m.From + uint64(len(m.Batches)); f.forked || next == m.From || next > f.end {
-		f.larger = 0
-	} else if r.owner.Wants(next) {
+	if next := m.From + uint64(len(m.Batches)); f.forked || next == m.From {
+		f.larger = 0 // not at the end that it has heard of: a source that is still loading has moved on
+	} else if next <= f.end && r.owner.Wants(next) {
 		r.askAhead(next)
 	}
 	if !r.takeAll(from, m.Batches) {
