@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -330,9 +332,11 @@ func TestLargeCommitsTakeTurnsAtAGateway(t *testing.T) {
 		calls = append(calls, w.AddClient(cluster.Worker, 0).Acquire(largestRequest(n)...))
 		calls[n].AwaitGrant(time.Second)
 	}
-	large := map[uint64]bool{}
+	large, answered := map[uint64]bool{}, false
 	w.Tap(func(p *sim.Packet) {
-		if f, ok := p.Message.(*wire.Frame); ok && f.IsBundle() && f.Size() > wire.MaxRequest {
+		// The batch that answers the read also lets the next commit go, which may leave while that answer travels.
+		answered = answered || p.To == w.worker.Node && sim.Is[*wire.Delivery](p) && bytes.Contains(codec.Append(nil, p.Message), []byte("small"))
+		if f, ok := p.Message.(*wire.Frame); ok && f.IsBundle() && f.Size() > wire.MaxRequest && !answered {
 			large[f.Number] = true
 		}
 	})
