@@ -10,7 +10,7 @@ const (
 	lately, usually = 200 * time.Millisecond, time.Minute
 	// Below this many bytes a second the log leaves the disk enough time, whatever is usual.
 	leastBurst = 16 << 20
-	// longestWait is in times Config.CheckpointAfter. That is 512 MiB, or 7 million grants.
+	// longestWait times Config.CheckpointAfter is the most log that is waited out: 512 MiB, or 7 million grants.
 	longestWait = 16
 )
 

@@ -13,7 +13,7 @@
 //
 //	log-N           a segment of the log, of up to 32 MiB
 //	end             how far the log is synced
-//	checkpoint-X    the state after one batch; two are kept, and up to two more while peers read them and there is room
+//	checkpoint-X    the state after one batch, and supplements to it; two are kept, and up to two more while peers read them and there is room
 //	evidence-N      one piece of evidence, or the headers that may be halves of forks
 //	changes-N       pages of the change feed, up to 1 GiB in all, and only while the feed has a reader
 //	members-0       the shard's hand-overs and orders, if it has had any
@@ -84,6 +84,10 @@
 //	10 in a slot: one write's records, with every bit inverted. They belong where the synced part of the segment ended
 //	11 begins each write after the slots, which ends at the offset in its index.
 //	   The checksum leaves out its body, which pads the write to a multiple of 512 bytes
+//
+// Supplements follow a checkpoint's chunks, each from a multiple of 4 KiB. One is chunks of kind 8, compressed with S2, and a record of
+// kind 5, or 6 on a node that keeps no log. That has its batch as the index, and as the body the tag of the supplement before and the bytes
+// of log since the checkpoint. Its records all have one random tag, in place of the synced length. A bad one is dropped, with those after it.
 //
 // A blank is a sector of 512 bytes that repeats the file's salt, inverted, and the sector's offset.
 //
