@@ -177,7 +177,8 @@ func (t *table) indexAll(cells []newCell) (distinct bool) {
 	for _, c := range cells {
 		x := t.index(c.hash)
 		i := x.home(c.hash)
-		for ; x.cells[i] != 0 && x.cells[i]>>32 != c.hash>>32; i = x.next(i) {
+		for x.cells[i] != 0 && x.cells[i]>>32 != c.hash>>32 {
+			i = x.next(i)
 		}
 		if x.cells[i] != 0 {
 			if _, i = t.probe(t.name(t.at(c.slot)), c.hash); x.cells[i] != 0 {

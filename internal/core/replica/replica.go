@@ -149,7 +149,7 @@ func (r *Replica) Replay(b *Batch) (*ledger.Result, error) {
 
 // Grew counts a batch of so many bytes towards the next checkpoint.
 func (r *Replica) Grew(bytes int) {
-	r.backlog.add(backlog{int64(bytes), int64(bytes)})
+	r.addLog(backlog{int64(bytes), int64(bytes)})
 	r.growth.add(bytes)
 }
 

@@ -82,7 +82,7 @@ func (r *Replica) forSave(c *save, work func() error, done func()) {
 func (r *Replica) abandon(c *save) {
 	if c != nil {
 		c.snapshot.Abandon()
-		r.backlog.add(c.covers)
+		r.addLog(c.covers)
 		c.covers = backlog{}
 	}
 }
