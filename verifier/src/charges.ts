@@ -8,6 +8,7 @@ export const charges = {
   "kept-back": [34, "skipped one of the session's parts"],
   "void-receipt": [35, "gave a receipt that the certified log lacks"],
   "bad-gateway": [36, "passed on a reply that fails its checks"],
+  "bad-agent": [37, "answered a call with a proof that fails its checks"],
   "false-bundle": [40, "carried a frame with a false signature"],
   "held-write": [48, "went on with later batches before it stamped an offered write"],
   "withheld-frame": [49, "left an offered frame unstamped"],

@@ -106,7 +106,7 @@ function finding(r: Reader): Check {
 
 function report(r: Reader): Check {
   const { accusation, worker, role, enrolment, particulars, encoded, signature } = r.signed(() => ({
-    accusation: readAccusation(r, 32, 36),
+    accusation: readAccusation(r, 32, 37),
     worker: r.key(),
     role: readClientRole(r),
     enrolment: r.sig(),
@@ -236,10 +236,10 @@ const bearsOn = (cluster: Cluster, { header }: Particulars, accusation: Accusati
     header.leader.equals(accusation.accused) &&
     cluster.headerSigned(header));
 
-/** The accused coordinator's name. A gateway has none, and an overtaking accuses nobody. */
+/** The accused coordinator's name. A gateway or an agent has none, and an overtaking accuses nobody. */
 function accusedOf(cluster: Cluster, accusation: Accusation): string {
   const node = cluster.coordinator(accusation.accused);
-  const fits = !node === ["bad-gateway", "false-bundle", "overtaken-write"].includes(accusation.charge);
+  const fits = !node === ["bad-gateway", "bad-agent", "false-bundle", "overtaken-write"].includes(accusation.charge);
   must(fits && accusation.shard < cluster.shards.length, "stranger", "the cluster has no such coordinator or shard");
   return node?.name ?? "";
 }

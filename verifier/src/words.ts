@@ -22,7 +22,8 @@ export function tellVerdict(v: Verdict): string[] {
     report: `the word of one ${v.charge === "false-bundle" ? "witness" : "client"} alone, ${v.signers.join()}`,
     overtaking: `a certified receipt, and for the name, the count and the write's times on the word of ${v.signers.join()}`,
   };
-  const who = v.kind === "overtaking" ? "nobody is accused, but" : v.coordinator || `the gateway with the key ${v.key}`;
+  const other = `the ${v.charge === "bad-agent" ? "agent" : "gateway"} with the key ${v.key}`;
+  const who = v.kind === "overtaking" ? "nobody is accused, but" : v.coordinator || other;
   const record = v.record && `record ${quote(v.record)}, `;
   const batch = v.batch === "0" ? "" : `, batch ${v.batch}`;
   return [

@@ -26,6 +26,7 @@ const (
 	KeptBack                       // a delivery skips one of the session's parts
 	VoidReceipt                    // a receipt was not honoured
 	BadGateway                     // a gateway passed on a false reply. The accused is its key, and no coordinator's
+	BadAgent                       // an agent gave a false answer. The accused is its key
 	endReports
 )
 
@@ -33,7 +34,16 @@ const (
 // has a frame whose signature is false. The accused is the gateway's key. Its number is signed.
 const FalseBundle Charge = 40
 
-func (c Charge) againstGateway() bool { return c == BadGateway || c == FalseBundle }
+// accuses names who is charged, unless that is a coordinator.
+func (c Charge) accuses() string {
+	switch c {
+	case BadGateway, FalseBundle:
+		return "gateway"
+	case BadAgent:
+		return "agent"
+	}
+	return ""
+}
 
 // OvertakenWrite stands for the charge of an Overtaking, which makes none. It is not encoded.
 const OvertakenWrite Charge = 96
@@ -75,7 +85,7 @@ var chargeNames = []string{
 	WrongResult: "wrong-result", WrongBatch: "wrong-batch", Usurped: "usurped",
 
 	BadReply: "bad-reply", WrongReply: "wrong-reply", KeptBack: "kept-back", VoidReceipt: "void-receipt", BadGateway: "bad-gateway",
-	FalseBundle: "false-bundle",
+	BadAgent: "bad-agent", FalseBundle: "false-bundle",
 
 	HeldWrite: "held-write", WithheldFrame: "withheld-frame", WithheldExpiry: "withheld-expiry", WithheldOutcome: "withheld-outcome",
 	WithheldRoom: "withheld-room", UnknownSet: "unknown-set",

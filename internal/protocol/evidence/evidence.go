@@ -249,10 +249,10 @@ func (v *Verdict) Join(f *cluster.File, other *Verdict) (*Verdict, error) {
 // verdict starts the verdict on an accusation. The deed completes "The coordinator ...".
 func verdict(f *cluster.File, accusation Accusation, h *wire.Header, deed string, reporter ...byte) (*Verdict, error) {
 	n := f.Coordinator(accusation.Accused)
-	if (n < 0) != accusation.Charge.againstGateway() || int(accusation.Shard) >= len(f.Shards) {
+	if (n < 0) != (accusation.Charge.accuses() != "") || int(accusation.Shard) >= len(f.Shards) {
 		return nil, errors.New("it names a coordinator or shard that the cluster does not have")
 	}
-	v, who := &Verdict{Kind: accusation.Charge.Kind(), Accusation: accusation}, fmt.Sprint("the gateway with the key ", accusation.Accused)
+	v, who := &Verdict{Kind: accusation.Charge.Kind(), Accusation: accusation}, fmt.Sprint("the ", accusation.Charge.accuses(), " with the key ", accusation.Accused)
 	if n >= 0 {
 		v.Coordinator, who = f.Coordinators[n].Name, f.Coordinators[n].Name
 	}

@@ -69,6 +69,8 @@ func (a *Particulars) deed(charge Charge) string {
 		return "signed a header in an epoch that another coordinator leads"
 	case BadReply, BadGateway:
 		return fmt.Sprintf("sent session %v a reply%s that fails its checks", a.Session, on)
+	case BadAgent:
+		return fmt.Sprintf("answered a call%s with a proof that fails its checks", on)
 	case FalseBundle:
 		return fmt.Sprintf("carried a frame with a false signature, in bundle %d of session %v", a.Number, a.Session)
 	case WrongReply:

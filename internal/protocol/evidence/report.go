@@ -18,7 +18,7 @@ type Report struct {
 	Accusation Accusation
 	Worker     cluster.Credential
 	Particulars
-	// Received is the encoded delivery, or nothing if that is too large. It is
+	// Received is the encoded delivery, or a call's nonce and proof; or nothing if that is too large. It is
 	// there for a person to study; a check only ties it to the worker.
 	Received  []byte
 	Signature sig.Signature
@@ -27,8 +27,13 @@ type Report struct {
 // NewReport signs a report about d.
 func NewReport(worker *cluster.Member, accusation Accusation, a Particulars, d *wire.Delivery) *Report {
 	a.Cite(worker.File, accusation, d.Header)
+	return SignReport(worker, accusation, a, codec.Append(nil, d))
+}
+
+// SignReport signs a report about any bytes.
+func SignReport(worker *cluster.Member, accusation Accusation, a Particulars, received []byte) *Report {
 	e := &Report{Accusation: accusation, Worker: worker.Current().Credential, Particulars: a}
-	if received := codec.Append(nil, d); len(received) <= MaxReceived {
+	if len(received) <= MaxReceived {
 		e.Received = received
 	}
 	e.Signature = worker.Key.Sign(e.digest(worker.File))

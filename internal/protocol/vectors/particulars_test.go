@@ -106,6 +106,8 @@ func reports() []piece {
 		told("a reader's, without particulars", report(x.Client(cluster.Reader, 0), charge, bare)),
 		told("a gateway's", report(gateway, charge, bare)),
 		told("about a gateway", report(worker, evidence.BadGateway, bare, aboutGateway)),
+		told("about an agent", report(worker, evidence.BadAgent, bare, func(e *evidence.Report) { e.Accusation.Accused = stranger.Key })),
+		fails("an agent's charge against a coordinator", report(worker, evidence.BadAgent, bare), "stranger"),
 		fails("about a gateway, with a header", report(worker, evidence.BadGateway, aboutGateway), "unsigned"),
 		fails("a gateway's charge against a coordinator", report(worker, evidence.BadGateway, bare), "stranger"),
 		fails("charge 47", report(worker, 47), "malformed"),
