@@ -32,6 +32,9 @@ type bank struct {
 func newBank(t *testing.T, o local.Options) *bank {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
+	if throughAgents(t) {
+		o.Agents = new(1)
+	}
 	cluster, err := local.Start(t.Context(), t.TempDir(), o)
 	if err != nil {
 		t.Fatal(err)
@@ -43,7 +46,11 @@ func newBank(t *testing.T, o local.Options) *bank {
 }
 
 func (b *bank) open() *lockledger.Client {
-	c, err := lockledger.Open(b.ctx, b.cluster.Profile())
+	var agents []string
+	if throughAgents(b.t) {
+		agents = b.cluster.AgentAddresses()
+	}
+	c, err := lockledger.Open(b.ctx, b.cluster.Profile(), lockledger.WithAgents(agents...))
 	if err != nil {
 		b.t.Fatal(err)
 	}
@@ -188,7 +195,11 @@ func testSums(b *bank) {
 		}
 		b.has(name, fmt.Sprint(c.want), other, fmt.Sprint(done))
 	}
+<<<<<<< HEAD
 	for _, value := range []string{"", "1.5", " 1", "1\n\n", "\n1", "0x10", "1_000", "9223372036854775808", `{"balance":1}`} {
+=======
+	for _, value := range []string{"", "1.5", " 1", "1\n\n", "0x10", "1_000", "9223372036854775808", `{"balance":1}`} {
+>>>>>>> 20a01a34 (wip)
 		b.apply(nil, lockledger.Put(name, []byte(value)))
 		b.apply(lockledger.ErrInvalid, lockledger.Add(other, 1), lockledger.Add(name, 0))
 		b.has(name, value, other, fmt.Sprint(done))
@@ -415,7 +426,11 @@ func testGivingUp(b *bank) {
 	}()
 	b.has(b.on(0, "elsewhere"), "nil")
 	closing.Close()
-	if err := <-ended; !errors.Is(err, lockledger.ErrClosed) {
+	want := lockledger.ErrClosed
+	if throughAgents(b.t) {
+		want = lockledger.ErrUnknownOutcome // a withdrawal has no proof
+	}
+	if err := <-ended; !errors.Is(err, want) {
 		b.t.Fatalf("one whose client was closed gave %v", err)
 	}
 	b.check(holder.Release(b.ctx))

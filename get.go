@@ -6,6 +6,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/host/echoed"
 	"github.com/lockledger/lockledger/internal/host/patient"
+	"github.com/lockledger/lockledger/internal/protocol/stream"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -26,9 +27,9 @@ func (c *Client) Get(ctx context.Context, names ...string) ([][]byte, error) {
 // Read is Get, and also gives the records' versions and a proof.
 func (c *Client) Read(ctx context.Context, names ...string) (*Result, error) {
 	began := c.begin()
-	r, err := c.startRead(ctx, names)
+	r, err := c.newRead(names)
 	if err == nil {
-		err = r.grant.awaitJob(ctx)
+		err = r.grant.read(ctx)
 	}
 	if err := c.observed("acquire", began, err); err != nil {
 		return nil, err
@@ -36,13 +37,15 @@ func (c *Client) Read(ctx context.Context, names ...string) (*Result, error) {
 	return r, nil
 }
 
-func (c *Client) startRead(ctx context.Context, names []string) (*Result, error) {
-	r, err := c.newRead(names)
-	if err != nil {
-		return nil, err
+func (g *Grant) read(ctx context.Context) error {
+	if g.client.agents != nil {
+		return g.askAgent(ctx, stream.Call{Kind: stream.Get, Options: g.client.asked, Locks: g.locks()}, nil)
 	}
-	r.grant.request.Trail = echoed.Of(ctx)
-	return r, r.grant.start(ctx, nil)
+	g.request.Trail = echoed.Of(ctx)
+	if err := g.start(ctx, nil); err != nil {
+		return err
+	}
+	return g.awaitJob(ctx)
 }
 
 func (c *Client) newRead(names []string) (*Result, error) {

@@ -116,6 +116,13 @@ func atOnce(cursors []*cursor, f func(*cursor) error) error {
 
 // newBatch returns a certified batch with a request that it has just made, so that batch follows all earlier writes.
 func (c *Client) newBatch(ctx context.Context, shard uint16, probe string) (wire.Position, error) {
+	if c.agents != nil {
+		batch, err := c.probeThrough(ctx, c.member.File.ProbeWithin(shard, c.member.Rights()))
+		if errors.Is(err, ErrBusy) {
+			err = nil
+		}
+		return batch, err
+	}
 	if err := c.probe(ctx, probe); err != nil && !errors.Is(err, ErrBusy) {
 		return wire.Position{}, err
 	}
@@ -128,6 +135,10 @@ func (c *Client) newBatch(ctx context.Context, shard uint16, probe string) (wire
 
 // probe tries a lock, only to hear from its shard. For a key that is confined to other names, the certified refusal serves as well.
 func (c *Client) probe(ctx context.Context, name string) error {
+	if c.agents != nil {
+		_, err := c.probeThrough(ctx, name)
+		return err
+	}
 	g, err := c.newGrant(wire.Try, []Lock{Shared(name)})
 	if err != nil {
 		return err

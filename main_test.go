@@ -2,11 +2,14 @@ package lockledger_test
 
 import (
 	"context"
+	"flag"
 	"log"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/lockledger/lockledger/internal/cli"
+	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
 
@@ -23,10 +26,17 @@ func TestMain(m *testing.M) {
 	if err := os.Chdir(dir); err != nil {
 		log.Panic(err)
 	}
-	cluster, err := local.Start(context.Background(), "cluster", local.Options{Witnesses: 3, Coordinators: 1})
+	options := local.Options{Witnesses: 3, Coordinators: 1}
+	if flag.Parse(); *allThroughAgents {
+		options.Agents = new(1)
+	}
+	cluster, err := local.Start(context.Background(), "cluster", options)
 	if err != nil {
 		log.Panic(err)
 	}
 	defer cluster.Close()
+	if err := os.Setenv(profiles.AgentsVariable, strings.Join(cluster.AgentAddresses(), ",")); err != nil {
+		log.Panic(err)
+	}
 	m.Run()
 }

@@ -86,7 +86,10 @@ func (c *Client) askID(ctx context.Context, verb wire.Verb, runBy time.Duration,
 	g := new(Grant)
 	g.init(c, verb, []wire.Claim{claim}, nil)
 	g.request.IDs, g.request.RunBy = id, runBy
-	if err := g.take(ctx); err != nil {
+	switch err := g.take(ctx); {
+	case errors.Is(err, ErrFull) && c.agents != nil && g.through() == nil: // that would pass for an unused id
+		return fmt.Errorf("%w: the agent has no proof of its answer (%s)", ErrUnavailable, err.Error())
+	case err != nil:
 		return err
 	}
 	_ = g.Release(ctx) // the id was unused, however that ends

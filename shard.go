@@ -24,8 +24,13 @@ func (c *Client) Shard(n int) Shard {
 // ShardOf returns the shard that keeps a record.
 func (c *Client) ShardOf(name string) Shard { return Shard{c, c.member.File.ShardOf([]byte(name))} }
 
-// Stalled reports whether the shard's answer to a call is overdue.
-func (s Shard) Stalled() bool { return s.client.shard(s.n).session.Stalled() }
+// Stalled reports whether the shard's answer to a call is overdue. With agents, it reports that of the agent's.
+func (s Shard) Stalled() bool {
+	if agents := s.client.agents; agents != nil {
+		return agents.Stalled()
+	}
+	return s.client.shard(s.n).session.Stalled()
+}
 
 // Ping returns nil once the shard has answered a new request, which shows that the client would be served. It needs no right to any record.
 func (s Shard) Ping(ctx context.Context) error {
@@ -38,6 +43,9 @@ func (s Shard) Ping(ctx context.Context) error {
 
 // Answered reports whether the shard has certified anything that the client sent.
 func (s Shard) Answered() bool {
+	if agents := s.client.agents; agents != nil {
+		return agents.Session(s.n) != 0
+	}
 	shard, answered := s.client.shard(s.n), make(chan bool, 1)
 	return shard.loop.Do(func() { answered <- shard.session.Certified().Index > 0 }) && <-answered
 }
@@ -52,6 +60,7 @@ func (s Shard) Session() string {
 // idle minutes, or once the cluster has forgotten it, a client takes a new one.
 // Each shard's id changes by itself. This is that of the first shard in which
 // the client holds or awaits a lock, or else the first shard's.
+// With agents it is the id of the session that has last answered, which other workers share.
 func (c *Client) Session() string {
 	for n := range c.shards {
 		if id, inUse := c.sessionIn(uint16(n)); inUse {
@@ -62,6 +71,9 @@ func (c *Client) Session() string {
 }
 
 func (c *Client) sessionIn(n uint16) (id wire.ShortID, inUse bool) {
+	if c.agents != nil {
+		return c.agents.Session(n), c.agents.Session(n) != 0
+	}
 	s, done := c.shard(n), make(chan struct{})
 	if !s.loop.Do(func() { id, inUse = s.session.Short(), s.session.InUse(); close(done) }) {
 		return c.id, false

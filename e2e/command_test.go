@@ -36,11 +36,20 @@ func TestProgramInAnotherModule(t *testing.T) {
 			t.Fatalf("go %q: %v\n%s", args, err, out)
 		}
 	}
-	for _, cl := range []*cluster{common(t), sharded(t)} {
-		out, err := exec.CommandContext(deadline(t), filepath.Join(module, "settle"), cl.profile(), fresh()).CombinedOutput()
+	settle := func(cl *cluster, agents string) ([]byte, error) {
+		cmd := exec.CommandContext(deadline(t), filepath.Join(module, "settle"), cl.profile(), fresh())
+		cmd.Env = append(os.Environ(), "LOCKLEDGER_AGENTS="+agents)
+		return cmd.CombinedOutput()
+	}
+	served := ownCluster(t, t.TempDir(), "--witnesses", "3", "--coordinators", "1", "--shards", "2", "--agents", "2")
+	for cl, agents := range map[*cluster]string{common(t): "", sharded(t): "", served: read(t, filepath.Join(served.dir, "agents"))} {
+		out, err := settle(cl, agents)
 		if want := "[90 -10 -10 -10 -10 -10 -10 -10 -10 -10]\n"; err != nil || string(out) != want {
 			t.Errorf("got %q and the error %v, want %q", out, err, want)
 		}
+	}
+	if out, err := settle(served, "nowhere"); err == nil || !strings.Contains(string(out), `the agent "nowhere" is not HOST:PORT`) {
+		t.Errorf("with a bad agent it gives %q and the error %v", out, err)
 	}
 }
 

@@ -47,8 +47,9 @@ func (p ProfileFlag) unconfined(ctx context.Context) (*cluster.Member, error) {
 	return member, err
 }
 
+// open uses no agents, since commands rely on a session of their own.
 func (p ProfileFlag) open(ctx context.Context, options ...lockledger.Option) (*lockledger.Client, error) {
-	return lockledger.Open(ctx, p.Profile, options...)
+	return lockledger.Open(ctx, p.Profile, append(options, lockledger.WithAgents())...)
 }
 
 // client is current, for a command that opens a session.

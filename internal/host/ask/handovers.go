@@ -24,18 +24,21 @@ type ending struct {
 	set   uint32
 }
 
-// After returns the encoded wire.HandOver that takes a shard past a set. The member must have passed it itself.
+// After returns the encoded wire.HandOver that takes a shard past a set.
 func (all *HandOvers) After(ctx context.Context, member *cluster.Member, shard uint16, set uint32) ([]byte, error) {
 	if int(shard) >= len(member.File.Shards) {
 		return nil, fmt.Errorf("%w: the cluster has no shard %d", session.ErrInvalid, shard)
-	}
-	if member = member.In(shard); set >= member.File.Set() || member.File.OfSet(set) == nil {
-		return nil, fmt.Errorf("%w: shard %d is not known to have left the set %d", session.ErrInvalid, shard, set)
 	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if known := all.known[ending{shard, set}]; known != nil {
 		return known, nil
+	}
+	if set >= member.In(shard).File.Set() {
+		CatchUpIn(ctx, member, shard)
+	}
+	if member = member.In(shard); set >= member.File.Set() || member.File.OfSet(set) == nil {
+		return nil, fmt.Errorf("%w: shard %d is not known to have left the set %d", session.ErrInvalid, shard, set)
 	}
 	for n := range member.File.Shards[shard].Witnesses {
 		link := To(member, int(shard), core.Witness(n), handOverWithin)

@@ -19,14 +19,25 @@ func Gateways() []string { return SplitGateways(os.Getenv(GatewaysVariable)) }
 func SplitGateways(list string) []string { return strings.Fields(strings.ReplaceAll(list, ",", " ")) }
 
 // CheckGateways refuses an address that is malformed. It also refuses one that is repeated, which would be its own spare.
-func CheckGateways(addresses []string) error {
+func CheckGateways(addresses []string) error { return checkAddresses(addresses, "gateway", "gw1:7410") }
+
+// AgentsVariable names the environment variable that gives Go programs their agents.
+const AgentsVariable = "LOCKLEDGER_AGENTS"
+
+// Agents returns the addresses in the environment, unchecked.
+func Agents() []string { return SplitGateways(os.Getenv(AgentsVariable)) }
+
+// CheckAgents is CheckGateways for agents.
+func CheckAgents(addresses []string) error { return checkAddresses(addresses, "agent", "a1:7430") }
+
+func checkAddresses(addresses []string, of, example string) error {
 	for i, address := range addresses {
 		host, port, _ := net.SplitHostPort(address) // both are empty after an error
 		if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 || host == "" {
-			return fmt.Errorf("the gateway %q is not HOST:PORT, as in gw1:7410", address)
+			return fmt.Errorf("the %s %q is not HOST:PORT, as in %s", of, address, example)
 		}
 		if slices.Contains(addresses[:i], address) {
-			return fmt.Errorf("the gateway %s is given twice", address)
+			return fmt.Errorf("the %s %s is given twice", of, address)
 		}
 	}
 	return nil

@@ -28,6 +28,14 @@ func (t *Trust) files() []*File {
 	return t.byShard
 }
 
+// Trusted returns the file that the member now trusts in each shard. Nobody may change the list.
+func (m *Member) Trusted() []*File {
+	if files := m.Trust.files(); files != nil {
+		return files
+	}
+	return slices.Repeat([]*File{m.File}, len(m.File.Shards))
+}
+
 // In returns the member with the file that it now trusts in a shard.
 func (m *Member) In(shard uint16) *Member {
 	in := *m

@@ -58,15 +58,16 @@ const (
 	Repeatable
 	ProofFile
 	withMemo
+	OneTry
 	knownOptions = 1<<iota - 1
 )
 
 var optionsFor = [len(callNames)]Option{
 	Acquire: knownOptions,
 	Commit:  ProofFile,
-	Get:     withNonce | withLabel | ProofFile,
-	Apply:   withNonce | withIDs | withLabel | ProofFile | withMemo,
-	CallOff: withNonce | withIDs,
+	Get:     withNonce | withLabel | ProofFile | OneTry,
+	Apply:   withNonce | withIDs | withLabel | ProofFile | withMemo | OneTry,
+	CallOff: withNonce | withIDs | OneTry,
 }
 
 // Options are what most calls leave out.

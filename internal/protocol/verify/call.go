@@ -64,6 +64,7 @@ type echo struct {
 	request wire.Ref
 	answer  wire.Answer
 	tag     wire.Tag
+	place   *wire.Place
 }
 
 // Check returns what a proof shows: Done, Unproved or a refusal. Done means that all is granted, and that an Apply has
@@ -109,6 +110,18 @@ func (c *Call) CheckCommit(t *Trust, proof []byte, writes []wire.Write) (wire.An
 	return wire.Done, nil
 }
 
+// Spans reports whether a call that has been checked is in several shards.
+func (c *Call) Spans() bool { return len(c.legs) > 1 }
+
+// Places yields the part that has echoed each shard's request.
+func (c *Call) Places(yield func(*wire.Place) bool) {
+	for _, l := range c.legs {
+		if l.echo != nil && !yield(l.echo.place) {
+			return
+		}
+	}
+}
+
 func (c *Call) granted() bool {
 	return !slices.ContainsFunc(c.Tickets, func(t Ticket) bool { return t.Grant.Leaf == nil })
 }
@@ -139,7 +152,7 @@ func (c *Call) take(t *Trust, proof []byte) error {
 	for i := range clippings {
 		for n := range clippings[i].Leaves {
 			if s := (Seen{&clippings[i].Leaves[n], &clippings[i].Place}); s.Answer == wire.Echoed {
-				c.echoes = append(c.echoes, echo{s.ref(), s.Echo().Answer, s.Echo().Tag})
+				c.echoes = append(c.echoes, echo{s.ref(), s.Echo().Answer, s.Echo().Tag, s.Place})
 			} else {
 				entries = append(entries, s)
 			}
@@ -173,7 +186,7 @@ func (c *Call) split(f *cluster.File) {
 func (c *Call) findRequests() {
 	for n := range c.legs {
 		l, asked := &c.legs[n], c.Op
-		if len(c.legs) > 1 {
+		if c.Spans() {
 			asked = c.some(wire.Acquire, l.claims...)
 		}
 		l.echo = c.echoOf(l.shard, &asked)

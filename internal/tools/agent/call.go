@@ -103,7 +103,7 @@ func (c *call) tried(err error, now moment) {
 
 // insists reports whether the call waits through an outage.
 func (c *call) insists() bool {
-	return c.request != nil && c.Kind != stream.Other && c.Kind != stream.HandOver && !c.Has(stream.NoWait)
+	return c.request != nil && c.Kind != stream.Other && c.Kind != stream.HandOver && !c.Has(stream.NoWait|stream.OneTry)
 }
 
 // detach gives a call a goroutine, which does or finishes it as any user of the client would.

@@ -1,0 +1,316 @@
+package lockledger_test
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/core/listing"
+	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/lab/falseagent"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/evidence"
+	"github.com/lockledger/lockledger/internal/protocol/lock"
+	"github.com/lockledger/lockledger/internal/protocol/stream"
+	"github.com/lockledger/lockledger/internal/protocol/verify"
+	"github.com/lockledger/lockledger/internal/tools/inspect"
+	"github.com/lockledger/lockledger/internal/tools/local"
+)
+
+var allThroughAgents = flag.Bool("agents", false, "run every test that has a cluster through agents, also those that look into a client's own sessions and so must fail")
+
+func throughAgents(t *testing.T) bool {
+	return *allThroughAgents || strings.HasPrefix(t.Name(), "TestThroughAgents/")
+}
+
+func TestThroughAgents(t *testing.T) {
+	for name, test := range map[string]func(*testing.T){
+		"jobs": TestJobs, "endings": TestEachEndingOfAJobIsToldApart, "several ids": TestACallIsDoneOnlyIfAllItsIDsAre,
+		"marks": TestMarkingNeedsAnIDAndLosesNoWrite, "kinds of job": TestAnIDIsDoneOnlyForItsOwnKindOfJob,
+	} {
+		t.Run(name, test)
+	}
+}
+
+func (b *bank) through(addresses []string, options ...lockledger.Option) *bank {
+	b.t.Helper()
+	c, err := lockledger.Open(b.ctx, b.cluster.Profile(), append(options, lockledger.WithAgents(addresses...))...)
+	b.check(err)
+	b.t.Cleanup(func() { c.Close() })
+	return &bank{c, b.t, b.ctx, b.cluster}
+}
+
+func (b *bank) falseAgent(profile string) *falseagent.Agent {
+	member, err := profiles.LoadMember(profile)
+	b.check(err)
+	var stolen []*sig.PrivateKey
+	for _, n := range []*local.Node{b.cluster.Coordinators[0], b.cluster.Witnesses[0]} {
+		key, err := profiles.LoadKey(n.Dir())
+		b.check(err)
+		stolen = append(stolen, key)
+	}
+	a, err := falseagent.Start(falseagent.Config{Member: member, Honest: b.cluster.AgentAddresses()[0], Stolen: stolen})
+	b.check(err)
+	b.t.Cleanup(a.Close)
+	return a
+}
+
+func TestAWorkerBelievesNoLieOfItsAgent(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2, Agents: new(1)})
+	b.apply(nil, lockledger.Once(falseagent.SpentID), put("spent", 1))
+	calls := map[stream.Kind]func(w *bank, id, from, to string) error{
+		stream.Acquire: func(w *bank, id, from, to string) error {
+			g, err := w.Acquire(w.ctx, lockledger.Once(id), lockledger.Exclusive(from), lockledger.Exclusive(to))
+			if err == nil {
+				err = g.Release(w.ctx)
+			}
+			return err
+		},
+		stream.Get: func(w *bank, _, from, to string) error {
+			_, err := w.Get(w.ctx, from, to)
+			return err
+		},
+		stream.Apply: func(w *bank, id, from, to string) error {
+			_, err := w.Apply(w.ctx, lockledger.Once(id), lockledger.Add(from, -1), lockledger.Add(to, 1))
+			return err
+		},
+		stream.Commit: func(w *bank, _, from, to string) error {
+			g := w.hold(lockledger.Exclusive(from), lockledger.Exclusive(to))
+			g.Set(from, []byte("90"))
+			g.Set(to, []byte("110"))
+			return g.Commit(w.ctx)
+		},
+	}
+	var cases sync.WaitGroup
+	for n, lie := range falseagent.Lies {
+		for _, kind := range lie.About {
+			for shard := range 2 {
+				cases.Go(func() {
+					t.Run(fmt.Sprint(lie.Name, "/", kind, "/", shard+1, " shards"), func(t *testing.T) {
+						own, name := *b, fmt.Sprint(n, kind, shard)
+						own.t = t
+						// An id goes to the shard of the name between its braces.
+						from, to := own.on(0, "from"+name), own.on(shard, "to"+name)
+						own.apply(nil, put(from, 100), put(to, 100))
+						own.tellLie(lie, kind, func(w *bank, try string) error { return calls[kind](w, try+"{"+from+"}", from, to) }, shard > 0)
+					})
+				})
+			}
+		}
+	}
+	cases.Wait()
+}
+
+// tellLie makes a call through an honest agent, and again once that lies.
+func (b *bank) tellLie(lie *falseagent.Lie, kind stream.Kind, call func(w *bank, try string) error, spans bool) {
+	agent, reports := b.falseAgent(b.cluster.Profile()), b.t.TempDir()
+	w := b.through([]string{agent.Address()}, lockledger.WithEvidenceDir(reports), lockledger.WithEvidence(func(lockledger.Evidence) {}))
+	b.check(call(w, "honest"))
+	agent.Tell(lie.Only(kind))
+	want, writes := lockledger.ErrUnavailable, kind == stream.Apply || kind == stream.Commit
+	if writes {
+		want = lockledger.ErrUnknownOutcome
+	}
+	err := call(w, "lied to")
+	for _, believed := range []error{lockledger.ErrAlreadyCommitted, lockledger.ErrIDReused, lockledger.ErrBusy, lockledger.ErrLost} {
+		if errors.Is(err, believed) {
+			b.t.Errorf("it believes %v", err)
+		}
+	}
+	if agent.Told() == 0 || !errors.Is(err, want) {
+		b.t.Errorf("after %d lies it gives %v, want %v", agent.Told(), err, want)
+	}
+	w.Close()
+	files, err := os.ReadDir(reports)
+	b.check(err)
+	// Across shards an honest agent too can lack a proof of a write.
+	if lie.Reported && len(files) == 0 && (!writes || !spans) {
+		b.t.Error("it has saved no report")
+	}
+	for _, f := range files {
+		piece, err := os.ReadFile(reports + "/" + f.Name())
+		b.check(err)
+		if v, err := evidence.Check(b.cluster.File, piece); err != nil || v.Charge != evidence.BadAgent || v.Accused != agent.Member.Credential.Key {
+			b.t.Errorf("its report shows %+v, %v", v, err)
+		}
+	}
+}
+
+func TestAWorkerLeavesALyingAgentForAnHonestOne(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Agents: new(1)})
+	b.apply(nil, put("a", 100))
+	liar := b.falseAgent(b.cluster.Profile())
+	liar.Tell(falseagent.Lies[slices.IndexFunc(falseagent.Lies, func(l *falseagent.Lie) bool { return strings.Contains(l.Name, "forged") })])
+	for liar.Told() == 0 { // a worker picks its first agent at random
+		w := b.through([]string{liar.Address(), b.cluster.AgentAddresses()[0]}, lockledger.WithEvidence(func(lockledger.Evidence) {}))
+		w.has("a", "100", "a", "100")
+	}
+	if liar.Told() != 1 {
+		t.Errorf("it was lied to %d times", liar.Told())
+	}
+}
+
+func TestAGatewaysKeyCannotPoseAsAnAgent(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Agents: new(1)})
+	profile, err := b.cluster.Enrol("posing", cluster.Gateway)
+	b.check(err)
+	soon, cancel := context.WithTimeout(b.ctx, 2*time.Second)
+	defer cancel()
+	_, err = lockledger.Open(soon, b.cluster.Profile(), lockledger.WithAgents(b.falseAgent(profile).Address()))
+	if !errors.Is(err, lockledger.ErrUnavailable) || !strings.Contains(err.Error(), "a gateway answers there") {
+		t.Errorf("Open gives %v", err)
+	}
+}
+
+func TestAWorkerBehindAnAgentHasItsOwnProofs(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2, Agents: new(1)})
+	w, from, to := b.through(b.cluster.AgentAddresses()), b.on(0, "from"), b.on(1, "to")
+	g := w.hold(lockledger.Exclusive(from), lockledger.Exclusive(to))
+	g.Set(to, []byte("25"))
+	b.check(g.Commit(b.ctx))
+	proof, err := verify.Proof(b.cluster.File, g.Proof())
+	b.check(err)
+	if last := proof.Entries[len(proof.Entries)-1]; len(proof.Entries) != 4 || last.Kind != lock.Written || string(last.Value) != "25" {
+		t.Errorf("the proof has %d entries, and ends in %+v", len(proof.Entries), last.Item)
+	}
+	var names []string
+	for name, err := range w.List(b.ctx, "") {
+		b.check(err)
+		names = append(names, name)
+	}
+	if !slices.Equal(names, []string{to}) {
+		t.Errorf("it lists %q", names)
+	}
+}
+
+// atFirstAgent returns a worker that has two agents, and uses the first. It tells them apart by their sessions.
+func (b *bank) atFirstAgent(options ...lockledger.Option) *bank {
+	addresses := b.cluster.AgentAddresses()
+	first := b.through(addresses[:1], options...)
+	for first.has("any", "nil"); ; {
+		w := b.through(addresses, options...)
+		if w.has("any", "nil"); w.Session() == first.Session() {
+			return w
+		}
+	}
+}
+
+func (b *bank) awaitWaiters(n int) {
+	member, err := profiles.LoadMember(b.cluster.Profile())
+	b.check(err)
+	for ; ; time.Sleep(10 * time.Millisecond) {
+		locks, err := inspect.Locks(b.ctx, member)
+		if b.check(err); slices.ContainsFunc(locks.Records, func(l listing.Lock) bool { return l.Waiters == n }) {
+			return
+		}
+	}
+}
+
+func TestAWorkerIsToldBeforeItsAgentsLocksPassOn(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(*local.Node){"killed": (*local.Node).Kill, "hung": (*local.Node).Pause} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Agents: new(2)})
+			w, blocker := b.atFirstAgent(), b.hold(lockledger.Exclusive("blocked"))
+			g := w.hold(lockledger.Exclusive("held"))
+			g.Set("held", []byte("late"))
+			waited, paid := make(chan error, 1), make(chan error, 1)
+			go func() {
+				_, err := w.Get(b.ctx, "blocked")
+				waited <- err
+			}()
+			go func() {
+				_, err := w.Apply(b.ctx, lockledger.Add("blocked", 1))
+				paid <- err
+			}()
+			b.awaitWaiters(2)
+			fault(b.cluster.Agents[0])
+			defer b.cluster.Agents[0].Kill()
+
+			w.has("free", "nil")
+			heir := b.hold(lockledger.Exclusive("held"))
+			select {
+			case <-g.Lost():
+			default:
+				t.Error("the heir has the lock, and the worker has not been told")
+			}
+			if err := g.Commit(b.ctx); !errors.Is(err, lockledger.ErrLost) {
+				t.Errorf("its late commit gives %v", err)
+			}
+			b.check(heir.Release(b.ctx))
+			if err := <-paid; !errors.Is(err, lockledger.ErrUnknownOutcome) {
+				t.Errorf("the Apply that was under way gives %v", err)
+			}
+			b.check(blocker.Release(b.ctx))
+			b.check(<-waited)
+			w.has("held", "nil", "blocked", "nil")
+		})
+	}
+}
+
+func TestAGrantOutlastsItsLeaseAndItsAgentsStop(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Agents: new(2)})
+	w := b.atFirstAgent(lockledger.WithLease(3 * time.Second))
+	g := w.hold(lockledger.Exclusive("held"))
+	waited := make(chan error, 1)
+	go func() {
+		heir, err := w.Acquire(b.ctx, lockledger.Exclusive("held"))
+		if err == nil {
+			heir.Set("held", append(heir.Value("held"), '2'))
+			err = heir.Commit(b.ctx)
+		}
+		waited <- err
+	}()
+	select {
+	case <-g.Lost():
+		t.Fatal("the grant was not renewed")
+	case <-time.After(4 * time.Second):
+	}
+	first := w.Session()
+	go b.cluster.Agents[0].Stop()
+	for w.has("any", "nil"); w.Session() == first; {
+		w.has("any", "nil")
+	}
+	g.Set("held", []byte("1"))
+	b.check(g.Commit(b.ctx))
+	b.check(<-waited)
+	b.has("held", "12")
+}
+
+func TestClosingAWorkerFreesItsLocksAtItsAgent(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Agents: new(1)})
+	w := b.through(b.cluster.AgentAddresses(), lockledger.WithLease(time.Minute))
+	g, waited := w.hold(lockledger.Exclusive("held")), make(chan error, 1)
+	blocker := b.hold(lockledger.Exclusive("blocked"))
+	go func() {
+		_, err := w.Acquire(b.ctx, lockledger.Exclusive("blocked"))
+		waited <- err
+	}()
+	b.awaitWaiters(1)
+	w.Close()
+	<-g.Lost()
+	if waiter, commit := <-waited, g.Commit(b.ctx); !errors.Is(waiter, lockledger.ErrClosed) || !errors.Is(commit, lockledger.ErrClosed) {
+		t.Errorf("the waiter gets %v, and the commit %v", waiter, commit)
+	}
+	b.check(blocker.Release(b.ctx))
+	soon, cancel := context.WithTimeout(b.ctx, 30*time.Second)
+	defer cancel()
+	_, err := b.Get(soon, "held", "blocked")
+	b.check(err)
+}

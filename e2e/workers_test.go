@@ -1,0 +1,47 @@
+package e2e
+
+import (
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/host/profiles"
+)
+
+func (r *runbook) agents() lockledger.Option {
+	return lockledger.WithAgents(profiles.SplitGateways(read(r.t, r.path("agents")))...)
+}
+
+func TestAWorkerBehindAnAgentFollowsChangesOfTheWitnesses(t *testing.T) {
+	r := newRunbook(t, "--shards", "2", "--coordinators", "1", "--agents", "1")
+	r.copyProfile("worker", "holder")
+	r.copyProfile("worker", "sleeper")
+	holder := open(r.ctx, t, r.path("holder"), r.agents(), lockledger.WithLease(time.Minute))
+	held := acquire(r.ctx, t, holder, lockledger.Exclusive("a"), lockledger.Exclusive("b"), lockledger.Exclusive("c"), lockledger.Exclusive("d"))
+
+	r.run("members change --owner @owner --out @grow --add-witness " + r.newNode("riga", 9001) + " --add-witness " + r.newNode("kyiv", 9002))
+	r.enact("owner", "grow", "witness riga", "witness kyiv")
+	r.run("members change --owner @owner --out @shrink --remove witness-0,witness-1")
+	r.enact("owner", "shrink")
+	r.kill(t, "witness-0")
+	r.kill(t, "witness-1")
+
+	add(held, "a", 1)
+	add(held, "d", 1)
+	must(t, held.Commit(r.ctx))
+	must(t, os.WriteFile(r.path("across.proof"), held.Proof(), 0o600))
+	sleeper := open(r.ctx, t, r.path("sleeper"), r.agents())
+	values, err := sleeper.Get(r.ctx, "a", "b", "c", "d")
+	if must(t, err); string(values[0]) != "1" || string(values[3]) != "1" {
+		t.Errorf("a worker that has missed both changes reads %q", values)
+	}
+	r.awaitVersion(3, "holder", "sleeper")
+	r.run("verify --cluster @operator/cluster.json @across.proof")
+	for _, profile := range []string{"holder", "sleeper"} {
+		if _, err := os.Stat(r.path(profile + "/evidence")); !errors.Is(err, os.ErrNotExist) {
+			t.Errorf("%s has reported its honest agent", profile)
+		}
+	}
+}

@@ -1,0 +1,246 @@
+// Package through makes a worker's calls through agents, and believes only what their proofs show. See docs/workers.md.
+package through
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/evidence"
+	"github.com/lockledger/lockledger/internal/protocol/verify"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+const (
+	// The next agent is dialled too once a dial has taken this long, so that a dead host costs little.
+	dialNextAfter = 250 * time.Millisecond
+	// A dial has this long, since an agent may be greeting thousands of workers.
+	dialWithin = 10 * time.Second
+	// Once every agent has failed, the next round waits for about this long, which doubles up to longestPause.
+	firstPause   = 50 * time.Millisecond
+	longestPause = time.Second
+)
+
+// Config is what a worker's agents need to know.
+type Config struct {
+	Member    *cluster.Member
+	Addresses []string
+	// Lease is how long a grant lasts without a renewal, and a stream without an answer.
+	Lease time.Duration
+	// Evidence is given each report about an agent that has lied.
+	Evidence func(*evidence.Verdict)
+	// Adopted is told of each new cluster file, and of any failure to save it.
+	Adopted func(*cluster.File, error)
+}
+
+// Agents is a worker's way to its agents. New calls go to one of them, until that fails. Any goroutine may use it.
+type Agents struct {
+	Config
+
+	open      context.Context // ends with Close
+	end       context.CancelFunc
+	current   atomic.Pointer[conn]
+	sessions  []atomic.Uint64 // the short id of the last that has answered in each shard
+	checked   verify.Certificates
+	following sync.Mutex // lets one call fetch a hand-over for all that need it
+
+	mu       sync.Mutex
+	conns    map[*conn]bool
+	next     int           // the address to dial first
+	dialling chan struct{} // closed once the round of dials has ended
+	pause    time.Duration // before the next round
+	failure  error         // of the last
+}
+
+// Open connects to one of the agents, which it picks at random.
+func Open(ctx context.Context, config Config) (*Agents, error) {
+	a := &Agents{Config: config, conns: map[*conn]bool{}, sessions: make([]atomic.Uint64, len(config.Member.File.Shards))}
+	a.Addresses = slices.Clone(a.Addresses)
+	rand.Shuffle(len(a.Addresses), func(i, j int) { a.Addresses[i], a.Addresses[j] = a.Addresses[j], a.Addresses[i] })
+	a.open, a.end = context.WithCancel(context.Background())
+	if _, err := a.conn(ctx); err != nil {
+		a.Close(0)
+		return nil, err
+	}
+	return a, nil
+}
+
+// conn returns the stream for a new call. Without a deadline, it waits for one as long as a session would for its cluster.
+func (a *Agents) conn(ctx context.Context) (*conn, error) {
+	if c := a.current.Load(); c.serves() {
+		return c, nil
+	}
+	var giveUp <-chan time.Time
+	if _, bounded := ctx.Deadline(); !bounded {
+		giveUp = time.After(session.Patience)
+	}
+	for {
+		select {
+		case <-a.dial():
+		case <-a.open.Done():
+			return nil, session.ErrClosed
+		case <-ctx.Done():
+			return nil, &Interrupted{a.unreachable()}
+		case <-giveUp:
+			return nil, a.unreachable()
+		}
+		if c := a.current.Load(); c.serves() {
+			return c, nil
+		} else if err := a.lastFailure(); errors.Is(err, session.ErrDenied) {
+			return nil, err
+		}
+	}
+}
+
+func (a *Agents) lastFailure() error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.failure
+}
+
+func (a *Agents) unreachable() error {
+	if why := a.lastFailure(); why != nil {
+		return fmt.Errorf("%w: no agent answers (%s)", session.ErrUnavailable, why.Error())
+	}
+	return fmt.Errorf("%w: no agent answers", session.ErrUnavailable)
+}
+
+// dial starts a round of dials, unless one is under way or none is needed. It returns a channel that is closed at its end.
+func (a *Agents) dial() <-chan struct{} {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.dialling == nil {
+		a.dialling = make(chan struct{})
+		go a.replace(a.next, a.pause)
+	}
+	return a.dialling
+}
+
+func (a *Agents) replace(first int, pause time.Duration) {
+	select {
+	case <-time.After(pause/2 + rand.N(pause+1)):
+	case <-a.open.Done():
+	}
+	old := a.current.Load()
+	c, err := old, error(nil)
+	if !old.serves() || old.silent() {
+		c, err = a.dialRound(first, old)
+	}
+	a.mu.Lock()
+	close(a.dialling)
+	defer a.mu.Unlock()
+	// The pause grows even if the dial succeeds, since an agent may greet and then fail. An answer ends it.
+	if a.dialling, a.failure = nil, err; !old.serves() {
+		a.pause = min(max(2*a.pause, firstPause), longestPause)
+	}
+	switch {
+	case err != nil || c == old:
+	case a.open.Err() != nil:
+		c.link.Close()
+	default:
+		a.conns[c], a.next = true, (c.n+1)%len(a.Addresses)
+		a.current.Store(c)
+		go old.retire()
+	}
+}
+
+// dialRound returns the first agent that answers. A stream that is only silent is not dialled again.
+func (a *Agents) dialRound(first int, old *conn) (*conn, error) {
+	ctx, cancel := context.WithTimeout(a.open, dialWithin)
+	defer cancel()
+	_ = a.Member.Refresh() // a certificate that is of no use leaves the last in force
+	type outcome struct {
+		*conn
+		err error
+	}
+	order := make([]int, 0, len(a.Addresses))
+	for i := range a.Addresses {
+		if n := (first + i) % len(a.Addresses); !old.serves() || n != old.n {
+			order = append(order, n)
+		}
+	}
+	outcomes, failure := make(chan outcome), errNoOther
+	for waiting := 0; len(order) > 0 || waiting > 0; {
+		var slow <-chan time.Time
+		if len(order) > 0 {
+			go func(n int) {
+				c, err := a.connect(ctx, n)
+				select {
+				case outcomes <- outcome{c, err}:
+				case <-ctx.Done():
+					if err == nil {
+						c.link.Close()
+					}
+				}
+			}(order[0])
+			order, waiting, slow = order[1:], waiting+1, time.After(dialNextAfter)
+		}
+		select {
+		case o := <-outcomes:
+			if waiting--; o.err == nil {
+				return o.conn, nil
+			} else if !errors.Is(failure, session.ErrDenied) {
+				failure = o.err
+			}
+		case <-slow:
+		case <-ctx.Done():
+			return nil, errors.Join(failure, errors.New("a dial has timed out"))
+		}
+	}
+	return nil, failure
+}
+
+var errNoOther = errors.New("the agent is silent")
+
+// served is told of the first true answer on a stream.
+func (a *Agents) served() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.pause = 0
+}
+
+func (a *Agents) forget(c *conn) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	delete(a.conns, c)
+}
+
+// Stalled reports whether the agent's answer is overdue, or no agent answers.
+func (a *Agents) Stalled() bool {
+	c := a.current.Load()
+	return c.silent() || !c.serves() && a.lastFailure() != nil
+}
+
+// Session returns the short id of the agent's session that has last answered in a shard, or zero.
+func (a *Agents) Session(shard uint16) wire.ShortID { return wire.ShortID(a.sessions[shard].Load()) }
+
+// Close releases every grant and gives up every call but the commits. It waits so long for their answers.
+func (a *Agents) Close(within time.Duration) {
+	a.mu.Lock()
+	a.end()
+	var conns []*conn
+	for c := range a.conns {
+		conns = append(conns, c)
+	}
+	a.mu.Unlock()
+	for _, c := range conns {
+		c.giveUpAll()
+	}
+	late, cancel := context.WithTimeout(context.Background(), within)
+	defer cancel()
+	for _, c := range conns {
+		select {
+		case <-c.link.Done():
+		case <-late.Done():
+			c.link.Close()
+			<-c.link.Done()
+		}
+	}
+}

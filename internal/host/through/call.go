@@ -1,0 +1,201 @@
+package through
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/protocol/stream"
+)
+
+// Interrupted is the error of a call whose context has ended. The caller adds the cause.
+type Interrupted struct {
+	Outage error // if an answer was overdue
+}
+
+func (*Interrupted) Error() string { return "the caller has given up" }
+
+// errMoved is for a call that has not been sent, or writes nothing, and is to go to another agent.
+var errMoved = errors.New("the agent takes no more calls")
+
+// A call that is given up waits this long for its answer, which may still prove how it has ended.
+const lastWordWithin = 100 * time.Millisecond
+
+// call is one on a stream. That of an Acquire goes on as its grant.
+type call struct {
+	stream.Call
+	conn     *conn
+	answered chan struct{}
+	answer   stream.Answer // once it is answered,
+	err      error         // or the stream has ended
+
+	mu       sync.Mutex
+	sent     bool
+	granted  bool // the agent has a grant for it
+	unwanted bool // any grant is to be released
+	ending   bool // the call that ends that has been sent
+	gone     bool // the grant is lost
+	onLoss   func()
+	renewal  *time.Timer
+}
+
+func (k *call) takesRoom() bool { return k.Grant == 0 && k.Kind != stream.HandOver }
+
+func (k *call) writes() bool {
+	return k.Kind == stream.Apply || k.Kind == stream.CallOff || k.Kind.EndsGrant()
+}
+
+// send waits for room if the call needs that. After an error nothing has been sent.
+func (c *conn) send(ctx context.Context, k *call) error {
+	k.conn, k.answered = c, make(chan struct{})
+	if k.takesRoom() {
+		if err := c.takeRoom(ctx); err != nil {
+			return err
+		}
+	}
+	if !c.begin(k) {
+		if k.takesRoom() {
+			<-c.room
+		}
+		return errMoved
+	}
+	k.mu.Lock()
+	c.waiting.Add(1)
+	k.sent = !k.unwanted && c.link.Send(&k.Call, k) == nil
+	sent := k.sent
+	k.mu.Unlock()
+	if !sent {
+		c.waiting.Add(-1)
+		c.leave()
+		c.ended(k)
+		return errMoved
+	}
+	return nil
+}
+
+func (c *conn) takeRoom(ctx context.Context) error {
+	select {
+	case c.room <- struct{}{}:
+		return nil
+	default:
+	}
+	select {
+	case c.room <- struct{}{}:
+		return nil
+	case <-c.left:
+		return errMoved
+	case <-c.link.Stopping():
+		return errMoved
+	case <-ctx.Done():
+		return new(Interrupted)
+	}
+}
+
+// Answered implements agentlink.Receiver.
+func (k *call) Answered(a *stream.Answer, err error) {
+	k.conn.waiting.Add(-1)
+	if k.err = err; err == nil {
+		k.conn.quiet.Store(0)
+		k.answer = stream.Answer{Failure: a.Failure, ValidMs: a.ValidMs, Proof: slices.Clone(a.Proof)}
+	} else {
+		k.conn.leave()
+	}
+	granted := err == nil && a.Failure == nil && k.Kind == stream.Acquire
+	k.mu.Lock()
+	k.granted = granted
+	unwanted := k.unwanted
+	k.mu.Unlock()
+	if close(k.answered); !granted {
+		k.conn.ended(k)
+	} else if unwanted {
+		k.giveUp()
+	}
+}
+
+// Lost implements agentlink.Receiver.
+func (k *call) Lost() {
+	k.over()
+	k.lose()
+}
+
+func (k *call) lose() {
+	k.mu.Lock()
+	k.gone = true
+	tell := k.onLoss
+	k.mu.Unlock()
+	if tell != nil {
+		tell()
+	}
+}
+
+// over is told that the agent has no grant for the call any more.
+func (k *call) over() {
+	k.mu.Lock()
+	if k.granted = false; k.renewal != nil {
+		k.renewal.Stop()
+	}
+	k.mu.Unlock()
+	k.conn.ended(k)
+}
+
+// giveUp cancels a call, and releases the grant that it has or may yet get. It waits for nothing.
+func (k *call) giveUp() {
+	k.mu.Lock()
+	k.unwanted = true
+	sent, granted := k.sent, k.granted
+	k.mu.Unlock()
+	if granted {
+		k.lose()
+		k.end(stream.Call{Kind: stream.Release})
+	} else if sent && !closed(k.answered) {
+		k.conn.link.Cancel(k.Number)
+	}
+}
+
+// end sends the call that ends a grant. It is nil if there is no grant to end.
+func (k *call) end(how stream.Call) *call {
+	k.mu.Lock()
+	open := k.granted && !k.ending
+	k.ending = true
+	k.mu.Unlock()
+	if !open {
+		return nil
+	}
+	defer k.over() // afterwards, or a stream that is closing would be idle in between
+	how.Grant = k.Number
+	if ending := (&call{Call: how}); k.conn.send(context.Background(), ending) == nil {
+		return ending
+	}
+	return nil
+}
+
+// wait returns nil once the call has its answer.
+func (k *call) wait(ctx context.Context, cancels bool) error {
+	left := k.conn.left
+	if k.writes() {
+		left = nil
+	}
+	select {
+	case <-k.answered:
+		return k.err
+	case <-left:
+		if closed(k.answered) {
+			return k.err
+		}
+		k.giveUp()
+		return errMoved
+	case <-ctx.Done():
+	}
+	if !cancels {
+		return new(Interrupted)
+	}
+	k.giveUp()
+	select {
+	case <-k.answered:
+		return k.err
+	case <-time.After(lastWordWithin):
+		return new(Interrupted)
+	}
+}

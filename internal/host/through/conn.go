@@ -1,0 +1,200 @@
+package through
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/host/agentlink"
+	"github.com/lockledger/lockledger/internal/host/ask"
+	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/stream"
+)
+
+const (
+	// A stream that has calls or grants is looked at this often. If a call waits and nothing has come since the last look, the agent is asked for a stamp.
+	lookEvery = 400 * time.Millisecond
+	// After so many looks with nothing, new calls go to another agent if one answers. Looks are counted, so the worker's own pause blames nobody.
+	silentAfter = 3
+)
+
+// conn is the stream to one agent.
+type conn struct {
+	agents  *Agents
+	n       int // among the addresses
+	key     sig.PublicKey
+	link    *agentlink.Link
+	renewed *cluster.Issued // the worker's certificate at the dial
+	room    chan struct{}   // has an item for each request under way, and each grant
+	left    chan struct{}   // closed once it is to take no more calls, and has hung or lied
+	leaving sync.Once
+	served  sync.Once
+	waiting atomic.Int32 // calls that have no answer yet
+	quiet   atomic.Int32 // looks since the last answer
+
+	mu      sync.Mutex
+	calls   map[*call]bool // under way, or holding a grant
+	watch   *time.Timer    // set while there are any
+	retired bool           // it closes once there are none
+}
+
+func (a *Agents) connect(ctx context.Context, n int) (*conn, error) {
+	c := &conn{agents: a, n: n, renewed: a.Member.Renewed(), left: make(chan struct{}), calls: map[*call]bool{}}
+	err := c.dial(ctx)
+	// The agent's certificate may be from an owner whom only a later cluster file names.
+	if known := a.Member.Newest().File; errors.Is(err, cluster.ErrForeign) && ask.CatchUp(ctx, a.Member).File.Set() > known.Set() {
+		err = c.dial(ctx)
+	}
+	if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" {
+		err = fmt.Errorf("%w: it refuses this profile's certificate: %w", session.ErrDenied, err)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the agent at %s: %w", a.Addresses[n], err)
+	}
+	c.room = make(chan struct{}, max(1, c.link.MaxCalls()))
+	return c, nil
+}
+
+func (c *conn) dial(ctx context.Context) error {
+	member := c.agents.Member.Newest()
+	config, err := profiles.ClientTLS(member, sig.PublicKey{})
+	if err != nil {
+		return err
+	}
+	config.NextProtos, config.VerifyConnection = nil, func(state tls.ConnectionState) error {
+		agent, err := member.File.Admit(state.PeerCertificates[0])
+		// The provider has a gateway's key, and must not be able to pose as an agent with it.
+		if c.key = agent.Key; err == nil && (!agent.Role.IsClient() || agent.Role == cluster.Gateway) {
+			return fmt.Errorf("a %s answers there, not an agent", agent.Role)
+		}
+		return err
+	}
+	raw, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", c.agents.Addresses[c.n])
+	if err == nil {
+		c.link, err = agentlink.Open(ctx, raw, "")
+	}
+	return err
+}
+
+// serves reports whether new calls may use the stream.
+func (c *conn) serves() bool {
+	return c != nil && !closed(c.left) && !closed(c.link.Stopping()) && !closed(c.link.Done()) && c.renewed == c.agents.Member.Renewed()
+}
+
+func closed(event <-chan struct{}) bool {
+	select {
+	case <-event:
+		return true
+	default:
+		return false
+	}
+}
+
+func (c *conn) silent() bool { return c != nil && c.quiet.Load() >= silentAfter }
+
+// leave sends the calls that write nothing to another agent. The grants go on.
+func (c *conn) leave() { c.leaving.Do(func() { close(c.left) }) }
+
+// retire closes the stream once its calls and grants have ended.
+func (c *conn) retire() {
+	if c == nil {
+		return
+	} else if c.silent() {
+		c.leave()
+	}
+	c.mu.Lock()
+	c.retired = true
+	c.mu.Unlock()
+	c.ended(nil)
+}
+
+// begin notes a call, unless the stream is closing. That still takes the calls which end its grants.
+func (c *conn) begin(k *call) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.retired && k.Grant == 0 {
+		return false
+	}
+	if c.calls[k] = true; c.watch == nil {
+		c.watch = time.AfterFunc(lookEvery, c.look)
+	}
+	return true
+}
+
+func (c *conn) ended(k *call) {
+	c.mu.Lock()
+	known := c.calls[k]
+	delete(c.calls, k)
+	idle := c.retired && len(c.calls) == 0
+	c.mu.Unlock()
+	if known && k.takesRoom() {
+		<-c.room
+	}
+	if idle {
+		c.link.Close()
+		c.agents.forget(c)
+	}
+}
+
+// look finds out whether an agent that has been quiet still answers.
+func (c *conn) look() {
+	c.mu.Lock()
+	busy := len(c.calls) > 0
+	if busy {
+		c.watch.Reset(lookEvery)
+	} else {
+		c.watch = nil
+	}
+	c.mu.Unlock()
+	if !busy {
+		return
+	}
+	if c.agents.Member.Rights().Expires() != 0 {
+		_ = c.agents.Member.Refresh() // so that new grants are on a stream that outlasts the old certificate
+	}
+	if c.waiting.Load() == 0 { // a grant runs out by itself
+		return
+	}
+	switch quiet := c.quiet.Add(1); {
+	case quiet == 2:
+		_ = c.link.Send(&stream.Call{Kind: stream.Stamp}, (*pinger)(c)) // an ended stream tells its calls itself
+	case quiet > silentAfter && time.Duration(quiet-1)*lookEvery > c.agents.Lease:
+		c.link.Close() // its grants have run out, and its writes are unknown
+	case quiet >= silentAfter && c.agents.current.Load() == c:
+		c.agents.dial()
+	}
+}
+
+type pinger conn
+
+func (*pinger) Lost() {}
+
+func (p *pinger) Answered(_ *stream.Answer, err error) {
+	if err == nil {
+		p.quiet.Store(0)
+	}
+}
+
+// giveUpAll is for a worker that closes.
+func (c *conn) giveUpAll() {
+	c.mu.Lock()
+	c.retired = true
+	calls := slices.Collect(maps.Keys(c.calls))
+	c.mu.Unlock()
+	for _, k := range calls {
+		if k.takesRoom() {
+			k.giveUp()
+		}
+	}
+	c.ended(nil)
+}

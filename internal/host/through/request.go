@@ -1,0 +1,193 @@
+package through
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/host/agentlink"
+	"github.com/lockledger/lockledger/internal/host/shell"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/evidence"
+	"github.com/lockledger/lockledger/internal/protocol/stream"
+	"github.com/lockledger/lockledger/internal/protocol/verify"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// Request is an Acquire, Get, Apply or CallOff, with what has been proved of it.
+type Request struct {
+	verify.Call
+
+	until  atomic.Int64 // see Until
+	agents *Agents
+	call   *call
+}
+
+// A call that has moved so often, with ever longer pauses, has waited for about as long as a session would.
+const maxMoves = 32
+
+// errLie is for an answer that fails its checks.
+var errLie = errors.New("has given a false answer")
+
+// Do makes a call, of which op is the log's form, and returns Done or a refusal that has been proved. One that writes is
+// sent only once. Any other moves on to the next agent if its own fails or lies. Lost may be called at any time for an Acquire.
+func (a *Agents) Do(ctx context.Context, how stream.Call, op wire.Op, lost func()) (*Request, wire.Answer, error) {
+	for lies, moves := 0, 0; ; moves++ {
+		c, err := a.conn(ctx)
+		if err != nil {
+			return nil, 0, err
+		}
+		r := &Request{Call: verify.Call{Op: op}, agents: a, call: &call{Call: how, conn: c}}
+		answer, err := r.try(ctx, c, lost)
+		if errors.Is(err, errLie) {
+			lies++
+		}
+		switch {
+		case err == nil:
+			return r, answer, nil
+		case r.call.sent && r.call.writes():
+			return nil, 0, r.call.unknown(ctx, err)
+		case a.open.Err() != nil:
+			return nil, 0, session.ErrClosed
+		case ctx.Err() != nil:
+			return nil, 0, r.call.interrupted()
+		case lies == len(a.Addresses) || moves == maxMoves:
+			return nil, 0, fmt.Errorf("%w: %s", session.ErrUnavailable, err.Error())
+		case !errors.Is(err, errMoved) && !errors.Is(err, agentlink.ErrStopping) && !closed(c.left):
+			return nil, 0, err
+		}
+		c.leave()
+	}
+}
+
+// try makes the call at one agent, under a new nonce. It keeps a grant only if it returns Done.
+func (r *Request) try(ctx context.Context, c *conn, lost func()) (answer wire.Answer, err error) {
+	k, a := r.call, r.agents
+	rand.Read(r.Nonce[:])
+	k.Nonce, k.TimeoutMs = r.Nonce, timeoutOf(ctx)
+	then, sent := a.Member.Trusted(), shell.Now()
+	if err := c.send(ctx, k); err != nil {
+		return 0, err
+	}
+	if err = k.wait(ctx, true); err == nil {
+		answer, err = r.check(ctx, k, then, func(t *verify.Trust) (wire.Answer, error) { return r.Check(t, k.answer.Proof) })
+	}
+	if err == nil && answer == wire.Done && k.Kind == stream.Acquire {
+		err = r.keep(ctx, sent, lost)
+	}
+	if err != nil || answer != wire.Done {
+		k.giveUp()
+	}
+	return answer, err
+}
+
+// check returns what the proof of an answered call shows. If that is nothing, the error says what the agent has said.
+func (r *Request) check(ctx context.Context, k *call, then []*cluster.File, shows func(*verify.Trust) (wire.Answer, error)) (wire.Answer, error) {
+	a := r.agents
+	trust := verify.Trust{Then: then, Now: a.Member.Trusted(), Certificates: &a.checked}
+	answer, err := shows(&trust)
+	for behind, is := errors.AsType[*verify.Behind](err); is; behind, is = errors.AsType[*verify.Behind](err) {
+		if err = a.followHandOver(ctx, k.conn, trust.Now, behind.Shard); err != nil {
+			k.conn.leave()
+			return 0, k.accused(err)
+		}
+		trust.Now = a.Member.Trusted()
+		answer, err = shows(&trust)
+	}
+	switch failed := k.answer.Failure != nil; {
+	case verify.Unjudged(err):
+		return 0, fmt.Errorf("%w: %w", session.ErrUnavailable, err)
+	case err != nil:
+		return 0, r.report(k, err)
+	case failed && answer == verify.Unproved && k.writes():
+		return 0, fmt.Errorf("the agent at %s says, with no proof: %s", k.conn.address(), k.answer.Failure.Message)
+	case failed && (answer == verify.Unproved || answer == wire.Done) && !k.writes():
+		return 0, k.hearsay()
+	case answer != verify.Unproved:
+		r.noteSessions()
+		k.conn.served.Do(a.served)
+		return answer, nil
+	case k.writes() && r.Spans():
+		return 0, errors.New("the agent says that it is saved, but has no proof from every shard")
+	}
+	return 0, r.report(k, errors.New("its proof does not show that"))
+}
+
+func (r *Request) noteSessions() {
+	for p := range r.Places {
+		if last, short := &r.agents.sessions[p.Header.Shard], uint64(p.Opener.Short); last.Load() != short {
+			last.Store(short)
+		}
+	}
+}
+
+// report keeps the evidence of a lie, and leaves the agent.
+func (r *Request) report(k *call, lie error) error {
+	k.conn.leave()
+	member := r.agents.Member.Newest()
+	shard := member.File.ShardOf(r.Claims[0].Name)
+	accusation := evidence.Accusation{Charge: evidence.BadAgent, Shard: shard, Epoch: cluster.FirstEpoch(member.File.Set()), Accused: k.conn.key}
+	report := evidence.SignReport(member, accusation, evidence.Particulars{Record: r.Claims[0].Name}, slices.Concat(r.Nonce[:], k.answer.Proof))
+	if verdict, err := evidence.Make(member.File, report); err == nil { // or else the worker's own certificate has been retired
+		r.agents.Evidence(verdict)
+	}
+	return k.accused(lie)
+}
+
+func (k *call) accused(lie error) error {
+	return fmt.Errorf("the agent at %s %w: %s", k.conn.address(), errLie, lie.Error())
+}
+
+func (c *conn) address() string { return c.agents.Addresses[c.n] }
+
+// A worker acts on these, so they count only with a proof.
+var needProof = []error{
+	session.ErrBusy, session.ErrAlreadyCommitted, session.ErrCondition, session.ErrIDReused, session.ErrCalledOff,
+	session.ErrJobFailed, session.ErrTooOld, session.ErrTooEarly, session.ErrUnknownOutcome,
+}
+
+// hearsay is the error of a Failed that has no proof.
+func (k *call) hearsay() error {
+	err := agentlink.ErrorOf(k.answer.Failure)
+	if slices.ContainsFunc(needProof, func(claim error) bool { return errors.Is(err, claim) }) {
+		return fmt.Errorf("%w: the agent at %s has no proof of its answer (%s)", session.ErrUnavailable, k.conn.address(), err.Error())
+	}
+	return err
+}
+
+func (k *call) broken(why error) string {
+	return fmt.Sprintf("the stream to the agent at %s has ended: %v", k.conn.address(), why)
+}
+
+// interrupted is the error of a call whose context has ended. As for a session, it is also ErrUnavailable if an answer was overdue.
+func (k *call) interrupted() error {
+	if k.conn.silent() || closed(k.answered) && k.answer.Failure != nil && errors.Is(agentlink.ErrorOf(k.answer.Failure), session.ErrUnavailable) {
+		return &Interrupted{session.ErrUnavailable}
+	}
+	return new(Interrupted)
+}
+
+// unknown is the error of a write that has been sent, and of which nothing has been proved.
+func (k *call) unknown(ctx context.Context, why error) error {
+	if ctx.Err() != nil {
+		why = ctx.Err()
+	} else if k.err != nil {
+		why = errors.New(k.broken(why))
+	}
+	return session.Unknown(why)
+}
+
+// timeoutOf rounds up, so that the agent does not give up before its caller.
+func timeoutOf(ctx context.Context) uint32 {
+	deadline, bounded := ctx.Deadline()
+	if !bounded {
+		return 0
+	}
+	return uint32(min(max(time.Until(deadline).Milliseconds(), 0)+1, math.MaxUint32))
+}
