@@ -98,6 +98,9 @@ func (r *Report) String() string {
 	if w.Gateways > 0 {
 		line("through %d gateways", w.Gateways)
 	}
+	if w.Agents > 0 {
+		line("through %d agents; each client checks its own proofs and certificates, and shares no check with another", w.Agents)
+	}
 	if w.FeeAccounts > 0 {
 		line("every transfer also credits one of %d fee accounts", w.FeeAccounts)
 	}
