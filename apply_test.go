@@ -195,11 +195,7 @@ func testSums(b *bank) {
 		}
 		b.has(name, fmt.Sprint(c.want), other, fmt.Sprint(done))
 	}
-<<<<<<< HEAD
 	for _, value := range []string{"", "1.5", " 1", "1\n\n", "\n1", "0x10", "1_000", "9223372036854775808", `{"balance":1}`} {
-=======
-	for _, value := range []string{"", "1.5", " 1", "1\n\n", "0x10", "1_000", "9223372036854775808", `{"balance":1}`} {
->>>>>>> 20a01a34 (wip)
 		b.apply(nil, lockledger.Put(name, []byte(value)))
 		b.apply(lockledger.ErrInvalid, lockledger.Add(other, 1), lockledger.Add(name, 0))
 		b.has(name, value, other, fmt.Sprint(done))

@@ -45,6 +45,8 @@ So behind an agent such a commit takes one more round, and is unknown if a pin's
 ## What stays the agent's word
 
 - It can release a lock early, so a `Get` across shards is of one moment only if it is honest. Each value is still later than the call. Proving the moment would take a second read of the lower shards.
+- For the same reason a commit across shards can be proved although a shard that it only reads was let go early, by an empty commit. An independent test showed that write skew, which the manual's first draft denied.
+  A second nonce, drawn at the commit and echoed in every shard, would prove that all locks lasted until then. It would cost each commit an echo, and do nothing for an `Apply`. It is not built, since one holder at a time needs an honest agent anyway.
 - It can make any write within its prefixes, under its own key. That includes sending a refused `Apply` again.
 - A few honest failures have no proof, and become unknown outcomes: an `Apply` that is refused after it has queued, a pin that cannot reserve room, and a write that the agent never sent.
 - Early commits are left out. The worker would have to trust a receipt through the agent, and the hop costs much of their gain.

@@ -88,7 +88,7 @@ func (c *upCommand) Run(ctx context.Context) error {
 		fmt.Fprintf(stdout, "To use the gateways: export %s=%s\n", profiles.GatewaysVariable, strings.Join(running.GatewayAddresses(), ","))
 	}
 	if len(running.Agents) > 0 {
-		fmt.Fprintf(stdout, "To use the agents: export LOCKLEDGER_AGENTS=%s\n", strings.Join(running.AgentAddresses(), ","))
+		fmt.Fprintf(stdout, "To use the agents: export %s=%s\n", profiles.AgentsVariable, strings.Join(running.AgentAddresses(), ","))
 	}
 	if c.ArchiveSize > 0 {
 		defer c.archive(ctx, running)()

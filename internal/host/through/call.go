@@ -179,6 +179,10 @@ func (k *call) wait(ctx context.Context, cancels bool) error {
 	}
 	select {
 	case <-k.answered:
+		// The agent has the same deadline, and its timer may be the quicker.
+		if deadline, bounded := ctx.Deadline(); bounded && k.answer.Failure != nil && !time.Now().Before(deadline) {
+			<-ctx.Done()
+		}
 		return k.err
 	case <-left:
 		if closed(k.answered) {
