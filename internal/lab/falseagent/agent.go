@@ -32,7 +32,7 @@ type Agent struct {
 	serving  sync.WaitGroup
 
 	mu     sync.Mutex
-	conns  map[net.Conn]bool // nil once it is closed
+	conns  map[net.Conn]bool      // nil once it is closed
 	proofs map[stream.Kind][]byte // the last true one
 }
 
