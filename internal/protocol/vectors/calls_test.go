@@ -371,6 +371,7 @@ func (all *calls) ofJobs() {
 	done, a, unchanged := passing(0, payer, paid), taking(0, payer), granting(0, payer, lock.Read, lock.Exclusive)
 	all.add("an Apply", pay, clip(0, done, echoOf(pay, 0))).grants(done).Verdict = job.Done
 	all.add("an Apply that waited", pay, clip(0, a, echoOf(pay, 0)), clip(0, closing(a, paid))).grants(a).Verdict = job.Done
+	all.add("an Apply that ran as an acquire and a commit", pay, clip(0, a, echoOf(locking(wire.Acquire, lock.Exclusive, payer), 0)), clip(0, closing(a, paid))).grants(a).Verdict = job.Done
 	all.add("an Apply below its floor", tooMuch, clip(0, unchanged, echoOf(tooMuch, 0))).grants(unchanged).Verdict = job.BelowFloor
 	all.add("an Apply that has yet to run", pay, clip(0, a, echoOf(pay, 0))).answers(verify.Unproved)
 	all.add("an Apply that wrote another sum", pay, clip(0, passing(0, payer, []byte("70")), echoOf(pay, 0))).answers(verify.Unproved)
@@ -430,6 +431,7 @@ func (all *calls) ofJobs() {
 	all.add("a call-off", off, clip(0, id, echoOf(off, 0))).grants(id).Verdict = job.Done
 	all.add("a call-off of a job that is done", off, clip(0, spent(once.Plan.Memo, granting(0, jobID, lock.Read, lock.Exclusive)), echoOf(off, 0))).answers(wire.Spent)
 	all.add("a call-off of an id that may be forgotten", off, clip(0, passing(0, jobID, wire.Unclear[:]), echoOf(unclear, 0))).answers(wire.TooOld)
+	all.add("a call-off that ran as an acquire and a commit", off, clip(0, free, echoOf(locking(wire.Acquire, lock.Exclusive, jobID), 0)), clip(0, closing(free, wire.CallOff[:]))).fails("call")
 	all.add("its first step alone", off, clip(0, echoOf(off, wire.Forgotten))).answers(verify.Unproved)
 }
 

@@ -182,14 +182,16 @@ func (c *Call) split(f *cluster.File) {
 	}
 }
 
-// findRequests gives each leg the echo of the call's nonce with just that shard's claims. Across shards, an Apply is an Acquire and a commit.
+// findRequests gives each leg the echo of the call's nonce with just that shard's claims. An Apply may have run as an Acquire and a commit.
 func (c *Call) findRequests() {
 	for n := range c.legs {
-		l, asked := &c.legs[n], c.Op
-		if c.Spans() {
-			asked = c.some(wire.Acquire, l.claims...)
+		l := &c.legs[n]
+		if !c.Spans() {
+			l.echo = c.echoOf(l.shard, &c.Op)
 		}
-		l.echo = c.echoOf(l.shard, &asked)
+		if l.echo == nil && c.Job != wire.CallOff { // only an Apply is told that its id may have been forgotten
+			l.echo = c.echoOf(l.shard, new(c.some(wire.Acquire, l.claims...)))
+		}
 	}
 	// A call-off that is told Forgotten goes on to save its id as unclear.
 	if c.Job == wire.CallOff && c.legs[0].echo == nil {
