@@ -24,12 +24,12 @@ type drillLiesCommand struct {
 
 func (*drillLiesCommand) Help() string {
 	var cheats strings.Builder
-	for _, c := range liar.Cheats {
+	for _, c := range drill.Cheats {
 		fmt.Fprintf(&cheats, "  %-26s  %s\n", c.Name, c.Does)
 	}
 	return "Each cheat gets a cluster of its own under a recorded load, and a share of --seconds or as long as it needs. " +
 		"Exits 0 only if every promise held, each cheat left the strongest evidence that it allows within 2 seconds, " +
-		"and service went on. The last few are harmless: they must be tried, and need leave none. The evidence is always kept, in a temporary directory if there is no --out.\n\n" +
+		"and service went on. Some are harmless: they must be tried, and need leave none. The evidence is always kept, in a temporary directory if there is no --out.\n\n" +
 		"Cheats:\n\n" + cheats.String() +
 		"\nExample:\n\n  lockledger drill lies --out lies\n  lockledger drill lies --cheat reads-jump-write --rate 120000"
 }
@@ -42,7 +42,7 @@ func (c *drillLiesCommand) Validate() error {
 		return fmt.Errorf("--seconds times --rate must not exceed %d grants; run several shorter drills", maxDrillGrants)
 	}
 	for _, name := range c.Cheat {
-		if !slices.Contains(liar.Names(), name) {
+		if !slices.ContainsFunc(drill.Cheats, func(cheat *liar.Cheat) bool { return cheat.Name == name }) {
 			return fmt.Errorf("there is no cheat %q", name)
 		}
 	}
@@ -50,7 +50,7 @@ func (c *drillLiesCommand) Validate() error {
 }
 
 func (c *drillLiesCommand) Run(ctx context.Context) error {
-	cheats := slices.DeleteFunc(slices.Clone(liar.Cheats), func(cheat *liar.Cheat) bool {
+	cheats := slices.DeleteFunc(slices.Clone(drill.Cheats), func(cheat *liar.Cheat) bool {
 		return len(c.Cheat) > 0 && !slices.Contains(c.Cheat, cheat.Name)
 	})
 	report, err := drill.Lies(ctx, drill.LiesConfig{

@@ -113,7 +113,13 @@ func faultsIn(ctx context.Context, dir string, config Config, s scenario) (*Repo
 		defer r.closeCluster()
 		// With fixed names, a seed also fixes each record's shard.
 		workload.Profile, workload.Prefix = r.cluster.Profile(), "drill"
-		workload.Gateways = r.cluster.GatewayAddresses()
+		workload.Gateways, workload.Agents = r.cluster.GatewayAddresses(), r.cluster.AgentAddresses()
+		if s.inFrontOfAgents != nil {
+			var err error
+			if workload.Agents, err = s.inFrontOfAgents(r); err != nil {
+				return nil, err
+			}
+		}
 	}
 	file, err := profiles.Load(filepath.Join(workload.Profile, cluster.FileName))
 	if err != nil {

@@ -120,6 +120,10 @@ func playCheat(ctx context.Context, config LiesConfig, dir string, cheat *liar.C
 	if cheat.Needs&(liar.LyingGateway|liar.Gateways) != 0 {
 		options.Gateways = new(1) // with more, the workers would soon have left the liar for good
 	}
+	s := scenario{play: t.play}
+	if cheat.Needs&liar.LyingAgent != 0 {
+		options.Agents, s.inFrontOfAgents = new(1), t.startFalseAgent
+	}
 	if cheat.Needs&liar.DeadApplier != 0 {
 		options.Retention = shortRetention
 	}
@@ -129,7 +133,7 @@ func playCheat(ctx context.Context, config LiesConfig, dir string, cheat *liar.C
 	report, err := faultsIn(ctx, dir, Config{
 		Cluster: options, Duration: config.Duration / time.Duration(len(config.Cheats)), Seed: config.Seed, Rate: config.Rate,
 		Progress: io.Discard,
-	}, scenario{play: t.play})
+	}, s)
 	if err != nil {
 		return err
 	}

@@ -21,6 +21,8 @@ type scenario struct {
 	outage   bool // it takes the quorum away, so locks may be lost and calls fail
 	changes  bool // the cluster file, after which no member has its own copy
 	switched bool // see switchboard
+	// inFrontOfAgents, if set, returns the addresses that the load takes for the agents'.
+	inFrontOfAgents func(*run) ([]string, error)
 	// The least that it needs. A smaller cluster is raised to these.
 	shards, coordinators, gateways int
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/lab/falseagent"
 	"github.com/lockledger/lockledger/internal/lab/liar"
 	"github.com/lockledger/lockledger/internal/lab/netfault"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -42,6 +43,7 @@ type trial struct {
 	silentLinks     []*netfault.Proxy
 	silentWitnesses []*netfault.Proxy // those of them that lead to a witness
 	bystanders      sync.WaitGroup
+	falseAgent      *falseagent.Agent
 }
 
 func (t *trial) route(from, to, address string) (string, error) {
@@ -60,6 +62,9 @@ func (t *trial) route(from, to, address string) (string, error) {
 }
 
 func (t *trial) closeLinks() {
+	if t.falseAgent != nil {
+		t.falseAgent.Close()
+	}
 	for _, p := range t.silentLinks {
 		_ = p.Close() // the trial is over
 	}
@@ -95,6 +100,10 @@ func (t *trial) play(r *run) {
 	}
 	t.sleep(max(t.config.Duration/2, 300*time.Millisecond))
 
+	if t.cheat.Needs&liar.LyingAgent != 0 {
+		t.catchAgent()
+		return
+	}
 	leader := t.leaderOf(int(t.cheat.Shard))
 	accused := leader
 	if t.cheat.Needs&liar.LyingGateway != 0 {

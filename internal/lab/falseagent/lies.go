@@ -54,7 +54,11 @@ var Lies = []*Lie{
 			call.Changes[0].Name += "'"
 		}
 	}, nil},
-	{"a shared lock for an exclusive one", requests[:1], true, func(call *stream.Call) { call.Locks[0].Mode = lock.Shared }, nil},
+	{"a shared lock for an exclusive one", requests[:1], true, func(call *stream.Call) {
+		for i := range call.Locks {
+			call.Locks[i].Mode = lock.Shared
+		}
+	}, nil},
 	{"a value that the provider has forged", requests, true, nil, forgeValue},
 	{"a success with no proof", append(requests, stream.Commit), true, nil, func(_ *Agent, _ *stream.Call, answer *stream.Answer) { answer.Proof = nil }},
 	{"a release for a commit", commits, true, func(call *stream.Call) { call.Kind = stream.Release }, nil},
@@ -63,6 +67,22 @@ var Lies = []*Lie{
 	{"already paid, with no proof", requests, false, nil, fail(session.ErrAlreadyCommitted)},
 	{"busy, with no proof", requests[:1], false, nil, fail(session.ErrBusy)},
 	{"already paid, under another id", []stream.Kind{stream.Acquire, stream.Apply}, false, func(call *stream.Call) { call.IDs = []stream.ID{{Name: SpentID}} }, nil},
+}
+
+// Deceptions returns the lies for a recorded load. They write nothing of their own and strand no lock, as any agent could.
+func Deceptions() (lies []*Lie) {
+	for _, lie := range Lies {
+		switch lie.Name {
+		case "another value", "already paid, under another id", "busy, with no proof":
+		case "another record":
+			lies = append(lies, lie.Only(stream.Get))
+		case "already paid, with no proof":
+			lies = append(lies, lie.Only(stream.Get, stream.Apply))
+		default:
+			lies = append(lies, lie)
+		}
+	}
+	return lies
 }
 
 func fail(err error) func(*Agent, *stream.Call, *stream.Answer) {

@@ -59,6 +59,7 @@ const (
 	LyingGateway       // the workers use gateways, of which the first has the same orders
 	Updates            // workers commit on receipts
 	Gateways           // the workers use honest ones
+	LyingAgent         // the workers use an agent that lies, and any Accomplice is the first leader
 )
 
 var (

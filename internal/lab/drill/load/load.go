@@ -25,6 +25,7 @@ import (
 type Config struct {
 	Profile  string
 	Gateways []string
+	Agents   []string // the doomed clients use none
 	// Prefix starts every record's name. No record under it may exist yet.
 	Prefix string
 	Seed   uint64
@@ -88,7 +89,9 @@ func Open(ctx context.Context, config Config) (*Load, error) {
 
 // open makes the nth client. Every second one commits early, so that both kinds of Update meet the faults.
 func (l *Load) open(ctx context.Context, n int) (*lockledger.Client, error) {
-	options := []lockledger.Option{lockledger.WithGateways(l.config.Gateways...), lockledger.WithLogger(slog.New(slog.DiscardHandler))}
+	options := []lockledger.Option{
+		lockledger.WithGateways(l.config.Gateways...), lockledger.WithAgents(l.config.Agents...), lockledger.WithLogger(slog.New(slog.DiscardHandler)),
+	}
 	if n%2 == 0 {
 		options = append(options, lockledger.WithEarlyCommits())
 	}
