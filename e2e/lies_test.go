@@ -81,7 +81,7 @@ func TestDrillLies(t *testing.T) {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 6*patience)
 	defer cancel()
-	names := []string{"reads-jump-write", "few-signers", "expire-holder", "fork-at-failover", "shadow-session", "hold-writes", "lying-gateway"}
+	names := []string{"reads-jump-write", "few-signers", "expire-holder", "fork-at-failover", "shadow-session", "hold-writes", "lying-gateway", "lying-agent-and-leader"}
 	stdout, stderr, status := command(ctx, t, "drill", "lies", "--json", "--seconds", "1", "--rate", "1000", "--out", t.TempDir(), "--cheat", strings.Join(names, ","))
 	var report struct {
 		Cheats []struct {

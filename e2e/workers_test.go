@@ -3,6 +3,7 @@ package e2e
 import (
 	"errors"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,4 +45,32 @@ func TestAWorkerBehindAnAgentFollowsChangesOfTheWitnesses(t *testing.T) {
 			t.Errorf("%s has reported its honest agent", profile)
 		}
 	}
+}
+
+func TestAWorkerFindsAnAgentThatANewOwnerHasEnrolled(t *testing.T) {
+	r := newRunbook(t, "--coordinators", "1")
+	r.copyProfile("worker", "sleeper")
+	r.keygen("heir")
+	r.run("members change --owner @owner --out @over --new-owner @heir")
+	r.enact("heir", "over")
+	r.run("enrol --owner @heir --role worker --out @agent --key " + r.keygen("agent"))
+	address := strings.Split(r.newNode("spare", 9001), ",")[1]
+	r.start("agent --profile @agent --listen 127.0.0.1:0 --serve "+address, "agent/log")
+	r.run("put --profile @agent a 1")
+	wantValue(r.ctx, t, open(r.ctx, t, r.path("sleeper"), lockledger.WithAgents(address)), "a", "1")
+}
+
+func TestARevokedWorkerIsDeniedBehindAnAgent(t *testing.T) {
+	r := newRunbook(t, "--coordinators", "1", "--agents", "2")
+	worker := open(r.ctx, t, r.path("worker"), r.agents())
+	key, err := profiles.LoadKey(r.path("worker"))
+	must(t, err)
+	r.run("revoke --owner @owner --profile @operator --key " + key.Public().String())
+	eventually(r.ctx, t, "the worker is denied", func() bool {
+		_, err := worker.Get(r.ctx, "a")
+		if err != nil && !errors.Is(err, lockledger.ErrDenied) {
+			t.Fatal(err)
+		}
+		return err != nil
+	})
 }
