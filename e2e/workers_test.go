@@ -65,7 +65,8 @@ func TestARevokedWorkerIsDeniedBehindAnAgent(t *testing.T) {
 	worker := open(r.ctx, t, r.path("worker"), r.agents())
 	key, err := profiles.LoadKey(r.path("worker"))
 	must(t, err)
-	r.run("revoke --owner @owner --profile @operator --key " + key.Public().String())
+	r.run("revoke --owner @owner --out @order.json --key " + key.Public().String())
+	r.run("revoke --profile @operator @order.json")
 	eventually(r.ctx, t, "the worker is denied", func() bool {
 		_, err := worker.Get(r.ctx, "a")
 		if err != nil && !errors.Is(err, lockledger.ErrDenied) {

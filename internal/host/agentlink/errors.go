@@ -68,9 +68,9 @@ var kinds = []kind{
 	{session.ErrDenied, permissionDenied, ""},
 	{session.ErrInvalid, invalidArgument, ""},
 	{session.ErrFrozen, unavailable, "frozen"},
+	{ErrStopping, unavailable, "stopping"}, // even in an outage, since its caller should move
 	{session.ErrUnavailable, unavailable, ""},
 	{session.ErrClosed, unavailable, "stopping"},
-	{ErrStopping, unavailable, "stopping"},
 	{ErrFull, unavailable, "full"},
 	{ErrNoGrant, notFound, ""},
 	{ErrNoCall, unimplemented, ""},
