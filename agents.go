@@ -11,6 +11,7 @@ import (
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/through"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/stream"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -144,9 +145,13 @@ func (g *Grant) askAgent(ctx context.Context, how stream.Call, plan *wire.Plan) 
 	c, request := g.client, &g.request
 	if err := c.mayClaim(g.claims()); err != nil {
 		return err
-	} else if ctx.Err() != nil {
+	}
+	switch {
+	case !c.member.Credential.Role.May(cluster.Worker) && request.Op.Exclusive(): // the agent's refusal would have no proof
+		return fmt.Errorf("%w: a reader's profile takes only shared locks, and no id", ErrDenied)
+	case ctx.Err() != nil:
 		return ended(ctx)
-	} else if c.closed.Load() {
+	case c.closed.Load():
 		return ErrClosed
 	}
 	op := wire.Op{Verb: request.Op.Verb, Claims: g.claims(), Plan: plan}

@@ -26,7 +26,7 @@ import (
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
 
-var allThroughAgents = flag.Bool("agents", false, "run every test that has a cluster through agents, also those that look into a client's own sessions and so must fail")
+var allThroughAgents = flag.Bool("agents", false, "run every test that has a cluster through agents; add -skip 'SessionIs|EvictedHolder|Trail', which need a session of their own")
 
 func throughAgents(t *testing.T) bool {
 	return *allThroughAgents || strings.HasPrefix(t.Name(), "TestThroughAgents/")

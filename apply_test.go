@@ -45,12 +45,16 @@ func newBank(t *testing.T, o local.Options) *bank {
 	return b
 }
 
-func (b *bank) open() *lockledger.Client {
-	var agents []string
+// way has agents if the test is to go through them.
+func (b *bank) way() lockledger.Option {
 	if throughAgents(b.t) {
-		agents = b.cluster.AgentAddresses()
+		return lockledger.WithAgents(b.cluster.AgentAddresses()...)
 	}
-	c, err := lockledger.Open(b.ctx, b.cluster.Profile(), lockledger.WithAgents(agents...))
+	return lockledger.WithAgents()
+}
+
+func (b *bank) open() *lockledger.Client {
+	c, err := lockledger.Open(b.ctx, b.cluster.Profile(), b.way())
 	if err != nil {
 		b.t.Fatal(err)
 	}
@@ -238,7 +242,7 @@ func testBadSteps(b *bank) {
 	}
 	b.has("bad", "nil", "heavy/0", "nil")
 	b.apply(nil, heavy[1:]...)
-	reader, err := lockledger.Open(b.ctx, b.cluster.ProfileOf(cluster.Reader))
+	reader, err := lockledger.Open(b.ctx, b.cluster.ProfileOf(cluster.Reader), b.way())
 	b.check(err)
 	defer reader.Close()
 	if _, err := reader.Apply(b.ctx, add); !errors.Is(err, lockledger.ErrDenied) {

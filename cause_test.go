@@ -120,7 +120,7 @@ func TestACommitThatNeverLeftHasAKnownOutcome(t *testing.T) {
 	t.Parallel()
 	for _, shards := range []int{1, 2} {
 		b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: shards})
-		c, err := lockledger.Open(b.ctx, b.cluster.Profile(), lockledger.WithLease(time.Minute))
+		c, err := lockledger.Open(b.ctx, b.cluster.Profile(), b.way(), lockledger.WithLease(time.Minute))
 		b.check(err)
 		defer c.Close()
 		grants := map[[2]string]*lockledger.Grant{}

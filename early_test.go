@@ -58,7 +58,7 @@ func farClient(t *testing.T, cheat *liar.Cheat, options ...lockledger.Option) *l
 		t.Fatal(err)
 	}
 	t.Cleanup(cluster.Close)
-	c, err := lockledger.Open(t.Context(), cluster.Profile(), options...)
+	c, err := lockledger.Open(t.Context(), cluster.Profile(), append(options, lockledger.WithAgents())...)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -164,7 +164,7 @@ func TestAllThatAFunctionDoesWithATrueReceiptCounts(t *testing.T) {
 func TestAnEarlyRunSeesTheVersionOfAForgottenRecord(t *testing.T) {
 	t.Parallel()
 	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Retention: time.Second})
-	early, err := lockledger.Open(b.ctx, b.cluster.Profile(), lockledger.WithEarlyCommits())
+	early, err := lockledger.Open(b.ctx, b.cluster.Profile(), b.way(), lockledger.WithEarlyCommits())
 	b.check(err)
 	defer early.Close()
 	version := func(c *lockledger.Client) (seen uint64) {

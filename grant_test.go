@@ -23,7 +23,7 @@ func TestAGrantOfOneRecordKeepsToItsSizeClass(t *testing.T) {
 
 // A coordinator can keep a session's loop busy with deliveries that are slow to refuse.
 func TestLostClosesWhileTheSessionIsBusy(t *testing.T) {
-	c, err := Open(t.Context(), "cluster/worker", WithLease(time.Second))
+	c, err := Open(t.Context(), "cluster/worker", WithAgents(), WithLease(time.Second))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -44,7 +44,7 @@ func TestLostClosesWhileTheSessionIsBusy(t *testing.T) {
 
 // Under held locks a backlog would pass over a busy record one job in a round.
 func TestAPatientApplyTakesNoLocksAndIsPaidOnce(t *testing.T) {
-	c, err := Open(t.Context(), "cluster/worker")
+	c, err := Open(t.Context(), "cluster/worker", WithAgents())
 	if err != nil {
 		t.Fatal(err)
 	}

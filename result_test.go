@@ -15,7 +15,7 @@ func TestAResultCanBeReadWhileItsPinsAreWritten(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer cluster.Close()
-	c, err := lockledger.Open(t.Context(), cluster.Profile())
+	c, err := lockledger.Open(t.Context(), cluster.Profile(), lockledger.WithAgents())
 	if err != nil {
 		t.Fatal(err)
 	}
