@@ -10,6 +10,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/host/through"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/stream"
@@ -87,7 +88,16 @@ func (g *Grant) takeThrough(ctx context.Context) error {
 			how.Flags |= stream.Repeatable
 		}
 	}
-	return g.askAgent(ctx, how, nil)
+	if g.request.RunBy == 0 {
+		return g.askAgent(ctx, how, nil)
+	}
+	inTime, cancel := context.WithTimeout(ctx, g.request.RunBy-shell.Now())
+	defer cancel()
+	err := g.askAgent(inTime, how, nil)
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		return session.ErrLate
+	}
+	return err
 }
 
 func (g *Grant) locks() []stream.Lock {

@@ -26,7 +26,7 @@ import (
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
 
-var allThroughAgents = flag.Bool("agents", false, "run every test that has a cluster through agents; add -skip 'SessionIs|EvictedHolder|Trail', which need a session of their own")
+var allThroughAgents = flag.Bool("agents", false, "run every test that has a cluster through agents; add -skip 'SessionIs|EvictedHolder|Trail|NeverLeft|EarlierRelease', which need a session of their own")
 
 func throughAgents(t *testing.T) bool {
 	return *allThroughAgents || strings.HasPrefix(t.Name(), "TestThroughAgents/")
@@ -36,6 +36,7 @@ func TestThroughAgents(t *testing.T) {
 	for name, test := range map[string]func(*testing.T){
 		"jobs": TestJobs, "endings": TestEachEndingOfAJobIsToldApart, "several ids": TestACallIsDoneOnlyIfAllItsIDsAre,
 		"marks": TestMarkingNeedsAnIDAndLosesNoWrite, "kinds of job": TestAnIDIsDoneOnlyForItsOwnKindOfJob,
+		"a late Apply": TestAnApplyWaitsForItsOtherIDsOnlyUntilItsLimit,
 	} {
 		t.Run(name, test)
 	}
@@ -46,7 +47,7 @@ func (b *bank) through(addresses []string, options ...lockledger.Option) *bank {
 	c, err := lockledger.Open(b.ctx, b.cluster.Profile(), append(options, lockledger.WithAgents(addresses...))...)
 	b.check(err)
 	b.t.Cleanup(func() { c.Close() })
-	return &bank{c, b.t, b.ctx, b.cluster}
+	return &bank{c, b.t, b.ctx, b.cluster, addresses}
 }
 
 func (b *bank) falseAgent(profile string) *falseagent.Agent {
@@ -226,7 +227,7 @@ func TestAWorkerIsToldBeforeItsAgentsLocksPassOn(t *testing.T) {
 			t.Parallel()
 			b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Agents: new(2)})
 			w, blocker := b.atFirstAgent(), b.hold(lockledger.Exclusive("blocked"))
-			g := w.hold(lockledger.Exclusive("held"))
+			g, other := w.hold(lockledger.Exclusive("held")), w.hold(lockledger.Exclusive("other"))
 			g.Set("held", []byte("late"))
 			waited, paid := make(chan error, 1), make(chan error, 1)
 			go func() {
@@ -241,6 +242,9 @@ func TestAWorkerIsToldBeforeItsAgentsLocksPassOn(t *testing.T) {
 			fault(b.cluster.Agents[0])
 			defer b.cluster.Agents[0].Kill()
 
+			if err := other.Release(b.ctx); !errors.Is(err, lockledger.ErrUnavailable) && !errors.Is(err, lockledger.ErrLost) {
+				t.Errorf("a release gives %v", err)
+			}
 			w.has("free", "nil")
 			heir := b.hold(lockledger.Exclusive("held"))
 			select {

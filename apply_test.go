@@ -27,12 +27,14 @@ type bank struct {
 	t       *testing.T
 	ctx     context.Context
 	cluster *local.Cluster
+	agents  []string // that its clients go through
 }
 
 func newBank(t *testing.T, o local.Options) *bank {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
-	if throughAgents(t) {
+	through := o.Agents == nil && throughAgents(t)
+	if through {
 		o.Agents = new(1)
 	}
 	cluster, err := local.Start(t.Context(), t.TempDir(), o)
@@ -41,17 +43,14 @@ func newBank(t *testing.T, o local.Options) *bank {
 	}
 	t.Cleanup(cluster.Close)
 	b := &bank{t: t, ctx: ctx, cluster: cluster}
+	if through {
+		b.agents = cluster.AgentAddresses()
+	}
 	b.Client = b.open()
 	return b
 }
 
-// way has agents if the test is to go through them.
-func (b *bank) way() lockledger.Option {
-	if throughAgents(b.t) {
-		return lockledger.WithAgents(b.cluster.AgentAddresses()...)
-	}
-	return lockledger.WithAgents()
-}
+func (b *bank) way() lockledger.Option { return lockledger.WithAgents(b.agents...) }
 
 func (b *bank) open() *lockledger.Client {
 	c, err := lockledger.Open(b.ctx, b.cluster.Profile(), b.way())
@@ -427,7 +426,7 @@ func testGivingUp(b *bank) {
 	b.has(b.on(0, "elsewhere"), "nil")
 	closing.Close()
 	want := lockledger.ErrClosed
-	if throughAgents(b.t) {
+	if b.agents != nil {
 		want = lockledger.ErrUnknownOutcome // a withdrawal has no proof
 	}
 	if err := <-ended; !errors.Is(err, want) {

@@ -19,7 +19,7 @@ func TestOnlyAPatientApplyOutwaitsALongHold(t *testing.T) {
 	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2})
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
-	holder, err := lockledger.Open(ctx, b.cluster.Profile(), lockledger.WithLease(time.Minute))
+	holder, err := lockledger.Open(ctx, b.cluster.Profile(), b.way(), lockledger.WithLease(time.Minute))
 	b.check(err)
 	defer holder.Close()
 	held := b.on(0, "held")

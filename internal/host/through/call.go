@@ -174,7 +174,9 @@ func (k *call) end(how stream.Call) *call {
 // wait returns nil once the call has its answer.
 func (k *call) wait(ctx context.Context, cancels bool) error {
 	left := k.conn.left
-	if k.writes() {
+	if k.Kind == stream.Release { // its locks go back whether or not anybody waits
+		left = k.conn.hung
+	} else if k.writes() {
 		left = nil
 	}
 	select {
@@ -188,7 +190,9 @@ func (k *call) wait(ctx context.Context, cancels bool) error {
 		if closed(k.answered) {
 			return k.err
 		}
-		k.giveUp()
+		if cancels {
+			k.giveUp()
+		}
 		return errMoved
 	case <-ctx.Done():
 	}

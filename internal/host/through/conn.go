@@ -36,7 +36,8 @@ type conn struct {
 	link    *agentlink.Link
 	renewed *cluster.Issued // the worker's certificate at the dial
 	room    chan struct{}   // has an item for each request under way, and each grant
-	left    chan struct{}   // closed once it is to take no more calls, and has hung or lied
+	left    chan struct{}   // closed once it is to take no more calls
+	hung    chan struct{}   // closed once it has been replaced for its silence
 	leaving sync.Once
 	served  sync.Once
 	waiting atomic.Int32 // calls that have no answer yet
@@ -49,7 +50,7 @@ type conn struct {
 }
 
 func (a *Agents) connect(ctx context.Context, n int) (*conn, error) {
-	c := &conn{agents: a, n: n, renewed: a.Member.Renewed(), left: make(chan struct{}), calls: map[*call]bool{}}
+	c := &conn{agents: a, n: n, renewed: a.Member.Renewed(), left: make(chan struct{}), hung: make(chan struct{}), calls: map[*call]bool{}}
 	err := c.dial(ctx)
 	// The agent's certificate may be from an owner whom only a later cluster file names.
 	if known := a.Member.Newest().File; errors.Is(err, cluster.ErrForeign) && ask.CatchUp(ctx, a.Member).File.Set() > known.Set() {
@@ -105,11 +106,12 @@ func (c *conn) silent() bool { return c != nil && c.quiet.Load() >= silentAfter 
 // leave sends the calls that write nothing to another agent. The grants go on.
 func (c *conn) leave() { c.leaving.Do(func() { close(c.left) }) }
 
-// retire closes the stream once its calls and grants have ended.
+// retire is called once, when another has replaced the stream. It closes it once its calls and grants have ended.
 func (c *conn) retire() {
 	if c == nil {
 		return
 	} else if c.silent() {
+		close(c.hung)
 		c.leave()
 	}
 	c.mu.Lock()
