@@ -65,3 +65,12 @@ test("calls through an agent", () => {
     );
   }
 });
+
+test("hand-overs", () => {
+  for (const v of load<"cluster" | "bytes" | "digest">("handovers")) {
+    const [cluster, shard] = [clusterNamed(v.cluster), Number(Reflect.get(v, "shard"))];
+    const trust = new Trust(cluster.shards.map(() => cluster));
+    const refusal = attempt(() => trust.follow(shard, unhex(v.bytes)));
+    assert.equal(refusal ? "hand-over" : trust.files[shard]?.setId?.toString("hex"), v.failure ?? v.digest, v.name);
+  }
+});

@@ -1,7 +1,9 @@
 """Stands between a worker and its agent, and can change or lose their messages."""
 
+import asyncio
 import contextlib
 import socket
+import ssl
 import threading
 from collections.abc import Callable
 
@@ -10,6 +12,10 @@ from lockledger import wire
 # Given the kind of a call, and its body or its answer's, returns the body to pass on, None to lose it, or CUT.
 Filter = Callable[[int, bytes], bytes | None]
 CUT = b"end the connection"
+
+
+class Failure(bytes):
+    """A body that is sent as Failed, whatever the agent has said."""
 
 
 def unchanged(_: int, body: bytes) -> bytes:
@@ -53,7 +59,38 @@ class Relay:
                 if body is CUT:
                     break
                 if body is not None:
-                    sink.sendall(wire.message(kind, number, body))
+                    sink.sendall(wire.message(wire.FAILED if isinstance(body, Failure) else kind, number, body))
         for end in source, sink:
             with contextlib.suppress(OSError):
                 end.shutdown(socket.SHUT_RDWR)
+
+
+class Front:
+    """Serves TLS with a profile's certificate, and passes all on to a Unix socket."""
+
+    def __init__(self, profile: str, path: str) -> None:
+        tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        tls.load_cert_chain(f"{profile}/cert.pem", f"{profile}/key.pem")
+        listener = socket.create_server(("127.0.0.1", 0))
+        self.address, self._closed = f"127.0.0.1:{listener.getsockname()[1]}", threading.Event()
+
+        async def copy(source: asyncio.StreamReader, sink: asyncio.StreamWriter) -> None:
+            with contextlib.closing(sink), contextlib.suppress(OSError):
+                while data := await source.read(1 << 16):
+                    sink.write(data)
+
+        async def pass_on(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            with contextlib.suppress(asyncio.CancelledError):
+                answers, calls = await asyncio.open_unix_connection(path)
+                await asyncio.gather(copy(reader, calls), copy(answers, writer))
+            writer.transport.abort()
+
+        async def serve() -> None:
+            server = await asyncio.start_server(pass_on, sock=listener, ssl=tls)
+            await asyncio.to_thread(self._closed.wait)
+            server.close()
+
+        threading.Thread(target=asyncio.run, args=(serve(),), daemon=True).start()
+
+    def close(self) -> None:
+        self._closed.set()

@@ -1,5 +1,6 @@
 """The checks of proofs, against the vectors of docs/checks.md and docs/formats.md."""
 
+import contextlib
 import json
 import unittest
 from pathlib import Path
@@ -81,6 +82,15 @@ class VectorsTest(unittest.TestCase):
                     self.assertEqual(outcome, case["shows"])
                     accepted += 1
         self.assertEqual(accepted % 64, 0)  # nothing rests on a leader's signature
+
+    def test_hand_overs(self) -> None:
+        for case in load("handovers"):
+            with self.subTest(case["name"]):
+                cluster = cluster_named(case["cluster"])
+                trust = Trust(files_of(cluster, cluster.set))
+                with contextlib.suppress(Refusal):
+                    trust.follow(case["shard"], bytes.fromhex(case["bytes"]))
+                self.assertEqual(trust.files[case["shard"]].digest.hex(), case.get("digest", cluster.digest.hex()))
 
     def test_signatures(self) -> None:
         for case in load("signatures"):

@@ -16,7 +16,8 @@ export interface Agents {
   profile?: string;
 }
 
-const [unproved, done, lastCondition] = [0, 1, 5];
+const [unproved, done, refused, calledOff] = [0, 1, 9, 14];
+const lastCondition = 5;
 const errors: Record<number, [code: string, message: string, reason?: string]> = {
   2: ["failed_precondition", "a record is busy", "busy"],
   4: ["permission_denied", "the agent's role forbids it, or it has been evicted or revoked"],
@@ -189,6 +190,9 @@ class Proving implements Exchange {
     if (answer === unproved) {
       const lie = request.writes && checked.spansShards ? undefined : body; // a shard that is down gives no proof
       throw this.#leave(stream, call, "it says that the call is done, and its proof does not show that", lie);
+    }
+    if (request.kind === kinds.CallOff && (answer === refused || answer === calledOff)) {
+      return {}; // the job has written nothing, and never will
     }
     if (answer !== done) {
       const [code, message, reason] = errors[answer] as (typeof errors)[number];

@@ -167,11 +167,12 @@ export class Checked {
   }
 
   #findRequests(): void {
-    const { applies, claims, memo } = this.form;
+    const { applies, claims, memo, job } = this.form;
     for (const leg of this.#legs) {
-      // Across shards an Apply runs as an acquire and a commit.
       const plan = applies && !this.spansShards && [int(2, claims.length), ...claims.map(encodeChange), memo];
-      leg.echo = this.#echo(leg.shard, plan ? tagOf(2, this.nonce, claims, plan) : tagOf(1, this.nonce, leg.tickets));
+      leg.echo = plan ? this.#echo(leg.shard, tagOf(2, this.nonce, claims, plan)) : undefined;
+      // An Apply may run as an acquire and a commit. A call-off may not, since only an Apply is told "forgotten".
+      if (job !== calledOff) leg.echo ??= this.#echo(leg.shard, tagOf(1, this.nonce, leg.tickets));
     }
   }
 

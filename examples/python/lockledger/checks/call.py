@@ -99,11 +99,14 @@ class Checked:
         form = self.form
         for shard, leg in sorted(self._legs.items()):
             claims = [form.claims[at] for at in leg]
-            if form.applies and not self.spans_shards():  # across shards it runs as an acquire and a commit
-                tag = tag_of(2, self.nonce, claims, number(2, len(claims)) + encode_changes(claims) + form.memo)
-            else:
-                tag = tag_of(1, self.nonce, claims)
-            self._requests[shard] = self._echo(shard, tag)
+            echo = None
+            if form.applies and not self.spans_shards():
+                plan = number(2, len(claims)) + encode_changes(claims) + form.memo
+                echo = self._echo(shard, tag_of(2, self.nonce, claims, plan))
+            # An Apply may run as an acquire and a commit. A call-off may not, since only an Apply is told "forgotten".
+            if not echo and form.job != forms.CALLED_OFF:
+                echo = self._echo(shard, tag_of(1, self.nonce, claims))
+            self._requests[shard] = echo
 
     def _echo(self, shard: int, tag: bytes) -> Echo | None:
         return next((echo for echo in self._echoes if echo.tag == tag and echo.request[0] == shard), None)

@@ -5,6 +5,7 @@ import "./calls.js";
 import "./grants.js";
 import "./ids.js";
 import "./manual.js";
+import "./network.js";
 import "./results.js";
 import "./rights.js";
 import "./stream.js";

@@ -9,7 +9,7 @@ import { kinds, message } from "../wire.js";
 import { dir, socket } from "./rig.js";
 
 /** Given the kind of a call, and its body or its answer's, returns the body to pass on, or "cut" to hang up. */
-export type Filter = (kind: number, body: Buffer) => Buffer | "cut" | Promise<Buffer>;
+export type Filter = (kind: number, body: Buffer) => Buffer | "cut" | { failed: Buffer };
 
 export const unchanged: Filter = (_, body) => body;
 
@@ -29,11 +29,12 @@ export async function relay(t: TestContext, onCall = unchanged, onAnswer = uncha
           asked.set(number, asked.get(number) ?? kind);
         }
         const given = bytes.subarray(9, end);
-        const body = await (kind < kinds.Done ? onCall(kind, given) : onAnswer(asked.get(number) ?? 0, given));
+        const body = kind < kinds.Done ? onCall(kind, given) : onAnswer(asked.get(number) ?? 0, given);
         if (body === "cut") {
           return;
         }
-        sink.write(message(kind, number, body.toString("latin1")), "latin1");
+        const [said, passed] = "failed" in body ? [kinds.Failed, body.failed] : [kind, body];
+        sink.write(message(said, number, passed.toString("latin1")), "latin1");
         bytes = bytes.subarray(end);
       }
     }

@@ -1,0 +1,299 @@
+// Agents on the network, whose answers are checked.
+
+import assert from "node:assert/strict";
+import { execFile, execFileSync, spawn } from "node:child_process";
+import { createHash } from "node:crypto";
+import { once } from "node:events";
+import { cpSync, mkdirSync, mkdtempSync, readdirSync, readFileSync, rmSync, symlinkSync, writeFileSync } from "node:fs";
+import { type AddressInfo, connect } from "node:net";
+import { join, resolve } from "node:path";
+import { createInterface } from "node:readline";
+import { before, type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { createServer } from "node:tls";
+import { promisify } from "node:util";
+import { Agent, type AgentError, type Change } from "../agent.js";
+import { openProfile } from "../checks.js";
+import { kinds } from "../wire.js";
+import { type Filter, relay, unchanged } from "./relay.js";
+import { agent, binary, dir, put, socket, start, stop } from "./rig.js";
+
+const [cluster, limit] = [join(dir, "c"), { timeout: 180_000 }];
+const run = async (...args: string[]) => (await promisify(execFile)(binary, args)).stdout;
+const fresh = () => mkdtempSync(join(dir, "net"));
+
+// The verifier is built here, since its own tests may be building it in its place.
+before(() => {
+  const [source, installed] = [resolve("../../verifier"), "node_modules/lockledger-verifier"];
+  rmSync(installed, { recursive: true, force: true });
+  mkdirSync(installed);
+  cpSync(join(source, "package.json"), join(installed, "package.json"));
+  symlinkSync(join(source, "node_modules"), join(installed, "node_modules"));
+  execFileSync("npx", ["tsc", "-p", source, "--outDir", join(installed, "dist")], { stdio: "inherit" });
+});
+
+async function enrolled(role = "worker", owner = join(cluster, "owner")): Promise<string> {
+  const profile = fresh();
+  const key = (await run("keygen", "--dir", profile)).trim();
+  await run("enrol", "--owner", owner, "--role", role, "--key", key, "--out", profile);
+  return profile;
+}
+
+async function serve(t: TestContext, profile?: string) {
+  const server = spawn(binary, ["agent", "--profile", profile ?? (await enrolled()), "--serve", "127.0.0.1:0"]);
+  t.after(() => void server.kill("SIGKILL"));
+  const [ready] = await once(createInterface({ input: server.stdout }), "line");
+  return { server, address: ready.split(" ").pop() as string };
+}
+
+/** Serves TLS with a profile's certificate, and passes all on to the local agent through a relay. */
+async function liar(t: TestContext, onCall = unchanged, onAnswer = unchanged, profile = join(cluster, "worker")) {
+  const { path, calls } = await relay(t, onCall, onAnswer);
+  const [cert, key] = ["cert.pem", "key.pem"].map((name) => readFileSync(join(profile, name)));
+  const front = createServer({ cert, key }, (worker) => {
+    const inner = connect(path);
+    worker.pipe(inner).pipe(worker);
+    for (const end of [worker, inner]) {
+      end.on("error", () => {}).on("close", () => void [worker.destroy(), inner.destroy()]);
+    }
+  });
+  t.after(() => void front.close());
+  await once(front.listen(0, "127.0.0.1"), "listening");
+  return { address: `127.0.0.1:${(front.address() as AddressInfo).port}`, calls };
+}
+
+/** Returns a client that tries the agents in this order. */
+function through(t: TestContext, profile: string, ...agents: { address: string }[]): Agent {
+  const random = t.mock.method(Math, "random", () => 0);
+  const remote = new Agent({ agents: agents.map(({ address }) => address), profile });
+  random.mock.restore();
+  return remote;
+}
+
+async function assertReported(profile: string): Promise<void> {
+  const [report = "", ...others] = readdirSync(join(profile, "evidence")).map((name) =>
+    join(profile, "evidence", name),
+  );
+  assert.deepEqual(others, []);
+  assert.match(await run("verify", "--json", "--cluster", join(cluster, "cluster.json"), report), /bad-agent/);
+  rmSync(report);
+}
+
+const replacing =
+  (from: string, to: string): Filter =>
+  (_, body) =>
+    Buffer.from(body.toString("latin1").replace(from, to), "latin1");
+
+const refusing =
+  (asked: number, code: number, reason: string): Filter =>
+  (kind, body) =>
+    kind === asked ? { failed: Buffer.from([code, 0, 0, reason.length, ...Buffer.from(reason), 0, 0, 0, 0]) } : body;
+
+/** Makes a call on a few records and ids, which is often invalid or refused. */
+async function randomCall(by: Agent, seed: number, prefix: string): Promise<unknown> {
+  const dice = [...createHash("sha512").update(`${seed}`).digest()];
+  const pick = <T>(usual: T, times: number, ...others: T[]) =>
+    others[(dice.pop() ?? 0) % (times + others.length)] ?? usual;
+  const names = Array.from({ length: pick(1, 1, 2, 3) }, () => prefix + pick("a", 1, "b", "c", "d", "{e}", "é"));
+  const [half, third] = [2, 3].map((n) => prefix + Math.floor(seed / n));
+  const id = {
+    once: pick(undefined, 2, half, third),
+    issued: pick(undefined, 6, new Date(Date.now() + 1e8), new Date(9e11)),
+  };
+  const adds = [-7n, 0n, 2n ** 63n - 1n, -(2n ** 63n)].map((add) => ({ add }));
+  const texts = ["", "+3\r\n", "x", "12", "-1"].map((text) => ({ text }));
+  const action = () => pick<object>({ add: 5n }, 1, { delete: true }, ...adds, ...texts);
+  const condition = () =>
+    pick<object>({}, 8, { atLeast: 0n }, { ifExists: true }, { ifVersion: 0n }, { ifVersion: 3n });
+  const changes = names.map((name) => ({ name, ...action(), ...condition() }) as Change);
+  const kind = pick("apply", 4, "hold", "hold", "read", "callOff");
+  if (kind === "apply") {
+    return [...(await by.apply(changes, id, 0)).values()];
+  }
+  if (kind === "read") {
+    return (await by.read(names)).map(({ text, version }) => [text, version < 2n ** 62n && version]);
+  }
+  if (kind === "callOff") {
+    return by.callOff(half as string, 0);
+  }
+  const grant = await by.acquire({ exclusive: names.slice(0, 2), shared: names.slice(2), ...id });
+  for (const name of names.filter(() => pick(true, 1, false))) {
+    seed % 3 ? grant.set(name, "1") : grant.delete(name);
+  }
+  await grant[pick("commit", 4, "markDone", "markFailed")]().finally(() => grant.release());
+  return names.map((name) => grant.text(name));
+}
+
+test("every call ends as it does at a local agent", limit, async (t) => {
+  const [remote, seen] = [through(t, await enrolled(), await serve(t)), new Set<string>()];
+  const failure = ({ code, reason }: AgentError) => seen.add(reason || code) && `${code} ${reason}`;
+  for (let n = 0; n < 900; n++) {
+    const seed = Math.floor((2 * n) / 3); // some are repeated
+    const expected = await randomCall(agent, seed, `near/${Math.floor(seed / 30)}/`).catch(failure);
+    assert.deepEqual(
+      [seed, await randomCall(remote, seed, `far/${Math.floor(seed / 30)}/`).catch(failure)],
+      [seed, expected],
+    );
+  }
+  const reasons = [
+    "already_exists",
+    "called-off",
+    "condition",
+    "id-reused",
+    "invalid_argument",
+    "job-failed",
+    "too-early",
+  ];
+  assert.deepEqual([...seen].sort(), reasons);
+  const busy = () => assert.rejects(remote.acquire({ shared: ["far/held"], noWait: true }), { reason: "busy" });
+  await agent.update({ exclusive: ["far/held"] }, busy);
+
+  const bad = ["", "\0id", "n".repeat(257)].map((name): Change[] => [{ name, add: 1n }]);
+  for (const changes of [...bad, [], [{ name: "big", text: "x".repeat(65_537) }]]) {
+    assert.equal(await remote.apply(changes).catch(failure), await agent.apply(changes).catch(failure));
+  }
+  await assert.rejects(remote.names("").next(), { code: "unimplemented" });
+});
+
+test("the environment names the agents, and without the verifier they are refused", limit, async (t) => {
+  const [profile, agents] = [await enrolled(), `${(await serve(t)).address},${(await serve(t)).address}`];
+  const source = `
+    import { Agent } from "./dist/agent.js";
+    console.log(await new Agent(${JSON.stringify(socket)}).get(["no library"]));
+    const remote = new Agent();
+    await Promise.all(Array.from({ length: 400 }, () => remote.apply([{ name: "counted", add: 1n }])));
+    console.log(await remote.update({ shared: ["counted"] }, (grant) => grant.proof() && grant.text("counted")));`;
+  const env = { ...process.env, LOCKLEDGER_PROFILE: profile, LOCKLEDGER_AGENTS: agents };
+  const runIn = (cwd: string) => promisify(execFile)("node", ["--input-type=module", "-e", source], { env, cwd });
+  assert.equal((await runIn(".")).stdout, "[ undefined ]\n400\n");
+  const alone = fresh();
+  for (const name of ["dist", "package.json"]) {
+    cpSync(name, join(alone, name), { recursive: true });
+  }
+  await assert.rejects(runIn(alone), { stdout: "[ undefined ]\n", stderr: /needs the package lockledger-verifier/ });
+});
+
+test("a grant's proof verifies offline", limit, async (t) => {
+  const [profile, names] = [await enrolled(), Array.from({ length: 5 }, (_, n) => `proved/${n}`)];
+  const grant = await through(t, profile, await serve(t)).acquire({
+    exclusive: names,
+    shared: ["proved/s"],
+    once: "p",
+  });
+  const shown = () => {
+    writeFileSync(join(profile, "proof"), grant.proof());
+    return run("verify", "--cluster", join(cluster, "cluster.json"), join(profile, "proof"));
+  };
+  grant.set("proved/0", "written under proof");
+  assert.match(await shown(), /^(?!.*written under proof).*proved\/s/s);
+  await grant.commit();
+  assert.match(await shown(), /written under proof.*proved\/s/s);
+});
+
+test("an old or altered value is refused and reported", limit, async (t) => {
+  t.mock.method(process, "emitWarning", () => {});
+  const [profile, honest, first] = [await enrolled(), await serve(t), new Map<number, Buffer>()];
+  const replay: Filter = (kind, body) => first.set(kind, first.get(kind) ?? body).get(kind) as Buffer;
+  const liars = [await liar(t, unchanged, replay), await liar(t, unchanged, replacing("genuine", "altered"))] as const;
+  const read = (by: Agent) => by.update({ shared: ["lied about"] }, (grant) => grant.text("lied about"), 0);
+  await put({ "lied about": "stale" });
+  await through(t, profile, liars[0]).get(["lied about"]);
+  await read(through(t, profile, liars[0]));
+  await put({ "lied about": "genuine" });
+  for (const one of liars) {
+    await assert.rejects(through(t, profile, one).get(["lied about"]), { code: "unavailable" });
+    await assertReported(profile);
+    assert.equal(await read(through(t, profile, one, honest)), "genuine");
+    await assertReported(profile);
+  }
+});
+
+test("a write that was altered is unknown", limit, async (t) => {
+  t.mock.method(process, "emitWarning", () => {});
+  const profile = await enrolled();
+  const remote = through(t, profile, await liar(t, replacing("ten", "six")));
+  await assert.rejects(remote.apply([{ name: "swapped", text: "ten" }]), { code: "unknown" });
+  await assertReported(profile);
+  const update = remote.update({ exclusive: ["swapped"] }, (grant) => grant.set("swapped", "ten"));
+  await assert.rejects(update, { code: "unknown" });
+  await assertReported(profile);
+});
+
+test("no ending of a job is believed without a proof", limit, async (t) => {
+  const profile = await enrolled();
+  const refused = ["condition", "called-off", "job-failed", "busy"].map((reason): [number, string] => [9, reason]);
+  const endings: [number, string][] = [[6, ""], [4, "too-old"], [14, "stopping"], ...refused];
+  for (const [n, [code, reason]] of endings.entries()) {
+    const locking = through(t, profile, await liar(t, unchanged, refusing(kinds.Acquire, code, reason)));
+    const update = locking.update({ shared: ["hearsay"], once: `hearsay ${n}` }, () => assert.fail("it has run"), 0);
+    await assert.rejects(update, { code: "unavailable" });
+    const applying = through(t, profile, await liar(t, unchanged, refusing(kinds.Apply, code, reason)));
+    await assert.rejects(applying.apply([{ name: "denied", add: 1n }]), { code: "unknown" });
+    assert.deepEqual(await agent.get(["denied"]), [`${n + 1}`]);
+  }
+});
+
+test("a move repeats a write only if it has an id", limit, async (t) => {
+  const [profile, honest] = [await enrolled(), await serve(t)];
+  for (const [code, id] of Object.entries({ unknown: undefined, already_exists: "moved" })) {
+    const cutting = await liar(t, unchanged, (kind, body) => (kind === kinds.Apply ? "cut" : body));
+    await assert.rejects(through(t, profile, cutting, honest).apply([{ name: "moved", add: 1n }], id), { code });
+  }
+  assert.deepEqual(await agent.get(["moved"]), ["2"]);
+});
+
+test("a worker leaves an agent that dies, hangs or stops", limit, async (t) => {
+  const [profile, honest] = [await enrolled(), await serve(t)];
+  for (const [n, how] of (["SIGKILL", "SIGSTOP", "SIGTERM"] as const).entries()) {
+    const first = await serve(t);
+    const remote = through(t, profile, first, honest);
+    const grant = await remote.acquire({ exclusive: [`left behind/${n}`] });
+    const lost = once(grant.lost, "abort");
+    first.server.kill(how);
+    await sleep(100); // or the write may leave before the signal has arrived
+    assert.equal((await remote.apply([{ name: "goes on", add: 1n }], undefined, 0)).get("goes on"), `${n + 1}`);
+    await lost;
+    await assert.rejects(grant.commit(), { code: "aborted" });
+  }
+});
+
+test("only a client of this cluster passes for an agent", limit, async (t) => {
+  const [profile, other] = [await enrolled(), join(fresh(), "c")];
+  await stop(await start(binary, "up", "--dir", other, "--witnesses", "3"), "SIGTERM");
+  for (const poser of [join(other, "worker"), join(cluster, "coordinator-0"), await enrolled("gateway")]) {
+    const front = await liar(t, unchanged, unchanged, poser);
+    const apply = through(t, profile, front).apply([{ name: "posed", add: 1n }], undefined, 0);
+    await assert.rejects(apply, { code: "unavailable", message: /certificate/ });
+    assert.ok(front.calls.every((kind) => kind === kinds.Hello || kind === kinds.HandOver));
+  }
+  cpSync(join(cluster, "cluster.json"), join(other, "worker/cluster.json"));
+  await assert.rejects(through(t, join(other, "worker"), await serve(t)).get(["posed"]), { code: "permission_denied" });
+});
+
+test("a worker follows changes of the cluster, and remembers them", limit, async (t) => {
+  const home = join(fresh(), "c");
+  const up = await start(binary, "up", "--dir", home, "--witnesses", "3", "--shards", "2");
+  t.after(() => stop(up, "SIGTERM"));
+  const [owner, successor] = [join(home, "owner"), join(home, "owner-2")];
+  const [awake, asleep] = [await enrolled("worker", owner), await enrolled("worker", owner)];
+  const names = Array.from({ length: 8 }, (_, n) => `changing/${n}`);
+
+  async function change(next: string, ...flags: string[]): Promise<void> {
+    const order = join(fresh(), "change");
+    await run("members", "change", "--owner", owner, "--out", order, ...flags);
+    await run("members", "submit", "--profile", join(home, "operator"), join(order, "order.json"));
+    await run("members", "record", "--owner", next, join(home, "operator/cluster.json"));
+  }
+
+  const grant = await through(t, awake, await serve(t, await enrolled("worker", owner))).acquire({ exclusive: names });
+  await change(owner, "--retention", "24h");
+  for (const name of names) {
+    grant.set(name, "1");
+  }
+  await grant.commit();
+  await run("keygen", "--dir", successor);
+  await change(successor, "--new-owner", successor);
+  const newcomer = await serve(t, await enrolled("worker", successor));
+  assert.deepEqual(await through(t, asleep, newcomer).get(names), Array(8).fill("1"));
+  assert.deepEqual([openProfile(asleep).setIn(0), openProfile(asleep).setIn(1)], [3, 3]);
+});
