@@ -75,7 +75,8 @@ class Front:
         self.address, self._closed = f"127.0.0.1:{listener.getsockname()[1]}", threading.Event()
 
         async def copy(source: asyncio.StreamReader, sink: asyncio.StreamWriter) -> None:
-            with contextlib.closing(sink), contextlib.suppress(OSError):
+            with contextlib.ExitStack() as ending, contextlib.suppress(OSError):
+                ending.callback(sink.transport.abort)
                 while data := await source.read(1 << 16):
                     sink.write(data)
 
@@ -83,7 +84,6 @@ class Front:
             with contextlib.suppress(asyncio.CancelledError):
                 answers, calls = await asyncio.open_unix_connection(path)
                 await asyncio.gather(copy(reader, calls), copy(answers, writer))
-            writer.transport.abort()
 
         async def serve() -> None:
             server = await asyncio.start_server(pass_on, sock=listener, ssl=tls)
