@@ -19,7 +19,6 @@ var ErrOverloaded = fmt.Errorf("lockledger: too many calls wait for this one to 
 
 const (
 	// The collector scans every waiting goroutine. So with more unsent requests than this in one process, a call may wait for only a share of its time.
-	manyUnsent  = 16 << 10
 	shareOfTime = 4
 	// A line's pace is that of about this long. A shorter memory would admit calls in waves.
 	paceMemory = time.Second
@@ -38,8 +37,9 @@ type door struct {
 	closed    atomic.Bool // the last read was refused
 	shedsUpTo atomic.Int64
 	refused   atomic.Uint64
+	excess    atomic.Int64  // its part of Config.Unsent
 	at        time.Duration // the last turn
-	unsent    int           // its part of Config.Unsent
+	backlog   int           // how many unsent requests an outage or a burst has left, which are no excess
 }
 
 // fullFor reports whether the window has been full for so long.
@@ -60,9 +60,9 @@ type line struct {
 
 // tooLong reports whether a new request would wait for longer than it may. That is only an estimate,
 // so the oldest must bear it out, and the line always has enough to fill the window again.
-func (l *line) tooLong(now, mayWait time.Duration) bool {
+func (l *line) tooLong(now, mayWait time.Duration, many bool) bool {
 	length, window := l.length.Load(), l.window.Load()
-	return length >= window && time.Duration(length*l.each.Load()) > mayWait && now-time.Duration(l.since.Load()) > mayWait/2
+	return length >= window && time.Duration(length*l.each.Load()) > mayWait && (many || now-time.Duration(l.since.Load()) > mayWait/2)
 }
 
 // Admit reports whether a new call may submit its request. Any goroutine may call it. If not, the caller
@@ -70,34 +70,39 @@ func (l *line) tooLong(now, mayWait time.Duration) bool {
 func (s *Session) Admit(op *Op, now, deadline time.Duration) (pause time.Duration, admitted bool) {
 	d := &s.outbox.door
 	round := time.Duration(d.round.Load())
-	if round == 0 || deadline == 0 || deadline-now < brief {
+	if round == 0 || deadline == 0 {
 		return 0, true
 	}
-	mayWait := deadline - now - roundsPerJob*round
-	if s.Unsent.Load() > manyUnsent && d.fullFor((deadline-now)/shareOfTime/2, now) { // as the oldest must in tooLong
-		mayWait /= shareOfTime
-	} else if deadline-now > time.Duration(d.shedsUpTo.Load()) {
-		return 0, true
-	}
-	refuse := d.lines[reads].tooLong(now, mayWait)
-	if op.Exclusive() {
-		// Writes pass reads and cost several times as much, so they would take all the capacity unless they are refused as often.
-		refuse = refuse && d.closed.Load() && d.passing.Load() || d.lines[writes].tooLong(now, mayWait)
-	} else {
-		d.closed.Store(refuse)
-	}
-	if refuse {
+	if d.refuses(op, now, deadline-now, round, s.Unsent.Load() > manyUnsent) {
 		d.refused.Add(1)
 		return round, false
 	}
 	d.lines[op.class()].length.Add(1)
+	d.excess.Add(1)
+	s.Unsent.Add(1)
 	return 0, true
+}
+
+func (d *door) refuses(op *Op, now, has, round time.Duration, many bool) bool {
+	mayWait := has - roundsPerJob*round
+	if many {
+		mayWait /= shareOfTime
+	} else if has > time.Duration(d.shedsUpTo.Load()) {
+		return false
+	}
+	refuse := d.lines[reads].tooLong(now, mayWait, many)
+	if op.Exclusive() {
+		// Writes pass reads and cost several times as much, so they would take all the capacity unless they are refused as often.
+		return refuse && d.closed.Load() && d.passing.Load() || d.lines[writes].tooLong(now, mayWait, many)
+	}
+	d.closed.Store(refuse)
+	return refuse
 }
 
 // noteSaturation is given each round, after the window.
 func (o *outbox) noteSaturation(round, now time.Duration) {
 	if o.door.fullSince.Load() == 0 {
-		o.silence = silence{answered: now}
+		o.silence, o.door.backlog = silence{answered: now}, o.waiting()
 	}
 	o.silence.end(now)
 	o.saturated = o.window.queues(min(round, o.pacer.Round())) && (o.saturated || o.crowded && o.window.late)
@@ -137,7 +142,7 @@ func (s *Session) gaveUp(r *Request) {
 	if r.Rounds != nil && r.Rounds.Began != 0 {
 		waited = s.now - r.Rounds.Began
 	}
-	if r.made != 0 && s.outbox.door.fullFor(waited, s.now) && !s.outbox.silence.explains(waited, s.now) {
+	if r.made != 0 && waited >= brief && s.outbox.door.fullFor(waited, s.now) && !s.outbox.silence.explains(waited, s.now) {
 		s.noteUnsent()
 		s.outbox.shedding.upTo = max(s.outbox.shedding.upTo, waited+waited/4)
 	} else {
@@ -165,7 +170,11 @@ func (s *Session) stepDoor() {
 	if idle {
 		d.fullSince.Store(0)
 	}
-	if s.closed || s.Stalled() || idle {
+	outage := s.Stalled() && !s.sheds()
+	if d.backlog = min(d.backlog, o.waiting()); outage {
+		d.backlog = o.waiting()
+	}
+	if s.closed || outage || idle {
 		o.saturated = false
 	}
 	if !o.saturated {
@@ -175,7 +184,6 @@ func (s *Session) stepDoor() {
 		}
 		return
 	}
-	s.countUnsent(len(o.requests[reads]) + len(o.requests[writes]))
 	passed := float64(s.now - d.at)
 	kept := math.Exp(-passed / float64(paceMemory))
 	d.at = s.now
@@ -198,15 +206,21 @@ func (s *Session) stepDoor() {
 	if !s.sheds() {
 		o.shedding.upTo = 0
 	}
-	d.shedsUpTo.Store(int64(o.shedding.upTo))
+	s.countUnsent(max(o.waiting()-d.backlog, 0))
+	if s.Stalled() {
+		d.shedsUpTo.Store(0)
+	} else {
+		d.shedsUpTo.Store(int64(o.shedding.upTo))
+	}
 	d.passing.Store(s.open[writes]+len(o.requests[writes]) > 0 && o.readIsFirst())
 	d.round.Store(int64(o.pacer.Round()))
 }
 
 func (s *Session) countUnsent(n int) {
-	s.Unsent.Add(int64(n - s.outbox.door.unsent))
-	s.outbox.door.unsent = n
+	s.Unsent.Add(int64(n) - s.outbox.door.excess.Swap(int64(n)))
 }
+
+func (o *outbox) waiting() int { return len(o.requests[reads]) + len(o.requests[writes]) }
 
 // shed notes a call that is refused. To an audit it is one that has given up unsent.
 func (s *Session) shed() {
