@@ -19,7 +19,6 @@ var ErrOverloaded = fmt.Errorf("lockledger: too many calls wait for this one to 
 
 const (
 	// The collector scans every waiting goroutine. So with more unsent requests than this in one process, a call may wait for only a share of its time.
-	shareOfTime = 4
 	// A line's pace is that of about this long. A shorter memory would admit calls in waves.
 	paceMemory = time.Second
 	// A session goes on refusing until no call has failed for this long.
@@ -102,7 +101,9 @@ func (d *door) refuses(op *Op, now, has, round time.Duration, many bool) bool {
 // noteSaturation is given each round, after the window.
 func (o *outbox) noteSaturation(round, now time.Duration) {
 	if o.door.fullSince.Load() == 0 {
-		o.silence, o.door.backlog = silence{answered: now}, o.waiting()
+		if o.silence = (silence{answered: now}); o.door.round.Load() == 0 {
+			o.door.backlog = o.waiting()
+		}
 	}
 	o.silence.end(now)
 	o.saturated = o.window.queues(min(round, o.pacer.Round())) && (o.saturated || o.crowded && o.window.late)
@@ -177,7 +178,7 @@ func (s *Session) stepDoor() {
 	if s.closed || outage || idle {
 		o.saturated = false
 	}
-	if !o.saturated {
+	if !o.saturated && (!s.sheds() || s.closed || idle) {
 		if d.round.Load() != 0 {
 			d.round.Store(0)
 			s.countUnsent(0)
