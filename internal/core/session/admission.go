@@ -178,7 +178,7 @@ func (s *Session) stepDoor() {
 	if s.closed || outage || idle {
 		o.saturated = false
 	}
-	if !o.saturated && (!s.sheds() || s.closed || idle) {
+	if !o.saturated && (!s.sheds() || s.closed || idle || trialSticky == 0 || trialSticky == 2 && d.fullSince.Load() == 0) {
 		if d.round.Load() != 0 {
 			d.round.Store(0)
 			s.countUnsent(0)
@@ -197,10 +197,10 @@ func (s *Session) stepDoor() {
 			since = (*queue)[0].called
 		}
 		l.length.Store(int64(len(*queue) - max(s.room(class), 0)))
-		l.window.Store(int64(o.window.of(class)))
+		l.window.Store(int64(o.perRound(class)))
 		l.since.Store(int64(since))
 		if l.framed, l.span = l.framed*kept, l.span*kept+passed; d.round.Load() == 0 {
-			l.framed, l.span = float64(o.window.of(class)), float64(o.pacer.Round())
+			l.framed, l.span = float64(o.perRound(class)), float64(o.pacer.Round())
 		}
 		l.each.Store(int64(l.span / max(l.framed, 1)))
 	}
@@ -221,10 +221,24 @@ func (s *Session) countUnsent(n int) {
 	s.Unsent.Add(int64(n) - s.outbox.door.excess.Swap(int64(n)))
 }
 
+// perRound is how many requests of a class can be in flight, by the window and the credit.
+func (o *outbox) perRound(class int) int {
+	most := o.window.of(class)
+	if r := o.nextWrite(); class == writes && r != nil && o.credit.price(r) > 0 {
+		return min(most, max(o.credit.limit/o.credit.price(r), 1))
+	}
+	return most
+}
+
 func (o *outbox) waiting() int { return len(o.requests[reads]) + len(o.requests[writes]) }
 
 // shed notes a call that is refused. To an audit it is one that has given up unsent.
 func (s *Session) shed() {
 	s.noteUnsent()
 	s.outbox.window.shed(s.outbox.pacer.Path())
+}
+
+func (s *Session) tooLongForCalls(round time.Duration) bool {
+	upTo := s.outbox.shedding.upTo
+	return s.sheds() && upTo != 0 && upTo < roundsPerJob*round
 }
