@@ -1,12 +1,14 @@
 package sim_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
@@ -20,7 +22,8 @@ type surge struct {
 	jobs     int
 	value    string        // of each write
 	deadline time.Duration // of each job that is offered
-	written  int           // writes that have succeeded
+	// Jobs so far: those that have succeeded, the writes among them, and those that their client has refused.
+	served, written, refused int
 }
 
 func newSurge(t *testing.T, clients, bandwidth int) *surge {
@@ -55,9 +58,8 @@ func (s *surge) job(c *sim.Client, writes bool, limit time.Duration, done func(o
 		switch {
 		case over:
 		case call.Ended:
-			if over = true; writes && call.Err == nil {
-				s.written++
-			}
+			over = true
+			s.count(writes, call.Err)
 			done(call.Err == nil)
 		case call.Lost:
 		case writes:
@@ -76,19 +78,26 @@ func (s *surge) job(c *sim.Client, writes bool, limit time.Duration, done func(o
 	})
 }
 
+func (s *surge) count(writes bool, err error) {
+	if errors.Is(err, session.ErrOverloaded) {
+		s.refused++
+	} else if err == nil {
+		if s.served++; writes {
+			s.written++
+		}
+	}
+}
+
 func (s *surge) mixedJob(limit time.Duration, done func(ok bool)) {
 	s.job(s.clients[s.jobs/10%len(s.clients)], s.jobs%10 == 0, limit, done)
 }
 
-// capacity is the jobs a second that patient workers get, once warm.
-func (s *surge) capacity(workers int) (jobs int) {
-	from := s.Now() + time.Second
+// warm has patient workers fill the links for two seconds, so that the clients are like those of a busy day.
+func (s *surge) warm(workers int) {
+	until := s.Now() + 2*time.Second
 	var next func(bool)
-	next = func(ok bool) {
-		if s.Now() < from+time.Second {
-			if ok && s.Now() >= from {
-				jobs++
-			}
+	next = func(bool) {
+		if s.Now() < until {
 			s.mixedJob(3*time.Second, next)
 		}
 	}
@@ -96,7 +105,7 @@ func (s *surge) capacity(workers int) (jobs int) {
 		next(false)
 	}
 	s.Run(3 * time.Second)
-	return jobs
+	s.served, s.written, s.refused = 0, 0, 0
 }
 
 // offer starts so many jobs in each of several periods, and counts those of each that succeed. The last are still under way when it returns.
@@ -129,57 +138,71 @@ func (s *surge) accusations() (n int) {
 	return n
 }
 
-// These are the targets of the scenario overload, whose rates and times on real processes depend on the machine.
-func TestOverloadKeepsItsGoodputAndEnds(t *testing.T) {
-	t.Parallel()
-	s := newSurge(t, 16, 500_000)
-	capacity := max(s.capacity(250), s.capacity(1000))
-	const tick = time.Second / 2
-	light := capacity * 3 / 20 // in a tick
-	normal := func(ticks []int) bool { return 100*slices.Min(ticks) >= 99*light }
-	before := s.offer(light, tick, 4)
-	if s.Run(tick); light == 0 || !normal(before) || s.lost()+s.accusations() > 0 {
-		t.Fatalf("with no overload, %d of %d jobs succeed, with %d lost locks and %d accusations", before, light, s.lost(), s.accusations())
+// overload is a multiple of a peak, in jobs a second. The peaks are fixed, or a change that slowed the clients would ease its own test.
+// Each is at least what 1,000 patient workers got from 0.5.0 on that test's links.
+type overload struct{ peak, times, seconds int }
+
+// bear offers the load, and checks its worst two seconds. Writes must keep their share, since shedding them all would flatter the total.
+func (s *surge) bear(t *testing.T, o overload) {
+	t.Helper()
+	during := s.offer(2*o.times*o.peak, 2*time.Second, o.seconds/2)
+	s.Run(max(s.deadline, time.Second/2))
+	jobs, writes := 100*slices.Min(during)/(2*o.peak), 100*s.written/(o.seconds*o.peak/10)
+	refused := 100 * s.refused / (o.seconds * o.times * o.peak)
+	t.Logf("%d%% of the peak succeeded, and %d%% of its writes; %d%% of the jobs were refused; %d lost locks; %d accusations",
+		jobs, writes, refused, s.lost(), s.accusations())
+	if want := map[int]int{3: 85, 10: 50}[o.times]; jobs < want || writes < min(want, 70) || s.lost()+s.accusations() > 0 {
+		t.Errorf("want %d%% and %d%%, and no lost lock or accusation", want, min(want, 70))
 	}
-	during, after := s.offer(3*2*capacity, 2*time.Second, 3), s.offer(light, tick, 6)
-	s.Run(tick)
-	goodput, recovered := 100*slices.Min(during)/(2*capacity), normal(after[4:])
-	t.Logf("%d%% of %d jobs a second; normal after 2 s: %v; %d lost locks; %d accusations", goodput, capacity, recovered, s.lost(), s.accusations())
-	if goodput < 70 || !recovered || s.lost()+s.accusations() > 0 {
-		t.Error("want 70% of the capacity, normal service after 2 s, and no lost lock or accusation")
+	if refused < 10 {
+		t.Error("that is no overload; thin the links")
 	}
 }
 
-// Here a write costs several reads, as on real processes, so at three times the capacity the writes alone would fill it.
-// They must keep their share, since shedding them all would flatter the total.
+// These are the targets of the scenario overload, whose rates and times on real processes depend on the machine.
+func TestOverloadKeepsItsGoodputAndEnds(t *testing.T) {
+	t.Parallel()
+	const tick, peak = time.Second / 2, 12_000
+	const light = peak / 10 // in a tick
+	s := newSurge(t, 16, 150_000)
+	s.warm(1000)
+	normal := func(ticks []int) bool { return 100*slices.Min(ticks) >= 99*light }
+	before := s.offer(light, tick, 4)
+	if s.Run(tick); !normal(before) || s.refused+s.lost()+s.accusations() > 0 {
+		t.Fatalf("with no overload, %d of %d jobs succeed, with %d refusals, %d lost locks and %d accusations", before, light, s.refused, s.lost(), s.accusations())
+	}
+	s.written = 0
+	s.bear(t, overload{peak, 3, 6})
+	after := s.offer(light, tick, 5)
+	if s.Run(tick); !normal(after[3:]) || s.lost()+s.accusations() > 0 {
+		t.Errorf("from half a second after it, %d of %d jobs succeed, with %d lost locks and %d accusations", after, light, s.lost(), s.accusations())
+	}
+}
+
+// Here a write costs several reads, as on real processes, so at three times the peak the writes alone would fill the links.
 func TestOverloadShedsCostlyWrites(t *testing.T) {
 	const hurried, patient = 250 * time.Millisecond, 2 * time.Second
 	for _, c := range []struct {
 		bytes, bandwidth int
 		deadline         time.Duration
-		periods          int
+		overload
 	}{
-		{400, 700_000, hurried, 2},
-		{400, 150_000, hurried, 2},
-		{1000, 500_000, hurried, 2},
-		{4000, 1_000_000, hurried, 2},
-		{16_000, 2_000_000, hurried, 2},
-		{400, 150_000, patient, 4},
-		{16_000, 600_000, patient, 4},
+		{400, 220_000, hurried, overload{13_000, 3, 4}},
+		{400, 150_000, hurried, overload{7000, 3, 4}},
+		{1000, 300_000, hurried, overload{13_500, 3, 4}},
+		{4000, 1_000_000, hurried, overload{13_500, 3, 4}},
+		{16_000, 2_000_000, hurried, overload{6500, 3, 4}},
+		{400, 150_000, patient, overload{7000, 3, 8}},
+		{16_000, 600_000, patient, overload{1700, 3, 8}},
+		{400, 150_000, hurried, overload{7000, 10, 4}},
+		{16_000, 600_000, patient, overload{1700, 10, 8}},
 	} {
-		t.Run(fmt.Sprint(c.bytes, " ", c.deadline), func(t *testing.T) {
+		t.Run(fmt.Sprint(c.bytes, " ", c.deadline, " ", c.times), func(t *testing.T) {
 			t.Parallel()
 			s := newSurge(t, 16, c.bandwidth)
 			s.value, s.deadline = strings.Repeat("x", c.bytes), c.deadline
-			inPeriod := 2 * s.capacity(1000)
-			s.written = 0
-			during := s.offer(3*inPeriod, 2*time.Second, c.periods)
-			s.Run(max(c.deadline, time.Second/2))
-			jobs, writes := 100*slices.Min(during)/inPeriod, 100*s.written/(c.periods*inPeriod/10)
-			t.Logf("%d%% of the capacity succeeded, and %d%% of its writes; %d lost locks; %d accusations", jobs, writes, s.lost(), s.accusations())
-			if min(jobs, writes) < 70 || s.lost()+s.accusations() > 0 {
-				t.Error("want 70% of both, and no lost lock or accusation")
-			}
+			s.warm(1000)
+			s.bear(t, c.overload)
 		})
 	}
 }
@@ -192,15 +215,48 @@ func TestOverloadOnVeryThinLinks(t *testing.T) {
 			t.Parallel()
 			s := seededSurge(t, seed, 16, 150_000)
 			s.value = strings.Repeat("x", 1000)
-			inPeriod := 2 * s.capacity(2000)
-			during := s.offer(3*inPeriod, 2*time.Second, 2)
-			s.Run(time.Second / 2)
-			goodput := 100 * slices.Min(during) / inPeriod
-			t.Logf("%d%% of %d jobs a second succeeded; %d lost locks; %d accusations", goodput, inPeriod/2, s.lost(), s.accusations())
-			if goodput < 70 || s.lost()+s.accusations() > 0 {
-				t.Error("want 70%, and no lost lock or accusation")
-			}
+			s.warm(2000)
+			s.bear(t, overload{9000, 3, 4})
 		})
+	}
+}
+
+// Each waiting call costs its process a goroutine, whose stack the collector scans.
+func TestAnOverloadWithLongDeadlinesPilesUpFewCalls(t *testing.T) {
+	t.Parallel()
+	const peak = 10_000
+	s := newSurge(t, 1, 600_000)
+	s.deadline = 5 * time.Second
+	var open, most int
+	for range 3 * 10 * peak {
+		open++
+		s.mixedJob(s.deadline, func(bool) { open-- })
+		s.Run(time.Second / (10 * peak))
+		most = max(most, open)
+	}
+	t.Logf("%d jobs at most were open; %d were served and %d refused", most, s.served, s.refused)
+	if most > 32<<10 || s.served < 3*peak*85/100 || s.refused == 0 || s.lost() > 0 {
+		t.Errorf("want up to 32,768 open, the peak served, some refused, and no lost lock; %d are lost", s.lost())
+	}
+}
+
+// The clients' windows must not close, since the witness's pauses are no queue.
+func TestALightLoadIsServedBehindAWitnessThatStutters(t *testing.T) {
+	t.Parallel()
+	const rate, period, pause = 10_000, 200 * time.Millisecond, 150 * time.Millisecond
+	for _, deadline := range []time.Duration{250 * time.Millisecond, time.Minute} {
+		s := newSurge(t, 2, 4_000_000)
+		s.Latency, s.deadline = 2*time.Millisecond, deadline
+		s.Witnesses[1].Pause()
+		s.Run(time.Second)
+		for at := time.Duration(0); at < 4*time.Second; at += period {
+			s.After(at, s.Witnesses[2].Pause)
+			s.After(at+pause, s.Witnesses[2].Resume)
+		}
+		served := s.offer(rate, time.Second, 3)
+		if s.Run(period); 100*slices.Min(served) < 95*rate || s.refused+s.lost() > 0 {
+			t.Errorf("with %v each, %d of %d jobs a second are served, %d refused and %d locks lost", deadline, served, rate, s.refused, s.lost())
+		}
 	}
 }
 
