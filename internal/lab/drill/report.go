@@ -54,10 +54,12 @@ type Report struct {
 	Missed   []string       `json:"missed,omitempty"`
 	Errors   map[string]int `json:"errors,omitempty"`
 	Overload *Overload      `json:"overload,omitempty"`
-	Phases   []Phase        `json:"phases,omitempty"`
-	Events   []string       `json:"events"`
+	// BehindStutter is the share of jobs that succeeded in time behind a witness that stuttered.
+	BehindStutter *float64 `json:"succeeded_behind_stutter,omitempty"`
+	Phases        []Phase  `json:"phases,omitempty"`
+	Events        []string `json:"events"`
 
-	// lossless is set if no lock may be lost in the whole drill, and no call fail but in an overload.
+	// lossless is set if no lock may be lost in the whole drill, and no call fail but those of a surge.
 	lossless bool
 }
 
@@ -128,7 +130,7 @@ func (r *Report) fail(format string, args ...any) {
 // judgeLosses goes by the whole drill, since a holder may learn of its loss long after the phase that caused it.
 func (r *Report) judgeLosses() {
 	failed := r.FailedCalls
-	if r.Overload != nil {
+	if r.Overload != nil || r.BehindStutter != nil { // their jobs have deadlines, and a target for how many meet those
 		failed = 0
 	}
 	if failed+r.LostLocks > 0 {
@@ -159,7 +161,8 @@ func (r *run) report(h *history.History, served history.Period) *Report {
 		Seed: r.config.Seed, Scenario: r.config.Scenario,
 		Faults: r.faults, Violations: verdict.Violations, Service: service, DisplacedWaiters: r.displaced,
 		UnknownSaved: verdict.UnknownSaved, UnknownDropped: verdict.UnknownDropped, Deletions: verdict.Deletions, Complaints: r.complaints,
-		Examples: verdict.Examples, Problems: r.problems, Errors: r.load.Errors(), Events: r.events, Overload: r.overload, lossless: r.lossless,
+		Examples: verdict.Examples, Problems: r.problems, Errors: r.load.Errors(), Events: r.events, Overload: r.overload,
+		BehindStutter: r.behindStutter, lossless: r.lossless,
 	}
 	if len(h.Outages) == 0 {
 		report.Unchecked = append(report.Unchecked, history.NoQuorum)
@@ -187,6 +190,9 @@ func (r *Report) judge() {
 	}
 	if r.Overload != nil {
 		r.Overload.judge(r)
+	}
+	if share := r.BehindStutter; share != nil && *share < leastBehindStutter {
+		r.miss("stutter: %.0f%% of the jobs succeeded in time; the target is %.0f%%", 100**share, 100*leastBehindStutter)
 	}
 }
 
@@ -243,6 +249,9 @@ func (r *Report) Print(w io.Writer) {
 	fmt.Fprintf(w, "unknown outcomes: %d proved saved, %d not; deletions: %d; findings and reports: %d\n", r.UnknownSaved, r.UnknownDropped, r.Deletions, r.Complaints)
 	if r.Overload != nil {
 		fmt.Fprintln(w, r.Overload)
+	}
+	if r.BehindStutter != nil {
+		fmt.Fprintf(w, "%.0f%% of the jobs succeeded in time behind the witness that stuttered\n", 100**r.BehindStutter)
 	}
 	for _, text := range slices.Sorted(maps.Keys(r.Errors)) {
 		fmt.Fprintf(w, "%d calls returned: %s\n", r.Errors[text], text)

@@ -22,15 +22,16 @@ type run struct {
 
 	rig
 
-	cheats     []string // coordinators that have been told to
-	faults     int
-	displaced  int
-	complaints int
-	lossless   bool
-	phases     []Phase
-	overload   *Overload
-	events     []string
-	problems   []string
+	cheats        []string // coordinators that have been told to
+	faults        int
+	displaced     int
+	complaints    int
+	lossless      bool
+	phases        []Phase
+	overload      *Overload
+	behindStutter *float64
+	events        []string
+	problems      []string
 }
 
 func newRun(ctx context.Context, config Config) *run {

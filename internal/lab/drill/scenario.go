@@ -46,6 +46,7 @@ var scenarios = map[string]scenario{
 	"kill-witnesses":             {play: failWitnesses((*run).kill)},
 	"hang-witnesses":             {play: failWitnesses((*run).pause)},
 	"slow-witness":               {play: slowWitness},
+	"stutter-witness":            {play: stutterWitness, crowded: true},
 	"kill-coordinator":           {play: failLeader((*run).kill, killedLeadGap, false)},
 	"hang-coordinator":           {play: failLeader((*run).pause, hungLeadGap, false)},
 	"kill-coordinator-degraded":  {play: failLeader((*run).kill, killedLeadGap, true)},
