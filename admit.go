@@ -9,34 +9,13 @@ import (
 )
 
 // unsent is one count for all clients, since their callers share the process's cores.
-var unsent, sleeping atomic.Int64
+var unsent atomic.Int64
 
 // admit refuses a call that the key may not make, or that the client is too far behind to finish.
 func (g *Grant) admit(ctx context.Context) error {
 	pause, err := g.admission(ctx)
-	if pause == 0 {
-		return err
-	}
-	switch session.TrialPause {
-	case 1:
-		if sleeping.Add(1) <= 32<<10 {
-			time.Sleep(min(pause, 50*time.Millisecond))
-		}
-		sleeping.Add(-1)
-		return err
-	case 2:
-		if sleeping.Add(1) <= 256 {
-			time.Sleep(min(pause, 50*time.Millisecond))
-		}
-		sleeping.Add(-1)
-		return err
-	}
-	select {
-	case <-time.After(pause):
-		return err
-	case <-ctx.Done():
-		return ended(ctx)
-	}
+	time.Sleep(pause) // a timer and a select would double the cost of a refusal
+	return err
 }
 
 // admission is admit, but returns how long its caller should wait before it gives the refusal.

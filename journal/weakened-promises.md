@@ -14,7 +14,7 @@ The verdicts come from reading the manual, the help texts and the bugs' pages. T
 |---|---|
 | `Update` runs its function under its locks, on checked values. | Kept, unless the client asks for early commits: [update-runs-unlocked](bugs/update-runs-unlocked.md). |
 | Wrong clocks cannot have an undated job paid twice. | Kept, since such ids stay for good: [racing-clocks-pay-undated-twice](bugs/racing-clocks-pay-undated-twice.md). |
-| A leader can hold a large write only briefly. | Open: [slow-reader-stalls-ten-seconds](bugs/slow-reader-stalls-ten-seconds.md), [credit-lets-reads-pass-writes](bugs/credit-lets-reads-pass-writes.md). |
+| A leader can hold a large write only briefly. | Open: [slow-reader-stalls-ten-seconds](bugs/slow-reader-stalls-ten-seconds.md). Fixed since: [credit-lets-reads-pass-writes](bugs/credit-lets-reads-pass-writes.md). |
 | Version 0 means that a name was never written. | Kept for every version that a read gives. `IfVersion(0)` on a long-deleted name is a limit, since [remembering each deletion](deleted-records.md) takes unbounded room. |
 | Only its client acts in a session. | Kept: [gateway-locks-in-workers-name](bugs/gateway-locks-in-workers-name.md), [altered-gateway-keeps-dead-holders-lock](bugs/altered-gateway-keeps-dead-holders-lock.md). A revoked gateway ends no session any more. That a worker's only route can delay or drop its frames is a limit. |
 | A wrapper saves all of a job or none. | Restored, with `keep`: [wrapper-saves-half-a-job](bugs/wrapper-saves-half-a-job.md). Spending the id on a result that cannot be saved ended a worse bug, [refused-result-pays-twice](bugs/refused-result-pays-twice.md). |

@@ -52,7 +52,7 @@ func (r *Request) trails() bool { return r.isPin() && r.closing == wire.Commit &
 
 // asked returns the writes with which the worker has let the request end, if it has.
 func (r *Request) asked() ([]wire.Write, bool) {
-	if r.Job != nil {
+	if r.applies() {
 		return r.Job.Writes, r.allHeld()
 	} else if r.Op.Verb == wire.Get {
 		return nil, r.allHeld()

@@ -11,34 +11,40 @@ import (
 // This file refuses the calls that an overloaded session could not finish, before they cost anything. Left to wait for their
 // deadlines, they would take the process's memory and cores from the calls that can finish, and from the renewals.
 //
-// No call is refused until one with about as much time has given up unsent, or the process has very many unsent. So a mere pause or burst fails no call.
-// Either counts only once answers have left the window full. An outage has no answers, so the calls that pile up in one start no refusals.
+// No call is refused until one with about as much time has given up unsent, or the process's unsent calls have grown very many. So a mere pause fails no call.
+// Either counts only while answers keep coming. An outage has no answers, so the calls that pile up in one start no refusals.
 
 // ErrOverloaded ends a call that has not been sent, before its deadline.
 var ErrOverloaded = fmt.Errorf("lockledger: too many calls wait for this one to finish in time (%w)", context.DeadlineExceeded)
 
 const (
-	// The collector scans every waiting goroutine. So with more unsent requests than this in one process, a call may wait for only a share of its time.
+	// Waiting calls take memory, which the collector scans. So once a process has gained more unsent requests than this, a call may wait for only a share of its time.
+	manyUnsent  = 16 << 10
+	shareOfTime = 4
 	// A line's pace is that of about this long. A shorter memory would admit calls in waves.
 	paceMemory = time.Second
 	// A session goes on refusing until no call has failed for this long.
 	shedsFor = time.Second
-	// A call with less time is never refused. Such calls give up unsent at any load, and end too soon to pile up.
+	// A call with less time starts no refusals, since such calls give up unsent at any load.
 	brief = 50 * time.Millisecond
+	// A job cannot do with less time than this many rounds: its own two, and as long for its wait and their jitter.
+	leastRounds = 4
+	// A refusal takes a round, but no longer than this. Or a starved process would keep ever more refused callers as its rounds grew.
+	longestRefusing = 50 * time.Millisecond
 )
 
 // door is the outbox as callers see it. It has no lock, since a starved caller could keep that from the session.
 type door struct {
-	round     atomic.Int64 // zero unless the session is saturated
-	fullSince atomic.Int64 // every answer since has found requests waiting for the window; zero if the last has not
+	round     atomic.Int64 // zero unless the session is saturated or refusing
+	fullSince atomic.Int64 // every answer since has found requests waiting for the window, or commits for credit; zero if the last has not
 	lines     [2]line
 	passing   atomic.Bool // a write is under way, and an earlier read is unsent
 	closed    atomic.Bool // the last read was refused
 	shedsUpTo atomic.Int64
 	refused   atomic.Uint64
-	excess    atomic.Int64  // its part of Config.Unsent
+	gained    atomic.Int64  // unsent requests beyond the backlog, which are its part of Config.Unsent
 	at        time.Duration // the last turn
-	backlog   int           // how many unsent requests an outage or a burst has left, which are no excess
+	backlog   int           // the fewest that have been unsent since answers began to find the window full
 }
 
 // fullFor reports whether the window has been full for so long.
@@ -57,15 +63,15 @@ type line struct {
 	framed, span float64
 }
 
-// tooLong reports whether a new request would wait for longer than it may. That is only an estimate,
-// so the oldest must bear it out, and the line always has enough to fill the window again.
+// tooLong reports whether a new request would wait for longer than it may. That is only an estimate, so the oldest
+// must bear it out, unless the process has too many to wait for that. The line always has enough to fill the window again.
 func (l *line) tooLong(now, mayWait time.Duration, many bool) bool {
 	length, window := l.length.Load(), l.window.Load()
 	return length >= window && time.Duration(length*l.each.Load()) > mayWait && (many || now-time.Duration(l.since.Load()) > mayWait/2)
 }
 
 // Admit reports whether a new call may submit its request. Any goroutine may call it. If not, the caller
-// should wait for pause before it gives ErrOverloaded, so that a loop asks no faster than if it were served.
+// should wait for pause before it gives ErrOverloaded, so that a loop cannot spin on refusals.
 func (s *Session) Admit(op *Op, now, deadline time.Duration) (pause time.Duration, admitted bool) {
 	d := &s.outbox.door
 	round := time.Duration(d.round.Load())
@@ -74,14 +80,15 @@ func (s *Session) Admit(op *Op, now, deadline time.Duration) (pause time.Duratio
 	}
 	if d.refuses(op, now, deadline-now, round, s.Unsent.Load() > manyUnsent) {
 		d.refused.Add(1)
-		return round, false
+		return max(min(round, longestRefusing, deadline-now), 1), false
 	}
 	d.lines[op.class()].length.Add(1)
-	d.excess.Add(1)
+	d.gained.Add(1)
 	s.Unsent.Add(1)
 	return 0, true
 }
 
+// refuses is given the time that a call has, and whether the process has gained very many unsent.
 func (d *door) refuses(op *Op, now, has, round time.Duration, many bool) bool {
 	mayWait := has - roundsPerJob*round
 	if many {
@@ -99,18 +106,21 @@ func (d *door) refuses(op *Op, now, has, round time.Duration, many bool) bool {
 }
 
 // noteSaturation is given each round, after the window.
-func (o *outbox) noteSaturation(round, now time.Duration) {
-	if o.door.fullSince.Load() == 0 {
-		if o.silence = (silence{answered: now}); o.door.round.Load() == 0 {
-			o.door.backlog = o.waiting()
+func (s *Session) noteSaturation(round time.Duration) {
+	o := &s.outbox
+	d := &o.door
+	if d.fullSince.Load() == 0 {
+		o.silence = silence{answered: s.now}
+		if d.round.Load() == 0 {
+			d.backlog = o.waiting()
 		}
 	}
-	o.silence.end(now)
-	o.saturated = o.window.queues(min(round, o.pacer.Round())) && (o.saturated || o.crowded && o.window.late)
-	if o.crowded {
-		o.door.fullSince.CompareAndSwap(0, int64(now))
+	o.silence.end(s.now)
+	o.saturated = s.rounds.queues(min(round, o.pacer.Round())) && (o.saturated || o.crowded && o.window.late)
+	if o.crowded || len(o.heavy) > 0 {
+		d.fullSince.CompareAndSwap(0, int64(s.now))
 	} else {
-		o.door.fullSince.Store(0)
+		d.fullSince.Store(0)
 	}
 }
 
@@ -137,28 +147,39 @@ type shedding struct{ until, upTo time.Duration }
 
 func (s *Session) sheds() bool { return s.now < s.outbox.shedding.until }
 
-// gaveUp notes a call that has been given up before it was in a frame. That shows an overload if the window was full for all of its time, and answers kept coming.
+// failsAt reports whether calls are failing that have no time for rounds so long.
+func (s *Session) failsAt(round time.Duration) bool {
+	upTo := s.outbox.shedding.upTo
+	return s.sheds() && upTo != 0 && upTo < leastRounds*round
+}
+
+// gaveUp notes a call that has been given up before it was in a frame.
 func (s *Session) gaveUp(r *Request) {
+	s.expiredUnsent()
+	s.noteFailure(r)
+}
+
+// noteFailure is given a call whose time has run out in the outbox. That shows an overload if the window was full for all of its time, and answers kept coming.
+func (s *Session) noteFailure(r *Request) {
 	waited := r.made.until(s.now)
 	if r.Rounds != nil && r.Rounds.Began != 0 {
 		waited = s.now - r.Rounds.Began
 	}
 	if r.made != 0 && waited >= brief && s.outbox.door.fullFor(waited, s.now) && !s.outbox.silence.explains(waited, s.now) {
-		s.noteUnsent()
+		s.goOnShedding()
 		s.outbox.shedding.upTo = max(s.outbox.shedding.upTo, waited+waited/4)
-	} else {
-		s.expiredUnsent()
 	}
 }
 
-func (s *Session) noteUnsent() {
-	if s.expiredUnsent(); !s.sheds() {
+func (s *Session) goOnShedding() {
+	if !s.sheds() {
 		s.outbox.shedding.upTo = 0
 	}
 	s.outbox.shedding.until = s.now + shedsFor
 }
 
 // stepDoor shows callers the outbox as a turn leaves it. In an outage they wait, since all may be served soon after it.
+// A session that is refusing goes on through a short round or a stall, which its own starved process can cause.
 func (s *Session) stepDoor() {
 	o := &s.outbox
 	d := &o.door
@@ -175,50 +196,46 @@ func (s *Session) stepDoor() {
 	if d.backlog = min(d.backlog, o.waiting()); outage {
 		d.backlog = o.waiting()
 	}
-	if s.closed || outage || idle {
-		o.saturated = false
-	}
-	if !o.saturated && (!s.sheds() || s.closed || idle || trialSticky == 0 || trialSticky == 2 && d.fullSince.Load() == 0) {
+	open := s.closed || outage || idle
+	if o.saturated = o.saturated && !open; open || !o.saturated && !s.sheds() {
 		if d.round.Load() != 0 {
 			d.round.Store(0)
 			s.countUnsent(0)
 		}
 		return
 	}
-	passed := float64(s.now - d.at)
-	kept := math.Exp(-passed / float64(paceMemory))
-	d.at = s.now
 	for class := range o.requests {
-		l, queue, since := &d.lines[class], &o.requests[class], s.now
-		for len(*queue) > 0 && (*queue)[0].finished {
-			pop(queue)
-		}
-		if len(*queue) > 0 {
-			since = (*queue)[0].called
-		}
-		l.length.Store(int64(len(*queue) - max(s.room(class), 0)))
-		l.window.Store(int64(o.perRound(class)))
-		l.since.Store(int64(since))
-		if l.framed, l.span = l.framed*kept, l.span*kept+passed; d.round.Load() == 0 {
-			l.framed, l.span = float64(o.perRound(class)), float64(o.pacer.Round())
-		}
-		l.each.Store(int64(l.span / max(l.framed, 1)))
+		s.showLine(class)
 	}
-	if !s.sheds() {
-		o.shedding.upTo = 0
-	}
+	d.at = s.now
 	s.countUnsent(max(o.waiting()-d.backlog, 0))
-	if s.Stalled() {
-		d.shedsUpTo.Store(0)
-	} else {
+	if s.sheds() {
 		d.shedsUpTo.Store(int64(o.shedding.upTo))
+	} else {
+		d.shedsUpTo.Store(0)
 	}
 	d.passing.Store(s.open[writes]+len(o.requests[writes]) > 0 && o.readIsFirst())
 	d.round.Store(int64(o.pacer.Round()))
 }
 
-func (s *Session) countUnsent(n int) {
-	s.Unsent.Add(int64(n) - s.outbox.door.excess.Swap(int64(n)))
+func (s *Session) showLine(class int) {
+	o := &s.outbox
+	l, queue, since := &o.door.lines[class], &o.requests[class], s.now
+	for len(*queue) > 0 && (*queue)[0].finished {
+		pop(queue)
+	}
+	if len(*queue) > 0 {
+		since = (*queue)[0].called
+	}
+	l.length.Store(int64(len(*queue) - max(s.room(class), 0)))
+	l.window.Store(int64(o.perRound(class)))
+	l.since.Store(int64(since))
+	passed := float64(s.now - o.door.at)
+	kept := math.Exp(-passed / float64(paceMemory))
+	if l.framed, l.span = l.framed*kept, l.span*kept+passed; o.door.round.Load() == 0 {
+		l.framed, l.span = float64(o.perRound(class)), float64(o.pacer.Round())
+	}
+	l.each.Store(int64(l.span / max(l.framed, 1)))
 }
 
 // perRound is how many requests of a class can be in flight, by the window and the credit.
@@ -230,15 +247,15 @@ func (o *outbox) perRound(class int) int {
 	return most
 }
 
-func (o *outbox) waiting() int { return len(o.requests[reads]) + len(o.requests[writes]) }
+func (s *Session) countUnsent(n int) {
+	s.Unsent.Add(int64(n) - s.outbox.door.gained.Swap(int64(n)))
+}
 
 // shed notes a call that is refused. To an audit it is one that has given up unsent.
 func (s *Session) shed() {
-	s.noteUnsent()
-	s.outbox.window.shed(s.outbox.pacer.Path())
-}
-
-func (s *Session) tooLongForCalls(round time.Duration) bool {
-	upTo := s.outbox.shedding.upTo
-	return s.sheds() && upTo != 0 && upTo < roundsPerJob*round
+	s.expiredUnsent()
+	if !s.Stalled() || s.Unsent.Load() > manyUnsent { // or the refusals would keep each other going through an outage
+		s.goOnShedding()
+	}
+	s.rounds.base = min(s.rounds.base, s.outbox.pacer.Path()) // taking the queue for a longer path would have the rest fail too
 }

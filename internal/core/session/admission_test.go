@@ -14,19 +14,20 @@ func TestWhichCallsASaturatedSessionAdmits(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {
 		time, failing time.Duration
-		elsewhere     int64 // unsent requests of the process
-		resumed       bool  // answers have only just returned
+		elsewhere     int64 // unsent requests that the process has gained besides
+		resumed       bool  // an outage has left the 1,000
 		stalled, want bool
 	}{
 		"no call has failed":          {time: 250 * ms, want: true},
 		"more hurried ones have":      {time: 500 * ms, failing: 250 * ms, want: true},
 		"others like it have":         {time: 250 * ms, failing: 250 * ms},
-		"it is too brief to pile up":  {time: 8 * ms, failing: 10 * ms, want: true},
+		"it has even less time":       {time: 8 * ms, failing: 250 * ms},
 		"it has time enough":          {time: 2000 * ms, failing: 2000 * ms, want: true},
 		"the process has many unsent": {time: 2000 * ms, elsewhere: manyUnsent},
-		"an outage has left those":    {time: 2000 * ms, elsewhere: manyUnsent, resumed: true, want: true},
+		"an outage has left those":    {time: 2000 * ms, elsewhere: manyUnsent - 10, resumed: true, want: true},
 		"its wait is short even then": {time: time.Minute, elsewhere: manyUnsent, want: true},
-		"the cluster does not answer": {time: 250 * ms, failing: 250 * ms, elsewhere: manyUnsent, stalled: true, want: true},
+		"the cluster does not answer": {time: 250 * ms, elsewhere: manyUnsent, stalled: true, want: true},
+		"it was refusing by then":     {time: 250 * ms, failing: 250 * ms, stalled: true},
 	} {
 		s := waiting(cluster.Generate(1, 3, 1, 1))
 		o := &s.outbox
@@ -36,9 +37,11 @@ func TestWhichCallsASaturatedSessionAdmits(t *testing.T) {
 		}
 		o.door.fullSince.Store(int64(s.now + ms))
 		if s.now += 600 * ms; c.resumed {
-			o.door.fullSince.Store(int64(s.now - 60*ms))
+			o.door.backlog = 1000
 		}
-		o.window, o.saturated, o.shedding, s.open = window{size: 100}, true, shedding{s.now + shedsFor, c.failing}, [2]int{100, 1}
+		if o.window, o.saturated, s.open = (window{size: 100}), true, [2]int{100, 1}; c.failing != 0 {
+			o.shedding = shedding{s.now + shedsFor, c.failing}
+		}
 		s.Unsent.Store(c.elsewhere)
 		s.stalled.Store(c.stalled)
 		s.stepDoor()
@@ -58,6 +61,38 @@ func TestWhichCallsASaturatedSessionAdmits(t *testing.T) {
 		s.Close(func() {})
 		if s.stepDoor(); s.Unsent.Load() != c.elsewhere {
 			t.Errorf("%s: a closed session still counts as having requests unsent", name)
+		}
+	}
+}
+
+func TestOnlyACallThatHadSomeTimeStartsRefusals(t *testing.T) {
+	for had, want := range map[time.Duration]bool{8 * time.Millisecond: false, 250 * time.Millisecond: true} {
+		s := waiting(cluster.Generate(1, 3, 1, 1))
+		s.now += time.Second
+		r := &Request{Op: OpOf(lt.Acquire(0, lock.Shared, "a")), Watcher: deaf{}}
+		s.Submit(r)
+		s.dateCalls()
+		s.outbox.door.fullSince.Store(1)
+		s.now += had
+		s.outbox.silence.answered = s.now
+		if s.Release(r); s.sheds() != want {
+			t.Errorf("a call has given up unsent after %v, and the session refuses others: %v", had, s.sheds())
+		}
+	}
+}
+
+func TestRefusalsEndInAnOutageUnlessVeryManyHavePiledUp(t *testing.T) {
+	for unsent, want := range map[int64]bool{manyUnsent: false, manyUnsent + 1: true} {
+		s := waiting(cluster.Generate(1, 3, 1, 1))
+		s.goOnShedding()
+		s.Unsent.Store(unsent)
+		s.stalled.Store(true)
+		for range 10 {
+			s.now += shedsFor / 10
+			s.shed()
+		}
+		if s.sheds() != want {
+			t.Errorf("with %d unsent, the session goes on refusing: %v", unsent, s.sheds())
 		}
 	}
 }

@@ -84,7 +84,7 @@ func (s *Session) limited(m wire.Relay, rank int, flowing bool) *wire.Relay {
 	if len(m.Frames) == 0 {
 		return &m
 	}
-	if r.queue.long(s.now) {
+	if s.linkQueues() {
 		limit = tinyCopy
 	}
 	if rank == max(r.find(r.delivered), 0) && !s.behindQueue() {

@@ -14,6 +14,9 @@ import (
 //
 // Credit returns with a frame's certificate, or with a witness's word that its log has the frame. So a leader can withhold it only
 // by keeping a write out of the log, which stalls all its replies.
+//
+// Witnesses cannot protect a write that has not been sent. So one that has waited for up to longestUnplaced asks for its locks without credit,
+// which gives it its place in the queues, and only its commit waits on.
 
 const (
 	// An operation whose values are shorter than this needs no credit, since the window bounds those well enough.
@@ -45,7 +48,7 @@ func (c *credit) price(r *Request) (bytes int) {
 	case r.closing == wire.Commit && !r.finished:
 		bytes = committed(r)
 	case r.framed:
-	case r.Job != nil:
+	case r.applies():
 		for i := range r.Job.Plan.Changes {
 			bytes += len(r.Job.Plan.Changes[i].Value)
 		}
@@ -90,6 +93,35 @@ func (s *Session) affords(r *Request) (operations int) {
 	return operations
 }
 
+// placedAt is when a write that has no credit asks for its locks all the same.
+func (s *Session) placedAt(r *Request) time.Duration {
+	if r.made == 0 || r.Trail != nil && r.applies() { // not every worker accepts the proof of that yet
+		return s.never()
+	}
+	at := s.now - r.made.until(s.now) + longestUnplaced
+	if o := &s.outbox; o.credit.packed+o.packed[writes] > 0 {
+		return at - placeEarly
+	}
+	return at
+}
+
+// stepCredit is when the next write stops waiting for credit.
+func (s *Session) stepCredit() time.Duration {
+	if r := s.outbox.nextWrite(); r != nil && s.placedAt(r) > s.now {
+		return s.placedAt(r)
+	}
+	return s.never()
+}
+
+// packWrite takes a write's credit. Without that an Apply becomes a request for its locks.
+func (s *Session) packWrite(r *Request) {
+	if s.affords(r) > 0 {
+		s.outbox.credit.spend(r)
+	} else if r.applies() {
+		r.Op.Verb = wire.Acquire
+	}
+}
+
 func (s *Session) affordsCommit() bool {
 	return len(s.outbox.heavy) > 0 && s.affords(s.outbox.heavy[0]) > 0
 }
@@ -106,7 +138,7 @@ func (s *Session) valuesQueue() bool {
 
 // timely is how long a frame may take. The window can mistake a standing queue for a long path, so that counts only if the witnesses bear it out.
 func (s *Session) timely() time.Duration {
-	path := min(s.outbox.window.base, max(overdueAfter/2, 3*s.relays.queue.trip))
+	path := min(s.rounds.base, max(overdueAfter/2, 3*s.relays.queue.trip))
 	return path + max(longRound, path)
 }
 

@@ -28,24 +28,15 @@ func TestOnlyAQueueAmongManySessionsMakesReadsWait(t *testing.T) {
 		"a long queue, and much company":            {[]time.Duration{105 * ms, 105 * ms, 105 * ms}, 7, ms, 39 * ms},
 		"overload":                                  {[]time.Duration{105 * ms, 105 * ms, 105 * ms}, 9, 100 * ms, 700 * ms},
 	} {
-		var seen crowd
+		seen, past := crowd{}, rounds{base: base}
 		for i, round := range c.rounds {
 			seen.pace.note(time.Second+time.Duration(i)*c.apart, uint64(i))
 			seen.answered(round, c.path)
+			past.noteDelivery(round)
 		}
-		if got := seen.gap(base).Round(time.Microsecond); got != c.want {
+		if got := seen.gap(&past).Round(time.Microsecond); got != c.want {
 			t.Errorf("%s: a gap of %v, want %v", name, got, c.want)
 		}
-	}
-}
-
-func TestAWindowLosesItsExcessInOneRound(t *testing.T) {
-	w := window{size: 1000, base: 10 * time.Millisecond}
-	for range 10 {
-		w.certified(100, 1000, 500*time.Millisecond, true)
-	}
-	if w.size != 130 {
-		t.Errorf("a window of %d, want the 130 that take a round of 65 ms", w.size)
 	}
 }
 
@@ -134,19 +125,5 @@ func TestACrowdLastsWhileItsFramesAreOverdue(t *testing.T) {
 	}
 	if want := []bool{false, true, true, false}; !slices.Equal(large, want) {
 		t.Errorf("a crowd: %v, want %v", large, want)
-	}
-}
-
-// The frames that a pause has kept are certified together, so ever fewer are in flight.
-func TestOnePauseDoesNotCloseAWindow(t *testing.T) {
-	// Of 400 requests, 260 would take a round of 65 ms in place of 100.
-	for round, want := range map[time.Duration]int{100 * time.Millisecond: 260, time.Second: pausedWindow} {
-		w := window{size: firstWindow, base: 10 * time.Millisecond}
-		for open := 400; open > 0; open -= 40 {
-			w.certified(40, open, round, false)
-		}
-		if w.size != want {
-			t.Errorf("after a round of %v, a window of %d, want %d", round, w.size, want)
-		}
 	}
 }

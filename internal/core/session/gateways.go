@@ -135,7 +135,7 @@ func (s *Session) doubtAt() time.Duration {
 		return s.now
 	case len(s.frames) > 0:
 		// A round that is no slower than the last few casts no doubt on the gateway, and a crowd's questions would slow the next.
-		return max(s.frames[0].at, r.movedAt, r.flowedAt) + max(doubtAfter, min(2*slices.Min(s.outbox.crowd.rounds[:]), s.renewEvery()))
+		return max(s.frames[0].at, r.movedAt, r.flowedAt) + max(doubtAfter, min(2*s.rounds.lasting(), s.renewEvery()))
 	}
 	return s.never()
 }

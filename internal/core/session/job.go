@@ -27,6 +27,25 @@ type Job struct {
 	job.Result
 }
 
+// applies reports whether the rules run the request's plan.
+func (r *Request) applies() bool { return r.Op.Verb == wire.Apply }
+
+// underLocks reports whether an Apply goes as a request for its locks and then as a commit, since it has waited too long for credit.
+// Its watcher still hears only Ended, but may hear ErrLost.
+func (r *Request) underLocks() bool { return r.Job != nil && !r.applies() }
+
+// commitJob ends such an Apply, once it has its locks, as the rules would have.
+func (s *Session) commitJob(r *Request) {
+	switch j := r.Job; {
+	case j.Bytes() > wire.MaxRequest:
+		s.fail(r, ErrSumsTooLong)
+	case j.Verdict != job.Done && len(j.Writes) == 0:
+		s.Release(r)
+	default:
+		s.Commit(r, j.Writes)
+	}
+}
+
 // State is the record as it was granted.
 func (rec *Record) State() job.State {
 	s := job.State{Version: rec.Version, HasValue: rec.Value != nil, Value: rec.Value}

@@ -29,7 +29,7 @@ func (s *Session) owed(w *witness) (frames []sentFrame) {
 // stepLarge gives the next witness its copy once the last has left. A witness must first answer, or one that hangs would keep the turn.
 func (s *Session) stepLarge() time.Duration {
 	r := &s.relays
-	if r.copying != nil && (s.now-r.copiedAt < longestCopy || r.queue.long(s.now)) && s.env.Backlogged(*r.copying) {
+	if r.copying != nil && (s.now-r.copiedAt < longestCopy || s.linkQueues()) && s.env.Backlogged(*r.copying) {
 		return s.now + core.BacklogEvery
 	}
 	if r.copying = nil; !slices.ContainsFunc(s.frames, func(f sentFrame) bool { return s.large(f.Frame) }) {

@@ -191,7 +191,7 @@ func (s *Session) follow(leader int, epoch wire.Epoch) {
 		s.lostCoordinator(l.leader) // it may hang, with its link open
 	}
 	if leader != l.leader {
-		s.outbox.window.base = 0 // it may be further away
+		s.rounds.base = 0 // it may be further away
 	}
 	if s.uplink == nil { // a gateway has the witnesses answer until the new leader does, since a crowd waits behind it
 		l.bypassed = 0

@@ -28,7 +28,7 @@ func TestWhatAnOverloadedSessionFrames(t *testing.T) {
 		s := New(&dial{}, Config{Member: log.Client(cluster.Worker, 0), ID: 1, Lease: 5 * time.Second})
 		o := &s.outbox
 		o.pacer.Finished(0, 60*ms)
-		o.window, o.writeRound, s.open = window{size: leastWrites, base: 5 * ms}, c.writeRound, c.open
+		o.window, s.rounds, s.open = window{size: leastWrites}, rounds{base: 5 * ms, write: c.writeRound}, c.open
 		o.shedding = shedding{until: shedsFor, upTo: c.deadline}
 		var requests []*Request
 		for i := range 1000 {
@@ -98,7 +98,7 @@ func TestHurriedRequestsAreSentOrEndedIfNoCallHasFailed(t *testing.T) {
 		s := waiting(cluster.Generate(1, 3, 1, 1))
 		o := &s.outbox
 		o.pacer.Finished(0, 60*ms)
-		o.window, o.writeRound, s.open = window{size: leastWrites, base: 5 * ms}, 60*ms, [2]int{0, leastWrites}
+		o.window, s.rounds, s.open = window{size: leastWrites}, rounds{base: 5 * ms, write: 60 * ms}, [2]int{0, leastWrites}
 		requests := make([]*Request, 1000)
 		for i := range requests {
 			requests[i] = &Request{Op: OpOf(lt.Acquire(0, lock.Exclusive, "a")), Watcher: deaf{}, Deadline: s.now + 250*ms}

@@ -71,7 +71,7 @@ func (s *Session) stepLate() time.Duration {
 			case r.RunBy == 0 || !r.mayBeWithdrawn():
 			case s.now < r.RunBy-lateGrain:
 				p.expect(r.RunBy)
-			case r.Job != nil:
+			case r.applies():
 				r.late = true
 				s.Release(r) // the answer shows whether it has run
 			default:

@@ -14,25 +14,22 @@ type queue struct {
 	since time.Duration // the first question that f+1 witnesses have yet to answer, or zero
 	trip  time.Duration // how long the last took
 	ended time.Duration // and when
-	least time.Duration // the session's shortest round
 }
 
 func (q *queue) asked(now time.Duration) { q.since = cmp.Or(q.since, now) }
 
 func (q *queue) answered(now time.Duration) { q.trip, q.ended, q.since = now-q.since, now, 0 }
 
-// long reports whether the witnesses alone take longer than a whole round once did.
-func (q *queue) long(now time.Duration) bool {
-	return q.least != 0 && max(q.trip, now-cmp.Or(q.since, now)) > q.least+2*core.UsualJitter
+// linkQueues reports whether the witnesses alone take longer than a whole round once did.
+func (s *Session) linkQueues() bool {
+	q, least := &s.relays.queue, s.rounds.least
+	return least != 0 && max(q.trip, s.now-cmp.Or(q.since, s.now)) > least+2*core.UsualJitter
 }
 
 // stepQueue greets the witnesses halfway to a frame's being overdue, so that the first copies already heed the queue.
 // A crowd's greetings would be a load themselves, and a session with a full window already greets them in sound.
 func (s *Session) stepQueue() time.Duration {
 	r, q := &s.relays, &s.relays.queue
-	if base := s.outbox.window.base; base != 0 {
-		q.least = min(cmp.Or(q.least, base), base)
-	}
 	if len(s.frames) == 0 || r.overdue > 0 || q.since != 0 || s.outbox.crowd.large() || s.outbox.crowded {
 		return s.never()
 	}
@@ -46,6 +43,6 @@ func (s *Session) stepQueue() time.Duration {
 // behindQueue reports whether the leader's answer may only be waiting in that queue. That ends with the time that a renewal may take.
 func (s *Session) behindQueue() bool {
 	l := &s.link
-	return len(s.frames) > 0 && s.relays.queue.long(s.now) && l.linked && !l.unlinked() &&
+	return len(s.frames) > 0 && s.linkQueues() && l.linked && !l.unlinked() &&
 		s.now-s.frames[0].at < min(s.Lease, 10*time.Second)*7/10 && !s.atLastChance()
 }

@@ -11,11 +11,10 @@ import (
 // one. A greeting to the witnesses passes no leader's queue, so its round trip tells the two apart.
 
 type sounding struct {
-	open  bool          // a greeting is out
-	slow  bool          // the last was. It takes two in a row, since a pause can delay one.
-	base  time.Duration // the window's, before those
-	size  int           // likewise
-	round time.Duration // the latest
+	open bool          // a greeting is out
+	slow bool          // the last was. It takes two in a row, since a pause can delay one.
+	base time.Duration // the rounds', before those
+	size int           // the window's, likewise
 	// former is the base from before the window last started afresh. Witnesses that are short of cores answer slowly too, but not always.
 	former time.Duration
 }
@@ -26,9 +25,9 @@ type sounding struct {
 func (s *Session) sound(round time.Duration) {
 	o := &s.outbox
 	d := &o.sounding
-	if d.round = round; o.crowded && s.route.direct && (o.window.long(round) || d.slow || d.former != 0) && s.now-s.relays.askedAt >= round {
+	if o.crowded && s.route.direct && (s.rounds.long(round) || d.slow || d.former != 0) && s.now-s.relays.askedAt >= round {
 		if d.slow = d.slow && s.now-s.relays.askedAt < 4*round; !d.slow {
-			d.base, d.size = o.window.base, o.window.size
+			d.base, d.size = s.rounds.base, o.window.size
 		}
 		d.open = true
 		s.ask(s.hello())
@@ -44,8 +43,8 @@ func (s *Session) sounded(trip time.Duration) {
 		return
 	}
 	if d.former != 0 && trip <= d.former+core.UsualJitter {
-		o.window.base, d.base = min(o.window.base, d.former), d.former
-		o.pacer.Moved(o.window.base)
+		s.rounds.base, d.base = min(s.rounds.base, d.former), d.former
+		o.pacer.Moved(s.rounds.base)
 		d.former = 0
 	}
 	slow := trip > d.base+core.UsualJitter && 3*trip > d.base+longRound
@@ -54,8 +53,9 @@ func (s *Session) sounded(trip time.Duration) {
 		if s.sheds() {
 			d.size = 0 // overloaded witnesses answer slowly too, and a wide window would then fail every hurried request
 		}
-		o.window = window{size: max(o.window.size, 2*d.size), shards: o.window.shards, base: d.round}
-		o.pacer.Moved(d.round)
+		o.window.size, o.window.late = max(o.window.size, 2*d.size), false
+		s.rounds.base, s.rounds.longSince = s.rounds.latest[0], 0
+		o.pacer.Moved(s.rounds.base)
 	}
 	d.open, d.slow = false, slow && !d.slow
 }

@@ -1,12 +1,16 @@
 package liar_test
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/lab/sim"
+	"github.com/lockledger/lockledger/internal/protocol/job"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -32,26 +36,24 @@ func TestHoldingALongCommitLetsNoReadPassTheNextWrite(t *testing.T) {
 	}
 }
 
-// The witnesses never see the wait, so only the worker can record it. A request for a lock takes credit too, after long commits.
-func TestAReadThatPassesAWriteWhichWaitsForCreditLeavesARecord(t *testing.T) {
+// The witnesses never see the wait, so only the worker can record it.
+func TestAReadThatPassesAWriteWhichWaitsInItsClientLeavesARecord(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ locks, queues bool }{"an Apply": {}, "a lock": {locks: true}, "a lock that queues": {true, true}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, sim.Config{})
 			victim, reader := w.client(0), w.client(0)
-			commit := w.hold(victim, sim.Exclusive("long"))
-			commit.Commit(strings.Repeat("x", 8000))
-			w.need("first calls", commit.AwaitEnd(time.Second) && reader.Get("a").AwaitEnd(time.Second))
+			w.need("first calls", putOf(victim, "a", 100).AwaitEnd(time.Second) && reader.Get("a").AwaitEnd(time.Second))
 			w.delay(200*ms, sim.To(w.Leader(0)), func(p *sim.Packet) bool { return p.From == victim.Node || sim.Is[*wire.Offers](p) })
-			for i := range 20 {
-				putOf(victim, fmt.Sprint(i), 4000)
+			for i := range 3000 { // more than its window takes in 2 s
+				putOf(victim, fmt.Sprint(i), 100)
 			}
 			var write *sim.Call
 			if c.locks {
 				write = victim.Acquire(sim.Exclusive("last"))
 			} else {
-				write = putOf(victim, "last", 4000)
+				write = putOf(victim, "last", 100)
 			}
 			w.Run(2 * time.Second)
 			read := w.hold(reader, sim.Shared("last"))
@@ -69,5 +71,47 @@ func TestAReadThatPassesAWriteWhichWaitsForCreditLeavesARecord(t *testing.T) {
 				t.Errorf("%d overtakings, by up to %v", count, lead)
 			}
 		})
+	}
+}
+
+// Each call here waits behind so many long writes that it goes as a request for its locks, and then as a commit.
+func TestAnApplyThatHasWaitedForCreditEndsAsAnyOther(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, sim.Config{})
+	c := w.client(0)
+	held := w.hold(w.client(0), sim.Exclusive("held"))
+	w.need("a first write", c.Apply(sim.Add("n", 5, 0)).AwaitEnd(time.Second))
+	w.delay(200*ms, sim.To(w.Leader(0)), func(p *sim.Packet) bool { return p.From == c.Node || sim.Is[*wire.Offers](p) })
+	for i := range 10 {
+		putOf(c, fmt.Sprint(i), 4000)
+	}
+	long := func(name string) sim.Change {
+		return sim.Change{Name: name, Change: wire.Change{Action: wire.Put, Value: make([]byte, 4000)}}
+	}
+	pay := func() *sim.Call { return c.Apply(sim.Once("pay"), sim.Add("n", -3, 0), long("paid")) }
+	paid, repeated, unmet, withdrawn := pay(), pay(), c.Apply(sim.Add("n", -3, 0), long("unmet")), c.Apply(long("held"))
+	w.Run(2 * time.Second)
+	withdrawn.Release()
+	w.Run(10 * time.Second)
+	held.Release()
+	for name, c := range map[string]struct {
+		*sim.Call
+		err     error
+		verdict job.Verdict
+	}{
+		"a job":                 {paid, nil, job.Done},
+		"its repeat":            {repeated, session.ErrAlreadyCommitted, 0},
+		"an unmet condition":    {unmet, nil, job.BelowFloor},
+		"one that is withdrawn": {withdrawn, session.ErrClosed, 0},
+	} {
+		r := &c.Request
+		if r.Op.Verb != wire.Acquire || !c.Ended || c.Granted || !errors.Is(c.Err, c.err) || c.Err == nil && r.Job.Verdict != c.verdict {
+			t.Errorf("%s has gone as %v, and ended %v with %v and the verdict %v", name, r.Op.Verb, c.Ended, c.Err, r.Job.Verdict)
+		}
+	}
+	read := c.Get("held", "n", "paid", "unmet")
+	w.need("a read", read.AwaitEnd(5*time.Second))
+	if got := []int{len(read.Value(0)), len(read.Value(2)), len(read.Value(3))}; read.Value(1) != "2" || !slices.Equal(got, []int{0, 4000, 0}) {
+		t.Errorf("the balance is %q, and the other values have %d bytes", read.Value(1), got)
 	}
 }

@@ -12,27 +12,36 @@ import (
 
 // This file has what a cheat gains by the leeway for thin links and outages, and what an honest leader still loses.
 
+// readPasses reports whether a read passes a write that was made 2 s before it, behind others like it, while the leader slows the writer's rounds.
+func readPasses(t *testing.T, writes, bytes int) bool {
+	t.Helper()
+	w := newWorld(t, sim.Config{})
+	victim, reader := w.client(0), w.client(0)
+	w.timePuts(victim, 1)
+	w.need("a first read", reader.Get("a").AwaitEnd(time.Second))
+	w.delay(200*ms, sim.To(w.Leader(0)), func(p *sim.Packet) bool { return p.From == victim.Node || sim.Is[*wire.Offers](p) })
+	for i := range writes {
+		putOf(victim, fmt.Sprint(i), bytes)
+	}
+	write := putOf(victim, "last", bytes)
+	w.Run(2 * time.Second)
+	read := reader.Get("last")
+	w.need("the read and the write", read.AwaitEnd(time.Minute) && write.AwaitEnd(time.Minute))
+	return read.Value(0) == ""
+}
+
 func TestSlowRoundsLetNoReadPassWritesThatWaitForCredit(t *testing.T) {
 	t.Parallel()
-	passed := func(bytes int) bool {
-		w := newWorld(t, sim.Config{})
-		victim, reader := w.client(0), w.client(0)
-		w.timePuts(victim, 1)
-		w.need("a first read", reader.Get("a").AwaitEnd(time.Second))
-		w.delay(200*ms, sim.To(w.Leader(0)), func(p *sim.Packet) bool { return p.From == victim.Node || sim.Is[*wire.Offers](p) })
-		for i := range 20 {
-			putOf(victim, fmt.Sprint(i), bytes)
+	for _, c := range []struct{ writes, bytes int }{{20, 100}, {20, 4000}, {200, 4000}} {
+		if readPasses(t, c.writes, c.bytes) {
+			t.Errorf("a read passes a write of %d bytes behind %d others", c.bytes, c.writes)
 		}
-		write := putOf(victim, "last", bytes)
-		w.Run(2 * time.Second)
-		read := reader.Get("last")
-		w.need("the read and the write", read.AwaitEnd(10*time.Second) && write.AwaitEnd(10*time.Second))
-		return read.Value(0) == ""
 	}
-	if passed(100) {
-		t.Error("a read passes a write that needs no credit")
-	}
-	knownbug.Shows(t, "credit-lets-reads-pass-writes", passed(4000), "a read passes a write that was made 2 s before it")
+}
+
+func TestSlowRoundsLetNoReadPassWritesThatWaitForTheWindow(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, "window-lets-reads-pass-writes", readPasses(t, 3000, 100), "a read passes a write that was made 2 s before it")
 }
 
 func TestALeaderAndAStandbyThatReadSlowlyStallNoSmallWrite(t *testing.T) {

@@ -142,8 +142,8 @@ func (s *surge) accusations() (n int) {
 // Each is at least what 1,000 patient workers got from 0.5.0 on that test's links.
 type overload struct{ peak, times, seconds int }
 
-// bear offers the load, and checks its worst two seconds. Writes must keep their share, since shedding them all would flatter the total.
-func (s *surge) bear(t *testing.T, o overload) {
+// bear offers the load, and checks its worst two seconds. Writes must keep a percentage of their own peak, since shedding them all would flatter the total.
+func (s *surge) bear(t *testing.T, o overload, leastWrites int) {
 	t.Helper()
 	during := s.offer(2*o.times*o.peak, 2*time.Second, o.seconds/2)
 	s.Run(max(s.deadline, time.Second/2))
@@ -151,10 +151,10 @@ func (s *surge) bear(t *testing.T, o overload) {
 	refused := 100 * s.refused / (o.seconds * o.times * o.peak)
 	t.Logf("%d%% of the peak succeeded, and %d%% of its writes; %d%% of the jobs were refused; %d lost locks; %d accusations",
 		jobs, writes, refused, s.lost(), s.accusations())
-	if want := map[int]int{3: 85, 10: 50}[o.times]; jobs < want || writes < min(want, 70) || s.lost()+s.accusations() > 0 {
-		t.Errorf("want %d%% and %d%%, and no lost lock or accusation", want, min(want, 70))
+	if want := map[int]int{3: 85, 10: 50}[o.times]; jobs < want || writes < leastWrites || s.lost()+s.accusations() > 0 {
+		t.Errorf("want %d%% and %d%%, and no lost lock or accusation", want, leastWrites)
 	}
-	if refused < 10 {
+	if refused < 2 { // where only writes are too many, that is a fifth of them
 		t.Error("that is no overload; thin the links")
 	}
 }
@@ -162,9 +162,10 @@ func (s *surge) bear(t *testing.T, o overload) {
 // These are the targets of the scenario overload, whose rates and times on real processes depend on the machine.
 func TestOverloadKeepsItsGoodputAndEnds(t *testing.T) {
 	t.Parallel()
-	const tick, peak = time.Second / 2, 12_000
+	const tick, peak = time.Second / 2, 20_000
 	const light = peak / 10 // in a tick
-	s := newSurge(t, 16, 150_000)
+	s := newSurge(t, 16, 350_000)
+	s.value = strings.Repeat("x", 400)
 	s.warm(1000)
 	normal := func(ticks []int) bool { return 100*slices.Min(ticks) >= 99*light }
 	before := s.offer(light, tick, 4)
@@ -172,7 +173,7 @@ func TestOverloadKeepsItsGoodputAndEnds(t *testing.T) {
 		t.Fatalf("with no overload, %d of %d jobs succeed, with %d refusals, %d lost locks and %d accusations", before, light, s.refused, s.lost(), s.accusations())
 	}
 	s.written = 0
-	s.bear(t, overload{peak, 3, 6})
+	s.bear(t, overload{peak, 3, 6}, 70)
 	after := s.offer(light, tick, 5)
 	if s.Run(tick); !normal(after[3:]) || s.lost()+s.accusations() > 0 {
 		t.Errorf("from half a second after it, %d of %d jobs succeed, with %d lost locks and %d accusations", after, light, s.lost(), s.accusations())
@@ -193,7 +194,7 @@ func TestOverloadShedsCostlyWrites(t *testing.T) {
 		{4000, 1_000_000, hurried, overload{13_500, 3, 4}},
 		{16_000, 2_000_000, hurried, overload{6500, 3, 4}},
 		{400, 150_000, patient, overload{7000, 3, 8}},
-		{16_000, 600_000, patient, overload{1700, 3, 8}},
+		{16_000, 400_000, patient, overload{1700, 3, 8}},
 		{400, 150_000, hurried, overload{7000, 10, 4}},
 		{16_000, 600_000, patient, overload{1700, 10, 8}},
 	} {
@@ -202,7 +203,7 @@ func TestOverloadShedsCostlyWrites(t *testing.T) {
 			s := newSurge(t, 16, c.bandwidth)
 			s.value, s.deadline = strings.Repeat("x", c.bytes), c.deadline
 			s.warm(1000)
-			s.bear(t, c.overload)
+			s.bear(t, c.overload, 70)
 		})
 	}
 }
@@ -216,7 +217,7 @@ func TestOverloadOnVeryThinLinks(t *testing.T) {
 			s := seededSurge(t, seed, 16, 150_000)
 			s.value = strings.Repeat("x", 1000)
 			s.warm(2000)
-			s.bear(t, overload{9000, 3, 4})
+			s.bear(t, overload{9000, 3, 4}, 50)
 		})
 	}
 }

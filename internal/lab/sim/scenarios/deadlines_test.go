@@ -184,3 +184,53 @@ func expectNoRefusal(t *testing.T, w *sim.World, calls []*sim.Call) {
 		t.Errorf("%d of %d calls were refused; the last was granted: %v", refused, len(calls), last.Granted)
 	}
 }
+
+// A line that stops growing is no overload, however long it is.
+func TestNoCallIsRefusedInABurstOrAQueueThatEndsInTime(t *testing.T) {
+	for name, c := range map[string]struct {
+		calls int
+		claim func(n int) wire.Claim
+	}{
+		"5,000 waiters for one record": {5000, func(int) wire.Claim { return sim.Exclusive("first") }},
+		"25,000 workers start at once": {25_000, func(n int) wire.Claim { return sim.Shared(fmt.Sprint(n)) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, sim.Config{})
+			client := w.AddClient(cluster.Worker, 0)
+			w.After(time.Second, hold(t, client, "first").Release)
+			for _, n := range w.Servers() {
+				n.Bandwidth = 600_000
+			}
+			var calls []*sim.Call
+			for n := range c.calls {
+				call := client.AcquireWithin(time.Minute, c.claim(n))
+				call.Changed = call.Release
+				calls = append(calls, call)
+				w.Run(10 * time.Microsecond)
+			}
+			calls[len(calls)-1].AwaitGrant(time.Minute)
+			expectNoRefusal(t, w, calls)
+		})
+	}
+}
+
+// The backlog takes over a quarter of a call's time to work off, but it only shrinks.
+func TestNoCallIsRefusedBehindAnOutagesLongBacklog(t *testing.T) {
+	const outage, deadline = 3 * time.Second, 5 * time.Second
+	w := newWorld(t, sim.Config{})
+	client := w.AddClient(cluster.Worker, 0)
+	hold(t, client, "first")
+	for _, n := range w.Servers() {
+		n.Bandwidth = 600_000
+	}
+	w.After(200*time.Millisecond, func() { w.After(outage, w.Hold(sim.To(client.Node)).Release) })
+	var calls []*sim.Call
+	for n := range 50_000 {
+		call := client.AcquireWithin(deadline, sim.Shared(fmt.Sprint(n)))
+		call.Changed = call.Release
+		calls = append(calls, call)
+		w.Run(time.Second / 10_000)
+	}
+	w.Run(deadline)
+	expectNoRefusal(t, w, calls)
+}
