@@ -227,7 +227,7 @@ class NetworkTest(AgentTest):
                 self.through(front.address).apply([{"name": "posed", "add": 1}], retry_for=0)
             self.assertLessEqual(set(relay.kinds), {wire.HELLO, wire.HAND_OVER})
         shutil.copy(f"{CLUSTER}/cluster.json", f"{other}/worker")
-        with self.assert_fails("permission_denied"):
+        with self.assertRaisesRegex(AgentError, "^(permission_denied|unavailable)"):  # a reset can overtake the alert
             Agent(agents=[self.serve()[1]], profile=f"{other}/worker").get(["posed"])
 
     def test_a_worker_follows_changes_of_the_cluster_and_remembers_them(self) -> None:

@@ -267,7 +267,8 @@ test("only a client of this cluster passes for an agent", limit, async (t) => {
     assert.ok(front.calls.every((kind) => kind === kinds.Hello || kind === kinds.HandOver));
   }
   cpSync(join(cluster, "cluster.json"), join(other, "worker/cluster.json"));
-  await assert.rejects(through(t, join(other, "worker"), await serve(t)).get(["posed"]), { code: "permission_denied" });
+  const stranger = through(t, join(other, "worker"), await serve(t));
+  await assert.rejects(stranger.get(["posed"]), { code: /permission_denied|unavailable/ }); // a reset can overtake the alert
 });
 
 test("a worker follows changes of the cluster, and remembers them", limit, async (t) => {
