@@ -47,9 +47,10 @@ func (t *table) fetchWhole(records []*record) (sum byte) {
 	return sum
 }
 
+// addRun has other cores bring in a long run, since a first write to each of its pages would stop a batch.
 func (t *table) addRun(records int) {
 	t.room = bestRoom(t.sample())
-	t.runs = append(t.runs, run{newRun[byte](records*(recordSize+int(t.room))+mostRoom, t.eager), t.room})
+	t.runs = append(t.runs, run{newRun[byte](records*(recordSize+int(t.room))+mostRoom, t.eager || records == longestRun), t.room})
 }
 
 // sample returns some written records, from all over the table's runs.

@@ -217,10 +217,10 @@ func (l *Ledger) pass(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 		case r.queue != 0:
 			l.readBeside(r, s, step)
 		case len(writes) == 0 || int(writes[0].Claim) != i:
-			l.drawAlone(r, s, step, nil)
+			l.drawAlone(r, s, step, hashes[i].blank, nil)
 		default:
 			step.Kind = lock.Applied
-			u, hadValue := l.drawAlone(r, s, step, &writes[0])
+			u, hadValue := l.drawAlone(r, s, step, hashes[i].blank, &writes[0])
 			l.store(r, u, r.last.Version(), issued(op, i), hadValue, &writes[0])
 			writes = writes[1:]
 		}
@@ -234,7 +234,7 @@ func (l *Ledger) pass(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 // readBeside passes a record that readers hold.
 func (l *Ledger) readBeside(r *record, s *session, step wire.AloneStep) {
 	l.needQueue(r)
-	e, predecessor, content := &l.entry, l.beginDraw(r, l.edit(r, s)), l.content(r)
+	e, predecessor, content := &l.entry, l.beginDraw(r, l.edit(r, s), 0), l.content(r)
 	r.last.Summary(&e.After)
 	e.Step, e.Op, e.Claim, e.Prev = lock.Step{Kind: step.Kind, Mode: step.Mode, Ticket: e.After.Next}, step.Op, step.Claim, r.head
 	e.After.Grant(e.Step, l.frame.sent)

@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"slices"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/prefetch"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -76,17 +78,42 @@ func (l *Ledger) collect(settled *journal) {
 		slots += min((settled.age-l.sweptAt)/(int64(time.Second)/sweptPerSecond), maxSwept)
 	}
 	l.sweptAt = settled.age
-	for range min(slots, int64(l.table.slots)) {
-		l.sweep = (l.sweep + 1) % l.table.slots
-		l.discard(l.sweep, settled)
+	for left := min(slots, int64(l.table.slots)); left > 0; left -= groupSize {
+		l.sweepGroup(min(left, groupSize), settled)
 	}
 	l.table.tidy()
 }
 
-// discard removes a record if it has lapsed in a way that no undo of the batches after settled can take back.
+// sweepGroup frees those of the next n records that it may. As in ahead.go, their cache misses overlap.
+func (l *Ledger) sweepGroup(n int64, settled *journal) {
+	var room [groupSize]slot
+	var sum byte
+	group := room[:n]
+	for i := range group {
+		if l.sweep++; l.sweep >= l.table.slots {
+			l.sweep = 0
+		}
+		group[i], sum = l.sweep, sum+l.table.at(l.sweep).fetch()
+	}
+	prefetch.Keep(sum)
+	l.discardAll(slices.DeleteFunc(group, func(at slot) bool { return !l.mayDiscard(l.table.at(at), settled) }), settled)
+}
+
+func (l *Ledger) discardAll(group []slot, settled *journal) {
+	l.table.fetchForRemoval(group, l.hash)
+	for _, at := range group {
+		l.discard(at, settled)
+	}
+}
+
+// mayDiscard reports whether a record has lapsed in a way that no undo of the batches after settled can take back.
+func (l *Ledger) mayDiscard(r *record, settled *journal) bool {
+	return r.nameLen != 0 && l.lapsed(r, &settled.counters) && (!r.once || r.touched <= settled.index)
+}
+
 func (l *Ledger) discard(at slot, settled *journal) {
 	r := l.table.at(at)
-	if r.nameLen == 0 || !l.lapsed(r, &settled.counters) || r.once && r.touched > settled.index {
+	if !l.mayDiscard(r, settled) {
 		return
 	}
 	l.beforeRemoval(r)

@@ -149,10 +149,7 @@ func (l *Ledger) collectIDs(settled *journal) {
 	}
 	l.ids.dropBefore(min(settled.firstID, needed))
 	for group := range slices.Chunk(settled.ids, groupSize) {
-		l.table.fetchForRemoval(group, l.hash)
-		for _, at := range group {
-			l.discard(at, settled)
-		}
+		l.discardAll(group, settled)
 	}
 }
 

@@ -3,6 +3,7 @@
 package feed
 
 import (
+	"encoding/binary"
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -133,11 +134,21 @@ func codeValue(c *codec.Coder, value *[]byte) {
 // Writes is a list that stays encoded, so that a witness need only copy it.
 type Writes []byte
 
-// Add appends a write.
+// Add appends a write. A witness does that for each one while the shard waits, so this goes without a Coder.
 func (ws *Writes) Add(w Write) {
-	c := codec.Writer(*ws)
-	w.code(&c)
-	*ws = c.Rest()
+	b := binary.BigEndian.AppendUint64(appendBytes(*ws, w.Name), w.Version)
+	*ws = appendValue(appendValue(b, w.Old), w.New)
+}
+
+func appendBytes(b, more []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(b, uint32(len(more))), more...)
+}
+
+func appendValue(b, value []byte) []byte {
+	if value == nil {
+		return append(b, 0)
+	}
+	return appendBytes(append(b, 1), value)
 }
 
 // All yields the writes, which point into the list.

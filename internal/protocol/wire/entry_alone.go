@@ -19,6 +19,9 @@ type AloneStep struct {
 // Mode is that of the entry's ticket.
 func (p *Packed) Mode() lock.Mode { return lock.Mode(p[0] & 15) }
 
+// Prev is the hash of the entry before.
+func (p *Packed) Prev() *sig.Hash { return (*sig.Hash)(p[1:]) }
+
 // Op is the number of the entry's request.
 func (p *Packed) Op() uint64 { return be.Uint64(p[101:]) }
 
@@ -47,7 +50,7 @@ func (p *Packed) CloseAlone(kind lock.Kind, hash *sig.Hash) {
 
 func (p *Packed) follow(kind lock.Kind, mode lock.Mode, prev *sig.Hash) {
 	p[0] = kindAndMode(lock.Step{Kind: kind, Mode: mode})
-	if *(*sig.Hash)(p[1:]) = *prev; kind.Writes() {
+	if *p.Prev() = *prev; kind.Writes() {
 		be.PutUint64(p[65:], max(p.versionAndFloor())+1)
 	}
 }
