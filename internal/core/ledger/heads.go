@@ -1,8 +1,6 @@
 package ledger
 
 import (
-"unsafe"
-"github.com/lockledger/lockledger/internal/base/prefetch"
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -13,7 +11,7 @@ import (
 
 // unhashed is the entries that wait. They are few enough for their records to stay in the nearest cache.
 type unhashed struct {
-	entries [96]unhashedEntry
+	entries [32]unhashedEntry
 	n       int
 	echoes  [32]unhashedEcho
 	echoed  int
@@ -87,9 +85,7 @@ func (l *Ledger) echo(s *session, op *wire.Op, answer wire.Answer) {
 }
 
 // hashEntries completes the entries and echoes that wait, in their records and their parts.
-func (l *Ledger) hashEntries() { l.hashEntriesWhile(nil, nil) }
-
-func (l *Ledger) hashEntriesWhile(valued, held []*record) {
+func (l *Ledger) hashEntries() {
 	entries, h := l.unhashed.entries[:l.unhashed.n], &l.hasher
 	h.Flush()
 	for i := range l.unhashed.echoed {
@@ -106,17 +102,6 @@ func (l *Ledger) hashEntriesWhile(valued, held []*record) {
 	for i := range entries {
 		r := entries[i].record
 		*(*wire.Packed)(h.Add(&r.head, len(r.last))) = r.last
-		if i%4 == 3 {
-			h.Flush()
-			for range min(len(valued), 4) {
-				prefetch.Hint(unsafe.Pointer(valued[0]), recordSize+int(l.table.room))
-				valued = valued[1:]
-			}
-			for range min(len(held), 3) {
-				prefetch.Hint(unsafe.Pointer(held[0]), recordSize)
-				held = held[1:]
-			}
-		}
 	}
 	h.Flush()
 	for i := range entries {
