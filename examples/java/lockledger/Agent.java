@@ -1,0 +1,252 @@
+package lockledger;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import lockledger.AgentException.Code;
+import lockledger.checks.Bytes;
+import lockledger.checks.Checked;
+import lockledger.checks.Cluster;
+import lockledger.checks.Form;
+import lockledger.checks.Refusal;
+
+/**
+ * A worker's client of its agents. It checks every answer against the cluster file in its profile. Threads may share
+ * one. Interrupting a thread gives its call up, and a write may then have been saved.
+ */
+public final class Agent implements AutoCloseable {
+  private static final SecureRandom NONCES = new SecureRandom();
+  private static final Duration FOR_EVER = Duration.ofDays(36_500);
+
+  /** Works under a grant's locks. It must be over when it returns, and may be run more than once. */
+  @FunctionalInterface
+  public interface Job<T, E extends Exception> {
+    T run(Grant grant) throws E, AgentException;
+  }
+
+  private record Done(Checked checked, Stream.Hold hold) {}
+
+  private final Network network;
+  private final Bytes label;
+  private final Duration timeout, retryFor;
+
+  Agent(Network network) {
+    this(network, Bytes.EMPTY, null, Duration.ofMinutes(1));
+  }
+
+  private Agent(Network network, Bytes label, Duration timeout, Duration retryFor) {
+    this.network = network;
+    this.label = label;
+    this.timeout = timeout;
+    this.retryFor = retryFor;
+  }
+
+  /** Uses the profile in LOCKLEDGER_PROFILE, and the agents in LOCKLEDGER_AGENTS. */
+  public static Agent open() throws IOException {
+    String profile = System.getenv("LOCKLEDGER_PROFILE"), agents = System.getenv("LOCKLEDGER_AGENTS");
+    if (profile == null || agents == null) {
+      throw new IOException("set LOCKLEDGER_PROFILE and LOCKLEDGER_AGENTS");
+    }
+    return open(Path.of(profile), agents.split(",", -1));
+  }
+
+  /** Takes the worker's profile, and each agent as HOST:PORT. It connects at the first call. */
+  public static Agent open(Path profile, String... agents) throws IOException {
+    var addresses =
+        new ArrayList<>(Arrays.stream(agents.length > 0 ? agents : new String[] {""}).map(String::strip).toList());
+    for (String address : addresses) {
+      if (!address.matches(".+:[1-9][0-9]{0,4}") || Integer.parseInt(address.replaceAll(".*:", "")) > 65_535) {
+        throw new IllegalArgumentException("an agent's address must be HOST:PORT, and not \"" + address + '"');
+      }
+    }
+    Collections.shuffle(addresses);
+    return new Agent(new Network(new Profile(profile), addresses));
+  }
+
+  /** Returns a view whose calls give up after so long. For update, that bounds only the wait for the locks. */
+  public Agent withTimeout(Duration limit) {
+    return new Agent(network, label, Objects.requireNonNull(limit), retryFor);
+  }
+
+  /** Returns a view that tries again for so long after a first failure, in place of a minute. */
+  public Agent withRetryFor(Duration limit) {
+    return new Agent(network, label, timeout, Objects.requireNonNull(limit));
+  }
+
+  /** Returns a view whose locks `lockledger locks` shows with this text, of up to 100 bytes. */
+  public Agent withLabel(String text) {
+    if (Wire.utf8(text).size() > 100) {
+      throw new IllegalArgumentException("a label may have 100 bytes");
+    }
+    return new Agent(network, Bytes.of(text), timeout, retryFor);
+  }
+
+  /** Reads records at one moment. */
+  public Map<String, Found> read(String... names) throws AgentException {
+    List<Form.Claim> claims = Locks.shared(names).records;
+    Done done = call(Wire.GET, Form.Kind.GET, claims, null, options(null, null, false), deadlineAfter(timeout));
+    return recordsOf(done, claims);
+  }
+
+  /** Makes all the changes or none, and returns the records as they left them. After UNKNOWN it does not try again. */
+  public Map<String, Found> apply(Change... changes) throws AgentException {
+    return applyAs(null, changes);
+  }
+
+  /** Is like apply, for a job that is never done twice. It also tries again after UNKNOWN. */
+  public Map<String, Found> apply(Once once, Change... changes) throws AgentException {
+    return applyAs(Objects.requireNonNull(once), changes);
+  }
+
+  private Map<String, Found> applyAs(Once once, Change... changes) throws AgentException {
+    List<Form.Claim> claims = Arrays.stream(changes).map(change -> change.claim).toList();
+    if (claims.isEmpty()) {
+      throw new AgentException(Code.INVALID_ARGUMENT, "there are no changes");
+    }
+    return recordsOf(repeat(Wire.APPLY, claims, once, options(once, null, false)), claims);
+  }
+
+  /** Makes sure that a job will never run. It throws ALREADY_EXISTS if the job is done, and may be repeated. */
+  public void callOff(Once once) throws AgentException {
+    Objects.requireNonNull(once);
+    repeat(Wire.CALL_OFF, List.of(), once, nonce -> Wire.options(nonce, once, Bytes.EMPTY, null, false));
+  }
+
+  /** Waits for the locks. */
+  public Grant acquire(Locks locks) throws AgentException {
+    return acquire(locks, false, deadlineAfter(timeout));
+  }
+
+  /**
+   * Runs job under the locks and commits what it has set, or nothing if it throws. Returns the job's result.
+   *
+   * <p>After a passing failure it starts again, unless the job has itself ended the grant. A commit that may have been
+   * saved is tried again only if the locks have an id.
+   */
+  public <T, E extends Exception> T update(Locks locks, Job<T, E> job) throws E, AgentException {
+    if (locks.records.isEmpty()) {
+      throw new AgentException(Code.INVALID_ARGUMENT, "update needs a record: for an id alone, use callOff");
+    }
+    var attempts = new Attempts(locks.once != null, deadlineAfter(timeout), retryFor);
+    while (true) {
+      boolean isJobsOwn = false;
+      try (Grant grant = acquire(locks, true, attempts.deadline)) {
+        attempts.forgetDoubt(); // the id is still free, so no earlier commit was saved
+        isJobsOwn = true;
+        T result = run(job, grant, locks.once != null);
+        isJobsOwn = !grant.endJob();
+        grant.commit();
+        return result;
+      } catch (AgentException e) {
+        if (isJobsOwn) {
+          throw e;
+        }
+        attempts.pauseAfter(e);
+      }
+    }
+  }
+
+  /** Releases each grant, and ends each call. This also closes its views. */
+  @Override
+  public void close() {
+    network.close();
+  }
+
+  private static <T, E extends Exception> T run(Job<T, E> job, Grant grant, boolean hasId) throws E, AgentException {
+    try {
+      return job.run(grant);
+    } catch (AgentException e) {
+      if (hasId && e.isAboutAnId() && e.grant != grant) { // the caller would take it for this job's own
+        throw new IllegalStateException("the job has failed on an answer about another id", e);
+      }
+      throw e;
+    }
+  }
+
+  private Grant acquire(Locks locks, boolean repeatable, long deadline) throws AgentException {
+    Form.Kind form = locks.noWait ? Form.Kind.TRY : Form.Kind.ACQUIRE;
+    Done done = call(Wire.ACQUIRE, form, locks.records, locks.once, options(locks.once, locks, repeatable), deadline);
+    return new Grant(network, done.hold, done.checked);
+  }
+
+  private Function<Bytes, Bytes> options(Once once, Locks locks, boolean repeatable) {
+    return nonce -> Wire.options(nonce, once, label, locks, repeatable);
+  }
+
+  private Done repeat(int kind, List<Form.Claim> records, Once once, Function<Bytes, Bytes> options)
+      throws AgentException {
+    var attempts = new Attempts(once != null, deadlineAfter(timeout), retryFor);
+    while (true) {
+      try {
+        return call(kind, Form.Kind.APPLY, records, once, options, attempts.deadline);
+      } catch (AgentException e) {
+        attempts.pauseAfter(e);
+      }
+    }
+  }
+
+  /** Makes a call once. It moves to another agent only if that can repeat no write. */
+  private Done call(
+      int kind, Form.Kind asks, List<Form.Claim> records, Once once, Function<Bytes, Bytes> options, long deadline)
+      throws AgentException {
+    var claims = new ArrayList<>(records);
+    if (once != null) {
+      claims.add(once.claim());
+    }
+    Form form;
+    try {
+      form = new Form(asks, claims);
+    } catch (Refusal refusal) {
+      throw Judge.errorOf(refusal);
+    }
+    Function<Bytes, Bytes> body = options.andThen(bits -> Bytes.join(bits, Wire.records(kind, records)));
+    for (int movesLeft = network.addresses.size(); ; movesLeft--) {
+      try {
+        return tryAt(network.stream(deadline), kind, form, body, deadline);
+      } catch (AgentException e) {
+        if (!e.movable || movesLeft == 0) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private Done tryAt(Stream stream, int kind, Form form, Function<Bytes, Bytes> body, long deadline)
+      throws AgentException {
+    var nonce = new byte[16];
+    NONCES.nextBytes(nonce);
+    var checked = new Checked(network.profile.trust, form, Bytes.copyOf(nonce));
+    List<Cluster> then = network.profile.trust.files();
+    Stream.Answer answer = stream.call(kind, body.apply(checked.nonce), null, deadline);
+    try {
+      new Judge(network, stream, kind, checked).require(answer, proof -> checked.check(then, proof));
+    } catch (AgentException e) {
+      if (answer.hold() != null) {
+        stream.release(answer.hold());
+      }
+      throw e;
+    }
+    return new Done(checked, answer.hold());
+  }
+
+  private static Map<String, Found> recordsOf(Done done, List<Form.Claim> claims) {
+    var records = new HashMap<String, Found>();
+    var left = done.checked.left();
+    claims.forEach(claim -> records.put(claim.name().toString(), new Found(left.get(claim.name()))));
+    return records;
+  }
+
+  /** Returns a time by System.nanoTime. Null is no limit. */
+  static long deadlineAfter(Duration limit) {
+    return System.nanoTime() + (limit == null || limit.compareTo(FOR_EVER) > 0 ? FOR_EVER : limit).toNanos();
+  }
+}

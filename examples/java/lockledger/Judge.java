@@ -1,0 +1,128 @@
+package lockledger;
+
+import static lockledger.AgentException.Code.ALREADY_EXISTS;
+import static lockledger.AgentException.Code.DEADLINE_EXCEEDED;
+import static lockledger.AgentException.Code.FAILED_PRECONDITION;
+import static lockledger.AgentException.Code.INVALID_ARGUMENT;
+import static lockledger.AgentException.Code.OUT_OF_RANGE;
+import static lockledger.AgentException.Code.PERMISSION_DENIED;
+import static lockledger.AgentException.Code.RESOURCE_EXHAUSTED;
+import static lockledger.AgentException.Code.UNAVAILABLE;
+import static lockledger.AgentException.Code.UNKNOWN;
+
+import java.util.function.ToIntFunction;
+import lockledger.checks.Bytes;
+import lockledger.checks.Checked;
+import lockledger.checks.Plan;
+import lockledger.checks.Reader;
+import lockledger.checks.Refusal;
+
+/** Turns the answer to a call of some kind into its outcome, which only its proof decides. */
+record Judge(Network network, Stream stream, int kind, Checked checked) {
+  /** Returns only if the call is done. */
+  void require(Stream.Answer answer, ToIntFunction<Bytes> check) throws AgentException {
+    AgentException said = null;
+    int shown;
+    try {
+      var body = new Reader(answer.body());
+      if (answer.failed()) {
+        Wire.Failure failure = Wire.failure(answer.body());
+        said = failure.error();
+        body = new Reader(failure.proof());
+      } else if (kind == Wire.ACQUIRE) {
+        body.take(4); // validMs
+      }
+      shown = shownBy(body.rest(), check);
+    } catch (Refusal refusal) {
+      throw leave(refusal.getMessage(), refusal.failure.matches("file|later") ? null : answer.body());
+    } catch (AgentException noHandOver) {
+      throw leave(noHandOver.getMessage(), null);
+    }
+    if (said != null && (shown == Checked.UNPROVED || shown == Checked.DONE && !Wire.writes(kind))) {
+      throw hearsay(said);
+    }
+    if (shown == Checked.UNPROVED) {
+      // A shard that is down gives no proof.
+      Bytes lie = Wire.writes(kind) && checked.spansShards() ? null : answer.body();
+      throw leave("it says that the call is done, and its proof does not show that", lie);
+    }
+    if (kind == Wire.CALL_OFF && (shown == Checked.REFUSED || shown == Checked.CALLED_OFF)) {
+      return; // the job has written nothing, and never will
+    }
+    if (shown != Checked.DONE) {
+      throw errorOf(shown);
+    }
+    if (checked.plan() != null && checked.plan().verdict() != Plan.DONE) {
+      throw errorOf(checked.plan());
+    }
+  }
+
+  private int shownBy(Bytes proof, ToIntFunction<Bytes> check) throws AgentException {
+    while (true) {
+      try {
+        return check.applyAsInt(proof);
+      } catch (Refusal refusal) {
+        if (refusal.behind < 0) {
+          throw refusal;
+        }
+        network.follow(stream, refusal.behind);
+      }
+    }
+  }
+
+  /** Sends later calls to another agent, and keeps the evidence of a lie. */
+  private AgentException leave(String what, Bytes lie) {
+    stream.retired = true;
+    String why = "the agent at " + stream.address + " has given no true answer: " + what;
+    if (lie != null) {
+      why += "; " + network.profile.report(stream.peer, checked, lie);
+      Profile.LOG.log(System.Logger.Level.WARNING, why);
+    }
+    return AgentException.unanswered(Wire.writes(kind), why);
+  }
+
+  /** A worker acts on answers about ids and conditions, so those count only with a proof. */
+  private AgentException hearsay(AgentException said) {
+    boolean needsProof = said.isAboutAnId() || said.reason().matches("busy|condition|too-early");
+    if (Wire.writes(kind) || said.code() == UNKNOWN || needsProof) {
+      return new AgentException(
+          Wire.writes(kind) ? UNKNOWN : UNAVAILABLE, "the agent says, with no proof: " + said.getMessage());
+    }
+    said.movable = said.reason().equals("stopping");
+    return said;
+  }
+
+  /** Returns the error for a call that the cluster would refuse. */
+  static AgentException errorOf(Refusal refusal) {
+    return new AgentException(
+        refusal.failure.equals("too-large") ? RESOURCE_EXHAUSTED : INVALID_ARGUMENT, refusal.getMessage());
+  }
+
+  private static AgentException errorOf(int answer) {
+    return switch (answer) {
+      case 2, 5 -> new AgentException(FAILED_PRECONDITION, "busy", "a record is busy");
+      case 8 -> new AgentException(ALREADY_EXISTS, "a job with this id has been committed");
+      case 9 -> new AgentException(FAILED_PRECONDITION, "condition", "a condition has refused the job with this id");
+      case 10 -> new AgentException(INVALID_ARGUMENT, "id-reused", "this id has been used for another job");
+      case 12 -> new AgentException(RESOURCE_EXHAUSTED, "the request is too large");
+      case 13, 23, 24 -> new AgentException(OUT_OF_RANGE, "the shard is full");
+      case 14 -> new AgentException(FAILED_PRECONDITION, "called-off", "the job has been called off");
+      case 15 -> new AgentException(FAILED_PRECONDITION, "job-failed", "the job has been marked as failed");
+      case 16 -> new AgentException(DEADLINE_EXCEEDED, "too-old", "the job is older than the cluster remembers");
+      case 17 -> new AgentException(OUT_OF_RANGE, "too-early", "the job's date is over a minute ahead");
+      case 19 -> new AgentException(UNAVAILABLE, "frozen", "the cluster is frozen");
+      default -> new AgentException(PERMISSION_DENIED, "the agent's credential does not allow it");
+    };
+  }
+
+  private static AgentException errorOf(Plan plan) {
+    String name = '"' + plan.stoppedBy().toString() + "\" ";
+    return switch (plan.verdict()) {
+      case Plan.MISSING -> new AgentException(FAILED_PRECONDITION, "condition", name + "has no value");
+      case Plan.OTHER_VERSION -> new AgentException(FAILED_PRECONDITION, "condition", name + "is at another version");
+      case Plan.BELOW_FLOOR -> new AgentException(FAILED_PRECONDITION, "condition", name + "would be below its floor");
+      case Plan.NOT_A_NUMBER -> new AgentException(INVALID_ARGUMENT, name + "is not a decimal 64-bit integer");
+      default -> new AgentException(INVALID_ARGUMENT, name + "would overflow 64 bits");
+    };
+  }
+}

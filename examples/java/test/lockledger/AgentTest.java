@@ -1,0 +1,292 @@
+package lockledger;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static lockledger.AgentException.Code.ABORTED;
+import static lockledger.AgentException.Code.ALREADY_EXISTS;
+import static lockledger.AgentException.Code.CANCELED;
+import static lockledger.AgentException.Code.FAILED_PRECONDITION;
+import static lockledger.AgentException.Code.INVALID_ARGUMENT;
+import static lockledger.AgentException.Code.NOT_FOUND;
+import static lockledger.AgentException.Code.RESOURCE_EXHAUSTED;
+import static lockledger.AgentException.Code.UNAVAILABLE;
+import static lockledger.AgentException.Code.UNKNOWN;
+import static lockledger.Change.add;
+import static lockledger.Change.delete;
+import static lockledger.Change.put;
+import static lockledger.Rig.expect;
+import static lockledger.Rig.expectFailure;
+import static lockledger.Rig.expectThrown;
+import static lockledger.Rig.through;
+
+import java.io.IOException;
+import java.lang.reflect.Method;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import lockledger.checks.Bytes;
+
+/** Tests the library against a real cluster: AgentTest BINARY DIR. Each method whose name starts with "test" is one. */
+final class AgentTest {
+  private static final Instant ISSUED = Instant.now();
+
+  private final Rig rig, foreign;
+  private final Path profile;
+  private final String honest;
+  private final Agent agent;
+
+  private AgentTest(Rig rig, Rig foreign) throws Exception {
+    this.rig = rig;
+    this.foreign = foreign;
+    profile = rig.enrolled("worker", "owner");
+    honest = rig.serve("owner").address();
+    agent = Agent.open(profile, honest);
+  }
+
+  public static void main(String[] args) throws Exception {
+    java.util.logging.LogManager.getLogManager().reset();
+    try (var rig = new Rig(args[0], Path.of(args[1])); var foreign = new Rig(args[0], Path.of(args[1]))) {
+      var tests = new AgentTest(rig, foreign);
+      for (Method method : AgentTest.class.getDeclaredMethods()) {
+        if (method.getName().startsWith("test")) {
+          method.invoke(tests);
+          System.out.println("ok " + method.getName());
+        }
+      }
+    }
+  }
+
+  void testChangesAndTheirConditions() throws Exception {
+    var left = agent.apply(add("a", 5), add("a", -2), put("b", "\u00e9"), put("c", new byte[] {-1}), delete("d"));
+    expect("values", List.of("3", "\u00e9", 1L),
+        List.of(left.get("a").text(), left.get("b").text(), left.get("a").version()));
+    expectThrown(IllegalStateException.class, () -> agent.read("c").get("c").text());
+    for (Change unmet : List.of(add("a", -4).atLeast(0), put("a", "").ifVersion(0), delete("d").ifExists())) {
+      expectFailure(FAILED_PRECONDITION, "condition", () -> agent.apply(put("b", "half"), unmet));
+    }
+    for (Change bad : List.of(add("b", 1), add("a", Long.MAX_VALUE), add("", 1))) {
+      expectFailure(INVALID_ARGUMENT, "", () -> agent.apply(bad));
+    }
+    expectFailure(RESOURCE_EXHAUSTED, "", () -> agent.apply(put("a", new byte[65_537])));
+    expectThrown(IllegalArgumentException.class, () -> put("\ud800", ""));
+    agent.apply(delete("b").ifVersion(1), add("d", 0).ifVersion(agent.read("d").get("d").version()));
+    expect("deleted", null, valueOf("b"));
+  }
+
+  void testEachEndingOfAJobIsToldApart() throws Exception {
+    agent.apply(once("paid"), add("jobs", 1));
+    expectFailure(ALREADY_EXISTS, "", () -> agent.apply(once("paid"), add("jobs", 1)));
+    expectFailure(INVALID_ARGUMENT, "id-reused", () -> agent.apply(once("paid"), add("jobs", 2)));
+    expectFailure(ALREADY_EXISTS, "", () -> agent.callOff(once("paid")));
+    for (int i = 0; i < 2; i++) {
+      agent.callOff(once("off"));
+      expectFailure(FAILED_PRECONDITION, "condition", () -> agent.apply(once("refused"), add("jobs", -9).atLeast(0)));
+    }
+    expectFailure(FAILED_PRECONDITION, "called-off", () -> agent.apply(once("off"), add("jobs", 1)));
+    Locks failing = Locks.exclusive("jobs").once(once("failed")), outside = Locks.exclusive().once(once("outside"));
+    try (Grant first = agent.acquire(failing); Grant second = agent.acquire(outside)) {
+      first.set("jobs", "half");
+      first.markFailed();
+      second.markDone();
+    }
+    expectFailure(FAILED_PRECONDITION, "job-failed", () -> agent.acquire(failing));
+    expectFailure(ALREADY_EXISTS, "", () -> agent.acquire(outside));
+    Locks outer = Locks.shared("outer").once(once("outer"));
+    expectThrown(
+        IllegalStateException.class, () -> agent.update(outer, grant -> agent.apply(once("paid"), add("jobs", 1))));
+    expect("paid once", "1", valueOf("jobs"));
+  }
+
+  void testThreadsShareAClient() throws Exception {
+    var pool = Executors.newFixedThreadPool(50);
+    Callable<Long> count = () -> agent.update(Locks.exclusive("count").andShared("rate"), AgentTest::count);
+    var tokens = new HashSet<Long>();
+    for (var job : pool.invokeAll(Collections.nCopies(300, count))) {
+      tokens.add(job.get());
+    }
+    pool.shutdown();
+    expect("jobs", List.of(300, "300"), List.of(tokens.size(), valueOf("count")));
+  }
+
+  void testAJobIsSavedWholeOrNotAtAll() throws Exception {
+    Locks locks = Locks.exclusive("whole").andShared("shared");
+    expectThrown(IOException.class, () -> agent.update(locks, grant -> {
+      grant.set("whole", "half");
+      throw new IOException("its own");
+    }));
+    for (String name : List.of("whole", "shared", "not held")) {
+      expectFailure(INVALID_ARGUMENT, "", () -> agent.update(locks, grant -> {
+        grant.set("whole", "half");
+        expectThrown(IllegalArgumentException.class, () -> grant.set(name, "hidden"));
+        return null;
+      }));
+    }
+    var runs = new ArrayList<Grant>();
+    expectFailure(NOT_FOUND, "", () -> agent.update(locks, grant -> {
+      grant.close();
+      return runs.add(grant);
+    }));
+    expectThrown(IllegalStateException.class, () -> runs.get(0).set("whole", "late"));
+    expect("unsaved", null, valueOf("whole"));
+    agent.update(locks.maxAge(Duration.ofSeconds(2)), grant -> {
+      runs.add(grant);
+      grant.set("whole", "run " + runs.size());
+      return runs.size() == 2 ? grant.whenLost().get(30, SECONDS) : null;
+    });
+    expect("run again", "run 3", valueOf("whole"));
+  }
+
+  void testAGrantIsRenewedAndAWaiterCanGiveUp() throws Exception {
+    try (Grant grant = agent.acquire(Locks.shared("long").hold(Duration.ofSeconds(2)))) {
+      Locks alone = Locks.exclusive("long");
+      expectFailure(UNAVAILABLE, "", () -> agent.withTimeout(Duration.ofSeconds(3)).acquire(alone));
+      expectFailure(FAILED_PRECONDITION, "busy", () -> agent.acquire(alone.noWait()));
+      Thread.currentThread().interrupt();
+      expectFailure(CANCELED, "", () -> agent.apply(add("long", 1)));
+      expect("still interrupted", true, Thread.interrupted());
+      expect("nobody waits", null, agent.withTimeout(Duration.ofSeconds(30)).read("long").get("long").text());
+      expect("lost", false, grant.isLost());
+    }
+  }
+
+  void testAProofVerifiesOffline() throws Exception {
+    try (Grant grant = agent.acquire(Locks.exclusive("p/1", "p/2", "p/3", "p/4").once(once("proved")))) {
+      grant.set("p/1", "written under proof");
+      grant.delete("p/2");
+      grant.commit();
+      expect("shown", true, verify(Files.write(profile.resolve("proof"), grant.proof())).contains("p/4"));
+    }
+  }
+
+  void testLiesAreRefusedAndReported() throws Exception {
+    var first = new HashMap<Integer, Bytes>();
+    String replaying = liar((asked, m) -> {
+      return m.at(0) == Wire.DONE ? withBody(m, Wire.DONE, first.computeIfAbsent(asked, k -> m.slice(5, m.size()))) : m;
+    });
+    agent.apply(put("lied about", "stale"));
+    through(profile, replaying).read("lied about");
+    agent.apply(put("lied about", "genuine"));
+    for (String liar : List.of(replaying, liar(replacing("genuine", "altered")))) {
+      expectFailure(UNAVAILABLE, "", () -> through(profile, liar).read("lied about"));
+      expect("moved", "genuine", through(profile, liar, honest).read("lied about").get("lied about").text());
+      expectReported();
+    }
+    Agent cheated = through(profile, liar(replacing("ten euros", "six euros")));
+    expectFailure(UNKNOWN, "", () -> cheated.apply(put("swapped", "ten euros")));
+    expectReported();
+    expectFailure(UNKNOWN, "", () -> cheated.update(Locks.exclusive("swapped too"), grant -> {
+      grant.set("swapped too", "ten euros");
+      return null;
+    }));
+    expectReported();
+  }
+
+  void testNoEndingIsBelievedWithoutAProof() throws Exception {
+    Bytes alreadyExists = Bytes.ofHex("0600000000000000");
+    Agent told = through(profile,
+        liar((asked, m) -> asked != Wire.HELLO && m.at(0) == Wire.DONE ? withBody(m, Wire.FAILED, alreadyExists) : m));
+    expectFailure(UNAVAILABLE, "", () -> told.acquire(Locks.shared("hearsay").once(once("hearsay"))));
+    expectFailure(UNKNOWN, "", () -> told.apply(add("denied", 1)));
+    expect("paid once", "1", valueOf("denied"));
+  }
+
+  void testAMoveRepeatsAWriteOnlyIfItHasAnId() throws Exception {
+    String cutting = liar((asked, m) -> asked == Wire.APPLY && m.at(0) == Wire.DONE ? null : m);
+    expectFailure(UNKNOWN, "", () -> through(profile, cutting, honest).apply(add("moved", 1)));
+    expectFailure(ALREADY_EXISTS, "", () -> through(profile, cutting, honest).apply(once("moved"), add("moved", 1)));
+    expect("paid", "2", valueOf("moved"));
+  }
+
+  void testAWorkerLeavesAnAgentThatDiesOrHangs() throws Exception {
+    for (String signal : List.of("KILL", "STOP")) {
+      Rig.Server first = rig.serve("owner");
+      Agent worker = through(profile, first.address(), honest).withRetryFor(Duration.ZERO);
+      Grant grant = worker.acquire(Locks.exclusive("left behind " + signal));
+      new ProcessBuilder("sh", "-c", "kill -s " + signal + " " + first.process().pid()).start().waitFor();
+      Thread.sleep(100); // or the write may leave before the signal has arrived
+      expect(signal, "1", worker.apply(add(signal, 1)).get(signal).text());
+      grant.whenLost().get(30, SECONDS);
+      expectFailure(ABORTED, "", grant::commit);
+    }
+  }
+
+  void testClosingReleasesEachGrant() throws Exception {
+    Agent brief = through(profile, honest);
+    Grant grant = brief.acquire(Locks.exclusive("closed").hold(Duration.ofMinutes(1)));
+    brief.close();
+    agent.acquire(Locks.exclusive("closed").noWait()).close();
+    expect("lost", true, grant.isLost());
+    expectFailure(CANCELED, "", () -> brief.read("closed"));
+  }
+
+  void testOnlyAClientOfThisClusterPassesForAnAgent() throws Exception {
+    Path stranger = foreign.enrolled("worker", "owner");
+    for (Path poser : List.of(stranger, rig.enrolled("gateway", "owner"))) {
+      Agent worker = through(profile, rig.liar(poser, honest, (asked, m) -> m)).withRetryFor(Duration.ZERO);
+      expectFailure(UNAVAILABLE, "", () -> worker.apply(add("posed", 1)));
+    }
+    expect("unsent", null, valueOf("posed"));
+    Files.copy(profile.resolve("cluster.json"), stranger.resolve("cluster.json"), StandardCopyOption.REPLACE_EXISTING);
+    expectThrown(AgentException.class, () -> through(stranger, honest).read("posed")); // a reset can overtake the alert
+  }
+
+  void testAWorkerFollowsANewOwnerAndRemembersIt() throws Exception {
+    Path asleep = foreign.enrolled("worker", "owner"), order = foreign.fresh().resolve("change"),
+         home = foreign.cluster;
+    foreign.run("keygen", "--dir", home.resolve("owner-2"));
+    foreign.run(
+        "members", "change", "--owner", home.resolve("owner"), "--out", order, "--new-owner", home.resolve("owner-2"));
+    foreign.run("members", "submit", "--profile", home.resolve("operator"), order.resolve("order.json"));
+    foreign.run("members", "record", "--owner", home.resolve("owner-2"), home.resolve("operator/cluster.json"));
+    Change[] changes = IntStream.range(0, 8).mapToObj(n -> add("changing/" + n, 1)).toArray(Change[] ::new);
+    through(asleep, foreign.serve("owner-2").address()).apply(changes);
+    expect("sets", List.of(2L, 2L), new Profile(asleep).trust.files().stream().map(file -> file.set).toList());
+  }
+
+  private static long count(Grant grant) {
+    grant.set("count", Long.toString(grant.text("count") == null ? 1 : Long.parseLong(grant.text("count")) + 1));
+    return grant.found("count").token();
+  }
+
+  private static Once once(String id) {
+    return new Once(id, ISSUED);
+  }
+
+  private String valueOf(String name) throws AgentException {
+    return agent.read(name).get(name).text();
+  }
+
+  private String liar(Rig.Filter filter) throws Exception {
+    return rig.liar(rig.cluster.resolve("worker"), honest, filter);
+  }
+
+  private static Rig.Filter replacing(String from, String to) {
+    return (asked, m) -> Bytes.copyOf(new String(m.toArray(), ISO_8859_1).replace(from, to).getBytes(ISO_8859_1));
+  }
+
+  private static Bytes withBody(Bytes message, int kind, Bytes body) {
+    return Bytes.join(Bytes.number(1, kind), message.slice(1, 5), body);
+  }
+
+  private String verify(Path file) throws Exception {
+    return rig.run("verify", "--cluster", rig.cluster.resolve("cluster.json"), file);
+  }
+
+  private void expectReported() throws Exception {
+    try (var reports = Files.list(profile.resolve("evidence"))) {
+      Path report = reports.findFirst().orElseThrow();
+      expect(report, true, verify(report).contains("agent"));
+      Files.delete(report);
+    }
+  }
+}
