@@ -49,17 +49,29 @@ type stored struct {
 
 // beforeStep must come before any change to r, and beforeWrite too before one to its value.
 func (l *Ledger) beforeStep(r *record) {
-	l.table.changes[r.slot] |= stepped
+	l.stepped = append(l.stepped, r.slot)
 	if l.snapshot != nil {
 		l.snapshot.note(r)
 	}
 }
 
 func (l *Ledger) beforeWrite(r *record) {
-	l.table.changes[r.slot] |= rewritten
+	l.rewritten = append(l.rewritten, r.slot)
 	if l.snapshot != nil {
 		l.snapshot.save(r)
 	}
+}
+
+// markChanges ends a batch. Each mark is a cache miss, and only in a loop of their own do those overlap.
+func (l *Ledger) markChanges() {
+	changes := l.table.changes
+	for _, at := range l.stepped {
+		changes[at] |= stepped
+	}
+	for _, at := range l.rewritten {
+		changes[at] |= rewritten
+	}
+	l.stepped, l.rewritten = emptied(l.stepped), emptied(l.rewritten)
 }
 
 // beforeRemoval must come before the table frees r.
