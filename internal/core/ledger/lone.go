@@ -20,8 +20,8 @@ type lone struct {
 	issued  date   // as in owner
 }
 
-// Lone tickets lie in pages, so that they never move.
-const lonesInPage = 128
+// Lone tickets lie in pages, so that they never move. Go would put a header before a smaller page, and half of them would straddle two cache lines.
+const lonesInPage = 1024
 
 func (l *Ledger) lone(queue uint32) *lone { return &l.lones[queue/lonesInPage][queue%lonesInPage] }
 

@@ -61,7 +61,7 @@ var mutants = []mutant{
 	{"set the newest file aside first", "host/store/aside.go", "for _, e := range moving {", "for _, e := range slices.Backward(moving) {"},
 	{"set aside without syncs", "host/store/aside.go", ", d.Sync())", ")"},
 	{"set intact evidence aside", "host/store/aside.go", "errors.Is(err, core.ErrDamaged) {", "err == nil || errors.Is(err, core.ErrDamaged) {"},
-	{"leave a new value out of a supplement", "core/ledger/supplement.go", "l.table.changes[r.slot] |= rewritten", ""},
+	{"leave a new value out of a supplement", "core/ledger/supplement.go", "changes[at] |= rewritten", "_ = at"},
 	{"countersign before the write", "core/witness/round.go", "b.Position.Index > w.disk.index", "false"},
 	{"countersign while recovering", "core/witness/round.go", "w.good() && w.disk.tip.Epoch == w.promise()", "w.disk.tip.Epoch == w.promise()"},
 	{"trust any disk at start", "core/witness/standing.go", "case s.vouched:", "case !w.vote.Emptied:\ns.run = w.newRun()\nw.resume()\ncase s.vouched:"},
