@@ -26,3 +26,9 @@ A test that is wrong may be replaced only by one as strict, and someone who did 
 | Two reproductions of a damaged last sector | They take blanks for zeros when they look for the log's end. | As strict. Nothing else differs, and both pass. |
 | `testSums` | `"1\n"` is no longer among the bad numbers. Two others are. | Right, since rules 5 take one final line end. The ledger's test of numbers has both sides of that. |
 | `TestUpStopsAndReopens` | It repeats its job with the job's own lock mode, after a release. | As strict. It still wants `ErrAlreadyCommitted` after the restart, and another mode now rightly gives `ErrIDReused`. |
+| `TestLargeCommitsTakeTurnsAtAGateway` | It counts the large commits until the read's answer leaves, not until it arrives. | Right, with the same limit of two. A commit that leaves behind the answer delays no read. |
+| `TestACheckpointKeepsPaceWithTheLog` | Each step logs three times as much. | It follows the new pace, 4 bytes for each of log where it was 14, and still bounds it on both sides. **The pace is weaker by design:** no supplement is written during a checkpoint, so a kill then leaves up to a quarter of the checkpoint's size more to replay. |
+| The simulator's three tests of overload | They offer a multiple of a fixed peak, some on thinner links, and want 85% of it and some refusals. | Stricter. The old tests pass unchanged on the new client, but four of their cases served 298% or more, so those were no overload. The light load afterwards is a fifth of the peak, where it was 30% of the capacity. |
+| `TestWhichCallsASaturatedSessionAdmits` | A brief call, and one in a stall, may now be refused. | **The client has changed,** and the test follows it: both are refused only while the session refuses others already. Two new tests show that neither starts refusals or keeps them going in an outage. |
+| `TestOnePauseDoesNotCloseAWindow` | Deleted. | Its successor is stricter: a pause must not shrink the window at all, unless hurried calls are failing. |
+| `TestAReadThatPassesAWriteWhichWaitsForCreditLeavesARecord` | The write now waits for the window, and the test has a new name. | As strict about the record. No write waits for credit for 2 s any more, and the test of that is no longer expected to fail. |
