@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/ahead"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/host/store/vfs"
 )
@@ -84,13 +85,21 @@ func (s *Store) loadCheckpoint(files []vfs.Entry) error {
 	for _, e := range withPrefix(files, c.name()) {
 		c.room = e.Size
 	}
-	if err := c.walk(f, func(offset int64, _ []byte) error {
-		c.offsets = append(c.offsets, offset)
-		return nil
-	}); err != nil {
-		return err
+	checks := []func() error{
+		func() error {
+			return c.walk(f, func(offset int64, _ []byte) error {
+				c.offsets = append(c.offsets, offset)
+				return nil
+			})
+		},
+		func() error { return c.loadSupplements(f, s.last) },
 	}
-	return c.loadSupplements(f, s.last)
+	for _, err := range ahead.Map(checks, s.readsAhead(), func(check func() error) error { return check() }) {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // walk verifies each chunk, and lends it to visit.
