@@ -10,14 +10,15 @@ const (
 	lately, usually = 200 * time.Millisecond, time.Minute
 	// Below this many bytes a second the log leaves the disk enough time, whatever is usual.
 	leastBurst = 16 << 20
-	// longestWait times Config.CheckpointAfter is the most log that is waited out: 512 MiB, or 7 million grants.
-	longestWait = 16
+	// longestWait times Config.CheckpointAfter is the most log that is waited out: 768 MiB, or 10 million grants.
+	longestWait = 24
 )
 
 // growth is how fast the log grows, in bytes a second, as two moving averages.
 type growth struct {
 	late, usual float64
 	at          time.Duration
+	footprint   int64 // of the ledger, before the burst
 }
 
 func (g *growth) add(bytes int) {
@@ -32,13 +33,15 @@ func (g *growth) advance(now time.Duration) {
 
 func (g *growth) bursts() bool { return g.late > max(2*g.usual, leastBurst) }
 
-// givesWay reports whether checkpoints and supplements wait for a burst to end. They stop waiting once a start would have much
-// to replay, or the log is a quarter longer than the last checkpoint. A disk is sure to hold little more.
-func (r *Replica) givesWay() bool {
-	if !r.growth.bursts() {
-		return false
+func (r *Replica) watchGrowth() {
+	if r.growth.advance(r.env.Now()); !r.growth.bursts() {
+		r.growth.footprint = r.Ledger.Footprint()
 	}
-	_, size := r.Store.Checkpoint()
+}
+
+// givesWay reports whether checkpoints and supplements wait for a burst to end. They stop waiting once a start would have much to replay,
+// or the log is as large as the records, since a disk is sure to hold little more. Records that the burst adds do not count, or an import would never be saved.
+func (r *Replica) givesWay() bool {
 	b := r.unsaved()
-	return b.tail < longestWait*r.CheckpointAfter && b.logged < size+size/4
+	return r.growth.bursts() && b.tail < longestWait*r.CheckpointAfter && b.logged < r.growth.footprint
 }

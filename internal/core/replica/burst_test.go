@@ -18,7 +18,7 @@ import (
 
 const mib = 1 << 20
 
-// loaded is a standby with a checkpoint of 40 MiB, whose log grows as fast as a test says.
+// loaded is a standby with a checkpoint of 50 MiB, whose log grows as fast as a test says.
 type loaded struct {
 	installer
 	log    *ledgertest.Log
@@ -28,7 +28,7 @@ type loaded struct {
 	wrote  int // times that a checkpoint has grown or ended
 }
 
-const records = 640
+const records = 800
 
 func newLoaded(t *testing.T) *loaded {
 	t.Helper()
@@ -120,7 +120,7 @@ func TestABurstThatChangesManyRecordsEndsACheckpointAndIsNotHeldBack(t *testing.
 	s := newLoaded(t)
 	s.runUntilSaving()
 	s.run(noticed, 30*mib)
-	for n := range 100 {
+	for n := range 80 {
 		s.write(records - 1 - n)
 		if s.run(time.Second/500, 20*mib); s.r.Congested() {
 			t.Fatal("batches are held back")
@@ -150,5 +150,35 @@ func TestACheckpointThatAPeerCopiesGoesOnInABurst(t *testing.T) {
 	begun := s.r.Writing()
 	if s.run(time.Second/2, 30*mib); s.checkpoint() != begun {
 		t.Errorf("the checkpoint is of batch %d, and not the one begun at %d", s.checkpoint(), begun)
+	}
+}
+
+func (s *loaded) grow(n int, perSecond int) {
+	for range n {
+		s.write(int(s.op))
+		s.run(time.Second/100, perSecond)
+	}
+}
+
+// It would otherwise leave all of its log for the first work after it to pay off.
+func TestAnImportIsNotWaitedOut(t *testing.T) {
+	s := newLoaded(t)
+	s.run(time.Second/100, 9*mib)
+	before := s.checkpoint()
+	if s.grow(records/2, 20*mib); s.checkpoint() == before && !s.r.Saving() {
+		t.Error("no checkpoint has begun")
+	}
+}
+
+func TestABurstIsWaitedOutThoughTheLastCheckpointIsOfAMuchSmallerShard(t *testing.T) {
+	s := newLoaded(t)
+	for range records {
+		s.write(int(s.op))
+	}
+	s.run(time.Second/100, 0)
+	s.run(noticed, 30*mib)
+	wrote := s.wrote
+	if s.run(2*time.Second, 30*mib); s.wrote != wrote {
+		t.Error("it has written in the burst")
 	}
 }
