@@ -31,4 +31,47 @@ So a burst needs the disk to itself. A node now writes no checkpoint while its l
 
 - The signal is the log's bytes and not the replay's share of a core, because the disk is what they compete for. The simulator can test it too.
 - "Twice the usual" alone would take a node's first half minute for a burst. A fixed rate alone would never spare a load with many writes, which passes it all day.
-- A lasting peak becomes the usual load within a minute. Checkpoints resume before that once the log is a quarter longer than the last of them.
+- A lasting peak becomes the usual load within a minute. Checkpoints resume before that once a start would replay 768 MiB, or the log is as large as the records were when the burst began.
+
+We first bounded the wait by the size of the last checkpoint. But an import leaves checkpoints of half the shard, so on a new cluster the wait would have ended in the middle of the first burst.
+The records' present size would instead have spared the import itself, and left all its log for the first work after it to pay off. Both are by arithmetic, and each now has a test.
+
+That alone is the first design, in the commit "Write no checkpoint during a burst". It makes a start longer: the burst's 4 million grants come on top of the 2 to 3 million since the third newest checkpoint began.
+With ten times the records each turn takes ten times as long, and a start would replay half a minute of work.
+
+## Supplements
+
+The second design adds **supplements**: after each 32 MiB of log, every witness and the standby appends what has changed to its checkpoint's file. They too wait out a burst, so a start replays the burst and under 5 s more, whatever the shard's size.
+Checkpoints are then only for dropping the log and for peers, and are written half as often and half as fast.
+
+- A supplement repeats the head and the sessions, and has the new ids and the changed records. Most of those were only read, so it has just their last entry, without the content's hash.
+  After S2, which runs beside the core, the main job's supplements take 56 bytes a grant. Its log takes 75.
+- The table has one byte for each record, which each step sets. A list of changed records would grow for ever on a leader, which saves nothing. Stamps in the records would have each supplement read them all.
+- **Nothing depends on a supplement.** The log does not name it, stays from the checkpoint on, and no peer, backup or archive ever sees one. So no message, rule or stored format of anybody else has changed, and a bad one is simply dropped.
+  They are in the checkpoint's own file so that they go with it, and so that its blocks are used again.
+- Each has a random tag in all its records, and names the tag before it. Otherwise the whole records of an abandoned attempt could line up with those of the next.
+- A freed record needs an item. It may have had a value in the checkpoint, and been deleted and freed before the next supplement.
+- Small states get none. We first wrote one after every 16 MiB whatever the size, which only added writes where a checkpoint costs as little.
+
+| not built | why |
+|---|---|
+| supplements that go on through a burst | Six nodes would write about 150 MB a second, by arithmetic. The table above shows what 230 cost. |
+| no whole checkpoints, with a stripe of all records in each supplement | It needs no turns among witnesses. But peers, backups and archives would have to read layers, twice the state's size. |
+| merging supplements into a checkpoint from the files | It would spare the ledger, which is not where the cost is, and read the disk as well. |
+| encoding on another thread | See above. |
+
+**What they cost.** A start loads up to a minute of them. The newest checkpoint of five witnesses is about twice as old as before, so a refill or a backup replays more log. A file grows to 1.5 times its checkpoint.
+While a node writes a checkpoint it writes no supplement, so one witness and at times the standby have up to 13 s more to replay.
+
+## Loading on several threads
+
+Supplements made loading a third of a start, where [it had been a tenth](start-after-a-kill.md). So the loader takes 32 chunks at a time. Threads parse them, look the names up and change the records that exist. One thread hands out room for the new ones, and all then fill and index those.
+
+`BenchmarkLoadSupplemented` loads 3 million records and the supplements of 7.5 million grants from memory. It took 3.1 s before and 1.65 s after, on four cores of a busy machine. That pair also differs by the value beside its record, which landed between them.
+Taking 96 chunks at a time gained nothing: 2.0 to 2.3 s from files on three cores, against 2.2 to 3.1. No step has a quarter of the profile.
+
+## A coordinator that follows a loading witness
+
+`TestAfterAPowerLossACoordinatorCatchesUpWhileTheWitnessesLoad` failed with 7 of 40 seeds, and a change of timing made its own seed one of them. There were two causes.
+Replies shrank to their least size whenever they passed the end that gossip had last named, though a loading witness had moved on. And a witness passes over a request while it reads for the same peer, so a survey for the newest checkpoint could swallow the first request for the log, for 250 ms.
+With both mended 3 of 40 seeds still fail. In two the standby gets nothing for that long, and we have not traced why.

@@ -1,5 +1,7 @@
 # Checkpoints paced by the log, and ten times the records
 
+Checkpoints are [no longer paced this way](checkpoints-in-a-burst.md).
+
 ## A start after a peak
 
 [A start is its replay](start-after-a-kill.md), and the shard waits for the witness with the third newest checkpoint. Witnesses write in turns, and at a fixed rate that one was 19 to 25 s old, so it had the whole burst to replay.
