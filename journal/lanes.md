@@ -1,5 +1,7 @@
 # Sharing a batch among threads
 
+**Rules 5 have one pass and no lanes. See [express.md](express.md).**
+
 ## The problem
 
 In the burst one thread replayed a grant in 2.0 to 2.4 µs, so 400,000 a second took 80 to 96% of it, and more than all of it on a slow day. The profile was flat:
