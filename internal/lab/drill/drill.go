@@ -60,6 +60,9 @@ func Faults(ctx context.Context, config Config) (*Report, error) {
 	config.Cluster.Shards = max(config.Cluster.Shards, s.shards)
 	config.Cluster.Coordinators = max(config.Cluster.Coordinators, s.coordinators)
 	config.Cluster.Gateways = &s.gateways
+	if s.agents > 0 {
+		config.Cluster.Agents = &s.agents
+	}
 	if s.confined {
 		if err := confine(&config.Cluster); err != nil {
 			return nil, err
@@ -104,7 +107,7 @@ func faultsIn(ctx context.Context, dir string, config Config, s scenario) (*Repo
 	workload := load.Config{
 		Profile: config.Profile, Prefix: "drill/" + rand.Text()[:10], Seed: config.Seed, Doomed: config.Doomed, Crowded: s.crowded,
 		Gateways: profiles.Gateways(),
-		Rate:     config.Rate, Records: cmp.Or(config.Records, s.fill, defaultRecords), Clients: min(4+config.Rate/10_000, 16),
+		Rate:     config.Rate, Records: cmp.Or(config.Records, s.fill, defaultRecords), Clients: max(min(4+config.Rate/10_000, 16), clientsPerAgent*s.agents),
 	}
 	if config.Profile == "" {
 		if err := r.startCluster(filepath.Join(dir, clusterDir), s); err != nil {

@@ -88,14 +88,25 @@ type Phase struct {
 	alone   bool
 	// If clients is set, the gap is the longest of any one of the first so many clients.
 	clients int
+	// If watchedByEach is set too, only that record counts for their gaps.
+	watchedByEach uint32
+	// The clients that are spared may have no failed call and lose no lock.
+	spared []int
+	harmed int
 }
 
 func (p *Phase) measure(h *history.History) {
 	p.Service = measure(h, p.period, isDoomed)
 	for client := range int32(p.clients) {
-		if own := measure(h, p.period, func(j *history.Job) bool { return j.Client != client }); own.LongestGapMs > p.LongestGapMs {
+		skip := func(j *history.Job) bool {
+			return j.Client != client || p.watchedByEach != 0 && j.Locks[0].Record != p.watchedByEach
+		}
+		if own := measure(h, p.period, skip); own.LongestGapMs > p.LongestGapMs {
 			p.LongestGapMs, p.LongestGapAt = own.LongestGapMs, own.LongestGapAt
 		}
+	}
+	if p.spared != nil {
+		p.harmed = p.harmToSpared(h)
 	}
 	if p.watched == 0 {
 		return
@@ -108,6 +119,9 @@ func (p *Phase) measure(h *history.History) {
 }
 
 func (p *Phase) judge(r *Report) {
+	if p.harmed > 0 {
+		r.fail("%s: other agents' clients had %d failed calls or lost locks; the target is none", p.Name, p.harmed)
+	}
 	if p.TargetGapMs > 0 && p.LongestGapMs > p.TargetGapMs {
 		r.miss("%s: no grant for %.1f ms; the target is %.0f ms", p.Name, p.LongestGapMs, p.TargetGapMs)
 	}

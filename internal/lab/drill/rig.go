@@ -23,7 +23,7 @@ type rig struct {
 	cluster                 *local.Cluster
 	operator                *cluster.Member
 	witnesses, coordinators []*node
-	gateways                []*node
+	gateways, agents        []*node
 	links                   []link
 	listening               map[string]string // by name, where each node listens whose address is a proxy's
 	switchboard             switchboard
@@ -45,7 +45,9 @@ type link struct {
 	*netfault.Proxy
 }
 
-func (r *run) nodes() []*node { return slices.Concat(r.witnesses, r.coordinators, r.gateways) }
+func (r *run) nodes() []*node {
+	return slices.Concat(r.witnesses, r.coordinators, r.gateways, r.agents)
+}
 
 // tolerated is f, the number of witnesses that the cluster can do without.
 func (r *run) tolerated() int { return len(r.witnesses) / 2 }
@@ -70,6 +72,9 @@ func (r *run) startCluster(dir string, s scenario) (err error) {
 	}
 	for _, n := range r.cluster.Gateways {
 		r.gateways = append(r.gateways, &node{Node: n})
+	}
+	for _, n := range r.cluster.Agents {
+		r.agents = append(r.agents, &node{Node: n})
 	}
 	for _, n := range r.cluster.Coordinators {
 		r.coordinators = append(r.coordinators, &node{Node: n})

@@ -24,7 +24,7 @@ type scenario struct {
 	// inFrontOfAgents, if set, returns the addresses that the load takes for the agents'.
 	inFrontOfAgents func(*run) ([]string, error)
 	// The least that it needs. A smaller cluster is raised to these.
-	shards, coordinators, gateways int
+	shards, coordinators, gateways, agents int
 }
 
 // The longest gaps in grants that a failure should cause.
@@ -53,6 +53,7 @@ var scenarios = map[string]scenario{
 	"hang-coordinator-degraded":  {play: failLeader((*run).pause, hungLeadGap, true)},
 	"kill-coordinator-lagging":   {play: killLeaderOfLaggard, fill: 1_000_000, coordinators: 2},
 	"kill-followers":             {play: killFollowers, fill: 2_000_000, shards: 2, coordinators: 4},
+	"kill-agent":                 {play: failAgents, agents: 8},
 	"kill-gateway":               {play: failGateways, gateways: 3},
 	"lose-quorum":                {play: loseQuorum((*run).kill), outage: true},
 	"vouch":                      {play: loseQuorum((*run).reboot, "--vouch"), outage: true},

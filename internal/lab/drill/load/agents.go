@@ -1,0 +1,62 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/drill/history"
+)
+
+// WatchFromEachClient has each client keep reading one record. A dead agent's shared locks on that keep nobody waiting.
+func (l *Load) WatchFromEachClient() (record uint32) {
+	record = uint32(firstCold + l.config.Records)
+	l.employ(len(l.clients), 50*float64(len(l.clients)), func(w *worker) int { return w.do(plan{locks: shared(record)}) })
+	return record
+}
+
+// ClientsOf returns the clients that use an agent. They have its session in the shard of the record that they watch.
+func (l *Load) ClientsOf(ctx context.Context, agent string, watched uint32) (clients []int, _ error) {
+	probe, err := lockledger.Open(ctx, l.config.Profile, lockledger.WithAgents(agent))
+	if err != nil {
+		return nil, err
+	}
+	defer probe.Close()
+	name := recordName(l.config.Prefix, watched)
+	if _, err := probe.Get(ctx, name); err != nil {
+		return nil, err
+	}
+	for n, c := range l.clients {
+		if c.ShardOf(name).Session() == probe.ShardOf(name).Session() {
+			clients = append(clients, n)
+		}
+	}
+	return clients, nil
+}
+
+// Orphan has one client hold a record while harm runs, and commit once it is told of its loss. It returns when another has had the record.
+func (l *Load) Orphan(ctx context.Context, holding, waiting int, harm func()) error {
+	p := plan{locks: exclusive(queueRecord), commit: true}
+	holder, waiter := l.newWorker(), l.newWorker()
+	holder.client, waiter.client = holding, waiting
+	hand := holder.newHand()
+	held := holder.begin(ctx, hand, int32(holding), p)
+	if held.Answer != history.Granted {
+		return holder.err
+	}
+	var both sync.WaitGroup
+	both.Go(func() {
+		for holder.stillHolds(hand, held) && ctx.Err() == nil {
+			time.Sleep(poll)
+		}
+		holder.end(ctx, hand, held, true)
+	})
+	both.Go(func() { waiter.run(ctx, waiter.newHand(), int32(waiting), p) })
+	harm()
+	if both.Wait(); held.End == history.Committed {
+		return errors.New("a holder has committed after it was told of its loss")
+	}
+	return waiter.err
+}
