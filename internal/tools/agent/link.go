@@ -55,7 +55,7 @@ type link struct {
 
 func (a *Agent) newLink(conn net.Conn) (*link, error) {
 	raw, err := conn.(syscall.Conn).SyscallConn()
-	l := &link{socket: socket{Conn: conn, raw: raw}}
+	l := &link{socket: socket{Conn: conn, raw: raw, timeout: a.links.transferTimeout}}
 	l.conn, l.socket.charge = &l.socket, l.charge
 	l.init(a, l)
 	return l, err
@@ -196,7 +196,7 @@ func (in *arrivals) next() (stream.Message, error) {
 			return m, nil
 		}
 		if in.count(in.Partial()); in.counted > 0 && !in.timed {
-			in.awaitUntil(time.Now().Add(transferTimeout))
+			in.awaitUntil(time.Now().Add(in.link.socket.timeout))
 		}
 		if err := in.Fill(); err != nil {
 			return nil, err

@@ -15,7 +15,9 @@ var allLinksBytes int64 = 512 << 20
 
 // links are the open streams.
 type links struct {
-	bytes atomic.Int64
+	bytes           atomic.Int64
+	limit           int64
+	transferTimeout time.Duration
 
 	mu   sync.Mutex
 	open map[*link]struct{}
@@ -47,7 +49,7 @@ func (ls *links) list() []*link {
 
 // charge counts a link's bytes. Beyond the bound the link that has most is closed, so that those who cause a shortage bear it.
 func (ls *links) charge(l *link, bytes int) {
-	if l.bytes.Add(int64(bytes)); ls.bytes.Add(int64(bytes)) <= allLinksBytes || bytes <= 0 {
+	if l.bytes.Add(int64(bytes)); ls.bytes.Add(int64(bytes)) <= ls.limit || bytes <= 0 {
 		return
 	}
 	ls.mu.Lock()
@@ -60,7 +62,7 @@ func (ls *links) charge(l *link, bytes int) {
 			}
 		}
 	}
-	if total > allLinksBytes {
+	if total > ls.limit {
 		largest.cut()
 	}
 }

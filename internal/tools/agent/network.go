@@ -43,7 +43,7 @@ func (a *Agent) serveNetwork(accepting, until context.Context, l net.Listener) {
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // it fails only for an unknown resource
 	limit, member := int(min(files.Cur, math.MaxInt32)), unwaited.Member(a.sessions.usual)
 	n := &network{keys: keys{member: member, files: int(waitersShare * float64(limit)), byCert: map[cluster.Credential]*key{}, arrived: make(chan struct{})}}
-	n.standing.keys = &n.keys
+	n.standing.keys, n.standing.patience = &n.keys, blindAfter
 	n.standing.heard.Store(int64(clock()))
 	a.health.standing.Store(&n.standing)
 	var running sync.WaitGroup

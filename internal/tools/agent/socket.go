@@ -12,9 +12,10 @@ import (
 // kernel does not take at once goes to a goroutine, which closes the connection if that stays unread.
 type socket struct {
 	net.Conn
-	raw    syscall.RawConn
-	unread atomic.Int64 // bytes of the backlog, with those being written
-	charge func(bytes int)
+	raw     syscall.RawConn
+	unread  atomic.Int64  // bytes of the backlog, with those being written
+	timeout time.Duration // for each lot of the backlog
+	charge  func(bytes int)
 
 	mu      sync.Mutex
 	backlog net.Buffers
@@ -55,7 +56,7 @@ func (s *socket) catchUp() {
 			return
 		}
 		s.mu.Unlock()
-		_ = s.SetWriteDeadline(time.Now().Add(transferTimeout)) // likewise
+		_ = s.SetWriteDeadline(time.Now().Add(s.timeout)) // likewise
 		if _, err := lot.WriteTo(s.Conn); err != nil {
 			s.Close()
 		}

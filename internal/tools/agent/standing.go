@@ -41,12 +41,13 @@ func (w witness) areMajority(set uint16) bool {
 
 // standing keeps the keys up to date.
 type standing struct {
-	keys  *keys
-	heard atomic.Int64 // by clock, from a majority of some shard; at first, the start
+	keys     *keys
+	patience time.Duration
+	heard    atomic.Int64 // by clock, from a majority of some shard; at first, the start
 }
 
 func (s *standing) blindAt(now time.Duration) bool {
-	return now-time.Duration(s.heard.Load()) > blindAfter
+	return now-time.Duration(s.heard.Load()) > s.patience
 }
 
 // follow asks the witnesses of a shard, whoever they are, until ctx ends.
