@@ -40,7 +40,6 @@ var (
 type link struct {
 	table
 	socket socket
-	in     arrivals
 	conn   io.ReadWriter // the socket, or TLS over it
 	bytes  atomic.Int64  // its part of links.bytes
 	cutOff atomic.Bool
@@ -67,7 +66,7 @@ func (l *link) charge(bytes int) { l.agent.links.charge(l, bytes) }
 // cut ends the stream from any goroutine.
 func (l *link) cut() {
 	if !l.cutOff.Swap(true) {
-		l.socket.shutDown()
+		go l.socket.Close() // that waits for any write
 	}
 }
 
@@ -83,7 +82,7 @@ func (a *Agent) serveLocal(conn net.Conn, token string, filesUsed float64) {
 	if unix, ok := conn.(*net.UnixConn); ok {
 		go l.watchOpener(ctx, unix)
 	}
-	l.serve(nil, func(hello *stream.Call) (maxCalls int, _ error) {
+	l.serve(func(hello *stream.Call) (maxCalls int, _ error) {
 		if token != "" && subtle.ConstantTimeCompare([]byte(hello.Text), []byte(token)) != 1 {
 			return 0, agentlink.ErrNoToken
 		} else if filesUsed > waitersShare {
@@ -113,55 +112,27 @@ func (l *link) watchOpener(ctx context.Context, conn *net.UnixConn) {
 	}
 }
 
-// serve reads the stream until it ends, or leaves that to a poller. The function decides on its Hello.
-func (l *link) serve(p *poller, welcome func(hello *stream.Call) (maxCalls int, _ error)) {
+// serve reads the stream until it ends. The function decides on its Hello.
+func (l *link) serve(welcome func(hello *stream.Call) (maxCalls int, _ error)) {
 	l.agent.links.add(l)
-	l.in = arrivals{Reader: stream.Reader{From: l.conn, Max: stream.MaxText + 16}, link: l}
-	err := l.greet(&l.in, welcome)
-	if l.in.Max = stream.MaxCall; err == nil {
-		l.socket.polled = true
-		if err = l.read(); l.isQuiet(err) && p.add(l) {
-			return
+	defer l.agent.links.remove(l)
+	defer l.cut()
+	in := &arrivals{Reader: stream.Reader{From: l.conn, Max: stream.MaxText + 16}, link: l}
+	defer in.count(0)
+	err := l.greet(in, welcome)
+	for in.Max = stream.MaxCall; err == nil; {
+		var m stream.Message
+		if m, err = in.next(); err == nil {
+			err = l.receive(m, in.at)
 		}
-	}
-	l.readOn(err)
-}
-
-// read takes calls until there is an error.
-func (l *link) read() error {
-	for {
-		m, err := l.in.next()
-		if err == nil {
-			err = l.receive(m, l.in.at)
-		}
-		if err != nil {
-			return err
-		}
-	}
-}
-
-// isQuiet reports whether read has stopped between two messages, only for lack of bytes.
-func (l *link) isQuiet(err error) bool { return errors.Is(err, errAgain) && l.in.Partial() == 0 }
-
-// readOn follows a read, and waits for the bytes itself.
-func (l *link) readOn(err error) {
-	if l.socket.polled = false; errors.Is(err, errAgain) {
-		err = l.read()
 	}
 	if refused, is := errors.AsType[refusal](err); is {
 		l.dismiss(refused.error)
 		_, _ = io.Copy(io.Discard, l.socket.Conn)
 	}
 	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.close()
-	l.mu.Unlock()
-	l.cut()
-	l.socket.Close()
-	l.in.count(0)
-	l.agent.links.remove(l)
-	if g := l.guest; g != nil && g.key != nil {
-		g.keys.leave(l, g.key)
-	}
 }
 
 // refusal ends a stream whose caller can still be told why.

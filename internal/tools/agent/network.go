@@ -10,7 +10,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -36,8 +35,6 @@ var errShare = fmt.Errorf("%w: this caller or its key has its share of --max-gra
 type network struct {
 	keys     keys
 	standing standing
-	pollers  []*poller
-	last     atomic.Uint32
 }
 
 // serveNetwork returns once the links that it accepts need it no more, which is when until ends.
@@ -49,9 +46,6 @@ func (a *Agent) serveNetwork(accepting, until context.Context, l net.Listener) {
 	n.standing.keys, n.standing.patience = &n.keys, blindAfter
 	n.standing.heard.Store(int64(clock()))
 	a.health.standing.Store(&n.standing)
-	for range a.desks.all {
-		n.pollers = append(n.pollers, newPoller(until))
-	}
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { n.keys.review(until) })
@@ -87,9 +81,11 @@ func (n *network) serve(l *link, t *tls.Conn) {
 		err = fmt.Errorf("%w: a %s's key makes no calls", lockledger.ErrDenied, who.Role)
 	}
 	if err == nil {
-		l.guest.key, err = n.keys.join(l, who)
+		if l.guest.key, err = n.keys.join(l, who); err == nil {
+			defer n.keys.leave(l, l.guest.key)
+		}
 	}
-	l.serve(n.pollers[int(n.last.Add(1))%len(n.pollers)], func(*stream.Call) (maxCalls int, _ error) {
+	l.serve(func(*stream.Call) (maxCalls int, _ error) {
 		if err != nil {
 			return 0, err
 		}

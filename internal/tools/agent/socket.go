@@ -17,32 +17,9 @@ type socket struct {
 	timeout time.Duration // for each lot of the backlog
 	charge  func(bytes int)
 
-	// While a poller reads for it, Read gives only what that has fed.
-	polled bool
-	fed    []byte
-
 	mu      sync.Mutex
 	backlog net.Buffers
 	behind  bool // the goroutine runs
-}
-
-// errAgain is temporary, so TLS can go on after it.
-var errAgain error = syscall.EAGAIN
-
-func (s *socket) Read(b []byte) (int, error) {
-	if !s.polled {
-		return s.Conn.Read(b)
-	} else if len(s.fed) == 0 {
-		return 0, errAgain
-	}
-	n := copy(b, s.fed)
-	s.fed = s.fed[n:]
-	return n, nil
-}
-
-// shutDown ends all reads and writes, and leaves the closing to the reader.
-func (s *socket) shutDown() {
-	_ = s.raw.Control(func(fd uintptr) { _ = syscall.Shutdown(int(fd), syscall.SHUT_RDWR) }) // they fail only if it has ended
 }
 
 func (s *socket) Write(b []byte) (int, error) {
@@ -81,7 +58,7 @@ func (s *socket) catchUp() {
 		s.mu.Unlock()
 		_ = s.SetWriteDeadline(time.Now().Add(s.timeout)) // likewise
 		if _, err := lot.WriteTo(s.Conn); err != nil {
-			s.shutDown()
+			s.Close()
 		}
 		s.unread.Add(-size)
 		s.charge(-int(size))
