@@ -131,3 +131,36 @@ func TestAClockThatWasAheadHoldsNoOperationBehindRenewals(t *testing.T) {
 		t.Error("they wait for a renewal")
 	}
 }
+
+// Long rounds, which a leader can cause, must not keep a write in the shell.
+func TestOnlyABusySessionsWritesWaitForItsNextTurn(t *testing.T) {
+	const round = 70 * time.Millisecond
+	for name, c := range map[string]struct {
+		last, reads      int // in the frame before, and waiting
+		windowFull, left bool
+	}{
+		"a busy session":                 {last: 20, reads: 1, left: true},
+		"a quiet one":                    {last: 2, reads: 20},
+		"with nothing to send":           {last: 20},
+		"behind reads that have no room": {last: 20, reads: 20, windowFull: true},
+	} {
+		log := lt.New(t, cluster.Generate(1, 3, 1, 1))
+		s := New(&dial{}, Config{Member: log.Client(cluster.Worker, 0), ID: 1, Lease: 5 * time.Second})
+		read := func(n int) {
+			for range n {
+				s.Submit(&Request{Op: OpOf(lt.Acquire(0, lock.Shared, "a")), Watcher: deaf{}})
+			}
+		}
+		s.link.cited = true
+		s.outbox.pacer.Finished(0, round)
+		read(c.last)
+		s.frame(s.pack())
+		if read(c.reads); c.windowFull {
+			s.open[reads] = s.outbox.window.size
+		}
+		s.stepOutbox()
+		if _, until := s.GathersUntil(); until > s.now != c.left || until > s.now+longestGather {
+			t.Errorf("%s: a write is left until %v", name, until)
+		}
+	}
+}

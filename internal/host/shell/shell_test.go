@@ -241,12 +241,12 @@ func TestFailStopsTheCoreAtOnce(t *testing.T) {
 }
 
 // gatherer could send nothing before until.
-type gatherer struct{ until time.Duration }
+type gatherer struct{ until, heavy time.Duration }
 
-func (*gatherer) Receive(core.Peer, wire.Message) {}
-func (*gatherer) Disconnected(core.Peer)          {}
-func (*gatherer) Step() time.Duration             { return never }
-func (g *gatherer) GathersUntil() time.Duration   { return g.until }
+func (*gatherer) Receive(core.Peer, wire.Message)              {}
+func (*gatherer) Disconnected(core.Peer)                       {}
+func (*gatherer) Step() time.Duration                          { return never }
+func (g *gatherer) GathersUntil() (light, heavy time.Duration) { return g.until, g.heavy }
 
 func TestWorkThatIsLeftRunsInOrderAtTheNextTurn(t *testing.T) {
 	s, g := New(newNetwork(t).Client(cluster.Worker, 0), nil), new(gatherer)
@@ -262,12 +262,36 @@ func TestWorkThatIsLeftRunsInOrderAtTheNextTurn(t *testing.T) {
 }
 
 func TestAClientsCallNeverTakesTheTurn(t *testing.T) {
-	for _, u := range []urge{byOwner, ifDue} {
+	for _, u := range []urge{byOwner, ifDue, ifHeavyDue} {
 		var in inbox
 		in.init()
-		in.leave(false, 0)
+		in.leave(false, quiet{})
 		if _, mine := in.put(event{task: Func(func() {})}, false, u); mine || in.holder != owner {
 			t.Errorf("with urge %d the turn goes to holder %d, not to the loop's goroutine", u, in.holder)
+		}
+	}
+}
+
+func TestHeavyWorkThatIsLeftRunsByItsTime(t *testing.T) {
+	s, g := New(newNetwork(t).Client(cluster.Worker, 0), nil), new(gatherer)
+	defer s.Close()
+	loop, ran := s.Run(0, func(core.Env) core.Core { return g }), make(chan int, 1)
+	loop.Do(func() { g.heavy = Now() + 100*time.Millisecond; ran <- 1 })
+	next(t, ran)
+	time.Sleep(10 * time.Millisecond) // for that turn to end
+	loop.LeaveHeavy(Func(func() { ran <- 2 }))
+	next(t, ran)
+}
+
+func TestEachKindOfWorkIsLeftOnlyUntilItsOwnTime(t *testing.T) {
+	for _, until := range []quiet{{light: never}, {heavy: never}} {
+		for u, left := range map[urge]bool{byOwner: false, ifDue: until.light != 0, ifHeavyDue: until.heavy != 0} {
+			var in inbox
+			in.init()
+			in.leave(false, until)
+			if in.put(event{task: Func(func() {})}, false, u); left != (in.holder == nobody) {
+				t.Errorf("quiet until %v, urge %d gives the turn to holder %d", until, u, in.holder)
+			}
 		}
 	}
 }
