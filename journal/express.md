@@ -85,6 +85,16 @@ All builds took turns on one quiet machine (Zen 3), every 32 batches, with 3 mil
 The value beside its record gained nothing in its own commit. Its loads had an inner loop, and the next commit halved their share of the profile by removing that.
 The prefetch instructions were to run between the hashes of the group before. A cluster could not tell them from none (1,596 ns against 1,613), so they went.
 
+These were timed in the same way on a crowded Zen 5, once each:
+
+| | |
+|---|---|
+| The value beside its record, against the same build without any room, with cold caches | −7% |
+| "Hash long values in pairs too", with only transfers of 16 KiB and of 1,000 bytes, and with the main mix on 2,000 bytes | −8%, −6%, −12%. That left 0.46, 0.52 and 0.65 of the start. |
+| Transfers of 40 records; `Apply` with a fee account; with an id; 25,000 sessions | 0.81, 0.74, 0.76 and 0.89 of the start |
+
+The first of that last row spent a fifth of its time growing the feed's notes, which "Double a large batch's lists as they grow" then addressed.
+
 ## In a cluster
 
 Seven nodes and the load shared 32 cores, with 3 s at 120,000, 6 s of the burst and 3 s flat out. The host took at most 0.3 of a core. Both sides still wrote checkpoints in the burst and synced twice.

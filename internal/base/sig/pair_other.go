@@ -3,3 +3,5 @@
 package sig
 
 func sumAll(messages []message) { sumByLibrary(messages) }
+
+func sumAllLong(messages []long) { sumLongByLibrary(messages) }

@@ -12,7 +12,7 @@ const (
 	leastPadding = 9 // a 1 bit, and the length in bits
 	stateAt      = 4 // in the marshalled hash, whose layout the library keeps compatible
 
-	// MaxShort is the length of the longest message that a Hasher takes.
+	// MaxShort is the length of the longest message that Hasher.Add takes.
 	MaxShort = shortBlocks*sha256.BlockSize - leastPadding
 )
 

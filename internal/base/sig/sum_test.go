@@ -56,6 +56,26 @@ func testHasher(t *testing.T, flush func(*Hasher)) {
 	}
 }
 
+// Each message is paired with others of many lengths, and the last of each Flush with none.
+func TestHasherIsSHA256ForLongMessages(t *testing.T) {
+	b := make([]byte, 1<<17)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(b)
+	var h Hasher
+	random, sums := rand.New(rand.NewPCG(1, 2)), make([]Hash, 2000)
+	message := func(n int) []byte { return b[n:][:n+n%7/6*n*30] }
+	for _, n := range random.Perm(len(sums)) {
+		if h.AddAny(&sums[n], message(n)); random.IntN(6) == 0 {
+			h.Flush()
+		}
+	}
+	h.Flush()
+	for n, got := range sums {
+		if want := Hash(sha256.Sum256(message(n))); got != want {
+			t.Fatalf("%d bytes: %v, want %v", len(message(n)), got, want)
+		}
+	}
+}
+
 // BenchmarkHash's operation is a message of an entry's length.
 func BenchmarkHash(b *testing.B) {
 	var message [119]byte

@@ -45,18 +45,14 @@ func (l *Ledger) hashLater(r *record) {
 	u.record, u.writes, r.headless = r, false, true
 }
 
-// hashWrite gives the last entry the content that a write leaves. It must come before show.
+// hashWrite gives the last entry the content that a write leaves. It must come before show. A long value lies in a frame or a plan, and so outlasts the wait.
 func (l *Ledger) hashWrite(write *wire.Write) {
 	u := l.unhashed.last()
-	switch value := write.Value; {
-	case len(value) == 0: // only that hash tells an empty value from none, so it cannot wait
+	if u.writes = len(write.Value) > 0; u.writes {
+		l.hasher.AddAny(&u.value, write.Value)
+	} else { // only that hash tells an empty value from none, so it cannot wait
 		l.entry.After.Content = write.Content(l.table.name(u.record)).Hash()
 		*u.record.last.Content() = l.entry.After.Content
-	case len(value) > sig.MaxShort:
-		u.writes, u.value = true, sig.Sum(value)
-	default:
-		u.writes = true
-		copy(l.hasher.Add(&u.value, len(value)), value)
 	}
 }
 
