@@ -26,7 +26,7 @@ import (
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
 
-var allThroughAgents = flag.Bool("agents", false, "run every test that has a cluster through agents; add -skip 'SessionIs|EvictedHolder|Trail|NeverLeft|EarlierRelease', which need a session of their own")
+var allThroughAgents = flag.Bool("agents", false, "run every test that has a cluster through agents; add -skip 'SessionIs|EvictedHolder|Trail|NeverLeft|EarlierRelease|Outwaits', which need a session of their own")
 
 func throughAgents(t *testing.T) bool {
 	return *allThroughAgents || strings.HasPrefix(t.Name(), "TestThroughAgents/")
@@ -186,6 +186,9 @@ func TestAWorkerBehindAnAgentHasItsOwnProofs(t *testing.T) {
 	b.check(err)
 	if last := proof.Entries[len(proof.Entries)-1]; len(proof.Entries) != 4 || last.Kind != lock.Written || string(last.Value) != "25" {
 		t.Errorf("the proof has %d entries, and ends in %+v", len(proof.Entries), last.Item)
+	}
+	for _, mode := range []func(string) lockledger.Lock{lockledger.Shared, lockledger.Exclusive} {
+		b.check(w.hold(mode(from), lockledger.Shared(to)).Commit(b.ctx)) // which needs an echo from each shard
 	}
 	var names []string
 	for name, err := range w.List(b.ctx, "") {

@@ -45,10 +45,11 @@ func TestATrailProvesItsOwnCallAndNoOther(t *testing.T) {
 			return fmt.Errorf("for another nonce it gives %w", err)
 		}
 		g.Set(names[1], []byte("paid"))
+		rand.Read(trail.CommitNonce[:])
 		if err := g.Commit(b.ctx); err != nil {
 			return err
 		}
-		if answer, err := call.CheckCommit(trust, trail.AppendNew(nil), []wire.Write{{Claim: 1, Value: []byte("paid")}}); answer != wire.Done {
+		if answer, err := call.CheckCommit(trust, trail.AppendNew(nil), trail.CommitNonce, []wire.Write{{Claim: 1, Value: []byte("paid")}}); answer != wire.Done {
 			return fmt.Errorf("the commit's proof shows %d (%w)", answer, err)
 		}
 		return nil

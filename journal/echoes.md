@@ -32,7 +32,7 @@ so an agent can make the log say spent, full or denied under the number of a req
 For the same reason the tag starts with a kind: a look can share a request's number, and would otherwise give it a second nonce.
 
 **Some answers prove nothing even so.** An agent gets late by a deadline in the past, nonsense by a batch that does not exist, and not-open by committing twice. Those count as unproved.
-A commit has the nonce too, and is echoed only if it is refused. Otherwise a full shard would give an unknown outcome in place of `ErrFull`.
+A commit is echoed too. Otherwise a full shard would give an unknown outcome in place of `ErrFull`.
 
 Putting the whole leaf's hash into the part would save the second hash. But then a liar could pass an entry off as an echo under the same root, and evidence about parts would have two readings.
 
@@ -42,11 +42,13 @@ A direct client returns at its home's commit, a round before the pins are writte
 That is unsound: a session may release a pin after its decide, and the feed then marks the commit as partial. Only the pins' own entries prove their writes.
 So behind an agent such a commit takes one more round, and is unknown if a pin's shard is down.
 
+**Entries do not prove that a record which was only read stayed locked.** An independent test had an agent end the read-only leg at once, with an empty commit. Another worker changed that record, and the first commit was still proved.
+So a commit has a nonce of its own, and a leg with an unwritten claim needs its echo. All those locks then lasted until the worker asked, which makes the commit serializable. See [the bug](bugs/agent-lets-a-read-go-early.md).
+
 ## What stays the agent's word
 
 - It can release a lock early, so a `Get` across shards is of one moment only if it is honest. Each value is still later than the call. Proving the moment would take a second read of the lower shards.
-- For the same reason a commit across shards can be proved although a shard that it only reads was let go early, by an empty commit. An independent test showed that write skew, which the manual's first draft denied.
-  A second nonce, drawn at the commit and echoed in every shard, would prove that all locks lasted until then. It would cost each commit an echo, and do nothing for an `Apply`. It is not built, since one holder at a time needs an honest agent anyway.
+- The same goes for an `Apply` across shards that deletes a record with no value, which is its only way to read one without writing it.
 - It can make any write within its prefixes, under its own key. That includes sending a refused `Apply` again.
 - A few honest failures have no proof, and become unknown outcomes: an `Apply` that is refused after it has queued, a pin that cannot reserve room, and a write that the agent never sent.
 - Early commits are left out. The worker would have to trust a receipt through the agent, and the hop costs much of their gain.

@@ -44,7 +44,7 @@ func TestEchoesHaveTheAnswerAndWhatWasAsked(t *testing.T) {
 		{"a look", wire.Op{Verb: wire.Look, Number: 7, Claims: lt.Acquire(7, lock.Exclusive, wire.OncePrefix+"id").Claims}, true, wire.Done},
 		{"a second nonce for one request", lt.Acquire(2, lock.Exclusive, "a"), false, 0},
 		{"a refused commit", lt.Commit(3, "x"), true, wire.Nonsense},
-		{"a saved commit", lt.Commit(2, "x"), false, 0},
+		{"a saved commit", lt.Commit(2, "x"), true, 0},
 	} {
 		op := withNonce(9, c.op)
 		var want []wire.NonceEcho

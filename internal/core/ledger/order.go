@@ -53,7 +53,7 @@ func (l *Ledger) take(u *upcoming, hashes []hashed) {
 	if answer != 0 {
 		l.answer(s, op.Number, answer)
 	}
-	if op.Echoes(answer) {
+	if op.Echoes() {
 		l.echo(s, op, answer)
 	}
 	if !taken {

@@ -13,6 +13,8 @@ import (
 // Trail gathers the certified items that answer one call of an agent's caller, through all its shards, looks and attempts. Any goroutine may use it.
 type Trail struct {
 	nonce wire.Nonce
+	// CommitNonce is the call's own, unless the caller gives another with its commit. It must be set before that begins.
+	CommitNonce wire.Nonce
 	// Job, if set, is the memo that the caller has given for its held locks.
 	Job wire.Memo
 
@@ -40,7 +42,7 @@ type trailedItem struct {
 
 // NewTrail starts the trail of a call. Each of its requests must have it as its Trail.
 func NewTrail(nonce wire.Nonce) *Trail {
-	t := &Trail{nonce: nonce}
+	t := &Trail{nonce: nonce, CommitNonce: nonce}
 	t.requests, t.items = t.room.requests[:0], t.room.items[:0]
 	return t
 }

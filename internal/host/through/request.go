@@ -133,7 +133,7 @@ func (r *Request) report(k *call, lie error) error {
 	member := r.agents.Member.Newest()
 	shard := member.File.ShardOf(r.Claims[0].Name)
 	accusation := evidence.Accusation{Charge: evidence.BadAgent, Shard: shard, Epoch: cluster.FirstEpoch(member.File.Set()), Accused: k.conn.key}
-	report := evidence.SignReport(member, accusation, evidence.Particulars{Record: r.Claims[0].Name}, slices.Concat(r.Nonce[:], k.answer.Proof))
+	report := evidence.SignReport(member, accusation, evidence.Particulars{Record: r.Claims[0].Name}, slices.Concat(k.Nonce[:], k.answer.Proof))
 	if verdict, err := evidence.Make(member.File, report); err == nil { // or else the worker's own certificate has been retired
 		r.agents.Evidence(verdict)
 	}

@@ -61,7 +61,7 @@ var Lies = []*Lie{
 	}, nil},
 	{"a value that the provider has forged", requests, true, nil, forgeValue},
 	{"a success with no proof", append(requests, stream.Commit), true, nil, func(_ *Agent, _ *stream.Call, answer *stream.Answer) { answer.Proof = nil }},
-	{"a release for a commit", commits, true, func(call *stream.Call) { call.Kind = stream.Release }, nil},
+	{"a release for a commit", commits, true, func(call *stream.Call) { call.Kind, call.Options = stream.Release, stream.Options{} }, nil},
 	{"another value", writes, true, func(call *stream.Call) { call.Changes[0].Value, call.Changes[0].Amount = []byte("7"), 7 }, nil},
 	{"a write that is saved and denied", writes, false, nil, fail(session.ErrLost)},
 	{"already paid, with no proof", requests, false, nil, fail(session.ErrAlreadyCommitted)},

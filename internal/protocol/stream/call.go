@@ -63,11 +63,13 @@ const (
 )
 
 var optionsFor = [len(callNames)]Option{
-	Acquire: knownOptions,
-	Commit:  ProofFile,
-	Get:     withNonce | withLabel | ProofFile | OneTry,
-	Apply:   withNonce | withIDs | withLabel | ProofFile | withMemo | OneTry,
-	CallOff: withNonce | withIDs | OneTry,
+	Acquire:    knownOptions,
+	Commit:     withNonce | ProofFile,
+	MarkDone:   withNonce,
+	MarkFailed: withNonce,
+	Get:        withNonce | withLabel | ProofFile | OneTry,
+	Apply:      withNonce | withIDs | withLabel | ProofFile | withMemo | OneTry,
+	CallOff:    withNonce | withIDs | OneTry,
 }
 
 // Options are what most calls leave out.

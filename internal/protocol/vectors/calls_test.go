@@ -44,6 +44,7 @@ type claimVector struct {
 }
 
 type commitVector struct {
+	Nonce  hexed         `json:"nonce"`
 	Writes []writeVector `json:"writes"`
 	Proof  hexed         `json:"proof"`
 
@@ -87,6 +88,12 @@ func nameIn(shard uint16, prefix string) string {
 var jobID, otherID, payer, second, payee = nameIn(0, "\x00pay-"), nameIn(0, "\x00rent-"), nameIn(0, "a/"), nameIn(0, "b/"), nameIn(1, "c/")
 
 const request = 2
+
+var commitNonce = wire.Nonce(new(label("commit"))[:])
+
+func committing(writes ...wire.Write) wire.Op {
+	return wire.Op{Verb: wire.Commit, Nonce: commitNonce, Writes: writes}
+}
 
 func locking(verb wire.Verb, mode lock.Mode, names ...string) wire.Op {
 	op := wire.Op{Verb: verb, Nonce: wire.Nonce(new(label("nonce"))[:])}
@@ -244,7 +251,7 @@ func (all *calls) add(name string, op wire.Op, proof ...clipped) *callVector {
 }
 
 func (v *callVector) commits(writes []wire.Write, proof ...clipped) *callVector {
-	v.Commit = &commitVector{Writes: []writeVector{}, Proof: proofOf(proof...), writes: writes}
+	v.Commit = &commitVector{Nonce: commitNonce[:], Writes: []writeVector{}, Proof: proofOf(proof...), writes: writes}
 	for _, w := range writes {
 		v.Commit.Writes = append(v.Commit.Writes, writeVector{w.Claim, optional(w.Value, !w.Delete)})
 	}
@@ -334,9 +341,11 @@ func (all *calls) ofLocks() {
 
 	paid, more := []byte("75"), []byte("125")
 	write := []wire.Write{{Value: paid}}
-	commit := wire.Op{Verb: wire.Commit, Nonce: one.Nonce, Writes: write}
+	commit := committing(write...)
 	all.add("a commit", one, honest).commits(write, clip(0, closing(a, paid))).grants(a)
-	all.add("a commit that writes one of two", two, clip(0, a, b, echoOf(two, 0))).commits(write, clip(0, closing(a, paid), closing(b, nil))).grants(a, b)
+	all.add("a commit that writes one of two", two, clip(0, a, b, echoOf(two, 0))).commits(write, clip(0, closing(a, paid), closing(b, nil), echoOf(commit, 0))).grants(a, b)
+	all.add("the same, with no echo", two, clip(0, a, b, echoOf(two, 0))).commits(write, clip(0, closing(a, paid), closing(b, nil))).answers(verify.Unproved)
+	all.add("a commit that writes nothing", one, honest).commits(nil, clip(0, closing(a, nil), echoOf(committing(), 0))).grants(a)
 	gone := with(closing(a, paid), func(it *wire.Item) { it.After.Content = (&wire.Content{Name: a.Name}).Hash() })
 	all.add("a commit that deletes", one, honest).commits([]wire.Write{{Delete: true}}, clip(0, gone)).grants(a)
 	all.add("a commit with no proof", one, honest).commits(write).answers(verify.Unproved)
@@ -354,6 +363,13 @@ func (all *calls) ofLocks() {
 	all.add("the refusal of a second commit", one, honest).commits(write, clip(0, echoOf(commit, wire.NotOpen))).answers(verify.Unproved)
 	both, transfer := []clipped{honest, clip(1, c, echoOf(far, 0))}, []wire.Write{{Value: paid}, {Claim: 1, Value: more}}
 	all.add("a commit in two shards", across, both...).commits(transfer, clip(0, closing(a, paid)), clip(1, closing(c, more))).grants(a, c)
+	early := with(committing(), func(op *wire.Op) { op.Nonce = one.Nonce })
+	saved := clip(0, closing(a, paid), echoOf(commit, 0))
+	all.add("a commit that only reads the second shard", across, both...).commits(write, saved, clip(1, closing(c, nil), echoOf(committing(), 0))).grants(a, c)
+	all.add("that shard let go before the commit", across, both...).commits(write, saved, clip(1, closing(c, nil), echoOf(early, 0))).answers(verify.Unproved)
+	all.add("the same, with a second commit there", across, both...).commits(write, saved, clip(1, closing(c, nil), echoOf(committing(), wire.NotOpen))).answers(verify.Unproved)
+	all.add("the same, with another request's commit", across, both...).commits(write, saved, clip(1, closing(c, nil), ofRequest(3, echoOf(committing(), 0)))).answers(verify.Unproved)
+	all.add("the first shard let go before the commit", across, both...).commits(transfer[1:], clip(0, closing(a, nil)), clip(1, closing(c, more))).answers(verify.Unproved)
 	all.add("a commit only at home", across, both...).commits(transfer, clip(0, closing(a, paid))).answers(verify.Unproved)
 	all.add("a commit in two shards that its home refuses", across, both...).commits(transfer, clip(0, echoOf(commit, wire.Denied))).answers(wire.Denied)
 }
@@ -442,7 +458,7 @@ func (v *callVector) check() (*shownVector, error) {
 	writes := call.Result.Writes
 	if answer == wire.Done && v.Commit != nil {
 		writes = v.Commit.writes
-		answer, err = call.CheckCommit(&trust, v.Commit.Proof, writes)
+		answer, err = call.CheckCommit(&trust, v.Commit.Proof, commitNonce, writes)
 	}
 	if err != nil {
 		return nil, err

@@ -92,7 +92,7 @@ func (c *Call) Check(t *Trust, proof []byte) (wire.Answer, error) {
 	case c.Result.Verdict != job.Done && len(c.Result.Writes) == 0:
 		return wire.Done, nil // the values show that it had nothing to write
 	case !c.Saved(c.Result.Writes):
-		return c.commitRefusal(c.Result.Writes), nil
+		return c.commitRefusal(c.Nonce, c.Result.Writes), nil
 	case c.Job == wire.CallOff && c.Plan.Memo == wire.Unclear:
 		c.About = c.Claims
 		return wire.TooOld, nil
@@ -100,12 +100,22 @@ func (c *Call) Check(t *Trust, proof []byte) (wire.Answer, error) {
 	return wire.Done, nil
 }
 
-// CheckCommit is Check for the commit of a granted Acquire or Try. Done means that every shard has saved its share of the writes.
-func (c *Call) CheckCommit(t *Trust, proof []byte, writes []wire.Write) (wire.Answer, error) {
+// CheckCommit is Check for the commit of a granted Acquire or Try, which has a new nonce. Done means that every shard
+// has saved its share of the writes, and that each record which was only read was still held when that nonce was drawn.
+func (c *Call) CheckCommit(t *Trust, proof []byte, nonce wire.Nonce, writes []wire.Write) (wire.Answer, error) {
 	if err := c.take(t, proof); err != nil {
 		return Unproved, err
 	} else if !c.Saved(writes) {
-		return c.commitRefusal(writes), nil
+		return c.commitRefusal(nonce, writes), nil
+	}
+	for n := range c.legs {
+		l := &c.legs[n]
+		// Its entries alone could be those of a commit that the agent made early, and the record may have changed since.
+		if own := l.share(writes); len(own) < len(l.claims) {
+			if e := c.commitEcho(l, nonce, own); e == nil || e.answer != 0 {
+				return Unproved, nil
+			}
+		}
 	}
 	return wire.Done, nil
 }
@@ -275,18 +285,31 @@ func (c *Call) refusal(f *cluster.File) wire.Answer {
 }
 
 // commitRefusal returns the answer with which the lowest shard has refused its share of the writes.
-func (c *Call) commitRefusal(writes []wire.Write) wire.Answer {
-	home, commit := &c.legs[0], wire.Op{Verb: wire.Commit, Nonce: c.Nonce}
-	for _, w := range writes {
-		if at, own := slices.BinarySearch(home.claims, int(w.Claim)); own {
-			w.Claim = uint16(at)
-			commit.Writes = append(commit.Writes, w)
-		}
-	}
-	if e := c.echoOf(home.shard, &commit); e != nil && e.request == home.echo.request && slices.Contains(refusals, e.answer) {
+func (c *Call) commitRefusal(nonce wire.Nonce, writes []wire.Write) wire.Answer {
+	home := &c.legs[0]
+	if e := c.commitEcho(home, nonce, home.share(writes)); e != nil && slices.Contains(refusals, e.answer) {
 		return e.answer
 	}
 	return Unproved
+}
+
+// commitEcho returns the echo of a commit of the leg's own request, or nil.
+func (c *Call) commitEcho(l *leg, nonce wire.Nonce, writes []wire.Write) *echo {
+	if e := c.echoOf(l.shard, &wire.Op{Verb: wire.Commit, Nonce: nonce, Writes: writes}); e != nil && e.request == l.echo.request {
+		return e
+	}
+	return nil
+}
+
+// share returns the leg's writes, each with its place in the leg.
+func (l *leg) share(writes []wire.Write) (own []wire.Write) {
+	for _, w := range writes {
+		if at, found := slices.BinarySearch(l.claims, int(w.Claim)); found {
+			w.Claim = uint16(at)
+			own = append(own, w)
+		}
+	}
+	return own
 }
 
 // Proof returns what `lockledger verify` checks offline: the grants, and the ends that have been shown, which had these writes.

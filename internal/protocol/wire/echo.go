@@ -69,15 +69,13 @@ func (op *Op) Tag() Tag {
 	return Tag(sum[:])
 }
 
-// Echoes reports whether the log echoes an operation that has had this answer. Its entries prove a commit that is saved.
-func (op *Op) Echoes(answer Answer) bool {
-	return op.Nonce != Nonce{} && (answer != 0 || op.Verb.asks() != asksCommit)
-}
+// Echoes reports whether the log echoes the operation once it has run.
+func (op *Op) Echoes() bool { return op.Nonce != Nonce{} }
 
 // NonceEcho is the item that follows all else that an operation with a nonce has added to its part.
 type NonceEcho struct {
 	Op     uint64
-	Answer Answer // zero if the request has drawn its tickets
+	Answer Answer // zero if the request has drawn its tickets, or the commit is saved
 	Tag    Tag
 }
 

@@ -31,6 +31,9 @@ func (c *call) beginEnding() {
 	if c.Kind != stream.Release {
 		c.trail = g.trail
 	}
+	if c.HasNonce() {
+		c.trail.CommitNonce = c.Nonce
+	}
 	if c.ends, c.grant, g.endedBy = g, g.grant, c; c.deadline == 0 || c.deadline > c.asked+outcomeTimeout {
 		c.deadline = c.asked + outcomeTimeout
 	}
@@ -59,6 +62,8 @@ func (c *call) checkEnding(g *call) error {
 	switch {
 	case c.Kind == stream.Release:
 		return nil
+	case c.HasNonce() && !g.HasNonce():
+		return fmt.Errorf("%w: only a grant that has a nonce can end with one", lockledger.ErrInvalid)
 	case c.Has(stream.ProofFile) && g.HasNonce():
 		return fmt.Errorf("%w: a grant with a nonce gets its own kind of proof, and no file", lockledger.ErrInvalid)
 	case c.Kind != stream.Commit && len(g.IDs) == 0:
