@@ -57,3 +57,13 @@ So a commit has a nonce of its own, and a leg with an unwritten claim needs its 
 
 In the prototype's agent, `Grant.Proof` parsed the whole delivery for each grant, and took 30% of the time. Now the first caller that needs a delivery builds its trees, outside the session's turn.
 A weak pointer keeps them, since a grant that is held for a minute should not keep several times its delivery.
+
+`BenchmarkAGrantsProof` times one of 200 grants in a part, three times on one core of a crowded machine. Its proof has 1,665 bytes, in a batch with one part.
+
+| step | µs |
+|---|---|
+| the agent cuts it, with its share of the tree | 3.1 to 3.4 |
+| a lone worker checks it | 39 to 42 |
+| a worker that has checked that certificate before | 6.4 to 8.4 |
+
+An echo and its grant are neighbours, but each has its whole path. Sharing it would save about 400 bytes. I left that, so that other languages can reuse their code for a grant's proof.

@@ -71,3 +71,44 @@ func TestACommitIsProvedOnlyIfWhatItReadWasHeldUntilThen(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkAGrantsProof is for one of 200 grants in a part, under three of five witnesses' signatures.
+func BenchmarkAGrantsProof(b *testing.B) {
+	x := cluster.Generate(1, 5, 1, 1)
+	log, ops := lt.New(b, x), make([]wire.Op, 200)
+	for i := range ops {
+		ops[i] = lt.Acquire(uint64(i+1), lock.Shared, fmt.Sprint("account/", i))
+		ops[i].Nonce = wire.Nonce{1, byte(i)}
+	}
+	agent := log.Worker(1)
+	d := log.Stamp(agent.Frame(ops...)).Deliver(1, 0)
+	cutter := func() *wire.Cutter {
+		parts, err := verify.Delivery(d)
+		if err != nil {
+			b.Fatal(err)
+		}
+		return wire.NewCutter(d, parts, agent.First.Opener())
+	}
+	b.Run("cut", func(b *testing.B) {
+		var k *wire.Cutter
+		var proof []byte
+		for i := 0; b.Loop(); i = (i + 1) % len(ops) {
+			if i == 0 {
+				k = cutter()
+			}
+			proof = k.Append(proof[:0], []int{2 * i, 2*i + 1})
+		}
+		b.ReportMetric(float64(len(proof)), "bytes")
+	})
+	proof, files := cutter().Append(nil, []int{0, 1}), []*cluster.File{x.File}
+	for name, known := range map[string]*verify.Certificates{"check": nil, "check with a known certificate": new(verify.Certificates)} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				call := verify.Call{Op: ops[0]}
+				if answer, err := call.Check(&verify.Trust{Then: files, Now: files, Certificates: known}, proof); answer != wire.Done {
+					b.Fatal(answer, err)
+				}
+			}
+		})
+	}
+}
