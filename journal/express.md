@@ -93,7 +93,9 @@ These were timed in the same way on a crowded Zen 5, once each:
 | "Hash long values in pairs too", with only transfers of 16 KiB and of 1,000 bytes, and with the main mix on 2,000 bytes | −8%, −6%, −12%. That left 0.46, 0.52 and 0.65 of the start. |
 | Transfers of 40 records; `Apply` with a fee account; with an id; 25,000 sessions | 0.81, 0.74, 0.76 and 0.89 of the start |
 
-The first of that last row spent a fifth of its time growing the feed's notes, which "Double a large batch's lists as they grow" then addressed.
+Transfers of 40 records spent a fifth of that time growing the feed's notes. "Double a large batch's lists as they grow" is meant for that, and was not timed by itself.
+
+**Wide reads gain least.** With reads of 32 records and 600 jobs open, a grant took 0.91 of the start's time. One shared record makes a whole request firm, so most took general steps.
 
 ## In a cluster
 
@@ -110,15 +112,17 @@ Seven nodes and the load shared 32 cores, with 3 s at 120,000, 6 s of the burst 
 
 The floor had p99s of 7.4 and 10.4 ms, and carried 779,000.
 
-A grant costs twice as much in the burst as flat out. A faster replay makes batches smaller, and a thread that has slept between them starts with cold caches.
+**The aim of 1.15 µs in the burst is missed.** A grant costs twice as much in the burst as flat out. A faster replay makes batches smaller, and a thread that has slept between them starts with cold caches.
 So we also timed the benchmark with 40 MiB written between batches. There the trial took 0.61 of the start's time, and the product 0.76.
 
 **That benchmark found a loss that the warm one hid.** Supplements to checkpoints had just begun to mark each changed record in a table of bytes. That was one more miss in the middle of each step, and took 26% of the replay.
 "Mark a batch's changed records at its end" brought it to 3%, and the ratio from 1.01 to 0.76.
+"Keep each lone ticket in one cache line" took off about 5% more. Neither was timed in a cluster.
 
 ## Not built
 
 - **A release that touches no record.** It is the largest gap to the trial. Every reader of a record would have to work out the missing entry, and checkpoints would have to learn of releases in another way.
+- **Lone tickets within a firm request.** They would keep the express steps for the free records of a wide read.
 - **Seats for a crowd.** With 25,000 sessions a grant takes about 4 µs, and express steps gained a tenth of that: two fifths go into ending and charging parts, and a quarter into admitting and accepting frames.
   In the trial, seven lines for each worker behind a gateway took it from 7.8 to 4.1 µs on Zen 3. They change the quotas' rules, and agents now keep sessions few.
 
