@@ -16,7 +16,7 @@ interface Case {
   claims: { mode: number; name: string; issued?: string; add?: string; atLeast?: string }[];
   job?: string;
   proof: string;
-  commit?: { writes: { claim: number; value: string | null }[]; proof: string };
+  commit?: { writes: { claim: number; value: string | null }[]; nonce: string; proof: string };
   failure?: string;
   shows?: object;
 }
@@ -45,7 +45,7 @@ function shownBy(v: Case) {
     const writes = new Map(
       v.commit.writes.map(({ claim, value }) => [claim, value === null ? undefined : unhex(value)]),
     );
-    answer = checked.checkCommit(filesOf(v.then), unhex(v.commit.proof), writes);
+    answer = checked.checkCommit(filesOf(v.then), unhex(v.commit.proof), unhex(v.commit.nonce), writes);
   }
   if (answer !== 1) return { answer };
   const granted = checked.granted().map(({ value, version, token }) => ({

@@ -2,7 +2,6 @@ package lockledger;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,7 +23,6 @@ import lockledger.checks.Refusal;
  * one. Interrupting a thread gives its call up, and a write may then have been saved.
  */
 public final class Agent implements AutoCloseable {
-  private static final SecureRandom NONCES = new SecureRandom();
   private static final Duration FOR_EVER = Duration.ofDays(36_500);
 
   /** Works under a grant's locks. It must be over when it returns, and may be run more than once. */
@@ -222,13 +220,12 @@ public final class Agent implements AutoCloseable {
 
   private Done tryAt(Stream stream, int kind, Form form, Function<Bytes, Bytes> body, long deadline)
       throws AgentException {
-    var nonce = new byte[16];
-    NONCES.nextBytes(nonce);
-    var checked = new Checked(network.profile.trust, form, Bytes.copyOf(nonce));
+    Bytes nonce = Wire.newNonce();
+    var checked = new Checked(network.profile.trust, form, nonce);
     List<Cluster> then = network.profile.trust.files();
-    Stream.Answer answer = stream.call(kind, body.apply(checked.nonce), null, deadline);
+    Stream.Answer answer = stream.call(kind, body.apply(nonce), null, deadline);
     try {
-      new Judge(network, stream, kind, checked).require(answer, proof -> checked.check(then, proof));
+      new Judge(network, stream, kind, checked, nonce).require(answer, proof -> checked.check(then, proof));
     } catch (AgentException e) {
       if (answer.hold() != null) {
         stream.release(answer.hold());

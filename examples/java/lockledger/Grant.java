@@ -204,10 +204,11 @@ public final class Grant implements AutoCloseable {
         throw new AgentException(Code.ABORTED, "the grant is lost");
       }
       List<Cluster> then = network.profile.trust.files();
-      Bytes body = kind == Wire.COMMIT ? Wire.writes(writes) : Bytes.EMPTY;
+      Bytes nonce = Wire.newNonce(), list = kind == Wire.COMMIT ? Wire.writes(writes) : Bytes.EMPTY;
+      Bytes body = Bytes.join(Wire.options(nonce, null, Bytes.EMPTY, null, false), Bytes.number(4, hold.number), list);
       Stream.Answer answer = hold.stream().call(kind, body, hold, Agent.deadlineAfter(null));
-      new Judge(network, hold.stream(), kind, checked)
-          .require(answer, proof -> checked.checkCommit(then, proof, expected));
+      var judge = new Judge(network, hold.stream(), kind, checked, nonce);
+      judge.require(answer, proof -> checked.checkCommit(then, proof, nonce, expected));
       failure = null;
     } catch (AgentException e) {
       failure = e;
@@ -241,7 +242,7 @@ public final class Grant implements AutoCloseable {
       over.complete(null);
       return;
     }
-    hold.stream().submit(Wire.RENEW, Bytes.EMPTY, hold);
+    hold.stream().submit(Wire.RENEW, hold.reference(), hold);
     planRenewal(); // by then its answer has put the end off, or another is due
   }
 }

@@ -18,7 +18,7 @@ import lockledger.checks.Reader;
 import lockledger.checks.Refusal;
 
 /** Turns the answer to a call of some kind into its outcome, which only its proof decides. */
-record Judge(Network network, Stream stream, int kind, Checked checked) {
+record Judge(Network network, Stream stream, int kind, Checked checked, Bytes nonce) {
   /** Returns only if the call is done. */
   void require(Stream.Answer answer, ToIntFunction<Bytes> check) throws AgentException {
     AgentException said = null;
@@ -75,7 +75,7 @@ record Judge(Network network, Stream stream, int kind, Checked checked) {
     stream.retired = true;
     String why = "the agent at " + stream.address + " has given no true answer: " + what;
     if (lie != null) {
-      why += "; " + network.profile.report(stream.peer, checked, lie);
+      why += "; " + network.profile.report(stream.peer, checked, Bytes.join(nonce, lie));
       Profile.LOG.log(System.Logger.Level.WARNING, why);
     }
     return AgentException.unanswered(Wire.writes(kind), why);

@@ -120,10 +120,10 @@ final class Profile {
   }
 
   /** Saves a signed report of an agent's first lie, for `lockledger verify`. Returns where, or why it cannot. */
-  String report(Bytes agent, Checked call, Bytes answer) {
+  String report(Bytes agent, Checked call, Bytes received) {
     Path path = dir.resolve("evidence/report-bad-agent-" + agent.slice(0, 8).hex() + ".bin");
     Cluster cluster = newest();
-    Bytes record = call.form.claims.get(0).name(), received = join(call.nonce, answer);
+    Bytes record = call.form.claims.get(0).name();
     try {
       Credential own = Credential.in(certificate());
       Bytes accusation =

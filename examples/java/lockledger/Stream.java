@@ -54,6 +54,11 @@ final class Stream {
       this.number = number;
     }
 
+    /** Returns the body of its Renew or Release. */
+    Bytes reference() {
+      return join(Wire.NO_OPTIONS, number(4, number));
+    }
+
     Stream stream() {
       return Stream.this;
     }
@@ -109,7 +114,7 @@ final class Stream {
     }
   }
 
-  /** Starts a call. For one about a grant, the body is what follows that grant's number. */
+  /** Starts a call. It takes the grant that the call is about, or null. */
   synchronized CompletableFuture<Answer> submit(int kind, Bytes body, Hold hold) {
     if (ending != null) {
       return CompletableFuture.failedFuture(AgentException.unanswered(false, "cannot reach the agent: " + ending));
@@ -122,13 +127,13 @@ final class Stream {
     } while (calls.containsKey(number) || holds.containsKey(number));
     var call = new Call(kind, hold, Clock.now(), new CompletableFuture<>());
     calls.put(number, call);
-    send(kind, number, hold == null || kind == Wire.STAMP ? body : join(Wire.NO_OPTIONS, number(4, hold.number), body));
+    send(kind, number, body);
     return call.answer;
   }
 
   /** Releases a grant, if it is still open. */
   CompletableFuture<Answer> release(Hold hold) {
-    return submit(Wire.RELEASE, Bytes.EMPTY, hold);
+    return submit(Wire.RELEASE, hold.reference(), hold);
   }
 
   private synchronized void abandon(CompletableFuture<Answer> answer) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static lockledger.checks.Bytes.join;
 import static lockledger.checks.Bytes.number;
 
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ final class Wire {
   static final int APPLY = 9, CALL_OFF = 10, STAMP = 11, CANCEL = 13, HAND_OVER = 14;
   static final int DONE = 128, FAILED = 129, LOST = 130, STOPPING = 131;
   static final Bytes NO_OPTIONS = Bytes.zeros(2);
+  private static final SecureRandom NONCES = new SecureRandom();
   private static final long NO_VALUE = 0xFFFFFFFFL;
 
   /** The body of a Failed. */
@@ -35,6 +37,12 @@ final class Wire {
       throw new IllegalArgumentException("the text is not valid Unicode");
     }
     return Bytes.of(text);
+  }
+
+  static Bytes newNonce() {
+    var nonce = new byte[16];
+    NONCES.nextBytes(nonce);
+    return Bytes.copyOf(nonce);
   }
 
   /** Returns the options of a call with a nonce. Only an Acquire has locks. */

@@ -125,14 +125,13 @@ class _Proving(Exchange):
 
     def __init__(self, network: Network, request: Request, hold: Hold | None) -> None:
         self._network, self._request, trust = network, request, network.profile.trust
-        then = trust.files
+        then, self.nonce = trust.files, os.urandom(16)
         self._check: Callable[[bytes], int]
         if hold:
             self._checked: Checked = hold.checks
             writes = _writes_of(request, self._checked)
-            self._check = lambda proof: self._checked.check_commit(then, proof, writes)
+            self._check = lambda proof: self._checked.check_commit(then, proof, self.nonce, writes)
         else:
-            self.nonce = os.urandom(16)
             self._checked = Checked(trust, form_of(request), self.nonce)
             self._check = lambda proof: self._checked.check(then, proof)
 
@@ -191,7 +190,7 @@ class _Proving(Exchange):
         stream.retired, why = True, f"the agent at {stream.address} has given no true answer: {why}"
         if lie is not None:
             checked = self._checked
-            why += "; " + self._network.profile.report(stream.peer, checked.form.claims[0].name, checked.nonce + lie)
+            why += "; " + self._network.profile.report(stream.peer, checked.form.claims[0].name, self.nonce + lie)
             _log.warning("lockledger: %s", why)
         return AgentError("unknown", why) if call.request.writes else Elsewhere(AgentError("unavailable", why))
 

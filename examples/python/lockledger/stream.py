@@ -135,7 +135,7 @@ class Stream(asyncio.Protocol):
 
     def submit(self, request: Request, hold: Hold | None, nonce: bytes = b"", awaited: bool = True) -> Call:
         """Starts a call."""
-        body = request.encode(nonce, hold.number if hold else 0, checked=bool(nonce or hold and hold.checks))
+        body = request.encode(nonce, hold.number if hold else 0)
         call = Call(request, self._next_number(), body, hold, self._loop.create_future() if awaited else None)
         self._calls[call.number] = call
         if self._ended:

@@ -87,9 +87,9 @@ class Request:
             if fields.get(name):
                 self._bits |= bit
 
-    def encode(self, nonce: bytes = b"", grant: int = 0, checked: bool = False) -> bytes:
+    def encode(self, nonce: bytes = b"", grant: int = 0) -> bytes:
         """Returns the body of its message. A worker that checks its answer makes its own file of the proof."""
-        bits = U16.pack((self._bits & ~_PROOF_FILE if checked else self._bits) | (_NONCE if nonce else 0))
+        bits = U16.pack(self._bits & ~_PROOF_FILE | _NONCE if nonce else self._bits)
         return b"".join((bits, nonce, self._options, U32.pack(grant) if grant else b"", self._body))
 
     def reply(self, body: bytes) -> Any:

@@ -52,7 +52,7 @@ def outcome_of(case: Any, proof: bytes) -> Any:
         if commit := case.get("commit"):
             assert answer == 1
             writes = {w["claim"]: None if w["value"] is None else bytes.fromhex(w["value"]) for w in commit["writes"]}
-            answer = checked.check_commit(then, bytes.fromhex(commit["proof"]), writes)
+            answer = checked.check_commit(then, bytes.fromhex(commit["proof"]), bytes.fromhex(commit["nonce"]), writes)
     except Refusal as refusal:
         return refusal.failure
     if answer != 1:

@@ -24,12 +24,11 @@ export interface Asked {
 
 /** A call, and what its proofs have shown. The checks return the log's answer, or zero if they show none. */
 export interface Checked {
-  readonly nonce: Buffer;
   readonly spansShards: boolean;
   readonly result: { verdict: number; stoppedBy?: Buffer };
   check(then: unknown, proof: Buffer): number;
   writesOf(method: string, given: Step[]): unknown;
-  checkCommit(then: unknown, proof: Buffer, writes: unknown): number;
+  checkCommit(then: unknown, proof: Buffer, nonce: Buffer, writes: unknown): number;
   left(): Map<string, Found>;
   proofFile(): Buffer;
 }
@@ -38,11 +37,11 @@ export interface Profile {
   readonly trust: { readonly files: unknown };
   read(name: string): Buffer;
   setIn(shard: number): number;
-  begin(asked: Asked): Checked;
+  begin(asked: Asked, nonce: Buffer): Checked;
   keyOfAgent(certificate: Buffer): Buffer | undefined;
   certificateAge(): number;
   follow(shard: number, handOver: Buffer): void;
-  report(agent: Buffer, checked: Checked, answer: Buffer): string;
+  report(agent: Buffer, checked: Checked, nonce: Buffer, answer: Buffer): string;
 }
 
 /** A failed check. One that has a `shard` can go on after that shard's next hand-over. */

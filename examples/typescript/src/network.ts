@@ -1,5 +1,6 @@
 // The way to agents on the network, which are not believed.
 
+import { randomBytes } from "node:crypto";
 import type { Socket } from "node:net";
 import { resolve } from "node:path";
 import { connect, type TLSSocket } from "node:tls";
@@ -135,7 +136,8 @@ export class Network implements Route {
 
 /** One try of a call, whose outcome only its proof decides. */
 class Proving implements Exchange {
-  readonly nonce: Bytes = "";
+  readonly #nonce = randomBytes(16);
+  readonly nonce = this.#nonce.toString("latin1");
   readonly #checked: Checked;
   readonly #check: (proof: Buffer) => number;
 
@@ -148,10 +150,10 @@ class Proving implements Exchange {
     if (hold?.checks) {
       this.#checked = hold.checks;
       const writes = this.#checked.writesOf(method, fields.writes?.map(stepOf) ?? []);
-      this.#check = (proof) => this.#checked.checkCommit(then, proof, writes);
+      this.#check = (proof) => this.#checked.checkCommit(then, proof, this.#nonce, writes);
       return;
     }
-    this.#checked = network.profile.begin({
+    const asked = {
       method,
       locks: locks.map(({ mode, name }) => ({ mode, name: bufferOf(name) })),
       changes: fields.changes?.map(stepOf),
@@ -159,8 +161,8 @@ class Proving implements Exchange {
       issued: fields.issued,
       noWait: fields.noWait,
       label: optional(fields.label),
-    });
-    this.nonce = this.#checked.nonce.toString("latin1");
+    };
+    this.#checked = network.profile.begin(asked, this.#nonce);
     this.#check = (proof) => this.#checked.check(then, proof);
   }
 
@@ -231,7 +233,7 @@ class Proving implements Exchange {
     stream.retired = true;
     let why = `the agent at ${stream.address} has given no true answer: ${what}`;
     if (lie && stream.peer) {
-      why += `; ${this.network.profile.report(stream.peer, this.#checked, lie)}`;
+      why += `; ${this.network.profile.report(stream.peer, this.#checked, this.#nonce, lie)}`;
       process.emitWarning(`lockledger: ${why}`);
     }
     return call.request.writes ? new AgentError("unknown", why) : new Elsewhere(new AgentError("unavailable", why));

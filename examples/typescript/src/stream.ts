@@ -110,7 +110,7 @@ export class Stream {
 
   /** Starts a call. */
   submit(request: Request, hold: Hold | undefined, nonce: Bytes = ""): Call {
-    const body = request.encode(nonce, hold?.number, Boolean(nonce || hold?.checks));
+    const body = request.encode(nonce, hold?.number);
     const call = new Call(request, this.#nextNumber(), body, hold);
     this.#calls.set(call.number, call);
     this.socket.ref();

@@ -104,9 +104,9 @@ export class Request {
   }
 
   /** Returns the body of its message. A worker that checks its answer makes its own file of the proof. */
-  encode(nonce: Bytes, grant: number | undefined, checked: boolean): Bytes {
+  encode(nonce: Bytes, grant: number | undefined): Bytes {
     return (
-      u16((checked ? this.#bits & ~proofFile : this.#bits) | (nonce ? 2 : 0)) +
+      u16(nonce ? (this.#bits & ~proofFile) | 2 : this.#bits) +
       nonce +
       this.#options +
       (grant ? u32(grant) : "") +

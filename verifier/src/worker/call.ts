@@ -76,7 +76,7 @@ export class Checked {
     this.result = runPlan(this.form, this.granted());
     const { verdict, writes } = this.result;
     if ([...writes.values()].reduce((sum, value) => sum + (value?.length ?? 0), 0) > maxCommit) return answers.tooLarge;
-    const answer = writes.size > 0 || verdict === answers.done ? this.#judge(writes) : answers.done;
+    const answer = writes.size > 0 || verdict === answers.done ? this.#judge(this.nonce, writes) : answers.done;
     return answer === answers.done && this.form.memo === unclear ? answers.tooOld : answer;
   }
 
@@ -98,11 +98,18 @@ export class Checked {
     return writes;
   }
 
-  /** Is check for the end of a granted Acquire. Done means that every shard has saved its share of the writes. */
-  checkCommit(then: readonly Cluster[], proof: Buffer, writes: Writes): number {
+  /**
+   * Is check for the end of a granted Acquire, which has a new nonce.
+   * Done means that every shard has saved its share of the writes, and that what was only read was still held.
+   */
+  checkCommit(then: readonly Cluster[], proof: Buffer, nonce: Buffer, writes: Writes): number {
     this.#take(then, proof);
-    const answer = this.#judge(writes);
-    if (answer === answers.done) this.result = { verdict: answer, writes };
+    const answer = this.#judge(nonce, writes);
+    if (answer !== answers.done) return answer;
+    // The ends alone could be those of a commit that the agent made early.
+    const reading = this.#legs.filter((leg) => leg.tickets.some(({ at }) => !writes.has(at)));
+    if (reading.some((leg) => this.#commitAnswer(leg, nonce, writes) !== 0)) return answers.unproved;
+    this.result = { verdict: answer, writes };
     return answer;
   }
 
@@ -205,18 +212,17 @@ export class Checked {
     return [...looks, ...legs].find((answer) => aboutIDs.includes(answer)) ?? refusal ?? answers.unproved;
   }
 
-  #judge(writes: Writes): number {
+  #judge(nonce: Buffer, writes: Writes): number {
     if (this.#tickets.every((ticket) => endsWith(ticket, writes))) return answers.done;
-    const home = this.#legs[0] as Leg;
-    const own = [...home.tickets.entries()].filter(([, { at }]) => writes.has(at));
-    const tag = commitTag(
-      this.nonce,
-      own.map(([place, { at }]) => [place, writes.get(at)]),
-    );
-    const echo = this.#echo(home.shard, tag);
-    return echo && echo.request === home.echo?.request && refusals.includes(echo.answer)
-      ? echo.answer
-      : answers.unproved;
+    const answer = this.#commitAnswer(this.#legs[0] as Leg, nonce, writes) ?? answers.unproved;
+    return refusals.includes(answer) ? answer : answers.unproved;
+  }
+
+  #commitAnswer(leg: Leg, nonce: Buffer, writes: Writes): number | undefined {
+    const own = [...leg.tickets.entries()].filter(([, { at }]) => writes.has(at));
+    const shares = own.map(([place, { at }]): [number, Buffer | undefined] => [place, writes.get(at)]);
+    const echo = this.#echo(leg.shard, commitTag(nonce, shares));
+    return echo && echo.request === leg.echo?.request ? echo.answer : undefined;
   }
 }
 

@@ -74,9 +74,9 @@ export class Profile {
     return Number(setOf(this.trust.files[shard] as Cluster));
   }
 
-  /** Starts the checks of a call, under a new nonce. */
-  begin(asked: Asked): Checked {
-    return new Checked(this.trust, formOf(asked), randomBytes(16));
+  /** Starts the checks of a call, which has a new nonce. */
+  begin(asked: Asked, nonce: Buffer): Checked {
+    return new Checked(this.trust, formOf(asked), nonce);
   }
 
   /** Returns the key in an agent's certificate, if the owner in the newest file has made that. */
@@ -113,7 +113,7 @@ export class Profile {
   }
 
   /** Saves a signed report of an agent's first lie, for `lockledger verify`. Returns where, or why it cannot. */
-  report(agent: Buffer, { form, nonce }: Checked, answer: Buffer): string {
+  report(agent: Buffer, { form }: Checked, nonce: Buffer, answer: Buffer): string {
     const path = join(this.dir, "evidence", `report-bad-agent-${hex(agent.subarray(0, 8))}.bin`);
     const [cluster, record] = [this.#newest, form.claims[0]?.name as Buffer];
     try {

@@ -27,7 +27,7 @@ public final class Checked {
   private static final Set<Integer> REFUSALS = Set.of(4, 12, 13, 19, 21, 22, 23, 24), BUSY = Set.of(2, 5);
 
   public final Form form;
-  public final Bytes nonce;
+  private final Bytes nonce;
   private final Trust trust;
   private final Cluster cluster;
   private final List<Claim> claims;
@@ -84,7 +84,7 @@ public final class Checked {
     if (plan.writes.values().stream().filter(Objects::nonNull).mapToLong(Bytes::size).sum() > Form.MAX_COMMIT) {
       return TOO_LARGE;
     }
-    int answer = plan.writes.isEmpty() && plan.verdict() != Plan.DONE ? DONE : judge(plan.writes);
+    int answer = plan.writes.isEmpty() && plan.verdict() != Plan.DONE ? DONE : judge(nonce, plan.writes);
     return answer == DONE && memo.equals(Form.UNCLEAR) ? TOO_OLD : answer;
   }
 
@@ -103,10 +103,20 @@ public final class Checked {
     return writes;
   }
 
-  /** Is check for the end of a granted Acquire. DONE means that every shard has saved its share of the writes. */
-  public synchronized int checkCommit(List<Cluster> then, Bytes proof, Map<Integer, Bytes> writes) {
+  /**
+   * Is check for the end of a granted Acquire, which has a new nonce. DONE means that every shard has saved its share
+   * of the writes, and that what was only read was still held.
+   */
+  public synchronized int checkCommit(List<Cluster> then, Bytes proof, Bytes own, Map<Integer, Bytes> writes) {
     take(then, proof);
-    return judge(writes);
+    int answer = judge(own, writes);
+    for (int shard : legs.keySet()) {
+      // The ends alone could be those of a commit that the agent made early.
+      if (answer == DONE && !writes.keySet().containsAll(legs.get(shard)) && commitAnswer(shard, own, writes) != 0) {
+        return UNPROVED;
+      }
+    }
+    return answer;
   }
 
   /** Returns each claim's record as it was granted. */
@@ -243,18 +253,22 @@ public final class Checked {
     return aboutIds.findFirst().or(refusals::findFirst).orElse(UNPROVED);
   }
 
-  private int judge(Map<Integer, Bytes> writes) {
+  private int judge(Bytes own, Map<Integer, Bytes> writes) {
     if (IntStream.range(0, claims.size()).allMatch(at -> endsWith(at, writes))) {
       saved = writes;
       return DONE;
     }
-    List<Integer> home = legs.firstEntry().getValue();
-    var own = new TreeMap<Integer, Bytes>();
-    home.stream().filter(writes::containsKey).forEach(at -> own.put(home.indexOf(at), writes.get(at)));
-    Echo echo = echo(legs.firstKey(), Form.commitTag(nonce, own));
-    boolean refused = echo != null && echo.request().equals(requests.get(legs.firstKey()).request())
-        && REFUSALS.contains(echo.answer());
-    return refused ? echo.answer() : UNPROVED;
+    int answer = commitAnswer(legs.firstKey(), own, writes);
+    return REFUSALS.contains(answer) ? answer : UNPROVED;
+  }
+
+  /** Returns -1 if the leg's commit has no echo. */
+  private int commitAnswer(int shard, Bytes own, Map<Integer, Bytes> writes) {
+    List<Integer> leg = legs.get(shard);
+    var share = new TreeMap<Integer, Bytes>();
+    leg.stream().filter(writes::containsKey).forEach(at -> share.put(leg.indexOf(at), writes.get(at)));
+    Echo echo = echo(shard, Form.commitTag(own, share));
+    return echo != null && echo.request().equals(requests.get(shard).request()) ? echo.answer() : -1;
   }
 
   private boolean endsWith(int at, Map<Integer, Bytes> writes) {

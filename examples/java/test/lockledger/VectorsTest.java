@@ -76,7 +76,8 @@ final class VectorsTest {
       for (Json write : v.get("commit").get("writes").items()) {
         writes.put((int) write.get("claim").number(), write.has("value") ? write.get("value").hex() : null);
       }
-      answer = checked.checkCommit(then, v.get("commit").get("proof").hex(), writes);
+      Json commit = v.get("commit");
+      answer = checked.checkCommit(then, commit.get("proof").hex(), commit.get("nonce").hex(), writes);
     }
     Json shows = v.get("shows");
     expect(v, v.has("failure") ? v.get("failure").text() : shows.get("answer").number(), answer);

@@ -45,16 +45,24 @@ class Checked:
         self.result = verdict, _, writes = run_plan(form, self.granted())
         if sum(len(value or b"") for value in writes.values()) > forms.MAX_COMMIT:
             return TOO_LARGE
-        answer = self._judge(writes) if writes or verdict == DONE else DONE
+        answer = self._judge(self.nonce, writes) if writes or verdict == DONE else DONE
         return TOO_OLD if answer == DONE and form.memo == forms.UNCLEAR else answer
 
-    def check_commit(self, then: list[Cluster], proof: bytes, writes: Writes) -> int:
-        """Is check for the end of a granted Acquire. DONE means that every shard has saved its share of the writes."""
+    def check_commit(self, then: list[Cluster], proof: bytes, nonce: bytes, writes: Writes) -> int:
+        """Is check for the end of a granted Acquire, which has a new nonce.
+
+        DONE means that every shard has saved its share of the writes, and that what was only read was still held.
+        """
         self._take(then, proof)
-        answer = self._judge(writes)
-        if answer == DONE:
-            self.result = Result(DONE, b"", writes)
-        return answer
+        answer = self._judge(nonce, writes)
+        if answer != DONE:
+            return answer
+        for shard, leg in self._legs.items():
+            # The ends alone could be those of a commit that the agent made early.
+            if any(at not in writes for at in leg) and self._commit_answer(shard, nonce, writes) != 0:
+                return UNPROVED
+        self.result = Result(DONE, b"", writes)
+        return DONE
 
     def granted(self) -> list[Found]:
         """Returns each claim's record as it was granted."""
@@ -138,13 +146,16 @@ class Checked:
         refusals = [answer for answer in legs if answer in _REFUSALS or form.no_wait and answer in _BUSY]
         return (about_ids + refusals + [UNPROVED])[0]
 
-    def _judge(self, writes: Writes) -> int:
+    def _judge(self, nonce: bytes, writes: Writes) -> int:
         if all(self._ends_with(at, writes) for at in range(len(self.form.claims))):
             return DONE
-        shard, home = next(iter(self._requests.items()))
+        answer = self._commit_answer(min(self._legs), nonce, writes)
+        return answer if answer and answer in _REFUSALS else UNPROVED
+
+    def _commit_answer(self, shard: int, nonce: bytes, writes: Writes) -> int | None:
         own = {place: writes[at] for place, at in enumerate(self._legs[shard]) if at in writes}
-        echo = self._echo(shard, commit_tag(self.nonce, own))
-        return echo.answer if echo and home and echo.request == home.request and echo.answer in _REFUSALS else UNPROVED
+        echo, request = self._echo(shard, commit_tag(nonce, own)), self._requests[shard]
+        return echo.answer if echo and request and echo.request == request.request else None
 
     def _ends_with(self, at: int, writes: Writes) -> bool:
         if at not in self._ends:
