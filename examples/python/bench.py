@@ -40,9 +40,11 @@ def load(prefix: str, first: int, end: int) -> None:
 
 async def work(prefix: str, options: argparse.Namespace) -> Tally:
     agent, tally = AsyncAgent(), Tally()
+    least, most = 0.5 ** (1 - SKEW), (options.records + 0.5) ** (1 - SKEW)
 
     def pick() -> str:
-        return f"{prefix}{int(options.records * random.random() ** (1 / (1 - SKEW)))}"
+        """Picks the account of rank n in proportion to the integral of x^-SKEW from n - 0.5 to n + 0.5."""
+        return f"{prefix}{int((least + random.random() * (most - least)) ** (1 / (1 - SKEW)) - 0.5)}"
 
     async def transfer(payer: str, payee: str) -> None:
         def move(grant: AsyncGrant) -> None:

@@ -7,10 +7,11 @@ import { type ChangesOptions, type Commit, commitsIn, contentOf, type Written } 
 import { Instant } from "./clock.js";
 import { AgentError, isAboutAnotherID } from "./errors.js";
 import { beginJob, endJob, Grant, isIncomplete } from "./grant.js";
-import { held, Link } from "./link.js";
+import { type Granted, Link } from "./link.js";
 import { type Agents, Network } from "./network.js";
 import { firstNotPlain } from "./plain.js";
 import {
+  type Call,
   type Calls,
   type Change,
   copyOf,
@@ -24,7 +25,6 @@ import {
   withOwnFields,
 } from "./requests.js";
 import { type Address, localRoute } from "./route.js";
-import type { Hold } from "./stream.js";
 import { Request } from "./wire.js";
 
 export type { Agents, ChangesOptions, Commit, Read, Written };
@@ -35,6 +35,7 @@ export class Agent {
   readonly #link: Link;
   readonly #label: string | undefined;
   readonly #sameMachine: boolean;
+  readonly #grantsCall: Call = (method, body, signal) => this.call(method, body, signal);
 
   /**
    * Takes the path of the agent's socket, or where it listens and its token.
@@ -142,7 +143,7 @@ export class Agent {
 
   /** Waits for the locks. The grant renews itself until it is committed, released or lost. */
   async acquire(locks: Locks, signal?: AbortSignal): Promise<Grant> {
-    return this.#acquire(copyOf(locks), signal);
+    return await this.#acquire(copyOf(locks), signal);
   }
 
   /**
@@ -241,8 +242,8 @@ export class Agent {
   }
 
   async #acquire(locks: Locks, signal?: AbortSignal, repeatable = false): Promise<Grant> {
-    const reply = await this.call("Acquire", { ...locks, text: true, repeatable }, signal);
-    return new Grant((...args) => this.call(...args), Reflect.get(reply, held) as Hold, reply.records);
+    const reply = await this.call("Acquire", Object.assign({}, locks, { text: true, repeatable } as const), signal);
+    return new Grant(this.#grantsCall, (reply as Granted).hold, reply.records);
   }
 }
 

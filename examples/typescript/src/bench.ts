@@ -20,6 +20,8 @@ if (!(Math.min(processes, tasks, records - 1, seconds) > 0)) {
   console.error("usage: node dist/bench.js [--processes N] [--tasks N] [--records N] [--seconds N]");
   process.exit(2);
 }
+// The account of rank n is picked in proportion to the integral of x^-skew from n - 0.5 to n + 0.5.
+const [least, most] = [0.5 ** (1 - skew), (records + 0.5) ** (1 - skew)];
 const agent = new Agent();
 const textOf = (balance: number) => String(balance).padStart(valueSize);
 const sum = (numbers: number[]) => numbers.reduce((a, b) => a + b, 0);
@@ -28,7 +30,7 @@ const add = (moved: Map<string, number>, name: string, n: number) => moved.set(n
 async function work(prefix: string) {
   const [moved, transferTimes] = [new Map<string, number>(), [] as number[]];
   const [began, processor] = [performance.now(), process.cpuUsage()];
-  const pick = () => `${prefix}${Math.floor(records * Math.random() ** (1 / (1 - skew)))}`;
+  const pick = () => `${prefix}${Math.floor((least + Math.random() * (most - least)) ** (1 / (1 - skew)) - 0.5)}`;
   let grants = 0;
 
   async function transfer(payer: string, payee: string): Promise<void> {

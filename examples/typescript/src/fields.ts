@@ -97,18 +97,20 @@ const conditions = ["atLeast", "ifVersion", "ifExists"];
 
 /** Reads these fields, in either spelling. Null and undefined count as left out, unless that drops a safeguard. */
 function shape<T extends object>(readers: { [K in keyof T]: Read<T[K]> }): Read<Partial<T>> {
-  const known = new Map<string, [string, Read<unknown>]>();
+  const known = new Map<string, { name: string; read: Read<unknown> }>();
   for (const [name, read] of Object.entries<Read<unknown>>(readers)) {
     const snake = name.replace(/[A-Z]/g, (letter) => `_${letter.toLowerCase()}`);
-    known.set(name, [name, read]).set(snake, [name, read]);
+    known.set(name, { name, read }).set(snake, { name, read });
   }
   return (given, what) => {
     if (typeof given !== "object" || given === null || Array.isArray(given)) {
       throw invalid(`${what} must be an object`);
     }
-    const [own, fields] = [withOwnFields(given) as Record<string, unknown>, {} as Record<string, unknown>];
+    const own = withOwnFields(given) as Record<string, unknown>;
+    const fields: Record<string, unknown> = {};
     for (const key of Object.keys(own)) {
-      const [value, [name, read] = ["", undefined]] = [own[key], known.get(key)];
+      const value = own[key];
+      const { name, read } = known.get(key) ?? { name: "", read: undefined };
       if (value === undefined && !conditions.includes(name)) {
         continue;
       }

@@ -7,8 +7,28 @@ import type { Route } from "./route.js";
 import { type Call, Elsewhere, type Hold, Stream } from "./stream.js";
 import { kinds, type Request } from "./wire.js";
 
-/** The key under which the reply of Acquire has its Hold. */
-export const held = Symbol("held");
+/** The reply of Acquire. */
+export class Granted {
+  readonly grant: string;
+  readonly records: unknown;
+  readonly proof: unknown;
+  readonly #hold: Hold;
+
+  constructor(
+    { records, proof }: { records?: unknown; proof?: unknown },
+    hold: Hold,
+    readonly validMs: string,
+  ) {
+    this.grant = hold.name;
+    this.records = records;
+    this.proof = proof;
+    this.#hold = hold;
+  }
+
+  get hold(): Hold {
+    return this.#hold;
+  }
+}
 
 const links = new Map<string, Link>();
 
@@ -50,7 +70,8 @@ export class Link {
       const forget = signal && onAbort(signal, () => giveUp(stream, call, signal));
       try {
         const body = await call.answer();
-        return withGrant(call, await exchange.outcome(stream, call, body), body, began);
+        const reply = exchange.outcome(stream, call, body);
+        return withGrant(call, reply instanceof Promise ? await reply : reply, body, began);
       } catch (error) {
         if (!(error instanceof Elsewhere)) {
           stream.discard(request.kind === kinds.Acquire ? call.hold : undefined);
@@ -86,9 +107,7 @@ function withGrant({ request, hold, sent }: Call, reply: object, body: Buffer, b
   }
   // The caller counts the agent's promise from before the call was sent.
   const validMs = String(body.readUInt32BE() + Math.floor(sent - began));
-  return request.kind === kinds.Renew
-    ? { validMs }
-    : Object.assign(reply, { grant: hold?.name, validMs, [held]: hold });
+  return request.kind === kinds.Acquire && hold ? new Granted(reply, hold, validMs) : { validMs };
 }
 
 function giveUp(stream: Stream, call: Call, signal: AbortSignal): void {

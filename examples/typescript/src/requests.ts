@@ -1,5 +1,6 @@
 // The agent's calls, and the parts of them that callers give and get.
 
+import { types } from "node:util";
 import type { Page } from "./changes.js";
 
 /** When a job was issued: a Date, or the same in RFC 3339. */
@@ -81,6 +82,10 @@ export function withOwnFields<T>(value: T): T {
   if (typeof value !== "object" || value === null) {
     return value;
   }
+  const isLiteral = Object.getPrototypeOf(value) === Object.prototype && !types.isProxy(value);
+  if (isLiteral && Object.getOwnPropertyNames(value).length === Object.keys(value).length) {
+    return value;
+  }
   const hidden = fields.filter((key) => key in value && !Object.prototype.propertyIsEnumerable.call(value, key));
   const found = hidden.map((key) => [key, Reflect.get(value, key)]);
   return found.length > 0 ? { ...value, ...Object.fromEntries(found) } : value;
@@ -92,7 +97,7 @@ export function copyOf<T>(value: T): T {
     return value;
   }
   if (Array.isArray(value)) {
-    return Array.from(value, copyOf) as T;
+    return value.map(copyOf) as T;
   }
   if (value instanceof Date) {
     return new Date(value) as T;
@@ -100,7 +105,7 @@ export function copyOf<T>(value: T): T {
   if ("toJSON" in value && typeof value.toJSON === "function") {
     return copyOf(value.toJSON());
   }
-  const copy = { ...withOwnFields(value) };
+  const copy = Object.assign({}, withOwnFields(value));
   for (const key in copy) {
     copy[key] = copyOf(copy[key]);
   }

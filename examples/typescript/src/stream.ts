@@ -1,6 +1,6 @@
 // One connection to an agent, with its calls and grants.
 
-import { randomUUID } from "node:crypto";
+import { randomBytes } from "node:crypto";
 import type { Socket } from "node:net";
 import type { Checked } from "./checks.js";
 import { recently } from "./clock.js";
@@ -78,7 +78,7 @@ export class Stream {
   address = "";
   peer: Buffer | undefined;
   readonly #identity: unknown;
-  readonly #name = randomUUID();
+  readonly #name = randomBytes(5).toString("base64url");
   readonly #calls = new Map<number, Call>();
   readonly #holds = new Map<number, Hold>();
   readonly #ticker = setInterval(() => this.#tick(), tickMs).unref();
@@ -254,7 +254,15 @@ export class Stream {
     const { number, hold, failed, request } = call;
     if (request.kind === kinds.Acquire && !failed) {
       const until = call.sent + body.readUInt32BE();
-      call.hold = { stream: this, number, name: `${this.#name}-${number}`, until, onEnd: [] };
+      call.hold = {
+        stream: this,
+        number,
+        name: this.#name + number,
+        until,
+        lost: undefined,
+        onEnd: [],
+        checks: undefined,
+      };
       this.#holds.set(number, call.hold);
       this.holdsByName.set(call.hold.name, call.hold);
     } else if (hold && request.kind === kinds.Renew) {

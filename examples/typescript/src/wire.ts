@@ -122,6 +122,9 @@ export class Request {
     if (this.kind === kinds.Stamp) {
       return { nowUs: String(body.readBigUInt64BE()) };
     }
+    if (this.grant !== undefined && !this.fields.proof) {
+      return {};
+    }
     const rest = new Cursor(body, this.kind === kinds.Acquire || this.kind === kinds.Renew ? 4 : 0);
     const found = this.locks.map(() => rest.record());
     const reply = this.writes && this.kind !== kinds.Apply ? {} : { records: this.records(found) };
