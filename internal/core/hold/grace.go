@@ -1,7 +1,6 @@
 package hold
 
 import (
-	"github.com/lockledger/lockledger/internal/base/spike"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -19,13 +18,6 @@ const longestGrace = 1500 * time.Microsecond
 func (r *Rule) date(o *relay, m *wire.Relay) {
 	if o.came = r.witness.Now(); m.Fresh && !r.large(o) && (!o.IsBundle() || !r.wary()) {
 		o.due = o.came + min(r.file.Tolerance/2, longestGrace)
-		if spike.Step.On() {
-			o.due = o.came + 2800*time.Microsecond
-		}
-		if spike.Lead.On() {
-			o.age = time.Duration(spike.Lag.Load())
-			o.due -= o.age
-		}
 	}
 }
 
