@@ -46,7 +46,23 @@ The store's `doc.go` has the format. These choices differ from the trial's:
 
 The model fails if blanks are zeros, if any later blank counts, if a reused segment is not filled, if a write without a copy takes one sync, or if a start keeps the promise or cuts first.
 
+## What it gains by itself
+
+The store as built took turns every 0.3 s with a second sync, in one cluster on 32 cores, with a million records and no checkpoints. The replay was that of 0.5.0. Times are in ms.
+
+| | a round at 120,000 | a transfer's p50, p99 | a round at 360,000 | p50, p99 |
+|---|---|---|---|---|
+| two syncs | 6.33 | 12.5, 19.2 | 9.86 | 19.4, 33.4 |
+| **one** | **4.96** | **9.8, 14.3** | **8.88** | **17.6, 28.7** |
+| one, and an empty copy | 4.85 | 9.5, 16.7 | 9.57 | 18.2, 58.0 |
+| the floor | | 4.8, 6.7 | | 5.9, 8.4 |
+
+It is one run. The host took 0.4 to 0.6 of a core at 120,000, from all rows alike, which is at the limit of what we accept. At 360,000 it took 0.2 from the third row and less from the others. The copy's cost does not show.
+
 ## What the tests found
+
+Thirteen safeguards were removed one at a time, and the store's tests caught each. An independent test made 2 million acknowledged writes, with 35,000 cuts, kills and failed syncs, and 416,000 sets of damage. It lost none, and set no sound disk aside.
+Two older scripts of damage found the log's end by its trailing zeros, so they no longer ran. Taught to skip blanks, they pass.
 
 Writing the model's rows down showed that 0.5.0 was weaker than we had said: a write over 256 KiB, or the first of a segment, has no copy, so two faults were enough there too.
 
