@@ -51,7 +51,7 @@ def _text(value: object) -> bytes:
 
 
 def _texts(value: object) -> list[bytes]:
-    return [_text(text) for text in _list(value)]
+    return list(map(_text, _list(value)))
 
 
 def _list(value: object) -> Any:
@@ -61,7 +61,7 @@ def _list(value: object) -> Any:
 
 
 def _flag(value: object) -> bool:
-    if not isinstance(value, bool):
+    if value is not True and value is not False:
         raise _wrong(value, "true or false")
     return value
 

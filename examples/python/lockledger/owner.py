@@ -31,14 +31,14 @@ class Owner:
 
     def require(self) -> None:
         """Raises in any other process."""
-        if not self.is_here():
+        if os.getpid() != self._pid:
             raise RuntimeError(f"the grant belongs to process {self._pid}: use it there, or take another grant here")
 
     def require_for_work(self) -> None:
         """Raises as require does, and tells the owner, which may never look at how its child ended."""
         if not self.is_here():
             self.note_refusal()
-        self.require()
+            self.require()
 
     def note_refusal(self) -> None:
         """Notes that a part of the job was refused the grant."""

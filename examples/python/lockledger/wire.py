@@ -96,6 +96,8 @@ class Request:
         """Reads the body of its Done, and returns it as the agent's JSON would have it."""
         if self.kind == OTHER:
             return json.loads(body)
+        if self.grant is not None and not self.fields.get("proof"):
+            return {}
         if self.kind == STAMP:
             return {"nowUs": str(U64.unpack(body)[0])}
         rows: list[Row] = []
