@@ -13,8 +13,9 @@ from lockledger import Agent
 from .rig import Program, start_cluster
 
 
-def printed(page: str, language: str) -> str:
-    return "".join(re.findall(f"```{language}\n(.*?)```", Path("../../docs", page).read_text(), re.DOTALL))
+def printed(page: str, language: str, having: str = "") -> str:
+    blocks = re.findall(f"```{language}\n(.*?)```", Path("../../docs", page).read_text(), re.DOTALL)
+    return "".join(block for block in blocks if having in block)
 
 
 class Manual(unittest.TestCase):
@@ -28,7 +29,7 @@ class Manual(unittest.TestCase):
         def run(*command: str) -> str:
             return subprocess.run(command, cwd=home.name, check=True, stdout=subprocess.PIPE, text=True).stdout
 
-        calls = printed("agent.md", "sh").split("\n", 1)[1]
+        calls = printed("agent.md", "sh", "call ").split("\n", 1)[1]  # the other blocks install an agent
         replies = run("sh", "-ec", calls)
         self.assertNotIn('"code"', replies)
         for shown in re.findall("^# (.*)", calls, re.MULTILINE):
