@@ -57,6 +57,7 @@ var mutants = []mutant{
 	{keyed + "run on a receipt of another epoch", "core/session/evidence_receipt.go", "sameTerm(&r.Header, &s.header)", "true"},
 	{keyed + "fail a deceived waiter in an outage", "core/session/patience.go", " || r.commitsEarly() && !r.AsOffered()", ""},
 	{"skip the sync", "host/store/write.go", "g.file.Sync()", "error(nil)"},
+	{"fill a segment with no blanks", "host/store/upcoming.go", "fillBlanks(s.blanks, g.salt, g.size)", "s.blanks"},
 	{"leave a checkpoint when setting aside", "host/store/aside.go", ", withPrefix(files, checkpointPrefix))", ")"},
 	{"set the newest file aside first", "host/store/aside.go", "for _, e := range moving {", "for _, e := range slices.Backward(moving) {"},
 	{"set aside without syncs", "host/store/aside.go", ", d.Sync())", ")"},
