@@ -73,3 +73,51 @@ Here a call is admitted while its link's weight, its key's and everybody's add u
 Local callers share one key and one user, and keep the whole of `--max-grants` as before.
 
 An agent with 6,000 links that had each made five calls had 254 MB resident, against 31 MB with none.
+
+## 25,000 links on one machine
+
+The target is 60,000 grants a second with a p99 of 50 ms. **It is missed.** The runs had `workloads/agents-25000.json` with a million records, 8 s at that rate, and `--processes 8`.
+Each worker had its own key and link, and shared no check with another, not even a certificate's. The prototype, which had a p99 of 55 to 78 ms, let a process share those.
+
+| an agent reads its links | cores that the host took | thousands of grants a second | a transfer's p99, s | µs a grant: agents, workers, servers |
+|---|---|---|---|---|
+| on a goroutine each | 0.2 | 52 | 3.7 | 159, 206, 132 |
+| | 0.8 | 51 | 3.9 | 152, 208, 114 |
+| | 0.9 | 54 | 3.1 | 148, 200, 113 |
+| by epoll, on one goroutine for each desk | 0.1 | 57 | 2.3 | 139, 197, 119 |
+| | 1.8 | 52 | 3.5 | 146, 207, 112 |
+| | 1.2 | 51 | 3.9 | 148, 206, 115 |
+
+At about 480 µs a grant the machine is full before 60,000, so the latencies are only a backlog. No call failed, and the books balanced.
+
+**The poller lost.** A profile of 3,000 links gave the scheduler 11% and reading 12%, so I expected it to save 15%. The two quiet runs differ by 12%, and the disturbed ones by 2%.
+It saved 20 MiB of each agent's 195. But its whole runs took 2 to 8 s longer, and 15% more processor time. I did not find where, and one quiet pair is too little for 130 lines and a second way to read.
+It is the commit "Read an agent's quiet links on a few goroutines". Try it again on separate machines, where an agent's own cores are the limit.
+
+Lower rates do not meet the p99 either, with a goroutine for each link. Each cell is one phase of 4 s.
+
+| agents; cores that the host took | thousands offered | a transfer's p99, ms | µs a grant: agents, workers, servers |
+|---|---|---|---|
+| 8; 0.1 | 20 | 135 | 339, 389, 426 |
+| | 30 | 279 | 245, 292, 262 |
+| | 40 | 227 | 186, 246, 185 |
+| 4; 0.8 | 40 | 713 | 142, 275, 175 |
+| | 50 | 557 | 127, 227, 135 |
+
+At 20,000 the processes already use 23 of the 32 cores, and at 40,000 only 25. So most of that time goes by rounds and wakings, and not by grants.
+I did not find what makes the tail. One guess is the load's collector, since each of its processes has 400 MiB and 3,125 workers on few cores. The prototype's load polled, and had no such heaps.
+
+## Killing an agent
+
+`drill faults --scenario kill-agent --rate 120000 --records 1000000` has eight agents and 32 clients, each with its own checks. The host took 0.4 and 1.1 cores in the two runs.
+
+| one agent | the longest that any client waited for a free record, ms | its held record passed on after, s | failed calls |
+|---|---|---|---|
+| is killed | 251, 327 | 5.2, 5.3 | 944, 820 |
+| hangs | 1,023, 1,240 | 5.3, 5.4 | 977, 665 |
+| is asked to stop | 553, 393 | 4.7, 4.6 | 1, 1 |
+
+No client of another agent had a failed call or lost a lock while the fault lasted. The one failure in a stop is the scenario's own holder, which never finishes.
+The scenario's first run found that a Go worker's `Release` waited a whole lease for a hung agent. It now ends when the worker moves.
+
+With 25,000 links at 30,000 grants a second, killing one of eight agents failed 34 jobs, in one run. The p99 was 426 and 520 ms for two seconds, against 80 to 300 in the others. The host took half a core.

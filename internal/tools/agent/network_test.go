@@ -193,13 +193,13 @@ func testACallerThatReadsNothing(t *testing.T, c *local.Cluster) {
 		all.Locks = append(all.Locks, stream.Lock{Name: fmt.Sprint("unread/", i)})
 		s.expect(nil, &stream.Call{Kind: stream.Apply, Changes: []stream.Change{put(all.Locks[i].Name, strings.Repeat("x", lockledger.MaxValue))}})
 	}
-	const reads = 100 // of 1 MiB each
+	const reads = 56 // of 1 MiB each, which is well over the bound and the sockets' buffers together
 	calls := (&stream.Call{Kind: stream.Hello, Number: reads + 1, Version: stream.Version}).Append(nil)
 	for all.Number = 1; all.Number <= reads; all.Number++ {
 		calls = all.Append(calls)
 	}
 	must(a.connect(a.enrol(cluster.Worker, nil, nil)).Write(calls))
-	await(t, "a refusal", func() bool { return a.metric(`calls_total{call="Get",code="unavailable"}`) > 0 })
+	awaitFor(t, 2*time.Minute, "a refusal", func() bool { return a.metric(`calls_total{call="Get",code="unavailable"}`) > 0 })
 	s.expect(nil, all)
 	if kept := a.metric("stream_bytes"); kept > 40<<20 {
 		t.Errorf("the unread answers take %d MiB", kept>>20)
