@@ -32,3 +32,9 @@ A test that is wrong may be replaced only by one as strict, and someone who did 
 | `TestWhichCallsASaturatedSessionAdmits` | A brief call, and one in a stall, may now be refused. | **The client has changed,** and the test follows it: both are refused only while the session refuses others already. Two new tests show that neither starts refusals or keeps them going in an outage. |
 | `TestOnePauseDoesNotCloseAWindow` | Deleted. | Its successor is stricter: a pause must not shrink the window at all, unless hurried calls are failing. |
 | `TestAReadThatPassesAWriteWhichWaitsForCreditLeavesARecord` | The write now waits for the window, and the test has a new name. | As strict about the record. No write waits for credit for 2 s any more, and the test of that is no longer expected to fail. |
+| `TestAFramesOperationsOnOneRecordKeepTheirEffect` | A read before a commit in one frame now queues. | Right under one pass, and as exact. The read still gets the new value. The three passes are still held to the reference and to 0.5.0's logs. |
+| `TestTheSecondPassExceedsALimitByABoundedAmount` | It runs under rules 4, and once where it ran four times. | As strict. Rules 5 have no second pass, and the repeats only varied the lanes. |
+| `TestAJobIsPaidOnceHoweverOftenOneBatchHasIt` | Two repeats, not four. | As strict, for the same reason. One repeat after an undo is left. |
+| Three tests of lanes | They compare express with general steps, or name the order of a batch's commits. | Stricter. They compare whole results, with wide requests and nonces, and want an exact order under both rules. |
+| `TestVacantGivesOutEachPlaceOnceAndTheLowestFirst` | Deleted. | So is the code that it tested. |
+| `testGivingUp` | Behind an agent, `Close` gives an `Apply` that was sent an unknown outcome. | Right, since a withdrawal has no proof. The direct case is unchanged, and both still want nothing written. |
