@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
-	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/tools/dataset"
 )
@@ -77,11 +77,10 @@ func (c *importCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	names, rights := make([]string, len(table.Rows)), member.Rights()
-	for i, row := range table.Rows {
-		if names[i] = row.Name; !rights.Writes([]byte(row.Name)) {
-			return fmt.Errorf("nothing was loaded from %s: %w", c.File, rights.RefuseWrite(fmt.Sprintf("%q", row.Name)))
-		}
+	defer table.Close()
+	names, err := namesToWatch(table, member)
+	if err != nil {
+		return fmt.Errorf("nothing was loaded from %s: %w", c.File, err)
 	}
 	w, err := WaitFlags{ProfileFlag: profile}.connect(ctx, names)
 	if err != nil {
@@ -111,6 +110,21 @@ func (c *importCommand) Run(ctx context.Context) error {
 	}))
 }
 
+// namesToWatch returns the first name in each shard, and those that an enclosing run may hold.
+// It fails if the member may not write every row.
+func namesToWatch(table *dataset.Table, member *cluster.Member) (names []string, err error) {
+	rights, around, seen := member.Rights(), heldAround(), make([]bool, len(member.File.Shards))
+	for row := range table.Rows() {
+		if !rights.Writes([]byte(row.Name)) {
+			return nil, rights.RefuseWrite(fmt.Sprintf("%q", row.Name))
+		}
+		if shard := member.File.ShardOf([]byte(row.Name)); !seen[shard] || slices.Contains(around, row.Name) {
+			names, seen[shard] = append(names, row.Name), true
+		}
+	}
+	return names, table.Err()
+}
+
 func (c *importCommand) read(ctx context.Context) (*dataset.Table, error) {
 	defer showProgress(func() string { return "checking " + c.File })()
 	table, err := readInput(ctx, c.File, func(in io.Reader) (*dataset.Table, error) {
@@ -133,9 +147,6 @@ func (c *importCommand) show(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	records := make([]ledger.Kept, len(table.Rows))
-	for i, row := range table.Rows {
-		records[i] = ledger.Kept{Name: []byte(row.Name), Value: []byte(row.Value), Version: 1}
-	}
-	return dataset.Write(stdout, dataset.JSONLines, records)
+	defer table.Close()
+	return table.Show(stdout)
 }

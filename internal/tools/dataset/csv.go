@@ -28,8 +28,8 @@ type layout struct {
 	start       int // of the rows, in the text
 }
 
-func newCSVReader(text []byte, separator rune) *csv.Reader {
-	c := csv.NewReader(bytes.NewReader(text))
+func newCSVReader(text io.Reader, separator rune) *csv.Reader {
+	c := csv.NewReader(text)
 	c.Comma, c.FieldsPerRecord, c.ReuseRecord = separator, -1, true
 	c.TrimLeadingSpace = separator != '\t'
 	return c
@@ -39,24 +39,22 @@ func newCSVReader(text []byte, separator rune) *csv.Reader {
 func (r *reader) findLayout() (*layout, error) {
 	number, offset := 0, 0
 	var first []byte
-	for line := range bytes.Lines(r.text) {
+	head := r.source.lines(cmp.Or(r.HeaderLine, maxTitleLines))
+	for line := range bytes.Lines(head) {
 		number++
-		if number > cmp.Or(r.HeaderLine, maxTitleLines) {
-			break
-		}
 		if number >= r.HeaderLine && first == nil && len(bytes.TrimSpace(line)) > 0 {
 			first = bytes.TrimSpace(line)
 		}
 		if endsLinesWithCR(line) {
 			return nil, fmt.Errorf("line %d has carriage returns inside it, and the lines above end otherwise; save the file with one kind of line end", number)
 		}
-		above := r.text[:offset]
+		above := head[:offset]
 		if offset += len(line); number < r.HeaderLine {
 			continue
 		}
 		var found []*layout
 		for _, separator := range separators {
-			cells, _ := newCSVReader(line, separator).Read()
+			cells, _ := newCSVReader(bytes.NewReader(line), separator).Read()
 			name, hasName := find(cells, r.Name, nameHeadings)
 			value, hasValue := find(cells, r.Value, valueHeadings)
 			switch {
@@ -96,7 +94,7 @@ func (l *layout) checkTitle(above []byte) error {
 	number := 0
 	for line := range bytes.Lines(above) {
 		number++
-		c := newCSVReader(line, l.separator)
+		c := newCSVReader(bytes.NewReader(line), l.separator)
 		c.LazyQuotes = true // a damaged row is a row too
 		if cells, _ := c.Read(); l.hasRecord(cells) {
 			return fmt.Errorf("line %d, %.80q, looks like a record, and the header comes after it. Put the header first or, if all above it is a title, give --header-line %d",
@@ -118,22 +116,26 @@ func (r *reader) readCSV() error {
 		return err
 	}
 	r.describe(l)
-	rows := r.text[l.start:]
+	rows := &window{in: r.source.text()}
+	if _, err := io.CopyN(io.Discard, rows.in, int64(l.start)); err != nil {
+		return err
+	}
 	c := newCSVReader(rows, l.separator)
 	widths := newWidths(l)
 	setApart := map[int]bool{} // lines that follow an empty one
 	next, exported := 1, false // the line after the last row
 	for {
-		from := c.InputOffset()
 		cells, err := c.Read()
 		if errors.Is(err, io.EOF) {
 			break
 		}
+		raw := rows.take(c.InputOffset())
 		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
 			r.reject(l.line+bad.StartLine, "%v; a cell with a quote in it must be in quotes, and that quote doubled", bad.Err)
 			continue
+		} else if err != nil {
+			return err
 		}
-		raw := rows[from:c.InputOffset()]
 		trim(cells, raw)
 		width := len(cells)
 		for len(cells) > len(l.headings) && cells[len(cells)-1] == "" {

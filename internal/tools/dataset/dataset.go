@@ -3,7 +3,7 @@
 package dataset
 
 import (
-	"bytes"
+	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -56,13 +56,6 @@ type Row struct {
 	Line        int
 }
 
-// Table is a file in which every row is good.
-type Table struct {
-	Rows []Row
-	// Notes tell of what was left out or assumed.
-	Notes []string
-}
-
 const maxNamed = 20
 
 // BadRows is the error for a file with rows that cannot be loaded.
@@ -82,50 +75,58 @@ func (b *BadRows) Error() string {
 // reader collects a file's rows and what is wrong with them.
 type reader struct {
 	Options
-	Table
-	text     []byte
+	*Table
+	source   source
 	bad      BadRows
-	byName   map[string]int
-	prints   []uint64 // of all that each row holds, left-out columns too
+	byName   nameIndex
 	repeated int
 	harmless map[[2]string]bool // a key field, and another that puts it in no doubt
 }
 
 // Read reads and checks a whole file, so that a bad row is found before any is loaded.
+// The caller closes the table.
 func Read(in io.Reader, o Options) (*Table, error) {
-	text, err := readText(in, o.Encoding)
-	if err != nil {
+	r := &reader{Options: o, Table: new(Table), byName: nameIndex{}}
+	defer r.source.raw.close()
+	err := r.read(in)
+	// Whatever was judged from a copy that failed is void.
+	if err = cmp.Or(r.source.raw.err, r.Err(), err); err != nil {
+		r.Close()
 		return nil, err
 	}
-	room := min(bytes.Count(text, newline), len(text)/8)
-	r := &reader{Options: o, text: text, Table: Table{Rows: make([]Row, 0, room)}, byName: make(map[string]int, room)}
-	start := bytes.TrimSpace(text)
-	switch {
-	case len(start) == 0:
-		return nil, errors.New("the file is empty")
-	case o.Format == JSONLines || o.Format == "" && !o.NoHeader && (start[0] == '{' || start[0] == '['):
-		r.readJSON()
+	return r.Table, nil
+}
+
+func (r *reader) read(in io.Reader) error {
+	if err := r.source.copyFrom(in, r.Encoding); err != nil {
+		return err
+	}
+	switch opening := r.source.opening(); {
+	case opening == 0:
+		return errors.New("the file is empty")
+	case r.Format == JSONLines || r.Format == "" && !r.NoHeader && (opening == '{' || opening == '['):
+		r.readJSON(opening == '[')
 	default:
 		if err := r.readCSV(); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	if r.bad.Count > 0 {
-		return nil, &r.bad
+		return &r.bad
 	}
-	if r.Count != nil && *r.Count != len(r.Rows) {
-		return nil, fmt.Errorf("it has %d records, and the control count is %d", len(r.Rows), *r.Count)
+	if r.Count != nil && *r.Count != r.Len() {
+		return fmt.Errorf("it has %d records, and the control count is %d", r.Len(), *r.Count)
 	}
 	if r.Total != nil {
-		if err := r.Total.check(r.Rows); err != nil {
-			return nil, err
+		if err := r.Total.check(r.Table); err != nil {
+			return err
 		}
 	}
 	if r.repeated > 0 {
 		r.note("%d rows repeat an earlier one, and count once", r.repeated)
 	}
 	r.noteFractions()
-	return &r.Table, nil
+	return nil
 }
 
 func (r *reader) note(format string, args ...any) {
@@ -149,8 +150,9 @@ func fingerprint[K comparable](key K, content string) uint64 {
 	}{key, content})
 }
 
+// add takes a row, and the fingerprint of all that it holds, left-out columns too.
 func (r *reader) add(row Row, whole uint64) {
-	earlier, repeats := r.byName[row.Name]
+	earlier, earlierWhole, key, repeats := r.byName.find(r.Table, row.Name)
 	switch {
 	case row.Name == "":
 		r.reject(row.Line, "the name is empty")
@@ -160,15 +162,15 @@ func (r *reader) add(row Row, whole uint64) {
 		r.reject(row.Line, "the name starts with a zero byte")
 	case len(row.Value) > wire.MaxValue:
 		r.reject(row.Line, "the value of %q has %d bytes; the limit is %d", row.Name, len(row.Value), wire.MaxValue)
-	case repeats && r.Rows[earlier].Value != row.Value:
-		r.reject(row.Line, "%q is also on line %d, with another value", row.Name, r.Rows[earlier].Line)
-	case repeats && r.prints[earlier] != whole:
+	case repeats && earlier.Value != row.Value:
+		r.reject(row.Line, "%q is also on line %d, with another value", row.Name, earlier.Line)
+	case repeats && earlierWhole != whole:
 		r.reject(row.Line, "%q is also on line %d, in a row that differs, so two records would become one; choose a column that tells them apart with --name-column",
-			row.Name, r.Rows[earlier].Line)
+			row.Name, earlier.Line)
 	case repeats:
 		r.repeated++
 	default:
-		r.byName[row.Name], r.Rows, r.prints = len(r.Rows), append(r.Rows, row), append(r.prints, whole)
+		r.byName[key] = r.keep(row, whole)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/csv"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"unicode/utf8"
@@ -192,7 +193,7 @@ func TestRead(t *testing.T) {
 			continue
 		}
 		var rows []string
-		for _, r := range table.Rows {
+		for r := range table.Rows() {
 			rows = append(rows, fmt.Sprintf("%d:%s=%s", r.Line, r.Name, r.Value))
 		}
 		if got := strings.Join(rows, " "); got != f.want {
@@ -213,7 +214,7 @@ func FuzzRead(f *testing.F) {
 			return
 		}
 		seen := map[string]bool{}
-		for _, r := range table.Rows {
+		for r := range table.Rows() {
 			if r.Name == "" || r.Name[0] == 0 || len(r.Name) > wire.MaxName || r.Line < 1 || seen[r.Name] {
 				t.Fatalf("accepted %+v", r)
 			}
@@ -241,7 +242,7 @@ func FuzzRoundTrip(f *testing.F) {
 				checkNoFormula(t, file.String(), own)
 			}
 			table, err := Read(bytes.NewReader(file.Bytes()), Options{})
-			if err != nil || len(table.Rows) != 1 || table.Rows[0].Name != name || table.Rows[0].Value != value {
+			if err != nil || table.Len() != 1 || !slices.ContainsFunc(slices.Collect(table.Rows()), func(r Row) bool { return r.Name == name && r.Value == value }) {
 				t.Fatalf("%q was read as %+v, %v", &file, table, err)
 			}
 		}

@@ -17,17 +17,16 @@ import (
 
 // readJSON takes objects one after another, however they are spread over lines,
 // or one array of them.
-func (r *reader) readJSON() {
-	decoder := json.NewDecoder(bytes.NewReader(r.text))
-	line, counted := 1, 0
+func (r *reader) readJSON(array bool) {
+	text := &window{in: r.source.text()}
+	decoder := json.NewDecoder(text)
+	passed := 0 // lines
 	r.harmless = map[[2]string]bool{}
 	// lineAhead returns the line of the next value.
 	lineAhead := func() int {
-		at := len(r.text) - len(bytes.TrimLeft(r.text[decoder.InputOffset():], ", \t\r\n"))
-		line, counted = line+bytes.Count(r.text[counted:at], newline), at
-		return line
+		passed += bytes.Count(text.take(decoder.InputOffset()), newline)
+		return 1 + passed + bytes.Count(text.leading(", \t\r\n"), newline)
 	}
-	array := bytes.TrimSpace(r.text)[0] == '['
 	if array {
 		_, _ = decoder.Token() // the bracket
 	}
@@ -35,7 +34,6 @@ func (r *reader) readJSON() {
 	for decoder.More() {
 		clear(object)
 		line := lineAhead()
-		from := decoder.InputOffset()
 		err := decoder.Decode(&object)
 		if _, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
 			r.reject(line, `it is not an object, such as {"name": "acct/1", "value": "100"}`)
@@ -46,7 +44,7 @@ func (r *reader) readJSON() {
 		}
 		row, err := r.object(object)
 		row.Line = line
-		if repeatsField(r.text[from:decoder.InputOffset()], len(object)) {
+		if repeatsField(text.upTo(decoder.InputOffset()), len(object)) {
 			err = errors.New("it has a field twice, and one would hide the other")
 		}
 		if err != nil {

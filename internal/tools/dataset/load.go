@@ -38,7 +38,7 @@ type Loader struct {
 	// Revive has it write deleted records too, if they are found deleted in a pass before the first write.
 	Revive bool
 
-	rows      []Row
+	table     *Table
 	mu        sync.Mutex
 	counts    Counts
 	differing []*Row
@@ -47,7 +47,7 @@ type Loader struct {
 
 // NewLoader returns a Loader that has done nothing.
 func NewLoader(t *Table) *Loader {
-	return &Loader{rows: t.Rows, counts: Counts{Rows: len(t.Rows)}, revivable: map[string]uint64{}}
+	return &Loader{table: t, counts: Counts{Rows: t.Len()}, revivable: map[string]uint64{}}
 }
 
 // Counts may be called while Load runs.
@@ -93,13 +93,12 @@ func (l *Loader) inChunks(ctx context.Context, file *cluster.File, do func(conte
 			return do(ctx, rows)
 		})
 	}
-	for i := range l.rows {
+	for row := range l.table.Rows() {
 		if ctx.Err() != nil {
 			return cmp.Or(group.Wait(), context.Cause(ctx))
 		}
-		row := &l.rows[i]
 		c := &chunks[file.ShardOf([]byte(row.Name))]
-		c.rows, c.bytes = append(c.rows, row), c.bytes+len(row.Value)
+		c.rows, c.bytes = append(c.rows, &row), c.bytes+len(row.Value)
 		if len(c.rows) == lockledger.MaxRecords || c.bytes >= chunkBytes {
 			send(c.rows)
 			c.rows, c.bytes = nil, 0
@@ -110,7 +109,7 @@ func (l *Loader) inChunks(ctx context.Context, file *cluster.File, do func(conte
 			send(c.rows)
 		}
 	}
-	return group.Wait()
+	return cmp.Or(group.Wait(), l.table.Err())
 }
 
 func retry(ctx context.Context, try func() error) error {

@@ -2,6 +2,7 @@ package dataset
 
 import (
 	"fmt"
+	"iter"
 	"regexp"
 	"slices"
 	"strings"
@@ -66,34 +67,53 @@ func (r *reader) rejectFooter(setApart func(line int) bool) {
 	wordy := func(row Row) bool { return worded(row.Name) }
 	numberless := func(row Row) bool { return !hasDigit(row.Name) }
 	notAmount := func(row Row) bool { return !isAmount(row.Value) }
-	if at := tail(r.Rows, wordy); at > 0 {
-		above, row := r.Rows[:at], r.Rows[at]
-		if setApart(row.Line) && !setApart(above[at-1].Line) || notAmount(row) && !slices.ContainsFunc(above, notAmount) || isSum(row, above) {
+	if at, before, row := tail(r.Rows(), wordy); at > 0 {
+		if setApart(row.Line) && !setApart(before.Line) || notAmount(row) && !anyRow(r.first(at), notAmount) || r.isSum(row, at) {
 			r.reject(row.Line, "%.40q looks like a footer; delete it %s", row.Name, ifMeant)
 			return
 		}
 	}
-	if at := tail(r.Rows, numberless); at > 0 && isSum(r.Rows[at], r.Rows[:at]) {
-		r.reject(r.Rows[at].Line, "%.40q looks like a row of totals; delete it %s", r.Rows[at].Name, ifMeant)
+	if at, _, row := tail(r.Rows(), numberless); r.isSum(row, at) {
+		r.reject(row.Line, "%.40q looks like a row of totals; delete it %s", row.Name, ifMeant)
 	}
 }
 
-// tail returns where the odd rows start, if they are all at the end, or else -1.
-func tail(rows []Row, odd func(Row) bool) int {
-	at := slices.IndexFunc(rows, odd)
-	if at < 0 || slices.ContainsFunc(rows[at:], func(row Row) bool { return !odd(row) }) {
-		return -1
+// tail returns where the odd rows start, the row before them and the first of them, if they are all at the end, or else -1.
+func tail(rows iter.Seq[Row], odd func(Row) bool) (at int, before, first Row) {
+	started := false
+	for row := range rows {
+		switch isOdd := odd(row); {
+		case started && !isOdd:
+			return -1, Row{}, Row{}
+		case !isOdd:
+			at, before = at+1, row
+		case !started:
+			started, first = true, row
+		}
 	}
-	return at
+	if !started {
+		at = -1
+	}
+	return at, before, first
 }
 
-func isSum(row Row, above []Row) bool {
-	return len(above) > 1 && slices.ContainsFunc(notations, func(n notation) bool {
+func anyRow(rows iter.Seq[Row], matches func(Row) bool) bool {
+	for row := range rows {
+		if matches(row) {
+			return true
+		}
+	}
+	return false
+}
+
+// isSum reports whether the row is the sum of the table's first rows.
+func (t *Table) isSum(row Row, above int) bool {
+	return above > 1 && slices.ContainsFunc(notations, func(n notation) bool {
 		want, ok := n.parse(row.Value)
 		if !ok || want.Sign() == 0 {
 			return false
 		}
-		got, err := n.sum(above)
+		got, err := n.sum(t.first(above))
 		return err == nil && got.Cmp(want) == 0
 	})
 }

@@ -1,15 +1,19 @@
 package dataset
 
 import (
+	"bufio"
 	"bytes"
+	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"slices"
+	"unicode"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/htmlindex"
-	"golang.org/x/text/encoding/unicode"
+	utf "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
 
@@ -17,47 +21,150 @@ import (
 
 var newline = []byte("\n")
 
-func readText(in io.Reader, encodingName string) ([]byte, error) {
-	named := encoding.Nop
-	if encodingName != "" {
-		var err error
-		if named, err = htmlindex.Get(encodingName); err != nil {
-			return nil, fmt.Errorf("there is no encoding %q; try windows-1252 or utf-16le", encodingName)
-		}
-	}
-	raw, err := io.ReadAll(in)
-	if err != nil {
-		return nil, err
-	}
-	text, _, err := transform.Bytes(unicode.BOMOverride(named.NewDecoder()), raw)
-	if err != nil {
-		return nil, err
-	}
-	if err := checkText(text); err != nil {
-		return nil, err
-	}
-	// A decoder puts this character in place of bad bytes, and so would make one name of two.
-	if at := bytes.IndexRune(text, utf8.RuneError); at >= 0 && !encodesTo(raw, text, named) {
-		return nil, fmt.Errorf("line %d has bytes that are no text in this encoding; the file is cut short, or needs another --encoding, such as windows-1252",
-			bytes.Count(text[:at], newline)+1)
-	}
-	if rest, found := bytes.CutSuffix(bytes.TrimRight(text, "\r\n"), []byte("\x1a")); found {
-		text = rest // DOS's end of file
-	}
-	if first, _, _ := bytes.Cut(text, newline); endsLinesWithCR(first) { // as Excel's "CSV (Macintosh)"
-		text = bytes.ReplaceAll(bytes.ReplaceAll(text, []byte("\r\n"), newline), []byte("\r"), newline)
-	}
-	return text, nil
+// source is a copy of a file, whose text can be read again and again.
+type source struct {
+	raw   spool
+	named encoding.Encoding
+	size  int64 // of the decoded text, without DOS's end of file
+	hasCR bool  // its lines end with carriage returns, as in Excel's "CSV (Macintosh)"
 }
 
-// encodesTo reports whether the text gives the file back, but for a byte order mark.
-func encodesTo(raw, text []byte, named encoding.Encoding) bool {
+// copyFrom takes in the file, and checks that it is text.
+func (s *source) copyFrom(in io.Reader, encodingName string) (err error) {
+	s.named = encoding.Nop
+	if encodingName != "" {
+		if s.named, err = htmlindex.Get(encodingName); err != nil {
+			return fmt.Errorf("there is no encoding %q; try windows-1252 or utf-16le", encodingName)
+		}
+	}
+	if _, err := io.Copy(&s.raw, in); err != nil {
+		return err
+	}
+	if err := s.check(); err != nil {
+		return err
+	}
+	text, afterCR := bufio.NewReader(s.text()), false
+	for c, err := text.ReadByte(); err == nil && c != '\n' && !s.hasCR; c, err = text.ReadByte() {
+		s.hasCR, afterCR = afterCR && c != '\r', c == '\r'
+	}
+	return nil
+}
+
+func (s *source) decoded() io.Reader {
+	return transform.NewReader(bufio.NewReaderSize(s.raw.from(0), min(int(s.raw.size()), 64<<10)), utf.BOMOverride(s.named.NewDecoder()))
+}
+
+// text reads the text from its start.
+func (s *source) text() io.Reader {
+	text := io.LimitReader(s.decoded(), s.size)
+	if s.hasCR {
+		return &lineFeeds{in: text}
+	}
+	return text
+}
+
+// lines returns the first n lines.
+func (s *source) lines(n int) (head []byte) {
+	text := bufio.NewReader(s.text())
+	for range n {
+		line, err := text.ReadBytes('\n')
+		if head = append(head, line...); err != nil {
+			break
+		}
+	}
+	return head
+}
+
+// opening returns the first character that is no space, or zero.
+func (s *source) opening() rune {
+	for text := bufio.NewReader(s.text()); ; {
+		if c, _, _ := text.ReadRune(); !unicode.IsSpace(c) {
+			return c
+		}
+	}
+}
+
+// check goes through the text in pieces, since a whole file may be one line, and finds its size.
+func (s *source) check() error {
+	pieces := bufio.NewScanner(s.decoded())
+	pieces.Split(wholeCharacters)
+	line, replacedOn := 1, 0
+	var size, endMark int64 = 0, -1
+	for pieces.Scan() {
+		piece := pieces.Bytes()
+		if err := checkText(piece, line); err != nil {
+			return err
+		}
+		if at := bytes.Index(piece, []byte(string(utf8.RuneError))); at >= 0 {
+			replacedOn = cmp.Or(replacedOn, line+bytes.Count(piece[:at], newline))
+		}
+		if rest, found := bytes.CutSuffix(bytes.TrimRight(piece, "\r\n"), []byte("\x1a")); found {
+			endMark = size + int64(len(rest))
+		} else if len(rest) > 0 {
+			endMark = -1
+		}
+		line, size = line+bytes.Count(piece, newline), size+int64(len(piece))
+	}
+	if err := pieces.Err(); err != nil {
+		return err
+	}
+	// A decoder puts this character in place of bad bytes, and so would make one name of two.
+	if replacedOn > 0 && !s.encodesBack() {
+		return fmt.Errorf("line %d has bytes that are no text in this encoding; the file is cut short, or needs another --encoding, such as windows-1252", replacedOn)
+	}
+	if s.size = size; endMark >= 0 {
+		s.size = endMark
+	}
+	return nil
+}
+
+// wholeCharacters splits text anywhere but inside a character.
+func wholeCharacters(text []byte, atEnd bool) (n int, piece []byte, err error) {
+	n = len(text)
+	for at := max(n-utf8.UTFMax+1, 0); at < n && !atEnd; at++ {
+		if !utf8.FullRune(text[at:]) {
+			n = at
+		}
+	}
+	if n == 0 {
+		return 0, nil, nil
+	}
+	return n, text[:n], nil
+}
+
+// encodesBack reports whether the text gives the file back, but for a byte order mark.
+func (s *source) encodesBack() bool {
 	return slices.ContainsFunc([]encoding.Encoding{
-		encoding.Nop, named, unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM), unicode.UTF16(unicode.BigEndian, unicode.IgnoreBOM),
+		encoding.Nop, s.named, utf.UTF16(utf.LittleEndian, utf.IgnoreBOM), utf.UTF16(utf.BigEndian, utf.IgnoreBOM),
 	}, func(e encoding.Encoding) bool {
-		again, err := e.NewEncoder().Bytes(text)
-		return err == nil && bytes.HasSuffix(raw, again)
+		again, original := sha256.New(), sha256.New()
+		n, err := io.Copy(again, transform.NewReader(s.decoded(), e.NewEncoder()))
+		if err != nil || n > s.raw.size() {
+			return false
+		}
+		_, err = io.Copy(original, s.raw.from(s.raw.size()-n))
+		return err == nil && bytes.Equal(again.Sum(nil), original.Sum(nil))
 	})
+}
+
+// lineFeeds reads each CR and each CRLF as an LF.
+type lineFeeds struct {
+	in      io.Reader
+	afterCR bool
+}
+
+func (l *lineFeeds) Read(p []byte) (int, error) {
+	n, err := l.in.Read(p)
+	out := p[:0]
+	for _, c := range p[:n] {
+		if c == '\r' {
+			out = append(out, '\n')
+		} else if c != '\n' || !l.afterCR {
+			out = append(out, c)
+		}
+		l.afterCR = c == '\r'
+	}
+	return len(out), err
 }
 
 // endsLinesWithCR reports whether what looks like one line is several.
@@ -65,18 +172,18 @@ func endsLinesWithCR(line []byte) bool {
 	return bytes.ContainsRune(bytes.TrimRight(line, "\r\n"), '\r')
 }
 
-func checkText(text []byte) error {
+// checkText judges a piece of text, which starts on the line with this number.
+func checkText(text []byte, number int) error {
 	if utf8.Valid(text) && bytes.IndexByte(text, 0) < 0 {
 		return nil
 	}
-	number := 0
 	for line := range bytes.Lines(text) {
-		number++
 		if !utf8.Valid(line) {
 			break
 		} else if bytes.IndexByte(line, 0) >= 0 {
 			return fmt.Errorf("line %d has a zero byte; save a workbook as CSV, and give UTF-16 without a byte order mark as --encoding utf-16le", number)
 		}
+		number++
 	}
 	return fmt.Errorf("line %d is not UTF-8 text; save the file as CSV UTF-8, or name its encoding, such as --encoding windows-1252", number)
 }

@@ -3,6 +3,7 @@ package dataset
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"math/big"
 	"regexp"
 	"slices"
@@ -55,7 +56,7 @@ func bareAmount(text string) string {
 // noteFractions tells of amounts that can be loaded, but not added to afterwards.
 func (r *reader) noteFractions() {
 	first, count := Row{}, 0
-	for _, row := range r.Rows {
+	for row := range r.Rows() {
 		if _, whole := (job.State{HasValue: true, Value: []byte(row.Value)}).Number(); !whole && isAmount(bareAmount(row.Value)) {
 			first, count = cmp.Or(first, row), count+1
 		}
@@ -65,9 +66,9 @@ func (r *reader) noteFractions() {
 	}
 }
 
-func (n notation) sum(rows []Row) (*big.Rat, error) {
+func (n notation) sum(rows iter.Seq[Row]) (*big.Rat, error) {
 	sum := new(big.Rat)
-	for _, row := range rows {
+	for row := range rows {
 		amount, ok := n.parse(row.Value)
 		if !ok {
 			return nil, fmt.Errorf("line %d: %.40q cannot be added up; it is not a number with %q before its decimals, as the control total is", row.Line, row.Value, n.mark)
@@ -98,12 +99,12 @@ func (t *Total) UnmarshalText(text []byte) error {
 	return nil
 }
 
-func (t *Total) check(rows []Row) error {
-	sum, err := t.notation.sum(rows)
+func (t *Total) check(table *Table) error {
+	sum, err := t.notation.sum(table.Rows())
 	if err != nil || sum.Cmp(t.amount) == 0 {
 		return err
 	}
 	decimals, _ := sum.FloatPrec()
 	return fmt.Errorf("the values of its %d records add up to %s, and the control total is %s",
-		len(rows), strings.Replace(sum.FloatString(decimals), ".", t.notation.mark, 1), t.text)
+		table.Len(), strings.Replace(sum.FloatString(decimals), ".", t.notation.mark, 1), t.text)
 }

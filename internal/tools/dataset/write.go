@@ -2,6 +2,7 @@ package dataset
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/base64"
 	"encoding/csv"
 	"encoding/json"
@@ -30,6 +31,17 @@ func Write(out io.Writer, format Format, records []ledger.Kept) error {
 		return err
 	}
 	return buffered.Flush()
+}
+
+// Show writes the rows in JSON Lines, as export would after their import.
+func (t *Table) Show(out io.Writer) error {
+	buffered := bufio.NewWriterSize(out, 1<<20)
+	for row := range t.Rows() {
+		if err := writeJSON(buffered, []ledger.Kept{{Name: []byte(row.Name), Value: []byte(row.Value), Version: 1}}); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(buffered.Flush(), t.Err())
 }
 
 type jsonRecord struct {
