@@ -321,3 +321,22 @@ func TestClosingAWorkerFreesItsLocksAtItsAgent(t *testing.T) {
 	_, err := b.Get(soon, "held", "blocked")
 	b.check(err)
 }
+
+func TestACallOffWhoseSessionExpiresGetsItsAgentNoBlame(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Agents: new(1)})
+	reports := t.TempDir()
+	w := b.through(b.cluster.AgentAddresses(), lockledger.WithLease(time.Minute), lockledger.WithEvidenceDir(reports))
+	running, calledOff := b.hold(lockledger.Once("job")), make(chan error, 1)
+	go func() { calledOff <- w.CallOff(b.ctx, lockledger.Once("job")) }()
+	b.awaitWaiters(1)
+	b.cluster.Agents[0].Pause()
+	b.awaitWaiters(0)
+	b.cluster.Agents[0].Resume()
+	b.check(running.Release(b.ctx))
+	err := <-calledOff
+	w.Close()
+	if files, _ := os.ReadDir(reports); len(files) > 0 || err != nil && !errors.Is(err, lockledger.ErrUnknownOutcome) {
+		t.Errorf("it gives %v, and has saved %d reports", err, len(files))
+	}
+}

@@ -418,17 +418,21 @@ func testGivingUp(b *bank) {
 	if _, err := b.Apply(ctx, lockledger.Add(name, 1)); !errors.Is(err, context.DeadlineExceeded) {
 		b.t.Fatalf("one that was not gave %v", err)
 	}
+	if b.agents != nil {
+		b.awaitWaiters(0)
+	}
 	closing, ended := b.open(), make(chan error)
 	go func() {
 		_, err := closing.Apply(b.ctx, lockledger.Add(name, 1))
 		ended <- err
 	}()
 	b.has(b.on(0, "elsewhere"), "nil")
-	closing.Close()
 	want := lockledger.ErrClosed
 	if b.agents != nil {
+		b.awaitWaiters(1)
 		want = lockledger.ErrUnknownOutcome // a withdrawal has no proof
 	}
+	closing.Close()
 	if err := <-ended; !errors.Is(err, want) {
 		b.t.Fatalf("one whose client was closed gave %v", err)
 	}

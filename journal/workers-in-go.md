@@ -34,3 +34,10 @@ An `Apply` in one shard may also run as an acquire and a commit. My first versio
 - The agent and the worker have the same deadline, and the agent's timer was sometimes the quicker. The call then returned before its context had ended, and the program's next write under that context was sent. It now waits for its own timer.
 - The agent looked for hand-overs in the trust of its usual session, which had not used that shard. It now catches up first.
 - A `Close` under a waiting `Apply` gives `ErrUnknownOutcome` where a direct client gives `ErrClosed`, since a withdrawal is in no part. The test expects that behind agents.
+- A reader's `Apply` came back as unknown, since the agent's refusal has no proof. The worker now checks its own role first.
+- An `Apply` with several ids waited without limit while it asked about the others.
+
+## Still open
+
+- A `TryAcquire` that is under way when its agent stops moves on, and can be told busy by its own first attempt. An independent test saw that once.
+- The slice, which `scripts/agent-slice` times, has run only at a small size on four crowded cores. It has no figure yet.
