@@ -88,6 +88,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [A peer that is slow to read keeps its link](slow-readers.md)
 - [A node and its surroundings](surroundings.md)
 - [The index behind `List`](name-index.md)
+- [Telling a pause from a queue, and a backlog from an overload](overload-door.md)
 
 ## The agent, the wrappers and the commands
 
@@ -103,6 +104,11 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Signals, statuses and leftovers](signals.md)
 - [What `import` refuses](import-doubt.md)
 - [A statement from a listing](settlement-example.md)
+- [The agent's stream, and callers on the network](agent-stream.md)
+- [Echoes: how a worker checks a call that an agent made for it](echoes.md)
+- [An unchanged Go program behind agents](workers-in-go.md)
+- [Python and TypeScript on the stream](packages-on-the-stream.md)
+- [Import keeps its values on disk](import-memory.md)
 
 ## Backups, restores and upgrades
 
@@ -168,6 +174,10 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Work that nobody needed](waste-beside-the-round.md)
 - [Scaling out](scaling-out.md)
 - [Many shards on the same cores](thin-shards.md)
+- [Express steps for lone requests](express.md)
+- [Blanks: one sync that notices all damage](blanks.md)
+- [The round's small levers](round-levers.md)
+- [Checkpoints that cost a burst nothing](checkpoints-in-a-burst.md)
 
 ## Measurements
 
