@@ -38,3 +38,8 @@ A test that is wrong may be replaced only by one as strict, and someone who did 
 | Three tests of lanes | They compare express with general steps, or name the order of a batch's commits. | Stricter. They compare whole results, with wide requests and nonces, and want an exact order under both rules. |
 | `TestVacantGivesOutEachPlaceOnceAndTheLowestFirst` | Deleted. | So is the code that it tested. |
 | `testGivingUp` | Behind an agent, `Close` gives an `Apply` that was sent an unknown outcome. | Right, since a withdrawal has no proof. The direct case is unchanged, and both still want nothing written. |
+| Python's and TypeScript's tests of a refused `Watch` | They lose or refuse the first `Renew`. | As strict. The packages no longer call `Watch`. |
+| Their tests that built a `Turn` | Python's two are deleted, and TypeScript's queues 50,000 real reads. | Right, since the packages keep no line any more. The limit on processor time is the same. **It does not look at those reads' answers.** |
+| Their tests of a write that is unknown, or sent again | A relay before a real agent hangs up at the write, or at its answer. | Stricter. They count the writes, and TypeScript's also reads the sum. A server that never greets has been sent no write, so `unavailable` is true. |
+| Python's test of a child's sockets | It ignores sockets whose peer has no name. | As strict for links, since an agent's socket has one. |
+| Python's test of the manual's examples | It runs only the shell blocks that make calls. | As strict for those that it ran before. The blocks that install an agent are not run. |
