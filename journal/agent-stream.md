@@ -121,3 +121,8 @@ No client of another agent had a failed call or lost a lock while the fault last
 The scenario's first run found that a Go worker's `Release` waited a whole lease for a hung agent. It now ends when the worker moves.
 
 With 25,000 links at 30,000 grants a second, killing one of eight agents failed 34 jobs, in one run. The p99 was 426 and 520 ms for two seconds, against 80 to 300 in the others. The host took half a core.
+
+## Tests that failed once
+
+In twenty runs under the race detector on a crowded machine, the test of unread answers once waited over 20 s for its 100 MiB of reads. It now asks for 56, and its wait is only a bound on a hang.
+Two tests with separate clusters also each had no answer for 30 s. The machine ran out of memory during that series, and stalled for about a minute. Twenty more runs passed.
