@@ -125,4 +125,4 @@ With 25,000 links at 30,000 grants a second, killing one of eight agents failed 
 ## Tests that failed once
 
 In twenty runs under the race detector on a crowded machine, the test of unread answers once waited over 20 s for its 100 MiB of reads. It now asks for 56, and its wait is only a bound on a hang.
-Two tests with separate clusters also each had no answer for 30 s. The machine ran out of memory during that series, and stalled for about a minute. Twenty more runs passed.
+Two tests with separate clusters also each had no answer for 30 s. The machine ran out of memory during that series, and stalled for about a minute. A second series had no failure in the 19 runs that fitted its time limit.
