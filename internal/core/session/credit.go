@@ -95,7 +95,7 @@ func (s *Session) affords(r *Request) (operations int) {
 
 // placedAt is when a write that has no credit asks for its locks all the same.
 func (s *Session) placedAt(r *Request) time.Duration {
-	if r.made == 0 || r.Trail != nil && r.applies() { // not every worker accepts the proof of that yet
+	if r.made == 0 {
 		return s.never()
 	}
 	at := s.now - r.made.until(s.now) + longestUnplaced
