@@ -30,6 +30,9 @@ type link struct {
 	leader  int
 	epoch   wire.Epoch // that it leads; zero until a witness has named one
 	certain wire.Epoch // the latest that witnesses or certificates have shown
+	// Witnesses do not tell a crowd that its leader has opened another epoch. claimed is the last that the leader has told
+	// of, and unjoined one that witnesses have, for which the leader has not been given everything again.
+	claimed, unjoined wire.Epoch
 	// linked is false from a break until the leader answers a Hello. Frames would only be lost.
 	linked   bool
 	greeted  bool          // the leader has answered one
@@ -124,8 +127,11 @@ func (s *Session) receiveLead(from core.Peer, m *wire.Lead) {
 		return
 	}
 	if from.Role != cluster.Witness {
-		if from.N == l.leader && l.epoch != 0 && !l.linked {
+		if from.N == l.leader && l.epoch != 0 && (!l.linked || l.unjoined != 0 && m.Epoch == l.unjoined) {
 			s.rejoin()
+		} else if from.N == l.leader && s.doubts(m.Epoch) {
+			l.claimed = m.Epoch
+			s.ask(s.hello())
 		} else if from.N == l.leader && !l.greeted && len(s.frames) > 0 && s.number == s.lastWrite {
 			// A relay may have been answered before this link was up. The next part brings that answer along.
 			s.toLeader(s.frame(nil))
@@ -159,6 +165,12 @@ func (s *Session) receiveLead(from core.Peer, m *wire.Lead) {
 	}
 }
 
+// doubts reports whether the leader's claim of a further epoch is worth a question to the witnesses. It is not while they have yet to bear out its last.
+func (s *Session) doubts(epoch wire.Epoch) bool {
+	l := &s.link
+	return l.epoch != 0 && epoch > max(l.epoch, l.claimed) && l.claimed <= l.certain && s.busy() && s.uplink == nil
+}
+
 // pestered hangs up on a coordinator that does not lead and keeps delivering, and on a leader
 // whose deliveries keep failing. Checking all that it sent would delay the true answers.
 func (s *Session) pestered(from core.Peer, d *wire.Delivery) bool {
@@ -181,8 +193,12 @@ func costOf(d *wire.Delivery) int { return max(wire.Size(d), leastStray) }
 // follow turns to a new epoch's leader. A session with no use for it yet dials it later.
 func (s *Session) follow(leader int, epoch wire.Epoch) {
 	l := &s.link
-	if l.linked && leader == l.leader && epoch.Set() == l.epoch.Set() && !s.busy() && !s.awaitsLeader() && s.uplink == nil {
-		l.epoch = epoch // no frame is void, and the link still works
+	// A session that has asked along with its frames may hear of an epoch that is long open. If they are void after all, the leader says so.
+	asked := len(s.frames) > 0 && s.relays.askedAt >= s.frames[0].at && s.relays.overdue == 0 && l.claimed != epoch
+	if l.linked && leader == l.leader && epoch.Set() == l.epoch.Set() && (!s.busy() || asked) && !s.awaitsLeader() && s.uplink == nil {
+		if l.epoch = epoch; asked { // the link still works
+			l.unjoined = epoch
+		}
 		return
 	}
 	if l.epoch == 0 {
@@ -196,7 +212,7 @@ func (s *Session) follow(leader int, epoch wire.Epoch) {
 	if s.uplink == nil { // a gateway has the witnesses answer until the new leader does, since a crowd waits behind it
 		l.bypassed = 0
 	}
-	l.leader, l.epoch, l.linked, l.redials, l.strays = leader, epoch, false, 0, 0
+	l.leader, l.epoch, l.claimed, l.linked, l.redials, l.strays = leader, epoch, 0, false, 0, 0
 	if l.redialAt, l.greeted, l.spoilt = 0, false, 0; s.busy() || s.awaitsLeader() {
 		s.rejoin()
 		s.showReceipt()
@@ -206,7 +222,7 @@ func (s *Session) follow(leader int, epoch wire.Epoch) {
 // rejoin goes on after a break or a failover. Some frames may be void, and parts
 // certified but not delivered; the next part brings those with it.
 func (s *Session) rejoin() {
-	s.link.linked = true
+	s.link.linked, s.link.unjoined = true, 0
 	s.link.joins++
 	if s.resend(); s.busy() {
 		s.toLeader(s.frame(nil))
