@@ -86,6 +86,7 @@ The base and the pacer's least round stay apart. The second forgets after 10 s, 
 
 ## What is left
 
+- With writes of 16 KB and 2 s on links of 400 KB a second, eight seeds keep 69 to 131% of the writes' peak, and the test's one seed has 124%. The lowest two had 52 and 54% until the simulator's workers took back a late commit, as real ones do.
 - Calls with no deadline are never refused, and those with a minute may wait for 15 s. A program that starts them at ten times the peak still piles up goroutines.
 - The first second of an overload with short deadlines is mostly lost, since no call is refused before one has failed.
 - A starved client's greetings come back late too, so its sounding takes that for a longer path, for a few rounds.

@@ -92,3 +92,14 @@ The case failed CI with another symptom, which was [a bug of its own](lagging-wi
 The case itself had two faults. It gave `--safe-to-stop` 20 s, as it had before the rule that 15 s must pass, so runs without the hang used 15 to 19 of them. In the longest, two witnesses had lately been 300 ms behind, and were rightly no spares.
 Now the case fails after 20 s if a witness is not good, as in the hang. If all are, it waits 20 s more, and then judges the restarts that it has made.
 It also took only the gap for this bug, though the known issue says that slower cores fail calls and cost locks, with or without a restart. With three spinning loops beside the nodes that happened in both runs, so the machine's speed decided whether CI passed.
+
+## The announcement was the gap
+
+A timeline with 1,900 clients and the nodes on one core put each restart's long gap, of 447 and 565 ms, right after the new epoch, and not among the handshakes. Six nodes each wrote to every client.
+
+**Change.** When the same leader opens another epoch, a witness with over 256 links tells only gateways, and clients that are overdue or have asked in vain. The leader tells those that have sent a frame within 2 s.
+A busy one then asks the witnesses, and sends its frames again. An idle one learns of the epoch with its next greeting, and sends nothing again for that.
+
+A first form had a client resend on the leader's word alone. `TestClaimsOfNewEpochsPileUpNoFrames` refused that, since a leader could make it sign frames.
+
+**Test.** `TestAWitnessThatRestartsTellsAnIdleCrowdNothingAndStallsNoReader`. Without the question to the witnesses, one of its reads takes 302 ms.

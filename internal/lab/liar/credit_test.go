@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/job"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -114,4 +115,41 @@ func TestAnApplyThatHasWaitedForCreditEndsAsAnyOther(t *testing.T) {
 	if got := []int{len(read.Value(0)), len(read.Value(2)), len(read.Value(3))}; read.Value(1) != "2" || !slices.Equal(got, []int{0, 4000, 0}) {
 		t.Errorf("the balance is %q, and the other values have %d bytes", read.Value(1), got)
 	}
+}
+
+// A plain commit carries no deadline, as an Apply and a commit across shards do.
+func TestAnApplyUnderLocksKeepsItsLimitThroughAnOutage(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, sim.Config{})
+	c := w.client(5 * time.Minute)
+	w.timePuts(c, 1)
+	w.delay(200*ms, sim.To(w.Leader(0)), func(p *sim.Packet) bool { return p.From == c.Node || sim.Is[*wire.Offers](p) })
+	var calls []*sim.Call
+	for i := range 12 {
+		calls = append(calls, putOf(c, fmt.Sprint(i), 4000))
+	}
+	late := calls[9] // others wait behind it, so its commit is relayed
+	sent := w.sent(sim.To(w.Witnesses...), func(p *sim.Packet) bool {
+		m, ok := p.Message.(*wire.Relay)
+		return ok && slices.ContainsFunc(m.Frames, func(f wire.Frame) bool { return commits(&f, late.Request.Op.Number) })
+	})
+	w.need("its commit", w.Until(10*time.Second, func() bool { return *sent > 0 }))
+	for _, n := range w.Servers() {
+		n.Pause()
+		w.After(wire.JobWindow, n.Resume)
+	}
+	w.Run(wire.JobWindow)
+	w.Run(5 * time.Second)
+	read := w.client(0).Get("9")
+	w.need("a read", read.AwaitEnd(10*time.Second))
+	knownbug.Shows(t, "long-apply-passes-its-limit", read.Value(0) != "", "an Apply that was in no batch runs after its 54 s")
+}
+
+func commits(f *wire.Frame, number uint64) (found bool) {
+	var op wire.Op
+	_ = op.ReadEach(f.Ops, func() bool {
+		found = op.Verb == wire.Commit && op.Number == number
+		return !found
+	})
+	return found
 }

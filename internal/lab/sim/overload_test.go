@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -72,6 +73,8 @@ func (s *surge) job(c *sim.Client, writes bool, limit time.Duration, done func(o
 		if !over {
 			if over = true; !call.Granted {
 				call.Release()
+			} else {
+				c.Do(0, func() { call.Request.TakeBackCommit(context.DeadlineExceeded) }) // as Grant.Commit does
 			}
 			done(false)
 		}
