@@ -14,7 +14,6 @@ import (
 
 	"github.com/lockledger/lockledger"
 	drills "github.com/lockledger/lockledger/internal/lab/drill"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 )
 
 func TestProgramInAnotherModule(t *testing.T) {
@@ -132,12 +131,6 @@ type drillCounts struct {
 	Overload                   *drills.Overload
 }
 
-// starved reports whether lost locks are all that has failed, in a drill whose own process could not keep up with its jobs.
-// It starts all of three times the capacity, unless it runs a second or more behind.
-func (c drillCounts) starved() bool {
-	return c.LostLocks > 0 && c.Overload != nil && c.Overload.Offered < 2.99 && c.Violations+c.DisplacedWaiters+c.Complaints+len(c.Problems) == 0
-}
-
 // status is the exit status of a drill whose promises held. Its times depend on the machine, and fail no test.
 func (c drillCounts) status() int {
 	if len(c.Missed) > 0 {
@@ -158,9 +151,7 @@ func runDrill(t *testing.T, flags ...string) (counts drillCounts) {
 	ctx, cancel := context.WithTimeout(t.Context(), 6*patience)
 	defer cancel()
 	stdout, stderr, status := command(ctx, t, append([]string{"drill", "faults", "--json", "--rate", "1000"}, flags...)...)
-	if err := json.Unmarshal([]byte(stdout), &counts); err == nil && status == 1 && counts.starved() {
-		knownbug.Met(t, "starved-program-loses-locks", strings.Join(counts.Missed, "; "))
-	} else if err != nil || status != counts.status() || !counts.Held || counts.Violations != 0 || counts.Grants == 0 {
+	if err := json.Unmarshal([]byte(stdout), &counts); err != nil || status != counts.status() || !counts.Held || counts.Violations != 0 || counts.Grants == 0 {
 		// The verdict comes last, where a log that is cut short still has it.
 		t.Fatalf("%s%s\nexit status %d, %v: %+v", stderr, stdout, status, err, counts)
 	}

@@ -79,6 +79,22 @@ Not sleeping is worth ten points. But then 25,000 workers who retry at once woul
 
 The commits "Try three ways to hold back a refusal, and two bounds on unsent calls", "Try a window that cuts from where its long rounds began" and "Try a window that changes in proportion to its rounds" have the variants.
 
+## The result
+
+Real processes, with three witnesses and two coordinators on one core, and four processes of load on seven. Four such clusters ran side by side, for 10 s each, against a peak that 8,000 patient workers had just measured: 42,000 to 51,000 jobs a second.
+The host took 44, 35 and 0% of a core in the three runs. The earlier client has one run, at 28%. Another, at 250%, compares nothing: it had 70, 66, 59 and 41% of half the peak.
+
+| offered | before | now | target |
+|---|---|---|---|
+| 3 times, 250 ms | 55% | 66, 68, 73% | 85%: **missed** |
+| 3 times, 5 s | 58% | 79, 75, 80% | 85%: **missed** |
+| 10 times, 250 ms | 32% | 60, 62, 62% | 50% |
+| 10 times, 5 s | 21%, in 1.6 GiB | 69, 74, 81%, in 0.3 to 0.7 GiB | 50% |
+| 50,000 a second behind the stutter, for 14 s | 29 to 34% | 95.1, 94.5, 95.0% | 95%: at the edge |
+
+No lock was lost. At 3 times the load had idle cores, and few jobs were granted too late, so the rest is not the client's collapse. We did not find its cause. The first second, at 17 to 59%, explains about four points.
+Of the scenarios' worst 2 s, `overload` had 66, 48 and 84%, and `overload-patient` 84, 32 and 117%; the last of each was on the quiet host. `stutter-witness` served 100% of 10,000 jobs a second each time.
+
 ## One account of rounds
 
 The window, the crowd, the sounding, the link's queue and the outbox each kept their own. `rounds.go` now has them, with the test for a pause. The sounding's copy of the last round and the queue's of the base are gone.

@@ -190,3 +190,7 @@ Calls with under 50 ms are now never refused. A limit of one round would not do,
 
 An outage that outlasted the deadlines also [started refusals](outage-starts-refusals.md), under a light load. With 1,000 mixed calls a second on two shards, deadlines of 1 s and all witnesses paused for 1.5 s, about 880 of 4,000 calls were refused.
 In four such pauses 2,543 to 2,578 succeeded, against 2,842 to 2,933 before the change. Ignoring the calls that give up after waiting in an outage did not help: 2,504 to 2,893 succeeded.
+
+## A door that stays shut
+
+[The journal](../overload-door.md) has that change. Ten times the peak no longer collapses. **The bug stays open,** since the two scenarios still missed 70% in three runs of six.

@@ -103,3 +103,11 @@ A busy one then asks the witnesses, and sends its frames again. An idle one lear
 A first form had a client resend on the leader's word alone. `TestClaimsOfNewEpochsPileUpNoFrames` refused that, since a leader could make it sign frames.
 
 **Test.** `TestAWitnessThatRestartsTellsAnIdleCrowdNothingAndStallsNoReader`. Without the question to the witnesses, one of its reads takes 302 ms.
+
+| the case, once each, side by side on a quiet machine | the three longest gaps | locks lost, calls failed |
+|---|---|---|
+| before | 1,130, 1,128 and 1,090 ms | none |
+| after | 276, 275 and 273 ms | none |
+
+The three load processes see the same gap, so those are one restart's. The next was 221 ms. **The target of 250 ms is still missed,** so the case now has that limit in place of 500.
+A lost lock or a failed call no longer counts as its symptom. Leases were not changed, since none was lost.

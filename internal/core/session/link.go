@@ -127,12 +127,14 @@ func (s *Session) receiveLead(from core.Peer, m *wire.Lead) {
 		return
 	}
 	if from.Role != cluster.Witness {
-		if from.N == l.leader && l.epoch != 0 && (!l.linked || l.unjoined != 0 && m.Epoch == l.unjoined) {
+		switch {
+		case from.N != l.leader:
+		case l.epoch != 0 && (!l.linked || l.unjoined != 0 && m.Epoch == l.unjoined):
 			s.rejoin()
-		} else if from.N == l.leader && s.doubts(m.Epoch) {
+		case s.doubts(m.Epoch):
 			l.claimed = m.Epoch
 			s.ask(s.hello())
-		} else if from.N == l.leader && !l.greeted && len(s.frames) > 0 && s.number == s.lastWrite {
+		case !l.greeted && len(s.frames) > 0 && s.number == s.lastWrite:
 			// A relay may have been answered before this link was up. The next part brings that answer along.
 			s.toLeader(s.frame(nil))
 		}

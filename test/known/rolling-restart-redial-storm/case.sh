@@ -1,9 +1,8 @@
 # Five witnesses are restarted in turn, each once `status --safe-to-stop` succeeds. The nodes have 4 cores.
-# 7,500 clients post 1,200 transfers a second in all, and 300 also hold a lock. Transfers stop for over 500 ms.
-# On slower cores the same shortage fails calls and costs locks, even among the clients' first calls.
+# 7,500 clients post 1,200 transfers a second in all, and 300 also hold a lock. Transfers stop for over 250 ms.
 # CONTROL=1 restarts none.
 #
-# Symptom: ^WRONG: (transfers stopped for|.* calls failed)
+# Symptom: ^WRONG: transfers stopped for
 # Seconds: 115
 # Cores: 12
 . "$KNOWN/lib/lib.sh"
@@ -35,4 +34,4 @@ sleep 10
 losses "in the restarts"
 gap=$(sed -n 's/^gap //p' events | sort -n | tail -n 1)
 [ -z "$gap" ] || wrong "transfers stopped for $gap ms"
-right "no lock was lost, no call failed, and no gap was over 500 ms"
+right "no lock was lost, no call failed, and no gap was over 250 ms"

@@ -49,7 +49,7 @@ func main() {
 					continue
 				}
 				mu.Lock()
-				if gap := time.Since(last); !last.IsZero() && gap > 500*time.Millisecond {
+				if gap := time.Since(last); !last.IsZero() && gap > 250*time.Millisecond {
 					fmt.Println("gap", gap.Milliseconds())
 				}
 				last = time.Now()
