@@ -62,15 +62,18 @@ func testMetrics(t *testing.T, c *local.Cluster) {
 
 func TestAnAgentOverItsLimitIsNotReady(t *testing.T) {
 	t.Parallel()
-	a := startAgent(t, startCluster(t).Profile(), withLease(time.Minute))
+	const patience = 3 * time.Minute // under the race detector, the requests take most of a minute on half a core
+	limits := withLease(time.Minute)
+	limits.Age = 2 * patience
+	a := startAgent(t, startCluster(t).Profile(), limits)
 	g := a.lock("held", time.Minute)
 	large := &agentpb.ApplyRequest{Changes: []*agentpb.Change{{Name: "held", Action: &agentpb.Change_Bytes{Bytes: make([]byte, lockledger.MaxValue)}}}}
 	var waiters sync.WaitGroup
-	for range 300 {
-		waiters.Go(func() { _, _ = a.Apply(t.Context(), large) }) // they only take up room
-	}
-	// Under the race detector, the requests take most of a minute on half a core.
-	awaitFor(t, 3*time.Minute, "/readyz to fail for the limit", func() bool {
+	awaitFor(t, patience, "/readyz to fail for the limit", func() bool {
+		// A few in each round: a write that waits long in its client asks for its locks without its value, and then takes up no room.
+		for range 3 {
+			waiters.Go(func() { _, _ = a.Apply(t.Context(), large) })
+		}
 		expect(t, ok, a.renew(g))
 		_, body := page(unixClient(a.socket, false), "http://agent/readyz")
 		return strings.Contains(body, "too much under way")
