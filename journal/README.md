@@ -226,3 +226,4 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [What belongs in the manual](manual.md)
 - [What the fixes had left](leftovers.md)
 - [The tests that 0.6.0 changed](changed-tests-0.6.0.md)
+- [The independent check of 0.6.0](independent-check-0.6.0.md)

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
@@ -49,7 +51,7 @@ type Agents struct {
 	current   atomic.Pointer[conn]
 	sessions  []atomic.Uint64 // the short id of the last that has answered in each shard
 	checked   verify.Certificates
-	following sync.Mutex // lets one call fetch a hand-over for all that need it
+	following *semaphore.Weighted // lets one call fetch a hand-over for all that need it
 
 	mu       sync.Mutex
 	conns    map[*conn]bool
@@ -61,7 +63,7 @@ type Agents struct {
 
 // Open connects to one of the agents, which it picks at random.
 func Open(ctx context.Context, config Config) (*Agents, error) {
-	a := &Agents{Config: config, conns: map[*conn]bool{}, sessions: make([]atomic.Uint64, len(config.Member.File.Shards))}
+	a := &Agents{Config: config, conns: map[*conn]bool{}, following: semaphore.NewWeighted(1), sessions: make([]atomic.Uint64, len(config.Member.File.Shards))}
 	a.Addresses = slices.Clone(a.Addresses)
 	rand.Shuffle(len(a.Addresses), func(i, j int) { a.Addresses[i], a.Addresses[j] = a.Addresses[j], a.Addresses[i] })
 	a.open, a.end = context.WithCancel(context.Background())

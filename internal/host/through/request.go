@@ -93,7 +93,9 @@ func (r *Request) check(ctx context.Context, k *call, then []*cluster.File, show
 	trust := verify.Trust{Then: then, Now: a.Member.Trusted(), Certificates: &a.checked}
 	answer, err := shows(&trust)
 	for behind, is := errors.AsType[*verify.Behind](err); is; behind, is = errors.AsType[*verify.Behind](err) {
-		if err = a.followHandOver(ctx, k.conn, trust.Now, behind.Shard); err != nil {
+		if err = a.followHandOver(ctx, k.conn, trust.Now, behind.Shard); err != nil && ctx.Err() != nil {
+			return 0, new(Interrupted) // the caller's time is up, which is no fault of the agent's
+		} else if err != nil {
 			k.conn.leave()
 			return 0, k.accused(err)
 		}

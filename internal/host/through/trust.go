@@ -16,8 +16,10 @@ import (
 
 // followHandOver takes one step from the files that a check had, towards a later file in a shard.
 func (a *Agents) followHandOver(ctx context.Context, c *conn, had []*cluster.File, shard uint16) error {
-	a.following.Lock()
-	defer a.following.Unlock()
+	if err := a.following.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer a.following.Release(1)
 	if a.Member.Trusted()[shard].Set() > had[shard].Set() {
 		return nil
 	}
