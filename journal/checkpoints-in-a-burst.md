@@ -70,8 +70,32 @@ Supplements made loading a third of a start, where [it had been a tenth](start-a
 `BenchmarkLoadSupplemented` loads 3 million records and the supplements of 7.5 million grants from memory. It took 3.1 s before and 1.65 s after, on four cores of a busy machine. That pair also differs by the value beside its record, which landed between them.
 Taking 96 chunks at a time gained nothing: 2.0 to 2.3 s from files on three cores, against 2.2 to 3.1. No step has a quarter of the profile.
 
+## The runs
+
+`scripts/start-after-burst` ran the main job on 32 cores, killed every node as the burst ended, and started them again. All variants have the express steps and one sync. Each row is one run, and times are seconds after the kill.
+
+| checkpoints | seconds before the burst | witnesses and standby have loaded | witnesses have replayed | service | largest node, MiB | cores that the host took |
+|---|---|---|---|---|---|---|
+| with 0.5.0's pace | 10 | 3.0 to 5.3 | 7.4 to 10.6 | 11.2 | 1,456 | 9, so it compares nothing |
+| giving way alone | 25 | 1.4 to 1.8 | 7.3, 8.1, 9.0 | 9.7 | 1,456 | 0.2 |
+| **and supplements** | 25 | 1.7 to 2.2 | 6.9, 7.1, 7.2, 7.3, 8.2 | **8.3** | 1,485 | 0.2 |
+| the same | 10 | 1.5 to 2.0 | 7.1, 7.2, 8.0, 8.5 | 8.7 | 1,487 | 1.3 |
+
+**The target of 7 s is missed.** Supplements gain 1.4 s in one pair, and the leader no longer copies the shard. They stay for that, and because only they keep the replay from growing with the shard.
+The burst's replay takes 5 s, where we had counted on 4.3. Service then came a second after the third ledger. We have not found whether it waited for the standby or for another witness.
+
+**What the burst gains was not measured directly.** Giving way alone had a p99 of 41 ms and a p99.9 of 811, so accounts still fall behind. The script ended the other three runs before they had reported, which is mended.
+No run of this build has checkpoints off, so the first table is the only evidence of the gain.
+
+**Thirty million records were not run as a cluster.** One node alone loaded them, with the supplements of 78 million grants, which is the most that it would have. That took 25 to 33 s on four cores that others kept busy, and 58 to 74 s of processor time.
+So 20 s will need more than four free cores for each node, or fewer supplements between checkpoints. Three million records with their share took 1.8 s there.
+
+**Witnesses that missed the burst are still late.** Two were paused for its 10 s, and a third 8 s after their return. They caught up after about 8.5 s and over 9, and the longest transfer took 773 ms, against a target of 250.
+That is one run, with half a core stolen. They needed 7 s for the burst's 4 million grants, where a start needs 5, so fetching, parsing and saving add about 0.5 µs a grant. The known issue stays.
+
 ## A coordinator that follows a loading witness
 
-`TestAfterAPowerLossACoordinatorCatchesUpWhileTheWitnessesLoad` failed with 7 of 40 seeds, and a change of timing made its own seed one of them. There were two causes.
+`TestAfterAPowerLossACoordinatorCatchesUpWhileTheWitnessesLoad` failed with 11 of 40 seeds in 0.5.0, and a change of timing made its own seed one of them. There were two causes.
 Replies shrank to their least size whenever they passed the end that gossip had last named, though a loading witness had moved on. And a witness passes over a request while it reads for the same peer, so a survey for the newest checkpoint could swallow the first request for the log, for 250 ms.
-With both mended 3 of 40 seeds still fail. In two the standby gets nothing for that long, and we have not traced why.
+With both mended 3 of 40 seeds still fail. In two, a request that the standby had sent before the power cut reaches the restarted witness, which then passes over its first new one. That costs one time-out, 200 ms.
+Asking again after any answer that does not match would mend it, and was not tried. In the third the standby is one batch short of the test's half.
