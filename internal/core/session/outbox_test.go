@@ -92,6 +92,25 @@ func TestHowLongABusySessionGathers(t *testing.T) {
 	}
 }
 
+func TestAWriteThatHasWaitedForCreditIsRefusedOnlyIfItHasADeadline(t *testing.T) {
+	for _, bounded := range []bool{false, true} {
+		s := waiting(cluster.Generate(1, 3, 1, 1))
+		o := &s.outbox
+		o.credit = credit{limit: firstCredit, used: firstCredit, usual: firstCredit}
+		o.shedding = shedding{until: time.Hour, upTo: time.Minute}
+		r := &Request{Op: OpOf(lt.Acquire(0, lock.Exclusive, "a")), Watcher: deaf{}}
+		if bounded {
+			r.Deadline = s.now + 2*longestUnplaced
+		}
+		s.Submit(r)
+		s.dateCalls()
+		s.now += longestUnplaced
+		if s.pack(); r.finished != bounded || r.framed == bounded {
+			t.Errorf("with a deadline: %v. It is refused: %v, and framed: %v", bounded, r.finished, r.framed)
+		}
+	}
+}
+
 func TestHurriedRequestsAreSentOrEndedIfNoCallHasFailed(t *testing.T) {
 	const ms = time.Millisecond
 	for _, closes := range []bool{false, true} {
