@@ -43,3 +43,5 @@ A test that is wrong may be replaced only by one as strict, and someone who did 
 | Their tests of a write that is unknown, or sent again | A relay before a real agent hangs up at the write, or at its answer. | Stricter. They count the writes, and TypeScript's also reads the sum. A server that never greets has been sent no write, so `unavailable` is true. |
 | Python's test of a child's sockets | It ignores sockets whose peer has no name. | As strict for links, since an agent's socket has one. |
 | Python's test of the manual's examples | It runs only the shell blocks that make calls. | As strict for those that it ran before. The blocks that install an agent are not run. |
+| The simulator's surge | A job that runs out of time takes its unsent commit back. | Right, since `Grant.Commit` does so. It makes the load a little lighter, and the limits are the same. |
+| `TestAnAgentOverItsLimitIsNotReady` | It adds three large writes at each look, where it began with 300. | As strict. It wants the same answer within the same time, and each renewal to succeed. |

@@ -1,11 +1,99 @@
 # The independent check of 0.6.0
 
 A tester who wrote none of the features did this, with a recorder and a checker that share no code with the product. [The check of 0.5.0](independent-check.md) describes them.
+The machine was crowded throughout, and the tester had four cores. So nothing here is a time.
 
-## The question for separate machines
+## What it found
+
+No acknowledged write was lost, and no call was given a wrong value or a false outcome.
+
+| finding | how | outcome |
+|---|---|---|
+| A lying agent can get a commit across shards proved that fits no serial order. It ends a leg without writes early, by an empty commit, and another worker overwrites that record. The draft of the manual said that such a commit gets no proof. | Reading, then a test on two real ledgers | [Fixed](bugs/agent-lets-a-read-go-early.md) by a second nonce, in all four languages. |
+| An agent that was stopped while cut off failed 52 waiting calls, which should have moved on. Its error was both "unavailable" and "stopping", and the first won. | The record | Fixed. The record fails with that fix taken out, and passes with it. |
+| Any `Apply` whose session had expired ran again under locks, also a call-off. Its worker then reported an honest agent as a liar. | The record, then a script | [Fixed.](bugs/lost-call-off-reruns-under-locks.md) The script passes. |
+| Behind an agent, a call returned 1.4 s after its deadline during a change of members. | The record | A wait for another call's hand-over now ends at the deadline. That cause was found by reading, and the case did not come again. |
+| An overloaded client refused calls that had no deadline. | The record | [Fixed,](bugs/call-without-a-deadline-refused.md) by the tester, so nobody else has checked it. |
+| A `TryAcquire` that moves to another agent can be told busy by its own first attempt. | The record, once | Open. |
+| An `Apply` under locks sends its commit without a deadline, so an outage can carry it past its 54 s. | Reading | Open, as the known issue `long-apply-passes-its-limit`. |
+
+## The record
+
+Clients record each call while nodes fail, and the checker holds the record to each promise. It now also knows agents, and whether a client commits early: without that, every run of an `Update` must have certified values.
+*Small* is a build with checkpoints after 24 KiB, segments of 1 MiB, and nodes that differ in which express steps they take.
+
+| commit | runs | calls | faults | found |
+|---|---|---|---|---|
+| 38db3146 | one sync: damage; blackouts | 62,106 | 58 | none |
+| b1fd0015 | express steps, 3 s of retention | 33,318 | 30 | none |
+| 571e3b44 | a cheating leader and gateway | 16,770 | 18 | none |
+| before landing, dc7bfa86 | supplements, small, with damage | 70,061 | 94 | none |
+| before landing | agents: their faults; all faults; a cheating leader | 58,738 | 64 | the stopping agent |
+| before landing, fd2da0cf | agents that lie at random | 33,463 | 69 | none, in 1,134 reported lies |
+| dffe9a71 | agents, small, under the race detector | 5,864 | 25 | none |
+| c4f26538 | long values on slow links | 40,721 | 46 | none, with 171 `Apply`s under locks |
+| 54347f66 | agents stopped while cut off | 31,033 | 25 | none |
+| fd2da0cf | agents, small, three shards | 19,848 | 37 | the call-off; the busy try |
+| 0d4132e8 | gentle; respites; a majority killed; changes of members | 97,021 | 27 | waiters that lost their place, as in the call-off |
+| c7299d20 | respites; small; blackouts of five witnesses | 55,229 | 68 | the late return |
+| 9d2e146b | long values through agents; 300 links; small with a cheat | 73,798 | 72 | the refusals |
+| 4d4d9ffa | long values through agents; small with damage | 37,331 | 81 | none |
+
+That is 29 runs, 635,301 calls and 714 faults. The last run of long values had no refusal at all, so only its own test shows that fix.
+
+Five new kinds of lie were planted in a true record, and each was caught. A worker built without the match of entries to their echo broke eight rules in 20 s behind the lying agent.
+
+These alarms were looked at, and then excused in the checker:
+
+- The feed names the agent's key, not the worker's.
+- A waiter has no place while its agent hangs, and a `Release` cannot move to another agent.
+- An `Apply` that has gone under locks asks again by itself if its client was paused for longer than its lease. **That excuse came too soon:** any `Apply` did so then, which was the bug of the call-off.
+- A call with a deadline may be refused early in an overload, and in an outage that follows one.
+- A `TryAcquire` that is told busy after its agent has failed is only noted.
+
+One lie of the lying agent, a call with its ids taken out, only got an honest refusal, and was dropped.
+
+## One sync
+
+A test with its own list of acknowledged writes drove the store with writes of all sizes, power cuts, kills and failed syncs, also during starts. After each cut it damaged up to six places:
+zeros, ones, flipped bits, sectors from elsewhere, short and missing files, aimed at the last write, its copy and the other slot.
+
+At 38db3146, 2.1 million acknowledged writes, 36,000 cuts and 432,000 damaged disks lost nothing, and no sound disk was called damaged. It catches a start that looks for no blank, and one sync beyond the blanks, each within two seeds.
+
+On real processes with disks that tear sectors, 314 cuts of a disk lost none of 175,733 calls. Three of those four runs used the small build, and aimed cuts and kills at the writes and syncs of checkpoints:
+234 starts loaded supplements. Few cuts hit a checkpoint's last steps, and none its record in the log, which the first run with the usual build hit once.
+One earlier run counts for nothing, since its load still took an unwritten record's version for 0.
+
+### The question for separate machines
 
 On one machine, a power cut is a file system that imitates one. So nothing here shows that **one `fdatasync` of a real kernel on a real block device** covers a write and its copy,
 or that a start then takes what such a cut leaves for a tear and not for damage. Does the one sync lose an acknowledged write, or set a sound disk aside, when one, three or all
 witnesses lose power at 120,000 grants a second?
 
 The smallest cluster for that has five witnesses, one machine for both coordinators and one for the load. A build without the sync is the control, and must fail.
+
+**The answer is no,** in one run of 150 s at 308610ca. These were virtual machines with ext4, and 36 cores in all. One witness lost power twice, three twice, and all servers three times.
+The drill asked for 120,000 grants a second on a million records, and got 63,349 with the outages counted: 9.5 million grants and 1.3 million commits. The recorder made 93,876 calls beside it.
+Neither found a violation, no disk was set aside, and no operator was needed. The longest gap was 11.6 s, of which the power was off for 3, and 1,415 grants were lost in the outages.
+In the control, one cut set all five disks aside, and the cluster served nothing.
+
+## Express steps
+
+Every log that the ledger's own tests make was replayed with all express steps, with none and with a mix, with batches undone and done again, and through snapshots.
+At b1fd0015 that gave the same roots for 899 logs of 186,000 batches. 169 more were left out, since they are too large, too short or do not begin from an empty ledger.
+The ledger of 0.5.0 made 1,142 logs in the same way, under rules 1 to 4 and with undos, and all replay alike, at b1fd0015 and at c4f26538.
+
+## Seeds, fuzzers and earlier bugs
+
+266 fresh seeds of the simulator passed, in eleven families and on four commits. Six fuzzers of the ledger, the store and the stream ran for 12 s each, and found nothing. The loader's made only 75 tries.
+
+Of 57 reproductions of earlier bugs, about disks, agents, wrappers and `Apply`, 55 passed. One could not build its old release. One, of 2,000 workers behind an outage of 2 s, **twice found no service 6 s after the outage.**
+Both times the machine's load was over 300. It then passed 90 rounds, 18 of them beside eight busy loops on one core, and failed only when five clusters shared four cores, in three clusters at the same moment. So we take it for starvation, without proof.
+
+## What it could not see
+
+- Those machines never tear a block of 4 KiB, and no disk here ignored a flush.
+- The lying agent wrote nothing of its own, and released no lock early. The manual allows it both.
+- The Python, TypeScript and Java checks were read against Go's, and not put under faults.
+- Confined keys, revocation through an agent, and overload at its real size were not run.
+- Most reproductions of earlier bugs were not run, and no upgrade of a running cluster.
