@@ -5,7 +5,7 @@ The machine was crowded throughout, and the tester had four cores. So nothing he
 
 ## What it found
 
-No acknowledged write was lost, and no call was given a wrong value or a false outcome.
+In no record was an acknowledged write lost, or a call given a wrong value or a false outcome. Reading found one way for a lying agent to cause the last.
 
 | finding | how | outcome |
 |---|---|---|
