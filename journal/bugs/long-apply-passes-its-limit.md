@@ -1,12 +1,14 @@
-# A long Apply can run after its 54 s (open)
+# A long Apply could run after its 54 s
 
-**Found by** an independent reading of [the fix for long writes](credit-lets-reads-pass-writes.md), which caused it.
+**Found by** an independent reading of [the fix for long writes](credit-lets-reads-pass-writes.md), which caused it. No release had it.
 
-**How it shows.** An `Apply` with long values has waited for credit, and so holds its locks and has sent a commit. An outage begins before the leader stamps that. After the outage it is saved, however late. Any other `Apply` would be refused as late.
-The caller is told the truth, or that the outcome is unknown. A `Once` id is held throughout, so nothing runs twice.
+**How it showed.** An `Apply` with long values had waited for credit, and so held its locks and had sent a commit. An outage began before the leader stamped that. After the outage it was saved, however late. Any other `Apply` would have been refused as late.
 
-**Cause.** A plain commit has no deadline in the format. Only an `Apply` and a commit across shards do.
+**Cause.** A plain commit had no deadline in the format. Only an `Apply` and a commit across shards did.
 
-**Not done.** Let a commit take a deadline under rules 5. That needs the ledger, both verifiers and new vectors.
+**Fix.** Under rules 5 a commit takes the same deadline, with the same bit, and the session sets it for an `Apply` under locks. A late one is refused like any other commit: the call gives `ErrLate`, and the session releases the locks.
+A pin's deadline is ignored, since its home may have committed. The express steps leave a commit with a deadline to the general rules, so the check is written once. Such commits are rare, and wait for a thin link anyway.
 
-**Test.** `TestAnApplyUnderLocksKeepsItsLimitThroughAnOutage`, which is expected to fail.
+**Rejected.** *Send it as a commit across shards.* That needs a leg on a higher shard, and has its home remember the commit.
+
+**Tests.** `TestAnApplyUnderLocksKeepsItsLimitThroughAnOutage`, which showed the write before the fix, and `TestACommitKeepsItsDeadline`. A vector has the new form.

@@ -103,7 +103,7 @@ function readToFirstClaim(r: Reader): Buffer | undefined {
     const named = within(first % nonceBit, 1, holdOn);
     const verb = named === holdOn ? hold : named; // they have one layout
     const hasDeadline = (first & deadlineBit) !== 0;
-    must(!hasDeadline || verb === apply || verb === 9, "malformed", "a deadline with a verb that takes none");
+    must(!hasDeadline || [apply, 4, 9].includes(verb), "malformed", "a deadline with a verb that takes none");
     r.u64();
     if (first & nonceBit) readNonce(r, verb);
     if (verb === 7 || verb === 8) readRef(r);

@@ -30,3 +30,24 @@ func TestAWaitingApplyKeepsItsDeadline(t *testing.T) {
 		}
 	}
 }
+
+func TestACommitKeepsItsDeadline(t *testing.T) {
+	for _, late := range []bool{false, true} {
+		l := lt.New(t, cluster.Generate(1, 3, 1, 1))
+		holder := l.Worker(1)
+		l.Stamp(holder.Frame(lt.Acquire(1, lock.Exclusive, "a")))
+		commit := lt.Commit(1, "new")
+		commit.Deadline = l.Now + int64(time.Minute)
+		body, want := wire.Body{Frames: []wire.Frame{holder.Frame(commit)}}, ledger.Dating{Serves: commit.Deadline}
+		if late {
+			body.Date, want = commit.Deadline, ledger.Dating{Ends: commit.Deadline}
+		}
+		got := l.Append(body).Result.Dating
+		if r, _ := l.Ledger.Record([]byte("a")); got != want || (len(r.Value) == 0) != late {
+			t.Errorf("late: %v. It has written %q, and the witnesses are to check %v, want %v", late, r.Value, got, want)
+		}
+		if encoded := lt.Encode(commit); new(wire.Op).ReadUnder(4, encoded) != 0 {
+			t.Error("rules 4 take a commit with a deadline")
+		}
+	}
+}

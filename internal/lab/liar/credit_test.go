@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/job"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -117,7 +116,7 @@ func TestAnApplyThatHasWaitedForCreditEndsAsAnyOther(t *testing.T) {
 	}
 }
 
-// A plain commit carries no deadline, as an Apply and a commit across shards do.
+// The outage begins once the commit is sent, so only the deadline in it can stop the write. The read shows that its lock is free.
 func TestAnApplyUnderLocksKeepsItsLimitThroughAnOutage(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, sim.Config{})
@@ -128,7 +127,8 @@ func TestAnApplyUnderLocksKeepsItsLimitThroughAnOutage(t *testing.T) {
 	for i := range 12 {
 		calls = append(calls, putOf(c, fmt.Sprint(i), 4000))
 	}
-	late := calls[9] // others wait behind it, so its commit is relayed
+	late := calls[9]                            // others wait behind it, so its commit is relayed
+	late.Request.Deadline = c.Now() + time.Hour // or it gives up in the outage, with the outcome unknown
 	sent := w.sent(sim.To(w.Witnesses...), func(p *sim.Packet) bool {
 		m, ok := p.Message.(*wire.Relay)
 		return ok && slices.ContainsFunc(m.Frames, func(f wire.Frame) bool { return commits(&f, late.Request.Op.Number) })
@@ -142,7 +142,9 @@ func TestAnApplyUnderLocksKeepsItsLimitThroughAnOutage(t *testing.T) {
 	w.Run(5 * time.Second)
 	read := w.client(0).Get("9")
 	w.need("a read", read.AwaitEnd(10*time.Second))
-	knownbug.Shows(t, "long-apply-passes-its-limit", read.Value(0) != "", "an Apply that was in no batch runs after its 54 s")
+	if read.Err != nil || read.Value(0) != "" || !errors.Is(late.Err, session.ErrLate) {
+		t.Errorf("after its 54 s, the Apply has ended with %v, and a read finds %d bytes (%v)", late.Err, len(read.Value(0)), read.Err)
+	}
 }
 
 func commits(f *wire.Frame, number uint64) (found bool) {

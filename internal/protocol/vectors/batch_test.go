@@ -181,6 +181,7 @@ func frames() []piece {
 		badBatch("frames out of order by number", of(frame(3, now), frame(2, now)), evidence.Reordered, ""),
 		badBatch("an altered frame", forged(acquire(record)), evidence.ForgedFrame, record),
 		badBatch("an altered frame with every verb", forged(everyVerb()...), evidence.ForgedFrame, "pinned"),
+		badBatch("an altered frame with a commit's deadline before its claims", forged(wire.Op{Verb: wire.Commit, Number: 1, Deadline: now}, acquire(record)), evidence.ForgedFrame, record),
 		badBatch("an altered frame with nonsense before its claims", forged(wire.Op{Verb: 255}, acquire(record)), evidence.ForgedFrame, ""),
 		badBatch("an altered frame with nonsense after its claims", forged(acquire(record), wire.Op{Verb: 255}), evidence.ForgedFrame, record),
 		badBatch("an altered frame that reserves too much", forged(wire.Op{Verb: wire.Reserve, Across: &wire.Across{Bytes: wire.MaxRequest + 1}}, acquire(record)), evidence.ForgedFrame, ""),

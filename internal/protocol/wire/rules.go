@@ -170,4 +170,6 @@ const (
 	Echoes Feature = 5
 	// OnePass runs a batch's operations in the order of its frames. Before it, those that met no other ran first.
 	OnePass Feature = 5
+	// CommitDeadlines lets a Commit have a deadline too, for an Apply that goes under locks.
+	CommitDeadlines Feature = 5
 )
