@@ -110,4 +110,4 @@ A first form had a client resend on the leader's word alone. `TestClaimsOfNewEpo
 | after | 276, 275 and 273 ms | none |
 
 The three load processes see the same gap, so those are one restart's. The next was 221 ms. **The target of 250 ms is still missed,** so the case now has that limit in place of 500.
-A lost lock or a failed call no longer counts as its symptom. Leases were not changed, since none was lost.
+A later run on another quiet machine had a gap of 533 ms. A lost lock or a failed call no longer counts as its symptom. Leases were not changed, since none was lost.
