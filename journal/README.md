@@ -178,6 +178,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Blanks: one sync that notices all damage](blanks.md)
 - [The round's small levers](round-levers.md)
 - [Checkpoints that cost a burst nothing](checkpoints-in-a-burst.md)
+- [The replay, one sync and checkpoints together: every run](figures-0.6.0.md)
 
 ## Measurements
 

@@ -41,4 +41,4 @@ An `Apply` in one shard may also run as an acquire and a commit. My first versio
 
 - A `TryAcquire` that is under way when its agent stops moves on, and can be told busy by its own first attempt. An independent test saw that once.
 - An `Apply` has no limit of 54 s behind an agent, whose calls have always waited for as long as their callers do. That was found by reading. Neither of these two has a test yet.
-- The slice, which `scripts/agent-slice` times, has run only at a small size on four crowded cores. It has no figure yet.
+- [The slice](figures-0.6.0.md#the-slice) misses both of its targets.

@@ -1,0 +1,52 @@
+# The replay, one sync and checkpoints together: every run
+
+Each of the three has its own gain on its own page: [express steps](express.md), [blanks](blanks.md) and [checkpoints](checkpoints-in-a-burst.md). This page has the whole, beside 0.5.0 and the floor.
+The builds took turns on a machine of 32 cores that ran nothing else, with a new seed and a new cluster for each run. Every answer was right. Times are a transfer's, in ms.
+
+## The main job
+
+The first three pairs ran 84d61a36 and went on flat out for 3 s. The others ran d5f3dd6e, on another machine.
+
+| build | p50, p99 at 120,000 | burst p50, p99, p99.9 | p99 after it | thousands flat out | largest node, MiB | cores stolen |
+|---|---|---|---|---|---|---|
+| 0.5.0 | 13.4, 29 | 84, 1,933, 10,486 | 4,260 | 336 | | 0.37 |
+| new, **compares nothing** | 13.8, 25 | 35, 688, 4,129 | 21 | 559 | | 0.71 |
+| 0.5.0 | 12.9, 24 | 58, 1,360, 8,126 | 1,851 | 554 | | 0.06 |
+| new | 9.2, 14.7 | 14.7, 26, 78 | 14 | 592 | | 0.02 |
+| 0.5.0 | 12.4, 20 | 27, 75, 3,834 | 45 | 563 | | 0.04 |
+| new | 11.4, 24 | 18, 58, 1,114 | 274 | 588 | | 0.02 |
+| 0.5.0 | 13.6, 23 | 33, 283, 5,112 | 32 | | 1,647 | 0.11 |
+| new | 9.9, 16 | 17, 39, 233 | 17 | | 1,456 | 0.24 |
+| 0.5.0 | 15.7, 135 | 36, 145, 5,702 | 119 | | 1,653 | 0.04 |
+| new | 12.7, 24 | 21, 87, 1,999 | 14 | | 1,484 | 0.07 |
+| 0.5.0 | 11.9, 18 | 37, 94, 6,750 | 1,343 | | 1,694 | 0.02 |
+| new | 9.7, 19.5 | 18, 45, 549 | 36 | | 1,476 | 0 |
+| the floor, six runs of 3 s a phase | 4.7 to 5.1, 6.4 to 7.4 | 5.8 to 6.8, 8.8 to 11, 10 to 15 | | 749 to 808 | | 0 to 0.12 |
+
+**The gain is real, and every target but that for memory is missed.** At 120,000 the two builds' p99s overlap. The trial build had 12 to 13 and 18 to 24 ms, and 693,000 to 778,000 flat out.
+
+What lies between the trial and the product is not measured yet. These are the known differences:
+
+- A grant's replay takes 1.6 µs in the burst, where the trial had 1.15 with no undo and no marks for supplements.
+- The trial had the timer slack and an undated sweep of relays, which [were not built](round-levers.md).
+- The trial wrote no checkpoints at all. The product writes them, and supplements, at 120,000. A phase's p50 there is either about 9.5 or about 12, in quiet runs too, and we suspect that the slow ones are those with a checkpoint under way.
+- The client's window changed at the same time, and was not timed alone on this job.
+
+## Other loads
+
+These had a million records and phases of 3 or 4 s, which flatter a load whose hottest records fall behind. The host took under 0.3 cores, but for the runs in brackets.
+
+| load | 0.5.0 | new |
+|---|---|---|
+| hand-offs a second of one held record, beside 120,000 | 170, 176, 176 | 212, 230, 242 |
+| `apply-peak`, thousands flat out | 639, 660, 661 | 732, 782, 779 |
+| the main job's mix by `Get` and `Update`, likewise | 643, 676, 650 | 766, 790, 738 |
+| `half-transfers` with Zipf 0.3: p99 at 120,000 | 30, 21, 22 | 17.4, 15.5, 17.2 |
+| its burst's p99 | 414, 182, 164 | 94, 124, 87 |
+| `--processes 16` with Zipf 0.5: p99 at 120,000 | (71), 37, 31 | 29, 25, 25 |
+| its burst's p99 | (926), 108, 94 | 74, 57, 69 |
+
+## The slice
+
+`scripts/agent-slice` ran once each way. At 120,000 the 1,563 verifying workers had a p99 of 69 ms, and one direct client in their place 29. The host took 0.35 and 0.07 cores.
+Of their 25,000 grants a second in the burst they got 11,500, and the direct client 15,400, while the other fifteen parts were nearly all served. So the script's timed part is short of something either way, and we have not found what.
