@@ -45,3 +45,5 @@ A test that is wrong may be replaced only by one as strict, and someone who did 
 | Python's test of the manual's examples | It runs only the shell blocks that make calls. | As strict for those that it ran before. The blocks that install an agent are not run. |
 | The simulator's surge | A job that runs out of time takes its unsent commit back. | Right, since `Grant.Commit` does so. It makes the load a little lighter, and the limits are the same. |
 | `TestAnAgentOverItsLimitIsNotReady` | It adds three large writes at each look, where it began with 300. | As strict. It wants the same answer within the same time, and each renewal to succeed. |
+| `TestEachNumberIsDoneOnceBeforeEachReturns`, `TestNumbersAreDoneSideBySide` | Deleted. | So is the package `crew`, which they tested. |
+| `TestNoOtherWitnessDelaysAPromptStart` | It became `TestNoWitnessDelaysAPromptStart`, and expects the earlier times. | As strict. |
