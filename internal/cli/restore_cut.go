@@ -77,6 +77,25 @@ func printCut(b *backup.Backup) {
 	for _, unread := range b.Unread {
 		fmt.Fprintf(stdout, "Not read from the archive: %v. A job that was stopped there stays so only if a later state remembers it.\n", unread)
 	}
+	printSilentJobs(b.Silent)
+}
+
+// printSilentJobs lists the ids that a restore keeps on its own judgement.
+func printSilentJobs(jobs []backup.SilentJob) {
+	unnamed := 0
+	for _, job := range jobs {
+		switch {
+		case job.ID == "":
+			unnamed++
+		case job.Unclear:
+			fmt.Fprintf(stdout, "Kept as too old: %s. A client of 0.5.0 or earlier finished it, and the archive lacks the part that shows whether it wrote a record.\n", recordOrJob(job.ID))
+		default:
+			fmt.Fprintf(stdout, "Kept as done: %s. A client of 0.5.0 or earlier finished it with no write. If it should delete a record of the cut, give it a new id.\n", recordOrJob(job.ID))
+		}
+	}
+	if unnamed > 0 {
+		fmt.Fprintf(stdout, "Kept as too old: %d of the ids in what was not read, whose names no state has. Clients of 0.5.0 or earlier finished their jobs, and any writes are taken back.\n", unnamed)
+	}
 }
 
 func whyMissing(edges []follow.Edge, batch follow.BatchID) string {

@@ -18,4 +18,4 @@ A `Delete` of a record that has no value is no write in the log, but its job is 
 
 **Cost.** A job that wrote nothing because of what the bad job had written stays done, as a refused one stays refused. So does a `run` whose program wrote through other commands. Both need a new id.
 
-**What is left.** A job that both acts elsewhere and writes a record is taken back with its write, as the manual says. So is one that a Go client or agent of 0.5.0 or earlier marked as done under a lock, which is the known issue `cut-repeats-an-old-job`.
+**What is left.** A job that both acts elsewhere and writes a record is taken back with its write, as the manual says. The jobs of clients of 0.5.0 and earlier were [fixed later](cut-repeats-an-old-job.md).

@@ -5,6 +5,9 @@ import "github.com/lockledger/lockledger/internal/protocol/wire"
 // IDKey stands for the name of a Once id, which a ledger does not keep.
 type IDKey [idMemo]byte
 
+// KeyOf returns the key of a named id.
+func KeyOf(name []byte) IDKey { return NewEndedJob(name, wire.Memo{}, 0).Key }
+
 // EndedJob is what a spent id says of its job.
 type EndedJob struct {
 	Key    IDKey

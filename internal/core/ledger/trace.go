@@ -16,6 +16,7 @@ type Step struct {
 	wire.Entry
 	wire.Content // after the step
 	Session      wire.SessionID
+	Pin          bool // its request names a home in another shard
 }
 
 // Steps returns the entries of the batch that was applied last, those of one record or, without a name, all.
@@ -41,7 +42,7 @@ func (l *Ledger) trace(name []byte) (steps []Step, before map[*record]Step) {
 		if !known {
 			step = Step{Entry: r.last.Unpack(), Content: l.content(r)}
 		}
-		step.Session = u.session.stamp.Session
+		step.Session, step.Pin = u.session.stamp.Session, u.claim != nil && u.claim.Owner.request.hasHome()
 		steps = append(steps, step)
 		if step.Entry = u.last.Unpack(); u.replaced {
 			step.HasValue, step.Value = len(replaced) > 0 || hasEmptyValue(step.Name, &u.last), replaced

@@ -47,6 +47,11 @@ func (m Memo) DoneElsewhere() Memo {
 	return m
 }
 
+// SilentOnWrites reports whether a job was done under held locks by a client of 0.5.0 or earlier, whose memo did not say whether it wrote a record.
+func (m Memo) SilentOnWrites() bool {
+	return m[0] == memoCommitted && m[memoNames] != 0 && m[memoChanges] == 0 && m != Unclear
+}
+
 // HasChanges reports whether the memo was made from these changes.
 func (m Memo) HasChanges(changes []byte) bool {
 	other := NewMemo(nil, changes)

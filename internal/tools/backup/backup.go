@@ -44,6 +44,8 @@ type Backup struct {
 	Edges []follow.Edge `json:"-"`
 	// Unread is what that archive lacks after the cut.
 	Unread []error `json:"-"`
+	// Silent has the jobs after the cut that stay stopped though their memos do not say so.
+	Silent []SilentJob `json:"-"`
 
 	// File names those witnesses. It comes from the backup, and so vouches only for itself.
 	File *cluster.File `json:"-"`

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/sig"
@@ -27,6 +28,11 @@ import (
 type stopped struct {
 	endings map[ledger.IDKey][]ending // of each id, from that of its first such job on
 	unread  []error                   // what the archive lacks
+	silent  silentJobs
+}
+
+func newStopped() *stopped {
+	return &stopped{endings: map[ledger.IDKey][]ending{}, silent: silentJobs{decided: map[wire.Ref]bool{}, judged: map[ledger.IDKey]SilentJob{}}}
 }
 
 type ending struct {
@@ -48,7 +54,7 @@ func doneElsewhere(m wire.Memo) bool {
 // findStopped replays an archive from a backup to its end. After a gap or damage it goes on from the next saved state,
 // since neither must prevent a restore to an earlier cut.
 func findStopped(ctx context.Context, file *cluster.File, ledgers []*ledger.Ledger, kept *archive.Archive) (*stopped, error) {
-	s := &stopped{endings: map[ledger.IDKey][]ending{}}
+	s := newStopped()
 	for n, l := range ledgers {
 		shard, next := uint16(n), l.Tip().Index
 		ledgers[n] = nil // so that a later state can have its memory
@@ -58,14 +64,14 @@ func findStopped(ctx context.Context, file *cluster.File, ledgers []*ledger.Ledg
 		}
 		for ctx.Err() == nil {
 			s.replay(follow.NewReplay(ctx, file, shard, l, source), shard)
-			reached := l.Tip().Index
+			reached, seen := l.Tip().Index, l.EndedJobs(math.MaxUint64, nil)
 			if l, source, err = kept.NextState(shard, max(next, reached)); err != nil {
 				s.unread = append(s.unread, err)
 			}
 			if l == nil {
 				break
 			}
-			s.noteState(l, shard, reached)
+			s.noteState(l, shard, reached, seen)
 			next = l.Tip().Index + 1
 		}
 	}
@@ -82,7 +88,8 @@ func (s *stopped) note(e ending) {
 }
 
 // noteState takes from a saved state the jobs that ended after a batch. Nobody has signed it, so it can stop a job and never show it as done.
-func (s *stopped) noteState(l *ledger.Ledger, shard uint16, after uint64) {
+// Seen is how many ids the shard had spent by that batch.
+func (s *stopped) noteState(l *ledger.Ledger, shard uint16, after, seen uint64) {
 	if l.Tip().Index == after {
 		return
 	}
@@ -92,6 +99,11 @@ func (s *stopped) noteState(l *ledger.Ledger, shard uint16, after uint64) {
 			job.Memo = wire.Unclear
 		}
 		s.note(ending{job, shard, l.Tip().Index})
+	})
+	l.EndedJobs(seen, func(job ledger.EndedJob) {
+		if job.Memo.SilentOnWrites() {
+			s.note(ending{s.silent.stop(job, SilentJob{Unclear: true}), shard, l.Tip().Index})
+		}
 	})
 }
 
@@ -106,7 +118,16 @@ func (s *stopped) replay(r *follow.Replay, shard uint16) {
 			return
 		}
 		note := func(job ledger.EndedJob) { s.note(ending{job, shard, step.Header.Index}) }
-		n = step.Ledger.EndedJobs(n, note)
+		s.silent.readDecisions(step, shard)
+		var silent []ledger.EndedJob
+		n = step.Ledger.EndedJobs(n, func(job ledger.EndedJob) {
+			if job.Memo.SilentOnWrites() {
+				silent = append(silent, job)
+			} else {
+				note(job)
+			}
+		})
+		s.silent.judge(step.Ledger, shard, silent, note)
 		eachTooOld(step, note)
 	}
 }
@@ -142,6 +163,11 @@ func toldTooOld(r *ledger.Result, session wire.SessionID, op uint64) bool {
 		}
 	}
 	return false
+}
+
+// keeps reports whether a cut before a batch keeps an id which that batch has written.
+func (s *stopped) keeps(name []byte, batch uint64) bool {
+	return slices.ContainsFunc(s.endings[ledger.KeyOf(name)], func(e ending) bool { return e.batch >= batch && !wrote(e.EndedJob) })
 }
 
 // merge gives one entry for two endings of an id. With different dates they are two jobs, which one entry cannot tell
@@ -200,7 +226,11 @@ func (s *stopped) addTo(b *Backup) error {
 		summed.Fixed(job.Key[:])
 		summed.Fixed(job.Memo[:])
 		codec.U64(&summed, &job.Issued)
+		if silent, is := s.silent.judged[job.Key]; is {
+			b.Silent = append(b.Silent, silent)
+		}
 	}
+	slices.SortFunc(b.Silent, func(a, b SilentJob) int { return strings.Compare(a.ID, b.ID) })
 	b.Sum, b.OnceIDs = sig.Digest("lockledger/2/restore-stopped", b.Sum, summed.Rest()), b.OnceIDs+len(jobs)-replaced
 	b.Each = func(f func(*ledger.Kept)) error {
 		for _, job := range sorted {

@@ -47,6 +47,7 @@ func OpenUntil(ctx context.Context, path, archiveDir string, target follow.Targe
 	if signed, err = readSigned(path); err != nil { // those ledgers have gone past the cut
 		return nil, err
 	}
+	target.KeepsID = stopped.keeps
 	cut, err := follow.Reach(ctx, file, signed.ledgers, signed.vouchers, kept.Log, target)
 	if err != nil {
 		return nil, err

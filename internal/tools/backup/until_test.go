@@ -2,7 +2,6 @@ package backup
 
 import (
 	"fmt"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -89,7 +87,9 @@ type jobLog struct {
 	moment  follow.Target
 }
 
-var paid, elsewhere = wire.NewMemo([]wire.Claim{{Name: []byte("x")}}, nil), wire.NewMemo(nil, nil).Done()
+var onX = []wire.Claim{{Name: []byte("x")}}
+
+var paid, elsewhere = wire.NewMemo(onX, wire.UnknownChanges(onX)), wire.NewMemo(nil, nil).Done()
 
 func newJobLog(t *testing.T) *jobLog { return &jobLog{Disk: followtest.NewDisk(t), t: t, session: 10} }
 
@@ -146,7 +146,7 @@ func TestARestoreToACutKeepsLaterJobsStopped(t *testing.T) {
 	want := []ledger.EndedJob{ended("before the cut", issued, paid), ended("too old", issued, wire.Unclear)}
 	for id, memo := range map[string]wire.Memo{
 		"called off": wire.CallOff, "failed": paid.Failed(), "refused": paid.Refused(), "done elsewhere": elsewhere,
-		"done elsewhere under a lock": paid.DoneElsewhere(), "a run of 0.5.0": wire.NewMemo([]wire.Claim{{Name: []byte("x")}}, []byte("run")),
+		"done elsewhere under a lock": paid.DoneElsewhere(), "a run of 0.5.0": wire.NewMemo(onX, []byte("run")),
 	} {
 		want = append(want, ended(id, d.Now, memo))
 		d.end(id, d.Now, memo)
@@ -158,19 +158,18 @@ func TestARestoreToACutKeepsLaterJobsStopped(t *testing.T) {
 	d.restore(archiveUnder(t, d.Disk, d.File), want...)
 }
 
-// Up to 0.5.0, MarkDone under a lock saved the memo of a commit that writes.
-func TestARestoreToACutKeepsAJobThatAnEarlierReleaseMarkedAsDone(t *testing.T) {
+func TestAnIDThatARestoreKeepsIsNotTheFirstWriteDropped(t *testing.T) {
 	d := newJobLog(t)
+	issued := d.Now
 	d.backUp()
 	d.cut()
-	n := d.Ledger.EndedJobs(math.MaxUint64, nil)
-	d.Stamp(d.Worker(20).Frame(lt.Acquire(1, lock.Exclusive, wire.OncePrefix+"letter", "x"), lt.Commit(1, string(paid[:]))))
-	if d.Stamp(); d.Ledger.EndedJobs(math.MaxUint64, nil) != n+1 {
-		t.Fatal("the job is not done")
+	d.end("called off", issued, wire.CallOff)
+	d.end("paid", issued, paid)
+	d.Stamp()
+	b := d.restore(archiveUnder(t, d.Disk, d.File), ended("called off", issued, wire.CallOff))
+	if dropped := b.Edges[0].Dropped; dropped == nil || dropped.Name != wire.OncePrefix+"paid" {
+		t.Errorf("the first write dropped is %+v", dropped)
 	}
-	b, err := OpenUntil(t.Context(), d.backup, archiveUnder(t, d.Disk, d.File), d.moment)
-	check(t, err)
-	knownbug.Shows(t, "cut-repeats-an-old-job", b.OnceIDs == 0, "the restore frees the id of a job that wrote no record")
 }
 
 func TestARestoreToACutStopsEachJobOfAnIDThatCameAgain(t *testing.T) {

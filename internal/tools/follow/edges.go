@@ -77,7 +77,7 @@ func (t *tracks) complete(ledgers []*ledger.Ledger) {
 	}
 }
 
-// findDropped replays on from the cut, up to the first write that is not the rest of a transfer in the cut, and takes that back.
+// findDropped replays on from the cut, up to the first write that is neither the rest of a transfer in the cut nor an id that is kept, and takes that back.
 // A settled batch cannot be taken back, so if the write lies further on, it continues with a copy of the shard.
 func (t *tracks) findDropped(k *track) error {
 	decided := map[wire.Ref]bool{}
@@ -106,7 +106,8 @@ func (t *tracks) findDropped(k *track) error {
 		}
 		k.pass(step)
 		for _, e := range writes(k.Ledger) {
-			if !decided[wire.Ref{Shard: k.shard, Session: e.Session, Op: e.Op}] {
+			keptID := wire.IsOnce(e.Name) && t.target.KeepsID != nil && t.target.KeepsID(e.Name, step.Header.Index)
+			if !keptID && !decided[wire.Ref{Shard: k.shard, Session: e.Session, Op: e.Op}] {
 				k.edge.Dropped, k.loss.acknowledged = newWrite(k.Ledger, &e, step), step.acknowledged()
 				return nil
 			}

@@ -35,6 +35,8 @@ type Target struct {
 	Listed []uint64
 	// Inside is set for a cursor that lies inside this shard's batch after the cut, and so is refused.
 	Inside *uint16
+	// KeepsID, if set, reports whether the caller keeps a Once id that a batch after the cut has written.
+	KeepsID func(name []byte, batch uint64) bool
 }
 
 // Reach replays a backup's ledgers to exactly the target. If that names no one cut, or one that halves a transfer or is not of one moment, the error is a *Refusal.
