@@ -67,5 +67,5 @@ The climate `muddled` falsified the judge's memory, and went with it. Two tests 
 **Cost.** In that weather an audit has 28% of the batches in doubt, where it had 0.9%. Which replies are late does not change, only whether one near the end of a period is `MAYBE OUTSIDE`.
 Beside a slow clock, a witness that is never quick enough for a certificate no longer ends the doubt.
 
-**What no rule can see.** A witness that signs while it lags, because it is needed, and then keeps just that lag beside a clock that is as fast, gives the very times of one slow clock. No generated log has had that.
-One made by hand is dated 5 s late, so it is the known issue `equal-lag-misdates-a-history`. The plain range would end it, at the price named above.
+**What that left.** A witness that signs while it lags, because it is needed, and then keeps just that lag beside a clock that is as fast, gives the very times of one slow clock. No generated log has had that.
+One made by hand is dated 5 s late, which [the order of the log](equal-lag-misdates-a-history.md) has since ended.

@@ -6,19 +6,19 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/core/replica"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // This file dates batches. A batch's time is the middle one of the times at which its witnesses saw it,
-// or a range where missing or disagreeing times leave that open. No clock is judged or corrected.
+// or a range where missing or disagreeing times leave that open. No clock is corrected.
+// docs/audit.md has the rule: of any majority one clock is right, and any witness may be late.
 
 const (
 	near = int64(wire.ClocksAgree)
 	// Distance keeps the times of witnesses with right clocks no further apart.
 	apart = int64(500 * time.Millisecond)
-	// Witnesses have kept agreeing once their times have run on together for this long, in steps that are no longer.
-	lasting = 3 * near
 	// A longer step from one batch to the next is an outage or a jump of the clocks.
 	longStep = int64(time.Second)
 )
@@ -56,31 +56,35 @@ type dated struct {
 	signers []int // of its own certificate, if the stretch has that
 }
 
+// lowest returns the least time that is not well before a batch was sent, which would show a wrong clock.
+// Of a certificate's signers one has a right clock, so the certificate is no older than that.
+func (times clocks) lowest(sent int64) int64 {
+	sorted := slices.Sorted(maps.Values(times))
+	i, _ := slices.BinarySearch(sorted, sent-near)
+	return sorted[i%len(sorted)] // if all are wrong, the clocks were set back
+}
+
 // dater dates one shard's stretches, in order.
 type dater struct {
-	set    uint32 // of the last certified batch
-	before int64  // the earliest time of the last certified batch, or zero
-	// agreeing has the witnesses that were a majority which agreed on that batch's time.
-	agreeing map[int]agreement
+	before int64 // the earliest time of the last certified batch, or zero
+	// floors has one for each logged certificate, back to the last that binds a batch whose own is still to come.
+	floors []floor
 }
 
-// agreement is a run of certified batches in which a witness was one of a majority that agrees, and its time made no leap.
-type agreement struct {
-	first, last int64 // its times
-	signed      bool  // it is in one of their certificates
+// floor says that no batch from an index on was sent before a time, since that one logs a certificate which is no older.
+type floor struct {
+	from uint64
+	time int64
 }
-
-// punctual reports whether the witness has shown that it does not get batches late.
-// A paused one's times leap and then stand still, and one that lags signs too late for a certificate.
-func (a agreement) punctual() bool { return a.signed && between(a.first, a.last).width() > lasting }
 
 func newDater(before int64) *dater { return &dater{before: before} }
 
 func (d *dater) date(s *Stretch, quorum quorums) []dated {
 	all, from := s.times(), 0
 	for i := range all {
+		d.raise(s.Batches[i])
 		if b := &all[i]; b.signers != nil && len(b.times) >= quorum(b.set) {
-			b.span = d.certified(b, quorum(b.set))
+			b.span = d.certified(b, s.Batches[i].Position.Index, quorum(b.set))
 			d.fill(all[from:i], b.span, quorum)
 			d.before, from = b.earliest, i+1
 		}
@@ -89,33 +93,42 @@ func (d *dater) date(s *Stretch, quorum quorums) []dated {
 	return all
 }
 
+// sent returns a time before which a batch was not sent, or zero.
+func (d *dater) sent(index uint64) (t int64) {
+	for _, f := range d.floors {
+		if f.from <= index {
+			t = f.time
+		}
+	}
+	return t
+}
+
+// raise adds the floor that a batch's logged certificate gives.
+func (d *dater) raise(b *replica.Batch) {
+	settles := b.Parsed.Settles
+	if settles == nil {
+		return
+	}
+	for len(d.floors) > 1 && d.floors[1].from <= settles.Position.Index {
+		d.floors = d.floors[1:]
+	}
+	if signers := signedBy(settles); len(signers) > 0 {
+		d.floors = append(d.floors, floor{b.Position.Index, signers.lowest(d.sent(settles.Position.Index))})
+	}
+}
+
 // certified dates a batch by its middle time. A witness that gets a batch late may give that time, or agree with a fast clock.
-// So the range starts at the earliest signer's, unless a majority of punctual witnesses agrees on a later time.
-func (d *dater) certified(b *dated, quorum int) span {
-	if b.set != d.set {
-		d.set, d.agreeing = b.set, nil
+// So the range starts at the earliest signer's, unless the order of the log shows that clock to be slow.
+func (d *dater) certified(b *dated, index uint64, quorum int) span {
+	middle, _ := b.times.middle(quorum)
+	if middle.latest < d.sent(index)-near { // most clocks were set back, or were wrong before
+		d.floors = nil
 	}
-	middle, agreed := b.times.middle(quorum)
-	punctual, agreeing := 0, map[int]agreement{}
-	for n, t := range b.times {
-		if !agreed || between(t, middle.clamp(t)).width() > near {
-			continue
-		}
-		a := d.agreeing[n]
-		if between(a.last, t).width() > lasting {
-			a = agreement{first: t}
-		}
-		a.last, a.signed = t, a.signed || slices.Contains(b.signers, n)
-		if agreeing[n] = a; a.punctual() {
-			punctual++
-		}
-	}
-	d.agreeing = agreeing
-	first := middle.earliest
+	signers := clocks{}
 	for _, n := range b.signers {
-		first = min(first, b.times[n])
+		signers[n] = b.times[n]
 	}
-	if first < middle.earliest-near && punctual < quorum {
+	if first := signers.lowest(d.sent(index)); first < middle.earliest-near {
 		middle.earliest = first
 	}
 	return middle

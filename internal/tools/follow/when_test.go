@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/replica"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -155,18 +154,22 @@ func (w *weather) dates(slack int64) (wrong, needless int) {
 		}
 		now := w.sound()
 		s, sent, certified := w.stretch()
-		if !slices.Equal(now, sound) || certified-before > lasting {
+		if !slices.Equal(now, sound) || certified-before > 3*near {
 			sound, unsigned, since = now, slices.Clone(now), certified
 		}
 		dates, rightSigners := d.date(s, w.quorums), true
 		offs = append(offs, w.off...)
 		widest := certified - lastSent + slices.Max(offs) - slices.Min(offs) + near
+		narrow := near
+		if w.drifts { // the log shows a clock to be slow only if it is behind the last certificate by more than near
+			narrow += certified - lastSent
+		}
 		lastSent = sent[len(sent)-1]
 		for j, when := range dates {
 			if when.latest < sent[j]-slack || when.earliest > certified+slack {
 				wrong++
 			}
-			if len(sound) >= w.quorum && len(unsigned) == 0 && certified-since > longStep && when.width() > near || when.width() > widest {
+			if len(sound) >= w.quorum && len(unsigned) == 0 && certified-since > longStep && when.width() > narrow || when.width() > widest {
 				needless++
 			}
 		}
@@ -229,17 +232,33 @@ func TestAWitnessThatIsLateByAFastClocksLeadMisdatesNoBatch(t *testing.T) {
 	}
 }
 
-// One clock is 5 s fast, and another witness gets each batch 5 s late. That one is needed for the first certificate only.
-// The times are just those of one slow clock beside two right ones.
+// One clock is 5 s fast, and another witness gets each batch 5 s late. That one is needed for one certificate only.
+// The times are just those of one slow clock beside two right ones, but for the wait for that certificate.
 func TestALaggingWitnessThatHasSignedMisdatesNoBatch(t *testing.T) {
 	const lag, apace = 5 * longStep, near
-	d, sent := newDater(0), int64(time.Hour)
-	var when span
-	for signers := []int{0, 1}; sent < int64(time.Hour)+2*lag; signers = []int{0, 2} {
-		sent += apace
-		when = d.certified(&dated{times: clocks{0: sent + lag, 1: sent + lag, 2: sent}, signers: signers}, 2)
+	for _, logged := range []bool{true, false} {
+		d, sent := newDater(0), int64(time.Hour)
+		var last *wire.Settlement
+		for index, signers := uint64(1), []uint8{0, 1}; index < 100; index, signers = index+1, []uint8{0, 2} {
+			times := []int64{sent + lag, sent + lag, sent}
+			b := &replica.Batch{Parsed: &wire.Body{Settles: last}, Position: wire.Position{Index: index}}
+			s := &Stretch{Batches: []*replica.Batch{b}, Settlement: wire.Settlement{Position: b.Position}}
+			for n, seen := range times {
+				s.Times = append(s.Times, wire.Times{Witness: uint8(n), Last: b.Position, Batches: []wire.Handled{{Seen: seen}}})
+			}
+			for _, n := range signers {
+				s.Settlement.Certificate.Signers = append(s.Settlement.Certificate.Signers, wire.Countersignature{Witness: n, Seen: times[n]})
+			}
+			if when := d.date(s, func(uint32) int { return 2 })[0]; index > 1 && (when.earliest > sent || when.latest < sent) {
+				t.Fatalf("batch %d was certified at once, and is dated %v late", index, time.Duration(when.earliest-sent))
+			}
+			if last, sent = &s.Settlement, sent+apace; index == 1 && logged {
+				sent += lag
+			} else if index == 1 {
+				last = nil // the leader has gone on without it
+			}
+		}
 	}
-	knownbug.Shows(t, "equal-lag-misdates-a-history", when.earliest > sent+longStep, "a batch that was certified at once is dated 5 s late")
 }
 
 // The witness that was paused is the only right one afterwards.
