@@ -50,3 +50,4 @@ A test that is wrong may be replaced only by one as strict, and someone who did 
 | The tests of a restore to a cut | Their paid job saves today's memo, where it had that of 0.5.0 and wrote no record. The known case of the old memo became three tests. | As strict. By the log, that job had paid nothing in the cluster, so it now stays done. |
 | `TestNoWeatherGivesABatchAWrongDate` | With a drifting clock, a range may be wider than 100 ms by the time since the last certificate. | As strict about wrong dates. **The limit on doubt is weaker in that one climate:** the log cannot show that a clock is slow by only 110 to 150 ms, and seed 25 has four such batches. |
 | `TestALaggingWitnessThatHasSignedMisdatesNoBatch` | It builds stretches, with the slow certificate logged and not, and is no longer expected to fail. | Stricter. It checks every batch, with no slack, and fails under the old rule. |
+| `TestAnExhibitDatesNoCertificateBeforeItsMajoritySigned`, `TestAMakerCannotTakeOutAStepsTime`, `TestWithOneShardAMakerCannotWithholdATime` | Where one witness's time is far from the others', or missing, they want the exact range in place of one time. | Right, since [a wrong clock could have given that time](bugs/exhibit-blames-provider-for-witnesses.md#the-second-fix-agreement-proves-nothing). |

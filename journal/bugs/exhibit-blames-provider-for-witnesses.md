@@ -26,4 +26,24 @@ The tests of released exhibits compare the old `certified` with `seen`. In `Test
 
 **What no rule can see.** Two stories have the same bytes as a healthy majority beside one faulty witness. In one, a slow clock's witness is held up for just as long as it is slow, while the rest of a majority is held up too.
 In the other, a fast clock agrees with a paused witness, and the prompt witness's times are missing.
-Both give an exact time that is 5 s wrong in `TestADelayThatEqualsAClocksErrorMisdatesNoExhibit`, and are the known issue `equal-delay-misdates-an-exhibit`.
+Both give an exact time that is 5 s wrong in `TestADelayThatEqualsAClocksErrorMisdatesNoExhibit`, and were the known issue `equal-delay-misdates-an-exhibit`.
+
+## The second fix: agreement proves nothing
+
+The rule above still guessed, since it took a majority that agrees for a majority that is right. All that the fault model gives is that of any majority one clock is right, and that any witness may be late.
+A history now goes by [the same rule](../../docs/audit.md#how-a-batch-is-dated).
+
+- CERTIFIED lies between the lowest and the highest time of signing. It has an upper end only if every witness gives its time, since only then are a majority of the times sure to be right. That ends the first story, which blamed the provider.
+- SEEN lies between the lowest time and the one that completes a majority. So some witness had the batch by its end, and the signers did not all have it before its start.
+  In the second story that is true of the late time, because the paused witness signed the certificate. The manual used to say that SEEN is when a majority of all witnesses had it, which no times can show while some are missing.
+
+| option | why not |
+|---|---|
+| No lower end for SEEN while a witness is unheard | A provider could then hide that its batch was late, by leaving out one witness's times. |
+| Each witness's own measure of its sync, as before | It dated three stalled disks exactly. But two of those may be fast clocks that signed long before. |
+| An upper end from the later batch that logs the certificate | It is sound, and would keep exact times beside a witness that is down or paused. A maker would have to add that batch's outline and times, which are often in the next stretch. It is not built. |
+
+**Tests.** `TestADelayThatEqualsAClocksErrorMisdatesNoExhibit` now draws 100,000 stories of pauses, stalled disks, wrong clocks and unheard witnesses, and compares each bound with the truth.
+Five rows of `TestAnExhibitDatesNoCertificateBeforeItsMajoritySigned` and two tests of what a maker can take out wanted a time that a wrong clock could have given. They now want the exact range.
+
+**Cost.** One witness that is over 100 ms late gives CERTIFIED a range, and one that is down leaves it "or later". Such a step no longer proves that the provider sat on a certificate.

@@ -65,7 +65,7 @@ func (p *Part) NeedsOutlines() bool { return wire.ExhibitOutlines.In(p.Headers[0
 // date also reports whether the exhibit has all that a maker must give for it.
 func (e *Exhibit) date(f *cluster.File, p *Part, times []wire.Times, settles map[sig.Hash]uint64) (_ When, proved bool) {
 	first := &p.Headers[0]
-	if when, ok := WhenHandled(p.handled(times), f.At(first.Epoch).Shards[first.Shard].Quorum()); ok {
+	if when, ok := WhenHandled(p.handled(times), &f.At(first.Epoch).Shards[first.Shard]); ok {
 		return when, true
 	}
 	outlined := !p.NeedsOutlines() || !slices.ContainsFunc(p.Headers[1:], func(h wire.Header) bool {

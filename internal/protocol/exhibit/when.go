@@ -1,13 +1,16 @@
 package exhibit
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// When says when a majority of witnesses had seen a batch, and when one had countersigned it.
+// When says when a batch reached the witnesses, and when a majority had countersigned it.
 // Each is one time, or else whichever bounds are known.
 type When struct {
 	Certified     time.Time `json:"certified,omitzero"`
@@ -27,52 +30,46 @@ func WhenSeen(earliest, latest time.Time) When {
 	return When{NoEarlierThan: earliest, SeenNoEarlierThan: earliest, SeenNoLaterThan: latest}
 }
 
-// WhenHandled dates a batch by what different witnesses say of it, unless they are too few.
-func WhenHandled(all []wire.Handled, quorum int) (_ When, ok bool) {
-	var seen, signed, took []int64
+// WhenHandled dates a batch by what different witnesses of a shard say of it, unless they are too few.
+// Of any majority one clock is right, and that is all that is known: times that agree may be those of a wrong clock and a late witness.
+func WhenHandled(all []wire.Handled, shard *cluster.Shard) (_ When, ok bool) {
+	var seen, signed []int64
+	var earliest int64 = math.MaxInt64 // at which any of them signed
 	for _, h := range all {
-		if h.Seen != 0 {
-			seen = append(seen, h.Seen)
+		if h.Seen == 0 {
+			continue
 		}
-		if h.Seen != 0 && h.Signed != 0 {
-			signed, took = append(signed, h.Signed), append(took, max(0, h.Signed-h.Seen))
+		seen, earliest = append(seen, h.Seen), min(earliest, cmp.Or(h.Signed, h.Seen))
+		if h.Signed != 0 {
+			signed = append(signed, h.Signed)
 		}
 	}
+	quorum := shard.Quorum()
 	if len(seen) < quorum {
 		return When{}, false
 	}
-	least, most := majority(seen, quorum)
-	// A first time long before the majority's is a slow clock's. Or it is right, and the rest are fast or were held up.
-	first := slices.Min(seen)
-	agreed := most-first <= apart
-	when := WhenSeen(instant(first), instant(most))
-	if agreed && most-least <= int64(wire.ClocksAgree) {
-		when = WhenSeen(instant(most), instant(most))
+	slices.Sort(seen)
+	slices.Sort(signed)
+	first, majority := seen[0], seen[quorum-1]
+	if agree(first, majority) {
+		first = majority
 	}
+	when := WhenSeen(instant(first), instant(majority))
 	if len(signed) < quorum {
 		return when, true
 	}
-	// Each witness measures how long it took on its own clock, so no error of a clock moves that.
-	needed, _ := majority(took, quorum)
-	switch least, most = majority(signed, quorum); {
-	case !agreed || most-(first+needed) > apart:
-		when.NoEarlierThan = instant(first + needed)
-		// Any other time may be a slow clock's, whose witness was the last that the majority waited for.
-		if last := slices.Max(signed); last-least <= apart {
-			when.NoLaterThan = instant(last)
+	when.NoEarlierThan = instant(earliest)
+	// Only all the times are sure to hold a majority of right ones. Among fewer, a slow clock may hide that its witness signed late.
+	if len(signed) == len(shard.Witnesses) {
+		if latest := signed[len(signed)-1]; agree(earliest, latest) {
+			when.NoEarlierThan, when.Certified = time.Time{}, instant(signed[quorum-1])
+		} else {
+			when.NoLaterThan = instant(latest)
 		}
-	case most-least > int64(wire.ClocksAgree):
-		when.NoEarlierThan, when.NoLaterThan = instant(least), instant(most)
-	default:
-		when.NoEarlierThan, when.Certified = time.Time{}, instant(most)
 	}
 	return when, true
 }
 
-// majority bounds the value that completes a majority, counting from the lowest, whatever the missing witnesses would say.
-func majority(values []int64, quorum int) (least, most int64) {
-	slices.Sort(values)
-	return values[len(values)-quorum], values[quorum-1]
-}
+func agree(earliest, latest int64) bool { return latest-earliest <= int64(wire.ClocksAgree) }
 
 func (w *When) seen() date { return date{w.Seen, w.SeenNoEarlierThan, w.SeenNoLaterThan} }

@@ -283,7 +283,7 @@ func (f *finder) memo(k *wire.Content) {
 }
 
 func whenHandled(step *follow.Step) (exhibit.When, bool) {
-	return exhibit.WhenHandled(step.Stretch.Dates(step.Offset), step.File.Shards[step.Header.Shard].Quorum())
+	return exhibit.WhenHandled(step.Stretch.Dates(step.Offset), &step.File.Shards[step.Header.Shard])
 }
 
 // extension is a part whose headers go on to the end of a stretch, with those that it would have otherwise.

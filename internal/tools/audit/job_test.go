@@ -158,7 +158,9 @@ func TestAMakerCannotTakeOutAStepsTime(t *testing.T) {
 			t.Errorf("with the times of %d witnesses: %v", left, err)
 		} else if err == nil {
 			step := job.Attempts[0].Steps[0]
-			if left == 3 && step.Certified.UnixNano() != seen || left == 2 && (!step.Certified.IsZero() || step.NoEarlierThan.UnixNano() != seen || step.SeenNoLaterThan.UnixNano() != l.Now || !step.NoLaterThan.IsZero()) {
+			if !step.Certified.IsZero() || step.NoEarlierThan.UnixNano() != seen ||
+				left == 3 && (step.Seen.UnixNano() != seen || step.NoLaterThan.UnixNano() != l.Now) ||
+				left == 2 && (step.SeenNoLaterThan.UnixNano() != l.Now || !step.NoLaterThan.IsZero()) {
 				t.Errorf("with the times of %d witnesses: %+v", left, step)
 			}
 		}
@@ -334,7 +336,7 @@ func TestAnExhibitThatNoWitnessDatesShowsNoValue(t *testing.T) {
 func TestWithOneShardAMakerCannotWithholdATime(t *testing.T) {
 	l, made, seen := beforeAnOutage(t, 3)
 	made.Withheld = []uint64{3}
-	if step := must(exhibit.Check(l.File, codec.Append(nil, made))).Attempts[0].Steps[0]; step.TimeWithheld || step.Certified.UnixNano() != seen {
+	if step := must(exhibit.Check(l.File, codec.Append(nil, made))).Attempts[0].Steps[0]; step.TimeWithheld || step.Seen.UnixNano() != seen {
 		t.Errorf("a time that is proved is shown as %+v", step)
 	}
 	made.Times = nil

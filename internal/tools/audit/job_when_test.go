@@ -1,12 +1,14 @@
 package audit_test
 
 import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/exhibit"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
@@ -41,17 +43,17 @@ func TestAnExhibitDatesNoCertificateBeforeItsMajoritySigned(t *testing.T) {
 		earliest, latest int64
 	}{
 		"all are prompt":                      {[]int64{0, 0, 0, 1, 1}, []int64{2, 3, 4, 5, 6}, 4, 4},
-		"two are paused":                      {[]int64{0, 0, 0, 5000, 5000}, []int64{1, 1, 1, 5001, 5001}, 1, 1},
-		"three are paused":                    {[]int64{0, 0, 800, 800, 800}, []int64{1, 1, 801, 802, 802}, 801, 801},
-		"and only the signers give times":     {[]int64{0, 0, 800}, []int64{1, 1, 801}, 1, 801},
+		"two are paused":                      {[]int64{0, 0, 0, 5000, 5000}, []int64{1, 1, 1, 5001, 5001}, 1, 5001},
+		"three are paused":                    {[]int64{0, 0, 800, 800, 800}, []int64{1, 1, 801, 802, 802}, 1, 802},
+		"and only the signers give times":     {[]int64{0, 0, 800}, []int64{1, 1, 801}, 1, none},
 		"and none does, as in an old exhibit": {[]int64{0, 0, 800}, nil, 0, none},
 		"three are paused for long":           {[]int64{0, 0, 5000, 5000, 5000}, []int64{1, 1, 5001, 5001, 5001}, 1, 5001},
-		"three disks stall":                   {[]int64{0, 0, 0, 0, 0}, []int64{1, 1, 5000, 5001, 5001}, 5000, 5000},
+		"three disks stall":                   {[]int64{0, 0, 0, 0, 0}, []int64{1, 1, 5000, 5001, 5001}, 1, 5001},
 		"and none gives times":                {[]int64{0, 0, 0}, nil, 0, none},
 		"two are fast, and one disk stalls":   {[]int64{0, 0, 0, 5000, 5000}, []int64{1, 1, 5000, 5001, 5001}, 1, 5001},
 		"one is slow":                         {[]int64{-20000, 0, 0, 0, 0}, []int64{-19999, 1, 1, 1, 2}, -19999, 2},
 		"and is paused while two are down":    {[]int64{-15000, 0, 0}, []int64{-14999, 1, 1}, -14999, none},
-		"and three disks stall for as long":   {[]int64{-5000, 0, 0, 0, 0}, []int64{0, 1, 1, 5000, 5000}, 0, none},
+		"and three disks stall for as long":   {[]int64{-5000, 0, 0, 0, 0}, []int64{0, 1, 1, 5000, 5000}, 0, 5000},
 	} {
 		step, now := stepHandledAt(t, c.seen, c.signed)
 		at := func(milliseconds int64) (t time.Time) {
@@ -70,15 +72,34 @@ func TestAnExhibitDatesNoCertificateBeforeItsMajoritySigned(t *testing.T) {
 	}
 }
 
-// Each has the bytes of a healthy majority, beside two witnesses that are paused or down.
+// Each witness is prompt, paused or slow to sync, up to two have a clock that is wrong by just as much, and some are not heard.
 func TestADelayThatEqualsAClocksErrorMisdatesNoExhibit(t *testing.T) {
-	const bug, symptom = "equal-delay-misdates-an-exhibit", "a step has one exact time, which is 5 s wrong"
-	// Three are paused for 5 s, and the clock of one of those is 5 s slow.
-	early, now := stepHandledAt(t, []int64{0, 0, 0, 5000, 5000}, []int64{1, 1, 1, 5001, 5001})
-	knownbug.Shows(t, bug, early.Certified.Equal(now.Add(time.Millisecond)), symptom)
-	// Two clocks are 5 s fast, one witness is paused as long, and nobody has heard the two prompt ones.
-	late, now := stepHandledAt(t, []int64{5000, 5000, 5000}, []int64{5001, 5001, 5001})
-	knownbug.Shows(t, bug, late.Seen.Equal(now.Add(5*time.Second)), symptom)
+	const witnesses, quorum, far = 5, 3, int64(5 * time.Second)
+	shard := &cluster.Generate(1, witnesses, 1, 1).File.Shards[0]
+	now, random := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano(), rand.New(rand.NewPCG(1, 1))
+	for range 100_000 {
+		var said []wire.Handled
+		var seen, signed []int64 // in truth
+		for range witnesses {
+			saw := now + far*random.Int64N(2)
+			seen, signed = append(seen, saw), append(signed, saw+ms+far*random.Int64N(2))
+			said = append(said, wire.Handled{Seen: saw, Signed: signed[len(signed)-1]})
+		}
+		for _, n := range random.Perm(witnesses)[:witnesses-quorum] {
+			off := far * (random.Int64N(3) - 1)
+			said[n].Seen, said[n].Signed = said[n].Seen+off, said[n].Signed+off
+		}
+		heard := quorum + random.IntN(witnesses-quorum+1)
+		when, _ := exhibit.WhenHandled(said[:heard], shard)
+		majority := func(times []int64) time.Time { return time.Unix(0, slices.Sorted(slices.Values(times))[quorum-1]) }
+		// The signers are among those that are heard. The others may have been sooner.
+		if cmp.Or(when.Certified, when.NoEarlierThan).Sub(majority(signed[:heard])) > wire.ClocksAgree ||
+			majority(signed).Sub(cmp.Or(when.Certified, when.NoLaterThan, majority(signed))) > wire.ClocksAgree ||
+			cmp.Or(when.Seen, when.SeenNoEarlierThan).Sub(majority(seen[:heard])) > wire.ClocksAgree ||
+			time.Unix(0, slices.Min(seen)).After(cmp.Or(when.Seen, when.SeenNoLaterThan)) {
+			t.Fatalf("witnesses saw it at %v and signed at %v, and those that are heard say %v: %+v", seen, signed, said[:heard], when)
+		}
+	}
 }
 
 func TestAnExhibitHasTheRestOfALongStretchOnlyOnce(t *testing.T) {
