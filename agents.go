@@ -10,7 +10,6 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/core/session"
-	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/host/through"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/stream"
@@ -88,16 +87,7 @@ func (g *Grant) takeThrough(ctx context.Context) error {
 			how.Flags |= stream.Repeatable
 		}
 	}
-	if g.request.RunBy == 0 {
-		return g.askAgent(ctx, how, nil)
-	}
-	inTime, cancel := context.WithTimeout(ctx, g.request.RunBy-shell.Now())
-	defer cancel()
-	err := g.askAgent(inTime, how, nil)
-	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
-		return session.ErrLate
-	}
-	return err
+	return g.askAgent(ctx, how, nil)
 }
 
 func (g *Grant) locks() []stream.Lock {
@@ -171,7 +161,7 @@ func (g *Grant) askAgent(ctx context.Context, how stream.Call, plan *wire.Plan) 
 			op.Terms, how.IDs = append(op.Terms, id.Terms), append(how.IDs, stream.ID{Name: string(wire.UserName(id.Name)), Issued: id.Issued})
 		}
 	}
-	r, answer, err := c.agents.Do(ctx, how, op, (*watcher)(g).Lost)
+	r, answer, err := c.agents.Do(ctx, how, op, request.RunBy, (*watcher)(g).Lost)
 	if err != nil {
 		return withCause(ctx, err)
 	} else if request.Watcher = (&relayed{(*watcher)(g), r}); answer != wire.Done {

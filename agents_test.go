@@ -15,6 +15,7 @@ import (
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core/listing"
+	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/lab/falseagent"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -338,5 +339,45 @@ func TestACallOffWhoseSessionExpiresGetsItsAgentNoBlame(t *testing.T) {
 	w.Close()
 	if files, _ := os.ReadDir(reports); len(files) > 0 || err != nil && !errors.Is(err, lockledger.ErrUnknownOutcome) {
 		t.Errorf("it gives %v, and has saved %d reports", err, len(files))
+	}
+}
+
+func TestATryThatMovesIsNotToldBusyByItself(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Agents: new(1)})
+	agent := b.falseAgent(b.cluster.Profile())
+	w := b.through([]string{agent.Address()}, lockledger.WithLease(time.Minute))
+	agent.Tell(falseagent.Fault(func(stream.Kind) {}, sync.OnceFunc(agent.HangUp), stream.Acquire))
+	if _, err := w.TryAcquire(b.ctx, lockledger.Exclusive("free")); !errors.Is(err, lockledger.ErrUnavailable) || errors.Is(err, lockledger.ErrBusy) {
+		t.Errorf("a try of a free record gives %v", err)
+	}
+	b.hold(lockledger.Exclusive("held"))
+	if _, err := w.TryAcquire(b.ctx, lockledger.Exclusive("held")); !errors.Is(err, lockledger.ErrBusy) {
+		t.Errorf("a try of a held record gives %v", err)
+	}
+}
+
+func TestAnApplyKeepsItsLimitBehindAnAgent(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Agents: new(1)})
+	agent := b.falseAgent(b.cluster.Profile())
+	w, pay := b.through([]string{agent.Address()}), lockledger.Add("payee", 1)
+	b.check(errOf(w.Apply(b.ctx, pay)))
+
+	// The agent hangs with the Apply in its socket, and reads the worker's Cancel only after its answer.
+	woken, answered := make(chan struct{}), make(chan struct{})
+	wait := map[stream.Kind]chan struct{}{stream.Apply: woken, stream.Cancel: answered}
+	agent.Tell(falseagent.Fault(func(k stream.Kind) { <-wait[k] }, func() { close(answered) }, stream.Apply, stream.Cancel))
+	err := w.ApplyWithin(b.ctx, 2*time.Second, pay)
+	if !errors.Is(err, lockledger.ErrUnknownOutcome) || errors.Is(err, context.Canceled) {
+		t.Errorf("one that was sent gives %v", err)
+	}
+	close(woken)
+	<-answered
+	b.has("payee", "1")
+
+	agent.Close()
+	for !errors.Is(w.ApplyWithin(b.ctx, 100*time.Millisecond, pay), session.ErrLate) { // the first may find the stream open
+		b.check(b.ctx.Err())
 	}
 }

@@ -36,9 +36,8 @@ An `Apply` in one shard may also run as an acquire and a commit. My first versio
 - A `Close` under a waiting `Apply` gives `ErrUnknownOutcome` where a direct client gives `ErrClosed`, since a withdrawal is in no part. The test expects that behind agents.
 - A reader's `Apply` came back as unknown, since the agent's refusal has no proof. The worker now checks its own role first.
 - An `Apply` with several ids waited without limit while it asked about the others.
+- [A `TryAcquire` that moved](bugs/moved-try-is-busy-with-itself.md) was told busy by its own first attempt, and [an `Apply`'s limit](bugs/apply-outlasts-its-limit-at-an-agent.md) began only in the agent.
 
 ## Still open
 
-- A `TryAcquire` that is under way when its agent stops moves on, and can be told busy by its own first attempt. An independent test saw that once.
-- An `Apply` has no limit of 54 s behind an agent, whose calls have always waited for as long as their callers do. That was found by reading. Neither of these two has a test yet.
 - [The slice](figures-0.6.0.md#the-slice) misses both of its targets.

@@ -207,11 +207,19 @@ public final class Agent implements AutoCloseable {
       throw Judge.errorOf(refusal);
     }
     Function<Bytes, Bytes> body = options.andThen(bits -> Bytes.join(bits, Wire.records(kind, records)));
+    boolean sentBefore = false;
     for (int movesLeft = network.addresses.size(); ; movesLeft--) {
+      Stream stream = null;
       try {
-        return tryAt(network.stream(deadline), kind, form, body, deadline);
+        stream = network.stream(deadline);
+        return tryAt(stream, kind, form, body, deadline);
       } catch (AgentException e) {
+        if (sentBefore && e.reason().equals("busy")) {
+          throw AgentException.maybeOwnLocks();
+        }
+        sentBefore |= stream != null && !e.reason().matches("full|frozen");
         if (!e.movable || movesLeft == 0) {
+          e.holdsNothing = !sentBefore;
           throw e;
         }
       }

@@ -28,6 +28,8 @@ public final class AgentException extends Exception {
   private final String reason;
   /** Another agent may serve the call, and that can repeat no write. */
   boolean movable;
+  /** The call has certainly left no grant. An agent keeps a grant that was cut off for a while. */
+  boolean holdsNothing;
   /** The grant whose saving has failed, if that is where it comes from. */
   transient Grant grant;
 
@@ -46,6 +48,11 @@ public final class AgentException extends Exception {
     var error = new AgentException(mayHaveWritten ? Code.UNKNOWN : Code.UNAVAILABLE, why);
     error.movable = !mayHaveWritten;
     return error;
+  }
+
+  /** Returns what a job is told in place of "busy", if an earlier try of its own may be the cause. */
+  static AgentException maybeOwnLocks() {
+    return new AgentException(Code.UNAVAILABLE, "a try has been cut off, and may still hold the records");
   }
 
   public Code code() {

@@ -19,6 +19,7 @@ final class Attempts {
   private long longest = FIRST_PAUSE_MS;
   /** The outcome of a write that may have been saved. */
   private AgentException doubt;
+  private boolean mayHold;
 
   Attempts(boolean hasId, long deadline, Duration retryFor) {
     this.hasId = hasId;
@@ -35,6 +36,10 @@ final class Attempts {
     if (error.settlesJob()) {
       throw error;
     }
+    if (mayHold && error.reason().equals("busy")) {
+      throw doubt == null ? AgentException.maybeOwnLocks() : doubt;
+    }
+    mayHold |= !error.holdsNothing;
     doubt = error.code() == Code.UNKNOWN ? error : doubt;
     AgentException outcome = doubt == null ? error : doubt; // any other would say that nothing was written
     lastRetry = lastRetry == null ? Agent.deadlineAfter(retryFor) : lastRetry;

@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from .clock import Deadline
-from .errors import AgentError, is_interruption
+from .errors import AgentError, is_interruption, maybe_own_locks
 
 T = TypeVar("T")
 
@@ -30,12 +30,16 @@ class Attempts:
         """Returns the result of the first attempt that succeeds."""
         longest = _FIRST_PAUSE
         retrying: Deadline | None = None  # it counts from the first failure
+        may_hold = False
         while True:
             try:
                 return await attempt()
             except AgentError as error:
                 if self.in_job or is_interruption(error) or error.code == "already_exists" or error.reason in _SETTLED:
                     raise
+                if may_hold and error.reason == "busy":
+                    raise self.doubt or maybe_own_locks() from None
+                may_hold = may_hold or error._may_hold
                 self.doubt = error if error.code == "unknown" else self.doubt
                 again = self._has_id if error.code == "unknown" else error.code in _PASSING
                 retrying = retrying or Deadline(self._retry_for)

@@ -14,6 +14,7 @@ class AgentError(Exception):
         self.code, self.message, self.reason = code, message, reason
         self._from_handler = False
         self._from_grant: object = None
+        self._may_hold = True  # the call may have left a grant, which its agent keeps for a while
 
     @property
     def called_off(self) -> bool:
@@ -28,6 +29,11 @@ def note_interruption(error: BaseException) -> None:
     """Notes that a signal handler raised error into a call, so that it is never taken for that call's outcome."""
     if isinstance(error, AgentError):
         error._from_handler = True
+
+
+def maybe_own_locks() -> AgentError:
+    """Returns what a job is told in place of "busy", if an earlier try of its own may be the cause."""
+    return AgentError("unavailable", "a try has been cut off, and may still hold the records")
 
 
 def is_interruption(error: AgentError) -> bool:

@@ -9,7 +9,7 @@ from typing import Any
 
 from . import wire
 from .clock import limit_of, now
-from .errors import AgentError
+from .errors import AgentError, maybe_own_locks
 from .route import Route
 from .stream import Call, Elsewhere, Hold, Stream
 from .wire import Request
@@ -58,6 +58,7 @@ async def make_call(route: Route, request: Request, timeout: float | None) -> An
             raise AgentError("not_found", "the grant has ended")
         if request.method == "Watch":
             return await _watch(hold, timeout)
+    sent_before = False
     for moves_left in range(len(route.addresses), -1, -1):
         exchange = route.exchange(request, hold)
         stream = hold.stream if hold else link.stream()
@@ -68,8 +69,15 @@ async def make_call(route: Route, request: Request, timeout: float | None) -> An
             kind, body = await call.answer
             return _with_grant(call, await exchange.outcome(stream, call, kind, body), body, began)
         except Elsewhere as elsewhere:
+            sent_before = elsewhere.error._may_hold = sent_before or bool(call.sent)
             if not moves_left:
                 raise elsewhere.error from None
+        except AgentError as error:
+            stream.abandon(call)
+            if sent_before and error.reason == "busy":
+                raise maybe_own_locks() from None
+            error._may_hold = sent_before or error.reason not in ("full", "frozen")
+            raise
         except BaseException:
             stream.abandon(call)
             raise

@@ -87,6 +87,16 @@ class StreamTest(AgentTest):
         dead.set()
         self.assertEqual(Agent(relay.path).apply([{"name": "unseen", "add": 1}], retry_for=0), {"unseen": "1"})
 
+    def test_a_try_is_not_told_busy_by_itself(self) -> None:
+        def losing(count: int) -> Agent:
+            relay = self.relay(on_answer=lambda k, body: CUT if k == wire.ACQUIRE and relay.streams <= count else body)
+            return Agent(relay.path)
+
+        with self.assert_fails("unavailable"):
+            losing(1).acquire({"exclusive": ["tried"], "no_wait": True, "hold_ms": 60_000})
+        with self.assert_fails("unavailable"):
+            losing(2).update({"exclusive": ["tried again"], "no_wait": True, "hold_ms": 60_000}, lambda _: None)
+
     def test_a_holder_commits_to_an_agent_that_is_stopping(self) -> None:
         with agent.acquire({"exclusive": ["finishing"]}) as grant:
             self.server.process.send_signal(signal.SIGTERM)

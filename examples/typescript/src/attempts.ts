@@ -2,7 +2,7 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 import { now } from "./clock.js";
-import { AgentError } from "./errors.js";
+import { AgentError, holdsNothing, maybeOwnLocks } from "./errors.js";
 
 /** After these codes, a job has written nothing and may succeed if it is run again. */
 const passing = ["aborted", "unavailable", "not_found"];
@@ -27,6 +27,7 @@ export class Attempts {
   /** Returns the result of the first attempt that succeeds. */
   async run<T>(attempt: () => Promise<T>): Promise<T> {
     let firstFailure: number | undefined;
+    let mayHold = false;
     for (let longest = firstPauseMs; ; longest = Math.min(2 * longest, longestPauseMs)) {
       try {
         return await attempt();
@@ -37,6 +38,10 @@ export class Attempts {
         if (error.code === "already_exists" || settled.includes(error.reason)) {
           throw error;
         }
+        if (mayHold && error.reason === "busy") {
+          throw this.doubt ?? maybeOwnLocks();
+        }
+        mayHold ||= !holdsNothing.has(error);
         this.doubt = error.code === "unknown" ? error : this.doubt;
         const again = error.code === "unknown" ? this.hasID : passing.includes(error.code);
         firstFailure ??= now();

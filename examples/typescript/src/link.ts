@@ -2,7 +2,7 @@
 
 import type { Socket } from "node:net";
 import { recently } from "./clock.js";
-import { AgentError } from "./errors.js";
+import { AgentError, holdsNothing, maybeOwnLocks } from "./errors.js";
 import type { Route } from "./route.js";
 import { type Call, Elsewhere, type Hold, Stream } from "./stream.js";
 import { kinds, type Request } from "./wire.js";
@@ -60,7 +60,7 @@ export class Link {
     if (hold && request.method === "Watch") {
       return watch(hold, signal);
     }
-    for (let movesLeft = this.#route.dials.length; ; movesLeft--) {
+    for (let movesLeft = this.#route.dials.length, sentBefore = false; ; movesLeft--) {
       if (signal?.aborted) {
         throw gaveUp(signal);
       }
@@ -75,9 +75,17 @@ export class Link {
       } catch (error) {
         if (!(error instanceof Elsewhere)) {
           stream.discard(request.kind === kinds.Acquire ? call.hold : undefined);
-          throw error;
+          const reason = error instanceof AgentError && error.reason;
+          if (!sentBefore && (reason === "full" || reason === "frozen")) {
+            holdsNothing.add(error as AgentError);
+          }
+          throw sentBefore && reason === "busy" ? maybeOwnLocks() : error;
         }
+        sentBefore ||= call.sent > 0;
         if (movesLeft === 0) {
+          if (!sentBefore) {
+            holdsNothing.add(error.error);
+          }
           throw error.error;
         }
       } finally {

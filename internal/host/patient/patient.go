@@ -4,8 +4,10 @@ package patient
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // Call is what the tries of one call share. It ends only with its context: not after an outage of 30 seconds, nor at an Apply's limit.
@@ -41,6 +43,23 @@ func (call *Call) Insist(ctx context.Context, try func(context.Context) error) e
 
 // In returns the context for a try of the call.
 func (call *Call) In(ctx context.Context) context.Context { return context.WithValue(ctx, key{}, call) }
+
+type runByKey struct{}
+
+// WithRunBy is for an Apply whose limit began in the agent's caller, and ends at that time by shell.Now.
+func WithRunBy(ctx context.Context, runBy time.Duration) context.Context {
+	return context.WithValue(ctx, runByKey{}, runBy)
+}
+
+// RunBy returns the limit of an Apply that begins now, or zero if it has none.
+func RunBy(ctx context.Context, now time.Duration) time.Duration {
+	if Of(ctx) != nil {
+		return 0
+	} else if runBy, given := ctx.Value(runByKey{}).(time.Duration); given {
+		return min(runBy, now+wire.JobWindow)
+	}
+	return now + wire.JobWindow
+}
 
 // Passing reports whether a try has done nothing, and another may succeed.
 func Passing(err error) bool {

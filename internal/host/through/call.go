@@ -98,7 +98,7 @@ func (k *call) Answered(a *stream.Answer, err error) {
 	k.conn.waiting.Add(-1)
 	if k.err = err; err == nil {
 		k.conn.quiet.Store(0)
-		k.answer = stream.Answer{Failure: a.Failure, ValidMs: a.ValidMs, Proof: slices.Clone(a.Proof)}
+		k.answer = stream.Answer{Failure: a.Failure, ValidMs: a.ValidMs, NowUs: a.NowUs, Proof: slices.Clone(a.Proof)}
 	} else {
 		k.conn.leave()
 	}

@@ -42,6 +42,7 @@ type conn struct {
 	served  sync.Once
 	waiting atomic.Int32 // calls that have no answer yet
 	quiet   atomic.Int32 // looks since the last answer
+	stamp   atomic.Pointer[stamp]
 
 	mu      sync.Mutex
 	calls   map[*call]bool // under way, or holding a grant

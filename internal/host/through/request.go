@@ -24,7 +24,8 @@ import (
 type Request struct {
 	verify.Call
 
-	until  atomic.Int64 // see Until
+	until  atomic.Int64  // see Until
+	runBy  time.Duration // as in session.Request
 	agents *Agents
 	call   *call
 }
@@ -37,18 +38,40 @@ var errLie = errors.New("has given a false answer")
 
 // Do makes a call, of which op is the log's form, and returns Done or a refusal that has been proved. One that writes is
 // sent only once. Any other moves on to the next agent if its own fails or lies. Lost may be called at any time for an Acquire.
-func (a *Agents) Do(ctx context.Context, how stream.Call, op wire.Op, lost func()) (*Request, wire.Answer, error) {
-	for lies, moves := 0, 0; ; moves++ {
+// The call is given up at runBy, unless that is zero.
+func (a *Agents) Do(ctx context.Context, how stream.Call, op wire.Op, runBy time.Duration, lost func()) (*Request, wire.Answer, error) {
+	if runBy == 0 {
+		return a.do(ctx, how, op, 0, lost)
+	}
+	inTime, cancel := context.WithCancel(ctx) // a deadline would change how long the call waits in an outage
+	defer cancel()
+	defer time.AfterFunc(runBy-shell.Now(), cancel).Stop()
+	r, answer, err := a.do(inTime, how, op, runBy, lost)
+	if err == nil || inTime.Err() == nil || ctx.Err() != nil {
+		return r, answer, err
+	} else if errors.Is(err, session.ErrUnknownOutcome) {
+		return nil, 0, session.Unknown(errors.New("the Apply has reached its limit, and its agent cannot prove that it has not run"))
+	}
+	return nil, 0, session.ErrLate
+}
+
+// errMaybeOwn is for a try that has moved. An agent that has failed keeps what it had granted for a while.
+var errMaybeOwn = fmt.Errorf("%w: the call has moved to another agent, and its first attempt may still hold the records", session.ErrUnavailable)
+
+func (a *Agents) do(ctx context.Context, how stream.Call, op wire.Op, runBy time.Duration, lost func()) (*Request, wire.Answer, error) {
+	for lies, moves, sentBefore := 0, 0, false; ; moves++ {
 		c, err := a.conn(ctx)
 		if err != nil {
 			return nil, 0, err
 		}
-		r := &Request{Call: verify.Call{Op: op}, agents: a, call: &call{Call: how, conn: c}}
+		r := &Request{Call: verify.Call{Op: op}, runBy: runBy, agents: a, call: &call{Call: how, conn: c}}
 		answer, err := r.try(ctx, c, lost)
 		if errors.Is(err, errLie) {
 			lies++
 		}
 		switch {
+		case err == nil && sentBefore && errors.Is(session.Refusal(op.Verb, answer, nil), session.ErrBusy):
+			return nil, 0, errMaybeOwn
 		case err == nil:
 			return r, answer, nil
 		case r.call.sent && r.call.writes():
@@ -62,6 +85,7 @@ func (a *Agents) Do(ctx context.Context, how stream.Call, op wire.Op, lost func(
 		case !errors.Is(err, errMoved) && !errors.Is(err, agentlink.ErrStopping) && !closed(c.left):
 			return nil, 0, err
 		}
+		sentBefore = sentBefore || r.call.sent
 		c.leave()
 	}
 }
@@ -69,6 +93,11 @@ func (a *Agents) Do(ctx context.Context, how stream.Call, op wire.Op, lost func(
 // try makes the call at one agent, under a new nonce. It keeps a grant only if it returns Done.
 func (r *Request) try(ctx context.Context, c *conn, lost func()) (answer wire.Answer, err error) {
 	k, a := r.call, r.agents
+	if k.Kind == stream.Apply && r.runBy != 0 {
+		if k.RunByUs, err = c.timeOfDay(ctx, r.runBy); err != nil {
+			return 0, err
+		}
+	}
 	rand.Read(r.Nonce[:])
 	k.Nonce, k.TimeoutMs = r.Nonce, timeoutOf(ctx)
 	then, sent := a.Member.Trusted(), shell.Now()

@@ -66,13 +66,20 @@ func (a *Agent) Told() int { return int(a.told.Load()) }
 // Close ends every stream at once, as if it had been killed.
 func (a *Agent) Close() {
 	a.listener.Close()
+	a.endStreams(nil)
+	a.serving.Wait()
+}
+
+// HangUp is like Close, but takes new streams.
+func (a *Agent) HangUp() { a.endStreams(map[net.Conn]bool{}) }
+
+func (a *Agent) endStreams(next map[net.Conn]bool) {
 	a.mu.Lock()
+	defer a.mu.Unlock()
 	for conn := range a.conns {
 		conn.Close()
 	}
-	a.conns = nil
-	a.mu.Unlock()
-	a.serving.Wait()
+	a.conns = next
 }
 
 func (a *Agent) keep(conns ...net.Conn) bool {

@@ -31,6 +31,15 @@ func (l *Lie) Only(kinds ...stream.Kind) *Lie {
 	return &only
 }
 
+// Fault is no lie. Calls of these kinds wait for one function on their way to the honest agent, and their answers for the other.
+func Fault(asked func(stream.Kind), answered func(), kinds ...stream.Kind) *Lie {
+	return &Lie{
+		About: kinds,
+		ask:   func(call *stream.Call) { asked(call.Kind) },
+		say:   func(*Agent, *stream.Call, *stream.Answer) { answered() },
+	}
+}
+
 // SpentID is the id that one lie asks about in place of its worker's. Spend it first, by an Apply.
 const SpentID = "falseagent/spent"
 

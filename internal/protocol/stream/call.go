@@ -3,6 +3,7 @@ package stream
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
@@ -59,16 +60,17 @@ const (
 	ProofFile
 	withMemo
 	OneTry
+	withRunBy
 	knownOptions = 1<<iota - 1
 )
 
 var optionsFor = [len(callNames)]Option{
-	Acquire:    knownOptions,
+	Acquire:    knownOptions &^ withRunBy,
 	Commit:     withNonce | ProofFile,
 	MarkDone:   withNonce,
 	MarkFailed: withNonce,
 	Get:        withNonce | withLabel | ProofFile | OneTry,
-	Apply:      withNonce | withIDs | withLabel | ProofFile | withMemo | OneTry,
+	Apply:      withNonce | withIDs | withLabel | ProofFile | withMemo | OneTry | withRunBy,
 	CallOff:    withNonce | withIDs | OneTry,
 }
 
@@ -79,6 +81,7 @@ type Options struct {
 	HoldMs    uint32
 	LeaseMs   uint32
 	MaxAgeMs  uint64
+	RunByUs   uint64 // by the clock that Stamp reads
 	Nonce     [16]byte
 	Memo      wire.Memo
 	IDs       []ID
@@ -101,7 +104,7 @@ func optionIf(o Option, set bool) Option {
 func (o *Options) given() Option {
 	return optionIf(withTimeout, o.TimeoutMs != 0) | optionIf(withNonce, o.HasNonce()) | optionIf(withIDs, len(o.IDs) > 0) |
 		optionIf(withHold, o.HoldMs != 0) | optionIf(withLease, o.LeaseMs != 0) | optionIf(withMaxAge, o.MaxAgeMs != 0) |
-		optionIf(withLabel, o.Label != "") | optionIf(withMemo, o.Memo != wire.Memo{})
+		optionIf(withLabel, o.Label != "") | optionIf(withMemo, o.Memo != wire.Memo{}) | optionIf(withRunBy, o.RunByUs != 0)
 }
 
 // code stops after the bits if it does not know them all.
@@ -140,6 +143,9 @@ func (o *Options) code(c *codec.Coder) (known bool) {
 	}
 	if bits&withMemo != 0 {
 		c.Fixed(o.Memo[:])
+	}
+	if bits&withRunBy != 0 {
+		codec.U64(c, &o.RunByUs)
 	}
 	return true
 }
@@ -280,6 +286,8 @@ func (call *Call) CheckOptions() error {
 		return errors.New("an empty list of ids")
 	case call.Has(withMemo) && !call.Has(withNonce):
 		return errors.New("a memo goes with a nonce")
+	case call.Has(withRunBy) && (!call.Has(OneTry) || call.RunByUs == 0 || call.RunByUs > math.MaxInt64):
+		return errors.New("runByUs is a time of day, and goes with oneTry")
 	case call.Has(withNonce) && call.Has(ProofFile):
 		return errors.New("a call with a nonce gets its own kind of proof, and no file")
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/lockledger/lockledger/internal/host/echoed"
 	"github.com/lockledger/lockledger/internal/host/foreseen"
 	"github.com/lockledger/lockledger/internal/host/patient"
+	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/host/started"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/stream"
@@ -24,6 +25,7 @@ import (
 type request struct {
 	hold
 	needs     shardSet
+	runBy     time.Duration // by shell.Now, or zero
 	filesUsed float64
 	size      int // of its message
 	kept      int // bytes of its grant that count for its link
@@ -84,6 +86,12 @@ func (c *call) check() error {
 	case stream.Apply:
 		if len(c.Changes) == 0 {
 			return fmt.Errorf("%w: there are no changes", lockledger.ErrInvalid)
+		} else if c.RunByUs != 0 {
+			now := shell.Now() // first, so that a pause in between leaves less time
+			left := min(time.Until(time.UnixMicro(int64(c.RunByUs))), wire.JobWindow)
+			if c.runBy = now + left; left <= 0 {
+				return session.ErrLate
+			}
 		}
 	case stream.CallOff:
 		if len(c.IDs) != 1 {
@@ -123,7 +131,11 @@ func (c *call) borrow(ctx context.Context) (err error) {
 	return err
 }
 
-func (c *call) withTrail(ctx context.Context) context.Context {
+// withTerms adds what the client has no argument for.
+func (c *call) withTerms(ctx context.Context) context.Context {
+	if c.runBy != 0 {
+		ctx = patient.WithRunBy(ctx, c.runBy)
+	}
 	if c.trail == nil {
 		return ctx
 	}
@@ -131,7 +143,7 @@ func (c *call) withTrail(ctx context.Context) context.Context {
 }
 
 func (c *call) start() (s started.Call, err error) {
-	ctx := c.withTrail((*briefContext)(c))
+	ctx := c.withTerms((*briefContext)(c))
 	switch c.Kind {
 	case stream.Acquire:
 		verb := wire.Acquire
@@ -156,7 +168,7 @@ func (c *call) runRequest(ctx context.Context) (err error) {
 	if c.Kind == stream.Apply || c.Kind == stream.CallOff {
 		grace = defaultHold
 	}
-	ctx, cancel := c.table.agent.room.untilStopping(c.withTrail(ctx), grace)
+	ctx, cancel := c.table.agent.room.untilStopping(c.withTerms(ctx), grace)
 	defer cancel()
 	if c.Has(stream.Repeatable) {
 		ctx = foreseen.Repeatable(ctx)

@@ -207,6 +207,14 @@ final class AgentTest {
     expect("paid", "2", valueOf("moved"));
   }
 
+  void testATryIsNotToldBusyByItself() throws Exception {
+    String cutting = liar((asked, m) -> asked == Wire.ACQUIRE && m.at(0) == Wire.DONE ? null : m);
+    Locks tried = Locks.exclusive("tried").noWait().hold(Duration.ofMinutes(1));
+    expectFailure(UNAVAILABLE, "", () -> through(profile, cutting, honest).acquire(tried));
+    Locks again = Locks.exclusive("tried again").noWait().hold(Duration.ofMinutes(1));
+    expectFailure(UNAVAILABLE, "", () -> through(profile, cutting, honest).update(again, grant -> null));
+  }
+
   void testAWorkerLeavesAnAgentThatDiesOrHangs() throws Exception {
     for (String signal : List.of("KILL", "STOP")) {
       Rig.Server first = rig.serve("owner");

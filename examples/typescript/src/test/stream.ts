@@ -107,6 +107,19 @@ test("a write is not sent into a stream that has died unseen", limit, async (t) 
   assert.equal((await new Agent(path).apply([{ name: "unseen", add: 1n }], undefined, 0)).get("unseen"), "1");
 });
 
+test("a try is not told busy by itself", limit, async (t) => {
+  async function losing(answers: number): Promise<Agent> {
+    const { path } = await relay(t, unchanged, (kind, body) =>
+      kind === kinds.Acquire && answers-- > 0 ? "cut" : body,
+    );
+    return new Agent(path);
+  }
+  const tried = (name: string) => ({ exclusive: [name], noWait: true, holdMs: 60_000 });
+  await assert.rejects((await losing(1)).acquire(tried("tried")), { code: "unavailable" });
+  const update = (await losing(2)).update(tried("tried again"), () => {});
+  await assert.rejects(update, { code: "unavailable" });
+});
+
 test("a grant is lost as soon as its stream ends", limit, async (t) => {
   const { path, streams } = await relay(t);
   const grant = await new Agent(path).acquire({ exclusive: ["cut off"] });

@@ -156,9 +156,14 @@ test("a long line of calls does not keep the event loop from its renewals", limi
   const holder = await agent.acquire({ exclusive: ["lined"] });
   const before = process.cpuUsage();
   const reads = Promise.allSettled(Array.from({ length: 50_000 }, () => agent.get(["lined"])));
+  holder.set("lined", "after");
   await holder.commit();
-  await reads;
+  const outcomes = await reads;
   assert.ok(process.cpuUsage(before).user < 5e6);
+  // Each sees the commit. Those beyond the agent's 25,000 calls may be refused.
+  const seen = outcomes.map((read) => (read.status === "fulfilled" ? read.value[0] : read.reason.reason));
+  const isRight = (answer: unknown, n: number) => answer === "after" || (answer === "full" && n >= 24_000);
+  assert.deepEqual(new Set(seen.filter((answer, n) => !isRight(answer, n))), new Set());
 });
 
 test("a holder can read a record that its waiting reads name", limit, async () => {
