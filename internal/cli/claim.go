@@ -6,12 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/durable"
 	"github.com/lockledger/lockledger/internal/host/ask"
-	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/claim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/service"
@@ -125,9 +123,7 @@ func (c *claimCommand) load(ctx context.Context) (file *cluster.File, signer *cl
 			return signer.File, signer, nil
 		}
 	}
-	if file, err = profiles.Load(cmp.Or(c.Cluster, filepath.Join(c.Archive, cluster.FileName))); c.Cluster == "" && errors.Is(err, os.ErrNotExist) {
-		err = fmt.Errorf("%s is not an archive; `lockledger archive` makes one", c.Archive)
-	}
+	file, err = archiveFile(c.Archive, c.Cluster)
 	return file, signer, err
 }
 

@@ -16,6 +16,11 @@ import (
 // CutFlags is embedded by the commands that take a cut of all shards.
 type CutFlags struct {
 	ProfileFlag
+	SalvageFlag
+}
+
+// SalvageFlag is part of CutFlags.
+type SalvageFlag struct {
 	Salvage bool `help:"If most witnesses are down, take what the remaining witnesses have. The last acknowledged writes may be missing."`
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -14,9 +15,9 @@ import (
 	"github.com/lockledger/lockledger/internal/base/durable"
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/host/changes"
-	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/dataset"
+	"github.com/lockledger/lockledger/internal/tools/follow"
 )
 
 func init() {
@@ -26,14 +27,18 @@ func init() {
 		detail: "It takes no lock, and settlement goes on. The export has every write that was acknowledged before it began, " +
 			"and no half transfer. Records are sorted by name, and `lockledger import` reads back the same bytes. " +
 			"On standard error it prints the cursor from which `lockledger changes` goes on.\n\n" +
-			"A key with prefixes gets the records that it may read. It takes a brief shared lock on each, and the result rests on a witness's word.",
-		example: "lockledger export --profile cluster/reader balances.csv\nlockledger export --prefix acct/ --format jsonl | jq .value",
+			"A key with prefixes gets the records that it may read. It takes a brief shared lock on each, and the result rests on a witness's word.\n\n" +
+			"With --archive it gives the records as they were at a past time or cut, and needs neither the cluster nor a profile.",
+		example: "lockledger export --profile cluster/reader balances.csv\nlockledger export --prefix acct/ --format jsonl | jq .value\n" +
+			"lockledger export --archive cluster/archive --at 2027-01-06T00:00:00Z end-of-day.csv",
 	})
 }
 
 type exportCommand struct {
-	File string `arg:"" default:"-" help:"The file to make, which appears only once it is whole. The default is standard output."`
-	CutFlags
+	File    string `arg:"" default:"-" help:"The file to make, which appears only once it is whole. The default is standard output."`
+	Profile string `env:"LOCKLEDGER_PROFILE" placeholder:"DIR" help:"Directory with the cluster file, a key and its certificate."`
+	SalvageFlag
+	PastFlags
 	Format dataset.Format `enum:",csv,jsonl" default:"" placeholder:"csv|jsonl" help:"By default the file's name decides, and otherwise it is CSV. A name that ends in .tsv gets tabs."`
 	JSON   bool           `name:"json" help:"The same as --format jsonl."`
 	Prefix verbatim       `placeholder:"TEXT" help:"Only records whose names start like this."`
@@ -44,16 +49,18 @@ func (c *exportCommand) Validate() error {
 	if slices.Contains([]string{".xlsx", ".xls", ".ods"}, strings.ToLower(filepath.Ext(c.File))) {
 		return fmt.Errorf("%s would not be a workbook; give a name that ends in .csv, which spreadsheets open", c.File)
 	}
-	return nil
+	switch {
+	case c.Archive == "" && c.Profile == "":
+		return errors.New("give --profile, or --archive and --at")
+	case c.Archive != "" && c.Salvage:
+		return errors.New("--salvage is for a running cluster, and not for --archive")
+	}
+	return c.check()
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {
-	member, err := c.current(ctx)
-	if err != nil {
-		return err
-	}
 	if c.File == "-" {
-		return c.write(ctx, member, stdout, func() error { return nil })
+		return c.write(ctx, stdout, func() error { return nil })
 	}
 	if err := refuseExisting(c.File); err != nil {
 		return err
@@ -64,17 +71,28 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	}
 	defer out.Abort()
 	out.Exclusive = true
-	return c.write(ctx, member, out, out.Commit)
+	return c.write(ctx, out, out.Commit)
 }
 
 // read also returns the end of the sentence that says what it has exported, and the cursor's line.
-func (c *exportCommand) read(ctx context.Context, member *cluster.Member) (records []ledger.Kept, report string, _ error) {
+func (c *exportCommand) read(ctx context.Context) (records []ledger.Kept, report string, _ error) {
+	if c.Archive != "" {
+		return c.recordsOf(c.reach(ctx))
+	}
+	live := CutFlags{ProfileFlag{c.Profile}, c.SalvageFlag}
+	member, err := live.current(ctx)
+	if err != nil {
+		return nil, "", err
+	}
 	if !member.Rights().ReadsAll() && !c.Salvage {
 		records, cursor, err := c.readConfined(ctx, member)
 		return records, fmt.Sprintf("of those that this key may read, on a witness's word.\nCursor: %v\n", cursor), err
 	}
 	changes.Witnesses{Member: member}.Announce(ctx) // first, so that they keep all changes after the cut
-	cut, err := c.cut(ctx, member)
+	return c.recordsOf(live.cut(ctx, member))
+}
+
+func (c *exportCommand) recordsOf(cut *follow.Cut, err error) (records []ledger.Kept, report string, _ error) {
 	if err != nil {
 		return nil, "", err
 	}
@@ -90,8 +108,8 @@ func (c *exportCommand) read(ctx context.Context, member *cluster.Member) (recor
 	return records, report, nil
 }
 
-func (c *exportCommand) write(ctx context.Context, member *cluster.Member, out io.Writer, finish func() error) error {
-	records, report, err := c.read(ctx, member)
+func (c *exportCommand) write(ctx context.Context, out io.Writer, finish func() error) error {
+	records, report, err := c.read(ctx)
 	if err != nil {
 		return err
 	}

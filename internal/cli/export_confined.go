@@ -37,7 +37,7 @@ func (c *exportCommand) readConfined(ctx context.Context, member *cluster.Member
 	if c.Prefix == "" {
 		prefixes = outermost(slices.Concat(member.Rights().Prefixes()))
 	}
-	client, err := c.open(ctx)
+	client, err := ProfileFlag{c.Profile}.open(ctx)
 	if err != nil {
 		return nil, end, err
 	}

@@ -34,11 +34,17 @@ func (f *ReplayFlags) check() error {
 
 // replay opens a backup and goes on through the archive.
 func (f *ReplayFlags) replay(ctx context.Context, path string, known []*cluster.File) (*backup.Backup, error) {
-	target := follow.Target{Cut: f.Cut.Cut, Until: f.Until, ToEnd: f.ToEnd}
-	if f.Cut.Step != 0 {
-		target.Inside = &f.Cut.Shard
-	}
+	target := cutTarget(f.Cut)
+	target.Until, target.ToEnd = f.Until, f.ToEnd
 	return backup.OpenUntil(ctx, path, f.Archive, target, known...)
+}
+
+func cutTarget(at feed.Cursor) follow.Target {
+	target := follow.Target{Cut: at.Cut}
+	if at.Step != 0 {
+		target.Inside = &at.Shard
+	}
+	return target
 }
 
 // cutFlags gives the flags that take another restore to the same cut, if there is one.

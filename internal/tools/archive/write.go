@@ -50,7 +50,7 @@ func Keep(dir string, file *cluster.File) (*Keeper, error) {
 	if err := durable.MakeDir(dir); err != nil {
 		return nil, err
 	}
-	k := &Keeper{Archive: &Archive{dir: dir, file: file}, lock: flock.New(filepath.Join(dir, "lock"))}
+	k := &Keeper{Archive: &Archive{dir: dir, file: file}, lock: flock.New(filepath.Join(dir, lockName))}
 	blank, err := k.blank()
 	if err != nil {
 		return nil, err
@@ -65,7 +65,7 @@ func Keep(dir string, file *cluster.File) (*Keeper, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w; a new archive needs an empty directory", err)
 	}
-	if ok, err := k.lock.TryLock(); err != nil {
+	if ok, err := k.takeLock(); err != nil {
 		return nil, err
 	} else if !ok {
 		return nil, fmt.Errorf("%s: %w", dir, ErrKept)

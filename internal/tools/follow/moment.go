@@ -18,6 +18,9 @@ import (
 // A refusal lists this many cuts from each end of the log, and leaves out any between them.
 const sidesAtEachEnd = 5
 
+// ErrTooEarly means that a moment is not after the state from which a replay starts.
+var ErrTooEarly = errors.New("the backup is not from before that time; give an older one")
+
 // passage is what the log so far says about a moment.
 type passage struct {
 	moment int64
@@ -170,7 +173,7 @@ func (t *tracks) lookUp(ctx context.Context, k *track, moment time.Time) error {
 	case last == k.start:
 		return fmt.Errorf("%w, at the backup; one that is running can be 30 s behind", errArchiveEnds)
 	case p.before == 0:
-		return errors.New("the backup is not from before that time; give an older one")
+		return ErrTooEarly
 	case why != nil && len(sides) > 0:
 		return refuse(why, k.shard, sides...)
 	case p.after == 0:
