@@ -201,6 +201,40 @@ func TestAWorkerBehindAnAgentHasItsOwnProofs(t *testing.T) {
 	}
 }
 
+func TestAnAgentProvesThatItHeldSeveralShardsAtOneMoment(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 3, Agents: new(1)})
+	w := b.through(b.cluster.AgentAddresses(), lockledger.WithEvidence(func(e lockledger.Evidence) { t.Error("it accuses its agent:", e) }))
+	names := []string{b.on(0, "a"), b.on(1, "b"), b.on(2, "c")}
+	w.apply(nil, put(names[0], 100), put(names[1], 100), put(names[2], 100), lockledger.Delete(b.on(1, "absent")))
+	w.apply(lockledger.ErrCondition, lockledger.Once("too much"), lockledger.Add(names[0], 101), lockledger.Add(names[2], -101).AtLeast(0))
+	var callers sync.WaitGroup
+	for n := range 30 {
+		callers.Go(func() {
+			if _, err := b.Apply(b.ctx, lockledger.Add(names[n%3], -1), lockledger.Add(names[(n+1)%3], 1)); err != nil {
+				t.Error(err)
+			}
+			r, err := w.Read(b.ctx, names...)
+			var sum int64
+			for i := 0; i < len(names) && err == nil; i++ {
+				balance, _ := r.Int(names[i])
+				sum += balance
+			}
+			if sum != 300 {
+				t.Errorf("the sum is %d, %v", sum, err)
+			}
+		})
+	}
+	callers.Wait()
+	for len(names) < lockledger.MaxGet {
+		names = append(names, fmt.Sprint(len(names)))
+	}
+	r, err := w.Read(b.ctx, names...)
+	b.check(err)
+	_, err = verify.Proof(b.cluster.File, r.Proof())
+	b.check(err)
+}
+
 // atFirstAgent returns a worker that has two agents, and uses the first. It tells them apart by their sessions.
 func (b *bank) atFirstAgent(options ...lockledger.Option) *bank {
 	addresses := b.cluster.AgentAddresses()

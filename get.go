@@ -44,8 +44,25 @@ func (g *Grant) read(ctx context.Context) error {
 	g.request.Trail = echoed.Of(ctx)
 	if err := g.start(ctx, nil); err != nil {
 		return err
+	} else if g.span != nil && g.request.Trail != nil {
+		return g.awaitMoment(ctx)
 	}
 	return g.awaitJob(ctx)
+}
+
+// awaitMoment ends an agent's Get across shards with an empty commit in each, which proves to its worker that all were held at once.
+func (g *Grant) awaitMoment(ctx context.Context) error {
+	if err := g.taken(g.unlessBlocked(ctx, g.await)); err != nil {
+		return err
+	}
+	g.request.Trail.HeldTogether(len(g.claims()), g.record)
+	g.span.Commit(nil, deadlineOf(ctx))
+	if err := g.await(ctx); err != nil {
+		return err
+	} else if errors.Is(g.err, ErrUnknownOutcome) { // it wrote nothing
+		g.err = ErrLost
+	}
+	return g.failure()
 }
 
 func (c *Client) newRead(names []string) (*Result, error) {

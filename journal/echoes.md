@@ -47,8 +47,7 @@ So a commit has a nonce of its own, and a leg with an unwritten claim needs its 
 
 ## What stays the agent's word
 
-- It can release a lock early, so a `Get` across shards is of one moment only if it is honest. Each value is still later than the call. Proving the moment would take a second read of the lower shards.
-- The same goes for an `Apply` across shards that deletes a record with no value, which is its only way to read one without writing it.
+- It can release a lock early. At first that let it mix moments in a `Get` across shards, and I thought that only a second read could prove the moment. [One commit does](bugs/agent-mixes-two-moments.md).
 - It can make any write within its prefixes, under its own key. That includes sending a refused `Apply` again.
 - A few honest failures have no proof, and become unknown outcomes: an `Apply` that is refused after it has queued, a pin that cannot reserve room, and a write that the agent never sent.
 - Early commits are left out. The worker would have to trust a receipt through the agent, and the hop costs much of their gain.

@@ -12,6 +12,6 @@ An id's memo is known beforehand, so the rule goes by unwritten records, and not
 
 **Cost.** Two more hashes for a commit on each node, and one more leaf in its proof.
 
-**Not covered.** A `Get` or an `Apply` is one call, so the worker has no later moment at which to draw a nonce. [echoes.md](../echoes.md) says what that leaves.
+**Not covered.** A `Get` or an `Apply` is one call, so the worker has no later moment at which to draw a nonce. That was [a second bug](agent-mixes-two-moments.md).
 
 **Tests.** `TestACommitIsProvedOnlyIfWhatItReadWasHeldUntilThen`, and five cases in `calls.json`.

@@ -13,7 +13,7 @@ import (
 // Trail gathers the certified items that answer one call of an agent's caller, through all its shards, looks and attempts. Any goroutine may use it.
 type Trail struct {
 	nonce wire.Nonce
-	// CommitNonce is the call's own, unless the caller gives another with its commit. It must be set before that begins.
+	// CommitNonce is the call's own, unless the caller gives another with its commit, or HeldTogether does. It must be set before that begins.
 	CommitNonce wire.Nonce
 	// Job, if set, is the memo that the caller has given for its held locks.
 	Job wire.Memo
@@ -45,6 +45,11 @@ func NewTrail(nonce wire.Nonce) *Trail {
 	t := &Trail{nonce: nonce, CommitNonce: nonce}
 	t.requests, t.items = t.room.requests[:0], t.room.items[:0]
 	return t
+}
+
+// HeldTogether has the commit of a Get or an Apply across shards prove that it came after all these grants.
+func (t *Trail) HeldTogether(claims int, record func(int) *Record) {
+	t.CommitNonce = t.nonce.Moment(claims, func(i int) *wire.Certificate { return &record(i).Grant.delivery.Certificate })
 }
 
 // begin is told of a request that is being sent. That takes the place of any earlier attempt.

@@ -16,7 +16,7 @@ import (
 // verb is what the nth leg asks for, if the request's own verb is the given one.
 func (r *Request) verb(n int, verb wire.Verb) wire.Verb {
 	switch {
-	case verb == wire.Get && n < len(r.legs)-1:
+	case verb == wire.Get && (n < len(r.legs)-1 || r.trail != nil):
 		return wire.Hold
 	case n > 0 && r.pins:
 		return verb.Pinning()

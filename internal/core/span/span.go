@@ -93,7 +93,7 @@ type leg struct {
 type place struct{ shard, leg, claim uint16 }
 
 // Submit splits an Acquire or a Try, and starts it. For a Get it holds every shard but the last, and
-// is granted once that one has been read. The watcher is called as a session's is,
+// is granted once that one has been read. With a Trail it holds that one too, since only commits prove how long each was held. The watcher is called as a session's is,
 // one call at a time but in any session's turn, and must not call the request.
 func Submit(sessions Sessions, file *cluster.File, whole *session.Request) *Request {
 	op := &whole.Op

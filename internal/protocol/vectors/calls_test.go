@@ -375,11 +375,10 @@ func (all *calls) ofLocks() {
 }
 
 func (all *calls) ofJobs() {
-	get, wide := locking(wire.Get, lock.Shared, payer), locking(wire.Get, lock.Shared, payer, payee)
-	read, held, far := granting(0, payer, lock.Read, lock.Shared), granting(0, payer, lock.Taken, lock.Shared), granting(0, payee, lock.Read, lock.Shared)
+	get := locking(wire.Get, lock.Shared, payer)
+	read, held := granting(0, payer, lock.Read, lock.Shared), granting(0, payer, lock.Taken, lock.Shared)
 	all.add("a Get", get, clip(0, read, echoOf(get, 0))).grants(read)
 	all.add("a Get that waited", get, clip(0, held, echoOf(get, 0)), clip(0, closing(held, nil))).grants(held)
-	all.add("a Get in two shards", wide, clip(0, held, echoOf(get, 0)), clip(1, far, echoOf(locking(wire.Get, lock.Shared, payee), 0))).grants(held, far)
 	all.add("a stale value", get, clip(0, ofRequest(1, read), echoOf(get, 0))).fails("call")
 
 	paid := []byte("75")
@@ -451,6 +450,36 @@ func (all *calls) ofJobs() {
 	all.add("its first step alone", off, clip(0, echoOf(off, wire.Forgotten))).answers(verify.Unproved)
 }
 
+// atMoment is the echo of a commit that follows these grants, which has one for each claim.
+func atMoment(call wire.Op, grants []clipped, a wire.Answer, writes ...wire.Write) wire.Item {
+	nonce := call.Nonce.Moment(len(grants), func(i int) *wire.Certificate { return &grants[i].Certificate })
+	return echoOf(wire.Op{Verb: wire.Commit, Nonce: nonce, Writes: writes}, a)
+}
+
+func (all *calls) ofMoments() {
+	get, farEcho := locking(wire.Get, lock.Shared, payer, payee), echoOf(locking(wire.Get, lock.Shared, payee), 0)
+	a, c := granting(0, payer, lock.Taken, lock.Shared), granting(0, payee, lock.Taken, lock.Shared)
+	near, far := clip(0, a, echoOf(locking(wire.Get, lock.Shared, payer), 0)), clip(1, c, farEcho)
+	moment, early := atMoment(get, []clipped{near, far}, 0), atMoment(get, []clipped{near, near}, 0)
+	nearEnd, farEnd := clip(0, closing(a, nil), moment), clip(1, closing(c, nil), moment)
+	all.add("a Get in two shards", get, near, far, farEnd, nearEnd).grants(a, c)
+	all.add("its grants alone", get, near, far).answers(verify.Unproved)
+	all.add("its first shard let go early", get, near, clip(0, closing(a, nil), early), far, farEnd).answers(verify.Unproved)
+	all.add("its second shard let go early", get, far, clip(1, closing(c, nil)), near, nearEnd).answers(verify.Unproved)
+	all.add("the same, with a commit after the moment", get, far, clip(1, closing(c, nil), atMoment(get, []clipped{near, far}, wire.NotOpen)), near, nearEnd).answers(verify.Unproved)
+	passed := clip(1, granting(0, payee, lock.Read, lock.Shared), farEcho)
+	all.add("its second shard read in passing", get, near, passed, clip(0, closing(a, nil), atMoment(get, []clipped{near, passed}, 0))).answers(verify.Unproved)
+
+	refused := paying(101, jobID, payer, payee)
+	id, b, c, memo := taking(0, jobID), taking(1, payer), taking(0, payee), new(refused.Plan.Memo.Refused())[:]
+	near, far = clip(0, id, b, echoOf(locking(wire.Acquire, lock.Exclusive, jobID, payer), 0)), clip(1, c, echoOf(locking(wire.Pin, lock.Exclusive, payee), 0))
+	grants := []clipped{near, near, far}
+	nearEnd = clip(0, closing(id, memo), closing(b, nil), atMoment(refused, grants, 0, wire.Write{Value: memo}))
+	all.add("an Apply in two shards that writes only its id", refused, near, far, nearEnd, clip(1, closing(c, nil), atMoment(refused, grants, 0))).grants(id, b, c).Verdict = job.BelowFloor
+	all.add("the shard that it only read let go early", refused, near, far, nearEnd, clip(1, closing(c, nil))).answers(verify.Unproved)
+	all.add("its home refuses the commit", refused, near, far, clip(0, atMoment(refused, grants, wire.Denied, wire.Write{Value: memo}))).answers(wire.Denied)
+}
+
 func (v *callVector) check() (*shownVector, error) {
 	f, call := files[v.Cluster], verify.Call{Op: v.op}
 	trust := verify.Trust{Then: slices.Repeat([]*cluster.File{f.OfSet(v.Then)}, 2), Now: slices.Repeat([]*cluster.File{f.OfSet(v.Now)}, 2), Certificates: &certificates}
@@ -481,6 +510,7 @@ func TestCalls(t *testing.T) {
 	var all calls
 	all.ofLocks()
 	all.ofJobs()
+	all.ofMoments()
 	for _, v := range all {
 		shown, err := v.check()
 		expect(t, v.Name, err, v.Failure, shown, v.Shows)

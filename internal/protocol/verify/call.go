@@ -67,8 +67,8 @@ type echo struct {
 	place   *wire.Place
 }
 
-// Check returns what a proof shows: Done, Unproved or a refusal. Done means that all is granted, and that an Apply has
-// written its Result. After a Behind, the same proof may be checked again. After any other error the agent has lied.
+// Check returns what a proof shows: Done, Unproved or a refusal. Done means that all is granted, that a Get's values are of one moment,
+// and that an Apply has written its Result. After a Behind, the same proof may be checked again. After any other error the agent has lied.
 func (c *Call) Check(t *Trust, proof []byte) (wire.Answer, error) {
 	if err := c.take(t, proof); err != nil {
 		return Unproved, err
@@ -82,6 +82,8 @@ func (c *Call) Check(t *Trust, proof []byte) (wire.Answer, error) {
 	switch {
 	case !c.granted():
 		return c.refusal(t.Now[0]), nil
+	case c.Verb == wire.Get && c.Spans():
+		return c.judgeJob(nil), nil
 	case c.Verb != wire.Apply:
 		return wire.Done, nil
 	}
@@ -91,13 +93,37 @@ func (c *Call) Check(t *Trust, proof []byte) (wire.Answer, error) {
 		return wire.TooLarge, nil
 	case c.Result.Verdict != job.Done && len(c.Result.Writes) == 0:
 		return wire.Done, nil // the values show that it had nothing to write
-	case !c.Saved(c.Result.Writes):
-		return c.commitRefusal(c.Nonce, c.Result.Writes), nil
-	case c.Job == wire.CallOff && c.Plan.Memo == wire.Unclear:
+	}
+	answer := c.judgeJob(c.Result.Writes)
+	if answer == wire.Done && c.Job == wire.CallOff && c.Plan.Memo == wire.Unclear {
 		c.About = c.Claims
 		return wire.TooOld, nil
 	}
-	return wire.Done, nil
+	return answer, nil
+}
+
+// judgeJob says whether a granted Get or Apply has ended with these writes. Across shards, one that only
+// reads some record must have held all its locks at one moment, or that value need not go with the others.
+func (c *Call) judgeJob(writes []wire.Write) wire.Answer {
+	nonce := c.Nonce
+	if c.Spans() {
+		nonce = nonce.Moment(len(c.Tickets), func(i int) *wire.Certificate { return &c.Tickets[i].Grant.Place.Certificate })
+	}
+	if !c.Saved(writes) {
+		return c.commitRefusal(nonce, writes)
+	}
+	for n := range c.legs {
+		if c.Spans() && len(writes) < len(c.Claims) && !c.heldUntil(&c.legs[n], nonce, writes) {
+			return Unproved
+		}
+	}
+	return wire.Done
+}
+
+// heldUntil reports whether a leg has ended by a commit with a nonce, and so kept its locks until that was known.
+func (c *Call) heldUntil(l *leg, nonce wire.Nonce, writes []wire.Write) bool {
+	e := c.commitEcho(l, nonce, l.share(writes))
+	return e != nil && e.answer == 0
 }
 
 // CheckCommit is Check for the commit of a granted Acquire or Try, which has a new nonce. Done means that every shard
@@ -109,12 +135,9 @@ func (c *Call) CheckCommit(t *Trust, proof []byte, nonce wire.Nonce, writes []wi
 		return c.commitRefusal(nonce, writes), nil
 	}
 	for n := range c.legs {
-		l := &c.legs[n]
 		// Its entries alone could be those of a commit that the agent made early, and the record may have changed since.
-		if own := l.share(writes); len(own) < len(l.claims) {
-			if e := c.commitEcho(l, nonce, own); e == nil || e.answer != 0 {
-				return Unproved, nil
-			}
+		if l := &c.legs[n]; len(l.share(writes)) < len(l.claims) && !c.heldUntil(l, nonce, writes) {
+			return Unproved, nil
 		}
 	}
 	return wire.Done, nil
@@ -312,7 +335,7 @@ func (l *leg) share(writes []wire.Write) (own []wire.Write) {
 	return own
 }
 
-// Proof returns what `lockledger verify` checks offline: the grants, and the ends that have been shown, which had these writes.
+// Proof returns what `lockledger verify` checks offline: the grants and, but for a Get, the ends that have been shown, which had these writes.
 func (c *Call) Proof(f *cluster.File, writes []wire.Write) *wire.Proof {
 	p := &wire.Proof{Cluster: f.ID}
 	for i, t := range c.Tickets {
@@ -324,7 +347,7 @@ func (c *Call) Proof(f *cluster.File, writes []wire.Write) *wire.Proof {
 		if grant.Kind == lock.Applied {
 			grant.Wrote = left
 		}
-		if p.Entries = append(p.Entries, grant); t.End.Leaf != nil && t.End != t.Grant && t.End.After.Content == left.Hash() {
+		if p.Entries = append(p.Entries, grant); c.Verb != wire.Get && t.End.Leaf != nil && t.End != t.Grant && t.End.After.Content == left.Hash() {
 			end := wire.Shown{Item: t.End.Item, Path: t.End.Path, Place: *t.End.Place}
 			end.Content = left
 			p.Entries = append(p.Entries, end)

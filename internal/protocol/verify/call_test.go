@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lockledger/lockledger/internal/base/codec"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
@@ -37,24 +38,75 @@ func (a agentIn) do(nonce wire.Nonce, op wire.Op) []byte {
 	return wire.NewCutter(d, parts, a.session.First.Opener()).Append(nil, shown)
 }
 
-func TestACommitIsProvedOnlyIfWhatItReadWasHeldUntilThen(t *testing.T) {
-	x := cluster.Generate(1, 3, 1, 2)
-	nameIn := func(shard uint16, prefix string) string {
-		for i := 0; ; i++ {
-			if name := fmt.Sprint(prefix, i); x.File.ShardOf([]byte(name)) == shard {
-				return name
-			}
+var twoShards = cluster.Generate(1, 3, 1, 2)
+
+func nameIn(shard uint16, prefix string) string {
+	for i := 0; ; i++ {
+		if name := fmt.Sprint(prefix, i); twoShards.File.ShardOf([]byte(name)) == shard {
+			return name
 		}
 	}
-	files, asked, committed := []*cluster.File{x.File, x.File}, wire.Nonce{1}, wire.Nonce{2}
-	trust := &verify.Trust{Then: files, Now: files}
+}
+
+func agentInTwoShards(t *testing.T) (shards [2]agentIn, _ *verify.Trust) {
+	for n := range shards {
+		log := lt.NewShard(t, twoShards, uint16(n))
+		shards[n] = agentIn{t, log, log.Worker(1)}
+	}
+	files := []*cluster.File{twoShards.File, twoShards.File}
+	return shards, &verify.Trust{Then: files, Now: files}
+}
+
+// momentOf is the moment's nonce for proofs that each have one grant.
+func momentOf(t *testing.T, call wire.Nonce, grants ...[]byte) wire.Nonce {
+	return call.Moment(len(grants), func(i int) *wire.Certificate {
+		var all wire.Clippings
+		if err := codec.Decode(grants[i], &all); err != nil {
+			t.Fatal(err)
+		}
+		return &all[0].Certificate
+	})
+}
+
+func TestAGetAcrossShardsIsProvedOnlyIfItsValuesAreOfOneMoment(t *testing.T) {
+	asked, names := wire.Nonce{1}, []string{nameIn(0, "from"), nameIn(1, "to")}
+	from, to := lt.Acquire(1, lock.Shared, names[0]), lt.Acquire(1, lock.Shared, names[1])
+	for _, lie := range []string{"", "a release", "a commit", "a commit that it repeats"} {
+		shards, trust := agentInTwoShards(t)
+		post := func(worker wire.ShortID, balances ...string) {
+			for n, s := range shards {
+				s.log.Stamp(s.log.Worker(worker).Frame(lt.Acquire(1, lock.Exclusive, names[n]), lt.Commit(1, balances[n])))
+			}
+		}
+		post(2, "100", "100")
+		first := shards[0].do(asked, from)
+		var ends []byte
+		if lie == "a release" {
+			shards[0].log.Stamp(shards[0].session.Frame(lt.Release(1)))
+		} else if lie != "" {
+			ends = shards[0].do(momentOf(t, asked, first), lt.Commit(1))
+		}
+		if lie != "" {
+			post(3, "75", "125")
+		}
+		second := shards[1].do(asked, to)
+		moment := momentOf(t, asked, first, second)
+		if lie == "" || lie == "a commit that it repeats" {
+			ends = append(ends, shards[0].do(moment, lt.Commit(1))...)
+		}
+		call := verify.Call{Op: wire.Op{Verb: wire.Get, Nonce: asked, Claims: slices.Concat(from.Claims, to.Claims)}}
+		answer, err := call.Check(trust, slices.Concat(first, second, ends, shards[1].do(moment, lt.Commit(1))))
+		if err != nil || (answer == wire.Done) != (lie == "") {
+			t.Errorf("the lie is %q. The proof of %s and %s shows %d, %v", lie, call.Tickets[0].Grant.Value, call.Tickets[1].Grant.Value, answer, err)
+		}
+	}
+}
+
+func TestACommitIsProvedOnlyIfWhatItReadWasHeldUntilThen(t *testing.T) {
+	asked, committed := wire.Nonce{1}, wire.Nonce{2}
 	account, limit := lt.Acquire(1, lock.Exclusive, nameIn(0, "account")), lt.Acquire(1, lock.Shared, nameIn(1, "limit"))
 	for _, lies := range []bool{false, true} {
-		var shards [2]agentIn
-		for n := range shards {
-			log := lt.NewShard(t, x, uint16(n))
-			shards[n] = agentIn{t, log, log.Worker(1)}
-		}
+		shards, trust := agentInTwoShards(t)
 		call := verify.Call{Op: wire.Op{Verb: wire.Acquire, Nonce: asked, Claims: slices.Concat(account.Claims, limit.Claims)}}
 		if answer, err := call.Check(trust, slices.Concat(shards[0].do(asked, account), shards[1].do(asked, limit))); answer != wire.Done {
 			t.Fatal(answer, err)

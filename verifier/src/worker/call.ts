@@ -72,11 +72,11 @@ export class Checked {
     const used = this.#tickets.find((t) => isID(t) && t.grant && shows(t.grant.item).version > 0n);
     if (used) return answerOfUsedID(used.grant?.content?.value, this.form.job);
     if (this.#tickets.some((t) => !t.grant)) return this.#refusal();
-    if (!this.form.applies) return answers.done;
+    if (!this.form.applies) return this.form.passes && this.spansShards ? this.#judgeJob(new Map()) : answers.done;
     this.result = runPlan(this.form, this.granted());
     const { verdict, writes } = this.result;
     if ([...writes.values()].reduce((sum, value) => sum + (value?.length ?? 0), 0) > maxCommit) return answers.tooLarge;
-    const answer = writes.size > 0 || verdict === answers.done ? this.#judge(this.nonce, writes) : answers.done;
+    const answer = writes.size > 0 || verdict === answers.done ? this.#judgeJob(writes) : answers.done;
     return answer === answers.done && this.form.memo === unclear ? answers.tooOld : answer;
   }
 
@@ -210,6 +210,17 @@ export class Checked {
     const legs = this.#legs.map((leg) => leg.echo?.answer ?? 0);
     const refusal = legs.find((answer) => refusals.includes(answer) || (noWait && busy.includes(answer)));
     return [...looks, ...legs].find((answer) => aboutIDs.includes(answer)) ?? refusal ?? answers.unproved;
+  }
+
+  /** Across shards, a Get or an Apply that only reads some record must have held all its locks at one moment. */
+  #judgeJob(writes: Writes): number {
+    if (!this.spansShards) return this.#judge(this.nonce, writes);
+    const certificates = this.#tickets.map(({ grant }) => (grant as Seen).batch.certificate.encoded);
+    // Nobody could know this before every grant was certified.
+    const moment = sha256(this.nonce, Buffer.concat(certificates)).subarray(0, 16);
+    const answer = this.#judge(moment, writes);
+    if (answer !== answers.done || writes.size === this.#tickets.length) return answer;
+    return this.#legs.every((leg) => this.#commitAnswer(leg, moment, writes) === 0) ? answer : answers.unproved;
   }
 
   #judge(nonce: Buffer, writes: Writes): number {

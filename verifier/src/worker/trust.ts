@@ -25,7 +25,7 @@ export function includes(file: Cluster, old: Cluster): boolean {
 
 /** A header and its certificate, with the bytes of both. */
 export const readCertified = (r: Reader) =>
-  r.encoded(() => ({ header: readHeader(r), certificate: readCertificate(r) }));
+  r.encoded(() => ({ header: readHeader(r), certificate: r.encoded(() => readCertificate(r)) }));
 export type Certified = ReturnType<typeof readCertified>;
 
 export class Trust {

@@ -78,13 +78,13 @@ public final class Checked {
       return refusal();
     }
     if (form.kind != Form.Kind.APPLY) {
-      return DONE;
+      return form.kind == Form.Kind.GET && spansShards() ? judgeJob(new HashMap<>()) : DONE;
     }
     plan = new Plan(claims, memo, granted());
     if (plan.writes.values().stream().filter(Objects::nonNull).mapToLong(Bytes::size).sum() > Form.MAX_COMMIT) {
       return TOO_LARGE;
     }
-    int answer = plan.writes.isEmpty() && plan.verdict() != Plan.DONE ? DONE : judge(nonce, plan.writes);
+    int answer = plan.writes.isEmpty() && plan.verdict() != Plan.DONE ? DONE : judgeJob(plan.writes);
     return answer == DONE && memo.equals(Form.UNCLEAR) ? TOO_OLD : answer;
   }
 
@@ -251,6 +251,20 @@ public final class Checked {
                        .map(Echo::answer)
                        .filter(a -> REFUSALS.contains(a) || form.kind == Form.Kind.TRY && BUSY.contains(a));
     return aboutIds.findFirst().or(refusals::findFirst).orElse(UNPROVED);
+  }
+
+  /** Across shards, a Get or an Apply that only reads some record must have held all its locks at one moment. */
+  private int judgeJob(Map<Integer, Bytes> writes) {
+    if (!spansShards()) {
+      return judge(nonce, writes);
+    }
+    List<Bytes> certificates = Arrays.stream(grants).map(grant -> grant.place().certificate()).toList();
+    Bytes moment = Bytes.hash(nonce, join(certificates)).slice(0, 16); // nobody knew it before all were certified
+    int answer = judge(moment, writes);
+    if (answer != DONE || writes.size() == claims.size()) {
+      return answer;
+    }
+    return legs.keySet().stream().allMatch(shard -> commitAnswer(shard, moment, writes) == 0) ? DONE : UNPROVED;
   }
 
   private int judge(Bytes own, Map<Integer, Bytes> writes) {

@@ -3,7 +3,7 @@
 from . import form as forms
 from .clippings import APPLIED, READ, RELEASED, WRITTEN, Echo, Seen, certified, check_grant, content_hash
 from .cluster import Cluster
-from .encoding import Refusal, counted, must, number
+from .encoding import Refusal, counted, hash_of, must, number
 from .form import Form, Writes, commit_tag, encode_changes, tag_of
 from .plan import DONE, TOO_LARGE, TOO_OLD, UNPROVED, UNWRITTEN, Found, Result, answer_of_used_id, run_plan
 from .signatures import verifies
@@ -41,11 +41,11 @@ class Checked:
         if len(self._grants) < len(form.claims):
             return self._refusal()
         if not form.applies:
-            return DONE
+            return self._judge_job({}) if form.passes and self.spans_shards() else DONE
         self.result = verdict, _, writes = run_plan(form, self.granted())
         if sum(len(value or b"") for value in writes.values()) > forms.MAX_COMMIT:
             return TOO_LARGE
-        answer = self._judge(self.nonce, writes) if writes or verdict == DONE else DONE
+        answer = self._judge_job(writes) if writes or verdict == DONE else DONE
         return TOO_OLD if answer == DONE and form.memo == forms.UNCLEAR else answer
 
     def check_commit(self, then: list[Cluster], proof: bytes, nonce: bytes, writes: Writes) -> int:
@@ -145,6 +145,17 @@ class Checked:
         about_ids = [answer for answer in [echo.answer for echo in looks if echo] + legs if answer in _ABOUT_IDS]
         refusals = [answer for answer in legs if answer in _REFUSALS or form.no_wait and answer in _BUSY]
         return (about_ids + refusals + [UNPROVED])[0]
+
+    def _judge_job(self, writes: Writes) -> int:
+        """Across shards, a Get or an Apply that only reads some record must have held all its locks at one moment."""
+        if not self.spans_shards():
+            return self._judge(self.nonce, writes)
+        # Nobody could know this before every grant was certified.
+        moment = hash_of(self.nonce, *(grant.place.certificate for _, grant in sorted(self._grants.items())))[:16]
+        answer, reads = self._judge(moment, writes), len(writes) < len(self.form.claims)
+        if answer == DONE and reads and any(self._commit_answer(shard, moment, writes) != 0 for shard in self._legs):
+            return UNPROVED
+        return answer
 
     def _judge(self, nonce: bytes, writes: Writes) -> int:
         if all(self._ends_with(at, writes) for at in range(len(self.form.claims))):
