@@ -37,7 +37,8 @@ func TestThroughAgents(t *testing.T) {
 	for name, test := range map[string]func(*testing.T){
 		"jobs": TestJobs, "endings": TestEachEndingOfAJobIsToldApart, "several ids": TestACallIsDoneOnlyIfAllItsIDsAre,
 		"marks": TestMarkingNeedsAnIDAndLosesNoWrite, "kinds of job": TestAnIDIsDoneOnlyForItsOwnKindOfJob,
-		"a late Apply": TestAnApplyWaitsForItsOtherIDsOnlyUntilItsLimit,
+		"a late Apply": TestAnApplyWaitsForItsOtherIDsOnlyUntilItsLimit, "earlier runs": TestACallOffReadsTheMarksOfEarlierRuns,
+		"observed ids": TestAnObservedCallMayHaveAUsedAndAnUnusedID,
 	} {
 		t.Run(name, test)
 	}

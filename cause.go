@@ -10,7 +10,7 @@ import (
 
 var answers = []error{
 	ErrBusy, ErrLost, ErrUnavailable, ErrTooLarge, ErrFull, ErrDenied, ErrUnknownOutcome, ErrAlreadyCommitted, ErrCondition, ErrIDReused, ErrInvalid, ErrClosed,
-	ErrCalledOff, ErrJobFailed, ErrTooOld, ErrTooEarly,
+	ErrCalledOff, ErrJobFailed, ErrTooOld, ErrMayHaveRun, ErrTooEarly,
 }
 
 // ended is the error of a context that has ended. Its cause may be another call's answer, as in an
@@ -35,7 +35,7 @@ func fromFunction(err error) error {
 	return err
 }
 
-var outcomes = []error{ErrUnknownOutcome, ErrAlreadyCommitted, ErrCalledOff, ErrJobFailed, ErrTooOld, ErrIDReused}
+var outcomes = []error{ErrUnknownOutcome, ErrAlreadyCommitted, ErrCalledOff, ErrJobFailed, ErrTooOld, ErrMayHaveRun, ErrIDReused}
 
 type foreign struct{ err error }
 

@@ -69,43 +69,6 @@ func (l Lock) checkDate() error {
 	return nil
 }
 
-// CallOff makes sure that a job never runs: from now on it gets [ErrCalledOff]. Give the id
-// as the job does, with its date. If the job is under way, CallOff waits for its end, as an Apply would.
-//
-// Nil means that the job has written nothing and never will, also if it was called off before or a condition
-// has refused it. Otherwise the error is [ErrAlreadyCommitted] if it is done, [ErrJobFailed] if it has
-// run and failed, or [ErrTooOld] if the cluster cannot tell. After [ErrUnknownOutcome], call again.
-//
-// Without a date, the error is ErrTooOld whenever the shard may have forgotten the id, as it does a dated one. The job is stopped all the same.
-func (c *Client) CallOff(ctx context.Context, id Lock) error {
-	began := c.begin()
-	if !id.once {
-		return c.observed("apply", began, fmt.Errorf("%w: CallOff takes a Once id, and no lock such as that on %.300q", ErrInvalid, id.name))
-	}
-	err := c.saveID(ctx, id, wire.CallOff)
-	if errors.Is(err, session.ErrForgotten) {
-		if err = c.saveID(ctx, id, wire.Unclear); err == nil {
-			err = &session.IDError{How: ErrTooOld, IDs: []string{id.name}}
-		}
-	}
-	if errors.Is(err, ErrCalledOff) || errors.Is(err, ErrCondition) {
-		err = nil
-	}
-	return c.observed("apply", began, err)
-}
-
-// saveID gives an unused id a memo, and writes nothing else.
-func (c *Client) saveID(ctx context.Context, id Lock, memo wire.Memo) error {
-	a, err := c.newApply(ctx, []Step{id})
-	if err != nil {
-		return err
-	}
-	a.job.Plan.Memo, a.grant.request.IDs.Job = memo, wire.CallOff
-	a.grant.request.RunBy = 0 // it waits for a running job, however long that takes
-	_, err = a.run(ctx)
-	return err
-}
-
 // errBareID is for a job that names no record. Saving its id could mean that it is done, or that it must never be.
 var errBareID = fmt.Errorf("%w: a Once id with no record; call a job off with Client.CallOff, or mark it done with Grant.MarkDone", ErrInvalid)
 

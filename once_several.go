@@ -92,8 +92,19 @@ func (c *Client) askID(ctx context.Context, verb wire.Verb, runBy time.Duration,
 	case err != nil:
 		return err
 	}
-	_ = g.Release(ctx) // the id was unused, however that ends
+	g.giveBack(ctx)
 	return nil
+}
+
+// giveBack is Release for a grant that no caller has had, and so no observer hears of. Nothing is written, however it ends.
+func (g *Grant) giveBack(ctx context.Context) {
+	if g.through() != nil {
+		g.endedThrough(false)
+		_ = g.through().Release(ctx)
+		return
+	}
+	g.drop()
+	_ = g.await(ctx)
 }
 
 // endingOf returns the error in err that says why a Once id can be used no more, or nil.

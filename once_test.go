@@ -11,6 +11,7 @@ import (
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/host/runmarks"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
 
@@ -74,7 +75,7 @@ func (b *bank) attempts() (all []attempt) {
 func (a attempt) id(job string) lockledger.Lock { return a.idOn(a.idShard, a.label+job) }
 
 var endings = []error{
-	lockledger.ErrAlreadyCommitted, lockledger.ErrCalledOff, lockledger.ErrJobFailed, lockledger.ErrTooOld,
+	lockledger.ErrAlreadyCommitted, lockledger.ErrCalledOff, lockledger.ErrJobFailed, lockledger.ErrTooOld, lockledger.ErrMayHaveRun,
 	lockledger.ErrInvalid, lockledger.ErrIDReused, lockledger.ErrUnknownOutcome, lockledger.ErrUnavailable,
 }
 
@@ -133,6 +134,52 @@ func TestEachEndingOfAJobIsToldApart(t *testing.T) {
 			a.callsOff(id("elsewhere"), lockledger.ErrAlreadyCommitted)
 			b.has(a.name, fmt.Sprint(n+1))
 		}
+	}
+}
+
+func TestACallOffReadsTheMarksOfEarlierRuns(t *testing.T) {
+	t.Parallel()
+	b, issued := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2}), time.Now().Add(-time.Hour)
+	a := b.attempts()[0]
+	for _, dated := range []bool{false, true} {
+		for marks := range 7 { // starts and failures take turns
+			job := fmt.Sprint("job ", dated, marks)
+			id := func(name string) lockledger.Lock {
+				if dated {
+					return lockledger.Once(name).Issued(issued)
+				}
+				return lockledger.Once(name)
+			}
+			var want error
+			for n := 1; n <= marks; n++ {
+				if g := b.hold(id(runmarks.Name(job, n))); n%2 == 1 {
+					b.check(g.MarkDone(b.ctx))
+					want = lockledger.ErrMayHaveRun
+				} else {
+					b.check(g.MarkFailed(b.ctx))
+					want = nil
+				}
+			}
+			a.callsOff(id(job), want)
+			a.callsOff(id(job), want)
+			a.pays(id(job), lockledger.ErrCalledOff)
+		}
+	}
+	b.apply(nil, lockledger.Once(runmarks.Name("namesake", 1)), lockledger.Add("other", 1))
+	a.callsOff(lockledger.Once("namesake"), nil)
+}
+
+func TestAnObservedCallMayHaveAUsedAndAnUnusedID(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1})
+	var events []string
+	c, err := lockledger.Open(b.ctx, b.cluster.Profile(), b.way(), lockledger.WithObserver(func(e lockledger.Event) { events = append(events, e.Step) }))
+	b.check(err)
+	defer c.Close()
+	used, add := lockledger.Once("used"), lockledger.Add("n", 1)
+	b.apply(nil, used, add)
+	if _, err := c.Apply(b.ctx, used, lockledger.Once("unused"), add); !errors.Is(err, lockledger.ErrIDReused) || len(events) != 1 {
+		t.Errorf("it gives %v, and the events %q", err, events)
 	}
 }
 

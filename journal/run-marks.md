@@ -44,7 +44,6 @@ The end of the sequence is found in doubling steps, since a job under cron can f
 ## What is left
 
 - If the write of a start has an unknown outcome and the lock is lost too, `run` cannot tell its own mark from the next holder's. It exits with 76, and the next run may get 71 for a job that never started.
-- The command `call-off` [reads the marks](bugs/call-off-denies-a-started-run.md). The library's `CallOff` does not, and the manual says so beside status 71.
 - A dated job that is retried more than a retention after its start now always gets 66, since its mark is forgotten. Before, it did so only if the shard had forgotten some other id of that date.
 
 ## What it costs, and how it was tried

@@ -29,19 +29,10 @@ type callOffCommand struct {
 }
 
 func (c *callOffCommand) Run(ctx context.Context) error {
-	var mayHaveRun bool
-	err := WaitFlags{ProfileFlag: c.ProfileFlag, Timeout: c.Timeout, id: &c.ID}.apply(ctx, nil, func(ctx context.Context, client *lockledger.Client) (err error) {
-		if err := client.CallOff(ctx, c.dated(c.ID)); err != nil {
-			return err
-		}
-		mayHaveRun, err = (&marks{client: client, id: c.ID, date: c.IssuedFlag}).endInStart(ctx)
-		if err != nil && !errors.Is(err, lockledger.ErrTooOld) {
-			// Only as text, since what is said of a mark is no answer about the job.
-			return fmt.Errorf("%w: %q is called off, but a run may have started it before: %s", lockledger.ErrUnknownOutcome, c.ID, err.Error())
-		}
-		return err
+	err := WaitFlags{ProfileFlag: c.ProfileFlag, Timeout: c.Timeout, id: &c.ID}.apply(ctx, nil, func(ctx context.Context, client *lockledger.Client) error {
+		return client.CallOff(ctx, c.dated(c.ID))
 	})
-	if mayHaveRun {
+	if errors.Is(err, lockledger.ErrMayHaveRun) {
 		return exitWith(exitMayHaveRun, fmt.Errorf("%q will not run again, but an earlier run started it and left no ending, so it may have been done", c.ID))
 	} else if errors.Is(err, lockledger.ErrAlreadyCommitted) {
 		return exitWith(exitDone, fmt.Errorf("%q has been done already, so it cannot be called off", c.ID))

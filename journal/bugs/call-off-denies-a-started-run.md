@@ -15,4 +15,4 @@ It needs no lock for that: a `run` holds the job's id, so the call-off has waite
 
 **Cost.** The command takes two more rounds, and its answer waits for the marks' shard. The job is stopped before that.
 
-**What is left.** `CallOff` in Go, the agent and the wrappers still answers only about records.
+**Later.** The choice above was wrong, and [every call-off now reads the marks](library-call-off-denies-a-started-run.md).

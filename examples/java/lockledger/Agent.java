@@ -113,7 +113,10 @@ public final class Agent implements AutoCloseable {
     return recordsOf(repeat(Wire.APPLY, claims, once, options(once, null, false)), claims);
   }
 
-  /** Makes sure that a job will never run. It throws ALREADY_EXISTS if the job is done, and may be repeated. */
+  /**
+   * Makes sure that a job will never run. It may be repeated. It throws ALREADY_EXISTS if the job is done, and the
+   * reason may-have-run if {@code run --once} has left it in doubt.
+   */
   public void callOff(Once once) throws AgentException {
     Objects.requireNonNull(once);
     repeat(Wire.CALL_OFF, List.of(), once, nonce -> Wire.options(nonce, once, Bytes.EMPTY, null, false));

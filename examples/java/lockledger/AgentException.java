@@ -66,10 +66,10 @@ public final class AgentException extends Exception {
 
   /** Whether it gives the outcome of every try under one id. */
   boolean settlesJob() {
-    return code == Code.ALREADY_EXISTS || reason.matches("called-off|job-failed|condition");
+    return code == Code.ALREADY_EXISTS || reason.matches("called-off|job-failed|condition|may-have-run");
   }
 
   boolean isAboutAnId() {
-    return code == Code.ALREADY_EXISTS || reason.matches("called-off|job-failed|too-old|id-reused");
+    return code == Code.ALREADY_EXISTS || reason.matches("called-off|job-failed|too-old|may-have-run|id-reused");
   }
 }

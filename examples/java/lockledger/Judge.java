@@ -46,8 +46,12 @@ record Judge(Network network, Stream stream, int kind, Checked checked, Bytes no
       Bytes lie = Wire.writes(kind) && checked.spansShards() ? null : answer.body();
       throw leave("it says that the call is done, and its proof does not show that", lie);
     }
-    if (kind == Wire.CALL_OFF && (shown == Checked.REFUSED || shown == Checked.CALLED_OFF)) {
-      return; // the job has written nothing, and never will
+    if (kind == Wire.CALL_OFF && (shown == Checked.DONE || shown == Checked.REFUSED || shown == Checked.CALLED_OFF)) {
+      // The job is stopped, but only the agent has read the marks of earlier runs.
+      if (said != null) {
+        throw said.reason().matches("may-have-run|too-old") ? said : hearsay(said);
+      }
+      return;
     }
     if (shown != Checked.DONE) {
       throw errorOf(shown);

@@ -83,7 +83,10 @@ class Agent(Calls[Grant]):
     def call_off(
         self, once: str, retry_for: float = 60, *, issued: Issued | None = None, timeout: float | None = None
     ) -> None:
-        """Makes sure that a job will never run. It raises already_exists if the job is done, and may be repeated."""
+        """Makes sure that a job will never run. It may be repeated.
+
+        It raises already_exists if the job is done, and the reason may-have-run if `run --once` has left it in doubt.
+        """
         finish(self._repeat("CallOff", with_id({}, once, issued), retry_for, timeout))
 
     def acquire(self, locks: Locks, timeout: float | None = None) -> Grant:

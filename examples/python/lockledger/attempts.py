@@ -12,7 +12,7 @@ T = TypeVar("T")
 # After these codes, a job has written nothing and may succeed if it is run again.
 _PASSING = ("aborted", "unavailable", "not_found")
 # These reasons, like the code already_exists, give the outcome of every attempt under one id.
-_SETTLED = ("called-off", "job-failed", "condition")
+_SETTLED = ("called-off", "job-failed", "condition", "may-have-run")
 # Pauses double, or hundreds of refused callers would leave their process no time for the jobs that were let in.
 _FIRST_PAUSE, _LONGEST_PAUSE = 0.1, 2.0
 

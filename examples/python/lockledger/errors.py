@@ -48,5 +48,5 @@ def note_grant(error: AgentError, grant: object) -> None:
 
 def is_about_another_id(error: AgentError, grant: object) -> bool:
     """Reports whether error says what became of a job, and comes from another call than the saving of grant."""
-    reasons = "called-off", "job-failed", "too-old", "id-reused"
+    reasons = "called-off", "job-failed", "too-old", "may-have-run", "id-reused"
     return (error.code == "already_exists" or error.reason in reasons) and error._from_grant is not grant

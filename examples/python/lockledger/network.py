@@ -160,8 +160,10 @@ class _Proving(Exchange):
             # It may have no proof from a shard that is down.
             lie = None if request.writes and checked.spans_shards() else body
             raise self._leave(stream, call, "it says that the call is done, and its proof does not show that", lie)
-        if request.kind == wire.CALL_OFF and answer in (plan.REFUSED, plan.CALLED_OFF):
-            return {}  # the job has written nothing, and never will
+        if request.kind == wire.CALL_OFF and answer in (plan.DONE, plan.REFUSED, plan.CALLED_OFF):
+            if said:  # the job is stopped, but only the agent has read the marks of earlier runs
+                raise said if said.reason in ("may-have-run", "too-old") else _hearsay(said, request)
+            return {}
         if answer != plan.DONE:
             raise AgentError(*_ERRORS[answer])
         verdict, name, _ = checked.result

@@ -114,6 +114,13 @@ class NetworkTest(AgentTest):
         self.assertEqual({reason for _, reason in seen}, reasons)
         self.assertIn(("already_exists", ""), seen)
 
+    def test_a_call_off_says_that_a_run_has_started_the_job(self) -> None:
+        remote = self.through(self.serve()[1])
+        agent.acquire({"once": "started#run-1"}).mark_done()
+        for by in remote, remote, agent:
+            with self.assert_fails("deadline_exceeded", "may-have-run"):
+                by.call_off("started")
+
     def test_a_write_that_cannot_be_valid_is_refused_and_not_unknown(self) -> None:
         remote = self.through(self.serve()[1])
         bad: list[Change] = [{"name": "", "add": 1}, {"name": "\0id", "add": 1}, {"name": "n" * 257, "add": 1}]

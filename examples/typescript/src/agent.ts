@@ -136,7 +136,10 @@ export class Agent {
     return new Map(Object.entries(records).map(([name, row]) => [name, contentOf(row) as string | undefined]));
   }
 
-  /** Makes sure that a job will never run. It throws already_exists if the job is done, and may be repeated. */
+  /**
+   * Makes sure that a job will never run. It may be repeated. It throws already_exists if the job is done, and the
+   * reason may-have-run if `run --once` has left it in doubt.
+   */
   async callOff(id: string | JobID, retryForMs = 60_000, signal?: AbortSignal): Promise<void> {
     await this.#repeat("CallOff", jobID(id), retryForMs, signal);
   }

@@ -7,7 +7,7 @@ import { AgentError, holdsNothing, maybeOwnLocks } from "./errors.js";
 /** After these codes, a job has written nothing and may succeed if it is run again. */
 const passing = ["aborted", "unavailable", "not_found"];
 /** These reasons, like the code already_exists, give the outcome of every attempt under one id. */
-const settled = ["called-off", "job-failed", "condition"];
+const settled = ["called-off", "job-failed", "condition", "may-have-run"];
 /** Pauses double, or hundreds of refused callers would leave their process no time for the jobs that were let in. */
 const [firstPauseMs, longestPauseMs] = [100, 2000];
 

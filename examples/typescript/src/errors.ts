@@ -32,7 +32,7 @@ export function noteGrant(error: unknown, grant: object): void {
 
 /** Whether error says what became of a job, and comes from another call than the saving of grant. */
 export function isAboutAnotherID(error: unknown, grant: object): boolean {
-  const reasons = ["called-off", "job-failed", "too-old", "id-reused"];
+  const reasons = ["called-off", "job-failed", "too-old", "may-have-run", "id-reused"];
   return (
     error instanceof AgentError &&
     (error.code === "already_exists" || reasons.includes(error.reason)) &&

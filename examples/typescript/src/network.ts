@@ -193,8 +193,12 @@ class Proving implements Exchange {
       const lie = request.writes && checked.spansShards ? undefined : body; // a shard that is down gives no proof
       throw this.#leave(stream, call, "it says that the call is done, and its proof does not show that", lie);
     }
-    if (request.kind === kinds.CallOff && (answer === refused || answer === calledOff)) {
-      return {}; // the job has written nothing, and never will
+    if (request.kind === kinds.CallOff && [done, refused, calledOff].includes(answer)) {
+      // The job is stopped, but only the agent has read the marks of earlier runs.
+      if (said.error) {
+        throw ["may-have-run", "too-old"].includes(said.error.reason) ? said.error : hearsay(said.error, request);
+      }
+      return {};
     }
     if (answer !== done) {
       const [code, message, reason] = errors[answer] as (typeof errors)[number];

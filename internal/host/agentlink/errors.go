@@ -59,8 +59,9 @@ var kinds = []kind{
 	{session.ErrCalledOff, failedPrecondition, "called-off"},
 	{session.ErrJobFailed, failedPrecondition, "job-failed"},
 	{changes.ErrGap, failedPrecondition, "gap"},
-	// This job may have been done. Callers would take failed_precondition for a refusal, and repeat what is unavailable.
+	// These jobs may have been done. Callers would take failed_precondition for a refusal, and repeat what is unavailable.
 	{session.ErrTooOld, deadlineExceeded, "too-old"},
+	{session.ErrMayHaveRun, deadlineExceeded, "may-have-run"},
 	{session.ErrIDReused, invalidArgument, "id-reused"},
 	{session.ErrTooLarge, resourceExhausted, ""},
 	{session.ErrTooEarly, outOfRange, "too-early"},

@@ -93,6 +93,12 @@ final class AgentTest {
       expectFailure(FAILED_PRECONDITION, "condition", () -> agent.apply(once("refused"), add("jobs", -9).atLeast(0)));
     }
     expectFailure(FAILED_PRECONDITION, "called-off", () -> agent.apply(once("off"), add("jobs", 1)));
+    try (Grant start = agent.acquire(Locks.exclusive().once(once("started#run-1")))) {
+      start.markDone();
+    }
+    for (int i = 0; i < 2; i++) {
+      expectFailure(AgentException.Code.DEADLINE_EXCEEDED, "may-have-run", () -> agent.callOff(once("started")));
+    }
     Locks failing = Locks.exclusive("jobs").once(once("failed")), outside = Locks.exclusive().once(once("outside"));
     try (Grant first = agent.acquire(failing); Grant second = agent.acquire(outside)) {
       first.set("jobs", "half");

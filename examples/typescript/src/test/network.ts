@@ -124,6 +124,14 @@ async function randomCall(by: Agent, seed: number, prefix: string): Promise<unkn
   return names.map((name) => grant.text(name));
 }
 
+test("a call-off says that a run has started the job", limit, async (t) => {
+  const remote = through(t, await enrolled(), await serve(t));
+  await (await agent.acquire({ once: "started#run-1" })).markDone();
+  for (const by of [remote, remote, agent]) {
+    await assert.rejects(by.callOff("started"), { code: "deadline_exceeded", reason: "may-have-run" });
+  }
+});
+
 test("every call ends as it does at a local agent", limit, async (t) => {
   const [remote, seen] = [through(t, await enrolled(), await serve(t)), new Set<string>()];
   const failure = ({ code, reason }: AgentError) => seen.add(reason || code) && `${code} ${reason}`;
