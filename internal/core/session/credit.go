@@ -105,16 +105,6 @@ func (s *Session) placedAt(r *Request) time.Duration {
 	return at
 }
 
-func (s *Session) mustPlace() bool {
-	r := s.outbox.nextWrite()
-	return r != nil && s.now >= s.placedAt(r)
-}
-
-func (s *Session) onlyPlaces(r *Request) bool {
-	o := &s.outbox
-	return s.affords(r) == 0 || s.open[writes]+o.packed[writes] >= o.window.of(writes)
-}
-
 // stepCredit is when the next write stops waiting for credit.
 func (s *Session) stepCredit() time.Duration {
 	if r := s.outbox.nextWrite(); r != nil && s.placedAt(r) > s.now {
@@ -125,7 +115,7 @@ func (s *Session) stepCredit() time.Duration {
 
 // packWrite takes a write's credit. Without that an Apply becomes a request for its locks.
 func (s *Session) packWrite(r *Request) {
-	if !s.onlyPlaces(r) {
+	if s.affords(r) > 0 {
 		s.outbox.credit.spend(r)
 	} else if r.applies() {
 		r.Op.Verb = wire.Acquire
