@@ -65,6 +65,7 @@ func (*drillFaultsCommand) Help() string {
 	return "Records what the clients sent and got back, and checks that against each promise. " +
 		"Exits 1 if one was broken, service did not resume or a scenario missed a target that is a count, and otherwise 3 if it missed a time or a rate. " +
 		"The record takes about 500 bytes of memory a grant.\n\n" +
+		"For each phase it gives the longest gap in grants, the p99 of a read, and how soon that was normal: at most 50 ms, or twice its usual.\n\n" +
 		"A seed fixes the faults and each worker's choices, but not their timing. A simulated reboot loses no unsynced write. " +
 		"A request that is delayed before it gets its ticket goes unseen, and a stall in one of several shards shows only as a lower rate. " +
 		"With --profile it cannot check that nothing is granted without a quorum.\n\n" +

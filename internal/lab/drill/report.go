@@ -81,6 +81,10 @@ type Phase struct {
 	Service
 	TargetGapMs   float64 `json:"target_gap_ms,omitempty"`
 	TargetSeconds float64 `json:"target_seconds,omitempty"`
+	// P99Ms is of the wait for a shared lock on one of the many records.
+	P99Ms float64 `json:"p99_ms"`
+	// NormalAfter is the seconds from the phase's start until that was normal, or nil if it never was again. See history.Latencies.
+	NormalAfter *float64 `json:"normal_after_seconds"`
 
 	period history.Period
 	// If watched is set, the gap is that record's. With alone, so are the other figures.
@@ -95,8 +99,11 @@ type Phase struct {
 	harmed int
 }
 
-func (p *Phase) measure(h *history.History) {
-	p.Service = measure(h, p.period, isDoomed)
+func (p *Phase) measure(h *history.History, reads *history.Latencies) {
+	p.Service, p.P99Ms = measure(h, p.period, isDoomed), milliseconds(reads.P99(p.period))
+	if after, normal := reads.NormalAfter(p.period); normal {
+		p.NormalAfter = new(after.Round(time.Millisecond).Seconds())
+	}
 	for client := range int32(p.clients) {
 		skip := func(j *history.Job) bool {
 			return j.Client != client || p.watchedByEach != 0 && j.Locks[0].Record != p.watchedByEach
@@ -181,8 +188,9 @@ func (r *run) report(h *history.History, served history.Period) *Report {
 	if len(h.Outages) == 0 {
 		report.Unchecked = append(report.Unchecked, history.NoQuorum)
 	}
+	reads := history.LatenciesOf(h, served, r.load.IsColdRead)
 	for _, p := range r.phases {
-		p.measure(h)
+		p.measure(h, reads)
 		report.Phases = append(report.Phases, p)
 	}
 	report.judge()
@@ -245,17 +253,26 @@ func saveJobs(dir string, h *history.History, violations []history.Violation) er
 	return errors.Join(err, w.Flush(), file.Close())
 }
 
+func (p *Phase) row() string {
+	gap := fmt.Sprintf("%.0f ms", p.LongestGapMs)
+	if p.TargetGapMs > 0 {
+		gap += fmt.Sprintf(" (target %.0f)", p.TargetGapMs)
+	}
+	return fmt.Sprintf("%s\t%.1f\t%.0f\t%s\t%d\t%d", p.Name, p.Seconds, float64(p.Grants)/p.Seconds, gap, p.FailedCalls, p.LostLocks)
+}
+
 // Print writes the report for a person to read.
 func (r *Report) Print(w io.Writer) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "phase\tseconds\tgrants/s\tlongest gap\tfailed calls\tlost locks")
-	for _, p := range append(slices.Clone(r.Phases), Phase{Name: "whole drill", Service: r.Service}) {
-		gap := fmt.Sprintf("%.0f ms", p.LongestGapMs)
-		if p.TargetGapMs > 0 {
-			gap += fmt.Sprintf(" (target %.0f)", p.TargetGapMs)
+	fmt.Fprintln(table, "phase\tseconds\tgrants/s\tlongest gap\tfailed calls\tlost locks\tp99\tnormal after")
+	for _, p := range r.Phases {
+		normal := "never"
+		if p.NormalAfter != nil {
+			normal = fmt.Sprintf("%.1f s", *p.NormalAfter)
 		}
-		fmt.Fprintf(table, "%s\t%.1f\t%.0f\t%s\t%d\t%d\n", p.Name, p.Seconds, float64(p.Grants)/p.Seconds, gap, p.FailedCalls, p.LostLocks)
+		fmt.Fprintf(table, "%s\t%.0f ms\t%s\n", p.row(), p.P99Ms, normal)
 	}
+	fmt.Fprintln(table, (&Phase{Name: "whole drill", Service: r.Service}).row()+"\t\t")
 	_ = table.Flush() // as with the prints around it
 
 	fmt.Fprintf(w, "\n%d faults, %d grants, %d commits, %d clients killed or paused, %d waiters displaced\n",

@@ -52,6 +52,7 @@ var scenarios = map[string]scenario{
 	"kill-coordinator-degraded":  {play: failLeader((*run).kill, killedLeadGap, true)},
 	"hang-coordinator-degraded":  {play: failLeader((*run).pause, hungLeadGap, true)},
 	"kill-coordinator-lagging":   {play: killLeaderOfLaggard, fill: 1_000_000, coordinators: 2},
+	"kill-coordinator-in-burst":  {play: killLeaderInBurst, fill: 3_000_000, coordinators: 2, crowded: true},
 	"kill-followers":             {play: killFollowers, fill: 2_000_000, shards: 2, coordinators: 4},
 	"kill-agent":                 {play: failAgents, agents: 8},
 	"kill-gateway":               {play: failGateways, gateways: 3},

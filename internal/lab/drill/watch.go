@@ -82,9 +82,22 @@ func (r *run) awaitStanding(witnesses ...*node) {
 	}
 }
 
+// closeEnough is how many batches a node may lack, and still count as having caught up.
+const closeEnough = 32
+
+// isBehind reports whether a witness has yet to catch up with another in some shard, or does not say.
+func (r *run) isBehind(w, other *node) bool {
+	for shard := range r.cluster.File.Shards {
+		ahead, _ := r.status(r.ctx, other, shard)
+		if s, err := r.status(r.ctx, w, shard); err != nil || s.Batch+closeEnough < ahead.Batch {
+			return true
+		}
+	}
+	return false
+}
+
 // checkFollowing returns nil if the coordinator is close to every shard's last batch.
 func (r *run) checkFollowing(ctx context.Context, c *node) error {
-	const closeEnough = 32 // batches
 	for _, shard := range inspect.Status(ctx, r.operator).Shards {
 		for _, seen := range shard.Coordinators {
 			if seen.Name == c.Name && (seen.State == inspect.Unreachable || seen.Lag > closeEnough) {

@@ -102,6 +102,12 @@ func (w *worker) coldJob() int {
 	}
 }
 
+// IsColdRead reports whether a job asks for one cold record, shared. It hardly ever waits for another job, so its time is the cluster's.
+func (l *Load) IsColdRead(j *history.Job) bool {
+	first := &j.Locks[0]
+	return len(j.Locks) == 1 && !first.Exclusive && first.Record >= firstCold && first.Record < firstCold+uint32(l.config.Records) && j.Client != DoomedClient
+}
+
 func (w *worker) hotJob() int {
 	switch n := w.rng.IntN(100); {
 	case n < 40:
