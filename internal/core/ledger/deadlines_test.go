@@ -51,3 +51,16 @@ func TestACommitKeepsItsDeadline(t *testing.T) {
 		}
 	}
 }
+
+// Its home may have committed, so to refuse it would leave half a transfer.
+func TestAPinIsCommittedAfterItsDeadline(t *testing.T) {
+	s, home, one, two := transfer(t)
+	home.must(home.decide("a", one.ref(), two.ref()), 0)
+	commit := lt.Commit(1, "a")
+	commit.Deadline = one.log.Now
+	body := wire.Body{Date: commit.Deadline, Frames: []wire.Frame{one.Frame(commit)}}
+	if got := s.append(one.log, body).Result.Dating; got != (ledger.Dating{}) {
+		t.Errorf("the witnesses are to check %v", got)
+	}
+	s.expect("a1+commit a1 -*")
+}
