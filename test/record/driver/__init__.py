@@ -1,0 +1,1 @@
+"""Runs one cluster, its clients and its faults. See ../README.md."""
