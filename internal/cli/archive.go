@@ -8,12 +8,14 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/lockledger/lockledger/internal/tools/archive"
+	"github.com/lockledger/lockledger/internal/tools/audit"
 )
 
 func init() {
@@ -28,16 +30,17 @@ func init() {
 
 type archiveCommand struct {
 	ProfileFlag
-	Dir   string        `required:"" placeholder:"DIR" help:"The archive, or a new or empty directory."`
-	Keep  time.Duration `placeholder:"2160h" help:"Drop log that is older than this. By default none is dropped."`
-	Size  byteSize      `placeholder:"500GB" help:"Drop the oldest log to stay near this size."`
-	Admin string        `placeholder:"ADDR" help:"Serve metrics here, without authentication: 127.0.0.1:9402."`
+	Dir       string        `required:"" placeholder:"DIR" help:"The archive, or a new or empty directory."`
+	Keep      time.Duration `placeholder:"2160h" help:"Drop log that is older than this. By default none is dropped."`
+	Size      byteSize      `placeholder:"500GB" help:"Drop the oldest log to stay near this size."`
+	ReplyTime time.Duration `placeholder:"20ms" help:"Count each hour's late replies against this time, so that a claim only adds them up. It takes the memory for all shards."`
+	Admin     string        `placeholder:"ADDR" help:"Serve metrics here, without authentication: 127.0.0.1:9402."`
 }
 
 // Validate is called by the parser.
 func (c *archiveCommand) Validate() error {
-	if c.Keep < 0 {
-		return errors.New("--keep must not be below zero")
+	if c.Keep < 0 || c.ReplyTime < 0 {
+		return errors.New("--keep and --reply-time must not be below zero")
 	}
 	return nil
 }
@@ -65,6 +68,13 @@ func (c *archiveCommand) Run(ctx context.Context) error {
 		defer server.Close()
 		go func() { _ = server.Serve(listener) }()
 		log.Info("serving the archive's metrics", "address", listener.Addr().String())
+	}
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	if c.ReplyTime > 0 {
+		readers.Go(func() { audit.KeepCounting(ctx, keeper.Reader, c.ReplyTime, log) })
 	}
 	return keeper.Follow(ctx, member, archive.Limits{Keep: c.Keep, Size: int64(c.Size)}, log)
 }

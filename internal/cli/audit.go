@@ -99,7 +99,7 @@ func (c *auditCommand) Run(ctx context.Context) error {
 	err = errors.Join(err, a.Forged())
 	result := newAudited(report, err)
 	result.UnservedSeconds = unserved
-	c.warnUnused(report)
+	c.warnUnused(report.Without)
 	if member != nil && finished {
 		result.DelayRecords = delayRecords(ctx, member, audit.Terms{From: c.From.Time, To: c.To.Time})
 	}

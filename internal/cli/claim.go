@@ -24,7 +24,7 @@ func init() {
 		summary: "Write a period's late replies, outages and convictions to a file for the provider.",
 		detail: "It gives them by day and by coordinator, and leaves out the time in which the witnesses, workers or gateways were down. " +
 			"The file holds no record's name or value, and `verify` checks it with only the cluster file.\n\n" +
-			"With a profile it signs the claim, and asks the witnesses for what the archive has yet to save.",
+			"It adds up the hours that `archive --reply-time` has counted for the same time, and replays the rest. With a profile it signs the claim, and asks the witnesses for what the archive has yet to save.",
 		example: `lockledger claim --profile cluster/reader --archive cluster/archive \
   --from 2027-01-01T00:00:00Z --to 2027-02-01T00:00:00Z --reply-time 20ms --out january.claim`,
 	})
@@ -150,17 +150,15 @@ func (c *claimCommand) count(ctx context.Context, file *cluster.File, member *cl
 			member = nil
 		}
 	}
-	a := audit.NewClaimant(file, audit.Terms{ReplyTime: c.ReplyTime, From: c.From.Time, To: c.To.Time, Without: c.WithoutKey}, statements)
-	defer showProgress(func() string {
-		r := a.Report()
-		return fmt.Sprintf("counted %d requests", r.Reads.Requests+r.Writes.Requests+r.Commits.Requests+r.Releases.Requests)
-	})()
-	if err := a.Archive(ctx, kept.Since(c.From.Time), member); err != nil {
+	counter := &audit.Counter{Archive: kept, Member: member, Statements: statements, Terms: audit.Terms{ReplyTime: c.ReplyTime, From: c.From.Time, To: c.To.Time, Without: c.WithoutKey}}
+	stop := showBar("replaying the log", counter.Progress)
+	made, forged, err := counter.Claim(ctx)
+	if stop(); err != nil {
 		return nil, err
 	}
-	if forged := a.Forged(); forged != nil {
+	if forged != nil {
 		fmt.Fprintf(os.Stderr, "lockledger: %v\n`lockledger audit` saves the proof, and gives it to the witnesses.\n", forged)
 	}
-	c.warnUnused(a.Report())
-	return a.Claim(), nil
+	c.warnUnused(made.Without)
+	return made, nil
 }

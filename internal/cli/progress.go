@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"os"
+	"strings"
 	"time"
 )
 
@@ -34,4 +35,14 @@ func showProgress(line func() string) (stop func()) {
 		close(stopping)
 		<-stopped
 	}
+}
+
+// showBar is showProgress for work whose share that is done can be told.
+func showBar(what string, share func() float64) (stop func()) {
+	const width = 20
+	start := time.Now()
+	return showProgress(func() string {
+		done := min(share(), 1)
+		return fmt.Sprintf("%s [%-*s] %.0f%%, %v", what, width, strings.Repeat("#", int(done*width)), 100*done, time.Since(start).Round(time.Second))
+	})
 }

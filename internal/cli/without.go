@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
-	"github.com/lockledger/lockledger/internal/tools/audit"
 	"github.com/lockledger/lockledger/internal/tools/follow"
 )
 
@@ -27,9 +26,9 @@ func (k keyStarts) Validate() error {
 }
 
 // warnUnused names each key that may have been mistyped.
-func (f WithoutFlag) warnUnused(r *audit.Report) {
+func (f WithoutFlag) warnUnused(left []sig.PublicKey) {
 	for _, text := range f.WithoutKey {
-		if !slices.ContainsFunc(r.Without, func(key sig.PublicKey) bool { return follow.Author{Key: key}.Is(text) }) {
+		if !slices.ContainsFunc(left, func(key sig.PublicKey) bool { return follow.Author{Key: key}.Is(text) }) {
 			fmt.Fprintf(os.Stderr, "lockledger: the key %s made no call in the period, so none is left out for it\n", text)
 		}
 	}

@@ -55,6 +55,14 @@ type Run struct {
 	Seconds     service.Range
 }
 
+// Code implements codec.Format.
+func (r *Run) Code(c *codec.Coder) {
+	codec.U16(c, &r.Shard)
+	codec.U64(c, &r.First)
+	codec.U64(c, &r.Last)
+	r.Seconds.Code(c)
+}
+
 // Replies counts the calls that were made on one day, in UTC, and were one coordinator's to answer.
 type Replies struct {
 	Day         uint32 // since 1970
@@ -86,12 +94,7 @@ func (m *Claim) signed(c *codec.Coder) {
 	codec.U64(c, &m.ReplyTime)
 	c.Require(m.ReplyTime > 0, "no reply time")
 	codec.List(c, &m.Without, func(k *sig.PublicKey, c *codec.Coder) { c.Fixed(k[:]) })
-	codec.List(c, &m.Runs, func(r *Run, c *codec.Coder) {
-		codec.U16(c, &r.Shard)
-		codec.U64(c, &r.First)
-		codec.U64(c, &r.Last)
-		r.Seconds.Code(c)
-	})
+	codec.List(c, &m.Runs, (*Run).Code)
 	var before *Replies
 	codec.List(c, &m.Replies, func(r *Replies, c *codec.Coder) {
 		codec.U32(c, &r.Day)

@@ -95,6 +95,15 @@ func (k *Keeper) refresh(file *cluster.File) error {
 	return err
 }
 
+// Reader returns the archive under the newest cluster file that its keeper has saved.
+func (k *Keeper) Reader() (*Archive, error) {
+	own, err := profiles.Load(filepath.Join(k.dir, cluster.FileName))
+	if err != nil {
+		return nil, err
+	}
+	return &Archive{dir: k.dir, file: k.file.NewestOf([]*cluster.File{own})}, nil
+}
+
 // blank reports whether the directory has nothing, or only what a create that failed has left.
 func (k *Keeper) blank() (blank bool, _ error) {
 	left := regexp.MustCompile(`^(\.|shard-[0-9]+(/index)?)$`)
@@ -251,6 +260,14 @@ func (w *Writer) wantsState(limits Limits) bool {
 // Add appends a stretch, after which l is the state.
 func (w *Writer) Add(s *follow.Stretch, l *ledger.Ledger) error {
 	if err := w.add(s); err != nil || w.open != nil || !w.wantsState(Limits{}) {
+		return err
+	}
+	return w.BeginSpan(l)
+}
+
+// BeginSpan saves l, which stands at the archive's end, as a state from which a replay can start.
+func (w *Writer) BeginSpan(l *ledger.Ledger) error {
+	if err := w.Flush(); err != nil {
 		return err
 	}
 	size, err := w.write(stateName(w.tip.Index), kindState, l.Save)

@@ -75,7 +75,8 @@ type auditor struct {
 	run     *Run
 	checked uint64 // the last batch
 	overrun stopwatch
-	over    bool // the range has been read
+	looked  time.Duration // no call is looked for until the overrun is past this
+	over    bool          // the range has been read
 	writer  *archive.Writer
 	fault   *follow.Fault // the first forged frame of the latest epoch that has one
 	// unproven is why a proof could not be kept, which must not stop the archive.
@@ -260,6 +261,9 @@ func (s *auditor) replay(ctx context.Context, l *ledger.Ledger, source follow.So
 				return err
 			}
 		} else if s.over = s.enough(step); s.over {
+			s.tally.mu.Lock()
+			s.tally.finished++
+			s.tally.mu.Unlock()
 			return follow.ErrEnough
 		}
 		if step.Header.Index >= until {
@@ -274,7 +278,11 @@ func (s *auditor) enough(step *follow.Step) bool {
 		return false
 	}
 	past := s.overrun.at(step.Ledger)
-	return past > maxOverrun || past > reportedWithin && !s.meter.awaits()
+	if past <= max(reportedWithin, s.looked) {
+		return false
+	}
+	s.looked = past + time.Second // each look goes through all sessions
+	return past > maxOverrun || !s.meter.awaits()
 }
 
 func (s *auditor) prove(ctx context.Context, step *follow.Step) error {

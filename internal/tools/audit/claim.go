@@ -13,10 +13,11 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// Claimant is an Audit that also counts calls by day and by coordinator.
+// Claimant is an Audit that also counts calls by hour and by coordinator.
 type Claimant struct {
 	*Audit
 	period     service.Range
+	hour       int64 // in seconds
 	statements []*service.Statement
 	vouched    []service.Seconds
 	counts     map[row]*claim.Counts
@@ -40,17 +41,15 @@ type lapse struct {
 	hindrance
 }
 
-type row struct {
-	day         uint32
-	coordinator sig.PublicKey
-}
+const anHour = 60 * 60
 
 // NewClaimant takes statements that have been checked. It narrows the terms to whole seconds.
 func NewClaimant(file *cluster.File, terms Terms, statements service.Collection) *Claimant {
-	c := &Claimant{period: service.Between(terms.From, terms.To), statements: statements.Sorted(), counts: map[row]*claim.Counts{}}
+	c := &Claimant{period: service.Between(terms.From, terms.To), hour: anHour, statements: statements.Sorted(), counts: map[row]*claim.Counts{}}
 	terms.From, terms.To = service.Time(c.period.From), service.Time(c.period.To)
 	c.Audit, c.vouched = New(file, terms), service.Judge(file, c.statements).Vouched
 	c.across, c.lapses = map[across]uint64{}, make([][]lapse, len(file.Shards))
+	c.tally.links, c.tally.guessed = links{}, links{}
 	c.tally.counted, c.tally.abandoned = c.count, c.countUnsent
 	c.rounds, c.tally.chargedRound = map[callID]otherRounds{}, c.addRound
 	c.tally.lapsed = func(shard uint16, first, last int64, h hindrance) {
@@ -61,18 +60,21 @@ func NewClaimant(file *cluster.File, terms Terms, statements service.Collection)
 
 func second(unixNano int64) int64 { return unixNano / int64(time.Second) }
 
-// count goes by a call's likeliest time, so that no two periods have the same one. It claims none that may lie outside the period.
+// count goes by a call's likeliest time, so that no two periods have the same one.
 func (c *Claimant) count(shard uint16, r *request, late, known bool) {
 	called := second(r.date())
 	if !c.period.Has(called) {
 		return
 	}
-	at := row{uint32(called / claim.Day), r.coordinator}
+	at := c.rowOf(called, r.coordinator)
+	if first, last := r.period(); late && second(first) != second(last) {
+		made := service.Range{From: second(first), To: second(last) + 1}
+		if made.Within(c.period).Within(service.Range{From: at.hour, To: at.hour + c.hour}) != made {
+			at.doubt = made
+		}
+	}
 	n := c.countsOf(at)
-	first, last := r.period()
 	switch n.Requests++; {
-	case late && (!c.period.Has(second(first)) || !c.period.Has(second(last))):
-		n.Unknown++
 	case late && r.due() > c.tally.ReplyTime && c.vouchedFor(shard, r):
 		n.Late++
 	case late && r.call != nil && r.call.Rounds > 0 && r.bundle == nil && !r.moved() && c.vouchedFor(shard, r):
@@ -89,8 +91,12 @@ func (c *Claimant) count(shard uint16, r *request, late, known bool) {
 
 // countUnsent claims none of the calls, since nothing shows how long they waited.
 func (c *Claimant) countUnsent(coordinator sig.PublicKey, at int64, calls uint64) {
-	n := c.countsOf(row{uint32(min(second(at), c.period.To-1) / claim.Day), coordinator})
+	n := c.countsOf(c.rowOf(second(at), coordinator))
 	n.Requests, n.Unknown = n.Requests+calls, n.Unknown+calls
+}
+
+func (c *Claimant) rowOf(second int64, coordinator sig.PublicKey) row {
+	return row{hour: second / c.hour * c.hour, coordinator: coordinator}
 }
 
 func (c *Claimant) countsOf(at row) *claim.Counts {
@@ -146,24 +152,24 @@ func (c *Claimant) vouchedFor(shard uint16, r *request) bool {
 
 // Claim returns what the pass has found, to be sealed.
 func (c *Claimant) Claim() *claim.Claim {
+	return sum(c.file, c.period, c.tally.ReplyTime, c.statements, c.part())
+}
+
+func (c *Claimant) part() *part {
 	c.judgeAcross()
 	c.judgeCarried()
 	report := c.Report()
-	m := &claim.Claim{Cluster: c.file.ID, Period: c.period, ReplyTime: c.tally.ReplyTime, Without: report.Without}
+	p := &part{
+		period: c.period, counts: c.counts, without: report.Without, vouched: vouchedNear(c.vouched, c.period),
+		final: c.tally.finished == len(c.file.Shards), links: c.tally.links, guessed: c.tally.guessed,
+	}
+	if forged := c.Forged(); forged != nil {
+		p.forged = forged.Error()
+	}
 	for _, r := range report.Runs {
 		if seconds := (service.Range{From: r.From.Unix(), To: r.To.Unix() + 1}); r.First <= r.Last && seconds.From >= 0 && seconds.Len() > 0 {
-			m.Runs = append(m.Runs, claim.Run{Shard: r.Shard, First: r.First, Last: r.Last, Seconds: seconds})
+			p.runs = append(p.runs, claim.Run{Shard: r.Shard, First: r.First, Last: r.Last, Seconds: seconds})
 		}
 	}
-	for at, counts := range c.counts {
-		m.Replies = append(m.Replies, claim.Replies{Day: at.day, Coordinator: at.coordinator, Counts: *counts})
-	}
-	slices.SortFunc(m.Replies, claim.Replies.Compare)
-	for _, s := range c.statements {
-		// A new witness states old convictions again, and only the earlier statements show their dates.
-		if len(s.Convictions) > 0 || slices.ContainsFunc(s.Spans, func(p service.Span) bool { return p.Within(c.period).Len() > 0 }) {
-			m.Statements = append(m.Statements, *s)
-		}
-	}
-	return m
+	return p
 }

@@ -3,6 +3,7 @@ package audit_test
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -60,36 +61,44 @@ func (b *bank) name(shard uint16) string {
 
 // Runs implements follow.Archive.
 func (b *bank) Runs(shard uint16, f func(*ledger.Ledger, follow.Source) error) error {
-	s := new(follow.Stretch)
-	for n, node := range b.Witnesses {
-		logged, err := node.Witness(shard).Store.Read(1, 1<<30)
-		var batches []*replica.Batch
-		for ; err == nil && len(logged) > 0; logged, err = node.Witness(shard).Store.Read(uint64(len(batches)+1), 1<<30) {
-			for _, encoded := range logged {
-				batch, err := replica.Parse(b.File, encoded)
-				if err != nil {
-					return err
-				}
-				if batches = append(batches, batch); n == 0 && batch.Parsed.Settles != nil {
-					s.Settlement = *batch.Parsed.Settles
-				}
+	return f(ledger.New(b.File, shard), new(b.stretches(shard, math.MaxInt)))
+}
+
+// stretches returns a shard's certified log, with the witnesses' times, in stretches of at least so many batches.
+func (b *bank) stretches(shard uint16, least int) (all followtest.Source) {
+	var batches []*replica.Batch
+	var certified []wire.Settlement
+	for store := b.Witnesses[0].Witness(shard).Store; ; {
+		logged := must(store.Read(uint64(len(batches)+1), 1<<30))
+		if len(logged) == 0 {
+			break
+		}
+		for _, encoded := range logged {
+			batch := must(replica.Parse(b.File, encoded))
+			if batch.Seen, batches = 0, append(batches, batch); batch.Parsed.Settles != nil {
+				certified = append(certified, *batch.Parsed.Settles)
 			}
-		}
-		if err != nil {
-			return err
-		}
-		if n == 0 {
-			s.Batches = batches[:s.Settlement.Position.Index]
-		}
-		for from := uint64(1); from <= s.Settlement.Position.Index; {
-			times, err := node.Witness(shard).Times(&wire.FetchTimes{From: from, To: s.Settlement.Position.Index})()
-			if err != nil || len(times.Batches) == 0 {
-				break
-			}
-			s.Times, from = append(s.Times, *times), times.Last.Index+1
 		}
 	}
-	return f(ledger.New(b.File, shard), &followtest.Source{s})
+	var first uint64
+	for i, settles := range certified {
+		last := settles.Position.Index
+		if int(last-first) < least && i < len(certified)-1 {
+			continue
+		}
+		s := &follow.Stretch{Batches: batches[first:last], Settlement: settles}
+		for _, node := range b.Witnesses {
+			for from := first + 1; from <= last; {
+				times, err := node.Witness(shard).Times(&wire.FetchTimes{From: from, To: last})()
+				if err != nil || len(times.Batches) == 0 {
+					break
+				}
+				s.Times, from = append(s.Times, *times), times.Last.Index+1
+			}
+		}
+		all, first = append(all, s), last
+	}
+	return all
 }
 
 // claim waits for the workers' reports, and returns what verify would say.

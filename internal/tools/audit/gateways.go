@@ -46,6 +46,34 @@ func linkOf(f *wire.Frame) link {
 	return link{}
 }
 
+// recallLink is for a session that the replay meets, which may have named its gateway long before.
+func (m *meter) recallLink(s *session, carried bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s.link, s.named = m.links[linked{m.shard, s.id}]
+	s.named = s.named || carried
+}
+
+// noteLink keeps what the period's frames name, for the replay of the next.
+func (m *meter) noteLink(s *session, f *wire.Frame) {
+	if f.Via == nil || m.links == nil || !m.batch.when.Earliest.Before(m.To) {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	of, named := linked{m.shard, s.id}, linkOf(f)
+	if _, known := m.links[of]; !known && f.Number > 1 && named != (link{}) && !m.batch.when.Latest.Before(m.From) {
+		m.guessed[of] = named
+	}
+	m.links[of] = named
+}
+
+func (m *meter) forgetLinks(gone func(wire.SessionID) bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	maps.DeleteFunc(m.links, func(of linked, _ link) bool { return of.shard == m.shard && gone(of.session) })
+}
+
 type madePart struct {
 	part, batch uint64
 	owed        *session // the gateway that the leader had to give it to, if any

@@ -168,7 +168,9 @@ func (r *request) overtaken() time.Duration {
 
 // begin starts a run of consecutive batches.
 func (m *meter) begin() {
-	m.end()
+	if m.end(); m.sessions != nil { // any may have moved in the gap
+		m.forgetLinks(func(wire.SessionID) bool { return true })
+	}
 	m.ready, m.cuts = readiness{}, [2]cut{}
 	m.repeated, m.bundles = map[uint64]bool{}, map[ref]*bundle{}
 	m.sessions, m.drawing, m.queued = map[wire.SessionID]*session{}, map[ref]*request{}, map[ref]*request{}
@@ -245,6 +247,7 @@ func (m *meter) add(step *follow.Step) {
 		p := &step.Result.Parts[i]
 		if m.sessions[p.Session] == nil {
 			m.sessions[p.Session] = &session{id: p.Session, author: follow.AuthorOf(step.Ledger, p.Session), asked: map[uint64]*request{}}
+			m.recallLink(m.sessions[p.Session], p.Via != nil)
 		}
 		s := m.sessions[p.Session]
 		if s.part = p.Seq; p.Via != nil {
@@ -267,7 +270,9 @@ func (m *meter) add(step *follow.Step) {
 	clear(m.drawing)
 	if now := step.Ledger.Time(); now >= m.sweepAt {
 		m.sweepAt = now + int64(time.Minute)
-		m.giveUp(func(id wire.SessionID) bool { _, known := step.Ledger.Holder(id); return !known })
+		gone := func(id wire.SessionID) bool { _, known := step.Ledger.Holder(id); return !known }
+		m.giveUp(gone)
+		m.forgetLinks(gone)
 		for _, s := range m.sessions {
 			s.forgetPasses()
 			s.forgetRounds()
@@ -300,6 +305,7 @@ func (m *meter) frame(f *wire.Frame) {
 	if !timed {
 		*t = wire.Timing{}
 	}
+	m.noteLink(s, f)
 	s.heed(f, t)
 	m.called(s, t.Calls)
 	for _, a := range t.Arrivals {
@@ -457,10 +463,20 @@ func (m *meter) drawn(r *request, it *ledger.Step) {
 }
 
 // awaits reports whether a request of the period may still wait for a lock, in this shard or a later one.
+// A claim also waits for late reports, so that its count of a call does not depend on where its period ends.
 func (m *meter) awaits() bool {
 	waiting := slices.Collect(maps.Values(m.queued))
 	for _, s := range m.sessions {
 		waiting = slices.AppendSeq(waiting, maps.Values(s.leads))
+		if m.counted != nil {
+			waiting = append(waiting, s.uncovered.requests...)
+			for _, r := range s.replies {
+				waiting = append(waiting, r.request)
+			}
+			if len(s.uncovered.expired) > 0 {
+				return true
+			}
+		}
 	}
 	return slices.ContainsFunc(waiting, func(r *request) bool { return m.overlaps(r.period()) })
 }

@@ -71,6 +71,9 @@ type tally struct {
 	overtaken    *delays
 	unknown      int64                  // whether overtaken
 	leftOut      map[sig.PublicKey]bool // whether Without names a key
+	finished     int                    // shards whose log has gone on well past the period
+	// links and guessed, if set, are those of a part. Links may begin with some from before the replay.
+	links, guessed links
 	// counted, if set, is given each call that is in a line.
 	counted func(shard uint16, r *request, late, known bool)
 	// abandoned, if set, is given the calls that gave up unsent.

@@ -12,8 +12,11 @@ import (
 type uncovered struct {
 	any      bool
 	requests []*request // that would otherwise be booked
-	expired  int64
+	expired  []unsent
 }
+
+// unsent is calls that gave up before they were sent. They are dated by their report, which is all that the log has of them.
+type unsent struct{ at, calls int64 }
 
 // cover is given each frame before its timing is taken.
 func (m *meter) cover(s *session, f *wire.Frame) {
@@ -22,8 +25,9 @@ func (m *meter) cover(s *session, f *wire.Frame) {
 		u.any = f.Unsigned()
 		return
 	}
-	if m.over = append(m.over, u.requests...); u.expired > 0 {
-		m.gaveUp(s, u.expired)
+	m.over = append(m.over, u.requests...)
+	for _, e := range u.expired {
+		m.gaveUp(s, e)
 	}
 	*u = uncovered{}
 }
@@ -39,16 +43,15 @@ func (m *meter) bookCovered(r *request) {
 
 // expiredCovered does the same for calls that gave up unsent.
 func (m *meter) expiredCovered(s *session, calls int64) {
-	if s.uncovered.any {
-		s.uncovered.expired += calls
+	if e := (unsent{m.batch.when.Earliest.UnixNano(), calls}); s.uncovered.any {
+		s.uncovered.expired = append(s.uncovered.expired, e)
 	} else {
-		m.gaveUp(s, calls)
+		m.gaveUp(s, e)
 	}
 }
 
-// gaveUp dates such calls by their report, which is all that the log has of them.
-func (m *meter) gaveUp(s *session, calls int64) {
-	m.expired(s, cmp.Or(s.awaited, m.terms.last()), m.batch.when.Earliest.UnixNano(), calls)
+func (m *meter) gaveUp(s *session, e unsent) {
+	m.expired(s, cmp.Or(s.awaited, m.terms.last()), e.at, e.calls)
 }
 
 // disbelieve books the requests that no signed frame will cover, as if their worker had reported nothing.

@@ -1,0 +1,308 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockledger/lockledger/internal/protocol/claim"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/service"
+	"github.com/lockledger/lockledger/internal/tools/archive"
+	"github.com/lockledger/lockledger/internal/tools/follow"
+)
+
+// This file makes a claim from the hours that an archive's keeper has counted, and replays the rest side by side.
+
+// A replay starts this long before its period, since a call is judged by what its worker and the witnesses have signed before it.
+const warmUp = time.Minute
+
+// Counter counts the calls in an archive.
+type Counter struct {
+	Archive *archive.Archive
+	// Member, if set, reads the witnesses' log after the archive's.
+	Member     *cluster.Member
+	Statements service.Collection
+	Terms
+	// Hour is the seconds in one, unless a test shortens it.
+	Hour int64
+
+	done, total atomic.Int64 // seconds to replay
+}
+
+// Progress may be called at any time. It returns the share of the replay that is done.
+func (c *Counter) Progress() float64 { return float64(c.done.Load()) / float64(max(c.total.Load(), 1)) }
+
+func (c *Counter) hour() int64 { return cmp.Or(c.Hour, anHour) }
+
+func (c *Counter) kept() shelf { return shelf{filepath.Join(c.Archive.Dir(), "counts"), c.ReplyTime} }
+
+// Claim also returns what a Claimant's Forged would. A pass that is stopped resumes with the hours that it had not finished.
+func (c *Counter) Claim(ctx context.Context) (_ *claim.Claim, forged, err error) {
+	period := service.Between(c.From, c.To)
+	var pieces []piece
+	if len(c.Without) == 0 {
+		if pieces, err = c.addSaved(pieces, c.kept(), period, false); err != nil {
+			return nil, nil, err
+		}
+	}
+	save := func(*part) error { return nil }
+	// Without a cache it only cannot resume.
+	scratch, unusable := c.Archive.Scratch(fmt.Sprint("claim ", c.ReplyTime, c.Without))
+	if unusable == nil {
+		resumed := shelf{scratch, c.ReplyTime}
+		pieces, _ = c.addSaved(pieces, resumed, period, true)
+		save = func(p *part) error { _ = resumed.save(p); return nil }
+	}
+	parts, err := c.count(ctx, pieces, period, save)
+	if err != nil {
+		return nil, nil, err
+	} else if unusable == nil {
+		_ = os.RemoveAll(scratch) // or else it is removed once it is old
+	}
+	var faults []string
+	for _, p := range parts {
+		if p.forged != "" && !slices.Contains(faults, p.forged) {
+			faults, forged = append(faults, p.forged), errors.Join(forged, errors.New(p.forged))
+		}
+	}
+	return sum(c.Archive.File(), period, c.ReplyTime, c.Statements.Sorted(), parts...), forged, nil
+}
+
+// piece is a part of the period, which has no counts until it has been replayed.
+type piece struct {
+	service.Range
+	*part
+	// source, for a saved one, reads its links.
+	source func() (*part, error)
+}
+
+// addSaved adds the saved parts that fit into the gaps between pieces. It leaves out any that the log and later statements can improve on.
+func (c *Counter) addSaved(pieces []piece, from shelf, period service.Range, withLinks bool) ([]piece, error) {
+	periods, err := from.periods()
+	if err != nil {
+		return pieces, err
+	}
+	vouched := service.Judge(c.Archive.File(), c.Statements.Sorted()).Vouched
+	for _, saved := range periods {
+		if saved.Within(period).Len() == 0 {
+			continue
+		}
+		p, err := from.load(saved, withLinks)
+		if err != nil {
+			return pieces, err
+		}
+		if !slices.Equal(p.vouched, vouchedNear(vouched, saved)) && c.hasLog(p) {
+			continue
+		}
+		if p = p.within(period, c.hour()); p.period.Len() > 0 && !slices.ContainsFunc(pieces, func(o piece) bool { return o.Within(p.period).Len() > 0 }) {
+			next := piece{Range: p.period, part: p}
+			if !withLinks && p.period.To == saved.To {
+				next.source = func() (*part, error) { return from.load(saved, true) }
+			}
+			pieces = append(pieces, next)
+		}
+	}
+	return pieces, nil
+}
+
+func (c *Counter) hasLog(p *part) bool {
+	return !slices.ContainsFunc(p.runs, func(r claim.Run) bool {
+		held, _ := c.Archive.Held(r.Shard)
+		return !slices.ContainsFunc(held, func(h archive.Batches) bool { return h.First <= r.First && r.Last <= h.Last })
+	})
+}
+
+// fill returns the pieces in order, with new ones for the rest of the period. Those are cut at each hour that has a new state to start from.
+func (c *Counter) fill(pieces []piece, period service.Range) (all []piece, _ error) {
+	spans, err := c.Archive.Spans(0)
+	slices.SortFunc(pieces, func(a, b piece) int { return cmp.Compare(a.From, b.From) })
+	from := period.From
+	for _, next := range append(pieces, piece{Range: service.Range{From: period.To}}) {
+		for _, s := range spans {
+			if cut := (s.From.Add(warmUp).Unix()/c.hour() + 1) * c.hour(); from < s.From.Add(warmUp).Unix() && cut < next.From {
+				all, from = append(all, piece{Range: service.Range{From: from, To: cut}}), cut
+			}
+		}
+		if from < next.From {
+			all = append(all, piece{Range: service.Range{From: from, To: next.From}})
+		}
+		if from = next.To; next.part != nil {
+			all = append(all, next)
+		}
+	}
+	return all, err
+}
+
+// count replays what the pieces leave of a period, and saves each part that is final.
+// A piece cannot wait for the links at the end of the one before, so it is replayed again if those would have mattered.
+func (c *Counter) count(ctx context.Context, pieces []piece, period service.Range, save func(*part) error) (parts []*part, err error) {
+	if pieces, err = c.fill(pieces, period); err != nil {
+		return nil, err
+	}
+	var shards []uint16
+	for shard := range uint16(len(c.Archive.File().Shards)) {
+		shards = append(shards, shard)
+	}
+	for range 2 {
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(c.Archive.Replays(shards...))
+		seeds, err := c.seeds(pieces)
+		if err != nil {
+			return nil, err
+		}
+		for i := range seeds {
+			c.total.Add(pieces[i].Len())
+		}
+		for _, i := range slices.Sorted(maps.Keys(seeds)) {
+			group.Go(func() (err error) {
+				p := &pieces[i]
+				if p.part, err = c.replay(ctx, p.Range, seeds[i]); err == nil && p.final {
+					err = save(p.part)
+				}
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return nil, err
+		}
+	}
+	for _, p := range pieces {
+		parts = append(parts, p.part)
+	}
+	return parts, nil
+}
+
+// seeds returns the links that are known at the start of each piece that has to be replayed.
+func (c *Counter) seeds(pieces []piece) (map[int]links, error) {
+	seeds, known := map[int]links{}, links{}
+	for i, p := range pieces {
+		if p.part == nil || p.misled(known) {
+			seeds[i] = maps.Clone(known)
+		}
+		switch {
+		case p.part == nil:
+			clear(known) // it may name others
+		case p.source == nil:
+			if p.links == nil || len(p.runs) > len(c.Archive.File().Shards) { // so may log that is missing
+				clear(known)
+			}
+			maps.Copy(known, p.links)
+		case i+1 < len(pieces) && pieces[i+1].source == nil:
+			whole, err := p.source()
+			if err != nil {
+				return nil, err
+			}
+			known = whole.links
+		}
+	}
+	return seeds, nil
+}
+
+func (c *Counter) replay(ctx context.Context, period service.Range, seed links) (*part, error) {
+	terms := c.Terms
+	terms.From, terms.To = service.Time(period.From), service.Time(period.To)
+	claimant := NewClaimant(c.Archive.File(), terms, c.Statements)
+	claimant.hour, claimant.tally.links = c.hour(), seed
+	reached := period.From
+	claimant.Check = func(step *follow.Step) error {
+		if now := min(step.Earliest.Unix(), period.To); step.Header.Shard == 0 && now > reached {
+			c.done.Add(now - reached)
+			reached = now
+		}
+		return nil
+	}
+	err := claimant.Archive(ctx, c.Archive.Since(terms.From.Add(-warmUp)), c.Member)
+	c.done.Add(period.To - reached)
+	return claimant.part(), err
+}
+
+// CountHours counts each whole hour that an archive has and that is not counted yet, once its calls have had the time to end.
+// Without Statements it reads the archive's.
+func (c *Counter) CountHours(ctx context.Context, now time.Time) error {
+	period, err := c.due(now)
+	if err != nil || period.Len() == 0 {
+		return err
+	}
+	if c.Statements == nil {
+		if c.Statements, err = c.Archive.Statements(); err != nil {
+			return err
+		}
+	}
+	// The hours before are all counted, and the last of them has the links.
+	saved, err := c.kept().periods()
+	if err != nil {
+		return err
+	}
+	var pieces []piece
+	if len(saved) > 0 {
+		last := slices.MaxFunc(saved, func(a, b service.Range) int { return cmp.Compare(a.To, b.To) })
+		pieces = []piece{{Range: last, part: new(part), source: func() (*part, error) { return c.kept().load(last, true) }}}
+		period.From = last.From
+	}
+	// One piece at a time has its links from the start, and leaves no hour out if it is stopped.
+	if pieces, err = c.fill(pieces, period); err != nil {
+		return err
+	}
+	for i := range pieces {
+		if p := &pieces[i]; p.part == nil {
+			seeds, err := c.seeds(pieces[max(i, 1)-1 : i+1])
+			if err == nil {
+				p.part, err = c.replay(ctx, p.Range, seeds[min(i, 1)])
+			}
+			if err != nil || !p.final {
+				return err
+			} else if err := c.kept().save(p.part); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// due returns the whole hours after the last that is counted, that every shard's log has passed by more than maxOverrun.
+func (c *Counter) due(now time.Time) (period service.Range, _ error) {
+	period = service.Range{From: service.LastSecond, To: now.Unix()} // a later hour is that of fast clocks
+	for shard := range uint16(len(c.Archive.File().Shards)) {
+		spans, err := c.Archive.Spans(shard)
+		if err != nil || len(spans) == 0 || spans[0].From.IsZero() {
+			return service.Range{}, err
+		}
+		period.From, period.To = min(period.From, spans[0].From.Unix()), min(period.To, spans[len(spans)-1].To.Unix()-c.hour()/5)
+	}
+	period.From, period.To = period.From/c.hour()*c.hour(), period.To/c.hour()*c.hour()
+	saved, err := c.kept().periods()
+	for _, counted := range saved {
+		period.From = max(period.From, counted.To)
+	}
+	return period, err
+}
+
+// KeepCounting calls CountHours until ctx ends. A failure is tried again after an hour, and costs a claim only time.
+func KeepCounting(ctx context.Context, kept func() (*archive.Archive, error), replyTime time.Duration, log *slog.Logger) {
+	for wait := time.Duration(0); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(wait):
+		}
+		a, err := kept()
+		if err == nil {
+			err = (&Counter{Archive: a, Terms: Terms{ReplyTime: replyTime}}).CountHours(ctx, time.Now())
+		}
+		if wait = time.Minute; err != nil && ctx.Err() == nil {
+			wait = time.Hour
+			log.Error("an hour's calls could not be counted, so a claim will have to replay it", "error", err)
+		}
+	}
+}

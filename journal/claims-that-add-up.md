@@ -1,0 +1,28 @@
+# Claims that add up
+
+**The problem.** A claim replayed its whole period on about one core. That took 12 µs for each call here, so a month at the main job's rate was about two months of work, and a stop lost it all.
+
+**The choice.** The keeper counts each hour with the claim's own code, and a claim adds the hours. The same code cuts an uncounted period into hours and replays them side by side, so there is one way to count.
+
+| option | |
+|---|---|
+| One replay that runs for ever in the keeper | It needs no overlap, and its counts are ready within minutes. But it must be rebuilt after each restart, and would be a second way to count beside the one that a claim needs. Not built. |
+| **A replay for each hour, from a saved state** | Built. Each begins a minute early and ends up to ten minutes late, and its counts are ready an hour or two afterwards. |
+
+**What kept hours from adding up.** I had expected only to add the counts. Four things depended on where a period began or ended:
+
+| what | cure |
+|---|---|
+| A late call whose time is in doubt is not claimed if it may lie outside the period. | Such calls keep their range of seconds in a row of their own, and are judged against the claim's period. |
+| The replay ended 15 s after its period, and later reports were lost. In 30 s of overload that made 4 of 6 million calls unknown. | A claim reads on while any call of its period is open, for up to 10 minutes. |
+| Calls that gave up unsent behind a gateway were dated by the frame that later covered their report. | They are dated by the report. |
+| A worker that asks again on its link looks like one that has moved, if the replay has not seen it name that link. Its late grant was then listed apart. No saved state has the link. | Each hour hands its links to the next. Hours that run side by side cannot, so each notes the links that it took for new, and is replayed again if one was not. |
+
+The last took three tries to show in a test. A lost reply, and then a lost grant, gave equal counts without the cure, because the gateway repaired those itself. It needs the worker to ask again before the grant comes.
+
+An hour also notes how many seconds the witnesses had vouched for. If a witness that was away brings more statements, a claim counts that hour again while its log lasts.
+
+**What stays different.** A call that is open 10 minutes after its hour counts as it stood. Without a bound, a standby worker that waits days for a lock would hold up its hour's count as long.
+
+**Measured.** `TestClaimsAddUpToOneThatIsReplayedWhole` has two shards and hours of a minute, direct and through a gateway. An agent's sessions are ordinary ones in the log, and have no case of their own.
+A claim over 744 hourly files took 1.0 s from a cold cache on four cores of a busy machine, beside a target of 5 s. The files were made up, each with 25,000 links, which take 2.4 MB an hour. No real hour of the main job was counted.
