@@ -13,6 +13,8 @@ The id's value is 12 bytes: the outcome, and short digests of the names and the 
 
 ## The table (022047b)
 
+The buckets have since been [replaced](ids-in-one-look.md).
+
 Ids are numbered as they are written, which is the same on every node, and kept in pages of 32 bytes each. A bucket indexes a range of numbers and never
 grows. So an undo cuts off the end, a snapshot needs no copy on write, a share is every nth page, and lapsing moves one number. These were only reasoned through:
 

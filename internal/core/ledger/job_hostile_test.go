@@ -80,7 +80,7 @@ func TestOnlyCommittingAnIDCallsItsJobOff(t *testing.T) {
 
 // Ids are looked up before any of the batch's jobs runs, and only so many.
 func TestAJobIsPaidOnceHoweverOftenOneBatchHasIt(t *testing.T) {
-	for _, ids := range []int{1, 100, 6000} { // the last fill several buckets, and pass the limit
+	for _, ids := range []int{1, 100, 6000} { // the last pass the limit
 		log := jobLog(t)
 		var frames []wire.Frame
 		for session := range 3 {

@@ -56,7 +56,7 @@ func TestManyIDsOutliveUndoSnapshotsAndShares(t *testing.T) {
 	expectIDs(t, l.Ledger, from, to, all)
 
 	var ops []wire.Op
-	for n := to; n < to+5000; n++ { // more than a bucket
+	for n := to; n < to+5000; n++ { // more than there are shelves
 		ops = append(ops, lt.Acquire(uint64(n+1), lock.Exclusive, string(nthID(n))), lt.Commit(uint64(n+1), ""))
 	}
 	l.Append(wire.Body{Frames: []wire.Frame{new(*c).Frame(ops...)}})
@@ -138,7 +138,7 @@ func TestAnIDTakesAtMost48BytesUntilItLapses(t *testing.T) {
 	runtime.KeepAlive(l)
 }
 
-// BenchmarkAnHourOfIDs starts from an hour of 11,000 ids a second, goes on until buckets have come and gone, and loads the result.
+// BenchmarkAnHourOfIDs starts from an hour of 11,000 ids a second, goes on for some minutes, and loads the result.
 func BenchmarkAnHourOfIDs(b *testing.B) {
 	const inBatch, batches, seconds = 100, 110, 220
 	l := lt.New(b, cluster.Generate(1, 3, 1, 1))
