@@ -200,3 +200,63 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: The archive has missed log of shard {{ $labels.shard }}. Take a backup, since no restore can cross the gap.
+
+  # These are silent if no agent is scraped. docs/agent.md says what to do.
+  - name: lockledger-agents
+    rules:
+      # A target that has been an agent in the last day counts as one, until it leaves Prometheus's list.
+      - record: instance:lockledger_agent:serving
+        expr: |
+          max by (instance) (lockledger_agent_ready)
+            or 0 * max by (instance) (up and on (instance) present_over_time(lockledger_agent_ready[1d]))
+
+      - alert: NoAgentServes
+        expr: max(instance:lockledger_agent:serving) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: Every agent is down or not ready, so their workers get no locks.
+
+      - alert: AgentFoundEvidence
+        expr: increase(lockledger_agent_evidence_total[1h]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: The agent on {{ $labels.instance }} has found evidence against a node. Its log names the file.
+
+      - alert: AgentDown
+        expr: instance:lockledger_agent:serving == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: The agent on {{ $labels.instance }} is down or not ready. If it runs, its /readyz says why.
+
+      - alert: AgentRefusesCalls
+        expr: |
+          sum by (instance) (rate(lockledger_agent_calls_total{code="unavailable"}[2m]))
+            > 0.01 * sum by (instance) (rate(lockledger_agent_calls_total[2m]))
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The agent on {{ $labels.instance }} answers over 1% of its calls as unavailable.
+
+      - alert: AgentAlmostFull
+        expr: lockledger_agent_open_grants > 0.8 * lockledger_agent_max_grants
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: The agent on {{ $labels.instance }} has over 80% of its --max-grants open.
+
+      # Streams may take three quarters of the files, and a failed agent's workers need room at the others.
+      - alert: AgentShortOfFiles
+        expr: lockledger_agent_streams > on (job, instance) 0.5 * process_max_fds
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: Streams take over half of the open files of the agent on {{ $labels.instance }}.
+
+      - alert: WorkersLeaveGrants
+        expr: increase(lockledger_agent_lapsed_grants_total[5m]) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: Workers of the agent on {{ $labels.instance }} keep dying or hanging while they hold locks.

@@ -224,3 +224,57 @@ tests:
       - eval_time: 9m
         expr: count by (shard) (ALERTS{alertname="LeaderKeepsChanging"})
         exp_samples: [{labels: '{shard="1"}', value: 1}]
+
+  - name: one agent dies at 5m, and the other is cut off at 10m; both are taken off the list at 15m
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a1"}', values: 1x4 0x9 stale}
+      - {series: 'up{instance="a2"}', values: 1x14 stale}
+      - {series: 'up{instance="witness"}', values: 0x20}
+      - {series: 'lockledger_agent_ready{instance="a1"}', values: 1x4 stale}
+      - {series: 'lockledger_agent_ready{instance="a2"}', values: 1x9 0x4 stale}
+    promql_expr_test:
+      - eval_time: 4m
+        expr: count by (alertname, instance) (ALERTS{alertstate="firing",alertname=~".*Agent.*|Workers.*"})
+        exp_samples: []
+      - eval_time: 8m
+        expr: count by (alertname, instance) (ALERTS{alertstate="firing",alertname=~".*Agent.*|Workers.*"})
+        exp_samples:
+          - {labels: '{alertname="AgentDown",instance="a1"}', value: 1}
+      - eval_time: 11m
+        expr: count by (alertname, instance) (ALERTS{alertstate="firing",alertname=~".*Agent.*|Workers.*"})
+        exp_samples:
+          - {labels: '{alertname="AgentDown",instance="a1"}', value: 1}
+          - {labels: '{alertname="NoAgentServes"}', value: 1}
+      - eval_time: 17m
+        expr: count by (alertname, instance) (ALERTS{alertstate="firing",alertname=~".*Agent.*|Workers.*"})
+        exp_samples: []
+
+  - name: one agent has every trouble, and the other comes close
+    interval: 1m
+    input_series:
+      - {series: 'lockledger_agent_evidence_total{instance="a1"}', values: 0x9 1x10}
+      - {series: 'lockledger_agent_evidence_total{instance="a2"}', values: 0x20}
+      - {series: 'lockledger_agent_calls_total{instance="a1",code="ok"}', values: 0+1000x20}
+      - {series: 'lockledger_agent_calls_total{instance="a2",code="ok"}', values: 0+1000x20}
+      - {series: 'lockledger_agent_calls_total{instance="a1",code="unavailable"}', values: 0+20x20}
+      - {series: 'lockledger_agent_calls_total{instance="a2",code="unavailable"}', values: 0+5x20}
+      - {series: 'lockledger_agent_open_grants{instance="a1"}', values: 81x20}
+      - {series: 'lockledger_agent_open_grants{instance="a2"}', values: 79x20}
+      - {series: 'lockledger_agent_max_grants{instance="a1"}', values: 100x20}
+      - {series: 'lockledger_agent_max_grants{instance="a2"}', values: 100x20}
+      - {series: 'lockledger_agent_streams{instance="a1"}', values: 600x20}
+      - {series: 'lockledger_agent_streams{instance="a2"}', values: 500x20}
+      - {series: 'process_max_fds{instance="a1"}', values: 1024x20}
+      - {series: 'process_max_fds{instance="a2"}', values: 1024x20}
+      - {series: 'lockledger_agent_lapsed_grants_total{instance="a1"}', values: 0+1x20}
+      - {series: 'lockledger_agent_lapsed_grants_total{instance="a2"}', values: 0x4 500x15}
+    promql_expr_test:
+      - eval_time: 20m
+        expr: count by (alertname, instance) (ALERTS{alertstate="firing",alertname=~".*Agent.*|Workers.*"})
+        exp_samples:
+          - {labels: '{alertname="AgentFoundEvidence",instance="a1"}', value: 1}
+          - {labels: '{alertname="AgentRefusesCalls",instance="a1"}', value: 1}
+          - {labels: '{alertname="AgentAlmostFull",instance="a1"}', value: 1}
+          - {labels: '{alertname="AgentShortOfFiles",instance="a1"}', value: 1}
+          - {labels: '{alertname="WorkersLeaveGrants",instance="a1"}', value: 1}

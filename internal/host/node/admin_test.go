@@ -163,7 +163,8 @@ func checkNames(t *testing.T, pages ...string) {
 	ofArchive, err := os.ReadFile("../../../docs/audit.md")
 	must(t, err)
 	served := strings.Join(pages, "")
-	for _, name := range regexp.MustCompile(`lockledger_\w+`).FindAllString(string(alerts), -1) {
+	ofNodes, _, _ := strings.Cut(string(alerts), "name: lockledger-agents") // the agent's tests check the rest
+	for _, name := range regexp.MustCompile(`lockledger_\w+`).FindAllString(ofNodes, -1) {
 		if !strings.Contains(served, "\n"+name+"{") {
 			t.Errorf("an alert uses %s, which neither a node nor the archive serves", name)
 		}

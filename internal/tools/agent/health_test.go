@@ -3,6 +3,8 @@ package agent_test
 import (
 	"io"
 	"net/http"
+	"os"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -55,6 +57,11 @@ func testMetrics(t *testing.T, c *local.Cluster) {
 	} {
 		if !strings.Contains(got, "\nlockledger_agent_"+want+"\n") {
 			t.Errorf("no %s in\n%s", want, got)
+		}
+	}
+	for _, name := range regexp.MustCompile(`lockledger_agent_\w+`).FindAllString(string(must(os.ReadFile("../../../deploy/alerts.yml"))), -1) {
+		if !strings.Contains(got, "# TYPE "+name+" ") {
+			t.Errorf("an alert uses %s, which the agent does not serve", name)
 		}
 	}
 	expect(t, ok, a.release(g))
