@@ -1,17 +1,19 @@
 // Digests, signatures and trees.
-import { createHash, createPublicKey, verify } from "node:crypto";
+import { createPublicKey, hash, verify } from "node:crypto";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import type { Reader } from "./reader.js";
 
-export const sha256 = (...parts: Buffer[]): Buffer => createHash("sha256").update(Buffer.concat(parts)).digest();
+/** Node returns a short string in half the time that it takes for a new Buffer. */
+export const sha256 = (...parts: Buffer[]): Buffer =>
+  Buffer.from(hash("sha256", parts.length === 1 ? (parts[0] as Buffer) : Buffer.concat(parts), "binary"), "latin1");
 
 const hashes = new WeakMap<Buffer, Buffer>();
 
 /** For a value that many grants may share. Hashing it for each would let a small piece take minutes. */
 export function hashOnce(value: Buffer): Buffer {
-  const hash = hashes.get(value) ?? sha256(value);
-  hashes.set(value, hash);
-  return hash;
+  const known = hashes.get(value) ?? sha256(value);
+  hashes.set(value, known);
+  return known;
 }
 
 export const zeroHash = Buffer.alloc(32);
@@ -33,9 +35,11 @@ export function isSound(key: Buffer): boolean {
   return !point.is0() && point.isTorsionFree();
 }
 
-export const leaf = (...parts: Buffer[]): Buffer => sha256(Buffer.of(0), ...parts);
+const [leafTag, nodeTag] = [Buffer.of(0), Buffer.of(1)];
 
-const node = (left: Buffer, right: Buffer): Buffer => sha256(Buffer.of(1), left, right);
+export const leaf = (...parts: Buffer[]): Buffer => sha256(leafTag, ...parts);
+
+const node = (left: Buffer, right: Buffer): Buffer => sha256(nodeTag, left, right);
 
 export function treeRoot(leaves: Buffer[]): Buffer {
   if (leaves.length <= 1) return leaves[0] ?? sha256();
@@ -47,4 +51,4 @@ export function treeRoot(leaves: Buffer[]): Buffer {
 export const readPath = (r: Reader) => r.list(() => ({ left: r.flag(), hash: r.hash() }), 0, 32);
 
 export const climb = (start: Buffer, path: ReturnType<typeof readPath>): Buffer =>
-  path.reduce((h, { left, hash }) => (left ? node(hash, h) : node(h, hash)), start);
+  path.reduce((h, sibling) => (sibling.left ? node(sibling.hash, h) : node(h, sibling.hash)), start);

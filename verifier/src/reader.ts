@@ -50,27 +50,25 @@ export class Reader {
     return this.input.subarray(start, this.at);
   }
   take(length: number): Buffer {
-    must(length <= this.input.length - this.at, "malformed", "the input ends early");
-    this.at += length;
-    return this.since(this.at - length);
+    return this.since(this.skip(length));
   }
   literal(text: string): void {
     must(this.take(text.length).toString("latin1") === text, "malformed", `${JSON.stringify(text)} is missing`);
   }
   u8(min = 0, max = 255): number {
-    return within(this.take(1).readUInt8(), min, max);
+    return within(this.input.readUInt8(this.skip(1)), min, max);
   }
   u16(): number {
-    return this.take(2).readUInt16BE();
+    return this.input.readUInt16BE(this.skip(2));
   }
   u32(): number {
-    return this.take(4).readUInt32BE();
+    return this.input.readUInt32BE(this.skip(4));
   }
   u64(): bigint {
-    return this.take(8).readBigUInt64BE();
+    return this.input.readBigUInt64BE(this.skip(8));
   }
   i64(): bigint {
-    return this.take(8).readBigInt64BE();
+    return this.input.readBigInt64BE(this.skip(8));
   }
   flag(): boolean {
     return this.u8(0, 1) === 1;
@@ -102,11 +100,17 @@ export class Reader {
   /** Reads the fields, and keeps their bytes as `encoded`. */
   encoded<T extends object>(read: () => T): T & { encoded: Buffer } {
     const start = this.at;
-    return { ...read(), encoded: this.since(start) };
+    return Object.assign(read(), { encoded: this.since(start) });
   }
   /** Reads the fields, and then the signature over them. */
   signed<T extends object>(read: () => T): T & Signed {
-    return { ...this.encoded(read), signature: this.sig() };
+    return Object.assign(this.encoded(read), { signature: this.sig() });
+  }
+  /** Returns where the skipped bytes begin. */
+  private skip(length: number): number {
+    must(length <= this.input.length - this.at, "malformed", "the input ends early");
+    this.at += length;
+    return this.at - length;
   }
   private repeat<T>(count: number, read: Read<T>): T[] {
     const items: T[] = [];
@@ -121,8 +125,8 @@ export interface Signed {
 }
 
 export function within<T extends number | bigint>(n: T, min: number, max: number): T {
-  must(min <= n && n <= max, "malformed", `the number ${n} is out of range`);
-  return n;
+  if (min <= n && n <= max) return n;
+  throw new Refusal("malformed", `the number ${n} is out of range`);
 }
 
 /** The first item that does not follow the one before it. */
@@ -137,13 +141,12 @@ export const ascend = <T>(items: T[], by: (item: T) => number): boolean =>
 export const successor = (n: bigint): bigint => BigInt.asUintN(64, n + 1n);
 
 /** Encodes an integer in `size` bytes. */
-export const int = (size: number, n: number | bigint): Buffer =>
-  Buffer.from(
-    BigInt.asUintN(8 * size, BigInt(n))
-      .toString(16)
-      .padStart(2 * size, "0"),
-    "hex",
-  );
+export function int(size: 1 | 2 | 4 | 8, n: number | bigint): Buffer {
+  const [bytes, wrapped] = [Buffer.allocUnsafe(size), BigInt.asUintN(8 * size, BigInt(n))];
+  if (size === 8) bytes.writeBigUInt64BE(wrapped);
+  else bytes.writeUIntBE(Number(wrapped), 0, size);
+  return bytes;
+}
 
 /** Encodes a `bytes` field. */
 export const counted = (bytes: Buffer): Buffer => Buffer.concat([int(4, bytes.length), bytes]);

@@ -134,9 +134,18 @@ export class Network implements Route {
   }
 }
 
+let unusedRandom = Buffer.alloc(0);
+
+/** Each call of randomBytes costs as much as a few hashes, however short. */
+function newNonce(): Buffer {
+  const random = unusedRandom.length > 0 ? unusedRandom : randomBytes(4096);
+  unusedRandom = random.subarray(16);
+  return random.subarray(0, 16);
+}
+
 /** One try of a call, whose outcome only its proof decides. */
 class Proving implements Exchange {
-  readonly #nonce = randomBytes(16);
+  readonly #nonce = newNonce();
   readonly nonce = this.#nonce.toString("latin1");
   readonly #checked: Checked;
   readonly #check: (proof: Buffer) => number;
