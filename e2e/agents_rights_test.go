@@ -3,6 +3,7 @@ package e2e
 import (
 	"crypto/tls"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -83,5 +84,33 @@ func TestAnAgentServesNoCallerBeyondItsCredential(t *testing.T) {
 			}
 			r.run("put --profile @operator old/held 1 --timeout " + patience.String())
 		})
+	}
+}
+
+func TestWorkersLeaveAnAgentWhoseKeyIsRevoked(t *testing.T) {
+	r := newRunbook(t, "--coordinators", "1", "--agents", "2")
+	addresses := strings.Split(read(t, r.path("agents")), ",")
+	open := func(addresses ...string) *lockledger.Client {
+		c, err := lockledger.Open(r.ctx, r.path("worker"), lockledger.WithAgents(addresses...))
+		must(t, err)
+		t.Cleanup(func() { c.Close() })
+		_, err = c.Get(r.ctx, "a")
+		must(t, err)
+		return c
+	}
+	first := open(addresses[0]).Session()
+	var workers []*lockledger.Client
+	for len(workers) < 3 { // each picks its agent at random
+		if w := open(addresses...); w.Session() == first {
+			workers = append(workers, w)
+		}
+	}
+	r.run("revoke --owner @owner --out @order.json --key " + r.keygen("agent-0"))
+	r.run("revoke --profile @operator @order.json")
+	for _, w := range append(workers, open(addresses...)) {
+		_, err := w.Get(r.ctx, "a")
+		must(t, err)
+		_, err = w.Apply(r.ctx, lockledger.Add("a", 1))
+		must(t, err)
 	}
 }

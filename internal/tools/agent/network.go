@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -35,6 +36,9 @@ var errShare = fmt.Errorf("%w: this caller or its key has its share of --max-gra
 type network struct {
 	keys     keys
 	standing standing
+
+	barred      atomic.Bool // the cluster denies the agent itself
+	newlyBarred chan struct{}
 }
 
 // serveNetwork returns once the links that it accepts need it no more, which is when until ends.
@@ -42,13 +46,14 @@ func (a *Agent) serveNetwork(accepting, until context.Context, l net.Listener) {
 	var files syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // it fails only for an unknown resource
 	limit, member := int(min(files.Cur, math.MaxInt32)), unwaited.Member(a.sessions.usual)
-	n := &network{keys: keys{member: member, files: int(waitersShare * float64(limit)), byCert: map[cluster.Credential]*key{}, arrived: make(chan struct{})}}
+	n := &network{newlyBarred: make(chan struct{}, 1), keys: keys{member: member, files: int(waitersShare * float64(limit)), byCert: map[cluster.Credential]*key{}, arrived: make(chan struct{})}}
 	n.standing.keys, n.standing.patience = &n.keys, blindAfter
 	n.standing.heard.Store(int64(clock()))
 	a.health.standing.Store(&n.standing)
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { n.keys.review(until) })
+	running.Go(func() { n.watchOwnKey(until, a) })
 	for shard := range member.File.Shards {
 		running.Go(func() { n.standing.follow(until, shard) })
 	}
@@ -88,6 +93,8 @@ func (n *network) serve(l *link, t *tls.Conn) {
 	l.serve(func(*stream.Call) (maxCalls int, _ error) {
 		if err != nil {
 			return 0, err
+		} else if n.barred.Load() {
+			return 0, errBarred
 		}
 		select {
 		case <-l.guest.key.known:

@@ -217,7 +217,9 @@ func (c *call) try(ctx context.Context) (err error) {
 
 func (c *call) concludeRequest(err error, now moment) {
 	c.table.agent.shards.count(c.needs, -1)
-	c.granted = err == nil
+	if c.granted = err == nil; err != nil && c.isOwnDenial(err) {
+		err = c.table.caller.denied(c, err)
+	}
 	if writes := c.Kind == stream.Apply || c.Kind == stream.CallOff; err == nil && !writes {
 		if err = c.table.caller.mayRead(c); err != nil {
 			c.proof, c.trail = nil, nil

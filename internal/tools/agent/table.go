@@ -27,6 +27,8 @@ type caller interface {
 	left(*call)
 	// mayRead refuses the answer of a request that has written nothing, if the caller has too many values already.
 	mayRead(*call) error
+	// denied returns the error of a request that the cluster has refused for the agent's own credential.
+	denied(*call, error) error
 	answer(c *call, a *stream.Answer, err error)
 	// ended says that a grant is in the table no more.
 	ended(grant *call, lost bool)
