@@ -40,6 +40,7 @@ type agentCommand struct {
 	Lease     time.Duration `default:"5s" help:"How long locks outlast an agent that is dead or cut off, unless a caller asks for longer: 1s to 5m."`
 	MaxGrants *int          `placeholder:"25000" help:"Grants that may be open or waited for at once (default: 25000, or 100000 with --serve). As many again are admitted beside calls that wait for a failed shard."`
 	MaxAge    time.Duration `default:"10m" help:"The longest that a grant lasts, however often it is renewed, unless its caller names an age."`
+	Drain     time.Duration `placeholder:"30s" help:"After SIGTERM, go on renewing grants for up to this long, so that long jobs can finish."`
 }
 
 func (c *agentCommand) maxGrants() int {
@@ -60,6 +61,8 @@ func (c *agentCommand) Validate() error {
 		return errors.New("--max-age must be at least 1s")
 	case c.Lease < wire.MinLease || c.Lease > wire.MaxLease:
 		return fmt.Errorf("--lease must be from %v to %v", wire.MinLease, wire.MaxLease)
+	case c.Drain < 0 || c.Drain > 24*time.Hour:
+		return errors.New("--drain must be from 0 to 24h")
 	case c.TokenFile != "" && c.Listen == "":
 		return errors.New("--token-file goes with --listen")
 	}
@@ -67,7 +70,7 @@ func (c *agentCommand) Validate() error {
 }
 
 func (c *agentCommand) Run(ctx context.Context) error {
-	a, err := agent.Open(ctx, c.Profile, agent.Limits{Grants: c.maxGrants(), Age: c.MaxAge, Lease: c.Lease}, func(e lockledger.Evidence) {
+	a, err := agent.Open(ctx, c.Profile, agent.Limits{Grants: c.maxGrants(), Age: c.MaxAge, Lease: c.Lease, Drain: c.Drain}, func(e lockledger.Evidence) {
 		fmt.Fprintf(os.Stderr, "lockledger: evidence: %s Kept in: %s\n", e.Summary, cmp.Or(e.Path, fmt.Sprint("nowhere: ", e.Err)))
 	}, c.labelled()...)
 	if err != nil {

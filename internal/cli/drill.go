@@ -17,16 +17,18 @@ import (
 func init() {
 	register(command{
 		name: "drill", group: groupTest, order: 20, flags: &drillCommand{},
-		summary: "Break a local cluster under load, or make its coordinator cheat, and check the promises.",
+		summary: "Break or upgrade a local cluster under load, or make its coordinator cheat, and check the promises.",
 		example: "lockledger drill faults --seconds 30 --seed 7",
 	})
 }
 
 type drillCommand struct {
-	Faults drillFaultsCommand `cmd:"" help:"Kill, pause, cut off and wipe nodes while workers post transfers."`
-	Lies   drillLiesCommand   `cmd:"" help:"Make the coordinator cheat in every way that we know, and catch it."`
-	Liar   drillLiarCommand   `cmd:"" hidden:"" help:"Be a coordinator that cheats when a drill says so."`
-	Doomed drillDoomedCommand `cmd:"" hidden:"" help:"Be a client for a drill to kill."`
+	Faults  drillFaultsCommand  `cmd:"" help:"Kill, pause, cut off and wipe nodes while workers post transfers."`
+	Lies    drillLiesCommand    `cmd:"" help:"Make the coordinator cheat in every way that we know, and catch it."`
+	Upgrade drillUpgradeCommand `cmd:"" help:"Roll a local cluster to another build, back and forward under load, and raise its rules."`
+	Load    drillLoadCommand    `cmd:"" hidden:"" help:"Be the clients of an earlier release's drill of an upgrade."`
+	Liar    drillLiarCommand    `cmd:"" hidden:"" help:"Be a coordinator that cheats when a drill says so."`
+	Doomed  drillDoomedCommand  `cmd:"" hidden:"" help:"Be a client for a drill to kill."`
 }
 
 // DrillFlags is embedded by each kind of drill.
@@ -88,7 +90,7 @@ func (c *drillFaultsCommand) Validate() error {
 }
 
 func (c *drillFaultsCommand) Run(ctx context.Context) error {
-	self, err := os.Executable()
+	doomed, err := doomedClient(ctx)
 	if err != nil {
 		return err
 	}
@@ -96,12 +98,21 @@ func (c *drillFaultsCommand) Run(ctx context.Context) error {
 		Profile: c.Profile, Scenario: c.Scenario, Out: c.Out, Progress: os.Stderr,
 		Cluster:  local.Options{Witnesses: c.Witnesses, Coordinators: c.Coordinators, Shards: c.Shards},
 		Duration: time.Duration(c.Seconds) * time.Second, Seed: c.Seed, Rate: c.Rate, Records: c.Records, RoundTrip: c.RoundTrip,
-		Doomed: func() *exec.Cmd { return exec.CommandContext(ctx, self, "drill", "doomed") },
+		Doomed: doomed,
 	})
 	if err != nil {
 		return err
 	}
-	if err := c.report(report, func() { report.Print(stdout) }); err != nil {
+	return c.reportDrill(report)
+}
+
+func doomedClient(ctx context.Context) (func() *exec.Cmd, error) {
+	self, err := os.Executable()
+	return func() *exec.Cmd { return exec.CommandContext(ctx, self, "drill", "doomed") }, err
+}
+
+func (j JSONFlag) reportDrill(report *drill.Report) error {
+	if err := j.report(report, func() { report.Print(stdout) }); err != nil {
 		return err
 	}
 	return drillStatus(report)

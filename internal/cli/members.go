@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/host/profiles"
@@ -17,7 +18,7 @@ import (
 func init() {
 	register(command{
 		name: "members", group: groupDeploy, order: 33, flags: &membersCommand{},
-		summary: "Show or change the witnesses, coordinators, settings and owner's key, while the cluster runs.",
+		summary: "Show or change the witnesses, coordinators, settings, rules and owner's key, while the cluster runs.",
 		detail: "The owner signs a change, offline, and an operator submits it. New nodes first copy the records, and the witnesses then hand over. " +
 			"No lock is lost, and every node and client learns the new cluster file by itself.",
 		example: `lockledger members --profile operator
@@ -28,7 +29,7 @@ lockledger members record --owner owner operator/cluster.json   # offline`,
 }
 
 type membersCommand struct {
-	Show     membersShowCommand     `cmd:"" default:"withargs" help:"Show the nodes, any change under way, and who has an old cluster file. This is the default."`
+	Show     membersShowCommand     `cmd:"" default:"withargs" help:"Show the nodes, any change under way, and who has an old cluster file or release. This is the default."`
 	Change   membersChangeCommand   `cmd:"" help:"Sign a change. The owner runs it, offline."`
 	Submit   membersSubmitCommand   `cmd:"" help:"Hand in a signed change, and wait until it has taken effect."`
 	Withdraw membersWithdrawCommand `cmd:"" help:"Sign an order that cancels a change which has not taken effect. The owner runs it, offline."`
@@ -45,12 +46,13 @@ func (c *membersShowCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	m, silent := change.Survey(ctx, member)
+	m, silent := change.Poll(ctx, member)
 	return cmp.Or(c.report(m, func() { printMembers(m) }), silent)
 }
 
 func printMembers(m *change.Members) {
-	fmt.Fprintf(stdout, "Version %d of the cluster file, with a tolerance of %s and a retention of %s.\nThe owner is %v.\n", m.Version, m.Tolerance, m.Retention, m.Owner)
+	fmt.Fprintf(stdout, "Version %d of the cluster file, with a tolerance of %s and a retention of %s.\nThe owner is %v.\nThe cluster runs rules %d.\n",
+		m.Version, m.Tolerance, m.Retention, m.Owner, m.Rules)
 	for _, key := range m.Issuers {
 		fmt.Fprintf(stdout, "Clients' certificates from the former owner %v still count.\n", key)
 	}
@@ -76,12 +78,33 @@ func printMembers(m *change.Members) {
 	if m.ClientsBehind > 0 {
 		fmt.Fprintf(stdout, "Connected clients that still have an old file: %d.\n", m.ClientsBehind)
 	}
+	rules := m.LatestRules()
+	switch unready := m.NotReady(rules, nil); {
+	case rules == m.Rules:
+	case len(unready) > 0:
+		fmt.Fprintf(stdout, "Not ready for rules %d:\n  %s\n", rules, strings.Join(unready, "\n  "))
+	default:
+		fmt.Fprintf(stdout, "Every node, and every client that is connected, knows rules %d. The owner raises them with `lockledger members change --rules %[1]d`.\n", rules)
+	}
 }
 
 type membersSubmitCommand struct {
 	ProfileFlag
 	Order  string `arg:"" help:"The order.json that the owner has signed."`
 	NoWait bool   `help:"Return once the witnesses have the order."`
+	Anyway bool   `help:"Raise the rules even if some node or client is not ready for them. It is then refused until it is upgraded."`
+}
+
+// checkReady refuses an order whose rules would shut anybody out. One that the witnesses already have is past refusing.
+func checkReady(ctx context.Context, operator *cluster.Member, order *cluster.File) error {
+	m, err := change.Poll(ctx, operator)
+	if err != nil || order.MaxRules() <= m.Rules || m.Order != nil && m.Order.Version == order.Version {
+		return err
+	}
+	if unready := m.NotReady(order.MaxRules(), order); len(unready) > 0 {
+		return fmt.Errorf("these are not ready for rules %d:\n  %s\nUpgrade them first, or add --anyway to shut them out", order.MaxRules(), strings.Join(unready, "\n  "))
+	}
+	return nil
 }
 
 func (c *membersSubmitCommand) Run(ctx context.Context) error {
@@ -93,7 +116,13 @@ func (c *membersSubmitCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := change.HandIn(ctx, operator, order); err != nil {
+	if err = order.CheckRules(); err == nil && !c.Anyway && order.Previous != nil && order.MaxRules() > order.Previous.MaxRules() {
+		err = checkReady(ctx, operator, order)
+	}
+	if err == nil {
+		err = change.HandIn(ctx, operator, order)
+	}
+	if err != nil {
 		return fmt.Errorf("%s was not taken: %w", c.Order, err)
 	}
 	fmt.Fprintf(stdout, "The witnesses have version %d of the cluster file. The change goes on even if this command ends.\n", order.Version)

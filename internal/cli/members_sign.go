@@ -34,6 +34,7 @@ type membersChangeCommand struct {
 	Move           []moveFlag     `sep:"none" placeholder:"NAME=HOST:PORT" help:"Give a node another address."`
 	Tolerance      *time.Duration `placeholder:"3ms" help:"How long a coordinator can hold a write back."`
 	Retention      *time.Duration `placeholder:"1h" help:"How long a dated Once id is remembered."`
+	Rules          uint16         `placeholder:"N" help:"Raise the rules that the cluster runs, once every program has been upgraded."`
 	NewOwner       string         `placeholder:"DIR" help:"Directory with the next owner's key, from keygen."`
 	RetireOldKeys  bool           `help:"End the clients' certificates that former owners' keys have made."`
 	Instead        bool           `help:"Take the place of an earlier change that has not taken effect."`
@@ -73,7 +74,7 @@ func (c *membersChangeCommand) Validate() error {
 }
 
 func (c *membersChangeCommand) plan() (*change.Plan, error) {
-	p := &change.Plan{Replace: map[string]cluster.Node{}, Move: map[string]string{}, Remove: c.Remove, NewOwner: c.NewOwner, RetireOldKeys: c.RetireOldKeys}
+	p := &change.Plan{Replace: map[string]cluster.Node{}, Move: map[string]string{}, Remove: c.Remove, NewOwner: c.NewOwner, RetireOldKeys: c.RetireOldKeys, Rules: c.Rules}
 	for _, r := range c.Replace {
 		p.Replace[r.old] = r.node.Node
 	}

@@ -98,7 +98,8 @@ final class Network {
       socket.setSoTimeout(0);
       Credential agent = Credential.in((X509Certificate) socket.getSession().getPeerCertificates()[0]);
       stream = new Stream(address, plain, socket);
-      Stream.Answer greeting = stream.call(Wire.HELLO, join(number(2, 1), number(2, 0)), null, deadline);
+      Bytes program = join(number(2, Cluster.KNOWN_RULES), number(2, 4), Bytes.of("java"));
+      Stream.Answer greeting = stream.call(Wire.HELLO, join(number(2, 1), number(2, 0), program), null, deadline);
       if (greeting.failed()) {
         AgentException refusal = Wire.failure(greeting.body()).error();
         throw refusal.code() == Code.PERMISSION_DENIED ? refusal

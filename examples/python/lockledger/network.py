@@ -19,6 +19,7 @@ from cryptography import x509
 from . import wire
 from .checks import plan
 from .checks.call import Checked
+from .checks.cluster import KNOWN_RULES
 from .checks.encoding import Refusal
 from .checks.form import Writes, form_of, require_room
 from .checks.trust import Behind
@@ -65,6 +66,7 @@ class Network(Route):
     """Reaches any of several agents with TLS."""
 
     can_move = True
+    known_rules = KNOWN_RULES
 
     def __init__(self, agents: tuple[str, ...], profile: str) -> None:
         self.addresses, self.token, self.key = [_address(agent) for agent in agents or ("",)], "", (agents, profile)

@@ -126,7 +126,8 @@ class Stream(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        self._transport.write(wire.message(wire.HELLO, self._probe, wire.hello(self._route.token)))
+        hello = wire.hello(self._route.token, self._route.known_rules)
+        self._transport.write(wire.message(wire.HELLO, self._probe, hello))
 
     def connection_lost(self, error: Exception | None) -> None:
         why = str(error or "it has closed the connection")

@@ -136,9 +136,9 @@ def message(kind: int, number: int, body: bytes) -> bytes:
     return HEAD.pack(len(body) + 5, kind, number) + body
 
 
-def hello(token: str) -> bytes:
-    """Returns the body of Hello."""
-    return U16.pack(1) + _text(token.encode())
+def hello(token: str, known_rules: int) -> bytes:
+    """Returns the body of Hello. A worker that checks no proofs gives zero."""
+    return U16.pack(1) + _text(token.encode()) + (U16.pack(known_rules) + _text(b"python") if known_rules else b"")
 
 
 def hand_over(shard: int, trusted_set: int) -> Request:

@@ -34,6 +34,7 @@ export interface Checked {
 }
 
 export interface Profile {
+  readonly knownRules: number;
   readonly trust: { readonly files: unknown };
   read(name: string): Buffer;
   setIn(shard: number): number;

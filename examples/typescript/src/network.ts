@@ -90,6 +90,10 @@ export class Network implements Route {
     }
   }
 
+  knownRules(): number {
+    return this.profile.knownRules;
+  }
+
   identity(): number {
     return this.profile.certificateAge();
   }

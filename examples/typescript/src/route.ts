@@ -20,6 +20,8 @@ export interface Route {
   readonly dials: (() => Socket)[];
   /** Throws if the route is of no use. */
   open?(): void;
+  /** Returns the latest rules by which it checks proofs. */
+  knownRules?(): number;
   /** Fails unless an agent has answered there. */
   admit?(stream: Stream, socket: Socket): Promise<void>;
   /** Returns a value that changes when the worker must show another certificate. */

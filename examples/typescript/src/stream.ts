@@ -105,7 +105,7 @@ export class Stream {
       this.#end(refused ? new AgentError("permission_denied", error.message) : error, refused);
     });
     socket.on("end", () => this.#end(new Error("it has closed the connection")));
-    socket.write(message(kinds.Hello, this.#probe, hello(route.token)), "latin1");
+    socket.write(message(kinds.Hello, this.#probe, hello(route.token, route.knownRules?.())), "latin1");
   }
 
   /** Starts a call. */

@@ -151,8 +151,9 @@ export class Request {
 export const message = (kind: number, number: number, body: Bytes): Bytes =>
   u32(body.length + 5) + u8(kind) + u32(number) + body;
 
-/** Returns the body of Hello. */
-export const hello = (token: string): Bytes => u16(1) + text(token);
+/** Returns the body of Hello. A worker that checks no proofs knows no rules. */
+export const hello = (token: string, knownRules?: number): Bytes =>
+  u16(1) + text(token) + (knownRules ? u16(knownRules) + text("typescript") : "");
 
 /** Returns the call for the hand-over that ends a set. */
 export const handOver = (shard: number, set: number): Request =>

@@ -78,7 +78,7 @@ func KeepsToPrefixes(m wire.Message) bool {
 		switch m.Topic {
 		case "locks", "session", "find", "lock", wire.NamesTopic, wire.PinsTopic, wire.DecidedTopic, feed.FrozenTopic:
 			return true
-		case "status", "coordinators", "members", feed.StoodTopic, KeysTopic:
+		case "status", "coordinators", "members", feed.StoodTopic, KeysTopic, core.CallersTopic, core.ProgramsTopic:
 			return true
 		}
 	}

@@ -99,6 +99,9 @@ func (s *Snapshot) writeHead() {
 	if k.add(itemHead); l.room.changed != 0 {
 		k.add(itemRoom)
 	}
+	if wire.TrialCheckpoint.In(l.rules) {
+		k.add(itemTrial)
+	}
 	if l.freeze.number != 0 {
 		k.add(itemFreeze)
 	}

@@ -54,6 +54,9 @@ const (
 	itemFrozenPin  // of the session before it
 )
 
+// itemTrial has no fields: see wire.TrialCheckpoint.
+const itemTrial = 0xef
+
 // Only a supplement has these.
 const (
 	itemFollows = iota + 0xf0
@@ -170,7 +173,7 @@ func (it *item) Code(c *codec.Coder) {
 	case itemTraces:
 		it.codeTraceRow(c)
 	default:
-		c.Require(it.tag == itemEnd, "unknown item")
+		c.Require(it.tag == itemEnd || it.tag == itemTrial && wire.TrialCheckpoint.In(it.l.rules), "unknown item")
 	}
 }
 

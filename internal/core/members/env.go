@@ -11,7 +11,7 @@ import (
 type env struct {
 	core.Env
 	jobs       int
-	clients    map[core.Peer]wire.Hello
+	forget     func(client core.Peer)
 	sentParcel func(*wire.Carried)
 
 	// Jobs are timed in laps, so that none has to read the clock. A lap lasts until the jobs that were under way at its start have ended.
@@ -48,7 +48,7 @@ func (e *env) counted(done func()) func() {
 
 // Hangup forgets a client, since no Disconnected follows.
 func (e *env) Hangup(p core.Peer) {
-	delete(e.clients, p)
+	e.forget(p)
 	e.Env.Hangup(p)
 }
 

@@ -67,6 +67,10 @@ func (c *Core) takeHandOver(h *wire.HandOver) error {
 	if err != nil {
 		return err
 	}
+	if err := next.CheckRules(); err != nil {
+		c.env.Fail(err)
+		return nil
+	}
 	c.env.Log().Info("the shard is handed over", "version", next.Version, "batch", h.Header.Index)
 	left := c.file
 	c.file, c.established, c.crossing.leaving = next, false, true

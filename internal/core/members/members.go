@@ -62,6 +62,7 @@ type Core struct {
 	met      []*cluster.File // whose nodes the roster has besides
 	peers    map[sig.PublicKey]*peer
 	clients  map[core.Peer]wire.Hello
+	callers  map[core.Peer][]core.Linked // that each gateway or agent has told of
 	unheeded map[core.Peer]time.Duration // until when, for a false hand-over
 	pupils   []pupil
 	gossipAt time.Duration
@@ -77,9 +78,13 @@ func Load(cfg Config) (*Core, error) {
 	c := &Core{
 		cfg: cfg, key: cfg.Member.Credential.Key, file: cfg.Member.File.OfSet(0), ahead: cfg.Member.File,
 		peers: map[sig.PublicKey]*peer{}, clients: map[core.Peer]wire.Hello{}, unheeded: map[core.Peer]time.Duration{},
+		callers: map[core.Peer][]core.Linked{},
 	}
 	if err := c.loadRecord(); err != nil {
 		return nil, fmt.Errorf("hand-overs: %w", err)
+	}
+	if err := c.file.CheckRules(); err != nil {
+		return nil, err
 	}
 	promise, _, err := witness.ReadVote(cfg.Store)
 	if err != nil {
@@ -135,7 +140,7 @@ func (c *Core) hasSeatIn(f *cluster.File) bool {
 
 // Start returns the running core.
 func (c *Core) Start(e core.Env) core.Core {
-	c.env = &env{Env: e, clients: c.clients, sentParcel: c.copyParcel}
+	c.env = &env{Env: e, forget: c.forget, sentParcel: c.copyParcel}
 	c.searchAt = e.Now() + searchEvery
 	c.newRoster()
 	c.startCore()

@@ -186,10 +186,15 @@ func (c *Core) fromClient(from core.Peer, m wire.Message) {
 
 // Disconnected implements core.Core.
 func (c *Core) Disconnected(p core.Peer) {
-	delete(c.clients, p)
+	c.forget(p)
 	if !c.crossing.leaving && c.knows(p) {
 		c.running.Disconnected(p)
 	}
+}
+
+func (c *Core) forget(client core.Peer) {
+	delete(c.clients, client)
+	delete(c.callers, client)
 }
 
 // screening is the Core of a coordinator.

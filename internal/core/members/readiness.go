@@ -58,7 +58,7 @@ func (c *Core) hearsMajority(f *cluster.File) bool {
 // ready reports whether the node could work in the order's set at once.
 func (c *Core) ready() bool {
 	f, r := c.Ordered(), c.replica
-	return f != nil && c.hasSeatIn(f) && !c.crossing.leaving && !r.Loading() && !r.Refilling() &&
+	return f != nil && f.CheckRules() == nil && c.hasSeatIn(f) && !c.crossing.leaving && !r.Loading() && !r.Refilling() &&
 		c.chase.reached != 0 && c.env.Now()-c.chase.reached < caughtUpWithin && c.hearsMajority(f) && c.hearsCoordinator(f)
 }
 
@@ -125,6 +125,9 @@ func (c *Core) able(key sig.PublicKey) bool {
 // lacks says why the order's set could not take over this shard at once, if so.
 func (c *Core) lacks() string {
 	f := c.Ordered()
+	if err := f.CheckRules(); err != nil { // the node has gone back to an earlier release since it took the order
+		return err.Error()
+	}
 	next := &f.Shards[c.cfg.Shard]
 	unready := ""
 	for _, n := range slices.Concat(next.Witnesses, f.Coordinators) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/listing"
@@ -29,6 +30,8 @@ type Status struct {
 	Members []Member `json:"members,omitempty"` // the order's
 	// ClientsBehind counts the links whose last Hello cited an earlier set.
 	ClientsBehind int `json:"clients_behind"`
+	// Program is the node's own.
+	Program cluster.Program `json:"program"`
 }
 
 // Member is one node of an order, as another sees it.
@@ -46,7 +49,7 @@ type Member struct {
 
 // Status must be called in the core's turn.
 func (c *Core) Status() Status {
-	s := Status{Set: c.file.Set(), Version: c.file.Version, Seated: c.seated(), Established: c.Established(), Order: c.OrderVersion()}
+	s := Status{Set: c.file.Set(), Version: c.file.Version, Seated: c.seated(), Established: c.Established(), Order: c.OrderVersion(), Program: cluster.ThisProgram}
 	for _, hello := range c.clients {
 		if hello.Set < s.Set {
 			s.ClientsBehind++
@@ -95,7 +98,7 @@ func (c *Core) Trouble() string {
 func (c *Core) answer(to core.Peer, q *wire.Query) bool {
 	var err error
 	switch {
-	case q.Topic != TopicMembers && q.Topic != TopicOrder:
+	case !slices.Contains([]string{TopicMembers, TopicOrder, core.ProgramsTopic, core.CallersTopic}, q.Topic):
 		if c.seated() {
 			return false
 		}
@@ -103,6 +106,11 @@ func (c *Core) answer(to core.Peer, q *wire.Query) bool {
 	case c.replica.Ledger.Revoked(to.Key):
 		err = errors.New("this key has been revoked")
 	case q.Topic == TopicMembers:
+	case q.Topic == core.ProgramsTopic:
+		c.env.Send(to, listing.Response(c.programs(to)))
+		return true
+	case q.Topic == core.CallersTopic:
+		err = c.noteCallers(to, q.Argument)
 	case to.Role != cluster.Operator:
 		err = errors.New("only an operator may hand in an order")
 	default:

@@ -17,7 +17,7 @@ import (
 func Load(cfg Config) (*Replica, error) {
 	r := &Replica{Config: cfg, File: cfg.Member.File}
 	r.Budget = cmp.Or(r.Budget, core.Ample)
-	r.CheckpointAfter, r.LogPerReply = cmp.Or(r.CheckpointAfter, 32<<20), cmp.Or(r.LogPerReply, 512<<10)
+	r.CheckpointAfter, r.LogPerReply = cmp.Or(r.CheckpointAfter, DefaultCheckpointAfter), cmp.Or(r.LogPerReply, 512<<10)
 	if err := r.loadCheckpoint(); err != nil {
 		return nil, fmt.Errorf("checkpoint: %w", err)
 	}

@@ -16,7 +16,7 @@ type Config struct {
 	Member *cluster.Member
 	Shard  uint16
 	Store  core.Store
-	// CheckpointAfter is the least log, in bytes, between two checkpoints or supplements. Zero means 32 MiB.
+	// CheckpointAfter is the least log, in bytes, between two checkpoints or supplements. Zero means DefaultCheckpointAfter.
 	// One that is being written may keep four times as much in memory, if the Budget has that.
 	CheckpointAfter int64
 	// LogPerReply is the usual size of a witness's answer to a Fetch. Zero means 512 KiB.
@@ -189,3 +189,6 @@ func (r *Replica) Step() {
 	r.stepLiveSnapshot()
 	r.stepCheckpoint()
 }
+
+// DefaultCheckpointAfter is that of a real node.
+const DefaultCheckpointAfter = 32 << 20

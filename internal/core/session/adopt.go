@@ -1,6 +1,8 @@
 package session
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
@@ -19,32 +21,40 @@ var errRetired = fmt.Errorf("%w: %w", ErrDenied, cluster.ErrRetired)
 
 // refuseIfRetired ends the requests of a client that no node will admit again.
 func (s *Session) refuseIfRetired() {
-	if s.retired {
+	if s.retired != nil {
 		for _, r := range s.outbox.unsent() {
-			r.finish(errRetired)
+			r.finish(s.retired)
 		}
 		s.outbox.sweep()
 	}
 }
 
-// failIfShutOut is for a client that has missed the hand-over which retires its certificate, and can no longer get a link to ask for it.
-// That has no proof, so it only ends the calls that are waiting, and only if the shard has served this certificate before.
+// failIfShutOut is for a client that has missed the hand-over which retires its certificate or its release, and can no longer get a link to ask for it.
+// That has no proof, so it only ends the calls that are waiting. For a certificate, the shard must have served it before.
 func (s *Session) failIfShutOut() {
-	served := s.stamp.Frame > 0 && s.enrolled.Credential == s.Member.Current().Credential
-	if !served || s.route.carrier != nil || s.ShutOut == nil || !s.ShutOut() {
+	if s.route.carrier != nil || s.ShutOut == nil {
+		return
+	}
+	why := s.ShutOut()
+	if served := s.stamp.Frame > 0 && s.enrolled.Credential == s.Member.Current().Credential; why == nil || !served && errors.Is(why, cluster.ErrRetired) {
 		return
 	}
 	s.wake()
 	for _, r := range s.calls() {
 		if !r.granted || r.closing != 0 {
-			s.fail(r, errRetired)
+			s.fail(r, fmt.Errorf("%w: %w", ErrDenied, why))
 		}
 	}
 }
 
-// unenrolledBy reports whether a file accepts none of the client's certificates.
-func (s *Session) unenrolledBy(f *cluster.File) bool {
-	return !f.Enrolled(s.credentials.latest.Credential) && !f.Enrolled(s.Member.Current().Credential)
+// retiredBy returns an error if a file has rules that the client does not know, or accepts none of its certificates.
+func (s *Session) retiredBy(f *cluster.File) error {
+	if err := f.CheckRules(); err != nil {
+		return fmt.Errorf("%w: %w", ErrDenied, err)
+	} else if !f.Enrolled(s.credentials.latest.Credential) && !f.Enrolled(s.Member.Current().Credential) {
+		return errRetired
+	}
+	return nil
 }
 
 // File is the cluster file that the session trusts in its shard.
@@ -63,7 +73,7 @@ func (s *Session) inSet(from core.Peer, e wire.Epoch) bool {
 func (s *Session) searchHandOver() {
 	fetch := &wire.FetchHandOver{Set: s.file.Set()}
 	if newest := s.Member.Newest().File; newest.Set() > fetch.Set {
-		s.retired = s.unenrolledBy(newest)
+		s.retired = s.retiredBy(newest)
 		roster := core.NewRoster(s.file, s.Shard, s.Member.Credential.Key)
 		roster.Add(newest, s.Shard, s.Member.Credential.Key)
 		var peers []core.Peer
@@ -158,8 +168,8 @@ func (s *Session) adopt(next *cluster.File) {
 	s.file, s.courier = next, courier{}
 	s.credentials.offered = nil // it may be the new owner's
 	s.noteRenewal()
-	if s.retired = s.unenrolledBy(next); s.retired || s.enrolled != nil && !next.Enrolled(s.enrolled.Credential) {
-		defer s.restart(errRetired)
+	if s.retired = s.retiredBy(next); s.retired != nil || s.enrolled != nil && !next.Enrolled(s.enrolled.Credential) {
+		defer s.restart(cmp.Or(s.retired, errRetired))
 	}
 	s.env.SetRoster(core.NewRoster(next, s.Shard, s.Member.Credential.Key))
 	s.relays = relays{witnesses: witnessesOf(&next.Shards[s.Shard], s.short), queue: s.relays.queue, overdueAt: s.relays.overdueAt, overdue: s.relays.overdue}

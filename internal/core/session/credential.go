@@ -76,7 +76,7 @@ func (s *Session) noteRenewal() {
 	c.offered = offered
 	current := s.Member.Current()
 	if c.early = !s.file.Enrolled(current.Credential); !c.early && (current.Credential != c.latest.Credential || current.Badge != c.latest.Badge) {
-		c.latest, c.retryAt, s.retired = &current, 0, false
+		c.latest, c.retryAt, s.retired = &current, 0, s.retiredBy(s.file)
 	}
 	for _, g := range s.route.gateways {
 		if g.linked() && !s.mayUse(g) {
@@ -97,7 +97,7 @@ func (s *Session) mayUse(g *gateway) bool {
 func (s *Session) stepCredential() time.Duration {
 	c := &s.credentials
 	s.releaseForfeits()
-	if s.noteRenewal(); c.early && !s.retired && s.now >= c.retryAt { // an idle or expired session would never hear of that owner
+	if s.noteRenewal(); c.early && s.retired == nil && s.now >= c.retryAt { // an idle or expired session would never hear of that owner
 		c.retryAt = s.now + renewAgainAfter
 		if fetch := (&wire.FetchHandOver{Set: s.file.Set()}); s.route.carrier != nil {
 			s.toLeader(fetch)

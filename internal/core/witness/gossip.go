@@ -132,5 +132,8 @@ func (w *Witness) tellCoordinators(status wire.Status) {
 		s.Spare, s.Relief = w.election.Candidate(n).Spare, w.election.Relieves(n)
 		s.Revoked = w.Ledger.Revoked(w.File.Coordinators[n].Key)
 		w.env.Send(core.Coordinator(n), &s)
+		if wire.TrialMessage.In(w.File.MaxRules()) {
+			w.env.Send(core.Coordinator(n), new(wire.Tried))
+		}
 	}
 }

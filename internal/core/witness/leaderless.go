@@ -68,7 +68,7 @@ func (w *Witness) collect(from int, v *wire.ViewChange) {
 	if viewChanges := w.enoughForStop(); viewChanges != nil {
 		body, parent := &wire.Body{ViewChanges: viewChanges}, verify.Highest(viewChanges).Tip
 		e.proposed = &wire.Proposed{Body: codec.Append(nil, body), Proposal: wire.Proposal{
-			FileVersion: w.File.Version, Rules: wire.Rules, Shard: w.Shard, Epoch: v.Epoch, Index: parent.Index + 1, Prev: parent.Hash, Body: body.Hash(),
+			FileVersion: w.File.Version, Rules: w.File.MaxRules(), Shard: w.Shard, Epoch: v.Epoch, Index: parent.Index + 1, Prev: parent.Hash, Body: body.Hash(),
 		}}
 		w.toPeers(e.proposed)
 		w.receiveLeaderless(e.proposed)

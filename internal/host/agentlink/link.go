@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/stream"
 )
 
@@ -52,7 +53,7 @@ func Open(ctx context.Context, conn net.Conn, token string) (*Link, error) {
 	l := &Link{conn: conn, stopping: make(chan struct{}), done: make(chan struct{}), open: map[uint32]awaited{}}
 	go l.read()
 	defer context.AfterFunc(ctx, func() { l.fail(context.Cause(ctx)) })()
-	answer, _, err := l.Ask(context.Background(), &stream.Call{Kind: stream.Hello, Version: stream.Version, Text: token})
+	answer, _, err := l.Ask(context.Background(), &stream.Call{Kind: stream.Hello, Version: stream.Version, Text: token, Program: cluster.ThisProgram})
 	if err != nil {
 		l.Close()
 		return nil, err

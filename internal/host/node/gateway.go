@@ -46,18 +46,36 @@ func (n *node) loadGateway() {
 		cfg := session.Config{Member: n.member, Shard: s.number, Evidence: func(v *evidence.Verdict) {
 			n.log.Warn("handing evidence to the witnesses", "shard", s.number, "what", v.Summary)
 		}}
-		cfg.Adopted = func(file *cluster.File, unsaved error) {
-			if n.log.Info("following a new cluster file", "shard", s.number, "version", file.Version); unsaved != nil {
-				n.log.Warn(ask.Unsaved, "version", file.Version, "err", unsaved)
-			}
-		}
 		s.start = func(env core.Env) core.Core {
+			cfg.Adopted = func(file *cluster.File, unsaved error) {
+				if n.log.Info("following a new cluster file", "shard", s.number, "version", file.Version); unsaved != nil {
+					n.log.Warn(ask.Unsaved, "version", file.Version, "err", unsaved)
+				}
+				if err := file.CheckRules(); err != nil {
+					env.Fail(err)
+				}
+			}
 			if n.options.Gateway != nil {
 				return n.options.Gateway(env, cfg)
 			}
 			return gateway.New(env, cfg)
 		}
 	}
+}
+
+// countCallers takes each kind's count from the shard that has most of it.
+func (n *node) countCallers() core.Census {
+	all := core.Census{}
+	for _, s := range n.shards {
+		counted := make(chan core.Census, 1)
+		s.loop.Do(func() { counted <- s.loop.Count() })
+		select {
+		case <-s.loop.Done():
+		case some := <-counted:
+			all.Merge(some.Oldest(core.MaxCallers))
+		}
+	}
+	return all
 }
 
 func (s scrape) gateway(g *gateway.Status) {

@@ -65,11 +65,14 @@ func (n *node) eachShard(do func(int, *shard) error) error {
 	return group.Wait()
 }
 
+// SettingAside is the message that a node logs if it cannot read its disk.
+const SettingAside = "setting damaged data aside, to refill from the witnesses"
+
 // load treats a damaged disk as a lost one, which the protocol knows how to refill.
 func (n *node) load(s *shard, load loader) error {
 	err := n.open(s, load, false)
 	if errors.Is(err, core.ErrDamaged) {
-		n.log.Error("setting damaged data aside, to refill from the witnesses", "shard", s.number, "err", err)
+		n.log.Error(SettingAside, "shard", s.number, "err", err)
 		if err = store.SetAside(ShardDir(n.dir, s.number)); err == nil {
 			err = n.open(s, load, false)
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core/replica"
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/core/witness"
+	"github.com/lockledger/lockledger/internal/host/ask"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/host/store"
@@ -192,10 +193,16 @@ func run(ctx context.Context, dir string, o Options, load loader) error {
 		defer newThreads(member.Credential.Role, len(n.shards), runtime.GOMAXPROCS(0)).follow()()
 	}
 	defer n.watch(ctx, files)()
+	if member.Credential.Role == cluster.Gateway {
+		go ask.TellOfCallers(ctx, member, n.countCallers)
+	}
 	select {
 	case <-ctx.Done():
 		return n.stop(sh)
 	case err := <-sh.Failed():
+		if errors.Is(err, cluster.ErrLaterRelease) {
+			return err
+		}
 		return fmt.Errorf("stopped, so as to sign nothing that may not be saved: %w", err)
 	}
 }

@@ -7,25 +7,24 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"regexp"
+	"net/netip"
 
 	"github.com/lockledger/lockledger/internal/base/build"
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
 
 // This file is the greeting that follows the TLS handshake. Its layout is the same in
 // all later releases, so that any two can tell each other who they are:
 //
-//	dialler: u16 protocol, u16 shard, u8 length, version
-//	server:  u8 answer, and after otherProtocol: u16 protocol, u8 length, version
+//	dialler: u16 the latest rules that it knows, u16 shard, u8 length, release
+//	server:  u8 answer, and after otherProtocol: u16 the rules in force, u8 length, release
 //
-// Before protocol 3, a dialler sent only the first two fields, and a server only the first.
+// A server admits any dialler that knows the rules in force, and both then keep to those. Up to 0.5.0
+// it admitted only its own number.
 
-const (
-	// protocol rises with every change to the messages or the rules. Only ends with the same one talk.
-	protocol = 5
-	// firstNamed is the first protocol whose ends give their version.
-	firstNamed = 3
-)
+// firstNamed is the first number whose ends give their release. Before it, a dialler sent only two fields, and a server one.
+const firstNamed = 3
 
 // ErrDenied means that a server turned down this member's certificate or role.
 var ErrDenied = errors.New("the server does not admit this member")
@@ -68,62 +67,37 @@ func (a answer) err() error {
 	return fmt.Errorf("the server refused with code %d", a)
 }
 
-// release is what one end of a link says that it runs.
-type release struct {
-	protocol uint16
-	version  string
+// unnamed stands for any release from before firstNamed.
+var unnamed = cluster.Program{Release: "0.3.0 or earlier", Rules: firstNamed - 1}
+
+func appendRelease(b []byte) []byte {
+	return append(append(b, byte(len(build.Version))), build.Version...)
 }
 
-var (
-	thisRelease = release{protocol, build.Version}
-	// unnamedRelease stands for any that is from before firstNamed.
-	unnamedRelease = release{firstNamed - 1, "0.3.0 or earlier"}
-
-	plainVersion = regexp.MustCompile(`^[0-9A-Za-z.+-]{1,32}$`)
-)
-
-func appendVersion(b []byte, version string) []byte {
-	return append(append(b, byte(len(version))), version...)
-}
-
-// readVersion returns text that is safe to print, whatever the peer sends.
-func readVersion(r io.Reader) (string, error) {
+func readRelease(r io.Reader, rules uint16) (cluster.Program, error) {
 	var length [1]byte
 	if _, err := io.ReadFull(r, length[:]); err != nil {
-		return "", err
+		return unnamed, err
 	}
-	version := make([]byte, length[0])
-	if _, err := io.ReadFull(r, version); err != nil {
-		return "", err
+	release := make([]byte, length[0])
+	if _, err := io.ReadFull(r, release); err != nil {
+		return unnamed, err
 	}
-	if !plainVersion.Match(version) {
-		return "of an unknown version", nil
-	}
-	return string(version), nil
+	return cluster.ProgramOf(string(release), rules), nil
 }
 
-// serverDiffers tells a dialler what to do about a server of this release.
-func (r release) serverDiffers() error {
-	todo := "Upgrade the cluster first, as docs/upgrade.md says"
-	if r.protocol > protocol {
-		todo = "Install or rebuild this program with that release"
+// serverDiffers tells a dialler what to do about a server that has refused it, and runs these rules.
+func serverDiffers(server cluster.Program) error {
+	if server.Rules > cluster.KnownRules {
+		return fmt.Errorf("%w: %w", ErrVersion, cluster.ThisProgram.TooOldFor(server.Rules, server.Release))
 	}
-	return fmt.Errorf("%w: the server runs lockledger %s, and this program %s. %s", ErrVersion, r.version, build.Version, todo)
-}
-
-// diallerDiffers tells a server's operator what to do about a dialler of this release.
-func (r release) diallerDiffers() error {
-	todo := "Install or rebuild that program with this release"
-	if r.protocol > protocol {
-		todo = "Upgrade this node, as docs/upgrade.md says"
-	}
-	return fmt.Errorf("%w: the peer runs lockledger %s, and this node %s. %s", ErrVersion, r.version, build.Version, todo)
+	return fmt.Errorf("%w: the server runs lockledger %s, and this program %s. Upgrade the cluster first, as docs/upgrade.md says", ErrVersion, server.Release, build.Version)
 }
 
 // greet is the dialler's half of the greeting.
 func greet(t *tls.Conn, shard uint16) error {
-	hello := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(nil, protocol), shard)
-	if _, err := t.Write(appendVersion(hello, build.Version)); err != nil {
+	hello := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(nil, cluster.KnownRules), shard)
+	if _, err := t.Write(appendRelease(hello)); err != nil {
 		// That is how crypto/tls answers for a server that will not take up a hello.
 		if alert(err) == "tls: internal error" {
 			return ErrBusy
@@ -139,40 +113,71 @@ func greet(t *tls.Conn, shard uint16) error {
 		return err
 	}
 	if answer(reply[0]) == otherProtocol {
-		return readRefuser(t).serverDiffers()
+		return serverDiffers(readRefuser(t))
 	}
 	return answer(reply[0]).err()
 }
 
 // readRefuser reads what follows otherProtocol. A server from before firstNamed just hangs up.
-func readRefuser(r io.Reader) release {
-	var server release
-	err := binary.Read(r, binary.BigEndian, &server.protocol)
-	if err == nil {
-		server.version, err = readVersion(r)
+func readRefuser(r io.Reader) cluster.Program {
+	var rules uint16
+	if binary.Read(r, binary.BigEndian, &rules) != nil {
+		return unnamed
 	}
-	if err != nil {
-		return unnamedRelease
-	}
+	server, _ := readRelease(r, rules)
 	return server
 }
 
 // readGreeting returns who has dialled, and for which shard.
-func readGreeting(r io.Reader) (dialler release, shard uint16, err error) {
+func readGreeting(r io.Reader) (dialler cluster.Program, shard uint16, err error) {
 	var head [4]byte
 	if _, err := io.ReadFull(r, head[:]); err != nil {
 		return dialler, 0, err
 	}
-	if dialler.protocol = binary.BigEndian.Uint16(head[:]); dialler.protocol < firstNamed {
-		return unnamedRelease, 0, nil
+	rules := binary.BigEndian.Uint16(head[:])
+	if rules < firstNamed {
+		return unnamed, 0, nil
 	}
-	dialler.version, err = readVersion(r)
+	dialler, err = readRelease(r, rules)
 	return dialler, binary.BigEndian.Uint16(head[2:]), err
 }
 
-// refusal is what a server of this release answers to a dialler of another protocol.
-func (r release) refusal() []byte {
-	return appendVersion(binary.BigEndian.AppendUint16([]byte{byte(otherProtocol)}, r.protocol), r.version)
+// refusal is what a server answers to a dialler that does not know the rules in force.
+func refusal(rules uint16) []byte {
+	return appendRelease(binary.BigEndian.AppendUint16([]byte{byte(otherProtocol)}, rules))
+}
+
+// rulesIn returns those that a dialler must know.
+func (s *Shell) rulesIn(shard uint16) uint16 {
+	if l := s.loop(shard); l != nil {
+		return l.roster.Load().File.MaxRules()
+	}
+	return s.member.File.MaxRules()
+}
+
+// Count implements core.Counter.
+func (e *env) Count(but core.Peer) (all core.Census) {
+	for _, k := range e.links {
+		if k.peer.Role.IsClient() && k.peer != but {
+			all.Add(core.Linked{Program: k.dialler.Program, Role: k.peer.Role.String(), Key: k.peer.Key, Links: 1, Host: k.dialler.host})
+		}
+	}
+	return all
+}
+
+// Count is that of the env. It must be called in the core's turn.
+func (l *Loop) Count() core.Census { return (*env)(l).Count(core.Peer{}) }
+
+// dialler is the far end of a link that has been accepted.
+type dialler struct {
+	cluster.Program
+	host netip.Addr
+}
+
+// HostOf returns the address of a connection's peer, or the zero one if that is not on a network.
+func HostOf(c net.Conn) netip.Addr {
+	peer, _ := c.RemoteAddr().(*net.TCPAddr)
+	return peer.AddrPort().Addr().Unmap()
 }
 
 // alert is the text of the peer's TLS alert, if err is one. The package exports no type for them.

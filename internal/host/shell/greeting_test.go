@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"net/netip"
 	"strings"
 	"testing"
 
@@ -44,11 +45,11 @@ func (n *network) refuse(witness int, reply string) {
 	}()
 }
 
-func TestADiallerOfAnotherReleaseIsRefusedAndLogged(t *testing.T) {
+func TestADiallerThatLacksTheRulesIsRefusedAndLogged(t *testing.T) {
 	for greeting, want := range map[string]string{
-		"\x00\x02\x00\x00":              "runs lockledger 0.3.0 or earlier, and this node " + build.Version + ". Install or rebuild",
-		"\x00\x63\x00\x00\x059.1.0":     "runs lockledger 9.1.0, and this node " + build.Version + ". Upgrade this node",
-		"\x00\x63\x00\x00\x03\x1b[Hnew": "runs lockledger of an unknown version",
+		"\x00\x02\x00\x00":              "runs rules 5 on lockledger " + build.Version + ", and lockledger 0.3.0 or earlier knows only",
+		"\x00\x04\x00\x00\x050.5.0":     "and lockledger 0.5.0 knows only those up to 4",
+		"\x00\x04\x00\x00\x03\x1b[Hnew": "and lockledger of an unknown version",
 	} {
 		n, log := newNetwork(t), make(lines, 8)
 		node, worker, w := New(n.Witness(0), log.logger()), n.Client(cluster.Worker, 0), n.File.Shards[0].Witnesses[0]
@@ -60,7 +61,7 @@ func TestADiallerOfAnotherReleaseIsRefusedAndLogged(t *testing.T) {
 		must(io.WriteString(c, greeting))(t)
 		reply, _ := io.ReadAll(c)
 		// Every release reads the first byte in the same way, and every later one the rest.
-		if c.Close(); !bytes.HasPrefix(reply, []byte{1, 0, protocol, byte(len(build.Version))}) || string(reply[4:]) != build.Version {
+		if c.Close(); !bytes.HasPrefix(reply, []byte{1, 0, 5, byte(len(build.Version))}) || string(reply[4:]) != build.Version {
 			t.Errorf("%q is answered with %q", greeting, reply)
 		}
 		if line := next(t, log); !strings.Contains(line, want) || !strings.Contains(line, worker.Key.Public().String()) {
@@ -72,7 +73,7 @@ func TestADiallerOfAnotherReleaseIsRefusedAndLogged(t *testing.T) {
 func TestAServerOfAnotherReleaseIsNamed(t *testing.T) {
 	for reply, want := range map[string]string{
 		"\x01":                  "runs lockledger 0.3.0 or earlier, and this program " + build.Version + ". Upgrade the cluster",
-		"\x01\x00\x63\x059.1.0": "runs lockledger 9.1.0, and this program " + build.Version + ". Install or rebuild this program",
+		"\x01\x00\x63\x059.1.0": "runs rules 99 on lockledger 9.1.0, and lockledger " + build.Version + " knows only",
 	} {
 		n, log := newNetwork(t), make(lines, 8)
 		n.refuse(0, reply)
@@ -103,5 +104,23 @@ func TestOnlyAMajorityOfAnotherReleaseKeepsAClientOut(t *testing.T) {
 		if err := p.shell.DialError(); errors.Is(err, ErrVersion) != keptOut || !strings.Contains(err.Error(), "0.3.0 or earlier") {
 			t.Errorf("after witness %d: %v", witness, err)
 		}
+	}
+}
+
+func TestADiallerOfALaterReleaseIsAdmittedAndCounted(t *testing.T) {
+	n := newNetwork(t)
+	node, worker, w := n.serve(n.Witness(0)), n.Client(cluster.Worker, 0), n.File.Shards[0].Witnesses[0]
+	c := must(tls.Dial("tcp", w.Address, must(profiles.ClientTLS(worker, w.Key))(t)))(t)
+	defer c.Close()
+	hello := wire.Append(nil, new(wire.Hello))
+	must(io.WriteString(c, "\x00\x63\x00\x00\x059.1.0"))(t)
+	must(c.Read(make([]byte, 1)))(t)
+	must(c.Write(append([]byte{0, 0, 0, byte(len(hello))}, hello...)))(t)
+	next(t, node.got)
+	counted := make(chan core.Census, 1)
+	node.loop.Do(func() { counted <- node.loop.Count() })
+	want := core.Linked{Program: cluster.Program{Release: "9.1.0", Rules: 99}, Role: "worker", Key: worker.Key.Public(), Links: 1, Host: netip.MustParseAddr("127.0.0.1")}
+	if got := new(next(t, counted)).Oldest(9); len(got) != 1 || got[0] != want {
+		t.Errorf("the node counts %+v", got)
 	}
 }

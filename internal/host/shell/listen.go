@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/build"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -237,19 +238,20 @@ func (l *listener) admit(a *arrival, raw net.Conn) {
 		loop *Loop
 		peer core.Peer
 		slot *slot
+		from = dialler{host: HostOf(raw)}
 	)
 	before := l.shell.rosters()
-	err := handshake(a.settled, raw, func() error {
-		dialler, shard, err := readGreeting(t)
-		if err != nil {
+	err := handshake(a.settled, raw, func() (err error) {
+		var shard uint16
+		if from.Program, shard, err = readGreeting(t); err != nil {
 			return err
 		}
 		if who, err = profiles.PeerOf(t); err != nil {
 			return err
 		}
-		if dialler.protocol != protocol {
-			_, err = t.Write(thisRelease.refusal())
-			return errors.Join(dialler.diallerDiffers(), err)
+		if rules := l.shell.rulesIn(shard); from.Rules < rules {
+			_, err = t.Write(refusal(rules))
+			return errors.Join(fmt.Errorf("%w: %w", ErrVersion, from.TooOldFor(rules, build.Version)), err)
 		}
 		if isRetired {
 			return errors.Join(cluster.ErrRetired, l.shell.bidFarewell(a.settled, t, t.ConnectionState().PeerCertificates[0], shard))
@@ -266,7 +268,7 @@ func (l *listener) admit(a *arrival, raw net.Conn) {
 	turn.give()
 	if err == nil {
 		admitted := stillAdmits(before, t.ConnectionState().PeerCertificates[0])
-		loop.accept(newConn(t, s, l.shell.member.Credential.Role, peer.Role), peer, who.Key, admitted, func() { l.slots.give(slot) })
+		loop.accept(newConn(t, s, l.shell.member.Credential.Role, peer.Role), peer, who.Key, from, admitted, func() { l.slots.give(slot) })
 		return
 	}
 	switch l.slots.give(slot); {

@@ -62,6 +62,17 @@ func (s *Shell) DialError() error {
 	return o.latest
 }
 
+// ShutOut is for session.Config.
+func (s *Shell) ShutOut() error {
+	switch err := s.DialError(); {
+	case errors.Is(err, ErrDenied):
+		return cluster.ErrRetired
+	case errors.Is(err, cluster.ErrLaterRelease):
+		return err
+	}
+	return nil
+}
+
 // GatewayError says why the latest dial of a gateway failed, and is nil if it succeeded.
 func (s *Shell) GatewayError() error {
 	s.dials.mu.Lock()

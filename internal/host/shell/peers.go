@@ -138,9 +138,9 @@ func (l *Loop) dial(k *link, to target, pause time.Duration) {
 }
 
 // accept serves a link, and calls ended once that is over. It may return before then.
-func (l *Loop) accept(c *Conn, p core.Peer, key sig.PublicKey, admitted func(*core.Roster) bool, ended func()) {
+func (l *Loop) accept(c *Conn, p core.Peer, key sig.PublicKey, from dialler, admitted func(*core.Roster) bool, ended func()) {
 	k, client := newLink(l, p, idOf(p, false)), p.Role.IsClient()
-	k.server.Key = key
+	k.server.Key, k.dialler = key, &from
 	poller, leave, err := l.crowd.seat(l, p)
 	if err != nil {
 		l.shell.warn(&l.shell.quiet, "cannot poll a link", "error", err)
@@ -158,7 +158,7 @@ func (l *Loop) accept(c *Conn, p core.Peer, key sig.PublicKey, admitted func(*co
 // adopt prefers the newer link: a peer only dials again once it has given up
 // on the old one, which from here may look healthy for seconds more.
 func (l *Loop) adopt(k *link, admitted func(*core.Roster) bool) {
-	if !admitted(l.roster.Load()) { // SetRoster could not see a link that was still in its handshake
+	if roster := l.roster.Load(); !admitted(roster) || k.tooOldFor(roster) { // SetRoster could not see a link that was still in its handshake
 		k.forgotten = true
 		k.cancel(errReadmit)
 		return

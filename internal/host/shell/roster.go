@@ -21,6 +21,7 @@ var (
 // SetRoster closes the links of servers that r lacks, and the core hears no more of those.
 // A link to an address that has changed breaks, so that the next Send dials the new one.
 // If the file ends some owner's certificates, every client's link breaks, so that each is checked again.
+// So does the link of any dialler that does not know the file's rules.
 func (e *env) SetRoster(r *core.Roster) {
 	l, links := (*Loop)(e), e.links
 	last := l.roster.Swap(r).File
@@ -36,8 +37,14 @@ func (e *env) SetRoster(r *core.Roster) {
 		}
 		if readmit && k.peer.Role.IsClient() {
 			k.cancel(errReadmit)
+		} else if k.tooOldFor(r) {
+			k.hangUp() // after the hand-over, which tells it why
 		}
 	}
+}
+
+func (k *link) tooOldFor(r *core.Roster) bool {
+	return k.dialler != nil && k.dialler.Rules < r.File.MaxRules()
 }
 
 // renumber gives a link its server's number in the present roster. If there is none, it ends the link and returns false.

@@ -57,6 +57,10 @@ func Faults(ctx context.Context, config Config) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	return s.drill(ctx, config)
+}
+
+func (s scenario) drill(ctx context.Context, config Config) (*Report, error) {
 	config.Cluster.Shards = max(config.Cluster.Shards, s.shards)
 	config.Cluster.Coordinators = max(config.Cluster.Coordinators, s.coordinators)
 	config.Cluster.Gateways = &s.gateways
@@ -106,8 +110,11 @@ func faultsIn(ctx context.Context, dir string, config Config, s scenario) (*Repo
 	r := newRun(ctx, config)
 	workload := load.Config{
 		Profile: config.Profile, Prefix: "drill/" + rand.Text()[:10], Seed: config.Seed, Doomed: config.Doomed, Crowded: s.crowded,
-		Gateways: profiles.Gateways(),
-		Rate:     config.Rate, Records: cmp.Or(config.Records, s.fill, defaultRecords), Clients: max(min(4+config.Rate/10_000, 16), clientsPerAgent*s.agents),
+		Gateways: profiles.Gateways(), Agents: s.agentsAt, EveryWay: s.everyWay,
+		Rate: config.Rate, Records: cmp.Or(config.Records, s.fill, defaultRecords), Clients: max(min(4+config.Rate/10_000, 16), clientsPerAgent*max(s.agents, len(s.agentsAt))),
+	}
+	if s.gatewaysAt != nil {
+		workload.Gateways = s.gatewaysAt
 	}
 	if config.Profile == "" {
 		if err := r.startCluster(filepath.Join(dir, clusterDir), s); err != nil {
@@ -166,7 +173,9 @@ func faultsIn(ctx context.Context, dir string, config Config, s scenario) (*Repo
 	h.Outages = r.outages
 	h.Convictions, r.complaints, err = accusations(ctx, workload.Profile, r.cheats)
 	h.Convictions = slices.DeleteFunc(h.Convictions, func(proof string) bool { return slices.Contains(earlier, proof) })
-	r.problem(err)
+	if r.problem(err); s.afterLoad != nil {
+		s.afterLoad(r)
+	}
 	r.noticeExits()
 
 	r.say("checking %d jobs", len(h.Jobs))

@@ -58,6 +58,8 @@ type Report struct {
 	BehindStutter *float64 `json:"succeeded_behind_stutter,omitempty"`
 	Phases        []Phase  `json:"phases,omitempty"`
 	Events        []string `json:"events"`
+	// NextClients is the report of the load that the next build has made in an upgrade.
+	NextClients *Report `json:"next_clients,omitempty"`
 
 	// lossless is set if no lock may be lost in the whole drill, and no call fail but those of a surge.
 	lossless bool
@@ -183,7 +185,7 @@ func (r *run) report(h *history.History, served history.Period) *Report {
 		Faults: r.faults, Violations: verdict.Violations, Service: service, DisplacedWaiters: r.displaced,
 		UnknownSaved: verdict.UnknownSaved, UnknownDropped: verdict.UnknownDropped, Deletions: verdict.Deletions, Complaints: r.complaints,
 		Examples: verdict.Examples, Problems: r.problems, Errors: r.load.Errors(), Events: r.events, Overload: r.overload,
-		BehindStutter: r.behindStutter, lossless: r.lossless,
+		BehindStutter: r.behindStutter, lossless: r.lossless, NextClients: r.others,
 	}
 	if len(h.Outages) == 0 {
 		report.Unchecked = append(report.Unchecked, history.NoQuorum)
@@ -209,6 +211,9 @@ func (r *Report) judge() {
 	}
 	if r.lossless {
 		r.judgeLosses()
+	}
+	if next := r.NextClients; next != nil {
+		r.Held, r.Missed = r.Held && next.Held, append(r.Missed, next.Missed...)
 	}
 	if r.Overload != nil {
 		r.Overload.judge(r)
@@ -263,6 +268,11 @@ func (p *Phase) row() string {
 
 // Print writes the report for a person to read.
 func (r *Report) Print(w io.Writer) {
+	if r.NextClients != nil {
+		fmt.Fprintln(w, "The next build's clients:")
+		r.NextClients.Print(w)
+		fmt.Fprintln(w, "\nThis build's clients:")
+	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "phase\tseconds\tgrants/s\tlongest gap\tfailed calls\tlost locks\tp99\tnormal after")
 	for _, p := range r.Phases {

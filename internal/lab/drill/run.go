@@ -30,6 +30,7 @@ type run struct {
 	phases        []Phase
 	overload      *Overload
 	behindStutter *float64
+	others        *Report // of another program's load on the same cluster
 	events        []string
 	problems      []string
 }

@@ -23,6 +23,11 @@ type scenario struct {
 	switched bool // see switchboard
 	// inFrontOfAgents, if set, returns the addresses that the load takes for the agents'.
 	inFrontOfAgents func(*run) ([]string, error)
+	// afterLoad, if set, is played once the records have been read back. The clients are still open.
+	afterLoad func(*run)
+	// gatewaysAt and agentsAt are for the load of a running cluster.
+	gatewaysAt, agentsAt []string
+	everyWay             bool // see load.Config
 	// The least that it needs. A smaller cluster is raised to these.
 	shards, coordinators, gateways, agents int
 }

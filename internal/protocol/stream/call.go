@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -26,6 +27,8 @@ type Call struct {
 	Version uint16 // Hello
 	Text    string // Hello's token, or Other's method
 	JSON    []byte // Other
+	// Program may end a Hello, if the caller checks proofs and so must know the cluster's rules.
+	Program cluster.Program
 
 	Shard uint16 // HandOver
 	Set   uint32 // likewise
@@ -224,7 +227,11 @@ func (call *Call) code(c *codec.Coder) (known bool) {
 	switch call.Kind {
 	case Hello:
 		codec.U16(c, &call.Version)
-		codeText(c, &call.Text)
+		if codeText(c, &call.Text); call.Program.Rules != 0 || c.Reading() && len(c.Rest()) > 0 {
+			codec.U16(c, &call.Program.Rules)
+			codeText(c, &call.Program.Release)
+			c.Require(call.Program.Rules != 0, "a Hello that knows no rules")
+		}
 	case Acquire, Get:
 		call.codeLocks(c)
 	case Release, MarkDone, MarkFailed, Renew:

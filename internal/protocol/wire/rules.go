@@ -2,9 +2,10 @@ package wire
 
 import "github.com/lockledger/lockledger/internal/protocol/cluster"
 
-// Rules numbers what a batch does: its verbs and its limits. A coordinator signs, and a witness
-// countersigns, only batches under these. A released number is replayed for ever, so any change to
-// what a batch does is a new Feature under a number that has not been released. See journal/rules.md.
+// Rules are the latest that this program knows. It signs, sends and stores only what those of the cluster file
+// allow, since its peers may be of an earlier release, and so may the next program on its disk. So any change to
+// what a batch does, to a message or to stored bytes is a new Feature under a number that has not been released.
+// See journal/rolling-upgrades.md.
 const Rules = cluster.KnownRules
 
 // FirstRules are those of a shard before its first batch.

@@ -70,7 +70,7 @@ func (c *call) extend(now moment) error {
 	if remaining == 0 {
 		return lockledger.ErrLost
 	}
-	if c.table.agent.room.stopping.Err() != nil {
+	if room := c.table.agent.room; room.stopping.Err() != nil && (c.state != held || room.drained.Load()) {
 		return errStopping
 	}
 	c.margin = c.length / 10

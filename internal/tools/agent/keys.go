@@ -157,7 +157,7 @@ func (k *key) dismiss(why error) {
 	}
 }
 
-// review ends the links of certificates that have expired or been retired, and forgets idle keys.
+// review ends the links of certificates that have expired or been retired, and of programs that are too old, and forgets idle keys.
 func (ks *keys) review(ctx context.Context) {
 	for checked, tick := ks.member.Newest().File, time.Tick(reviewEvery); ; {
 		select {
@@ -182,6 +182,9 @@ func (ks *keys) review(ctx context.Context) {
 			suspects = slices.Clone(ks.inOrder)
 		}
 		ks.mu.Unlock()
+		if file.MaxRules() > checked.MaxRules() {
+			ks.dismissOld(file)
+		}
 		checked = file
 		for _, k := range suspects {
 			if !file.Enrolled(k.Credential) {

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/host/ask"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -54,6 +56,7 @@ func (a *Agent) serveNetwork(accepting, until context.Context, l net.Listener) {
 	defer running.Wait()
 	running.Go(func() { n.keys.review(until) })
 	running.Go(func() { n.watchOwnKey(until, a) })
+	running.Go(func() { ask.TellOfCallers(until, member, n.keys.count) })
 	for shard := range member.File.Shards {
 		running.Go(func() { n.standing.follow(until, shard) })
 	}
@@ -78,6 +81,8 @@ type guest struct {
 	*network
 	key    *key
 	weight int64 // under the table's mutex
+	// program is what its Hello has said, if anything. It is under the keys' mutex.
+	program cluster.Program
 }
 
 func (n *network) serve(l *link, t *tls.Conn) {
@@ -90,8 +95,8 @@ func (n *network) serve(l *link, t *tls.Conn) {
 			defer n.keys.leave(l, l.guest.key)
 		}
 	}
-	l.serve(func(*stream.Call) (maxCalls int, _ error) {
-		if err != nil {
+	l.serve(func(hello *stream.Call) (maxCalls int, _ error) {
+		if err := cmp.Or(err, n.keys.noteProgram(l, hello.Program)); err != nil {
 			return 0, err
 		} else if n.barred.Load() {
 			return 0, errBarred

@@ -166,7 +166,7 @@ func (c *call) runRequest(ctx context.Context) (err error) {
 	// To give up a write leaves its outcome unknown, so when the agent stops it gets as long as a usual holder to finish.
 	var grace time.Duration
 	if c.Kind == stream.Apply || c.Kind == stream.CallOff {
-		grace = defaultHold
+		grace = defaultHold + c.table.agent.limits.Drain
 	}
 	ctx, cancel := c.table.agent.room.untilStopping(c.withTerms(ctx), grace)
 	defer cancel()

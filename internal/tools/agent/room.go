@@ -20,6 +20,7 @@ type room struct {
 	limit    int
 	stopping context.Context
 	stop     context.CancelFunc
+	drained  atomic.Bool // it is stopping, and renews no more
 	emptied  chan struct{}
 
 	open, held, lapsed atomic.Int64

@@ -248,6 +248,28 @@ func testStreamOfAStoppingAgent(t *testing.T, a *caller) {
 	<-s.Done()
 }
 
+func TestAnAgentThatDrainsRenewsOnlyForSoLong(t *testing.T) {
+	t.Parallel()
+	c := must(local.Start(t.Context(), t.TempDir(), local.Options{Witnesses: 3, Coordinators: 1}))
+	t.Cleanup(c.Close)
+	for drain, want := range map[time.Duration]error{time.Hour: nil, time.Millisecond: agentlink.ErrStopping} {
+		limits := roomy
+		limits.Drain = drain
+		a := startAgent(t, c.Profile(), limits)
+		s := a.stream()
+		g := s.hold(with(exclusive("drains"), stream.Options{HoldMs: 30_000}))
+		go a.stop()
+		<-s.Stopping()
+		s.expect(agentlink.ErrStopping, get("any"))
+		for err := error(nil); want != nil && err == nil; {
+			_, _, err = s.Ask(t.Context(), ending(stream.Renew, g))
+		}
+		s.expect(want, ending(stream.Renew, g))
+		s.expect(nil, ending(stream.Commit, g, put("drains", "saved")))
+		<-s.Done()
+	}
+}
+
 func testBadMessages(t *testing.T, a *caller) {
 	s := a.stream()
 	s.expect(agentlink.ErrNoCall, &stream.Call{Kind: 99})

@@ -136,9 +136,9 @@ func (t *table) stop() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, c := range t.calls {
-		if c.state == held {
+		if c.state == held && t.agent.room.drained.Load() {
 			c.cutShort()
-		} else if !c.Kind.EndsGrant() {
+		} else if c.state != held && !c.Kind.EndsGrant() {
 			c.detach() // its context then ends with the agent
 		}
 	}

@@ -56,6 +56,7 @@ func (b *Backup) Succeed(f *cluster.File, highest uint16) error {
 	}
 	fresh := cluster.NewID()
 	f.ID, f.Incarnation = clusterID(fresh[:randomBytes], b.contents()), highest+1
+	f.Rules = b.File.MaxRules() // since the workers may know no later ones
 	return nil
 }
 

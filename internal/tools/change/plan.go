@@ -22,6 +22,7 @@ type Plan struct {
 	AddCoordinators []cluster.Node
 	// Zero keeps the present value.
 	Tolerance, Retention time.Duration
+	Rules                uint16
 	// NewOwner is the directory with the next owner's key.
 	NewOwner string
 	// RetireOldKeys ends the certificates that former owners have made for clients.
@@ -45,6 +46,14 @@ func (p *Plan) apply(f *cluster.File) error {
 		f.Shards[s].Witnesses = witnesses
 	}
 	f.Tolerance, f.Retention = cmp.Or(p.Tolerance, f.Tolerance), cmp.Or(p.Retention, f.Retention)
+	if p.Rules != 0 && p.Rules < f.MaxRules() {
+		return fmt.Errorf("the cluster runs rules %d, and rules are never lowered", f.MaxRules())
+	} else if p.Rules > f.MaxRules() {
+		f.Rules = p.Rules
+	}
+	if err := f.CheckRules(); err != nil {
+		return err
+	}
 	if p.RetireOldKeys {
 		if len(f.Issuers) == 0 {
 			return errors.New("no former owner's key is still in use; change the owner first, and enrol the clients again")
@@ -99,6 +108,9 @@ func Describe(order *cluster.File) (lines []string) {
 	}
 	if order.Retention != old.Retention {
 		say("The retention becomes %v.", order.Retention)
+	}
+	if order.MaxRules() != old.MaxRules() {
+		say("The rules rise from %d to %d. A program that does not know them is then refused, and there is no way back.", old.MaxRules(), order.MaxRules())
 	}
 	if order.Owner != old.Owner {
 		say("The owner's key becomes %v.", order.Owner)

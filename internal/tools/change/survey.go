@@ -26,7 +26,10 @@ type Members struct {
 	Issuers   []sig.PublicKey `json:"issuers,omitempty"`
 	Tolerance string          `json:"tolerance"`
 	Retention string          `json:"retention"`
+	Rules     uint16          `json:"rules"`
 	Nodes     []Node          `json:"nodes"`
+	// Clients are those that are connected, the oldest programs first. Only Poll fills this in.
+	Clients []core.Linked `json:"clients,omitempty"`
 	// Behind lists the shards that have yet to certify a batch under this version.
 	Behind []uint16 `json:"shards_behind,omitempty"`
 	// ClientsBehind is the most links with an older file that any one node has.
@@ -41,8 +44,9 @@ type Node struct {
 	cluster.Node
 	Role string `json:"role"`
 	// Version is the oldest file that it runs in any shard, or zero if it does not answer.
-	Version uint32 `json:"version"`
-	Error   string `json:"error,omitempty"`
+	Version uint32          `json:"version"`
+	Error   string          `json:"error,omitempty"`
+	Program cluster.Program `json:"program,omitzero"`
 }
 
 // Order is a change that has been handed in, and has yet to take effect in some shard.
@@ -81,9 +85,10 @@ func (n Newcomer) String() string {
 // answer is what one node says of one shard.
 type answer struct {
 	members.Status
-	node  cluster.Node
-	shard uint16
-	err   error
+	clients []core.Linked // in place of the Status, for core.ProgramsTopic
+	node    cluster.Node
+	shard   uint16
+	err     error
 }
 
 // askAll puts a query to the nodes of some roles, in so many of the first shards.
@@ -102,7 +107,11 @@ func askAll(ctx context.Context, member *cluster.Member, shards int, q wire.Quer
 				wg.Go(func() {
 					link := ask.To(member, shard, core.Peer{Role: role, N: n}, answerWithin)
 					defer link.Close()
-					a.err = link.Query(ctx, q, &a.Status)
+					if q.Topic == core.ProgramsTopic {
+						a.err = link.Query(ctx, q, &a.clients)
+					} else {
+						a.err = link.Query(ctx, q, &a.Status)
+					}
 				})
 			}
 		}
@@ -115,7 +124,7 @@ func askAll(ctx context.Context, member *cluster.Member, shards int, q wire.Quer
 func Survey(ctx context.Context, member *cluster.Member) (*Members, error) {
 	member = ask.CatchUp(ctx, member)
 	f := member.File
-	m := &Members{Version: f.Version, Owner: f.Owner, Issuers: f.Issuers, Tolerance: f.Tolerance.String(), Retention: f.Retention.String(), file: f}
+	m := &Members{Version: f.Version, Owner: f.Owner, Issuers: f.Issuers, Tolerance: f.Tolerance.String(), Retention: f.Retention.String(), Rules: f.MaxRules(), file: f}
 	answers := askAll(ctx, member, len(f.Shards), wire.Query{Topic: members.TopicMembers}, cluster.Witness, cluster.Coordinator)
 	for _, n := range f.Nodes() {
 		m.addNode(n, answers)
@@ -137,6 +146,7 @@ func (m *Members) addNode(n cluster.Node, answers []*answer) {
 		case a.err != nil:
 			node.Error = a.err.Error()
 		default:
+			node.Program = cluster.ProgramOf(a.Program.Release, a.Program.Rules)
 			node.Version, m.ClientsBehind = min(cmp.Or(node.Version, a.Version), a.Version), max(m.ClientsBehind, a.ClientsBehind)
 		}
 	}

@@ -104,12 +104,15 @@ func (n *Node) Restart(flags ...string) error {
 func (n *Node) Kill() { <-n.signal(syscall.SIGKILL) }
 
 // Stop asks the node to end, even if it is paused, and kills it if it does not.
-func (n *Node) Stop() {
+func (n *Node) Stop() { n.StopWithin(stopTimeout) }
+
+// StopWithin is Stop for a node that may take longer.
+func (n *Node) StopWithin(limit time.Duration) {
 	exited := n.signal(syscall.SIGTERM)
 	n.Resume()
 	select {
 	case <-exited:
-	case <-time.After(stopTimeout):
+	case <-time.After(limit):
 		n.Kill()
 	}
 }

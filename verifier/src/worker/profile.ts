@@ -3,7 +3,7 @@
 import { createPrivateKey, randomBytes, sign, X509Certificate } from "node:crypto";
 import { existsSync, mkdirSync, readFileSync, renameSync, rmSync, statSync, writeFileSync } from "node:fs";
 import { dirname, join } from "node:path";
-import type { Cluster } from "../cluster.js";
+import { type Cluster, knownRules } from "../cluster.js";
 import { checkClusterFile } from "../clusterfile.js";
 import { publicKey } from "../crypto.js";
 import { evidenceMagic } from "../evidence.js";
@@ -33,6 +33,7 @@ function credentialIn(certificate: X509Certificate) {
 
 /** The directory that `lockledger enrol` has filled. Other processes may share it. */
 export class Profile {
+  readonly knownRules = knownRules;
   readonly trust: Trust;
 
   constructor(private readonly dir: string) {

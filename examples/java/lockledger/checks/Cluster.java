@@ -15,7 +15,8 @@ import java.util.regex.Pattern;
  * certified. So its signature is checked only against damage, and the rules for its content are not checked again.
  */
 public final class Cluster {
-  private static final int KNOWN_RULES = 5;
+  /** The latest rules by which this library can check a proof. */
+  public static final int KNOWN_RULES = 5;
   private static final Pattern TERM = Pattern.compile("(\\d+\\.?\\d*|\\.\\d+)(ms|\u00b5s|us|ns|h|m|s)");
   private static final Map<String, Double> NANOSECONDS =
       Map.of("h", 3600e9, "m", 60e9, "s", 1e9, "ms", 1e6, "\u00b5s", 1e3, "us", 1e3, "ns", 1.0);

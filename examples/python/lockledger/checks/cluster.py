@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 from .encoding import Reader, Refusal, counted, digest, hash_of, must, number
 from .signatures import verifies
 
-_KNOWN_RULES = 5
+KNOWN_RULES = 5
 _NANOSECONDS = {"h": 3600 * 10**9, "m": 60 * 10**9, "s": 10**9, "ms": 10**6, "µs": 1000, "us": 1000, "ns": 1}
 _SIGNER_SIZE = 73
 
@@ -55,7 +55,7 @@ class Cluster:
         self.version: int = file["version"]
         self.set = self.version if previous else 0
         self.line: list[Cluster] = [*(previous.line if previous else ()), self]
-        self.rules: int = file.get("rules", _KNOWN_RULES)
+        self.rules: int = file.get("rules", KNOWN_RULES)
         self.issuers = [bytes.fromhex(key) for key in file.get("issuers", ())] if previous else []
         shards = [shard["witnesses"] for shard in file["shards"]]
         self.witnesses = [[bytes.fromhex(node["key"]) for node in shard] for shard in shards]
@@ -111,7 +111,7 @@ class Cluster:
 
     def check_certificate(self, header: Header, certificate: bytes) -> None:
         """Refuses it unless a quorum of this file's witnesses has countersigned the header."""
-        must(self.rules <= _KNOWN_RULES, "later", f"the cluster has rules {self.rules}, so upgrade this package")
+        must(self.rules <= KNOWN_RULES, "later", f"the cluster has rules {self.rules}, so upgrade this package")
         r, witnesses = Reader(certificate), self.witnesses[header.shard]
         epoch, signers, position, last = r.number(8), r.number(4), self.header_digest(header), -1
         good = header.epoch <= epoch and epoch >> 32 == header.epoch >> 32 == self.set and 2 * signers > len(witnesses)

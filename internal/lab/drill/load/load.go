@@ -26,6 +26,8 @@ type Config struct {
 	Profile  string
 	Gateways []string
 	Agents   []string // the doomed clients use none
+	// EveryWay has only a third of the clients use the agents, and another third the gateways.
+	EveryWay bool
 	// Prefix starts every record's name. No record under it may exist yet.
 	Prefix string
 	Seed   uint64
@@ -89,9 +91,14 @@ func Open(ctx context.Context, config Config) (*Load, error) {
 
 // open makes the nth client. Every second one commits early, so that both kinds of Update meet the faults.
 func (l *Load) open(ctx context.Context, n int) (*lockledger.Client, error) {
-	options := []lockledger.Option{
-		lockledger.WithGateways(l.config.Gateways...), lockledger.WithAgents(l.config.Agents...), lockledger.WithLogger(slog.New(slog.DiscardHandler)),
+	gateways, agents := l.config.Gateways, l.config.Agents
+	if l.config.EveryWay && n%3 != 1 {
+		gateways = nil
 	}
+	if l.config.EveryWay && n%3 != 2 {
+		agents = nil
+	}
+	options := []lockledger.Option{lockledger.WithGateways(gateways...), lockledger.WithAgents(agents...), lockledger.WithLogger(slog.New(slog.DiscardHandler))}
 	if n%2 == 0 {
 		options = append(options, lockledger.WithEarlyCommits())
 	}
@@ -111,6 +118,15 @@ func (l *Load) Close() {
 
 // Clients is how many the steady workers share.
 func (l *Load) Clients() int { return len(l.clients) }
+
+// ProbeEach returns the outcome of one read by each of those clients.
+func (l *Load) ProbeEach(ctx context.Context) []error {
+	outcomes := make([]error, len(l.clients))
+	for n, c := range l.clients {
+		_, outcomes[n] = c.Get(ctx, recordName(l.config.Prefix, firstProbe))
+	}
+	return outcomes
+}
 
 // Now reads the history's clock.
 func (l *Load) Now() history.Time { return time.Since(l.began) }

@@ -1,0 +1,47 @@
+package members
+
+import (
+	"encoding/json"
+	"errors"
+
+	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+)
+
+// This file says which programs a node's clients run, so that an operator can see whom later rules would shut out.
+
+// So many gateways and agents can tell of their callers at once.
+const maxRelayers = 1024
+
+// noteCallers keeps what a gateway or an agent has said, until it says more or its link ends.
+func (c *Core) noteCallers(from core.Peer, report []byte) error {
+	var callers []core.Linked
+	if len(report) > core.MaxCallers<<10 || json.Unmarshal(report, &callers) != nil || len(callers) > core.MaxCallers {
+		return errors.New("that is no list of callers")
+	}
+	if _, known := c.callers[from]; !known && len(c.callers) == maxRelayers {
+		return errors.New("too many have told of their callers")
+	}
+	for i := range callers {
+		l := &callers[i]
+		if _, err := cluster.ParseRole(l.Role); err != nil {
+			return err
+		}
+		l.Program, l.Behind, l.Links = cluster.ProgramOf(l.Release, l.Rules), from.Key, max(l.Links, 1)
+	}
+	c.callers[from] = callers
+	return nil
+}
+
+func (c *Core) programs(asker core.Peer) []core.Linked {
+	var all core.Census
+	if host, ok := c.env.Env.(core.Counter); ok {
+		all = host.Count(asker)
+	}
+	for _, callers := range c.callers {
+		for _, l := range callers {
+			all.Add(l)
+		}
+	}
+	return all.Oldest(core.MaxPrograms)
+}
