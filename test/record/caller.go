@@ -47,14 +47,14 @@ type goCaller struct{ *ll.Client }
 
 var epoch int64 // the time of day at which now was zero
 
-func (o *Op) issued() time.Time { return time.Unix(0, epoch+o.Date) }
+func timeOfDay(t int64) time.Time { return time.Unix(0, epoch+t).UTC() }
 
 // id is the call's Once id, with its date if it has one.
 func (o *Op) id() ll.Lock {
 	if o.Date == 0 {
 		return ll.Once(o.Once)
 	}
-	return ll.Once(o.Once).Issued(o.issued())
+	return ll.Once(o.Once).Issued(timeOfDay(o.Date))
 }
 
 func (o *Op) names() (names []string) {

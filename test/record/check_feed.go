@@ -36,6 +36,8 @@ func (c *checker) feed() {
 		switch {
 		case o.Kind == "upto":
 			marks[o.Client] = append(marks[o.Client], o)
+		case o.Kind == "refusal" && o.How == "past":
+			c.note("a past export is refused", "%v %s", o, o.Msg)
 		case o.Kind != "broke":
 		case o.Err == "gap":
 			// Only a witness that is new or has copied the shard may lack changes, and a reader needs just one that has them.
@@ -59,6 +61,10 @@ func (c *checker) feed() {
 			last[k.Name], exported[k.Name] = k.Ver, k.Ver
 		}
 		for _, k := range s.Keys {
+			// Any delivery of a job may be the one that ran.
+			if w := c.records[k.Name].states[k.Ver].writer; w != nil && w.Once == "" && max(w.Call, w.End) > s.Got {
+				c.bad("an export has a later write", "%v has %s v%d by %v", s, k.Name, k.Ver, w)
+			}
 			for _, v := range wrote[c.records[k.Name].states[k.Ver].writer] {
 				if n, has := exported[v.name]; has && n < v.n {
 					c.bad("an export has half a commit", "%v has %s v%d and %s v%d", s, k.Name, k.Ver, v.name, n)
@@ -76,7 +82,7 @@ func (c *checker) feed() {
 					c.bad("the feed has a strange name", "%v %s", o, k.Name)
 				case has && k.Ver <= before:
 					c.bad("the feed repeats or goes back", "%v in %v: %s v%d after v%d", o, s, k.Name, k.Ver, before)
-				case has && k.Ver > before+1 || !has && s.How == "export" && k.Old != none:
+				case has && k.Ver > before+1 || !has && oneOf(s.How, "export past") && k.Old != none:
 					c.bad("the feed skips a write", "%v in %v: %s v%d after v%d", o, s, k.Name, k.Ver, before)
 				}
 				last[k.Name], given[version{k.Name, k.Ver}] = k.Ver, o.Nth

@@ -43,7 +43,7 @@ func falsify(dir string) int {
 		return o.Kind == "commit" && base.byID[o.Client].How == "long" && base.byID[o.Client].Prefix == ""
 	}
 	writer := func(k *Key) *Op { return state(k, k.Ver).writer }
-	drop := func(o *Op) bool { return set(o, Op{ID: o.ID, Kind: "log", Call: o.Call}) }
+	drop := func(o *Op) bool { return set(o, Op{ID: o.ID, Kind: "upto", Call: o.Call}) }
 	anew := func(o *Op, f func(*Op)) bool { // adds a changed copy
 		twin := *o
 		twin.ID, twin.Keys = o.ID+"x", slices.Clone(o.Keys)
@@ -349,6 +349,8 @@ func falsify(dir string) int {
 			}
 			return false
 		}},
+		{"a stale read", func(o *Op, _ *Key) bool { return o.Kind == "stream" && o.How == "past" && later(o, sec) }},
+		{"has a later write", func(o *Op, _ *Key) bool { return o.Kind == "stream" && o.How == "past" && later(o, -sec) }},
 		{"gap in the feed", func(o *Op, _ *Key) bool {
 			return anew(o, func(t *Op) { *t = Op{ID: t.ID, Kind: "broke", Call: o.Call, Err: "gap"} })
 		}},
@@ -409,6 +411,9 @@ func clone(ops []*Op) (twins []*Op) {
 	}
 	return twins
 }
+
+// later moves the moment of which a call claims to be.
+func later(o *Op, by int64) bool { return set(&o.Call, o.Call+by) && set(&o.Got, o.Got+by) }
 
 func unseen(keys []Key) []Key {
 	for i := range keys {

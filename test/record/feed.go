@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"flag"
@@ -24,6 +25,7 @@ import (
 //	commit  each commit, with its cursor in the same line, so a killed reader resumes exactly
 //	upto    a loop with UntilNow has ended, so all that was acknowledged before it began has been given
 //	broke   a loop has ended with an error
+//	refusal an export has failed, so there is no stream
 type stream struct {
 	*loader
 	c                *ll.Client
@@ -45,17 +47,23 @@ func (l *loader) begin(ctx context.Context, c *ll.Client, prefix, how string) *s
 }
 
 // export starts a stream with `lockledger export`, or returns nil.
-func (l *loader) export(ctx context.Context, c *ll.Client, bin, profile, prefix string) *stream {
+func (l *loader) export(ctx context.Context, c *ll.Client, program, profile, prefix string) *stream {
 	o := &Op{ID: l.id(), Kind: "stream", How: "export", Prefix: prefix, Call: now()}
-	cmd, said := exec.CommandContext(ctx, bin, "export", "--profile", profile, "--json", "--prefix", prefix), new(bytes.Buffer) //nolint:gosec // the driver names the program
-	cmd.Stderr = said
+	return l.exportAs(ctx, c, o, program, "--profile", profile)
+}
+
+// exportAs writes an export down as the start of a stream, and as a list of names.
+func (l *loader) exportAs(ctx context.Context, c *ll.Client, o *Op, program string, flags ...string) *stream {
+	cmd := exec.CommandContext(ctx, program, append([]string{"export", "--json", "--prefix", o.Prefix}, flags...)...) //nolint:gosec // the driver names the program
+	var said bytes.Buffer
+	cmd.Stderr = &said
 	rows, err := cmd.Output()
-	cursor := regexp.MustCompile(`Cursor: (\S+)`).FindSubmatch(said.Bytes())
-	if err != nil || cursor == nil {
+	if err != nil {
+		emit(&Op{ID: o.ID, Kind: "refusal", How: o.How, Call: o.Call, Msg: said.String()})
 		return nil
 	}
-	o.Client, o.Got, o.Cursor = o.ID, now(), string(cursor[1])
-	list := &Op{ID: l.id(), Client: o.ID, Kind: "list", How: "export", Prefix: prefix, Call: o.Call, Got: o.Got, Err: "ok"}
+	o.Client, o.Got, o.Cursor = o.ID, cmp.Or(o.Got, now()), regexp.MustCompile(`Cursor: (\S+)`).FindStringSubmatch(said.String())[1]
+	list := &Op{ID: l.id(), Client: o.ID, Kind: "list", How: o.How, Prefix: o.Prefix, Call: o.Call, Got: o.Got, Err: "ok"}
 	for line := range bytes.Lines(rows) {
 		var row struct {
 			Name, Value string
@@ -67,7 +75,7 @@ func (l *loader) export(ctx context.Context, c *ll.Client, bin, profile, prefix 
 	}
 	emit(o)
 	emit(list)
-	return &stream{loader: l, c: c, name: o.ID, prefix: prefix, at: o.Cursor}
+	return &stream{loader: l, c: c, name: o.ID, prefix: o.Prefix, at: o.Cursor}
 }
 
 // read runs one loop, and leaves it after at most so many commits. It returns "ok" only at the end of UntilNow.

@@ -12,6 +12,7 @@ import (
 const usage = `usage: record load|follow|lie FLAGS
        record check|falsify DIR
        record sweep DIR PROFILE
+       record past DIR PROGRAM PROFILE EPOCH
        record show DIR NAME-OR-ID`
 
 func main() {
@@ -32,6 +33,8 @@ func main() {
 		os.Exit(falsify(args[0]))
 	case command == "sweep" && len(args) == 2:
 		sweep(args[0], args[1])
+	case command == "past" && len(args) == 4:
+		past(args[0], args[1], args[2], args[3])
 	case command == "show" && len(args) == 2:
 		for _, o := range readOps(args[0]) {
 			if line := must(json.Marshal(o)); bytes.Contains(line, []byte(`"`+args[1]+`"`)) {

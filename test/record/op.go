@@ -62,7 +62,7 @@ type Key struct {
 type Op struct {
 	ID          string
 	Client      string   // the ID of its open, or of its stream
-	Kind        string   // acquire try get read apply calloff update run(of Update) list open close evidence log, and those of a stream
+	Kind        string   // acquire try get read apply calloff update run(of Update) list open close evidence, and those of a stream
 	Lease       int64    `json:",omitempty"`
 	MaxHold     int64    `json:",omitempty"`
 	Call        int64    `json:",omitempty"`

@@ -72,7 +72,7 @@ func (p *puppet) begin(o *Op, verb string, records []string) (*talk, []string) {
 		timeout = strconv.FormatInt(max((o.Deadline-now())/ms+1, 1), 10)
 	}
 	if o.Date != 0 {
-		issued = o.issued().UTC().Format(time.RFC3339Nano)
+		issued = timeOfDay(o.Date).Format(time.RFC3339Nano)
 	}
 	return t, t.ask(append([]string{verb, timeout, cmp.Or(o.Once, "-"), issued}, records...)...)
 }

@@ -40,7 +40,7 @@ func sweep(dir, profile string) {
 	insist(listInto(ctx, c, o))
 	o.returned(nil)
 	emit(o)
-	if i := slices.IndexFunc(ops, func(o *Op) bool { return o.Kind == "stream" && o.How != "export" }); i >= 0 {
+	if i := slices.IndexFunc(ops, func(o *Op) bool { return o.Kind == "stream" && oneOf(o.How, "long short") }); i >= 0 {
 		o := &Op{ID: w.id(), Kind: "stream", How: "again", Call: ops[i].Call, Got: ops[i].Got, Cursor: ops[i].Cursor}
 		o.Client = o.ID
 		emit(o)

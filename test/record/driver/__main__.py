@@ -24,7 +24,7 @@ def start(c: Cluster) -> None:
         c.start(name)
     if not until(c.is_healthy, 40):
         sys.exit("the cluster did not start")
-    for name in c.gateways + c.agents + c.readers:
+    for name in c.gateways + c.agents + c.readers + c.keepers:
         c.start(name)
     if "lies" in c.options.extra:
         start_lying_agents(c)
@@ -132,6 +132,17 @@ def note_evidence(c: Cluster) -> None:
         note("agentlies", text=str(Path("lies.log").read_text().count("lie: ")))
 
 
+def ask_the_archive(c: Cluster) -> None:
+    c.stop(*c.keepers, by=signal.SIGTERM)
+    past = subprocess.run([c.recorder, "past", ".", c.program, "worker0", str(c.epoch)], capture_output=True, text=True)
+    if past.returncode:
+        problem("harness", "asking the archive: " + past.stderr[:300])
+    verified = c.run("verify", "--cluster", "operator/cluster.json", "archive", timeout=120)
+    Path("archive.txt").write_text(verified.stdout + verified.stderr)
+    if verified.returncode and "GAP" not in verified.stdout:
+        problem("archive", "the archive does not verify: see archive.txt")
+
+
 def restart_everything(c: Cluster) -> None:
     """All nodes reboot, with f empty disks of witnesses and no coordinator's."""
     shut_down(c, c.nodes)
@@ -173,6 +184,8 @@ def main() -> None:
     stage_faults(c)
     end_calls(c)
     note_evidence(c)
+    if c.keepers:
+        ask_the_archive(c)
     retire(c, float("inf"))
     if flags.mode == "chaos":
         restart_everything(c)

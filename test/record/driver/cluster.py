@@ -1,6 +1,7 @@
 """Sets a cluster up as docs/deploy.md says, and starts and stops its processes.
 
-A name's first letter is its role: witness, coordinator, gateway, agent, k for a client and f for a reader of the feed.
+A name's first letter is its role: witness, coordinator, gateway, agent, k for a client, f for a reader of the feed
+and b for the archive.
 """
 
 import argparse
@@ -46,6 +47,7 @@ class Cluster:
         self.gateways, self.agents = numbered("g", options.gateways), numbered("a", options.agents)
         self.clients = numbered("k", options.clients + len(options.languages))
         self.readers = numbered("f", options.readers)
+        self.keepers = numbered("b", options.archive)
         self.language = dict(zip(self.clients[options.clients :], options.languages))
         self.behind_agents = {*self.clients[2::3], *self.language} if self.agents else set()
         self.behind_gateways = [k for k in self.clients[1::2] if self.gateways and k not in self.behind_agents]
@@ -77,7 +79,7 @@ class Cluster:
 
     @property
     def everyone(self) -> list[str]:
-        return self.nodes + self.gateways + self.agents + self.clients + self.readers
+        return self.nodes + self.gateways + self.agents + self.clients + self.readers + self.keepers
 
     @property
     def spare(self) -> int:
@@ -115,7 +117,7 @@ class Cluster:
             flags += ["--coordinator", self.new_node(name)]
         must(self.run("init", "--owner", "owner", "--out", "public", *flags))
         roles = dict.fromkeys(["worker0", "worker1", *self.agents], "worker") | {"operator": "operator"}
-        roles |= dict.fromkeys(self.readers, "reader") | dict.fromkeys(self.gateways, "gateway")
+        roles |= dict.fromkeys(self.readers + self.keepers, "reader") | dict.fromkeys(self.gateways, "gateway")
         for name, role in roles.items():
             key = self.new_key(name)
             must(self.run("enrol", "--owner", "owner", "--role", role, "--key", key, "--out", f"public/{name}"))
@@ -157,6 +159,8 @@ class Cluster:
         return [self.recorder, "load", *(f"-{flag}={value}" for flag, value in flags.items()), *options.load.split()]
 
     def _command(self, name: str) -> list[str]:
+        if name in self.keepers:
+            return [self.program, "archive", "--profile", name, "--dir", "archive"]
         role = dict(w="witness", c="coordinator", g="gateway", a="agent", k="client", f="reader")[name[0]]
         if role == "client":
             return self._client_command(name)
@@ -283,4 +287,4 @@ class Cluster:
     def anyone(self) -> list[str]:
         leader = self.leader()
         often = [self.witnesses, leader, self.clients, self.gateways, self.agents]
-        return self.one(self.random.choice([*often, *often, self.coordinators, self.readers])) or leader
+        return self.one(self.random.choice([*often, *often, self.coordinators, self.readers + self.keepers])) or leader

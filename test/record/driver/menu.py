@@ -15,7 +15,7 @@ Fault = Callable[[Cluster, list[str]], None]
 MODES: dict[str, dict[Fault, dict[str, float]]] = {
     "chaos": {
         kill: {"witness": 3, "leader": 4, "coordinator": 1, "coordinators": 1, "majority": 1, "minority+leader": 2}
-        | {"client": 2, "reader": 1, "gateway": 2, "gateways": 0.5, "gateway+leader": 1}
+        | {"client": 2, "reader": 1, "keeper": 3, "gateway": 2, "gateways": 0.5, "gateway+leader": 1}
         | {"agent": 3, "agents": 1, "agent+leader": 1},
         term: {"witness": 1, "leader": 1, "gateway": 1, "agent": 2},
         pause: {"witness": 2, "leader": 3, "majority": 1, "client": 3, "reader": 1}
@@ -76,7 +76,10 @@ def targets(c: Cluster, kinds: str) -> list[str]:
     """Chooses names of these kinds. Any other word stands for itself, so that its fault never runs twice at once."""
     everybody = dict(witnesses=c.witnesses, coordinators=c.coordinators, gateways=c.gateways, agents=c.agents)
     roles = dict(witness=c.witnesses, coordinator=c.coordinators, gateway=c.gateways, agent=c.agents)
-    chosen = {role: c.one(names) for role, names in (roles | dict(client=c.clients, reader=c.readers)).items()}
+    chosen = {
+        role: c.one(names)
+        for role, names in (roles | dict(client=c.clients, reader=c.readers, keeper=c.keepers)).items()
+    }
     chosen |= dict(everybody, leader=c.leader(), minority=c.minority(), majority=c.majority(), anyone=c.anyone())
     return [name for kind in kinds.split("+") for name in chosen.get(kind, [kind])]
 

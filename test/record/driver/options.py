@@ -42,6 +42,7 @@ def parse() -> argparse.Namespace:
     flag("--languages", type=words, default="", help="a client behind agents in each of python,typescript,java")
     flag("--clients", type=int, default=6, help="processes with Go clients")
     flag("--readers", type=int, default=2, help="processes that read the feed")
+    flag("--archive", action="store_true", help="keep one, and ask it about the past at the end")
     flag("--rate", type=int, default=250, help="each client's calls a second")
     flag("--lease", default="", help="every client's; by default they differ")
     flag("--nap", default="0s", help="clients from the sixth on idle for about so long between spells of work")

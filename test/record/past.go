@@ -1,0 +1,34 @@
+package main
+
+import (
+	"context"
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	ll "github.com/lockledger/lockledger"
+)
+
+const pastExports = 8
+
+// past asks the run's archive what the records were at some moments of the run, and reads the feed on from one of those.
+func past(dir, program, profile, atZero string) {
+	epoch = must(strconv.ParseInt(atZero, 10, 64))
+	ops := readOps(dir)
+	recordTo(dir + "/past.rec")
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
+	defer cancel()
+	l, c := &loader{name: "past", dir: dir}, must(ll.Open(ctx, profile))
+	defer c.Close()
+	var last *stream
+	for range pastExports {
+		at := ops[rand.IntN(len(ops))].Call
+		o := &Op{ID: l.id(), Kind: "stream", How: "past", Call: at, Got: at}
+		if s := l.exportAs(ctx, c, o, program, "--archive", dir+"/archive", "--at", timeOfDay(at).Format(time.RFC3339Nano)); s != nil {
+			last = s
+		}
+	}
+	if last != nil {
+		last.finish(ctx)
+	}
+}
