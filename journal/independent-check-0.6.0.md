@@ -1,6 +1,7 @@
 # The independent check of 0.6.0
 
-A tester who wrote none of the features did this, with a recorder and a checker that share no code with the product. [The check of 0.5.0](independent-check.md) describes them.
+A tester who wrote none of the features did this, with a recorder and a checker that share no code with the product. [The check of 0.5.0](independent-check.md) describes them, and they are now in [test/record](../test/record/README.md).
+There were two checks. [The second](#the-second-check) covers the later half of the release.
 The machine was crowded throughout, and the tester had four cores. So nothing here is a time.
 
 ## What it found
@@ -13,9 +14,9 @@ In no record was an acknowledged write lost, or a call given a wrong value or a 
 | An agent that was stopped while cut off failed 52 waiting calls, which should have moved on. Its error was both "unavailable" and "stopping", and the first won. | The record | Fixed. The record fails with that fix taken out, and passes with it. |
 | Any `Apply` whose session had expired ran again under locks, also a call-off. Its worker then reported an honest agent as a liar. | The record, then a script | [Fixed.](bugs/lost-call-off-reruns-under-locks.md) The script passes. |
 | Behind an agent, a call returned 1.4 s after its deadline during a change of members. | The record | A wait for another call's hand-over now ends at the deadline. That cause was found by reading, and the case did not come again. |
-| An overloaded client refused calls that had no deadline. | The record | [Fixed,](bugs/call-without-a-deadline-refused.md) by the tester, so nobody else has checked it. |
-| A `TryAcquire` that moves to another agent can be told busy by its own first attempt. | The record, once | Open. |
-| An `Apply` under locks sends its commit without a deadline, so an outage can carry it past its 54 s. | Reading | Open, as the known issue `long-apply-passes-its-limit`. |
+| An overloaded client refused calls that had no deadline. | The record | [Fixed,](bugs/call-without-a-deadline-refused.md) by the tester, and read in the second check. |
+| A `TryAcquire` that moves to another agent can be told busy by its own first attempt. | The record, once | Fixed later. The checker no longer excuses it. |
+| An `Apply` under locks sends its commit without a deadline, so an outage can carry it past its 54 s. | Reading | Fixed by 5aefb56f. |
 
 ## The record
 
@@ -90,10 +91,64 @@ The ledger of 0.5.0 made 1,142 logs in the same way, under rules 1 to 4 and with
 Of 57 reproductions of earlier bugs, about disks, agents, wrappers and `Apply`, 55 passed. One could not build its old release. One, of 2,000 workers behind an outage of 2 s, **twice found no service 6 s after the outage.**
 Both times the machine's load was over 300. It then passed 90 rounds, 18 of them beside eight busy loops on one core, and failed only when five clusters shared four cores, in three clusters at the same moment. So we take it for starvation, without proof.
 
-## What it could not see
+## What the first check could not see
 
 - Those machines never tear a block of 4 KiB, and no disk here ignored a flush.
 - The lying agent wrote nothing of its own, and released no lock early. The manual allows it both.
 - The Python, TypeScript and Java checks were read against Go's, and not put under faults.
 - Confined keys, revocation through an agent, and overload at its real size were not run.
 - Most reproductions of earlier bugs were not run, and no upgrade of a running cluster.
+
+## The second check
+
+Another tester, who also wrote no feature, did this on four cores of a crowded machine.
+
+### What it found
+
+| finding | how | outcome |
+|---|---|---|
+| Workers stayed with an agent whose own key had expired or been revoked. All their calls failed for good, in words that blamed their own profiles. | A script | Fixed by 95dfc3b5. The script passes, also for a renewal. |
+| The manual said that an exhibit's CERTIFIED is when a majority had signed. Its lower end holds only for the witnesses that are heard. | Reading | Reported to the author. |
+| A lying agent can hide that a job which is called off may have run. The table of what needs an honest agent lacked that. | Reading | Reported to the author. |
+
+### The recorder joins the project
+
+The first check's additions to the recorder were lost, since it was kept outside the project. So it is now a module of the project, which CI lints.
+CI does not run it: no two runs are alike, and its rules about time can fail on a crowded machine.
+
+It gained these:
+
+- **Agents,** with all faults of processes and links, and clients with and without early commits.
+- **A lying agent** that knows only the stream's framing. It changes nonces and names, sends releases for commits, and gives old, cut and altered proofs, also under false errors.
+  A Go worker that was built to take any echo for a `Get` of one record broke seven rules in 12 s behind it.
+- **Python, TypeScript and Java.** A load for each language could not have delivered the same jobs as the Go clients, and would have had a weaker checker. So a small program in each language makes the calls that the Go recorder dictates.
+  One id is then delivered from all four, and every rule about values, order and ids applies to them.
+- **Exports of past moments,** from an archive that is killed during the run. Each must have every write that was acknowledged before its moment, and none that was sent after it, with no slack.
+
+These alarms were looked at, and then excused:
+
+- A waiter behind an agent loses its place when it moves. Places are still checked in runs whose faults spare the agents.
+- A try that has moved is `unavailable` at once, as the manual now says.
+- A lying agent can fail a read with a code that matches no error of the client.
+
+### Keys behind an agent
+
+A raw stream, which skips the clients' own checks, tried a confined key against another bank's records, ids, lists and feed, with commits outside its grant and another stream's grant. All were refused, and the feed hid the other bank's id.
+Narrowing, widening, expiry, renewal and revocation then did what the manual says, for that stream and for Go and Python. A revoked key's queued `Apply` did not run, nor did a call that it sent along with its `Hello`.
+
+### Changes that only their author had read
+
+| change | verdict |
+|---|---|
+| 5aefb56f, a commit's deadline | Right. No test showed that a pin ignores it. `TestAPinIsCommittedAfterItsDeadline` does, and fails without that exception. |
+| 4d4d9ffa, calls without a deadline | Right. |
+| The agent's test of unread answers, with 56 MiB in place of 100 | As strict: the refusal must now come within fewer bytes, and the bound on memory is the same. Its longer wait stands for no promise. |
+| The test of a call-off's status 71 | Stricter. The old case ignored that status. |
+
+### Two tests that had failed once
+
+Each had failed on a build in between, with no cause found. Other seeds show no weakness behind either.
+
+- `TestBusyClientsThatAllHoldLocksOutlastAnOverloadedGateway`, with 64 workers: 16 other seeds lost no lock in 112,000 jobs.
+- `TestLateOffersGainACheatNothing`: in eight sets of seeds for each of its six cases, no read passed the bound. The cheat's mean gain was 0.98 to 1.07 times the control's, and the test allows 1.10.
+  So a change that shuffles the seeds can fail the case of 10 ms by chance, though seldom. With a tolerance of 1 ms the cheat gains 3% on average, which is 12 µs.

@@ -69,14 +69,12 @@ func falsify(dir string) int {
 			return true
 		}},
 		{"no one order fits", func(o *Op, k *Key) bool { // a read that sees half a transfer
-			if o.Kind != "read" || !hot(k) || len(o.Keys) < 2 || state(k, k.Ver-1) == nil {
+			if !o.applied() || len(o.Keys) < 2 || k.Act != "add" || o.Keys[1].Act != "add" || !hot(k) || state(k, k.Ver-1) == nil {
 				return false
 			}
-			if w := state(k, k.Ver).writer; w == nil || state(&o.Keys[1], o.Keys[1].Ver).writer != w {
-				return false
-			}
-			k.Ver, k.Val = k.Ver-1, state(k, k.Ver-1).val
-			return true
+			other := o.Keys[1]
+			half := []Key{{Name: k.Name, Seen: true, Ver: k.Ver - 1, Val: state(k, k.Ver-1).val}, {Name: other.Name, Seen: true, Ver: other.Ver, Val: other.Val}}
+			return anew(o, func(t *Op) { *t = Op{ID: t.ID, Client: o.Client, Kind: "read", Call: o.Call, Got: o.Got, Err: "ok", Keys: half} })
 		}},
 		{"one version, two values", func(o *Op, k *Key) bool { return o.Kind == "read" && hot(k) && set(&k.Val, "12345") }},
 		{"never written", func(o *Op, k *Key) bool { return o.Kind == "read" && k.Seen && k.Ver == 0 && set(&k.Val, "v:forged") }},
@@ -107,7 +105,7 @@ func falsify(dir string) int {
 				return false
 			}
 			for _, p := range ops {
-				if p.Kind == "commit" && len(p.Keys) > 1 {
+				if oneOf(p.Kind, "commit stream") && len(p.Keys) > 1 {
 					p.Keys = slices.DeleteFunc(p.Keys, func(k Key) bool { return k.Name == o.Marker })
 				}
 			}
