@@ -2,6 +2,6 @@
 
 package sig
 
-func sumAll(messages []message) { sumByLibrary(messages) }
+func sumAll(messages *[together]message, n int) { sumByLibrary(messages[:n]) }
 
 func sumAllLong(messages []long) { sumLongByLibrary(messages) }
