@@ -152,9 +152,6 @@ func (s *Snapshot) writeHead() {
 
 // note must come before any change to r, and save too before one to its value.
 func (s *Snapshot) note(r *record) {
-	if s.omits(r) {
-		return
-	}
 	if r.valueLen < wire.LongValue {
 		s.save(r)
 		return
@@ -168,7 +165,7 @@ func (s *Snapshot) save(r *record) {
 	if r.saved == s.l.saves || s.omits(r) {
 		return
 	}
-	if r.saved = s.l.saves; r.valueLen >= wire.LongValue {
+	if r.saved, r.marked = s.l.saves, 0; r.valueLen >= wire.LongValue {
 		was := cmp.Or(s.was[r], r)
 		delete(s.was, r)
 		was.blob = r.blob // which may have moved

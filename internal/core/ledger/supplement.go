@@ -47,18 +47,28 @@ type stored struct {
 	removedBefore int
 }
 
-// beforeStep must come before any change to r, and beforeWrite too before one to its value.
+// beforeStep must come before any change to r, and beforeWrite too before one to its value. Only the first since a snapshot began has anything to do.
 func (l *Ledger) beforeStep(r *record) {
-	l.stepped = append(l.stepped, r.slot)
-	if l.snapshot != nil {
-		l.snapshot.note(r)
+	if r.saved != l.saves || r.marked&stepped == 0 {
+		l.beforeFirstStep(r)
 	}
 }
 
+func (l *Ledger) beforeFirstStep(r *record) {
+	if l.stepped = append(l.stepped, r.slot); l.snapshot != nil && !l.snapshot.omits(r) {
+		l.snapshot.note(r)
+	} else if r.saved != l.saves {
+		r.saved, r.marked = l.saves, 0
+	}
+	r.marked |= stepped
+}
+
 func (l *Ledger) beforeWrite(r *record) {
-	l.rewritten = append(l.rewritten, r.slot)
 	if l.snapshot != nil {
 		l.snapshot.save(r)
+	}
+	if r.marked&rewritten == 0 {
+		l.rewritten, r.marked = append(l.rewritten, r.slot), r.marked|rewritten
 	}
 }
 
