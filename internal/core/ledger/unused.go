@@ -1,5 +1,7 @@
 package ledger
 
+import "github.com/lockledger/lockledger/internal/base/prefetch"
+
 // maxUnused bounds the requests that wait to be reused.
 const maxUnused = 1 << 15
 
@@ -36,6 +38,8 @@ func (u *unusedRequests) take() *request {
 	}
 	req := u.all[n]
 	u.all, u.cleared = u.all[:n], min(u.cleared, n)
-	req.clear()
+	if req.clear(); n >= 2 {
+		prefetch.Soon(u.all[n-2])
+	}
 	return req
 }

@@ -21,6 +21,9 @@ const (
 // Previous returns the open ticket before p, or nil.
 func (p *Place[T]) Previous() *Place[T] { return p.links[all].prev }
 
+// Next returns the open ticket after p, or nil.
+func (p *Place[T]) Next() *Place[T] { return p.links[all].next }
+
 // Alone reports whether p is its record's only open ticket.
 func (p *Place[T]) Alone() bool { return p.links[all].prev == nil && p.links[all].next == nil }
 
@@ -38,6 +41,9 @@ func (q *Queue[T]) Empty() bool { return q.ends[all].first == nil }
 
 // Oldest returns the oldest open ticket, or nil.
 func (q *Queue[T]) Oldest() *Place[T] { return q.ends[all].first }
+
+// Newest returns the newest open ticket, or nil.
+func (q *Queue[T]) Newest() *Place[T] { return q.ends[all].last }
 
 // Places yields the open tickets, oldest first.
 func (q *Queue[T]) Places(yield func(*Place[T]) bool) {
