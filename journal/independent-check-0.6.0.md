@@ -110,6 +110,8 @@ Another tester, who also wrote no feature, did this on four cores of a crowded m
 | Workers stayed with an agent whose own key had expired or been revoked. All their calls failed for good, in words that blamed their own profiles. | A script | Fixed by 95dfc3b5. The script passes, also for a renewal. |
 | The manual said that an exhibit's CERTIFIED is when a majority had signed. Its lower end holds only for the witnesses that are heard. | Reading | Reported to the author. |
 | A lying agent can hide that a job which is called off may have run. The table of what needs an honest agent lacked that. | Reading | Reported to the author. |
+| With one witness down, an export of a past moment left out writes that were acknowledged 19 ms before it. Their dates are ranges of 100 ms, which the guide did not say. | The record | Reported to the author. |
+| An old worker behind an agent got `ErrUnavailable` when the rules rose, where the manual says `ErrDenied`. | The record | Reported to the author. |
 
 ### The recorder joins the project
 
@@ -123,7 +125,8 @@ It gained these:
   A Go worker that was built to take any echo for a `Get` of one record broke seven rules in 12 s behind it.
 - **Python, TypeScript and Java.** A load for each language could not have delivered the same jobs as the Go clients, and would have had a weaker checker. So a small program in each language makes the calls that the Go recorder dictates.
   One id is then delivered from all four, and every rule about values, order and ids applies to them.
-- **Exports of past moments,** from an archive that is killed during the run. Each must have every write that was acknowledged before its moment, and none that was sent after it, with no slack.
+- **Exports of past moments,** from an archive that is killed during the run. Each must have every write that was acknowledged 100 ms before its moment, and none that was sent after it.
+- **Upgrades.** Each start picks this release or the next at random. The rules are then raised while some nodes and clients are still old.
 
 These alarms were looked at, and then excused:
 

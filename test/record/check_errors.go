@@ -38,7 +38,7 @@ func (c *checker) errors() {
 				c.bad("an honest coordinator is convicted", "%v %s", o, o.Msg)
 			}
 		case "open":
-			if o.Got-o.Call > 11*sec && !c.wasPaused(o, o.Call, o.Got) || o.Err != "ok" && !strings.HasPrefix(o.Err, "unavailable") {
+			if o.Got-o.Call > 11*sec && !c.wasPaused(o, o.Call, o.Got) || o.Err != "ok" && !strings.HasPrefix(o.Err, "unavailable") && !c.mayBeDenied(o, o.Got) {
 				c.bad("Open", "%v %s", o, o.Msg)
 			}
 		default:
@@ -135,13 +135,21 @@ func (c *checker) hasCause(s step, e string) bool {
 		addsToText := slices.ContainsFunc(s.Keys, func(k Key) bool { return k.Act == "add" && k.Name[0] == 'r' })
 		return s.call == "apply" && addsToText || s.Date != 0 && c.staged("clock")
 	case "denied":
-		return slices.ContainsFunc(c.events, func(e event) bool { return e.What == "evict" && e.T < s.to })
+		return c.mayBeDenied(s.Op, s.to)
 	case "other": // a lying agent may fail a request in any words
 		return c.staged("lies") && c.behindAgents(s.Op) && !s.isEnd && s.call != "apply"
 	case "full":
 		return c.staged("--memory")
 	}
 	return false
+}
+
+// mayBeDenied reports whether a session had been evicted by then, or the rules raised beyond those of the call's program.
+func (c *checker) mayBeDenied(o *Op, at int64) bool {
+	host, _, _ := strings.Cut(o.ID, ".")
+	return slices.ContainsFunc(c.events, func(e event) bool {
+		return e.T < at && (e.What == "evict" || e.What == "raising" && oneOf(host, e.Text))
+	})
 }
 
 // mayBeRefused reports whether a client may have taken itself for overloaded, and ended a call before its deadline.

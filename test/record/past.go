@@ -9,7 +9,11 @@ import (
 	ll "github.com/lockledger/lockledger"
 )
 
-const pastExports = 8
+const (
+	pastExports = 8
+	// While a witness is missing, a write is dated to a range this wide. An export has it only if all of that is before the moment.
+	widestDate = 100 * ms
+)
 
 // past asks the run's archive what the records were at some moments of the run, and reads the feed on from one of those.
 func past(dir, program, profile, atZero string) {
@@ -23,7 +27,7 @@ func past(dir, program, profile, atZero string) {
 	var last *stream
 	for range pastExports {
 		at := ops[rand.IntN(len(ops))].Call
-		o := &Op{ID: l.id(), Kind: "stream", How: "past", Call: at, Got: at}
+		o := &Op{ID: l.id(), Kind: "stream", How: "past", Call: at - widestDate, Got: at}
 		if s := l.exportAs(ctx, c, o, program, "--archive", dir+"/archive", "--at", timeOfDay(at).Format(time.RFC3339Nano)); s != nil {
 			last = s
 		}

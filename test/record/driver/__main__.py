@@ -9,6 +9,7 @@ import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from . import menu, options
@@ -17,6 +18,7 @@ from .cluster import Cluster
 from .events import note, problem, sh, until
 from .orders import retire
 from .processes import shut_down
+from .upgrade import upgrade
 
 
 def start(c: Cluster) -> None:
@@ -75,12 +77,13 @@ def stage_faults(c: Cluster) -> None:
     threads: list[threading.Thread] = []
     while time.monotonic() < end:
         retire(c, time.monotonic())
-        if not (chosen := menu.choose(c)):
+        with c.lock:
+            chosen = menu.choose(c)
+        if not chosen:
             time.sleep(0.1)
         elif c.options.mode != "chaos":
             stage_alone(c, *chosen)
         else:
-            c.busy.update(chosen[1])
             threads.append(threading.Thread(target=stage, args=(c, *chosen)))
             threads[-1].start()
             time.sleep(c.random.uniform(*c.random.choice([(0, 0.1), (0, 0.7), (0.5, 3)])))
@@ -181,7 +184,10 @@ def main() -> None:
     note("config", text=asked, Shards=flags.shards, Mode=flags.mode, Retention=flags.retention * 10**9)
     c = Cluster(flags)
     start(c)
-    stage_faults(c)
+    with ThreadPoolExecutor() as beside:
+        if flags.upgrade:
+            beside.submit(stage, c, upgrade, [])
+        stage_faults(c)
     end_calls(c)
     note_evidence(c)
     if c.keepers:

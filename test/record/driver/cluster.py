@@ -20,6 +20,7 @@ from .events import note, problem, sh
 from .network import Network
 
 Finished = subprocess.CompletedProcess[str]
+NEXT = "-next"  # ends the names of the programs that are built with that tag
 HERE = Path(__file__).resolve().parent.parent
 
 
@@ -37,6 +38,9 @@ class Cluster:
     def __init__(self, options: argparse.Namespace) -> None:
         self.options, self.random = options, random.Random(options.seed)
         self.program, self.recorder = f"{options.tools}/lockledger", f"{options.tools}/record"
+        self.builds = ["", NEXT] if options.upgrade else [""]  # from which each start chooses
+        self.build: dict[str, str] = {}
+        self.may_end: set[str] = set()  # those that later rules shut out
         self.began = time.monotonic_ns()
         self.epoch = time.time_ns() - self.began
 
@@ -72,6 +76,7 @@ class Cluster:
         self.network.walled = self.behind_gateways[: options.walled]
         with self.network.cut([]):
             self._set_up()
+        self.program, self.recorder = self.program + self.builds[-1], self.recorder + self.builds[-1]
 
     @property
     def nodes(self) -> list[str]:
@@ -189,12 +194,15 @@ class Cluster:
         self.born[name] = time.monotonic()
         self.sound.discard(name)
         note("start", self.name[name])
-        self.process[name] = self.spawn(name, [*self._command(name), *flags], f"{name}.log")
+        self.build[name] = self.random.choice(self.builds)
+        programs = {program: program.removesuffix(NEXT) + self.build[name] for program in (self.program, self.recorder)}
+        command = [programs.get(word, word) for word in self._command(name)]
+        self.process[name] = self.spawn(name, [*command, *flags], f"{name}.log")
 
     def died(self, name: str) -> bool:
-        """Reports whether a process has ended by itself, which only a cheat may."""
+        """Reports whether a process has ended by itself, which only a cheat or an old release may."""
         status = self.process[name].poll()
-        if status is not None and not (name[0] == "c" and "cheat" in self.options.extra):
+        if status is not None and name not in self.may_end and not (name[0] == "c" and "cheat" in self.options.extra):
             problem("crash", f"{self.name[name]} ended by itself with {status}: " + sh(f"tail -n 3 {name}.log")[-400:])
         return status is not None
 

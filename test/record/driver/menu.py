@@ -85,9 +85,14 @@ def targets(c: Cluster, kinds: str) -> list[str]:
 
 
 def choose(c: Cluster) -> tuple[Fault, list[str]] | None:
+    """Returns a fault, and takes its targets. It needs the lock."""
     options = c.options
     faults = [(f, who) for f, who in MODES[options.mode].items() if not options.faults or f.__name__ in options.faults]
     faults += [(f, who) for f, who in EXTRAS.items() if f.__name__ in options.extra]
     menu = [(f, targets(c, kinds), weight) for f, who in faults for kinds, weight in who.items()]
     menu = [(f, names, weight) for f, names, weight in menu if names and c.busy.isdisjoint(names)]
-    return c.random.choices(menu, [weight for _, _, weight in menu])[0][:2] if menu else None
+    if not menu:
+        return None
+    fault, names, _ = c.random.choices(menu, [weight for _, _, weight in menu])[0]
+    c.busy.update(names)
+    return fault, names

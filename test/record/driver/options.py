@@ -43,6 +43,7 @@ def parse() -> argparse.Namespace:
     flag("--clients", type=int, default=6, help="processes with Go clients")
     flag("--readers", type=int, default=2, help="processes that read the feed")
     flag("--archive", action="store_true", help="keep one, and ask it about the past at the end")
+    flag("--upgrade", action="store_true", help="mix this release with a stand-in for the next, and raise the rules")
     flag("--rate", type=int, default=250, help="each client's calls a second")
     flag("--lease", default="", help="every client's; by default they differ")
     flag("--nap", default="0s", help="clients from the sixth on idle for about so long between spells of work")
@@ -52,4 +53,6 @@ def parse() -> argparse.Namespace:
         parser.error(f"unknown extras: {sorted(unknown)}")
     if not options.agents and (options.languages or "lies" in options.extra or options.mode == "agents"):
         parser.error("that needs --agents")
+    if options.upgrade and (options.languages or options.mode != "chaos"):
+        parser.error("--upgrade is only for Go, and for chaos")
     return options

@@ -1,6 +1,7 @@
 """What the owner and an operator do while the faults go on: freezes, and changes of members."""
 
 import itertools
+import json
 import threading
 import time
 from pathlib import Path
@@ -71,6 +72,8 @@ class Change:
         elif kind == "settings":
             retention = c.options.retention + c.random.choice([0, 1, 5])
             self.flags = ["--tolerance", f"{3001 + n}us", "--retention", f"{retention}s"]
+        elif kind == "rules":
+            self.flags = ["--rules", str(json.loads(Path("operator/cluster.json").read_text())["rules"] + 1)]
         elif kind == "owner":
             self.owner = f"owner{n}"
             c.new_key(self.owner)
@@ -106,9 +109,9 @@ class Change:
         return not is_made()
 
 
-def members(c: Cluster, _: list[str]) -> None:
+def members(c: Cluster, _: list[str], kind: str = "") -> None:
     """Makes one change by the steps of docs/members.md. Other faults also hit the nodes that come and go."""
-    kind = c.random.choice(c.options.changes)
+    kind = kind or c.random.choice(c.options.changes)
     if len(c.network.hosts) > 240:
         kind = "settings"
     elif kind == "resize" and c.options.split > 1 or kind == "owner" and "frost" in c.busy:
@@ -132,7 +135,7 @@ def members(c: Cluster, _: list[str]) -> None:
     if kind == "withdrawn" and change.is_withdrawn():
         change.old, change.groups = change.new, c.groups
     else:
-        submit(c, "members", "submit", f"{change.folder}/order.json")
+        submit(c, "members", "submit", f"{change.folder}/order.json", *(["--anyway"] if kind == "rules" else []))
     with c.lock:
         c.groups, c.coming = change.groups, []
         c.witnesses = [name for name in c.witnesses if name not in change.old]
@@ -146,6 +149,7 @@ def members(c: Cluster, _: list[str]) -> None:
     note("changed", text=kind)
     # After a large change the old nodes stay for longer than any client is away, as the manual asks.
     stay = 25 * c.options.pace if kind == "majority" else c.random.uniform(0, 3)
+    c.may_end.update(change.old if c.options.upgrade else [])
     lingering.extend((name, time.monotonic() + stay) for name in change.old)
 
 
