@@ -29,7 +29,7 @@ import (
 
 var allThroughAgents = flag.Bool("agents", false, "run every test that has a cluster through agents; add -skip 'SessionIs|EvictedHolder|Trail|NeverLeft|EarlierRelease|Outwaits', which need a session of their own")
 
-func throughAgents(t *testing.T) bool {
+func throughAgents(t testing.TB) bool {
 	return *allThroughAgents || strings.HasPrefix(t.Name(), "TestThroughAgents/")
 }
 

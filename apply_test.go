@@ -24,13 +24,13 @@ import (
 // bank is a running cluster, and a client of it.
 type bank struct {
 	*lockledger.Client
-	t       *testing.T
+	t       testing.TB
 	ctx     context.Context
 	cluster *local.Cluster
 	agents  []string // that its clients go through
 }
 
-func newBank(t *testing.T, o local.Options) *bank {
+func newBank(t testing.TB, o local.Options) *bank {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
 	through := o.Agents == nil && throughAgents(t)

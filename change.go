@@ -100,6 +100,9 @@ func plan(p *wire.Plan, claims []wire.Claim, steps []Step) ([]wire.Claim, error)
 		}
 		claims, p.Changes, changes = append(claims, l.claim()), append(p.Changes, merged), changes[n:]
 	}
+	if err := checkAsked(claims, p.Changes); err != nil {
+		return nil, err
+	}
 	if wire.IsOnce(claims[0].Name) {
 		p.Memo = wire.NewMemo(claims, wire.EncodeChanges(p.Changes...)).Done()
 	}

@@ -88,5 +88,26 @@ func claims(into []wire.Claim, locks []Lock, most int) ([]wire.Claim, error) {
 		}
 		return int(b.Mode) - int(a.Mode)
 	})
-	return slices.CompactFunc(into, func(a, b wire.Claim) bool { return bytes.Equal(a.Name, b.Name) }), nil
+	into = slices.CompactFunc(into, func(a, b wire.Claim) bool { return bytes.Equal(a.Name, b.Name) })
+	return into, checkAsked(into, nil)
+}
+
+// checkAsked holds a request to the limits that only one of many records can reach. Beyond them no frame could carry it, and the client's other calls would wait behind it for ever.
+func checkAsked(claims []wire.Claim, changes []wire.Change) error {
+	if len(claims) <= wire.EarlierMaxRecords {
+		return nil
+	}
+	size := len(claims) * wire.PerRecord
+	for i := range claims {
+		size += len(claims[i].Name)
+	}
+	for i := range changes {
+		size += len(changes[i].Value)
+	}
+	if ids := wire.IDs(claims); ids > wire.MaxIDs {
+		return fmt.Errorf("%w: %d Once ids; the limit is %d", ErrTooLarge, ids, wire.MaxIDs)
+	} else if size > wire.MaxAsked {
+		return fmt.Errorf("%w: %d bytes of names and values, with %d for each record; the limit is %d", ErrTooLarge, size, wire.PerRecord, wire.MaxAsked)
+	}
+	return nil
 }

@@ -144,7 +144,7 @@ func TestLimitsOfNames(t *testing.T) {
 		_, err := c.Acquire(ctx)
 		wantError(t, err, lockledger.ErrInvalid)
 
-		names, locks := exclusives(257)
+		names, locks := exclusives(lockledger.MaxRecords + 1)
 		_, err = c.Acquire(ctx, locks...)
 		wantError(t, err, lockledger.ErrTooLarge)
 		g := acquire(ctx, t, c, locks[:256]...)

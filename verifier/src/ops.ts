@@ -12,6 +12,7 @@ const sizeOf = (sizes: number[]) =>
     1 << 20,
   );
 
+const maxRecords = 16_384;
 const deleteBit = 1 << 15;
 
 /** Returns the size. */
@@ -19,10 +20,11 @@ const readValue = (r: Reader) => r.bytes(0, 64 << 10).length;
 
 /** Returns the size of all values. */
 export function readWrites(r: Reader): number {
-  const writes = r.short(() => {
+  const readWrite = () => {
     const marked = r.u16();
     return { claim: marked % deleteBit, size: marked >= deleteBit ? 0 : readValue(r) };
-  });
+  };
+  const writes = r.short(readWrite, 0, maxRecords);
   must(
     ascend(writes, (w) => w.claim),
     "malformed",
@@ -50,7 +52,7 @@ const memoSize = 12;
 function readNames(r: Reader, verb: number): Buffer[] {
   const reads = verb === get || verb === hold;
   const readClaim = () => ({ mode: r.u8(verb === apply ? 2 : 1, reads ? 1 : 2), name: r.bytes(1, 256) });
-  const names = r.short(readClaim, 1, reads ? 4096 : 256).map((claim) => claim.name);
+  const names = r.short(readClaim, 1, reads ? 4096 : maxRecords).map((claim) => claim.name);
   must(!firstBreak(names, (a, b) => a.compare(b) < 0), "malformed", "claims are out of order");
   return names;
 }

@@ -25,8 +25,7 @@ export const readShown = (r: Reader) => ({
   ...readEntryShown(r),
   climbItems: readItemPath(r),
   ...readPlace(r),
-  header: readHeader(r),
-  certificate: readCertificate(r),
+  ...r.encoded(() => ({ header: readHeader(r), certificate: readCertificate(r) })),
 });
 
 /** Returns the entries that the proof shows to be in a certified log, or refuses it. */
@@ -37,7 +36,8 @@ export function checkProof(cluster: Cluster, input: Buffer) {
   });
   must(proof.cluster.equals(cluster.id), "cluster", "the proof is from another cluster");
   must(proof.entries.length > 0, "empty", "the proof has no entry");
-  return proof.entries.map((shown) => checkShown(cluster, shown));
+  const certified = new Set<string>(); // thousands of entries may be of one batch
+  return proof.entries.map((shown) => checkShown(cluster, shown, certified));
 }
 
 export interface Proven {
@@ -79,14 +79,19 @@ export function checkPlace(place: ReturnType<typeof readPlace>, itemsRoot: Buffe
   return session;
 }
 
-function checkShown(cluster: Cluster, shown: Shown): Proven {
-  const { item, found, content, opener, header, certificate } = shown;
-  cluster.sets.get(header.epoch >> 32n)?.checkRules(); // before its hashes, which other rules may make in another way
-  const session = checkUnder(shown);
+function checkCertified(cluster: Cluster, { header, certificate }: Shown): void {
   const file = cluster.at(header.epoch);
   const blanked = isZero(header.signature) && (isZero(header.leader) || file.coordinator(header.leader) !== undefined);
   must(blanked || file.headerSigned(header), "header", "no coordinator signed the batch");
   must(cluster.certifiesHeader(certificate, header), "certificate", "no quorum of witnesses certified the batch");
+}
+
+function checkShown(cluster: Cluster, shown: Shown, certified: Set<string>): Proven {
+  const { item, found, content, opener, header, certificate } = shown;
+  cluster.sets.get(header.epoch >> 32n)?.checkRules(); // before its hashes, which other rules may make in another way
+  const session = checkUnder(shown);
+  if (!certified.has(hex(shown.encoded))) checkCertified(cluster, shown);
+  certified.add(hex(shown.encoded));
   checkItem(item, found);
   checkContent(item.after, content);
   return {

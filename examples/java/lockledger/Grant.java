@@ -85,7 +85,7 @@ public final class Grant implements AutoCloseable {
 
   private Void write(String text, Bytes value) {
     Bytes name = Bytes.of(text);
-    boolean alone = checked.form.claims.contains(new Form.Claim(name, Form.EXCLUSIVE, null, null));
+    boolean alone = checked.form.has(new Form.Claim(name, Form.EXCLUSIVE, null, null));
     synchronized (writes) {
       if (sealed) {
         throw new IllegalStateException(text + " is changed after the grant or its job has ended");

@@ -22,7 +22,7 @@ export class Grant {
   readonly #writes: Write[] = [];
   /** A record that the job has asked for in vain. That step has failed, even if the job hides it. */
   #missed: string | undefined;
-  readonly #kept: string[] = [];
+  readonly #kept = new Set<string>();
   /** The exclusive records of a job of `update`. */
   #toAccountFor: string[] = [];
   /** Why commit has refused that job. */
@@ -94,7 +94,7 @@ export class Grant {
    */
   keep(name: string): void {
     this.#read(rowOf, name);
-    this.#kept.push(name);
+    this.#kept.add(name);
   }
 
   #write(write: Write): void {
@@ -110,11 +110,11 @@ export class Grant {
   /** Throws if the writes may be only a part of the job, as after a failure that the job has hidden. */
   #requireWhole(): void {
     const written = new Set(this.#writes.map(({ name }) => name));
-    const both = this.#kept.find((name) => written.has(name));
+    const both = [...this.#kept].find((name) => written.has(name));
     if (both !== undefined) {
       throw new AgentError("invalid_argument", `${JSON.stringify(both)} is both kept and written`);
     }
-    const omitted = this.#toAccountFor.find((name) => !written.has(name) && !this.#kept.includes(name));
+    const omitted = this.#toAccountFor.find((name) => !written.has(name) && !this.#kept.has(name));
     if (omitted !== undefined && this.#toAccountFor.some((name) => written.has(name))) {
       this.#incomplete = new TypeError(
         "a job that writes must set, delete or keep each of its exclusive records," +

@@ -22,7 +22,7 @@ func TestAMassDeleteLeavesNoGap(t *testing.T) {
 	w.ask(wire.FetchChanges{})
 	for range 8 {
 		step := feed.Step{Number: 1}
-		for n := range wire.MaxRecords {
+		for n := range wire.EarlierMaxRecords {
 			step.Writes.Add(feed.Write{Name: []byte{byte(w.certified.Batch), byte(n)}, Old: old})
 		}
 		w.Add(&feed.Draft{Mark: feed.Mark{Batch: w.certified.Batch + 1}, Steps: []feed.DraftStep{{Step: step}}})
@@ -49,7 +49,7 @@ func TestAHugeBatchLeavesNoGap(t *testing.T) {
 	for n := range wire.ShortID(commits) {
 		c, op := l.Worker(n+1), uint64(1)
 		var all []string
-		for ; len(all) < wire.MaxRecords; op++ {
+		for ; len(all) < wire.EarlierMaxRecords; op++ {
 			var values []string
 			for range perWrite {
 				all = append(all, fmt.Sprintf("%02d/%03d", n, len(all)))
@@ -91,7 +91,7 @@ func TestAHugeBatchLeavesNoGap(t *testing.T) {
 			}
 		}
 	}
-	if right != commits*wire.MaxRecords {
+	if right != commits*wire.EarlierMaxRecords {
 		t.Errorf("%d writes come with their old values", right)
 	}
 

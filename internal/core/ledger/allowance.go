@@ -27,8 +27,6 @@ const (
 	perSession = 1 << 10
 	perLeg     = 1 << 10 // so that they are also few enough to restate
 
-	// The last request that its pool admits may pass it by this much.
-	largestRequest = wire.MaxGetBytes + wire.MaxGet*(perTicket+undoPerTicket+2*wire.MaxName)
 	// However large the witnesses are, remembered commits take no more than this.
 	maxCommits = 256 << 20
 	// A key may take this many times what it leaves free. So one alone gets most of a pool, and no few get all.
@@ -134,6 +132,19 @@ func total(bytes []int) (sum int) {
 	return sum
 }
 
+// mostRecords is how many one request of any kind can name.
+func (l *Ledger) mostRecords() int {
+	if l.has(wire.LargeRequests) {
+		return wire.MaxRecords
+	}
+	return wire.MaxGet
+}
+
+// largestRequest is by how much the last request that its pool admits may pass it.
+func (l *Ledger) largestRequest() int {
+	return wire.MaxGetBytes + l.mostRecords()*(perTicket+undoPerTicket) + 2*min(l.mostRecords()*wire.MaxName, wire.MaxOps)
+}
+
 func (l *Ledger) requested() int { return l.usage.requests + l.allowance.unsettled.size() }
 
 // outgrows reports whether a request has to wait for room.
@@ -148,7 +159,7 @@ func (l *Ledger) outgrows(s *session, op *wire.Op, hashes []hashed) bool {
 	}
 	// A key's waiters and dead workers must not stop its small requests for other records: those may be what they wait for.
 	// Its last large request may have passed the share by itself, so that is left out.
-	last := min(s.quota.bulk, wire.MaxGet) * (perTicket + undoPerTicket)
+	last := min(s.quota.bulk, l.mostRecords()) * (perTicket + undoPerTicket)
 	if len(op.Claims) <= fewRecords && within(pool, all-last, (own-last)/2) && l.unqueued(op.Claims, hashes) {
 		return false
 	}
@@ -159,7 +170,7 @@ func (l *Ledger) outgrows(s *session, op *wire.Op, hashes []hashed) bool {
 			own += len(op.Plan.Changes[i].Value)
 		}
 	}
-	return own > pool/modest || all > pool+largestRequest
+	return own > pool/modest || all > pool+l.largestRequest()
 }
 
 // countTickets adds the tickets of one request, or with a sign of -1 takes them off.
@@ -182,7 +193,7 @@ func (l *Ledger) unqueued(claims []wire.Claim, hashes []hashed) bool {
 // overflows reports whether grants have passed the pool by so much that a session must be dropped, or by one part in so many of that. Modest keys' go last.
 func (l *Ledger) overflows(s *session, parts int) bool {
 	pool := l.pool(forRequests)
-	over := parts * (l.usage.requests - largestRequest - pool)
+	over := parts * (l.usage.requests - l.largestRequest() - pool)
 	return over > pool/2 && s.quota.requests > pool/modest || over > pool/4*3
 }
 

@@ -68,7 +68,7 @@ func (c *crowd) everyKey(keys int, ops func(key int) []wire.Op) {
 }
 
 func holds(names []string) (ops []wire.Op) {
-	for some := range slices.Chunk(names, wire.MaxRecords) {
+	for some := range slices.Chunk(names, wire.EarlierMaxRecords) {
 		ops = append(ops, lt.Acquire(uint64(len(ops)+1), lock.Shared, some...))
 	}
 	return ops
@@ -86,8 +86,8 @@ func TestAnyNumberOfKeysStaysWithinTheAllowance(t *testing.T) {
 		},
 		"reads that wait": func(c *crowd, table []string) {
 			holder := c.client()
-			c.answer(holder, lt.Acquire(1, lock.Exclusive, table[:wire.MaxRecords]...))
-			c.everyKey(400, func(int) []wire.Op { return holds(table[:wire.MaxRecords]) })
+			c.answer(holder, lt.Acquire(1, lock.Exclusive, table[:wire.EarlierMaxRecords]...))
+			c.everyKey(400, func(int) []wire.Op { return holds(table[:wire.EarlierMaxRecords]) })
 			c.answer(holder, lt.Release(1))
 		},
 		"values that grow while reads wait": func(c *crowd, _ []string) {
@@ -106,7 +106,7 @@ func TestAnyNumberOfKeysStaysWithinTheAllowance(t *testing.T) {
 		"names that were only locked": func(c *crowd, _ []string) {
 			client := c.client()
 			for op := range uint64(1000) {
-				c.answer(client, lt.Acquire(op+1, lock.Shared, namesIn(c.Log, fmt.Sprint(op, strings.Repeat("n", 240)), wire.MaxRecords)...), lt.Release(op+1))
+				c.answer(client, lt.Acquire(op+1, lock.Shared, namesIn(c.Log, fmt.Sprint(op, strings.Repeat("n", 240)), wire.EarlierMaxRecords)...), lt.Release(op+1))
 			}
 			c.everyKey(20, func(int) []wire.Op { return []wire.Op{lt.Get(1, namesIn(c.Log, "", 1000)...)} })
 		},

@@ -93,10 +93,10 @@ func overfillPart(t *testing.T, rules uint16) {
 	for i, name := range names {
 		stampRead(l, writer, lt.Acquire(uint64(i+1), lock.Exclusive, name))
 	}
-	for i := 0; i < n; i += wire.MaxRecords {
+	for i := 0; i < n; i += wire.EarlierMaxRecords {
 		op := uint64(n + 1 + i)
-		stampRead(l, writer, lt.Acquire(op, lock.Exclusive, names[i:i+wire.MaxRecords]...))
-		stampRead(l, reader, lt.Acquire(op, lock.Shared, names[i:i+wire.MaxRecords]...))
+		stampRead(l, writer, lt.Acquire(op, lock.Exclusive, names[i:i+wire.EarlierMaxRecords]...))
+		stampRead(l, reader, lt.Acquire(op, lock.Shared, names[i:i+wire.EarlierMaxRecords]...))
 		gates = append(gates, lt.Release(op))
 	}
 	stampRead(l, beside, lt.Acquire(1, lock.Shared, names[n-1]))
@@ -239,14 +239,14 @@ func TestReadsAreRefusedWhileTheirKeyHasTooMuchUnsettled(t *testing.T) {
 }
 
 func TestNamesThatWereOnlyLockedAreBoundedByCount(t *testing.T) {
-	const idle, perBatch = 1 << 17, 32 * wire.MaxRecords
+	const idle, perBatch = 1 << 17, 32 * wire.EarlierMaxRecords
 	l := newLog(t)
 	c, op, n := l.Open(1, l.Client(cluster.Reader, 0)), uint64(0), 0
 	c.Acked = 1 << 62
 	for ; n < 3*idle; l.Batches = nil {
 		var ops []wire.Op
-		for range perBatch / wire.MaxRecords {
-			names := make([]string, wire.MaxRecords)
+		for range perBatch / wire.EarlierMaxRecords {
+			names := make([]string, wire.EarlierMaxRecords)
 			for i := range names {
 				names[i], n = fmt.Sprintf("%06d", n), n+1
 			}
@@ -255,7 +255,7 @@ func TestNamesThatWereOnlyLockedAreBoundedByCount(t *testing.T) {
 		}
 		l.Stamp(c.Frame(ops...))
 	}
-	if known := len(slices.Collect(l.Ledger.Records)); known < idle || known > idle+wire.MaxRecords {
+	if known := len(slices.Collect(l.Ledger.Records)); known < idle || known > idle+wire.EarlierMaxRecords {
 		t.Errorf("%d names are known", known)
 	}
 	if records, _ := l.Ledger.Size(); records > 3*idle/2 {

@@ -226,7 +226,7 @@ func TestLoaderRefusesWhatIsNotThisShardsWholeSnapshot(t *testing.T) {
 
 // mostNames returns as many names as a request may have.
 func mostNames() (names []string) {
-	for i := range wire.MaxRecords {
+	for i := range wire.EarlierMaxRecords {
 		names = append(names, fmt.Sprintf("%03d", i))
 	}
 	return names
@@ -251,8 +251,8 @@ func TestSessionThatNeverReleasesIsRefusedUntilItDoes(t *testing.T) {
 		return stampRead(l, leaky, ledgertest.Acquire(op, lock.Shared, mostNames()...))
 	}
 	for acquire() != wire.Overloaded {
-		if op*wire.MaxRecords*(uint64(len(wire.Packed{}))+wire.MaxName) > wire.MaxMessage {
-			t.Fatalf("%d tickets, and no refusal", op*wire.MaxRecords)
+		if op*wire.EarlierMaxRecords*(uint64(len(wire.Packed{}))+wire.MaxName) > wire.MaxMessage {
+			t.Fatalf("%d tickets, and no refusal", op*wire.EarlierMaxRecords)
 		}
 	}
 	loaded, err := load(l.File, 0, save(t, l.Ledger))

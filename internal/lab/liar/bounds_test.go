@@ -50,14 +50,14 @@ func (w *world) fill(calls []*sim.Call) {
 }
 
 // Together the values are more than a message holds.
-const grown = 5 * wire.MaxRecords
+const grown = 5 * wire.EarlierMaxRecords
 
 func TestWaiterIsServedThoughItsValuesOutgrowAMessage(t *testing.T) {
 	w := newWorld(t, sim.Config{})
 	writer, reader := w.client(0), w.client(0)
-	writes, gates := ask(writer, sim.Exclusive, grown, fullPerCommit), ask(writer, sim.Exclusive, grown, wire.MaxRecords)
+	writes, gates := ask(writer, sim.Exclusive, grown, fullPerCommit), ask(writer, sim.Exclusive, grown, wire.EarlierMaxRecords)
 	w.Run(50 * ms)
-	reads := ask(reader, sim.Shared, grown, wire.MaxRecords)
+	reads := ask(reader, sim.Shared, grown, wire.EarlierMaxRecords)
 	w.Run(50 * ms)
 	w.fill(writes)
 	for _, gate := range gates {
@@ -65,7 +65,7 @@ func TestWaiterIsServedThoughItsValuesOutgrowAMessage(t *testing.T) {
 	}
 	for i, read := range reads {
 		w.need("the reader's grant", read.AwaitGrant(time.Minute))
-		if read.Value(1) != fullValue(i*wire.MaxRecords+1) {
+		if read.Value(1) != fullValue(i*wire.EarlierMaxRecords+1) {
 			t.Fatal("a wrong value")
 		}
 	}
@@ -96,18 +96,18 @@ func (w *world) checkpointSize(t *testing.T, n *sim.Node) (size int) {
 func TestWorkerInACrashLoopIsServedAtOnceAndLeavesLittle(t *testing.T) {
 	w := newWorld(t, sim.Config{})
 	worker := w.client(wire.MaxLease)
-	w.fill(ask(worker, sim.Exclusive, wire.MaxRecords, fullPerCommit))
+	w.fill(ask(worker, sim.Exclusive, wire.EarlierMaxRecords, fullPerCommit))
 	paused := worker.Acquire(sim.Exclusive("paused"))
 	w.need("a grant", paused.AwaitGrant(time.Second))
 	worker.Pause()
 	for range 14 {
 		c := worker.Another()
-		w.need("a grant after a restart", c.Acquire(claims(sim.Shared, 0, wire.MaxRecords)...).AwaitGrant(50*ms))
+		w.need("a grant after a restart", c.Acquire(claims(sim.Shared, 0, wire.EarlierMaxRecords)...).AwaitGrant(50*ms))
 		c.Kill()
 		w.Run(500 * ms)
 	}
 	w.Run(5 * time.Second)
-	if size := w.checkpointSize(t, w.Witnesses[0]) - wire.MaxRecords*wire.MaxValue; size > 130<<20 {
+	if size := w.checkpointSize(t, w.Witnesses[0]) - wire.EarlierMaxRecords*wire.MaxValue; size > 130<<20 {
 		t.Errorf("one key's dead sessions take %d MiB", size>>20)
 	}
 	worker.Resume()

@@ -577,7 +577,7 @@ func TestARevokedKeyGetsItsRefusalsAndThenCostsTheLeaderNothing(t *testing.T) {
 	w := newWorld(t, sim.Config{})
 	c := w.clientOf(w.Keys().Revoked)
 	w.Run(50 * ms)
-	claims := claims(sim.Shared, 0, wire.MaxRecords)
+	claims := claims(sim.Shared, 0, wire.EarlierMaxRecords)
 	logged := 0
 	w.Tap(func(p *sim.Packet) {
 		if b, ok := p.Message.(*wire.Batch); ok && p.To == w.Witnesses[0] {

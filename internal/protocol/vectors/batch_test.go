@@ -223,6 +223,11 @@ func frames() []piece {
 			op.Renewal.Rights = cluster.Rights{}.WithSerial(cluster.Serial{Issued: 1, Chosen: 1})
 		}), acquire(record)), evidence.ForgedFrame, record),
 		badBatch("a serial added", of(with(limited(cluster.Worker, nil, "b"), func(f *wire.Frame) { f.Start.Rights = f.Start.Rights.WithSerial(cluster.Serial{Issued: 1, Chosen: 1}) }, signFirst)), evidence.ForgedFrame, record),
+		badBatch("an altered frame with a commit of 257 records", forged(with(wire.Op{Verb: wire.Commit}, func(op *wire.Op) {
+			for claim := range uint16(wire.EarlierMaxRecords + 1) {
+				op.Writes = append(op.Writes, wire.Write{Claim: claim, Delete: true})
+			}
+		}), acquire(record)), evidence.ForgedFrame, record),
 		badBatch("an altered frame with too many successors", forged(with(revocation, func(op *wire.Op) { op.Successors = make([]sig.PublicKey, 256) }), acquire(record)), evidence.ForgedFrame, ""),
 	}
 }

@@ -13,7 +13,7 @@ import (
 // A witness's budget counts a proposal by its length.
 func TestAProposalOfDeletionsDoesNotSwell(t *testing.T) {
 	var writes []wire.Write
-	for i := range uint16(wire.MaxRecords) {
+	for i := range uint16(wire.EarlierMaxRecords) {
 		writes = append(writes, wire.Write{Claim: i, Delete: true})
 	}
 	fact := wire.Fact{Kind: wire.Committed, Writes: wire.PackWrites(writes)}

@@ -50,7 +50,7 @@ type Legs []Leg
 
 // Code implements codec.Format. Reading reuses the slices.
 func (legs *Legs) Code(c *codec.Coder) {
-	codeCount(c, (*[]Leg)(legs), MaxRecords, 1)
+	codeCount(c, (*[]Leg)(legs), EarlierMaxRecords, 1)
 	c.Require(len(*legs) > 0, "no legs")
 	for i := 0; i < len(*legs) && c.Err() == nil; i++ {
 		leg := &(*legs)[i]

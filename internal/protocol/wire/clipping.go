@@ -8,8 +8,8 @@ import (
 
 // This file has the proof that an agent gives a worker: the items of one call, cut out of the parts that the agent was sent.
 
-// maxLeaves has room for a grant and an end of each record of a Get, and for all echoes.
-const maxLeaves = 3 * MaxGet
+// maxLeaves has room for a grant and an end of each record of a request, and for all echoes.
+const maxLeaves = 3 * MaxRecords
 
 // Clippings are the proof of one call. They follow one another until the bytes end.
 type Clippings []Clipping

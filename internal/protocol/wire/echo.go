@@ -49,7 +49,7 @@ func (op *Op) AppendAsked(b []byte) []byte {
 		codeWrites(&c, &op.Writes)
 		return c.Rest()
 	}
-	op.codeClaims(&c, MaxGet, 0)
+	op.codeClaims(&c, MaxRecords, 0)
 	switch kind {
 	case asksLook:
 		c.Fixed(op.Job[:])

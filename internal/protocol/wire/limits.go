@@ -6,8 +6,15 @@ import "time"
 const (
 	MaxName    = 256
 	MaxValue   = 64 << 10
-	MaxRecords = 256     // in one request
+	MaxRecords = 16384   // in one request
+	MaxIDs     = 256     // among those
 	MaxRequest = 1 << 20 // bytes of values in one commit or Apply
+
+	// EarlierMaxRecords is the limit without LargeRequests.
+	EarlierMaxRecords = 256
+	// MaxAsked bounds a request's names and values, with PerRecord for all else that a record adds to it. A client keeps to that, so that any request fits a frame.
+	MaxAsked  = 3 << 19
+	PerRecord = 32
 
 	// FreeGrowth is how many bytes a pin may add for each of its writes without a Reserve.
 	// The limit on tickets bounds what a key's pins can add to a full shard in that way.

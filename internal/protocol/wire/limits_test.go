@@ -33,7 +33,7 @@ func TestEachLimitIsExact(t *testing.T) {
 		"records": func(over int) error {
 			var names []string
 			for i := range wire.MaxRecords + over {
-				names = append(names, fmt.Sprintf("%04d", i))
+				names = append(names, fmt.Sprintf("%05d", i))
 			}
 			return op(lt.Acquire(1, lock.Shared, names...))
 		},
@@ -58,5 +58,32 @@ func TestFrameSizeIsAnUpperBound(t *testing.T) {
 	f := &wire.Frame{Number: 1, Start: &wire.Start{}, Ops: make([]byte, 9)}
 	if n := len(codec.Append(nil, f)); n > f.Size() {
 		t.Fatalf("%d bytes, but Size says %d", n, f.Size())
+	}
+}
+
+func TestOnlyLaterRulesHaveLargeRequests(t *testing.T) {
+	var names, ids []string
+	for i := range wire.EarlierMaxRecords + 1 {
+		names, ids = append(names, fmt.Sprintf("%03d", i)), append(ids, fmt.Sprintf("%s%03d", wire.OncePrefix, i))
+	}
+	deletions := lt.Commit(1, names...)
+	for i := range deletions.Writes {
+		deletions.Writes[i] = wire.Write{Claim: uint16(i), Delete: true}
+	}
+	for name, c := range map[string]struct {
+		op          wire.Op
+		before, now bool
+	}{
+		"a request":    {lt.Acquire(1, lock.Exclusive, names...), false, true},
+		"one less":     {lt.Acquire(1, lock.Exclusive, names[1:]...), true, true},
+		"a commit":     {deletions, false, true},
+		"a leg":        {wire.Op{Verb: wire.Decide, Across: &wire.Across{Legs: wire.Legs{{Writes: deletions.Writes}}}}, false, true},
+		"a get":        {wire.Op{Verb: wire.Get, Claims: lt.Acquire(1, lock.Shared, names...).Claims}, true, true},
+		"too many ids": {lt.Acquire(1, lock.Exclusive, ids...), false, false},
+	} {
+		reads := func(rules uint16) bool { return new(wire.Op).ReadUnder(rules, lt.Encode(c.op)) > 0 }
+		if reads(4) != c.before || reads(5) != c.now {
+			t.Errorf("%s is read under rules 4: %t, and 5: %t", name, reads(4), reads(5))
+		}
 	}
 }

@@ -173,4 +173,6 @@ const (
 	OnePass Feature = 5
 	// CommitDeadlines lets a Commit have a deadline too, for an Apply that goes under locks.
 	CommitDeadlines Feature = 5
+	// LargeRequests raises the records of a request from EarlierMaxRecords to MaxRecords.
+	LargeRequests Feature = 5
 )

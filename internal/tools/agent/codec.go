@@ -21,7 +21,7 @@ import (
 // maxItems bounds a request's JSON tokens or protobuf fields. They are counted
 // before it is decoded, since two bytes of an empty item become about a hundred
 // in memory. No request within the client's limits has as many.
-const maxItems = 1 << 14
+const maxItems = 1 << 18
 
 var errManyItems = fmt.Errorf("%w: a request of over %d items", lockledger.ErrTooLarge, maxItems)
 

@@ -3,7 +3,6 @@ package agent
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/lockledger/lockledger"
@@ -76,12 +75,18 @@ func (c *call) checkEnding(g *call) error {
 
 // checkWrites comes before the first is Set, since none can be taken back and the caller may mend its commit and try again.
 func checkWrites(writes []stream.Change, locks []stream.Lock, most int) error {
-	total := 0
-	for i, w := range writes {
-		switch total += len(w.Value); {
-		case !slices.Contains(locks, stream.Lock{Mode: lock.Exclusive, Name: w.Name}):
+	total, written := 0, map[string]bool{} // by the names that are held exclusively
+	for _, l := range locks {
+		if l.Mode == lock.Exclusive {
+			written[l.Name] = false
+		}
+	}
+	for _, w := range writes {
+		twice, held := written[w.Name]
+		switch total, written[w.Name] = total+len(w.Value), true; {
+		case !held:
 			return fmt.Errorf("%w: the grant does not hold %.300q exclusively", lockledger.ErrInvalid, w.Name)
-		case slices.ContainsFunc(writes[:i], func(earlier stream.Change) bool { return earlier.Name == w.Name }):
+		case twice:
 			return fmt.Errorf("%w: %q is written twice, and one write would hide the other", lockledger.ErrInvalid, w.Name)
 		case len(w.Value) > lockledger.MaxValue || total > most:
 			return fmt.Errorf("%w: %d bytes for %q; the limit is %d for a value and %d for this commit",

@@ -47,10 +47,11 @@ func testLargeRequests(t *testing.T, c *local.Cluster) {
 	socket := startAgent(t, c.Profile(), roomy).socket
 	a := agentpb.NewAgentClient(unixClient(socket, false), "http://agent", connect.WithProtoJSON())
 	acquire, commit := &agentpb.AcquireRequest{HoldMs: 60_000}, new(agentpb.CommitRequest)
-	for i := range lockledger.MaxRecords {
+	const longest = 256 // of the records that can all have the longest names and values
+	for i := range longest {
 		name := fmt.Sprintf("large/%03d", i) + strings.Repeat("\x01", lockledger.MaxName-9)
 		acquire.Exclusive = append(acquire.Exclusive, name)
-		commit.Writes = append(commit.Writes, text(name, strings.Repeat("\x01", lockledger.MaxCommit/lockledger.MaxRecords)))
+		commit.Writes = append(commit.Writes, text(name, strings.Repeat("\x01", lockledger.MaxCommit/longest)))
 	}
 	commit.Grant = must(a.Acquire(t.Context(), acquire)).Grant
 	read := make(chan error, 6) // more than are decoded at once
@@ -104,4 +105,18 @@ func testStalledUploads(t *testing.T, c *local.Cluster) {
 	expect(t, connect.CodeNotFound, <-waiting)
 	await(t, "room", func() bool { return connect.CodeOf(second(a.Renew(t.Context(), large))) == connect.CodeNotFound })
 	expect(t, ok, a.release(g))
+}
+
+func TestANettingJobGetsThroughAsJSON(t *testing.T) {
+	t.Parallel()
+	c := must(local.Start(t.Context(), t.TempDir(), local.Options{Witnesses: 3, Coordinators: 1}))
+	t.Cleanup(c.Close)
+	a := agentpb.NewAgentClient(unixClient(startAgent(t, c.Profile(), roomy).socket, false), "http://agent", connect.WithProtoJSON())
+	job := new(agentpb.ApplyRequest)
+	for i := range lockledger.MaxRecords {
+		change := addOne(fmt.Sprint("netted/", i)).Changes[0]
+		change.AtLeast, change.IfVersion = new(int64(0)), new(uint64(0))
+		job.Changes = append(job.Changes, change)
+	}
+	expect(t, ok, second(a.Apply(t.Context(), job)))
 }

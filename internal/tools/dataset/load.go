@@ -17,7 +17,8 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/job"
 )
 
-const chunkBytes = 128 << 10
+// A chunk is small enough to hold up no other call.
+const chunkBytes, chunkRows = 128 << 10, 256
 
 // Counts says what has become of a table's rows.
 type Counts struct {
@@ -99,7 +100,7 @@ func (l *Loader) inChunks(ctx context.Context, file *cluster.File, do func(conte
 		}
 		c := &chunks[file.ShardOf([]byte(row.Name))]
 		c.rows, c.bytes = append(c.rows, &row), c.bytes+len(row.Value)
-		if len(c.rows) == lockledger.MaxRecords || c.bytes >= chunkBytes {
+		if len(c.rows) == chunkRows || c.bytes >= chunkBytes {
 			send(c.rows)
 			c.rows, c.bytes = nil, 0
 		}

@@ -87,11 +87,13 @@ export class Checked {
     must(fits, "invalid", "commit needs a record, and markDone and markFailed need an id");
     const memo = withEnding(method === "MarkFailed" ? 4 : given.length > 0 ? 0 : 5, this.form.job);
     const writes: Writes = new Map(ids.map(({ at }) => [at, memo]));
-    const writable = new Set(this.#tickets.filter((t) => t.mode === exclusive && !isID(t)));
+    const records = this.#tickets.filter((t) => t.mode === exclusive && !isID(t));
+    const writable = new Map(records.map((t) => [t.name.toString("latin1"), t]));
     for (const { name, value } of given) {
-      const ticket = this.#tickets.find((t) => t.name.equals(name));
+      const key = name.toString("latin1");
+      const ticket = writable.get(key);
       const why = `"${name.subarray(0, 300)}" is written twice, or the grant does not hold it exclusively`;
-      must(ticket && writable.delete(ticket), "invalid", why);
+      must(ticket && writable.delete(key), "invalid", why);
       if (value || ticket.grant?.content?.value) writes.set(ticket.at, value);
     }
     requireRoom(this.#tickets, given);

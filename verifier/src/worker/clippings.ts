@@ -7,7 +7,7 @@ import { checkPlace, readPlace } from "../proof.js";
 import { decode, must, type Reader } from "../reader.js";
 import { type Certified, readCertified, type Trust } from "./trust.js";
 
-const maxLeaves = 12_288;
+const maxLeaves = 49_152;
 
 /** Whose an item is. `request` stands for its shard, its session and its operation. */
 interface Owned {

@@ -4,7 +4,8 @@ import { sha256 } from "../crypto.js";
 import { counted, int, must } from "../reader.js";
 
 export const [exclusive, maxCommit, noFloor] = [2, 1 << 20, -(2n ** 63n)];
-const [maxValue, maxName, maxLabel, maxLocks, maxGet] = [64 << 10, 256, 100, 256, 4096];
+const [maxValue, maxName, maxLabel, maxLocks, maxGet] = [64 << 10, 256, 100, 16_384, 4096];
+const maxAsked = 3 << 19;
 const [firstDate, lastDate] = [2000, 2100].map((year) => BigInt(Date.UTC(year, 0)) * 1_000_000n) as [bigint, bigint];
 
 /** A change of Apply, or a write of Commit. One that has neither `add` nor `value` deletes. */
@@ -79,6 +80,9 @@ export function formOf({ method, locks, changes = [], once, issued, noWait = fal
   const fits = locks.length + ids.length <= most && claims.every(({ name }) => name.length <= maxName);
   must(fits, "too-large", `the call may have ${most} names and ids, of ${maxName} bytes each`);
   requireRoom(claims, changes);
+  const asked = claims.reduce((sum, { name }) => sum + 32 + name.length, 0);
+  const all = changes.reduce((sum, { value }) => sum + (value?.length ?? 0), asked);
+  must(all <= maxAsked, "too-large", `names and values, with 32 bytes for each record, may have ${maxAsked} bytes`);
   return formWith(claims, method, noWait);
 }
 

@@ -280,7 +280,11 @@ public final class Checked {
   private int commitAnswer(int shard, Bytes own, Map<Integer, Bytes> writes) {
     List<Integer> leg = legs.get(shard);
     var share = new TreeMap<Integer, Bytes>();
-    leg.stream().filter(writes::containsKey).forEach(at -> share.put(leg.indexOf(at), writes.get(at)));
+    for (int n = 0; n < leg.size(); n++) {
+      if (writes.containsKey(leg.get(n))) {
+        share.put(n, writes.get(leg.get(n)));
+      }
+    }
     Echo echo = echo(shard, Form.commitTag(own, share));
     return echo != null && echo.request().equals(requests.get(shard).request()) ? echo.answer() : -1;
   }

@@ -10,7 +10,7 @@ import java.util.List;
 
 /** The echoes and entries of a proof, each of which is in a certified batch. */
 final class Clippings {
-  private static final int MAX_LEAVES = 12_288, HOP_SIZE = 133 + 32;
+  private static final int MAX_LEAVES = 49_152, HOP_SIZE = 133 + 32;
 
   record Request(int shard, Bytes session, long op) {}
 

@@ -22,7 +22,7 @@ public final class Form {
   static final Bytes CALLED_OFF = Bytes.zeros(12).withFirst(3);
   /** What an id remembers if it was called off when it may have been forgotten. */
   static final Bytes UNCLEAR = join(Bytes.zeros(1), shortDigest(Bytes.EMPTY, 6), Bytes.zeros(5));
-  private static final int MAX_VALUE = 64 << 10, MAX_NAME = 256;
+  private static final int MAX_VALUE = 64 << 10, MAX_NAME = 256, MAX_ASKED = 3 << 19;
 
   public enum Kind { ACQUIRE, TRY, GET, APPLY }
 
@@ -58,6 +58,7 @@ public final class Form {
   }
 
   public final List<Claim> claims;
+  private final SortedMap<Bytes, Claim> sorted = new TreeMap<>();
   /** What it asks about its ids with. */
   public final Bytes job;
   final Kind kind;
@@ -67,18 +68,23 @@ public final class Form {
   /** Takes the claims in any order. An Apply of an id alone is a call-off. */
   public Form(Kind kind, List<Claim> given) {
     this.kind = kind;
-    var sorted = new TreeMap<Bytes, Claim>();
     for (Claim claim : given) {
       boolean named = claim.isId() ? claim.name.size() > 1 : claim.name.size() > 0 && claim.name.at(0) != 0;
       must(named, "invalid", "a name or id is empty, or a name starts with a zero byte");
       must(claim.name.size() <= MAX_NAME, "too-large", "a name may have " + MAX_NAME + " bytes, and an id one less");
       sorted.merge(claim.name, claim, Claim::with);
     }
-    int most = kind == Kind.GET ? 4096 : 256;
+    int most = kind == Kind.GET ? 4096 : 16_384;
     must(!given.isEmpty(), "invalid", "no record is named");
     must(given.size() <= most, "too-large", "the call may have " + most + " names and ids");
     claims = List.copyOf(sorted.values());
     requireRoom(claims.stream().filter(claim -> claim.change != null).map(claim -> claim.change.value));
+    long asked = 0;
+    for (Claim claim : claims) {
+      Bytes value = claim.change == null ? null : claim.change.value;
+      asked += 32 + claim.name.size() + (value == null ? 0 : value.size());
+    }
+    must(asked <= MAX_ASKED, "too-large", "names and values, with 32 bytes a record, may have " + MAX_ASKED + " bytes");
     List<Claim> records = claims.stream().filter(claim -> !claim.isId()).toList();
     if (records.isEmpty()) {
       job = memo = kind == Kind.APPLY ? CALLED_OFF : UNCLEAR.withFirst(5);
@@ -90,6 +96,10 @@ public final class Form {
       memo = join(Bytes.zeros(1), shortDigest(names, 6), shortDigest(kind == Kind.APPLY ? changes(records) : held, 5));
       job = kind == Kind.APPLY ? memo.withFirst(255) : memo;
     }
+  }
+
+  public boolean has(Claim claim) {
+    return claim.equals(sorted.get(claim.name));
   }
 
   /** Refuses values that one commit cannot have. A deletion is null. */

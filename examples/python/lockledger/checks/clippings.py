@@ -11,7 +11,7 @@ TAKEN, GRANTED, RELEASED, WRITTEN, READ, APPLIED = 2, 3, 4, 5, 7, 8
 _SHARED, _EXCLUSIVE = 1, 2
 _ENTRY, _STEP = Struct(">B32s32sQQIIIIIQHq"), Struct(">BQQHq")
 _IS_FLOOR, _IS_RESTORED = 1 << 63, 1 << 62
-_MAX_LEAVES = 12_288
+_MAX_LEAVES = 49_152
 
 # A shard, a session's id and its operation's number.
 RequestID = tuple[int, bytes, int]

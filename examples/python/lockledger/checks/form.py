@@ -13,7 +13,8 @@ from .encoding import counted, hash_of, number
 
 MAX_COMMIT = 1 << 20
 CALLED_OFF = b"\3" + bytes(11)
-_MAX_VALUE, _MAX_NAME, _MAX_LABEL, _MAX_LOCKS, _MAX_GET = 64 << 10, 256, 100, 256, 4096
+_MAX_VALUE, _MAX_NAME, _MAX_LABEL, _MAX_LOCKS, _MAX_GET = 64 << 10, 256, 100, 16_384, 4096
+_MAX_ASKED = 3 << 19
 _FIRST_DATE, _LAST_DATE = 946_684_800 * 10**9, 4_102_444_800 * 10**9  # the years 2000 and 2100
 
 # A claim's position and its new value. None deletes.
@@ -58,7 +59,10 @@ def form_of(request: Request) -> Form:
     most, ordered = _MAX_GET if request.kind == GET else _MAX_LOCKS, ids + sorted(claims.values())
     if len(request.locks) + len(ids) > most or any(len(claim.name) > _MAX_NAME for claim in ordered):
         raise AgentError("resource_exhausted", f"the call may have {most} names and ids, of {_MAX_NAME} bytes each")
-    require_room(ordered, [claim.change.value for claim in ordered if claim.change])
+    values = [claim.change.value or b"" for claim in ordered if claim.change]
+    require_room(ordered, values)
+    if sum(32 + len(claim.name) for claim in ordered) + sum(map(len, values)) > _MAX_ASKED:
+        raise AgentError("resource_exhausted", f"names and values, with 32 bytes a record, may have {_MAX_ASKED} bytes")
     return form_with(ordered, applies, applies or request.kind == GET, fields.get("no_wait", False))
 
 

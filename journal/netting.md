@@ -1,0 +1,51 @@
+# Requests of 16,384 records
+
+## The problem
+
+A netting job moves the day's positions of thousands of accounts, and must be all or nothing. A request had at most 256 records.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Several commits under a lock of the user's own | A crash leaves half, and readers see it. |
+| A job that the ledger runs over several batches | It needs stored state for a half-run job, and rules for whoever meets one. |
+| **A higher limit, in one batch** | Built. A trial had replayed 10,000 legs in 11 ms, and the target lets a job hold up others for 30. |
+
+The format had room: counts and positions have 15 bits. The limit is a rule, so older batches keep 256. A ledger checks that only for an operation of over 512 bytes, so an ordinary grant pays one comparison.
+
+## What had assumed 256
+
+- **A frame.** 10,000 names of 200 bytes do not fit one, and in the trial that wedged the client: its next small call timed out too. Every client now refuses a request of over 1.5 MiB before it sends anything. The rule counts names, given values and 32 bytes a record, so that four languages can agree on it.
+- **Ids** stay at 256, in the ledger too. Each has terms and a look, and no job needs more.
+- **The allowance's last request** may be larger, from rules 5 on.
+- **Six loops were quadratic:** `Set` in a random order, the agent's check of a commit, and two each in TypeScript and Java. Reading found two. Timing each wrapper found the others, and one mattered:
+  TypeScript took so long over 10,000 writes that it missed its renewals, lost its grant, and tried again for ever.
+- **The TypeScript verifier** checked the certificate again for each entry of a proof. That took 11 s for this job's 25 MB, and now takes 2. Go takes 0.9.
+- **`import` and `bench`** keep their 256, since they have no need to hold others up.
+
+## Figures
+
+A job of 10,000 legs with an id. `BenchmarkNetting` has another client read all the while, and takes its longest call during each job.
+
+| four cores of a busy machine, five jobs each | the job | the other client's wait: median, worst |
+|---|---|---|
+| `Apply`, one shard | 80 ms | 38, 43 ms |
+| `Apply`, four shards | 109 ms | 40, 88 ms |
+| `Update`, one shard | 96 ms | 28, 29 ms |
+| `Apply` through a gateway | 79 ms | 27, 35 ms |
+| `Apply` through an agent | 206 ms | 26, 52 ms |
+
+Through an agent on the network, with every check, on four cores of a busy machine that the cluster shared:
+
+| | `apply` | `update` |
+|---|---|---|
+| Python | 0.9 s | 0.8 s |
+| TypeScript | 1.5 s | 1.2 s |
+| Java | 0.5 s | 0.4 s |
+| `lockledger add`, direct, with a proof | 0.6 s | |
+
+## What is left
+
+- A proof shows each entry with its own path and certificate, so it has 2.5 KB a leg. One for chosen records is not built.
+- A job that waits for one holder blocks all its other records, as the order of receipts demands.
