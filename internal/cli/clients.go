@@ -51,7 +51,7 @@ func standingOf(f *cluster.File, e *ownerdir.Enrolment) string {
 
 func (c *clientsCommand) Run() error { return c.sign(c.list) }
 
-func (c *clientsCommand) list(f *cluster.File, _ *sig.PrivateKey) error {
+func (c *clientsCommand) list(f *cluster.File, _ sig.Signer) error {
 	keys, err := ownerdir.Enrolled(c.Owner, f)
 	if err != nil {
 		return err

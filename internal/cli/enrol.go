@@ -59,7 +59,7 @@ func (c *enrolCommand) Run(ctx context.Context) error {
 	return err
 }
 
-func (c *enrolCommand) enrol(f *cluster.File, owner *sig.PrivateKey) error {
+func (c *enrolCommand) enrol(f *cluster.File, owner sig.Signer) error {
 	role, err := cluster.ParseRole(c.Role)
 	if err != nil {
 		return err
@@ -110,7 +110,7 @@ func (c *enrolCommand) enrol(f *cluster.File, owner *sig.PrivateKey) error {
 
 // addCoordinator appends, since the log knows coordinators by position. The
 // owner's copy is saved before any other, so that no version is signed twice.
-func (c *enrolCommand) addCoordinator(f *cluster.File, owner *sig.PrivateKey, entry cluster.Node) error {
+func (c *enrolCommand) addCoordinator(f *cluster.File, owner sig.Signer, entry cluster.Node) error {
 	if err := c.refuseIfChanged(f, "--add-coordinator"); err != nil {
 		return err
 	}

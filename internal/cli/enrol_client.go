@@ -29,7 +29,7 @@ func (t *term) UnmarshalText(text []byte) error {
 }
 
 // enrolClient returns a sentence for each limit that it has set.
-func (c *enrolCommand) enrolClient(f *cluster.File, owner *sig.PrivateKey, role cluster.Role) (limits string, _ error) {
+func (c *enrolCommand) enrolClient(f *cluster.File, owner sig.Signer, role cluster.Role) (limits string, _ error) {
 	last, err := ownerdir.LastEnrolment(c.Owner, f, c.Key)
 	if errors.Is(err, ownerdir.ErrNotesLost) {
 		if c.Expires == nil || !c.choosesPrefixes() && role != cluster.Operator {
@@ -55,11 +55,12 @@ func (c *enrolCommand) enrolClient(f *cluster.File, owner *sig.PrivateKey, role 
 	confined := len(e.Read)+len(e.Write) > 0
 	e.Serial = e.Serial.Marked(confined || !until.IsZero()) // the notes may lack a wider certificate
 	rights = rights.WithSerial(e.Serial)
-	if err := profiles.IssueNamed(f, c.Out, owner, c.Key, role, e.Name, rights); err != nil {
-		return "", err
-	}
 	if confined || !e.Expires.IsZero() { // likewise
 		c.narrowing = &narrowing{f.EnrolWithin(owner, c.Key, role, rights), newCourier(f, owner), until}
+	}
+	// This signs last, so that a signing command which fails leaves no certificate that the notes lack.
+	if err := profiles.IssueNamed(f, c.Out, owner, c.Key, role, e.Name, rights); err != nil {
+		return "", err
 	}
 	if confined {
 		reads, writes := describePrefixes(&e)

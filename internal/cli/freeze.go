@@ -56,14 +56,14 @@ var freezeCommands = [...]string{cluster.Thawed: "thaw", cluster.Frozen: "freeze
 func (c *FreezeFlags) run(ctx context.Context, state cluster.State) error {
 	switch {
 	case c.Owner != "" && c.Order == "":
-		return OwnerFlag{c.Owner}.sign(func(f *cluster.File, owner *sig.PrivateKey) error { return c.order(f, owner, state) })
+		return OwnerFlag{c.Owner}.sign(func(f *cluster.File, owner sig.Signer) error { return c.order(f, owner, state) })
 	case c.Owner == "" && c.Order != "" && c.Profile != "":
 		return c.submit(ctx, state)
 	}
 	return errors.New("either sign an order with --owner and --out, or submit one with --profile DIR ORDER")
 }
 
-func (c *FreezeFlags) order(f *cluster.File, owner *sig.PrivateKey, state cluster.State) error {
+func (c *FreezeFlags) order(f *cluster.File, owner sig.Signer, state cluster.State) error {
 	if err := refuseExisting(c.Out); err != nil {
 		return err
 	}
@@ -71,6 +71,7 @@ func (c *FreezeFlags) order(f *cluster.File, owner *sig.PrivateKey, state cluste
 	if err != nil {
 		return err
 	}
+	signed := f.Freeze(owner, state, number) // first, so that no seal is noted which a signing command has refused
 	if state == cluster.Sealed {
 		known, err := ownerdir.LoadLineage(c.Owner)
 		if err == nil {
@@ -80,7 +81,7 @@ func (c *FreezeFlags) order(f *cluster.File, owner *sig.PrivateKey, state cluste
 			return err
 		}
 	}
-	text, err := order.EncodeFreeze(f, f.Freeze(owner, state, number))
+	text, err := order.EncodeFreeze(f, signed)
 	if err != nil {
 		return err
 	}

@@ -102,7 +102,7 @@ func (c *membersChangeCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	return c.sign(func(f *cluster.File, owner *sig.PrivateKey) error {
+	return c.sign(func(f *cluster.File, owner sig.Signer) error {
 		if last, err := ownerdir.PendingChange(c.Owner, f); err != nil {
 			return err
 		} else if last != 0 && !c.Instead {
@@ -159,7 +159,7 @@ func (o OrderFlags) publish(order *change.Draft) error {
 type membersWithdrawCommand struct{ OrderFlags }
 
 func (c *membersWithdrawCommand) Run() error {
-	return c.sign(func(f *cluster.File, owner *sig.PrivateKey) error {
+	return c.sign(func(f *cluster.File, owner sig.Signer) error {
 		if last, err := ownerdir.PendingChange(c.Owner, f); err != nil {
 			return err
 		} else if last == 0 {

@@ -41,7 +41,7 @@ type narrowing struct {
 	until   time.Time       // for which the owner's notes show a wider certificate. They may lack one.
 }
 
-func newCourier(f *cluster.File, owner *sig.PrivateKey) *cluster.Member {
+func newCourier(f *cluster.File, owner sig.Signer) *cluster.Member {
 	key := sig.GenerateKey()
 	m := &cluster.Member{File: f, Key: key, Credential: f.Enrol(owner, key.Public(), cluster.Operator), Badge: f.Name(owner, key.Public(), "lockledger enrol"), Trust: new(cluster.Trust)}
 	der, err := cluster.Certify(owner, m.Credential, m.Badge)

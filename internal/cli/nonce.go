@@ -88,7 +88,7 @@ func (c *NonceFlag) checkNonces(f *cluster.File, earlier ...*cluster.File) (refi
 }
 
 // issue writes each node's files under out: the cluster file, its certificate, and the permit for its nonce.
-func (c *NonceFlag) issue(f *cluster.File, owner *sig.PrivateKey, out string) error {
+func (c *NonceFlag) issue(f *cluster.File, owner sig.Signer, out string) error {
 	for _, n := range f.Nodes() {
 		dir := filepath.Join(out, n.Name)
 		if err := profiles.Issue(f, dir, owner, n.Key, f.ServerRole(n.Key)); err != nil {

@@ -21,7 +21,7 @@ type OwnerFlag struct {
 }
 
 // sign calls use with the cluster file, as the only command that works in the owner's directory.
-func (o OwnerFlag) sign(use func(*cluster.File, *sig.PrivateKey) error) error {
+func (o OwnerFlag) sign(use func(*cluster.File, sig.Signer) error) error {
 	key, unlock, err := lockOwner(o.Owner)
 	if err != nil {
 		return err
@@ -54,8 +54,8 @@ func (o OwnerFlag) sign(use func(*cluster.File, *sig.PrivateKey) error) error {
 
 // lockOwner returns the owner's key once no other command has it. Two at once would
 // sign the same version or incarnation, and each overwrite what the other had saved.
-func lockOwner(dir string) (_ *sig.PrivateKey, unlock func(), _ error) {
-	key, err := profiles.LoadKey(dir)
+func lockOwner(dir string) (_ sig.Signer, unlock func(), _ error) {
+	key, err := profiles.LoadOwner(dir)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, nil, fmt.Errorf("%s has no key; for a new cluster, make one with `lockledger keygen --dir %[1]s`", dir)
@@ -64,7 +64,7 @@ func lockOwner(dir string) (_ *sig.PrivateKey, unlock func(), _ error) {
 	case exists(filepath.Join(dir, pidName)): // a node never lets go of its key
 		return nil, nil, fmt.Errorf("the key in %s is not the owner's, but a node's", dir)
 	}
-	lock := flock.New(filepath.Join(dir, cluster.KeyName))
+	lock := flock.New(profiles.OwnerPath(dir))
 	return key, func() { lock.Close() }, lock.Lock()
 }
 
@@ -73,7 +73,7 @@ func checkOut(dir string, key sig.PublicKey) error {
 	if exists(filepath.Join(dir, cluster.CertificateName)) {
 		return fmt.Errorf("%s already holds a certificate; choose another --out", dir)
 	}
-	if held, err := profiles.LoadKey(dir); err == nil && held.Public() != key {
+	if held, err := profiles.LoadOwner(dir); err == nil && held.Public() != key {
 		return fmt.Errorf("%s holds another key than %s; choose another --out", dir, key)
 	}
 	return nil

@@ -21,7 +21,7 @@ import (
 // basis is what a restore carries beside the backup's data. A backup's own cluster file may be long out of date.
 type basis struct {
 	*ownerdir.Lineage
-	owner *sig.PrivateKey
+	owner sig.Signer
 	// backedUp is the newest known file of the backup's cluster, and present that of the owner's. They differ after an earlier restore.
 	backedUp, present *cluster.File
 	// orders are the changes that the directory has signed for the present cluster.
@@ -31,7 +31,7 @@ type basis struct {
 }
 
 // loadBasis weighs the files of the owner, --cluster and the archive, in that order of trust.
-func (c *restoreCommand) loadBasis(backedUp *cluster.File, owner *sig.PrivateKey) (*basis, error) {
+func (c *restoreCommand) loadBasis(backedUp *cluster.File, owner sig.Signer) (*basis, error) {
 	known, err := ownerdir.LoadLineage(c.Owner)
 	if err != nil {
 		return nil, err

@@ -50,7 +50,7 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 	return errors.New("either sign an order with --owner, --key and --out, or submit one with --profile DIR ORDER")
 }
 
-func (c *revokeCommand) order(f *cluster.File, owner *sig.PrivateKey) error {
+func (c *revokeCommand) order(f *cluster.File, owner sig.Signer) error {
 	var key sig.PublicKey
 	if n := slices.IndexFunc(f.Nodes(), func(n cluster.Node) bool { return n.Name == c.Key }); n >= 0 {
 		key = f.Nodes()[n].Key

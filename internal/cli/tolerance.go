@@ -39,7 +39,7 @@ func checkTolerance(d time.Duration) error {
 
 func (c *toleranceCommand) Run() error { return c.sign(c.change) }
 
-func (c *toleranceCommand) change(f *cluster.File, owner *sig.PrivateKey) error {
+func (c *toleranceCommand) change(f *cluster.File, owner sig.Signer) error {
 	if err := c.refuseIfChanged(f, "--tolerance"); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package sig
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
 
@@ -17,6 +18,17 @@ func GenerateKey() *PrivateKey {
 // Standard returns k for crypto/tls and crypto/x509. All that those sign is
 // longer than a Hash, so none of their signatures passes for one of ours.
 func (k *PrivateKey) Standard() ed25519.PrivateKey { return ed25519.PrivateKey(k.key) }
+
+// A Signer has a private key, which may be out of this program's reach. An owner's key is taken as one, so no code can save or copy it.
+type Signer interface {
+	Public() PublicKey
+	Sign(Hash) Signature
+	// Certifier signs X.509 certificates.
+	Certifier() crypto.Signer
+}
+
+// Certifier implements Signer.
+func (k *PrivateKey) Certifier() crypto.Signer { return k.Standard() }
 
 // Sound reports whether k could have come from a private key. ZIP-215 lets
 // anybody sign for a key of small order, and lets one signer pose as several

@@ -96,12 +96,12 @@ func profilesIn(dir string) string {
 
 // Issue writes the public part of a profile into dir: the cluster file, and
 // the certificate that gives key its role.
-func Issue(f *cluster.File, dir string, owner *sig.PrivateKey, key sig.PublicKey, role cluster.Role) error {
+func Issue(f *cluster.File, dir string, owner sig.Signer, key sig.PublicKey, role cluster.Role) error {
 	return IssueNamed(f, dir, owner, key, role, "", cluster.Rights{})
 }
 
 // IssueNamed is Issue that also gives a client a name and limits.
-func IssueNamed(f *cluster.File, dir string, owner *sig.PrivateKey, key sig.PublicKey, role cluster.Role, name string, rights cluster.Rights) error {
+func IssueNamed(f *cluster.File, dir string, owner sig.Signer, key sig.PublicKey, role cluster.Role, name string, rights cluster.Rights) error {
 	if err := rights.Suit(role); err != nil {
 		return err
 	}
@@ -136,8 +136,11 @@ func IssueNamed(f *cluster.File, dir string, owner *sig.PrivateKey, key sig.Publ
 	return durable.WriteFile(filepath.Join(dir, cluster.CertificateName), text, 0o644)
 }
 
-// SaveKey writes key into dir, for this user alone. It never replaces a key.
+// SaveKey writes key into dir, for this user alone. It never replaces a key, or stands beside a signing command.
 func SaveKey(dir string, key *sig.PrivateKey) error {
+	if hasSigner(dir) {
+		return fmt.Errorf("%s: %w", OwnerPath(dir), fs.ErrExist)
+	}
 	der, err := x509.MarshalPKCS8PrivateKey(key.Standard())
 	if err != nil {
 		return err
@@ -156,7 +159,9 @@ func SaveKey(dir string, key *sig.PrivateKey) error {
 func LoadKey(dir string) (*sig.PrivateKey, error) {
 	path := filepath.Join(dir, cluster.KeyName)
 	info, err := os.Stat(path)
-	if err != nil {
+	if err != nil && hasSigner(dir) {
+		return nil, fmt.Errorf("the key of %s is held elsewhere, so only the owner's commands can use it: %w", dir, err)
+	} else if err != nil {
 		return nil, err
 	}
 	if info.Mode()&0o006 != 0 {

@@ -47,7 +47,7 @@ func (f *File) nameDigest(key sig.PublicKey, name string) sig.Hash {
 }
 
 // Name makes the badge that gives key a name.
-func (f *File) Name(owner *sig.PrivateKey, key sig.PublicKey, name string) Badge {
+func (f *File) Name(owner sig.Signer, key sig.PublicKey, name string) Badge {
 	if name == "" {
 		return Badge{}
 	}

@@ -24,7 +24,7 @@ const credentialScheme = "lockledger"
 
 // Certify makes the X.509 certificate for a credential. Its own dates allow all times, because
 // a node's clock may be wrong. A client's expiry is among its Rights, where the lock rules can see it.
-func Certify(owner *sig.PrivateKey, c Credential, b Badge) ([]byte, error) {
+func Certify(owner sig.Signer, c Credential, b Badge) ([]byte, error) {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: c.Key.String(), OrganizationalUnit: []string{c.Role.String()}},
 		NotBefore:   time.Unix(0, 0),
@@ -40,7 +40,7 @@ func Certify(owner *sig.PrivateKey, c Credential, b Badge) ([]byte, error) {
 		template.Subject.CommonName, template.URIs[0].RawQuery = b.Name, fmt.Sprintf("%x", b.Signature[:])
 	}
 	issuer := &x509.Certificate{Subject: pkix.Name{CommonName: owner.Public().String()}}
-	return x509.CreateCertificate(rand.Reader, template, issuer, ed25519.PublicKey(c.Key[:]), owner.Standard())
+	return x509.CreateCertificate(rand.Reader, template, issuer, ed25519.PublicKey(c.Key[:]), owner.Certifier())
 }
 
 // Unchecked returns what a certificate says, whoever signed it.

@@ -60,12 +60,12 @@ func (c *Credential) digest(cluster sig.Hash) sig.Hash {
 }
 
 // Enrol makes the credential that gives key a role.
-func (f *File) Enrol(owner *sig.PrivateKey, key sig.PublicKey, role Role) Credential {
+func (f *File) Enrol(owner sig.Signer, key sig.PublicKey, role Role) Credential {
 	return f.EnrolWithin(owner, key, role, Rights{})
 }
 
 // EnrolWithin is Enrol with limits.
-func (f *File) EnrolWithin(owner *sig.PrivateKey, key sig.PublicKey, role Role, rights Rights) Credential {
+func (f *File) EnrolWithin(owner sig.Signer, key sig.PublicKey, role Role, rights Rights) Credential {
 	c := Credential{Key: key, Role: role, Rights: rights}
 	c.Signature = owner.Sign(c.digest(f.ID))
 	return c
@@ -109,7 +109,7 @@ func (r *Revocation) digest(cluster sig.Hash) sig.Hash {
 }
 
 // Revoke makes the order that bars key.
-func (f *File) Revoke(owner *sig.PrivateKey, key sig.PublicKey) Revocation {
+func (f *File) Revoke(owner sig.Signer, key sig.PublicKey) Revocation {
 	r := Revocation{Key: key}
 	r.Signature = owner.Sign(r.digest(f.ID))
 	return r

@@ -104,7 +104,7 @@ func (f *File) digestAfter(previous sig.Hash) sig.Hash {
 }
 
 // Sign makes f the word of this owner.
-func (f *File) Sign(owner *sig.PrivateKey) {
+func (f *File) Sign(owner sig.Signer) {
 	f.Owner = owner.Public()
 	f.signed = f.Digest()
 	f.Signature = owner.Sign(f.signed)

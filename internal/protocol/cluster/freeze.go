@@ -47,7 +47,7 @@ func (z *Freeze) digest(cluster sig.Hash) sig.Hash {
 }
 
 // Freeze makes the order.
-func (f *File) Freeze(owner *sig.PrivateKey, state State, number uint64) Freeze {
+func (f *File) Freeze(owner sig.Signer, state State, number uint64) Freeze {
 	z := Freeze{State: state, Number: number}
 	z.Signature = owner.Sign(z.digest(f.ID))
 	return z

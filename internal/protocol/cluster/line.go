@@ -140,7 +140,7 @@ func (f *File) Next(version uint32) *File {
 
 // SignOver is Sign for a file that gives the cluster to another owner. Both keys
 // sign, so nobody can name an owner who has not agreed, or whose key nobody holds.
-func (f *File) SignOver(old, owner *sig.PrivateKey) {
+func (f *File) SignOver(old, owner sig.Signer) {
 	f.Sign(owner)
 	f.Consent = old.Sign(f.Digest())
 }

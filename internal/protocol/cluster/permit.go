@@ -14,7 +14,7 @@ func (p *Permit) digest(cluster sig.Hash) sig.Hash {
 }
 
 // Permit makes the permit for a witness and its nonce.
-func (f *File) Permit(owner *sig.PrivateKey, witness sig.PublicKey, nonce sig.Hash) Permit {
+func (f *File) Permit(owner sig.Signer, witness sig.PublicKey, nonce sig.Hash) Permit {
 	p := Permit{Witness: witness, Nonce: nonce}
 	p.Signature = owner.Sign(p.digest(f.ID))
 	return p

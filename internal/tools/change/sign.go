@@ -15,13 +15,13 @@ import (
 type Draft struct {
 	*cluster.File
 	// Signer is the key of the order's Owner, which makes the newcomers' certificates.
-	Signer *sig.PrivateKey
+	Signer sig.Signer
 
 	dir, newOwner string
 }
 
 // Sign makes the order that replaces the present file, for the owner whose directory is dir.
-func (p *Plan) Sign(dir string, present *cluster.File, owner *sig.PrivateKey) (*Draft, error) {
+func (p *Plan) Sign(dir string, present *cluster.File, owner sig.Signer) (*Draft, error) {
 	signed, err := ownerdir.LastChange(dir, present)
 	if err != nil {
 		return nil, err
@@ -36,8 +36,10 @@ func (p *Plan) Sign(dir string, present *cluster.File, owner *sig.PrivateKey) (*
 			return nil, fmt.Errorf("the key of %s has been revoked or removed before; give it a new one", n.Name)
 		}
 	}
-	if d.Sign(owner); p.NewOwner != "" {
-		if d.Signer, err = profiles.LoadKey(p.NewOwner); err != nil {
+	if p.NewOwner == "" {
+		d.Sign(owner)
+	} else {
+		if d.Signer, err = profiles.LoadOwner(p.NewOwner); err != nil {
 			return nil, fmt.Errorf("%w; make the new owner's key with `lockledger keygen --dir %s`", err, p.NewOwner)
 		}
 		if slices.Contains(present.Owners(), d.Signer.Public()) {

@@ -29,7 +29,7 @@ func (c *Cluster) Reserve(name string) (cluster.Node, error) {
 }
 
 // Join gives a reserved node its profile under an order. The caller starts it, and Close stops it.
-func (c *Cluster) Join(entry cluster.Node, order *cluster.File, owner *sig.PrivateKey) (*Node, error) {
+func (c *Cluster) Join(entry cluster.Node, order *cluster.File, owner sig.Signer) (*Node, error) {
 	n := newNode(c, order.ServerRole(entry.Key), entry)
 	if n.Role == cluster.Witness {
 		c.Witnesses = append(c.Witnesses, n)

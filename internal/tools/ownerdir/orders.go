@@ -29,7 +29,7 @@ func HasOrder(dir string, key sig.PublicKey) bool {
 }
 
 // KeepOrder signs an order against a key, saves the owner's copy and returns its text.
-func KeepOrder(dir string, f *cluster.File, owner *sig.PrivateKey, key sig.PublicKey) ([]byte, error) {
+func KeepOrder(dir string, f *cluster.File, owner sig.Signer, key sig.PublicKey) ([]byte, error) {
 	var text bytes.Buffer
 	path := OrderPath(dir, key)
 	if err := errors.Join(order.WriteRevocation(&text, f, f.Revoke(owner, key)), durable.MakeDir(filepath.Dir(path))); err != nil {
@@ -39,7 +39,7 @@ func KeepOrder(dir string, f *cluster.File, owner *sig.PrivateKey, key sig.Publi
 }
 
 // KeepOrders makes revocations known to a directory, which may not be the one that signed them.
-func KeepOrders(dir string, f *cluster.File, owner *sig.PrivateKey, keys []sig.PublicKey) error {
+func KeepOrders(dir string, f *cluster.File, owner sig.Signer, keys []sig.PublicKey) error {
 	for _, key := range keys {
 		if HasOrder(dir, key) {
 			continue

@@ -51,7 +51,7 @@ func notedPlace(note string, key sig.PublicKey) (string, bool) {
 }
 
 func holdsKey(dir string, key sig.PublicKey) bool {
-	held, err := profiles.LoadKey(dir)
+	held, err := profiles.LoadOwner(dir)
 	return err == nil && held.Public() == key
 }
 
