@@ -20,11 +20,7 @@ func (r *Replica) refillIsShorter(m *wire.Fetched) bool {
 	if len(m.Batches) == 0 || m.Checkpoint <= tip || r.fetch.refilled {
 		return false
 	}
-	bytes := 0
-	for _, b := range m.Batches {
-		bytes += len(b)
-	}
-	return r.outweighs(int64(bytes/len(m.Batches))*int64(m.Checkpoint-tip), replayCost/2, 4*r.CheckpointAfter)
+	return r.outweighs(int64(sizeOf(m.Batches)/len(m.Batches))*int64(m.Checkpoint-tip), replayCost/2, 4*r.CheckpointAfter)
 }
 
 // outweighs reports whether log, at cost for each byte, is more than the state. Up to least bytes never are.

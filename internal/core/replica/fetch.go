@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/ahead"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -32,7 +33,6 @@ type fetch struct {
 	end      uint64        // of the source's log, as last heard
 	deadline time.Duration // zero with no request out
 	misses   int           // requests in a row that went unanswered
-	useless  bool          // the request that is out was made ahead, and no longer follows
 	larger   uint8         // see wire.Fetch
 	asked    time.Duration
 	idle     time.Duration // since when it has only waited for the reply
@@ -75,7 +75,7 @@ func (r *Replica) Fetch(source core.Peer, tip wire.Position) {
 
 func (r *Replica) ask() {
 	f := &r.fetch
-	f.asked, f.useless = r.env.Now(), false
+	f.asked = r.env.Now()
 	f.idle, f.deadline = f.asked, f.asked+fetchTimeout<<min(f.misses, 3)
 	r.env.Send(f.source, &wire.Fetch{From: f.from, Larger: f.larger})
 }
@@ -117,9 +117,6 @@ func (r *Replica) fetched(from core.Peer, m *wire.Fetched) {
 		return
 	}
 	f.deadline, f.misses = 0, 0
-	if f.useless {
-		return
-	}
 	if m.Checkpoint > r.certified() && (m.From < m.First || r.Ledger.Tip().Index == 0 || r.refillIsShorter(m)) {
 		r.refillFromNewest(m.Checkpoint, from)
 		return
@@ -127,26 +124,49 @@ func (r *Replica) fetched(from core.Peer, m *wire.Fetched) {
 	if len(m.Batches) == 0 {
 		f.forked, f.branch = false, nil
 	}
+	// It is long if one more batch would pass the usual size. More then follow, though a source that is still loading has not told of them.
+	long := sizeOf(m.Batches)*(len(m.Batches)+1) > r.LogPerReply*len(m.Batches)
 	if next := m.From + uint64(len(m.Batches)); f.forked || next == m.From {
-		f.larger = 0 // not at the end that it has heard of: a source that is still loading has moved on
-	} else if next <= f.end && r.owner.Wants(next) {
+		f.larger = 0
+	} else if (next <= f.end || long) && r.owner.Wants(next) {
 		r.askAhead(next)
 	}
-	if !r.takeAll(from, m.Batches) {
-		// Its reply is still awaited, since the source would pass over another request while it reads.
-		f.useless, f.larger = f.deadline != 0, 0
+	if !r.takeAll(from, m.Batches, long) {
+		f.deadline, f.larger = 0, 0 // what it has asked for ahead no longer follows
 	}
 	f.idle = r.env.Now()
 }
 
-func (r *Replica) takeAll(from core.Peer, batches [][]byte) bool {
-	for _, logged := range batches {
-		b, err := Parse(r.File, logged)
-		if err != nil {
-			r.env.Log().Error("a witness sent a batch that does not parse", "witness", from.N, "err", err)
+func sizeOf(batches [][]byte) (bytes int) {
+	for _, b := range batches {
+		bytes += len(b)
+	}
+	return bytes
+}
+
+// takeAll has another core parse a long reply meanwhile, which is a tenth of the work.
+func (r *Replica) takeAll(from core.Peer, batches [][]byte, long bool) bool {
+	type parsed struct {
+		*Batch
+		err error
+	}
+	file := r.File
+	all := func(yield func(parsed) bool) {
+		for _, logged := range batches {
+			if b, err := Parse(file, logged); !yield(parsed{b, err}) {
+				return
+			}
+		}
+	}
+	if long {
+		all = ahead.Of(all, len(batches))
+	}
+	for b := range all {
+		if b.err != nil {
+			r.env.Log().Error("a witness sent a batch that does not parse", "witness", from.N, "err", b.err)
 			return false
 		}
-		if more := r.take(b); !more || !r.fetch.forked && r.Congested() {
+		if more := r.take(b.Batch); !more || !r.fetch.forked && r.Congested() {
 			return false
 		}
 	}

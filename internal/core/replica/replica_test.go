@@ -93,7 +93,7 @@ func TestStandbyAsksForMoreBeforeItReplays(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &standby{r: &replica.Replica{File: source.File, Ledger: ledger.New(source.File, 0)}}
+	s := &standby{r: &replica.Replica{Config: source.Config, File: source.File, Ledger: ledger.New(source.File, 0)}}
 	s.r.Attach(s, s)
 	s.r.Fetch(core.Witness(0), source.Ledger.Tip())
 	s.r.Receive(core.Witness(0), &wire.Fetched{From: 1, Batches: batches[:2]})

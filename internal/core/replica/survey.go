@@ -30,9 +30,6 @@ func (r *Replica) refillFromNewest(index uint64, source core.Peer) {
 // once, so that wastes only what was copied in a round trip.
 func (r *Replica) surveyed(from core.Peer, m *wire.Fetched) {
 	f := r.refill
-	if f == nil && from == r.fetch.source {
-		r.Retarget() // the refill was quicker than this answer, and a witness passes over a request while it reads for another
-	}
 	if f != nil && m.Checkpoint > f.checkpoint && (f.newer == nil || m.Checkpoint > f.newer.want.Checkpoint) {
 		f.newer = &stream{source: from, want: wire.FetchChunk{Checkpoint: m.Checkpoint}}
 	}

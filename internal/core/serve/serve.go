@@ -57,7 +57,7 @@ type Config struct {
 	Witness     uint8
 	Store       Store
 	LogPerReply int
-	// Retry is given back a client's request whose read met a truncation.
+	// Retry is given back a request that has waited for another's read, or a client's whose own met a truncation.
 	Retry func(from core.Peer, request wire.Message)
 }
 
@@ -66,7 +66,7 @@ type Server struct {
 	Config
 	view      View
 	env       core.Env
-	reading   map[core.Peer]bool
+	reading   map[core.Peer]*reading
 	copiers   []*copier
 	signings  signings
 	readiness readiness
@@ -76,16 +76,33 @@ type Server struct {
 
 // New returns a Server that knows the time of no countersignature yet.
 func New(cfg Config, view View, env core.Env) *Server {
-	return &Server{Config: cfg, view: view, env: env, reading: map[core.Peer]bool{}, began: env.Now()}
+	return &Server{Config: cfg, view: view, env: env, reading: map[core.Peer]*reading{}, began: env.Now()}
+}
+
+// reading is a peer's request that is being read for, and the one that waits for that.
+type reading struct{ request, next wire.Message }
+
+// wait keeps a request for another stretch of the log. Its sender has given up on this read, and would otherwise wait for a time-out.
+func (r *reading) wait(request wire.Message) {
+	now, _ := r.request.(*wire.Fetch)
+	if m, is := request.(*wire.Fetch); is && now != nil {
+		if r.next = nil; m.From != now.From {
+			r.next = m
+		}
+	}
 }
 
 // Reply answers a request with what read returns, beside the core. A peer has one read at a
 // time, and asks again if it is passed over.
 func (s *Server) Reply(to core.Peer, request wire.Message, read func() (wire.Message, error)) {
-	if s.reading[to] || to.Role.IsClient() && len(s.reading) >= maxReads {
+	if earlier := s.reading[to]; earlier != nil {
+		earlier.wait(request)
+		return
+	} else if to.Role.IsClient() && len(s.reading) >= maxReads {
 		return
 	}
-	s.reading[to] = true
+	own := &reading{request: request}
+	s.reading[to] = own
 	var reply wire.Message
 	var err error
 	truncations := s.view.Saved().Truncations
@@ -96,8 +113,11 @@ func (s *Server) Reply(to core.Peer, request wire.Message, read func() (wire.Mes
 		}
 		if truncations == s.view.Saved().Truncations { // or it may have read a batch that had yet to be replayed
 			s.env.Send(to, reply)
-		} else if to.Role.IsClient() { // which would ask again only after seconds
-			s.Retry(to, request)
+		} else if to.Role.IsClient() && own.next == nil { // which would ask again only after seconds
+			own.next = request
+		}
+		if own.next != nil {
+			s.Retry(to, own.next)
 		}
 	})
 }

@@ -122,6 +122,21 @@ func TestAReadThatMetATruncationIsNotSent(t *testing.T) {
 	}
 }
 
+func TestARequestForOtherLogWaitsForTheReadBeforeIt(t *testing.T) {
+	for _, c := range []struct {
+		from    []uint64
+		retried int
+	}{{[]uint64{3, 1}, 1}, {[]uint64{3, 2, 1}, 1}, {[]uint64{1, 1}, 0}, {[]uint64{1, 3, 1}, 0}} {
+		w := start()
+		for _, from := range c.from {
+			w.Batches(node, &wire.Fetch{From: from})
+		}
+		if replies := len(w.run()); replies != 1 || w.retried != c.retried {
+			t.Errorf("requests from %v get %d replies, and %d are taken up again", c.from, replies, w.retried)
+		}
+	}
+}
+
 func TestClientsCannotCrowdOutANode(t *testing.T) {
 	w := start()
 	for n := range 2 * maxReads {

@@ -14,7 +14,7 @@ import (
 // After a majority has rebooted or was killed, an epoch needs every witness's view change, but only f+1 ledgers.
 // This file lets a witness sign one while it still replays its own log, so that the shard does
 // not wait for the slowest. Until then it only gossips, follows its peers' promises,
-// and serves its checkpoint and the log that it has replayed, so that a coordinator catches up meanwhile.
+// and serves its checkpoint and its log, so that a coordinator catches up meanwhile.
 // It is never in good standing before the replay has ended.
 
 // mayStartEarly reports whether a witness can tell its standing without its ledger.

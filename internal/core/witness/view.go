@@ -42,7 +42,11 @@ func (v view) Stopped() bool {
 }
 
 func (v view) Saved() serve.Saved {
-	return serve.Saved{Tip: v.w.disk.tip, Index: v.w.disk.index, Truncations: v.w.disk.truncations, Emptied: v.w.vote.Emptied}
+	s := serve.Saved{Tip: v.w.disk.tip, Index: v.w.disk.index, Truncations: v.w.disk.truncations, Emptied: v.w.vote.Emptied}
+	if v.w.Loading() { // an earlier process has replayed all but the last
+		s.Index = v.w.End().Index - 1
+	}
+	return s
 }
 
 func (v view) Epoch() wire.Epoch {

@@ -287,8 +287,14 @@ func TestKilledWitnessResumesOnlyOnceItHasReplayedACurrentLog(t *testing.T) {
 }
 
 func TestAfterAPowerLossACoordinatorCatchesUpWhileTheWitnessesLoad(t *testing.T) {
+	for _, seed := range []uint64{0, 9, 19, 24, 137} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { catchUpWhileTheWitnessesLoad(t, seed) })
+	}
+}
+
+func catchUpWhileTheWitnessesLoad(t *testing.T, seed uint64) {
 	t.Parallel()
-	w := start(t, sim.Config{Witnesses: 5, CheckpointAfter: 50_000, LogPerReply: 1 << 10})
+	w := start(t, sim.Config{Seed: seed, Witnesses: 5, CheckpointAfter: 50_000, LogPerReply: 1 << 10})
 	client := w.AddClient(cluster.Worker, 0)
 	// The standby will start from a checkpoint of its own, and the leader from a witness's.
 	put(t, client, "a", strings.Repeat("x", 60_000))
