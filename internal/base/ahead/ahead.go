@@ -4,6 +4,7 @@ package ahead
 import (
 	"iter"
 	"sync"
+	"sync/atomic"
 )
 
 // Of runs seq on a goroutine of its own, at most n items ahead of the loop. Seq has returned when the loop ends.
@@ -52,4 +53,20 @@ func Map[In, Out any](inputs []In, n int, f func(In) Out) iter.Seq2[In, Out] {
 			begun[0], begun = nil, begun[1:]
 		}
 	}
+}
+
+// Each calls do with each number below n, on up to so many threads, of which the caller's is one.
+func Each(n, threads int, do func(int)) {
+	var next atomic.Int64
+	work := func() {
+		for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
+			do(i)
+		}
+	}
+	var others sync.WaitGroup
+	for range min(n, threads) - 1 {
+		others.Go(work)
+	}
+	work()
+	others.Wait()
 }

@@ -2,9 +2,9 @@ package ledger
 
 import (
 	"runtime"
-	"sync"
 	"sync/atomic"
 
+	threads "github.com/lockledger/lockledger/internal/base/ahead"
 	"github.com/lockledger/lockledger/internal/base/prefetch"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -23,25 +23,24 @@ type arrival struct {
 
 // arrivals is the records of one chunk. No name comes twice among those that enter together.
 type arrivals struct {
-	list  []arrival
-	stray bool // an entry has come without its record
+	list      []arrival
+	newcomers []newcomer // those of the list that have no record yet
+	unstored  []int32    // those whose values need room of their own
+	added     footprint  // by the newcomers
+	stray     bool       // an entry has come without its record
+}
+
+// newcomer is all that one thread needs to give an arrival its place. It has to look neither at that nor at the record.
+type newcomer struct {
+	newCell
+	blob     blob
+	at       int32 // in the list
+	valueLen uint32
+	nameLen  uint16
 }
 
 // inParallel calls do with each number below n.
-func inParallel(n int, do func(int)) {
-	var next atomic.Int64
-	work := func() {
-		for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
-			do(i)
-		}
-	}
-	var others sync.WaitGroup
-	for range min(n, runtime.GOMAXPROCS(0)) - 1 {
-		others.Go(work)
-	}
-	work()
-	others.Wait()
-}
+func inParallel(n int, do func(int)) { threads.Each(n, runtime.GOMAXPROCS(0), do) }
 
 // update changes the records that the table has and that need no other room, and leaves the rest in the list.
 func (a *arrivals) update(l *Ledger) {
@@ -63,11 +62,25 @@ func (a *arrivals) update(l *Ledger) {
 				if left != from+i {
 					a.list[left] = *in
 				}
+				a.sort(t, in, int32(left))
 				left++
 			}
 		}
 	}
 	a.list = a.list[:left]
+}
+
+// sort notes what an arrival that stays in the list needs.
+func (a *arrivals) sort(t *table, in *arrival, at int32) {
+	n := newcomer{newCell: newCell{hash: in.hash.hash}, at: at, nameLen: uint16(len(in.name))}
+	if in.hash.sure || t.keepsApart(len(in.value)) || in.last.Version() == 0 {
+		a.unstored = append(a.unstored, at)
+	} else {
+		n.valueLen = uint32(len(in.value))
+	}
+	if !in.hash.sure {
+		a.newcomers = append(a.newcomers, n)
+	}
 }
 
 func (l *Ledger) fetchFor(group []arrival) {
@@ -108,20 +121,16 @@ type newCells [indexes][]newCell
 // enter adds what update has left. It reports whether each new name has come only once.
 func (t *table) enter(all []*arrivals, cells *newCells) (distinct bool) {
 	for _, a := range all {
-		for i := range a.list {
-			t.giveRoom(&a.list[i], cells)
+		for i := range a.newcomers {
+			n := &a.newcomers[i]
+			n.slot, n.blob = t.reserve(int(n.nameLen), int(n.valueLen))
+			cells[n.hash%indexes] = append(cells[n.hash%indexes], n.newCell)
 		}
 	}
-	inParallel(len(all), func(n int) {
-		a := all[n]
-		for i := range a.list {
-			in := &a.list[i]
-			if in.fill(t, in.hash.guess); len(in.value) < wire.LongValue {
-				copy(t.value(in.hash.guess), in.value)
-			}
-		}
-		a.list = a.list[:0]
-	})
+	inParallel(len(all), func(n int) { all[n].moveIn(t) })
+	for _, a := range all {
+		a.storeRest(t)
+	}
 	var larger [indexes][]uint64
 	for n := range t.indexes {
 		x := &t.indexes[n]
@@ -148,23 +157,30 @@ func (t *table) enter(all []*arrivals, cells *newCells) (distinct bool) {
 	return !repeated.Load()
 }
 
-// giveRoom leaves the arrival with a record that has room for its value, and has that already if it is long.
-func (t *table) giveRoom(in *arrival, cells *newCells) {
-	fresh := !in.hash.sure
-	if fresh {
-		in.hash.guess = t.add(in.name, len(in.value))
-		own := &cells[in.hash.hash%indexes]
-		*own = append(*own, newCell{in.hash.hash, in.hash.guess.slot})
+// moveIn makes the newcomers' records.
+func (a *arrivals) moveIn(t *table) {
+	for _, n := range a.newcomers {
+		in := &a.list[n.at]
+		r := t.begin(n.slot, n.blob, in.name, int(n.valueLen))
+		copy(t.value(r), in.value)
+		in.hash.guess, r.counted = r, true
+		a.added.count(r, 1)
 	}
-	r := in.hash.guess
-	if fresh && len(in.value) < wire.LongValue {
-		t.count(r)
-	} else {
-		t.setValue(r, in.value)
+	for i := range a.list {
+		a.list[i].fill(t, a.list[i].hash.guess)
 	}
-	if in.last.Version() == 0 {
-		t.uncount(r)
+}
+
+// storeRest does what only one thread may, and leaves the arrivals empty.
+func (a *arrivals) storeRest(t *table) {
+	t.footprint.pooled, t.footprint.records = t.footprint.pooled+a.added.pooled, t.footprint.records+a.added.records
+	for _, at := range a.unstored {
+		in := &a.list[at]
+		if t.setValue(in.hash.guess, in.value); in.last.Version() == 0 {
+			t.uncount(in.hash.guess)
+		}
 	}
+	*a = arrivals{list: a.list[:0], newcomers: a.newcomers[:0], unstored: a.unstored[:0]}
 }
 
 // indexAll adds cells to one index, which has room. It reads a record only if its hash is like another's.

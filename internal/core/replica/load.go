@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/lockledger/lockledger/internal/base/ahead"
 	"github.com/lockledger/lockledger/internal/core"
@@ -31,51 +32,21 @@ func Load(cfg Config) (*Replica, error) {
 	return r, nil
 }
 
-var errUnwanted = errors.New("the loader has failed")
-
 func (r *Replica) loadCheckpoint() (err error) {
 	index, size := r.Store.Checkpoint()
 	if index == 0 {
 		r.Ledger = ledger.New(r.File, r.Shard)
 		return nil
 	}
-	var unread error
-	var oversized bool
-	groups := func(yield func([][]byte) bool) {
-		var group [][]byte
-		take := func(chunk []byte) error {
-			if group = append(group, chunk); len(group) == ledger.ChunksAtOnce {
-				if !yield(group) {
-					return errUnwanted
-				}
-				group = nil
-			}
-			return nil
-		}
-		for offset, more := int64(0), true; more; more = unread == nil && offset != 0 {
-			var chunk []byte
-			if chunk, offset, unread = r.Store.ReadChunk(index, offset); unread == nil {
-				oversized, unread = oversized || len(chunk) > wire.MaxMessage-ChunkBytes, take(chunk)
-			}
-		}
-		if unread == nil {
-			unread = r.Store.ReadSupplements(index, take)
-		}
-		if unread == nil {
-			yield(group)
-		}
-	}
-	loader := ledger.NewLoader(r.File, r.Shard)
+	loader, oversized := ledger.NewLoader(r.File, r.Shard), false
 	loader.AllowSupplements()
 	// First, since the store may drop them when they are no longer being read.
 	r.logged = r.Store.Supplemented().Logged
-	for group := range ahead.Of(groups, 2) {
-		if err := loader.AddAll(group); err != nil {
-			return err
-		}
-	}
-	if unread != nil {
-		return unread
+	if err := r.Store.ReadState(index, ledger.ChunksAtOnce, func(chunks [][]byte) error {
+		oversized = oversized || slices.ContainsFunc(chunks, func(chunk []byte) bool { return len(chunk) > wire.MaxMessage-ChunkBytes })
+		return loader.AddAll(chunks)
+	}); err != nil {
+		return err
 	}
 	// An earlier release could write a chunk that no message holds. Nobody can copy this checkpoint, so the next is due.
 	if oversized {

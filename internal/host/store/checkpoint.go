@@ -44,21 +44,30 @@ func (c *checkpoint) readChunk(f io.ReaderAt, buf []byte, offset int64) ([]byte,
 	return r.body, nil
 }
 
+// sizeOfRecord reads the header at an offset. The record must end by limit.
+func (c *checkpoint) sizeOfRecord(f io.ReaderAt, header []byte, offset, limit int64) (int64, error) {
+	header, err := readAt(f, header, fileHeaderSize+offset)
+	if err != nil {
+		return 0, err
+	} else if n := recordSize(header); n > 0 && n <= min(limit-offset, recordHeaderSize+MaxBytes) && le.Uint64(header) == c.salt {
+		return n, nil
+	}
+	return 0, damaged(c.name(), "bad chunk at offset %d", offset)
+}
+
 // readRecord reads the record at an offset into *buf, which it may grow. The record must end by limit.
 func (c *checkpoint) readRecord(f io.ReaderAt, buf *[]byte, offset, limit int64) (record, error) {
 	*buf = slices.Grow((*buf)[:0], recordHeaderSize)
-	b, err := readAt(f, (*buf)[:recordHeaderSize], fileHeaderSize+offset)
+	n, err := c.sizeOfRecord(f, (*buf)[:recordHeaderSize], offset, limit)
 	if err != nil {
 		return record{}, err
 	}
-	if n := recordSize(b); n > 0 && n <= min(limit-offset, recordHeaderSize+MaxBytes) && le.Uint64(b) == c.salt {
-		*buf = slices.Grow((*buf)[:0], int(n))
-		if b, err = readAt(f, (*buf)[:n], fileHeaderSize+offset); err != nil {
-			return record{}, err
-		}
-		if r, ok := decodeRecord(b, c.salt, offset); ok {
-			return r, nil
-		}
+	*buf = slices.Grow(*buf, int(n))
+	b, err := readAt(f, (*buf)[:n], fileHeaderSize+offset)
+	if err != nil {
+		return record{}, err
+	} else if r, ok := decodeRecord(b, c.salt, offset); ok {
+		return r, nil
 	}
 	return record{}, damaged(c.name(), "bad chunk at offset %d", offset)
 }
@@ -86,12 +95,7 @@ func (s *Store) loadCheckpoint(files []vfs.Entry) error {
 		c.room = e.Size
 	}
 	checks := []func() error{
-		func() error {
-			return c.walk(f, func(offset int64, _ []byte) error {
-				c.offsets = append(c.offsets, offset)
-				return nil
-			})
-		},
+		func() error { return c.verify(f, s.readers()) },
 		func() error { return c.loadSupplements(f, s.last) },
 	}
 	for _, err := range ahead.Map(checks, s.readsAhead(), func(check func() error) error { return check() }) {
@@ -103,12 +107,12 @@ func (s *Store) loadCheckpoint(files []vfs.Entry) error {
 }
 
 // walk verifies each chunk, and lends it to visit.
-func (c *checkpoint) walk(f io.ReaderAt, visit func(offset int64, chunk []byte) error) error {
+func (c *checkpoint) walk(f io.ReaderAt, visit func(chunk []byte) error) error {
 	var buf []byte
 	for offset := int64(0); offset < c.size; {
 		r, err := c.readRecord(f, &buf, offset, c.size)
 		if err == nil {
-			err = visit(offset, r.body)
+			err = visit(r.body)
 		}
 		if err != nil {
 			return err

@@ -9,7 +9,6 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
-	"github.com/lockledger/lockledger/internal/base/ahead"
 	"github.com/lockledger/lockledger/internal/core"
 )
 
@@ -99,33 +98,6 @@ func (s *Store) useSupplements(index uint64) (c *checkpoint, done func(), _ erro
 		defer s.mu.Unlock()
 		c.supplements.users--
 	}, nil
-}
-
-// ReadSupplements implements core.Store.
-func (s *Store) ReadSupplements(index uint64, take func(chunk []byte) error) error {
-	c, done, err := s.useSupplements(index)
-	if err != nil {
-		return err
-	}
-	defer done()
-	type unpacked struct {
-		chunk []byte
-		err   error
-	}
-	for _, u := range ahead.Map(c.supplements.chunks, 2*s.readsAhead(), func(at chunkRange) (u unpacked) {
-		if u.chunk, u.err = c.readChunk(named{s.dir, c.name()}, make([]byte, at.end-at.start), at.start); u.err == nil {
-			u.chunk, u.err = s2.Decode(nil, u.chunk)
-		}
-		return u
-	}) {
-		if u.err != nil {
-			return u.err
-		}
-		if err := take(u.chunk); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // dropSupplements cuts a file back to its checkpoint, and reports whether any had more.

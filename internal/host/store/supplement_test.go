@@ -37,11 +37,13 @@ func supplement(s *Store, index uint64, chunks ...[]byte) error {
 func readSupplements(t *testing.T, s *Store) (chunks [][]byte) {
 	t.Helper()
 	index, _ := s.Checkpoint()
-	check(t, s.ReadSupplements(index, func(chunk []byte) error {
-		chunks = append(chunks, chunk)
+	check(t, s.ReadState(index, 2, func(group [][]byte) error {
+		for _, chunk := range group {
+			chunks = append(chunks, append([]byte{}, chunk...))
+		}
 		return nil
 	}))
-	return chunks
+	return chunks[len(s.checkpoints[len(s.checkpoints)-1].offsets):]
 }
 
 func wantSupplements(t *testing.T, s *Store, index uint64, chunks ...[]byte) {
