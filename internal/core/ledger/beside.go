@@ -49,7 +49,9 @@ func (t *table) fetchWhole(records []*record) (sum byte) {
 
 // addRun has other cores bring in a long run, since a first write to each of its pages would stop a batch.
 func (t *table) addRun(records int) {
-	t.room = bestRoom(t.sample())
+	if !t.outline { // whose values must never seem to fit
+		t.room = bestRoom(t.sample())
+	}
 	t.runs = append(t.runs, run{newRun[byte](records*(recordSize+int(t.room))+mostRoom, t.eager || records == longestRun), t.room})
 }
 

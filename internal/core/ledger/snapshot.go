@@ -87,6 +87,7 @@ func (l *Ledger) newSnapshot(share wire.Share) *Snapshot {
 	l.assertIdle()
 	assert(l.snapshot == nil, "two snapshots at once")
 	assert(l.restoring == nil, "snapshot before EndRestore")
+	assert(!l.table.outline, "snapshot of an outline")
 	s := &Snapshot{Position: l.Tip(), l: l, share: share, ids: idWalk{l.firstID, l.spent}, was: map[*record]*record{}}
 	l.snapshot, s.chunks.item.l = s, l
 	l.saves++

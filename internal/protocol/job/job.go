@@ -121,14 +121,14 @@ func (r *Result) change(k *wire.Change, s State) Verdict {
 	return Done
 }
 
-// maxNumber leaves room for leading zeros. A job of a few bytes must not make every node read a long value.
-const maxNumber = 64
+// MaxNumber leaves room for leading zeros. A job of a few bytes must not make every node read a long value.
+const MaxNumber = 64
 
 // Number reads a value as Add does. A record without one is zero, and one final LF or CRLF is left out.
 func (s State) Number() (n int64, ok bool) {
 	if !s.HasValue {
 		return 0, true
-	} else if len(s.Value) > maxNumber {
+	} else if len(s.Value) > MaxNumber {
 		return 0, false
 	}
 	digits := s.Value

@@ -54,7 +54,10 @@ func (w *Writer) Batch(b *wire.Batch) error { return w.add(&block{tag: tagBatch,
 // Content implements follow.Recorder.
 func (w *Writer) Content() sig.Hash { return w.content.sum() }
 
-// Commit ends the backup with the vouchers of the cut that was recorded in it.
+// KeepsValues implements follow.Recorder.
+func (*Writer) KeepsValues() bool { return true }
+
+// Commit ends the backup with the vouchers of the cut that was recorded in it. To read its records, Open it.
 func (w *Writer) Commit(cut *follow.Cut) (*Backup, error) {
 	for _, vouchers := range cut.Vouchers {
 		for _, v := range vouchers {
@@ -69,7 +72,9 @@ func (w *Writer) Commit(cut *follow.Cut) (*Backup, error) {
 		}
 	}
 	sum, err := w.pack.Commit()
-	return fromCut(w.file, cut, sum), err
+	b := fromCut(w.file, cut, sum)
+	b.Each = nil // the cut lacks the values
+	return b, err
 }
 
 // Abort discards the file, unless it has been committed.

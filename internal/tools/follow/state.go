@@ -61,7 +61,11 @@ func (w *Witnesses) state(ctx context.Context, recorder Recorder, order func(a, 
 				return nil, err
 			}
 			if index(h) == 0 {
-				return ledger.New(w.member.File, w.shard), nil
+				l := ledger.New(w.member.File, w.shard)
+				if recorder.KeepsValues() {
+					l.Outline()
+				}
+				return l, nil
 			}
 			l, err := w.download(ctx, recorder, h.witness, index(h))
 			if err == nil || ctx.Err() != nil {
@@ -92,6 +96,9 @@ func (w *Witnesses) chunks(ctx context.Context, n int, checkpoint uint64, each f
 
 func (w *Witnesses) download(ctx context.Context, recorder Recorder, n int, checkpoint uint64) (*ledger.Ledger, error) {
 	loader, chunks := ledger.NewLoader(w.member.File, w.shard), make(chan []byte, 4)
+	if recorder.KeepsValues() {
+		loader.Outline()
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		defer close(chunks)

@@ -51,6 +51,8 @@ type Recorder interface {
 	Batch(*wire.Batch) error
 	// Content returns a digest of all so far.
 	Content() sig.Hash
+	// KeepsValues reports whether the cut's ledgers may be outlines, since its values will be read from the record.
+	KeepsValues() bool
 }
 
 type discard struct{}
@@ -59,6 +61,7 @@ func (discard) Begin(uint16) error            { return nil }
 func (discard) Chunk(*wire.SignedChunk) error { return nil }
 func (discard) Batch(*wire.Batch) error       { return nil }
 func (discard) Content() sig.Hash             { return sig.Hash{} }
+func (discard) KeepsValues() bool             { return false }
 
 // TakeCut returns the shards as they stood at one moment during the call. It takes no lock,
 // and needs no coordinator. With salvage, a shard with no majority gives what its remaining witnesses have.
