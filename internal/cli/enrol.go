@@ -24,19 +24,22 @@ func init() {
 			"For a client that is already enrolled, it renews the certificate, and keeps the name, the prefixes and the term unless you give others. " +
 			"A running client takes the new one up by itself. " +
 			"One that may allow less is also handed to every shard, if they can be reached. Otherwise an operator hands it in with `revoke`. " +
-			"For a node that the cluster file already lists, it makes the certificate again.",
+			"For a node that the cluster file already lists, it makes the certificate again.\n\n" +
+			"--all is for after a restore or a change of the owner's key. It leaves out keys that are revoked, and certificates that have expired or been retired.",
 		example: `lockledger enrol --owner owner --role worker --name settlement --key $KEY --out public/worker-1
 lockledger enrol --owner owner --role worker --name bank-7 --key $KEY --out public/bank-7 \
   --read rates/ --write bank-7/ --expires 2160h
 lockledger enrol --owner owner --role coordinator --key $KEY --out public/provider-2 \
-  --name provider-2 --address 10.0.9.6:7400`,
+  --name provider-2 --address 10.0.9.6:7400
+lockledger enrol --owner owner --all --out public-2/clients`,
 	})
 }
 
 type enrolCommand struct {
 	OwnerFlag
-	Role    string        `required:"" enum:"reader,worker,operator,gateway,coordinator,witness" placeholder:"ROLE" help:"reader (shared locks), worker (also writes), operator (also evicts), gateway or coordinator."`
-	Key     sig.PublicKey `required:"" placeholder:"HEX" help:"The public key that the member's keygen printed."`
+	All     bool          `help:"Renew every client's certificate, each in a directory under --out that is named by its key."`
+	Role    string        `placeholder:"ROLE" help:"reader (shared locks), worker (also writes), operator (also evicts), gateway or coordinator."`
+	Key     sig.PublicKey `placeholder:"HEX" help:"The public key that the member's keygen printed."`
 	Out     string        `required:"" placeholder:"DIR" help:"Where to write the cluster file and the certificate."`
 	Name    string        `help:"A client's name, which locks and the dashboard show, or a new coordinator's."`
 	Address string        `placeholder:"HOST:PORT" help:"A new coordinator's address."`
@@ -48,7 +51,25 @@ type enrolCommand struct {
 	narrowing *narrowing
 }
 
+// Validate is called by the parser.
+func (c *enrolCommand) Validate() error {
+	hasKey := c.Key != sig.PublicKey{}
+	switch _, err := cluster.ParseRole(c.Role); {
+	case c.All && (hasKey || c.Role+c.Name+c.Address != "" || c.choosesPrefixes() || c.ReadAll || c.Expires != nil):
+		return errors.New("--all keeps each client's role, name and limits, so it takes only --owner and --out")
+	case c.All:
+	case !hasKey || c.Role == "":
+		return errors.New("give --role and --key, or --all")
+	case err != nil:
+		return fmt.Errorf("--role must be one of reader, worker, operator, gateway, coordinator and witness, and not %q", c.Role)
+	}
+	return nil
+}
+
 func (c *enrolCommand) Run(ctx context.Context) error {
+	if c.All {
+		return c.sign(func(f *cluster.File, owner sig.Signer) error { return c.enrolAll(ctx, f, owner) })
+	}
 	if c.ReadAll {
 		c.Read = []string{""}
 	}

@@ -55,7 +55,7 @@ func (c *enrolCommand) enrolClient(f *cluster.File, owner sig.Signer, role clust
 	confined := len(e.Read)+len(e.Write) > 0
 	e.Serial = e.Serial.Marked(confined || !until.IsZero()) // the notes may lack a wider certificate
 	rights = rights.WithSerial(e.Serial)
-	if confined || !e.Expires.IsZero() { // likewise
+	if !c.All && (confined || !e.Expires.IsZero()) { // likewise
 		c.narrowing = &narrowing{f.EnrolWithin(owner, c.Key, role, rights), newCourier(f, owner), until}
 	}
 	// This signs last, so that a signing command which fails leaves no certificate that the notes lack.

@@ -76,7 +76,7 @@ func (c *restoreCommand) hosts(b *backup.Backup, known *basis) error {
 	}
 	fmt.Fprintf(stdout, "Signed the cluster %s, incarnation %d, with those nodes. The old cluster file is now cluster-%d.json in %s.\n"+
 		"Stop each node, move its data/ away, and copy the files in %s beside its key.\n"+
-		"For a witness, then run `lockledger restore BACKUP%s --dir DIR` there. Enrol each client again.\n",
+		"For a witness, then run `lockledger restore BACKUP%s --dir DIR` there. Then give the clients new certificates, with `lockledger enrol --all`.\n",
 		f.ID, f.Incarnation, old.Incarnation, c.Owner, filepath.Join(c.Out, "NAME"), cutFlags(b))
 	if len(refilling) > 0 {
 		fmt.Fprintf(stdout, "There is no nonce for %s. Start those without `restore`, and they refill from the others.\n", strings.Join(refilling, ", "))

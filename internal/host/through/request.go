@@ -132,6 +132,8 @@ func (r *Request) check(ctx context.Context, k *call, then []*cluster.File, show
 		answer, err = shows(&trust)
 	}
 	switch failed := k.answer.Failure != nil; {
+	case errors.Is(err, cluster.ErrLaterRelease):
+		return 0, fmt.Errorf("%w: %w", session.ErrDenied, err)
 	case verify.Unjudged(err):
 		return 0, fmt.Errorf("%w: %w", session.ErrUnavailable, err)
 	case err != nil:

@@ -63,7 +63,7 @@ func Faults(ctx context.Context, config Config) (*Report, error) {
 func (s scenario) drill(ctx context.Context, config Config) (*Report, error) {
 	config.Cluster.Shards = max(config.Cluster.Shards, s.shards)
 	config.Cluster.Coordinators = max(config.Cluster.Coordinators, s.coordinators)
-	config.Cluster.Gateways = &s.gateways
+	config.Cluster.Gateways, config.Cluster.Tolerance = &s.gateways, s.tolerance
 	if s.agents > 0 {
 		config.Cluster.Agents = &s.agents
 	}

@@ -27,7 +27,8 @@ type scenario struct {
 	afterLoad func(*run)
 	// gatewaysAt and agentsAt are for the load of a running cluster.
 	gatewaysAt, agentsAt []string
-	everyWay             bool // see load.Config
+	everyWay             bool          // see load.Config
+	tolerance            time.Duration // of its cluster, if not the default
 	// The least that it needs. A smaller cluster is raised to these.
 	shards, coordinators, gateways, agents int
 }
@@ -76,6 +77,7 @@ var scenarios = map[string]scenario{
 	"change-owner":               {play: changeOwner, changes: true},
 	"cut-off-in-changes":         {play: cutOffInChanges, changes: true},
 	"faults-in-changes":          {play: faultsInChanges, changes: true, switched: true, coordinators: 2},
+	"lose-region":                {play: loseRegion, changes: true, switched: true, coordinators: 2, tolerance: regionsTolerance},
 	"rolling-restart":            {play: rollingRestart},
 }
 

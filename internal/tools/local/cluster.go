@@ -39,6 +39,8 @@ type Options struct {
 	Witnesses, Coordinators, Shards int
 	// Zero means the default for a new cluster, and whatever an old one has.
 	Retention time.Duration
+	// Tolerance is for a new cluster. Zero means the default.
+	Tolerance time.Duration
 	// Nil means none for a new cluster, and as many as an old one last had.
 	Gateways, Agents *int
 

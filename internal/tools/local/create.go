@@ -69,7 +69,7 @@ func CreateAs(dir string, o Options, owner *sig.PrivateKey, amend func(*cluster.
 		members = append(members, identity{role.String(), role, sig.GenerateKey()})
 	}
 	f := cluster.New(leaders, sites, shards)
-	f.Retention = cmp.Or(o.Retention, f.Retention)
+	f.Retention, f.Tolerance = cmp.Or(o.Retention, f.Retention), cmp.Or(o.Tolerance, f.Tolerance)
 	if err := amend(f); err != nil {
 		return err
 	}
