@@ -250,7 +250,11 @@ func check(ops []*Op, events []event) *checker {
 	return c
 }
 
-func (c *checker) shardsOf(o *Op) (list []int) {
+func (c *checker) shardsOf(o *Op) []int {
+	if o.shards != nil {
+		return o.shards
+	}
+	var list []int
 	for _, k := range o.Keys {
 		list = append(list, shardOf(k.Name, c.shards))
 	}
@@ -258,7 +262,8 @@ func (c *checker) shardsOf(o *Op) (list []int) {
 		list = append(list, shardOf(o.Once, c.shards))
 	}
 	slices.Sort(list)
-	return slices.Compact(list)
+	o.shards = slices.Clip(slices.Compact(list))
+	return o.shards
 }
 func (c *checker) across(o *Op) bool { return len(c.shardsOf(o)) > 1 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -59,6 +60,9 @@ func (c *checker) count(o *Op) {
 	}
 	if n := len(c.shardsOf(o)); n > 1 && o.Client != "sweep" {
 		c.counts[fmt.Sprintf("over %d shards", n)]++
+	}
+	if len(o.Keys) > 256 && o.Client != "sweep" {
+		c.counts["large calls "+cmp.Or(o.EndErr, o.Err, "cut short")]++
 	}
 	if o.Proof > 0 && len(o.Keys) == 1 {
 		const name = "largest proof of one record, less values"

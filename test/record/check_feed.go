@@ -60,12 +60,12 @@ func (c *checker) feed() {
 		for _, k := range s.Keys {
 			last[k.Name], exported[k.Name] = k.Ver, k.Ver
 		}
-		for _, k := range s.Keys {
+		for w, k := range c.writersIn(s) {
 			// Any delivery of a job may be the one that ran.
-			if w := c.records[k.Name].states[k.Ver].writer; w != nil && w.Once == "" && max(w.Call, w.End) > s.Got {
+			if w.Once == "" && max(w.Call, w.End) > s.Got {
 				c.bad("an export has a later write", "%v has %s v%d by %v", s, k.Name, k.Ver, w)
 			}
-			for _, v := range wrote[c.records[k.Name].states[k.Ver].writer] {
+			for _, v := range wrote[w] {
 				if n, has := exported[v.name]; has && n < v.n {
 					c.bad("an export has half a commit", "%v has %s v%d and %s v%d", s, k.Name, k.Ver, v.name, n)
 				}
@@ -128,6 +128,17 @@ func (c *checker) feed() {
 	c.counts["feed commits"] = len(distinct)
 }
 
+// writersIn returns the calls whose writes an export shows, each with one of those.
+func (c *checker) writersIn(export *Op) map[*Op]Key {
+	writers := map[*Op]Key{}
+	for _, k := range export.Keys {
+		if w := c.records[k.Name].states[k.Ver].writer; w != nil {
+			writers[w] = k
+		}
+	}
+	return writers
+}
+
 // mayBeBy reports whether the feed may name this profile's key for a call. Behind agents it names the agent's.
 func (c *checker) mayBeBy(o *Op, profile string) bool {
 	if c.behindAgents(o) {
@@ -138,11 +149,14 @@ func (c *checker) mayBeBy(o *Op, profile string) bool {
 
 // sent reports whether a call has the id and all the writes of a commit in the feed.
 func sent(o, commit *Op) bool {
+	asked := map[string]Key{}
+	for _, k := range o.Keys {
+		asked[k.Name] = k
+	}
 	return strings.Join(commit.Names, " ") == o.Once && !slices.ContainsFunc(commit.Keys, func(w Key) bool {
-		return !slices.ContainsFunc(o.Keys, func(k Key) bool {
-			old, _ := number(w.Old)
-			sum, isNumber := number(w.Val)
-			return k.Name == w.Name && (k.Act == "add" && isNumber && sum == old+k.Amount || k.Act != "" && k.Sent == w.Val)
-		})
+		k := asked[w.Name]
+		old, _ := number(w.Old)
+		sum, isNumber := number(w.Val)
+		return k.Act == "" || k.Sent != w.Val && (k.Act != "add" || !isNumber || sum != old+k.Amount)
 	})
 }

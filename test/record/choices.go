@@ -39,7 +39,10 @@ func (w *worker) ctx() (context.Context, func(), int64) {
 func (l *loader) pick(r *rand.Rand, kinds string, n int) (names []string, tag int) {
 	tag = l.tag(r)
 	cross := r.Float64() < l.cross
-	seen := map[string]bool{}
+	seen, keys := map[string]bool{}, l.keys
+	if n > 256 {
+		keys = max(keys, n)
+	}
 	for range n {
 		t := tag
 		if cross {
@@ -49,7 +52,7 @@ func (l *loader) pick(r *rand.Rand, kinds string, n int) (names []string, tag in
 		if r.Float64() < l.hot {
 			u = 0
 		}
-		name := fmt.Sprintf("%c/%d/{t%d}", kinds[r.IntN(len(kinds))], int(math.Pow(u, l.skew)*float64(l.keys)), t)
+		name := fmt.Sprintf("%c/%d/{t%d}", kinds[r.IntN(len(kinds))], int(math.Pow(u, l.skew)*float64(keys)), t)
 		if !seen[name] {
 			seen[name], names = true, append(names, name)
 		}
@@ -64,6 +67,9 @@ func (l *loader) tag(r *rand.Rand) int { return l.tags[r.IntN(len(l.tags))] }
 
 // count is how many records a call names.
 func (l *loader) count(r *rand.Rand) int {
+	if r.Float64() < l.netting {
+		return 300 + int(r.Float64()*r.Float64()*16000)
+	}
 	if r.Float64() < l.wide {
 		return 100 + r.IntN(25)
 	}
@@ -138,7 +144,7 @@ func (w *worker) write(o *Op, s view) {
 			s.Delete(k.Name)
 			continue
 		default:
-			if k.Act, v = "put", w.value(w.r, o.ID); total > 900<<10 {
+			if k.Act, v = "put", w.value(w.r, o.ID); total > 500<<10 {
 				v = []byte("v:" + o.ID)
 			}
 		}
@@ -162,7 +168,7 @@ func (w *worker) changes(o *Op, r *rand.Rand, names []string, id string, pins bo
 		case p < 10:
 			k.Act, k.Sent = "del", none
 		default:
-			if k.Act, k.raw = "put", w.value(r, id); total > 900<<10 {
+			if k.Act, k.raw = "put", w.value(r, id); total > 500<<10 {
 				k.raw = []byte("v:" + id)
 			}
 			k.Sent, total = show(k.raw), total+len(k.raw)
@@ -292,7 +298,7 @@ func (w *worker) reading(kind string) *Op {
 	if w.r.IntN(10) == 0 {
 		n = n*(1+w.r.IntN(8)) + 8
 	}
-	names, _ := w.pick(w.r, "aaarrrbn", n)
+	names, _ := w.pick(w.r, "aaarrrbn", min(n, 4096))
 	for _, name := range names {
 		o.Keys = append(o.Keys, Key{Name: name})
 	}

@@ -74,7 +74,9 @@ func falsify(dir string) int {
 			}
 			other := o.Keys[1]
 			half := []Key{{Name: k.Name, Seen: true, Ver: k.Ver - 1, Val: state(k, k.Ver-1).val}, {Name: other.Name, Seen: true, Ver: other.Ver, Val: other.Val}}
-			return anew(o, func(t *Op) { *t = Op{ID: t.ID, Client: o.Client, Kind: "read", Call: o.Call, Got: o.Got, Err: "ok", Keys: half} })
+			return anew(o, func(t *Op) {
+				*t = Op{ID: t.ID, Client: o.Client, Kind: "read", Call: o.Call, Got: o.Got, Err: "ok", Keys: half}
+			})
 		}},
 		{"one version, two values", func(o *Op, k *Key) bool { return o.Kind == "read" && hot(k) && set(&k.Val, "12345") }},
 		{"never written", func(o *Op, k *Key) bool { return o.Kind == "read" && k.Seen && k.Ver == 0 && set(&k.Val, "v:forged") }},

@@ -42,6 +42,7 @@ type mix struct {
 	cross, short, long float64
 	big, hot, updates  float64
 	skew, wide, narrow float64
+	netting            float64
 	longest, retention time.Duration
 	began              int64
 }
@@ -91,6 +92,7 @@ func parseLoad(args []string) *loader {
 	f.Float64Var(&l.updates, "updates", 0, "the share of Acquires that become Updates")
 	f.Float64Var(&l.skew, "skew", 2, "how uneven the picks are; 1 is even")
 	f.Float64Var(&l.wide, "wide", 0, "the share of calls with over 100 records")
+	f.Float64Var(&l.netting, "netting", 0, "the share of calls with thousands of records")
 	f.Float64Var(&l.narrow, "narrow", 0, "the share of calls with one record")
 	f.DurationVar(&l.longest, "hold", 0, "the longest hold; by default up to 3 s")
 	f.DurationVar(&l.retention, "retention", time.Hour, "the cluster's shortest")

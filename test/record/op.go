@@ -92,8 +92,9 @@ type Op struct {
 	Early       bool     `json:",omitempty"` // an Update whose first run may be on the leader's word
 	Wrapped     bool     `json:",omitempty"` // a call of a package that tries again by itself
 
-	out  int // outcome, by the checker
-	node int32
+	out    int // outcome, by the checker
+	node   int32
+	shards []int
 }
 
 // show is a value as the record has it. A long one keeps its writer's name, its size and a checksum.
