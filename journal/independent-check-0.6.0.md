@@ -126,18 +126,27 @@ It gained these:
 - **Python, TypeScript and Java.** A load for each language could not have delivered the same jobs as the Go clients, and would have had a weaker checker. So a small program in each language makes the calls that the Go recorder dictates.
   One id is then delivered from all four, and every rule about values, order and ids applies to them.
 - **Exports of past moments,** from an archive that is killed during the run. Each must have every write that was acknowledged 100 ms before its moment, and none that was sent after it.
+- **Backups** during the faults. Three of each run are restored, and must have all that was acknowledged before they began, and no half commit.
+- **Netting jobs** of 300 to 16,300 records.
 - **Upgrades.** Each start picks this release or the next at random. The rules are then raised while some nodes and clients are still old.
 
 These alarms were looked at, and then excused:
 
 - A waiter behind an agent loses its place when it moves. Places are still checked in runs whose faults spare the agents.
 - A try that has moved is `unavailable` at once, as the manual now says.
+- A few netting jobs that wait fill their stream's share of an agent, and its other calls are then refused.
 - A lying agent can fail a read with a code that matches no error of the client.
 
 ### Keys behind an agent
 
 A raw stream, which skips the clients' own checks, tried a confined key against another bank's records, ids, lists and feed, with commits outside its grant and another stream's grant. All were refused, and the feed hid the other bank's id.
 Narrowing, widening, expiry, renewal and revocation then did what the manual says, for that stream and for Go and Python. A revoked key's queued `Apply` did not run, nor did a call that it sent along with its `Hello`.
+
+### Other new capabilities
+
+- **Claims** over four periods of an archive from a run with all faults are byte for byte those that the program made before it could add hours up. No hour was counted by a keeper, since that takes over an hour.
+- **A signing command** was made to fail, and to kill its caller, at each signature of `enrol`, `members change`, `revoke`, `freeze`, `restore` and `init`. None crashed or left a false file.
+  After a late failure, `members change` needs `--instead`, and the last two need another `--out`.
 
 ### Changes that only their author had read
 

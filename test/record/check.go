@@ -175,6 +175,8 @@ func newChecker(ops []*Op, events []event) *checker {
 			if c.counts["reports of agents"]++; !c.staged("lies") {
 				c.bad("an honest agent is reported", "%s", e.Who)
 			}
+		case "nobackup":
+			c.note("a backup fails", "%s", e.Text)
 		case "agentlies":
 			c.counts["lies of agents"], _ = strconv.Atoi(e.Text)
 		case "told":

@@ -197,6 +197,8 @@ func (c *checker) gaveUpTooSoon(s step) bool {
 		return false
 	case c.behindAgents(s.Op) && (s.isEnd || s.call == "try" || s.err == "unknown" || c.staged("lies")): // it may not move on, or all agents lie
 		return false
+	case strings.Contains(s.Msg, "its share of --max-grants") && c.staged("-netting"):
+		return false
 	case s.err == "unknown":
 		return !c.wasClosed(s) && hasDeadline && strings.Contains(s.Msg, "does not answer") && s.call != "update"
 	case !strings.Contains(s.err, "unavailable") || c.mayBeRefused(s), s.call == "apply" && took > 53*sec, s.Once != "" && took > 5*sec:

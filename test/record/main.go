@@ -13,6 +13,7 @@ const usage = `usage: record load|follow|lie FLAGS
        record check|falsify DIR
        record sweep DIR PROFILE
        record past DIR PROGRAM PROFILE EPOCH
+       record restored DIR PROGRAM PROFILE BEGAN ENDED
        record show DIR NAME-OR-ID`
 
 func main() {
@@ -35,6 +36,8 @@ func main() {
 		sweep(args[0], args[1])
 	case command == "past" && len(args) == 4:
 		past(args[0], args[1], args[2], args[3])
+	case command == "restored" && len(args) == 5:
+		restored(args[0], args[1], args[2], args[3], args[4])
 	case command == "show" && len(args) == 2:
 		for _, o := range readOps(args[0]) {
 			if line := must(json.Marshal(o)); bytes.Contains(line, []byte(`"`+args[1]+`"`)) {

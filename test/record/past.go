@@ -36,3 +36,13 @@ func past(dir, program, profile, atZero string) {
 		last.finish(ctx)
 	}
 }
+
+// restored writes down the records of a cluster that has been restored, as an export that took as long as its backup.
+func restored(dir, program, profile, began, ended string) {
+	recordTo(dir + "/past.rec")
+	l := &loader{name: "backup" + began, dir: dir}
+	o := &Op{ID: l.id(), Kind: "stream", How: "past", Call: must(strconv.ParseInt(began, 10, 64)), Got: must(strconv.ParseInt(ended, 10, 64))}
+	if l.exportAs(context.Background(), nil, o, program, "--profile", profile) == nil {
+		panic("the restored cluster gives no export")
+	}
+}

@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from . import menu, options
+from .backups import restore_backups
 from .cheats import start_lying_agents
 from .cluster import Cluster
 from .events import note, problem, sh, until
@@ -196,6 +197,7 @@ def main() -> None:
     if flags.mode == "chaos":
         restart_everything(c)
     last_look(c)
+    restore_backups(c)
 
 
 main()

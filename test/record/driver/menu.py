@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 
+from .backups import backup
 from .cheats import cheat, lies
 from .cluster import Cluster
 from .links import absent, apart, deaf, dumb, exile, harmless, isolate, lossy, partial, severed, slow, split, stranded
@@ -68,6 +69,7 @@ EXTRAS: dict[Fault, dict[str, float]] = {
     clock: {"anyone": 10},
     clocks: {"witnesses": 6},
     cheat: {"leader+gateway": 15},
+    backup: {"backup": 10},
     lies: {"lies": 30},
 }
 

@@ -5,7 +5,7 @@ import random
 import re
 
 MODES = "chaos gentle links clients gateways agents members respites witnesscuts comeback absent calm".split()
-EXTRAS = "evict vouch damage clock clocks cheat lies blackout".split()
+EXTRAS = "evict vouch damage clock clocks cheat lies blackout backup".split()
 CHANGES = "witness,witness,majority,coordinator,resize,move,settings,owner,withdrawn"
 
 
