@@ -44,7 +44,6 @@ func TestREADMESnippetsRun(t *testing.T) {
 	}
 }
 
-// A comment on a line of the tutorial is the first line that it prints.
 func TestTutorialRuns(t *testing.T) {
 	t.Parallel()
 	const page = "../docs/tutorial.md"
@@ -54,21 +53,33 @@ func TestTutorialRuns(t *testing.T) {
 	if !ok {
 		t.Fatal("the tutorial starts no cluster")
 	}
+	const build = "go build pay.go\n" // the reader's directory is inside the module, and this one is not
+	if !strings.Contains(steps, build) {
+		t.Fatal("the tutorial builds no program")
+	}
+	output(t.Context(), t, nil, "go", "build", "-o", filepath.Join(dir, "pay"), filepath.Join(dir, "pay.go"))
+	runBesideCluster(t, dir, strings.Replace(steps, build, "", 1))
+}
+
+func TestTheGuideToTheEndOfADayRuns(t *testing.T) {
+	t.Parallel()
+	runBesideCluster(t, t.TempDir(), "trap 'kill $keeper 2>/dev/null || true' EXIT\n"+snippets(t, "../docs/books.md", "sh"), "--witnesses", "3", "--shards", "2")
+}
+
+// runBesideCluster takes a comment on a line for the first line that it prints.
+func runBesideCluster(t *testing.T, dir, steps string, flags ...string) {
 	script, want := "set -e\ncd \"$IN\"\n", ""
 	for line := range strings.Lines(steps) {
-		switch step, prints, checked := strings.Cut(line, " # "); {
-		case line == "go build pay.go\n": // the reader's directory is inside the module, and this one is not
-			output(t.Context(), t, nil, "go", "build", "-o", filepath.Join(dir, "pay"), filepath.Join(dir, "pay.go"))
-		case checked:
+		if step, prints, checked := strings.Cut(line, " # "); checked {
 			script, want = script+step+" >out\necho \"$(head -n 1 out)\" >>\"$IN/printed\"\n", want+prints
-		default:
+		} else {
 			script += line
 		}
 	}
-	ownCluster(t, filepath.Join(dir, "cluster"))
-	output(t.Context(), t, []string{"PATH=" + filepath.Dir(binary) + ":" + os.Getenv("PATH"), "IN=" + dir}, "sh", "-c", script)
+	ownCluster(t, filepath.Join(dir, "cluster"), flags...)
+	output(t.Context(), t, []string{"PATH=" + filepath.Dir(binary) + ":" + os.Getenv("PATH"), "IN=" + dir, "XDG_CACHE_HOME=" + dir}, "sh", "-c", script)
 	got, err := os.ReadFile(filepath.Join(dir, "printed"))
 	if must(t, err); string(got) != want {
-		t.Errorf("the tutorial printed\n%swhere it says\n%s", got, want)
+		t.Errorf("the page printed\n%swhere it says\n%s", got, want)
 	}
 }

@@ -8,14 +8,16 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/tools/archive"
 	"github.com/lockledger/lockledger/internal/tools/audit"
+	"github.com/lockledger/lockledger/internal/tools/book"
 )
 
 func init() {
@@ -23,8 +25,9 @@ func init() {
 		name: "archive", group: groupDisputes, order: 50, flags: &archiveCommand{},
 		summary: "Keep the log for disputes, after the witnesses have dropped it.",
 		detail: "It runs until SIGTERM or Ctrl-C, waits out outages, and resumes where it stopped. `up` runs one by itself. " +
-			"`audit`, `history`, `verify` and `restore` can read the archive meanwhile.",
-		example: "lockledger archive --profile reader --dir archive --keep 2160h --admin 127.0.0.1:9402",
+			"Other commands can read the archive meanwhile.",
+		example: "lockledger archive --profile reader --dir archive --keep 2160h --admin 127.0.0.1:9402\n" +
+			"lockledger archive --profile reader --dir archive --keep 1080h --book --reply-time 20ms",
 	})
 }
 
@@ -33,14 +36,19 @@ type archiveCommand struct {
 	Dir       string        `required:"" placeholder:"DIR" help:"The archive, or a new or empty directory."`
 	Keep      time.Duration `placeholder:"2160h" help:"Drop log that is older than this. By default none is dropped."`
 	Size      byteSize      `placeholder:"500GB" help:"Drop the oldest log to stay near this size."`
+	Book      bool          `help:"Also keep a book of every commit with its proof, so that statement and job are quick. It takes the memory for all shards."`
+	KeepBook  time.Duration `placeholder:"87600h" help:"Drop what the book has that is older than this. By default none is dropped, and --keep and --size do not apply to it."`
 	ReplyTime time.Duration `placeholder:"20ms" help:"Count each hour's late replies against this time, so that a claim only adds them up. It takes the memory for all shards."`
 	Admin     string        `placeholder:"ADDR" help:"Serve metrics here, without authentication: 127.0.0.1:9402."`
 }
 
 // Validate is called by the parser.
 func (c *archiveCommand) Validate() error {
-	if c.Keep < 0 || c.ReplyTime < 0 {
-		return errors.New("--keep and --reply-time must not be below zero")
+	switch {
+	case min(c.Keep, c.KeepBook, c.ReplyTime) < 0:
+		return errors.New("--keep, --keep-book and --reply-time must not be below zero")
+	case !c.Book && c.KeepBook > 0:
+		return errors.New("--keep-book goes with --book")
 	}
 	return nil
 }
@@ -69,14 +77,31 @@ func (c *archiveCommand) Run(ctx context.Context) error {
 		go func() { _ = server.Serve(listener) }()
 		log.Info("serving the archive's metrics", "address", listener.Addr().String())
 	}
-	var readers sync.WaitGroup
-	defer readers.Wait()
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
+	return c.follow(ctx, keeper, member, log)
+}
+
+// Once the log has been saved, the book has this long to take it in. The rest is booked at the next start.
+const lastPagesWithin = 5 * time.Second
+
+func (c *archiveCommand) follow(ctx context.Context, keeper *archive.Keeper, member *cluster.Member, log *slog.Logger) error {
+	var readers errgroup.Group
+	reading, stopReading := context.WithCancel(ctx)
+	defer stopReading()
 	if c.ReplyTime > 0 {
-		readers.Go(func() { audit.KeepCounting(ctx, keeper.Reader, c.ReplyTime, log) })
+		readers.Go(func() error { audit.KeepCounting(reading, keeper.Reader, c.ReplyTime, log); return nil })
 	}
-	return keeper.Follow(ctx, member, archive.Limits{Keep: c.Keep, Size: int64(c.Size)}, log)
+	writing, stopWriting := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopWriting()
+	saved := make(chan struct{})
+	if c.Book {
+		pages := &book.Keeper{Log: keeper, Keep: c.KeepBook, Logger: log}
+		readers.Go(func() error { return pages.Run(writing, saved) })
+	}
+	err := keeper.Follow(ctx, member, archive.Limits{Keep: c.Keep, Size: int64(c.Size)}, log)
+	stopReading()
+	close(saved)
+	defer time.AfterFunc(lastPagesWithin, stopWriting).Stop()
+	return errors.Join(err, readers.Wait())
 }
 
 // keepUp is for `up`, which has no service manager to start it again. It returns when ctx ends.

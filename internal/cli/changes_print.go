@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/base64"
 	"encoding/hex"
 	"fmt"
@@ -55,13 +56,7 @@ func valueOrNone(value []byte) string {
 // appendCommitJSON does without exactJSON, which could not keep up with a busy shard.
 func appendCommitJSON(b []byte, c *changes.Commit) []byte {
 	b = appendField(append(b, '{'), "cursor", []byte(c.Cursor))
-	b = appendField(b, "once", append([]byte{}, c.Once()...))
-	if len(c.IDs) > 1 {
-		ids, _ := exactJSON(c.IDs) // strings always encode
-		_ = ids.Compact()
-		b = fmt.Appendf(b, `"ids":%s,`, ids)
-	}
-	if c.Partial {
+	if b = appendIDs(b, c.IDs); c.Partial {
 		b = append(b, `"partial":true,`...)
 	}
 	if b = append(b, `"key":"`...); len(c.Writes) > 0 {
@@ -76,6 +71,16 @@ func appendCommitJSON(b []byte, c *changes.Commit) []byte {
 		b = append(strconv.AppendUint(append(b, `"version":`...), w.Version, 10), '}')
 	}
 	return append(b, "]}"...)
+}
+
+// appendIDs appends the first of a commit's ids, and all of them if there are several.
+func appendIDs(b []byte, ids []string) []byte {
+	if b = appendField(b, "once", append([]byte{}, cmp.Or(ids...)...)); len(ids) > 1 {
+		all, _ := exactJSON(ids) // strings always encode
+		_ = all.Compact()
+		b = fmt.Appendf(b, `"ids":%s,`, all)
+	}
+	return b
 }
 
 // appendField appends a name, a value and a comma.

@@ -44,18 +44,22 @@ type exportCommand struct {
 	Prefix verbatim       `placeholder:"TEXT" help:"Only records whose names start like this."`
 }
 
+func refuseWorkbook(path string) error {
+	if slices.Contains([]string{".xlsx", ".xls", ".ods"}, strings.ToLower(filepath.Ext(path))) {
+		return fmt.Errorf("%s would not be a workbook; give a name that ends in .csv, which spreadsheets open", path)
+	}
+	return nil
+}
+
 // Validate is called by the parser.
 func (c *exportCommand) Validate() error {
-	if slices.Contains([]string{".xlsx", ".xls", ".ods"}, strings.ToLower(filepath.Ext(c.File))) {
-		return fmt.Errorf("%s would not be a workbook; give a name that ends in .csv, which spreadsheets open", c.File)
-	}
 	switch {
 	case c.Archive == "" && c.Profile == "":
 		return errors.New("give --profile, or --archive and --at")
 	case c.Archive != "" && c.Salvage:
 		return errors.New("--salvage is for a running cluster, and not for --archive")
 	}
-	return c.check()
+	return cmp.Or(refuseWorkbook(c.File), c.check())
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {

@@ -63,21 +63,23 @@ func readAtMost(ctx context.Context, path string, limit int64) ([]byte, error) {
 
 // readEvidence also reads a grant's proof, which may be larger.
 func readEvidence(ctx context.Context, path string) ([]byte, error) {
-	return readInput(ctx, path, func(in io.Reader) ([]byte, error) {
-		what, limit, buffered := "evidence", evidence.MaxSize, bufio.NewReader(in)
-		magic, err := buffered.Peek(len(wire.ProofMagic))
-		if err != nil && !errors.Is(err, io.EOF) {
-			return nil, err
-		}
-		if string(magic) == wire.ProofMagic {
-			what, limit = "proof", wire.MaxProof
-		}
-		content, err := io.ReadAll(io.LimitReader(buffered, int64(limit)+1))
-		if len(content) > limit {
-			return nil, fmt.Errorf("%s is larger than any %s, %d MiB", path, what, limit>>20)
-		}
-		return content, err
-	})
+	return readInput(ctx, path, func(in io.Reader) ([]byte, error) { return evidenceIn(bufio.NewReader(in), path) })
+}
+
+func evidenceIn(in *bufio.Reader, path string) ([]byte, error) {
+	what, limit := "evidence", evidence.MaxSize
+	magic, err := in.Peek(len(wire.ProofMagic))
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	if string(magic) == wire.ProofMagic {
+		what, limit = "proof", wire.MaxProof
+	}
+	content, err := io.ReadAll(io.LimitReader(in, int64(limit)+1))
+	if len(content) > limit {
+		return nil, fmt.Errorf("%s is larger than any %s, %d MiB", path, what, limit>>20)
+	}
+	return content, err
 }
 
 // readOrder gives read the file of an owner's order, and names the file if the order is refused.

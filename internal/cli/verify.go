@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 
@@ -21,12 +23,13 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/archive"
 	"github.com/lockledger/lockledger/internal/tools/audit"
+	"github.com/lockledger/lockledger/internal/tools/book"
 )
 
 func init() {
 	register(command{
 		name: "verify", group: groupDisputes, order: 20, flags: &verifyCommand{},
-		summary: "Check evidence, a grant's proof, a job's exhibit, a claim or an archive offline, and say what it shows.",
+		summary: "Check evidence, a grant's proof, an exhibit, a claim, a statement or an archive offline, and say what it shows.",
 		detail:  "It needs only the cluster file, and talks to nobody. It exits 0 if every file verifies, 1 if one does not, and otherwise 3 if only a later release can judge one.",
 		example: "lockledger verify --cluster cluster/cluster.json evidence/*",
 	})
@@ -35,7 +38,7 @@ func init() {
 type verifyCommand struct {
 	JSONFlag
 	Cluster string   `required:"" placeholder:"FILE" help:"The cluster file."`
-	Files   []string `arg:"" name:"file" sep:"none" help:"Evidence, the bytes of Grant.Proof, an exhibit, a claim, or an archive's directory. A dash reads standard input."`
+	Files   []string `arg:"" name:"file" sep:"none" help:"Evidence, the bytes of Grant.Proof, an exhibit, a claim, the file of statement or job, or an archive's directory. A dash reads standard input."`
 }
 
 // verified is the JSON of verify. A grant's proof has the kind "grant".
@@ -46,9 +49,12 @@ type verified struct {
 	Kind    string   `json:"kind,omitempty"`
 	Cluster *trusted `json:"cluster,omitempty"`
 	*evidence.Verdict
-	Entries []provenEntry `json:"entries,omitempty"`
-	Job     *exhibit.Job  `json:"job,omitempty"`
+	Entries   []provenEntry    `json:"entries,omitempty"`
+	Job       *exhibit.Job     `json:"job,omitempty"`
+	Statement *provedStatement `json:"statement,omitempty"`
+	Writes    *provedJob       `json:"job_writes,omitempty"`
 
+	print func()         // for those two
 	claim *claim.Summary // which has JSON of its own
 }
 
@@ -95,11 +101,25 @@ func (c *verifyCommand) verify(ctx context.Context, f *cluster.File, path string
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
 		return c.verifyArchive(ctx, f, path)
 	}
-	content, err := readEvidence(ctx, path)
+	type outcome struct {
+		result *verified
+		err    error
+	}
+	checked, err := readInput(ctx, path, func(in io.Reader) (o outcome, _ error) {
+		buffered := bufio.NewReader(in)
+		if o.result, o.err = verifyBooks(f, buffered); o != (outcome{}) {
+			return o, nil
+		}
+		content, err := evidenceIn(buffered, path)
+		if err == nil {
+			o.result, o.err = verifyFile(f, content)
+		}
+		return o, err
+	})
 	if err != nil {
 		return err
 	}
-	result, err := verifyFile(f, content)
+	result, err := checked.result, checked.err
 	if later := needsLaterRelease(f, err); later != nil {
 		return c.cannotJudge(path, later)
 	} else if err != nil {
@@ -115,6 +135,8 @@ func (c *verifyCommand) verify(ctx context.Context, f *cluster.File, path string
 	}
 	return c.report(result, func() {
 		switch {
+		case result.print != nil:
+			result.print()
 		case result.Verdict != nil:
 			printVerdict(result.Verdict)
 		case result.Job != nil:
@@ -183,6 +205,10 @@ func (c *verifyCommand) verifyArchive(ctx context.Context, file *cluster.File, p
 	if err == nil {
 		err = a.Archive(ctx, kept, nil)
 	}
+	booked := int64(-1)
+	if err == nil {
+		booked, err = book.Check(ctx, kept)
+	}
 	if later := needsLaterRelease(file, err); later != nil && a.Forged() == nil {
 		return c.cannotJudge(path, later)
 	}
@@ -197,6 +223,9 @@ func (c *verifyCommand) verifyArchive(ctx context.Context, file *cluster.File, p
 			fmt.Fprintln(stdout, "Valid archive. Every batch was signed by a coordinator, certified by a majority of witnesses, and keeps the lock rules.")
 			if slices.ContainsFunc(result.Runs, func(r audit.Run) bool { return r.First > 1 }) {
 				fmt.Fprintln(stdout, "Nobody signed a saved state that starts a run. Its records are proved only once a later batch has a step on them.")
+			}
+			if booked >= 0 {
+				fmt.Fprintf(stdout, "Its book has %d commits, each with its proof. Where the archive has their log, none is missing.\n", booked)
 			}
 			result.Cluster.print()
 		}

@@ -99,6 +99,8 @@ func checkSaid(t *testing.T, root string, said map[string]any) {
 		stillSays(t, line, run(line), want)
 	}
 
+	checkStatements(t, root, "archive", "changed/owner/cluster.json")
+
 	// An arbiter gets the same claim from the archive.
 	claim, _ := said["verify stall.claim"].(map[string]any)
 	run(fmt.Sprint("claim --profile changed/reader --archive archive --out again.claim --from ", claim["from"], " --to ", claim["to"]))

@@ -13,15 +13,34 @@ const (
 	lockName = "lock"
 	// A reader looks this often for the log that it awaits.
 	awaitEvery = 50 * time.Millisecond
+	// A keeper that is hurried saves within this time, if the cluster runs. It makes no more files than one in youngestFile.
+	hurriedWithin, youngestFile = 3 * time.Second, 500 * time.Millisecond
 )
 
 // Await waits until every shard's saved log is past a time that has come. It returns at once if the archive has no keeper, and gives up on one that saves nothing.
-func (a *Archive) Await(ctx context.Context, t time.Time) {
-	ctx, cancel := context.WithTimeout(ctx, fileAge+5*lookEvery)
-	defer cancel()
-	for t.Before(time.Now()) && !a.isPast(t) && a.kept() && ctx.Err() == nil {
+func (a *Archive) Await(ctx context.Context, t time.Time) (waited bool) {
+	for start, patience := time.Now(), hurriedWithin; !t.After(start) && !a.isPast(t) && a.kept() && ctx.Err() == nil && time.Since(start) < patience; {
+		if a.Hurry() != nil {
+			patience = hurriedWithin + fileAge
+		}
 		time.Sleep(awaitEvery)
+		waited = true
 	}
+	return waited
+}
+
+// Hurry has the keeper save what it has, by touching its lock. A reader that may not do so has to wait for the file's usual end.
+func (a *Archive) Hurry() error {
+	return os.Chtimes(filepath.Join(a.dir, lockName), time.Time{}, time.Now())
+}
+
+// hurried reports whether a reader waits for the open file.
+func (w *Writer) hurried() bool {
+	if time.Since(w.opened) < youngestFile {
+		return false
+	}
+	lock, err := os.Stat(filepath.Join(w.a.dir, lockName))
+	return err == nil && lock.ModTime().After(w.opened) && lock.ModTime().Before(time.Now())
 }
 
 // isPast also holds for an archive that cannot be read, which no wait would mend.
@@ -50,4 +69,18 @@ func (k *Keeper) takeLock() (ok bool, err error) {
 		time.Sleep(awaitEvery / 2)
 	}
 	return ok, err
+}
+
+// Saved returns a channel that is closed once more log has been saved.
+func (k *Keeper) Saved() <-chan struct{} {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.grown
+}
+
+func (k *Keeper) announce() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	close(k.grown)
+	k.grown = make(chan struct{})
 }

@@ -1,13 +1,16 @@
 package archive
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/host/node"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
@@ -51,6 +54,15 @@ func (a *Archive) Spans(shard uint16) (spans []Span, _ error) {
 		}
 	}
 	return spans, err
+}
+
+// StateBefore loads the last saved state from which a replay comes to a batch.
+func (a *Archive) StateBefore(shard uint16, batch uint64) (*ledger.Ledger, error) {
+	spans, err := a.Spans(shard)
+	if i := slices.IndexFunc(spans, func(s Span) bool { return s.First <= batch && batch <= s.Last }); i >= 0 {
+		return a.base(shard, spans[i].First-1)
+	}
+	return nil, cmp.Or(err, fmt.Errorf("the archive lacks batch %d of shard %d", batch, shard))
 }
 
 // Replays is how many times the shards can be replayed side by side, in half of the memory. Each replay keeps about two cores busy.

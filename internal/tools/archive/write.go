@@ -43,6 +43,7 @@ type Keeper struct {
 
 	mu    sync.Mutex
 	saved uint32 // the version of the archive's cluster file, or less
+	grown chan struct{}
 }
 
 // Keep opens an archive for writing, and creates it in a new or empty directory.
@@ -50,7 +51,7 @@ func Keep(dir string, file *cluster.File) (*Keeper, error) {
 	if err := durable.MakeDir(dir); err != nil {
 		return nil, err
 	}
-	k := &Keeper{Archive: &Archive{dir: dir, file: file}, lock: flock.New(filepath.Join(dir, lockName))}
+	k := &Keeper{Archive: &Archive{dir: dir, file: file}, lock: flock.New(filepath.Join(dir, lockName)), grown: make(chan struct{})}
 	blank, err := k.blank()
 	if err != nil {
 		return nil, err
@@ -303,7 +304,7 @@ func (w *Writer) add(s *follow.Stretch) (err error) {
 }
 
 func (w *Writer) flushIfDue() error {
-	if w.open != nil && (w.open.Size >= fileBytes || time.Since(w.opened) > fileAge) {
+	if w.open != nil && (w.open.Size >= fileBytes || time.Since(w.opened) > fileAge || w.hurried()) {
 		return w.Flush()
 	}
 	return nil
@@ -329,6 +330,7 @@ func (w *Writer) commit(open *pack.Writer) error {
 	r := w.run()
 	r.Last, r.Hash, r.Time = w.tip.Index, w.tip.Hash, w.time
 	w.span().LogBytes += open.Size + jobBytes
+	defer w.keeper.announce()
 	return w.saveIndex()
 }
 

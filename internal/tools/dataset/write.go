@@ -103,26 +103,60 @@ func newDialect(separator rune, splits string) dialect {
 var withCommas, withTabs = newDialect(',', ";|\n"), newDialect('\t', ",;|\n")
 
 func (d dialect) write(out io.Writer, records []ledger.Kept) error {
-	w := csv.NewWriter(out)
-	w.Comma = d.separator
-	err := w.Write([]string{"name", "value", "version", "escaped"})
-	for i := 0; err == nil && i < len(records); i++ {
+	s := d.sheet(out, "name", "value", "version")
+	for i := range records {
 		k := &records[i]
-		name, value, escaped := d.escape(string(k.Name)), string(k.Value), ""
-		// Not so a name: to a spreadsheet that splits elsewhere, it starts a cell that runs on into the value.
-		if !negativeNumber.MatchString(value) {
-			value = d.escape(value)
+		if err := s.Add(string(k.Name), string(k.Value), strconv.FormatUint(k.Version, 10)); err != nil {
+			return err
 		}
-		if name != string(k.Name) || value != string(k.Value) || name == "name" {
+	}
+	return s.Flush()
+}
+
+// Sheet writes rows in which no cell runs as a formula. Its last column says which rows have an escaped cell.
+type Sheet struct {
+	dialect
+	out     *csv.Writer
+	heading string // of the first column
+	row     []string
+}
+
+// NewSheet writes CSV, with tabs for TSV.
+func NewSheet(out io.Writer, format Format, headings ...string) *Sheet {
+	if format == TSV {
+		return withTabs.sheet(out, headings...)
+	}
+	return withCommas.sheet(out, headings...)
+}
+
+func (d dialect) sheet(out io.Writer, headings ...string) *Sheet {
+	s := &Sheet{dialect: d, out: csv.NewWriter(out), heading: headings[0]}
+	s.out.Comma = d.separator
+	_ = s.out.Write(append(headings, "escaped")) // Flush gives its error
+	return s
+}
+
+// Add writes a row.
+func (s *Sheet) Add(cells ...string) error {
+	escaped := ""
+	s.row = s.row[:0]
+	for i, cell := range cells {
+		// Not so the first: to a spreadsheet that splits elsewhere, it starts a cell that runs on into the next.
+		if i == 0 || !strings.HasPrefix(cell, "-") || !negativeNumber.MatchString(cell) {
+			cell = s.escape(cell)
+		}
+		if s.row = append(s.row, cell); cell != cells[i] || i == 0 && cell == s.heading {
 			escaped = escapedRow
 		}
-		err = w.Write([]string{name, value, strconv.FormatUint(k.Version, 10), escaped})
 	}
-	w.Flush()
-	if err != nil {
-		return err
-	}
-	return w.Error()
+	s.row = append(s.row, escaped)
+	return s.out.Write(s.row)
+}
+
+// Flush must follow the last row.
+func (s *Sheet) Flush() error {
+	s.out.Flush()
+	return s.out.Error()
 }
 
 // A spreadsheet runs a cell that starts with one of these, full-width forms included.

@@ -1,0 +1,133 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"math/big"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/protocol/books"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/tools/archive"
+	"github.com/lockledger/lockledger/internal/tools/book"
+	"github.com/lockledger/lockledger/internal/tools/follow"
+)
+
+// This file has what statement and job share.
+
+// BookFlags is embedded by both.
+type BookFlags struct {
+	Archive string `required:"" placeholder:"DIR" help:"An archive of the log, with or without a book."`
+	Profile string `env:"LOCKLEDGER_PROFILE" placeholder:"DIR" help:"Also ask the witnesses for what the archive has yet to save."`
+	Cluster string `placeholder:"FILE" help:"Work offline, and check the archive against this cluster file."`
+}
+
+// reader does without witnesses that do not answer, since the answer says how far it reaches.
+func (f BookFlags) reader(ctx context.Context) (_ *book.Reader, err error) {
+	var member *cluster.Member
+	var file *cluster.File
+	if f.Profile == "" || f.Cluster != "" {
+		file, err = archiveFile(f.Archive, f.Cluster)
+	} else if member, err = (ProfileFlag{f.Profile}).unconfined(ctx); err == nil {
+		file = member.File
+	}
+	if err != nil {
+		return nil, err
+	}
+	kept, err := archive.Open(f.Archive, file)
+	if err != nil {
+		return nil, err
+	}
+	if member != nil {
+		witnesses := follow.Connect(member, 0)
+		defer witnesses.Close()
+		if _, _, err := witnesses.Horizon(ctx); err != nil {
+			fmt.Fprintln(os.Stderr, "lockledger: the answer rests on the archive alone:", err)
+			member = nil
+		}
+	}
+	return &book.Reader{Archive: kept, Member: member}, nil
+}
+
+func instantOf(unixNano int64) time.Time { return time.Unix(0, unixNano).UTC() }
+
+// describeReach is the start of a sentence.
+func describeReach(r *book.Reach) string {
+	if r.Mark.Batch == 0 {
+		return fmt.Sprintf("There is no log of shard %d yet", r.Shard)
+	}
+	return fmt.Sprintf("The log of shard %d was read up to batch %d, which reaches %s UTC", r.Shard, r.Mark.Batch, instantOf(r.Time).Format(millisLayout))
+}
+
+func describeGap(gap books.When) string {
+	if gap.Earliest == 0 {
+		return "before " + instantOf(gap.Latest).Format(secondsLayout) + " UTC"
+	}
+	return fmt.Sprintf("from about %s to %s UTC", instantOf(gap.Earliest).Format(secondsLayout), instantOf(gap.Latest).Format(secondsLayout))
+}
+
+func describeLineTime(w books.When) string {
+	switch {
+	case w.Earliest == 0:
+		return instantOf(w.Latest).Format(millisLayout) + " (or earlier)"
+	case w.Earliest < w.Latest:
+		return describeBounds(instantOf(w.Earliest), instantOf(w.Latest))
+	}
+	return instantOf(w.Latest).Format(millisLayout)
+}
+
+func describeIDs(l *books.Line) string {
+	ids := l.IDs()
+	for i := range ids {
+		ids[i] = oneWord(ids[i])
+	}
+	if l.Partial {
+		ids = append(ids, "(partial)")
+	}
+	if len(ids) == 0 {
+		return "-"
+	}
+	return strings.Join(ids, ",")
+}
+
+// changeOf is what a write has added, if its values are amounts as `add` takes them. Otherwise it is empty.
+func changeOf(w *books.Write) string {
+	var amounts [2]big.Int
+	for i, value := range [][]byte{w.Old, w.New} {
+		n, err := strconv.ParseInt(strings.TrimSuffix(string(value), "\n"), 10, 64)
+		if amounts[i].SetInt64(n); err != nil && value != nil {
+			return ""
+		}
+	}
+	return amounts[1].Sub(&amounts[1], &amounts[0]).String()
+}
+
+// appendCommitFields appends, each with a comma, the JSON fields that all writes of a commit share.
+// Saved statements hold these bytes, so a change needs a new version of their format.
+func appendCommitFields(b []byte, l *books.Line) []byte {
+	switch stamp := func(t int64) []byte { return instantOf(t).AppendFormat(nil, time.RFC3339Nano) }; {
+	case l.Earliest == 0:
+		b = append(appendField(b, "time", stamp(l.Latest)), `"or_earlier":true,`...)
+	case l.Earliest < l.Latest:
+		b = appendField(appendField(b, "time", stamp(l.Earliest)), "latest", stamp(l.Latest))
+	default:
+		b = appendField(b, "time", stamp(l.Latest))
+	}
+	b = appendField(appendIDs(b, l.IDs()), "key", []byte(l.Key.String()))
+	if l.Partial {
+		b = append(b, `"partial":true,`...)
+	}
+	return b
+}
+
+// appendValueFields is appendCommitFields for those of one write. The last has no comma.
+func appendValueFields(b []byte, w *books.Write) []byte {
+	b = appendField(appendField(b, "old", w.Old), "new", w.New)
+	if w.Version() > maxExact {
+		return fmt.Appendf(b, `"version":"%d"`, w.Version())
+	}
+	return strconv.AppendUint(append(b, `"version":`...), w.Version(), 10)
+}

@@ -1,0 +1,225 @@
+package book
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/core/ledger"
+	"github.com/lockledger/lockledger/internal/tools/archive"
+	"github.com/lockledger/lockledger/internal/tools/follow"
+)
+
+// This file writes the book. It replays the archive's own files, so it can fall behind or fail without making a gap in the log.
+
+const (
+	// A volume that is being written ends after so many bytes, which it holds in memory.
+	volumeSize = 64 << 20
+	// A failure is tried again after this long.
+	retryAfter = 30 * time.Second
+)
+
+// Log is an archive that is being added to.
+type Log interface {
+	Reader() (*archive.Archive, error)
+	// Saved is closed when more of the log has been saved.
+	Saved() <-chan struct{}
+}
+
+// Keeper writes one archive's book.
+type Keeper struct {
+	Log
+	// Keep is how long a volume is kept. Zero keeps all.
+	Keep   time.Duration
+	Logger *slog.Logger
+
+	once   sync.Once
+	shards []*shardKeeper
+}
+
+type shardKeeper struct {
+	*Keeper
+	shard  uint16
+	scribe *scribe
+	done   uint64 // it looks for unbooked log only after this batch, or it would write again what has expired
+	wrote  chan struct{}
+
+	mu     sync.Mutex // for the rest, which the server reads
+	ledger *ledger.Ledger
+	time   time.Time     // of the last batch in the book
+	grown  chan struct{} // closed when that changes
+}
+
+func (k *Keeper) start() error {
+	a, err := k.Reader()
+	if err != nil {
+		return err
+	}
+	k.once.Do(func() {
+		for shard := range uint16(len(a.File().Shards)) {
+			k.shards = append(k.shards, &shardKeeper{Keeper: k, shard: shard, wrote: make(chan struct{}, 1), grown: make(chan struct{})})
+		}
+	})
+	return nil
+}
+
+// Run writes the book until ctx ends or, once last is closed, until it has all the log that is saved.
+func (k *Keeper) Run(ctx context.Context, last <-chan struct{}) error {
+	if err := k.start(); err != nil {
+		return err
+	}
+	var writers, tidiers sync.WaitGroup
+	defer tidiers.Wait()
+	errs := make([]error, len(k.shards))
+	for _, s := range k.shards {
+		tidiers.Go(func() { s.tidy(ctx) })
+		writers.Go(func() {
+			defer close(s.wrote)
+			errs[s.shard] = s.run(ctx, last)
+		})
+	}
+	writers.Wait()
+	return errors.Join(errs...)
+}
+
+func (s *shardKeeper) run(ctx context.Context, last <-chan struct{}) error {
+	for ending := false; ; {
+		next := s.Saved()
+		more, err := s.write(ctx)
+		var retry <-chan time.Time
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case err != nil && ending:
+			return err
+		case err != nil:
+			s.Logger.Error("the book is not being written, and will be tried again", "shard", s.shard, "error", err)
+			s.setLedger(nil)
+			next, retry = nil, time.After(retryAfter)
+		case more:
+			continue
+		case ending:
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+		case <-next:
+		case <-retry:
+		case <-last:
+			ending = true
+		}
+	}
+}
+
+func (s *shardKeeper) expired() time.Time {
+	if s.Keep == 0 {
+		return time.Unix(0, 0)
+	}
+	return time.Now().Add(-s.Keep)
+}
+
+// todo returns the first run of batches that the book lacks.
+func (s *shardKeeper) todo(a *archive.Archive) (run archive.Batches, _ error) {
+	volumes, _, err := shelfOf(a, s.shard).list()
+	if err != nil {
+		return run, err
+	}
+	spans, err := a.Spans(s.shard)
+	spans = slices.DeleteFunc(spans, func(span archive.Span) bool {
+		return span.Last <= s.done || !span.To.IsZero() && span.To.Before(s.expired())
+	})
+	for _, span := range spans {
+		span.First = max(span.First, s.done+1)
+		if rest := unbooked(span.Batches, volumes); len(rest) > 0 {
+			return rest[0], err
+		}
+	}
+	return run, err
+}
+
+// write books the next run of batches, and reports whether there was one.
+func (s *shardKeeper) write(ctx context.Context) (more bool, _ error) {
+	a, err := s.Reader()
+	if err != nil {
+		return false, err
+	}
+	run, err := s.todo(a)
+	if err != nil || run.First == 0 {
+		return false, err
+	}
+	if s.ledger == nil || s.ledger.Tip().Index+1 != run.First {
+		s.setLedger(nil) // before another is loaded
+		l, err := a.StateBefore(s.shard, run.First)
+		if err != nil {
+			return false, err
+		}
+		s.scribe = &scribe{from: run.First}
+		s.scribe.attach(l)
+		s.setLedger(l)
+	}
+	source, err := a.Log(s.shard, s.ledger.Tip().Index)
+	if err != nil {
+		return false, err
+	}
+	replay := follow.NewReplay(ctx, a.File(), s.shard, s.ledger, source)
+	defer replay.Close()
+	for err == nil && s.ledger.Tip().Index < run.Last {
+		if err = s.step(replay); err == nil && len(s.scribe.pages) >= volumeSize {
+			err = s.save(a)
+		}
+	}
+	if s.scribe.err != nil { // its last batch is not whole
+		return false, err
+	}
+	return true, errors.Join(err, s.save(a))
+}
+
+func (s *shardKeeper) step(replay *follow.Replay) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	step, err := replay.Step()
+	if err != nil {
+		return err
+	}
+	return s.scribe.add(step)
+}
+
+func (s *shardKeeper) setLedger(l *ledger.Ledger) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.ledger = l
+}
+
+func (s *shardKeeper) save(a *archive.Archive) error {
+	f, content := s.scribe.take()
+	if f == nil {
+		return nil
+	} else if err := shelfOf(a, s.shard).save(f, content); err != nil {
+		return err
+	}
+	select {
+	case s.wrote <- struct{}{}:
+	default:
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	close(s.grown)
+	s.done, s.time, s.grown = f.Last, time.Unix(0, f.end), make(chan struct{})
+	return nil
+}
+
+// tidy runs beside the writer, since a merge can take minutes.
+func (s *shardKeeper) tidy(ctx context.Context) {
+	for range s.wrote {
+		a, err := s.Reader()
+		if err == nil {
+			err = shelfOf(a, s.shard).tidy(ctx, a, s.shard, s.expired())
+		}
+		if err != nil && ctx.Err() == nil {
+			s.Logger.Error("the book's volumes could not be merged or dropped, which will be tried again", "shard", s.shard, "error", err)
+		}
+	}
+}
