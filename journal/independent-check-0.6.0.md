@@ -126,6 +126,7 @@ It gained these:
 - **Python, TypeScript and Java.** A load for each language could not have delivered the same jobs as the Go clients, and would have had a weaker checker. So a small program in each language makes the calls that the Go recorder dictates.
   One id is then delivered from all four, and every rule about values, order and ids applies to them.
 - **Exports of past moments,** from an archive that is killed during the run. Each must have every write that was acknowledged 100 ms before its moment, and none that was sent after it.
+- **Statements and jobs,** from a book whose keeper is killed. A statement is held to the feed's rules, and must end with the value of an export at its end. Each answer's file must verify.
 - **Backups** during the faults. Three of each run are restored, and must have all that was acknowledged before they began, and no half commit.
 - **Netting jobs** of 300 to 16,300 records.
 - **Upgrades.** Each start picks this release or the next at random. The rules are then raised while some nodes and clients are still old.
@@ -145,6 +146,7 @@ Narrowing, widening, expiry, renewal and revocation then did what the manual say
 ### Other new capabilities
 
 - **Claims** over four periods of an archive from a run with all faults are byte for byte those that the program made before it could add hours up. No hour was counted by a keeper, since that takes over an hour.
+- **The book** gave the same 14 statements as a replay. With most of the log lost in gaps, statements named the gaps and failed, and each of eight jobs that lacked a shard's writes was marked as partial.
 - **A signing command** was made to fail, and to kill its caller, at each signature of `enrol`, `members change`, `revoke`, `freeze`, `restore` and `init`. None crashed or left a false file.
   After a late failure, `members change` needs `--instead`, and the last two need another `--out`.
 

@@ -112,6 +112,9 @@ func (c *checker) feed() {
 				c.bad("the feed has a commit from before its cursor", "%v in %v: %v", o, s, writer)
 			}
 		}
+		if export := c.byID[s.Parent]; export != nil && len(streams[s.ID]) > 0 {
+			c.closes(s, streams[s.ID][len(streams[s.ID])-1].Keys[0], export)
+		}
 		ends := marks[s.ID]
 		c.counts["feed loops to the present"] += len(ends)
 		for i := sort.Search(len(writers), func(i int) bool { return writers[i].Call > s.Call-60*sec }); i < len(writers) && len(ends) > 0 && writers[i].Call < ends[len(ends)-1].Call; i++ {
@@ -126,6 +129,14 @@ func (c *checker) feed() {
 		}
 	}
 	c.counts["feed commits"] = len(distinct)
+}
+
+// closes: a statement ends with the value that an export at its end has.
+func (c *checker) closes(statement *Op, last Key, export *Op) {
+	i := slices.IndexFunc(export.Keys, func(k Key) bool { return k.Name == last.Name })
+	if i < 0 && last.Val != none || i >= 0 && export.Keys[i].Ver != last.Ver {
+		c.bad("a statement and an export differ", "%v ends with %s v%d, unlike %v", statement, last.Name, last.Ver, export)
+	}
 }
 
 // writersIn returns the calls whose writes an export shows, each with one of those.

@@ -9,10 +9,15 @@ import (
 // The ways in which an id can end. A and B are two different jobs that share it.
 var allFates = []string{"A done", "A refused", "A failed", "B done", "B refused", "B failed", "off"}
 
+// endings has the fates that each word of the command `job` stands for.
+var endings = map[string][]string{"done": {"A done", "B done"}, "refused": {"A refused", "B refused"}, "failed": {"A failed", "B failed"}, "called off": {"off"}}
+
 // fates gives the ends of its id that a call's answer leaves possible, or nil if it says nothing. With won, the call itself ended it.
 func (c *checker) fates(o *Op) (fates []string, at int64, won bool) {
 	v, other := o.Variant, map[string]string{"A": "B", "B": "A"}[o.Variant]
 	switch off := o.Kind == "calloff"; {
+	case o.Kind == "ending":
+		fates = endings[o.Ending]
 	case c.acked(o) != inf:
 		return []string{v + " done"}, c.acked(o), true
 	case o.How == "markfailed" && o.EndErr == "ok":
@@ -117,6 +122,9 @@ func (c *checker) once() {
 			c.bad("a job is called done and is not saved", "%s %v", id, witnesses)
 		}
 		for _, o := range list {
+			if o.Kind == "ending" && endings[o.Ending] == nil && len(witnesses) > 0 && !strings.Contains(o.Msg, "There is no log") {
+				c.bad("the archive lacks a job's ending", "%s %v: %s", id, witnesses, o.Msg)
+			}
 			if o.Kind != "calloff" && (o.Call > ended && (o.Err == "ok" && o.Got != inf || o.How == "refused") || o.holds() && o.Valid > ended) {
 				c.bad("a used id is granted again", "%s %v", id, o)
 			}

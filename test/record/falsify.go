@@ -351,6 +351,15 @@ func falsify(dir string) int {
 		}},
 		{"a stale read", func(o *Op, _ *Key) bool { return o.Kind == "stream" && o.How == "past" && later(o, sec) }},
 		{"has a later write", func(o *Op, _ *Key) bool { return o.Kind == "stream" && o.How == "past" && later(o, -sec) }},
+		{"a statement and an export differ", func(o *Op, _ *Key) bool { // it lacks its last line
+			s := base.byID[o.Client]
+			isLast := func() bool {
+				return !slices.ContainsFunc(base.commits, func(c *Op) bool { return c.Client == o.Client && c.Nth > o.Nth })
+			}
+			return o.Kind == "commit" && s.Parent != "" && o.Nth > 1 && o.Keys[0].Val != none && isLast() && drop(o)
+		}},
+		{"two fates", func(o *Op, _ *Key) bool { return o.Ending == "done" && set(&o.Ending, "called off") }},
+		{"lacks a job's ending", func(o *Op, _ *Key) bool { return o.Ending == "done" && set(&o.Ending, "") }},
 		{"gap in the feed", func(o *Op, _ *Key) bool {
 			return anew(o, func(t *Op) { *t = Op{ID: t.ID, Kind: "broke", Call: o.Call, Err: "gap"} })
 		}},
@@ -374,7 +383,7 @@ func falsify(dir string) int {
 		ops, extra = clone(saved), nil
 		told := slices.ContainsFunc(slices.Concat(ops[len(ops)/3:], ops[:len(ops)/3]), func(o *Op) bool {
 			if len(o.Keys) == 0 {
-				return slices.Contains([]string{"list", "calloff", "upto", "stream"}, o.Kind) && lie.do(o, &Key{Name: "n/0/{t0}"})
+				return slices.Contains([]string{"list", "calloff", "upto", "stream", "ending"}, o.Kind) && lie.do(o, &Key{Name: "n/0/{t0}"})
 			}
 			return lie.do(o, &o.Keys[0])
 		})

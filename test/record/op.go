@@ -81,6 +81,7 @@ type Op struct {
 	Once        string   `json:",omitempty"`
 	Date        int64    `json:",omitempty"` // of a dated id
 	Nth         int      `json:",omitempty"` // of an Update's runs, or a stream's commits
+	Ending      string   `json:",omitempty"` // of a job, as the archive tells it
 	Cursor      string   `json:",omitempty"`
 	Variant     string   `json:",omitempty"` // which of the jobs that share an id; of an open, its profile
 	Marker      string   `json:",omitempty"` // a record that only this call (or job) writes

@@ -10,17 +10,17 @@ import (
 )
 
 const (
-	pastExports = 8
+	pastExports, questionsPerExport = 8, 25
 	// While a witness is missing, a write is dated to a range this wide. An export has it only if all of that is before the moment.
 	widestDate = 100 * ms
 )
 
-// past asks the run's archive what the records were at some moments of the run, and reads the feed on from one of those.
+// past asks the run's archive what the records were at some moments of the run, and for statements and jobs. It reads the feed on from one of those moments.
 func past(dir, program, profile, atZero string) {
 	epoch = must(strconv.ParseInt(atZero, 10, 64))
 	ops := readOps(dir)
 	recordTo(dir + "/past.rec")
-	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Minute)
 	defer cancel()
 	l, c := &loader{name: "past", dir: dir}, must(ll.Open(ctx, profile))
 	defer c.Close()
@@ -30,6 +30,15 @@ func past(dir, program, profile, atZero string) {
 		o := &Op{ID: l.id(), Kind: "stream", How: "past", Call: at - widestDate, Got: at}
 		if s := l.exportAs(ctx, c, o, program, "--archive", dir+"/archive", "--at", timeOfDay(at).Format(time.RFC3339Nano)); s != nil {
 			last = s
+			for range questionsPerExport {
+				earlier := ops[rand.IntN(len(ops))]
+				if len(earlier.Keys) > 0 && earlier.Call < at {
+					books{l, program}.statement(ctx, earlier.Keys[0].Name, earlier.Call-rand.Int64N(2)*rand.Int64N(earlier.Call-ops[0].Call+1), o)
+				}
+				if earlier.Once != "" {
+					books{l, program}.job(ctx, earlier)
+				}
+			}
 		}
 	}
 	if last != nil {

@@ -165,7 +165,7 @@ class Cluster:
 
     def _command(self, name: str) -> list[str]:
         if name in self.keepers:
-            return [self.program, "archive", "--profile", name, "--dir", "archive"]
+            return [self.program, "archive", "--profile", name, "--dir", "archive", "--book"]
         role = dict(w="witness", c="coordinator", g="gateway", a="agent", k="client", f="reader")[name[0]]
         if role == "client":
             return self._client_command(name)

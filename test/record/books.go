@@ -1,0 +1,92 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"os/exec"
+	"strings"
+	"time"
+)
+
+// books asks an archive for statements and jobs. Each answer is also saved with its proofs, for `lockledger verify`.
+type books struct {
+	*loader
+	program string
+}
+
+// written is a write as those commands print it.
+type written struct {
+	Name, Once, Key string
+	Old, New        *string
+	Version         uint64
+	Latest          string
+}
+
+func (w *written) key() Key {
+	value := func(text *string) string {
+		if text == nil {
+			return none
+		}
+		return show(append([]byte{}, *text...))
+	}
+	return Key{Name: w.Name, Ver: w.Version, Val: value(w.New), Old: value(w.Old)}
+}
+
+func (b books) ask(ctx context.Context, o *Op, args ...string) (printed []byte, err error) {
+	args = append(args, "--json", "--archive", b.dir+"/archive", "--out", b.dir+"/proofs/"+o.ID+".proof")
+	cmd := exec.CommandContext(ctx, b.program, args...) //nolint:gosec // the driver names the program
+	var said bytes.Buffer
+	cmd.Stderr = &said
+	if printed, err = cmd.Output(); err != nil {
+		o.Msg = said.String()
+	}
+	return printed, err
+}
+
+// statement writes one down as a stream of the feed. It ends at the moment of an export.
+func (b books) statement(ctx context.Context, name string, from int64, export *Op) {
+	o := &Op{ID: b.id(), Kind: "stream", How: "statement", Prefix: name, Call: from - widestDate, Got: from, Parent: export.ID}
+	o.Client = o.ID
+	lines, err := b.ask(ctx, o, "statement", name,
+		"--from", timeOfDay(from).Format(time.RFC3339Nano), "--to", timeOfDay(export.Got).Format(time.RFC3339Nano))
+	if err != nil {
+		emit(&Op{ID: o.ID, Kind: "refusal", How: "past", Call: from, Msg: o.Msg})
+		return
+	}
+	given := 0
+	for line := range bytes.Lines(lines) {
+		w := written{Name: name}
+		if insist(json.Unmarshal(line, &w)); w.Latest != "" { // such a line is in each period that it may belong to
+			o.Call, o.Parent = 1, ""
+		}
+		given++
+		emit(&Op{ID: b.id(), Client: o.ID, Kind: "commit", Call: now(), Got: now(), Nth: given, Names: strings.Fields(w.Once), Msg: w.Key, Keys: []Key{w.key()}})
+	}
+	emit(o)
+	emit(&Op{ID: b.id(), Client: o.ID, Kind: "upto", Call: export.Call, Got: export.Got, Nth: given})
+}
+
+// job writes down how the archive says that a job has ended, and its writes as a stream of one commit.
+func (b books) job(ctx context.Context, delivery *Op) {
+	o := &Op{ID: b.id(), Kind: "ending", Once: delivery.Once, Date: delivery.Date, Call: now()}
+	printed, err := b.ask(ctx, o, "job", o.Once)
+	var job struct {
+		Ending, Key string
+		Writes      []written
+	}
+	if err == nil {
+		insist(json.Unmarshal(printed, &job))
+	}
+	o.Got, o.Ending = now(), job.Ending
+	if emit(o); len(job.Writes) > 0 {
+		s := &Op{ID: b.id(), Kind: "stream", How: "job", Call: 1}
+		s.Client = s.ID
+		commit := &Op{ID: b.id(), Client: s.ID, Kind: "commit", Call: now(), Got: now(), Nth: 1, Names: []string{o.Once}, Msg: job.Key}
+		for _, w := range job.Writes {
+			commit.Keys = append(commit.Keys, w.key())
+		}
+		emit(s)
+		emit(commit)
+	}
+}
