@@ -111,3 +111,23 @@ A first form had a client resend on the leader's word alone. `TestClaimsOfNewEpo
 
 The three load processes see the same gap, so those are one restart's. The next was 221 ms. **The target of 250 ms is still missed,** so the case now has that limit in place of 500.
 A later run on another quiet machine had a gap of 533 ms. A lost lock or a failed call no longer counts as its symptom. Leases were not changed, since none was lost.
+
+## A clean stop needs no epoch
+
+A timeline with 1,920 clients and the nodes on one core again began each long gap with the new epoch: 204, 271, 790, 274 and 239 ms for five restarts. The core was full before, during and after it.
+In the gap, a quarter of it went to handshakes and a fifth to frames' signatures. A change of epoch is a view change, a new-view batch, and then the two rounds of a transfer whose frames were void. On such a core each of those takes 50 ms.
+
+So the epoch had to go. A resumed witness asked for it only because it had forgotten what it had echoed.
+
+| option | why not, or why |
+|---|---|
+| Ask for the epoch once the handshakes are over | The gap would only move, and the witness would be no spare meanwhile. |
+| Note each echo in the marker before it is sent | It would serve after a kill too, but adds a write to every round's path. |
+| **Note the last echo's index when the process is told to stop** | Chosen. The next process echoes above it, on its tip. Rule 6 allows a witness that was only paused to do just that. |
+
+**Change.** The model came first. It has the new step in its walks, and finds two certified rivals in 16 steps if the witness goes by its tip in place of its last echo.
+The next process removes the index from the marker before it echoes, so a later kill still costs an epoch.
+
+**A slip.** The first form took no proposal until it had fetched a batch, since only that told it that the epoch was open. A test of the echoes that could not be made to fail showed that.
+
+**Tests.** `TestARollingRestartOfWitnessesOpensNoEpoch`, `TestAWitnessThatWasStoppedEchoesOnlyAboveItsLastEcho`, and the mutant "echo again where the last process did".

@@ -49,7 +49,7 @@ func main() {
 			"longest": &off.longest, "restamp": &off.restamp, "undoany": &off.undoany, "trustdisk": &off.trustdisk,
 			"nofresh": &off.nofresh, "onefresh": &off.onefresh, "earlygood": &off.earlygood, "recsign": &off.recsign,
 			"freeprevote": &off.freeprevote, "countmarked": &off.countmarked, "noroll": &off.noroll,
-			"moreloss": &off.moreloss, "nomute": &off.nomute, "markergood": &off.markergood, "changetwice": &off.changetwice,
+			"moreloss": &off.moreloss, "nomute": &off.nomute, "stopbelow": &off.stopbelow, "markergood": &off.markergood, "changetwice": &off.changetwice,
 			"freefield": &off.freefield, "dropbare": &off.dropbare, "keepbare": &off.keepbare,
 			"plainall": &off.plainall, "nojump": &off.nojump, "openedprevote": &off.openedprevote,
 		}[*fault]
@@ -281,7 +281,7 @@ func walk() {
 					return
 				}
 				r := rand.New(rand.NewPCG(*seed, uint64(i)))
-				kind := [kinds]float64{2, 2, 1, 16, 8, 4, 8, .3, .2, .2, .6, .2}
+				kind := [kinds]float64{2, 2, 1, 16, 8, 4, 8, .3, .2, .2, .2, .6, .2}
 				for k := range kind {
 					kind[k] *= float64(int(1) << r.IntN(5))
 				}

@@ -65,6 +65,7 @@ const (
 	doAnswer
 	doTwin
 	doMarker
+	doStop
 	doRestart
 	doWipe
 	doBlackout
@@ -85,7 +86,7 @@ var off struct {
 	noecho, perindex, lazypromise, latesign, earlysign, mixed, nosync, longest, restamp, undoany bool
 	trustdisk, nofresh, onefresh, earlygood, recsign, freeprevote, countmarked, noroll, moreloss bool
 	nomute, markergood, changetwice, nojump, openedprevote, plainall                             bool
-	freefield, dropbare, keepbare                                                                bool
+	freefield, dropbare, keepbare, stopbelow                                                     bool
 }
 
 var (
@@ -337,6 +338,9 @@ func (s *state) enabled(out []action) []action {
 			if x.good && (faulty || *walks > 0) || off.markergood { // with no fault it only takes steps away
 				out = append(out, act(doMarker, w, 0, 0, 0))
 			}
+			if x.good && x.echoEp == x.synced && (off.stopbelow || *walks > 0) { // likewise
+				out = append(out, act(doStop, w, 0, 0, 0))
+			}
 			out = append(out, act(doRestart, w, 0, 0, 0))
 			if x.damaged || damaged < f || query || *noAll || off.moreloss {
 				out = append(out, act(doWipe, w, 0, 0, 0))
@@ -472,6 +476,10 @@ func (s *state) apply(do action) {
 			x.echoEp, x.echoIdx = 0, 0
 		}
 		x.good = true
+	case doStop: // the marker has the place of its last echo, but not what that was
+		if x.promise, x.echo = x.synced, none; off.stopbelow {
+			x.echoIdx = min(x.echoIdx, s.h[x.tip].idx)
+		}
 	case doRestart:
 		s.restart(w)
 	case doWipe: // an old disk is an empty one that has caught up part of the way
@@ -655,6 +663,8 @@ func (s *state) describe(do action) string {
 		return fmt.Sprintf("%c answers %s: %d", 'A'+a, who, s.w[a].promise)
 	case doMarker:
 		return who + " restarts on its marker"
+	case doStop:
+		return who + " stops, and resumes above its last echo"
 	case doRestart:
 		return who + " restarts, disk intact"
 	case doWipe:

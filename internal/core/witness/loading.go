@@ -107,7 +107,7 @@ func (w *Witness) SaveAtExit() error {
 	if w.Loading() {
 		return nil
 	}
-	return errors.Join(w.diary.SaveAtExit(), w.Replica.SaveAtExit())
+	return errors.Join(w.markLastEcho(), w.diary.SaveAtExit(), w.Replica.SaveAtExit())
 }
 
 func (w *Witness) warnTookBack() {

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -32,12 +34,14 @@ type standing struct {
 	notices uint64  // that the run has signed
 	// While it is good: by Env.Now, no run has signed one since.
 	noticedAt time.Duration
-	// A resumed run has forgotten what it echoed in this epoch.
-	echoAbove wire.Epoch
+	// A resumed run echoes only above this, which has no hash. Its index is forgotten unless the last process has noted it.
+	echoAbove wire.Position
 	resumeAt  time.Duration // while resuming on the operator's word, once f peers have answered
 	askAt     time.Duration
 	asked     int
 }
+
+const forgotten = math.MaxUint64
 
 // marker says how far a run in good standing had got.
 type marker struct {
@@ -54,6 +58,8 @@ type marker struct {
 	// noticedAt is the run's, by the machine's two clocks. It is zero if that is not known.
 	noticedAt   time.Duration
 	noticedWall int64
+	// echoed is the index of the run's last echo, in the epoch of promise. It is zero unless its process will send no more.
+	echoed uint64
 }
 
 func (m *marker) Code(c *codec.Coder) {
@@ -71,6 +77,9 @@ func (m *marker) Code(c *codec.Coder) {
 	if !c.Reading() || len(c.Rest()) > 0 {
 		codec.U64(c, &m.noticedAt)
 		codec.U64(c, &m.noticedWall)
+	}
+	if c.Reading() && len(c.Rest()) > 0 || m.echoed != 0 {
+		codec.U64(c, &m.echoed)
 	}
 }
 
@@ -172,15 +181,48 @@ func (w *Witness) recover() {
 // resume takes the disk as current (rules 11 and 13).
 func (w *Witness) resume() {
 	s := &w.standing
+	above := wire.Position{Epoch: w.promise(), Index: forgotten}
+	s.echoAbove = above
 	if w.setStanding(wire.Good); !s.vouched {
+		if s.found.echoed != 0 && s.found.promise == above.Epoch {
+			above.Index = s.found.echoed
+			w.learnLeader(&wire.Header{Epoch: above.Epoch, Leader: w.epoch.leader.Key}, nil) // the shard may be waiting for its echoes
+		}
 		s.noticedAt -= s.found.sinceNotice(s.noticedAt, w.env.Wall())
 		w.leases.Inherit(s.found.sinceRespite)
 		s.notices = s.found.notices
 		w.seeds = withSeeds(s.found.seeds, w.seeds...)
 	}
 	w.takeOver(!s.vouched)
-	s.nonce, s.listed, s.echoAbove = 0, true, w.promise()
-	w.mark()
+	// The marker must lose that index before any echo, or the process after a kill would go by it.
+	if s.nonce, s.listed = 0, true; w.mark() {
+		s.echoAbove = above
+	}
+}
+
+// markLastEcho spares the next process a new epoch, which every busy client would have to follow. The core must have ended for good.
+func (w *Witness) markLastEcho() error {
+	last, m := w.standing.echoAbove, w.findMarker()
+	if b := w.round.lastEcho; b != nil && b.Position.Rank(last) > 0 {
+		last = b.Position
+	}
+	if !w.good() || m == nil || m.run != w.standing.run || last.Index == forgotten {
+		return nil
+	}
+	// The next process must find the epoch open in its log, and the leader in its vote.
+	if last.Epoch != w.promise() || m.tip.Epoch != w.promise() || w.epoch.leader.Key != w.vote.ViewChange.Leader.Key {
+		return nil
+	}
+	m.echoed = last.Index
+	if encoded := codec.Append(nil, m); len(encoded) <= core.MaxMarker {
+		return w.Store.SetMarker(encoded)
+	}
+	return nil
+}
+
+// muted reports whether the run may echo nothing more in the promised epoch.
+func (w *Witness) muted() bool {
+	return w.standing.echoAbove == wire.Position{Epoch: w.promise(), Index: forgotten}
 }
 
 func (w *Witness) stepStanding() {
@@ -229,7 +271,7 @@ func (w *Witness) fresh(viewChanges []wire.ViewChange) bool {
 // asks reports whether the witness needs a new epoch, and is ready for one.
 func (w *Witness) asks() bool {
 	s, tip := &w.standing, w.disk.tip
-	if !s.listed || w.good() && w.promise() > s.echoAbove || w.now < s.askAt {
+	if !s.listed || w.good() && !w.muted() || w.now < s.askAt {
 		return false
 	}
 	// A resumed run cannot echo this epoch's new-view batch, which may then never be stored.

@@ -3,9 +3,9 @@ package store
 import (
 	"bytes"
 	"fmt"
-)
 
-const maxMarkerBytes = 256
+	"github.com/lockledger/lockledger/internal/core"
+)
 
 // marker is memory that outlives the process but not the machine's boot.
 type marker interface {
@@ -34,8 +34,8 @@ func (s *Store) SetMarker(b []byte) error {
 
 // AmendMarker implements core.Store.
 func (s *Store) AmendMarker(b []byte) error {
-	if len(b) > maxMarkerBytes {
-		return fmt.Errorf("a marker of %d bytes is over the limit of %d", len(b), maxMarkerBytes)
+	if len(b) > core.MaxMarker {
+		return fmt.Errorf("a marker of %d bytes is over the limit of %d", len(b), core.MaxMarker)
 	}
 	if b != nil && s.markedOn == "" { // a newcomer's marker can give this machine a seat
 		if err := s.noteMachine(); err != nil {

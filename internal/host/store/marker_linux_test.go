@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/lockledger/lockledger/internal/core"
 )
 
 func testCluster(t testing.TB) string {
@@ -27,9 +29,9 @@ func TestMarker(t *testing.T) {
 	s, other, short := start(a+"key/0"), start(b+"key/0"), []byte("short")
 	wantMarker(t, s, nil)
 	check(t, other.SetMarker(short))
-	check(t, s.SetMarker(make([]byte, maxMarkerBytes)))
+	check(t, s.SetMarker(make([]byte, core.MaxMarker)))
 	check(t, s.SetMarker(short))
-	if s.SetMarker(make([]byte, maxMarkerBytes+1)) == nil {
+	if s.SetMarker(make([]byte, core.MaxMarker+1)) == nil {
 		t.Fatal("an oversized marker was accepted")
 	}
 	check(t, s.Close())

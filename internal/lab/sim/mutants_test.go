@@ -39,6 +39,7 @@ var mutants = []mutant{
 	{"leave a header's body free of its proposal", "core/witness/proposal.go", "b.Parsed.Hash() != b.Header.Body", "false"},
 	{"store a header that is not signed", "core/witness/proposal.go", "case err != nil:", "case err != nil && false:"},
 	{"echo the child of a rival's header", "core/witness/echo.go", "r.lastEcho != nil && !r.lastEcho.whole", "false"},
+	{"echo again where the last process did", "core/witness/echo.go", "return b.Position.Rank(above) <= 0 ||", "return above.Index == forgotten && b.Position.Rank(above) <= 0 ||"},
 	{"keep a replay without its header", "core/witness/replay.go", "w.Ledger.Abort()\n\t\tif", "r.run.End(b.Position)\nif"},
 	{"store a header that the replay does not give", "core/witness/replay.go", "err = r.run.EndReplay(&b.Header)", "err = nil\nr.run.End(b.Position)"},
 	{"wait for a header for ever", "core/witness/replay.go", "r.applied + headerWait +", "r.applied + time.Hour +"},
