@@ -55,8 +55,10 @@ func node(left, right *sig.Hash) sig.Hash {
 // join writes what is hashed for a node over some children, into room of that length.
 func join(room []byte, tag byte, children []sig.Hash) {
 	room[0] = tag
+	room = room[1:]
 	for i := range children {
-		*(*sig.Hash)(room[1+i*sha256.Size:]) = children[i]
+		(*sig.Hash)(room).Set(&children[i])
+		room = room[sha256.Size:]
 	}
 }
 

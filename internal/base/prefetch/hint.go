@@ -9,19 +9,16 @@ import "unsafe"
 const reach = 768
 
 // Soon asks for *p.
-func Soon[T any](p *T) { hint(unsafe.Pointer(p), int(unsafe.Sizeof(*p))) } //nolint:gosec // a hint changes nothing
+func Soon[T any](p *T) { hint(uintptr(unsafe.Pointer(p)), int(unsafe.Sizeof(*p))) } //nolint:gosec // a hint changes nothing
 
 // Start asks for the first of a list's room.
 func Start[T any](list []T) {
 	if size := int(unsafe.Sizeof(list[0])); cap(list) > 0 {
-		hint(unsafe.Pointer(unsafe.SliceData(list)), min(cap(list)*size, reach)) //nolint:gosec // likewise
+		hint(uintptr(unsafe.Pointer(unsafe.SliceData(list))), min(cap(list)*size, reach)) //nolint:gosec // likewise
 	}
 }
 
-// Grown asks for more of the room of a list that has just grown by so many bytes.
-func Grown[T any](list []T, bytes int) {
-	if size := int(unsafe.Sizeof(list[0])); (cap(list)-len(list))*size > reach {
-		bytes = min(bytes, reach)
-		hint(unsafe.Add(unsafe.Pointer(unsafe.SliceData(list)), len(list)*size+reach-bytes), bytes) //nolint:gosec // it is within the list's room
-	}
+// Grown asks for more of the room of a list that has just grown by n bytes. It may pass the end of that room, which does no harm.
+func Grown(list []byte, n int) {
+	hint(uintptr(unsafe.Pointer(unsafe.SliceData(list)))+uintptr(len(list)+reach-n), n) //nolint:gosec // likewise
 }

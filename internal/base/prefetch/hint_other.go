@@ -2,6 +2,4 @@
 
 package prefetch
 
-import "unsafe"
-
-func hint(unsafe.Pointer, int) {}
+func hint(uintptr, int) {}

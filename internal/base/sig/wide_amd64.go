@@ -34,7 +34,8 @@ func sumWide(messages *[together]message, n int) bool {
 	var sums [together]Hash
 	sumSixteen(&sums, &messages[0], &blocks, most)
 	for i := range n {
-		*messages[i].sum, messages[i].sum = sums[i], nil
+		messages[i].sum.Set(&sums[i])
+		messages[i].sum = nil
 	}
 	return true
 }

@@ -97,7 +97,7 @@ func (l *Ledger) hashEntries() {
 	h.Flush()
 	for i := range entries {
 		r := entries[i].record
-		*(*wire.Packed)(h.Add(&r.head, len(r.last))) = r.last
+		(*wire.Packed)(h.Add(&r.head, len(r.last))).Set(&r.last)
 	}
 	h.Flush()
 	for i := range entries {
@@ -114,7 +114,8 @@ func (l *Ledger) hashEntries() {
 func (l *Ledger) needHeads(records []*record) {
 	for _, r := range records {
 		if r.headless {
-			*(*wire.Packed)(l.hasher.Add(&r.head, len(r.last))), r.headless = r.last, false
+			(*wire.Packed)(l.hasher.Add(&r.head, len(r.last))).Set(&r.last)
+			r.headless = false
 		}
 	}
 	l.hasher.Flush()

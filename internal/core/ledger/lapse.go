@@ -46,6 +46,9 @@ func (l *Ledger) use(r *record) {
 	}
 }
 
+// mayLapse saves most steps the call of lapsed.
+func (r *record) mayLapse() bool { return r.valueLen == 0 || r.once }
+
 // lapsed reports whether r counts as absent in a state of the log.
 func (l *Ledger) lapsed(r *record, at *counters) bool {
 	switch {

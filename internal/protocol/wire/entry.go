@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"unsafe"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/sig"
@@ -42,8 +43,8 @@ func FirstEntry(name []byte, ticket uint64) Entry {
 func (e *Entry) Pack(p *Packed) {
 	s := &e.After
 	p[0] = kindAndMode(e.Step)
-	*(*sig.Hash)(p[1:]) = e.Prev
-	*(*[32]byte)(p[33:]) = s.Content
+	p.Prev().Set(&e.Prev)
+	(*sig.Hash)(p.Content()).Set((*sig.Hash)(&s.Content))
 	switch {
 	case s.Floor == 0:
 		be.PutUint64(p[65:], s.Version)
@@ -79,6 +80,23 @@ func (p *Packed) ticket(at int) uint64 {
 	return 0
 }
 
+// Set is *p = *to, as sig.Hash.Set is.
+func (p *Packed) Set(to *Packed) {
+	type pieces struct {
+		a, b, c, d, e, f, g [16]byte
+		rest                [7]byte
+	}
+	x, y := (*pieces)(unsafe.Pointer(p)), (*pieces)(unsafe.Pointer(to)) //nolint:gosec // both are 119 bytes; slicing them would keep this from being inlined
+	x.a = y.a
+	x.b = y.b
+	x.c = y.c
+	x.d = y.d
+	x.e = y.e
+	x.f = y.f
+	x.g = y.g
+	x.rest = y.rest
+}
+
 // Kind is zero in a FirstEntry.
 func (p *Packed) Kind() lock.Kind { return lock.Kind(p[0] >> 4) }
 
@@ -104,7 +122,8 @@ func (p *Packed) Content() *[32]byte { return (*[32]byte)(p[33:]) }
 
 // Summary reads the state of the lock after the entry.
 func (p *Packed) Summary(s *lock.Summary) {
-	s.Content, s.Next = *p.Content(), be.Uint64(p[73:])
+	(*sig.Hash)(&s.Content).Set((*sig.Hash)(p.Content()))
+	s.Next = be.Uint64(p[73:])
 	s.Version, s.Floor = p.versionAndFloor()
 	s.Oldest, s.OldestExclusive, s.Granted = p.ticket(85), p.ticket(89), p.ticket(93)
 	s.Holders, s.LatestSend = be.Uint32(p[97:]), int64(be.Uint64(p[111:]))
@@ -176,7 +195,7 @@ func ContentHash(name []byte, value sig.Hash) [32]byte {
 // AddContent is ContentHash in a Hasher.
 func AddContent(h *sig.Hasher, content *[32]byte, name []byte, value *sig.Hash) {
 	room := h.Add((*sig.Hash)(content), len(value)+len(name))
-	*(*sig.Hash)(room) = *value
+	(*sig.Hash)(room).Set(value)
 	copy(room[len(value):], name)
 }
 

@@ -28,10 +28,14 @@ func (p *Packed) Op() uint64 { return be.Uint64(p[101:]) }
 // DrawAlone turns the last entry of a record with no open ticket, whose hash it is given, into the next.
 func (p *Packed) DrawAlone(s AloneStep, hash *sig.Hash, sent int64) {
 	var open, exclusive uint64
-	if s.Kind == lock.Taken {
+	switch s.Kind {
+	case lock.Taken:
 		open, exclusive = 1, uint64(s.Mode-lock.Shared)
+	case lock.Applied:
+		p.raiseVersion() // first, since a restored floor goes by Next
 	}
-	p.follow(s.Kind, s.Mode, hash) // first, since a restored floor goes by Next
+	p[0] = kindAndMode(lock.Step{Kind: s.Kind, Mode: s.Mode})
+	p.Prev().Set(hash)
 	be.PutUint64(p[73:], be.Uint64(p[73:])+1)
 	be.PutUint64(p[81:], 1<<32|open)      // Ticket, Oldest
 	be.PutUint64(p[89:], exclusive<<32|1) // OldestExclusive, Granted
@@ -43,25 +47,23 @@ func (p *Packed) DrawAlone(s AloneStep, hash *sig.Hash, sent int64) {
 
 // CloseAlone turns the grant of a record's only ticket, whose hash it is given, into that ticket's end.
 func (p *Packed) CloseAlone(kind lock.Kind, hash *sig.Hash) {
+	p[0] = kindAndMode(lock.Step{Kind: kind, Mode: p.Mode()})
+	p.Prev().Set(hash)
 	be.PutUint64(p[85:], 0) // Oldest, OldestExclusive
 	be.PutUint32(p[97:], 0) // Holders
-	p.follow(kind, p.Mode(), hash)
-}
-
-func (p *Packed) follow(kind lock.Kind, mode lock.Mode, prev *sig.Hash) {
-	p[0] = kindAndMode(lock.Step{Kind: kind, Mode: mode})
-	if *p.Prev() = *prev; kind.Writes() {
-		be.PutUint64(p[65:], max(p.versionAndFloor())+1)
+	if kind == lock.Written {
+		p.raiseVersion()
 	}
 }
 
+func (p *Packed) raiseVersion() { be.PutUint64(p[65:], max(p.versionAndFloor())+1) }
+
 // PackedGrant is Grant for an entry that is packed. Complete must follow.
 func (w *PartWriter) PackedGrant(e, predecessor *Packed, k *Content) {
-	w.leaves = append(w.leaves, sig.Hash{})
-	b := (*[grantSize]byte)(w.extend(grantSize))
+	b := w.addGrant(e.Kind(), predecessor, k)
 	b[0] = e[0]
 	be.PutUint64(b[1:], e.ticket(81))
-	*(*[18]byte)(b[9:]) = [18]byte(e[101:]) // Op, Claim, LatestSend
-	*(*Packed)(b[27:]) = *predecessor
-	w.endGrant(e.Kind(), e.Content(), predecessor, k)
+	*(*[10]byte)(b[9:]) = [10]byte(e[101:]) // Op, Claim
+	*(*[8]byte)(b[19:]) = [8]byte(e[111:])  // LatestSend
+	(*Packed)(b[27:]).Set(predecessor)
 }
