@@ -36,13 +36,17 @@ type unhashedEntry struct {
 
 func (u *unhashed) last() *unhashedEntry { return &u.entries[u.n-1] }
 
-func (l *Ledger) hashLater(r *record) {
+// needUnhashed must come before add.
+func (l *Ledger) needUnhashed() {
 	if l.unhashed.n == len(l.unhashed.entries) {
 		l.hashEntries()
 	}
-	l.unhashed.n++
-	u := l.unhashed.last()
-	u.record, u.writes, r.headless = r, false, true
+}
+
+func (u *unhashed) add(r *record) *unhashedEntry {
+	e := &u.entries[u.n]
+	u.n, e.record, e.writes, r.headless = u.n+1, r, false, true
+	return e
 }
 
 // hashWrite gives the last entry the content that a write leaves. It must come before show. A long value lies in a frame or a plan, and so outlasts the wait.

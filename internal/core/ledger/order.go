@@ -17,7 +17,11 @@ func (l *Ledger) run() {
 	l.resume()
 	for i := range l.work.frames {
 		for f, at := &l.work.frames[i], 0; at < len(f.ops); {
-			at = l.addToGroup(f, at, nil, (*Ledger).take)
+			if next := l.addRunToGroup(f, at); next > at {
+				at = next
+			} else {
+				at = l.addToGroup(f, at, nil, (*Ledger).take)
+			}
 		}
 	}
 	l.runGroup((*Ledger).take)
@@ -43,7 +47,7 @@ func (l *Ledger) take(u *upcoming, hashes []hashed) {
 		l.lookUp(op, hashes)
 	}
 	answer, taken := wire.Answer(0), false
-	if l.General = bits.RotateLeft64(l.General, 1); l.General&1 == 0 {
+	if !l.takesGeneral() {
 		answer, taken = l.takeExpress(s, op, hashes)
 	}
 	if !taken {
@@ -59,6 +63,12 @@ func (l *Ledger) take(u *upcoming, hashes []hashed) {
 	if !taken {
 		l.runReady()
 	}
+}
+
+// takesGeneral moves on to the next bit of General.
+func (l *Ledger) takesGeneral() bool {
+	l.General = bits.RotateLeft64(l.General, 1)
+	return l.General&1 != 0
 }
 
 // asks reports whether an operation is a new request, whose number must rise.

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"github.com/lockledger/lockledger/internal/base/prefetch"
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 )
@@ -58,12 +59,44 @@ func (p *Packed) CloseAlone(kind lock.Kind, hash *sig.Hash) {
 
 func (p *Packed) raiseVersion() { be.PutUint64(p[65:], max(p.versionAndFloor())+1) }
 
-// PackedGrant is Grant for an entry that is packed. Complete must follow.
+// PackedGrant is Grant for an entry that DrawAlone has made. Complete must follow.
 func (w *PartWriter) PackedGrant(e, predecessor *Packed, k *Content) {
 	b := w.addGrant(e.Kind(), predecessor, k)
-	b[0] = e[0]
-	be.PutUint64(b[1:], e.ticket(81))
-	*(*[10]byte)(b[9:]) = [10]byte(e[101:]) // Op, Claim
-	*(*[8]byte)(b[19:]) = [8]byte(e[111:])  // LatestSend
+	e.putAlone(b)
 	(*Packed)(b[27:]).Set(predecessor)
+}
+
+// ShortGrant is PackedGrant for a step that writes nothing, given the record's name and short value in one piece.
+func (w *PartWriter) ShortGrant(e, predecessor *Packed, both []byte, nameLen int) {
+	const nameAt, between = grantSize + 4, 1 + 4
+	content, start := (*sig.Hash)(predecessor.Content()), len(w.buf)
+	end := start + nameAt + between + len(both)
+	if w.repeats(content) {
+		end = start + grantSize
+	}
+	if end > cap(w.buf) {
+		w.grow(end - start)
+	}
+	w.buf, w.granted = w.buf[:end], true
+	w.leaves = append(w.leaves, sig.Hash{})
+	w.content.Set(content)
+	b := w.buf[start:]
+	e.putAlone((*[grantSize]byte)(b))
+	if (*Packed)(b[27:]).Set(predecessor); len(b) > grantSize {
+		be.PutUint32(b[grantSize:], uint32(nameLen))
+		rest := b[nameAt+nameLen:]
+		rest[0] = 1
+		be.PutUint32(rest[1:], uint32(len(both)-nameLen))
+		copy(b[nameAt:], both[:nameLen])
+		copy(rest[between:], both[nameLen:])
+	}
+	prefetch.Grown(w.buf, len(b))
+}
+
+// putAlone writes the step of a grant that DrawAlone has made.
+func (p *Packed) putAlone(b *[grantSize]byte) {
+	b[0] = p[0]
+	be.PutUint64(b[1:], be.Uint64(p[73:])-1)
+	*(*[16]byte)(b[9:]) = [16]byte(p[101:]) // Op, Claim and LatestSend, in two pieces that need no call
+	*(*[2]byte)(b[25:]) = [2]byte(p[117:])
 }
