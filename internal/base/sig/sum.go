@@ -58,7 +58,7 @@ func sumIn(room, b []byte) Hash {
 
 // pad adds SHA-256's padding to a message at the start of room, which has zeros after it.
 func pad(room []byte, length int) []byte {
-	padded := room[:(length+leastPadding+sha256.BlockSize-1)/sha256.BlockSize*sha256.BlockSize]
+	padded := room[:(length+leastPadding+sha256.BlockSize-1)&^(sha256.BlockSize-1)]
 	padded[length] = 0x80
 	binary.BigEndian.PutUint64(padded[len(padded)-8:], uint64(length)*8)
 	return padded

@@ -76,6 +76,28 @@ func TestHasherIsSHA256ForLongMessages(t *testing.T) {
 	}
 }
 
+func TestMessagesInPlaceAreSHA256WhateverFollowsThem(t *testing.T) {
+	testInPlace(t, new(Hasher).SumInPlace)
+	testInPlace(t, new(Hasher).sumCopies)
+}
+
+func testInPlace(t *testing.T, sumAll func([]InPlace)) {
+	b := make([]byte, 4*sha256.BlockSize)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(b)
+	for n := range 3 * together {
+		messages := make([]InPlace, n)
+		for i := range messages {
+			messages[i] = InPlace{new(Hash), (*[2 * sha256.BlockSize]byte)(b[n+i:])}
+		}
+		sumAll(messages)
+		for i, m := range messages {
+			if want := Hash(sha256.Sum256(m.Bytes[:InPlaceLength])); *m.Sum != want {
+				t.Fatalf("message %d of %d: %v, want %v", i, n, m.Sum, want)
+			}
+		}
+	}
+}
+
 // BenchmarkHash's operation is a message of an entry's length.
 func BenchmarkHash(b *testing.B) {
 	var message [119]byte

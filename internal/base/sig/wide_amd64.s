@@ -1,6 +1,5 @@
 //go:build !purego
 
-#include "go_asm.h"
 #include "textflag.h"
 
 // The state is in Z0 to Z7, the schedule in Z16 to Z31, and Z8 to Z11 are scratch. Lane i belongs to message i.
@@ -16,21 +15,33 @@
 	VPUNPCKLQDQ Z11, Z9, c  \
 	VPUNPCKHQDQ Z11, Z9, d
 
-// ROW reads 16 bytes of every fourth message, from the ith on.
+// ROW reads 16 bytes of every fourth message, from the ith on. SI has their addresses, and BX the block's offset.
 #define ROW(at, i, w) \
-	VBROADCASTI32X4 (at+i*message__size)(SI), w             \
-	VINSERTI32X4    $1, (at+(i+4)*message__size)(SI), w, w  \
-	VINSERTI32X4    $2, (at+(i+8)*message__size)(SI), w, w  \
-	VINSERTI32X4    $3, (at+(i+12)*message__size)(SI), w, w \
-	VPSHUFB         Z12, w, w
+	MOVQ            (8*i)(SI), R10         \
+	MOVQ            (8*i+32)(SI), R11      \
+	MOVQ            (8*i+64)(SI), R12      \
+	MOVQ            (8*i+96)(SI), R13      \
+	VBROADCASTI32X4 at(R10)(BX*1), w       \
+	VINSERTI32X4    $1, at(R11)(BX*1), w, w \
+	VINSERTI32X4    $2, at(R12)(BX*1), w, w \
+	VINSERTI32X4    $3, at(R13)(BX*1), w, w
 
-// LOAD reads four words of each message.
-#define LOAD(at, w0, w1, w2, w3) \
+#define ROWS(at, w0, w1, w2, w3) \
 	ROW(at, 0, w0) \
 	ROW(at, 1, w1) \
 	ROW(at, 2, w2) \
-	ROW(at, 3, w3) \
+	ROW(at, 3, w3)
+
+// WORDS turns four rows into four words of each message.
+#define WORDS(w0, w1, w2, w3) \
+	VPSHUFB Z12, w0, w0 \
+	VPSHUFB Z12, w1, w1 \
+	VPSHUFB Z12, w2, w2 \
+	VPSHUFB Z12, w3, w3 \
 	TRANSPOSE(w0, w1, w2, w3)
+
+// TAIL sets the bits of Z8, and then flips those of Z9.
+#define TAIL(w) VPTERNLOGD $0x56, Z9, Z8, w
 
 #define UNROW(at, i, w) \
 	VPSHUFB       Z12, w, w                 \
@@ -85,11 +96,12 @@
 	VPADDD    state, Z8, K1, Z8 \
 	VMOVDQA32 Z8, state
 
-// func sumSixteen(sums *[together]Hash, messages *message, blocks *[together]uint32, most int)
-TEXT ·sumSixteen(SB), 0, $512-32
+// func sumSixteen(sums *[together]Hash, messages *[together]*byte, blocks *[together]uint32, most int, tails *tails)
+TEXT ·sumSixteen(SB), 0, $512-40
 	MOVQ            sums+0(FP), DI
 	MOVQ            messages+8(FP), SI
-	ADDQ            $message_room, SI
+	MOVQ            tails+32(FP), R8
+	XORL            BX, BX
 	MOVQ            blocks+16(FP), AX
 	VMOVDQU32       (AX), Z13
 	VBROADCASTI32X4 ·byteSwap(SB), Z12
@@ -112,10 +124,20 @@ block:
 	VMOVDQU32 Z5, 320(SP)
 	VMOVDQU32 Z6, 384(SP)
 	VMOVDQU32 Z7, 448(SP)
-	LOAD(0, Z16, Z17, Z18, Z19)
-	LOAD(16, Z20, Z21, Z22, Z23)
-	LOAD(32, Z24, Z25, Z26, Z27)
-	LOAD(48, Z28, Z29, Z30, Z31)
+	ROWS(0, Z16, Z17, Z18, Z19)
+	WORDS(Z16, Z17, Z18, Z19)
+	ROWS(16, Z20, Z21, Z22, Z23)
+	WORDS(Z20, Z21, Z22, Z23)
+	ROWS(32, Z24, Z25, Z26, Z27)
+	WORDS(Z24, Z25, Z26, Z27)
+	ROWS(48, Z28, Z29, Z30, Z31)
+	VBROADCASTI32X4 (R8), Z8
+	VBROADCASTI32X4 16(R8), Z9
+	TAIL(Z28)
+	TAIL(Z29)
+	TAIL(Z30)
+	TAIL(Z31)
+	WORDS(Z28, Z29, Z30, Z31)
 	LEAQ ·roundConstants(SB), AX
 	MOVL $3, DX
 
@@ -182,7 +204,8 @@ sixteen:
 	FEED(5, Z5)
 	FEED(6, Z6)
 	FEED(7, Z7)
-	ADDQ $64, SI
+	ADDQ $64, BX
+	ADDQ $32, R8
 	INCQ CX
 	CMPQ CX, most+24(FP)
 	JB   block

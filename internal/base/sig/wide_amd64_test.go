@@ -13,4 +13,5 @@ func TestPairsAreSHA256AtEveryLength(t *testing.T) {
 		sumPairs(h.messages[:h.n])
 		h.n = 0
 	})
+	testInPlace(t, sumPairsInPlace)
 }

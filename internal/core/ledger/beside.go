@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"unsafe"
+
+	"github.com/lockledger/lockledger/internal/base/sig"
 )
 
 // This file keeps a short name and value right behind their record, which saves each grant a second place in memory.
@@ -32,6 +34,12 @@ func (r *record) beside() []byte { return r.span(int(r.nameLen) + int(r.valueLen
 // span is a record and up to mostRoom bytes after it.
 func (r *record) span(more int) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(r)), recordSize+more) //nolint:gosec // its run has that many
+}
+
+// inPlace is r's last entry, with the nine bytes of the record that follow it.
+func (r *record) inPlace() sig.InPlace {
+	const _ = uint(recordSize-int(unsafe.Offsetof(r.last))-128) - uint(sig.InPlaceLength-len(r.last))
+	return sig.InPlace{Sum: &r.head, Bytes: (*[128]byte)(unsafe.Pointer(&r.last))} //nolint:gosec // the constant above shows that it has them
 }
 
 // fetchWhole loads records and what probably lies beside them, without waiting to learn how much that is.

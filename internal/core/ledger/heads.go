@@ -12,6 +12,7 @@ import (
 // unhashed is the entries that wait. They are few enough for their records to stay in the nearest cache.
 type unhashed struct {
 	entries [32]unhashedEntry
+	inPlace [32]sig.InPlace // the same, as a Hasher takes them
 	n       int
 	echoes  [32]unhashedEcho
 	echoed  int
@@ -45,6 +46,7 @@ func (l *Ledger) needUnhashed() {
 
 func (u *unhashed) add(r *record) *unhashedEntry {
 	e := &u.entries[u.n]
+	u.inPlace[u.n] = r.inPlace()
 	u.n, e.record, e.writes, r.headless = u.n+1, r, false, true
 	return e
 }
@@ -98,12 +100,7 @@ func (l *Ledger) hashEntries() {
 			wire.AddContent(h, u.record.last.Content(), l.table.name(u.record), &u.value)
 		}
 	}
-	h.Flush()
-	for i := range entries {
-		r := entries[i].record
-		(*wire.Packed)(h.Add(&r.head, len(r.last))).Set(&r.last)
-	}
-	h.Flush()
+	h.SumInPlace(l.unhashed.inPlace[:len(entries)])
 	for i := range entries {
 		u := &entries[i]
 		if u.record.headless = false; u.part != nil {
@@ -116,13 +113,17 @@ func (l *Ledger) hashEntries() {
 
 // needHeads is needHead for many records, while no entry waits. Most are headless, since a load or a lone release leaves them so.
 func (l *Ledger) needHeads(records []*record) {
+	messages := l.unhashed.inPlace[:0]
 	for _, r := range records {
-		if r.headless {
-			(*wire.Packed)(l.hasher.Add(&r.head, len(r.last))).Set(&r.last)
-			r.headless = false
+		if !r.headless {
+			continue
+		}
+		if messages, r.headless = append(messages, r.inPlace()), false; len(messages) == cap(messages) {
+			l.hasher.SumInPlace(messages)
+			messages = messages[:0]
 		}
 	}
-	l.hasher.Flush()
+	l.hasher.SumInPlace(messages)
 }
 
 // needHead brings a headless record up to date. After a load, an undo or a lone release, its entry is not among those that wait.
