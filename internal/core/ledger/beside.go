@@ -29,7 +29,13 @@ func (n *run) at(i int) *record {
 func (r *record) isBeside() bool { return uint32(r.nameLen)+r.valueLen <= uint32(r.room) }
 
 // beside is for a record of the table, and not for a copy.
-func (r *record) beside() []byte { return r.span(int(r.nameLen) + int(r.valueLen))[recordSize:] }
+func (r *record) beside() []byte { return r.after(int(r.nameLen) + int(r.valueLen)) }
+
+func (r *record) nameBeside() []byte { return r.after(int(r.nameLen)) }
+
+func (r *record) after(n int) []byte {
+	return (*[mostRoom]byte)(unsafe.Add(unsafe.Pointer(r), recordSize))[:n:n] //nolint:gosec // its run has that many
+}
 
 // span is a record and up to mostRoom bytes after it.
 func (r *record) span(more int) []byte {

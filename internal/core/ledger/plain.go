@@ -55,7 +55,7 @@ func (l *Ledger) drawPlain(in *upcoming, op *wire.PlainOp) bool {
 	s, claims, exclusive := f.session, l.ahead.plain.Claims[op.First:][:len(hashes)], false
 	for i := range claims {
 		r, c := hashes[i].guess, &claims[i]
-		if r == nil || !r.isPlain() || string(r.span(int(r.nameLen))[recordSize:]) != string(c.Name(f.ops)) {
+		if r == nil || !r.isPlain() || string(r.nameBeside()) != string(c.Name(f.ops)) {
 			return false
 		}
 		exclusive = exclusive || c.Mode == lock.Exclusive

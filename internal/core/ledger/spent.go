@@ -57,10 +57,12 @@ type spentIDs struct {
 func (t *spentIDs) at(n uint64) *spentID { return t.pages[n/idsInPage].at(n) }
 
 func (t *spentIDs) page(n uint64) *idPage {
-	if t.pages[n/idsInPage] == nil {
-		t.pages[n/idsInPage] = new(idPage)
+	page := t.pages[n/idsInPage]
+	if page == nil {
+		page = new(idPage)
+		t.pages[n/idsInPage] = page
 	}
-	return t.pages[n/idsInPage]
+	return page
 }
 
 func (t *spentIDs) date(n uint64) date {
@@ -71,10 +73,12 @@ func (t *spentIDs) date(n uint64) date {
 }
 
 func (t *spentIDs) datePage(n uint64) *[idsInPage]date {
-	if t.dates[n/idsInPage] == nil {
-		t.dates[n/idsInPage] = new([idsInPage]date)
+	page := t.dates[n/idsInPage]
+	if page == nil {
+		page = new([idsInPage]date)
+		t.dates[n/idsInPage] = page
 	}
-	return t.dates[n/idsInPage]
+	return page
 }
 
 func (t *spentIDs) hash(id *spentID) uint64 { return maphash.Bytes(t.seed, id[:idRoute]) }
@@ -108,11 +112,11 @@ func (t *spentIDs) find(s *search) (memo wire.Memo, spent bool) {
 
 func (t *spentIDs) add(id *spentID, issued date) {
 	*t.page(t.next).at(t.next) = *id
-	if t.date(t.next) != issued { // an id that was undone may have left its date
+	if issued != 0 || t.date(t.next) != 0 { // an id that was undone may have left its date
 		t.datePage(t.next)[t.next%idsInPage] = issued
 	}
 	t.next++
-	t.indexLast()
+	t.indexLast(t.hash(id))
 }
 
 // dropBefore frees the pages that have only ids below a number.

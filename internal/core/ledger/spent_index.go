@@ -89,11 +89,11 @@ func (t *spentIDs) put(hash, n uint64) (grown int) {
 	return grown
 }
 
-func (t *spentIDs) indexLast() {
+func (t *spentIDs) indexLast(hash uint64) {
 	if t.shelves == nil {
 		t.shelves = new([shelves]shelf)
 	}
-	t.cells += t.put(t.hash(t.at(t.next-1)), t.next-1)
+	t.cells += t.put(hash, t.next-1)
 }
 
 // removeLast leaves a cell like that of an id which has lapsed.
