@@ -71,6 +71,9 @@ func (l *Ledger) takesGeneral() bool {
 	return l.General&1 != 0
 }
 
+// mayTakeExpress is for the steps of an operation that the general rules have taken.
+func (l *Ledger) mayTakeExpress() bool { return l.General&1 == 0 }
+
 // asks reports whether an operation is a new request, whose number must rise.
 func asks(op *wire.Op) bool { return len(op.Claims) > 0 && op.Verb != wire.Look }
 

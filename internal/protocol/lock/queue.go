@@ -77,6 +77,14 @@ func (q *Queue[T]) Restore(s *Summary, p *Place[T]) {
 	q.link(s, p)
 }
 
+// Hold is Restore for a ticket that is granted, in an empty queue.
+func (q *Queue[T]) Hold(p *Place[T]) {
+	p.links = [2]struct{ prev, next *Place[T] }{}
+	if q.ends[all].first, q.ends[all].last = p, p; p.Mode == Exclusive {
+		q.ends[exclusive].first, q.ends[exclusive].last = p, p
+	}
+}
+
 // Leave closes p's ticket. Afterwards, Grant for as long as a waiter is Due.
 func (q *Queue[T]) Leave(s *Summary, p *Place[T]) {
 	q.unlink(p)

@@ -26,6 +26,14 @@ func (p *Packed) Prev() *sig.Hash { return (*sig.Hash)(p[1:]) }
 // Op is the number of the entry's request.
 func (p *Packed) Op() uint64 { return be.Uint64(p[101:]) }
 
+// Ticket is that of the entry's step.
+func (p *Packed) Ticket() uint64 { return p.ticket(81) }
+
+// TookAlone reports whether the entry drew and granted this ticket while no other was open.
+func (p *Packed) TookAlone(ticket uint64) bool {
+	return p.Kind() == lock.Taken && p.Ticket() == ticket && p.ticket(85) == ticket
+}
+
 // DrawAlone turns the last entry of a record with no open ticket, whose hash it is given, into the next.
 func (p *Packed) DrawAlone(s AloneStep, hash *sig.Hash, sent int64) {
 	var open, exclusive uint64
