@@ -7,11 +7,15 @@ import (
 )
 
 // This file takes the express steps of the commonest operations, a run of them at a time: plain ones, on records that
-// have a short value beside them. A call costs about 30 instructions, and calls were most of a step. So the limits
+// have a short value. A call costs about 30 instructions, and calls were most of a step. So the limits
 // are checked once for a run, and its loops call little. All else goes to take, untouched. See journal/replay-in-a-burst.md.
 
-// mostForPlain bounds what one plain claim adds to any sum that a limit is compared with.
-const mostForPlain = perTicket + undoPerTicket + 2*len(wire.Packed{}) + 4*mostRoom
+const (
+	// A plain record's name and value take at most this. With more, copying and hashing them outweighs the calls.
+	plainBytes = 512
+	// mostForPlain bounds what one plain claim adds to any sum that a limit is compared with: its ticket and undo, its grant, and what it locks.
+	mostForPlain = perTicket + undoPerTicket + 2*len(wire.Packed{}) + 2*plainBytes
+)
 
 // takeRun does a run of plain operations.
 func (l *Ledger) takeRun(u *upcoming) {
@@ -46,8 +50,10 @@ func (l *Ledger) admitsAllPlain(u *upcoming, from uint16) bool {
 	return s.rights.IsZero() && l.may(s, cluster.Reader) && l.hasRoomFor(s, claims, bytes) && s.toRead()+bytes <= l.mostGranted()
 }
 
-// isPlain reports whether r is free and has its head, and a value beside it. Such a record cannot lapse.
-func (r *record) isPlain() bool { return r.queue == 0 && !r.headless && !r.mayLapse() && r.isBeside() }
+// isPlain reports whether r is free and has its head, and a short value. Such a record cannot lapse.
+func (r *record) isPlain() bool {
+	return r.queue == 0 && !r.headless && !r.mayLapse() && !r.apart && uint32(r.nameLen)+r.valueLen <= plainBytes
+}
 
 // drawPlain is openLone or pass for a request, unless one of its records is not plain or a limit is near.
 func (l *Ledger) drawPlain(in *upcoming, op *wire.PlainOp) bool {
@@ -55,7 +61,7 @@ func (l *Ledger) drawPlain(in *upcoming, op *wire.PlainOp) bool {
 	s, claims, exclusive := f.session, l.ahead.plain.Claims[op.First:][:len(hashes)], false
 	for i := range claims {
 		r, c := hashes[i].guess, &claims[i]
-		if r == nil || !r.isPlain() || string(r.nameBeside()) != string(c.Name(f.ops)) {
+		if r == nil || !r.isPlain() || string(l.table.name(r)) != string(c.Name(f.ops)) {
 			return false
 		}
 		exclusive = exclusive || c.Mode == lock.Exclusive
@@ -86,7 +92,7 @@ func (l *Ledger) drawPlain(in *upcoming, op *wire.PlainOp) bool {
 		l.needUnhashed()
 		e := l.unhashed.add(r)
 		r.touched, e.part, e.item = l.work.index, s.part, s.part.Mark()
-		if s.part.ShortGrant(&r.last, &u.last, r.beside(), int(r.nameLen)); step.Kind == lock.Read {
+		if s.part.ShortGrant(&r.last, &u.last, l.table.blob(r), int(r.nameLen)); step.Kind == lock.Read {
 			continue
 		}
 		t := l.addLone(r, s, l.work.beats, 0)

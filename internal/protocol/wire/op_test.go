@@ -10,7 +10,12 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 )
 
-// Next has a way of its own for the usual operations, which must read and refuse the same as Code.
+func isPlain(op *Op) bool {
+	named := (op.Verb == Acquire || op.Verb == Get) && len(op.Claims) <= EarlierMaxRecords && IDs(op.Claims) == 0
+	return (named || op.Verb == Release) && !op.Echoes()
+}
+
+// Next and Plain each have a way of their own for the usual operations, which must read and refuse the same as Code.
 func TestNextAgreesWithCodeWhicheverByteIsChangedOrCut(t *testing.T) {
 	compare := func(b []byte) {
 		t.Helper()
@@ -20,6 +25,15 @@ func TestNextAgreesWithCodeWhicheverByteIsChangedOrCut(t *testing.T) {
 		code.Code(&c)
 		if ok != (c.Err() == nil) || !bytes.Equal(n.Rest(), c.Rest()) || !reflect.DeepEqual(next, code) {
 			t.Fatalf("%x: Next gives %+v, %v, and Code %+v, %v", b, next, ok, code, c.Err())
+		}
+		var plain Plain
+		var filled Op
+		end, _ := plain.Read(b, 0, 1)
+		if end > 0 {
+			plain.Fill(&filled, &plain.Ops[0], b)
+		}
+		if (end > 0) != (ok && isPlain(&code)) || end > 0 && (end != len(b)-len(c.Rest()) || !reflect.DeepEqual(filled, code)) {
+			t.Fatalf("%x: a Plain gives %+v in %d bytes, and Code %+v, %v", b, filled, end, code, c.Err())
 		}
 	}
 	for _, op := range []Op{
@@ -71,8 +85,11 @@ func TestNextAgreesWithCodeAtTheLimits(t *testing.T) {
 		return all
 	}
 	const full = MaxRequest / MaxValue
-	for _, op := range slices.Concat(ops(0, 0), ops(MaxRecords, 1), ops(MaxRecords+1, 1), ops(MaxGet, 0), ops(MaxGet+1, 0), ops(1, MaxValue+1), ops(full, MaxValue), ops(full+1, MaxValue)) {
+	for _, op := range slices.Concat(ops(0, 0), ops(EarlierMaxRecords, 0), ops(EarlierMaxRecords+1, 0), ops(MaxRecords, 1), ops(MaxRecords+1, 1), ops(MaxGet, 0), ops(MaxGet+1, 0), ops(1, MaxValue+1), ops(full, MaxValue), ops(full+1, MaxValue)) {
 		b := codec.Append(nil, &op)
+		if end, _ := new(Plain).Read(b, 0, MaxPlain); (end > 0) != (isPlain(&op) && len(op.Claims) > 0) {
+			t.Errorf("verb %d with %d claims: a Plain reads %d bytes", op.Verb, len(op.Claims), end)
+		}
 		if read, err := new(Op).ReadUnder(Rules, b) > 0, codec.Decode(b, new(Op)); read != (err == nil) {
 			t.Errorf("verb %d with %d claims and %d writes: read %v, and Code gives %v", op.Verb, len(op.Claims), len(op.Writes), read, err)
 		}
